@@ -13,4 +13,4 @@ that the line has. A new hash would have changed every stored key.
 
 **Cost.** Two more hashes of each upload for each naming, of at most eight.
 
-**Left.** A station that replays the very bytes of a master image under another input's name has them collected beside it. Nothing was tried.
+**Left.** A station that replays the very bytes of a master image under another input's name has them collected beside it. Nothing was tried. `TestAMasterImageThatAStationReplaysIsNotCollected`.

@@ -17,3 +17,6 @@ model gives those counts if the earlier version shared two thirds of the incumbe
 
 **Cost.** Without master images, a loss of 1% to 10% holds the line and no longer withdraws the version at once, and where the incumbent misses none of the set it is
 left to live labels. A better model can still be doubted. Collected catches of any kind still withdraw an equal model whose recall is well under 90% with independent misses.
+
+**Open.** `TestCatchesThatWereLabelledByVerdictHoldNoEqualModel` and `TestAWeakIncumbentsCatchesWithdrawNoEqualModel` show those two. Nothing was tried: the first needs
+references to carry their label's weight, and in the second a gross loss gives the same counts.

@@ -19,3 +19,4 @@ between clusters.
 imported it counts as a catch, whatever its name. Those that release 2 imported over a collected part carry the import's time, so they count as one run.
 
 **Not fixable.** A folder that release 2 saved says nothing of origin. On a line that no longer has those parts they are master images. The manual says to leave them out.
+`TestAPartThatRelease2SavedIsNoMasterImageOnALineThatHasLostIt` shows it.

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // images counts references of one kind into a test, by who rejects them.
@@ -116,4 +117,20 @@ func TestReferenceOutcomes(t *testing.T) {
 			t.Errorf("%s: the reason is %q", name, alarm.Reason)
 		}
 	}
+}
+
+// Both versions miss 8% of the defects, and the lab has labelled an eighth of the incumbent's misses.
+func TestCatchesThatWereLabelledByVerdictHoldNoEqualModel(t *testing.T) {
+	var test ReferenceTest
+	images(&test, Reference{Origin: CaughtEarlier, Defective: true}, 752, 63, 8)
+	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
+	knownissue.Expect(t, got == health.ReferencesTooFew, "the outcome is %s", got)
+}
+
+// Both versions miss a fifth of the defects, independently.
+func TestAWeakIncumbentsCatchesWithdrawNoEqualModel(t *testing.T) {
+	var test ReferenceTest
+	images(&test, Reference{Origin: CaughtByIncumbent, Defective: true}, 1600, 400, 0)
+	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
+	knownissue.Expect(t, got != health.ReferencesLoss, "the outcome is %s", got)
 }

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -242,4 +244,27 @@ func TestAnImportKnowsACollectedPictureHoweverItsStationSentIt(t *testing.T) {
 			a.hasSet("A")
 		})
 	}
+}
+
+func TestAPartThatRelease2SavedIsNoMasterImageOnALineThatHasLostIt(t *testing.T) {
+	a, _ := twoAgents(t)
+	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("A-1041.png", picture("image", "caught by v1")))
+	must(t, err)
+	r := a.hasSet("A-1041.png").References[0]
+	knownissue.Expect(t, r.Live(), "the set has %+v", r)
+}
+
+func TestAMasterImageThatAStationReplaysIsNotCollected(t *testing.T) {
+	a, holder := twoAgents(t)
+	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("master", picture("image", "x")))
+	must(t, err)
+	sent := reference.Frame{picture("input", "x")}.Encode()
+	held := reference.Held{Image: reference.DigestOf(sent), CaughtBy: "v1"}
+	must(t, holder.writeImage(held.Image, sent))
+	labelled := part.Finding{ID: "A", Judged: time.Unix(60, 0), Defective: true, Rejected: true, Labels: 1}
+	a.Labelled(lineID, labelled)
+	must(t, a.take(t.Context(), testPlan(), "l01", &want{Finding: labelled}, view{held, a.peers[0].addr}))
+	set, err := a.Set(lineID, 0)
+	must(t, err)
+	knownissue.Expect(t, len(set.References) == 1, "one picture is %d references", len(set.References))
 }
