@@ -134,7 +134,7 @@ func newSite(m *host.Machine) (*site, error) {
 	}
 	s.references, err = references.Open(references.Options{
 		Dir: filepath.Join(cfg.Data, "references"), Agents: cfg.Agents, Number: name.Number(), Client: m.LAN,
-		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room,
+		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room, Unlisted: func() bool { return s.unlisted.calls(clock.Now()) },
 	})
 	if err != nil {
 		return nil, err
@@ -142,7 +142,7 @@ func newSite(m *host.Machine) (*site, error) {
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
-		Labelled: s.references.Labelled, OthersCopied: s.othersCopied,
+		Labelled: s.references.Labelled, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
 		Built: s.built, Isolated: s.isolated,
 	})
 	if err != nil {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"kestrel/internal/pki"
-	"kestrel/internal/platform/clock"
-	"kestrel/internal/site/references"
 )
 
 // unlistedFor outlasts the time between two calls of a running agent, and a restart of it.
@@ -23,8 +21,3 @@ func (u *unlisted) hear(now time.Duration, from pki.Name, agents []string) {
 }
 
 func (u *unlisted) calls(now time.Duration) bool { return now < time.Duration(u.until.Load()) }
-
-// othersCopied reports whether the agent has all references, and knows of no agent that it does not copy from.
-func (s *site) othersCopied() bool {
-	return s.references.Completeness() == references.Whole && !s.unlisted.calls(clock.Now())
-}

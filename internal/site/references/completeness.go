@@ -17,7 +17,7 @@ const (
 	// Unheard is one with a catalog of its own, which has not heard the others since the agent started.
 	Unheard
 	// Whole has had all that the others had, at some time since the agent started, but for collected images that its disk
-	// has no room for. It stays so until the next start.
+	// has no room for. It stays so until the next start, unless its list of agents turns out to be wrong.
 	Whole
 )
 
@@ -30,6 +30,8 @@ func (lib *Library) Completeness() Completeness {
 		lib.whole = !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.copied }) || !slices.ContainsFunc(lib.catalog.names(), lacks)
 	}
 	switch {
+	case lib.missesAnAgent():
+		return NeverCopied
 	case lib.whole:
 		return Whole
 	case lib.heardAll() || lib.beganEmpty:
@@ -41,6 +43,11 @@ func (lib *Library) Completeness() Completeness {
 // heardAll reports whether the library has had every other agent's catalog since the start. It needs lib.mu.
 func (lib *Library) heardAll() bool {
 	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.heard })
+}
+
+// missesAnAgent reports whether an agent calls that this one's list of addresses does not lead to. It needs lib.mu.
+func (lib *Library) missesAnAgent() bool {
+	return lib.Unlisted != nil && lib.Unlisted() || slices.ContainsFunc(lib.peers, func(p *peer) bool { return p.elsewhere })
 }
 
 // peerMayHave reports whether another agent may have the image of one of the line's entries, which this one lacks. Where

@@ -3,9 +3,13 @@ package references
 import (
 	"bytes"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"kestrel/internal/pki"
 )
 
 func (a *agent) givesNoSet(when string) {
@@ -120,4 +124,39 @@ func TestCollectedImagesThatWentDownWithTheOtherAgentHoldNothing(t *testing.T) {
 	b.down.Store(true)
 	settle(a)
 	a.hasSet("x")
+}
+
+func TestAnAgentWhoseListLacksTheOtherGivesNoSetWhileThatCalls(t *testing.T) {
+	a, _ := twoAgents(t)
+	calls := false
+	a.Agents, a.Unlisted = a.Agents[:1], func() bool { return calls }
+	a.crash()
+	a.is(Whole)
+	calls = true
+	a.givesNoSet("while the other calls")
+	a.is(NeverCopied)
+	calls = false
+	a.hasSet()
+}
+
+func TestAnAgentWithReferencesIsNotTakenForOneOfRelease1(t *testing.T) {
+	a, b := twoAgents(t)
+	b.add("x")
+	node := httptest.NewTLSServer(http.NotFoundHandler())
+	defer node.Close()
+	a.Dir = t.TempDir()
+	a.crash()
+	right := a.peers[0].addr
+	a.peers[0].addr = node.Listener.Addr().String()
+	settle(a)
+	a.is(Whole)
+	_, err := a.serveChanges(t.Context(), pki.AgentName("p01", 2), cursor{})
+	must(t, err)
+	settle(a)
+	a.givesNoSet("with a node's address in the other's place")
+	a.is(NeverCopied)
+	a.peers[0].addr = right
+	settle(a)
+	a.hasSet("x")
+	a.is(Whole)
 }

@@ -51,6 +51,8 @@ type Options struct {
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Room returns the bytes that the disk has free, beyond those that the plan's models will take.
 	Room func(*plan.Plan) int64
+	// Unlisted, if set, reports whether an agent that Agents lacks has lately called. It must not wait.
+	Unlisted func() bool
 }
 
 // Library is one agent's references.
@@ -178,7 +180,7 @@ func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, err
 	l, lacking := lib.catalog.line(name), lib.catalog.lacking(name)
 	basis.seq, basis.lacking, basis.deletions = l.seq, len(lacking), lib.catalog.deletions
 	lacking = slices.DeleteFunc(lacking, func(e entry) bool { return !e.eligible(basis.rollout) })
-	if !lib.heardAll() || lib.peerMayHave(name, lacking) {
+	if !lib.heardAll() || lib.missesAnAgent() || lib.peerMayHave(name, lacking) {
 		return reference.Set{}, errCopying
 	}
 	if lib.sets[name].basis != basis {

@@ -72,6 +72,8 @@ type peer struct {
 	askAgain time.Duration
 	// copied says that a round since its catalog came has left out no imported image that it has.
 	copied bool
+	// elsewhere says that it has references, although what answers at addr knows of none. A pull that succeeds ends that.
+	elsewhere bool
 }
 
 func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor) (news, error) {
@@ -80,6 +82,9 @@ func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor
 	for _, other := range lib.peers {
 		if from.Empty && other.number == caller.Number() {
 			other.heard = true
+		}
+		if !from.Empty && other.number == caller.Number() && rpc.StatusOf(other.err) == http.StatusNotFound {
+			other.elsewhere = true
 		}
 	}
 	if from.Boot != lib.boot {
@@ -110,7 +115,7 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 			lib.catalog.merge(ch)
 		}
 		if err == nil {
-			other.cursor, other.lacking = answer.Next, answer.Lacking
+			other.cursor, other.lacking, other.elsewhere = answer.Next, answer.Lacking, false
 		}
 		other.err = err
 		// An agent of the first release has no such call, and no references.

@@ -1,0 +1,15 @@
+# An agent with a wrong `agents` list told its nodes that their line had no references
+
+**Found by** a tester, a model, on real processes.
+
+**How it showed.** A new agent listed only itself, or a node in the other's place. A version with a recall of 0.5 served unscored until the other agent withdrew it,
+and `references list` showed none of 600 with exit 0.
+
+**Cause.** The calls of an unlisted agent reached only status, and not the library. A node's 404 passed for an agent of release 1, which has no references.
+
+**Fix.** The library is not whole, and gives no set, while an unlisted agent calls, or once an agent with references has called whose address answers 404.
+
+**Tests.** `TestAnAgentWhoseListLacksTheOtherGivesNoSetWhileThatCalls`, `TestAnAgentWithReferencesIsNotTakenForOneOfRelease1`.
+
+**Cost.** A plant that goes from two agents to one takes no newer version until a minute after the second has stopped. Until the other's first call, an agent cannot know that
+its list is wrong. Its labels were not looked into: it still takes opposite ones without naming the contradiction.
