@@ -9,7 +9,7 @@ v2's rejects but few of the parts that only v1 rejected, the references credited
 in their true share. Shared weights, fine-tuning and labelling by verdict all break that, and no count shows by how much.
 
 **Fix.** Earlier catches withdraw a version only for the gross loss that the incumbent's own must prove. What was proof of less, or of a loss in a class, is a doubt: the
-line does not serve, and its labels or a person decide. If the incumbent misses none of them they are as good as its own, and only a class is doubted.
+line does not serve, and its labels or a person decide. If the incumbent misses none of them they are as good as its own, and only a class or a likely gross loss is doubted.
 Comparing weights, or that last rule alone, would have mended only the first case.
 
 **Test.** The new cases of `TestReferenceOutcomes`. Its case "the same counts where false rejects are rare" (250 lost and 80 gained of 1,830) now wants a doubt: an equal

@@ -9,14 +9,13 @@ did not say which files were live parts, so after the loss of both disks nothing
 
 **Fix.** `Origin` now decides only who may delete a reference, and `Reference.Live` how it counts. `--save` writes a live part's facts into its file's name, and the
 importer reads them. A list beside the files would not reach the agent from a subfolder, a browser or curl. Restoring parts as `collected` would let rotation delete
-an acknowledged import. A restored part is scored by both versions, and a catcher that is not known to be earlier is taken for the incumbent, since names can differ
-between clusters.
+an acknowledged import. A restored part is scored by both versions, since names can differ between clusters.
 
 **Tests.** `TestASavedPartThatIsAddedAgainStaysWhatAVersionCaught`, `TestASavedPartThatIsAddedAgainIsNoMasterImage`, `TestASavedFolderSaysWhichVersionChoseEachPart`,
 `TestAMasterImageStaysOneWhenItIsSavedAsAMissAndAddedAgain`.
 
 **Cost.** Saved files have longer names, and the listing has `false_rejects`. The catalog's format is unchanged. A picture that the line had collected before a person
-imported it counts as a catch, whatever its name. Those that release 2 imported over a collected part carry the import's time, so they count as one run.
+imported it counts as a catch, whatever its name.
 
 **Not fixable.** A folder that release 2 saved says nothing of origin. On a line that no longer has those parts they are master images. The manual says to leave them out.
 `TestAPartThatRelease2SavedIsNoMasterImageOnALineThatHasLostIt` shows it.

@@ -123,7 +123,8 @@ func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.Refere
 		return health.ReferencesDoubt, nil
 	case t.passes(c, imported, fair, fair.plus(own)):
 		return health.ReferencesPassed, nil
-	case imported.doubts(), !likeOwn && fair.doubts(), t.Failed >= fewestFailures && 10*t.Failed > t.Scored():
+	case imported.doubts(), !likeOwn && fair.doubts(), earlier.loses(grossReferenceLoss+allowed, suspicion),
+		t.Failed >= fewestFailures && 10*t.Failed > t.Scored():
 		return health.ReferencesDoubt, nil
 	}
 	return health.ReferencesTooFew, nil

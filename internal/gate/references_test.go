@@ -76,6 +76,7 @@ func TestReferenceOutcomes(t *testing.T) {
 		}, health.ReferencesDoubt},
 		"earlier catches that it nearly all shares only hold the line": {func(r *ReferenceTest) { images(r, earlier, 1820, 160, 18) }, health.ReferencesDoubt},
 		"earlier catches prove a gross loss":                           {func(r *ReferenceTest) { images(r, earlier, 1600, 400, 0) }, health.ReferencesLoss},
+		"earlier catches that suggest a gross loss hold the line":      {func(r *ReferenceTest) { images(r, earlier, 73, 27, 0) }, health.ReferencesDoubt},
 		"master images do not drown that": {func(r *ReferenceTest) {
 			images(r, earlier, 100, 100, 0)
 			images(r, master, 1440, 30, 30)

@@ -156,7 +156,7 @@ func picture(input, content string) oip.Tensor {
 func (a *agent) caught(id string, second int64, frame ...oip.Tensor) {
 	encoded := reference.Frame(frame).Encode()
 	e := entry{Epoch: 1, FalseRejects: 7}.describing(id, frame, encoded)
-	e.Origin, e.Defective, e.CaughtBy, e.MissedBy, e.Time = reference.Collected, true, "v1", "v2", time.Unix(second, 0)
+	e.Origin, e.Defective, e.CaughtBy, e.MissedBy, e.Time = reference.Collected, true, "v1", "v2", time.Unix(second, 5e6)
 	must(a.t, a.writeImage(e.Image, encoded))
 	a.edit("l01", []entry{e})
 }
@@ -217,6 +217,28 @@ func TestAMasterImageStaysOneWhenItIsSavedAsAMissAndAddedAgain(t *testing.T) {
 	if r := a.hasSet("master").References[0]; r.Live() {
 		t.Errorf("the set has %+v", r)
 	}
+}
+
+func TestTheTimeOfAnImportMakesNoRunOfItsDefects(t *testing.T) {
+	a, _ := twoAgents(t)
+	a.add("x", "y")
+	masters := a.hasSet("x", "y").References
+	a.NoteMissed(lineID, reference.Missed{Version: "v2", Against: "v1", Keys: []reference.Key{masters[0].Key, masters[1].Key}})
+	missed, err := a.List(t.Context(), Query{MissedBy: "v2"})
+	must(t, err)
+	elsewhere, _ := twoAgents(t)
+	for _, r := range missed.References {
+		_, err := elsewhere.Add(t.Context(), Import{Line: "l01", Defective: true}, upload(r.ID+r.NameTag()+".bin", oip.Bytes([]byte("D "+r.ID))))
+		must(t, err)
+	}
+	elsewhere.hasSet("x", "y")
+
+	// Release 2 left these of collected parts that were imported again.
+	for _, r := range masters {
+		r.CaughtBy = "v1"
+		a.edit("l01", []entry{{Reference: r, Edits: 2}})
+	}
+	a.hasSet("x", "y")
 }
 
 func TestAnImportKnowsACollectedPictureHoweverItsStationSentIt(t *testing.T) {

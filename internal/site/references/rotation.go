@@ -99,7 +99,9 @@ func withoutRuns(entries []entry) (kept []entry) {
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Key, b.Key)) })
 	var last time.Time
 	for _, e := range entries {
-		if e.Live() && e.Defective {
+		// An import is dated in whole seconds, and that says nothing of when its parts were made.
+		datedByImport := e.Origin == reference.Imported && e.Time.Nanosecond() == 0
+		if e.Live() && e.Defective && !datedByImport {
 			if e.Time.Sub(last) < runGap {
 				continue
 			}

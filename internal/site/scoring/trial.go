@@ -189,9 +189,6 @@ func (t *Trial) origin(r reference.Reference) gate.Origin {
 	case t.is(r.MissedBy, t.Incumbent) && !slices.Contains(t.Earlier, r.CaughtBy):
 		// What a cancelled candidate caught is credited to it only where the incumbent missed it. Any version gains on those.
 		return gate.CaughtByCandidate
-	case r.Origin == reference.Imported && !slices.Contains(t.Earlier, r.CaughtBy):
-		// It may have been saved in another cluster, which had the incumbent under that name.
-		return gate.CaughtByIncumbent
 	}
 	return gate.CaughtEarlier
 }

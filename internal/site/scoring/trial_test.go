@@ -162,7 +162,7 @@ func TestAnImageCountsByTheFilesThatChoseIt(t *testing.T) {
 func TestASavedPartThatIsAddedAgainIsNoMasterImage(t *testing.T) {
 	caught := health.ReferenceGroup{Defective: health.Opinions{Both: 1}}
 	for caughtBy, want := range map[plan.Version]health.ReferenceCounts{
-		"": {Imported: caught}, "v0": {Earlier: caught}, "v1": {Incumbent: caught}, "v2": {}, "of-another-cluster": {Incumbent: caught},
+		"": {Imported: caught}, "v0": {Earlier: caught}, "v1": {Incumbent: caught}, "v2": {}, "long-retired": {Earlier: caught},
 	} {
 		l := newLine(t)
 		l.trial.Earlier = []plan.Version{"v0"}
