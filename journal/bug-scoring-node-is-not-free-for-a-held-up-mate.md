@@ -12,4 +12,14 @@ The tester's script then showed 0 of 8.
 
 **Tests.** `TestANodeThatHasSentAPartOnStillTakesThoseOfAMateThatIsHeldUp` and `TestANodeIsFreeAfterTheHandoverAlthoughNothingHasHappenedSince`, which both failed first.
 
-**Cost.** None known.
+## Two nodes that score at once
+
+The next tester, a model, cut one node off from one agent. Both nodes then scored with their serving model, each said that it was free, and each sent its parts to the other: 33 and 35 of 468 had no verdict.
+The bug is older (29 before the earlier fix), and the shared mark had hidden it.
+
+**Fix.** The question before a part is sent on now says what it is for. A mate answers no while its serving model has a reference in hand, or if it has just sent a part on itself.
+The script then lost none of 468, with the cut and with the agents listed in the other order, in one run each.
+
+**Test.** `TestTwoNodesThatScoreSendNoPartToEachOther`, which fails without it.
+
+**Cost.** Such a part waits for the reference, and may be late. The question has a new field, `scoring`, which older nodes ignore.

@@ -49,6 +49,8 @@ type hazard struct {
 	// Victims are the nodes that it has held up or crashed.
 	Victims []fleet.NodeID `json:"victims,omitempty"`
 	Crashes bool           `json:"crashes,omitempty"`
+	// Scoring comes without a frame. The sender has a reference in hand, and would turn a part away for it.
+	Scoring bool `json:"scoring,omitempty"`
 	expires time.Duration
 }
 
@@ -247,6 +249,10 @@ func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, er
 	defer n.mu.Unlock()
 	if h.Part != "" && len(h.Part) <= oip.MaxPartID && len(h.Digest) == 2*sha256.Size && len(h.Victims) <= maxHazards {
 		n.hazards.add(clock.Now(), h)
+	}
+	// Two nodes that work for different agents may both be scoring, and must not send a part to each other.
+	if s := n.scoring.slot; h.Scoring && (s != nil && s.version == n.duty().Version || n.rules.JustSentToMate(clock.Now())) {
+		return cover{}, nil
 	}
 	return cover{Free: n.dependable() && n.rules.Stays(clock.Now()) && !slices.Contains(n.hazards.inHand, h.Part)}, nil
 }

@@ -299,7 +299,7 @@ func (n *node) leaveToMate(done <-chan struct{}) bool {
 	n.mu.Unlock()
 	// The first answer decides, since a silent mate takes longer than the part has.
 	answers := make(chan bool, len(mates)+1)
-	n.background.Go(func() { answers <- n.tell(mates, hazard{}, func() { answers <- true }) })
+	n.background.Go(func() { answers <- n.tell(mates, hazard{Scoring: true}, func() { answers <- true }) })
 	select {
 	case <-done:
 		return false

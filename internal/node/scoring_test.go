@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,9 @@ import (
 	"kestrel/internal/metrics"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/clock"
 )
 
 // mateAt is the way to a mate, which says whether it is free unless there is an error.
@@ -95,4 +98,60 @@ func TestAMateThatLeavesEndsTheTaskButKeepsNoPartFromAFreeOne(t *testing.T) {
 			t.Errorf("the part gets %v, and the task counts on %d mates", err, n.scoring.freeMates)
 		}
 	})
+}
+
+// wireTo is the way to a real mate.
+type wireTo struct{ mate *node }
+
+func (w wireTo) RoundTrip(r *http.Request) (*http.Response, error) {
+	var h hazard
+	if err := json.NewDecoder(r.Body).Decode(&h); err != nil {
+		return nil, err
+	}
+	answer, err := w.mate.hearHazard(r.Context(), pki.Name{ID: string(mate)}, h)
+	return mateAt{free: answer.Free, err: err}.RoundTrip(r)
+}
+
+func TestTwoNodesThatScoreSendNoPartToEachOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		mate func(*node)
+		want error
+	}{
+		"the mate has no reference":      {func(*node) {}, errScoring},
+		"its shadow has one":             {func(m *node) { m.scoring.slot = &slot{version: "v2"} }, errScoring},
+		"its serving model has one":      {func(m *node) { m.scoring.slot = m.slots["v1"] }, nil},
+		"it has just sent a part itself": {func(m *node) { m.rules.SentToMate(clock.Now() + time.Hour) }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n, m := scoringWithAFreeMate(), longInService(t)
+				c.mate(m)
+				n.LAN.Transport = wireTo{m}
+				if err := n.passReference(0); !errors.Is(err, c.want) {
+					t.Errorf("the part gets %v, want %v", err, c.want)
+				}
+				if answer, err := m.hearHazard(t.Context(), pki.Name{ID: string(mate)}, hazard{}); err != nil || !answer.Free {
+					t.Errorf("the mate is not free for a node that is held up: %v", err)
+				}
+			})
+		})
+	}
+}
+
+// longInService returns a node that has v1 in service, and no handover left whatever the clock says.
+func longInService(t *testing.T) *node {
+	n, then := onALineOfTwo(v1), -time.Hour
+	n.rules.HailAnswered(then, poll.Fellow{ID: mate, Nonce: 1, Epoch: 3, Saved: 3}, nil)
+	for range 10 {
+		n.orders = n.rules.Step(then, func(plan.Digest) bool { return true })
+		if n.orders.Duty.Version == "v1" {
+			n.slots, n.orders.Wake = map[plan.Version]*slot{"v1": {version: "v1"}}, swap.Never
+			return n
+		}
+		n.rules.Saved(n.orders.Save, nil)
+		n.rules.Loaded(then, n.orders.Load.ID, swap.Succeeded)
+		then += time.Minute
+	}
+	t.Fatalf("the node does not serve: %+v", n.orders.Duty)
+	return nil
 }

@@ -37,7 +37,7 @@ func (n *Node) Asked(now time.Duration, from poll.Mate) poll.Mate {
 	n.hearMate(from)
 	answer := n.Mate()
 	// This only keeps the mate from leaving. The node is still free for the parts of a mate that is held up.
-	answer.Returned = answer.Returned || answer.Serving && now < n.keepMatesUntil
+	answer.Returned = answer.Returned || answer.Serving && n.JustSentToMate(now)
 	return answer
 }
 

@@ -44,6 +44,9 @@ func (n *Node) SentToMate(now time.Duration) {
 	n.keepMatesUntil = now + handover
 }
 
+// JustSentToMate reports whether a part that the node has turned away for a reference may still be on its way.
+func (n *Node) JustSentToMate(now time.Duration) bool { return now < n.keepMatesUntil }
+
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.
 func (n *Node) heldByReferences(v plan.Version) bool {
 	return n.confirm.references.Holds(v) || n.staysPassedOver(v)
