@@ -12,4 +12,10 @@ Keeping the version beneath the missed ones was weighed instead: it must drop an
 
 **Test.** `TestALineThatIsUnheardAtEveryPromotionKeepsTheVersionThatItTookBetweenThem` and `TestALineLosesGoodVersionsBetweenPromotionsOnlyIfItHasManyAndNoNodeMayNeedThem` failed first. The tester's script passes, also in a freeze.
 
-**Cost.** One more epoch, and a new action in the history. Such a line loses its deeper fallbacks a promotion sooner. A line that HQ never hears in full between the promotions is no better off than before.
+**Second look.** A further tester, a model, showed on processes that this also dropped versions ahead of a returning line. One of those was weaker on purpose, and the line's only way past its references, so the line stayed behind, and could withdraw a sound version.
+Now only versions older than all that its nodes serve are dropped. `TestALineKeepsEveryVersionThatItHasYetToTryBetweenPromotions` failed first, and both testers' scripts pass.
+
+**Cost.** One more epoch, and a new action in the history. Such a line loses its deeper fallbacks a promotion sooner.
+
+**Open.** A line with a node that is off, or stays behind, between the promotions is no better off than before: that node may need any of the versions. Nothing more was tried, since dropping those had just caused the fault above.
+`TestALineWithANodeThatIsOffKeepsTheVersionThatItTookBetweenPromotions` is expected to fail.

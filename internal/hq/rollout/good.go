@@ -62,8 +62,8 @@ func (s *State) newest(line fleet.LineID, releases []plan.Release, pins Pins) []
 	return slices.Concat(kept[:plan.NewestGood], older)
 }
 
-// Trim drops the good versions that a promotion would have dropped if HQ had heard their lines then. Such a line may have
-// moved on since, and the versions that it has left would crowd out the one that it runs.
+// Trim drops the good versions that lines have left behind since the promotions at which HQ did not hear them. Those would
+// crowd out the one that a line runs.
 type Trim struct {
 	Pins Pins
 	// Epoch is the one at which the pins were taken.

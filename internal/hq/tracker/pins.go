@@ -48,6 +48,20 @@ func neededBy(s *rollout.State, line fleet.Line, nodes []account.Node) (needed [
 	return needed
 }
 
+// aheadOf returns the good versions that are newer than one that a node serves, or all if that is not among them. The line
+// may be able to catch up only by way of one of those.
+func aheadOf(s *rollout.State, line fleet.Line, nodes []account.Node) (ahead []plan.Version) {
+	for _, n := range nodes {
+		for _, r := range s.Fallbacks(line.ID) {
+			if n.Report.Serving == "" || n.Report.Serving == r.Version {
+				break
+			}
+			ahead = append(ahead, r.Version)
+		}
+	}
+	return ahead
+}
+
 // trimsDue returns the change that shortens the long lists of lines which HQ hears again. It asks for none that would
 // change nothing, since no wave passes while a chore is due.
 func (t *Tracker) trimsDue(s *rollout.State, now time.Duration) []rollout.Request {
@@ -61,7 +75,7 @@ func (t *Tracker) trimsDue(s *rollout.State, now time.Duration) []rollout.Reques
 		if !slices.ContainsFunc(nodes, knownToServe) || slices.ContainsFunc(nodes, unaccounted) {
 			continue
 		}
-		if needed := neededBy(s, line, nodes); len(s.Surplus(line.ID, needed)) > 0 {
+		if needed := append(neededBy(s, line, nodes), aheadOf(s, line, nodes)...); len(s.Surplus(line.ID, needed)) > 0 {
 			pins[line.ID] = needed
 		}
 	}

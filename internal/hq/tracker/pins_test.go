@@ -54,7 +54,16 @@ func TestALineLosesGoodVersionsBetweenPromotionsOnlyIfItHasManyAndNoNodeMayNeedT
 	h.serves("v7", "")
 	h.wantGood("[v7 v6 v5 v4 v3 v2 v1]")
 	h.serves("v7", "v3")
-	h.wantGood("[v7 v6 v5 v3 v2]")
+	h.wantGood("[v7 v6 v5 v4 v3 v2]")
+}
+
+func TestALineKeepsEveryVersionThatItHasYetToTryBetweenPromotions(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3", "v4", "v5", "v6", "v7", "v8", "v9")
+	h.serves("v3", "v3")
+	h.wantGood("[v9 v8 v7 v6 v5 v4 v3 v2]")
+	h.serves("v9", "v9")
+	h.wantGood("[v9 v8 v7]")
 }
 
 func TestAListThatItsNodesNeedInFullGivesNoChore(t *testing.T) {
@@ -86,4 +95,14 @@ func TestAPromotionKeepsTheVersionOfANodeThatANewLeaderHasNotHeard(t *testing.T)
 	h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Pins: h.tracker.pins(h.s, r, h.now)})
 	good := h.s.Fallbacks("p01/l01")
 	knownissue.Expect(t, good[len(good)-1].Version == "v1", "the line has the good versions %v", good)
+}
+
+func TestALineWithANodeThatIsOffKeepsTheVersionThatItTookBetweenPromotions(t *testing.T) {
+	h := shopOnV1(t)
+	h.serves("v1", "v1")
+	h.promotesUnheard("v2", "v3", "v4", "v5", "v6", "v7")
+	h.serves("v7")
+	h.promotesUnheard("v8", "v9", "w1")
+	good := h.s.Fallbacks("p01/l01")
+	knownissue.Expect(t, good[plan.NewestGood].Version == "v7", "the line has the good versions %v", good)
 }
