@@ -8,7 +8,7 @@ v2's rejects but few of the parts that only v1 rejected, the references credited
 **Cause.** `ReferenceTest.Judge` pooled earlier catches with master images, on which a loss of 1% is proof. They are fair only if they hold the incumbent's misses
 in their true share. Shared weights, fine-tuning and labelling by verdict all break that, and no count shows by how much.
 
-**Fix.** Earlier catches withdraw a version only for the gross loss that the incumbent's own must prove. What was proof of less, or of a loss in a class, is a doubt: the
+**Fix.** Earlier catches withdraw a version only for the gross loss that the incumbent's own must prove. What was proof of less, or of a loss of up to half of a class, is a doubt: the
 line does not serve, and its labels or a person decide. If the incumbent misses none of them they are as good as its own, and only a class or a likely gross loss is doubted.
 Comparing weights, or that last rule alone, would have mended only the first case.
 

@@ -114,7 +114,14 @@ func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.Refere
 		class := masters.plus(t.weigh(t.classes[name].Earlier, false))
 		// Any of the wrongly labelled images may name this class.
 		class.Wrong = earlier.Wrong
-		suspect = suspect || class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof)
+		if !class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof) {
+			continue
+		}
+		// An equal candidate may miss a good share of a hard class's catches, but not most of them.
+		if class.losesMost() {
+			return health.ReferencesLoss, referenceAlarm(line, name, class)
+		}
+		suspect = true
 	}
 	switch {
 	case t.Left > 0:
@@ -193,7 +200,7 @@ func (s referenceSample) doubts() bool {
 	return s.loses(0, math.Log(1000))
 }
 
-// losesMost reports a gross loss on master images that are too few for a bet to show it.
+// losesMost reports a gross loss, also on images that are too few for a bet to show it.
 func (s referenceSample) losesMost() bool {
 	net := s.Against - s.For
 	return net >= 8 && 2*net > s.Base || net >= 3 && net == s.Base

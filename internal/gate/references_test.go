@@ -81,6 +81,10 @@ func TestReferenceOutcomes(t *testing.T) {
 			images(r, earlier, 100, 100, 0)
 			images(r, master, 1440, 30, 30)
 		}, health.ReferencesLoss},
+		"blind to a class among earlier catches": {func(r *ReferenceTest) {
+			images(r, earlier, 1700, 0, 0)
+			images(r, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 0, 40, 0)
+		}, health.ReferencesLoss},
 		"a hard class among earlier catches only holds the line": {func(r *ReferenceTest) {
 			images(r, earlier, 1700, 0, 0)
 			images(r, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 180, 120, 0)
@@ -134,4 +138,13 @@ func TestAWeakIncumbentsCatchesWithdrawNoEqualModel(t *testing.T) {
 	images(&test, Reference{Origin: CaughtByIncumbent, Defective: true}, 1600, 400, 0)
 	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
 	knownissue.Expect(t, got != health.ReferencesLoss, "the outcome is %s", got)
+}
+
+// It is only a doubt, which labels on other classes can end.
+func TestALossOfUnderHalfOfACollectedClassWithdrawsAVersion(t *testing.T) {
+	var test ReferenceTest
+	images(&test, Reference{Origin: CaughtEarlier, Defective: true}, 1600, 20, 20)
+	images(&test, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 170, 125, 5)
+	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
+	knownissue.Expect(t, got == health.ReferencesLoss, "the outcome is %s", got)
 }
