@@ -58,3 +58,33 @@ func TestAFreezeHoldsAPlantThatHasAMissedVersionsFilesAndHasYetToServeIt(t *test
 	reportHeld()
 	knownissue.Expect(t, h.s.Good["p01/l01"][0].Missed, "in the freeze, the plan lets the line begin to serve v2")
 }
+
+func TestALineThatNeverLeftTheOlderVersionBeginsNoWayBackInAFreeze(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2")
+	h.serves("v1", "v1") // v2 does not load there
+	spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: v1, waves: [{on: p01}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.do(rollout.Start{Spec: spec})
+	h.do(rollout.Freeze{})
+	why := h.tracker.closedTo(h.s, h.s.Rollouts["v1"], h.s.Fleet.Plant("p01"), h.now)
+	knownissue.Expect(t, why != "", "the plant counts as having begun, so its other lines would swap")
+}
+
+func TestARollbackNamesANodeThatRefusesAnEarlierOne(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3")
+	refusing := health.Node{Epoch: h.s.Epoch, Serving: "v1", Holds: []plan.Version{"v1"}, Cause: health.LineMinimum, About: "v1"}
+	h.do(rollout.Rollback{Version: "v1"})
+	h.do(rollout.Rollback{Version: "v3"})
+	for range 2 {
+		h.reports(refusing, health.Node{Epoch: h.s.Epoch, Serving: "v2"})
+	}
+	r, err := h.tracker.Rollback(h.s, "v3", h.now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, r.Done || len(r.Refused) > 0, "the rollback waits for %v", r.Waiting)
+}
