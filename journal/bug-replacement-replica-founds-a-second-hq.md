@@ -7,8 +7,12 @@ once the file was mended. The plants took plans from both, and in one run the tw
 
 **Cause.** Only the log records the number of replicas, and a replacement has none.
 
-**Fix.** A call from `hq/N` proves that the cluster was founded with at least N replicas, since only `hq init` makes such certificates. A replica whose list is shorter exits, and says what to do.
+**Fix.** A call from `hq/N` proves that the cluster was founded with at least N replicas, since only `hq init` makes such certificates. A replica that lists only itself exits when such a one opens a stream, and says what to do.
 The number that a caller states proves nothing: one wrong file of five addresses would then end three sound replicas.
+
+**What failed.** At first any call ended any replica whose list lacked the caller. A tester of the fix, a model, restored an HQ of five on three machines, which the manual rules out but nothing refuses.
+When the old `hq/4` got its power back, all three exited, and each advised an empty data folder. A replica that only boots opens no stream, and a wrong list of three finds no majority, so neither needs the exit.
+`TestALeftOverReplicaEndsNoSmallerHQ` failed first.
 
 **Weighed.** The tester suggested to record the number in the identity folder. But a copy of that folder that lists only itself is how a drill on a spare machine runs, which release 2 allows and
 `TestADrillGivesPlantsNothing` uses. The two differ only in whether the others call that address.

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -70,27 +69,11 @@ func (r *Replica) Handler() http.Handler {
 	mux.Handle("POST "+logPath, handle(r.serveLog))
 	mux.Handle("POST "+invitePath, handle(r.serveInvitation))
 	mux.HandleFunc("POST "+streamPath, r.serveStream)
-	return rpc.Only(r.onlyListed(mux), pki.HQ)
-}
-
-// onlyListed ends Run at a call from beyond the list. The caller's certificate proves that the cluster was founded larger.
-func (r *Replica) onlyListed(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		from := pki.Peer(req.TLS).Number()
-		if from <= r.size() {
-			next.ServeHTTP(w, req)
-			return
-		}
-		err := fmt.Errorf("%s has called %s, whose %w", names(from), names(r.self), errTooFew)
-		r.mu.Lock()
-		r.interrupt(err)
-		r.mu.Unlock()
-		rpc.WriteError(w, rpc.Errorf(http.StatusConflict, "%v", err))
-	})
+	return rpc.Only(mux, pki.HQ)
 }
 
 func (r *Replica) serveReport(ctx context.Context, from int, in reportRequest) (report, error) {
-	if in.To != r.self || in.Size != r.size() || from == r.self || from < 1 {
+	if in.To != r.self || in.Size != r.size() || from == r.self || from < 1 || from > r.size() {
 		return report{}, rpc.Errorf(http.StatusConflict, "this is %s of %d, and %s expects %s of %d; give every replica the same list",
 			names(r.self), r.size(), names(from), names(in.To), in.Size)
 	}

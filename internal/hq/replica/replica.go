@@ -118,7 +118,8 @@ type tuning struct {
 var errNewHistory = errors.New("the cluster has moved to another history")
 
 // errTooFew ends a replica that would otherwise be a second HQ, with a majority of its own.
-var errTooFew = errors.New("`replicas` lists too few: list them all, and start this one on an empty data folder")
+var errTooFew = errors.New("`replicas` lists only this replica, which would be a second HQ: " +
+	"to join the others, list them all and empty its data folder; to replace them, stop them")
 
 // Open reads the disk and loads its stale state into the machine.
 func Open(o Options) (*Replica, error) {

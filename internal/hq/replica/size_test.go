@@ -44,3 +44,19 @@ func TestAReplicaThatListsOnlyItselfSavesNothingWhileNoOtherReachesIt(t *testing
 	_, err := c.at(c.settle()).Propose(c.within(patience), []byte("on one disk of three"))
 	knownissue.Expect(t, err != nil, "it has acknowledged a change")
 }
+
+func TestALeftOverReplicaEndsNoSmallerHQ(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		c := newCluster(t, 5)
+		for n := 1; n <= size; n++ {
+			o := c.options(n)
+			o.Replicas = c.addrs[:size]
+			c.startWith(o)
+		}
+		leader := c.settle()
+		c.start(4)
+		c.awaitTrouble(4, "give every replica the same list")
+		c.write(leader, "goes on")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -154,6 +155,12 @@ func (r *Replica) serveStream(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	from := pki.Peer(req.TLS).Number()
+	// Only a replica that takes part opens a stream. A longer list that is wrong finds no majority, and so needs no end.
+	if r.size() == 1 && from > 1 {
+		r.mu.Lock()
+		r.interrupt(fmt.Errorf("%s is at work, and %w", names(from), errTooFew))
+		r.mu.Unlock()
+	}
 	var echoed time.Time
 	echo := func() {
 		if now := time.Now(); now.Sub(echoed) > pingEvery/2 {
