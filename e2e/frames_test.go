@@ -42,17 +42,21 @@ func TestSlowFrameIsOnlyLate(t *testing.T) {
 }
 
 func TestPoisonousFrameSparesTheLastNodeAndTheCandidate(t *testing.T) {
-	// A load outlasts the frame's whole round, so a node that it has crashed is no help to the next.
-	model := probe{Loads: 3 * time.Second}
 	for name, c := range map[string]struct {
 		fleet   string
 		kind    byte
 		victims int
+		// A load outlasts the frame's whole round, so a node that it has crashed is no help to the next.
+		// On a line of three, each of the two others waits 2 s for that node.
+		load time.Duration
 	}{
-		"crash, two nodes": {onePlant, poisonousFrame, 1}, "crash, three nodes": {threeNodes, poisonousFrame, 1},
-		"crash, four nodes": {fourNodeLine, poisonousFrame, 2}, "hang": {onePlant, hangingFrame, 1},
+		"crash, two nodes":   {onePlant, poisonousFrame, 1, 3 * time.Second},
+		"crash, three nodes": {threeNodes, poisonousFrame, 1, 7 * time.Second},
+		"crash, four nodes":  {fourNodeLine, poisonousFrame, 2, 3 * time.Second},
+		"hang":               {onePlant, hangingFrame, 1, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
+			model := probe{Loads: c.load}
 			l := up(t, setup{fleet: c.fleet, model: model.folder(t)}).probeLine()
 			l.flow(plainFrame, flowPace)
 			l.publishProbe("v2", model)
