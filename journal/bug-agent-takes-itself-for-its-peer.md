@@ -15,4 +15,7 @@ finished copying, and a label needs a node's disk. Status says the same for a mi
 **Tests.** `TestAnAgentNeverTakesItselfForAnotherMachineOfItsPlant` fails without the check. `TestAnAgentKnowsOfAnotherThatItsFileLacksWhileThatCalls` was written with its fix, and holds only the rule.
 The tester's script passes on processes in both forms.
 
+**Open.** A tester of the fix, a model, switched the unlisted agent off, and the warning ended. The agent cannot tell that from a plant that has gone to one agent. HQ knows which are enrolled, but a plan does not say so, and that was not built.
+`TestAnAgentRemembersAnUnlistedOneThatHasBeenSwitchedOff` is expected to fail.
+
 **Cost.** A plant that goes from two agents to one has the warning until a minute after the second has stopped.
