@@ -13,3 +13,6 @@ and `references list` showed none of 600 with exit 0.
 
 **Cost.** A plant that goes from two agents to one takes no newer version until a minute after the second has stopped. Until the other's first call, an agent cannot know that
 its list is wrong. Its labels were not looked into: it still takes opposite ones without naming the contradiction.
+
+**Left as it is.** The tester also saw that an agent which enrolled with the two addresses swapped keeps a certificate for the other's host once its list is mended. No renewal changes a host, by design.
+The agent logs what to do, and the manual's "Host names" says it too. The steps for mending a list now point there.

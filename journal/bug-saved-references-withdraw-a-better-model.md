@@ -17,7 +17,8 @@ an acknowledged import. A restored part is scored by both versions, since names 
 **Cost.** Saved files have longer names, and the listing has `false_rejects`. The catalog's format is unchanged. A picture that the line had collected before a person
 imported it counts as a catch, whatever its name.
 
-**Open.** An agent of release 2 takes restored parts for master images, as a tester showed. Nothing was tried.
+**Open.** An agent of release 2 takes restored parts for master images, as a tester showed on processes. Nothing was tried.
+`TestAnAgentOfRelease2TakesNoRestoredPartForAMasterImage` is expected to fail. It applies release 2's rule to what the other agent is sent, and runs no old program.
 
 **Not fixable.** A folder that release 2 saved says nothing of origin. On a line that no longer has those parts they are master images. The manual says to leave them out.
 `TestAPartThatRelease2SavedIsNoMasterImageOnALineThatHasLostIt` shows it.

@@ -9,6 +9,7 @@ it gave the plant a plan without the candidate, made a backup of nothing, and as
 
 **Fix.** Only a token that belongs to no plant counts, since the others can change nothing at HQ. `TestATokenThatIsNamedLikeItsPlantEndsNoEmptyHQsWaitForItsRestore` failed first.
 
-**Not done.** A token of HQ's own roles can still have a plant's name, and the history then does not tell the two apart. To refuse such names would break jobs that make them.
+**Not done.** A token of HQ's own roles can still have a plant's name, and the history then does not tell the two apart. To refuse such names would break jobs that make them, and nothing else was tried.
+`TestTheHistoryTellsAPlantFromATokenOfItsName` is expected to fail.
 
 **Cost.** None.

@@ -26,6 +26,8 @@ Each has a line in the README, and a test that is expected to fail. Models did a
 | A promotion drops the version of a node that the leader has never heard | [Not attempted](bug-loading-node-loses-its-version-at-a-promotion.md), and found by reading |
 | An often unheard line with a node that is off loses the version that it runs | What [the fix](bug-unheard-line-loses-the-version-that-it-runs.md) leaves |
 | A lagging line lets a rollout back begin in a freeze | [Not attempted](bug-lagging-line-begins-a-way-back.md) |
+| A rollback does not wait for a line that was added late in a rollout | Reported too late. [A small patch](bug-added-line-is-not-awaited.md) mends the test, and was checked no further |
+| The history does not tell a plant from a token of its name | [Not attempted](bug-token-named-like-its-plant.md) |
 | A refusing node is called silent in later rollbacks | [Not attempted](bug-refusing-node-holds-later-rollbacks.md) |
 | A plant's rollback spares a twin that was made with `--from` before it | Not attempted, and found by reading. HQ may hear of the rollback late, so it cannot tell such a twin from one that answers a false alarm |
 | The file of a forgotten rollout exits 2 | Built and dropped, as below |

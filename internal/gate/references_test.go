@@ -148,3 +148,11 @@ func TestALossOfUnderHalfOfACollectedClassWithdrawsAVersion(t *testing.T) {
 	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
 	knownissue.Expect(t, got == health.ReferencesLoss, "the outcome is %s", got)
 }
+
+// The same counts are a doubt if an earlier version caught the images.
+func TestALikelyGrossLossOnTheIncumbentsOwnCatchesHoldsTheLine(t *testing.T) {
+	var test ReferenceTest
+	images(&test, Reference{Origin: CaughtByIncumbent, Defective: true}, 73, 27, 0)
+	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
+	knownissue.Expect(t, got == health.ReferencesDoubt || got == health.ReferencesLoss, "the outcome is %s", got)
+}

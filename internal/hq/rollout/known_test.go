@@ -1,8 +1,10 @@
 package rollout
 
 import (
+	"strings"
 	"testing"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/knownissue"
 )
@@ -179,4 +181,41 @@ func TestARolloutRequiresNoPlantThatHasRolledTheVersionBack(t *testing.T) {
 		_, included = s.Targets["v2"].Lines["p2/l1"]
 	}
 	knownissue.Expect(t, !included, "the rollout waits for p2/l1, which will never take v2")
+}
+
+func TestARollbackAwaitsALineThatWasAddedAfterItsPlantsLastWave(t *testing.T) {
+	plants := func(toFirst, toSecond string) string {
+		return `plants:
+  - {id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: 2}` + toFirst + `]}
+  - {id: p2, time_zone: UTC, windows: ["Sat 02:00-06:00"], lines: [{id: l1, nodes: 2}` + toSecond + `]}
+`
+	}
+	const l3, l4 = ", {id: l3, nodes: 2}", ", {id: l4, nodes: 2}"
+	noWindows := strings.Replace(plants("", ""), `time_zone: UTC, windows: ["Sat 02:00-06:00"], `, "", 1)
+	s := commit(t, founded(t, noWindows), start(t, "version: v2\nexcept: [p1/l2]\nwaves: [{on: ['*']}]"))
+	// Each plant gets a line during the last wave, so the promotion needs their windows.
+	s = commit(t, s, ApplyFleet{File: fleetFile(t, plants(l3, l3)), Initial: "v1"})
+	s = commit(t, s, judgement(s, "v2", gate.Advance))
+	if finished := s.Rollouts["v2"].Finished; len(finished) != 1 || finished[0] != "p1" {
+		t.Fatalf("the rollout has finished in %v, want p1", finished)
+	}
+	s = commit(t, s, ApplyFleet{File: fleetFile(t, plants(l3+l4, l3)), Initial: "v1"})
+	given := s.Plan("p1").Lines[3].Candidate != nil
+	s = commit(t, s, Rollback{Version: "v2"})
+	knownissue.Expect(t, !given || awaits(s, "v2", "p1/l4"), "p1/l4 was given v2, and the rollback waits for %v", s.Withdrawn["v2"].Exposed)
+}
+
+func TestTheHistoryTellsAPlantFromATokenOfItsName(t *testing.T) {
+	author := func(s *State) string { return s.History[len(s.History)-1].By }
+	s, _, refused := founded(t, grid(2, 1)).Enact(request(token("p1", plan.Admin)))
+	distinct := true
+	if refused == nil {
+		byToken, _, tokenErr := s.Enact(Request{By: "p1", Command: publish("new")})
+		byPlant, _, plantErr := s.Enact(Request{By: "p1", Command: Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}}})
+		if tokenErr != nil || plantErr != nil {
+			t.Fatal(tokenErr, plantErr)
+		}
+		distinct = author(byToken) != author(byPlant)
+	}
+	knownissue.Expect(t, distinct, "the token's entry and the plant's have the same author")
 }

@@ -290,3 +290,14 @@ func TestAMasterImageThatAStationReplaysIsNotCollected(t *testing.T) {
 	must(t, err)
 	knownissue.Expect(t, len(set.References) == 1, "one picture is %d references", len(set.References))
 }
+
+// This runs no program of release 2. That takes a reference for a master image if its origin is Imported, whoever caught it.
+func TestAnAgentOfRelease2TakesNoRestoredPartForAMasterImage(t *testing.T) {
+	a, other := twoAgents(t)
+	saved := reference.Listed{Reference: reference.Reference{CaughtBy: "v1", Time: time.Unix(60, 5e6)}}
+	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("A"+saved.NameTag()+".png", picture("image", "x")))
+	must(t, err)
+	settle(a, other)
+	r := other.hasSet("A").References[0]
+	knownissue.Expect(t, r.Origin != reference.Imported, "the other agent is sent the catch of %s as %s", r.CaughtBy, r.Origin)
+}
