@@ -12,7 +12,8 @@ The number that a caller states proves nothing: one wrong file of five addresses
 
 **What failed.** At first any call ended any replica whose list lacked the caller. A tester of the fix, a model, restored an HQ of five on three machines, which the manual rules out but nothing refuses.
 When the old `hq/4` got its power back, all three exited, and each advised an empty data folder. A replica that only boots opens no stream, and a wrong list of three finds no majority, so neither needs the exit.
-`TestALeftOverReplicaEndsNoSmallerHQ` failed first.
+`TestALeftOverReplicaEndsNoSmallerHQ` fails with that first rule.
+The second kept the stream, so one that came before `Run` had begun ended nothing. A reader of the tests, a model, showed that with a stall. The stream is now refused, and the peer calls again.
 
 **Weighed.** The tester suggested to record the number in the identity folder. But a copy of that folder that lists only itself is how a drill on a spare machine runs, which release 2 allows and
 `TestADrillGivesPlantsNothing` uses. The two differ only in whether the others call that address.

@@ -81,6 +81,10 @@ func TestReferenceOutcomes(t *testing.T) {
 			images(r, earlier, 100, 100, 0)
 			images(r, master, 1440, 30, 30)
 		}, health.ReferencesLoss},
+		"nor do they pass a smaller loss": {func(r *ReferenceTest) {
+			images(r, earlier, 1820, 160, 18)
+			images(r, master, 1440, 30, 30)
+		}, health.ReferencesDoubt},
 		"blind to a class among earlier catches": {func(r *ReferenceTest) {
 			images(r, earlier, 1700, 0, 0)
 			images(r, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 0, 40, 0)

@@ -157,9 +157,12 @@ func (r *Replica) serveStream(w http.ResponseWriter, req *http.Request) {
 	from := pki.Peer(req.TLS).Number()
 	// Only a replica that takes part opens a stream. A longer list that is wrong finds no majority, and so needs no end.
 	if r.size() == 1 && from > 1 {
+		err := fmt.Errorf("%s is at work, and %w", names(from), errTooFew)
 		r.mu.Lock()
-		r.interrupt(fmt.Errorf("%s is at work, and %w", names(from), errTooFew))
+		r.interrupt(err)
 		r.mu.Unlock()
+		rpc.WriteError(w, rpc.Errorf(http.StatusConflict, "%v", err)) // the peer calls again, in case Run has yet to begin
+		return
 	}
 	var echoed time.Time
 	echo := func() {

@@ -106,3 +106,14 @@ func TestALineWithANodeThatIsOffKeepsTheVersionThatItTookBetweenPromotions(t *te
 	good := h.s.Fallbacks("p01/l01")
 	knownissue.Expect(t, good[plan.NewestGood].Version == "v7", "the line has the good versions %v", good)
 }
+
+func TestALaggingLineOnACandidateKeepsTheVersionThatItRanBefore(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3")
+	r := h.starts("v4")
+	// Neither v2 nor v3 loads on the nodes, which have v3 on their disks to try again.
+	lagging := health.Node{Serving: "v4", Holds: []plan.Version{"v1", "v3", "v4"}}
+	h.reports(lagging, lagging)
+	h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Pins: h.tracker.pins(h.s, r, h.now)})
+	h.wantGood("[v4 v3 v2 v1]")
+}

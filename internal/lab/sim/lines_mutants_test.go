@@ -15,7 +15,7 @@ var lineMutants = []mutant{
 	{"agents pass on that a version has loaded", "node/swap/mates.go", "return relayed || ", "return relayed && false || "},
 	{"a failed load cancels, and withdraws nothing", "hq/tracker/step.go", "gate.Cancel, fmt.Sprintf(\"%d of the wave's", "gate.RollBack, fmt.Sprintf(\"%d of the wave's"},
 	{"a line has not failed while a node may succeed", "hq/tracker/required.go", " || !failed && n.State() == health.Pending", ""},
-	{"a line pins what it runs", "hq/tracker/pins.go", "pins[line.ID] = append(pins[line.ID], n.Report.Serving)", "pins[line.ID] = append(pins[line.ID], \"\")"},
+	{"a line pins what it runs", "hq/tracker/pins.go", "needed = append(needed, n.Report.Serving)", "needed = append(needed, \"\")"},
 	{"a line pins one fallback", "hq/tracker/pins.go", "held[:min(2, len(held))]", "held[:0]"},
 	{"an unheard line loses no version", "hq/rollout/good.go", "pins[line]; known {", "pins[line]; known || true {"},
 	{"a node tries its good versions in order", "plan/fence/fallback.go", "slices.DeleteFunc(slices.Clone(good), among(h.Failed))", "good"},
