@@ -19,6 +19,8 @@ The second kept the stream, so one that came before `Run` had begun ended nothin
 `TestADrillGivesPlantsNothing` uses. The two differ only in whether the others call that address.
 
 **Open.** Until that call, or while the others are down, the replica leads alone. `TestAReplicaThatListsOnlyItselfSavesNothingWhileNoOtherReachesIt` is expected to fail.
+A further tester, a model, showed that it also leads for good if the others have restarted: they wait for it, and open no stream. The first form of the fix ended it there, but to `hq/1` they look just like the left-over replica above.
+That form was not brought back, since it could end a sound HQ, and nothing else was tried. `TestAReplicaThatListsOnlyItselfSavesNothingWhileARestartedOneWaitsForIt` is expected to fail.
 
 **Test.** `TestAReplicaEndsWhenOneThatItsListLacksCallsIt` failed first.
 

@@ -28,6 +28,7 @@ Each has a line in the README, and a test that is expected to fail. Models did a
 | A lagging line lets a rollout back begin in a freeze | [Not attempted](bug-lagging-line-begins-a-way-back.md) |
 | A rollback does not wait for a line that was added late in a rollout | Reported too late. [A small patch](bug-added-line-is-not-awaited.md) mends the test, and was checked no further |
 | The history does not tell a plant from a token of its name | [Not attempted](bug-token-named-like-its-plant.md) |
+| A promotion drops a good version that a heard line has yet to try | [Not attempted](bug-promotion-drops-an-untried-version.md) |
 | A refusing node is called silent in later rollbacks | [Not attempted](bug-refusing-node-holds-later-rollbacks.md) |
 | A plant's rollback spares a twin that was made with `--from` before it | Not attempted, and found by reading. HQ may hear of the rollback late, so it cannot tell such a twin from one that answers a false alarm |
 | The file of a forgotten rollout exits 2 | Built and dropped, as below |

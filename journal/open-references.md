@@ -14,6 +14,7 @@ Each known issue, and how far we got. The reasoning is a model's.
 | A likely gross loss on the incumbent's own catches is no doubt | [Not attempted](bug-a-likely-gross-loss-is-no-doubt.md) |
 | Other classes' labels end the doubt about one class | [Fixed for a loss of over half](bug-other-classes-clear-a-blind-model.md). Nothing was tried for the rest |
 | A replayed master image is collected beside itself | [Not attempted](bug-collected-picture-is-imported-twice.md) |
+| An agent with a wrong list clears a held version at its start | [Fixed from the other's first call on](bug-agent-with-a-wrong-list-clears-a-version.md). Nothing was tried for the time before |
 | A rollback that no disk took | [No fix is possible](bug-rollback-confirmed-on-no-disk.md): the plant then sees just what it sees after an ordinary power cut |
 
 ## A line of one node

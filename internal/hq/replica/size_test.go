@@ -60,3 +60,15 @@ func TestALeftOverReplicaEndsNoSmallerHQ(t *testing.T) {
 		c.write(leader, "goes on")
 	}
 }
+
+func TestAReplicaThatListsOnlyItselfSavesNothingWhileARestartedOneWaitsForIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.stop(c.all()...)
+	c.startWith(c.listingOnlyItself())
+	lone := c.settle()
+	c.start(2)
+	c.awaitTrouble(2, "give every replica the same list")
+	_, err := c.at(lone).Propose(c.within(patience), []byte("on one disk of three"))
+	knownissue.Expect(t, err != nil, "it has acknowledged a change after hq/2's call")
+}

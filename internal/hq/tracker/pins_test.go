@@ -117,3 +117,13 @@ func TestALaggingLineOnACandidateKeepsTheVersionThatItRanBefore(t *testing.T) {
 	h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Pins: h.tracker.pins(h.s, r, h.now)})
 	h.wantGood("[v4 v3 v2 v1]")
 }
+
+func TestAPromotionKeepsEveryVersionThatAHeardLineHasYetToTry(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2", "v3", "v4")
+	r := h.starts("v5")
+	h.serves("v1", "v1")
+	h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Pins: h.tracker.pins(h.s, r, h.now)})
+	good := h.s.Fallbacks("p01/l01")
+	knownissue.Expect(t, good[plan.NewestGood].Version == "v2", "the line has the good versions %v", good)
+}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/knownissue"
 )
 
 func (a *agent) givesNoSet(when string) {
@@ -159,4 +160,22 @@ func TestAnAgentWithReferencesIsNotTakenForOneOfRelease1(t *testing.T) {
 	settle(a)
 	a.hasSet("x")
 	a.is(Whole)
+}
+
+func TestAnAgentWithAWrongListGivesNoSetBeforeTheOthersFirstCall(t *testing.T) {
+	node := httptest.NewTLSServer(http.NotFoundHandler())
+	defer node.Close()
+	for name, others := range map[string][]string{"only itself": nil, "a node in the other's place": {node.Listener.Addr().String()}} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoAgents(t)
+			b.add("x")
+			a.Dir, a.Agents = t.TempDir(), append([]string{a.Agents[0]}, others...)
+			a.crash()
+			if len(others) > 0 {
+				settle(a)
+			}
+			set, err := a.Set(lineID, 0)
+			knownissue.Expect(t, err != nil || len(set.References) == 1, "it gives a set of %d references, and the other has one", len(set.References))
+		})
+	}
 }
