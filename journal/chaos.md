@@ -119,7 +119,7 @@ Four more runs under the race detector, kept this time, repeated the first and t
   empty replicas and one that has a past, the boot rule must wait for a person. A fault that costs a replica its disk now waits until all have joined, as it does in every other storm.
 
 With those changes one run of seed 2 and three of seed 3 passed, without the detector. The step back from v10 to v9 has not come again in five runs of seed 3, so its cause is still unknown.
-Our guess is a rollout of the older version that was cancelled while the one-slot node loaded it. A test of the rules showed that such a node did then serve it, which is mended. After that, one run of seed 2 and two of seed 3 passed with the detector. The failure was too rare for those to confirm the cause, and [the guess was only half right](bug-cancelled-way-back-is-taken-for-good.md):
+Our guess is a rollout of the older version that was cancelled while the one-slot node loaded it. A test of the rules showed that such a node did then serve it, which is mended. After that, one run of seed 2 and two of seed 3 passed with the detector. The failure was too rare for those to confirm the cause, and [the guess was only half right](bugs/cancelled-way-back-is-taken-for-good.md):
 aimed at that moment, the same breach came in half of the tries, with that fix or without.
 
 After that bug's fix the two seeds passed 20 of 20 runs, and 8 of 8 on the next day at loads of up to 300, all without the race detector. They are now in CI, one after the other.
@@ -145,5 +145,5 @@ Of seeds 2 to 23, at 25 s each on a loaded machine, three failed:
 | Seed | What it said | Cause | Now |
 |---|---|---|---|
 | 16 | A line had no serving node | A cloned node went on judging until its revocation came through, and the checks took that for its return. So its replacement had no excuse | It is stopped before the fault counts as in force. The checks are unchanged |
-| 21 | A clone could not be replaced | An HQ on empty disks reports the clone and advises `machine revoke`, but knows no machine for up to 90 minutes | [Mended later](bug-revoke-after-a-restore.md), and that pair is drawn again. Seeds 21 and 24 passed once each, with a build that forced it |
+| 21 | A clone could not be replaced | An HQ on empty disks reports the clone and advises `machine revoke`, but knows no machine for up to 90 minutes | [Mended later](bugs/revoke-after-a-restore.md), and that pair is drawn again. Seeds 21 and 24 passed once each, with a build that forced it |
 | 23 | A node "still stamps" a withdrawn version | That was its last verdict. It had lost its memory, fell back to a version whose load kills it, and in the last act nothing started it again | Killed nodes are started again in that act too |

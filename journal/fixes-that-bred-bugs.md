@@ -36,7 +36,7 @@ In a third pass, three new testers found 21 bugs, and five testers of the fixes 
 | A checker is blamed | Chaos's step back was first taken for a false alarm, and its check loosened. A tester then showed the same bug by hand | Aiming the fault, to see the breach often, before touching the check |
 
 A fourth pass went after the known issues that had had no real attempt. Three new testers found 14 other bugs, and six testers of the fixes about 28, most of them caused by a fix. All were models.
-Three fixes were undone because they did more harm than their bug: [the stand-in](bug-stand-in-is-the-incumbent.md), twice, late second looks at HQ, and a spare's bar on its name.
+Three fixes were undone because they did more harm than their bug: [the stand-in](bugs/stand-in-is-the-incumbent.md), twice, late second looks at HQ, and a spare's bar on its name.
 
 | Kind | Examples | What would have shown it |
 |---|---|---|
@@ -47,7 +47,7 @@ Three fixes were undone because they did more harm than their bug: [the stand-in
 | A fixed known issue loses its own input | Four expected failures became passing tests with other inputs. The old inputs still showed the bugs | Their second reader, who ran the old inputs |
 
 In the last pass three new testers found 13 bugs. Four testers of the fixes, all models, found 12 more, seven of them caused by a fix. Three fixes were undone, and each had been made for a mild known issue:
-[a node that was off](bug-node-that-was-off-takes-a-missed-version.md), [a second restore](bug-rollback-forgets-a-retired-node-after-a-restore.md) and [a new token in a merge](bug-merge-after-many-epochs-undoes-a-change.md).
+[a node that was off](bugs/node-that-was-off-takes-a-missed-version.md), [a second restore](bugs/rollback-forgets-a-retired-node-after-a-restore.md) and [a new token in a merge](bugs/merge-after-many-epochs-undoes-a-change.md).
 
 | Kind | Examples | What would have shown it |
 |---|---|---|

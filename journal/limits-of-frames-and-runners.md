@@ -14,9 +14,9 @@ Testers, all models, found these or argued that they have no fix. Each has a tes
   HQ could tell it, but a refusal there is no cure: after `--initial` the line has nothing else, and after `--to` it would stay on the withdrawn version. So only publishing can
   refuse in time, and it has no runner. It would have to run a stranger's code at HQ, or read PyTorch's graph with a second copy of the example runner's rules. I tried neither.
 - **Planes of classes from a runner of protocol 1.** Its reply is a list of floats, and three pixels of two planes are the same six floats as three rows of two classes.
-  Refusing such candidates [was tried](bug-segmentation-read-across-pixels.md), and stopped every rollout of rows on those runners. The argument stands.
+  Refusing such candidates [was tried](bugs/segmentation-read-across-pixels.md), and stopped every rollout of rows on those runners. The argument stands.
 - **Noise that PyTorch adds only in training.** The export keeps the operators and drops the condition, so its graph is that of a model which adds the noise on purpose.
-- **A station that names no line** [cannot tell a stranger from its own node](bug-client-keeps-a-foreign-node.md).
+- **A station that names no line** [cannot tell a stranger from its own node](bugs/client-keeps-a-foreign-node.md).
 - **An ONNX output that loses a dimension which its file states.** The binding, also at 1.38.1, cannot return such a value.
 
 **Later** the extra reply, deep frames and the version that is never a candidate were mended, wholly or for new versions. [What is open now](open-edges.md).

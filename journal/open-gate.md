@@ -2,20 +2,20 @@
 
 | Known issue | State |
 |---|---|
-| Two agents' totals differ by single labels | [An attempt, and an argument](bug-totals-give-single-labels-away.md#another-order-an-attempt-and-why-no-fix-is-whole) that no rule for cutting batches mends it whole. Batches by origin mended one of three ways |
-| Ten like labels tell each | [No fix with exact counts](bug-totals-give-single-labels-away.md#why-a-batch-of-ten-stays-open) |
-| A lab picks by verdict and sends its defects first | [Two situations give the same counts](bug-sorted-labels-withdraw-a-better-model.md) |
-| `min_recall` without second looks | [Two situations give the same counts](bug-min-recall-passes-split-lines.md) |
-| Bursts slow a proof; clocks cut a fast line's runs | [An attempt](bug-bursts-and-runs.md), which mended the first and made the second worse |
-| A line that leaves during a cut takes the plant's backlog from HQ's figures | [Mended for a cancelled rollout](bug-cancelled-widening-withdraws-an-equal-model.md). For a line, a small attempt, below. Its share of the plant's sums was not built |
-| One line's careless inspector | [On the line, two situations give the same counts](bug-false-rejects-excuse-a-blind-version.md#a-line-with-few-defects). For the plant's pooled test an attempt, below, and the same argument |
-| A restart hides a loss of records during the same cut | [Mended without the restart](bug-cancelled-widening-withdraws-an-equal-model.md). Two attempts at HQ, below. Having the agent save a run until HQ has heard it was not built |
-| A late batch of second looks | [Four attempts](bug-late-second-looks-withdraw-an-equal-model.md), each of which hid true losses from HQ's watch |
-| Corrections overstate a period's false rejects | [Totals do not say which period a correction belongs to](bug-quality-counts-negative-defects.md#corrections) |
-| Labels after 30 days | [Mended from 3 days to 30](bug-late-labels-count-for-nothing.md). An attempt at more, below. Windows on disk were not tried |
-| A new trip in the last wave strands a split line | [Mended for a repeated trip](bug-tripwire-strands-a-split-line.md). An attempt at the rest, below |
+| Two agents' totals differ by single labels | [An attempt, and an argument](bugs/totals-give-single-labels-away.md#another-order-an-attempt-and-why-no-fix-is-whole) that no rule for cutting batches mends it whole. Batches by origin mended one of three ways |
+| Ten like labels tell each | [No fix with exact counts](bugs/totals-give-single-labels-away.md#why-a-batch-of-ten-stays-open) |
+| A lab picks by verdict and sends its defects first | [Two situations give the same counts](bugs/sorted-labels-withdraw-a-better-model.md) |
+| `min_recall` without second looks | [Two situations give the same counts](bugs/min-recall-passes-split-lines.md) |
+| Bursts slow a proof; clocks cut a fast line's runs | [An attempt](bugs/bursts-and-runs.md), which mended the first and made the second worse |
+| A line that leaves during a cut takes the plant's backlog from HQ's figures | [Mended for a cancelled rollout](bugs/cancelled-widening-withdraws-an-equal-model.md). For a line, a small attempt, below. Its share of the plant's sums was not built |
+| One line's careless inspector | [On the line, two situations give the same counts](bugs/false-rejects-excuse-a-blind-version.md#a-line-with-few-defects). For the plant's pooled test an attempt, below, and the same argument |
+| A restart hides a loss of records during the same cut | [Mended without the restart](bugs/cancelled-widening-withdraws-an-equal-model.md). Two attempts at HQ, below. Having the agent save a run until HQ has heard it was not built |
+| A late batch of second looks | [Four attempts](bugs/late-second-looks-withdraw-an-equal-model.md), each of which hid true losses from HQ's watch |
+| Corrections overstate a period's false rejects | [Totals do not say which period a correction belongs to](bugs/quality-counts-negative-defects.md#corrections) |
+| Labels after 30 days | [Mended from 3 days to 30](bugs/late-labels-count-for-nothing.md). An attempt at more, below. Windows on disk were not tried |
+| A new trip in the last wave strands a split line | [Mended for a repeated trip](bugs/tripwire-strands-a-split-line.md). An attempt at the rest, below |
 | A loss of a few points on one line passes | An attempt, below |
-| Without second looks, a blind line with few defects can last a week | [Mended where the plant's other lines measure wrong labels](bug-false-rejects-excuse-a-blind-version.md#a-line-with-few-defects). Elsewhere two situations give the same counts |
+| Without second looks, a blind line with few defects can last a week | [Mended where the plant's other lines measure wrong labels](bugs/false-rejects-excuse-a-blind-version.md#a-line-with-few-defects). Elsewhere two situations give the same counts |
 | No label clears the tripwire of release 2's agents | An attempt, below |
 | Release 2's plants get their most lenient file | Two situations give the same counts, below |
 | Release 2's totals catch up within seconds | An attempt, below, under totals that catch up |
@@ -23,7 +23,7 @@
 **A few points on one line.** A scratch build asked each line's own labels to rule out a loss of 6%, not of half. On seed 62417 a line at 0.90 then passed in none of 20 runs, against 14. But an equal model
 took a median of 1,022 minutes to ship in six runs, against 226, with labs that label every reject. The target is 480. It was not kept, and small labs were not tried. Imported references stop such a line in every run.
 
-**Release 2's tripwire.** Only an agent can tell which labels are on parts from after a trip, and totals without that [promoted a blind version](bug-old-labels-clear-a-tripwire.md).
+**Release 2's tripwire.** Only an agent can tell which labels are on parts from after a trip, and totals without that [promoted a blind version](bugs/old-labels-clear-a-tripwire.md).
 A scratch build had HQ note the counts at its first sight of a trip, and take every reject among them for a caught defect that must not count. In a test of the gate, a version went blind and tripped. Then 1,500
 labelled defects from before the trip arrived, as from a node with a backlog, and the wave passed. Totals carry no time, so HQ cannot tell those from later parts. It was not kept. The wait is safe, and names the upgrade.
 
@@ -45,7 +45,7 @@ Either takes a cut's whole backlog from the watch after an ordinary restart, to 
 passed over plain corrections, with all the news that came beside them. Neither was kept.
 
 **A line that leaves during a cut.** A scratch copy booked that step like any other, now that a query takes falls out of earlier periods. The figures then lose the line's own defects instead, 650 of 800 in
-`TestALineThatLeavesOrReturnsMovesNoPeriodsFigures`, also with no cut, and the bug's own test still fails. For the watch that step is [the bug that passing over it mended](bug-departed-lines-gains-withdraw-a-model.md).
+`TestALineThatLeavesOrReturnsMovesNoPeriodsFigures`, also with no cut, and the bug's own test still fails. For the watch that step is [the bug that passing over it mended](bugs/departed-lines-gains-withdraw-a-model.md).
 From one total HQ cannot tell the line's fall from the others' rise. A whole fix would have each agent weigh every window twice, with the line and without.
 
 **One line's careless inspector, in the plant's test.** A scratch copy gave the plant at least the sum of its lines' own allowances. The plant's half of the test then passed. Without second looks, on seed 62417, stopping a plant

@@ -10,15 +10,15 @@ Each known issue, and how far we got. The reasoning is a model's.
 | A fallback that keeps machines down takes a line of two | [Tried, and undone](what-a-line-cannot-do.md): a dead mate then blocked the rollback |
 | As many crashing frames as nodes | [No fix is possible](what-a-line-cannot-do.md): the last node must take new parts. [Knowing frames by their bytes](one-frame-many-nodes.md#what-a-second-look-found) was weighed |
 | A pause that stops the boot clock | [No fix is possible](what-a-line-cannot-do.md): no clock saw it |
-| A lone spare, under agents that have never heard its line | [Mended but for that case](bug-lone-spare-takes-an-unscored-version.md), in which no running machine of the plant has the fact. HQ could record it, which we [weighed and did not build](bug-rollback-to-a-version-that-was-passed-over.md) |
-| A stand-in is the incumbent after a second crash | [Two fixes were built, and undone](bug-stand-in-is-the-incumbent.md): each bred wrong promotions |
-| A node on which the good version keeps failing compares with an older one | [Tried, and undone](bug-stand-in-is-the-incumbent.md): with no second opinion, a blind candidate served unmarked. The gate would have to keep such comparisons apart, and count them only against the candidate |
-| A version that was given up on parts is not the incumbent | To wait for its next try was [built and undone](bug-shadow-evicts-the-version-that-reads.md): a shadow takes the fallback's slot, so the frames that it cannot read got no verdict. No fact tells a passing fault from a camera's habit before that |
-| A passed-over stand-in is the incumbent | [Mended for a first failure](bug-passed-over-stand-in-is-the-incumbent.md). The rest is the bug above that was undone twice |
+| A lone spare, under agents that have never heard its line | [Mended but for that case](bugs/lone-spare-takes-an-unscored-version.md), in which no running machine of the plant has the fact. HQ could record it, which we [weighed and did not build](bugs/rollback-to-a-version-that-was-passed-over.md) |
+| A stand-in is the incumbent after a second crash | [Two fixes were built, and undone](bugs/stand-in-is-the-incumbent.md): each bred wrong promotions |
+| A node on which the good version keeps failing compares with an older one | [Tried, and undone](bugs/stand-in-is-the-incumbent.md): with no second opinion, a blind candidate served unmarked. The gate would have to keep such comparisons apart, and count them only against the candidate |
+| A version that was given up on parts is not the incumbent | To wait for its next try was [built and undone](bugs/shadow-evicts-the-version-that-reads.md): a shadow takes the fallback's slot, so the frames that it cannot read got no verdict. No fact tells a passing fault from a camera's habit before that |
+| A passed-over stand-in is the incumbent | [Mended for a first failure](bugs/passed-over-stand-in-is-the-incumbent.md). The rest is the bug above that was undone twice |
 | A stand-in's marks outlast the references' hold | Tried, and undone: see below |
-| A node that was off takes a missed version when its own is rolled back | [Built, and undone](bug-node-that-was-off-takes-a-missed-version.md): a full disk then held up a rollback |
+| A node that was off takes a missed version when its own is rolled back | [Built, and undone](bugs/node-that-was-off-takes-a-missed-version.md): a full disk then held up a rollback |
 | A plant that is cut off just before a promotion swaps in a freeze | Not attempted: see below |
-| A node in shadow answers 400 to a frame that only a mate reads | [Built, and undone](bug-shadow-node-answers-400.md): broken frames then made other parts late |
+| A node in shadow answers 400 to a frame that only a mate reads | [Built, and undone](bugs/shadow-node-answers-400.md): broken frames then made other parts late |
 | A node stops on the word of a mate that reads no frame | Not attempted: see below |
 | A frame that kills a node | Tried, and not kept: see below |
 | Agents that do not hear each other both fetch | Partly impossible, and the rest not attempted: see below |
@@ -28,12 +28,12 @@ Each known issue, and how far we got. The reasoning is a model's.
 
 A model read of this, and we showed it on processes: a plant served v2 as a candidate, was cut off and excused, and v2 was promoted 3 s later. The plant went back to v1 for want of HQ's word, returned in a freeze, and served v2.
 
-HQ [marks a promotion as missed](bug-excused-plant-changes-in-a-freeze.md#the-second-fix) only where it knows of no node on the version, and this plant's last reports were fresh. No report can show that the link will carry the next plan.
+HQ [marks a promotion as missed](bugs/excused-plant-changes-in-a-freeze.md#the-second-fix) only where it knows of no node on the version, and this plant's last reports were fresh. No report can show that the link will carry the next plan.
 A fix would mark every plant at every promotion, or have nodes ask before each move forward to a good version. The first would mark the very version that nodes serve, and the second was built once, and held up a cancel. The plant does get a version that it has served, and that has passed its gate.
 
 ## A mate that reads no frame
 
-A tester, a model, showed it on processes. A camera changed during a shadow wave, and one node of two went back to the version that read its frames. The other kept the shadow, and [sent every part on](bug-shadow-node-answers-400.md).
+A tester, a model, showed it on processes. A camera changed during a shadow wave, and one node of two went back to the version that read its frames. The other kept the shadow, and [sent every part on](bugs/shadow-node-answers-400.md).
 The first then got SIGTERM, and ended at once: 120 of 400 parts had no verdict.
 
 We weighed two rules, and built neither. If ten parts without a verdict made a node no cover, a line that reads nothing could swap no one-slot node, and a standby that gets only broken frames would keep its mate from ever stopping.
@@ -69,7 +69,7 @@ A model once saw `rollback --wait` time out for a node that had left the version
 The command exited 3, and it, `status` and `plant status` all named the node with "cannot write to its disk". It exited 0 once the writes went on.
 
 That is no bug: the node's disk still has the version as good, and the manual says that it may not confirm. `TestANodeWhoseWriteHangsLeavesAVersionAndSaysWhyItDoesNotConfirm` holds it.
-A disk that returns errors is [treated more leniently](bug-rollback-confirmed-on-no-disk.md). We did not extend that, since every disk that is merely slow would then confirm a rollback that a power cut can take from it.
+A disk that returns errors is [treated more leniently](bugs/rollback-confirmed-on-no-disk.md). We did not extend that, since every disk that is merely slow would then confirm a rollback that a power cut can take from it.
 
 ## Two agents that both fetch
 

@@ -26,7 +26,7 @@ Only this design was built. On paper we took another a long way: agents would no
 It needs no fact from HQ. But a plant skips epochs, so a range is only known once every agent has vouched for it. It took a flag for unbroken
 memory, another for the present run, and a confirmation from HQ, and still named a gap for ever after both agents were wiped with every node intact.
 
-The price: if both agents and a node's two folders all go back to an orderly stop, nothing shows it. HQ's witness used to, if it had heard from the plant in between. A smaller one [has come back](bug-trace-is-whole-after-images.md).
+The price: if both agents and a node's two folders all go back to an orderly stop, nothing shows it. HQ's witness used to, if it had heard from the plant in between. A smaller one [has come back](bugs/trace-is-whole-after-images.md).
 
 ## First epochs stay
 

@@ -1,7 +1,7 @@
 # What a line cannot do
 
 We went through the faults of nodes and lines for which testers, who were models, saw no fix. One argument fell: a node cannot tell a restart from a
-shutdown, but it can tell [whether parts arrive](bug-last-node-quits-with-no-mate-back.md). These stand.
+shutdown, but it can tell [whether parts arrive](bugs/last-node-quits-with-no-mate-back.md). These stand.
 
 | Fault | Why |
 |---|---|

@@ -31,7 +31,7 @@ type Options struct {
 	// Set it wherever the station knows its line. Without it, a node of another line that has taken over an address
 	// judges the parts while it alone answers, and no part gets a verdict while the two lines tie: 279 of 400 had none
 	// in one trial of that. The gain with it set was not measured. It is off by default because the client cannot know
-	// the name, and requiring it would break every station that gives none. See journal/bug-client-keeps-a-foreign-node.md.
+	// the name, and requiring it would break every station that gives none. See journal/bugs/client-keeps-a-foreign-node.md.
 	Line string
 	// Deadline is the time within which a verdict is wanted; 80 ms by default. Hedges and retries are paced to fit it.
 	Deadline time.Duration

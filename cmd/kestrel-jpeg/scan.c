@@ -2,7 +2,7 @@
 
 // A transfer that breaks off leaves zeros, a fill byte or an earlier frame's bytes in the buffer, and libjpeg makes rows of
 // them without a word. A frame is broken only if it has codes that no encoder writes. Spare bytes make it doubtful and prove
-// nothing: some cameras write spare rows or any bytes after whole pictures (journal/bug-broken-jpegs-are-judged.md).
+// nothing: some cameras write spare rows or any bytes after whole pictures (journal/bugs/broken-jpegs-are-judged.md).
 
 #include "scan.h"
 

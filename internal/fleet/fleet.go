@@ -64,7 +64,7 @@ type Site struct {
 	// Classes names the kinds of defect that the plant's labels may give. No other name leaves the plant.
 	// HQ then pools each class over all plants, where each would otherwise test it alone; that gain was not measured.
 	// It is empty because a label's text must not leave unasked. List the names once the labs agree on them.
-	// See journal/one-detector.md and journal/bug-unlisted-class-holds-nothing.md.
+	// See journal/one-detector.md and journal/bugs/unlisted-class-holds-nothing.md.
 	Classes []string `json:"classes,omitempty"`
 	// Calendar says when waves may begin in the plant.
 	// Windows keep swaps to the hours in which someone can watch them; no gain was measured. There are none by default,
@@ -98,7 +98,7 @@ type Node struct {
 	// Maintenance marks a node that no gate waits for and no swap counts on.
 	// It keeps a machine that is away from holding up rollouts; no gain was measured. It is off because HQ then takes
 	// the node's silence for proof that it judges nothing. Set it after switching the machine off.
-	// See journal/bug-rollback-leaves-out-maintenance.md.
+	// See journal/bugs/rollback-leaves-out-maintenance.md.
 	Maintenance bool `json:"maintenance,omitempty"`
 }
 

@@ -10,7 +10,7 @@ type Criteria struct {
 	MaxRecallDrop      *float64      `json:"max_recall_drop,omitempty"`
 	// MinRecall is a floor that does not depend on the incumbent, so it also stops a version that is as bad as that.
 	// It is off because a few wrong labels on audited passes make a recall of 0.98 look like 0.55, and hold a sound version.
-	// Set it where plants give second looks. See journal/lines-in-doubt.md and journal/bug-min-recall-passes-split-lines.md.
+	// Set it where plants give second looks. See journal/lines-in-doubt.md and journal/bugs/min-recall-passes-split-lines.md.
 	MinRecall          *float64 `json:"min_recall,omitempty"`
 	MaxFalseRejectRate *float64 `json:"max_false_reject_rate,omitempty"`
 	MaxLateFraction    *float64 `json:"max_late_fraction,omitempty"`

@@ -28,7 +28,7 @@ const (
 	Strict Decoder = "strict"
 	// Turbo is Strict, but judges doubtful files, and clips where a filter overshoots a deep frame's range. It takes JPEGs
 	// with any spare bytes. It is not the default because it also takes many whose transfer broke off, which can pass a
-	// defect. Name it only for a camera whose whole frames Strict refuses. See journal/bug-broken-jpegs-are-judged.md.
+	// defect. Name it only for a camera whose whole frames Strict refuses. See journal/bugs/broken-jpegs-are-judged.md.
 	Turbo Decoder = "libjpeg-turbo"
 	// Go reads PNG and JPEG with Go's own packages. It has no Filter, Crop, Letterbox, ResizeTo, Bits or Raw.
 	// It needs no helper, and keeps the pixels of a version that was gated on it. It is not the default because it is up to
