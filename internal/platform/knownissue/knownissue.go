@@ -1,4 +1,4 @@
-// Package knownissue marks a test as expected to fail, because it shows a bug in the README's known issues.
+// Package knownissue marks a test as expected to fail, because it shows a bug in docs/known-issues.md.
 package knownissue
 
 import "fmt"
@@ -16,7 +16,7 @@ func Expect(t T, right bool, format string, args ...any) {
 	t.Helper()
 	seen := fmt.Sprintf(format, args...)
 	if right {
-		t.Fatalf("the known issue did not show (%s): if it is fixed, assert that here, and delete its line in the README", seen)
+		t.Fatalf("the known issue did not show (%s): if it is fixed, assert that here, and delete its line in docs/known-issues.md", seen)
 		return
 	}
 	t.Skipf("known issue: %s", seen)

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestTheREADMEListsExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
+func TestThePageListsExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 	root := os.DirFS("../../..")
 	var marked []string
 	err := fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
@@ -24,20 +24,19 @@ func TestTheREADMEListsExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 		}
 		return err
 	})
-	readme, readErr := fs.ReadFile(root, "README.md")
+	page, readErr := fs.ReadFile(root, "docs/known-issues.md")
 	if err != nil || readErr != nil {
 		t.Fatal(err, readErr)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(section, -1)
+	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1)
 	for _, name := range marked {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s is expected to fail, and has no line among the README's known issues", name)
+			t.Errorf("%s is expected to fail, and has no line in docs/known-issues.md", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(marked, name) {
-			t.Errorf("the README's known issues name %s, which is not expected to fail", name)
+			t.Errorf("docs/known-issues.md names %s, which is not expected to fail", name)
 		}
 	}
 }
