@@ -19,6 +19,7 @@ type Report struct {
 	Nodes      []Node       `json:"nodes,omitempty"`
 	Groups     []Group      `json:"groups,omitempty"`
 	Tallies    []Tally      `json:"tallies,omitempty"`
+	Sums       []Sum        `json:"sums,omitempty"`
 	References []References `json:"references,omitempty"`
 	Locals     plan.Locals  `json:"locals,omitempty"`
 }

@@ -54,6 +54,13 @@ type Plan struct {
 	Rollouts []Rollout `json:"rollouts,omitempty"`
 	// Withdrawn lists every version that HQ has ever rolled back.
 	Withdrawn []Version `json:"withdrawn,omitempty"`
+	// Withdrawals has the files of those versions, so that each node can tell by itself what else has them.
+	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
+	// Holds lists the holds that HQ knows to stand in the plant, and Lifted the last that it has lifted of each scope.
+	Holds  []Hold `json:"holds,omitempty"`
+	Lifted []Hold `json:"lifted,omitempty"`
+	// Agents names the plant's site agents.
+	Agents []string `json:"agents,omitempty"`
 	// Locals lists the plant's own rollbacks and tripwires that HQ has heard of and that still stand, for a plant that
 	// has lost its disks.
 	Locals Locals `json:"locals,omitempty"`
@@ -108,6 +115,9 @@ type KeyID string
 // Line is a line's roster and the versions that it may run.
 type Line struct {
 	fleet.Line
+	// Tracks has an entry for each of the line's model names. The fields below it say the same of the default name as
+	// release 3 reads it.
+	Tracks    []Track    `json:"tracks,omitempty"`
 	Candidate *Candidate `json:"candidate,omitempty"`
 	// Good lists the good versions that HQ has not withdrawn, newest first.
 	Good []Release `json:"good"`
@@ -125,6 +135,8 @@ type Release struct {
 	// It is 1 for a version given to a line that had no good one, so that a running rollout still counts as newer.
 	// Promotion leaves it unchanged.
 	Since Epoch `json:"since"`
+	// Taken says that the line has served it on HQ's word, or that a person has chosen it for the line. Otherwise it has only passed.
+	Taken bool `json:"taken,omitempty"`
 	// Unwatched says that it is not compared with the version before it: its rollout turned that off, or a rollback chose it.
 	Unwatched bool `json:"unwatched,omitempty"`
 	// SentBack says that the line's counts never withdraw it. Of a good version it says that the line went back to it from

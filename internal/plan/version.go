@@ -46,6 +46,10 @@ type Model struct {
 	// Index covers the list of chunks, so that each chunk can be verified before the rest has arrived.
 	Index Digest `json:"index"`
 	Size  int64  `json:"size"`
+	// Name is the model name that the version belongs to.
+	Name fleet.ModelName `json:"name,omitempty"`
+	// Generation is how many withdrawals of these files HQ knew when the version was published.
+	Generation int `json:"generation,omitempty"`
 }
 
 // Item is a version with its bytes. The zero Item is none.
