@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,8 @@ func (a *app) qualityCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "quality [VERSION]",
 		Short: "Show recall and false rejects over time",
-		Long: `Shows each version's recall and false rejects beside those of the version before it, during its rollout and after.
+		Long: `Shows each version's audited recall, during its rollout and after, and compares it with the version before on the
+defects that either caught, and on false rejects.
 --csv and -o json give the counts and 95% intervals too. Older periods are longer.`,
 		Example: `  kestrel quality v2 --every 1h
   kestrel quality v2 --by plant --every all
@@ -76,11 +78,29 @@ func drawQuality(p *page, rows []api.Quality, byClass bool) {
 		}
 		return words.Percent(i.Value)
 	}
-	table := [][]span{header("VERSION", "STAGE", "FROM", "FOR", "WHERE", "CLASS", "DEFECTS", "RECALL", "BEFORE", "FALSE REJECTS", "BEFORE")}
-	for _, r := range rows {
-		table = append(table, cells(r.Version, r.Stage, localTime(r.From), words.Duration(r.To.Sub(r.From).Round(time.Minute)), r.Scope, cmp.Or(r.Class, "all"),
-			fmt.Sprintf("%.0f", r.Defects), rate(r.Recall), rate(r.OldRecall), rate(r.FalseRejects), rate(r.OldFalseRejects)))
+	// Audits do not tell classes apart.
+	audited := func(text string) string {
+		if byClass {
+			return ""
+		}
+		return text
 	}
+	table := [][]span{header("VERSION", "STAGE", "FROM", "FOR", "WHERE", "CLASS", audited("AUDITED RECALL"), "DEFECTS", "OF CAUGHT", "BEFORE", "FALSE REJECTS", "BEFORE")}
+	for _, r := range rows {
+		recall := "no audits"
+		if r.AuditedRecall != nil {
+			recall = rate(r.AuditedRecall)
+		}
+		table = append(table, cells(r.Version, r.Stage, localTime(r.From), words.Duration(r.To.Sub(r.From).Round(time.Minute)), r.Scope, cmp.Or(r.Class, "all"),
+			audited(recall), fmt.Sprintf("%.0f", r.Defects), rate(r.Recall), rate(r.OldRecall), rate(r.FalseRejects), rate(r.OldFalseRejects)))
+	}
+	switch {
+	case byClass:
+		p.line(wary.of("Audited recall is not kept by class. These figures leave out the defects that both versions miss."))
+	case !slices.ContainsFunc(rows, func(r api.Quality) bool { return r.AuditedRecall != nil }):
+		p.line(wary.of("%s", words.NoAudits))
+	}
+	p.gap()
 	p.table("", table)
 	p.gap()
 	p.line(faint.of("BEFORE is the version before, on the same parts. %s", words.QualityCaveat))

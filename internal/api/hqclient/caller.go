@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
@@ -46,12 +45,7 @@ func (c *Client) ApproveWave(ctx context.Context, v plan.Version, wave int, o ap
 
 // ResumeAs lets a paused rollout go on.
 func (c *Client) ResumeAs(ctx context.Context, v plan.Version, req api.ResumeRequest) (api.Result, error) {
-	result, err := c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/"+string(Resume), req)
-	if err != nil && strings.Contains(err.Error(), "seen_seq: unexpected property") {
-		// A leader of release 2 has no such check, and has changed nothing.
-		return c.Steer(ctx, Resume, v, req.Options)
-	}
-	return result, err
+	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/"+string(Resume), req)
 }
 
 type requestIDKey struct{}

@@ -106,7 +106,7 @@ const pathBackup = "/v1/backup"
 
 // BackupSaved tells HQ that what Backup gave is on disk. Only then does it count as taken.
 func (c *Client) BackupSaved(ctx context.Context) error {
-	return c.race(ctx, request{method: http.MethodPost, path: pathBackup + "/saved"}).failure(http.StatusNotFound) // an older HQ has counted it
+	return c.race(ctx, request{method: http.MethodPost, path: pathBackup + "/saved"}).err
 }
 
 // download tries the next replica only while nothing has been written.

@@ -26,6 +26,8 @@ type chart struct {
 	Title, Better string
 	Rates, Times  []tick
 	Columns       []column
+	// Empty is shown in the place of a chart without columns.
+	Empty string
 }
 
 // column has no levels for a period without labels, and so leaves a gap.
@@ -42,13 +44,12 @@ func chartsOf(rows []api.Quality) (stages []stageCharts) {
 		if len(own) == 0 {
 			continue
 		}
-		charts := []chart{newChart("Recall", "higher", own, func(r api.Quality) (_, _ *gate.Interval) { return r.Recall, r.OldRecall })}
-		audited := newChart("Audited recall", "higher", own, func(r api.Quality) (_, _ *gate.Interval) { return r.AuditedRecall, nil })
-		if len(charts[0].Columns) == 0 && len(audited.Columns) > 0 {
-			charts[0] = audited // no node gives a second opinion
-		}
+		charts := []chart{newChart("Recall of caught", "higher", own, func(r api.Quality) (_, _ *gate.Interval) { return r.Recall, r.OldRecall })}
 		if own[0].Class == "" {
-			charts = append(charts, newChart("False rejects", "lower", own, func(r api.Quality) (_, _ *gate.Interval) { return r.FalseRejects, r.OldFalseRejects }))
+			audited := newChart("Audited recall", "higher", own, func(r api.Quality) (_, _ *gate.Interval) { return r.AuditedRecall, nil })
+			audited.Empty = words.NoAudits
+			falseRejects := newChart("False rejects", "lower", own, func(r api.Quality) (_, _ *gate.Interval) { return r.FalseRejects, r.OldFalseRejects })
+			charts = []chart{audited, charts[0], falseRejects}
 		}
 		stages = append(stages, stageCharts{own[0].Version, stage, charts})
 	}
@@ -56,7 +57,7 @@ func chartsOf(rows []api.Quality) (stages []stageCharts) {
 }
 
 func newChart(title, better string, rows []api.Quality, pick func(api.Quality) (newer, older *gate.Interval)) chart {
-	c := chart{Title: title, Better: better}
+	c := chart{Title: title, Better: better, Empty: "No labels bear on it yet."}
 	low, high := span(rows, pick)
 	if low > high {
 		return c

@@ -20,5 +20,9 @@ func Unwatched(u api.Unwatched) string {
 }
 
 // QualityCaveat says what the figures over time do and do not show.
-const QualityCaveat = "Recall is a share of the labelled defects that either version rejected, so defects that both miss are not in it. " +
-	"Every label is taken at its word. A count belongs to the time at which it reached HQ. Where there is no figure, nothing is known."
+const QualityCaveat = "Audited recall is the share of all defects that the version stopped, as labels on passed parts show it. " +
+	"Recall of caught counts only defects that either version rejected, so it stays high when both are blind. " +
+	"Every label is taken at its word, and a few good passes labelled defective lower audited recall a lot. A count belongs to the time at which it reached HQ. Where there is no figure, nothing is known."
+
+// NoAudits stands in for an audited recall.
+const NoAudits = "There is no audited recall, so nobody knows how many defects escape. It needs labels on a random sample of passed parts."
