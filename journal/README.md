@@ -1,0 +1,138 @@
+# Journal
+
+Each entry is one design decision: the problem, the options with their numbers, what failed, and the choice. Entries are not rewritten when the design moves on,
+so [the manual](../README.md#documentation) has today's rules and figures. [bugs/](bugs) has one file for each bug, named after its symptom.
+
+## HQ
+
+- [Raft, and a boot rule for disks that go back in time](raft-and-boot-rule.md)
+- [HQ's log holds decided results](decided-results.md)
+- [The election timeout is 300 ms, and followers campaign in turn](election-timeout.md)
+- [Sending every call to all replicas](racing-the-replicas.md)
+- [Telling that HQ is behind its plants](histories.md)
+- [What outlives a restore](what-outlives-a-restore.md)
+- [Drills and backups that harm nothing](drills-and-backups.md)
+- [Following the recovery manual](following-the-manual.md)
+- [What HQ cannot do](limits-of-hq.md)
+
+## Rollouts and rollbacks
+
+- [One signed order in place of three mechanisms](stop-orders.md)
+- [Nodes fall back before the plan reaches them](retreat-before-the-plan.md)
+- [What a superseded plan may do](superseded-plans.md)
+- [A wave begins in each plant in its own window](change-windows.md)
+- [Which lines a model is for](product-tags.md)
+- [Knowing which lines can run a model](knowing-the-runners.md)
+- [One account of the fleet](one-account.md)
+- [The report on a rollback, and a release from the browser](report-on-a-rollback.md)
+- [What HQ cannot know about people and silent nodes](limits-of-rollbacks-and-two-people.md)
+- [Open faults of rollouts and rollbacks](open-fleet.md)
+
+## Nodes and lines
+
+- [Both site agents do the whole job](two-active-agents.md)
+- [One node of a line tries a version first](one-node-first.md)
+- [Good is a fact about one line](pinned-versions.md)
+- [Restarting a fleet at once](taking-turns-to-stop.md)
+- [Starting a cut-off plant without its agents](cold-start.md)
+- [Slow is not gone](slow-is-not-gone.md)
+- [What a line cannot do](what-a-line-cannot-do.md)
+- [What is still open on nodes and lines](open-line.md)
+
+## The gate
+
+- [A paired betting test with strata](paired-test.md)
+- [One detector, for labels that may be wrong](one-detector.md)
+- [Evidence from everywhere](evidence-from-everywhere.md)
+- [Accounting for every line](lines-in-doubt.md)
+- [Weighting labels within windows of production](production-windows.md)
+- [Runs of identical defects](runs-of-defects.md)
+- [Ten labels that were worth six](ten-labels-worth-six.md)
+- [Pooling the plants after promotion](watch-after-promotion.md)
+- [A comparison has an end](ending-comparisons.md)
+- [Lateness that is not the model's](lateness-on-the-node.md)
+- [What the gate's fixes cost, against release 2](what-the-gates-fixes-cost.md)
+- [The gate's open bugs, and what was tried](open-gate.md)
+
+## References
+
+- [Keeping references](keeping-references.md)
+- [Who scores a line's references, and who keeps the answers](scoring-references.md)
+- [Judging a line on its references](judging-references.md)
+- [Finding time for references between live parts](references-between-parts.md)
+- [What is still open on references](open-references.md)
+
+## Records and labels
+
+- [Counting at the agents](counting-at-the-agents.md)
+- [The index of parts](index-tables.md)
+- [When records are deleted](deleting-records.md)
+- [What a trace can vouch for](vouching.md)
+- [A trace joins all agents, and HQ is the witness of their disks](forgotten-disks.md)
+- [Which gaps concern a version](first-epochs.md)
+- [Labels for ids that are used again](reused-ids.md)
+- [One rule for ids](one-rule-for-ids.md)
+- [Which column of a lab's file is the label](label-files.md)
+- [What is open in records and labels](open-records.md)
+
+## Frames, runners and stations
+
+- [The pixels of training, in time](camera-frames.md)
+- [Where a version's decoder is recorded](recorded-decoder.md)
+- [Each real model runs in a child process](model-child-process.md)
+- [A loaded model must not change with its disk](weights-in-memory.md)
+- [Telling that a model is still being copied](unfinished-models.md)
+- [How much work may wait for a model](overloaded-models.md)
+- [One frame must not take a line](one-frame-many-nodes.md)
+- [How a station fails over](station-failover.md)
+- [gRPC on the camera port](grpc.md)
+- [Faults of frames and runners that are left](limits-of-frames-and-runners.md)
+- [What is open in frames, runners and clients, and why](open-edges.md)
+
+## Delivery and networks
+
+- [Who fetches from whom](relay-tree.md)
+- [Moving models as verified chunks](chunk-transfer.md)
+- [Fixed or content-defined chunks](chunking.md)
+- [Sources in order](source-order.md)
+- [Filling a link that loses packets](lossy-links.md)
+- [Links with round trips of seconds](slow-links.md)
+- [Connections that a firewall has forgotten](forgotten-connections.md)
+
+## Identity and access
+
+- [A machine is its key](enrolment.md)
+- [Two machines under one name](cloned-machines.md)
+- [A spare node without HQ](spares.md)
+- [Sessions that need no provider](sign-on.md)
+- [Two people, when one of them makes the tokens](two-people.md)
+
+## Pages, alarms and other systems
+
+- [The control room is a client of the API, and polls](control-room.md)
+- [A plant's pages for its quality engineers](plant-pages.md)
+- [Buttons that act once](acting-once.md)
+- [Webhooks without a queue](webhooks.md)
+- [Registries, uploads and chat](registries-and-chat.md)
+- [Which YAML parser](yaml-parser.md)
+
+## Speed and scale
+
+- [The baseline](baseline.md)
+- [Cheap messages within a plant](cheap-messages.md)
+- [What metrics cost](metrics-cost.md)
+- [What the safety work cost the rollback](rollback-on-shared-cores.md)
+- [What the round's fixes cost a rollback](what-the-fixes-cost.md)
+- [Thirty thousand nodes](thirty-thousand-nodes.md)
+- [The leader at 30,000 and 100,000 nodes](the-leader-at-scale.md)
+- [Separate machines, and real power loss](separate-machines.md)
+
+## Testing
+
+- [Simulating the rules in virtual time](simulation.md)
+- [Chaos on real processes](chaos.md)
+- [The lab's network and processes](lab-network.md)
+- [The end-to-end tests run three labs for each core](labs-side-by-side.md)
+- [Tests that failed on a busy machine](failures-under-load.md)
+- [One part that timed out, and failed CI](one-part-that-timed-out.md)
+- [Fixes that bred bugs](fixes-that-bred-bugs.md)
