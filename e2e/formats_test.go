@@ -52,12 +52,12 @@ type upgraded struct {
 // checkWhole starts HQ and the agents each alone at first, so that neither can learn from another role what it has lost.
 func (u upgraded) checkWhole() {
 	u.boot("hq")
-	u.recalls("history", "models", "epoch")
+	u.recalls("history", "models", "epoch", "tokens")
 	u.awaitModels()
 	u.kill("hq")
 
 	u.boot("p01/site")
-	u.recalls("plant", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5")
+	u.recalls("plant", "references", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5")
 	// A part's first label stands, so each opposite one shows that the agents still hold it.
 	saved := decode[part.Saved](u.inPlant("p01", 0, "labels", filepath.Join(u.kept, "opposite-labels.csv"), "-o", "json"))
 	if saved.Saved == 0 || saved.Contradicted != saved.Saved {
@@ -148,11 +148,13 @@ func upgradeFrom(t *testing.T, path string) upgraded {
 // questions returns the commands whose answers an archive keeps.
 func (r *rig) questions() map[string][]string {
 	all := map[string][]string{
-		"history":  {"history", "--limit", "0"},
-		"models":   {"model", "list"},
-		"epoch":    {"status"},
-		"evidence": {"rollout", "explain", "v5"},
-		"plant":    {"plant", "status", "--config", r.PlantConfig("p01")},
+		"history":    {"history", "--limit", "0"},
+		"models":     {"model", "list"},
+		"epoch":      {"status"},
+		"tokens":     {"token", "list"},
+		"references": {"plant", "references", "list", "--imported", "--line", "l01", "--config", r.PlantConfig("p01")},
+		"evidence":   {"rollout", "explain", "v5"},
+		"plant":      {"plant", "status", "--config", r.PlantConfig("p01")},
 	}
 	for _, version := range keptVersions {
 		all["trace-"+string(version)] = []string{"plant", "trace", string(version), "--config", r.PlantConfig("p01")}
@@ -167,7 +169,7 @@ func lasting(answer any) any {
 		return answer
 	}
 	kept := map[string]any{}
-	for _, name := range []string{"epoch", "withdrawn", "local_decisions", "audit", "parts", "evidence", "whole", "judged", "labelled"} {
+	for _, name := range []string{"epoch", "withdrawn", "local_decisions", "audit", "parts", "evidence", "whole", "judged", "labelled", "references"} {
 		if value, ok := fields[name]; ok {
 			kept[name] = lasting(value)
 		}
@@ -192,6 +194,9 @@ func (u upgraded) recalls(questions ...string) {
 	for _, question := range questions {
 		u.step("compare %s", question)
 		text, err := os.ReadFile(filepath.Join(u.kept, "answers", question+".json"))
+		if errors.Is(err, os.ErrNotExist) && (question == "tokens" || question == "references") {
+			continue // the first three archives were not asked
+		}
 		must(u.t, err)
 		was := lasting(decode[any](output{t: u.t, stdout: string(text)}))
 		u.await(func() error { return covers(question, was, u.ask(question)) })

@@ -17,25 +17,27 @@ import (
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/ui"
 )
 
-var newRelease = flag.Int("write-release", 0, "keep this build's folders as testdata/release-N, which must not exist")
+var newRelease = flag.String("write-release", "", "keep this build's folders as testdata/release-N, which must not exist")
 
 // keptFleet has the longest retention. Its LAN keeps a machine that recalls an old address from calling outside the lab.
-const keptFleet = "plants: [{id: p01, retention: 3650d, lines: [{id: l01, nodes: 2}]}]\n" + withLAN
+const keptFleet = "classes: [crack, pore]\nplants: [{id: p01, retention: 3650d, lines: [{id: l01, nodes: 2}]}]\n" + withLAN
 
 // keptModel is the size of the models in an archive.
 const keptModel = 2000
 
 func TestWriteTheFoldersOfARelease(t *testing.T) {
-	if *newRelease == 0 {
+	if *newRelease == "" {
 		t.Skip("this runs once a release, with -write-release N")
 	}
-	dir := filepath.Join("testdata", fmt.Sprintf("release-%d", *newRelease))
+	dir := filepath.Join("testdata", "release-"+*newRelease)
 	if _, err := os.Stat(dir); err == nil {
 		t.Fatalf("%s exists, and is never replaced: give the next number", dir)
 	}
 	r := up(t, setup{fleet: keptFleet, size: keptModel})
+	r.makeOddments()
 	r.makeHistory()
 
 	stage := t.TempDir()
@@ -44,7 +46,11 @@ func TestWriteTheFoldersOfARelease(t *testing.T) {
 	keep("opposite-labels.csv", r.cameras.oppositeLabels("v5"))
 	r.run("hq", "backup", filepath.Join(stage, "backup.tar"))
 	for name, args := range r.questions() {
-		keep(filepath.Join("answers", name+".json"), r.run(append(args, "-o", "json")...).stdout)
+		status := 0
+		if name == "trace-v1" {
+			status = 3 // the replaced node took its last records along
+		}
+		keep(filepath.Join("answers", name+".json"), r.exits(status, append(args, "-o", "json")...).stdout)
 	}
 	for _, path := range []string{r.OperatorConfig(), r.PlantConfig("p01")} {
 		operator, err := config.LoadOperator(path)
@@ -52,6 +58,11 @@ func TestWriteTheFoldersOfARelease(t *testing.T) {
 		keep(filepath.Base(path)+".token", operator.Token)
 	}
 	must(t, os.CopyFS(filepath.Join(stage, "models"), os.DirFS(filepath.Join(r.Dir(), "models"))))
+	r.cut("p01")
+	r.await(func() error {
+		_, err := os.Stat(filepath.Join(r.config("p01/site/1").Data, "cut-off.json"))
+		return err
+	})
 	for _, name := range keptMachines {
 		r.stopCleanly(name)
 		c := r.config(name)
@@ -69,6 +80,28 @@ func TestWriteTheFoldersOfARelease(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(dir, archiveName), archive.Bytes(), 0o644))
 }
 
+// makeOddments leaves a revoked token, a spare in the place of a node, and a browser's ended session.
+func (r *rig) makeOddments() {
+	r.t.Helper()
+	r.token("former", plan.Operator)
+	r.run("token", "revoke", "former")
+	join := r.token("spares", plan.JoinNode, "--plant", "p01")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.cut("p01")
+	r.spareJoins("p01/l01/n1", join)
+	r.heal("p01")
+	r.awaitHistory("with a spare")
+	r.await(func() error {
+		if r.identity("p01/l01/n1").Provisional() {
+			return errors.New("the spare has no certificate from HQ")
+		}
+		return nil
+	})
+	r.awaitWhole()
+	signOuts := ui.OpenSignOutFile(filepath.Join(r.config("p01/site/1").Identity, "sign-outs.json"))
+	must(r.t, signOuts.SignOut(r.t.Context(), ui.Session{Name: "lab at p01/site/1", Expires: 1}))
+}
+
 // makeHistory leaves v2 good, v3 withdrawn by HQ, v4 withdrawn by the plant and v5 running, with labels and no traffic.
 func (r *rig) makeHistory() {
 	r.t.Helper()
@@ -81,7 +114,11 @@ func (r *rig) makeHistory() {
 	try("v2", quickGate)
 	r.run("rollout", "wait", "v2")
 	try("v3", heldGate)
-	r.rollBackAndWait("v3", "--reason", "it misses cracks")
+	r.freeze("hq/1", "hq/2")
+	r.exits(3, "rollback", "v3", "--reason", "it misses cracks")
+	r.thaw("hq/1", "hq/2")
+	r.awaitRollout("v3", api.RolledBack, 1)
+	r.rollBackAndWait("v3")
 	try("v4", heldGate)
 	r.inPlant("p01", 0, "rollback", "v4", "--reason", "scrap is up")
 	r.awaitRollout("v4", api.Paused, 1, "p01")
@@ -89,6 +126,8 @@ func (r *rig) makeHistory() {
 	r.run("hq", "rotate-key", "--reason", "yearly")
 	try("v5", heldGate)
 	must(r.t, r.cameras.stop())
+	r.references(0, "add", folderOf(r.t, map[string]string{"a.png": shade(1), "b.png": shade(2)}), "--defective", "--class", "crack")
+	r.references(0, "add", folderOf(r.t, map[string]string{"c.png": shade(3)}), "--good")
 	r.awaitWhole()
 
 	// A trace collects the nodes' last records. Their counts must reach HQ before its answers are kept.
