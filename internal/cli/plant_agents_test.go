@@ -107,7 +107,7 @@ func TestTheQueueOfASplitPlantHasTheLinesOfBothSides(t *testing.T) {
 	kestrel(t, "plant", "queue", "--line", "l02").want(t, exitDone, "B-1")
 }
 
-// An agent of release 2 calls no queue partial, nor does one that has yet to miss the other.
+// An agent that has yet to miss the other calls no queue partial.
 func TestTheQueueHasBothSidesAlthoughItsAgentDoesNotKnowOfTheSplit(t *testing.T) {
 	far := part.Queue{Parts: []part.Queued{{Part: "B-1", Line: "l02"}}, Partial: true}
 	pretend(t, pki.AgentName("p01", 1), agentWith(api.SiteStatus{Epoch: 7}, answering(part.Queue{})), withoutStatus(answering(far)))
@@ -128,10 +128,10 @@ func TestAPartialQueueIsCompletedOrSaysSo(t *testing.T) {
 		exit   int
 		want   string
 	}{
-		"two sides":           {[]http.HandlerFunc{agentOf(true, "old", "A1", "A2"), agentOf(true, "old", "B1", "B2")}, exitDone, "old A1 B1 A2"},
-		"one is of release 2": {[]http.HandlerFunc{agentOf(true, "A1"), agentOf(false, "B1")}, exitDone, "A1 B1"},
-		"the other is off":    {[]http.HandlerFunc{agentOf(true, "A1"), nil}, exitUnknown, "A1"},
-		"the other not named": {[]http.HandlerFunc{agentOf(true, "A1")}, exitUnknown, "A1"},
+		"two sides":            {[]http.HandlerFunc{agentOf(true, "old", "A1", "A2"), agentOf(true, "old", "B1", "B2")}, exitDone, "old A1 B1 A2"},
+		"one is not aware yet": {[]http.HandlerFunc{agentOf(true, "A1"), agentOf(false, "B1")}, exitDone, "A1 B1"},
+		"the other is off":     {[]http.HandlerFunc{agentOf(true, "A1"), nil}, exitUnknown, "A1"},
+		"the other not named":  {[]http.HandlerFunc{agentOf(true, "A1")}, exitUnknown, "A1"},
 	} {
 		c.agents[0] = agentWith(api.SiteStatus{Epoch: 7}, c.agents[0])
 		pretend(t, pki.AgentName("p01", 1), c.agents...)

@@ -56,7 +56,7 @@ It exits with status 3 if a site agent that does not answer may have more.`,
 	return cmd
 }
 
-// completeQueue mixes the queues of all agents, if all give theirs. It takes none for the whole, since release 2 marks none as partial.
+// completeQueue mixes the queues of all agents, if all give theirs. It takes none for the whole, since an agent may not know of the split yet.
 func (c *plantClient) completeQueue(ctx context.Context, path string, first part.Queue) part.Queue {
 	ctx, cancel := context.WithTimeout(ctx, isolatedHedge)
 	defer cancel()

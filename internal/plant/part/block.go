@@ -177,7 +177,7 @@ func (r *reader) fail() {
 func (r *reader) header() Header {
 	r.format = r.number()
 	if r.format > blockFormat {
-		r.buf, r.err = nil, fmt.Errorf("part records have format %d, and this release reads only %d: run a newer kestrel, or to trace at agents of release 1, theirs", r.format, blockFormat)
+		r.buf, r.err = nil, fmt.Errorf("part records have format %d, and this release reads only %d: run a newer kestrel", r.format, blockFormat)
 	}
 	h := Header{Node: fleet.NodeID(r.bytes()), Boot: r.number(), Seq: r.number(), Previous: r.number()}
 	flags := r.number()

@@ -16,7 +16,7 @@ type Account struct {
 	Gaps  []Gap          `json:"gaps"`
 	// Withdrawn has the versions that the agent knows to be rolled back.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
-	// Witnessed says that the agent has looked in its records for the starts of nodes that HQ keeps. Release 2 does not.
+	// Witnessed says that the agent has looked in its records for the starts of nodes that HQ keeps.
 	Witnessed bool `json:"witnessed,omitempty"`
 }
 

@@ -80,7 +80,7 @@ func TestAnAgentThatKnowsNothingOfANodeDoesNotHideItsGap(t *testing.T) {
 	}
 }
 
-// Only an upgraded agent hears from HQ that the plant was put back. One of release 2 vouches for the records of its image.
+// Only HQ can tell an agent that the plant was put back. One that has not heard it vouches for the records of its image.
 func TestAnAgentOfRelease2DoesNotHideThatThePlantWasPutBack(t *testing.T) {
 	old := Account{Nodes: []fleet.NodeID{"a"}, At: time.Unix(100, 0)}
 	upgraded := old

@@ -89,7 +89,7 @@ func (t *traceReader) readJSON(into any) error {
 		return err
 	}
 	if err := json.Unmarshal(t.frame, into); err != nil {
-		return fmt.Errorf("cannot read the trace; is the site agent of an earlier release? %w", err)
+		return fmt.Errorf("cannot read the trace: %w", err)
 	}
 	return nil
 }

@@ -19,9 +19,6 @@ const (
 
 // readClock learns a node's clock from a shipment that arrived at the given time. It needs the turn.
 func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time) {
-	if s.Uptime == 0 { // a node of the first release does not say
-		return
-	}
 	l.behind[node] = beyondSlack(arrived.Sub(s.Sent))
 	l.origins[node] = s.Sent.Add(-clock.Now())
 	now := l.Now()

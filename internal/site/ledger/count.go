@@ -118,7 +118,9 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
 	line, joiner := l.state.line(h.Node.Line()), l.joiner(h.Node.Line())
 	behind := l.clockError(h.Node, h.Boot, coverage.PointOf(h)).Behind
 	l.noteRefill(h.Sealed.Add(behind))
-	l.state.countVerdicts(h.Node.Line(), records, behind)
+	if !l.state.InServices.Has(h) {
+		l.state.countVerdicts(h.Node.Line(), records, behind)
+	}
 	for i := range records {
 		r := &records[i]
 		if r.Version != "" && (i == 0 || r.Version != records[i-1].Version) {

@@ -116,7 +116,7 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 	}
 }
 
-func catalogueOf(a *machine) string { return filepath.Join(a.dir, "index/0000000000.v5") }
+func catalogueOf(a *machine) string { return filepath.Join(a.dir, "index/0000000000.v6") }
 
 func TestCountsSurvive(t *testing.T) {
 	t.Parallel()

@@ -228,60 +228,6 @@ func TestAnOldReadingOfANodesClockDatesNoLabel(t *testing.T) {
 	p.expect(10, 0, 0, a)
 }
 
-// Agent b is given Monday's correction as release 2 copies it: without the number that comes from its key.
-// corrections call ten parts defective, and have no key.
-func corrections(received time.Time) []part.Label {
-	return changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.Correction, l.Received = true, received.UnixMilli() })
-}
-
-// correctedDuringAnUpgrade returns a plant whose first agent took corrections with the key "monday". The second copied
-// them under release 2, and has been upgraded since.
-func correctedDuringAnUpgrade(t *testing.T) (p *plant, a, b *machine) {
-	p = newPlant(t, 2, 1)
-	a, b = p.agents[0], p.agents[1]
-	p.judge(0, 10)
-	p.exchange()
-	keyless := corrections(time.Now())
-	keyed := slices.Clone(keyless)
-	markSending(keyed, "monday")
-	p.inTurn(a, func(upgraded *Ledger) { // with both turns, so that neither copies the other's first
-		p.inTurn(b, func(old *Ledger) {
-			p.check(upgraded.addLabels(keyed))
-			p.check(old.addLabels(keyless))
-			old.state.Pulled[a.addr] = positions{Index: upgraded.state.Name, Labels: upgraded.labels.End()}
-		})
-	})
-	p.exchange()
-	return p, a, b
-}
-
-func TestACorrectionsKeyOutlivesTheOnlyUpgradedAgentThatHadIt(t *testing.T) {
-	t.Parallel()
-	p, a, b := correctedDuringAnUpgrade(t)
-	p.correct(b, "tuesday", allGood(10))
-	p.exchange()
-	p.wipe(a)
-	p.start(a)
-	p.exchange()
-	p.expect(10, 10, 0, a, b)
-	p.correct(b, "monday", allDefective(0, 10, time.Time{}))
-	p.exchange()
-	p.expect(10, 10, 0, a, b)
-}
-
-func TestALateCopyOfACorrectionThatRelease2IndexedUndoesNoLaterOne(t *testing.T) {
-	t.Parallel()
-	p, a, b := correctedDuringAnUpgrade(t)
-	p.expect(10, 10, 10, a, b)
-	p.correct(b, "tuesday", allGood(10))
-	p.exchange()
-	p.expect(10, 10, 0, a, b)
-	p.correct(b, "monday", allDefective(0, 10, time.Time{}))
-	p.exchange()
-	p.await("both agents to keep Tuesday's correction", func() bool { return total(a).Defective == 0 && total(b).Defective == 0 })
-	p.expect(10, 10, 0, a, b)
-}
-
 func TestALateCopyOfACorrectionUndoesNoneOfManyLaterOnes(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)

@@ -157,7 +157,7 @@ func (h *history) hasLostHeld(v plan.Version) bool {
 	return h.Expired[v] == part.Gap{Cause: part.Expired} && !h.isReleased(v)
 }
 
-// copyHeld takes blocks from another agent's hold of the version. An agent of an earlier release does not name that.
+// copyHeld takes blocks from another agent's hold of the version.
 func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 	var news, dropped, logged [][]byte
 	for _, block := range blocks {

@@ -91,24 +91,6 @@ func TestAPlantThatIsPutBackWhileItIsCutOffNamesTheGap(t *testing.T) {
 	knownissue.Expect(t, len(gaps) > 0, "the trace has %d of 180 parts, and the gaps %v", len(ids), gaps)
 }
 
-// Release 2 drops the key, so until b's upgrade only a's disk has it.
-func TestACorrectionsKeyOutlivesAnAgentThatIsLostBeforeTheOthersUpgrade(t *testing.T) {
-	t.Parallel()
-	p := newPlant(t, 2, 1)
-	a, b := p.agents[0], p.agents[1]
-	p.judge(0, 10)
-	p.exchange()
-	p.wipe(a)
-	p.inTurn(b, func(old *Ledger) { p.check(old.addLabels(corrections(time.Now()))) })
-	p.start(a)
-	p.correct(b, "tuesday", allGood(10))
-	p.exchange()
-	p.expect(10, 10, 0, a, b)
-	p.correct(b, "monday", allDefective(0, 10, time.Time{}))
-	p.exchange()
-	knownissue.Expect(t, total(b).Defective == 0, "the late copy has undone %d of Tuesday's corrections", total(b).Defective)
-}
-
 // A collected reference outlives its part's record, and hears of labels only through Labelled.
 func TestACorrectionReachesAReferenceThatIsOlderThanTheRetention(t *testing.T) {
 	t.Parallel()

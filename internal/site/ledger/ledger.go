@@ -152,6 +152,7 @@ func Open(o Options) (*Ledger, error) {
 	if err := errors.Join(l.openHolds(), l.loadHistory()); err != nil {
 		return nil, err
 	}
+	l.state.takeOverEarlierIndex(o.Dir)
 	l.publishReleases()
 	l.neverCopied.Store(l.history.NeverCopied && len(l.peers) > 0)
 	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made

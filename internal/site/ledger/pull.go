@@ -35,8 +35,6 @@ type positions struct {
 	Labels  seglog.Position                  `json:"labels"`
 	Records seglog.Position                  `json:"records"`
 	Holds   map[plan.Version]seglog.Position `json:"holds,omitempty"`
-	// Keyed says that the labels so far have come with their Sending. Release 2 drops both.
-	Keyed bool `json:"keyed,omitempty"`
 }
 
 type pullRequest struct {
@@ -120,31 +118,12 @@ type puller struct {
 	revision uint64
 	// heldLosses is the ledger's count when the other agent's holds were last asked for from their start.
 	heldLosses int
-	// keysTo is how far pullKeys has come.
-	keysTo seglog.Position
 }
 
 func (p *puller) ask(ctx context.Context, req pullRequest) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	return rpc.Call[page](ctx, p.Client, p.peer, pathPull, req)
-}
-
-// pullKeys reads the other agent's labels once more after an upgrade, for the keys of its corrections. It takes no other
-// label: release 2 indexed those without their time, so each would be stored twice.
-func (p *puller) pullKeys(ctx context.Context, req pullRequest) error {
-	req.From.Labels = p.keysTo
-	for {
-		got, err := p.ask(ctx, req)
-		if err != nil {
-			return err
-		}
-		keyed := slices.DeleteFunc(got.Labels, func(l part.Label) bool { return l.Sending == 0 })
-		if err := p.withTurn(ctx, func() error { return p.addLabels(keyed) }); err != nil || !got.More {
-			return err
-		}
-		req.From, p.keysTo = got.Next, got.Next.Labels
-	}
 }
 
 // pull returns once it has caught up, or has failed.
@@ -164,13 +143,7 @@ func (p *puller) pull(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if !req.From.Keyed && req.From.Labels != (seglog.Position{}) {
-			err = p.pullKeys(ctx, req)
-		}
-		var got page
-		if err == nil {
-			got, err = p.ask(ctx, req)
-		}
+		got, err := p.ask(ctx, req)
 		if err != nil {
 			slog.Debug("pull records and labels", "agent", p.peer, "error", err)
 			p.freshness.unanswered(p.peer)
@@ -226,7 +199,6 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, _ 
 		if err := p.addLabels(got.Labels); err != nil || run != p.run { // a rebuilt index asks for everything again
 			return err
 		}
-		got.Next.Keyed = true
 		p.state.Pulled[p.peer], p.revision, more = got.Next, got.Revision, got.More
 		// An agent that has just started may lack anything that is still to come, unless that was copied from itself.
 		p.freshness.pulled(p.peer, more, news || p.freshness.isStarting(p.peer) && !got.NeverCopied)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/durable"
 )
 
 func TestServedCountsWhatATraceWouldListAndNamesOnlyThePlansLines(t *testing.T) {
@@ -109,4 +111,25 @@ func TestAVersionThatCameAlreadyWithdrawnIsReportedToo(t *testing.T) {
 	p.await("a tally of v9", func() bool {
 		return slices.ContainsFunc(a.ledger.Tallies(), func(t health.Tally) bool { return t.Withdrawn && t.Version == "v9" })
 	})
+}
+
+func TestWhatAVersionServedOutlivesTheRebuildAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 100)
+	p.settle(a)
+	p.runFor(a, 8*day)
+	p.judge(100, 200)
+	p.settle(a)
+	p.setPlan(withdrawV2)
+	p.retireInOrder(p.nodes[0])
+	p.awaitServed(a, 180, true)
+	a.stop()
+	var catalogue map[string]json.RawMessage
+	p.check(durable.Load(catalogueOf(a), 6, &catalogue))
+	p.check(os.Remove(catalogueOf(a)))
+	p.check(durable.Save(filepath.Join(a.dir, indexName, "0000000000.v5"), 5, catalogue))
+	p.start(a)
+	p.awaitServed(a, 180, true)
 }

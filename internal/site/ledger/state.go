@@ -43,6 +43,8 @@ type state struct {
 	Lines  map[fleet.LineID]*lineState      `json:"lines"`
 	// Services has what each version has done, for the report on its rollback.
 	Services map[plan.Version]*service `json:"services,omitempty"`
+	// InServices has the blocks that an earlier release had counted in Services, until the index has been rebuilt.
+	InServices coverage.Map `json:"in_services,omitempty"`
 	// RecountedAt is when the index last learnt of blocks that expired before it could count them. RefillMark is drawn anew for
 	// each block or label from before then. A count would tell HQ of single parts.
 	RecountedAt time.Time `json:"recounted_at,omitzero"`
@@ -103,9 +105,10 @@ func (l *Ledger) load(ctx context.Context) error {
 		l.lostRecords, l.lostLabels = false, false
 	}
 	// This comes last, since a restored backup can have blocks that had been dropped.
-	if l.state.Stored.Merge(l.history.Dropped) {
+	if l.state.Stored.Merge(l.history.Dropped) && (l.state.InServices == nil || l.state.InServices.Merge(l.history.Dropped)) {
 		l.noteUncounted()
 	}
+	l.state.InServices = nil
 	return nil
 }
 
@@ -125,6 +128,9 @@ func (l *Ledger) readCheckpoint() error {
 		saved.Name = rand.Uint64()
 		if l.state.Ended != nil { // damage does not start the retention again
 			saved.Age, saved.Ended, saved.Cuts = l.state.Age, l.state.Ended, l.state.Cuts
+		}
+		if l.state.InServices != nil && l.state.Name == 0 {
+			saved.Services, saved.InServices = l.state.Services, l.state.InServices
 		}
 	} else if err := json.Unmarshal(data, &saved); err != nil {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)

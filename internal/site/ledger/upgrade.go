@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -42,6 +43,29 @@ func (h *history) takeOverFirstRelease(dir string) {
 	for _, node := range old.Nodes {
 		if old.Replaced && node.Origin != nil && !old.Oldest.IsZero() && node.Origin.To.After(old.Oldest) {
 			h.Forgotten = max(h.Forgotten, node.Origin.Before)
+		}
+	}
+}
+
+// takeOverEarlierIndex keeps what a rebuild could not find in the logs, if the index is of release 2 or 3: how old the
+// files are, and what each version did in the records that have expired.
+func (s *state) takeOverEarlierIndex(dir string) {
+	for _, format := range []int{5, 4} {
+		var catalogue struct {
+			Checkpoint struct {
+				Stored   coverage.Map              `json:"stored"`
+				Services map[plan.Version]*service `json:"services"`
+				Age      time.Duration             `json:"age"`
+				Ended    map[string]time.Duration  `json:"ended"`
+			} `json:"checkpoint"`
+		}
+		err := durable.Load(filepath.Join(dir, indexName, fmt.Sprintf("0000000000.v%d", format)), format, &catalogue)
+		if old := catalogue.Checkpoint; err == nil && old.Ended != nil {
+			s.Age, s.Ended, s.Cuts = old.Age, old.Ended, map[string]cut{}
+			if old.Services != nil {
+				s.Services, s.InServices = old.Services, old.Stored
+			}
+			return
 		}
 	}
 }

@@ -18,10 +18,8 @@ import (
 )
 
 const (
-	// format is the catalogue's, and covers the caller's values and checkpoint too. Those of tableFormat are still valid,
-	// and the tables have not changed since. An index that is older than that is dropped.
-	format      = 5
-	tableFormat = 4
+	// format covers the caller's values and checkpoint too. An index of an earlier one is dropped.
+	format = 6
 	// File 0 is the catalogue, and the others are tables.
 	nameLayout = "%010d.v%d"
 )
@@ -58,21 +56,7 @@ func New(dir string) (*Index, error) {
 }
 
 func (x *Index) path(number int) string {
-	return filepath.Join(x.dir, fmt.Sprintf(nameLayout, number, tableFormat))
-}
-
-func (x *Index) cataloguePath(format int) string {
-	return filepath.Join(x.dir, fmt.Sprintf(nameLayout, 0, format))
-}
-
-// lastSave returns the path of the newest catalogue that is valid, or else today's.
-func (x *Index) lastSave() string {
-	for f := format; f >= tableFormat; f-- {
-		if _, err := os.Stat(x.cataloguePath(f)); !errors.Is(err, fs.ErrNotExist) {
-			return x.cataloguePath(f)
-		}
-	}
-	return x.cataloguePath(format)
+	return filepath.Join(x.dir, fmt.Sprintf(nameLayout, number, format))
 }
 
 func (x *Index) list() (paths []string, _ error) {
@@ -93,7 +77,7 @@ func (x *Index) list() (paths []string, _ error) {
 
 // Exists reports whether the folder has a save that this release reads.
 func (x *Index) Exists() bool {
-	_, err := os.Stat(x.lastSave())
+	_, err := os.Stat(x.path(0))
 	return err == nil
 }
 
@@ -106,15 +90,11 @@ func (x *Index) Load() (checkpoint []byte, err error) {
 		return nil, err
 	}
 	var saved catalogue
-	last := x.lastSave()
-	if err := durable.Load(last, format, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.Load(x.path(0), format, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	x.Last = saved.Last
-	used := []string{last}
-	if last != x.cataloguePath(format) {
-		x.replaced = []string{last}
-	}
+	used := []string{x.path(0)}
 	for _, t := range saved.Tables {
 		if err := t.open(x.path(t.Number)); err != nil {
 			return nil, err
@@ -172,7 +152,7 @@ func (x *Index) Save(checkpoint []byte) error {
 	}
 	saved := x.catalogue
 	saved.Checkpoint = checkpoint
-	if err := durable.Save(x.cataloguePath(format), format, saved); err != nil {
+	if err := durable.Save(x.path(0), format, saved); err != nil {
 		return err
 	}
 	replaced := x.replaced

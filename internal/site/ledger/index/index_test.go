@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"testing"
 	"time"
-
-	"kestrel/internal/platform/durable"
 )
 
 const week = 7 * 24 * time.Hour
@@ -192,30 +190,11 @@ func TestACrashWithinASaveKeepsAllOfItOrNone(t *testing.T) {
 			check(os.WriteFile(crashed.path(table.Number), c.written(must(os.ReadFile(s.path(table.Number)))), 0o600))
 		}
 		if c.save == 2 {
-			check(os.WriteFile(crashed.cataloguePath(format), must(os.ReadFile(s.cataloguePath(format))), 0o600))
+			check(os.WriteFile(crashed.path(0), must(os.ReadFile(s.path(0))), 0o600))
 		}
 		checkpoint := string(must(crashed.Load()))
 		if files, _ := crashed.onDisk(); checkpoint != fmt.Sprint(c.save) || crashed.mark(0) != c.save || crashed.mark(fanIn-1) != 1 || files != c.files {
 			t.Errorf("%s: got the checkpoint %s, the marks %d and %d, and %d files", name, checkpoint, crashed.mark(0), crashed.mark(fanIn-1), files)
 		}
-	}
-}
-
-// Release 2 refuses a folder that has a file of a format above 4, and would misread today's values.
-func TestAnIndexOfFormat4OpensWholeAndItsFirstSaveKeepsRelease2Out(t *testing.T) {
-	s := newShelf(t)
-	s.put(1, 7)
-	check(s.flush())
-	old := s.catalogue
-	old.Checkpoint = []byte("42")
-	check(durable.Save(filepath.Join(s.dir, "0000000000.v4"), 4, old))
-	for _, want := range []string{"0000000000.v4", "0000000000.v5"} {
-		if checkpoint := must(s.Load()); !s.Exists() || string(checkpoint) != "42" || string(must(s.Get("1"))) != "7" {
-			t.Fatalf("from %s: the checkpoint is %q, and the value %q", want, checkpoint, must(s.Get("1")))
-		}
-		if got := must(filepath.Glob(filepath.Join(s.dir, "0000000000.*"))); len(got) != 1 || filepath.Base(got[0]) != want {
-			t.Fatalf("the catalogues are %v, want %s", got, want)
-		}
-		check(s.Save(old.Checkpoint))
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"kestrel/internal/gate"
-	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
 )
 
@@ -35,10 +33,9 @@ func (e *entry) encode() []byte {
 	buf := appendNumbers(make([]byte, 0, 32), int64(flags(e.reused, len(e.waiting) > 0))|int64(len(e.parts))<<2)
 	for i := range e.parts {
 		p := &e.parts[i]
-		bits := flags(p.shadow, p.late, p.failed, p.incumbentLate, p.lapped, p.otherJudged != 0, p.marked, p.undrawn, p.dropped != 0)<<4 | uint64(p.candidate)<<2 | uint64(p.incumbent)
+		bits := flags(p.lapped, p.otherJudged != 0, p.dropped != 0)
 		buf = appendNumbers(buf, int64(bits), int64(p.Views), p.at, p.first-p.at, p.last-p.at, p.judged-p.at)
-		buf = appendNumbers(buf, int64(p.epoch), int64(p.Rollout), int64(p.wave), int64(p.weight))
-		buf = appendLabels(appendText(buf, string(p.Candidate)), p.labels)
+		buf = appendLabels(p.encode(buf), p.labels)
 		if p.otherJudged != 0 {
 			buf = appendNumbers(buf, p.otherJudged)
 		}
@@ -107,7 +104,7 @@ func decode(value []byte) (e entry, _ error) {
 	if head&2 != 0 {
 		e.waiting = r.labels()
 	}
-	if e.reused && len(r.buf) > 0 {
+	if e.reused {
 		e.first = r.number()
 		e.again = e.first + r.number()
 	}
@@ -119,17 +116,13 @@ func decode(value []byte) (e entry, _ error) {
 
 func (r *reader) part() (p Part) {
 	bits := r.number()
-	p.incumbent, p.candidate = gate.Opinion(bits&3), gate.Opinion(bits>>2&3)
-	p.shadow, p.late, p.failed, p.incumbentLate = bits&16 != 0, bits&32 != 0, bits&64 != 0, bits&128 != 0
 	p.Views, p.at = int(r.number()), r.number()
 	p.first, p.last, p.judged = p.at+r.number(), p.at+r.number(), p.at+r.number()
-	p.epoch, p.Rollout, p.wave, p.weight = plan.Epoch(r.number()), plan.Epoch(r.number()), int(r.number()), uint32(r.number())
-	p.Candidate, p.labels = plan.Version(r.text()), r.labels()
-	p.lapped, p.marked, p.undrawn = bits&256 != 0, bits&1024 != 0, bits&2048 != 0
-	if bits&512 != 0 {
+	p.judgement, p.labels, p.lapped = r.judgement(), r.labels(), bits&1 != 0
+	if bits&2 != 0 {
 		p.otherJudged = r.number()
 	}
-	if bits&4096 != 0 {
+	if bits&4 != 0 {
 		p.dropped = int(r.number())
 	}
 	return p

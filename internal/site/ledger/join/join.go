@@ -64,7 +64,6 @@ type entry struct {
 	waiting []label
 	reused  bool
 	// first is when the earliest part of a reused id was judged, by its node's clock, and again the soonest that any other began.
-	// Both stay zero if an earlier release saw the id come again.
 	first, again int64
 }
 

@@ -80,35 +80,6 @@ func TestViewsAndLabelsFindTheirPartsInAnyOrder(t *testing.T) {
 	})
 }
 
-func TestVersionsAreComparedOnlyOnViewsThatBothSaw(t *testing.T) {
-	alone := func(reject bool) part.Record { r := paired("A", start, reject, false); r.Skipped = true; return r }
-	kept := func(reject bool) part.Record {
-		return part.Record{ID: "A", Time: start, Epoch: 5, Version: "v1", Reject: reject, Rollout: 5, Wave: 1}
-	}
-	for name, test := range map[string]struct {
-		views                [2]part.Record
-		candidate, incumbent gate.Opinion
-	}{
-		"one view is not compared":  {[2]part.Record{alone(true), paired("A", start, false, true)}, gate.Pass, gate.Reject},
-		"only that one is rejected": {[2]part.Record{alone(true), paired("A", start, false, false)}, gate.Reject, gate.NoOpinion},
-		"no view is":                {[2]part.Record{alone(true), alone(false)}, gate.Reject, gate.NoOpinion},
-		"the incumbent's node":      {[2]part.Record{alone(false), kept(true)}, gate.NoOpinion, gate.Reject},
-		"the candidate's node":      {[2]part.Record{alone(true), kept(false)}, gate.Reject, gate.NoOpinion},
-	} {
-		for first := range 2 {
-			c := newCounted()
-			for i := range 2 {
-				if _, err := c.Judge(&test.views[(first+i)%2], 0); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if want := (gate.Observation{Line: c.ID, Wave: 1, Candidate: test.candidate, Incumbent: test.incumbent}); len(c.parts) != 1 || c.parts[want] != 1 {
-				t.Errorf("%s: got %v", name, c.parts)
-			}
-		}
-	}
-}
-
 func TestAStationThatSendsOneIDStillHasItsPartsCounted(t *testing.T) {
 	c, overruns := newCounted(), 0
 	for n := range 200 {

@@ -1,0 +1,110 @@
+package join
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel/internal/gate"
+	"kestrel/internal/plant/part"
+)
+
+func TestAPartThatAnotherCameraRejectsIsNoMiss(t *testing.T) {
+	passed := paired("A", start, false, false)
+	for name, rejected := range map[string]part.Record{
+		"a node that is not in shadow":       {ID: "A", Time: start, Epoch: 5, Version: "v1", Reject: true, Rollout: 5, Wave: 1},
+		"a one-slot node, after a promotion": {ID: "A", Time: start, Epoch: 5, Version: "v2", Reject: true},
+	} {
+		for _, views := range [][]part.Record{{passed, rejected}, {rejected, passed}} {
+			c := newCounted()
+			for _, view := range views {
+				if _, err := c.Judge(&view, 0); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for o := range c.parts {
+				if o.Candidate == gate.Pass {
+					t.Errorf("%s: the part counts as %+v", name, o)
+				}
+			}
+		}
+	}
+}
+
+// The first camera's views all go to the incumbent's half.
+func TestBothHalvesOfASplitLineGetTheirShareOfGoodParts(t *testing.T) {
+	c := newCounted()
+	for n := range 1000 {
+		first := part.Record{ID: fmt.Sprint("A-", n), Time: start, Epoch: 5, Version: "v1", Rollout: 5, Wave: 1}
+		second := first
+		second.Time, second.Version, second.Candidate = start.Add(time.Second), "v2", part.VerdictSide
+		for _, view := range []part.Record{first, second} {
+			if _, err := c.Judge(&view, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if n := c.parts[gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.Pass}]; n < 450 || n > 550 {
+		t.Errorf("the candidate's half has %d of 1000 parts", n)
+	}
+}
+
+func TestAPartIsUnmarkedOnlyIfASampleLeftOutAllOfItsViews(t *testing.T) {
+	type view struct {
+		marked bool
+		weight uint32
+	}
+	for name, c := range map[string]struct {
+		views    []view
+		unmarked bool
+		weight   float64
+	}{
+		"no sample":            {[]view{{true, 0}}, false, 0},
+		"drawn":                {[]view{{true, 8}}, false, 8},
+		"left out":             {[]view{{false, 8}, {false, 0}}, true, 0},
+		"left out, then drawn": {[]view{{false, 8}, {true, 4}}, false, 4},
+		"sure, then left out":  {[]view{{true, 0}, {false, 8}}, false, 0},
+	} {
+		line := newCounted()
+		for _, v := range c.views {
+			r := paired("a", start, false, true)
+			r.Reinspect, r.Weight = v.marked, v.weight
+			if _, err := line.Judge(&r, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		want := gate.Observation{Line: line.ID, Wave: 1, Candidate: gate.Pass, Incumbent: gate.Reject, Unmarked: c.unmarked, Weight: c.weight}
+		if len(line.parts) != 1 || line.parts[want] != 1 {
+			t.Errorf("%s: the gate has %+v", name, line.parts)
+		}
+	}
+}
+
+func TestVersionsAreComparedOnlyOnViewsThatBothSaw(t *testing.T) {
+	alone := func(reject bool) part.Record { r := paired("A", start, reject, false); r.Skipped = true; return r }
+	kept := func(reject bool) part.Record {
+		return part.Record{ID: "A", Time: start, Epoch: 5, Version: "v1", Reject: reject, Rollout: 5, Wave: 1}
+	}
+	for name, test := range map[string]struct {
+		views                [2]part.Record
+		candidate, incumbent gate.Opinion
+	}{
+		"one view is not compared":  {[2]part.Record{alone(true), paired("A", start, false, true)}, gate.Pass, gate.Reject},
+		"only that one is rejected": {[2]part.Record{alone(true), paired("A", start, false, false)}, gate.Reject, gate.NoOpinion},
+		"no view is":                {[2]part.Record{alone(true), alone(false)}, gate.Reject, gate.NoOpinion},
+		"the incumbent's node":      {[2]part.Record{alone(false), kept(true)}, gate.NoOpinion, gate.Reject},
+		"the candidate's node":      {[2]part.Record{alone(true), kept(false)}, gate.Reject, gate.NoOpinion},
+	} {
+		for first := range 2 {
+			c := newCounted()
+			for i := range 2 {
+				if _, err := c.Judge(&test.views[(first+i)%2], 0); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if want := (gate.Observation{Line: c.ID, Wave: 1, Candidate: test.candidate, Incumbent: test.incumbent}); len(c.parts) != 1 || c.parts[want] != 1 {
+				t.Errorf("%s: got %v", name, c.parts)
+			}
+		}
+	}
+}
