@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
 func TestSilenceLimit(t *testing.T) {
@@ -123,5 +124,17 @@ func TestBootsTellACloneFromARestart(t *testing.T) {
 				t.Errorf("%s: message %d says cloned is %t", name, i, got)
 			}
 		}
+	}
+}
+
+func TestANodeConfirmsARollbackByItsOwnWordWhateverItsEpoch(t *testing.T) {
+	saying := func(epoch plan.Epoch, withdrawn ...plan.Version) *Node {
+		return &Node{Evidence: Evidence{Report: health.Node{ID: "p01/l01/n1", Epoch: epoch, Serving: "v1", Withdrawn: append([]plan.Version{}, withdrawn...)}}}
+	}
+	if saying(9000).Left("v2", 8) {
+		t.Error("a plan of another history, with a higher epoch, has confirmed the rollback")
+	}
+	if n := saying(3, "v1", "v2"); !n.Left("v2", 8) || n.Left("v1", 2) {
+		t.Error("it must confirm each rollback that it has saved, but that of the version which it serves")
 	}
 }

@@ -3,6 +3,7 @@ package account
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/internal/api"
@@ -59,11 +60,15 @@ func (n *Node) State() health.State {
 // Serves reports whether the node is known to stamp its verdicts with the version now.
 func (n *Node) Serves(v plan.Version) bool { return n.Known() && n.Report.Serving == v }
 
-// Left reports whether the node is off for good a version that was withdrawn at the epoch. Age does not matter, since no
-// node goes back on a withdrawal. One whose disk has failed relies on another disk of its plant to remember that.
+// Left reports whether the node says that it is off for good a version that was withdrawn at the epoch. Age does not matter,
+// since no node goes back on a withdrawal. One whose disk has failed relies on another disk of its plant to remember that.
 func (n *Node) Left(v plan.Version, withdrawn plan.Epoch) bool {
-	saved := max(n.Report.Epoch, min(n.Report.Unsaved, n.PlantSaved))
-	return n.Report.ID != "" && !n.Cloned && saved >= withdrawn && n.Report.Serving != v
+	r := &n.Report
+	saved := max(r.Epoch, min(r.Unsaved, n.PlantSaved)) >= withdrawn
+	if r.Withdrawn != nil { // release 3 gives only its epoch
+		saved = slices.Contains(r.Withdrawn, v) && (r.Unsaved == 0 || saved)
+	}
+	return r.ID != "" && !n.Cloned && saved && r.Serving != v
 }
 
 // CopiedSince reports whether the node's key came from another machine at or after the epoch. That machine may be cut off

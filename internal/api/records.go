@@ -41,6 +41,8 @@ type ModelRecord struct {
 	By        string       `json:"by"`
 	// From is the version whose bytes this one repeats.
 	From plan.Version `json:"from,omitempty"`
+	// Generation is that of plan.Files. Records from before release 4 have none.
+	Generation int `json:"generation,omitempty"`
 	// SameFolderAs is a version with the same weights, from before publishing recorded a decoder. Only records from
 	// before Needs.FolderDigests have it.
 	SameFolderAs plan.Version `json:"same_folder_as,omitempty"`

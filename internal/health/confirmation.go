@@ -32,6 +32,8 @@ type Confirmation struct {
 	WantPlan bool `json:"want_plan,omitempty"`
 	// Withdrawn lists every version that HQ has rolled back, while it can give the plant no plan.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
+	// Withdrawals has their files, which the plant may have under names that HQ does not know.
+	Withdrawals plan.Withdrawals `json:"withdrawals,omitempty"`
 }
 
 // Record tells an agent what it cannot know of the nodes that it has not heard since its start.

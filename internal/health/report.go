@@ -109,6 +109,9 @@ type Node struct {
 	Cloned bool `json:"cloned,omitempty"`
 	// Unsaved is the epoch of a plan that the node obeys from memory, because its disk takes no write.
 	Unsaved plan.Epoch `json:"unsaved,omitempty"`
+	// Withdrawn lists the versions that the node will never begin to serve: it has saved their withdrawal, or obeys it
+	// from memory if Unsaved is set. It is nil only from a node or through an agent of release 3.
+	Withdrawn []plan.Version `json:"withdrawn,omitzero"`
 	// CopiedAt is the epoch at which the node's key came from another machine, which may still be running, or zero.
 	CopiedAt plan.Epoch `json:"copied_at,omitempty"`
 	Build    Build      `json:"build,omitempty"`

@@ -168,3 +168,14 @@ func readFile(dir string, f file, read func(io.Reader) error) error {
 	}
 	return err
 }
+
+// Largest returns the hash of the largest file besides the named one, or zero if there is none.
+func (u *Upload) Largest(besides string) plan.Digest {
+	var largest file
+	for _, f := range u.m.files {
+		if f.Path != besides && f.Size > largest.Size {
+			largest = f
+		}
+	}
+	return largest.Hash
+}

@@ -27,12 +27,25 @@ type Decision struct {
 	Request string `json:"request,omitempty"`
 	// Claimed is the unverified address, if any, of the sign-on with which that request was made.
 	Claimed string `json:"claimed,omitempty"`
-	// Files is the digest of a Suspension's version, so that it stops a twin in a plant whose plan lacks the version itself.
-	Files Digest `json:"files,omitzero"`
+	// Digest, Model and Generation are the Files of the version that is stopped, so that the order stops them under any name.
+	Digest     Digest          `json:"files,omitzero"`
+	Model      fleet.ModelName `json:"model,omitempty"`
+	Generation int             `json:"generation,omitempty"`
 	// Node is the node that a StartNode starts.
 	Node fleet.NodeID `json:"node,omitempty"`
 	// Permits lists what a permission covers: one boot, or the present refusal of each of a line's nodes.
 	Permits []uint64 `json:"permits,omitempty"`
+}
+
+// Files returns those that the decision stops.
+func (d Decision) Files() Files {
+	return Files{Model: d.Model, Digest: d.Digest, Generation: d.Generation}
+}
+
+// Stopping returns the decision with the files that it stops.
+func (d Decision) Stopping(f Files) Decision {
+	d.Model, d.Digest, d.Generation = f.Model, f.Digest, f.Generation
+	return d
 }
 
 // OrderID names a stop order.

@@ -55,7 +55,9 @@ type Plan struct {
 	// Withdrawn lists every version that HQ has ever rolled back.
 	Withdrawn []Version `json:"withdrawn,omitempty"`
 	// Withdrawals has the files of those versions, so that each node can tell by itself what else has them.
-	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
+	Withdrawals Withdrawals `json:"withdrawals,omitempty"`
+	// Generations has that of the files of each of Models.
+	Generations map[Version]int `json:"generations,omitempty"`
 	// Holds lists the holds that HQ knows to stand in the plant, and Lifted the last that it has lifted of each scope.
 	Holds  []Hold `json:"holds,omitempty"`
 	Lifted []Hold `json:"lifted,omitempty"`

@@ -24,21 +24,6 @@ func TestTheBaselineIsTheNewestEarlierTakenReleaseThatIsNotStopped(t *testing.T)
 	}
 }
 
-func TestAWithdrawalEndsItsFilesUnderItsNameUpToItsGeneration(t *testing.T) {
-	w := Withdrawal{Digest: Digest{1}, Generation: 1}
-	for m, want := range map[Model]bool{
-		{Digest: Digest{1}}:                true,
-		{Digest: Digest{1}, Generation: 1}: true,
-		{Digest: Digest{1}, Generation: 2}: false,
-		{Digest: Digest{1}, Name: "bore"}:  false,
-		{Digest: Digest{2}}:                false,
-	} {
-		if w.Ends(m) != want {
-			t.Errorf("%+v: want %t", m, want)
-		}
-	}
-}
-
 func TestAHoldCoversOneReleaseAndALiftEndsNoLaterHold(t *testing.T) {
 	h, r := Hold{Version: "v2", Since: 5, Scope: "p01", Round: 1}, Release{Version: "v2", Since: 5}
 	if !h.Covers("p01/l01", r) || h.Covers("p02/l01", r) || h.Covers("p01/l01", Release{Version: "v2", Since: 9}) {

@@ -48,8 +48,6 @@ type Model struct {
 	Size  int64  `json:"size"`
 	// Name is the model name that the version belongs to.
 	Name fleet.ModelName `json:"name,omitempty"`
-	// Generation is how many withdrawals of these files HQ knew when the version was published.
-	Generation int `json:"generation,omitempty"`
 }
 
 // Item is a version with its bytes. The zero Item is none.

@@ -57,7 +57,7 @@ func (s *site) takeProof(proof *poll.Proof) {
 		return
 	}
 	if p, err := s.Identity.OpenPastPlan(proof.Plan, s.Identity.Name.Plant()); err == nil {
-		s.update(func(time.Duration) { s.rules.Withdraw(p.Withdrawn) })
+		s.update(func(time.Duration) { s.rules.Withdraw(p.Withdrawn, p.Withdrawals...) })
 	}
 }
 

@@ -52,6 +52,8 @@ type Patch struct {
 	Barred      map[string]plan.Epoch           `json:"barred,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
+	// Buried is added to the set.
+	Buried plan.Withdrawals `json:"buried,omitempty"`
 	// PlanKey is assigned only if it is higher.
 	PlanKey int `json:"plan_key,omitempty"`
 	// Retired lists lines to delete from Good and Paces.
@@ -96,6 +98,9 @@ func (s *State) assign(p Patch) {
 	}
 	if p.Refusals != nil {
 		s.Refusals = p.Refusals
+	}
+	if p.Buried != nil {
+		s.Buried = s.Buried.With(p.Buried...)
 	}
 	if p.Thinned != nil {
 		s.History, s.historyUsed = slices.Clone(s.History), nil

@@ -23,7 +23,7 @@ func (d *draft) makeGood(r plan.Release, chosen func(fleet.LineID) bool, pins Pi
 	d.noteFirst(r.Version)
 	d.noteGood(r.Version, d.raise())
 	d.setGood(func(line fleet.Line) []plan.Release {
-		if !chosen(line.ID) || d.Locals[line.ID.Plant()].Withdrawn(r.Version) {
+		if !chosen(line.ID) || d.WithdrawnIn(line.ID.Plant(), r.Version) {
 			return d.Good[line.ID]
 		}
 		former := d.notFor(line)

@@ -1,10 +1,8 @@
 package rollout
 
 import (
-	"strings"
 	"testing"
 
-	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/knownissue"
 )
@@ -18,34 +16,12 @@ func TestWhoeverSetsOffACIJobCannotWaiveItsGate(t *testing.T) {
 	knownissue.Expect(t, err != nil, "her waiver gives the error %v", err)
 }
 
-func TestTheWatchLeavesALineItsOnlyVersion(t *testing.T) {
-	s := commit(t, ship(t, withShaftLine(t), "v2", "p1/l1"), ProvenLoss{Version: "v2"})
-	wantGood(t, s, "p1/l1", "v1")
-	knownissue.Expect(t, !s.Held("p1/l3"), "after a loss on p1/l1, p1/l3 has the good versions %v", s.Fallbacks("p1/l3"))
-}
-
 func TestTheFileOfAForgottenRolloutChangesNothing(t *testing.T) {
 	old := founded(t, grid(1, 1))
 	s := mergeFrom(t, ways["restore"](t, old), ship(t, old, "v2", "p1"), "p1")
 	wantServes(t, s, "v2", "p1/l1")
 	_, _, err := s.Decide(request(startOn(t, "v2", "p1")))
 	knownissue.Expect(t, err == nil, "the start gives the error %v", err)
-}
-
-func TestARollbackWithdrawsTheOtherVersionFromTheSameFolder(t *testing.T) {
-	s := commit(t, founded(t, grid(1, 1)), fromFolderOf("again", "v2"), Rollback{Version: "v2"})
-	knownissue.Expect(t, s.IsWithdrawn("again"), "only %v is withdrawn", s.withdrawals())
-}
-
-func TestAMergeWithdrawsTheFilesOfAVersionThatHQNeverKnew(t *testing.T) {
-	old := founded(t, grid(2, 1))
-	lost := commit(t, old, publish("v3"), Rollback{Version: "v3"})
-	again := commit(t, old, Publish{Version: "again", Model: publish("v3").Model})
-	s := mergeFrom(t, ship(t, again, "again", "p2"), lost, "p1")
-	if !s.IsWithdrawn("v3") {
-		t.Fatal("the merge has not taken the rollback")
-	}
-	knownissue.Expect(t, s.IsWithdrawn("again"), "p2/l1 goes on with %s", s.serves("p2/l1"))
 }
 
 func TestASpareOfAPlantOnRelease2StandsWithATokenFromBeforeTheBar(t *testing.T) {
@@ -107,13 +83,6 @@ func TestALineThatIsListedBeforeItsPlantReturnsGetsTheVersionThatItLeftOn(t *tes
 	knownissue.Expect(t, s.serves("p1/l2") == "v2", "the line serves %s", s.serves("p1/l2"))
 }
 
-func TestAPlantsRollbackTakesATwinThatWasMadeWithFromBeforeIt(t *testing.T) {
-	s := ship(t, commit(t, ship(t, founded(t, grid(1, 2)), "v2", "p1/l1"), Republish{From: "v2", Version: "v2b"}), "v2b", "p1/l2")
-	s = commit(t, s, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})
-	wantServes(t, s, "v1", "p1/l1")
-	knownissue.Expect(t, s.serves("p1/l2") == "v1", "the other line serves %s", s.serves("p1/l2"))
-}
-
 func TestAFileThatChangesNothingAfterARestoreKeepsItsSettings(t *testing.T) {
 	backup, same := founded(t, grid(1, 1)), ApplyFleet{File: fleetFile(t, grid(1, 1))}
 	lost := commit(t, backup, ApplyFleet{File: fleetFile(t, "settings: {health_max_age: 7m}\n"+grid(1, 1))})
@@ -170,39 +139,6 @@ func TestARollbackAtAnEmptyHQNamesTheVersionOfAPlantThatOnlyTheBackupHas(t *test
 	empty := byAdmin(t, mergeFrom(t, ways["empty"](t, backup), backup, "p1"), publish("v1"))
 	s := restoreOver(t, backup, commit(t, empty, Rollback{Version: "v3", To: "v1"}))
 	knownissue.Expect(t, s.serves("p2/l1") == "v1", "the line serves %s", s.serves("p2/l1"))
-}
-
-func TestARolloutRequiresNoPlantThatHasRolledTheVersionBack(t *testing.T) {
-	own := Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}
-	s := commit(t, ship(t, founded(t, grid(2, 1)), "v2", "p2"), own)
-	s, _, err := s.Enact(request(startOn(t, "v2", "'*'")))
-	included := false
-	if err == nil {
-		_, included = s.Targets["v2"].Lines["p2/l1"]
-	}
-	knownissue.Expect(t, !included, "the rollout waits for p2/l1, which will never take v2")
-}
-
-func TestARollbackAwaitsALineThatWasAddedAfterItsPlantsLastWave(t *testing.T) {
-	plants := func(toFirst, toSecond string) string {
-		return `plants:
-  - {id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: 2}` + toFirst + `]}
-  - {id: p2, time_zone: UTC, windows: ["Sat 02:00-06:00"], lines: [{id: l1, nodes: 2}` + toSecond + `]}
-`
-	}
-	const l3, l4 = ", {id: l3, nodes: 2}", ", {id: l4, nodes: 2}"
-	noWindows := strings.Replace(plants("", ""), `time_zone: UTC, windows: ["Sat 02:00-06:00"], `, "", 1)
-	s := commit(t, founded(t, noWindows), start(t, "version: v2\nexcept: [p1/l2]\nwaves: [{on: ['*']}]"))
-	// Each plant gets a line during the last wave, so the promotion needs their windows.
-	s = commit(t, s, ApplyFleet{File: fleetFile(t, plants(l3, l3)), Initial: "v1"})
-	s = commit(t, s, judgement(s, "v2", gate.Advance))
-	if finished := s.Rollouts["v2"].Finished; len(finished) != 1 || finished[0] != "p1" {
-		t.Fatalf("the rollout has finished in %v, want p1", finished)
-	}
-	s = commit(t, s, ApplyFleet{File: fleetFile(t, plants(l3+l4, l3)), Initial: "v1"})
-	given := s.Plan("p1").Lines[3].Candidate != nil
-	s = commit(t, s, Rollback{Version: "v2"})
-	knownissue.Expect(t, !given || awaits(s, "v2", "p1/l4"), "p1/l4 was given v2, and the rollback waits for %v", s.Withdrawn["v2"].Exposed)
 }
 
 func TestTheHistoryTellsAPlantFromATokenOfItsName(t *testing.T) {

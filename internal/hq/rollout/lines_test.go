@@ -132,7 +132,7 @@ func TestTheReinspectCapReachesThePlanAndOutlivesThePromotion(t *testing.T) {
 func TestFilesThatAPlantRolledBackDoNotReturnUnderANewName(t *testing.T) {
 	s := commit(t, founded(t, grid(2, 1)), Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})
 	s = commit(t, s, Publish{Version: "again", Model: publish("v2").Model}, Republish{"v2", "cleared"})
-	says(t, s, start(t, "version: again"), ErrRefused, "p1 has rolled back")
+	says(t, s, start(t, "version: again"), nil, "the rollout leaves out p1")
 	says(t, s, start(t, "version: again\nexcept: [p1]"), nil, "")
 	says(t, s, start(t, "version: cleared"), nil, "")
 }

@@ -13,7 +13,7 @@ import (
 // Unheard returns those of a plant's local decisions that are well formed and not yet in the history, rollbacks first.
 func (s *State) Unheard(plant fleet.PlantID, locals plan.Locals) plan.Locals {
 	unheard := slices.DeleteFunc(s.Locals[plant].Missing(locals), func(l plan.Local) bool {
-		return describe(plant, l) == "" || l.Kind == plan.Remembered && s.IsWithdrawn(l.Version)
+		return describe(plant, l) == "" || s.hasHeard(plant, l) || l.Kind == plan.Remembered && s.IsWithdrawn(l.Version)
 	})
 	slices.SortStableFunc(unheard, func(a, b plan.Local) int { return trueFirst(a.Withdraws(), b.Withdraws()) })
 	return unheard
@@ -79,10 +79,9 @@ func (c Heard) decide(d *draft) error {
 	if l.Kind == plan.WentBack {
 		d.entry.Action = api.ActionWentBack
 	}
-	if slices.Contains(d.Locals[c.Plant], l) {
+	if d.hasHeard(c.Plant, l) {
 		return nil
 	}
-	r := d.Rollouts[l.Version]
 	// One line's references take no other plant's line off its only version.
 	staysLocal := l.Kind == plan.OperatorRollback || l.Kind == plan.CountsRollback && l.Ground == plan.GroundReferences && d.reliedOn(l.Version)
 	switch {
@@ -98,12 +97,8 @@ func (c Heard) decide(d *draft) error {
 		}
 		d.withdraw(l.Version, words)
 		d.say(api.ActionRollback, l.Version, "rolled back %s everywhere", l.Version)
-	case r != nil && r.Phase.Active():
-		d.pause(*r, "held because "+words)
-		if r.Phase == api.Paused {
-			d.retell(d.Rollouts[r.Version])
-		}
-		d.detail("its rollout is paused: roll it back everywhere, or excuse %s and resume", c.Plant)
+	default:
+		d.pauseFor(c, words)
 	}
 	if d.stands(l) {
 		d.raise()
@@ -113,26 +108,34 @@ func (c Heard) decide(d *draft) error {
 		kept = slices.Delete(kept, i, i+1)
 	}
 	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, l)}})
-	if staysLocal && d.Planned(c.Plant) != nil {
-		return d.rollBackTwinsIn(c.Plant, l)
-	}
 	return nil
 }
 
-// rollBackTwinsIn extends a plant's rollback to the twins that HQ has given it meanwhile, which its agent could not know.
-func (d *draft) rollBackTwinsIn(plant fleet.PlantID, l plan.Local) error {
-	entry := d.entry
-	for _, twin := range d.twins(l.Version) {
-		if _, listed := d.Plan(plant).Models[twin]; !listed || d.Models[twin].From != "" || d.Locals[plant].Withdrawn(twin) {
+// pauseFor holds the rollouts of the files that a plant has rolled back.
+func (d *draft) pauseFor(c Heard, words string) {
+	for _, r := range d.Active() {
+		if !d.ends(c.Local, r.Version) {
 			continue
 		}
-		if err := (Heard{Plant: plant, Local: plan.Local{Kind: l.Kind, Version: twin, Line: l.Line, Ground: l.Ground}}).decide(d); err != nil {
-			return err
+		d.pause(*r, "held because "+words)
+		if r.Phase == api.Paused {
+			d.retell(d.Rollouts[r.Version])
 		}
-		d.detail("%s has the same files, so it is rolled back there too", twin)
-		d.say(entry.Action, entry.Version, "%s", entry.Summary)
+		if r.Version != c.Local.Version {
+			d.detail("%s has the same files, so it is rolled back there too", r.Version)
+		}
+		d.detail("its rollout is paused: roll it back everywhere, or excuse %s and resume", c.Plant)
 	}
-	return nil
+}
+
+// hasHeard reports whether the history has the plant's decision. A rollback there may have another name for the files.
+func (s *State) hasHeard(plant fleet.PlantID, l plan.Local) bool {
+	return slices.ContainsFunc(s.Locals[plant], func(heard plan.Local) bool {
+		if s.ends(heard, l.Version) {
+			heard.Version = l.Version
+		}
+		return heard == l
+	})
 }
 
 // Tripped reports whether a plant's tripwire holds any of its lines in shadow during the rollout's current wave.

@@ -56,8 +56,7 @@ func (c Merge) decide(d *draft) error {
 	if !echo {
 		m.takeRoster()
 		m.takeModels()
-		m.extendWithdrawals()
-		m.noteBroughtBack()
+		m.takeWithdrawals()
 		m.takeLines(known)
 		m.takeTokens()
 	}
@@ -121,33 +120,8 @@ func (m merger) repeatRevocations() {
 }
 
 func (m merger) takeWithdrawals() {
-	for _, v := range m.plan.Withdrawn {
-		if !m.IsWithdrawn(v) {
-			m.noteForgotten(v)
-			m.withdrawOnly(v, fmt.Sprintf("rolled back, as the plan of %s shows", m.plan.Plant))
-			m.detail("rolled back %s", v)
-			m.withdrawTwins(v, m.lists)
-		}
-	}
-}
-
-// extendWithdrawals withdraws the plan's own names for the files of the rollbacks that it has missed.
-func (m merger) extendWithdrawals() {
-	for _, v := range without(m.withdrawals(), among(m.plan.Withdrawn)) {
-		m.withdrawTwins(v, func(twin plan.Version) bool { return !m.lists(twin) })
-	}
-}
-
-// noteBroughtBack records that a person has brought back the files of a rollback, if the plan has both, and HQ has given
-// that name to no line.
-func (m merger) noteBroughtBack() {
-	for _, v := range without(slices.Sorted(maps.Keys(m.plan.Models)), m.IsWithdrawn) {
-		if twin, found := m.withdrawnTwin(v); found && !m.Models[v].Proven && m.Rollouts[v] == nil {
-			model := m.Models[v]
-			model.From = twin
-			m.saveModel(model)
-		}
-	}
+	m.noteForgotten(without(m.plan.Withdrawn, m.IsWithdrawn)...)
+	m.buryWithdrawals(m.plan.Withdrawn, m.plan.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", m.plan.Plant))
 }
 
 func (m merger) lists(v plan.Version) bool { return slices.Contains(m.plan.Versions(), v) }
@@ -204,7 +178,7 @@ func (m merger) takeModels() {
 		}
 		m.saveModel(api.ModelRecord{
 			Model: theirs, Version: v, Published: m.entry.Time, By: string(m.plan.Plant), Used: m.entry.Seq, Deleted: true,
-			Checked: slices.Contains(m.plan.Checked, v),
+			Checked: slices.Contains(m.plan.Checked, v), Generation: m.plan.Generations[v],
 		})
 		m.detail("learned of %s: publish its files again, so that HQ can send them to new machines", v)
 	}

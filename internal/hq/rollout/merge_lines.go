@@ -155,7 +155,7 @@ func (m merger) repeatRedirects(before map[fleet.LineID][]plan.Release) (redirec
 		}
 		from := m.Good[line.ID][0].Version
 		to := m.Withdrawn[from].To
-		if !slices.ContainsFunc(before[line.ID], named(from)) && m.available(to) == nil && m.isFor(to, line) && !m.withdrawnIn(m.plan.Plant, to) {
+		if !slices.ContainsFunc(before[line.ID], named(from)) && m.available(to) == nil && m.isFor(to, line) && !m.WithdrawnIn(m.plan.Plant, to) {
 			lines[to], redirected = append(lines[to], line.ID), append(redirected, line.ID)
 		}
 	}

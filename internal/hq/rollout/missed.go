@@ -93,7 +93,7 @@ func (d *draft) takesOff(before *State, line fleet.LineID) bool {
 	candidate, _ := before.Occupant(line)
 	waitsOn := before.waitsOn(line)
 	return slices.ContainsFunc(before.Fallbacks(line), func(r plan.Release) bool {
-		withdrawn := d.IsWithdrawn(r.Version) || d.Locals[line.Plant()].Withdrawn(r.Version)
+		withdrawn := d.IsWithdrawn(r.Version) || d.WithdrawnIn(line.Plant(), r.Version)
 		wayBack := candidate != nil && candidate.Version == r.Version && before.serves(line) == r.Version
 		return withdrawn && r.Version == waitsOn || wayBack && d.serves(line) != r.Version
 	})

@@ -38,8 +38,11 @@ func (s *State) available(v plan.Version) error {
 	if s.IsWithdrawn(v) {
 		return BadInput("%s was rolled back, which is for ever: after a false alarm, use model publish --from %s", v, v)
 	}
-	if twin, found := s.withdrawnTwin(v); found {
-		return BadInput("%s has the same files as %s, which was rolled back: after a false alarm, use model publish --from %s", v, twin, twin)
+	// Releases 1 and 2 rolled back one name at a time.
+	if twins := s.twins(v); s.Models[v].From == "" && s.Models[v].Generation <= 1 {
+		if i := slices.IndexFunc(twins, s.IsWithdrawn); i >= 0 {
+			return BadInput("%s has the same files as %s, which was rolled back: after a false alarm, use model publish --from %[2]s", v, twins[i])
+		}
 	}
 	return s.stored(v)
 }
@@ -106,6 +109,12 @@ func (d *draft) publish(m api.ModelRecord) error {
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap
 	unchecked := func(other api.ModelRecord) bool { return other.Digest == m.Digest && !other.Checked }
 	m.Checked = m.Needs.Runner != "" && !slices.ContainsFunc(d.Catalogue(), unchecked)
+	if m.Generation = max(1, d.Files(v).Generation); m.From != "" && old.From == "" && !d.IsWithdrawn(v) {
+		m.Generation = max(m.Generation, d.nextGeneration(m.From))
+	}
+	if known && m.Generation != d.Files(v).Generation {
+		d.raise()
+	}
 	m.From, m.SameFolderAs = cmp.Or(old.From, m.From), old.SameFolderAs
 	if len(old.Metadata) > 0 {
 		m.Metadata = old.Metadata
@@ -117,6 +126,10 @@ func (d *draft) publish(m api.ModelRecord) error {
 	}
 	if twins := without(d.twins(v), d.IsWithdrawn); len(twins) > 0 {
 		d.detail("%s has the same files as %s: a rollback of either withdraws both", v, prose.Some(twins))
+	}
+	if !d.IsWithdrawn(v) && d.Buried.End(d.Files(v)) {
+		d.withdrawOnly(v, "its files were rolled back under another name")
+		d.detail("its files were rolled back under another name, so it is too: after a false alarm, use model publish --from %s", v)
 	}
 	d.cleanUp()
 	return nil

@@ -19,24 +19,22 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	p := &plan.Plan{
 		Format: plan.Format, Cluster: s.Cluster, Plant: id, Epoch: s.Epoch,
 		Settings: s.Fleet.Settings, Site: plant.Site,
-		History:   s.planHistory(),
-		Roster:    s.rosterMark(),
-		Latest:    s.latestChange(),
-		Merged:    s.recovery().Merged[id],
-		Repeats:   s.repeats(id),
-		Plants:    len(s.Fleet.Plants) + s.ForgottenPlants(),
-		Lines:     make([]plan.Line, len(plant.Lines)),
-		Models:    map[plan.Version]plan.Model{},
-		Withdrawn: s.withdrawals(),
-		Locals:    s.standing(id),
-		Refusals:  s.Refusals,
-		Tokens:    s.plantTokens(id),
-		Revoked:   s.revokedIn(id),
-		Barred:    s.barredIn(id),
-		Ended:     s.endedForPlan(id),
-		Joins:     s.joinTokens(id),
-		Retired:   s.retiredIn(plant),
-		Key:       s.PlanKey,
+		History:  s.planHistory(),
+		Roster:   s.rosterMark(),
+		Latest:   s.latestChange(),
+		Merged:   s.recovery().Merged[id],
+		Repeats:  s.repeats(id),
+		Plants:   len(s.Fleet.Plants) + s.ForgottenPlants(),
+		Lines:    make([]plan.Line, len(plant.Lines)),
+		Models:   map[plan.Version]plan.Model{},
+		Refusals: s.Refusals,
+		Tokens:   s.plantTokens(id),
+		Revoked:  s.revokedIn(id),
+		Barred:   s.barredIn(id),
+		Ended:    s.endedForPlan(id),
+		Joins:    s.joinTokens(id),
+		Retired:  s.retiredIn(plant),
+		Key:      s.PlanKey,
 	}
 	for i, line := range plant.Lines {
 		p.Lines[i] = plan.Line{Line: line, Good: slices.Clone(s.goodInPlan(line.ID)), Former: s.formerProduct(line)}
@@ -52,6 +50,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	for _, r := range s.Active() {
 		s.addRollout(p, r)
 	}
+	s.addWithdrawals(p)
 	for _, v := range p.Versions() {
 		p.First = append(p.First, s.First[v])
 		if s.Models[v].Stopgap && !s.IsWithdrawn(v) {

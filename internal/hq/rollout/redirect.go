@@ -57,7 +57,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		good := d.Fallbacks(line)
 		switch later, _ := d.Occupant(line); {
 		case !leaving[line] && !stuck(line):
-		case d.withdrawnIn(line.Plant(), to):
+		case d.WithdrawnIn(line.Plant(), to):
 			whyNot[line] = "their plant has rolled it back"
 		case others[line]:
 			whyNot[line] = d.onlyFor(to)

@@ -101,18 +101,12 @@ func (c inherit) hasNews(d *draft, line plan.Line) bool {
 // keepWithdrawals repeats the rollbacks that the backup lacks, also for names of the same files that only the backup has.
 func (c inherit) keepWithdrawals(d *draft) {
 	lacking := without(c.replaced.withdrawals(), d.IsWithdrawn)
+	d.buryWithdrawals(lacking, c.replaced.WithdrawnFiles(), "rolled back after the backup was taken")
 	for _, v := range lacking {
-		d.withdrawOnly(v, "rolled back after the backup was taken")
 		w, was := d.Withdrawn[v], c.replaced.Withdrawn[v]
 		w.Time, w.By, w.Reason, w.To = was.Time, was.By, was.Reason, was.To
 		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
 		d.detail("%s stays rolled back", v)
-	}
-	for _, v := range lacking {
-		d.withdrawTwins(v, func(twin plan.Version) bool {
-			_, known := c.replaced.Models[twin]
-			return known
-		})
 	}
 }
 

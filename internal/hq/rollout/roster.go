@@ -201,7 +201,7 @@ func (d *draft) initialise(v plan.Version) error {
 	for _, scope := range d.Fleet.Cover(chosen) {
 		for line := range d.Fleet.Lines(scope) {
 			given[line.ID] = d.raise()
-			if d.withdrawnIn(line.ID.Plant(), v) {
+			if d.WithdrawnIn(line.ID.Plant(), v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
 			}
 		}

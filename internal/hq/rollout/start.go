@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -35,6 +36,9 @@ func (c Start) decide(d *draft) error {
 	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil || c.Reached < d.recovery().Epoch
 	d.save(r)
 	d.saveTargets(v, t)
+	if note := d.leftOutNote(c.Spec); note != "" {
+		d.detail("%s", note)
+	}
 	if why := d.Waiver(c.Spec); why != "" {
 		d.detail("wave 1 waits for approval, since %s: another person must run kestrel rollout approve %s", why, v)
 	}
@@ -58,7 +62,7 @@ func (s *State) lacking(r Rollout, file Spec) bool {
 	}
 	l := s.layout(&r)
 	for line := range l.Fleet.Lines(fleet.Everything) {
-		if _, wanted := l.place(line); wanted && !s.Locals[line.ID.Plant()].Withdrawn(r.Version) {
+		if _, wanted := l.place(line); wanted && !s.WithdrawnIn(line.ID.Plant(), r.Version) {
 			return true
 		}
 	}
@@ -67,6 +71,32 @@ func (s *State) lacking(r Rollout, file Spec) bool {
 
 // Prepare returns the rollout that the spec would start, or why it cannot. It overlooks a rollout of the same version.
 func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
+	r, t, err := s.prepare(spec)
+	if note := s.leftOutNote(spec); err != nil && note != "" {
+		err = fmt.Errorf("%w; %s", err, note)
+	}
+	return r, t, err
+}
+
+// refusingPlants returns those that have rolled back the files by themselves, and so would never pass a wave.
+func (s *State) refusingPlants(spec Spec) (plants []fleet.Scope) {
+	for _, p := range s.Fleet.Plants {
+		if s.WithdrawnIn(p.ID, spec.Version) && !s.IsWithdrawn(spec.Version) && !slices.Contains(spec.Except, fleet.Scope(p.ID)) {
+			plants = append(plants, fleet.Scope(p.ID))
+		}
+	}
+	return plants
+}
+
+func (s *State) leftOutNote(spec Spec) string {
+	if plants := s.refusingPlants(spec); len(plants) > 0 {
+		return fmt.Sprintf("the rollout leaves out %s, where %s was rolled back: after a false alarm, use model publish --from %s",
+			prose.Some(plants), s.withTwins(spec.Version), spec.Version)
+	}
+	return ""
+}
+
+func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 	if err := s.available(spec.Version); err != nil {
 		return nil, nil, spec.fault(mention{field: "version"}, "%v", err)
 	}
@@ -76,6 +106,7 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 	release := plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil, ReinspectCap: spec.ReinspectCap}
 	release.AllowedLoss = gate.AllowedLoss(spec.Gate)
 	r := &Rollout{Release: release, Spec: spec, File: fingerprint(spec), Phase: api.Running}
+	r.Spec.Except = slices.Concat(spec.Except, s.refusingPlants(spec))
 	if len(spec.Waves) == 0 {
 		r.DefaultWaves = true
 		if r.Spec.Waves = s.layout(r).defaultWaves(); len(r.Spec.Waves) == 0 {
@@ -250,10 +281,6 @@ func (s *State) checkVacant(r *Rollout, t *Targets) error {
 		}
 		if other, _ := s.Occupant(line.ID); other != nil && other.Version != r.Version {
 			return refused("%s is in the rollout of %s: wait for that, cancel it, or list the line under except", line.ID, other.Version)
-		}
-		if twin, found := s.twinWithdrawnIn(line.ID.Plant(), r.Version); found {
-			return refused("%s has the same files as %s, which %s has rolled back: list the plant under except, or after a false alarm use model publish --from %s",
-				r.Version, twin, line.ID.Plant(), twin)
 		}
 		if len(s.Fallbacks(line.ID)) == 0 {
 			return refused("%s has no good version to fall back to: give it one with fleet apply --initial", line.ID)

@@ -36,6 +36,8 @@ type State struct {
 	Rollouts  map[plan.Version]*Rollout   `json:"rollouts"`
 	Targets   map[plan.Version]*Targets   `json:"targets"`
 	Withdrawn map[plan.Version]Withdrawal `json:"withdrawn"`
+	// Buried has the files that another history of HQ has withdrawn. No version here need have them.
+	Buried plan.Withdrawals `json:"buried,omitempty"`
 	// Left has the epoch at which a node was last retired or put in maintenance.
 	Left map[fleet.NodeID]plan.Epoch `json:"left,omitempty"`
 	// Heard has the epoch at which a node in maintenance was heard, and so was not off as declared.
@@ -215,6 +217,6 @@ func (s *State) Fallbacks(line fleet.LineID) []plan.Release {
 
 func (s *State) usable(plant fleet.PlantID, releases []plan.Release) []plan.Release {
 	return without(releases, func(r plan.Release) bool {
-		return s.IsWithdrawn(r.Version) || s.Locals[plant].Withdrawn(r.Version)
+		return s.IsWithdrawn(r.Version) || s.WithdrawnIn(plant, r.Version)
 	})
 }

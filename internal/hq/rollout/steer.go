@@ -297,15 +297,27 @@ func (r *Rollout) howItPassed() string {
 
 // begin moves the rollout on to the given wave.
 func (d *draft) begin(r Rollout, wave int) {
-	d.reach(&r, func(line fleet.LineID) bool { return d.Targets[r.Version].Lines[line].First <= wave })
 	for r.Wave() < wave {
 		r.Began = append(slices.Clip(r.Began), d.raise())
 	}
 	d.save(&r)
 }
 
-// reach records that the chosen lines of the rollout are about to get its version.
-func (d *draft) reach(r *Rollout, chosen func(fleet.LineID) bool) {
-	t := d.Targets[r.Version]
-	r.Reached = joinScopes(r.reached(), d.Fleet.Cover(func(line fleet.LineID) bool { return t.Lines[line] != Place{} && chosen(line) }))
+// noteReached adds to each rollout's record the lines that have its version once the change is made.
+func (d *draft) noteReached(before *State) {
+	for _, r := range d.Active() {
+		var reached []fleet.Scope
+		if old := before.Rollouts[r.Version]; old != nil && old.Since == r.Since {
+			reached = old.reached()
+		}
+		reached = joinScopes(reached, d.Fleet.Cover(func(line fleet.LineID) bool {
+			place, included := d.Targets[r.Version].Lines[line]
+			return included && place.First <= r.WaveIn(line.Plant())
+		}))
+		if !slices.Equal(reached, r.Reached) {
+			next := *r
+			next.Reached = reached
+			d.save(&next)
+		}
+	}
 }

@@ -28,7 +28,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	}
 	after := s
 	for _, o := range standing {
-		if o.Files == s.Models[v].Digest {
+		if o.Files().Same(s.Files(v)) {
 			continue
 		}
 		if next, _, err := after.Enact(Request{By: o.By, Time: o.Time, Command: Rollback{Version: o.Version}}); err == nil {
@@ -40,9 +40,9 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 		return plan.Decision{}, false
 	}
 	d := plan.Decision{
-		Local: plan.Local{Kind: plan.Suspension, Version: v}, Files: s.Models[v].Digest,
+		Local: plan.Local{Kind: plan.Suspension, Version: v},
 		Epoch: max(s.Epoch, req.SignedOn), By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID,
-	}
+	}.Stopping(s.Files(v))
 	// After a restore, a refusal may cover epochs that are still to come.
 	return d, !s.Settles(d)
 }

@@ -316,7 +316,7 @@ func (l layout) mayJoin(line fleet.LineID) bool {
 	good := l.Fallbacks(line)
 	had := slices.ContainsFunc(good, l.hasFiles)
 	return other == nil && len(good) > 0 && good[0].Since < l.rollout.Since && !had && !l.mayGoBack(line) &&
-		!l.withdrawnIn(line.Plant(), l.rollout.Version)
+		!l.WithdrawnIn(line.Plant(), l.rollout.Version)
 }
 
 func noLine(fleet.LineID) bool { return false }

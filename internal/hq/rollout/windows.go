@@ -123,7 +123,6 @@ func (d *draft) holdClosedPlants(v plan.Version) {
 // finishIn gives the version to all nodes of the plants that are open, while the promotion waits for the others.
 func (d *draft) finishIn(r Rollout, o Opening) {
 	r.Finished = slices.Concat(r.Finished, o.Open)
-	d.reach(&r, func(line fleet.LineID) bool { return slices.Contains(o.Open, line.Plant()) })
 	d.raise()
 	d.save(&r)
 	d.say(api.ActionOpen, r.Version, "the last wave of %s has passed, and it goes to the remaining nodes of %s", r.Version, prose.Some(o.Open))

@@ -27,7 +27,7 @@ func (t *Tracker) askForPlan(s *rollout.State, a Arrival, now time.Duration) hea
 	}
 	return health.Confirmation{
 		// The change of tenure, after the merge, has the dropped reports sent again.
-		Tenure: t.tenure + 1, WantPlan: true, Withdrawn: slices.Sorted(maps.Keys(s.Withdrawn)),
+		Tenure: t.tenure + 1, WantPlan: true, Withdrawn: slices.Sorted(maps.Keys(s.Withdrawn)), Withdrawals: s.WithdrawnFiles(),
 		Beacon: t.beacons.issue(now, s.Fleet.Settings.HealthMaxAge),
 	}
 }

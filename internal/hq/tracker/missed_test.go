@@ -73,12 +73,13 @@ func TestALineThatNeverLeftTheOlderVersionBeginsNoWayBackInAFreeze(t *testing.T)
 	knownissue.Expect(t, why != "", "the plant counts as having begun, so its other lines would swap")
 }
 
-func TestARollbackNamesANodeThatRefusesAnEarlierOne(t *testing.T) {
+func TestANodeThatRefusesAnEarlierRollbackConfirmsALaterOne(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2", "v3")
 	refusing := health.Node{Epoch: h.s.Epoch, Serving: "v1", Holds: []plan.Version{"v1"}, Cause: health.LineMinimum, About: "v1"}
 	h.do(rollout.Rollback{Version: "v1"})
 	h.do(rollout.Rollback{Version: "v3"})
+	refusing.Withdrawn = []plan.Version{"v1", "v3"}
 	for range 2 {
 		h.reports(refusing, health.Node{Epoch: h.s.Epoch, Serving: "v2"})
 	}
@@ -86,5 +87,7 @@ func TestARollbackNamesANodeThatRefusesAnEarlierOne(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Expect(t, r.Done || len(r.Refused) > 0, "the rollback waits for %v", r.Waiting)
+	if !r.Done {
+		t.Errorf("the rollback waits for %v", r.Waiting)
+	}
 }

@@ -143,7 +143,7 @@ func (f *forecast) addLink(plant fleet.PlantID, measured fleet.BitRate) {
 		link.Seconds = 8 * float64(f.Size) / float64(link.Rate)
 	}
 	f.Links = append(f.Links, link)
-	if f.s.Locals[plant].Withdrawn(f.Version) {
+	if f.s.WithdrawnIn(plant, f.Version) {
 		f.warn("%s has rolled back %s by itself, and will not run it: list it under except", plant, f.Version)
 	}
 }

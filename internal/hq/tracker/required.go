@@ -225,7 +225,7 @@ func (in *inspection) checkNode(n *account.Node, runs bool, counted time.Duratio
 }
 
 func (in *inspection) withdrew(id fleet.NodeID) bool {
-	return len(in.s.Locals) > 0 && in.s.Locals[id.Plant()].Withdrawn(in.r.Version)
+	return len(in.s.Locals) > 0 && in.s.WithdrawnIn(id.Plant(), in.r.Version)
 }
 
 // stuck says why a node will not show the candidate unless a person acts, and what to do. It returns "" if it may.

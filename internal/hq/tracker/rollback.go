@@ -92,11 +92,7 @@ func (u *survey) confirmed(n *account.Node) bool {
 	if n.CopiedSince(u.s.First[u.Version]) && !u.remembered.CoversNode(n.ID) {
 		return false
 	}
-	// A merge can bring to light another name of the files, on a node that has a later epoch than their rollback.
-	if v := n.Report.Serving; v != u.Version && u.s.SameFiles(v, u.Version) && u.s.IsWithdrawn(v) && u.s.Models[v].From == "" {
-		return false
-	}
-	return n.Left(u.Version, u.Epoch)
+	return n.Left(u.Version, u.Epoch) && !u.s.Takes(u.Version, n.Report.Serving)
 }
 
 func (t *Tracker) rollback(s *rollout.State, v plan.Version, now time.Duration) api.RollbackStatus {

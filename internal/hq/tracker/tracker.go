@@ -85,7 +85,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 		c.Record = t.record(s, roster)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.
-		c.Withdrawn = slices.Sorted(maps.Keys(s.Withdrawn))
+		c.Withdrawn, c.Withdrawals = slices.Sorted(maps.Keys(s.Withdrawn)), s.WithdrawnFiles()
 	}
 	c.Beacon = t.beacons.issue(now, s.Fleet.Settings.HealthMaxAge)
 	return c

@@ -27,6 +27,7 @@ type witness struct {
 	stamped   plan.Epoch
 	stampedAt time.Duration
 	booting
+	confirmations
 	// mayStop says that an operator has allowed it to stop, and that it has served one version since.
 	mayStop bool
 	// missed is the version that its agents knew to be withdrawn when it thawed, at thawedAt.
@@ -102,6 +103,7 @@ func (p *plant) agentsKnowWithdrawn(v plan.Version) bool {
 
 func (o *witness) reported(n *node, p poll.Poll) {
 	o.held = p.Report.Holds
+	o.checkWord(n, p.Report)
 	if id := (reportID{p.Report.Boot, p.Report.Seq, p.Report.Beacon}); o.sent[id] == (moment{}) {
 		o.sent[id] = moment{n.w.now, n.orders.Duty}
 	}

@@ -56,5 +56,5 @@ var lineMutants = []mutant{
 	{"an agent always sends the plan", "site/relay/earlier.go", "s.Format != 0 || ", ""},
 	{"a stand-in gives no opinion", "node/swap/duty.go", "c.Version == n.serving && n.failedOnce(n.failedFallback().Version)", "false"},
 	{"a stand-in does not take a lost version's place", "node/swap/watch.go", "n.regains(lost.Version) && lost.Since < next.Since", "false"},
-	{"a rollback withdraws twins", "hq/rollout/twins.go", "range without(d.twins(v), d.IsWithdrawn) {", "range d.twins(v)[:0] {"},
+	{"a rollback withdraws twins", "hq/rollout/withdrawals.go", "range without(d.twins(v), d.IsWithdrawn) {", "range d.twins(v)[:0] {"},
 }

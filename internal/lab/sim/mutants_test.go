@@ -38,14 +38,14 @@ var mutants = []mutant{
 	{"silence counts as not serving", "node/swap/census.go", "n.countSilent(&c, node, earlier)", "c.staying++"},
 	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
 	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(n.ID.Plant())", ""},
-	{"a cloned node confirms no rollback", "account/node.go", `n.Report.ID != "" && !n.Cloned && `, `n.Report.ID != "" && `},
+	{"a cloned node confirms no rollback", "account/node.go", `r.ID != "" && !n.Cloned && `, `r.ID != "" && `},
 	{"HQ saves that a node is cloned", "hq/tracker/account.go", "n.cloned || len(p.clones)", "len(p.clones)"},
 	{"a late message is no sign of a clone", "account/boots.go", "heard.alive >= other.first && other.alive >= heard.first", "heard.first < other.first && now > other.first"},
 	{"silence blocks a wave", "hq/tracker/step.go", "case a.blocked > 0:", "case len(a.others) > 0:"},
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, lineMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants) {
+	for _, m := range slices.Concat(mutants, withdrawalMutants, lineMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))

@@ -237,6 +237,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	} else if n.epoch() > report.Epoch {
 		report.Unsaved = n.epoch() // its disk hangs
 	}
+	report.Withdrawn = n.renounced(report.Unsaved != 0)
 	if n.fetch.Version == orders.Fetch.Version {
 		report.Fetch = n.fetch
 	}

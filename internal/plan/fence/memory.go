@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"maps"
 	"slices"
 
 	"kestrel/internal/plan"
@@ -13,6 +14,8 @@ type Memory struct {
 	Signed *plan.Signed `json:"plan,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan so far, whatever the newest one omits.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
+	// Withdrawals has their files. Each version of the plan that has such files is in Withdrawn too.
+	Withdrawals plan.Withdrawals `json:"withdrawals,omitempty"`
 	// Earlier is the last plan that withdrew a version which the one in force omits, as after a restore of HQ.
 	Earlier *plan.Signed `json:"earlier,omitempty"`
 	// Orders has the stop orders that the plan has not settled.
@@ -41,18 +44,23 @@ func (m *Memory) Take(p *plan.Plan, signed *plan.Signed) bool {
 		m.Earlier = m.Signed
 	}
 	m.Plan, m.Signed = p, signed
-	m.Withdraw(p.Withdrawn)
+	m.Withdraw(p.Withdrawn, p.Withdrawals...)
 	m.dropSettled()
 	return true
 }
 
-// Withdraw adds versions that a plan has withdrawn, and reports whether any was new.
-func (m *Memory) Withdraw(versions []plan.Version) bool {
-	before := len(m.Withdrawn)
+// Withdraw adds versions and files that HQ has withdrawn, and reports whether any was new.
+func (m *Memory) Withdraw(versions []plan.Version, files ...plan.Files) bool {
+	before := *m
+	m.Withdrawals = m.Withdrawals.With(files...)
+	if m.Plan != nil {
+		standing := func(v plan.Version) bool { return !m.Withdrawals.End(m.Plan.Files(v)) }
+		versions = slices.Concat(versions, slices.DeleteFunc(slices.Sorted(maps.Keys(m.Plan.Models)), standing))
+	}
 	for _, v := range versions {
 		if !slices.Contains(m.Withdrawn, v) {
 			m.Withdrawn = append(slices.Clip(m.Withdrawn), v)
 		}
 	}
-	return len(m.Withdrawn) > before
+	return len(m.Withdrawn) > len(before.Withdrawn) || !slices.Equal(m.Withdrawals, before.Withdrawals)
 }

@@ -47,9 +47,10 @@ func (m *Memory) stands(match func(plan.Local) bool) bool {
 		m.Plan != nil && slices.ContainsFunc(m.Plan.Locals, match)
 }
 
-// WithdrawnHere reports whether the plant has rolled the version back by itself.
+// WithdrawnHere reports whether the plant has rolled back the version, or its files, by itself.
 func (m *Memory) WithdrawnHere(v plan.Version) bool {
-	return m.stands(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
+	endsFiles := func(o plan.Order) bool { return o.Withdraws() && m.Plan != nil && o.Files().Ends(m.Plan.Files(v)) }
+	return slices.ContainsFunc(m.Orders, endsFiles) || m.stands(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
 }
 
 // Suspended reports whether the line should leave the version because a replica has suspended it. Suspensions count in
@@ -59,7 +60,7 @@ func (f Fence) Suspended(v plan.Version) bool {
 	suspends := func(v plan.Version) bool {
 		return slices.ContainsFunc(counted, func(o plan.Order) bool {
 			// To fall back to the same files under another name would change nothing.
-			return o.Version == v || f.memory.Plan != nil && f.memory.Plan.Models[v].Digest == o.Files
+			return o.Version == v || f.memory.Plan != nil && f.memory.Plan.Files(v).Same(o.Files())
 		})
 	}
 	escapes := func(r plan.Release) bool { return !suspends(r.Version) && !f.Withdrawn(r.Version) }

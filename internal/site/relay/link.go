@@ -176,7 +176,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	l.answered, l.last, l.asked = e.number, c, e.asked
 	l.took = [2]time.Duration{now - e.asked, l.took[0]}
 	a.news++
-	a.Withdraw(c.Withdrawn)
+	a.Withdraw(c.Withdrawn, c.Withdrawals...)
 	a.settleOffer(now, e, c)
 	a.takeRecord(c)
 }
@@ -243,6 +243,9 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 		State: health.Pending, Cause: knownCause(r.Cause), Cloned: r.Cloned, CopiedAt: r.CopiedAt,
 		Failing: a.known(r.Failing), FailedOn: a.known(r.FailedOn), LoadMillis: r.LoadMillis, Unsaved: r.Unsaved,
 		Holds: a.allKnown(r.Holds), PassedOver: a.allKnown(r.PassedOver),
+	}
+	if r.Withdrawn != nil {
+		c.Withdrawn = append([]plan.Version{}, a.allKnown(r.Withdrawn)...)
 	}
 	if r.State == health.Current || r.State == health.Refused {
 		c.State = r.State

@@ -32,7 +32,7 @@ func (a *Agent) Offer(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 			a.latest = p
 		}
 		a.urgent++
-		a.Withdraw(p.Withdrawn)
+		a.Withdraw(p.Withdrawn, p.Withdrawals...)
 	}
 }
 

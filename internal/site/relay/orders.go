@@ -17,6 +17,9 @@ func (a *Agent) Decide(d plan.Decision) (recorded plan.Decision, fresh bool) {
 		return a.memory.Orders[i].Decision, false
 	}
 	d.Epoch = a.memory.Epoch()
+	if d.Withdraws() && a.memory.Plan != nil {
+		d = d.Stopping(a.memory.Plan.Files(d.Version))
+	}
 	if d.Permission() {
 		return d, a.record(d)
 	}
@@ -67,8 +70,8 @@ func (a *Agent) noteSettled(orders plan.Orders) {
 }
 
 // Withdraw adds what HQ has withdrawn outside the plan in force: in another plan that it signed, or by a replica's own word.
-func (a *Agent) Withdraw(versions []plan.Version) {
-	if a.memory.Withdraw(versions) {
+func (a *Agent) Withdraw(versions []plan.Version, files ...plan.Files) {
+	if a.memory.Withdraw(versions, files...) {
 		a.recallWithdrawals()
 		a.changed()
 	}

@@ -75,7 +75,7 @@ func TestAnAgentKeepsAModelThatMayComeBack(t *testing.T) {
 		}
 		a.Take(0, p, &plan.Signed{})
 	}
-	suspension := plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}, Files: model("v2").Digest})
+	suspension := plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}, Digest: model("v2").Digest})
 	for name, c := range map[string]struct {
 		event func(*Agent)
 		kept  bool
