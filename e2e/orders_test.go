@@ -11,11 +11,8 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
-	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/rpc"
 )
 
 func (r *rig) hasLogged(name, text string) error {
@@ -63,28 +60,6 @@ func TestRollbackWithoutAMajorityTakesEffectAndIsDecidedLater(t *testing.T) {
 	r.awaitServing("*", "v1")
 	r.neverServed("p01", "v2", suspended)
 	r.awaitPlant(func(s api.SiteStatus) bool { return len(s.Locals) == 0 })
-}
-
-func TestAPlantWithNodesOfTheFirstReleaseIsNotSaidToObeyASuspension(t *testing.T) {
-	const node = "p01/l01/n2"
-	r := up(t, setup{fleet: onePlant})
-	r.trial("v2")
-	r.promote("v2")
-	r.kill(node)
-	for _, agent := range r.config(node).Agents {
-		// Such a node states no format.
-		var old poll.Poll
-		old.Report.ID, old.Report.Boot = node, 1
-		polls := rpc.NewStream[poll.Poll, poll.Answer](t.Context(), rpc.NewBulkClient(r.identity(node).ClientTLS(pki.Site), nil), agent, rpc.PathPoll)
-		_, err := polls.Ask(t.Context(), old)
-		polls.Close()
-		must(t, err)
-	}
-	r.kill("hq/1", "hq/2")
-	said := r.exits(3, "rollback", "v2", "--reason", "it misses cracks")
-	if said.says("run 'kestrel plant rollback' in p01"); strings.Contains(said.stderr, "Obeying") {
-		t.Errorf("the answer is %s", said.stderr)
-	}
 }
 
 func TestReplicaThatWaitsToBootPassesOnARollback(t *testing.T) {

@@ -1,6 +1,11 @@
 package plan
 
-import "kestrel/internal/fleet"
+import (
+	"cmp"
+	"slices"
+
+	"kestrel/internal/fleet"
+)
 
 // Hold sets a release aside in one scope, where its baseline serves until a plan lifts the hold.
 type Hold struct {
@@ -24,4 +29,51 @@ func (h Hold) Lifts(other Hold) bool {
 	round := other.Round
 	other.Round = h.Round
 	return h == other && round <= h.Round
+}
+
+// HoldRecord is a hold as HQ has recorded it.
+type HoldRecord struct {
+	Hold
+	Ground Ground `json:"ground,omitempty"`
+	// Began is the epoch that recorded it, and Ended that which lifted it.
+	Began Epoch `json:"began,omitempty"`
+	Ended Epoch `json:"ended,omitempty"`
+}
+
+// Hold returns the hold that a decision of the kind Held puts on a line of the plant, or on all of it.
+func (l Local) Hold(plant fleet.PlantID) Hold {
+	scope := cmp.Or(fleet.Scope(l.Line), fleet.Scope(plant))
+	return Hold{Version: l.Version, Since: l.Rollout, Scope: scope, Class: l.Class, Round: l.Round}
+}
+
+// Local returns the decision by which a plant issues the hold.
+func (h Hold) Local(ground Ground) Local {
+	l := Local{Kind: Held, Version: h.Version, Rollout: h.Since, Class: h.Class, Round: h.Round, Ground: ground}
+	if line := fleet.LineID(h.Scope); fleet.Scope(line.Plant()) != h.Scope {
+		l.Line = line
+	}
+	return l
+}
+
+// Round returns the round of the next hold of h's release, scope and class.
+func (p *Plan) Round(h Hold) (round int) {
+	h.Round = 0
+	for _, lifted := range p.Lifted {
+		if lifted.Lifts(h) {
+			round = max(round, lifted.Round+1)
+		}
+	}
+	return round
+}
+
+// settlesHold reports whether the plan has lifted the hold, or has left its release behind on every line that it covers.
+func (p *Plan) settlesHold(d Decision) bool {
+	h := d.Hold(p.Plant)
+	concerns := func(line Line) bool {
+		t := line.Track(p.Models[h.Version].Name)
+		covered := func(r Release) bool { return h.Covers(line.ID, r) }
+		return t.Candidate != nil && covered(t.Candidate.Release) || slices.ContainsFunc(t.Releases().Stocked(), covered)
+	}
+	// An older plan lacks the release because it has yet to come.
+	return p.Round(h) > h.Round || p.Epoch >= d.Epoch && !slices.ContainsFunc(p.Lines, concerns)
 }

@@ -12,7 +12,7 @@ import (
 type Local struct {
 	Kind    LocalKind `json:"kind"`
 	Version Version   `json:"version,omitempty"`
-	// Rollout identifies the rollout that a Tripwire holds in shadow.
+	// Rollout is the Since of the release that is Held, or that a Tripwire holds in shadow.
 	Rollout Epoch `json:"rollout,omitempty"`
 	// Wave is the wave in which a Tripwire went off. It stops binding once the rollout has passed that wave's gate.
 	Wave int `json:"wave,omitempty"`
@@ -23,6 +23,8 @@ type Local struct {
 	Ground Ground `json:"ground,omitempty"`
 	// Class is the class of defect that the Ground concerns. Empty means all defects.
 	Class string `json:"class,omitempty"`
+	// Round is that of a Hold.
+	Round int `json:"round,omitempty"`
 	// Boot tells one permission from the next. It is the first of the decision's Permits.
 	Boot uint64 `json:"boot,omitempty"`
 }
@@ -47,6 +49,8 @@ const (
 	CountsRollback LocalKind = "counts_rollback"
 	// Remembered withdraws a version that some plan withdrew and the one in force does not. HQ rolls back the fleet, unless it has.
 	Remembered LocalKind = "remembered"
+	// Held sets a release aside on a line, or in the plant, until a plan lifts the Hold.
+	Held LocalKind = "hold"
 	// Tripwire returns a line, or all of the plant's, to shadow, because the candidate disagrees too often with the incumbent.
 	Tripwire LocalKind = "tripwire"
 	// Suspension is an HQ replica's word that an operator has asked for a rollback which is not committed yet. Nodes

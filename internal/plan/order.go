@@ -145,6 +145,8 @@ func (p *Plan) Settles(d Decision) bool {
 		return true
 	case d.Kind == Suspension:
 		return slices.ContainsFunc(p.Refusals, func(r Refusal) bool { return r.Voids(d) })
+	case d.Kind == Held:
+		return p.settlesHold(d)
 	case d.Kind == Tripwire:
 		// An older plan lacks the wave because it has not begun.
 		return p.Epoch >= d.Epoch && !slices.ContainsFunc(p.Lines, func(l Line) bool {

@@ -59,8 +59,8 @@ type Plan struct {
 	// Generations has that of the files of each of Models.
 	Generations map[Version]int `json:"generations,omitempty"`
 	// Holds lists the holds that HQ knows to stand in the plant, and Lifted the last that it has lifted of each scope.
-	Holds  []Hold `json:"holds,omitempty"`
-	Lifted []Hold `json:"lifted,omitempty"`
+	Holds  []HoldRecord `json:"holds,omitempty"`
+	Lifted []HoldRecord `json:"lifted,omitempty"`
 	// Agents names the plant's site agents.
 	Agents []string `json:"agents,omitempty"`
 	// Locals lists the plant's own rollbacks and tripwires that HQ has heard of and that still stand, for a plant that
@@ -114,19 +114,17 @@ type EndedToken struct {
 // KeyID is the hash of a machine's public key, which stays the same when its certificate is renewed.
 type KeyID string
 
-// Line is a line's roster and the versions that it may run.
+// Line is a line's roster and the versions that it may run. Read those with Track.
 type Line struct {
 	fleet.Line
-	// Tracks has an entry for each of the line's model names. The fields below it say the same of the default name as
-	// release 3 reads it.
-	Tracks    []Track    `json:"tracks,omitempty"`
+	// These are the fields of the default model name's Track, where release 3 reads them.
 	Candidate *Candidate `json:"candidate,omitempty"`
-	// Good lists the good versions that HQ has not withdrawn, newest first.
-	Good []Release `json:"good"`
-	// Former lists those of Good that are for the line's former product, and that one for its present tags has followed.
-	Former []Version `json:"former,omitempty"`
-	// Prefetch is a version that a later wave will bring here.
-	Prefetch Version `json:"prefetch,omitempty"`
+	Ahead     []Release  `json:"ahead,omitempty"`
+	Good      []Release  `json:"good"`
+	Former    []Version  `json:"former,omitempty"`
+	Prefetch  Version    `json:"prefetch,omitempty"`
+	// Tracks has an entry for each further name.
+	Tracks []Track `json:"tracks,omitempty"`
 }
 
 // Release is a version with its place in a line's history.
@@ -137,8 +135,6 @@ type Release struct {
 	// It is 1 for a version given to a line that had no good one, so that a running rollout still counts as newer.
 	// Promotion leaves it unchanged.
 	Since Epoch `json:"since"`
-	// Taken says that the line has served it on HQ's word, or that a person has chosen it for the line. Otherwise it has only passed.
-	Taken bool `json:"taken,omitempty"`
 	// Unwatched says that it is not compared with the version before it: its rollout turned that off, or a rollback chose it.
 	Unwatched bool `json:"unwatched,omitempty"`
 	// SentBack says that the line's counts never withdraw it. Of a good version it says that the line went back to it from
@@ -200,6 +196,8 @@ type Candidate struct {
 	Wave int `json:"wave"`
 	// Shadow keeps the good version giving the verdict, while the candidate only gives its opinion.
 	Shadow bool `json:"shadow,omitempty"`
+	// Late says that its rollout has passed already, without this line.
+	Late bool `json:"late,omitempty"`
 	// Back says that this line goes back to it from a newer version, and so is not held by its references.
 	Back bool `json:"back,omitempty"`
 	// Kept lists the nodes on which it is in shadow whatever the wave, so that they can be compared with their mates.

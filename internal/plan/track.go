@@ -9,31 +9,100 @@ import (
 // Track is what one line may run under one model name.
 type Track struct {
 	Model fleet.ModelName `json:"model,omitempty"`
-	// Releases lists the passed releases that HQ has not withdrawn, newest first.
-	Releases []Release `json:"releases,omitempty"`
-	// Offer is the one release that the track may try: the running candidate, or else a target that is not the head.
-	Offer *Candidate `json:"offer,omitempty"`
+	// Candidate is the offer, the one release that the track may try: that of a running rollout, or else a target that is not the head.
+	Candidate *Candidate `json:"candidate,omitempty"`
+	// Ahead has the releases that are newer than the head, and Good the others. Release 3 would move forward to any of Good.
+	Ahead []Release `json:"ahead,omitempty"`
+	Good  []Release `json:"good,omitempty"`
+	// Former lists the releases that are for the line's former product. None of them is offered.
+	Former []Version `json:"former,omitempty"`
+	// Prefetch is a version that a later wave will bring here.
+	Prefetch Version `json:"prefetch,omitempty"`
 }
 
-// Track returns the track with the given id, or nil.
-func (p *Plan) Track(id fleet.TrackID) *Track {
-	line := p.Line(id.Line)
-	if line == nil {
-		return nil
+// Track returns the line's track of a model name. One that the line lacks has no releases.
+func (l *Line) Track(model fleet.ModelName) Track {
+	if model == "" {
+		return Track{Candidate: l.Candidate, Ahead: l.Ahead, Good: l.Good, Former: l.Former, Prefetch: l.Prefetch}
 	}
-	if i := slices.IndexFunc(line.Tracks, func(t Track) bool { return t.Model == id.Model }); i >= 0 {
-		return &line.Tracks[i]
+	if i := slices.IndexFunc(l.Tracks, func(t Track) bool { return t.Model == model }); i >= 0 {
+		return l.Tracks[i]
 	}
-	return nil
+	return Track{Model: model}
 }
 
-// Baseline returns the release with which r is compared, and to which a hold of r returns the track: the newest earlier
-// taken one that is not stopped. The caller says which are, since a plant withdraws and holds releases by itself too.
-func (t *Track) Baseline(r Release, stopped func(Release) bool) (Release, bool) {
-	for _, earlier := range t.Releases {
-		if earlier.Since < r.Since && earlier.Taken && !stopped(earlier) {
-			return earlier, true
+// Releases returns those that HQ has not withdrawn.
+func (t Track) Releases() Releases {
+	if len(t.Ahead) == 0 {
+		return t.Good
+	}
+	return slices.Concat(t.Ahead, t.Good)
+}
+
+// stockedTaken is how many of a track's taken releases have their files kept for them.
+const stockedTaken = 3
+
+// Releases lists a track's releases, newest first. A promotion makes a release passed, and a passed one is taken once the
+// track has served it on HQ's word, or a person has chosen it for the track.
+type Releases []Release
+
+// Taken reports whether the release is more than passed.
+func (r Release) Taken() bool { return !r.PassedOver && !r.Missed }
+
+// Head returns the newest taken release, which the track runs, or the zero Release.
+func (rs Releases) Head() Release {
+	if i := slices.IndexFunc(rs, Release.Taken); i >= 0 {
+		return rs[i]
+	}
+	return Release{}
+}
+
+// Target returns the newest release, which the track should run, or the zero Release.
+func (rs Releases) Target() Release {
+	if len(rs) == 0 {
+		return Release{}
+	}
+	return rs[0]
+}
+
+// Stocked returns the releases whose files are kept whether or not a node has them: the target, and the newest taken ones.
+func (rs Releases) Stocked() (stocked Releases) {
+	taken := 0
+	for i, r := range rs {
+		if i == 0 || r.Taken() {
+			stocked = append(stocked, r)
+		}
+		if r.Taken() {
+			taken++
+		}
+		if taken == stockedTaken {
+			break
 		}
 	}
-	return Release{}, false
+	return stocked
+}
+
+// Tolerance returns by how much more than the default r may fall short of its baseline: what its own rollout allowed, and
+// what those of the releases between the two did. skips says that there are such releases. A loss may then be any one's,
+// and so withdraws none.
+func (rs Releases) Tolerance(r, baseline Release) (loss float64, skips bool) {
+	loss = r.AllowedLoss
+	for _, skipped := range rs {
+		if skipped.Since >= r.Since || skipped.Since <= baseline.Since {
+			continue
+		}
+		skips = true
+		if skipped.Version != r.Version {
+			loss += skipped.Allowance()
+		}
+	}
+	return min(loss, 1), skips
+}
+
+// Allowance returns by how much more than the default the release may have fallen short of the one before it.
+func (r Release) Allowance() float64 {
+	if !r.Compared() {
+		return 1
+	}
+	return r.AllowedLoss
 }

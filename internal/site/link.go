@@ -36,7 +36,6 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
 		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given), Abreast: &asking.Abreast}
-		request.FirstRelease = s.hasFirstRelease()
 		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
 		cancel()
 		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
@@ -70,12 +69,6 @@ func (s *site) void(orders plan.Orders) (ids []plan.OrderID) {
 		}
 	}
 	return ids
-}
-
-func (s *site) hasFirstRelease() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.rules.HasFirstRelease()
 }
 
 // nextAsking waits until the agent may poll HQ for a plan.

@@ -53,7 +53,6 @@ var lineMutants = []mutant{
 	{"the last node outstays its deadline while parts arrive", "node/swap/quit.go", "(n.revoked || !n.lineRuns())", "true"},
 	{"no swap relies on a node that is told to stop", "plant/poll/mate.go", " && !m.Quitting", ""},
 	{"a rollback's time runs only once there is a version to go to", "node/swap/node.go", " && goal.why != stranded", ""},
-	{"an agent always sends the plan", "site/relay/earlier.go", "s.Format != 0 || ", ""},
 	{"a stand-in gives no opinion", "node/swap/duty.go", "c.Version == n.serving && n.failedOnce(n.failedFallback().Version)", "false"},
 	{"a stand-in does not take a lost version's place", "node/swap/watch.go", "n.regains(lost.Version) && lost.Since < next.Since", "false"},
 	{"a rollback withdraws twins", "hq/rollout/withdrawals.go", "range without(d.twins(v), d.IsWithdrawn) {", "range d.twins(v)[:0] {"},

@@ -273,7 +273,7 @@ func (w *world) babble(n *node, a *agent) {
 		return
 	}
 	p, before := n.rules.Poll(n.clock(), a.number-1).Poll, a.rules.Memory()
-	p.Addr, p.Withdrawn, p.Locals = string(n.ID), []plan.Version{v}, plan.Locals{{Kind: plan.CountsRollback, Version: v}}
+	p.Addr, p.Withdrawn = string(n.ID), []plan.Version{v}
 	a.rules.Hear(a.clock(), p)
 	a.update()
 	if after := a.rules.Memory(); !stopped(before, v) && stopped(after, v) {

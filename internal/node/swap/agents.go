@@ -24,8 +24,6 @@ type agent struct {
 	behind     bool
 	wantsProof bool
 	references poll.Scoring
-	// locals has all that it has sent in the place of orders, if it is of the first release.
-	locals plan.Locals
 }
 
 // confirmation is the newest word that the node's plan was current at HQ. It ages from the moment of asking.
@@ -55,7 +53,7 @@ type Question struct {
 func (n *Node) Poll(now time.Duration, agent int) Question {
 	a := n.agents[agent]
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
-	p.Report.Beacon, p.Locals = a.beacon, a.locals
+	p.Report.Beacon = a.beacon
 	if a.behind {
 		p.Plan = n.toSave().Signed
 	}
@@ -82,13 +80,11 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	}
 	n.agents[q.Agent] = agent{
 		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, heard: now, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
-		references: a.References, locals: slices.Concat(q.Poll.Locals, a.Locals),
+		references: a.References,
 	}
 	n.thawed = 0
 	n.copied = max(n.copied, a.Copied)
 	maps.Copy(n.mates, a.Mates)
-	n.hearNotice(now, q.Agent, a.Notice)
-	n.hearLocals(a.Locals)
 	n.receive(opened, a.Plan, a.Orders)
 	if a.View.Epoch >= n.highest() {
 		n.hearFeeders(a.Feeders)

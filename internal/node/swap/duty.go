@@ -37,7 +37,7 @@ func (n *Node) duty() Duty {
 	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
 	served := f.Place(n.memory.Served)
 	passedOver := !n.onCandidate() && (n.passesOver(served) || n.lastResort(n.serving))
-	d.Reinspect = !n.fit() || f.IsFormer(n.serving) || passedOver || n.notice != nil && (n.notice.Suspect || !f.IsGood(n.serving) || n.tookAgain())
+	d.Reinspect = !n.fit() || f.IsFormer(n.serving) || passedOver || n.notice != nil && (n.notice.suspect || !f.IsGood(n.serving) || n.tookAgain())
 	older := n.fallback(served)
 	if !n.isLoaded(older) {
 		older = ""

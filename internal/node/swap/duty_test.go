@@ -14,7 +14,7 @@ func TestALineThatFallsBackToItsFormerProductMarksEveryVerdict(t *testing.T) {
 			s.confirm()
 		},
 		"the plant": func(s *script) {
-			s.hear(poll.Answer{Locals: plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}}}, nil)
+			s.hear(poll.Answer{Orders: plan.Orders{plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})}}, nil)
 		},
 	} {
 		s := onV2(t)

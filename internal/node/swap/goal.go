@@ -38,8 +38,8 @@ func (n *Node) goal(held func(plan.Digest) bool) goal {
 	switch {
 	case !listed || n.retire.asked:
 		return goal{}
-	case n.notice != nil && n.notice.Load != "":
-		return goal{Item: plan.Item{Version: n.notice.Load, Model: n.notice.Model}, why: backward}
+	case n.notice != nil && n.notice.load.Version != "":
+		return goal{Item: n.notice.load, why: backward}
 	case n.notice != nil && n.serving != "":
 		return goal{why: stranded}
 	case !n.fit() && !n.leftFor(next.Version):

@@ -65,7 +65,7 @@ func (n *Node) hearMate(m poll.Mate) {
 // roster returns the line as the newest plan has it, so that a mate which was added to rescue the line counts.
 func (n *Node) roster() fleet.Line {
 	if n.notice != nil {
-		return n.notice.Line
+		return n.notice.line
 	}
 	return n.fence().Roster()
 }

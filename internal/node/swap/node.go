@@ -154,9 +154,6 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 // Step brings the node up to date with the events so far. held says whether a model is whole on disk.
 func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.now, n.wake = now, Never
-	if n.notice != nil && !n.notice.Suspect && !n.before(n.notice.heard+noticeLife) {
-		n.notice = nil
-	}
 	n.weighNextPlan()
 	n.noteWorse()
 	n.tryToStart()

@@ -150,7 +150,7 @@ func (n *Node) tookAgain() bool {
 
 // onWithdrawn reports whether the serving version is withdrawn, by the node's plan or one that it has notice of.
 func (n *Node) onWithdrawn() bool {
-	return n.serving != "" && (n.notice != nil && n.notice.Suspect || n.fence().Withdrawn(n.serving))
+	return n.serving != "" && (n.notice != nil && n.notice.suspect || n.fence().Withdrawn(n.serving))
 }
 
 // knownWithdrawn reports whether any plan or order that the node has received withdraws the version.

@@ -97,7 +97,7 @@ func (n *Node) unload(which func(plan.Item) bool) {
 	n.confirm.loaded = slices.DeleteFunc(slices.Clone(n.confirm.loaded), func(v plan.Version) bool { return !n.isLoaded(v) })
 }
 
-// dropImpostors unloads any version whose bytes are not those that the signed plan names. A notice is not signed.
+// dropImpostors unloads any version whose bytes are not those that the signed plan names. An HQ that has lost its history may give a name anew.
 func (n *Node) dropImpostors() {
 	n.unload(func(s plan.Item) bool {
 		model, listed := n.memory.Plan.Models[s.Version]

@@ -2,8 +2,8 @@ package swap
 
 import (
 	"slices"
-	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
@@ -15,11 +15,16 @@ import (
 // diskPatience is how long a rollback waits for a disk that hangs.
 const diskPatience = poll.Window
 
-// notice says what the node must load before it can obey a newer plan. agent is the one that gave it, or -1 for the node itself.
+// notice stands in for a plan that would put the node out of service, since it has no version loaded that the plan allows.
+// It only ever loads, and the plan makes the switch.
 type notice struct {
-	poll.Notice
-	agent int
-	heard time.Duration
+	// load is zero if the line has no release left.
+	load plan.Item
+	// suspect says that the serving version is withdrawn.
+	suspect bool
+	// line and settings are the new plan's, so that a mate added to rescue the line counts for the node's turn.
+	line     fleet.Line
+	settings fleet.Settings
 }
 
 // receive takes verified orders, and a verified plan or nil.
@@ -83,16 +88,10 @@ func (n *Node) weighNextPlan() {
 	if canObey {
 		n.memory, n.waiting = after.memory, fence.Memory{}
 		n.forgetOldStrikes()
-		if n.notice != nil && n.notice.Epoch <= n.memory.Epoch() {
-			n.notice = nil
-		}
+		n.notice = nil
 		return
 	}
-	if n.notice == nil || n.notice.Epoch <= p.Epoch {
-		n.notice = &notice{agent: -1, heard: n.now, Notice: poll.Notice{
-			Epoch: p.Epoch, Load: fallback, Model: p.Models[fallback], Suspect: f.Banned(n.serving), Line: f.Roster(), Settings: p.Settings,
-		}}
-	}
+	n.notice = &notice{load: after.item(fallback), suspect: f.Banned(n.serving), line: f.Roster(), settings: p.Settings}
 }
 
 // retires reports whether the plan would take this node out of service by no longer listing it.

@@ -34,14 +34,14 @@ func TestAVersionThatOnlyTheNewPlanNamesWaitsForTheDiskButNotForEver(t *testing.
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: p.Epoch}}
 	})
-	s.hear(poll.Answer{Notice: &poll.Notice{Epoch: 2, Load: "v0", Model: modelOf("v0"), Suspect: true}}, nil)
-	s.loads("v0")
-	s.frozen = true
+	s.frozen, s.mate.Serving = true, false
 	s.hear(poll.Answer{Plan: &plan.Signed{}}, s.plan)
+	s.wait(strikePatience)
+	s.loads("v0")
 	if d := s.orders.Duty; d.Version != "v1" || d.Epoch != 1 || !d.Reinspect {
 		t.Fatalf("while the plan is being saved: %+v", d)
 	}
-	s.wait(diskPatience)
+	s.wait(diskPatience - strikePatience)
 	if d := s.orders.Duty; d.Version != "v0" || d.Epoch != 2 {
 		t.Fatalf("with a disk that hangs: %+v", d)
 	}

@@ -8,7 +8,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/plant/poll"
 )
 
 // fill has the node find that a version does not fit on its disk.
@@ -52,8 +51,7 @@ func TestNodeWithNoRoomForItsFallbackStopsToMakeRoom(t *testing.T) {
 		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
 	})
 	s.mate.Serving = false
-	notice := poll.Notice{Epoch: s.plan.Epoch, Load: "v0", Model: modelOf("v0"), Suspect: true, Line: s.plan.Lines[0].Line, Settings: s.plan.Settings}
-	s.hear(poll.Answer{Notice: &notice}, nil)
+	s.confirm()
 	s.fill("v0")
 	s.wait(refuseAfter)
 	s.serves("v1")

@@ -33,7 +33,7 @@ const (
 func (n *Node) recallStrikes() {
 	for _, s := range n.memory.Strikes {
 		if s.Survived && n.works(s.Version) {
-			n.mend(s.Version) // the first two releases did not
+			n.mend(s.Version) // releases 1 and 2 stored it unmended
 		}
 	}
 	if served := n.memory.Served.Version; served != "" {

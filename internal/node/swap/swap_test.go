@@ -108,22 +108,6 @@ func TestOneSlotNodeWhoseDiskFailsAsItLeavesComesBackAndStays(t *testing.T) {
 	}
 }
 
-func TestNoticeCannotSlipInOtherBytes(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.commit(func(p *plan.Plan, line *plan.Line) {
-		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
-	})
-	s.hear(poll.Answer{Notice: &poll.Notice{Epoch: s.plan.Epoch, Load: "v0", Model: modelOf("other")}}, nil)
-	s.loads("v0")
-	s.serves("v1")
-
-	s.confirm()
-	s.serves("")
-	if s.orders.Load.Model != modelOf("v0") {
-		t.Fatalf("the node loads %v, which is not what its plan names", s.orders.Load.Item)
-	}
-}
-
 func TestRetiredNodeGivesNoVerdictUntilItIsListedAgain(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: mate}} })
@@ -187,21 +171,6 @@ func TestOneSlotNodeThatMayNotStartReturnsToItsOldVersion(t *testing.T) {
 	s.wait(2 * poll.Window)
 	s.loads("v1")
 	s.serves("v1")
-}
-
-func TestALoadOnANoticeOutlivesTheAgentThatGaveIt(t *testing.T) {
-	s := serving(t, twoSlots)
-	notice := poll.Answer{Notice: &poll.Notice{Epoch: 2, Load: "v0", Model: modelOf("v0"), Suspect: true}}
-	s.hear(notice, nil)
-	s.loading("v0")
-	load := s.orders.Load
-	for range 2 * noticeLife / time.Second {
-		s.wait(time.Second)
-		if s.orders.Load != load || !s.orders.Duty.Reinspect {
-			t.Fatalf("after %v the node loads %v, and Reinspect is %v", s.now, s.orders.Load.Version, s.orders.Duty.Reinspect)
-		}
-		s.node.Answered(s.now, s.node.Poll(s.now, 1), notice, nil)
-	}
 }
 
 func TestLateAnswerRetiresNoNode(t *testing.T) {

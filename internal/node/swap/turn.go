@@ -116,7 +116,7 @@ func (n *Node) takeTurn(g goal, r request) health.Cause {
 func (n *Node) limits(g goal, r request) (fleet.Line, fleet.Settings) {
 	line, settings := n.roster(), n.memory.Plan.Settings
 	if n.notice != nil {
-		settings = n.notice.Settings
+		settings = n.notice.settings
 	}
 	switch {
 	case r.quit:

@@ -30,8 +30,8 @@ type Holdings struct {
 // good versions in order, those that its plant has first, and starts again once all have failed.
 func (f Fence) LastKnownGood(h Holdings) plan.Release {
 	good, served := h.choices(f.Good()), f.Place(h.Served)
-	if i := slices.IndexFunc(f.line.Good, is(served.Version)); i >= 0 {
-		served = f.line.Good[i]
+	if i := slices.IndexFunc(f.track.Good, is(served.Version)); i >= 0 {
+		served = f.track.Good[i]
 	}
 	// A candidate may be an older good version too, and to stay on it would not be to give the candidate up.
 	noReturn := func(r plan.Release) bool { return r.Since <= served.Since && r.Version != h.Left.Version }

@@ -11,37 +11,41 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Fence is one line's part of a plan, with the withdrawals that outlive any plan.
+// Fence is one track's part of a plan, with the withdrawals and stop orders that outlive any plan.
 type Fence struct {
-	line      *plan.Line
+	roster    fleet.Line
+	track     plan.Track
 	memory    *Memory
 	withdrawn []plan.Version
 }
 
-var noLine plan.Line
-
-// Line returns the fence of a line under the remembered plan. A line that the plan lacks allows nothing.
+// Track returns the fence of a track under the remembered plan. A track that the plan lacks allows nothing.
 // also lists further versions that count as withdrawn by HQ.
-func (m *Memory) Line(id fleet.LineID, also ...plan.Version) Fence {
-	f := Fence{line: &noLine, memory: m, withdrawn: also}
+func (m *Memory) Track(id fleet.TrackID, also ...plan.Version) Fence {
+	f := Fence{memory: m, withdrawn: also}
 	if m.Plan != nil {
-		if line := m.Plan.Line(id); line != nil {
-			f.line = line
+		if line := m.Plan.Line(id.Line); line != nil {
+			f.roster, f.track = line.Line, line.Track(id.Model)
 		}
 	}
 	return f
 }
 
+// Line is Track for the line's default model name.
+func (m *Memory) Line(id fleet.LineID, also ...plan.Version) Fence {
+	return m.Track(fleet.TrackID{Line: id}, also...)
+}
+
 // Roster returns the line's nodes.
-func (f Fence) Roster() fleet.Line { return f.line.Line }
+func (f Fence) Roster() fleet.Line { return f.roster }
 
 // Node returns a node's entry in the roster.
 func (f Fence) Node(id fleet.NodeID) (fleet.Node, bool) {
-	i := slices.IndexFunc(f.line.Nodes, func(n fleet.Node) bool { return n.ID == id })
+	i := slices.IndexFunc(f.roster.Nodes, func(n fleet.Node) bool { return n.ID == id })
 	if i < 0 {
 		return fleet.Node{}, false
 	}
-	return f.line.Nodes[i], true
+	return f.roster.Nodes[i], true
 }
 
 // Banned reports whether a plan has withdrawn the version.
@@ -56,53 +60,53 @@ func (f Fence) Withdrawn(v plan.Version) bool { return f.Banned(v) || f.memory.W
 // is its candidate outside a shadow wave. A local rollback does not count here, because it reaches all of a line's nodes
 // at once, ready or not. It starts a fall-back instead.
 func (f Fence) MayStamp(v plan.Version) bool {
-	c := f.line.Candidate
-	listed := c != nil && c.Version == v && !c.Shadow || slices.ContainsFunc(f.line.Good, is(v))
+	c := f.track.Candidate
+	listed := c != nil && c.Version == v && !c.Shadow || slices.ContainsFunc(f.track.Good, is(v))
 	return listed && !f.Banned(v)
 }
 
 // Good returns the line's good versions that are neither withdrawn nor suspended, newest first.
 func (f Fence) Good() []plan.Release {
 	stopped := func(r plan.Release) bool { return f.Withdrawn(r.Version) || f.Suspended(r.Version) }
-	if !slices.ContainsFunc(f.line.Good, stopped) {
-		return f.line.Good
+	if !slices.ContainsFunc(f.track.Good, stopped) {
+		return f.track.Good
 	}
-	return slices.DeleteFunc(slices.Clone(f.line.Good), stopped)
+	return slices.DeleteFunc(slices.Clone(f.track.Good), stopped)
 }
 
 // IsGood reports whether the version is one of Good.
 func (f Fence) IsGood(v plan.Version) bool { return slices.ContainsFunc(f.Good(), is(v)) }
 
 // IsFormer reports whether the version is for the line's former product, and one for the present product has followed it.
-func (f Fence) IsFormer(v plan.Version) bool { return slices.Contains(f.line.Former, v) }
+func (f Fence) IsFormer(v plan.Version) bool { return slices.Contains(f.track.Former, v) }
 
-// Candidate returns the line's candidate unless it is withdrawn or suspended. A tripwire puts it in shadow.
+// Candidate returns the line's candidate unless it is withdrawn or suspended. A hold or a tripwire puts it in shadow.
 func (f Fence) Candidate() (plan.Candidate, bool) {
-	if f.line.Candidate == nil || f.Withdrawn(f.line.Candidate.Version) || f.Suspended(f.line.Candidate.Version) {
+	if f.track.Candidate == nil || f.Withdrawn(f.track.Candidate.Version) || f.Suspended(f.track.Candidate.Version) {
 		return plan.Candidate{}, false
 	}
-	c := *f.line.Candidate
-	c.Shadow = c.Shadow || f.tripped(c)
+	c := *f.track.Candidate
+	c.Shadow = c.Shadow || f.Held(c.Release) || f.tripped(c)
 	return c, true
 }
 
 // Prefetch returns the version that a later wave will bring, or "".
 func (f Fence) Prefetch() plan.Version {
-	if f.Withdrawn(f.line.Prefetch) {
+	if f.Withdrawn(f.track.Prefetch) {
 		return ""
 	}
-	return f.line.Prefetch
+	return f.track.Prefetch
 }
 
 // Place returns the release with the place that the plan gives its version now, if the plan lists it. A good version that
 // is rolled out again has two places, and has the candidate's only if the release says so.
 func (f Fence) Place(r plan.Release) plan.Release {
-	c, i := f.line.Candidate, slices.IndexFunc(f.line.Good, is(r.Version))
+	c, i := f.track.Candidate, slices.IndexFunc(f.track.Good, is(r.Version))
 	switch {
 	case c != nil && c.Version == r.Version && (i < 0 || c.Since == r.Since):
 		return c.Release
 	case i >= 0:
-		return f.line.Good[i]
+		return f.track.Good[i]
 	}
 	return r
 }

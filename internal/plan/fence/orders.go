@@ -66,7 +66,7 @@ func (f Fence) Suspended(v plan.Version) bool {
 	escapes := func(r plan.Release) bool { return !suspends(r.Version) && !f.Withdrawn(r.Version) }
 	for _, o := range f.memory.suspensions() {
 		counted = append(counted, o)
-		if !slices.ContainsFunc(f.line.Good, escapes) {
+		if !slices.ContainsFunc(f.track.Good, escapes) {
 			counted = counted[:len(counted)-1]
 		}
 	}
@@ -85,5 +85,5 @@ func (m *Memory) suspensions() (orders plan.Orders) {
 }
 
 func (f Fence) tripped(c plan.Candidate) bool {
-	return f.memory.stands(func(l plan.Local) bool { return l.Trips(f.line.ID, c.Since, c.Wave) })
+	return f.memory.stands(func(l plan.Local) bool { return l.Trips(f.roster.ID, c.Since, c.Wave) })
 }

@@ -10,11 +10,11 @@ import (
 // Mate is what a node says of itself to its line mates, both when it asks for its turn and when it answers.
 type Mate struct {
 	ID fleet.NodeID `json:"id"`
-	// Boot and Said, a time on its own clock, order its words. The first two releases give neither.
+	// Boot and Said, a time on its own clock, order its words.
 	Boot    uint64        `json:"boot,omitempty"`
 	Said    time.Duration `json:"said,omitempty"`
 	Serving bool          `json:"serving,omitempty"`
-	// Version is the one that it serves. The first two releases do not say.
+	// Version is the one that it serves.
 	Version plan.Version `json:"version,omitempty"`
 	// Leaving is set from the moment that the node asks for its turn until it has had it or gives way.
 	Leaving bool `json:"leaving,omitempty"`

@@ -21,8 +21,8 @@ const Window = timing.LANWindow
 // MaxHold is the longest that an agent holds a node's poll, and so the pace of reports at rest.
 const MaxHold = 10 * time.Second
 
-// Format is the version of these messages. A node of the first release states none.
-const Format = 2
+// Format is the version of these messages. A node of release 3 states 2, and knows no holds.
+const Format = 3
 
 // Statement is what a node says of itself. Report.Seq rises whenever anything in it changes but the beacon and a
 // download's progress, and the node then drops its open polls unread, because their answers rest on the old statement.
@@ -53,8 +53,6 @@ type Statement struct {
 	Awaits uint64 `json:"awaits,omitempty"`
 	// Notes are events on this node that belong in the plant's audit, until an agent has saved them.
 	Notes []plan.Decision `json:"notes,omitempty"`
-	// Locals is what the first release has in the place of orders. No later agent acts on it.
-	Locals plan.Locals `json:"locals,omitempty"`
 	// Confirm asks for a confirmation.
 	Confirm bool `json:"confirm,omitempty"`
 }
@@ -90,24 +88,18 @@ type View struct {
 	Rival time.Duration `json:"rival,omitempty"`
 	// Tenure changes with HQ's leader, who then needs a new report.
 	Tenure uint64 `json:"tenure,omitempty"`
-	// Notice is the version that the answer's notice names.
-	Notice plan.Version `json:"notice,omitempty"`
-	// Retreat comes from an agent of the first release, which keeps a plan back until the node has repeated it.
-	Retreat plan.Version `json:"retreat,omitempty"`
 	// Orders changes with the agent's stop orders, and Addresses with the addresses that it knows.
 	Orders    uint64 `json:"orders,omitempty"`
 	Addresses uint64 `json:"addresses,omitempty"`
 }
 
-// Answer is an agent's answer to a Poll. It has a Plan or a Notice, never both.
+// Answer is an agent's answer to a Poll.
 type Answer struct {
 	View   View          `json:"view"`
 	Plan   *plan.Signed  `json:"plan,omitempty"`
-	Notice *Notice       `json:"notice,omitempty"`
 	Beacon health.Beacon `json:"beacon,omitempty"`
-	// Orders has the stop orders that the node lacks. Locals has their effects, to or from a machine of the first release.
+	// Orders has the stop orders that the node lacks.
 	Orders plan.Orders `json:"orders,omitempty"`
-	Locals plan.Locals `json:"locals,omitempty"`
 	// WantProof says that the statement names an order or a withdrawal that the agent does not know.
 	WantProof bool `json:"want_proof,omitempty"`
 	// Permit repeats the statement's Awaits if the plant's operator has given that permission.
@@ -171,19 +163,4 @@ type LineNews struct {
 	Loaded []plan.Version `json:"loaded,omitempty"`
 	// Staying lists those that have just said that they serve, and that they load no new version before an earlier mate has.
 	Staying []fleet.NodeID `json:"staying,omitempty"`
-}
-
-// Notice stands in for a plan that would put the node out of service, since the node has no version loaded that the
-// plan allows. It only ever loads, and the plan makes the switch. A node makes its own from such a plan. One travels only
-// to a node of the first release, or from an agent of the first two.
-type Notice struct {
-	Epoch plan.Epoch `json:"epoch"`
-	// Load is empty if the line has no good version left.
-	Load  plan.Version `json:"load,omitempty"`
-	Model plan.Model   `json:"model,omitzero"`
-	// Suspect says that the serving version is withdrawn.
-	Suspect bool `json:"suspect,omitempty"`
-	// Line and Settings are the new plan's, so that a mate added to rescue the line counts for the node's turn.
-	Line     fleet.Line     `json:"line"`
-	Settings fleet.Settings `json:"settings"`
 }

@@ -221,5 +221,5 @@ func (a *Agent) knowsWithdrawal(said poll.Statement, v plan.Version) bool {
 		return o.Withdraws() && o.Version == v && slices.Contains(said.Orders, o.ID)
 	})
 	planned := said.Epoch >= a.memory.Epoch() && a.memory.Plan.Locals.Withdrawn(v)
-	return ordered || planned || slices.Contains(said.Withdrawn, v) || said.Locals.Withdrawn(v)
+	return ordered || planned || slices.Contains(said.Withdrawn, v)
 }

@@ -39,7 +39,7 @@ func TestStampsWaitForADiskThatIsBusyButNotForOneThatHasFailed(t *testing.T) {
 func TestANodeWhoseStatementKeepsChangingIsStillAnswered(t *testing.T) {
 	const retry = 2 * time.Second
 	a := New(0, 1, 2, 1, Memory{})
-	p := poll.Poll{Seen: poll.View{Boot: 1, Settled: true}}
+	p := poll.Poll{Seen: poll.View{Boot: 1, Settled: true, Addresses: 2}}
 	p.Report = health.Node{ID: "p01/l01/n1", Boot: 1}
 	var answers int
 	for now := settleTime; now < settleTime+time.Minute; now += retry {

@@ -31,8 +31,8 @@ func TestANodesBareWordStopsNothing(t *testing.T) {
 	a := agentAt(1, planAt(1))
 	p := poll.Poll{Statement: poll.Statement{
 		Format: poll.Format, Report: health.Node{ID: "p01/l01/n1", Boot: 1}, Epoch: 1,
-		Withdrawn: []plan.Version{"v1"}, Locals: plan.Locals{{Kind: plan.CountsRollback, Version: "v1"}},
-		Notes: []plan.Decision{{Local: plan.Local{Kind: plan.CountsRollback, Version: "v1"}, Epoch: 1}},
+		Withdrawn: []plan.Version{"v1"},
+		Notes:     []plan.Decision{{Local: plan.Local{Kind: plan.CountsRollback, Version: "v1"}, Epoch: 1}},
 	}}
 	answer, _ := a.Answer(0, a.Hear(0, p))
 	if m := signed(a).Memory(); len(m.Withdrawn) > 0 || len(m.Standing()) > 0 || len(a.Begin(0, nil, nil).Report.Locals) > 0 {
@@ -93,7 +93,7 @@ func TestTheAgentsAuditsStayBoundedAndAgree(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeKeepsAPlantsRollbackForOldNodesAndNew(t *testing.T) {
+func TestAPlantsRollbackThatRelease1StoredBecomesAnOrder(t *testing.T) {
 	var stored Memory
 	stored.Take(planAt(1), &plan.Signed{})
 	stored.Locals = plan.Locals{rollbackOfV2, {Kind: plan.AllowStop, Line: "p01/l01", Version: "v1"}}
@@ -105,11 +105,20 @@ func TestAnUpgradeKeepsAPlantsRollbackForOldNodesAndNew(t *testing.T) {
 	if answer, _ := ask(poll.Statement{Format: poll.Format}); len(answer.Orders) != 1 || answer.Orders[0].Local != rollbackOfV2 {
 		t.Errorf("a new node gets %+v", answer.Orders)
 	}
-	old, _ := ask(poll.Statement{})
-	if !slices.Equal(old.Locals, plan.Locals{rollbackOfV2}) {
-		t.Errorf("an old node gets %+v", old.Locals)
+}
+
+func TestAHoldGoesToHQAndToEachNodeThatKnowsHolds(t *testing.T) {
+	p := planAt(1)
+	p.Lines = []plan.Line{{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v1", Since: 1}}}}
+	a, hold := agentAt(1, p), plan.Local{Kind: plan.Held, Version: "v1", Rollout: 1, Line: "p01/l01"}
+	a.Decide(plan.Decision{Local: hold})
+	if reported := signed(a).Begin(0, nil, nil).Report.Locals; !slices.Equal(reported, plan.Locals{hold}) {
+		t.Errorf("HQ hears %+v", reported)
 	}
-	if _, due := ask(poll.Statement{Locals: old.Locals}); due <= settleTime {
-		t.Error("an old node that has the rollback is never left in peace")
+	for format, want := range map[int]int{poll.Format: 1, poll.Format - 1: 0} {
+		said := poll.Statement{Format: format, Report: health.Node{ID: "p01/l01/n1", Boot: 1}, Epoch: 1}
+		if answer, _ := a.Answer(0, a.Hear(0, poll.Poll{Statement: said})); len(answer.Orders) != want {
+			t.Errorf("a node of format %d gets %d orders", format, len(answer.Orders))
+		}
 	}
 }

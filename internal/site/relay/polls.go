@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/account"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/timing"
 )
@@ -109,11 +110,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	// These three are news only as far as addProtocols says.
 	answer.View.Orders, answer.View.Addresses, answer.View.Rival = p.Seen.Orders, p.Seen.Addresses, p.Seen.Rival
 	if memory.Epoch() > p.Epoch {
-		if answer.Notice = notice(memory, f, p.Statement); answer.Notice == nil {
-			answer.Plan = memory.Signed
-		} else {
-			answer.View.Notice = answer.Notice.Load
-		}
+		answer.Plan = memory.Signed
 	}
 	confirmed := a.link.answered > h.exchanges
 	if confirmed {
@@ -152,15 +149,12 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (due time.Duration) {
 	p := h.poll
 	due = h.arrived + poll.MaxHold
-	if p.Format == 0 {
-		if answer.Locals = a.bareEffects(p.Statement); len(answer.Locals) > 0 {
-			return now
-		}
-		return due
-	}
 	answer.View.Orders, answer.View.Addresses = a.boot+a.orderChanges, a.boot+a.addressChanges
 	answer.View.Rival = a.nodes[p.Report.ID].boots.Newest()
 	answer.Orders, answer.WantProof = a.memory.Orders.Without(p.Orders), a.wantsProof(p.Statement)
+	if p.Format < poll.Format {
+		answer.Orders = slices.DeleteFunc(answer.Orders, func(o plan.Order) bool { return o.Kind == plan.Held })
+	}
 	answer.Noted, answer.StampedBefore = a.noted(p.Statement), a.memory.Stamps[p.Report.ID].before(p.Report.Boot)
 	if a.permits(p.Awaits) {
 		answer.Permit = p.Awaits
@@ -197,7 +191,7 @@ func (a *Agent) hold(h Held, answer poll.Answer) time.Duration {
 		return max(confirmHold, min(hold, h.steady/2))
 	case p.Confirm:
 		return confirmHold
-	case answer.Notice != nil || p.Epoch > p.Report.Epoch || p.Report.Fetch.Version != "":
+	case p.Epoch > p.Report.Epoch || p.Report.Fetch.Version != "":
 		return min(hold, busyHold)
 	}
 	return hold

@@ -1,0 +1,48 @@
+package fence
+
+import (
+	"slices"
+
+	"kestrel/internal/plan"
+)
+
+// Holds returns the holds that bind the machine: those of its plan, and those of its orders that the plan lacks.
+func (m *Memory) Holds() (holds []plan.Hold) {
+	if m.Plan == nil {
+		return nil
+	}
+	for _, recorded := range m.Plan.Holds {
+		holds = append(holds, recorded.Hold)
+	}
+	for _, o := range m.Orders {
+		if h := o.Hold(m.Plan.Plant); o.Kind == plan.Held && !slices.Contains(holds, h) {
+			holds = append(holds, h)
+		}
+	}
+	return holds
+}
+
+// Held reports whether a hold sets the release aside on the track.
+func (f Fence) Held(r plan.Release) bool {
+	p := f.memory.Plan
+	recorded := func(h plan.HoldRecord) bool { return h.Covers(f.roster.ID, r) }
+	ordered := func(o plan.Order) bool { return o.Kind == plan.Held && o.Hold(p.Plant).Covers(f.roster.ID, r) }
+	return p != nil && (slices.ContainsFunc(p.Holds, recorded) || slices.ContainsFunc(f.memory.Orders, ordered))
+}
+
+// Baseline returns the release with which r is compared, and to which a hold of r returns the track: the newest earlier
+// taken one of another version that is neither withdrawn nor held.
+func (f Fence) Baseline(r plan.Release) (plan.Release, bool) {
+	for _, earlier := range f.track.Good {
+		if earlier.Since < r.Since && earlier.Version != r.Version && earlier.Taken() && !f.Withdrawn(earlier.Version) && !f.Held(earlier) {
+			return earlier, true
+		}
+	}
+	return plan.Release{}, false
+}
+
+// Tolerance is plan.Releases.Tolerance against the release's baseline.
+func (f Fence) Tolerance(r plan.Release) (loss float64, skips bool) {
+	baseline, _ := f.Baseline(r)
+	return f.track.Releases().Tolerance(r, baseline)
+}
