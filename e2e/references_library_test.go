@@ -18,7 +18,6 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel/internal/api"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/reference"
@@ -342,7 +341,7 @@ func TestNoReferenceLeavesThePlantAndItSeesWhatAVersionMisses(t *testing.T) {
 	r.references(0, "add", masters, "--defective", "--class", "secret-class")
 	r.publish("v2", badModel)
 	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
-	r.awaitRollout("v2", api.RolledBack, 1)
+	r.awaitExplained("v2", "master images prove that loss")
 
 	saved := t.TempDir()
 	missed := decode[reference.Listing](r.references(0, "missed", "v2", "--save", saved, "-o", "json")).References

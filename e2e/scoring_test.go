@@ -67,6 +67,20 @@ func (r *rig) awaitScoring(line fleet.LineID, check func(api.Scoring) bool) (fou
 
 func passed(s api.Scoring) bool { return s.Outcome == health.ReferencesPassed }
 
+func provenWorse(s api.Scoring) bool { return s.Outcome == health.ReferencesLoss }
+
+// awaitExplained waits until the explanation of a rollout has some words.
+func (r *rig) awaitExplained(v plan.Version, words string) {
+	r.t.Helper()
+	r.await(func() error {
+		out, err := r.Run(r.t.Context(), "rollout", "explain", string(v), "-o", "json")
+		if err == nil && !bytes.Contains(out, []byte(words)) {
+			err = fmt.Errorf("the explanation lacks %q: %s", words, out)
+		}
+		return err
+	})
+}
+
 // importFrames writes probes' frames of a kind with the numbers from first on, and returns the command that imports them
 // into p01/l01.
 func importFrames(t testing.TB, l *lab.Lab, kind byte, first, count int) []string {
@@ -86,11 +100,12 @@ func TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict(t *testing.
 	// The waves and limits are the default ones, but for the soak, and for lateness, which a loaded machine decides.
 	r.publish("v2", except(usualModel, runtime.Override{Scope: "p02/l03", Recall: new(0.90)}))
 	r.start("v2", quickGate)
-	r.awaitRollout("v2", api.RolledBack, 0, "p02/l03", "reference")
+	r.awaitScoring("p02/l03", provenWorse)
+	r.awaitExplained("v2", "master images prove that loss")
 	r.neverServed("*", "v2", 0)
 	r.run("rollout", "explain", "v2").says("ONLY OLD CAUGHT")
-	r.inPlant("p02", 0, "status").says("known defects it missed")
 	r.inPlant("p02", 0, "references", "missed", "v2").says("p02-l03-D")
+	r.run("rollout", "cancel", "v2", "--reason", "it is worse")
 
 	r.publish("v3", usualModel)
 	epoch := r.start("v3", quickGate)
@@ -106,7 +121,9 @@ func TestALineThatCannotShadowScoresItsReferencesBeforeItServes(t *testing.T) {
 	r := upWithReferences(t, oneSlotPair, "p01/l01")
 	r.publish("v2", except(usualModel, runtime.Override{Scope: "p01", Recall: new(0.90)}))
 	r.start("v2", atOnce+oneSlotGate)
-	r.awaitRollout("v2", api.RolledBack, 0, "reference")
+	r.awaitScoring("p01/l01", provenWorse)
+	r.awaitRollout("v2", api.Running, 1, "reference")
+	r.run("rollout", "cancel", "v2", "--reason", "it is worse")
 	r.awaitServing("*", "v1")
 	r.neverServed("*", "v2", 0)
 
@@ -182,7 +199,7 @@ func TestReferencesStopABlindVersionAfterAPassingFaultOfTheRunner(t *testing.T) 
 	must(t, os.Remove(fault))
 	r.run("rollout", "cancel", "v2", "--reason", "a node had a fault")
 	r.run("rollout", "start", r.rolloutFile("v3", atOnce+heldGate))
-	r.awaitRollout("v3", api.RolledBack, 0, "reference")
+	r.awaitScoring("p01/l01", provenWorse)
 }
 
 func TestADoubtOnReferencesKeepsAOneSlotLineOnItsVersionUntilAPersonDecides(t *testing.T) {
@@ -209,15 +226,10 @@ func TestALineThatWasOffScoresThePromotedVersionBeforeItServesIt(t *testing.T) {
 	r.run("rollout", "advance", "v2", "--reason", "the lab is closed")
 	r.awaitRollout("v2", api.Done, 0)
 	r.boot("p01/l02")
-	r.awaitServing("*", "v1")
+	r.awaitScoring("p01/l02", provenWorse)
+	r.awaitServing("p01/l02", "v1")
+	r.awaitServing("p01/l01", "v2")
 	r.neverServed("p01/l02", "v2", 0)
-	r.await(func() error {
-		out, err := r.Run(t.Context(), "rollout", "report", "v2", "-o", "json")
-		if err == nil && !bytes.Contains(out, []byte("plant_evidence")) {
-			err = fmt.Errorf("the report lacks the counts of the proof: %s", out)
-		}
-		return err
-	})
 }
 
 func TestALineOnNewDisksFallsBackPastAVersionThatItHadPassedOver(t *testing.T) {
@@ -365,9 +377,11 @@ func TestONNXExampleIsJudgedOnItsMasterImagesWithNoLabels(t *testing.T) {
 		r.run("rollout", "start", r.rolloutFile(version, quickGate))
 	}
 	start("no-pits", "v3", "0.5")
-	r.awaitRollout("no-pits", api.RolledBack, 2, "p01/l02", "reference")
+	r.awaitExplained("no-pits", "master images prove that loss")
+	r.run("rollout", "cancel", "no-pits", "--reason", "it is worse")
 	start("lax", "v2", "0.9999999")
-	r.awaitRollout("lax", api.RolledBack, 2, "p01/l02", "reference")
+	r.awaitExplained("lax", "master images prove that loss")
+	r.run("rollout", "cancel", "lax", "--reason", "it is worse")
 	start("equal", "v2", "0.5")
 	r.awaitScoring("p01/l02", passed)
 	r.awaitRollout("equal", api.Running, 2, "label")

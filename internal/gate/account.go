@@ -35,8 +35,6 @@ func (h *hearing) account() []Basis {
 			held.why += referenceNotes[h.References[line.ID].Outcome]
 		}
 		switch {
-		case h.References[line.ID].Outcome == health.ReferencesLoss:
-			basis.Words = "is proven worse on its reference images"
 		case held.why != "" && h.due(u):
 			basis = Basis{Words: "held back: " + held.why, Holds: true, NeedsPerson: !held.routine}
 		case held.why != "":

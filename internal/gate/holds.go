@@ -76,18 +76,18 @@ func (h *hearing) hearFloors(line *unit) {
 	}
 }
 
-// hearReferences acts on what a line's reference images have shown. Its plant has usually acted on a loss already.
+// hearReferences acts on what a line's reference images have shown.
 // A line on which no node has the candidate cannot score them. It holds nothing back, or any that is switched off would stop the fleet.
 func (h *hearing) hearReferences(line *unit) {
 	switch r := h.References[line.line.ID]; {
-	case r.Outcome == health.ReferencesLoss:
-		h.stop(RollBack, plan.GroundReferences, accuse(line.scope, plan.GroundReferences, "", nil))
 	case h.probes() || h.Criteria.MaxRecallDrop == nil:
 	case r.Outcome == health.ReferencesScoring && line.line.Loaded && r.Waits.Words() != "":
 		h.hold(line, hold{why: "the line " + r.Waits.Words()})
 	case r.Outcome == health.ReferencesScoring && line.line.Loaded:
 		h.hold(line, hold{why: "reference images are still being scored", routine: true})
-	case r.Outcome != health.ReferencesDoubt || line.line.Cleared:
+	case !r.Outcome.Objects() || line.line.Cleared:
+	case r.Outcome == health.ReferencesLoss:
+		h.hold(line, hold{why: doubtOnReferences(&r.Counts) + ": master images prove that loss, so roll it back, or remove them if they are outdated"})
 	case h.clearsReferences(line):
 		h.cleared = append(h.cleared, line.line.ID)
 	default:

@@ -1,12 +1,9 @@
 package gate
 
 import (
-	"fmt"
-	"maps"
 	"math"
 	"slices"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -14,7 +11,7 @@ import (
 const (
 	// referenceDrops times max_recall_drop is the loss that a line's references must rule out.
 	referenceDrops = 1.5
-	// grossReferenceLoss is the loss that collected catches must prove. An equal candidate misses some of those, and gets no
+	// grossReferenceLoss is the loss that collected catches must show. An equal candidate misses some of those, and gets no
 	// credit for the defects that the incumbent missed, since they were never collected. An earlier version's catches flatter
 	// the incumbent too, as far as the two share their misses, and no count shows how far that is.
 	grossReferenceLoss = 0.1
@@ -87,54 +84,45 @@ func (r Reference) count(c *health.ReferenceCounts, n int64) {
 	opinions.Count(r.Candidate == Reject, r.Incumbent == Reject, n)
 }
 
-// Judge returns what the images say so far, and with ReferencesLoss the alarm that the plant must act on. It may be
-// called after every image.
-func (t *ReferenceTest) Judge(line fleet.LineID, c plan.Criteria) (health.ReferenceOutcome, *Alarm) {
+// Judge returns what the images say so far. It may be called after every image. No outcome withdraws the version: images
+// can be of another product or light, and a version's catches show its successor's losses but never its gains.
+func (t *ReferenceTest) Judge(c plan.Criteria) health.ReferenceOutcome {
 	if c.MaxRecallDrop == nil {
-		return health.ReferencesTooFew, nil
+		return health.ReferencesTooFew
 	}
 	imported, earlier, own := t.weigh(t.Imported, false), t.weigh(t.Earlier, true), t.weigh(t.Incumbent, true)
 	fair, allowed := imported.plus(earlier), AllowedLoss(c)
-	switch {
-	case imported.loses(lineLevel.tolerated+allowed, lineLevel.proof):
-		return health.ReferencesLoss, referenceAlarm(line, "", imported)
-	case earlier.loses(grossReferenceLoss+allowed, lineLevel.proof):
-		return health.ReferencesLoss, referenceAlarm(line, "", earlier)
-	case own.loses(grossReferenceLoss+allowed, lineLevel.proof):
-		return health.ReferencesLoss, referenceAlarm(line, "", own)
+	if imported.loses(lineLevel.tolerated+allowed, lineLevel.proof) {
+		return health.ReferencesLoss
 	}
 	// Earlier catches of which the incumbent misses none are as good as its own, as after a release that kept the weights.
 	likeOwn := t.Earlier.Defective.OnlyCandidate+t.Earlier.Defective.Neither == 0
-	suspect := !likeOwn && fair.loses(lineLevel.tolerated+allowed, lineLevel.proof)
-	for _, name := range slices.Sorted(maps.Keys(t.classes)) {
-		masters := t.weigh(t.classes[name].Imported, false)
+	gross := func(odds float64) bool {
+		return earlier.loses(grossReferenceLoss+allowed, odds) || own.loses(grossReferenceLoss+allowed, odds)
+	}
+	suspect := gross(lineLevel.proof) || !likeOwn && fair.loses(lineLevel.tolerated+allowed, lineLevel.proof)
+	for _, counts := range t.classes {
+		masters := t.weigh(counts.Imported, false)
 		if masters.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof) {
-			return health.ReferencesLoss, referenceAlarm(line, name, masters)
+			return health.ReferencesLoss
 		}
-		class := masters.plus(t.weigh(t.classes[name].Earlier, false))
+		class := masters.plus(t.weigh(counts.Earlier, false))
 		// Any of the wrongly labelled images may name this class.
 		class.Wrong = earlier.Wrong
-		if !class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof) {
-			continue
-		}
-		// An equal candidate may miss a good share of a hard class's catches, but not most of them.
-		if class.losesMost() {
-			return health.ReferencesLoss, referenceAlarm(line, name, class)
-		}
-		suspect = true
+		suspect = suspect || class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof)
 	}
 	switch {
 	case t.Left > 0:
-		return health.ReferencesScoring, nil
+		return health.ReferencesScoring
 	case TooManyUnreadable(&t.ReferenceCounts), imported.losesMost(), suspect:
-		return health.ReferencesDoubt, nil
+		return health.ReferencesDoubt
 	case t.passes(c, imported, fair, fair.plus(own)):
-		return health.ReferencesPassed, nil
-	case imported.doubts(), !likeOwn && fair.doubts(), earlier.loses(grossReferenceLoss+allowed, suspicion),
+		return health.ReferencesPassed
+	case imported.doubts(), !likeOwn && fair.doubts(), gross(suspicion),
 		t.Failed >= fewestFailures && 10*t.Failed > t.Scored():
-		return health.ReferencesDoubt, nil
+		return health.ReferencesDoubt
 	}
-	return health.ReferencesTooFew, nil
+	return health.ReferencesTooFew
 }
 
 // TooManyUnreadable reports whether over a tenth of a set is left out. A fault may be the cause, and must not switch the test off.
@@ -204,12 +192,4 @@ func (s referenceSample) doubts() bool {
 func (s referenceSample) losesMost() bool {
 	net := s.Against - s.For
 	return net >= 8 && 2*net > s.Base || net >= 3 && net == s.Base
-}
-
-func referenceAlarm(line fleet.LineID, class string, s referenceSample) *Alarm {
-	doubt := health.Doubt{Line: line, Class: class, Ground: plan.GroundReferences}
-	proof := health.Proof{Scope: fleet.Scope(line), Class: class, Defects: int64(s.Base), Lost: int64(s.Against), Gained: int64(s.For)}
-	return &Alarm{Kind: plan.CountsRollback, Doubt: doubt, Proof: proof, Reason: fmt.Sprintf(
-		"%s: of %.0f known defects it missed %.0f that the old one catches, and caught %.0f that the old one misses",
-		accuse(fleet.Scope(line), doubt.Ground, class, nil), s.Base, s.Against, s.For)}
 }

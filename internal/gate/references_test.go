@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"strings"
 	"testing"
 
 	"kestrel/internal/health"
@@ -50,7 +49,7 @@ func TestReferenceOutcomes(t *testing.T) {
 			r.Count(master, 800)
 		}, health.ReferencesLoss},
 		"the incumbent's catches prove no small loss": {func(r *ReferenceTest) { images(r, own, 1880, 120, 0) }, health.ReferencesTooFew},
-		"the incumbent's catches prove a gross loss":  {func(r *ReferenceTest) { images(r, own, 1600, 400, 0) }, health.ReferencesLoss},
+		"the incumbent's catches show a gross loss":   {func(r *ReferenceTest) { images(r, own, 1600, 400, 0) }, health.ReferencesDoubt},
 		"the incumbent's catches can pass":            {func(r *ReferenceTest) { images(r, own, 1980, 20, 0) }, health.ReferencesPassed},
 		"the candidate's catches count for nothing": {func(r *ReferenceTest) {
 			images(r, Reference{Origin: CaughtByCandidate, Defective: true}, 0, 0, 2000)
@@ -75,12 +74,12 @@ func TestReferenceOutcomes(t *testing.T) {
 			images(r, master, 100, 18, 0)
 		}, health.ReferencesDoubt},
 		"earlier catches that it nearly all shares only hold the line": {func(r *ReferenceTest) { images(r, earlier, 1820, 160, 18) }, health.ReferencesDoubt},
-		"earlier catches prove a gross loss":                           {func(r *ReferenceTest) { images(r, earlier, 1600, 400, 0) }, health.ReferencesLoss},
+		"earlier catches show a gross loss":                            {func(r *ReferenceTest) { images(r, earlier, 1600, 400, 0) }, health.ReferencesDoubt},
 		"earlier catches that suggest a gross loss hold the line":      {func(r *ReferenceTest) { images(r, earlier, 73, 27, 0) }, health.ReferencesDoubt},
 		"master images do not drown that": {func(r *ReferenceTest) {
 			images(r, earlier, 100, 100, 0)
 			images(r, master, 1440, 30, 30)
-		}, health.ReferencesLoss},
+		}, health.ReferencesDoubt},
 		"nor do they pass a smaller loss": {func(r *ReferenceTest) {
 			images(r, earlier, 1820, 160, 18)
 			images(r, master, 1440, 30, 30)
@@ -88,7 +87,7 @@ func TestReferenceOutcomes(t *testing.T) {
 		"blind to a class among earlier catches": {func(r *ReferenceTest) {
 			images(r, earlier, 1700, 0, 0)
 			images(r, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 0, 40, 0)
-		}, health.ReferencesLoss},
+		}, health.ReferencesDoubt},
 		"a hard class among earlier catches only holds the line": {func(r *ReferenceTest) {
 			images(r, earlier, 1700, 0, 0)
 			images(r, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 180, 120, 0)
@@ -118,12 +117,8 @@ func TestReferenceOutcomes(t *testing.T) {
 	} {
 		var test ReferenceTest
 		tc.fill(&test)
-		got, alarm := test.Judge("p01/l01", plan.DefaultCriteria())
-		if got != tc.want || (alarm != nil) != (got == health.ReferencesLoss) {
-			t.Errorf("%s: got %s with alarm %v, want %s", name, got, alarm, tc.want)
-		}
-		if alarm != nil && !strings.Contains(alarm.Reason, "on p01/l01, the new version has a lower recall") {
-			t.Errorf("%s: the reason is %q", name, alarm.Reason)
+		if got := test.Judge(plan.DefaultCriteria()); got != tc.want {
+			t.Errorf("%s: got %s, want %s", name, got, tc.want)
 		}
 	}
 }
@@ -132,7 +127,7 @@ func TestReferenceOutcomes(t *testing.T) {
 func TestCatchesThatWereLabelledByVerdictHoldNoEqualModel(t *testing.T) {
 	var test ReferenceTest
 	images(&test, Reference{Origin: CaughtEarlier, Defective: true}, 752, 63, 8)
-	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
+	got := test.Judge(plan.DefaultCriteria())
 	knownissue.Expect(t, got == health.ReferencesTooFew, "the outcome is %s", got)
 }
 
@@ -140,8 +135,10 @@ func TestCatchesThatWereLabelledByVerdictHoldNoEqualModel(t *testing.T) {
 func TestAWeakIncumbentsCatchesWithdrawNoEqualModel(t *testing.T) {
 	var test ReferenceTest
 	images(&test, Reference{Origin: CaughtByIncumbent, Defective: true}, 1600, 400, 0)
-	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
-	knownissue.Expect(t, got != health.ReferencesLoss, "the outcome is %s", got)
+	got := test.Judge(plan.DefaultCriteria())
+	if got != health.ReferencesDoubt {
+		t.Errorf("the outcome is %s, and not one that live labels can end", got)
+	}
 }
 
 // It is only a doubt, which labels on other classes can end.
@@ -149,7 +146,7 @@ func TestALossOfUnderHalfOfACollectedClassWithdrawsAVersion(t *testing.T) {
 	var test ReferenceTest
 	images(&test, Reference{Origin: CaughtEarlier, Defective: true}, 1600, 20, 20)
 	images(&test, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 170, 125, 5)
-	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
+	got := test.Judge(plan.DefaultCriteria())
 	knownissue.Expect(t, got == health.ReferencesLoss, "the outcome is %s", got)
 }
 
@@ -157,6 +154,8 @@ func TestALossOfUnderHalfOfACollectedClassWithdrawsAVersion(t *testing.T) {
 func TestALikelyGrossLossOnTheIncumbentsOwnCatchesHoldsTheLine(t *testing.T) {
 	var test ReferenceTest
 	images(&test, Reference{Origin: CaughtByIncumbent, Defective: true}, 73, 27, 0)
-	got, _ := test.Judge("p01/l01", plan.DefaultCriteria())
-	knownissue.Expect(t, got == health.ReferencesDoubt || got == health.ReferencesLoss, "the outcome is %s", got)
+	got := test.Judge(plan.DefaultCriteria())
+	if got != health.ReferencesDoubt {
+		t.Errorf("the outcome is %s", got)
+	}
 }

@@ -35,9 +35,12 @@ const (
 	ReferencesPassed ReferenceOutcome = "passed"
 	// ReferencesDoubt holds the line and its wave until it passes on its own live labels, or a person decides.
 	ReferencesDoubt ReferenceOutcome = "doubt"
-	// ReferencesLoss withdraws the version.
+	// ReferencesLoss is proven on master images. It holds the line and its wave until a person decides.
 	ReferencesLoss ReferenceOutcome = "loss"
 )
+
+// Objects reports whether the images speak against the candidate.
+func (o ReferenceOutcome) Objects() bool { return o == ReferencesDoubt || o == ReferencesLoss }
 
 // ReferenceCounts sorts the images that both versions have scored by how they came into the set.
 type ReferenceCounts struct {

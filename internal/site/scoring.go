@@ -12,7 +12,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -84,26 +83,21 @@ func (s *site) trialsLocked(now time.Duration, id fleet.LineID) []scoring.Trial 
 	return scoring.Trials(new(s.rules.Memory()), id, s.rules.Statements(now, id))
 }
 
-// weigh gives a line's trials their set, brings its standing up to date, and acts on it. The agent must have a plan.
+// weigh gives a line's trials their set, and brings its standing up to date. The agent must have a plan.
 func (s *site) weigh(id fleet.LineID, trials []scoring.Trial) standing {
-	p := s.currentPlan()
 	var newest plan.Epoch
 	for _, t := range trials {
 		newest = max(newest, t.Offered.Since)
 	}
 	set, copying := s.references.Set(id, newest)
-	now, planned := standing{trials: trials}, p.Line(id)
+	now := standing{trials: trials}
 	s.scores.mu.Lock()
 	before := s.scores.standings[id]
 	for i := range trials {
 		trials[i].Set, trials[i].Partial = set, copying != nil
 		now.found = append(now.found, s.scores.board.Weigh(clock.Now(), &trials[i]))
 	}
-	switch report := now.found[len(trials)-1].Report; {
-	case report.Rollout == 0 && before.outgoing.Outcome == health.ReferencesLoss && planned != nil && planned.Candidate != nil:
-		// The plant has withdrawn the candidate, and HQ may have yet to hear why.
-		now.outgoing = before.outgoing
-	case report.Rollout != 0 || copying == nil:
+	if report := now.found[len(trials)-1].Report; report.Rollout != 0 || copying == nil {
 		now.outgoing = s.scores.board.Outgoing(report)
 	}
 	s.scores.standings[id] = now
@@ -116,20 +110,8 @@ func (s *site) weigh(id fleet.LineID, trials []scoring.Trial) standing {
 		}) {
 			s.references.NoteMissed(id, reference.Missed{Version: t.Candidate.Version, Against: t.Incumbent.Version, Keys: found.Missed})
 		}
-		if found.Alarm != nil {
-			s.withdrawOnReferences(t.Candidate.Version, *found.Alarm)
-		}
 	}
 	return now
-}
-
-func (s *site) withdrawOnReferences(v plan.Version, a gate.Alarm) {
-	if !slices.Contains(s.currentPlan().Site.Classes, a.Class) {
-		// Only the fleet file's names may leave the plant.
-		a.Class, a.Proof.Class = "", ""
-	}
-	s.ledger.NoteProof(v, a.Proof)
-	s.decideByCounts(plan.Local{Kind: a.Kind, Version: v, Line: a.Line, Class: a.Class, Ground: a.Ground}, a.Reason)
 }
 
 // scoringDue returns what a line's references ask of one of its nodes. A new trial is weighed at once, or a node could start

@@ -82,8 +82,8 @@ func (c Heard) decide(d *draft) error {
 	if d.hasHeard(c.Plant, l) {
 		return nil
 	}
-	// One line's references take no other plant's line off its only version.
-	staysLocal := l.Kind == plan.OperatorRollback || l.Kind == plan.CountsRollback && l.Ground == plan.GroundReferences && d.reliedOn(l.Version)
+	// An agent of release 3 still withdraws on images, which prove nothing of other plants' parts.
+	staysLocal := l.Kind == plan.OperatorRollback || l.Kind == plan.CountsRollback && l.Ground == plan.GroundReferences
 	switch {
 	case !l.Withdraws() || d.IsWithdrawn(l.Version):
 	case !staysLocal:

@@ -40,8 +40,8 @@ func TestANewLineInheritsNothingThatItsNeighboursReferencesSaid(t *testing.T) {
 func TestAReturningLinesReferencesLeaveAnotherPlantsLineItsOnlyVersion(t *testing.T) {
 	loss := Heard{Plant: "p1", Local: plan.Local{Kind: plan.CountsRollback, Version: "v2", Line: "p1/l1", Ground: plan.GroundReferences}}
 	shipped := ship(t, founded(t, grid(1, 1)), "v2", "p1")
-	if !commit(t, shipped, loss).IsWithdrawn("v2") {
-		t.Error("a version that no line has alone is not withdrawn")
+	if commit(t, shipped, loss).IsWithdrawn("v2") {
+		t.Error("one line's images have withdrawn the version everywhere")
 	}
 	backup := commit(t, shipped, ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v2"})
 	heard := commit(t, backup, loss)

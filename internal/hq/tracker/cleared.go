@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 )
 
@@ -20,7 +19,7 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 	var answered, waived []fleet.LineID
 	for line, entry := range w.references {
 		place, member := s.Targets[r.Version].Lines[line]
-		if !member || entry.Outcome != health.ReferencesDoubt || slices.Contains(r.Cleared, line) {
+		if !member || !entry.Outcome.Objects() || slices.Contains(r.Cleared, line) {
 			continue
 		}
 		admitted := w.gate.Evidence.Next

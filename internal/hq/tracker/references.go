@@ -55,9 +55,9 @@ func (t *Tracker) takeReferences(s *rollout.State, a Arrival, now time.Duration)
 }
 
 // on returns the line's standing in a rollout. The agents' entries differ for a while, and for good if one has died.
-// A loss stands whoever found it. Otherwise a fresh agent counts before a silent one, and then the gravest final outcome.
+// A fresh agent counts before a silent one, and then the gravest final outcome.
 func (reports referenceReports) on(line fleet.LineID, rollout plan.Epoch, freshSince time.Duration) (best health.References) {
-	order := []health.ReferenceOutcome{"", health.ReferencesScoring, health.ReferencesTooFew, health.ReferencesPassed, health.ReferencesDoubt}
+	order := []health.ReferenceOutcome{"", health.ReferencesScoring, health.ReferencesTooFew, health.ReferencesPassed, health.ReferencesDoubt, health.ReferencesLoss}
 	top := -1
 	for _, number := range slices.Sorted(maps.Keys(reports)) {
 		entry, known := reports[number].lines[line]
@@ -68,9 +68,6 @@ func (reports referenceReports) on(line fleet.LineID, rollout plan.Epoch, freshS
 			entry = health.References{} // it knows of no set, which outweighs only an agent that has died
 		} else if entry.Rollout != rollout {
 			entry = health.References{Line: line, Size: entry.Size, Defects: entry.Defects, Outcome: health.ReferencesScoring}
-		}
-		if entry.Outcome == health.ReferencesLoss {
-			return entry
 		}
 		rank := slices.Index(order, entry.Outcome)
 		if reports[number].taken > freshSince {

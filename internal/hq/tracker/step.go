@@ -10,7 +10,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
-	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
@@ -119,14 +118,8 @@ func (t *Tracker) evidenceFor(s *rollout.State, l plan.Local, now time.Duration)
 	if l.Kind != plan.CountsRollback || r == nil || !r.Phase.Active() || r.Wave() == 0 {
 		return nil
 	}
-	w := t.watch(r)
-	if entry, known := w.references[l.Line]; known && l.Ground == plan.GroundReferences {
-		// The other agent can bring the order before the one that found the loss brings its counts.
-		entry.Outcome = health.ReferencesLoss
-		w.references[l.Line] = entry
-	}
 	t.renew(s, r, now)
-	return new(w.gate.Evidence)
+	return new(t.watch(r).gate.Evidence)
 }
 
 // judge decides a rollout's next move. Its rollback tests come first, so that nothing that holds back an advance can

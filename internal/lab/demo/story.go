@@ -111,7 +111,7 @@ func (d *demo) heal(ctx context.Context, rolledBack plan.Epoch) error {
 }
 
 func (d *demo) references(ctx context.Context) error {
-	d.Printf("\n4. A model that is bad on one line is stopped by that line's reference images, before it gives a verdict.\n")
+	d.Printf("\n4. A model that is bad on one line is held by that line's reference images, and withdrawn on its labels.\n")
 	d.command("plant", "references", "add", "masters", "--line", weakLine, "--defective")
 	if err := d.AddReferences(ctx, weakLine, masters); err != nil {
 		return err

@@ -33,7 +33,7 @@ func (w *world) scoreReferences(reported map[fleet.LineID]health.References) (sc
 			due := min(referenceDefects, int64(max(0, w.now-l.loaded)*scoredPerSecond))
 			w.score(l, due-set.scored)
 			set.scored, set.Left = due, referenceDefects-due
-			outcome, _ := set.Judge(l.id, w.criteria)
+			outcome := set.Judge(w.criteria)
 			reported[l.id] = health.References{Line: l.id, Outcome: outcome, Counts: set.ReferenceCounts}
 			scoring = scoring || outcome == health.ReferencesScoring
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
@@ -19,6 +20,8 @@ type entry struct {
 	Inputs []string `json:"inputs,omitempty"`
 	// Epoch is that of the plan when it was added.
 	Epoch plan.Epoch `json:"epoch,omitempty"`
+	// Tags are those that its line had then.
+	Tags fleet.Tags `json:"tags,omitempty"`
 	// Edits counts what people have done to it, and Labels the labels of its part. They order its states without a clock.
 	Edits  int `json:"edits,omitempty"`
 	Labels int `json:"labels,omitempty"`
@@ -33,6 +36,17 @@ type entry struct {
 // eligible reports whether the rollout's set may have the reference.
 func (e entry) eligible(rollout plan.Epoch) bool {
 	return !e.Removed && !e.Disputed && (e.Origin != reference.Collected || e.Epoch < rollout)
+}
+
+// fits reports whether the line still makes what the reference shows. A tag that has only been added or removed says nothing
+// of that, and must not switch master images off.
+func (e entry) fits(tags fleet.Tags) bool {
+	for name, was := range e.Tags {
+		if is, set := tags[name]; set && is != was {
+			return false
+		}
+	}
+	return true
 }
 
 func (e entry) part() partKey { return partKey{e.ID, e.Time.UnixMilli()} }

@@ -244,7 +244,7 @@ func (lib *Library) take(ctx context.Context, p *plan.Plan, name string, w *want
 	if err != nil {
 		return err
 	}
-	e := entry{Epoch: p.Epoch}.describing(w.ID, frame, encoded)
+	e := entry{Epoch: p.Epoch, Tags: tagsOf(p, name)}.describing(w.ID, frame, encoded)
 	e.Origin, e.Time, e.CaughtBy, e.MissedBy = reference.Collected, w.Judged, v.CaughtBy, v.MissedBy
 	lib.adding.RLock()
 	defer lib.adding.RUnlock()

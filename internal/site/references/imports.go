@@ -113,7 +113,7 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 		count: reference.MaxImported, bytes: p.Site.References.OnAgent() - lib.catalog.importedBytes,
 	}
 	im.template.Reference = reference.Reference{Defective: in.Defective, Class: class, Origin: reference.Imported, Time: time.Now().UTC().Truncate(time.Second)}
-	im.template.Epoch = p.Epoch
+	im.template.Epoch, im.template.Tags = p.Epoch, tagsOf(p, name)
 	for key, stored := range lib.catalog.line(name).entries {
 		e := stored.value
 		im.known[key] = e
@@ -245,8 +245,8 @@ func (im *importer) take(e entry) bool {
 		e.ID, e.Time, e.Epoch = old.ID, old.Time, old.Epoch
 		e.CaughtBy, e.MissedBy, e.FalseRejects = old.CaughtBy, old.MissedBy, old.FalseRejects
 		im.Changed++
-	case e.Class != "" && e.Class != old.Class:
-		old.Class, old.Edits = e.Class, e.Edits
+	case e.Class != "" && e.Class != old.Class, !old.fits(e.Tags):
+		old.Class, old.Tags, old.Edits = cmp.Or(e.Class, old.Class), e.Tags, e.Edits
 		e = old
 		im.Changed++
 	default:

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -170,7 +171,8 @@ func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, err
 	case p == nil:
 		return reference.Set{}, errCopying
 	}
-	basis := setBasis{rollout: cmp.Or(rollout, p.Epoch+1)}
+	tags := tagsOf(p, shortName(id))
+	basis := setBasis{rollout: cmp.Or(rollout, p.Epoch+1), tags: fmt.Sprint(tags)}
 	if planned := p.Line(id); planned != nil && len(planned.Good) > 0 {
 		basis.incumbent = planned.Good[0].Version
 	}
@@ -179,12 +181,12 @@ func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, err
 	name := shortName(id)
 	l, lacking := lib.catalog.line(name), lib.catalog.lacking(name)
 	basis.seq, basis.lacking, basis.deletions = l.seq, len(lacking), lib.catalog.deletions
-	lacking = slices.DeleteFunc(lacking, func(e entry) bool { return !e.eligible(basis.rollout) })
+	lacking = slices.DeleteFunc(lacking, func(e entry) bool { return !e.eligible(basis.rollout) || !e.fits(tags) })
 	if !lib.heardAll() || lib.missesAnAgent() || lib.peerMayHave(name, lacking) {
 		return reference.Set{}, errCopying
 	}
 	if lib.sets[name].basis != basis {
-		set := setOf(l.set(basis.rollout, basis.incumbent, func(e entry) bool { return lib.catalog.stored[e.Image] }))
+		set := setOf(l.set(basis.rollout, basis.incumbent, func(e entry) bool { return lib.catalog.stored[e.Image] && e.fits(tags) }))
 		set.Lost = int64(len(slices.DeleteFunc(lacking, func(e entry) bool { return e.Origin != reference.Imported })))
 		lib.sets[name] = cachedSet{basis, set}
 	}
@@ -195,6 +197,7 @@ func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, err
 type setBasis struct {
 	rollout   plan.Epoch
 	incumbent plan.Version
+	tags      string
 	seq       uint64
 	// Images come and go without a change to the catalog.
 	lacking, deletions int
@@ -217,6 +220,13 @@ func (lib *Library) NoteMissed(id fleet.LineID, missed reference.Missed) {
 func shortName(id fleet.LineID) string {
 	_, name, _ := strings.Cut(string(id), "/")
 	return name
+}
+
+func tagsOf(p *plan.Plan, name string) fleet.Tags {
+	if line := p.Line(lineOf(p, name)); line != nil {
+		return line.Tags
+	}
+	return nil
 }
 
 func lineOf(p *plan.Plan, name string) fleet.LineID {

@@ -59,13 +59,13 @@ func (l *line) withUses(rollout plan.Epoch) []entry {
 // set chooses the references for a rollout, in the order of their keys. Where there are more than a set takes, it prefers
 // those that are not worn; among them master images, then those that an earlier version than the incumbent caught; and
 // otherwise draws anew for each rollout.
-func (l *line) set(rollout plan.Epoch, incumbent plan.Version, hasImage func(entry) bool) []entry {
+func (l *line) set(rollout plan.Epoch, incumbent plan.Version, usable func(entry) bool) []entry {
 	type ticket struct {
 		entry
 		draw uint64
 	}
 	var tickets []ticket
-	eligible := slices.DeleteFunc(l.withUses(rollout), func(e entry) bool { return !e.eligible(rollout) || !hasImage(e) })
+	eligible := slices.DeleteFunc(l.withUses(rollout), func(e entry) bool { return !e.eligible(rollout) || !usable(e) })
 	for _, e := range withoutRuns(eligible) {
 		draw := fnv.New64a()
 		_, _ = draw.Write([]byte(strconv.FormatUint(uint64(rollout), 10) + string(e.Key)))

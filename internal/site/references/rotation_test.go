@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
@@ -194,3 +195,13 @@ func BenchmarkFullPlant(b *testing.B) {
 }
 
 func anyEntry(entry) bool { return true }
+
+func TestAReferenceCountsOnlyUnderTheTagsThatItWasCaughtUnder(t *testing.T) {
+	shaft := entry{Tags: fleet.Tags{"product": "shaft"}}
+	if shaft.fits(fleet.Tags{"product": "knuckle"}) {
+		t.Error("a shaft's picture counts on a line that makes knuckles")
+	}
+	if !shaft.fits(fleet.Tags{"product": "shaft", "ring": "early"}) || !shaft.fits(nil) || !(entry{}).fits(shaft.Tags) {
+		t.Error("a tag that was only added or removed has switched a reference off")
+	}
+}

@@ -20,8 +20,6 @@ type Standing struct {
 	// Report has exact figures, which must stay in the plant.
 	Report health.References
 	Due    poll.Scoring
-	// Alarm is the proof of a loss, on which the plant must withdraw the candidate.
-	Alarm *gate.Alarm
 	// Missed has the defects that the incumbent catches and the candidate misses.
 	Missed []reference.Key
 	// Crashing has the ids of the references that crashed a version.
@@ -90,16 +88,12 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 	}
 	test, missed, answered := b.count(t)
 	s.Report.Counts, s.Missed = test.ReferenceCounts, missed
-	s.Report.Outcome, s.Alarm = test.Judge(t.Line, t.Criteria)
+	s.Report.Outcome = test.Judge(t.Criteria)
 	if s.Report.Outcome == health.ReferencesLoss {
 		s.Due.Unscored = nil
 		if t.Offered.Back {
 			// A person has sent the line back to a version that may well be the weaker.
 			s.Report.Outcome = health.ReferencesDoubt
-		}
-		if t.Offered.SentBack || t.ReliedOn || t.Skips {
-			// Other lines rely on a version that some are sent back to, and a loss over several releases may be any one's.
-			s.Alarm = nil
 		}
 	}
 	s.hold(t)
@@ -118,12 +112,12 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 }
 
 // hold keeps nodes from starting to serve the candidate, if the outcome asks for that. A doubt does until the plan has cleared
-// the line. After the promotion nobody can, so the line then passes the version over, as it does after a loss.
+// the line. After the promotion nobody can, so the line then passes the version over.
 func (s *Standing) hold(t *Trial) {
 	v, outcome := t.Candidate.Version, s.Report.Outcome
-	doubted := outcome == health.ReferencesDoubt && !t.Offered.Cleared && !t.Offered.DoubtCleared && !t.Offered.Back
+	doubted := outcome.Objects() && !t.Offered.Cleared && !t.Offered.DoubtCleared && !t.Offered.Back
 	switch {
-	case outcome != health.ReferencesScoring && outcome != health.ReferencesLoss && !doubted:
+	case outcome != health.ReferencesScoring && !doubted && (outcome != health.ReferencesLoss || !t.Promoted):
 	case !t.Promoted:
 		s.Due.Hold = v
 	case outcome != health.ReferencesScoring:

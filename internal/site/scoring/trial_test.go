@@ -30,18 +30,18 @@ func behind(good ...plan.Release) []Trial {
 func TestALineScoresAGoodVersionThatItMissed(t *testing.T) {
 	v2, v3 := plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
 	for name, tc := range map[string]struct {
-		good             []plan.Release
-		missesEvery      int
-		outcome          health.ReferenceOutcome
-		worse, withdraws bool
+		good        []plan.Release
+		missesEvery int
+		outcome     health.ReferenceOutcome
+		worse       bool
 	}{
-		"an equal one":                        {[]plan.Release{v2}, 50, health.ReferencesPassed, false, false},
-		"one in doubt":                        {[]plan.Release{v2}, 20, health.ReferencesDoubt, true, false},
-		"one whose doubt was cleared":         {[]plan.Release{{Version: "v2", Since: 2, DoubtCleared: true}}, 20, health.ReferencesDoubt, false, false},
-		"a worse one whose doubt was cleared": {[]plan.Release{{Version: "v2", Since: 2, DoubtCleared: true}}, 2, health.ReferencesLoss, true, true},
-		"a worse one":                         {[]plan.Release{v2}, 2, health.ReferencesLoss, true, true},
-		"one whose file allowed the loss":     {[]plan.Release{{Version: "v2", Since: 2, AllowedLoss: 0.2}}, 10, health.ReferencesPassed, false, false},
-		"a worse one, after another":          {[]plan.Release{v3, v2}, 2, health.ReferencesLoss, true, false},
+		"an equal one":                        {[]plan.Release{v2}, 50, health.ReferencesPassed, false},
+		"one in doubt":                        {[]plan.Release{v2}, 20, health.ReferencesDoubt, true},
+		"one whose doubt was cleared":         {[]plan.Release{{Version: "v2", Since: 2, DoubtCleared: true}}, 20, health.ReferencesDoubt, false},
+		"a worse one whose doubt was cleared": {[]plan.Release{{Version: "v2", Since: 2, DoubtCleared: true}}, 2, health.ReferencesLoss, true},
+		"a worse one":                         {[]plan.Release{v2}, 2, health.ReferencesLoss, true},
+		"one whose file allowed the loss":     {[]plan.Release{{Version: "v2", Since: 2, AllowedLoss: 0.2}}, 10, health.ReferencesPassed, false},
+		"a worse one, after another":          {[]plan.Release{v3, v2}, 2, health.ReferencesLoss, true},
 	} {
 		l, v := newLine(t), tc.good[0].Version
 		set := l.trial.Set
@@ -52,7 +52,7 @@ func TestALineScoresAGoodVersionThatItMissed(t *testing.T) {
 		}
 		l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{v}})
 		s := l.weigh()
-		if s.Report.Outcome != tc.outcome || s.Due.Holds(v) != tc.worse || slices.Contains(s.Due.Worse, v) != tc.worse || (s.Alarm != nil) != tc.withdraws {
+		if s.Report.Outcome != tc.outcome || s.Due.Holds(v) != tc.worse || slices.Contains(s.Due.Worse, v) != tc.worse {
 			t.Errorf("%s: %+v", name, s)
 		}
 	}
@@ -292,7 +292,7 @@ func TestAReturningLinesReferencesWithdrawNoOtherLinesOnlyVersion(t *testing.T) 
 	l.trial.Set, l.answer = set, missesEvery(2)
 	l.weigh()
 	l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{"v2"}})
-	if s := l.weigh(); !slices.Contains(s.Due.Worse, "v2") || s.Alarm != nil {
+	if s := l.weigh(); !slices.Contains(s.Due.Worse, "v2") {
 		t.Errorf("got %+v", s)
 	}
 }
