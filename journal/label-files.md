@@ -37,3 +37,46 @@ to end with its line. Two stray quotes can still form a legal cell, so a cell wh
 
 The first import kept each label three times, and a 40 MB file was reported to take 2.4 GB. The reader now keeps the text and 16 bytes a part, and parses
 again while it sends. A 44 MB file of 3,000,000 rows peaked at 281 MB and was checked in 7 s, on a busy 32-core machine.
+
+# Ask once, and read no prose
+
+## The problem
+
+The rule above left out notes and defects, so that ordinary exports would import. To catch an inspector who overruled the camera there, release 3 read those
+cells: 159 lines of rules and about 150 words in a dozen languages, for `not OK - crack`, `NOK-reworked`, `no thread` against `no issues`, and inspectors called Ng.
+Each rule bred a wrong refusal, and each excuse a misread. Four expected-to-fail tests remained, and models that tried the product as users found more within an hour:
+`F` under `Failed`, `Not OK=yes` and `Defects=2` beside `OK` were all saved as good, and another plant's rows labelled this plant's serials.
+No list of words can end that. `OK,crack` under `result,note` is an escape, `OK,oily` is a remark, and only the plant knows which.
+
+## Options
+
+| Rule | Outcome |
+|---|---|
+| More words and rules | See above |
+| Refuse every file with any other column | Safe, but every export with a date or a shift needs a mapping |
+| Another column is a rival if it holds *only* results' words, or by its name | Misses `OK`, `OK`, `not OK - crack` under `inspector`, which release 3 refused |
+| **By its name, or if *any* cell opens with a result's word, or it has only ticks, yes and no** | Refuses all 24 overruling files of the test. Inspector Ng costs the plant one mapping |
+
+A false refusal used to cost a flag with every file, which is why the old rules tried so hard to avoid one. With a saved mapping it costs one command, once. That is what lets the rule be blunt.
+A column with the same digit in every row is let through, or `Shift,1` and `Qty,1` would refuse most exports.
+
+A refusal carries answers, each a sentence and its flags. The reader tries each on the first MiB, and joins it with the answers to the next question, so the printed command imports the file in one step.
+We first meant to drop answers that end in a row's fault. That would hide the inspector's column for one typing error, and leave only the camera's on offer. They stay.
+
+## Where the plan changed
+
+- **Line breaks.** "A row is one line" would refuse a header that Excel wraps, and every note of two lines. Two rows that stray quotes have joined always have a separator inside the joined cell, since a row has at least an id and a result.
+  So a cell without one may span lines. That one condition replaced 40 lines that compared the shapes of ids.
+- **Spelled ids.** Taking `\x1d` as it stands would have turned the files of those who followed release 3's manual into unmatched labels, with exit 0. Such an id is a question. A queue's or trace's own header answers it.
+- **Other plants' rows** are left out only once someone has said what the file calls this plant. Otherwise `p01` beside `P-01` would lose rows.
+
+## Keeping mappings
+
+The plan would have been the simplest home, but a plant must save one while it is cut off, and headers are the plant's own business. So agents keep them. The last writer by the clock would let a wrong clock undo a correction,
+and a counter for each header loses the edit of an agent on an empty disk. Each edit is therefore immutable and names those that it replaces, and agents take the union. Two that name neither leave the header unmapped, which refuses files and misreads none.
+
+## What stays impossible
+
+- A few rounded ids of 16 digits. The rounded id is the true id of a neighbour, which has a record too, and a lab that had inspected that neighbour would write the same bytes. Asking the agent does not help for that reason.
+  Refusing every 16-digit id that ends in 0 would ask each such plant for `--ids exact`, which also turns off the check that catches a wholly rounded file. `TestAFewRoundedIDsOf16DigitsAreTakenAsTheyStand`.
+- A mapping that names the wrong column, or free text under a name that says nothing, such as `result,place` with `OK,crack`. The file has the bytes of a right one.

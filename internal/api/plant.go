@@ -32,6 +32,12 @@ const (
 	RemoveReferences plan.LocalKind = "remove_references"
 )
 
+// SaveMapping and ForgetMapping are the kinds of those that say who changed how label files are read. Their Reason has the header.
+const (
+	SaveMapping   plan.LocalKind = "save_mapping"
+	ForgetMapping plan.LocalKind = "forget_mapping"
+)
+
 // Order is a decision by a plant's operator.
 type Order struct {
 	// Kind is OperatorRollback with a Version, AllowStop with a Line, or StartNode with a Node.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/lab"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/ui/words"
 )
 
@@ -82,9 +83,9 @@ func (a *app) labUpCommand() *cobra.Command {
 		}
 		return a.print(status, func(w io.Writer) {
 			fmt.Fprintf(w, "The lab is up: %d processes, and every node judges with %s. No parts flow until you send some.\n\n", len(status.Processes), lab.FirstVersion)
-			fmt.Fprintf(w, "  %s\n", lab.ShellLine(kestrel, "lab", "traffic", "--dir", l.Dir()))
-			fmt.Fprintf(w, "  %s\n", lab.ShellLine(kestrel, "status", "--config", l.OperatorConfig()))
-			fmt.Fprintf(w, "  %s\n", lab.ShellLine(kestrel, "lab", "down", "--dir", l.Dir()))
+			fmt.Fprintf(w, "  %s\n", prose.ShellLine(kestrel, "lab", "traffic", "--dir", l.Dir()))
+			fmt.Fprintf(w, "  %s\n", prose.ShellLine(kestrel, "status", "--config", l.OperatorConfig()))
+			fmt.Fprintf(w, "  %s\n", prose.ShellLine(kestrel, "lab", "down", "--dir", l.Dir()))
 			fmt.Fprintf(w, "\n%s\n", invitation)
 		})
 	}

@@ -66,7 +66,13 @@ func TestPlantLabels(t *testing.T) {
 	mustSucceed(t, os.WriteFile(path, []byte("part;line;result\nA-1;l01;NOK\nA-2;l01;OK\nA-3;l09;OK\n"), 0o600))
 	pretend(t, pki.AgentName("p01", 1), answering(part.Saved{Saved: 3, Contradicted: 1, ContradictedLabels: []int{1}}))
 	kestrel(t, "plant", "labels", path).want(t, exitDone, "2 (0 defective, 2 good)", "Ignored: 1 that contradict", `line 2: "A-1" is defective here, and stands as good`)
-	pretend(t, pki.AgentName("p01", 1), refusing(http.StatusBadRequest, `label 2: plant p01 has no line "l09"`))
+	pretend(t, pki.AgentName("p01", 1), func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != part.PathLabels {
+			refusing(http.StatusNotFound, "an agent of release 3 has no mappings")(w, r)
+			return
+		}
+		refusing(http.StatusBadRequest, `label 2: plant p01 has no line "l09"`)(w, r)
+	})
 	kestrel(t, "plant", "labels", path).want(t, exitBadInput, `audit.csv:4: plant p01 has no line "l09"`)
 }
 

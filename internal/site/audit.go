@@ -2,6 +2,7 @@ package site
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -39,6 +40,13 @@ func (s *site) audit() []api.Audit {
 			}
 			entries = append(entries, api.Audit{Order: order, Time: e.Time, By: e.By})
 		}
+	}
+	for _, e := range s.mappings.Edits() {
+		order := api.Order{Kind: api.SaveMapping, Reason: fmt.Sprintf("%.200s, read as %.200s", e.Header, e.Mapping)}
+		if e.Forgets() {
+			order = api.Order{Kind: api.ForgetMapping, Reason: fmt.Sprintf("%.200s", e.Header)}
+		}
+		entries = append(entries, api.Audit{Order: order, Time: e.Time, By: e.By})
 	}
 	slices.SortStableFunc(entries, func(a, b api.Audit) int { return a.Time.Compare(b.Time) })
 	return entries

@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"kestrel/internal/api"
+	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
@@ -56,6 +57,14 @@ func documentedCalls() []documented {
 			id: "get-queue", route: "GET " + part.PathQueue, roles: inspectors, out: part.Queue{},
 			summary: "List the parts whose labels the gate needs most",
 			params:  []*huma.Param{line(), param("limit", huma.TypeInteger, "The most parts to list")},
+		},
+		{
+			id: "list-mappings", route: "GET " + labelfile.PathMappings, roles: "labels, " + viewers, out: labelfile.Known{},
+			summary: "List what the plant has said that its label files mean",
+		},
+		{
+			id: "change-mapping", route: "POST " + labelfile.PathMappings, roles: engineers, in: labelfile.Change{}, out: labelfile.Changed{},
+			summary: "Save or forget the mapping for the label files with one header",
 		},
 		{
 			id: "send-order", route: "POST " + api.PathPlantOrder, roles: operators, in: api.Order{}, out: api.Receipt{},

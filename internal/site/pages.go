@@ -16,11 +16,10 @@ import (
 
 // mountPages adds the plant's control room, and returns its background work.
 func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
-	number := s.Identity.Name.Number()
 	return web.Mount(mux, web.Agent{
-		Identity: s.Identity, Others: slices.Delete(slices.Clone(s.Config.Agents), number-1, number),
+		Identity: s.Identity, Others: s.otherAgents(),
 		Proxy: s.Config.LANProxy(), LAN: s.LAN, Authorize: s.authorize, Status: s.status,
-		Ledger: s.ledger, References: s.references,
+		Ledger: s.ledger, References: s.references, Mappings: s.mappings,
 		Rollback: func(v plan.Version) api.RollbackStatus {
 			s.mu.Lock()
 			defer s.mu.Unlock()
@@ -42,4 +41,10 @@ func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 			return s.rules.Memory()
 		},
 	})
+}
+
+// otherAgents returns their addresses.
+func (s *site) otherAgents() []string {
+	number := s.Identity.Name.Number()
+	return slices.Delete(slices.Clone(s.Config.Agents), number-1, number)
 }

@@ -28,6 +28,7 @@ import (
 	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger"
+	"kestrel/internal/site/mappings"
 	"kestrel/internal/site/references"
 	"kestrel/internal/site/relay"
 	"kestrel/internal/site/web"
@@ -40,6 +41,7 @@ type site struct {
 	booted         time.Duration
 	ledger         *ledger.Ledger
 	references     *references.Library
+	mappings       *mappings.Service
 	scores         scores
 	spares         *spares
 	hqTime         hqTime
@@ -88,6 +90,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.complete.Follow(ctx, s.exchangeOutOfTurn) })
 	workers.Go(func() { keepPages(ctx) })
 	workers.Go(func() { s.references.Run(ctx) })
+	workers.Go(func() { s.mappings.Run(ctx) })
 	workers.Go(func() { s.keepWeighing(ctx) })
 	workers.Go(func() { s.keepSheets(ctx) })
 	workers.Go(func() { s.keepSpares(ctx) })
@@ -126,6 +129,10 @@ func newSite(m *host.Machine) (*site, error) {
 		return nil, err
 	}
 	if s.spares, err = openSpares(m.Identity); err != nil {
+		return nil, err
+	}
+	s.mappings, err = mappings.Open(mappings.Options{Data: cfg.Data, Others: s.otherAgents(), LAN: m.LAN, Authorize: s.authorize, Plan: s.currentPlan})
+	if err != nil {
 		return nil, err
 	}
 	s.loadSheets()
@@ -169,6 +176,7 @@ func (s *site) routes() *http.ServeMux {
 	s.ledger.Mount(mux)
 	mux.HandleFunc("GET "+part.PathLabels, s.ledger.ServeLabelsOf)
 	s.references.Mount(mux)
+	s.mappings.Mount(mux)
 	mux.HandleFunc("GET "+pathOpenAPI, serveOpenAPI)
 	s.mountScoring(mux)
 	s.MountMetrics(mux, s.settledPlan, func(o metrics.Out) { o.Site(s.status()) })

@@ -183,15 +183,15 @@ func (d *demo) stay(ctx context.Context) error {
 		}
 	}
 	operator := func(args ...string) string {
-		return lab.ShellLine(slices.Concat([]string{kestrel}, args, []string{"--config", d.OperatorConfig()})...)
+		return prose.ShellLine(slices.Concat([]string{kestrel}, args, []string{"--config", d.OperatorConfig()})...)
 	}
 	fault := func(args ...string) string {
-		return lab.ShellLine(slices.Concat([]string{kestrel, "lab"}, args, []string{"--dir", d.dir})...)
+		return prose.ShellLine(slices.Concat([]string{kestrel, "lab"}, args, []string{"--dir", d.dir})...)
 	}
 	d.Printf("\nThe fleet keeps running under traffic, with two spare models published. In another terminal, try:\n")
 	for _, try := range [][]string{
 		{"Look around (status also has --watch)", operator("status"), operator("history")},
-		{"Get a link to HQ's control room, or to a plant's own", operator("web"), lab.ShellLine(kestrel, "web", "--config", d.PlantConfig("p02"))},
+		{"Get a link to HQ's control room, or to a plant's own", operator("web"), prose.ShellLine(kestrel, "web", "--config", d.PlantConfig("p02"))},
 		{"Roll out v6, which is good, and then take it back", operator("rollout", "start", good), operator("rollout", "wait", "v6"), operator("rollback", "v6", "--wait")},
 		{"Start v7, which is bad, and see what the gate makes of it", operator("rollout", "start", bad), operator("rollout", "explain", "v7")},
 		{"Break things", fault("cut", "p02"), fault("heal", "p02"), fault("kill", lab.LeaderName), fault("start", "hq")},

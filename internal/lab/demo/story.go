@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/lab"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/prose"
 )
 
 const (
@@ -232,4 +233,4 @@ func (d *demo) say(format string, args ...any) {
 }
 
 // command shows what an operator would type for the next step.
-func (d *demo) command(args ...string) { d.say("$ kestrel %s", lab.ShellLine(args...)) }
+func (d *demo) command(args ...string) { d.say("$ kestrel %s", prose.ShellLine(args...)) }

@@ -3,9 +3,10 @@ package labelfile
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -16,6 +17,7 @@ type Field string
 const (
 	Part       Field = "part"
 	Line       Field = "line"
+	Plant      Field = "plant"
 	Result     Field = "result"
 	Class      Field = "class"
 	Judged     Field = "judged"
@@ -24,7 +26,7 @@ const (
 )
 
 // Fields lists them in the order in which people are told of them.
-var Fields = []Field{Part, Line, Result, Class, Judged, Correction, SecondLook}
+var Fields = []Field{Part, Line, Plant, Result, Class, Judged, Correction, SecondLook}
 
 // Flag is the name of the flag that chooses the field's column.
 func (f Field) Flag() string { return string(f) + "-column" }
@@ -34,40 +36,69 @@ const saveAsUTF8 = `save the file as "CSV UTF-8"`
 // headerRows is how far down the header may be, below titles and notes.
 const headerRows = 20
 
-// findHeader returns the header, and the table below it. The separator is the one that yields a header.
-func findHeader(text string, chosen map[Field]string) (header []string, body table, _ error) {
-	has := func(row []string, f Field, usual func(string) bool) bool {
-		if name := chosen[f]; name != "" {
+// findHeader finds the header, and the table below it. The separator is the one that yields a header. Failing one with both a
+// part and a result, it takes the likeliest row, about whose columns the sender is then asked.
+func (f *File) findHeader(text string) error {
+	has := func(row []string, field Field, usual func(string) bool) bool {
+		if name := f.options.Columns[field]; name != "" {
 			return len(called(row, name)) > 0
 		}
 		return slices.ContainsFunc(row, usual)
 	}
-	for _, separator := range ",;\t|" {
-		t := newTable(text, separator)
-		for seen := 0; seen < headerRows && t.more(); {
-			row, err := t.next()
-			if err != nil {
-				return nil, t, err
-			}
-			if len(row) > 1 && has(row, Part, namesPart) && has(row, Result, namesResult) {
-				t.width = len(row)
-				return row, t, nil
-			}
-			if len(row) > 1 || !blank(row) {
-				seen++
+	hasPart := func(row []string) bool { return has(row, Part, namesPart) }
+	hasResult := func(row []string) bool { return has(row, Result, namesResult) }
+	onlyNames := func(row []string) bool {
+		return !slices.ContainsFunc(row, func(cell string) bool { return isEmpty(cell) || isMark(cell) || opensWithResult(cell) })
+	}
+	for _, isHeader := range []func(row []string) bool{
+		func(row []string) bool { return hasPart(row) && hasResult(row) || len(f.options.Known.For(row)) > 0 },
+		func(row []string) bool { return hasPart(row) || hasResult(row) && !slices.ContainsFunc(row, hasDigit) },
+		func(row []string) bool { return onlyNames(row) && !slices.ContainsFunc(row, hasDigit) },
+	} {
+		for _, separator := range ",;\t|" {
+			t := newTable(text, separator)
+			for seen := 0; seen < headerRows && t.more(); {
+				row, err := t.next()
+				if errors.Is(err, errLongRow) {
+					f.body = t
+					return err
+				}
+				if err == nil && len(row) > 1 && isHeader(row) {
+					t.width = len(row)
+					f.header, f.body = row, t
+					return nil
+				}
+				if len(row) > 1 || !blank(row) {
+					seen++
+				}
 			}
 		}
 	}
-	if chosen[Part] != "" || chosen[Result] != "" {
-		return nil, table{}, fmt.Errorf("found no header with the columns that --%s and --%s name", Part.Flag(), Result.Flag())
+	return errors.New("found no header: save the file as CSV, with a first row such as part,line,result")
+}
+
+func hasDigit(text string) bool { return strings.ContainsFunc(text, unicode.IsDigit) }
+
+// applySaved puts the options over the plant's mapping for the header.
+func (f *File) applySaved() (err error) {
+	f.mapping = f.options.Mapping
+	switch saved := f.options.Known.For(f.header); {
+	case len(saved) == 1:
+		f.saved = &saved[0]
+		f.mapping, err = f.mapping.over(f.saved.Mapping)
+	case len(saved) > 1 && len(f.mapping.Flags()) == 0:
+		var answers []Answer
+		for _, s := range saved {
+			answers = append(answers, Answer{fmt.Sprintf("the one that %s saved is right", s.By), s.Mapping.Flags()})
+		}
+		return ask(answers, "the site agents saved different mappings for this header while they were apart")
 	}
-	return nil, table{}, fmt.Errorf("found no header that names a part and a result: save the file as CSV with a row such as part,line,defective, or give --%s and --%s",
-		Part.Flag(), Result.Flag())
+	return err
 }
 
 // called returns the columns with the name.
 func called(header []string, name string) []int {
-	return where(header, func(i int) bool { return squash(header[i]) == squash(name) })
+	return where(header, func(i int) bool { return sameColumn(header[i], name) })
 }
 
 func where(header []string, test func(column int) bool) (columns []int) {
@@ -79,142 +110,135 @@ func where(header []string, test func(column int) bool) (columns []int) {
 	return columns
 }
 
-// contents counts the kinds of value in one column.
-type contents struct {
-	filled, findings, yesOrNo int
-	// measured counts the cells that begin as a number or a date does, and are no yes or no.
-	measured int
-	// numbered counts the cells that hold the number of their row.
-	numbered int
+var usualNames = map[Field][]string{
+	Line: lineNames, Plant: plantNames, Class: classNames, Judged: judgedNames, Correction: correctionNames, SecondLook: secondLookNames,
 }
 
-// survey stops at a faulty row, which is reported when the labels are read.
-func (f *File) survey() (columns []contents, rows int) {
-	columns, f.leading = make([]contents, len(f.header)), leading{}
-	for cells, err := range f.cells(new(f.body)) {
-		if err != nil {
-			break
-		}
-		rows++
-		f.leading.add(strings.TrimSpace(cells[0]))
-		for i, cell := range cells[:min(len(cells), len(columns))] {
-			columns[i].add(strings.TrimSpace(cell), rows)
-		}
-	}
-	return columns, rows
-}
-
-func (c *contents) add(value string, row int) {
-	// A column with this many other values holds no results, and the rest of it need not be looked up.
-	const hopeless = 1000
-	if value == "" || value == "-" {
-		return
-	}
-	c.filled++
-	if c.numbered == row-1 && value == strconv.Itoa(row) {
-		c.numbered++
-	}
-	if len(value) > 1 && value != "1.0" && value != "0.0" && strings.ContainsRune("+-0123456789", rune(value[0])) {
-		c.measured++
-	}
-	if c.filled > hopeless && c.findings+c.yesOrNo == 0 {
-		return
-	}
-	if _, ok := finding(value); ok {
-		c.findings++
-	} else if _, ok := yesOrNo(value); ok {
-		c.yesOrNo++
-	}
-}
-
-// candidates returns the columns that could hold each field.
-func (f *File) candidates() map[Field][]int {
-	header := f.header
-	values, rows := f.survey()
-	f.alsoResults = where(header, func(i int) bool { return namesResult(header[i]) && values[i].filled > 0 })
-	named := func(names []string) []int {
-		return where(header, func(i int) bool { return slices.Contains(names, squash(header[i])) })
-	}
-	parts := where(header, func(i int) bool { return namesPart(header[i]) })
-	if others := slices.DeleteFunc(slices.Clone(parts), func(i int) bool {
-		return squash(header[i]) == "id" && rows > 1 && values[i].numbered == rows
-	}); len(others) > 0 {
-		parts = others // the ID only numbers the rows
-	}
-	// A camera's verdict and an inspector's can stand under any names, so the values count as well.
-	results := where(header, func(i int) bool {
-		name, v := header[i], values[i]
-		switch {
-		case squash(name) == tracedOpinion:
-			return false
-		case v.filled == 0:
-			return endsWith(squash(name), resultEndings)
-		case namesReview(name): // its words may be unknown ones, such as "false call"
-			return 2*v.measured < v.filled
-		case hintsAtResult(name):
-			return 2*(v.findings+v.yesOrNo) > v.filled
-		}
-		return 2*v.findings > v.filled
-	})
-	if usual := where(header, func(i int) bool { return namesResult(header[i]) }); rows == 0 ||
-		!slices.ContainsFunc(results, func(i int) bool { return slices.Contains(usual, i) }) {
-		results = usual // reading them names the value that is wrong
-	}
-	return map[Field][]int{
-		Part: parts, Result: results, Line: named(lineNames), Class: named(classNames), Judged: named(judgedNames),
-		Correction: named(correctionNames), SecondLook: named(secondLookNames),
-	}
-}
-
-// chooseColumns takes a column only if the options name it, or no other could be meant.
+// chooseColumns takes a column only if the mapping names it, or no other could be meant.
 func (f *File) chooseColumns() error {
-	candidates := f.candidates()
-	for _, field := range Fields {
-		found := candidates[field]
-		name, chosen := f.options.Columns[field]
-		if chosen && name == "" {
-			continue
-		}
-		if chosen {
-			found = called(f.header, name)
-		}
-		switch {
-		case chosen && len(found) == 0:
-			return fmt.Errorf("the header has no column %.40q, which --%s names", name, field.Flag())
-		case chosen && len(found) > 1:
-			return fmt.Errorf("the header has %d columns %.40q: rename one", len(found), name)
-		case len(found) > 1:
-			err := fmt.Errorf("the columns %s could each be the %s: name the right one with --%s", f.quote(found), field, field.Flag())
-			if slices.ContainsFunc(found, func(i int) bool { return !utf8.ValidString(f.header[i]) }) {
-				err = fmt.Errorf("%w, and %s", err, saveAsUTF8)
-			}
-			return err
-		case len(found) == 0:
-			continue
-		case !chosen && field == Result && namesMachine(f.header[found[0]]):
-			return fmt.Errorf("the column %s seems to hold the camera's verdict, and a label is what an inspector found: name the right one with --%s", f.quote(found), field.Flag())
-		}
-		f.columns[field] = found[0]
+	if name, ok := f.mapping.Columns[Part]; ok && name == "" {
+		return errors.New("a label needs a part")
 	}
-	switch {
-	case !f.has(Part) || !f.has(Result):
-		return errors.New("a label needs a part and a result")
-	case !f.has(Line) && f.options.Line == "":
-		return errors.New(`the header has no column "line": add one, or give --line`)
+	if name, ok := f.mapping.Columns[Result]; ok && name == "" {
+		return errors.New("a label needs a result")
+	}
+	var open []Field
+	for _, field := range Fields {
+		name, named := f.mapping.Columns[field]
+		switch found := called(f.header, name); {
+		case !named:
+			open = append(open, field)
+		case name == "":
+		case len(found) == 0:
+			return fmt.Errorf("the header has no column %.40q, which --%s names", name, field.Flag())
+		case len(found) > 1:
+			return fmt.Errorf("the header has %d columns %.40q: rename one", len(found), name)
+		default:
+			f.columns[field] = found[0]
+		}
+	}
+	for _, field := range open {
+		found := f.unused(func(i int) bool { return slices.Contains(usualNames[field], squash(f.header[i])) })
+		if len(found) > 1 {
+			return f.askColumn(field, found, "the columns %s could each be the %s", f.quote(found...), field)
+		}
+		if len(found) == 1 {
+			f.columns[field] = found[0]
+		}
+	}
+	if _, ok := f.columns[Line]; !ok && f.options.Line == "" {
+		return f.askLine()
+	}
+	if slices.Contains(open, Part) {
+		if err := f.choosePart(); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(open, Result) {
+		return f.chooseResult()
 	}
 	return nil
 }
 
-func (f *File) has(field Field) bool {
-	_, ok := f.columns[field]
-	return ok
+// unused returns the columns that pass the test, and that no field has.
+func (f *File) unused(test func(column int) bool) []int {
+	used := slices.Collect(maps.Values(f.columns))
+	return where(f.header, func(i int) bool { return !slices.Contains(used, i) && test(i) })
 }
 
-func (f *File) quote(columns []int) string {
-	const most = 8
+func (f *File) choosePart() error {
+	found := f.unused(func(i int) bool { return namesPart(f.header[i]) })
+	numbersRows := func(i int) bool { return squash(f.header[i]) == "id" && f.rows > 1 && f.contents[i].numbered == f.rows }
+	if others := slices.DeleteFunc(slices.Clone(found), numbersRows); len(others) > 0 {
+		found = others
+	}
+	switch len(found) {
+	case 0:
+		return f.askColumn(Part, f.unused(f.mayHoldIDs), "no column has a usual name for the part, such as \"part\" or \"serial\"")
+	case 1:
+		f.columns[Part] = found[0]
+		return nil
+	}
+	return f.askColumn(Part, found, "the columns %s could each be the part", f.quote(found...))
+}
+
+func (f *File) mayHoldIDs(column int) bool {
+	c := f.contents[column]
+	return c.filled == f.rows && 2*len(c.counts) > min(f.rows, maxValues) && !f.mayHoldResults(column)
+}
+
+// mayHoldResults goes by the name and by whole words, and reads no sentence: a note may overrule the camera in any words.
+func (f *File) mayHoldResults(column int) bool {
+	name, c := f.header[column], f.contents[column]
+	switch {
+	case squash(name) == tracedOpinion:
+		return false
+	case c.filled == 0:
+		return endsWith(squash(name), resultEndings) // a review that nobody has made yet
+	}
+	return namesFinding(name) || namesNote(name) || c.holdsResults(f.rows)
+}
+
+func (f *File) chooseResult() error {
+	usual := func(i int) bool { return namesResult(f.header[i]) }
+	found := f.unused(f.mayHoldResults)
+	if f.rows == 0 || !slices.ContainsFunc(found, usual) {
+		found = f.unused(func(i int) bool { return usual(i) || f.mayHoldResults(i) })
+	}
+	likely := slices.DeleteFunc(slices.Clone(found), func(i int) bool { return namesNote(f.header[i]) || namesMachine(f.header[i]) })
+	if len(likely) == 0 {
+		likely = found
+	}
+	switch {
+	case len(found) == 0:
+		return f.askColumn(Result, f.unused(func(i int) bool { return f.contents[i].filled > 0 }), `no column has a usual name for the result, such as "result"`)
+	case len(found) > 1:
+		return f.askColumn(Result, likely, "the columns %s could each be the result, or overrule it%s", f.quote(found...), f.encodingNote(found))
+	case namesMachine(f.header[found[0]]):
+		return f.askColumn(Result, found, "the column %s seems to hold the camera's verdict, and a label is what an inspector found", f.quote(found...))
+	case !usual(found[0]):
+		return f.askColumn(Result, found, "the column %s has no usual name for the result", f.quote(found...))
+	}
+	f.columns[Result] = found[0]
+	return nil
+}
+
+// encodingNote explains the marks that stand for letters in a question about these columns.
+func (f *File) encodingNote(columns []int) string {
+	for _, i := range columns {
+		if !utf8.ValidString(f.header[i] + strings.Join(f.contents[i].commonest(), " ")) {
+			return ` (some of their letters cannot be read, unless you ` + saveAsUTF8 + ")"
+		}
+	}
+	return ""
+}
+
+func (f *File) name(column int) string { return printable(f.header[column]) }
+
+func (f *File) quote(columns ...int) string {
 	var names []string
-	for _, i := range columns[:min(len(columns), most)] {
-		names = append(names, fmt.Sprintf("%.40q", strings.TrimSpace(f.header[i])))
+	for _, i := range columns[:min(len(columns), maxAnswers)] {
+		names = append(names, fmt.Sprintf("%.40q", f.name(i)))
 	}
 	return strings.Join(names, " and ")
 }
@@ -223,7 +247,7 @@ func (f *File) quote(columns []int) string {
 func (f *File) Columns() map[Field]string {
 	names := map[Field]string{}
 	for field, i := range f.columns {
-		names[field] = strings.TrimSpace(f.header[i])
+		names[field] = f.name(i)
 	}
 	return names
 }

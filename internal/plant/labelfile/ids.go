@@ -1,13 +1,13 @@
 package labelfile
 
 import (
-	"fmt"
 	"math"
 	"regexp"
 	"strings"
 	"sync"
 
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/spreadsheet"
 )
 
 const keepAsText = "format that column as text and fill it in again, or put an apostrophe before an id that is right"
@@ -18,20 +18,36 @@ var reformatted = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`^(\d([.,]\d+)?[eE]\+\d+|\d+[.,]00?|[1-9]\d{0,2}([,\x{a0}\x{202f}]\d{3})+)$`)
 })
 
-// readID undoes the ways in which a cell is kept as text: ="00123", an apostrophe before a number, and a trace's own.
+// readID undoes the ways in which a cell is kept as text: ="00123", and an apostrophe before a number or a formula.
 // asText says that a spreadsheet cannot have taken the id for a number.
-func readID(cell string) (id string, asText bool, _ error) {
+func readID(cell, spelling string) (id string, asText bool, _ error) {
 	if inner, ok := unwrap(cell); ok {
 		return part.NormalID(inner), true, nil
+	}
+	// No station sends 1.2E+11.
+	exponent := strings.Contains(cell, "+") && reformatted().MatchString(cell)
+	if spelling == exactIDs && !exponent {
+		return part.NormalID(cell), true, nil
 	}
 	if inner, ok := strings.CutPrefix(cell, "'"); ok && (allDigits(inner) || reformatted().MatchString(inner)) {
 		return inner, true, nil
 	}
 	if reformatted().MatchString(cell) {
-		return "", false, fmt.Errorf("a spreadsheet seems to have turned the part id into the number %.40s: %s", cell, keepAsText)
+		answers := []Answer{exactAnswer}
+		if exponent {
+			answers = nil
+		}
+		return "", false, ask(answers, "a spreadsheet seems to have turned the part id into the number %.40s: %s", cell, keepAsText)
 	}
-	return part.NormalID(part.CellID(cell)), false, nil
+	id = part.CellID(cell)
+	if spelling != tracedIDs && id != spreadsheet.Restore(cell) {
+		answers := []Answer{exactAnswer, answer(FlagIDs, tracedIDs, "the ids were copied from a trace or a queue")}
+		return "", false, ask(answers, "the backslash in the part id %.80s may be its own, or spell out another character", printable(cell))
+	}
+	return part.NormalID(id), false, nil
 }
+
+var exactAnswer = answer(FlagIDs, exactIDs, "every id is just as the station sent it")
 
 func unwrap(cell string) (string, bool) {
 	if inner, ok := strings.CutPrefix(cell, `="`); ok && strings.HasSuffix(inner, `"`) {
@@ -89,5 +105,5 @@ func (r *rounding) err() error {
 	if r.zeros == 0 || likely && 2*r.zeros < r.long && !r.repeats {
 		return nil
 	}
-	return fmt.Errorf("a spreadsheet seems to have rounded the part id %s to %d digits: %s", r.first.Part, keptDigits, keepAsText)
+	return ask([]Answer{exactAnswer}, "a spreadsheet seems to have rounded the part id %s to %d digits: %s", r.first.Part, keptDigits, keepAsText)
 }

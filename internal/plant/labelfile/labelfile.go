@@ -1,9 +1,8 @@
 // Package labelfile reads a quality lab's table of results. It takes no label on a guess: a file that could mean two
-// things is refused whole, with the line and the remedy.
+// things is refused whole, with the line and the flags that would say which is meant.
 package labelfile
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,8 +12,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
-	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -37,10 +34,11 @@ const (
 
 // Options say what the file itself does not.
 type Options struct {
+	// Mapping goes over the one that Known has for the file's header.
+	Mapping
+	Known Known
 	// Line is the production line of the rows that state none.
 	Line string
-	// Columns names the column of a field. An empty name means that the file has none.
-	Columns map[Field]string
 	// Correction and SecondLook mark every row.
 	Correction, SecondLook bool
 	// Key names the sending, as in a part.Batch. Without it, each call of Send is a new one.
@@ -58,14 +56,20 @@ type Row struct {
 // File is a table whose every row has been checked. It keeps the text and not the labels, which take ten times the room.
 type File struct {
 	options Options
+	// mapping is that of the options over the saved one, if there is one.
+	mapping Mapping
+	saved   *Saved
 	header  []string
 	body    table
 	columns map[Field]int
-	// alsoResults has the columns that have a result's name, and any values.
-	alsoResults []int
-	// leading is what the first column holds, and kinds has the kind of each row below the header.
-	leading leading
-	kinds   map[rowKind]bool
+	// contents sums up each column of the rows, and kinds has the kinds of those that are labels.
+	contents []contents
+	rows     int
+	kinds    map[rowKind]bool
+	// traced says that the header is that of a trace or a queue, which spell some ids out.
+	traced bool
+	// otherPlants counts the rows that are left out as theirs.
+	otherPlants int
 	// first has the row that is sent for each part, and ahead one with each production line and each class.
 	first map[key]firstRow
 	ahead map[key]Row
@@ -84,23 +88,15 @@ func keyOf(l part.Label) key {
 	return key(sum[:])
 }
 
-// Read checks a whole file. An error begins with the name.
+// Read checks a whole file. An error begins with the name, and wraps a *Question if flags could settle it.
 func Read(name string, r io.Reader, options Options) (*File, error) {
 	text, err := readText(r)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	f := &File{options: options, columns: map[Field]int{}, kinds: map[rowKind]bool{}, first: map[key]firstRow{}, ahead: map[key]Row{}}
-	f.header, f.body, err = findHeader(text, options.Columns)
-	at := f.body.at
-	if err == nil {
-		err = f.chooseColumns()
-	}
-	if err == nil {
-		at, err = f.check()
-	}
-	if err == nil {
-		at, err = f.checkTitles(newTable(text, f.body.separator))
+	f, at, err := read(text, options)
+	if q, asks := errors.AsType[*Question](err); asks {
+		q.complete(text, options)
 	}
 	switch {
 	case err == nil:
@@ -109,6 +105,30 @@ func Read(name string, r io.Reader, options Options) (*File, error) {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return nil, fmt.Errorf("%s:%d: %w", name, at, err)
+}
+
+// read returns the line of the file that an error is about.
+func read(text string, options Options) (_ *File, at int, _ error) {
+	f := &File{options: options, columns: map[Field]int{}, kinds: map[rowKind]bool{}, first: map[key]firstRow{}, ahead: map[key]Row{}}
+	if err := f.findHeader(text); err != nil {
+		return nil, f.body.at, err
+	}
+	if err := f.applySaved(); err != nil {
+		return nil, f.body.at, err
+	}
+	has := func(name string) bool { return len(called(f.header, name)) > 0 }
+	f.traced = has(tracedOpinion) && has("node") || has("judged") && has("second_look")
+	if at, err := f.survey(); err != nil {
+		return nil, at, err
+	}
+	if err := f.chooseColumns(); err != nil {
+		return nil, f.body.at, err
+	}
+	if at, err := f.check(); err != nil {
+		return nil, at, err
+	}
+	at, err := f.checkTitles(newTable(text, f.body.separator))
+	return f, at, err
 }
 
 func readText(r io.Reader) (string, error) {
@@ -131,29 +151,22 @@ func readText(r io.Reader) (string, error) {
 
 // check returns the line of the file that an error is about.
 func (f *File) check() (at int, _ error) {
-	rounded, others := rounding{endings: map[string]int{}}, f.otherColumns()
+	rounded := rounding{endings: map[string]int{}}
 	var clash error
-	var header otherHeader
 	clashAt, rows := 0, 0
 	lines, classes, seen := map[string]bool{}, map[string]bool{}, results{}
 	for row, err := range f.all() {
-		if err == nil {
-			err = f.checkOverruled(row, others)
-		}
 		if err != nil {
 			return row.At, err
-		}
-		if err := header.check(row.Row, f.header[f.columns[Result]], f.plain(row.cells, Result)); err != nil {
-			return header.at, err
 		}
 		rows++
 		f.kinds[kindOf(row.Part, row.Line)] = true
 		k := keyOf(row.Label)
 		earlier, repeated := f.first[k]
 		if !row.asText {
-			rounded.add(row.Row, repeated)
+			rounded.add(row, repeated)
 		}
-		if opposite := seen.add(row.Row); opposite != 0 && clash == nil {
+		if opposite := seen.add(row); opposite != 0 && clash == nil {
 			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
 		}
 		// As at an agent, a repeat may add the class, and a later correction may change it.
@@ -163,19 +176,23 @@ func (f *File) check() (at int, _ error) {
 		f.first[k] = firstRow{int32(row.At), row.Class != ""}
 		newClass := row.Class != "" && !classes[row.Class] && len(classes) < maxClasses
 		if _, replaces := f.ahead[k]; replaces || newClass || !lines[row.Line] {
-			f.ahead[k], lines[row.Line], classes[row.Class] = row.Row, true, true
+			f.ahead[k], lines[row.Line], classes[row.Class] = row, true, true
 		}
 		if len(lines) > maxLines {
 			return row.At, fmt.Errorf("the file names more than %d production lines: name their column with --%s", maxLines, Line.Flag())
 		}
 	}
+	f.otherPlants = f.rows - rows
+	if rows == 0 && f.otherPlants > 0 {
+		return f.body.at, f.askPlant("")
+	}
 	// Rounding makes parts clash, so it is the cause to name.
 	if err := rounded.err(); err != nil {
 		return rounded.first.At, err
 	}
-	if _, chosen := f.options.Columns[Part]; !chosen && rows > maxRepeats*len(f.first) {
-		return f.body.at, fmt.Errorf("the column %s has %s in %d rows, so it seems to name the type of part: name the column of the ids with --%s",
-			f.quote([]int{f.columns[Part]}), prose.Count(len(f.first), "id"), rows, Part.Flag())
+	if _, named := f.mapping.Columns[Part]; !named && rows > maxRepeats*len(f.first) {
+		return f.body.at, f.askColumn(Part, append(f.unused(f.mayHoldIDs), f.columns[Part]),
+			"the column %s has %s in %d rows, so it seems to name the type of part", f.quote(f.columns[Part]), prose.Count(len(f.first), "id"), rows)
 	}
 	return clashAt, clash
 }
@@ -193,29 +210,27 @@ func (f *File) Rows() iter.Seq[Row] {
 			if err != nil {
 				return // Read has refused any such file
 			}
-			if k := keyOf(row.Label); f.ahead[k].At != row.At && int(f.first[k].at) == row.At && !yield(row.Row) {
+			if k := keyOf(row.Label); f.ahead[k].At != row.At && int(f.first[k].at) == row.At && !yield(row) {
 				return
 			}
 		}
 	}
 }
 
-// cellRow is a label with the cells that it was read from.
-type cellRow struct {
-	Row
-	cells []string
-}
-
-func (f *File) all() iter.Seq2[cellRow, error] {
-	return func(yield func(cellRow, error) bool) {
+// all gives the rows that are this plant's.
+func (f *File) all() iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
 		body := f.body
 		for cells, err := range f.cells(&body) {
 			var row Row
+			if err == nil && f.isOtherPlants(cells) {
+				continue
+			}
 			if err == nil {
-				row, err = f.read(cells)
+				row, err = f.readRow(cells)
 			}
 			row.At = body.at
-			if !yield(cellRow{row, cells}, err) {
+			if !yield(row, err) {
 				return
 			}
 		}
@@ -227,7 +242,7 @@ func (f *File) cells(body *table) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
 		for body.more() {
 			cells, err := body.next()
-			if err == nil && (blank(cells) || slices.EqualFunc(cells, f.header, sameName) || strings.HasPrefix(cells[0], "#") && blank(cells[1:])) {
+			if err == nil && (blank(cells) || slices.EqualFunc(cells, f.header, sameName) || f.isComment(cells)) {
 				continue
 			}
 			if !yield(cells, err) || err != nil {
@@ -237,148 +252,12 @@ func (f *File) cells(body *table) iter.Seq2[[]string, error] {
 	}
 }
 
+func (f *File) isComment(cells []string) bool {
+	return strings.HasPrefix(strings.TrimSpace(cells[0]), "#") && (f.mapping.HashRows == asComments || blank(cells[1:]))
+}
+
 func sameName(a, b string) bool { return strings.EqualFold(strings.TrimSpace(a), strings.TrimSpace(b)) }
 
 func blank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
-}
-
-func (f *File) cell(cells []string, field Field) string {
-	if i, ok := f.columns[field]; ok {
-		return cellAt(cells, i)
-	}
-	return ""
-}
-
-func cellAt(cells []string, column int) string {
-	if column < len(cells) {
-		return strings.TrimSpace(cells[column])
-	}
-	return ""
-}
-
-func (f *File) plain(cells []string, field Field) string {
-	text, _ := unwrap(f.cell(cells, field))
-	return text
-}
-
-func (f *File) read(cells []string) (row Row, err error) {
-	if err := f.checkShape(cells); err != nil {
-		return row, err
-	}
-	plain := func(field Field) string { return f.plain(cells, field) }
-	var faults [5]error
-	row.Part, row.asText, faults[0] = readID(f.cell(cells, Part))
-	row.Line = cmp.Or(plain(Line), f.options.Line)
-	row.Judged, faults[1] = readJudged(plain(Judged))
-	row.Defective, faults[2] = readResult(f.header[f.columns[Result]], plain(Result))
-	row.Correction, faults[3] = readMark(Correction, plain(Correction), f.options.Correction)
-	row.SecondLook, faults[4] = readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
-	if row.Defective && plain(Class) != "-" {
-		row.Class = plain(Class)
-	}
-	return row, cmp.Or(cmp.Or(faults[:]...), readable("part id", row.Part), readable("line", row.Line), readable("class", row.Class), row.Check())
-}
-
-func readable(what, text string) error {
-	if !strings.ContainsRune(text, utf8.RuneError) { // which an invalid byte reads as
-		return nil
-	}
-	return fmt.Errorf("the %s %.40q is not UTF-8 text: %s", what, text, saveAsUTF8)
-}
-
-// checkShape refuses a row whose cells may have slipped, or that has swallowed others.
-func (f *File) checkShape(cells []string) error {
-	if len(cells) > len(f.header) && !blank(cells[len(f.header):]) {
-		return fmt.Errorf("the row has %d cells and the header %d: put quotes round text that holds the separator", len(cells), len(f.header))
-	}
-	if i := f.columns[Part]; i < len(cells) && strings.HasPrefix(cells[i], `"`) && strings.Count(cells[i], `"`)%2 == 1 {
-		return errors.New(`extraneous or missing " around the part id`)
-	}
-	if f.mayBeCommentedOut(cells) {
-		return errors.New("the row begins with #, and may be a comment or a label: delete the row, or the #")
-	}
-	if id := f.cell(cells, Part); (sameName(id, f.header[f.columns[Part]]) || namesPart(id)) && namesResult(f.cell(cells, Result)) {
-		return errOtherHeader
-	}
-	for column := range cells {
-		if f.swallowsRows(cells, column) {
-			return errors.New(`a " opens a cell that seems to take in the rows below: remove it, or close it on this line`)
-		}
-	}
-	return nil
-}
-
-// swallowsRows finds the cell that two stray quotes make of the end of one row, the start of another, and all between.
-func (f *File) swallowsRows(cells []string, column int) bool {
-	first, below, broken := strings.Cut(cells[column], "\n")
-	if !broken {
-		return false
-	}
-	separator, result := string(f.body.separator), f.columns[Result]
-	var inner []string
-	for line := range strings.Lines(below) {
-		inner = strings.Split(line, separator)
-		if len(inner) > 1 && result < len(inner) && isResult(f.header[result], inner[result]) || len(inner) >= max(3, len(f.header)) {
-			return true
-		}
-	}
-	// Left of the result, the cell has its own row's result, and the next row's cells as far as the quote. So it has an id,
-	// which a note of two lines lacks. A separator in the first row's note moves the cells after it.
-	end, id, own := strings.Split(first, separator), f.columns[Part], f.cell(cells, Part)
-	// A row that ends at its quote has no result to go by. The cell must then be just the next row's start, with a twin id.
-	if blank(end) && id < column && len(inner) == column+1 && blank(inner[column:]) && twins(cellAt(inner, id), own) {
-		return true
-	}
-	for at := result - column; at > 0 && at < len(end) && max(1, len(inner)) > column; at++ {
-		var swallowed string
-		if id < column {
-			swallowed = cellAt(inner, id)
-		} else {
-			swallowed = cellAt(end, at+id-result)
-		}
-		hasID := id == column || len(swallowed) == len(own) || kindOf(swallowed, "") == kindOf(own, "")
-		if hasID && (isResult(f.header[result], end[at]) || blank(end)) {
-			return true
-		}
-	}
-	return false
-}
-
-// twins reports whether two ids are the same but for a running number, or have digits and the same length.
-func twins(a, b string) bool {
-	const digits = "0123456789"
-	return kindOf(a, "").idHasDigit && kindOf(a, "") == kindOf(b, "") && (len(a) == len(b) || strings.TrimRight(a, digits) == strings.TrimRight(b, digits))
-}
-
-func isResult(column, value string) bool {
-	_, err := readResult(column, strings.TrimSpace(value))
-	return err == nil
-}
-
-func readMark(field Field, value string, all bool) (bool, error) {
-	yes, ok := yesOrNo(value)
-	if !ok && value != "" {
-		return false, fmt.Errorf(`write yes or no for a %s, not %.40q; if the column means something else, give --%s ""`, field, value, field.Flag())
-	}
-	return yes || all, nil
-}
-
-func readJudged(text string) (time.Time, error) {
-	// A German spreadsheet writes the day first. With slashes there is no telling, so those are refused.
-	date, clock, _ := strings.Cut(text, " ")
-	iso := text
-	if strings.Count(date, ".") == 2 {
-		if day, err := time.Parse("2.1.2006", date); err == nil {
-			iso = day.Format(time.DateOnly) + " " + clock
-		}
-	}
-	first, last, err := part.ParseRange("judged", iso, "judged", iso)
-	if errors.Is(err, part.ErrUnknownZone) {
-		return first, part.ErrUnknownZone
-	}
-	if err != nil || last.Sub(first) > time.Minute {
-		return first, fmt.Errorf("%.60q is not the time of a verdict, or is one that came twice: write 2026-03-02 06:00:30, or with its zone 2026-03-02T06:00:30+01:00", text)
-	}
-	return first.UTC(), nil
 }

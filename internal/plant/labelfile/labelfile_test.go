@@ -22,20 +22,18 @@ func readAll(r io.Reader, line string) ([]Row, error) {
 }
 
 var labelFiles = map[string]string{
-	"clean":        "part,line,defective\n007,l01,true\nA-2,l01,false\n",
-	"spreadsheet":  "\ufeffsep=;\r\nAudit, week 10;;\r\n;;\r\nResult;Part ID;Line;Note\r\nNOK;\"=\"\"007\"\"\";l01;\"crack;\r\ndeep\"\r\n;;;\r\n ok ; A-2 ;l01;Pr\xfcfer\r\n",
-	"inverted":     "ID\tSerial No.\tLine\tOK?\n1\t007\tl01\tNo\n2\tA-2\tl01\tYES\n",
-	"joined":       "part,line,defect\r007,l01,1\r# second shift\rpart,line,defect\rA-2,l01,0\r007,l01,1",
-	"german":       "Seriennummer;Linie;Pr\xfcfergebnis;Pr\xfcfer\r\n007;l01;n.i.O.;M\xfcller\r\nA-2;l01;i.O.;\r\n",
-	"inch marks":   "part,note,line,result\n007,5\" scratch,l01,NOK\nA-2,\"fine\" he said,l01,OK\n",
-	"all quoted":   "\"part\",\"line\",\"ok\",\"note\",\"by\"\r\n\"007\",\"l01\",0,\"a 5\" scratch, deep\",\"x\"\r\n\"A-2\",\"l01\",1,\"fine\" he said,\"x\"\r\n",
-	"open quote":   "part,line,result,note\n007,l01,NOK,\"deep\nA-2,l01,OK,\n",
-	"mixed quotes": "part,note,more,line,result\n007,5\" long,\"a, b\",l01,NOK\nA-2,,,l01,OK\n",
-	"other words":  "Serial,Line,Status,Result,Result Date,Defect,Reworked\n007,l01,closed,NOK,2026-03-02,crack,yes\nA-2,l01,open,OK,2026-03-02,,no\n",
-	"measured":     "Serial;Linie;Messergebnis;Ergebnis\n007;l01;12,07;NOK\nA-2;l01;-0,3;OK\n",
-	"traced":       "part,time,line,node,second_opinion,result\n007,,l01,n1,pass,NOK\nA-2,,l01,n1,reject,OK\n",
-	"no line":      "part|status\n007|Fail\nA-2|Pass\n",
-	"utf-16":       "\xff\xfe" + strings.Join(strings.Split("part,nok\n007,y\nA-2,n\n", ""), "\x00") + "\x00",
+	"clean":         "part,line,defective\n007,l01,true\nA-2,l01,false\n",
+	"spreadsheet":   "\ufeffsep=;\r\nAudit, week 10;;\r\n;;\r\nResult;Part ID;Line;Place\r\nNOK;\"=\"\"007\"\"\";l01;\"crack,\r\ndeep\"\r\n;;;\r\n ok ; A-2 ;l01;Pr\xfcfer\r\n",
+	"inverted":      "ID\tSerial No.\tLine\tOK?\n1\t007\tl01\tNo\n2\tA-2\tl01\tYES\n",
+	"joined":        "part,line,defect\r007,l01,1\r# second shift\rpart,line,defect\rA-2,l01,0\r007,l01,1",
+	"german":        "Seriennummer;Linie;Pr\xfcfergebnis;Pr\xfcfer\r\n007;l01;n.i.O.;M\xfcller\r\nA-2;l01;i.O.;\r\n",
+	"inch marks":    "part,size,line,result\n007,5\" scratch,l01,NOK\nA-2,\"fine\" he said,l01,OK\n",
+	"all quoted":    "\"part\",\"line\",\"ok\",\"size\",\"by\"\r\n\"007\",\"l01\",0,\"a 5\" scratch, deep\",\"y. z.\"\r\n\"A-2\",\"l01\",1,\"fine\" he said,\"y. z.\"\r\n",
+	"mixed quotes":  "part,size,more,line,result\n007,5\" long,\"a, b\",l01,NOK\nA-2,,,l01,OK\n",
+	"other columns": "Serial,Line,Shift,Result,Result Date,Inspector,Note,Depth\n007,l01,1,NOK,2026-03-02,Meier,,0\nA-2,l01,1,OK,2026-03-02,Okafor,-,0.3\n",
+	"traced":        "part,time,line,node,second_opinion,result\n007,,l01,n1,pass,NOK\nA-2,,l01,n1,reject,OK\n",
+	"no line":       "part|status\n007|Fail\nA-2|Pass\n",
+	"utf-16":        "\xff\xfe" + strings.Join(strings.Split("part,nok\n007,y\nA-2,n\n", ""), "\x00") + "\x00",
 }
 
 func TestLabelFilesAsPeopleSaveThem(t *testing.T) {
@@ -89,9 +87,9 @@ func TestBadLabelFilesNameTheCause(t *testing.T) {
 		header + strings.Repeat(",", 1<<20):                              "f.csv:2: the row is longer",
 		header + strings.Repeat("\n", MaxRows):                           "f.csv: the file has more than",
 		"A-1,l01,true\n":                                                 "f.csv: found no header",
-		"part,defective\nA,1\n":                                          `f.csv:1: the header has no column "line"`,
+		"part,defective\nA,1\n":                                          `f.csv:1: the file does not say under "line"`,
 		"part,line,ok,result\n":                                          `f.csv:1: the columns "ok" and "result"`,
-		"part,line,result\nA,l01,1\n":                                    `f.csv:2: "1" in the column "result" could mean`,
+		"part,line,result\nA,l01,1\n":                                    `f.csv:2: cannot tell whether "1" in the column "result"`,
 		"id,line,ok,judged\nA,l01,1,2026-03-02":                          `f.csv:2: "2026-03-02" is not the time of a verdict`,
 		header + "A,l01,maybe\n":                                         `f.csv:2: cannot tell whether "maybe"`,
 		header + "A,l01,-1\n":                                            `f.csv:2: cannot tell whether "-1"`,
@@ -102,7 +100,7 @@ func TestBadLabelFilesNameTheCause(t *testing.T) {
 		header + "1041.0,l01,1\n":                                        "f.csv:2: a spreadsheet seems",
 		header + "\"1,041\",l01,1\n":                                     "f.csv:2: a spreadsheet seems",
 		header + "A\xe9,l01,1\n":                                         "f.csv:2: the part id \"A\\xe9\" is not UTF-8",
-		header + "\"A,l01,1\nB,l01,1\n":                                  `f.csv:2: extraneous or missing "`,
+		header + "\"A,l01,1\nB,l01,1\n":                                  `f.csv:2: a " opens a cell`,
 		header + "A,l01,1\nB,l01,1\nA,l01,0\n":                           `f.csv:4: part "A" has the opposite result on line 2`,
 	} {
 		if _, err := readAll(strings.NewReader(text), ""); err == nil || !strings.HasPrefix(err.Error(), want) {
@@ -137,7 +135,7 @@ func FuzzRead(f *testing.F) {
 
 func TestOptionsChooseAmongColumns(t *testing.T) {
 	const text = "Part,Tag,Result,Review,Kind,Class\n7731,A,OK,NOK,crack,B\n7731,B,NOK,OK,none,B\n"
-	f, err := Read("f.csv", strings.NewReader(text), Options{Line: "l01", SecondLook: true, Columns: map[Field]string{Part: "tag", Result: "Review", Class: "Kind"}})
+	f, err := Read("f.csv", strings.NewReader(text), Options{Line: "l01", SecondLook: true, Mapping: Mapping{Columns: map[Field]string{Part: "tag", Result: "Review", Class: "Kind"}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -152,7 +150,7 @@ func TestOptionsChooseAmongColumns(t *testing.T) {
 
 func TestIDsComeBackAsTheStationSentThem(t *testing.T) {
 	for cell, want := range map[string]string{
-		"A;'-5": "A;-5", `10LOT\x1d21`: "10LOT\x1d21", "10LOT\x1d21": "10LOT\x1d21", `ASM\frame`: `ASM\frame`, `"AX-1   "`: "AX-1",
+		"A;'-5": "A;-5", "10LOT\x1d21": "10LOT\x1d21", `ASM\frame`: `ASM\frame`, `"AX-1   "`: "AX-1",
 		"'340123450000001000": "340123450000001000", "034012345000000100": "034012345000000100", `="3401234500000010"`: "3401234500000010",
 	} {
 		if rows, err := readAll(strings.NewReader("part,ok\n"+cell+",1\n"), "l01"); err != nil || rows[0].Part != want {
@@ -180,7 +178,7 @@ func TestMarksAndGermanTimes(t *testing.T) {
 
 func TestAnIDsOwnApostropheComesBackFromATraceOrAQueue(t *testing.T) {
 	for _, id := range []string{"'123", "'1041.0", "'1.2E+11", "''123", "'A1", "'=A", "'1;=A", "'", `\u0027123`} {
-		rows, err := readAll(strings.NewReader("part,ok\n"+part.IDCell(id)+",1\n"), "l01")
+		rows, err := readAll(strings.NewReader("part,judged,second_look,ok\n"+part.IDCell(id)+",,no,1\n"), "l01")
 		if err != nil || rows[0].Part != id {
 			t.Errorf("%s is written as %s, and read as %v, %v", id, part.IDCell(id), rows, err)
 		}

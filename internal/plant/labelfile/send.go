@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 )
 
@@ -27,7 +28,12 @@ type Sent struct {
 	Unmatched     int              `json:"unmatched"`
 	UnmatchedRows []UnmatchedRow   `json:"unmatched_rows,omitempty"`
 	Columns       map[Field]string `json:"columns"`
-	Refused       []RefusedRow     `json:"refused,omitempty"`
+	// Mapping is the plant's own for the file's header, if it has one.
+	Mapping *Saved `json:"mapping,omitempty"`
+	// Lines names the production lines of the rows, and OtherPlants counts the rows that were left out as theirs.
+	Lines       []string     `json:"lines"`
+	OtherPlants int          `json:"other_plants,omitempty"`
+	Refused     []RefusedRow `json:"refused,omitempty"`
 }
 
 // UnmatchedRow is a label that fits no part.
@@ -70,11 +76,20 @@ func (r Sent) Summary() []string {
 			defective--
 		}
 	}
-	lines := []string{
-		fmt.Sprintf("Columns: %s.", strings.Join(columns, ", ")),
-		fmt.Sprintf("Labels saved: %d (%d defective, %d good).", r.Kept(), defective, r.Kept()-defective),
-		fmt.Sprintf("%d of them fit no part so far.", r.Unmatched),
+	lines := []string{fmt.Sprintf("Columns: %s.", strings.Join(columns, ", "))}
+	if r.Mapping != nil {
+		lines = append(lines, fmt.Sprintf("Mapping, as %s saved it: %s", r.Mapping.By, r.Mapping.Mapping))
 	}
+	if len(r.Lines) > 0 {
+		const named = 8
+		lines = append(lines, fmt.Sprintf("Production lines: %s.", prose.List(r.Lines, named)))
+	}
+	if r.OtherPlants > 0 {
+		lines = append(lines, fmt.Sprintf("Left out: %s of other plants.", prose.Count(r.OtherPlants, "row")))
+	}
+	lines = append(lines,
+		fmt.Sprintf("Labels saved: %d (%d defective, %d good).", r.Kept(), defective, r.Kept()-defective),
+		fmt.Sprintf("%d of them fit no part so far.", r.Unmatched))
 	for _, row := range r.UnmatchedRows {
 		lines = append(lines, fmt.Sprintf("  line %d: %q", row.Row, row.Part))
 	}
@@ -83,7 +98,12 @@ func (r Sent) Summary() []string {
 
 // Send has post hand the file's labels to a site agent, a batch at a time. path names the file in messages.
 func (f *File) Send(path string, post func(part.Batch) (part.Saved, error)) (Sent, error) {
-	result := Sent{Columns: f.Columns()}
+	result := Sent{Columns: f.Columns(), Mapping: f.saved, OtherPlants: f.otherPlants}
+	for _, row := range f.ahead {
+		result.Lines = append(result.Lines, row.Line)
+	}
+	slices.Sort(result.Lines)
+	result.Lines = slices.Compact(result.Lines)
 	var rows []Row
 	key := cmp.Or(f.options.Key, rand.Text())
 	send := func() error {

@@ -1,11 +1,9 @@
 package labelfile
 
 import (
-	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -16,6 +14,7 @@ var (
 		unitid uniqueid pieceid trackingid trackingcode tracecode werkstücknr werkstücknummer`)
 	partEndings = strings.Fields("serial serialno serialnr serialnum serialnumber serialid seriennr seriennummer")
 	lineNames   = strings.Fields("line lineid lineno linename linenumber productionline linie liniennr liniennummer fertigungslinie produktionslinie")
+	plantNames  = strings.Fields("plant plantid plantcode plantno factory werk werknr werksnummer")
 	// A column "time" or "date" is more likely about the re-inspection.
 	judgedNames     = strings.Fields("judged judgedat")
 	classNames      = strings.Fields("class defectclass fehlerklasse")
@@ -27,47 +26,25 @@ var (
 	goodNames     = strings.Fields("good isgood ok isok pass passed io gut bestanden")
 	resultNames   = slices.Concat(defectNames, goodNames, strings.Fields("label oknok okng passfail ionio status bewertung verdict prüfentscheid prüfstatus"))
 	resultEndings = strings.Fields("result finding outcome ergebnis befund resultat")
-	// Under someDefectsNames a defective part may have nothing: its kind of defect is not known, or it is reworked.
-	someDefectsNames = strings.Fields("defect defekt ausschuss")
-	noteHints        = strings.Fields("note comment remark inspector analys teardown notiz kommentar bemerkung anmerkung prüfer")
-	// Under inspectorEndings stands either who looked or what they found. surnames could be both.
-	inspectorEndings = strings.Fields("inspector prüfer")
-	surnames         = strings.Fields("Ng Good Gut Bad Schlecht Ok Nok")
-	// resultHints mark a column of yes and no that could be a result under any longer name.
-	resultHints = strings.Fields("result defect defekt fehler reject scrap confirm review overrid overturn ergebnis nok")
-	// reviewEndings mark a column in which a person may have overruled the camera, in whatever words.
-	reviewEndings = strings.Fields(`result resultat ergebnis review verdict decision disposition recheck manualcheck reinspection falsecall falsealarm
-		entscheid entscheidung urteil nachprüfung nachkontrolle pseudofehler`)
+	// A column may overrule the result if it has one of findingNames, or one of findingHints or noteHints within its name.
+	findingNames = strings.Fields("notok nichtio nichtok lab labor qa qc qs check audit inspection prüfung kontrolle")
+	findingHints = strings.Fields(`result resultat ergebnis befund finding outcome status verdict decision disposition entscheid urteil bewertung
+		defect defekt fehler fault flaw damage mangel mängel anomal fail reject scrap ausschuss falsecall falsealarm
+		review confirm overrid overrul overturn recheck manualcheck reinspection nachprüf nachkontroll analys teardown`)
+	noteHints = strings.Fields("note comment remark observation reason notiz kommentar bemerkung anmerkung hinweis")
+	// Under whenEndings stands the time of a finding, and not the finding.
+	whenEndings = strings.Fields("date time timestamp datum zeit zeitpunkt")
 	// machineWords mark the camera's own verdict, which is no label.
 	machineWords = strings.Fields("camera kamera vision model modell machine maschine auto automatic ai ki aoi predicted")
 
 	yesWords       = strings.Fields("yes y true t 1 1.0 ja j wahr oui vrai si sí")
 	noWords        = strings.Fields("no n false f 0 0.0 nein falsch non faux")
 	defectiveWords = strings.Fields("defective defect nok notok ng bad fail failed reject rejected scrap nio nichtinordnung defekt fehlerhaft ausschuss schlecht nichtbestanden")
-	// falseCallWords say that a reject was a good part, in whatever column. noDefectWords may also be a camera's or another test's.
-	falseCallWords = strings.Fields("falsecall falsealarm falsereject falsepositive pseudofehler pseudoausschuss fehlalarm")
-	noDefectWords  = strings.Fields("nodefect nodefects nodefectfound nofaultfound notroublefound ohnebefund keinfehler fehlerfrei")
-	// mendedWords say that an answer before them is out of date.
-	mendedWords = strings.Fields("reworked repaired retested done nachgearbeitet repariert")
-	// soundWords are for a good part under a name such as "defect". A byte that cannot be read is ü.
-	soundWords = strings.Fields("clean clear conform conforms conforming conforme defectfree ob unauffällig unauffüllig ras")
-	goodWords  = strings.Fields("good ok pass passed accept accepted io inordnung gut bestanden")
+	goodWords      = strings.Fields(`good ok pass passed accept accepted io inordnung gut bestanden
+		falsecall falsealarm falsereject pseudofehler pseudoausschuss fehlalarm
+		nodefect nodefects nodefectfound nofaultfound notroublefound ohnebefund keinfehler fehlerfrei`)
+	ticks = strings.Fields("x xx ✓ ✔ ✗ ✘")
 )
-
-// nothing matches a word for none, which only general words may follow. "No issues" is nothing, and "no thread" is a defect.
-var nothing = sync.OnceValue(func() *regexp.Regexp {
-	anyOf := func(words string) string { return "(" + strings.Join(strings.Fields(words), "|") + ")" }
-	none := anyOf(`n no none not nothing null nil nan na
-		ka nv keine?[rs]? ohne nichts entf.llt aucune? sans pasde rien n.ant ning.n[oa]? sin nada
-		nenhum sem nessun[oa]? senza geen brak bez nincs yok нет 无 無 なし 없음`)
-	general := anyOf(`visible visual apparent defe[ck]t[eos]* faults? flaws? issues? problems? errors? failures? findings? remarks? damage
-		found detected seen observed noted applicable sichtbare[nr]? fehler befund m.ngel beanstandung(en)? auff.lligkeit(en)?
-		gefunden festgestellt erkannt d.fauts? defeitos? difett[oi] wady?`)
-	return regexp.MustCompile("^" + none + general + "*$")
-})
-
-// emptyCell matches what a pivot table or an export writes for one. Without the brackets, these words name defects.
-var emptyCell = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)^[(<\[](blank|empty|leer)[)>\]]$`) })
 
 // tracedOpinion is the column in which a trace gives the other version's verdict. Labs fill in their results beside it.
 const tracedOpinion = "secondopinion"
@@ -100,17 +77,17 @@ func namesResult(column string) bool {
 	return slices.Contains(resultNames, squash(column)) || endsWith(squash(column), resultEndings)
 }
 
-// namesReview allows that a byte which cannot be read is a space.
-func namesReview(column string) bool {
-	return endsWith(squash(column), reviewEndings) || endsWith(squash(strings.ToValidUTF8(column, "")), reviewEndings)
+// namesFinding allows that a byte which cannot be read is a space.
+func namesFinding(column string) bool {
+	return slices.ContainsFunc([]string{squash(column), squash(strings.ToValidUTF8(column, ""))}, func(name string) bool {
+		return slices.Contains(resultNames, name) || slices.Contains(findingNames, name) || hasHint(name, findingHints)
+	})
 }
 
-func hintsAtResult(column string) bool {
-	return namesResult(column) || slices.ContainsFunc(resultHints, func(h string) bool { return strings.Contains(squash(column), h) })
-}
+func namesNote(column string) bool { return hasHint(squash(column), noteHints) }
 
-func namesNote(column string) bool {
-	return slices.ContainsFunc(noteHints, func(h string) bool { return strings.Contains(squash(column), h) })
+func hasHint(name string, hints []string) bool {
+	return !endsWith(name, whenEndings) && slices.ContainsFunc(hints, func(h string) bool { return strings.Contains(name, h) })
 }
 
 func namesMachine(column string) bool {
@@ -136,20 +113,77 @@ func yesOrNo(value string) (yes, ok bool) {
 	return yes, yes || slices.Contains(noWords, word)
 }
 
-func readResult(column, value string) (defective bool, err error) {
+// opensWithResult reports whether a cell is a word such as OK, or has one before any space or mark.
+func opensWithResult(cell string) bool {
+	const longest = 24
+	if first, _ := utf8.DecodeRuneInString(cell); unicode.IsDigit(first) {
+		return false
+	}
+	for end, r := range cell[:min(len(cell), longest)] + " " {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			continue
+		}
+		if _, ok := finding(cell[:min(end, len(cell))]); ok {
+			return true
+		}
+	}
+	return false
+}
+
+func isMark(cell string) bool {
+	_, ok := yesOrNo(cell)
+	return ok || slices.Contains(ticks, strings.ToLower(cell))
+}
+
+// printable makes text safe to show and to type again. Names and words are compared in this form, so the copy fits.
+func printable(text string) string {
+	return strings.TrimSpace(strings.Map(func(r rune) rune {
+		switch {
+		case unicode.IsSpace(r):
+			return ' '
+		case !unicode.IsGraphic(r):
+			return utf8.RuneError
+		}
+		return r
+	}, text))
+}
+
+func sameWord(a, b string) bool { return strings.EqualFold(printable(a), printable(b)) }
+
+func sameColumn(a, b string) bool { return squash(printable(a)) == squash(printable(b)) }
+
+// coveredByAnyOther is false for what may well say that nothing was found, or that nobody has looked.
+func coveredByAnyOther(value string) bool {
+	yes, ok := yesOrNo(value)
+	return !isEmpty(value) && (yes || !ok)
+}
+
+// result reads a cell of the column of results.
+func (f *File) result(value string) (defective, ok bool) {
+	is := func(word string) bool { return sameWord(word, value) }
+	switch {
+	case slices.ContainsFunc(f.mapping.Good, is):
+		return false, true
+	case slices.ContainsFunc(f.mapping.Defective, is):
+		return true, true
+	}
+	if defective, ok := usualResult(f.header[f.columns[Result]], value); ok {
+		return defective, true
+	}
+	return true, slices.Contains(f.mapping.Defective, anyOtherWord) && coveredByAnyOther(value)
+}
+
+// usualResult reads the words that need no mapping.
+func usualResult(column, value string) (defective, ok bool) {
 	if defective, ok := finding(value); ok {
-		return defective, nil
+		return defective, true
 	}
 	yes, ok := yesOrNo(value)
 	switch name := squash(column); {
-	case value == "":
-		return false, fmt.Errorf("the column %.40q is empty: fill it in, or remove the row", column)
-	case !ok:
-		return false, fmt.Errorf("cannot tell whether %.40q in the column %.40q means defective: write OK or NOK", value, column)
-	case slices.Contains(defectNames, name):
-		return yes, nil
 	case slices.Contains(goodNames, name):
-		return !yes, nil
+		return !yes, ok
+	case slices.Contains(defectNames, name):
+		return yes, ok && !strings.EqualFold(value, "F") // false, or fail
 	}
-	return false, fmt.Errorf(`%q in the column %.40q could mean good or defective: name the column "defective" or "good"`, value, column)
+	return false, false
 }

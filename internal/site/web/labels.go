@@ -2,18 +2,17 @@ package web
 
 import (
 	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
 )
@@ -23,41 +22,34 @@ const maxLabelFile = 16 << 20
 
 // labelsPage is the upload's form with its outcome, and the way to the queue.
 type labelsPage struct {
-	Lines []string
+	labelfile.Known
 	// First and Second count the parts in the queue that want a first label, and a second look.
 	First, Second int
 	Partial       bool
-	// Fields are those of the form that was sent, if one was.
+	// Fields are those of a form that was refused. The next file must not take over a saved one's line, kind or columns by oversight.
 	Fields        url.Values
 	File, Refusal string
-	Sent          *labelfile.Sent
-	Refused       ui.Folded[labelfile.RefusedRow]
-	Contradicted  ui.Folded[labelfile.ContradictedRow]
+	// Answers are what the refused file could mean, and Remembered says what became of a mapping that was to be saved.
+	Answers      []answer
+	Remembered   string
+	Sent         *labelfile.Sent
+	Refused      ui.Folded[labelfile.RefusedRow]
+	Contradicted ui.Folded[labelfile.ContradictedRow]
 	// Key is new for each form, so that a reload repeats its upload and undoes no later correction.
 	Key string
 }
 
-// waiting returns the queue's parts that want a first label, or a second look.
-func (p *pages) waiting(v *ui.Visit, line string) (first, second []part.Queued, partial bool, _ error) {
-	queue, err := p.Ledger.Queue(v.Context(), part.QueueQuery{Line: line, Limit: part.MaxQueue})
-	for _, q := range queue.Parts {
-		if q.SecondLook {
-			second = append(second, q)
-		} else {
-			first = append(first, q)
-		}
-	}
-	return first, second, queue.Partial, err
-}
+// answer is a labelfile.Answer, with all flags as the form sends them back.
+type answer struct{ If, Flags string }
 
 func (p *pages) labels(v *ui.Visit) (ui.Page, error) { return p.showLabels(v, labelsPage{}) }
 
 func (p *pages) showLabels(v *ui.Visit, page labelsPage) (ui.Page, error) {
 	first, second, partial, err := p.waiting(v, "")
-	if page.Fields != nil {
+	if v.Method == http.MethodPost {
 		err = nil // the outcome of the upload matters more than the counts
 	}
-	page.Lines, page.First, page.Second = p.lineNames(), len(first), len(second)
+	page.Known, page.First, page.Second = p.Mappings.Known(v.Context()), len(first), len(second)
 	page.Partial, page.Key = partial, rand.Text()
 	return ui.Page{Template: "labels", Title: "Labels", Section: "Labels", Data: page}, err
 }
@@ -67,7 +59,10 @@ func (p *pages) uploadLabels(v *ui.Visit, upload *ui.Upload) (ui.Page, error) {
 		return ui.Page{}, err
 	}
 	page := labelsPage{Fields: upload.Fields}
-	file, err := page.read(upload)
+	file, err := page.read(upload, p.Mappings.Known(v.Context()))
+	if err == nil && page.Fields.Get("save-mapping") != "" {
+		page.Remembered, err = p.saveMapping(v, file)
+	}
 	if err != nil {
 		page.Refusal = "Nothing was saved. " + err.Error()
 		return p.showLabels(v, page)
@@ -75,7 +70,7 @@ func (p *pages) uploadLabels(v *ui.Visit, upload *ui.Upload) (ui.Page, error) {
 	sent, err := file.Send(page.File, func(batch part.Batch) (part.Saved, error) { return post[part.Saved](p, v, part.PathLabels, batch) })
 	switch {
 	case err == nil:
-		page.Sent, page.Refused, page.Contradicted = &sent, ui.Fold(sent.Refused), ui.Fold(sent.ContradictedRows)
+		page.Fields, page.Sent, page.Refused, page.Contradicted = nil, &sent, ui.Fold(sent.Refused), ui.Fold(sent.ContradictedRows)
 	case sent.Saved == 0 && rpc.StatusOf(err) == http.StatusBadRequest:
 		page.Refusal = "Nothing was saved. " + strings.TrimSuffix(err.Error(), part.NothingSaved)
 	default:
@@ -84,7 +79,36 @@ func (p *pages) uploadLabels(v *ui.Visit, upload *ui.Upload) (ui.Page, error) {
 	return p.showLabels(v, page)
 }
 
-func (page *labelsPage) read(upload *ui.Upload) (*labelfile.File, error) {
+func (p *pages) saveMapping(v *ui.Visit, file *labelfile.File) (remark string, _ error) {
+	change, needed := file.Change()
+	if !needed {
+		return "The file needs no mapping, so none was saved.", nil
+	}
+	changed, err := post[labelfile.Changed](p, v, labelfile.PathMappings, change)
+	remark = "The plant now reads every file with this header in the same way."
+	if changed.Err() != nil {
+		remark += " Note that " + changed.Err().Error() + "."
+	}
+	if err != nil {
+		return "", err
+	}
+	return remark, nil
+}
+
+func (p *pages) forgetMapping(v *ui.Visit) (next string, _ error) {
+	saved := p.Mappings.Known(v.Context()).Mappings
+	i := slices.IndexFunc(saved, func(s labelfile.Saved) bool { return s.ID == v.PathValue("id") })
+	if i < 0 {
+		return "", rpc.Errorf(http.StatusConflict, "the mapping has been changed or forgotten since the page was opened")
+	}
+	changed, err := post[labelfile.Changed](p, v, labelfile.PathMappings, labelfile.Change{Header: saved[i].Header})
+	if err == nil && changed.Err() != nil {
+		return "", &ui.Problem{Status: http.StatusAccepted, Title: "Forgotten, at one agent so far", Cause: changed.Err().Error()}
+	}
+	return "/labels", err
+}
+
+func (page *labelsPage) read(upload *ui.Upload, known labelfile.Known) (*labelfile.File, error) {
 	file, err := upload.NextRawPart()
 	if err != nil {
 		return nil, err
@@ -93,136 +117,56 @@ func (page *labelsPage) read(upload *ui.Upload) (*labelfile.File, error) {
 	kind := page.Fields.Get("kind")
 	options := labelfile.Options{
 		Line: page.Fields.Get("line"), Correction: kind == "correction", SecondLook: kind == "second-look",
-		Key: page.Fields.Get("key"), Columns: map[labelfile.Field]string{},
+		Key: page.Fields.Get("key"), Known: known,
 	}
-	for _, field := range labelfile.Fields {
-		if name := strings.TrimSpace(page.Fields.Get(field.Flag())); name != "" {
-			options.Columns[field] = strings.Trim(name, `"`) // as on the command line, "" ignores a column
-		}
+	if options.Mapping, err = page.mapping(); err != nil {
+		return nil, err
 	}
 	limited := &io.LimitedReader{R: file, N: maxLabelFile + 1}
 	read, err := labelfile.Read(page.File, limited, options)
 	if limited.N == 0 {
 		return nil, rpc.Errorf(http.StatusRequestEntityTooLarge, "%s is larger than %d MiB: split it, or use 'kestrel plant labels'", page.File, maxLabelFile>>20)
 	}
+	if question, ok := errors.AsType[*labelfile.Question](err); ok {
+		return nil, page.offer(question, options.Mapping, err)
+	}
 	return read, err
+}
+
+// mapping returns the chosen answer's, with what was typed over it.
+func (page *labelsPage) mapping() (labelfile.Mapping, error) {
+	var flags []labelfile.Flag
+	if chosen := page.Fields.Get("answer"); chosen != "" && json.Unmarshal([]byte(chosen), &flags) != nil {
+		return labelfile.Mapping{}, errors.New("the chosen answer is too long: use 'kestrel plant labels'")
+	}
+	typed := func(name, value string) {
+		if value = strings.TrimSpace(value); value != "" {
+			flags = append(flags, labelfile.Flag{Name: name, Value: strings.Trim(value, `"`)}) // as on the command line, "" is nothing
+		}
+	}
+	for _, field := range labelfile.Fields {
+		typed(field.Flag(), page.Fields.Get(field.Flag()))
+	}
+	for _, name := range []string{labelfile.FlagGood, labelfile.FlagDefective} {
+		for word := range strings.SplitSeq(page.Fields.Get(name), ",") {
+			typed(name, word)
+		}
+	}
+	return labelfile.Mapping{}.With(flags...)
+}
+
+// offer puts a question's answers on the form, which has a field of its own for the line. It returns what to say above them.
+func (page *labelsPage) offer(question *labelfile.Question, given labelfile.Mapping, cause error) error {
+	for _, a := range question.Answers {
+		if a.Flags[0].Name == labelfile.FlagLine {
+			return fmt.Errorf("%w: choose the line below, or name its column", cause)
+		}
+		flags := slices.DeleteFunc(append(given.Flags(), a.Flags...), func(f labelfile.Flag) bool { return f.Name == labelfile.FlagLine })
+		encoded, _ := json.Marshal(flags) // strings always encode
+		page.Answers = append(page.Answers, answer{a.If, string(encoded)})
+	}
+	return cause
 }
 
 // Columns returns the fields whose columns the form lets one choose.
 func (labelsPage) Columns() []labelfile.Field { return labelfile.Fields }
-
-// queuePage is the next part to inspect. Like the queue itself, it shows no verdict and no label.
-type queuePage struct {
-	part.Queued
-	// Here is the address of this place in the queue, and Skip that of the next.
-	Here, Skip string
-	Second     bool
-	Partial    bool
-	Left       int
-	Skipped    int
-	Pictures   []picture
-	Classes    []string
-	// Saved is the id that has just been labelled with Result. Contradicted says that its earlier label stands, and
-	// Unmatched that the label fits no part.
-	Saved, Result           string
-	Contradicted, Unmatched bool
-}
-
-// Cell returns the part's id in a form that a browser sends back unchanged, which a line break is not.
-func (page queuePage) Cell() string { return part.IDCell(page.Part) }
-
-const (
-	// The address has a mark for each of the last maxSkipped parts that were skipped, since the queue's order shifts.
-	maxSkipped = 300
-	markSize   = 8
-)
-
-func markOf(q part.Queued) string {
-	return fmt.Sprintf("%0*x", markSize, crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %d %s", q.Line, q.Judged.UnixMilli(), q.Part)))
-}
-
-// place returns the parameters that say where in the queue the visitor is.
-func place(v *ui.Visit, alsoSkipped string) url.Values {
-	query := url.Values{"only": {v.FormValue("only")}, "second": {v.FormValue("second")}}
-	if marks := v.FormValue("skipped") + alsoSkipped; marks != "" {
-		query.Set("skipped", marks[max(0, len(marks)-maxSkipped*markSize):])
-	}
-	return query
-}
-
-func unskipped(v *ui.Visit, parts []part.Queued) []part.Queued {
-	marks := place(v, "").Get("skipped")
-	return slices.DeleteFunc(parts, func(q part.Queued) bool { return strings.Contains(marks, markOf(q)) })
-}
-
-// queue keeps second looks apart, or whoever has just labelled a part would be asked for its second look.
-func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
-	parts, second, partial, err := p.waiting(v, v.FormValue("only"))
-	if err != nil {
-		return ui.Page{}, err
-	}
-	page := queuePage{Second: v.FormValue("second") != "", Saved: v.FormValue("saved"), Contradicted: v.FormValue("contradicted") != ""}
-	page.Result, page.Unmatched, page.Partial = v.FormValue("as"), v.FormValue("unmatched") != "", partial
-	if page.Second {
-		parts = second
-	}
-	all := len(parts)
-	parts = unskipped(v, parts)
-	page.Left, page.Skipped, page.Classes = len(parts), all-len(parts), p.Memory().Plan.Site.Classes
-	if page.Left > 0 {
-		page.Queued = parts[0]
-		page.Here, page.Skip = "/queue?"+place(v, "").Encode(), "/queue?"+place(v, markOf(page.Queued)).Encode()
-		query := url.Values{"line": {page.Line}, "part": {page.Cell()}, "judged": {page.Judged.Format(time.RFC3339Nano)}}
-		// A part without a picture can still be inspected in the hand.
-		frame, _ := p.References.FrameOfPart(v.Context(), page.Line, reference.Part{ID: page.Part, Judged: page.Judged})
-		page.Pictures = picturesOf(frame, "/queue/picture?"+query.Encode()+"&")
-	}
-	return ui.Page{Template: "queue", Title: "Label queue", Section: "Labels", Data: page}, nil
-}
-
-func partOf(v *ui.Visit) (reference.Part, error) {
-	judged, err := time.Parse(time.RFC3339Nano, v.FormValue("judged"))
-	if err != nil {
-		return reference.Part{}, rpc.Errorf(http.StatusBadRequest, "the form does not say when the part was judged")
-	}
-	return reference.Part{ID: part.CellID(v.FormValue("part")), Judged: judged}, nil
-}
-
-// label saves a label for the part that the form names, so a second click repeats it and labels no other.
-func (p *pages) label(v *ui.Visit) (next string, _ error) {
-	labelled, err := partOf(v)
-	result := v.PostFormValue("result")
-	if err != nil || !slices.Contains([]string{"good", "defective"}, result) {
-		return "", rpc.Errorf(http.StatusBadRequest, "the form names no part, or no result")
-	}
-	label := part.Label{Part: labelled.ID, Judged: labelled.Judged, Line: v.FormValue("line"), Defective: result == "defective", SecondLook: v.FormValue("second") != ""}
-	if label.Defective {
-		label.Class = v.PostFormValue("class")
-	}
-	saved, err := post[part.Saved](p, v, part.PathLabels, part.Batch{Labels: []part.Label{label}})
-	if rpc.StatusOf(err) == http.StatusServiceUnavailable {
-		return "", &ui.Problem{Status: http.StatusServiceUnavailable, Title: "The label is not safely saved yet", Cause: "Reload this page to send it again. " + err.Error()}
-	}
-	query := place(v, "")
-	query.Set("saved", label.Part)
-	query.Set("as", result)
-	if saved.Contradicted > 0 {
-		query.Set("contradicted", "yes")
-	}
-	if saved.Unmatched > 0 {
-		query.Set("unmatched", "yes")
-	}
-	return "/queue?" + query.Encode(), err
-}
-
-func (p *pages) partPicture(w http.ResponseWriter, v *ui.Visit) error {
-	shown, err := partOf(v)
-	if err != nil {
-		return err
-	}
-	frame, err := p.References.FrameOfPart(v.Context(), v.FormValue("line"), shown)
-	if err != nil {
-		return err
-	}
-	return servePicture(w, v, frame)
-}

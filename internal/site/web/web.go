@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +24,7 @@ import (
 	"kestrel/internal/plan/preview"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger"
+	"kestrel/internal/site/mappings"
 	"kestrel/internal/site/references"
 	"kestrel/internal/ui"
 	"kestrel/internal/ui/words"
@@ -53,6 +53,7 @@ type Agent struct {
 	// Ledger and References check no token, so a page that changes them must.
 	Ledger     *ledger.Ledger
 	References *references.Library
+	Mappings   *mappings.Service
 }
 
 type pages struct {
@@ -85,6 +86,7 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 	room.Show("/part", p.part)
 	room.Show("/labels", p.labels)
 	room.Receive("/labels", p.uploadLabels)
+	room.Act("/mappings/{id}", p.forgetMapping)
 	room.Show("/queue", p.queue)
 	room.Act("/queue", p.label)
 	room.Offer("/queue/picture", p.partPicture)
@@ -137,14 +139,6 @@ func mayInspect(v *ui.Visit) error {
 		return rpc.Errorf(http.StatusForbidden, "token %s has the role %s, and this needs %s", v.Name, v.Role, plan.PlantQuality)
 	}
 	return nil
-}
-
-// lineNames returns the names of the plant's lines within it.
-func (p *pages) lineNames() (names []string) {
-	for _, line := range p.Memory().Plan.Lines {
-		names = append(names, path.Base(string(line.ID)))
-	}
-	return names
 }
 
 // skipped returns how many items of a list the visitor has passed over.

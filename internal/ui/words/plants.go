@@ -80,6 +80,10 @@ func Order(o api.Order) string {
 		return fmt.Sprintf("added references to line %s", o.Line)
 	case api.RemoveReferences:
 		return fmt.Sprintf("removed references from line %s", o.Line)
+	case api.SaveMapping:
+		return "saved a mapping for label files"
+	case api.ForgetMapping:
+		return "forgot a mapping for label files"
 	case plan.Suspension:
 		return fmt.Sprintf("asked HQ to roll back %s, which is suspended until HQ decides", o.Version)
 	case plan.WentBack:

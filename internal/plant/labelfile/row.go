@@ -1,0 +1,158 @@
+package labelfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"kestrel/internal/plant/part"
+)
+
+func (f *File) cell(cells []string, field Field) string {
+	if i, ok := f.columns[field]; ok {
+		return cellAt(cells, i)
+	}
+	return ""
+}
+
+func cellAt(cells []string, column int) string {
+	if column < len(cells) {
+		return strings.TrimSpace(cells[column])
+	}
+	return ""
+}
+
+func (f *File) plain(cells []string, field Field) string {
+	text, _ := unwrap(f.cell(cells, field))
+	return text
+}
+
+func (f *File) readRow(cells []string) (row Row, _ error) {
+	if len(cells) > len(f.header) && !blank(cells[len(f.header):]) {
+		return row, fmt.Errorf("the row has %d cells and the header %d: put quotes round text that holds the separator", len(cells), len(f.header))
+	}
+	if err := cmp.Or(f.checkHash(cells), f.checkHeader(cells), f.checkPlant(cells)); err != nil {
+		return row, err
+	}
+	plain := func(field Field) string { return f.plain(cells, field) }
+	spelling := f.mapping.IDs
+	if f.traced {
+		spelling = cmp.Or(spelling, tracedIDs)
+	}
+	var faults [6]error
+	if row.Line = cmp.Or(plain(Line), f.options.Line); row.Line == "" {
+		faults[0] = f.askLine()
+	}
+	row.Part, row.asText, faults[1] = readID(f.cell(cells, Part), spelling)
+	row.Judged, faults[2] = readJudged(plain(Judged))
+	row.Defective, row.Class, faults[3] = f.readResult(plain(Result), plain(Class))
+	row.Correction, faults[4] = f.readMark(Correction, plain(Correction), f.options.Correction)
+	row.SecondLook, faults[5] = f.readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
+	return row, cmp.Or(cmp.Or(faults[:]...), readable("part id", row.Part), readable("line", row.Line), readable("class", row.Class), row.Check())
+}
+
+// readResult drops a good part's class, which may be what the camera suspected, only once the result's column has been named.
+func (f *File) readResult(value, class string) (defective bool, _ string, _ error) {
+	defective, ok := f.result(value)
+	_, named := f.mapping.Columns[Result]
+	switch bad, isResult := finding(class); {
+	case !ok:
+		return false, "", f.askWords(value)
+	case isEmpty(class):
+		return defective, "", nil
+	case defective && (bad || !isResult):
+		return true, class, nil
+	case named || !defective && isResult && !bad:
+		return defective, "", nil
+	}
+	result := f.columns[Result]
+	return false, "", f.askColumn(Result, []int{result}, "the columns %s disagree, with %.40q and %.40q", f.quote(result, f.columns[Class]), value, class)
+}
+
+func (f *File) isThisPlant(name string) bool {
+	return name != "" && (sameWord(name, f.options.Known.Plant) || sameWord(name, f.mapping.Plant))
+}
+
+// isOtherPlants is true only once the sender has said what the file calls this plant, or a second name for it would lose rows.
+func (f *File) isOtherPlants(cells []string) bool {
+	name := f.plain(cells, Plant)
+	return f.mapping.Plant != "" && name != "" && !f.isThisPlant(name)
+}
+
+func (f *File) checkPlant(cells []string) error {
+	column, ok := f.columns[Plant]
+	name := f.plain(cells, Plant)
+	switch {
+	case !ok || f.isThisPlant(name):
+		return nil
+	case name != "":
+		return f.askPlant(name)
+	}
+	for other := range f.contents[column].counts {
+		if other, _ = unwrap(other); !f.isThisPlant(other) {
+			return fmt.Errorf("the column %s is empty, and other rows are of %.40q: fill it in", f.quote(column), other)
+		}
+	}
+	return nil
+}
+
+// askPlant asks which of the file's plants this is. other is one that it does not seem to be, or empty if no row is left.
+func (f *File) askPlant(other string) error {
+	column, own := f.columns[Plant], f.options.Known.Plant
+	var answers []Answer
+	for _, name := range f.contents[column].commonest() {
+		name, _ = unwrap(name)
+		only := answer(FlagPlant, printable(name), "%.40q is this plant, and any other rows are to be left out", name)
+		if sameWord(name, own) {
+			answers = []Answer{only}
+			break
+		}
+		answers = append(answers, only)
+	}
+	answers = answers[:min(len(answers), maxAnswers)]
+	if other == "" {
+		return ask(answers, "no row has %.40q under %s", f.mapping.Plant, f.quote(column))
+	}
+	if own != "" {
+		own = ", and this is " + own
+	}
+	return ask(answers, "the row is of the plant %.40q%s", other, own)
+}
+
+func readable(what, text string) error {
+	if !strings.ContainsRune(text, utf8.RuneError) { // which an invalid byte reads as
+		return nil
+	}
+	return fmt.Errorf("the %s %.40q is not UTF-8 text: %s", what, text, saveAsUTF8)
+}
+
+func (f *File) readMark(field Field, value string, all bool) (bool, error) {
+	yes, ok := yesOrNo(value)
+	if !ok && value != "" {
+		other := answer(field.Flag(), "", "the column %s means something else", f.quote(f.columns[field]))
+		return false, ask([]Answer{other}, "write yes or no for a %s, not %.40q", field, value)
+	}
+	return yes || all, nil
+}
+
+func readJudged(text string) (time.Time, error) {
+	// A German spreadsheet writes the day first. With slashes there is no telling, so those are refused.
+	date, clock, _ := strings.Cut(text, " ")
+	iso := text
+	if strings.Count(date, ".") == 2 {
+		if day, err := time.Parse("2.1.2006", date); err == nil {
+			iso = day.Format(time.DateOnly) + " " + clock
+		}
+	}
+	first, last, err := part.ParseRange("judged", iso, "judged", iso)
+	if errors.Is(err, part.ErrUnknownZone) {
+		return first, part.ErrUnknownZone
+	}
+	if err != nil || last.Sub(first) > time.Minute {
+		return first, fmt.Errorf("%.60q is not the time of a verdict, or is one that came twice: write 2026-03-02 06:00:30, or with its zone 2026-03-02T06:00:30+01:00", text)
+	}
+	return first.UTC(), nil
+}

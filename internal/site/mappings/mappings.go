@@ -1,0 +1,141 @@
+// Package mappings keeps what a plant has said that its label files mean, at both of its agents.
+package mappings
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	"kestrel/internal/plant/labelfile"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
+)
+
+const (
+	// File is the name of the mappings' file in an agent's data folder.
+	File   = "mappings.json"
+	format = 1
+	// The limits keep all edits within one message between the agents.
+	maxEdits    = 1000
+	maxEditSize = 8 << 10
+)
+
+// Edit saves a header's mapping, or with an empty one forgets it. Edits never change, so agents merge theirs by union,
+// and no clock decides which stands.
+type Edit struct {
+	labelfile.Saved
+	// Replaces has the ids of the edits that stood for the header when this one was made.
+	Replaces []string `json:"replaces,omitempty"`
+}
+
+// Forgets reports whether the edit leaves its header without a mapping.
+func (e Edit) Forgets() bool { return len(e.Mapping.Flags()) == 0 }
+
+// history is a set of edits, in the order of their ids.
+type history []Edit
+
+func (h history) with(more history) history {
+	all := slices.Concat(h, more)
+	slices.SortStableFunc(all, func(a, b Edit) int { return strings.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(all, func(a, b Edit) bool { return a.ID == b.ID })
+}
+
+// standing returns the mappings that no edit has replaced.
+func (h history) standing() []labelfile.Saved {
+	replaced := map[string]bool{}
+	for _, e := range h {
+		for _, id := range e.Replaces {
+			replaced[id] = true
+		}
+	}
+	saved := []labelfile.Saved{}
+	for _, e := range h {
+		if !replaced[e.ID] && !e.Forgets() {
+			saved = append(saved, e.Saved)
+		}
+	}
+	slices.SortStableFunc(saved, func(a, b labelfile.Saved) int { return a.Time.Compare(b.Time) })
+	return saved
+}
+
+// changed returns the history with a person's change, unless that changes nothing.
+func (h history) changed(by string, c labelfile.Change) (history, error) {
+	// Going through the flags checks each value.
+	mapping, err := labelfile.Mapping{}.With(c.Mapping.Flags()...)
+	if err != nil || c.Header.Key() == "" || len(mapping.Columns) != len(c.Mapping.Columns) {
+		return nil, rpc.Errorf(http.StatusBadRequest, "%v", cmp.Or(err, errors.New("a mapping needs a header, and columns only for known fields")))
+	}
+	const idLength = 10
+	id := strings.ToLower(rand.Text()[:idLength])
+	edit := Edit{Saved: labelfile.Saved{ID: id, Header: c.Header, Mapping: mapping, By: by, Time: time.Now().UTC().Truncate(time.Second)}}
+	old := labelfile.Known{Mappings: h.standing()}.For(c.Header)
+	for _, s := range old {
+		edit.Replaces = append(edit.Replaces, s.ID)
+	}
+	encoded, _ := json.Marshal(edit) // it has only strings, numbers and a present time
+	switch {
+	case len(old) == 0 && edit.Forgets(), len(old) == 1 && slices.Equal(old[0].Mapping.Flags(), mapping.Flags()):
+		return h, nil
+	case strings.ContainsFunc(c.Header.String()+mapping.String(), unicode.IsControl):
+		return nil, rpc.Errorf(http.StatusBadRequest, "a mapping cannot have control characters")
+	case len(encoded) > maxEditSize:
+		return nil, rpc.Errorf(http.StatusRequestEntityTooLarge, "a header and its mapping may take %d KiB: export fewer columns", maxEditSize>>10)
+	case len(h) >= maxEdits && !edit.Forgets():
+		return nil, rpc.Errorf(http.StatusConflict, "the plant has saved mappings %d times, which is the limit: give the flags with each file", maxEdits)
+	}
+	return h.with(history{edit}), nil
+}
+
+// store keeps a history on the disk.
+type store struct {
+	path string
+	// writing is held while the file is written, and mu only while edits is read or set.
+	writing, mu sync.Mutex
+	edits       history
+}
+
+func (s *store) load() error {
+	err := durable.Load(s.path, format, &s.edits)
+	if errors.Is(err, durable.ErrDamaged) {
+		slog.Warn("the mappings of label files will be copied from the other agent", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *store) get() history {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.edits
+}
+
+// grow saves the history that add returns, and only then shows it.
+func (s *store) grow(add func(history) (history, error)) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	next, err := add(s.get())
+	if err != nil || len(next) == len(s.get()) {
+		return err
+	}
+	if err := durable.Save(s.path, format, next); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.edits = next
+	return nil
+}
+
+func (s *store) merge(edits history) error {
+	return s.grow(func(h history) (history, error) { return h.with(edits), nil })
+}

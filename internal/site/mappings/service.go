@@ -1,0 +1,132 @@
+package mappings
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/labelfile"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+const (
+	pathExchange = "/mappings/v1/exchange"
+	// copyInterval is how often an agent asks the other for edits. It also asks before each use, for up to readTimeout.
+	copyInterval = 5 * time.Second
+	readTimeout  = time.Second
+	writeTimeout = 10 * time.Second
+)
+
+// Options are what the service needs of its agent.
+type Options struct {
+	// Data is the agent's data folder.
+	Data string
+	// Others has the addresses of the plant's other agents, which LAN calls.
+	Others    []string
+	LAN       *http.Client
+	Authorize func(*http.Request, ...plan.Role) (who string, err error)
+	// Plan is called only once a token has been accepted, and so once there is one.
+	Plan func() *plan.Plan
+}
+
+// Service is one agent's mappings.
+type Service struct {
+	Options
+	store
+}
+
+// Open loads them.
+func Open(o Options) (*Service, error) {
+	s := &Service{Options: o, store: store{path: filepath.Join(o.Data, File)}}
+	return s, s.load()
+}
+
+// Edits returns every change that the plant has made, for the audit.
+func (s *Service) Edits() []Edit { return s.get() }
+
+// Mount adds the calls of people and of the other agent.
+func (s *Service) Mount(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+labelfile.PathMappings, func(w http.ResponseWriter, r *http.Request) {
+		if _, err := s.Authorize(r, plan.Labels, plan.PlantViewer); err != nil {
+			rpc.WriteError(w, err)
+			return
+		}
+		rpc.WriteJSON(w, http.StatusOK, s.Known(r.Context()))
+	})
+	mux.HandleFunc("POST "+labelfile.PathMappings, func(w http.ResponseWriter, r *http.Request) {
+		who, err := s.Authorize(r, plan.PlantQuality)
+		if err != nil {
+			rpc.WriteError(w, err)
+			return
+		}
+		rpc.Small(rpc.Handle(func(ctx context.Context, _ pki.Name, c labelfile.Change) (labelfile.Changed, error) {
+			return s.change(ctx, who, c)
+		})).ServeHTTP(w, r)
+	})
+	mux.Handle("POST "+pathExchange, rpc.Only(rpc.Handle(s.answer), pki.Site))
+}
+
+// Known returns what helps to read the plant's files.
+func (s *Service) Known(ctx context.Context) labelfile.Known {
+	_ = s.exchange(ctx, readTimeout, nil) // each import says by whose mapping it was read
+	p := s.Plan()
+	known := labelfile.Known{Plant: string(p.Plant), Lines: []string{}, Mappings: s.get().standing()}
+	for _, line := range p.Lines {
+		known.Lines = append(known.Lines, path.Base(string(line.ID)))
+	}
+	return known
+}
+
+func (s *Service) change(ctx context.Context, by string, c labelfile.Change) (changed labelfile.Changed, _ error) {
+	_ = s.exchange(ctx, readTimeout, nil) // a mapping that is missed here stands beside the new one, and neither is used
+	if err := s.grow(func(h history) (history, error) { return h.changed(by, c) }); err != nil {
+		return changed, err
+	}
+	if err := s.exchange(ctx, writeTimeout, s.get()); err != nil {
+		changed.Uncopied = rpc.Plainly(err)
+	}
+	return changed, nil
+}
+
+// offer gives the other agent edits, and asks for those whose ids are not in Have.
+type offer struct {
+	Have  []string `json:"have"`
+	Edits history  `json:"edits,omitempty"`
+}
+
+func (s *Service) answer(_ context.Context, _ pki.Name, o offer) (history, error) {
+	err := s.merge(o.Edits)
+	return slices.DeleteFunc(slices.Clone(s.get()), func(e Edit) bool {
+		_, has := slices.BinarySearch(o.Have, e.ID)
+		return has
+	}), err
+}
+
+func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits history) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	o := offer{Edits: edits}
+	for _, e := range s.get() {
+		o.Have = append(o.Have, e.ID)
+	}
+	var failures []error
+	for _, addr := range s.Others {
+		lacking, err := rpc.Call[history](ctx, s.LAN, addr, pathExchange, o)
+		failures = append(failures, err, s.merge(lacking))
+	}
+	return errors.Join(failures...)
+}
+
+// Run copies the other agent's edits until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	for running := true; running; running = clock.Sleep(ctx, copyInterval) {
+		_ = s.exchange(ctx, writeTimeout, nil) // the polls between the agents report a silent one
+	}
+}

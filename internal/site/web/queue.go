@@ -1,0 +1,145 @@
+package web
+
+import (
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
+)
+
+// waiting returns the queue's parts that want a first label, or a second look.
+func (p *pages) waiting(v *ui.Visit, line string) (first, second []part.Queued, partial bool, _ error) {
+	queue, err := p.Ledger.Queue(v.Context(), part.QueueQuery{Line: line, Limit: part.MaxQueue})
+	for _, q := range queue.Parts {
+		if q.SecondLook {
+			second = append(second, q)
+		} else {
+			first = append(first, q)
+		}
+	}
+	return first, second, queue.Partial, err
+}
+
+// queuePage is the next part to inspect. Like the queue itself, it shows no verdict and no label.
+type queuePage struct {
+	part.Queued
+	// Here is the address of this place in the queue, and Skip that of the next.
+	Here, Skip string
+	Second     bool
+	Partial    bool
+	Left       int
+	Skipped    int
+	Pictures   []picture
+	Classes    []string
+	// Saved is the id that has just been labelled with Result. Contradicted says that its earlier label stands, and
+	// Unmatched that the label fits no part.
+	Saved, Result           string
+	Contradicted, Unmatched bool
+}
+
+// Cell returns the part's id in a form that a browser sends back unchanged, which a line break is not.
+func (page queuePage) Cell() string { return part.IDCell(page.Part) }
+
+const (
+	// The address has a mark for each of the last maxSkipped parts that were skipped, since the queue's order shifts.
+	maxSkipped = 300
+	markSize   = 8
+)
+
+func markOf(q part.Queued) string {
+	return fmt.Sprintf("%0*x", markSize, crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %d %s", q.Line, q.Judged.UnixMilli(), q.Part)))
+}
+
+// place returns the parameters that say where in the queue the visitor is.
+func place(v *ui.Visit, alsoSkipped string) url.Values {
+	query := url.Values{"only": {v.FormValue("only")}, "second": {v.FormValue("second")}}
+	if marks := v.FormValue("skipped") + alsoSkipped; marks != "" {
+		query.Set("skipped", marks[max(0, len(marks)-maxSkipped*markSize):])
+	}
+	return query
+}
+
+func unskipped(v *ui.Visit, parts []part.Queued) []part.Queued {
+	marks := place(v, "").Get("skipped")
+	return slices.DeleteFunc(parts, func(q part.Queued) bool { return strings.Contains(marks, markOf(q)) })
+}
+
+// queue keeps second looks apart, or whoever has just labelled a part would be asked for its second look.
+func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
+	parts, second, partial, err := p.waiting(v, v.FormValue("only"))
+	if err != nil {
+		return ui.Page{}, err
+	}
+	page := queuePage{Second: v.FormValue("second") != "", Saved: v.FormValue("saved"), Contradicted: v.FormValue("contradicted") != ""}
+	page.Result, page.Unmatched, page.Partial = v.FormValue("as"), v.FormValue("unmatched") != "", partial
+	if page.Second {
+		parts = second
+	}
+	all := len(parts)
+	parts = unskipped(v, parts)
+	page.Left, page.Skipped, page.Classes = len(parts), all-len(parts), p.Memory().Plan.Site.Classes
+	if page.Left > 0 {
+		page.Queued = parts[0]
+		page.Here, page.Skip = "/queue?"+place(v, "").Encode(), "/queue?"+place(v, markOf(page.Queued)).Encode()
+		query := url.Values{"line": {page.Line}, "part": {page.Cell()}, "judged": {page.Judged.Format(time.RFC3339Nano)}}
+		// A part without a picture can still be inspected in the hand.
+		frame, _ := p.References.FrameOfPart(v.Context(), page.Line, reference.Part{ID: page.Part, Judged: page.Judged})
+		page.Pictures = picturesOf(frame, "/queue/picture?"+query.Encode()+"&")
+	}
+	return ui.Page{Template: "queue", Title: "Label queue", Section: "Labels", Data: page}, nil
+}
+
+func partOf(v *ui.Visit) (reference.Part, error) {
+	judged, err := time.Parse(time.RFC3339Nano, v.FormValue("judged"))
+	if err != nil {
+		return reference.Part{}, rpc.Errorf(http.StatusBadRequest, "the form does not say when the part was judged")
+	}
+	return reference.Part{ID: part.CellID(v.FormValue("part")), Judged: judged}, nil
+}
+
+// label saves a label for the part that the form names, so a second click repeats it and labels no other.
+func (p *pages) label(v *ui.Visit) (next string, _ error) {
+	labelled, err := partOf(v)
+	result := v.PostFormValue("result")
+	if err != nil || !slices.Contains([]string{"good", "defective"}, result) {
+		return "", rpc.Errorf(http.StatusBadRequest, "the form names no part, or no result")
+	}
+	label := part.Label{Part: labelled.ID, Judged: labelled.Judged, Line: v.FormValue("line"), Defective: result == "defective", SecondLook: v.FormValue("second") != ""}
+	if label.Defective {
+		label.Class = v.PostFormValue("class")
+	}
+	saved, err := post[part.Saved](p, v, part.PathLabels, part.Batch{Labels: []part.Label{label}})
+	if rpc.StatusOf(err) == http.StatusServiceUnavailable {
+		return "", &ui.Problem{Status: http.StatusServiceUnavailable, Title: "The label is not safely saved yet", Cause: "Reload this page to send it again. " + err.Error()}
+	}
+	query := place(v, "")
+	query.Set("saved", label.Part)
+	query.Set("as", result)
+	if saved.Contradicted > 0 {
+		query.Set("contradicted", "yes")
+	}
+	if saved.Unmatched > 0 {
+		query.Set("unmatched", "yes")
+	}
+	return "/queue?" + query.Encode(), err
+}
+
+func (p *pages) partPicture(w http.ResponseWriter, v *ui.Visit) error {
+	shown, err := partOf(v)
+	if err != nil {
+		return err
+	}
+	frame, err := p.References.FrameOfPart(v.Context(), v.FormValue("line"), shown)
+	if err != nil {
+		return err
+	}
+	return servePicture(w, v, frame)
+}
