@@ -2,7 +2,6 @@
 # Runs the stages of a script side by side. Each stage's output is printed whole when it ends.
 
 stage_logs=$(mktemp -d)
-stage_pids=()
 
 # stage NAME COMMAND... starts a stage. A machine of under 16 cores has no room for two, so there it waits for it.
 stage() {
@@ -21,14 +20,13 @@ stage() {
     echo "== $name $outcome in $((SECONDS - began)) s" >>"$stage_logs/$name"
     flock "$stage_logs" cat "$stage_logs/$name"
   ) &
-  stage_pids+=($!)
   if [ "$(nproc)" -lt 16 ]; then wait $!; fi
 }
 
 # await_stages returns once all have ended, and fails if any has.
 await_stages() {
-  local pid failed=
-  for pid in "${stage_pids[@]}"; do wait "$pid"; done
+  local failed=
+  wait
   if [ -e "$stage_logs/.failed" ]; then failed=$(xargs <"$stage_logs/.failed"); fi
   rm -rf "$stage_logs"
   if [ -n "$failed" ]; then
