@@ -57,6 +57,12 @@ groups:
         annotations:
           summary: Parts arrive on {{ $labels.line }} and get no verdicts.
           runbook: runbooks.md#kestrellinestalled
+      - alert: KestrelLineAlarm
+        expr: max by (plant, line, model, sign) (max_over_time(kestrel_line_alarm[1m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Inspection may be failing on {{ $labels.line }}: {{ $labels.sign }}."
+          runbook: runbooks.md#kestrellinealarm
       # Looking back would turn the few seconds of a restart into a minute, so this one does not.
       - alert: KestrelLineStopped
         expr: max by (plant, line) (kestrel_line_without_verdicts{state="stopped"}) > 0

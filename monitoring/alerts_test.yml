@@ -436,6 +436,19 @@ tests:
           - {value: 1, labels: 'ALERTS{alertname="KestrelSuspensionLifted",alertstate="firing",severity="critical"}'}
           - {value: 1, labels: 'ALERTS{alertname="KestrelNodeWentBack",alertstate="firing",severity="warning"}'}
 
+  - name: "a line's camera is black, as HQ and an agent both say"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x40'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x40'}
+      - {series: 'kestrel_line_alarm{instance="hq1",plant="p01",line="p01/l01",model="inspect",sign="frames_black"}', values: '1x40'}
+      - {series: 'kestrel_line_alarm{instance="agent1",plant="p01",line="p01/l01",model="inspect",sign="frames_black"}', values: '1x40'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 1m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelLineAlarm",alertstate="firing",severity="critical",plant="p01",line="p01/l01",model="inspect",sign="frames_black"}'}
+
   - name: "an agent is about to delete records early"
     interval: 15s
     input_series:

@@ -29,6 +29,7 @@ func Warnings(agent string, l health.Ledger) (all []api.Warning) {
 	}{
 		{"records_deleted", health.Ledger{Cuts: l.Cuts}},
 		{"disk_low", health.Ledger{DiskLow: l.DiskLow, FreeMB: l.FreeMB, Full: l.Full}},
+		{"disk_slow", health.Ledger{SlowDisk: l.SlowDisk}},
 		{"catching_up", health.Ledger{Rebuilding: l.Rebuilding, Copying: l.Copying}},
 		{"ids_reused", health.Ledger{Overrun: l.Overrun, Undated: l.Undated}},
 		{"labels_unmatched", health.Ledger{Unmatched: l.Unmatched}},

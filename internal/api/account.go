@@ -10,6 +10,8 @@ import (
 type Account struct {
 	// Stopped lists the lines that give no verdicts, first those at which parts arrive, and the silent ones.
 	Stopped []Obstacle `json:"stopped_lines,omitempty"`
+	// Alarms has the lines whose own watch says that defects may be passing.
+	Alarms []LineAlarm `json:"line_alarms,omitempty"`
 	// Cloned lists the names under which two machines have run at once.
 	Cloned []Obstacle `json:"cloned_machines,omitempty"`
 	// Warnings says what is wrong with the records and labels that the site agents keep.
@@ -18,10 +20,17 @@ type Account struct {
 	Nodes    []NodeStatus `json:"nodes"`
 }
 
+// LineAlarm is one sign that a line's watch has seen.
+type LineAlarm struct {
+	Obstacle
+	Model fleet.ModelName `json:"model,omitempty"`
+	Sign  health.Sign     `json:"sign"`
+}
+
 // Warning is one kind of trouble at one site agent.
 type Warning struct {
 	Obstacle
-	// Kind is records_deleted, disk_low, ids_reused, labels_unmatched or node_clock.
+	// Kind is records_deleted, disk_low, disk_slow, catching_up, ids_reused, labels_unmatched or node_clock.
 	Kind string `json:"kind"`
 }
 

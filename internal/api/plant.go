@@ -38,6 +38,9 @@ const (
 	ForgetMapping plan.LocalKind = "forget_mapping"
 )
 
+// AcceptNormal is the kind of the audit entry that says who ended a line's alarms, or had its watch learn anew.
+const AcceptNormal plan.LocalKind = "accept_normal"
+
 // Order is a decision by a plant's operator.
 type Order struct {
 	// Kind is OperatorRollback with a Version, AllowStop with a Line, or StartNode with a Node.

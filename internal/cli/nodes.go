@@ -21,9 +21,10 @@ func totals(c words.Census) []span {
 	return spans[1:]
 }
 
-// drawAlarms shows the lines that give no verdicts, and the names that two machines share.
+// drawAlarms shows the lines that give no verdicts or may be blind, and the names that two machines share.
 func drawAlarms(p *page, a api.Account) {
 	drawSection(p, noted(words.Stopped(a)), a.Stopped, shownTroubles)
+	drawSection(p, noted(words.Blind(a)), words.LineAlarms(a), shownTroubles)
 	drawSection(p, alarm.of("Two machines under one name"), a.Cloned, shownTroubles)
 	drawSection(p, wary.of("Records and labels"), words.Warnings(a), shownTroubles)
 	p.gap()

@@ -194,7 +194,7 @@ func drawAgents(p *page, plant api.PlantStatus) {
 }
 
 func (v statusViewer) facts(s api.Status) []fact {
-	facts := append(obstacleFacts(shownTroubles, s.Stopped, s.Cloned, words.Warnings(s.Account)), fact{"fleet", fmt.Sprintf("epoch %d", s.Epoch)})
+	facts := append(obstacleFacts(shownTroubles, s.Stopped, words.LineAlarms(s.Account), s.Cloned, words.Warnings(s.Account)), fact{"fleet", fmt.Sprintf("epoch %d", s.Epoch)})
 	if trouble := noted(words.HQ(s)); trouble.text != "" {
 		facts = append(facts, fact{"HQ", trouble.text})
 	}

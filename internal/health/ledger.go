@@ -22,6 +22,8 @@ type Ledger struct {
 	FreeMB  int64 `json:"free_mb,omitempty"`
 	// Full says that it refuses labels for want of room.
 	Full bool `json:"full,omitempty"`
+	// SlowDisk says that its disk takes so long over a write that labels may be refused.
+	SlowDisk bool `json:"slow_disk,omitempty"`
 	// Cuts says what it has deleted early within the last day.
 	Cuts []Cut `json:"cuts,omitempty"`
 	// Overrun has the lines whose ids come round without rest, and Undated those whose labels are being refused because
@@ -80,6 +82,9 @@ func (l Ledger) Warnings() (all []string) {
 	}
 	if l.Full {
 		say("it takes no labels for want of disk space: make room, or release the records of finished recalls")
+	}
+	if l.SlowDisk {
+		say("its disk takes over a second for each write, so labels may be refused, or have no second copy there: relieve or replace the disk")
 	}
 	if l.DiskLow {
 		say("the disk has %.1f GB free, and below 2.1 GB the oldest records go early: make room, or shorten the plant's retention", float64(l.FreeMB)/1000)

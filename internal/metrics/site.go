@@ -14,6 +14,7 @@ func (o Out) Site(s api.SiteStatus) {
 	o.Gauge("kestrel_site_download_bytes", "Bytes that have arrived of the download under way.", float64(s.Fetch.Have))
 	o.Gauge("kestrel_site_local_decisions", "Decisions that the plant has taken without HQ.", float64(len(s.Locals)))
 	o.Warnings(s.Warnings)
+	o.LineAlarms(s.Alarms)
 	states, serving := map[health.State]int{}, map[fleet.LineID]float64{}
 	for _, n := range s.Nodes {
 		states[n.State]++
@@ -39,5 +40,13 @@ func (o Out) Site(s api.SiteStatus) {
 func (o Out) Warnings(all []api.Warning) {
 	for _, w := range all {
 		o.Gauge("kestrel_agent_warning", "1 for each kind of trouble with a site agent's records or labels.", 1, "name", string(w.Scope), "kind", w.Kind)
+	}
+}
+
+// LineAlarms adds the alarms of the lines' own watches. An agent has its plant's, and HQ's leader has all.
+func (o Out) LineAlarms(all []api.LineAlarm) {
+	for _, a := range all {
+		o.Gauge("kestrel_line_alarm", "1 for each sign, seen by a line's own watch, that its inspection may be failing.", 1,
+			"plant", string(fleet.LineID(a.Scope).Plant()), "line", string(a.Scope), "model", a.Model.String(), "sign", string(a.Sign))
 	}
 }

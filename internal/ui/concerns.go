@@ -31,9 +31,9 @@ func Obstacles(tone words.Tone, list []api.Obstacle) []Concern {
 	return concerns
 }
 
-// Alarms returns a concern for each line that gives no verdicts, and each name that two machines share.
+// Alarms returns a concern for each line that gives no verdicts or may be blind, and each name that two machines share.
 func Alarms(a api.Account) []Concern {
-	return Obstacles(words.Alarm, slices.Concat(a.Stopped, a.Cloned))
+	return Obstacles(words.Alarm, slices.Concat(a.Stopped, words.LineAlarms(a), a.Cloned))
 }
 
 // Troubles returns a concern for each group of nodes that is not current, and that no alarm speaks for.
@@ -58,6 +58,9 @@ func Troubles(nodes []api.NodeStatus, a api.Account) []Concern {
 func Headline(a api.Account, palette *Palette) words.Note {
 	if stopped := words.Stopped(a); stopped.Text != "" {
 		return stopped
+	}
+	if blind := words.Blind(a); blind.Text != "" {
+		return blind
 	}
 	withdrawn := map[plan.Version]bool{}
 	var working, exposed, troubled, awaited, pending int

@@ -130,6 +130,7 @@ func addAlarms(o metrics.Out, view api.FleetView) {
 		o.Gauge("kestrel_machine_cloned", "1 for a name under which two machines have run at once.", 1, "name", string(machine.Scope))
 	}
 	o.Warnings(view.Warnings)
+	o.LineAlarms(view.Alarms)
 	unlisted := map[fleet.PlantID]int{}
 	for _, node := range view.Unlisted {
 		unlisted[fleet.NodeID(node.Scope).Plant()]++

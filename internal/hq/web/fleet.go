@@ -247,6 +247,7 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	own := api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1], Held: within(o.Held), Unlisted: within(o.Unlisted)}}
 	own.Account = api.Account{Stopped: within(o.Stopped), Cloned: within(o.Cloned), Nodes: nodes}
 	own.Warnings = slices.DeleteFunc(slices.Clone(o.Warnings), func(w api.Warning) bool { return !scope.Covers(string(w.Scope)) })
+	own.Alarms = slices.DeleteFunc(slices.Clone(o.Alarms), func(a api.LineAlarm) bool { return !scope.Covers(string(a.Scope)) })
 	own.Lines = slices.DeleteFunc(slices.Clone(o.Lines), func(line api.LineStatus) bool { return !scope.Covers(string(line.ID)) })
 	list := concerns(own, nodes)
 	return ui.Page{Template: "plant", Title: "Plant " + id, Section: "Fleet", Every: usual, Data: plantPage{

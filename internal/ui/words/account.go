@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/platform/prose"
 )
@@ -30,6 +31,26 @@ func Stopped(a api.Account) Note {
 		return Alarm.Of("No node is known to serve on %s", prose.List(silent, 2))
 	}
 	return Note{}
+}
+
+// Blind says on which lines defects may be passing, by their own watch.
+func Blind(a api.Account) Note {
+	var lines []fleet.Scope
+	for _, alarm := range a.Alarms {
+		lines = append(lines, alarm.Scope)
+	}
+	if len(lines) == 0 {
+		return Note{}
+	}
+	return Alarm.Of("Inspection may be failing on %s", prose.List(slices.Compact(lines), 2))
+}
+
+// LineAlarms returns the alarms of the lines' watches, as rows beside their names.
+func LineAlarms(a api.Account) (rows []api.Obstacle) {
+	for _, alarm := range a.Alarms {
+		rows = append(rows, alarm.Obstacle)
+	}
+	return rows
 }
 
 // Resting reports whether a node's silence is expected.

@@ -1,0 +1,54 @@
+package linewatch
+
+import (
+	"time"
+
+	"kestrel/internal/health"
+)
+
+const (
+	// settle is for how much production a sign must last before it is an alarm, and calm for how much it must be gone
+	// before that ends.
+	settle = 20 * time.Second
+	calm   = 30 * time.Second
+)
+
+// Alarm is a sign that stands.
+type Alarm struct {
+	Sign health.Sign `json:"sign,omitempty"`
+	// Input names the model's input that shows it, if the model has several.
+	Input string    `json:"input,omitempty"`
+	Since time.Time `json:"since,omitzero"`
+}
+
+// findings keeps, of the signs that ring at one moment, the one that explains the others.
+type findings struct {
+	Alarm
+	// looking is the input that is being tested.
+	looking string
+}
+
+func (f *findings) note(sign health.Sign, rings bool) {
+	if rings && (f.Sign == "" || sign.Rank() < f.Sign.Rank()) {
+		f.Sign, f.Input = sign, f.looking
+	}
+}
+
+// alarm is one alarm for tests whose signs have common causes, so that one fault calls a person once.
+type alarm struct {
+	Alarm
+	// Shown is the track's age when its sign last stood proven.
+	Shown time.Duration `json:"shown,omitempty"`
+}
+
+// update reports whether the alarm has ended. The caller then drops all the evidence: that of the fault's effects would
+// raise another alarm, and a second fault proves itself again.
+func (a *alarm) update(age time.Duration, wall time.Time, found findings, shown bool) (ended bool) {
+	switch {
+	case found.Sign != "" && (a.Sign == "" || found.Sign.Rank() < a.Sign.Rank()):
+		a.Alarm, a.Shown = Alarm{Sign: found.Sign, Input: found.Input, Since: wall}, age
+	case shown:
+		a.Shown = age
+	}
+	return a.Sign != "" && age-a.Shown >= calm
+}

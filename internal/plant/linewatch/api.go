@@ -1,0 +1,85 @@
+package linewatch
+
+import "kestrel/internal/fleet"
+
+// The calls that a plant's people make to a site agent, with a bearer token.
+const (
+	// PathWatch answers a GET with a View of each track. With the parameter line it gives that line's, with their whole logs.
+	PathWatch = "/v1/watch"
+	// PathAccept takes a posted Acceptance, and PathChallenge a Challenge. Both give a Receipt, and are safe to repeat.
+	PathAccept    = "/v1/watch/acceptances"
+	PathChallenge = "/v1/watch/challenges"
+)
+
+// MaxChecks is the most parts in a challenge.
+const MaxChecks = 50
+
+// View is how one track's watch stands.
+type View struct {
+	fleet.TrackID
+	// Learning says that it has had too few parts for anything to be unusual, and Frames that it knows the usual frames.
+	Learning bool    `json:"learning"`
+	Frames   bool    `json:"frames"`
+	Alarms   []Alarm `json:"alarms"`
+	// Log has the last challenge, or all challenges and acceptances.
+	Log []Entry `json:"log"`
+}
+
+// Acceptance says that what a track shows now is in order.
+type Acceptance struct {
+	fleet.TrackID
+	// Key is the same in each try of one acceptance.
+	Key    string `json:"key,omitempty"`
+	Reason string `json:"reason"`
+	// Seen, unless empty, is the Stamp of the alarms that the person has looked at. The call is refused if others stand.
+	Seen string `json:"seen,omitempty"`
+	// Forget drops what was usual before, and has the watch learn anew.
+	Forget bool `json:"forget,omitempty"`
+}
+
+// Challenge names known parts that have just been run through a track.
+type Challenge struct {
+	fleet.TrackID
+	Bad  []string `json:"bad"`
+	Good []string `json:"good,omitempty"`
+	Note string   `json:"note,omitempty"`
+}
+
+// Receipt is a saved entry, and how many site agents have it on their disks.
+type Receipt struct {
+	Entry
+	Passed bool `json:"passed"`
+	Disks  int  `json:"disks"`
+}
+
+// Stamp tells one set of alarms from another.
+func Stamp(alarms []Alarm) (stamp string) {
+	for _, a := range alarms {
+		stamp += string(a.Sign) + ";"
+	}
+	return stamp
+}
+
+// Guidance is an agent's answer to Counts.
+type Guidance struct {
+	Summary Summary `json:"summary"`
+	Limits  Limits  `json:"limits,omitempty"`
+}
+
+// Follow returns the guidance that a node is to keep, given its agents' answers. An agent that has lost its disk takes
+// no limits away: only a person does, who has the watch forget.
+func (g Guidance) Follow(answers []Guidance) Guidance {
+	if len(answers) == 0 {
+		return g
+	}
+	best := answers[0]
+	for _, other := range answers[1:] {
+		if other.Summary.ahead(best.Summary) {
+			best = other
+		}
+	}
+	if len(best.Limits) == 0 && !best.Summary.Accepted.After(g.Summary.Accepted) {
+		return g
+	}
+	return best
+}

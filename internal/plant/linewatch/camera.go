@@ -1,0 +1,131 @@
+package linewatch
+
+import (
+	"math"
+	"time"
+
+	"kestrel/internal/health"
+)
+
+const (
+	// blankFactor is how far below anything usual a frame must be to be marked.
+	blankFactor = 4
+	// An alarm needs blankProof more blank or repeated frames than a share of blankSlack.
+	blankSlack, blankProof = 0.02, 4
+	// For frames that are only unusual, it needs shiftProof more than a share of shiftSlack.
+	shiftSlack, shiftProof = 0.15, 16
+	// rejectWeight is what a rejected part's frame counts for there. A run of defects may look unusual to a sound camera.
+	rejectWeight = 1.0 / 25
+	// A repeat is marked once the usual share of repeats makes it this unlikely, unless that share is above manyRepeats.
+	unlikelyRepeat, manyRepeats = 0.001, 0.4
+)
+
+var (
+	blankSigns = [len(Floors{})]health.Sign{health.FramesBlack, health.FramesSaturated, health.FramesFaded}
+	// shiftSigns has those for a fall and for a rise. Headroom only mirrors the brightness.
+	shiftSigns = [features][2]health.Sign{
+		Brightness:  {health.FramesDark, health.FramesBright},
+		Contrast:    {health.FramesFaded, health.FramesNoisy},
+		SharpAcross: {health.FramesBlurred, health.FramesNoisy},
+		SharpDown:   {health.FramesBlurred, health.FramesNoisy},
+	}
+)
+
+// camera watches the frames of one input.
+type camera struct {
+	Bands [features]band `json:"bands"`
+	// Repeats is the usual share of repeated frames. Only the first lesson and an acceptance raise it.
+	Repeats       float64 `json:"repeats,omitempty"`
+	RecentRepeats rate    `json:"recent_repeats,omitzero"`
+
+	Blank  [len(Floors{})]cusum `json:"blank"`
+	Frozen cusum                `json:"frozen"`
+	Shifts [features][2]cusum   `json:"shifts"`
+}
+
+func (c *camera) ready() bool { return c.Bands[Contrast].ready() }
+
+func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found *findings) {
+	frames := counts.Passed[Contrast].total() + counts.Rejected[Contrast].total()
+	if c.ready() {
+		c.test(age, counts, frames, found)
+	}
+	kept := min(1, recentValues/max(1, c.RecentRepeats.Chances))
+	c.RecentRepeats = rate{kept*c.RecentRepeats.Events + counts.Repeats, kept*c.RecentRepeats.Chances + frames}
+	if !c.ready() {
+		c.Repeats = c.RecentRepeats.share()
+	}
+	for f := range c.Bands {
+		b := &c.Bands[f]
+		b.add(counts.Passed[f])
+		b.add(counts.Rejected[f])
+		b.learn(age, alarmed, b.anchored)
+	}
+}
+
+func (c *camera) test(age time.Duration, counts *FrameCounts, frames float64, found *findings) {
+	weigh := func(sign health.Sign, sum *cusum, evidence float64) { found.note(sign, sum.add(age, settle, evidence)) }
+	for f, sign := range blankSigns {
+		weigh(sign, &c.Blank[f], (counts.Blank[f]-blankSlack*frames)/blankProof)
+	}
+	if c.Repeats < manyRepeats {
+		// Where repeats are usual their number varies, and so a proof takes more of them.
+		weigh(health.FramesFrozen, &c.Frozen, (counts.Repeats-(blankSlack+2*c.Repeats)*frames)/(blankProof+100*c.Repeats))
+	}
+	for f, signs := range shiftSigns {
+		if signs[0] == "" {
+			continue
+		}
+		low, high := c.Bands[f].unusual(counts.Passed[f])
+		lowRejects, highRejects := c.Bands[f].unusual(counts.Rejected[f])
+		slack := shiftSlack * (counts.Passed[f].total() + rejectWeight*counts.Rejected[f].total())
+		weigh(signs[0], &c.Shifts[f][0], (low+rejectWeight*lowRejects-slack)/shiftProof)
+		weigh(signs[1], &c.Shifts[f][1], (high+rejectWeight*highRejects-slack)/shiftProof)
+	}
+}
+
+// shows reports whether the sign still stands proven.
+func (c *camera) shows(sign health.Sign) bool {
+	shown := sign == health.FramesFrozen && c.Frozen.Level >= 1
+	for f := range blankSigns {
+		shown = shown || blankSigns[f] == sign && c.Blank[f].Level >= 1
+	}
+	for f, signs := range shiftSigns {
+		for way := range signs {
+			shown = shown || signs[way] == sign && c.Shifts[f][way].Level >= 1
+		}
+	}
+	return shown
+}
+
+func (c *camera) accept(age time.Duration) {
+	trim := tails
+	for _, blank := range c.Blank {
+		if blank.Level >= 1 {
+			trim = 0 // the blank frames may be too few to outlast a trim
+		}
+	}
+	for f := range c.Bands {
+		c.Bands[f].accept(age, trim)
+	}
+	if c.Frozen.Level >= 1 {
+		c.Repeats = max(c.Repeats, c.RecentRepeats.share())
+	}
+}
+
+func (c *camera) reset() {
+	c.Blank, c.Frozen, c.Shifts = [len(Floors{})]cusum{}, cusum{}, [features][2]cusum{}
+}
+
+// limit needs a camera that is ready.
+func (c *camera) limit() (l Limit) {
+	for f := range l.Floors {
+		if b := &c.Bands[f]; b.ready() {
+			l.Floors[f] = b.lowest() / blankFactor
+		}
+	}
+	if c.Repeats < manyRepeats {
+		l.Repeats = max(1, int(math.Ceil(math.Log(unlikelyRepeat)/math.Log(c.Repeats))))
+	}
+	return l
+}

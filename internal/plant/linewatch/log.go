@@ -1,0 +1,144 @@
+package linewatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+)
+
+// keptEntries is how many challenges a track keeps, and how many acceptances. It is three a day for 100 days.
+const keptEntries = 300
+
+// Entry is a challenge or an acceptance. It stays in the plant.
+type Entry struct {
+	// ID is the same for an entry that is given again.
+	ID     string    `json:"id"`
+	Time   time.Time `json:"time"`
+	By     string    `json:"by"`
+	Reason string    `json:"reason,omitempty"`
+	// Checks has the parts of a challenge.
+	Checks []Check `json:"checks,omitempty"`
+	// Signs has those that an acceptance ended, and Forgot says that it dropped the track's history.
+	Signs  []health.Sign `json:"signs,omitempty"`
+	Forgot bool          `json:"forgot,omitempty"`
+}
+
+// Check is one known part, and what the line made of it.
+type Check struct {
+	Part      string    `json:"part"`
+	Judged    time.Time `json:"judged"`
+	Defective bool      `json:"defective"`
+	Rejected  bool      `json:"rejected"`
+}
+
+// IsChallenge tells a challenge from an acceptance.
+func (e Entry) IsChallenge() bool { return len(e.Checks) > 0 }
+
+// Failed reports whether the entry is a challenge in which some part got the wrong verdict.
+func (e Entry) Failed() bool {
+	return slices.ContainsFunc(e.Checks, func(c Check) bool { return c.Defective != c.Rejected })
+}
+
+// Record adds an entry that is given at this agent, and returns it as the log has it. An acceptance ends the alarms.
+func (t *Track) Record(e Entry) Entry {
+	if earlier, given := t.Entry(e.ID); given {
+		return earlier
+	}
+	// The log's order decides whether a failed challenge stands, so it must not rest on two agents' clocks.
+	if n := len(t.Log); n > 0 && !e.Time.After(t.Log[n-1].Time) {
+		e.Time = t.Log[n-1].Time.Add(time.Millisecond)
+	}
+	if !e.IsChallenge() {
+		for _, a := range t.Alarms() {
+			e.Signs = append(e.Signs, a.Sign)
+		}
+		t.resetParts(t.OnParts.Sign != "")
+		t.resetLabels(t.OnLabels.Sign != "")
+		if e.Forgot {
+			t.History = History{}
+		}
+		t.Accepted = e.Time
+	}
+	t.log(e)
+	return e
+}
+
+// Entry returns the log's entry with that id.
+func (t *Track) Entry(id string) (Entry, bool) {
+	if i := slices.IndexFunc(t.Log, func(e Entry) bool { return e.ID == id }); i >= 0 {
+		return t.Log[i], true
+	}
+	return Entry{}, false
+}
+
+func (t *Track) log(e Entry) {
+	if _, known := t.Entry(e.ID); known {
+		return
+	}
+	t.Log = append(t.Log, e)
+	slices.SortFunc(t.Log, func(a, b Entry) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) })
+	alike := func(other Entry) bool { return other.IsChallenge() == e.IsChallenge() }
+	if kind := slices.DeleteFunc(slices.Clone(t.Log), func(other Entry) bool { return !alike(other) }); len(kind) > keptEntries {
+		oldest := slices.IndexFunc(t.Log, alike)
+		t.Log = slices.Delete(t.Log, oldest, oldest+1)
+	}
+	t.discount(e.Checks)
+}
+
+// discount takes a challenge's parts out of the usual rates of rejects, into which the nodes have counted them.
+func (t *Track) discount(checks []Check) {
+	var counted rate
+	for _, c := range checks {
+		counted.Chances--
+		if c.Rejected {
+			counted.Events--
+		}
+	}
+	t.Surge.Usual, t.RecentRejects = t.Surge.Usual.plus(counted), t.RecentRejects.plus(counted)
+	for _, v := range t.Versions {
+		if counted.Events < 0 && t.Age-v.Used < longestGap {
+			v.Rejects.Usual = v.Rejects.Usual.plus(rate{Events: -1})
+		}
+	}
+}
+
+// Summary is enough of a track for another agent to tell whether it has more.
+type Summary struct {
+	Age      time.Duration `json:"age"`
+	Accepted time.Time     `json:"accepted,omitzero"`
+	Learning bool          `json:"learning,omitempty"`
+	// Log sums up the entries' times.
+	Log int64 `json:"log,omitempty"`
+}
+
+// Summary returns the track's.
+func (t *Track) Summary() Summary {
+	s := Summary{Age: t.Age, Accepted: t.Accepted, Learning: t.Learning()}
+	for _, e := range t.Log {
+		s.Log += e.Time.UnixNano()
+	}
+	return s
+}
+
+// ahead reports whether a history is to replace the other: it has a later acceptance, or the other has missed production.
+func (s Summary) ahead(other Summary) bool {
+	if !s.Accepted.Equal(other.Accepted) {
+		return s.Accepted.After(other.Accepted)
+	}
+	return s.Age > other.Age+2*longestGap || other.Learning && !s.Learning
+}
+
+// Tells reports whether the other agent would learn anything from the track.
+func (s Summary) Tells(other Summary) bool { return s.ahead(other) || s.Log != other.Log && s.Log != 0 }
+
+// Merge takes what the other agent's track has and this one lacks. Both count the same parts, so histories are never added.
+func (t *Track) Merge(other *Track) {
+	for _, e := range other.Log {
+		t.log(e)
+	}
+	if other.Summary().ahead(t.Summary()) {
+		t.History = other.History
+	}
+}

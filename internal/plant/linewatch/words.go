@@ -1,0 +1,67 @@
+package linewatch
+
+import (
+	"fmt"
+
+	"kestrel/internal/platform/prose"
+)
+
+// State says what the watch can see.
+func (v View) State() string {
+	switch {
+	case len(v.Alarms) > 0:
+		return "alarm"
+	case v.Learning:
+		return "learning from its first parts"
+	case !v.Frames:
+		return "as usual, but it gets no pictures that it can measure"
+	}
+	return "as usual"
+}
+
+// Words says what was seen and what to do.
+func (a Alarm) Words() string {
+	if a.Input != "" {
+		return fmt.Sprintf("input %s: %s", a.Input, a.Sign.Words())
+	}
+	return a.Sign.Words()
+}
+
+// Outcome is a challenge's.
+func (e Entry) Outcome() string {
+	if e.Failed() {
+		return "FAILED"
+	}
+	return "passed"
+}
+
+// Words says what was done. It can follow the name of who did it.
+func (e Entry) Words() string {
+	switch {
+	case e.IsChallenge():
+		return fmt.Sprintf("recorded a challenge with %s, which %s", prose.Count(len(e.Checks), "part"), e.Outcome())
+	case e.Forgot:
+		return "had the watch forget what was normal, and learn anew"
+	}
+	return "accepted " + prose.Some(e.Signs) + " as normal"
+}
+
+// Truth is what the part is known to be.
+func (c Check) Truth() string {
+	if c.Defective {
+		return "bad"
+	}
+	return "good"
+}
+
+// Verdict says what the line made of the part, and whether that was wrong.
+func (c Check) Verdict() string {
+	verdict := "pass"
+	if c.Rejected {
+		verdict = "reject"
+	}
+	if c.Rejected != c.Defective {
+		verdict += " (WRONG)"
+	}
+	return verdict
+}
