@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -63,4 +64,20 @@ func TestControlRoomCarriesNoLineOverToTheNextFile(t *testing.T) {
 	b.attach("#upload [type=file]", r.file("second.csv", "part,result\nB-1,OK\n"))
 	b.press("#upload button")
 	b.sees("#refusal", "second.csv", "choose the line below")
+}
+
+func TestAFolderOfReferencesKeepsItsClassesAndTakesNoOtherSubfolder(t *testing.T) {
+	r := up(t, setup{fleet: "classes: [crack, pore]\nplants: [{id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}]\n"})
+	r.awaitWhole()
+	images := folderOf(t, map[string]string{"Crack/a.img": "D a", "pore/b.img": "D b", "Normal/c.img": "G c"})
+	r.references(2, "add", images, "--defective").says(`"Normal"`, "--defective --line l01 --subfolder Normal")
+	r.references(0, "add", images, "--defective", "--subfolder", "Normal").says("Added 3 references")
+
+	saved := t.TempDir()
+	r.references(0, "list", "--save", saved)
+	r.inPlant("p01", 0, "references", "add", filepath.Join(saved, "l01", "defective"), "--defective", "--line", "l02").says("Added 3 references")
+	r.inPlant("p01", 0, "references", "list", "--line", "l02", "--class", "pore").says("pore_b.img")
+
+	r.references(0, "add", filepath.Join(images, "Normal"), "--defective", "--class", "pore").says("Added 0 references")
+	r.inPlant("p01", 0, "status").says("changed the class or origin of references of line p01/l01: 1 image")
 }

@@ -108,14 +108,14 @@ func TestQualityEngineerImportsAFolderAsItIs(t *testing.T) {
 		"a.png": shade(1), "a - Copy.png": shade(1), oddName: shade(2), "monday/a.png": shade(3),
 		"Thumbs.db": "x", ".DS_Store": "x", "__MACOSX/._a.png": "x", "notes.txt": "from the audit",
 	})
-	r.references(0, "add", cracks, "--defective", "--class", "Crack").says("Added 3 references", "had 1 already", "notes.txt")
-	r.references(0, "add", cracks, "--defective").says("Added 0 references", "had 4 already")
+	r.references(0, "add", cracks, "--defective", "--class", "Crack", "--subfolder", "monday", "--subfolder", "Schicht 2").says("Added 3 references", "had 1 already", "notes.txt")
+	r.references(0, "add", cracks, "--subfolder", "*", "--defective").says("Added 0 references", "had 4 already")
 	r.references(0, "list").says(oddName, "monday/a.png", "crack", "imported")
 
 	r.references(2, "add", cracks).says("--defective|--good")
-	r.references(2, "add", cracks, "--defective", "--class", "dent").says("crack, pore")
-	r.references(2, "add", cracks, "--good", "--class", "crack").says("a good part cannot")
-	r.inPlant("p01", 2, "references", "add", cracks, "--good", "--line", "l09").says("no line", "l01")
+	r.references(2, "add", cracks, "--subfolder", "*", "--defective", "--class", "dent").says("crack, pore")
+	r.references(2, "add", cracks, "--subfolder", "*", "--good", "--class", "crack").says("a good part cannot")
+	r.inPlant("p01", 2, "references", "add", cracks, "--subfolder", "*", "--good", "--line", "l09").says("no line", "l01")
 	r.references(2, "add", filepath.Join(cracks, "nowhere"), "--good").says("nowhere")
 
 	good := folderOf(t, map[string]string{"a.png": shade(4), "b.png": shade(2), "half.png": shade(5)[:60], "empty.png": "", "huge.png": shade(6)})

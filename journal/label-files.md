@@ -80,3 +80,9 @@ and a counter for each header loses the edit of an agent on an empty disk. Each 
 - A few rounded ids of 16 digits. The rounded id is the true id of a neighbour, which has a record too, and a lab that had inspected that neighbour would write the same bytes. Asking the agent does not help for that reason.
   Refusing every 16-digit id that ends in 0 would ask each such plant for `--ids exact`, which also turns off the check that catches a wholly rounded file. `TestAFewRoundedIDsOf16DigitsAreTakenAsTheyStand`.
 - A mapping that names the wrong column, or free text under a name that says nothing, such as `result,place` with `OK,crack`. The file has the bytes of a right one.
+
+## Folders of references
+
+The same guess stood in the import of master images: a subfolder was refused only if its whole name was a word for the other truth. `Normal`, `0_ok` and `Gutteile` passed as defects, and a tester's 1,000 such images had a better model withdrawn.
+Matching parts of names would catch those three and miss `Referenz`. So a subfolder is now taken only if it is a class of the plant, or is named. The list of words stays only as a refusal that naming cannot lift.
+Reading classes from subfolders also ends a loss: `list --save` writes them that way, and adding the folder again used to leave 0 of 60 collected references with a class.

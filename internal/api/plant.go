@@ -25,10 +25,11 @@ const TokenRevoked = "the token has been revoked"
 // ReleaseRecords is the kind of the audit entry that says who ended the hold of a withdrawn version's passes.
 const ReleaseRecords plan.LocalKind = "release_records"
 
-// AddReferences and RemoveReferences are the kinds of the audit entries that say who changed a line's references. Their
+// These are the kinds of the audit entries that say who changed a line's references. Their
 // Reason says how many.
 const (
 	AddReferences    plan.LocalKind = "add_references"
+	ChangeReferences plan.LocalKind = "change_references"
 	RemoveReferences plan.LocalKind = "remove_references"
 )
 

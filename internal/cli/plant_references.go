@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"mime/multipart"
 	"net/http"
 	"net/url"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/plant/reference/folder"
@@ -48,19 +50,22 @@ func truthFlags(cmd *cobra.Command, defectiveUsage, goodUsage string) (defective
 
 func (a *app) referencesAddCommand() *cobra.Command {
 	var options folder.Options
-	var line, class, datatype, shape string
+	var truth folder.Truth
+	var line, datatype, shape string
 	cmd := &cobra.Command{
 		Use:   "add DIR --line LINE --defective|--good",
 		Short: "Import a folder of master images",
-		Long: `Adds every image in the folder and below it, with its name as its id. Give the very bytes that a station would send:
+		Long: `Adds every image in the folder, with its name as its id. Give the very bytes that a station would send:
 a PNG, JPEG, BMP or TIFF as it is, or a raw frame with --datatype and --shape. Adding a folder again is safe.
+Each subfolder must be one of the plant's classes of defect, which its images then get, or be named with --subfolder.
 For a model with several inputs, name them with --inputs, and call the files A-1041_top.png or top/A-1041.png.`,
 		Example: "  kestrel plant references add masters/cracks --line l01 --defective --class crack",
 		Args:    arguments(1, 1),
 	}
 	defective, good := truthFlags(cmd, "the images show defective parts", "the images show good parts")
 	cmd.Flags().StringVar(&line, "line", "", "the production line (required)")
-	cmd.Flags().StringVar(&class, "class", "", "the class of defect, by its `name` in the fleet file")
+	cmd.Flags().StringVar(&truth.Class, "class", "", "the class of defect, by its `name` in the fleet file")
+	cmd.Flags().StringArrayVar(&truth.Subfolders, "subfolder", nil, "the `name` of a subfolder of which the same is true, or '*' for all; may be repeated")
 	cmd.Flags().StringSliceVar(&options.Inputs, "inputs", nil, "the `names` of a part's images, if it has several")
 	cmd.Flags().StringVar(&datatype, "datatype", "UINT8", "the `type` of a raw frame's elements")
 	cmd.Flags().StringVar(&shape, "shape", "", "the shape of a raw frame, such as `1080x1920x3`")
@@ -68,7 +73,7 @@ For a model with several inputs, name them with --inputs, and call the files A-1
 		if line == "" || *defective == *good {
 			return badInput(fmt.Errorf("say which line the images are for, and what they show: %s", cmd.UseLine()))
 		}
-		options.Defective = *defective
+		options.Defective, truth.Defective = *defective, *defective
 		if shape != "" || cmd.Flag("datatype").Changed {
 			if options.Raw, err = reference.ParseRaw(datatype, shape); err != nil {
 				return badInput(err)
@@ -78,18 +83,63 @@ For a model with several inputs, name them with --inputs, and call the files A-1
 		if err != nil {
 			return badInput(err)
 		}
-		query := url.Values{"line": {line}, "defective": {strconv.FormatBool(*defective)}, "class": {class}}
+		if found.HasSubfolders() {
+			listing, err := client.listReferences(ctx, nil)
+			if err != nil {
+				return err
+			}
+			truth.Classes = listing.Classes
+		}
+		byClass, err := found.ByClass(truth)
+		if err != nil {
+			return badInput(fmt.Errorf("%w%s", err, a.commandForSubfolders(err, cmd, args[0])))
+		}
 		result := importResult{Skipped: found.Skipped, Notes: found.Notes()}
 		result.Refused = found.Refused
-		if err := result.send(ctx, client, query, found.Parts); err != nil {
-			if saved := result.Added.Added; saved > 0 {
-				a.notef("Added %s before this:\n", prose.Count(saved, "reference"))
+		for _, class := range slices.Sorted(maps.Keys(byClass)) {
+			query := url.Values{"line": {line}, "defective": {strconv.FormatBool(*defective)}, "class": {class}}
+			if err := result.send(ctx, client, query, byClass[class]); err != nil {
+				if saved := result.Added.Added; saved > 0 {
+					a.notef("Added %s before this:\n", prose.Count(saved, "reference"))
+				}
+				return err
 			}
-			return err
 		}
 		return a.reportImport(result)
 	})
 	return cmd
+}
+
+// commandForSubfolders returns the lines that follow the refusal of a folder, with the command that would import it.
+func (a *app) commandForSubfolders(err error, cmd *cobra.Command, dir string) string {
+	unknown, ok := errors.AsType[*folder.UnknownSubfolders](err)
+	if !ok {
+		return ""
+	}
+	var args []string
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+		switch list, isList := f.Value.(pflag.SliceValue); {
+		case !f.Changed:
+		case isList:
+			for _, value := range list.GetSlice() {
+				args = append(args, "--"+f.Name, value)
+			}
+		case f.Value.Type() != "bool":
+			args = append(args, "--"+f.Name, f.Value.String())
+		case f.Value.String() == "true":
+			args = append(args, "--"+f.Name)
+		}
+	})
+	const named = 8
+	names, truth := unknown.Names, reference.Reference{Defective: slices.Contains(args, "--defective")}.Truth()
+	if len(names) > named || slices.ContainsFunc(names, func(name string) bool { return name != oneLine(name) }) {
+		names = []string{folder.AnySubfolder}
+	}
+	for _, name := range names {
+		args = append(args, "--subfolder", name)
+	}
+	return fmt.Sprintf("\nNothing was added. Add each subfolder by itself, with its own --good, or --defective and --class.\nOr, if every image in them shows a %s part:\n  %s",
+		truth, a.commandLine("plant references add", dir, args))
 }
 
 type importResult struct {

@@ -145,7 +145,9 @@ func saveReferences(ctx context.Context, client *plantClient, dir string, refere
 		return badInput(err)
 	}
 	defer root.Close()
-	folderOf := func(r reference.Listed) string { return path.Join(safeName(r.Line), r.Truth(), safeName(r.Class)) }
+	folderOf := func(r reference.Listed) string {
+		return path.Join(reference.SafeName(r.Line), r.Truth(), reference.SafeName(r.Class))
+	}
 	taken := map[string]bool{}
 	for _, r := range references {
 		taken[strings.ToLower(folderOf(r))] = true
@@ -180,8 +182,8 @@ func saveReferences(ctx context.Context, client *plantClient, dir string, refere
 // freeStem returns how the paths of a reference's files begin, and marks them as taken. A file system may ignore case.
 func freeStem(taken map[string]bool, folder string, r reference.Listed, suffixes []string) string {
 	const longestStem = 200
-	id, tag := safeName(r.ID), r.NameTag()
-	name := safeName(id[max(0, len(id)+len(tag)-longestStem):]) + tag
+	id, tag := reference.SafeName(r.ID), r.NameTag()
+	name := reference.SafeName(id[max(0, len(id)+len(tag)-longestStem):]) + tag
 	for slices.ContainsFunc(suffixes, func(s string) bool { return taken[strings.ToLower(path.Join(folder, name)+s)] }) {
 		name = string(r.Key) + "-" + name
 	}
@@ -189,21 +191,6 @@ func freeStem(taken map[string]bool, folder string, r reference.Listed, suffixes
 		taken[strings.ToLower(path.Join(folder, name)+s)] = true
 	}
 	return path.Join(folder, name)
-}
-
-// safeName makes a name that any file system takes, and that is neither hidden nor a path.
-func safeName(id string) string {
-	const longest = 100
-	name := strings.Map(func(r rune) rune {
-		if r < ' ' || strings.ContainsRune(`/\:*?"<>|`, r) {
-			return '_'
-		}
-		return r
-	}, strings.ToValidUTF8(id[max(0, len(id)-longest):], ""))
-	if strings.HasPrefix(name, ".") {
-		return "_" + name
-	}
-	return name
 }
 
 // fetchInputs returns a reference's images, by what follows the id in their files' names.
@@ -228,7 +215,7 @@ func fetchInput(ctx context.Context, client *plantClient, r reference.Listed, in
 	}
 	defer resp.Body.Close()
 	if len(r.Inputs) > 1 {
-		suffix = "_" + safeName(input)
+		suffix = "_" + reference.SafeName(input)
 	}
 	if r.Live() || len(r.Inputs) > 1 {
 		suffix += reference.Ending(resp.Header.Get("Content-Type"))

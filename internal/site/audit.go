@@ -34,11 +34,15 @@ func (s *site) audit() []api.Audit {
 	}
 	for name, edits := range s.references.Edits() {
 		for _, e := range edits {
-			order := api.Order{Kind: api.AddReferences, Line: fleet.LineID(string(s.plan.Plant) + "/" + name), Reason: prose.Count(e.Added+e.Removed, "image")}
-			if e.Removed > 0 {
-				order.Kind = api.RemoveReferences
+			for _, count := range []struct {
+				kind plan.LocalKind
+				n    int
+			}{{api.AddReferences, e.Added}, {api.ChangeReferences, e.Changed}, {api.RemoveReferences, e.Removed}} {
+				if count.n > 0 {
+					order := api.Order{Kind: count.kind, Line: fleet.LineID(string(s.plan.Plant) + "/" + name), Reason: prose.Count(count.n, "image")}
+					entries = append(entries, api.Audit{Order: order, Time: e.Time, By: e.By})
+				}
 			}
-			entries = append(entries, api.Audit{Order: order, Time: e.Time, By: e.By})
 		}
 	}
 	for _, e := range s.mappings.Edits() {

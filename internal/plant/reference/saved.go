@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"kestrel/internal/plan"
@@ -33,4 +34,19 @@ func ParseSavedName(name string) (l Listed, ok bool) {
 	l.FalseRejects, _ = strconv.ParseInt(m[5], 10, 64)
 	l.ID, l.CaughtBy, l.MissedBy, l.Time = m[1], plan.Version(m[2]), plan.Version(m[3]), time.UnixMilli(judged).UTC()
 	return l, l.Live()
+}
+
+// SafeName makes a name that any file system takes, and that is neither hidden nor a path.
+func SafeName(id string) string {
+	const longest = 100
+	name := strings.Map(func(r rune) rune {
+		if r < ' ' || strings.ContainsRune(`/\:*?"<>|`, r) {
+			return '_'
+		}
+		return r
+	}, strings.ToValidUTF8(id[max(0, len(id)-longest):], ""))
+	if strings.HasPrefix(name, ".") {
+		return "_" + name
+	}
+	return name
 }

@@ -100,6 +100,8 @@ func WriteInput(form *multipart.Writer, id, input string, raw Raw, data io.Reade
 type Upload struct {
 	ID    string
 	Frame Frame
+	// Class is set if its folder gives it one.
+	Class string
 	// Flaw says why it cannot be a reference, if so.
 	Flaw error
 }

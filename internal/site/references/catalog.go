@@ -105,6 +105,7 @@ type Edit struct {
 	// Time is in UTC, so that an Edit equals itself after it has been stored.
 	Time    time.Time `json:"time"`
 	Added   int       `json:"added,omitempty"`
+	Changed int       `json:"changed,omitempty"`
 	Removed int       `json:"removed,omitempty"`
 }
 

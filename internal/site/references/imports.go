@@ -82,8 +82,8 @@ func (lib *Library) Add(ctx context.Context, in Import, uploads iter.Seq2[refere
 		return reference.Added{}, err
 	}
 	changes := lib.edit(name, im.changes)
-	if n := im.Added.Added + im.Changed; n > 0 {
-		changes = append(changes, lib.audit(name, Edit{By: in.By, Added: n}))
+	if im.Added.Added+im.Changed > 0 {
+		changes = append(changes, lib.audit(name, Edit{By: in.By, Added: im.Added.Added, Changed: im.Changed}))
 		slog.Info("imported references", "by", in.By, "line", name, "defective", in.Defective, "added", im.Added.Added, "changed", im.Changed)
 	}
 	im.Copies, err = lib.commit(ctx, changes)
@@ -155,6 +155,7 @@ func (im *importer) noteImage(e entry) {
 // so images that the line has collected are encoded as their station sent them.
 func (im *importer) describe(upload reference.Upload) (entry, []byte) {
 	e, id := im.template, upload.ID
+	e.Class = cmp.Or(upload.Class, e.Class)
 	if saved, ok := reference.ParseSavedName(id); ok {
 		id, e.CaughtBy, e.MissedBy, e.Time, e.FalseRejects = saved.ID, saved.CaughtBy, saved.MissedBy, saved.Time, saved.FalseRejects
 	}
@@ -244,6 +245,9 @@ func (im *importer) take(e entry) bool {
 		// It stays what a version caught, however it came back.
 		e.ID, e.Time, e.Epoch = old.ID, old.Time, old.Epoch
 		e.CaughtBy, e.MissedBy, e.FalseRejects = old.CaughtBy, old.MissedBy, old.FalseRejects
+		if e.Defective {
+			e.Class = cmp.Or(e.Class, old.Class)
+		}
 		im.Changed++
 	case e.Class != "" && e.Class != old.Class, !old.fits(e.Tags):
 		old.Class, old.Tags, old.Edits = cmp.Or(e.Class, old.Class), e.Tags, e.Edits

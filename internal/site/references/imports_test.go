@@ -301,3 +301,18 @@ func TestAnAgentOfRelease2TakesNoRestoredPartForAMasterImage(t *testing.T) {
 	r := other.hasSet("A").References[0]
 	knownissue.Expect(t, r.Origin != reference.Imported, "the other agent is sent the catch of %s as %s", r.CaughtBy, r.Origin)
 }
+
+func TestACollectedPartKeepsItsClassWhenItIsAddedWithNone(t *testing.T) {
+	a, _ := twoAgents(t)
+	finding := a.collected("A", "D cracked", 1)
+	finding.Class, finding.Labels = "crack", 2
+	a.Labelled(lineID, finding)
+	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("A", oip.Bytes([]byte("D cracked"))))
+	must(t, err)
+	if r := a.hasSet("A").References[0]; r.Class != "crack" || r.Origin != reference.Imported {
+		t.Errorf("the set has %+v", r)
+	}
+	if edit := a.Edits()["l01"][0]; edit.Added != 0 || edit.Changed != 1 {
+		t.Errorf("the audit has %+v", edit)
+	}
+}

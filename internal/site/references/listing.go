@@ -89,6 +89,7 @@ func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error
 		names = []string{name}
 	}
 	listing := reference.Listing{Full: p.Site.References.Collects() && !lib.hasRoom(p, reference.Collected, 0)}
+	listing.Classes = p.Site.Classes
 	if !p.Site.References.Off {
 		listing.Partial = lib.Completeness() != Whole
 		listing.Space = p.Site.References.OnAgent()
@@ -96,6 +97,11 @@ func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error
 	for _, name := range names {
 		listed := lib.listLine(name, q.MissedBy)
 		listing.Lines = append(listing.Lines, summarize(name, listed))
+		for _, r := range listed {
+			if len(p.Site.Classes) == 0 && r.Class != "" && !slices.Contains(listing.Classes, r.Class) {
+				listing.Classes = append(slices.Clip(listing.Classes), r.Class)
+			}
+		}
 		if q != (Query{}) {
 			listing.References = append(listing.References, listed...)
 		}

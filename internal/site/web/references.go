@@ -63,8 +63,16 @@ func (p *pages) addReferences(v *ui.Visit, upload *ui.Upload) (ui.Page, error) {
 		return ui.Page{}, rpc.Errorf(http.StatusBadRequest, "say whether the images show good or defective parts")
 	}
 	in := references.Import{By: v.Name, Line: upload.Fields.Get("line"), Defective: truth == "defective", Class: upload.Fields.Get("class")}
+	listing, err := p.References.List(v.Context(), references.Query{})
+	if err != nil {
+		return ui.Page{}, err
+	}
+	said := folder.Truth{Defective: in.Defective, Class: in.Class, Classes: listing.Classes}
+	for name := range strings.SplitSeq(upload.Fields.Get("subfolders"), "/") {
+		said.Subfolders = append(said.Subfolders, strings.TrimSpace(name))
+	}
 	var sifted folder.Folder
-	added, err := p.References.Add(v.Context(), in, sifted.Sift(reference.ReadUploads(upload), in.Defective))
+	added, err := p.References.Add(v.Context(), in, sifted.Sift(reference.ReadUploads(upload), said))
 	switch {
 	case ui.IsRefusal(err):
 		page.Refusal = "Nothing was added: " + err.Error()

@@ -78,6 +78,8 @@ func Order(o api.Order) string {
 		return fmt.Sprintf("released the held records of %s", o.Version)
 	case api.AddReferences:
 		return fmt.Sprintf("added references to line %s", o.Line)
+	case api.ChangeReferences:
+		return fmt.Sprintf("changed the class or origin of references of line %s", o.Line)
 	case api.RemoveReferences:
 		return fmt.Sprintf("removed references from line %s", o.Line)
 	case api.SaveMapping:

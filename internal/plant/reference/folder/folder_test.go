@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"mime/multipart"
@@ -153,6 +154,45 @@ func TestAPartsIDMayBeginWithTheNameOfAnInput(t *testing.T) {
 	for _, want := range []string{"top", "side"} {
 		if id, input := splitInput("side-17_"+want+".png", []string{"top", "side"}); id != "side-17" || input != want {
 			t.Errorf("the file of %s is read as %q, of the part %q", want, input, id)
+		}
+	}
+}
+
+func TestASubfolderIsTakenOnlyIfItIsAClassOrIsNamed(t *testing.T) {
+	classes := []string{"Crack", "pit/pore"}
+	defects, good := Truth{Defective: true, Classes: classes}, Truth{Classes: classes}
+	named := func(truth Truth, class string, names ...string) Truth {
+		truth.Class, truth.Subfolders = class, names
+		return truth
+	}
+	for _, c := range []struct {
+		file  string
+		truth Truth
+		want  string
+	}{
+		{"a.png", named(defects, "Crack"), "Crack"}, {"crack/a.png", defects, "Crack"}, {"pit_pore/a.png", defects, "pit/pore"},
+		{"May/crack/a.png", named(defects, "", "May"), "Crack"}, {"May/3/a.png", named(good, "", AnySubfolder), ""},
+		{"Normal/a.png", defects, "refused"}, {"0_ok/a.png", defects, "refused"}, {"crack/Gutteile/a.png", defects, "refused"},
+		{"Anomaly/a.png", good, "refused"}, {"crack/a.png", named(good, "", AnySubfolder), "refused"},
+		{"pit_pore/a.png", named(defects, "Crack"), "refused"}, {"May/a.png", named(defects, "", "June"), "refused"},
+	} {
+		found, err := Read(write(t, map[string]string{c.file: png}), Options{Defective: c.truth.Defective})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if byClass, err := found.ByClass(c.truth); (err != nil) != (c.want == "refused") || err == nil && len(byClass[c.want]) != 1 {
+			t.Errorf("%s: got %v, %v", c.file, byClass, err)
+		}
+
+		sent := reference.Upload{ID: "chosen/" + c.file, Frame: reference.Frame{{Datatype: "BYTES", Data: []byte(png)}}}
+		got := "left out"
+		for upload, err := range new(Folder).Sift(func(yield func(reference.Upload, error) bool) { yield(sent, nil) }, c.truth) {
+			if got = cmp.Or(upload.Class, c.truth.Class); err != nil {
+				got = "refused"
+			}
+		}
+		if got != c.want {
+			t.Errorf("%s, from a browser: got %q", c.file, got)
 		}
 	}
 }
