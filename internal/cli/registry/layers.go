@@ -42,12 +42,13 @@ func (a Artifact) fetch(ctx context.Context, layers []ocispec.Descriptor, dir st
 }
 
 func (a Artifact) addLayer(ctx context.Context, archive *tar.Writer, layer ocispec.Descriptor, moved func()) error {
-	body, err := a.repository.Blobs().Fetch(ctx, layer)
+	body := &download{ctx: ctx, from: a.repository.Blobs(), layer: layer, moved: moved}
+	err := body.open()
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	blob, name := content.NewVerifyReader(watchedReader{body, moved}, layer), layer.Annotations[ocispec.AnnotationTitle]
+	defer body.close()
+	blob, name := content.NewVerifyReader(body, layer), layer.Annotations[ocispec.AnnotationTitle]
 	if layer.Annotations[file.AnnotationUnpack] == "true" {
 		err = addFolder(archive, blob)
 	} else {
@@ -90,15 +91,4 @@ func addEntry(archive *tar.Writer, header *tar.Header, data io.Reader) error {
 	}
 	_, err := io.Copy(archive, data)
 	return err
-}
-
-// watchedReader calls moved after each read.
-type watchedReader struct {
-	io.Reader
-	moved func()
-}
-
-func (r watchedReader) Read(p []byte) (int, error) {
-	defer r.moved()
-	return r.Reader.Read(p)
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,7 +75,11 @@ func (s store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // pull returns the files that were written.
 func (s store) pull(t *testing.T, manifest ocispec.Descriptor, maxStall time.Duration) (files []string, _ error) {
-	server := httptest.NewServer(s)
+	return pullFrom(t, s, manifest, maxStall)
+}
+
+func pullFrom(t *testing.T, registry http.Handler, manifest ocispec.Descriptor, maxStall time.Duration) (files []string, _ error) {
+	server := httptest.NewServer(registry)
 	defer server.Close()
 	t.Setenv("DOCKER_CONFIG", t.TempDir())
 	artifact, err := Parse(server.Listener.Addr().String() + "/cracks@" + manifest.Digest.String())
@@ -120,6 +125,47 @@ func TestABlobThatStallsOrIsDamagedFailsTheFetch(t *testing.T) {
 		s[weights.Digest.String()] = blob{weights, []byte(c.sent)}
 		if _, err := s.pull(t, s.manifest(nil, weights), c.maxStall); err == nil || errors.Is(err, modelstore.ErrBadModel) || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
+		}
+	}
+}
+
+// breaking ends its connection after so many bytes.
+type breaking struct {
+	http.ResponseWriter
+	left int
+}
+
+func (b *breaking) Write(p []byte) (int, error) {
+	n, err := b.ResponseWriter.Write(p[:min(len(p), b.left)])
+	if b.left -= n; n < len(p) {
+		b.ResponseWriter.(http.Flusher).Flush()
+		panic(http.ErrAbortHandler)
+	}
+	return n, err
+}
+
+func TestAFetchGoesOnWhereItsConnectionBroke(t *testing.T) {
+	for name, c := range map[string]struct {
+		ranges  bool
+		breaks  int64
+		arrives bool
+	}{"every connection": {true, 1000, true}, "once, with no ranges": {false, 1, true}, "always, with no ranges": {false, 1000, false}} {
+		s := store{}
+		weights := s.file("weights", strings.Repeat("0123456789", 7_000))
+		var calls atomic.Int64
+		registry := func(w http.ResponseWriter, r *http.Request) {
+			isWeights := path.Base(r.URL.Path) == weights.Digest.String()
+			if isWeights && calls.Add(1) <= c.breaks {
+				w = &breaking{w, 9_999}
+			}
+			if isWeights && c.ranges {
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(s[weights.Digest.String()].data))
+			} else {
+				s.ServeHTTP(w, r)
+			}
+		}
+		if _, err := pullFrom(t, http.HandlerFunc(registry), s.manifest(nil, weights), time.Minute); (err == nil) != c.arrives {
+			t.Errorf("%s: got %v after %d calls", name, err, calls.Load())
 		}
 	}
 }

@@ -89,14 +89,8 @@ func (p *Provider) admit(f flow, tokens *oauth2.Token, nonce string) (api.Sessio
 	if party, named := claims["azp"]; id.Subject == "" || named && party != any(p.config.ClientID) {
 		return api.Session{}, denied("the identity provider's ID token names nobody, or was issued to another client")
 	}
-	if (claims["email"] == nil || claims[p.config.GroupsClaim] == nil) && f.provider.UserInfoEndpoint() != "" {
-		info, err := f.provider.UserInfo(f.ctx, oauth2.StaticTokenSource(tokens))
-		if err != nil {
-			return api.Session{}, rpc.Errorf(http.StatusBadGateway, "the identity provider does not say who this is: %.300s", err)
-		}
-		if info.Subject != id.Subject || info.Claims(&claims) != nil {
-			return api.Session{}, denied("the identity provider describes another person than its ID token")
-		}
+	if err := p.complete(f, tokens, id.Subject, claims); err != nil {
+		return api.Session{}, err
 	}
 	name, err := p.name(id.Subject, claims)
 	if err != nil {
@@ -111,6 +105,26 @@ func (p *Provider) admit(f flow, tokens *oauth2.Token, nonce string) (api.Sessio
 		claimed = ""
 	}
 	return p.begin(name, claimed, role), nil
+}
+
+// complete adds what the ID token lacks from the provider's userinfo.
+func (p *Provider) complete(f flow, tokens *oauth2.Token, subject string, claims map[string]any) error {
+	hasGroups := claims[p.config.GroupsClaim] != nil
+	if claims["email"] != nil && hasGroups || f.provider.UserInfoEndpoint() == "" {
+		return nil
+	}
+	info, err := f.provider.UserInfo(f.ctx, oauth2.StaticTokenSource(tokens))
+	switch {
+	case err == nil && (info.Subject != subject || info.Claims(&claims) != nil):
+		return denied("the identity provider describes another person than its ID token")
+	case err == nil:
+		return nil
+	// AD FS lists the endpoint and always refuses it. After a passing fault, the subject would give one person a second name.
+	// The library's error begins with the answer's status.
+	case hasGroups && (strings.HasPrefix(err.Error(), "401 ") || strings.HasPrefix(err.Error(), "403 ")):
+		return nil
+	}
+	return rpc.Errorf(http.StatusBadGateway, "the identity provider does not say who this is: %.300s", err)
 }
 
 // name returns the person's address, or else their subject at the provider's host. It has an @, as no token's name can.
