@@ -76,9 +76,14 @@ func drawPart(p *page, h part.History) {
 		p.line(plain.of("These are the latest %d of more.", len(h.Verdicts)))
 	}
 	if len(h.Labels) > 0 {
-		rows := [][]span{header("LABELLED", "LINE", "KIND", "RESULT", "CLASS")}
+		rows := [][]span{header("LABELLED", "LINE", "KIND", "RESULT", "CLASS", "JUDGED", "BY", "INSPECTOR")}
 		for _, l := range h.Labels {
-			rows = append(rows, cells(localTime(l.ReceivedAt()), l.Line, l.Kind(), l.Result(), cmp.Or(oneLine(l.Class), "-")))
+			judged := "-"
+			if !l.Judged.IsZero() {
+				judged = localTime(l.Judged)
+			}
+			rows = append(rows, cells(localTime(l.ReceivedAt()), l.Line, l.Kind(), l.Result(), cmp.Or(oneLine(l.Class), "-"),
+				judged, cmp.Or(oneLine(l.By), "-"), cmp.Or(oneLine(l.Inspector), "-")))
 		}
 		p.gap()
 		p.table("", rows)

@@ -116,7 +116,10 @@ func (r *run) storedLabels(agent lab.Process) ([]part.Label, error) {
 	var all []part.Label
 	for from := (seglog.Position{}); ; {
 		labels, next, err := part.LoadLabels(log, from)
-		if all = append(all, labels...); err != nil || next == from {
+		for _, e := range labels {
+			all = append(all, e.Label)
+		}
+		if err != nil || next == from {
 			return all, err
 		}
 		from = next

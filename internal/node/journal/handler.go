@@ -38,7 +38,7 @@ func (j *Journal) flush(ctx context.Context, from pki.Name, req part.Flush) (par
 	return part.Flushed{Node: j.node}, s.ship(ctx, j.cut(true))
 }
 
-func (j *Journal) hold(ctx context.Context, from pki.Name, batch part.Batch) (part.Saved, error) {
+func (j *Journal) hold(ctx context.Context, from pki.Name, batch part.Entries) (part.Saved, error) {
 	if _, err := j.shipperFor(from); err != nil {
 		return part.Saved{}, err
 	}

@@ -115,7 +115,7 @@ func TestAFullNodeRefusesLabelsUntilEveryAgentHasItsOldest(t *testing.T) {
 	from, _ := pki.ParseName("p01/site/1")
 	// Each start of a node begins a file, so these fill the log as its bytes would.
 	hold := func() error {
-		_, err := j.hold(t.Context(), from, part.Batch{Labels: []part.Label{{Part: "A"}}})
+		_, err := j.hold(t.Context(), from, part.Entries{Labels: []part.Entry{{Label: part.Label{Part: "A"}}}})
 		for _, s := range j.shippers {
 			_ = s.ship(t.Context(), j.cut(false)) // the second fails while it is down
 		}

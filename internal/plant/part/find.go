@@ -107,50 +107,33 @@ func (t *Trace) labels(get func(agent, path string) (io.ReadCloser, error)) (Lab
 	}
 	all, copied := []Label{}, false
 	for _, answer := range answers {
-		all = union(all, answer.Labels)
+		all = append(all, answer.Labels...)
 		copied = copied || !answer.Partial
 	}
-	all = InOrder(all)
+	all = distinct(all)
 	return Labels{Labels: all[max(0, len(all)-MaxOthers):], Partial: !copied || cmp.Or(faults...) != nil}, nil
 }
 
-// InOrder returns labels in the order in which they came. An agent that lacks a part's record stores its label without
-// the verdict's time, so such a label is left out if the other agent, which had the record, took it at about the same time.
-func InOrder(labels []Label) []Label {
-	listed := slices.DeleteFunc(slices.Clone(labels), func(l Label) bool { return slices.ContainsFunc(labels, l.isDatedAs) })
-	slices.SortStableFunc(listed, func(a, b Label) int { return cmp.Compare(a.Received, b.Received) })
+// distinct returns labels in the order in which they came, and one that both agents took only once.
+func distinct(labels []Label) []Label {
+	listed := []Label{}
+	for _, l := range slices.SortedStableFunc(slices.Values(labels), func(a, b Label) int { return cmp.Compare(a.Received, b.Received) }) {
+		if i := slices.IndexFunc(listed, l.isCopyOf); i < 0 {
+			listed = append(listed, l)
+		} else if listed[i].Judged.IsZero() {
+			listed[i].Judged = l.Judged
+		}
+	}
 	return listed
 }
 
-func (l Label) isDatedAs(other Label) bool {
-	if !l.Judged.IsZero() || other.Judged.IsZero() || other.Judged.After(l.ReceivedAt()) {
-		return false
-	}
-	l.Judged = other.Judged
-	return l.isCopyOf(other) && l.ReceivedAt().Sub(other.ReceivedAt()).Abs() <= Rest
-}
-
-// union adds another agent's labels to a list.
-func union(listed, others []Label) []Label {
-	all := slices.Clone(listed)
-	for _, other := range others {
-		if i := slices.IndexFunc(listed, other.isCopyOf); i >= 0 {
-			all[i].Received = min(all[i].Received, other.Received)
-		} else {
-			all = append(all, other)
-		}
-	}
-	return all
-}
-
-// isCopyOf allows that each agent took a label itself, and that one did so before the part's record came. Two corrections
-// that came at different times are two.
+// isCopyOf allows that one agent has yet to hear of the label's binding, or has bound its own copy to another view of the
+// part. Two corrections that were taken at different times are two.
 func (l Label) isCopyOf(other Label) bool {
-	together := l.Received == other.Received
+	together, oneUnbound := l.Received == other.Received, l.Judged.IsZero() != other.Judged.IsZero()
 	samePart := l.Line == other.Line && NormalID(l.Part) == NormalID(other.Part) &&
-		(l.Judged.Equal(other.Judged) || together && (l.Judged.IsZero() || other.Judged.IsZero()))
-	return samePart && l.Defective == other.Defective && l.Class == other.Class && l.SecondLook == other.SecondLook &&
-		l.Correction == other.Correction && (together || !l.Correction)
+		(l.Judged.Sub(other.Judged).Abs() <= Rest || together && oneUnbound)
+	return samePart && l.SaysTheSame(other) && l.Challenge == other.Challenge && (together || !l.Correction)
 }
 
 // MaxOthers bounds a trace's Others.
@@ -172,6 +155,8 @@ func (l Label) Kind() string {
 		return "correction"
 	case l.SecondLook:
 		return "second look"
+	case l.Challenge:
+		return "challenge"
 	}
 	return "label"
 }

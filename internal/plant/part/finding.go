@@ -11,9 +11,11 @@ type Finding struct {
 	Rejected  bool
 	Defective bool
 	Class     string
-	// Confirmed says that a second look agrees with the label. Disputed says that it does not, or that the id has named
-	// other parts too.
+	// Confirmed says that a second look agrees with the label. Disputed says that it does not, that two labels
+	// are at odds, or that the id has named other parts too.
 	Confirmed, Disputed bool
 	// Labels counts them, so that a later finding can be told from an earlier one.
 	Labels int
+	// Received is when an agent took the newest of them.
+	Received time.Time
 }

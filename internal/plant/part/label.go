@@ -1,13 +1,10 @@
 package part
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 	"unicode/utf8"
-
-	"kestrel/internal/plant/part/seglog"
 )
 
 // PathLabels is where a site agent takes a posted Batch with a bearer token and gives Saved.
@@ -19,8 +16,11 @@ const (
 	MaxBatchBytes = 32 << 20
 )
 
-// MaxClass is the longest name of a class of defect, in bytes.
-const MaxClass = 64
+// MaxClass is the longest name of a class of defect, and MaxInspector that of an inspector, in bytes.
+const (
+	MaxClass     = 64
+	MaxInspector = 128
+)
 
 // Label is what a re-inspection or an audit found of one part.
 type Label struct {
@@ -36,13 +36,19 @@ type Label struct {
 	SecondLook bool `json:"second_look,omitempty"`
 	// Judged is when the part got its verdict, by the node's clock. It tells apart the parts that share an id.
 	Judged time.Time `json:"judged,omitzero"`
-	// Received is when a site agent first took the label, in Unix milliseconds.
-	Received int64 `json:"received,omitempty"`
-	// Only agents set the rest. Sending comes from the Key of a correction's batch, and its place among those of its id there.
-	Sending uint64 `json:"sending,omitempty" hidden:"true"`
-	// Clocks has the earliest and the latest time that the line's nodes showed when a label without Judged was taken.
-	// If the agent had heard none of them, it has only the latest of the plant's other nodes. The first is -1 if the id had a part already.
-	Clocks [2]int64 `json:"clocks,omitzero" hidden:"true"`
+	// Challenge marks a known test part that was run through the line. It then counts in no rate.
+	Challenge bool `json:"challenge,omitempty"`
+	// Inspector is the sender's name for whoever looked at the part. An agent keeps MaxInspector bytes of it.
+	Inspector string `json:"inspector,omitempty"`
+	// Only agents set the rest. By is the token or the person that sent the label, and Received when an agent first took
+	// it, in Unix milliseconds.
+	By       string `json:"by,omitempty"`
+	Received int64  `json:"received,omitempty"`
+}
+
+// SaysTheSame reports whether two labels are of one kind, with one result and class.
+func (l Label) SaysTheSame(other Label) bool {
+	return l.Defective == other.Defective && l.Class == other.Class && l.Correction == other.Correction && l.SecondLook == other.SecondLook
 }
 
 // Check reports whether the label names a part and a line. It does not know which lines exist.
@@ -58,6 +64,8 @@ func (l Label) Check() error {
 		return errors.New("the production line is missing")
 	case len(l.Class) > MaxClass:
 		return fmt.Errorf("the class has %d bytes, and the limit is %d", len(l.Class), MaxClass)
+	case l.Challenge && (l.Correction || l.SecondLook):
+		return errors.New("the label of a challenge part is neither a correction nor a second look")
 	case l.Class != "" && !l.Defective:
 		return fmt.Errorf("a good part cannot have the class of defect %q", l.Class)
 	case l.Correction && l.SecondLook:
@@ -88,8 +96,8 @@ type Saved struct {
 	// ContradictedLabels has their places in the batch, counted from 1.
 	Contradicted       int   `json:"contradicted,omitempty"`
 	ContradictedLabels []int `json:"contradicted_labels,omitempty"`
-	// Unmatched counts the saved labels that fit no part so far. Each counts if its part's record comes later.
-	// UnmatchedLabels has the places in the batch of the first MaxUnmatched of them, counted from 1.
+	// Unmatched counts the saved labels that fit no part so far. Each counts if its part had been judged, and
+	// the record comes later. UnmatchedLabels has the places in the batch of the first MaxUnmatched of them, counted from 1.
 	Unmatched       int   `json:"unmatched,omitempty"`
 	UnmatchedLabels []int `json:"unmatched_labels,omitempty"`
 	// Refused is only for a Partial batch.
@@ -104,35 +112,4 @@ type Refusal struct {
 	// Label is its place in the batch, counted from 1.
 	Label int    `json:"label"`
 	Why   string `json:"why"`
-}
-
-// SaveLabels appends the labels to a log of labels, and syncs it.
-func SaveLabels(log *seglog.Log, labels []Label) error {
-	const perEntry = 256 // what one damaged entry can cost
-	var entries [][]byte
-	for ; len(labels) > 0; labels = labels[min(perEntry, len(labels)):] {
-		entry, err := json.Marshal(labels[:min(perEntry, len(labels))])
-		if err != nil {
-			return err
-		}
-		entries = append(entries, entry)
-	}
-	if err := log.Append(entries...); err != nil {
-		return err
-	}
-	return log.Sync()
-}
-
-// LoadLabels returns the next few thousand labels of a log, and the position after them.
-func LoadLabels(log *seglog.Log, from seglog.Position) ([]Label, seglog.Position, error) {
-	entries, next, err := log.Batch(from, 512<<10)
-	var labels []Label
-	for _, entry := range entries {
-		var some []Label
-		if err := json.Unmarshal(entry, &some); err != nil {
-			return nil, from, fmt.Errorf("read stored labels: %w", err)
-		}
-		labels = append(labels, some...)
-	}
-	return labels, next, err
 }

@@ -15,7 +15,7 @@ const (
 	PathShip = "/parts/v1/ship"
 	// PathFlush, on a node, takes a Flush and gives Flushed once the calling agent has all that the node had when it was called.
 	PathFlush = "/journal/v1/flush"
-	// PathHold, on a node, takes a Batch of labels and answers once they are on its disk.
+	// PathHold, on a node, takes Entries and answers once they are on its disk.
 	PathHold = "/journal/v1/hold"
 )
 
@@ -36,7 +36,7 @@ type Shipment struct {
 	Sent   time.Time     `json:"sent,omitzero"`
 	Uptime time.Duration `json:"uptime,omitempty"`
 	// Labels are those that the node holds for the agents, as far as LabelsTo in its log of them.
-	Labels   []Label         `json:"labels,omitempty"`
+	Labels   []Entry         `json:"labels,omitempty"`
 	LabelsTo seglog.Position `json:"labels_to,omitzero"`
 	// Complete says that with this the agent has all that the node had when it got Beacon and the plan of Epoch.
 	// Epoch is zero until the node has been allowed to judge, since the plan on its disk may be an old one.

@@ -126,6 +126,10 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	var in struct {
 		part.Label
 		Defective *bool `json:"defective"` // left out, it must not pass for a good part
+		// Senders have had fields of their own under these names, with values of any kind.
+		Inspector json.RawMessage `json:"inspector"`
+		Challenge any             `json:"challenge"`
+		By        any             `json:"by"`
 		// Other fields are ignored, but these would then change what the label means.
 		SecondLookInOneWord any `json:"secondLook"`
 		SecondLookAsAFlag   any `json:"second-look"`
@@ -136,7 +140,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 		return part.Label{}, plainly(err)
 	}
 	label := in.Label
-	label.Sending, label.Clocks = 0, [2]int64{}
+	label.Inspector, label.Challenge = nameIn(in.Inspector), saysYes(in.Challenge)
 	label.Defective = in.Defective == nil || *in.Defective
 	if err := label.Check(); err != nil {
 		return part.Label{}, err
@@ -162,6 +166,15 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 		}
 	}
 	return label, nil
+}
+
+// nameIn returns a JSON string or number as text, cut to part.MaxInspector, and any other value as none.
+func nameIn(raw json.RawMessage) string {
+	var name string
+	if json.Unmarshal(raw, &name) != nil && json.Unmarshal(raw, new(json.Number)) == nil {
+		name = string(raw)
+	}
+	return strings.ToValidUTF8(name[:min(len(name), part.MaxInspector)], "")
 }
 
 func shortName(line fleet.LineID) string {

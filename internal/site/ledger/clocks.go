@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"cmp"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -20,7 +18,6 @@ const (
 // readClock learns a node's clock from a shipment that arrived at the given time. It needs the turn.
 func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time) {
 	l.behind[node] = beyondSlack(arrived.Sub(s.Sent))
-	l.origins[node] = s.Sent.Add(-clock.Now())
 	now := l.Now()
 	l.history.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
 	start := arrived.Add(-s.Uptime).UTC()
@@ -33,25 +30,6 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	if start.Sub(l.history.Starts[s.Boot]).Abs() > clockSlack/2 {
 		set(l.history, l.history.Starts, s.Boot, start)
 	}
-}
-
-// nodeClocks returns part.Label's Clocks for a line. It needs the turn.
-func (l *Ledger) nodeClocks(line fleet.LineID) [2]int64 {
-	var earliest, latest, elsewhere int64
-	for node, origin := range l.origins {
-		shown := max(origin.Add(clock.Now()).UnixMilli(), 1)
-		if node.Line() == line {
-			earliest, latest = min(shown, cmp.Or(earliest, shown)), max(shown, latest)
-		}
-		elsewhere = max(elsewhere, shown)
-	}
-	return [2]int64{earliest, cmp.Or(latest, elsewhere)}
-}
-
-// clocksAgree reports whether the line's nodes have been heard, and showed about this agent's time. It needs the turn.
-func (l *Ledger) clocksAgree(line fleet.LineID) bool {
-	clocks, now := l.nodeClocks(line), l.Now().UnixMilli()
-	return clocks[0] > now-leastStep.Milliseconds() && clocks[1] < now+leastStep.Milliseconds()
 }
 
 func beyondSlack(d time.Duration) time.Duration {

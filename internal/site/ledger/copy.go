@@ -14,13 +14,16 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// pathCopy, between a plant's agents, takes a part.Batch that the caller has just been sent, and answers once it is on disk.
+// pathCopy, between a plant's agents, takes the part.Entries of a batch that the caller has just been sent, and answers once
+// they are on disk.
 const pathCopy = "/parts/v1/copy"
 
 const (
 	// copyHedge is how long one holder of the second copy may stay silent before another is asked as well.
 	copyHedge   = 300 * time.Millisecond
 	copyTimeout = 5 * time.Second
+	// maxCopy is the most entries in one call, which they must fit even with the longest ids.
+	maxCopy = 25_000
 )
 
 // holders returns who may keep a label's second copy: the other agents, and then the nodes in random order. A node that
@@ -36,7 +39,7 @@ func (l *Ledger) holders(p *plan.Plan) []string {
 }
 
 // copyLabels returns once a second disk holds the labels.
-func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Label) error {
+func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Entry) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
@@ -51,7 +54,7 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Lab
 				path = pathCopy
 			}
 			wg.Go(func() {
-				_, err := rpc.Call[part.Saved](ctx, l.Client, addr, path, part.Batch{Labels: labels})
+				_, err := rpc.Call[part.Saved](ctx, l.Client, addr, path, part.Entries{Labels: labels})
 				results <- err
 			})
 			asked++
@@ -70,6 +73,6 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Lab
 	return fmt.Errorf("neither another site agent nor a node took a second copy: %w", err)
 }
 
-func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Batch) (part.Saved, error) {
+func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Entries) (part.Saved, error) {
 	return part.Saved{Saved: len(batch.Labels)}, l.withTurn(ctx, func() error { return l.admitLabels(batch.Labels) })
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -26,9 +27,22 @@ func (p *plant) awaitPull(a, from *machine) {
 	})
 }
 
-func storedLabels(a *machine) []part.Label {
-	labels, _, err := part.LoadLabels(a.ledger.labels, seglog.Position{})
-	return must(labels, err)
+func storedEntries(a *machine) []part.Entry {
+	entries, _, err := part.LoadLabels(a.ledger.labels, seglog.Position{})
+	return must(entries, err)
+}
+
+// storedLabels leaves out the bindings.
+func storedLabels(a *machine) []part.Entry {
+	return slices.DeleteFunc(storedEntries(a), func(e part.Entry) bool { return e.Binds != nil })
+}
+
+// legacy returns labels as release 3 stored and sent them.
+func legacy(labels []part.Label) (entries []part.Entry) {
+	for _, l := range labels {
+		entries = append(entries, part.Entry{Label: l})
+	}
+	return entries
 }
 
 // A label is acknowledged ahead of its record, and then its id is judged twice. A new disk has another view of the id.
@@ -68,13 +82,13 @@ func TestAnAgentStoresEveryCopyWhateverItKnowsOfThePart(t *testing.T) {
 				p.start(b)
 				p.settle(b)
 				if c.second != nil { // the first label comes by itself
-					must(b.ledger.serveCopy(t.Context(), a.name, part.Batch{Labels: want[:1]}))
+					must(b.ledger.serveCopy(t.Context(), a.name, part.Entries{Labels: want[:1]}))
 				}
 				a.deaf.Store(false)
 				p.awaitPull(b, a)
 				p.awaitPull(a, b)
 				for _, m := range p.agents {
-					if got := storedLabels(m); !slices.Equal(got, want) {
+					if got := storedLabels(m); !reflect.DeepEqual(got, want) {
 						t.Fatalf("after the loss of %q, %s has %+v, want %+v", lose, m.name, got, want)
 					}
 				}

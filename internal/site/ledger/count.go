@@ -23,6 +23,8 @@ type lineState struct {
 	// Step is the last step of the agent's clock, as one of the line's nodes showed it at SteppedAt.
 	Step      time.Duration `json:"step,omitempty"`
 	SteppedAt time.Duration `json:"stepped_at,omitempty"`
+	// Pending has the ids with a label that may be ready for its binding, each with the periods that join has named.
+	Pending map[string][]int64 `json:"pending,omitempty"`
 	// Wanted has the parts that the gate would like inspected, oldest first.
 	Wanted map[gate.Want][]wanted `json:"wanted,omitempty"`
 }
@@ -78,7 +80,10 @@ func (s *state) line(id fleet.LineID) *lineState {
 // joiner returns the rules that join the line's verdicts and labels in the index, and count the result.
 func (l *Ledger) joiner(line fleet.LineID) *join.Line {
 	state := l.state.line(line)
-	joiner := &join.Line{ID: line, Store: l.index, Reuses: state.reuses(), Laps: &state.Laps, Changed: l.count, Waiting: l.countUnmatched}
+	joiner := &join.Line{
+		ID: line, Store: l.index, Reuses: state.reuses(), Laps: &state.Laps, Timeline: l.timeline,
+		Changed: l.count, Waiting: l.countUnmatched, Pending: state.notePending,
+	}
 	if l.state.Age-state.SteppedAt <= join.Rest {
 		joiner.Stepped = state.Step
 	}
@@ -90,10 +95,10 @@ func (l *Ledger) count(c join.Change) {
 		l.Labelled(c.Line, finding)
 	}
 	before, after := c.Before.Observation(c.Line), c.After.Observation(c.Line)
+	l.state.line(c.Line).requeue(c, c.Before.Want(before.Want()), c.After.Want(after.Want()))
 	if before == after && c.Before.Trial == c.After.Trial {
 		return
 	}
-	l.state.line(c.Line).requeue(c, before.Want(), after.Want())
 	if before.Line != "" && c.Before.Trial != c.After.Trial {
 		l.evidence.update(trial(c.Before.Trial), before, gate.Observation{})
 		before = gate.Observation{}
@@ -116,6 +121,7 @@ func (l *Ledger) countUnmatched(received time.Time, n int) {
 func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
 	l.state.Stored.Add(h, records)
 	line, joiner := l.state.line(h.Node.Line()), l.joiner(h.Node.Line())
+	joiner.Block = h
 	behind := l.clockError(h.Node, h.Boot, coverage.PointOf(h)).Behind
 	l.noteRefill(h.Sealed.Add(behind))
 	if !l.state.InServices.Has(h) {
@@ -138,37 +144,4 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
 
 func (l *Ledger) lineOf(label part.Label) fleet.LineID {
 	return fleet.LineID(string(l.Self.Plant()) + "/" + label.Line)
-}
-
-// logged is the value under a label's key. Without it the agents would pass a label to and fro for ever.
-var logged = []byte{1}
-
-// countLabels takes labels that are in the log.
-func (l *Ledger) countLabels(labels []part.Label) error {
-	l.counting.Lock()
-	defer l.counting.Unlock()
-	labels, err := l.unknown(labels)
-	for i := 0; err == nil && i < len(labels); i++ {
-		l.noteRefill(time.UnixMilli(labels[i].Received))
-		l.index.Put(join.Key(labels[i]), logged)
-		err = l.joiner(l.lineOf(labels[i])).Label(labels[i])
-	}
-	return err
-}
-
-// unknown returns one of each label that the index has not seen.
-func (l *Ledger) unknown(labels []part.Label) (news []part.Label, _ error) {
-	inBatch := map[string]bool{}
-	for _, label := range labels {
-		key := join.Key(label)
-		seen, err := l.index.Get(key)
-		if err != nil {
-			return nil, err
-		}
-		if seen == nil && !inBatch[key] {
-			news = append(news, label)
-			inBatch[key] = true
-		}
-	}
-	return news, nil
 }

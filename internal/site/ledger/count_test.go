@@ -82,7 +82,7 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 					var saved part.Saved
 					p.await("labels to be saved", func() bool {
 						var err error
-						saved, err = a.ledger.takeLabels(t.Context(), p.plan, part.Batch{Labels: labels})
+						saved, err = a.ledger.takeLabels(t.Context(), p.plan, legacy(labels))
 						return err == nil
 					})
 					if saved.Contradicted != contradicted {
@@ -98,7 +98,7 @@ func TestClocksDoNotMatterToAnIDUsedOnce(t *testing.T) {
 			for i := range copies {
 				copies[i].Received = time.Now().Add(off).UnixMilli()
 			}
-			must(p.agents[0].ledger.serveCopy(t.Context(), p.agents[1].name, part.Batch{Labels: copies}))
+			must(p.agents[0].ledger.serveCopy(t.Context(), p.agents[1].name, part.Entries{Labels: legacy(copies)}))
 			p.await("the copies to count", func() bool { return total(p.agents[0]).Labelled == 70 })
 			send(100, off, false, 0)
 			for _, clockOff := range []time.Duration{0, off, -off} {

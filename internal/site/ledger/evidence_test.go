@@ -156,7 +156,7 @@ func recounted(a *machine) bool {
 func TestAnAgentSaysThatItHasCountedAgainOnlyOnceItIsRefilled(t *testing.T) {
 	t.Parallel()
 	p, a := countedAgain(t)
-	shipLabel := func(l *Ledger) { p.check(l.take("p01/l01/n1", part.Shipment{Labels: truth(0, 1)})) }
+	shipLabel := func(l *Ledger) { p.check(l.take("p01/l01/n1", part.Shipment{Labels: legacy(truth(0, 1))})) }
 	if p.shipBlock(a, 1, -time.Hour); !recounted(a) {
 		t.Error("it takes new records for a refill")
 	}
@@ -201,7 +201,7 @@ func TestHQHearsOfABacklogThatCameWhileThePlantWasCutOff(t *testing.T) {
 	}
 	old := truth(0, 1)
 	old[0].Received = a.now().Add(-day).UnixMilli()
-	shipLabel := func(l *Ledger) { p.check(l.take("p01/l01/n1", part.Shipment{Labels: old})) }
+	shipLabel := func(l *Ledger) { p.check(l.take("p01/l01/n1", part.Shipment{Labels: legacy(old)})) }
 	if afterACut(func() { p.inTurn(a, shipLabel) }) == records {
 		t.Error("it passes a label that only a node had off as a new one")
 	}

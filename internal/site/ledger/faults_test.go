@@ -292,10 +292,10 @@ func (o *ordeal) checkLabels() {
 		o.check(a.ledger.withTurn(o.Context(), func() error {
 			line := a.ledger.joiner("p01/l01")
 			for _, s := range o.shots {
-				if must(line.Place(labelOf(s, s.reject))).Contradicted {
+				if must(line.Place(part.Entry{Label: labelOf(s, s.reject)})).Contradicted {
 					o.Errorf("%s has the wrong label on %+v", a.name, s)
 				}
-				if s.labelled && s.losses < 2 && !must(line.Place(labelOf(s, !s.reject))).Contradicted {
+				if s.labelled && s.losses < 2 && !must(line.Place(part.Entry{Label: labelOf(s, !s.reject)})).Contradicted {
 					o.Errorf("%s has lost the label of %+v", a.name, s)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -13,7 +14,6 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/rpc"
-	"kestrel/internal/site/ledger/join"
 )
 
 // ServeLabelsOf answers a GET of part.PathLabels.
@@ -45,35 +45,23 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 		quoted, _ := json.Marshal(id) // a string always encodes
 		stored = append(stored, quoted[1:len(quoted)-1])
 	}
+	byID := map[string][]part.Entry{}
 	for entry, err := range l.labels.Read(seglog.Position{}) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return found, err
 		}
-		var labels []part.Label
-		if !slices.ContainsFunc(stored, func(id []byte) bool { return bytes.Contains(entry.Data, id) }) || json.Unmarshal(entry.Data, &labels) != nil {
+		var entries []part.Entry
+		if !slices.ContainsFunc(stored, func(id []byte) bool { return bytes.Contains(entry.Data, id) }) || json.Unmarshal(entry.Data, &entries) != nil {
 			continue
 		}
-		for _, label := range labels {
-			if slices.Contains(ids, part.NormalID(label.Part)) {
-				found.Labels = withListed(found.Labels, label)
+		for _, e := range entries {
+			if id := part.NormalID(e.Part); slices.Contains(ids, id) {
+				// A label can have several entries, so more are kept than are listed.
+				byID[id] = append(byID[id][max(0, len(byID[id])+1-4*part.MaxOthers):], e)
 			}
 		}
 	}
-	for i := range found.Labels {
-		found.Labels[i].Sending, found.Labels[i].Clocks = 0, [2]int64{}
-	}
-	found.Labels = part.InOrder(found.Labels)
+	found.Labels = part.Listed(slices.Concat(slices.Collect(maps.Values(byID))...))
+	found.Labels = found.Labels[max(0, len(found.Labels)-part.MaxOthers):]
 	return found, nil
-}
-
-// withListed lists a label once, although both agents may have taken it, and the log may have it twice after damage.
-func withListed(listed []part.Label, label part.Label) []part.Label {
-	repeats := func(other part.Label) bool { return join.Repeats(other, label) }
-	if i := slices.IndexFunc(listed, repeats); i >= 0 {
-		// A correction can repeat both its copy from release 2, which lacks the Sending, and a late copy, which has it.
-		first := &listed[i]
-		first.Received, first.Sending = min(first.Received, label.Received), cmp.Or(first.Sending, label.Sending)
-		return append(listed[:i+1], slices.DeleteFunc(listed[i+1:], repeats)...)
-	}
-	return append(listed[max(0, len(listed)+1-part.MaxOthers):], label)
 }

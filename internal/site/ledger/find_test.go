@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -103,23 +104,6 @@ func TestAnAgentThatHasNeverCopiedDoesNotSayThatAPartHasNoLabel(t *testing.T) {
 	}
 }
 
-// Release 2 copies a correction without its key's number, and the original is logged again once a late copy has come.
-func TestALateCopyOfACorrectionIsNotListedAsTheLatest(t *testing.T) {
-	keyless := part.Label{Part: "A", Line: "l01", Correction: true, Received: 1}
-	original, late, next := keyless, keyless, keyless
-	original.Sending, late.Sending, late.Received = 7, 7, 3
-	next.Defective, next.Received = true, 2
-	for _, log := range [][]part.Label{{keyless, next, late, original}, {keyless, next, original, late}, {original, next, keyless, late}} {
-		var listed []part.Label
-		for _, label := range log {
-			listed = withListed(listed, label)
-		}
-		if len(listed) != 2 || listed[0].Received != 1 || listed[1].Received != 2 {
-			t.Errorf("%v is listed as %v", log, listed)
-		}
-	}
-}
-
 // Only the repeat has its part's time.
 func TestALabelThatIsRepeatedAfterItsRecordHasComeIsListedOnce(t *testing.T) {
 	t.Parallel()
@@ -141,27 +125,38 @@ func TestALabelThatIsRepeatedAfterItsRecordHasComeIsListedOnce(t *testing.T) {
 }
 
 // The first agent lacks the part's record, as when it has just been cut off. The lab then goes on to the second.
-func TestALabelThatBothAgentsTookIsListedOnceAlthoughOneLackedItsPart(t *testing.T) {
+func TestALabelThatBothAgentsTookIsListedOnceAlthoughItsNodesClockIsFast(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.exchange()
+	n.ahead.Store(int64(time.Hour))
+	a.serves.Store(nil)
+	a.mute.Store(true)
+	p.judge(0, 1, at(n.now()))
+	p.settle(b)
+	p.labelledAgo(a, 0, truth(0, 1))
+	p.label(b, truth(0, 1))
+	a.stop()
+	a.mute.Store(false)
+	p.start(a)
+	p.exchange()
+	if got := p.findAt(id(0), a, b).Labels; len(storedLabels(a)) != 2 || len(got) != 1 || got[0].Judged.IsZero() {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestALabelSaysWhoGaveIt(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a := p.agents[0]
+	p.judge(0, 3)
 	p.settle(a)
-	for n, c := range []struct {
-		judged, received time.Duration
-		want             int
-	}{
-		{-time.Second, 5 * time.Second, 1},
-		{-time.Hour, -5 * time.Second, 1},
-		{time.Minute, 2 * time.Minute, 2}, // a later part's
-		{-day, -day + time.Minute, 2},     // an earlier part's
-	} {
-		undated := part.Label{Part: id(n), Line: "l01", Defective: true, Received: shift.UnixMilli()}
-		dated := undated
-		dated.Judged, dated.Received = shift.Add(c.judged), shift.Add(c.received).UnixMilli()
-		p.inTurn(a, func(l *Ledger) { p.check(l.addLabels([]part.Label{undated, dated})) })
-		found, _ := p.labelsOf(a, url.Values{"part": {id(n)}})
-		if len(found.Labels) != c.want || !slices.ContainsFunc(found.Labels, func(l part.Label) bool { return !l.Judged.IsZero() }) {
-			t.Errorf("case %d: got %+v", n, found.Labels)
+	for n, c := range []struct{ sent, want string }{{`"Ann Müller"`, "Ann Müller"}, {"4711", "4711"}, {`{"badge": 7}`, ""}} {
+		body := fmt.Sprintf(`{"labels": [{"part": %q, "line": "l01", "defective": true, "by": ["hq"], "inspector": %s}]}`, id(n), c.sent)
+		p.check(p.post(a, part.PathLabels, plan.Labels, []byte(body)).Body.Close())
+		if got := p.find(a, id(n)).Labels; len(got) != 1 || got[0].By != string(plan.Labels) || got[0].Inspector != c.want {
+			t.Errorf("%s gives %+v", c.sent, got)
 		}
 	}
 }

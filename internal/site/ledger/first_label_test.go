@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 )
 
 func allGood(to int) []part.Label {
@@ -26,22 +28,73 @@ func (p *plant) exchange() {
 	}
 }
 
+// labelledAgo has the agent store the labels as if they had come so long ago.
+func (p *plant) labelledAgo(a *machine, ago time.Duration, labels []part.Label) {
+	p.inTurn(a, func(l *Ledger) {
+		entries, _, err := l.place(legacy(labels), nil, clock.Now()-ago)
+		p.check(errors.Join(err, l.addLabels(entries)))
+	})
+}
+
 func TestAMistypedLabelGoesToNoPartThatIsMadeHoursLater(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a, n := p.agents[0], p.nodes[0]
 	p.settle(a)
-	p.label(a, allDefective(0, 20, time.Time{}))
-	a.ahead.Store(int64(3 * time.Hour))
-	n.ahead.Store(int64(3 * time.Hour))
+	p.labelledAgo(a, 3*time.Hour, allDefective(0, 20, time.Time{}))
 	p.judge(0, 10, at(n.now()))
 	p.settle(a)
 	// Half of the true labels come after their records, and half before.
-	if saved := p.label(a, truth(0, 20)); saved.Contradicted != 0 {
+	n.mute.Store(true)
+	p.judge(10, 20, at(n.now()))
+	if saved := p.label(a, truth(0, 20)); saved.Contradicted != 0 || saved.Unmatched != 10 {
 		t.Errorf("got %+v", saved)
 	}
-	p.judge(10, 20, at(n.now()))
+	n.mute.Store(false)
 	p.expect(20, 20, 2, a)
+}
+
+// The agent has heard no node since its start, and the node's clock is so slow that it dates the parts before the labels.
+func TestAMistypedLabelWithoutTheNodesClocksGoesToNoLaterPart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	n.stop()
+	a.stop()
+	p.start(a)
+	p.labelledAgo(a, time.Minute, allDefective(0, 10, time.Time{}))
+	p.labelledAgo(a, -time.Hour, truth(10, 20)) // these come after their parts
+	n.ahead.Store(int64(-day))
+	p.start(n)
+	p.judge(0, 20, at(n.now()))
+	p.expect(20, 10, 1, a)
+}
+
+func TestALabelFindsAPartThatItsNodeJudgedBeforeARestart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	a.stop()
+	p.judge(0, 10, at(n.now()))
+	n.stop()
+	n.mute.Store(true)
+	p.start(n, a)
+	p.label(a, truth(0, 10))
+	n.mute.Store(false)
+	p.expect(10, 10, 1, a)
+}
+
+func TestTheOtherAgentBindsTheLabelsOfOneThatIsLost(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+	p.exchange()
+	n.mute.Store(true)
+	p.judge(0, 10, at(n.now()))
+	p.label(a, truth(0, 10))
+	p.wipe(a)
+	n.mute.Store(false)
+	p.expect(10, 10, 1, b)
 }
 
 // Release 2 stored no reading of the nodes' clocks with a label.
@@ -51,11 +104,13 @@ func TestALabelFromASlowAgentOfRelease2FindsItsPartAndStands(t *testing.T) {
 	a := p.agents[0]
 	p.settle(a)
 	stored := changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.Received = time.Now().Add(-day).UnixMilli() })
-	p.inTurn(a, func(l *Ledger) { p.check(l.addLabels(stored)) })
-	if saved := p.label(a, allGood(10)); saved.Contradicted != 10 {
+	p.inTurn(a, func(l *Ledger) { p.check(l.addLabels(legacy(stored))) })
+	p.label(a, allGood(10))
+	p.judge(0, 10, at(time.Now()))
+	p.settle(a)
+	if saved := p.label(a, allDefective(0, 10, time.Time{})); saved.Contradicted != 0 {
 		t.Errorf("got %+v", saved)
 	}
-	p.judge(0, 10, at(time.Now()))
 	p.expect(10, 10, 10, a)
 	a.stop()
 	p.check(os.RemoveAll(filepath.Join(a.dir, indexName)))
@@ -104,20 +159,65 @@ func TestALabelWithItsExactTimeGoesToNoOtherLap(t *testing.T) {
 	}
 }
 
-func TestAgentsThatWereApartAgreeOnTheFirstLabel(t *testing.T) {
-	t.Parallel()
-	p := newPlant(t, 2, 1)
+// whileApart has the agents take labels while they hear neither each other nor their node, which keeps the second copies.
+func (p *plant) whileApart(send func(a, b *machine)) {
 	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
-	p.judge(0, 10)
-	p.exchange()
 	apart := func(apart bool) { a.deaf.Store(apart); b.deaf.Store(apart); n.mute.Store(apart) }
 	apart(true)
-	p.label(a, allDefective(0, 10, time.Time{}))
-	b.ahead.Store(int64(time.Second))
-	p.label(b, allGood(10))
+	send(a, b)
 	apart(false)
 	p.exchange()
-	p.expect(10, 10, 10, a, b)
+}
+
+// expectDispute checks that the first ten parts count as unlabelled, and that both agents ask for second looks at them.
+func (p *plant) expectDispute() {
+	p.Helper()
+	p.label(p.agents[0], truth(10, 20)) // so that the counts move
+	p.expect(20, 10, 1, p.agents...)
+	for _, a := range p.agents {
+		queue := must(a.ledger.Queue(p.Context(), part.QueueQuery{Limit: 100})).Parts
+		for n := range 10 {
+			if !slices.ContainsFunc(queue, func(q part.Queued) bool { return q.Part == id(n) && q.SecondLook }) {
+				p.Fatalf("%s asks for no second look at part %d: %+v", a.name, n, queue)
+			}
+		}
+	}
+}
+
+func TestOppositeLabelsAtAgentsThatAreApartAskForASecondLook(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{time.Second, -time.Hour} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 2, 1)
+			p.judge(0, 20)
+			p.exchange()
+			p.whileApart(func(a, b *machine) {
+				p.label(a, allDefective(0, 10, time.Time{}))
+				b.ahead.Store(int64(ahead))
+				p.label(b, allGood(10))
+			})
+			p.label(p.agents[1], allGood(10)) // a repeat decides nothing
+			p.expectDispute()
+			p.label(p.agents[1], changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.SecondLook = true }))
+			p.expect(20, 20, 11, p.agents...)
+		})
+	}
+}
+
+func TestOppositeCorrectionsAtAgentsThatAreApartAskForASecondLook(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	p.judge(0, 20)
+	p.exchange()
+	p.whileApart(func(a, b *machine) {
+		p.correct(a, "monday", allGood(10))
+		b.ahead.Store(int64(-time.Hour))
+		p.correct(b, "tuesday", allDefective(0, 10, time.Time{}))
+	})
+	p.expectDispute()
+	p.correct(p.agents[1], "wednesday", allDefective(0, 10, time.Time{}))
+	p.expect(20, 20, 11, p.agents...)
 }
 
 func TestAnAgentThatStartsAloneFetchesTheNodesCopiesBeforeItTakesLabels(t *testing.T) {
@@ -182,21 +282,18 @@ func TestTheLastCorrectionOfABatchWithAKeyStands(t *testing.T) {
 	p.expect(10, 10, 0, a, b)
 }
 
+// The last correction repeats what its agent has, and must not be taken for no news.
 func TestACorrectionCountsAtAnAgentThatHasMissedTheOneBefore(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 2, 1)
-	a, b, n := p.agents[0], p.agents[1], p.nodes[0]
-	p.judge(0, 10)
+	p.judge(0, 20)
 	p.exchange()
-	p.correct(a, "", allDefective(0, 10, time.Time{}))
-	apart := func(apart bool) { a.deaf.Store(apart); b.deaf.Store(apart); n.mute.Store(apart) }
-	apart(true)
-	p.correct(b, "", allGood(10))
-	a.ahead.Store(int64(time.Second))
-	p.correct(a, "", allDefective(0, 10, time.Time{}))
-	apart(false)
-	p.exchange()
-	p.expect(10, 10, 10, a, b)
+	p.correct(p.agents[0], "", allDefective(0, 10, time.Time{}))
+	p.whileApart(func(a, b *machine) {
+		p.correct(b, "", allGood(10))
+		p.correct(a, "", allDefective(0, 10, time.Time{}))
+	})
+	p.expectDispute()
 }
 
 func TestAContradictedLabelLeavesNoLabelThatNobodyGave(t *testing.T) {
@@ -213,19 +310,18 @@ func TestAContradictedLabelLeavesNoLabelThatNobodyGave(t *testing.T) {
 	}
 }
 
-// An idle node ships nothing, so the agent's last reading of its clock is from before the plant's clocks were set back.
-func TestAnOldReadingOfANodesClockDatesNoLabel(t *testing.T) {
+func TestAStepOfTheClocksKeepsNoLabelFromItsPart(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a, n := p.agents[0], p.nodes[0]
 	p.settle(a)
-	a.ahead.Store(int64(-3 * time.Hour))
-	n.ahead.Store(int64(-3 * time.Hour))
-	p.label(a, allDefective(0, 10, time.Time{}))
-	a.ahead.Store(0)
-	n.ahead.Store(0)
+	n.mute.Store(true)
+	n.ahead.Store(int64(3 * time.Hour))
 	p.judge(0, 10, at(n.now()))
-	p.expect(10, 0, 0, a)
+	a.ahead.Store(int64(-3 * time.Hour))
+	p.label(a, allDefective(0, 10, time.Time{}))
+	n.mute.Store(false)
+	p.expect(10, 10, 10, a)
 }
 
 func TestALateCopyOfACorrectionUndoesNoneOfManyLaterOnes(t *testing.T) {

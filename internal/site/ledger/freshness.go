@@ -25,6 +25,8 @@ type freshness struct {
 	starting map[string]bool
 	// silent has the agents from which the last pull failed.
 	silent map[string]bool
+	// backlogs has the agents that have a history of their own, and more pages of it to give.
+	backlogs map[string]bool
 	// backlogAt is when records or labels last came that the plant's totals at HQ may have had before.
 	backlogAt time.Time
 }
@@ -49,7 +51,7 @@ func (f *freshness) isRefilling(now time.Time) bool {
 func newFreshness() *freshness {
 	return &freshness{
 		current: map[fleet.NodeID]health.Beacon{}, behind: map[string]bool{replaying: true},
-		uncopied: map[string]bool{}, starting: map[string]bool{}, silent: map[string]bool{},
+		uncopied: map[string]bool{}, starting: map[string]bool{}, silent: map[string]bool{}, backlogs: map[string]bool{},
 	}
 }
 
@@ -69,7 +71,24 @@ func (f *freshness) unanswered(peer string) {
 	defer f.mu.Unlock()
 	delete(f.behind, peer)
 	delete(f.starting, peer)
+	delete(f.backlogs, peer)
 	f.silent[peer] = true
+}
+
+func (f *freshness) setBacklog(peer string, backlog bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if backlog {
+		f.backlogs[peer] = true
+	} else {
+		delete(f.backlogs, peer)
+	}
+}
+
+func (f *freshness) hasBacklog() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.backlogs) > 0
 }
 
 func (f *freshness) isStarting(peer string) bool {

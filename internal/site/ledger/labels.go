@@ -5,10 +5,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"kestrel/internal/plan"
@@ -27,7 +27,8 @@ func (l *Ledger) serveLabels(w http.ResponseWriter, r *http.Request) {
 }
 
 func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved, error) {
-	if _, err := l.Authorize(r, plan.Labels, plan.PlantOperator); err != nil {
+	who, err := l.Authorize(r, plan.Labels, plan.PlantOperator)
+	if err != nil {
 		return part.Saved{}, err
 	}
 	p, err := l.currentPlan()
@@ -44,12 +45,13 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	if err != nil || len(labels) == 0 {
 		return part.Saved{}, err
 	}
-	now := l.Now().UnixMilli()
-	for i := range labels {
-		labels[i].Received = now
+	entries, now := make([]part.Entry, len(labels)), l.Now().UnixMilli()
+	for i, label := range labels {
+		label.By, label.Received = who, now
+		entries[i].Label = label
 	}
-	markSending(labels, cmp.Or(batch.Key, r.Header.Get("Idempotency-Key")))
-	saved, err := l.takeLabels(r.Context(), p, batch)
+	markSending(entries, cmp.Or(batch.Key, r.Header.Get("Idempotency-Key")))
+	saved, err := l.takeLabels(r.Context(), p, entries)
 	if err != nil {
 		return saved, fmt.Errorf("send the batch again: %w", err)
 	}
@@ -61,7 +63,7 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 }
 
 // markSending gives each correction a number that only its copies share, if the batch has a key.
-func markSending(labels []part.Label, key string) {
+func markSending(labels []part.Entry, key string) {
 	if key == "" {
 		return
 	}
@@ -79,7 +81,7 @@ func markSending(labels []part.Label, key string) {
 const firstCopyPatience = 3 * time.Second
 
 // awaitEarlierLabels fetches what the plant has acknowledged while this agent was away, from the other agent or else from
-// the nodes. Without those, only clocks could say which label came first.
+// the nodes. Without those, an opposite label would dispute an earlier one, and not give way to it.
 func (l *Ledger) awaitEarlierLabels(ctx context.Context) error {
 	if !l.freshness.isCopying() {
 		return nil
@@ -100,57 +102,34 @@ func (l *Ledger) awaitEarlierLabels(ctx context.Context) error {
 }
 
 // takeLabels returns once two disks have all of the labels that it does not refuse.
-func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, batch part.Batch) (saved part.Saved, err error) {
-	labels := batch.Labels
+func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Entry) (saved part.Saved, err error) {
+	arrived := clock.Now()
 	if err := l.awaitEarlierLabels(ctx); err != nil {
 		return saved, err
 	}
-	silent, err := l.catchUp(ctx, p, batch)
+	silent, err := l.catchUp(ctx, p, labels)
 	if err != nil {
 		return saved, err
 	}
 	err = l.withTurn(ctx, func() (err error) {
-		labels, saved, err = l.place(labels, silent)
+		if err := l.bindPending(); err != nil { // so that the new labels meet all earlier ones
+			return err
+		}
+		labels, saved, err = l.place(labels, silent, arrived)
 		if err != nil {
 			return err
 		}
 		return l.admitLabels(labels)
 	})
-	if err == nil && len(labels) > 0 {
-		err = l.copyLabels(ctx, p, labels)
+	if err != nil {
+		return saved, err
 	}
-	return saved, err
-}
-
-// admitLabels is addLabels for labels that have not been acknowledged yet, and so can still be refused.
-func (l *Ledger) admitLabels(labels []part.Label) error {
-	if l.tooFullForLabels() {
-		return errors.New("this site agent has no room for more labels")
+	for some := range slices.Chunk(labels, maxCopy) {
+		if err := l.copyLabels(ctx, p, some); err != nil {
+			return saved, err
+		}
 	}
-	return l.addLabels(labels)
-}
-
-// addLabels syncs the labels that the log lacks, and then counts them. So a label in the index is always on disk.
-// It keeps even one that it cannot count: the agent that acknowledged it may have had another view of its id.
-func (l *Ledger) addLabels(labels []part.Label) error {
-	if len(labels) == 0 {
-		return nil
-	}
-	news, err := l.unknown(labels)
-	if err = errors.Join(err, l.checkFolder()); err != nil || len(news) == 0 {
-		return err
-	}
-	if err := l.makeRoom(); err != nil {
-		return err
-	}
-	if err := part.SaveLabels(l.labels, news); err != nil {
-		return err
-	}
-	if err := l.countLabels(news); err != nil {
-		return err
-	}
-	l.state.Labels = l.labels.End()
-	return nil
+	return saved, nil
 }
 
 // checkFolder fails if a disk has been mounted over the ledger's folder. The open files would take labels that no later

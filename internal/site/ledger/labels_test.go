@@ -65,7 +65,7 @@ func TestCorrectionsClassesAndSecondLooksAreKept(t *testing.T) {
 		p.start(b)
 		p.awaitPull(b, a)
 		p.inTurn(b, func(l *Ledger) {
-			if o := must(l.joiner("p01/l01").Place(truth(0, 1)[0])).Part.Observation("p01/l01"); o.Class != "crack" || o.Label == o.SecondLook || o.SecondLook == 0 {
+			if o := must(l.joiner("p01/l01").Place(legacy(truth(0, 1))[0])).Part.Observation("p01/l01"); o.Class != "crack" || o.Label == o.SecondLook || o.SecondLook == 0 {
 				t.Errorf("without %q the agent has %+v", lose, o)
 			}
 		})

@@ -31,6 +31,7 @@ import (
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger/index"
+	"kestrel/internal/site/ledger/join"
 )
 
 const (
@@ -105,8 +106,13 @@ type Ledger struct {
 	// live has each node's running boot, and behind how far its clock is behind the agent's.
 	live   map[fleet.NodeID]uint64
 	behind map[fleet.NodeID]time.Duration
-	// origins has what each node's clock showed when clock.Now was zero, which no step of the agent's clock changes.
-	origins map[fleet.NodeID]time.Time
+	// timeline dates the runs of other machines, and heard has each node's latest. silent has the nodes that did not give
+	// their records when a label needed them, and have not done so since.
+	timeline join.Timeline
+	heard    map[fleet.NodeID]uint64
+	silent   map[fleet.NodeID]bool
+	// numbered is the last number that this run has given to an entry.
+	numbered uint64
 	// lostRecords and lostLabels say that the index vouches for some that their log has lost.
 	lostRecords, lostLabels bool
 	// heldLosses counts the times that a hold was found to have lost blocks.
@@ -130,7 +136,8 @@ func Open(o Options) (*Ledger, error) {
 		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
-		origins: map[fleet.NodeID]time.Time{}, witness: witness{noted: map[uint64]bool{}},
+		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}},
+		heard:    map[fleet.NodeID]uint64{}, silent: map[fleet.NodeID]bool{}, witness: witness{noted: map[uint64]bool{}},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
@@ -323,9 +330,11 @@ func (l *Ledger) maintain(ctx context.Context) error {
 		if err := l.load(ctx); err != nil {
 			return err
 		}
-		l.run, l.learned, l.loadedAt = rand.Uint64()|1, nil, clock.Now()
+		l.run, l.numbered, l.learned, l.loadedAt = rand.Uint64()|1, 0, nil, clock.Now()
+		l.noteRun(l.run, 0, l.loadedAt)
+		err := errors.Join(l.adoptLabels(), l.bindPending())
 		l.freshness.setBehind(replaying, false)
-		if err := l.adoptLabels(); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -334,7 +343,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	l.learn(p)
 	l.heedWitness(p)
 	l.noteHoles()
-	err := l.expire(limits)
+	err := errors.Join(l.bindPending(), l.expire(limits))
 	l.updateStatus(p, limits)
 	l.publishServices(p)
 	if l.saveSoon || clock.Now()-l.savedAt > saveEvery {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -16,16 +15,13 @@ import (
 const catchUpTimeout = time.Second
 
 // catchUp fetches the latest records of the lines on which a label might be for a part that is still on its node.
-// It returns those of them that have a node which did not answer. A label that is simply ahead of its record can wait for
-// it, and is spared the round trip unless its sender has asked for an account of each label, or the line's clocks
-// must be read again to date it.
-func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (silent map[fleet.LineID]bool, err error) {
-	silent = map[fleet.LineID]bool{}
-	err = l.withTurn(ctx, func() error {
-		agree := map[fleet.LineID]bool{}
-		for _, label := range batch.Labels {
-			line := l.lineOf(label)
-			if silent[line] {
+// It returns the nodes of those lines that did not answer.
+func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Entry) (silent []fleet.NodeID, _ error) {
+	needed := map[fleet.LineID]bool{}
+	err := l.withTurn(ctx, func() error {
+		for _, label := range labels {
+			line := l.lineOf(label.Label)
+			if needed[line] {
 				continue
 			}
 			joiner := l.joiner(line)
@@ -34,24 +30,22 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, batch part.Batch) (s
 			if err != nil {
 				return err
 			}
-			if _, known := agree[line]; !known {
-				agree[line] = l.clocksAgree(line)
-			}
-			ahead := !placed.Part.Exists() && (batch.Partial || !agree[line])
-			if ahead || placed.Doubt == join.NoSuchTime || mayBeForALaterPart(label, placed) || l.state.line(line).reuses() {
-				silent[line] = true
+			if !placed.Exact && (!placed.Part.Exists() || mayBeForALaterPart(label.Label, placed) || joiner.Reuses) {
+				needed[line] = true
 			}
 		}
 		return nil
 	})
-	if err != nil || len(silent) == 0 {
-		return silent, err
+	if err != nil || len(needed) == 0 {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	flushed := l.flush(ctx, part.Flush{Awaited: true}, func(node fleet.NodeID) bool { return silent[node.Line()] })
-	for line := range silent {
-		silent[line] = slices.ContainsFunc(p.Line(line).Nodes, func(n fleet.Node) bool { return !flushed[n.ID] && !n.Maintenance })
+	flushed := l.flush(ctx, part.Flush{Awaited: true}, func(node fleet.NodeID) bool { return needed[node.Line()] })
+	for id, node := range roster(p) {
+		if needed[id.Line()] && !flushed[id] && !node.Maintenance {
+			silent = append(silent, id)
+		}
 	}
 	return silent, nil
 }
@@ -76,36 +70,39 @@ func (d draft) Get(key string) ([]byte, error) {
 
 func (d draft) Put(key string, value []byte) { d.changed[key] = value }
 
-// place returns the labels to store, and the answer to their sender. It needs the turn.
-func (l *Ledger) place(labels []part.Label, silent map[fleet.LineID]bool) (kept []part.Label, saved part.Saved, _ error) {
-	store, clocks, behind := draft{l.index, map[string][]byte{}}, map[fleet.LineID][2]int64{}, l.freshness.isBehind()
+func (d draft) Keep(key string, value []byte) { d.changed[key] = value }
+
+// place returns the entries that two disks must have, and the answer to the labels' sender. They arrived at the given
+// reading of clock.Now. It needs the turn.
+func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.Duration) (kept []part.Entry, saved part.Saved, _ error) {
+	silentLines := map[fleet.LineID]bool{}
+	for _, node := range silent {
+		l.silent[node], silentLines[node.Line()] = true, true
+	}
+	store, moments, behind := draft{l.index, map[string][]byte{}}, map[fleet.LineID]part.Moment{}, l.freshness.isBehind()
 	for i, label := range labels {
-		line := l.joiner(l.lineOf(label))
-		line.Store, line.Changed, line.Waiting = store, func(join.Change) {}, func(time.Time, int) {}
-		line.Behind = behind || silent[line.ID]
-		if _, known := clocks[line.ID]; !known {
-			clocks[line.ID] = l.nodeClocks(line.ID)
+		line := l.joiner(l.lineOf(label.Label))
+		line.Store, line.Behind = store, behind || silentLines[line.ID]
+		line.Changed, line.Waiting, line.Pending = func(join.Change) {}, func(time.Time, int) {}, func(string, int64) {}
+		if moments[line.ID] == nil {
+			moments[line.ID] = l.momentOn(line.ID, arrived)
 		}
-		label.Clocks = clocks[line.ID]
+		label.Taken = moments[line.ID]
 		placed, err := line.Place(label)
 		if err != nil {
 			return nil, saved, err
 		}
-		if why := l.refusal(label, placed, silent[line.ID]); why != "" {
+		if why := l.refusal(label.Label, placed, silentLines[line.ID]); why != "" {
 			saved.Refused = append(saved.Refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, why)})
 			continue
 		}
-		// Without its part's time, the label is taken back if the missing records have the id again. It could then be for either part.
-		if line.Behind && mayBeForALaterPart(label, placed) && !placed.Contradicted {
-			placed.Label.Judged, placed.Label.Clocks[0] = time.Time{}, join.OnlyPart
+		if placed.New {
+			placed.Entry.ID = l.nextID()
+			if err := line.Label(placed.Entry); err != nil {
+				return nil, saved, err
+			}
 		}
-		if !placed.Label.Judged.IsZero() {
-			placed.Label.Clocks = [2]int64{}
-		}
-		if err := line.Label(placed.Label); err != nil {
-			return nil, saved, err
-		}
-		kept = append(kept, placed.Label)
+		kept = append(kept, placed.Entry)
 		saved.Saved++
 		if placed.Contradicted {
 			saved.Contradicted++
@@ -128,13 +125,13 @@ func (l *Ledger) refusal(label part.Label, placed join.Placed, silent bool) stri
 	line := l.state.line(l.lineOf(label))
 	switch {
 	case placed.Doubt == join.NoRest:
-		return "has named one part after another, without ten minutes of rest between them, so no label can be tied to its part"
+		return "has named one part after another, without ten minutes of rest between them" + `: give "judged" exactly as a trace or the queue does`
 	case placed.Doubt == join.SeveralParts:
 		line.Undated.note(l.state.Age)
 		return "has been judged more than once, by its records or its labels' times" + remedy
 	case placed.Doubt == join.BetweenParts:
 		return "names two parts that were judged within ten minutes of " + label.Judged.Format(time.RFC3339) + `: give "judged" to the minute`
-	case placed.Doubt == join.NoSuchTime && !silent && !l.freshness.isBehind():
+	case placed.Doubt == join.NoSuchTime:
 		return "names no part that was judged at " + label.Judged.Format(time.RFC3339)
 	case silent && line.wraps() && mayBeForALaterPart(label, placed):
 		return "may have been used again on a node that does not answer" + remedy

@@ -14,7 +14,9 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger/index"
 )
 
 // pathPull, between a plant's agents, takes a pullRequest and gives a page.
@@ -44,18 +46,22 @@ type pullRequest struct {
 }
 
 // page is the next part of an agent's logs. The held blocks come first, and the rest only once the caller has them all:
-// the history would else make it believe that it had every pass of a withdrawn version.
+// the history would else make it believe that it had every pass of a withdrawn version. The labels come before the records,
+// as in a rebuild.
 type page struct {
 	HeldOf   plan.Version    `json:"held_of,omitempty"`
 	Held     [][]byte        `json:"held,omitempty"`
 	History  json.RawMessage `json:"history,omitempty"`
 	Revision uint64          `json:"revision"`
 	Blocks   [][]byte        `json:"blocks,omitempty"`
-	Labels   []part.Label    `json:"labels,omitempty"`
+	Labels   []part.Entry    `json:"labels,omitempty"`
 	Next     positions       `json:"next"`
 	More     bool            `json:"more,omitempty"`
 	// NeverCopied says that the sender began on an empty disk, and is still filling it from the caller's.
 	NeverCopied bool `json:"never_copied,omitempty"`
+	// Run is the origin of the sender's entries, and Uptime how long that run has lasted.
+	Run    uint64        `json:"run,omitempty"`
+	Uptime time.Duration `json:"uptime,omitempty"`
 }
 
 func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (page, error) {
@@ -64,6 +70,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	var hold *seglog.Log
 	err := l.withTurn(ctx, func() (err error) {
 		p.Next.Index, p.NeverCopied = l.state.Name, l.history.NeverCopied
+		p.Run, p.Uptime = l.run, clock.Now()-l.loadedAt
 		for v, log := range l.holds {
 			p.Next.Holds[v] = req.From.Holds[v]
 			if req.From.Holds[v] != log.End() {
@@ -83,12 +90,14 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 		err := l.readHeld(ctx, p.HeldOf, hold, &p)
 		return p, err
 	}
-	var faults [2]error
 	labelsEnd := l.labels.End()
-	p.Labels, p.Next.Labels, faults[0] = part.LoadLabels(l.labels, req.From.Labels)
-	p.Blocks, p.Next.Records, faults[1] = l.records.Batch(req.From.Records, pageSize)
-	p.More = size(p.Blocks) >= pageSize || len(p.Labels) > 0 && p.Next.Labels != labelsEnd
-	return p, errors.Join(faults[:]...)
+	p.Labels, p.Next.Labels, err = part.LoadLabels(l.labels, req.From.Labels)
+	if p.More = len(p.Labels) > 0 && p.Next.Labels.Before(labelsEnd); p.More || err != nil {
+		return p, err
+	}
+	p.Blocks, p.Next.Records, err = l.records.Batch(req.From.Records, pageSize)
+	p.More = size(p.Blocks) >= pageSize
+	return p, err
 }
 
 // readHeld fills a page from a hold. Damage goes into the history, so that the caller's traces name it too.
@@ -155,13 +164,14 @@ func (p *puller) pull(ctx context.Context) {
 		if more, err = p.store(ctx, run, got); err != nil {
 			slog.Debug("store pulled records and labels", "agent", p.peer, "error", err)
 			p.freshness.pulled(p.peer, true, true)
+			p.freshness.setBacklog(p.peer, false)
 		}
 	}
 }
 
 // store takes a page that was asked for during the given run, and reports whether to ask for another.
 func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, _ error) {
-	news := false
+	news, arrived := false, clock.Now()
 	lacks := func(block []byte) bool {
 		h, err := part.DecodeHeader(block)
 		return err == nil && p.lacks(h)
@@ -179,7 +189,11 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, _ 
 		if news && got.More { // the counts must not be used with only some of the page in them
 			p.freshness.pulled(p.peer, true, true)
 		}
-		return errors.Join(err, p.copyHeld(got.HeldOf, got.Held))
+		p.freshness.setBacklog(p.peer, got.More && !got.NeverCopied)
+		if got.Run != 0 { // release 3 does not say
+			p.noteRun(got.Run, got.Uptime, arrived)
+		}
+		return errors.Join(err, p.copyHeld(got.HeldOf, got.Held), p.addLabels(labels))
 	})
 	if err != nil {
 		return false, err
@@ -196,7 +210,7 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, _ 
 		}
 	}
 	err = p.withTurn(ctx, func() error {
-		if err := p.addLabels(got.Labels); err != nil || run != p.run { // a rebuilt index asks for everything again
+		if err := p.bindPending(); errors.Is(err, index.ErrDamaged) || run != p.run { // a rebuilt index asks for everything again
 			return err
 		}
 		p.state.Pulled[p.peer], p.revision, more = got.Next, got.Revision, got.More

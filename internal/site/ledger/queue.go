@@ -35,9 +35,6 @@ type wanted struct {
 
 // requeue moves a part from one reason to another. Either may be none.
 func (s *lineState) requeue(c join.Change, before, after gate.Want) {
-	if c.After.Overrun() {
-		after = gate.WantNothing
-	}
 	if c.ID == "" || before == after {
 		return
 	}

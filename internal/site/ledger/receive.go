@@ -13,8 +13,10 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger/coverage"
+	"kestrel/internal/site/ledger/index"
 )
 
 const (
@@ -26,10 +28,16 @@ const (
 
 // receive takes a node's shipment. It does not sync the records: if they are lost, the next run asks for them again.
 func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (receipt part.Receipt, err error) {
-	node, arrived := fleet.NodeID(from.ID), l.Now()
+	node, arrived, reading := fleet.NodeID(from.ID), l.Now(), clock.Now()
+	// A full index forgets what came first. So a new agent takes the records in the other's order, with the newest last.
+	if l.neverCopied.Load() && l.freshness.hasBacklog() {
+		return receipt, errors.New("this site agent is new, and is copying the other's records first")
+	}
 	err = l.withTurnFor(ctx, s.Blocks, func() error {
 		l.learn(l.plan.Load())
 		l.readClock(node, s, arrived)
+		l.noteRun(s.Boot, s.Uptime, reading)
+		l.heard[node] = s.Boot
 		if s.Run == l.run {
 			if err := l.take(node, s); err != nil {
 				return err
@@ -89,6 +97,9 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		if h.Seq > 0 && slices.Contains(l.history.newStarts, h.Boot) {
 			_ = l.saveHistory() // maintain reports a failure
 		}
+		if h.Boot != s.Boot {
+			l.noteEnded(h.Boot, s.Boot)
+		}
 		if err := l.addBlock(block); err != nil {
 			return err
 		}
@@ -105,6 +116,10 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 			l.history.noteDeparture(node, left)
 		}
 		l.live[node] = s.Boot
+		delete(l.silent, node)
+		if err := l.bindPending(); errors.Is(err, index.ErrDamaged) { // maintain reports any other failure
+			return err
+		}
 		l.freshness.setCurrent(node, s.Beacon)
 		l.evidence.noteShipped(node, l.Now().Add(-flushTimeout))
 	}

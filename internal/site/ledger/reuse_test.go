@@ -167,7 +167,7 @@ func TestTheLabelOfALostPartGoesToNoLaterOne(t *testing.T) {
 }
 
 // The ids come round every four minutes, so the first parts with them pass for views of one, and take labels.
-func TestIDsThatComeRoundTooSoonTakeNoLabelsAndRaiseAnAlarm(t *testing.T) {
+func TestIDsThatComeRoundTooSoonTakeOnlyExactLabelsAndRaiseAnAlarm(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a, start := p.agents[0], time.Now().Add(-time.Hour)
@@ -179,10 +179,12 @@ func TestIDsThatComeRoundTooSoonTakeNoLabelsAndRaiseAnAlarm(t *testing.T) {
 	p.judge(0, 100, at(start.Add(12*time.Minute)))
 	p.settle(a)
 	p.expectRefusal(allDefective(10, 20, time.Time{}), "one part after another")
-	p.expectRefusal(allDefective(10, 20, start), "one part after another")
+	p.expectRefusal(allDefective(10, 20, start.Add(time.Second)), "one part after another")
 	p.judge(100, 110)
 	p.label(a, truth(100, 110)) // the counts move again, without the labels that were taken back
-	p.expect(210, 10, 1, a)
+	p.expect(410, 10, 1, a)
+	p.label(a, allDefective(10, 20, start.Add(4*time.Minute)))
+	p.expect(410, 20, 11, a)
 	p.awaitWarning(a, "part ids on p01/l01 come round")
 }
 
@@ -220,7 +222,7 @@ func TestAContradictionIsNotCopiedAsAFirstLabel(t *testing.T) {
 	p.judge(0, 10)
 	p.settle(a, b)
 	b.mute.Store(true) // it takes copies, but cannot pull
-	must(a.ledger.serveCopy(t.Context(), b.name, part.Batch{Labels: truth(0, 10)}))
+	must(a.ledger.serveCopy(t.Context(), b.name, part.Entries{Labels: legacy(truth(0, 10))}))
 	p.label(a, allDefective(0, 10, time.Time{}))
 	b.mute.Store(false)
 	p.awaitLabels(10, 10, 1, b)
@@ -242,13 +244,14 @@ func TestASenderCanHaveEachRefusedLabelNamed(t *testing.T) {
 	p.expect(30, 10, 1, p.agents...)
 }
 
-// arrive gives a line's only agent ten parts' labels and records, one step after the other. A label is "undated", as
+// arrive gives a line's only agent ten parts' labels of release 3 and their records, one step after the other. A label is "undated", as
 // from an agent that lacked its record, or "dated". A "wrong" one is dated, and says the opposite. An "old" step is of
 // the parts that had the ids a day before, none of which was defective.
 func (p *plant) arrive(from int, steps ...string) {
 	p.Helper()
 	a, now := p.agents[0], time.Now()
-	for _, step := range steps {
+	for i, step := range steps {
+		p.nodes[0].mute.Store(true)
 		step, old := strings.CutPrefix(step, "old ")
 		judged := now
 		if old {
@@ -256,7 +259,10 @@ func (p *plant) arrive(from int, steps ...string) {
 		}
 		if step == "record" {
 			p.judge(from, from+10, at(judged))
-			p.settle(a)
+			if i+1 == len(steps) || !strings.HasSuffix(steps[i+1], "record") { // records in a row come as one backlog
+				p.nodes[0].mute.Store(false)
+				p.settle(a)
+			}
 			continue
 		}
 		var labels []part.Label
@@ -267,8 +273,9 @@ func (p *plant) arrive(from int, steps ...string) {
 			}
 			labels = append(labels, label)
 		}
-		must(a.ledger.serveCopy(p.Context(), a.name, part.Batch{Labels: labels}))
+		must(a.ledger.serveCopy(p.Context(), a.name, part.Entries{Labels: legacy(labels)}))
 	}
+	p.nodes[0].mute.Store(false)
 }
 
 // plantThatReuses has counted 20 parts with 10 ids, or else 20 parts with ids of their own.

@@ -37,6 +37,8 @@ type state struct {
 	Holes []seglog.Hole `json:"holes,omitempty"`
 	// Stored has the blocks in the log of records, and those that the history has as dropped.
 	Stored coverage.Map `json:"stored"`
+	// Entries has those of the log of labels.
+	Entries entrySet `json:"entries"`
 	// Held is how far the labels that each node holds are here, and Pulled how far each other agent's logs are, by address.
 	Held   map[fleet.NodeID]seglog.Position `json:"held"`
 	Pulled map[string]positions             `json:"pulled"`
@@ -71,7 +73,7 @@ type checkpoint struct {
 
 func newCheckpoint() checkpoint {
 	return checkpoint{Evidence: []byte("[]"), state: state{
-		Stored: coverage.Map{}, Held: map[fleet.NodeID]seglog.Position{}, Pulled: map[string]positions{},
+		Stored: coverage.Map{}, Entries: entrySet{}, Held: map[fleet.NodeID]seglog.Position{}, Pulled: map[string]positions{},
 		Lines: map[fleet.LineID]*lineState{}, Unmatched: map[int64]int{}, Ended: map[string]time.Duration{}, Cuts: map[string]cut{},
 	}}
 }
@@ -94,10 +96,11 @@ func (l *Ledger) load(ctx context.Context) error {
 	// Saving is left to maintain, so that an agent with a full disk can still trace, and make room.
 	l.saveSoon = true
 	anew := l.state.Records == seglog.Position{} && l.state.Labels == seglog.Position{}
-	if err := l.replayRecords(ctx); err != nil {
+	// The index keeps every label, and may have to forget the oldest parts. So each label must be there when its part comes.
+	if err := l.replayLabels(ctx); err != nil {
 		return err
 	}
-	if err := l.replayLabels(ctx); err != nil {
+	if err := l.replayRecords(ctx); err != nil {
 		return err
 	}
 	if anew {

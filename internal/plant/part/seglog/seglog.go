@@ -28,6 +28,11 @@ type Position struct {
 	Offset  int64  `json:"offset"`
 }
 
+// Before reports whether the position comes earlier than another of the same log.
+func (p Position) Before(other Position) bool {
+	return p.Segment < other.Segment || p.Segment == other.Segment && (p.Tag < other.Tag || p.Tag == other.Tag && p.Offset < other.Offset)
+}
+
 func (p Position) name() string { return fmt.Sprintf(nameLayout, p.Segment, p.Tag, format) }
 
 // Segment is one file of the log.

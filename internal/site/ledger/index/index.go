@@ -33,8 +33,9 @@ type Index struct {
 	dir string
 	// age is the caller's running time, and retention how long it wants a key kept.
 	age, retention time.Duration
-	unsaved        map[digest][]byte
-	merge          *merge
+	// unsaved has the values from Put, and unsavedKept those from Keep.
+	unsaved, unsavedKept map[digest][]byte
+	merge                *merge
 	// replaced has the files to remove once the saved catalogue no longer needs them.
 	replaced []string
 	buf      []byte
@@ -42,7 +43,8 @@ type Index struct {
 
 // catalogue says which files make up the index.
 type catalogue struct {
-	// Tables has the oldest first, and Last is the highest number given to one.
+	// Tables has those that are not Kept and then those that are, each with the oldest first.
+	// Last is the highest number given to one.
 	Tables     []*table        `json:"tables"`
 	Last       int             `json:"last"`
 	Checkpoint json.RawMessage `json:"checkpoint"`
@@ -84,7 +86,7 @@ func (x *Index) Exists() bool {
 // Load goes back to the last save, and returns its checkpoint, or nil.
 func (x *Index) Load() (checkpoint []byte, err error) {
 	_ = x.Close() // whatever was open has failed
-	*x = Index{dir: x.dir, unsaved: map[digest][]byte{}}
+	*x = Index{dir: x.dir, unsaved: map[digest][]byte{}, unsavedKept: map[digest][]byte{}}
 	paths, err := x.list()
 	if err != nil {
 		return nil, err
@@ -123,6 +125,9 @@ func remove(paths []string) (err error) {
 // Get returns a key's value, or nil. The value is valid until the next call.
 func (x *Index) Get(key string) (value []byte, err error) {
 	d := digestOf(key)
+	if value, ok := x.unsavedKept[d]; ok {
+		return value, nil
+	}
 	if value, ok := x.unsaved[d]; ok {
 		return value, nil
 	}
@@ -139,11 +144,26 @@ func (x *Index) Get(key string) (value []byte, err error) {
 // Put sets a key's value, which the caller must leave alone from then on. It stays in memory until Save.
 func (x *Index) Put(key string, value []byte) { x.unsaved[digestOf(key)] = value }
 
-// Unsaved returns how many values are only in memory.
-func (x *Index) Unsaved() int { return len(x.unsaved) }
+// Keep is Put for a value that must last for the whole retention, however full the index is. From then on, only Keep may
+// change the key.
+func (x *Index) Keep(key string, value []byte) {
+	d := digestOf(key)
+	x.unsavedKept[d] = value
+	delete(x.unsaved, d)
+}
 
-// Size returns the bytes on disk.
-func (x *Index) Size() int64 { return sizeOf(x.Tables) }
+// Unsaved returns how many values are only in memory.
+func (x *Index) Unsaved() int { return len(x.unsaved) + len(x.unsavedKept) }
+
+// Size returns the bytes on disk that DropOldest can free before their time.
+func (x *Index) Size() int64 { return sizeOf(x.Tables[:x.firstKept()]) }
+
+func (x *Index) firstKept() int {
+	if i := slices.IndexFunc(x.Tables, func(t *table) bool { return t.Kept }); i >= 0 {
+		return i
+	}
+	return len(x.Tables)
+}
 
 // Save writes the unsaved values and the checkpoint, which is JSON. After a crash the index has both or neither.
 func (x *Index) Save(checkpoint []byte) error {
@@ -160,21 +180,28 @@ func (x *Index) Save(checkpoint []byte) error {
 	return remove(replaced)
 }
 
-// flush turns the unsaved values into a table.
+// flush turns the unsaved values into tables.
 func (x *Index) flush() error {
 	if err := errors.Join(x.endMerge(), durable.MkdirAll(x.dir)); err != nil {
 		return err
 	}
 	defer x.startMerge()
-	if len(x.unsaved) == 0 {
+	if err := x.addTable(x.unsaved, false, x.firstKept()); err != nil {
+		return err
+	}
+	return x.addTable(x.unsavedKept, true, len(x.Tables))
+}
+
+func (x *Index) addTable(values map[digest][]byte, kept bool, place int) error {
+	if len(values) == 0 {
 		return nil
 	}
-	items := make([]item, 0, len(x.unsaved))
-	for key, value := range x.unsaved {
+	items := make([]item, 0, len(values))
+	for key, value := range values {
 		items = append(items, item{key, value})
 	}
 	slices.SortFunc(items, func(a, b item) int { return a.key.compare(&b.key) })
-	t := &table{Number: x.Last + 1, From: x.age, To: x.age}
+	t := &table{Number: x.Last + 1, Kept: kept, From: x.age, To: x.age}
 	err := t.write(x.path(t.Number), len(items), func(yield func(item, error) bool) {
 		for _, it := range items {
 			if !yield(it, nil) {
@@ -185,9 +212,9 @@ func (x *Index) flush() error {
 	if err != nil {
 		return err
 	}
-	x.Tables = append(x.Tables, t)
+	x.Tables = slices.Insert(x.Tables, place, t)
 	x.Last = t.Number
-	clear(x.unsaved)
+	clear(values)
 	return nil
 }
 
@@ -201,24 +228,40 @@ func sizeOf(tables []*table) (size int64) {
 // SetAge tells the index the caller's running time, by which it dates what it saves, and how long to keep that.
 func (x *Index) SetAge(age, retention time.Duration) { x.age, x.retention = age, retention }
 
-// Oldest returns how long ago the oldest table was last added to, and false if there is none.
-func (x *Index) Oldest() (time.Duration, bool) {
-	if len(x.Tables) == 0 {
-		return 0, false
+// next returns the table to drop next, or nil. One that is Kept goes only at the end of the retention, and after all that
+// could have an earlier value of one of its keys.
+func (x *Index) next() *table {
+	kept := x.firstKept()
+	if kept < len(x.Tables) {
+		if t := x.Tables[kept]; x.age-t.To > x.retention && (kept == 0 || x.Tables[0].From > t.To) {
+			return t
+		}
 	}
-	return x.age - x.Tables[0].To, true
+	if kept == 0 {
+		return nil
+	}
+	return x.Tables[0]
 }
 
-// DropOldest lets go of the oldest table. It returns the table's path, if any, which the caller removes after a save.
+// Oldest returns how long ago the table that DropOldest would drop was last added to, and false if there is none.
+func (x *Index) Oldest() (time.Duration, bool) {
+	if t := x.next(); t != nil {
+		return x.age - t.To, true
+	}
+	return 0, false
+}
+
+// DropOldest lets go of that table. It returns the table's path, if any, which the caller removes after a save.
 func (x *Index) DropOldest() (path string, err error) {
-	oldest := x.Tables[0]
+	oldest := x.next()
 	if x.merge != nil && x.merge.inputs[0] == oldest {
 		err = x.stopMerge()
 	}
-	if err != nil || x.Tables[0] != oldest {
+	i := slices.Index(x.Tables, oldest)
+	if err != nil || i < 0 {
 		return "", err // the merge ended first, and its output has newer keys too
 	}
-	x.Tables = x.Tables[1:]
+	x.Tables = slices.Delete(x.Tables, i, i+1)
 	return x.path(oldest.Number), oldest.close()
 }
 

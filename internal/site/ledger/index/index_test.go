@@ -198,3 +198,44 @@ func TestACrashWithinASaveKeepsAllOfItOrNone(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptValuesOutlastAllOthersButNotTheRetention(t *testing.T) {
+	x := must(New(t.TempDir()))
+	must(x.Load())
+	defer x.Close()
+	dropAll := func(age time.Duration) {
+		x.SetAge(age, 100)
+		for _, ok := x.Oldest(); ok; _, ok = x.Oldest() {
+			must(x.DropOldest())
+		}
+	}
+	for n := range 3 * fanIn { // enough for merges of both kinds
+		x.SetAge(1, 100)
+		x.Put(fmt.Sprint(n+1), []byte("put"))
+		x.Keep(fmt.Sprint(n), []byte("kept"))
+		check(errors.Join(x.Save([]byte("0")), x.awaitMerge()))
+	}
+	for _, cut := range []bool{false, true} {
+		if cut {
+			dropAll(100)
+		}
+		for n := range 3 * fanIn {
+			if got := string(must(x.Get(fmt.Sprint(n)))); got != "kept" {
+				t.Fatalf("cut: %t: key %d has %q", cut, n, got)
+			}
+		}
+	}
+	if got := must(x.Get(fmt.Sprint(3 * fanIn))); got != nil || x.Size() != 0 {
+		t.Errorf("a value that was only put is still %q", got)
+	}
+	if dropAll(102); must(x.Get("0")) != nil {
+		t.Error("a kept value has outlasted the retention")
+	}
+}
+
+func (x *Index) awaitMerge() error {
+	if x.merge != nil {
+		<-x.merge.done
+	}
+	return x.endMerge()
+}

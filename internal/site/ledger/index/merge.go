@@ -31,14 +31,14 @@ func (x *Index) startMerge() {
 	for i := 0; x.merge == nil && i+fanIn <= len(x.Tables); i++ {
 		inputs := x.Tables[i : i+fanIn]
 		first, last := inputs[0], inputs[fanIn-1]
-		if slices.ContainsFunc(inputs, func(t *table) bool { return t.Tier != first.Tier }) ||
+		if slices.ContainsFunc(inputs, func(t *table) bool { return t.Tier != first.Tier || t.Kept != first.Kept }) ||
 			sizeOf(inputs) > maxTable || last.To-first.From > x.retention/ageShares {
 			continue
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		x.Last++
 		m := &merge{inputs: slices.Clone(inputs), cancel: cancel, done: make(chan struct{})}
-		m.output = table{Number: x.Last, Tier: first.Tier + 1, From: first.From, To: last.To}
+		m.output = table{Number: x.Last, Tier: first.Tier + 1, Kept: first.Kept, From: first.From, To: last.To}
 		x.merge = m
 		go m.run(ctx, x.path(x.Last))
 	}

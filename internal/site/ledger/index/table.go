@@ -82,6 +82,8 @@ type table struct {
 	Cards int   `json:"cards"`
 	Items int   `json:"items"`
 	Size  int64 `json:"size"`
+	// Kept says that its values came from Keep.
+	Kept bool `json:"kept,omitempty"`
 	// From and To are the index's age when the first and the last of its items were saved.
 	From time.Duration `json:"from"`
 	To   time.Duration `json:"to"`

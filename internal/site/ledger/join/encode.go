@@ -3,11 +3,16 @@ package join
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
+	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
 )
 
-// A value in the store is varints and texts. Times are differences from the part's first, which are mostly zero.
+// A value in the store is varints and texts. A verdict's times are differences from its part's first, which are mostly zero.
 
 func flags(set ...bool) (bits uint64) {
 	for i, on := range set {
@@ -29,37 +34,63 @@ func appendText(buf []byte, text string) []byte {
 	return append(appendNumbers(buf, int64(len(text))), text...)
 }
 
-func (e *entry) encode() []byte {
-	buf := appendNumbers(make([]byte, 0, 32), int64(flags(e.reused, len(e.waiting) > 0))|int64(len(e.parts))<<2)
-	for i := range e.parts {
-		p := &e.parts[i]
-		bits := flags(p.lapped, p.otherJudged != 0, p.dropped != 0)
-		buf = appendNumbers(buf, int64(bits), int64(p.Views), p.at, p.first-p.at, p.last-p.at, p.judged-p.at)
-		buf = appendLabels(p.encode(buf), p.labels)
-		if p.otherJudged != 0 {
-			buf = appendNumbers(buf, p.otherJudged)
-		}
-		if p.dropped != 0 {
-			buf = appendNumbers(buf, int64(p.dropped))
-		}
-	}
-	if len(e.waiting) > 0 {
-		buf = appendLabels(buf, e.waiting)
-	}
-	if e.reused {
-		buf = appendNumbers(buf, e.first, e.again-e.first)
+func appendList[T any](buf []byte, list []T, appendOne func([]byte, T) []byte) []byte {
+	buf = appendNumbers(buf, int64(len(list)))
+	for _, item := range list {
+		buf = appendOne(buf, item)
 	}
 	return buf
 }
 
-func appendLabels(buf []byte, labels []label) []byte {
-	buf = appendNumbers(buf, int64(len(labels)))
-	for _, l := range labels {
-		more := l.sending != 0 || l.clocks != [2]int64{}
-		buf = appendText(appendNumbers(buf, int64(flags(l.defective, l.correction, l.secondLook, more)), l.judged, l.received), l.class)
-		if more {
-			buf = appendNumbers(buf, int64(l.sending), l.clocks[0], l.clocks[1])
-		}
+func appendNumber[N int64 | uint64](buf []byte, n N) []byte { return appendNumbers(buf, int64(n)) }
+
+func (s *slot) encode() []byte {
+	more := len(s.waiting)+len(s.bare)+len(s.elsewhere) > 0
+	buf := appendNumbers(make([]byte, 0, 48), int64(flags(s.reused, s.awaited, s.overran, s.labelled, more)))
+	buf = appendList(buf, s.parts, appendPart)
+	for _, first := range s.earliest {
+		buf = appendNumbers(buf, first.at, first.judged-first.at)
+	}
+	if !more {
+		return buf
+	}
+	buf = appendList(appendList(buf, s.waiting, appendEntry), s.elsewhere, appendNumber)
+	return appendList(buf, s.bare, func(buf []byte, b bare) []byte {
+		return appendNumbers(appendEntry(buf, b.Entry), b.fit, int64(flags(b.several)))
+	})
+}
+
+func appendPart(buf []byte, p *Part) []byte {
+	buf = appendNumbers(buf, int64(flags(p.overrun, p.alone, p.nameless, len(p.labels) > 0)), p.judged)
+	if p.overrun {
+		return appendNumbers(buf, int64(p.Views), p.at, p.first, p.last)
+	}
+	buf = appendList(buf, p.verdicts, func(buf []byte, v verdict) []byte {
+		return appendNumbers(v.encode(buf), v.judged-p.judged, v.at-v.judged, int64(v.run), v.uptime)
+	})
+	if len(p.labels) == 0 {
+		return buf
+	}
+	return appendList(appendNumbers(appendList(buf, p.labels, appendEntry), int64(p.dropped)), p.forgotten, appendNumber)
+}
+
+func appendID(buf []byte, id part.EntryID) []byte {
+	return appendNumbers(buf, int64(id.Origin), int64(id.Number))
+}
+
+// appendEntry keeps all of the entry but its part's name, so that a repeat of it can be answered with a second copy.
+func appendEntry(buf []byte, e part.Entry) []byte {
+	bits := flags(e.Defective, e.Correction, e.SecondLook, e.Challenge, e.Binds != nil)
+	buf = appendNumbers(buf, int64(bits), e.JudgedMilli(), e.Received, int64(e.Sending), e.Clocks[0], e.Clocks[1])
+	for _, text := range [...]string{e.Class, e.By, e.Inspector, string(e.Match)} {
+		buf = appendText(buf, text)
+	}
+	buf = appendList(appendID(buf, e.ID), e.After, appendID)
+	buf = appendList(buf, slices.Sorted(maps.Keys(e.Taken)), func(buf []byte, run part.Run) []byte {
+		return appendNumbers(buf, int64(run), e.Taken[run])
+	})
+	if e.Binds != nil {
+		buf = appendNumbers(appendID(buf, e.Binds.ID), e.Binds.Judged)
 	}
 	return buf
 }
@@ -68,6 +99,8 @@ func appendLabels(buf []byte, labels []label) []byte {
 type reader struct {
 	buf   []byte
 	short bool
+	// partID and line are those of the slot that is being read.
+	partID, line string
 }
 
 func (r *reader) number() int64 {
@@ -91,54 +124,84 @@ func (r *reader) text() string {
 	return text
 }
 
-func decode(value []byte) (e entry, _ error) {
-	if value == nil {
-		return e, nil
+func readList[T any](r *reader, readOne func() T) (list []T) {
+	for n := r.number(); n > 0 && !r.short; n-- {
+		list = append(list, readOne())
 	}
-	r := reader{buf: value}
-	head := r.number()
-	e.reused = head&1 != 0
-	for n := head >> 2; n > 0 && !r.short; n-- {
-		e.parts = append(e.parts, r.part())
-	}
-	if head&2 != 0 {
-		e.waiting = r.labels()
-	}
-	if e.reused {
-		e.first = r.number()
-		e.again = e.first + r.number()
-	}
-	if r.short {
-		return entry{}, fmt.Errorf("%w: an entry of the index is cut short", durable.ErrDamaged)
-	}
-	return e, nil
+	return list
 }
 
-func (r *reader) part() (p Part) {
-	bits := r.number()
-	p.Views, p.at = int(r.number()), r.number()
-	p.first, p.last, p.judged = p.at+r.number(), p.at+r.number(), p.at+r.number()
-	p.judgement, p.labels, p.lapped = r.judgement(), r.labels(), bits&1 != 0
-	if bits&2 != 0 {
-		p.otherJudged = r.number()
+// decode returns an empty slot for no value, and for a damaged one.
+func (v *view) decode(value []byte) *slot {
+	s := &slot{}
+	if value == nil {
+		return s
 	}
-	if bits&4 != 0 {
-		p.dropped = int(r.number())
+	r := &reader{buf: value, partID: v.id}
+	_, r.line, _ = strings.Cut(string(v.ID), "/")
+	bits := r.number()
+	s.reused, s.awaited, s.overran, s.labelled = bits&1 != 0, bits&2 != 0, bits&4 != 0, bits&8 != 0
+	s.parts = readList(r, r.part)
+	for s.reused && len(s.earliest) < 2 {
+		at := r.number()
+		s.earliest = append(s.earliest, beginning{at, at + r.number()})
+	}
+	if bits&16 != 0 {
+		s.waiting, s.elsewhere, s.bare = readList(r, r.entry), readList(r, r.number), readList(r, r.bare)
+	}
+	if r.short {
+		v.err = fmt.Errorf("%w: an entry of the index is cut short", durable.ErrDamaged)
+		return &slot{}
+	}
+	return s
+}
+
+func (r *reader) part() *Part {
+	bits, judged := r.number(), r.number()
+	p := &Part{overrun: bits&1 != 0, alone: bits&2 != 0, nameless: bits&4 != 0}
+	if p.overrun {
+		p.judged, p.Views, p.at, p.first, p.last = judged, int(r.number()), r.number(), r.number(), r.number()
+		return p
+	}
+	for n := r.number(); n > 0 && !r.short; n-- {
+		v := verdict{judgement: r.judgement(), judged: judged + r.number()}
+		v.at, v.run, v.uptime = v.judged+r.number(), part.Run(r.number()), r.number()
+		p.add(v, r.partID)
+	}
+	r.short = r.short || !p.Exists()
+	if bits&8 != 0 {
+		p.labels, p.dropped, p.forgotten = readList(r, r.entry), int(r.number()), readList(r, r.unsigned)
 	}
 	return p
 }
 
-func (r *reader) labels() (labels []label) {
-	for n := r.number(); n > 0 && !r.short; n-- {
-		bits := r.number()
-		l := label{
-			defective: bits&1 != 0, correction: bits&2 != 0, secondLook: bits&4 != 0,
-			judged: r.number(), received: r.number(), class: r.text(),
-		}
-		if bits&8 != 0 {
-			l.sending, l.clocks = uint64(r.number()), [2]int64{r.number(), r.number()}
-		}
-		labels = append(labels, l)
+func (r *reader) unsigned() uint64 { return uint64(r.number()) }
+
+func (r *reader) id() part.EntryID { return part.EntryID{Origin: r.unsigned(), Number: r.unsigned()} }
+
+func (r *reader) entry() (e part.Entry) {
+	bits := r.number()
+	e.Part, e.Line = r.partID, r.line
+	e.Defective, e.Correction, e.SecondLook, e.Challenge = bits&1 != 0, bits&2 != 0, bits&4 != 0, bits&8 != 0
+	if judged := r.number(); judged != 0 {
+		e.Judged = time.UnixMilli(judged).UTC()
 	}
-	return labels
+	e.Received, e.Sending, e.Clocks = r.number(), r.unsigned(), [2]int64{r.number(), r.number()}
+	e.Class, e.By, e.Inspector, e.Match = r.text(), r.text(), r.text(), part.Match(r.text())
+	e.ID, e.After = r.id(), readList(r, r.id)
+	for n := r.number(); n > 0 && !r.short; n-- {
+		if e.Taken == nil {
+			e.Taken = part.Moment{}
+		}
+		run := part.Run(r.number())
+		e.Taken[run] = r.number()
+	}
+	if bits&16 != 0 {
+		e.Binds = &part.Original{ID: r.id(), Judged: r.number()}
+	}
+	return e
+}
+
+func (r *reader) bare() bare {
+	return bare{Entry: r.entry(), fit: r.number(), several: r.number() != 0}
 }

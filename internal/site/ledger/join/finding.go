@@ -1,32 +1,38 @@
 package join
 
 import (
+	"time"
+
 	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 )
 
 // Finding returns what the part's labels say after a change, if that is news.
 func (c Change) Finding() (_ part.Finding, news bool) {
-	if len(c.After.labels) < len(c.Before.labels) { // they were for another part with its id
-		earlier, labelled := c.Before.finding(c.ID)
-		earlier.Disputed, earlier.Labels = true, earlier.Labels+1
-		return earlier, labelled
-	}
-	if c.ID == "" || len(c.After.labels) == 0 {
+	if c.ID == "" || len(c.Before.labels)+len(c.After.labels) == 0 {
 		return part.Finding{}, false
 	}
+	before, was := c.Before.finding(c.ID)
 	after, labelled := c.After.finding(c.ID)
-	before, _ := c.Before.finding(c.ID)
+	if after.Labels < before.Labels { // they may have been for another part with its id
+		before.Disputed, before.Labels = true, before.Labels+1
+		return before, was
+	}
 	return after, labelled && after != before
 }
 
 func (p Part) finding(id string) (_ part.Finding, labelled bool) {
-	first, labelled := standing(p.labels, false)
-	second, lookedAgain := standing(p.labels, true)
-	return part.Finding{
+	first, second := p.outcomes()
+	f := part.Finding{
 		ID: id, Judged: p.Judged(), Rejected: p.candidate == gate.Reject || p.incumbent == gate.Reject,
 		Defective: first.defective, Class: first.class, Labels: len(p.labels) + p.dropped,
-		Confirmed: lookedAgain && second.defective == first.defective,
-		Disputed:  lookedAgain && second.defective != first.defective || p.Overrun(),
-	}, labelled
+		Confirmed: first.settled() && second.settled() && second.defective == first.defective,
+	}
+	f.Disputed = first.disputed || len(second.live) > 0 && !f.Confirmed
+	var received int64
+	for _, e := range p.labels {
+		received = max(received, e.Received)
+	}
+	f.Received = time.UnixMilli(received)
+	return f, len(first.live) > 0
 }

@@ -1,15 +1,15 @@
-// Package join makes parts of verdicts, and gives each label to its part. It has one rule:
+// Package join makes parts of verdicts, and gives each label to its part.
 //
 // All verdicts for an id on a line are views of one part, until the id has rested for ten minutes; after that it names
-// a new part. A label is for its id's only part, or else must say when its part was judged.
+// a new part. A label is bound to one verdict by an entry that says so, and counts for the part that has that verdict.
+// Which of a part's labels stands depends only on what each of them knew of the others.
 //
-// Verdicts and labels may come in any order. The package does no I/O of its own and reads no clock.
+// Verdicts and entries may come in any order. The package does no I/O of its own and reads no clock.
 package join
 
 import (
-	"math"
+	"cmp"
 	"slices"
-	"strconv"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -19,20 +19,20 @@ import (
 const (
 	// Rest is how long an id must go unused before it names a new part, and how far out a label's time may be.
 	Rest = part.Rest
+	rest = int64(Rest / time.Millisecond)
 	// maxViews is more than any part has. An id with more verdicts is naming one part after another.
 	maxViews = 64
-	// maxLabels bounds the labels of one part, and maxWaiting those of one id whose parts are not known.
-	maxLabels  = 16
-	maxWaiting = 1024
 )
 
-// Store keeps the entries. Get returns nil for an unknown key, and its result need only last until the next call.
+// Store keeps the slots. Get returns nil for an unknown key, and its result need only last until the next call.
+// For want of room it may forget what it was given by Put, but not what it was given by Keep.
 type Store interface {
 	Get(key string) ([]byte, error)
 	Put(key string, value []byte)
+	Keep(key string, value []byte)
 }
 
-// Change says that a part is new, or has another view or label.
+// Change says that a part is new, has another view or label, or counts no longer. ID is empty if nobody could find it.
 type Change struct {
 	Line          fleet.LineID
 	ID            string
@@ -43,105 +43,24 @@ type Change struct {
 type Line struct {
 	ID    fleet.LineID
 	Store Store
+	// Block is the one whose records Judge is given.
+	Block part.Header
 	// Reuses says that the line has lately given some id to a second part.
 	Reuses bool
-	// Behind says that the line may have judged parts whose verdicts have not come. Only Place needs it.
+	// Behind says that the line may have judged parts whose verdicts have not come. Place and Bindings need it.
 	Behind bool
 	// Laps is what the line's verdicts have shown so far. Judge updates it.
 	Laps *Laps
 	// Stepped is by how much the plant's clock has been set forward within the last Rest.
 	Stepped time.Duration
+	// Timeline tells whether a verdict came before a label.
+	Timeline Timeline
 	// Changed is called for every change to a part.
 	Changed func(Change)
 	// Waiting is called with 1 for a label that fits no part, and with -1 once it does. It gets the label's arrival.
 	Waiting func(received time.Time, n int)
-}
-
-// entry is a value in the store. Under an id's own key it has the part that came last, and the labels that fit none.
-// Once an id is reused, its other parts are under keys that add the period of Rest in which they were judged.
-type entry struct {
-	parts   []Part
-	waiting []label
-	reused  bool
-	// first is when the earliest part of a reused id was judged, by its node's clock, and again the soonest that any other began.
-	first, again int64
-}
-
-// view is the entries of one id, as far as they have been read. The parts in it can be changed in place.
-type view struct {
-	*Line
-	id, key string
-	head    entry
-	periods map[int64]*entry
-}
-
-func (l *Line) open(id string) (view, error) {
-	// The length keeps an id's key apart from every key that adds to another id.
-	v := view{Line: l, id: id, key: string(l.ID) + "/" + strconv.Itoa(len(id)) + "/" + id}
-	value, err := l.Store.Get(v.key)
-	if err == nil {
-		v.head, err = decode(value)
-	}
-	return v, err
-}
-
-func periodOf(judged int64) int64 { return judged / Rest.Milliseconds() }
-
-func (v *view) periodKey(period int64) string { return v.key + "/" + strconv.FormatInt(period, 10) }
-
-func (v *view) period(period int64) (*entry, error) {
-	if e := v.periods[period]; e != nil {
-		return e, nil
-	}
-	value, err := v.Store.Get(v.periodKey(period))
-	if err != nil {
-		return nil, err
-	}
-	e, err := decode(value)
-	if v.periods == nil {
-		v.periods = map[int64]*entry{}
-	}
-	v.periods[period] = &e
-	return &e, err
-}
-
-// latest returns the part that came last, or nil.
-func (v *view) latest() *Part {
-	if len(v.head.parts) == 0 {
-		return nil
-	}
-	return &v.head.parts[0]
-}
-
-// around returns the latest part, and the others whose node's clock showed about the given time.
-func (v *view) around(judged int64) (parts []*Part, _ error) {
-	if p := v.latest(); p != nil {
-		parts = append(parts, p)
-	}
-	for period := periodOf(judged) - 1; v.head.reused && period <= periodOf(judged)+1; period++ {
-		e, err := v.period(period)
-		if err != nil {
-			return nil, err
-		}
-		for i := range e.parts {
-			parts = append(parts, &e.parts[i])
-		}
-	}
-	return parts, nil
-}
-
-func (v *view) save() {
-	v.Store.Put(v.key, v.head.encode())
-	for period, e := range v.periods {
-		if len(e.parts) > 0 {
-			v.Store.Put(v.periodKey(period), e.encode())
-		}
-	}
-}
-
-func (v *view) change(p *Part, after Part) {
-	v.Changed(Change{Line: v.ID, ID: v.id, Before: *p, After: after})
-	*p = after
+	// Pending is called when Bindings may have something to say of an id and a period.
+	Pending func(id string, period int64)
 }
 
 // Use says how a verdict has used its id.
@@ -155,138 +74,95 @@ const (
 	View
 	// ReusedID is a new part with an id that has rested.
 	ReusedID
-	// Overrun breaks the rule: the id has kept coming without a rest. The verdict counts as a part that takes no label.
+	// Overrun breaks the rule: the id has kept coming without a rest. Each of its verdicts then counts as a part, and
+	// takes only a label with its exact time.
 	Overrun
 )
 
 // Judge takes a verdict. behind is how far its node's clock was behind the plant's.
 func (l *Line) Judge(r *part.Record, behind time.Duration) (Use, error) {
-	id, judged := part.NormalID(r.ID), partOf(r, behind)
+	id, judged := part.NormalID(r.ID), verdictOf(r, &l.Block, behind)
 	if id == "" {
-		l.Changed(Change{Line: l.ID, After: judged})
+		l.countNameless(judged)
 		return NewID, nil
 	}
-	v, err := l.open(id)
-	if err != nil {
-		return 0, err
+	v := l.open(id)
+	p, use := v.addVerdict(judged)
+	v.adopt(judged)
+	for i := range v.head.bare {
+		v.weigh(&v.head.bare[i], p, judged)
 	}
-	parts, err := v.around(judged.judged)
-	if err != nil {
-		return 0, err
-	}
-	for _, p := range parts {
-		if view := p.onOwnClock(judged, l.Stepped); p.near(view.at) {
-			use := v.addView(p, view)
-			if p.judged != v.head.first {
-				if err := v.noteReuse(*p); err != nil {
-					return 0, err
-				}
-			}
-			v.save()
-			return use, nil
+	return use, v.save()
+}
+
+func (l *Line) countNameless(judged verdict) {
+	var p Part
+	p.add(judged, "")
+	l.Changed(Change{Line: l.ID, After: p})
+}
+
+// addVerdict returns the part or the stretch that has taken it.
+func (v *view) addVerdict(judged verdict) (*Part, Use) {
+	for _, p := range v.around(judged.judged) {
+		if view := p.onOwnClock(judged, v.Stepped); p.near(view.at) {
+			return p, v.addView(p, view)
 		}
 	}
 	use := NewID
-	if v.latest() != nil {
-		use = ReusedID
+	if earlier := v.latest(); earlier != nil {
+		s := v.period(periodOf(earlier.judged))
+		s.parts = append(s.parts, earlier)
+		if !v.head.reused {
+			v.head.earliest = []beginning{{earlier.at, earlier.judged}}
+		}
+		v.head.earliest = append(v.head.earliest, beginning{judged.at, judged.judged})
+		slices.SortFunc(v.head.earliest, func(a, b beginning) int { return cmp.Compare(a.at, b.at) })
+		use, v.head.reused, v.head.earliest = ReusedID, true, v.head.earliest[:2]
 	}
-	l.Laps.notePart(judged, use)
-	if err := v.addPart(judged); err != nil {
-		return 0, err
-	}
-	v.save()
-	return use, nil
+	p := v.change(&Part{})
+	p.add(judged, v.id)
+	v.head.parts = []*Part{p}
+	v.Laps.notePart(p.at, use)
+	return p, use
 }
 
-func (v *view) addView(p *Part, judged Part) Use {
-	merged := v.adopt(p.with(judged, v.id))
-	if v.Laps.noteView(v.id, merged.Views, judged.at) {
-		merged.lapped = true
-	}
-	if !merged.Overrun() {
-		v.change(p, merged)
+func (v *view) addView(p *Part, view verdict) Use {
+	v.change(p).add(view, v.id)
+	lapped := v.Laps.noteView(v.id, p.Views, view.at)
+	switch {
+	case p.overrun:
+		v.addAlone(view, p)
+	case lapped || p.Views > maxViews || p.last-p.first > rest:
+		v.split(p)
+	default:
 		return View
 	}
-	merged.judgement = p.judgement
-	v.change(p, merged)
-	v.Changed(Change{Line: v.ID, After: judged})
 	return Overrun
 }
 
-func (v *view) addPart(judged Part) error {
-	if earlier := v.latest(); earlier != nil {
-		if !v.head.reused {
-			v.head.reused, v.head.first, v.head.again = true, earlier.judged, math.MaxInt64
-		}
-		if err := v.noteReuse(judged); err != nil {
-			return err
-		}
-		e, err := v.period(periodOf(earlier.judged))
-		if err != nil {
-			return err
-		}
-		e.parts = append(e.parts, *earlier)
+// split makes a part of each verdict, once they have turned out to be of several. A label that did not name its verdict
+// was a guess, and counts no longer.
+func (v *view) split(p *Part) {
+	whole := *v.change(p)
+	*p = Part{Views: p.Views, at: p.at, judged: p.judged, first: p.first, last: p.last, overrun: true}
+	v.head.overran = true
+	for _, view := range whole.verdicts {
+		v.addAlone(view, p)
 	}
-	judged = v.adopt(judged)
-	v.head.parts = []Part{judged}
-	v.Changed(Change{Line: v.ID, ID: v.id, After: judged})
-	return nil
-}
-
-// adopt returns the part with the waiting labels that fit it, which then wait no more.
-func (v *view) adopt(p Part) Part {
-	var left []label
-	for i, l := range v.head.waiting {
-		if !v.fits(l, p) {
-			left = append(left, l)
-			continue
-		}
-		p = p.withLabel(l)
-		if !slices.ContainsFunc(v.head.waiting[:i], l.sameWait) {
-			v.Waiting(time.UnixMilli(l.received), -1)
-		}
-	}
-	v.head.waiting = left
-	return p
-}
-
-// noteReuse takes a part other than the one that has been the id's first so far. It may be the earlier of the two.
-func (v *view) noteReuse(other Part) error {
-	if !v.head.reused || other.judged >= v.head.first && other.soonest() >= v.head.again {
-		return nil
-	}
-	parts, err := v.around(v.head.first)
-	i := slices.IndexFunc(parts, func(p *Part) bool { return p.judged == v.head.first })
-	if i < 0 { // it has expired, or cannot be read
-		return err
-	}
-	if other.judged < v.head.first {
-		v.head.first, other = other.judged, *parts[i]
-	}
-	v.head.again = min(v.head.again, other.soonest())
-	v.recall(parts[i])
-	return nil
-}
-
-// recall takes back from an id's first part the labels that it had only because it was the only one.
-func (v *view) recall(first *Part) {
-	after := *first
-	after.labels = nil
-	for _, l := range first.labels {
-		if v.fits(l, *first) {
-			after.labels = append(after.labels, l)
-		} else {
-			v.wait(l)
-		}
-	}
-	if len(after.labels) < len(first.labels) {
-		v.change(first, after)
+	for _, e := range whole.labels {
+		v.attach(v.find(e.JudgedMilli()), e)
 	}
 }
 
-func (v *view) wait(l label) {
-	if !slices.ContainsFunc(v.head.waiting, l.sameWait) {
-		v.Waiting(time.UnixMilli(l.received), 1)
+// addAlone takes a verdict of the stretch. Those of one millisecond are views of one part, since no label can tell them apart.
+func (v *view) addAlone(view verdict, stretch *Part) {
+	s := v.single(view.judged)
+	if s.parts == nil {
+		s.parts = []*Part{{alone: true, nameless: stretch.Views > maxViews}}
 	}
-	v.head.waiting = append(v.head.waiting[max(0, len(v.head.waiting)+1-maxWaiting):], l)
+	if p := s.parts[0]; p.Views < maxViews {
+		v.change(p).add(view, v.id)
+	} else {
+		v.countNameless(view)
+	}
 }

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"testing"
@@ -12,43 +13,9 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-var start = time.Date(2026, 3, 2, 6, 0, 0, 0, time.UTC)
-
-type memory map[string][]byte
-
-func (m memory) Get(key string) ([]byte, error) { return m[key], nil }
-func (m memory) Put(key string, value []byte)   { m[key] = value }
-
-// counted is a line with the gate's view of its parts, which it keeps from the changes alone.
-type counted struct {
-	*Line
-	parts   map[gate.Observation]int
-	waiting int
-}
-
-func newCounted() *counted {
-	c := &counted{parts: map[gate.Observation]int{}}
-	add := func(p Part, n int) {
-		o := p.Observation("p01/l01")
-		o.At, o.Views = time.Time{}, 0
-		if c.parts[o] += n; c.parts[o] == 0 || !p.Exists() {
-			delete(c.parts, o)
-		}
-	}
-	c.Line = &Line{
-		ID: "p01/l01", Store: memory{}, Laps: &Laps{}, Waiting: func(_ time.Time, n int) { c.waiting += n },
-		Changed: func(change Change) { add(change.Before, -1); add(change.After, 1) },
-	}
-	return c
-}
-
-func paired(id string, at time.Time, candidate, incumbent bool) part.Record {
-	return part.Record{ID: id, Time: at, Epoch: 5, Version: "v2", Reject: candidate, Other: "v1", OtherReject: incumbent, Candidate: part.VerdictSide, Rollout: 5, Wave: 1}
-}
-
 // A few ids come round every 27 minutes. Each part has up to three views, and may have a label and a correction.
-func TestViewsAndLabelsFindTheirPartsInAnyOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+func TestViewsAndLabelsFindTheirPartsInAnyOrder(test *testing.T) {
+	rapid.Check(test, func(t *rapid.T) {
 		c, want := newCounted(), map[gate.Observation]int{}
 		var events []func() error
 		for n := range rapid.IntRange(1, 12).Draw(t, "parts") {
@@ -63,7 +30,7 @@ func TestViewsAndLabelsFindTheirPartsInAnyOrder(t *testing.T) {
 			o := gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.OpinionOf(candidate), Incumbent: gate.OpinionOf(incumbent)}
 			for i := range rapid.IntRange(0, 3).Draw(t, "labels") {
 				off := time.Duration(rapid.IntRange(-9, 9).Draw(t, "minutes out")) * time.Minute
-				l := part.Label{Part: id, Line: "l01", Judged: at.Add(off - slow), Defective: rapid.Bool().Draw(t, "defective"), Correction: i > 0, Received: int64(i)}
+				l := part.Entry{Label: part.Label{Part: id, Line: "l01", Judged: at.Add(off - slow), Defective: rapid.Bool().Draw(t, "defective"), Correction: i > 0}, ID: c.nextID()}
 				o.Label = gate.LabelOf(l.Defective)
 				events = append(events, func() error { return c.Label(l) })
 			}
@@ -73,6 +40,7 @@ func TestViewsAndLabelsFindTheirPartsInAnyOrder(t *testing.T) {
 			if err := event(); err != nil {
 				t.Fatal(err)
 			}
+			c.bind(test)
 		}
 		if !reflect.DeepEqual(c.parts, want) || c.waiting != 0 {
 			t.Fatalf("got %v with %d labels waiting, want %v", c.parts, c.waiting, want)
@@ -88,36 +56,54 @@ func TestAStationThatSendsOneIDStillHasItsPartsCounted(t *testing.T) {
 			overruns++
 		}
 	}
-	placed, _ := c.Place(part.Label{Part: "NOREAD", Line: "l01"})
+	placed := c.take(t, part.Label{Part: "NOREAD"}, start)
 	all := gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.Pass, Incumbent: gate.Pass}
-	if overruns != 200-maxViews || c.parts[all] != overruns+1 || placed.Doubt != NoRest {
+	if overruns != 200-maxViews || c.parts[all] != 200 || placed.Doubt != NoRest {
 		t.Errorf("%d overruns, the parts %v, and a label gets %+v", overruns, c.parts, placed)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	r := paired("A", start, true, false)
-	p := partOf(&r, time.Hour)
-	p.lapped, p.otherJudged = true, 9
-	p.labels = []label{{judged: 7, defective: true, class: "crack", sending: 1 << 63, clocks: [2]int64{3, 4}}}
-	f.Add((&entry{parts: []Part{p}, waiting: p.labels, reused: true}).encode())
+	c := newCounted()
+	c.judge(f, 1, start)
+	c.Behind = true
+	c.take(f, part.Label{Part: "1", Defective: true, Class: "crack", By: "lab", Inspector: "ann"}, minute(30))
+	c.take(f, part.Label{Part: "1", Judged: minute(90), Correction: true}, minute(95))
+	c.judge(f, 1, minute(29))
+	c.bind(f)
+	for _, value := range c.Store.(memory) {
+		f.Add(value)
+	}
 	f.Add([]byte{0xfe, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, value []byte) {
-		e, err := decode(value)
-		if again, _ := decode(e.encode()); err == nil && !reflect.DeepEqual(again, e) {
-			t.Fatalf("%+v becomes %+v when it is saved again", e, again)
+		v := c.open("1")
+		once := v.decode(value).encode()
+		if again := v.decode(once).encode(); !bytes.Equal(again, once) {
+			t.Fatalf("%x becomes %x when it is saved again", once, again)
 		}
 	})
 }
 
-// judge gives the line a verdict, and returns its use of the id.
-func (c *counted) judge(t *testing.T, id int, at time.Time) Use {
-	r := paired(fmt.Sprint(id), at, false, false)
-	use, err := c.Judge(&r, 0)
-	if err != nil {
-		t.Fatal(err)
+// A repeat is answered with a second copy of the entry, as the store has it.
+func TestTheStoreKeepsAllOfAnEntry(t *testing.T) {
+	want := part.Entry{
+		Label: part.Label{
+			Part: "1", Line: "l01", Defective: true, Class: "crack", Correction: true, SecondLook: true, Judged: start, Challenge: true,
+			Inspector: "ann", By: "lab", Received: 5,
+		},
+		Sending: 1 << 63, Clocks: [2]int64{-1, 4}, ID: part.EntryID{Origin: 1<<64 - 1, Number: 9}, Match: part.Inferred,
+		After: []part.EntryID{{Origin: 3, Number: 4}}, Taken: part.Moment{1<<32 - 1: -3, 5: 6}, Binds: &part.Original{ID: part.EntryID{Number: 5}, Judged: 8},
 	}
-	return use
+	for _, fields := range []reflect.Value{reflect.ValueOf(want), reflect.ValueOf(want.Label)} {
+		for field, value := range fields.Fields() {
+			if value.IsZero() {
+				t.Errorf("the test leaves %s out", field.Name)
+			}
+		}
+	}
+	if got := newCounted().open("1").decode((&slot{waiting: []part.Entry{want}}).encode()).waiting[0]; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
 }
 
 func TestAFastCounterIsFoundOutWithinFourLapsAndStaysKnown(t *testing.T) {
@@ -133,9 +119,7 @@ func TestAFastCounterIsFoundOutWithinFourLapsAndStaysKnown(t *testing.T) {
 		return overruns
 	}
 	lap()
-	if err := c.Label(part.Label{Part: "200", Line: "l01", Defective: true}); err != nil {
-		t.Fatal(err)
-	}
+	c.take(t, part.Label{Part: "200", Defective: true}, now)
 	if got := [...]int{lap(), lap(), lap()}; got != [...]int{0, 0, ids - lapped + 1} {
 		t.Errorf("the next laps had %v overruns", got)
 	}
@@ -144,7 +128,7 @@ func TestAFastCounterIsFoundOutWithinFourLapsAndStaysKnown(t *testing.T) {
 			t.Error("a label still counts for a part that stands for four")
 		}
 	}
-	if placed, _ := c.Place(part.Label{Part: "0", Line: "l01"}); placed.Doubt != NoRest {
+	if placed := c.take(t, part.Label{Part: "0"}, now); placed.Doubt != NoRest {
 		t.Errorf("a label for an id that has not come since has the doubt %d", placed.Doubt)
 	}
 	now = now.Add(8 * time.Hour)
@@ -194,7 +178,7 @@ func TestATimeBetweenTwoPartsNamesNeither(t *testing.T) {
 	c.judge(t, 1, start)
 	c.judge(t, 1, start.Add(15*time.Minute))
 	for after, want := range map[time.Duration]Doubt{0: 0, 4 * time.Minute: 0, 9 * time.Minute: BetweenParts, 15 * time.Minute: 0} {
-		if placed, _ := c.Place(part.Label{Part: "1", Line: "l01", Judged: start.Add(after)}); placed.Doubt != want {
+		if placed := c.take(t, part.Label{Part: "1", Judged: start.Add(after)}, minute(20)); placed.Doubt != want {
 			t.Errorf("a label for %v after the first part has the doubt %d", after, placed.Doubt)
 		}
 	}

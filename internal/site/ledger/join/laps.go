@@ -32,8 +32,8 @@ const (
 )
 
 // notePart takes a new part. A counter gives no unknown id after a pause, so it stays known for what it is.
-func (l *Laps) notePart(p Part, use Use) {
-	l.Newest = p.at
+func (l *Laps) notePart(at int64, use Use) {
+	l.Newest = at
 	l.Most = max(l.Most, 1)
 	if use == NewID {
 		l.Usual, l.Excess = l.Most, 0

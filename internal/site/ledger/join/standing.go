@@ -4,98 +4,170 @@ import (
 	"cmp"
 	"slices"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 )
 
-// label is a part.Label without its part's name. Times are Unix milliseconds, and judged is zero if it gave none.
-type label struct {
-	judged, received                  int64
-	clocks                            [2]int64
-	sending                           uint64
-	defective, correction, secondLook bool
-	class                             string
-}
+const (
+	// maxLabels is how many labels a part has before it drops replaced corrections, and maxForgotten how many of those it
+	// can still tell a late copy of.
+	maxLabels    = 16
+	maxForgotten = 256
+)
 
-func labelOf(l part.Label) label {
-	stored := label{
-		received: l.Received, clocks: l.Clocks, sending: l.Sending,
-		defective: l.Defective, correction: l.Correction, secondLook: l.SecondLook, class: l.Class,
+// after reports whether x was taken by an agent that had y.
+func after(x, y *part.Entry) bool {
+	a, b := x.Original().ID, y.Original().ID
+	switch a.Origin {
+	case 0:
+		return legacyAfter(x, y)
+	case b.Origin:
+		return a.Number > b.Number
 	}
-	if !l.Judged.IsZero() {
-		stored.judged = max(l.Judged.UnixMilli(), 1)
+	return slices.ContainsFunc(x.After, func(id part.EntryID) bool { return id.Origin == b.Origin && id.Number >= b.Number })
+}
+
+// sendings groups the copies of each correction that has a key. Agents that cannot hear each other may each store one.
+func sendings(corrections []part.Entry) (groups [][]part.Entry) {
+	for _, e := range corrections {
+		i := slices.IndexFunc(groups, func(g []part.Entry) bool {
+			return e.Sending != 0 && g[0].Sending == e.Sending && g[0].SaysTheSame(e.Label)
+		})
+		if i < 0 {
+			i, groups = len(groups), append(groups, nil)
+		}
+		groups[i] = append(groups[i], e)
 	}
-	return stored
+	return groups
 }
 
-// repeats reports whether two labels of one part are the same word. A correction without a key could be a new one.
-func (l label) repeats(other label) bool {
-	same := l.defective == other.defective && l.class == other.class && l.correction == other.correction && l.secondLook == other.secondLook
-	return same && l.sending == other.sending && (!l.correction || l.sending != 0)
+// replaces reports whether one correction was first sent after the other. A late copy knows more than its sender did, so
+// every copy must have come after.
+func replaces(later, earlier []part.Entry) bool {
+	return !slices.ContainsFunc(later, func(x part.Entry) bool {
+		return !slices.ContainsFunc(earlier, func(y part.Entry) bool { return after(&x, &y) })
+	})
 }
 
-// sameWait reports whether two waiting labels are one that both agents took.
-func (l label) sameWait(other label) bool {
-	return l.repeats(other) && l.judged == other.judged && sameTime(l.received, other.received)
-}
-
-// original returns the label with the time at which the first of its repeats came.
-func original(labels []label, l label) label {
-	for _, other := range labels {
-		if l.repeats(other) {
-			l.received = min(l.received, other.received)
+// latest divides corrections into those that no other has replaced, and the rest.
+func latest(corrections []part.Entry) (live, replaced []part.Entry) {
+	groups := sendings(corrections)
+	for _, g := range groups {
+		if slices.ContainsFunc(groups, func(other []part.Entry) bool { return replaces(other, g) }) {
+			replaced = append(replaced, g...)
+		} else {
+			live = append(live, g...)
 		}
 	}
-	return l
+	return live, replaced
 }
 
-// outranks orders all labels, so that the order in which an agent got them has no say.
-func (l label) outranks(other label) bool {
-	if l.correction != other.correction {
-		return l.correction
-	}
-	age := cmp.Compare(other.received, l.received)
-	if l.correction {
-		age = -age
-	}
-	return cmp.Or(age, cmp.Compare(flags(l.defective), flags(other.defective)), cmp.Compare(l.class, other.class)) > 0
+// earliest returns the labels that came after none of the others.
+func earliest(labels []part.Entry) []part.Entry {
+	return only(labels, func(x *part.Entry) bool {
+		return !slices.ContainsFunc(labels, func(y part.Entry) bool { return after(x, &y) })
+	})
 }
 
-// standing returns the label that counts among a part's second looks, or among its other labels: the latest correction,
-// or else the first. A repeat of the first may add the class.
-func standing(labels []label, secondLook bool) (found label, ok bool) {
-	var classed label
-	for _, l := range labels {
-		if l.secondLook != secondLook {
-			continue
-		}
-		l = original(labels, l)
-		if !ok || l.outranks(found) {
-			found, ok = l, true
-		}
-		if l.class != "" && (classed.class == "" || l.outranks(classed)) {
-			classed = l
+func only(labels []part.Entry, chosen func(*part.Entry) bool) (some []part.Entry) {
+	for i := range labels {
+		if chosen(&labels[i]) {
+			some = append(some, labels[i])
 		}
 	}
-	if found.defective && !found.correction && found.class == "" {
-		found.class = classed.class
-	}
-	return found, ok
+	return some
 }
 
-// withLabel leaves the old part's list as it was. Beyond maxLabels it drops the oldest that makes no difference.
-func (p Part) withLabel(l label) Part {
-	if slices.Contains(p.labels, l) {
-		return p
+func isCorrection(e *part.Entry) bool { return e.Correction }
+
+// outcome is what a part's second looks say, or its other labels.
+type outcome struct {
+	// live has the labels that count. There are several if they did not know of each other, and they may be disputed.
+	live                []part.Entry
+	defective, disputed bool
+	class               string
+}
+
+func (o outcome) settled() bool { return len(o.live) > 0 && !o.disputed }
+
+// standing goes by the latest corrections, or else by the first labels. A repeat of the first may add the class.
+func standing(labels []part.Entry, secondLook bool) (o outcome) {
+	labels = only(labels, func(e *part.Entry) bool { return e.SecondLook == secondLook && !e.Challenge })
+	o.live, _ = latest(only(labels, isCorrection))
+	classed := o.live
+	if len(o.live) == 0 {
+		o.live, classed = earliest(labels), earliest(only(labels, func(e *part.Entry) bool { return e.Class != "" }))
 	}
-	labels := append(slices.Clone(p.labels), l)
-	for i := 0; len(labels) > maxLabels; i++ {
-		fewer := slices.Delete(slices.Clone(labels), i, i+1)
-		before, _ := standing(labels, labels[i].secondLook)
-		if after, _ := standing(fewer, labels[i].secondLook); after == before {
-			labels = fewer
-			p.dropped++
+	for _, e := range o.live {
+		o.defective, o.disputed = o.defective || e.Defective, o.disputed || e.Defective != o.live[0].Defective
+	}
+	for _, e := range classed {
+		if o.defective {
+			o.class = max(o.class, e.Class)
 		}
 	}
-	p.labels = labels
-	return p
+	return o
+}
+
+// outcomes returns what the part's labels and its second looks say. A second look decides between disputed labels.
+func (p *Part) outcomes() (first, second outcome) {
+	if len(p.labels) == 0 {
+		return first, second
+	}
+	first, second = standing(p.labels, false), standing(p.labels, true)
+	if first.disputed && second.settled() {
+		first.disputed, first.defective = false, second.defective
+		if !first.defective {
+			first.class = ""
+		}
+	}
+	return first, second
+}
+
+// found returns what the part's labels say. Disputed ones say nothing.
+func (p Part) found() (first, secondLook gate.Label, class string) {
+	labels, looks := p.outcomes()
+	if labels.settled() {
+		first, class = gate.LabelOf(labels.defective), labels.class
+	}
+	if looks.settled() {
+		secondLook = gate.LabelOf(looks.defective)
+	}
+	return first, secondLook, class
+}
+
+// Want returns why the part should be inspected, given what the gate would say of it. Disputed labels need a second look.
+// Disputed second looks need a correction, and no third inspector.
+func (p Part) Want(gates gate.Want) gate.Want {
+	switch first, second := p.outcomes(); {
+	case second.disputed:
+		return gate.WantNothing
+	case first.disputed:
+		return gate.WantSecondLook
+	}
+	return gates
+}
+
+// addLabel leaves the old list as it was. Beyond maxLabels it drops the oldest correction that has been replaced.
+func (p *Part) addLabel(e part.Entry) {
+	if slices.Contains(p.forgotten, e.Sending) {
+		p.dropped++
+		return
+	}
+	p.labels = append(slices.Clip(p.labels), e)
+	if len(p.labels) <= maxLabels {
+		return
+	}
+	_, replaced := latest(only(p.labels, isCorrection))
+	if len(replaced) == 0 {
+		return
+	}
+	oldest := slices.MinFunc(replaced, func(a, b part.Entry) int { return cmp.Compare(a.Received, b.Received) })
+	kept := only(p.labels, func(e *part.Entry) bool {
+		return !e.SameLabel(&oldest) && (e.Sending == 0 || e.Sending != oldest.Sending)
+	})
+	p.labels, p.dropped = kept, p.dropped+len(p.labels)-len(kept)
+	if oldest.Sending != 0 {
+		p.forgotten = append(slices.Clip(p.forgotten[max(0, len(p.forgotten)+1-maxForgotten):]), oldest.Sending)
+	}
 }

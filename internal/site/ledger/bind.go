@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plant/part"
+)
+
+// bindingsPerWrite bounds the memory for bindings, of which an upgrade can bring many.
+const bindingsPerWrite = 10_000
+
+// noteRun takes the uptime that a run had when its message arrived, by clock.Now. It needs the turn.
+func (l *Ledger) noteRun(run uint64, uptime, arrived time.Duration) {
+	l.timeline.Began[part.Run(run)] = arrived - uptime
+}
+
+// noteEnded takes a boot whose blocks have come from a later one. It needs the turn.
+func (l *Ledger) noteEnded(boot, later uint64) {
+	if _, known := l.timeline.Ended[part.Run(boot)]; !known {
+		l.timeline.Ended[part.Run(boot)] = l.timeline.Began[part.Run(later)]
+	}
+}
+
+// momentOn returns a reading of clock.Now as the uptimes of this agent and of the line's nodes. It needs the turn.
+func (l *Ledger) momentOn(line fleet.LineID, at time.Duration) part.Moment {
+	moment := part.Moment{}
+	note := func(run uint64) { moment[part.Run(run)] = int64((at - l.timeline.Began[part.Run(run)]) / time.Second) }
+	note(l.run)
+	for node, boot := range l.heard {
+		if node.Line() == line {
+			note(boot)
+		}
+	}
+	return moment
+}
+
+// lacksRecordsOf reports whether the line may have judged parts whose records have not come. It needs the turn.
+func (l *Ledger) lacksRecordsOf(line fleet.LineID) bool {
+	for node := range l.silent {
+		if node.Line() == line {
+			return true
+		}
+	}
+	return l.freshness.isBehind()
+}
+
+func (s *lineState) notePending(id string, period int64) {
+	if s.Pending == nil {
+		s.Pending = map[string][]int64{}
+	}
+	if !slices.Contains(s.Pending[id], period) {
+		s.Pending[strings.Clone(id)] = append(s.Pending[id], period) // the id shares its memory with its block
+	}
+}
+
+// bindPending stores a binding for each label whose record has come after it. Either agent does that, since the one that
+// took the label may be lost. An agent in the middle of a long copy knows too little. It needs the turn.
+func (l *Ledger) bindPending() error {
+	if l.freshness.hasBacklog() {
+		return nil
+	}
+	for id, line := range l.state.Lines {
+		for ids := range slices.Chunk(slices.Collect(maps.Keys(line.Pending)), bindingsPerWrite) {
+			if err := l.bind(id, ids); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) bind(line fleet.LineID, ids []string) error {
+	joiner, pending := l.joiner(line), l.state.line(line).Pending
+	joiner.Behind = l.lacksRecordsOf(line)
+	var bindings []part.Entry
+	var done []string
+	for _, id := range ids {
+		waits := false
+		for _, period := range pending[id] {
+			some, again, err := joiner.Bindings(id, period, l.run)
+			if err != nil {
+				return err
+			}
+			bindings, waits = append(bindings, some...), waits || again
+		}
+		if !waits {
+			done = append(done, id)
+		}
+	}
+	for i := range bindings {
+		bindings[i].ID = l.nextID()
+	}
+	if err := l.addLabels(bindings); err != nil {
+		return err
+	}
+	for _, id := range done {
+		delete(pending, id)
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"kestrel/internal/plant/part"
+	"kestrel/internal/site/ledger/join"
+)
+
+// entrySet has the entries that the log of labels has or has had, as runs of numbers by origin. It outlasts the index's
+// values and the log's files, so an entry that comes back from another machine is never taken for news.
+type entrySet map[uint64][]numbers
+
+// numbers are consecutive, with both ends included. Those of one origin are in order, and never touch.
+type numbers struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// reaching returns the index of the first run that ends at the number or later.
+func reaching(runs []numbers, n uint64) int {
+	i, _ := slices.BinarySearchFunc(runs, n, func(r numbers, n uint64) int { return cmp.Compare(r.Last, n) })
+	return i
+}
+
+func (s entrySet) has(id part.EntryID) bool {
+	runs := s[id.Origin]
+	i := reaching(runs, id.Number)
+	return i < len(runs) && runs[i].First <= id.Number
+}
+
+// add ignores the zero ID of a label from releases 1 to 3.
+func (s entrySet) add(id part.EntryID) {
+	if id.Origin == 0 {
+		return
+	}
+	runs, run := s[id.Origin], numbers{id.Number, id.Number}
+	from := reaching(runs, id.Number-1)
+	to := from
+	for ; to < len(runs) && runs[to].First <= id.Number+1; to++ {
+		run = numbers{min(run.First, runs[to].First), max(run.Last, runs[to].Last)}
+	}
+	s[id.Origin] = slices.Replace(runs, from, to, run)
+}
+
+// nextID needs the turn. No number is given twice, even if its entry fails to be stored: it may have reached the log.
+func (l *Ledger) nextID() part.EntryID {
+	l.numbered++
+	return part.EntryID{Origin: l.run, Number: l.numbered}
+}
+
+// unknown returns one of each entry that the log has never had.
+func (l *Ledger) unknown(entries []part.Entry) ([]part.Entry, error) {
+	var news []part.Entry
+	inBatch := entrySet{}
+	for _, e := range entries {
+		if !l.state.Entries.has(e.ID) && !inBatch.has(e.ID) {
+			news = append(news, e)
+			inBatch.add(e.ID)
+		}
+	}
+	return join.Unknown(l.index, news)
+}
+
+// admitLabels is addLabels for entries that have not been acknowledged yet, and so can still be refused.
+func (l *Ledger) admitLabels(entries []part.Entry) error {
+	if l.tooFullForLabels() {
+		return errors.New("this site agent has no room for more labels")
+	}
+	return l.addLabels(entries)
+}
+
+// addLabels syncs the entries that the log lacks, and then counts them. So a label in the index is always on disk.
+func (l *Ledger) addLabels(entries []part.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if l.state.Labels != l.labels.End() { // a sync has failed, and has left entries that nothing has counted
+		if err := l.labels.Sync(); err != nil {
+			return err
+		}
+		if err := l.replayLabels(context.Background()); err != nil {
+			return err
+		}
+	}
+	news, err := l.unknown(entries)
+	if err = errors.Join(err, l.checkFolder()); err != nil || len(news) == 0 {
+		return err
+	}
+	if err := l.makeRoom(); err != nil {
+		return err
+	}
+	if err := part.SaveLabels(l.labels, news); err != nil {
+		return err
+	}
+	if err := l.countLabels(news); err != nil {
+		return err
+	}
+	l.state.Labels = l.labels.End()
+	return nil
+}
+
+// countLabels takes entries that are in the log.
+func (l *Ledger) countLabels(entries []part.Entry) error {
+	l.counting.Lock()
+	defer l.counting.Unlock()
+	for _, e := range entries {
+		if l.state.Entries.has(e.ID) { // a restored backup repeats entries
+			continue
+		}
+		l.noteRefill(e.ReceivedAt())
+		if err := l.joiner(l.lineOf(e.Label)).Label(e); err != nil {
+			return err
+		}
+		l.state.Entries.add(e.ID)
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package join
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/internal/plant/part"
+)
+
+// Releases 1 to 3 recorded only wall clocks with a label. So that their labels stand as they did, this file has their
+// rules, for those labels alone. Each is bound by them once.
+
+// wording returns a key of the store that an entry shares with its copies that have passed through a machine of release 3.
+func wording(e part.Entry) string {
+	return fmt.Sprintf("{%d %d %d %t %t %t %s} %s %s", e.Sending, e.JudgedMilli(), e.Received, e.Defective, e.Correction, e.SecondLook, e.Class, e.Line, part.NormalID(e.Part))
+}
+
+// stripped returns such a copy.
+func stripped(e part.Entry) part.Entry { return part.Entry{Label: e.Label, Sending: e.Sending} }
+
+// Unknown returns one of each entry without an ID that the store has not seen in any form, and all others.
+func Unknown(store Store, entries []part.Entry) (news []part.Entry, _ error) {
+	inBatch := map[string]bool{}
+	for _, e := range entries {
+		if e.ID.Origin == 0 {
+			key := wording(e)
+			seen, err := store.Get(key)
+			if err != nil {
+				return nil, err
+			}
+			if seen != nil || inBatch[key] {
+				continue
+			}
+			inBatch[key] = true
+		}
+		news = append(news, e)
+	}
+	return news, nil
+}
+
+// legacyAfter is after for a label x of those releases. They gave each label a Received above those that they knew.
+func legacyAfter(x, y *part.Entry) bool {
+	if !y.Legacy() {
+		return x.Correction && x.Received > y.Received
+	}
+	tie := cmp.Or(cmp.Compare(flags(x.Defective), flags(y.Defective)), cmp.Compare(x.Class, y.Class))
+	if !x.Correction { // among those the earlier one stands
+		tie = -tie
+	}
+	return cmp.Or(cmp.Compare(x.Received, y.Received), tie) > 0
+}
+
+// onlyPart took the place of the first of a label's Clocks if its id had a part already, and a node was silent.
+const onlyPart = -1
+
+// judgedBeforeLegacy reports whether either clock puts the verdict before such a label.
+func judgedBeforeLegacy(view verdict, e *part.Entry) bool {
+	return e.Clocks[0] == onlyPart && min(view.judged, view.at) <= latestTaken(e)
+}
+
+func latestTaken(e *part.Entry) int64 { return max(e.Clocks[1], e.Received) + aMinute }
+
+// legacyFit returns the part that release 3 would give the label to, or nil.
+func (v *view) legacyFit(e *part.Entry) *Part {
+	judged, earliest, latest := e.JudgedMilli(), e.Clocks[0], e.Clocks[1]
+	misfit := func(p *Part) bool {
+		switch {
+		case judged != 0:
+			return p.distance(judged) > rest && (v.head.reused || apart(judged, p.at) > rest)
+		case !v.head.reused: // a mistyped id did not label the part that got it later
+			return (latest != 0 || v.Reuses) && (latest == 0 || p.judged > latest+rest) && p.first > e.Received+rest
+		case earliest == 0:
+			return !p.near(e.Received)
+		}
+		return p.judged+p.last-p.at < earliest-rest || p.judged > latest+aMinute || latest-earliest > aMinute && !p.near(e.Received)
+	}
+	at := cmp.Or(judged, earliest, e.Received)
+	parts := slices.DeleteFunc(v.around(at), misfit)
+	if len(parts) == 0 {
+		return nil
+	}
+	return slices.MinFunc(parts, func(a, b *Part) int { return cmp.Compare(a.distance(at), b.distance(at)) })
+}
+
+// misboundLegacy reports whether release 3 would move a bare id to this part, from the one that it has been bound to.
+func (v *view) misboundLegacy(e part.Entry, p *Part) bool {
+	bound := e.JudgedMilli()
+	e.Judged = time.Time{}
+	return bound != 0 && v.head.reused && e.Clocks[0] != onlyPart && !p.has(bound) && v.legacyFit(&e) == p
+}

@@ -1,0 +1,179 @@
+package join
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/plant/part"
+)
+
+// Doubt says why a new label is refused. The zero value is none.
+type Doubt int
+
+// The doubts.
+const (
+	// SeveralParts is for a label without a time, whose id has named several parts.
+	SeveralParts Doubt = iota + 1
+	// NoSuchTime is for a label whose time fits none of the parts with its id.
+	NoSuchTime
+	// NoRest is for a label without its verdict's exact time, whose id has not rested.
+	NoRest
+	// BetweenParts is for a label whose time is near two parts with its id, and is the time of neither.
+	BetweenParts
+)
+
+// Placed is what would become of a new label.
+type Placed struct {
+	// Entry is what two disks must have before the sender is answered. If it is New, it still needs its ID. Otherwise it
+	// is the stored label that the new one repeats, or that stands against it.
+	Entry             part.Entry
+	New, Contradicted bool
+	// Part is zero if no record fits. Exact says that the label gave the very time of one of its verdicts.
+	Part  Part
+	Exact bool
+	Doubt Doubt
+}
+
+// Place says what would become of a label from a sender, whose Taken is the present. It changes nothing.
+func (l *Line) Place(sent part.Entry) (Placed, error) {
+	v := l.open(part.NormalID(sent.Part))
+	sent.Part = v.id
+	judged := sent.JudgedMilli()
+	p, doubt := v.partMeant(judged)
+	if doubt != 0 {
+		return Placed{Doubt: doubt}, v.err
+	}
+	if judged != 0 || p != nil && !l.Behind {
+		sent.Taken = nil
+	}
+	unbound := v.unboundNear(judged, p)
+	if p == nil {
+		same := only(unbound, func(e *part.Entry) bool {
+			return e.JudgedMilli() == judged && (judged != 0 || e.Match == part.Unbound && withinRest(e.Taken, sent.Taken))
+		})
+		return follow(sent, judged != 0, &Part{labels: same}, unbound), v.err
+	}
+	sent.Judged, sent.Match = time.UnixMilli(p.nearest(cmp.Or(judged, p.judged))).UTC(), part.Inferred
+	if p.has(judged) {
+		sent.Match = part.Exact
+	}
+	placed := follow(sent, judged != 0, p, slices.Concat(p.labels, unbound))
+	placed.Part, placed.Exact = *p, sent.Match == part.Exact
+	return placed, v.err
+}
+
+// partMeant returns the part for a sender's time, which may be zero. With neither a part nor a doubt, the label is to wait.
+func (v *view) partMeant(judged int64) (*Part, Doubt) {
+	if judged == 0 {
+		switch p := v.latest(); {
+		case p != nil && v.unrested(p):
+			return nil, NoRest
+		case v.head.reused:
+			return nil, SeveralParts
+		default:
+			return p, 0
+		}
+	}
+	if p := v.find(judged); p != nil {
+		return p, 0
+	}
+	switch p, doubt, byPlant := v.nearTo(judged); {
+	case v.Behind && (doubt != 0 || byPlant): // a verdict that is still to come may have exactly that time
+		return nil, 0
+	case doubt != 0:
+		return nil, doubt
+	default:
+		return p, 0
+	}
+}
+
+func (v *view) unrested(p *Part) bool { return p.overrun || v.Laps.tooMany(p.Views) }
+
+// aMinute is how far out a label's time may be, if it is within Rest of two parts.
+const aMinute = int64(time.Minute / time.Millisecond)
+
+// nearTo returns the part for a time that is no verdict's own. A sender may have read it off the clock of the part's node,
+// or off the plant's, and byPlant says that only the latter fits.
+func (v *view) nearTo(judged int64) (_ *Part, _ Doubt, byPlant bool) {
+	parts := slices.DeleteFunc(v.around(judged), func(p *Part) bool { return p.distance(judged) > rest && apart(judged, p.at) > rest })
+	if len(parts) == 0 && v.latest() == nil {
+		return nil, 0, false
+	} else if len(parts) == 0 {
+		return nil, NoSuchTime, false
+	}
+	best := slices.MinFunc(parts, func(a, b *Part) int { return cmp.Compare(a.distance(judged), b.distance(judged)) })
+	switch {
+	case v.unrested(best):
+		return nil, NoRest, false
+	case len(parts) > 1 && best.distance(judged) > aMinute:
+		return nil, BetweenParts, false
+	}
+	return best, 0, best.distance(judged) > rest
+}
+
+// unboundNear returns the labels that have no part here, and may turn out to be for the same as one with that time or part.
+func (v *view) unboundNear(judged int64, p *Part) (labels []part.Entry) {
+	for _, b := range v.head.bare {
+		if b.Judged.IsZero() {
+			labels = append(labels, b.Entry)
+		}
+	}
+	if p != nil {
+		judged = cmp.Or(judged, p.judged)
+	}
+	if v.head.awaited && judged != 0 {
+		for _, s := range v.periodsAround(judged) {
+			labels = append(labels, s.waiting...)
+		}
+	}
+	return labels
+}
+
+// follow weighs a label against those of its part. If it is news, it names all that are known, which it comes after.
+// dated says that its sender gave a time.
+func follow(sent part.Entry, dated bool, p *Part, known []part.Entry) (placed Placed) {
+	stands := standing(p.labels, sent.SecondLook)
+	placed.Contradicted = !sent.Correction && !sent.Challenge && stands.settled() && stands.defective != sent.Defective
+	if original, repeats := p.repeated(&sent, dated, stands); repeats {
+		placed.Entry = original
+		return placed
+	}
+	latest := map[uint64]uint64{}
+	for i := range known {
+		e := &known[i]
+		for _, id := range append(slices.Clip(e.After), e.Original().ID) {
+			latest[id.Origin] = max(latest[id.Origin], id.Number)
+		}
+		// An agent of release 3 orders labels by this, and so does the list of a part's labels.
+		sent.Received = max(sent.Received, e.Received+1)
+	}
+	for _, origin := range slices.Sorted(maps.Keys(latest)) {
+		sent.After = append(sent.After, part.EntryID{Origin: origin, Number: latest[origin]})
+	}
+	placed.Entry, placed.New = sent, true
+	return placed
+}
+
+// repeated returns a stored label that leaves the sent one nothing to add. A correction without a key is never a repeat,
+// even of the one that stands: the other agent may have taken another since.
+func (p *Part) repeated(sent *part.Entry, dated bool, stands outcome) (_ part.Entry, repeats bool) {
+	// A label that may yet be taken back must not swallow one that names its part.
+	reliable := func(e *part.Entry) bool { return !provisional(e) || !dated }
+	for i := range p.labels {
+		e := &p.labels[i]
+		if e.SaysTheSame(sent.Label) && e.Challenge == sent.Challenge && e.Sending == sent.Sending && (!sent.Correction || sent.Sending != 0) && reliable(e) {
+			return *e, true
+		}
+	}
+	switch {
+	case len(stands.live) == 0 || sent.Challenge:
+		return part.Entry{}, false
+	case sent.Correction:
+		return stands.live[0], slices.Contains(p.forgotten, sent.Sending)
+	}
+	first := stands.live[0]
+	addsClass := sent.Class != "" && stands.class == "" && !first.Correction && (stands.defective || stands.disputed)
+	return first, !addsClass && reliable(&first)
+}

@@ -1,0 +1,81 @@
+# A label is bound once, and no clock orders labels
+
+## The problem
+
+Release 3 stored a label as its sender gave it, with some readings of wall clocks, and worked out its part again whenever a record or a copy came.
+It knew a label only by a key in the index, and the index forgets its oldest keys beyond 20 GiB. The largest plant gets there after 3.4 days.
+
+Two trials with disks of 1.9 GiB, on which the index is cut to 256 MiB, showed what follows:
+
+- A replaced agent copied 1,000 labels long before their ten million records. They waited in the index, which dropped them. None was joined, and 100 of 100 opposite labels overruled them.
+- With three million labels, each agent took the other's old labels for news and appended them again. The log grew 3.15 times, until both disks were full.
+
+Seven known issues had the other half of the cause: a wrong clock dropped a label, gave it to a later part, or let the later of two labels stand.
+Each earlier fix had added one more comparison of clocks ([one rule for ids](one-rule-for-ids.md), [fixes that bred bugs](fixes-that-bred-bugs.md)).
+
+## The design
+
+The code guessed three facts that it could have recorded.
+
+| The guess | The fact |
+|---|---|
+| Have I seen this label? | Each entry has an origin, which is random for each run of an agent, and a number. The checkpoint has the numbers as ranges, a few bytes for each run |
+| Which part is it for? | The entry has its verdict's own time, compared only for equality. If the record comes later, so does a binding, which is an entry too |
+| Which came first? | The entry names the labels of its id that its agent had, by the latest number of each origin |
+
+A part's result is then a pure function of a set of entries, and both agents have the same set.
+
+## Choices, and what I tried first
+
+**The verdict's time names the record.** I first wanted the node, boot, block and place. But the queue, a trace and release 3's own labels already name a verdict by
+its id and its millisecond, so that key needs no new field anywhere. The price: the index must keep every view of a part, not only their sum.
+
+**Entries stay JSON lists of labels, with more fields.** My first sketch was a numbered block like those of records, with one header for 256 labels. Nodes and agents of
+release 3 hold second copies during an upgrade, and they decode and encode each label. They could not have carried a block, and going back would have needed a converter.
+As it is, they only drop the new fields. What comes back without a number is treated as a label of release 3, known by its wording, and gives way to the whole entry when that comes.
+
+**Numbers alone do not cure the replaced agent.** Its labels still waited in an index that forgets. Options:
+
+| Option | Why not, or why |
+|---|---|
+| Copy labels no further than their records | The second copy of a new label skips the queue, hours ahead of its record. A rebuild would need the same order, so each entry would need a local stamp |
+| Replay the labels after the copy | The oldest parts are gone from the index by then, and the agent takes labels blind meanwhile |
+| Cut the records to what the index holds | Loses traces to save a join |
+| **Never drop a label's key early** | Chosen. The index has a second kind of table, which only the retention ends. Labels are never cut from the log either, so it is the same promise. A copy and a rebuild take the labels first |
+
+A new agent also turns the nodes away while it copies a backlog from the other. Their newest records would else come first, and be the first that a full index forgets.
+
+**Either agent may bind.** The plan was that only the agent that took a label binds it. But then a lost agent takes the join of its last labels along, although they were acknowledged on two disks.
+So the entry has all that a binding needs: the uptimes of the line's nodes and of the agent when it was taken. Two bindings of one label have a fixed order, in which the taker's comes first.
+
+**A binding can be ended, though never moved.** The plan accepted that a bare id binds to the earlier part if ids repeat for the first time on a silent node. Release 3 got that case right,
+and two tests say so. With uptimes it needs no clock: if a second part turns out to have been judged before the label, one more entry says that the label is ambiguous.
+
+**The agent asks the nodes before it answers.** Release 3 spared a label that was merely ahead of its record the round trip. Now nearly every label is bound in its first entry, `unmatched` in the answer
+is true, and bindings are left for silent nodes. The cost is one call to each of the line's nodes for such a batch.
+
+**Version vectors, not lists of names or counts.** A count of corrections lets the agent that took two overrule the one that took a later one. A list of all replaced labels grows with each
+correction, and a lab may send one every day. An agent's later label always knows its earlier ones, so the latest number of each origin says the same.
+
+**A late copy knows more than its sender did.** Monday's correction may reach the second agent after Tuesday's, and would name it as replaced. So one correction replaces another only if
+*every* copy of it came after. If the copies disagree, the part is disputed.
+
+**An id that overruns is split.** Release 3 kept its first laps as one part and refused all labels. If an exact time is to name one verdict, the label must not count against the sum of three laps.
+So each verdict becomes a part. The count of parts is now exact too: 410 in the test that had 210.
+
+**The upgrade rebuilds the index,** since old values lack the views. The log of labels is not rewritten. A label of release 3 with its verdict's time needs nothing, and any other gets
+a binding by release 3's own rules, which `join/legacy.go` keeps for that alone.
+
+## Measured
+
+**The migration.** Release 3's own join made 3,000 seeded histories with two agents, reused ids, lost records, delays, and clocks wrong by up to 30 hours: 127,139 stored labels on 68,559 parts.
+The new code read those logs. At first 83 parts differed, all because I had let either clock date an id's first part, where release 3 asked only the node's. Now every part has what release 3
+gives it after a rebuild. On 201 of them release 3's running index differed from its own rebuild: bare ids on lines that reuse them, under wrong clocks.
+
+## What stays impossible
+
+- **A bare id on a line that looks like a counter.** A first tray of 100 parts through four cameras, and a counter of 100 in its fourth lap, give the same records. One rule must serve both,
+  and a label on the wrong one of four parts is worse than a refusal that names the remedy. `TestAFirstTrayThroughFourCamerasTakesItsLabels` asserts both halves.
+- **The order of labels at agents that are apart.** Swap which was sent first, and shift one clock to match: both agents have stored the same bytes. So the part is disputed.
+- **A run that nobody heard.** A node boots and judges while no agent hears it, the label comes, and the node boots again before it has shipped. Its records have uptimes of a run
+  that no other clock has met. The same records would result if the part had been judged after the label, so the label stays unmatched.
