@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -76,7 +77,7 @@ func TestASpareJoinsACutOffPlantAndHQRatifiesIt(t *testing.T) {
 	}
 }
 
-func TestASpareTakesTheNameThatARestoredHQHasBarred(t *testing.T) {
+func TestASpareTakesTheNameThatARestoredHQHasRevoked(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	const node = "p01/l01/n1"
 	backup := filepath.Join(r.Dir(), "backup.tar")
@@ -155,9 +156,9 @@ func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
 	r.kill("p01/site/1")
 	r.boot("p01/site/2")
 	r.await(func() error {
-		var orders spare.Orders
-		must(t, durable.Load(filepath.Join(r.config("p01/site/2").Identity, "spares.json"), 1, &orders))
-		if orders[0].Stage != spare.Reported {
+		var book spare.Book
+		must(t, durable.Load(filepath.Join(r.config("p01/site/2").Identity, "spares.json"), 2, &book))
+		if book.Orders[0].Stage != spare.Reported {
 			return errors.New("site/2 has yet to report the first spare")
 		}
 		return nil
@@ -167,4 +168,47 @@ func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
 	}
 	r.boot("p01/site/1")
 	r.awaitWhole()
+}
+
+func TestSparesThatEachAgentAdmitsAloneBothStandUntilAPersonEndsOne(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	old, token := r.identity(node), r.token("spares", plan.JoinNode, "--plant", "p01")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.awaitKnownKey(old)
+	r.cut("p01")
+	r.kill("p01/site/2")
+	r.spareJoins(node, token)
+	dead := r.identity(node)
+	r.kill(node)
+	r.kill("p01/site/1")
+	r.boot("p01/site/2")
+	r.spareJoins(node, token)
+	r.boot("p01/site/1")
+	r.heal("p01")
+	r.shutOut(old)
+	r.await(func() error {
+		if list := r.run("machine", "list", node).stdout; !strings.Contains(list, "--key="+string(dead.KeyID())) {
+			return fmt.Errorf("the list is %s", list)
+		}
+		return nil
+	})
+	r.run("machine", "revoke", node, "--key="+string(dead.KeyID()), "--reason", "it died")
+	r.shutOut(dead)
+	r.awaitWhole()
+}
+
+// awaitKnownKey waits until both agents of p01 have saved that the node has its key.
+func (r *rig) awaitKnownKey(id *pki.Identity) {
+	r.t.Helper()
+	for _, agent := range []string{"p01/site/1", "p01/site/2"} {
+		r.await(func() error {
+			var book spare.Book
+			err := durable.Load(filepath.Join(r.config(agent).Identity, "spares.json"), 2, &book)
+			if err == nil && !slices.ContainsFunc(book.Holders, func(h spare.Holder) bool { return h.Key == id.KeyID() }) {
+				err = fmt.Errorf("%s knows %v", agent, book.Holders)
+			}
+			return err
+		})
+	}
 }

@@ -2,6 +2,8 @@ package api
 
 import (
 	"time"
+
+	"kestrel/internal/plan"
 )
 
 // Machine is a site agent or node that has enrolled.
@@ -20,5 +22,6 @@ const FirstRelease = "release 1"
 // RevokeRequest revokes machines.
 type RevokeRequest struct {
 	Options
-	Names []string `json:"names" minItems:"1" maxItems:"1000"`
+	Names []string   `json:"names" minItems:"1" maxItems:"1000"`
+	Key   plan.KeyID `json:"key,omitempty" required:"false" doc:"Revoke only this key of the one name."`
 }

@@ -31,6 +31,19 @@ type MachineRecord struct {
 	Cloned bool `json:"cloned,omitempty"`
 	// Expires is when its newest certificate ends.
 	Expires time.Time `json:"expires"`
+	// Spare says that the plant's agents have admitted it.
+	Spare bool `json:"spare,omitempty"`
+	// Rivals has the other keys that hold the name and are not revoked, as after two agents have each admitted a spare.
+	// Key is the one that has last asked for its certificate.
+	Rivals []Rival `json:"rivals,omitempty"`
+}
+
+// Rival is a further key that holds a name.
+type Rival struct {
+	Key      plan.KeyID `json:"key"`
+	Token    string     `json:"token,omitempty"`
+	Enrolled time.Time  `json:"enrolled"`
+	Spare    bool       `json:"spare,omitempty"`
 }
 
 // ModelRecord is a published version.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,6 +10,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 func (a *app) machineCommand() *cobra.Command {
@@ -47,6 +49,8 @@ func machineState(m api.Machine) span {
 	switch {
 	case !m.Revoked.IsZero():
 		return faint.of("revoked %s", localTime(m.Revoked))
+	case len(m.Rivals) > 0:
+		return wary.of("trusted, as is a second key: if only one machine has this name, revoke that with --key=%s", m.Rivals[0].Key)
 	case !m.InFleet:
 		return plain.of("not in the fleet file, but still trusted: revoke it")
 	}
@@ -64,7 +68,14 @@ A revoked node that still runs gets no more rollbacks, so switch it off.`,
 		Args:    arguments(1, 1000),
 	}
 	options := changeFlags(cmd, true)
+	key := cmd.Flags().String("key", "", "end only this `KEY`, of a name that has several")
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, names []string) error {
+		if cmd.Flags().Changed("key") {
+			if *key == "" || len(names) != 1 {
+				return badInput(errors.New("--key takes a key from 'kestrel machine list', and goes with one name"))
+			}
+			return a.showChange(hq.RevokeKey(ctx, names[0], plan.KeyID(*key), options()))
+		}
 		return a.showChange(hq.RevokeMachines(ctx, names, options()))
 	})
 	return cmd

@@ -29,9 +29,19 @@ import (
 )
 
 // session returns an admin's sign-on as a replica would have sealed it, whose clock put its end at the given time.
-// It has HQ's epoch, as in release 2, which is past every ending so far.
 func (c *cluster) session(name string, expires time.Time) string {
-	return c.sessionAt(name, must(c.admin.Status(c.Context(), "*")).Epoch, expires)
+	return c.sessionAt(name, 0, expires)
+}
+
+// endSessions ends the person's, and returns the number of that ending once the first replica's identity folder has it.
+func (c *cluster) endSessions(name string) plan.Epoch {
+	saved := func() plan.Epoch {
+		return must(loadEndings(filepath.Join(c.identity(1), endedFile))).known.Load().SignedOut[name]
+	}
+	before := saved()
+	must(c.admin.RevokeToken(c.Context(), name, api.Options{}))
+	c.await("the ending is saved", func() bool { return saved() != before })
+	return saved()
 }
 
 func (c *cluster) sessionAt(name string, epoch plan.Epoch, expires time.Time) string {
@@ -398,14 +408,14 @@ func TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld(t *t
 func TestASessionThatBeginsAtAnEmptyHQIsPastEveryEnding(t *testing.T) {
 	s := &server{machine: newMachine(rollout.New("test", plan.Digest{1})), endings: &endings{}}
 	s.endings.known.Store(&ended{Ended: rollout.Ended{SignedOut: map[string]plan.Epoch{"ann@example.com": 7}}})
-	if ann := (signon.Person{Name: "ann@example.com", Epoch: s.lastEnding("Ann@example.com")}); s.sessionsEnded(s.machine.state(), ann) {
+	if ann := (signon.Person{Name: "ann@example.com", Epoch: s.lastEnding("Ann@example.com")}); s.sessionsEnded(ann) {
 		t.Errorf("a session of epoch %d has ended before it began", ann.Epoch)
 	}
 }
 
 func TestRevokingAtAnEmptyHQEndsTheSessionsThatBeganThere(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
-	ended := must(c.admin.RevokeToken(ctx, "bob@example.com", api.Options{})).Epoch
+	ended := c.endSessions("ann@example.com")
 	c.reboot(1, 2, 3)
 	c.wipe(1, 2, 3)
 	c.start(1, 2, 3)
@@ -414,4 +424,17 @@ func TestRevokingAtAnEmptyHQEndsTheSessionsThatBeganThere(t *testing.T) {
 	must(c.client(ann).Tokens(ctx))
 	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
 	c.wantLockedOut(ann)
+}
+
+func TestRevokingAgainEndsASessionAlthoughNoFolderKnowsOfTheFirstTime(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	putIdentitiesBack := c.copyFolders(c.identity)
+	ann := c.sessionAt("ann@example.com", c.endSessions("ann@example.com"), time.Now().Add(time.Hour))
+	must(c.client(ann).Tokens(ctx))
+	c.wipe(1, 2, 3)
+	putIdentitiesBack()
+	c.start(1, 2, 3)
+	c.leader()
+	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
+	c.wantRefusal(second(c.client(ann).Tokens(ctx)), http.StatusUnauthorized, "sign-on has ended")
 }

@@ -64,8 +64,8 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 		case person.Name == "" || revokesItself(person.Name):
 		case state.SessionEnded(person.Name, person.Epoch):
 			return plan.Token{}, signon.ErrEnded
-		case s.sessionOver(state, person):
-			// A replica that is behind, or of release 2, may have issued an order that only a recorded refusal lifts.
+		case s.sessionOver(person):
+			// A replica that is behind may have issued an order that only a recorded refusal lifts.
 			err = signon.ErrEndedHere
 		}
 		return token, err
@@ -80,15 +80,14 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 	return plan.Token{}, errBadToken()
 }
 
-// sessionsEnded reports whether an admin has ended the person's sessions, by either name.
-func (s *server) sessionsEnded(state *rollout.State, p signon.Person) bool {
-	ended := func(name string) bool {
-		return state.SessionEnded(name, p.Epoch) || s.endings.known.Load().EndsSession(name, p.Epoch)
-	}
-	return ended(p.Name) || ended(p.Claimed)
+// sessionsEnded reports whether an admin has ended the person's sessions, by either name. Without a leader, an ending that
+// this replica lacks may just be one that it has missed.
+func (s *server) sessionsEnded(p signon.Person) bool {
+	present := s.lastEnding(p.Name, p.Claimed)
+	return p.Epoch < present || p.Epoch > present && s.knowsLeader() && !s.log.Status().Booting
 }
 
-// lastEnding returns the latest epoch at which the sessions of one of the names were ended, or with no names, anybody's.
+// lastEnding returns the number of the last ending of the sessions of one of the names, or with no names, of anybody's.
 // The state may be from before an ending that the identity folder knows.
 func (s *server) lastEnding(names ...string) (epoch plan.Epoch) {
 	for _, endings := range []map[string]plan.Epoch{s.machine.state().SignedOut, s.endings.known.Load().SignedOut} {
@@ -102,8 +101,8 @@ func (s *server) lastEnding(names ...string) (epoch plan.Epoch) {
 }
 
 // sessionOver is sessionsEnded, and also knows of a sign-out.
-func (s *server) sessionOver(state *rollout.State, p signon.Person) bool {
-	return s.sessionsEnded(state, p) || s.SignOuts().Has(signOnOf(p))
+func (s *server) sessionOver(p signon.Person) bool {
+	return s.sessionsEnded(p) || s.SignOuts().Has(signOnOf(p))
 }
 
 // roleOf returns the role of an admitted request.
@@ -210,5 +209,5 @@ func (s *server) serveRevoked(_ context.Context, _ pki.Name, hash plan.Digest) (
 
 func (s *server) serveEnded(_ context.Context, _ pki.Name, session string) (bool, error) {
 	person, _ := s.signOn.Open(session) // its age is for the caller's clock to judge
-	return person.Name != "" && s.sessionOver(s.machine.state(), person), nil
+	return person.Name != "" && s.sessionOver(person), nil
 }

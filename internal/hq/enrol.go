@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/pki"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -91,6 +92,9 @@ func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (
 	if !s.knowsLeader() {
 		return struct{}{}, errNotLeader
 	}
+	if in.Holders != nil {
+		return struct{}{}, s.takeHolders(ctx, from, in.Holders)
+	}
 	claim, err := s.authority.Examine(pki.Application{Request: in.Request})
 	if err != nil {
 		return struct{}{}, rpc.Errorf(http.StatusBadRequest, "%v", err)
@@ -98,23 +102,36 @@ func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (
 	if claim.Name.Role != pki.Node || claim.Name.Plant() != from.Plant() {
 		return struct{}{}, rpc.Errorf(http.StatusForbidden, "%s may replace only the nodes of its plant", from)
 	}
+	ratify := rollout.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Ends: in.Ends, Expires: newExpiry()}
+	return struct{}{}, s.commitForPlant(ctx, from.Plant(), ratify)
+}
+
+// takeHolders takes an agent's word on its nodes' keys, so that a revocation also ends one that HQ had lost.
+func (s *server) takeHolders(ctx context.Context, from pki.Name, holders map[fleet.NodeID][]plan.KeyID) error {
+	for node := range holders {
+		if name, err := pki.ParseName(string(node)); err != nil || name.Role != pki.Node || name.Plant() != from.Plant() {
+			return rpc.Errorf(http.StatusForbidden, "%s may speak only for the nodes of its plant", from)
+		}
+	}
+	return s.commitForPlant(ctx, from.Plant(), rollout.Seen{Holders: holders, Expires: newExpiry()})
+}
+
+func newExpiry() time.Time { return time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife) }
+
+func (s *server) commitForPlant(ctx context.Context, plant fleet.PlantID, command rollout.Command) error {
+	if s.machine.state().Drill() {
+		return errDrill
+	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
 	if err := s.log.Barrier(ctx); err != nil {
-		return struct{}{}, err
+		return err
 	}
-	expires := time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife)
-	ratify := rollout.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Expires: expires}
-	for _, request := range in.Superseded {
-		if earlier, err := s.authority.Examine(pki.Application{Request: request}); err == nil && earlier.Name == claim.Name {
-			ratify.Superseded = append(ratify.Superseded, earlier.Key)
-		}
-	}
-	_, err = s.commit(ctx, proposal{Request: rollout.Request{By: string(from.Plant()), Command: ratify}})
+	_, err := s.commit(ctx, proposal{Request: rollout.Request{By: string(plant), Command: command}})
 	if rpc.StatusOf(err) == http.StatusConflict {
 		err = rpc.Errorf(http.StatusForbidden, "%v", err)
 	}
-	return struct{}{}, err
+	return err
 }
 
 // checkRoute makes a node's token useless outside its plant's network.

@@ -177,6 +177,9 @@ func TestAMachineThatEnrolledSinceTheBackupCanBeRevoked(t *testing.T) {
 	c.leader()
 	must(c.restore(backup, false))
 	leader, _, _ := c.leader()
+	seen := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{fleet.NodeID(name.ID): {stolen.KeyID()}}}
+	c.wantRefusal(second(rpc.Call[struct{}](ctx, c.agent("p02").http, c.addrs[leader-1], rpc.PathRatify, seen)), http.StatusForbidden, "its plant")
+	must(rpc.Call[struct{}](ctx, c.agent("p01").http, c.addrs[leader-1], rpc.PathRatify, seen))
 	must(c.admin.RevokeMachines(ctx, []string{name.ID}, api.Options{Reason: "stolen"}))
 
 	_, err := c.submit(c.agent("p01").http, rpc.Enrolment{Application: must(stolen.Reapply(nil))})
@@ -187,10 +190,8 @@ func TestAMachineThatEnrolledSinceTheBackupCanBeRevoked(t *testing.T) {
 
 	a := c.agent("p01")
 	a.catchUp(leader)
-	a.identity.Bar(a.plan.Barred)
-	claim := replacement.Claim()
-	claim.Bar = a.identity.BarOn(name)
-	spare := must(a.identity.Sponsor(claim))
+	a.identity.Revoke(a.plan.Revoked...)
+	spare := must(a.identity.Sponsor(replacement.Claim()))
 	for cert, trusted := range map[*x509.Certificate]bool{stolen.Certificate(): false, replacement.Certificate(): true, must(x509.ParseCertificate(spare.Certificate)): true} {
 		call, end := a.identity.WhileTrusted(ctx, &tls.ConnectionState{PeerCertificates: []*x509.Certificate{cert}})
 		if (call.Err() == nil) != trusted {

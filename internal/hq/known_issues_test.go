@@ -70,37 +70,6 @@ func TestThreeReplicasOutliveOneDeathAndOneRestart(t *testing.T) {
 	knownissue.Expect(t, err == nil, "a change gave %v", err)
 }
 
-func TestRevokingAgainEndsASessionAlthoughNoFolderKnowsOfTheFirstTime(t *testing.T) {
-	c, ctx := newFleet(t), t.Context()
-	putIdentitiesBack := c.copyFolders(c.identity)
-	ended := must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{})).Epoch
-	ann := c.sessionAt("ann@example.com", ended, time.Now().Add(time.Hour))
-	c.wipe(1, 2, 3)
-	putIdentitiesBack()
-	c.start(1, 2, 3)
-	c.leader()
-	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
-	_, err := c.client(ann).Tokens(ctx)
-	if err != nil && rpc.StatusOf(err) != http.StatusUnauthorized {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, err != nil, "her session still works")
-}
-
-func TestRevokingAtAnEmptyHQEndsASessionOfRelease2(t *testing.T) {
-	c, ctx := newFleet(t), t.Context()
-	ann := c.session("ann@example.com", time.Now().Add(time.Hour))
-	c.wipe(1, 2, 3)
-	c.start(1, 2, 3)
-	c.leader()
-	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
-	_, err := c.client(ann).Tokens(ctx)
-	if err != nil && rpc.StatusOf(err) != http.StatusUnauthorized {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, err != nil, "her session still works")
-}
-
 func TestPublishingAgainMendsFilesThatAreDamagedOnEveryReplica(t *testing.T) {
 	c := newCluster(t)
 	leader, other, down := c.leader()

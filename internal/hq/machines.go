@@ -32,7 +32,14 @@ func (r rest) machineCalls() {
 		})
 	answer(r, r.operation("revoke-machines", "POST /v1/machines/revoke", administering, "Revoke site agents or nodes"),
 		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (api.Result, error) {
-			return r.commitTrust(ctx, propose(ctx, &in.Body.Options, rollout.RevokeMachines{Names: in.Body.Names}))
+			var command rollout.Command = rollout.RevokeMachines{Names: in.Body.Names}
+			if in.Body.Key != "" {
+				if len(in.Body.Names) != 1 {
+					return api.Result{}, rollout.BadInput("a key goes with one name")
+				}
+				command = rollout.RevokeKey{Name: in.Body.Names[0], Key: in.Body.Key}
+			}
+			return r.commitTrust(ctx, propose(ctx, &in.Body.Options, command))
 		})
 	answer(r, r.operation("rotate-plan-key", "POST /v1/plan-key/rotate", administering, "Sign plans with a new key"),
 		func(ctx context.Context, in *struct{ Body api.Options }) (api.Result, error) {

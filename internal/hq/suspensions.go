@@ -139,13 +139,13 @@ func (s *server) anticipate(r *http.Request, body []byte, handler http.HandlerFu
 // issue takes the zero Person for a token.
 func (s *server) issue(req rollout.Request, person signon.Person) *plan.Order {
 	sign := func(d plan.Decision) (plan.Order, error) {
-		d.Claimed = person.Claimed
+		d.Claimed, d.Ending = person.Claimed, person.Epoch
 		return s.identity.SignOrder(d)
 	}
 	s.suspensions.mu.Lock()
 	defer s.suspensions.mu.Unlock()
 	now := s.machine.current.Load()
-	req.Time, req.SignedOn = time.Now(), person.Epoch
+	req.Time = time.Now()
 	order, err := s.suspensions.rules.Issue(now.State, req, now.answerTo(req.ID) != nil, sign)
 	if err != nil {
 		slog.Error("cannot sign a stop order", "error", err)
@@ -249,7 +249,8 @@ func (s *server) settle(ctx context.Context, o plan.Order) {
 		refusal = cmp.Or(first.Refusal, "its request id was used for another request")
 	}
 	// A sign-out lifts no order: a person may well roll back and then log out.
-	if s.sessionsEnded(now.State, signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: o.Epoch}) {
+	ending := cmp.Or(o.Ending, min(o.Epoch, s.lastEnding(o.By, o.Claimed)))
+	if s.sessionsEnded(signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: ending}) {
 		refusal = "the session has been ended"
 	}
 	req, due := now.Settle(o.Decision, refusal)

@@ -7,7 +7,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// An HQ that has lost a part of its history may not know the key that holds a name, and so bars the name from an epoch.
+// Up to release 3, an HQ that had lost a part of its history barred a name from an epoch on. Those bars still hold.
 // A certificate says which bar it was given after. Dates would not do, since clocks can be wrong.
 
 // barOf returns the epoch of the last bar on its name that the certificate has passed, or zero.
@@ -36,8 +36,10 @@ func (id *Identity) Ended(cert *x509.Certificate) bool {
 	return id.ended(p)
 }
 
-// ended needs the lock.
-func (t *trust) ended(p peer) bool { return t.revoked[p.key] || p.bar < t.barred[p.name.ID] }
+// ended needs the lock. No replica can be ended, or an agent could shut one out by naming its key as a dead node's.
+func (t *trust) ended(p peer) bool {
+	return p.name.Role != HQ && (t.revoked[p.key] || p.bar < t.barred[p.name.ID])
+}
 
 // BarOn returns the epoch of the last bar on the name that the machine knows of, or zero.
 func (id *Identity) BarOn(name Name) plan.Epoch {

@@ -7,8 +7,6 @@ import (
 	"encoding/asn1"
 	"slices"
 	"time"
-
-	"kestrel/internal/plan"
 )
 
 // sponsorID marks the extension in which a provisional certificate carries that of the agent which signed it.
@@ -46,12 +44,3 @@ func sponsorOf(ca, cert *x509.Certificate) *x509.Certificate {
 
 // Provisional reports whether the certificate in use is from an agent, and has yet to be replaced by one from HQ.
 func (id *Identity) Provisional() bool { return sponsorOf(id.ca, id.Certificate()) != nil }
-
-// Reserve refuses every other key under the name, and ends the calls of their holders. It lasts until the key is revoked,
-// the name gets a later bar than the key has passed, or the program ends.
-func (id *Identity) Reserve(name Name, key plan.KeyID, bar plan.Epoch) {
-	id.mu.Lock()
-	defer id.mu.Unlock()
-	id.reserved[name] = peer{name: name, key: key, bar: bar}
-	id.endUntrusted()
-}

@@ -4,8 +4,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"kestrel/internal/plan"
 	"testing"
+
+	"kestrel/internal/plan"
 )
 
 func TestAnAgentsWordForASpareCountsOnlyInItsPlant(t *testing.T) {
@@ -38,14 +39,10 @@ func TestAnAgentsWordForASpareCountsOnlyInItsPlant(t *testing.T) {
 		}
 	}
 
-	key := keyID(spare.RawSubjectPublicKeyInfo)
-	agent.Reserve(name, key, 0)
-	if admits(agent, old.Certificate()) == nil || admits(agent, spare) != nil {
-		t.Error("the name is not the spare's alone")
-	}
-	agent.Revoke(key)
-	if admits(agent, old.Certificate()) != nil || admits(agent, spare) == nil {
-		t.Error("the name is still reserved for a key that is revoked")
+	replica := machine(ReplicaName(1))
+	agent.Revoke(old.KeyID(), replica.KeyID())
+	if admits(agent, old.Certificate()) == nil || admits(agent, spare) != nil || agent.Ended(replica.Certificate()) {
+		t.Error("ending keys must shut out the old machine, and neither the spare nor a replica")
 	}
 	mate.Revoke(agent.KeyID())
 	if admits(mate, spare) == nil {

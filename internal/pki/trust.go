@@ -29,8 +29,6 @@ type trust struct {
 	planKeys Lineage
 	revoked  map[plan.KeyID]bool
 	barred   map[string]plan.Epoch
-	// reserved has the names that only one key may use. Whoever reserves them saves them.
-	reserved map[Name]peer
 	// calls has the calls in progress with other machines.
 	calls   map[*call]bool
 	unsaved bool
@@ -62,9 +60,7 @@ func (t *trust) trusts(p peer) bool {
 
 // refuses needs the lock, as does endUntrusted.
 func (t *trust) refuses(p peer) bool {
-	holder, reserved := t.reserved[p.name]
-	return t.ended(p) || p.sponsor != nil && t.refuses(*p.sponsor) ||
-		reserved && holder.key != p.key && !t.ended(holder)
+	return t.ended(p) || p.sponsor != nil && t.refuses(*p.sponsor)
 }
 
 func (t *trust) endUntrusted() {
@@ -108,7 +104,7 @@ func (id *Identity) loadTrust() error {
 		return err
 	}
 	id.planKeys, id.revoked, id.calls = saved.PlanKeys, map[plan.KeyID]bool{}, map[*call]bool{}
-	id.reserved, id.barred = map[Name]peer{}, map[string]plan.Epoch{}
+	id.barred = map[string]plan.Epoch{}
 	maps.Copy(id.barred, saved.Barred)
 	for _, key := range saved.Revoked {
 		id.revoked[key] = true
@@ -177,4 +173,16 @@ func (id *Identity) WhileTrusted(ctx context.Context, state *tls.ConnectionState
 		defer id.mu.Unlock()
 		delete(id.calls, c)
 	}
+}
+
+// Callers returns what their certificates say of the trusted machines of a role with which a call is in progress.
+func (id *Identity) Callers(role Role) (claims []Claim) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	for c := range id.calls {
+		if p := c.peer; p.name.Role == role && !id.refuses(p) {
+			claims = append(claims, Claim{Name: p.name, Key: p.key, Certified: p.sponsor == nil})
+		}
+	}
+	return claims
 }

@@ -27,6 +27,8 @@ type Decision struct {
 	Request string `json:"request,omitempty"`
 	// Claimed is the unverified address, if any, of the sign-on with which that request was made.
 	Claimed string `json:"claimed,omitempty"`
+	// Ending is what that sign-on's session carries. Release 3 puts that in Epoch, if it is higher.
+	Ending Epoch `json:"ending,omitempty"`
 	// Digest, Model and Generation are the Files of the version that is stopped, so that the order stops them under any name.
 	Digest     Digest          `json:"files,omitzero"`
 	Model      fleet.ModelName `json:"model,omitempty"`

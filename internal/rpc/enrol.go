@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 )
@@ -15,8 +16,8 @@ const PathEnrol = "/enrol/v1/certificate"
 // PathRatify takes a Spare from a site agent. Only HQ's leader answers it.
 const PathRatify = "/plant/v1/spare"
 
-// PathSpares exchanges the orders to replace nodes between a plant's agents.
-const PathSpares = "/lan/v1/spares"
+// PathSpares exchanges what a plant's agents know of their nodes' keys. An agent of release 3 would misread that, and has another path.
+const PathSpares = "/lan/v2/spares"
 
 // Spare is a machine that a plant's agents have admitted under a node's name.
 type Spare struct {
@@ -24,10 +25,12 @@ type Spare struct {
 	Bar plan.Epoch `json:"bar,omitempty"`
 	// Request is the machine's own signed request, so that an agent cannot name another machine's key.
 	Request []byte `json:"request"`
-	// Superseded has the requests of earlier spares for the name, which HQ may not have heard of.
-	Superseded [][]byte `json:"superseded,omitempty"`
+	// Ends has the keys that the agent knew to have held the name.
+	Ends []plan.KeyID `json:"ends,omitempty"`
 	// Token is the hash of the join token that it showed.
 	Token plan.Digest `json:"token"`
+	// Holders comes alone. It has the keys with which the plant's nodes have shown a certificate from HQ, unless they are ended.
+	Holders map[fleet.NodeID][]plan.KeyID `json:"holders,omitempty"`
 }
 
 // maxEnrolment is small because anyone may call.

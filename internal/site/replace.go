@@ -43,7 +43,7 @@ func (s *site) replace(ctx context.Context, who string, in api.ReplaceRequest) (
 		return api.Replacement{}, err
 	}
 	if !silent {
-		if holder, replaced := s.spares.get().Holder(in.Node); replaced {
+		if holder, replaced := s.spares.get().Last(in.Node, func(o spare.Order) bool { return o.Key != "" }); replaced {
 			return api.Replacement{Audit: auditOf(holder), Done: true}, nil
 		}
 		return api.Replacement{}, rpc.Errorf(http.StatusConflict, "%s answers, so nothing was changed: if it is to be replaced, switch it off first", in.Node)
@@ -53,12 +53,14 @@ func (s *site) replace(ctx context.Context, who string, in api.ReplaceRequest) (
 			"an admin at HQ makes one with 'kestrel token create NAME --role join-node --plant %[1]s --expires 720h'", p.Plant)
 	}
 	order := spare.Order{Node: in.Node, By: who, Time: time.Now().UTC(), Reason: in.Reason}
-	if err := s.spares.change(func(orders spare.Orders) spare.Orders { return orders.Opening(order) }); err != nil {
+	if err := s.spares.change(func(b spare.Book) spare.Book { return b.Opening(order) }); err != nil {
 		return api.Replacement{}, err
 	}
 	slog.Warn("local decision", "kind", api.ReplaceNode, "node", in.Node, "by", who)
 	_, _ = s.shareSpares(ctx, "") // one agent is enough, and the other hears of it when it is back
-	order, _ = s.spares.get().Latest(in.Node)
+	if open, waits := s.spares.get().Waiting(in.Node); waits {
+		order = open
+	}
 	return api.Replacement{Audit: auditOf(order)}, nil
 }
 
@@ -84,21 +86,21 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 		return pki.Grant{}, false, nil //nolint:nilerr // HQ decides on all others
 	}
 	node, token := fleet.NodeID(claim.Name.ID), pki.HashToken(e.Token)
-	if s.spares.get().Waits(node) && s.mayJoin(ctx, token) {
+	if _, waits := s.spares.get().Waiting(node); waits && s.mayJoin(ctx, token) {
 		if e.Trial {
 			return pki.Grant{}, true, nil
 		}
 		_, _ = s.shareSpares(ctx, "") // the other agent may have admitted a spare, or heard the node
 		machine := spare.Spare{Key: claim.Key, Token: token, Request: base64.StdEncoding.EncodeToString(e.Request), Bar: s.Identity.BarOn(claim.Name)}
-		admit := func(orders spare.Orders) spare.Orders { return orders.Lapsing(s.answers).Admitting(node, machine) }
+		admit := func(b spare.Book) spare.Book { return b.Lapsing(s.answers).Admitting(node, machine) }
 		if err := s.spares.change(admit); err != nil {
 			return pki.Grant{}, true, err
 		}
 		_, _ = s.shareSpares(ctx, "")
 	}
 	// A spare that has missed the answer asks again with the same key.
-	holder, _ := s.spares.get().Holder(node)
-	if holder.Key != claim.Key {
+	holder, admitted := s.spares.get().Last(node, func(o spare.Order) bool { return o.Key == claim.Key })
+	if !admitted || s.Identity.IsRevoked(claim.Key) {
 		return pki.Grant{}, false, nil
 	}
 	claim.Bar = holder.Bar

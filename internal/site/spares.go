@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
-	"slices"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/pki/enrol"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
@@ -26,39 +27,45 @@ import (
 const (
 	// sparesFile is in the identity folder, so that an old or empty data folder lets no replaced node back in.
 	sparesFile   = "spares.json"
-	sparesFormat = 1
+	sparesFormat = 2
 	// sparesPace is the time between looks at the orders, and the longest that the other agent may take to answer.
 	sparesPace = time.Second
+	// holdersPace is how often HQ is told of the nodes' keys while nothing changes, in case it has lost some.
+	holdersPace = time.Minute
 )
 
-// spares keeps the orders to replace nodes, and puts them in force.
+// spares keeps the book of the nodes' keys, and puts it in force.
 type spares struct {
 	identity *pki.Identity
 	// changing is held while the file is written. Readers do not wait for it.
 	changing sync.Mutex
-	orders   atomic.Pointer[spare.Orders]
+	book     atomic.Pointer[spare.Book]
 }
 
 func openSpares(id *pki.Identity) (*spares, error) {
-	var orders spare.Orders
-	if err := durable.Load(filepath.Join(id.Dir(), sparesFile), sparesFormat, &orders); errors.Is(err, durable.ErrDamaged) {
+	var book spare.Book
+	if err := durable.Load(filepath.Join(id.Dir(), sparesFile), sparesFormat, &book); errors.Is(err, durable.ErrDamaged) {
 		slog.Warn("the list of replaced nodes will be copied from the other agent", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	s := &spares{identity: id}
-	s.enforce(orders)
+	s.enforce(book)
 	return s, nil
 }
 
-func (s *spares) get() spare.Orders { return *s.orders.Load() }
+func (s *spares) get() spare.Book { return *s.book.Load() }
 
-// change saves the edited orders, and then puts them in force.
-func (s *spares) change(edit func(spare.Orders) spare.Orders) error {
+// change adds the keys of the nodes that are polling, saves the edited book, and then puts it in force.
+func (s *spares) change(edit func(spare.Book) spare.Book) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	next := edit(s.get())
-	if slices.Equal(next, s.get()) {
+	var seen spare.Book
+	for _, c := range s.identity.Callers(pki.Node) {
+		seen.Holders = append(seen.Holders, spare.Holder{Node: fleet.NodeID(c.Name.ID), Key: c.Key, Certified: c.Certified})
+	}
+	next := edit(s.get().With(seen))
+	if reflect.DeepEqual(next, s.get()) {
 		return nil
 	}
 	if err := durable.Save(filepath.Join(s.identity.Dir(), sparesFile), sparesFormat, next); err != nil {
@@ -68,21 +75,13 @@ func (s *spares) change(edit func(spare.Orders) spare.Orders) error {
 	return nil
 }
 
-func (s *spares) enforce(orders spare.Orders) {
-	for _, o := range orders {
-		switch holder, _ := orders.Holder(o.Node); o.Key {
-		case "":
-		case holder.Key:
-			s.identity.Reserve(pki.NodeName(o.Node), o.Key, o.Bar)
-		default:
-			s.identity.Revoke(o.Key) // an earlier spare, of which HQ may never hear
-		}
-	}
-	s.orders.Store(&orders)
+func (s *spares) enforce(book spare.Book) {
+	s.identity.Revoke(book.Ended()...)
+	s.book.Store(&book)
 }
 
 func (s *spares) audit() (entries []api.Audit) {
-	for _, o := range s.get() {
+	for _, o := range s.get().Orders {
 		entries = append(entries, auditOf(o))
 	}
 	return entries
@@ -94,7 +93,7 @@ func auditOf(o spare.Order) api.Audit {
 
 // sparesMessage is what two agents tell each other, in both directions.
 type sparesMessage struct {
-	Orders spare.Orders `json:"orders,omitempty"`
+	Book spare.Book `json:"book"`
 	// Silence, in an answer, is how long the agent has not heard the Node that the question named.
 	Node    fleet.NodeID  `json:"node,omitempty"`
 	Silence time.Duration `json:"silence,omitempty"`
@@ -106,12 +105,12 @@ func (s *site) mountSpares(mux *http.ServeMux) {
 }
 
 func (s *site) answerSpares(_ context.Context, _ pki.Name, in sparesMessage) (sparesMessage, error) {
-	err := s.spares.change(func(orders spare.Orders) spare.Orders { return orders.With(in.Orders...).Lapsing(s.answers) })
+	err := s.spares.change(func(b spare.Book) spare.Book { return b.With(in.Book).Lapsing(s.answers) })
 	silence, _ := s.silence(in.Node)
-	return sparesMessage{Orders: s.spares.get(), Silence: silence}, err
+	return sparesMessage{Book: s.spares.get(), Silence: silence}, err
 }
 
-// shareSpares merges this agent's orders with the other's. It returns how long neither has heard the node, and an error
+// shareSpares merges this agent's book with the other's. It returns how long neither has heard the node, and an error
 // if that is this agent's word alone.
 func (s *site) shareSpares(ctx context.Context, node fleet.NodeID) (silence time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, sparesPace)
@@ -121,10 +120,10 @@ func (s *site) shareSpares(ctx context.Context, node fleet.NodeID) (silence time
 		if i+1 == s.Identity.Name.Number() {
 			continue
 		}
-		answer, err := rpc.Call[sparesMessage](ctx, s.LAN, addr, rpc.PathSpares, sparesMessage{Orders: s.spares.get(), Node: node})
+		answer, err := rpc.Call[sparesMessage](ctx, s.LAN, addr, rpc.PathSpares, sparesMessage{Book: s.spares.get(), Node: node})
 		if err == nil {
 			silence = min(silence, answer.Silence)
-			err = s.spares.change(func(orders spare.Orders) spare.Orders { return orders.With(answer.Orders...) })
+			err = s.spares.change(func(b spare.Book) spare.Book { return b.With(answer.Book) })
 		}
 		if err != nil {
 			return silence, err
@@ -148,51 +147,60 @@ func (s *site) answers(node fleet.NodeID) bool {
 
 // keepSpares closes orders that have lapsed, and tells the other agent and HQ what they lack, until ctx ends.
 func (s *site) keepSpares(ctx context.Context) {
-	var shared *spare.Orders
-	for ok := true; ok; ok = clock.Sleep(ctx, sparesPace) {
-		if err := s.spares.change(func(orders spare.Orders) spare.Orders { return orders.Lapsing(s.answers) }); err != nil {
-			slog.Error("cannot save the list of replaced nodes", "error", err)
+	var shared, reported *spare.Book
+	var due time.Duration
+	for ok, failing := true, false; ok; ok = clock.Sleep(ctx, sparesPace) {
+		err := s.spares.change(func(b spare.Book) spare.Book { return b.Lapsing(s.answers) })
+		if err != nil && !failing {
+			slog.Error("cannot save the list of the nodes' keys", "error", err)
 		}
-		if now := s.spares.orders.Load(); now != shared {
+		failing = err != nil
+		if clock.Now() >= due {
+			reported, due = nil, clock.Now()+holdersPace
+		}
+		now := s.spares.book.Load()
+		if now != shared {
 			if _, err := s.shareSpares(ctx, ""); err == nil {
 				shared = now
 			}
 		}
-		s.reportSpares(ctx)
+		if !s.connected() {
+			reported = nil
+		} else if now != reported && s.reportSpares(ctx, *now) == nil {
+			reported = now
+		}
 	}
 }
 
-// reportSpares asks HQ to ratify the spares that have been admitted. Who gave the order and why stays in the plant.
-func (s *site) reportSpares(ctx context.Context) {
-	orders := s.spares.get()
-	for _, o := range orders {
-		if holder, _ := orders.Holder(o.Node); o.Stage != spare.Admitted || o != holder || !s.connected() {
+// reportSpares asks HQ to ratify the spares that have been admitted, and tells it of the keys that it has certified.
+// Who gave an order and why stays in the plant.
+func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
+	hq := enrol.UpstreamOf(s.Config, pki.Site)
+	for _, o := range book.Orders {
+		if o.Stage != spare.Admitted {
 			continue
 		}
-		_, err := enrol.Call[struct{}](ctx, enrol.UpstreamOf(s.Config, pki.Site), s.link, rpc.PathRatify, reportOf(o, orders))
+		request, _ := base64.StdEncoding.DecodeString(o.Request) // HQ takes no damaged one
+		_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, rpc.Spare{Request: request, Token: o.Token, Bar: o.Bar, Ends: o.Ends})
 		if enrol.Refused(err) {
 			slog.Error("HQ will not ratify a spare", "node", o.Node, "error", err)
 		} else if err != nil {
-			return
+			return err
 		}
 		o.Stage = spare.Reported
-		_ = s.spares.change(func(orders spare.Orders) spare.Orders { return orders.With(o) }) // if this fails, HQ hears it again
+		_ = s.spares.change(func(b spare.Book) spare.Book { return b.With(spare.Book{Orders: []spare.Order{o}}) }) // if this fails, HQ hears it again
 	}
-}
-
-// reportOf names the spares that the holder has superseded too, or an agent that has missed the holder would report one later.
-func reportOf(holder spare.Order, orders spare.Orders) rpc.Spare {
-	requestOf := func(o spare.Order) []byte {
-		request, _ := base64.StdEncoding.DecodeString(o.Request) // HQ takes no damaged one
-		return request
-	}
-	report := rpc.Spare{Request: requestOf(holder), Token: holder.Token, Bar: holder.Bar}
-	for _, o := range orders {
-		if o.Node == holder.Node && o.Stage == spare.Admitted && o.Key != holder.Key {
-			report.Superseded = append(report.Superseded, requestOf(o))
+	holders := map[fleet.NodeID][]plan.KeyID{}
+	for _, h := range book.Holders {
+		if h.Certified && !s.Identity.IsRevoked(h.Key) {
+			holders[h.Node] = append(holders[h.Node], h.Key)
 		}
 	}
-	return report
+	if len(holders) == 0 {
+		return nil
+	}
+	_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, rpc.Spare{Holders: holders})
+	return err
 }
 
 func (s *site) connected() bool {

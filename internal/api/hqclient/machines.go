@@ -37,3 +37,8 @@ func (c *Client) RevokeMachines(ctx context.Context, names []string, o api.Optio
 func (c *Client) RotatePlanKey(ctx context.Context, o api.Options) (api.Result, error) {
 	return c.change(ctx, http.MethodPost, "/v1/plan-key/rotate", o)
 }
+
+// RevokeKey ends one of the keys that hold a name. It needs a reason.
+func (c *Client) RevokeKey(ctx context.Context, name string, key plan.KeyID, o api.Options) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, "/v1/machines/revoke", api.RevokeRequest{Options: o, Names: []string{name}, Key: key})
+}

@@ -24,14 +24,6 @@ func TestTheFileOfAForgottenRolloutChangesNothing(t *testing.T) {
 	knownissue.Expect(t, err == nil, "the start gives the error %v", err)
 }
 
-func TestASpareOfAPlantOnRelease2StandsWithATokenFromBeforeTheBar(t *testing.T) {
-	const node = "p1/l1/n1"
-	// The plant has heard of the bar, and an agent of release 2 cannot say so.
-	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{}, RevokeMachines{[]string{node}}, Ratify{Node: node, Key: "spare", Token: joinToken.Hash})
-	_, revoked := s.Revoked["spare"]
-	knownissue.Expect(t, !revoked, "HQ has revoked the spare")
-}
-
 func TestANewerBackupUndoesNoLaterFleetFileInAPlantThatNeverGotItsOwn(t *testing.T) {
 	monday := founded(t, grid(2, 2))
 	tuesday := commit(t, monday, ApplyFleet{File: fleetFile(t, grid(2, 1)), Retire: everything})
@@ -44,13 +36,6 @@ func TestAMergeAfterManyEpochsKeepsANewTokenAlthoughHQsClockWentBackToo(t *testi
 	old := founded(t, grid(2, 1))
 	s := mergeFrom(t, commit(t, old, labelToken("new", "p1")), busy(t, old, 2*plan.HistoryLength), "p1")
 	knownissue.Expect(t, s.Tokens["new"].Revoked.IsZero(), "the token is %+v", s.Tokens["new"])
-}
-
-func TestALateReportOfASpareThatTheOtherAgentNeverKnewChangesNothing(t *testing.T) {
-	const node = "p1/l1/n1"
-	s := commit(t, founded(t, grid(1, 1)), joinToken)
-	s = commit(t, s, Ratify{Node: node, Key: "working", Token: joinToken.Hash}, Ratify{Node: node, Key: "dead", Token: joinToken.Hash})
-	knownissue.Expect(t, s.Machines[node].Key == "working", "HQ has revoked %v", s.Plan("p1").Revoked)
 }
 
 func TestALatePlantsOldRevocationEndsNoNewSession(t *testing.T) {

@@ -51,9 +51,6 @@ type Enrol struct {
 	Expires, RenewBefore time.Time
 }
 
-// RevokeMachines ends the keys that hold the names, and frees the names for replacements. It needs a reason.
-type RevokeMachines struct{ Names []string }
-
 // RotatePlanKey has the next plan key sign from now on. It needs a reason.
 type RotatePlanKey struct{}
 
@@ -90,10 +87,13 @@ func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) 
 	}
 	var t api.Token
 	var twins []string
-	if holder.Key != a.Key && !a.Certified {
+	holds := slices.Contains(keysOf(holder), a.Key)
+	if !holds && !a.Certified {
 		if t, err = s.joinToken(a, now); err != nil {
 			return "", err
 		}
+	}
+	if !holds && (!a.Certified || taken && !free) {
 		twins = namesOf(a.Key)
 	}
 	switch {
@@ -101,10 +101,10 @@ func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) 
 		// A closed plant's agents renew their certificates, or they would stop hearing of revocations.
 	case !s.InFleet(a.Name):
 		return "", refused("the fleet file has no place for %s: correct the name, or add it and run 'kestrel fleet apply'", a.Name)
-	case holder.Key == a.Key:
+	case holds:
 	case len(twins) > 0:
 		return "", refused("this machine has the same key as %s, most likely from a disk image: empty its identity folder and start it again", twins[0])
-	case taken && !free:
+	case taken && !free && !a.Certified:
 		return "", refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token, "+
 			"or for a node 'kestrel plant replace-node' in its plant", a.Name)
 	case !a.Certified && t.Since < max(vacated.Epoch, barred):
@@ -112,20 +112,6 @@ func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) 
 		return "", refused("the join token %s was made before %s was revoked: make a new one for its replacement", t.Name, a.Name)
 	}
 	return t.Name, nil
-}
-
-// holdersOf returns the names that hold the applicants' keys, in one pass over all machines.
-func (s *State) holdersOf(applicants []Applicant) map[plan.KeyID][]string {
-	holders := map[plan.KeyID][]string{}
-	for _, a := range applicants {
-		holders[a.Key] = nil
-	}
-	for name, m := range s.Machines {
-		if names, wanted := holders[m.Key]; wanted {
-			holders[m.Key] = append(names, name)
-		}
-	}
-	return holders
 }
 
 func (s *State) joinToken(a Applicant, now time.Time) (api.Token, error) {
@@ -153,7 +139,12 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 		keys[a.Key] = true
 		m := d.Machines[a.Name]
 		host, naming := d.hostFor(a, changed)
+		rival := slices.IndexFunc(m.Rivals, func(r api.Rival) bool { return r.Key == a.Key })
+		next := api.MachineRecord{Name: a.Name, Key: a.Key, Host: host, Token: token, Enrolled: d.entry.Time}
 		switch {
+		case rival >= 0:
+			next.Token, next.Enrolled, next.Spare = m.Rivals[rival].Token, m.Rivals[rival].Enrolled, m.Rivals[rival].Spare
+			d.detail("%s runs with the key %s", a.Name, a.Key)
 		case m.Key != a.Key && token == "":
 			d.detail("%s is known again by its certificate%s", a.Name, naming)
 		case m.Key != a.Key:
@@ -164,7 +155,7 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 			continue
 		}
 		if m.Key != a.Key {
-			m = api.MachineRecord{Name: a.Name, Key: a.Key, Host: host, Token: token, Enrolled: d.entry.Time}
+			m = d.joined(next, m)
 			enrolled++
 		}
 		m.Expires = c.Expires
@@ -201,38 +192,6 @@ func (s *State) hostFor(a Applicant, batch map[string]api.MachineRecord) (host, 
 		return "", fmt.Sprintf(", without the host %s, which %s has", a.Host, slices.Min(rivals))
 	}
 	return a.Host, ", for the host " + a.Host
-}
-
-func (c RevokeMachines) decide(d *draft) error {
-	if err := d.needReason(); err != nil {
-		return err
-	}
-	revoked := map[plan.KeyID]Revocation{}
-	for _, name := range c.Names {
-		m, known := d.Machines[name]
-		if !known && strings.HasPrefix(name, "hq/") {
-			return BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/hq.md)")
-		}
-		// HQ may have forgotten the machine, or that another has taken its place.
-		if d.Recovery != nil && (known || d.InFleet(name) || d.Left[fleet.NodeID(name)] > 0) {
-			d.put(Patch{Barred: map[string]plan.Epoch{name: d.raise()}})
-		} else if !known {
-			return BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
-		}
-		if _, done := d.Revoked[m.Key]; known && !done {
-			if twins := without(d.namesOf(m.Key), among(c.Names)); len(twins) > 0 {
-				return refused("%s has the same key as %s, which would be revoked too: name them all, "+
-					"or give each a key of its own with 'kestrel plant replace-node'", name, prose.Some(twins))
-			}
-			revoked[m.Key] = Revocation{Name: name, Plant: fleet.NodeID(name).Plant(), Epoch: d.raise(), Time: d.entry.Time}
-			d.detail("%s had the key %s", name, m.Key)
-		}
-	}
-	if len(revoked) > 0 {
-		d.put(Patch{Revoked: revoked})
-	}
-	d.say(api.ActionRevokeMachine, "", "revoked %s", prose.Some(c.Names))
-	return nil
 }
 
 // maxPlanKey bounds the proof of succession that goes with every plan.

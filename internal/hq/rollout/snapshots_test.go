@@ -99,16 +99,6 @@ func TestARevocationAtAnHQFromSnapshotsOutlivesARestoreOfANewerBackup(t *testing
 	knownissue.Expect(t, !admits(restoreOver(t, backup, commit(t, snapshot, revoke)), "stolen"), "HQ takes the replacement")
 }
 
-func TestRevokingANameAgainEndsAForgottenKeyBeforeAnyPlantHasCalled(t *testing.T) {
-	revoke := RevokeMachines{[]string{replacedNode}}
-	snapshot := commit(t, founded(t, grid(1, 1)), enrolled(replacedNode, "old"), revoke)
-	lost := commit(t, snapshot, joinToken, applying("stolen", replacedNode))
-	if admits(commit(t, mergeFrom(t, snapshot, lost, "p1"), revoke), "stolen") {
-		t.Fatal("a revocation after a plant has called ends nothing")
-	}
-	knownissue.Expect(t, !admits(mergeFrom(t, commit(t, snapshot, revoke), lost, "p1"), "stolen"), "HQ takes the replacement")
-}
-
 // byAdmin is commit with a real token, after which HQ is not Blank.
 func byAdmin(t *testing.T, s *State, c Command) *State {
 	t.Helper()
@@ -181,19 +171,6 @@ func TestAfterSnapshotsAnyVersionMayHaveServedOnANodeThatIsRetiredLater(t *testi
 	s = commit(t, s, ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}, Rollback{Version: "v2"})
 	if left := s.Left["p2/l1/n1"]; left < s.First["v2"] {
 		t.Errorf("the node left at epoch %d, and v2 counts as unused until %d", left, s.First["v2"])
-	}
-}
-
-func TestAMergeEndsNoSpareThatWasAdmittedAfterASecondRevocation(t *testing.T) {
-	revoke := RevokeMachines{[]string{replacedNode}}
-	snapshot := commit(t, founded(t, grid(1, 1)), enrolled(replacedNode, "old"))
-	lost := commit(t, snapshot, labelToken("lab", "p1"), revoke, joinToken, applying("second", replacedNode))
-	revoked, spare := commit(t, snapshot, revoke), Ratify{Node: replacedNode, Key: "spare", Token: joinToken.Hash}
-	for name, s := range map[string]*State{
-		"it is reported after the merge":  commit(t, mergeFrom(t, revoked, lost, "p1"), spare),
-		"it is reported before the merge": mergeFrom(t, commit(t, revoked, spare), lost, "p1"),
-	} {
-		t.Run(name, func(t *testing.T) { knownissue.Expect(t, admits(s, "spare"), "HQ has revoked the spare") })
 	}
 }
 

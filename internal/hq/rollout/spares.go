@@ -10,8 +10,8 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Ratify settles a replacement that a plant's agents have made by themselves. It gives the name to the spare's key and
-// revokes the old one, or else revokes the spare.
+// Ratify settles a replacement that a plant's agents have made by themselves. It revokes the keys that they have ended, and
+// gives the name to the spare's key, or else revokes that too.
 type Ratify struct {
 	Node fleet.NodeID
 	Key  plan.KeyID
@@ -19,27 +19,16 @@ type Ratify struct {
 	Token plan.Digest
 	// Bar is the epoch of the last bar on the name that the plant knew of when it admitted the spare.
 	Bar plan.Epoch
-	// Superseded has the keys of the name's earlier spares, which the plant has ended.
-	Superseded []plan.KeyID
+	// Ends has the keys that the agent knew to have held the name. An agent of release 3 names none.
+	Ends []plan.KeyID
 	// Expires is when its first certificate from HQ ends.
 	Expires time.Time
 }
 
 func (c Ratify) decide(d *draft) error {
 	name := string(c.Node)
-	old, enrolled := d.Machines[name]
 	d.say(api.ActionEnrol, "", "the operator of %s replaced %s with a spare", c.Node.Plant(), name)
-	for _, key := range c.Superseded {
-		// One that has the key of another machine, as from a disk image, must not end that.
-		if _, revoked := d.Revoked[key]; !revoked && key != c.Key && len(d.namesOf(key)) == 0 {
-			d.revokeKey(key, c.Node)
-			d.detail("revoked the key %s of an earlier spare", key)
-		}
-	}
-	if _, revoked := d.Revoked[c.Key]; revoked || old.Key == c.Key {
-		return nil
-	}
-	if others := d.namesOf(c.Key); len(others) > 0 {
+	if others := without(d.namesOf(c.Key), among([]string{name})); len(others) > 0 {
 		return refused("the spare for %s has the key of %s: empty its identity folder, and replace it again", name, others[0])
 	}
 	// HQ may have forgotten a token that the plant's plan lists, so only one that it knows to be revoked counts.
@@ -49,40 +38,44 @@ func (c Ratify) decide(d *draft) error {
 			token = t
 		}
 	}
-	if !token.Revoked.IsZero() {
+	ends := c.Ends
+	switch old := d.Machines[name]; {
+	case d.isRevoked(c.Key) || slices.Contains(keysOf(old), c.Key):
+	case !token.Revoked.IsZero():
 		d.revokeKey(c.Key, c.Node)
 		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
-		return nil
-	}
-	// An agent of release 2 names no bar, but a token from after one shows as much.
-	if max(c.Bar, token.Since) < d.Barred[name] {
+	case c.Bar < d.Barred[name]:
 		d.revokeKey(c.Key, c.Node)
 		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s before it heard that the name is revoked", c.Node.Plant(), name)
-		return nil
+	default:
+		if len(ends) == 0 && d.isFirstHolder(old) {
+			ends = keysOf(old)
+		}
+		d.saveMachine(d.joined(old, api.MachineRecord{Name: name, Key: c.Key, Token: token.Name, Enrolled: d.entry.Time, Expires: c.Expires, Spare: true}))
 	}
-	if _, revoked := d.Revoked[old.Key]; enrolled && !revoked && len(d.namesOf(old.Key)) == 1 {
-		d.revokeKey(old.Key, c.Node)
-		d.detail("revoked the old key %s", old.Key)
+	for _, key := range first(ends, maxEnds) {
+		// A key that also holds another name, as from a disk image, loses only this one.
+		if len(without(d.namesOf(key), among([]string{name}))) > 0 {
+			d.saveMachine(withoutKey(d.Machines[name], key))
+		} else if key != c.Key {
+			d.revokeKey(key, c.Node)
+		}
 	}
-	spare := api.MachineRecord{Name: name, Key: c.Key, Token: token.Name, Enrolled: d.entry.Time, Expires: c.Expires}
-	d.put(Patch{Machines: map[string]api.MachineRecord{name: spare}})
 	return nil
 }
 
-func (d *draft) revokeKey(key plan.KeyID, node fleet.NodeID) {
-	d.put(Patch{Revoked: map[plan.KeyID]Revocation{key: {Name: string(node), Plant: node.Plant(), Epoch: d.raise(), Time: d.entry.Time}}})
-}
+// maxEnds bounds the keys that one spare can have revoked.
+const maxEnds = 100
 
-// namesOf returns the names that hold the key. Only release 1 let a key have several.
-func (s *State) namesOf(key plan.KeyID) []string {
-	var names []string
-	for name, m := range s.Machines {
-		if m.Key == key {
-			names = append(names, name)
+// isFirstHolder reports whether the record has the only key that its name has ever had. Any spare comes after that one,
+// even if its agent has never seen it.
+func (s *State) isFirstHolder(m api.MachineRecord) bool {
+	for _, r := range s.Revoked {
+		if r.Name == m.Name {
+			return false
 		}
 	}
-	slices.Sort(names)
-	return names
+	return m.Key != "" && !m.Spare && len(m.Rivals) == 0
 }
 
 // joinTokens returns the plant's join tokens for nodes that had not expired when the epoch began.

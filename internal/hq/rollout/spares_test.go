@@ -83,46 +83,6 @@ func TestAMergeKeepsThePlantsJoinTokensAndEndsThoseThatWereRevoked(t *testing.T)
 	}
 }
 
-func TestARestoredHQRevokesOnlyNamesOfMachines(t *testing.T) {
-	s := commit(t, founded(t, grid(1, 1)), Restore{})
-	for _, name := range []string{"*", "p1", "p1/l1", "p1/site", "p1/site/01", "p1/site/3", "p1/l1/n9"} {
-		says(t, s, RevokeMachines{[]string{name}}, ErrBadInput, "has enrolled as")
-	}
-	commit(t, s, RevokeMachines{[]string{"p1/l1/n1", "p1/site/2"}})
-}
-
-func TestASpareFromBeforeItsNameWasBarredIsRevoked(t *testing.T) {
-	const node = "p1/l1/n1"
-	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{}, RevokeMachines{[]string{node}})
-	s = commit(t, s, Ratify{Node: node, Key: "early", Token: joinToken.Hash}, Ratify{Node: node, Key: "late", Token: joinToken.Hash, Bar: s.Barred[node]})
-	_, late := s.Revoked["late"]
-	if early, revoked := s.Revoked["early"]; !revoked || early.Epoch == 0 || late || s.Machines[node].Key != "late" {
-		t.Errorf("HQ has %v, and has revoked %v", s.Machines, s.Revoked)
-	}
-	if e := s.History[len(s.History)-2]; !strings.Contains(e.Summary, "revoked the spare") {
-		t.Errorf("the first spare gave %q", e.Summary)
-	}
-}
-
-func TestASpareEndsTheKeyOfANodeThatHQHasForgotten(t *testing.T) {
-	const node = "p1/l1/n1"
-	s := commit(t, founded(t, grid(1, 1)), joinToken, Restore{}, Ratify{Node: node, Key: "spare", Token: joinToken.Hash})
-	p := s.Plan("p1")
-	knownissue.Expect(t, len(p.Revoked)+len(p.Barred) > 0, "the plan revokes %v, and bars %v", p.Revoked, p.Barred)
-}
-
-func TestALateReportOfAnEarlierSpareChangesNothing(t *testing.T) {
-	const node, mate = "p1/l1/n1", "p1/l1/n2"
-	first := Ratify{Node: node, Key: "first", Token: joinToken.Hash}
-	second := Ratify{Node: node, Key: "second", Token: joinToken.Hash, Superseded: []plan.KeyID{"first", "the mate's"}}
-	for _, reports := range [][]Command{{first, second}, {second, first}} {
-		s := commit(t, commit(t, founded(t, grid(1, 1)), joinToken, enrolled(mate, "the mate's")), reports...)
-		if revoked := s.Plan("p1").Revoked; s.Machines[node].Key != "second" || !slices.Equal(revoked, []plan.KeyID{"first"}) {
-			t.Errorf("the name is held by %s, and the plan revokes %v", s.Machines[node].Key, revoked)
-		}
-	}
-}
-
 func TestARepeatedReportAfterARestoreShutsOutNoWorkingSpare(t *testing.T) {
 	const node = "p1/l1/n1"
 	backup := commit(t, founded(t, grid(1, 1)), joinToken)
@@ -130,16 +90,6 @@ func TestARepeatedReportAfterARestoreShutsOutNoWorkingSpare(t *testing.T) {
 	// HQ had certified it in the lost history, where its name had no bar.
 	if _, err := s.Admit(Applicant{Name: node, Role: plan.JoinNode, Key: "spare", Certified: true}, time.Time{}); err != nil || len(s.Barred) > 0 {
 		t.Errorf("HQ bars %v, and answers %v", s.Barred, err)
-	}
-}
-
-func TestASpareWithATokenFromAfterTheBarStandsAlthoughItsAgentNamesNoBar(t *testing.T) {
-	const node = "p1/l1/n1"
-	s := commit(t, founded(t, grid(1, 1)), Restore{}, RevokeMachines{[]string{node}}, joinToken, Ratify{Node: node, Key: "spare", Token: joinToken.Hash})
-	for key, admitted := range map[plan.KeyID]bool{"spare": true, "forgotten": false} {
-		if _, err := s.Admit(Applicant{Name: node, Role: plan.JoinNode, Key: key, Certified: true}, time.Time{}); (err == nil) != admitted {
-			t.Errorf("the key %s gives %v", key, err)
-		}
 	}
 }
 
@@ -196,7 +146,6 @@ func TestAnAgentWaitsForNodesWhoseEnrolmentHQMayHaveForgotten(t *testing.T) {
 		"only the agent's plan lists them":            {mergeFrom(t, commit(t, small, Restore{}), grown, "p1"), grown.Epoch, 3},
 		"HQ is empty":                                 {mergeFrom(t, New(small.Cluster, plan.Digest{1}), grown, "p1"), grown.Epoch, 3},
 		"those that are not built are in maintenance": {commit(t, unbuilt, Restore{}), unbuilt.Epoch, 1},
-		"a person has revoked them":                   {commit(t, unbuilt, Restore{}, RevokeMachines{[]string{"p1/l1/n1"}}), unbuilt.Epoch, 0},
 		"a new plant needs a plan to start with":      {commit(t, unbuilt, Restore{}), 0, 0},
 	} {
 		if got := test.NodesToHear("p1", test.agent); got != test.want {

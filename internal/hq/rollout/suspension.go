@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrel/internal/api"
@@ -41,7 +42,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	}
 	d := plan.Decision{
 		Local: plan.Local{Kind: plan.Suspension, Version: v},
-		Epoch: max(s.Epoch, req.SignedOn), By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID,
+		Epoch: s.Epoch, By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID,
 	}.Stopping(s.Files(v))
 	// After a restore, a refusal may cover epochs that are still to come.
 	return d, !s.Settles(d)
@@ -62,7 +63,7 @@ func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
 	req := Request{ID: d.Request, By: d.By, Reason: d.Reason, Command: Rollback{Version: d.Version}}
 	if !s.Tokens[d.By].Revoked.IsZero() {
 		refusal = "the token is revoked"
-	} else if s.SessionEnded(d.By, d.Epoch) {
+	} else if s.SessionEnded(d.By, cmp.Or(d.Ending, d.Epoch)) {
 		refusal = "the session has been ended"
 	} else if _, _, err := s.Decide(req); err != nil {
 		refusal = err.Error()

@@ -25,8 +25,7 @@ type Person struct {
 	// Claimed is an address that the provider has not verified. It names nobody, but ending its sessions ends this one.
 	Claimed string    `json:"claimed,omitempty"`
 	Role    plan.Role `json:"role"`
-	// Epoch is that of the last ending of the person's sessions before this one began. HQ ends it by naming a later one.
-	// HQ's own epoch would not do: an HQ that has lost its disks could not get past it.
+	// Epoch is the number of the last ending of the person's sessions before this one began. It must equal the present one.
 	Epoch plan.Epoch `json:"epoch"`
 	// Expires tells the person's sessions apart.
 	Expires time.Time `json:"-"`

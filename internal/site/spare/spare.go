@@ -1,11 +1,14 @@
 // Package spare decides when a plant's agents let a spare machine take a dead node's name, without HQ. It does no I/O.
 //
 // The plant's operator opens an order for a silent node. The first key that then applies for the name with a join token
-// is admitted, and every other key is shut out of it. Until then the order harms nobody, so repeating it is safe.
+// is admitted, which ends the keys that its agent knows to have held the name. Until then the order harms nobody, so
+// repeating it is safe. Spares that two agents admit without hearing each other both stand.
 package spare
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -32,16 +35,16 @@ const (
 	Reported
 )
 
-// Order is one replacement of one node. It is also the audit entry.
+// Order is one replacement of one node. It is also the audit entry. Its node and time identify it.
 type Order struct {
-	Node fleet.NodeID `json:"node"`
-	// Number counts the node's orders from 1. Two agents that get one command give it the same number.
-	Number int       `json:"number"`
-	By     string    `json:"by"`
-	Time   time.Time `json:"time"`
-	Reason string    `json:"reason"`
-	Stage  Stage     `json:"stage"`
+	Node   fleet.NodeID `json:"node"`
+	By     string       `json:"by"`
+	Time   time.Time    `json:"time"`
+	Reason string       `json:"reason"`
+	Stage  Stage        `json:"stage"`
 	Spare
+	// Ends has the keys that had held the name, as far as the agent knew when it admitted the spare.
+	Ends []plan.KeyID `json:"ends,omitempty"`
 }
 
 // Spare is a machine that has been admitted.
@@ -54,77 +57,127 @@ type Spare struct {
 	Bar plan.Epoch `json:"bar,omitempty"`
 }
 
-// Orders is sorted by node and number, and is never modified. Any two copies merge into the same set.
-type Orders []Order
-
-func byPlace(a, b Order) int {
-	return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Number, b.Number))
+// Holder is a key that has held a name.
+type Holder struct {
+	Node fleet.NodeID `json:"node"`
+	Key  plan.KeyID   `json:"key"`
+	// Certified says that it has shown a certificate from HQ.
+	Certified bool `json:"certified,omitempty"`
 }
 
-// With merges orders in. If each agent has admitted a spare of its own, the later order wins at both, and of one order the lower key.
-func (s Orders) With(orders ...Order) Orders {
-	all := slices.Concat(s, orders)
-	slices.SortFunc(all, func(a, b Order) int {
-		if a.Key != "" && b.Key != "" && a.Key != b.Key {
-			return cmp.Or(byPlace(a, b), b.Time.Compare(a.Time), cmp.Compare(a.Key, b.Key))
-		}
-		return cmp.Or(byPlace(a, b), cmp.Compare(b.Stage, a.Stage), a.Time.Compare(b.Time))
+// Book is what an agent knows of its nodes' keys. It is sorted, and never modified. Any two merge into the same book.
+type Book struct {
+	Orders  []Order  `json:"orders,omitempty"`
+	Holders []Holder `json:"holders,omitempty"`
+}
+
+// UnmarshalJSON also reads the bare list of releases 2 and 3, in which each of a node's spares has ended those before it.
+func (b *Book) UnmarshalJSON(data []byte) error {
+	type plain Book
+	if !bytes.HasPrefix(data, []byte("[")) {
+		return json.Unmarshal(data, (*plain)(b))
+	}
+	var orders []Order
+	err := json.Unmarshal(data, &orders)
+	for _, o := range orders {
+		*b = b.with(o)
+	}
+	return err
+}
+
+// With merges another book in.
+func (b Book) With(other Book) Book {
+	holders := slices.Concat(b.Holders, other.Holders)
+	certified := func(h Holder) int { return map[bool]int{true: -1}[h.Certified] }
+	slices.SortFunc(holders, func(x, y Holder) int {
+		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Key, y.Key), cmp.Compare(certified(x), certified(y)))
 	})
-	return slices.CompactFunc(all, func(a, b Order) bool { return byPlace(a, b) == 0 })
+	merged := Book{Holders: slices.CompactFunc(holders, func(x, y Holder) bool { return x.Node == y.Node && x.Key == y.Key })}
+
+	orders := slices.Concat(b.Orders, other.Orders)
+	slices.SortFunc(orders, func(x, y Order) int {
+		return cmp.Or(cmp.Compare(x.Node, y.Node), x.Time.Compare(y.Time), cmp.Compare(y.Stage, x.Stage), cmp.Compare(x.Key, y.Key), slices.Compare(x.Ends, y.Ends))
+	})
+	for _, o := range orders {
+		// Two agents that get one command both open an order, and the earlier will do.
+		covers := func(kept Order) bool {
+			return kept.Node == o.Node && (kept.Time.Equal(o.Time) && (o.Key == "" || o.Key == kept.Key) || kept.Stage == Open && o.Stage == Open)
+		}
+		if !slices.ContainsFunc(merged.Orders, covers) {
+			merged.Orders = append(merged.Orders, o)
+		}
+	}
+	return merged
 }
 
-// Latest returns the node's last order, and whether it has had one.
-func (s Orders) Latest(node fleet.NodeID) (Order, bool) {
-	return s.last(func(o Order) bool { return o.Node == node })
+// with adds an order. If that admits a spare, it ends the name's other keys.
+func (b Book) with(o Order) Book {
+	if o.Key == "" {
+		return b.With(Book{Orders: []Order{o}})
+	}
+	for _, h := range b.Holders {
+		if h.Node == o.Node && h.Key != o.Key {
+			o.Ends = append(o.Ends, h.Key)
+		}
+	}
+	return b.With(Book{Orders: []Order{o}, Holders: []Holder{{Node: o.Node, Key: o.Key}}})
 }
 
-// Holder returns the order by which the node's present spare was admitted, and whether there is one.
-func (s Orders) Holder(node fleet.NodeID) (Order, bool) {
-	return s.last(func(o Order) bool { return o.Node == node && o.Key != "" })
+// Ended returns the keys that admissions have ended. One that several names share, as from a disk image, ends with the last.
+func (b Book) Ended() (keys []plan.KeyID) {
+	standing := map[plan.KeyID]bool{}
+	for _, h := range b.Holders {
+		replaced := slices.ContainsFunc(b.Orders, func(o Order) bool { return o.Node == h.Node && slices.Contains(o.Ends, h.Key) })
+		standing[h.Key] = standing[h.Key] || !replaced
+	}
+	for _, h := range b.Holders {
+		if !standing[h.Key] {
+			keys = append(keys, h.Key)
+		}
+	}
+	return keys
 }
 
-func (s Orders) last(fits func(Order) bool) (Order, bool) {
-	for _, o := range slices.Backward(s) {
-		if fits(o) {
+// Last returns the node's last order that fits, and whether there is one.
+func (b Book) Last(node fleet.NodeID, fits func(Order) bool) (Order, bool) {
+	for _, o := range slices.Backward(b.Orders) {
+		if o.Node == node && fits(o) {
 			return o, true
 		}
 	}
 	return Order{}, false
 }
 
-// Waits reports whether an order for the node is open.
-func (s Orders) Waits(node fleet.NodeID) bool {
-	o, ok := s.Latest(node)
-	return ok && o.Stage == Open
+// Waiting returns the node's open order, and whether it has one.
+func (b Book) Waiting(node fleet.NodeID) (Order, bool) {
+	return b.Last(node, func(o Order) bool { return o.Stage == Open })
 }
 
-// Opening returns the orders with one open for the node. If one is open already, it stands.
-func (s Orders) Opening(o Order) Orders {
-	if s.Waits(o.Node) {
-		return s
+// Opening returns the book with an order open for the node. If one is open already, it stands.
+func (b Book) Opening(o Order) Book {
+	if _, open := b.Waiting(o.Node); open {
+		return b
 	}
-	last, _ := s.Latest(o.Node)
-	o.Number, o.Stage = last.Number+1, Open
-	return s.With(o)
+	return b.with(o)
 }
 
 // Lapsing closes the open orders of nodes that answer again, so that none lies in wait for a later outage.
-func (s Orders) Lapsing(answers func(fleet.NodeID) bool) Orders {
-	for _, o := range s {
+func (b Book) Lapsing(answers func(fleet.NodeID) bool) Book {
+	for _, o := range b.Orders {
 		if o.Stage == Open && answers(o.Node) {
 			o.Stage = Lapsed
-			s = s.With(o)
+			b = b.with(o)
 		}
 	}
-	return s
+	return b
 }
 
-// Admitting gives the node's open order, if it has one, to the spare.
-func (s Orders) Admitting(node fleet.NodeID, spare Spare) Orders {
-	if !s.Waits(node) {
-		return s
+// Admitting gives the node's open order, if it has one, to the spare. One with another node's key is not admitted.
+func (b Book) Admitting(node fleet.NodeID, spare Spare) Book {
+	o, open := b.Waiting(node)
+	if !open || slices.ContainsFunc(b.Holders, func(h Holder) bool { return h.Key == spare.Key && h.Node != node }) {
+		return b
 	}
-	o, _ := s.Latest(node)
 	o.Stage, o.Spare = Admitted, spare
-	return s.With(o)
+	return b.with(o)
 }

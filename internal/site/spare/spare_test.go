@@ -1,65 +1,90 @@
 package spare
 
 import (
+	"encoding/json"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 const node = "p1/l1/n1"
 
 func everyNode(fleet.NodeID) bool { return true }
 
-func holder(s Orders) plan.KeyID {
-	o, _ := s.Holder(node)
-	return o.Key
+func at(second int64) Order { return Order{Node: node, Time: time.Unix(second, 0)} }
+
+var enrolled = Book{Holders: []Holder{{Node: node, Key: "old", Certified: true}}}
+
+func wantStanding(t *testing.T, b Book, want ...plan.KeyID) {
+	t.Helper()
+	var got []plan.KeyID
+	for _, h := range b.Holders {
+		if h.Node == node && !slices.Contains(b.Ended(), h.Key) {
+			got = append(got, h.Key)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the name is held by %v, and not %v: %+v", got, want, b)
+	}
 }
 
-func TestAnOrderAdmitsOneKey(t *testing.T) {
-	s := Orders{}.Admitting(node, Spare{Key: "early"})
-	s = s.Opening(Order{Node: node}).Opening(Order{Node: node})
-	s = s.Admitting(node, Spare{Key: "first"}).Admitting(node, Spare{Key: "second"})
-	if len(s) != 1 || holder(s) != "first" {
-		t.Errorf("the orders are %+v", s)
-	}
+func TestAnOrderAdmitsOneKeyAndEndsThoseBefore(t *testing.T) {
+	b := enrolled.Admitting(node, Spare{Key: "early"}).Opening(at(1)).Opening(at(2))
+	wantStanding(t, b, "old")
+	b = b.Admitting(node, Spare{Key: "first"}).Admitting(node, Spare{Key: "second"})
+	wantStanding(t, b, "first")
+	wantStanding(t, b.Opening(at(0)).Admitting(node, Spare{Key: "after the clock went back"}), "after the clock went back")
 }
 
 func TestARepeatWhileTheSpareRestartsLeavesItTheName(t *testing.T) {
-	s := Orders{}.Opening(Order{Node: node}).Admitting(node, Spare{Key: "spare"}).Opening(Order{Node: node})
-	if holder(s) != "spare" {
-		t.Errorf("the name is held by %q", holder(s))
-	}
-	if s = s.Lapsing(everyNode).Admitting(node, Spare{Key: "late"}); holder(s) != "spare" {
-		t.Errorf("an order outlasted the node's return: %+v", s)
+	b := enrolled.Opening(at(1)).Admitting(node, Spare{Key: "spare"}).Opening(at(2))
+	wantStanding(t, b, "spare")
+	wantStanding(t, b.Lapsing(everyNode).Admitting(node, Spare{Key: "late"}), "spare")
+}
+
+func TestOneCommandAtBothAgentsMakesOneOrder(t *testing.T) {
+	if b := enrolled.Opening(at(2)).With(enrolled.Opening(at(1))); len(b.Orders) != 1 {
+		t.Errorf("the orders are %+v", b.Orders)
 	}
 }
 
 func TestAgentsAgreeWhateverEachDidAlone(t *testing.T) {
-	open := Orders{}.Opening(Order{Node: node})
+	open := enrolled.Opening(at(1))
 	a, b := open.Admitting(node, Spare{Key: "a"}), open.Admitting(node, Spare{Key: "b"})
-	for _, other := range []Orders{nil, open, open.Lapsing(everyNode), b} {
-		if here, there := a.With(other...), other.With(a...); !slices.Equal(here, there) || holder(here) != "a" {
+	for _, other := range []Book{{}, open, open.Lapsing(everyNode), b} {
+		if here, there := a.With(other), other.With(a); !reflect.DeepEqual(here, there) || !slices.Equal(here.Ended(), []plan.KeyID{"old"}) {
 			t.Errorf("one agent has %+v, and the other %+v", here, there)
 		}
 	}
 }
 
-func TestOfTwoOrdersAtAgentsThatAlternateTheLaterStands(t *testing.T) {
-	dead := Orders{}.Opening(Order{Node: node, Time: time.Unix(100, 0)}).Admitting(node, Spare{Key: "a"})
-	working := Orders{}.Opening(Order{Node: node, Time: time.Unix(900, 0)}).Admitting(node, Spare{Key: "b"})
-	if here, there := dead.With(working...), working.With(dead...); !slices.Equal(here, there) || holder(here) != "b" {
-		t.Errorf("one agent has %+v, and the other %+v", here, there)
-	}
+func TestTheLaterSpareStandsAlthoughTheOtherAgentHadMoreOrders(t *testing.T) {
+	dead := enrolled.Opening(at(50)).Lapsing(everyNode).Opening(at(100)).Admitting(node, Spare{Key: "dead"})
+	working := enrolled.Opening(at(900)).Admitting(node, Spare{Key: "working"})
+	wantStanding(t, dead.With(working), "dead", "working")
 }
 
-func TestTheLaterSpareStandsAlthoughTheOtherAgentHadMoreOrders(t *testing.T) {
-	lapsed := Orders{}.Opening(Order{Node: node, Time: time.Unix(50, 0)}).Lapsing(everyNode)
-	dead := lapsed.Opening(Order{Node: node, Time: time.Unix(100, 0)}).Admitting(node, Spare{Key: "dead"})
-	working := Orders{}.Opening(Order{Node: node, Time: time.Unix(900, 0)}).Admitting(node, Spare{Key: "working"})
-	both := dead.With(working...)
-	knownissue.Expect(t, holder(both) == "working", "the name is held by %q", holder(both))
+func TestAKeyThatNodesShareEndsWithItsLastName(t *testing.T) {
+	const mate = "p1/l1/n2"
+	b := enrolled.With(Book{Holders: []Holder{{Node: mate, Key: "old"}}}).Opening(at(1))
+	if _, waits := b.Admitting(node, Spare{Key: "old"}).Waiting(node); !waits {
+		t.Error("a spare with another node's key was admitted")
+	}
+	b = b.Admitting(node, Spare{Key: "own"})
+	wantStanding(t, b, "old", "own")
+	wantStanding(t, b.Opening(Order{Node: mate}).Admitting(mate, Spare{Key: "the mate's own"}), "own")
+}
+
+func TestTheOrdersOfRelease3KeepTheirLastSpare(t *testing.T) {
+	var b Book
+	err := json.Unmarshal([]byte(`[{"node":"p1/l1/n1","number":1,"time":"2026-03-02T00:00:00Z","stage":3,"key":"z","by":"ann"},
+		{"node":"p1/l1/n1","number":2,"time":"2026-03-01T00:00:00Z","stage":2,"key":"a","by":"bob"}]`), &b)
+	if err != nil || len(b.Orders) != 2 {
+		t.Fatal(err, b)
+	}
+	wantStanding(t, b, "a")
 }
