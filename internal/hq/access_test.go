@@ -33,10 +33,10 @@ func (c *cluster) session(name string, expires time.Time) string {
 	return c.sessionAt(name, 0, expires)
 }
 
-// endSessions ends the person's, and returns the number of that ending once the first replica's identity folder has it.
+// endSessions ends the person's, and returns the number of that ending once the last replica's identity folder has it.
 func (c *cluster) endSessions(name string) plan.Epoch {
 	saved := func() plan.Epoch {
-		return must(loadEndings(filepath.Join(c.identity(1), endedFile))).known.Load().SignedOut[name]
+		return must(loadEndings(filepath.Join(c.identity(3), endedFile))).known.Load().SignedOut[name]
 	}
 	before := saved()
 	must(c.admin.RevokeToken(c.Context(), name, api.Options{}))
@@ -391,8 +391,7 @@ func TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld(t *t
 	c, ctx := newFleet(t), t.Context()
 	c.reboot(1)
 	c.stop(1)
-	must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
-	ann := c.session("ann@example.com", time.Now().Add(time.Hour))
+	ann := c.sessionAt("ann@example.com", c.endSessions("ann@example.com"), time.Now().Add(time.Hour))
 	c.stop(2, 3)
 	c.start(1)
 	if _, err := c.client(ann, 1).Rollback(ctx, "v2", "", api.Options{}); !errors.Is(err, hqclient.ErrOutcomeUnknown) {

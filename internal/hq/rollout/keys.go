@@ -171,7 +171,7 @@ func (c Seen) decide(d *draft) error { //nolint:unparam // Command needs the res
 		for _, key := range without(c.Holders[node], d.isRevoked) {
 			if m := d.Machines[name]; !slices.Contains(keysOf(m), key) && len(m.Rivals) < maxRivals && len(d.namesOf(key)) == 0 {
 				d.saveMachine(d.joined(m, api.MachineRecord{Name: name, Key: key, Enrolled: d.entry.Time, Expires: c.Expires}))
-				d.detail("%s has the key %s", name, key)
+				d.detail("%s is known again by its certificate, with the key %s", name, key)
 			}
 		}
 	}

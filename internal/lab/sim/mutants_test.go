@@ -45,7 +45,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, withdrawalMutants, lineMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants) {
+	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -66,6 +66,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			run := []string{"-run", "TestSchedules", ".", "-schedules", "20000", "-breaches", "1"}
 			if slices.Contains(lineMutants, m) {
 				run = []string{"-run", "TestLines", "-failfast", ".", "-line-seeds", "6"}
+			}
+			if slices.Contains(keyMutants, m) {
+				run = []string{"-run", "TestNoOrderOfEvents", "."}
 			}
 			if slices.Contains(replicaMutants, m) {
 				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}
