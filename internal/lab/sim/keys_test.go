@@ -112,7 +112,8 @@ func TestNoOrderOfEventsShutsOutTheWorkingSpare(t *testing.T) {
 	first.command(rollout.ApplyFleet{File: file, Initial: "v1"})
 	first.command(rollout.Enrol{Applicants: []rollout.Applicant{{Name: seatName, Key: "key0", Certified: true}}})
 	for seed := range uint64(3000) {
-		s := &seat{Rand: rand.New(rand.NewPCG(seed, 0)), states: []*rollout.State{first.hq()}, working: "key0"}
+		// An old HQ may be from before the first machine enrolled.
+		s := &seat{Rand: rand.New(rand.NewPCG(seed, 0)), states: slices.Clone(first.states[2:]), working: "key0"}
 		for range 30 {
 			s.step()
 		}
