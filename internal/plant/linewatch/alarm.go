@@ -11,6 +11,9 @@ const (
 	// before that ends.
 	settle = 20 * time.Second
 	calm   = 30 * time.Second
+	// Each time that a sign returns within relapse, it must be gone twice as long. A fault on the edge of the usual would
+	// otherwise call a person every minute.
+	relapse = 2 * time.Hour
 )
 
 // Alarm is a sign that stands.
@@ -39,6 +42,9 @@ type alarm struct {
 	Alarm
 	// Shown is the track's age when its sign last stood proven.
 	Shown time.Duration `json:"shown,omitempty"`
+	// Last is the sign that stood then, and Calm for how long it must be gone.
+	Last health.Sign   `json:"last,omitempty"`
+	Calm time.Duration `json:"calm,omitempty"`
 }
 
 // update reports whether the alarm has ended. The caller then drops all the evidence: that of the fault's effects would
@@ -46,9 +52,13 @@ type alarm struct {
 func (a *alarm) update(age time.Duration, wall time.Time, found findings, shown bool) (ended bool) {
 	switch {
 	case found.Sign != "" && (a.Sign == "" || found.Sign.Rank() < a.Sign.Rank()):
-		a.Alarm, a.Shown = Alarm{Sign: found.Sign, Input: found.Input, Since: wall}, age
+		a.Calm = min(2*a.Calm, relapse/2)
+		if found.Sign != a.Last || age-a.Shown > relapse {
+			a.Calm = calm
+		}
+		a.Alarm, a.Shown, a.Last = Alarm{Sign: found.Sign, Input: found.Input, Since: wall}, age, found.Sign
 	case shown:
 		a.Shown = age
 	}
-	return a.Sign != "" && age-a.Shown >= calm
+	return a.Sign != "" && age-a.Shown >= a.Calm
 }

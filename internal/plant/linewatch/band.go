@@ -2,6 +2,7 @@ package linewatch
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -14,9 +15,11 @@ const (
 	// lessonEvery is how often it then learns from those that have come.
 	lessonEvery = 10 * time.Minute
 	// margin is how many bins a usual value may lie from a learnt one. With the bins' own width, that is a factor of about 1.5.
-	margin = 4
-	// creep is how many bins from an anchor a frame's feature may be learnt without a person.
-	creep = 2
+	// A rise may be of about 2: it seldom hides a defect before it costs contrast or raises the rejects.
+	margin, riseMargin = 4, 7
+	// Without a person, frames are learnt only creep bins from an anchor, or swing bins once they have come back from there.
+	// Lots come and go, and a lens that fouls does not.
+	creep, swing = 2, 6
 	// tails is the share at either end of a lesson that is not learnt, such as defects and a camera's first frames.
 	tails = 0.05
 	// recentValues is about how many values an acceptance learns from.
@@ -33,25 +36,31 @@ type band struct {
 	Lesson Histogram     `json:"lesson,omitempty"`
 	Learnt time.Duration `json:"learnt,omitempty"`
 	Recent Histogram     `json:"recent,omitempty"`
+	// Away has the bins that will be learnt when the values are back near the anchors.
+	Away []int `json:"away,omitempty"`
 }
 
 func (b *band) ready() bool { return len(b.Seen) > 0 }
 
 func (b *band) usual(bin int) bool {
-	for near := bin - margin; near <= bin+margin; near++ {
+	for near := bin - riseMargin; near <= bin+margin; near++ {
 		if _, seen := b.Seen[near]; seen {
 			return true
 		}
 	}
-	return !b.ready()
+	return false
 }
 
 // unusual counts the values above the band, and the others outside it. A fall is by far the commoner way into a gap.
 func (b *band) unusual(h Histogram) (low, high float64) {
+	if len(h) == 0 || !b.ready() {
+		return 0, 0
+	}
+	_, highest := b.ends()
 	for bin, n := range h {
 		switch {
 		case b.usual(bin):
-		case bin > slices.Max(slices.Collect(maps.Keys(b.Seen))):
+		case bin > highest:
 			high += n
 		default:
 			low += n
@@ -60,22 +69,50 @@ func (b *band) unusual(h Histogram) (low, high float64) {
 	return low, high
 }
 
-// lowest needs a band that is ready.
-func (b *band) lowest() float64 { return lowerEdge(slices.Min(slices.Collect(maps.Keys(b.Seen)))) }
+// ends needs a band that is ready.
+func (b *band) ends() (lowest, highest int) {
+	lowest, highest = math.MaxInt, math.MinInt
+	for bin := range b.Seen {
+		lowest, highest = min(lowest, bin), max(highest, bin)
+	}
+	return lowest, highest
+}
 
 func (b *band) add(h Histogram) {
+	if len(h) == 0 {
+		return
+	}
 	b.Lesson.add(h)
 	b.Recent.add(h)
 	b.Recent.shrink(recentValues)
 }
 
-// anchored reports whether a bin is near an anchor. A band that learns only such bins cannot follow a lens that fouls slowly.
-func (b *band) anchored(bin int) bool {
-	return slices.ContainsFunc(b.Anchors, func(anchor int) bool { return max(bin-anchor, anchor-bin) <= creep })
+func (b *band) nearAnchor(bin, bins int) bool {
+	return slices.ContainsFunc(b.Anchors, func(anchor int) bool { return max(bin-anchor, anchor-bin) <= bins })
 }
 
-// learn takes the lesson if it is due, as far as its bins may be learnt. During an alarm the lesson is dropped.
-func (b *band) learn(age time.Duration, alarmed bool, may func(bin int) bool) {
+// anchored chooses what a camera learns of a lesson's bins.
+func (b *band) anchored(bins []int) []int {
+	near := slices.DeleteFunc(slices.Clone(bins), func(bin int) bool { return !b.nearAnchor(bin, creep) })
+	if len(near) == len(bins) {
+		near, b.Away = append(near, b.Away...), nil
+		return near
+	}
+	b.Away = union(b.Away, slices.DeleteFunc(bins, func(bin int) bool { return !b.nearAnchor(bin, swing) }))
+	return near
+}
+
+// adjoining chooses what is learnt of scores, which may drift as far as they like.
+func (b *band) adjoining(bins []int) []int {
+	return slices.DeleteFunc(bins, func(bin int) bool { return !b.usual(bin) })
+}
+
+func union(a, b []int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// learn takes the lesson if it is due. An alarm drops it, since it may have the fault's beginning.
+func (b *band) learn(age time.Duration, alarmed bool, choose func(bins []int) []int) {
 	switch {
 	case !b.ready():
 		if b.Lesson.total() < firstLesson {
@@ -83,6 +120,7 @@ func (b *band) learn(age time.Duration, alarmed bool, may func(bin int) bool) {
 		}
 		b.anchor(age, b.Lesson.common(tails))
 	case alarmed:
+		b.Away = nil
 	case age-b.Learnt < lessonEvery || b.Lesson.total() < firstLesson:
 		return
 	default:
@@ -91,7 +129,7 @@ func (b *band) learn(age time.Duration, alarmed bool, may func(bin int) bool) {
 				b.Seen[bin] = age
 			}
 		}
-		for _, bin := range slices.DeleteFunc(b.Lesson.common(tails), func(bin int) bool { return !may(bin) }) {
+		for _, bin := range choose(b.Lesson.common(tails)) {
 			b.Seen[bin] = age
 		}
 		// The age is that of the newest bin, so that a band which may learn no more does not forget all.
@@ -108,7 +146,7 @@ func (b *band) anchor(age time.Duration, bins []int) {
 	for _, bin := range bins {
 		b.Seen[bin] = age
 	}
-	b.Anchors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Anchors, bins))))
+	b.Anchors = union(b.Anchors, bins)
 }
 
 // accept makes the latest values usual too.

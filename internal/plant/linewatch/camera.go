@@ -121,7 +121,8 @@ func (c *camera) reset() {
 func (c *camera) limit() (l Limit) {
 	for f := range l.Floors {
 		if b := &c.Bands[f]; b.ready() {
-			l.Floors[f] = b.lowest() / blankFactor
+			lowest, _ := b.ends()
+			l.Floors[f] = lowerEdge(lowest) / blankFactor
 		}
 	}
 	if c.Repeats < manyRepeats {

@@ -47,6 +47,7 @@ func kinds() []kind {
 		like("single defects, second looks, 1% audits", func(k *kind) { k.run, k.wrong, k.audits, k.spell = 1, 0.0004, 0.01, time.Hour/2 }),
 		like("few false rejects", func(k *kind) { k.falseRejects, k.wrong, k.spell = 0.0002, 0.0004, 3*day }),
 		like("both rates drift for weeks", func(k *kind) { k.bothDrift, k.spell, k.run = true, 7*day, 1 }),
+		like("lots vary 10%", func(k *kind) { k.lots = 0.1 }),
 		like("lots vary 10%, heavy tails", func(k *kind) { k.lots, k.heavyTails = 0.1, true }),
 		like("2 parts a second, weekdays", func(k *kind) { k.speed, k.weekdays = 2, true }),
 		like("a part in 10 s, weekdays", func(k *kind) { k.speed, k.weekdays, k.falseRejects = 0.1, true, 0.01 }),
@@ -83,9 +84,13 @@ type simLine struct {
 	lot               [features + 1]float64
 	scale, falseShare float64
 	expected          [features + 1]Histogram
-	lab               []dueLabel
-	delay             time.Duration
-	alarms            []health.Sign
+	version           plan.Version
+	// unseen counts the parts since frames were last sent, which was at looked.
+	unseen float64
+	looked time.Duration
+	lab    []dueLabel
+	delay  time.Duration
+	alarms []health.Sign
 }
 
 type dueLabel struct {
@@ -93,7 +98,8 @@ type dueLabel struct {
 	due time.Duration
 }
 
-const simStep = longestGap
+// Verdicts are counted as often as nodes do it. Frames and scores come only every lookEvery, which keeps a month short.
+const simStep, lookEvery = CountEvery, longestGap
 
 func newSimLine(k kind, seed int) *simLine {
 	l := &simLine{kind: k, Rand: rand.New(rand.NewPCG(uint64(seed), 7)), drift: 0.5, harm: harm{"", 1, 1, 1, 0.98}}
@@ -139,15 +145,15 @@ func (l *simLine) histogram(f Feature, n float64) (h Histogram) {
 			h.put(binOf(middle*math.Exp(spread*l.NormFloat64())), 1)
 		}
 	}
-	const many, drawn = 100, 600
+	const many = 100
 	if n < many {
 		draw(&h, int(n))
 		return h
 	}
 	if l.expected[f] == nil {
-		draw(&l.expected[f], drawn)
+		draw(&l.expected[f], int(n))
 	}
-	// A fast line sends the same sample all through a shift, which keeps a month short. The watch only adds and weighs them.
+	// A fast line sends the same sample all through a shift. The watch only adds and weighs them.
 	return l.expected[f]
 }
 
@@ -186,6 +192,7 @@ func (l *simLine) produce(parts float64) (caught, missed float64) {
 
 func (l *simLine) step() {
 	if l.now%(7*day) == 0 {
+		l.version = plan.Version(fmt.Sprint("v", int(l.now/(7*day))))
 		l.scale, l.falseShare = 0.001*math.Exp(l.NormFloat64()), math.Pow(3, l.Float64()-0.5)
 	}
 	if l.now%(8*time.Hour) == 0 {
@@ -204,16 +211,19 @@ func (l *simLine) step() {
 		good := parts - caught - missed
 		refused := min(good, l.poisson(good*min(0.5, share*l.harm.falseRejects)))
 		l.label(caught, 0.9, true, true)
-		l.label(min(refused, 50), 0.9, true, false)
+		l.label(min(refused, 10), 0.9, true, false)
 		l.label(missed, l.audits, false, true)
 		l.label(good-refused, l.audits, false, false)
-		frames := &FrameCounts{}
-		for f := range features {
-			frames.Passed[f] = l.histogram(f, parts)
+		verdicts := &VerdictCounts{Parts: parts, Rejects: caught + refused}
+		counts := Counts{Verdicts: map[plan.Version]*VerdictCounts{l.version: verdicts}}
+		if l.unseen += parts; l.now-l.looked >= lookEvery {
+			counts.Frames = map[string]*FrameCounts{"": {}}
+			for f := range features {
+				counts.Frames[""].Passed[f] = l.histogram(f, l.unseen)
+			}
+			verdicts.Scores, l.unseen, l.looked = l.histogram(features, l.unseen), 0, l.now
 		}
-		verdicts := &VerdictCounts{Parts: parts, Rejects: caught + refused, Scores: l.histogram(features, parts-caught-refused)}
-		name := plan.Version(fmt.Sprint("v", int(l.now/(7*day))))
-		l.track.Add(l.now+simStep, wall, Counts{Frames: map[string]*FrameCounts{"": frames}, Verdicts: map[plan.Version]*VerdictCounts{name: verdicts}})
+		l.track.Add(l.now+simStep, wall, counts)
 	}
 	for len(l.lab) > 0 && l.lab[0].due <= l.now {
 		l.track.Label(l.now, l.lab[0].Label)

@@ -305,6 +305,21 @@ func TestAFlickerIsMarkedAndRaisesNoAlarm(t *testing.T) {
 	b.sound(time.Hour, sound)
 }
 
+func TestAFaultThatComesAndGoesCallsAPersonOnlyAFewTimes(t *testing.T) {
+	b := newBench(t)
+	sound, broken := b.camera(plates), b.camera(plates, faded)
+	b.sound(time.Minute, sound)
+	raised := map[time.Time]bool{}
+	for range 20 {
+		b.run(time.Minute, broken)
+		raised[b.track.OnParts.Since] = true
+		b.run(3*time.Minute, sound)
+	}
+	if len(raised) < 2 || len(raised) > 4 {
+		t.Errorf("%d alarms were raised", len(raised))
+	}
+}
+
 func TestALensThatFoulsOverDaysIsNamed(t *testing.T) {
 	b := newBench(t)
 	b.pace = 5 * time.Second
@@ -312,7 +327,9 @@ func TestALensThatFoulsOverDaysIsNamed(t *testing.T) {
 	for ; len(b.alarms) == 0 && contrast > 0.3; contrast *= 0.93 {
 		b.run(8*time.Hour, b.camera(plates, mapped(func(level float64) float64 { return 127.5 + contrast*(level-127.5) })))
 	}
-	b.hasRaised(health.FramesFaded)
+	if !slices.Equal(b.alarms, []health.Sign{health.FramesFaded}) {
+		t.Errorf("the alarms were %v", b.alarms)
+	}
 	t.Logf("named at a contrast of %.2f", contrast/0.93)
 }
 

@@ -86,5 +86,5 @@ func (t *Track) WeighLabels(now time.Duration, wall time.Time) {
 func (t *Track) resetLabels(accepted bool) {
 	t.Audits.reset(accepted)
 	t.Confirmed.reset(accepted)
-	t.OnLabels = alarm{}
+	t.OnLabels.Alarm = Alarm{}
 }

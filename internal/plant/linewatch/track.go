@@ -100,7 +100,7 @@ func (t *Track) resetParts(accepted bool) {
 		v.reset(t.Age, accepted)
 	}
 	t.Surge.reset(accepted)
-	t.OnParts = alarm{}
+	t.OnParts.Alarm = Alarm{}
 }
 
 // Limits returns what the track's nodes are to mark.

@@ -41,17 +41,13 @@ func (v *version) add(age time.Duration, counts *VerdictCounts, alarmed bool, fo
 		found.note(health.ScoresShifted, v.Shifts[way].add(age, settle, (unusual-scoreSlack*counts.Scores.total())/scoreProof))
 	}
 	v.Scores.add(counts.Scores)
-	v.Scores.learn(age, alarmed, v.Scores.usual)
+	v.Scores.learn(age, alarmed, v.Scores.adjoining)
 
 	v.stretch = v.stretch.plus(rate{counts.Rejects, counts.Parts})
 	if v.stretch.Chances < runLength || age-v.stretchBegan < CountEvery {
 		return
 	}
-	seen := v.stretch
-	if seen.Events > 0 {
-		// A fixed length keeps the rate of a line that rejects much from moving with its speed.
-		seen = rate{1, runLength}
-	}
+	seen := rate{min(1, v.stretch.Events), v.stretch.Chances}
 	found.note(health.RejectsFell, v.Rejects.add(age, settle, seen, fallEvidence(v.Rejects.Usual, seen)))
 	v.stretch, v.stretchBegan = rate{}, age
 }
