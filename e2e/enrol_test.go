@@ -277,13 +277,6 @@ func TestARestoreBringsBackNoRevokedMachineAndNoRetiredKey(t *testing.T) {
 		return err
 	})
 	r.awaitWhole()
-	r.run("machine", "list", node).says("revoked")
-
-	// The replacement's next call puts it back on the list. An old certificate makes it call at once.
-	r.kill(node)
-	r.age(node, time.Now())
-	r.boot(node)
-	r.awaitRenewed(node)
 	r.run("machine", "list", node, "-o", "json").says(string(key))
 	r.publish("v2", goodModel)
 	r.trial("v2")

@@ -49,13 +49,9 @@ type upgraded struct {
 	kept string
 }
 
-// checkWhole starts HQ and the agents each alone at first, so that neither can learn from another role what it has lost.
+// checkWhole starts the agents alone at first, so that they cannot learn from another role what they have lost. HQ opens only
+// once they call, and no agent of releases 1 to 3 has a copy of its log.
 func (u upgraded) checkWhole() {
-	u.boot("hq")
-	u.recalls("history", "models", "epoch", "tokens")
-	u.awaitModels()
-	u.kill("hq")
-
 	u.boot("p01/site")
 	u.recalls("plant", "references", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5")
 	// A part's first label stands, so each opposite one shows that the agents still hold it.
@@ -63,6 +59,11 @@ func (u upgraded) checkWhole() {
 	if saved.Saved == 0 || saved.Contradicted != saved.Saved {
 		u.t.Errorf("the agents hold %d of %d labels", saved.Contradicted, saved.Saved)
 	}
+
+	u.boot("hq")
+	u.recalls("history", "models", "epoch", "tokens")
+	u.awaitModels()
+	u.kill("hq")
 
 	// A candidate needs word from HQ, so the nodes begin with the good version.
 	u.boot("p01/l01")
@@ -84,7 +85,8 @@ func (u upgraded) checkWhole() {
 	u.kill("p01")
 	u.wipe("hq")
 	u.boot("hq")
-	u.run("hq", "restore", filepath.Join(u.kept, "backup.tar"), "--reason", "all three disks were lost")
+	u.run("hq", "restore", filepath.Join(u.kept, "backup.tar"), "--reason", "all three disks were lost").says("waits for p01")
+	u.run("hq", "force-start", "--reason", "the plant is lost too")
 	u.recalls("history")
 	u.awaitRollout("v5", api.Paused, 1)
 	u.awaitModels()

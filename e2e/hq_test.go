@@ -80,15 +80,17 @@ func TestRestoreFromABackupOlderThanTheFleetUndoesNothing(t *testing.T) {
 	r.cut("p02")
 	r.wipe("hq")
 	r.boot("hq")
-	epoch := r.change("hq", "restore", backup, "--reason", "all three disks were lost").Epoch
+	r.answers()
+	r.awaitHistory("has caught up with its plants, without p02")
+	r.run("hq", "restore", backup, "--reason", "all three disks were lost").says("only the model files")
+	epoch := r.view().Epoch
 	if epoch <= before {
 		t.Fatalf("the epoch went from %d to %d", before, epoch)
 	}
 	r.awaitStamp("p01", "v3", epoch)
-	r.awaitRollout("v2", api.RolledBack, 0)
+	r.awaitRollout("v2", api.RolledBack, 1)
 	r.heal("p02")
 	r.awaitStamp("*", "v3", epoch)
-	r.audited(api.ActionRestore, "all three disks")
 
 	r.rollBackAndWait("v3")
 	r.awaitServing("*", "v1")

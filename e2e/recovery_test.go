@@ -1,15 +1,19 @@
 package e2e
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"path/filepath"
-	"slices"
-	"strings"
+	"reflect"
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
 )
 
 // answers waits until HQ takes requests.
@@ -21,91 +25,149 @@ func (r *rig) answers() {
 	})
 }
 
-func TestHQFromSnapshotsSendsNoLineBack(t *testing.T) {
+func (r *rig) awaitClosed(words ...string) {
+	r.t.Helper()
+	r.await(func() error {
+		out, err := r.Run(r.t.Context(), "status", "-o", "json")
+		var s api.Status
+		if err := cmp.Or(err, json.Unmarshal(out, &s)); err != nil || !s.Stale || !s.HQ.Closed || !hasAll(s.HQ.Trouble, words) {
+			return fmt.Errorf("HQ is %+v: %w", s.HQ, err)
+		}
+		return nil
+	})
+}
+
+func (r *rig) awaitDiverged(plant fleet.PlantID) {
+	r.t.Helper()
+	r.awaitHistory(string(plant) + " has diverged")
+	r.run("status").says("kestrel hq rejoin " + string(plant))
+}
+
+// awaitCopies waits until both agents of the plant have saved all of HQ's history.
+func (r *rig) awaitCopies(plant string) {
+	r.t.Helper()
+	seq := decode[[]api.Entry](r.run("history", "--limit", "1", "-o", "json"))[0].Seq
+	for _, agent := range []string{plant + "/site/1", plant + "/site/2"} {
+		r.await(func() error {
+			var held rpc.Copy
+			if err := durable.Load(filepath.Join(r.config(agent).Data, "hq-log.json"), 1, &held); err != nil || held.At.Seq < seq {
+				return fmt.Errorf("%s has %d of %d changes: %w", agent, held.At.Seq, seq, err)
+			}
+			return nil
+		})
+	}
+}
+
+func TestHQFromSnapshotsTakesNoChangeUntilItHasCaughtUp(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants})
+	r.publish("v2", goodModel)
 	must(t, r.Snapshot(t.Context(), "hq"))
 	r.trial("v2")
 	r.promote("v2")
 	r.awaitServing("*", "v2")
-	lost, promoted := r.view().Epoch, clock.Now()
+	r.token("newer", plan.Viewer)
+	r.awaitCopies("p01")
+	promoted, history := clock.Now(), decode[[]api.Entry](r.run("history", "--limit", "0", "-o", "json"))
 
-	r.step("HQ goes back, and overtakes its plants before they reach it")
+	r.step("HQ goes back while its plants are cut off")
 	r.cut("p01")
 	r.cut("p02")
 	must(t, r.Rewind(t.Context(), "hq"))
 	r.boot("hq")
-	r.answers()
-	for i := 0; r.view().Epoch <= lost; i++ {
-		r.token(fmt.Sprint("shift", i), plan.Labels, "--plant", "p01")
-	}
+	r.awaitClosed("p01", "p02", "force-start")
+	r.exits(1, "fleet", "apply", filepath.Join(r.Dir(), "fleet.yaml")).says("takes no change")
+
 	r.step("an agent with an empty disk is the first to call")
 	r.wipe("p01/site/1")
 	r.boot("p01/site/1")
 	r.heal("p01")
 	r.heal("p02")
 	r.awaitWhole()
-	r.awaitStamp("*", "v2", r.view().Epoch)
+	after := decode[[]api.Entry](r.run("history", "--limit", "0", "-o", "json"))
+	if len(after) <= len(history) || !reflect.DeepEqual(history, after[:len(history)]) {
+		t.Errorf("the history went from %+v to %+v", history, after)
+	}
+	r.run("token", "list").says("newer")
+	r.awaitRollout("v2", api.Done, 1)
 	r.neverServed("*", "v1", promoted)
-	r.run("history").says("caught up with the plan that p01 had")
-
 	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v1")
 }
 
-func TestAnEmptyHQAndOneAgentOnAnOldDiskSendNoLineBack(t *testing.T) {
+func TestHQLosesEveryDiskTwiceAndNeedsNoPerson(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
-	must(t, r.Snapshot(t.Context(), "p01/site/1"))
 	r.trial("v2")
+	for range 2 {
+		r.awaitCopies("p01")
+		r.wipe("hq")
+		r.boot("hq")
+		r.awaitRollout("v2", api.Running, 1)
+	}
 	r.promote("v2")
-	r.awaitServing("*", "v2")
-	promoted := clock.Now()
-
-	r.step("HQ has lost its list of machines, and that agent starts before its plant")
-	r.allowStall("p01")
-	r.kill("p01")
-	r.wipe("hq")
-	must(t, r.Rewind(t.Context(), "p01/site/1"))
-	r.boot("hq", "p01/site/1")
-	r.awaitHistory("caught up with")
-	r.awaitStatus(func(s api.FleetView) error {
-		p := s.Plants[0]
-		if !strings.Contains(p.Reason, "half of its nodes") && !slices.ContainsFunc(p.Agents, func(a api.AgentStatus) bool { return a.Epoch == s.Epoch }) {
-			return fmt.Errorf("the agent neither waits nor has the plan: %+v", p)
-		}
-		return nil
+	r.run("hq", "replicas").says("v1")
+	r.run("model", "publish", filepath.Join(r.Dir(), "models", "v1"), "--version", "v1")
+	r.run("model", "publish", filepath.Join(r.Dir(), "models", "v2"), "--version", "v2")
+	r.await(func() error {
+		_, err := r.Run(t.Context(), "hq", "backup", filepath.Join(r.Dir(), "nightly.tar"))
+		return err
 	})
-	r.boot("p01")
-	r.awaitWhole()
-	r.awaitStamp("*", "v2", r.view().Epoch)
-	r.neverServed("*", "v1", promoted)
+	r.rollBackAndWait("v2")
 }
 
-func TestHQFoundedAgainSendsNoLineBackAndSpoilsNoBackup(t *testing.T) {
+func TestAfterAPowerCutHQGoesOnWithoutAPlantAndARollbackAwaitsIt(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants})
-	r.trial("v2")
-	r.promote("v2")
-	r.awaitServing("*", "v2")
-	backup, promoted := filepath.Join(r.Dir(), "nightly.tar"), clock.Now()
-	r.run("hq", "backup", backup)
-
-	r.step("the install steps run again on empty disks, and then the nightly backup")
+	r.publish("v2", goodModel)
 	r.cut("p02")
-	r.wipe("hq")
+	r.kill("hq")
 	r.boot("hq")
 	r.answers()
-	r.exits(1, "hq", "backup", backup, "--replace").says("empty")
-	r.run("model", "publish", filepath.Join(r.Dir(), "models", "v1"), "--version", "v1")
-	r.run("fleet", "apply", filepath.Join(r.Dir(), "fleet.yaml"), "--initial", "v1")
-	r.exits(1, "hq", "backup", backup, "--replace").says("changes that HQ lacks")
+	r.awaitHistory("has caught up with its plants, without p02")
+	r.exits(3, "rollback", "v2", "--wait", "--timeout", "1s").says("p02")
+	r.exits(3, "machine", "revoke", "p02/l01/n1", "--reason", "stolen").says("p02 may have others")
 	r.heal("p02")
-	r.awaitWhole()
-	r.awaitStamp("*", "v2", r.view().Epoch)
+	r.replace("p02/l01/n1", r.token("spare", plan.JoinNode, "--plant", "p02"))
+	r.run("rollback", "v2", "--wait")
+}
 
-	r.run("hq", "verify", backup, "--identity", r.config("hq/1").Identity).says("whole backup", "2 plants")
-	r.exits(2, "hq", "verify", backup, "--identity", t.TempDir()).says("is whole, but a restore cannot use")
-	epoch := r.change("hq", "restore", backup, "--replace", "--reason", "the disks were lost").Epoch
-	r.awaitStamp("*", "v2", epoch)
-	r.neverServed("*", "v1", promoted)
-	r.awaitRollout("v2", api.Done, 1)
-	r.run("hq", "backup", backup, "--replace")
+func TestAPlantThatHasDivergedKeepsItsPlanUntilAnAdminChooses(t *testing.T) {
+	for name, c := range map[string]struct {
+		choice []string
+		serves plan.Version
+	}{
+		"HQ's history":        {[]string{"hq", "rejoin", "p01"}, "v1"},
+		"the plant's history": {[]string{"hq", "restore", "--from-plant", "p01", "--replace"}, "v3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := up(t, setup{fleet: onePlant})
+			r.publish("v2", goodModel)
+			backup := filepath.Join(r.Dir(), "nightly.tar")
+			must(t, r.Snapshot(t.Context(), "hq"))
+			for _, v := range []plan.Version{"v3", "v2"} {
+				r.trial(v)
+				r.promote(v)
+			}
+			r.awaitServing("*", "v2")
+			r.run("hq", "backup", backup)
+			r.awaitCopies("p01")
+
+			r.cut("p01")
+			must(t, r.Rewind(t.Context(), "hq"))
+			r.boot("hq")
+			r.awaitClosed("p01")
+			r.run("hq", "force-start", "--reason", "the link is down").says("without p01")
+			r.exits(1, "hq", "backup", backup, "--replace").says("changes that HQ lacks")
+			r.exits(1, "hq", "restore", backup, "--reason", "it is newer").says("--replace", "opened by force")
+			r.heal("p01")
+			r.awaitDiverged("p01")
+			r.awaitHistory("in another history: published v3")
+			r.run("hq", "rejoin", "p01", "--dry-run").says("will serve v1 in the place of v2")
+
+			r.exits(3, "rollback", "v2", "--wait", "--timeout", "1s").says("has diverged")
+			r.awaitServing("*", "v3")
+			r.run(append(c.choice, "--reason", "a choice")...)
+			r.awaitWhole()
+			r.awaitStamp("*", c.serves, r.view().Epoch)
+			r.run("rollback", "v2", "--wait")
+		})
+	}
 }

@@ -120,8 +120,10 @@ type Replica struct {
 	// Leader is zero while it knows of none.
 	Leader int `json:"leader"`
 	// Booting says that it may not take part yet.
-	Booting bool       `json:"booting"`
-	Epoch   plan.Epoch `json:"epoch"`
+	Booting bool `json:"booting"`
+	// Closed says that HQ has a majority, and takes no change until it has caught up with its plants.
+	Closed bool       `json:"closed,omitempty"`
+	Epoch  plan.Epoch `json:"epoch"`
 	// Build is the version of kestrel that it runs.
 	Build string `json:"build,omitempty"`
 	// Silent lists the replicas that do not answer this one.
@@ -150,8 +152,18 @@ type BackupQuery struct {
 // RestoreQuery goes with a backup that is to be restored.
 type RestoreQuery struct {
 	Reason  string `query:"reason" doc:"Why, for the audit history."`
-	Replace bool   `query:"replace" doc:"Go ahead although HQ is not empty."`
+	Replace bool   `query:"replace" doc:"Go ahead although HQ has changes that the backup lacks."`
 	Drill   bool   `query:"drill" doc:"Restore to an empty HQ for practice. It then serves no plant and sends no webhook."`
+	// FromPlant takes the place of the body.
+	FromPlant fleet.PlantID `query:"from_plant" doc:"Restore this plant's copy of HQ's log, and no file."`
+}
+
+// RejoinRequest moves a plant that has diverged to HQ's plan.
+type RejoinRequest struct {
+	Options
+	Retire []fleet.Scope `json:"retire,omitempty" doc:"The lines that are meant to stop, although they may be running."`
+
+	ShortenRetention bool `json:"shorten_retention,omitempty" doc:"Go ahead although HQ's plan deletes records that the plant now keeps."`
 }
 
 // HistoryQuery selects a page of the audit history. The zero value means the newest 100 entries.

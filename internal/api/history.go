@@ -49,6 +49,8 @@ const (
 	ByGate = "gate"
 	// ByNodes records what nodes have reported, such as that they have obeyed a rollback.
 	ByNodes = "the nodes"
+	// ByIdentity is whoever has made an admin token from a replica's identity folder.
+	ByIdentity = "an identity folder"
 )
 
 // Action is a kind of change.
@@ -76,6 +78,7 @@ const (
 	ActionRevokeMachine Action = "revoke_machine"
 	ActionRotateKey     Action = "rotate_plan_key"
 	ActionRestore       Action = "restore"
+	ActionRejoin        Action = "rejoin"
 	ActionPass          Action = "pass_wave"
 	ActionClear         Action = "clear_doubt"
 	ActionRefuse        Action = "refuse_rollback"
@@ -88,6 +91,10 @@ const (
 	ActionPassedOver    Action = "version_passed_over"
 	ActionTrim          Action = "versions_dropped"
 	ActionLocal         Action = "local_decision"
-	ActionMerge         Action = "merge_plan"
+	ActionStartHQ       Action = "hq_started"
+	ActionBury          Action = "bury_history"
+	ActionDiverge       Action = "plant_diverged"
 	ActionEnrol         Action = "enrol"
+	// ActionMerge is only in the histories of releases 2 and 3.
+	ActionMerge Action = "merge_plan"
 )

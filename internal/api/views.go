@@ -54,11 +54,13 @@ type PlantStatus struct {
 	Age    float64 `json:"age_s"`
 	Reason string  `json:"reason,omitempty"`
 	// Awaited, Maintenance and NotBuilt are as for a node, and hold for all of the plant.
-	Maintenance bool          `json:"maintenance,omitempty"`
-	Awaited     bool          `json:"awaited,omitempty"`
-	NotBuilt    bool          `json:"not_built,omitempty"`
-	Agents      []AgentStatus `json:"agents,omitempty"`
-	Totals      Totals        `json:"totals"`
+	Maintenance bool `json:"maintenance,omitempty"`
+	Awaited     bool `json:"awaited,omitempty"`
+	NotBuilt    bool `json:"not_built,omitempty"`
+	// Diverged says that it has a plan from a history which HQ has lost, and keeps it until an admin chooses.
+	Diverged bool          `json:"diverged,omitempty"`
+	Agents   []AgentStatus `json:"agents,omitempty"`
+	Totals   Totals        `json:"totals"`
 	// Deliveries has an entry for each rollout that reaches the plant.
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Withdrawn lists the versions that the plant has rolled back and HQ has not.

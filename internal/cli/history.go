@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -73,7 +74,7 @@ func drawHistory(p *page, entries []*api.Entry) {
 			rows = append(rows, []span{{}, {}, {}, faint.of("reason: %s", e.Reason)})
 		}
 		// What a recovery did is shown nowhere else, since nobody's command may have caused it.
-		if e.Action == api.ActionMerge || e.Action == api.ActionRestore {
+		if slices.Contains([]api.Action{api.ActionStartHQ, api.ActionRestore, api.ActionBury, api.ActionDiverge, api.ActionMerge}, e.Action) {
 			for _, detail := range e.Details {
 				rows = append(rows, []span{{}, {}, {}, plain.of("  %s", detail)})
 			}

@@ -40,29 +40,14 @@ func replicaState(r api.Replica) span {
 	switch {
 	case r.Booting:
 		return wary.of("booting")
+	case r.Closed:
+		return wary.of("closed")
 	case r.Leader == r.Number:
 		return well.of("leader")
 	case r.Leader != 0:
 		return well.of("follower")
 	}
 	return alarm.of("unavailable")
-}
-
-func (a *app) hqForceStartCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "force-start --reason TEXT",
-		Short: "Start HQ without the replicas that it waits for",
-		Long: `Starts HQ from the best log among the replicas that answer, which must be a majority; empty disks count.
-The latest acknowledged changes may be lost, so HQ goes on as after a restore. Use it only if the missing replicas cannot
-be brought back: 'kestrel hq replicas' says whom HQ waits for.`,
-		Example: `  kestrel hq force-start --reason "hq/3 burnt out during the power cut"`,
-		Args:    arguments(0, 0),
-	}
-	reason := reasonFlag(cmd, true)
-	cmd.RunE = a.atHQ(func(ctx context.Context, client *hqclient.Client, _ []string) error {
-		return a.showChange(client.ForceStart(ctx, *reason))
-	})
-	return cmd
 }
 
 func (a *app) hqRotateKeyCommand() *cobra.Command {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -27,20 +28,21 @@ func (a *app) hqBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save HQ's plans, history and models to a file",
-		Long: `Saves HQ's plans, history and models as a tar file. FILE appears only once the backup is whole.
+		Long: `Saves HQ's plans, history and models as a tar file. FILE appears only once the backup is whole; - is standard output.
 It holds the webhooks' secrets, but none of the cluster's keys: a restore also needs the replicas' identity folders.
 It needs a token with the role backup or admin. An empty HQ gives no backup, and --replace overwrites none that has
 changes which HQ lacks.`,
 		Example: "  kestrel hq backup hq-monday.tar",
 		Args:    arguments(1, 1),
 		RunE: a.atHQ(func(ctx context.Context, client *hqclient.Client, args []string) error {
+			if args[0] == "-" {
+				return a.streamBackup(ctx, client)
+			}
 			size, err := saveBackup(ctx, client, args[0], replace)
 			if err != nil {
 				return err
 			}
-			if err := client.BackupSaved(ctx); err != nil {
-				a.notef("The backup is saved, but HQ could not be told, so its metric still counts from the one before: %v\n", err)
-			}
+			a.confirmBackup(ctx, client)
 			return a.show(map[string]any{"file": args[0], "size": size}, func(p *page) {
 				p.line(plain.of("saved a backup of %s to %s", words.Size(size), args[0]))
 			})
@@ -48,6 +50,23 @@ changes which HQ lacks.`,
 	}
 	cmd.Flags().BoolVar(&replace, "replace", false, "overwrite FILE if it exists")
 	return cmd
+}
+
+func (a *app) streamBackup(ctx context.Context, client *hqclient.Client) error {
+	if screenOf(a.stdout).terminal {
+		return badInput(errors.New("a backup is not for a terminal: name a file, or send it down a pipe"))
+	}
+	if err := client.Backup(ctx, a.stdout, api.BackupQuery{}); err != nil {
+		return err
+	}
+	a.confirmBackup(ctx, client)
+	return nil
+}
+
+func (a *app) confirmBackup(ctx context.Context, client *hqclient.Client) {
+	if err := client.BackupSaved(ctx); err != nil {
+		a.notef("The backup is saved, but HQ could not be told, so its metric still counts from the one before: %v\n", err)
+	}
 }
 
 func saveBackup(ctx context.Context, client *hqclient.Client, path string, replace bool) (size int64, err error) {
@@ -117,31 +136,10 @@ func createPartial(path string) (*os.File, error) {
 	return file, err
 }
 
-func (a *app) hqRestoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore FILE --reason TEXT",
-		Short: "Make a backup HQ's state",
-		Long: `Makes a backup HQ's state. A majority of replicas must be running; their disks may be empty.
-The epoch jumps ahead and rollouts are paused. Each plant gets a plan again once HQ has learned from it
-what was rolled back or made good since the backup.`,
-		Example: `  kestrel hq restore hq-monday.tar --reason "all three disks were lost"`,
-		Args:    arguments(1, 1),
+func (a *app) openBackup(path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(os.Stdin), nil
 	}
-	reason := reasonFlag(cmd, true)
-	replace := cmd.Flags().Bool("replace", false, "go ahead although HQ may hold changes that the backup lacks")
-	drill := cmd.Flags().Bool("drill", false, "for a drill on an empty, spare HQ, which then serves no plant and sends no webhook")
-	cmd.RunE = a.atHQ(func(ctx context.Context, client *hqclient.Client, args []string) error {
-		file, err := openBackup(args[0])
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		return a.showChange(client.Restore(ctx, file, api.RestoreQuery{Reason: *reason, Replace: *replace, Drill: *drill}))
-	})
-	return cmd
-}
-
-func openBackup(path string) (*os.File, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return nil, badInput(fmt.Errorf("%s is a folder, not a backup", path))
 	}
@@ -160,7 +158,7 @@ It needs no HQ and no token. With --identity it also checks that a copy of a rep
 	}
 	identity := cmd.Flags().String("identity", "", "the copy of a replica's identity `folder` that a restore would use")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := openBackup(args[0])
+		file, err := a.openBackup(args[0])
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func (a *app) hqCommand() *cobra.Command {
 		return hq.Run(ctx, cfg, runtime.Needs)
 	})
 	cmd.AddCommand(a.hqInitCommand(), a.hqReplicasCommand(), a.hqBackupCommand(), a.hqVerifyCommand(), a.hqRestoreCommand(), a.hqForceStartCommand(),
-		a.hqRotateKeyCommand())
+		a.hqRejoinCommand(), a.hqAdminTokenCommand(), a.hqRotateKeyCommand())
 	return cmd
 }
 

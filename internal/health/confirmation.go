@@ -28,8 +28,15 @@ type Confirmation struct {
 	Record *Record `json:"record,omitempty"`
 	// ClockUnix is the leader's wall clock in seconds, by which join tokens expire.
 	ClockUnix int64 `json:"clock_unix,omitempty"`
-	// WantPlan asks for the agent's newest plan, which is not in HQ's history. HQ must merge it before it issues another.
+	// WantPlan asks for the agent's newest plan, since the plant has diverged from HQ's history.
 	WantPlan bool `json:"want_plan,omitempty"`
+	// WantCopy asks for the agent's copy of HQ's log.
+	WantCopy bool `json:"want_copy,omitempty"`
+	// Closed says that HQ is catching up, and takes no report yet.
+	Closed bool `json:"closed,omitempty"`
+	// RevokedKeys and RevokedTokens have all that HQ has ended in a plant that has diverged.
+	RevokedKeys   []plan.KeyID  `json:"revoked_keys,omitempty"`
+	RevokedTokens []plan.Digest `json:"revoked_tokens,omitempty"`
 	// Withdrawn lists every version that HQ has rolled back, while it can give the plant no plan.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Withdrawals has their files, which the plant may have under names that HQ does not know.

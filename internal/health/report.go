@@ -35,10 +35,15 @@ type Agent struct {
 	Witness Witness `json:"witness,omitzero"`
 	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and decides nothing.
 	ClockUnix int64 `json:"clock_unix"`
-	// Mark tells which history the plan of that epoch belongs to.
-	Mark plan.Mark `json:"mark,omitempty"`
-	// EarlierPlan says that an earlier release of HQ has made that plan.
-	EarlierPlan bool `json:"earlier_plan,omitempty"`
+	// Mark and Run tell which history the plan of that epoch belongs to.
+	Mark plan.Mark  `json:"mark,omitempty"`
+	Run  plan.RunID `json:"run,omitempty"`
+	// Strays has the places of the plans that nodes hold, and that the agent's does not cover.
+	Strays []plan.Point `json:"strays,omitempty"`
+	// Copy is how far its copy of HQ's log goes. An agent of release 3 keeps none.
+	Copy *plan.LogPosition `json:"copy,omitempty"`
+	// Booting says that it has yet to hear whether its plant has a later plan.
+	Booting bool `json:"booting,omitempty"`
 	// Boot is random for each start of the agent.
 	Boot  uint64 `json:"boot,omitempty"`
 	Build Build  `json:"build,omitempty"`
@@ -52,6 +57,11 @@ type Agent struct {
 	Exchange uint64 `json:"exchange,omitempty"`
 	// RoundTrip is how long its exchanges usually take.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
+}
+
+// Plans returns the places of the agent's own plan and of the Strays.
+func (a Agent) Plans() []plan.Point {
+	return append([]plan.Point{{Epoch: a.Epoch, Mark: a.Mark, Run: a.Run}}, a.Strays...)
 }
 
 // Silence is for how long, at least, an agent has not heard a node.

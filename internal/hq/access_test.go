@@ -107,7 +107,7 @@ func TestASessionFromAClockThatWasAheadIsRefused(t *testing.T) {
 	c.wantLockedOut(c.session("ann@example.com", time.Now().Add(30*24*time.Hour)))
 }
 
-const foundBehind = "HQ was found to be behind its identity folders"
+const foundBehind = "HQ has started, and has lost a part of its history"
 
 // awaitRevoked waits until HQ's state, and not only the identity folders, has the token as revoked.
 func (c *cluster) awaitRevoked(name string) {
@@ -195,16 +195,15 @@ func TestThePlantsKeepRevocationsForAnHQThatHasLostItsIdentityFolders(t *testing
 			must(c.admin.RevokeToken(ctx, "leaver", api.Options{}))
 			must(c.admin.RevokeToken(ctx, "ann@example.com", api.Options{}))
 			a := c.agent("p01")
-			a.catchUp(1)
-			c.wipe(1, 2, 3)
+			a.fetchCopy()
+			c.stop(1, 2, 3)
 			putBack()
-			c.start(1, 2, 3)
-			c.leader()
+			c.loseDisks()
 
 			steps := []func(){func() { must(c.restore(backup, true)) }, func() {
-				c.await("the merge", func() bool {
+				c.await("HQ to read the plant's copy", func() bool {
 					a.report(nil)
-					return slices.ContainsFunc(c.history(), func(line string) bool { return strings.Contains(line, "caught up") })
+					return a.last.Epoch > 0 && !a.last.WantCopy
 				})
 			}}
 			if plantFirst {

@@ -70,6 +70,9 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 		}
 		return token, err
 	}
+	if s.isFolderToken(bearer) {
+		return plan.Token{Name: api.ByIdentity, Role: plan.Admin}, nil
+	}
 	hash := pki.HashToken(bearer)
 	if token, ok := state.Authenticate(hash); ok && !s.endings.known.Load().Ends(state, token.Name) {
 		return token.Token, nil
@@ -108,6 +111,9 @@ func (s *server) sessionOver(p signon.Person) bool {
 // roleOf returns the role of an admitted request.
 func (s *server) roleOf(ctx context.Context) plan.Role {
 	c := callerOf(ctx)
+	if c.name == api.ByIdentity {
+		return plan.Admin
+	}
 	if !api.IsPerson(c.name) {
 		return s.machine.state().Tokens[c.name].Role
 	}

@@ -26,7 +26,8 @@ const (
 	startsFile = "starts.json"
 	sumFile    = "rest.sha256"
 
-	backupFormat = 1
+	// backupFormat is 2 to keep out release 3, which would drop parts of the state. The layout is that of 1.
+	backupFormat = 2
 	maxLabel     = 1 << 10
 	maxState     = 1 << 30
 )
@@ -53,6 +54,9 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept st
 	}
 	now := time.Now().UTC()
 	facts := backupLabel{Format: backupFormat, Cluster: state.Cluster, Epoch: state.Epoch, Time: now, State: sha256.Sum256(encoded)}
+	if !state.Upgraded() {
+		facts.Format = release3Format
+	}
 	facts.Sum = facts.sum()
 	label, err := json.Marshal(facts)
 	if err != nil {

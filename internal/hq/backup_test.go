@@ -23,22 +23,14 @@ import (
 
 func TestAnHQThatHasLostChangesReplacesNoBackup(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
-	a := c.agent("p01")
-	a.catchUp(1)
 	nightly := c.backup()
 	replace := func() error { return c.admin.Backup(ctx, io.Discard, must(QueryToReplace(bytes.NewReader(nightly)))) }
 	c.publish("v3")
 	must(0, replace())
 
-	c.wipe(1, 2, 3)
-	c.start(1, 2, 3)
-	c.leader()
-	c.await("HQ to learn from the plant", func() bool {
-		a.report(nil)
-		return a.last.Epoch > a.plan.Epoch
-	})
+	c.loseDisks()
 	c.wantRefusal(c.admin.Backup(ctx, io.Discard, api.BackupQuery{}), http.StatusConflict, "empty")
-	must(c.restore(nightly, false)) // what HQ has learned from plants is nobody's change
+	must(c.restore(nightly, false))
 	c.leader()
 	c.await("a backup of the restored HQ", func() bool { return replace() == nil })
 

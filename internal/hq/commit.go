@@ -26,6 +26,8 @@ type proposal struct {
 	veto error
 	// basis, if set, is the only state that the request may be decided against.
 	basis *committed
+	// opens is set if the change opens HQ.
+	opens *opening
 }
 
 // commit decides a request against the newest state, and returns once a majority has the outcome.
@@ -47,6 +49,13 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 		now := s.machine.current.Load()
 		if p.basis != nil && p.basis != now {
 			return api.Result{}, rollout.ErrStale
+		}
+		p := p
+		if s.closed(now) && p.opens == nil {
+			if p.opens = s.founding(now); p.opens == nil {
+				return api.Result{}, errClosed
+			}
+			p.Founds = newRun()
 		}
 		e, answer, err := p.decide(now)
 		if err == nil && e != nil {
@@ -87,20 +96,22 @@ func (p proposal) decide(now *committed) (*entry, *settled, error) {
 	}
 	switch {
 	case change != nil:
-		e, err := changeEntry(now.State, change)
-		return e, answer, err
+		data, err := change.Encode()
+		return &entry{Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Opens: p.opens, Change: data}, answer, err
 	case p.ID == "" || now.MadeBy(p.ID) != nil:
 		return nil, answer, nil
 	}
-	return &entry{Format: logFormat, Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Settled: answer}, answer, nil
-}
-
-func changeEntry(state *rollout.State, change *rollout.Change) (*entry, error) {
-	data, err := change.Encode()
-	return &entry{Format: logFormat, Seq: state.Seq, Epoch: state.Epoch, ID: change.Entry.Request, Change: data}, err
+	return &entry{Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Settled: answer}, answer, nil
 }
 
 func (s *server) propose(ctx context.Context, e *entry) error {
+	now := s.machine.current.Load()
+	switch e.Format = now.format(); {
+	case e.Opens != nil || e.Copy != nil || e.Rescue != nil:
+		e.Format = logFormat
+	case s.shut(now):
+		return errClosed
+	}
 	data, err := json.Marshal(e)
 	if err != nil {
 		return err
@@ -119,9 +130,12 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 	return err
 }
 
-// commitNothing returns once a majority has written an entry that every release passes over.
+// nothing returns an entry that applies to no state.
+func nothing(format int) *entry { return &entry{Format: format, Seq: math.MaxUint64} }
+
+// commitNothing returns once a majority has written such an entry.
 func (s *server) commitNothing(ctx context.Context) error {
-	if err := s.propose(ctx, &entry{Format: logFormat, Seq: math.MaxUint64}); !errors.Is(err, rollout.ErrStale) {
+	if err := s.propose(ctx, nothing(0)); !errors.Is(err, rollout.ErrStale) {
 		return err
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
@@ -32,6 +34,7 @@ func (c *cluster) spare(replicas ...string) *cluster {
 		s.addrs = own
 	}
 	must(0, os.CopyFS(filepath.Join(s.dir, "hq1"), os.DirFS(filepath.Join(c.dir, "hq1"))))
+	must(0, os.Remove(filepath.Join(s.dir, "hq1", sizeFile))) // as in a copy that release 3 wrote
 	must(0, os.Link(filepath.Join(c.dir, pki.CAFile), filepath.Join(s.dir, pki.CAFile)))
 	s.start(1)
 	c.Cleanup(func() { s.stop(1) })
@@ -75,16 +78,18 @@ func TestARestoredHQSendsNoWebhookUntilAPlantReachesIt(t *testing.T) {
 	t.Cleanup(receiver.Close)
 	_, _, err := c.admin.AddWebhook(ctx, "chat", receiver.URL, api.Options{})
 	must(0, err)
+	c.enrolAgent()
 	backup, spare := c.backup(), c.spare()
 	c.stop(1, 2, 3)
 	events.Store(0)
 	c.await("the restore", func() bool { return second(spare.restore(backup, false)) == nil })
-	must(spare.admin.Rollback(ctx, "v2", "", api.Options{}))
-	time.Sleep(2 * time.Second)
+	if _, err := spare.admin.Rollback(ctx, "v2", "", api.Options{}); !errors.Is(err, hqclient.ErrOutcomeUnknown) {
+		t.Errorf("the rollback gave %v", err)
+	}
 	if n := events.Load(); n > 0 {
 		t.Fatalf("the receiver got %d events from a copy of HQ", n)
 	}
-	spare.agent("p01").report(nil)
+	spare.agent("p01").reportUntilOpen()
 	c.await("the rollback's event", func() bool { return events.Load() > 0 })
 }
 

@@ -29,7 +29,7 @@ type waiting struct {
 // knowsLeader reports whether this replica can commit. A follower enrols machines too, which may have no way to the leader.
 func (s *server) knowsLeader() bool {
 	leadership, _ := s.log.Leader()
-	return leadership.Leader != 0
+	return leadership.Leader != 0 && !s.closed(s.machine.current.Load())
 }
 
 func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment) (pki.Grant, error) {
@@ -76,6 +76,11 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	m := state.Machines[a.Name]
 	if m.Key != a.Key {
 		return pki.Grant{}, errNotLeader // a restore has come in between
+	}
+	if claim.Name.Role == pki.Site && !claim.Certified {
+		if err := s.awaitWitness(ctx, claim.Name.Plant()); err != nil {
+			return pki.Grant{}, err
+		}
 	}
 	claim.Bar = max(claim.Bar, state.Barred[a.Name])
 	switch claim.Hosts = nil; {

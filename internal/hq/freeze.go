@@ -10,9 +10,7 @@ import (
 func (r rest) freezeCalls() {
 	answer(r, r.operation("freeze", "PUT /v1/freeze", operating, "Keep every wave from beginning"),
 		func(ctx context.Context, in *struct{ Body api.Options }) (api.Result, error) {
-			p := propose(ctx, &in.Body, rollout.Freeze{})
-			p.veto = r.refuseWithRelease1(ctx, "a freeze")
-			return r.commit(ctx, p)
+			return r.commit(ctx, propose(ctx, &in.Body, rollout.Freeze{}))
 		})
 	answer(r, r.operation("unfreeze", "DELETE /v1/freeze", operating, "End a freeze"),
 		func(ctx context.Context, in *struct{ Body *api.Options }) (api.Result, error) {

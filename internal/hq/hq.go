@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,7 +55,10 @@ type server struct {
 	applicants chan waiting
 	renewals   renewals
 	copies     singleflight.Group
-	bodies     bodies
+	sealer     *sealer
+	// sized says that the identity folder has the number of replicas.
+	sized  atomic.Bool
+	bodies bodies
 
 	mu     sync.Mutex
 	tenure *tenure
@@ -141,8 +145,11 @@ func open(cfg config.Machine) (*server, error) {
 	s := &server{
 		identity: identity, authority: authority, endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
 		peers:   rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
-		founded: founded, machine: newMachine(founded),
+		founded: founded, machine: newMachine(founded), sealer: newSealer(authority),
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
+	}
+	if err := s.checkSize(); err != nil {
+		return nil, err
 	}
 	if cfg.SignOn != nil {
 		s.signOn = signon.New(*cfg.SignOn, authority.SessionKey(), s.lastEnding)
@@ -165,6 +172,12 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle(modelstore.PathPrefix, rpc.Only(rpc.PreferBBR(s.shelf.store.Handler(paceModels(s.machine.state))), pki.HQ, pki.Site))
 	mux.Handle("POST "+rpc.PathPlan, rpc.Only(rpc.Handle(s.servePlan), pki.Site))
 	mux.Handle("POST "+rpc.PathExchange, rpc.Only(rpc.Handle(s.serveExchange), pki.Site))
+	mux.Handle("POST "+rpc.PathCopy, rpc.Only(rpc.Handle(s.serveCopy), pki.Site))
+	mux.Handle("POST "+rpc.PathShowCopy, rpc.Only(rpc.Handle(s.serveShowCopy), pki.Site))
+	mux.Handle("POST "+pathShown, rpc.Only(rpc.Handle(s.serveShown), pki.HQ))
+	mux.Handle("POST "+pathBorrow, rpc.Only(rpc.Handle(s.serveBorrow), pki.HQ))
+	mux.Handle("POST "+pathWaiting, rpc.Only(rpc.Handle(s.serveWaiting), pki.HQ))
+	mux.Handle("POST "+pathWitness, rpc.Only(rpc.Handle(s.serveWitness), pki.HQ))
 	mux.Handle("POST "+pathRelayed, rpc.Only(rpc.Handle(s.serveRelayed), pki.HQ))
 	mux.Handle("POST "+pathHold, rpc.Only(rpc.Handle(s.serveHold), pki.HQ))
 	mux.Handle("POST "+pathOrders, rpc.Only(rpc.Handle(s.serveOrders), pki.HQ))

@@ -17,6 +17,9 @@ const (
 	// firstTokenFile, in a replica's identity folder, holds the hash of the token that Init returned.
 	firstTokenFile   = "first-token.json"
 	firstTokenFormat = 1
+	// sizeFile has the number of replicas. A log has it too, but an empty disk has no log.
+	sizeFile   = "replicas.json"
+	sizeFormat = 1
 )
 
 // Init founds a cluster whose replicas have the given addresses. It writes their identity folders dir/hq1, dir/hq2, ...
@@ -43,6 +46,9 @@ func Init(dir string, replicas []string) (adminToken string, err error) {
 		if err := durable.Save(filepath.Join(folder, firstTokenFile), firstTokenFormat, pki.HashToken(adminToken)); err != nil {
 			return "", err
 		}
+		if err := saveSize(folder, len(hosts)); err != nil {
+			return "", err
+		}
 	}
 	ca, err := os.ReadFile(filepath.Join(dir, "hq1", pki.CAFile))
 	if err != nil {
@@ -67,4 +73,33 @@ func hostsOf(replicas []string) ([]string, error) {
 		hosts[i] = host
 	}
 	return hosts, nil
+}
+
+func saveSize(folder string, size int) error {
+	return durable.Save(filepath.Join(folder, sizeFile), sizeFormat, size)
+}
+
+// checkSize refuses a list of replicas with which this one could be part of a second majority.
+func (s *server) checkSize() error {
+	var size int
+	switch err := durable.Load(filepath.Join(s.identity.Dir(), sizeFile), sizeFormat, &size); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil // releases 1 to 3 wrote none
+	case err != nil:
+		return err
+	case size != len(s.replicas):
+		return fmt.Errorf("`replicas` lists %d, and the cluster has %d: list them all, or see 'From three replicas to five' in docs/hq.md", len(s.replicas), size)
+	}
+	s.sized.Store(true)
+	return nil
+}
+
+// noteSize gives an identity folder of an earlier release the number, once HQ is open.
+func (s *server) noteSize(open bool) error {
+	if !open || s.sized.Load() {
+		return nil
+	}
+	err := saveSize(s.identity.Dir(), len(s.replicas))
+	s.sized.Store(err == nil)
+	return err
 }

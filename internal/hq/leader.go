@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/webhook"
@@ -37,13 +39,21 @@ type tenure struct {
 	// ended is closed when the spell is over.
 	ended <-chan struct{}
 	name  string
+	term  uint64
 	// urgent asks for a step at once.
 	urgent    chan struct{}
 	witnesses chan health.Witness
 	webhooks  webhook.Dispatcher
+	// called says that some agent has reported.
+	called atomic.Bool
 
 	mu      sync.Mutex
 	tracker *tracker.Tracker
+	roll    *catchup.Roll
+	// waiting says what a closed HQ waits for.
+	waiting string
+	// borrowers has those who wait for an agent's copy of the log.
+	borrowers map[catchup.Agent]chan rpc.Copy
 	// reports counts those that brought news. news is closed by the next.
 	reports uint64
 	news    chan struct{}
@@ -69,8 +79,8 @@ func (s *server) leading() (*tenure, <-chan struct{}) {
 		s.tenure = nil
 	case s.tenure == nil || s.tenure.ended != changed:
 		s.tenure = &tenure{
-			ended: changed, name: rand.Text()[:8], urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
-			tracker: newTracker(clock.Now()), news: make(chan struct{}),
+			ended: changed, name: rand.Text()[:8], term: leadership.Term, urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
+			tracker: newTracker(clock.Now()), news: make(chan struct{}), roll: catchup.NewRoll(), borrowers: map[catchup.Agent]chan rpc.Copy{},
 		}
 	}
 	return s.tenure, changed
@@ -107,8 +117,13 @@ func (s *server) lead(ctx context.Context) error {
 func (s *server) step(ctx context.Context, t *tenure) {
 	// A leader learns late that it has lost its followers. What it proposed meanwhile would be committed whenever they
 	// return, on reports of any age.
-	if s.barrier(ctx, api.Patience) != nil {
+	if s.majority(ctx, api.Patience) != nil {
 		clock.Sleep(ctx, stepGap)
+		return
+	}
+	if now := s.machine.current.Load(); s.closed(now) {
+		s.openIfDue(ctx, t, now)
+		t.rest(ctx, now)
 		return
 	}
 	var now *committed
@@ -117,7 +132,7 @@ func (s *server) step(ctx context.Context, t *tenure) {
 		defer t.mu.Unlock()
 		now = s.machine.current.Load()
 		t.tracker.SetWall(time.Now(), clock.Now())
-		return append(s.endings.known.Load().Due(now.State), t.tracker.Step(now.State, clock.Now())...)
+		return t.tracker.Step(now.State, clock.Now())
 	}
 	write := func() error {
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
@@ -125,16 +140,17 @@ func (s *server) step(ctx context.Context, t *tenure) {
 		return s.commitNothing(bounded)
 	}
 	for _, req := range dueAfterWrite(decide, write) {
-		if merge, ok := req.Command.(rollout.Merge); ok {
-			merge.Ended = s.endings.known.Load().Ended
-			req.Command = merge
-		}
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
 		if _, err := s.commit(bounded, proposal{Request: req}); err != nil {
 			logUnsaved(req, err)
 		}
 		cancel()
 	}
+	t.rest(ctx, now)
+}
+
+// rest waits until more may be due.
+func (t *tenure) rest(ctx context.Context, now *committed) {
 	clock.Sleep(ctx, stepGap)
 	select {
 	case <-ctx.Done():

@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/pki"
@@ -19,22 +20,21 @@ import (
 	"kestrel/internal/rpc"
 )
 
+// errBooting keeps a replica whose disk may be old from giving a plan, which an agent that has lost its own would take for the newest.
+var errBooting = errors.New("this replica has not caught up since it started")
+
 // servePlan holds an agent's poll until its plant has a newer plan, or a version must stop without one.
 // Every replica does, from what it has applied.
 func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanRequest) (rpc.PlanAnswer, error) {
 	s.suspensions.noteReached(from.Plant(), req)
 	ctx, cancel := context.WithTimeout(ctx, rpc.MaxHold)
 	defer cancel()
-	if req.Holds == (plan.Point{}) {
-		req.Holds.Epoch = req.After // all that an agent of release 1 says, while the fleet is upgraded
-	}
 	for {
 		booting := s.log.Status().Booting // read before the state, which a boot replaces
 		_, noNewOrder := s.suspensions.changes.Get()
 		now := s.machine.current.Load()
 		var turn <-chan time.Time
-		withheld := whyNoPlan(now.State, booting, from.Plant(), req)
-		if withheld == nil && now.Epoch > req.After && now.Knows(from.Plant(), req.Holds) {
+		if !booting && !s.closed(now) && now.Epoch > req.After && now.Knows(from.Plant(), append(req.Strays, req.Holds)...) {
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
 				turn = time.After(wait)
 			} else if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
@@ -44,8 +44,8 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		if answer := s.stops(now.State, from.Plant(), req); len(answer.Orders)+len(answer.Withdrawn) > 0 {
 			return answer, nil
 		}
-		if withheld != nil {
-			return rpc.PlanAnswer{}, withheld
+		if booting {
+			return rpc.PlanAnswer{}, errBooting
 		}
 		select {
 		case <-now.replaced:
@@ -55,20 +55,6 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 			return rpc.PlanAnswer{}, nil
 		}
 	}
-}
-
-// whyNoPlan returns the reason, if any, for which an agent must ask again and gets only orders and withdrawals meanwhile.
-func whyNoPlan(state *rollout.State, booting bool, plant fleet.PlantID, req rpc.PlanRequest) error {
-	switch {
-	case booting:
-		// Its disk may be old, and an agent that has lost its own would take an old plan for the newest.
-		return errors.New("this replica has not caught up since it started")
-	case state.AwaitsRestore(plant):
-		return errors.New("HQ is empty, and waits for its restore")
-	case req.Abreast != nil && *req.Abreast < state.NodesToHear(plant, req.Holds.Epoch):
-		return errors.New("the agent must first hear half of its nodes")
-	}
-	return nil
 }
 
 // stops returns the orders and withdrawals that an agent lacks. Any disk will do for a withdrawal, which stays true.
@@ -160,18 +146,21 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 		return health.Confirmation{}, errNotLeader
 	}
 
-	if s.machine.state().Isolated() {
-		reached := rollout.Request{By: string(arrival.Plant), Command: rollout.Reached{Plant: arrival.Plant}}
-		if _, err := s.commit(ctx, proposal{Request: reached}); err != nil {
-			return health.Confirmation{}, err
-		}
-	}
-
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	state := s.machine.state()
+	now, agent := s.machine.current.Load(), catchup.Agent{Plant: from.Plant(), Number: from.Number()}
+	state, closed := now.State, s.closed(now)
+	t.called.Store(true)
+	t.roll.Hear(agent, in.Report.Agent)
+	wantCopy := t.roll.Wants(state, now.entries, closed, agent) || t.borrowers[agent] != nil
+	if closed {
+		nudge(t.urgent)
+		answer := t.roll.Answer(state, agent.Plant)
+		answer.Nonce, answer.WantCopy = in.Nonce, wantCopy
+		return answer, nil
+	}
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
-	answer.Nonce, answer.Groups = in.Nonce, true
+	answer.Nonce, answer.Groups, answer.WantCopy = in.Nonce, true, wantCopy
 	answer.Gap = exchangeGap(state)
 	answer.Witnessed = s.hearWitness(t, arrival.Plant, in.Report.Agent.Witness)
 	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Tallies) > 0 {
@@ -179,7 +168,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 		close(t.news)
 		t.news = make(chan struct{})
 	}
-	if arrival.Plan != nil || len(state.Unheard(arrival.Plant, in.Report.Locals)) > 0 {
+	if arrival.Plan != nil || state.Unreached(arrival.Plant) || len(state.Unheard(arrival.Plant, in.Report.Locals)) > 0 {
 		nudge(t.urgent)
 	}
 	return answer, nil

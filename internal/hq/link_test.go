@@ -26,6 +26,7 @@ type agent struct {
 	plan     *plan.Plan
 	last     health.Confirmation
 	seq      uint64
+	copy     rpc.Copy
 }
 
 func (c *cluster) machine(name pki.Name) *agent {
@@ -41,7 +42,7 @@ func (c *cluster) agent(plant fleet.PlantID) *agent { return c.machine(pki.Agent
 
 // poll takes a newer plan from the replica, if one comes.
 func (a *agent) poll(ctx context.Context, n int) error {
-	answer, err := rpc.Call[rpc.PlanAnswer](ctx, a.http, a.addrs[n-1], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch})
+	answer, err := rpc.Call[rpc.PlanAnswer](ctx, a.http, a.addrs[n-1], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch, Holds: a.plan.Point()})
 	if err == nil && answer.Plan != nil {
 		a.signed, a.plan = answer.Plan, must(a.identity.OpenPlan(answer.Plan, a.plant))
 	}
@@ -57,6 +58,7 @@ func (a *agent) catchUp(n int) {
 func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
 	a.seq++
 	exchange := rpc.Exchange{Report: health.Report{Agent: health.Agent{Beacon: a.last.Beacon, Epoch: a.plan.Epoch}, Locals: locals}}
+	exchange.Report.Agent.Mark, exchange.Report.Agent.Run, exchange.Report.Agent.Copy = a.plan.Point().Mark, a.plan.Run, &a.copy.At
 	for _, id := range nodes {
 		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{
 			ID: id, Boot: 1, Seq: a.seq, Beacon: a.last.Beacon, Epoch: a.plan.Epoch, Serving: "v1", State: health.Current,
@@ -70,6 +72,28 @@ func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
 			a.last = answer
 		}
 	}
+	if a.last.WantCopy {
+		_, _ = rpc.Call[struct{}](a.Context(), a.http, a.addrs[0], rpc.PathShowCopy, a.copy) // HQ asks again
+	}
+}
+
+// fetchCopy brings the agent's copy of the log up to date. HQ must have a change that it lacks.
+func (a *agent) fetchCopy() {
+	leader, _, _ := a.leader()
+	news := must(rpc.Call[rpc.Copy](a.Context(), a.http, a.addrs[leader-1], rpc.PathCopy, rpc.CopyRequest{Holds: a.copy.At}))
+	if !news.Whole {
+		news.Pieces = slices.Concat(a.copy.Pieces, news.Pieces)
+	}
+	a.copy = news
+}
+
+// reportUntilOpen reports until HQ vouches for the agent's plan.
+func (a *agent) reportUntilOpen() {
+	a.last = health.Confirmation{}
+	a.await("HQ to open", func() bool {
+		a.report(nil)
+		return a.last.Epoch > 0
+	})
 }
 
 func TestARollbackReachesPollsOnEveryReplicaAndIsConfirmed(t *testing.T) {

@@ -3,6 +3,7 @@ package hq
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
@@ -39,7 +40,12 @@ func (r rest) machineCalls() {
 				}
 				command = rollout.RevokeKey{Name: in.Body.Names[0], Key: in.Body.Key}
 			}
-			return r.commitTrust(ctx, propose(ctx, &in.Body.Options, command))
+			unreached := r.awaitReached(ctx, in.Body.Names)
+			result, err := r.commitTrust(ctx, propose(ctx, &in.Body.Options, command))
+			if unreached != nil && (err == nil || statusOf(err) == http.StatusBadRequest && in.Body.Reason != "") {
+				return api.Result{}, unreached // a name that HQ does not know may be among what it has lost
+			}
+			return result, err
 		})
 	answer(r, r.operation("rotate-plan-key", "POST /v1/plan-key/rotate", administering, "Sign plans with a new key"),
 		func(ctx context.Context, in *struct{ Body api.Options }) (api.Result, error) {

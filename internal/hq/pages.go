@@ -60,7 +60,7 @@ func signOnOf(p signon.Person) ui.Session {
 
 // SignOut implements web.SignOutStore.
 func (s *server) SignOut(ctx context.Context, session ui.Session) error {
-	return s.propose(ctx, &entry{Format: logFormat, SignOut: &session})
+	return s.propose(ctx, &entry{SignOut: &session})
 }
 
 // pageCalls adds the calls that the control room needs beyond the command line's.

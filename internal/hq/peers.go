@@ -2,9 +2,7 @@ package hq
 
 import (
 	"context"
-	"net/http"
 	"sync"
-	"time"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
@@ -41,17 +39,4 @@ func askAll[In, Out any](ctx context.Context, s *server, path string, local func
 		answers = append(answers, <-arriving)
 	}
 	return answers
-}
-
-// refuseWithRelease1 returns an error if a replica is known to run release 1, which as leader would ignore the setting.
-// One that is silent blocks nothing.
-func (s *server) refuseWithRelease1(ctx context.Context, setting string) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	for _, a := range askAll(ctx, s, pathOrders, s.serveOrders, nil, func([]peerAnswer[struct{}]) bool { return false }) {
-		if rpc.StatusOf(a.err) == http.StatusNotFound { // it has no stop orders
-			return rpc.Errorf(http.StatusConflict, "%s runs release 1, and would ignore %s: upgrade it first", a.replica, setting)
-		}
-	}
-	return nil
 }

@@ -23,7 +23,7 @@ func (s *server) saveQuality(ctx context.Context, t *tenure) {
 		}
 		update.Time = time.Now()
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
-		if err := s.propose(bounded, &entry{Format: logFormat, Quality: &update}); err != nil && ctx.Err() == nil {
+		if err := s.propose(bounded, &entry{Quality: &update}); err != nil && ctx.Err() == nil {
 			slog.Warn("the plants' totals were not saved; the next save includes them", "error", err)
 		}
 		cancel()

@@ -1,32 +1,31 @@
 package hq
 
 import (
-	"archive/tar"
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"log/slog"
-	"math"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 )
 
-// rescuePatience bounds a restore's last step, and a start by force.
-const rescuePatience = 30 * time.Second
-
 type forceQuery struct {
 	Reason string `query:"reason" doc:"Why, for the audit history."`
+}
+
+type onPlant struct {
+	Plant fleet.PlantID `path:"plant"`
+	Body  api.RejoinRequest
 }
 
 func (r rest) recoveryCalls() {
@@ -40,9 +39,30 @@ func (r rest) recoveryCalls() {
 
 	rescuing := access{role: plan.Admin, local: true, stale: true}
 	restore := r.operation("restore", "PUT /v1/backup", rescuing, "Make a backup HQ's state")
-	restore.RequestBody = octetStream("What GET /v1/backup gave.")
+	restore.RequestBody = octetStream("What GET /v1/backup gave. It is left out with from_plant.")
+	restore.RequestBody.Required = false
 	answer(r, restore, r.restore)
-	answer(r, r.operation("force-start", "POST /v1/force-start", rescuing, "Start without the replicas that HQ waits for"), r.forceStart)
+	answer(r, r.operation("force-start", "POST /v1/force-start", rescuing, "Start without the replicas or plants that HQ waits for"), r.forceStart)
+
+	rejoin := func(op huma.Operation, decide func(context.Context, proposal) (api.Result, error)) {
+		answer(r, op, func(ctx context.Context, in *onPlant) (api.Result, error) {
+			command := rollout.Rejoin{Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
+			var err error
+			command.Divergence, _, err = look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, _ time.Duration) (rollout.Divergence, error) {
+				return t.Divergence(s, in.Plant), nil
+			})
+			if err != nil {
+				return api.Result{}, err
+			}
+			return decide(ctx, propose(ctx, &in.Body.Options, command))
+		})
+	}
+	rejoin(r.operation("rejoin", "POST /v1/plants/{plant}/rejoin", administering, "Move a plant that has diverged to HQ's plan"), r.commit)
+	rejoin(r.operation("preview-rejoin", "POST /v1/previews/plants/{plant}/rejoin", viewing, "Say what that would change in the plant"),
+		func(_ context.Context, p proposal) (api.Result, error) {
+			p.Reason = cmp.Or(p.Reason, "yet to be typed")
+			return r.preview(p)
+		})
 }
 
 func (s *server) backup(ctx context.Context, in *api.BackupQuery) (*huma.StreamResponse, error) {
@@ -87,105 +107,5 @@ func checkWorthSaving(in *api.BackupQuery, state *rollout.State) error {
 func (s *server) noteBackup(ctx context.Context, taken time.Time) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), api.Patience)
 	defer cancel()
-	// A replica of release 1 passes over an entry with this Seq.
-	return s.propose(ctx, &entry{Format: logFormat, Seq: math.MaxUint64, BackedUp: taken})
-}
-
-func checkReason(reason string) error {
-	if strings.TrimSpace(reason) == "" || len(reason) > rollout.MaxReason {
-		return rollout.BadInput("this needs a reason of at most %d bytes for the audit history: give --reason", rollout.MaxReason)
-	}
-	return nil
-}
-
-func checkReplace(in *api.RestoreQuery, c caller, current, backup *rollout.State) error {
-	switch empty := !c.stale && current.Blank(); { // without a majority, other replicas may hold what this one does not
-	case in.Drill && !current.Drill() && (!empty || current.Seq > 0):
-		return rpc.Errorf(http.StatusConflict, "a drill needs an empty HQ of its own, which no plant has reached: see 'A drill' in docs/hq.md")
-	case !in.Drill && !in.Replace && !empty:
-		return rpc.Errorf(http.StatusConflict, "HQ may hold changes that the backup of epoch %d lacks: give --replace to discard them", backup.Epoch)
-	}
-	return nil
-}
-
-func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result, error) {
-	c := callerOf(ctx)
-	if err := checkReason(in.Reason); err != nil {
-		return api.Result{}, err
-	}
-	archive := tar.NewReader(c.stream)
-	label, backup, err := readBackupState(archive)
-	if err != nil {
-		return api.Result{}, err
-	}
-	if own := s.identity.Cluster(); label.Cluster != own && !in.Drill {
-		return api.Result{}, rollout.BadInput("the backup is of cluster %.80q, and this is %s: the replicas need the identity folders of that cluster", label.Cluster, own)
-	}
-	if err := checkReplace(in, c, s.machine.state(), backup); err != nil {
-		return api.Result{}, err
-	}
-	kept, err := storeBackupRest(ctx, archive, label, backup, s.shelf)
-	if err != nil {
-		return api.Result{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
-	defer cancel()
-	past := newMachine(s.founded)
-	var result api.Result
-	err = s.log.Seed(ctx, past, func() (snapshot, last []byte, err error) {
-		// An upload can take hours, in which HQ may have taken changes or revoked the token.
-		current := past.state()
-		_, err = s.authorizeWithPeers(current, c.request, plan.Admin)
-		if err := cmp.Or(err, checkReplace(in, c, current, backup)); err != nil {
-			return nil, nil, err
-		}
-		var state *rollout.State
-		restore := rollout.Restore{Drill: in.Drill, Ended: s.endings.known.Load().Ended}
-		replaced := past.current.Load()
-		state, result, err = backup.RestoreOver(replaced.feeds.Mark(current), restore, rollout.Request{By: c.name, Time: time.Now(), Reason: in.Reason})
-		if err != nil {
-			return nil, nil, err
-		}
-		if snapshot, err = (&committed{State: state, signOuts: replaced.signOuts, backedUp: label.Time, starts: kept.over(replaced.starts, state.Epoch)}).encode(); err != nil {
-			return nil, nil, err
-		}
-		slog.Warn("restoring HQ from a backup", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", current.Epoch)
-		// The snapshot has the whole restore, so the entry that must follow it only settles the request.
-		last, err = json.Marshal(entry{Format: logFormat, Seq: state.Seq, Epoch: state.Epoch, ID: c.id, Settled: &settled{ID: c.id, Result: result}})
-		return snapshot, last, err
-	})
-	return result, err
-}
-
-func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, error) {
-	c := callerOf(ctx)
-	if err := checkReason(in.Reason); err != nil {
-		return api.Result{}, err
-	}
-	if !c.stale {
-		return api.Result{}, rpc.Errorf(http.StatusConflict, "HQ has a majority, so there is nothing to force")
-	}
-	// The id is not the caller's, since a repeated one would leave the override out of the history.
-	id := rand.Text()
-	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
-	defer cancel()
-	past := newMachine(s.founded)
-	err := s.log.Force(ctx, past, func() ([]byte, error) {
-		// The replica with the best log may have been too slow to say, when the call was admitted, that the token is revoked.
-		// If its disk lagged, only its identity folder knows.
-		if _, err := s.authorizeWithPeers(past.state(), c.request, plan.Admin); err != nil {
-			return nil, err
-		}
-		slog.Warn("starting HQ by force", "by", c.name, "reason", in.Reason)
-		return json.Marshal(entry{Format: logFormat, ID: id, Override: &override{By: c.name, Time: time.Now(), Reason: in.Reason, Ended: s.endings.known.Load().Ended}})
-	})
-	if err != nil {
-		return api.Result{}, err
-	}
-	err = s.log.Barrier(ctx)
-	e := s.machine.state().MadeBy(id)
-	if e == nil {
-		return api.Result{}, rpc.Errorf(http.StatusGatewayTimeout, "the replicas were told to start, but this one has not seen them do it: %v", err)
-	}
-	return e.Result(), nil
+	return s.propose(ctx, &entry{BackedUp: taken})
 }

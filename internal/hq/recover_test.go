@@ -3,7 +3,6 @@ package hq
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -33,6 +32,21 @@ func (c *cluster) backup() []byte {
 
 func (c *cluster) restore(backup []byte, replace bool) (api.Result, error) {
 	return c.admin.Restore(c.Context(), bytes.NewReader(backup), api.RestoreQuery{Reason: "a test", Replace: replace})
+}
+
+// loseDisks starts HQ again with empty data folders.
+func (c *cluster) loseDisks() {
+	c.wipe(1, 2, 3)
+	c.start(1, 2, 3)
+	c.await("a leader", func() bool {
+		return !slices.ContainsFunc(c.rescuer().Replicas(c.Context()), func(r api.Replica) bool { return r.Leader == 0 })
+	})
+}
+
+// rescuer returns a client with an admin token from an identity folder.
+func (c *cluster) rescuer() *hqclient.Client {
+	token, _, err := AdminToken(c.identity(1))
+	return c.client(must(token, err))
 }
 
 func TestAReplicaIsReplacedWithAnEmptyDisk(t *testing.T) {
@@ -70,11 +84,12 @@ func TestRestoreFromABackupOlderThanTheFleet(t *testing.T) {
 	if after := c.history(); !slices.Equal(before, after[:len(before)]) || must(c.admin.Rollout(ctx, "v2")).State != api.Paused {
 		t.Errorf("history went from %q to %q, or the rollout is not paused", before, after)
 	}
-	c.await("HQ to vouch for the plant again", func() bool {
+	c.await("HQ to see that the plant has diverged", func() bool {
 		a.report(nil)
-		return a.last.Epoch > lost
+		return must(c.admin.Status(ctx, "*")).Plants[0].Diverged && must(c.admin.Models(ctx))[1].Withdrawn
 	})
-	must(0, a.poll(ctx, 2))
+	must(c.admin.Rejoin(ctx, "p01", api.RejoinRequest{Options: api.Options{Reason: "a test"}}, false))
+	a.catchUp(2)
 	if !slices.Equal(a.plan.Withdrawn, []plan.Version{"v2"}) || a.plan.Lines[0].Candidate != nil {
 		t.Errorf("the first plan after the restore has forgotten the rollback: %+v", a.plan)
 	}
@@ -97,7 +112,6 @@ func TestRestoreOverAWorkingHQ(t *testing.T) {
 	must(c.admin.RevokeToken(ctx, "admin", api.Options{}))
 	before := c.history()
 
-	c.wantRefusal(second(c.restore(backup, false)), http.StatusConflict, "--replace")
 	flipped := func(at int) []byte {
 		damaged := slices.Clone(backup)
 		damaged[at] ^= 1
@@ -106,13 +120,15 @@ func TestRestoreOverAWorkingHQ(t *testing.T) {
 	for _, bad := range [][]byte{backup[:len(backup)/2], backup[:700], flipped(1600), flipped(len(backup) / 2), nil} {
 		c.wantRefusal(second(c.restore(bad, true)), http.StatusBadRequest, "not a whole, undamaged backup")
 	}
-	c.wantRefusal(second(c.restore(bytes.Replace(backup, []byte(`"format":1`), []byte(`"format":9`), 1), true)), http.StatusBadRequest, "newer release")
+	c.wantRefusal(second(c.restore(bytes.Replace(backup, []byte(`"format":2`), []byte(`"format":9`), 1), true)), http.StatusBadRequest, "newer release")
 	c.wantRefusal(second(c.restore(bytes.Replace(backup, []byte("kestrel-"), []byte("another-"), 1), true)), http.StatusBadRequest, "another-")
 	if after := c.history(); !slices.Equal(before, after) {
 		t.Fatalf("history went from %q to %q", before, after)
 	}
 
-	must(c.restore(backup, true))
+	if result := must(c.restore(backup, true)); result.Changed || !slices.Equal(before, c.history()) {
+		t.Errorf("a backup that HQ has all of has changed something: %+v", result)
+	}
 	c.wantRefusal(second(first.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
 	for _, m := range must(c.admin.Models(ctx)) {
 		if m.Withdrawn != (m.Version != "v1") {
@@ -207,13 +223,13 @@ func TestRestoreToEmptyDisksLetsNobodyBackIn(t *testing.T) {
 	}
 	c.leader() // each replica has now applied it all
 
-	c.wipe(1, 2, 3)
-	c.admin = c.client(c.token)
-	c.start(1, 2, 3)
-	c.leader()
+	c.loseDisks()
+	c.admin = c.rescuer()
 	must(c.restore(backup, false))
-	c.wantRefusal(second(leaver.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
-	// This plant has lost its plan, so HQ learns nothing from it. The first token works because it is the last admin's.
+	for _, revoked := range []*hqclient.Client{leaver, c.client(c.token)} {
+		c.wantRefusal(second(revoked.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
+	}
+	// This plant has lost its plan, so HQ learns nothing from it.
 	a := c.agent("p01")
 	c.await("HQ to vouch for the plant again", func() bool {
 		a.report(nil)
@@ -247,15 +263,9 @@ func TestRestoreHeedsWhatHappensDuringItsUpload(t *testing.T) {
 		body := io.MultiReader(bytes.NewReader(backup[:cut]), pause, bytes.NewReader(backup[cut:]))
 		return second(client.Restore(ctx, body, api.RestoreQuery{Reason: "a test", Replace: replace}))
 	}
-	empty := func() {
-		c.wipe(1, 2, 3)
-		c.start(1, 2, 3)
-		c.leader()
-	}
-
-	empty()
+	c.loseDisks()
 	c.wantRefusal(restore(c.admin, false, func() { c.newAdmin("other") }), http.StatusConflict, "--replace")
-	empty()
+	c.loseDisks()
 	revoke := func() { must(c.admin.RevokeToken(ctx, "leaver", api.Options{})) }
 	c.wantRefusal(restore(c.newAdmin("leaver"), true, revoke), http.StatusUnauthorized, "revoked")
 }
@@ -274,32 +284,5 @@ func TestRestoreWithoutAMajorityGoesToTheReplicaThatKnowsMost(t *testing.T) {
 	must(c.restore(backup, true))
 	if models := must(c.admin.Models(ctx)); !models[1].Withdrawn {
 		t.Errorf("after the restore: %+v", models[1])
-	}
-}
-
-func TestChangesAcknowledgedDuringARestoreOutliveIt(t *testing.T) {
-	c, ctx := newFleet(t), t.Context()
-	backup := c.backup()
-	leader, restorer, frozen := c.leader()
-	c.admin = c.client(c.token, leader, restorer)
-	// The restore's last step now takes seconds, in which it waits for this replica.
-	c.fronts[frozen-1].freeze(true)
-	restored := make(chan error, 1)
-	go func() {
-		restored <- second(c.client(c.token, restorer).Restore(ctx, bytes.NewReader(backup), api.RestoreQuery{Reason: "a test", Replace: true}))
-	}()
-	var acknowledged []plan.Version
-	for i := 0; len(restored) == 0; i++ {
-		v := plan.Version(fmt.Sprint("w", i))
-		if second(c.admin.Republish(ctx, "v2", v, api.Options{Reason: "a test"})) == nil {
-			acknowledged = append(acknowledged, v)
-		}
-	}
-	must(0, <-restored)
-	models := must(c.admin.Models(ctx))
-	for _, v := range acknowledged {
-		if !slices.ContainsFunc(models, func(m api.Model) bool { return m.Version == v && !m.Deleted }) {
-			t.Fatalf("%s, of %d that were acknowledged, is lost", v, len(acknowledged))
-		}
 	}
 }

@@ -36,9 +36,6 @@ func (r rest) rolloutCalls() {
 				return api.Result{}, err
 			}
 			p := propose(ctx, &in.Body.Options, command)
-			if file.Settings.TwoPeople && !r.machine.state().Fleet.Settings.TwoPeople {
-				p.veto = r.refuseWithRelease1(ctx, "two_people")
-			}
 			result, err := decide(ctx, p)
 			result.Details = slices.Concat(result.Details, warnings)
 			return result, err
@@ -131,7 +128,6 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	}
 	command := rollout.Start{Spec: spec}
 	unmet, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, _ time.Duration) (tracker.Unmet, error) {
-		command.Reached = t.Reached(state)
 		return t.Unmet(state, spec), nil
 	})
 	if err != nil {

@@ -150,11 +150,13 @@ func (s *server) findLeader(r *http.Request, body []byte, key string, a access, 
 		leadership, changed := s.log.Leader()
 		try, cancel := clock.Until(ctx, changed)
 		answer := &reply{header: http.Header{}, status: http.StatusServiceUnavailable}
+		shut := s.shut(s.machine.current.Load())
 		switch {
+		case shut:
 		case leadership.Self:
 			// The copies of one request, which a client sends through every replica, share the work and the answer.
 			shared, _, _ := s.copies.Do(key, func() (any, error) {
-				if s.log.Barrier(try) == nil {
+				if s.log.Barrier(try) == nil && !s.shut(s.machine.current.Load()) {
 					serve(try, answer)
 				}
 				return answer, nil
@@ -168,8 +170,8 @@ func (s *server) findLeader(r *http.Request, body []byte, key string, a access, 
 			return answer, false
 		}
 		lost = lost || answer.status == http.StatusGatewayTimeout
-		// A change waits out a slow election. If there can be none, its sender must hear that soon, and turn to the plants.
-		if leadership.Leader != 0 || !a.stale && !s.log.Status().Stranded {
+		// A change waits out a slow election, and an opening. If there can be none, its sender must hear that soon, and turn to the plants.
+		if leadership.Leader != 0 && !shut || !a.stale && !s.log.Status().Stranded {
 			lastHope = time.Now()
 		} else if time.Since(lastHope) > stalePatience {
 			break
@@ -222,15 +224,25 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, a access, c calle
 	c.enter(w, r, next)
 }
 
+// barrier returns nil once this replica's state is current: a majority has vouched for it, and HQ is open.
 func (s *server) barrier(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := s.log.Barrier(ctx); err != nil {
+		return err
+	}
+	return s.awaitOpen(ctx)
+}
+
+func (s *server) majority(ctx context.Context, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return s.log.Barrier(ctx)
 }
 
-// trouble says why this replica can reach no majority.
+// trouble says why this replica can reach no majority, or why HQ is closed.
 func (s *server) trouble() string {
-	return cmp.Or(s.log.Status().Trouble, "the leader did not answer in time")
+	return cmp.Or(s.log.Status().Trouble, s.whyClosed(), "the leader did not answer in time")
 }
 
 func (s *server) noMajority(outcomeUnknown bool) error {

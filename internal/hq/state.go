@@ -21,20 +21,25 @@ import (
 )
 
 const (
-	// logFormat is the version of the encodings of entry and snapshot.
-	logFormat = 1
+	// logFormat is the version of the encodings of entry and snapshot. Until every replica is upgraded they are written
+	// as release3Format, with which release 3 drops what it does not know.
+	logFormat      = 2
+	release3Format = 1
 	// maxSettled is how many requests that changed nothing are remembered.
 	maxSettled = 2000
 )
 
-// entry is one entry of the log. It has a Change, a Settled, an Override, a Feed, a SignOut, a BackedUp, a Quality or a Witness.
+// entry is one entry of the log. It has one of the fields from Change on, or none if it is there only to be committed.
 type entry struct {
 	Format int `json:"format"`
 	// Seq and Epoch are those of the state that it was decided against, and the only one that it applies to.
 	Seq   uint64     `json:"seq"`
 	Epoch plan.Epoch `json:"epoch"`
 	// ID is that of the request.
-	ID       string          `json:"id,omitempty"`
+	ID string `json:"id,omitempty"`
+	// Opens goes with the Change by which HQ opens.
+	Opens *opening `json:"opens,omitempty"`
+
 	Change   json.RawMessage `json:"change,omitempty"`
 	Settled  *settled        `json:"settled,omitempty"`
 	Override *override       `json:"override,omitempty"`
@@ -43,6 +48,17 @@ type entry struct {
 	BackedUp time.Time       `json:"backed_up,omitzero"`
 	Quality  *quality.Update `json:"quality,omitempty"`
 	Witness  *health.Witness `json:"witness,omitempty"`
+	// Copy is a compressed snapshot that a closed HQ takes for its state.
+	Copy []byte `json:"copy,omitempty"`
+	// Rescue is a forced start. It is no change, and waits in the state until HQ opens.
+	Rescue *rollout.RescueStep `json:"rescue,omitempty"`
+}
+
+// opening says when HQ last opened.
+type opening struct {
+	// Term is that of the leader who decided it, and Replicas how many there were.
+	Term     uint64 `json:"term"`
+	Replicas int    `json:"replicas"`
 }
 
 // settled is the answer to a request that changed nothing. It is committed like a change, because copies of the request
@@ -57,8 +73,7 @@ type settled struct {
 	Refusal string `json:"refusal,omitempty"`
 }
 
-// override records a start by force. Nobody knows beforehand which log will survive it, so unlike every other entry
-// it is decided where it is applied.
+// override is how releases 1 to 3 recorded a start by force. Unlike every other entry it is decided where it is applied.
 type override struct {
 	By     string        `json:"by"`
 	Time   time.Time     `json:"time"`
@@ -74,6 +89,8 @@ type snapshot struct {
 	SignOuts ui.SignOuts                   `json:"sign_outs,omitempty"`
 	BackedUp time.Time                     `json:"backed_up,omitzero"`
 	Starts   starts                        `json:"starts,omitempty"`
+	Opened   opening                       `json:"opened,omitzero"`
+	Entries  uint64                        `json:"entries,omitempty"`
 }
 
 // committed is what the log has made so far. It is never modified.
@@ -85,6 +102,9 @@ type committed struct {
 	// backedUp is when the last whole backup was taken.
 	backedUp time.Time
 	starts   starts
+	opened   opening
+	// entries counts those that were applied since every replica was upgraded.
+	entries uint64
 	// signed caches the plants' plans at this epoch.
 	signed *sync.Map
 	// epochBegan is when this replica applied the epoch, by its own clock.
@@ -100,9 +120,21 @@ func (c *committed) answerTo(id string) *settled {
 	return nil
 }
 
+func (c *committed) position() plan.LogPosition {
+	return plan.LogPosition{Head: c.Head(), Entries: c.entries}
+}
+
+func (c *committed) format() int {
+	if c.Upgraded() {
+		return logFormat
+	}
+	return release3Format
+}
+
 // machine is the replica.StateMachine.
 type machine struct {
 	current atomic.Pointer[committed]
+	recent  recentEntries
 	// broken ends when an entry cannot be read. Going on without it would part this replica from the others.
 	broken context.Context
 	fail   context.CancelCauseFunc
@@ -145,9 +177,10 @@ func (m *machine) Apply(data []byte) any {
 		}
 		return err
 	}
-	if next.Epoch != now.Epoch {
+	if next.Point() != now.Point() {
 		next.signed, next.epochBegan = &sync.Map{}, clock.Now()
 	}
+	m.recent.add(now, &next, data)
 	m.publish(next)
 	return nil
 }
@@ -172,9 +205,13 @@ func (c *committed) apply(data []byte) (committed, error) {
 		next.State, err = c.WithQuality(*e.Quality)
 	case e.Override != nil:
 		o := e.Override
-		next.State, _, err = c.Enact(rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.Restore{Forced: true, Ended: o.Ended}})
+		next.State, _, err = c.Enact(rollout.Request{ID: e.ID, By: o.By, Time: o.Time, Reason: o.Reason, Command: rollout.StoredForcedStart{Ended: o.Ended}})
 	case e.Seq != c.Seq || e.Epoch != c.Epoch || c.answerTo(e.ID) != nil:
 		err = rollout.ErrStale
+	case e.Rescue != nil:
+		next.State = c.Rescued(*e.Rescue)
+	case e.Copy != nil:
+		return c.takeCopy(e.Copy)
 	case e.Settled != nil:
 		next.settled = append(slices.Clone(c.settled[max(0, len(c.settled)-maxSettled+1):]), e.Settled)
 	default:
@@ -182,6 +219,12 @@ func (c *committed) apply(data []byte) (committed, error) {
 		if change, err = rollout.DecodeChange(e.Change); err == nil {
 			next.State, err = c.Apply(change)
 		}
+	}
+	if e.Opens != nil {
+		next.opened = *e.Opens
+	}
+	if next.Upgraded() {
+		next.entries++
 	}
 	return next, err
 }
@@ -195,26 +238,35 @@ func (m *machine) Snapshot() func() ([]byte, error) {
 }
 
 func (c *committed) encode() ([]byte, error) {
-	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts})
+	return json.Marshal(snapshot{c.format(), c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts, c.opened, c.entries})
 }
 
-// Restore implements replica.StateMachine.
-func (m *machine) Restore(data []byte) error {
+func decodeSnapshot(data []byte) (*committed, error) {
 	var snap snapshot
 	err := json.Unmarshal(data, &snap)
 	if snap.Format > logFormat || snap.State.Format > rollout.Format {
 		err = rollout.ErrNewerFormat
 	}
 	if err != nil {
-		return fmt.Errorf("read a snapshot: %w", err)
+		return nil, fmt.Errorf("read a snapshot: %w", err)
 	}
 	state, err := snap.State.Open()
+	return &committed{
+		State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, backedUp: snap.BackedUp, starts: snap.Starts,
+		opened: snap.Opened, entries: snap.Entries, signed: &sync.Map{},
+	}, err
+}
+
+// Restore implements replica.StateMachine.
+func (m *machine) Restore(data []byte) error {
+	next, err := decodeSnapshot(data)
 	if err != nil {
 		return err
 	}
-	if own := m.state().Cluster; state.Cluster != own {
-		return fmt.Errorf("the data is that of cluster %s, and this replica belongs to %s", state.Cluster, own)
+	if own := m.state().Cluster; next.Cluster != own {
+		return fmt.Errorf("the data is that of cluster %s, and this replica belongs to %s", next.Cluster, own)
 	}
-	m.publish(committed{State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, backedUp: snap.BackedUp, starts: snap.Starts, signed: &sync.Map{}})
+	m.recent.clear()
+	m.publish(*next)
 	return nil
 }

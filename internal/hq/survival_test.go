@@ -6,16 +6,14 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
-	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -56,46 +54,6 @@ func TestACertificateFromAWrongClockIsReplacedWhileTheReplicaRuns(t *testing.T) 
 	}
 }
 
-func TestAnAgentGetsNoPlanFromARestoredHQUntilItHasHeardHalfOfItsNodes(t *testing.T) {
-	c, ctx := newFleet(t), t.Context()
-	a := c.agent("p01")
-	apply := func(nodes string) {
-		text := strings.Replace(testFleet, "nodes: 2", "nodes: "+nodes, 1)
-		must(c.admin.ApplyFleet(ctx, api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text}}))
-	}
-	apply("3")
-	join := c.joinToken()
-	for _, node := range []fleet.NodeID{"p01/l01/n1", "p01/l01/n2", "p01/l01/n3"} {
-		must(c.apply(a.http, pki.NodeName(node), join))
-	}
-	must(c.restore(c.backup(), true))
-	c.leader()
-	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
-	leader, _, _ := c.leader()
-	ask := func(a *agent, req rpc.PlanRequest) rpc.PlanAnswer {
-		answer, _ := rpc.Call[rpc.PlanAnswer](ctx, a.http, c.addrs[leader-1], rpc.PathPlan, req)
-		return answer
-	}
-	for nodes := range 2 {
-		if got := ask(a, rpc.PlanRequest{Abreast: &nodes, Versions: []plan.Version{"v2"}}); got.Plan != nil || len(got.Withdrawn) != 1 {
-			t.Errorf("having heard %d of 3, it gets a plan: %v, and the withdrawals %v", nodes, got.Plan != nil, got.Withdrawn)
-		}
-	}
-	if ask(a, rpc.PlanRequest{Abreast: new(2)}).Plan == nil {
-		t.Error("it gets no plan after it has heard two")
-	}
-	if ask(a, rpc.PlanRequest{}).Plan == nil {
-		t.Error("an agent of release 2 gets no plan")
-	}
-	if ask(c.agent("p02"), rpc.PlanRequest{Abreast: new(0)}).Plan == nil {
-		t.Error("a plant without nodes gets no plan")
-	}
-	apply("[{id: n1}, {id: n2, maintenance: true}, {id: n3, maintenance: true}]")
-	if ask(a, rpc.PlanRequest{Abreast: new(1)}).Plan == nil {
-		t.Error("it waits for a node in maintenance")
-	}
-}
-
 func TestAFollowerPassesAnExchangeOnWhenAsked(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	_, follower, _ := c.leader()
@@ -110,28 +68,6 @@ func TestAFollowerPassesAnExchangeOnWhenAsked(t *testing.T) {
 		got, _ := rpc.Call[health.Confirmation](ctx, a.http, c.addrs[follower-1], rpc.PathExchange, again)
 		return got.Nonce == exchange.Nonce && got.Epoch == a.plan.Epoch
 	})
-}
-
-func TestAFreezeIsRefusedWhileAReplicaWouldIgnoreIt(t *testing.T) {
-	c, ctx := newFleet(t), t.Context()
-	leader, old, _ := c.leader()
-	c.stop(old)
-	if status, text := c.raw(leader, http.MethodPut, "/v1/freeze", "", jsonBody(api.Options{Reason: "audit"})); status != http.StatusOK {
-		t.Errorf("with a replica down, %d: %s", status, text)
-	}
-
-	// Release 1 knows no call about stop orders.
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	c.fronts[old-1].pointAt(listener.Addr().String())
-	go func() {
-		_ = rpc.Serve(ctx, listener, must(pki.Load(c.identity(old))).ServerTLS(), http.HandlerFunc(noSuchCall))
-	}()
-	admin := c.client(c.token, leader)
-	if status, text := c.raw(leader, http.MethodPut, "/v1/freeze", "", jsonBody(api.Options{Reason: "audit"})); !strings.Contains(text, "upgrade") {
-		t.Errorf("%d: %s", status, text)
-	}
-	file := api.File{Name: "fleet.yaml", Text: "settings: {two_people: true}\n" + testFleet}
-	c.wantRefusal(second(admin.ApplyFleet(ctx, api.FleetRequest{File: file})), http.StatusConflict, "upgrade")
 }
 
 func TestAReplicaGivesUpAConnectionToTheLeaderThatHasGoneSilent(t *testing.T) {
@@ -153,8 +89,7 @@ func TestAReplicaGivesUpAConnectionToTheLeaderThatHasGoneSilent(t *testing.T) {
 }
 
 func TestALeaderThatHasLostItsFollowersDecidesNothingForLater(t *testing.T) {
-	c, ctx := newCluster(t), t.Context()
-	c.newAdmin("second")
+	c, ctx := newFleet(t), t.Context()
 	c.stop(1, 2, 3)
 	// These replicas take no step by themselves.
 	var servers [3]*server
@@ -171,9 +106,8 @@ func TestALeaderThatHasLostItsFollowersDecidesNothingForLater(t *testing.T) {
 	leader, a, b := c.leader()
 	s := servers[leader-1]
 	tenure, over := s.leading()
-	due := rollout.Ended{Tokens: map[plan.Digest]api.Token{}}
-	due.Tokens[s.machine.state().Tokens["second"].Hash] = s.machine.state().Tokens["second"]
-	s.endings.known.Store(&ended{Ended: due})
+	c.await("HQ to open", func() bool { s.step(ctx, tenure); return !s.closed(s.machine.current.Load()) })
+	tenure.tracker.Exchange(s.machine.state(), tracker.Arrival{Plant: "p01", Agent: 1, Report: health.Report{Locals: plan.Locals{{Kind: plan.CountsRollback, Version: "v2"}}}}, clock.Now())
 
 	c.stop(a, b)
 	spell, cancel := clock.Until(ctx, over)
@@ -181,7 +115,7 @@ func TestALeaderThatHasLostItsFollowersDecidesNothingForLater(t *testing.T) {
 	s.step(spell, tenure)
 	c.start(a, b)
 	c.leader()
-	if history := c.history(); slices.Contains(history, "token second is revoked") {
+	if history := c.history(); slices.Contains(history, "rolled back v2 everywhere") {
 		t.Errorf("the decision was committed after the outage: %q", history)
 	}
 }

@@ -73,8 +73,8 @@ func (s *suspensions) standing(state *rollout.State) plan.Orders {
 	return orders
 }
 
-// obedience is an agent's word on an order. partly says that some of the plant's nodes cannot obey it.
-type obedience struct{ void, partly bool }
+// obedience is an agent's word on an order.
+type obedience struct{ void bool }
 
 // noteReached takes an agent's word on the orders that it has had.
 func (s *suspensions) noteReached(plant fleet.PlantID, req rpc.PlanRequest) {
@@ -84,7 +84,7 @@ func (s *suspensions) noteReached(plant fleet.PlantID, req rpc.PlanRequest) {
 		if s.obeyed[id] == nil {
 			s.obeyed[id] = map[fleet.PlantID]obedience{}
 		}
-		s.obeyed[id][plant] = obedience{void: slices.Contains(req.Void, id), partly: req.FirstRelease}
+		s.obeyed[id][plant] = obedience{void: slices.Contains(req.Void, id)}
 	}
 }
 
@@ -162,7 +162,7 @@ func (s *server) issue(req rollout.Request, person signon.Person) *plan.Order {
 func (s *server) unsaved(order plan.Order) error {
 	state := s.machine.state()
 	saveErr := s.suspensions.save(state)
-	var obeying, unable, refusing, missed []fleet.PlantID
+	var obeying, refusing, missed []fleet.PlantID
 	s.suspensions.mu.Lock()
 	kept := s.suspensions.rules.WillBeDecided(state, order)
 	for _, plant := range state.Fleet.Plants {
@@ -171,8 +171,6 @@ func (s *server) unsaved(order plan.Order) error {
 			missed = append(missed, plant.ID)
 		case word.void:
 			refusing = append(refusing, plant.ID)
-		case word.partly:
-			unable = append(unable, plant.ID)
 		default:
 			obeying = append(obeying, plant.ID)
 		}
@@ -185,9 +183,6 @@ func (s *server) unsaved(order plan.Order) error {
 	message := fmt.Sprintf("the rollback is not saved, but %s is suspended wherever a line has another good version. ", order.Version)
 	if len(obeying) > 0 {
 		message += fmt.Sprintf("Obeying the order: %s. ", prose.Some(obeying))
-	}
-	if len(unable) > 0 {
-		message += fmt.Sprintf("Nodes of release 1 obey no such order, so run 'kestrel plant rollback' in %s. ", prose.Some(unable))
 	}
 	if len(missed) > 0 {
 		message += fmt.Sprintf("Not reached from this replica: %s. ", prose.Some(missed))

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/ui"
@@ -24,6 +25,8 @@ const (
 type ended struct {
 	rollout.Ended
 	SignOuts ui.SignOuts `json:"sign_outs,omitempty"`
+	// Plants has those that had enrolled when HQ was last open. With an old or empty log it waits for them all the same.
+	Plants []fleet.PlantID `json:"plants,omitempty"`
 }
 
 // endings is every revocation and rotation that this replica has seen, whatever has become of its data folder since.
@@ -44,11 +47,14 @@ func loadEndings(path string) (*endings, error) {
 }
 
 // note is for one goroutine at a time.
-func (e *endings) note(now *committed) error {
+func (e *endings) note(now *committed, open bool) error {
 	before := e.known.Load()
 	trust, grown := before.With(now.State)
-	known := ended{trust, before.SignOuts.WithAll(now.signOuts)}
-	grown = grown || !maps.EqualFunc(known.SignOuts, before.SignOuts, slices.Equal)
+	known := ended{trust, before.SignOuts.WithAll(now.signOuts), before.Plants}
+	if open {
+		known.Plants = now.Enrolled()
+	}
+	grown = grown || !slices.Equal(known.Plants, before.Plants) || !maps.EqualFunc(known.SignOuts, before.SignOuts, slices.Equal)
 	if e.known.Store(&known); !grown && !e.unsaved {
 		return nil
 	}
@@ -72,9 +78,10 @@ func (s *server) keepTrust(ctx context.Context) error {
 }
 
 func (s *server) noteTrust(now *committed) {
+	open := now.Upgraded() && !s.closed(now) && !now.Drill()
 	s.identity.Bar(now.Barred)
 	s.identity.Revoke(slices.Collect(maps.Keys(now.Revoked))...)
-	if err := errors.Join(s.identity.SaveTrust(), s.endings.note(now)); err != nil {
+	if err := errors.Join(s.identity.SaveTrust(), s.endings.note(now, open), s.noteSize(open)); err != nil {
 		slog.Error("cannot save the revocations in the identity folder", "error", err)
 	}
 }

@@ -78,14 +78,13 @@ func QueryToReplace(r io.Reader) (api.BackupQuery, error) {
 const headFormat = "%d-%x"
 
 func headOf(state *rollout.State) string {
-	seq, mark := state.Head()
-	return fmt.Sprintf(headFormat, seq, uint32(mark))
+	head := state.Head()
+	return fmt.Sprintf(headFormat, head.Seq, uint32(head.Mark))
 }
 
 // continues reports whether the state has every change of the one whose headOf is given.
-func continues(state *rollout.State, head string) bool {
-	var seq uint64
-	var mark uint32
-	_, err := fmt.Sscanf(head, headFormat, &seq, &mark)
-	return err == nil && state.Continues(seq, plan.Mark(mark))
+func continues(state *rollout.State, text string) bool {
+	var head plan.Head
+	_, err := fmt.Sscanf(text, headFormat, &head.Seq, &head.Mark)
+	return err == nil && state.Continues(head)
 }

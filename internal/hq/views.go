@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -83,9 +84,10 @@ func (s *server) status(ctx context.Context, in *watchScope) (*watched[api.Statu
 
 func (s *server) ownView() api.Replica {
 	own, state := s.log.Status(), s.machine.state()
+	closed := s.whyClosed()
 	return api.Replica{
 		Number: own.Number, Leader: own.Leader, Booting: own.Booting, Epoch: state.Epoch, Build: build.Version(),
-		Silent: own.Silent, Trouble: own.Trouble, Lacks: s.lacking(state),
+		Silent: own.Silent, Closed: closed != "", Trouble: cmp.Or(own.Trouble, closed), Lacks: s.lacking(state),
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 // dispatch delivers webhooks until the tenure's context ends. Its entries change nothing that a request is decided on,
 // so they take no turn, and hold up no rollback.
 func (s *server) dispatch(ctx context.Context, t *tenure) {
-	// A copy of HQ on a spare machine hears no plant, and would tell the real receivers that all are silent.
-	for now := s.machine.current.Load(); now.Isolated(); now = s.machine.current.Load() {
+	// A copy of HQ on a spare machine hears no plant, and so stays closed. It would tell the real receivers that all are silent.
+	for now := s.machine.current.Load(); s.closed(now) || now.Drill(); now = s.machine.current.Load() {
 		select {
 		case <-now.replaced:
 		case <-ctx.Done():
@@ -39,7 +39,7 @@ func (s *server) dispatch(ctx context.Context, t *tenure) {
 		Commit: func(ctx context.Context, u webhook.Update) error {
 			ctx, cancel := context.WithTimeout(ctx, api.Patience)
 			defer cancel()
-			return s.propose(ctx, &entry{Format: logFormat, Feed: &u})
+			return s.propose(ctx, &entry{Feed: &u})
 		},
 	})
 }

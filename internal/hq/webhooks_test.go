@@ -99,11 +99,6 @@ func TestAModelThatNoNodeCouldLoadIsRefused(t *testing.T) {
 }
 
 func TestARestoreTellsWhatItsBackupHadNotToldAndWhatItPaused(t *testing.T) {
-	t.Run("rolled back before the backup", func(t *testing.T) { restoreTells(t, false) })
-	t.Run("rolled back after it", func(t *testing.T) { restoreTells(t, true) })
-}
-
-func restoreTells(t *testing.T, afterBackup bool) {
 	c, ctx := newFleet(t), t.Context()
 	var up atomic.Bool
 	var got sync.Map
@@ -121,15 +116,10 @@ func restoreTells(t *testing.T, afterBackup bool) {
 	c.publish("v3")
 	must(c.admin.Republish(ctx, "v3", "v3-prod", api.Options{Reason: "a twin"}))
 	c.startRollout()
-	backup := c.backup()
 	must(c.admin.Rollback(ctx, "v3", "", api.Options{Reason: "misses cracks"}))
-	if !afterBackup {
-		backup = c.backup()
-		c.wipe(1, 2, 3)
-		c.start(1, 2, 3)
-		c.leader()
-	}
-	must(c.restore(backup, afterBackup))
+	backup := c.backup()
+	c.loseDisks()
+	must(c.restore(backup, false))
 	up.Store(true)
 	a := c.agent("p01")
 	for _, event := range []string{"rollout.rolled_back v3", "rollout.rolled_back v3-prod", "rollout.paused v2"} {

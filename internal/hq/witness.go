@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 
 	"kestrel/internal/api"
@@ -86,8 +85,7 @@ func (s *server) saveWitnesses(ctx context.Context, t *tenure) {
 			return
 		case w := <-t.witnesses:
 			bounded, cancel := context.WithTimeout(ctx, api.Patience)
-			// A replica of an earlier release passes over an entry with this Seq.
-			if err := s.propose(bounded, &entry{Format: logFormat, Seq: math.MaxUint64, Witness: &w}); err != nil {
+			if err := s.propose(bounded, &entry{Witness: &w}); err != nil {
 				slog.Debug("keep the nodes' starts", "error", err)
 			}
 			cancel()

@@ -93,13 +93,14 @@ func TestARestoreOverOlderStartsKeepsThoseOfTheBackupToo(t *testing.T) {
 	must(c.admin.Publish(t.Context(), "v1", c.model("v1"), api.Options{}, nil))
 	must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: testFleet}, Initial: "v1"}))
 	starts(3)
-	restored := must(c.restore(backup, true))
+	replaced := must(c.admin.Status(t.Context(), "*")).Epoch
+	must(c.restore(backup, true))
 	var kept health.Witnessed
 	c.await("the restored HQ to answer", func() bool {
 		kept = told(health.Witness{})
 		return len(kept.Latest) > 0
 	})
-	want := []health.MissedStart{{Start: health.Start{Boot: 7}, Node: node, By: restored.Epoch}}
+	want := []health.MissedStart{{Start: health.Start{Boot: 7}, Node: node, By: replaced}}
 	if kept.Latest[node].Boot != 3 || !slices.Equal(kept.Missed, want) {
 		t.Errorf("HQ keeps %+v", kept)
 	}

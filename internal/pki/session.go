@@ -9,17 +9,28 @@ import (
 )
 
 // SessionKey returns the key that seals HQ's browser sessions. It is the same on every replica.
-func (a *Authority) SessionKey() [32]byte { return sessionKey(a.caKey) }
+func (a *Authority) SessionKey() [32]byte { return deriveKey(a.caKey, sessions) }
+
+// CopyKey returns the key that seals the plants' copies of HQ's log. It is the same on every replica.
+func (a *Authority) CopyKey() [32]byte { return deriveKey(a.caKey, "kestrel copies of the log 1") }
+
+// AdminKey returns the key that signs the admin tokens which are made from an identity folder.
+func (a *Authority) AdminKey() [32]byte { return deriveKey(a.caKey, "kestrel admin tokens 1") }
+
+// Founded returns when the cluster was founded.
+func (a *Authority) Founded() time.Time { return a.ca.NotBefore.Add(Backdate) }
 
 // SessionKey returns the key that seals this machine's browser sessions. It outlasts restarts and renewals.
-func (id *Identity) SessionKey() [32]byte { return sessionKey(id.key) }
+func (id *Identity) SessionKey() [32]byte { return deriveKey(id.key, sessions) }
 
-func sessionKey(private crypto.Signer) [32]byte {
+const sessions = "kestrel browser sessions 1"
+
+func deriveKey(private crypto.Signer, purpose string) [32]byte {
 	der, err := x509.MarshalPKCS8PrivateKey(private)
 	if err != nil {
 		panic(err) // it was read in this form
 	}
-	key, err := hkdf.Key(sha256.New, der, nil, "kestrel browser sessions 1", 32)
+	key, err := hkdf.Key(sha256.New, der, nil, purpose, 32)
 	if err != nil {
 		panic(err) // only a far longer key fails
 	}

@@ -1,54 +1,64 @@
 package plan
 
-import (
-	"encoding/binary"
-	"iter"
-	"slices"
-)
+import "encoding/binary"
 
-// Mark is a hash of the change that began an epoch. An HQ that is put back in time gives out the same epochs again, but
+// Mark is a hash of one change in HQ's history. An HQ that is put back in time gives out the same numbers again, but
 // with other marks. Zero is no mark, as in a plan of release 1.
 type Mark uint32
 
-// Point is a place in one of HQ's histories. The zero Point is the start of them all.
+// RunID is random for each time that HQ opens. Zero stands for all that releases 1 to 3 did.
+type RunID uint32
+
+// Point is the place of a plan in one of HQ's histories. The zero Point is the start of them all.
 type Point struct {
 	Epoch Epoch `json:"epoch"`
-	Mark  Mark  `json:"mark,omitempty"`
+	// Mark is that of the change that began the epoch, and Run the run in which HQ made it.
+	Mark Mark  `json:"mark,omitempty"`
+	Run  RunID `json:"run,omitempty"`
 }
 
-// HistoryLength is how many marks a plan carries.
-const HistoryLength = 32
+// Runs has the last epoch of each of some runs.
+type Runs map[RunID]Epoch
 
-const markSize = 4
+// Cover reports whether the plan at the point is from one of the runs, up to its last epoch.
+func (r Runs) Cover(at Point) bool { return at.Epoch <= r[at.Run] }
 
-// History has the marks of a plan's epoch and of those before it, newest first. From them HQ can tell where a history
-// that it has lost parted from its own. They are packed, since a rollback waits for every byte of a plan.
-type History []byte
+// PackedMark is a Mark as plans carry it. Releases 2 and 3 put those of earlier epochs behind it.
+type PackedMark []byte
 
-// With returns the history with one older mark added.
-func (h History) With(m Mark) History { return binary.BigEndian.AppendUint32(h, uint32(m)) }
-
-// Marks yields the marks, newest first.
-func (h History) Marks() iter.Seq[Mark] {
-	return func(yield func(Mark) bool) {
-		for packed := range slices.Chunk(h, markSize) {
-			if len(packed) < markSize || !yield(Mark(binary.BigEndian.Uint32(packed))) {
-				return
-			}
-		}
-	}
-}
-
-// Has reports whether the mark is among those of the history.
-func (h History) Has(m Mark) bool { return slices.Contains(slices.Collect(h.Marks()), m) }
+// Pack returns the mark for a plan.
+func (m Mark) Pack() PackedMark { return binary.BigEndian.AppendUint32(nil, uint32(m)) }
 
 // Point returns the plan's place in HQ's history. That of no plan is the zero Point.
 func (p *Plan) Point() Point {
 	if p == nil {
 		return Point{}
 	}
-	for mark := range p.History.Marks() {
-		return Point{p.Epoch, mark}
+	at := Point{Epoch: p.Epoch, Run: p.Run}
+	if len(p.Mark) >= 4 {
+		at.Mark = Mark(binary.BigEndian.Uint32(p.Mark))
 	}
-	return Point{Epoch: p.Epoch}
+	return at
+}
+
+// Covers reports whether HQ made the plan in the knowledge of the one at the point. A higher epoch does not show that,
+// since HQ may have lost the history that the other is from.
+func (p *Plan) Covers(at Point) bool {
+	return at.Run == p.Run && at.Epoch <= p.Epoch || p.Runs.Cover(at)
+}
+
+// Follows reports whether a machine may take the plan in the place of the one at the point.
+func (p *Plan) Follows(at Point) bool { return p.Epoch > at.Epoch && p.Covers(at) }
+
+// Head names a history of HQ by its last change, whether or not that began an epoch. The zero Head is the empty history.
+type Head struct {
+	Seq  uint64 `json:"seq,omitempty"`
+	Mark Mark   `json:"mark,omitempty"`
+}
+
+// LogPosition says how far a copy of HQ's log goes.
+type LogPosition struct {
+	Head
+	// Entries also counts those that the history does not show, such as the plants' totals.
+	Entries uint64 `json:"entries,omitempty"`
 }

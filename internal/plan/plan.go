@@ -36,18 +36,10 @@ type Plan struct {
 	Settings fleet.Settings `json:"settings"`
 	Site     fleet.Site     `json:"site"`
 	Lines    []Line         `json:"lines"`
-	// Plants is how many plants the fleet has. By it an HQ that is behind learns that it has forgotten some.
-	Plants int `json:"plants,omitempty"`
-	// History shows which of HQ's histories the plan belongs to.
-	History History `json:"history,omitempty"`
-	// Roster is the mark of the last fleet file in that history. It bounds where two histories parted, if History cannot.
-	Roster Mark `json:"roster,omitempty"`
-	// Latest is the latest time of any change in that history, in Unix milliseconds. A change with a later one is not in it.
-	Latest int64 `json:"latest,omitempty"`
-	// Merged is the epoch of the last plan that HQ has merged from the plant. This one has what that did, though not its marks.
-	Merged Epoch `json:"merged,omitempty"`
-	// Repeats is set by an empty HQ, which has this plan's lines and tokens only from the plant's own plan of that point.
-	Repeats Point `json:"repeats,omitzero"`
+	// Mark and Run complete its Point. Runs has the other runs whose plans it may replace.
+	Mark PackedMark `json:"history,omitempty"`
+	Run  RunID      `json:"run,omitempty"`
+	Runs Runs       `json:"runs,omitempty"`
 	// Models has an entry for every candidate, good and prefetched version.
 	Models map[Version]Model `json:"models"`
 	// Rollouts has an entry for every rollout with a candidate on one of the lines.
@@ -77,10 +69,6 @@ type Plan struct {
 	// at which a machine with its name was first revoked. A trace must account for their parts too.
 	Former   map[fleet.NodeID]Epoch `json:"former,omitempty"`
 	Replaced map[fleet.NodeID]Epoch `json:"replaced,omitempty"`
-	// Retired has the good versions with which lines left the roster. It is only kept for an HQ that has forgotten them.
-	Retired map[fleet.LineID][]Release `json:"retired,omitempty"`
-	// Stopgaps lists those of Models that became good without a gate, so that a restored HQ does not take them for proven.
-	Stopgaps []Version `json:"stopgaps,omitempty"`
 	// Checked lists those of Models whose files are newer than the checks that a candidate's load makes. Failing one
 	// takes no model from a line that had it before an upgrade.
 	Checked []Version `json:"checked,omitempty"`
@@ -92,23 +80,21 @@ type Plan struct {
 	Revoked []KeyID `json:"revoked,omitempty"`
 	// Barred has, for the names that HQ has revoked without knowing their keys for sure, the epoch at which it did.
 	Barred map[string]Epoch `json:"barred,omitempty"`
-	// Ended is only kept for HQ, which learns from it what a restore has brought back.
+	// Ended lets a machine tell a token that is revoked from one that it has yet to hear of.
 	Ended Ended `json:"ended,omitzero"`
 	// Key is the number of the key that signs the plan. It starts at zero, and each rotation raises it.
 	Key int `json:"key,omitempty"`
 }
 
-// Ended has the latest of HQ's tokens and of the plant's that are revoked, and the epochs at which people's sessions were last ended.
+// Ended has the latest of the plant's tokens that are revoked.
 type Ended struct {
-	Tokens    []EndedToken     `json:"tokens,omitempty"`
-	SignedOut map[string]Epoch `json:"signed_out,omitempty"`
+	Tokens []EndedToken `json:"tokens,omitempty"`
 }
 
-// EndedToken is a token with the time of its revocation.
+// EndedToken names a token that is revoked.
 type EndedToken struct {
-	Token
-	Plant   fleet.PlantID `json:"plant,omitempty"`
-	Revoked time.Time     `json:"revoked"`
+	Hash  Digest        `json:"hash"`
+	Plant fleet.PlantID `json:"plant,omitempty"`
 }
 
 // KeyID is the hash of a machine's public key, which stays the same when its certificate is renewed.

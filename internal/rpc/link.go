@@ -12,6 +12,10 @@ const (
 	// PathExchange takes an Exchange and gives a health.Confirmation. Only the leader answers it; the others refuse at once,
 	// unless they are asked to relay it.
 	PathExchange = "/plant/v1/exchange"
+	// PathCopy takes a CopyRequest and gives a Copy, which is empty if nothing came within MaxHold. Any replica answers it.
+	PathCopy = "/plant/v1/copy"
+	// PathShowCopy takes the Copy that HQ has asked for. Any replica passes it on to the leader.
+	PathShowCopy = "/plant/v1/show-copy"
 )
 
 // PlanRequest asks for the plant's plan once its epoch exceeds After.
@@ -19,17 +23,14 @@ type PlanRequest struct {
 	After plan.Epoch `json:"after"`
 	// Holds is the place of the agent's plan. A replica that does not know that plan gives no other.
 	Holds plan.Point `json:"holds,omitzero"`
+	// Strays has the places of the nodes' plans that the agent's does not cover. The same holds for them.
+	Strays []plan.Point `json:"strays,omitempty"`
 	// Versions lists those that the plant may run. An agent that lists none is given only plans.
 	Versions []plan.Version `json:"versions,omitempty"`
 	// Orders names those that this replica gave last. The agent has obeyed them, but for the Void ones, which a refusal
 	// in its plan lifts.
 	Orders []plan.OrderID `json:"orders,omitempty"`
 	Void   []plan.OrderID `json:"void,omitempty"`
-	// FirstRelease says that the plant has nodes of the first release, which obey none of the orders.
-	FirstRelease bool `json:"first_release,omitempty"`
-	// Abreast counts the nodes that the agent has heard with its own plan or an older one. The others may hold a newer
-	// one. An agent of release 2 gives no count.
-	Abreast *int `json:"abreast,omitempty"`
 }
 
 // PlanAnswer is empty if nothing came within MaxHold.
@@ -52,4 +53,21 @@ type Exchange struct {
 	Orders plan.Orders `json:"orders,omitempty"`
 	// Relay asks a follower to pass it on, since the agent may have no way to the leader.
 	Relay bool `json:"relay,omitempty"`
+}
+
+// CopyRequest asks for what follows the agent's copy of HQ's log.
+type CopyRequest struct {
+	Holds plan.LogPosition `json:"holds,omitzero"`
+	// Plans has the places of the plant's plans. While HQ does not know them, the plant keeps a copy of another history.
+	Plans []plan.Point `json:"plans,omitempty"`
+	// Whole asks for a new snapshot, once there is any news.
+	Whole bool `json:"whole,omitempty"`
+}
+
+// Copy is HQ's log, or the part of it that follows the request's, in pieces that only HQ can read or make.
+type Copy struct {
+	At plan.LogPosition `json:"at,omitzero"`
+	// Whole says that the first piece is a snapshot. Each other has entries.
+	Whole  bool     `json:"whole,omitempty"`
+	Pieces [][]byte `json:"pieces,omitempty"`
 }

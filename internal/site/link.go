@@ -35,7 +35,7 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 	for ctx.Err() == nil {
 		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
-		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given), Abreast: &asking.Abreast}
+		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
 		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
 		cancel()
 		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
@@ -144,10 +144,15 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	})
 	e.Report.Agent.ClockUnix, e.Report.Agent.Build = time.Now().Unix(), health.Build(build.Version())
 	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledger.Status(), s.ledger.Witness()
+	e.Report.Agent.Copy = &s.logCopy.get().At
 
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})
 	if err != nil {
 		return err
+	}
+	s.Identity.Revoke(confirmation.RevokedKeys...)
+	if confirmation.WantCopy {
+		s.logCopy.ask()
 	}
 	s.ledger.Witnessed(confirmation.Witnessed, confirmation.Epoch)
 	if confirmation.ClockUnix != 0 {

@@ -45,6 +45,7 @@ type site struct {
 	scores         scores
 	spares         *spares
 	hqTime         hqTime
+	logCopy        *logCopy
 	cache          cache.Cache
 	unlisted       unlisted
 
@@ -88,6 +89,8 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.save.Follow(ctx, s.remember) })
 	workers.Go(func() { s.exchange(ctx) })
 	workers.Go(func() { s.complete.Follow(ctx, s.exchangeOutOfTurn) })
+	workers.Go(func() { s.keepCopy(ctx) })
+	workers.Go(func() { s.showCopy(ctx) })
 	workers.Go(func() { keepPages(ctx) })
 	workers.Go(func() { s.references.Run(ctx) })
 	workers.Go(func() { s.mappings.Run(ctx) })
@@ -133,6 +136,9 @@ func newSite(m *host.Machine) (*site, error) {
 	}
 	s.mappings, err = mappings.Open(mappings.Options{Data: cfg.Data, Others: s.otherAgents(), LAN: m.LAN, Authorize: s.authorize, Plan: s.currentPlan})
 	if err != nil {
+		return nil, err
+	}
+	if s.logCopy, err = loadCopy(cfg.Data); err != nil {
 		return nil, err
 	}
 	s.loadSheets()

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
@@ -127,12 +128,24 @@ func (c *Client) Restore(ctx context.Context, backup io.Reader, q api.RestoreQue
 	if q.Drill {
 		query.Set("drill", "true")
 	}
+	if q.FromPlant != "" {
+		query.Set("from_plant", string(q.FromPlant))
+	}
 	return c.intervene(ctx, http.MethodPut, pathBackup+"?"+query.Encode(), backup)
 }
 
-// ForceStart starts replicas that wait for one that will never return. Acknowledged changes may be lost.
+// ForceStart starts an HQ that waits for a replica or for plants. Acknowledged changes may be lost.
 func (c *Client) ForceStart(ctx context.Context, reason string) (api.Result, error) {
 	return c.intervene(ctx, http.MethodPost, "/v1/force-start?reason="+url.QueryEscape(reason), nil)
+}
+
+// Rejoin moves a plant that has diverged to HQ's plan, or with dryRun says what that would change.
+func (c *Client) Rejoin(ctx context.Context, plant fleet.PlantID, req api.RejoinRequest, dryRun bool) (api.Result, error) {
+	path := "plants/" + url.PathEscape(string(plant)) + "/rejoin"
+	if dryRun {
+		return call[api.Result](ctx, c, request{method: http.MethodPost, path: "/v1/previews/" + path}, req)
+	}
+	return c.change(ctx, http.MethodPost, "/v1/"+path, req)
 }
 
 // intervene makes a change from outside the log. Only one replica is asked, since two would compete.

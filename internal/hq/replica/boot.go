@@ -75,7 +75,7 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 	)
 	for _, peer := range r.peers() {
 		calls.Go(func() {
-			answer, err := call[report](ctx, r, peer, reportPath, reportRequest{Nonce: r.nonce, To: peer, Size: r.size(), Pause: p}, silenceLimit)
+			answer, err := call[report](ctx, r, peer, reportPath, reportRequest{Nonce: r.nonce, To: peer, Size: r.size(), Pause: p, Release: release}, silenceLimit)
 			mu.Lock()
 			defer mu.Unlock()
 			if refusal, ok := errors.AsType[*rpc.Error](err); ok {
@@ -91,6 +91,10 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 	calls.Wait()
 	r.mu.Lock()
 	r.takePause(p)
+	for _, answer := range reports {
+		r.noteRelease(answer.Number, answer.Release)
+		r.upgraded = r.upgraded || answer.Upgraded
+	}
 	reports = append(reports, r.report())
 	r.mu.Unlock()
 	slices.SortFunc(reports, func(a, b report) int { return cmp.Compare(a.Number, b.Number) })
@@ -100,7 +104,7 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 
 // report needs the lock.
 func (r *Replica) report() report {
-	answer := report{Number: r.self, Nonce: r.nonce, Damaged: r.damaged}
+	answer := report{Number: r.self, Nonce: r.nonce, Damaged: r.damaged, Release: release, Upgraded: r.upgraded}
 	if s := r.session; s != nil {
 		answer.History, answer.Term, answer.Last = s.history, s.term, s.last()
 		answer.Running, answer.Leading = true, r.leadership.Self
@@ -108,6 +112,12 @@ func (r *Replica) report() report {
 		answer.History, answer.Term, answer.Last = r.held.History, r.held.Term, r.held.last()
 	}
 	return answer
+}
+
+// noteRelease needs the lock.
+func (r *Replica) noteRelease(peer, runs int) {
+	r.peerReleases[peer] = runs
+	r.upgraded = r.upgraded || !slices.ContainsFunc(r.peers(), func(n int) bool { return r.peerReleases[n] < release })
 }
 
 // image returns the replica's log. It needs the lock.

@@ -35,6 +35,7 @@ type reportRequest struct {
 	// To and Size are what the caller's list of replicas says, which must agree with the callee's.
 	To, Size int
 	Pause    pause
+	Release  int
 	// CallsBack marks the call by which a replica checks who has called it.
 	CallsBack bool
 }
@@ -92,6 +93,7 @@ func (r *Replica) serveReport(ctx context.Context, from int, in reportRequest) (
 		}
 	}
 	r.peerNonces[from] = in.Nonce
+	r.noteRelease(from, in.Release)
 	r.takePause(in.Pause)
 	return r.report(), nil
 }

@@ -98,6 +98,9 @@ type Replica struct {
 	pausedUntil time.Time
 	// peerNonces holds the nonce with which each peer last called.
 	peerNonces map[int]uint64
+	// peerReleases has the release with which each peer last called or answered. upgraded is set once all have this one.
+	peerReleases map[int]int
+	upgraded     bool
 	// serial counts tickets.
 	serial     uint64
 	leadership Leadership
@@ -143,7 +146,7 @@ func Open(o Options) (*Replica, error) {
 		disk:   &disk{dir: o.Dir, size: size, guard: boltfile.Guard},
 		tuning: tuning{electionTicks: 30, snapshotEntries: 1024, trialTicks: 1500},
 		nonce:  rand.Uint64(), genesis: founding(initial),
-		interrupt: func(error) {}, peerNonces: map[int]uint64{}, changed: make(chan struct{}),
+		interrupt: func(error) {}, peerNonces: map[int]uint64{}, peerReleases: map[int]int{}, upgraded: size == 1, changed: make(chan struct{}),
 	}
 	r.held, err = r.disk.read()
 	if errors.Is(err, errDamaged) {

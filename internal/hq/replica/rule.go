@@ -21,7 +21,18 @@ type report struct {
 	Damaged bool
 	Running bool
 	Leading bool
+	// Release is zero from a replica of release 3. Upgraded says that this one knows of no such replica, and has heard all.
+	Release  int
+	Upgraded bool
 }
+
+// release is the one that this code belongs to, or the last before it that changed what the log may hold.
+const release = 4
+
+// termLeap is how far the term jumps wherever acknowledged entries may have been lost: at an override, and at a start
+// at which no majority was running. Raft takes the new term to every replica that can then be part of a majority.
+// So many elections in a row look the same, which errs on the safe side.
+const termLeap = 256
 
 // used reports whether the log has an entry from a leader of its history, which proves that a majority once joined it.
 func (r report) used() bool { return r.Last.Term > r.History.Term }
@@ -70,6 +81,9 @@ func decide(size int, earlier, reports []report, unixMilli uint64) verdict {
 		return v
 	}
 	v.empty, v.term = absent(size, holders), highestTerm(reports)
+	if len(runningOf(holders)) < majority(size) {
+		v.term += termLeap
+	}
 	if len(runningOf(reports)) == 0 {
 		// All disks may be empty or old. The time passes the terms of a disk that is missing now and turns up later.
 		v.term = max(v.term, unixMilli)
@@ -171,5 +185,5 @@ func nextHistory(size, self int, reports []report, lastTerm, unixMilli uint64) (
 	for _, r := range reports {
 		count = max(count, r.History.Number/stride+1)
 	}
-	return history{Number: count*stride + uint64(self), Term: max(highestTerm(reports), lastTerm, unixMilli) + 1}, nil
+	return history{Number: count*stride + uint64(self), Term: max(highestTerm(reports), lastTerm, unixMilli) + termLeap}, nil
 }

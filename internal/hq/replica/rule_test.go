@@ -65,6 +65,9 @@ func TestBootRule(t *testing.T) {
 		if test.from != 0 {
 			from = test.reports[test.from-1]
 		}
+		if test.step != wait && test.step != join && len(runningOf(test.reports)) < majority(test.size) {
+			test.term += termLeap
+		}
 		if v.step != test.step || v.term != test.term || v.from.Last != from.Last || v.from.History != from.History {
 			t.Errorf("%s: got %+v", test.name, v)
 		}
@@ -101,7 +104,7 @@ func TestNextHistoryPassesAllOthersWhateverTheClock(t *testing.T) {
 	reports := []report{holding(1, second, 12, 10, 3), blank(2)}
 	one, err1 := nextHistory(3, 1, reports, 1, 0)
 	two, err2 := nextHistory(3, 2, reports, 1, 0)
-	if err1 != nil || err2 != nil || one.Number <= second.Number || one.Number == two.Number || one.Term != 13 {
+	if err1 != nil || err2 != nil || one.Number <= second.Number || one.Number == two.Number || one.Term != 12+termLeap {
 		t.Errorf("got %+v, %v and %+v, %v", one, err1, two, err2)
 	}
 }

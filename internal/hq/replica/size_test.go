@@ -6,7 +6,6 @@ import (
 	"sync"
 	"testing"
 
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -36,15 +35,6 @@ func TestAReplicaEndsWhenOneThatItsListLacksCallsIt(t *testing.T) {
 	c.write(c.settle(), "the others go on")
 }
 
-func TestAReplicaThatListsOnlyItselfSavesNothingWhileNoOtherReachesIt(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.stop(c.all()...)
-	c.startWith(c.listingOnlyItself())
-	_, err := c.at(c.settle()).Propose(c.within(patience), []byte("on one disk of three"))
-	knownissue.Expect(t, err != nil, "it has acknowledged a change")
-}
-
 func TestALeftOverReplicaEndsNoSmallerHQ(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{1, 3} {
@@ -59,16 +49,4 @@ func TestALeftOverReplicaEndsNoSmallerHQ(t *testing.T) {
 		c.awaitTrouble(4, "give every replica the same list")
 		c.write(leader, "goes on")
 	}
-}
-
-func TestAReplicaThatListsOnlyItselfSavesNothingWhileARestartedOneWaitsForIt(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.stop(c.all()...)
-	c.startWith(c.listingOnlyItself())
-	lone := c.settle()
-	c.start(2)
-	c.awaitTrouble(2, "give every replica the same list")
-	_, err := c.at(lone).Propose(c.within(patience), []byte("on one disk of three"))
-	knownissue.Expect(t, err != nil, "it has acknowledged a change after hq/2's call")
 }

@@ -10,6 +10,4 @@ func TestAVersionThatRelease2PromotedKeepsTheLossThatItsFileAllowed(t *testing.T
 	if got := s.Plan("p1").Lines[0].Good[0]; want == 0 || got.AllowedLoss != want || s.Good["p1/l1"][0].AllowedLoss != 0 {
 		t.Errorf("the plan has %+v, and is to allow a loss of %v", got, want)
 	}
-	// The plan then differs from HQ's record, which a merge must not take for news.
-	wantServes(t, mergeFrom(t, ship(t, ways["restore"](t, s), "v3", "p1"), busy(t, s, 1), "p1"), "v3", "p1/l1")
 }

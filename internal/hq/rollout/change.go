@@ -18,7 +18,10 @@ type Change struct {
 	After   uint64     `json:"after"`
 	Epoch   plan.Epoch `json:"epoch"`
 	Patches []Patch    `json:"patches,omitempty"`
-	Entry   *api.Entry `json:"entry"`
+	// Entry is nil if the change leaves no trace in the history. It then leaves Seq and the epoch as they are.
+	Entry *api.Entry `json:"entry"`
+	// Notes follow it in the history.
+	Notes []*api.Entry `json:"notes,omitempty"`
 }
 
 // Patch assigns to the State's fields of the same names. In a map it sets only the keys that it has.
@@ -34,7 +37,6 @@ type Patch struct {
 	Heard       map[fleet.NodeID]plan.Epoch     `json:"heard,omitempty"`
 	First       map[plan.Version]plan.Epoch     `json:"first,omitempty"`
 	FirstGood   map[plan.Version]plan.Epoch     `json:"first_good,omitempty"`
-	Initialised map[fleet.LineID]plan.Epoch     `json:"initialised,omitempty"`
 	Retooling   map[fleet.LineID]bool           `json:"retooling,omitempty"`
 	Tokens      map[string]api.Token            `json:"tokens,omitempty"`
 	Locals      map[fleet.PlantID]plan.Locals   `json:"locals,omitempty"`
@@ -50,6 +52,13 @@ type Patch struct {
 	Consent     *Consent                        `json:"consent,omitempty"`
 	SignedOut   map[string]plan.Epoch           `json:"signed_out,omitempty"`
 	Barred      map[string]plan.Epoch           `json:"barred,omitempty"`
+	Rejoined    map[fleet.PlantID]plan.Runs     `json:"rejoined,omitempty"`
+	// A nil value in Unconfirmed deletes its key.
+	Unconfirmed map[fleet.PlantID]*Unconfirmed `json:"unconfirmed,omitempty"`
+	// BuriedHeads are added to the list.
+	BuriedHeads []plan.Head `json:"buried_heads,omitempty"`
+	// Run becomes the current run, and ends any Rescue.
+	Run plan.RunID `json:"run,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// Buried is added to the set.
@@ -77,8 +86,16 @@ func (s *State) Apply(c *Change) (*State, error) {
 	for _, p := range c.Patches {
 		next.assign(p)
 	}
-	next.Seq, next.Epoch = s.Seq+1, c.Epoch
-	next.addToHistory(c.Entry)
+	if c.Entry == nil {
+		return &next, nil
+	}
+	if c.Epoch != s.Epoch {
+		next.Epoch, next.Runs = c.Epoch, next.Runs.leaving(s.Epoch)
+	}
+	for _, e := range append([]*api.Entry{c.Entry}, c.Notes...) {
+		next.Seq++
+		next.addToHistory(e)
+	}
 	return &next, nil
 }
 
@@ -89,6 +106,12 @@ func (s *State) assign(p Patch) {
 	}
 	if p.Recovery != nil {
 		s.Recovery = p.Recovery
+	}
+	if p.Run != 0 {
+		s.Runs.Current, s.Rescue = p.Run, nil
+	}
+	if len(p.BuriedHeads) > 0 {
+		s.BuriedHeads = slices.Concat(s.BuriedHeads, p.BuriedHeads)
 	}
 	if p.Freeze != nil {
 		s.Freeze = p.Freeze
@@ -112,17 +135,13 @@ func (s *State) assign(p Patch) {
 			good[line] = group.Releases
 		}
 	}
-	var ended []plan.Version
-	for v, t := range p.Targets {
-		if t == nil {
-			ended = append(ended, v)
-		}
-	}
 	s.Good = overlay(s.Good, good, p.Retired...)
 	s.Closed = overlay(s.Closed, p.Closed)
 	s.RetiredGood = overlay(s.RetiredGood, p.RetiredGood)
 	s.Paces = overlay(s.Paces, p.Paces, p.Retired...)
-	s.Targets = overlay(s.Targets, p.Targets, ended...)
+	s.Targets = overlay(s.Targets, p.Targets, nilKeys(p.Targets)...)
+	s.Unconfirmed = overlay(s.Unconfirmed, p.Unconfirmed, nilKeys(p.Unconfirmed)...)
+	s.Rejoined = overlay(s.Rejoined, p.Rejoined)
 	s.Models = overlay(s.Models, p.Models)
 	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
 	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)
@@ -130,7 +149,6 @@ func (s *State) assign(p Patch) {
 	s.Heard = overlay(s.Heard, p.Heard)
 	s.First = overlay(s.First, p.First)
 	s.FirstGood = overlay(s.FirstGood, p.FirstGood)
-	s.Initialised = overlay(s.Initialised, p.Initialised, p.Retired...)
 	s.Retooling = overlay(s.Retooling, p.Retooling, p.Retired...)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
 	s.Barred = overlay(s.Barred, p.Barred)

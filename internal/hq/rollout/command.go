@@ -41,11 +41,7 @@ type ApplyFleet struct {
 }
 
 // Start starts a rollout.
-type Start struct {
-	Spec Spec
-	// Reached is an epoch that the leader has heard every plant to have, or zero.
-	Reached plan.Epoch `json:"-"`
-}
+type Start struct{ Spec Spec }
 
 // Pause keeps a rollout from advancing. Its gate can still roll it back.
 type Pause struct{ Version plan.Version }

@@ -61,6 +61,8 @@ type Request struct {
 	// SignOn says that people can come in through an identity provider, without a token.
 	SignOn  bool
 	Command Command
+	// Founds is the run that a blank HQ begins with this change, which needs no opening.
+	Founds plan.RunID
 	// SignedOn is the epoch of the caller's session. A replica that is behind gives its order that one, or HQ
 	// would take the order for an earlier session's.
 	SignedOn plan.Epoch
@@ -91,6 +93,8 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("the fleet is at epoch %d, not %d: look at it again first", s.Epoch, *req.Expect)}
 	}
 	d := &draft{State: *s, entry: entry, signOn: req.SignOn, lastEnding: req.LastEnding}
+	founding := Patch{Run: req.Founds}
+	d.assign(founding)
 	if err := d.checkTwoPeople(req.Command); err != nil {
 		return nil, api.Result{}, err
 	}
@@ -110,8 +114,17 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if more := len(d.entry.Details) - maxDetails; more > 0 {
 		d.entry.Details = append(slices.Clone(d.entry.Details[:maxDetails]), fmt.Sprintf("and %d more", more))
 	}
-	// The entry is copied so that the history does not keep the whole draft alive.
-	return &Change{After: s.Seq, Epoch: d.Epoch, Patches: d.patches, Entry: new(d.entry)}, result, nil
+	change := &Change{After: s.Seq, Epoch: d.Epoch, Patches: d.patches, Notes: d.notes}
+	if req.Founds != 0 {
+		change.Patches = append(change.Patches, founding)
+	}
+	if !d.unrecorded {
+		change.Entry = new(d.entry) // a copy, so that the history does not keep the whole draft alive
+	}
+	for i, note := range change.Notes {
+		note.Seq, note.Epoch = d.entry.Seq+1+uint64(i), d.Epoch
+	}
+	return change, result, nil
 }
 
 // movesTo lists the rollouts that are paused, resumed or cancelled in the next state.
@@ -147,8 +160,11 @@ type draft struct {
 	State
 	patches []Patch
 	entry   api.Entry
+	notes   []*api.Entry
 	raised  bool
-	signOn  bool
+	// unrecorded keeps the change out of the history.
+	unrecorded bool
+	signOn     bool
 	// lastEnding is that of the Request.
 	lastEnding plan.Epoch
 }

@@ -145,18 +145,3 @@ func TestAConfirmationCoversNoNodeThatJoinedSinceItWasCounted(t *testing.T) {
 		t.Errorf("a new line counts as confirmed: %+v", after.Withdrawn["v2"])
 	}
 }
-
-func TestARetriedStartIsTheSameChangeWhateverTheLeaderHasHeardSince(t *testing.T) {
-	c := start(t, "version: v2")
-	req := request(c)
-	req.ID = "twice"
-	s, _, err := founded(t, grid(1, 1)).Enact(req)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.Reached = s.Epoch
-	req.Command = c
-	if change, result, err := s.Decide(req); change != nil || !result.Changed || err != nil {
-		t.Errorf("the retry gave %+v and %v", result, err)
-	}
-}

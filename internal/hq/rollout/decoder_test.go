@@ -29,16 +29,3 @@ func TestOnlyFilesThatAreNewerThanTheChecksAreChecked(t *testing.T) {
 		}
 	}
 }
-
-func TestAMergeKeepsAVersionChecked(t *testing.T) {
-	old, fresh := founded(t, grid(2, 1)), PublishChecked{Publish: publish("new"), Needs: api.ModelNeeds{Runner: "pytorch"}}
-	lost := commit(t, old, fresh, Rollback{Version: "v1", To: "new"})
-	for name, way := range ways {
-		merged := mergeFrom(t, way(t, old), lost, "p1")
-		for _, s := range []*State{merged, commit(t, merged, fresh)} {
-			if got := s.Plan("p1").Checked; !slices.Equal(got, []plan.Version{"new"}) {
-				t.Errorf("%s: the plan has %v checked", name, got)
-			}
-		}
-	}
-}

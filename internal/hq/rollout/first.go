@@ -2,8 +2,6 @@ package rollout
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"kestrel/internal/plan"
 )
@@ -14,16 +12,6 @@ func (d *draft) noteFirst(v plan.Version) {
 		d.lowerFirst(v, d.raise())
 	}
 }
-
-// noteForgotten takes versions that may have served after the backup that HQ was restored from.
-func (d *draft) noteForgotten(versions ...plan.Version) {
-	for _, v := range versions {
-		d.lowerFirst(v, d.Recovery.Backup+1)
-	}
-}
-
-// noteRestore allows for rollouts that began and ended after the backup, which no plan will show.
-func (d *draft) noteRestore() { d.noteForgotten(slices.Sorted(maps.Keys(d.Models))...) }
 
 func (d *draft) lowerFirst(v plan.Version, epoch plan.Epoch) {
 	old, noted := d.First[v]

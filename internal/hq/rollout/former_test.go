@@ -14,7 +14,7 @@ func TestAPlanNamesTheNodesThatHaveLeftOrBeenReplaced(t *testing.T) {
 	shrunk := commit(t, backup, ApplyFleet{File: fleetFile(t, grid(2, 1)), Retire: everything})
 	revoked := commit(t, shrunk, RevokeMachines{[]string{stays}})
 	again := commit(t, revoked, enrolled(stays, "second"), RevokeMachines{[]string{stays}})
-	for name, s := range map[string]*State{"now": again, "after a restore": restoreOver(t, backup, again)} {
+	for name, s := range map[string]*State{"now": again} {
 		// The line's other nodes never enrolled, so they cannot have judged a part.
 		if p := s.Plan("p1"); !maps.Equal(p.Former, map[fleet.NodeID]plan.Epoch{leaves: shrunk.Epoch}) ||
 			!maps.Equal(p.Replaced, map[fleet.NodeID]plan.Epoch{stays: revoked.Epoch}) {

@@ -85,10 +85,10 @@ func (c Trim) decide(d *draft) error {
 	return nil
 }
 
-// MayTrim reports whether the line has more good versions than it is sure to keep while unheard. A change of product, a
-// rollout back and an empty HQ that awaits its restore each go by the whole list, so it stays during those.
+// MayTrim reports whether the line has more good versions than it is sure to keep while unheard. A change of product and
+// a rollout back each go by the whole list, so it stays during those.
 func (s *State) MayTrim(line fleet.LineID) bool {
-	if len(s.Good[line]) <= plan.MaxGood-plan.NewestGood || s.Retooling[line] || s.MayHaveForgottenFreeze() {
+	if len(s.Good[line]) <= plan.MaxGood-plan.NewestGood || s.Retooling[line] {
 		return false
 	}
 	r, _ := s.Occupant(line)

@@ -35,7 +35,7 @@ type company struct {
 	log   []string
 }
 
-// TestLinesChangeOnlyWhenTheyShould plays random commands, fleet files, restores and merges. After each, no line has changed
+// TestLinesChangeOnlyWhenTheyShould plays random commands, fleet files, restores and rejoins. After each, no line has changed
 // its good version but by a promotion, a rollback or a person's choice, none has got a model that is not for it, and each
 // rollback waits for every line that was given its version.
 func TestLinesChangeOnlyWhenTheyShould(t *testing.T) {
@@ -112,41 +112,27 @@ func (c *company) step() {
 	}
 }
 
+// goBack has HQ open on an old log, with or without the one that it replaces.
 func (c *company) goBack(backup *State) {
-	way := pick(c, "snapshots", "a restore", "a restore to empty disks")
-	c.log = append(c.log, fmt.Sprintf("back to epoch %d by %s", backup.Epoch, way))
-	current, next := c.s, backup
-	if way == "a restore to empty disks" {
-		current = New("test", plan.Digest{1})
-	}
-	if way != "snapshots" {
-		var err error
-		if next, _, err = backup.RestoreOver(current, Restore{}, Request{By: "ann", Time: c.now}); err != nil {
-			c.fail("%v", err)
-		}
-	}
-	c.s = next
+	replaced := pick(c, c.s, New("test", plan.Digest{1}))
+	c.log = append(c.log, fmt.Sprintf("back to epoch %d, over epoch %d", backup.Epoch, replaced.Epoch))
+	c.s, _ = replaced.Restore(backup, RescueStep{What: "restored"}, true)
+	c.enact(Request{Command: Open{Run: plan.RunID(c.Uint32() | 1), Plants: somePlants}})
 	clear(c.given)
-	for line := range next.Fleet.Lines(fleet.Everything) {
-		last := current.Good[line.ID]
-		if !current.Fleet.Has(fleet.Scope(line.ID)) {
-			last = current.RetiredGood[line.ID]
+	for line := range c.s.Fleet.Lines(fleet.Everything) {
+		if got := newestOf(c.s.Fallbacks(line.ID)); got != newestOf(c.s.usable(line.ID.Plant(), backup.Good[line.ID])) {
+			c.fail("%s is on %q, and the backup has %v", line.ID, got, backup.Good[line.ID])
 		}
-		c.checkCopied(line.ID, backup.Good[line.ID], last)
 	}
 }
 
-// connect has HQ merge the plant's plan if it must, and then hand out its own.
+// connect has HQ hand out its plan, after a person has let the plant rejoin if it must.
 func (c *company) connect(plant fleet.PlantID) {
 	if theirs := c.plans[plant]; !c.s.Knows(plant, theirs.Point()) {
-		before := c.s
-		c.enact(Request{By: string(plant), Command: Merge{Plant: plant, Plan: theirs}})
-		for line := range c.s.Fleet.Lines(fleet.Everything) {
-			var inPlan []plan.Release
-			if l := theirs.Line(line.ID); l != nil {
-				inPlan = l.Good
-			}
-			c.checkCopied(line.ID, before.Good[line.ID], inPlan)
+		d := Divergence{plant, theirs, []plan.Point{theirs.Point()}}
+		c.enact(Request{By: string(plant), Command: Diverge{d}})
+		if !c.enact(Request{By: "ann", Reason: "a reason", Command: Rejoin{d, everything, true}}) {
+			return
 		}
 		c.checkRollbacks()
 	}
@@ -174,18 +160,6 @@ func versionsOf(line plan.Line) (versions []plan.Version) {
 		versions = append(versions, line.Candidate.Version)
 	}
 	return versions
-}
-
-// checkCopied wants the line on the version that one of two histories has for it. If the other has none left, it may have
-// the one that a person named when rolling back the newest there, which the first did not list.
-func (c *company) checkCopied(line fleet.LineID, one, other []plan.Release) {
-	got := newestOf(c.s.Fallbacks(line))
-	if len(c.s.usable(line.Plant(), other)) == 0 && got != "" && got == c.s.Withdrawn[newestOf(other)].To && !slices.ContainsFunc(one, named(newestOf(other))) {
-		return
-	}
-	if got != newestOf(c.s.usable(line.Plant(), one)) && got != newestOf(c.s.usable(line.Plant(), other)) {
-		c.fail("%s is on %q, where one side had %v and the other %v", line, got, one, other)
-	}
 }
 
 func (c *company) enact(req Request) (changed bool) {
@@ -275,7 +249,7 @@ func (c *company) checkGood(before *State, command Command, line fleet.Line) {
 	}
 }
 
-// checkRollbacks looks at what HQ can know: its own history, and the plans that it has merged.
+// checkRollbacks looks at what HQ can know: its own history, and the plans that have rejoined it.
 func (c *company) checkRollbacks() {
 	check := func(line fleet.LineID, v plan.Version) {
 		if c.s.IsWithdrawn(v) && !awaits(c.s, v, line) {

@@ -142,9 +142,6 @@ func TestFilesThatCameBackAfterAFalseAlarmStayBack(t *testing.T) {
 	s := commit(t, old, Republish{"v2", "cleared"})
 	commit(t, s, DeleteModel{"cleared"}, twinOfV2("cleared"), startOn(t, "cleared", "p1"))
 
-	// A plan does not say where a version came from, so a person says it again.
-	s = mergeFrom(t, old, ship(t, s, "cleared", "p1/l1"), "p1")
-	commit(t, s, twinOfV2("cleared"), Republish{"v2", "cleared"}, startOn(t, "cleared", "p1"))
 }
 
 // fromFolderOf publishes a version whose folder is that of the others.

@@ -23,6 +23,15 @@ func overlay[K comparable, V any](base, set map[K]V, drop ...K) map[K]V {
 	return next
 }
 
+func nilKeys[K comparable, V any](m map[K]*V) (keys []K) {
+	for key, value := range m {
+		if value == nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // missing returns the records of all whose keys known lacks.
 func missing[K comparable, V any](all, known map[K]V) map[K]V {
 	rest := map[K]V{}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"kestrel/internal/api"
@@ -12,11 +13,40 @@ import (
 	"kestrel/internal/plan"
 )
 
+// Runs says in which runs a history was made. HQ begins one each time that it opens.
+type Runs struct {
+	// Current is the run that is open, and OfEpoch the one that began the present epoch.
+	Current plan.RunID `json:"current,omitempty"`
+	OfEpoch plan.RunID `json:"of_epoch,omitempty"`
+	// Earlier has the runs before OfEpoch.
+	Earlier plan.Runs `json:"earlier,omitempty"`
+}
+
+// leaving returns the runs after a change that ends the epoch.
+func (r Runs) leaving(epoch plan.Epoch) Runs {
+	if r.OfEpoch != r.Current && epoch > 0 {
+		r.Earlier = overlay(r.Earlier, plan.Runs{r.OfEpoch: epoch})
+	}
+	r.OfEpoch = r.Current
+	return r
+}
+
+// unite returns the later epoch of each run.
+func unite(a, b plan.Runs) plan.Runs { return overlay(a, laterThan(b, a)) }
+
+// Upgraded reports whether every replica is known to run release 4 or later, and so keeps all that this one stores.
+func (s *State) Upgraded() bool { return s.Runs.Current != 0 || s.Rescue != nil }
+
+// Blank reports whether nothing has ever been changed.
+func (s *State) Blank() bool { return s.Seq == 0 && s.Rescue == nil }
+
 // markOf must never change, or every plan that plants hold would seem to be from another history.
 func markOf(e *api.Entry) plan.Mark {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %q %q %q", e.Seq, e.Epoch, e.Time.UnixNano(), e.By, e.Request, e.Summary))
 	return max(1, plan.Mark(binary.BigEndian.Uint32(sum[:])))
 }
+
+func headOf(e *api.Entry) plan.Head { return plan.Head{Seq: e.Seq, Mark: markOf(e)} }
 
 // opening returns the index in the history of the change that began the epoch, or else that of the first later one.
 func (s *State) opening(epoch plan.Epoch) (i int, found bool) {
@@ -29,158 +59,55 @@ func (s *State) BeganEpoch(e *api.Entry) bool {
 	return found && s.History[i].Seq == e.Seq
 }
 
-// pointsFrom yields the points of the history that are no later than the epoch, newest first.
-func (s *State) pointsFrom(epoch plan.Epoch) func(yield func(plan.Point) bool) {
-	return func(yield func(plan.Point) bool) {
-		for i, _ := s.opening(epoch + 1); i > 0; {
-			i, _ = s.opening(s.History[i-1].Epoch)
-			if e := s.History[i]; !yield(plan.Point{Epoch: e.Epoch, Mark: markOf(e)}) {
-				return
-			}
+// Point returns the place of the present epoch's plans.
+func (s *State) Point() plan.Point {
+	at := plan.Point{Epoch: s.Epoch, Run: s.Runs.OfEpoch}
+	if i, found := s.opening(s.Epoch); found {
+		at.Mark = markOf(s.History[i])
+	}
+	return at
+}
+
+// addPlace says where in HQ's history the plan stands.
+func (s *State) addPlace(p *plan.Plan) {
+	at := s.Point()
+	p.Mark, p.Run, p.Runs = at.Mark.Pack(), at.Run, maps.Clone(unite(s.Runs.Earlier, s.Rejoined[p.Plant]))
+}
+
+// Knows reports whether HQ's plans may replace a plant's at the points: each is from HQ's own history, or a person has let it go.
+func (s *State) Knows(plant fleet.PlantID, points ...plan.Point) bool {
+	return !slices.ContainsFunc(points, func(at plan.Point) bool {
+		if s.Rejoined[plant].Cover(at) || at.Run == 0 && at.Epoch <= s.recovery().Merged[plant] {
+			return false
 		}
-	}
+		i, found := s.opening(at.Epoch)
+		return !found || at.Mark != 0 && at.Mark != markOf(s.History[i])
+	})
 }
 
-// planHistory returns the marks that the plans of this epoch carry.
-func (s *State) planHistory() (h plan.History) {
-	count := 0
-	for point := range s.pointsFrom(s.Epoch) {
-		h = h.With(point.Mark)
-		if count++; count == plan.HistoryLength {
-			break
-		}
-	}
-	return h
-}
-
-// Knows reports whether HQ has all that a plant's plan at the point can tell it: the plan is from HQ's own history, or
-// HQ has merged it or a later one. HQ gives a plant no plan until that is so, since it may be HQ that is behind.
-func (s *State) Knows(plant fleet.PlantID, at plan.Point) bool {
-	if at.Epoch == 0 || s.Recovery != nil && at.Epoch <= s.Recovery.Merged[plant] {
-		return true
-	}
-	i, found := s.opening(at.Epoch)
-	return found && (at.Mark == 0 || at.Mark == markOf(s.History[i]))
-}
-
-// parting returns the last epoch of HQ's history whose changes the plan has: those that its own history shares, and those
-// that a merge has brought into it. Where that is not certain, it returns the latest that the plan could have. That errs
-// towards ending tokens and rollouts, not keeping them.
-func (s *State) parting(p *plan.Plan) plan.Epoch {
-	latest := max(s.lastShared(p), p.Merged)
-	// The entries' times are compared only as records, so a wrong clock can weaken this bound, and never falsify it.
-	switch i := slices.IndexFunc(s.History, func(e *api.Entry) bool { return e.Time.UnixMilli() > p.Latest }); {
-	case p.Latest == 0 || i < 0:
-	case i == 0:
-		return 0
-	default:
-		latest = min(latest, s.History[i-1].Epoch)
-	}
-	for point := range s.pointsFrom(latest) {
-		return point.Epoch
-	}
-	return 0
-}
-
-// lastShared returns the last epoch that the plan's history shares with HQ's, or a bound on it if the plan's marks do not
-// reach back that far.
-func (s *State) lastShared(p *plan.Plan) plan.Epoch {
-	marks := slices.Collect(p.History.Marks())
-	for point := range s.pointsFrom(p.Epoch) {
-		if slices.Contains(marks, point.Mark) {
-			return point.Epoch
-		}
-	}
-	latest := p.Epoch - min(p.Epoch, plan.Epoch(len(marks)))
-	var next *api.Entry
-	for e := range s.fleetFiles {
-		if markOf(e) == p.Roster && next != nil {
-			// Both histories have this fleet file, and only HQ's has the next.
-			latest = min(latest, next.Epoch-1)
-		}
-		next = e
-	}
-	return latest
-}
-
-// latestChange returns the plans' Latest. Changes that came after this epoch began do not count, since they alter no plan.
-func (s *State) latestChange() int64 {
-	latest := s.recovery().Latest
-	i, _ := s.opening(s.Epoch)
-	for _, e := range first(s.History, i+1) {
-		latest = max(latest, e.Time.UnixMilli())
-	}
-	return latest
-}
-
-// fleetFiles yields the fleet files that began an epoch, newest first.
-func (s *State) fleetFiles(yield func(*api.Entry) bool) {
-	for i, e := range slices.Backward(s.History) {
-		if e.Action == api.ActionApplyFleet && (i == 0 || s.History[i-1].Epoch < e.Epoch) && !yield(e) {
-			return
-		}
-	}
-}
-
-func (s *State) rosterMark() plan.Mark {
-	for e := range s.fleetFiles {
-		return markOf(e)
-	}
-	return 0
-}
-
-// repeats returns the point of the plant's own plan, if nobody had changed anything at HQ when this epoch began.
-func (s *State) repeats(plant fleet.PlantID) plan.Point {
-	shown, merged := s.recovery().Shown[plant]
-	if i, found := s.opening(s.Epoch); merged && found && s.blankIn(s.History[:i+1]) {
-		return shown
-	}
-	return plan.Point{}
-}
-
-// isEcho reports whether the plan is an empty HQ's copy of one that this HQ knows, and so older than its epoch says.
-func (s *State) isEcho(p *plan.Plan) bool { return p.Repeats.Epoch > 0 && s.Knows(p.Plant, p.Repeats) }
-
-// Head identifies the state's last change, whether or not that began an epoch.
-func (s *State) Head() (seq uint64, mark plan.Mark) {
+// Head names the state's history.
+func (s *State) Head() plan.Head {
 	if len(s.History) == 0 {
-		return 0, 0
+		return plan.Head{}
 	}
-	last := s.History[len(s.History)-1]
-	return last.Seq, markOf(last)
+	return headOf(s.History[len(s.History)-1])
 }
 
-// Continues reports whether the state has every change of the one with the given Head.
-func (s *State) Continues(seq uint64, mark plan.Mark) bool {
-	return seq == 0 || seq <= uint64(len(s.History)) && markOf(s.History[seq-1]) == mark
+// Continues reports whether the state has every change of the history with that head.
+func (s *State) Continues(h plan.Head) bool {
+	return h.Seq == 0 || h.Seq <= uint64(len(s.History)) && markOf(s.History[h.Seq-1]) == h.Mark
 }
 
-// NodesToHear returns how many of its nodes an agent must have caught up with before it gets HQ's plan. If that has leapt
-// over the agent's, the nodes may hold one from a history that HQ has lost, and would take HQ's over it. Half of them
-// and the agent cannot all be behind while only a minority of the plant's disks is old.
-func (s *State) NodesToHear(plant fleet.PlantID, agent plan.Epoch) int {
-	if s.Epoch <= agent+epochStride || agent >= s.recovery().Epoch {
-		return 0
+// Supersedes reports whether the state continues the history with that head, or has buried it.
+func (s *State) Supersedes(h plan.Head) bool {
+	return s.Continues(h) || slices.Contains(s.BuriedHeads, h)
+}
+
+// Beyond returns the entries of the history that the other state does not share.
+func (s *State) Beyond(other *State) []*api.Entry {
+	shared := min(len(s.History), len(other.History))
+	for shared > 0 && markOf(s.History[shared-1]) != markOf(other.History[shared-1]) {
+		shared--
 	}
-	// A node that is revoked or in maintenance is not waited for, but may be among those that the agent has heard.
-	nodes, expected := 0, 0
-	for line := range s.Fleet.Lines(fleet.Scope(plant)) {
-		for _, node := range line.Nodes {
-			m, enrolled := s.Machines[string(node.ID)]
-			_, revoked := s.Revoked[m.Key]
-			// HQ may have forgotten an enrolment too. But an agent without any plan may be a new plant's, whose nodes need one.
-			mayRun := enrolled && !revoked || !enrolled && agent > 0 && s.Barred[string(node.ID)] == 0
-			nodes++
-			if mayRun && !node.Maintenance {
-				expected++
-			}
-		}
-	}
-	// Only a plan can name a line's next version, and a rollback must not wait for nodes that are off.
-	for _, w := range s.Withdrawn {
-		if w.To != "" && w.Finished == 0 && slices.ContainsFunc(w.Exposed, func(on fleet.Scope) bool { return on.Touches(string(plant)) }) {
-			return min(expected, 1)
-		}
-	}
-	return min(expected, (nodes+1)/2)
+	return s.History[shared:]
 }

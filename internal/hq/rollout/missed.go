@@ -71,16 +71,6 @@ func (d *draft) endWaits(before *State) {
 	}
 }
 
-// withoutOverruledWaits takes a line's releases from a plan that has missed the rollback of the one that it waits on.
-// The line does not wait for the version which that rollback has named.
-func (s *State) withoutOverruledWaits(releases []plan.Release) []plan.Release {
-	waitsOn := newestOf(plan.Preferred(without(releases, isMissed)))
-	if i := slices.IndexFunc(releases, named(s.Withdrawn[waitsOn].To)); i >= 0 {
-		return slices.Concat(releases[:i], withoutWaits(releases[i:]))
-	}
-	return releases
-}
-
 // lacksOwnProduct reports whether the missed release is for the line, and the one of the others that it would wait on is not.
 func (s *State) lacksOwnProduct(line fleet.Line, missed plan.Release, others []plan.Release) bool {
 	meanwhile := s.meanwhile(line.ID, others)
@@ -109,11 +99,6 @@ func (s *State) meanwhile(line fleet.LineID, releases []plan.Release) []plan.Rel
 	return plan.Preferred(without(s.usable(line.Plant(), releases), isMissed))
 }
 
-// newestTaken returns the newest of a line's releases that it does not wait for, or "" if it has none at all.
-func newestTaken(releases []plan.Release) plan.Version {
-	return newestOf(slices.Concat(without(releases, isMissed), releases))
-}
-
 func (s *State) hasMissed(line fleet.LineID, v plan.Version) bool {
 	return slices.ContainsFunc(s.Good[line], func(r plan.Release) bool { return r.Missed && r.Version == v })
 }
@@ -131,6 +116,3 @@ func withoutWaits(releases []plan.Release) []plan.Release {
 	}
 	return releases
 }
-
-// MayHaveForgottenFreeze reports whether HQ knows the fleet only from its plants' plans, which do not show a freeze.
-func (s *State) MayHaveForgottenFreeze() bool { return len(s.recovery().Shown) > 0 && s.Blank() }

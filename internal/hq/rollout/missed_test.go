@@ -66,15 +66,6 @@ func TestAPlantThatMissedTwoPromotionsWaitsForBoth(t *testing.T) {
 	wantMissed(t, commit(t, s, CatchUp{Plant: "p2", Release: s.Good["p2/l1"][0]}), "p2", "after its window")
 }
 
-func TestAPlantGoesOnWaitingAfterHQHasGoneBack(t *testing.T) {
-	old := founded(t, grid(2, 1))
-	lost := shipWithoutP2(t, old, "v2")
-	for name, goBack := range ways {
-		wantMissed(t, mergeFrom(t, goBack(t, old), lost, "p1", "p2"), "p2", name, "v2")
-	}
-	wantMissed(t, restoreOver(t, old, lost), "p2", "restore over HQ", "v2")
-}
-
 func TestALineThatIsRetaggedWhileItWaitsTakesTheVersionForItsProduct(t *testing.T) {
 	both := PublishChecked{Publish: publish("both"), Needs: api.ModelNeeds{Tags: fleet.TagFilter{"product": {"shaft", "knuckle"}}}}
 	s := commit(t, New("test", plan.Digest{1}), publishFor("s1", "shaft"), both, ApplyFleet{File: linesFor(t, "shaft"), Initial: "s1"}, startOn(t, "both", "p1"))
@@ -123,45 +114,6 @@ func TestARetaggedLineDoesNotWaitOnAFormerProductBehindAPassedOverVersion(t *tes
 	s = commit(t, s, last)
 	wantMissed(t, s, "p1", "as a shaft line", "both")
 	wantMissed(t, commit(t, s, ApplyFleet{File: linesFor(t, "knuckle")}), "p1", "as a knuckle line")
-}
-
-func TestARollbackThatHQLearnsAgainEndsNoLaterWait(t *testing.T) {
-	fresh := commit(t, founded(t, grid(2, 1)), publish("v3"), publish("v4"))
-	served := ship(t, fresh, "v2", "'*'")
-	for when, old := range map[string]*State{"no wait": served, "an earlier wait": shipWithoutP2(t, served, "v3")} {
-		lost := shipWithoutP2(t, commit(t, old, Rollback{Version: "v2"}), "v4")
-		for name, goBack := range ways {
-			wantMissed(t, mergeFrom(t, goBack(t, old), lost, "p2", "p1"), "p2", when+", "+name, "v4")
-		}
-		wantMissed(t, restoreOver(t, old, lost), "p2", when+", restore over HQ", "v4")
-	}
-}
-
-func TestARollbackThatHQLearnsAgainEndsTheWaitThatItHadEnded(t *testing.T) {
-	old := shipWithoutP2(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3")), "v2", "'*'"), "v3")
-	lost := commit(t, old, Rollback{Version: "v2"})
-	wantMissed(t, mergeFrom(t, old, lost, "p1"), "p2", "after another plant's merge")
-	wantMissed(t, restoreOver(t, old, lost), "p2", "after a restore over HQ")
-}
-
-func TestAMergeDoesNotSayThatAPlantIsOnTheVersionThatItWaitsFor(t *testing.T) {
-	old := ship(t, commit(t, founded(t, grid(2, 1)), publish("v3"), publish("v4")), "v2", "'*'")
-	lost := shipWithoutP2(t, ship(t, old, "v3", "'*'"), "v4")
-	says(t, old, Merge{Plant: "p2", Plan: lost.Plan("p2")}, nil, "p2 stays on v3, where HQ had v2")
-}
-
-func TestAMergeBringsNoWaitForTheVersionThatARollbackHasNamedSince(t *testing.T) {
-	old := ship(t, ship(t, founded(t, grid(2, 1)), "v2", "'*'"), "v3", "p1")
-	lost := shipWithoutP2(t, old, "v3")
-	back := Rollback{Version: "v2", To: "v3"}
-	wantMissed(t, commit(t, lost, back), "p2", "without a restore")
-	s := commit(t, ways["restore"](t, old), back)
-	wantServes(t, s, "v3", "p2/l1")
-	wantMissed(t, s, "p2", "before the merge")
-	wantMissed(t, mergeFrom(t, s, lost, "p2"), "p2", "after the merge")
-
-	s = commit(t, ways["restore"](t, old), Rollback{Version: "v1", To: "v3"})
-	wantMissed(t, mergeFrom(t, s, lost, "p2"), "p2", "after the rollback of a mere fallback", "v3")
 }
 
 func TestAFreezeThatOvertakesAPlantsCatchUpHoldsIt(t *testing.T) {

@@ -43,10 +43,3 @@ func (s *State) LeftWithPassedOver(line fleet.LineID) bool {
 }
 
 func isPassedOver(r plan.Release) bool { return r.PassedOver }
-
-// equivalent reports whether two releases differ at most in what HQ notes after a promotion, in the allowed loss, which a
-// plan fills in where HQ has no record, and in Before, which release 2 drops.
-func equivalent(a, b plan.Release) bool {
-	a.PassedOver, a.Missed, a.Former, a.AllowedLoss, a.Before = b.PassedOver, b.Missed, b.Former, b.AllowedLoss, b.Before
-	return a == b
-}

@@ -19,23 +19,17 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	p := &plan.Plan{
 		Format: plan.Format, Cluster: s.Cluster, Plant: id, Epoch: s.Epoch,
 		Settings: s.Fleet.Settings, Site: plant.Site,
-		History:  s.planHistory(),
-		Roster:   s.rosterMark(),
-		Latest:   s.latestChange(),
-		Merged:   s.recovery().Merged[id],
-		Repeats:  s.repeats(id),
-		Plants:   len(s.Fleet.Plants) + s.ForgottenPlants(),
 		Lines:    make([]plan.Line, len(plant.Lines)),
 		Models:   map[plan.Version]plan.Model{},
 		Refusals: s.Refusals,
 		Tokens:   s.plantTokens(id),
 		Revoked:  s.revokedIn(id),
 		Barred:   s.barredIn(id),
-		Ended:    s.endedForPlan(id),
+		Ended:    plan.Ended{Tokens: s.endedTokens(id)},
 		Joins:    s.joinTokens(id),
-		Retired:  s.retiredIn(plant),
 		Key:      s.PlanKey,
 	}
+	s.addPlace(p)
 	for i, line := range plant.Lines {
 		p.Lines[i] = plan.Line{Line: line, Good: slices.Clone(s.goodInPlan(line.ID)), Former: s.formerProduct(line)}
 		for k, r := range p.Lines[i].Good {
@@ -53,9 +47,6 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	s.addWithdrawals(p)
 	for _, v := range p.Versions() {
 		p.First = append(p.First, s.First[v])
-		if s.Models[v].Stopgap && !s.IsWithdrawn(v) {
-			p.Stopgaps = append(p.Stopgaps, v)
-		}
 	}
 	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
 		p.FirstGood = append(p.FirstGood, s.firstGood(v))
@@ -101,6 +92,23 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 
 func (s *State) withdrawals() []plan.Version { return slices.Sorted(maps.Keys(s.Withdrawn)) }
 
+// maxEndedInPlan bounds the revoked tokens that a plan names.
+const maxEndedInPlan = 100
+
+func (s *State) endedTokens(id fleet.PlantID) (ended []plan.EndedToken) {
+	var tokens []api.Token
+	for _, t := range s.Tokens {
+		if t.Plant == id && !t.Revoked.IsZero() {
+			tokens = append(tokens, t)
+		}
+	}
+	slices.SortFunc(tokens, func(a, b api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
+	for _, t := range first(tokens, maxEndedInPlan) {
+		ended = append(ended, plan.EndedToken{Hash: t.Hash, Plant: id})
+	}
+	return ended
+}
+
 func (s *State) plantTokens(id fleet.PlantID) []plan.Token {
 	var tokens []plan.Token
 	for _, t := range s.Tokens {
@@ -110,24 +118,4 @@ func (s *State) plantTokens(id fleet.PlantID) []plan.Token {
 	}
 	slices.SortFunc(tokens, func(a, b plan.Token) int { return cmp.Compare(a.Name, b.Name) })
 	return tokens
-}
-
-// OutdatesRelease2 reports whether the plant's plan says something of its lines that one of release 2 lacks at the same epoch.
-func (s *State) OutdatesRelease2(plant fleet.PlantID) bool {
-	p := s.Plan(plant)
-	return p != nil && slices.ContainsFunc(p.Lines, func(line plan.Line) bool {
-		return len(line.Former) > 0 || slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.AllowedLoss > 0 })
-	})
-}
-
-// Renew ends an epoch whose plans an earlier release has made, since a plant takes a plan only if its epoch is higher.
-type Renew struct{ Epoch plan.Epoch }
-
-func (c Renew) decide(d *draft) error { //nolint:unparam // Command needs the result
-	d.say(api.ActionMerge, "", "made new plans in the place of those from before the upgrade")
-	if c.Epoch == d.Epoch {
-		d.raise()
-		d.put(Patch{})
-	}
-	return nil
 }

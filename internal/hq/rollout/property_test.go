@@ -23,7 +23,7 @@ func TestRandomCommands(t *testing.T) {
 		past := []*State{s}
 		for range 40 {
 			c := drawCommand(t, s, past)
-			if _, restore := c.(Restore); restore || rapid.IntRange(0, 19).Draw(t, "snapshots") == 0 {
+			if _, restore := c.(Open); restore || rapid.IntRange(0, 19).Draw(t, "snapshots") == 0 {
 				s = rapid.SampledFrom(past).Draw(t, "backup")
 			}
 			snapshot := marshal(t, s)
@@ -81,14 +81,16 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 		begin, begin, publish(v), ApplyFleet{File: file, Initial: v, Retire: everything}, Pause{v}, Resume{Version: v}, Approve{v}, Cancel{v}, Advance{v},
 		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{Version: v, To: other, WithoutFallback: true}, DeleteModel{v},
 		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest, 0}, RevokeToken{string(v)},
-		Heard{Plant: plant, Local: plan.Local{Kind: kind, Version: v}}, Restore{},
+		Heard{Plant: plant, Local: plan.Local{Kind: kind, Version: v}},
+		Open{Run: plan.RunID(len(past)), Copies: past[len(past)-1:]},
 	}
 	var moves []Command
 	for _, r := range s.Active() {
 		moves = append(moves, judgement(s, r.Version, gate.Advance))
 	}
 	if p := rapid.SampledFrom(past).Draw(t, "shown").Plan(plant); p != nil && !s.Knows(plant, p.Point()) {
-		moves = append(moves, Merge{Plant: plant, Plan: p})
+		d := Divergence{plant, p, []plan.Point{p.Point()}}
+		moves = append(moves, Diverge{d}, Rejoin{d, everything, true})
 	}
 	if len(moves) > 0 && rapid.Bool().Draw(t, "move") {
 		commands = moves
@@ -117,7 +119,7 @@ func checkChange(t *rapid.T, before, after *State) {
 			checkLine(t, after, p, line)
 		}
 		for v := range p.Models {
-			if slices.Contains(p.Withdrawn, v) || after.Models[v].Deleted && after.Recovery == nil {
+			if slices.Contains(p.Withdrawn, v) || after.Models[v].Deleted {
 				t.Fatalf("the plan of %s names %s, which is withdrawn or deleted", plant.ID, v)
 			}
 		}
@@ -142,7 +144,7 @@ func checkLine(t *rapid.T, s *State, p *plan.Plan, line plan.Line) {
 		if p.Models[r.Version].Size == 0 {
 			t.Fatalf("%s may run %s, which its plan does not describe", line.ID, r.Version)
 		}
-		if i > 0 && r.Since > releases[i-1].Since && s.Recovery == nil {
+		if i > 0 && r.Since > releases[i-1].Since {
 			t.Fatalf("the versions of %s are not newest first: %v", line.ID, releases)
 		}
 	}

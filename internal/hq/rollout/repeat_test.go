@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"kestrel/internal/api"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
@@ -52,23 +51,6 @@ func TestTheJobOfACancelledRolloutReplacesNoLaterVersionWithoutAReason(t *testin
 	} {
 		if _, _, err := s.Decide(job); err != nil {
 			t.Errorf("after %s the start gives %v", name, err)
-		}
-	}
-}
-
-func TestAMergeShowsAsDoneAVersionWhoseLaterRolloutPassed(t *testing.T) {
-	running := commit(t, founded(t, grid(2, 1)), startOn(t, "v2", "'*'"))
-	cancelled := commit(t, running, Cancel{Version: "v2"})
-	for _, backup := range []*State{running, cancelled} {
-		for want, lost := range map[api.Phase]*State{
-			api.Done:      ship(t, cancelled, "v2", "'*'"),
-			api.Cancelled: commit(t, cancelled, Rollback{Version: "v1", To: "v2"}),
-		} {
-			for _, s := range []*State{mergeFrom(t, ways["restore"](t, backup), lost, "p1", "p2"), restoreOver(t, backup, lost)} {
-				if r := s.Rollouts["v2"]; r.Phase != want {
-					t.Errorf("from a backup with the rollout %s, it is %s, not %s: %s", backup.Rollouts["v2"].Phase, r.Phase, want, r.Why)
-				}
-			}
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestShorteningRetentionNeedsItsFlag(t *testing.T) {
@@ -18,27 +17,6 @@ func TestShorteningRetentionNeedsItsFlag(t *testing.T) {
 		}
 		apply.ShortenRetention = true
 		commit(t, s, apply)
-	}
-}
-
-func TestAnHQThatIsBehindShortensNoRetention(t *testing.T) {
-	old := founded(t, grid(2, 1))
-	lost := commit(t, old, ApplyFleet{File: fleetFile(t, strings.Replace(grid(2, 1), "id: p1\n", "id: p1\n  retention: 30d\n", 1))})
-	for name, way := range ways {
-		if got := mergeFrom(t, way(t, old), lost, "p1").Plan("p1").Site.Retention; got != 30*24*time.Hour {
-			t.Errorf("%s: the plant is told to keep records for %v", name, got)
-		}
-	}
-}
-
-func TestAPlantThatWasClosedAfterTheBackupKeepsItsRetention(t *testing.T) {
-	closing := ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}
-	longer := ApplyFleet{File: fleetFile(t, strings.Replace(grid(2, 1), "id: p2\n", "id: p2\n  retention: 365d\n", 1))}
-	open := founded(t, grid(2, 1))
-	for name, old := range map[string]*State{"open": open, "closed": commit(t, open, closing)} {
-		if got := mergeFrom(t, old, commit(t, old, longer, closing), "p2").Plan("p2").Site.Retention; got != 365*24*time.Hour {
-			t.Errorf("a plant that the backup has as %s is told to keep records for %v", name, got)
-		}
 	}
 }
 

@@ -50,13 +50,3 @@ func (d *draft) rememberRetired(lines []fleet.LineID) {
 	}
 	d.put(Patch{RetiredGood: had})
 }
-
-// retiredIn returns the plan's Retired.
-func (s *State) retiredIn(plant *fleet.Plant) (retired map[fleet.LineID][]plan.Release) {
-	for id, good := range s.RetiredGood {
-		if id.Plant() == plant.ID && !slices.ContainsFunc(plant.Lines, func(line fleet.Line) bool { return line.ID == id }) {
-			retired = overlay(retired, map[fleet.LineID][]plan.Release{id: good})
-		}
-	}
-	return retired
-}

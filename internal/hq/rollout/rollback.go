@@ -206,10 +206,10 @@ func (s *State) fallsBackTo(r *Rollout, v plan.Version) bool {
 // exposed covers the lines on which the version may be running. Only for a candidate that has had one rollout is that known.
 func (s *State) exposed(v plan.Version) []fleet.Scope {
 	switch r := s.Rollouts[v]; {
-	case s.Models[v].Proven || s.mayHaveForgotten(v) || r != nil && r.Again:
+	case s.Models[v].Proven || r != nil && r.Again:
 		return []fleet.Scope{fleet.Everything}
 	case r != nil:
-		return r.reached()
+		return joinScopes(r.reached(), s.unconfirmedLines())
 	}
-	return nil
+	return joinScopes(s.unconfirmedLines())
 }

@@ -11,9 +11,6 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// sameFleet is the summary of a fleet file that changes nothing. Merges know such an entry by it.
-const sameFleet = "the fleet is already as the file says"
-
 func (c ApplyFleet) decide(d *draft) error {
 	if _, known := d.Models[c.Initial]; c.Initial != "" && !known {
 		return unpublished(c.Initial)
@@ -36,16 +33,8 @@ func (c ApplyFleet) decide(d *draft) error {
 	if err := d.initialise(c.Initial); err != nil {
 		return err
 	}
-	if len(d.patches) > 0 || d.ForgottenPlants() > 0 {
-		d.trustRoster()
-	}
 	if len(d.patches) == 0 {
-		d.say(api.ActionApplyFleet, "", sameFleet)
-		if d.awaitsFleetFile() {
-			d.raise()
-			d.put(Patch{})
-			d.detail("HQ has lost a part of its history, so it records the file: no plant's plan takes its lines or nodes away now")
-		}
+		d.say(api.ActionApplyFleet, "", "the fleet is already as the file says")
 		return nil
 	}
 	if orphans := d.retarget(func(line fleet.LineID) bool { return len(before.Good[line]) == 0 }); len(orphans) > 0 {
@@ -120,7 +109,6 @@ func (d *draft) setFleet(next *fleet.File) {
 			good = d.usable(line.ID.Plant(), own)
 		}
 		unfit := func(r plan.Release) bool {
-			// A merge can bring a name that has since been given to files which have passed no gate.
 			return d.stored(r.Version) != nil || !d.isFor(r.Version, line) || !d.Models[r.Version].Proven
 		}
 		if len(good) == 0 || unfit(good[0]) {
@@ -197,17 +185,15 @@ func (d *draft) initialise(v plan.Version) error {
 	if left := d.Fleet.Cover(func(line fleet.LineID) bool { return bare(line) && others[line] }); len(left) > 0 {
 		d.detail("no good version on %s, since %s: apply the file again with another --initial", prose.Some(left), d.onlyFor(v))
 	}
-	given := map[fleet.LineID]plan.Epoch{}
+	d.raise()
 	for _, scope := range d.Fleet.Cover(chosen) {
 		for line := range d.Fleet.Lines(scope) {
-			given[line.ID] = d.raise()
 			if d.WithdrawnIn(line.ID.Plant(), v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
 			}
 		}
 	}
 	d.makeGood(plan.Release{Version: v, Since: oldest}, chosen, nil)
-	d.put(Patch{Initialised: given})
 	return nil
 }
 

@@ -142,7 +142,7 @@ func (d *draft) checkSendingBack(r *Rollout, t *Targets) error {
 	if len(back) == 0 {
 		return nil
 	}
-	hadRollout := func(name plan.Version) bool { return d.Rollouts[name] != nil || d.mayHaveForgotten(name) }
+	hadRollout := func(name plan.Version) bool { return d.Rollouts[name] != nil }
 	if d.entry.Reason == "" && slices.ContainsFunc(d.names(v), hadRollout) {
 		return refused("a newer version has replaced %s on %s: to send lines back to %[1]s, start it with a --reason, or else list them under except",
 			v, prose.Some(back))

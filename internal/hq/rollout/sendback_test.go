@@ -58,7 +58,6 @@ func TestAnOldJobSendsNoLineBackWithoutAReason(t *testing.T) {
 	}{
 		"the first of two files": {twoFiles, startOn(t, "v2", "p1")},
 		"after a second run":     {pass(t, skippedAndOvertaken(t), "v2"), startOn(t, "v2", "'*'")},
-		"after a restore":        {commit(t, mergeFrom(t, founded(t, grid(2, 1)), twoFiles, "p1"), publish("v2")), startOn(t, "v2", "p1")},
 		"under a new name":       {commit(t, twoFiles, twinOfV2("again")), startOn(t, "again", "p1")},
 	} {
 		if _, _, err := c.s.Decide(Request{By: "job", Command: c.start}); !errors.Is(err, ErrRefused) {
@@ -106,7 +105,7 @@ func TestALineThatWentBackGoesForwardAgain(t *testing.T) {
 
 func TestAGateWithdrawsNoVersionThatALineGoesBackToOrHasAlone(t *testing.T) {
 	standIn := ship(t, commit(t, founded(t, grid(1, 2)), Rollback{Version: "v1", To: "v2"}), "v3", "p1")
-	longAgo := ship(t, commit(t, founded(t, grid(1, 2)), Restore{Forced: true}), "v2", "p1")
+	longAgo := ship(t, founded(t, grid(1, 2)), "v2", "p1")
 	for _, v := range []plan.Version{"v3", "v4", "v5"} {
 		longAgo = commit(t, longAgo, publish(v), startOn(t, v, "p1/l1"))
 		passed := judgement(longAgo, v, gate.Advance)
@@ -117,11 +116,11 @@ func TestAGateWithdrawsNoVersionThatALineGoesBackToOrHasAlone(t *testing.T) {
 	later := ship(t, founded(t, grid(1, 2)), "v2", "p1/l2")
 	later = commit(t, later, publish("v0"), ApplyFleet{File: fleetFile(t, grid(1, 3)), Initial: "v0"}, startOn(t, "v2", "p1/l3"))
 	for name, s := range map[string]*State{
-		"a stand-in":                    commit(t, standIn, startOn(t, "v2", "p1/l1")),
-		"off the list, after a restore": commit(t, longAgo, startOn(t, "v2", "p1/l1")),
-		"another line's only one":       commit(t, alone, startOn(t, "v2", "p1/l1")),
-		"a twin of that":                commit(t, alone, twinOfV2("again"), startOn(t, "again", "p1/l1")),
-		"the only one since the start":  commit(t, later, Rollback{Version: "v1", WithoutFallback: true}),
+		"a stand-in":                   commit(t, standIn, startOn(t, "v2", "p1/l1")),
+		"off the list":                 commit(t, longAgo, startOn(t, "v2", "p1/l1")),
+		"another line's only one":      commit(t, alone, startOn(t, "v2", "p1/l1")),
+		"a twin of that":               commit(t, alone, twinOfV2("again"), startOn(t, "again", "p1/l1")),
+		"the only one since the start": commit(t, later, Rollback{Version: "v1", WithoutFallback: true}),
 	} {
 		r := s.Active()[0]
 		if !s.Plan("p1").Rollouts[0].SentBack {
@@ -160,16 +159,10 @@ func afterCancelledTrial(t *testing.T) *State {
 
 func TestVersionsAreOrderedByWhenTheirFilesFirstBecameGood(t *testing.T) {
 	onV2 := ship(t, founded(t, grid(2, 1)), "v2", "'*'")
-	inP1, inBoth := ship(t, onV2, "v3", "p1"), ship(t, onV2, "v3", "'*'")
-	relearned := func(lost *State) *State {
-		return commit(t, mergeFrom(t, New("test", plan.Digest{1}), lost, "p2", "p1"), publish("v3"), publish("v2"), publish("v1"))
-	}
+	inBoth := ship(t, onV2, "v3", "'*'")
 	for name, s := range map[string]*State{
 		"a cancelled trial":             ship(t, afterCancelledTrial(t), "v3", "p1"),
 		"a way back under a twin":       ship(t, commit(t, inBoth, twinOfV2("again")), "again", "p2"),
-		"an empty HQ":                   relearned(inP1),
-		"a way back, then an empty HQ":  relearned(ship(t, inBoth, "v2", "p2")),
-		"a late comer and an empty HQ":  relearned(ship(t, ship(t, ship(t, founded(t, grid(2, 2)), "v2", "p1/l1"), "v3", "p1/l2"), "v2", "p2")),
 		"a slow rollout and its hotfix": pass(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3"), startOn(t, "v3", "p1")), "v2", "p2"), "v3"),
 	} {
 		if c := candidate(commit(t, s, startOn(t, "v3", "p2")), "p2/l1"); c.Back || c.SentBack {
@@ -186,15 +179,6 @@ func TestAnOldJobNeedsAReasonAfterACancelledTrial(t *testing.T) {
 		if _, _, err := s.Decide(Request{By: "job", Command: startOn(t, "v2", "'*'")}); !errors.Is(err, ErrRefused) {
 			t.Errorf("the start gives %v", err)
 		}
-	}
-}
-
-func TestARestoreKeepsTheOrderOfVersionsThatTheBackupLacks(t *testing.T) {
-	backup := founded(t, grid(1, 1))
-	lost := commit(t, ship(t, backup, "v4", "p1"), publish("v3"), start(t, "version: v3\nwaves: [{on: p1}]\ngate: {max_recall_drop: off, min_recall: 0.5}"))
-	s := restoreOver(t, backup, pass(t, lost, "v3"))
-	if _, _, err := s.Decide(Request{By: "job", Command: startOn(t, "v4", "p1")}); !errors.Is(err, ErrRefused) {
-		t.Errorf("the old job's start gives %v", err)
 	}
 }
 

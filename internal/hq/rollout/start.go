@@ -33,7 +33,7 @@ func (c Start) decide(d *draft) error {
 		return err
 	}
 	d.noteFirst(v)
-	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil || c.Reached < d.recovery().Epoch
+	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
 	d.save(r)
 	d.saveTargets(v, t)
 	if note := d.leftOutNote(c.Spec); note != "" {

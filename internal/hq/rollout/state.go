@@ -46,8 +46,6 @@ type State struct {
 	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
 	// FirstGood has the epoch at which each version first became good on some line. It tells which of two is the newer.
 	FirstGood map[plan.Version]plan.Epoch `json:"first_good,omitempty"`
-	// Initialised has the epoch at which --initial last gave each line a version.
-	Initialised map[fleet.LineID]plan.Epoch `json:"initialised,omitempty"`
 	// Retooling is true for the lines that have a version for their new tags, and keep those of their former product until they serve it.
 	Retooling map[fleet.LineID]bool `json:"retooling,omitempty"`
 	// Tokens has every token by name, revoked ones too.
@@ -78,7 +76,15 @@ type State struct {
 	Consent *Consent `json:"consent,omitempty"`
 	// Freeze is the latest freeze, and is empty once that has ended.
 	Freeze *api.Freeze `json:"freeze,omitempty"`
-	// Recovery is set once HQ has been restored, or has found itself behind a plant.
+	Runs   Runs        `json:"runs,omitzero"`
+	// BuriedHeads names the entries of other histories, which this one has taken all that it will from.
+	BuriedHeads []plan.Head `json:"buried_heads,omitempty"`
+	// Rejoined has the plans of other histories that a person has let HQ replace.
+	Rejoined map[fleet.PlantID]plan.Runs `json:"rejoined,omitempty"`
+	// Unconfirmed has the plants that have yet to show, since HQ opened, that all their plans are from this history.
+	Unconfirmed map[fleet.PlantID]*Unconfirmed `json:"unconfirmed,omitempty"`
+	// Rescue is set from a restore or a forced start until HQ opens.
+	Rescue   *Rescue   `json:"rescue,omitempty"`
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// History is the audit trail, oldest first.
 	History []*api.Entry `json:"history"`
@@ -108,7 +114,7 @@ type Rollout struct {
 	Phase api.Phase   `json:"phase"`
 	// DefaultWaves says that the file named no waves.
 	DefaultWaves bool `json:"default_waves,omitempty"`
-	// Again says that the version had a rollout before this one, or may have had one that HQ has forgotten.
+	// Again says that the version had a rollout before this one.
 	Again bool `json:"again,omitempty"`
 	// Why says why it is paused or has ended.
 	Why string `json:"why,omitempty"`

@@ -127,9 +127,8 @@ func TestItTakesTwoToTurnTwoPeopleOff(t *testing.T) {
 	o.does("bob", ApproveFleet{fleetFile(t, grid(2, 3))})
 	o.mayNot("ann", off)
 
-	restored, _, err := founded(t, grid(2, 2)).RestoreOver(o.State, Restore{}, request(nil))
-	if err != nil || !restored.Fleet.Settings.TwoPeople {
-		t.Errorf("a restore has turned it off: %v", err)
+	if !restoreOver(t, founded(t, grid(2, 2)), o.State).Fleet.Settings.TwoPeople {
+		t.Error("a restore has turned it off")
 	}
 
 	alone := new(*o)
@@ -170,7 +169,7 @@ func TestTheStarterResumesOnlyFromHerOwnPause(t *testing.T) {
 	o.does("ann", start(t, "version: v2"))
 	o.does("ann", Pause{"v2"})
 	for by, objection := range map[string]Command{
-		"bob": Pause{"v2"}, "p1": Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}, "ann": Restore{},
+		"bob": Pause{"v2"}, "p1": Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}, "ann": Open{Run: 1, Foreign: 1},
 	} {
 		second := new(*o)
 		if second.does(by, objection); second.History[len(second.History)-1].By != by || second.Seq == o.Seq {
@@ -191,15 +190,6 @@ func TestANewcomersSecondTokenCountsAsHerOnceSheIsVouchedFor(t *testing.T) {
 	o.mayNot("laptop", Approve{"v2"})
 	o.mayNot("carol", Vouch{"laptop"})
 	o.does("ann", Approve{"v2"})
-}
-
-func TestAMergeDoesNotTurnTwoPeopleOff(t *testing.T) {
-	backup := commit(t, founded(t, grid(2, 1)), token("bob", plan.Admin))
-	cutOff := busy(t, backup, 1)
-	s := restoreOver(t, backup, commit(t, cutOff, ApplyFleet{File: fleetFile(t, twoPeople+grid(2, 1))}))
-	if !mergeFrom(t, s, cutOff, "p1").Fleet.Settings.TwoPeople {
-		t.Error("it is off")
-	}
 }
 
 func TestAnApprovalOfAFleetFileEndsWithItsToken(t *testing.T) {

@@ -70,7 +70,7 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 		if silence := r.silenceInPlant(id); !row.Heard && silence >= row.Limit {
 			row.Age, row.Down = max(row.Age, silence), true
 		}
-		row.NotBuilt = !n.enrolled && n.ID == "" && !mayHaveForgotten(s)
+		row.NotBuilt = !n.enrolled && n.ID == "" && !mayHaveForgotten(s, id.Plant())
 	}
 	if about := row.Report.About; about != "" && s.Models[about].Version == "" {
 		row.Report.About = ""
@@ -97,13 +97,13 @@ func (r rows) silenceInPlant(id fleet.NodeID) (silence time.Duration) {
 // record returns what the state has on the nodes of a plant that has just reported.
 func (t *Tracker) record(s *rollout.State, roster *fleet.Plant) *health.Record {
 	p := t.plant(roster.ID)
-	if p.record != nil && p.recordAt == s.Seq {
+	if p.record != nil && p.recordAt == s.Seq && p.record.Unsure == mayHaveForgotten(s, roster.ID) {
 		return p.record
 	}
-	p.record, p.recordAt = &health.Record{Unsure: mayHaveForgotten(s)}, s.Seq
+	p.record, p.recordAt = &health.Record{Unsure: mayHaveForgotten(s, roster.ID)}, s.Seq
 	for _, line := range roster.Lines {
 		for _, n := range line.Nodes {
-			if _, enrolled := s.Machines[string(n.ID)]; !enrolled && !mayHaveForgotten(s) {
+			if _, enrolled := s.Machines[string(n.ID)]; !enrolled && !p.record.Unsure {
 				p.record.NotBuilt = append(p.record.NotBuilt, n.ID)
 			}
 		}
@@ -143,12 +143,14 @@ func (t *Tracker) plantContact(s *rollout.State, id fleet.PlantID, now time.Dura
 
 // notBuilt reports whether no machine of the plant has ever been seen.
 func (t *Tracker) notBuilt(s *rollout.State, id fleet.PlantID) bool {
-	return len(t.plant(id).agents) == 0 && !t.enrolment(s).built[id] && !mayHaveForgotten(s)
+	return len(t.plant(id).agents) == 0 && !t.enrolment(s).built[id] && !mayHaveForgotten(s, id)
 }
 
 // mayHaveForgotten reports whether machines may have enrolled that the state does not list. An HQ that lists none at all
 // may have been founded again, under a fleet that is running.
-func mayHaveForgotten(s *rollout.State) bool { return s.Recovery != nil || len(s.Machines) == 0 }
+func mayHaveForgotten(s *rollout.State, plant fleet.PlantID) bool {
+	return s.Unreached(plant) || len(s.Machines) == 0
+}
 
 // enrolment is an index of the state's machines.
 type enrolment struct {
@@ -168,7 +170,7 @@ func sameMap[K comparable, V any](a, b map[K]V) bool {
 }
 
 func (t *Tracker) enrolment(s *rollout.State) *enrolment {
-	if e := t.enrolled; e != nil && e.of.Fleet == s.Fleet && e.of.Recovery == s.Recovery &&
+	if e := t.enrolled; e != nil && e.of.Fleet == s.Fleet &&
 		sameMap(e.of.Machines, s.Machines) && sameMap(e.of.Revoked, s.Revoked) && sameMap(e.of.Barred, s.Barred) {
 		return e
 	}
@@ -184,11 +186,6 @@ func (t *Tracker) enrolment(s *rollout.State) *enrolment {
 			e.agents[plant] = append(e.agents[plant], number)
 		} else {
 			e.unlisted[plant] = append(e.unlisted[plant], id)
-		}
-	}
-	for id := range s.Left {
-		if t.nodes[id] == nil && s.MayHaveForgottenRetired(id) {
-			e.unlisted[id.Plant()] = append(e.unlisted[id.Plant()], id)
 		}
 	}
 	for _, numbers := range e.agents {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/knownissue"
 )
@@ -84,24 +83,6 @@ func TestANewLineDoesNotEndItsPlantsWait(t *testing.T) {
 	play, serving := missedPromotion(t, "", excused...)
 	play("hq freeze", "sim heal cut", "sim run 10s", "hq apply grown.yaml", "sim enrol p02/l09", "sim run 30s")
 	wantServing(t, serving, "v1", "in the freeze")
-}
-
-func TestAnEmptyHQEndsNoWaitBeforeAPersonHasActed(t *testing.T) {
-	s := waitingPlant(t, "", excused...)
-	s.play(t, "hq freeze", "sim heal cut", "sim run 10s")
-	serving := func() plan.Version { return s.plants["p02"].nodes["p02/l01/n1"].Serving }
-	s.state = rollout.New("test", plan.Digest{1})
-	s.failOver()
-	s.play(t, "sim run 1m")
-	if s.plants["p02"].plan.Epoch != s.state.Epoch {
-		t.Fatal("the plant lacks the empty HQ's plan")
-	}
-	wantServing(t, serving, "v1", "with an empty HQ")
-	if _, err := s.commit(rollout.Request{By: rollout.FirstAdmin, Command: rollout.Publish{Version: "v9", Model: plan.Model{Digest: plan.Digest{9}}}}); err != nil {
-		t.Fatal(err)
-	}
-	s.play(t, "sim run 10s")
-	wantServing(t, serving, "v2", "after a person's change")
 }
 
 func TestAPlantThatIsCutOffJustBeforeAPromotionWaitsToo(t *testing.T) {

@@ -185,15 +185,9 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 		view.State, view.Reason = health.Unknown, silence(string(roster.ID), contact.Age)
 	case !contact.Fresh():
 		view.State, view.Awaited, view.Reason = health.Unknown, true, "it has yet to report to HQ's new leader"
-	case t.unmerged(s, roster.ID):
-		view.State, view.Reason = health.Pending, s.WhyNoPlan(roster.ID)
-	case s.AwaitsRestore(roster.ID):
-		view.State = health.Pending
-		view.Reason = "it keeps its plan, which has a rollout, while HQ is empty: restore a backup, or make any change to go on without one"
-	case s.NodesToHear(roster.ID, epoch) > 0:
-		view.State = health.Pending
-		view.Reason = fmt.Sprintf("it gets the plan of epoch %d once an agent has heard half of its nodes, which may hold changes that HQ has lost: "+
-			"start them, or put those that stay off in maintenance", s.Epoch)
+	case t.diverged(s, roster.ID):
+		view.State, view.Diverged = health.Pending, true
+		view.Reason = "it has diverged from HQ's history, and keeps its plan: " + rollout.WhyDiverged(roster.ID)
 	case epoch < s.Epoch:
 		view.State, view.Reason = health.Pending, fmt.Sprintf("it does not have the plan of epoch %d yet", s.Epoch)
 	}

@@ -73,21 +73,6 @@ func TestNoRolloutStartsThatAnAgentOfRelease2WouldTakeForAWayBack(t *testing.T) 
 	}
 }
 
-func TestTheLeaderKnowsNoEpochThatAnUnheardPlantHas(t *testing.T) {
-	h := newShop(t)
-	h.publish("v1", "shaft")
-	h.makes("shaft", "v1")
-	if got := h.tracker.Reached(h.s); got != 0 {
-		t.Errorf("before any report it is %d", got)
-	}
-	arrival := Arrival{Plant: "p01", Agent: 1}
-	arrival.Report.Agent.Epoch = h.s.Epoch
-	h.tracker.Exchange(h.s, arrival, h.now)
-	if got := h.tracker.Reached(h.s); got != h.s.Epoch {
-		t.Errorf("after a report at epoch %d it is %d", h.s.Epoch, got)
-	}
-}
-
 func TestAVersionThatComesWithoutARolloutNamesTheNodesThatCannotRunIt(t *testing.T) {
 	h := newShop(t)
 	h.publish("v1", "shaft")

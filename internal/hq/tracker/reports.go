@@ -45,12 +45,11 @@ func (n *node) take(report *health.Node, taken, counted, now time.Duration) {
 type plant struct {
 	// agents is in order of number.
 	agents []*agent
-	// unheard and merge are what the plant has brought that is not yet committed.
+	// unheard is what the plant has brought that is not yet committed.
 	unheard plan.Locals
-	merge   *rollout.Merge
-	// earlier is the epoch at which it was first heard with an earlier release's plan, and outdated says that this lacked something.
-	earlier  plan.Epoch
-	outdated bool
+	// shown is the newest plan that it has shown while it had diverged, and showsNews says that HQ has yet to weigh it.
+	shown     *plan.Plan
+	showsNews bool
 	// rate is the speed of the latest download.
 	rate fleet.BitRate
 	// clones has the names under which two machines have been heard at once, with the key that held each.
@@ -99,15 +98,6 @@ func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
 	}
 	g.Agent, g.taken = a.Report.Agent, taken
 	p.measure(g, now)
-}
-
-// renewalDue reports whether the plant needs a new epoch to get what its plan from before the upgrade lacks. It gets one
-// from each leader: a replica that has yet to be upgraded could go on making such plans.
-func (p *plant) renewalDue(s *rollout.State, id fleet.PlantID) bool {
-	if p.earlier == 0 && slices.ContainsFunc(p.agents, func(g *agent) bool { return g.EarlierPlan && g.Epoch == s.Epoch }) {
-		p.earlier, p.outdated = s.Epoch, s.OutdatesRelease2(id)
-	}
-	return p.outdated && p.earlier == s.Epoch
 }
 
 // skew returns the least by which a clock must be off, given that it was read within the last age.

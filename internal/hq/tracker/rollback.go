@@ -12,7 +12,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/prose"
 )
 
 // Rollback returns the progress of a version's withdrawal.
@@ -114,9 +113,11 @@ func (u *survey) countPlant(p fleet.Plant) {
 	for _, line := range p.Lines {
 		u.countLine(line)
 	}
-	if _, epoch := u.plant(p.ID).newest(); epoch < u.Epoch && u.Confirmed == before.Confirmed && len(u.Waiting) > len(before.Waiting) {
+	if _, epoch := u.plant(p.ID).newest(); (epoch < u.Epoch || u.diverged(u.s, p.ID)) && u.Confirmed == before.Confirmed && len(u.Waiting) > len(before.Waiting) {
 		whole := api.Obstacle{Scope: fleet.Scope(p.ID), Reason: unconfirmed(u.plantContact(u.s, p.ID, u.now).Age)}
-		if u.notBuilt(u.s, p.ID) {
+		if u.diverged(u.s, p.ID) {
+			whole.Reason = "has diverged, so its nodes' word does not count: " + rollout.WhyDiverged(p.ID)
+		} else if u.notBuilt(u.s, p.ID) {
 			whole.Reason = "has a join token, so it may have been built: if it has not, put its nodes in maintenance"
 		}
 		u.Waiting = append(u.Waiting[:len(before.Waiting)], whole)
@@ -197,14 +198,15 @@ func invited(s *rollout.State) map[fleet.PlantID]bool {
 	return plants
 }
 
-// countForgotten counts one node for each plant that HQ has lost with its history, since it cannot know how many they have.
+// countForgotten counts one node for each plant that has diverged and that the fleet lacks, since HQ cannot know how many it has.
 func (u *survey) countForgotten() {
-	if n := u.s.ForgottenPlants(); n > 0 {
-		u.Nodes += n
-		u.Serving += n
-		u.Unheard += n
-		reason := "HQ has forgotten " + prose.Count(n, "plant") + " that it has not heard since: apply the fleet file"
-		u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Everything, Reason: reason})
+	for _, id := range slices.Sorted(maps.Keys(u.s.Unconfirmed)) {
+		if u.s.Unconfirmed[id].Diverged && u.s.Fleet.Plant(id) == nil && len(u.enrolment(u.s).unlisted[id]) == 0 {
+			u.Nodes++
+			u.Serving++
+			u.Unheard++
+			u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(id), Reason: "has a plan from another history, and the fleet lacks it: apply the fleet file"})
+		}
 	}
 }
 

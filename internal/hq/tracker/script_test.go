@@ -158,6 +158,8 @@ func (s *script) hq(args words) (err error) {
 		c = apply
 	case "rollback":
 		c = rollout.Rollback{Version: v, To: second, Stuck: s.tracker.Stuck(s.state, v, s.now)}
+	case "rejoin":
+		c = rollout.Rejoin{Divergence: s.tracker.Divergence(s.state, fleet.PlantID(v))}
 	case "join-token":
 		c = rollout.CreateToken{Name: "join-" + args[1], Role: plan.JoinNode, Plant: fleet.PlantID(v), Hash: sha256.Sum256([]byte(v)), Life: time.Hour}
 	}
@@ -219,7 +221,8 @@ func (s *script) sim(args words) (err error) {
 	case "restore":
 		s.state = s.backup
 		s.failOver()
-		_, err = s.commit(rollout.Request{By: "ann", Command: rollout.Restore{}})
+		s.state = s.state.Rescued(rollout.RescueStep{What: "opened by force", Opens: true})
+		_, err = s.commit(rollout.Request{By: "ann", Command: rollout.Open{Run: plan.RunID(s.now / time.Second)}})
 	default:
 		return fmt.Errorf("unknown command %q", args[0])
 	}

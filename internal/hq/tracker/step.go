@@ -101,13 +101,7 @@ func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores [
 				chores = append(chores, request)
 			}
 		}
-		if p.renewalDue(s, id) {
-			chores = append(chores, rollout.Request{By: string(id), Command: rollout.Renew{Epoch: s.Epoch}})
-		}
-		if p.merge != nil {
-			chores = append(chores, rollout.Request{By: string(id), Command: *p.merge})
-			p.merge = nil // the next exchange brings it again, if this one fails
-		}
+		chores = append(chores, t.standingDue(s, id)...)
 	}
 	return rollbacks, chores
 }

@@ -71,8 +71,8 @@ type Arrival struct {
 // Exchange takes in a report and answers it. The state must come from a linearizable read begun after it arrived.
 func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) health.Confirmation {
 	t.follow(s)
-	if !s.Knows(a.Plant, plan.Point{Epoch: a.Report.Agent.Epoch, Mark: a.Report.Agent.Mark}) {
-		return t.askForPlan(s, a, now)
+	if !s.Knows(a.Plant, a.Report.Agent.Plans()...) {
+		return t.answerDiverged(s, a, now)
 	}
 	c := health.Confirmation{Tenure: t.tenure, ClockUnix: max(0, a.Wall.Unix())}
 	if roster := s.Planned(a.Plant); roster != nil {

@@ -81,7 +81,7 @@ func (t *Tracker) catchUpsDue(s *rollout.State, now time.Duration) (due []rollou
 // readyFor reports whether the plant takes changes, and a node of the line has the current plan and the version's files.
 // One that the version has failed on may have deleted those, and tries again only once the wait is over.
 func (t *Tracker) readyFor(s *rollout.State, p *fleet.Plant, line fleet.Line, v plan.Version, now time.Duration) bool {
-	if wall := t.wall(now); s.Frozen() != nil || !p.Calendar.Opens(wall).Equal(wall) || s.IsWithdrawn(v) || s.MayHaveForgottenFreeze() {
+	if wall := t.wall(now); s.Frozen() != nil || !p.Calendar.Opens(wall).Equal(wall) || s.IsWithdrawn(v) {
 		return false
 	}
 	return slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {

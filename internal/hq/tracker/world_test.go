@@ -113,7 +113,7 @@ func (w *world) live(id fleet.PlantID) {
 	a.Report.Locals = slices.Clone(p.locals)
 	if p.plan != nil {
 		a.Report.Agent.Epoch, a.Report.Agent.Mark = p.plan.Epoch, p.plan.Point().Mark
-		a.Report.Agent.EarlierPlan = w.faults["earlier-plan"][fleet.Scope(id)]
+		a.Report.Agent.Run = p.plan.Run
 		for _, line := range p.plan.Lines {
 			a.Report.Nodes = append(a.Report.Nodes, w.liveLine(p, line)...)
 			a.Report.References = append(a.Report.References, w.references(line))

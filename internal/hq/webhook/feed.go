@@ -193,7 +193,7 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 		events = append(events, Event{Type: Advanced, Time: e.Time, Data: data})
 	case api.ActionLift:
 		events = append(events, Event{Type: Lifted, Time: e.Time, Data: data})
-	case api.ActionRollback, api.ActionMerge:
+	case api.ActionRollback, api.ActionStartHQ, api.ActionRestore, api.ActionBury, api.ActionDiverge, api.ActionRejoin, api.ActionMerge:
 		// A rollback takes the version's twins with it. One that only names a version to fall back to withdraws nothing.
 		// Each withdrawal begins an epoch, also one that a restore has kept, with its first time.
 		if !s.BeganEpoch(e) {

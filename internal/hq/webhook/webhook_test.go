@@ -23,7 +23,6 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 var testKey = []byte("twenty-four bytes of key")
@@ -195,8 +194,11 @@ func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {
 func (a *audience) restores(backup *rollout.State) {
 	a.t.Helper()
 	replaced := Feeds{"chat": a.feed}.Mark(a.state)
-	var err error
-	if a.state, _, err = backup.RestoreOver(replaced, rollout.Restore{}, rollout.Request{}); err != nil {
+	restored, err := replaced.Restore(backup, rollout.RescueStep{What: "restored"}, true)
+	if err == nil {
+		a.state, _, err = restored.Enact(rollout.Request{Command: rollout.Open{Run: 1}})
+	}
+	if err != nil {
 		a.t.Fatal(err)
 	}
 	a.feed, a.watch = begin(a.state, a.state.Webhooks["chat"]), watch{}
@@ -221,16 +223,6 @@ func TestAfterARestoreEachEarlierAlarmEndsOrIsToldAgain(t *testing.T) {
 	a.sees(plants(24, tracker.Undecided), time.Minute)
 	a.sees(plants(1, tracker.Silent), time.Hour, "plant.silent 1", "plant.silence_ended 2")
 	a.sees(plants(0, tracker.Silent), time.Hour, "plant.silence_ended 1")
-}
-
-func TestAnAlarmThatCameAfterTheBackupEndsAlthoughHQHasLostItsDisks(t *testing.T) {
-	a := newChat(t)
-	backup := Feeds{"chat": a.feed}.Mark(a.state)
-	a.sees(plants(1, tracker.Silent), time.Minute, "plant.silent 1")
-	a.feed = Feed{}
-	a.restores(backup)
-	_, e := a.feed.next(a.state, conditions{contacts: plants(0, tracker.Silent).Contacts}, time.Time{})
-	knownissue.Expect(t, e != nil && e.Type == SilenceEnded, "the receiver is told %v", e)
 }
 
 func TestAnUpdateFromAnOldLeaderIsRefused(t *testing.T) {

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
@@ -24,6 +26,9 @@ type hq struct {
 	tracker *tracker.Tracker
 	signed  map[planKey]*plan.Signed
 	opened  map[*plan.Signed]*plan.Plan
+	// roll is set while HQ is closed. copies has each plant's copy of the log.
+	roll   *catchup.Roll
+	copies map[fleet.PlantID]*rollout.State
 	// versions counts the models published.
 	versions int
 }
@@ -50,16 +55,20 @@ func (h *hq) start() {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], h.w.Uint64())
 	h.tracker = tracker.New(seed, h.clock())
+	if h.roll != nil {
+		h.roll = catchup.NewRoll()
+	}
 	h.decide()
 }
 
 func (h *hq) decide() {
-	for _, request := range h.tracker.Step(h.state(), h.clock()) {
+	h.openIfDue()
+	for _, request := range h.due() {
 		change := h.propose(request)
 		if change == nil {
 			continue
 		}
-		if change.Entry.Action == api.ActionPass {
+		if change.Entry != nil && change.Entry.Action == api.ActionPass {
 			h.w.checkPass(h.state(), change.Entry.Version)
 		}
 		// A change can commit long after it was proposed, and under another leader.
@@ -73,7 +82,17 @@ func (h *hq) decide() {
 	h.after(time.Second, h.decide)
 }
 
+func (h *hq) due() []rollout.Request {
+	if h.roll != nil {
+		return nil
+	}
+	return h.tracker.Step(h.state(), h.clock())
+}
+
 func (h *hq) propose(request rollout.Request) *rollout.Change {
+	if h.state().Blank() {
+		request.Founds = h.newRun()
+	}
 	request.Time = time.Unix(1_800_000_000, 0).Add(h.w.now)
 	change, _, err := h.state().Decide(request)
 	if err != nil && !errors.Is(err, rollout.ErrRefused) && !errors.Is(err, rollout.ErrBadInput) {
@@ -91,8 +110,10 @@ func (h *hq) commit(change *rollout.Change) {
 		h.w.fail("HQ's epoch fell from %d to %d", h.state().Epoch, next.Epoch)
 	}
 	h.states, h.since = append(h.states, next), append(h.since, h.w.now)
-	h.w.seen[string(change.Entry.Action)]++
-	h.w.trace("epoch %d: %s", next.Epoch, change.Entry.Summary)
+	if change.Entry != nil {
+		h.w.seen[string(change.Entry.Action)]++
+		h.w.trace("epoch %d: %s", next.Epoch, change.Entry.Summary)
+	}
 	for _, p := range h.w.plants {
 		for _, a := range p.agents {
 			h.offerPlan(a)
@@ -122,11 +143,13 @@ func (h *hq) offerPlan(a *agent) {
 	if h.w.stormy && h.w.chance(0.3) {
 		s = h.stateAt(h.w.now - h.w.between(0, 30*time.Second))
 	}
-	if !h.up || !a.up {
+	if !h.up || !a.up || h.roll != nil {
 		return
 	}
 	asking, ready := a.rules.Ask(a.clock())
-	if !ready || !s.Knows(a.plant.id, asking.Holds) || asking.Abreast < s.NodesToHear(a.plant.id, asking.Holds.Epoch) {
+	plans := append(slices.Clip(asking.Strays), asking.Holds)
+	h.offerCopy(a, plans)
+	if !ready || !s.Knows(a.plant.id, plans...) {
 		return
 	}
 	// A poll that was made before the agent got its plan elsewhere can still be answered.
@@ -134,7 +157,7 @@ func (h *hq) offerPlan(a *agent) {
 		return
 	}
 	key := planKey{a.plant.id, s.Epoch}
-	if h.signed[key] == nil || !s.Knows(key.plant, h.opened[h.signed[key]].Point()) { // a lost history may have had the epoch
+	if h.signed[key] == nil || h.opened[h.signed[key]].Point() != s.Point() { // a lost history may have had the epoch
 		p := s.Plan(a.plant.id)
 		if p == nil {
 			return
@@ -155,6 +178,9 @@ func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
 	for r := range e.Report.AllNodes() {
 		a.plant.node(string(r.ID)).witness.reachedHQ(r)
 		h.w.checkClone(r)
+	}
+	if h.roll != nil {
+		return h.answerClosed(a, e.Report.Agent)
 	}
 	arrival := tracker.Arrival{Plant: a.plant.id, Agent: a.number, Report: e.Report, Plan: h.open(e.Plan)}
 	return h.tracker.Exchange(h.state(), arrival, h.clock())

@@ -1,17 +1,21 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/site/relay"
 )
 
-// putHQBack gives all of HQ an earlier state, or none, while the links are cut. It then does everyday work, which may
-// take its epoch past its plants'. When the links heal, no line may change its version and no rollback may be undone.
+// putHQBack gives all of HQ an earlier state, or none, while the links are cut. An admin may open it by force, and do
+// everyday work. When the links heal, no line may change its version and no rollback may be undone.
 func (w *world) putHQBack() {
 	w.runFor(3*w.settings.HealthMaxAge + time.Minute) // nothing that the storm delayed is on its way any more
 	h, lost, served := w.hq, w.hq.state(), map[*node]plan.Version{}
@@ -29,13 +33,19 @@ func (w *world) putHQBack() {
 	w.runFor(time.Second)
 	w.requests = nil // each has had its decision, of which HQ is about to lose the record
 	h.goBackTo(pick(w, h.states))
-	w.workAfterRewind(lost)
+	forced := w.chance(0.5)
+	if forced {
+		w.workAfterRewind(lost)
+	}
 	w.held = nil
 
 	for _, p := range w.plants {
 		w.after(w.between(0, 20*time.Second), func() { w.reconnect(p) })
 	}
-	for range 600 {
+	for i := range 1200 {
+		if i == 600 && forced {
+			h.restore(lost)
+		}
 		w.runFor(100 * time.Millisecond)
 		for _, n := range w.nodes() {
 			if v := served[n]; v != "" && n.serving() != v {
@@ -58,19 +68,70 @@ func (w *world) putHQBack() {
 func (h *hq) goBackTo(old *rollout.State) {
 	h.w.seen["HQ put back"]++
 	h.w.trace("HQ goes back from epoch %d to %d", h.state().Epoch, old.Epoch)
-	h.states, h.since = append(h.states, old), append(h.since, h.w.now)
+	h.replace(old)
+	h.roll = catchup.NewRoll()
 	h.start()
 }
 
-// workAfterRewind does what an administrator might, who may or may not know that HQ is behind.
+func (h *hq) replace(s *rollout.State) {
+	h.states, h.since = append(h.states, s), append(h.since, h.w.now)
+}
+
+func (h *hq) newRun() plan.RunID { return plan.RunID(len(h.states)) }
+
+func (h *hq) offerCopy(a *agent, plans []plan.Point) {
+	if h.copies == nil {
+		h.copies = map[fleet.PlantID]*rollout.State{}
+	}
+	held := cmp.Or(h.copies[a.plant.id], &rollout.State{})
+	if s := h.state(); !a.plant.cutDown && s.GivesCopy(a.plant.id, held.Head(), plans) {
+		h.copies[a.plant.id] = s
+	}
+}
+
+func (h *hq) answerClosed(a *agent, report health.Agent) health.Confirmation {
+	from, held := catchup.Agent{Plant: a.plant.id, Number: a.number}, cmp.Or(h.copies[a.plant.id], &rollout.State{})
+	report.Copy = &plan.LogPosition{Head: held.Head()}
+	if h.roll.Hear(from, report); h.roll.Wants(h.state(), 0, true, from) && h.roll.Show(h.state(), held) {
+		h.replace(h.state().CatchUp(held))
+	}
+	return h.roll.Answer(h.state(), a.plant.id)
+}
+
+func (h *hq) openIfDue() {
+	if h.roll == nil {
+		return
+	}
+	var plants []fleet.PlantID
+	for _, p := range h.w.plants {
+		plants = append(plants, p.id)
+	}
+	if open, waiting := h.roll.Decide(h.state(), 0, plants, h.clock()); waiting == "" {
+		h.roll, open.Run = nil, h.newRun()
+		h.commit(h.propose(open.Request(h.state())))
+	}
+}
+
+func (h *hq) forceOpen() {
+	h.w.seen["HQ opened by force"]++
+	h.replace(h.state().Rescued(rollout.RescueStep{What: "opened by force", Opens: true}))
+	h.openIfDue()
+}
+
+// restore has an admin choose the history that the plants have, if they have diverged.
+func (h *hq) restore(lost *rollout.State) {
+	if !h.state().Knows(h.w.plants[0].id, lost.Point()) {
+		h.goBackTo(must(h.state().Restore(lost, rollout.RescueStep{What: "restored"}, true)))
+	}
+}
+
+// workAfterRewind does what an administrator might, who will not wait for the plants.
 func (w *world) workAfterRewind(lost *rollout.State) {
 	h := w.hq
+	h.forceOpen()
 	if len(h.state().Fleet.Plants) == 0 && w.chance(0.5) {
 		h.command(rollout.Publish{Version: "v1", Model: lost.Models["v1"].Model})
 		h.command(rollout.ApplyFleet{File: lost.Fleet, Initial: "v1"})
-	}
-	if w.chance(0.3) {
-		h.command(rollout.Restore{})
 	}
 	for i := range pick(w, []plan.Epoch{0, lost.Epoch - min(lost.Epoch, h.state().Epoch), lost.Epoch + 1}) {
 		h.command(rollout.CreateToken{Name: fmt.Sprint("shift", i), Role: plan.Labels, Plant: w.plants[0].id, Hash: plan.Digest{byte(i), byte(i >> 8), 1}})
@@ -110,6 +171,7 @@ func (w *world) reviveAtHQ() {
 	w.runFor(time.Second)
 	w.requests, w.held = nil, nil
 	h.goBackTo(old)
+	h.forceOpen()
 	for i := range 3 {
 		h.command(rollout.CreateToken{Name: fmt.Sprint("shift", i), Role: plan.Labels, Plant: p.id, Hash: plan.Digest{byte(i), 0, 1}})
 	}
@@ -126,6 +188,13 @@ func (w *world) reviveAtHQ() {
 	w.runFor(time.Minute)
 	if !h.state().IsWithdrawn(v) {
 		w.fail("HQ has not learned again from the nodes that %s is withdrawn", v)
+	}
+	for _, p := range w.plants {
+		p.cutUp, p.cutDown = false, false
+	}
+	w.runFor(time.Minute)
+	for _, p := range w.plants {
+		h.command(rollout.Rejoin{Divergence: h.tracker.Divergence(h.state(), p.id)})
 	}
 }
 

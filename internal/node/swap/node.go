@@ -240,7 +240,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	}
 	report.State, report.Cause, report.About = n.standing(g, cause, report.Fetch)
 	n.statement = poll.Statement{
-		Format: poll.Format, Report: report, Epoch: n.highest(), Stamped: n.epoch(), Uncopied: n.copied < report.Epoch,
+		Format: poll.Format, Report: report, Epoch: n.highest(), Place: n.toSave().Plan.Point(), Stamped: n.epoch(), Uncopied: n.copied < report.Epoch,
 		Served: n.memory.Served, Loaded: orders.Loaded,
 		Works: n.memory.Works, Failed: n.failures(), PassedOver: n.memory.PassedOver,
 		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.saved.Memory.Orders.IDs(),

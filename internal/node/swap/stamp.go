@@ -29,7 +29,7 @@ type notice struct {
 
 // receive takes verified orders, and a verified plan or nil.
 func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
-	newPlan := p != nil && p.Epoch > n.highest()
+	newPlan := p != nil && p.Follows(n.toSave().Plan.Point())
 	if newPlan {
 		n.waiting = n.toSave().Memory
 		if n.waiting.Plan != nil && !n.waiting.Plan.SameRoster(p) {

@@ -32,9 +32,9 @@ func (m *Memory) Epoch() plan.Epoch {
 	return m.Plan.Epoch
 }
 
-// Take accepts a verified plan if its epoch is higher, and reports whether it did.
+// Take accepts a verified plan if it follows the one that the machine has, and reports whether it did.
 func (m *Memory) Take(p *plan.Plan, signed *plan.Signed) bool {
-	if p.Epoch <= m.Epoch() {
+	if !p.Follows(m.Plan.Point()) {
 		return false
 	}
 	omitted := func(v plan.Version) bool { return !slices.Contains(p.Withdrawn, v) }

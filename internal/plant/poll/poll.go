@@ -33,6 +33,8 @@ type Statement struct {
 	// Epoch is that of the newest plan received, which may not be on disk yet. Stamped is the one on the node's verdicts.
 	Epoch   plan.Epoch `json:"epoch"`
 	Stamped plan.Epoch `json:"stamped,omitempty"`
+	// Place is that of the newest plan received. A node of release 3 gives none, and takes any plan with a higher epoch.
+	Place plan.Point `json:"place,omitzero"`
 	// Uncopied says that the node waits to hear that its saved plan is on other disks too.
 	Uncopied bool `json:"uncopied,omitempty"`
 	// Served is the version that the node served last.

@@ -59,9 +59,9 @@ func TestGapsAreNamedFromAVersionsFirstRolloutOn(t *testing.T) {
 	restored := func(s *story) plan.Epoch {
 		backup := s.State
 		first := s.do(start("v2"), cancel)
-		p1, p2 := s.Plan("p1"), s.Plan("p2")
+		lost := s.State
 		s.State = backup
-		s.do(hq.Restore{}, hq.Merge{Plant: "p1", Plan: p1}, hq.Merge{Plant: "p2", Plan: p2}, start("v2"))
+		s.do(hq.Open{Run: 1, Copies: []*hq.State{lost}}, start("v2"))
 		return first
 	}
 	for name, tell := range map[string]func(*story) plan.Epoch{
@@ -79,7 +79,7 @@ func TestGapsAreNamedFromAVersionsFirstRolloutOn(t *testing.T) {
 			first := s.do(start("v2"), rollback)
 			p2 := s.Plan("p2")
 			s.State = &backup
-			s.do(hq.Restore{}, hq.Merge{Plant: "p2", Plan: p2})
+			s.do(hq.Open{Run: 1, Foreign: p2.Epoch}, hq.Diverge{Divergence: hq.Divergence{Plant: "p2", Plan: p2, Points: []plan.Point{p2.Point()}}})
 			return first
 		},
 	} {

@@ -120,13 +120,3 @@ func TestAnAgentNamesARetiredNodeWhileItHearsItServe(t *testing.T) {
 	a.hearServing(retired, "", 5)
 	want("once it has stopped", 0)
 }
-
-func TestAnAgentSaysThatItsPlanIsAnEarlierReleases(t *testing.T) {
-	a := afterRollback()
-	for latest, want := range []bool{true, false} {
-		a.memory.Plan.Latest = int64(latest)
-		if got := a.Begin(0, nil, nil).Report.Agent.EarlierPlan; got != want {
-			t.Errorf("of a plan whose Latest is %d it says %t", latest, got)
-		}
-	}
-}

@@ -64,6 +64,10 @@ type Agent struct {
 	// unsigned has the decisions that wait for Sign, and settled the orders that the agent has lately dropped.
 	unsigned []plan.Decision
 	settled  []plan.OrderID
+	// refused has the places of plans with a higher epoch that did not cover the agent's, and forStrays the orders that only
+	// the nodes with such plans need.
+	refused   map[plan.Point]bool
+	forStrays plan.Orders
 	// orderChanges and addressChanges count the changes to the orders and to the nodes' addresses.
 	orderChanges, addressChanges uint64
 	copies                       copies
@@ -84,7 +88,7 @@ func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Age
 	memory.auditSum = sumOf(memory.Audit)
 	a := &Agent{
 		number: number, boot: boot, booted: now, memory: memory, saved: Save{Memory: memory},
-		nodes: map[fleet.NodeID]*node{}, peers: map[int]*peer{},
+		nodes: map[fleet.NodeID]*node{}, peers: map[int]*peer{}, refused: map[plan.Point]bool{},
 	}
 	for other := 1; other <= agents; other++ {
 		if other != number {
@@ -95,13 +99,17 @@ func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Age
 	return a
 }
 
-// Take accepts a verified plan that is in force elsewhere in the plant, if its epoch is higher.
+// Take accepts a verified plan that is in force elsewhere in the plant, if it follows the agent's.
 func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	if a.saved.Memory.Epoch() == a.memory.Epoch() {
 		a.unsavedSince = now
 	}
 	standing, last := a.memory.Orders, a.memory.Plan
 	if !a.memory.Take(p, signed) {
+		if p.Epoch > a.memory.Epoch() {
+			a.refused[p.Point()] = true
+			a.Withdraw(p.Withdrawn, p.Withdrawals...)
+		}
 		return
 	}
 	a.noteSettled(standing.Without(a.memory.Orders.IDs()))

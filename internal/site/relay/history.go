@@ -1,38 +1,38 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
 )
 
 // Asking is an agent's poll for a plan from HQ.
 type Asking struct {
 	// After is the epoch that the plan must exceed.
 	After plan.Epoch
-	// Holds is the plan in force, which HQ must know before it gives another.
-	Holds plan.Point
+	// Holds is the plan in force, and Strays those of nodes that it does not cover. HQ must know them before it gives another.
+	Holds  plan.Point
+	Strays []plan.Point
 	// Versions lists the plan's versions that HQ is not known to have withdrawn.
 	Versions []plan.Version
-	// Abreast counts the nodes that the agent has heard, and that hold no later plan than it does.
-	Abreast int
 }
 
 // Ask returns the agent's next poll for a plan. It is not ready while the agent has just booted and may be behind its
 // plant: an HQ that is behind too would find the old plan in its history, and overtake the plant's newest.
 func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
-	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point()}
-	for _, n := range a.nodes {
-		if max(n.said.Report.Epoch, n.said.Stamped) <= asking.After {
-			asking.Abreast++
-		}
-	}
+	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point(), Strays: a.strays()}
 	if p := a.memory.Plan; p != nil {
 		asking.Versions = slices.DeleteFunc(sortedKeys(p.Models), func(v plan.Version) bool { return slices.Contains(a.memory.Withdrawn, v) })
 	}
+	return asking, !a.booting(now)
+}
+
+func (a *Agent) booting(now time.Duration) bool {
 	if now >= a.Settles() {
-		return asking, true
+		return false
 	}
 	heard, newest := len(a.nodes) > 0, plan.Epoch(0)
 	for _, n := range a.nodes {
@@ -41,13 +41,57 @@ func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
 	for _, p := range a.peers {
 		heard, newest = heard || p.said.Epoch > 0, max(newest, p.said.Epoch)
 	}
-	return asking, heard && newest <= a.memory.Epoch()
+	return !heard || newest > a.memory.Epoch()
 }
 
 // Answered hands over the verified plan that HQ gave for a poll. If another machine has shown the agent a plan
-// meanwhile, HQ may not know that one, so its answer counts only if it follows from it.
+// meanwhile, HQ may not know that one, so its answer does not count.
 func (a *Agent) Answered(now time.Duration, asked Asking, p *plan.Plan, signed *plan.Signed) {
-	if holds := a.memory.Plan.Point(); holds == asked.Holds || p.History.Has(holds.Mark) {
+	if a.memory.Plan.Point() == asked.Holds {
 		a.Offer(now, p, signed)
+	}
+}
+
+// maxStrays bounds the places that an agent names to HQ. Any one of them is enough to hold the plant.
+const maxStrays = 8
+
+// stray reports whether a node has a plan from another history than the agent's, and so will not take the agent's.
+// A node's plan that follows the agent's is none for long, since the agent takes it.
+func (a *Agent) stray(s poll.Statement) bool {
+	own := a.memory.Plan
+	if own == nil || s.Place.Epoch == 0 {
+		return false
+	}
+	return !own.Covers(s.Place) && (s.Place.Epoch <= own.Epoch || a.refused[s.Place]) || s.Place.Epoch == own.Epoch && s.Place.Mark != own.Point().Mark
+}
+
+// strays returns the places of the stray nodes' plans, newest first.
+func (a *Agent) strays() (points []plan.Point) {
+	for _, n := range a.nodes {
+		if a.stray(n.said) && !slices.Contains(points, n.said.Place) {
+			points = append(points, n.said.Place)
+		}
+	}
+	slices.SortFunc(points, func(x, y plan.Point) int { return cmp.Or(cmp.Compare(y.Epoch, x.Epoch), cmp.Compare(x.Mark, y.Mark)) })
+	return points[:min(len(points), maxStrays)]
+}
+
+// recallFor queues a stop order for each withdrawn version that a stray node has, since no plan can tell it.
+func (a *Agent) recallFor(s poll.Statement) {
+	for _, v := range slices.Concat([]plan.Version{s.Report.Serving}, s.Loaded, s.Report.Holds) {
+		d := plan.Decision{Local: plan.Local{Kind: plan.Remembered, Version: v}}
+		queued := slices.ContainsFunc(a.unsigned, func(other plan.Decision) bool { return other.Local == d.Local })
+		if slices.Contains(a.memory.Withdrawn, v) && !queued && !a.forStrays.Has(d.ID()) && !a.memory.Orders.Has(d.ID()) {
+			a.unsigned = append(a.unsigned, d)
+		}
+	}
+}
+
+// recallForStrays is recallFor for each stray node.
+func (a *Agent) recallForStrays() {
+	for _, id := range sortedKeys(a.nodes) {
+		if said := a.nodes[id].said; a.stray(said) {
+			a.recallFor(said)
+		}
 	}
 }

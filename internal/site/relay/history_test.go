@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,49 +10,51 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-func TestAnAgentCountsANodeOnceItHasCaughtUpWithIt(t *testing.T) {
-	a := agentAt(1, planAt(5))
-	hear := func(epoch plan.Epoch) {
-		node := firstPlan().Lines[0].Nodes[0].ID
-		a.Hear(time.Hour, poll.Poll{Statement: poll.Statement{Epoch: epoch, Report: health.Node{ID: node, Boot: 1, Seq: 1, Epoch: epoch}}})
-	}
-	want := func(when string, abreast int) {
-		if asking, ready := a.Ask(time.Hour); !ready || asking.Abreast != abreast {
-			t.Errorf("%s: ready %v, abreast of %d", when, ready, asking.Abreast)
-		}
-	}
-	want("before any node", 0)
-	hear(9)
-	want("while the node is ahead", 0)
-	a.Take(time.Hour, planAt(9), &plan.Signed{})
-	want("with the node's plan", 1)
+func planOf(run plan.RunID, epoch plan.Epoch, earlier plan.Runs) *plan.Plan {
+	p := planAt(epoch)
+	p.Run, p.Runs, p.Mark = run, earlier, plan.Mark(epoch).Pack()
+	return p
 }
 
 // HQ holds a poll for long, and has compared only the plan that it named with its own history.
-func TestTheAnswerToAHeldPollMustFollowFromThePlanThatTheAgentHoldsByThen(t *testing.T) {
-	withMarks := func(epoch plan.Epoch, newestFirst ...plan.Mark) *plan.Plan {
-		p := planAt(epoch)
-		for _, mark := range newestFirst {
-			p.History = p.History.With(mark)
-		}
-		return p
-	}
-	fromAMate := withMarks(6, 60, 50)
-	for name, c := range map[string]struct {
-		meanwhile, answer *plan.Plan
-		want              plan.Epoch
-	}{
-		"the plan is still the one that was named": {nil, withMarks(90, 900), 90},
-		"the answer follows from the mate's plan":  {fromAMate, withMarks(7, 70, 60, 50), 7},
-		"HQ has lost the mate's plan":              {fromAMate, withMarks(7, 71, 61, 50), 6},
-	} {
-		a := agentAt(1, withMarks(5, 50))
+func TestTheAnswerToAHeldPollCountsOnlyWhileTheAgentHoldsThePlanThatItNamed(t *testing.T) {
+	for want, meanwhile := range map[plan.Epoch]*plan.Plan{7: nil, 6: planOf(1, 6, nil)} {
+		a := agentAt(1, planOf(1, 5, nil))
 		asked, _ := a.Ask(time.Hour)
-		if c.meanwhile != nil {
-			a.Take(time.Hour, c.meanwhile, &plan.Signed{})
+		if meanwhile != nil {
+			a.Take(time.Hour, meanwhile, &plan.Signed{})
 		}
-		if a.Answered(time.Hour, asked, c.answer, &plan.Signed{}); a.Offered() != c.want {
-			t.Errorf("%s: the agent has epoch %d, want %d", name, a.Offered(), c.want)
+		if a.Answered(time.Hour, asked, planOf(1, 7, nil), &plan.Signed{}); a.Offered() != want {
+			t.Errorf("the agent has epoch %d, want %d", a.Offered(), want)
 		}
+	}
+}
+
+func TestAnAgentTakesOnlyAPlanThatCoversItsOwn(t *testing.T) {
+	for want, next := range map[plan.Epoch]*plan.Plan{5: planOf(2, 90, plan.Runs{1: 4}), 90: planOf(2, 90, plan.Runs{1: 5})} {
+		a := agentAt(1, planOf(1, 5, nil))
+		if a.Take(time.Hour, next, &plan.Signed{}); a.Offered() != want {
+			t.Errorf("after a plan with the runs %v, the agent has epoch %d", next.Runs, a.Offered())
+		}
+	}
+}
+
+func TestANodeWithAPlanOfAnotherHistoryKeepsItAndHearsOfRollbacks(t *testing.T) {
+	own := planOf(2, 90, plan.Runs{1: 4})
+	own.Withdrawn = []plan.Version{"bad"}
+	a, lost := agentAt(1, own), planOf(1, 5, nil).Point()
+	report := health.Node{ID: firstPlan().Lines[0].Nodes[0].ID, Boot: 1, Seq: 1, Epoch: lost.Epoch, Serving: "bad"}
+	held := a.Hear(time.Hour, poll.Poll{Statement: poll.Statement{Format: poll.Format, Epoch: lost.Epoch, Place: lost, Report: report}})
+	if err := a.Sign(func(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }); err != nil {
+		t.Fatal(err)
+	}
+	e := a.Begin(time.Hour, nil, nil)
+	if asking, _ := a.Ask(time.Hour); !slices.Equal(asking.Strays, []plan.Point{lost}) || !slices.Equal(e.Report.Agent.Strays, asking.Strays) {
+		t.Errorf("HQ is told of the plans %v and %v", asking.Strays, e.Report.Agent.Strays)
+	}
+	a.Confirmed(time.Hour, e, health.Confirmation{Epoch: lost.Epoch})
+	answer, _ := a.Answer(time.Hour, held)
+	if answer.Plan != nil || answer.Confirmed != 0 || len(answer.Orders) != 1 || answer.Orders[0].Version != "bad" {
+		t.Errorf("the node gets %+v", answer)
 	}
 }

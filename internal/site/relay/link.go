@@ -16,6 +16,8 @@ const (
 	leastGap = 50 * time.Millisecond
 	busyPace = time.Second
 	restPace = 3 * time.Second
+	// closedPace is that while HQ catches up, which everybody is waiting for.
+	closedPace = 250 * time.Millisecond
 	// linkSilence is how long HQ may be silent before the agent counts as cut off, on a link with no delay.
 	linkSilence = 3 * restPace
 	// countsPerGap is how many tallies and reference counts an agent sends in each of HQ's gaps, on average. Every busy
@@ -31,6 +33,8 @@ type link struct {
 	asked           time.Duration
 	// took has the times of the last two exchanges.
 	took [2]time.Duration
+	// revoked has the tokens that HQ has ended while the plant had diverged.
+	revoked []plan.Digest
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
 	revision, delivered uint64
 	tallies             map[health.Key]health.Tally
@@ -74,9 +78,8 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	e.Report.Agent.Boot, e.Report.Agent.Exchange, e.Report.Agent.RoundTrip = a.boot, e.number, a.RoundTrip()
 	e.Report.Agent.Saved, e.Report.Agent.Silent = max(a.saved.Memory.Epoch(), a.copies.first), a.silences(now)
 	e.Report.Agent.Retiring = a.retiring(now)
-	if a.memory.Plan != nil {
-		e.Report.Agent.Mark, e.Report.Agent.EarlierPlan = a.memory.Plan.Point().Mark, a.memory.Plan.Latest == 0
-	}
+	place := a.memory.Plan.Point()
+	e.Report.Agent.Mark, e.Report.Agent.Run, e.Report.Agent.Strays, e.Report.Agent.Booting = place.Mark, place.Run, a.strays(), a.booting(now)
 	for _, f := range a.lines() {
 		for _, listed := range f.Roster().Nodes {
 			if n := a.nodes[listed.ID]; n != nil && n.revision > a.link.delivered {
@@ -175,6 +178,9 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked
 	l.took = [2]time.Duration{now - e.asked, l.took[0]}
+	if len(c.RevokedTokens) > 0 {
+		l.revoked = c.RevokedTokens
+	}
 	a.news++
 	a.Withdraw(c.Withdrawn, c.Withdrawals...)
 	a.settleOffer(now, e, c)
@@ -191,6 +197,9 @@ func (a *Agent) Pace() (gap, pace time.Duration) {
 	}
 	if a.stock.fetch.Version != "" {
 		pace = busyPace
+	}
+	if a.link.last.Closed {
+		pace = closedPace
 	}
 	longest := min(restPace, a.settings().HealthMaxAge/8)
 	gap = min(max(leastGap, a.link.last.Gap), longest)

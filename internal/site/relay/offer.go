@@ -23,7 +23,7 @@ type offer struct {
 // and so goes at once.
 func (a *Agent) Offer(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	switch {
-	case p.Epoch <= a.Offered():
+	case p.Epoch <= a.Offered() || !p.Covers(a.memory.Plan.Point()):
 	case a.memory.Plan == nil || sameFleet(a.memory.Plan, p) && !addsToken(a.memory.Plan, p):
 		a.Take(now, p, signed)
 	default:
@@ -44,13 +44,16 @@ func (a *Agent) Offered() plan.Epoch {
 	return max(a.memory.Epoch(), a.offer.plan.Epoch)
 }
 
-// ForCallers returns the plan in force, without the tokens that a later one has revoked. It is nil if there is none.
+// ForCallers returns the plan in force, without the tokens that HQ has revoked since. It is nil if there is none.
 func (a *Agent) ForCallers() *plan.Plan {
-	if a.latest == nil || a.latest.Epoch <= a.memory.Epoch() {
+	later := a.latest != nil && a.latest.Epoch > a.memory.Epoch()
+	if a.memory.Plan == nil || !later && len(a.link.revoked) == 0 {
 		return a.memory.Plan
 	}
 	p := *a.memory.Plan
-	p.Tokens = slices.DeleteFunc(slices.Clone(p.Tokens), func(t plan.Token) bool { return !slices.Contains(a.latest.Tokens, t) })
+	p.Tokens = slices.DeleteFunc(slices.Clone(p.Tokens), func(t plan.Token) bool {
+		return later && !slices.Contains(a.latest.Tokens, t) || slices.Contains(a.link.revoked, t.Hash)
+	})
 	return &p
 }
 

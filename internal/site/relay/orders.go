@@ -39,6 +39,11 @@ func (a *Agent) Sign(sign func(plan.Decision) (plan.Order, error)) error {
 			return err
 		}
 		a.unsigned = a.unsigned[1:]
+		if o.Kind == plan.Remembered && a.memory.Settles(o.Decision) {
+			a.forStrays = append(a.forStrays, o)
+			a.orderChanges++
+			a.news++
+		}
 		a.Obey(o)
 	}
 	// The first release's decisions were queued at the boot, and are orders now.
@@ -79,6 +84,7 @@ func (a *Agent) Withdraw(versions []plan.Version, files ...plan.Files) {
 
 // recallWithdrawals tells the whole plant, and through it HQ, of a withdrawal that the plan in force lacks.
 func (a *Agent) recallWithdrawals() {
+	a.recallForStrays()
 	for _, v := range a.memory.Withdrawn {
 		if a.lists(v) {
 			a.Decide(plan.Decision{Local: plan.Local{Kind: plan.Remembered, Version: v}})

@@ -80,6 +80,9 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 		}
 	}
 	a.nodes[p.Report.ID].boots = boots
+	if a.stray(p.Statement) {
+		a.recallFor(p.Statement)
+	}
 	a.noteStamp(p.Statement)
 	a.noteLeft(p.Statement)
 	a.record(notes(p.Statement)...)
@@ -109,10 +112,13 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	answer.View = poll.View{Boot: a.boot, Epoch: memory.Epoch(), Settled: now >= a.Settles(), Tenure: a.link.last.Tenure}
 	// These three are news only as far as addProtocols says.
 	answer.View.Orders, answer.View.Addresses, answer.View.Rival = p.Seen.Orders, p.Seen.Addresses, p.Seen.Rival
-	if memory.Epoch() > p.Epoch {
+	stray := a.stray(p.Statement)
+	if stray {
+		answer.View.Epoch = p.Epoch // or it would wait for a plan that it cannot take
+	} else if memory.Epoch() > p.Epoch {
 		answer.Plan = memory.Signed
 	}
-	confirmed := a.link.answered > h.exchanges
+	confirmed := a.link.answered > h.exchanges && !stray
 	if confirmed {
 		answer.Confirmed, answer.Starts, answer.RoundTrip = a.link.last.Epoch, a.link.last.Starts, a.RoundTrip()
 	}
@@ -154,6 +160,9 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 	answer.Orders, answer.WantProof = a.memory.Orders.Without(p.Orders), a.wantsProof(p.Statement)
 	if p.Format < poll.Format {
 		answer.Orders = slices.DeleteFunc(answer.Orders, func(o plan.Order) bool { return o.Kind == plan.Held })
+	}
+	if a.stray(p.Statement) {
+		answer.Orders = append(answer.Orders, a.forStrays.Without(p.Orders)...)
 	}
 	answer.Noted, answer.StampedBefore = a.noted(p.Statement), a.memory.Stamps[p.Report.ID].before(p.Report.Boot)
 	if a.permits(p.Awaits) {

@@ -12,6 +12,8 @@ import (
 // HQ says what is wrong with HQ itself.
 func HQ(s api.Status) Note {
 	switch {
+	case s.Stale && s.HQ.Closed:
+		return Alarm.Of("STALE: HQ is closed, so this plan may be old. %s", s.HQ.Trouble)
 	case s.Stale:
 		return Alarm.Of("STALE: hq/%d has no majority, so this plan may be old. %s", s.HQ.Number, s.HQ.Trouble)
 	case len(s.HQ.Silent) > 0:

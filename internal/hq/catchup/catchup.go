@@ -1,0 +1,192 @@
+// Package catchup decides when an HQ that cannot vouch for its own log may open. Plants keep copies of the log, so it
+// takes the longest that they show, and opens once enough of them have called. It does no I/O and reads no clock.
+package catchup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+const (
+	// Grace is how long HQ waits for the other plants once half have called. A command that waits for the opening
+	// has api.Patience, which must be longer.
+	Grace = 7 * time.Second
+	// showPatience is how long it waits on top of that for a copy that an agent has named, which may cross a slow link.
+	showPatience = 2 * time.Minute
+)
+
+// Agent names a site agent.
+type Agent struct {
+	Plant  fleet.PlantID
+	Number int
+}
+
+func (a Agent) compare(b Agent) int { return cmp.Or(cmp.Compare(a.Plant, b.Plant), a.Number-b.Number) }
+
+// call is what an agent said last.
+type call struct {
+	// copy is nil from an agent of release 3.
+	copy  *plan.LogPosition
+	plans []plan.Point
+	// booting says that it has yet to hear its plant, which may have a later plan and copy.
+	booting bool
+}
+
+// Roll is what one leader has heard of the plants' copies. It is not safe for concurrent use.
+type Roll struct {
+	calls map[Agent]call
+	// shown has the copies that a closed HQ has read and not taken.
+	shown map[plan.Head]*rollout.State
+	// quorum says whether half of the plants have called, and quorumAt since when.
+	quorum   bool
+	quorumAt time.Duration
+	// newcomers has, for each plant that waits for its first certificate, a Seq at which its enrolment was in the history.
+	newcomers map[fleet.PlantID]uint64
+}
+
+// NewRoll returns the roll of a leader that has heard nobody.
+func NewRoll() *Roll {
+	return &Roll{calls: map[Agent]call{}, shown: map[plan.Head]*rollout.State{}, newcomers: map[fleet.PlantID]uint64{}}
+}
+
+// Hear takes an agent's report.
+func (r *Roll) Hear(from Agent, report health.Agent) {
+	r.calls[from] = call{copy: report.Copy, plans: report.Plans(), booting: report.Booting}
+}
+
+// Wants reports whether HQ must read the agent's copy. entries is how many HQ's own log has.
+func (r *Roll) Wants(s *rollout.State, entries uint64, closed bool, from Agent) bool {
+	at := r.calls[from].copy
+	switch {
+	case at == nil:
+		return false
+	case closed && at.Head == s.Head():
+		return at.Entries > entries
+	}
+	return !s.Supersedes(at.Head) && (!closed || r.shown[at.Head] == nil)
+}
+
+// Show hands a closed HQ a copy, and reports whether it is to take that in the place of its log.
+func (r *Roll) Show(s, other *rollout.State) (take bool) {
+	if s.YieldsTo(other) {
+		return true
+	}
+	r.shown[other.Head()] = other
+	return false
+}
+
+// Answer returns a closed HQ's answer to a report. It confirms no plan, and passes on what any history has withdrawn.
+func (r *Roll) Answer(s *rollout.State, plant fleet.PlantID) health.Confirmation {
+	c := s.EndedIn(plant)
+	for _, other := range slices.Concat(s.Aside(), r.copies()) {
+		theirs := other.EndedIn(plant)
+		c.Withdrawn, c.Withdrawals = append(c.Withdrawn, theirs.Withdrawn...), c.Withdrawals.With(theirs.Withdrawals...)
+	}
+	c.Closed = true
+	return c
+}
+
+// copies returns those that were shown, the longest first.
+func (r *Roll) copies() []*rollout.State {
+	return slices.SortedFunc(maps.Values(r.shown), func(a, b *rollout.State) int {
+		return cmp.Or(cmp.Compare(b.Seq, a.Seq), cmp.Compare(a.Head().Mark, b.Head().Mark))
+	})
+}
+
+// Newest returns the plant's agent that has the longest copy.
+func (r *Roll) Newest(plant fleet.PlantID) (newest Agent, found bool) {
+	for _, a := range r.agents() {
+		if at := r.calls[a].copy; a.Plant == plant && at != nil && at.Seq > 0 && (!found || at.Seq > r.calls[newest].copy.Seq) {
+			newest, found = a, true
+		}
+	}
+	return newest, found
+}
+
+func (r *Roll) agents() []Agent { return slices.SortedFunc(maps.Keys(r.calls), Agent.compare) }
+
+// Decide returns the opening if it is due, without its Run and Ended, and otherwise says in plain words what HQ waits for.
+// remembered has the plants that HQ had when it was last open, from outside its log.
+func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.PlantID, now time.Duration) (open rollout.Open, waiting string) {
+	plants := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Enrolled(), remembered))))
+	called, showing := map[fleet.PlantID]bool{}, []fleet.PlantID{}
+	for _, a := range r.agents() {
+		c := r.calls[a]
+		if r.Wants(s, entries, true, a) {
+			showing = append(showing, a.Plant)
+		} else if !c.booting {
+			called[a.Plant] = true
+		}
+		for _, at := range c.plans {
+			if !s.Knows(a.Plant, at) {
+				open.Foreign = max(open.Foreign, at.Epoch)
+			}
+		}
+	}
+	open.Plants, open.Absent = plants, slices.DeleteFunc(slices.Clone(plants), func(id fleet.PlantID) bool { return called[id] })
+	open.Copies = r.copies()
+	if s.Forced() {
+		return open, ""
+	}
+	if quorum := 2*len(open.Absent) <= len(plants); quorum != r.quorum {
+		r.quorum, r.quorumAt = quorum, now
+	}
+	const force = "an admin can run 'kestrel hq force-start', which may lose acknowledged changes"
+	switch rival := slices.IndexFunc(open.Copies, s.Rivals); {
+	case rival >= 0:
+		return open, r.describeConflict(s, open.Copies[rival])
+	case s.Blank():
+		return open, "HQ is empty, and waits for a plant to show its copy of the log. If none can, restore a backup; or " + force + "."
+	case !r.quorum:
+		return open, fmt.Sprintf("HQ has started, and takes no change until it has caught up with half of its %s. It waits for %s. If they cannot call, %s.",
+			prose.Count(len(plants), "plant"), prose.Some(open.Absent), force)
+	case len(showing) > 0 && now < r.quorumAt+Grace+showPatience:
+		return open, fmt.Sprintf("HQ has started, and is reading the copy of its log that %s has.", prose.Some(slices.Compact(showing)))
+	case len(open.Absent) > 0 && now < r.quorumAt+Grace:
+		return open, fmt.Sprintf("HQ has started, and waits a few seconds more for %s.", prose.Some(open.Absent))
+	case open.Foreign > 0 && now < r.quorumAt+Grace:
+		return open, "HQ has started, and waits a few seconds more for a copy of its log that has all of its plants' plans."
+	}
+	return open, ""
+}
+
+func (r *Roll) describeConflict(s, rival *rollout.State) string {
+	var holders []fleet.PlantID
+	for _, a := range r.agents() {
+		if at := r.calls[a].copy; at != nil && at.Head == rival.Head() {
+			holders = append(holders, a.Plant)
+		}
+	}
+	return fmt.Sprintf("HQ takes no change until an admin chooses between two histories. Its own has %s. The copy in %s has instead %s. "+
+		"'kestrel hq force-start' keeps HQ's, and 'kestrel hq restore --replace --from-plant PLANT' takes that plant's. Either keeps the rollbacks and revocations of both.",
+		s.Describe(rival), prose.Some(slices.Compact(holders)), rival.Describe(s))
+}
+
+// AwaitsWitness returns the plants of which one must have a new plant's enrolment in its copy before that plant gets a
+// certificate, or none. HQ could otherwise forget a plant that is at work, and open without waiting for it.
+func (r *Roll) AwaitsWitness(s *rollout.State, plant fleet.PlantID) (witnesses []fleet.PlantID) {
+	if !s.Upgraded() || len(s.NodesAtWork(plant)) > 0 {
+		return nil
+	}
+	if r.newcomers[plant] == 0 {
+		r.newcomers[plant] = s.Seq
+	}
+	witnesses = slices.DeleteFunc(s.Enrolled(), func(id fleet.PlantID) bool { return len(s.NodesAtWork(id)) == 0 })
+	for a, c := range r.calls {
+		if c.copy == nil {
+			witnesses = slices.DeleteFunc(witnesses, func(id fleet.PlantID) bool { return id == a.Plant })
+		} else if a.Plant != plant && c.copy.Seq >= r.newcomers[plant] && s.Continues(c.copy.Head) {
+			return nil
+		}
+	}
+	return witnesses
+}

@@ -1,0 +1,181 @@
+package hq
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/config"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/webhook"
+	"kestrel/internal/pki"
+	"kestrel/internal/pki/enrol"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+)
+
+// enrolAgent returns an agent of p01 that HQ has on record, and so waits for.
+func (c *cluster) enrolAgent() *agent {
+	a := c.agent("p01")
+	must(c.submit(rpc.NewClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil), rpc.Enrolment{Application: must(a.identity.Reapply(nil))}))
+	return a
+}
+
+func (c *cluster) awaitClosed(words string) {
+	c.Helper()
+	c.await("HQ to say "+words, func() bool {
+		got, err := c.rescuer().Status(c.Context(), "*")
+		return err == nil && got.Stale && got.HQ.Closed && strings.Contains(got.HQ.Trouble, words)
+	})
+}
+
+func TestAClosedHQGivesNoPlanAndRollsBackByAStopOrder(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	a, before := c.enrolAgent(), c.history()
+	c.stop(1, 2, 3)
+	c.start(1, 2, 3)
+	c.awaitClosed("waits for p01")
+	rolledBack := make(chan error, 1)
+	go func() { rolledBack <- second(c.admin.Rollback(ctx, "v2", "", api.Options{})) }()
+	answer := must(rpc.Call[rpc.PlanAnswer](ctx, a.http, c.addrs[0], rpc.PathPlan, rpc.PlanRequest{Versions: []plan.Version{"v2"}}))
+	if answer.Plan != nil || len(answer.Orders) != 1 {
+		t.Errorf("the plant gets %+v", answer)
+	}
+	if err := <-rolledBack; !errors.Is(err, hqclient.ErrOutcomeUnknown) {
+		t.Errorf("the rollback gave %v", err)
+	}
+	a.reportUntilOpen()
+	c.awaitHistory("rolled back v2")
+	if after := c.history()[len(before):]; !strings.Contains(after[0], "HQ has started") || after[1] != "rolled back v2" {
+		t.Errorf("the history goes on with %q", after)
+	}
+}
+
+// The two that go back had saved a change which the third has missed.
+func TestHQIsClosedIfAMajorityRestartsBesideOneThatRuns(t *testing.T) {
+	c := newFleet(t)
+	c.enrolAgent()
+	_, a, b := c.leader()
+	c.stop(a, b)
+	c.start(a, b)
+	c.awaitClosed("waits for p01")
+}
+
+func TestReplicasThatRestartOneAtATimeLeaveHQOpen(t *testing.T) {
+	c := newFleet(t)
+	c.enrolAgent()
+	before := c.history()
+	for n := 1; n <= 3; n++ {
+		c.reboot(n)
+	}
+	if after := c.history(); !slices.Equal(before, after) {
+		t.Errorf("the history went from %q to %q", before, after)
+	}
+}
+
+func TestAnEmptyHQHasEverythingBackFromACopyInPieces(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	a := c.enrolAgent()
+	a.fetchCopy()
+	c.startRollout()
+	a.fetchCopy()
+	first := c.admin
+	c.admin = c.newAdmin("next")
+	must(c.admin.RevokeToken(ctx, "admin", api.Options{}))
+	a.catchUp(1)
+	a.fetchCopy()
+	before := c.history()
+	if len(a.copy.Pieces) != 3 || bytes.Contains(slices.Concat(a.copy.Pieces...), []byte("p01")) {
+		t.Errorf("the copy has %d pieces, or is not sealed", len(a.copy.Pieces))
+	}
+
+	c.loseDisks()
+	c.awaitClosed("HQ is empty")
+	damaged := rpc.Copy{At: a.copy.At, Pieces: slices.Delete(slices.Clone(a.copy.Pieces), 1, 2)}
+	c.wantRefusal(second(rpc.Call[struct{}](ctx, a.http, c.addrs[0], rpc.PathShowCopy, damaged)), http.StatusUnprocessableEntity, "damaged")
+	a.reportUntilOpen()
+	if after := c.history(); !slices.Equal(before, after[:len(after)-1]) || a.last.Epoch != a.plan.Epoch || must(c.admin.Rollout(ctx, "v2")).State == api.Paused {
+		t.Errorf("the history went from %q to %q, and the epoch from %d to %d", before, after, a.plan.Epoch, a.last.Epoch)
+	}
+	c.wantRefusal(second(first.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
+}
+
+func TestACopyHasTheAlarmsThatStand(t *testing.T) {
+	m := newMachine(rollout.New("test", plan.Digest{1}).Rescued(rollout.RescueStep{}))
+	feed := webhook.Feed{Revision: 1, Alarms: rollout.Alarms{Silent: []fleet.PlantID{"p01"}}}
+	if err := m.Apply(must(json.Marshal(entry{Feed: &webhook.Update{Name: "chat", Feed: feed}}))); err != nil {
+		t.Fatal(err)
+	}
+	sealer := newSealer(must(pki.NewAuthority()))
+	if got := must(sealer.open(must(sealer.whole(m.current.Load())))); !slices.Equal(got.feeds["chat"].Silent, feed.Silent) {
+		t.Errorf("the copy has the feeds %+v", got.feeds)
+	}
+}
+
+func TestAReplicaThatListsOnlyItselfSavesNothing(t *testing.T) {
+	c := newFleet(t)
+	a := c.enrolAgent()
+	a.fetchCopy()
+	c.stop(1, 2, 3)
+	if _, err := open(config.Machine{Name: "hq/1", Identity: c.identity(1), Data: t.TempDir(), Replicas: c.addrs[:1]}); err == nil || !strings.Contains(err.Error(), "the cluster has 3") {
+		t.Errorf("it starts, or fails with %v", err)
+	}
+
+	// A folder of release 3 has no number, but the copy has.
+	lone := c.spare()
+	lone.awaitClosed("HQ is empty")
+	a.cluster = lone
+	lone.await("the copy to be read", func() bool {
+		a.report(nil)
+		return a.last.Closed && !a.last.WantCopy
+	})
+	lone.awaitClosed("that of 3 replicas")
+}
+
+func TestANewPlantGetsNoCertificateUntilAnotherHasItsEnrolment(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	witness := c.enrolAgent()
+	must(c.apply(witness.http, pki.NodeName("p01/l01/n1"), c.joinToken()))
+	witness.fetchCopy()
+	witness.report(nil)
+	token, _, err := c.admin.CreateJoinToken(ctx, "agents", plan.JoinSite, "p02", time.Hour, api.Options{})
+	name := pki.AgentName("p02", 1)
+	enrolment := rpc.Enrolment{Application: must(pki.Apply(must(pki.OwnKey(t.TempDir(), name)), name, nil)), Token: must(token, err)}
+	stranger := rpc.NewClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil)
+	defer stranger.CloseIdleConnections()
+	if _, err := (enrol.Upstream{Role: pki.HQ, Addrs: c.addrs[:1]}).Ask(ctx, stranger, enrolment); err == nil || !strings.Contains(err.Error(), "none of p01 has called") {
+		t.Errorf("the enrolment gave %v", err)
+	}
+	witness.fetchCopy()
+	witness.report(nil)
+	must(c.submit(stranger, enrolment))
+}
+
+func TestAnAdminTokenFromAnIdentityFolderIsOnlyForItsClusterAndItsTime(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	_, result, err := c.rescuer().CreateToken(ctx, "lasting", plan.Admin, "", api.Options{})
+	if by := must(c.admin.History(ctx, api.HistoryQuery{Limit: 1}))[0].By; err != nil || !result.Changed || by != api.ByIdentity {
+		t.Errorf("the history names %q: %v", by, err)
+	}
+	own := must(pki.LoadAuthority(c.identity(1)))
+	for _, token := range []string{
+		folderToken(must(pki.NewAuthority()), time.Now().Add(time.Hour).Unix()),
+		folderToken(own, time.Now().Add(-time.Second).Unix()),
+		folderToken(own, time.Now().Add(48*time.Hour).Unix()),
+	} {
+		c.wantRefusal(second(c.client(token).Tokens(ctx)), http.StatusUnauthorized, "unknown")
+	}
+	if _, _, err := AdminToken(t.TempDir()); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("an empty folder gives %v", err)
+	}
+}

@@ -1,0 +1,102 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// Bury takes from a copy of another history what can only grow, and so needs no choice between the two.
+type Bury struct {
+	Plant fleet.PlantID
+	Copy  *State `json:"-"`
+}
+
+func (c Bury) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.say(api.ActionBury, "", "took the rollbacks and revocations of another history, which %s has a copy of", c.Plant)
+	if !d.Supersedes(c.Copy.Head()) {
+		if c.Copy.Epoch >= d.Epoch {
+			d.leapPast(c.Copy.Epoch)
+		}
+		d.bury(c.Copy)
+	}
+	return nil
+}
+
+// notePrefix begins the summary of a change that is in the history only for the record.
+const notePrefix = "in another history: "
+
+func (d *draft) bury(dead *State) {
+	d.raise()
+	lacking := without(dead.withdrawals(), d.IsWithdrawn)
+	d.buryWithdrawals(dead.withdrawals(), dead.WithdrawnFiles(), "rolled back in another history")
+	for _, v := range lacking {
+		w, was := d.Withdrawn[v], dead.Withdrawn[v]
+		w.Time, w.By, w.Reason = was.Time, was.By, was.Reason
+		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
+	}
+	for _, plant := range slices.Sorted(maps.Keys(dead.Locals)) {
+		// A plant that has lost its disks has its own rollbacks only from HQ.
+		if lost := without(d.Locals[plant].Missing(dead.Locals[plant]), func(l plan.Local) bool { return !l.Withdraws() }); len(lost) > 0 {
+			d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{plant: slices.Concat(d.Locals[plant], lost)}})
+		}
+	}
+	d.keepRefusals(dead.Refusals)
+	d.buryKeys(dead)
+	d.buryEndings(dead)
+	ended, _ := Ended{}.With(dead)
+	d.endAgain(ended)
+	for name, hook := range d.LiveWebhooks() {
+		if theirs := dead.Webhooks[name]; theirs.Removed && theirs.Created.Equal(hook.Created) {
+			d.put(Patch{Webhooks: map[string]Webhook{name: theirs}})
+		}
+	}
+	for _, v := range slices.Sorted(maps.Keys(dead.First)) {
+		d.lowerFirst(v, dead.First[v])
+	}
+	d.awaitWord(without(dead.Enrolled(), among(d.Enrolled()))...)
+	d.keepAsNotes(dead)
+}
+
+// keepAsNotes copies the other history's own entries, and remembers that it is buried.
+func (d *draft) keepAsNotes(dead *State) {
+	type identity struct {
+		time        int64
+		by, summary string
+	}
+	identify := func(e *api.Entry) identity {
+		return identity{e.Time.UnixNano(), e.By, strings.TrimPrefix(e.Summary, notePrefix)}
+	}
+	// Either history may have the other's entries as notes already.
+	have := map[identity]bool{}
+	for _, e := range slices.Concat(d.History, d.notes) {
+		have[identify(e)] = true
+	}
+	heads, before := slices.Clone(dead.BuriedHeads), len(d.notes)
+	for _, e := range dead.Beyond(&d.State) {
+		heads = append(heads, headOf(e))
+		if id := identify(e); !have[id] {
+			d.notes = append(d.notes, &api.Entry{
+				Time: e.Time, By: e.By, Action: api.ActionNote, Version: e.Version, Summary: notePrefix + id.summary, Details: e.Details, Reason: e.Reason,
+			})
+		}
+	}
+	d.put(Patch{BuriedHeads: without(heads, d.Supersedes)})
+	d.detail("the other history's %s follow as notes", prose.Count(len(d.notes)-before, "change"))
+}
+
+// keepRefusals adds the refusals of a lost history, or a replica's order for one of them would be decided anew.
+func (d *draft) keepRefusals(lost []plan.Refusal) {
+	for _, r := range lost {
+		same := func(ours plan.Refusal) bool { return ours.Token == r.Token && ours.Version == r.Version }
+		if i := slices.IndexFunc(d.Refusals, same); !d.IsWithdrawn(r.Version) && (i < 0 || d.Refusals[i].Epoch < r.Epoch) {
+			d.raise()
+			d.put(Patch{Refusals: append(without(d.Refusals, same), r)})
+		}
+	}
+}

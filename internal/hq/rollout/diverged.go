@@ -1,0 +1,189 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// Divergence is what a plant has shown of plans that HQ does not know.
+type Divergence struct {
+	Plant fleet.PlantID
+	// Plan is the newest that an agent has. Its signature has been checked.
+	Plan *plan.Plan `json:"-"`
+	// Points has the places of all such plans in the plant, as its agents name them.
+	Points []plan.Point `json:"-"`
+}
+
+// Diverge records that a plant has a plan from another history, and takes what that plan has ended. The plant keeps it.
+type Diverge struct{ Divergence }
+
+func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the result
+	p := c.Plan
+	d.say(api.ActionDiverge, "", "%s has diverged: it has a plan from a history that HQ has lost, and keeps it", c.Plant)
+	if d.Knows(c.Plant, c.Points...) {
+		return nil
+	}
+	if u := d.Unconfirmed[c.Plant]; u == nil || !u.Diverged {
+		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: {Diverged: true}}})
+		d.detail("%s", WhyDiverged(c.Plant))
+		d.reopenFor(p)
+	}
+	d.buryWithdrawals(p.Withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
+	d.keepRefusals(p.Refusals)
+	ended := Ended{Machines: map[plan.KeyID]Revocation{}, Barred: p.Barred, PlanKey: p.Key}
+	for _, key := range p.Revoked {
+		ended.Machines[key] = Revocation{Plant: c.Plant, Epoch: d.Epoch + 1, Time: d.entry.Time}
+	}
+	d.endAgain(ended)
+	for _, theirs := range p.Ended.Tokens {
+		if t, inForce := d.Authenticate(theirs.Hash); inForce {
+			t.Revoked = d.entry.Time
+			d.revokeAgain(t)
+		}
+	}
+	for i, v := range first(p.Versions(), len(p.First)) {
+		if p.First[i] > 0 {
+			d.lowerFirst(v, p.First[i])
+		}
+	}
+	return nil
+}
+
+// WhyDiverged tells an operator what to do about a plant that has diverged.
+func WhyDiverged(plant fleet.PlantID) string {
+	return fmt.Sprintf("it gets only rollbacks and revocations until an admin chooses: 'kestrel hq rejoin %s' moves it to HQ's plan, "+
+		"and 'kestrel hq restore --from-plant %[1]s --replace' moves HQ to its history", plant)
+}
+
+// reopenFor makes the rollbacks that the plan lacks await its plant, which may have run any version.
+func (d *draft) reopenFor(p *plan.Plan) {
+	scope, reopened := fleet.Scope(p.Plant), map[plan.Version]Withdrawal{}
+	for _, v := range without(d.withdrawals(), among(p.Withdrawn)) {
+		w := d.Withdrawn[v]
+		w.Exposed, w.Finished = joinScopes(w.Exposed, []fleet.Scope{scope}), 0
+		w.Confirmed = without(w.Confirmed, func(s fleet.Scope) bool { return scope.Covers(string(s)) })
+		reopened[v] = w
+	}
+	d.put(Patch{Withdrawn: reopened})
+}
+
+// Rejoin lets HQ's plan replace those of a plant that has diverged. It needs a reason.
+type Rejoin struct {
+	Divergence
+	// Retire and ShortenRetention are those of ApplyFleet.
+	Retire           []fleet.Scope `json:",omitempty"`
+	ShortenRetention bool          `json:",omitempty"`
+}
+
+func (c Rejoin) decide(d *draft) error {
+	if err := d.needReason(); err != nil {
+		return err
+	}
+	switch {
+	case !d.Upgraded():
+		return refused("a replica still runs release 3, or has not been heard: upgrade or start it first")
+	case c.Plan == nil && d.Unreached(c.Plant):
+		return refused("HQ does not hear %s, and must see its plan first", c.Plant)
+	case c.Plan == nil && d.Planned(c.Plant) == nil:
+		return BadInput("the fleet has no plant %.80q", c.Plant)
+	case c.Plan == nil || d.Knows(c.Plant, c.Points...):
+		d.say(api.ActionRejoin, "", "%s has not diverged", c.Plant)
+		return nil
+	case d.Planned(c.Plant) == nil:
+		return refused("the fleet has no plant %s: apply a fleet file that lists it first", c.Plant)
+	}
+	if err := (Diverge{c.Divergence}).decide(d); err != nil {
+		return err
+	}
+	d.entry.Details = nil
+	if err := c.compare(d, d.Plan(c.Plant)); err != nil {
+		return err
+	}
+	covered, highest := unite(d.Rejoined[c.Plant], c.Plan.Runs), d.Epoch
+	for _, at := range append(slices.Clip(c.Points), c.Plan.Point()) {
+		covered, highest = unite(covered, plan.Runs{at.Run: at.Epoch}), max(highest, at.Epoch)
+	}
+	if highest > d.Epoch {
+		d.leapPast(highest)
+	}
+	d.put(Patch{
+		Rejoined:    map[fleet.PlantID]plan.Runs{c.Plant: covered},
+		Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: {Since: d.raise()}},
+	})
+	d.say(api.ActionRejoin, "", "%s leaves its plan of epoch %d for HQ's", c.Plant, c.Plan.Epoch)
+	return nil
+}
+
+// compare says what HQ's plan changes in the plant, and refuses what a fleet file could not do unasked.
+func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
+	theirs := &fleet.File{Fleet: fleet.Fleet{Settings: c.Plan.Settings, Plants: []fleet.Plant{rosterOf(c.Plan)}}}
+	next := &fleet.File{Fleet: fleet.Fleet{Settings: ours.Settings, Plants: []fleet.Plant{rosterOf(ours)}}}
+	d.entry.Details = theirs.Diff(next)
+	for _, v := range slices.Sorted(maps.Keys(ours.Models)) {
+		if m, listed := c.Plan.Models[v]; listed && m.Digest != ours.Models[v].Digest && !d.IsWithdrawn(v) {
+			return refused("%s names other files in %s than at HQ: publish the right files under a new name, and run 'kestrel rollback %[1]s --to NAME' first", v, c.Plant)
+		}
+	}
+	meant, stopped, moves := fleet.NewScopes(c.Retire...), []fleet.LineID{}, map[fleet.LineID]string{}
+	for _, line := range c.Plan.Lines {
+		has, will := plan.Serving(d.usable(c.Plant, line.Good)), plan.Serving(d.Fallbacks(line.ID))
+		kept := ours.Line(line.ID)
+		keepsNodes := kept != nil && !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
+			return !n.Maintenance && !slices.ContainsFunc(kept.Nodes, func(other fleet.Node) bool { return other.ID == n.ID })
+		})
+		if has != "" && (will == "" || !keepsNodes) && !meant.CoversLine(line.ID) {
+			stopped = append(stopped, line.ID)
+		}
+		if has != will && will != "" {
+			moves[line.ID] = fmt.Sprintf("will serve %s in the place of %s", will, cmp.Or(string(has), "nothing"))
+		}
+	}
+	for words, lines := range groupLines(d.Fleet, func(id fleet.LineID) string { return moves[id] }) {
+		d.detail("%s %s", prose.List(lines, mostNamed), words)
+	}
+	if slices.ContainsFunc(c.Points, func(at plan.Point) bool { return at.Epoch > c.Plan.Epoch || d.Knows(c.Plant, c.Plan.Point()) }) {
+		d.detail("some of its machines have plans that no agent has shown, and so may change in other ways too")
+	}
+	for _, t := range without(c.Plan.Tokens, among(ours.Tokens)) {
+		d.detail("the token %s will no longer work", t.Name)
+	}
+	if len(stopped) > 0 {
+		return refused("HQ's plan has no version for %s, or leaves out nodes there, so that could stop: apply the current fleet file first, "+
+			"or if that is meant, add --retire %s", prose.Some(stopped), strings.ReplaceAll(prose.List(stopped, mostNamed), ", ", ","))
+	}
+	return ApplyFleet{File: next, ShortenRetention: c.ShortenRetention}.checkRetention(&State{Fleet: theirs})
+}
+
+func rosterOf(p *plan.Plan) fleet.Plant {
+	plant := fleet.Plant{ID: p.Plant, Site: p.Site}
+	for _, line := range p.Lines {
+		plant.Lines = append(plant.Lines, line.Line)
+	}
+	return plant
+}
+
+// EndedIn returns the part of an answer that tells a plant which gets no plan what HQ has ended.
+func (s *State) EndedIn(plant fleet.PlantID) health.Confirmation {
+	c := health.Confirmation{Withdrawn: s.withdrawals(), Withdrawals: s.WithdrawnFiles(), RevokedKeys: s.revokedIn(plant)}
+	for _, t := range s.endedTokens(plant) {
+		c.RevokedTokens = append(c.RevokedTokens, t.Hash)
+	}
+	return c
+}
+
+// GivesCopy reports whether an open HQ's log may replace a plant's copy with that head. plans has the places of its plans.
+// One that has diverged keeps the copy of its own history, so that an admin can still choose that.
+func (s *State) GivesCopy(plant fleet.PlantID, h plan.Head, plans []plan.Point) bool {
+	u := s.Unconfirmed[plant]
+	diverged := u != nil && u.Diverged || !s.Knows(plant, plans...)
+	return s.Upgraded() && !s.Drill() && (s.Continues(h) || s.Supersedes(h) && !diverged)
+}

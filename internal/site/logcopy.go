@@ -1,0 +1,131 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
+)
+
+const (
+	copyFile   = "hq-log.json"
+	copyFormat = 1
+	// copyGap gathers changes that come close together into one write.
+	copyGap = 100 * time.Millisecond
+	// copyTimeout allows for a whole copy on a slow link.
+	copyTimeout = 5 * time.Minute
+	// maxPieces is how many pieces a copy may have before the agent asks for a new snapshot.
+	maxPieces = 500
+)
+
+// logCopy is the agent's copy of HQ's log, from which HQ catches up when its own disks are old or empty. The agent cannot read it.
+type logCopy struct {
+	path   string
+	held   atomic.Pointer[rpc.Copy]
+	wanted chan struct{}
+}
+
+func loadCopy(data string) (*logCopy, error) {
+	c, held := &logCopy{path: filepath.Join(data, copyFile), wanted: make(chan struct{}, 1)}, &rpc.Copy{}
+	switch err := durable.Load(c.path, copyFormat, held); {
+	case errors.Is(err, durable.ErrDamaged):
+		slog.Warn("starting without the copy of HQ's log", "error", err)
+		held = &rpc.Copy{}
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	}
+	c.held.Store(held)
+	return c, nil
+}
+
+// get returns the copy, which must not be modified.
+func (c *logCopy) get() *rpc.Copy { return c.held.Load() }
+
+// ask has the copy shown to HQ.
+func (c *logCopy) ask() {
+	select {
+	case c.wanted <- struct{}{}:
+	default:
+	}
+}
+
+// outgrown reports whether a new snapshot would be much smaller than the copy.
+func outgrown(c *rpc.Copy) bool {
+	const slack = 256 << 10
+	size := 0
+	for _, piece := range c.Pieces {
+		size += len(piece)
+	}
+	return len(c.Pieces) > maxPieces || size > slack && size > 2*len(c.Pieces[0])
+}
+
+// keepCopy holds a long poll for what follows the copy.
+func (s *site) keepCopy(ctx context.Context) {
+	var backoff clock.Backoff
+	for tries := 0; ctx.Err() == nil; {
+		asking, held := s.nextAsking(ctx), s.logCopy.get()
+		request := rpc.CopyRequest{Holds: held.At, Plans: append([]plan.Point{asking.Holds}, asking.Strays...), Whole: outgrown(held)}
+		news, err := callForCopy[rpc.Copy](ctx, s, tries, rpc.PathCopy, request)
+		if err != nil || len(news.Pieces) == 0 {
+			tries++ // that replica may be cut off from the others
+			backoff.Wait(ctx)
+			continue
+		}
+		tries = 0
+		backoff.Reset()
+		// A plan that has come from within the plant meanwhile may be of the history that this would replace.
+		if now := s.currentPlan(); !news.Whole {
+			news.Whole, news.Pieces = true, slices.Concat(held.Pieces, news.Pieces)
+		} else if len(held.Pieces) > 0 && now.Point() != asking.Holds {
+			continue
+		}
+		if err := durable.Save(s.logCopy.path, copyFormat, news); err != nil {
+			slog.Debug("cannot save the copy of HQ's log", "error", err)
+		}
+		s.logCopy.held.Store(&news)
+		clock.Sleep(ctx, copyGap)
+	}
+}
+
+// showCopy sends HQ the copy whenever it has asked.
+func (s *site) showCopy(ctx context.Context) {
+	for tries := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.logCopy.wanted:
+		}
+		held := s.logCopy.get()
+		_, err := callForCopy[struct{}](ctx, s, tries, rpc.PathShowCopy, held)
+		if rpc.StatusOf(err) == http.StatusUnprocessableEntity {
+			slog.Error("dropping the copy of HQ's log", "error", err)
+			s.logCopy.held.CompareAndSwap(held, &rpc.Copy{})
+		} else if err != nil {
+			tries++
+		}
+		select {
+		case <-s.logCopy.wanted: // HQ asked again while it was on its way, and will once more if it must
+		default:
+		}
+	}
+}
+
+// callForCopy calls the last leader, or after failed tries the replicas that follow it.
+func callForCopy[Out any](ctx context.Context, s *site, tries int, path string, in any) (Out, error) {
+	s.mu.Lock()
+	replica := s.Config.Replicas[(s.leader+tries)%len(s.Config.Replicas)]
+	s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	return rpc.Call[Out](ctx, s.link, replica, path, in)
+}
