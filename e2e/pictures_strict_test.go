@@ -18,18 +18,20 @@ import (
 	"kestrel/oip"
 )
 
-func TestTheStrictDecoderRefusesBrokenTransfers(t *testing.T) {
-	if judged := judgedStaleTails(t, "strict"); judged > 0 {
-		t.Errorf("%d were judged that end in an earlier frame", judged)
-	}
-	model, disc := plateMirror(t, "strict"), discJPEG(t, true)
-	if judged := judgedHoles(t, model, disc); judged > 0 {
-		t.Errorf("%d were judged that have lost a packet", judged)
-	}
-	zeros := make([]byte, 640*480)
-	for _, buffer := range [][]byte{zeros, slices.Concat(zeros, []byte{0xff, 0xd9})} {
-		if judged := judgedCuts(t, model, disc, buffer); judged > 0 {
-			t.Errorf("%d were judged that end in zeros", judged)
+func TestNoDecoderVouchesForABrokenTransfer(t *testing.T) {
+	for _, decoder := range []string{"strict", "libjpeg-turbo", "go"} {
+		if judged := judgedStaleTails(t, decoder); judged > 0 {
+			t.Errorf("%s: %d were judged that end in an earlier frame", decoder, judged)
+		}
+		model, disc := plateMirror(t, decoder), discJPEG(t, true)
+		if judged := judgedHoles(t, model, disc) + judgedHoles(t, model, discJPEG(t, false)); judged > 0 {
+			t.Errorf("%s: %d were judged that have lost a packet", decoder, judged)
+		}
+		zeros := make([]byte, 640*480)
+		for _, buffer := range [][]byte{zeros, slices.Concat(zeros, []byte{0xff, 0xd9})} {
+			if judged := judgedCuts(t, model, disc, buffer); judged > 0 {
+				t.Errorf("%s: %d were judged that end in zeros", decoder, judged)
+			}
 		}
 	}
 }
@@ -68,7 +70,7 @@ func TestTheStrictDecoderTakesPaddingAndDoubtsOtherSpareBytes(t *testing.T) {
 		"more rows":               with120Rows(plateJPEG(t, 1, 128, "")),
 		"more rows with restarts": with120Rows(plateJPEG(t, 1, 128, restarts)),
 	} {
-		if _, err := seenBy(t, model, oip.Bytes(file)); !errors.Is(err, runtime.ErrDoubtfulFrame) || !strings.Contains(err.Error(), `"decoder": "libjpeg-turbo"`) {
+		if _, err := seenBy(t, model, oip.Bytes(file)); !errors.Is(err, runtime.ErrDoubtfulFrame) || !strings.Contains(err.Error(), "spare_bytes") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -129,7 +131,7 @@ func TestAStrictCandidateIsCancelledWhereACameraWritesJunkAndCostsNoPart(t *test
 func TestAnOlderVersionThatStandsInOnADoubtfulFrameMarksItsVerdict(t *testing.T) {
 	plain, withJunk := blackJPEGs(t)
 	l := up(t, setup{fleet: onnxOneNode, model: pictureProbe(t, "1", asInRelease2)}).probeLine()
-	if v, err := l.send(withJunk); err != nil || v.Reinspect {
+	if v, err := l.send(withJunk); err != nil || !v.Reinspect {
 		t.Fatalf("before the rollout the frame got %+v, %v", v, err)
 	}
 	l.run("model", "publish", pictureProbe(t, "2", ""), "--version", "v2")
@@ -149,6 +151,22 @@ func TestAnOlderVersionThatStandsInOnADoubtfulFrameMarksItsVerdict(t *testing.T)
 	if v, err := l.send(plain); err != nil || v.Version != "v2" {
 		t.Errorf("the next whole frame got %+v, %v", v, err)
 	}
+}
+
+func TestALineThatStatesItsCamerasJunkIsJudgedUnmarked(t *testing.T) {
+	_, withJunk := blackJPEGs(t)
+	l := up(t, setup{fleet: onnxOneNode, model: pictureProbe(t, "1", "")}).probeLine()
+	if v, err := l.send(withJunk); !errors.Is(err, oip.ErrBadInput) {
+		t.Fatalf("before the fleet file says so, the frame got %+v, %v", v, err)
+	}
+	fleet := strings.Replace(onnxOneNode, "nodes:", "cameras: {spare_bytes: true}, nodes:", 1)
+	l.run("fleet", "apply", filepath.Join(folderOf(t, map[string]string{"fleet.yaml": fleet}), "fleet.yaml"))
+	l.await(func() error {
+		if v, err := l.send(withJunk); err != nil || v.Reinspect {
+			return fmt.Errorf("the frame got %+v, %w", v, err)
+		}
+		return nil
+	})
 }
 
 func TestAFolderThatRelease2HasPublishedIsStillKnown(t *testing.T) {

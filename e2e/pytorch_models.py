@@ -46,6 +46,3 @@ for name, layers in {
     for mode in ("train", "eval") if size == 2 else ("eval",):
         program = torch.export.export(layers.train(mode == "train"), (torch.zeros(size),))
         torch.export.save(program, Path(sys.argv[1]) / f"{name}-{mode}.pt2")
-
-for name, layer in ("dropout", torch.nn.Dropout(0.2)), ("planes", torch.nn.Flatten(0, 1)):
-    torch.export.save(torch.export.export(layer.train(), (torch.zeros(1, 1, 2, 3),)), Path(sys.argv[1]) / f"picture-{name}.pt2")

@@ -39,6 +39,7 @@ DIFFER = {
     "rrelu": nn.RReLU(),
     "depth by bernoulli": Step(lambda x: x * x.new_empty((2, 1, 1)).bernoulli_(0.8)),
     "depth by floor": Step(lambda x: x * (0.8 + torch.rand(2, 1, 1)).floor_()),
+    "noise": Step(lambda x: x + torch.randn_like(x)),
     "depth by comparison": Step(lambda x: x * (torch.rand(2, 1, 1) < 0.8)),
 }
 SAME = {
@@ -48,14 +49,18 @@ SAME = {
     "batch norm without statistics": nn.BatchNorm1d(3, track_running_stats=False),
     "group norm": nn.GroupNorm(1, 3),
     "lstm": nn.LSTM(4, 2),
+}
+ON_PURPOSE = {
     "an autoencoder's sample": Step(lambda x: x + 0.01 * torch.randn_like(x), always=True),
     "shuffled patches": Step(lambda x: x[:, torch.rand(3).argsort()].sum(1), always=True),
 }
 
-for name, layer in (DIFFER | SAME).items():
+for name, layer in (DIFFER | SAME | ON_PURPOSE).items():
     for training in False, True:
         plain = torch.export.export(layer.train(training), (torch.zeros(2, 3, 4),))
         for form, program in ("plain", plain), ("decomposed", plain.run_decompositions()):
-            step = training_step(program)
-            if (step is not None) != (training and name in DIFFER):
+            step = training_step(program, False)
+            if (step is not None) != (training and name in DIFFER or name in ON_PURPOSE):
                 print(f"{name}, {form}, training={training}: {step or 'taken'}")
+            if name in ON_PURPOSE and training_step(program, True):
+                print(f"{name}, {form}: refused although it is said to be random")

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	bin "encoding/binary"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,7 +11,6 @@ import (
 	"testing"
 
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -77,13 +75,15 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		file          string
 		size          int
 		classes, want string
+		random        bool
 	}{
-		{"dropout-eval", 2, "", ""}, {"norm-eval", 2, "", ""}, {"plain-train", 2, "", ""}, {"rows-eval", 6, classes, ""},
-		{"dropout-train", 2, "", "call eval()"}, {"norm-train", 2, "", "call eval()"}, {"planes-eval", 6, classes, "has the shape [1 2 3]"},
+		{"dropout-eval", 2, "", "", false}, {"norm-eval", 2, "", "", false}, {"plain-train", 2, "", "", false}, {"rows-eval", 6, classes, "", false},
+		{"dropout-train", 2, "", "call eval()", false}, {"norm-train", 2, "", "call eval()", true}, {"noise-train", 2, "", "call eval()", false},
+		{"mask-eval", 2, "", "", true}, {"planes-eval", 6, classes, "has the shape [1 2 3]", false},
 	} {
-		must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "options": {"threads": 1},
+		must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "random": %t, "options": {"threads": 1},
 			"input": {"name": "x", "datatype": "FP32", "shape": [%d]}, "output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`,
-			c.file, c.size, c.classes), 0o644))
+			c.file, c.random, c.size, c.classes), 0o644))
 		model, err := runtime.LoadCandidate(t.Context(), dir, onnxNode)
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s as a candidate: got %v, want %q", c.file, err, c.want)
@@ -91,28 +91,10 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		if err != nil {
 			model = onnxLoad(t, dir)
 		}
-		must(t, model.Close())
-	}
-}
-
-func TestAVersionWithTheStrictDecoderIsCheckedAtEveryLoad(t *testing.T) {
-	dir := t.TempDir()
-	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))
-	for _, c := range []struct{ file, classes, want string }{
-		{"picture-dropout", "", "call eval()"}, {"picture-planes", `"classes": ["background", "scratch"],`, "has the shape [1 2 3]"},
-	} {
-		for _, decoder := range []string{"libjpeg-turbo", "strict"} {
-			must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "decoder": %q, "options": {"threads": 1},
-				"input": {"name": "x", "datatype": "FP32", "shape": [1, 1, 2, 3], "image": {"layout": "NCHW", "colors": "gray", "divide_by": 255}},
-				"output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`, c.file, decoder, c.classes), 0o644))
-			model, err := runtime.Load(t.Context(), dir, onnxNode)
-			if err == nil {
-				must(t, model.Close())
-			}
-			if (err != nil) != (decoder == "strict") || err != nil && !strings.Contains(err.Error(), c.want) {
-				t.Errorf("%s with %s: %v", c.file, decoder, err)
-			}
+		if objection := model.Objection(); (objection == nil) != (c.want == "") {
+			t.Errorf("%s as a good version: %v", c.file, objection)
 		}
+		must(t, model.Close())
 	}
 }
 
@@ -125,20 +107,6 @@ func TestThePyTorchRunnerTellsTrainingModeFromEvalMode(t *testing.T) {
 	} else if len(wrong) > 0 {
 		t.Errorf("misjudged:\n%s", wrong)
 	}
-}
-
-func TestAPyTorchExportThatAddsNoiseOnlyInTrainingIsRefused(t *testing.T) {
-	dir := t.TempDir()
-	must(t, onnxExplain(exec.Command(needsPyTorch(t), "pytorch_models.py", dir).CombinedOutput()))
-	must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), []byte(`{"runtime": "pytorch", "file": "noise-train.pt2",
-		"input": {"name": "x", "datatype": "FP32", "shape": [2]}, "output": {"name": "y", "reduce": "max", "reject_above": 0.5}}`), 0o644))
-	model, err := runtime.LoadCandidate(t.Context(), dir, onnxNode)
-	if err == nil {
-		must(t, model.Close())
-	} else if !strings.Contains(err.Error(), "call eval()") {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, err != nil, "a candidate that was exported without eval() loads, and gives random scores")
 }
 
 // tensorExports returns a function that makes a model's folder of one of pytorch_models.py's files.
@@ -154,46 +122,16 @@ func tensorExports(t *testing.T) func(file string, size int, output string) stri
 	}
 }
 
-func TestAVersionThatIsNeverACandidateIsCheckedToo(t *testing.T) {
+func TestAVersionInTrainingModeThatComesWithoutARolloutMarksEveryVerdict(t *testing.T) {
 	export := tensorExports(t)
-	if _, err := runtime.LoadChecked(t.Context(), export("planes-eval.pt2", 6, `"classes": ["background", "scratch"],`), onnxNode); err == nil {
-		t.Error("a model with a plane for each class loads")
+	l := up(t, setup{fleet: onnxOneNode, model: export("dropout-train.pt2", 2, "")}).probeLine()
+	frame := oip.Tensor{Datatype: "FP32", Shape: []int64{2}, Data: make([]byte, 8)}
+	if v, err := l.send(frame); err != nil || !v.Reinspect || l.logged("p01/l01/n1", "call eval()") == 0 {
+		t.Errorf("got %+v, %v, or the log does not say why", v, err)
 	}
-	r := up(t, setup{fleet: onnxOneNode, model: export("dropout-eval.pt2", 2, "")})
-	r.run("model", "publish", export("dropout-train.pt2", 2, ""), "--version", "v2")
-	r.run("model", "publish", export("plain-train.pt2", 2, ""), "--version", "v3")
-	r.run("rollback", "v1", "--to", "v2", "--reason", "a drill")
-	r.await(func() error {
-		if r.logged("p01/l01/n1", "call eval()") == 0 {
-			return errors.New("no node has refused v2")
-		}
-		return nil
-	})
-	r.run("rollback", "v1", "--to", "v3", "--reason", "v2 does not load", "--wait")
-	r.await(func() error {
-		if r.logged("p01/l01/n1", "msg=serving version=v3 was=v1") == 0 {
-			return errors.New("the node has not gone from v1 straight to v3")
-		}
-		return nil
-	})
-}
-
-func TestAVersionOfAnEarlierReleaseThatIsNeverACandidateIsCheckedToo(t *testing.T) {
-	model, err := runtime.Load(t.Context(), tensorExports(t)("dropout-train.pt2", 2, ""), onnxNode)
-	if err == nil {
-		must(t, model.Close())
+	l.run("model", "publish", export("dropout-eval.pt2", 2, ""), "--version", "v2")
+	l.run("rollback", "v1", "--to", "v2", "--reason", "v1 is in training mode", "--wait")
+	if v, err := l.send(frame); err != nil || v.Version != "v2" || v.Reinspect {
+		t.Errorf("got %+v, %v", v, err)
 	}
-	knownissue.Expect(t, err != nil, "an export in training mode loads, and gives random scores")
-}
-
-func TestAPyTorchModelThatDrawsAMaskOnPurposeLoadsInANewCluster(t *testing.T) {
-	dir := tensorExports(t)("mask-eval.pt2", 2, "")
-	onnxLoad(t, dir) // as in the cluster to which release 2 published it
-	model, err := runtime.LoadChecked(t.Context(), dir, onnxNode)
-	if err == nil {
-		must(t, model.Close())
-	} else if !strings.Contains(err.Error(), "call eval()") {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, err == nil, "an export in eval mode fails its load: %v", err)
 }

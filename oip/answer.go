@@ -18,6 +18,9 @@ const MaxAnswer = 64 << 10
 // maxUnasked bounds the JSON of the outputs in such an answer. The rest is for the part's id and the like.
 const maxUnasked = MaxAnswer - 8<<10
 
+// maxUnaskedBinary bounds the outputs in binary that a request has not named. The Go client takes no answer over MaxBody.
+const maxUnaskedBinary = MaxBody - MaxAnswer
+
 // verdictOutputs returns the outputs that every model has. reject comes first, for stations that take the first.
 func (v Verdict) verdictOutputs() []Tensor {
 	one := []int64{1}
@@ -92,6 +95,8 @@ func writeVerdict(w http.ResponseWriter, part string, wanted selection, v Verdic
 	for i, t := range outputs {
 		out := wireTensor{Name: t.Name, Datatype: t.Datatype, Shape: append([]int64{}, t.Shape...)}
 		switch {
+		case asBinary[i] && len(wanted.named) == 0 && len(tail)+t.binarySize() > maxUnaskedBinary:
+			continue
 		case asBinary[i] || !hasJSONForm(t.Datatype) && len(wanted.named) > 0:
 			start := len(tail)
 			tail, anyBinary = t.appendBinary(tail), true

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	pb "kestrel/oip/internal/inferencepb"
 )
@@ -16,6 +17,7 @@ import (
 // which needs only a prefix and two trailers beyond what net/http does.
 const (
 	grpcService = "/inference.GRPCInferenceService/"
+	grpcHealth  = "/grpc.health.v1.Health/"
 	grpcType    = "application/grpc"
 	// grpcPrefix is the size of what comes before a message: a byte that says whether it is compressed, and its length.
 	grpcPrefix = 5
@@ -57,6 +59,8 @@ func (s *server) callGRPC(w http.ResponseWriter, r *http.Request) error {
 		return s.answerQuestion(w, r, s.grpcLive)
 	case "ServerReady", "ModelReady":
 		return s.answerQuestion(w, r, s.grpcReady)
+	case "Check":
+		return s.checkHealth(w, r)
 	case "ServerMetadata":
 		return s.answerQuestion(w, r, s.grpcServerMetadata)
 	case "ModelMetadata":
@@ -87,6 +91,21 @@ func (s *server) answerQuestion(w http.ResponseWriter, r *http.Request, call fun
 		return err
 	}
 	return writeProto(w, answer)
+}
+
+// checkHealth answers gRPC's standard probe, for the server or any service of it.
+func (s *server) checkHealth(w http.ResponseWriter, r *http.Request) error {
+	body, err := s.bodies.read(w, r, grpcContent)
+	if err != nil {
+		return err
+	}
+	body.release()
+	// HealthCheckResponse has the wire form of this message.
+	const serving, notServing = 1, 2
+	if _, ok := s.node.Serving(); ok {
+		return writeProto(w, wrapperspb.Int32(serving))
+	}
+	return writeProto(w, wrapperspb.Int32(notServing))
 }
 
 func decodeInference(b *body) (inference, error) {

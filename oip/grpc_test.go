@@ -160,3 +160,16 @@ func TestALineThatIsNoTextIsRefusedOverGRPC(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStandardProbeSaysWhetherTheNodeServes(t *testing.T) {
+	for want, node := range map[byte]oip.Inspector{1: detector{}, 2: swapping{}} {
+		r := httptest.NewRequest(http.MethodPost, "/grpc.health.v1.Health/Check", bytes.NewReader(framed(0, nil)))
+		r.ProtoMajor = 2
+		r.Header.Set("Content-Type", "application/grpc")
+		w := httptest.NewRecorder()
+		oip.Port(node).ServeHTTP(w, r)
+		if got := w.Body.Bytes(); !bytes.Equal(got, framed(0, []byte{8, want})) {
+			t.Errorf("got %q, want the status %d", got, want)
+		}
+	}
+}

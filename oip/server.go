@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -26,8 +28,9 @@ func Port(node Inspector) http.Handler {
 		mux.Handle(model+"/infer", route(http.MethodPost, s.infer))
 	}
 	mux.Handle(grpcService+"{method}", route(http.MethodPost, s.serveGRPC))
+	mux.Handle(grpcHealth+"{method}", route(http.MethodPost, s.serveGRPC))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		writeError(w, refuse(http.StatusNotFound, "there is nothing at %.100q: send parts to %s", r.URL.Path, inferPath))
+		refuseRequest(w, r, refuse(http.StatusNotFound, "there is nothing at %.100q: send parts to %s", r.URL.Path, inferPath))
 	})
 	return mux
 }
@@ -50,8 +53,29 @@ func route(method string, serve func(http.ResponseWriter, *http.Request) error) 
 			err = refuse(http.StatusMethodNotAllowed, "use %s, not %.20s", method, r.Method)
 		}
 		if err != nil {
-			writeError(w, err)
+			refuseRequest(w, r, err)
 		}
+	}
+}
+
+// maxDiscarded bounds the work for a body that has no end.
+const maxDiscarded = 16 * MaxBody
+
+// refuseRequest reads what is left of a request after it has answered. Most clients send all of a body before they read
+// the answer, and would see only a broken pipe if the connection were closed first.
+func refuseRequest(w http.ResponseWriter, r *http.Request, err error) {
+	// A 503 is for a body that has been read, or has been cut off for stalling.
+	unread := r.ProtoMajor == 1 && r.ContentLength != 0 && statusOf(err) != http.StatusServiceUnavailable
+	// These calls fail only where there is no socket, or no station any more.
+	socket := http.NewResponseController(w)
+	if unread {
+		_ = socket.EnableFullDuplex()
+		_ = socket.SetReadDeadline(time.Now().Add(bodyTimeout))
+	}
+	writeError(w, err)
+	if unread {
+		_ = socket.Flush()
+		_, _ = io.CopyN(io.Discard, r.Body, maxDiscarded)
 	}
 }
 
@@ -241,6 +265,7 @@ func writeJSON(w http.ResponseWriter, status int, v any) error {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 	w.WriteHeader(status)
 	_, _ = w.Write(text) // a station that has gone away has asked a line mate
 	return nil

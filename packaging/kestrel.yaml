@@ -9,10 +9,14 @@ umask: 0o022
 description: |
   rollout manager for inspection models
   One program for HQ's replicas, the plants' site agents, the inspection
-  nodes and the operator's command line, with a systemd unit for each role.
+  nodes and the operator's command line, with a systemd unit for each role,
+  and the nodes' JPEG decoder.
 depends: [adduser]
+# Only kestrel-jpeg needs it.
+recommends: [libc6 (>= 2.36)]
 contents:
-  - {src: "${STAGE}/kestrel", dst: /usr/bin/kestrel, expand: true}
+  - {src: "${STAGE}/bin/*", dst: /usr/bin/, expand: true}
+  - {src: "${STAGE}/libjpeg-turbo", dst: /usr/share/doc/kestrel/licenses/libjpeg-turbo, expand: true}
   - {src: "${STAGE}/*.service", dst: /usr/lib/systemd/system/, expand: true}
   - {src: docs/*.md, dst: /usr/share/doc/kestrel/}
   - {src: monitoring/alerts.yml, dst: /usr/share/kestrel/monitoring/}

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -22,13 +23,11 @@ const (
 	TensorProtocol = 2
 	// Socket is the runner's file descriptor for the protocol. Libraries print on stdout, so that would not do.
 	Socket = 3
-	// EnvCandidate is set to 1 in a runner's environment while its version is on trial. Only then may it refuse a model
-	// that an earlier runner took: a line may have nothing else to run.
+	// EnvCandidate is set to 1 in a runner's environment while its version is on trial, for runners that make no Objection.
 	EnvCandidate = "KESTREL_CANDIDATE"
-	// EnvStrict is set to 1 at every load of a version with the decoder "strict", and at a line's first load of any other
-	// that was published since release 3 and is not on trial. A check that a runner has made since then may always be made.
-	EnvStrict = "KESTREL_STRICT"
-	// MaxFrame is the most bytes in a frame.
+	// NumberSize is the length of the number that starts each part's frame and its reply, once a runner has agreed to that.
+	NumberSize = 8
+	// MaxFrame is the most bytes in a frame, besides that number.
 	MaxFrame = 256 << 20
 )
 
@@ -49,7 +48,27 @@ type Load struct {
 	Outputs []string `json:"outputs,omitempty"`
 	// Options is an object from model.json, whose fields are the runner's own.
 	Options json.RawMessage `json:"options"`
+	// Numbered offers to number the parts.
+	Numbered bool `json:"numbered,omitempty"`
+	// Random says that the model draws random numbers on purpose.
+	Random bool `json:"random,omitempty"`
 }
+
+// Loaded is the body of the reply to Load. A runner may leave it out.
+type Loaded struct {
+	// Numbered takes the node's offer.
+	Numbered  bool      `json:"numbered,omitempty"`
+	Objection Objection `json:"objection,omitempty"`
+}
+
+// Objection says why a model that runs may give wrong verdicts. The node then refuses a candidate, and marks the verdicts
+// of any other version, since its line may have nothing else. A load returns it as its error, beside the loaded model.
+type Objection string
+
+func (o Objection) Error() string { return string(o) }
+
+// ErrOutOfStep means that a reply is not the one for the part that was sent last.
+var ErrOutOfStep = errors.New("gave more than one reply to a request, which breaks the protocol")
 
 // Input describes a tensor that every later message holds.
 type Input struct {
@@ -65,13 +84,20 @@ func (r Refusal) Error() string { return string(r) }
 
 // WriteFrame sends the parts as one frame.
 func WriteFrame(w io.Writer, parts ...[]byte) error {
+	frame := append(net.Buffers{Length(parts...)}, parts...)
+	// An empty write would fail if the reader has taken all that it needs, and gone.
+	frame = slices.DeleteFunc(frame, func(part []byte) bool { return len(part) == 0 })
+	_, err := frame.WriteTo(w)
+	return err
+}
+
+// Length returns the bytes that start a frame of these parts.
+func Length(parts ...[]byte) []byte {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
 	}
-	frame := append(net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(size))}, parts...)
-	_, err := frame.WriteTo(w)
-	return err
+	return binary.LittleEndian.AppendUint32(nil, uint32(size))
 }
 
 // readFrame reuses buffer if it is large enough.
@@ -80,7 +106,7 @@ func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
 	if err := binary.Read(r, binary.LittleEndian, &size); err != nil {
 		return nil, err
 	}
-	if size == 0 || size > MaxFrame {
+	if size == 0 || size > MaxFrame+NumberSize {
 		return nil, fmt.Errorf("a frame of %d bytes breaks the protocol", size)
 	}
 	buffer = slices.Grow(buffer[:0], int(size))[:size]
@@ -89,10 +115,17 @@ func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
 }
 
 // ReadReply returns the body of the runner's next reply. After any error but a Refusal the stream is useless.
-func ReadReply(r io.Reader) ([]byte, error) {
+func ReadReply(r io.Reader) ([]byte, error) { return ReadReplyTo(r, nil) }
+
+// ReadReplyTo is ReadReply for a reply that must start with its part's number.
+func ReadReplyTo(r io.Reader, number []byte) ([]byte, error) {
 	frame, err := readFrame(r, nil)
 	if err != nil {
 		return nil, err
+	}
+	frame, found := bytes.CutPrefix(frame, number)
+	if !found || len(frame) == 0 {
+		return nil, ErrOutOfStep
 	}
 	switch status, body := frame[0], frame[1:]; {
 	case status == replyError:
@@ -150,9 +183,14 @@ func serve(newest int, load func(Load) (answer, error)) error {
 	if err != nil {
 		return err
 	}
-	infer, err := start(frame, newest, load)
-	if err := errors.Join(err, reply(node, nil, err)); err != nil {
+	infer, loaded, err := start(frame, newest, load)
+	text, _ := json.Marshal(loaded) // a flag and a string always encode
+	if err := errors.Join(err, reply(node, nil, [][]byte{text}, err)); err != nil {
 		return err
+	}
+	head := 0
+	if loaded.Numbered {
+		head = NumberSize
 	}
 	for {
 		if frame, err = readFrame(node, frame); errors.Is(err, io.EOF) {
@@ -160,29 +198,37 @@ func serve(newest int, load func(Load) (answer, error)) error {
 		} else if err != nil {
 			return err
 		}
-		body, err := infer(frame)
-		if err := reply(node, body, err); err != nil {
+		if len(frame) <= head {
+			return errors.New("the node has sent a part without its number")
+		}
+		body, err := infer(frame[head:])
+		if err := reply(node, frame[:head], body, err); err != nil {
 			return err
 		}
 	}
 }
 
-func start(frame []byte, newest int, load func(Load) (answer, error)) (answer, error) {
+func start(frame []byte, newest int, load func(Load) (answer, error)) (answer, Loaded, error) {
 	var order Load
 	if err := json.Unmarshal(frame, &order); err != nil {
-		return nil, err
+		return nil, Loaded{}, err
 	}
 	if order.Protocol < Protocol || order.Protocol > newest {
-		return nil, fmt.Errorf("the model needs protocol %d, and this runner speaks up to %d; install a newer runner", order.Protocol, newest)
+		return nil, Loaded{}, fmt.Errorf("the model needs protocol %d, and this runner speaks up to %d; install a newer runner", order.Protocol, newest)
 	}
-	return load(order)
+	infer, err := load(order)
+	objection, objects := errors.AsType[Objection](err)
+	if objects {
+		err = nil
+	}
+	return infer, Loaded{Numbered: order.Numbered, Objection: objection}, err
 }
 
-func reply(w io.Writer, body [][]byte, failure error) error {
+func reply(w io.Writer, number []byte, body [][]byte, failure error) error {
 	if failure != nil {
-		return WriteFrame(w, []byte{replyError}, []byte(failure.Error()))
+		return WriteFrame(w, number, []byte{replyError}, []byte(failure.Error()))
 	}
-	return WriteFrame(w, slices.Insert(body, 0, []byte{replyOK})...)
+	return WriteFrame(w, slices.Insert(body, 0, number, []byte{replyOK})...)
 }
 
 // Home is where packages put runners and their libraries.

@@ -358,9 +358,7 @@ func TestAVersionWithHugeOutputsStopsNoGoStation(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer line.Close()
-	_, err = line.Judge(t.Context(), "A", oip.Bytes([]byte("x")))
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); err != nil && !tooLarge {
-		t.Fatal(err)
+	if v, err := line.Judge(t.Context(), "A", oip.Bytes([]byte("x"))); err != nil || len(v.Outputs()) > 0 {
+		t.Errorf("got %d outputs, %v", len(v.Outputs()), err)
 	}
-	knownissue.Expect(t, err == nil, "%v", err)
 }

@@ -1,7 +1,7 @@
 //go:build cgo
 
 // Command kestrel-jpeg decodes JPEG frames for a node, which starts it. It is apart from kestrel because it needs cgo.
-// With --version it names its libjpeg-turbo, and the decoders that it serves.
+// With --version it names its libjpeg-turbo.
 package main
 
 // #cgo LDFLAGS: -ljpeg
@@ -35,7 +35,8 @@ func run(args []string) error {
 		return fmt.Errorf("a node starts this program; its only option is --version, not %q", args)
 	}
 	const version = int(C.LIBJPEG_TURBO_VERSION_NUMBER)
-	fmt.Printf("kestrel-jpeg: libjpeg-turbo %d.%d.%d\n%s\n", version/1e6, version/1e3%1e3, version%1e3, picture.HelperIsStrict)
+	// A node of release 3 looks for the second line.
+	fmt.Printf("kestrel-jpeg: libjpeg-turbo %d.%d.%d\ndecoder strict: ready\n", version/1e6, version/1e3%1e3, version%1e3)
 	return nil
 }
 
@@ -47,20 +48,16 @@ func start(order runner.Load) (runner.Infer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map the shared memory: %w", err)
 	}
-	asksForDoubt := string(order.Options) == picture.AskForDoubt
 	return func(file []byte) ([]float32, error) {
 		var result C.struct_result
 		C.decode((*C.uchar)(unsafe.Pointer(&file[0])), C.size_t(len(file)), (*C.uchar)(unsafe.Pointer(&shared[0])), picture.MaxPixels, &result)
 		if fault := C.GoString(&result.fault[0]); fault != "" {
 			return nil, errors.New(fault)
 		}
-		reply := []float32{float32(result.height), float32(result.width), float32(result.channels)}
-		switch {
-		case !asksForDoubt:
-			return reply, nil
-		case bool(result.doubtful):
-			return append(reply, 1), nil
+		var doubtful float32
+		if result.doubtful {
+			doubtful = 1
 		}
-		return append(reply, 0), nil
+		return []float32{float32(result.height), float32(result.width), float32(result.channels), doubtful}, nil
 	}, nil
 }

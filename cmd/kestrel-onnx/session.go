@@ -28,8 +28,13 @@ func load(order runner.Load) (runner.InferTensors, error) {
 		return nil, err
 	}
 	defer func() { _ = options.Destroy() }()
-	// Threads that spin after a part would take the processors from the node's other model.
-	err = errors.Join(options.SetIntraOpNumThreads(settings.Threads), options.AddSessionConfigEntry("session.intra_op.allow_spinning", "0"))
+	err = errors.Join(
+		options.SetIntraOpNumThreads(settings.Threads),
+		// Threads that spin after a part would take the processors from the node's other model.
+		options.AddSessionConfigEntry("session.intra_op.allow_spinning", "0"),
+		// Without this, an 8-bit model's sums saturate on an x86 processor that lacks VNNI, and line mates disagree.
+		options.AddSessionConfigEntry("session.x64quantprecision", "1"),
+	)
 	if err != nil {
 		return nil, err
 	}

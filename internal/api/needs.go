@@ -15,8 +15,6 @@ type ModelNeeds struct {
 	Runner string `json:"runner,omitempty"`
 	// JPEGHelper is set if a node needs kestrel-jpeg to give the model a JPEG.
 	JPEGHelper bool `json:"jpeg_helper,omitempty"`
-	// StrictDecoder is set if the model takes pictures with the decoder "strict", which nodes of release 2 lack.
-	StrictDecoder bool `json:"strict_decoder,omitempty"`
 	// UnnamedDecoder is set if the model takes pictures, and its file names no decoder.
 	UnnamedDecoder bool `json:"unnamed_decoder,omitempty"`
 	// FolderDigests has the digest that each release's command gives the model's folder, if publishing has recorded a

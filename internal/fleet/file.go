@@ -144,8 +144,9 @@ func (r *reader) readPlant(v yamlfile.Value) {
 }
 
 func (r *reader) readLine(v yamlfile.Value, plant PlantID, plantTags Tags) Line {
-	f := v.Fields("id", "tags", "nodes")
+	f := v.Fields("id", "tags", "cameras", "nodes")
 	l := Line{ID: LineID(r.id(f["id"], "line", string(plant)+"/", "site")), Tags: readTags(f["tags"], plantTags)}
+	l.Cameras = readCameras(f["cameras"])
 	nodes := f["nodes"].Required()
 	if nodes.IsScalar() {
 		for n := range nodes.Int(0, 1, MaxNodesPerLine) {

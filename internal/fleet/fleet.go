@@ -84,7 +84,8 @@ type Line struct {
 	// Tags include those of the line's plant.
 	// They keep a model that has tags from the lines of other products; no gain was measured. There are none by default,
 	// since only the company knows its products. Give them as soon as lines need different models. See journal/product-tags.md.
-	Tags Tags `json:"tags,omitempty"`
+	Tags    Tags    `json:"tags,omitempty"`
+	Cameras Cameras `json:"cameras,omitzero"`
 }
 
 // Node is one inference machine.

@@ -23,10 +23,6 @@ const (
 	JPEGNeeded  JPEG = "needed"
 )
 
-// StrictDecoder is among the Runners of a node that has the decoder "strict", unless its kestrel-jpeg is too old for that.
-// It is listed there because agents of every release that report Runners pass it on.
-const StrictDecoder = "decoder/strict"
-
 // MaxRunners is the most bytes in Runners.
 const MaxRunners = 512
 

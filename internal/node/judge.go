@@ -112,7 +112,7 @@ func (n *node) begin(j *job) error {
 		n.unjudged("")
 		return errNotServing
 	}
-	j.frame = runtime.NewFrame(j.Images...)
+	j.frame = runtime.NewFrame(j.Images...).From(n.cameras())
 	j.first = j.ask(n.slots[j.duty.Version])
 	n.scoring.gaps.inHand++
 	// Behind a reference, a second opinion would be late through no fault of its own.
@@ -183,9 +183,7 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 	}
 	// No rollback reaches a revoked node. It goes on judging, since it may be its line's only one.
 	j.record.Reinspect = j.record.Reinspect || n.Revoked()
-	// An older version has stood in on a frame that may be broken, so its pass may not be of this part.
-	doubtful := errors.Is(j.first.err, runtime.ErrDoubtfulFrame)
-	j.record.Reinspect = j.record.Reinspect || doubtful
+	j.record.Reinspect = n.inDoubt(j, given) || j.record.Reinspect
 	for _, other := range j.opinions {
 		compared := other.slot.version == duty.Version || other.slot.version == duty.Second
 		if other == given || !compared || !other.ended() || other.err != nil {
@@ -198,7 +196,7 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 		}
 	}
 	failed, due := j.unreadBy(), false
-	if doubtful && !n.rules.Untried(failed) {
+	if errors.Is(j.first.err, runtime.ErrDoubtfulFrame) && !n.rules.Untried(failed) {
 		failed, due = "", n.rules.Doubted(failed)
 	}
 	if now := clock.Now(); n.rules.Judged(now, given.slot.version, failed) || due {

@@ -82,7 +82,7 @@ func TestAPartThatWasInHandAtAFreezeWaitsForTheAgentsWord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				n, j := onALineOfTwo(v2, v1), &job{duty: before}
+				n, j := onALineOfTwo(v2, v1), &job{duty: before, frame: runtime.NewFrame(oip.Bytes([]byte("x")))}
 				j.first, j.second = j.ask(&slot{version: "v2"}), j.ask(&slot{version: "v1"})
 				close(j.first.done)
 				close(j.second.done)

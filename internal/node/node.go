@@ -41,6 +41,7 @@ type node struct {
 	cache    cache.Cache
 	counters *metrics.Node
 	survey   *runtime.Survey
+	regions  *regions
 	// background owns the goroutines that finish a second opinion, warn line mates or close a model.
 	background sync.WaitGroup
 
@@ -127,6 +128,7 @@ func newNode(m *host.Machine) (*node, error) {
 	}
 	n.settled.L = &n.mu
 	n.held = hold.New(filepath.Join(m.Config.Data, "held"), m.Room)
+	n.regions = openRegions(filepath.Join(m.Config.Data, regionsFile))
 	n.scoring.settled = make(chan struct{}, 1)
 	err := n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
 	if err != nil {
@@ -175,6 +177,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })
+	workers.Go(func() { n.regions.run(ctx) })
 	for agent := range n.Config.Agents {
 		workers.Go(func() { n.pollAgent(ctx, agent) })
 	}

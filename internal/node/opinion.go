@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -79,10 +78,9 @@ func (n *node) score(j *job, o *opinion) {
 		o.slot.proven = true
 	} else if errors.Is(o.err, runtime.ErrCrashed) {
 		n.died(o.slot, o.err)
-	} else if errors.Is(o.err, runtime.ErrDoubtfulFrame) && !o.slot.doubted {
+	} else if errors.Is(o.err, runtime.ErrDoubtfulFrame) {
 		// The station may get another version's verdict, and then never sees why this one fails.
-		o.slot.doubted = true
-		slog.Warn("a version refuses frames that may be broken", "version", o.slot.version, "error", o.err)
+		o.slot.logDoubt("a version refuses frames that may not show their parts", o.err)
 	}
 	// A candidate that has never judged a part says nothing about the frame that it dies on.
 	if forVerdict && o.crashedOnIt() && (o.slot.proven || !j.isCandidate(o)) {

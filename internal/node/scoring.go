@@ -229,7 +229,9 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 
 // scoreReference gives a reference to the model that takeGap took, and lets go of that. The error is the model's.
 func (n *node) scoreReference(s *slot, r fetched) (reference.Answer, error) {
-	frame := runtime.NewFrame(r.images...)
+	n.mu.Lock()
+	frame := runtime.NewFrame(r.images...).From(n.cameras())
+	n.mu.Unlock()
 	// A model that is interrupted is killed, so only its supervisor limits the time.
 	result, err := s.model.Judge(context.Background(), r.ID, frame)
 	frame.Close()

@@ -23,14 +23,16 @@ type slot struct {
 	version         plan.Version
 	model           runtime.Model
 	inputs, outputs []oip.Tensor
+	// objected says that the load has found a reason not to trust the verdicts.
+	objected bool
 
 	// The rest needs the node's mu. users counts the parts that the model was asked about and that are not yet settled.
 	// It only rises while the slot is in the node's map.
 	users int
 	// proven says that the model has judged a part.
 	proven bool
-	// doubted says that the node has logged the model's refusal of a frame that may be broken.
-	doubted bool
+	// nextDoubt is when the node may next log a doubt about a frame that the model was given.
+	nextDoubt time.Duration
 	// death is why the model has stopped working, and excused says that a frame was to blame.
 	death   error
 	excused bool
@@ -48,6 +50,9 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		n.counters.Loaded.Add(1)
 		n.counters.LoadTime.Store(int64(clock.Now() - began))
 		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began)
+		if objection := model.Objection(); objection != nil {
+			slog.Error("this version may give wrong verdicts, so all are marked reinspect", "version", load.Version, "error", objection)
+		}
 	case ctx.Err() != nil:
 		return
 	case errors.Is(err, modelstore.ErrDamaged) || !n.Store.Has(load.Model.Digest):
@@ -63,6 +68,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		s := &slot{version: load.Version, model: model}
 		if n.rules.Loaded(now, load.ID, outcome) {
 			s.inputs, s.outputs = model.Tensors()
+			s.objected = model.Objection() != nil
 			n.slots[load.Version] = s
 			n.background.Go(func() { n.watch(s) })
 		} else if err == nil {
@@ -82,11 +88,8 @@ func (n *node) verifyAndLoad(ctx context.Context, load swap.Load) (runtime.Model
 		return nil, ctx.Err()
 	}
 	start := runtime.Load
-	switch {
-	case load.Candidate:
+	if load.Candidate {
 		start = runtime.LoadCandidate
-	case load.Checked:
-		start = runtime.LoadChecked
 	}
 	loaded, err := start(ctx, n.Store.Dir(load.Model.Digest), n.id)
 	// The runner has read the files by itself, perhaps minutes after the check. What it read, or failed on, may be damage.

@@ -26,7 +26,7 @@ type Graph struct {
 	// External puts the weights that are added from now on in DataFile.
 	External bool
 
-	body, data []byte
+	body, data, metadata []byte
 }
 
 // Attribute is a setting of an operator.
@@ -85,6 +85,11 @@ func (g *Graph) Op(output, kind string, inputs []string, attributes ...Attribute
 	g.body = append(g.body, message(1, node)...)
 }
 
+// Note adds an entry to the model's metadata.
+func (g *Graph) Note(key, value string) {
+	g.metadata = append(g.metadata, message(14, text(1, key), text(2, value))...)
+}
+
 // Save writes the model and the text of its model.json into dir.
 func (g *Graph) Save(dir, spec string) error {
 	const irVersion, opset = 8, 17
@@ -92,7 +97,7 @@ func (g *Graph) Save(dir, spec string) error {
 		return err
 	}
 	write := func(name string, data []byte) error { return os.WriteFile(filepath.Join(dir, name), data, 0o644) }
-	model := slices.Concat(number(1, irVersion), message(7, text(2, "graph"), g.body), message(8, number(2, opset)))
+	model := slices.Concat(number(1, irVersion), message(7, text(2, "graph"), g.body), message(8, number(2, opset)), g.metadata)
 	err := errors.Join(write(File, model), write("model.json", []byte(spec)))
 	if g.data != nil {
 		err = errors.Join(err, write(DataFile, g.data))

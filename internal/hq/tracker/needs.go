@@ -133,9 +133,6 @@ func (t *Tracker) checkPrograms(unmet *Unmet, v plan.Version, needs api.ModelNee
 	if needs.JPEGHelper {
 		t.checkJPEG(unmet, v, reported, otherwise)
 	}
-	if needs.StrictDecoder && unmet.Refusal == nil {
-		t.checkStrict(unmet, v, reported, otherwise)
-	}
 }
 
 // takenForGoingBack returns the plant's lines that go forward in a SentBack rollout, where that misleads an agent of release 2.
@@ -200,13 +197,5 @@ func (t *Tracker) checkJPEG(unmet *Unmet, v plan.Version, reported []fleet.NodeI
 	} else if older := nodes[""]; len(older) > 0 {
 		unmet.Refusal = fmt.Errorf("%w: %s names its decoder, and %s or their agents run a release without it: "+
 			"upgrade them%s", rollout.ErrRefused, v, prose.Some(older), otherwise)
-	}
-}
-
-func (t *Tracker) checkStrict(unmet *Unmet, v plan.Version, reported []fleet.NodeID, otherwise string) {
-	has := func(id fleet.NodeID) bool { return t.node(id).Runners.Has(health.StrictDecoder) }
-	if older := slices.DeleteFunc(slices.Clone(reported), has); len(older) > 0 {
-		unmet.Refusal = fmt.Errorf("%w: %s needs the decoder strict, and %s run a kestrel or kestrel-jpeg of release 2: "+
-			"upgrade both%s", rollout.ErrRefused, v, prose.Some(older), otherwise)
 	}
 }

@@ -108,28 +108,3 @@ func TestAVersionThatComesWithoutARolloutNamesTheNodesThatCannotRunIt(t *testing
 	h.do(rollout.Rollback{Version: "v1", To: "v2"})
 	want("--to", h.tracker.CannotRunTo(h.s, "v2"))
 }
-
-func TestNoRolloutOfAStrictVersionStartsOnNodesOfRelease2(t *testing.T) {
-	h := newShop(t)
-	h.publish("v1", "shaft")
-	h.makes("shaft", "v1")
-	for v, strict := range map[plan.Version]bool{"v2": false, "v3": true} {
-		h.do(rollout.PublishChecked{
-			Publish: rollout.Publish{Version: v, Model: plan.Model{Digest: plan.Digest{v[1]}}}, Needs: api.ModelNeeds{JPEGHelper: true, StrictDecoder: strict},
-		})
-	}
-	for boot, runners := range []health.Runners{"onnx", "onnx," + health.StrictDecoder} {
-		arrival := Arrival{Plant: "p01", Agent: 1}
-		arrival.Report.Nodes = []health.Node{{
-			ID: "p01/l01/n1", Boot: 1, Seq: uint64(boot + 1), Build: "x", Runners: runners, JPEG: health.JPEGReady, Beacon: h.tracker.Exchange(h.s, arrival, h.now).Beacon,
-		}}
-		h.tracker.Exchange(h.s, arrival, h.now)
-		if err := h.tracker.Unmet(h.s, h.spec("{version: v2}")).Refusal; err != nil {
-			t.Errorf("with %s: %v", runners, err)
-		}
-		err := h.tracker.Unmet(h.s, h.spec("{version: v3}")).Refusal
-		if refused := errors.Is(err, rollout.ErrRefused) && strings.Contains(err.Error(), "p01/l01/n1"); refused != (runners == "onnx") {
-			t.Errorf("with %s, the strict version gets %v", runners, err)
-		}
-	}
-}

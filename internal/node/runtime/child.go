@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	goruntime "runtime"
 	"time"
 
@@ -27,41 +26,40 @@ type child struct {
 	decoding, decodingHuge, running *turns
 	// sampleReply is the answer to the warm-up's input.
 	sampleReply []byte
+	objection   error
 }
 
-func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, checks checks) (Model, error) {
+func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
 	program, err := supervisor.Find(s.runtime)
 	if err != nil {
 		return nil, err
 	}
-	command, e := supervisor.Command{Program: program, Dir: dir}, s.on(node)
-	candidate := checks == allChecks
+	command, e := supervisor.Command{Program: program, Dir: dir, OneSize: true}, s.on(node)
 	if candidate {
 		command.Env = []string{runner.EnvCandidate + "=1"}
 	}
-	// No version with this decoder served before these checks, so they hold also where it comes without a rollout.
-	strict := checks == strictChecks || s.decodesWith(picture.Strict)
-	if strict {
-		command.Env = append(command.Env, runner.EnvStrict+"=1")
-	}
 	c, err := startChild(ctx, command, e)
-	if err == nil && (candidate || strict) && e.needsShape(c.sampleReply) {
-		if err := c.Close(); err != nil {
-			return nil, err
-		}
-		shaped := s.on(node)
-		shaped.useTensorProtocol()
-		c, err = startChild(ctx, command, shaped)
-		// The model has just loaded, so any other failure is that of a runner which knows only the first protocol.
-		if _, misfit := errors.AsType[misfitError](err); err != nil && !misfit && ctx.Err() == nil {
-			slog.Warn("the runner does not tell the output's shape, so its classes are taken to come last", "runtime", s.runtime, "error", err)
-			c, err = startChild(ctx, command, e)
-		}
+	if err != nil && e.order.Protocol != runner.Protocol && s.fitsFirstProtocol() && ctx.Err() == nil {
+		c, err = startShapeless(ctx, command, e, err)
 	}
 	if err != nil {
 		return nil, err
 	}
+	if s.runtime == onnx && c.objection == nil {
+		c.objection = e.objectToONNX(dir)
+	}
 	return c, nil
+}
+
+// startShapeless loads a model of several classes whose runner has not given a shape that fits, for that reason. A list of
+// floats that is longer than one row could be rows of classes, or a plane for each class, as a segmentation model gives.
+func startShapeless(ctx context.Context, command supervisor.Command, e *exchange, reason error) (*child, error) {
+	e.useFirstProtocol()
+	c, err := startChild(ctx, command, e)
+	if err == nil && len(c.sampleReply) != 4*e.output.width() {
+		c.objection = fmt.Errorf("nothing shows that the output has its classes last, which takes protocol %d: %w", runner.TensorProtocol, reason)
+	}
+	return c, err
 }
 
 func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*child, error) {
@@ -71,6 +69,9 @@ func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*
 	}
 	c := &child{exchange: e, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0), 0)}
 	c.decodingHuge = newTurns(min(goruntime.GOMAXPROCS(0), picture.HugeAtOnce), 0)
+	if objection := process.Loaded.Objection; objection != "" {
+		c.objection = objection
+	}
 	sample := e.sample()
 	fastest := maxBacklog
 	for range warmUps {
@@ -107,6 +108,7 @@ func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, erro
 		result, err = c.run(ctx, request)
 		return err
 	})
+	result.Crops = c.exchange.crops(frame)
 	return result, err
 }
 
@@ -132,7 +134,7 @@ func (c *child) run(ctx context.Context, request [][]byte) (result Result, _ err
 // in all but name. After a fault on a GPU, for one, a process lives on and fails every input.
 func (c *child) checkWorks(ctx context.Context) error {
 	reply, err := c.process.Run(ctx, c.exchange.sample()...)
-	if errors.Is(err, supervisor.ErrExtraReply) {
+	if errors.Is(err, runner.ErrOutOfStep) && !errors.Is(err, ErrMidPart) {
 		return fmt.Errorf("%w, %w", err, ErrMidPart)
 	}
 	if isFatal(err) {
@@ -157,6 +159,8 @@ func isFatal(err error) bool {
 func (c *child) Tensors() (inputs, outputs []oip.Tensor) {
 	return c.exchange.stationInputs(), c.exchange.described
 }
+
+func (c *child) Objection() error { return c.objection }
 
 func (c *child) Wait() error {
 	if err := c.process.Wait(); !errors.Is(err, supervisor.ErrClosed) {

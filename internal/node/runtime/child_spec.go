@@ -28,6 +28,8 @@ type childSpec struct {
 	overrides []thresholdOverride
 	tags      fleet.TagFilter
 	options   json.RawMessage
+	// random says that the model draws random numbers on purpose.
+	random bool
 	// provider is what an ONNX model runs on, or empty for the CPU.
 	provider string
 	// text is the file, and fields its top level, so that a fault found later can name its line.
@@ -47,7 +49,7 @@ func validRuntime(name string) bool {
 }
 
 func readChild(root yamlfile.Value, runtime string, text []byte) *childSpec {
-	f := root.Fields("runtime", "file", "decoder", "input", "inputs", "output", "return", "overrides", "tags", "options")
+	f := root.Fields("runtime", "file", "decoder", "input", "inputs", "output", "return", "overrides", "tags", "random", "options")
 	s := &childSpec{runtime: runtime, text: text, fields: f}
 	s.file = f["file"].Required().Text("")
 	if !filepath.IsLocal(s.file) || strings.Contains(s.file, `\`) {
@@ -60,6 +62,7 @@ func readChild(root yamlfile.Value, runtime string, text []byte) *childSpec {
 	s.readReturned(f["return"])
 	s.overrides = s.output.readOverrides(f["overrides"])
 	s.tags = fleet.ReadTagFilter(f["tags"])
+	s.random = f["random"].Bool()
 	s.readOptions(f["options"])
 	return s
 }
@@ -129,8 +132,7 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 
 func (s *childSpec) needs() api.ModelNeeds {
 	needs := api.ModelNeeds{Tags: s.tags, Runner: path.Join(s.runtime, s.provider)}
-	needs.StrictDecoder = s.decodesWith(picture.Strict)
-	needs.JPEGHelper = needs.StrictDecoder || s.decodesWith(picture.Turbo)
+	needs.JPEGHelper = s.decodesWith(picture.Strict) || s.decodesWith(picture.Turbo)
 	needs.UnnamedDecoder = s.lacksDecoder()
 	for _, o := range s.overrides {
 		needs.Thresholds = append(needs.Thresholds, o.scope)

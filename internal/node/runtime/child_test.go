@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	goruntime "runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -86,10 +85,10 @@ func loadFake(order runner.Load) (runner.Infer, error) {
 		return inferFake, os.WriteFile(order.File, fmt.Append(nil, worker.Process.Pid), 0o600)
 	case "hangs":
 		time.Sleep(time.Hour)
+	case "objects":
+		return inferFake, runner.Objection("it is in training mode")
 	case "two values":
 		return func([]byte) ([]float32, error) { return []float32{0, 0}, nil }, nil
-	case "rows":
-		return func([]byte) ([]float32, error) { return []float32{0, 0, 0, 0, 0, 1}, nil }, nil
 	case "planes":
 		// Three pixels of the first class, of which the second is defective, and three of the other.
 		return func([]byte) ([]float32, error) { return []float32{0, 1, 0, 0, 0, 0}, nil }, nil
@@ -272,29 +271,10 @@ func TestAFailedPartMakesTheNodePauseForNoRunnerWhoseRoundingVaries(t *testing.T
 	})
 }
 
-// sixScores is a model of two classes whose runner knows only the first protocol.
-func sixScores(t *testing.T, load string) string {
+// twoClassFolder is a model of two classes whose runner knows only the first protocol.
+func twoClassFolder(t *testing.T, load string) string {
 	return folder(t, `{"runtime": "fake", "file": "pid", "options": {"load": "`+load+`"},
 		"input": {"name": "x", `+oneNumber+`}, "output": {"name": "y", `+twoClasses+`}}`)
-}
-
-func TestRowsOfClassesRollOutOnARunnerOfTheFirstProtocol(t *testing.T) {
-	m, err := LoadCandidate(t.Context(), sixScores(t, "rows"), node)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer m.Close()
-	if got, err := m.Judge(t.Context(), "A", NewFrame(floats(0))); err != nil || !got.Reject || got.Class != "pit" {
-		t.Errorf("got %+v, %v", got, err)
-	}
-}
-
-func TestAReplyThatNobodyAskedForIsNoPartsVerdict(t *testing.T) {
-	m := load(t, fakeFolder(t, ""), node)
-	_, _ = m.Judge(t.Context(), "A", NewFrame(floats(answersTwice)))
-	if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); !errors.Is(err, ErrCrashed) || errors.Is(err, ErrMidPart) {
-		t.Errorf("the next part got %+v, %v", got, err)
-	}
 }
 
 // The context has no deadline, so only the watch for hangs can end these calls.
@@ -452,17 +432,4 @@ func TestARunnerDiesWithAKilledNode(t *testing.T) {
 	pid := fakePID(t, dir)
 	_, _ = parent.Process.Kill(), parent.Wait()
 	eventually(t, "the runner ends", func() bool { return ended(pid) })
-}
-
-func TestAReplyThatComesWhileTheNextPartWaitsIsNotItsVerdict(t *testing.T) {
-	if goruntime.GOOS != "linux" {
-		t.Skip("only Linux says whether a runner has read a request")
-	}
-	m := load(t, fakeFolder(t, ""), node)
-	if got, err := m.Judge(t.Context(), "A", NewFrame(floats(answersAgainSoon))); err != nil || !got.Reject {
-		t.Fatalf("got %+v, %v", got, err)
-	}
-	if got, err := m.Judge(t.Context(), "B", NewFrame(floats(0))); !errors.Is(err, supervisor.ErrExtraReply) || errors.Is(err, ErrMidPart) {
-		t.Errorf("the next part got %+v, %v", got, err)
-	}
 }

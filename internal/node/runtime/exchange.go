@@ -25,27 +25,31 @@ type exchange struct {
 
 func (s *childSpec) on(node fleet.NodeID) *exchange {
 	e := &exchange{childSpec: s, thresholds: s.output.thresholdsOn(node, s.overrides)}
-	// The first protocol is used wherever it will do, so that runners which know no other keep working. A provider needs
-	// the second, since a kestrel-onnx that knows only the first would ignore it and use the CPU.
-	if s.provider == "" && len(s.inputs) == 1 && len(s.returned) == 0 && s.output.classOutput == "" && s.output.layout == "" {
-		e.order = runner.Load{Protocol: runner.Protocol, File: s.file, Input: s.inputs[0].Input, Output: s.output.name, Options: s.options}
-	} else {
-		e.useTensorProtocol()
+	// The first protocol is used wherever it will do, so that runners which know no other keep working.
+	if s.fitsFirstProtocol() && s.output.width() == 1 {
+		e.useFirstProtocol()
+		return e
+	}
+	e.order = e.orderIn(runner.TensorProtocol)
+	e.order.Outputs = s.outputNames()
+	for _, in := range s.inputs {
+		e.order.Inputs = append(e.order.Inputs, in.Input)
 	}
 	return e
 }
 
-func (e *exchange) useTensorProtocol() {
-	e.order = runner.Load{Protocol: runner.TensorProtocol, File: e.file, Outputs: e.outputNames(), Options: e.options}
-	for _, in := range e.inputs {
-		e.order.Inputs = append(e.order.Inputs, in.Input)
-	}
+// fitsFirstProtocol is false with a provider, which a kestrel-onnx that knows only that protocol would ignore.
+func (s *childSpec) fitsFirstProtocol() bool {
+	return s.provider == "" && len(s.inputs) == 1 && len(s.returned) == 0 && s.output.classOutput == "" && s.output.layout == ""
 }
 
-// needsShape reports whether the first protocol's list of floats leaves open which class a score belongs to: it could be
-// rows with a score for each class, or a plane for each class, as a segmentation model gives.
-func (e *exchange) needsShape(reply []byte) bool {
-	return e.order.Protocol == runner.Protocol && e.output.width() > 1 && len(reply) != 4*e.output.width()
+func (e *exchange) useFirstProtocol() {
+	e.order = e.orderIn(runner.Protocol)
+	e.order.Input, e.order.Output = e.inputs[0].Input, e.output.name
+}
+
+func (s *childSpec) orderIn(protocol int) runner.Load {
+	return runner.Load{Protocol: protocol, File: s.file, Options: s.options, Numbered: true, Random: s.random}
 }
 
 // outputNames lists each output that the node needs once, starting with the score's.
@@ -100,6 +104,15 @@ func (e *exchange) request(ctx context.Context, frame *Frame) ([][]byte, error) 
 	return request, errs[0]
 }
 
+func (e *exchange) crops(frame *Frame) (crops []Crop) {
+	for _, in := range e.inputs {
+		if sent := e.sentFor(in, frame); in.isPicture(sent.Tensor) && !in.recipe.Crop.Empty() && len(in.recipe.Frames) == 0 {
+			crops = append(crops, Crop{in.recipe.Crop, sent.Size()})
+		}
+	}
+	return crops
+}
+
 // recycle takes back a request that the runner no longer needs.
 func (e *exchange) recycle(request [][]byte, frame *Frame) {
 	for i, in := range e.inputs {
@@ -148,12 +161,11 @@ func (e *exchange) result(reply []byte) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	for _, t := range outputs {
-		if !finite(t.Datatype, t.Data) {
-			return Result{}, errNoScore
-		}
+	scores, classes := outputs[e.output.name], outputs[e.output.classOutput]
+	if !finite(scores.Datatype, scores.Data) || !finite(classes.Datatype, classes.Data) {
+		return Result{}, errNoScore
 	}
-	result, err := e.output.judge(outputs[e.output.name], outputs[e.output.classOutput], e.thresholds)
+	result, err := e.output.judge(scores, classes, e.thresholds)
 	for _, name := range e.returned {
 		result.Outputs = append(result.Outputs, outputs[name])
 	}
@@ -175,11 +187,5 @@ func (e *exchange) outputs(reply []byte) (map[string]oip.Tensor, error) {
 	for _, t := range tensors {
 		outputs[t.Name] = t
 	}
-	if err := e.output.fits(tensors[0].Shape); err != nil {
-		return nil, misfitError{err}
-	}
-	return outputs, nil
+	return outputs, e.output.fits(tensors[0].Shape)
 }
-
-// misfitError says that a reply keeps to the protocol, and that its scores do not have the shape that model.json needs.
-type misfitError struct{ error }

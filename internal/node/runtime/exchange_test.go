@@ -17,10 +17,10 @@ func named(name string, t oip.Tensor) oip.Tensor {
 	return t
 }
 
-// Runners were written against exactly this message.
-func TestAModelOfTheFirstReleaseGetsTheFirstProtocol(t *testing.T) {
+// Runners were written against this message.
+func TestAModelWithOneScoreGetsTheFirstProtocol(t *testing.T) {
 	got, err := json.Marshal(childOf(t, oneNumber, `"reject_above": 0.5, "reduce": "max"`).on(node).order)
-	const want = `{"protocol":1,"file":"f","input":{"name":"x","datatype":"FP32","shape":[1]},"output":"y","options":{}}`
+	const want = `{"protocol":1,"file":"f","input":{"name":"x","datatype":"FP32","shape":[1]},"output":"y","options":{},"numbered":true}`
 	if err != nil || string(got) != want {
 		t.Errorf("got %s, %v", got, err)
 	}

@@ -3,6 +3,7 @@ package runtime
 import (
 	"sync/atomic"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/picture"
 	"kestrel/oip"
 )
@@ -26,6 +27,24 @@ func NewFrame(inputs ...oip.Tensor) *Frame {
 		}
 	}
 	return f
+}
+
+// From says what the cameras that took the frame are known to do. Call it before any Judge.
+func (f *Frame) From(cameras fleet.Cameras) *Frame {
+	for _, in := range f.inputs {
+		in.Cameras = cameras
+	}
+	return f
+}
+
+// Doubt says why the frame may not show the part as it is, if a version has judged it all the same.
+func (f *Frame) Doubt() error {
+	for _, in := range f.inputs {
+		if doubt := in.Doubt(); doubt != nil {
+			return doubt
+		}
+	}
+	return nil
 }
 
 // Close frees the decoded pictures. Call it once, when every Judge that was given the frame has returned.

@@ -36,7 +36,17 @@ func (s *childSpec) checkONNX(dir string) ([]string, error) {
 	if err := s.matchInputs(graph.Inputs); err != nil {
 		return nil, err
 	}
-	return files, s.matchOutputs(graph.Outputs)
+	if err := s.matchOutputs(graph.Outputs); err != nil {
+		return nil, err
+	}
+	used := slices.Clone(s.output.thresholds)
+	for _, override := range s.overrides {
+		used = append(used, override.changes...)
+	}
+	if all := s.contradictions(graph, used); len(all) > 0 {
+		return nil, all[0].at.Errorf("%v", all[0].error)
+	}
+	return files, nil
 }
 
 func checkExternal(dir string, data onnxfile.External) error {

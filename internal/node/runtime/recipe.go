@@ -15,7 +15,7 @@ const defaultPad = 114
 // readRecipe reads an input's "image". It also returns the name of a setting that needs the decoder picture.Turbo, if any.
 func readRecipe(v yamlfile.Value, in runner.Input) (r *picture.Recipe, needsTurbo string) {
 	r = &picture.Recipe{Float: in.Datatype == "FP32"}
-	turboOnly := []string{"crop", "letterbox", "pad", "resize_to", "bits", "raw"}
+	turboOnly := []string{"frame", "crop", "letterbox", "pad", "resize_to", "bits", "raw"}
 	names := append([]string{"layout", "colors", "resize"}, turboOnly...)
 	if r.Float {
 		names = append(names, "divide_by", "mean", "std")
@@ -72,6 +72,14 @@ func readGeometry(r *picture.Recipe, f map[string]yamlfile.Value) {
 		crop := f["crop"].Fields("x", "y", "width", "height")
 		r.Crop = image.Rect(0, 0, side(crop["width"], 1), side(crop["height"], 1)).Add(image.Pt(side(crop["x"], 0), side(crop["y"], 0)))
 	}
+	for _, v := range oneOrMore(f["frame"]) {
+		size := v.Fields("width", "height")
+		frame := image.Rect(0, 0, side(size["width"], 1), side(size["height"], 1))
+		if !r.Crop.In(frame) {
+			v.Failf("a frame of %dx%d pixels does not hold the crop", frame.Dx(), frame.Dy())
+		}
+		r.Frames = append(r.Frames, frame.Size())
+	}
 	r.Filter = readFilter(f["resize"])
 	r.Letterbox = f["letterbox"].Bool()
 	r.Pad = f["pad"].Int(defaultPad, 0, 255)
@@ -93,6 +101,16 @@ func readGeometry(r *picture.Recipe, f map[string]yamlfile.Value) {
 	case r.Filter == "" && !r.Crop.Empty() && r.Crop.Size() != r.Size:
 		f["crop"].Failf(`the crop has %dx%d pixels, and the model takes %dx%d; add "resize"`, r.Crop.Dx(), r.Crop.Dy(), r.Size.X, r.Size.Y)
 	}
+}
+
+func oneOrMore(v yamlfile.Value) []yamlfile.Value {
+	switch {
+	case v.IsList():
+		return v.List()
+	case v.Present():
+		return []yamlfile.Value{v}
+	}
+	return nil
 }
 
 func readFilter(v yamlfile.Value) picture.Filter {

@@ -5,6 +5,7 @@ package runtime
 import (
 	"context"
 	"errors"
+	"image"
 	"path/filepath"
 
 	"kestrel/internal/api"
@@ -21,7 +22,7 @@ var (
 	ErrBadInput = picture.ErrUnreadable
 	// ErrDamagedFrame comes with ErrBadInput for a file that does not decode. Another version's decoder may read it.
 	ErrDamagedFrame = picture.ErrDamaged
-	// ErrDoubtfulFrame comes with ErrBadInput for a file that may be damaged, and that an earlier version's decoder reads.
+	// ErrDoubtfulFrame comes with ErrBadInput for a frame that may not show the part as it is, and that another version may judge.
 	ErrDoubtfulFrame = picture.ErrDoubtful
 	// ErrCrashed means that the model is gone, and will judge nothing more.
 	ErrCrashed = errors.New("the model has crashed")
@@ -37,6 +38,14 @@ type Result struct {
 	// Outputs are the tensors that the model.json names for stations, such as boxes. None is called reject, reinspect,
 	// score or class. One may have a dimension of 0, and no data.
 	Outputs []oip.Tensor
+	// Crops are the regions that the model has cut from pictures whose size its model.json does not give.
+	Crops []Crop
+}
+
+// Crop is a fixed region of a picture of some size.
+type Crop struct {
+	Region image.Rectangle
+	Frame  image.Point
 }
 
 // Model is a loaded model. Its methods may be called concurrently.
@@ -47,6 +56,8 @@ type Model interface {
 	// Tensors describes, without data, the inputs that a station sends and the Outputs of every Result.
 	// A dimension that varies is -1.
 	Tensors() (inputs, outputs []oip.Tensor)
+	// Objection says why the model's verdicts cannot be trusted, if its load has shown that.
+	Objection() error
 	// Wait returns ErrCrashed as soon as the model dies, even between parts, and nil once it is closed or if it cannot die.
 	Wait() error
 	// Close gives the model's memory back. Judge then returns ErrCrashed.
@@ -55,41 +66,28 @@ type Model interface {
 
 // spec is a checked model.json. Each runtime has its own kind.
 type spec interface {
-	load(ctx context.Context, dir string, node fleet.NodeID, c checks) (Model, error)
+	load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error)
 	// files checks the model's other files in dir, and returns their paths within it.
 	files(dir string) ([]string, error)
 	needs() api.ModelNeeds
 }
 
-// checks says what a load may refuse a model for, beyond not running.
-type checks int
-
-const (
-	noChecks checks = iota
-	// strictChecks are those that nodes and runners have made since release 3.
-	strictChecks
-	// allChecks include any that a later runner adds.
-	allChecks
-)
-
 // Load loads the model in dir, whose bytes the caller has verified, for the node.
 // It returns as soon as ctx ends, even if the load hangs.
 func Load(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
-	return loadAs(ctx, dir, node, noChecks)
+	return loadAs(ctx, dir, node, false)
 }
 
-// LoadCandidate is Load for a version on trial. It also refuses a model whose load shows that it would be misread, or
-// is not fit for inference. A good version from before these checks is spared them, since its line may have nothing else to run.
+// LoadCandidate is Load for a version on trial. It refuses a model to which there is an objection.
 func LoadCandidate(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
-	return loadAs(ctx, dir, node, allChecks)
+	model, err := loadAs(ctx, dir, node, true)
+	if err == nil && model.Objection() != nil {
+		return nil, errors.Join(model.Objection(), model.Close())
+	}
+	return model, err
 }
 
-// LoadChecked is LoadCandidate for a version that is newer than those checks, and comes without a trial.
-func LoadChecked(ctx context.Context, dir string, node fleet.NodeID) (Model, error) {
-	return loadAs(ctx, dir, node, strictChecks)
-}
-
-func loadAs(ctx context.Context, dir string, node fleet.NodeID, c checks) (Model, error) {
+func loadAs(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
 	type result struct {
 		model Model
 		err   error
@@ -100,7 +98,7 @@ func loadAs(ctx context.Context, dir string, node fleet.NodeID, c checks) (Model
 		var r result
 		var s spec
 		if s, r.err = readSpec(filepath.Join(dir, SpecFile)); r.err == nil {
-			r.model, r.err = s.load(ctx, dir, node, c)
+			r.model, r.err = s.load(ctx, dir, node, candidate)
 		}
 		select {
 		case done <- r:

@@ -76,6 +76,8 @@ func (o *output) scores(scores, classes oip.Tensor) ([]float32, error) {
 		err = o.bestOfLists(best, values, classes)
 	case o.layout == layoutBoxes:
 		err = o.bestOfBoxes(best, values)
+	case o.layout == layoutYOLOv5 && endsInClassNumbers(values, o.width()):
+		err = fmt.Errorf(`the model's boxes end in a class's number, and not in a score; write "layout": %q`, layoutBoxes)
 	default:
 		o.bestOfGrid(best, values, scores.Shape)
 	}
@@ -85,6 +87,18 @@ func (o *output) scores(scores, classes oip.Tensor) ([]float32, error) {
 		}
 	}
 	return best, err
+}
+
+// endsInClassNumbers reports whether rows of six values have a likely box of the class 0, which as a chance would erase it.
+// A YOLOv5 of one class gives every such box a chance near 1.
+func endsInClassNumbers(values []float32, width int) bool {
+	const likely = 0.1
+	for row := range slices.Chunk(values, width) {
+		if len(row) == coordinates+2 && row[coordinates] >= likely && row[coordinates+1] == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // bestOfGrid reads an output that has a score for every class at every box.

@@ -46,7 +46,7 @@ func (Sim) files(dir string) ([]string, error) {
 	return nil, nil
 }
 
-func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID, _ checks) (Model, error) {
+func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID, _ bool) (Model, error) {
 	m := &simModel{behaviour: s.on(node)}
 	if (m.loadKills || m.judgeCrashes || m.oddFrames) && os.Getenv(LabVariable) == "" {
 		return nil, errOutsideLab
@@ -118,6 +118,8 @@ func (m *simModel) work(ctx context.Context, first byte) error {
 func (m *simModel) Tensors() (inputs, outputs []oip.Tensor) {
 	return []oip.Tensor{{Name: "image", Datatype: "BYTES", Shape: []int64{1}}}, nil
 }
+
+func (m *simModel) Objection() error { return nil }
 
 func (m *simModel) Wait() error { return nil }
 

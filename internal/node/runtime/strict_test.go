@@ -7,12 +7,11 @@ import (
 	"image/color"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"testing"
 
-	"kestrel/internal/health"
+	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/picture"
+	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/oip"
 	"kestrel/runner"
 )
@@ -50,9 +49,9 @@ func gapToFloats(t *testing.T, in input) (gap float64) {
 	return gap
 }
 
-func TestTheStrictDecoderResizesDeepFramesAsInFloats(t *testing.T) {
+func TestDeepFramesAreResizedAsInFloats(t *testing.T) {
 	for _, filter := range []string{"pillow-lanczos", "pillow-bicubic", "pillow-bilinear", "bilinear"} {
-		if gap := gapToFloats(t, strictInputOf(t, deepInput+`"`+filter+`"}`)); gap > 4 {
+		if gap := gapToFloats(t, inputOf(t, deepInput+`"`+filter+`"}`)); gap > 4 {
 			t.Errorf("%s: a pixel is %.0f levels off", filter, gap)
 		}
 	}
@@ -86,18 +85,50 @@ func TestTheStrictDecoderRefusesADeepTIFFWhoseWhiteIsZero(t *testing.T) {
 	}
 }
 
-func TestANodeWithAnOldHelperDoesNotReportTheStrictDecoder(t *testing.T) {
-	bin := t.TempDir()
-	t.Setenv("PATH", bin)
-	for says, want := range map[string]bool{"kestrel-jpeg: libjpeg-turbo 2.1.5": false, picture.HelperIsStrict: true} {
-		if err := os.WriteFile(filepath.Join(bin, "kestrel-jpeg"), []byte("#!/bin/sh\necho '"+says+"'\n"), 0o700); err != nil {
-			t.Fatal(err)
+// doubtOf returns why the verdict on a frame would be marked, and why it would be refused.
+func doubtOf(t *testing.T, in input, sent oip.Tensor, cameras fleet.Cameras) (mark, refusal error) {
+	frame := NewFrame(sent).From(cameras)
+	defer frame.Close()
+	_, refusal = in.prepare(t.Context(), frame.inputs[0])
+	return frame.Doubt(), refusal
+}
+
+// Pillow gives the stored levels, as does OpenCV if it keeps the depth.
+func TestADeepTIFFWhoseWhiteIsZeroIsInDoubtUnlessItsLineSaysSo(t *testing.T) {
+	earlier, negative := inputOf(t, grayInput+`, "bits": 16}`), tiffOf(map[uint16][]uint16{258: {16}, 262: {0}})
+	if mark, refusal := doubtOf(t, earlier, negative, fleet.Cameras{SpareBytes: true}); mark == nil || refusal != nil {
+		t.Errorf("an earlier decoder: marked for %v, refused for %v", mark, refusal)
+	}
+	for _, in := range []input{earlier, strictInputOf(t, grayInput+`}`)} {
+		if err := errors.Join(doubtOf(t, in, negative, fleet.Cameras{WhiteIsZero: true})); err != nil {
+			t.Errorf("%s: %v", in.recipe.Decoder, err)
 		}
-		var report health.Node
-		survey := &Survey{}
-		survey.store([]string{picture.HelperName}, !helperIsOld(t.Context()))
-		if survey.Describe(&report); report.Runners.Has(health.StrictDecoder) != want {
-			t.Errorf("with a helper that says %q, the node reports %q", says, report.Runners)
+	}
+}
+
+func TestTheDecoderGoVouchesForNoJPEGWithoutTheHelper(t *testing.T) {
+	t.Setenv("PATH", "")
+	if _, err := supervisor.Find(picture.HelperName); err == nil {
+		t.Skip("this machine has kestrel-jpeg installed")
+	}
+	mark, refusal := doubtOf(t, inputOf(t, grayInput+`, "resize": true}`), asJPEG(plain(16, 16, color.White)), fleet.Cameras{SpareBytes: true})
+	if wantError(t, mark, "needs the program kestrel-jpeg"); refusal != nil {
+		t.Error(refusal)
+	}
+}
+
+func TestAFrameOfAnotherSizeThanTheModelStatesIsRefused(t *testing.T) {
+	const small, large = `{"width": 8, "height": 6}`, `{"width": 9, "height": 9}`
+	for frame, want := range map[string]string{small: `has 9x9 pixels, and the model's "frame" 8x6`, large: "", "[" + small + "," + large + "]": ""} {
+		in := strictInputOf(t, grayInput+`, "resize": true, "frame": `+frame+`}`)
+		for _, sent := range []oip.Tensor{asPNG(plain(9, 9, color.White)), {Datatype: "UINT8", Shape: []int64{9, 9}, Data: make([]byte, 81)}} {
+			_, err := in.from(sent)
+			if want != "" {
+				wantError(t, err, want)
+			}
+			if errors.Is(err, ErrDoubtfulFrame) != (want != "") {
+				t.Errorf("%s: %v", frame, err)
+			}
 		}
 	}
 }

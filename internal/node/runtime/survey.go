@@ -36,10 +36,10 @@ type installed struct {
 	jpegHelper bool
 }
 
-// NewSurvey lists the programs. Until Run has asked them, kestrel-onnx counts as working on the CPU, and kestrel-jpeg as of this release.
+// NewSurvey lists the programs. Until Run has asked them, kestrel-onnx counts as working on the CPU.
 func NewSurvey() *Survey {
 	s := &Survey{}
-	s.store(supervisor.List(), true)
+	s.store(supervisor.List())
 	return s
 }
 
@@ -70,7 +70,7 @@ func (s *Survey) Run(ctx context.Context) {
 			if i := slices.Index(programs, onnx); i >= 0 {
 				programs = slices.Replace(programs, i, i+1, probeONNX(ctx)...)
 			}
-			s.store(programs, !helperIsOld(ctx))
+			s.store(programs)
 		}
 		if !clock.Sleep(ctx, surveyInterval) {
 			return
@@ -78,10 +78,10 @@ func (s *Survey) Run(ctx context.Context) {
 	}
 }
 
-func (s *Survey) store(programs []string, strict bool) {
+func (s *Survey) store(programs []string) {
 	found := &installed{}
 	var runners []string
-	room := health.MaxRunners - len(health.StrictDecoder)
+	room := health.MaxRunners
 	for _, name := range programs {
 		runtime, _, _ := strings.Cut(name, "/")
 		switch {
@@ -91,9 +91,6 @@ func (s *Survey) store(programs []string, strict bool) {
 			runners = append(runners, name)
 			room -= len(name) + len(",")
 		}
-	}
-	if strict {
-		runners = append(runners, health.StrictDecoder)
 	}
 	found.runners = health.Runners(strings.Join(runners, ","))
 	s.installed.Store(found)
@@ -106,16 +103,6 @@ func askVersion(ctx context.Context, program string) (string, error) {
 	probe.WaitDelay = time.Second
 	said, err := probe.CombinedOutput()
 	return string(said), err
-}
-
-// helperIsOld reports whether the node has a kestrel-jpeg of release 2. That comes in another package than the node.
-func helperIsOld(ctx context.Context) bool {
-	program, err := supervisor.Find(picture.HelperName)
-	if err != nil {
-		return false
-	}
-	said, err := askVersion(ctx, program)
-	return err == nil && !strings.Contains(said, picture.HelperIsStrict)
 }
 
 // probeONNX returns the names under which kestrel-onnx is reported: none if it lacks its library.

@@ -97,6 +97,12 @@ func (v Value) IsScalar() bool {
 }
 
 // blank reports whether nothing follows the value's key.
+// IsList reports whether the value is a list.
+func (v Value) IsList() bool {
+	_, is := v.node.(*ast.SequenceNode)
+	return is
+}
+
 func (v Value) blank() bool { return v.node == nil || v.node.Type() == ast.NullType }
 
 // List returns a list's items. A lone scalar is a list of one.

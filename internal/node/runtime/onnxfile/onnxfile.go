@@ -1,5 +1,5 @@
-// Package onnxfile reads what an ONNX file says of its inputs, outputs and external data. It needs no ONNX Runtime,
-// and does not touch the weights.
+// Package onnxfile reads what an ONNX file says of its inputs, outputs, operators and external data. It needs no
+// ONNX Runtime, and does not touch the weights.
 package onnxfile
 
 import (
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +25,14 @@ type Graph struct {
 	// Inputs leaves out those that have a default among the weights.
 	Inputs, Outputs []Tensor
 	External        []External
+	// Metadata is what the exporter has noted, such as the names of the classes.
+	Metadata map[string]string
+	// Activations names, for each output that has had one, the Softmax, LogSoftmax or Sigmoid that gave its values.
+	Activations map[string]string
+	// Random names an operator that draws random numbers, and Training one that normalises as in training.
+	Random, Training string
+	// Suppresses says that the graph picks among a detector's boxes.
+	Suppresses bool
 }
 
 // Tensor is an input or an output.
@@ -61,9 +70,13 @@ func ElementType(datatype string) int { return slices.Index(datatypes[:], dataty
 
 // The field numbers of onnx.proto.
 const (
-	modelGraph                                          = 7
+	modelGraph, modelMetadata, modelFunction            = 7, 14, 25
+	functionNode                                        = 7
 	graphNode, graphWeight, graphInput, graphOutput     = 1, 5, 11, 12
-	nodeAttribute, attributeTensor, attributeGraph      = 5, 5, 6
+	nodeInput, nodeOutput, nodeKind, nodeAttribute      = 1, 2, 4, 5
+	attributeName, attributeInt                         = 1, 3
+	attributeTensor, attributeGraph                     = 5, 6
+	weightFloats, weightInts, weightRaw                 = 4, 5, 9
 	weightName, weightExternal                          = 8, 13
 	entryKey, entryValue                                = 1, 2
 	infoName, infoType, typeTensor                      = 1, 2, 1
@@ -74,7 +87,7 @@ const (
 const maxDepth = 32
 
 // maxListed bounds the memory for the names, dimensions and external files that a model lists. Each counts its bytes
-// and itemCost, which leaves room for a hundred thousand weights.
+// and itemCost, which leaves room for a hundred thousand weights and operators.
 const (
 	maxListed = 64 << 20
 	itemCost  = 64
@@ -82,11 +95,11 @@ const (
 
 var (
 	errNotONNX  = errors.New("this is not an ONNX model, or it is cut short")
-	errTooLarge = fmt.Errorf("its lists of inputs, outputs and weights pass the limit of %d MiB", maxListed>>20)
+	errTooLarge = fmt.Errorf("its lists of inputs, outputs, operators and weights pass the limit of %d MiB", maxListed>>20)
 )
 
 // Read reads the ONNX file at path.
-func Read(path string) (Graph, error) {
+func Read(path string) (_ Graph, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return Graph{}, err
@@ -100,8 +113,15 @@ func Read(path string) (Graph, error) {
 	if err != nil {
 		return Graph{}, err
 	}
-	graph, err := parse(data)
-	return graph, errors.Join(err, unix.Munmap(data))
+	// A block that has gone bad on the disk must not end a node.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if fault := recover(); fault != nil {
+			err = fmt.Errorf("read %s: %v", path, fault)
+		}
+		err = errors.Join(err, unix.Munmap(data))
+	}()
+	return parse(data)
 }
 
 func parse(model []byte) (Graph, error) {
@@ -119,7 +139,17 @@ func parse(model []byte) (Graph, error) {
 	for info := range r.each(graph, graphOutput) {
 		r.Outputs = append(r.Outputs, r.tensor(info))
 	}
-	r.findExternal(graph, 0)
+	top := r.walk(graph, graphNode, 0)
+	for function := range r.each(model, modelFunction) {
+		r.walk(function, functionNode, 0)
+	}
+	r.Metadata, r.Activations = map[string]string{}, map[string]string{}
+	for entry := range r.each(model, modelMetadata) {
+		r.Metadata[r.keep(r.last(entry, entryKey))] = r.keep(r.last(entry, entryValue))
+	}
+	for _, output := range r.Outputs {
+		r.Activations[output.Name] = r.activation(top, output.Name)
+	}
 	if r.listed > maxListed {
 		return Graph{}, errTooLarge
 	}
@@ -157,24 +187,6 @@ func (r *reader) tensor(info []byte) Tensor {
 		}
 	}
 	return t
-}
-
-func (r *reader) findExternal(graph []byte, depth int) {
-	if depth > maxDepth {
-		r.malformed = true
-		return
-	}
-	for weight := range r.each(graph, graphWeight) {
-		r.noteExternal(weight)
-	}
-	for node := range r.each(graph, graphNode) {
-		for attribute := range r.each(node, nodeAttribute) {
-			r.noteExternal(r.last(attribute, attributeTensor))
-			for inner := range r.each(attribute, attributeGraph) {
-				r.findExternal(inner, depth+1)
-			}
-		}
-	}
 }
 
 func (r *reader) noteExternal(weight []byte) {

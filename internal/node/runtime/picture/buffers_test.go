@@ -35,7 +35,7 @@ func read(t *testing.T, bs *buffers, frame *Frame) {
 func TestVersionsShareOneDecoding(t *testing.T) {
 	bs, decodings := counting(2)
 	for part := range byte(100) {
-		frame := &Frame{oip.Bytes([]byte{part})}
+		frame := &Frame{Tensor: oip.Bytes([]byte{part})}
 		var versions sync.WaitGroup
 		versions.Go(func() { read(t, bs, frame) })
 		versions.Go(func() { read(t, bs, frame) })
@@ -52,7 +52,7 @@ func TestManyFramesTakeTurnsInFewBuffers(t *testing.T) {
 	bs, _ := counting(2)
 	var parts sync.WaitGroup
 	for part := range byte(200) {
-		frame := &Frame{oip.Bytes([]byte{part})}
+		frame := &Frame{Tensor: oip.Bytes([]byte{part})}
 		parts.Go(func() { read(t, bs, frame) })
 		parts.Go(func() { read(t, bs, frame) })
 	}
@@ -63,7 +63,7 @@ func TestAHugeFrameIsNotKeptWhileItWaitsForAModel(t *testing.T) {
 	bs := newHugeBuffers(Turbo, func(_ *helper, file []byte) (decoded, error) {
 		return &pixels[uint8]{size: image.Pt(MaxPixels, 1), channels: 3, levels: file}, nil
 	})
-	read(t, bs, &Frame{oip.Bytes([]byte{1})})
+	read(t, bs, &Frame{Tensor: oip.Bytes([]byte{1})})
 	if bs.all[0].decoded != nil {
 		t.Error("the buffer still holds the pixels")
 	}

@@ -2,8 +2,6 @@ package picture
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"image"
 	"math"
 	"strings"
@@ -19,25 +17,31 @@ type goPicture struct{ image.RGBA64Image }
 const brokeOff = "its transfer broke off"
 
 func decodeGo(h *helper, file []byte) (decoded, error) {
-	f, marked := pngFormat, false
+	f, doubt := pngFormat, error(nil)
 	if jpegFormat.matches(file) {
 		f = jpegFormat
-		// Go's decoder takes such data without a word. Nothing else that the helper says counts: this decoder reads
-		// kinds that it refuses, and must work on a node that lacks it.
-		if _, err := h.decode(file); err != nil && strings.Contains(err.Error(), brokeOff) {
+		// Go's decoder takes broken data without a word, so the helper checks the file. It reads kinds that the helper does
+		// not, and a node that lacks the helper must go on judging.
+		checked, err := h.decode(file)
+		if d, ok := checked.(doubted); ok {
+			doubt = d.doubt
+		} else if err != nil && strings.Contains(err.Error(), brokeOff) {
 			return nil, err
+		} else if err != nil {
+			doubt = doubtful("the JPEG could not be checked for lost data: %v", err)
 		}
-		file, marked = markHoles(file)
 	} else if !f.matches(file) {
 		return nil, unreadable("the bytes are neither a PNG nor a JPEG, which is all that this version's decoder reads; %s", sendAsBinary)
 	}
 	check := func(width, height int) error { return checkGoSize(image.Pt(width, height), image.Pt(1, 1)) }
 	p, err := f.read(file, check, func(img opaqueImage) decoded { return goPicture{img} })
-	if marked && errors.Is(err, ErrDamaged) {
-		err = fmt.Errorf("%w; it has a long run of zeros, as when a transfer breaks off", err)
+	if err == nil && doubt != nil {
+		p = doubted{p, doubt}
 	}
 	return p, err
 }
+
+func (p goPicture) dimensions() image.Point { return p.Bounds().Size() }
 
 // checkGoSize also bounds the scaler's memory, which grows with the input's width times the frame's height.
 func checkGoSize(frame, input image.Point) error {

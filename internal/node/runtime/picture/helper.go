@@ -15,7 +15,8 @@ import (
 )
 
 // The helper is kestrel-jpeg, which keeps cgo and the crashes of C code out of the node. It speaks the runner protocol:
-// its input is a file, and its output the height, width and channels of the pixels that it has put in shared memory.
+// its input is a file, and its output the height, width and channels of the pixels that it has put in shared memory, and
+// then 1 if the JPEG may be broken, or else 0.
 const (
 	// HelperName is what follows "kestrel-" in the program's name.
 	HelperName = "jpeg"
@@ -23,11 +24,8 @@ const (
 	// picture has touched are real.
 	SharedFile = runner.Socket + 1
 	SharedSize = 3 * MaxPixels
-	// AskForDoubt is the order's options. The helper then adds a fourth number to its output, which is 1 for a JPEG that may
-	// be broken. A node of release 2 would refuse that number, and a helper of release 2 gives none.
+	// AskForDoubt is the order's options, without which a helper of release 3 leaves out the fourth number.
 	AskForDoubt = `{"doubt":true}`
-	// HelperIsStrict is a line in the output of --version, from a helper that gives the number.
-	HelperIsStrict = "decoder " + string(Strict) + ": ready"
 	// helperTimeout is far above the second that the largest progressive JPEG takes.
 	helperTimeout = 5 * time.Second
 )
@@ -35,11 +33,8 @@ const (
 // helper is one process of kestrel-jpeg. It starts with its first JPEG, and ends with the node.
 type helper struct {
 	process *supervisor.Process
-	// program is the process's file, and installed what that was at its start.
-	program   string
-	installed os.FileInfo
-	file      *os.File
-	shared    []byte
+	file    *os.File
+	shared  []byte
 }
 
 // decode returns pixels that are valid until its next call.
@@ -56,29 +51,15 @@ func (h *helper) decode(file []byte) (decoded, error) {
 		return nil, fmt.Errorf("decode a JPEG: %w", err)
 	}
 	shape, err := runner.Floats(reply)
-	if err != nil || len(shape) < 3 || shape[2] != 1 && shape[2] != 3 {
-		return nil, fmt.Errorf("kestrel-%s gave no picture's shape", HelperName)
+	if err != nil || len(shape) != 4 || shape[2] != 1 && shape[2] != 3 {
+		return nil, fmt.Errorf("kestrel-%s gave no picture's shape; upgrade it on this node", HelperName)
 	}
 	p := &pixels[uint8]{size: image.Pt(int(shape[1]), int(shape[0])), channels: int(shape[2]), levels: h.shared}
 	err = checkSize(p.size.X, p.size.Y)
-	switch {
-	case len(shape) == 3 && h.replaced():
-		// The node reports the helper on its disk, so HQ may give it a version that needs that one.
-		_ = h.process.Close() // it has answered, and is of no more use
-		h.process = nil
-		return h.decode(file)
-	case len(shape) == 3:
-		return doubted{p, errOldHelper}, err
-	case shape[3] != 0:
+	if shape[3] != 0 {
 		return doubted{p, errLeftOver}, err
 	}
 	return p, err
-}
-
-// replaced reports whether another program has been installed in the place of the running one.
-func (h *helper) replaced() bool {
-	now, err := os.Stat(h.program)
-	return err == nil && (!os.SameFile(now, h.installed) || !now.ModTime().Equal(h.installed.ModTime()))
 }
 
 func (h *helper) ask(file []byte) ([]byte, error) {
@@ -104,17 +85,13 @@ func (h *helper) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("this version's decoder needs the program kestrel-%s; install it on this node", HelperName)
 	}
-	h.program = program
-	if h.installed, err = os.Stat(program); err != nil {
-		return err
-	}
 	if h.shared == nil {
 		if err := h.share(); err != nil {
 			return fmt.Errorf("get shared memory: %w", err)
 		}
 	}
 	command := supervisor.Command{Program: program, Dir: "/", Files: []*os.File{h.file}}
-	h.process, err = supervisor.Start(ctx, command, runner.Load{Protocol: runner.Protocol, File: string(Turbo), Options: []byte(AskForDoubt)})
+	h.process, err = supervisor.Start(ctx, command, runner.Load{Protocol: runner.Protocol, File: string(Turbo), Options: []byte(AskForDoubt), Numbered: true})
 	return err
 }
 

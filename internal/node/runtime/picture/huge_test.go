@@ -39,7 +39,7 @@ func TestAsManyHugeFramesAreDecodedAtOnceAsFitTheirMemory(t *testing.T) {
 			})
 			var parts sync.WaitGroup
 			for range 5 {
-				parts.Go(func() { read(t, bs, &Frame{oip.Bytes(c.file)}) })
+				parts.Go(func() { read(t, bs, &Frame{Tensor: oip.Bytes(c.file)}) })
 			}
 			synctest.Wait()
 			if begun.Load() != c.want {

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"image"
 	"sync"
+	"sync/atomic"
 
+	"kestrel/internal/fleet"
 	"kestrel/oip"
 )
 
@@ -26,12 +28,10 @@ const (
 	// Strict gives the pixels of Pillow and OpenCV, and refuses a file that leaves them in doubt. It reads JPEG in the helper
 	// process, and all else in this one. Publishing records it.
 	Strict Decoder = "strict"
-	// Turbo is Strict, but judges doubtful files, and clips where a filter overshoots a deep frame's range. It takes JPEGs
-	// with any spare bytes. It is not the default because it also takes many whose transfer broke off, which can pass a
-	// defect. Name it only for a camera whose whole frames Strict refuses. See journal/bugs/broken-jpegs-are-judged.md.
+	// Turbo is Strict, but judges a doubtful file, whose verdict is then marked. Versions that release 2 published have it.
 	Turbo Decoder = "libjpeg-turbo"
 	// Go reads PNG and JPEG with Go's own packages. It has no Filter, Crop, Letterbox, ResizeTo, Bits or Raw.
-	// It needs no helper, and keeps the pixels of a version that was gated on it. It is not the default because it is up to
+	// It treats a doubtful file as Turbo does. It keeps the pixels of a version that was gated on it, and is not the default because it is up to
 	// 29 levels off at color edges, and slower. Name it only for such a version. See journal/recorded-decoder.md and camera-frames.md.
 	Go Decoder = "go"
 )
@@ -52,10 +52,10 @@ type causeError struct {
 	cause error
 }
 
-func (e causeError) Unwrap() []error { return []error{e.error, e.cause} }
+func (e *causeError) Unwrap() []error { return []error{e.error, e.cause} }
 
 func damaged(format string, args ...any) error {
-	return causeError{unreadable(format, args...), ErrDamaged}
+	return &causeError{unreadable(format, args...), ErrDamaged}
 }
 
 // The orders of a pixel's colors.
@@ -72,6 +72,8 @@ type Recipe struct {
 	Raw string
 	// Bits is how many of a 16-bit frame's bits the camera uses. Zero is all.
 	Bits int
+	// Frames are the sizes that a frame may have. If there are none, it may have any.
+	Frames []image.Point
 	// Crop is the part of the frame that the model sees. If it is empty, that is all of it.
 	Crop   image.Rectangle
 	Colors string
@@ -108,6 +110,10 @@ func (r *Recipe) Channels() int {
 // share its decoding.
 type Frame struct {
 	oip.Tensor
+	Cameras fleet.Cameras
+
+	doubt atomic.Pointer[error]
+	size  atomic.Pointer[image.Point]
 }
 
 // Close frees the decoded picture. No call of Input may be using the frame.
@@ -126,7 +132,7 @@ func (r *Recipe) Input(ctx context.Context, frame *Frame) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return raw.input(r)
+		return r.inputOf(frame, raw)
 	}
 	buffers := allBuffers[bufferKind{r.Decoder == Go, r.IsHuge(frame.Tensor)}]
 	b, err := buffers.take(ctx, frame)
@@ -138,7 +144,14 @@ func (r *Recipe) Input(ctx context.Context, frame *Frame) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decoded.input(r)
+	return r.inputOf(frame, decoded)
+}
+
+func (r *Recipe) inputOf(frame *Frame, p decoded) ([]byte, error) {
+	if err := r.check(frame, p); err != nil {
+		return nil, err
+	}
+	return p.input(r)
 }
 
 // Recycle takes back what Input returned.
@@ -147,6 +160,7 @@ func (r *Recipe) Recycle(input []byte) { r.spare.Put(&input) }
 // decoded is a frame's pixels, in whichever form its decoder gives them.
 type decoded interface {
 	input(*Recipe) ([]byte, error)
+	dimensions() image.Point
 }
 
 func checkSize(width, height int) error {

@@ -26,6 +26,8 @@ type pixels[T level] struct {
 	levels   []T
 }
 
+func (p *pixels[T]) dimensions() image.Point { return p.size }
+
 func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 	crop := cmp.Or(r.Crop, image.Rectangle{Max: p.size})
 	if !crop.In(image.Rectangle{Max: p.size}) {
@@ -41,7 +43,7 @@ func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 	channels := min(p.channels, r.Channels())
 	s := newScaling(cmp.Or(r.Filter, PillowBilinear), crop.Size(), r.place(crop.Size()), r.Size, channels, white)
 	// Pillow resizes a deep frame in floats, where two of its filters overshoot black and white at a sharp edge.
-	if r.Decoder == Strict && ^T(0) > math.MaxUint8 && (r.Filter == PillowBicubic || r.Filter == PillowLanczos) {
+	if ^T(0) > math.MaxUint8 && (r.Filter == PillowBicubic || r.Filter == PillowLanczos) {
 		s.between = unbounded
 		if r.Float {
 			s.last = bounds{-white, 2 * white} // beyond any overshoot

@@ -30,7 +30,7 @@ func TestAPlainFrameOfAnyShapeStaysPlain(t *testing.T) {
 		shape := []int64{1 + int64(side.Draw(t, "rows")), int64(side.Draw(t, "columns")), rapid.SampledFrom([]int64{1, 3}).Draw(t, "channels")}
 		datatype := rapid.SampledFrom([]string{"UINT8", "UINT16"}).Draw(t, "datatype")
 		data := bytes.Repeat([]byte{99}, int(shape[0]*shape[1]*shape[2])*oip.ElementSize(datatype))
-		got, err := r.Input(t.Context(), &Frame{oip.Tensor{Datatype: datatype, Shape: shape, Data: data}})
+		got, err := r.Input(t.Context(), &Frame{Tensor: oip.Tensor{Datatype: datatype, Shape: shape, Data: data}})
 		if err != nil || len(got) != r.Size.X*r.Size.Y*r.Channels() || slices.Min(got) != 99 || slices.Max(got) != 99 {
 			t.Fatalf("got %v, %v", got, err)
 		}
@@ -46,7 +46,7 @@ func FuzzLosslessFormats(f *testing.F) {
 	}
 	r := Recipe{Decoder: Turbo, Colors: RGB, Filter: OpenCVBilinear, Size: image.Pt(2, 2)}
 	f.Fuzz(func(t *testing.T, file []byte) {
-		frame := &Frame{oip.Bytes(file)}
+		frame := &Frame{Tensor: oip.Bytes(file)}
 		defer frame.Close()
 		if got, err := r.Input(t.Context(), frame); err == nil && len(got) != 12 {
 			t.Errorf("got %v", got)

@@ -4,6 +4,7 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,9 +41,10 @@ type Process struct {
 	end  error
 	// usual is a moving average of the time that an answer takes.
 	usual time.Duration
-	// readsLengths says that the runner has read a frame's length before the rest came. unreadLengths counts those that it has not.
-	readsLengths  bool
-	unreadLengths int
+	// Loaded is what the runner said of its load, and sent counts the parts since.
+	Loaded runner.Loaded
+	sent   uint64
+	fence  fence
 
 	mu sync.Mutex
 	// killed is why the process was killed, if it was.
@@ -60,6 +62,8 @@ type Command struct {
 	Env []string
 	// Files are inherited, as the descriptors after the socket.
 	Files []*os.File
+	// OneSize says that all inputs have the same length, by which a runner that takes no numbers is kept in step.
+	OneSize bool
 }
 
 // Start runs the command, sends it the order as JSON, and returns once it has answered: a runner has then loaded its model.
@@ -75,9 +79,12 @@ func Start(ctx context.Context, c Command, order any) (*Process, error) {
 	if err := p.start(c.Files); err != nil {
 		return nil, fmt.Errorf("start %s: %w", c.Program, err)
 	}
-	if _, _, err := p.exchange(ctx, p.socket, message); err != nil {
+	reply, _, err := p.exchange(ctx, message)
+	if err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
+	_ = json.Unmarshal(reply, &p.Loaded) // a runner need say nothing
+	p.fence.on = c.OneSize && !p.Loaded.Numbered
 	return p, nil
 }
 
@@ -142,7 +149,7 @@ func socketPair() (ours, theirs *os.File, err error) {
 // WarmUp runs the model without watching for a hang, since a first run may take any time.
 func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
-	reply, _, err := p.exchange(ctx, &inStep{process: p}, input...)
+	reply, _, err := p.exchange(ctx, input...)
 	p.usual = min(time.Since(began), maxUsual)
 	return reply, err
 }
@@ -151,7 +158,7 @@ func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 func (p *Process) Run(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
 	stop := p.watch(AlarmOf(ctx), p.usual)
-	reply, diedOnIt, err := p.exchange(ctx, &inStep{process: p}, input...)
+	reply, diedOnIt, err := p.exchange(ctx, input...)
 	if wasStopped := stop(); diedOnIt && !wasStopped {
 		err = fmt.Errorf("%w, %w", err, ErrMidPart)
 	}
@@ -168,14 +175,22 @@ func (p *Process) Kill(did error) error {
 }
 
 // exchange also reports whether the process took the message, and then died without an answer.
-func (p *Process) exchange(ctx context.Context, to io.Writer, message ...[]byte) (reply []byte, diedOnIt bool, err error) {
+func (p *Process) exchange(ctx context.Context, message ...[]byte) (reply []byte, diedOnIt bool, err error) {
 	// An answer that nobody reads would be taken for that of the next part.
 	defer context.AfterFunc(ctx, func() { p.kill(ctx.Err()) })()
-	if err := runner.WriteFrame(to, message...); err != nil {
+	var number []byte
+	if p.Loaded.Numbered {
+		p.sent++
+		number = binary.LittleEndian.AppendUint64(nil, p.sent)
+	}
+	if err := p.send(append(net.Buffers{number}, message...)); err != nil {
 		return nil, false, p.explain(err)
 	}
-	reply, err = runner.ReadReply(p.socket)
+	reply, err = runner.ReadReplyTo(p.socket, number)
 	if _, refused := errors.AsType[runner.Refusal](err); err == nil || refused {
+		if extra := p.checkNoOtherReply(); extra != nil {
+			return nil, true, p.explain(extra)
+		}
 		return reply, false, err
 	}
 	// A socket that is closed with a message unread resets its peer.
@@ -184,6 +199,9 @@ func (p *Process) exchange(ctx context.Context, to io.Writer, message ...[]byte)
 
 // explain makes sure that a process whose socket has failed ends, and returns the best account of why.
 func (p *Process) explain(err error) error {
+	if errors.Is(err, runner.ErrOutOfStep) {
+		return p.Kill(err)
+	}
 	if _, broken := errors.AsType[*net.OpError](err); p.cause() == nil && (broken || errors.Is(err, io.EOF)) {
 		// It is on its way out, and how it ends says more than the socket does.
 		select {

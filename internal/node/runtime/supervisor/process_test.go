@@ -13,17 +13,6 @@ import (
 	"kestrel/runner"
 )
 
-// untilGone holds the node up after it has written a line's end, until the runner has ended.
-type untilGone struct{ *Process }
-
-func (w untilGone) Write(data []byte) (int, error) {
-	n, err := w.socket.Write(data)
-	if string(data) == "\n" {
-		<-w.gone
-	}
-	return n, err
-}
-
 func TestARefusalIsReadThoughItsRunnerHasEnded(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "runner")
 	script := "#!/bin/sh\n" + `printf '\1\0\0\0\0' >&3; read -r line <&3; printf '\3\0\0\0\1no' >&3`
@@ -35,7 +24,11 @@ func TestARefusalIsReadThoughItsRunnerHasEnded(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer p.Close()
-	if _, _, err := p.exchange(t.Context(), untilGone{p}, []byte("\n")); !errors.Is(err, runner.Refusal("no")) {
+	if err := p.send(net.Buffers{[]byte("\n")}); err != nil {
+		t.Fatal(err)
+	}
+	<-p.gone
+	if _, err := runner.ReadReply(p.socket); !errors.Is(err, runner.Refusal("no")) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -58,13 +51,14 @@ func withoutRunner(t *testing.T) (*Process, *os.File) {
 
 func TestARunnerThatReadsOnlyWholeFramesIsNotWaitedForAfterItsWarmUp(t *testing.T) {
 	p, _ := withoutRunner(t)
+	p.fence = fence{on: true, length: []byte("size")}
 	for range maxUnread + 3 {
-		if err := runner.WriteFrame(&inStep{process: p}, []byte("part")); err != nil {
+		if err := p.checkNoOtherReply(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if p.unreadLengths > maxUnread {
-		t.Errorf("the node waited %d times", p.unreadLengths)
+	if p.fence.unreadLengths > maxUnread {
+		t.Errorf("the node waited %d times", p.fence.unreadLengths)
 	}
 }
 
@@ -72,7 +66,7 @@ func TestARunnerThatReadsOnlyWholeFramesIsNotWaitedForAfterItsWarmUp(t *testing.
 func TestNoPartWaitsForASocketThatIsShutDown(t *testing.T) {
 	for _, by := range []string{"the node", "the runner"} {
 		p, theirs := withoutRunner(t)
-		p.readsLengths = true
+		p.fence.readsLengths = true
 		if _, err := p.socket.Write([]byte("size")); err != nil {
 			t.Fatal(err)
 		}
