@@ -309,6 +309,9 @@ func TestControlRoomResolvesNodesFromTheirRows(t *testing.T) {
 	r.awaitServing(lone, "v1")
 	end()
 	resolve(dead, "unknown", "Let a spare replace "+dead, "its fan died")
+	b.open(room + "/nodes/" + dead)
+	b.sees("#node:not(:has(button))", "has been ordered already")
+	b.open(room)
 
 	// With no other node running and the other agent off, a node that restarts waits for a person.
 	r.cut("p01")

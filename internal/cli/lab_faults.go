@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 
 	"github.com/spf13/cobra"
@@ -88,6 +90,9 @@ func (a *app) labHealCommand() *cobra.Command {
 	return onLab(cmd, func(ctx context.Context, l *lab.Lab, args []string) error {
 		if err := l.Heal(ctx, args[0]); err != nil {
 			return err
+		}
+		if whole, err := l.SplitAround(ctx, args[0]); err != nil || whole != "" {
+			return cmp.Or(err, fmt.Errorf("ended any cut of %s, but %s is still split: heal %[2]s to end that", args[0], whole))
 		}
 		return a.labDone("healed", args...)
 	})

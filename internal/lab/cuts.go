@@ -80,7 +80,7 @@ func (l *Lab) Split(ctx context.Context, style Style, side ...string) error {
 	}
 	scopes := each(machines, func(m machine) fleet.Scope { return fleet.Scope(m.Name.ID) })
 	within := cmp.Or(string(plants[0]), string(pki.HQ))
-	cut, err := newCut(within+"/(split)", scopes, Both, style)
+	cut, err := newCut(within+splitSuffix, scopes, Both, style)
 	if err != nil {
 		return err
 	}
@@ -113,6 +113,26 @@ func (l *Lab) Heal(ctx context.Context, target string) error {
 		err = errors.Join(err, l.network(config.Addr).Heal(ctx, scope))
 	}
 	return err
+}
+
+// splitSuffix follows the name of HQ or a plant in that of its split.
+const splitSuffix = "/(split)"
+
+// SplitAround returns HQ or the plant, if that is split and has the target on the side that was named.
+func (l *Lab) SplitAround(ctx context.Context, target string) (fleet.Scope, error) {
+	for _, config := range l.layout.networks() {
+		status, err := l.network(config.Addr).Status(ctx)
+		if err != nil {
+			return "", err
+		}
+		for _, cut := range status.Cuts {
+			parted := slices.ContainsFunc(cut.Side, func(s fleet.Scope) bool { return fleet.Scope(target).Covers(string(s)) })
+			if parted && strings.HasSuffix(cut.Name, splitSuffix) {
+				return cut.Within, nil
+			}
+		}
+	}
+	return "", nil
 }
 
 func (l *Lab) network(addr string) network.Client { return network.Client(l.layout.endpoint(addr)) }

@@ -164,6 +164,8 @@ type Page struct {
 	// Every is the pause between live updates. Zero means none.
 	Every time.Duration
 	Data  any
+	// Redirect, if set, is the address to go to in its place.
+	Redirect string
 }
 
 // view is what a page's template gets.
@@ -224,7 +226,9 @@ func (room *Room) signedIn(serve func(http.ResponseWriter, *Visit) error) http.H
 func (room *Room) Show(path string, show func(*Visit) (Page, error)) {
 	room.Serve("GET "+path, func(w http.ResponseWriter, v *Visit) error {
 		page, err := show(v)
-		if err == nil {
+		if err == nil && page.Redirect != "" {
+			http.Redirect(w, v.Request, page.Redirect, http.StatusSeeOther)
+		} else if err == nil {
 			room.render(w, v, http.StatusOK, page)
 		}
 		return err

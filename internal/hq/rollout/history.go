@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
@@ -37,6 +38,9 @@ func (s *State) Entries(version plan.Version, before uint64, limit int) []*api.E
 // Search is Entries for a query that may also have words to look for.
 func (s *State) Search(q api.HistoryQuery) []*api.Entry {
 	page, words := []*api.Entry{}, strings.Fields(strings.ToLower(q.Search))
+	for i, word := range words {
+		words[i] = stem(word)
+	}
 	for _, e := range slices.Backward(s.History) {
 		if len(page) >= q.Limit {
 			break
@@ -62,11 +66,22 @@ func (s *State) concerns(e *api.Entry, v plan.Version) bool {
 	return s.History[i] == e
 }
 
+// stem drops an English word's ending, so that "approval" finds "approved".
+func stem(word string) string {
+	const shortest = 4
+	for _, ending := range []string{"lation", "ation", "ing", "al", "ed", "s"} {
+		if stem, ok := strings.CutSuffix(word, ending); ok && len(stem) >= shortest {
+			return stem
+		}
+	}
+	return word
+}
+
 func mentions(e *api.Entry, words []string) bool {
 	if len(words) == 0 {
 		return true
 	}
-	text := strings.ToLower(strings.Join(append([]string{e.By, string(e.Action), string(e.Version), e.Summary, e.Reason}, e.Details...), " "))
+	text := strings.ToLower(strings.Join(append([]string{e.Time.Local().Format(time.DateTime), e.By, string(e.Action), string(e.Version), e.Summary, e.Reason}, e.Details...), " "))
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
 

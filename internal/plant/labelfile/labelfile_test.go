@@ -32,6 +32,7 @@ var labelFiles = map[string]string{
 	"mixed quotes":  "part,size,more,line,result\n007,5\" long,\"a, b\",l01,NOK\nA-2,,,l01,OK\n",
 	"other columns": "Serial,Line,Shift,Result,Result Date,Inspector,Note,Depth\n007,l01,1,NOK,2026-03-02,Meier,,0\nA-2,l01,1,OK,2026-03-02,Okafor,-,0.3\n",
 	"traced":        "part,time,line,node,second_opinion,result\n007,,l01,n1,pass,NOK\nA-2,,l01,n1,reject,OK\n",
+	"padded":        "part,line,result\n007\x00,l01\x00,NOK\x00\nA-2,l01,OK\n",
 	"no line":       "part|status\n007|Fail\nA-2|Pass\n",
 	"utf-16":        "\xff\xfe" + strings.Join(strings.Split("part,nok\n007,y\nA-2,n\n", ""), "\x00") + "\x00",
 }

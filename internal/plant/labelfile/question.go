@@ -108,7 +108,7 @@ func (f *File) askWords(value string) error {
 	if value != "" {
 		return ask(answers, "cannot tell whether %.40q in the column %s means good or defective", value, f.quote(column))
 	}
-	if known[false] && known[true] {
+	if known[false] && known[true] || f.contents[column].filled == 0 {
 		answers = nil // the row has not been inspected
 	}
 	return ask(answers, "the column %s is empty: fill it in, or remove the row", f.quote(column))

@@ -77,10 +77,12 @@ func TestEveryAnswerImportsTheFileAndOneGivesWhatWasMeant(t *testing.T) {
 	}
 }
 
-func TestAnUnfilledRowAmongOthersIsNotOfferedAsGood(t *testing.T) {
-	_, err := labelsOf(numbered("result|OK|NOK|"), Options{Line: "l01"})
-	if q, ok := errors.AsType[*Question](err); !ok || len(q.Answers) > 0 {
-		t.Errorf("got %#v", err)
+func TestAnUnfilledRowIsNotOfferedAsGood(t *testing.T) {
+	for _, table := range []string{"result|OK|NOK|", "result||"} {
+		_, err := labelsOf(numbered(table), Options{Line: "l01"})
+		if q, ok := errors.AsType[*Question](err); !ok || len(q.Answers) > 0 {
+			t.Errorf("%q: got %#v", table, err)
+		}
 	}
 }
 

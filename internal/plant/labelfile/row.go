@@ -20,7 +20,7 @@ func (f *File) cell(cells []string, field Field) string {
 
 func cellAt(cells []string, column int) string {
 	if column < len(cells) {
-		return strings.TrimSpace(cells[column])
+		return part.NormalID(cells[column]) // padding is no part of any cell
 	}
 	return ""
 }
@@ -43,14 +43,14 @@ func (f *File) readRow(cells []string) (row Row, _ error) {
 		spelling = cmp.Or(spelling, tracedIDs)
 	}
 	var faults [6]error
+	row.Part, row.asText, faults[0] = readID(f.cell(cells, Part), spelling)
+	row.Judged, faults[1] = readJudged(plain(Judged))
+	row.Defective, row.Class, faults[2] = f.readResult(plain(Result), plain(Class))
+	row.Correction, faults[3] = f.readMark(Correction, plain(Correction), f.options.Correction)
+	row.SecondLook, faults[4] = f.readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
 	if row.Line = cmp.Or(plain(Line), f.options.Line); row.Line == "" {
-		faults[0] = f.askLine()
+		faults[5] = f.askLine()
 	}
-	row.Part, row.asText, faults[1] = readID(f.cell(cells, Part), spelling)
-	row.Judged, faults[2] = readJudged(plain(Judged))
-	row.Defective, row.Class, faults[3] = f.readResult(plain(Result), plain(Class))
-	row.Correction, faults[4] = f.readMark(Correction, plain(Correction), f.options.Correction)
-	row.SecondLook, faults[5] = f.readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
 	return row, cmp.Or(cmp.Or(faults[:]...), readable("part id", row.Part), readable("line", row.Line), readable("class", row.Class), row.Check())
 }
 

@@ -31,8 +31,8 @@ func (f *File) survey() (at int, _ error) {
 			return body.at, err
 		}
 		f.rows++
-		for i, cell := range cells[:min(len(cells), len(f.header))] {
-			f.contents[i].add(strings.TrimSpace(cell), f.rows)
+		for i := range min(len(cells), len(f.header)) {
+			f.contents[i].add(cellAt(cells, i), f.rows)
 		}
 	}
 	return 0, nil

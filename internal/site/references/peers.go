@@ -226,7 +226,7 @@ func (lib *Library) commit(ctx context.Context, changes []change) (reference.Cop
 		if err == nil {
 			return reference.Copies{}, nil
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", other.addr, err))
+		failures = append(failures, fmt.Errorf("%s: %s", other.addr, rpc.Plainly(err)))
 	}
 	if len(failures) == 0 {
 		return reference.Copies{}, nil // a plant that has chosen one agent has only one disk

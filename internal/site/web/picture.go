@@ -164,6 +164,10 @@ func drawRaw(in oip.Tensor) (image.Image, error) {
 		for element := range slices.Chunk(in.Data, size) {
 			low, high = min(low, read(element)), max(high, read(element))
 		}
+		// A uniform frame has no range of its own, and would look black.
+		if low == high {
+			low, high = 0, max(high, map[string]float64{"UINT16": math.MaxUint16, "FP32": 1}[in.Datatype])
+		}
 	}
 	level := func(at int) uint8 {
 		return uint8(math.Round(255 * (read(in.Data[at*size:]) - low) / max(high-low, 1e-9)))

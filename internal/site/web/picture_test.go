@@ -37,6 +37,7 @@ func TestFramesAreDrawnForBrowsers(t *testing.T) {
 		"half a TIFF":         {sent: oip.Bytes(file.Bytes()[:20])},
 		"other bytes":         {sent: oip.Bytes([]byte("D"))},
 		"grey":                {raw("UINT8", []byte{0, 0, 0, 7}, 1, 2, 2), color.RGBA{7, 7, 7, 255}},
+		"uniformly grey":      {raw("UINT16", bytes.Repeat([]byte{0x80}, 8), 2, 2), color.RGBA{128, 128, 128, 255}},
 		"colours last":        {raw("UINT8", []byte{9: 1, 10: 2, 11: 3}, 2, 2, 3), color.RGBA{1, 2, 3, 255}},
 		"colours first":       {raw("UINT8", []byte{3: 1, 7: 2, 11: 3}, 1, 3, 2, 2), color.RGBA{1, 2, 3, 255}},
 		"12 bits in 16":       {raw("UINT16", []byte{6: 0xff, 7: 0x0f}, 2, 2), color.RGBA{255, 255, 255, 255}},

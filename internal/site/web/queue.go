@@ -1,6 +1,7 @@
 package web
 
 import (
+	"crypto/rand"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -28,20 +29,23 @@ func (p *pages) waiting(v *ui.Visit, line string) (first, second []part.Queued, 
 	return first, second, queue.Partial, err
 }
 
-// queuePage is the next part to inspect. Like the queue itself, it shows no verdict and no label.
+// queuePage is one part to inspect. Like the queue itself, it shows no verdict and no label.
 type queuePage struct {
 	part.Queued
 	// Here is the address of this place in the queue, and Skip that of the next.
 	Here, Skip string
 	Second     bool
 	Partial    bool
-	Left       int
-	Skipped    int
-	Pictures   []picture
-	Classes    []string
-	// Saved is the id that has just been labelled with Result. Contradicted says that its earlier label stands, and
-	// Unmatched that the label fits no part.
-	Saved, Result           string
+	// Gone says that the part waits no longer, as when the visitor has labelled it and gone back. Key names its correction.
+	Gone     bool
+	Key      string
+	Left     int
+	Skipped  int
+	Pictures []picture
+	Classes  []string
+	// Saved is the id that has just been labelled with Result, and Back the address of that part. Contradicted says that
+	// its earlier label stands, and Unmatched that the label fits no part.
+	Saved, Result, Back     string
 	Contradicted, Unmatched bool
 }
 
@@ -72,27 +76,44 @@ func unskipped(v *ui.Visit, parts []part.Queued) []part.Queued {
 	return slices.DeleteFunc(parts, func(q part.Queued) bool { return strings.Contains(marks, markOf(q)) })
 }
 
-// queue keeps second looks apart, or whoever has just labelled a part would be asked for its second look.
+// naming returns the query with the parameters that name a part.
+func naming(query url.Values, q part.Queued) url.Values {
+	query.Set("line", q.Line)
+	query.Set("part", part.IDCell(q.Part))
+	query.Set("judged", q.Judged.Format(time.RFC3339Nano))
+	return query
+}
+
+// queue keeps second looks apart, or whoever has just labelled a part would be asked for its second look. Each part has an
+// address of its own, so that going back leads to the part that was shown there.
 func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 	parts, second, partial, err := p.waiting(v, v.FormValue("only"))
 	if err != nil {
 		return ui.Page{}, err
 	}
-	page := queuePage{Second: v.FormValue("second") != "", Saved: v.FormValue("saved"), Contradicted: v.FormValue("contradicted") != ""}
-	page.Result, page.Unmatched, page.Partial = v.FormValue("as"), v.FormValue("unmatched") != "", partial
+	page := queuePage{
+		Second: v.FormValue("second") != "", Partial: partial, Classes: p.Memory().Plan.Site.Classes, Key: rand.Text(),
+		Result: v.FormValue("as"), Contradicted: v.FormValue("contradicted") != "", Unmatched: v.FormValue("unmatched") != "",
+	}
+	if saved, err := url.ParseQuery(v.FormValue("saved")); err == nil && saved.Has("part") {
+		page.Saved, page.Back = part.CellID(saved.Get("part")), "/queue?"+place(v, "").Encode()+"&"+saved.Encode()
+	}
 	if page.Second {
 		parts = second
 	}
-	all := len(parts)
-	parts = unskipped(v, parts)
-	page.Left, page.Skipped, page.Classes = len(parts), all-len(parts), p.Memory().Plan.Site.Classes
-	if page.Left > 0 {
-		page.Queued = parts[0]
+	left := unskipped(v, slices.Clone(parts))
+	page.Left, page.Skipped = len(left), len(parts)-len(left)
+	shown, err := partOf(v)
+	switch {
+	case err != nil && len(left) > 0:
+		return ui.Page{Redirect: "/queue?" + naming(v.URL.Query(), left[0]).Encode()}, nil
+	case err == nil:
+		page.Queued = part.Queued{Part: shown.ID, Line: v.FormValue("line"), Judged: shown.Judged}
+		page.Gone = !slices.ContainsFunc(parts, func(q part.Queued) bool { return markOf(q) == markOf(page.Queued) })
 		page.Here, page.Skip = "/queue?"+place(v, "").Encode(), "/queue?"+place(v, markOf(page.Queued)).Encode()
-		query := url.Values{"line": {page.Line}, "part": {page.Cell()}, "judged": {page.Judged.Format(time.RFC3339Nano)}}
 		// A part without a picture can still be inspected in the hand.
-		frame, _ := p.References.FrameOfPart(v.Context(), page.Line, reference.Part{ID: page.Part, Judged: page.Judged})
-		page.Pictures = picturesOf(frame, "/queue/picture?"+query.Encode()+"&")
+		frame, _ := p.References.FrameOfPart(v.Context(), page.Line, shown)
+		page.Pictures = picturesOf(frame, "/queue/picture?"+naming(url.Values{}, page.Queued).Encode()+"&")
 	}
 	return ui.Page{Template: "queue", Title: "Label queue", Section: "Labels", Data: page}, nil
 }
@@ -116,12 +137,16 @@ func (p *pages) label(v *ui.Visit) (next string, _ error) {
 	if label.Defective {
 		label.Class = v.PostFormValue("class")
 	}
-	saved, err := post[part.Saved](p, v, part.PathLabels, part.Batch{Labels: []part.Label{label}})
+	batch := part.Batch{Labels: []part.Label{label}}
+	if key := v.PostFormValue("correction"); key != "" {
+		batch.Labels[0].Correction, batch.Key = true, key+result+label.Class
+	}
+	saved, err := post[part.Saved](p, v, part.PathLabels, batch)
 	if rpc.StatusOf(err) == http.StatusServiceUnavailable {
 		return "", &ui.Problem{Status: http.StatusServiceUnavailable, Title: "The label is not safely saved yet", Cause: "Reload this page to send it again. " + err.Error()}
 	}
 	query := place(v, "")
-	query.Set("saved", label.Part)
+	query.Set("saved", naming(url.Values{}, part.Queued{Part: label.Part, Line: label.Line, Judged: label.Judged}).Encode())
 	query.Set("as", result)
 	if saved.Contradicted > 0 {
 		query.Set("contradicted", "yes")

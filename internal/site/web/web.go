@@ -26,6 +26,7 @@ import (
 	"kestrel/internal/site/ledger"
 	"kestrel/internal/site/mappings"
 	"kestrel/internal/site/references"
+	"kestrel/internal/site/spare"
 	"kestrel/internal/ui"
 	"kestrel/internal/ui/words"
 )
@@ -47,6 +48,8 @@ type Agent struct {
 	Memory func() fence.Memory
 	// Boot returns the number of the boot in which a node was last heard.
 	Boot func(fleet.NodeID) uint64
+	// Spares returns the orders to replace nodes.
+	Spares func() spare.Orders
 	// Rollback says how far the plant has come in leaving a version, and Account what was last heard of each line.
 	Rollback func(plan.Version) api.RollbackStatus
 	Account  func() []account.Line
@@ -228,6 +231,12 @@ func (p *pages) chooseRollback(*ui.Visit) (ui.Page, error) {
 	return ui.Page{Template: "choose", Title: "Roll back", Data: p.palette(s).Choices(s.Nodes, slices.Collect(maps.Keys(p.Memory().Plan.Models)))}, nil
 }
 
+// confirmPage is what a rollback would do.
+type confirmPage struct {
+	api.RollbackPreview
+	Isolated bool
+}
+
 // progressPage is how far a rollback has come.
 type progressPage struct {
 	api.RollbackStatus
@@ -245,7 +254,7 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	}
 	twins := slices.DeleteFunc(memory.Plan.Twins(version), func(twin plan.Version) bool { return slices.Contains(s.Withdrawn, twin) })
 	outcome := preview.InPlant(version, twins, memory, p.Account())
-	return ui.Page{Template: "confirm", Title: fmt.Sprintf("Roll back %s?", version), Every: time.Second, Data: outcome}, nil
+	return ui.Page{Template: "confirm", Title: fmt.Sprintf("Roll back %s?", version), Every: time.Second, Data: confirmPage{outcome, s.Isolated}}, nil
 }
 
 func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {

@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"kestrel/internal/lab"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+)
+
+func (b *browser) goBack() { webEval[bool](b, "(setTimeout(() => history.back()), true)") }
+
+func TestControlRoomLetsAnInspectorGoBackAndCorrectASlip(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant, traffic: noLabels})
+	room, _ := r.signInAs(b, "quentin", plan.PlantQuality)
+	r.publish("v2", goodModel)
+	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.await(func() error {
+		if queue := decode[part.Queue](r.inPlant("p01", 0, "queue", "-o", "json")); len(queue.Parts) < 4 {
+			return fmt.Errorf("the queue has %d parts", len(queue.Parts))
+		}
+		return nil
+	})
+	must(t, r.cameras.stop())
+	r.inPlant("p01", 0, "trace", "v1") // the agents now have every record, so the queue stands still
+
+	b.open(room + "/queue")
+	label := func(result string) (id string) {
+		b.sees("#inspect")
+		id = b.texts("#part")[0]
+		b.press("[value=" + result + "]")
+		b.sees("#saved", "Saved "+id+" as "+result)
+		return id
+	}
+	label("good")
+	slip := label("good")
+	b.goBack()
+	b.sees("#inspect:has(#gone)", slip, "Correct to defective")
+	b.look("plant-queue-correction")
+	label("defective")
+	b.press("#correct")
+	b.sees("#inspect:has(#gone)", slip)
+	b.press("#next")
+	b.sees("#inspect:not(:has(#gone))")
+	b.open(room + "/part?id=" + url.QueryEscape(slip))
+	b.sees("#labels", "2 labels", "correction: defective")
+
+	r.kill("p01/l01/n1")
+	b.open(room + "/part?id=" + url.QueryEscape(slip))
+	b.sees("#verdicts ~ #gaps", "p01/l01/n1")
+}
+
+func TestControlRoomOfAPlantSaysWhoCannotRollBack(t *testing.T) {
+	r, b := webLab(t, setup{fleet: withLAN + onePlant})
+	room, _ := r.signInAs(b, "vera", plan.PlantViewer)
+	b.open(room + "/rollbacks/v1")
+	b.sees("#confirm:not(:has(#reason)) #not-yours")
+	must(t, r.Split(t.Context(), lab.Reset, "p01/site/1"))
+	b.sees("#confirm #isolated", "may be the one that is cut off")
+	if _, err := r.Run(t.Context(), "lab", "heal", "p01/site/1", "--dir", r.Dir()); err == nil || !strings.Contains(err.Error(), "p01 is still split") {
+		t.Errorf("healing one side of a split gave %v", err)
+	}
+}
+
+func TestControlRoomKeepsWhatWasTypedAndFitsLargeText(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	r.publish("v2", goodModel)
+	room := b.signIn(r.webLink())
+	b.open(room + "/start/v2")
+	b.enter("#reason input", "for the new camera")
+	b.choose("[name=file]", "version: v2\nwaves: [{on: [p09]}]")
+	b.press("#go")
+	b.sees("#refusal", "p09")
+	if typed := webEval[string](b, "document.querySelector('#reason input').value"); typed != "for the new camera" {
+		t.Errorf("the reason is now %q", typed)
+	}
+
+	b.open(room + "/rollbacks/v1")
+	b.sees("#confirm:not(:has(#targets))") // v2 has passed no gate
+
+	b.open(room)
+	for _, width := range []int64{390, 800} {
+		b.do(chromedp.EmulateViewport(width, 844))
+		if got := webEval[int64](b, "(document.documentElement.style.fontSize = '30px', document.querySelector('.top').scrollWidth)"); got > width {
+			t.Errorf("with large text the header is %d pixels wide on a screen of %d", got, width)
+		}
+	}
+}
