@@ -83,7 +83,7 @@ func (p *pages) findNode(v *ui.Visit) (api.NodeStatus, error) {
 func (p *pages) node(v *ui.Visit) (ui.Page, error) {
 	n, err := p.findNode(v)
 	page := nodePage{n, path.Base(string(n.ID)), p.Boot(n.ID), remedyFor(n), p.Status().Isolated, time.Now()}
-	if page.Remedy.Kind == api.ReplaceNode && p.Spares().Waits(n.ID) {
+	if _, waits := p.Spares().Waiting(n.ID); waits && page.Remedy.Kind == api.ReplaceNode {
 		page.Remedy = remedy{Advice: "A spare may take its name: that has been ordered already. Start the spare with this name and a join token."}
 	}
 	return ui.Page{Template: "node", Title: string(n.ID), Section: "Plant", Data: page}, err

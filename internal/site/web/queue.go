@@ -110,6 +110,9 @@ func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 	case err == nil:
 		page.Queued = part.Queued{Part: shown.ID, Line: v.FormValue("line"), Judged: shown.Judged}
 		page.Gone = !slices.ContainsFunc(parts, func(q part.Queued) bool { return markOf(q) == markOf(page.Queued) })
+		if page.Gone {
+			page.Saved = "" // the notice would be about another part than the one to correct
+		}
 		page.Here, page.Skip = "/queue?"+place(v, "").Encode(), "/queue?"+place(v, markOf(page.Queued)).Encode()
 		// A part without a picture can still be inspected in the hand.
 		frame, _ := p.References.FrameOfPart(v.Context(), page.Line, shown)

@@ -49,7 +49,7 @@ type Agent struct {
 	// Boot returns the number of the boot in which a node was last heard.
 	Boot func(fleet.NodeID) uint64
 	// Spares returns the orders to replace nodes.
-	Spares func() spare.Orders
+	Spares func() spare.Book
 	// Rollback says how far the plant has come in leaving a version, and Account what was last heard of each line.
 	Rollback func(plan.Version) api.RollbackStatus
 	Account  func() []account.Line
