@@ -5,24 +5,28 @@ type Cause string
 
 // The causes. Words gives each in plain words.
 const (
-	NoPlan           Cause = "no_plan"
-	NotInRoster      Cause = "not_in_roster"
-	CatchingUp       Cause = "catching_up"
-	NoCopy           Cause = "no_copy"
-	Downloading      Cause = "downloading"
-	Loading          Cause = "loading"
-	LoadFailed       Cause = "load_failed"
-	Unconfirmed      Cause = "unconfirmed"
-	WaitingForTurn   Cause = "waiting_for_turn"
-	LineMinimum      Cause = "line_minimum"
-	LineTooSmall     Cause = "line_too_small"
-	NoGoodVersion    Cause = "no_good_version"
-	DiskFull         Cause = "disk_full"
-	SourceFailing    Cause = "source_failing"
-	WaitingForMate   Cause = "waiting_for_mate"
-	WaitingForPart   Cause = "waiting_for_part"
-	FailedOnMate     Cause = "failed_on_mate"
-	WaitingForWindow Cause = "waiting_for_window"
+	NoPlan             Cause = "no_plan"
+	NotInRoster        Cause = "not_in_roster"
+	CatchingUp         Cause = "catching_up"
+	NoCopy             Cause = "no_copy"
+	Downloading        Cause = "downloading"
+	Loading            Cause = "loading"
+	LoadFailed         Cause = "load_failed"
+	Unconfirmed        Cause = "unconfirmed"
+	WaitingForTurn     Cause = "waiting_for_turn"
+	LineMinimum        Cause = "line_minimum"
+	LineTooSmall       Cause = "line_too_small"
+	NoGoodVersion      Cause = "no_good_version"
+	DiskFull           Cause = "disk_full"
+	SourceFailing      Cause = "source_failing"
+	WaitingForMate     Cause = "waiting_for_mate"
+	WaitingForPart     Cause = "waiting_for_part"
+	FailedOnMate       Cause = "failed_on_mate"
+	WaitingForWindow   Cause = "waiting_for_window"
+	WaitingForResume   Cause = "waiting_for_resume"
+	WaitingForUnfreeze Cause = "waiting_for_unfreeze"
+	NoTakenVersion     Cause = "no_taken_version"
+	Held               Cause = "held"
 	// ScoringReferences and WorseOnReferences are a node's causes, and the four after them say why a line's scoring stands still.
 	ScoringReferences Cause = "scoring_references"
 	WorseOnReferences Cause = "worse_on_references"
@@ -37,34 +41,43 @@ const (
 )
 
 var words = map[Cause]string{
-	NoPlan:            "has no plan yet",
-	NotInRoster:       "is not in the fleet file",
-	CatchingUp:        "has restarted, and waits for the plant's other machines to vouch for its plan",
-	NoCopy:            "waits for another node of the plant to save the new plan",
-	Downloading:       "is downloading the model",
-	Loading:           "is loading the model",
-	LoadFailed:        "failed to load or run the model",
-	Unconfirmed:       "waits for HQ to confirm its plan",
-	WaitingForTurn:    "waits for its turn to leave the line",
-	LineMinimum:       "cannot swap without taking its line below min_serving_per_line",
-	LineTooSmall:      "has one slot and too few line mates for min_serving_per_line, so it stays out of the rollout",
-	NoGoodVersion:     "has no good version left to fall back to",
-	DiskFull:          "cannot write to its disk",
-	SourceFailing:     "cannot get the model from any source",
-	WaitingForMate:    "waits for a line mate to load the model first",
-	WaitingForPart:    "keeps its version until a line mate has judged a part with the new one",
-	FailedOnMate:      "keeps its version, because the model failed on a line mate",
-	WaitingForWindow:  "missed the rollout, and waits for its plant's change window or the end of a freeze, or for an empty HQ's restore or first change",
-	ScoringReferences: "waits until the line's reference images clear the model",
-	WorseOnReferences: "keeps its version, because the line's reference images prove the newer one worse, or leave it in doubt",
-	ReferencesCopying: "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost",
-	ReferencesNoModel: "cannot score its reference images, because no node has one of the two versions loaded",
-	ReferencesNoTime:  "is not getting on with its reference images: live parts leave no time, or no second node is free to carry the line",
-	ReferencesCrash:   "has stopped scoring its reference images, because several crashed a model: kestrel plant status names them",
-	NoVerdicts:        "gives no verdicts on the parts that arrive",
-	FailsOnParts:      "has a model that keeps failing on some parts",
-	Cloned:            "has run on two machines at once, so its reports prove nothing",
+	NoPlan:             "has no plan yet",
+	NotInRoster:        "is not in the fleet file",
+	CatchingUp:         "has restarted, and waits for the plant's other machines to vouch for its plan",
+	NoCopy:             "waits for another node of the plant to save the new plan",
+	Downloading:        "is downloading the model",
+	Loading:            "is loading the model",
+	LoadFailed:         "failed to load or run the model",
+	Unconfirmed:        "waits for HQ to confirm its plan",
+	WaitingForTurn:     "waits for its turn to leave the line",
+	LineMinimum:        "cannot swap without taking its line below min_serving_per_line",
+	LineTooSmall:       "has one slot and too few line mates for min_serving_per_line, so it stays out of the rollout",
+	NoGoodVersion:      "has no good version left to fall back to",
+	DiskFull:           "cannot write to its disk",
+	SourceFailing:      "cannot get the model from any source",
+	WaitingForMate:     "waits for a line mate to load the model first",
+	WaitingForPart:     "keeps its version until a line mate has judged a part with the new one",
+	FailedOnMate:       "keeps its version, because the model failed on a line mate",
+	WaitingForWindow:   "waits for its plant's next change window",
+	WaitingForResume:   "waits because the rollout is paused: kestrel rollout resume",
+	WaitingForUnfreeze: "waits because the fleet is frozen: kestrel fleet unfreeze",
+	NoTakenVersion:     "marks every verdict, because its line has no version left that it has taken",
+	Held:               "marks every verdict, because its version is held and its line has no earlier one",
+	ScoringReferences:  "waits until the line's reference images clear the model",
+	WorseOnReferences:  "keeps its version, because the line's reference images prove the newer one worse, or leave it in doubt",
+	ReferencesCopying:  "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost",
+	ReferencesNoModel:  "cannot score its reference images, because no node has one of the two versions loaded",
+	ReferencesNoTime:   "is not getting on with its reference images: live parts leave no time, or no second node is free to carry the line",
+	ReferencesCrash:    "has stopped scoring its reference images, because several crashed a model: kestrel plant status names them",
+	NoVerdicts:         "gives no verdicts on the parts that arrive",
+	FailsOnParts:       "has a model that keeps failing on some parts",
+	Cloned:             "has run on two machines at once, so its reports prove nothing",
 }
 
 // Words returns the cause as a phrase that follows the machine's name, or "" for an unknown code.
 func (c Cause) Words() string { return words[c] }
+
+// AwaitsWord reports whether the node is ready for a version, and lacks only HQ's word.
+func (c Cause) AwaitsWord() bool {
+	return c == Unconfirmed || c == WaitingForWindow || c == WaitingForResume || c == WaitingForUnfreeze
+}

@@ -1,6 +1,8 @@
 package health
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -16,8 +18,11 @@ type Confirmation struct {
 	Beacon Beacon     `json:"beacon"`
 	// Tenure is random for each spell of leadership. A new one means that HQ has forgotten every report.
 	Tenure uint64 `json:"tenure"`
-	// Starts lists the candidates that nodes may start to serve: those whose earlier waves' required nodes are fresh.
-	Starts []plan.Version `json:"starts,omitempty"`
+	// Starts lists the versions that any line which has them may start to serve, and StartsOn those that only some may.
+	// That is HQ's word. Withheld says why a version has none, where a person can change that.
+	Starts   []plan.Version                  `json:"starts,omitempty"`
+	StartsOn map[plan.Version][]fleet.LineID `json:"starts_on,omitempty"`
+	Withheld map[plan.Version]Cause          `json:"withheld,omitempty"`
 	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
 	Gap time.Duration `json:"gap,omitempty"`
 	// Groups says that the leader reads Report.Groups. One of release 1 would take grouped nodes for silent.
@@ -41,6 +46,17 @@ type Confirmation struct {
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Withdrawals has their files, which the plant may have under names that HQ does not know.
 	Withdrawals plan.Withdrawals `json:"withdrawals,omitempty"`
+}
+
+// Word returns the versions that the line's nodes may start to serve.
+func (c *Confirmation) Word(line fleet.LineID) []plan.Version {
+	word := slices.Clip(c.Starts)
+	for _, v := range slices.Sorted(maps.Keys(c.StartsOn)) {
+		if slices.Contains(c.StartsOn[v], line) {
+			word = append(word, v)
+		}
+	}
+	return word
 }
 
 // Record tells an agent what it cannot know of the nodes that it has not heard since its start.

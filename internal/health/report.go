@@ -97,6 +97,9 @@ type Node struct {
 	Epoch   plan.Epoch `json:"epoch"`
 	// Serving is the version that stamps the node's verdicts, and is empty while the node answers 503.
 	Serving plan.Version `json:"serving,omitempty"`
+	// Since says as which release it serves that, and Invited that HQ's word named that release. Release 3 says neither.
+	Since   plan.Epoch `json:"since,omitempty"`
+	Invited bool       `json:"invited,omitempty"`
 	// Second is the version that gives the second opinion.
 	Second plan.Version `json:"second,omitempty"`
 	State  State        `json:"state"`
@@ -111,8 +114,6 @@ type Node struct {
 	Failing plan.Version `json:"failing,omitempty"`
 	// FailedOn is the version that the node needs next, if that has failed there. Cause may name a passing wait, or the next try.
 	FailedOn plan.Version `json:"failed_on,omitempty"`
-	// PassedOver has the good versions that its line's references have turned it away from.
-	PassedOver []plan.Version `json:"passed_over,omitempty"`
 	// LoadMillis is how long the serving version took to load.
 	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Cloned is set by an agent that has heard another machine under this name while this boot was running.

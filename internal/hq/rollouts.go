@@ -89,10 +89,10 @@ func (r rest) rolloutCalls() {
 				return result, err
 			}
 			// The rollback is saved, so it has succeeded even if this replica no longer leads.
-			stranded, _, _ := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) ([]string, error) {
-				return append(t.Stranded(s, in.Version, now), t.CannotRunTo(s, command.To)...), nil
+			warnings, _, _ := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, _ time.Duration) ([]string, error) {
+				return t.CannotRunTo(s, command.To), nil
 			})
-			result.Details = slices.Concat(result.Details, stranded)
+			result.Details = slices.Concat(result.Details, warnings)
 			return result, nil
 		})
 }

@@ -13,14 +13,6 @@ import (
 // Format is the version of the plan's encoding.
 const Format = 1
 
-const (
-	// NewestGood is how many of its newest good versions a line always keeps. It keeps older ones while its nodes need
-	// them, up to MaxGood in all.
-	NewestGood = 3
-	// MaxGood is the most good versions that a plan lists for a line.
-	MaxGood = 9
-)
-
 // RollbackPromise is the time within which connected nodes must have obeyed a rollback.
 const RollbackPromise = 5 * time.Minute
 
@@ -69,9 +61,6 @@ type Plan struct {
 	// at which a machine with its name was first revoked. A trace must account for their parts too.
 	Former   map[fleet.NodeID]Epoch `json:"former,omitempty"`
 	Replaced map[fleet.NodeID]Epoch `json:"replaced,omitempty"`
-	// Checked lists those of Models whose files are newer than the checks that a candidate's load makes. Failing one
-	// takes no model from a line that had it before an upgrade.
-	Checked []Version `json:"checked,omitempty"`
 	// Tokens are the plant's own tokens that are in force.
 	Tokens []Token `json:"tokens,omitempty"`
 	// Joins are the join tokens with which the plant's agents may admit a spare node.
@@ -126,47 +115,23 @@ type Release struct {
 	// SentBack says that the line's counts never withdraw it. Of a good version it says that the line went back to it from
 	// a newer one, which may well be the stronger. Of a candidate it says that other lines rely on it, so its gate only cancels.
 	SentBack bool `json:"sent_back,omitempty"`
-	// Before is, for a good version that its line had listed already, the Since with which its files first came there.
-	// A line that has stayed on a version which came earlier has never had them.
-	Before Epoch `json:"before,omitempty"`
 	// ReinspectCap is what its rollout file set instead of DefaultMaxReinspect, or zero.
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
 	// AllowedLoss is by how much its rollout file raised max_recall_drop above the default. Its watches tolerate so much more.
 	AllowedLoss float64 `json:"allowed_loss,omitempty"`
 	// DoubtCleared says of a line's good version that its rollout had cleared the line, so a doubt on references does not hold it.
 	DoubtCleared bool `json:"doubt_cleared,omitempty"`
-	// PassedOver says of a line's good version that the line's references have kept its nodes from it. They may still move
-	// forward to it, but boot on it or fall back to it only for want of another.
-	PassedOver bool `json:"passed_over,omitempty"`
-	// Missed says of a line's good version that its plant had not begun to serve it at the promotion, and has had no change
-	// window since. Its nodes do not move forward to it. They may fall back to it.
+	// Passed says that the line has not taken it: see Releases.
+	Passed bool `json:"passed_over,omitempty"`
+	// Missed goes with Passed, and keeps release 3 from moving forward to it. That release also set each alone.
 	Missed bool `json:"missed,omitempty"`
-	// Former says that a plan has named it as a former product's. HQ goes by that while it lacks the files, and so the tags.
-	Former bool `json:"former,omitempty"`
+	// Chosen says that a rollback has named it, so that nodes move to it without HQ's word.
+	Chosen bool `json:"chosen,omitempty"`
 }
 
 // Same reports whether the two are one version in one place of a line's history.
 func (r Release) Same(other Release) bool {
 	return r.Version == other.Version && r.Since == other.Since
-}
-
-// FirstPlace returns the Since with which the release's files first came to its line.
-func (r Release) FirstPlace() Epoch { return cmp.Or(r.Before, r.Since) }
-
-// Preferred returns the releases that their line has not passed over, or all of them if it has no other.
-func Preferred(releases []Release) []Release {
-	if others := slices.DeleteFunc(slices.Clone(releases), func(r Release) bool { return r.PassedOver }); len(others) > 0 {
-		return others
-	}
-	return releases
-}
-
-// Serving returns the version that a line serves of these good ones, or "".
-func Serving(good []Release) Version {
-	if len(good) == 0 {
-		return ""
-	}
-	return Preferred(good)[0].Version
 }
 
 // Compared reports whether a loss against the version before it counts against the release.
@@ -175,7 +140,7 @@ func (r Release) Compared() bool { return !r.Unwatched && !r.SentBack }
 // MaxReinspect returns the share of a line's parts that the version before it may send to re-inspection.
 func (r Release) MaxReinspect() float64 { return cmp.Or(r.ReinspectCap, DefaultMaxReinspect) }
 
-// Candidate is a version in a running rollout.
+// Candidate is a track's offer.
 type Candidate struct {
 	Release
 	// Wave is the rollout's current wave, which is the wave that this line's parts count towards.

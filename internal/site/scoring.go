@@ -33,18 +33,15 @@ type scores struct {
 
 // standing is what a line's references said when they were last weighed.
 type standing struct {
-	// trials has their trials, and found what each gave.
-	trials []scoring.Trial
-	found  []scoring.Standing
+	trial scoring.Trial
+	found scoring.Standing
 	// outgoing may leave the plant. It has no line while the agent cannot tell what the set is.
 	outgoing health.References
 }
 
-// covers reports whether the trial is among those that were weighed.
+// covers reports whether the trial is the one that was weighed.
 func (s standing) covers(t scoring.Trial) bool {
-	return t.Candidate.Version == "" || slices.ContainsFunc(s.trials, func(known scoring.Trial) bool {
-		return known.Offered.Release == t.Offered.Release && known.Promoted == t.Promoted && known.Incumbent.Version == t.Incumbent.Version
-	})
+	return s.trial.Offered.Release == t.Offered.Release && s.trial.Incumbent == t.Incumbent
 }
 
 func (all *scores) of(id fleet.LineID) standing {
@@ -58,76 +55,63 @@ func (all *scores) status() (lines []api.Scoring) {
 	defer all.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(all.standings)) {
 		known := all.standings[id]
-		for i, found := range known.found {
-			r := found.Report
-			if r.Rollout == 0 || r.Size == 0 && r.Outcome == health.ReferencesTooFew {
-				continue
-			}
-			view := api.Scoring{References: r, Crashing: found.Crashing}
-			if t := known.trials[i]; t.Promoted {
-				view.Promoted = t.Candidate.Version
-			}
-			lines = append(lines, view)
+		r := known.found.Report
+		if r.Rollout == 0 || r.Size == 0 && r.Outcome == health.ReferencesTooFew {
+			continue
 		}
+		view := api.Scoring{References: r, Crashing: known.found.Crashing}
+		if known.trial.Offered.Late {
+			view.Promoted = known.trial.Candidate.Version
+		}
+		lines = append(lines, view)
 	}
 	return lines
 }
 
-func (s *site) trials(id fleet.LineID) []scoring.Trial {
+func (s *site) trial(id fleet.LineID) scoring.Trial {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.trialsLocked(clock.Now(), id)
+	return s.trialLocked(clock.Now(), id)
 }
 
-func (s *site) trialsLocked(now time.Duration, id fleet.LineID) []scoring.Trial {
-	return scoring.Trials(new(s.rules.Memory()), id, s.rules.Statements(now, id))
+func (s *site) trialLocked(now time.Duration, id fleet.LineID) scoring.Trial {
+	return scoring.TrialOf(new(s.rules.Memory()), id, s.rules.Statements(now, id))
 }
 
-// weigh gives a line's trials their set, and brings its standing up to date. The agent must have a plan.
-func (s *site) weigh(id fleet.LineID, trials []scoring.Trial) standing {
-	var newest plan.Epoch
-	for _, t := range trials {
-		newest = max(newest, t.Offered.Since)
-	}
-	set, copying := s.references.Set(id, newest)
-	now := standing{trials: trials}
+// weigh gives a line's trial its set, and brings its standing up to date. The agent must have a plan.
+func (s *site) weigh(t scoring.Trial) standing {
+	set, copying := s.references.Set(t.Line, t.Offered.Since)
+	t.Set, t.Partial = set, copying != nil
+	now := standing{trial: t}
 	s.scores.mu.Lock()
-	before := s.scores.standings[id]
-	for i := range trials {
-		trials[i].Set, trials[i].Partial = set, copying != nil
-		now.found = append(now.found, s.scores.board.Weigh(clock.Now(), &trials[i]))
+	before := s.scores.standings[t.Line].found
+	now.found = s.scores.board.Weigh(clock.Now(), &now.trial)
+	if now.found.Report.Rollout != 0 || copying == nil {
+		now.outgoing = s.scores.board.Outgoing(now.found.Report)
 	}
-	if report := now.found[len(trials)-1].Report; report.Rollout != 0 || copying == nil {
-		now.outgoing = s.scores.board.Outgoing(report)
-	}
-	s.scores.standings[id] = now
+	s.scores.standings[t.Line] = now
 	s.scores.mu.Unlock()
 
-	for i, found := range now.found {
-		t := &trials[i]
-		if len(found.Missed) > 0 && !slices.ContainsFunc(before.found, func(old scoring.Standing) bool {
-			return old.Report.Rollout == found.Report.Rollout && slices.Equal(old.Missed, found.Missed)
-		}) {
-			s.references.NoteMissed(id, reference.Missed{Version: t.Candidate.Version, Against: t.Incumbent.Version, Keys: found.Missed})
-		}
+	if missed := now.found.Missed; len(missed) > 0 && (before.Report.Rollout != now.found.Report.Rollout || !slices.Equal(before.Missed, missed)) {
+		s.references.NoteMissed(t.Line, reference.Missed{Version: t.Candidate.Version, Against: t.Incumbent.Version, Keys: missed})
 	}
 	return now
 }
 
-// scoringDue returns what a line's references ask of one of its nodes. A new trial is weighed at once, or a node could start
-// to serve its version first. Nothing else is, since the answer may be a rollback's.
-func (s *site) scoringDue(node poll.Statement, trials []scoring.Trial) (due poll.Scoring) {
-	id := node.Report.ID.Line()
-	known := s.scores.of(id)
-	if slices.ContainsFunc(trials, func(t scoring.Trial) bool { return !known.covers(t) }) {
-		known = s.weigh(id, trials)
+// scoringDue returns what a line's references ask of one of its nodes. A new offer is weighed at once, or a node could start
+// to serve it first. Nothing else is, since the answer may be a rollback's.
+func (s *site) scoringDue(node poll.Statement, t scoring.Trial) poll.Scoring {
+	known := s.scores.of(t.Line)
+	if t.Candidate.Version != "" && !known.covers(t) {
+		known = s.weigh(t)
 	}
-	for _, found := range known.found {
-		due = due.Plus(found.Due)
+	due := known.found.Due
+	if t.Candidate.Version == "" {
+		due.Hold, due.Decided = "", false // it may be the line's head by now
 	}
-	due.Unscored = slices.DeleteFunc(due.Unscored, func(v plan.Version) bool {
+	due.Unscored = slices.DeleteFunc(slices.Clone(due.Unscored), func(v plan.Version) bool {
 		// If a mate can score a held version, a node with one slot need not leave service for that.
-		return due.Holds(v) && trials[0].Loaded[v] && !slices.Contains(node.Loaded, v)
+		return due.Holds(v) && t.Loaded[v] && !slices.Contains(node.Loaded, v)
 	})
 	return due
 }
@@ -157,21 +141,13 @@ func (s *site) answerOffer(_ context.Context, from pki.Name, o reference.Offer) 
 	s.scores.mu.Lock()
 	s.scores.board.Hear(clock.Now(), p.Epoch, node, o)
 	s.scores.mu.Unlock()
-	known := s.weigh(node.Line(), s.trials(node.Line()))
+	known := s.weigh(s.trial(node.Line()))
+	if len(known.found.Due.Unscored) == 0 {
+		return reference.Task{}, nil
+	}
 	s.scores.mu.Lock()
 	defer s.scores.mu.Unlock()
-	var none reference.Task
-	for i, found := range known.found {
-		if len(found.Due.Unscored) == 0 {
-			continue
-		}
-		task := s.scores.board.Assign(clock.Now(), &known.trials[i], node, o)
-		if task.Version != "" {
-			return task, nil
-		}
-		none.Wait = none.Wait || task.Wait
-	}
-	return none, nil
+	return s.scores.board.Assign(clock.Now(), &known.trial, node, o), nil
 }
 
 // keepWeighing follows changes to the sets, and the answers that come from the other agent.
@@ -182,7 +158,7 @@ func (s *site) keepWeighing(ctx context.Context) {
 			continue
 		}
 		for _, line := range p.Lines {
-			s.weigh(line.ID, s.trials(line.ID))
+			s.weigh(s.trial(line.ID))
 		}
 		s.scores.mu.Lock()
 		for id := range s.scores.standings {

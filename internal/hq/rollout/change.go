@@ -37,7 +37,7 @@ type Patch struct {
 	Heard       map[fleet.NodeID]plan.Epoch     `json:"heard,omitempty"`
 	First       map[plan.Version]plan.Epoch     `json:"first,omitempty"`
 	FirstGood   map[plan.Version]plan.Epoch     `json:"first_good,omitempty"`
-	Retooling   map[fleet.LineID]bool           `json:"retooling,omitempty"`
+	Recorded    map[fleet.LineID]bool           `json:"recorded,omitempty"`
 	Tokens      map[string]api.Token            `json:"tokens,omitempty"`
 	Locals      map[fleet.PlantID]plan.Locals   `json:"locals,omitempty"`
 	Paces       map[fleet.LineID]Pace           `json:"paces,omitempty"`
@@ -149,7 +149,7 @@ func (s *State) assign(p Patch) {
 	s.Heard = overlay(s.Heard, p.Heard)
 	s.First = overlay(s.First, p.First)
 	s.FirstGood = overlay(s.FirstGood, p.FirstGood)
-	s.Retooling = overlay(s.Retooling, p.Retooling, p.Retired...)
+	s.Recorded = overlay(s.Recorded, p.Recorded, p.Retired...)
 	s.Tokens = overlay(s.Tokens, p.Tokens)
 	s.Barred = overlay(s.Barred, p.Barred)
 	s.SignedOut = overlay(s.SignedOut, p.SignedOut)

@@ -112,10 +112,8 @@ type Judgement struct {
 	Decision gate.Decision
 	// Paces is what the wave measured.
 	Paces map[fleet.LineID]Pace
-	// Pins is what the lines still need, for the last wave.
-	Pins Pins
-	// Missed lists, for the last wave, the plants that have not begun to serve the version.
-	Missed []fleet.PlantID
+	// Taken has, for the last wave, the lines that serve the release on HQ's word.
+	Taken map[fleet.LineID]plan.Epoch
 }
 
 // Heard brings in a plant's local decision.

@@ -103,7 +103,6 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	}
 	if d.raised {
 		d.spareReliedOn()
-		d.endWaits(s)
 		d.noteReached(s)
 	}
 	d.entry.Epoch, d.entry.Moves = d.Epoch, append(d.entry.Moves, s.movesTo(&d.State)...)

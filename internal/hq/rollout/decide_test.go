@@ -87,7 +87,7 @@ func TestFiveYearsStayBounded(t *testing.T) {
 	for week := range 260 {
 		s = release(t, s, plan.Version(fmt.Sprint("w", week)), evidence)
 	}
-	if kept := len(s.Keep()); kept > plan.MaxGood+1+KeepRetired+1 {
+	if kept := len(s.Keep()); kept > 3+1+KeepRetired+1 {
 		t.Errorf("HQ keeps %d models", kept)
 	}
 	for _, v := range []plan.Version{"w259", "w258", "w257", "v2"} {

@@ -135,7 +135,7 @@ func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
 	}
 	meant, stopped, moves := fleet.NewScopes(c.Retire...), []fleet.LineID{}, map[fleet.LineID]string{}
 	for _, line := range c.Plan.Lines {
-		has, will := plan.Serving(d.usable(c.Plant, line.Good)), plan.Serving(d.Fallbacks(line.ID))
+		has, will := plan.Releases(d.usable(c.Plant, line.Good)).Head().Version, d.LineReleases(line.ID).Head().Version
 		kept := ours.Line(line.ID)
 		keepsNodes := kept != nil && !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
 			return !n.Maintenance && !slices.ContainsFunc(kept.Nodes, func(other fleet.Node) bool { return other.ID == n.ID })

@@ -120,7 +120,7 @@ func (c *company) goBack(backup *State) {
 	c.enact(Request{Command: Open{Run: plan.RunID(c.Uint32() | 1), Plants: somePlants}})
 	clear(c.given)
 	for line := range c.s.Fleet.Lines(fleet.Everything) {
-		if got := newestOf(c.s.Fallbacks(line.ID)); got != newestOf(c.s.usable(line.ID.Plant(), backup.Good[line.ID])) {
+		if got := newestOf(c.s.Fallbacks(line.ID)); got != newestOf(without(c.s.usable(line.ID.Plant(), backup.Good[line.ID]), onlyPassed)) {
 			c.fail("%s is on %q, and the backup has %v", line.ID, got, backup.Good[line.ID])
 		}
 	}
@@ -188,7 +188,7 @@ func (c *company) do(command Command) {
 		}
 		again, _, _ := c.s.Enact(Request{Time: c.now, Command: back})
 		for line, good := range c.s.Good {
-			if !c.s.Held(line) && !slices.Equal(good, again.Good[line]) {
+			if !c.s.Held(line) && !c.s.Headless(line) && !slices.Equal(good, again.Good[line]) {
 				c.fail("a repeat of %+v moves %s", back, line)
 			}
 		}
@@ -205,11 +205,14 @@ func (c *company) checkJoining(before *State, command Command, line fleet.LineID
 		c.fail("%s has joined the rollout of %s", line, r.Version)
 	}
 	good := c.s.Fallbacks(line)
+	if c.s.Headless(line) {
+		return
+	}
 	had := slices.IndexFunc(good, func(old plan.Release) bool { return c.s.SameFiles(old.Version, r.Version) })
 	if _, place := c.s.Occupant(line); place.Back && had < 0 {
 		c.fail("%s, on %v, is spared its references for %s", line, good, r.Version)
 	}
-	if had == 0 || had > 0 && good[0].Compared() && before.Rollouts[r.Version] != nil && reason == "" {
+	if had == 0 && c.s.Target(fleet.TrackID{Line: line}).Taken() || had > 0 && good[0].Compared() && before.Rollouts[r.Version] != nil && reason == "" {
 		c.fail("%s, on %v, is in a rollout of %s for the reason %q", line, good, r.Version, reason)
 	}
 }
@@ -217,8 +220,8 @@ func (c *company) checkJoining(before *State, command Command, line fleet.LineID
 func (c *company) checkGood(before *State, command Command, line fleet.Line) {
 	good := c.s.Fallbacks(line.ID)
 	// What the line would have if the command had only withdrawn versions.
-	left := c.s.usable(line.ID.Plant(), before.Good[line.ID])
-	if was, is := newestOf(before.Fallbacks(line.ID)), newestOf(good); was != "" && is != was && c.s.isFor(was, line) && !c.s.isFor(is, line) &&
+	left := without(c.s.usable(line.ID.Plant(), before.Good[line.ID]), onlyPassed)
+	if was, is := newestOf(before.Fallbacks(line.ID)), newestOf(good); was != "" && is != was && is != "" && c.s.isFor(was, line) && !c.s.isFor(is, line) &&
 		!slices.Contains(c.s.Plan(line.ID.Plant()).Line(line.ID).Former, is) {
 		c.fail("%s makes %s, and falls back from %s to %s unmarked", line.ID, line.Tags, was, is)
 	}
@@ -240,9 +243,8 @@ func (c *company) checkGood(before *State, command Command, line fleet.Line) {
 	if !allowed {
 		c.fail("%s has gone from %v to %v", line.ID, left, good)
 	}
-	// It keeps a former product's versions only until it is heard on the new one, and gains none.
-	gained := without(good, func(r plan.Release) bool { return slices.Contains(left, r) })
-	for _, r := range slices.Concat(gained, commit(c, c.s, Retooled{[]fleet.LineID{line.ID}}).Fallbacks(line.ID)) {
+	// No version of a former product stays taken.
+	for _, r := range good {
 		if product := madeFor[r.Version]; product != "" && product != line.Tags["product"] {
 			c.fail("%s makes %s, and has just been given %v", line.ID, line.Tags, good)
 		}
@@ -271,3 +273,5 @@ func (c *company) checkRollbacks() {
 		}
 	}
 }
+
+func newestOf(releases plan.Releases) plan.Version { return releases.Target().Version }

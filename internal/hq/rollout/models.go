@@ -107,8 +107,6 @@ func (d *draft) publish(m api.ModelRecord) error {
 	}
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap
-	unchecked := func(other api.ModelRecord) bool { return other.Digest == m.Digest && !other.Checked }
-	m.Checked = m.Needs.Runner != "" && !slices.ContainsFunc(d.Catalogue(), unchecked)
 	if m.Generation = max(1, d.Files(v).Generation); m.From != "" && old.From == "" && !d.IsWithdrawn(v) {
 		m.Generation = max(m.Generation, d.nextGeneration(m.From))
 	}
@@ -139,7 +137,7 @@ func (d *draft) publish(m api.ModelRecord) error {
 func (s *State) InUse() map[plan.Version]fleet.LineID {
 	used := map[plan.Version]fleet.LineID{}
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		for _, r := range s.goodInPlan(line.ID) {
+		for _, r := range slices.Concat(s.track(line, "").Releases().Stocked(), s.LineReleases(line.ID).Stocked()) {
 			used[r.Version] = line.ID
 		}
 		if r, _ := s.Occupant(line.ID); r != nil {

@@ -31,9 +31,9 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	}
 	s.addPlace(p)
 	for i, line := range plant.Lines {
-		p.Lines[i] = plan.Line{Line: line, Good: slices.Clone(s.goodInPlan(line.ID)), Former: s.formerProduct(line)}
-		for k, r := range p.Lines[i].Good {
-			p.Lines[i].Good[k].AllowedLoss = s.AllowedLoss(r)
+		t := s.track(line, "")
+		p.Lines[i] = plan.Line{Line: line, Ahead: t.Ahead, Good: t.Good, Former: t.Former}
+		for _, r := range t.Releases() {
 			p.Models[r.Version] = s.Models[r.Version].Model
 		}
 	}
@@ -44,22 +44,48 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	for _, r := range s.Active() {
 		s.addRollout(p, r)
 	}
+	s.addLateOffers(p)
 	s.addWithdrawals(p)
 	for _, v := range p.Versions() {
 		p.First = append(p.First, s.First[v])
 	}
 	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
 		p.FirstGood = append(p.FirstGood, s.firstGood(v))
-		if s.Models[v].Checked {
-			p.Checked = append(p.Checked, v)
-		}
 	}
 	return p
 }
 
-// goodInPlan keeps what only the plant has withdrawn: the plant falls back from that by itself, line by line.
-func (s *State) goodInPlan(line fleet.LineID) []plan.Release {
-	return without(s.Good[line], func(r plan.Release) bool { return s.IsWithdrawn(r.Version) })
+// track returns a track's releases as its plan has them. That keeps what only the plant has withdrawn: the plant falls back
+// from that by itself, line by line.
+func (s *State) track(line fleet.Line, model fleet.ModelName) plan.Track {
+	releases := s.withoutWithdrawn(s.named(model, s.Good[line.ID]), s.IsWithdrawn)
+	head := max(0, slices.IndexFunc(releases, plan.Release.Taken))
+	t := plan.Track{Model: model, Good: releases[head:]}
+	t.Ahead = append(t.Ahead, releases[:head]...)
+	t.Former = s.former(line, model)
+	return t
+}
+
+// addLateOffers offers each line that has no candidate the target that it has yet to take.
+func (s *State) addLateOffers(p *plan.Plan) {
+	for i := range p.Lines {
+		line := &p.Lines[i]
+		target, due := s.LateOffer(fleet.TrackID{Line: line.ID})
+		if !due || line.Candidate != nil {
+			continue
+		}
+		r := line.Track("").Releases()[slices.IndexFunc(line.Track("").Releases(), target.Same)].WithTaken(true)
+		criteria := plan.DefaultCriteria()
+		criteria.MaxRecallDrop = new(*criteria.MaxRecallDrop + r.AllowedLoss)
+		if r.Unwatched {
+			criteria.MaxRecallDrop = nil
+		}
+		line.Candidate = &plan.Candidate{Release: r, Late: true, Back: r.SentBack, Cleared: r.DoubtCleared}
+		line.Candidate.SentBack = true // or an agent of release 3 would withdraw it on one line's references
+		if !slices.ContainsFunc(p.Rollouts, func(listed plan.Rollout) bool { return listed.Same(r) }) {
+			p.Rollouts = append(p.Rollouts, plan.Rollout{Release: line.Candidate.Release, Criteria: criteria})
+		}
+	}
 }
 
 func (s *State) addRollout(p *plan.Plan, r *Rollout) {

@@ -133,7 +133,7 @@ func checkLine(t *rapid.T, s *State, p *plan.Plan, line plan.Line) {
 			rollouts++
 		}
 	}
-	if rollouts > 1 || len(line.Good) > plan.MaxGood {
+	if rollouts > 1 {
 		t.Fatalf("%s is in %d rollouts, with the good versions %v", line.ID, rollouts, line.Good)
 	}
 	releases := line.Good

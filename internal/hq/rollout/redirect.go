@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -35,7 +36,7 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 		for line := range s.Good {
 			r, place := s.Occupant(line)
 			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant())
-			lines[line] = lines[line] || s.newestGood(line, name) || onTrial || reached.CoversLine(line) && s.Held(line)
+			lines[line] = lines[line] || s.isHead(line, name) || s.isTarget(line.Plant(), s.Good[line], name) || onTrial || reached.CoversLine(line) && s.Held(line)
 		}
 	}
 	return lines
@@ -61,54 +62,52 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = "their plant has rolled it back"
 		case others[line]:
 			whyNot[line] = d.onlyFor(to)
-		case len(good) == 0:
+		case len(d.LineReleases(line)) == 0:
 			held[line] = true
 		case later != nil:
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
+		case d.Headless(line):
+			moved[line], interim[line] = true, d.LineReleases(line).Target().Version
 		case before.inShadow(line, from) && !stuck(line):
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
-		case d.SameFiles(good[0].Version, to) && !good[0].PassedOver:
+		case d.SameFiles(good[0].Version, to):
 			whyNot[line] = "those are the same files"
 		case stuck(line):
 			moved[line] = true
-		case d.LeftWithFormer(line) || d.LeftWithPassedOver(line):
-			moved[line], interim[line] = true, plan.Serving(good)
-		case !trusted && !slices.ContainsFunc(good, named(to)):
+		case !trusted && !slices.ContainsFunc(d.LineReleases(line), named(to)):
 			whyNot[line] = "it has passed no gate, so it needs a rollout ('kestrel rollout advance' hurries one)"
 		case repeat:
 			whyNot[line] = "a repeat moves only lines that have no good version, so it needs a rollout"
 		default:
-			moved[line] = true
-			if v := plan.Serving(good); v != to {
-				interim[line] = v
-			}
+			moved[line], interim[line] = true, good[0].Version
 		}
 	}
 	if overruled := d.Fleet.Cover(func(line fleet.LineID) bool {
-		return moved[line] && slices.ContainsFunc(d.Good[line], func(r plan.Release) bool { return r.PassedOver && d.SameFiles(r.Version, to) })
+		has := func(r plan.Release) bool { return d.SameFiles(r.Version, to) }
+		return moved[line] && slices.ContainsFunc(d.Good[line], has) && !slices.ContainsFunc(d.Fallbacks(line), has)
 	}); len(overruled) > 0 {
-		d.detail("%s had passed over %s, which is unscored or fell short on the reference images there, and --to does not wait for them: "+
+		d.detail("%s had not taken %s, which is unscored or fell short on the reference images there, and --to does not wait for them: "+
 			"'kestrel plant references missed %[2]s' shows any known misses",
 			prose.List(overruled, mostNamed), to)
 	}
 	// The operator has chosen it over the versions in between, so it is not compared with them.
 	if len(held) > 0 {
-		d.standIn(plan.Release{Version: to, Since: oldest, Unwatched: true}, in(held))
+		d.standIn(plan.Release{Version: to, Since: oldest, Unwatched: true, Chosen: true}, in(held))
 	}
 	if len(moved) > 0 {
-		d.standIn(plan.Release{Version: to, Since: d.raise(), Unwatched: true}, in(moved))
+		d.standIn(plan.Release{Version: to, Since: d.raise(), Unwatched: true, Chosen: true}, in(moved))
 	}
 	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
 		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, prose.Some(changed))
 	}
-	d.endWaits(before) // so that the answer names only the waits that last
 	reached := d.reached(from)
 	hadIt := func(line fleet.LineID) bool {
 		return leaving[line] || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
 	}
-	d.sayWhatServes(hadIt, stuck, to, func(line fleet.LineID) string {
+	d.sayWhatServes(hadIt, to, func(line fleet.LineID) string {
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
 	})
+	maps.DeleteFunc(interim, func(_ fleet.LineID, v plan.Version) bool { return v == to })
 	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(interim[line]) }) {
 		d.detail("%s will serve %s until %s has loaded, since leaving %s waits for no load. If %[2]s must not serve, roll it back too",
 			prose.List(on, mostNamed), v, to, from)
@@ -118,7 +117,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 // standIn makes good a version that a rollback has named. That does not count as passing a gate.
 func (d *draft) standIn(r plan.Release, chosen func(fleet.LineID) bool) {
 	was := d.Models[r.Version]
-	d.makeGood(r, chosen, nil)
+	d.addRelease(r, chosen)
 	m := d.Models[r.Version]
 	m.Stopgap = !was.Proven || was.Stopgap
 	d.saveModel(m)
@@ -144,8 +143,7 @@ func (d *draft) noteTo(from, to plan.Version) (repeat bool) {
 }
 
 // sayWhatServes names the version of each chosen line, and the reason wherever that is not the one asked for.
-// A stuck line waits for no window, since its nodes fall back.
-func (d *draft) sayWhatServes(chosen, stuck func(fleet.LineID) bool, asked plan.Version, whyNot func(fleet.LineID) string) {
+func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version, whyNot func(fleet.LineID) string) {
 	lines, missed := 0, 0
 	outcome := func(line fleet.LineID) string {
 		if !chosen(line) {
@@ -153,12 +151,6 @@ func (d *draft) sayWhatServes(chosen, stuck func(fleet.LineID) bool, asked plan.
 		}
 		lines++
 		v := d.serves(line)
-		if d.hasMissed(line, v) && !stuck(line) {
-			if v == asked {
-				return fmt.Sprintf("will serve %s once HQ hears its nodes while it may change, since it has missed that promotion", v)
-			}
-			v = cmp.Or(d.waitsOn(line), v)
-		}
 		if v == asked {
 			return fmt.Sprintf("will serve %s", v)
 		}
@@ -184,7 +176,8 @@ func (s *State) serves(line fleet.LineID) plan.Version {
 	if r, place := s.Occupant(line); r != nil && place.Live <= r.WaveIn(line.Plant()) {
 		return r.Version
 	}
-	return plan.Serving(s.Fallbacks(line))
+	releases := s.LineReleases(line)
+	return cmp.Or(releases.Head(), releases.Target()).Version
 }
 
 // groupLines asks once for each line's kind, and yields each kind but "" with the scopes that cover its lines.

@@ -53,12 +53,8 @@ func (c Rollback) decide(d *draft) error {
 	for remedy, held := range groupLines(d.Fleet, d.remedyIf(d.Held)) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
-	for remedy, on := range groupLines(d.Fleet, d.remedyIf(d.LeftWithFormer)) {
-		d.detail("no version for the present product is left on %s, so its verdicts are marked, except on nodes of release 2 or older: %s",
-			prose.Some(on), remedy)
-	}
-	for remedy, on := range groupLines(d.Fleet, d.remedyIf(d.LeftWithPassedOver)) {
-		d.detail("%s had passed over each version that is left there, so its verdicts are marked, except on nodes of release 2 or older: %s",
+	for remedy, on := range groupLines(d.Fleet, d.remedyIf(d.Headless)) {
+		d.detail("%s has only versions left that it has not taken, or that are for its former product, so its verdicts are marked: %s",
 			prose.Some(on), remedy)
 	}
 	if len(d.patches) == 0 && d.isNewReason(c.Version, api.ActionRollback) {
@@ -80,9 +76,9 @@ func (c Rollback) checkFallback(before, after *State, leaving map[fleet.LineID]b
 	if c.To != "" || c.WithoutFallback {
 		return nil
 	}
-	loses := func(line fleet.LineID) bool { return leaving[line] && len(before.Fallbacks(line)) > 0 }
+	loses := func(line fleet.LineID) bool { return leaving[line] && len(before.LineReleases(line)) > 0 }
 	lines := after.Fleet.Cover(loses)
-	if len(lines) == 0 || len(after.Fleet.Cover(func(line fleet.LineID) bool { return loses(line) && !after.Held(line) })) > 0 {
+	if len(lines) == 0 || len(after.Fleet.Cover(func(line fleet.LineID) bool { return loses(line) && after.canJudge(line) })) > 0 {
 		return nil
 	}
 	names := string(c.Version)
@@ -140,9 +136,14 @@ func (d *draft) doubtNewcomers(next *fleet.File) {
 	}
 }
 
+// canJudge reports whether the line has a release left that it has taken, or that is for its product.
+func (s *State) canJudge(line fleet.LineID) bool {
+	return slices.ContainsFunc(s.LineReleases(line), func(r plan.Release) bool { return r.Taken() || s.fits(r.Version, line) })
+}
+
 // Held reports whether a line has had good versions, and all of them are withdrawn.
 func (s *State) Held(line fleet.LineID) bool {
-	return len(s.Good[line]) > 0 && len(s.Fallbacks(line)) == 0
+	return len(s.Good[line]) > 0 && len(s.LineReleases(line)) == 0
 }
 
 // remedyIf gives the chosen lines their Remedy, and the others "".
@@ -187,16 +188,20 @@ func (d *draft) withdrawOnly(v plan.Version, why string) {
 	d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
 }
 
-// newestGood reports whether v is the line's newest good version, or was until it was withdrawn. Newer ones that the line
-// has passed over do not count.
-func (s *State) newestGood(line fleet.LineID, v plan.Version) bool {
-	i := slices.IndexFunc(s.Good[line], named(v))
-	return i >= 0 && len(without(s.usable(line.Plant(), s.Good[line][:i]), isPassedOver)) == 0
+// isHead reports whether v is the line's head, or was until it was withdrawn.
+func (s *State) isHead(line fleet.LineID, v plan.Version) bool {
+	return s.isTarget(line.Plant(), without(s.Good[line], onlyPassed), v)
+}
+
+// isTarget reports whether v is the newest of the releases, or was until it was withdrawn.
+func (s *State) isTarget(plant fleet.PlantID, releases []plan.Release, v plan.Version) bool {
+	i := slices.IndexFunc(releases, named(v))
+	return i >= 0 && len(s.usable(plant, releases[:i])) == 0
 }
 
 func (s *State) fallsBackTo(r *Rollout, v plan.Version) bool {
 	for line := range s.Targets[r.Version].Lines {
-		if s.newestGood(line, v) {
+		if s.isHead(line, v) {
 			return true
 		}
 	}

@@ -63,7 +63,7 @@ func TestARepeatedRollbackMovesNoLine(t *testing.T) {
 func TestARetooledLineDoesNotFallBackToItsFormerProduct(t *testing.T) {
 	s := commit(t, New("test", plan.Digest{1}), publishFor("k1", "knuckle"), publishFor("s1", "shaft"),
 		ApplyFleet{File: linesFor(t, "knuckle", "knuckle"), Initial: "k1"}, ApplyFleet{File: linesFor(t, "knuckle", "shaft")})
-	s = commit(t, ship(t, s, "s1", "p1/l2"), Retooled{[]fleet.LineID{"p1/l2"}})
+	s = ship(t, s, "s1", "p1/l2")
 	wantGood(t, s, "p1/l1", "k1")
 	wantGood(t, s, "p1/l2", "s1")
 	says(t, s, Rollback{Version: "s1"}, ErrRefused, "--without-fallback")

@@ -57,17 +57,17 @@ func (c ApplyFleet) decide(d *draft) error {
 func (d *draft) sayWhatNewLinesServe(before *State, initial plan.Version) {
 	outcome := func(line fleet.LineID) string {
 		good := d.Fallbacks(line)
-		if len(good) == 0 || len(before.Fallbacks(line)) > 0 {
+		if len(good) == 0 || len(before.LineReleases(line)) > 0 {
 			return ""
 		}
 		words := fmt.Sprintf("will serve %s", good[0].Version)
 		switch {
 		case initial != "":
 			words += ", as --initial says"
-		case len(d.RetiredGood[line]) > 0 && d.RetiredGood[line][0] == good[0]:
+		case plan.Releases(d.RetiredGood[line]).Head() == good[0]:
 			words += ", as it did before it left the fleet"
 		case len(d.RetiredGood[line]) > 0:
-			words += fmt.Sprintf(", since %s has been rolled back", d.RetiredGood[line][0].Version)
+			words += fmt.Sprintf(", since %s has been rolled back", plan.Releases(d.RetiredGood[line]).Head().Version)
 		default:
 			words += ", as most lines of its plant do: --initial names another"
 		}
@@ -111,7 +111,7 @@ func (d *draft) setFleet(next *fleet.File) {
 		unfit := func(r plan.Release) bool {
 			return d.stored(r.Version) != nil || !d.isFor(r.Version, line) || !d.Models[r.Version].Proven
 		}
-		if len(good) == 0 || unfit(good[0]) {
+		if head := plan.Releases(good).Head(); head.Version == "" || unfit(head) {
 			return nil
 		}
 		return without(good, unfit)
@@ -139,33 +139,30 @@ func (d *draft) setRoster(next *fleet.File) {
 	d.put(Patch{Fleet: &fleet.File{Fleet: next.Fleet, LinkRates: next.LinkRates}, Retired: retired})
 }
 
-// commonGood returns the good versions that most of the plant's lines have, among the lines whose newest is for
-// the newcomer too. In a tie the older win.
-func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) []plan.Release {
-	votes := map[[plan.MaxGood]plan.Release]int{}
-	var best []plan.Release
+// commonGood returns the releases of a line with the head that most of the plant's lines have, among those whose head is for
+// the newcomer too. In a tie the older wins.
+func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) (best plan.Releases) {
+	votes := map[plan.Version]int{}
 	for _, line := range p.Lines {
-		good := s.Fallbacks(line.ID)
-		if len(good) == 0 || s.notFor(newcomer)(good[0]) {
+		releases := s.LineReleases(line.ID)
+		head := releases.Head()
+		if head.Version == "" || !s.isFor(head.Version, newcomer) {
 			continue
 		}
-		good = slices.DeleteFunc(withoutWaits(good), s.notFor(newcomer))
-		for i := range good {
-			// These are about the neighbour's own references.
-			good[i].PassedOver, good[i].DoubtCleared, good[i].Before = false, false, 0
+		votes[head.Version]++
+		if lead := votes[head.Version] - votes[best.Head().Version]; lead > 0 || lead == 0 && head.Since < best.Head().Since {
+			best = slices.Clone(releases)
 		}
-		votes[goodKey(good)]++
-		lead := votes[goodKey(good)] - votes[goodKey(best)]
-		if lead > 0 || lead == 0 && good[0].Since < best[0].Since {
-			best = good
-		}
+	}
+	for i := range best {
+		best[i].DoubtCleared = false // that is about the neighbour's own references
 	}
 	return best
 }
 
 // initialise gives a good version to the lines that have none.
 func (d *draft) initialise(v plan.Version) error {
-	bare := func(line fleet.LineID) bool { return len(d.Fallbacks(line)) == 0 }
+	bare := func(line fleet.LineID) bool { return len(d.LineReleases(line)) == 0 }
 	scopes := d.Fleet.Cover(bare)
 	if len(scopes) == 0 {
 		return nil
@@ -193,7 +190,7 @@ func (d *draft) initialise(v plan.Version) error {
 			}
 		}
 	}
-	d.makeGood(plan.Release{Version: v, Since: oldest}, chosen, nil)
+	d.addRelease(plan.Release{Version: v, Since: oldest}, chosen)
 	return nil
 }
 

@@ -24,22 +24,12 @@ func (r *Rollout) Consequence(o gate.Outcome) gate.Outcome {
 // references. Only its own list can show that. The fleet's order of versions is a guess, and serves only to rule out
 // that the present version was itself a way back.
 func (l layout) goesBack(line fleet.Line) bool {
-	good := l.Fallbacks(line.ID)
-	if !slices.ContainsFunc(without(good, isPassedOver), l.hasFiles) || !l.mayGoBack(line.ID) {
+	good := l.LineReleases(line.ID)
+	if !slices.ContainsFunc(without(good, onlyPassed), l.hasFiles) || !l.mayGoBack(line.ID) {
 		return false
 	}
 	offered, present := l.filesAge(l.rollout.Version), l.filesAge(good[0].Version)
 	return l.isFor(good[0].Version, line) && offered.good <= present.good && (l.wentForward(good[0]) || offered.tried < present.tried)
-}
-
-// withBefore notes, in a line's new good release, the earlier place of its files, which is about to leave the list.
-func (s *State) withBefore(r plan.Release, line fleet.LineID) plan.Release {
-	for _, old := range s.Good[line] {
-		if s.SameFiles(old.Version, r.Version) && !old.PassedOver && old.FirstPlace() < r.FirstPlace() {
-			r.Before = old.FirstPlace()
-		}
-	}
-	return r
 }
 
 // hasFiles reports whether the release is of the rollout's version, or of a twin.
@@ -47,7 +37,7 @@ func (l layout) hasFiles(r plan.Release) bool { return slices.Contains(l.names, 
 
 // mayGoBack reports whether there is a sign that the version's files would take the line back from a newer version.
 func (l layout) mayGoBack(line fleet.LineID) bool {
-	good := l.Fallbacks(line)
+	good := l.LineReleases(line)
 	if len(good) == 0 {
 		return false
 	}
@@ -124,7 +114,7 @@ func (d *draft) spareReliedOn() {
 
 // overtaken reports whether the version's last rollout was cancelled, and a later one has brought the line its present version.
 func (l layout) overtaken(line fleet.LineID) bool {
-	last, good := l.Rollouts[l.rollout.Version], l.Fallbacks(line)
+	last, good := l.Rollouts[l.rollout.Version], l.LineReleases(line)
 	return last != nil && last.Phase == api.Cancelled && len(good) > 0 && good[0].Since > last.Since && l.wentForward(good[0])
 }
 

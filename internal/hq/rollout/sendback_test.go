@@ -78,19 +78,6 @@ func TestOnlyTheLinesThatGoBackAreSparedTheirProofs(t *testing.T) {
 	}
 }
 
-func TestAPromotedWayBackSaysWhenItsLineFirstListedTheFiles(t *testing.T) {
-	s := ship(t, founded(t, grid(2, 1)), "v2", "p1")
-	first := s.Good["p1/l1"][0].Since
-	s = ship(t, ship(t, s, "v3", "p1"), "v2", "'*'")
-	if back, forward := s.Good["p1/l1"][0], s.Good["p2/l1"][0]; back.Before != first || forward.Before != 0 {
-		t.Errorf("v2 first came at epoch %d, and the lines have %+v and %+v", first, back, forward)
-	}
-	s = ship(t, commit(t, ship(t, s, "v4", "p1"), twinOfV2("again")), "again", "p1")
-	if back := s.Plan("p1").Lines[0].Good[0]; back.Before != first {
-		t.Errorf("v2 first came at epoch %d, and a second way back has %+v", first, back)
-	}
-}
-
 func TestALineThatWentBackGoesForwardAgain(t *testing.T) {
 	onV2 := ship(t, founded(t, grid(1, 1)), "v2", "p1")
 	for name, s := range map[string]*State{
@@ -107,10 +94,7 @@ func TestAGateWithdrawsNoVersionThatALineGoesBackToOrHasAlone(t *testing.T) {
 	standIn := ship(t, commit(t, founded(t, grid(1, 2)), Rollback{Version: "v1", To: "v2"}), "v3", "p1")
 	longAgo := ship(t, founded(t, grid(1, 2)), "v2", "p1")
 	for _, v := range []plan.Version{"v3", "v4", "v5"} {
-		longAgo = commit(t, longAgo, publish(v), startOn(t, v, "p1/l1"))
-		passed := judgement(longAgo, v, gate.Advance)
-		passed.Pins = Pins{"p1/l1": {v}}
-		longAgo = commit(t, longAgo, passed)
+		longAgo = ship(t, longAgo, v, "p1/l1")
 	}
 	alone := withShaftLine(t)
 	later := ship(t, founded(t, grid(1, 2)), "v2", "p1/l2")
@@ -229,8 +213,7 @@ func TestALineIsHeldByItsReferencesAgainstFilesThatItNeverHad(t *testing.T) {
 	// The later v2 became good after v3, but release 2 noted only its cancelled first trial.
 	fromRelease2 := ship(t, ship(t, commit(t, founded(t, grid(1, 2)), startOn(t, "v2", "p1"), Cancel{"v2"}), "v3", "p1"), "v2", "p1/l1")
 	fromRelease2.FirstGood = nil
-	passedOver := ship(t, founded(t, grid(1, 2)), "v2", "p1")
-	passedOver = ship(t, commit(t, passedOver, PassedOver{Version: "v2", Since: passedOver.Rollouts["v2"].Since, Lines: []fleet.LineID{"p1/l2"}}), "v3", "p1")
+	passedOver := ship(t, shipWithout(t, founded(t, grid(1, 2)), "v2", "p1/l2"), "v3", "p1")
 	for name, s := range map[string]*State{
 		"one that it passed over":        passedOver,
 		"an old first version":           baseline,
@@ -245,17 +228,5 @@ func TestALineIsHeldByItsReferencesAgainstFilesThatItNeverHad(t *testing.T) {
 		if got := pass(t, s, "v2").Good["p1/l2"][0]; !got.Compared() {
 			t.Errorf("with %s, the promoted %+v is not watched", name, got)
 		}
-	}
-}
-
-func TestAWayBackThatRelease2StartedIsNotWatchedAfterItsPromotion(t *testing.T) {
-	s := commit(t, ship(t, ship(t, founded(t, grid(1, 2)), "v2", "p1/l1"), "v3", "p1/l1"), startOn(t, "v2", "p1"))
-	// Release 2 marked the whole rollout, and no line.
-	place := s.Targets["v2"].Lines["p1/l1"]
-	place.Back = false
-	s.Targets["v2"].Lines["p1/l1"] = place
-	s = pass(t, s, "v2")
-	if back, forward := s.Good["p1/l1"][0], s.Good["p1/l2"][0]; back.Version != "v2" || back.Compared() || !forward.Compared() {
-		t.Errorf("the line that went back has %+v, and the other %+v", back, forward)
 	}
 }

@@ -77,7 +77,11 @@ func grid(plants, lines int) string {
 
 func judgement(s *State, v plan.Version, outcome gate.Outcome) Judgement {
 	r := s.Rollouts[v]
-	return Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: gate.Decision{Outcome: outcome}}
+	j := Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: gate.Decision{Outcome: outcome}, Taken: map[fleet.LineID]plan.Epoch{}}
+	for line := range s.Good {
+		j.Taken[line] = r.Since
+	}
+	return j
 }
 
 // release takes a version through the default waves, with the same evidence at each gate.

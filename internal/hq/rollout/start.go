@@ -49,20 +49,20 @@ func (c Start) decide(d *draft) error {
 		d.holdClosedPlants(v)
 	}
 	d.say(api.ActionStart, v, "started the rollout of %s to %s in %s", v, prose.Count(len(t.Lines), "line"), prose.Count(len(r.Spec.Waves), "wave"))
-	if lines := d.Fleet.Cover(func(line fleet.LineID) bool { return d.newestGood(line, v) }); len(lines) > 0 && !r.SentBack {
+	if lines := d.Fleet.Cover(func(line fleet.LineID) bool { return d.isHead(line, v) }); len(lines) > 0 && !r.SentBack {
 		d.detail("%s is the good version of %s: a rollback, also one by the gate, withdraws it there too", v, prose.Some(lines))
 	}
 	return nil
 }
 
-// lacking reports whether the file of a finished rollout names a line that has another good version, and could take this one.
+// lacking reports whether the file of a finished rollout names a line that has another target, and could take this one.
 func (s *State) lacking(r Rollout, file Spec) bool {
 	if len(file.Waves) > 0 {
 		r.Spec.Waves = file.Waves // a second run may have left some out
 	}
 	l := s.layout(&r)
 	for line := range l.Fleet.Lines(fleet.Everything) {
-		if _, wanted := l.place(line); wanted && !s.WithdrawnIn(line.ID.Plant(), r.Version) {
+		if _, wanted := l.place(line); wanted && !l.hasFiles(s.Target(l.trackOn(line.ID))) && !s.WithdrawnIn(line.ID.Plant(), r.Version) {
 			return true
 		}
 	}
@@ -282,7 +282,7 @@ func (s *State) checkVacant(r *Rollout, t *Targets) error {
 		if other, _ := s.Occupant(line.ID); other != nil && other.Version != r.Version {
 			return refused("%s is in the rollout of %s: wait for that, cancel it, or list the line under except", line.ID, other.Version)
 		}
-		if len(s.Fallbacks(line.ID)) == 0 {
+		if len(s.LineReleases(line.ID)) == 0 {
 			return refused("%s has no good version to fall back to: give it one with fleet apply --initial", line.ID)
 		}
 	}

@@ -25,8 +25,8 @@ type State struct {
 	Fleet *fleet.File `json:"fleet"`
 	// Models has every version ever published, so that no name comes to mean other bytes.
 	Models map[plan.Version]api.ModelRecord `json:"models"`
-	// Good lists each line's good versions, newest first. A rollback leaves it alone, which keeps that change small;
-	// Fallbacks leaves out what is withdrawn.
+	// Good lists each line's releases of every model name, newest first. A rollback leaves it alone, which keeps that
+	// change small; Releases leaves out what is withdrawn.
 	Good map[fleet.LineID][]plan.Release `json:"good"`
 	// Closed has the settings that each plant had when it last left the fleet.
 	Closed map[fleet.PlantID]fleet.Site `json:"closed,omitempty"`
@@ -46,8 +46,8 @@ type State struct {
 	First map[plan.Version]plan.Epoch `json:"first,omitempty"`
 	// FirstGood has the epoch at which each version first became good on some line. It tells which of two is the newer.
 	FirstGood map[plan.Version]plan.Epoch `json:"first_good,omitempty"`
-	// Retooling is true for the lines that have a version for their new tags, and keep those of their former product until they serve it.
-	Retooling map[fleet.LineID]bool `json:"retooling,omitempty"`
+	// Recorded has the lines whose releases say what they have taken. Those of the others are still as release 3 left them.
+	Recorded map[fleet.LineID]bool `json:"recorded,omitempty"`
 	// Tokens has every token by name, revoked ones too.
 	Tokens map[string]api.Token `json:"tokens"`
 	// SignedOut has, for people who sign on through the identity provider, the epoch at which their sessions were last ended.
@@ -214,11 +214,6 @@ func ByStart(a, b *Rollout) int { return byAge(a.Release, b.Release) }
 func (s *State) IsWithdrawn(v plan.Version) bool {
 	_, ok := s.Withdrawn[v]
 	return ok
-}
-
-// Fallbacks returns the line's good versions that neither HQ nor its plant has withdrawn, newest first.
-func (s *State) Fallbacks(line fleet.LineID) []plan.Release {
-	return s.usable(line.Plant(), s.Good[line])
 }
 
 func (s *State) usable(plant fleet.PlantID, releases []plan.Release) []plan.Release {

@@ -60,22 +60,21 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 	d.saveTargets(r.Version, nil)
 }
 
-// promote makes the candidate good on all of the rollout's lines.
-func (d *draft) promote(r Rollout, why string, pins Pins) {
-	t, l := d.Targets[r.Version], d.layout(&r)
-	wentBack := map[fleet.LineID]bool{}
-	for line := range d.Fleet.Lines(fleet.Everything) {
-		// A leader of release 2 marked the whole rollout, and no line.
-		wentBack[line.ID] = t.Lines[line.ID].Back || r.SentBack && l.goesBack(line)
-	}
+// promote makes the candidate a passed release of all of the rollout's lines, and a taken one of those that serve it.
+func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch) {
+	t := d.Targets[r.Version]
 	for _, back := range [...]bool{false, true} {
 		for _, cleared := range [...]bool{false, true} {
-			release := r.Release
+			release := r.WithTaken(false)
 			release.SentBack, release.DoubtCleared = back, cleared
-			d.makeGood(release, func(line fleet.LineID) bool {
-				return t.Lines[line] != Place{} && wentBack[line] == back && slices.Contains(r.Cleared, line) == cleared
-			}, pins)
+			d.addRelease(release, func(line fleet.LineID) bool {
+				return t.Lines[line] != Place{} && t.Lines[line].Back == back && slices.Contains(r.Cleared, line) == cleared
+			})
 		}
+	}
+	d.take(taken)
+	if on := d.Fleet.Cover(func(line fleet.LineID) bool { return t.Lines[line] != Place{} && taken[line] == 0 }); len(on) > 0 {
+		d.detail("%s is not known to serve %s yet, and gets it as an offer", prose.Some(on), r.Version)
 	}
 	d.end(r, api.Done, why)
 }
@@ -257,8 +256,7 @@ func (c Judgement) decide(d *draft) error {
 		d.noteHeldLines(c.Decision.Evidence)
 	}
 	if c.Wave == len(r.Spec.Waves) {
-		d.promote(*r, r.howItPassed(), c.Pins)
-		d.noteMissed(r.Release, c.Missed)
+		d.promote(*r, r.howItPassed(), c.Taken)
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
 		return nil
 	}

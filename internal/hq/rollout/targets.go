@@ -177,8 +177,13 @@ func (s *State) layout(r *Rollout) layout {
 
 // wants reports whether the rollout has anything to bring to the line.
 func (l layout) wants(line fleet.LineID) bool {
-	good := l.Fallbacks(line)
-	return !l.except.CoversLine(line) && (len(good) == 0 || !l.hasFiles(good[0]))
+	track := l.trackOn(line)
+	return !l.except.CoversLine(line) && (!l.hasFiles(l.Releases(track).Head()) || !l.hasFiles(l.Target(track)))
+}
+
+// trackOn returns the line's track of the rollout's model name.
+func (l layout) trackOn(line fleet.LineID) fleet.TrackID {
+	return fleet.TrackID{Line: line, Model: l.Models[l.rollout.Version].Name}
 }
 
 // place finds the waves that name a line. One that joins the fleet after its wave has begun waits for the next wave that
@@ -313,7 +318,7 @@ func (s *State) Occupant(line fleet.LineID) (*Rollout, Place) {
 // the files, and has an older version to fall back to.
 func (l layout) mayJoin(line fleet.LineID) bool {
 	other, _ := l.Occupant(line)
-	good := l.Fallbacks(line)
+	good := l.LineReleases(line)
 	had := slices.ContainsFunc(good, l.hasFiles)
 	return other == nil && len(good) > 0 && good[0].Since < l.rollout.Since && !had && !l.mayGoBack(line) &&
 		!l.WithdrawnIn(line.Plant(), l.rollout.Version)

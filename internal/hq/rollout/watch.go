@@ -37,10 +37,7 @@ func (s *State) AllowedLoss(r plan.Release) float64 {
 func (s *State) Counted() (stages map[plan.Version]api.Stage, watched map[plan.Version]bool) {
 	stages, watched = map[plan.Version]api.Stage{}, map[plan.Version]bool{}
 	for _, good := range s.Good {
-		for _, r := range good {
-			if s.IsWithdrawn(r.Version) {
-				continue
-			}
+		for _, r := range plan.Releases(without(good, func(r plan.Release) bool { return s.IsWithdrawn(r.Version) })).Stocked() {
 			stages[r.Version] = api.StagePromoted
 			if r.Compared() {
 				watched[r.Version] = true

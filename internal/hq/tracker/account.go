@@ -123,8 +123,8 @@ func intent(s *rollout.State, line fleet.LineID) account.Intent {
 	r, place := s.Occupant(line)
 	if r != nil && place.Live <= r.WaveIn(line.Plant()) && !s.LineTripped(r, line) && !s.WithdrawnIn(line.Plant(), r.Version) {
 		in.Version = r.Version
-	} else if good := s.Fallbacks(line); len(good) > 0 {
-		in.Version = good[0].Version
+	} else {
+		in.Version = s.Target(fleet.TrackID{Line: line}).Version
 	}
 	return in
 }

@@ -36,10 +36,7 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 	if heard := t.heardInMaintenance(s); len(heard) > 0 {
 		due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.AtWork{Nodes: heard}})
 	}
-	if lines := t.retooled(s, now); len(lines) > 0 {
-		due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.Retooled{Lines: lines}})
-	}
-	due = slices.Concat(due, t.trimsDue(s, now), t.passingsDue(s, now), t.catchUpsDue(s, now))
+	due = append(due, t.releasesDue(s, now)...)
 	for _, v := range followed(s, nil) {
 		on, grown := t.survey(s, v, now).cleared()
 		if !grown && s.Withdrawn[v].Finished != 0 {

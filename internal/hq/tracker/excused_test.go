@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 var excused = []string{"sim fault cut p02", "hq start v2.yaml", "hq excuse v2 p02"}
@@ -165,5 +164,5 @@ func TestAPlantThatGivesTheCandidateUpInACutAtItsPromotionWaitsToo(t *testing.T)
 		n.Serving = "v1" // a candidate does not outlive HQ's word
 	}
 	s.play(t, "hq freeze", "sim heal cut", "sim run 30s")
-	knownissue.Expect(t, serving() == "v1", "in the freeze the plant serves %s", serving())
+	wantServing(t, serving, "v1", "in the freeze")
 }

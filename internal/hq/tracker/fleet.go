@@ -97,11 +97,8 @@ func addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line
 	switch {
 	case s.Held(line.ID):
 		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: heldReason(s, line.ID)})
-	case s.LeftWithFormer(line.ID):
-		reason := "it has only a former product's version left, and its verdicts are marked, except on nodes of release 2 or older: " + s.Remedy(line.ID)
-		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: reason})
-	case s.LeftWithPassedOver(line.ID):
-		reason := "it has only versions left that it had passed over, and its verdicts are marked, except on nodes of release 2 or older: " + s.Remedy(line.ID)
+	case s.Headless(line.ID):
+		reason := "it has only versions left that it has not taken, or that are for its former product, and its verdicts are marked: " + s.Remedy(line.ID)
 		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: reason})
 	case len(s.Good[line.ID]) == 0:
 		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: "it has no good version yet: name one with kestrel fleet apply --initial"})

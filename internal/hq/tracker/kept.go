@@ -1,13 +1,11 @@
 package tracker
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 )
 
 // A line that has judged nothing with the candidate holds no wave, since it may be off. That must not cover one which HQ
@@ -18,25 +16,22 @@ func (in *inspection) checkKeptLines() {
 	kept, excused := in.watch(in.r).wave.kept, fleet.NewScopes(in.r.Excused...)
 	waits := func(listed fleet.Node) bool {
 		report := in.node(listed.ID)
-		return report.Cause == health.Unconfirmed && report.About == in.r.Version && !excused.CoversNode(listed.ID) &&
+		return report.Cause.AwaitsWord() && report.About == in.r.Version && !excused.CoversNode(listed.ID) &&
 			new(in.Node(in.s, listed.ID, in.now)).Known()
 	}
-	why := map[fleet.PlantID]string{}
+	why := map[fleet.LineID]string{}
 	for _, p := range in.s.Fleet.Plants {
-		if in.mayStart(in.s, in.r, &p, in.now) {
-			continue
-		}
-		why[p.ID] = cmp.Or(in.closedTo(in.s, in.r, &p, in.now), fmt.Sprintf("%s may not begin to serve %s until the earlier waves' required nodes are heard", p.ID, in.r.Version))
-		misled := in.awaitsAgents(in.s, in.r, &p)
-		if misled != "" {
-			why[p.ID] = in.upgradeAgents(misled)
-		}
+		admitted := in.admits(in.s, in.r, &p, in.now)
 		for _, line := range p.Lines {
-			if slices.ContainsFunc(line.Nodes, waits) {
+			if !slices.ContainsFunc(line.Nodes, waits) {
+				continue
+			}
+			why[line.ID] = in.closedTo(in.s, in.r, line.ID, in.now)
+			if !admitted && why[line.ID] == "" {
+				why[line.ID] = fmt.Sprintf("%s may not begin to serve %s until the earlier waves' required nodes are heard", p.ID, in.r.Version)
+			}
+			if why[line.ID] != "" {
 				kept[line.ID] = in.now
-				if misled != "" && in.person == "" {
-					in.person = why[p.ID]
-				}
 			}
 		}
 	}
@@ -50,15 +45,11 @@ func (in *inspection) checkKeptLines() {
 			delete(kept, id)
 		} else if !named[id] {
 			in.block(&in.others, string(id), func() string {
-				if kept[id] == in.now && why[id.Plant()] != "" {
-					return why[id.Plant()]
+				if kept[id] == in.now && why[id] != "" {
+					return why[id]
 				}
 				return fmt.Sprintf("%s could not begin to serve %s until %s ago, and gets the time of a soak", id, in.r.Version, roughly(in.now-kept[id]))
 			})
 		}
 	}
-}
-
-func (in *inspection) upgradeAgents(line fleet.LineID) string {
-	return fmt.Sprintf("other lines rely on %s or go back to it, and site agents of release 2 would not test it rightly on %s: upgrade them, or skip the line", in.r.Version, line)
 }

@@ -33,7 +33,7 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 	if r := s.Rollouts[v]; r != nil && r.Phase.Active() {
 		return unmet
 	}
-	r, targets, err := s.Prepare(spec)
+	_, targets, err := s.Prepare(spec)
 	if err != nil {
 		return unmet
 	}
@@ -61,17 +61,6 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 	if len(unfit) > 0 {
 		unmet.Refusal = fmt.Errorf("%w: %s or their agents run the first release, which can neither split a line nor wait for its reference images: "+
 			"upgrade them, or list those lines under except", rollout.ErrRefused, prose.Some(unfit))
-		return unmet
-	}
-	misled := map[fleet.LineID]bool{}
-	for _, p := range s.Fleet.Plants {
-		for _, line := range t.takenForGoingBack(&p, r, targets) {
-			misled[line] = true
-		}
-	}
-	if lines := cover(s, misled); len(lines) > 0 {
-		unmet.Refusal = fmt.Errorf("%w: other lines rely on %s or go back to it, and site agents of release 2 would not test it rightly on %s: "+
-			"upgrade them, or list those lines under except", rollout.ErrRefused, v, prose.Some(lines))
 		return unmet
 	}
 	t.checkPrograms(&unmet, v, needs, reported, unheard, ", or list those lines under except")
@@ -110,7 +99,7 @@ func (t *Tracker) cannotRun(s *rollout.State, v plan.Version, roster *fleet.File
 
 // CannotRunInitial is cannotRun for the lines to which a fleet file gives their first version.
 func (t *Tracker) CannotRunInitial(s *rollout.State, c rollout.ApplyFleet) []string {
-	return t.cannotRun(s, c.Initial, c.File, func(line fleet.LineID) bool { return len(s.Fallbacks(line)) == 0 })
+	return t.cannotRun(s, c.Initial, c.File, func(line fleet.LineID) bool { return len(s.LineReleases(line)) == 0 })
 }
 
 // CannotRunTo is cannotRun for the lines whose newest good version is the one that a rollback names.
@@ -133,32 +122,6 @@ func (t *Tracker) checkPrograms(unmet *Unmet, v plan.Version, needs api.ModelNee
 	if needs.JPEGHelper {
 		t.checkJPEG(unmet, v, reported, otherwise)
 	}
-}
-
-// takenForGoingBack returns the plant's lines that go forward in a SentBack rollout, where that misleads an agent of release 2.
-// It would not hold them by their references, and after the promotion would count its other lines' way back as a loss on them.
-func (t *Tracker) takenForGoingBack(p *fleet.Plant, r *rollout.Rollout, targets *rollout.Targets) (misled []fleet.LineID) {
-	if !r.SentBack || r.Unwatched || !t.references[p.ID].fromRelease2(never) {
-		return nil
-	}
-	mixed := slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return targets.Lines[line.ID].Back })
-	for _, line := range p.Lines {
-		if place, reached := targets.Lines[line.ID]; reached && !place.Back && (mixed || t.referenceDefects(line.ID) > 0) {
-			misled = append(misled, line.ID)
-		}
-	}
-	return misled
-}
-
-// awaitsAgents returns a line that keeps its plant from starting to serve a running rollout, for the same reason, or "".
-// A leader of release 2 did not record which lines go back, so one that lists the version does not count.
-func (t *Tracker) awaitsAgents(s *rollout.State, r *rollout.Rollout, p *fleet.Plant) fleet.LineID {
-	for _, line := range t.takenForGoingBack(p, r, s.Targets[r.Version]) {
-		if !slices.ContainsFunc(s.Fallbacks(line), func(good plan.Release) bool { return s.SameFiles(good.Version, r.Version) }) {
-			return line
-		}
-	}
-	return ""
 }
 
 // checkRunner only warns: a load that fails is safe, and leaves the line with its version.

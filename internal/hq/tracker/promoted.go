@@ -32,7 +32,7 @@ func (t *Tracker) counted(s *rollout.State) *totals {
 		c.stages, c.watched = s.Counted()
 		c.good, c.allowed = map[plan.Version]bool{}, map[plan.Version]map[fleet.PlantID]float64{}
 		for line, releases := range s.Good {
-			for _, r := range releases {
+			for _, r := range plan.Releases(releases).Stocked() {
 				c.good[r.Version] = true
 				c.allow(r.Version, line.Plant(), s.AllowedLoss(r))
 			}

@@ -243,9 +243,6 @@ func (in *inspection) stuck(n *account.Node) string {
 	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused:
 		return lately(n, n.Trouble()) + ": mend that, or excuse the node"
 	}
-	if line := in.awaitsAgents(in.s, in.r, in.s.Fleet.Plant(n.ID.Plant())); line != "" && n.Report.Cause == health.Unconfirmed {
-		return in.upgradeAgents(line)
-	}
 	if mate := in.silentMate(n); mate != "" {
 		return fmt.Sprintf("%s, and %s is silent: bring that back, or put it in maintenance in the fleet file", lately(n, n.Trouble()), mate)
 	}
@@ -282,7 +279,7 @@ func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) 
 		return fmt.Sprintf("no complete counts from %s for %s", n.ID, roughly(in.age(counted, in.now)))
 	}
 	return cmp.Or(
-		in.closedTo(in.s, in.r, in.s.Fleet.Plant(n.ID.Plant()), in.now),
+		in.closedTo(in.s, in.r, n.ID.Line(), in.now),
 		lately(n, cmp.Or(n.Trouble(), fmt.Sprintf("is not running %s yet", in.r.Version))),
 	)
 }

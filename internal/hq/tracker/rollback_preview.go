@@ -22,7 +22,6 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time
 	if err != nil || p.Withdrawn {
 		return p, err
 	}
-	p.Details = append(p.Details, t.Stranded(s, v, now)...)
 	p.Details = append(p.Details, t.CannotRunTo(next, to)...)
 	for _, other := range slices.Sorted(maps.Keys(next.Withdrawn)) {
 		if other != v && !s.IsWithdrawn(other) {

@@ -281,8 +281,10 @@ func (s *script) showPlan(p *plan.Plan) {
 	}
 	for _, line := range p.Lines {
 		fmt.Fprintf(s.out, "%s good", line.ID)
-		for _, r := range line.Good {
-			if fmt.Fprint(s.out, " ", r.Version); r.Unwatched {
+		for _, r := range line.Track("").Releases() {
+			if fmt.Fprint(s.out, " ", r.Version); !r.Taken() {
+				fmt.Fprint(s.out, "(passed)")
+			} else if r.Unwatched {
 				fmt.Fprint(s.out, "(unwatched)")
 			}
 		}

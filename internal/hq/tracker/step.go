@@ -61,7 +61,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		case gate.Advance:
 			j.Paces = w.pace.paces()
 			if r.Wave() == len(r.Spec.Waves) {
-				j.Pins, j.Missed = t.pins(s, r, now), t.missedBy(s, r, now)
+				j.Taken = t.takers(s, r, now)
 			}
 			advances = append(advances, rollout.Request{By: api.ByGate, Command: j})
 		case gate.Wait:

@@ -77,11 +77,8 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	c := health.Confirmation{Tenure: t.tenure, ClockUnix: max(0, a.Wall.Unix())}
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
-		c.Epoch, c.Starts = s.Epoch, t.starts(s, roster, now)
-		if a.Report.Agent.Exchange == 0 && t.beacons.date(a.Report.Agent.Beacon) == never {
-			// An agent of release 2 has yet to send this leader the references that awaitsAgents goes by.
-			c.Starts = slices.DeleteFunc(c.Starts, func(v plan.Version) bool { return s.Rollouts[v].SentBack })
-		}
+		c.Epoch = s.Epoch
+		t.giveWord(&c, s, roster, now)
 		c.Record = t.record(s, roster)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.
@@ -134,20 +131,9 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	t.noteClones(s, a, now)
 }
 
-// starts returns the candidates that the plant's nodes may start.
-func (t *Tracker) starts(s *rollout.State, p *fleet.Plant, now time.Duration) []plan.Version {
-	var starts []plan.Version
-	for _, r := range s.Active() {
-		if t.mayStart(s, r, p, now) {
-			starts = append(starts, r.Version)
-		}
-	}
-	return starts
-}
-
-// mayStart is starts for one rollout. An advance can commit long after it was decided, so the required nodes of the
+// admits reports whether a rollout has reached the plant. An advance can commit long after it was decided, so the required nodes of the
 // waves before the plant's own must be fresh now as well.
-func (t *Tracker) mayStart(s *rollout.State, r *rollout.Rollout, p *fleet.Plant, now time.Duration) bool {
+func (t *Tracker) admits(s *rollout.State, r *rollout.Rollout, p *fleet.Plant, now time.Duration) bool {
 	wave := 0
 	for _, line := range p.Lines {
 		place := s.Targets[r.Version].Lines[line.ID]
@@ -157,7 +143,7 @@ func (t *Tracker) mayStart(s *rollout.State, r *rollout.Rollout, p *fleet.Plant,
 			}
 		}
 	}
-	return wave > 0 && t.freshBefore(s, r, wave, now) && t.closedTo(s, r, p, now) == "" && t.awaitsAgents(s, r, p) == ""
+	return wave > 0 && t.freshBefore(s, r, wave, now)
 }
 
 // freshBefore reports whether the required nodes of all waves before the given one are known. Reports only get newer, so

@@ -32,7 +32,9 @@ type world struct {
 type plant struct {
 	plan      *plan.Plan
 	confirmed health.Confirmation
-	nodes     map[fleet.NodeID]*health.Node
+	// asked has the nodes whose reports went with that exchange. A word reaches no others, and does not outlast a cut.
+	asked []health.Node
+	nodes map[fleet.NodeID]*health.Node
 	// counts has each line's, by rollout and wave.
 	counts          map[health.Key]map[fleet.LineID]health.Counts
 	locals          plan.Locals
@@ -135,8 +137,8 @@ func (w *world) live(id fleet.PlantID) {
 	if w.recording {
 		w.tape = append(w.tape, a)
 	}
-	if !cut {
-		p.confirmed = w.tracker.Exchange(w.state, a, w.now)
+	if p.asked = nil; !cut {
+		p.confirmed, p.asked = w.tracker.Exchange(w.state, a, w.now), a.Report.Nodes
 	}
 }
 
@@ -196,7 +198,7 @@ func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
 		}
 		reports = append(reports, *n)
 	}
-	if judging {
+	if judging && !line.Candidate.Late {
 		w.judgeParts(p, line)
 	}
 	return reports
@@ -205,12 +207,21 @@ func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
 // obey moves a node to where its plan wants it, and reports whether it runs the candidate.
 func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node) bool {
 	good := slices.DeleteFunc(slices.Clone(line.Good), func(r plan.Release) bool { return p.locals.Withdrawn(r.Version) })
+	if taken := slices.IndexFunc(good, plan.Release.Taken); taken > 0 {
+		good = good[taken:]
+	}
 	n.Holds = nil
 	if line.Candidate != nil && w.faults["holds-candidate"].CoversNode(n.ID) {
 		n.Holds = []plan.Version{line.Candidate.Version}
 	}
-	for len(good) > 1 && good[0].Missed && n.Serving != good[0].Version {
-		n.Holds, good = append(n.Holds, good[0].Version), good[1:]
+	// A node moves forward only on HQ's word.
+	var word []plan.Version
+	if slices.ContainsFunc(p.asked, func(asked health.Node) bool { return asked.ID == n.ID }) {
+		word = p.confirmed.Word(line.ID)
+	}
+	if own := slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == n.Serving }); own > 0 && !good[0].Chosen && !slices.Contains(word, good[0].Version) {
+		n.State, n.Cause, n.About = health.Pending, health.Unconfirmed, good[0].Version
+		return false
 	}
 	switch {
 	case len(good) == 0:
@@ -225,6 +236,10 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	}
 	c, before := line.Candidate, *n
 	n.Epoch, n.Serving, n.Second, n.State, n.Cause, n.About = p.plan.Epoch, good[0].Version, "", health.Current, "", ""
+	serve := func(r plan.Release) {
+		n.Serving, n.Since, n.Invited = r.Version, r.Since, slices.Contains(word, r.Version) || before.Invited && before.Since == r.Since
+	}
+	serve(good[0])
 	if c == nil || p.locals.Withdrawn(c.Version) || !line.CanSwap(roster, p.plan.Settings) {
 		return false
 	}
@@ -248,8 +263,8 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 			n.Second = c.Version
 			return true
 		}
-	case before.Serving == c.Version || slices.Contains(p.confirmed.Starts, c.Version):
-		n.Serving = c.Version
+	case before.Serving == c.Version || slices.Contains(word, c.Version):
+		serve(c.Release)
 	default:
 		n.State, n.Cause, n.About = health.Pending, health.Unconfirmed, c.Version
 	}

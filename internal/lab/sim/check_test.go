@@ -123,12 +123,17 @@ func (o *witness) stopped(n *node) {
 	}
 }
 
+// good returns the version's place among those that the line has taken.
 func good(line *plan.Line, v plan.Version) (plan.Release, bool) {
-	i := slices.IndexFunc(line.Good, func(r plan.Release) bool { return r.Version == v })
+	i := slices.IndexFunc(line.Good, func(r plan.Release) bool { return r.Version == v && !r.Passed })
 	if i < 0 {
 		return plan.Release{}, false
 	}
 	return line.Good[i], true
+}
+
+func passed(line *plan.Line, v plan.Version) bool {
+	return slices.ContainsFunc(slices.Concat(line.Ahead, line.Good), func(r plan.Release) bool { return r.Version == v })
 }
 
 // check runs after each of the node's steps.
@@ -186,7 +191,7 @@ func (n *node) checkVerdict(d swap.Duty) {
 		w.fail("%s stamps %s, which it has not loaded", n.ID, d.Version)
 	}
 	line := o.newest.Line(n.ID.Line())
-	if _, isGood := good(line, d.Version); isGood {
+	if _, isGood := good(line, d.Version); isGood || d.Reinspect && passed(line, d.Version) {
 		return
 	}
 	if c := line.Candidate; c == nil || c.Version != d.Version || c.Shadow {
@@ -228,12 +233,13 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 	}
 	// A node on which some version has failed may have had to pass over it.
 	hasOlder := !n.witness.unlucky && slices.ContainsFunc(line.Good, func(r plan.Release) bool {
-		return r.Since <= last.Since && !stopped(n.orders.Save.Memory.Memory, r.Version) && slices.Contains(n.witness.held, r.Version) &&
+		return r.Since <= last.Since && !r.Passed && !stopped(n.orders.Save.Memory.Memory, r.Version) && slices.Contains(n.witness.held, r.Version) &&
 			n.disk.has(n.witness.newest.Models[r.Version].Digest)
 	})
 	// A node may return to a good version that it has served, and has lost through a fault.
-	regained := before.Save.Memory.Lost.Version == v && n.witness.served[v]
-	if isGood && (to.Since <= last.Since || !hasOlder || regained) {
+	regained := to.Since <= before.Save.Memory.Own && (n.witness.served[v] || to.Since < before.Save.Memory.Own)
+	lastResort := n.orders.Duty.Reinspect && passed(line, v) && !hasOlder
+	if isGood && (to.Since <= last.Since || !hasOlder || regained || to.Chosen) || lastResort {
 		w.seen["fall-back"]++
 		return
 	}
@@ -260,7 +266,7 @@ func (n *node) checkLoad(load swap.Load) {
 	c := n.witness.newest.Line(n.ID.Line()).Candidate
 	// The load may have waited a moment for the disk.
 	if c != nil && c.Version == load.Version && !n.w.hq.allowedSince(n.w.now-n.w.settings.HealthMaxAge, n.ID.Line(), c.Version) &&
-		!slices.Contains(n.w.hq.state().Fallbacks(n.ID.Line()), c.Release) {
+		!c.Late && !slices.ContainsFunc(n.w.hq.state().LineReleases(n.ID.Line()), c.Same) {
 		n.w.fail("%s loads candidate %s, which HQ ended more than health_max_age ago", n.ID, c.Version)
 	}
 }
@@ -276,8 +282,7 @@ func (n *node) checkLeave(was plan.Version) {
 	rolledBack := w.hq.state().IsWithdrawn(was) || n.orders.Save.Memory.WithdrawnHere(was)
 	// Power cuts during its loads count against a version as failures do.
 	failed := slices.ContainsFunc(n.orders.Save.Memory.Strikes, func(s swap.Strike) bool {
-		_, isGood := good(n.orders.Save.Memory.Plan.Line(n.ID.Line()), s.Version)
-		return s.Count >= 2 && s.Version != was && isGood
+		return s.Count >= 2 && s.Version != was && passed(n.orders.Save.Memory.Plan.Line(n.ID.Line()), s.Version)
 	})
 	spared := slices.ContainsFunc(n.plant.nodes, func(mate *node) bool {
 		served := mate.serving()
@@ -335,7 +340,7 @@ func (w *world) unconverged() string {
 	s := w.hq.state()
 	for _, n := range w.nodes() {
 		line := s.Plan(n.plant.id).Line(n.ID.Line())
-		d, fallbacks := n.orders.Duty, s.Fallbacks(line.ID)
+		d, fallbacks := n.orders.Duty, s.LineReleases(line.ID)
 		for _, l := range n.plant.acknowledged {
 			// A node that is held on a notice has neither the order nor the plan that settled it.
 			if !keeps(n.disk.memory.Memory, l) && !keeps(fence.Memory{Plan: s.Plan(n.plant.id)}, l) {
@@ -347,6 +352,10 @@ func (w *world) unconverged() string {
 			// The line is held until an operator names a version.
 		case d.Version == "":
 			return string(n.ID) + " is out of service"
+		case len(s.Fallbacks(line.ID)) == 0:
+			if !d.Reinspect {
+				return string(n.ID) + " does not mark " + string(d.Version) + ", and its line has taken nothing that is left"
+			}
 		case stuck || n.witness.unlucky && d.Epoch == s.Epoch && !d.Reinspect:
 			// A node that cannot swap stays as it is, and one on which a version has failed may rest it for hours.
 		case n.lacksCopy(s.Epoch) && !d.Reinspect:

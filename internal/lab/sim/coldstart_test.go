@@ -106,8 +106,7 @@ func authorizes(p *plan.Plan, n *node, v plan.Version) bool {
 	if line == nil || slices.Contains(p.Withdrawn, v) {
 		return false
 	}
-	_, isGood := good(line, v)
-	return isGood || line.Candidate != nil && line.Candidate.Version == v && !line.Candidate.Shadow
+	return passed(line, v) || line.Candidate != nil && line.Candidate.Version == v && !line.Candidate.Shadow
 }
 
 // checkAlarm checks a node's claim to have gone back.

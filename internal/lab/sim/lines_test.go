@@ -295,8 +295,8 @@ var scenarios = map[string]func(s *shop){
 			s.release(s.publish(pick(s.world, []fate{fails, kills})), "0.02")
 			s.runFor(30 * time.Second)
 		}
-		if kept := s.hq.state().Good[fleet.LineID(subject)]; len(kept) != 5 || len(s.hq.state().Good[fleet.LineID(canary)]) != 3 {
-			s.fail("the line has the good versions %v, want the three newest, its own and one fallback", kept)
+		if taken := s.hq.state().Fallbacks(fleet.LineID(subject)); len(taken) != 2 || taken[0].Version != runs {
+			s.fail("the line has taken %v, want its own and v1", taken)
 		}
 		s.restart(false)
 		s.awaitServing(runs, time.Minute)
@@ -414,13 +414,13 @@ var scenarios = map[string]func(s *shop){
 			}
 		}
 	},
-	"a comparison is with the replaced version, and ends": func(s *shop) {
+	"a comparison is with the baseline, unless a person has chosen the version": func(s *shop) {
 		s.open(1, 2, 2)
 		v2 := s.ship()
 		s.restart(false)
 		s.wantSecond("v1")
 		s.must(rollout.Rollback{Version: s.ship()})
-		s.wantSecond("")
+		s.wantSecond("v1")
 		v4 := s.ship()
 		s.wantSecond(v2)
 		s.must(rollout.Rollback{Version: v4, To: "v1"})
@@ -459,16 +459,15 @@ var scenarios = map[string]func(s *shop){
 			return len(s.on("v1")) == len(s.line)
 		})
 	},
-	"a stand-in gives no opinion on a candidate": func(s *shop) {
+	"a stand-in gives way to the baseline once that has rested": func(s *shop) {
 		s.open(1, 2, 2)
 		incumbent, v, n := s.ship(), s.publish(loads), s.line[0]
+		n.crash(incumbent)
+		s.await("it serves again", time.Minute, func() bool { return n.serving() == incumbent })
 		n.crash(incumbent)
 		s.start(v, "{on: [p2]}", "0.02")
 		s.await("the incumbent gives opinions again", 2*time.Minute, func() bool {
 			d := n.orders.Duty
-			if d.Version == v && d.Second == "v1" {
-				s.fail("%s is compared with a stand-in", v)
-			}
 			return d.Version == v && d.Second == incumbent
 		})
 	},

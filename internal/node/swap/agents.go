@@ -33,6 +33,7 @@ type confirmation struct {
 	roundTrip time.Duration
 	epoch     plan.Epoch
 	starts    []plan.Version
+	withheld  map[plan.Version]health.Cause
 	// loaded lists the versions that were in memory when the node asked, and have been ever since.
 	loaded []plan.Version
 	// references is the word of the agent that passed the confirmation on.
@@ -99,7 +100,10 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch() && a.View.Epoch == a.Confirmed
 	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
 	if confirmed && q.asked >= n.confirm.asked {
-		n.confirm = confirmation{asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, loaded: q.Poll.Loaded, references: a.References}
+		n.confirm = confirmation{
+			asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, withheld: a.Withheld,
+			loaded: q.Poll.Loaded, references: a.References,
+		}
 	}
 	if confirmed && now-q.asked <= n.confirm.life() || n.allAgentsVouch(now) {
 		n.start.vouched = true
@@ -132,11 +136,23 @@ func (n *Node) cleared(v plan.Version) bool { return n.clearedByHQ(v) && !n.held
 
 // clearedByHQ reports whether HQ has said, just now and of this very plan, that the version may start.
 func (n *Node) clearedByHQ(v plan.Version) bool {
-	// A candidate may be an older good version too, and must wait for its wave like any other.
-	c, onTrial := n.candidate()
-	promoted := n.fence().IsGood(v) && (!onTrial || c.Version != v)
-	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.confirmed() && n.before(n.confirm.asked+n.confirm.life()) &&
-		(promoted || slices.Contains(n.confirm.starts, v))
+	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.before(n.confirm.asked+n.confirm.life()) && slices.Contains(n.word(), v)
+}
+
+// word returns the versions that HQ has lately let the line start. That is enough to load one.
+func (n *Node) word() []plan.Version {
+	if !n.confirmed() {
+		return nil
+	}
+	return n.confirm.starts
+}
+
+// awaitedWord says why the node lacks HQ's word for the version.
+func (n *Node) awaitedWord(v plan.Version) health.Cause {
+	if cause := n.confirm.withheld[v]; cause != "" && n.confirmed() && !slices.Contains(n.confirm.starts, v) {
+		return cause
+	}
+	return health.Unconfirmed
 }
 
 func (n *Node) needsConfirmation() bool {

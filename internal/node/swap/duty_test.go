@@ -30,23 +30,6 @@ func TestALineThatFallsBackToItsFormerProductMarksEveryVerdict(t *testing.T) {
 	}
 }
 
-func TestALineThatFallsBackPastAVersionToItsFormerProductMarksEveryVerdict(t *testing.T) {
-	for _, inPlan := range []bool{true, false} {
-		s := onV2(t)
-		passed := plan.Release{Version: "v3", Since: s.plan.Lines[0].Good[0].Since, PassedOver: inPlan}
-		if !inPlan {
-			s.node.memory.PassedOver = []plan.Release{passed}
-		}
-		s.commit(func(p *plan.Plan, line *plan.Line) {
-			p.Withdrawn, line.Good, line.Former = []plan.Version{"v2"}, []plan.Release{passed, line.Good[1]}, []plan.Version{"v1"}
-		})
-		s.confirmWith(poll.Scoring{Worse: []plan.Version{"v3"}})
-		if d := s.orders.Duty; d.Version != "v1" || !d.Reinspect {
-			t.Errorf("the node has the duty %+v; whether the plan says that v3 was passed over: %t", d, inPlan)
-		}
-	}
-}
-
 func TestACandidateThatIsAnOlderGoodVersionStartsOnlyWhenHQSays(t *testing.T) {
 	s := onV2(t)
 	s.commit(func(p *plan.Plan, line *plan.Line) {

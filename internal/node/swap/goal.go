@@ -46,27 +46,43 @@ func (n *Node) goal(held func(plan.Digest) bool) goal {
 		return n.wayBack(held)
 	case next.Version == "":
 		return n.spareFor(self)
-	case n.provenWorse(next.Version):
-		// The line may stay where it is for weeks, and the version has no more use for a slot.
-		if g := n.spareFor(self); g.why == spare && !n.isLoaded(g.Version) {
-			return g
+	}
+	g := goal{Item: n.item(next.Version), why: forward, shadow: shadow}
+	// The line may stay where it is for weeks, so its fallback gets the slot.
+	if cause := n.stalled(g); cause == health.WorseOnReferences || cause != "" && !n.isLoaded(g.Version) {
+		if fallback := n.spareFor(self); fallback.why == spare && !n.isLoaded(fallback.Version) {
+			return fallback
 		}
 	}
-	return goal{Item: n.item(next.Version), why: forward, shadow: shadow}
+	return g
 }
 
-// spareFor returns the goal of a node that has no newer version to load.
+// stalled returns what keeps the node from even loading a newer release whose rollout has passed, or "".
+func (n *Node) stalled(g goal) health.Cause {
+	c, _ := n.candidate()
+	switch offered := c.Version == g.Version; {
+	case g.why != forward || offered && !c.Late || g.shadow || n.needsNoWord(g.Version):
+		return ""
+	case n.fellShort(g.Version):
+		return health.WorseOnReferences
+	case !slices.Contains(n.word(), g.Version):
+		return n.awaitedWord(g.Version)
+	}
+	return ""
+}
+
+// spareFor returns the goal of a node that has no newer version to load: a release that a hold keeps from it, for second
+// opinions, or else its newest fallback that does not rest.
 func (n *Node) spareFor(self fleet.Node) goal {
-	if self.OneSlot || n.before(n.switched+spareDelay) {
+	c, served := n.choice(), n.served()
+	usable := func(r plan.Release) bool {
+		return n.isLoaded(r.Version) || slices.Contains(n.holds, r.Version) && !n.deadly(r.Version)
+	}
+	r := newest(only(append([]plan.Release{c.held(served)}, c.older(served)...), usable))
+	if self.OneSlot || r.Version == "" || n.before(n.switched+spareDelay) {
 		return goal{}
 	}
-	if v := n.failedFallback().Version; slices.Contains(n.holds, v) && !n.deadly(v) {
-		return goal{Item: n.item(v), why: spare}
-	}
-	if v := n.fallback(n.fence().Place(n.memory.Served)); n.isLoaded(v) || slices.Contains(n.holds, v) {
-		return goal{Item: n.item(v), why: spare}
-	}
-	return goal{}
+	return goal{Item: n.item(r.Version), why: spare}
 }
 
 // wayBack returns the goal of a node that may not go on with its version, or has none.
@@ -75,7 +91,7 @@ func (n *Node) wayBack(held func(plan.Digest) bool) goal {
 	switch {
 	case fallback.Version == "":
 		return goal{why: stranded}
-	case !held(fallback.Model.Digest) && n.fence().IsGood(served) && held(n.item(served).Model.Digest):
+	case !held(fallback.Model.Digest) && n.choice().sound(n.served()) && held(n.item(served).Model.Digest):
 		// Its version has crashed. Loading it again is better than waiting for a download that may never come.
 		return goal{Item: n.item(served), why: backward}
 	}
@@ -91,7 +107,7 @@ func (n *Node) leftFor(v plan.Version) bool {
 	if v == "" || n.turn.leftFor != v {
 		return false
 	}
-	if (n.confirmed() || n.regains(v)) && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+n.startPatience())) {
+	if (n.confirmed() || n.needsNoWord(v)) && !n.resting(v) && (n.loadOrder().Version == v || n.before(n.turn.since+n.startPatience())) {
 		return true
 	}
 	n.turn.leftFor = ""
@@ -184,9 +200,9 @@ func (n *Node) request(g goal, due, stuck bool) request {
 
 // obstacle returns what keeps the goal's load from starting or going on.
 func (n *Node) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
-	switch {
-	case g.why == forward && n.provenWorse(g.Version):
-		return health.WorseOnReferences
+	switch stalled := n.stalled(g); {
+	case stalled == health.WorseOnReferences:
+		return stalled
 	case g.why == forward && !g.shadow && n.isLoaded(g.Version) && n.heldByReferences(g.Version):
 		return health.ScoringReferences
 	case g.Version == "" || n.isLoaded(g.Version):
@@ -203,7 +219,9 @@ func (n *Node) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 		return health.Loading
 	case n.resting(g.Version):
 		return health.LoadFailed
-	case g.why == forward && !n.regains(g.Version) && (!n.confirmed() || !n.synced() && !n.isLoading(g.Version)):
+	case stalled != "":
+		return stalled
+	case g.why == forward && !n.needsNoWord(g.Version) && (!n.confirmed() || !n.synced() && !n.isLoading(g.Version)):
 		return health.Unconfirmed
 	}
 	return ""

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"maps"
 	"reflect"
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -27,18 +26,13 @@ const syncPatience = 50 * time.Millisecond
 // Memory is what a node keeps on disk.
 type Memory struct {
 	fence.Memory
-	Served plan.Release `json:"served,omitzero"`
-	// Replaced is the version that the node ran before it moved forward to Served, while the two are to be compared.
-	// ReplacedBefore has those that Replaced was compared with in its turn, newest first.
-	Replaced       plan.Version   `json:"replaced,omitempty"`
-	ReplacedBefore []plan.Version `json:"replaced_before,omitempty"`
-	// Lost is the good version that the node has fallen back from through a fault of its own, such as a crash. To return to
-	// it needs nobody's word, any more than to have stayed on it would.
+	// Served is the release that the node served last, and Invited its Since if HQ's word named it.
+	Served  plan.Release `json:"served,omitzero"`
+	Invited plan.Epoch   `json:"invited,omitempty"`
+	// Own is the Since of the newest taken release that it has served. To return to that needs nobody's word.
+	Own plan.Epoch `json:"own,omitempty"`
+	// Lost is what release 3 stored instead of Own, while the node stood in with an older version.
 	Lost plan.Release `json:"lost,omitzero"`
-	// Left is the good version that the node had when it took Served as a candidate, if Served was a good version too.
-	Left plan.Release `json:"left,omitzero"`
-	// PassedOver has the good versions that its line's references have turned it away from, or held when it moved past them.
-	PassedOver []plan.Release `json:"passed_over,omitempty"`
 	// Judge is the last version that gave a verdict while it served.
 	Judge plan.Version `json:"judge,omitempty"`
 	// Works lists the plan's versions that have loaded here, and not failed since.
@@ -146,6 +140,7 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 		lastWords: map[fleet.NodeID]lastWord{}, loadTimes: map[plan.Version]time.Duration{},
 	}
 	n.start = start{empty: memory.Plan == nil, fellows: map[fleet.NodeID]fellow{}}
+	n.memory.Own, n.memory.Lost = cmp.Or(memory.Own, memory.Lost.Since, memory.Served.Since), plan.Release{}
 	maps.Copy(n.mates, memory.Addresses)
 	n.recallStrikes()
 	return n
@@ -155,11 +150,12 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.now, n.wake = now, Never
 	n.weighNextPlan()
-	n.noteWorse()
 	n.tryToStart()
 	n.advanceStamp()
 	// The plan was weighed against the holdings of the last Step, so the switch must use those too.
 	n.choose()
+	// It counts as no change: until the next switch saves it, it follows from what is on disk.
+	n.memory.Own = n.choice().own
 	n.advanceStamp()
 	if n.start.first == 0 && n.serving != "" {
 		n.start.first = n.epoch()
@@ -224,7 +220,10 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	report := health.Node{
 		ID: n.id, Boot: n.boot, Seq: old.Report.Seq, Epoch: n.savedEpoch(),
 		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds, LoadMillis: n.loadTimes[n.serving].Milliseconds(),
-		Parts: n.partsReport(), Failing: n.failing(), PassedOver: n.passedOver(),
+		Parts: n.partsReport(), Failing: n.failing(),
+	}
+	if n.serving != "" {
+		report.Since, report.Invited = n.served().Since, n.invited()
 	}
 	if n.failed(g.Version) {
 		report.FailedOn = g.Version
@@ -241,8 +240,7 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	report.State, report.Cause, report.About = n.standing(g, cause, report.Fetch)
 	n.statement = poll.Statement{
 		Format: poll.Format, Report: report, Epoch: n.highest(), Place: n.toSave().Plan.Point(), Stamped: n.epoch(), Uncopied: n.copied < report.Epoch,
-		Served: n.memory.Served, Loaded: orders.Loaded,
-		Works: n.memory.Works, Failed: n.failures(), PassedOver: n.memory.PassedOver,
+		Loaded: orders.Loaded, Works: n.memory.Works,
 		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.saved.Memory.Orders.IDs(),
 		Awaits: n.awaits(), Notes: n.memory.Notes,
 		Confirm: n.needsConfirmation(),
@@ -259,10 +257,11 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 // standing says how the node stands towards its plan, and why.
 func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.State, health.Cause, plan.Version) {
 	_, listed := n.fence().Node(n.id)
-	declined, missed := n.declined(), n.missed()
-	failed, how := n.failedMissed()
-	next, _ := n.next()
-	displaced, _ := n.displaced()
+	declined := n.declined()
+	if next, shadow := n.next(); g.why == spare && next.Version != "" {
+		g = goal{Item: n.item(next.Version), why: forward, shadow: shadow}
+		cause = n.stalled(g)
+	}
 	switch {
 	case n.memory.Plan == nil:
 		return health.Pending, health.NoPlan, ""
@@ -274,30 +273,20 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Refused, health.NoGoodVersion, n.serving
 	case n.retire.asked:
 		return health.Pending, health.WaitingForTurn, ""
-	case n.awaitsDisplaced():
-		return health.Pending, health.LoadFailed, displaced.Version
 	case cause == health.LineMinimum && g.why != spare || cause == health.WorseOnReferences || cause == health.FailedOnMate && g.why == forward:
 		return health.Refused, cause, g.Version
-	case g.why == spare && next.Version != "":
-		return health.Refused, health.WorseOnReferences, next.Version
 	case cause == health.Downloading && fetch.Trouble == health.DiskFull && g.why == forward:
 		return health.Refused, health.DiskFull, g.Version
 	case n.diskFailed || n.diskHangs():
 		return health.Pending, health.DiskFull, ""
 	case !n.synced() && n.onDisk() && g.why != backward:
 		return health.Pending, health.NoCopy, ""
-	case g.why != forward && n.failed(displaced.Version):
-		return health.Pending, health.LoadFailed, displaced.Version
+	case (g.why == idle || g.why == spare) && n.onLastResort() && n.served().Taken():
+		return health.Refused, health.Held, n.serving
+	case (g.why == idle || g.why == spare) && n.onLastResort():
+		return health.Refused, health.NoTakenVersion, n.serving
 	case g.why == idle && declined != "":
 		return health.Refused, health.LineTooSmall, declined
-	case (g.why == idle || g.why == spare) && missed != "" && slices.Contains(n.holds, missed):
-		return health.Pending, health.WaitingForWindow, missed
-	case (g.why == idle || g.why == spare) && missed != "":
-		return health.Pending, cmp.Or(fetch.Trouble, health.Downloading), missed
-	case (g.why == idle || g.why == spare) && how == health.WorseOnReferences:
-		return health.Refused, how, failed
-	case (g.why == idle || g.why == spare) && failed != "":
-		return health.Pending, how, failed
 	case g.why == idle || g.why == spare:
 		return health.Current, "", ""
 	case cause == health.Downloading && fetch.Trouble != "":
@@ -307,5 +296,5 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 	case g.why == forward && g.shadow && n.confirmed():
 		return health.Current, "", ""
 	}
-	return health.Pending, health.Unconfirmed, g.Version
+	return health.Pending, n.awaitedWord(g.Version), g.Version
 }

@@ -181,10 +181,10 @@ func (n *Node) failedOnPart(now time.Duration, v plan.Version) bool {
 	return true
 }
 
-// giveUpOnParts takes the serving version for crashed. That was no chance, so no candidate waits for another try of it.
+// giveUpOnParts takes the serving version for failed. That was no chance, so it rests at once.
 func (n *Node) giveUpOnParts(now time.Duration) {
 	n.parts.version, n.parts.givenUp = "", n.serving
-	n.Crashed(now, n.serving)
+	n.fail(now, n.serving)
 }
 
 // failing returns the serving version if it leaves many parts to its fallback, or "".
@@ -224,15 +224,13 @@ func (n *Node) keepFallback(g goal, held func(plan.Digest) bool) bool {
 }
 
 // EpochFor returns the epoch under which a version that does not serve may stamp one part all the same, or zero. It must be
-// good, and no newer than the one served last: the fallback, or the version that the node is moving forward from.
-// A former product's may not, nor a last resort, since that verdict would lack its mark.
+// sound, and no newer than the one served last: the fallback, or the version that the node is moving forward from.
+// A last resort may not, since that verdict would lack its mark.
 func (n *Node) EpochFor(v plan.Version) plan.Epoch {
 	f := n.fence()
+	r := f.Place(plan.Release{Version: v})
 	_, listed := f.Node(n.id)
-	if !listed || !n.ready() || n.notice != nil || !f.IsGood(v) || f.IsFormer(v) || n.lastResort(v) || n.failed(v) || !n.allows(n.stamped, v) {
-		return 0
-	}
-	if f.Place(plan.Release{Version: v}).Since > f.Place(n.memory.Served).Since {
+	if !listed || !n.ready() || n.notice != nil || !n.choice().sound(r) || r.Since > n.served().Since || n.failed(v) || !n.allows(n.stamped, v) {
 		return 0
 	}
 	return n.epoch()

@@ -219,8 +219,8 @@ func TestAVersionThatANodeMayNotStartDoesNotKeepItFromStopping(t *testing.T) {
 	for name, offer := range map[string]func(*script){
 		"the references hold it": func(s *script) { s.offerHeld("v1", "v2") },
 		"the references prove it worse": func(s *script) {
-			s.promoteUnseen("v2")
-			s.confirmWith(poll.Scoring{HoldGood: []plan.Version{"v2"}, Worse: []plan.Version{"v2"}})
+			s.pass("v2")
+			s.confirmWith(fellShort("v2"))
 		},
 		"HQ is not heard": func(s *script) {
 			s.lacks = []plan.Version{"v2"}

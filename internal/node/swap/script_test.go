@@ -98,8 +98,12 @@ func (s *script) confirm() { s.hear(s.confirmation(), s.plan) }
 
 func (s *script) confirmation() poll.Answer {
 	a := poll.Answer{View: poll.View{Epoch: s.plan.Epoch}, Plan: &plan.Signed{}, Confirmed: s.plan.Epoch, Copied: s.plan.Epoch}
-	if c := s.plan.Lines[0].Candidate; c != nil {
+	line := s.plan.Lines[0]
+	if c := line.Candidate; c != nil {
 		a.Starts = []plan.Version{c.Version}
+	}
+	for _, r := range only(line.Good, plan.Release.Taken) {
+		a.Starts = append(a.Starts, r.Version)
 	}
 	return a
 }
@@ -110,7 +114,7 @@ func (s *script) commit(change func(p *plan.Plan, line *plan.Line)) {
 	p.Epoch, p.Lines, p.Models = p.Epoch+1, slices.Clone(p.Lines), map[plan.Version]plan.Model{}
 	line := &p.Lines[0]
 	change(&p, line)
-	for _, r := range line.Good {
+	for _, r := range line.Track("").Releases() {
 		p.Models[r.Version] = modelOf(r.Version)
 	}
 	if c := line.Candidate; c != nil {
@@ -178,4 +182,17 @@ func (s *script) failsToLoad(v plan.Version) {
 	s.loading(v)
 	s.node.Loaded(s.now, s.orders.Load.ID, Failed)
 	s.step()
+}
+
+// crashForGood crashes a taken release, and again after the load that follows a first crash, so that it rests.
+func (s *script) crashForGood(v plan.Version) {
+	s.node.Crashed(s.now, v)
+	s.crash(v)
+}
+
+func (s *script) marks(v plan.Version, marked bool) {
+	s.Helper()
+	if d := s.orders.Duty; d.Version != v || d.Reinspect != marked {
+		s.Fatalf("the node has the duty %+v, want %s with reinspect %v", d, v, marked)
+	}
 }

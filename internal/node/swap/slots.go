@@ -13,9 +13,6 @@ type Load struct {
 	plan.Item
 	// Candidate says that the version is on trial.
 	Candidate bool
-	// Checked says that it is to be checked although it may not be on trial: it is newer than the checks, and has yet to
-	// load on this line. One that has may be all that the line can run.
-	Checked bool
 }
 
 // Outcome is how a load ended.
@@ -59,14 +56,25 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 		}
 	case Failed:
 		delete(n.loadTimes, item.Version)
-		n.Crashed(now, item.Version)
+		n.fail(now, item.Version)
 	case Damaged:
 	}
 	return outcome == Succeeded
 }
 
-// Crashed reports that a version has stopped working.
+// Crashed reports that a version has stopped working. The first crash of a taken release may be chance, such as a runner that
+// was killed, so the node loads it again at once.
 func (n *Node) Crashed(now time.Duration, v plan.Version) {
+	if n.record(v).Count > 0 || !n.fence().IsGood(v) {
+		n.fail(now, v)
+		return
+	}
+	n.Lost(v)
+	n.setRecord(v, Strike{Release: n.newestPlace(v), Count: 1, Mended: 1})
+}
+
+// fail lets a version rest.
+func (n *Node) fail(now time.Duration, v plan.Version) {
 	n.unload(func(s plan.Item) bool { return s.Version == v })
 	n.strike(v, max(1, failure-n.record(v).Count), true)
 	n.failedAt[v] = now
@@ -112,7 +120,7 @@ func (n *Node) unloadUseless(g goal) {
 	candidate, _ := n.candidate()
 	self, _ := f.Node(n.id)
 	n.unload(func(s plan.Item) bool {
-		useful := !self.OneSlot && (f.IsGood(s.Version) || s.Version == candidate.Version || f.Suspended(s.Version))
+		useful := !self.OneSlot && (slices.ContainsFunc(f.Releases(), named(s.Version)) || s.Version == candidate.Version || f.Suspended(s.Version))
 		return s.Version != n.serving && s.Version != g.Version && !useful
 	})
 }
@@ -130,10 +138,6 @@ func (n *Node) startLoad(g goal) {
 	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version)) || n.wouldRiskLine(g) || n.firstBeside(g)
 	candidate, _ := n.fence().Candidate()
 	load := Load{ID: n.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
-	// A load that fails by chance makes a version unproven, and must not end its sparing.
-	hasLoaded := n.proven(g.Version) || n.record(g.Version).Worked || n.memory.Served.Version == g.Version
-	// A version that a rollback names is loaded before its plan comes into force.
-	load.Checked = slices.Contains(n.toSave().Plan.Checked, g.Version) && !hasLoaded
 	n.load = &attempt{Load: load, urgent: urgent, first: first, began: n.now}
 	// What has worked before a boot may kill the node after it, as with a new driver.
 	if !urgent || !n.works(g.Version) || len(n.loadTimes) == 0 {

@@ -77,7 +77,8 @@ func (n *Node) weighNextPlan() {
 	after.memory = n.toSave()
 	f, fallback := after.fence(), after.lastKnownGood().Version
 	_, listed := f.Node(n.id)
-	ended := after.tookAgain() && f.Place(n.memory.Served).Since < n.memory.Served.Since
+	// An offer that has ended may be an older taken version too.
+	ended := after.served().Since < n.memory.Served.Since
 	mayStay := f.MayStamp(n.serving) && !ended
 	canObey := !n.isLoaded(n.serving) || listed && (mayStay || n.isLoaded(fallback) && after.canStamp(fallback))
 	n.wake = after.wake

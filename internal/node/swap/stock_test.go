@@ -113,7 +113,7 @@ func TestANewOrderOfTheRosterEndsTheOldFeeders(t *testing.T) {
 	}
 }
 
-func TestANodeKeepsTheVersionThatItCameFromThroughOneCrash(t *testing.T) {
+func TestANodeKeepsTheVersionThatItCameFromThroughItsRest(t *testing.T) {
 	crashed := func(promoted bool) *script {
 		s := onV2(t)
 		s.try("v3")
@@ -123,10 +123,10 @@ func TestANodeKeepsTheVersionThatItCameFromThroughOneCrash(t *testing.T) {
 			})
 			s.confirm()
 		}
-		s.node.Crashed(s.now, "v2")
+		s.crashForGood("v2")
 		s.wait(spareDelay)
 		s.loads("v1")
-		if d := s.orders.Duty; !slices.Contains(s.orders.Keep, modelOf("v2")) || d.Second != "" || d.Fallback != "v1" {
+		if d := s.orders.Duty; !slices.Contains(s.orders.Keep, modelOf("v2")) || promoted && d.Second != "" || d.Fallback != "v1" {
 			t.Errorf("promoted %v: while v2 rests, the node keeps %d models, with the duty %+v", promoted, len(s.orders.Keep), d)
 		}
 		return s
@@ -151,40 +151,24 @@ func TestANodeKeepsTheVersionThatItCameFromThroughOneCrash(t *testing.T) {
 	}
 }
 
-func TestAStandInIsNotTheIncumbentOfTheNextCandidate(t *testing.T) {
-	onV1 := func(shadow bool) *script {
+// Only the counts against the baseline decide, so a node goes back to that as soon as it has rested.
+func TestANodeOnAStandInTriesItsBaselineAgainDuringARollout(t *testing.T) {
+	for _, shadow := range []bool{false, true} {
 		s := onV2(t)
-		s.node.Crashed(s.now, "v2")
-		s.step()
-		s.serves("v1")
+		s.crashForGood("v2")
 		s.offerV3(shadow)
-		return s
-	}
-	for retry, second := range map[Outcome]plan.Version{Succeeded: "v2", Failed: "v1"} {
-		s := onV1(false)
 		s.loads("v3")
 		s.confirm()
-		if s.serves("v3"); s.orders.Duty.Second != "" || !slices.Contains(s.orders.Keep, modelOf("v2")) {
+		if d := s.orders.Duty; d.Version != "v1" && d.Second != "v1" || !s.keeps("v2") {
 			t.Errorf("while v2 rests, the node has the orders %+v", s.orders)
 		}
 		s.wait(time.Minute)
-		s.loading("v2")
-		s.node.Loaded(s.now, s.orders.Load.ID, retry)
-		if s.step(); retry == Failed {
-			s.loads("v1") // a version that keeps failing must not leave the next one untested
+		if s.loads("v2"); shadow {
+			s.loads("v3")
 		}
-		if got := s.orders.Duty.Second; got != second {
-			t.Errorf("after the retry %q gives the second opinion, want %s", got, second)
+		if d := s.orders.Duty; d.Newer != "v3" || d.Version != "v2" && d.Second != "v2" {
+			t.Errorf("after the rest it has the duty %+v", d)
 		}
-
-		s = onV1(true)
-		s.loading("")
-		s.wait(time.Minute)
-		s.loading("v2")
-		s.node.Loaded(s.now, s.orders.Load.ID, retry)
-		s.step()
-		s.loads("v3")
-		s.serves(second)
 	}
 }
 
@@ -226,7 +210,7 @@ func TestAShadowKeepsTheVersionThatReadsTheLinesFrames(t *testing.T) {
 	}
 }
 
-func TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce(t *testing.T) {
+func TestANodeOnANewDiskReturnsToAFallbackThatHasRested(t *testing.T) {
 	crashed := func() *script {
 		s := serving(t, twoSlots)
 		s.promoteUnseen("v2")
@@ -237,7 +221,7 @@ func TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce(t *testing.T) {
 		s.confirm()
 		s.wait(spareDelay)
 		s.loads("v2")
-		s.crash("v2")
+		s.crashForGood("v2")
 		s.loads("v1")
 		return s
 	}
@@ -258,7 +242,7 @@ func TestANodeOnANewDiskReturnsToAFallbackThatHasCrashedOnce(t *testing.T) {
 
 func TestAStandInGivesTheSecondOpinionIfTheLostVersionWillHaveNoTry(t *testing.T) {
 	s := onV2(t)
-	s.node.Crashed(s.now, "v2")
+	s.crashForGood("v2")
 	s.node.setRecord("v2", Strike{Release: s.node.newestPlace("v2"), Count: failure}) // as after two boots that were cut short
 	s.step()
 	s.offerV3(false)

@@ -18,8 +18,6 @@ type Strike struct {
 	Survived bool `json:"survived,omitempty"`
 	// Mended is how many of Count came before the version last loaded. They only lengthen the rest after a further failure.
 	Mended int `json:"mended,omitempty"`
-	// Worked says that it has loaded here before.
-	Worked bool `json:"worked,omitempty"`
 }
 
 const (
@@ -84,11 +82,6 @@ func (n *Node) failed(v plan.Version) bool {
 	return s.standing() >= failure && !n.works(v)
 }
 
-// failedOnce reports whether the node has seen the version crash or fail to load, and has not tried it since. The fault may have been chance.
-func (n *Node) failedOnce(v plan.Version) bool {
-	return n.failed(v) && n.record(v).Survived && v != n.parts.givenUp && (n.strikes(v) == failure || n.isLoading(v) && n.strikes(v) == failure+1)
-}
-
 // failures returns the versions that have failed, the one that did so longest ago first.
 func (n *Node) failures() []plan.Version {
 	var failed []plan.Version
@@ -123,7 +116,7 @@ func (n *Node) record(v plan.Version) Strike {
 func (n *Node) strike(v plan.Version, add int, survived bool) {
 	s := n.record(v)
 	s.Release, s.Count = n.newestPlace(v), s.Count+add
-	s.Survived, s.Worked = s.Survived || survived, s.Worked || n.works(v)
+	s.Survived = s.Survived || survived
 	n.setRecord(v, s)
 }
 
@@ -143,13 +136,19 @@ func (n *Node) newestPlace(v plan.Version) plan.Release {
 	return n.fence().Place(plan.Release{Version: v})
 }
 
-// forgetOldStrikes clears a version's record when it leaves the plan, and its strikes when it comes back in a new rollout.
+// forgetOldStrikes clears a version's record when the line has left it behind, and its strikes when it comes back in a new rollout.
 func (n *Node) forgetOldStrikes() {
-	gone := func(v plan.Version) bool { return n.newestPlace(v).Since == 0 && !n.isLoaded(v) }
+	oldest := max(1, n.memory.Own)
+	for _, r := range n.fence().Releases().Stocked() {
+		oldest = min(oldest, r.Since)
+	}
+	gone := func(v plan.Version) bool {
+		return n.newestPlace(v).Since < oldest && !n.isLoaded(v) && !slices.Contains(n.holds, v)
+	}
 	n.memory.Works = slices.DeleteFunc(slices.Clone(n.memory.Works), gone)
 	maps.DeleteFunc(n.loadTimes, func(v plan.Version, _ time.Duration) bool { return gone(v) })
 	n.memory.Strikes = slices.DeleteFunc(slices.Clone(n.memory.Strikes), func(s Strike) bool {
-		return n.newestPlace(s.Version).Since != s.Since || s.Since == 0
+		return n.newestPlace(s.Version).Since != s.Since || s.Since == 0 || gone(s.Version)
 	})
 	maps.DeleteFunc(n.failedAt, func(v plan.Version, _ time.Duration) bool { return n.strikes(v) == 0 })
 }

@@ -235,7 +235,7 @@ func (s *script) bootCutOff(inPlant ...plan.Version) {
 
 func TestAVersionThatHasLoadedAgainIsNotHeldAgainstAtLaterBoots(t *testing.T) {
 	s := onV2(t)
-	s.node.Crashed(s.now, "v2")
+	s.crashForGood("v2")
 	s.step()
 	s.wait(time.Minute)
 	s.confirm()

@@ -88,9 +88,9 @@ func (n *Node) takeTurn(g goal, r request) health.Cause {
 		return health.ScoringReferences
 	}
 	// A disk that is behind would keep the load from beginning, with the node out of service.
-	if swaps && (!n.clearedByHQ(g.Version) && !n.regains(g.Version) || n.saved.Seq < n.changes) {
+	if swaps && (!n.clearedByHQ(g.Version) && !n.needsNoWord(g.Version) || n.saved.Seq < n.changes) {
 		n.giveWay()
-		return health.Unconfirmed
+		return n.awaitedWord(g.Version)
 	}
 	if t.answered && n.weighAnswers(g, line, settings) {
 		n.useTurn(g, r)

@@ -57,23 +57,12 @@ func TestANodeThatMissedAVersionDoesNotCompareAcrossIt(t *testing.T) {
 }
 
 func TestTheSuccessorOfAWithdrawnVersionIsComparedWithTheOneBefore(t *testing.T) {
-	for _, acceptedAsWeaker := range []bool{false, true} {
-		s := serving(t, twoSlots)
-		s.try("v2")
-		s.plan.Lines[0].Candidate.Unwatched = acceptedAsWeaker
-		s.promote()
-		s.try("v3")
-		s.promote()
-		s.asks("v2", plan.DefaultMaxReinspect)
-		s.commit(func(p *plan.Plan, line *plan.Line) {
-			p.Withdrawn, line.Good = []plan.Version{"v2"}, []plan.Release{line.Good[0], line.Good[2]}
-		})
-		s.confirm()
-		s.loadsSpare("v1")
-		if acceptedAsWeaker {
-			s.asks("", 0)
-		} else {
-			s.asks("v1", 0)
-		}
-	}
+	s := onV2(t)
+	s.try("v3")
+	s.promote()
+	s.asks("v2", plan.DefaultMaxReinspect)
+	s.withdraw("v2")
+	s.confirm()
+	s.loadsSpare("v1")
+	s.asks("v1", plan.DefaultMaxReinspect)
 }

@@ -56,28 +56,38 @@ func (f Fence) Banned(v plan.Version) bool {
 // Withdrawn reports whether a plan or the plant itself has withdrawn the version.
 func (f Fence) Withdrawn(v plan.Version) bool { return f.Banned(v) || f.memory.WithdrawnHere(v) }
 
-// MayStamp is the one rule that guards every verdict: no plan has withdrawn the version, and it is good on the line or
+// MayStamp is the one rule that guards every verdict: no plan has withdrawn the version, and it has passed on the track or
 // is its candidate outside a shadow wave. A local rollback does not count here, because it reaches all of a line's nodes
 // at once, ready or not. It starts a fall-back instead.
 func (f Fence) MayStamp(v plan.Version) bool {
 	c := f.track.Candidate
-	listed := c != nil && c.Version == v && !c.Shadow || slices.ContainsFunc(f.track.Good, is(v))
+	listed := c != nil && c.Version == v && !c.Shadow || slices.ContainsFunc(f.track.Releases(), is(v))
 	return listed && !f.Banned(v)
 }
 
-// Good returns the line's good versions that are neither withdrawn nor suspended, newest first.
+// Releases returns the track's releases that are not withdrawn.
+func (f Fence) Releases() plan.Releases {
+	return without(f.track.Releases(), func(r plan.Release) bool { return f.Withdrawn(r.Version) })
+}
+
+// Good returns the track's taken releases that are neither withdrawn nor suspended, newest first.
 func (f Fence) Good() []plan.Release {
-	stopped := func(r plan.Release) bool { return f.Withdrawn(r.Version) || f.Suspended(r.Version) }
-	if !slices.ContainsFunc(f.track.Good, stopped) {
-		return f.track.Good
+	return without(f.track.Good, func(r plan.Release) bool {
+		return !r.Taken() || f.IsFormer(r.Version) || f.Withdrawn(r.Version) || f.Suspended(r.Version)
+	})
+}
+
+func without(releases []plan.Release, unwanted func(plan.Release) bool) []plan.Release {
+	if !slices.ContainsFunc(releases, unwanted) {
+		return releases
 	}
-	return slices.DeleteFunc(slices.Clone(f.track.Good), stopped)
+	return slices.DeleteFunc(slices.Clone(releases), unwanted)
 }
 
 // IsGood reports whether the version is one of Good.
 func (f Fence) IsGood(v plan.Version) bool { return slices.ContainsFunc(f.Good(), is(v)) }
 
-// IsFormer reports whether the version is for the line's former product, and one for the present product has followed it.
+// IsFormer reports whether the version is for the line's former product.
 func (f Fence) IsFormer(v plan.Version) bool { return slices.Contains(f.track.Former, v) }
 
 // Candidate returns the line's candidate unless it is withdrawn or suspended. A hold or a tripwire puts it in shadow.
@@ -98,15 +108,18 @@ func (f Fence) Prefetch() plan.Version {
 	return f.track.Prefetch
 }
 
-// Place returns the release with the place that the plan gives its version now, if the plan lists it. A good version that
-// is rolled out again has two places, and has the candidate's only if the release says so.
+// Place returns the release as the plan has it now. If that place is gone, it returns another of the same version, a taken
+// one first, and failing that r itself.
 func (f Fence) Place(r plan.Release) plan.Release {
-	c, i := f.track.Candidate, slices.IndexFunc(f.track.Good, is(r.Version))
-	switch {
-	case c != nil && c.Version == r.Version && (i < 0 || c.Since == r.Since):
-		return c.Release
-	case i >= 0:
-		return f.track.Good[i]
+	places := slices.Concat(f.track.Good, f.track.Ahead)
+	if c := f.track.Candidate; c != nil {
+		places = append(places, c.Release)
+	}
+	taken := func(other plan.Release) bool { return other.Version == r.Version && other.Taken() }
+	for _, matches := range []func(plan.Release) bool{r.Same, taken, is(r.Version)} {
+		if i := slices.IndexFunc(places, matches); i >= 0 {
+			return places[i]
+		}
 	}
 	return r
 }

@@ -56,6 +56,9 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 // Suspended reports whether the line should leave the version because a replica has suspended it. Suspensions count in
 // the order of their signed times, and one that would take the line's last good version does not count.
 func (f Fence) Suspended(v plan.Version) bool {
+	if len(f.memory.Orders) == 0 {
+		return false
+	}
 	var counted plan.Orders
 	suspends := func(v plan.Version) bool {
 		return slices.ContainsFunc(counted, func(o plan.Order) bool {
@@ -63,7 +66,7 @@ func (f Fence) Suspended(v plan.Version) bool {
 			return o.Version == v || f.memory.Plan != nil && f.memory.Plan.Files(v).Same(o.Files())
 		})
 	}
-	escapes := func(r plan.Release) bool { return !suspends(r.Version) && !f.Withdrawn(r.Version) }
+	escapes := func(r plan.Release) bool { return r.Taken() && !suspends(r.Version) && !f.Withdrawn(r.Version) }
 	for _, o := range f.memory.suspensions() {
 		counted = append(counted, o)
 		if !slices.ContainsFunc(f.track.Good, escapes) {

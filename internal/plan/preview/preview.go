@@ -43,20 +43,20 @@ func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(flee
 		}
 		serving, stuck := servers(line.Line, &row, plant.Settings, names)
 		candidate, _ := before.Candidate()
-		if serving == 0 && !slices.Contains(names, candidate.Version) && !slices.Contains(names, plan.Serving(before.Good())) {
+		if serving == 0 && !slices.Contains(names, candidate.Version) && !slices.Contains(names, head(before.Good())) {
 			continue
 		}
 		p.Serving += serving
-		if why := unfit(before, after, working(after), &row); why != "" {
+		if why := unfit(before, after, working(after)); why != "" {
 			p.Unfit = append(p.Unfit, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: why})
 			continue
 		}
-		to := plan.Serving(working(after))
+		to := head(working(after))
 		if to != "" && len(stuck) > 0 {
 			p.Refused = append(p.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: fmt.Sprintf("%s %s", prose.Some(stuck), health.LineMinimum.Words())})
 			continue
 		}
-		if serving == 0 && candidate.Shadow && to != "" && to == plan.Serving(before.Good()) {
+		if serving == 0 && candidate.Shadow && to != "" && to == head(before.Good()) {
 			p.InShadow++
 		}
 		moves[to] = append(moves[to], fleet.Scope(line.ID))
@@ -71,26 +71,26 @@ func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(flee
 }
 
 // unfit says why a line cannot count on any of the good versions that it has left, or returns "". working lacks those that have failed there.
-func unfit(before, after fence.Fence, working []plan.Release, row *account.Line) string {
-	switch left, to := after.Good(), plan.Serving(working); {
+func unfit(before, after fence.Fence, working []plan.Release) string {
+	switch left, to, target := after.Good(), head(working), after.Releases().Target().Version; {
 	case to != "" && before.Suspended(to):
 		return fmt.Sprintf("would fall back to %s, which HQ has suspended", to)
-	case after.IsFormer(to):
-		return fmt.Sprintf("would fall back to %s, which is for its former product, and mark every verdict", to)
 	case len(left) > 0 && to == "":
-		return fmt.Sprintf("would fall back to %s, which has failed there", plan.Serving(left))
-	case to != "" && plan.Preferred(working)[0].PassedOver && !row.Serves(to):
-		return fmt.Sprintf("would fall back to %s, which it has passed over", to)
+		return fmt.Sprintf("would fall back to %s, which has failed there", head(left))
+	case to == "" && after.IsFormer(target):
+		return fmt.Sprintf("would fall back to %s, which is for its former product, and mark every verdict", target)
+	case to == "" && target != "":
+		return fmt.Sprintf("would fall back to %s, which it has not taken, and mark every verdict", target)
 	}
 	return ""
 }
 
-// LosesLastFallback reports, from a line's good versions before and after a rollback, whether it keeps its version and
+func head(releases plan.Releases) plan.Version { return releases.Head().Version }
+
+// LosesLastFallback reports, from a line's taken releases before and after a rollback, whether it keeps its version and
 // has nothing left to fall back to. No node swaps, so nothing else shows that the next rollback would hold the line.
 func LosesLastFallback(before, after []plan.Release) bool {
-	loses := func(before, after []plan.Release) bool { return len(before) > 1 && len(after) == 1 }
-	// A version that the line has passed over is only a last resort.
-	return plan.Serving(before) == plan.Serving(after) && (loses(before, after) || loses(plan.Preferred(before), plan.Preferred(after)))
+	return head(before) == head(after) && len(before) > 1 && len(after) == 1
 }
 
 // servers counts the line's nodes that serve one of the versions, and lists those that could not swap.

@@ -5,8 +5,6 @@
 package poll
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -36,15 +34,10 @@ type Statement struct {
 	// Place is that of the newest plan received. A node of release 3 gives none, and takes any plan with a higher epoch.
 	Place plan.Point `json:"place,omitzero"`
 	// Uncopied says that the node waits to hear that its saved plan is on other disks too.
-	Uncopied bool `json:"uncopied,omitempty"`
-	// Served is the version that the node served last.
-	Served plan.Release   `json:"served,omitzero"`
-	Loaded []plan.Version `json:"loaded,omitempty"`
-	// Works and Failed are the versions that have loaded on the node and those that have not, the latest failure last.
-	Works  []plan.Version `json:"works,omitempty"`
-	Failed []plan.Version `json:"failed,omitempty"`
-	// PassedOver has the good versions that its line's references have turned it away from, or held when it moved past them.
-	PassedOver []plan.Release `json:"passed_over,omitempty"`
+	Uncopied bool           `json:"uncopied,omitempty"`
+	Loaded   []plan.Version `json:"loaded,omitempty"`
+	// Works lists the versions that have loaded on the node.
+	Works []plan.Version `json:"works,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan that the node has received.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Orders names the stop orders that the node holds, and SavedOrders those on its disk.
@@ -114,9 +107,11 @@ type Answer struct {
 	StampedBefore plan.Epoch `json:"stamped_before,omitempty"`
 	// Addresses has those of all the plant's nodes, if View.Addresses has changed.
 	Addresses map[fleet.NodeID]string `json:"addresses,omitempty"`
-	// Confirmed is an epoch that was current at HQ after the poll arrived, and Starts the candidates that HQ let start then.
+	// Confirmed is an epoch that was current at HQ after the poll arrived, and Starts the versions that HQ let the line start then.
 	Confirmed plan.Epoch     `json:"confirmed,omitempty"`
 	Starts    []plan.Version `json:"starts,omitempty"`
+	// Withheld says why HQ let others not start.
+	Withheld map[plan.Version]health.Cause `json:"withheld,omitempty"`
 	// RoundTrip is the usual one of the plant's link. It says how old a confirmation may be.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 	// Holds lists the versions on the agent's disk.
@@ -135,26 +130,13 @@ type Answer struct {
 type Scoring struct {
 	// Unscored lists the versions that have references left to score.
 	Unscored []plan.Version `json:"unscored,omitempty"`
-	// Hold is the candidate, while no node may start to serve it.
-	Hold plan.Version `json:"hold,omitempty"`
-	// HoldGood has the same for the good versions that the line has yet to serve. Worse lists those of them that its references
-	// have proven worse than the version that it runs, or leave in doubt. No node moves forward to one, or falls back to it while it has another.
-	HoldGood []plan.Version `json:"hold_good,omitempty"`
-	Worse    []plan.Version `json:"worse,omitempty"`
+	// Hold is the offer, while no node may start to serve it. Decided says that more scoring will not change that.
+	Hold    plan.Version `json:"hold,omitempty"`
+	Decided bool         `json:"decided,omitempty"`
 }
 
 // Holds reports whether no node may move forward to the version.
-func (s Scoring) Holds(v plan.Version) bool {
-	return v != "" && s.Hold == v || slices.Contains(s.HoldGood, v) || slices.Contains(s.Worse, v)
-}
-
-// Plus returns what two trials ask together.
-func (s Scoring) Plus(other Scoring) Scoring {
-	return Scoring{
-		Unscored: slices.Concat(s.Unscored, other.Unscored), Hold: cmp.Or(s.Hold, other.Hold),
-		HoldGood: slices.Concat(s.HoldGood, other.HoldGood), Worse: slices.Concat(s.Worse, other.Worse),
-	}
-}
+func (s Scoring) Holds(v plan.Version) bool { return v != "" && s.Hold == v }
 
 // LineNews is what an agent has lately heard from a node's line mates.
 type LineNews struct {

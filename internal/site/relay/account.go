@@ -111,8 +111,8 @@ func (a *Agent) intent(f fence.Fence) account.Intent {
 	in := account.Intent{Epoch: a.memory.Epoch()}
 	if candidate, ok := f.Candidate(); ok && !candidate.Shadow {
 		in.Version = candidate.Version
-	} else if good := f.Good(); len(good) > 0 {
-		in.Version = good[0].Version
+	} else if sound := slices.DeleteFunc(slices.Clone(f.Good()), f.Held); len(sound) > 0 {
+		in.Version = sound[0].Version
 	}
 	return in
 }

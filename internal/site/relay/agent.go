@@ -34,8 +34,6 @@ type Memory struct {
 	auditSum uint64
 	// Stamps says what each node has stamped, so that one on an old disk can learn that it has gone back.
 	Stamps map[fleet.NodeID]Stamps `json:"stamps,omitempty"`
-	// Ran says what each line has run, for the day when only nodes on new disks answer.
-	Ran map[fleet.LineID]Ran `json:"ran,omitempty"`
 	// Left has the nodes that have confirmed each of the plant's own rollbacks, of which HQ keeps no record.
 	Left map[plan.Version][]fleet.NodeID `json:"left,omitempty"`
 }
@@ -53,7 +51,7 @@ type Agent struct {
 	booted time.Duration
 
 	memory Memory
-	// changes counts the changes to memory that bear on the whole plant, and stampChanges those to Stamps, Ran or Left.
+	// changes counts the changes to memory that bear on the whole plant, and stampChanges those to Stamps or Left.
 	changes, stampChanges uint64
 	saved                 Save
 	// taken is when the newest plan arrived, and unsavedSince since when a plan has waited with none reaching the disk.

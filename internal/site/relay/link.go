@@ -251,7 +251,7 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 		Serving: a.known(r.Serving), Second: a.known(r.Second), About: a.known(r.About),
 		State: health.Pending, Cause: knownCause(r.Cause), Cloned: r.Cloned, CopiedAt: r.CopiedAt,
 		Failing: a.known(r.Failing), FailedOn: a.known(r.FailedOn), LoadMillis: r.LoadMillis, Unsaved: r.Unsaved,
-		Holds: a.allKnown(r.Holds), PassedOver: a.allKnown(r.PassedOver),
+		Holds: a.allKnown(r.Holds), Since: r.Since, Invited: r.Invited,
 	}
 	if r.Withdrawn != nil {
 		c.Withdrawn = append([]plan.Version{}, a.allKnown(r.Withdrawn)...)

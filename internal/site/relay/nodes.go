@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
 )
 
 func (a *Agent) mates(f fence.Fence, id fleet.NodeID) map[fleet.NodeID]string {
@@ -30,4 +32,14 @@ func (a *Agent) lines() []fence.Fence {
 		}
 	}
 	return fences
+}
+
+// Statements returns what those of a line's nodes that are heard have last said.
+func (a *Agent) Statements(now time.Duration, id fleet.LineID) (all []poll.Statement) {
+	for _, listed := range a.memory.Line(id).Roster().Nodes {
+		if n := a.nodes[listed.ID]; n != nil && now-n.heard < poll.MaxHold+poll.Window {
+			all = append(all, n.said)
+		}
+	}
+	return all
 }

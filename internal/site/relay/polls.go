@@ -69,9 +69,6 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 			a.addressChanges++
 			a.news++
 		}
-		if !known || old.said.Served != p.Served {
-			a.noteRan(p.Statement)
-		}
 		a.noteNeeds(p.Report)
 		a.link.revision++
 		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}
@@ -120,7 +117,8 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	}
 	confirmed := a.link.answered > h.exchanges && !stray
 	if confirmed {
-		answer.Confirmed, answer.Starts, answer.RoundTrip = a.link.last.Epoch, a.link.last.Starts, a.RoundTrip()
+		answer.Confirmed, answer.RoundTrip = a.link.last.Epoch, a.RoundTrip()
+		answer.Starts, answer.Withheld = a.link.last.Word(p.Report.ID.Line()), a.link.last.Withheld
 	}
 	news := answer.Plan != nil || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
 	switch {
@@ -138,7 +136,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	}
 	due = min(due, a.addProtocols(now, h, &answer))
 	// A node whose statement keeps changing needs beacons too, or HQ would take it for silent.
-	if due = min(due, h.arrived+a.hold(h, answer), h.waiting+a.longestHold()); due <= now {
+	if due = min(due, h.arrived+a.hold(h), h.waiting+a.longestHold()); due <= now {
 		if answer.View.Addresses != p.Seen.Addresses {
 			answer.Addresses = a.addresses()
 		}
@@ -191,7 +189,7 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 func (a *Agent) longestHold() time.Duration { return min(poll.MaxHold, a.settings().HealthMaxAge/6) }
 
 // hold returns how long a poll may wait when there is no news.
-func (a *Agent) hold(h Held, answer poll.Answer) time.Duration {
+func (a *Agent) hold(h Held) time.Duration {
 	p, hold := h.poll, a.longestHold()
 	confirmHold := timing.ConfirmationHold(a.RoundTrip())
 	switch {

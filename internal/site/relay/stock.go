@@ -33,19 +33,20 @@ type stock struct {
 func (a *Agent) wanted() []plan.Version {
 	var running, candidates, prefetch, fallbacks []plan.Version
 	for _, f := range a.lines() {
-		good := f.Good()
-		for i, r := range good {
-			inUse := i == 0 || a.inUse(f, r.Version)
-			if !inUse {
-				if a.holds(r) && !a.stock.diskLow {
-					fallbacks = append(fallbacks, r.Version)
+		good, stocked := f.Good(), f.Releases().Stocked()
+		for _, r := range f.Releases() {
+			head := len(good) > 0 && r == good[0] || len(good) == 0 && r == stocked[0]
+			switch {
+			case f.Suspended(r.Version):
+			case head || a.inUse(f, r.Version):
+				running = append(running, r.Version)
+				if baseline, ok := f.Baseline(r); ok && f.Held(r) {
+					running = append(running, baseline.Version)
+				} else if ok && (a.holds(baseline) || slices.Contains(stocked, baseline) || a.nodeHolds(baseline.Version)) {
+					fallbacks = append(fallbacks, baseline.Version)
 				}
-				continue
-			}
-			running = append(running, r.Version)
-			// A version that the plant skipped is fetched only if there would be no fallback without it.
-			if older := plan.Preferred(good[i+1:]); len(older) > 0 {
-				fallbacks = append(fallbacks, older[max(0, slices.IndexFunc(older, a.holds))].Version)
+			case a.holds(r) && !a.stock.diskLow && (slices.Contains(stocked, r) || a.nodeHolds(r.Version)):
+				fallbacks = append(fallbacks, r.Version)
 			}
 		}
 		c, _ := f.Candidate()
@@ -79,10 +80,11 @@ func (a *Agent) inUse(f fence.Fence, v plan.Version) bool {
 
 func needs(r health.Node) []plan.Version { return []plan.Version{r.Serving, r.About, r.Fetch.Version} }
 
-// noteNeeds has the cache's list made anew if a node needs a good version that it lacks.
+// noteNeeds has the cache's list made anew if a node needs a release that it lacks.
 func (a *Agent) noteNeeds(r health.Node) {
 	for _, v := range needs(r) {
-		if v != "" && !slices.Contains(a.stock.wanted, v) && a.memory.Line(r.ID.Line()).IsGood(v) {
+		listed := func(release plan.Release) bool { return release.Version == v }
+		if v != "" && !slices.Contains(a.stock.wanted, v) && slices.ContainsFunc(a.memory.Line(r.ID.Line()).Releases(), listed) {
 			a.stock.wanted = nil
 		}
 	}

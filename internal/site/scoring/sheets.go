@@ -3,7 +3,6 @@ package scoring
 import (
 	"cmp"
 	"maps"
-	"slices"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -130,11 +129,18 @@ func (s *sheet) since(id SheetID, change uint64) Sheet {
 	return part
 }
 
-// Prune drops the sheets whose line or model the plan no longer has, and returns their names.
+// Prune drops the sheets whose line the plan no longer has, or whose model no line stocks, and returns their names.
 func (b *Board) Prune(p *plan.Plan) (dropped []SheetID) {
 	listed := map[plan.Digest]bool{}
-	for _, model := range p.Models {
-		listed[model.Digest] = true
+	for _, line := range p.Lines {
+		t := line.Track("")
+		for _, r := range t.Releases().Stocked() {
+			listed[p.Models[r.Version].Digest] = true
+		}
+		if t.Candidate != nil {
+			listed[p.Models[t.Candidate.Version].Digest] = true
+		}
+		listed[p.Models[t.Prefetch].Digest] = true
 	}
 	for id := range b.sheets {
 		if !listed[id.Model] || p.Line(id.Line) == nil {
@@ -146,8 +152,7 @@ func (b *Board) Prune(p *plan.Plan) (dropped []SheetID) {
 	maps.DeleteFunc(b.outgoing, func(id fleet.LineID, _ *outgoing) bool { return p.Line(id) == nil })
 	maps.DeleteFunc(b.runs, func(id runID, _ *run) bool {
 		l := p.Line(id.line)
-		return l == nil || (l.Candidate == nil || l.Candidate.Since != id.rollout) &&
-			!slices.ContainsFunc(l.Good, func(r plan.Release) bool { return r.Since == id.rollout })
+		return l == nil || l.Candidate == nil || l.Candidate.Since != id.rollout
 	})
 	return dropped
 }

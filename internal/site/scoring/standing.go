@@ -111,19 +111,13 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 	return s
 }
 
-// hold keeps nodes from starting to serve the candidate, if the outcome asks for that. A doubt does until the plan has cleared
-// the line. After the promotion nobody can, so the line then passes the version over.
+// hold keeps nodes from starting to serve the offer, if the outcome asks for that. An objection does until the plan has
+// cleared the line.
 func (s *Standing) hold(t *Trial) {
-	v, outcome := t.Candidate.Version, s.Report.Outcome
-	doubted := outcome.Objects() && !t.Offered.Cleared && !t.Offered.DoubtCleared && !t.Offered.Back
-	switch {
-	case outcome != health.ReferencesScoring && !doubted && (outcome != health.ReferencesLoss || !t.Promoted):
-	case !t.Promoted:
-		s.Due.Hold = v
-	case outcome != health.ReferencesScoring:
-		s.Due.Worse = []plan.Version{v}
-	default:
-		s.Due.HoldGood = []plan.Version{v}
+	outcome := s.Report.Outcome
+	s.Due.Decided = outcome.Objects() && !t.Offered.Cleared && !t.Offered.Back
+	if s.Due.Decided || outcome == health.ReferencesScoring {
+		s.Due.Hold = t.Candidate.Version
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"kestrel/internal/plant/reference"
 )
 
-// Trial compares one version that a line has yet to serve with the one that it runs.
+// Trial compares a line's offer with its baseline.
 type Trial struct {
 	Line fleet.LineID
 	// Set is the line's references. Partial says instead that another agent may have more of them.
@@ -23,11 +23,6 @@ type Trial struct {
 	Candidate plan.Item
 	Offered   plan.Candidate
 	Criteria  plan.Criteria
-	// Promoted says that Candidate has become good before the line served it. Skips says that the incumbent is not the
-	// version just before it, or that a newer one has followed it.
-	Promoted, Skips bool
-	// ReliedOn says that some line of the plant has no good version but the promoted one's files.
-	ReliedOn bool
 	// Loaded has the versions that nodes of the line have in memory.
 	Loaded map[plan.Version]bool
 	// Boots has the boot of each node of the line that is heard. OnlyNode says that no second one is in service.
@@ -38,117 +33,51 @@ type Trial struct {
 	Earlier []plan.Version
 }
 
-// Trials returns what a line has to score, without its set, in the order in which its nodes move: the good versions that
-// are newer than the one that it runs, and last its candidate. That last one is always there, and may have no candidate.
-// nodes is what they last said.
-func Trials(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) (trials []Trial) {
+// TrialOf returns what a line has to score, without its set. nodes is what its running nodes last said.
+func TrialOf(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) Trial {
 	f, p := m.Line(id), m.Plan
-	candidate, offered := f.Candidate()
-	good := slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return r.Version == candidate.Version })
-	base := Trial{Line: id, Loaded: map[plan.Version]bool{}}
-	base.OnlyNode = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().Mates(n.ID) == 0 })
+	if p == nil {
+		return Trial{Line: id}
+	}
+	t := Trial{Line: id, Loaded: map[plan.Version]bool{}, Models: p.Models}
+	t.OnlyNode = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().Mates(n.ID) == 0 })
 	for _, n := range nodes {
-		if n.Report.Boot != 0 {
-			base.Boots = append(base.Boots, n.Report.Boot)
-		}
+		t.Boots = append(t.Boots, n.Report.Boot)
 		for _, v := range n.Loaded {
-			base.Loaded[v] = true
+			t.Loaded[v] = true
 		}
+	}
+	item := func(v plan.Version) plan.Item { return plan.Item{Version: v, Model: p.Models[v]} }
+	offer, _ := f.Candidate()
+	next := offer.Release
+	if i := slices.IndexFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == offer.Since }); i >= 0 {
+		t.Candidate, t.Offered, t.Criteria = item(offer.Version), offer, p.Rollouts[i].Criteria
+		if loss, skips := f.Tolerance(next); skips && t.Criteria.MaxRecallDrop != nil {
+			t.Criteria.MaxRecallDrop = new(*t.Criteria.MaxRecallDrop + loss - next.AllowedLoss)
+		}
+		if drop := t.Criteria.MaxRecallDrop; drop != nil && *drop >= 1 {
+			t.Criteria.MaxRecallDrop = nil
+		}
+	} else {
+		next = plan.Release{Version: f.Prefetch(), Since: p.Epoch + 1}
 	}
 	canTry := slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().CanSwap(n, p.Settings) })
-	item := func(v plan.Version) plan.Item { return plan.Item{Version: v, Model: p.Models[v]} }
-	if canTry && len(good) > 0 {
-		runs := running(good, nodes)
-		base.Incumbent, base.Models, base.Earlier = item(good[runs].Version), p.Models, earlier(p, good[runs:])
-		candidate.Back = candidate.Back && !neverReached(p, f.Good(), candidate.Version, good[runs].Version, nodes)
-		if at := running(f.Good(), nodes); f.Good()[at].Version == candidate.Version {
-			// The line lags on the version that is being rolled out again, and has yet to try those after it.
-			good, runs = f.Good(), at
-			if slices.ContainsFunc(nodes, func(n poll.Statement) bool { return n.Served.Version == candidate.Version }) {
-				base.Incumbent = plan.Item{} // the candidate changes nothing there
-			}
-		}
-		for _, r := range good[:runs] {
-			// A rollback chooses an Unwatched version, and must wait for nothing.
-			if r.Compared() || !r.Unwatched && missedFirstTime(r, good[runs], nodes) {
-				t := base
-				t.Incumbent, t.Earlier = item(good[runs].Version), earlier(p, good[runs:])
-				t.Candidate, t.Offered, t.Criteria = item(r.Version), plan.Candidate{Release: r}, plan.DefaultCriteria()
-				t.Criteria.MaxRecallDrop = new(*t.Criteria.MaxRecallDrop + r.AllowedLoss)
-				t.Promoted, t.Skips, t.ReliedOn = true, runs > 1, reliedOn(m, r.Version)
-				trials = append(trials, t)
-			}
-		}
+	// An offer of the version that the line runs changes nothing there.
+	if baseline, ok := f.Baseline(next); ok && canTry && next.Version != "" && next.Version != f.Releases().Head().Version {
+		t.Incumbent, t.Earlier = item(baseline.Version), earlier(p, f.Good(), baseline)
 	}
-	if offered {
-		if i := slices.IndexFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == candidate.Since }); i >= 0 {
-			base.Candidate, base.Offered, base.Criteria = item(candidate.Version), candidate, p.Rollouts[i].Criteria
-		}
-	} else if f.Prefetch() == "" {
-		base.Incumbent = plan.Item{}
-	}
-	return append(trials, base)
+	return t
 }
 
-// reliedOn reports whether some line of the plant has no good version but these files.
-func reliedOn(m *fence.Memory, v plan.Version) bool {
-	other := func(r plan.Release) bool { return m.Plan.Models[r.Version].Digest != m.Plan.Models[v].Digest }
-	return slices.ContainsFunc(m.Plan.Lines, func(line plan.Line) bool {
-		good := m.Line(line.ID).Good()
-		return len(good) > 0 && !slices.ContainsFunc(good, other)
-	})
-}
-
-// running returns the place of the good version that a line runs: the newest that any node runs, so that one that is off
-// or lags does not count. A node that has moved on to a candidate stands for the newest that works on it, unless it loaded
-// that one only to score it. That holds too for a candidate that is an older good version, and has been cancelled.
-func running(good []plan.Release, nodes []poll.Statement) int {
-	runs := func(n poll.Statement, r plan.Release) bool {
-		// A node that serves a version which it still passes over does so only while its own has failed.
-		own := func(g plan.Release) bool {
-			return g.Since < n.Served.Since && !g.PassedOver && !slices.ContainsFunc(n.PassedOver, g.Same)
+// earlier returns the versions that came before the baseline, withdrawn ones too.
+func earlier(p *plan.Plan, good []plan.Release, baseline plan.Release) (versions []plan.Version) {
+	for _, r := range good {
+		if r.Since < baseline.Since {
+			versions = append(versions, r.Version)
 		}
-		if i := slices.IndexFunc(good, own); i >= 0 && slices.ContainsFunc(n.PassedOver, n.Served.Same) {
-			return r.Same(good[i])
-		}
-		if slices.ContainsFunc(good, func(g plan.Release) bool { return g.Version == n.Served.Version && g.Since >= n.Served.Since }) {
-			return r.Version == n.Served.Version
-		}
-		return r.Since <= n.Served.Since && slices.Contains(n.Works, r.Version) && !r.PassedOver && !slices.ContainsFunc(n.PassedOver, r.Same)
-	}
-	inUse := func(r plan.Release) bool {
-		return slices.ContainsFunc(nodes, func(n poll.Statement) bool { return runs(n, r) })
-	}
-	// A node may be on a version that the line has passed over for want of another. Its mates must not follow.
-	if i := slices.IndexFunc(good, func(r plan.Release) bool { return !r.PassedOver && inUse(r) }); i >= 0 {
-		return i
-	}
-	return max(0, slices.IndexFunc(good, inUse))
-}
-
-// neverReached reports whether the line lags behind the place that the candidate's files have among its good versions. HQ then
-// takes for a way back what is a move forward.
-func neverReached(p *plan.Plan, good []plan.Release, candidate, runs plan.Version, nodes []poll.Statement) bool {
-	same := func(v plan.Version) bool { return p.Models[v].Digest == p.Models[candidate].Digest }
-	newer := good[:slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == runs })]
-	return slices.ContainsFunc(newer, func(r plan.Release) bool { return same(r.Version) }) &&
-		!slices.ContainsFunc(nodes, func(n poll.Statement) bool { return same(n.Served.Version) })
-}
-
-// missedFirstTime reports whether a line never had the good version that it was sent back to in its absence: it runs one
-// from before that version's earlier place, or has passed the version over since.
-func missedFirstTime(r, runs plan.Release, nodes []poll.Statement) bool {
-	return runs.FirstPlace() < r.Before || r.PassedOver ||
-		slices.ContainsFunc(nodes, func(n poll.Statement) bool { return slices.ContainsFunc(n.PassedOver, r.Same) })
-}
-
-// earlier returns the versions that came before the first of the good ones, withdrawn ones too.
-func earlier(p *plan.Plan, good []plan.Release) (versions []plan.Version) {
-	for _, r := range good[1:] {
-		versions = append(versions, r.Version)
 	}
 	for i, v := range p.Withdrawn {
-		if i < len(p.First) && p.First[i] < good[0].Since {
+		if i < len(p.First) && p.First[i] < baseline.Since {
 			versions = append(versions, v)
 		}
 	}

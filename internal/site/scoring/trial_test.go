@@ -11,94 +11,7 @@ import (
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 )
-
-// behind returns the trials of a line whose node last served v1, and has loaded all of the good versions.
-func behind(good ...plan.Release) []Trial {
-	p := &plan.Plan{Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{}}
-	node := poll.Statement{Served: plan.Release{Version: "v1", Since: 1}}
-	good = append(good, node.Served)
-	for _, r := range good {
-		p.Models[r.Version], node.Works = item(r.Version).Model, append(node.Works, r.Version)
-	}
-	node.Loaded = node.Works
-	p.Lines = []plan.Line{{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: good}}
-	return Trials(&fence.Memory{Plan: p}, "p01/l01", []poll.Statement{node})
-}
-
-func TestALineScoresAGoodVersionThatItMissed(t *testing.T) {
-	v2, v3 := plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
-	for name, tc := range map[string]struct {
-		good        []plan.Release
-		missesEvery int
-		outcome     health.ReferenceOutcome
-		worse       bool
-	}{
-		"an equal one":                        {[]plan.Release{v2}, 50, health.ReferencesPassed, false},
-		"one in doubt":                        {[]plan.Release{v2}, 20, health.ReferencesDoubt, true},
-		"one whose doubt was cleared":         {[]plan.Release{{Version: "v2", Since: 2, DoubtCleared: true}}, 20, health.ReferencesDoubt, false},
-		"a worse one whose doubt was cleared": {[]plan.Release{{Version: "v2", Since: 2, DoubtCleared: true}}, 2, health.ReferencesLoss, true},
-		"a worse one":                         {[]plan.Release{v2}, 2, health.ReferencesLoss, true},
-		"one whose file allowed the loss":     {[]plan.Release{{Version: "v2", Since: 2, AllowedLoss: 0.2}}, 10, health.ReferencesPassed, false},
-		"a worse one, after another":          {[]plan.Release{v3, v2}, 2, health.ReferencesLoss, true},
-	} {
-		l, v := newLine(t), tc.good[0].Version
-		set := l.trial.Set
-		l.trial, l.answer = behind(tc.good...)[0], missesEvery(tc.missesEvery)
-		l.trial.Set = set
-		if due := l.weigh().Due; !due.Holds(v) || !slices.Equal(due.Unscored, []plan.Version{"v1", v}) {
-			t.Fatalf("%s: before any answer: %+v", name, due)
-		}
-		l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{v}})
-		s := l.weigh()
-		if s.Report.Outcome != tc.outcome || s.Due.Holds(v) != tc.worse || slices.Contains(s.Due.Worse, v) != tc.worse {
-			t.Errorf("%s: %+v", name, s)
-		}
-	}
-}
-
-func TestACandidateIsComparedWithTheVersionThatItsLineLeft(t *testing.T) {
-	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
-	line := plan.Line{
-		Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}},
-		Good: []plan.Release{v2, v1}, Candidate: &plan.Candidate{Release: v3},
-	}
-	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
-	all := []plan.Version{"v1", "v2", "v3"}
-	for name, tc := range map[string]struct {
-		nodes []poll.Statement
-		want  plan.Version
-	}{
-		"a mate is off since v1": {[]poll.Statement{{Served: v3, Works: all}, {Served: v1, Works: all[:1]}}, "v2"},
-		"v2 was only scored":     {[]poll.Statement{{Served: v3, Works: all, PassedOver: []plan.Release{v2}}}, "v1"},
-	} {
-		trials := Trials(memory, line.ID, tc.nodes)
-		if got := trials[len(trials)-1].Incumbent.Version; got != tc.want {
-			t.Errorf("%s: the incumbent is %s, want %s", name, got, tc.want)
-		}
-	}
-}
-
-func TestNoReferencesHoldALinesReturnFromACancelledOlderVersion(t *testing.T) {
-	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
-	line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: []plan.Release{v2, v1}}
-	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
-	// The node left v2 for the rollout of v1 that began at epoch 9, and the agent has not heard the other since its start.
-	node := poll.Statement{Served: plan.Release{Version: "v1", Since: 9}, Works: []plan.Version{"v1", "v2"}}
-	trial := Trials(memory, line.ID, []poll.Statement{node})[0]
-	trial.Partial = true
-	due := New().Weigh(0, &trial).Due
-	if due.Holds("v2") {
-		t.Errorf("the references ask for %+v", due)
-	}
-}
-
-func TestAVersionThatARollbackChoseIsNotScored(t *testing.T) {
-	if trials := behind(plan.Release{Version: "v0", Since: 9, Unwatched: true}); len(trials) != 1 || trials[0].Candidate.Version != "" {
-		t.Errorf("got %+v", trials)
-	}
-}
 
 func TestADoubtHoldsEveryLineUntilThePlanClearsIt(t *testing.T) {
 	l := newLine(t)
@@ -175,184 +88,55 @@ func TestASavedPartThatIsAddedAgainIsNoMasterImage(t *testing.T) {
 	}
 }
 
-func TestALineThatNeverReachedAVersionDoesNotGoBackToIt(t *testing.T) {
-	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
-	again := plan.Release{Version: "v2", Since: 4}
-	line := plan.Line{
-		Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}},
-		Good: []plan.Release{v3, v2, v1}, Candidate: &plan.Candidate{Release: again, Back: true},
+// offering returns the trial of a line with these releases.
+func offering(offer plan.Candidate, releases ...plan.Release) Trial {
+	p := &plan.Plan{Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{offer.Version: item(offer.Version).Model}}
+	node := poll.Statement{Loaded: []plan.Version{offer.Version}}
+	for _, r := range releases {
+		p.Models[r.Version], node.Loaded = item(r.Version).Model, append(node.Loaded, r.Version)
 	}
-	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: again}}}}
-	memory.Plan.Models = map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}, "v3": {Digest: plan.Digest{3}}}
-	for served, back := range map[plan.Release]bool{v1: false, v2: true, v3: true} {
-		trials := Trials(memory, line.ID, []poll.Statement{{Served: served, Works: []plan.Version{"v1", served.Version}}})
-		if got := trials[len(trials)-1].Offered; got.Release != again || got.Back != back {
-			t.Errorf("a line that runs %s is offered %+v", served.Version, got)
-		}
-	}
+	p.Lines = []plan.Line{{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: releases, Candidate: &offer}}
+	p.Rollouts = []plan.Rollout{{Release: offer.Release, Criteria: plan.DefaultCriteria()}}
+	return TrialOf(&fence.Memory{Plan: p}, "p01/l01", []poll.Statement{node})
 }
 
-func TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion(t *testing.T) {
-	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
-	line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: []plan.Release{v2, v1}}
-	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
-	spare := poll.Statement{}
-	if !Trials(memory, line.ID, []poll.Statement{spare, {Served: v1}})[0].Promoted {
-		t.Fatal("the spare would take v2 unscored although its mate is heard")
-	}
-	knownissue.Expect(t, Trials(memory, line.ID, []poll.Statement{spare})[0].Promoted, "the line has no trial of v2")
-}
-
-func TestTheWayBackFromACancelledOlderVersionIsNotHeld(t *testing.T) {
-	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
-	line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: []plan.Release{v2, v1}}
-	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
-	onCancelled := poll.Statement{Served: plan.Release{Version: "v1", Since: 3}, Works: []plan.Version{"v1", "v2"}}
-	if Trials(memory, line.ID, []poll.Statement{onCancelled})[0].Promoted {
-		t.Error("the line must score the version that it ran before the rollout")
-	}
-	onCancelled.PassedOver = []plan.Release{v2}
-	if !Trials(memory, line.ID, []poll.Statement{onCancelled})[0].Promoted {
-		t.Error("the line would take a version that it had passed over")
-	}
-}
-
-func TestAPromotedWayBackIsTriedOnALineThatNeverReachedItsVersion(t *testing.T) {
-	v1, v3, back := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v3", Since: 6}, plan.Release{Version: "v2", Since: 9, SentBack: true, Before: 4}
-	roster := fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}
-	for name, c := range map[string]struct {
-		node          poll.Statement
-		inPlan, tried bool
-	}{
-		"it has stayed on v1":               {node: poll.Statement{Served: v1}, tried: true},
-		"it has yet to come back from v3":   {node: poll.Statement{Served: v3}},
-		"it has passed v2 over for v3":      {node: poll.Statement{Served: v3, PassedOver: []plan.Release{back}}, tried: true},
-		"the plan says that it has done so": {node: poll.Statement{Served: v3}, inPlan: true, tried: true},
-	} {
-		listed := back
-		listed.PassedOver = c.inPlan
-		p := &plan.Plan{
-			Lines:  []plan.Line{{Line: roster, Good: []plan.Release{listed, v3, v1}}},
-			Models: map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}, "v3": {Digest: plan.Digest{3}}},
-		}
-		trials := Trials(&fence.Memory{Plan: p}, roster.ID, []poll.Statement{c.node})
-		if tried := trials[0].Candidate.Version == "v2"; tried != c.tried {
-			t.Errorf("where %s, the first trial is of %q", name, trials[0].Candidate.Version)
-		}
-	}
-}
-
-func TestOneNodeDoesNotEndItsLinesTrialOfAMissedVersion(t *testing.T) {
-	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
-	passed := v3
-	passed.PassedOver = true
+func TestALineScoresALateOfferAgainstItsHead(t *testing.T) {
 	for name, tc := range map[string]struct {
-		newest plan.Release
-		nodes  []poll.Statement
-		trial  bool
+		skipped     plan.Release
+		cleared     bool
+		missesEvery int
+		outcome     health.ReferenceOutcome
+		held        bool
 	}{
-		"it was scoring when v2 was withdrawn": {v3, []poll.Statement{{Served: v2, Works: []plan.Version{"v1", "v2", "v3"}}}, true},
-		"it had nothing else":                  {passed, []poll.Statement{{Served: passed}, {Served: v1}}, true},
-		"its own version has failed":           {v3, []poll.Statement{{Served: v3, PassedOver: []plan.Release{v3}}}, true},
-		"all have taken it":                    {passed, []poll.Statement{{Served: passed}, {Served: passed}}, false},
+		"an equal one":                      {missesEvery: 50, outcome: health.ReferencesPassed},
+		"one in doubt":                      {missesEvery: 20, outcome: health.ReferencesDoubt, held: true},
+		"one whose doubt was cleared":       {missesEvery: 20, outcome: health.ReferencesDoubt, cleared: true},
+		"a worse one":                       {missesEvery: 2, outcome: health.ReferencesLoss, held: true},
+		"one after a loss that was allowed": {missesEvery: 10, outcome: health.ReferencesPassed, skipped: plan.Release{AllowedLoss: 0.2}},
 	} {
-		line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: []plan.Release{tc.newest, v1}}
-		memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}}}
-		if got := Trials(memory, line.ID, tc.nodes)[0].Promoted; got != tc.trial {
-			t.Errorf("%s: v3 is on trial: %v", name, got)
-		}
-	}
-}
-
-func TestAMissedVersionIsTriedWhileTheLinesOwnIsRolledOutAgain(t *testing.T) {
-	v1, v2, again := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v1", Since: 3}
-	line := plan.Line{
-		Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}},
-		Good: []plan.Release{v2, v1}, Candidate: &plan.Candidate{Release: again, Shadow: true, Back: true},
-	}
-	memory := &fence.Memory{Plan: &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: again}}}}
-	for served, want := range map[plan.Release]bool{v1: true, v2: false, again: false} {
-		first := Trials(memory, line.ID, []poll.Statement{{Served: served, Works: []plan.Version{"v1", "v2"}}})[0]
-		if tried := first.Promoted && first.Candidate.Version == "v2" && first.Incumbent.Version == "v1"; tried != want {
-			t.Errorf("a line that serves %+v first tries %q against %q", served, first.Candidate.Version, first.Incumbent.Version)
-		}
-	}
-}
-
-func TestAReturningLinesReferencesWithdrawNoOtherLinesOnlyVersion(t *testing.T) {
-	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
-	p := &plan.Plan{Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{"v1": item("v1").Model, "v2": item("v2").Model}}
-	p.Lines = []plan.Line{
-		{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: []plan.Release{v2, v1}},
-		{Line: fleet.Line{ID: "p01/l02", Nodes: []fleet.Node{{ID: "p01/l02/n1"}}}, Good: []plan.Release{v2}},
-	}
-	l := newLine(t)
-	set := l.trial.Set
-	l.trial = Trials(&fence.Memory{Plan: p}, "p01/l01", []poll.Statement{{Served: v1, Loaded: []plan.Version{"v1", "v2"}}})[0]
-	l.trial.Set, l.answer = set, missesEvery(2)
-	l.weigh()
-	l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{"v2"}})
-	if s := l.weigh(); !slices.Contains(s.Due.Worse, "v2") {
-		t.Errorf("got %+v", s)
-	}
-}
-
-func TestAPromotedWayBackIsTriedOnALineThatGotItsVersionsInAnotherOrder(t *testing.T) {
-	// The fleet had v2 before v3. The line had v3 first, and was off for both of its rollouts of v2.
-	v3, back := plan.Release{Version: "v3", Since: 6}, plan.Release{Version: "v2", Since: 12, SentBack: true, Before: 8}
-	roster := fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}
-	p := &plan.Plan{
-		Lines:  []plan.Line{{Line: roster, Good: []plan.Release{back, {Version: "v4", Since: 10}, v3}}},
-		Models: map[plan.Version]plan.Model{"v2": {Digest: plan.Digest{2}}, "v3": {Digest: plan.Digest{3}}, "v4": {Digest: plan.Digest{4}}},
-	}
-	trials := Trials(&fence.Memory{Plan: p}, roster.ID, []poll.Statement{{Served: v3, Works: []plan.Version{"v3"}}})
-	if !slices.ContainsFunc(trials, func(t Trial) bool { return t.Candidate.Version == "v2" }) {
-		t.Error("the line has no trial of v2, which it never had")
-	}
-}
-
-func TestALineThatLagsOnAVersionHasNothingToScoreWhenThatIsRolledOutAgain(t *testing.T) {
-	v1, v2, again := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v1", Since: 3}
-	line := plan.Line{
-		Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}},
-		Good: []plan.Release{v2, v1}, Candidate: &plan.Candidate{Release: again, Back: true},
-	}
-	p := &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: again, Criteria: plan.DefaultCriteria()}}}
-	p.Models = map[plan.Version]plan.Model{"v1": item("v1").Model, "v2": item("v2").Model}
-	for name, c := range map[string]struct {
-		nodes []poll.Statement
-		held  bool
-	}{
-		"v2 does not load there":           {nodes: []poll.Statement{{Served: v1, Works: []plan.Version{"v1"}}}},
-		"it serves v1 as the candidate":    {nodes: []poll.Statement{{Served: again, Works: []plan.Version{"v1"}}}},
-		"it is on its way back from v2":    {nodes: []poll.Statement{{Served: again, Works: []plan.Version{"v1", "v2"}}}, held: true},
-		"one node lags, and one is on v2":  {nodes: []poll.Statement{{Served: v1}, {Served: v2}}, held: true},
-		"none of its nodes has been heard": {held: true},
-	} {
-		l := newLine(t)
-		set, trials := l.trial.Set, Trials(&fence.Memory{Plan: p}, line.ID, c.nodes)
-		l.trial = trials[len(trials)-1]
-		l.trial.Set = set
-		if s := l.weigh(); s.Due.Holds("v1") != c.held || (s.Report.Outcome == health.ReferencesScoring) != c.held {
-			t.Errorf("where %s: %+v", name, s)
-		}
-	}
-}
-
-func TestALineWhoseLastVersionIsRolledBackVouchesForNoneThatItMissed(t *testing.T) {
-	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
-	held := func(withdrawn []plan.Version, good ...plan.Release) bool {
-		line := plan.Line{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}}}, Good: good}
-		p := &plan.Plan{Settings: fleet.DefaultSettings(), Lines: []plan.Line{line}, Withdrawn: withdrawn}
-		p.Models = map[plan.Version]plan.Model{"v1": item("v1").Model, "v2": item("v2").Model}
+		tc.skipped.Version, tc.skipped.Since = "v2", 2
 		l := newLine(t)
 		set := l.trial.Set
-		l.trial = Trials(&fence.Memory{Plan: p}, line.ID, []poll.Statement{{Served: v1, Works: []plan.Version{"v1"}}})[0]
+		offer := plan.Candidate{Release: plan.Release{Version: "v3", Since: 3}, Late: true, Cleared: tc.cleared}
+		l.trial, l.answer = offering(offer, tc.skipped.WithTaken(false), plan.Release{Version: "v1", Since: 1}), missesEvery(tc.missesEvery)
 		l.trial.Set = set
-		return l.weigh().Due.Holds("v2")
+		if due := l.weigh().Due; !due.Holds("v3") || due.Decided || !slices.Equal(due.Unscored, []plan.Version{"v1", "v3"}) {
+			t.Fatalf("%s: before any answer: %+v", name, due)
+		}
+		l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{"v3"}})
+		if s := l.weigh(); s.Report.Outcome != tc.outcome || s.Due.Holds("v3") != tc.held || s.Due.Decided != tc.held {
+			t.Errorf("%s: %+v", name, s)
+		}
 	}
-	if !held(nil, v2, v1) {
-		t.Fatal("the references do not hold v2 while v1 is good")
+}
+
+func TestALineHasNothingToScoreWhenItsHeadIsRolledOutAgain(t *testing.T) {
+	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
+	again := plan.Candidate{Release: plan.Release{Version: "v2", Since: 4}}
+	if got := offering(again, v3.WithTaken(false), v2, v1).Incumbent.Version; got != "" {
+		t.Errorf("a line that lags on v2 compares it with %s", got)
 	}
-	knownissue.Expect(t, held([]plan.Version{"v1"}, v2), "no node is told that v2 is unscored")
+	if got := offering(again, v3, v2, v1).Incumbent.Version; got != "v3" {
+		t.Errorf("a line that goes back to v2 compares it with %q", got)
+	}
 }

@@ -81,31 +81,6 @@ func (h *shop) wantGood(want string) {
 	}
 }
 
-func TestARetooledLineKeepsItsFormerVersionUntilItServesTheNewOne(t *testing.T) {
-	for want, atPromotion := range map[string][][]plan.Version{"[k1 s1]": {{}, {"s1", "s1"}, {"k1", "s1"}}, "[k1]": {{"k1", "k1"}}} {
-		for _, serving := range atPromotion {
-			h := newShop(t)
-			h.publish("s1", "shaft")
-			h.publish("k1", "knuckle")
-			h.makes("shaft", "s1")
-			h.makes("knuckle", "")
-			spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: k1, waves: [{on: p01}]}"))
-			if err != nil {
-				t.Fatal(err)
-			}
-			h.do(rollout.Start{Spec: spec})
-			h.serves(serving...)
-			r := h.s.Rollouts["k1"]
-			h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Pins: h.tracker.pins(h.s, r, h.now)})
-			h.wantGood(want)
-			h.serves(serving...)
-			h.wantGood(want)
-			h.serves("k1", "k1")
-			h.wantGood("[k1]")
-		}
-	}
-}
-
 func TestARollbackMovesAHeldLineThatServesAVersionWhichHQHasForgotten(t *testing.T) {
 	h := newShop(t)
 	for _, v := range []plan.Version{"v1", "v2", "v3"} {
@@ -131,7 +106,8 @@ func TestStatusNamesALineThatIsLeftWithItsFormerProduct(t *testing.T) {
 	}
 	h.do(rollout.Start{Spec: spec})
 	h.do(rollout.Judgement{Rollout: h.s.Rollouts["k1"].Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}})
-	h.do(rollout.Rollback{Version: "k1"})
+	h.reports(h.invited("k1"))
+	h.do(rollout.Rollback{Version: "k1", WithoutFallback: true})
 	h.serves("s1", "s1")
 	view, err := h.tracker.Status(h.s, fleet.Everything, h.now)
 	if err != nil || len(view.Held) != 1 || !strings.Contains(view.Held[0].Reason, "kestrel rollback k1 --to") {

@@ -1,0 +1,222 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// oldest is the Since of a version given to a line that had none. Whatever else turns out to be meant for the line
+// must count as newer, such as a rollout that is already running.
+const oldest plan.Epoch = 1
+
+// Releases returns those of a track that neither HQ nor its plant has withdrawn.
+func (s *State) Releases(track fleet.TrackID) plan.Releases {
+	return s.usable(track.Line.Plant(), s.named(track.Model, s.Good[track.Line]))
+}
+
+// named returns those of a line's releases that belong to the model name.
+func (s *State) named(model fleet.ModelName, releases []plan.Release) []plan.Release {
+	return without(releases, func(r plan.Release) bool { return s.Models[r.Version].Name != model })
+}
+
+// LineReleases is Releases for the line's default model name.
+func (s *State) LineReleases(line fleet.LineID) plan.Releases {
+	return s.Releases(fleet.TrackID{Line: line})
+}
+
+// Fallbacks returns those of LineReleases that the line has taken.
+func (s *State) Fallbacks(line fleet.LineID) []plan.Release {
+	return without(s.LineReleases(line), onlyPassed)
+}
+
+// former returns a track's versions that are not for its line: those that it has not taken, and those that one for the line
+// has followed, even if that is withdrawn by now. Without such a successor, the tags may have a slip.
+func (s *State) former(line fleet.Line, model fleet.ModelName) (former []plan.Version) {
+	followed := false
+	for _, r := range s.named(model, s.Good[line.ID]) {
+		fits := s.isFor(r.Version, line)
+		if !fits && (followed || !r.Taken()) && !s.IsWithdrawn(r.Version) {
+			former = append(former, r.Version)
+		}
+		followed = followed || fits
+	}
+	return former
+}
+
+// Headless reports whether the line has only releases left that it has not taken, or that are for its former product, as
+// after a rollback of its own. Its nodes go on judging, and mark every verdict.
+func (s *State) Headless(id fleet.LineID) bool {
+	releases := s.LineReleases(id)
+	head := releases.Head()
+	if len(releases) == 0 || head == s.Good[id][0] {
+		return false
+	}
+	for line := range s.Fleet.Lines(fleet.Scope(id)) {
+		_, offered := s.LateOffer(fleet.TrackID{Line: id})
+		return head.Version == "" || !offered && slices.Contains(s.former(line, ""), head.Version)
+	}
+	return false
+}
+
+// Target returns the release that a track should run: its newest, unless that has only passed and is not for the line.
+func (s *State) Target(track fleet.TrackID) plan.Release {
+	releases := s.Releases(track)
+	if target := releases.Target(); target.Taken() || s.fits(target.Version, track.Line) {
+		return target
+	}
+	return cmp.Or(releases.Head(), releases.Target())
+}
+
+// fits is isFor by the line's id.
+func (s *State) fits(v plan.Version, id fleet.LineID) bool {
+	for line := range s.Fleet.Lines(fleet.Scope(id)) {
+		return s.isFor(v, line)
+	}
+	return false
+}
+
+// LateOffer returns the track's target if that is to replace its head. Without a head there is nothing to compare it with,
+// and so a person must choose.
+func (s *State) LateOffer(track fleet.TrackID) (plan.Release, bool) {
+	target := s.Target(track)
+	return target, !target.Taken() && s.Releases(track).Head().Version != ""
+}
+
+// addRelease gives the chosen lines a new release, passed or taken.
+func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) {
+	d.noteFirst(r.Version)
+	d.noteGood(r.Version, d.raise())
+	d.setGood(func(line fleet.Line) []plan.Release {
+		if !chosen(line.ID) || d.WithdrawnIn(line.ID.Plant(), r.Version) {
+			return d.Good[line.ID]
+		}
+		kept := d.withoutWithdrawn(d.Good[line.ID], func(v plan.Version) bool { return d.IsWithdrawn(v) || d.WithdrawnIn(line.ID.Plant(), v) })
+		kept = without(kept, func(old plan.Release) bool { return old.Version == r.Version && !old.Taken() })
+		releases := slices.SortedStableFunc(slices.Values(append([]plan.Release{r}, kept...)), func(a, b plan.Release) int { return cmp.Compare(b.Since, a.Since) })
+		if r.Taken() {
+			return d.withTaken(line, releases, r)
+		}
+		return releases
+	})
+	m := d.Models[r.Version]
+	m.Proven, m.Stopgap, m.Used = true, false, d.entry.Seq
+	d.saveModel(m)
+}
+
+// withTaken returns the line's releases once it has taken r. An earlier place of the same version then goes, and a release
+// for the line's former product counts as only passed.
+func (s *State) withTaken(line fleet.Line, releases []plan.Release, r plan.Release) (after []plan.Release) {
+	for _, other := range releases {
+		earlier := other.Since < r.Since && s.Models[other.Version].Name == s.Models[r.Version].Name
+		switch {
+		case other.Same(r):
+			other = other.WithTaken(true)
+		case earlier && other.Version == r.Version:
+			continue
+		case earlier && s.isFor(r.Version, line) && !s.isFor(other.Version, line):
+			other = other.WithTaken(false)
+		}
+		after = append(after, other)
+	}
+	return after
+}
+
+// withoutWithdrawn leaves the withdrawn releases out. One that was compared with such a release takes over its allowance,
+// since it is now compared with the one before.
+func (s *State) withoutWithdrawn(releases []plan.Release, withdrawn func(plan.Version) bool) (kept []plan.Release) {
+	for _, r := range releases {
+		if !withdrawn(r.Version) {
+			r.AllowedLoss = s.AllowedLoss(r)
+			kept = append(kept, r)
+			continue
+		}
+		w, everywhere := s.Withdrawn[r.Version]
+		if last := len(kept) - 1; last >= 0 && r.Since > oldest && (!everywhere || w.Epoch > kept[last].Since) {
+			r.AllowedLoss = s.AllowedLoss(r)
+			kept[last].AllowedLoss = min(1, kept[last].AllowedLoss+r.Allowance())
+		}
+	}
+	return kept
+}
+
+// Take records that lines serve releases on HQ's word. It has the Since of each line's release.
+type Take struct{ Lines map[fleet.LineID]plan.Epoch }
+
+func (c Take) decide(d *draft) error {
+	taken := d.take(c.Lines)
+	var said []string
+	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(taken[line]) }) {
+		said = append(said, fmt.Sprintf("%s took %s", prose.Some(on), v))
+	}
+	d.say(api.ActionTake, "", "%s", strings.Join(said, "; "))
+	if versions := slices.Compact(slices.Sorted(maps.Values(taken))); len(versions) == 1 {
+		d.entry.Version = versions[0]
+	}
+	return nil
+}
+
+// take returns the version that each line has taken only now.
+func (d *draft) take(served map[fleet.LineID]plan.Epoch) map[fleet.LineID]plan.Version {
+	taken := map[fleet.LineID]plan.Version{}
+	d.setGood(func(line fleet.Line) []plan.Release {
+		r, ok := d.MayTake(line, served[line.ID])
+		if !ok {
+			return d.Good[line.ID]
+		}
+		taken[line.ID] = r.Version
+		return d.withTaken(line, d.Good[line.ID], r)
+	})
+	return taken
+}
+
+// MayTake returns the line's release of that Since, if it is only passed, and the line could take it.
+func (s *State) MayTake(line fleet.Line, since plan.Epoch) (plan.Release, bool) {
+	for _, r := range s.Good[line.ID] {
+		if r.Since == since && !r.Taken() && s.isFor(r.Version, line) && !s.IsWithdrawn(r.Version) {
+			return r, true
+		}
+	}
+	return plan.Release{}, false
+}
+
+// setGood gives each line the releases that pick returns for it.
+func (d *draft) setGood(pick func(fleet.Line) []plan.Release) {
+	var groups []GoodLines
+	begun := map[fleet.LineID]bool{}
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		releases := pick(line)
+		if slices.Equal(releases, d.Good[line.ID]) {
+			continue
+		}
+		if len(d.Good[line.ID]) == 0 {
+			begun[line.ID] = true
+		}
+		i := slices.IndexFunc(groups, func(g GoodLines) bool { return slices.Equal(g.Releases, releases) })
+		if i < 0 {
+			i, groups = len(groups), append(groups, GoodLines{Releases: releases})
+		}
+		groups[i].Lines = append(groups[i].Lines, line.ID)
+	}
+	if len(groups) > 0 {
+		d.raise()
+		d.put(Patch{Good: groups, Recorded: begun})
+	}
+}
+
+func onlyPassed(r plan.Release) bool { return !r.Taken() }
+
+func named(v plan.Version) func(plan.Release) bool {
+	return func(r plan.Release) bool { return r.Version == v }
+}
+
+func in(lines map[fleet.LineID]bool) func(fleet.LineID) bool {
+	return func(line fleet.LineID) bool { return lines[line] }
+}

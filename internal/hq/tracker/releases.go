@@ -1,0 +1,106 @@
+package tracker
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/account"
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// invitedTo reports whether the node serves the release on HQ's word. A node of release 3 does not say, and counts if it is
+// where its plan wants it.
+func (n *node) invitedTo(r plan.Release) bool {
+	if n.Since == 0 {
+		return n.Serving == r.Version && n.Epoch >= r.Since && n.State == health.Current
+	}
+	return n.Serving == r.Version && n.Since == r.Since && n.Invited
+}
+
+// hasBegun reports whether a node of the line is known to serve the release on HQ's word.
+func (t *Tracker) hasBegun(s *rollout.State, line fleet.Line, r plan.Release, now time.Duration) bool {
+	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return t.node(n.ID).invitedTo(r) && new(t.Node(s, n.ID, now)).Known() })
+}
+
+// takers returns the lines that serve a rollout's release at its promotion.
+func (t *Tracker) takers(s *rollout.State, r *rollout.Rollout, now time.Duration) map[fleet.LineID]plan.Epoch {
+	takers := map[fleet.LineID]plan.Epoch{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if live(s, r, line.ID) && t.hasBegun(s, line, r.Release, now) {
+			takers[line.ID] = r.Since
+		}
+	}
+	return takers
+}
+
+// live reports whether the line's wave has it serve the rollout's release.
+func live(s *rollout.State, r *rollout.Rollout, line fleet.LineID) bool {
+	place, member := s.Targets[r.Version].Lines[line]
+	return member && place.Live <= r.WaveIn(line.Plant())
+}
+
+// releasesDue returns the changes that record what lines have taken.
+func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
+	take, convert := rollout.Take{Lines: map[fleet.LineID]plan.Epoch{}}, rollout.Convert{Lines: map[fleet.LineID]plan.Version{}}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if !s.Recorded[line.ID] && len(s.Good[line.ID]) > 0 && s.Upgraded() {
+			if v := t.reached(s, line, now); v != "" {
+				convert.Lines[line.ID] = v
+			}
+			continue
+		}
+		if since := t.taken(s, line); since != 0 {
+			take.Lines[line.ID] = since
+		}
+	}
+	if len(convert.Lines) > 0 {
+		due = append(due, rollout.Request{By: api.ByNodes, Command: convert})
+	}
+	if len(take.Lines) > 0 {
+		due = append(due, rollout.Request{By: api.ByNodes, Command: take})
+	}
+	return due
+}
+
+// taken returns the Since of a passed release that a node of the line has served on HQ's word, or zero. That stays true
+// however old the report.
+func (t *Tracker) taken(s *rollout.State, line fleet.Line) plan.Epoch {
+	for _, listed := range line.Nodes {
+		n := t.node(listed.ID)
+		r, passed := s.MayTake(line, n.Since)
+		if n.Since == 0 && n.Serving != "" {
+			r, passed = s.LateOffer(fleet.TrackID{Line: line.ID, Model: s.Models[n.Serving].Name})
+		}
+		if passed && n.invitedTo(r) {
+			return r.Since
+		}
+	}
+	return 0
+}
+
+// reached returns the newest of a line's good versions of release 3 that its nodes run, or "" while HQ cannot tell.
+func (t *Tracker) reached(s *rollout.State, line fleet.Line, now time.Duration) plan.Version {
+	nodes := t.Line(s, line, now).Nodes
+	if slices.ContainsFunc(nodes, func(n account.Node) bool { return n.Awaited() }) {
+		return ""
+	}
+	for _, r := range s.Good[line.ID] {
+		runs := func(n account.Node) bool {
+			onTrial := n.Report.Serving != "" && !slices.ContainsFunc(s.Good[line.ID], func(good plan.Release) bool { return good.Version == n.Report.Serving })
+			// A node on a candidate came from the version that gives its second opinion, or else the newest that it holds.
+			cameFrom := n.Report.Second == r.Version || n.Report.Second == "" && slices.Contains(n.Report.Holds, r.Version) && n.Report.FailedOn != r.Version
+			return n.Known() && (n.Report.Serving == r.Version || onTrial && cameFrom)
+		}
+		if !r.Passed && slices.ContainsFunc(nodes, runs) {
+			return r.Version
+		}
+	}
+	if slices.ContainsFunc(nodes, func(n account.Node) bool { return n.Known() && n.Report.Serving != "" }) {
+		return s.Good[line.ID][0].Version
+	}
+	return ""
+}

@@ -1,0 +1,119 @@
+package tracker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// word is HQ's leave for one plant's lines to start serving releases.
+type word struct {
+	given    map[plan.Version][]fleet.LineID
+	withheld map[plan.Version]health.Cause
+}
+
+// giveWord adds the word for the plant's offers and taken releases to a confirmation. A line gets it while the plant may
+// change, or once one of its nodes has begun on that word, so that a window never ends with a line split.
+func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Plant, now time.Duration) {
+	w := word{map[plan.Version][]fleet.LineID{}, map[plan.Version]health.Cause{}}
+	closed := t.closed(s, p, now)
+	admitted := map[*rollout.Rollout]bool{}
+	for _, r := range s.Active() {
+		admitted[r] = t.admits(s, r, p, now)
+	}
+	for _, line := range p.Lines {
+		weigh := func(r plan.Release, closed health.Cause) {
+			if closed == "" || t.hasBegun(s, line, r, now) {
+				w.given[r.Version] = append(w.given[r.Version], line.ID)
+			} else {
+				w.withheld[r.Version] = closed
+			}
+		}
+		var offer plan.Release
+		r, place := s.Occupant(line.ID)
+		late, due := s.LateOffer(fleet.TrackID{Line: line.ID})
+		switch {
+		case r != nil && place.First <= r.WaveIn(p.ID):
+			offer = r.Release
+			if !admitted[r] {
+				w.withheld[r.Version] = health.Unconfirmed
+			} else if live(s, r, line.ID) || closed == "" {
+				weigh(offer, paused(r, closed))
+			}
+		case due:
+			offer = late
+			weigh(offer, closed)
+		}
+		for _, stocked := range s.LineReleases(line.ID).Stocked() {
+			switch {
+			case stocked.Version == offer.Version:
+			case stocked.Taken():
+				weigh(stocked, closed)
+			case w.withheld[stocked.Version] == "":
+				// A plant that has withdrawn the line's head may still hold a plan that offers this one.
+				w.withheld[stocked.Version] = health.Unconfirmed
+			}
+		}
+	}
+	w.addTo(c)
+}
+
+func (w word) addTo(c *health.Confirmation) {
+	for _, v := range slices.Sorted(maps.Keys(w.given)) {
+		if w.withheld[v] == "" {
+			c.Starts = append(c.Starts, v)
+			delete(w.given, v)
+		}
+	}
+	maps.DeleteFunc(w.withheld, func(_ plan.Version, why health.Cause) bool { return why == health.Unconfirmed })
+	if len(w.given) > 0 {
+		c.StartsOn = w.given
+	}
+	if len(w.withheld) > 0 {
+		c.Withheld = w.withheld
+	}
+}
+
+// closed says why the plant may not change now, or returns "".
+func (t *Tracker) closed(s *rollout.State, p *fleet.Plant, now time.Duration) health.Cause {
+	switch wall := t.wall(now); {
+	case s.Frozen() != nil:
+		return health.WaitingForUnfreeze
+	case !p.Calendar.Opens(wall).Equal(wall):
+		return health.WaitingForWindow
+	}
+	return ""
+}
+
+// paused is closed for a rollout's release.
+func paused(r *rollout.Rollout, closed health.Cause) health.Cause {
+	if r.Phase == api.Paused {
+		return health.WaitingForResume
+	}
+	return closed
+}
+
+// closedTo says what keeps a line from beginning to serve a wave that it was given while it was cut off or still
+// downloading, or returns "".
+func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, id fleet.LineID, now time.Duration) string {
+	p := s.Fleet.Plant(id.Plant())
+	cause := paused(r, t.closed(s, p, now))
+	begun := func(line fleet.Line) bool { return line.ID == id && t.hasBegun(s, line, r.Release, now) }
+	switch {
+	case cause == "" || !live(s, r, id) || slices.ContainsFunc(p.Lines, begun):
+		return ""
+	case cause == health.WaitingForResume:
+		return fmt.Sprintf("%s did not begin to serve %s before the pause, and waits for kestrel rollout resume", id, r.Version)
+	case cause == health.WaitingForUnfreeze:
+		return fmt.Sprintf("%s did not begin to serve %s before the freeze, and waits for kestrel fleet unfreeze", id, r.Version)
+	}
+	return fmt.Sprintf("%s did not begin to serve %s in its change window, and waits for the next, which opens %s",
+		id, r.Version, p.Calendar.In(p.Calendar.Opens(t.wall(now))).Format(api.WindowTime))
+}
