@@ -48,7 +48,9 @@ func TestControlRoomLetsAnInspectorGoBackAndCorrectASlip(t *testing.T) {
 	b.press("#next")
 	b.sees("#inspect:not(:has(#gone))")
 	b.open(room + "/part?id=" + url.QueryEscape(slip))
-	b.sees("#labels", "2 labels", "correction: defective")
+	b.sees("#labels", "2 labels", "correction: defective", "sent by quentin")
+	b.press("#labels .correct")
+	b.sees("#inspect:has(#gone)", slip)
 
 	r.kill("p01/l01/n1")
 	b.open(room + "/part?id=" + url.QueryEscape(slip))

@@ -78,7 +78,7 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	}
 	o.palette = ui.NewPalette(nodes, candidates, withdrawn)
 	list := concerns(s, nodes)
-	o.Headline, o.Concerns = ui.Qualify(ui.Headline(s.Account, o.palette), list), ui.Fold(list)
+	o.Headline, o.Concerns = ui.Headline(s.Account, o.palette), ui.Fold(list)
 	if unseen := unseenExposure(s); unseen.Text != "" && words.Stopped(s.Account).Text == "" {
 		o.Headline = unseen
 	}
@@ -88,6 +88,7 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	if i := slices.IndexFunc(o.Active, func(r api.RolloutStatus) bool { return r.NeedsPerson != "" }); i >= 0 && o.Headline.Tone == words.Well {
 		o.Headline = words.Wary.Of("%s, and the rollout of %s waits for a person", o.Headline.Text, o.Active[i].Version)
 	}
+	o.Headline = ui.Qualify(o.Headline, list)
 	o.Legend = o.palette.Legend(nodes)
 	_, o.nodes = words.GroupNodes(nodes, func(id fleet.NodeID) string { return string(id.Plant()) })
 

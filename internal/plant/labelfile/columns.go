@@ -21,12 +21,13 @@ const (
 	Result     Field = "result"
 	Class      Field = "class"
 	Judged     Field = "judged"
+	Inspector  Field = "inspector"
 	Correction Field = "correction"
 	SecondLook Field = "second-look"
 )
 
 // Fields lists them in the order in which people are told of them.
-var Fields = []Field{Part, Line, Plant, Result, Class, Judged, Correction, SecondLook}
+var Fields = []Field{Part, Line, Plant, Result, Class, Judged, Inspector, Correction, SecondLook}
 
 // Flag is the name of the flag that chooses the field's column.
 func (f Field) Flag() string { return string(f) + "-column" }
@@ -155,7 +156,14 @@ func (f *File) chooseColumns() error {
 		}
 	}
 	if slices.Contains(open, Result) {
-		return f.chooseResult()
+		if err := f.chooseResult(); err != nil {
+			return err
+		}
+	}
+	// Under such a name stands either who looked, or what they found. No label needs it, so it is never asked for.
+	names := f.unused(func(i int) bool { return slices.Contains(inspectorNames, squash(f.header[i])) && !f.mayHoldResults(i) })
+	if slices.Contains(open, Inspector) && len(names) == 1 {
+		f.columns[Inspector] = names[0]
 	}
 	return nil
 }

@@ -42,6 +42,7 @@ func TestLabelFilesAsPeopleSaveThem(t *testing.T) {
 		rows, err := readAll(strings.NewReader(text), "l01")
 		var got []part.Label
 		for _, row := range rows {
+			row.Inspector = ""
 			got = append(got, row.Label)
 		}
 		if want := []part.Label{{Part: "007", Line: "l01", Defective: true}, {Part: "A-2", Line: "l01", Defective: false}}; err != nil || !reflect.DeepEqual(got, want) {
@@ -58,7 +59,7 @@ func TestApostropheKeepsAnIDThatLooksLikeANumber(t *testing.T) {
 }
 
 func TestTheTimeOfTheVerdictTellsRowsWithOneIDApart(t *testing.T) {
-	rows, err := readAll(strings.NewReader("part,ok,judged at\nA,1,2026-03-02T06:00+01:00\nA,0,2026-03-03T05:00:30.007Z\nB,1,\n"), "l01")
+	rows, err := readAll(strings.NewReader("part,ok,judged at\nA,1,2026-03-02T06:00+01:00\nA,1,2026-03-02T06:00+0100\nA,0,2026-03-03T05:00:30.007Z\nB,1,\n"), "l01")
 	if err != nil || len(rows) != 3 || !rows[0].Judged.Equal(time.Date(2026, 3, 2, 5, 0, 0, 0, time.UTC)) || !rows[2].Judged.IsZero() {
 		t.Errorf("got %v, %v", rows, err)
 	}
@@ -182,6 +183,15 @@ func TestAnIDsOwnApostropheComesBackFromATraceOrAQueue(t *testing.T) {
 		rows, err := readAll(strings.NewReader("part,judged,second_look,ok\n"+part.IDCell(id)+",,no,1\n"), "l01")
 		if err != nil || rows[0].Part != id {
 			t.Errorf("%s is written as %s, and read as %v, %v", id, part.IDCell(id), rows, err)
+		}
+	}
+}
+
+func TestAnInspectorsNameIsKeptAndTheirFindingIsNoName(t *testing.T) {
+	for cell, want := range map[string]string{"Okafor": "Okafor", "M\xfcller": "M\ufffdller", "NOK - crack": ""} {
+		f, err := Read("f.csv", strings.NewReader("part,result,Inspector\nA,NOK,"+cell), Options{Line: "l01"}.with([]Flag{{Result.Flag(), "result"}}))
+		if err != nil || slices.Collect(f.Rows())[0].Inspector != want {
+			t.Errorf("%q: got %v, %v", cell, f, err)
 		}
 	}
 }

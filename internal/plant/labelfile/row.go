@@ -42,6 +42,7 @@ func (f *File) readRow(cells []string) (row Row, _ error) {
 	if f.traced {
 		spelling = cmp.Or(spelling, tracedIDs)
 	}
+	row.Inspector = printable(plain(Inspector))
 	var faults [6]error
 	row.Part, row.asText, faults[0] = readID(f.cell(cells, Part), spelling)
 	row.Judged, faults[1] = readJudged(plain(Judged))

@@ -18,6 +18,7 @@ var (
 	// A column "time" or "date" is more likely about the re-inspection.
 	judgedNames     = strings.Fields("judged judgedat")
 	classNames      = strings.Fields("class defectclass fehlerklasse")
+	inspectorNames  = strings.Fields("inspector inspectedby prüfer")
 	correctionNames = strings.Fields("correction")
 	secondLookNames = strings.Fields("secondlook")
 

@@ -46,8 +46,10 @@ func parseSpan(field, text string, zone *time.Location) (first, last time.Time, 
 			if shown, err := time.Parse(layout, text); err == nil {
 				return localSpan(shown, length, zone)
 			}
-			if at, err := time.Parse(layout+"Z07:00", text); err == nil {
-				return localSpan(at.UTC(), length, time.UTC)
+			for _, offset := range []string{"Z07:00", "Z0700"} {
+				if at, err := time.Parse(layout+offset, text); err == nil {
+					return localSpan(at.UTC(), length, time.UTC)
+				}
 			}
 		}
 	}

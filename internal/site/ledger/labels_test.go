@@ -40,6 +40,24 @@ func TestPaddingCostsNoLabelAndLabelsThatFitNoPartAreShown(t *testing.T) {
 	p.await("the warning to go", func() bool { return a.ledger.Status().Unmatched == 0 })
 }
 
+func TestLabelsOfPartsThatACrashHasLostBlameNoID(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.judge(0, 20)
+	p.settle(a)
+	p.crash(n)
+	p.start(n)
+	p.judge(100, 120)
+	p.settle(a)
+	a.ahead.Store(int64(-2 * time.Minute))
+	if saved := p.label(a, truth(0, 1100)); saved.Unmatched != 1060 {
+		t.Errorf("got %+v", saved)
+	}
+	a.ahead.Store(0)
+	p.awaitWarning(a, "660 or more of the last day's labels fit no part")
+}
+
 func TestCorrectionsClassesAndSecondLooksAreKept(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 2, 1)

@@ -27,7 +27,7 @@ func (l *Ledger) updateStatus(p *plan.Plan, limits limits) {
 	}
 	s := health.Ledger{
 		Copying: l.OthersCopied != nil && !l.OthersCopied(), DiskLow: l.diskLow(limits), Full: l.tooFullForLabels(),
-		Unmatched: l.unmatched() / health.Batch * health.Batch,
+		Unmatched: max(0, l.unmatched()-l.lostInCrashes()) / health.Batch * health.Batch,
 	}
 	if s.DiskLow {
 		s.FreeMB = limits.free / 1e8 * 100
@@ -72,4 +72,21 @@ func (l *Ledger) unmatched() (n int) {
 		}
 	}
 	return n
+}
+
+// lostInCrashes bounds the recent parts whose records were still in a node's memory when it crashed. Their labels have the
+// right ids, and fit no part all the same.
+func (l *Ledger) lostInCrashes() (parts int) {
+	const (
+		perCrash = 400 // ten seconds of a whole line at 40 parts a second
+		labelled = 2 * day
+	)
+	for _, boots := range l.state.Stored {
+		for _, b := range boots[:max(0, len(boots)-1)] {
+			if !b.Closed && len(b.Runs) > 0 && l.Now().Sub(b.Runs[len(b.Runs)-1].Last.Sealed) < labelled {
+				parts += perCrash
+			}
+		}
+	}
+	return parts
 }

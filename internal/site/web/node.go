@@ -83,8 +83,10 @@ func (p *pages) findNode(v *ui.Visit) (api.NodeStatus, error) {
 func (p *pages) node(v *ui.Visit) (ui.Page, error) {
 	n, err := p.findNode(v)
 	page := nodePage{n, path.Base(string(n.ID)), p.Boot(n.ID), remedyFor(n), p.Status().Isolated, time.Now()}
-	if _, waits := p.Spares().Waiting(n.ID); waits && page.Remedy.Kind == api.ReplaceNode {
-		page.Remedy = remedy{Advice: "A spare may take its name: that has been ordered already. Start the spare with this name and a join token."}
+	if page.Remedy.Kind == api.ReplaceNode {
+		if _, ordered := p.Spares().Waiting(n.ID); ordered {
+			page.Remedy = remedy{Advice: "A spare may take its name: that has been ordered already. Start the spare with this name and a join token."}
+		}
 	}
 	return ui.Page{Template: "node", Title: string(n.ID), Section: "Plant", Data: page}, err
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -188,6 +189,14 @@ func (page partPage) Withdrawn(v plan.Version) bool { return slices.Contains(pag
 func (page partPage) Stray(l part.Label) bool {
 	onItsLine := func(v part.Verdict) bool { return path.Base(string(v.Node.Line())) == path.Base(l.Line) }
 	return !page.More && len(page.History.Gaps) == 0 && !slices.ContainsFunc(page.Verdicts, onItsLine)
+}
+
+// Correction returns the address at which a label can be corrected, if it can.
+func (partPage) Correction(l part.Label) string {
+	if l.SecondLook || l.Challenge || l.Judged.IsZero() {
+		return ""
+	}
+	return "/queue?" + naming(url.Values{}, part.Queued{Part: l.Part, Line: path.Base(l.Line), Judged: l.Judged}).Encode()
 }
 
 func (p *pages) part(v *ui.Visit) (ui.Page, error) {
