@@ -13,7 +13,7 @@ import (
 
 func (n *node) answerMate(_ context.Context, caller pki.Name, from poll.Mate) (answer poll.Mate, _ error) {
 	if string(from.ID) != caller.ID {
-		// A node speaks only for itself, and one of the first release says nothing.
+		// A node speaks only for itself.
 		from = poll.Mate{}
 	}
 	n.update(func(now time.Duration) {

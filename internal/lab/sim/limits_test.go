@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"kestrel/internal/hq/rollout"
-	"kestrel/internal/platform/knownissue"
 )
 
-func TestAPauseThatStopsTheBootClockLengthensNoCandidatesLife(t *testing.T) {
+func TestOnlyAPauseThatStopsTheBootClockLengthensACandidatesLife(t *testing.T) {
 	// afterPause returns what a cut-off node serves after a long pause, in which HQ has rolled its candidate back.
 	afterPause := func(clockStops bool) (onCandidate bool) {
 		s := newShop(1, nil)
@@ -34,5 +33,7 @@ func TestAPauseThatStopsTheBootClockLengthensNoCandidatesLife(t *testing.T) {
 	if afterPause(false) {
 		t.Fatal("the node keeps its candidate although its clock has run")
 	}
-	knownissue.Expect(t, !afterPause(true), "it still serves the candidate, twice health_max_age after the cut")
+	if !afterPause(true) {
+		t.Error("the node has noticed a pause that no clock saw, so docs/limits.md is out of date")
+	}
 }

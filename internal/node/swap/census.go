@@ -54,6 +54,8 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 		precedes := r.stop && !r.quit && m.FallingBack
 		c.yields = c.yields || precedes || m.Quitting || earlier && m.Leaving && m.Serving
 		switch {
+		case m.Unjudging && !m.Leaving && !n.unjudging():
+			// It covers only for a node that reads no frames either.
 		case m.Stays(node) && !precedes:
 			n.countStaying(&c, g, m)
 		case m.Leaving && m.Serving:

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
-	"kestrel/internal/platform/knownissue"
 )
 
-// These show known issues for which no fix is known.
+// These pin what docs/limits.md says of nodes and lines.
 
-func TestANodeOnAnOldDiskKeepsItsEpochWhoeverAnswers(t *testing.T) {
+func TestANodeOnAnOldDiskStartsOnItIfNoNewerPlanAnswers(t *testing.T) {
 	s := serving(t, twoSlots)
 	old := s.disk
 	s.commit(func(*plan.Plan, *plan.Line) {})
@@ -24,10 +24,16 @@ func TestANodeOnAnOldDiskKeepsItsEpochWhoeverAnswers(t *testing.T) {
 	s.hear(poll.Answer{View: poll.View{Epoch: old.Epoch(), Settled: true}}, nil)
 	s.wait(StartPatience)
 	s.serves("v1")
-	knownissue.Expect(t, s.orders.Duty.Epoch >= before, "it stamps epoch %d after %d", s.orders.Duty.Epoch, before)
+	if got := s.orders.Duty.Epoch; got != old.Epoch() {
+		t.Errorf("it stamps epoch %d", got)
+	}
+	s.confirm()
+	if got := s.orders.Duty.Epoch; got != before {
+		t.Errorf("once the newer plan has come it stamps epoch %d", got)
+	}
 }
 
-func TestALinesOnlyOneSlotNodeLeavesAWithdrawnVersion(t *testing.T) {
+func TestALinesOnlyOneSlotNodeMarksAWithdrawnVersionAndSaysSo(t *testing.T) {
 	s := promotedOnOneSlot(t, 1)
 	s.mate = &poll.Mate{}
 	s.commit(func(p *plan.Plan, line *plan.Line) {
@@ -35,13 +41,11 @@ func TestALinesOnlyOneSlotNodeLeavesAWithdrawnVersion(t *testing.T) {
 	})
 	s.confirm()
 	s.wait(plan.RollbackPromise)
-	if d := s.orders.Duty; d.Version == "" || d.Version == "v2" && !d.Reinspect {
-		t.Fatalf("the node has the duty %+v", d)
-	}
-	knownissue.Expect(t, s.orders.Duty.Version != "v2", "it stays on the withdrawn version, and marks its verdicts")
+	s.marks("v2", true)
+	s.reports(health.LineMinimum)
 }
 
-func TestAPlantsOnlyRunningNodeTakesANewVersion(t *testing.T) {
+func TestAPlantsOnlyRunningNodeWaitsForACopyBeforeItTakesANewVersion(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		line.Good = []plan.Release{{Version: "v2", Since: p.Epoch}, line.Good[0]}
@@ -52,10 +56,12 @@ func TestAPlantsOnlyRunningNodeTakesANewVersion(t *testing.T) {
 	s.wait(time.Hour)
 	s.hear(alone, nil)
 	s.serves("v1")
-	knownissue.Expect(t, s.orders.Load.Version == "v2", "it reports %s", s.report().Cause)
+	s.loading("")
+	s.confirm()
+	s.loading("v2")
 }
 
-func TestALinesLastNodeDoesNotFollowAMateThatDiedOfTheFallback(t *testing.T) {
+func TestALinesLastNodeTriesTheFallbackOnceItsMateHasBeenSilentForLong(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.mate = &poll.Mate{ID: mate, Serving: true, Leaving: true, Trying: []plan.Version{"v0"}}
 	s.commit(func(p *plan.Plan, line *plan.Line) {
@@ -68,5 +74,5 @@ func TestALinesLastNodeDoesNotFollowAMateThatDiedOfTheFallback(t *testing.T) {
 	s.wait(lostAfter)
 	s.wait(askLater)
 	s.serves("v1")
-	knownissue.Expect(t, s.orders.Load.Version == "", "it loads %s too", s.orders.Load.Version)
+	s.loading("v0")
 }

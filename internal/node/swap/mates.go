@@ -102,7 +102,7 @@ func (n *Node) Mate() poll.Mate {
 		Leaving:  t.marked || t.out || n.quit.granted || n.load != nil && n.load.first,
 		Quitting: n.ending().asked, Untried: n.serving != "" && n.serving != n.memory.Judge && len(n.slots) == 1,
 		FallingBack: n.rolledBack() && !t.request.stop, LoadTime: n.loadTimes[n.serving],
-		Works: n.passed(), Failed: n.failures(),
+		Works: n.passed(), Failed: n.failures(), Unjudging: n.unjudging(),
 	}
 	m.Returned = m.Serving && n.now < n.returned+handover
 	if t.marked {

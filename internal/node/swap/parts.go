@@ -203,9 +203,14 @@ type partsNews struct {
 // partsNews is what the agents must hear at once. That parts start or stop coming can wait for the next poll.
 func (n *Node) partsNews() partsNews { return partsNews{n.parts.unjudged >= longRun, n.failing()} }
 
+// unjudging reports whether the latest parts, many in a row, have had no verdict.
+func (n *Node) unjudging() bool {
+	return n.parts.unjudged >= longRun && n.before(n.parts.last+unjudgedFor)
+}
+
 func (n *Node) partsReport() health.Parts {
 	switch p := n.parts; {
-	case p.unjudged >= longRun && n.before(p.last+unjudgedFor):
+	case n.unjudging():
 		return health.PartsUnjudged
 	case p.judged && p.unjudged < longRun && n.now < p.last+judgedFor:
 		return health.PartsJudged

@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
-	"kestrel/internal/platform/knownissue"
 )
 
 func (s *script) report() health.Node { return s.node.Poll(s.now, 0).Poll.Report }
@@ -321,12 +320,20 @@ func TestAOneSlotNodeDoesNotServeAnOlderCandidateThatWasCancelledAsItLoaded(t *t
 }
 
 func TestNoMateStopsOnTheWordOfANodeThatReadsNoFrame(t *testing.T) {
-	s := serving(t, twoSlots)
-	s.judged(1, "v1", "")
-	if s.wait(handover); !s.node.Stays(s.now) {
-		t.Fatal("the node does not stay although it judges")
+	other := serving(t, twoSlots)
+	other.wait(handover)
+	other.unjudged(2*longRun, "")
+	answer := other.node.Asked(other.now, poll.Mate{ID: mate, Serving: true, Leaving: true, Quitting: true})
+	answer.ID = mate
+	for _, reads := range []bool{true, false} {
+		s := serving(t, twoSlots)
+		if s.judged(1, "v1", ""); !reads {
+			s.unjudged(2*longRun, "")
+		}
+		s.mate = &answer
+		s.node.Quit(s.now)
+		if s.step(); s.orders.Quit == reads {
+			t.Errorf("whether it reads the frames: %t; whether it stops: %t", reads, s.orders.Quit)
+		}
 	}
-	s.unjudged(2*longRun, "")
-	answer := s.node.Asked(s.now, poll.Mate{ID: mate, Serving: true, Leaving: true, Quitting: true})
-	knownissue.Expect(t, !answer.Stays(fleet.Node{}), "it says that it stays, and reports %q", s.report().Parts)
 }

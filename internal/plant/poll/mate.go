@@ -22,6 +22,8 @@ type Mate struct {
 	Quitting bool `json:"quitting,omitempty"`
 	// Untried says that it has judged no part with its serving version, and has no other loaded.
 	Untried bool `json:"untried,omitempty"`
+	// Unjudging says that its latest parts, many in a row, have had no verdict.
+	Unjudging bool `json:"unjudging,omitempty"`
 	// Returned says that it has only just begun to serve or sent a part on, so a station may have been turned away by it a moment ago.
 	Returned bool `json:"returned,omitempty"`
 	// FallingBack says that it serves a version that was rolled back, and has not given up on loading another.
