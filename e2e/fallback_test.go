@@ -123,7 +123,7 @@ func TestLineThatCannotLoadAPromotedVersionIsNamed(t *testing.T) {
 	same := r.file("again.yaml", "version: v2\nwaves: [{on: ['*'], require: [p01/l01]}]\n"+heldGate)
 	r.exits(1, "rollout", "start", same).says("does not load or fit on p01/l02")
 	r.limitOutages("p01/l02", 2)
-	r.run("rollback", "v1").says("p01/l02 may have nothing to fall back to")
+	r.run("rollback", "v1").says("p01/l02 has only versions left that it has not taken", "kestrel rollback v1 --to")
 }
 
 func TestNodesThatCannotFallBackStopDownToTheMinimum(t *testing.T) {

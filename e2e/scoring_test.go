@@ -246,7 +246,7 @@ func TestALineOnNewDisksFallsBackPastAVersionThatItHadPassedOver(t *testing.T) {
 	}
 	r.boot("p01/l02")
 	r.awaitServing("p01/l02", "v3")
-	r.awaitHistory("p01/l02 passed over v2")
+	r.awaitHistory("p01/l02 took v3")
 	r.kill("p01/l02")
 	r.wipe("p01/l02")
 	r.rollBack("v3")
@@ -272,9 +272,10 @@ func TestASpareThatStartsAloneScoresWhatItsLineMissedAndMarksItsLastResort(t *te
 	r.wipe("p01/l02")
 	r.boot("p01/site")
 	r.boot("p01/l02")
-	r.awaitHistory("p01/l02 passed over v2")
-	r.awaitHistory("p01/l02 passed over v3")
 	r.awaitServing("p01/l02", "v1")
+	r.awaitPlant(func(s api.SiteStatus) bool {
+		return slices.ContainsFunc(s.Scoring, func(line api.Scoring) bool { return line.Promoted == "v3" && line.Outcome.Objects() })
+	})
 	r.neverServed("p01/l02", "v3", 0)
 
 	marked := func(v traffic.Attempt) bool { return v.Reinspect }

@@ -354,3 +354,16 @@ func TestAHoldNeverStopsALine(t *testing.T) {
 	s.loads("v1")
 	s.marks("v1", false)
 }
+
+func TestAPlantsRollbackOfALinesOnlyTakenReleaseEndsItsLateOffer(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.pass("v2")
+	s.confirmWith(poll.Scoring{Hold: "v2"})
+	s.loads("v2")
+	// The agent has nothing left to score it against, and HQ has yet to hear.
+	a := s.confirmation()
+	a.Orders = plan.Orders{plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}})}
+	s.hear(a, nil)
+	s.confirm()
+	s.marks("v2", true)
+}

@@ -96,6 +96,10 @@ func (f Fence) Candidate() (plan.Candidate, bool) {
 		return plan.Candidate{}, false
 	}
 	c := *f.track.Candidate
+	if _, compared := f.Baseline(c.Release); c.Late && !compared {
+		// The plant has stopped all that the line has taken, and HQ may give its word before it has heard so.
+		return plan.Candidate{}, false
+	}
 	c.Shadow = c.Shadow || f.Held(c.Release) || f.tripped(c)
 	return c, true
 }
