@@ -68,6 +68,8 @@ We first meant to drop answers that end in a row's fault. That would hide the in
 - **Line breaks.** "A row is one line" would refuse a header that Excel wraps, and every note of two lines. Two rows that stray quotes have joined always have a separator inside the joined cell, since a row has at least an id and a result.
   So a cell without one may span lines. That one condition replaced 40 lines that compared the shapes of ids.
 - **Spelled ids.** Taking `\x1d` as it stands would have turned the files of those who followed release 3's manual into unmatched labels, with exit 0. Such an id is a question. A queue's or trace's own header answers it.
+- **A class on a good part** was first a question in every file. That refused `part,line,defective,class`, the manual's own columns, which an end-to-end test sends with the class that the camera suspected.
+  A camera's export says `result` or `status`, so only there is it asked.
 - **Other plants' rows** are left out only once someone has said what the file calls this plant. Otherwise `p01` beside `P-01` would lose rows.
 
 ## Keeping mappings

@@ -21,8 +21,11 @@ A feed holds a place in the history, the plants and rollouts that the receiver b
 message. The next message is whatever sets the feed apart from the truth. It is committed before it is sent, which fixes its
 id and body, and cleared by a second commit. Feeds have their own revision, so these commits take no turn from a rollback.
 
-The price is that one message which a receiver always refuses holds up all later ones. We chose that, with an alert, over
-giving up on it: the refusal that we expect most is a wrong secret, which would lose every event in turn.
+At first, one message that a receiver always refused held up all later ones. We chose that over giving up on it, because the refusal that we expect most
+is a wrong secret, which would lose every event in turn. A model that replayed other products' bug reports showed the price: a receiver that answers 400 to types
+it does not know never heard of a rollback. Giving up on 400 after a few attempts would bring the first fault back, since many receivers answer a bad signature with 400 too.
+What tells the two apart is whether the receiver takes anything else. So a rejected message is set aside in the feed, and is given up only when a later one has been taken
+and it is rejected once more. That last attempt covers a secret that is mended between the two.
 
 ## No flood
 

@@ -49,6 +49,8 @@ type courier struct {
 	stop context.CancelFunc
 	// trouble is why the last attempt failed. It needs the dispatcher's lock.
 	trouble string
+	// resent is when the rejected messages were last tried.
+	resent time.Duration
 }
 
 // Run delivers until ctx ends.
@@ -120,18 +122,27 @@ func (c *courier) run(ctx context.Context) {
 			return
 		case feed.Pending == nil:
 			update.Feed = c.stage(feed, state)
-			changed = update.Feed.Pending != nil
+			if update.Feed.Pending == nil && len(feed.Rejected) > 0 && (c.resent == 0 || clock.Now()-c.resent > rejectedPause) {
+				update.Feed.Rejected = c.resend(ctx, feed.Rejected, false)
+			}
+			changed = update.Feed.Pending != nil || len(update.Feed.Rejected) < len(feed.Rejected)
 		case feed.Pending.ID == delivered:
 			update.Feed.Pending = nil
 		default:
+			// The earlier ones go first, so that a receiver whose secret has been mended gets all in order.
+			rejected := c.resend(ctx, feed.Rejected, false)
 			err := c.deliver(ctx, *feed.Pending)
-			if ctx.Err() != nil {
+			switch {
+			case ctx.Err() != nil:
 				return
+			case err == nil:
+				delivered, rejected = feed.Pending.ID, c.resend(ctx, rejected, true)
+			case rejects(err):
+				rejected = c.setAside(rejected, *feed.Pending)
+			default:
+				update.Feed.Gone = true
 			}
-			update.Feed.Pending, update.Feed.Gone = nil, err != nil
-			if err == nil {
-				delivered = feed.Pending.ID
-			}
+			update.Feed.Pending, update.Feed.Rejected = nil, rejected
 		}
 		update.Feed.Revision = feed.Revision + 1
 		if !changed || c.hq.Commit(ctx, update) != nil {
@@ -152,7 +163,7 @@ func (c *courier) stage(feed Feed, state *rollout.State) Feed {
 	return feed
 }
 
-// deliver tries until the receiver takes the message or is gone, or ctx ends.
+// deliver tries until the receiver takes the message, rejects it or is gone, or ctx ends.
 func (c *courier) deliver(ctx context.Context, m Message) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := Send(ctx, c.hook, m)
@@ -171,6 +182,9 @@ func (c *courier) deliver(ctx context.Context, m Message) error {
 			return err
 		}
 		c.report(err.Error())
+		if rejects(err) {
+			return err
+		}
 		clock.Sleep(ctx, wait)
 	}
 }

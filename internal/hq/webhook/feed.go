@@ -1,7 +1,7 @@
 // Package webhook tells receivers what happens to the fleet, in the form that Standard Webhooks specifies.
 //
 // There is no queue. For each receiver HQ replicates a Feed: how far it has been told of the history, which rollouts and
-// plants it believes to be in trouble, and the one message that is on its way. The next message is whatever sets that
+// plants it believes to be in trouble, and the message that is on its way. The next message is whatever sets that
 // apart from the truth, so a new leader repeats at most one, and a receiver that was down gets no backlog of old alarms.
 package webhook
 
@@ -81,6 +81,8 @@ type Feed struct {
 	// each again: that it has ended, or that it stands.
 	Earlier rollout.Alarms `json:"earlier,omitzero"`
 	Pending *Message       `json:"pending,omitempty"`
+	// Rejected has the earlier messages whose content the receiver has refused, oldest first.
+	Rejected []Message `json:"rejected,omitempty"`
 	// Gone says that the receiver has answered 410, and so gets nothing more.
 	Gone bool `json:"gone,omitempty"`
 }

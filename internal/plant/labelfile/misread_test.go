@@ -132,6 +132,7 @@ func TestTitlesAndOtherColumnsNeedNoMapping(t *testing.T) {
 		beside("Order", "4711", "#N/A", "4712"), beside("Order", "4711", "####", ""), beside("Inspector", "Meier", "#NV", "#REF!"),
 		beside("Ticket", "# 1", "# 2", "# 3"), beside("class", "OK", "crack", "-"), beside("Note", "", "", "-"), beside("Shift", "1", "2", "3"),
 		beside("Place", "\"left\nflange\"", "", ""), beside("\"Drawing\nnumber\"", "7731", "7731", "7731"),
+		numbered("defective,class|false,crack|true,crack|false,"), numbered("judged,second_look,result,class|,no,OK,crack|,no,NOK,|,no,OK,"),
 		"part,result\nA-1,? OK\nA-2,? NOK\nA-3,? OK\n", "part,result\nA-1,false call\nA-2,NOK\nA-3,no defect found\n", "part,passed\nA-1,T\nA-2,F\nA-3,T\n",
 	} {
 		if got, err := labelsOf(text, Options{Line: "l01"}); err != nil || got != want {

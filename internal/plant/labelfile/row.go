@@ -55,7 +55,8 @@ func (f *File) readRow(cells []string) (row Row, _ error) {
 	return row, cmp.Or(cmp.Or(faults[:]...), readable("part id", row.Part), readable("line", row.Line), readable("class", row.Class), row.Check())
 }
 
-// readResult drops a good part's class, which may be what the camera suspected, only once the result's column has been named.
+// readResult drops a good part's class, which may be what the camera suspected, unless the result could be the camera's too.
+// That it is not if it has been named, is called "defective" as in the API, or is in a file that kestrel gave the inspector.
 func (f *File) readResult(value, class string) (defective bool, _ string, _ error) {
 	defective, ok := f.result(value)
 	_, named := f.mapping.Columns[Result]
@@ -66,7 +67,7 @@ func (f *File) readResult(value, class string) (defective bool, _ string, _ erro
 		return defective, "", nil
 	case defective && (bad || !isResult):
 		return true, class, nil
-	case named || !defective && isResult && !bad:
+	case named || f.traced || squash(f.header[f.columns[Result]]) == "defective" || !defective && isResult && !bad:
 		return defective, "", nil
 	}
 	result := f.columns[Result]

@@ -1,0 +1,64 @@
+package webhook
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrel/internal/platform/clock"
+)
+
+// A receiver that answers 400 may not know one type of event, or may have the wrong secret. The first must not hold up a
+// rollback's event, and the second must not lose every event in turn. So such a message is set aside, and is given up only
+// once the receiver has taken a later one and still rejects it.
+
+const (
+	// maxRejected bounds the messages that are set aside for one receiver.
+	maxRejected = 64
+	// rejectedPause is the time between their attempts while no new message comes.
+	rejectedPause = time.Minute
+)
+
+// rejects reports whether the receiver has refused what the message says, and not its sender or the moment.
+func rejects(err error) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType, http.StatusUnprocessableEntity}, r.status)
+}
+
+// resend tries each message once, in order, and returns those that are left. It stops where the receiver fails.
+func (c *courier) resend(ctx context.Context, messages []Message, giveUp bool) (left []Message) {
+	c.resent = clock.Now()
+	for i, m := range messages {
+		switch err := Send(ctx, c.hook, m); {
+		case err == nil:
+			c.report("")
+		case !rejects(err):
+			c.report(err.Error())
+			return append(left, messages[i:]...)
+		case giveUp:
+			c.giveUp(m)
+		default:
+			c.report(err.Error())
+			left = append(left, m)
+		}
+	}
+	return left
+}
+
+// setAside adds a message to the rejected ones. If they are too many, the oldest goes, and a rollback's last of all.
+func (c *courier) setAside(rejected []Message, m Message) []Message {
+	rejected = append(slices.Clone(rejected), m)
+	if len(rejected) <= maxRejected {
+		return rejected
+	}
+	i := max(0, slices.IndexFunc(rejected, func(m Message) bool { return m.Event.Type != RolledBack }))
+	c.giveUp(rejected[i])
+	return slices.Delete(rejected, i, i+1)
+}
+
+func (c *courier) giveUp(m Message) {
+	slog.Warn("giving up on a webhook that its receiver rejects", "webhook", c.name, "type", m.Event.Type, "message", m.ID)
+}
