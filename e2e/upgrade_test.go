@@ -1,56 +1,144 @@
 package e2e
 
 import (
-	"bufio"
-	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"slices"
-	"strings"
 	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
 )
 
-// A node of an earlier release leaves its line whatever its mates do, so a kill stands for its restart.
-// The rig fails the test if a part finds no node.
-func TestTheUpgradeGuidesLoopKeepsALineServing(t *testing.T) {
-	_, err := exec.LookPath("curl")
-	needs(t, "curl", err, "apt-get install curl")
-	loop := regexp.MustCompile("(?s)```sh\n(line=.*?)```").FindSubmatch(contentsOf(t, "../docs/upgrade.md"))
-	if loop == nil {
-		t.Fatal("the guide has no loop")
-	}
-	r := up(t, setup{fleet: threeNodes, loadMS: 4000})
-	script := `ssh() { echo "restart $1"; read -r; }` + "\n" + `curl() { local args=("$@");`
-	for i, node := range r.Nodes("p01/l01") {
-		script += fmt.Sprintf(` args=("${args[@]/#"http://ipc%d:8000"/%s}");`, i+1, r.process(string(node)).URL)
-	}
-	script += ` [[ ${args[-1]} = http://127.* ]] || exit 9; command curl --noproxy '*' "${args[@]}"; }` + "\n"
+// lastRelease is the commit of the one earlier release that may run beside this build.
+const lastRelease = "6d5f7769"
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
-	defer cancel()
-	shell := exec.CommandContext(ctx, "bash", "-c", script+string(loop[1]))
-	goOn, err := shell.StdinPipe()
-	must(t, err)
-	said, err := shell.StdoutPipe()
-	must(t, err)
-	must(t, shell.Start())
-	var restarted []string
-	for lines := bufio.NewScanner(said); lines.Scan(); {
-		if number, ok := strings.CutPrefix(lines.Text(), "restart ipc"); ok {
-			restarted = append(restarted, number)
-			r.kill("p01/l01/n" + number)
-			r.boot("p01/l01/n" + number)
-			fmt.Fprintln(goOn)
+// eitherRelease plays kestrel. A machine runs the last release until a file beside its configuration says that it is
+// upgraded. Commands go with the machines that they talk to, and the lab's own programs are always today's.
+const eitherRelease = `#!/bin/sh
+case "$1 $2" in
+  "lab "*) mark=/ ;;
+  "hq --config" | "site --config" | "node --config") mark=$(dirname "$3")/upgraded ;;
+  "plant "*) mark=$(dirname "$0")/plants ;;
+  *) mark=$(dirname "$0")/desks ;;
+esac
+if [ -e "$mark" ]; then exec '%s' "$@"; fi
+exec "$(dirname "$0")/last" "$@"
+`
+
+// mixed is a lab whose machines begin on the last release.
+type mixed struct {
+	*rig
+	programs string
+}
+
+func upOnLastRelease(t *testing.T, s setup) mixed {
+	source, programs := t.TempDir(), t.TempDir()
+	archive := filepath.Join(source, "source.tar")
+	needs(t, "the source of the last release", exec.Command("git", "-C", "..", "archive", "-o", archive, lastRelease).Run(), "git fetch --unshallow")
+	must(t, onnxExplain(exec.Command("tar", "-xf", archive, "-C", source).CombinedOutput()))
+	must(t, onnxExplain(exec.Command("go", "-C", source, "build", "-trimpath", "-o", filepath.Join(programs, "last"), "./cmd/kestrel").CombinedOutput()))
+	s.binary = filepath.Join(programs, "kestrel")
+	must(t, os.WriteFile(s.binary, fmt.Appendf(nil, eitherRelease, binary), 0o755))
+	return mixed{up(t, s), programs}
+}
+
+// upgrade restarts the machines on today's build, one at a time.
+func (m mixed) upgrade(machines ...string) {
+	m.t.Helper()
+	for _, name := range machines {
+		m.step("upgrade %s", name)
+		m.runs(name, filepath.Join(m.programs, "last"))
+		m.file(filepath.Join("machines", name, "upgraded"), "")
+		m.stopCleanly(name)
+		m.boot(name)
+		m.runs(name, binary)
+		m.awaitWhole()
+	}
+}
+
+// runs waits until the machine's process is of that program.
+func (m mixed) runs(name, program string) {
+	m.t.Helper()
+	m.await(func() error {
+		if path, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", m.process(name).PID)); path != program {
+			return errors.Join(fmt.Errorf("%s runs %q, want %s", name, path, program), err)
+		}
+		return nil
+	})
+}
+
+// upgradeCommands upgrades the command of HQ's "desks", or of the "plants".
+func (m mixed) upgradeCommands(whose string) {
+	m.t.Helper()
+	must(m.t, os.WriteFile(filepath.Join(m.programs, whose), nil, 0o644))
+}
+
+// The rig fails the test if a part finds no node, or gets a verdict that no plan allows.
+func TestAFleetOfTheLastReleaseUpgradesUnderTrafficAndRollsBackAtEveryStage(t *testing.T) {
+	m := upOnLastRelease(t, setup{fleet: onePlant})
+	good := plan.Version("v2")
+	m.trial(good)
+	m.promote(good)
+	tryAndRollBack := func(version plan.Version) {
+		t.Helper()
+		m.awaitServing(fleet.Everything, good)
+		m.trial(version)
+		m.rollBackAndWait(version)
+		m.awaitServing(fleet.Everything, good)
+	}
+	restartHQ := func() {
+		t.Helper()
+		m.kill("hq")
+		m.boot("hq")
+		m.awaitWhole()
+	}
+
+	m.upgrade("hq/1")
+	tryAndRollBack("one-replica")
+	m.upgrade("hq/2")
+	restartHQ()
+	tryAndRollBack("two-replicas")
+	m.upgrade("hq/3")
+	m.upgradeCommands("desks")
+	tryAndRollBack("all-replicas")
+	restartHQ()
+	m.upgrade("p01/site/1")
+	tryAndRollBack("one-agent")
+	restartHQ()
+	m.upgrade("p01/site/2")
+	m.upgradeCommands("plants")
+	tryAndRollBack("both-agents")
+	m.upgrade("p01/l01/n1")
+	tryAndRollBack("one-node")
+	m.trial("v3")
+	m.promote("v3")
+	m.upgrade("p01/l01/n2")
+	m.awaitServing(fleet.Everything, "v3")
+	m.rollBackAndWait("v3")
+	m.awaitRollout("v3", api.RolledBack, 0)
+	m.awaitServing(fleet.Everything, good)
+
+	m.step("the agents have every part that %s passed, and every label that they acknowledged", good)
+	must(t, m.cameras.stop())
+	traced := map[string]bool{}
+	for _, p := range decode[struct{ Parts []struct{ Part string } }](m.inPlant("p01", 0, "trace", string(good), "-o", "json")).Parts {
+		traced[p.Part] = true
+	}
+	for _, a := range m.verdicts(fleet.Everything, 0) {
+		if a.Version == good && !a.Reject && !traced[a.Part] {
+			t.Fatalf("the trace lacks %s, which %s passed", a.Part, a.Node)
 		}
 	}
-	if err := shell.Wait(); err != nil || !slices.Equal(restarted, []string{"1", "2", "3"}) {
-		t.Fatalf("the loop restarted %q: %v", restarted, err)
+	saved := decode[part.Saved](m.inPlant("p01", 0, "labels", m.file("opposite.csv", m.cameras.oppositeLabels(good)), "-o", "json"))
+	if saved.Saved == 0 || saved.Contradicted != saved.Saved {
+		t.Errorf("the agents hold %d of %d labels", saved.Contradicted, saved.Saved)
 	}
-	r.awaitWhole()
 }
 
 func TestANodesCameraPortNamesThePackagesBuildAsStatusDoes(t *testing.T) {
