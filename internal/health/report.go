@@ -31,6 +31,8 @@ type Agent struct {
 	Holds  []plan.Version `json:"holds,omitempty"`
 	Fetch  Fetch          `json:"fetch,omitzero"`
 	Ledger Ledger         `json:"ledger,omitzero"`
+	// Alarms has those of the lines' own watches.
+	Alarms []Alarm `json:"alarms,omitempty"`
 	// Witness has HQ keep the nodes' starts.
 	Witness Witness `json:"witness,omitzero"`
 	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and decides nothing.

@@ -181,6 +181,7 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 		ID: j.ID, Time: time.Now(), Epoch: duty.Epoch, Version: given.slot.version,
 		Reject: given.Reject, Score: given.Score, Scored: true, Reinspect: duty.Reinspect && given.slot.version == duty.Version,
 	}
+	j.record.Reinspect = n.blind(j, given) || j.record.Reinspect
 	// No rollback reaches a revoked node. It goes on judging, since it may be its line's only one.
 	j.record.Reinspect = j.record.Reinspect || n.Revoked()
 	j.record.Reinspect = n.inDoubt(j, given) || j.record.Reinspect

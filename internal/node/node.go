@@ -26,6 +26,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/host"
+	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/systemd"
 	"kestrel/internal/platform/watch"
@@ -58,6 +59,7 @@ type node struct {
 	share   share
 	sampler swap.Sampler
 	hazards hazards
+	counter linewatch.Counter
 	// unread has the frames that the serving version has lately failed on, so that a retry counts as no further part.
 	unread  frames
 	scoring scoring
@@ -73,6 +75,7 @@ type node struct {
 
 	statement, save, ask, hail watch.Value[uint64]
 	load                       watch.Value[swap.Load]
+	limitsToSave               watch.Value[*linewatch.Guidance]
 	unscored, spared           watch.Value[bool]
 }
 
@@ -162,6 +165,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	n.mountTrials(mux)
 	n.MountMetrics(mux, n.settledPlan, n.report)
 
+	guidance := n.recallLimits()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx, mux) })
 	group.Go(func() error { return rpc.ServeOpen(ctx, camera, n.afterThaw(oip.Port(cameraPort{n}))) })
@@ -174,6 +178,8 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.hail.Follow(ctx, n.hailFellows) })
 	workers.Go(func() { n.unscored.Follow(ctx, n.scoreReferences) })
 	workers.Go(func() { n.held.Run(ctx) })
+	workers.Go(func() { n.sendCounts(ctx, guidance) })
+	workers.Go(func() { n.limitsToSave.Follow(ctx, n.saveLimits) })
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })

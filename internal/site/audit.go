@@ -25,7 +25,7 @@ func auditEntry(d plan.Decision) api.Audit {
 
 // audit returns the plant's decisions by time. It needs s.mu.
 func (s *site) audit() []api.Audit {
-	entries := s.spares.audit()
+	entries := append(s.spares.audit(), s.acceptances()...)
 	for _, d := range s.rules.Audit() {
 		entries = append(entries, auditEntry(d))
 	}

@@ -143,7 +143,8 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		headStart = leaderPatience + s.rules.RoundTrip()
 	})
 	e.Report.Agent.ClockUnix, e.Report.Agent.Build = time.Now().Unix(), health.Build(build.Version())
-	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledger.Status(), s.ledger.Witness()
+	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledgerStatus(), s.ledger.Witness()
+	e.Report.Agent.Alarms = s.watcher.Alarms()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})

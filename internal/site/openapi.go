@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/plant/labelfile"
+	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
@@ -69,6 +70,19 @@ func documentedCalls() []documented {
 		{
 			id: "send-order", route: "POST " + api.PathPlantOrder, roles: operators, in: api.Order{}, out: api.Receipt{},
 			summary: "Roll a version back in this plant, let a line stop for a swap, or start a node that waits",
+		},
+		{
+			id: "get-watch", route: "GET " + linewatch.PathWatch, roles: viewers, out: []linewatch.View{},
+			summary: "Show each line's alarms and last challenge, or all challenges and acceptances of one line",
+			params:  []*huma.Param{param("line", huma.TypeString, "A production line in full, such as p01/l01")},
+		},
+		{
+			id: "accept-normal", route: "POST " + linewatch.PathAccept, roles: engineers, in: linewatch.Acceptance{}, out: linewatch.Receipt{},
+			summary: "End a line's alarms, and take what it shows now as normal",
+		},
+		{
+			id: "record-challenge", route: "POST " + linewatch.PathChallenge, roles: engineers, in: linewatch.Challenge{}, out: linewatch.Receipt{},
+			summary: "Record a check with known parts that a line has just judged",
 		},
 		{
 			id: "replace-node", route: "POST " + api.PathPlantReplace, roles: operators, in: api.ReplaceRequest{}, out: api.Replacement{},

@@ -19,7 +19,7 @@ func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 	return web.Mount(mux, web.Agent{
 		Identity: s.Identity, Others: s.otherAgents(),
 		Proxy: s.Config.LANProxy(), LAN: s.LAN, Authorize: s.authorize, Status: s.status,
-		Ledger: s.ledger, References: s.references, Mappings: s.mappings, Spares: s.spares.get,
+		Ledger: s.ledger, References: s.references, Watches: s.watcher.Views, Mappings: s.mappings, Spares: s.spares.get,
 		Rollback: func(v plan.Version) api.RollbackStatus {
 			s.mu.Lock()
 			defer s.mu.Unlock()

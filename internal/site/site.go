@@ -31,6 +31,7 @@ import (
 	"kestrel/internal/site/mappings"
 	"kestrel/internal/site/references"
 	"kestrel/internal/site/relay"
+	"kestrel/internal/site/watcher"
 	"kestrel/internal/site/web"
 )
 
@@ -42,6 +43,8 @@ type site struct {
 	ledger         *ledger.Ledger
 	references     *references.Library
 	mappings       *mappings.Service
+	watcher        *watcher.Watcher
+	disk           diskProbe
 	scores         scores
 	spares         *spares
 	hqTime         hqTime
@@ -94,6 +97,8 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { keepPages(ctx) })
 	workers.Go(func() { s.references.Run(ctx) })
 	workers.Go(func() { s.mappings.Run(ctx) })
+	workers.Go(func() { s.watcher.Run(ctx) })
+	workers.Go(func() { s.disk.run(ctx, cfg.Data) })
 	workers.Go(func() { s.keepWeighing(ctx) })
 	workers.Go(func() { s.keepSheets(ctx) })
 	workers.Go(func() { s.keepSpares(ctx) })
@@ -152,10 +157,13 @@ func newSite(m *host.Machine) (*site, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.openWatcher(); err != nil {
+		return nil, err
+	}
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
-		Labelled: s.references.Labelled, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
+		Labelled: s.labelled, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
 		Built: s.built, Isolated: s.isolated,
 	})
 	if err != nil {
@@ -182,6 +190,7 @@ func (s *site) routes() *http.ServeMux {
 	s.ledger.Mount(mux)
 	mux.HandleFunc("GET "+part.PathLabels, s.ledger.ServeLabelsOf)
 	s.references.Mount(mux)
+	s.watcher.Mount(mux)
 	s.mappings.Mount(mux)
 	mux.HandleFunc("GET "+pathOpenAPI, serveOpenAPI)
 	s.mountScoring(mux)
@@ -208,6 +217,7 @@ func (s *site) update(event func(now time.Duration)) {
 		s.plan = p
 		s.ledger.SetPlan(p)
 		s.references.SetPlan(p)
+		s.watcher.SetPlan(p)
 		s.CapLAN(p.Site.LANCap)
 	}
 }

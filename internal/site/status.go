@@ -61,10 +61,11 @@ func (s *site) status() api.SiteStatus {
 	silence, connected := s.rules.Link(now)
 	view := api.SiteStatus{
 		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: (silence + s.silenceAtBoot).Seconds(),
-		Fetch: s.rules.Fetch(), Withdrawn: s.withdrawnLocked(), Locals: memory.Standing(), Audit: s.audit(), Ledger: s.ledger.Status(),
+		Fetch: s.rules.Fetch(), Withdrawn: s.withdrawnLocked(), Locals: memory.Standing(), Audit: s.audit(), Ledger: s.ledgerStatus(),
 	}
 	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)
 	view.Agents, view.Warnings = s.rules.Agents(now), account.Warnings(view.Agent, view.Ledger)
+	view.Alarms = account.LineAlarms(s.watcher.Alarms())
 	for _, line := range s.rules.Account(now) {
 		line.Add(&view.Account, fleet.Everything)
 	}

@@ -52,6 +52,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		}
 		warnings, _ := t.Warnings(s, p.ID, now)
 		view.Warnings = append(view.Warnings, warnings...)
+		t.addLineAlarms(&view.Account, s, p.ID, within, now)
 		for _, g := range plant.Agents {
 			if name := agentName(p.ID, g.Number); t.plant(p.ID).cloned(s, name) {
 				view.Cloned = append(view.Cloned, account.ClonedAlarm(name))

@@ -14,6 +14,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
@@ -58,6 +59,8 @@ type Data struct {
 	By      string          `json:"by,omitempty"`
 	Reason  string          `json:"reason,omitempty"`
 	Plants  []fleet.PlantID `json:"plants,omitempty"`
+	Line    fleet.LineID    `json:"line,omitempty"`
+	Sign    health.Sign     `json:"sign,omitempty"`
 }
 
 // Message is an event with the id that it keeps through every attempt.
@@ -162,6 +165,9 @@ func (f Feed) next(s *rollout.State, c conditions, wall time.Time) (Feed, *Event
 
 func (f Feed) nextAlarm(s *rollout.State, c conditions) (Feed, *Event) {
 	f, e := f.nextPlants(c)
+	if e == nil {
+		f, e = f.nextLineAlarm(s, c)
+	}
 	if e == nil {
 		f, e = f.nextBlock(s, c)
 	}
@@ -272,7 +278,7 @@ func (f Feed) nextWarning(s *rollout.State, c conditions) (Feed, *Event) {
 		return func(other api.Warning) bool { return other.Scope == w.Scope && other.Kind == w.Kind }
 	}
 	for i, w := range f.Warned {
-		if (slices.Contains(c.heard, w.Scope) || removed(s, string(w.Scope))) && !slices.ContainsFunc(c.warnings, like(w)) {
+		if !ofLine(w) && (slices.Contains(c.heard, w.Scope) || removed(s, string(w.Scope))) && !slices.ContainsFunc(c.warnings, like(w)) {
 			f.Warned = slices.Concat(f.Warned[:i], f.Warned[i+1:])
 			return f, &Event{Type: WarningEnded, Data: Data{Plants: plants(w), Summary: fmt.Sprintf("%s no longer warns of %s", w.Scope, w.Kind)}}
 		}

@@ -20,8 +20,9 @@ type Sight struct {
 	// Rollouts has those that have not ended.
 	Rollouts []api.RolloutStatus
 	Contacts map[fleet.PlantID]tracker.Contact
-	// Warnings has those of the site agents in Heard.
+	// Warnings has those of the site agents in Heard, and Alarms those of the plants in it.
 	Warnings []api.Warning
+	Alarms   []api.LineAlarm
 	Heard    []fleet.Scope
 }
 
@@ -36,6 +37,9 @@ func See(t *tracker.Tracker, s *rollout.State, now time.Duration) Sight {
 	for _, plant := range s.Fleet.Plants {
 		warnings, heard := t.Warnings(s, plant.ID, now)
 		sight.Warnings, sight.Heard = append(sight.Warnings, warnings...), append(sight.Heard, heard...)
+		if alarms, fresh := t.LineAlarms(s, plant.ID, now); fresh {
+			sight.Alarms, sight.Heard = append(sight.Alarms, alarms...), append(sight.Heard, fleet.Scope(plant.ID))
+		}
 	}
 	return sight
 }
@@ -46,8 +50,9 @@ type conditions struct {
 	// blocked has the rollouts that have been blocked for long, and free those that are not blocked at all.
 	blocked map[plan.Version]api.RolloutStatus
 	free    map[plan.Version]bool
-	// warnings has those of the site agents in heard.
+	// warnings has those of the site agents in heard, and alarms those of the plants in it.
 	warnings []api.Warning
+	alarms   []api.LineAlarm
 	heard    []fleet.Scope
 	// contacts is nil until the first have been gathered.
 	contacts map[fleet.PlantID]tracker.Contact
@@ -69,7 +74,7 @@ type watch struct {
 
 // update takes a sight. Every wave is blocked while its nodes fetch and load, so that is news only after patience.
 func (w *watch) update(sight Sight, patience, now time.Duration) conditions {
-	c := conditions{blocked: map[plan.Version]api.RolloutStatus{}, free: map[plan.Version]bool{}, warnings: sight.Warnings, heard: sight.Heard}
+	c := conditions{blocked: map[plan.Version]api.RolloutStatus{}, free: map[plan.Version]bool{}, warnings: sight.Warnings, alarms: sight.Alarms, heard: sight.Heard}
 	blockedSince := map[stage]time.Duration{}
 	for _, r := range sight.Rollouts {
 		if r.Blocked == 0 {

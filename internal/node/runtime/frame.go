@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/picture"
+	"kestrel/internal/plant/linewatch"
 	"kestrel/oip"
 )
 
@@ -45,6 +46,18 @@ func (f *Frame) Doubt() error {
 		}
 	}
 	return nil
+}
+
+// Looks returns what has been measured of each input. A model with one takes it under any name, so that one has none.
+func (f *Frame) Looks() map[string]linewatch.Look {
+	if len(f.inputs) == 1 {
+		return map[string]linewatch.Look{"": f.inputs[0].Look()}
+	}
+	looks := map[string]linewatch.Look{}
+	for _, in := range f.inputs {
+		looks[in.Name] = in.Look()
+	}
+	return looks
 }
 
 // Close frees the decoded pictures. Call it once, when every Judge that was given the frame has returned.

@@ -104,6 +104,7 @@ func (in input) prepare(ctx context.Context, sent *picture.Frame) ([]byte, error
 		// A ReLU or a pooling layer can turn these into a score that looks fine.
 		return nil, fmt.Errorf("%w: the tensor holds NaN or infinity", ErrBadInput)
 	}
+	sent.MeasureTensor()
 	return sent.Data, nil
 }
 

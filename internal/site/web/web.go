@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plan/preview"
+	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger"
 	"kestrel/internal/site/mappings"
@@ -53,6 +54,8 @@ type Agent struct {
 	// Rollback says how far the plant has come in leaving a version, and Account what was last heard of each line.
 	Rollback func(plan.Version) api.RollbackStatus
 	Account  func() []account.Line
+	// Watches returns the watch of each track, or of one line's.
+	Watches func(fleet.LineID) ([]linewatch.View, error)
 	// Ledger and References check no token, so a page that changes them must.
 	Ledger     *ledger.Ledger
 	References *references.Library
@@ -73,7 +76,7 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 		Place: "Plant " + plant, Server: "This site agent",
 		Others: agent.Others, Templates: templates, Identify: p.identify,
 		Nav: []ui.Link{
-			{Name: "Plant", Path: "/"}, {Name: "Trace", Path: "/trace"}, {Name: "Part", Path: "/part"},
+			{Name: "Plant", Path: "/"}, {Name: "Watch", Path: "/watch"}, {Name: "Trace", Path: "/trace"}, {Name: "Part", Path: "/part"},
 			{Name: "Labels", Path: "/labels"}, {Name: "References", Path: "/references"},
 		},
 		PlantPath: func(fleet.PlantID) string { return "/" },
@@ -82,6 +85,10 @@ func Mount(mux *http.ServeMux, agent Agent) (run func(context.Context)) {
 	room.Show("/rollbacks", p.chooseRollback)
 	room.Show("/rollbacks/{version}", p.rollback)
 	room.Act("/rollbacks/{version}", p.rollBack)
+	room.Show("/watch", p.watches)
+	room.Show("/watch/{plant}/{line}", p.watch)
+	room.Act("/watch/{plant}/{line}/accept", p.accept)
+	room.Act("/watch/{plant}/{line}/challenge", p.challenge)
 	room.Show("/trace", p.trace)
 	room.Offer("/trace.csv", p.download)
 	room.Show("/nodes/{node...}", p.node)

@@ -76,6 +76,8 @@ func Order(o api.Order) string {
 		return fmt.Sprintf("allowed line %s to stop", o.Line)
 	case api.ReplaceNode:
 		return fmt.Sprintf("let a spare replace node %s", o.Node)
+	case api.AcceptNormal:
+		return fmt.Sprintf("accepted what line %s shows as normal", o.Line)
 	case api.ReleaseRecords:
 		return fmt.Sprintf("released the held records of %s", o.Version)
 	case api.AddReferences:

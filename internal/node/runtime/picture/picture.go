@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plant/linewatch"
 	"kestrel/oip"
 )
 
@@ -114,6 +115,7 @@ type Frame struct {
 
 	doubt atomic.Pointer[error]
 	size  atomic.Pointer[image.Point]
+	look  atomic.Pointer[linewatch.Look]
 }
 
 // Close frees the decoded picture. No call of Input may be using the frame.
@@ -151,6 +153,7 @@ func (r *Recipe) inputOf(frame *Frame, p decoded) ([]byte, error) {
 	if err := r.check(frame, p); err != nil {
 		return nil, err
 	}
+	frame.measure(p.look)
 	return p.input(r)
 }
 
@@ -160,6 +163,7 @@ func (r *Recipe) Recycle(input []byte) { r.spare.Put(&input) }
 // decoded is a frame's pixels, in whichever form its decoder gives them.
 type decoded interface {
 	input(*Recipe) ([]byte, error)
+	look() linewatch.Look
 	dimensions() image.Point
 }
 

@@ -1,0 +1,35 @@
+package site
+
+import (
+	"path/filepath"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/site/watcher"
+)
+
+func (s *site) openWatcher() (err error) {
+	number := s.Identity.Name.Number()
+	s.watcher, err = watcher.Open(watcher.Options{
+		Dir: filepath.Join(s.Config.Data, "watch"), Client: s.LAN, Authorize: s.authorize,
+		Peers: slices.Delete(slices.Clone(s.Config.Agents), number-1, number),
+	})
+	return err
+}
+
+func (s *site) labelled(line fleet.LineID, f part.Finding) {
+	s.references.Labelled(line, f)
+	s.watcher.Labelled(line, f)
+}
+
+// acceptances returns the audit's entries for the lines' watches. Challenges come every shift, and would bury the rest.
+func (s *site) acceptances() (entries []api.Audit) {
+	for id, accepted := range s.watcher.Acceptances() {
+		for _, e := range accepted {
+			entries = append(entries, api.Audit{Order: api.Order{Kind: api.AcceptNormal, Line: id.Line, Reason: e.Reason}, Time: e.Time, By: e.By})
+		}
+	}
+	return entries
+}

@@ -1,0 +1,148 @@
+package watcher
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
+)
+
+const (
+	// challengeAge is how lately a challenge's parts must have been judged. They often have the same ids in every shift.
+	challengeAge = time.Hour
+	// viewsWithin is how far apart the verdicts of a part's cameras may be. Earlier ones are from another run of the part.
+	viewsWithin = 30 * time.Second
+	// searchesAtOnce leaves the agent's disk some time for labels.
+	searchesAtOnce = 4
+	// self is the agent's name in calls to its own API.
+	self = "agent"
+)
+
+func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challenge) (linewatch.Receipt, error) {
+	checks, err := checksOf(c)
+	if err == nil {
+		w.mu.Lock()
+		err = w.check(c.TrackID)
+		w.mu.Unlock()
+	}
+	if err != nil {
+		return linewatch.Receipt{}, err
+	}
+	client := rpc.Loopback(w.api, by.token)
+	searches, searching := errgroup.WithContext(ctx)
+	searches.SetLimit(searchesAtOnce)
+	for i := range checks {
+		searches.Go(func() error { return lookUp(searching, client, c.Line, &checks[i]) })
+	}
+	if err := searches.Wait(); err != nil {
+		return linewatch.Receipt{}, err
+	}
+	// The same verdicts are the same challenge, so a repeat at either agent records nothing new.
+	entry := linewatch.Entry{ID: fmt.Sprintf("challenge %.12x", sha256.Sum256(fmt.Append(nil, checks))), By: by.name, Reason: c.Note, Checks: checks}
+	fresh := func(t *track) error { return unused(t.Log, entry) }
+	w.mu.Lock()
+	err = fresh(w.track(c.TrackID))
+	w.mu.Unlock()
+	if err != nil {
+		return linewatch.Receipt{}, err
+	}
+	var batch part.Batch
+	for _, check := range checks {
+		batch.Labels = append(batch.Labels, part.Label{Part: check.Part, Line: string(c.Line), Defective: check.Defective, Judged: check.Judged, Challenge: true})
+	}
+	if _, err := rpc.Call[part.Saved](ctx, client, self, part.PathLabels, batch); err != nil {
+		return linewatch.Receipt{}, fmt.Errorf("take the parts out of the rates: %w", err)
+	}
+	return w.record(ctx, c.TrackID, entry, fresh)
+}
+
+func checksOf(c linewatch.Challenge) (checks []linewatch.Check, _ error) {
+	switch {
+	case len(c.Bad) == 0:
+		return nil, rpc.Errorf(http.StatusBadRequest, "a challenge needs a known bad part, since a blind line passes every good one")
+	case len(c.Bad)+len(c.Good) > linewatch.MaxChecks:
+		return nil, rpc.Errorf(http.StatusBadRequest, "a challenge has at most %d parts", linewatch.MaxChecks)
+	case len(c.Note) > plan.MaxReason:
+		return nil, rpc.Errorf(http.StatusBadRequest, "the note may have at most %d bytes", plan.MaxReason)
+	}
+	for i, id := range slices.Concat(c.Bad, c.Good) {
+		id = part.NormalID(id)
+		if err := (part.Label{Part: id, Line: string(c.Line)}).Check(); err != nil {
+			return nil, rpc.Errorf(http.StatusBadRequest, "%v", err)
+		}
+		if slices.ContainsFunc(checks, func(other linewatch.Check) bool { return other.Part == id }) {
+			return nil, rpc.Errorf(http.StatusBadRequest, "the part %.80q is named twice", id)
+		}
+		checks = append(checks, linewatch.Check{Part: id, Defective: i < len(c.Bad)})
+	}
+	return checks, nil
+}
+
+// unused refuses a verdict that another challenge has had, or a line could pass one that it was never given.
+func unused(log []linewatch.Entry, e linewatch.Entry) error {
+	for _, earlier := range log {
+		for _, old := range earlier.Checks {
+			if earlier.ID != e.ID && slices.ContainsFunc(e.Checks, func(c linewatch.Check) bool { return c.Part == old.Part && c.Judged.Equal(old.Judged) }) {
+				return rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q was in an earlier challenge: run the part through the line again", old.Part)
+			}
+		}
+	}
+	return nil
+}
+
+// lookUp fills in the line's last verdict on a part.
+func lookUp(ctx context.Context, client *http.Client, line fleet.LineID, check *linewatch.Check) error {
+	query := part.QueryOfPart(check.Part)
+	trace, err := part.OpenTrace(ctx, query, []string{self}, func(ctx context.Context, _ string) (io.ReadCloser, error) { return open(ctx, client, query) })
+	if err != nil {
+		return err
+	}
+	defer trace.Close()
+	if err := trace.Each(func(fleet.NodeID, *part.Record) error { return nil }); err != nil {
+		return err
+	}
+	verdicts := slices.DeleteFunc(slices.Clone(trace.Others), func(o part.Other) bool { return o.Node.Line() != line || o.Version == "" })
+	if len(verdicts) == 0 {
+		return rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", line, check.Part)
+	}
+	last := slices.MaxFunc(verdicts, func(a, b part.Other) int { return a.Time.Compare(b.Time) })
+	if age := time.Since(last.Time); age > challengeAge {
+		return rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q is %s old by its node's clock: run the part through the line again", check.Part, age.Round(time.Minute))
+	}
+	check.Part, check.Judged = part.NormalID(last.ID), last.Time.UTC()
+	check.Rejected = slices.ContainsFunc(verdicts, func(o part.Other) bool { return o.Reject && last.Time.Sub(o.Time) < viewsWithin })
+	return nil
+}
+
+func open(ctx context.Context, client *http.Client, q part.Query) (io.ReadCloser, error) {
+	body, err := json.Marshal(q)
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+self+part.PathTrace, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		return nil, rpc.ReadError(resp)
+	}
+	return resp.Body, nil
+}

@@ -1,0 +1,214 @@
+// Package watcher runs a plant's line watches at a site agent. It hands the nodes' counts and the labels to the rules in
+// package linewatch, saves their state, shares it with the other agent, and serves the calls of the plant's people.
+package watcher
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+// Options configure a Watcher.
+type Options struct {
+	// Dir is a folder for the watcher alone.
+	Dir string
+	// Peers has the other agents' addresses, and Client calls them.
+	Peers  []string
+	Client *http.Client
+	// Authorize checks that the request's token has one of the roles.
+	Authorize func(*http.Request, ...plan.Role) (who string, err error)
+}
+
+// Watcher has the watch of each of a plant's tracks.
+type Watcher struct {
+	Options
+	// api is the agent's own, through which a challenge finds and labels its parts.
+	api     http.Handler
+	started time.Time
+	// saving orders the writes, so that an older state cannot replace a newer one.
+	saving sync.Mutex
+
+	// mu is never held across I/O.
+	mu     sync.Mutex
+	plan   *plan.Plan
+	tracks map[fleet.TrackID]*track
+}
+
+type track struct {
+	linewatch.Track
+	saved checkpoint
+	// logged is the Stamp of the alarms that the agent's log last named.
+	logged string
+}
+
+// Open reads the saved watches. It fails only on one of a later release.
+func Open(o Options) (*Watcher, error) {
+	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}}
+	return w, w.load()
+}
+
+// SetPlan says which lines the plant has.
+func (w *Watcher) SetPlan(p *plan.Plan) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.plan = p
+}
+
+// Mount adds the watcher's calls to the agent's API.
+func (w *Watcher) Mount(mux *http.ServeMux) {
+	w.api = mux
+	mux.Handle("POST "+linewatch.PathCounts, rpc.Only(rpc.Small(rpc.Handle(w.takeCounts)), pki.Node))
+	mux.Handle("POST "+pathShare, rpc.Only(rpc.Handle(w.answerPeer), pki.Site))
+	mux.HandleFunc("GET "+linewatch.PathWatch, w.serveViews)
+	mux.Handle("POST "+linewatch.PathAccept, forEngineers(w, w.accept))
+	mux.Handle("POST "+linewatch.PathChallenge, forEngineers(w, w.challenge))
+}
+
+// Run weighs labels, saves and shares until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, peer := range w.Peers {
+		workers.Go(func() { w.follow(ctx, peer) })
+	}
+	workers.Go(func() { w.keepSaved(ctx) })
+	for clock.Sleep(ctx, time.Second) {
+		w.weigh()
+	}
+}
+
+func (w *Watcher) weigh() {
+	var changed []func()
+	w.mu.Lock()
+	for id, t := range w.tracks {
+		t.WeighLabels(clock.Now(), time.Now().UTC())
+		if stamp := linewatch.Stamp(t.Alarms()); stamp != t.logged {
+			t.logged = stamp
+			changed = append(changed, func() { slog.Warn("a line's alarms have changed", "line", id.Line, "model", id.Model, "now", stamp) })
+		}
+	}
+	w.mu.Unlock()
+	for _, log := range changed {
+		log()
+	}
+}
+
+// listed needs w.mu.
+func (w *Watcher) listed(id fleet.TrackID) bool {
+	return w.plan != nil && w.plan.Line(id.Line) != nil && id.Model == ""
+}
+
+// track needs w.mu.
+func (w *Watcher) track(id fleet.TrackID) *track {
+	if w.tracks[id] == nil {
+		w.tracks[id] = &track{}
+	}
+	return w.tracks[id]
+}
+
+func (w *Watcher) takeCounts(_ context.Context, from pki.Name, c linewatch.Counts) (linewatch.Guidance, error) {
+	id := fleet.TrackID{Line: fleet.NodeID(from.ID).Line(), Model: c.Model}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.listed(id) {
+		return linewatch.Guidance{}, rpc.Errorf(http.StatusNotFound, "this site agent's plan has no line %s", id.Line)
+	}
+	t := w.track(id)
+	t.Add(clock.Now(), time.Now().UTC(), c)
+	return linewatch.Guidance{Summary: t.Summary(), Limits: t.Limits()}, nil
+}
+
+// freshLabel is the age beyond which a label is taken for one that the ledger replays, or copies after an absence.
+const freshLabel = 5 * time.Minute
+
+// Labelled takes what a part's labels say. Only its first label counts.
+func (w *Watcher) Labelled(line fleet.LineID, f part.Finding) {
+	if f.Labels != 1 || f.Received.Before(w.started) || time.Since(f.Received) > freshLabel {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if t := w.tracks[fleet.TrackID{Line: line}]; t != nil {
+		t.Label(clock.Now(), linewatch.Label{Judged: f.Judged, Rejected: f.Rejected, Defective: f.Defective})
+	}
+}
+
+// Alarms returns those that stand, fit to leave the plant.
+func (w *Watcher) Alarms() (all []health.Alarm) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id, t := range w.tracks {
+		for _, a := range t.Alarms() {
+			if w.listed(id) {
+				all = append(all, health.Alarm{TrackID: id, Sign: a.Sign})
+			}
+		}
+	}
+	slices.SortFunc(all, health.Alarm.Compare)
+	return all
+}
+
+// Acceptances returns what people have accepted on each track.
+func (w *Watcher) Acceptances() map[fleet.TrackID][]linewatch.Entry {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	all := map[fleet.TrackID][]linewatch.Entry{}
+	for id, t := range w.tracks {
+		for _, e := range t.Log {
+			if !e.IsChallenge() {
+				all[id] = append(all[id], e)
+			}
+		}
+	}
+	return all
+}
+
+// Views returns how each track's watch stands, or with a line, that line's tracks with their whole logs.
+func (w *Watcher) Views(only fleet.LineID) ([]linewatch.View, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if only != "" {
+		if err := w.check(fleet.TrackID{Line: only}); err != nil {
+			return nil, err
+		}
+	}
+	views := []linewatch.View{}
+	for _, line := range w.plan.Lines {
+		if only != "" && line.ID != only {
+			continue
+		}
+		id := fleet.TrackID{Line: line.ID}
+		t := w.track(id)
+		view := linewatch.View{TrackID: id, Learning: t.Learning(), Frames: len(t.Limits()) > 0, Alarms: t.Alarms(), Log: []linewatch.Entry{}}
+		for _, e := range t.Log {
+			if only != "" {
+				view.Log = append(view.Log, e)
+			} else if e.IsChallenge() {
+				view.Log = append(view.Log[:0], e)
+			}
+		}
+		views = append(views, view)
+	}
+	return views, nil
+}
+
+// ids needs w.mu.
+func (w *Watcher) ids() []fleet.TrackID {
+	return slices.SortedFunc(maps.Keys(w.tracks), func(a, b fleet.TrackID) int {
+		return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.Model, b.Model))
+	})
+}

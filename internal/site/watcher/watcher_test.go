@@ -1,0 +1,113 @@
+package watcher
+
+import (
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
+)
+
+var lathe = fleet.TrackID{Line: "p01/lathe"}
+
+func openIn(t *testing.T, dir string) *Watcher {
+	t.Helper()
+	w, err := Open(Options{Dir: dir})
+	if err != nil {
+		t.Fatal(err)
+	}
+	line := plan.Line{}
+	line.ID = lathe.Line
+	w.SetPlan(&plan.Plan{Plant: "p01", Lines: []plan.Line{line}})
+	return w
+}
+
+// produce has the lathe judge a thousand parts every ten seconds, for ten minutes.
+func produce(w *Watcher, rejects float64) {
+	t := w.track(lathe)
+	for range 60 {
+		t.Add(time.Duration(1000+t.Parts)*10*time.Millisecond, time.Now(), linewatch.Counts{Verdicts: map[plan.Version]*linewatch.VerdictCounts{"v1": {Parts: 1000, Rejects: rejects}}})
+	}
+}
+
+func hasAlarm(t *testing.T, w *Watcher, want health.Sign) {
+	t.Helper()
+	if got := w.Alarms(); want == "" && len(got) > 0 || want != "" && (len(got) != 1 || got[0] != health.Alarm{TrackID: lathe, Sign: want}) {
+		t.Fatalf("the alarms are %v, want %q", got, want)
+	}
+}
+
+func TestAnAlarmOutlivesARestartAndADamagedFileIsMendedFromTheOtherAgent(t *testing.T) {
+	w := openIn(t, t.TempDir())
+	produce(w, 5)
+	produce(w, 900)
+	if err := w.save(lathe, saveEvery); err != nil {
+		t.Fatal(err)
+	}
+	other := openIn(t, w.Dir)
+	hasAlarm(t, other, health.RejectsSurged)
+	if err := os.WriteFile(w.path(lathe), []byte("torn"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	w = openIn(t, w.Dir)
+	hasAlarm(t, w, "")
+	news, err := other.answerPeer(t.Context(), pki.Name{}, offer{})
+	if err != nil || len(news) != 1 || w.merge(news[0]) != nil {
+		t.Fatalf("the other agent gives %d tracks: %v", len(news), err)
+	}
+	hasAlarm(t, w, health.RejectsSurged)
+}
+
+func TestAnAcceptanceEndsOnlyTheAlarmsThatThePersonSawAndOnlyOnce(t *testing.T) {
+	w := openIn(t, t.TempDir())
+	produce(w, 5)
+	produce(w, 300)
+	accept := func(seen health.Sign) error {
+		a := linewatch.Acceptance{TrackID: lathe, Key: "k", Reason: "a sorting run", Seen: linewatch.Stamp([]linewatch.Alarm{{Sign: seen}})}
+		_, err := w.accept(t.Context(), caller{name: "dana"}, a)
+		return err
+	}
+	if err := accept(health.FramesDark); rpc.StatusOf(err) != http.StatusConflict {
+		t.Errorf("a page that showed another alarm gets %v", err)
+	}
+	hasAlarm(t, w, health.RejectsSurged)
+	if err := accept(health.RejectsSurged); err != nil {
+		t.Fatal(err)
+	}
+	if got := openIn(t, w.Dir).Acceptances()[lathe]; len(got) != 1 || got[0].By != "dana" {
+		t.Errorf("the disk has the acceptances %v", got)
+	}
+	produce(w, 300)
+	hasAlarm(t, w, "")
+	produce(w, 1000)
+	if err := accept(health.RejectsSurged); err != nil {
+		t.Errorf("a repeat gets %v", err)
+	}
+	hasAlarm(t, w, health.RejectsSurged)
+}
+
+func TestOnlyAPartsFirstLabelCountsAndNoReplay(t *testing.T) {
+	w := openIn(t, t.TempDir())
+	produce(w, 5)
+	audit := func(count int, f part.Finding) {
+		for i := range count {
+			f.Judged = time.Unix(int64(60*i), 0)
+			w.Labelled(lathe.Line, f)
+		}
+		w.track(lathe).WeighLabels(clock.Now()+time.Minute, time.Now())
+	}
+	audit(1000, part.Finding{Labels: 1, Received: time.Now()})
+	audit(50, part.Finding{Defective: true, Labels: 2, Received: time.Now()})
+	audit(50, part.Finding{Defective: true, Labels: 1, Received: w.started.Add(-time.Second)})
+	hasAlarm(t, w, "")
+	audit(50, part.Finding{Defective: true, Labels: 1, Received: time.Now()})
+	hasAlarm(t, w, health.RecallFell)
+}
