@@ -72,6 +72,27 @@ a binding by release 3's own rules, which `join/legacy.go` keeps for that alone.
 The new code read those logs. At first 83 parts differed, all because I had let either clock date an id's first part, where release 3 asked only the node's. Now every part has what release 3
 gives it after a rebuild. On 201 of them release 3's running index differed from its own rebuild: bare ids on lines that reuse them, under wrong clocks.
 
+**The two trials.** The replaced agent now joins 1,000 of 1,000 labels, and 100 of 100 stand against an opposite one. The numbers did not do that: the kept tables did.
+With three million labels, the old agent's log stays 1.00 times as large, the copy ends after 100 s, and both agents take new labels.
+
+**An upgrade on processes,** with release 3's own program, two agents and two nodes. Each of 11 stages sent 60 labels, corrections and late copies to either agent. They included each agent alone
+with copies from old nodes, and each release on an empty disk beside the other. After every stage both agents upheld each label against its opposite, 331 in the end.
+
+**The cost,** from `BenchmarkCount/serial` and `BenchmarkLabels`. These are single runs on a busy machine, so only the bytes are exact.
+
+| | Release 3 | Now |
+|---|---|---|
+| CPU for a record | 3.9 µs | 5.4 µs |
+| Index for a part | 36 bytes | 44 bytes |
+| CPU for a label, with its sender and second copy | 37 µs | 57 µs |
+| Log for a label | 113 bytes | 176 bytes |
+| Index for a labelled part | 100 bytes | 149 bytes |
+
+The 8 bytes are the verdict's run and uptime, which let the other agent bind. At 2,000 parts a second, the records take 1% of a core.
+
+**Second thoughts,** from reading the finished code. A label that waited for a silent node was tried again with every shipment, and now waits in a list of its own. A batch with
+100,000 corrections for one unknown id would have held the ledger for minutes, and is now refused after 128. And release 3 counted some labels twice, so that a reference would have ignored their first correction.
+
 ## What stays impossible
 
 - **A bare id on a line that looks like a counter.** A first tray of 100 parts through four cameras, and a counter of 100 in its fourth lap, give the same records. One rule must serve both,

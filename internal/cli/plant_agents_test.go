@@ -14,7 +14,6 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 )
 
 // agentWith gives that status, and leaves all else to the handler.
@@ -105,14 +104,6 @@ func TestTheQueueOfASplitPlantHasTheLinesOfBothSides(t *testing.T) {
 	near, far := part.Queue{Parts: []part.Queued{}, Partial: true}, part.Queue{Parts: []part.Queued{{Part: "B-1", Line: "l02"}}, Partial: true}
 	pretend(t, pki.AgentName("p01", 1), agentWith(api.SiteStatus{Epoch: 7}, answering(near)), withoutStatus(answering(far)))
 	kestrel(t, "plant", "queue", "--line", "l02").want(t, exitDone, "B-1")
-}
-
-// An agent that has yet to miss the other calls no queue partial.
-func TestTheQueueHasBothSidesAlthoughItsAgentDoesNotKnowOfTheSplit(t *testing.T) {
-	far := part.Queue{Parts: []part.Queued{{Part: "B-1", Line: "l02"}}, Partial: true}
-	pretend(t, pki.AgentName("p01", 1), agentWith(api.SiteStatus{Epoch: 7}, answering(part.Queue{})), withoutStatus(answering(far)))
-	got := kestrel(t, "plant", "queue", "--line", "l02")
-	knownissue.Expect(t, strings.Contains(got.stdout, "B-1"), "the queue is %q", got.stdout)
 }
 
 func TestAPartialQueueIsCompletedOrSaysSo(t *testing.T) {

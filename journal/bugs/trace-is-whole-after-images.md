@@ -16,7 +16,7 @@
 
 **Second look.** One node's start said nothing of the others. If that node kept its disk, it shipped its records again, and the trace exited 0 without those of a node that had gone back with the agents. HQ now keeps the latest start of every node. An agent reports a sum of the starts that it has looked for, and gets the list only when that differs, so an idle link carries one number. `TestAPlantNamesTheGapIfOnlyOneNodeIsPutBackWithItsAgents` runs real processes, and failed before. The cost is a commit at HQ for each exchange that brings new starts, and the plant's list on the link after it. An agent that lacks a start for another reason, as when both agents have new disks and that node is off, names the gap for all nodes until the records come.
 
-**What no fix can show.** Take a plant that is stopped in good order, stays off for a day, and starts while it is cut off. Take another that is imaged at that stop, runs for the day, is put back, and starts at the same time. Every disk, clock and message in the two is the same, so their traces are too. One of them could only exit 3 if every cut-off plant did so after any orderly restart, which would take the whole trace from the plants that have nothing else. And if the day's run was cut off too, HQ is the same in both, and nothing ever tells them apart. `TestAPlantThatIsPutBackWhileItIsCutOffNamesTheGap` stays expected to fail.
+**What no fix can show.** Take a plant that is stopped in good order, stays off for a day, and starts while it is cut off. Take another that is imaged at that stop, runs for the day, is put back, and starts at the same time. Every disk, clock and message in the two is the same, so their traces are too. One of them could only exit 3 if every cut-off plant did so after any orderly restart, which would take the whole trace from the plants that have nothing else. And if the day's run was cut off too, HQ is the same in both, and nothing ever tells them apart. I looked again for a witness that no image holds. The wall clock shows the same missing day in both, and the cameras keep no state. So it is a stated limit, and `TestAPlantThatIsPutBackWhileItIsCutOffLooksLikeOneThatWasOff` asserts it.
 
 **Third look.** A model that tested the second fix on real processes found two more traces that exited 0, with 300 and 148 passes missing. HQ forgot a missed start as soon as one agent had it replaced, so an agent that started later, and could not hear the first, vouched for the plant. And an agent looked only for the starts of nodes on the roster, so a retired node that was put back handed over its old records as if they were all.
 

@@ -88,6 +88,7 @@ type Journal struct {
 	epoch        plan.Epoch
 	withdrawn    int
 	serving      bool
+	clearing     clearing
 	// A beacon alone is news again from beaconDue on.
 	beaconDue, beaconPace time.Duration
 }
@@ -187,6 +188,8 @@ func (j *Journal) SetPlan(p *plan.Plan) {
 		j.news.raise() // so that the agents can tell which versions a gap may hide
 	}
 	j.epoch, j.withdrawn = p.Epoch, len(p.Withdrawn)+len(p.Locals)
+	j.clearing.plan = p
+	j.clearLater()
 	j.beaconDue, j.beaconPace = 0, min(idlePace, p.Settings.HealthMaxAge/8)
 }
 
@@ -216,7 +219,8 @@ func (j *Journal) seal(last bool) {
 	if len(j.pending) == 0 {
 		j.pendingStart = j.startTime()
 	}
-	h := part.Header{Node: j.node, Boot: j.boot, Seq: j.next, Last: last, Uptime: j.uptime()}
+	h := part.Header{Node: j.node, Boot: j.boot, Seq: j.next, Last: last, Uptime: j.uptime(), Cleared: j.clearing.epoch}
+	j.clearing.owed = false
 	h.Sealed = j.pendingStart.Add(h.Uptime)
 	if j.next == 0 {
 		h.Previous, h.OtherDisk = j.previous, j.otherDisk
@@ -250,7 +254,7 @@ func (c cut) from(seq uint64) [][]byte { return c.blocks[min(max(seq, c.first), 
 func (j *Journal) cut(seal bool) cut {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if seal && len(j.pending) > 0 {
+	if seal && (len(j.pending) > 0 || j.clearing.owed) {
 		j.seal(false)
 	}
 	return cut{blocks: j.tail, first: j.next - uint64(len(j.tail)), beacons: slices.Clone(j.beacons), epoch: j.sealedEpoch()}

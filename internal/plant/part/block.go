@@ -33,6 +33,9 @@ type Header struct {
 	Sealed time.Time
 	// Uptime is how long the boot had run by then, on a clock that cannot be set. It is zero in format 1.
 	Uptime time.Duration
+	// Cleared is an epoch whose plan withdraws no version that the node uses after this block, or zero. It follows the
+	// records, where release 3 does not look, so only Decoder gives it.
+	Cleared plan.Epoch
 }
 
 // The flags that start each record. The commonest come first, so that most records need one byte for them.
@@ -110,6 +113,9 @@ func EncodeBlock(h Header, records []Record) []byte {
 			buf = appendNumbers(buf, uint64(r.Weight))
 		}
 		last, id, at = c, next, r.Time.UnixMilli()
+	}
+	if h.Cleared != 0 {
+		buf = appendNumbers(buf, uint64(h.Cleared))
 	}
 	return buf
 }
@@ -242,6 +248,9 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 			record.Weight = uint32(r.number())
 		}
 		d.records = append(d.records, record)
+	}
+	if len(r.buf) > 0 {
+		h.Cleared = plan.Epoch(r.number())
 	}
 	if r.err != nil {
 		return h, nil, r.err

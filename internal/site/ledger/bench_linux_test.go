@@ -91,3 +91,28 @@ func BenchmarkCount(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLabels measures an agent's work on labels whose records have come, from the request to the saved index.
+func BenchmarkLabels(b *testing.B) {
+	const batch = 5000
+	p := newPlant(b, 1, 1)
+	a := p.agents[0]
+	var cpu float64
+	n := 0
+	for ; b.Loop(); n += batch {
+		p.judge(n, n+batch, at(time.Now()))
+		p.trace(a, part.Query{Version: "v1"}) // flushes
+		p.inTurn(a, func(l *Ledger) { p.check(l.save()) })
+		before := p.cost()
+		p.label(a, truth(n, n+batch))
+		p.inTurn(a, func(l *Ledger) { p.check(l.save()) })
+		cpu += p.cost().cpu - before.cpu
+	}
+	var index int64
+	for _, path := range must(filepath.Glob(filepath.Join(a.dir, "index/*"))) {
+		index += must(os.Stat(path)).Size()
+	}
+	b.ReportMetric(cpu/float64(n), "cpu-ns/label")
+	b.ReportMetric(float64(a.ledger.labels.Size())/float64(n), "log-B/label")
+	b.ReportMetric(float64(index)/float64(n), "index-B/labelled-part")
+}

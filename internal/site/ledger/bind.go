@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 )
 
 // bindingsPerWrite bounds the memory for bindings, of which an upgrade can bring many.
@@ -40,12 +41,9 @@ func (l *Ledger) momentOn(line fleet.LineID, at time.Duration) part.Moment {
 
 // lacksRecordsOf reports whether the line may have judged parts whose records have not come. It needs the turn.
 func (l *Ledger) lacksRecordsOf(line fleet.LineID) bool {
-	for node := range l.silent {
-		if node.Line() == line {
-			return true
-		}
-	}
-	return l.freshness.isBehind()
+	silent := func(n fleet.Node) bool { return l.silent[n.ID] && !n.Maintenance }
+	p := l.plan.Load()
+	return l.freshness.isBehind() || p != nil && p.Line(line) != nil && slices.ContainsFunc(p.Line(line).Nodes, silent)
 }
 
 func (s *lineState) notePending(id string, period int64) {
@@ -60,12 +58,19 @@ func (s *lineState) notePending(id string, period int64) {
 // bindPending stores a binding for each label whose record has come after it. Either agent does that, since the one that
 // took the label may be lost. An agent in the middle of a long copy knows too little. It needs the turn.
 func (l *Ledger) bindPending() error {
-	if l.freshness.hasBacklog() {
+	if l.freshness.hasBacklog() || clock.Now() < l.bindAfter {
 		return nil
 	}
 	for id, line := range l.state.Lines {
+		if len(l.deferred[id]) > 0 && !l.lacksRecordsOf(id) {
+			for d := range l.deferred[id] {
+				line.notePending(d.id, d.period)
+			}
+			delete(l.deferred, id)
+		}
 		for ids := range slices.Chunk(slices.Collect(maps.Keys(line.Pending)), bindingsPerWrite) {
 			if err := l.bind(id, ids); err != nil {
+				l.bindAfter = clock.Now() + tick // or every shipment would try them all on a disk that is full
 				return err
 			}
 		}
@@ -73,22 +78,26 @@ func (l *Ledger) bindPending() error {
 	return nil
 }
 
+// idPeriod names the labels of an id whose times lie in one of join's periods.
+type idPeriod struct {
+	id     string
+	period int64
+}
+
 func (l *Ledger) bind(line fleet.LineID, ids []string) error {
 	joiner, pending := l.joiner(line), l.state.line(line).Pending
 	joiner.Behind = l.lacksRecordsOf(line)
 	var bindings []part.Entry
-	var done []string
 	for _, id := range ids {
-		waits := false
 		for _, period := range pending[id] {
 			some, again, err := joiner.Bindings(id, period, l.run)
 			if err != nil {
 				return err
 			}
-			bindings, waits = append(bindings, some...), waits || again
-		}
-		if !waits {
-			done = append(done, id)
+			if again {
+				l.deferBinding(line, idPeriod{id, period})
+			}
+			bindings = append(bindings, some...)
 		}
 	}
 	for i := range bindings {
@@ -97,8 +106,15 @@ func (l *Ledger) bind(line fleet.LineID, ids []string) error {
 	if err := l.addLabels(bindings); err != nil {
 		return err
 	}
-	for _, id := range done {
+	for _, id := range ids {
 		delete(pending, id)
 	}
 	return nil
+}
+
+func (l *Ledger) deferBinding(line fleet.LineID, labels idPeriod) {
+	if l.deferred[line] == nil {
+		l.deferred[line] = map[idPeriod]bool{}
+	}
+	l.deferred[line][labels] = true
 }

@@ -76,3 +76,17 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Entries) (part.Saved, error) {
 	return part.Saved{Saved: len(batch.Labels)}, l.withTurn(ctx, func() error { return l.admitLabels(batch.Labels) })
 }
+
+// othersAnswer reports whether this agent has what the plant's other agents have, and can still hear them. A split of the
+// LAN takes seconds to fail a pull, so it asks.
+func (l *Ledger) othersAnswer(ctx context.Context, p *plan.Plan) bool {
+	if l.freshness.isApart() || len(p.Agents) > len(l.Agents) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	return !slices.ContainsFunc(l.peers, func(peer string) bool {
+		_, err := rpc.Call[part.Saved](ctx, l.Client, peer, pathCopy, part.Entries{})
+		return err != nil
+	})
+}

@@ -246,3 +246,34 @@ func TestTwoAgentsEndAlikeWithEveryAcknowledgedLabelOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestABatchThatLabelsOneUnknownIDWithoutEndIsRefusedBeyondALimit(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	labels := slices.Repeat([]part.Label{{Part: "A", Line: "l01", Correction: true}}, part.MaxBatch)
+	p.expectRefusal(labels, "label 129: ", "over 128 labels")
+	if got := len(storedLabels(a)); got != maxUnbound {
+		t.Errorf("the agent stores %d labels", got)
+	}
+}
+
+// The nodes' clocks are a day slow, and the lab dates its labels by the plant's. The silent node might have their very times.
+func TestLabelsByThePlantsClockAreBoundOnceTheSilentNodeHasLeftTheRoster(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	a, n, dead := p.agents[0], p.nodes[0], p.nodes[1]
+	n.stop()
+	dead.stop()
+	n.ahead.Store(int64(-day))
+	p.start(n)
+	p.nodes = p.nodes[:1]
+	p.judge(0, 10, at(n.now()))
+	if saved := p.label(a, allDefective(0, 10, time.Now())); saved.Unmatched != 10 {
+		t.Errorf("got %+v", saved)
+	}
+	p.expect(10, 0, 0, a)
+	p.retire(dead)
+	p.awaitLabels(10, 10, 10, a)
+}

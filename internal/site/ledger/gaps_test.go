@@ -10,7 +10,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestPlantThatHasForgottenPartsSaysSo(t *testing.T) {
@@ -211,12 +210,19 @@ func TestACrashAfterAPlantsOwnRollbackIsNoGapInThatVersionsTrace(t *testing.T) {
 	p.start(cutOff)
 	p.expectTrace(a, v2, 90, part.Crashed)
 	heard.journal.Record(part.Record{ID: id(100), Time: time.Now(), Epoch: p.plan.Epoch, Version: "v1"})
-	p.settle(a)
+	heard.journal.Serves("v1")
+	p.await("the node to say that it has left v2", func() (said bool) {
+		p.inTurn(a, func(l *Ledger) { said = l.state.Stored.Life(heard.node(), 0, l.clockError).Since.Cleared != 0 })
+		return said
+	})
 	p.crashOnceStarted(heard)
 	p.start(heard)
 	p.expectTrace(a, part.Query{Version: "v1"}, 1, part.Crashed, part.Crashed)
-	_, gaps := p.trace(a, v2)
-	knownissue.Expect(t, len(gaps) == 1, "the trace has the gaps %v", gaps)
+	p.expectTrace(a, v2, 90, part.Crashed)
+	a.stop()
+	p.check(os.RemoveAll(filepath.Join(a.dir, indexName)))
+	p.start(a)
+	p.expectTrace(a, v2, 90, part.Crashed)
 }
 
 // The node has no fallback yet, so it stamps the version with the epoch of the plan that carries the rollback.
@@ -225,6 +231,8 @@ func TestACrashOnAVersionThatThePlantHasRolledBackIsAGap(t *testing.T) {
 	p := newPlant(t, 1, 1)
 	a, n := p.agents[0], p.nodes[0]
 	p.setPlan(func(next *plan.Plan) { next.Locals = plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}} })
+	n.journal.Serves("v2")
+	time.Sleep(part.MaxRecordDelay + 2*time.Second) // after which a node on another version would say that it has left
 	p.judge(0, 100, func(_ int, r *part.Record) { r.Epoch = p.plan.Epoch })
 	p.settle(a)
 	p.crashOnceStarted(n)

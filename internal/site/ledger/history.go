@@ -64,13 +64,15 @@ type lifetime struct {
 	// Stamped is the earliest epoch on one of its verdicts. No node served it from the epoch Withdrawn on.
 	Stamped   plan.Epoch `json:"stamped,omitempty"`
 	Withdrawn plan.Epoch `json:"withdrawn,omitempty"`
+	// Local is the first plan with the plant's own rollback of it.
+	Local plan.Epoch `json:"local,omitempty"`
 }
 
 // meets reports whether the version could have served during the hole. Epochs decide that, since clocks can be wrong.
 func (v lifetime) meets(h coverage.Hole) bool {
 	// A verdict from before First shows that HQ has lost a rollout in a restore, and has been given the name again.
 	began := h.Before == 0 || h.Before >= v.First || v.Stamped != 0 && v.Stamped < v.First
-	return began && (v.Withdrawn == 0 || h.After < v.Withdrawn)
+	return began && (v.Withdrawn == 0 || h.After < v.Withdrawn) && (v.Local == 0 || h.Cleared < v.Local)
 }
 
 // departure is a node's leaving the roster.
@@ -156,6 +158,7 @@ func (h *history) noteVersion(v plan.Version, news lifetime) bool {
 		First:     coverage.Earlier(old.First, news.First),
 		Stamped:   coverage.Earlier(old.Stamped, news.Stamped),
 		Withdrawn: coverage.Earlier(old.Withdrawn, news.Withdrawn),
+		Local:     coverage.Earlier(old.Local, news.Local),
 	})
 }
 
@@ -248,8 +251,8 @@ func (l *Ledger) learn(p *plan.Plan) {
 				l.state.service(v) // HQ waits for its counts, even if no plan that offered it has come here
 			}
 		}
-		// A plant's own rollback bounds no epoch: a node takes the plan that carries it, and may judge on with the version.
 		if p.Locals.Withdrawn(v) {
+			said.Local = p.Epoch
 			l.state.service(v)
 		}
 		news = h.noteVersion(v, said) || news

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"os"
 	"sync/atomic"
 	"testing"
 
@@ -9,32 +8,6 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/knownissue"
 )
-
-func TestAPlantThatIsPutBackWhileItIsCutOffNamesTheGap(t *testing.T) {
-	t.Parallel()
-	p := newPlant(t, 1, 1)
-	a, n := p.agents[0], p.nodes[0]
-	folders := []string{a.dir, n.dir, n.identity()}
-	p.judge(0, 100)
-	p.settle(a)
-	n.stop()
-	a.stop()
-	for _, dir := range folders {
-		p.check(os.CopyFS(dir+".image", os.DirFS(dir)))
-	}
-	p.start(a, n)
-	p.judge(100, 200)
-	p.expectTrace(a, v2, 180)
-	n.stop()
-	a.stop()
-	for _, dir := range folders {
-		p.check(os.RemoveAll(dir))
-		p.check(os.Rename(dir+".image", dir))
-	}
-	p.start(a, n)
-	ids, gaps := p.trace(a, v2)
-	knownissue.Expect(t, len(gaps) > 0, "the trace has %d of 180 parts, and the gaps %v", len(ids), gaps)
-}
 
 // A collected reference outlives its part's record, and hears of labels only through Labelled.
 func TestACorrectionReachesAReferenceThatIsOlderThanTheRetention(t *testing.T) {

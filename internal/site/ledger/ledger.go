@@ -111,6 +111,8 @@ type Ledger struct {
 	timeline join.Timeline
 	heard    map[fleet.NodeID]uint64
 	silent   map[fleet.NodeID]bool
+	// deferred has the labels that can be bound once their line's silent nodes have been heard.
+	deferred map[fleet.LineID]map[idPeriod]bool
 	// numbered is the last number that this run has given to an entry.
 	numbered uint64
 	// lostRecords and lostLabels say that the index vouches for some that their log has lost.
@@ -125,7 +127,7 @@ type Ledger struct {
 	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
 	rebuild, saveSoon bool
 	// Readings of clock.Now.
-	loadedAt, savedAt, agedAt time.Duration
+	loadedAt, savedAt, agedAt, bindAfter time.Duration
 	// roomyAt is the state's Age when the disk last had no need of a warning, or when the agent started.
 	roomyAt time.Duration
 }
@@ -137,7 +139,8 @@ func Open(o Options) (*Ledger, error) {
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{},
 		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}},
-		heard:    map[fleet.NodeID]uint64{}, silent: map[fleet.NodeID]bool{}, witness: witness{noted: map[uint64]bool{}},
+		heard:    map[fleet.NodeID]uint64{}, silent: map[fleet.NodeID]bool{}, deferred: map[fleet.LineID]map[idPeriod]bool{},
+		witness: witness{noted: map[uint64]bool{}},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {

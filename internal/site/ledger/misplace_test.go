@@ -152,3 +152,17 @@ func TestAQueueIsPartialWhileTheOtherAgentAndANodeOfItsLinesAreUnheard(t *testin
 	b.deaf.Store(false)
 	expect("a whole queue after the split", "", false)
 }
+
+// The other agent's pulls still hang, so none has failed yet.
+func TestAQueueIsPartialAlthoughItsAgentDoesNotKnowOfTheSplit(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a := p.agents[0]
+	p.exchange()
+	p.agents[1].frozen.Store(true)
+	defer p.agents[1].frozen.Store(false)
+	p.nodes[0].deaf.Store(true)
+	if queue, err := a.ledger.Queue(t.Context(), part.QueueQuery{Limit: 1}); err != nil || !queue.Partial {
+		t.Errorf("got %+v, %v", queue, err)
+	}
+}

@@ -14,6 +14,9 @@ import (
 // catchUpTimeout bounds a batch's wait for the records of its lines.
 const catchUpTimeout = time.Second
 
+// maxUnbound bounds a batch's new labels that wait for one id's records of one period, since each costs more than the last.
+const maxUnbound = 128
+
 // catchUp fetches the latest records of the lines on which a label might be for a part that is still on its node.
 // It returns the nodes of those lines that did not answer.
 func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Entry) (silent []fleet.NodeID, _ error) {
@@ -80,27 +83,31 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 		l.silent[node], silentLines[node.Line()] = true, true
 	}
 	store, moments, behind := draft{l.index, map[string][]byte{}}, map[fleet.LineID]part.Moment{}, l.freshness.isBehind()
+	unbound := map[idPeriod]int{}
 	for i, label := range labels {
+		refuse := func(why string) {
+			saved.Refused = append(saved.Refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, why)})
+		}
+		alike := idPeriod{label.Line + "/" + part.NormalID(label.Part), label.JudgedMilli() / join.Rest.Milliseconds()}
+		if unbound[alike] == maxUnbound {
+			refuse(fmt.Sprintf("has over %d labels in this batch that fit no part", maxUnbound))
+			continue
+		}
 		line := l.joiner(l.lineOf(label.Label))
 		line.Store, line.Behind = store, behind || silentLines[line.ID]
-		line.Changed, line.Waiting, line.Pending = func(join.Change) {}, func(time.Time, int) {}, func(string, int64) {}
 		if moments[line.ID] == nil {
 			moments[line.ID] = l.momentOn(line.ID, arrived)
 		}
 		label.Taken = moments[line.ID]
-		placed, err := line.Place(label)
+		placed, why, err := l.try(line, label, silentLines[line.ID])
 		if err != nil {
 			return nil, saved, err
-		}
-		if why := l.refusal(label.Label, placed, silentLines[line.ID]); why != "" {
-			saved.Refused = append(saved.Refused, part.Refusal{Label: i + 1, Why: fmt.Sprintf("the id %.80q on line %s %s", label.Part, label.Line, why)})
+		} else if why != "" {
+			refuse(why)
 			continue
 		}
-		if placed.New {
-			placed.Entry.ID = l.nextID()
-			if err := line.Label(placed.Entry); err != nil {
-				return nil, saved, err
-			}
+		if placed.New && !placed.Part.Exists() {
+			unbound[alike]++
 		}
 		kept = append(kept, placed.Entry)
 		saved.Saved++
@@ -116,6 +123,17 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 		}
 	}
 	return kept, saved, nil
+}
+
+// try places a label in a line's draft, unless there is a reason to refuse it.
+func (l *Ledger) try(line *join.Line, label part.Entry, silent bool) (_ join.Placed, why string, _ error) {
+	line.Changed, line.Waiting, line.Pending = func(join.Change) {}, func(time.Time, int) {}, func(string, int64) {}
+	placed, err := line.Place(label)
+	if why = l.refusal(label.Label, placed, silent); err != nil || why != "" || !placed.New {
+		return placed, why, err
+	}
+	placed.Entry.ID = l.nextID()
+	return placed, "", line.Label(placed.Entry)
 }
 
 // refusal says, in words that follow the id, why a label's part is in doubt. It is empty if it is not.

@@ -92,7 +92,7 @@ func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, erro
 		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", p.Plant, q.Line)
 	}
 	asked := func(line fleet.LineID) bool { return p.Line(line) != nil && (only == "" || only == shortName(line)) }
-	queue := part.Queue{Parts: []part.Queued{}, Partial: l.freshness.isApart() && !l.nodesAnswer(ctx, p, asked)}
+	queue := part.Queue{Parts: []part.Queued{}, Partial: !l.othersAnswer(ctx, p) && !l.nodesAnswer(ctx, p, asked)}
 	var waiting []gate.Waiting[part.Queued]
 	err = l.withTurn(ctx, func() error {
 		for _, line := range slices.Sorted(maps.Keys(l.state.Lines)) {

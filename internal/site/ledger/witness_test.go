@@ -236,3 +236,29 @@ func TestANewAgentDoesNotMissAStartThatTheOtherHasForgotten(t *testing.T) {
 		})
 	}
 }
+
+// Its disks are those of a plant that was switched off meanwhile, whose trace must be whole. Only HQ can tell the two apart.
+func TestAPlantThatIsPutBackWhileItIsCutOffLooksLikeOneThatWasOff(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	folders := []string{a.dir, n.dir, n.identity()}
+	p.judge(0, 100)
+	p.settle(a)
+	n.stop()
+	a.stop()
+	for _, dir := range folders {
+		p.check(os.CopyFS(dir+".image", os.DirFS(dir)))
+	}
+	p.start(a, n)
+	p.judge(100, 200)
+	p.expectTrace(a, v2, 180)
+	n.stop()
+	a.stop()
+	for _, dir := range folders {
+		p.check(os.RemoveAll(dir))
+		p.check(os.Rename(dir+".image", dir))
+	}
+	p.start(a, n)
+	p.expectTrace(a, v2, 90)
+}

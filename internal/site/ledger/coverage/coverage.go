@@ -38,6 +38,8 @@ type Run struct {
 	// No verdict before the run has an epoch above Opening, and none after it one below Closing. Zero is unknown.
 	Opening plan.Epoch `json:"opening,omitempty"`
 	Closing plan.Epoch `json:"closing,omitempty"`
+	// Cleared is the highest of its blocks'.
+	Cleared plan.Epoch `json:"cleared,omitempty"`
 }
 
 // Point is a block's place in its boot.
@@ -85,7 +87,7 @@ func (b *Boot) End() Block {
 
 // Add enters a block.
 func (m Map) Add(h part.Header, records []part.Record) {
-	run := Run{First: PointOf(h), Last: PointOf(h)}
+	run := Run{First: PointOf(h), Last: PointOf(h), Cleared: h.Cleared}
 	for i := range records {
 		run.Opening = max(run.Opening, records[i].Epoch)
 		run.Closing = Earlier(run.Closing, records[i].Epoch)
@@ -169,7 +171,7 @@ func (b *Boot) insert(run Run) {
 			run.Last = old.Last
 		}
 		run.Opening = Earlier(run.Opening, old.Opening)
-		run.Closing = max(run.Closing, old.Closing)
+		run.Closing, run.Cleared = max(run.Closing, old.Closing), max(run.Cleared, old.Cleared)
 	}
 	b.Runs = slices.Replace(b.Runs, from, to, run)
 }

@@ -12,6 +12,8 @@ import (
 type Hole struct {
 	part.Gap
 	After, Before plan.Epoch
+	// Cleared is an epoch whose plan withdraws none of their versions, not even by the plant's own rollback.
+	Cleared plan.Epoch
 }
 
 // Clocks says how wrong a node's clock was at a block.
@@ -70,7 +72,7 @@ func (m Map) Life(node fleet.NodeID, live uint64, clocks Clocks) Life {
 
 // follow narrows the hole to what comes after another's start.
 func (h *Hole) follow(earlier Hole) {
-	h.After = max(h.After, earlier.After)
+	h.After, h.Cleared = max(h.After, earlier.After), max(h.Cleared, earlier.Cleared)
 	if earlier.From.After(h.From) {
 		h.From = earlier.From
 	}
@@ -167,7 +169,7 @@ func (s *series) add(b *Boot, momentOf func(Point) moment) {
 		s.ended = momentOf(run.Last)
 		// A record waits for its second opinion, so it can be older than the last block.
 		from, _ := s.ended.wrong.Span(s.ended.at.Add(-part.MaxRecordDelay))
-		s.end.follow(Hole{Gap: part.Gap{From: from}, After: run.Closing})
+		s.end.follow(Hole{Gap: part.Gap{From: from}, After: run.Closing, Cleared: run.Cleared})
 	}
 	s.boot = b
 }

@@ -52,6 +52,15 @@ func legacyAfter(x, y *part.Entry) bool {
 	return cmp.Or(cmp.Compare(x.Received, y.Received), tie) > 0
 }
 
+// legacyRepeats returns what to add to a part's count of labels with its first one of this release. Release 3 counted a
+// label twice if it came with and without its time, and a reference takes no finding with a lower count than it has had.
+func legacyRepeats(labels []part.Entry, next *part.Entry) int {
+	if next.Legacy() || slices.ContainsFunc(labels, func(e part.Entry) bool { return !e.Legacy() }) {
+		return 0
+	}
+	return len(labels)
+}
+
 // onlyPart took the place of the first of a label's Clocks if its id had a part already, and a node was silent.
 const onlyPart = -1
 

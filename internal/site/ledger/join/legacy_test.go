@@ -109,3 +109,18 @@ func TestCorrectionsOfTwoReleasesFollowEachOtherWhateverTheCopies(t *testing.T) 
 		}
 	}
 }
+
+func TestACorrectionOutcountsALabelThatRelease3CountedTwice(t *testing.T) {
+	c := newCounted()
+	undated := part.Entry{Label: part.Label{Part: "1", Line: "l01", Received: start.UnixMilli()}}
+	dated := undated
+	dated.Judged = start
+	c.store(t, undated)
+	c.store(t, dated)
+	c.judge(t, 1, start)
+	c.bind(t)
+	c.take(t, part.Label{Part: "1", Correction: true, Defective: true}, start)
+	if f, _ := c.byWave[1].finding("1"); f.Labels <= 2 || !f.Defective {
+		t.Errorf("got %+v", f)
+	}
+}

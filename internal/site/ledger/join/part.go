@@ -39,7 +39,7 @@ type Part struct {
 	// is alone. It is nameless if the id came so often that no inspector could find it.
 	overrun, alone, nameless bool
 	labels                   []part.Entry
-	// dropped counts the replaced corrections that have made room for later ones, and forgotten has their Sending.
+	// dropped counts the replaced corrections that have made room for later ones, and forgotten has their keys.
 	dropped   int
 	forgotten []uint64
 }

@@ -171,7 +171,7 @@ func (p *Part) repeated(sent *part.Entry, dated bool, stands outcome) (_ part.En
 	case len(stands.live) == 0 || sent.Challenge:
 		return part.Entry{}, false
 	case sent.Correction:
-		return stands.live[0], slices.Contains(p.forgotten, sent.Sending)
+		return stands.live[0], slices.Contains(p.forgotten, keyOf(sent))
 	}
 	first := stands.live[0]
 	addsClass := sent.Class != "" && stands.class == "" && !first.Correction && (stands.defective || stands.disputed)

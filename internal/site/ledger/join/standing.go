@@ -2,6 +2,7 @@ package join
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"kestrel/internal/gate"
@@ -27,11 +28,19 @@ func after(x, y *part.Entry) bool {
 	return slices.ContainsFunc(x.After, func(id part.EntryID) bool { return id.Origin == b.Origin && id.Number >= b.Number })
 }
 
+// keyOf returns a number that only the copies of a correction with a key share, or zero.
+func keyOf(e *part.Entry) uint64 {
+	if e.Sending == 0 {
+		return 0
+	}
+	return e.Sending + uint64(crc32.ChecksumIEEE([]byte(e.Result()+e.Class)))<<1
+}
+
 // sendings groups the copies of each correction that has a key. Agents that cannot hear each other may each store one.
 func sendings(corrections []part.Entry) (groups [][]part.Entry) {
 	for _, e := range corrections {
 		i := slices.IndexFunc(groups, func(g []part.Entry) bool {
-			return e.Sending != 0 && g[0].Sending == e.Sending && g[0].SaysTheSame(e.Label)
+			return e.Sending != 0 && keyOf(&g[0]) == keyOf(&e)
 		})
 		if i < 0 {
 			i, groups = len(groups), append(groups, nil)
@@ -150,10 +159,11 @@ func (p Part) Want(gates gate.Want) gate.Want {
 
 // addLabel leaves the old list as it was. Beyond maxLabels it drops the oldest correction that has been replaced.
 func (p *Part) addLabel(e part.Entry) {
-	if slices.Contains(p.forgotten, e.Sending) {
+	if slices.Contains(p.forgotten, keyOf(&e)) {
 		p.dropped++
 		return
 	}
+	p.dropped += legacyRepeats(p.labels, &e)
 	p.labels = append(slices.Clip(p.labels), e)
 	if len(p.labels) <= maxLabels {
 		return
@@ -164,10 +174,10 @@ func (p *Part) addLabel(e part.Entry) {
 	}
 	oldest := slices.MinFunc(replaced, func(a, b part.Entry) int { return cmp.Compare(a.Received, b.Received) })
 	kept := only(p.labels, func(e *part.Entry) bool {
-		return !e.SameLabel(&oldest) && (e.Sending == 0 || e.Sending != oldest.Sending)
+		return !e.SameLabel(&oldest) && (e.Sending == 0 || keyOf(e) != keyOf(&oldest))
 	})
 	p.labels, p.dropped = kept, p.dropped+len(p.labels)-len(kept)
 	if oldest.Sending != 0 {
-		p.forgotten = append(slices.Clip(p.forgotten[max(0, len(p.forgotten)+1-maxForgotten):]), oldest.Sending)
+		p.forgotten = append(slices.Clip(p.forgotten[max(0, len(p.forgotten)+1-maxForgotten):]), keyOf(&oldest))
 	}
 }

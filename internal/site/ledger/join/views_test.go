@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 )
 
@@ -114,5 +115,20 @@ func TestAFindingCountsMoreLabelsThanItsPartKeeps(t *testing.T) {
 				t.Fatalf("label %d, of which %d came before the record, gives %+v", n+1, waited, last)
 			}
 		}
+	}
+}
+
+func TestAKeyThatIsUsedForAnotherResultIsNoLateCopy(t *testing.T) {
+	c := newCounted()
+	c.judge(t, 1, start)
+	correct := func(key uint64, defective bool) {
+		c.store(t, c.place(t, part.Entry{Label: part.Label{Part: "1", Line: "l01", Correction: true, Defective: defective}, Sending: key}).Entry)
+	}
+	for n := range uint64(2 * maxLabels) {
+		correct(2*n+1, false)
+	}
+	correct(1, true)
+	if got, _, _ := c.byWave[1].found(); got != gate.Defective {
+		t.Errorf("got %v", got)
 	}
 }
