@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -102,7 +103,7 @@ func saved(t *testing.T, g *graph.Graph, spec string) string {
 
 // patientStation asks one node, and waits for it however loaded the machine is.
 func (r *rig) patientStation(node string) *station.Line {
-	line, err := station.New([]string{r.process(node).URL}, station.Options{Deadline: patience, Timeout: patience})
+	line, err := station.New([]string{r.process(node).URL}, station.Options{Line: path.Dir(node), Deadline: patience, Timeout: patience})
 	must(r.t, err)
 	r.t.Cleanup(line.Close)
 	return line

@@ -159,7 +159,7 @@ func (r *rig) probeLine() *probeLine {
 	}
 	var err error
 	// The deadline is that of the rig's fleet.
-	l.client, err = station.New(l.urls, station.Options{Deadline: time.Second, Timeout: patience})
+	l.client, err = station.New(l.urls, station.Options{Line: "p01/l01", Deadline: time.Second, Timeout: patience})
 	must(r.t, err)
 	r.t.Cleanup(l.client.Close)
 	return l

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -191,7 +192,7 @@ func (r *rig) stationAt(nodes ...string) *station.Line {
 	for _, node := range nodes {
 		urls = append(urls, r.process(node).URL)
 	}
-	line, err := station.New(urls, station.Options{Timeout: patience})
+	line, err := station.New(urls, station.Options{Line: path.Dir(nodes[0]), Timeout: patience})
 	must(r.t, err)
 	r.t.Cleanup(line.Close)
 	return line

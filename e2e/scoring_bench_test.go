@@ -123,7 +123,7 @@ func sendProbeParts(to traffic.Line, rhythm func(int) time.Duration) (count func
 		urls = append(urls, node.URL)
 	}
 	var parts, late, requests atomic.Int64
-	line, err := station.New(urls, station.Options{Trace: func(string, string) func(oip.Verdict, error) {
+	line, err := station.New(urls, station.Options{Line: string(to.ID), Trace: func(string, string) func(oip.Verdict, error) {
 		requests.Add(1)
 		return func(oip.Verdict, error) {}
 	}})

@@ -105,7 +105,7 @@ func TestALookIntoANodeFindsThePartThatWaitsThere(t *testing.T) {
 	must(t, runtime.WriteSim(model, runtime.Sim{Recall: 1, JudgeMS: 3000}, smallModel))
 	r := up(t, setup{fleet: onePlant, model: model})
 	must(t, r.partWaitsIn(node))
-	line, err := station.New([]string{r.process(node).URL}, station.Options{Timeout: patience})
+	line, err := station.New([]string{r.process(node).URL}, station.Options{Line: "p01/l01", Timeout: patience})
 	must(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	sent := make(chan struct{})

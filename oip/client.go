@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -121,5 +120,14 @@ func readRefusal(resp *http.Response, text []byte) error {
 	if resp.StatusCode == http.StatusBadRequest && strings.Contains(body.Error, ErrBadInput.Error()) {
 		return badInput("%s", strings.TrimPrefix(body.Error, ErrBadInput.Error()+": "))
 	}
-	return fmt.Errorf("%s: %s", resp.Status, body.Error)
+	return causedError{resp.Status + ": " + body.Error, causes[body.Cause]}
 }
+
+// causedError is a refusal in a node's own words. Its cause may be nil.
+type causedError struct {
+	text  string
+	cause error
+}
+
+func (e causedError) Error() string { return e.text }
+func (e causedError) Unwrap() error { return e.cause }

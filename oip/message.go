@@ -98,6 +98,7 @@ type serverMetadata struct {
 
 type errorResponse struct {
 	Error string `json:"error"`
+	Cause string `json:"cause,omitempty"`
 }
 
 func badInput(format string, args ...any) error {

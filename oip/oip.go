@@ -26,6 +26,17 @@ const (
 // ErrBadInput marks a request that no node could judge, so that trying a line mate is pointless.
 var ErrBadInput = errors.New("bad input")
 
+// The causes of a 503 from a node that is well, and so should get the next part too.
+var (
+	// ErrBusy means that it has no time for this part.
+	ErrBusy = errors.New("the model has more parts than it can judge")
+	// ErrMateMayRead means that its versions cannot read this frame.
+	ErrMateMayRead = errors.New("a line mate may have another version")
+)
+
+// causes has their names in an error's body.
+var causes = map[string]error{"busy": ErrBusy, "frame": ErrMateMayRead}
+
 // Tensor is one image, or one output of a model.
 type Tensor struct {
 	Name string

@@ -256,7 +256,13 @@ func statusOf(err error) int {
 }
 
 func writeError(w http.ResponseWriter, err error) {
-	_ = writeJSON(w, statusOf(err), errorResponse{err.Error()}) // a string always encodes
+	body := errorResponse{Error: err.Error()}
+	for name, cause := range causes {
+		if errors.Is(err, cause) {
+			body.Cause = name
+		}
+	}
+	_ = writeJSON(w, statusOf(err), body) // strings always encode
 }
 
 func writeJSON(w http.ResponseWriter, status int, v any) error {

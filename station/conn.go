@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"time"
 
 	"kestrel/oip"
 )
@@ -22,6 +23,8 @@ type pool struct {
 	dial func(context.Context) (net.Conn, error)
 	// busy holds a token for each part under way.
 	busy chan struct{}
+	// maxWait bounds the wait for a token. A part that has used up its time here would be judged after its station has left.
+	maxWait time.Duration
 
 	mu   sync.Mutex
 	idle []*conn
@@ -42,6 +45,8 @@ func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 		select {
 		case p.busy <- struct{}{}:
 			defer func() { <-p.busy }()
+		case <-time.After(p.maxWait):
+			return nil, fmt.Errorf("earlier parts hold every connection: %w", context.DeadlineExceeded)
 		case <-req.Context().Done():
 			return nil, req.Context().Err()
 		}

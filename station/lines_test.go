@@ -1,8 +1,8 @@
 package station_test
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 	"kestrel/station"
 )
@@ -21,10 +20,6 @@ import (
 // address is where a node with a name answers. Another may take its place.
 type address struct {
 	name atomic.Value
-	// old makes it a node that says its name only in verdicts, as those of the first release do.
-	old bool
-	// describing is called whenever the node is about to say who it is.
-	describing func()
 	// work is done for each part, one part at a time.
 	work   func(part string)
 	turn   sync.Mutex
@@ -51,12 +46,6 @@ func (a *address) Refused(int)             {}
 func (a *address) Serving() (string, bool) { return "v1", true }
 
 func (a *address) Describe() oip.Description {
-	if a.describing != nil {
-		a.describing()
-	}
-	if a.old {
-		return oip.Description{}
-	}
 	return oip.Description{Node: a.name.Load().(string)}
 }
 
@@ -68,6 +57,7 @@ func connect(t testing.TB, options station.Options, addresses ...*address) *stat
 		t.Cleanup(server.Close)
 		urls = append(urls, server.URL)
 	}
+	options.Line = cmp.Or(options.Line, "p01/l01")
 	line, err := station.New(urls, options)
 	if err != nil {
 		t.Fatal(err)
@@ -76,11 +66,11 @@ func connect(t testing.TB, options station.Options, addresses ...*address) *stat
 	return line
 }
 
-// briefly sends a part, and gives up before a patient line would, which asks again for a minute after a refusal.
-func briefly(t *testing.T, line *station.Line) (oip.Verdict, error) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	return line.Judge(ctx, "A", oip.Bytes([]byte("x")))
+func TestOnlyTheStationCanSayWhichLineIsItsOwn(t *testing.T) {
+	if _, err := station.New([]string{"http://10.1.2.3:8000"}, station.Options{}); err == nil || !strings.Contains(err.Error(), "Options.Line") {
+		t.Errorf("without a line: %v", err)
+	}
+	wantOnlyLine1(t, connect(t, station.Options{Line: "l01", Deadline: time.Minute}, named("p01/l02/n1"), named("p01/l02/n2"), named("p01/l01/n2")))
 }
 
 func wantOnlyLine1(t *testing.T, line *station.Line) {
@@ -93,82 +83,12 @@ func wantOnlyLine1(t *testing.T, line *station.Line) {
 }
 
 func TestAnAddressThatPassesToAnotherLineGivesNoVerdicts(t *testing.T) {
-	for _, old := range []bool{false, true} {
-		stays, passes := named("p01/l01/n1"), named("p01/l01/n2")
-		stays.old, passes.old = old, old
-		line := connect(t, patient, stays, passes)
-		judge(t, line, 1)
-		passes.name.Store("p01/l02/n1")
-		if !old {
-			wantOnlyLine1(t, line)
-		}
-		// An old node that has given no verdict yet has cast no vote, so its address makes a tie.
-		for range 12 {
-			if v, err := briefly(t, line); v.Line() != "p01/l01" && !errors.Is(err, station.ErrNoVerdict) {
-				t.Fatalf("got %+v, %v", v, err)
-			}
-		}
-		if !old && passes.judged.Load() > 0 {
-			t.Error("the other line's node scored and recorded a part")
-		}
-	}
-}
-
-func TestAnOldNodesAddressThatPassesToAnotherLineCostsNoVerdictOnceBothHaveJudged(t *testing.T) {
 	stays, passes := named("p01/l01/n1"), named("p01/l01/n2")
-	stays.old, passes.old = true, true
 	line := connect(t, patient, stays, passes)
-	if wantOnlyLine1(t, line); stays.judged.Load() == 0 || passes.judged.Load() == 0 {
-		t.Fatal("one node got all the parts")
-	}
-	passes.name.Store("p01/l02/n1")
-	wantOnlyLine1(t, line)
-}
-
-func TestATieOfOldNodesOutlastsAskingThemAgain(t *testing.T) {
-	var asked atomic.Int64
-	own, stranger := named("p01/l01/n1"), named("p01/l02/n1")
-	for _, a := range []*address{own, stranger} {
-		a.old, a.describing = true, func() { asked.Add(1) }
-	}
-	line := connect(t, patient, own, stranger)
-	isTie := func(_ oip.Verdict, err error) bool {
-		return errors.Is(err, station.ErrNoVerdict) && strings.Contains(err.Error(), `["p01/l01" "p01/l02"]`)
-	}
-	for !isTie(briefly(t, line)) {
-		time.Sleep(time.Millisecond)
-	}
-	// Both are asked once a second, so by the third round the answers of the first have had time to count.
-	for enough := asked.Load() + 6; asked.Load() < enough; time.Sleep(time.Millisecond) {
-		if v, err := briefly(t, line); !isTie(v, err) {
-			t.Fatalf("got %+v, %v", v, err)
-		}
-	}
-}
-
-func TestAStationThatStartsLaterGoesByTheMajority(t *testing.T) {
-	wantOnlyLine1(t, connect(t, patient, named("p01/l02/n1"), named("p01/l01/n2"), named("p01/l01/n3")))
-}
-
-func TestInATieOnlyTheStationCanSayWhichLineIsItsOwn(t *testing.T) {
-	stranger, own := named("p01/l02/n1"), named("p01/l01/n2")
-	_, err := connect(t, patient, stranger, own).Judge(t.Context(), "A", oip.Bytes([]byte("x")))
-	if !errors.Is(err, station.ErrNoVerdict) || !strings.Contains(err.Error(), `["p01/l01" "p01/l02"]`) {
-		t.Errorf("got %v", err)
-	}
-	wantOnlyLine1(t, connect(t, station.Options{Line: "l01", Deadline: time.Minute}, stranger, own))
-}
-
-func TestAStrangerDoesNotWinATieByAnsweringFirst(t *testing.T) {
-	stranger, own := named("p01/l02/n1"), named("p01/l01/n2")
-	awake := make(chan struct{})
-	own.describing = func() { <-awake }
-	line := connect(t, patient, stranger, own)
 	judge(t, line, 1)
-	close(awake)
-	line.Close() // waits for the late answer
-	if v, err := line.Judge(t.Context(), "A", oip.Bytes([]byte("x"))); !errors.Is(err, station.ErrNoVerdict) {
-		t.Errorf("got %+v, %v", v, err)
+	passes.name.Store("p01/l02/n1")
+	if wantOnlyLine1(t, line); passes.judged.Load() > 0 {
+		t.Error("the other line's node scored and recorded a part")
 	}
 }
 
@@ -241,38 +161,6 @@ func BenchmarkLateParts(b *testing.B) {
 	}
 }
 
-func TestAStrangerThatWasUpFirstLosesTheLineWhenItsOwnNodeAnswers(t *testing.T) {
-	stranger, own := named("p01/l02/n1"), named("p01/l01/n2")
-	var up atomic.Bool
-	asked, answered := make(chan struct{}, 100), make(chan struct{}, 100)
-	own.describing = func() {
-		if !up.Load() {
-			asked <- struct{}{}
-			panic(http.ErrAbortHandler)
-		}
-		answered <- struct{}{}
-	}
-	line := connect(t, patient, stranger, own)
-	judge(t, line, 1)
-	<-asked
-	line.Close() // waits for the end of the first survey
-	up.Store(true)
-	for len(answered) == 0 {
-		_, _ = briefly(t, line)
-		time.Sleep(10 * time.Millisecond)
-	}
-	// The answer may have been to a part. The next survey is then due within a second.
-	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(10 * time.Millisecond) {
-		v, err := briefly(t, line)
-		if errors.Is(err, station.ErrNoVerdict) && strings.Contains(err.Error(), `["p01/l01" "p01/l02"]`) {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("got %+v, %v", v, err)
-		}
-	}
-}
-
 func TestAnotherServersRefusalIsNotTheFramesFault(t *testing.T) {
 	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, `{"error": "there is no model called inspect"}`, http.StatusBadRequest)
@@ -318,27 +206,6 @@ func TestConnectionsThatAFirewallHasForgottenCostNoPart(t *testing.T) {
 	first.Wait()
 	forgotten.Store(true)
 	judge(t, line, 2)
-}
-
-// One node answers, and later one of another line. The client hears the same whichever of them is its own.
-func TestAStationThatNamesNoLineGetsItsOwnLinesVerdicts(t *testing.T) {
-	const own, stranger = "p01/l01/n1", "p01/l02/n1"
-	play := func(first, second string) (early, late string) {
-		slow, awake := named(second), make(chan struct{})
-		slow.describing = func() { <-awake }
-		line := connect(t, patient, named(first), slow)
-		before, _ := line.Judge(t.Context(), "A", oip.Bytes([]byte("x")))
-		close(awake)
-		line.Close() // waits for the late answer
-		after, _ := line.Judge(t.Context(), "B", oip.Bytes([]byte("x")))
-		return before.Node, after.Node
-	}
-	early, late := play(own, stranger)
-	if early != own {
-		t.Fatalf("%q judged the first part", early)
-	}
-	misjudged, _ := play(stranger, own)
-	knownissue.Expect(t, late == own && misjudged != stranger, "after a stranger came, %q judged; while it was up alone, %q did", late, misjudged)
 }
 
 // masking is a node whose version returns more than an answer may hold.

@@ -2,9 +2,12 @@ package station
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"kestrel/oip"
 )
 
 // How long a node goes to the back of the queue. Trying a silent or slow node costs a part some of its deadline, and trying
@@ -13,6 +16,9 @@ const (
 	avoidSilent   = 2 * time.Second
 	avoidRefusing = 200 * time.Millisecond
 )
+
+// probeEvery is how long a probe is waited for, and how often a node that answers none gets one.
+const probeEvery = time.Second
 
 // partsPerHedge limits hedging in the long run. When all nodes stall, hedges only add load, and unlimited ones keep the
 // line from ever catching up.
@@ -41,6 +47,10 @@ type node struct {
 	// silentSince is when a part first lost patience with it, if it has answered nothing since, not even a probe.
 	// No such probe is sent before nextProbe.
 	silentSince, nextProbe time.Time
+	// probing says that a probe is out. There is never more than one.
+	probing bool
+	// heard is when it last answered a part or a probe, and judged when it last gave a verdict.
+	heard, judged time.Time
 }
 
 func (n *node) silent() bool { return !n.silentSince.IsZero() }
@@ -66,8 +76,10 @@ func (r *roster) order(now time.Time) (nodes []*node, patience time.Duration) {
 	})
 	place := func(n *node) time.Duration {
 		switch {
+		case n.silentFor(now) > r.deadline:
+			return 3 * avoidSilent // the same for all, so that a line that is silent all over still takes turns
 		case n.silent():
-			return 2 * avoidSilent // the same for all, so that a line that is silent all over still takes turns
+			return 2 * avoidSilent // it may yet answer its probe
 		case n.avoidUntil.After(now):
 			return 1 + n.avoidUntil.Sub(now)
 		case spare && n.slowUntil.After(now):
@@ -99,21 +111,21 @@ func (r *roster) silentFor(n *node, now time.Time) time.Duration {
 	return n.silentFor(now)
 }
 
-// anyKeepsUp reports whether one of the nodes is neither slow, nor silent for longer than a probe may take.
-func (r *roster) anyKeepsUp(nodes []*node, now time.Time, patience time.Duration) bool {
+// anyAnswers reports whether one of the nodes has not been silent for longer than a probe may take.
+func (r *roster) anyAnswers(nodes []*node, now time.Time, patience time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.ContainsFunc(nodes, func(n *node) bool { return n.silentFor(now) < patience && !n.slowUntil.After(now) })
+	return slices.ContainsFunc(nodes, func(n *node) bool { return n.silentFor(now) < patience })
 }
 
-// avoid notes that a part has lost patience with the node.
-func (r *roster) avoid(n *node, now time.Time) {
+// avoid notes that a part has lost patience with the node. One that has been heard lately needs no probe.
+func (r *roster) avoid(n *node, now, lately time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if until := now.Add(avoidSilent); until.After(n.avoidUntil) {
 		n.avoidUntil = until
 	}
-	if !n.silent() {
+	if !n.silent() && n.heard.Before(lately) {
 		n.silentSince = now
 	}
 }
@@ -123,18 +135,52 @@ func (r *roster) toProbe(now time.Time) (due []*node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, n := range r.nodes {
-		if len(r.nodes) > 1 && n.silent() && !n.nextProbe.After(now) {
-			n.nextProbe, due = now.Add(surveyEvery), append(due, n)
+		if len(r.nodes) > 1 && n.silent() && !n.probing && !n.nextProbe.After(now) {
+			n.probing, n.nextProbe, due = true, now.Add(probeEvery), append(due, n)
 		}
 	}
 	return due
 }
 
-// alive notes that the node has answered a probe. Its model may still be stuck, so avoidUntil stands.
-func (r *roster) alive(n *node) {
+// toCheck returns those of the nodes that have not been heard since then, and have no probe out. Each must now get one.
+func (r *roster) toCheck(nodes []*node, since time.Time) (due []*node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n.silentSince, n.nextProbe = time.Time{}, time.Time{}
+	for _, n := range nodes {
+		if !n.probing && n.heard.Before(since) {
+			n.probing, due = true, append(due, n)
+		}
+	}
+	return due
+}
+
+// probed notes how a probe ended. The model of a node that has answered may still be stuck, so avoidUntil stands.
+func (r *roster) probed(n *node, now time.Time, answered bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n.probing = false
+	if answered {
+		n.heard, n.silentSince, n.nextProbe = now, time.Time{}, time.Time{}
+	}
+}
+
+// heardSince counts those of the nodes that have answered anything since then.
+func (r *roster) heardSince(nodes []*node, since time.Time) (count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range nodes {
+		if !n.heard.Before(since) {
+			count++
+		}
+	}
+	return count
+}
+
+// judgedSince reports whether the node has given another part its verdict since then, and whether its last one was late.
+func (r *roster) judgedSince(n *node, since time.Time) (judged, late bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return n.judged.After(since), n.slowUntil.After(n.judged)
 }
 
 // usable counts those of the nodes that are neither refusing nor silent.
@@ -164,20 +210,23 @@ func (r *roster) toBack(n *node) {
 	}
 }
 
-// answered notes how a request ended. works is false if the node refused or never answered.
-func (r *roster) answered(n *node, now time.Time, took time.Duration, works bool) {
+// answered notes how a request ended.
+func (r *roster) answered(n *node, now time.Time, took time.Duration, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	n.out--
-	if works {
-		n.silentSince = time.Time{}
+	works := err == nil || errors.Is(err, oip.ErrBadInput)
+	// Such a refusal concerns one part. Passing the node over for it would only make the next ones late.
+	well := errors.Is(err, oip.ErrBusy) || errors.Is(err, oip.ErrMateMayRead)
+	if works || well {
+		n.heard, n.silentSince = now, time.Time{}
 	}
 	switch until := now.Add(avoidRefusing); {
 	case works && took <= r.deadline:
-		n.avoidUntil, n.slowUntil = time.Time{}, time.Time{}
+		n.judged, n.avoidUntil, n.slowUntil = now, time.Time{}, time.Time{}
 	case works:
-		n.avoidUntil, n.slowUntil = time.Time{}, now.Add(avoidSilent)
-	case until.After(n.avoidUntil):
+		n.judged, n.avoidUntil, n.slowUntil = now, time.Time{}, now.Add(avoidSilent)
+	case !well && until.After(n.avoidUntil):
 		n.avoidUntil = until
 	}
 }

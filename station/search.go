@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"kestrel/oip"
@@ -23,13 +22,13 @@ type search struct {
 	queue, refused, out []*node
 	// awaited is the node asked last, until it answers or is given up on.
 	awaited *node
-	// probeDue says that the nodes which have the part are to be probed before another gets it, and alive counts those
-	// that have answered the last probe.
-	probeDue  bool
-	alive     *atomic.Int32
-	lastErr   error
-	lastRound bool
-	// stalled says that the part has once found every mate silent or slow too.
+	// asked is when that was.
+	asked time.Time
+	// probeDue says that the nodes which have the part are to be probed before another gets it, and probed that they have been.
+	probeDue, probed bool
+	lastErr          error
+	lastRound        bool
+	// stalled says that the part has once found every mate silent too.
 	stalled bool
 }
 
@@ -53,7 +52,8 @@ func (s *search) run(ctx context.Context) (oip.Verdict, error) {
 			s.failed(got)
 		case now := <-timer.C:
 			if s.probeDue {
-				s.probeHolders(ctx)
+				s.probeDue, s.probed = false, true
+				s.probe(ctx, s.roster.toCheck(s.out, s.lately()))
 				timer.Reset(s.patience / 4)
 			} else if again := s.losePatience(ctx, now); again > 0 {
 				timer.Reset(again)
@@ -67,10 +67,10 @@ func (s *search) run(ctx context.Context) (oip.Verdict, error) {
 
 // askNext gives the part to the next node, and returns when to look again.
 func (s *search) askNext(ctx context.Context, answers chan<- answer) time.Duration {
-	s.awaited, s.queue = s.queue[0], s.queue[1:]
+	s.awaited, s.queue, s.asked = s.queue[0], s.queue[1:], time.Now()
 	s.out = append(s.out, s.awaited)
 	s.ask(ctx, s.part, s.req, s.awaited, answers)
-	s.alive, s.probeDue = nil, len(s.queue) > 0 && s.holdBack(len(s.out), time.Now())
+	s.probed, s.probeDue = false, len(s.queue) > 0 && s.holdBack(len(s.out), time.Now())
 	if s.probeDue {
 		return s.patience * 3 / 4
 	}
@@ -83,26 +83,23 @@ func (s *search) holdBack(working int, now time.Time) bool {
 	return working >= 2 || working == 1 && (s.patience >= s.options.Deadline || s.roster.usable(s.queue, now) <= 1)
 }
 
-// probeHolders finds out whether the nodes that have the part are frozen, or are working on it.
-func (s *search) probeHolders(ctx context.Context) {
-	alive := new(atomic.Int32)
-	s.alive, s.probeDue = alive, false
-	for _, n := range s.out {
-		s.probe(ctx, n, func(line string, _ error) {
-			// One that names no line is of an earlier release, and will warn no mate.
-			if line != "" {
-				alive.Add(1)
-			}
-		})
-	}
-}
+// lately returns the time since which an answer shows that a node with the part is working on it, and is not frozen.
+func (s *search) lately() time.Time { return s.asked.Add(s.patience / 2) }
 
 func (s *search) failed(got answer) {
 	s.out = slices.DeleteFunc(s.out, func(n *node) bool { return n == got.node })
 	s.lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
 	// A frozen node is not waited for again once the part is overdue.
 	silent := errors.Is(got.err, context.DeadlineExceeded) || errors.Is(got.err, os.ErrDeadlineExceeded)
-	if !silent || errors.Is(got.err, errOldConnection) || time.Since(s.start) < s.options.Deadline {
+	switch works, late := s.roster.judgedSince(got.node, s.start); {
+	case errors.Is(got.err, oip.ErrBusy):
+		// By the time that it has room, the part would be late and take the place of one that is not.
+	case silent && works && late:
+		// The node is overloaded, and its mates get more than enough without the parts that it has left over.
+		if len(s.queue) > 0 && !s.roster.mayHedge() {
+			s.queue = nil
+		}
+	case !silent || errors.Is(got.err, errOldConnection) || time.Since(s.start) < s.options.Deadline:
 		s.refused = append(s.refused, got.node)
 	}
 	if got.node == s.awaited {
@@ -114,12 +111,18 @@ func (s *search) failed(got answer) {
 func (s *search) losePatience(ctx context.Context, now time.Time) (again time.Duration) {
 	overdue := now.Sub(s.start) - s.options.Deadline
 	if s.awaited != nil {
-		s.roster.avoid(s.awaited, now)
+		s.roster.avoid(s.awaited, now, now.Add(-s.patience/2))
 		s.probeSilent(ctx)
 		// The frame itself may be slow. If so, the nodes that have it will have warned their mates by this time.
 		warned := s.start.Add(max(2*s.options.Deadline, 3*s.patience))
-		if s.alive != nil && now.Before(warned) && s.holdBack(int(s.alive.Load()), now) {
+		if s.probed && now.Before(warned) && s.holdBack(s.roster.heardSince(s.out, s.lately()), now) {
 			return warned.Sub(now)
+		}
+		// The part is late already, and only waits its turn. A second copy would take another part's.
+		// If the others are in time, its connection may be lost instead.
+		works, late := s.roster.judgedSince(s.awaited, now.Add(-2*s.patience))
+		if works && overdue > 0 && (late || now.Sub(s.asked) < s.options.Timeout/2) {
+			return max(s.patience, overdue)
 		}
 		if len(s.queue) > 0 && !s.stranded(now) && !s.roster.mayHedge() {
 			// Parts that are overdue look ever less often, or a backlog would spend the CPU that could clear it.
@@ -135,18 +138,18 @@ func (s *search) losePatience(ctx context.Context, now time.Time) (again time.Du
 	return s.patience
 }
 
-// stranded reports whether the awaited node answers not even a probe, while a mate keeps up. Leaving it then moves load
+// stranded reports whether the awaited node answers not even a probe, while a mate answers. Leaving it then moves load
 // and adds none, so it needs no budget. After a stall of the whole line it does, or the first node back would get
 // the backlog.
 func (s *search) stranded(now time.Time) bool {
-	s.stalled = s.stalled || !s.roster.anyKeepsUp(s.queue, now, s.patience)
+	s.stalled = s.stalled || !s.roster.anyAnswers(s.queue, now, s.patience)
 	return !s.stalled && s.roster.silentFor(s.awaited, now) >= 2*s.patience
 }
 
 // hopeless reports whether to give up. The first time that nobody is left to ask in time, it queues those who refused
 // instead: they did so at different moments, so only one more round shows that no node is in service.
 func (s *search) hopeless() bool {
-	if len(s.out) > 0 || len(s.queue) > 0 || time.Since(s.start)+s.patience < s.options.Deadline {
+	if len(s.out) > 0 || len(s.queue) > 0 || len(s.refused) > 0 && time.Since(s.start)+s.patience < s.options.Deadline {
 		return false
 	}
 	if !s.lastRound {

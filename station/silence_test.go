@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/node/runtime"
 	"kestrel/oip"
 )
 
@@ -25,6 +25,9 @@ type machine struct {
 	takes, lag time.Duration
 	turn       chan struct{}
 	judged     atomic.Int64
+	// model, if set, judges in place of turn and takes. refusal, if set, is its answer to every part.
+	model   runtime.Model
+	refusal atomic.Pointer[error]
 }
 
 func (m *machine) Accept() (net.Conn, error) {
@@ -44,9 +47,16 @@ func (m *machine) Inspect(_ context.Context, part oip.Part) (oip.Verdict, error)
 	if m.swapping.Load() {
 		return oip.Verdict{}, net.ErrClosed
 	}
-	m.turn <- struct{}{}
-	time.Sleep(m.takes)
-	<-m.turn
+	if refusal := m.refusal.Load(); refusal != nil {
+		return oip.Verdict{}, *refusal
+	}
+	if m.model == nil {
+		m.turn <- struct{}{}
+		time.Sleep(m.takes)
+		<-m.turn
+	} else if _, err := m.model.Judge(runtime.WithDue(context.Background(), time.Now().Add(75*time.Millisecond)), part.ID, runtime.NewFrame(part.Images...)); err != nil {
+		return oip.Verdict{}, err
+	}
 	m.judged.Add(1)
 	return oip.Verdict{Part: part.ID, Version: "v1", Node: "p01/l01/n"}, nil
 }
@@ -101,6 +111,13 @@ func newBench(t *testing.T, size int, takes, lag time.Duration) *bench {
 		time.Sleep(time.Hour) // the machines finish their backlogs
 	})
 	return b
+}
+
+func (b *bench) waitLong() {
+	b.line.options.Timeout = time.Minute
+	for _, n := range b.line.all {
+		n.pool.maxWait = time.Minute
+	}
 }
 
 // send sends trays of parts, and counts the parts that have no verdict by the deadline.
@@ -186,7 +203,7 @@ func TestTheBudgetHoldsOnALineThatIsOverloadedOrSilentAllOver(t *testing.T) {
 			t.Run(fmt.Sprint(size, " nodes, ", name), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					b := newBench(t, size, each.takes, each.lag)
-					b.line.options.Timeout = time.Minute // a part whose node has timed out moves on without a hedge
+					b.waitLong() // a part whose node has timed out moves on without a hedge
 					b.send(parts, 1, 25*time.Millisecond)
 					if sent := b.sent.Load(); sent > parts*4/3 {
 						t.Errorf("%d parts took %d requests", parts, sent)
@@ -201,7 +218,7 @@ func TestTheFirstNodeBackFromAStallDoesNotGetTheWholeBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const parts = 40
 		b := newBench(t, 2, time.Millisecond, 0)
-		b.line.options.Timeout = time.Minute
+		b.waitLong()
 		for _, m := range b.machines {
 			m.cut.Store(true)
 		}
@@ -231,7 +248,9 @@ func TestATrayLeavesASilentNodeForAMateThatIsLate(t *testing.T) {
 		b.send(1, 40, 0)
 		waited = time.Since(began)
 	})
-	knownissue.Expect(t, waited < time.Second, "a tray that the mate judges in 400 ms took %v", waited)
+	if waited >= time.Second {
+		t.Errorf("a tray that the mate judges in 400 ms took %v", waited)
+	}
 }
 
 func TestAnOverloadedLineGetsAboutOneProbeAPart(t *testing.T) {
@@ -239,19 +258,21 @@ func TestAnOverloadedLineGetsAboutOneProbeAPart(t *testing.T) {
 	var probes int64
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, 2, 55*time.Millisecond, 0)
-		b.line.options.Timeout = time.Minute
+		b.waitLong()
 		b.send(parts, 1, 25*time.Millisecond)
 		probes = b.probes.Load()
 	})
 	// Each part checks once that its node is alive, before it goes to the last one.
-	knownissue.Expect(t, probes <= parts*3/2, "%d parts took %d probes", parts, probes)
+	if probes > parts*3/2 {
+		t.Errorf("%d parts took %d probes", parts, probes)
+	}
 }
 
 // besideAFrozenNode returns a roster of two, of which one has been silent for a minute and has just been probed.
 func besideAFrozenNode(now time.Time) (r *roster, live *node) {
 	live, frozen := &node{url: "live"}, &node{url: "frozen"}
 	r = &roster{deadline: 80 * time.Millisecond, nodes: []*node{frozen, live}}
-	r.avoid(frozen, now.Add(-time.Minute))
+	r.avoid(frozen, now.Add(-time.Minute), now)
 	r.toProbe(now)
 	return r, live
 }
@@ -261,18 +282,20 @@ func TestANodeThatIsOftenSlowIsProbedEachTime(t *testing.T) {
 	r, live := besideAFrozenNode(now)
 	for frame := range 3 {
 		now = now.Add(100 * time.Millisecond)
-		r.avoid(live, now)
+		r.avoid(live, now, now)
 		if !slices.Contains(r.toProbe(now), live) {
 			t.Fatalf("slow frame %d leaves the node as silent as its frozen mate", frame)
 		}
-		r.alive(live)
+		r.probed(live, now, true)
 	}
 }
 
 func TestANodeOnASlowFrameComesBeforeOneThatHasLongBeenSilent(t *testing.T) {
 	now := time.Now()
 	r, live := besideAFrozenNode(now)
-	r.avoid(live, now)
+	r.avoid(live, now, now)
 	nodes, _ := r.order(now.Add(5 * time.Millisecond))
-	knownissue.Expect(t, nodes[0] == live, "the next part goes to the %s node first", nodes[0].url)
+	if nodes[0] != live {
+		t.Errorf("the next part goes to the %s node first", nodes[0].url)
+	}
 }

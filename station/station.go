@@ -23,15 +23,10 @@ var ErrNoVerdict = errors.New("no verdict")
 // lineConnections bounds the parts that a line's nodes are given at once. Any more wait their turn.
 const lineConnections = 16
 
-// Options are a line's settings. The zero value suits a fleet with the default verdict_deadline.
+// Options are a line's settings. The defaults suit a fleet with the default verdict_deadline.
 type Options struct {
-	// Line is the line's name, such as "p01/l01". No node of another line then judges its parts, even at one of the
-	// addresses given. By default it is the line that most of those addresses lead to when they first answer.
-	//
-	// Set it wherever the station knows its line. Without it, a node of another line that has taken over an address
-	// judges the parts while it alone answers, and no part gets a verdict while the two lines tie: 279 of 400 had none
-	// in one trial of that. The gain with it set was not measured. It is off by default because the client cannot know
-	// the name, and requiring it would break every station that gives none. See journal/bugs/client-keeps-a-foreign-node.md.
+	// Line is the line's name, such as "p01/l01", and is required. An address can pass to a node of another line, whose
+	// model is for other parts, and only the station knows which line is its own.
 	Line string
 	// Deadline is the time within which a verdict is wanted; 80 ms by default. Hedges and retries are paced to fit it.
 	Deadline time.Duration
@@ -44,17 +39,19 @@ type Options struct {
 
 // Line sends parts to the nodes of one line. It is safe for concurrent use.
 type Line struct {
-	options    Options
-	all        []*node
-	roster     *roster
-	membership *membership
-	attempts   sync.WaitGroup
+	options  Options
+	all      []*node
+	roster   *roster
+	attempts sync.WaitGroup
 }
 
 // New returns a client for the nodes at URLs such as "http://10.1.2.3:8000".
 func New(nodes []string, options Options) (*Line, error) {
 	if len(nodes) == 0 {
 		return nil, errors.New("a line needs at least one node")
+	}
+	if options.Line == "" {
+		return nil, errors.New(`set Options.Line to the line's name, such as "p01/l01", so that no other line's node judges its parts`)
 	}
 	if options.Deadline < 0 || options.Timeout < 0 {
 		return nil, errors.New("the deadline and the timeout cannot be negative")
@@ -69,12 +66,12 @@ func New(nodes []string, options Options) (*Line, error) {
 		}
 		addr := net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
 		line.all = append(line.all, &node{url: strings.TrimSuffix(address, "/"), pool: &pool{
-			dial: func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) },
-			busy: make(chan struct{}, max(2, lineConnections/len(nodes))),
+			dial:    func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) },
+			maxWait: options.Timeout / 2,
+			busy:    make(chan struct{}, max(2, lineConnections/len(nodes))),
 		}})
 	}
 	line.roster.nodes = slices.Clone(line.all)
-	line.membership = &membership{addresses: len(nodes), line: options.Line, settled: options.Line != "", said: map[*node]string{}}
 	return line, nil
 }
 
@@ -104,11 +101,7 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 // JudgeImages is Judge for a model that takes several images of a part. Each needs the name that the model gives it.
 func (l *Line) JudgeImages(ctx context.Context, part string, images ...oip.Tensor) (oip.Verdict, error) {
 	start := time.Now()
-	line, err := l.line(ctx)
-	if err != nil {
-		return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, err)
-	}
-	req, err := oip.NewLineRequest(line, part, images...)
+	req, err := oip.NewLineRequest(l.options.Line, part, images...)
 	if err != nil {
 		return oip.Verdict{}, err
 	}
@@ -132,32 +125,28 @@ func (l *Line) ask(ctx context.Context, part string, req *oip.Request, n *node, 
 		sent := time.Now()
 		verdict, err := req.Send(ctx, n.pool, n.url)
 		now := time.Now()
-		if foreign := l.membership.check(n, verdict); foreign != nil {
-			verdict, err = oip.Verdict{}, foreign
+		if theirs := verdict.Line(); theirs != "" && !oip.SameLine(theirs, l.options.Line) {
+			verdict, err = oip.Verdict{}, fmt.Errorf("this is node %s, which is not of line %s: check the station's addresses", verdict.Node, l.options.Line)
 		}
 		done(verdict, err)
-		l.roster.answered(n, now, now.Sub(sent), err == nil || errors.Is(err, oip.ErrBadInput))
+		l.roster.answered(n, now, now.Sub(sent), err)
 		answers <- answer{n, now.Sub(sent), verdict, err}
 	})
 }
 
 // probeSilent finds out whether silent nodes are back, without risking a part on them.
-func (l *Line) probeSilent(ctx context.Context) {
-	for _, n := range l.roster.toProbe(time.Now()) {
-		l.probe(ctx, n, func(_ string, err error) {
+func (l *Line) probeSilent(ctx context.Context) { l.probe(ctx, l.roster.toProbe(time.Now())) }
+
+// probe asks the nodes whether they are alive, which they answer at once, whatever their models are doing.
+func (l *Line) probe(ctx context.Context, nodes []*node) {
+	for _, n := range nodes {
+		l.attempts.Go(func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(l.options.Timeout, probeEvery))
+			defer cancel()
+			_, err := oip.AskLine(ctx, n.pool, n.url)
 			// A refusal is an answer too.
-			if _, unreached := errors.AsType[net.Error](err); !unreached {
-				l.roster.alive(n)
-			}
+			_, unreached := errors.AsType[net.Error](err)
+			l.roster.probed(n, time.Now(), !unreached)
 		})
 	}
-}
-
-// probe asks a node for its line, and calls heard on another goroutine.
-func (l *Line) probe(ctx context.Context, n *node, heard func(line string, err error)) {
-	l.attempts.Go(func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(l.options.Timeout, surveyEvery))
-		defer cancel()
-		heard(oip.AskLine(ctx, n.pool, n.url))
-	})
 }

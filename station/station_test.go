@@ -44,6 +44,7 @@ func start(t *testing.T, options station.Options, nodes ...*node) *station.Line 
 		t.Cleanup(n.server.Close)
 		urls = append(urls, n.server.URL)
 	}
+	options.Line = "p01/l01"
 	line, err := station.New(urls, options)
 	if err != nil {
 		t.Fatal(err)
@@ -151,7 +152,7 @@ func TestBadInputGoesToNoLineMate(t *testing.T) {
 
 func TestNewRefusesWhatIsNoURL(t *testing.T) {
 	for _, nodes := range [][]string{nil, {"127.0.0.1:8000"}, {"localhost:8000"}, {""}} {
-		if _, err := station.New(nodes, station.Options{}); err == nil {
+		if _, err := station.New(nodes, station.Options{Line: "p01/l01"}); err == nil {
 			t.Errorf("%q was accepted", nodes)
 		}
 	}

@@ -40,6 +40,8 @@ type job struct {
 	record part.Record
 	// repeated says that the node has failed on this very frame before, and a station has tried again.
 	repeated bool
+	// secondWasLate stands in for a second opinion that the part did not get.
+	secondWasLate bool
 	// trial says that the part is a line mate's copy.
 	trial bool
 }
@@ -113,6 +115,7 @@ func (n *node) begin(j *job) error {
 		return errNotServing
 	}
 	j.frame = runtime.NewFrame(j.Images...).From(n.cameras())
+	j.secondWasLate = n.share.secondWasLate && j.duty.Second != ""
 	j.first = j.ask(n.slots[j.duty.Version])
 	n.scoring.gaps.inHand++
 	// Behind a reference, a second opinion would be late through no fault of its own.
@@ -166,7 +169,7 @@ func (n *node) conclude(j *job) (verdict oip.Verdict, next *opinion, fresh bool)
 			return verdict, o, false
 		case o.err == nil:
 			return n.stamp(j, o, duty), nil, false
-		case errors.Is(o.err, runtime.ErrBusy):
+		case o.busy():
 			// The version can read the frame, so an older one must not judge in its place. A mate may have time.
 			return verdict, nil, false
 		}
@@ -238,7 +241,9 @@ func (n *node) giveUp(j *job) error {
 		n.unread.add(clock.Now(), hazard{Part: j.ID, Digest: digest})
 	}
 	version, alone := j.duty.Version, len(j.opinions) == 1
-	mateMayRead := n.rules.Lags() || alone && (j.duty.Newer == version || n.rules.Untried(version) || n.rules.MateMayRead())
+	// A candidate in shadow has the slot of the older version, which a mate may have loaded.
+	olderUnasked := alone || j.duty.Second == j.duty.Newer && !errors.Is(j.first.err, runtime.ErrDamagedFrame)
+	mateMayRead := n.rules.Lags() || alone && (j.duty.Newer == version || n.rules.Untried(version)) || olderUnasked && n.rules.MateMayRead()
 	switch {
 	case j.repeated:
 	case !alone:
@@ -259,7 +264,7 @@ func (n *node) giveUp(j *job) error {
 	case !errors.Is(err, runtime.ErrBadInput):
 		return err
 	case mateMayRead:
-		return fmt.Errorf("a line mate may have another version than %s, so try one: %w", version, err)
+		return fmt.Errorf("%w than %s, so try one: %w", oip.ErrMateMayRead, version, err)
 	default:
 		return fmt.Errorf("%w: %w", oip.ErrBadInput, err)
 	}

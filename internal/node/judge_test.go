@@ -12,7 +12,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/host"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -49,18 +48,18 @@ func failedTwice(duty swap.Duty, err error) *job {
 	return j
 }
 
-// A 503 would make stations pass the node over for a moment, and other parts late.
 func TestAFrameThatNoVersionOfTheLineReadsIsBadInput(t *testing.T) {
 	for name, c := range map[string]struct {
 		good []plan.Release
 		duty swap.Duty
+		err  error
 	}{
-		"the shadow has the fallback's slot": {[]plan.Release{v2, v1}, inShadow},
-		"the line has no older version":      {[]plan.Release{v2}, inShadow},
-		"the fallback has failed too":        {[]plan.Release{v2, v1}, swap.Duty{Version: "v2", Fallback: "v1", Second: "v1", Newer: "v2"}},
+		"the file is damaged":           {[]plan.Release{v2, v1}, inShadow, errors.Join(runtime.ErrBadInput, runtime.ErrDamagedFrame)},
+		"the line has no older version": {[]plan.Release{v2}, inShadow, runtime.ErrBadInput},
+		"the fallback has failed too":   {[]plan.Release{v2, v1}, swap.Duty{Version: "v2", Fallback: "v1", Second: "v1", Newer: "v2"}, runtime.ErrBadInput},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := onALineOfTwo(c.good...).giveUp(failedTwice(c.duty, runtime.ErrBadInput))
+			err := onALineOfTwo(c.good...).giveUp(failedTwice(c.duty, c.err))
 			if !errors.Is(err, oip.ErrBadInput) {
 				t.Errorf("the station gets %v", err)
 			}
@@ -68,10 +67,11 @@ func TestAFrameThatNoVersionOfTheLineReadsIsBadInput(t *testing.T) {
 	}
 }
 
-// The node does not know whether a mate has the fallback loaded, so it cannot tell such a frame from a broken one.
 func TestANodeInShadowLeavesToItsMatesAFrameThatOnlyTheirFallbackReads(t *testing.T) {
 	err := onALineOfTwo(v2, v1).giveUp(failedTwice(inShadow, runtime.ErrBadInput))
-	knownissue.Expect(t, !errors.Is(err, oip.ErrBadInput), "the station gets %q", err)
+	if errors.Is(err, oip.ErrBadInput) || !errors.Is(err, oip.ErrMateMayRead) {
+		t.Errorf("the station gets %q", err)
+	}
 }
 
 func TestAPartThatWasInHandAtAFreezeWaitsForTheAgentsWord(t *testing.T) {

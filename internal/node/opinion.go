@@ -43,8 +43,11 @@ func (o *opinion) crashedOnIt() bool {
 	return errors.Is(o.err, runtime.ErrCrashed) && errors.Is(o.err, runtime.ErrMidPart)
 }
 
-// late reports whether the opinion came after the deadline.
-func (j *job) late(o *opinion) bool { return o.at-j.arrived > j.duty.Deadline }
+// busy reports whether the model had no time for the part.
+func (o *opinion) busy() bool { return errors.Is(o.err, runtime.ErrBusy) }
+
+// late reports whether the opinion came after the deadline, which runs from the request's first byte, or was refused for want of time.
+func (j *job) late(o *opinion) bool { return o.at-j.arrived+j.Upload > j.duty.Deadline || o.busy() }
 
 // ask adds an opinion to the job, which the caller must then get with score or standIn. It needs the node's mu.
 func (j *job) ask(s *slot) *opinion {
@@ -60,7 +63,7 @@ func (j *job) ask(s *slot) *opinion {
 // a pause of the machine. Nor does a station that hangs up stop it, since a slow candidate must be counted as slow.
 func (n *node) score(j *job, o *opinion) {
 	defer close(o.done)
-	ctx, forVerdict := context.Background(), o != j.second
+	ctx, forVerdict := runtime.WithDue(context.Background(), time.Now().Add(j.due()-clock.Now())), o != j.second
 	if forVerdict {
 		ctx = supervisor.WithAlarm(ctx, supervisor.Alarm{After: j.duty.Deadline * 3 / 4, Stuck: func(byPart bool) { n.stuck(j, o, byPart) }})
 	}
@@ -140,7 +143,8 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	n.scoring.gaps.took.add(clock.Now() - j.arrived)
 	n.partLeft()
 	if j.second != nil {
-		n.share.done(size, j.late(j.first), j.second.at < j.due())
+		n.share.done(size, j.late(j.first), !j.second.busy() && j.second.at < j.due())
+		n.share.secondWasLate = j.late(j.second)
 	}
 	for _, o := range j.opinions {
 		if o.crashedOnIt() {

@@ -10,6 +10,9 @@ import (
 
 // fullRecord returns what the journal is to keep of a job, if anything. An opinion that is still out counts as skipped.
 func (j *job) fullRecord() (part.Record, bool) {
+	if j.given == nil && j.first.busy() {
+		return j.refusal()
+	}
 	if j.given == nil {
 		return j.failure()
 	}
@@ -44,6 +47,23 @@ func (j *job) fullRecord() (part.Record, bool) {
 		r.Late, r.IncumbentLate, r.Failed = otherLate, j.late(j.given), otherFailed
 	default:
 		r.IncumbentLate = j.late(j.given)
+	}
+	return r, true
+}
+
+// refusal counts a part that the serving version had no time for against each version that was late on it. Counted
+// against only the one on trial, a line's overload would end the rollout of an equal model.
+func (j *job) refusal() (part.Record, bool) {
+	d := j.duty
+	r := part.Record{ID: j.ID, Time: time.Now(), Epoch: d.Epoch, Other: d.Newer, Candidate: part.OtherSide, Rollout: d.Rollout, Wave: d.Wave}
+	second := j.second != nil && j.second.ended() && j.late(j.second) || j.second == nil && j.secondWasLate
+	switch d.Newer {
+	case "":
+		return r, false
+	case d.Version:
+		r.Failed, r.IncumbentFailed = true, second
+	default:
+		r.Failed, r.IncumbentFailed = j.second != nil && second, true
 	}
 	return r, true
 }

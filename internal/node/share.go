@@ -25,6 +25,8 @@ type share struct {
 	pause, skip int
 	// missed is a moving average of the share of second opinions that came too late for their verdicts.
 	missed float64
+	// secondWasLate says that the last second opinion came after the deadline, or was refused.
+	secondWasLate bool
 }
 
 // admit reports whether this part gets a second opinion. If so, call done when that has ended.

@@ -23,7 +23,7 @@ type child struct {
 	process  *supervisor.Process
 	// decoding bounds the parts that are being made into tensors, but for those with a huge picture, which have a queue
 	// of their own. running gives the process one part at a time.
-	decoding, decodingHuge, running *turns
+	decoding, decodingHuge, running *queue
 	// sampleReply is the answer to the warm-up's input.
 	sampleReply []byte
 	objection   error
@@ -67,8 +67,8 @@ func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*
 	if err != nil {
 		return nil, err
 	}
-	c := &child{exchange: e, process: process, decoding: newTurns(goruntime.GOMAXPROCS(0), 0)}
-	c.decodingHuge = newTurns(min(goruntime.GOMAXPROCS(0), picture.HugeAtOnce), 0)
+	c := &child{exchange: e, process: process, decoding: newQueue(goruntime.GOMAXPROCS(0), 0)}
+	c.decodingHuge = newQueue(min(goruntime.GOMAXPROCS(0), picture.HugeAtOnce), 0)
 	if objection := process.Loaded.Objection; objection != "" {
 		c.objection = objection
 	}
@@ -85,7 +85,7 @@ func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*
 			return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
 		}
 	}
-	c.running = newTurns(1, fastest)
+	c.running = newQueue(1, fastest)
 	return c, nil
 }
 
@@ -94,8 +94,15 @@ func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, erro
 	if c.exchange.isHuge(frame) {
 		decoding = c.decodingHuge
 	}
+	// The model's turn is booked first, so that a part which it has no time for is not decoded in vain.
+	due := dueOf(ctx)
+	turn, err := c.running.join(due, decoding.usualTime())
+	if err != nil {
+		return Result{}, err
+	}
+	defer turn.leave()
 	var request [][]byte
-	err := decoding.take(ctx, func() (err error) {
+	err = decoding.take(ctx, due.Add(-c.running.usualTime()), func() (err error) {
 		request, err = c.exchange.request(ctx, frame)
 		return err
 	})
@@ -104,7 +111,7 @@ func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, erro
 	}
 	defer c.exchange.recycle(request, frame)
 	var result Result
-	err = c.running.take(ctx, func() (err error) {
+	err = turn.take(ctx, func() (err error) {
 		result, err = c.run(ctx, request)
 		return err
 	})

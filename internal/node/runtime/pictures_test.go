@@ -94,11 +94,16 @@ func TestHugePicturesWaitForEachOtherAndHoldUpNoOthers(t *testing.T) {
 	const before, size = "\xff\xd8\xff\xfe\x00\x04\xff\xc0\x00\xff", "\x00\x11\x08\x04\x00\x20\x00\x03"
 	baseline, progressive := encoded(before+"\xc0"+size), encoded(before+"\xc2"+size)
 
-	if got, want := cap(m.decodingHuge.room), min(3, goruntime.GOMAXPROCS(0)); got != want {
+	if got, want := m.decodingHuge.room, min(3, goruntime.GOMAXPROCS(0)); got != want {
 		t.Errorf("%d huge pictures may be decoded at once, want %d", got, want)
 	}
-	for range cap(m.decodingHuge.room) {
-		m.decodingHuge.room <- struct{}{}
+	for range m.decodingHuge.room {
+		m.decodingHuge.working = append(m.decodingHuge.working, &ticket{})
+	}
+	waits := func() bool {
+		m.decodingHuge.mu.Lock()
+		defer m.decodingHuge.mu.Unlock()
+		return len(m.decodingHuge.waiting) > 0
 	}
 	for name, c := range map[string]struct {
 		file  oip.Tensor
@@ -110,7 +115,7 @@ func TestHugePicturesWaitForEachOtherAndHoldUpNoOthers(t *testing.T) {
 			_, err := m.Judge(ctx, "A", NewFrame(c.file))
 			ended <- err
 		}()
-		eventually(t, name+" ends or waits", func() bool { return len(ended) > 0 || m.decodingHuge.waiting.Load() > 0 })
+		eventually(t, name+" ends or waits", func() bool { return len(ended) > 0 || waits() })
 		cancel()
 		if err := <-ended; errors.Is(err, context.Canceled) != c.waits {
 			t.Errorf("%s: %v", name, err)

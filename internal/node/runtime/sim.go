@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,9 +22,10 @@ type simModel struct {
 	behaviour
 	memory resident
 	closed atomic.Bool
-	// crashed is set by a poisonous frame, and a slow frame holds turn alone, as it would hold a runner.
+	// crashed is set by a poisonous frame.
 	crashed atomic.Bool
-	turn    sync.RWMutex
+	// running gives it one part at a time, as a runner gets them.
+	running *queue
 }
 
 const (
@@ -48,6 +48,7 @@ func (Sim) files(dir string) ([]string, error) {
 
 func (s Sim) load(ctx context.Context, dir string, node fleet.NodeID, _ bool) (Model, error) {
 	m := &simModel{behaviour: s.on(node)}
+	m.running = newQueue(1, time.Duration(m.JudgeMS)*time.Millisecond)
 	if (m.loadKills || m.judgeCrashes || m.oddFrames) && os.Getenv(LabVariable) == "" {
 		return nil, errOutsideLab
 	}
@@ -74,7 +75,7 @@ func (m *simModel) Judge(ctx context.Context, part string, frame *Frame) (Result
 	if len(image.Data) == 0 {
 		return Result{}, fmt.Errorf("%w: the image is empty", ErrBadInput)
 	}
-	if err := m.work(ctx, image.Data[0]); err != nil {
+	if err := m.running.take(ctx, dueOf(ctx), func() error { return m.work(ctx, image.Data[0]) }); err != nil {
 		return Result{}, err
 	}
 	if m.rejects(part, image.Data[0] == 'D') {
@@ -86,20 +87,13 @@ func (m *simModel) Judge(ctx context.Context, part string, frame *Frame) (Result
 // work takes as long as a runner would over an image that starts with this byte, and fails as it would.
 func (m *simModel) work(ctx context.Context, first byte) error {
 	takes := time.Duration(m.JudgeMS) * time.Millisecond
-	slow := m.oddFrames && first == 'S'
-	turn := m.turn.RLocker()
-	if slow {
-		turn = &m.turn
-	}
-	turn.Lock()
-	defer turn.Unlock()
 	switch {
 	case m.closed.Load() || m.crashed.Load() || m.judgeCrashes:
 		return ErrCrashed
 	case m.oddFrames && first == 'P':
 		m.crashed.Store(true)
 		return fmt.Errorf("%w %w", ErrCrashed, ErrMidPart)
-	case slow:
+	case m.oddFrames && first == 'S':
 		alarm := supervisor.AlarmOf(ctx)
 		if clock.Sleep(ctx, min(alarm.After, SlowFrame)) && alarm.After < SlowFrame {
 			alarm.Stuck(true)

@@ -1,0 +1,28 @@
+package health
+
+// Impairment says what has lately been wrong with many of a node's verdicts, although it serves as its plan asks.
+type Impairment string
+
+// The impairments.
+const (
+	DoubtfulModel  Impairment = "doubtful_model"
+	DoubtfulFrames Impairment = "doubtful_frames"
+	LateVerdicts   Impairment = "late_verdicts"
+)
+
+var impairmentWords = map[Impairment]string{
+	DoubtfulModel:  "all verdicts are marked reinspect, because the model's load found a fault in it: the node's log says which",
+	DoubtfulFrames: "many frames may not show their parts, and are marked reinspect or refused: the node's log says why",
+	LateVerdicts:   "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
+}
+
+// Words can follow a line's name and a colon. It is "" for an unknown code.
+func (i Impairment) Words() string { return impairmentWords[i] }
+
+// Known returns the code if it is one of these, and so may leave a plant, or else "".
+func (i Impairment) Known() Impairment {
+	if i.Words() == "" {
+		return ""
+	}
+	return i
+}

@@ -1,0 +1,104 @@
+package runtime
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A station waits 2 s for a node. A queue of that length would finish every part just after its station had left.
+func TestAnOverloadedModelStillGivesVerdictsThatStationsWaitFor(t *testing.T) {
+	const parts, interval, stationWaits = 2400, 25 * time.Millisecond, 2 * time.Second
+	for _, perPart := range []time.Duration{30 * time.Millisecond, 200 * time.Millisecond, 900 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := newQueue(1, perPart)
+			var useful atomic.Int64
+			var stations sync.WaitGroup
+			for range parts {
+				stations.Go(func() {
+					began := time.Now()
+					err := queue.take(t.Context(), dueOf(t.Context()), func() error { time.Sleep(perPart); return nil })
+					if err == nil && time.Since(began) < stationWaits {
+						useful.Add(1)
+					}
+				})
+				time.Sleep(interval)
+			}
+			stations.Wait()
+			if capacity := int64(parts * interval / perPart); useful.Load() < capacity*8/10 {
+				t.Errorf("at %s a part, stations got %d verdicts of a possible %d", perPart, useful.Load(), capacity)
+			}
+		})
+	}
+}
+
+const (
+	perPart = 43 * time.Millisecond
+	allowed = 75 * time.Millisecond
+)
+
+// tally is what has become of some parts.
+type tally struct {
+	parts                 sync.WaitGroup
+	inTime, late, refused atomic.Int64
+}
+
+func (c *tally) send(t *testing.T, q *queue, takes time.Duration) {
+	c.parts.Go(func() {
+		due := time.Now().Add(allowed)
+		switch err := q.take(t.Context(), due, func() error { time.Sleep(takes); return nil }); {
+		case errors.Is(err, ErrBusy):
+			c.refused.Add(1)
+		case time.Now().After(due):
+			c.late.Add(1)
+		default:
+			c.inTime.Add(1)
+		}
+	})
+}
+
+func TestADelayOnABusyLineCostsNoPartAndMakesFewLate(t *testing.T) {
+	for name, delay := range map[string]func(*testing.T, *tally, *queue){
+		"a slow frame": func(t *testing.T, c *tally, q *queue) { c.send(t, q, 400*time.Millisecond) },
+		"a tray": func(t *testing.T, c *tally, q *queue) {
+			for range 10 {
+				c.send(t, q, perPart)
+			}
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var c tally
+			q := newQueue(1, perPart)
+			for i := range 400 {
+				if i == 100 {
+					delay(t, &c, q)
+				}
+				c.send(t, q, perPart)
+				time.Sleep(50 * time.Millisecond)
+			}
+			// In their order of arrival, 57 parts would be late.
+			if c.parts.Wait(); c.refused.Load() > 0 || c.late.Load() > 40 {
+				t.Errorf("after %s, %d parts were refused and %d late", name, c.refused.Load(), c.late.Load())
+			}
+		})
+	}
+}
+
+func TestTraysThatTheModelCatchesUpWithAreAllJudged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c tally
+		q := newQueue(1, perPart)
+		for range 20 {
+			for range 20 {
+				c.send(t, q, perPart)
+			}
+			time.Sleep(900 * time.Millisecond)
+		}
+		if c.parts.Wait(); c.refused.Load() > 0 {
+			t.Errorf("%d parts were refused", c.refused.Load())
+		}
+	})
+}

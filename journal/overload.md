@@ -1,0 +1,45 @@
+# A line that recovers from overload
+
+## The problem
+
+A line of two, 86% busy with a model of 43 ms, never recovered from ten seconds at twice the rate: from 20 to 70 s after it, 1,614 of 2,000 parts were late and 386 unjudged.
+One node that was dead for ten seconds did the same, and status said that all was well. A model found it under stress. No lab had, since simulated models judged any number of parts at once.
+
+Three things kept it down. The client hedged one part in five when all were late, and 86% plus a fifth is over capacity. It sent parts that had timed out to the next node, and back.
+And a node judged in order of arrival, so once it was a second behind, all of its work was late.
+
+## Options
+
+The aim was 90% of the capacity in time, also for a station that only asks each mate once. Yet a late verdict beats none: a tray of parts, a slow frame or a pause must lose nothing.
+Only the last option was built. The others fell to arithmetic.
+
+| Option | Why not |
+|---|---|
+| Mend only the client | It recovers, but during the overload nothing is in time, and other clients stay as they are |
+| A busy node refuses whatever would be late | A tray of 20 on an idle line would get one verdict from each node |
+| Judge the newest first, and refuse what has waited 1 s | The refused part reaches a mate a second old, looks fresh there, and takes a turn. At twice the capacity a third of the turns go to those |
+| Overload is a part that starves | The Go client has 8 connections to a node, so the rest wait at the station. The node sees a steady queue of 344 ms in which no part starves and none is in time |
+| Overload is a high rate of arrivals | The parts that a pause has held up look the same, as does a tray |
+| **Both no rest for 1 s of work, and a rate of 95% in the last 0.75 s** | Chosen. The window is the shorter, so a tray has left it by the time that it could count |
+
+Until the node knows that it is overloaded, parts that can be in time go first. That covers the first second, and keeps one slow frame from making the next 57 parts late.
+
+| In virtual time, over 20 s at 1 to 2 times the capacity of 1 to 3 nodes | Least share of the capacity in time |
+|---|---|
+| A station that asks each mate once | 0.99 |
+| The Go client | 0.96. It loses the first second, in which late parts hold its connections |
+
+## The client, by itself
+
+Nodes of release 3 refuse nothing early, so the client must not keep them down either. It no longer hedges an overdue part whose node goes on judging, resends a timed-out one from such a node only within the budget for hedges,
+and lets a part wait at most half of its time for a connection. The first draft still hedged after half of `Timeout`, for a connection that a firewall had lost, and 0 of 400 parts were in time 20 s later.
+That hedge now needs the node's other verdicts to be in time. Each node has one probe out at most, and none if it has just been heard: 400 parts took 891 probes before that last rule.
+
+The vote on which line a station belongs to went (141 lines). It could not tell the station's own node from a stranger that was up first.
+
+## The gate
+
+A refusal is recorded against each version that was late on the part. Against the candidate alone, a line's overload would end the rollout of an equal model. Second opinions pause
+under load, so a refused part without one takes the incumbent's lateness from the last that had one.
+
+A verdict used to wait for a second opinion that never came in time, because one that was refused at once counted as in time.
