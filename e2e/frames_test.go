@@ -18,7 +18,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -90,7 +89,8 @@ func TestTwoPoisonousFramesLeaveALineOfThreeANode(t *testing.T) {
 	}
 }
 
-func TestALineOutlastsAsManyPoisonousFramesAsItHasNodes(t *testing.T) {
+// The last node must take new parts, and nothing shows that a frame crashes a model before it does.
+func TestAsManyPoisonousFramesAsALineHasNodesStopItOnlyUntilOneHasLoadedAgain(t *testing.T) {
 	gate := filepath.Join(t.TempDir(), "gate")
 	l := up(t, setup{fleet: onePlant, model: probe{Gate: gate}.folder(t)}).probeLine()
 	must(t, l.goRound(plainFrame))
@@ -100,18 +100,25 @@ func TestALineOutlastsAsManyPoisonousFramesAsItHasNodes(t *testing.T) {
 			t.Fatal("the frame got a verdict")
 		}
 	}
-	err := l.goRound(plainFrame)
-	knownissue.Expect(t, err == nil, "the next part: %v", err)
+	if err := l.goRound(plainFrame); err == nil || errors.Is(err, oip.ErrBadInput) {
+		t.Fatalf("with no model left, a sound part got %v", err)
+	}
+	must(t, os.Remove(gate))
+	l.await(func() error { return l.goRound(plainFrame) })
 }
 
-func TestAFrameThatKillsANodeSparesItsMate(t *testing.T) {
+// A dead node warns nobody, and to its mate the part is one that a power cut has left unjudged.
+func TestAFrameThatKillsEachNodeStopsItsLineOnlyUntilOneHasRestarted(t *testing.T) {
 	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
 	must(t, l.goRound(plainFrame))
 	if l.goRound(deadlyFrame) == nil {
 		t.Fatal("the frame got a verdict")
 	}
-	err := l.goRound(plainFrame)
-	knownissue.Expect(t, err == nil, "the next part: %v", err)
+	if err := l.goRound(plainFrame); err == nil || errors.Is(err, oip.ErrBadInput) {
+		t.Fatalf("with no node left, a sound part got %v", err)
+	}
+	l.restartTheDead("p01/l01")
+	l.await(func() error { return l.goRound(plainFrame) })
 }
 
 // The station asks a second node while the first is still working, and the third as soon as the first has crashed.

@@ -189,7 +189,7 @@ func TestONNXRunnerIsReplacedWhileIdleAndDiesWithItsNode(t *testing.T) {
 // onnxStation returns a function that has the node judge a plate at the first attempt, and returns the version.
 func (r *rig) onnxStation() func() string {
 	line, err := station.New([]string{r.process(onnxNode).URL}, station.Options{
-		Line: "p01/l01",
+		Line:     "p01/l01",
 		Deadline: patience, Timeout: patience,
 		Trace: func(part, _ string) func(oip.Verdict, error) {
 			return func(_ oip.Verdict, err error) {

@@ -42,10 +42,22 @@ func TestRecordSaysWhatEachVersionDid(t *testing.T) {
 		"a damaged frame": {swap.Duty{Version: "v2", Newer: "v2", Rollout: 5}, []*opinion{said("v2", 1, runtime.ErrDamagedFrame)}, part.Record{}},
 		"a doubtful frame": {swap.Duty{Version: "v2", Newer: "v2", Rollout: 5}, []*opinion{said("v2", 1, runtime.ErrDoubtfulFrame)},
 			part.Record{Other: "v2", Candidate: part.OtherSide, Rollout: 5, Failed: true}},
+		"refused alone": {serves, []*opinion{said("v2", 1, runtime.ErrBusy), said("v1", 10, nil)},
+			part.Record{Other: "v2", Candidate: part.OtherSide, Rollout: 5, Failed: true}},
+		"both refuse": {serves, []*opinion{said("v2", 1, runtime.ErrBusy), said("v1", 1, runtime.ErrBusy)},
+			part.Record{Other: "v2", Candidate: part.OtherSide, Rollout: 5, Failed: true, IncumbentFailed: true}},
+		"the incumbent refuses": {shadow, []*opinion{said("v1", 1, runtime.ErrBusy), said("v2", 10, nil)},
+			part.Record{Other: "v2", Candidate: part.OtherSide, Rollout: 5, IncumbentFailed: true}},
+		"late for its upload": {serves, []*opinion{said("v2", 55, nil), said("v1", 10, nil)},
+			part.Record{Version: "v2", Other: "v1", Candidate: part.VerdictSide, Rollout: 5, Late: true}},
 		"both fail": {serves, []*opinion{said("v2", 1, failure), said("v1", 1, failure)}, part.Record{}},
 	} {
 		j := &job{duty: c.duty, opinions: c.opinions, first: c.opinions[0], record: part.Record{Version: c.want.Version}}
 		j.duty.Deadline, j.given = 80*time.Millisecond, j.opinionOf(c.want.Version)
+		j.Upload = 40 * time.Millisecond
+		if len(c.opinions) > 1 {
+			j.second = c.opinions[1]
+		}
 		got, kept := j.fullRecord()
 		got.Time = time.Time{}
 		if got != c.want || kept != (c.want != part.Record{}) {
