@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// pathHold takes a plan.Model from the leader, and gives a holding.
+	// pathHold takes a holdRequest from the leader, and gives a holding.
 	pathHold = "/peer/v1/hold"
 	// holdPatience is how long one call waits for a copy to finish. It leaves time to commit within api.Patience.
 	holdPatience = 3 * time.Second
@@ -27,18 +28,34 @@ const (
 	sweepInterval = time.Minute
 )
 
+type holdRequest struct {
+	plan.Model
+	// Reread asks for every byte to be read first. Whoever publishes files again may do so to mend them.
+	Reread bool `json:"reread,omitempty"`
+}
+
 // holding says whether a replica has a model's verified bytes on its disk, and if not, what keeps it from copying them.
 type holding struct {
 	Has     bool   `json:"has"`
 	Trouble string `json:"trouble,omitempty"`
+	// Reading says that it has a copy, and has yet to finish reading that.
+	Reading bool `json:"reading,omitempty"`
 	// Needs comes from here because the leader need not be among the replicas that hold the bytes.
 	Needs api.ModelNeeds `json:"needs,omitzero"`
 }
 
-func (s *server) serveHold(ctx context.Context, _ pki.Name, model plan.Model) (holding, error) {
+func (s *server) serveHold(ctx context.Context, _ pki.Name, in holdRequest) (holding, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdPatience)
 	defer cancel()
+	model := in.Model
 	s.shelf.pin(model)
+	if in.Reread && s.shelf.store.Has(model.Digest) {
+		select {
+		case <-s.shelf.reread(model):
+		case <-ctx.Done():
+			return holding{Reading: true}, nil
+		}
+	}
 	for !s.shelf.store.Has(model.Digest) {
 		if clock.Sleep(ctx, 5*time.Millisecond) {
 			continue
@@ -65,7 +82,8 @@ func (s *server) secure(ctx context.Context, model plan.Model) (api.ModelNeeds, 
 	ctx, cancel := context.WithTimeout(ctx, holdPatience+2*time.Second)
 	defer cancel()
 	enough := func(answers []peerAnswer[holding]) bool { return countHolders(answers) > len(s.replicas)/2 }
-	return judgeHoldings(len(s.replicas), askAll(ctx, s, pathHold, s.serveHold, model, enough))
+	in := holdRequest{Model: model, Reread: slices.Contains(s.machine.state().Keep(), model)}
+	return judgeHoldings(len(s.replicas), askAll(ctx, s, pathHold, s.serveHold, in, enough))
 }
 
 func countHolders(answers []peerAnswer[holding]) (n int) {
@@ -98,6 +116,8 @@ func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.Model
 	case replicas-silent < majority:
 		// The leader has just heard from a majority, so some of these are only slow. If they are gone, the next call says so.
 		return needs, rpc.Errorf(http.StatusTooEarly, "most replicas are slow to say whether they hold the model: ask again")
+	case slices.ContainsFunc(answers, func(a peerAnswer[holding]) bool { return a.value.Reading }):
+		return needs, rpc.Errorf(http.StatusTooEarly, "the replicas are checking their copies of the model: ask again")
 	case held == 0:
 		return needs, rpc.Errorf(http.StatusPreconditionFailed, "no replica that answers holds these files: upload them first")
 	case replicas-len(troubles) < majority:

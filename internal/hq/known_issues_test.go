@@ -2,16 +2,11 @@ package hq
 
 import (
 	"crypto/x509"
-	"errors"
-	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/api/hqclient"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/knownissue"
@@ -42,45 +37,4 @@ func TestAnHQFromImagesOfAllItsDisksGivesNoEpochTwice(t *testing.T) {
 	c.leader()
 	again := rotate()
 	knownissue.Expect(t, again > lost, "epoch %d follows epoch %d", again, lost)
-}
-
-func TestAReplicaThatIsCutOffRefusesATokenThatWasRevokedMeanwhile(t *testing.T) {
-	c, ctx := newFleet(t), t.Context()
-	token, _, err := c.admin.CreateToken(ctx, "leaver", plan.Viewer, "", api.Options{})
-	leaver := c.client(must(token, err), 1)
-	c.reboot(1)
-	c.stop(1)
-	must(c.admin.RevokeToken(ctx, "leaver", api.Options{}))
-	c.stop(2, 3)
-	c.start(1)
-	must(c.client(c.token, 1).Status(ctx, "*"))
-	_, err = leaver.Status(ctx, "*")
-	knownissue.Expect(t, rpc.StatusOf(err) == http.StatusUnauthorized, "status gave %v", err)
-}
-
-func TestThreeReplicasOutliveOneDeathAndOneRestart(t *testing.T) {
-	c := newCluster(t)
-	leader, dead, _ := c.leader()
-	c.stop(dead, leader)
-	c.start(leader)
-	_, _, err := c.admin.CreateToken(t.Context(), "reader", plan.Viewer, "", api.Options{})
-	if err != nil && !errors.Is(err, hqclient.ErrUnavailable) && !errors.Is(err, hqclient.ErrOutcomeUnknown) {
-		t.Fatal(err)
-	}
-	knownissue.Expect(t, err == nil, "a change gave %v", err)
-}
-
-func TestPublishingAgainMendsFilesThatAreDamagedOnEveryReplica(t *testing.T) {
-	c := newCluster(t)
-	leader, other, down := c.leader()
-	c.stop(down) // so no copy is under way when the publish returns
-	c.publish("v1")
-	for _, n := range []int{leader, other} {
-		weights := must(filepath.Glob(filepath.Join(c.data(n), "models", "*", "*", "weights.bin")))[0]
-		damaged := must(os.ReadFile(weights))
-		damaged[len(damaged)/2] ^= 1
-		must(0, os.WriteFile(weights, damaged, 0o600))
-	}
-	c.publish("v1")
-	knownissue.Expect(t, c.holds(leader, c.model("v1").Model), "the publish has succeeded, and HQ has no sound copy")
 }

@@ -155,7 +155,7 @@ func TestOnlyAHolderThatRefusesFailsAPublish(t *testing.T) {
 		model := c.model("v1").Model
 		s.shelf.pin(model)
 		c.await("the copy to stall", func() bool { return s.shelf.trouble(model.Digest) != nil })
-		return must(s.serveHold(ctx, pki.Name{}, model))
+		return must(s.serveHold(ctx, pki.Name{}, holdRequest{Model: model}))
 	}
 	if got := ask(); got.Trouble == "" {
 		t.Errorf("with a holder that hangs up: %+v", got)
@@ -194,5 +194,22 @@ func TestSlowReplicasMakeAPublisherAskAgain(t *testing.T) {
 		if _, err := judgeHoldings(3, tc.answers); rpc.StatusOf(err) != tc.want {
 			t.Errorf("%+v: %v, want status %d", tc.answers, err, tc.want)
 		}
+	}
+}
+
+func TestPublishingAgainMendsFilesThatAreDamagedOnEveryReplica(t *testing.T) {
+	c := newCluster(t)
+	leader, other, down := c.leader()
+	c.stop(down) // so no copy is under way when the publish returns
+	c.publish("v1")
+	for _, n := range []int{leader, other} {
+		weights := must(filepath.Glob(filepath.Join(c.data(n), "models", "*", "*", "weights.bin")))[0]
+		damaged := must(os.ReadFile(weights))
+		damaged[len(damaged)/2] ^= 1
+		must(0, os.WriteFile(weights, damaged, 0o600))
+	}
+	c.publish("v1")
+	if !c.holds(leader, c.model("v1").Model) {
+		t.Error("the publish has succeeded, and HQ has no sound copy")
 	}
 }

@@ -44,6 +44,16 @@ type shelf struct {
 	mu      sync.Mutex
 	pins    map[plan.Digest]pin
 	fetches map[plan.Digest]*fetch
+	// readings has those that publishers have asked for. repair runs them.
+	readings map[plan.Model]*reading
+}
+
+// reading is one check of every byte of a model.
+type reading struct {
+	started bool
+	done    chan struct{}
+	// until is zero while it runs, and then says for how long its outcome will do.
+	until time.Duration
 }
 
 type pin struct {
@@ -60,7 +70,7 @@ type fetch struct {
 func newShelf(s *modelstore.Store, sources []modelstore.Source, named func() []plan.Model) *shelf {
 	return &shelf{
 		store: s, sources: sources, named: named, wake: make(chan struct{}, 1),
-		pins: map[plan.Digest]pin{}, fetches: map[plan.Digest]*fetch{},
+		pins: map[plan.Digest]pin{}, fetches: map[plan.Digest]*fetch{}, readings: map[plan.Model]*reading{},
 	}
 }
 
@@ -91,6 +101,36 @@ func (s *shelf) pinHeld(model plan.Model) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pins[model.Digest] = pin{model, clock.Now() + pinLife}
+}
+
+// reread has the model read, and returns a channel that is closed once a damaged copy no longer counts as held.
+func (s *shelf) reread(model plan.Model) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.readings, func(_ plan.Model, r *reading) bool { return r.until != 0 && r.until < clock.Now() })
+	if s.readings[model] == nil {
+		s.readings[model] = &reading{done: make(chan struct{})}
+		nudge(s.wake)
+	}
+	return s.readings[model].done
+}
+
+func (s *shelf) read(ctx context.Context, model plan.Model, r *reading) {
+	began := clock.Now()
+	s.verify(ctx, model)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A reading that outlasts a call must still stand at the publisher's next.
+	if r.until = clock.Now(); r.until-began > holdPatience/2 {
+		r.until += time.Minute
+	}
+	close(r.done)
+}
+
+func (s *shelf) verify(ctx context.Context, model plan.Model) {
+	if err := s.store.Verify(ctx, model); errors.Is(err, modelstore.ErrDamaged) {
+		slog.Warn("a stored model is damaged, and will be repaired", "digest", model.Digest, "error", err)
+	}
 }
 
 // matches reports whether the stored model has the given index and size. Nobody could fetch it under any others.
@@ -160,6 +200,12 @@ func (s *shelf) repair(ctx context.Context) error {
 				fetchers.Go(func() { s.fetch(fetching, model, f) })
 			}
 		}
+		for model, r := range s.readings {
+			if !r.started {
+				r.started = true
+				fetchers.Go(func() { s.read(ctx, model, r) })
+			}
+		}
 		s.mu.Unlock()
 		select {
 		case <-ctx.Done():
@@ -197,9 +243,7 @@ func (s *shelf) scrub(ctx context.Context) error {
 	for {
 		for _, model := range s.named() {
 			if s.store.Has(model.Digest) {
-				if err := s.store.Verify(ctx, model); errors.Is(err, modelstore.ErrDamaged) {
-					slog.Warn("a stored model is damaged, and will be repaired", "digest", model.Digest, "error", err)
-				}
+				s.verify(ctx, model)
 			}
 		}
 		if !clock.Sleep(ctx, scrubInterval) {

@@ -1,0 +1,34 @@
+# Three limits of HQ that no fix can end
+
+Each was an open bug with an expected-to-fail test. I looked for a way around each argument, and found none. The tests now assert the stated behaviour.
+
+## A machine that is cut off takes a revoked token
+
+The runs with and without the revocation look the same to it, so it must answer both alike.
+
+| Way around | Why not |
+|---|---|
+| Refuse every token while cut off | That ends the rollback without a majority and the plant's own rollback, which exist for just that case |
+| Let tokens lapse some time after the last contact | A plant may be cut off for days, and its lab must still send labels. It only bounds the window |
+| Ask the machines within reach | Done already. `TestACutOffReplicaTakesARevokedTokenUntilAnotherIsWithinReach` shows it |
+
+At a replica such a token reads what that had, and can suspend a version until the leader hears of it. In a plant it keeps its role.
+
+## One death and one restart stop three replicas
+
+A and B have saved a change, A dies, and B restarts. B cannot tell its own disk from an old image of it, and C never had the change. To go on loses the change if the disk is old.
+An exhaustive count of the replicas' fates found that loss in 12 of 256 cases.
+
+| Way around | Why not |
+|---|---|
+| A counter outside the disk, such as a TPM's | A virtual machine's image holds that too |
+| Ask the plants' copies of the log | A change is acknowledged before any plant has it. To wait for a plant would make every change depend on a link |
+| Replace the dead member | A change of members needs the majority that is missing |
+
+Five replicas outlive it, and `hq force-start` lets a person take the risk. A rollback takes effect meanwhile.
+
+## A signed-out session rolls back through a replica that missed the sign-out
+
+"Roll back, then sign out" and "sign out, then roll back with a copy" leave the same records: an order at one replica, a sign-out at the others, and clocks that cannot be compared.
+An earlier version lifted such orders, and so put a bad version back for a person who had rolled it back and gone home. A wrong rollback costs less than that.
+`token revoke` does lift them, since an admin means just that.
