@@ -157,7 +157,7 @@ func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
 	r.boot("p01/site/2")
 	r.await(func() error {
 		var book spare.Book
-		must(t, durable.Load(filepath.Join(r.config("p01/site/2").Identity, "spares.json"), 2, &book))
+		must(t, durable.Load(filepath.Join(r.config("p01/site/2").Identity, "keys.json"), 1, &book))
 		if book.Orders[0].Stage != spare.Reported {
 			return errors.New("site/2 has yet to report the first spare")
 		}
@@ -188,8 +188,8 @@ func TestSparesThatEachAgentAdmitsAloneBothStandUntilAPersonEndsOne(t *testing.T
 	r.heal("p01")
 	r.shutOut(old)
 	r.await(func() error {
-		if list := r.run("machine", "list", node).stdout; !strings.Contains(list, "--key="+string(dead.KeyID())) {
-			return fmt.Errorf("the list is %s", list)
+		if status := r.run("status").stdout; !strings.Contains(status, "--key="+string(dead.KeyID())) {
+			return fmt.Errorf("the status is %s", status)
 		}
 		return nil
 	})
@@ -204,7 +204,7 @@ func (r *rig) awaitKnownKey(id *pki.Identity) {
 	for _, agent := range []string{"p01/site/1", "p01/site/2"} {
 		r.await(func() error {
 			var book spare.Book
-			err := durable.Load(filepath.Join(r.config(agent).Identity, "spares.json"), 2, &book)
+			err := durable.Load(filepath.Join(r.config(agent).Identity, "keys.json"), 1, &book)
 			if err == nil && !slices.ContainsFunc(book.Holders, func(h spare.Holder) bool { return h.Key == id.KeyID() }) {
 				err = fmt.Errorf("%s knows %v", agent, book.Holders)
 			}

@@ -73,7 +73,7 @@ func TestControlRoomOnAgentsWithTheirOwnHostNames(t *testing.T) {
 		r.run("machine", "revoke", agent, "--reason", "it gets a host name")
 		r.kill(agent)
 		r.reconfigure(agent, func(c *config.Machine) { c.Agents, c.PlantProxy = named, proxy })
-		r.replace(agent, r.token(hosts[i], plan.JoinSite, "--plant", "p01"))
+		r.replace(agent, r.token(hosts[i], plan.JoinSite, "--plant", "p01", "--host", hosts[i]))
 		r.awaitWhole()
 	}
 	r.run("machine", "list").says(hosts...)

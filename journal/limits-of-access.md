@@ -1,4 +1,4 @@
-# Three limits of HQ that no fix can end
+# Limits of HQ that no fix can end
 
 Each was an open bug with an expected-to-fail test. I looked for a way around each argument, and found none. The tests now assert the stated behaviour.
 
@@ -32,3 +32,17 @@ Five replicas outlive it, and `hq force-start` lets a person take the risk. A ro
 "Roll back, then sign out" and "sign out, then roll back with a copy" leave the same records: an order at one replica, a sign-out at the others, and clocks that cannot be compared.
 An earlier version lifted such orders, and so put a bad version back for a person who had rolled it back and gone home. A wrong rollback costs less than that.
 `token revoke` does lift them, since an admin means just that.
+
+A signed-out session used to write a refusal to the history at its first try on each version, in case some replica had issued an order. Now only the answer to the request is kept,
+and an order that turns up is lifted by that answer.
+
+## An epoch that nobody remembers
+
+If every disk of HQ goes back and no plant had the lost epoch, the same disks and inputs give the same count. Only a clock or chance could make it differ, and to leap at every start
+would make the numbers useless to people. So the number can repeat, and its mark, a hash of the change, tells the two apart. `--expect-epoch` takes both.
+
+## Two tokens in one hand
+
+The requests of two people and of one person with two vouched tokens are the same bytes. The half of that issue which could be fixed was the CI job: HQ cannot tell who set it off, so
+whoever waives its gate may be that person. Two people now give the same command. The first request is a note in the history, which needs no new state and no new command.
+I weighed letting the first exit 0, and refused it instead, since a script would take 0 for a waived gate.

@@ -38,8 +38,9 @@ const (
 
 // Options go with every change.
 type Options struct {
-	Reason string      `json:"reason,omitempty" doc:"Why, for the audit history."`
-	Expect *plan.Epoch `json:"expect_epoch,omitempty" doc:"Refuse the change unless the fleet is at this epoch."`
+	Reason     string      `json:"reason,omitempty" doc:"Why, for the audit history."`
+	Expect     *plan.Epoch `json:"expect_epoch,omitempty" doc:"Refuse the change unless the fleet is at this epoch."`
+	ExpectMark plan.Mark   `json:"expect_mark,omitempty" doc:"Refuse it unless the epoch has this mark, as the status gives it. An HQ that has gone back in time can give an epoch twice."`
 }
 
 // ResumeRequest undoes a pause.
@@ -103,6 +104,7 @@ type TokenRequest struct {
 	Plant fleet.PlantID `json:"plant,omitempty" doc:"The plant, for all roles but viewer, publisher, operator, admin and backup."`
 	Hash  plan.Digest   `json:"hash" doc:"The SHA-256 of a random secret, in hex."`
 	Life  int32         `json:"life_s,omitempty" doc:"How many seconds a join token lasts."`
+	Hosts []string      `json:"hosts,omitempty" maxItems:"8" doc:"For join-site: the host names or addresses that the agents' certificates may carry."`
 }
 
 // Status is the fleet as the leader sees it, or what a replica without a majority remembers of it.

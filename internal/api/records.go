@@ -98,6 +98,8 @@ type Token struct {
 	Revoked time.Time     `json:"revoked,omitzero"`
 	// Expires is set for a join token.
 	Expires time.Time `json:"expires,omitzero"`
+	// Hosts has those that an agent may enrol with. It is nil, and allows any, in a join-site token from before release 4.
+	Hosts []string `json:"hosts,omitzero"`
 	// Person is set for a token that counts as its maker under two_people.
 	Person string `json:"counts_as,omitempty"`
 	// Since is the epoch that was current when the token was made.

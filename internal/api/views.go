@@ -13,6 +13,10 @@ import (
 // is the time since it became leader.
 type FleetView struct {
 	Epoch plan.Epoch `json:"epoch"`
+	// Mark tells this epoch from one of the same number that HQ has lost.
+	Mark plan.Mark `json:"mark,omitempty"`
+	// SecondKeys has the names that more than one key holds.
+	SecondKeys []Obstacle `json:"second_keys,omitempty"`
 	// Freeze is set while the fleet is frozen.
 	Freeze *Freeze `json:"freeze,omitempty"`
 	// Rollouts has those that have not ended and the latest few that have, newest first.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -73,14 +74,25 @@ func (f *versionFlag) Set(s string) (err error) {
 // changeFlags adds the flags that go with every change at HQ.
 func changeFlags(cmd *cobra.Command, needsReason bool) func() api.Options {
 	reason := reasonFlag(cmd, needsReason)
-	expect := cmd.Flags().Uint64("expect-epoch", 0, "refuse the change unless the fleet is still at this `epoch`")
+	var options api.Options
+	cmd.Flags().Func("expect-epoch", "refuse the change unless the fleet is still at this `EPOCH`, or EPOCH-MARK, as 'status -o json' gives them", func(text string) (err error) {
+		options.Expect, options.ExpectMark, err = parseExpected(text)
+		return err
+	})
 	return func() api.Options {
-		options := api.Options{Reason: *reason}
-		if cmd.Flags().Changed("expect-epoch") {
-			options.Expect = new(plan.Epoch(*expect))
-		}
+		options.Reason = *reason
 		return options
 	}
+}
+
+func parseExpected(text string) (*plan.Epoch, plan.Mark, error) {
+	epochText, markText, marked := strings.Cut(text, "-")
+	epoch, err := strconv.ParseUint(epochText, 10, 64)
+	mark, _ := strconv.ParseUint(markText, 10, 32)
+	if err != nil || marked && (mark == 0 || markText != strconv.FormatUint(mark, 10)) {
+		return nil, 0, errors.New("give an epoch such as 42, or an epoch and its mark such as 42-1893456001")
+	}
+	return new(plan.Epoch(epoch)), plan.Mark(mark), nil
 }
 
 // showChange prints what came of a change.

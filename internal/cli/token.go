@@ -32,20 +32,22 @@ Roles in one plant, which need --plant: labels, metrics, plant-viewer, plant-qua
 Join tokens enrol a plant's new machines until they expire: join-site, join-node.`,
 		Example: `  kestrel token create dana --role operator
   kestrel token create p01-lab --role labels --plant p01
+  kestrel token create p01-agents --role join-site --plant p01 --host site1 --host site2
   kestrel token create p01-nodes --role join-node --plant p01 --expires 8h`,
 		Args: arguments(1, 1),
 	}
 	cmd.Flags().StringVar(&role, "role", "", "what its holder may do (required)")
 	cmd.Flags().StringVar(&plant, "plant", "", "the plant in which it holds")
 	life := cmd.Flags().Duration("expires", 24*time.Hour, "how long a join token lasts, at most 720h")
+	hosts := cmd.Flags().StringSlice("host", nil, "for join-site: an agent's `HOST` as in its list of agents, which its certificate may then name; may be repeated")
 	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.onName(func(ctx context.Context, hq *hqclient.Client, name string, _ []string) error {
 		var secret string
 		var result api.Result
 		var err error
-		if plan.Role(role).Joins() || cmd.Flags().Changed("expires") {
-			secret, result, err = hq.CreateJoinToken(ctx, name, plan.Role(role), fleet.PlantID(plant), *life, options())
+		if plan.Role(role).Joins() || cmd.Flags().Changed("expires") || len(*hosts) > 0 {
+			secret, result, err = hq.CreateJoinToken(ctx, name, plan.Role(role), fleet.PlantID(plant), *life, options(), *hosts...)
 		} else {
 			secret, result, err = hq.CreateToken(ctx, name, plan.Role(role), fleet.PlantID(plant), options())
 		}

@@ -32,6 +32,11 @@ type proposal struct {
 
 // commit decides a request against the newest state, and returns once a majority has the outcome.
 func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
+	if ask, due := s.machine.state().AskFor(p.Request); due {
+		if _, err := s.commit(ctx, proposal{Request: ask}); err != nil {
+			return api.Result{}, err
+		}
+	}
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()

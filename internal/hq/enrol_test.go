@@ -118,7 +118,8 @@ func TestAnAgentsHostIsFixedAtEnrolmentAndIsNoOtherPlants(t *testing.T) {
 	// ask applies as the agent, always with the same key, and returns the names in the certificate.
 	keys, held := map[pki.Name]crypto.Signer{}, map[pki.Name][]byte{}
 	ask := func(name pki.Name, host string, showHeld bool) string {
-		secret, _, err := c.admin.CreateJoinToken(t.Context(), "t"+strings.ToLower(rand.Text()[:8]), plan.JoinSite, name.Plant(), time.Hour, api.Options{})
+		secret, _, err := c.admin.CreateJoinToken(t.Context(), "t"+strings.ToLower(rand.Text()[:8]), plan.JoinSite, name.Plant(), time.Hour, api.Options{},
+			"site.example", "bank.example")
 		client := rpc.NewClient(must(pki.ParseJoinToken(must(secret, err))).TLS(name, pki.HQ), nil)
 		defer client.CloseIdleConnections()
 		if keys[name] == nil {
@@ -208,4 +209,19 @@ func TestAFollowerEnrolsAMachine(t *testing.T) {
 	if _, err := rpc.Call[pki.Grant](t.Context(), c.agent("p01").http, c.addrs[follower-1], rpc.PathEnrol, e); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAJoinTokenBuysNoCertificateForAHostOfItsHoldersChoice(t *testing.T) {
+	c := newFleet(t)
+	for i, hosts := range [][]string{nil, {"Site2.example."}} {
+		name := pki.AgentName("p01", i+1)
+		secret, _, err := c.admin.CreateJoinToken(t.Context(), fmt.Sprint("agents", i), plan.JoinSite, "p01", time.Hour, api.Options{}, hosts...)
+		client := rpc.NewClient(must(pki.ParseJoinToken(must(secret, err))).TLS(name, pki.HQ), nil)
+		defer client.CloseIdleConnections()
+		if got := must(x509.ParseCertificate(must(c.apply(client, name, secret, "login.example")).Certificate)).DNSNames; len(got) > 0 {
+			t.Errorf("a token for %q gives a certificate for %q", hosts, got)
+		}
+	}
+	_, _, err := c.admin.CreateJoinToken(t.Context(), "port", plan.JoinSite, "p01", time.Hour, api.Options{}, "site1:7401")
+	c.wantRefusal(err, http.StatusBadRequest, "without a port")
 }

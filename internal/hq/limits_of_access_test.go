@@ -41,3 +41,23 @@ func TestThreeReplicasTakeNoChangeAfterOneDeathAndOneRestartUntilTheThirdIsBack(
 	c.leader()
 	must(c.admin.RotatePlanKey(t.Context(), api.Options{Reason: "yearly"}))
 }
+
+func TestAnEpochThatHQHasLostWithAllItsDisksAndPlantsIsToldByItsMark(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	putDataBack, putIdentitiesBack := c.copyFolders(c.data), c.copyFolders(c.identity)
+	rotate := func(o api.Options) (api.Options, error) {
+		o.Reason = "yearly"
+		_, err := c.admin.RotatePlanKey(ctx, o)
+		status := must(c.admin.Status(ctx, "*"))
+		return api.Options{Expect: &status.Epoch, ExpectMark: status.Mark}, err
+	}
+	lost := must(rotate(api.Options{}))
+	c.stop(1, 2, 3)
+	putDataBack()
+	putIdentitiesBack()
+	c.start(1, 2, 3)
+	c.leader()
+	again := must(rotate(api.Options{}))
+	c.wantRefusal(second(rotate(api.Options{Expect: again.Expect, ExpectMark: lost.ExpectMark})), http.StatusConflict, "has the mark")
+	must(rotate(again))
+}

@@ -161,7 +161,7 @@ func propose(ctx context.Context, o *api.Options, command rollout.Command) propo
 	c := callerOf(ctx)
 	p := proposal{Request: rollout.Request{ID: c.id, By: c.name, Command: command}, call: c.call}
 	if o != nil {
-		p.Reason, p.Expect = o.Reason, o.Expect
+		p.Reason, p.Expect, p.ExpectMark = o.Reason, o.Expect, o.ExpectMark
 	}
 	return p
 }

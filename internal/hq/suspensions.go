@@ -266,15 +266,14 @@ func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.
 	}
 	// Input that is bad here is bad at every replica, so only these two refusals can have an order.
 	if status := statusOf(refusal); p.Plain() && (status == http.StatusConflict || status == http.StatusUnauthorized) {
-		// The id makes one entry of all the copies of the request.
-		of, why := p.ID, refusal
+		// A session that is signed out must write no history. If a replica has missed that, settle lifts its order by the answer.
 		person, _ := s.signOn.Open(pki.BearerToken(callerOf(ctx).request.Header))
-		if session := signOnOf(person); p.veto != nil && s.machine.current.Load().signOuts.Has(session) {
-			// One is enough for the whole session. A replica that has it has the sign-out too, and any other's order is void.
-			of, why = fmt.Sprint(session.Name, " ", session.Expires, " ", v), p.veto
+		if p.veto != nil && s.machine.current.Load().signOuts.Has(signOnOf(person)) {
+			return result, p.veto
 		}
-		id := pki.HashToken("refusal of " + of).String()
-		refuse := rollout.Request{ID: id, By: p.By, Reason: p.Reason, Command: rollout.Refuse{Version: v, Why: why.Error()}}
+		// The id makes one entry of all the copies of the request.
+		id := pki.HashToken("refusal of " + p.ID).String()
+		refuse := rollout.Request{ID: id, By: p.By, Reason: p.Reason, Command: rollout.Refuse{Version: v, Why: refusal.Error()}}
 		if _, err := s.commit(ctx, proposal{Request: refuse}); err != nil {
 			return result, err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 )
 
@@ -21,8 +22,13 @@ func (r rest) tokenCalls() {
 	answer(r, r.operation("create-token", "PUT /v1/tokens/{name}", administering, "Create a token"),
 		func(ctx context.Context, in *onName[api.TokenRequest]) (api.Result, error) {
 			t := in.Body
+			for i, host := range t.Hosts {
+				if t.Hosts[i] = pki.CanonicalHost(host); t.Hosts[i] == "" {
+					return api.Result{}, rollout.BadInput("%.80q is no host name or address: give it without a port, and each host by itself", host)
+				}
+			}
 			return r.commitTrust(ctx, propose(ctx, &t.Options, rollout.CreateToken{
-				Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash, Life: time.Duration(t.Life) * time.Second,
+				Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash, Life: time.Duration(t.Life) * time.Second, Hosts: t.Hosts,
 			}))
 		})
 	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),

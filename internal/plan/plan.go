@@ -45,7 +45,7 @@ type Plan struct {
 	// Holds lists the holds that HQ knows to stand in the plant, and Lifted the last that it has lifted of each scope.
 	Holds  []HoldRecord `json:"holds,omitempty"`
 	Lifted []HoldRecord `json:"lifted,omitempty"`
-	// Agents names the plant's site agents.
+	// Agents names the plant's site agents that have enrolled and are not revoked.
 	Agents []string `json:"agents,omitempty"`
 	// Locals lists the plant's own rollbacks and tripwires that HQ has heard of and that still stand, for a plant that
 	// has lost its disks.

@@ -25,9 +25,12 @@ import (
 )
 
 const (
-	// sparesFile is in the identity folder, so that an old or empty data folder lets no replaced node back in.
-	sparesFile   = "spares.json"
-	sparesFormat = 2
+	// keysFile is in the identity folder, so that an old or empty data folder lets no replaced node back in.
+	keysFile   = "keys.json"
+	keysFormat = 1
+	// listFile has the orders of releases 2 and 3. It is only read, so that an agent can go back.
+	listFile   = "spares.json"
+	listFormat = 1
 	// sparesPace is the time between looks at the orders, and the longest that the other agent may take to answer.
 	sparesPace = time.Second
 	// holdersPace is how often HQ is told of the nodes' keys while nothing changes, in case it has lost some.
@@ -44,13 +47,19 @@ type spares struct {
 
 func openSpares(id *pki.Identity) (*spares, error) {
 	var book spare.Book
-	if err := durable.Load(filepath.Join(id.Dir(), sparesFile), sparesFormat, &book); errors.Is(err, durable.ErrDamaged) {
-		slog.Warn("the list of replaced nodes will be copied from the other agent", "error", err)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	var list []spare.Order
+	for _, err := range []error{
+		durable.Load(filepath.Join(id.Dir(), keysFile), keysFormat, &book),
+		durable.Load(filepath.Join(id.Dir(), listFile), listFormat, &list),
+	} {
+		if errors.Is(err, durable.ErrDamaged) {
+			slog.Warn("the list of replaced nodes will be copied from the other agent", "error", err)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	s := &spares{identity: id}
-	s.enforce(book)
+	s.enforce(book.With(spare.FromList(list)))
 	return s, nil
 }
 
@@ -68,7 +77,7 @@ func (s *spares) change(edit func(spare.Book) spare.Book) error {
 	if reflect.DeepEqual(next, s.get()) {
 		return nil
 	}
-	if err := durable.Save(filepath.Join(s.identity.Dir(), sparesFile), sparesFormat, next); err != nil {
+	if err := durable.Save(filepath.Join(s.identity.Dir(), keysFile), keysFormat, next); err != nil {
 		return err
 	}
 	s.enforce(next)

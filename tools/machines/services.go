@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -117,13 +118,18 @@ func (h *host) leader(ctx context.Context, number int) (int, error) {
 }
 
 // token makes a token for this host, once the operator has applied the fleet.
-func (h *host) token(ctx context.Context, p plant, role string) (string, error) {
+func (h *host) token(ctx context.Context, p plant, role string, flags ...string) (string, error) {
 	name := fmt.Sprintf("%s-%s-%d", p.id, role, slices.Index(p.hosts, h.host))
-	return h.insist(ctx, "token", "create", name, "--role", role, "--plant", string(p.id))
+	return h.insist(ctx, append([]string{"token", "create", name, "--role", role, "--plant", string(p.id)}, flags...)...)
 }
 
 func (h *host) runAgents(ctx context.Context, p plant) error {
-	join, err := h.token(ctx, p, "join-site")
+	var flags []string
+	for _, addr := range p.agents() {
+		host, _, _ := net.SplitHostPort(addr)
+		flags = append(flags, "--host", host)
+	}
+	join, err := h.token(ctx, p, "join-site", flags...)
 	if err != nil {
 		return err
 	}

@@ -13,12 +13,13 @@ import (
 )
 
 // CreateJoinToken makes a token that enrols one plant's site agents or nodes until life is over, and returns its secret.
-func (c *Client) CreateJoinToken(ctx context.Context, name string, role plan.Role, plant fleet.PlantID, life time.Duration, o api.Options) (string, api.Result, error) {
+// An agent's certificate names its host only if that is one of hosts, or a loopback address.
+func (c *Client) CreateJoinToken(ctx context.Context, name string, role plan.Role, plant fleet.PlantID, life time.Duration, o api.Options, hosts ...string) (string, api.Result, error) {
 	secret, err := pki.NewJoinToken(c.ca, plant, role)
 	if err != nil {
 		return "", api.Result{}, err
 	}
-	request := api.TokenRequest{Options: o, Role: role, Plant: plant, Hash: pki.HashToken(secret), Life: int32(min(life.Seconds(), 1<<30))}
+	request := api.TokenRequest{Options: o, Role: role, Plant: plant, Hash: pki.HashToken(secret), Life: int32(min(life.Seconds(), 1<<30)), Hosts: hosts}
 	result, err := c.change(ctx, http.MethodPut, pathOf("tokens", name), request)
 	return secret, result, err
 }

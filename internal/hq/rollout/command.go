@@ -98,6 +98,8 @@ type CreateToken struct {
 	Hash  plan.Digest
 	// Life is how long a join token lasts.
 	Life time.Duration `json:",omitempty"`
+	// Hosts has those that a site agent may enrol with, in canonical form.
+	Hosts []string `json:",omitempty"`
 }
 
 // RevokeToken ends a token.

@@ -55,18 +55,16 @@ type Request struct {
 	By string
 	// Time is the leader's wall clock.
 	Time time.Time
-	// Expect, if set, is the epoch that the fleet must be at.
-	Expect *plan.Epoch
-	Reason string
+	// Expect, if set, is the epoch that the fleet must be at, and ExpectMark the mark that its epoch must have.
+	Expect     *plan.Epoch
+	ExpectMark plan.Mark
+	Reason     string
 	// SignOn says that people can come in through an identity provider, without a token.
 	SignOn  bool
 	Command Command
 	// Founds is the run that a blank HQ begins with this change, which needs no opening.
 	Founds plan.RunID
-	// SignedOn is the epoch of the caller's session. A replica that is behind gives its order that one, or HQ
-	// would take the order for an earlier session's.
-	SignedOn plan.Epoch
-	// LastEnding is the latest epoch at which anybody's sessions were ended. At an HQ that is behind, that is ahead of the state's.
+	// LastEnding is the highest number that an ending of anybody's sessions has had. At an HQ that is behind, that is ahead of the state's.
 	LastEnding plan.Epoch
 }
 
@@ -91,6 +89,9 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	}
 	if req.Expect != nil && *req.Expect != s.Epoch {
 		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("the fleet is at epoch %d, not %d: look at it again first", s.Epoch, *req.Expect)}
+	}
+	if req.ExpectMark != 0 && req.ExpectMark != s.Point().Mark {
+		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("epoch %d has the mark %d, not %d: look at the fleet again first", s.Epoch, s.Point().Mark, req.ExpectMark)}
 	}
 	d := &draft{State: *s, entry: entry, signOn: req.SignOn, lastEnding: req.LastEnding}
 	founding := Patch{Run: req.Founds}

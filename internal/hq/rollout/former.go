@@ -26,8 +26,9 @@ func (d *draft) noteFormer(next *fleet.File) {
 	}
 }
 
-// addFormer fills in the plan's Former and Replaced.
+// addFormer fills in the plan's Agents, Former and Replaced.
 func (s *State) addFormer(p *plan.Plan) {
+	p.Agents = s.agentsIn(p.Plant)
 	p.Former, p.Replaced = map[fleet.NodeID]plan.Epoch{}, map[fleet.NodeID]plan.Epoch{}
 	for id, epoch := range s.Former {
 		if id.Plant() == p.Plant {
@@ -51,7 +52,7 @@ func (s *State) addFormer(p *plan.Plan) {
 		}
 	}
 	for _, r := range s.Revoked {
-		if id := fleet.NodeID(r.Name); r.Plant == p.Plant && r.Name != "" && id.Line() != fleet.LineID(p.Plant+"/site") {
+		if id := fleet.NodeID(r.Name); r.Plant == p.Plant && r.Name != "" && !isAgent(r.Name) {
 			p.Replaced[id] = min(cmp.Or(p.Replaced[id], r.Epoch), r.Epoch)
 		}
 	}

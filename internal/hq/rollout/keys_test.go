@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
@@ -126,5 +127,33 @@ func TestNoSessionOutlivesAnEndingInEitherHistory(t *testing.T) {
 	}
 	if change, _, _ := s.Decide(request(buryTrust{other})); change != nil {
 		t.Error("the same ending ends her next session too")
+	}
+}
+
+func TestAJoinTokenOfRelease3StillGivesAnyHost(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 1)), CreateToken{Name: "agents", Role: plan.JoinSite, Plant: "p1", Hash: plan.Digest{9}, Life: time.Hour})
+	stored := s.Tokens["agents"]
+	stored.Hosts = nil
+	s.Tokens = overlay(s.Tokens, map[string]api.Token{"agents": stored})
+	s = commit(t, s, Enrol{Applicants: []Applicant{{Name: "p1/site/1", Role: plan.JoinSite, Key: "key", Token: stored.Hash, Host: "site1"}}})
+	if host := s.Machines["p1/site/1"].Host; host != "site1" {
+		t.Errorf("it has the host %q", host)
+	}
+}
+
+func TestEachPlanListsTheAgentsThatAreEnrolled(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 1)), enrolled("p1/site/1", "one"), enrolled("p2/site/2", "other"), enrolled(seat, "node"))
+	for _, step := range []struct {
+		Command
+		want []string
+	}{
+		{enrolled("p1/site/2", "two"), []string{"p1/site/1", "p1/site/2"}},
+		{RevokeMachines{[]string{"p1/site/1"}}, []string{"p1/site/2"}},
+		{enrolled("p1/site/1", "new"), []string{"p1/site/1", "p1/site/2"}},
+	} {
+		before := s.Epoch
+		if s = commit(t, s, step.Command); !slices.Equal(s.Plan("p1").Agents, step.want) || s.Epoch == before {
+			t.Errorf("after %+v, the plan of epoch %d lists %v", step.Command, s.Epoch, s.Plan("p1").Agents)
+		}
 	}
 }

@@ -7,15 +7,6 @@ import (
 	"kestrel/internal/platform/knownissue"
 )
 
-func TestWhoeverSetsOffACIJobCannotWaiveItsGate(t *testing.T) {
-	o := newOffice(t)
-	o.does("ann", token("job", plan.Publisher))
-	o.does("bob", Vouch{"job"})
-	o.does("job", start(t, "version: v2")) // ann has pressed the button
-	_, _, err := o.Decide(Request{By: "ann", Time: o.now, Reason: "a reason", Command: Advance{"v2"}})
-	knownissue.Expect(t, err != nil, "her waiver gives the error %v", err)
-}
-
 func TestTheHistoryTellsAPlantFromATokenOfItsName(t *testing.T) {
 	author := func(s *State) string { return s.History[len(s.History)-1].By }
 	s, _, refused := founded(t, grid(2, 1)).Enact(request(token("p1", plan.Admin)))

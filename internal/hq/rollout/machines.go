@@ -3,7 +3,6 @@ package rollout
 import (
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"time"
@@ -44,7 +43,7 @@ type Applicant struct {
 	Bar plan.Epoch
 }
 
-// Enrol records those of the applicants that Admit accepts. It changes no plan.
+// Enrol records those of the applicants that Admit accepts. Only a new site agent changes a plan.
 type Enrol struct {
 	Applicants []Applicant
 	// New certificates end at Expires. A known machine gets one if its own ends before RenewBefore.
@@ -54,11 +53,28 @@ type Enrol struct {
 // RotatePlanKey has the next plan key sign from now on. It needs a reason.
 type RotatePlanKey struct{}
 
+func isAgent(name string) bool {
+	id := fleet.NodeID(name)
+	return id.Line() == fleet.LineID(id.Plant()+"/site")
+}
+
+func agentNames(plant fleet.PlantID) []string {
+	return []string{string(plant) + "/site/1", string(plant) + "/site/2"}
+}
+
+// agentsIn names the plant's site agents that have enrolled and are not revoked.
+func (s *State) agentsIn(plant fleet.PlantID) []string {
+	return without(agentNames(plant), func(name string) bool {
+		m, enrolled := s.Machines[name]
+		return !enrolled || s.isRevoked(m.Key)
+	})
+}
+
 // InFleet reports whether the fleet has the named node, or the plant of the named site agent.
 func (s *State) InFleet(name string) bool {
 	id := fleet.NodeID(name)
-	if id.Line() == fleet.LineID(id.Plant()+"/site") {
-		return s.Fleet.Plant(id.Plant()) != nil && slices.Contains([]string{"1", "2"}, path.Base(name))
+	if isAgent(name) {
+		return s.Fleet.Plant(id.Plant()) != nil && slices.Contains(agentNames(id.Plant()), name)
 	}
 	return strings.Count(name, "/") == 2 && s.Fleet.Has(fleet.Scope(name))
 }
@@ -138,7 +154,7 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 		}
 		keys[a.Key] = true
 		m := d.Machines[a.Name]
-		host, naming := d.hostFor(a, changed)
+		host, naming := d.hostFor(a, d.Tokens[token], changed)
 		rival := slices.IndexFunc(m.Rivals, func(r api.Rival) bool { return r.Key == a.Key })
 		next := api.MachineRecord{Name: a.Name, Key: a.Key, Host: host, Token: token, Enrolled: d.entry.Time}
 		switch {
@@ -155,7 +171,9 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 			continue
 		}
 		if m.Key != a.Key {
-			m = d.joined(next, m)
+			if m = d.joined(next, m); isAgent(a.Name) {
+				d.raise() // plans list the agents
+			}
 			enrolled++
 		}
 		m.Expires = c.Expires
@@ -176,9 +194,12 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 }
 
 // hostFor returns the host that a new machine gets, and words for the history. batch has those that enrol with it.
-func (s *State) hostFor(a Applicant, batch map[string]api.MachineRecord) (host, words string) {
+func (s *State) hostFor(a Applicant, token api.Token, batch map[string]api.MachineRecord) (host, words string) {
 	if a.Host == "" {
 		return "", ""
+	}
+	if token.Hosts != nil && !a.Loopback && !slices.Contains(token.Hosts, a.Host) {
+		return "", fmt.Sprintf(", without the host %s, which that token does not name", a.Host)
 	}
 	var rivals []string
 	for _, machines := range []map[string]api.MachineRecord{s.Machines, batch} {

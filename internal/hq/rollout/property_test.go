@@ -80,7 +80,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 	commands := []Command{
 		begin, begin, publish(v), ApplyFleet{File: file, Initial: v, Retire: everything}, Pause{v}, Resume{Version: v}, Approve{v}, Cancel{v}, Advance{v},
 		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{Version: v, To: other, WithoutFallback: true}, DeleteModel{v},
-		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest, 0}, RevokeToken{string(v)},
+		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest, 0, nil}, RevokeToken{string(v)},
 		Heard{Plant: plant, Local: plan.Local{Kind: kind, Version: v}},
 		Open{Run: plan.RunID(len(past)), Copies: past[len(past)-1:]},
 	}

@@ -14,7 +14,7 @@ import (
 // Plain reports whether the request is a rollback that depends on nothing but the version, as an order can.
 func (req Request) Plain() bool {
 	c, isRollback := req.Command.(Rollback)
-	return isRollback && c.To == "" && !c.WithoutFallback && req.Expect == nil
+	return isRollback && c.To == "" && !c.WithoutFallback && req.Expect == nil && req.ExpectMark == 0
 }
 
 // anticipate returns the suspension that a replica with this state, which may be behind, issues for an authorized request.

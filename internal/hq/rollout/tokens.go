@@ -1,13 +1,16 @@
 package rollout
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // MaxTokens bounds the tokens in force, each of which a request is compared with.
@@ -26,8 +29,12 @@ func (c CreateToken) decide(d *draft) error {
 		t.Expires = d.entry.Time.Add(c.Life)
 		d.entry.Summary += " until " + t.Expires.Format(time.RFC3339)
 	}
+	if c.Role == plan.JoinSite {
+		t.Hosts = append([]string{}, c.Hosts...)
+		d.entry.Summary += ", for " + cmp.Or(prose.List(c.Hosts, mostNamed), "no host: without --host, browsers and label senders will not trust its agents")
+	}
 	if old, taken := d.Tokens[c.Name]; taken {
-		if old.Token == t.Token && old.Plant == t.Plant && old.Revoked.IsZero() {
+		if old.Token == t.Token && old.Plant == t.Plant && slices.Equal(old.Hosts, t.Hosts) && old.Revoked.IsZero() {
 			return nil
 		}
 		return refused("there is or was a token named %s, and the history must tell them apart: choose another name", c.Name)
@@ -59,6 +66,9 @@ func (c CreateToken) check(s *State) error {
 	}
 	if c.Name == api.ByGate {
 		return BadInput("%q stands for HQ itself in the history: choose another name", c.Name)
+	}
+	if len(c.Hosts) > 0 && c.Role != plan.JoinSite {
+		return BadInput("only a token with the role %s takes hosts", plan.JoinSite)
 	}
 	switch c.Role {
 	case plan.Viewer, plan.Publisher, plan.Operator, plan.Admin, plan.Backup:

@@ -80,24 +80,13 @@ func (d *draft) checkTwoPeople(command Command) error {
 	if !d.Fleet.Settings.TwoPeople {
 		return nil
 	}
-	notStarter := func(v plan.Version, what string) error {
-		return d.notAlone(d.starter(v), "started the rollout of "+string(v), what)
+	if w, steers := d.steering(command); steers {
+		if err := d.notAlone(d.starter(w.Version), "started the rollout of "+string(w.Version), w.What); err != nil {
+			return err
+		}
+		return d.checkSeconded(w)
 	}
 	switch c := command.(type) {
-	case Approve:
-		return notStarter(c.Version, "approve it")
-	case ApproveWave:
-		return notStarter(c.Version, "approve it")
-	case Advance:
-		return notStarter(c.Version, "advance it")
-	case Excuse:
-		return notStarter(c.Version, "excuse nodes from it")
-	case Skip:
-		return notStarter(c.Version, "skip lines")
-	case Resume:
-		if r := d.Rollouts[c.Version]; r != nil && r.Phase == api.Paused && !r.OwnPause {
-			return notStarter(c.Version, "undo a pause that is not only the starter's")
-		}
 	case Start:
 		return d.checkPerson("start a rollout")
 	case ApproveFleet:

@@ -3,6 +3,7 @@ package rollout
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -221,5 +222,49 @@ func TestWithSignOnAnOperatorsTokenIsNoPerson(t *testing.T) {
 		if _, _, err := o.Decide(Request{By: c.by, Time: o.now, Reason: "a reason", SignOn: true, Command: c.command}); (err == nil) != c.allowed {
 			t.Errorf("%s, %T: %v", c.by, c.command, err)
 		}
+	}
+}
+
+// asks gives a command as the leader does, which first notes a request that needs a second person.
+func (o *office) asks(by string, c Command) error {
+	req := Request{ID: fmt.Sprint(by, o.Seq), By: by, Time: o.now, Reason: "a reason", Command: c}
+	var err error
+	if ask, due := o.AskFor(req); due {
+		o.State, _, err = o.Enact(ask)
+	}
+	if err == nil {
+		o.State, _, err = o.Enact(req)
+	}
+	return err
+}
+
+func TestWhoeverSetsOffACIJobCannotWaiveItsGate(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", token("job", plan.Publisher))
+	o.does("ann", token("second", plan.Operator))
+	o.does("bob", Vouch{"job"})
+	o.does("job", start(t, "version: v2\nwaves: [{on: [p1]}, {on: [p2/l1], approve: true}, {on: ['*']}]")) // ann has pressed the button
+	takesTwo := func(c Command) {
+		t.Helper()
+		for _, by := range []string{"ann", "ann", "second"} {
+			if err := o.asks(by, c); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "another person gives the same command") {
+				t.Fatalf("%s, %+v: %v", by, c, err)
+			}
+		}
+		if err := o.asks("bob", c); err != nil {
+			t.Fatalf("bob, %+v: %v", c, err)
+		}
+	}
+	gatePasses := func() { o.does(api.ByGate, judgement(o.State, "v2", gate.Advance)) }
+	takesTwo(Approve{"v2"})
+	gatePasses()
+	takesTwo(Advance{"v2"})
+	o.does("ann", Approve{"v2"})
+	gatePasses()
+	takesTwo(Advance{"v2"})
+	takesTwo(Skip{"v2", "p2/l2"})
+	for range 2 {
+		o.does("bob", Pause{"v2"})
+		takesTwo(Resume{Version: "v2"})
 	}
 }

@@ -59,6 +59,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 			}
 		}
 	}
+	view.Mark, view.SecondKeys = s.Point().Mark, s.Rivalries(scope)
 	view.Unlisted, view.Unwatched = t.unlisted(s, scope, now), unwatched.view(s.Fleet)
 	return view, nil
 }

@@ -31,7 +31,7 @@ func Keep(ctx context.Context, cfg config.Machine, id *pki.Identity) {
 	}
 	if host := Hosts(cfg, id.Name)[0]; id.Name.Role == pki.Site && id.Certificate().VerifyHostname(host) != nil {
 		slog.Warn("the certificate does not name this agent's host, so browsers and ordinary HTTPS clients will refuse it: "+
-			"give the agent a host that neither HQ nor another plant has, revoke it and enrol it anew", "host", host, "certified", id.Claim().Hosts)
+			"revoke it, and enrol it anew with a token whose --host neither HQ nor another plant has", "host", host, "certified", id.Claim().Hosts)
 	}
 	urgent := due()
 	var retry time.Duration

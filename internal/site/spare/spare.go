@@ -6,9 +6,7 @@
 package spare
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -71,18 +69,12 @@ type Book struct {
 	Holders []Holder `json:"holders,omitempty"`
 }
 
-// UnmarshalJSON also reads the bare list of releases 2 and 3, in which each of a node's spares has ended those before it.
-func (b *Book) UnmarshalJSON(data []byte) error {
-	type plain Book
-	if !bytes.HasPrefix(data, []byte("[")) {
-		return json.Unmarshal(data, (*plain)(b))
-	}
-	var orders []Order
-	err := json.Unmarshal(data, &orders)
+// FromList reads the orders of releases 2 and 3, in which each of a node's spares has ended those before it.
+func FromList(orders []Order) (b Book) {
 	for _, o := range orders {
-		*b = b.with(o)
+		b = b.with(o)
 	}
-	return err
+	return b
 }
 
 // With merges another book in.

@@ -80,9 +80,10 @@ func TestAKeyThatNodesShareEndsWithItsLastName(t *testing.T) {
 }
 
 func TestTheOrdersOfRelease3KeepTheirLastSpare(t *testing.T) {
-	var b Book
+	var orders []Order
 	err := json.Unmarshal([]byte(`[{"node":"p1/l1/n1","number":1,"time":"2026-03-02T00:00:00Z","stage":3,"key":"z","by":"ann"},
-		{"node":"p1/l1/n1","number":2,"time":"2026-03-01T00:00:00Z","stage":2,"key":"a","by":"bob"}]`), &b)
+		{"node":"p1/l1/n1","number":2,"time":"2026-03-01T00:00:00Z","stage":2,"key":"a","by":"bob"}]`), &orders)
+	b := FromList(orders)
 	if err != nil || len(b.Orders) != 2 {
 		t.Fatal(err, b)
 	}
