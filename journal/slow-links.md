@@ -46,3 +46,10 @@ At a round trip of 4 s, one run each, on a busy 32-core machine:
 | The same, through a proxy at HQ's end | 1 MB | 80 |
 
 Nothing was tuned for speed here. Replicas still expect short round trips between each other.
+
+## A head start from the stated rate
+
+On a round trip of 3.8 s, the window took over a minute to fill 100 Mbps: it starts at 64 kB, and needs 47 MB. Growing faster for everyone is not safe. The window overshoots by one step,
+so doubling queues a whole round trip more on a link that turns out slow, and reports and confirmations wait in that queue. Only a known rate tells a fast link from a slow one beforehand.
+With `link_rate`, the second round has a quarter of what that rate holds, and the usual steps take it there within ten round trips. I first gave it a sixteenth, which reached only 33%: a step builds on the window that the last round met, and so lags. The whole rate at once would send 47 MB into
+a link that may be shared or misstated. Below about 40 ms at 100 Mbps, a quarter is less than the second window, so nothing changes. This ran only in the window's own model of a link, not on TCP.

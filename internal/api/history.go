@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
@@ -20,7 +21,7 @@ type Entry struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Time is the leader's wall clock. It is for people, and decides nothing.
 	Time time.Time `json:"time"`
-	// By is a token's name, ByGate, ByNodes, a plant's id, or the name of the replica that enrolled machines.
+	// By is a token's name, ByGate, ByNodes, ByPlant, or the name of the replica that enrolled machines.
 	By      string       `json:"by"`
 	Action  Action       `json:"action"`
 	Version plan.Version `json:"version,omitempty"`
@@ -96,3 +97,6 @@ const (
 	// ActionMerge is only in the histories of releases 2 and 3.
 	ActionMerge Action = "merge_plan"
 )
+
+// ByPlant is the author of what a plant has decided or reported. No token can have such a name. Up to release 3 it was the bare id.
+func ByPlant(id fleet.PlantID) string { return "plant:" + string(id) }

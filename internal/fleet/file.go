@@ -41,7 +41,7 @@ func (r BitRate) Capped(limit BitRate) BitRate {
 // File is what a fleet file says.
 type File struct {
 	Fleet
-	// LinkRates holds the speeds of the plants' links where the file states them. They serve only for estimates.
+	// LinkRates holds the speeds of the plants' links where the file states them. They serve for estimates, and to start a download sooner.
 	LinkRates map[PlantID]BitRate `json:"link_rates,omitempty"`
 	Lab       Lab                 `json:"-"`
 	// MayMeanMonths lists the plants whose retention is written as a number and m, which is minutes.

@@ -219,7 +219,7 @@ func (s *server) serveShown(ctx context.Context, _ pki.Name, in shownCopy) (done
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
 	if !s.closed(s.machine.current.Load()) {
-		_, err := s.commit(ctx, proposal{Request: rollout.Request{By: string(in.Plant), Command: rollout.Bury{Plant: in.Plant, Copy: other.State}}})
+		_, err := s.commit(ctx, proposal{Request: rollout.Request{By: api.ByPlant(in.Plant), Command: rollout.Bury{Plant: in.Plant, Copy: other.State}}})
 		return done, err
 	}
 	defer nudge(t.urgent)

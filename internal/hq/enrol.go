@@ -132,7 +132,7 @@ func (s *server) commitForPlant(ctx context.Context, plant fleet.PlantID, comman
 	if err := s.log.Barrier(ctx); err != nil {
 		return err
 	}
-	_, err := s.commit(ctx, proposal{Request: rollout.Request{By: string(plant), Command: command}})
+	_, err := s.commit(ctx, proposal{Request: rollout.Request{By: api.ByPlant(plant), Command: command}})
 	if rpc.StatusOf(err) == http.StatusConflict {
 		err = rpc.Errorf(http.StatusForbidden, "%v", err)
 	}

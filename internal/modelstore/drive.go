@@ -28,6 +28,7 @@ func (d *download) drive(ctx context.Context, pull func(context.Context, *call) 
 			continue
 		}
 		record := d.records.of(untried[0])
+		record.window.rate = untried[0].Rate
 		c := &call{Source: untried[0], patience: d.records.patience(untried[0], d.s.times), window: &record.window}
 		err := d.transfer(ctx, c, pull)
 		if _, local := errors.AsType[localError](err); err == nil || local {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -28,6 +29,8 @@ type Source struct {
 	// RoundTrip is that link's, if it is known.
 	Far       bool
 	RoundTrip time.Duration
+	// Rate is what that link is said to carry, or zero.
+	Rate fleet.BitRate
 }
 
 // FetchOptions says where to get a model, and whom to tell.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/rpc"
 )
 
@@ -36,6 +37,9 @@ const (
 	sharedRequest = time.Second
 	// sharedRounds is how long that goes on before the download starts anew, since the route may have become longer.
 	sharedRounds = 30
+	// headStart is the part of a link's stated rate with which the second round begins. A link may be that much slower, or
+	// busier, and get no queue.
+	headStart = 4
 	// timerSlack is the lateness of a timer that is made up for.
 	timerSlack = 2 * time.Millisecond
 )
@@ -53,6 +57,8 @@ type sample struct {
 // The zero value is ready.
 type window struct {
 	size int
+	// rate is what the link is said to carry, or zero.
+	rate fleet.BitRate
 	// carried is a request that one connection brings within usualTrips.
 	carried int
 	// base is the shortest round trip seen, which stands for the link with an empty queue.
@@ -123,7 +129,11 @@ func (w *window) observe(s sample) (roundEnded bool) {
 		return false
 	}
 	w.took = r.took / time.Duration(len(r.roundTrips))
+	first := w.size == 0
 	w.adjust()
+	if first && w.caution+w.shared == 0 {
+		w.size = max(w.size, int(float64(w.rate)/8*w.base.Seconds()/headStart))
+	}
 	w.round = round{began: s.ended}
 	return true
 }
@@ -135,7 +145,7 @@ func (w *window) adjust() {
 	aim := w.base + w.target()
 	switch {
 	case w.shared == sharedRounds:
-		*w = window{}
+		*w = window{rate: w.rate}
 	case alone && w.queue() > w.target():
 		w.shared++
 		w.size = max(minRequest, scaled(w.size, min(2, ratio(max(sharedRequest, 4*aim), w.took))))

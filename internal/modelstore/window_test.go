@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/rpc"
 )
 
@@ -19,6 +20,7 @@ type link struct {
 	perTrip           int
 	// others is the queue that other traffic keeps, from the second second on.
 	others time.Duration
+	stated fleet.BitRate
 }
 
 // carry runs a window over the link for 400 round trips. It returns it with the part of the link's rate that it used,
@@ -31,6 +33,7 @@ func (l link) carry() (w window, used float64, queue time.Duration) {
 	var running []request
 	var queues []time.Duration
 	var now, free, busy time.Duration
+	w.rate = l.stated
 	random, asked := rand.New(rand.NewPCG(1, 2)), 0
 	for now < 400*l.roundTrip {
 		for len(running) < rpc.MaxConnections && w.admits(asked) {
@@ -108,5 +111,28 @@ func TestTheWindowStopsGrowingOnALinkThatDropsWhatItCannotCarry(t *testing.T) {
 		if w.bytes() > 6*holds {
 			t.Fatalf("the window has %d bytes", w.bytes())
 		}
+	}
+}
+
+func TestAWindowFillsALongLinkWithinTenRoundTrips(t *testing.T) {
+	const roundTrip, bytesPerSecond = 3800 * time.Millisecond, 100e6 / 8
+	w := window{rate: 100e6}
+	for now := time.Duration(0); now < 10*roundTrip; now += roundTrip {
+		size := w.bytes()
+		for range size / w.request() {
+			w.observe(sample{window: size, sent: now, answered: now + roundTrip, ended: now + roundTrip})
+		}
+	}
+	if share := float64(w.bytes()) / (bytesPerSecond * roundTrip.Seconds()); share < 0.9 {
+		t.Errorf("it uses %.0f%% of an idle link of 100 Mbps", 100*share)
+	}
+}
+
+func TestAStatedRateThatIsFourTimesTooHighMakesNoLongerQueue(t *testing.T) {
+	l := link{mbps: 25, roundTrip: 2 * time.Second}
+	_, _, without := l.carry()
+	l.stated = 100e6
+	if _, used, queue := l.carry(); used < 0.9 || queue > without+l.roundTrip/20 {
+		t.Errorf("it uses %.0f%% of the link, with a queue of %v in the place of %v", 100*used, queue, without)
 	}
 }

@@ -45,6 +45,8 @@ type Plan struct {
 	// Holds lists the holds that HQ knows to stand in the plant, and Lifted the last that it has lifted of each scope.
 	Holds  []HoldRecord `json:"holds,omitempty"`
 	Lifted []HoldRecord `json:"lifted,omitempty"`
+	// LinkRate is the most that the plant's link is said to bring of a model, or zero.
+	LinkRate fleet.BitRate `json:"link_rate,omitempty"`
 	// Agents names the plant's site agents that have enrolled and are not revoked.
 	Agents []string `json:"agents,omitempty"`
 	// Locals lists the plant's own rollbacks and tripwires that HQ has heard of and that still stand, for a plant that

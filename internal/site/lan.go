@@ -125,7 +125,6 @@ func (s *site) hearPeer(number int, said poll.Peer) error {
 
 func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (poll.Peer, error) {
 	var answer poll.Peer
-	s.unlisted.hear(clock.Now(), from, s.Config.Agents)
 	if err := s.hearPeer(from.Number(), q.Peer); err != nil {
 		return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}

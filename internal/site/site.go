@@ -15,6 +15,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/metrics"
 	"kestrel/internal/modelstore"
@@ -50,7 +51,6 @@ type site struct {
 	hqTime         hqTime
 	logCopy        *logCopy
 	cache          cache.Cache
-	unlisted       unlisted
 
 	// mu is never held across I/O.
 	mu    sync.Mutex
@@ -152,7 +152,7 @@ func newSite(m *host.Machine) (*site, error) {
 	}
 	s.references, err = references.Open(references.Options{
 		Dir: filepath.Join(cfg.Data, "references"), Agents: cfg.Agents, Number: name.Number(), Client: m.LAN,
-		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room, Unlisted: func() bool { return s.unlisted.calls(clock.Now()) },
+		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room,
 	})
 	if err != nil {
 		return nil, err
@@ -287,6 +287,10 @@ func (s *site) sources() []modelstore.Source {
 	var roundTrip time.Duration
 	s.update(func(now time.Duration) { from, leader, roundTrip = s.rules.Sources(now), s.leader, s.rules.RoundTrip() })
 	var sources []modelstore.Source
+	var rate fleet.BitRate
+	if p := s.currentPlan(); p != nil {
+		rate = p.LinkRate
+	}
 	for _, number := range from.Agents {
 		sources = append(sources, modelstore.Source{Addr: s.Config.Agents[number-1], Client: s.LAN, Expected: !from.HQ})
 	}
@@ -296,7 +300,7 @@ func (s *site) sources() []modelstore.Source {
 	if replicas := s.Config.Replicas; from.HQ {
 		// The leader is the one replica that is known to be up.
 		for i := range replicas {
-			sources = append(sources, modelstore.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink, Far: true, RoundTrip: roundTrip})
+			sources = append(sources, modelstore.Source{Addr: replicas[(leader+i)%len(replicas)], Client: s.bulkLink, Far: true, RoundTrip: roundTrip, Rate: rate})
 		}
 	}
 	return sources

@@ -26,9 +26,8 @@ func (d *draft) noteFormer(next *fleet.File) {
 	}
 }
 
-// addFormer fills in the plan's Agents, Former and Replaced.
+// addFormer fills in the plan's Former and Replaced.
 func (s *State) addFormer(p *plan.Plan) {
-	p.Agents = s.agentsIn(p.Plant)
 	p.Former, p.Replaced = map[fleet.NodeID]plan.Epoch{}, map[fleet.NodeID]plan.Epoch{}
 	for id, epoch := range s.Former {
 		if id.Plant() == p.Plant {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
@@ -130,7 +131,7 @@ func (c *company) goBack(backup *State) {
 func (c *company) connect(plant fleet.PlantID) {
 	if theirs := c.plans[plant]; !c.s.Knows(plant, theirs.Point()) {
 		d := Divergence{plant, theirs, []plan.Point{theirs.Point()}}
-		c.enact(Request{By: string(plant), Command: Diverge{d}})
+		c.enact(Request{By: api.ByPlant(plant), Command: Diverge{d}})
 		if !c.enact(Request{By: "ann", Reason: "a reason", Command: Rejoin{d, everything, true}}) {
 			return
 		}

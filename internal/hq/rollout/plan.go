@@ -27,6 +27,8 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Barred:   s.barredIn(id),
 		Ended:    plan.Ended{Tokens: s.endedTokens(id)},
 		Joins:    s.joinTokens(id),
+		Agents:   s.agentsIn(id),
+		LinkRate: s.Fleet.LinkRates[id].Capped(plant.LinkCap),
 		Key:      s.PlanKey,
 	}
 	s.addPlace(p)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
@@ -49,7 +50,7 @@ func (t *Tracker) standingDue(s *rollout.State, id fleet.PlantID) []rollout.Requ
 	if p.showsNews {
 		p.showsNews = false // the next exchange brings it again, if this one fails
 		if d := t.Divergence(s, id); d.Plan != nil {
-			return []rollout.Request{{By: string(id), Command: rollout.Diverge{Divergence: d}}}
+			return []rollout.Request{{By: api.ByPlant(id), Command: rollout.Diverge{Divergence: d}}}
 		}
 	}
 	// Only an exchange that names a beacon is sure to come with all the nodes that the agent has heard.
@@ -65,5 +66,5 @@ func (t *Tracker) standingDue(s *rollout.State, id fleet.PlantID) []rollout.Requ
 	if len(u.Nodes) > 0 && len(unheard) == len(u.Nodes) {
 		return nil
 	}
-	return []rollout.Request{{By: string(id), Command: rollout.Confirm{Plant: id, Nodes: unheard, Seq: s.Seq}}}
+	return []rollout.Request{{By: api.ByPlant(id), Command: rollout.Confirm{Plant: id, Nodes: unheard, Seq: s.Seq}}}
 }

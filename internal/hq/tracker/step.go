@@ -94,7 +94,7 @@ func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores [
 		p := t.plants[id]
 		p.unheard = s.Unheard(id, p.unheard)
 		for _, l := range p.unheard {
-			request := rollout.Request{By: string(id), Command: rollout.Heard{Plant: id, Local: l, Evidence: t.evidenceFor(s, l, now)}}
+			request := rollout.Request{By: api.ByPlant(id), Command: rollout.Heard{Plant: id, Local: l, Evidence: t.evidenceFor(s, l, now)}}
 			if l.Withdraws() {
 				rollbacks = append(rollbacks, request)
 			} else {

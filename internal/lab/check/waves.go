@@ -94,7 +94,7 @@ func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 	}
 	// A tripwire puts a plant back in shadow for one wave, which a node with one slot cannot run. It must still be heard from.
 	spared := node.OneSlot && slices.ContainsFunc(r.history, func(e *api.Entry) bool {
-		return e.Action == api.ActionLocal && e.Version == p.version && e.By == string(node.ID.Plant()) &&
+		return e.Action == api.ActionLocal && e.Version == p.version && e.By == api.ByPlant(node.ID.Plant()) &&
 			e.Epoch >= p.from && e.Seq < p.entry.Seq
 	})
 	return slices.ContainsFunc(node.reports, func(x report) bool {

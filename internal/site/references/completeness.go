@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
 )
 
@@ -17,7 +19,7 @@ const (
 	// Unheard is one with a catalog of its own, which has not heard the others since the agent started.
 	Unheard
 	// Whole has had all that the others had, at some time since the agent started, but for collected images that its disk
-	// has no room for. It stays so until the next start, unless its list of agents turns out to be wrong.
+	// has no room for. It stays so until the next start, unless a plan lists an agent that its file lacks.
 	Whole
 )
 
@@ -45,9 +47,23 @@ func (lib *Library) heardAll() bool {
 	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.heard })
 }
 
-// missesAnAgent reports whether an agent calls that this one's list of addresses does not lead to. It needs lib.mu.
+// missesAnAgent reports whether the plant may have an agent for which this one has no address. Only a plan can say that it has none.
 func (lib *Library) missesAnAgent() bool {
-	return lib.Unlisted != nil && lib.Unlisted() || slices.ContainsFunc(lib.peers, func(p *peer) bool { return p.elsewhere })
+	p := lib.plan.Load()
+	return p == nil || lib.unlisted(p) != ""
+}
+
+// unlisted returns an agent that the plan lists and this one's file lacks, or "".
+func (lib *Library) unlisted(p *plan.Plan) string {
+	if p == nil {
+		return ""
+	}
+	for _, agent := range p.Agents {
+		if name, _ := pki.ParseName(agent); name.Number() > len(lib.Agents) {
+			return agent
+		}
+	}
+	return ""
 }
 
 // peerMayHave reports whether another agent may have the image of one of the line's entries, which this one lacks. Where

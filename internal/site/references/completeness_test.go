@@ -8,9 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"kestrel/internal/pki"
-	"kestrel/internal/platform/knownissue"
 )
 
 func (a *agent) givesNoSet(when string) {
@@ -127,20 +124,30 @@ func TestCollectedImagesThatWentDownWithTheOtherAgentHoldNothing(t *testing.T) {
 	a.hasSet("x")
 }
 
-func TestAnAgentWhoseListLacksTheOtherGivesNoSetWhileThatCalls(t *testing.T) {
-	a, _ := twoAgents(t)
-	calls := false
-	a.Agents, a.Unlisted = a.Agents[:1], func() bool { return calls }
-	a.crash()
-	a.is(Whole)
-	calls = true
-	a.givesNoSet("while the other calls")
-	a.is(NeverCopied)
-	calls = false
-	a.hasSet()
+// listing gives the agent a plan with these agents.
+func (a *agent) listing(agents ...string) {
+	p := *a.plan.Load()
+	p.Agents = agents
+	a.SetPlan(&p)
 }
 
-func TestAnAgentWithReferencesIsNotTakenForOneOfRelease1(t *testing.T) {
+func TestAnAgentWhoseListLacksTheOtherGivesNoSetUntilThatIsRevoked(t *testing.T) {
+	a, b := twoAgents(t)
+	b.add("x")
+	b.down.Store(true)
+	a.Dir, a.Agents = t.TempDir(), a.Agents[:1]
+	a.crash()
+	a.listing("p01/site/1", "p01/site/2")
+	a.givesNoSet("although the other has never called")
+	a.is(NeverCopied)
+	a.listing("p01/site/1")
+	a.hasSet()
+	a.is(Whole)
+	a.SetPlan(nil)
+	a.is(NeverCopied)
+}
+
+func TestAnAgentWithANodeInTheOthersPlaceGivesNoSet(t *testing.T) {
 	a, b := twoAgents(t)
 	b.add("x")
 	node := httptest.NewTLSServer(http.NotFoundHandler())
@@ -150,32 +157,10 @@ func TestAnAgentWithReferencesIsNotTakenForOneOfRelease1(t *testing.T) {
 	right := a.peers[0].addr
 	a.peers[0].addr = node.Listener.Addr().String()
 	settle(a)
-	a.is(Whole)
-	_, err := a.serveChanges(t.Context(), pki.AgentName("p01", 2), cursor{})
-	must(t, err)
-	settle(a)
 	a.givesNoSet("with a node's address in the other's place")
 	a.is(NeverCopied)
 	a.peers[0].addr = right
 	settle(a)
 	a.hasSet("x")
 	a.is(Whole)
-}
-
-func TestAnAgentWithAWrongListGivesNoSetBeforeTheOthersFirstCall(t *testing.T) {
-	node := httptest.NewTLSServer(http.NotFoundHandler())
-	defer node.Close()
-	for name, others := range map[string][]string{"only itself": nil, "a node in the other's place": {node.Listener.Addr().String()}} {
-		t.Run(name, func(t *testing.T) {
-			a, b := twoAgents(t)
-			b.add("x")
-			a.Dir, a.Agents = t.TempDir(), append([]string{a.Agents[0]}, others...)
-			a.crash()
-			if len(others) > 0 {
-				settle(a)
-			}
-			set, err := a.Set(lineID, 0)
-			knownissue.Expect(t, err != nil || len(set.References) == 1, "it gives a set of %d references, and the other has one", len(set.References))
-		})
-	}
 }

@@ -52,8 +52,6 @@ type Options struct {
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Room returns the bytes that the disk has free, beyond those that the plan's models will take.
 	Room func(*plan.Plan) int64
-	// Unlisted, if set, reports whether an agent that Agents lacks has lately called. It must not wait.
-	Unlisted func() bool
 }
 
 // Library is one agent's references.
@@ -102,7 +100,12 @@ func Open(o Options) (*Library, error) {
 }
 
 // SetPlan notes the agent's newest plan. It never waits.
-func (lib *Library) SetPlan(p *plan.Plan) { lib.plan.Store(p) }
+func (lib *Library) SetPlan(p *plan.Plan) {
+	before := lib.unlisted(lib.plan.Swap(p))
+	if agent := lib.unlisted(p); agent != "" && agent != before {
+		slog.Warn("`agents` lacks an agent of this plant, so nothing is copied from it: add its address, or revoke it if it is gone", "agent", agent)
+	}
+}
 
 // Mount adds the library's calls: those for people, and all under /references/.
 func (lib *Library) Mount(mux *http.ServeMux) {

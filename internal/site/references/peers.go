@@ -72,8 +72,6 @@ type peer struct {
 	askAgain time.Duration
 	// copied says that a round since its catalog came has left out no imported image that it has.
 	copied bool
-	// elsewhere says that it has references, although what answers at addr knows of none. A pull that succeeds ends that.
-	elsewhere bool
 }
 
 func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor) (news, error) {
@@ -82,9 +80,6 @@ func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor
 	for _, other := range lib.peers {
 		if from.Empty && other.number == caller.Number() {
 			other.heard = true
-		}
-		if !from.Empty && other.number == caller.Number() && rpc.StatusOf(other.err) == http.StatusNotFound {
-			other.elsewhere = true
 		}
 	}
 	if from.Boot != lib.boot {
@@ -115,11 +110,10 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 			lib.catalog.merge(ch)
 		}
 		if err == nil {
-			other.cursor, other.lacking, other.elsewhere = answer.Next, answer.Lacking, false
+			other.cursor, other.lacking = answer.Next, answer.Lacking
 		}
 		other.err = err
-		// An agent of the first release has no such call, and no references.
-		if err == nil && !answer.More || rpc.StatusOf(err) == http.StatusNotFound {
+		if err == nil && !answer.More {
 			other.heard = true
 		}
 		lib.mu.Unlock()

@@ -3,6 +3,7 @@ package words
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -33,7 +34,7 @@ func Decider(r api.Report) string {
 	case by == api.ByGate:
 		return "HQ's gate, automatically"
 	case automatic(r):
-		return fmt.Sprintf("plant %s, automatically", by)
+		return fmt.Sprintf("plant %s, automatically", plantOf(by))
 	default:
 		return by
 	}
@@ -41,8 +42,10 @@ func Decider(r api.Report) string {
 
 func automatic(r api.Report) bool {
 	d := r.Decision
-	return d.By == api.ByGate || d.Action == api.ActionRollback && d.Request == "" && hasPlant(r, fleet.PlantID(d.By))
+	return d.By == api.ByGate || d.Action == api.ActionRollback && d.Request == "" && hasPlant(r, plantOf(d.By))
 }
+
+func plantOf(by string) fleet.PlantID { return fleet.PlantID(strings.TrimPrefix(by, api.ByPlant(""))) }
 
 func hasPlant(r api.Report, id fleet.PlantID) bool {
 	return slices.Contains(r.Unreported, id) || slices.ContainsFunc(r.Plants, func(p api.PlantReport) bool { return p.ID == id })
@@ -123,7 +126,7 @@ func Grounds(r api.Report, when func(time.Time) string) (sentences []string) {
 	case r.Decision.Evidence != nil:
 	case len(r.Proofs) > 0:
 	case r.Decision.By != api.ByGate && automatic(r):
-		sentences = append(sentences, fmt.Sprintf("The counts on which %s decided have not reached HQ: kestrel plant status has them there.", r.Decision.By))
+		sentences = append(sentences, fmt.Sprintf("The counts on which %s decided have not reached HQ: kestrel plant status has them there.", plantOf(r.Decision.By)))
 	default:
 		sentences = append(sentences, "The decision came with no evidence of the gate's.")
 	}
