@@ -289,7 +289,7 @@ func TestASignOutThatAReplicaHasMissedLiftsNoOrderOfItsSession(t *testing.T) {
 	}
 	c.start(leader, other)
 	c.leader()
-	if action := c.awaitDecision("v2"); action != api.ActionRollback {
+	if action := c.awaitDecision(); action != api.ActionRollback {
 		t.Errorf("the order ended in %s", action)
 	}
 }
@@ -325,11 +325,11 @@ func TestAReplicaThatWaitsToBootAsksItsPeersBeforeItIssuesAnOrder(t *testing.T) 
 }
 
 // awaitDecision returns what HQ has made of an order for the version.
-func (c *cluster) awaitDecision(v plan.Version) (action api.Action) {
+func (c *cluster) awaitDecision() (action api.Action) {
 	c.await("a decision on the order", func() bool {
 		return slices.ContainsFunc(must(c.admin.History(c.Context(), api.HistoryQuery{})), func(e *api.Entry) bool {
 			action = e.Action
-			return e.Version == v && (action == api.ActionLift || action == api.ActionRollback)
+			return e.Version == "v2" && (action == api.ActionLift || action == api.ActionRollback)
 		})
 	})
 	return action
@@ -355,7 +355,7 @@ func TestALogoutLiftsNoEarlierRollback(t *testing.T) {
 	must(0, os.Rename(away, orders))
 	c.start(leader)
 	c.leader()
-	if action := c.awaitDecision("v2"); action != api.ActionRollback {
+	if action := c.awaitDecision(); action != api.ActionRollback {
 		t.Errorf("the order ended in %s", action)
 	}
 }
@@ -390,7 +390,7 @@ func TestTheOrderOfAReplicaThatMissedASignOutIsLiftedByTheLeadersAnswer(t *testi
 	}
 	c.start(leader, other)
 	c.leader()
-	if action := c.awaitDecision("v2"); action != api.ActionLift {
+	if action := c.awaitDecision(); action != api.ActionLift {
 		t.Errorf("the order ended in %s", action)
 	}
 }
@@ -407,7 +407,7 @@ func TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld(t *t
 	}
 	c.start(2, 3)
 	c.leader()
-	if action := c.awaitDecision("v2"); action != api.ActionRollback {
+	if action := c.awaitDecision(); action != api.ActionRollback {
 		t.Errorf("the order ended in %s", action)
 	}
 }
