@@ -142,11 +142,13 @@ func TestControlRoomResumesOnlyThePauseThatItShowedAndGivesHQsAnswer(t *testing.
 }
 
 func TestControlRoomRollsBackWithoutAMajority(t *testing.T) {
-	r, b := webLab(t, setup{fleet: onePlant})
+	r, b := webLab(t, setup{fleet: twoPlants})
 	r.trial("v2")
 	r.promote("v2")
+	token := r.webToken("olga", plan.Operator, "")
 	room := b.signIn(r.webLink())
 	b.open(room + "/rollbacks")
+	r.cut("p02")
 	r.kill("hq/2", "hq/3")
 	b.sees(".stale #notice", "HQ has no majority")
 	b.press("#roll-back")
@@ -155,14 +157,14 @@ func TestControlRoomRollsBackWithoutAMajority(t *testing.T) {
 	b.sees("#confirm", "HQ has no majority")
 	b.look("confirm-no-majority")
 	b.enter("#reason input", "misses cracks\r")
-	b.sees(".stale #problem", "v2 is suspended", "p01")
-	if !webEval[bool](b, "document.querySelector('#problem').checkVisibility()") {
-		t.Error("the banner hides the answer")
-	}
-	if shown := webEval[string](b, "document.body.innerText"); strings.Contains(shown, "Nothing was changed") {
+	b.sees("#suspended", "v2 is suspended in p01", "has not reached p02", "admin ordered it", "misses cracks")
+	if shown := webEval[string](b, "document.body.innerText"); strings.Contains(shown, "Nothing was changed") || strings.Contains(shown, "may or may not") {
 		t.Errorf("the page shows %q", shown)
 	}
 	b.look("answer-no-majority")
+	colleague := webClient(t, r.CA(), pki.HQ)
+	webCall(t, colleague, http.MethodPost, room+"/sign-in", url.Values{"token": {token}}).is(http.StatusServiceUnavailable, "v2 is suspended in p01")
+	webCall(t, colleague, http.MethodPost, room+"/rollbacks/v2", url.Values{"reason": {"so it does here"}}).is(http.StatusOK, "so it does here")
 	for _, node := range []string{"p01/l01/n1", "p01/l01/n2"} {
 		r.await(func() error {
 			if got := webCall(t, http.DefaultClient, http.MethodGet, r.process(node).URL+"/v2/models/inspect", nil); !strings.Contains(got.body, `"v1"`) {
@@ -172,6 +174,12 @@ func TestControlRoomRollsBackWithoutAMajority(t *testing.T) {
 		})
 	}
 	r.boot("hq/2", "hq/3")
+	r.heal("p02")
+	b.sees("#progress", "v2 is out of service", "olga had ordered", "admin had ordered")
+	r.Verdicts.Withdraw("v2", r.withdrawnAt("v2"))
+	b.reloadsUntil(room+"/rollbacks/v2/report", "#summary", "ordered", "and saved", "of the order")
+	b.sees("#events", "ordered", "saved", "so it does here")
+	r.run("history", "v2").says("olga had ordered")
 }
 
 func TestControlRoomKeepsASignOutThatItsServerDidNotAnswer(t *testing.T) {
@@ -199,6 +207,7 @@ func TestControlRoomNamesWhatARolloutLeavesOutAndWhatIsApproved(t *testing.T) {
 	room := b.signIn(r.webLink())
 	b.open(room + "/rollbacks/v2")
 	b.sees("#in-shadow", "1 line")
+	b.sees("#confirm", "v2 is in shadow on 1 node")
 	b.open(room + "/rollouts/v2/approve?wave=2")
 	b.sees("#left-out", "p03")
 	b.confirms("Approve wave 2 of v2?", "the lab agrees")

@@ -93,3 +93,19 @@ func TestControlRoomKeepsWhatWasTypedAndFitsLargeText(t *testing.T) {
 		}
 	}
 }
+
+func TestControlRoomOfAPlantSaysThatAVersionIsOnlyInShadow(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	room, _ := r.signInAs(b, "otto", plan.PlantOperator)
+	r.publish("v2", goodModel)
+	r.start("v2", "waves: [{on: [p01/l01], shadow: true}, {on: ['*'], approve: true}]\n"+heldGate)
+	b.reloadsUntil(room+"/rollbacks/v2", "#confirm", "v2 is in shadow on 2 nodes", "no verdict changes")
+	if shown := b.texts("#confirm")[0]; strings.Contains(shown, "fall back") {
+		t.Errorf("the page shows %q", shown)
+	}
+
+	r.run("rollout", "cancel", "v2")
+	b.open(b.signIn(r.webLink()) + "/start/v2")
+	b.sees("#again")
+	b.sees("#waves", "shadow", "p01/l01", "on approval")
+}

@@ -21,6 +21,8 @@ type Entry struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Time is the leader's wall clock. It is for people, and decides nothing.
 	Time time.Time `json:"time"`
+	// Ordered is when the first order suspended the version, if a rollback was saved only later. Details has each order.
+	Ordered time.Time `json:"ordered,omitzero"`
 	// By is a token's name, ByGate, ByNodes, ByPlant, or the name of the replica that enrolled machines.
 	By      string       `json:"by"`
 	Action  Action       `json:"action"`

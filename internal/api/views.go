@@ -285,6 +285,8 @@ type RollbackPreview struct {
 	Fallbacks []Fallback `json:"fallbacks,omitempty"`
 	// InShadow counts the lines among those that run it only in shadow, and so serve their fallback already.
 	InShadow int `json:"shadow_lines,omitempty"`
+	// Shadowing counts the nodes whose latest report shows the version only as their second opinion.
+	Shadowing int `json:"shadow_nodes,omitempty"`
 	// Refused names the lines with a node that cannot swap, and Held covers those that would have no good version left.
 	// Both would stay on the version until the line gets another node or a good version, or may stop.
 	Refused []Obstacle    `json:"refused_lines,omitempty"`

@@ -73,8 +73,8 @@ func drawHistory(p *page, entries []*api.Entry) {
 		if e.Reason != "" {
 			rows = append(rows, []span{{}, {}, {}, faint.of("reason: %s", e.Reason)})
 		}
-		// What a recovery did is shown nowhere else, since nobody's command may have caused it.
-		if slices.Contains([]api.Action{api.ActionStartHQ, api.ActionRestore, api.ActionBury, api.ActionDiverge, api.ActionMerge}, e.Action) {
+		// What a recovery did is shown nowhere else, since nobody's command may have caused it. Nor are a rollback's earlier orders.
+		if slices.Contains([]api.Action{api.ActionStartHQ, api.ActionRestore, api.ActionBury, api.ActionDiverge, api.ActionMerge}, e.Action) || !e.Ordered.IsZero() {
 			for _, detail := range e.Details {
 				rows = append(rows, []span{{}, {}, {}, plain.of("  %s", detail)})
 			}

@@ -36,7 +36,7 @@ func drawRollbackReport(p *page, r api.Report) {
 	p.line(strong.of("Rollback of %s", r.Version()), faint.of("  as of %s; times are in %s", localTime(r.Made), r.Made.Local().Format("MST (UTC-07:00)")))
 	rows := [][]span{
 		{faint.of("Model"), plain.of("%s, published %s by %s", r.Model.Digest, localTime(r.Model.Published), r.Model.By)},
-		{faint.of("Withdrawn"), plain.of("%s by %s", localTime(r.Decision.Time), words.Decider(r))},
+		{faint.of("Withdrawn"), plain.of("%s by %s", words.Withdrawal(r, localTime), words.Decider(r))},
 		{faint.of("Reason"), plain.of("%s", cmp.Or(r.Decision.Reason, "none was given"))},
 		{faint.of("Containment"), noted(words.Containment(r))},
 		{faint.of("Parts"), noted(words.Exposure(r))},

@@ -48,6 +48,7 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 			c.Evidence = t.tracker.LatestEvidence(c.Version)
 			p.Command = c
 		}
+		p.Suspensions = s.suspensions.standing(s.machine.state())
 	}
 	for {
 		p.Time, p.SignOn, p.LastEnding = time.Now(), s.signOn != nil, s.lastEnding()

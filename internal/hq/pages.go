@@ -22,8 +22,10 @@ import (
 func (s *server) mountPages(mux *http.ServeMux) {
 	others := slices.Delete(slices.Clone(s.replicas), s.number-1, s.number)
 	own := hqweb.Replica{
-		Status: s.ownStatus,
-		Models: func() []api.Model { return listModels(s.machine.state()) },
+		Status:      s.ownStatus,
+		Models:      func() []api.Model { return listModels(s.machine.state()) },
+		Suspensions: s.ownSuspensions,
+		Ended:       func(v plan.Version) string { return s.machine.state().EndedFile(v) },
 		Preview: func(by string, command rollout.Command) (api.Result, error) {
 			return s.preview(proposal{Request: rollout.Request{By: by, Reason: "yet to be typed", Command: command}})
 		},
@@ -46,6 +48,19 @@ func (s *server) ownStatus(ctx context.Context) (api.Status, bool) {
 		return t.Status(state, fleet.Everything, now)
 	})
 	return api.Status{FleetView: view, HQ: s.ownView()}, err == nil
+}
+
+// ownSuspensions is the Suspensions of web.Replica.
+func (s *server) ownSuspensions() (all []hqweb.Suspension) {
+	state := s.machine.state()
+	for _, order := range s.suspensions.standing(state) {
+		obeying, refusing, missed := s.suspensions.reach(state, order)
+		// An order that is void in some plant, or on no disk, has only the answer to its form, which says why.
+		if len(refusing) == 0 && s.suspensions.willBeDecided(state, order) {
+			all = append(all, hqweb.Suspension{Decision: order.Decision, Obeying: obeying, Missed: missed})
+		}
+	}
+	return all
 }
 
 // SignOuts implements web.SignOutStore.

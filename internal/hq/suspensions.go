@@ -158,15 +158,12 @@ func (s *server) issue(req rollout.Request, person signon.Person) *plan.Order {
 	return order
 }
 
-// unsaved returns the answer to a rollback that this replica has anticipated, and that no majority has committed.
-func (s *server) unsaved(order plan.Order) error {
-	state := s.machine.state()
-	saveErr := s.suspensions.save(state)
-	var obeying, refusing, missed []fleet.PlantID
-	s.suspensions.mu.Lock()
-	kept := s.suspensions.rules.WillBeDecided(state, order)
+// reach sorts the plants by what their agents have told this replica of an order.
+func (s *suspensions) reach(state *rollout.State, order plan.Order) (obeying, refusing, missed []fleet.PlantID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, plant := range state.Fleet.Plants {
-		switch word, reached := s.suspensions.obeyed[order.ID][plant.ID]; {
+		switch word, reached := s.obeyed[order.ID][plant.ID]; {
 		case !reached:
 			missed = append(missed, plant.ID)
 		case word.void:
@@ -175,7 +172,20 @@ func (s *server) unsaved(order plan.Order) error {
 			obeying = append(obeying, plant.ID)
 		}
 	}
-	s.suspensions.mu.Unlock()
+	return obeying, refusing, missed
+}
+
+func (s *suspensions) willBeDecided(state *rollout.State, order plan.Order) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rules.WillBeDecided(state, order)
+}
+
+// unsaved returns the answer to a rollback that this replica has anticipated, and that no majority has committed.
+func (s *server) unsaved(order plan.Order) error {
+	state := s.machine.state()
+	saveErr := s.suspensions.save(state)
+	obeying, refusing, missed := s.suspensions.reach(state, order)
 	if len(refusing) > 0 {
 		return rpc.Errorf(http.StatusGatewayTimeout, "the rollback is not saved, and %s stays in service: this replica is behind %s, where its order is void "+
 			"because HQ has refused this token's rollback of %[1]s. Try another token: %[3]s", order.Version, prose.Some(refusing), s.trouble())
@@ -187,7 +197,7 @@ func (s *server) unsaved(order plan.Order) error {
 	if len(missed) > 0 {
 		message += fmt.Sprintf("Not reached from this replica: %s. ", prose.Some(missed))
 	}
-	if !kept {
+	if !s.suspensions.willBeDecided(state, order) {
 		message += fmt.Sprintf("This replica cannot write the order to its disk (%v). ", saveErr)
 	}
 	return rpc.Errorf(http.StatusGatewayTimeout, "%sHQ will decide it once it has a majority: %s", message, s.trouble())

@@ -29,6 +29,7 @@ func (room *Room) funcs() template.FuncMap {
 		"order": words.Order, "nodeTone": words.NodeTone, "agent": words.Agent, "some": prose.List[fleet.Scope], "someLines": prose.List[fleet.LineID],
 		"defectsNeeded": words.DefectsNeeded, "minutes": words.Minutes, "parts": words.Parts, "reportLine": words.ReportLine, "evidenceTitle": words.EvidenceTitle,
 		"referenceScope": words.ReferenceScope, "referenceResult": words.ReferenceResult,
+		"onlyInShadow":  onlyInShadow,
 		"waveStanding":  words.WaveStanding,
 		"qualityCaveat": func() string { return words.QualityCaveat },
 		"whole":         func(n float64) string { return Number(int64(math.Round(n))) },
@@ -40,6 +41,14 @@ func (room *Room) funcs() template.FuncMap {
 		"fold":      func(list []fleet.Scope) Folded[fleet.Scope] { return foldAt(list, shownNames) },
 		"obstacles": func(tone words.Tone, list []api.Obstacle) Folded[Concern] { return Fold(Obstacles(tone, list)) },
 	}
+}
+
+// onlyInShadow reports whether none of a preview's lines would swap, since all of them serve their fallback already.
+func onlyInShadow(fallbacks []api.Fallback, inShadow int) bool {
+	for _, f := range fallbacks {
+		inShadow -= f.Lines
+	}
+	return inShadow >= 0
 }
 
 // Number writes a number with its thousands set apart.

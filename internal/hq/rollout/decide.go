@@ -62,6 +62,8 @@ type Request struct {
 	// SignOn says that people can come in through an identity provider, without a token.
 	SignOn  bool
 	Command Command
+	// Suspensions are the replicas' orders that stand when a rollback is decided.
+	Suspensions plan.Orders
 	// Founds is the run that a blank HQ begins with this change, which needs no opening.
 	Founds plan.RunID
 	// LastEnding is the highest number that an ending of anybody's sessions has had. At an HQ that is behind, that is ahead of the state's.
@@ -102,6 +104,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if err := req.Command.decide(d); err != nil {
 		return nil, api.Result{}, err
 	}
+	d.noteSuspensions(req)
 	if d.raised {
 		d.spareReliedOn()
 		d.noteReached(s)

@@ -14,7 +14,7 @@ import (
 // reportPage is the report on a rollback. It is not live, so that what is printed is what was read.
 type reportPage struct {
 	api.Report
-	Decider, Caveat       string
+	When, Decider, Caveat string
 	Containment, Exposure words.Note
 	Grounds               []string
 	Proof                 *proof
@@ -33,7 +33,7 @@ func (p *pages) report(v *ui.Visit) (ui.Page, error) {
 		return ui.Page{}, err
 	}
 	page := reportPage{
-		Report: r, Decider: words.Decider(r), Caveat: strings.ReplaceAll(words.ReportCaveat, "VERSION", string(name)),
+		Report: r, When: words.Withdrawal(r, ui.When), Decider: words.Decider(r), Caveat: strings.ReplaceAll(words.ReportCaveat, "VERSION", string(name)),
 		Containment: words.Containment(r), Exposure: words.Exposure(r), Proof: newProof(name, cmp.Or(r.LastJudged, r.Decision).Evidence),
 	}
 	page.Grounds = words.Grounds(r, ui.When)

@@ -85,6 +85,9 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	if err != nil {
 		return ui.Page{}, err
 	}
+	if orders := p.suspensionsOf(name); len(orders) > 0 {
+		return ui.Page{Template: "suspended", Title: string(name) + " is suspended", Every: usual, Data: orders}, nil
+	}
 	if v.NoMajority != "" {
 		return p.confirmBlind(v, name)
 	}
@@ -130,5 +133,9 @@ func (p *pages) rollBack(v *ui.Visit) (next string, _ error) {
 	_, err = hqclient.NewLocalClient(p.api, v.Token).RollbackAs(v.Context(), name, api.RollbackRequest{
 		Options: api.Options{Reason: v.PostFormValue("reason")}, To: plan.Version(v.PostFormValue("to")), WithoutFallback: v.PostFormValue("without-fallback") != "",
 	})
+	ordered := func(s Suspension) bool { return s.By == v.Name }
+	if err != nil && !ui.IsRefusal(err) && v.PostFormValue("to") == "" && slices.ContainsFunc(p.suspensionsOf(name), ordered) {
+		return "/rollbacks/" + string(name) + "?ordered=yes", nil
+	}
 	return "/rollbacks/" + string(name), err
 }

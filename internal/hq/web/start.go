@@ -61,9 +61,9 @@ type planView struct {
 	Times    []words.LinkTime
 }
 
-// rolloutFile returns the visit's file, which is at first the one for the default waves and gate.
-func rolloutFile(v *ui.Visit, name plan.Version) (file api.File, hash string) {
-	text := strings.ReplaceAll(cmp.Or(v.FormValue("file"), fmt.Sprintf("version: %s\n", name)), "\r\n", "\n")
+// rolloutFile returns the visit's file, which is at first that of the version's last rollout, or the one for the default waves and gate.
+func (p *pages) rolloutFile(v *ui.Visit, name plan.Version) (file api.File, hash string) {
+	text := strings.ReplaceAll(cmp.Or(v.FormValue("file"), p.replica.Ended(name), fmt.Sprintf("version: %s\n", name)), "\r\n", "\n")
 	sum := sha256.Sum256([]byte(text))
 	return api.File{Name: "rollout.yaml", Text: text}, hex.EncodeToString(sum[:8])
 }
@@ -83,7 +83,7 @@ func (p *pages) plan(v *ui.Visit) (ui.Page, error) {
 	if err = cmp.Or(err, unavailable); err != nil {
 		return ui.Page{}, err
 	}
-	file, hash := rolloutFile(v, name)
+	file, hash := p.rolloutFile(v, name)
 	page := startPage{Version: name, File: file.Text, Planned: hash, Request: rand.Text()}
 	last, err := endedRollout(v.Context(), hq, name)
 	if err != nil {
@@ -112,7 +112,7 @@ func (p *pages) start(v *ui.Visit) (next string, _ error) {
 	if err = cmp.Or(err, unavailable); err != nil {
 		return "", err
 	}
-	file, hash := rolloutFile(v, name)
+	file, hash := p.rolloutFile(v, name)
 	if reason := v.PostFormValue("reason"); hash != v.PostFormValue("planned") {
 		return "/start/" + string(name) + "?" + url.Values{"file": {file.Text}, "reason": {reason}, "edited": {"yes"}}.Encode(), nil
 	}

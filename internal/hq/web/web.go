@@ -6,6 +6,7 @@ import (
 	"context"
 	"embed"
 	"net/http"
+	"strings"
 	"time"
 
 	"kestrel/internal/api"
@@ -40,6 +41,10 @@ type Replica struct {
 	Status func(context.Context) (_ api.Status, leads bool)
 	// Models returns the versions in this replica's own state, which is all there is to go by without a majority.
 	Models func() []api.Model
+	// Suspensions returns the orders that stand at this replica, until HQ has decided them.
+	Suspensions func() []Suspension
+	// Ended returns the file of the version's latest rollout if that has ended, or "".
+	Ended func(plan.Version) string
 	// Preview gives the answer that HQ's rules would give to a person's command, and changes nothing. The replica has
 	// caught up with the log to check the visitor's token.
 	Preview func(by string, command rollout.Command) (api.Result, error)
@@ -57,7 +62,11 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, re
 		},
 		PlantPath: func(id fleet.PlantID) string { return "/plants/" + string(id) },
 		Identify: func(ctx context.Context, token string) (api.Caller, error) {
-			return hqclient.NewLocalClient(mux, token).Caller(ctx)
+			caller, err := hqclient.NewLocalClient(mux, token).Caller(ctx)
+			if caller.NoMajority != "" {
+				caller.NoMajority = strings.TrimSuffix(caller.NoMajority, ".") + p.suspended()
+			}
+			return caller, err
 		},
 	})
 	p.Show("/{$}", p.fleet)

@@ -58,6 +58,11 @@ func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(flee
 		}
 		if serving == 0 && candidate.Shadow && to != "" && to == head(before.Good()) {
 			p.InShadow++
+			for i := range row.Nodes {
+				if slices.Contains(names, row.Nodes[i].Status().Second) {
+					p.Shadowing++
+				}
+			}
 		}
 		moves[to] = append(moves[to], fleet.Scope(line.ID))
 	}

@@ -51,6 +51,14 @@ func hasPlant(r api.Report, id fleet.PlantID) bool {
 	return slices.Contains(r.Unreported, id) || slices.ContainsFunc(r.Plants, func(p api.PlantReport) bool { return p.ID == id })
 }
 
+// Withdrawal says when a version was withdrawn. when writes a time.
+func Withdrawal(r api.Report, when func(time.Time) string) string {
+	if d := r.Decision; !d.Ordered.IsZero() {
+		return fmt.Sprintf("ordered %s, and saved %s", when(d.Ordered), when(d.Time))
+	}
+	return when(r.Decision.Time)
+}
+
 // Containment says whether the version is out of service.
 func Containment(r api.Report) Note {
 	p := r.Rollback
@@ -62,6 +70,9 @@ func Containment(r api.Report) Note {
 		return Well.Of("No node ran it")
 	case r.Confirmed.IsZero():
 		return Well.Of("Out of service on all %s", nodes)
+	}
+	if ordered := r.Decision.Ordered; !ordered.IsZero() {
+		return Well.Of("Out of service on all %s, within %s of the order", nodes, Duration(max(time.Second, r.Confirmed.Sub(ordered))))
 	}
 	return Well.Of("Out of service on all %s, within %s of the decision", nodes, Duration(max(time.Second, r.Confirmed.Sub(r.Decision.Time))))
 }
