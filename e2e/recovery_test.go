@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"net"
+	"os/exec"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/config"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -43,11 +47,11 @@ func (r *rig) awaitDiverged(plant fleet.PlantID) {
 	r.run("status").says("kestrel hq rejoin " + string(plant))
 }
 
-// awaitCopies waits until both agents of the plant have saved all of HQ's history.
-func (r *rig) awaitCopies(plant string) {
+// awaitCopies waits until both agents of p01 have saved all of HQ's history.
+func (r *rig) awaitCopies() {
 	r.t.Helper()
 	seq := decode[[]api.Entry](r.run("history", "--limit", "1", "-o", "json"))[0].Seq
-	for _, agent := range []string{plant + "/site/1", plant + "/site/2"} {
+	for _, agent := range []string{"p01/site/1", "p01/site/2"} {
 		r.await(func() error {
 			var held rpc.Copy
 			if err := durable.Load(filepath.Join(r.config(agent).Data, "hq-log.json"), 1, &held); err != nil || held.At.Seq < seq {
@@ -66,7 +70,7 @@ func TestHQFromSnapshotsTakesNoChangeUntilItHasCaughtUp(t *testing.T) {
 	r.promote("v2")
 	r.awaitServing("*", "v2")
 	r.token("newer", plan.Viewer)
-	r.awaitCopies("p01")
+	r.awaitCopies()
 	promoted, history := clock.Now(), decode[[]api.Entry](r.run("history", "--limit", "0", "-o", "json"))
 
 	r.step("HQ goes back while its plants are cut off")
@@ -98,7 +102,7 @@ func TestHQLosesEveryDiskTwiceAndNeedsNoPerson(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	for range 2 {
-		r.awaitCopies("p01")
+		r.awaitCopies()
 		r.wipe("hq")
 		r.boot("hq")
 		r.awaitRollout("v2", api.Running, 1)
@@ -123,7 +127,7 @@ func TestAfterAPowerCutHQGoesOnWithoutAPlantAndARollbackAwaitsIt(t *testing.T) {
 	r.answers()
 	r.awaitHistory("has caught up with its plants, without p02")
 	r.exits(3, "rollback", "v2", "--wait", "--timeout", "1s").says("p02")
-	r.exits(3, "machine", "revoke", "p02/l01/n1", "--reason", "stolen").says("p02 may have others")
+	r.exits(3, "machine", "revoke", "p02/l01/n1", "--reason", "stolen").says("p02 may have keys")
 	r.heal("p02")
 	r.replace("p02/l01/n1", r.token("spare", plan.JoinNode, "--plant", "p02"))
 	r.run("rollback", "v2", "--wait")
@@ -148,7 +152,7 @@ func TestAPlantThatHasDivergedKeepsItsPlanUntilAnAdminChooses(t *testing.T) {
 			}
 			r.awaitServing("*", "v2")
 			r.run("hq", "backup", backup)
-			r.awaitCopies("p01")
+			r.awaitCopies()
 
 			r.cut("p01")
 			must(t, r.Rewind(t.Context(), "hq"))
@@ -170,4 +174,43 @@ func TestAPlantThatHasDivergedKeepsItsPlanUntilAnAdminChooses(t *testing.T) {
 			r.run("rollback", "v2", "--wait")
 		})
 	}
+}
+
+// TestHQGoesFromThreeReplicasToFive follows docs/hq.md.
+func TestHQGoesFromThreeReplicasToFive(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	backup, cluster, replicas := filepath.Join(r.Dir(), "backup.tar"), filepath.Join(r.Dir(), "cluster5"), r.config("hq/1").Replicas
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		replicas = append(replicas, listener.Addr().String())
+		must(t, listener.Close())
+	}
+	r.run("hq", "backup", backup)
+	r.run("hq", "init", cluster, "--from", r.config("hq/1").Identity, "--replicas", strings.Join(replicas, ",")).says("Stop all")
+	r.token("newer", plan.Viewer)
+	r.awaitCopies()
+	began := clock.Now()
+
+	r.wipe("hq")
+	for _, n := range []string{"1", "2", "3"} {
+		r.reconfigure("hq/"+n, func(c *config.Machine) {
+			c.Identity, c.Replicas, c.Proxy = filepath.Join(cluster, "hq"+n), replicas, ""
+		})
+	}
+	for _, n := range []string{"4", "5"} {
+		added := exec.CommandContext(t.Context(), binary, "hq", "--config", filepath.Join(cluster, "hq"+n+".yaml"))
+		must(t, added.Start())
+		t.Cleanup(func() { _ = added.Wait() }) // it is killed
+	}
+	r.boot("hq")
+	r.answers()
+	r.run("hq", "restore", backup, "--reason", "five replicas").says("only the model files")
+	r.run("token", "list").says("newer")
+	r.awaitRollout("v2", api.Running, 1)
+	r.neverServed("*", "v1", began)
+
+	r.kill("hq/1", "hq/2")
+	r.rollBackAndWait("v2")
 }

@@ -10,6 +10,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [The election timeout is 300 ms, and followers campaign in turn](election-timeout.md)
 - [Sending every call to all replicas](racing-the-replicas.md)
 - [Telling that HQ is behind its plants](histories.md)
+- [HQ catches up from its plants, and never merges](catching-up.md)
 - [What outlives a restore](what-outlives-a-restore.md)
 - [Drills and backups that harm nothing](drills-and-backups.md)
 - [Following the recovery manual](following-the-manual.md)

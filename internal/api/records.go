@@ -16,6 +16,8 @@ type Result struct {
 	Version plan.Version `json:"version,omitempty"`
 	Summary string       `json:"summary"`
 	Details []string     `json:"details,omitempty"`
+	// Incomplete says why a change that is saved may not do all that was asked, and when to repeat it.
+	Incomplete string `json:"incomplete,omitempty"`
 }
 
 // MachineRecord is the site agent or node that holds a name, or held it last.

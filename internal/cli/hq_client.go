@@ -103,7 +103,10 @@ func (a *app) showChange(result api.Result, err error) error {
 	if err != nil {
 		return err
 	}
-	return a.show(result, func(p *page) { drawChange(p, result) })
+	if err := a.show(result, func(p *page) { drawChange(p, result) }); err != nil || result.Incomplete == "" {
+		return err
+	}
+	return outcomeUnknown(errors.New(result.Incomplete))
 }
 
 func drawChange(p *page, result api.Result) {

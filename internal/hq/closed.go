@@ -154,7 +154,7 @@ func (s *server) awaitWitness(ctx context.Context, plant fleet.PlantID) error {
 }
 
 func awaitsWitness(witnesses []fleet.PlantID) string {
-	return fmt.Sprintf("a new plant gets its certificates once another has HQ's record of it, and none of %s has called since: "+
+	return fmt.Sprintf("a new plant gets its certificates once half of the others have HQ's record of it, and HQ waits for %s: "+
 		"mend a link, or put their nodes in maintenance", prose.Some(witnesses))
 }
 
@@ -168,8 +168,8 @@ func (s *server) serveWitness(_ context.Context, _ pki.Name, plant fleet.PlantID
 	return t.roll.AwaitsWitness(s.machine.state(), plant), nil
 }
 
-// awaitReached returns an error if the plant of one of the machines may know keys of theirs that HQ has lost.
-func (s *server) awaitReached(ctx context.Context, names []string) error {
+// awaitReached says so if the plant of one of the machines may know keys of theirs that HQ has lost.
+func (s *server) awaitReached(ctx context.Context, names []string) string {
 	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
 	defer cancel()
 	var plant fleet.PlantID
@@ -179,8 +179,8 @@ func (s *server) awaitReached(ctx context.Context, names []string) error {
 			return now.Unreached(plant)
 		})
 	}) == nil {
-		return nil
+		return ""
 	}
-	return rpc.Errorf(http.StatusGatewayTimeout, "the keys that HQ knows are revoked, but %s may have others: it has not reported since HQ "+
-		"started, or has diverged. Repeat this once 'kestrel status' shows it as current", plant)
+	return fmt.Sprintf("%s may have keys that HQ has lost, since it has diverged, or has not reported since HQ started: "+
+		"repeat this once 'kestrel status' shows it as current", plant)
 }

@@ -108,6 +108,11 @@ func TestAnEmptyHQHasEverythingBackFromACopyInPieces(t *testing.T) {
 		t.Errorf("the history went from %q to %q, and the epoch from %d to %d", before, after, a.plan.Epoch, a.last.Epoch)
 	}
 	c.wantRefusal(second(first.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
+
+	must(c.admin.Steer(ctx, hqclient.Cancel, "v2", api.Options{}))
+	c.wantRefusal(second(c.admin.Start(ctx, api.File{Name: "rollout.yaml", Text: "version: v2"}, api.Options{})), http.StatusConflict, "has lost the files")
+	c.publish("v2")
+	c.startRollout()
 }
 
 func TestACopyHasTheAlarmsThatStand(t *testing.T) {
@@ -153,7 +158,7 @@ func TestANewPlantGetsNoCertificateUntilAnotherHasItsEnrolment(t *testing.T) {
 	enrolment := rpc.Enrolment{Application: must(pki.Apply(must(pki.OwnKey(t.TempDir(), name)), name, nil)), Token: must(token, err)}
 	stranger := rpc.NewClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil)
 	defer stranger.CloseIdleConnections()
-	if _, err := (enrol.Upstream{Role: pki.HQ, Addrs: c.addrs[:1]}).Ask(ctx, stranger, enrolment); err == nil || !strings.Contains(err.Error(), "none of p01 has called") {
+	if _, err := (enrol.Upstream{Role: pki.HQ, Addrs: c.addrs[:1]}).Ask(ctx, stranger, enrolment); err == nil || !strings.Contains(err.Error(), "waits for p01") {
 		t.Errorf("the enrolment gave %v", err)
 	}
 	witness.fetchCopy()
@@ -178,4 +183,17 @@ func TestAnAdminTokenFromAnIdentityFolderIsOnlyForItsClusterAndItsTime(t *testin
 	if _, _, err := AdminToken(t.TempDir()); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("an empty folder gives %v", err)
 	}
+}
+
+// The replica that has restarted cannot tell its disk from an old one, and the dead one may have the only other copy of a change.
+func TestThreeReplicasWaitAfterOneDeathAndOneRestart(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	leader, dead, _ := c.leader()
+	c.stop(dead, leader)
+	c.start(leader)
+	if _, _, err := c.admin.CreateToken(ctx, "reader", plan.Viewer, "", api.Options{}); !errors.Is(err, hqclient.ErrUnavailable) && !errors.Is(err, hqclient.ErrOutcomeUnknown) {
+		t.Fatalf("a change gave %v", err)
+	}
+	must(c.admin.ForceStart(ctx, "it is dead"))
+	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
 }

@@ -151,3 +151,15 @@ func (s *server) lacking(state *rollout.State) []plan.Version {
 	}
 	return versions
 }
+
+// checkFiles refuses a version whose files no replica holds, as when HQ has its log back from a plant.
+func (s *server) checkFiles(ctx context.Context, v plan.Version) error {
+	m, known := s.machine.state().Models[v]
+	if !known || m.Deleted || s.shelf.store.Has(m.Digest) {
+		return nil
+	}
+	if _, err := s.secure(ctx, m.Model); rpc.StatusOf(err) == http.StatusPreconditionFailed {
+		return rpc.Errorf(http.StatusConflict, "HQ has lost the files of %s: restore a backup that has them, or publish them again", v)
+	}
+	return nil
+}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"kestrel/internal/pki"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
 )
 
@@ -25,36 +26,59 @@ const (
 // Init founds a cluster whose replicas have the given addresses. It writes their identity folders dir/hq1, dir/hq2, ...
 // and dir/ca.pem, and returns the first admin token, of which it keeps only the hash.
 func Init(dir string, replicas []string) (adminToken string, err error) {
-	hosts, err := hostsOf(replicas)
-	if err != nil {
-		return "", err
-	}
-	caPath := filepath.Join(dir, pki.CAFile)
-	if _, err := os.Stat(caPath); !errors.Is(err, fs.ErrNotExist) {
-		return "", errors.Join(fmt.Errorf("%s exists, and a new cluster would overwrite the old one's keys", caPath), err)
-	}
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		return "", err
 	}
 	adminToken = pki.NewToken()
+	return adminToken, issue(dir, replicas, authority, pki.HashToken(adminToken), &ended{})
+}
+
+// Reissue is Init for other replicas of the cluster that has the identity folder. They know what that one knows to be ended.
+func Reissue(dir string, replicas []string, identity string) error {
+	authority, err := pki.LoadAuthority(identity)
+	if err != nil {
+		return fmt.Errorf("%s is not a replica's identity folder: %w", identity, err)
+	}
+	var firstToken plan.Digest
+	if err := durable.Load(filepath.Join(identity, firstTokenFile), firstTokenFormat, &firstToken); err != nil {
+		return err
+	}
+	endings, err := loadEndings(filepath.Join(identity, endedFile))
+	if err != nil {
+		return err
+	}
+	return issue(dir, replicas, authority, firstToken, endings.known.Load())
+}
+
+func issue(dir string, replicas []string, authority *pki.Authority, firstToken plan.Digest, known *ended) error {
+	hosts, err := hostsOf(replicas)
+	if err != nil {
+		return err
+	}
+	caPath := filepath.Join(dir, pki.CAFile)
+	if _, err := os.Stat(caPath); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("%s exists, and this would overwrite the keys beside it", caPath), err)
+	}
 	for i, host := range hosts {
 		folder := filepath.Join(dir, fmt.Sprintf("hq%d", i+1))
 		if err := authority.Issue(folder, pki.ReplicaName(i+1), host); err != nil {
-			return "", err
+			return err
 		}
-		if err := durable.Save(filepath.Join(folder, firstTokenFile), firstTokenFormat, pki.HashToken(adminToken)); err != nil {
-			return "", err
-		}
-		if err := saveSize(folder, len(hosts)); err != nil {
-			return "", err
+		err := errors.Join(
+			durable.Save(filepath.Join(folder, firstTokenFile), firstTokenFormat, firstToken),
+			durable.Save(filepath.Join(folder, endedFile), endedFormat, known),
+			saveSize(folder, len(hosts)),
+		)
+		if err != nil {
+			return err
 		}
 	}
 	ca, err := os.ReadFile(filepath.Join(dir, "hq1", pki.CAFile))
 	if err != nil {
-		return "", err
+		return err
 	}
-	return adminToken, durable.WriteFile(caPath, ca)
+	return durable.WriteFile(caPath, ca)
 }
 
 func hostsOf(replicas []string) ([]string, error) {

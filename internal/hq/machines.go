@@ -3,6 +3,7 @@ package hq
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -42,8 +43,8 @@ func (r rest) machineCalls() {
 			}
 			unreached := r.awaitReached(ctx, in.Body.Names)
 			result, err := r.commitTrust(ctx, propose(ctx, &in.Body.Options, command))
-			if unreached != nil && (err == nil || statusOf(err) == http.StatusBadRequest && in.Body.Reason != "") {
-				return api.Result{}, unreached // a name that HQ does not know may be among what it has lost
+			if result.Incomplete = unreached; unreached != "" && statusOf(err) == http.StatusBadRequest {
+				err = fmt.Errorf("%w; %s", err, unreached)
 			}
 			return result, err
 		})

@@ -134,7 +134,7 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 		return api.Result{}, err
 	}
 	p := propose(ctx, &in.Body.Options, command)
-	p.veto = unmet.Refusal
+	p.veto = cmp.Or(unmet.Refusal, s.checkFiles(ctx, spec.Version))
 	result, err := s.commit(ctx, p)
 	result.Details = slices.Concat(result.Details, unmet.Warnings)
 	if err != nil || result.Changed {

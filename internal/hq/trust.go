@@ -79,9 +79,11 @@ func (s *server) keepTrust(ctx context.Context) error {
 
 func (s *server) noteTrust(now *committed) {
 	open := now.Upgraded() && !s.closed(now) && !now.Drill()
-	s.identity.Bar(now.Barred)
-	s.identity.Revoke(slices.Collect(maps.Keys(now.Revoked))...)
-	if err := errors.Join(s.identity.SaveTrust(), s.endings.note(now, open), s.noteSize(open)); err != nil {
+	noteErr := s.endings.note(now, open)
+	known := s.endings.known.Load()
+	s.identity.Bar(known.Barred)
+	s.identity.Revoke(slices.Collect(maps.Keys(known.Machines))...)
+	if err := errors.Join(noteErr, s.identity.SaveTrust(), s.noteSize(open)); err != nil {
 		slog.Error("cannot save the revocations in the identity folder", "error", err)
 	}
 }

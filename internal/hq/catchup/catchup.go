@@ -171,22 +171,23 @@ func (r *Roll) describeConflict(s, rival *rollout.State) string {
 		s.Describe(rival), prose.Some(slices.Compact(holders)), rival.Describe(s))
 }
 
-// AwaitsWitness returns the plants of which one must have a new plant's enrolment in its copy before that plant gets a
-// certificate, or none. HQ could otherwise forget a plant that is at work, and open without waiting for it.
-func (r *Roll) AwaitsWitness(s *rollout.State, plant fleet.PlantID) (witnesses []fleet.PlantID) {
+// AwaitsWitness returns nil once a new plant may get its first certificate: half of the plants at work have its enrolment in
+// their copies, so that those who let HQ open are likely to bring it back. Until then it returns those that lack it.
+func (r *Roll) AwaitsWitness(s *rollout.State, plant fleet.PlantID) (lacking []fleet.PlantID) {
 	if !s.Upgraded() || len(s.NodesAtWork(plant)) > 0 {
 		return nil
 	}
 	if r.newcomers[plant] == 0 {
 		r.newcomers[plant] = s.Seq
 	}
-	witnesses = slices.DeleteFunc(s.Enrolled(), func(id fleet.PlantID) bool { return len(s.NodesAtWork(id)) == 0 })
+	witnessed := map[fleet.PlantID]bool{}
 	for a, c := range r.calls {
-		if c.copy == nil {
-			witnesses = slices.DeleteFunc(witnesses, func(id fleet.PlantID) bool { return id == a.Plant })
-		} else if a.Plant != plant && c.copy.Seq >= r.newcomers[plant] && s.Continues(c.copy.Head) {
-			return nil
-		}
+		// An agent of release 3 keeps no copy, so there is nothing to wait for.
+		witnessed[a.Plant] = witnessed[a.Plant] || c.copy == nil || c.copy.Seq >= r.newcomers[plant] && s.Continues(c.copy.Head)
 	}
-	return witnesses
+	atWork := slices.DeleteFunc(s.Enrolled(), func(id fleet.PlantID) bool { return len(s.NodesAtWork(id)) == 0 })
+	if lacking = slices.DeleteFunc(slices.Clone(atWork), func(id fleet.PlantID) bool { return witnessed[id] }); 2*len(lacking) <= len(atWork) {
+		return nil
+	}
+	return lacking
 }

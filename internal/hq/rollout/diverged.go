@@ -35,7 +35,6 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	if u := d.Unconfirmed[c.Plant]; u == nil || !u.Diverged {
 		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: {Diverged: true}}})
 		d.detail("%s", WhyDiverged(c.Plant))
-		d.reopenFor(p)
 	}
 	d.buryWithdrawals(p.Withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
 	d.keepRefusals(p.Refusals)
@@ -62,18 +61,6 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 func WhyDiverged(plant fleet.PlantID) string {
 	return fmt.Sprintf("it gets only rollbacks and revocations until an admin chooses: 'kestrel hq rejoin %s' moves it to HQ's plan, "+
 		"and 'kestrel hq restore --from-plant %[1]s --replace' moves HQ to its history", plant)
-}
-
-// reopenFor makes the rollbacks that the plan lacks await its plant, which may have run any version.
-func (d *draft) reopenFor(p *plan.Plan) {
-	scope, reopened := fleet.Scope(p.Plant), map[plan.Version]Withdrawal{}
-	for _, v := range without(d.withdrawals(), among(p.Withdrawn)) {
-		w := d.Withdrawn[v]
-		w.Exposed, w.Finished = joinScopes(w.Exposed, []fleet.Scope{scope}), 0
-		w.Confirmed = without(w.Confirmed, func(s fleet.Scope) bool { return scope.Covers(string(s)) })
-		reopened[v] = w
-	}
-	d.put(Patch{Withdrawn: reopened})
 }
 
 // Rejoin lets HQ's plan replace those of a plant that has diverged. It needs a reason.
@@ -136,6 +123,9 @@ func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
 	meant, stopped, moves := fleet.NewScopes(c.Retire...), []fleet.LineID{}, map[fleet.LineID]string{}
 	for _, line := range c.Plan.Lines {
 		has, will := plan.Releases(d.usable(c.Plant, line.Good)).Head().Version, d.LineReleases(line.ID).Head().Version
+		if offer, offered := d.LateOffer(fleet.TrackID{Line: line.ID}); offered {
+			will = offer.Version
+		}
 		kept := ours.Line(line.ID)
 		keepsNodes := kept != nil && !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
 			return !n.Maintenance && !slices.ContainsFunc(kept.Nodes, func(other fleet.Node) bool { return other.ID == n.ID })

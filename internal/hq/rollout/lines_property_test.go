@@ -267,7 +267,7 @@ func (c *company) checkRollbacks() {
 	for plant, p := range c.plans {
 		for _, line := range p.Lines {
 			for _, v := range versionsOf(line) {
-				if c.s.Knows(plant, p.Point()) {
+				if c.s.Knows(plant, p.Point()) && !c.s.MayRunAnything(line.ID) {
 					check(line.ID, v)
 				}
 			}

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -183,17 +182,10 @@ func (s *State) Unreached(plant fleet.PlantID) bool {
 	return u != nil && len(u.Nodes) == 0
 }
 
-// unconfirmedLines covers the lines that may run what HQ has no record of.
-func (s *State) unconfirmedLines() (on []fleet.Scope) {
-	for _, id := range slices.Sorted(maps.Keys(s.Unconfirmed)) {
-		if s.Unreached(id) {
-			on = append(on, fleet.Scope(id))
-		}
-		for _, node := range s.Unconfirmed[id].Nodes {
-			on = append(on, fleet.Scope(node.Line()))
-		}
-	}
-	return on
+// MayRunAnything reports whether the line may run a version that HQ has no record of giving it.
+func (s *State) MayRunAnything(line fleet.LineID) bool {
+	u := s.Unconfirmed[line.Plant()]
+	return u != nil && (len(u.Nodes) == 0 || slices.ContainsFunc(u.Nodes, func(n fleet.NodeID) bool { return n.Line() == line }))
 }
 
 // Confirm records that a plant has reported plans that HQ knows, but for Nodes, which its agents have not heard.

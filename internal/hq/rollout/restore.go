@@ -83,11 +83,12 @@ func (s *State) Restore(backup *State, step RescueStep, replace bool) (*State, e
 		}
 	}
 	switch {
-	case replace && !s.Blank():
+	case s.YieldsTo(backup):
+	case replace:
 		aside := *s
 		aside.Rescue = nil
 		next.Rescue.Picked, next.Rescue.Aside = backup.Head(), append(slices.Clip(next.Rescue.Aside), &aside)
-	case !s.YieldsTo(backup):
+	default:
 		return nil, refused("HQ has %s that this lacks: to drop them, but for rollbacks and revocations, give --replace", s.Describe(backup))
 	}
 	return next, nil

@@ -214,7 +214,7 @@ func (s *State) exposed(v plan.Version) []fleet.Scope {
 	case s.Models[v].Proven || r != nil && r.Again:
 		return []fleet.Scope{fleet.Everything}
 	case r != nil:
-		return joinScopes(r.reached(), s.unconfirmedLines())
+		return r.reached()
 	}
-	return joinScopes(s.unconfirmedLines())
+	return nil
 }

@@ -86,7 +86,8 @@ func (t *Tracker) survey(s *rollout.State, v plan.Version, now time.Duration) *s
 // confirmed goes by the node's report to this leader, and without one by what it has told an earlier leader.
 func (u *survey) confirmed(n *account.Node) bool {
 	if n.Report.ID == "" && !n.Cloned {
-		return u.remembered.CoversNode(n.ID)
+		// Those that were not exposed are remembered without their word.
+		return u.remembered.CoversNode(n.ID) && u.exposed.CoversLine(n.ID.Line())
 	}
 	if n.CopiedSince(u.s.First[u.Version]) && !u.remembered.CoversNode(n.ID) {
 		return false
@@ -126,7 +127,7 @@ func (u *survey) countPlant(p fleet.Plant) {
 
 func (u *survey) countLine(roster fleet.Line) {
 	u.line = u.lineIn(u.line.Nodes, u.s, roster, u.now)
-	line, exposed, before := &u.line, u.exposed.CoversLine(roster.ID), u.RollbackStatus
+	line, exposed, before := &u.line, u.exposed.CoversLine(roster.ID) || u.s.MayRunAnything(roster.ID), u.RollbackStatus
 	var waiting []*account.Node
 	refusal := ""
 	for i := range line.Nodes {

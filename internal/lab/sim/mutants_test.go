@@ -70,6 +70,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			if slices.Contains(keyMutants, m) {
 				run = []string{"-run", "TestNoOrderOfEvents", "."}
 			}
+			if slices.Contains(rewindMutants, m) {
+				run = []string{"-run", "TestCatchingUp", ".", "-disasters", "20000"}
+			}
 			if slices.Contains(replicaMutants, m) {
 				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}
 			}
