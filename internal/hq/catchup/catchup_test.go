@@ -58,7 +58,12 @@ func start(v plan.Version) rollout.Start {
 
 func ship(s *rollout.State, v plan.Version) *rollout.State {
 	s = after(s, publish(v), start(v))
-	return after(s, rollout.Judgement{Rollout: s.Rollouts[v].Release, Wave: 1, Seq: s.Seq, Decision: gate.Decision{Outcome: gate.Advance}})
+	passed := rollout.Judgement{Rollout: s.Rollouts[v].Release, Wave: 1, Seq: s.Seq, Decision: gate.Decision{Outcome: gate.Advance}}
+	passed.Taken = map[fleet.LineID]plan.Epoch{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		passed.Taken[line.ID] = s.Epoch
+	}
+	return after(s, passed)
 }
 
 func token(name string, role plan.Role, plant fleet.PlantID) rollout.CreateToken {
