@@ -132,6 +132,9 @@ func (s *server) commitForPlant(ctx context.Context, plant fleet.PlantID, comman
 	if err := s.log.Barrier(ctx); err != nil {
 		return err
 	}
+	if s.machine.state().Blank() {
+		return errClosed // a first change would found a new history, although the caller is from an earlier one
+	}
 	_, err := s.commit(ctx, proposal{Request: rollout.Request{By: api.ByPlant(plant), Command: command}})
 	if rpc.StatusOf(err) == http.StatusConflict {
 		err = rpc.Errorf(http.StatusForbidden, "%v", err)

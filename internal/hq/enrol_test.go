@@ -225,3 +225,12 @@ func TestAJoinTokenBuysNoCertificateForAHostOfItsHoldersChoice(t *testing.T) {
 	_, _, err := c.admin.CreateJoinToken(t.Context(), "port", plan.JoinSite, "p01", time.Hour, api.Options{}, "site1:7401")
 	c.wantRefusal(err, http.StatusBadRequest, "without a port")
 }
+
+func TestAnAgentsWordOnKeysFoundsNoEmptyHQ(t *testing.T) {
+	c := newCluster(t)
+	leader, _, _ := c.leader()
+	seen := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{"p01/l01/n1": {"key"}}}
+	if _, err := rpc.Call[struct{}](t.Context(), c.agent("p01").http, c.addrs[leader-1], rpc.PathRatify, seen); err == nil || enrol.Refused(err) {
+		t.Errorf("the agent must ask again later, and got %v", err)
+	}
+}

@@ -2,9 +2,7 @@ package modelstore
 
 import (
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -79,24 +77,6 @@ func TestLeavingAFarSourceWastesNothingThatIsOnItsWay(t *testing.T) {
 	f.succeeds()
 	first.sent.Add(second.sent.Load())
 	first.sentAbout(16)
-}
-
-// Release 1 sends whole chunks, whatever is to be trimmed, and pads its streams.
-func TestDownloadsFromAMachineThatHasYetToBeUpgraded(t *testing.T) {
-	nearAndFar(t, "release 1", func(t *testing.T, kind Source) {
-		r := newRig(t, 2)
-		r.kind = kind
-		old := r.holder(pki.HQ).inject(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-			if strings.HasSuffix(r.URL.Path, "/chunks") {
-				query := r.URL.Query()
-				query.Del("trim")
-				r.URL.RawQuery = query.Encode()
-				_, _ = io.WriteString(w, "v\x00\x0112345678w\x00\x0112345678")
-			}
-			store.ServeHTTP(w, r)
-		})
-		r.machine(pki.Site).fetch(old).succeeds()
-	})
 }
 
 func TestRequestsCoverEveryWantedByteOnceHoweverTheyBreak(t *testing.T) {

@@ -5,9 +5,9 @@ import "time"
 // offer is what a store can do for another that wants chunks from some number on.
 type offer struct {
 	// Next is the first of those chunks that it lacks.
-	Next int `json:"next"`
+	Next int
 	// Coming says that it expects that chunk.
-	Coming bool `json:"coming"`
+	Coming bool
 }
 
 // offer looks at chunks from up to limit. The channel closes when the answer may have changed.

@@ -168,7 +168,6 @@ func (d *download) awaitChunk(c *call, r io.Reader) error {
 		case frameWait:
 			c.waits.Add(1)
 			d.heard()
-		case framePadding:
 		default:
 			return fmt.Errorf("a frame of unknown kind: %w", errWrongBytes)
 		}

@@ -35,7 +35,6 @@ func (s *Store) Handler(pace Pace) http.Handler {
 		})
 	}
 	handle("manifest", serveManifest)
-	handle("offer", serveOffer)
 	handle("chunks", func(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
 		return (&sender{s: s, e: e, m: m, w: w, r: r, pace: pace}).serve()
 	})
@@ -88,16 +87,6 @@ func number(name, text string, least, most int) (int, error) {
 func serveManifest(w http.ResponseWriter, _ *http.Request, _ *entry, m *manifest) error {
 	w.Header().Set("Content-Type", "application/json")
 	_ = send(w, m.raw) // a caller that has gone away will ask again
-	return nil
-}
-
-func serveOffer(w http.ResponseWriter, r *http.Request, e *entry, m *manifest) error {
-	from, err := number("from", r.URL.Query().Get("from"), 0, len(m.chunks))
-	if err != nil {
-		return err
-	}
-	o, _ := e.offer(from, len(m.chunks))
-	rpc.WriteJSON(w, http.StatusOK, o)
 	return nil
 }
 

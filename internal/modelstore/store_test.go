@@ -139,7 +139,7 @@ func TestBadRequests(t *testing.T) {
 	r := newRig(t, 2)
 	m, digest := r.holder(pki.HQ), r.model.Digest.String()
 	for _, path := range []string{
-		"xyz/manifest", digest + "/offer?from=-1", digest + "/chunks", digest + "/chunks?from=4&to=5&skip=0",
+		"xyz/manifest", digest + "/chunks", digest + "/chunks?from=4&to=5&skip=0",
 		digest + "/chunks?from=1&to=1&skip=0", digest + "/chunks?from=0&to=5&skip=0", digest + "/chunks?from=0&to=1&skip=1",
 	} {
 		resp, err := m.client.Get("https://" + m.addr + PathPrefix + path)

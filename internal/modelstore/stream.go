@@ -9,7 +9,6 @@ import (
 //
 //	GET DIGEST/manifest                           the manifest
 //	GET DIGEST/chunks?from=N&to=M&skip=A&trim=B   a stream of chunks N to M-1, less the first A bytes and the last B
-//	GET DIGEST/offer?from=N                       an offer, as JSON, which release 1 asks for during an upgrade
 //
 // from and to may repeat. With wait=true, a store that is about to fetch the model, or is fetching it, keeps the caller
 // waiting for what it lacks. It answers 425 if its download has yet to get the manifest.
@@ -22,10 +21,8 @@ const maxRuns = 256
 const (
 	// frameChunk is followed by the next chunk, whose length the manifest gives.
 	frameChunk = 'c'
-	// framePadding is followed by a 16-bit count, and that many words of 8 bytes. Only release 1 sends it.
-	framePadding = 'v'
-	// frameWait has the same form, and says that the sender is waiting for the next chunk itself, or for its Pace.
-	// It repeats, which tells a relay behind a slow link from a frozen one.
+	// frameWait says that the sender is waiting for the next chunk itself, or for its Pace. A 16-bit count follows, and that
+	// many words of 8 bytes. It repeats, which tells a relay behind a slow link from a frozen one.
 	frameWait = 'w'
 	// frameEnd says that the sender neither has the next chunk nor will wait for it.
 	frameEnd = 'e'

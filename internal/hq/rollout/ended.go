@@ -81,6 +81,7 @@ func (d *draft) endAgain(e Ended) {
 		d.put(lost)
 	}
 	if len(lost.Revoked) > 0 {
+		d.joinMachines(nil)
 		d.detail("the revocation of %s still holds", prose.Count(len(lost.Revoked), "machine"))
 	}
 	for _, t := range slices.SortedFunc(maps.Values(e.Tokens), func(a, b api.Token) int { return cmp.Compare(a.Name, b.Name) }) {

@@ -195,10 +195,15 @@ func (d *draft) buryKeys(other *State) {
 		d.put(Patch{Revoked: revoked, Barred: barred})
 		d.detail("the revocation of %s still holds", prose.Count(len(revoked)+len(barred), "machine"))
 	}
+	d.joinMachines(other.Machines)
+}
+
+// joinMachines adds other records, and takes the revoked keys out of each name that has another.
+func (d *draft) joinMachines(others map[string]api.MachineRecord) {
 	changed := map[string]api.MachineRecord{}
-	for name := range overlay(d.Machines, other.Machines) {
+	for name := range overlay(d.Machines, others) {
 		old := d.Machines[name]
-		if m := d.joined(old, other.Machines[name]); !slices.Equal(keysOf(old), keysOf(m)) || m.Cloned != old.Cloned {
+		if m := d.joined(old, others[name]); !slices.Equal(keysOf(old), keysOf(m)) || m.Cloned != old.Cloned {
 			changed[name] = m
 		}
 	}

@@ -157,3 +157,19 @@ func TestEachPlanListsTheAgentsThatAreEnrolled(t *testing.T) {
 		}
 	}
 }
+
+// repeatEndings is what HQ does with an identity folder that is ahead of its log.
+type repeatEndings struct{ Ended }
+
+func (c repeatEndings) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.endAgain(c.Ended)
+	return nil
+}
+
+func TestARevocationThatOnlyTheIdentityFolderHasLeavesTheNameToTheOtherKey(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), joinToken, spareFor("dead"), spareFor("working"))
+	ended, _ := Ended{}.With(commit(t, old, RevokeKey{seat, "dead"}))
+	if s := commit(t, old, repeatEndings{ended}); s.Machines[seat].Key != "working" || s.Rivalries("p1") != nil {
+		t.Errorf("HQ has %+v", s.Machines[seat])
+	}
+}

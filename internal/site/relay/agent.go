@@ -118,6 +118,7 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	known = append(known, sortedKeys(p.Models)...)
 	a.memory.Known = known[max(0, len(known)-max(knownVersions, len(p.Models))):]
 	a.recallWithdrawals()
+	a.nameTwins()
 	a.changed()
 }
 

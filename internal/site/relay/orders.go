@@ -92,6 +92,20 @@ func (a *Agent) recallWithdrawals() {
 	}
 }
 
+// nameTwins repeats the plant's rollbacks for each version that a new plan brings with their files. Nodes of release 3 go by
+// names, and so does an HQ that has lost the version which the plant named.
+func (a *Agent) nameTwins() {
+	p := a.memory.Plan
+	for _, o := range a.memory.Orders {
+		for _, v := range sortedKeys(p.Models) {
+			if o.Withdraws() && o.Files().Ends(p.Files(v)) && !a.memory.Standing().Withdrawn(v) {
+				o.Version = v
+				a.Decide(o.Decision)
+			}
+		}
+	}
+}
+
 func (a *Agent) lists(v plan.Version) bool {
 	if a.memory.Plan == nil {
 		return false

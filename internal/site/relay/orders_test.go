@@ -122,3 +122,20 @@ func TestAHoldGoesToHQAndToEachNodeThatKnowsHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlantsRollbackNamesTheTwinsThatALaterPlanBrings(t *testing.T) {
+	with := func(epoch plan.Epoch, generations map[plan.Version]int) *plan.Plan {
+		p := planAt(epoch)
+		p.Models, p.Generations = map[plan.Version]plan.Model{}, generations
+		for v := range generations {
+			p.Models[v] = plan.Model{Digest: plan.Digest{2}}
+		}
+		return p
+	}
+	a := agentAt(1, with(1, map[plan.Version]int{"v2": 1}))
+	a.Decide(plan.Decision{Local: rollbackOfV2, By: "dana"})
+	signed(a).Take(0, with(2, map[plan.Version]int{"twin": 1, "cleared": 2}), &plan.Signed{})
+	if m := signed(a).Memory(); !m.Standing().Withdrawn("twin") || m.WithdrawnHere("cleared") {
+		t.Errorf("the orders are %+v", m.Standing())
+	}
+}
