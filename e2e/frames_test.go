@@ -247,6 +247,17 @@ func TestAnOverloadedVersionHandsNoPartToTheOneBefore(t *testing.T) {
 	if parts.Wait(); refused.Load() == 0 {
 		t.Error("the node took 8 s of work at once")
 	}
+	l.awaitWarning(health.LateVerdicts)
+}
+
+func (l *probeLine) awaitWarning(kind health.Impairment) {
+	l.t.Helper()
+	l.awaitStatus(func(s api.FleetView) error {
+		if !slices.ContainsFunc(s.Warnings, func(w api.Warning) bool { return w.Scope == "p01/l01" && w.Kind == string(kind) }) {
+			return fmt.Errorf("the warnings are %+v", s.Warnings)
+		}
+		return nil
+	})
 }
 
 func TestANodeThatLagsLeavesToItsMatesTheFramesThatItCannotRead(t *testing.T) {

@@ -233,7 +233,9 @@ func TestPrometheusScrapesEveryRoleAndAlertsFire(t *testing.T) {
 	p.awaitAlert("KestrelWebhookFailing", `alertstate="pending",webhook="broken"`)
 
 	// These have series only during troubles that account_test.go and package fleetmetrics bring about.
-	onlyInTrouble := []string{"kestrel_line_without_verdicts", "kestrel_machine_cloned", "kestrel_plant_nodes_unlisted", "kestrel_agent_warning", "kestrel_line_alarm"}
+	onlyInTrouble := []string{
+		"kestrel_line_without_verdicts", "kestrel_machine_cloned", "kestrel_plant_nodes_unlisted", "kestrel_agent_warning", "kestrel_line_alarm", "kestrel_line_impaired",
+	}
 	text, err := os.ReadFile(alertRules)
 	must(t, err)
 	for _, name := range regexp.MustCompile(`kestrel_\w+`).FindAllString(string(text), -1) {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/health"
 	"kestrel/internal/node/runtime"
 	"kestrel/oip"
 )
@@ -129,6 +130,7 @@ func TestAVersionInTrainingModeThatComesWithoutARolloutMarksEveryVerdict(t *test
 	if v, err := l.send(frame); err != nil || !v.Reinspect || l.logged("p01/l01/n1", "call eval()") == 0 {
 		t.Errorf("got %+v, %v, or the log does not say why", v, err)
 	}
+	l.awaitWarning(health.DoubtfulModel)
 	l.run("model", "publish", export("dropout-eval.pt2", 2, ""), "--version", "v2")
 	l.run("rollback", "v1", "--to", "v2", "--reason", "v1 is in training mode", "--wait")
 	if v, err := l.send(frame); err != nil || v.Version != "v2" || v.Reinspect {

@@ -157,6 +157,13 @@ groups:
         annotations:
           summary: On some nodes of {{ $labels.plant }}, the model keeps failing on parts.
           runbook: runbooks.md#kestrelmodelfailsonparts
+      - alert: KestrelLineImpaired
+        expr: max by (plant, line, kind) (max_over_time(kestrel_line_impaired[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.line }} has {{ $labels.kind }}."
+          runbook: runbooks.md#kestrellineimpaired
       - alert: KestrelPlantDiskTrouble
         expr: |
           max by (plant) (max_over_time(kestrel_plant_nodes_hindered{cause="disk_full"}[1m])) > 0

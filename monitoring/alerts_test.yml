@@ -449,6 +449,18 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertname="KestrelLineAlarm",alertstate="firing",severity="critical",plant="p01",line="p01/l01",model="inspect",sign="frames_black"}'}
 
+  - name: "a line's verdicts are late"
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x40'}
+      - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x40'}
+      - {series: 'kestrel_line_impaired{instance="hq1",plant="p01",line="p01/l01",kind="late_verdicts"}', values: '1x40'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 3m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertname="KestrelLineImpaired",alertstate="firing",severity="warning",plant="p01",line="p01/l01",kind="late_verdicts"}'}
+
   - name: "an agent is about to delete records early"
     interval: 15s
     input_series:

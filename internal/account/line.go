@@ -152,6 +152,7 @@ func (l *Line) Add(to *api.Account, scope fleet.Scope) {
 		}
 		to.Stopped = slices.Insert(to.Stopped, at, api.Obstacle{Scope: fleet.Scope(l.ID), Reason: row.Reason})
 	}
+	to.Warnings = append(to.Warnings, l.impairments()...)
 	for i := range l.Nodes {
 		n := &l.Nodes[i]
 		if !scope.Covers(string(n.ID)) {
@@ -162,6 +163,19 @@ func (l *Line) Add(to *api.Account, scope fleet.Scope) {
 			to.Cloned = append(to.Cloned, ClonedAlarm(string(n.ID)))
 		}
 	}
+}
+
+// impairments returns a warning for each thing that some node says is wrong with the line's verdicts.
+func (l *Line) impairments() (all []api.Warning) {
+	for i := range l.Nodes {
+		n := &l.Nodes[i]
+		kind := n.Report.Impairment.Known()
+		if kind != "" && n.Known() && !slices.ContainsFunc(all, func(w api.Warning) bool { return w.Kind == string(kind) }) {
+			reason := fmt.Sprintf("at %s, %s", n.ID, kind.Words())
+			all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(l.ID), Reason: reason}, Kind: string(kind)})
+		}
+	}
+	return all
 }
 
 // ClonedAlarm says that two machines share a name, and what to do.

@@ -14,7 +14,7 @@ type Account struct {
 	Alarms []LineAlarm `json:"line_alarms,omitempty"`
 	// Cloned lists the names under which two machines have run at once.
 	Cloned []Obstacle `json:"cloned_machines,omitempty"`
-	// Warnings says what is wrong with the records and labels that the site agents keep.
+	// Warnings says what is wrong with the records and labels that the site agents keep, and with many of a line's verdicts.
 	Warnings []Warning    `json:"warnings,omitempty"`
 	Lines    []LineStatus `json:"lines,omitempty"`
 	Nodes    []NodeStatus `json:"nodes"`
@@ -27,10 +27,11 @@ type LineAlarm struct {
 	Sign  health.Sign     `json:"sign"`
 }
 
-// Warning is one kind of trouble at one site agent.
+// Warning is one kind of trouble at one site agent, or on one line.
 type Warning struct {
 	Obstacle
 	// Kind is records_deleted, disk_low, disk_slow, catching_up, ids_reused, labels_unmatched or node_clock.
+	// A line's is late_verdicts, doubtful_frames or doubtful_model.
 	Kind string `json:"kind"`
 }
 

@@ -26,7 +26,7 @@ func drawAlarms(p *page, a api.Account) {
 	drawSection(p, noted(words.Stopped(a)), a.Stopped, shownTroubles)
 	drawSection(p, noted(words.Blind(a)), words.LineAlarms(a), shownTroubles)
 	drawSection(p, alarm.of("Two machines under one name"), a.Cloned, shownTroubles)
-	drawSection(p, wary.of("Records and labels"), words.Warnings(a), shownTroubles)
+	drawSection(p, wary.of("Warnings"), words.Warnings(a), shownTroubles)
 	p.gap()
 }
 

@@ -111,7 +111,8 @@ type Node struct {
 	Holds []plan.Version `json:"holds,omitempty"`
 	Fetch Fetch          `json:"fetch,omitzero"`
 	// Parts says what has lately become of the parts that cameras sent to the node.
-	Parts Parts `json:"parts,omitempty"`
+	Parts      Parts      `json:"parts,omitempty"`
+	Impairment Impairment `json:"impairment,omitempty"`
 	// Failing is a version that keeps failing on some parts, which the previous good version then judges.
 	Failing plan.Version `json:"failing,omitempty"`
 	// FailedOn is the version that the node needs next, if that has failed there. Cause may name a passing wait, or the next try.

@@ -31,7 +31,8 @@ func (n *node) inDoubt(j *job, given *opinion) bool {
 		given.slot.logDoubt("frames may not show their parts, so their verdicts are marked reinspect", doubt)
 	}
 	// An older version has stood in on a frame that the serving one doubts.
-	return doubt != nil || errors.Is(j.first.err, runtime.ErrDoubtfulFrame) || given.slot.objected
+	j.doubtful = doubt != nil || errors.Is(j.first.err, runtime.ErrDoubtfulFrame)
+	return j.doubtful || given.slot.objected
 }
 
 // logDoubt needs the node's mu.

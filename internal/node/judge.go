@@ -42,6 +42,8 @@ type job struct {
 	repeated bool
 	// secondWasLate stands in for a second opinion that the part did not get.
 	secondWasLate bool
+	// doubtful says that the verdict was marked, since the frame may not show the part.
+	doubtful bool
 	// trial says that the part is a line mate's copy.
 	trial bool
 }

@@ -55,11 +55,12 @@ type node struct {
 	// closing holds a channel for each model that is on its way out of memory.
 	closing []chan struct{}
 	// settled is signalled when a part lets go of its models.
-	settled sync.Cond
-	share   share
-	sampler swap.Sampler
-	hazards hazards
-	counter linewatch.Counter
+	settled     sync.Cond
+	share       share
+	sampler     swap.Sampler
+	hazards     hazards
+	impairments impairments
+	counter     linewatch.Counter
 	// unread has the frames that the serving version has lately failed on, so that a retry counts as no further part.
 	unread  frames
 	scoring scoring

@@ -141,6 +141,9 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.scoring.gaps.took.add(clock.Now() - j.arrived)
+	if !j.trial {
+		n.impairments.add(clock.Now(), j.late(j.first), j.doubtful || errors.Is(j.first.err, runtime.ErrDoubtfulFrame))
+	}
 	n.partLeft()
 	if j.second != nil {
 		n.share.done(size, j.late(j.first), !j.second.busy() && j.second.at < j.due())

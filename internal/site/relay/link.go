@@ -262,6 +262,7 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 	if r.Parts == health.PartsJudged || r.Parts == health.PartsUnjudged {
 		c.Parts = r.Parts
 	}
+	c.Impairment = r.Impairment.Known()
 	if r.Build.Valid() && r.Runners.Valid() {
 		c.Build, c.Runners = r.Build, r.Runners
 	}
