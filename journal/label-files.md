@@ -60,6 +60,10 @@ No list of words can end that. `OK,crack` under `result,note` is an escape, `OK,
 A false refusal used to cost a flag with every file, which is why the old rules tried so hard to avoid one. With a saved mapping it costs one command, once. That is what lets the rule be blunt.
 A column with the same digit in every row is let through, or `Shift,1` and `Qty,1` would refuse most exports.
 
+Trying files by hand then found three misreads that names alone cannot catch: `Crack=2` and `Actual=crack` beside `OK`, and `Site=p02`. The first two are settled by a fact that the plant has, its list of classes.
+It also showed a harmful offer: for `P`, `F` and `R`, the only answer was that `F` means good, because `F` was on the list of words for no.
+175 variants of three files, as spreadsheets and people save them, gave no misread. An added column of notes is the one ordinary form that is refused, as intended.
+
 A refusal carries answers, each a sentence and its flags. The reader tries each on the first MiB, and joins it with the answers to the next question, so the printed command imports the file in one step.
 We first meant to drop answers that end in a row's fault. That would hide the inspector's column for one typing error, and leave only the camera's on offer. They stay.
 

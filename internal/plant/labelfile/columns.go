@@ -204,7 +204,10 @@ func (f *File) mayHoldResults(column int) bool {
 	case c.filled == 0:
 		return endsWith(squash(name), resultEndings) // a review that nobody has made yet
 	}
-	return namesFinding(name) || namesNote(name) || c.holdsResults(f.rows)
+	isClass := func(text string) bool {
+		return slices.ContainsFunc(f.options.Known.Classes, func(class string) bool { return sameColumn(class, text) })
+	}
+	return namesFinding(name) || namesNote(name) || c.holdsResults(f.rows) || isClass(name) || slices.ContainsFunc(c.commonest(), isClass)
 }
 
 func (f *File) chooseResult() error {

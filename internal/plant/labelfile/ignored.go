@@ -61,15 +61,16 @@ var spreadsheetError = sync.OnceValue(func() *regexp.Regexp { return regexp.Must
 func (f *File) checkHeader(cells []string) error {
 	const cause = "the row seems to be another header: send each table in a file of its own"
 	column, id, value := f.columns[Result], f.cell(cells, Part), f.cell(cells, Result)
-	if !namesResult(value) {
+	kind, repeats := kindOf(id, ""), sameName(id, f.header[f.columns[Part]])
+	if kind.idHasDigit && !kind.idHasSpace && !repeats || !namesResult(value) {
 		return nil
 	}
-	if sameName(id, f.header[f.columns[Part]]) || namesPart(id) {
+	if repeats || namesPart(id) {
 		return errors.New(cause)
 	}
-	kind, good := kindOf(id, ""), slices.Contains(goodNames, squash(value))
+	good := slices.Contains(goodNames, squash(value))
 	declared := slices.ContainsFunc(slices.Concat(f.mapping.Good, f.mapping.Defective), func(word string) bool { return sameWord(word, value) })
-	if kind.idHasDigit && !kind.idHasSpace || declared || !f.contents[column].marks || good == slices.Contains(goodNames, squash(f.header[column])) {
+	if declared || !f.contents[column].marks || good == slices.Contains(goodNames, squash(f.header[column])) {
 		return nil
 	}
 	flag := FlagDefective

@@ -48,6 +48,11 @@ func TestEveryAnswerImportsTheFileAndOneGivesWhatWasMeant(t *testing.T) {
 		numbered("result,note|OK,oily|NOK,crack"):                                            two,
 		numbered("result,class|OK,crack|NOK,crack"):                                          two,
 		numbered("result,correction|OK,reground|NOK,"):                                       two,
+		numbered("result|P|F|R"):                                                             two + ", A-3 defective",
+		numbered("site,result|flange,OK|bore,NOK"):                                           two,
+		numbered("result,Pit|OK,0|OK,2"):                                                     two,
+		numbered("result,seen|OK,|OK,pit"):                                                   two,
+		numbered("Inline camera result|OK|NOK"):                                              two,
 		numbered("Failed|P|F"):                                                               two,
 		numbered("Failed|F|T"):                                                               two,
 		numbered("result|0|1"):                                                               two,
@@ -56,7 +61,7 @@ func TestEveryAnswerImportsTheFileAndOneGivesWhatWasMeant(t *testing.T) {
 		numbered("Status,Defects|OK,0|OK,2|OK,1"):                                            two + ", A-3 defective",
 		numbered("verdict,defect|pass,|pass,crack|pass,burr|reject,no thread"):               two + ", A-3 defective, A-4 defective",
 	} {
-		options := Options{Known: Known{Plant: "p01", Lines: []string{"l01"}}}
+		options := Options{Known: Known{Plant: "p01", Lines: []string{"l01"}, Classes: []string{"pit"}}}
 		_, err := labelsOf(text, options)
 		q, ok := errors.AsType[*Question](err)
 		if !ok || len(q.Answers) > maxAnswers {

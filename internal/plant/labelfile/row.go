@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -105,16 +106,16 @@ func (f *File) checkPlant(cells []string) error {
 func (f *File) askPlant(other string) error {
 	column, own := f.columns[Plant], f.options.Known.Plant
 	var answers []Answer
-	for _, name := range f.contents[column].commonest() {
-		name, _ = unwrap(name)
-		only := answer(FlagPlant, printable(name), "%.40q is this plant, and any other rows are to be left out", name)
-		if sameWord(name, own) {
-			answers = []Answer{only}
-			break
-		}
-		answers = append(answers, only)
+	names := f.contents[column].commonest()
+	if i := slices.IndexFunc(names, func(name string) bool { return sameWord(name, own) }); i >= 0 {
+		names = names[i : i+1]
+	} else {
+		answers = append(answers, answer(Plant.Flag(), "", "the column %s names no plants", f.quote(column)))
 	}
-	answers = answers[:min(len(answers), maxAnswers)]
+	for _, name := range names[:min(len(names), maxAnswers-1)] {
+		name, _ = unwrap(name)
+		answers = append(answers, answer(FlagPlant, printable(name), "%.40q is this plant, and any other rows are to be left out", name))
+	}
 	if other == "" {
 		return ask(answers, "no row has %.40q under %s", f.mapping.Plant, f.quote(column))
 	}

@@ -14,7 +14,7 @@ var (
 		unitid uniqueid pieceid trackingid trackingcode tracecode werkstücknr werkstücknummer`)
 	partEndings = strings.Fields("serial serialno serialnr serialnum serialnumber serialid seriennr seriennummer")
 	lineNames   = strings.Fields("line lineid lineno linename linenumber productionline linie liniennr liniennummer fertigungslinie produktionslinie")
-	plantNames  = strings.Fields("plant plantid plantcode plantno factory werk werknr werksnummer")
+	plantNames  = strings.Fields("plant plantid plantcode plantno factory site standort werk werknr werksnummer")
 	// A column "time" or "date" is more likely about the re-inspection.
 	judgedNames     = strings.Fields("judged judgedat")
 	classNames      = strings.Fields("class defectclass fehlerklasse")
@@ -28,15 +28,15 @@ var (
 	resultNames   = slices.Concat(defectNames, goodNames, strings.Fields("label oknok okng passfail ionio status bewertung verdict prüfentscheid prüfstatus"))
 	resultEndings = strings.Fields("result finding outcome ergebnis befund resultat")
 	// A column may overrule the result if it has one of findingNames, or one of findingHints or noteHints within its name.
-	findingNames = strings.Fields("notok nichtio nichtok lab labor qa qc qs check audit inspection prüfung kontrolle")
+	findingNames = strings.Fields("notok nichtio nichtok lab labor qa qc qs actual manual visual check audit inspection prüfung kontrolle")
 	findingHints = strings.Fields(`result resultat ergebnis befund finding outcome status verdict decision disposition entscheid urteil bewertung
 		defect defekt fehler fault flaw damage mangel mängel anomal fail reject scrap ausschuss falsecall falsealarm
-		review confirm overrid overrul overturn recheck manualcheck reinspection nachprüf nachkontroll analys teardown`)
+		review confirm overrid overrul overturn recheck manualcheck reinspection nachprüf nachkontroll analys teardown truth rework nacharbeit`)
 	noteHints = strings.Fields("note comment remark observation reason notiz kommentar bemerkung anmerkung hinweis")
 	// Under whenEndings stands the time of a finding, and not the finding.
 	whenEndings = strings.Fields("date time timestamp datum zeit zeitpunkt")
 	// machineWords mark the camera's own verdict, which is no label.
-	machineWords = strings.Fields("camera kamera vision model modell machine maschine auto automatic ai ki aoi predicted")
+	machineWords = strings.Fields("camera kamera vision model modell machine maschine auto automatic ai ki aoi predicted kestrel")
 
 	yesWords       = strings.Fields("yes y true t 1 1.0 ja j wahr oui vrai si sí")
 	noWords        = strings.Fields("no n false f 0 0.0 nein falsch non faux")
@@ -93,8 +93,8 @@ func hasHint(name string, hints []string) bool {
 
 func namesMachine(column string) bool {
 	return slices.ContainsFunc(machineWords, func(word string) bool {
-		rest, ok := strings.CutPrefix(squash(column), word)
-		return ok && (slices.Contains(resultEndings, rest) || len(word) > len("auto"))
+		rest, begins := strings.CutPrefix(squash(column), word)
+		return begins && slices.Contains(resultEndings, rest) || len(word) > len("auto") && strings.Contains(squash(column), word)
 	})
 }
 
@@ -114,13 +114,15 @@ func yesOrNo(value string) (yes, ok bool) {
 	return yes, yes || slices.Contains(noWords, word)
 }
 
+// longestWord has room for any word for a result, with its spaces and marks.
+const longestWord = 24
+
 // opensWithResult reports whether a cell is a word such as OK, or has one before any space or mark.
 func opensWithResult(cell string) bool {
-	const longest = 24
 	if first, _ := utf8.DecodeRuneInString(cell); unicode.IsDigit(first) {
 		return false
 	}
-	for end, r := range cell[:min(len(cell), longest)] + " " {
+	for end, r := range cell[:min(len(cell), longestWord)] + " " {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {
 			continue
 		}
@@ -156,7 +158,7 @@ func sameColumn(a, b string) bool { return squash(printable(a)) == squash(printa
 // coveredByAnyOther is false for what may well say that nothing was found, or that nobody has looked.
 func coveredByAnyOther(value string) bool {
 	yes, ok := yesOrNo(value)
-	return !isEmpty(value) && (yes || !ok)
+	return !isEmpty(value) && (yes || !ok || strings.EqualFold(value, "F"))
 }
 
 // result reads a cell of the column of results.

@@ -77,7 +77,7 @@ func (s *Service) Mount(mux *http.ServeMux) {
 func (s *Service) Known(ctx context.Context) labelfile.Known {
 	_ = s.exchange(ctx, readTimeout, nil) // each import says by whose mapping it was read
 	p := s.Plan()
-	known := labelfile.Known{Plant: string(p.Plant), Lines: []string{}, Mappings: s.get().standing()}
+	known := labelfile.Known{Plant: string(p.Plant), Lines: []string{}, Classes: p.Site.Classes, Mappings: s.get().standing()}
 	for _, line := range p.Lines {
 		known.Lines = append(known.Lines, path.Base(string(line.ID)))
 	}
