@@ -59,7 +59,7 @@ func TestBlindLineWithNoSecondOpinionKeepsItsVersion(t *testing.T) {
 	r.run("rollout", "plan", r.rolloutFile("v2", quickGate)).says("p01/l02/n2", "keeps the old version", "max_false_reject_rise")
 	r.start("v2", quickGate)
 	r.awaitLastWave()
-	r.awaitWithin("p01/l02", 2400, r.historyHas("tripwire"))
+	r.awaitWithin("p01/l02", 2400, r.historyHas("so it is held"))
 	r.awaitServing("p01/l02", "v1")
 	r.awaitRollout("v2", api.Running, 4, "p01/l02")
 	r.run("rollout", "explain", "v2").says("held back", "has gone back to the old one", "time left in this wave: unknown")

@@ -10,11 +10,13 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
@@ -95,7 +97,7 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	r.awaitUnwatched("p02", "fewer than ten labels")
 	r.cut("p01")
 	r.await(func() error {
-		if r.savedState().Quality.Versions["v2"].Plants["p01"].Total.Labels == 0 {
+		if !slices.ContainsFunc(r.savedState().Quality.Tallies["v2"]["p01"], func(t health.Tally) bool { return t.Labels > 0 }) {
 			return errors.New("HQ has not saved the totals of p01")
 		}
 		return nil

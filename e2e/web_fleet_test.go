@@ -255,14 +255,22 @@ func (t *paperTotals) grow(p *plan.Plan) (tallies []health.Tally) {
 		if t.served[v] = lines; v == "v41" {
 			continue // the first version is compared with none
 		}
-		if t.versions[v] == nil {
-			t.versions[v] = &health.Tally{Key: health.Key{Scope: fleet.Scope(p.Plant), Version: v}}
+		if old := t.versions[v]; old == nil || old.Stretch.To() <= time.Now().Unix()/60 {
+			span := health.Stretch{From: time.Now().Unix() / 300 * 5, Minutes: 5}
+			t.versions[v] = &health.Tally{Key: health.Key{Scope: fleet.Scope(p.Plant), Version: v, Rollout: lines[0].Epoch, Stretch: span}, Span: span, Epoch: p.Epoch}
 		}
-		lost, gained := float64(t.random.IntN(3)/2), float64(t.random.IntN(2))
-		step := health.Tally{Labels: 100, Counts: health.Counts{Neither: health.Cell{Judged: 20_000}}}
-		step.Sums = health.Sums{Recall: health.Balance{Against: lost, For: gained, Base: 25}, Rise: health.Balance{Against: 20, For: 25, Base: 20_000}, GoodRejects: 65 + 10*t.random.Float64()}
-		step.Classes = []health.ClassSums{{Class: "burr", Recall: health.Balance{For: gained, Base: 15}}, {Class: "crack", Recall: health.Balance{Against: lost, Base: 10}}}
-		t.versions[v].Add(&step, 1)
+		lost, gained := t.random.Int64N(3)/2, t.random.Int64N(2)
+		cell := func(defective, good int64) health.Cell {
+			return health.Cell{Judged: defective + good, Labelled: defective + good, Defective: defective}
+		}
+		t.versions[v].Add(&health.Tally{
+			Labels: 100,
+			Counts: health.Counts{Both: cell(24, 25+t.random.Int64N(10)), OnlyIncumbent: cell(lost, 25), OnlyCandidate: cell(gained, 20), Neither: health.Cell{Judged: 19_900}},
+			Classes: []health.ClassCounts{
+				{Class: "burr", Both: health.Cell{Defective: 14}, OnlyCandidate: health.Cell{Defective: gained}},
+				{Class: "crack", Both: health.Cell{Defective: 10}, OnlyIncumbent: health.Cell{Defective: lost}},
+			},
+		})
 		tallies = append(tallies, *t.versions[v])
 	}
 	for _, v := range p.Withdrawn {

@@ -15,7 +15,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"kestrel/examples/onnx/plate"
-	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/pki"
@@ -211,7 +210,8 @@ func TestControlRoomManagesReferencesAndShowsWhatAVersionMisses(t *testing.T) {
 	r.run("rollout", "cancel", "v1b", "--reason", "it is the same")
 	r.publish("v2", badModel)
 	r.start("v2", "waves: [{on: [p01/l01], shadow: true}, {on: ['*']}]\n"+heldGate)
-	r.awaitRollout("v2", api.RolledBack, 1)
+	r.awaitExplained("v2", "master images prove that loss")
+	r.run("rollback", "v2", "--reason", "it misses master images")
 	b.open(room + "/rollbacks/v2")
 	b.press("#missed")
 	b.sees("#gallery", "The version that it was compared with catches these", "m-D", "caught by v1")

@@ -119,10 +119,12 @@ func (s SiteStatus) Decisions() []Audit {
 	var all []Audit
 	listed := func(e Audit) bool {
 		return slices.ContainsFunc(all, func(o Audit) bool {
-			return o.Kind == e.Kind && o.Version == e.Version && o.Rollout == e.Rollout && o.Wave == e.Wave
+			return o.Kind == e.Kind && o.Version == e.Version && o.Rollout == e.Rollout && o.Wave == e.Wave && (o.Kind != plan.Held || o.Line == e.Line)
 		})
 	}
-	byCounts := func(kind plan.LocalKind) bool { return kind == plan.CountsRollback || kind == plan.Tripwire }
+	byCounts := func(kind plan.LocalKind) bool {
+		return kind == plan.CountsRollback || kind == plan.Held || kind == plan.Tripwire
+	}
 	for _, e := range s.Audit {
 		if !byCounts(e.Kind) || !listed(e) {
 			all = append(all, e)

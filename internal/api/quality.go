@@ -12,7 +12,7 @@ import (
 	"kestrel/internal/platform/spreadsheet"
 )
 
-// Stage says whether a version's counts reached HQ while a rollout of it was running.
+// Stage says whether a version's parts were judged while a rollout of it was running.
 type Stage string
 
 // The stages.
@@ -36,8 +36,8 @@ const (
 	EveryAll  = "all"
 )
 
-// Quality is a version's recall and false rejects, from the counts that reached HQ in one period. Its parts were judged
-// earlier, by as long as labels take. A rate is absent while no label bears on it.
+// Quality is a version's recall and false rejects, on the parts that were judged in one period. Late labels
+// still change it. A rate is absent while no label bears on it.
 type Quality struct {
 	Version plan.Version `json:"version"`
 	Stage   Stage        `json:"stage"`
@@ -50,7 +50,7 @@ type Quality struct {
 	Parts  int64  `json:"parts"`
 	Labels int64  `json:"labels"`
 	// Defects counts the labelled defects that either version rejected. Lost are those that only the old one did, and
-	// Gained those that only this one did. All three are weighted for uneven labelling.
+	// Gained those that only this one did. All three are brought to one rate of labelling.
 	Defects float64 `json:"labelled_defects"`
 	Lost    float64 `json:"lost"`
 	Gained  float64 `json:"gained"`

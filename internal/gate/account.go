@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/plan"
 )
 
 // account says for every line what giving it the version would rest on. It holds back the last wave for each split
@@ -16,7 +15,7 @@ func (h *hearing) account() []Basis {
 	known := map[*unit]bool{}
 	passes := func(u *unit) bool {
 		if _, ok := known[u]; !ok {
-			known[u] = passesAlone(h.Criteria, &u.all)
+			known[u] = u.all.passesAlone(h.Criteria)
 		}
 		return known[u]
 	}
@@ -24,7 +23,7 @@ func (h *hearing) account() []Basis {
 		u, plant := h.units[fleet.Scope(line.ID)], h.units[fleet.Scope(line.ID.Plant())]
 		own := h.ownBasis(line, u)
 		if line.Split && own == "" && h.Wave == len(h.Waves) {
-			h.hold(u, h.splitHold(line, plant))
+			h.hold(u, holdOfSplit(line))
 		}
 		var basis Basis
 		held := h.held[u.scope]
@@ -35,6 +34,8 @@ func (h *hearing) account() []Basis {
 			held.why += referenceNotes[h.References[line.ID].Outcome]
 		}
 		switch {
+		case held == h.held[u.scope] && h.late(u):
+			basis.Words = "takes the version late: " + held.why
 		case held.why != "" && h.due(u):
 			basis = Basis{Words: "held back: " + held.why, Holds: true, NeedsPerson: !held.routine}
 		case held.why != "":
@@ -56,11 +57,8 @@ func (h *hearing) account() []Basis {
 	return bases
 }
 
-// splitHold says why a split line that has not passed holds the last wave.
-func (h *hearing) splitHold(line Line, plant *unit) hold {
-	if slices.ContainsFunc(h.Trips[fleet.PlantID(plant.scope)], func(d health.Doubt) bool { return d.Line == "" && d.Wave == h.Wave }) {
-		return hold{why: "its plant's tripwire has taken it back to the old version for the rest of the wave, so its halves cannot be compared"}
-	}
+// holdOfSplit says why a split line that has not passed holds the last wave.
+func holdOfSplit(line Line) hold {
 	return hold{
 		why:     "no node gives a second opinion, and labels on the rejects of both halves of the line have yet to show that the new version catches defects there",
 		routine: !line.Idle && !line.Unlabelled,
@@ -70,22 +68,12 @@ func (h *hearing) splitHold(line Line, plant *unit) hold {
 // ownBasis names the test that a line has passed on its own evidence, if any.
 func (h *hearing) ownBasis(line Line, u *unit) string {
 	switch {
-	case passesAlone(h.Criteria, &u.all):
+	case u.all.passesAlone(h.Criteria):
 		return "its own labels"
-	case line.Split && below(u.all.split(), splitPass, max(0, -u.all.sums.Split.Wrong)).reaches(passThreshold(h.Criteria)):
+	case line.Split && u.all.split(harmless, splitPass).odds >= passThreshold(h.Criteria):
 		return "labels on both halves of the line, which rule out only a gross loss"
 	}
 	return ""
-}
-
-// passesAlone reports whether a line's or plant's labels of the whole rollout pass a stratum's test of recall.
-func passesAlone(c plan.Criteria, r *record) bool {
-	threshold := passThreshold(c)
-	if c.MaxRecallDrop != nil && r.counts.Paired() > 0 {
-		b, hidden := r.comparison()
-		return below(b, stratumDrops**c.MaxRecallDrop, hidden).boldly().reaches(threshold)
-	}
-	return c.MinRecall != nil && below(r.sums.Misses, 1-*c.MinRecall+recallSlack, 0).reaches(threshold)
 }
 
 // referenceNotes says what a line's references add to its basis. They may be older than today's parts, so they are none by themselves.
@@ -101,7 +89,7 @@ func borrowedBasis(u *unit, plantPasses, wholePasses bool) string {
 		return "no proof yet"
 	case !plantPasses:
 		return "other plants' labels"
-	case u.all.counts.Total().Labelled == 0:
+	case u.all.Counts.Total().Labelled == 0:
 		return "other lines' labels in its plant"
 	}
 	return "its plant's labels"
@@ -114,9 +102,9 @@ func (h *hearing) ownLabels(u *unit) string {
 	return ""
 }
 
-// blindness says what keeps a line's tripwire from seeing its parts, if anything does.
+// blindness says what keeps a line's alarms from seeing its parts, if anything does.
 func (h *hearing) blindness(line Line, u *unit) string {
-	c := &u.all.counts
+	c := &u.all.Counts
 	switch {
 	case line.Unheard:
 		return "; its counts have not reached HQ's leader"

@@ -22,9 +22,9 @@ func (h *hearing) admit() []Finding {
 	var queue []applicant
 	for _, plant := range h.Queue {
 		u := h.unit(fleet.Scope(plant))
-		a := applicant{Finding: h.examine(u, true), idle: u.now.counts.Parts() == 0}
+		a := applicant{Finding: h.examine(u, true), idle: u.now.Counts.Parts() == 0}
 		for scope, held := range h.held {
-			if u.scope.Covers(string(scope)) {
+			if u.scope.Covers(string(scope)) && !h.late(h.units[scope]) {
 				a.waits, a.held = true, a.held || !held.routine
 			}
 		}

@@ -27,7 +27,7 @@ func queueing(p02, p03 health.Counts) rollout {
 
 func TestTheNextWaveTakesAPlantThatHasPassed(t *testing.T) {
 	trippedInShadow := func(r *rollout) {
-		r.Trips = map[fleet.PlantID][]health.Doubt{"p02": {{Line: "p02/l01", Ground: plan.GroundPassesRejects, Wave: 2}}}
+		r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: "p02/l01"}, Ground: plan.GroundPassesRejects}}
 	}
 	onReferences := func(r *rollout) {
 		r.References = map[fleet.LineID]health.References{"p02/l01": {Outcome: health.ReferencesPassed}}
@@ -43,14 +43,13 @@ func TestTheNextWaveTakesAPlantThatHasPassed(t *testing.T) {
 		next  fleet.PlantID
 		waits string
 	}{
-		"in the waves' order":                  {queueing(sound, sound), "p02", ""},
-		"before one that has not":              {queueing(unlabelled, sound), "p03", ""},
-		"or waits for the nearest":             {queueing(unlabelled, compared(30, 0, 0)), "p03", "p03 needs about"},
-		"references stand in for no labels":    {with(queueing(unlabelled, unlabelled), onReferences), "p02", "p02 has no labels"},
-		"a tripwire of an earlier wave stands": {with(queueing(passing(150), sound), trippedInShadow), "p03", ""},
-		"a doubt outlasts a stratum's pass":    {with(queueing(compared(2000, 60, 20), sound), inDoubt), "p03", ""},
-		"and labels from before it":            {with(queueing(sound, sound), inDoubt), "p03", ""},
-		"references clear no tripwire":         {with(queueing(passing(150), sound), trippedInShadow, onReferences), "p03", ""},
+		"in the waves' order":               {queueing(sound, sound), "p02", ""},
+		"before one that has not":           {queueing(unlabelled, sound), "p03", ""},
+		"or waits for the nearest":          {queueing(unlabelled, compared(30, 0, 0)), "p03", "p03 needs about"},
+		"references stand in for no labels": {with(queueing(unlabelled, unlabelled), onReferences), "p02", "p02 has no labels"},
+		"a hold of an earlier wave stands":  {with(queueing(passing(150), sound), trippedInShadow), "p03", ""},
+		"a doubt outlasts a stratum's pass": {with(queueing(compared(2000, 60, 20), sound), inDoubt), "p03", ""},
+		"references lift no hold":           {with(queueing(passing(150), sound), trippedInShadow, onReferences), "p03", ""},
 	} {
 		d := tc.decide()
 		if !slices.Equal(d.Evidence.Next, []fleet.PlantID{tc.next}) || (d.Outcome == Advance) != (tc.waits == "") || !strings.Contains(d.Reason, tc.waits) {
@@ -67,16 +66,46 @@ func TestUnreadableReferencesRaiseAnAlert(t *testing.T) {
 	}
 }
 
-func TestOnlyLaterLabelsEndADoubtOfReferences(t *testing.T) {
-	var pool Pool
-	for i, want := range []Outcome{Wait, Wait, Advance} {
-		r := canary([]health.Counts{sound, compared(2050, 40, 40), compared(4000, 80, 80)}[i])
-		r.References = map[fleet.LineID]health.References{"p01/l01": {Outcome: health.ReferencesDoubt}}
-		for i := range r.tallies {
-			pool.Take(&r.tallies[i])
+func TestOnlyAClassesOwnLabelsEndADoubtOfReferencesAboutIt(t *testing.T) {
+	for name, tc := range map[string]struct {
+		doubt  health.References
+		cracks int64
+		want   Outcome
+	}{
+		"of all defects":         {health.References{}, 0, Advance},
+		"of a class":             {health.References{OfClass: true, Class: "crack"}, 0, Wait},
+		"of a class with labels": {health.References{OfClass: true, Class: "crack"}, 50, Advance},
+		"of an unlisted class":   {health.References{OfClass: true}, 50, Wait},
+	} {
+		r := canary(sound)
+		r.tallies[0].Class("crack").Both.Defective = tc.cracks
+		tc.doubt.Outcome = health.ReferencesDoubt
+		r.References = map[fleet.LineID]health.References{"p01/l01": tc.doubt}
+		if d := r.decide(); d.Outcome != tc.want {
+			t.Errorf("%s: %v, since %s", name, d.Outcome, d.Reason)
 		}
-		if d := pool.Decide(r.Input, 0); d.Outcome != want {
-			t.Errorf("look %d: %v, since %s", i, d.Outcome, d.Reason)
+	}
+}
+
+func TestOnlyALineThatNoWaveRequiresTakesTheVersionLate(t *testing.T) {
+	upgraded := func(r *rollout) {
+		for i := range r.tallies {
+			r.tallies[i].Epoch = 7
+		}
+	}
+	optional := eachLineOf("p02/l02", func(l *Line) { l.Optional, l.Shadow = true, true })
+	for name, tc := range map[string]struct {
+		changes []func(*rollout)
+		late    bool
+	}{
+		"optional":                 {[]func(*rollout){optional, upgraded}, true},
+		"required":                 {[]func(*rollout){upgraded}, false},
+		"with agents of release 3": {[]func(*rollout){optional}, false},
+		"serving already":          {[]func(*rollout){optional, upgraded, eachLineOf("p02", func(l *Line) { l.Shadow = false })}, false},
+	} {
+		d := with(lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": unlabelled}), tc.changes...).decide()
+		if (d.Outcome == Advance) != tc.late || slices.Equal(d.Untried, []fleet.LineID{"p02/l02"}) != tc.late {
+			t.Errorf("%s: %v with %v untried, since %s", name, d.Outcome, d.Untried, d.Reason)
 		}
 	}
 }

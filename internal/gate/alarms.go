@@ -1,9 +1,6 @@
 package gate
 
 import (
-	"cmp"
-	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -12,138 +9,230 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Alarm is a plant's finding that it must act on without HQ.
-type Alarm struct {
-	// Kind is plan.Tripwire or plan.CountsRollback.
-	Kind plan.LocalKind
-	health.Doubt
-	// Reason gives the evidence in plain words. It holds only counts.
-	Reason string
-	// Proof has those counts, for a loss of recall.
-	Proof health.Proof
+// An alarm bets that the newest minutes of production are worse than the earlier ones. It tries many windows and keeps
+// no wealth, so it is quick, and no proof: it can only hold a version.
+
+// The ln odds at which an alarm rings, and a tripwire.
+var holdOdds, tripOdds = math.Log(3000), 12.0
+
+// The tripwire's limits: on the share of rejects that the new version loses, net, and on the net share of all parts that it alone rejects.
+const lostRejectsLimit, extraRejectsLimit = 0.10, 0.02
+
+// windowEdges has the lengths of the windows in minutes. Each is half as long again as the one before.
+var windowEdges = func() (edges [numWindows]int64) {
+	edges[0] = 1
+	for i := 1; i < len(edges); i++ {
+		edges[i] = edges[i-1] + (edges[i-1]+1)/2
+	}
+	return edges
+}()
+
+const numWindows = 28
+
+// signs is what alarms read of some parts.
+type signs struct {
+	// The parts of each kind, and of all that both versions scored.
+	lostParts, gainedParts, jointParts, parts, partRuns float64
+	// The labelled defects that the old version rejected, and the lost parts that are labelled good.
+	lost, joint, goodLost, lostRuns float64
 }
 
-// detectors calls visit for each of the plant's detectors, the narrowest first, with a doubt that lacks only its ground.
-func (w *Watch) detectors(p *progress, visit func(health.Doubt, *detector)) {
-	for i := range p.Lines {
-		if !w.Terms.line(i).Left {
-			visit(health.Doubt{Line: w.Lines[i]}, &p.Lines[i].Own.Detector)
-		}
+func (s *signs) add(other *signs, times float64) {
+	s.lostParts += times * other.lostParts
+	s.gainedParts += times * other.gainedParts
+	s.jointParts += times * other.jointParts
+	s.parts += times * other.parts
+	s.partRuns += times * other.partRuns
+	s.lost += times * other.lost
+	s.joint += times * other.joint
+	s.goodLost += times * other.goodLost
+	s.lostRuns += times * other.lostRuns
+}
+
+func (s signs) less(other *signs) signs {
+	s.add(other, -1)
+	return s
+}
+
+// lab is what alarms need to know of a plant's labelling.
+type lab struct {
+	secondLooks bool
+	// markedRate is how often it labels a marked pass, for each time that it labels a rejected disagreement.
+	markedRate float64
+}
+
+// labOf takes a plant's parts of a release by which version gave the verdict.
+func labOf(served, held *health.Counts) lab {
+	rate := func(a, b *health.Cell) float64 {
+		return float64(a.Labelled+b.Labelled+1) / float64(a.Judged+b.Judged+1)
 	}
-	visit(health.Doubt{}, &p.Plant.Detector)
-	for _, name := range slices.Sorted(maps.Keys(p.Classes)) {
-		visit(health.Doubt{Class: name}, new(p.Classes[name].Detector))
+	all := health.Tally{Counts: *served}
+	all.Counts.Add(held)
+	return lab{
+		secondLooks: new(sumOf(&all)).secondLooks(),
+		markedRate:  min(1, rate(&served.OnlyIncumbent, &held.OnlyCandidate)/rate(&served.OnlyCandidate, &held.OnlyIncumbent)),
 	}
 }
 
-// doubts returns where labels speak against the candidate without proof.
-func (w *Watch) doubts(p *progress) (doubts []health.Doubt) {
-	w.detectors(p, func(doubt health.Doubt, d *detector) {
-		if d.Alarmed {
-			doubt.Ground = plan.GroundDoubtfulLoss
-			doubts = append(doubts, doubt)
-		}
-		if d.suspects() {
-			doubt.Ground = plan.GroundRecall
-			doubts = append(doubts, doubt)
-		}
-	})
-	return doubts
-}
-
-// Loss returns an alarm if the labels prove that the version loses defects: on a line, in the plant or of a class.
-func (w *Watch) Loss() *Alarm {
-	var alarm *Alarm
-	w.detectors(w.refresh(), func(doubt health.Doubt, d *detector) {
-		if d.Proven && alarm == nil {
-			doubt.Ground = plan.GroundRecall
-			alarm = w.alarm(plan.CountsRollback, doubt, &health.Sums{Recall: d.Total})
-			alarm.Proof = health.Proof{
-				Scope: scopeOf(w.Lines[0].Plant(), doubt.Line), Class: doubt.Class,
-				Defects: int64(math.Round(d.Total.Base)), Lost: int64(math.Round(d.Total.Against)), Gained: int64(math.Round(d.Total.For)),
-			}
-		}
-	})
-	return alarm
-}
-
-// Check returns the alarms that only a running rollout has: those of its tripwire, and of its limits other than the loss.
-func (w *Watch) Check(c plan.Criteria, wave int) (alarms []*Alarm) {
-	if c.MaxRecallDrop != nil && w.Tripwire.Wave == wave {
-		for _, t := range w.Tripwire.serving(c) {
-			alarms = append(alarms, w.alarm(plan.Tripwire, t.Doubt, nil))
+// signs reads a tally, for all defects or for one class.
+func (l lab) signs(t *health.Tally, class string, held bool) signs {
+	c := &t.Counts
+	s := signs{
+		lostParts: float64(c.OnlyIncumbent.Judged), gainedParts: float64(c.OnlyCandidate.Judged), jointParts: float64(c.Both.Judged),
+		parts: float64(c.Paired()), partRuns: float64(c.OnlyIncumbent.PartRuns + c.OnlyCandidate.PartRuns),
+		goodLost: float64(c.OnlyIncumbent.Labelled - c.OnlyIncumbent.Defective), lostRuns: float64(c.OnlyIncumbent.DefectRuns),
+	}
+	missed, caught := &c.OnlyIncumbent, &c.Both
+	if class != "" {
+		missed, caught = &health.Cell{}, &health.Cell{}
+		if i := slices.IndexFunc(t.Classes, func(c health.ClassCounts) bool { return c.Class == class }); i >= 0 {
+			missed, caught = &t.Classes[i].OnlyIncumbent, &t.Classes[i].Both
 		}
 	}
-	w.refresh()
-	var plant record
-	lines := make([]record, len(w.Lines))
-	for _, t := range w.Waves {
-		plant.add(&t.Plant.Now, &t.Plant.sums)
-		for i := range t.Lines {
-			lines[i].add(&t.Lines[i].Now, &t.Lines[i].sums)
-		}
+	s.lost, s.joint = float64(missed.Defective), float64(caught.Defective)
+	if l.secondLooks {
+		s.lost = float64(missed.Confirmed)
 	}
-	for i := range lines {
-		line := &lines[i]
-		if w.Terms.line(i).Left {
+	if !held { // the lost parts are then the marked ones
+		s.joint *= l.markedRate
+	}
+	return s
+}
+
+// history is a scope's signs by their age.
+type history struct {
+	// windows has what lies between each edge and the one before.
+	windows [numWindows]signs
+	// all has every part, inShadow those on which the old version gave the verdict, and cleared those of the last hold
+	// that was lifted.
+	all, inShadow, cleared signs
+}
+
+// answers is what the lifted holds have settled about a scope.
+type answers struct {
+	// from is the epoch at which the last one that covers it began, and own the last of its own.
+	from plan.Epoch
+	own  *plan.HoldRecord
+}
+
+func answersOn(lifted []plan.HoldRecord, scope fleet.Scope, class string) (a answers) {
+	for i, h := range lifted {
+		if h.Ground == plan.GroundUntried || h.Class != class || h.Scope != scope && (scope == fleet.Everything || !h.Scope.Covers(string(scope))) {
 			continue
 		}
-		if ground := line.fault(c, lineLevel); withdraws(ground) {
-			alarms = append(alarms, w.alarm(plan.CountsRollback, health.Doubt{Line: w.Lines[i], Ground: ground}, &line.sums))
-		} else if ground := line.grossLoss(c, lineLevel.proof); ground != "" {
-			alarms = append(alarms, w.alarm(plan.Tripwire, health.Doubt{Line: w.Lines[i], Ground: ground, Wave: wave}, &line.sums))
+		if a.from = max(a.from, h.Began); h.Scope == scope {
+			a.own = &lifted[i]
 		}
 	}
-	if ground := plant.fault(c, plantLevel); withdraws(ground) {
-		alarms = append(alarms, w.alarm(plan.CountsRollback, health.Doubt{Ground: ground}, &plant.sums))
-	}
-	return alarms
+	return a
 }
 
-func (w *Watch) alarm(kind plan.LocalKind, d health.Doubt, s *health.Sums) *Alarm {
-	return &Alarm{Kind: kind, Doubt: d, Reason: accuse(scopeOf(w.Lines[0].Plant(), d.Line), d.Ground, d.Class, s)}
+func (a answers) during(epoch plan.Epoch) bool {
+	return a.own != nil && a.own.Began <= epoch && epoch < a.own.Ended
 }
 
-// accuse words a ground for a quality engineer, with its figures if there are sums.
-func accuse(scope fleet.Scope, ground plan.Ground, class string, s *health.Sums) string {
-	words := fmt.Sprintf("%s, the new version %s", where(scope), ground.Words(class))
-	if s == nil {
-		return words
+// add takes some parts that were judged so many minutes ago. Those from before a lifted hold are in no window, or they
+// would ring again at once.
+func (h *history) add(s *signs, age int64, epoch plan.Epoch, shadow bool, a answers) {
+	h.all.add(s, 1)
+	if shadow {
+		h.inShadow.add(s, 1)
 	}
-	const weighted = " (weighted counts)"
-	if ground == plan.GroundLowRecall && harm(s.Recall) > harm(s.Misses) {
-		ground = plan.GroundRecall // the comparison has proven it, and not the audits
+	if a.during(epoch) {
+		h.cleared.add(s, 1)
 	}
-	switch ground {
-	case plan.GroundRecall, plan.GroundDoubtfulLoss:
-		return fmt.Sprintf("%s: of %.0f labelled defects it missed %.0f that the old one caught, and caught %.0f that the old one missed%s",
-			words, s.Recall.Base, s.Recall.Against, s.Recall.For, weighted)
-	case plan.GroundLowRecall, plan.GroundManyMisses:
-		return fmt.Sprintf("%s: it missed %s of %.0f labelled defects%s", words, percent(harm(s.Misses)), s.Misses.Base, weighted)
-	case plan.GroundFalseRejects, plan.GroundFalseRejectRate:
-		return fmt.Sprintf("%s: it rejects %s of the good parts", words, percent(harm(s.Rejects)))
-	case plan.GroundFalseRejectRise:
-		return fmt.Sprintf("%s: it rejects %s more of the good parts", words, percent(harm(s.Rise)))
-	case plan.GroundFewerCatches:
-		return fmt.Sprintf("%s: %.0f labelled defects against %.0f, in equally many parts%s", words, s.Split.For, s.Split.Against, weighted)
+	// A time well ahead of the clock is from before the clock was set back.
+	if i, _ := slices.BinarySearch(windowEdges[:], age+1); i < numWindows && epoch >= a.from && age > -2*stretchMinutes {
+		h.windows[i].add(s, 1)
 	}
-	return words
 }
 
-func percent(share float64) string { return fmt.Sprintf("%.3g%%", 100*share) }
-
-// scopeOf returns the line, or else its plant.
-func scopeOf(plant fleet.PlantID, line fleet.LineID) fleet.Scope {
-	return cmp.Or(fleet.Scope(line), fleet.Scope(plant))
+// upperShare returns the share that hits are of n, net of some others, plus three deviations.
+func upperShare(hits, others, n float64) float64 {
+	return (hits - others + 3*math.Sqrt(max(0, hits+others)+1)) / (max(0, n) + 1)
 }
 
-// where names a scope at the head of a sentence.
-func where(scope fleet.Scope) string {
-	switch {
-	case scope == fleet.Everything:
-		return "on all lines together"
-	case scope.Kind() == "line":
-		return "on " + string(scope)
+// labelAlarm reports whether the lost defects have lately risen above their earlier share in usual, which is the scope
+// itself or its parent. A line is also given its plant as peers.
+func (h *history) labelAlarm(slack float64, usual, peers *history, secondLooks bool) bool {
+	// So high a share is never usual, and so many defects among the lost parts are never wrong labels.
+	const grossShare, beyondWrong = 0.5, 2 * mostWrong
+	var recent, peersRecent signs
+	for i := range h.windows {
+		recent.add(&h.windows[i], 1)
+		if peers != nil {
+			peersRecent.add(&peers.windows[i], 1)
+		}
+		if h.windows[i].lost == 0 {
+			continue
+		}
+		earlier := usual.all.less(&recent)
+		margin := slack + max(min(grossShare, upperShare(earlier.lost, 0, earlier.lost+earlier.joint)), h.cleared.lost/(h.cleared.lost+h.cleared.joint+1))
+		runs := 1 + max(runExcess(recent.lostRuns, recent.lost), runExcess(usual.all.lostRuns, usual.all.lost))
+		if margin >= 1 || (balance{against: recent.lost, even: recent.joint, runs: runs}).shareAbove(margin) < holdOdds {
+			continue
+		}
+		// More false rejects of the old version's bring more wrong labels, but leave the defective share of the lost parts as it was.
+		if peers != nil {
+			earlier = peersRecent.less(&recent)
+		}
+		share := min(beyondWrong, ceiling(max(0, earlier.lost), max(0, earlier.lost+earlier.goodLost)))
+		if secondLooks {
+			share = min(share, mostWrongTwice)
+		}
+		if (balance{against: recent.lost, even: recent.goodLost, runs: runs}).shareAbove(share) >= holdOdds {
+			return true
+		}
 	}
-	return "in " + string(scope)
+	return false
+}
+
+func (s *signs) disagreements() balance {
+	return balance{against: s.lostParts, favour: s.gainedParts, runs: 1 + runExcess(s.partRuns, s.lostParts+s.gainedParts)}
+}
+
+// surgeAlarm reports whether the lost parts have risen against the gained ones within so many minutes. It needs no labels.
+func (h *history) surgeAlarm(slack float64, minutes int64) bool {
+	var recent signs
+	for i := 0; windowEdges[i] <= minutes*3/2; i++ {
+		recent.add(&h.windows[i], 1)
+		earlier := h.all.less(&recent)
+		margin := upperShare(earlier.lostParts, earlier.gainedParts, earlier.lostParts+earlier.gainedParts)
+		if cleared := h.cleared.disagreements(); cleared.base() > 0 {
+			margin = max(margin, cleared.harm())
+		}
+		if margin += slack; margin > -1 && margin < 1 && recent.disagreements().above(margin) >= holdOdds {
+			return true
+		}
+	}
+	return false
+}
+
+// tripwire returns the ground on which the versions disagree far more than was known, if they do. It guards a rollout
+// that has no shadow or no labels, where the alarms have no earlier share to go by.
+func (h *history) tripwire(known *signs) plan.Ground {
+	lostRejects := func(s *signs) balance {
+		return balance{against: s.lostParts, favour: s.gainedParts, even: s.jointParts}
+	}
+	extraRejects := func(s *signs) balance {
+		return balance{against: s.gainedParts, favour: s.lostParts, even: s.parts - s.lostParts - s.gainedParts}
+	}
+	beyond := func(measure func(*signs) balance, recent *signs, limit float64) bool {
+		margin, before := limit, measure(known)
+		if before.base() > 0 {
+			margin += max(0, before.harm()) + 1/math.Sqrt(before.base())
+		}
+		return margin < 1 && measure(recent).above(margin) >= tripOdds
+	}
+	var recent signs
+	for i := 0; windowEdges[i] <= hour; i++ {
+		recent.add(&h.windows[i], 1)
+		switch {
+		case beyond(lostRejects, &recent, lostRejectsLimit):
+			return plan.GroundPassesRejects
+		case beyond(extraRejects, &recent, extraRejectsLimit):
+			return plan.GroundExtraRejects
+		}
+	}
+	return ""
 }

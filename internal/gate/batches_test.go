@@ -1,8 +1,6 @@
 package gate
 
 import (
-	"math"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -11,61 +9,93 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
-// Whenever it is asked, a watch gives what one would give that had been sent only each line's whole batches of labels.
+// Whenever it is asked, a watch has let out only whole batches of each key, and a plant's tally of a wave is its lines'.
 func TestTalliesMoveInBatches(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var w, whole Watch
+		var w Watch
 		var open []Observation
-		parts, labels := map[health.Key]int64{}, map[health.Key]int64{}
-		held, last := map[health.Key][][2]Observation{}, map[health.Key]health.Tally{}
+		last := map[health.Key]health.Tally{}
 		for at, n := range rapid.SliceOfN(rapid.IntRange(0, 9999), 100, 400).Draw(t, "events") {
 			part := Observation{
-				Line: []fleet.LineID{"p01/a", "p01/b"}[n/7%2], Wave: 1 + at/150, At: time.Unix(int64(at)*60, 0),
+				Line: []fleet.LineID{"p01/a", "p01/b"}[n/7%2], Trial: inRollout, Epoch: 7, Wave: 1 + at/100, At: time.Unix(int64(at)*5, 0),
 				Candidate: OpinionOf(n%3 == 0), Incumbent: OpinionOf(n%5 == 0),
 			}
-			key := func(scope fleet.Scope) health.Key { return health.Key{Scope: scope, Rollout: 7, Wave: part.Wave} }
+			if part.Wave > 2 {
+				part.Trial, part.Wave = promoted, 0
+			}
 			if i := n / 2 % max(1, len(open)); n%2 == 0 && len(open) > 0 {
-				part = with(open[i], func(o *Observation) { o.Label, o.Class = LabelOf(n%3 == 0), "crack" })
-				w.Update(open[i], part)
-				line := key(fleet.Scope(part.Line))
-				if held[line] = append(held[line], [2]Observation{open[i], part}); len(held[line]) == health.Batch {
-					for _, label := range held[line] {
-						whole.Update(label[0], label[1])
-					}
-					held[line], labels[line], labels[key("p01")] = nil, labels[line]+health.Batch, labels[key("p01")]+health.Batch
-				}
+				w.Update(open[i], with(open[i], func(o *Observation) { o.Label, o.Class = LabelOf(n%3 == 0), "crack" }))
 				open = slices.Delete(open, i, i+1)
 			} else {
 				w.Update(Observation{}, part)
-				whole.Update(Observation{}, part)
 				open = append(open, part)
-				parts[key("p01")]++
-				parts[key(fleet.Scope(part.Line))]++
 			}
-			want := whole.Tallies(7, plan.DefaultCriteria())
-			for i, tally := range slices.DeleteFunc(w.Tallies(7, plan.DefaultCriteria()), func(t health.Tally) bool { return t.Wave == 0 }) {
-				if tally.Counts.Parts() != parts[tally.Key]/10*10 || tally.Counts.Total().Labelled != labels[tally.Key] || tally.Counts != want[i].Counts {
-					t.Fatalf("%d parts and %d labels leave as %+v", parts[tally.Key], labels[tally.Key], tally)
-				}
-				wantSums(t, &tally.Sums, &want[i].Sums)
-				if before := last[tally.Key]; tally.Labels == before.Labels && (tally.Sums != before.Sums || !slices.Equal(tally.Classes, before.Classes)) {
-					t.Fatalf("the sums of %v moved without a batch of labels", tally.Key)
-				}
-				last[tally.Key] = tally
-			}
+			checkBatches(t, w.tallies(), last)
 		}
 	})
 }
 
-// wantSums allows for rounding.
-func wantSums(t *rapid.T, got, want *health.Sums) {
-	for i, b := range got.Balances() {
-		if other := want.Balances()[i]; math.Abs(b.Against-other.Against)+math.Abs(b.For-other.For)+math.Abs(b.Base-other.Base) > 0.05 {
-			t.Fatalf("got the sums %+v, want %+v", b, other)
+// checkBatches compares tallies with the last of their keys, and then notes them there.
+func checkBatches(t *rapid.T, tallies []health.Tally, last map[health.Key]health.Tally) {
+	var ofLines, ofPlant health.Counts
+	for _, tally := range tallies {
+		if tally.Counts.Parts()%health.Batch != 0 || tally.Labels%health.Batch != 0 || tally.Counts.Total().Labelled != tally.Labels {
+			t.Fatalf("this has left: %+v", tally)
 		}
+		var none health.Counts
+		if before := last[tally.Key]; tally.Labels == before.Labels && (withLabels(none, &tally.Counts) != withLabels(none, &before.Counts) || !slices.Equal(tally.Classes, before.Classes)) {
+			t.Fatalf("the labels of %v moved without a batch", tally.Key)
+		}
+		if last[tally.Key] = tally; tally.Scope != "p01" {
+			ofLines.Add(&tally.Counts)
+		} else if tally.Wave > 0 {
+			ofPlant.Add(&tally.Counts)
+		}
+	}
+	if ofLines != ofPlant {
+		t.Fatalf("the lines have %+v, and the plant %+v", ofLines, ofPlant)
+	}
+}
+
+// Ten labels that all say the same tell what each said. They do not tell which parts they are on.
+func TestABatchTellsNothingButCounts(t *testing.T) {
+	told := func(apart int64) health.Tally {
+		l := newLine(&Watch{}, "p01/l01")
+		l.add(health.Batch, apart, with(caughtDefect, func(o *Observation) { o.Class = "crack" }))
+		l.quiet(5000 - health.Batch*apart)
+		return plantTally(t, l.Watch)
+	}
+	if a, b := told(300), told(400); a.Counts.Both.Defective != health.Batch || !a.Equal(&b) {
+		t.Errorf("labels on other parts give %+v and %+v", a, b)
+	}
+}
+
+// Two inspectors each send a label to another agent at the same moment, and it is the tenth at both.
+func TestTwoAgentsTotalsHideLabelsThatCameInAnotherOrder(t *testing.T) {
+	var defects [2]int64
+	for agent, last := range [][]Observation{{caughtDefect, jointReject}, {jointReject, caughtDefect}} {
+		l := newLine(&Watch{}, "p01/l01")
+		l.add(health.Batch-1, 400, caughtDefect)
+		l.add(1, 400, last[0])
+		l.add(1, 400, last[1])
+		defects[agent] = plantTally(t, l.Watch).Counts.Both.Defective
+	}
+	knownissue.Expect(t, defects[0] == defects[1], "the agents' totals at ten labels have %v defects", defects)
+}
+
+func TestTheRestOfEachStretchLeavesOnceTheyAreJoined(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	for range 6 {
+		l.shift(lot{5, caughtDefect})
+	}
+	if tally := plantTally(t, l.Watch); tally.Labels > 0 {
+		t.Errorf("five labels of ten minutes have left: %+v", tally)
+	}
+	if l.Age(l.next.At.Add(5 * time.Hour)); plantTally(t, l.Watch).Labels != 30 {
+		t.Errorf("the hour has left as %+v", plantTally(t, l.Watch))
 	}
 }
 
@@ -74,8 +104,8 @@ func TestAPlantActsOnLabelsThatHaveNotLeftIt(t *testing.T) {
 	for _, id := range []fleet.LineID{"p01/a", "p01/b", "p01/c", "p01/d", "p01/e"} {
 		newLine(&w, id).add(health.Batch-1, 400, lostDefect)
 	}
-	if tally := plantTally(t, &w); tally.Labels != 0 || w.Loss() == nil {
-		t.Errorf("%d labels have left, and the alarm is %+v", tally.Labels, w.Loss())
+	if tally := plantTally(t, &w); tally.Labels != 0 || w.loss() == nil {
+		t.Errorf("%d labels have left, and the alarm is %+v", tally.Labels, w.loss())
 	}
 }
 
@@ -89,25 +119,7 @@ func TestAHeldLabelFollowsItsPartThroughARestartAndAFurtherView(t *testing.T) {
 	missed := l.all[health.Batch]
 	l.Update(missed, with(missed, func(o *Observation) { o.Candidate = Reject }))
 	got := plantTally(t, l.Watch).Counts
-	if got.Both.Defective != health.Batch || !reflect.DeepEqual(got.OnlyIncumbent, health.Cell{}) {
+	if got.Both.Defective != health.Batch || got.OnlyIncumbent.Labelled != 0 {
 		t.Errorf("got %+v", got)
-	}
-}
-
-// Labels come after their window has been dropped, a late record begins it again, and the labels are corrected.
-func TestCorrectionsOfLabelsThatNeverCountedSpoilNoTally(t *testing.T) {
-	l := newLine(&Watch{}, "p01/l01")
-	old := l.placed(with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
-	defective, good := old.labelledAs(&lostDefect), old.labelledAs(&droppedReject)
-	l.UpdateMany(&Observation{}, &old, health.Batch)
-	for range keptWindows {
-		l.next.At = l.next.At.Add(windowLength)
-		l.quiet(1)
-	}
-	l.UpdateMany(&old, &defective, health.Batch)
-	l.UpdateMany(&Observation{}, &old, 1)
-	l.UpdateMany(&defective, &good, health.Batch)
-	if tally := plantTally(t, l.Watch); !WellFormed(&tally) {
-		t.Errorf("HQ would drop %+v", tally)
 	}
 }

@@ -3,16 +3,21 @@ package gate
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 )
 
-// fullWatch returns the watch of a plant of 25 lines, with all the windows that it keeps.
+// fullWatch returns the watch of a plant of 25 lines, after a week.
 func fullWatch() *Watch {
 	w := &Watch{}
 	for i := range 25 {
 		l := newLine(w, fleet.LineID(fmt.Sprintf("p01/l%02d", i)))
-		l.work(keptWindows*24_000/40_100, 1, 1)
+		for range 7 * 24 * 60 {
+			l.shift(lot{3, caughtDefect}, lot{2400, cleanPass})
+			l.next.At = l.next.At.Add(time.Minute - spell)
+		}
+		w.Age(l.next.At)
 	}
 	return w
 }
@@ -25,10 +30,9 @@ func BenchmarkSaveAFullWatch(b *testing.B) {
 	}
 }
 
-func BenchmarkLabelOnTheOldestWindow(b *testing.B) {
+func BenchmarkJudgeAFullWatch(b *testing.B) {
 	w := fullWatch()
 	for b.Loop() {
-		w.current = 0
-		w.Loss()
+		w.loss()
 	}
 }

@@ -3,93 +3,75 @@ package gate
 import (
 	"math"
 	"slices"
-
-	"kestrel/internal/health"
 )
 
-// stakes are the shares of its wealth that each of a test's gamblers puts on a part. A small stake does best on noisy
-// counts and a large one on a clear difference, and their mean is never far behind the best.
-var stakes = [...]float64{0.03, 0.1, 0.2, 0.4, 0.6, 0.8}
+// stakes are the shares of the largest safe stake that a test's gamblers risk. A small one does best on noisy counts
+// and a large one on a clear difference, and their mean is never far behind the best.
+var stakes = [...]float64{0.025, 0.1, 0.3, 0.6, 0.85}
 
-// won and lost are what a part does to the logarithm of each gambler's wealth.
-var won, lost = func() (won, lost wealth) {
-	for i, stake := range stakes {
-		won[i], lost[i] = math.Log1p(stake), math.Log1p(-stake)
-	}
-	return won, lost
-}()
-
-// wealth is the logarithm of each gambler's wealth.
-type wealth [len(stakes)]float64
-
-// bet returns the wealth after so many wins and losses, less a fee in parts. Runs divide it by the factor that they
-// raise the variance by, so that a run of parts with one cause counts about once.
-func bet(wins, losses, fee, runFactor float64) (w wealth) {
-	for i, stake := range stakes {
-		w[i] = (wins*won[i] + losses*lost[i] - stake*fee) / runFactor
-	}
-	return w
+// balance is the parts that speak against the new version, those that speak for it, and those that do neither.
+// Counts that have been scaled need not be whole.
+type balance struct {
+	against, even, favour float64
+	// allowance is a number of parts that wrong labels could explain. It counts against whatever is claimed.
+	allowance float64
+	// runs is the factor by which runs of like parts raise the variance. Less than one counts as one.
+	runs float64
 }
 
-// lnE returns the logarithm of the gamblers' mean wealth, which is the e-value. If the claim that they bet on is false,
-// the chance that the e-value ever reaches 1/p is at most p.
-func (w wealth) lnE() float64 {
-	top := slices.Max(w[:])
-	var sum float64
-	for _, v := range w {
-		sum += math.Exp(v - top)
-	}
-	return top + math.Log(sum/float64(len(w)))
-}
+func (b balance) base() float64 { return b.against + b.even + b.favour }
 
-// reaches reports whether lnE is at least the threshold. The mean is at most the largest, which is far cheaper to find.
-func (w wealth) reaches(threshold float64) bool {
-	return slices.Max(w[:]) >= threshold && w.lnE() >= threshold
-}
-
-func runFactor(parts, runs float64) float64 {
-	if parts <= 0 || runs <= 0 {
-		return 1
-	}
-	return 1 + runs/parts
-}
-
-// above bets that the harm is over the limit, even after what wrong labels could explain.
-func above(b health.Balance, limit float64) wealth {
-	return bet(b.Against-b.UnsureAgainst, b.For, limit*b.Base+max(0, b.Wrong), runFactor(b.Against+b.For, b.Runs))
-}
-
-// passRunFactor also takes the base into account: while a candidate has shown few disagreements, the other defects tell
-// how long the runs are.
-func passRunFactor(b health.Balance) float64 {
-	return max(runFactor(b.Against+b.For, b.Runs), runFactor(b.Base, b.BaseRuns))
-}
-
-// below bets that the harm is under the limit, even if wrong labels hide so many more parts.
-func below(b health.Balance, limit, hidden float64) wealth {
-	return bet(b.For-b.UnsureFor-b.SkewedFor, b.Against, hidden-limit*b.Base, passRunFactor(b))
-}
-
-// boldly returns the wealth if the gamblers with large stakes had started with most of it. That suits a limit which a
-// sound candidate clears by far. Any shares that sum to one keep the test valid.
-func (w wealth) boldly() wealth {
-	for i := range w {
-		w[i] += bold[i]
-	}
-	return w
-}
-
-var bold = func() (w wealth) {
-	for i, share := range [len(stakes)]float64{0.02, 0.03, 0.04, 0.06, 0.45, 0.4} {
-		w[i] = math.Log(share * float64(len(w)))
-	}
-	return w
-}()
-
-// harm returns the estimate of a balance's harm.
-func harm(b health.Balance) float64 {
-	if b.Base <= 0 {
+// harm returns the net share of the parts that speak against the new version.
+func (b balance) harm() float64 {
+	if b.base() <= 0 {
 		return 0
 	}
-	return max(-1, min(1, (b.Against-b.For)/b.Base))
+	return (b.against - b.favour) / b.base()
 }
+
+func (b balance) plus(other balance, times float64) balance {
+	b.against += times * other.against
+	b.even += times * other.even
+	b.favour += times * other.favour
+	b.allowance += times * other.allowance
+	return b
+}
+
+// above returns the ln odds that the harm is over the margin. If it is not, the chance that the odds ever reach 1/p is
+// at most p, however often one looks.
+func (b balance) above(margin float64) float64 { return b.bet(margin, 1+margin) }
+
+// below returns the ln odds that the harm is under the margin.
+func (b balance) below(margin float64) float64 {
+	margin = min(margin, 0.999) // a limit of all defects leaves no room to bet
+	return b.bet(margin, margin-1)
+}
+
+// shareAbove is above for parts of which none can speak for the new version. That allows far larger stakes.
+func (b balance) shareAbove(margin float64) float64 { return b.bet(margin, margin) }
+
+// bet returns the logarithm of the gamblers' mean wealth, or zero if they cannot have won. room is the margin less the
+// outcome that costs them most.
+func (b balance) bet(margin, room float64) float64 {
+	if (b.against-b.favour-margin*b.base())/room <= b.allowance/math.Abs(room) || b.base() <= 0 {
+		return 0
+	}
+	var wealth [len(stakes)]float64
+	for i, share := range stakes {
+		stake := share / room
+		for x, n := range [...]float64{b.favour, b.even, b.against} {
+			if n > 0 {
+				wealth[i] += n * math.Log1p(stake*(float64(x-1)-margin))
+			}
+		}
+		wealth[i] = (wealth[i] - math.Abs(stake)*b.allowance) / max(1, b.runs)
+	}
+	top, sum := slices.Max(wealth[:]), 0.0
+	for _, w := range wealth {
+		sum += math.Exp(w - top)
+	}
+	return max(0, top+math.Log(sum/float64(len(wealth))))
+}
+
+// ceiling returns the highest share that hits in n could plausibly come from.
+func ceiling(hits, n float64) float64 { return (hits + 1 + 2*math.Sqrt(hits+1)) / (n + 1) }

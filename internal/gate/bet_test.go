@@ -4,8 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
-
-	"kestrel/internal/health"
 )
 
 // Both bets are looked at after every part, on a candidate that is exactly at the limit.
@@ -14,16 +12,18 @@ func TestABetWinsByChanceNoMoreOftenThanItsThresholdSays(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var passed, failed int
 	for range runs {
-		var b health.Balance
+		var b balance
 		var passes, fails bool
-		for b.Base = 1; b.Base <= 3000; b.Base++ {
+		for range 3000 {
 			if draw := random.Float64(); draw < 0.01+limit {
-				b.Against++
+				b.against++
 			} else if draw < 0.02+limit {
-				b.For++
+				b.favour++
+			} else {
+				b.even++
 			}
-			passes = passes || below(b, limit, 0).reaches(math.Log(20))
-			fails = fails || above(b, limit).reaches(math.Log(20))
+			passes = passes || b.below(limit) >= math.Log(20)
+			fails = fails || b.above(limit) >= math.Log(20)
 		}
 		passed, failed = passed+int(one(passes)), failed+int(one(fails))
 	}
@@ -34,20 +34,18 @@ func TestABetWinsByChanceNoMoreOftenThanItsThresholdSays(t *testing.T) {
 
 // The values were worked out apart from this code, by the formulas in docs/gate.md.
 func TestBetsHaveTheDocumentedValues(t *testing.T) {
-	b := health.Balance{Against: 30, For: 10, Base: 1000}
-	inRuns := with(b, func(b *health.Balance) { b.Runs, b.Wrong = 40, 3 })
-	for name, c := range map[string]struct {
-		got  wealth
-		want float64
-	}{
-		"above":                       {above(b, 0.005), 1.932406},
-		"above, in runs, some wrong":  {above(inRuns, 0.005), 0.372694},
-		"below":                       {below(b, 0.05, 0), 6.651744},
-		"below, in runs, some hidden": {below(inRuns, 0.05, 4), 2.113334},
-		"no evidence":                 {above(health.Balance{}, 0.005), 0},
+	b := balance{against: 30, favour: 10, even: 960}
+	inRuns := with(b, func(b *balance) { b.runs, b.allowance = 2, 3 })
+	for name, c := range map[string][2]float64{
+		"above":                      {b.above(0.005), 1.745596},
+		"above, in runs, some wrong": {inRuns.above(0.005), 0.263861},
+		"below":                      {b.below(0.05), 6.421994},
+		"below, in runs, some wrong": {inRuns.below(0.05), 2.174235},
+		"a share above":              {balance{against: 30, even: 970}.shareAbove(0.01), 11.200123},
+		"no evidence":                {balance{}.above(0.005), 0},
 	} {
-		if got := c.got.lnE(); math.Abs(got-c.want) > 1e-6 {
-			t.Errorf("%s: ln E is %.6f, want %.6f", name, got, c.want)
+		if math.Abs(c[0]-c[1]) > 1e-6 {
+			t.Errorf("%s: the ln odds are %.6f, want %.6f", name, c[0], c[1])
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -23,9 +22,6 @@ type unit struct {
 	since int
 	// line is set for a line.
 	line Line
-	// plants is set for the whole. They have its since, and not their own.
-	plants []*unit
-	doubts []health.Doubt
 	// shadow and queued say that all of its lines are so, and split that one of them is.
 	shadow, queued, split bool
 	// unheard is Line.Unheard, for a line or a plant.
@@ -38,16 +34,12 @@ type hearing struct {
 	rules []Rule
 	units map[fleet.Scope]*unit
 	whole unit
-	// loss is the fleet's detector.
-	loss detector
 	// stops has the first decision of each kind that ends or pauses the rollout.
 	stops map[Outcome]Decision
 	// held has what holds back lines or plants.
 	held map[fleet.Scope]hold
 	// cleared becomes the decision's Cleared.
 	cleared []fleet.LineID
-	// undoubted has the totals that each line had before the doubt of its references.
-	undoubted map[fleet.LineID]record
 	// next lists the plants that the next wave is to take.
 	next []fleet.PlantID
 	// waits has all that speaks against an advance, the gravest first.
@@ -55,8 +47,7 @@ type hearing struct {
 }
 
 // Decide applies the criteria to the tallies. Missing counts block an advance, and never cause or prevent a rollback.
-// now may be on any clock that does not step.
-func (p *Pool) Decide(in Input, now time.Duration) Decision {
+func (p *Pool) Decide(in Input) Decision {
 	if in.Wave < 1 || in.Wave > len(in.Waves) {
 		return Decision{Reason: fmt.Sprintf("the rollout has no wave %d", in.Wave)}
 	}
@@ -67,22 +58,22 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 		h.waits = append(h.waits, fmt.Sprintf("the counts of %s have yet to reach HQ's new leader", in.Awaited))
 	} else {
 		if in.Criteria.MaxRecallDrop != nil {
-			ev.Classes = h.hearDetectors(p.detect(h, now))
+			ev.Classes = h.hearFleet()
 		}
 		h.hearCharges(&h.whole)
 	}
-	h.undoubted = p.noteDoubts(h)
+	h.hearHolds()
 	for _, scope := range slices.Sorted(maps.Keys(h.units)) {
 		u := h.units[scope]
 		h.hearCharges(u)
-		h.hearDoubts(u)
+		h.hearSuspicion(u)
 		if u.level == lineLevel {
 			h.hearFloors(u)
 			h.hearReferences(u)
 			h.hearOwnLabels(u)
 		}
-		if u.level == lineLevel && u.recent.counts.Parts() > 0 {
-			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.counts))
+		if u.level == lineLevel && u.recent.Counts.Parts() > 0 {
+			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.Counts))
 		}
 		ev.Alerts = append(ev.Alerts, h.alerts(u)...)
 	}
@@ -90,6 +81,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 
 	admitted := h.admit()
 	ev.Next, ev.Bases = h.next, h.account()
+	untried := h.letWait()
 	h.waitForHolds(false)
 
 	labelled := slices.ContainsFunc(wave.Strata, func(s Stratum) bool { return !s.NoLabels })
@@ -124,7 +116,7 @@ func (p *Pool) Decide(in Input, now time.Duration) Decision {
 	ev.Short = h.short()
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)
 	d := h.decision(ev)
-	d.Cleared = h.cleared
+	d.Cleared, d.Untried, d.Blocking = h.cleared, untried, h.blocking()
 	return d
 }
 
@@ -136,28 +128,30 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 	for _, line := range in.Lines {
 		h.addLine(line)
 	}
+	// The whole has each plant's share since its own first wave, and not the plant's.
 	shares := map[fleet.Scope]*unit{}
 	for _, t := range tallies {
 		u := h.units[t.Scope]
 		if u == nil || t.Wave > in.Wave {
 			continue
 		}
-		u.doubts = append(u.doubts, t.Doubts...)
 		h.add(u, t)
-		if u.level != plantLevel {
+		if u.level == lineLevel {
+			for _, r := range [...]*unit{u, h.units[fleet.Scope(u.line.ID.Plant())], &h.whole} {
+				r.all.halves.add(&t.Counts)
+			}
 			continue
 		}
 		if shares[u.scope] == nil {
-			shares[u.scope] = &unit{scope: u.scope, level: plantLevel, since: h.whole.since}
-			h.whole.plants = append(h.whole.plants, shares[u.scope])
+			shares[u.scope] = &unit{since: h.whole.since}
 		}
 		h.add(shares[u.scope], t)
 		h.add(&h.whole, t)
 	}
-	for _, t := range in.Unheard {
-		sums := t.Sums
-		sums.Recall = RecallByClass(t).Class("")
-		h.whole.all.add(&t.Counts, &sums)
+	h.whole.all.plants, h.whole.recent.plants = append(plantSums{}, in.Unheard...), plantSums{}
+	for _, scope := range slices.Sorted(maps.Keys(shares)) {
+		h.whole.all.plants = append(h.whole.all.plants, shares[scope].all.Tally)
+		h.whole.recent.plants = append(h.whole.recent.plants, shares[scope].recent.Tally)
 	}
 	return h
 }
@@ -168,7 +162,7 @@ func (h *hearing) addLine(line Line) {
 	scope := fleet.Scope(line.ID.Plant())
 	plant := h.units[scope]
 	if plant == nil {
-		plant = &unit{scope: scope, level: plantLevel, since: 1, doubts: slices.Clone(h.Trips[line.ID.Plant()]), shadow: true, queued: true, unheard: line.Unheard}
+		plant = &unit{scope: scope, level: plantLevel, since: 1, shadow: true, queued: true, unheard: line.Unheard}
 		h.units[scope] = plant
 	}
 	plant.shadow = plant.shadow && line.Shadow
@@ -188,12 +182,12 @@ func (h *hearing) addLine(line Line) {
 }
 
 func (h *hearing) add(u *unit, t *health.Tally) {
-	u.all.add(&t.Counts, &t.Sums)
+	u.all.add(t)
 	if t.Wave >= u.since {
-		u.recent.add(&t.Counts, &t.Sums)
+		u.recent.add(t)
 	}
 	if t.Wave == h.Wave {
-		u.now.add(&t.Counts, &t.Sums)
+		u.now.add(t)
 	}
 }
 
@@ -214,50 +208,49 @@ func (h *hearing) overruled(g plan.Ground) bool { return slices.Contains(h.Overr
 // probes reports whether the wave only shows that the candidate loads and keeps time.
 func (h *hearing) probes() bool { return h.Waves[h.Wave-1].Probe }
 
-// leaning says why a loss in shadow is no proof, and what would settle it.
-const leaning = ". Inspectors who have seen the old version's verdict may lean towards it: second looks would tell (kestrel plant queue)"
-
-// hearDetectors acts on the fleet's detectors, and returns the classes' figures.
-func (h *hearing) hearDetectors(findings []finding) (classes []Class) {
-	h.loss = findings[0].detector
-	for _, f := range findings {
-		sums := &health.Sums{Recall: f.Total}
-		switch {
-		case f.Proven:
-			h.stop(RollBack, plan.GroundRecall, accuse(fleet.Everything, plan.GroundRecall, f.class, sums))
-		case f.Alarmed:
-			h.stop(Pause, plan.GroundDoubtfulLoss, accuse(fleet.Everything, plan.GroundDoubtfulLoss, f.class, sums)+leaning)
+// hearFleet looks for a loss in all plants together, and returns the classes' figures.
+func (h *hearing) hearFleet() (classes []Class) {
+	plants := h.whole.all.plants
+	for _, name := range append([]string{""}, plants.classes()...) {
+		l := fleetLevelOf(name).allowing(AllowedLoss(h.Criteria))
+		w := showsLoss(l.tolerated, plants.of(name)...)
+		if w.odds >= l.proof {
+			h.stop(RollBack, plan.GroundRecall, accuse(fleet.Everything, plan.GroundRecall, name, &w.balance))
+		} else if w.odds >= suspicion && !h.probes() {
+			h.waits = append(h.waits, accuse(fleet.Everything, plan.GroundDoubtfulLoss, name, &w.balance)+", so the wave waits for more labels")
 		}
-		if f.suspects() && !h.probes() {
-			h.waits = append(h.waits, accuse(fleet.Everything, plan.GroundDoubtfulLoss, f.class, sums)+", so the wave waits for more labels")
-		}
-		if b := f.Total; f.class != "" {
-			classes = append(classes, Class{f.class, int64(math.Round(b.Base)), int64(math.Round(b.Against)), int64(math.Round(b.For))})
+		if name != "" {
+			classes = append(classes, Class{name, int64(math.Round(w.base())), int64(math.Round(w.against)), int64(math.Round(w.favour))})
 		}
 	}
 	return classes
 }
 
-// hearCharges looks for proof against the candidate in a unit's totals.
+// hearCharges looks for proof against the candidate in a unit's counts.
 func (h *hearing) hearCharges(u *unit) {
-	c, sums := h.Criteria, &u.all.sums
-	if c.MaxRecallDrop != nil && u.all.loss(u.level.allowing(AllowedLoss(c)).tolerated).reaches(u.level.proof) {
-		// A detector is nearly always first.
-		h.stop(RollBack, plan.GroundRecall, accuse(u.scope, plan.GroundRecall, "", sums))
+	c := h.Criteria
+	if c.MaxRecallDrop != nil && u.level != fleetLevel {
+		s := sumOf(&u.all.Tally)
+		s.onlyConfirmed = u.level == lineLevel // one line may have one careless inspector
+		if w := showsLoss(u.level.allowing(AllowedLoss(c)).tolerated, s); w.odds >= u.level.proof {
+			h.stop(RollBack, plan.GroundRecall, accuse(u.scope, plan.GroundRecall, "", &w.balance))
+		}
 	}
-	switch ground := u.all.fault(c, u.level); {
+	switch ground, b := u.all.fault(c, u.level); {
 	case withdraws(ground):
-		h.stop(RollBack, ground, accuse(u.scope, ground, "", sums))
+		h.stop(RollBack, ground, accuse(u.scope, ground, "", &b))
 	case ground != "":
-		h.stop(Pause, ground, accuse(u.scope, ground, "", sums)+", but is not shown to be worse than the old one. Resume the rollout to accept that")
+		h.stop(Pause, ground, accuse(u.scope, ground, "", &b)+", but is not shown to be worse than the old one. Resume the rollout to accept that")
 	}
-	if u.all.rises(c, u.level) {
-		h.stop(Pause, plan.GroundFalseRejectRise, accuse(u.scope, plan.GroundFalseRejectRise, "", sums)+". Resume the rollout to accept that")
+	if c.MaxRecallDrop != nil {
+		if w := u.all.weigh(&rejectRise, harmful, riseRule(c.FalseRejectRise()).at(u.level).Fail); w.odds >= u.level.proof {
+			h.stop(Pause, plan.GroundFalseRejectRise, accuse(u.scope, plan.GroundFalseRejectRise, "", &w.balance)+". Resume the rollout to accept that")
+		}
 	}
 	// One stall reaches many lines at once, so only a single line can show that lateness is the candidate's habit.
-	if late := u.now.lateness(); c.MaxLateFraction != nil && u.level == lineLevel && above(late, *c.MaxLateFraction).reaches(u.level.proof) {
+	if late := lateness(&u.now.Counts); c.MaxLateFraction != nil && u.level == lineLevel && late.above(*c.MaxLateFraction) >= u.level.proof {
 		h.stop(Cancel, "", fmt.Sprintf("%s, the new version is late or fails on %s of the parts, and the old one on %s: max_late_fraction allows %s more",
-			where(u.scope), percent(late.Against/late.Base), percent(late.For/late.Base), percent(*c.MaxLateFraction)))
+			where(u.scope), percent(late.against/late.base()), percent(late.favour/late.base()), percent(*c.MaxLateFraction)))
 	}
 }
 
@@ -267,25 +260,13 @@ func (h *hearing) alerts(u *unit) (alerts []string) {
 	if c := h.References[u.line.ID].Counts; 10*c.Unreadable > c.Scored()+c.Left {
 		say("the old version cannot score about %d reference images of %s, so they are left out: import the bytes that a station sends", c.Unreadable, u.scope)
 	}
-	if u.level == plantLevel && u.recent.onlyFinds() {
+	if u.level == plantLevel && new(sumOf(&u.recent.Tally)).onlyFinds() {
 		say("no reject of %s is labelled good, and many have no label, so its counts prove little: label the parts found good too", u.scope)
 	}
-	if u.level == plantLevel && h.labelsOnlyDefects(u.scope, &u.recent.counts) {
-		say("nearly all labels on the passed parts of %s say defective, so some of its counts are left out: label the parts found good too", u.scope)
+	if u.level == plantLevel && sumOf(&u.recent.Tally).picked {
+		say("nearly all labels on the passed parts of %s say defective, so its audits are left out: label the parts found good too", u.scope)
 	}
 	return alerts
-}
-
-// labelsOnlyDefects reports whether one of a plant's lines has labels on its passed parts that are nearly all defects.
-func (h *hearing) labelsOnlyDefects(plant fleet.Scope, total *health.Counts) bool {
-	mostly := func(c *health.Counts) bool {
-		return slices.ContainsFunc([]health.Cell{c.Neither, c.Passed}, func(c health.Cell) bool {
-			return 2*c.Labelled < c.Judged && onlyDefects(float64(c.Labelled), float64(c.Defective))
-		})
-	}
-	return mostly(total) || total.Neither.Defective+total.Passed.Defective > 0 && slices.ContainsFunc(h.Lines, func(l Line) bool {
-		return plant.Covers(string(l.ID)) && mostly(&h.units[fleet.Scope(l.ID)].recent.counts)
-	})
 }
 
 func (h *hearing) decision(ev Evidence) Decision {

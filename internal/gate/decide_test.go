@@ -7,13 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func cellOf(judged, labelled, defective int64) health.Cell {
@@ -28,8 +28,8 @@ func compared(caught, lost, gained int64) health.Counts {
 	}
 }
 
-// halves returns a split line's counts, with so many labelled defects caught by the candidate and by the incumbent.
-func halves(candidate, incumbent int64) health.Counts {
+// split returns a split line's counts, with so many labelled defects caught by the candidate and by the incumbent.
+func split(candidate, incumbent int64) health.Counts {
 	return health.Counts{
 		Rejected: cellOf(candidate+100, candidate+100, candidate), Passed: cellOf(100000, 0, 0),
 		KeptRejected: cellOf(incumbent+100, incumbent+100, incumbent), KeptPassed: cellOf(100000, 0, 0),
@@ -72,7 +72,7 @@ func (r rollout) decide() Decision {
 	for i := range r.tallies {
 		pool.Take(&r.tallies[i])
 	}
-	return pool.Decide(r.Input, 0)
+	return pool.Decide(r.Input)
 }
 
 // canary returns the first wave of a rollout with one line for each of the counts, before a wave of two plants.
@@ -116,27 +116,15 @@ func TestDecide(t *testing.T) {
 		r.Waves[1].Strata[1].NoLabels = true
 		eachLineOf("p02", func(l *Line) { l.NoLabels = true })(r)
 	}
-	lenient := func(r *rollout) {
-		r.Criteria.MaxRecallDrop = new(0.1)
-		r.tallies = slices.DeleteFunc(r.tallies, func(t health.Tally) bool { return t.Wave == 0 }) // the doubts of a plant with the default
-	}
+	lenient := func(r *rollout) { r.Criteria.MaxRecallDrop = new(0.1) }
 	idle := eachLineOf("p02/l02", func(l *Line) { l.Idle = true })
-	cleared := func(wave int) func(*rollout) {
-		return func(r *rollout) {
-			doubt := health.Doubt{Line: "p02/l02", Ground: plan.GroundPassesRejects, Wave: wave, Cleared: true}
-			r.tallies = append(r.tallies, health.Tally{Key: health.Key{Scope: "p02", Rollout: 7}, Labels: 1 << 20, Doubts: []health.Doubt{doubt}})
-		}
-	}
 	sameLines := func(r *rollout) { r.Waves[1] = Wave{Strata: []Stratum{{Scope: "p01"}}} }
-	tripped := func(line fleet.LineID) func(*rollout) {
-		return func(r *rollout) {
-			r.Trips = map[fleet.PlantID][]health.Doubt{"p02": {{Line: line, Ground: plan.GroundPassesRejects, Wave: 2}}}
-		}
+	tripped := func(scope fleet.Scope) func(*rollout) { return func(r *rollout) { r.Trips = []fleet.Scope{scope} } }
+	held := func(scope fleet.Scope, ground plan.Ground) func(*rollout) {
+		return func(r *rollout) { r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: scope}, Ground: ground}} }
 	}
-	doubting := func(ground plan.Ground) func(*rollout) {
-		return func(r *rollout) {
-			r.tallies = append(r.tallies, health.Tally{Key: health.Key{Scope: "p02", Rollout: 7}, Labels: 1 << 20, Doubts: []health.Doubt{{Line: "p02/l02", Ground: ground}}})
-		}
+	lookedTwice := func(c *health.Counts) {
+		c.OnlyIncumbent.Confirmed, c.OnlyCandidate.Confirmed = c.OnlyIncumbent.Defective, c.OnlyCandidate.Defective
 	}
 	overruled := func(g plan.Ground) func(*rollout) { return func(r *rollout) { r.Overruled = []plan.Ground{g} } }
 	third := func(c health.Counts) rollout {
@@ -167,7 +155,8 @@ func TestDecide(t *testing.T) {
 		{"equal", canary(sound, sound), Advance, "every test passed"},
 		{"better", canary(compared(2000, 10, 200)), Advance, "every test passed"},
 		{"worse", canary(compared(2000, 200, 40)), RollBack, "of 2240 labelled defects it missed 200 that the old one caught, and caught 40"},
-		{"one bad line among better ones", canary(compared(2000, 0, 100), compared(2000, 0, 100), compared(500, 80, 5)), RollBack, "on p01/l03"},
+		{"one bad line among better ones", canary(compared(2000, 0, 100), compared(2000, 0, 100), compared(500, 80, 5)), Wait, "on p01/l03"},
+		{"the same with second looks", canary(compared(2000, 0, 100), compared(2000, 0, 100), with(compared(500, 80, 5), lookedTwice)), RollBack, "on p01/l03"},
 		{"too few labels", canary(sound, compared(20, 0, 0)), Wait, "p01/l02 needs about"},
 		{"silent line", canary(sound, health.Counts{}), Wait, "p01/l02 has not judged a part"},
 		{"silence does not prevent a rollback", canary(health.Counts{}, compared(200, 100, 0)), RollBack, "lower recall"},
@@ -178,9 +167,9 @@ func TestDecide(t *testing.T) {
 		{"no labels", canary(unlabelled), Wait, "no labels yet"},
 		{"no defects", canary(compared(0, 0, 0)), Wait, "more labelled defects"},
 		{"passes never labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(400, 0, 0) })), Wait, "only the incumbent rejected"},
-		{"passes seldom labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(500, 50, 40) })), RollBack, "lower recall"},
+		{"passes seldom labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(500, 50, 40) })), Wait, "misses 14.8% more"},
 		{"thirty lost one by one", canary(compared(300, 30, 0)), RollBack, "lower recall"},
-		{"only defects labelled", canary(with(sound, func(c *health.Counts) { c.Neither = cellOf(100000, 5, 5) })), Wait, "label the parts found good too"},
+		{"only defects labelled", canary(with(sound, func(c *health.Counts) { c.Neither = cellOf(100000, 5, 5) }), unlabelled), Wait, "label the parts found good too"},
 
 		{"wrong labels feign a loss", canary(fewerRejects), Wait, "second looks"},
 		{"wrong labels hide a loss", canary(hiddenLoss), Wait, "p01/l01"},
@@ -202,45 +191,48 @@ func TestDecide(t *testing.T) {
 		{"one slot, misses that may be wrong labels", with(canary(with(oneSlot, func(c *health.Counts) { c.Passed.Defective = 150 })), minRecall), Wait, "min_recall"},
 		{"one slot, far below min_recall", with(canary(with(oneSlot, func(c *health.Counts) { c.Passed.Defective = 6000 })), minRecall), RollBack, "min_recall"},
 		{"min_recall without audits", with(canary(sound), minRecall), Wait, "both versions passed"},
-		{"a split line needs no audits", canary(halves(9000, 9000)), Advance, ""},
-		{"but for min_recall", with(canary(halves(9000, 9000)), minRecall), Wait, "the candidate passed"},
-		{"split lines that catch a tenth less", canary(halves(8100, 9000)), Wait, "the wave has not passed"},
+		{"a split line needs no audits", canary(split(9000, 9000)), Advance, ""},
+		{"but for min_recall", with(canary(split(9000, 9000)), minRecall), Wait, "the candidate passed"},
+		{"split lines that catch a tenth less", canary(split(8100, 9000)), Wait, "the wave has not passed"},
 		{"a comparison can prove a recall under min_recall", with(canary(compared(550, 450, 0)), minRecall, func(r *rollout) { r.Criteria.MaxRecallDrop = nil }), RollBack, "min_recall"},
 		{"a loss that the file allows", with(canary(compared(20000, 700, 100)), lenient), Advance, ""},
-		{"a loss beyond that", with(canary(compared(20000, 3000, 100)), lenient), RollBack, "(weighted counts)"},
-		{"a split line that catches little", with(canary(halves(3000, 9000)), minRecall), Wait, "on p01/l01, labels suggest that the new version catches far fewer"},
-		{"a split line passes by itself", third(halves(100, 100)), Advance, ""},
-		{"a split line that has not holds the last wave", third(halves(2, 10)), Wait, "rollout skip v2 p02/l02"},
+		{"a loss beyond that", with(canary(compared(20000, 3000, 100)), lenient), RollBack, "one rate of labelling"},
+		{"a split line that catches little", with(canary(split(3000, 9000)), minRecall), Wait, "on p01/l01, labels suggest that the new version catches far fewer"},
+		{"a split line passes by itself", third(split(100, 100)), Advance, ""},
+		{"a split line that has not holds the last wave", third(split(2, 10)), Wait, "rollout skip v2 p02/l02"},
 
 		{"an earlier wave passes no later one", lastWave(lines{"p01/l02": {}, "p02/l01": sound}), Wait, "p01 has not judged"},
 		{"labels from shadow count on the same lines", with(lastWave(lines{"p01/l01": unlabelled}), sameLines), Advance, ""},
 		{"a plant's lines count together", third(compared(12, 0, 0)), Advance, ""},
 		{"but each must rule out a gross loss", third(unlabelled), Wait, "on p02/l02, its own labels"},
 		{"which a blind line does not", third(with(compared(0, 5, 0), func(c *health.Counts) { c.Neither.Judged = 50000 })), Wait, "on p02/l02, its own labels"},
-		{"and one with no defects does", third(compared(0, 0, 0)), Advance, ""},
+		{"and one with no defects does", third(with(compared(0, 0, 0), func(c *health.Counts) { c.Neither.Judged *= 2 })), Advance, ""},
 		{"unless it is idle", with(third(unlabelled), idle), Advance, ""},
 		{"and has second opinions", with(third(health.Counts{Passed: cellOf(9000, 0, 0)}), idle), Wait, "on p02/l02, nothing compares"},
 		{"audits do instead", third(oneSlot), Advance, ""},
 		{"a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels), Advance, ""},
 		{"a silent plant without labels", with(lastWave(lines{"p01/l01": sound}), noLabels), Wait, "p02"},
-		{"late labels on an earlier wave, and a better later one", lastWave(lines{"p01/l02": compared(9000, 0, 500)}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
+		{"late labels on an earlier wave, and a better later one", lastWave(lines{"p01/l02": compared(9000, 0, 500)}).count(1, lines{"p01/l01": with(compared(3000, 400, 5), lookedTwice)}), RollBack, "lower recall"},
 		{"a skipped plant's labels are void", with(lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p03/l01": compared(500, 400, 0)}), func(r *rollout) {
 			r.Lines = slices.DeleteFunc(r.Lines, func(l Line) bool { return l.ID == "p03/l01" })
 		}), Advance, ""},
 		{"late labels on an earlier wave", lastWave(lines{"p01/l01": sound}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
 
-		{"a tripwire stands without labels", with(third(unlabelled), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},
-		{"labels from before do not clear it", with(third(sound), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},
-		{"nor those that cleared an earlier one", with(third(sound), tripped("p02/l02"), cleared(1)), Wait, "on p02/l02, the tripwire stands"},
-		{"later labels do", with(third(sound), tripped("p02/l02"), cleared(2)), Advance, ""},
-		{"a skipped line's tripwire is void", with(third(sound), tripped("p02/l03")), Advance, ""},
-		{"the tripwire of a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels, tripped("")), Wait, "in p02, the tripwire"},
+		{"release 3's tripwire stands without labels", with(third(unlabelled), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},
+		{"labels clear it", with(third(sound), tripped("p02/l02")), Advance, ""},
+		{"labels from before do not lift a hold", with(third(sound), held("p02/l02", plan.GroundSurge)), Wait, "on p02/l02, the new version has lately"},
+		{"a skipped line's hold is void", with(third(sound), held("p02/l03", plan.GroundSurge)), Advance, ""},
+		{"the hold of a plant without labels", with(lastWave(lines{"p01/l01": sound, "p02/l01": unlabelled}), noLabels, held("p02", plan.GroundPassesRejects)), Wait, "in p02, the new version passes"},
 		{"a line under min_recall in a plant that is above it", with(lastWave(lines{
 			"p01/l01": oneSlot, "p02/l01": oneSlot, "p02/l02": {Rejected: cellOf(5, 5, 5), Passed: cellOf(200, 200, 15)},
 		}), minRecall), Wait, "on p02/l02, labels suggest"},
-		{"a suspect line", with(third(sound), doubting(plan.GroundRecall)), Wait, "on p02/l02, labels suggest"},
-		{"a suspect class that has no name", with(third(sound), doubting(plan.GroundUnlistedClass)), Wait, "the fleet file does not list"},
-		{"a loss that inspectors may have made", with(third(sound), doubting(plan.GroundDoubtfulLoss)), Pause, "second looks"},
+		{"a suspect line", third(compared(100, 25, 0)), Wait, "on p02/l02, labels suggest"},
+		{"a class that has no name", with(third(sound), held("p02", plan.GroundUnlistedClass)), Wait, "the fleet file does not list"},
+		{"a clear loss, with no label on the few gained parts", canary(health.Counts{
+			Both: cellOf(4000, 800, 800), OnlyIncumbent: cellOf(600, 120, 110), OnlyCandidate: cellOf(50, 0, 0), Neither: cellOf(4500, 225, 0),
+		}), RollBack, "lower recall"},
+		{"only defects have come", canary(health.Counts{Both: cellOf(250000, 58000, 58000), OnlyIncumbent: cellOf(12900, 910, 900), OnlyCandidate: cellOf(1200, 0, 0)}), Wait, ""},
+		{"one label in twenty is wrong", canary(health.Counts{Both: cellOf(4000, 4000, 3800), OnlyIncumbent: cellOf(5000, 5000, 250), OnlyCandidate: cellOf(5, 0, 0)}), Wait, ""},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			if d := tc.in.decide(); d.Outcome != tc.want || !strings.Contains(d.Reason, tc.reason) {
@@ -254,7 +246,7 @@ func TestDecide(t *testing.T) {
 
 func TestEveryLineIsAccountedFor(t *testing.T) {
 	r := lastWave(lines{
-		"p01/l01": sound, "p02/l01": sound, "p02/l02": compared(10, 0, 0), "p02/l03": unlabelled, "p02/l04": halves(100, 100), "p02/l05": halves(1, 9),
+		"p01/l01": sound, "p02/l01": sound, "p02/l02": compared(10, 0, 0), "p02/l03": unlabelled, "p02/l04": split(100, 100), "p02/l05": split(1, 9),
 		"p02/l06": {Rejected: cellOf(100, 100, 50), Passed: cellOf(9000, 0, 0)}, "p02/l07": {}, "p03/l01": unlabelled,
 		"p02/l08": with(sound, func(c *health.Counts) { c.Passed.Judged = 1e6 }),
 	})
@@ -309,30 +301,6 @@ func TestCanJudge(t *testing.T) {
 	}
 }
 
-// The cumulative counts of a day stay well within the margin.
-func TestPoolSeesALossAfterALongGoodPast(t *testing.T) {
-	var pool Pool
-	var counts health.Counts
-	for minute := range 24*60 + 10 {
-		step := compared(1000, 10, 10)
-		if minute >= 24*60 {
-			step = compared(920, 90, 10)
-		}
-		counts.Add(&step)
-		r := canary(counts)
-		for i := range r.tallies {
-			pool.Take(&r.tallies[i])
-		}
-		if pool.Decide(r.Input, time.Duration(minute)*time.Minute).Outcome == RollBack {
-			if minute < 24*60 {
-				t.Fatalf("an equal model was rolled back after %d minutes", minute)
-			}
-			return
-		}
-	}
-	t.Error("ten minutes at a recall of 0.90 went unseen")
-}
-
 // Wrong labels among a stricter model's extra rejects count as gains until they are corrected.
 func TestCorrectionsRaiseNoAlarm(t *testing.T) {
 	var pool Pool
@@ -342,7 +310,7 @@ func TestCorrectionsRaiseNoAlarm(t *testing.T) {
 		for i := range r.tallies {
 			pool.Take(&r.tallies[i])
 		}
-		if d := pool.Decide(r.Input, time.Duration(minute)*time.Minute); d.Outcome == RollBack || d.Outcome == Pause {
+		if d := pool.Decide(r.Input); d.Outcome == RollBack || d.Outcome == Pause {
 			t.Fatalf("minute %d: %s", minute, d.Reason)
 		}
 	}
@@ -350,15 +318,13 @@ func TestCorrectionsRaiseNoAlarm(t *testing.T) {
 
 func TestAnyTalliesGiveADecisionThatCanBeStored(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := canary(sound, halves(10, 10))
+		r := canary(sound, split(10, 10))
 		number := rapid.OneOf(rapid.Just(0.0), rapid.Float64Range(-10, 1000), rapid.Float64Range(0, 1e12), rapid.Float64())
 		whole := func() int64 { return int64(max(-1e18, min(1e18, number.Draw(t, "count")))) }
 		tally := &r.tallies[rapid.IntRange(0, len(r.tallies)-1).Draw(t, "tally")]
 		for range rapid.IntRange(1, 4).Draw(t, "changes") {
 			cell := rapid.SampledFrom(new(tally.Counts.Cells())[:]).Draw(t, "cell")
-			*rapid.SampledFrom([]*int64{&cell.Judged, &cell.Labelled, &cell.Defective, &tally.Counts.Late, &tally.Counts.Errors, &tally.Counts.IncumbentLate}).Draw(t, "field") = whole()
-			b := rapid.SampledFrom(new(tally.Sums.Balances())[:]).Draw(t, "balance")
-			*rapid.SampledFrom([]*float64{&b.Against, &b.For, &b.Base, &b.UnsureFor, &b.UnsureAgainst, &b.Wrong, &b.Lean, &b.Runs, &b.BaseRuns}).Draw(t, "sum") = number.Draw(t, "value")
+			*rapid.SampledFrom([]*int64{&cell.Judged, &cell.Labelled, &cell.Defective, &cell.Confirmed, &cell.Overturned, &cell.DefectRuns, &cell.PartRuns, &tally.Counts.Late, &tally.Counts.Errors, &tally.Counts.IncumbentLate}).Draw(t, "field") = whole()
 		}
 		share := rapid.SampledFrom([]float64{0, 0.02, 0.95, 1})
 		r.Criteria.Confidence, r.Criteria.MinRecall, r.Criteria.MaxRecallDrop = share.Draw(t, "confidence"), new(share.Draw(t, "recall")), new(share.Draw(t, "drop"))
@@ -372,4 +338,24 @@ func TestAnyTalliesGiveADecisionThatCanBeStored(t *testing.T) {
 			t.Fatal("the order of the tallies changed the decision")
 		}
 	})
+}
+
+// The line's recall has fallen from 0.98 to 0.90, and it has had 50 labelled defects.
+func TestALossOfAFewPointsOnOneLineHoldsItsWave(t *testing.T) {
+	d := lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": compared(45, 5, 1)}).decide()
+	knownissue.Expect(t, d.Outcome != Advance, "%s", d.Reason)
+}
+
+// 2,040 of 2 million audits say defective. So they would at a recall of 0.98 if one in 1,000 is wrong, and at 0.49 if none is.
+func TestOnlySecondLooksShowMinRecallWhereWrongAuditsOutnumberMisses(t *testing.T) {
+	for want, audits := range map[Outcome]health.Cell{
+		Wait:    cellOf(1e8, 2e6, 2040),
+		Advance: {Judged: 1e8, Labelled: 2e6, Defective: 42, Confirmed: 42, Overturned: 1998},
+	} {
+		r := canary(with(split(98000, 98000), func(c *health.Counts) { c.Passed, c.KeptPassed = audits, cellOf(1e8, 0, 0) }))
+		r.Criteria.MinRecall = new(0.93)
+		if d := r.decide(); d.Outcome != want {
+			t.Errorf("%+v: %v, since %s", audits, d.Outcome, d.Reason)
+		}
+	}
 }

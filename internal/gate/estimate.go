@@ -4,7 +4,6 @@ import (
 	"math"
 	"sort"
 
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -50,32 +49,32 @@ func (r Rule) needs(c plan.Criteria, limit float64) int {
 }
 
 // typical returns the balance of a sound candidate under a rule about recall.
-func (r Rule) typical() health.Balance {
+func (r Rule) typical() balance {
+	const missed = typicalDefects * typicalMisses
 	switch r.Criterion {
 	case RecallDrop:
-		return health.Balance{Against: typicalDefects * typicalMisses, For: typicalDefects * typicalMisses, Base: typicalDefects}
+		return balance{against: missed, favour: missed, even: typicalDefects - 2*missed}
 	case SplitDrop:
-		return health.Balance{Against: typicalDefects, For: typicalDefects, Base: typicalDefects}
+		return balance{against: typicalDefects, favour: typicalDefects}
 	default:
-		return health.Balance{Against: typicalDefects * min(typicalMisses, r.Wave.Pass/2), Base: typicalDefects}
+		against := min(missed, typicalDefects*r.Wave.Pass/2)
+		return balance{against: against, even: typicalDefects - against}
 	}
 }
 
 // missing estimates how many more labelled defects would pass the trial, if they were like those so far.
 // It returns zero if it is passed, or if no number would do.
 func (t *trial) missing(r Rule) int {
-	if t.have.reaches(t.Pass.Threshold) {
+	if t.Pass.Proven() {
 		return 0
 	}
-	expected := r.typical()
-	expected.Add(&t.balance, 1)
-	growth := bet(expected.For-expected.UnsureFor-expected.SkewedFor, expected.Against, -t.Pass.Limit*expected.Base, passRunFactor(expected))
+	expected, margin := r.typical().plus(t.balance, 1), t.Pass.Limit
+	defects := expected.base()
+	if r.Criterion == SplitDrop {
+		defects, margin = expected.favour, ofBothHalves(margin)
+	}
 	n := sort.Search(mostLabels, func(n int) bool {
-		then := t.have
-		for i := range then {
-			then[i] += growth[i] * float64(n) / expected.Base
-		}
-		return then.reaches(t.Pass.Threshold)
+		return n > 0 && t.balance.plus(expected, float64(n)/defects).below(margin) >= t.Pass.Threshold
 	})
 	return n % mostLabels
 }

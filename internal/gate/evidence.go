@@ -31,7 +31,7 @@ type Evidence struct {
 	Alerts []string `json:"alerts,omitempty"`
 }
 
-// Class compares the versions on one class of defect. Its counts are weighted, and rounded.
+// Class compares the versions on one class of defect. Its counts are levelled, and rounded.
 type Class struct {
 	Name    string `json:"name"`
 	Defects int64  `json:"labelled_defects"`

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -13,15 +12,14 @@ import (
 type trial struct {
 	Test
 	passed bool
-	// balance is what the bet to pass rests on, and have its wealth.
-	balance health.Balance
-	have    wealth
+	// balance is what the bet to pass rests on.
+	balance balance
 }
 
 // examine applies every rule to a stratum or to the whole.
 func (h *hearing) examine(u *unit, labelled bool) Finding {
-	f := Finding{Rates: ratesOf(u.scope, &u.recent.counts)}
-	if u.now.counts.Total().Judged == 0 && !u.queued {
+	f := Finding{Rates: ratesOf(u.scope, &u.recent.Counts)}
+	if u.now.Counts.Total().Judged == 0 && !u.queued {
 		f.Lacks = "has not judged a part with the candidate yet"
 	}
 	var defects float64
@@ -33,7 +31,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 		f.Tests = append(f.Tests, t.Test)
 		missing := 0
 		if r.ofRecall() {
-			defects = max(defects, u.recent.sums.Recall.Base, u.recent.sums.Misses.Base, u.recent.sums.Split.For)
+			defects = max(defects, t.defects())
 			missing = t.missing(r)
 		}
 		f.Missing = max(f.Missing, missing)
@@ -43,7 +41,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 	}
 	defects = min(defects, float64(f.LabelledDefects))
 	if short := float64(h.Criteria.MinLabelledDefects) - defects; short > 0 && labelled && u.level == fleetLevel {
-		// Weights make a label count for less than one, and will do so for the labels to come.
+		// Levelling makes a label count for less than one, and will do so for the labels to come.
 		f.Missing = max(f.Missing, int(min(mostLabels, math.Ceil(short*max(1, float64(f.LabelledDefects)/max(1, defects))))))
 		f.Lacks = cmp.Or(f.Lacks, fmt.Sprintf("has %.0f of the %d labelled defects that min_labelled_defects asks for",
 			math.Floor(defects), h.Criteria.MinLabelledDefects))
@@ -58,7 +56,7 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 // applies reports whether the unit must pass a criterion. Where no part has a second opinion, the halves of split lines stand
 // in for the comparison, unless min_recall does.
 func (h *hearing) applies(c Criterion, u *unit, labelled bool) bool {
-	paired := u.recent.counts.Paired() > 0
+	paired := u.recent.Counts.Paired() > 0
 	split := !paired && u.split
 	switch {
 	case c == LateFraction:
@@ -80,44 +78,35 @@ func (h *hearing) applies(c Criterion, u *unit, labelled bool) bool {
 // try places a rule's two bets.
 func (h *hearing) try(r Rule, u *unit) trial {
 	limit := r.at(u.level)
-	var t trial
-	var hidden float64
-	var fail wealth
+	var pass, fail weighing
 	switch r.Criterion {
 	case RecallDrop:
-		t.balance, hidden = u.comparison()
-		t.Harm, fail = harm(u.recent.sums.Recall), u.all.loss(limit.Fail)
+		pass, fail = rulesOutLoss(limit.Pass, u.recent.sums()...), showsLoss(limit.Fail, u.all.sums()...)
 	case FalseRejectRise:
-		t.balance, fail = u.recent.rise(), above(u.all.sums.Rise, limit.Fail)
+		pass, fail = u.recent.rise(limit.Pass), u.all.weigh(&rejectRise, harmful, limit.Fail)
 	case MinRecall:
-		t.balance, fail = u.recent.sums.Misses, above(u.all.sums.Misses, limit.Fail)
+		pass, fail = u.recent.weigh(&misses, harmless, limit.Pass), u.all.weigh(&misses, harmful, limit.Fail)
 	case FalseRejectRate:
-		t.balance, fail = u.recent.sums.Rejects, above(u.all.sums.Rejects, limit.Fail)
+		pass, fail = u.recent.weigh(&falseRejects, harmless, limit.Pass), u.all.weigh(&falseRejects, harmful, limit.Fail)
 	case SplitDrop:
-		t.balance, hidden = u.all.split(), max(0, -u.all.sums.Split.Wrong)
-		fail = above(t.balance, limit.Fail)
+		pass, fail = u.all.split(harmless, limit.Pass), u.all.split(harmful, limit.Fail)
 	case LateFraction:
 		// A late verdict is seen, not sampled. One stall must not multiply the time that the wave takes.
-		late := u.now.lateness()
-		t.balance, fail = health.Balance{Against: max(0, late.Against-late.For), Base: late.Base}, above(late, limit.Fail)
+		late := lateness(&u.now.Counts)
+		pass.against = max(0, late.against-late.favour)
+		pass.even = late.base() - pass.against
+		pass.odds, fail.odds = pass.below(limit.Pass), late.above(limit.Fail)
 	case ClassDrop:
 	}
-	if r.Criterion != RecallDrop {
-		t.Harm = harm(t.balance)
-	}
-	t.Criterion, t.have = r.Criterion, below(t.balance, limit.Pass, hidden)
-	if r.Criterion == RecallDrop && u.level != fleetLevel {
-		// The slowest stratum sets the length of the wave.
-		t.have = t.have.boldly()
-	}
-	t.Pass = Bet{Limit: limit.Pass, LnE: t.have.lnE(), Threshold: passThreshold(h.Criteria)}
-	t.Fail = Bet{Limit: limit.Fail, LnE: fail.lnE(), Threshold: u.level.proof}
-	t.passed = t.balance.Base > 0 && t.Pass.Proven()
+	t := trial{balance: pass.balance, Test: Test{
+		Criterion: r.Criterion, Harm: pass.harm(),
+		Pass: Bet{Limit: limit.Pass, LnE: pass.odds, Threshold: passThreshold(h.Criteria)},
+		Fail: Bet{Limit: limit.Fail, LnE: fail.odds, Threshold: u.level.proof},
+	}}
+	t.passed = pass.base() > 0 && t.Pass.Proven()
 	switch r.Criterion {
-	case RecallDrop:
-		if u.level == fleetLevel {
-			t.Fail.LnE = max(t.Fail.LnE, h.loss.blindEvidence())
-		}
+	case SplitDrop:
+		t.Harm = max(-1, (pass.against-pass.favour)/max(1, pass.against))
 	case FalseRejectRise:
 		t.passed = t.passed && t.Fail.LnE < suspicion
 	case LateFraction:
@@ -126,22 +115,17 @@ func (h *hearing) try(r Rule, u *unit) trial {
 	case MinRecall, FalseRejectRate:
 		// A floor is a promise about every stratum, so the slack in its limit is only for the uncertainty.
 		t.passed = t.passed && t.Harm <= r.Wave.Pass
-	case ClassDrop, SplitDrop:
+	case ClassDrop, RecallDrop:
 	}
 	return t
 }
 
-// comparison is record.comparison for the labels that count for passing. Each plant has its own share of wrong labels.
-func (u *unit) comparison() (sum health.Balance, hidden float64) {
-	if u.level != fleetLevel {
-		return u.recent.comparison()
+// defects returns how many labelled defects a trial of recall rests on.
+func (t *trial) defects() float64 {
+	if t.Criterion == SplitDrop {
+		return t.balance.favour
 	}
-	for _, plant := range u.plants {
-		b, more := plant.comparison()
-		sum.Add(&b, 1)
-		hidden += more
-	}
-	return sum, hidden
+	return t.balance.base()
 }
 
 // ofRecall reports whether the rule's evidence is labelled defects.
@@ -162,25 +146,28 @@ var harms = map[Criterion]string{
 
 // needs lists the kinds of part whose labels each criterion rests on.
 var needs = map[Criterion][]kind{
-	RecallDrop:      {onlyIncumbent, onlyCandidate, both},
-	FalseRejectRise: {onlyIncumbent, onlyCandidate},
+	RecallDrop:      {lost, gained, joint},
+	FalseRejectRise: {lost, gained},
 	SplitDrop:       {rejected, keptRejected},
-	MinRecall:       {both, onlyIncumbent, onlyCandidate, neither, rejected, passed},
-	FalseRejectRate: {both, onlyCandidate, rejected},
+	MinRecall:       {joint, lost, gained, neither, rejected, passed},
+	FalseRejectRate: {joint, gained, rejected},
 }
 
 // lacks says why the trial has not passed yet. missing is the estimate of the labelled defects still needed.
 func (t *trial) lacks(r Rule, of *record, missing int) string {
-	if r.Criterion == RecallDrop && of.counts.Paired() == 0 {
+	if r.Criterion == RecallDrop && of.Counts.Paired() == 0 {
 		return "has no part with a second opinion yet"
 	}
-	if r.Criterion != LateFraction && of.counts.Total().Labelled == 0 {
+	if r.Criterion != LateFraction && of.Counts.Total().Labelled == 0 {
 		return "has no labels yet"
 	}
 	for _, k := range needs[r.Criterion] {
-		if c := of.counts.Cells()[k]; c.Judged > 0 && c.Labelled == 0 {
+		if c := of.Counts.Cells()[k]; c.Judged > 0 && c.Labelled == 0 {
 			return "needs labels on the parts that " + kindWords[k]
 		}
+	}
+	if s := sumOf(&of.Tally); r.Criterion != LateFraction && s.early() {
+		return "has far fewer labels that say good than usual, and waits for those"
 	}
 	says := func(share string) string { return fmt.Sprintf(harms[r.Criterion], share) }
 	claim := "that the candidate " + says("at most "+percent(t.Pass.Limit))
@@ -207,5 +194,5 @@ func (t *trial) lacks(r Rule, of *record, missing int) string {
 func (t *trial) muddied(r Rule) bool {
 	const enough = 10
 	b := t.balance
-	return (r.Criterion == RecallDrop || r.Criterion == MinRecall) && b.Against >= enough && b.Against > 1.5*typicalMisses*b.Base
+	return (r.Criterion == RecallDrop || r.Criterion == MinRecall) && b.against >= enough && b.against > 1.5*typicalMisses*b.base()
 }

@@ -15,7 +15,7 @@ import (
 // longest if a window ends shortly before it. This one ends after the given number of parts.
 func flood(windowEnds, most int, judge func(part int, opinion func(recall, falseRejects float64) Opinion) Observation, decided func(*Watch) bool) bool {
 	w, random := &Watch{}, rand.New(rand.NewPCG(1, uint64(windowEnds)))
-	end := time.Unix(1_800_000_000, 0).Truncate(windowLength)
+	end := time.Unix(1_800_000_000, 0).Truncate(spell)
 	for i := range most {
 		defective := random.Float64() < 0.4
 		part := judge(i, func(recall, falseRejects float64) Opinion {
@@ -24,7 +24,7 @@ func flood(windowEnds, most int, judge func(part int, opinion func(recall, false
 			}
 			return OpinionOf(random.Float64() < falseRejects)
 		})
-		part.Line, part.Wave, part.At, part.Label = "p01/l01", 1, end.Add(time.Duration(i-windowEnds)*partTime), LabelOf(defective)
+		part.Line, part.Trial, part.Wave, part.At, part.Label = "p01/l01", inRollout, 1, end.Add(time.Duration(i-windowEnds)*partTime), LabelOf(defective)
 		w.Update(Observation{}, part)
 		if i%20 == 0 && decided(w) {
 			return true
@@ -40,7 +40,7 @@ func TestABetterVersionPassesInAFloodOfDefectsWheneverAWindowEnds(t *testing.T) 
 	}
 	passed := func(w *Watch) bool {
 		r := canary(health.Counts{})
-		r.tallies = w.Tallies(7, r.Criteria)
+		r.tallies = w.tallies()
 		return r.decide().Outcome == Advance
 	}
 	for ends := 0; ends < most; ends += 100 {
@@ -52,17 +52,17 @@ func TestABetterVersionPassesInAFloodOfDefectsWheneverAWindowEnds(t *testing.T) 
 
 func TestABlindHalfTripsInAFloodOfDefectsWheneverAWindowEnds(t *testing.T) {
 	const most = 1700
-	halves := func(part int, opinion func(recall, falseRejects float64) Opinion) Observation {
+	split := func(part int, opinion func(recall, falseRejects float64) Opinion) Observation {
 		if part%2 == 0 {
 			return Observation{Incumbent: opinion(0.8, 0.1)}
 		}
 		return Observation{Candidate: opinion(0, 0.002)}
 	}
 	tripped := func(w *Watch) bool {
-		return slices.ContainsFunc(w.Check(plan.DefaultCriteria(), 1), func(a *Alarm) bool { return a.Ground == plan.GroundFewerCatches })
+		return slices.ContainsFunc(w.charges(plan.DefaultCriteria()), func(a Charge) bool { return a.Ground == plan.GroundFewerCatches })
 	}
 	for ends := 0; ends < most; ends += 100 {
-		if !flood(ends, most, halves, tripped) {
+		if !flood(ends, most, split, tripped) {
 			t.Errorf("%d parts do not trip it if a window ends after %d", most, ends)
 		}
 	}

@@ -1,8 +1,11 @@
 // Package gate turns counts of parts and labels into a decision on a new version.
 //
-// A plant feeds a Watch with every part. The watch weighs the labels, raises the plant's own alarms, and gives the
-// tallies that may leave the plant. HQ collects those in a Pool, which decides on each wave. Both look for a loss of
-// recall with the same detector, and every test is a bet that may be looked at as often as one likes.
+// Any evidence may hold a version, which can be undone. Only a sum of labels since a known start, with exact counts of the
+// parts that went unlabelled, may clear or withdraw it.
+//
+// A plant feeds a Watch with every part. The watch judges the plant and its lines, and gives the tallies that may leave
+// the plant. During a rollout HQ collects those in a Pool, which decides on each wave, and afterwards it judges them as
+// a Fleet. Every test is a bet that may be looked at as often as one likes.
 //
 // The package does no I/O and reads no clock: freshness, required nodes and soak are for its callers to check.
 package gate
@@ -59,8 +62,10 @@ type Input struct {
 	Wave int
 	// Lines lists the lines that the rollout has reached, or that the current wave's passing gives the version to.
 	Lines []Line
-	// Trips has the tripwires that plants have acted on. Their tallies may lack those.
-	Trips map[fleet.PlantID][]health.Doubt
+	// Holds lists those that stand on the rollout's release.
+	Holds []plan.HoldRecord
+	// Trips lists the lines and plants that an agent of release 3 has taken back to shadow for the wave.
+	Trips []fleet.Scope
 	// Overruled lists the grounds of the pauses that a person has resumed from.
 	Overruled []plan.Ground
 	// References has what the plants have reported of the candidate on each line's reference images.
@@ -72,7 +77,7 @@ type Input struct {
 	// Awaited names a plant whose tallies a new leader is about to get. Until then nothing is decided on the fleet's totals.
 	Awaited fleet.PlantID
 	// Unheard has the last committed totals of the plants whose tallies are overdue. They count only against a rollback, or for one.
-	Unheard []*health.Tally
+	Unheard []health.Tally
 }
 
 // Line is a line that the gate must account for.
@@ -80,10 +85,14 @@ type Line struct {
 	ID fleet.LineID
 	// First is the wave that brought the candidate to it.
 	First int
-	// Shadow marks a line on which the candidate has yet to serve. A tripwire there stands through later waves.
+	// Shadow marks a line on which the candidate has yet to serve.
 	Shadow bool
 	// Queued marks a line that stays in shadow until its plant is admitted. A doubt about it holds back only that plant.
 	Queued bool
+	// ServesNext says that the next wave lets it serve, if that takes its plant.
+	ServesNext bool
+	// Optional marks a line that no wave requires. It can take the version late, under a hold of its own.
+	Optional bool
 	// Split marks a line with no second opinion, some of whose nodes keep the incumbent until the rollout ends.
 	Split bool
 	// NoLabels marks a line of a plant that sends none.
@@ -128,6 +137,10 @@ type Decision struct {
 	Evidence Evidence    `json:"evidence"`
 	// Cleared lists the lines whose references leave a doubt, and whose own labels have answered it.
 	Cleared []fleet.LineID `json:"-"`
+	// Untried lists the lines that an advance must hold, since their own labels have yet to rule out a gross loss.
+	Untried []fleet.LineID `json:"-"`
+	// Blocking lists the holds that keep the wave from passing.
+	Blocking []plan.Hold `json:"-"`
 }
 
 // OnlyLacksLabels reports whether the gate waits for nothing but the labelled defects that its evidence says are missing.

@@ -12,12 +12,12 @@ import (
 func TestHalvesOfALineProveALossWhereverAWindowEnds(t *testing.T) {
 	const rate, mostParts = 40, 4800
 	criteria := plan.Criteria{MaxRecallDrop: new(0.01)}
-	for _, untilNextWindow := range []time.Duration{windowLength, time.Minute, 25 * time.Second, 15 * time.Second, 5 * time.Second} {
+	for _, untilNextWindow := range []time.Duration{spell, time.Minute, 25 * time.Second, 15 * time.Second, 5 * time.Second} {
 		random, w := rand.New(rand.NewPCG(1, 1)), &Watch{}
-		began := time.Unix(0, 0).Add(2*windowLength - untilNextWindow)
-		var alarms []*Alarm
+		began := time.Unix(0, 0).Add(2*spell - untilNextWindow)
+		var alarms []Charge
 		for n := 0; n < mostParts && len(alarms) == 0; n++ {
-			part := Observation{Line: "p01/l01", Wave: 1, At: began.Add(time.Duration(n) * time.Second / rate), Label: Good}
+			part := Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, At: began.Add(time.Duration(n) * time.Second / rate), Label: Good}
 			oldRejects, newRejects := 0.1, 0.002
 			if random.Float64() < 0.4 {
 				part.Label, oldRejects, newRejects = Defective, 0.8, 0.3
@@ -28,9 +28,9 @@ func TestHalvesOfALineProveALossWhereverAWindowEnds(t *testing.T) {
 				part.Incumbent = OpinionOf(random.Float64() < oldRejects)
 			}
 			w.Update(Observation{}, part)
-			alarms = w.Check(criteria, 1)
+			alarms = w.charges(criteria)
 		}
-		if len(alarms) != 1 || alarms[0].Kind != plan.Tripwire || alarms[0].Ground != plan.GroundFewerCatches {
+		if len(alarms) != 1 || alarms[0].Ground != plan.GroundFewerCatches {
 			t.Errorf("with a new window after %s, %d alarms: %+v", untilNextWindow, len(alarms), alarms)
 		}
 	}

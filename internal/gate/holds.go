@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,60 +17,74 @@ type hold struct {
 	routine bool
 	// missing estimates how many more labelled defects would end it, or is zero if nothing tells.
 	missing int
+	// untried says that it waits only for the labels of a line that compares the versions, and standing that its plan holds it already.
+	untried, standing bool
 }
 
-// hold notes the first thing that speaks against a line or plant. A routine wait gives way to any other.
+// passing reports whether the line's own plant can end it, so that a rollout need not wait for an optional line.
+func (h hold) passing() bool { return h.untried || h.standing }
+
+// hold notes the first thing that speaks against a line or plant. A routine wait gives way to any other, and so does a passing one.
 func (h *hearing) hold(u *unit, next hold) {
-	if first, held := h.held[u.scope]; !held || first.routine && !next.routine {
+	first, held := h.held[u.scope]
+	next.standing = next.standing || first.standing && next.untried
+	if !held || first.routine && !next.routine || first.passing() && !next.passing() && !next.routine {
 		h.held[u.scope] = next
 	}
 }
 
-// hearDoubts holds back the wave for each of a plant's doubts that still stands.
-func (h *hearing) hearDoubts(plant *unit) {
-	for _, d := range plant.doubts {
-		u := h.units[scopeOf(fleet.PlantID(plant.scope), d.Line)]
-		compares := h.Criteria.MaxRecallDrop != nil
-		switch {
+// hearHolds notes the holds that stand, and the tripwires of release 3, which a stratum's test answers.
+func (h *hearing) hearHolds() {
+	for _, held := range h.Holds {
+		why := "the new version " + held.Ground.Words(held.Class)
+		switch u := h.units[held.Scope]; {
+		case held.Scope == fleet.Everything:
+			h.waits = append(h.waits, accuse(held.Scope, held.Ground, held.Class, nil)+", so it is held")
 		case u == nil:
-		case d.Wave == h.Wave, d.Wave > 0 && u.shadow:
-			h.hearTrip(u, d.Ground, plant.cleared(d))
-		case d.Wave > 0:
-			// The wave in which it tripped has passed, so labels or a person have cleared it.
-		case d.Ground == plan.GroundDoubtfulLoss && compares:
-			h.stop(Pause, d.Ground, accuse(u.scope, d.Ground, d.Class, nil)+leaning)
-		case (d.Ground == plan.GroundRecall || d.Ground == plan.GroundUnlistedClass) && compares && !h.probes():
-			h.hold(u, hold{why: "labels suggest that the new version " + d.Ground.Words(d.Class) + ", and more must show whether it has"})
+		case held.Ground == plan.GroundUntried:
+			h.hold(u, hold{why: untriedWords, routine: true, standing: true})
+		case held.Ground == plan.GroundFewerCatches || held.Ground == plan.GroundManyMisses:
+			h.hold(u, hold{why: why + ", so the line has gone back to the old one"})
+		default:
+			h.hold(u, hold{why: why + ", so the old one serves until labels on the parts since then show that no defects are lost", standing: true})
+		}
+	}
+	for _, scope := range h.Trips {
+		if u := h.units[scope]; u != nil && !h.probes() && !u.all.passesAlone(h.Criteria) {
+			h.hold(u, hold{why: "the tripwire stands: labels must show that the new version loses no defects"})
 		}
 	}
 }
 
-// cleared reports whether the plant has cleared the trip, or a later one of the same wire. Only it can tell which labels
-// are on parts from after the trip.
-func (u *unit) cleared(trip health.Doubt) bool {
-	return slices.ContainsFunc(u.doubts, func(d health.Doubt) bool { return d.Cleared && d.Line == trip.Line && d.Wave >= trip.Wave })
-}
+const untriedWords = "its own labels have yet to rule out a gross loss"
 
-func (h *hearing) hearTrip(u *unit, ground plan.Ground, cleared bool) {
-	ground = cmp.Or(ground, plan.GroundPassesRejects)
-	switch {
-	case ground == plan.GroundFewerCatches || ground == plan.GroundManyMisses:
-		h.hold(u, hold{why: "the new version " + ground.Words("") + ", so the line has gone back to the old one"})
-	case ground == plan.GroundPassesRejects && h.probes():
-		// In shadow only extra rejects do harm, by flooding the lab.
-	case h.Criteria.MaxRecallDrop != nil && (!cleared || !u.recent.clearance().reaches(passThreshold(h.Criteria))):
-		h.hold(u, hold{why: "the tripwire stands, because the new version " + ground.Words("") + ": labels on the parts since then must show that it loses no defects; " +
-			"in a plant that still runs release 2, that takes an upgraded site agent"})
+// hearSuspicion holds a line or plant whose labels speak against the candidate by themselves.
+func (h *hearing) hearSuspicion(u *unit) {
+	if h.Criteria.MaxRecallDrop == nil || h.probes() {
+		return
+	}
+	suggest := func(class string) {
+		why := "labels suggest that the new version " + plan.GroundRecall.Words(class) + ", and more must show whether it has"
+		h.hold(u, hold{why: why, untried: u.level == lineLevel})
+	}
+	allowed := AllowedLoss(h.Criteria)
+	if u.all.suspect(u.level.allowing(allowed)) {
+		suggest("")
+	}
+	for _, c := range u.all.Classes {
+		if showsLoss(plantClassLevel.allowing(allowed).tolerated, classSum(&u.all.Tally, c.Class)).odds >= suspicion {
+			suggest(c.Class)
+		}
 	}
 }
 
-// hearFloors holds back the wave for any line, required or not, whose labels speak against the candidate by themselves.
+// hearFloors holds back the wave for any line, required or not, whose labels put it under a floor.
 func (h *hearing) hearFloors(line *unit) {
-	var ground plan.Ground
-	if floor := h.Criteria.MinRecall; floor != nil && line.all.missesTooMany(*floor, suspicion) {
+	ground, _ := line.all.grossLoss(h.Criteria, suspicion)
+	if floor := h.Criteria.MinRecall; ground == "" && floor != nil && line.all.weigh(&likelyMisses, harmful, 1-*floor).odds >= suspicion {
 		ground = plan.GroundLowRecall
 	}
-	if ground = cmp.Or(line.all.grossLoss(h.Criteria, suspicion), ground); ground != "" && !h.probes() {
+	if ground != "" && !h.probes() {
 		h.hold(line, hold{why: "labels suggest that the new version " + ground.Words("")})
 	}
 }
@@ -95,28 +108,32 @@ func (h *hearing) hearReferences(line *unit) {
 	}
 }
 
-// clearsReferences reports whether the labels that a line has had since the doubt of its references outweigh it.
-// A stratum's limit would not do, since it allows more than the loss that they suggest.
+// clearsReferences reports whether a line's labels outweigh the doubt of its references. A stratum's limit would not do,
+// since it allows more than the loss that they suggest. A doubt about a class takes that class's labels too.
 func (h *hearing) clearsReferences(line *unit) bool {
-	since := record{sums: line.all.sums}
-	since.sums.Add(new(h.undoubted[line.line.ID].sums), -1)
-	b, hidden := since.comparison()
-	return b.Base > 0 && below(b, *h.Criteria.MaxRecallDrop, hidden).reaches(passThreshold(h.Criteria))
+	c, r := h.Criteria, h.References[line.line.ID]
+	if r.OfClass {
+		class := classSum(&h.units[fleet.Scope(line.line.ID.Plant())].all.Tally, r.Class)
+		if rulesOutLoss(plantClassLevel.allowing(AllowedLoss(c)).cleared(), class).odds < passThreshold(c) {
+			return false
+		}
+	}
+	return rulesOutLoss(*c.MaxRecallDrop, line.all.sums()...).odds >= passThreshold(c)
 }
 
 // hearOwnLabels holds a line until its own labels rule out a gross loss, which other lines' labels would hide. A line that
 // is idle is left to the watch after the promotion, if it has second opinions for that. A split line has its halves.
 func (h *hearing) hearOwnLabels(u *unit) {
-	line, counts := u.line, &u.all.counts
+	line, counts := u.line, &u.all.Counts
 	compared := counts.Paired() > 0 && h.Criteria.MaxRecallDrop != nil
 	switch {
 	case h.probes(), line.NoLabels, line.Split, counts.Total().Judged == 0, line.Idle && compared, u.all.rulesOutGrossLoss(h.Criteria):
 	case compared && line.Unlabelled:
-		h.hold(u, hold{why: "its own labels must rule out a gross loss, and none that counts has come for an hour: label the parts that either version rejects"})
+		h.hold(u, hold{why: "its own labels must rule out a gross loss, and none that counts has come for an hour: label the parts that either version rejects", untried: true})
 	case compared:
-		b, hidden := u.all.ownComparison()
-		t := trial{Test: Test{Pass: Bet{Limit: grossLimit, Threshold: passThreshold(h.Criteria)}}, balance: b, have: below(b, grossLimit, hidden).boldly()}
-		h.hold(u, hold{why: "its own labels have yet to rule out a gross loss", routine: true, missing: t.missing(Rule{Criterion: RecallDrop})})
+		w := u.all.ownLoss()
+		t := trial{Test: Test{Pass: Bet{Limit: grossLimit, LnE: w.odds, Threshold: passThreshold(h.Criteria)}}, balance: w.balance}
+		h.hold(u, hold{why: untriedWords, routine: true, untried: true, missing: t.missing(Rule{Criterion: RecallDrop})})
 	default:
 		h.hold(u, hold{
 			why:     "nothing compares the two versions, so labels on its rejects and on some of its passed parts must rule out a gross loss",
@@ -128,6 +145,36 @@ func (h *hearing) hearOwnLabels(u *unit) {
 // due reports whether a line or plant serves the candidate, or would once the wave has passed.
 func (h *hearing) due(u *unit) bool {
 	return !u.queued || slices.ContainsFunc(h.next, func(p fleet.PlantID) bool { return fleet.Scope(p).Covers(string(u.scope)) })
+}
+
+// late reports whether a wave may pass without the line, which then takes the version once its plant has cleared it.
+// One that serves on trust holds its wave, and so does one whose agent is of release 3 and clears nothing.
+func (h *hearing) late(u *unit) bool {
+	held := h.held[u.scope]
+	return u.line.Optional && u.all.Epoch != 0 && (held.standing || held.untried && u.shadow)
+}
+
+// letWait takes the late lines out of the wave's way, and returns those that are due to serve and have no hold yet.
+func (h *hearing) letWait() (untried []fleet.LineID) {
+	for _, scope := range slices.Sorted(maps.Keys(h.held)) {
+		if u := h.units[scope]; h.late(u) {
+			if !h.held[scope].standing && h.due(u) && (u.line.ServesNext || h.Wave == len(h.Waves)) {
+				untried = append(untried, u.line.ID)
+			}
+			delete(h.held, scope)
+		}
+	}
+	return untried
+}
+
+// blocking returns the standing holds for which the wave waits. Call it after waitForHolds.
+func (h *hearing) blocking() (holds []plan.Hold) {
+	for _, held := range h.Holds {
+		if _, waits := h.held[held.Scope]; waits || held.Scope == fleet.Everything {
+			holds = append(holds, held.Hold)
+		}
+	}
+	return holds
 }
 
 // waitForHolds keeps the wave back for each line or plant that is due, and has a routine hold or else another. It says

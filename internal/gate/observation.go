@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 // Label is what an inspector found.
@@ -24,14 +25,24 @@ func LabelOf(defective bool) Label {
 	return Good
 }
 
+// Trial names the two versions that a part compares. New is empty for a part of a rollout that only the old version saw,
+// and Old where no second opinion was due.
+type Trial struct {
+	New, Old plan.Version
+	// Rollout is zero outside one.
+	Rollout plan.Epoch
+}
+
 // Observation is all that the gate needs to know of one part. The zero value is no part.
 type Observation struct {
 	Line fleet.LineID
-	// Wave is the rollout's wave, or zero after promotion.
-	Wave int
+	Trial
+	// Epoch is that of the node that judged it, and Wave the rollout's wave, or zero outside one.
+	Epoch plan.Epoch
+	Wave  int
 	// At is when the part was first judged, as near to the plant's time as is known. It must not change afterwards.
 	At time.Time
-	// Shadow says that the incumbent gave the verdict, which the first inspector may have seen.
+	// Shadow says that the incumbent gave the verdict.
 	Shadow bool
 
 	// Candidate is the newer version's opinion, also after promotion. A version rejects a part if it rejects any view.
@@ -43,27 +54,10 @@ type Observation struct {
 	IncumbentLate bool
 	// Views counts the verdicts on it that have come so far.
 	Views int
-	// Weight is k for a part that carried reinspect because it was drawn with a chance of one in k. Otherwise it is zero.
-	Weight float64
-	// Unmarked says that it carried no reinspect because it was not drawn.
-	Unmarked bool
-
 	// Label is the first label, or its latest correction, and SecondLook that of another inspector.
 	Label, SecondLook Label
 	// Class is the kind of defect, as the fleet file names it, or empty.
 	Class string
-}
-
-// samePlace reports whether both count in the same window and totals.
-func (o *Observation) samePlace(other *Observation) bool {
-	return o.Line == other.Line && o.Wave == other.Wave && o.At.Equal(other.At)
-}
-
-// labelledAs returns the part with the other's labels.
-func (o *Observation) labelledAs(other *Observation) Observation {
-	part := *o
-	part.Label, part.SecondLook, part.Class = other.Label, other.SecondLook, other.Class
-	return part
 }
 
 // Opinion is what one version said of a part.

@@ -1,12 +1,10 @@
 package gate
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -40,14 +38,9 @@ func (l *line) labelLots(share float64, says Label, lots ...lot) {
 	}
 }
 
-func (l *line) placed(like Observation) Observation {
-	like.Line, like.Wave, like.At = l.next.Line, l.next.Wave, l.next.At
-	return like
-}
-
 func (l *line) decide() Decision {
 	r := canary(health.Counts{})
-	r.tallies, r.Criteria.MaxFalseRejectRise = l.Tallies(7, r.Criteria), new(0.005)
+	r.tallies, r.Criteria.MaxFalseRejectRise = l.tallies(), new(0.005)
 	return r.decide()
 }
 
@@ -66,8 +59,8 @@ func TestAFileThatIsSortedByResultWithdrawsNoBetterModel(t *testing.T) {
 			for _, says := range order {
 				for step := range 20 {
 					l.labelLots(0.05, says, lots...)
-					if d := l.decide(); l.Loss() != nil || d.Outcome == RollBack || d.Outcome == Pause {
-						t.Fatalf("%s, order %v, step %d of label %d: %+v; %s", name, order, step, says, l.Loss(), d.Reason)
+					if d := l.decide(); l.loss() != nil || d.Outcome == RollBack || d.Outcome == Pause {
+						t.Fatalf("%s, order %v, step %d of label %d: %+v; %s", name, order, step, says, l.loss(), d.Reason)
 					}
 				}
 			}
@@ -96,14 +89,21 @@ func TestWeightsThatCannotBeConfirmedStillSpeakForAnEqualModel(t *testing.T) {
 	l.judgeLots(lots...)
 	l.labelLots(1, Defective, lots[:2]...)
 	l.labelLots(0.1, Defective, lots[2])
-	if d := l.decide(); l.Loss() != nil || d.Outcome == RollBack {
-		t.Errorf("%+v; %s", l.Loss(), d.Reason)
+	if d := l.decide(); l.loss() != nil || d.Outcome == RollBack {
+		t.Errorf("%+v; %s", l.loss(), d.Reason)
 	}
 }
 
 // On the plain counts this model would gain more than it loses.
-func TestWeightsStillProveALossWhereALabPicksByVerdict(t *testing.T) {
+func TestAHoldsSumProvesALossWhereALabPicksByVerdict(t *testing.T) {
 	l := newLine(&Watch{}, "p01/l01")
+	for _, each := range versions(1000, 1000, 12000, 12000) {
+		l.judgeLots(each)
+		for _, says := range []Label{Good, Defective} {
+			l.labelLots([...]float64{Pass: 0.1, Reject: 1}[each.like.Candidate], says, each)
+		}
+	}
+	l.next.At = l.next.At.Add(time.Hour)
 	for _, each := range versions(5000, 1000, 12000, 12000) {
 		share := 1.0
 		if each.like.Candidate == Pass {
@@ -113,8 +113,20 @@ func TestWeightsStillProveALossWhereALabPicksByVerdict(t *testing.T) {
 		l.labelLots(share, Good, each)
 		l.labelLots(share, Defective, each)
 	}
-	if l.Loss() == nil {
-		t.Error("no alarm")
+	if v := l.verdict(); v.Withdraw != nil || len(v.Holds) == 0 {
+		t.Fatalf("got %+v", v)
+	}
+	// Under the hold, the parts that the new version passes are the rejected ones.
+	l.next.Shadow, l.next.Epoch, l.next.At = true, 8, l.next.At.Add(spell)
+	for _, each := range versions(900, 100, 1200, 1200) {
+		each.n = min(each.n, 5800)
+		l.judgeLots(each)
+		for _, says := range []Label{Good, Defective} {
+			l.labelLots([...]float64{Pass: 0.1, Reject: 1}[each.like.Incumbent], says, each)
+		}
+	}
+	if l.loss(func(r *Release) { r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: "p01"}, Began: 8}} }) == nil {
+		t.Error("the hold's sum proves nothing")
 	}
 }
 
@@ -133,11 +145,8 @@ func TestAMissIsUnsureWhileItsPartLacksAView(t *testing.T) {
 		l.UpdateMany(&Observation{}, new(l.placed(Observation{Candidate: Reject, Label: Defective, Views: c.usual})), 1000)
 		l.UpdateMany(&Observation{}, new(l.placed(Observation{Candidate: Pass, Label: Good, Views: c.usual})), 1000)
 		l.UpdateMany(&Observation{}, new(l.placed(Observation{Candidate: Pass, Label: Defective, Views: c.views})), 1000)
-		l.Check(criteria, 1)
-		l.Follow(0, func(fleet.LineID) LineTerms {
-			return LineTerms{Has: true, Complete: l.next.At.Add(time.Duration(one(!c.behind)) * time.Hour)}
-		})
-		if alarms := l.Check(criteria, 1); len(alarms) > 0 != c.alarms {
+		complete := eachLine(func(terms *LineTerms) { terms.Complete = l.next.At.Add(time.Duration(one(!c.behind)) * time.Hour) })
+		if alarms := l.charges(criteria, complete); len(alarms) > 0 != c.alarms {
 			t.Errorf("%s: %+v", name, alarms)
 		}
 	}
@@ -147,13 +156,13 @@ func TestALineThatHasLeftCountsForNothing(t *testing.T) {
 	var w Watch
 	newLine(&w, "p01/l01").work(5, 1, 1)
 	newLine(&w, "p01/l02").work(2, 50, 0)
-	if w.Loss() == nil {
+	if w.loss() == nil {
 		t.Fatal("no alarm while the line has the version")
 	}
 	plantTally(t, &w)
-	w.Follow(0, func(id fleet.LineID) LineTerms { return LineTerms{Has: id != "p01/l02"} })
-	if tally := plantTally(t, &w); w.Loss() != nil || tally.Sums.Recall.Against != 5 {
-		t.Errorf("the alarm is %+v, and HQ gets %+v", w.Loss(), tally.Sums.Recall)
+	left := func(r *Release) { r.Lines = r.Lines[:1] }
+	if tally := plantTally(t, &w, left); w.loss(left) != nil || tally.Counts.OnlyIncumbent.Defective != 5 {
+		t.Errorf("the alarm is %+v, and HQ gets %+v", w.loss(left), tally.Counts)
 	}
 }
 
@@ -161,124 +170,9 @@ func TestAWatchToleratesTheLossThatTheFileAllows(t *testing.T) {
 	for losses, want := range map[int]bool{5: false, 20: true} {
 		l := newLine(&Watch{}, "p01/l01")
 		l.work(30, losses, 0)
-		l.Follow(AllowedLoss(plan.Criteria{MaxRecallDrop: new(0.1)}), func(fleet.LineID) LineTerms { return LineTerms{Has: true, AllowedLoss: 0.08} })
-		if got := l.Loss(); got != nil != want {
+		if got := l.loss(eachLine(func(l *LineTerms) { l.AllowedLoss = 0.08 })); got != nil != want {
 			t.Errorf("a loss of %d%%: %+v", losses, got)
 		}
-	}
-}
-
-// shift adds ten minutes of a promoted version, fully labelled, and returns the plant's totals.
-func (l *line) shift(lots ...lot) health.Tally {
-	l.next.Wave = 0
-	for _, each := range lots {
-		l.UpdateMany(&Observation{}, new(l.placed(each.like)), each.n)
-	}
-	l.next.At = l.next.At.Add(windowLength)
-	return VersionTally("p01", "v2", l.Watch)
-}
-
-func TestFalseRejectsExcuseNoBlindVersion(t *testing.T) {
-	confirmed := with(lostDefect, func(o *Observation) { o.SecondLook = Defective })
-	for name, c := range map[string]struct {
-		after  []lot
-		within time.Duration
-	}{
-		"blind":                         {[]lot{{36, lostDefect}, {240, droppedReject}}, time.Hour},
-		"nearly blind":                  {[]lot{{34, lostDefect}, {2, caughtDefect}, {228, droppedReject}, {12, jointReject}}, time.Hour},
-		"blind, with few defects":       {[]lot{{12, lostDefect}, {1000, droppedReject}}, 8 * time.Hour},
-		"half blind, with second looks": {[]lot{{6, confirmed}, {6, caughtDefect}, {120, droppedReject}, {120, jointReject}}, 2 * time.Hour},
-	} {
-		l := newLine(&Watch{}, "p01/l01")
-		for range 6 {
-			l.shift(lot{12, caughtDefect}, lot{240, jointReject}, lot{24000, cleanPass})
-		}
-		for range c.within / windowLength {
-			l.shift(append(c.after, lot{24000, cleanPass})...)
-		}
-		if l.Loss() == nil {
-			t.Errorf("%s: no alarm within %s", name, c.within)
-		}
-	}
-}
-
-func TestALossThatWrongLabelsCouldExplainIsNamed(t *testing.T) {
-	l := newLine(&Watch{}, "p01/l01")
-	var tally health.Tally
-	for range 20 {
-		tally = l.shift(lot{5, lostDefect}, lot{15, caughtDefect}, lot{120, droppedReject}, lot{120, jointReject})
-	}
-	if l.Loss() != nil || !slices.Equal(tally.Unclear, []fleet.LineID{"p01/l01"}) {
-		t.Errorf("the alarm is %+v, and the unclear lines are %v", l.Loss(), tally.Unclear)
-	}
-}
-
-func TestOnlyLabelsThatCountMakeALineWatched(t *testing.T) {
-	unmarked := with(lostDefect, func(o *Observation) { o.Label = Unlabelled })
-	found := with(cleanPass, func(o *Observation) { o.Label = Defective })
-	for name, c := range map[string]struct {
-		other   lot
-		watched bool
-	}{"all rejects": {lot{20, droppedReject}, true}, "no reinspect part": {lot{20, unmarked}, false}, "only finds among passes": {lot{20, found}, false}} {
-		tally := newLine(&Watch{}, "p01/l01").shift(lot{50, caughtDefect}, lot{24000, cleanPass}, c.other)
-		if len(tally.Labelled) > 0 != c.watched {
-			t.Errorf("%s: the labelled lines are %v", name, tally.Labelled)
-		}
-	}
-}
-
-func TestLabelsCountAfterSixDays(t *testing.T) {
-	l := newLine(&Watch{}, "p01/l01")
-	lots, first := []lot{{100, caughtDefect}, {80, lostDefect}}, l.next
-	l.judgeLots(lots...)
-	for range 6 * dayOfWindows {
-		l.shift(lot{24000, cleanPass})
-	}
-	l.next = first
-	if l.labelLots(1, Defective, lots...); l.Loss() == nil {
-		t.Error("no alarm")
-	}
-}
-
-// lateLabelsCount reports whether labels prove a loss when they come so many days after their parts.
-func lateLabelsCount(retentionDays time.Duration, days int) bool {
-	l := newLine(&Watch{}, "p01/l01")
-	l.Retain(retentionDays*24*time.Hour, l.next.At)
-	lots, first := []lot{{100, caughtDefect}, {80, lostDefect}}, l.next
-	l.judgeLots(lots...)
-	for range days * dayOfWindows {
-		l.next.At = l.next.At.Add(windowLength)
-		l.quiet(1)
-	}
-	l.next = first
-	l.labelLots(1, Defective, lots...)
-	return l.Loss() != nil
-}
-
-func TestLabelsCountAfterEightDays(t *testing.T) {
-	if !lateLabelsCount(30, 8) || !lateLabelsCount(90, 29) {
-		t.Error("80 lost defects of 180 raise no alarm")
-	}
-}
-
-func TestAWatchLetsGoOfWindowsThatTheRetentionNoLongerCovers(t *testing.T) {
-	const month = 30 * 24 * time.Hour
-	l := newLine(&Watch{}, "p01/l01")
-	l.Retain(month, l.next.At)
-	for range 8 * dayOfWindows {
-		l.next.At = l.next.At.Add(windowLength)
-		l.add(health.Batch, 400, caughtDefect)
-	}
-	want := plantTally(t, l.Watch).Sums
-	if l.Retain(month, l.next.At.Add(month/2)); len(l.Windows) < 8*dayOfWindows {
-		t.Fatalf("half a month after the last part, %d windows are left", len(l.Windows))
-	}
-	l.Retain(month, l.next.At.Add(month))
-	if saved, err := l.MarshalBinary(); err != nil || l.UnmarshalBinary(saved) != nil {
-		t.Fatalf("cannot restore the watch: %v", err)
-	}
-	if l.refresh(); len(l.Windows) != keptWindows || l.Waves[1].Plant.sums.Rounded() != want {
-		t.Errorf("%d windows are left, with the sums %+v", len(l.Windows), l.Waves[1].Plant.sums)
 	}
 }
 
@@ -291,7 +185,7 @@ func TestALineWithSecondOpinionsGoesBackWhenItIsFarUnderMinRecall(t *testing.T) 
 		for _, each := range []lot{{1000, caughtDefect}, {lost, lostDefect}, {500, missed}, {20000, audited}} {
 			l.UpdateMany(&Observation{}, new(l.placed(each.like)), each.n)
 		}
-		if alarms := l.Check(plan.Criteria{MinRecall: new(0.9)}, 1); len(alarms) != want || want > 0 && alarms[0].Kind != plan.Tripwire {
+		if alarms := l.charges(plan.Criteria{MinRecall: new(0.9)}); len(alarms) != want || want > 0 && alarms[0].Ground != plan.GroundManyMisses {
 			t.Errorf("with %d lost defects: %+v", lost, alarms)
 		}
 	}
@@ -308,15 +202,15 @@ func TestDefectsThatComeFirstProveNoRecallUnderTheFloor(t *testing.T) {
 		l.judgeLots(lots...)
 		l.labelLots(1, Defective, lots...)
 		l.labelLots(float64(one(window == 0)), Good, lots...)
-		l.next.At = l.next.At.Add(windowLength)
+		l.next.At = l.next.At.Add(spell)
 	}
-	if alarms := l.Check(plan.Criteria{MinRecall: new(0.95)}, 1); len(alarms) > 0 {
-		t.Errorf("got %+v", alarms[0])
+	if c := l.loss(func(r *Release) { r.Running.MinRecall = new(0.95) }); c != nil {
+		t.Errorf("got %+v", c)
 	}
 }
 
 func TestDefectsThatComeFirstDecideNothingOnASplitLine(t *testing.T) {
-	halves := func(caught, falseRejects int64) *line {
+	split := func(caught, falseRejects int64) *line {
 		lots := []lot{
 			{1000, Observation{Incumbent: Reject, Label: Defective}}, {3000, Observation{Incumbent: Reject, Label: Good}}, {1e6, Observation{Incumbent: Pass}},
 			{caught, Observation{Candidate: Reject, Label: Defective}}, {falseRejects, Observation{Candidate: Reject, Label: Good}}, {1e6, Observation{Candidate: Pass}},
@@ -326,28 +220,116 @@ func TestDefectsThatComeFirstDecideNothingOnASplitLine(t *testing.T) {
 		l.labelLots(1, Defective, lots...)
 		return l
 	}
-	if alarms := halves(1000, 300).Check(plan.DefaultCriteria(), 1); len(alarms) > 0 {
+	if alarms := split(1000, 300).charges(plan.DefaultCriteria()); len(alarms) > 0 {
 		t.Errorf("an equal model with few false rejects: %+v", alarms[0])
 	}
-	if sums := plantTally(t, halves(200, 4000).Watch).Sums; below(sums.Split, splitPass, 0).reaches(suspicion) {
-		t.Errorf("a model that catches a fifth passes on %+v", sums.Split)
-	}
-}
-
-// The cap on reinspect leaves a blind version few labels that count, and HQ's limit is the lowest.
-func TestHQProvesAPlantBlindOnFewDefects(t *testing.T) {
-	var hq FleetWatch
-	hq.Look(RecallByClass(), 0)
-	tally := newLine(&Watch{}, "p01/l01").shift(lot{17, lostDefect}, lot{173, droppedReject}, lot{20000, cleanPass})
-	if d := hq.Look(RecallByClass(&tally), time.Minute); d.Outcome != RollBack {
-		t.Errorf("got %+v", tally.Sums.Recall)
+	var blind halves
+	if blind.add(new(plantTally(t, split(200, 4000).Watch).Counts)); blind.weigh(harmless, splitPass, nil).odds >= suspicion {
+		t.Errorf("a model that catches a fifth passes on %+v", blind)
 	}
 }
 
 func TestAVersionWhoseRejectsHaveNoLabelYetIsNotBlind(t *testing.T) {
 	unlabelled := with(jointReject, func(o *Observation) { o.Label = Unlabelled })
 	l := newLine(&Watch{}, "p01/l01")
-	if l.shift(lot{56, lostDefect}, lot{2744, droppedReject}, lot{3000, unlabelled}, lot{1e5, cleanPass}); l.Loss() != nil {
-		t.Error(l.Loss().Reason)
+	if l.shift(lot{56, lostDefect}, lot{2744, droppedReject}, lot{3000, unlabelled}, lot{1e5, cleanPass}); l.loss() != nil {
+		t.Error(l.loss().Reason)
 	}
+}
+
+// shift adds ten minutes of a promoted version, fully labelled.
+func (l *line) shift(lots ...lot) {
+	l.next.Trial, l.next.Wave = promoted, 0
+	for _, each := range lots {
+		if each.n > 0 {
+			l.UpdateMany(&Observation{}, new(l.placed(each.like)), each.n)
+		}
+	}
+	l.next.At = l.next.At.Add(spell)
+}
+
+func TestLabelsCountAfterFiveWeeks(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.shift()
+	lots, first := []lot{{100, caughtDefect}, {80, lostDefect}}, l.next
+	l.judgeLots(lots...)
+	for range 35 {
+		l.next.At = l.next.At.Add(24 * time.Hour)
+		l.quiet(1)
+		l.Age(l.next.At)
+	}
+	l.next = first
+	if l.labelLots(1, Defective, lots...); l.loss(isPromoted) == nil {
+		t.Error("80 lost defects of 180 prove nothing")
+	}
+}
+
+func TestAWatchKeepsFewBucketsAndAHundredDays(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	for i := range 120 * 144 {
+		if l.shift(lot{10, caughtDefect}); i%144 == 0 {
+			l.Age(l.next.At)
+		}
+	}
+	l.Age(l.next.At)
+	defects := plantTally(t, l.Watch).Counts.Both.Defective
+	if buckets := len(l.lines["p01/l01"].Trials[promoted].Buckets); buckets > 200 || defects < 100*1440 || defects > 103*1440 {
+		t.Errorf("%d buckets have %d defects", buckets, defects)
+	}
+}
+
+// In shadow the lab has sent the defects among the station's rejects, and among a fifth of the parts that carry reinspect.
+func TestALabThatPicksByVerdictAndSendsItsDefectsFirstWithdrawsNoBetterModel(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	lots := versions(900, 1200, 12000, 2000)
+	l.judgeLots(lots...)
+	for _, says := range []Label{Defective, Good} {
+		for _, each := range lots {
+			l.labelLots([...]float64{Pass: 0.2, Reject: 1}[each.like.Incumbent], says, each)
+		}
+		if c := l.loss(); c != nil {
+			t.Errorf("after the labels %d: %s", says, c.Reason)
+		}
+	}
+}
+
+// The version has cured one line's 60 false rejects in ten minutes, and 5% of their labels are wrong. On the other line 0.5% are.
+func TestOneLinesCarelessInspectorWithdrawsNoBetterVersion(t *testing.T) {
+	for _, caught := range [][2]int64{{1, 1000}, {1, 100}, {0, 1000}} {
+		w := &Watch{}
+		cured, other := newLine(w, "p01/l01"), newLine(w, "p01/l02")
+		for range 7 * 144 {
+			cured.shift(lot{3, lostDefect}, lot{57, droppedReject}, lot{caught[0], caughtDefect}, lot{24000, cleanPass})
+			other.shift(lot{caught[1], caughtDefect}, lot{3, lostDefect}, lot{600, droppedReject}, lot{3, gainedDefect}, lot{600, addedReject}, lot{24000, cleanPass})
+		}
+		if c := w.loss(isPromoted); c != nil {
+			t.Errorf("where the lines catch %v: %s", caught, c.Reason)
+		}
+	}
+}
+
+func TestOnlyTheBaselinesOpinionCounts(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.next.Old = "v0"
+	l.work(2, 50, 0)
+	if v, c := l.verdict(), plantTally(t, l.Watch).Counts; v.Withdraw != nil || len(v.Holds) > 0 || c.Paired() > 0 || c.Rejected.Judged != 100 {
+		t.Errorf("a stand-in's opinions give %+v, and HQ gets %+v", v, c)
+	}
+	if l.loss(eachLine(func(l *LineTerms) { l.Baseline = "v0" })) == nil {
+		t.Error("the same counts against the baseline prove nothing")
+	}
+}
+
+func TestALineThatSkippedAReleaseIsHeldAloneAndWithdrawsNothing(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.add(100, 400, confirmed(lostDefect))
+	v := l.verdict(isPromoted, eachLine(func(l *LineTerms) { l.Apart = true }))
+	if v.Withdraw != nil || len(v.Holds) != 1 || v.Holds[0].Scope != "p01/l01" {
+		t.Errorf("got %+v", v)
+	}
+}
+
+func confirmed(o Observation) Observation {
+	o.SecondLook = Defective
+	return o
 }

@@ -28,10 +28,10 @@ func ratesOf(scope fleet.Scope, c *health.Counts) Rates {
 	}
 	t := table(c.Cells())
 	// With few audits, the defects that both versions miss would widen both intervals and hide the difference.
-	r.OfCaught = c.Paired() > 0 && t.coverage(neither) <= t.coverage(both, onlyIncumbent, onlyCandidate)/2
+	r.OfCaught = c.Paired() > 0 && t.coverage(neither) <= t.coverage(joint, lost, gained)/2
 	if r.OfCaught {
-		r.Candidate.Recall = t.recall([]kind{both, onlyCandidate}, []kind{onlyIncumbent})
-		r.Incumbent.Recall = t.recall([]kind{both, onlyIncumbent}, []kind{onlyCandidate})
+		r.Candidate.Recall = t.recall([]kind{joint, gained}, []kind{lost})
+		r.Incumbent.Recall = t.recall([]kind{joint, lost}, []kind{gained})
 	}
 	describe := func(p *Performance, rejects, passes []kind) {
 		if !r.OfCaught {
@@ -40,8 +40,8 @@ func ratesOf(scope fleet.Scope, c *health.Counts) Rates {
 		p.FalseRejects = t.falseRejects(rejects, passes)
 	}
 	if c.Paired() > 0 {
-		describe(&r.Candidate, []kind{both, onlyCandidate}, []kind{onlyIncumbent, neither})
-		describe(&r.Incumbent, []kind{both, onlyIncumbent}, []kind{onlyCandidate, neither})
+		describe(&r.Candidate, []kind{joint, gained}, []kind{lost, neither})
+		describe(&r.Incumbent, []kind{joint, lost}, []kind{gained, neither})
 	} else {
 		describe(&r.Candidate, []kind{rejected}, []kind{passed})
 		describe(&r.Incumbent, []kind{keptRejected}, []kind{keptPassed})
@@ -101,3 +101,6 @@ func wilson(hits, n float64) *Interval {
 	half := z * math.Sqrt(p*(1-p)/n+z*z/(4*n*n)) / shrink
 	return &Interval{Value: p, Low: max(0, middle-half), High: min(1, middle+half)}
 }
+
+// Share returns the share that hits are of n, with its 95% interval, or nil if n is not above zero.
+func Share(hits, n float64) *Interval { return wilson(hits, n) }

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -47,6 +48,8 @@ type Reference struct {
 // must be scored in an order that does not depend on what they show, such as that of their hashes.
 type ReferenceTest struct {
 	health.ReferenceCounts
+	// Class is set by Judge to a class of which the images show a loss.
+	Class string
 	// classes has the defects of each class that neither version had a part in choosing. It stays in the plant.
 	classes map[string]*health.ReferenceCounts
 }
@@ -87,6 +90,7 @@ func (r Reference) count(c *health.ReferenceCounts, n int64) {
 // Judge returns what the images say so far. It may be called after every image. No outcome withdraws the version: images
 // can be of another product or light, and a version's catches show its successor's losses but never its gains.
 func (t *ReferenceTest) Judge(c plan.Criteria) health.ReferenceOutcome {
+	t.Class = ""
 	if c.MaxRecallDrop == nil {
 		return health.ReferencesTooFew
 	}
@@ -101,15 +105,18 @@ func (t *ReferenceTest) Judge(c plan.Criteria) health.ReferenceOutcome {
 		return earlier.loses(grossReferenceLoss+allowed, odds) || own.loses(grossReferenceLoss+allowed, odds)
 	}
 	suspect := gross(lineLevel.proof) || !likeOwn && fair.loses(lineLevel.tolerated+allowed, lineLevel.proof)
-	for _, counts := range t.classes {
+	for _, name := range slices.Sorted(maps.Keys(t.classes)) {
+		counts := t.classes[name]
 		masters := t.weigh(counts.Imported, false)
 		if masters.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof) {
 			return health.ReferencesLoss
 		}
 		class := masters.plus(t.weigh(counts.Earlier, false))
 		// Any of the wrongly labelled images may name this class.
-		class.Wrong = earlier.Wrong
-		suspect = suspect || class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof)
+		class.allowance = earlier.allowance
+		if class.loses(lineClassLevel.tolerated+allowed, lineClassLevel.proof) {
+			suspect, t.Class = true, name
+		}
 	}
 	switch {
 	case t.Left > 0:
@@ -131,12 +138,11 @@ func TooManyUnreadable(c *health.ReferenceCounts) bool { return 9*c.Unreadable >
 // passes reports whether the samples rule out a loss. Each holds the one before it and images of a worse kind, which
 // could drown what that one shows, so they share the stake.
 func (t *ReferenceTest) passes(c plan.Criteria, samples ...referenceSample) bool {
-	samples = slices.Compact(slices.DeleteFunc(samples, func(s referenceSample) bool { return s.Base <= 0 }))
+	samples = slices.Compact(slices.DeleteFunc(samples, func(s referenceSample) bool { return s.base() <= 0 }))
 	var sum float64
 	for _, s := range samples {
-		s.Against += float64(t.Failed)
-		s.Base = s.sure
-		sum += math.Exp(below(s.Balance, referenceDrops**c.MaxRecallDrop, s.hidden).lnE()) / float64(len(samples))
+		b := balance{against: s.against + float64(t.Failed), favour: s.favour, even: max(0, s.sure-s.against-s.favour), allowance: s.hidden}
+		sum += math.Exp(b.below(referenceDrops**c.MaxRecallDrop)) / float64(len(samples))
 	}
 	// Each candidate that is tried on the same images is one more chance for a marginal one.
 	return math.Log(sum) >= passThreshold(c)+math.Log1p(float64(max(0, t.Uses)))
@@ -144,8 +150,8 @@ func (t *ReferenceTest) passes(c plan.Criteria, samples ...referenceSample) bool
 
 // referenceSample is the defects among some references.
 type referenceSample struct {
-	health.Balance
-	// sure is how many of Base are defects even if many labels were wrong, and hidden how many losses such labels could hide.
+	balance
+	// sure is how many of them are defects even if many labels were wrong, and hidden how many losses such labels could hide.
 	sure, hidden float64
 }
 
@@ -153,8 +159,8 @@ type referenceSample struct {
 // those as they do on the group's good images.
 func (t *ReferenceTest) weigh(g health.ReferenceGroup, collected bool) referenceSample {
 	d := g.Defective
-	s := referenceSample{Balance: health.Balance{Against: float64(d.OnlyIncumbent), For: float64(d.OnlyCandidate), Base: float64(d.Total() - d.Neither)}}
-	s.sure = s.Base
+	s := referenceSample{balance: balance{against: float64(d.OnlyIncumbent), favour: float64(d.OnlyCandidate), even: float64(d.Both)}}
+	s.sure = s.base()
 	if !collected {
 		return s
 	}
@@ -162,21 +168,21 @@ func (t *ReferenceTest) weigh(g health.ReferenceGroup, collected bool) reference
 	goods := float64(g.Good.Total()) + 1
 	fewer := float64(g.Good.OnlyIncumbent-g.Good.OnlyCandidate) / goods
 	doubt := 2 * math.Sqrt(float64(g.Good.OnlyIncumbent+g.Good.OnlyCandidate)+1) / goods
-	s.Wrong = wrong * max(0, min(1, fewer+doubt))
-	s.hidden = min(s.For, wrong*max(0, doubt-fewer))
-	s.sure = max(0, s.Base-wrong)
+	s.allowance = wrong * max(0, min(1, fewer+doubt))
+	s.hidden = min(s.favour, wrong*max(0, doubt-fewer))
+	s.sure = max(0, s.base()-wrong)
 	return s
 }
 
 func (s referenceSample) plus(other referenceSample) referenceSample {
-	s.Add(&other.Balance, 1)
+	s.balance = s.balance.plus(other.balance, 1)
 	s.sure += other.sure
 	s.hidden += other.hidden
 	return s
 }
 
 func (s referenceSample) loses(share, threshold float64) bool {
-	return above(s.Balance, share).reaches(threshold)
+	return s.above(share) >= threshold
 }
 
 // doubts reports whether a sample that has not passed suggests any loss at all. A small one often fails to pass, on every
@@ -190,6 +196,6 @@ func (s referenceSample) doubts() bool {
 
 // losesMost reports a gross loss, also on images that are too few for a bet to show it.
 func (s referenceSample) losesMost() bool {
-	net := s.Against - s.For
-	return net >= 8 && 2*net > s.Base || net >= 3 && net == s.Base
+	net := s.against - s.favour
+	return net >= 8 && 2*net > s.base() || net >= 3 && net == s.base()
 }

@@ -5,100 +5,164 @@ import (
 	"cmp"
 	"encoding/gob"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
+
+// Lengths of time, in minutes.
+const (
+	hour = 60
+	day  = 24 * hour
+)
+
+// A bucket begins one minute long. Once it is so old, it joins the others of a longer stretch.
+var ages = [...]struct{ minutes, from int64 }{{1, 0}, {stretchMinutes, 20}, {hour, 3 * hour}, {day, 2 * day}}
 
 const (
-	// keptWindows is a week of production, which is a plant's usual retention. With a longer one a watch keeps more, up to
-	// mostWindows, since each takes memory and room in every checkpoint. A label on an older part counts for nothing.
-	keptWindows, mostWindows = 7 * dayOfWindows, 30 * dayOfWindows
-	// quietWindows is the age at which a window gives up what it needs only while it changes.
-	quietWindows = 6
+	// stretchMinutes is the shortest stretch of which HQ hears.
+	stretchMinutes = 5
+	// keptDays is how many days of production a watch keeps of each trial on a line, besides those of a rollout.
+	keptDays = 100
 )
 
-// Watch follows one version against its predecessor in one plant, during a rollout or after it. It sorts parts by when
-// they were judged, so labels may come in any order and at any delay, and it reads no clock. The zero value is ready.
-// It is not safe for concurrent use.
+// Watch counts a plant's parts and labels, by line, by the two versions and by when the part was judged. So labels may
+// come in any order and at any delay. All that it decides or reports is worked out from those counts when it is asked.
+// It reads no clock. The zero value is ready, and is not safe for concurrent use.
 type Watch struct {
-	saved
-	// index has each line's place in Lines.
-	index map[fleet.LineID]int
-	// current is the number of windows, from the oldest, whose derived fields are up to date.
-	current int
+	lines map[fleet.LineID]*lineWatch
+	// batches has what has yet to make a whole batch. It follows from the buckets.
+	batches map[batchKey]*batch
 }
 
-// saved is what a watch needs after a restart.
-type saved struct {
-	Lines []fleet.LineID
-	// Windows is in the order in which their first parts came, so a wrong clock cannot crowd out the present.
-	Windows []*window
-	// Before is the progress before the oldest window.
-	Before progress
-	// Waves has the totals of each wave, by its number.
-	Waves map[int]*waveTotals
-	// Doubts has the plant's doubts and lists of lines, as of the last batch of labels.
-	Doubts   health.Tally
-	Tripwire Tripwire
-	// Due says that the totals which may leave the plant have yet to take in a batch of labels.
-	Due   bool
-	Terms terms
-	// Retained is how many windows the plant's retention may still cover.
-	Retained int
+type lineWatch struct {
+	Trials map[Trial]*series
+	Pace   pace
+	Habit  habit
+	// These are not saved. Losing them cuts a run, or a late second, in two.
+	defects, rejects [kinds]times
+	lateSeconds      times
 }
 
-// Retain tells the watch for how long the plant keeps its records, and so can take labels on them. The time since its
-// last part counts against that, or each of a line's former versions would keep a month of windows.
-func (w *Watch) Retain(retention time.Duration, now time.Time) {
-	retained := min(int64(retention/windowLength), mostWindows)
-	if len(w.Windows) > 0 {
-		newest := slices.MaxFunc(w.Windows, func(a, b *window) int { return cmp.Compare(a.Number, b.Number) })
-		retained -= max(0, windowAt(now)-newest.Number)
+// series is the parts of one trial on one line.
+type series struct {
+	Buckets map[bucketKey]*bucket
+	// Parts counts them, and Views the verdicts on them.
+	Parts, Views int64
+}
+
+type bucketKey struct {
+	health.Stretch
+	Wave   int
+	Shadow bool
+	// Cut keeps apart the parts of each epoch within a minute, so that a hold's sum can begin at once.
+	Cut plan.Epoch
+}
+
+// bucket counts the parts of one stretch of time.
+type bucket struct {
+	// Now has all that has come, and Told what may leave the plant. Their Epoch is the lowest of any of the parts.
+	Now, Told health.Tally
+	Views     int64
+	// Untold counts the parts and labels that Told lacks.
+	Untold untold
+}
+
+// habit is what a line's lab has said of the parts that the station rejected.
+type habit struct {
+	Good, Labelled int64
+	// First and Last are the Unix minutes in which those parts were judged.
+	First, Last int64
+}
+
+func (h *habit) add(minute, n int64, good bool) {
+	const fadeAt = 20_000
+	h.First, h.Last = min(cmp.Or(h.First, minute), minute), max(h.Last, minute)
+	h.Good, h.Labelled = h.Good+n*one(good), h.Labelled+n
+	if h.Labelled > fadeAt {
+		h.Good, h.Labelled = h.Good/2, h.Labelled/2
 	}
-	w.Retained = int(max(0, retained))
-	w.dropBeyond(max(keptWindows, w.Retained))
+}
+
+// usualGood returns the share of good labels on the lines, to a twentieth, or nil. It takes a few hours of them, since a lab may
+// send its defects first.
+func (w *Watch) usualGood(lines ...fleet.LineID) *float64 {
+	const enough, settled = 100, 6 * hour
+	var good, labelled int64
+	for _, id := range lines {
+		if l := w.lines[id]; l != nil && l.Habit.Last-l.Habit.First >= settled {
+			good, labelled = good+l.Habit.Good, labelled+l.Habit.Labelled
+		}
+	}
+	if labelled < enough {
+		return nil
+	}
+	return new(math.Round(20*float64(good)/float64(labelled)) / 20)
+}
+
+func minuteOf(t time.Time) int64 { return t.Unix() / 60 }
+
+// within returns the key of the bucket of that length which has this one's parts.
+func (k bucketKey) within(minutes int64) bucketKey {
+	if minutes > k.Minutes {
+		k.Stretch, k.Cut = health.Stretch{From: k.From - (k.From%minutes+minutes)%minutes, Minutes: minutes}, 0
+	}
+	return k
+}
+
+// place is a bucket with what it is the bucket of.
+type place struct {
+	*bucket
+	line   *lineWatch
+	series *series
+	batch  batchKey
+}
+
+// place returns the part's bucket. Only a new part may begin one.
+func (w *Watch) place(o *Observation, isNew bool) (_ place, found bool) {
+	l := w.lines[o.Line]
+	if !isNew && (l == nil || l.Trials[o.Trial] == nil) {
+		return place{}, false
+	}
+	if l == nil {
+		if w.lines == nil {
+			w.lines = map[fleet.LineID]*lineWatch{}
+		}
+		l = &lineWatch{Trials: map[Trial]*series{}}
+		w.lines[o.Line] = l
+	}
+	s := l.Trials[o.Trial]
+	if s == nil {
+		s = &series{Buckets: map[bucketKey]*bucket{}}
+		l.Trials[o.Trial] = s
+	}
+	minute := bucketKey{health.Stretch{From: minuteOf(o.At), Minutes: 1}, o.Wave, o.Shadow, o.Epoch}
+	for _, age := range slices.Backward(ages[:]) {
+		if key := minute.within(age.minutes); s.Buckets[key] != nil {
+			return place{s.Buckets[key], l, s, batchOf(o.Line, o.Trial, key)}, true
+		}
+	}
+	if isNew {
+		s.Buckets[minute] = &bucket{Now: health.Tally{Epoch: o.Epoch}}
+	}
+	return place{s.Buckets[minute], l, s, batchOf(o.Line, o.Trial, minute)}, isNew
 }
 
 // Update takes a change to one part. before is the zero Observation for a new part, and after for one that no longer counts.
-func (w *Watch) Update(before, after Observation) {
-	l := w.count(&before, &after, 1)
-	was, _ := before.kind()
-	is, _ := after.kind()
-	if was != is {
-		w.Tripwire.Judge(&before, -1)
-		w.Tripwire.Judge(&after, 1)
-	}
-	if l == nil {
-		return
-	}
-	var pairs int64
-	if after.Label != Unlabelled && (was != is || before.Label != after.Label) {
-		pairs = l.chain(&after)
-		l.pair(&after, pairs)
-	}
-	w.batch(&before, &after, 1, pairs)
-	if (after.Late || after.Failed) && !before.Late && !before.Failed && l.firstLateIn(after.At) {
-		for _, t := range w.totals(&after) {
-			t.Now.LateSeconds++
-		}
-	}
-}
+func (w *Watch) Update(before, after Observation) { w.update(&before, &after, 1, true) }
 
-// UpdateMany is Update for n like parts that came in no runs, except that it leaves the tripwire to the caller. It lets a
-// simulation run weeks of a fleet.
-func (w *Watch) UpdateMany(before, after *Observation, n int64) {
-	if w.count(before, after, n) != nil {
-		w.batch(before, after, n, 0)
-	}
-}
+// UpdateMany is Update for n like parts that came in no runs. It lets a simulation run weeks of a fleet.
+func (w *Watch) UpdateMany(before, after *Observation, n int64) { w.update(before, after, n, false) }
 
-// count returns the share of a window that the parts are now in, or nil.
-func (w *Watch) count(before, after *Observation, n int64) *lineWindow {
-	if before.Line != "" && after.Line != "" && !before.samePlace(after) {
-		w.count(before, &Observation{}, n)
+func (w *Watch) update(before, after *Observation, n int64, inTurn bool) {
+	moves := before.Trial != after.Trial || before.Epoch != after.Epoch || before.Wave != after.Wave ||
+		before.Shadow != after.Shadow || !before.At.Equal(after.At)
+	if before.Line != "" && after.Line != "" && moves {
+		w.update(before, &Observation{}, n, inTurn)
 		before = &Observation{}
 	}
 	part := after
@@ -106,125 +170,174 @@ func (w *Watch) count(before, after *Observation, n int64) *lineWindow {
 		part = before
 	}
 	if part.Line == "" {
-		return nil
+		return
 	}
-	l := w.lineWindow(part, before.Line == "")
-	if l == nil {
-		return nil
+	p, found := w.place(part, before.Line == "")
+	if !found {
+		return
 	}
+	p.Now.Epoch = min(p.Now.Epoch, part.Epoch)
+	p.count(before, -n)
+	p.count(after, n)
+	k, scored := after.kind()
 	if before.Line == "" {
-		l.Busy |= 1 << (uint64(part.At.UnixMilli()/sixtieth) % 60)
+		p.line.Pace.add(after.At, n, scored && !k.clean())
 	}
-	l.count(before, -n)
-	l.count(after, n)
-	w.Tripwire.count(before, -n)
-	w.Tripwire.count(after, n)
-	for _, t := range w.totals(part) {
-		t.update(before, after, n)
+	if verdict, _ := after.opinions(); verdict == Reject && before.Label == Unlabelled && after.Label != Unlabelled {
+		p.line.Habit.add(minuteOf(after.At), n, after.Label == Good)
 	}
-	return l
+	if inTurn {
+		p.noteRuns(before, after)
+	}
+	news := untold{Parts: n * one(before.Line == "")}
+	// A label that is taken back counts too, or HQ would go on deciding by it on a line that gets no more.
+	if before.Label != after.Label || after.Label != Unlabelled && (before.SecondLook != after.SecondLook || before.Class != after.Class) {
+		news.Labels = n
+	}
+	p.Now.Labels += news.Labels
+	w.tell(p, news)
 }
 
-func (w *Watch) line(id fleet.LineID) int {
-	i, known := w.index[id]
-	if !known {
-		if w.index == nil {
-			w.index = map[fleet.LineID]int{}
+// opinions returns the part's verdict and its second opinion.
+func (o *Observation) opinions() (verdict, second Opinion) {
+	if o.Shadow || o.Candidate == NoOpinion {
+		return o.Incumbent, o.Candidate
+	}
+	return o.Candidate, o.Incumbent
+}
+
+// count adds n parts like o, or takes them out if n is negative.
+func (p place) count(o *Observation, n int64) {
+	if o.Line == "" {
+		return
+	}
+	p.series.Parts, p.series.Views, p.Views = p.series.Parts+n, p.series.Views+n*int64(o.Views), p.Views+n*int64(o.Views)
+	counts := &p.Now.Counts
+	counts.Errors += n * one(o.Failed)
+	counts.IncumbentLate += n * one(o.IncumbentLate)
+	k, scored := o.kind()
+	if !scored {
+		return
+	}
+	counts.Late += n * one(o.Late)
+	c := counts.Cells()[k]
+	c.Judged += n
+	c.Labelled += n * one(o.Label != Unlabelled)
+	if o.Label != Defective {
+		return
+	}
+	found := health.Cell{Defective: n * one(o.SecondLook != Good), Confirmed: n * one(o.SecondLook == Defective), Overturned: n * one(o.SecondLook == Good)}
+	c.Add(&found)
+	if o.Class != "" && k < neither {
+		p.Now.Class(o.Class).Cells()[k].Add(&found)
+	}
+}
+
+func (p place) noteRuns(before, after *Observation) {
+	if (after.Late || after.Failed) && !before.Late && !before.Failed && p.line.lateSeconds.add(after.At.Truncate(time.Second), 0) == 0 {
+		p.Now.Counts.LateSeconds++
+	}
+	was, _ := before.kind()
+	k, scored := after.kind()
+	if !scored {
+		return
+	}
+	c := p.Now.Counts.Cells()[k]
+	if was != k && !k.clean() {
+		c.PartRuns += p.line.rejects[k].add(after.At, p.line.Pace.gap())
+	}
+	if after.Label == Defective && (was != k || before.Label != Defective) {
+		c.DefectRuns += p.line.defects[k].add(after.At, p.line.Pace.gap())
+	}
+}
+
+// Age joins the buckets that have grown old, and drops the oldest. now is on the clock that dates the parts.
+func (w *Watch) Age(now time.Time) {
+	changed := false
+	for _, l := range w.lines {
+		for trial, s := range l.Trials {
+			changed = s.age(minuteOf(now), trial.Rollout == 0) || changed
 		}
-		i = len(w.Lines)
-		w.index[id], w.Lines = i, append(w.Lines, id)
 	}
-	return i
-}
-
-// lineWindow returns the part's place, and marks its window as changed. Only a new part may begin a window.
-func (w *Watch) lineWindow(o *Observation, isNew bool) *lineWindow {
-	number := windowAt(o.At)
-	i := len(w.Windows) - 1
-	for i >= 0 && (w.Windows[i].Number != number || w.Windows[i].Wave != o.Wave) {
-		i--
-	}
-	if i < 0 && !isNew {
-		return nil
-	}
-	if i < 0 {
-		w.begin(&window{Number: number, Wave: o.Wave})
-		i = len(w.Windows) - 1
-	}
-	found, line := w.Windows[i], w.line(o.Line)
-	if line >= len(found.Lines) {
-		found.Lines = append(found.Lines, make([]lineWindow, len(w.Lines)-len(found.Lines))...)
-	}
-	found.age, w.current = 0, min(w.current, i)
-	return &found.Lines[line]
-}
-
-// dropBeyond drops the oldest windows until so many are left.
-func (w *Watch) dropBeyond(most int) {
-	for len(w.Windows) > most {
-		if w.current == 0 {
-			w.refresh()
-		}
-		oldest := w.Windows[0]
-		w.Before = oldest.after
-		w.wave(oldest.Wave).keep(oldest)
-		w.Windows, w.current = slices.Delete(w.Windows, 0, 1), w.current-1
+	if changed {
+		w.findBatches()
 	}
 }
 
-// begin adds a window, and drops the oldest if there are too many.
-func (w *Watch) begin(next *window) {
-	w.dropBeyond(max(keptWindows, w.Retained) - 1)
-	for _, old := range w.Windows {
-		if old.age++; old.age == quietWindows {
-			for i := range old.Lines {
-				old.Lines[i].recent = nil
+func (s *series) age(now int64, expires bool) (changed bool) {
+	var days []int64
+	for _, key := range slices.Collect(maps.Keys(s.Buckets)) {
+		joined := key
+		for _, age := range ages {
+			if longer := key.within(age.minutes); longer.To()+age.from <= now {
+				joined = longer
 			}
 		}
+		if joined.Minutes == day {
+			days = append(days, joined.From)
+		}
+		if joined == key {
+			continue
+		}
+		b := s.Buckets[key]
+		delete(s.Buckets, key)
+		if to := s.Buckets[joined]; to == nil {
+			s.Buckets[joined] = b
+		} else {
+			to.join(b)
+		}
+		changed = true
 	}
-	// A line whose labels have stopped must drop off the list of labelled lines.
-	w.Windows, w.Due = append(w.Windows, next), true
+	// Days are counted, and not dated, so that a clock which jumps ahead loses nothing.
+	slices.Sort(days)
+	if days = slices.Compact(days); expires && len(days) > keptDays {
+		oldest := days[len(days)-keptDays]
+		maps.DeleteFunc(s.Buckets, func(key bucketKey, _ *bucket) bool { return key.Minutes == day && key.From < oldest })
+		changed = true
+	}
+	return changed
 }
 
-// refresh runs the detectors over the windows from the oldest that has changed, and returns where that leaves them.
-func (w *Watch) refresh() *progress {
-	p := &w.Before
-	if w.current > 0 {
-		p = &w.Windows[w.current-1].after
-	}
-	for _, changed := range w.Windows[w.current:] {
-		totals := w.wave(changed.Wave)
-		totals.add(changed, -1)
-		changed.advance(p, &w.Terms)
-		totals.add(changed, 1)
-		p = &changed.after
-	}
-	w.current = len(w.Windows)
-	return p
+func (b *bucket) join(other *bucket) {
+	b.Now.Add(&other.Now)
+	b.Told.Add(&other.Told)
+	b.Now.Epoch = min(b.Now.Epoch, other.Now.Epoch)
+	b.Views += other.Views
+	b.Untold = b.Untold.plus(other.Untold)
 }
 
-// MarshalBinary implements encoding.BinaryMarshaler. A large plant has 10,000 shares of windows, too many for JSON.
+// Forget drops the parts of the trials that are over. over is also given the highest epoch among their buckets.
+func (w *Watch) Forget(over func(Trial, plan.Epoch) bool) {
+	for _, l := range w.lines {
+		maps.DeleteFunc(l.Trials, func(t Trial, s *series) bool {
+			epoch := t.Rollout
+			for _, b := range s.Buckets {
+				epoch = max(epoch, b.Now.Epoch)
+			}
+			return over(t, epoch)
+		})
+	}
+	w.findBatches()
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler. A large plant has 10,000 buckets, too many for JSON.
 func (w *Watch) MarshalBinary() ([]byte, error) {
 	var data bytes.Buffer
-	err := gob.NewEncoder(&data).Encode(&w.saved)
+	err := gob.NewEncoder(&data).Encode(w.lines)
 	return data.Bytes(), err
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (w *Watch) UnmarshalBinary(data []byte) error {
-	*w = Watch{index: map[fleet.LineID]int{}}
-	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&w.saved); err != nil {
+	*w = Watch{}
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&w.lines); err != nil {
 		return err
 	}
-	for i, line := range w.Lines {
-		w.index[line] = i
-	}
-	for _, wave := range w.Waves {
-		wave.classes = maps.Clone(wave.KeptClasses)
-		wave.Plant.sums = wave.Plant.Kept
-		for i := range wave.Lines {
-			wave.Lines[i].sums = wave.Lines[i].Kept
+	for _, l := range w.lines {
+		if l.Trials == nil {
+			l.Trials = map[Trial]*series{}
 		}
 	}
+	w.findBatches()
 	return nil
 }

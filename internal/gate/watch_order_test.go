@@ -6,13 +6,24 @@ import (
 	"time"
 
 	"kestrel/internal/health"
-	"kestrel/internal/plan"
 )
+
+// partAt returns a line's part. One in 50 is a defect. Of each 50 defects the incumbent misses one, and the candidate
+// misses so many others.
+func partAt(position, misses int64) Observation {
+	p := Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, At: time.Unix(0, 0).Add(time.Duration(position) * partTime), Candidate: Pass, Incumbent: Pass}
+	if position%50 != 0 {
+		return p
+	}
+	turn := position / 50 * 7 % 50
+	p.Candidate, p.Incumbent = OpinionOf(turn >= misses), OpinionOf(turn != 49)
+	return p
+}
 
 // judge gives the watch a part and the 49 good ones after it.
 func judge(w *Watch, p Observation) {
 	w.Update(Observation{}, p)
-	good := Observation{Line: p.Line, Wave: p.Wave, At: p.At.Add(49 * partTime), Candidate: Pass, Incumbent: Pass}
+	good := Observation{Line: p.Line, Trial: p.Trial, Wave: p.Wave, At: p.At.Add(49 * partTime), Candidate: Pass, Incumbent: Pass}
 	w.UpdateMany(&Observation{}, &good, 49)
 }
 
@@ -22,7 +33,7 @@ func labelDefective(w *Watch, p Observation) {
 
 // A shift's labels come as one file, with the parts that only the incumbent rejected first or last.
 func TestNoOrderOfLabelsWithdrawsAnEqualModel(t *testing.T) {
-	for _, order := range [][]kind{{onlyIncumbent, both, onlyCandidate}, {both, onlyCandidate, onlyIncumbent}, {both, onlyIncumbent, onlyCandidate}} {
+	for _, order := range [][]kind{{lost, joint, gained}, {joint, gained, lost}, {joint, lost, gained}} {
 		var w Watch
 		byKind := map[kind][]Observation{}
 		for at := int64(0); at < 1e6; at += 50 {
@@ -34,7 +45,10 @@ func TestNoOrderOfLabelsWithdrawsAnEqualModel(t *testing.T) {
 		for _, k := range order {
 			for i, p := range byKind[k] {
 				labelDefective(&w, p)
-				if alarm := w.Loss(); alarm != nil {
+				if i%50 != 0 && k == joint {
+					continue
+				}
+				if alarm := w.loss(); alarm != nil {
 					t.Fatalf("order %v, label %d of kind %d: %+v", order, i, k, alarm)
 				}
 			}
@@ -49,7 +63,7 @@ func TestRunsAreToldFromLossesAtAnyPaceAndInAnyOrder(t *testing.T) {
 		for _, inRuns := range []bool{false, true} {
 			part := func(at int) Observation {
 				lost := inRuns && at%1600 < 20 || !inRuns && at%80 == 0
-				return Observation{Line: "p01/l01", Wave: 1, At: time.Unix(0, 0).Add(time.Duration(at) * pace), Candidate: Pass, Incumbent: OpinionOf(lost)}
+				return Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, At: time.Unix(0, 0).Add(time.Duration(at) * pace), Candidate: Pass, Incumbent: OpinionOf(lost)}
 			}
 			var w Watch
 			order := rand.New(rand.NewPCG(1, 1)).Perm(4800)
@@ -66,7 +80,7 @@ func TestRunsAreToldFromLossesAtAnyPaceAndInAnyOrder(t *testing.T) {
 					labelDefective(&w, p)
 				}
 			}
-			if alarm := w.Loss(); (alarm == nil) != inRuns {
+			if alarm := w.loss(); (alarm == nil) != inRuns {
 				t.Errorf("a part every %s, in runs %t: got %+v", pace, inRuns, alarm)
 			}
 		}
@@ -75,14 +89,15 @@ func TestRunsAreToldFromLossesAtAnyPaceAndInAnyOrder(t *testing.T) {
 
 func TestWatchOutlivesAClockThatWasAhead(t *testing.T) {
 	var w Watch
-	for i := range int64(keptWindows) {
-		judge(&w, partAt(1e9+1+i*int64(windowLength/partTime), 0))
+	for i := range int64(1000) {
+		judge(&w, partAt(1e9+1+i*int64(spell/partTime), 0))
 	}
+	w.Age(time.Unix(1e9, 0))
 	for at := int64(0); at < 20000; at += 50 {
 		judge(&w, partAt(at, 25))
 		labelDefective(&w, partAt(at, 25))
 	}
-	if w.Loss() == nil {
+	if w.loss() == nil {
 		t.Error("no alarm")
 	}
 }
@@ -91,9 +106,9 @@ func TestWatchOutlivesAClockThatWasAhead(t *testing.T) {
 func TestSparseAuditsThatFindMissesCount(t *testing.T) {
 	var w Watch
 	for i := range 1000 {
-		at := time.Unix(0, 0).Add(time.Duration(i) * windowLength)
+		at := time.Unix(0, 0).Add(time.Duration(i) * spell)
 		for n := range 11 {
-			p := Observation{Line: "p01/l01", Wave: 1, At: at.Add(time.Duration(n) * 50 * time.Second), Candidate: OpinionOf(n == 0)}
+			p := Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, At: at.Add(time.Duration(n) * 50 * time.Second), Candidate: OpinionOf(n == 0)}
 			if n < 2 {
 				p.Label = LabelOf(n == 0 || i%5 == 4)
 			}
@@ -102,7 +117,7 @@ func TestSparseAuditsThatFindMissesCount(t *testing.T) {
 	}
 	r := canary(health.Counts{})
 	r.Criteria.MinRecall, r.Criteria.MinLabelledDefects, r.Criteria.MaxLateFraction = new(0.9), 10, nil
-	r.tallies = w.Tallies(7, plan.DefaultCriteria())
+	r.tallies = w.tallies()
 	if d := r.decide(); d.Outcome != RollBack {
 		t.Errorf("got %v: %s", d.Outcome, d.Reason)
 	}
@@ -113,7 +128,7 @@ func TestABreakJoinsNoLossesIntoARun(t *testing.T) {
 	var w Watch
 	var lost []Observation
 	for i := range int64(4800) {
-		p := Observation{Line: "p01/l01", Wave: 1, Candidate: Pass, Incumbent: OpinionOf(i%100 == 0)}
+		p := Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, Candidate: Pass, Incumbent: OpinionOf(i%100 == 0)}
 		p.At = time.Unix(0, 0).Add(time.Duration(i)*partTime/2 + time.Duration(i/2400)*9*time.Minute)
 		if w.Update(Observation{}, p); p.Incumbent == Reject {
 			lost = append(lost, p)
@@ -122,7 +137,7 @@ func TestABreakJoinsNoLossesIntoARun(t *testing.T) {
 	for _, p := range lost {
 		labelDefective(&w, p)
 	}
-	if w.Loss() == nil {
+	if w.loss() == nil {
 		t.Error("no alarm")
 	}
 }

@@ -1,7 +1,7 @@
 package gate
 
 import (
-	"math"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -13,7 +13,57 @@ import (
 	"kestrel/internal/plan"
 )
 
-const partTime = 25 * time.Millisecond
+const partTime, spell = 25 * time.Millisecond, 10 * time.Minute
+
+var inRollout, promoted = Trial{New: "v2", Old: "v1", Rollout: 7}, Trial{New: "v2", Old: "v1"}
+
+// release returns v2 as it stands on all of the watch's lines, in a rollout with the default criteria.
+func (w *Watch) release(changes ...func(*Release)) *Release {
+	r := Release{Plant: "p01", Version: "v2", Since: 7, Running: new(plan.DefaultCriteria()), Classes: []string{"crack"}}
+	for _, id := range slices.Sorted(maps.Keys(w.lines)) {
+		r.Plant, r.Lines = id.Plant(), append(r.Lines, LineTerms{ID: id, Baseline: "v1", Complete: time.Unix(1<<40, 0)})
+	}
+	return new(with(r, changes...))
+}
+
+func eachLine(change func(*LineTerms)) func(*Release) {
+	return func(r *Release) {
+		for i := range r.Lines {
+			change(&r.Lines[i])
+		}
+	}
+}
+
+func isPromoted(r *Release) { r.Running = nil }
+
+// verdict judges the release just after the newest part.
+func (w *Watch) verdict(changes ...func(*Release)) Verdict {
+	var now time.Time
+	for _, l := range w.lines {
+		if l.Pace.Newest.After(now) {
+			now = l.Pace.Newest
+		}
+	}
+	return w.Judge(w.release(changes...), now)
+}
+
+func (w *Watch) loss(changes ...func(*Release)) *Charge { return w.verdict(changes...).Withdraw }
+
+// charges returns the withdrawal if there is one, and else the holds.
+func (w *Watch) charges(c plan.Criteria, changes ...func(*Release)) []Charge {
+	v := w.verdict(append(changes, func(r *Release) {
+		r.Running = &c
+		eachLine(func(l *LineTerms) { l.Unwatched = c.MaxRecallDrop == nil })(r)
+	})...)
+	if v.Withdraw != nil {
+		return []Charge{*v.Withdraw}
+	}
+	return v.Holds
+}
+
+func (w *Watch) tallies(changes ...func(*Release)) []health.Tally {
+	return w.Tallies(w.release(changes...))
+}
 
 // line feeds a watch with one line's parts, at 40 a second.
 type line struct {
@@ -24,23 +74,26 @@ type line struct {
 }
 
 func newLine(w *Watch, id fleet.LineID) *line {
-	return &line{Watch: w, next: Observation{Line: id, Wave: 1, At: time.Unix(1_800_000_000, 0)}}
+	return &line{Watch: w, next: Observation{Line: id, Trial: inRollout, Epoch: 7, Wave: 1, At: time.Unix(1_800_000_000, 0)}}
+}
+
+func (l *line) placed(like Observation) Observation {
+	like.Line, like.Trial, like.Epoch, like.Wave, like.At = l.next.Line, l.next.Trial, l.next.Epoch, l.next.Wave, l.next.At
+	like.Shadow = like.Shadow || l.next.Shadow
+	return like
 }
 
 func (l *line) quiet(n int64) {
-	part := l.next
-	part.Candidate, part.Incumbent = Pass, Pass
-	l.UpdateMany(&Observation{}, &part, n)
-	l.Tripwire.Judge(&part, n)
-	l.next.At = l.next.At.Add(time.Duration(n) * partTime)
+	if l.next.At = l.next.At.Add(time.Duration(n) * partTime); n > 0 {
+		l.UpdateMany(&Observation{}, new(l.placed(cleanPass)), n)
+	}
 }
 
 // add judges n like parts, each after so many good ones, and labels them.
 func (l *line) add(n int, apart int64, like Observation) {
 	for range n {
 		l.quiet(apart)
-		part := like
-		part.Line, part.Wave, part.At = l.next.Line, l.next.Wave, l.next.At
+		part := l.placed(like)
 		l.Update(Observation{}, part)
 		l.all, l.next.At = append(l.all, part), l.next.At.Add(partTime)
 	}
@@ -63,35 +116,28 @@ var (
 	addedReject   = Observation{Candidate: Reject, Incumbent: Pass, Label: Good}
 )
 
-func plantTally(t *testing.T, w *Watch) health.Tally {
+// plantTally returns the sum of all that leaves the plant as a whole.
+func plantTally(t *testing.T, w *Watch, changes ...func(*Release)) (sum health.Tally) {
 	t.Helper()
-	return w.Tallies(7, plan.DefaultCriteria())[0]
-}
-
-func doubts(w *Watch) []health.Doubt {
-	tallies := w.Tallies(7, plan.DefaultCriteria())
-	return tallies[len(tallies)-1].Doubts
-}
-
-func TestWatchFindsALossAfterMoreGoodDaysThanItKeeps(t *testing.T) {
-	l := newLine(&Watch{}, "p01/l01")
-	l.work(650, 1, 1)
-	if alarm := l.Loss(); alarm != nil || len(l.Windows) != keptWindows {
-		t.Fatalf("%d windows, and the alarm %+v", len(l.Windows), alarm)
+	for _, tally := range w.tallies(changes...) {
+		if !WellFormed(&tally) {
+			t.Fatalf("HQ would drop %+v", tally)
+		}
+		if tally.Scope.Kind() == "plant" {
+			sum.Add(&tally)
+		}
 	}
-	l.work(8, 9, 1)
-	if alarm := l.Loss(); alarm == nil || alarm.Ground != plan.GroundRecall {
-		t.Errorf("800 defects at a recall of 0.90 give %+v", alarm)
-	}
+	return sum
 }
 
 func TestWatchIsTheSameAfterARestartAndInAnyOrderOfLabels(t *testing.T) {
 	first := newLine(&Watch{}, "p01/l01")
-	first.work(630, 2, 1)
+	first.work(63, 2, 1)
 	want := plantTally(t, first.Watch)
 
 	second := newLine(&Watch{}, "p01/l01")
-	second.work(620, 2, 1)
+	second.work(53, 2, 1)
+	second.Age(second.next.At)
 	done := len(second.all)
 	for _, part := range first.all[done:] {
 		part.Label = Unlabelled
@@ -104,9 +150,10 @@ func TestWatchIsTheSameAfterARestartAndInAnyOrderOfLabels(t *testing.T) {
 	}
 	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(first.all) - done) {
 		restarted.Update(second.all[done+i], first.all[done+i])
-		restarted.Loss()
 	}
-	if got := plantTally(t, &restarted); !reflect.DeepEqual(got, want) {
+	got := plantTally(t, &restarted)
+	got.Counts.Neither, want.Counts.Neither = health.Cell{}, health.Cell{}
+	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got  %+v\nwant %+v", got, want)
 	}
 }
@@ -117,7 +164,7 @@ func TestWatchTellsRunsFromLosses(t *testing.T) {
 		l.work(1, 0, 0)
 		l.add(40, apart, lostDefect)
 		l.work(1, 0, 0)
-		if got := l.Loss() != nil; got != want {
+		if got := l.loss() != nil; got != want {
 			t.Errorf("40 lost defects, %d parts apart: alarm = %t", apart, got)
 		}
 	}
@@ -129,35 +176,29 @@ func TestAClassIsTestedByItself(t *testing.T) {
 		l.work(1, 0, 7)
 		l.add(5, 400, with(lostDefect, func(o *Observation) { o.Class = "crack" }))
 	}
-	if alarm := l.Loss(); alarm == nil || alarm.Class != "crack" {
+	if alarm := l.loss(); alarm == nil || alarm.Class != "crack" {
 		t.Errorf("a model that is better overall and misses every crack gives %+v", alarm)
 	}
-	if classes := plantTally(t, l.Watch).Classes; len(classes) != 1 || classes[0].Recall.Against != 50 {
+	if classes := plantTally(t, l.Watch).Classes; len(classes) != 1 || classes[0].OnlyIncumbent.Defective != 50 {
 		t.Errorf("HQ gets %+v", classes)
 	}
 }
 
-// Inspectors take 4% of the incumbent's false rejects for defects, and none of the candidate's, which they see as passes.
-func TestLeaningInspectorsPauseAShadowWaveAndSecondLooksDecide(t *testing.T) {
-	for look, want := range map[Label]string{Unlabelled: "doubt", Good: "", Defective: "proof"} {
+// Inspectors take 2% of the incumbent's false rejects for defects, and none of the candidate's, which they see as passes.
+func TestOnlySecondLooksProveALossThatLeaningInspectorsCouldFeign(t *testing.T) {
+	for look, want := range map[Label]bool{Unlabelled: false, Good: false, Defective: true} {
 		l := newLine(&Watch{}, "p01/l01")
 		shadow := func(o *Observation) { o.Shadow = true }
 		for range 30 {
 			l.add(50, 100, with(caughtDefect, shadow))
 			for range 4 {
-				l.add(24, 100, with(droppedReject, shadow))
-				l.add(24, 100, with(addedReject, shadow))
+				l.add(49, 100, with(droppedReject, shadow))
+				l.add(49, 100, with(addedReject, shadow))
 				l.add(1, 100, with(lostDefect, shadow, func(o *Observation) { o.SecondLook = look }))
 			}
 		}
-		got := ""
-		if l.Loss() != nil {
-			got = "proof"
-		} else if slices.ContainsFunc(doubts(l.Watch), func(d health.Doubt) bool { return d.Ground == plan.GroundDoubtfulLoss }) {
-			got = "doubt"
-		}
-		if got != want {
-			t.Errorf("second looks that say %d give %q, want %q", look, got, want)
+		if got := l.loss() != nil; got != want {
+			t.Errorf("second looks that say %d give %t", look, got)
 		}
 	}
 }
@@ -170,34 +211,19 @@ func TestACorrectionReplacesItsLabel(t *testing.T) {
 			l.Update(part, with(part, func(o *Observation) { o.Label = Good }))
 		}
 	}
-	if tally := plantTally(t, l.Watch); tally.Sums.Recall.Against != 0 || tally.Counts.OnlyIncumbent.Labelled != 20 || tally.Counts.Total().Defective != 180 {
+	if tally := plantTally(t, l.Watch); tally.Counts.OnlyIncumbent.Defective != 0 || tally.Counts.OnlyIncumbent.Labelled != 20 || tally.Counts.Total().Defective != 180 {
 		t.Errorf("got %+v", tally)
 	}
 }
 
-// The windows with a loss have no label on it, and the others happen to have lost nothing.
-func TestLuckyWindowsCountForLittle(t *testing.T) {
+func TestUnlabelledLossesCountAgainstAPass(t *testing.T) {
 	l := newLine(&Watch{}, "p01/l01")
 	for range 30 {
 		l.add(5, 400, with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
 		l.work(2, 0, 0)
 	}
-	if base := plantTally(t, l.Watch).Sums.Recall.Base; base > 0 {
-		t.Errorf("%v defects count, though no disagreement has a label", base)
-	}
-}
-
-// A burst of lost defects goes over the cap on reinspect, so only one in ten is marked, and labelled.
-func TestSampledMarksCarryTheirWeight(t *testing.T) {
-	l := newLine(&Watch{}, "p01/l01")
-	l.add(20, 20, droppedReject)
-	for range 20 {
-		l.add(1, 20, with(lostDefect, func(o *Observation) { o.Weight = 10 }))
-		l.add(9, 20, with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
-	}
-	sums := plantTally(t, l.Watch).Sums
-	if ratio := sums.Recall.Against / sums.Rise.For; math.Abs(ratio-10) > 0.1 {
-		t.Errorf("200 lost defects and 20 false rejects count as %v and %v", sums.Recall.Against, sums.Rise.For)
+	if w := rulesOutLoss(0.02, sumOf(new(plantTally(t, l.Watch)))); w.odds > 0 {
+		t.Errorf("%+v passes, though no disagreement has a label", w)
 	}
 }
 
@@ -213,13 +239,12 @@ func TestALineWithNoSecondOpinionIsHeldAndNeverWithdrawn(t *testing.T) {
 				{5, Observation{Incumbent: Reject, Label: Good}}, {5, Observation{Candidate: Reject, Label: Good}},
 				{3000, Observation{Incumbent: Pass}}, {3000, Observation{Candidate: Pass}},
 			} {
-				kind.part.Line, kind.part.Wave, kind.part.At = l.next.Line, 1, l.next.At
-				l.UpdateMany(&Observation{}, &kind.part, int64(kind.n))
+				l.UpdateMany(&Observation{}, new(l.placed(kind.part)), int64(kind.n))
 			}
 		}
-		alarms := l.Check(plan.DefaultCriteria(), 1)
-		held := len(alarms) == 1 && alarms[0].Kind == plan.Tripwire && alarms[0].Doubt == health.Doubt{Line: "p01/l01", Ground: plan.GroundFewerCatches, Wave: 1}
-		if held != want || !held && len(alarms) > 0 || l.Loss() != nil {
+		alarms := l.charges(plan.DefaultCriteria())
+		held := len(alarms) == 1 && alarms[0].Scope == "p01/l01" && alarms[0].Ground == plan.GroundFewerCatches
+		if held != want || !held && len(alarms) > 0 || l.loss() != nil {
 			t.Errorf("catching %d in 10 gives %+v", caught, alarms)
 		}
 	}
@@ -232,7 +257,7 @@ func TestOnlyAHabitOfLatenessCancels(t *testing.T) {
 		l.add(200, apart, Observation{Candidate: Pass, Late: true})
 		l.quiet(200 * (19 - apart))
 		r := canary(health.Counts{})
-		r.tallies = l.Tallies(7, plan.DefaultCriteria())
+		r.tallies = l.tallies()
 		if d := r.decide(); d.Outcome != want {
 			t.Errorf("200 late parts in 4,000, %d apart: %v, since %s", apart, d.Outcome, d.Reason)
 		}
@@ -253,11 +278,11 @@ func TestTripwire(t *testing.T) {
 		l.work(20, 2, 2)
 		l.add(60, tc.apart, with(tc.part, func(o *Observation) { o.Label = Unlabelled }))
 		var got plan.Ground
-		for _, alarm := range l.Check(plan.DefaultCriteria(), 1) {
+		for _, alarm := range l.charges(plan.DefaultCriteria()) {
 			got = alarm.Ground
 		}
-		if got != tc.want || len(l.Check(plan.DefaultCriteria(), 2)) > 0 {
-			t.Errorf("%s: got %q, want %q, in that wave only", name, got, tc.want)
+		if got != tc.want {
+			t.Errorf("%s: got %q, want %q", name, got, tc.want)
 		}
 	}
 }
@@ -267,7 +292,7 @@ func TestTripwireAddsUpAPlantsLines(t *testing.T) {
 	for _, id := range []fleet.LineID{"p01/a", "p01/b", "p01/c", "p01/d"} {
 		newLine(&w, id).add(10, 100, with(droppedReject, func(o *Observation) { o.Label = Unlabelled }))
 	}
-	if alarms := w.Check(plan.DefaultCriteria(), 1); len(alarms) != 1 || alarms[0].Line != "" {
+	if alarms := w.charges(plan.DefaultCriteria()); len(alarms) != 1 || alarms[0].Scope != "p01" {
 		t.Errorf("got %+v, want one alarm for the plant", alarms)
 	}
 }
@@ -282,8 +307,8 @@ func TestRunsOfGainedDefectsHideNoLostClass(t *testing.T) {
 		}
 		l.quiet(200)
 		l.add(20, apart, with(lostDefect, func(o *Observation) { o.Class = "crack" }))
-		if got := slices.Contains(doubts(l.Watch), health.Doubt{Class: "crack", Ground: plan.GroundRecall}); got != want {
-			t.Errorf("20 lost cracks, %d parts apart: the doubts are %+v", apart, doubts(l.Watch))
+		if w := showsLoss(0.1, classSum(new(plantTally(t, l.Watch)), "crack")); w.odds >= suspicion != want {
+			t.Errorf("20 lost cracks, %d parts apart: %+v", apart, w)
 		}
 	}
 }

@@ -18,6 +18,9 @@ type References struct {
 	Rollout plan.Epoch       `json:"rollout,omitempty"`
 	Outcome ReferenceOutcome `json:"outcome,omitempty"`
 	Counts  ReferenceCounts  `json:"counts,omitzero"`
+	// OfClass says that the doubt is about one class of defect. Class names it, if the fleet file does.
+	OfClass bool   `json:"of_class,omitempty"`
+	Class   string `json:"class,omitempty"`
 	// Waits says why the scoring stands still, if it does. Its words follow the line's name.
 	Waits Cause `json:"waits,omitempty"`
 }

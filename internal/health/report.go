@@ -19,7 +19,6 @@ type Report struct {
 	Nodes      []Node       `json:"nodes,omitempty"`
 	Groups     []Group      `json:"groups,omitempty"`
 	Tallies    []Tally      `json:"tallies,omitempty"`
-	Sums       []Sum        `json:"sums,omitempty"`
 	References []References `json:"references,omitempty"`
 	Locals     plan.Locals  `json:"locals,omitempty"`
 }
@@ -33,6 +32,8 @@ type Agent struct {
 	Ledger Ledger         `json:"ledger,omitzero"`
 	// Alarms has those of the lines' own watches.
 	Alarms []Alarm `json:"alarms,omitempty"`
+	// Lifts lists the holds of the plant and its lines that their labels have cleared.
+	Lifts []plan.Hold `json:"lifts,omitempty"`
 	// Witness has HQ keep the nodes' starts.
 	Witness Witness `json:"witness,omitzero"`
 	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and decides nothing.

@@ -19,7 +19,7 @@ type Served struct {
 	Whole bool `json:"whole,omitempty"`
 }
 
-// Proof is the counts on which a plant proved, by itself, that a version loses defects. They are weighted, and rounded.
+// Proof is the counts on which a plant proved, by itself, that a version loses defects. They are levelled, and rounded.
 type Proof struct {
 	// Scope is the line or the plant, and Class is empty for all defects.
 	Scope   fleet.Scope `json:"scope"`

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -11,74 +12,60 @@ import (
 // Batch is the least number of parts, or of labels, by which a tally moves.
 const Batch = 10
 
-// Tally is the running totals of a line or a plant in one wave. It carries no time. Both of a plant's agents count the
-// same parts, so HQ keeps the fuller tally of each key and never adds two.
+// Tally is the exact counts of some parts that one release has judged, and of their labels. An agent works it out from
+// its records, so HQ replaces the last one of its key, and never adds two or takes their difference.
 type Tally struct {
 	Key
-	// Labels is how many labels, second looks and corrections Sums rests on, rounded down to whole batches.
+	// Labels counts the labels, second looks and corrections that have gone into it.
 	Labels int64  `json:"labels,omitempty"`
 	Counts Counts `json:"counts,omitzero"`
-	Sums   Sums   `json:"sums,omitzero"`
-	// Classes is only in a plant's tallies, and Doubts only in its tally of wave zero.
-	Classes []ClassSums `json:"classes,omitempty"`
-	Doubts  []Doubt     `json:"doubts,omitempty"`
-	// Labelled is only in a version's tally. It lists the lines that have lately had a batch of labels that count, since its promotion.
+	// Classes is only in a plant's tallies. It is in the order of their names.
+	Classes []ClassCounts `json:"classes,omitempty"`
+	// UsualGood is the share of the rejects that the lab usually labels good, to a twentieth, once that is known.
+	UsualGood *float64 `json:"usual_good,omitempty"`
+	// Epoch is the lowest under which any of the parts was judged. Release 3 does not send it.
+	// Span is the time in which they were judged, and is not in a line's tally.
+	Epoch plan.Epoch `json:"epoch,omitempty"`
+	Span  Stretch    `json:"span,omitzero"`
+	// Labelled is all that a release's tally has. It lists the lines with a batch of labels in their last day of production.
 	Labelled []fleet.LineID `json:"labelled,omitempty"`
-	// Unclear is only in a version's tally. It lists the lines whose labels would prove a loss, if none could be wrong
-	// and no view were missing.
-	Unclear []fleet.LineID `json:"unclear,omitempty"`
-	// Accepted is only in a version's tally. It has the part of Classes, and under the name "" that of Sums.Recall, which is
-	// from rollouts that a person ran without a comparison. No watch holds that against the version.
-	Accepted []ClassSums `json:"accepted,omitempty"`
-	// Recounted is only in a version's tally. It says that the agent has counted again after some of the records had expired,
-	// and that no node is still sending it a backlog.
-	Recounted bool `json:"recounted,omitempty"`
-	// RefillMark goes with Recounted. It changes when the agent gets records or labels from before it counted again, so that HQ
-	// learns of a backlog however late it next hears the plant.
-	RefillMark int64 `json:"refill_mark,omitempty"`
-	// Left counts the lines that no longer have the version and whose labels have been taken out of Sums, once for each wave.
-	// When it changes, the move of the sums is no news.
-	Left int64 `json:"left,omitempty"`
-	// Rollouts is only in a version's tally. It lists those of the version that some line still has in the plan of the epoch
-	// AsOf. The totals fall when one goes, as when it is cancelled.
-	Rollouts []plan.Epoch `json:"rollouts,omitempty"`
-	AsOf     plan.Epoch   `json:"as_of,omitempty"`
-	// Trial is only in the tally of a version that the plant has by a running rollout and by an earlier one. It is the
-	// running one's share, and has its epoch.
-	Trial *Tally `json:"trial,omitempty"`
-	// Run is only in a version's tally. It is random for each start of the agent and each rebuild of its counts, and
-	// Resumed is the Labels that this run began with. They show a loss of records, also if HQ never heard the totals fall.
-	Run     uint64 `json:"run,omitempty"`
-	Resumed int64  `json:"resumed,omitempty"`
 	// Served and Proof are all that a withdrawn version's tally has.
 	Served []Served `json:"served,omitempty"`
 	Proof  Proof    `json:"proof,omitzero"`
 }
 
-// Key says which parts a tally counts.
+// Key says which parts a tally counts: those of a wave, or after the promotion those of a stretch of time. A key with
+// neither names the release's own tally.
 type Key struct {
-	// Scope is a line or a plant.
+	// Scope is a line or a plant. Only a wave has tallies of lines.
 	Scope fleet.Scope `json:"scope"`
-	// Rollout is the epoch at which the rollout started.
-	Rollout plan.Epoch `json:"rollout"`
-	// Wave counts from 1. A plant's tally of wave zero has no counts, only the doubts about the whole rollout.
-	Wave int `json:"wave"`
-	// Version is set, instead of Rollout and Wave, in a plant's totals of all that it has counted of one version:
-	// in its rollouts, and after them.
+	// Version and Rollout, its Since, name the release. A line's tally has no version.
 	Version plan.Version `json:"version,omitempty"`
-	// Withdrawn marks the tally that follows that one, once HQ has rolled the version back.
+	Rollout plan.Epoch   `json:"rollout"`
+	// Wave counts from 1.
+	Wave    int     `json:"wave"`
+	Stretch Stretch `json:"stretch,omitzero"`
+	// Held marks the parts of a stretch on which the old version gave the verdict.
+	Held bool `json:"held,omitempty"`
+	// Withdrawn marks the tally of a version that HQ has rolled back.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
-// Equal reports whether two tallies say the same, as of whatever epoch. Either may be nil.
+// Stretch is some time on a plant's clock, in Unix minutes.
+type Stretch struct {
+	From    int64 `json:"from"`
+	Minutes int64 `json:"minutes"`
+}
+
+// To returns the minute after its last.
+func (s Stretch) To() int64 { return s.From + s.Minutes }
+
+// Covers reports whether the other stretch lies within this one.
+func (s Stretch) Covers(other Stretch) bool { return s.From <= other.From && other.To() <= s.To() }
+
+// Equal reports whether two tallies say the same.
 func (t *Tally) Equal(other *Tally) bool {
-	if t == nil || other == nil {
-		return t == other
-	}
-	return t.Key == other.Key && t.Labels == other.Labels && t.Recounted == other.Recounted && t.Left == other.Left && t.Counts == other.Counts && t.Sums == other.Sums &&
-		t.Run == other.Run && t.Resumed == other.Resumed && t.RefillMark == other.RefillMark && t.Trial.Equal(other.Trial) &&
-		slices.Equal(t.Classes, other.Classes) && slices.Equal(t.Doubts, other.Doubts) && slices.Equal(t.Accepted, other.Accepted) && slices.Equal(t.Rollouts, other.Rollouts) &&
-		slices.Equal(t.Labelled, other.Labelled) && slices.Equal(t.Unclear, other.Unclear) && slices.Equal(t.Served, other.Served) && t.Proof == other.Proof
+	return t.Key == other.Key && t.Counts == other.Counts && reflect.DeepEqual(t, other)
 }
 
 // Fuller reports whether t covers more labels and verdicts than other.
@@ -87,45 +74,42 @@ func (t *Tally) Fuller(other *Tally) bool {
 		cmp.Compare(t.Labels, other.Labels),
 		cmp.Compare(t.Counts.Total().Labelled, other.Counts.Total().Labelled),
 		cmp.Compare(t.Counts.Parts(), other.Counts.Parts()),
-		cmp.Compare(len(t.Doubts), len(other.Doubts)),
 	) > 0
 }
 
-// Add adds another tally's counts, sums and classes so many times. It changes no list that t shares with a copy.
-func (t *Tally) Add(other *Tally, times int64) {
-	t.Labels += times * other.Labels
-	t.Left += times * other.Left
-	t.Counts.add(&other.Counts, times)
-	t.Sums.Add(&other.Sums, float64(times))
-	t.Sums = t.Sums.Rounded()
-	t.Classes = addClasses(t.Classes, other.Classes, times)
-	t.Accepted = addClasses(t.Accepted, other.Accepted, times)
-}
-
-func addClasses(classes, others []ClassSums, times int64) []ClassSums {
-	classes = slices.Clone(classes)
-	for _, c := range others {
-		i, known := slices.BinarySearchFunc(classes, c.Class, func(own ClassSums, name string) int { return cmp.Compare(own.Class, name) })
-		if !known {
-			classes = slices.Insert(classes, i, ClassSums{Class: c.Class})
+// Add adds the counts of other parts. It changes the classes in place, so t must share them with no copy.
+func (t *Tally) Add(other *Tally) {
+	t.Labels += other.Labels
+	t.Counts.Add(&other.Counts)
+	for i := range other.Classes {
+		theirs := &other.Classes[i]
+		for k, cell := range t.Class(theirs.Class).Cells() {
+			cell.Add(theirs.Cells()[k])
 		}
-		sum := &classes[i].Recall
-		sum.Add(&c.Recall, float64(times))
-		*sum = sum.Rounded()
 	}
-	return classes
 }
 
-// Doubt is evidence against the candidate that does not prove it worse.
-type Doubt struct {
-	// Line is empty for the plant as a whole, and Class for all defects.
-	Line   fleet.LineID `json:"line,omitempty"`
-	Class  string       `json:"class,omitempty"`
-	Ground plan.Ground  `json:"ground"`
-	// Wave is the wave in which a tripwire went off, and zero for a doubt that rests on labels.
-	Wave int `json:"wave,omitempty"`
-	// Cleared says that labels on the parts since the tripwire went off show no loss to speak of.
-	Cleared bool `json:"cleared,omitempty"`
+// Class returns the counts of a class, and adds them if there are none yet.
+func (t *Tally) Class(name string) *ClassCounts {
+	i, known := slices.BinarySearchFunc(t.Classes, name, func(c ClassCounts, name string) int { return cmp.Compare(c.Class, name) })
+	if !known {
+		t.Classes = slices.Insert(t.Classes, i, ClassCounts{Class: name})
+	}
+	return &t.Classes[i]
+}
+
+// ClassCounts has one class's defects among the parts that both versions scored. Its cells count no parts or labels,
+// since those of the whole tally apply.
+type ClassCounts struct {
+	Class         string `json:"class"`
+	Both          Cell   `json:"both,omitzero"`
+	OnlyIncumbent Cell   `json:"only_incumbent,omitzero"`
+	OnlyCandidate Cell   `json:"only_candidate,omitzero"`
+}
+
+// Cells returns the three cells, in the order of Counts.Cells.
+func (c *ClassCounts) Cells() [3]*Cell {
+	return [...]*Cell{&c.Both, &c.OnlyIncumbent, &c.OnlyCandidate}
 }
 
 // Counts sorts parts into cells by what each version said of them.
@@ -156,28 +140,37 @@ type Counts struct {
 type Cell struct {
 	Judged   int64 `json:"judged"`
 	Labelled int64 `json:"labelled,omitempty"`
-	// Defective leaves out the parts that a second look found good.
-	Defective int64 `json:"defective,omitempty"`
-}
-
-func (c *Cell) add(other *Cell, times int64) {
-	c.Judged += times * other.Judged
-	c.Labelled += times * other.Labelled
-	c.Defective += times * other.Defective
+	// Defective leaves out the Overturned parts, which a second look found good. It agreed on the Confirmed ones.
+	Defective  int64 `json:"defective,omitempty"`
+	Confirmed  int64 `json:"confirmed,omitempty"`
+	Overturned int64 `json:"overturned,omitempty"`
+	// DefectRuns is how many more pairs of its labelled defects came close together than chance gives, in quarters.
+	// PartRuns is the same for its parts, unless no version rejected them.
+	DefectRuns int64 `json:"defect_runs,omitempty"`
+	PartRuns   int64 `json:"part_runs,omitempty"`
 }
 
 // Add adds the counts of other parts.
-func (c *Counts) Add(other *Counts) { c.add(other, 1) }
+func (c *Cell) Add(other *Cell) {
+	c.Judged += other.Judged
+	c.Labelled += other.Labelled
+	c.Defective += other.Defective
+	c.Confirmed += other.Confirmed
+	c.Overturned += other.Overturned
+	c.DefectRuns += other.DefectRuns
+	c.PartRuns += other.PartRuns
+}
 
-func (c *Counts) add(other *Counts, times int64) {
+// Add adds the counts of other parts.
+func (c *Counts) Add(other *Counts) {
 	theirs := other.Cells()
 	for i, cell := range c.Cells() {
-		cell.add(theirs[i], times)
+		cell.Add(theirs[i])
 	}
-	c.Late += times * other.Late
-	c.Errors += times * other.Errors
-	c.IncumbentLate += times * other.IncumbentLate
-	c.LateSeconds += times * other.LateSeconds
+	c.Late += other.Late
+	c.Errors += other.Errors
+	c.IncumbentLate += other.IncumbentLate
+	c.LateSeconds += other.LateSeconds
 }
 
 // Cells returns the eight cells, for code that treats them alike.
@@ -200,7 +193,7 @@ func (c *Counts) Parts() int64 { return c.Total().Judged + c.Kept() + c.Errors }
 func (c *Counts) Total() Cell {
 	var sum Cell
 	for _, cell := range [...]*Cell{&c.Both, &c.OnlyIncumbent, &c.OnlyCandidate, &c.Neither, &c.Rejected, &c.Passed} {
-		sum.add(cell, 1)
+		sum.Add(cell)
 	}
 	return sum
 }

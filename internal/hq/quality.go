@@ -21,7 +21,6 @@ func (s *server) saveQuality(ctx context.Context, t *tenure) {
 		if !due {
 			continue
 		}
-		update.Time = time.Now()
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
 		if err := s.propose(bounded, &entry{Quality: &update}); err != nil && ctx.Err() == nil {
 			slog.Warn("the plants' totals were not saved; the next save includes them", "error", err)
@@ -63,6 +62,5 @@ func (s *server) qualityLog(ctx context.Context) (*rollout.State, quality.Log, e
 	if err != nil {
 		return nil, quality.Log{}, err
 	}
-	unsaved.Time = time.Now()
 	return state, state.Quality.With(unsaved), nil
 }

@@ -18,8 +18,11 @@ const (
 	GroundUnlistedClass Ground = "unlisted_class"
 )
 
-// The grounds of a tripwire, which returns lines to the incumbent until labels or a person decide.
+// The grounds of a hold, which returns lines to the old version until labels or a person decide.
 const (
+	GroundDoubtfulLoss  Ground = "doubtful_loss"
+	GroundSurge         Ground = "surge"
+	GroundUntried       Ground = "untried"
 	GroundPassesRejects Ground = "passes_rejects"
 	GroundExtraRejects  Ground = "extra_rejects"
 	GroundFewerCatches  Ground = "fewer_catches"
@@ -28,7 +31,6 @@ const (
 
 // The grounds on which a rollout pauses for a person.
 const (
-	GroundDoubtfulLoss    Ground = "doubtful_loss"
 	GroundFalseRejectRise Ground = "false_reject_rise"
 	GroundFalseRejectRate Ground = "false_reject_rate"
 )
@@ -43,6 +45,8 @@ var groundWords = map[Ground]string{
 	GroundExtraRejects:    "rejects over 2% more of all parts than the version before it",
 	GroundFewerCatches:    "catches far fewer defects than the line's nodes that kept the version before it",
 	GroundManyMisses:      "passes many parts that are labelled defective",
+	GroundSurge:           "has lately passed more of the parts that the version before it rejects",
+	GroundUntried:         "has yet to show, by the line's own labels, that it catches most of its defects",
 	GroundDoubtfulLoss:    "seems to have a lower recall than the version before it",
 	GroundFalseRejectRise: "rejects more good parts than the version before it, by more than max_false_reject_rise",
 	GroundFalseRejectRate: "rejects more good parts than max_false_reject_rate allows",

@@ -250,3 +250,10 @@ func (s *site) justGiven(match func(plan.Decision) bool) (plan.Decision, bool) {
 	}
 	return plan.Decision{}, false
 }
+
+// orders returns the stop orders that stand.
+func (s *site) orders() plan.Orders {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.rules.Memory().Orders)
+}

@@ -82,12 +82,15 @@ func (s *site) trialLocked(now time.Duration, id fleet.LineID) scoring.Trial {
 func (s *site) weigh(t scoring.Trial) standing {
 	set, copying := s.references.Set(t.Line, t.Offered.Since)
 	t.Set, t.Partial = set, copying != nil
-	now := standing{trial: t}
+	now, classes := standing{trial: t}, s.currentPlan().Site.Classes
 	s.scores.mu.Lock()
 	before := s.scores.standings[t.Line].found
 	now.found = s.scores.board.Weigh(clock.Now(), &now.trial)
-	if now.found.Report.Rollout != 0 || copying == nil {
-		now.outgoing = s.scores.board.Outgoing(now.found.Report)
+	if report := now.found.Report; report.Rollout != 0 || copying == nil {
+		if !slices.Contains(classes, report.Class) {
+			report.Class = "" // only the fleet file's names may leave the plant
+		}
+		now.outgoing = s.scores.board.Outgoing(report)
 	}
 	s.scores.standings[t.Line] = now
 	s.scores.mu.Unlock()

@@ -217,7 +217,8 @@ func addPlant(o metrics.Out, s *rollout.State, p api.PlantStatus, t *plantTally)
 	for _, d := range p.Deliveries {
 		labels := []string{"plant", plant, "version", string(d.Version)}
 		o.Gauge("kestrel_plant_delivery_missing_bytes", "Bytes of a candidate that have yet to cross the link.", float64(d.Size-d.Have), labels...)
-		o.Gauge("kestrel_plant_tripwire", "1 while the plant's tripwire holds the candidate in shadow.", metrics.Flag(s.Tripped(s.Rollouts[d.Version], p.ID)), labels...)
+		setAside := slices.ContainsFunc(s.Fleet.Plant(p.ID).Lines, func(l fleet.Line) bool { return s.SetAside(s.Rollouts[d.Version], l.ID) })
+		o.Gauge("kestrel_plant_tripwire", "1 while a hold keeps the candidate in shadow on some line of the plant.", metrics.Flag(setAside), labels...)
 	}
 }
 

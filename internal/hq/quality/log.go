@@ -1,8 +1,8 @@
-// Package quality keeps each version's recall and false rejects over time, and pools the plants' counts after a
-// promotion, and keeps what withdrawn versions served. It does no I/O and reads no clock.
+// Package quality keeps each version's recall and false rejects over time, and what withdrawn versions served. It does
+// no I/O and reads no clock.
 //
-// Plants send running totals. The leader's Collector gathers them, and about once a minute commits an Update. Every
-// replica applies that to its Log, which has the totals, the fleet's watch, and what the totals gained in each period.
+// Plants send a tally for each wave and each stretch of time, and a later one replaces the last. The leader's Collector
+// gathers them, and about once a minute commits an Update. Every replica applies that to its Log.
 package quality
 
 import (
@@ -12,7 +12,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -29,37 +28,28 @@ const (
 	endedInFull, mostSeries = 6, 200
 )
 
-// Log is what HQ has committed of the plants' totals. It is never modified, and the zero value is empty.
+// Log is what HQ has committed of the plants' tallies. It is never modified, and the zero value is empty.
 type Log struct {
 	Format int `json:"format"`
-	// Versions has the latest totals of the versions that are still counted.
-	Versions map[plan.Version]Totals `json:"versions,omitempty"`
-	// Series is in the order in which they began.
+	// Tallies has those of the versions that are still counted.
+	Tallies map[plan.Version]Plants `json:"tallies,omitempty"`
+	// Series has the figures of the others, in the order in which they began.
 	Series []Series `json:"series,omitempty"`
 	// Withdrawals is in the order of their epochs.
 	Withdrawals []Withdrawal `json:"withdrawals,omitempty"`
 }
 
-// Totals is where one version's counting stands.
-type Totals struct {
-	Stage  api.Stage               `json:"stage"`
-	Plants map[fleet.PlantID]Plant `json:"plants,omitempty"`
-	Watch  gate.FleetWatch         `json:"watch,omitzero"`
-}
-
-// Series is one version's figures in one stage. Its periods are in order of time, and do not overlap.
+// Series is one version's figures in one stage. Its periods are in the order of their beginnings.
 type Series struct {
 	Version plan.Version `json:"version"`
 	Stage   api.Stage    `json:"stage"`
 	Periods []Period     `json:"periods"`
 }
 
-// Update has the totals that have changed. They are whole, so an update that is lost or repeated does no harm.
+// Update has the tallies that have changed. They are whole, so an update that is lost or repeated does no harm.
 type Update struct {
-	Format int `json:"format"`
-	// Time is the leader's wall clock.
-	Time     time.Time               `json:"time"`
-	Versions map[plan.Version]Totals `json:"versions,omitempty"`
+	Format  int            `json:"format"`
+	Tallies []health.Tally `json:"tallies,omitempty"`
 	// Ended lists the versions that are counted no longer.
 	Ended       []plan.Version `json:"ended,omitempty"`
 	Withdrawals []Withdrawal   `json:"withdrawals,omitempty"`
@@ -67,51 +57,68 @@ type Update struct {
 
 // With returns the log after the update.
 func (l Log) With(u Update) Log {
-	next := Log{Format: Format, Versions: map[plan.Version]Totals{}, Series: slices.Clone(l.Series)}
+	next := Log{Format: Format, Tallies: map[plan.Version]Plants{}, Series: slices.Clone(l.Series)}
 	next.Withdrawals = withWithdrawals(l.Withdrawals, u.Withdrawals)
-	maps.Copy(next.Versions, l.Versions)
-	for _, v := range slices.Sorted(maps.Keys(u.Versions)) {
-		before, totals := l.Versions[v], u.Versions[v]
-		minute := u.Time.UTC().Truncate(time.Minute)
-		gained := Period{From: minute, To: minute.Add(time.Minute), Plants: map[fleet.PlantID]Figures{}}
-		plants := map[fleet.PlantID]Plant{}
-		maps.Copy(plants, before.Plants)
-		for id, plant := range totals.Plants {
-			gain := plant.Total
-			was, known := before.Plants[id]
-			gain.Add(&was.Total, -1)
-			if known && gain.Left != 0 {
-				// A line has taken all its labels out of the sums, or brought them back. They belong to earlier periods.
-				gain.Sums, gain.Classes = health.Sums{}, nil
-			}
-			if known && plant.Breaks != was.Breaks {
-				gain = health.Tally{}
-			}
-			if figures := figuresOf(&gain); figures.All != (Counts{}) {
-				gained.Plants[id] = figures
-			}
-			plants[id] = plant
+	for v, plants := range l.Tallies {
+		next.Tallies[v] = maps.Clone(plants)
+	}
+	for i := range u.Tallies {
+		t, id := &u.Tallies[i], fleet.PlantID(u.Tallies[i].Scope)
+		if next.Tallies[t.Version] == nil {
+			next.Tallies[t.Version] = Plants{}
 		}
-		totals.Plants = plants
-		next.Versions[v] = totals
-		if len(gained.Plants) > 0 {
-			next.add(v, totals.Stage, gained)
-		}
+		next.Tallies[t.Version][id], _ = replaced(next.Tallies[t.Version][id], t)
 	}
 	for _, v := range u.Ended {
-		delete(next.Versions, v)
+		next.Series = withFigures(next.Series, v, next.Tallies[v])
+		delete(next.Tallies, v)
 	}
 	next.bound()
 	return next
 }
 
-// add puts a period into its series.
-func (l *Log) add(v plan.Version, stage api.Stage, p Period) {
-	i := slices.IndexFunc(l.Series, func(s Series) bool { return s.Version == v && s.Stage == stage })
-	if i < 0 {
-		i, l.Series = len(l.Series), append(l.Series, Series{Version: v, Stage: stage})
+// withFigures adds a version's tallies to its series, which it may change in place.
+func withFigures(all []Series, v plan.Version, plants Plants) []Series {
+	// An upgraded agent counts its records again, and release 3 has counted the older ones already.
+	var counted time.Time
+	for _, s := range all {
+		if s.Version == v && s.Stage == api.StagePromoted {
+			counted = s.Periods[len(s.Periods)-1].To
+		}
 	}
-	l.Series[i].Periods = thin(insert(l.Series[i].Periods, p))
+	for _, stage := range [...]api.Stage{api.StageRollout, api.StagePromoted} {
+		periods := slices.DeleteFunc(plants.periods(stage), func(p Period) bool { return !p.To.After(counted) })
+		if len(periods) == 0 {
+			continue
+		}
+		i := slices.IndexFunc(all, func(s Series) bool { return s.Version == v && s.Stage == stage })
+		if i < 0 {
+			i, all = len(all), append(all, Series{Version: v, Stage: stage})
+		}
+		periods = slices.Concat(all[i].Periods, periods)
+		slices.SortStableFunc(periods, func(a, b Period) int { return a.From.Compare(b.From) })
+		all[i].Periods = join(periods, time.Minute)
+	}
+	return all
+}
+
+// periods returns one for each tally of the stage.
+func (p Plants) periods(stage api.Stage) (periods []Period) {
+	for _, id := range slices.Sorted(maps.Keys(p)) {
+		tallies := slices.DeleteFunc(slices.Clone(p[id]), func(t health.Tally) bool { return t.Span.Minutes == 0 || t.Wave > 0 != (stage == api.StageRollout) })
+		usual := map[bool]*health.Counts{false: {}, true: {}}
+		for i := range tallies {
+			usual[tallies[i].Held].Add(&tallies[i].Counts)
+		}
+		for i := range tallies {
+			t := &tallies[i]
+			periods = append(periods, Period{
+				From: time.Unix(60*t.Span.From, 0).UTC(), To: time.Unix(60*t.Span.To(), 0).UTC(),
+				Plants: map[fleet.PlantID]Figures{id: figuresOf(t, usual[t.Held])},
+			})
+		}
+	}
+	return periods
 }
 
 // bound keeps the log from growing for ever.
@@ -119,11 +126,14 @@ func (l *Log) bound() {
 	l.Series = l.Series[max(0, len(l.Series)-mostSeries):]
 	ended := 0
 	for i, s := range slices.Backward(l.Series) {
-		if _, counted := l.Versions[s.Version]; !counted {
+		if _, counted := l.Tallies[s.Version]; !counted {
 			ended++
-			if ended > endedInFull {
-				l.Series[i].Periods = join(s.Periods, whole)
-			}
+		}
+		if len(s.Periods) > newPeriods+oldPeriods {
+			l.Series[i].Periods = thin(s.Periods)
+		}
+		if ended > endedInFull {
+			l.Series[i].Periods = join(s.Periods, whole)
 		}
 	}
 }

@@ -3,14 +3,12 @@ package quality
 import (
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 )
 
-// Period has what reached HQ in a stretch of time. Labels take minutes to hours, so their parts were judged earlier.
+// Period has the parts that were judged in a stretch of time.
 type Period struct {
 	From   time.Time                 `json:"from"`
 	To     time.Time                 `json:"to"`
@@ -24,10 +22,10 @@ type Figures struct {
 	Classes map[string][3]float64 `json:"classes,omitempty"`
 }
 
-// Counts is a list, and not an object, because a log has very many. A correction can make any of them negative, until they are settled.
+// Counts is a list, and not an object, because a log has very many. In those of release 3, a correction can have made any of them negative.
 type Counts [numCounts]float64
 
-// The places in Counts, which are part of the format. All but parts and labels are weighted, as health.Sums are.
+// The places in Counts, which are part of the format. All but parts and labels are at one rate of labelling.
 const (
 	// Of the parts that both versions scored: the defects that either rejected, that only the old one did, and that only the new one did.
 	defects = iota
@@ -47,21 +45,6 @@ const (
 	missed
 	numCounts
 )
-
-func figuresOf(t *health.Tally) Figures {
-	s := &t.Sums
-	f := Figures{All: Counts{
-		defects: s.Recall.Base, lost: s.Recall.Against, gained: s.Recall.For,
-		parts: float64(t.Counts.Total().Judged), labels: float64(t.Labels),
-		goods: s.Rise.Base, newRejects: round(s.GoodRejects - s.Rise.For), oldRejects: round(s.GoodRejects - s.Rise.Against),
-		allGoods: s.Rejects.Base, allRejects: s.Rejects.Against,
-		audited: s.Misses.Base, missed: s.Misses.Against,
-	}}
-	for _, c := range t.Classes {
-		f.addClass(c.Class, [...]float64{defects: c.Recall.Base, lost: c.Recall.Against, gained: c.Recall.For})
-	}
-	return f
-}
 
 func round(x float64) float64 { return math.Round(100*x) / 100 }
 
@@ -101,20 +84,6 @@ func (p Period) plus(other Period) Period {
 		p.Plants[id] = p.Plants[id].plus(figures)
 	}
 	return p
-}
-
-// insert returns the periods with one more minute, which is the last unless a leader's clock was wrong.
-func insert(periods []Period, minute Period) []Period {
-	periods = slices.Clone(periods)
-	i := slices.IndexFunc(periods, func(p Period) bool { return p.To.After(minute.From) })
-	switch {
-	case i < 0:
-		return append(periods, minute)
-	case periods[i].From.After(minute.From):
-		return slices.Insert(periods, i, minute)
-	}
-	periods[i] = periods[i].plus(minute)
-	return periods
 }
 
 // whole is the step that joins all periods.

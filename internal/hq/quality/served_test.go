@@ -28,7 +28,7 @@ func TestEachLineKeepsItsHighestFigures(t *testing.T) {
 		t.Errorf("the lines are %+v", got)
 	}
 	h.hearServed("v3", 12, first, second)
-	if _, due := h.Due(h.log, h.stages, 0, h.now); due {
+	if _, due := h.Due(h.log, h.counted, 0, h.now); due {
 		t.Error("a repeat is saved again")
 	}
 }

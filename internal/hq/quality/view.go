@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/yamlfile"
 )
 
@@ -25,8 +26,13 @@ func (l Log) Rows(q api.QualityQuery) ([]api.Quality, error) {
 		return nil, err
 	}
 	rows := []api.Quality{}
-	asked := slices.DeleteFunc(slices.Clone(l.Series), func(s Series) bool { return q.Version != "" && s.Version != q.Version })
-	for _, s := range settled(asked) {
+	all := slices.Clone(l.Series)
+	for _, v := range slices.SortedFunc(maps.Keys(l.Tallies), l.byRelease) {
+		if q.Version == "" || v == q.Version {
+			all = withFigures(all, v, l.Tallies[v])
+		}
+	}
+	for _, s := range slices.DeleteFunc(all, func(s Series) bool { return q.Version != "" && s.Version != q.Version }) {
 		if q.Every == api.EveryEven {
 			step = evenStep(s.Periods)
 		}
@@ -42,6 +48,19 @@ func (l Log) Rows(q api.QualityQuery) ([]api.Quality, error) {
 		}
 	}
 	return rows, nil
+}
+
+// byRelease orders the counted versions by their newest releases.
+func (l Log) byRelease(a, b plan.Version) int {
+	newest := func(v plan.Version) (since plan.Epoch) {
+		for _, tallies := range l.Tallies[v] {
+			for i := range tallies {
+				since = max(since, tallies[i].Rollout)
+			}
+		}
+		return since
+	}
+	return cmp.Or(cmp.Compare(newest(a), newest(b)), cmp.Compare(a, b))
 }
 
 func parseStep(every string) (time.Duration, error) {
@@ -85,6 +104,9 @@ func (f Figures) rows(row api.Quality, byClass bool) (rows []api.Quality) {
 }
 
 func (c Counts) describe(row api.Quality) api.Quality {
+	for i := range c {
+		c[i] = max(0, c[i])
+	}
 	row.Parts, row.Labels = int64(c[parts]), int64(c[labels])
 	row.Defects, row.Lost, row.Gained = c[defects], c[lost], c[gained]
 	row.Recall, row.OldRecall = share(c[defects]-c[lost], c[defects]), share(c[defects]-c[gained], c[defects])
@@ -95,7 +117,7 @@ func (c Counts) describe(row api.Quality) api.Quality {
 	return row
 }
 
-// share gives no rate for less than one part, which is what weighing a window again can leave.
+// share gives no rate for less than one part.
 func share(hits, n float64) *gate.Interval {
 	if n < 1 {
 		return nil

@@ -59,6 +59,9 @@ type Patch struct {
 	BuriedHeads []plan.Head `json:"buried_heads,omitempty"`
 	// Run becomes the current run, and ends any Rescue.
 	Run plan.RunID `json:"run,omitempty"`
+	// Holds takes the place of the like records, and Unheld lists those to delete.
+	Holds  []plan.HoldRecord `json:"holds,omitempty"`
+	Unheld []plan.Hold       `json:"unheld,omitempty"`
 	// Refusals replaces the whole list.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// Buried is added to the set.
@@ -158,5 +161,6 @@ func (s *State) assign(p Patch) {
 	s.Revoked = overlay(s.Revoked, p.Revoked)
 	s.PlanKey = max(s.PlanKey, p.PlanKey)
 	s.Former = overlay(s.Former, p.Former)
+	s.Holds = withHolds(s.Holds, p.Holds, p.Unheld)
 	s.Locals = overlay(s.Locals, p.Locals)
 }

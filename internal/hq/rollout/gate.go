@@ -1,12 +1,11 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/health"
-	"kestrel/internal/plan"
 )
 
 // GateInput returns a running rollout as the gate sees it.
@@ -14,7 +13,14 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 	t := s.Targets[r.Version]
 	in := gate.Input{
 		Version: r.Version, Criteria: r.Spec.Gate, Waves: t.GateWaves(&s.Fleet.Fleet, r.Spec), Wave: r.Wave(),
-		Trips: map[fleet.PlantID][]health.Doubt{}, Overruled: r.Overruled,
+		Overruled: r.Overruled,
+	}
+	in.Holds, _ = s.HoldsOn(r.Release)
+	required := map[fleet.LineID]bool{}
+	for wave := range t.Required {
+		for _, line := range t.RequiredLines(wave + 1) {
+			required[line] = true
+		}
 	}
 	in.Queue, in.Admit = s.queue(r)
 	for _, p := range s.Fleet.Plants {
@@ -25,13 +31,13 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 				queued := r.queued(place) && (inQueue || place.Live > r.Wave()+1)
 				in.Lines = append(in.Lines, gate.Line{
 					ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split,
-					NoLabels: p.NoLabels, Cleared: slices.Contains(r.Cleared, line.ID),
+					Optional: !required[line.ID], ServesNext: place.Live == r.Wave()+1 || inQueue, NoLabels: p.NoLabels, Cleared: slices.Contains(r.Cleared, line.ID),
 				})
 			}
 		}
 		for _, l := range s.Locals[p.ID] {
-			if l.Kind == plan.Tripwire && l.Rollout == r.Since {
-				in.Trips[p.ID] = append(in.Trips[p.ID], health.Doubt{Line: l.Line, Ground: l.Ground, Wave: l.Wave})
+			if l.Trips(l.Line, r.Since, r.Wave()) {
+				in.Trips = append(in.Trips, cmp.Or(fleet.Scope(l.Line), fleet.Scope(p.ID)))
 			}
 		}
 	}

@@ -15,7 +15,9 @@ func (s *State) Unheard(plant fleet.PlantID, locals plan.Locals) plan.Locals {
 	unheard := slices.DeleteFunc(s.Locals[plant].Missing(locals), func(l plan.Local) bool {
 		return describe(plant, l) == "" || s.hasHeard(plant, l) || l.Kind == plan.Remembered && s.IsWithdrawn(l.Version)
 	})
-	slices.SortStableFunc(unheard, func(a, b plan.Local) int { return trueFirst(a.Withdraws(), b.Withdraws()) })
+	slices.SortStableFunc(unheard, func(a, b plan.Local) int {
+		return cmp.Or(trueFirst(a.Withdraws(), b.Withdraws()), trueFirst(a.Kind == plan.Held, b.Kind == plan.Held))
+	})
 	return unheard
 }
 
@@ -60,6 +62,11 @@ func describe(plant fleet.PlantID, l plan.Local) string {
 	case plan.Tripwire:
 		return fmt.Sprintf("the tripwire went off on %s in wave %d, so %s gives no verdicts there for now: it %s",
 			where, l.Wave, l.Version, cmp.Or(l.Ground, plan.GroundPassesRejects).Words(""))
+	case plan.Held:
+		if l.Ground.Words("") == "" || l.Version == "" || l.Round < 0 || len(l.Class) > fleet.MaxClassName {
+			return ""
+		}
+		return DescribeHold(l.Hold(plant), l.Ground)
 	case plan.AllowStop:
 		return fmt.Sprintf("the operator of %s allowed %s to stop in order to leave %s", plant, where, l.Version)
 	case plan.StartNode:
@@ -74,6 +81,10 @@ func (c Heard) decide(d *draft) error {
 	l, words := c.Local, describe(c.Plant, c.Local)
 	if words == "" {
 		return BadInput("%s sent a malformed local decision", c.Plant)
+	}
+	if l.Kind == plan.Held {
+		d.sayHeld(l.Hold(c.Plant), l.Ground)
+		return nil
 	}
 	d.say(api.ActionLocal, l.Version, "%s", words)
 	if l.Kind == plan.WentBack {
@@ -130,6 +141,9 @@ func (d *draft) pauseFor(c Heard, words string) {
 
 // hasHeard reports whether the history has the plant's decision. A rollback there may have another name for the files.
 func (s *State) hasHeard(plant fleet.PlantID, l plan.Local) bool {
+	if l.Kind == plan.Held {
+		return s.knowsHold(l.Hold(plant))
+	}
 	return slices.ContainsFunc(s.Locals[plant], func(heard plan.Local) bool {
 		if s.ends(heard, l.Version) {
 			heard.Version = l.Version
@@ -138,14 +152,8 @@ func (s *State) hasHeard(plant fleet.PlantID, l plan.Local) bool {
 	})
 }
 
-// Tripped reports whether a plant's tripwire holds any of its lines in shadow during the rollout's current wave.
-func (s *State) Tripped(r *Rollout, plant fleet.PlantID) bool {
-	return slices.ContainsFunc(s.Locals[plant], func(l plan.Local) bool {
-		return l.Kind == plan.Tripwire && l.Rollout == r.Since && l.Wave == r.Wave()
-	})
-}
-
-// LineTripped reports whether a tripwire holds the line in shadow during the rollout's current wave.
-func (s *State) LineTripped(r *Rollout, line fleet.LineID) bool {
-	return slices.ContainsFunc(s.Locals[line.Plant()], func(l plan.Local) bool { return l.Trips(line, r.Since, r.Wave()) })
+// SetAside reports whether a line is back in shadow: under a hold, or by the tripwire of an agent of release 3.
+func (s *State) SetAside(r *Rollout, line fleet.LineID) bool {
+	return s.HeldOn(line, r.Release) ||
+		slices.ContainsFunc(s.Locals[line.Plant()], func(l plan.Local) bool { return l.Trips(line, r.Since, r.Wave()) })
 }

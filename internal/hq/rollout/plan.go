@@ -47,6 +47,7 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		s.addRollout(p, r)
 	}
 	s.addLateOffers(p)
+	s.addHolds(p)
 	s.addWithdrawals(p)
 	for _, v := range p.Versions() {
 		p.First = append(p.First, s.First[v])
@@ -104,7 +105,7 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 			continue
 		}
 		line.Candidate = &plan.Candidate{
-			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave, Back: place.Back,
+			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave || s.HeldOn(line.ID, r.Release), Back: place.Back,
 			Kept: t.Kept(line.Line), Spared: t.Spared(line.Line, wave),
 		}
 		line.Candidate.Cleared = slices.Contains(r.Cleared, line.ID)

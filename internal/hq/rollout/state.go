@@ -64,6 +64,8 @@ type State struct {
 	PlanKey int `json:"plan_key,omitempty"`
 	// Locals has the decisions that plants have reported.
 	Locals map[fleet.PlantID]plan.Locals `json:"locals"`
+	// Holds has those that stand, and the last that was lifted of each release, scope and class.
+	Holds []plan.HoldRecord `json:"holds,omitempty"`
 	// Refusals lifts the suspensions of rollbacks that were refused.
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// Former has the epoch at which each enrolled node last left the roster or went into maintenance.
@@ -127,6 +129,8 @@ type Rollout struct {
 	// Approved is the latest wave that a person has approved, and Waived the latest whose soak and evidence one waived.
 	Approved int `json:"approved,omitempty"`
 	Waived   int `json:"waived,omitempty"`
+	// WaivedAt is the epoch at which that waiver was given.
+	WaivedAt plan.Epoch `json:"waived_at,omitempty"`
 	// WaivedWaves lists the waves that have passed on such a waiver.
 	WaivedWaves []int `json:"waived_waves,omitempty"`
 	// Cleared lists the lines that a doubt on their references does not hold.

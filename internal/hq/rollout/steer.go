@@ -199,7 +199,7 @@ func (c Advance) decide(d *draft) error {
 	case r.Wave() == 0:
 		return refused("the first wave of %s has not begun: %s", r.Version, d.Opening(r, nil, d.entry.Time))
 	case r.Waived != r.Wave():
-		r.Waived = r.Wave()
+		r.Waived, r.WaivedAt = r.Wave(), d.Epoch
 		d.save(r)
 	}
 	d.say(api.ActionAdvance, r.Version, "soak and evidence are waived for wave %d of %s: it passes once its required nodes show the candidate at work", r.Wave(), r.Version)
@@ -254,6 +254,8 @@ func (c Judgement) decide(d *draft) error {
 	if r.Waived == c.Wave && c.Wave > 0 {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
 		d.noteHeldLines(c.Decision.Evidence)
+	} else {
+		d.holdUntried(r.Release, c.Decision.Untried)
 	}
 	if c.Wave == len(r.Spec.Waves) {
 		d.promote(*r, r.howItPassed(), c.Taken)

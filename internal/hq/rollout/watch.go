@@ -1,6 +1,10 @@
 package rollout
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/quality"
@@ -14,7 +18,7 @@ type ProvenLoss struct {
 }
 
 func (c ProvenLoss) decide(d *draft) error {
-	if _, watched := d.Counted(); !watched[c.Version] {
+	if _, watched := d.Counted(); !slices.ContainsFunc(watched, func(r plan.Release) bool { return r.Version == c.Version }) {
 		return refused("%s is no longer compared with the version before it", c.Version)
 	}
 	d.entry.Reason = c.Decision.Reason
@@ -32,25 +36,31 @@ func (s *State) AllowedLoss(r plan.Release) float64 {
 	return r.AllowedLoss
 }
 
-// Counted returns the stage of each version that is a candidate or good somewhere, and whether the fleet-wide watch may
-// withdraw it. It may while any line compares the version with the one before: plants mark the counts of the others as accepted.
-func (s *State) Counted() (stages map[plan.Version]api.Stage, watched map[plan.Version]bool) {
-	stages, watched = map[plan.Version]api.Stage{}, map[plan.Version]bool{}
+// Counted returns the versions of which plants send counts, and the promoted releases that some line compares with the
+// version before. Such a release is SentBack if any other line went back to it, which spoils the counts of its rollout.
+func (s *State) Counted() (counted map[plan.Version]bool, watched []plan.Release) {
+	counted = map[plan.Version]bool{}
+	compared, sentBack := map[plan.Release]bool{}, map[plan.Release]bool{}
 	for _, good := range s.Good {
-		for _, r := range plan.Releases(without(good, func(r plan.Release) bool { return s.IsWithdrawn(r.Version) })).Stocked() {
-			stages[r.Version] = api.StagePromoted
+		for _, r := range s.stocked(good) {
+			release := plan.Release{Version: r.Version, Since: r.Since, AllowedLoss: s.AllowedLoss(r)}
+			counted[r.Version], sentBack[release] = true, sentBack[release] || r.SentBack
 			if r.Compared() {
-				watched[r.Version] = true
+				compared[release] = true
 			}
 		}
 	}
 	for _, r := range s.Active() {
-		stages[r.Version] = api.StageRollout
+		counted[r.Version] = true
 	}
-	return stages, watched
+	watched = slices.SortedFunc(maps.Keys(compared), func(a, b plan.Release) int { return cmp.Or(byAge(a, b), cmp.Compare(a.AllowedLoss, b.AllowedLoss)) })
+	for i, r := range watched {
+		watched[i].SentBack = sentBack[r]
+	}
+	return counted, watched
 }
 
-// WithQuality returns the state with the plants' latest totals. They decide no command and enter no plan, so Seq stays.
+// WithQuality returns the state with the plants' latest tallies. They decide no command and enter no plan, so Seq stays.
 func (s *State) WithQuality(u quality.Update) (*State, error) {
 	if u.Format > quality.Format {
 		return s, ErrNewerFormat
@@ -58,4 +68,9 @@ func (s *State) WithQuality(u quality.Update) (*State, error) {
 	next := *s
 	next.Quality = s.Quality.With(u)
 	return &next, nil
+}
+
+// stocked returns those of a line's releases whose files its plant has.
+func (s *State) stocked(releases []plan.Release) plan.Releases {
+	return plan.Releases(without(releases, func(r plan.Release) bool { return s.IsWithdrawn(r.Version) })).Stocked()
 }

@@ -121,7 +121,7 @@ func (t *Tracker) record(s *rollout.State, roster *fleet.Plant) *health.Record {
 func intent(s *rollout.State, line fleet.LineID) account.Intent {
 	in := account.Intent{Epoch: s.Epoch}
 	r, place := s.Occupant(line)
-	if r != nil && place.Live <= r.WaveIn(line.Plant()) && !s.LineTripped(r, line) && !s.WithdrawnIn(line.Plant(), r.Version) {
+	if r != nil && place.Live <= r.WaveIn(line.Plant()) && !s.SetAside(r, line) && !s.WithdrawnIn(line.Plant(), r.Version) {
 		in.Version = r.Version
 	} else {
 		in.Version = s.Target(fleet.TrackID{Line: line}).Version

@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 )
 
 // doubtsToClear returns the changes that end a doubt's hold on lines: where their own labels have answered it, and where a
@@ -37,6 +38,12 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 		}
 	}
 	add(answered, "labels on the lines' own parts show that it loses no defects")
-	add(waived, fmt.Sprintf("an operator waived the evidence of wave %d", r.Wave()))
+	waiver := fmt.Sprintf("an operator waived the evidence of wave %d", r.Wave())
+	add(waived, waiver)
+	// A waiver answers the holds that its giver could see.
+	holds := slices.DeleteFunc(slices.Clone(w.gate.Blocking), func(h plan.Hold) bool { return r.Waived != r.Wave() || !s.HeldBy(h, r.WaivedAt) })
+	if len(holds) > 0 {
+		requests = append(requests, rollout.Request{By: api.ByGate, Reason: waiver, Command: rollout.LiftHolds{Version: r.Version, Holds: holds}})
+	}
 	return requests
 }

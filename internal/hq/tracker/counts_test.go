@@ -2,12 +2,10 @@ package tracker_test
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
@@ -54,9 +52,7 @@ func (s *script) agentOf(id fleet.PlantID) health.Agent {
 }
 
 func (s *script) commitTotals(t *testing.T) {
-	update := s.tracker.UnsavedQuality(s.state)
-	update.Time = s.wall
-	s.state = must[*rollout.State](t)(s.state.WithQuality(update))
+	s.state = must[*rollout.State](t)(s.state.WithQuality(s.tracker.UnsavedQuality(s.state)))
 }
 
 // The version is two points worse in p01, which proves nothing there. What p02 has decides for the fleet.
@@ -78,7 +74,7 @@ func TestANewLeaderJudgesTheFleetOnAllPlants(t *testing.T) {
 			if c.away != "3s" {
 				for _, lines := range s.plants["p02"].counts {
 					total := gate.Summarize(0, 1, lines)[0]
-					total.Key = health.Key{Scope: "p02", Version: "v2"}
+					total.Key = health.Key{Scope: "p02", Version: "v2", Rollout: s.state.Rollouts["v2"].Since, Wave: 1}
 					s.send("p02", 1, health.Report{Agent: s.agentOf("p02"), Tallies: []health.Tally{total}})
 				}
 				s.commitTotals(t)
@@ -111,28 +107,20 @@ func TestADeadAgentsReferencesHoldNothing(t *testing.T) {
 	}
 }
 
-func TestTotalsOfACancelledRolloutDoNotCountAgain(t *testing.T) {
+func TestALossInACancelledRolloutDoesNotCountAgainstTheNext(t *testing.T) {
 	s := begun(t, "waves: [{on: p01/l01}], gate: {min_soak: 1h}")
-	s.play(t, "sim run 5s", "sim fault cut p01", "hq cancel v2", "hq start v2.yaml")
-	send := func() {
-		s.send("p01", 1, health.Report{Agent: s.agentOf("p01"), Tallies: []health.Tally{{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: 100}}})
-	}
-	send()
-	if unsaved := s.tracker.UnsavedQuality(s.state); len(unsaved.Versions) > 0 {
-		t.Errorf("a plant on the old plan has added %+v", unsaved.Versions)
-	}
-	s.play(t, "sim heal cut", "sim run 5s")
-	send()
-	if len(s.tracker.UnsavedQuality(s.state).Versions) == 0 {
-		t.Error("a plant on the new plan has added nothing")
+	cancelled := s.losses("p01", 500, 1000)
+	s.play(t, "sim run 5s", "hq cancel v2", "hq start v2.yaml", "hq advance v2", "sim run 10s")
+	s.send("p01", 1, health.Report{Agent: s.agentOf("p01"), Tallies: []health.Tally{cancelled}})
+	if got := s.play(t, "sim run 10s", "show rollout v2"); !strings.HasPrefix(got, "done") || len(s.state.Standing()) > 0 {
+		t.Errorf("%s, with the holds %v", got, s.state.Standing())
 	}
 }
 
 func TestHQsWatchToleratesTheLossThatTheFileAllows(t *testing.T) {
-	for lost, want := range map[float64]bool{300: false, 1500: true} {
+	for lost, want := range map[int64]bool{300: false, 1500: true} {
 		s := promoted(t, standardFleet, "{max_recall_drop: 0.1}")
-		tally := health.Tally{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: 10000}
-		tally.Sums.Recall = health.Balance{Against: lost, Base: 10000}
+		tally := s.losses("p01", lost, 10000)
 		s.send("p01", 1, health.Report{Tallies: []health.Tally{tally}})
 		if err := s.run(2 * time.Second); err != nil || s.state.IsWithdrawn("v2") != want {
 			t.Errorf("%v of 10,000 defects lost: withdrawn is %t, %v", lost, !want, err)
@@ -157,45 +145,13 @@ func TestHQsWatchAllowsEachPlantTheLossOfItsOwnFile(t *testing.T) {
 			if phase := s.state.Rollouts["v2"].Phase; phase.Active() == ended {
 				t.Fatalf("v2 is %s", phase)
 			}
-			tally := health.Tally{Key: health.Key{Scope: fleet.Scope(plant), Version: "v2"}, Labels: 10000}
-			tally.Sums.Recall = health.Balance{Against: 500, Base: 10000}
+			tally := s.losses(plant, 500, 10000)
 			s.send(plant, 1, health.Report{Tallies: []health.Tally{tally}})
 			if err := s.run(2 * time.Second); err != nil || s.state.IsWithdrawn("v2") != want {
 				t.Errorf("a loss in %s, when the rollout has ended is %t: withdrawn is %t, %v", plant, ended, !want, err)
 			}
 		}
 	}
-}
-
-func TestStatusNamesADeadNodeThatKeepsALossFromBeingProven(t *testing.T) {
-	s := promoted(t, standardFleet, "{}")
-	s.play(t, "sim fault silent p01/l01/n2", "sim run 10m")
-	n := *s.plants["p01"].nodes["p01/l01/n1"]
-	n.Seq, n.Second = n.Seq+1, "v1"
-	line := []fleet.LineID{"p01/l01"}
-	s.send("p01", 1, health.Report{Nodes: []health.Node{n}, Tallies: []health.Tally{
-		{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: 100, Labelled: line, Unclear: line},
-	}})
-	got := must[api.FleetView](t)(s.tracker.Status(s.state, fleet.Everything, s.now)).Unwatched
-	if !slices.ContainsFunc(got, func(u api.Unwatched) bool { return u.Lines == 1 && strings.Contains(u.Reason, "maintenance") }) {
-		t.Errorf("got %+v", got)
-	}
-}
-
-func TestStatusAsksForSecondLooksWhereWrongLabelsCouldExplainALoss(t *testing.T) {
-	s := promoted(t, standardFleet, "{}")
-	n := *s.plants["p01"].nodes["p01/l01/n1"]
-	n.Seq, n.Second = n.Seq+1, "v1"
-	line := []fleet.LineID{"p01/l01"}
-	s.send("p01", 1, health.Report{Nodes: []health.Node{n}, Tallies: []health.Tally{
-		{Key: health.Key{Scope: "p01", Version: "v2"}, Labels: 100, Labelled: line, Unclear: line},
-	}})
-	for _, u := range must[api.FleetView](t)(s.tracker.Status(s.state, fleet.Everything, s.now)).Unwatched {
-		if u.Lines == 1 && strings.Contains(u.Reason, "second looks") {
-			return
-		}
-	}
-	t.Error("the line counts as watched")
 }
 
 func TestNodesOfTheFirstReleaseGetNoSplitLine(t *testing.T) {

@@ -14,51 +14,31 @@ import (
 	"kestrel/internal/plan"
 )
 
-// totals is the leader's knowledge of the plants' totals of each version, in rollouts and after them.
+// totals is the leader's knowledge of the plants' tallies of each version, in rollouts and after them.
 type totals struct {
 	quality.Collector
-	// The fields below are from the state whose Seq is seq.
+	// counted and watched are from the state whose Seq is seq.
 	seq     uint64
-	stages  map[plan.Version]api.Stage
-	watched map[plan.Version]bool
-	// good has the versions that are good on some line, and allowed the most loss that a version's files allow in each plant.
-	good    map[plan.Version]bool
-	allowed map[plan.Version]map[fleet.PlantID]float64
+	counted map[plan.Version]bool
+	watched []plan.Release
+	// quiet has the versions in whose tallies and holds the fleet's watch has found nothing to do. It looks again at next.
+	quiet map[plan.Version]bool
+	next  time.Duration
 }
 
 func (t *Tracker) counted(s *rollout.State) *totals {
-	if c := &t.totals; c.stages == nil || c.seq < s.Seq {
-		c.seq = s.Seq
-		c.stages, c.watched = s.Counted()
-		c.good, c.allowed = map[plan.Version]bool{}, map[plan.Version]map[fleet.PlantID]float64{}
-		for line, releases := range s.Good {
-			for _, r := range plan.Releases(releases).Stocked() {
-				c.good[r.Version] = true
-				c.allow(r.Version, line.Plant(), s.AllowedLoss(r))
-			}
-		}
-		// A version that is good elsewhere is watched, and its totals hold those of its running rollout too.
-		for _, r := range s.Active() {
-			for line := range s.Targets[r.Version].Lines {
-				c.allow(r.Version, line.Plant(), gate.AllowedLoss(r.Spec.Gate))
-			}
-		}
+	if c := &t.totals; c.counted == nil || c.seq < s.Seq {
+		c.seq, c.quiet = s.Seq, map[plan.Version]bool{}
+		c.counted, c.watched = s.Counted()
 	}
 	return &t.totals
 }
 
-func (c *totals) allow(v plan.Version, plant fleet.PlantID, loss float64) {
-	if c.allowed[v] == nil {
-		c.allowed[v] = map[fleet.PlantID]float64{}
-	}
-	c.allowed[v][plant] = max(c.allowed[v][plant], loss)
-}
-
-// takeTotals keeps those of a plant's tallies that are its own totals of a version.
-func (t *Tracker) takeTotals(s *rollout.State, a Arrival, now time.Duration) {
+// takeTotals keeps those of a plant's tallies that are of the whole plant, and name their version.
+func (t *Tracker) takeTotals(s *rollout.State, a Arrival) {
 	for i := range a.Report.Tallies {
 		tally := &a.Report.Tallies[i]
-		if tally.Version == "" || tally.Key != (health.Key{Scope: fleet.Scope(a.Plant), Version: tally.Version, Withdrawn: tally.Withdrawn}) {
+		if tally.Version == "" || tally.Scope != fleet.Scope(a.Plant) {
 			continue
 		}
 		if tally.Withdrawn {
@@ -66,12 +46,10 @@ func (t *Tracker) takeTotals(s *rollout.State, a Arrival, now time.Duration) {
 			continue
 		}
 		c, plant := t.counted(s), s.Fleet.Plant(a.Plant)
-		if r := s.Rollouts[tally.Version]; r != nil && a.Report.Agent.Epoch < r.Since && !c.good[tally.Version] {
-			continue // these are the totals of a cancelled rollout, which have been counted
-		}
-		if stage := c.stages[tally.Version]; stage != "" && plant != nil && gate.WellFormed(tally) &&
-			len(tally.Doubts)+len(tally.Served) == 0 && max(len(tally.Labelled), len(tally.Unclear)) <= len(plant.Lines) && knownClasses(plant, tally) {
-			c.Take(s.Quality, stage, a.Agent, tally, now)
+		// An agent of release 3 sends running totals that name no release. Its plant watches alone.
+		fits := c.counted[tally.Version] && plant != nil && tally.Rollout != 0 && tally.Rollout <= s.Epoch && tally.Wave >= 0 && tally.Wave <= rollout.MaxWaves+1
+		if fits && gate.WellFormed(tally) && len(tally.Served) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) && c.Take(s.Quality, tally) {
+			delete(c.quiet, tally.Version)
 		}
 	}
 }
@@ -94,27 +72,82 @@ func (t *Tracker) takeServed(s *rollout.State, tally *health.Tally) {
 	t.totals.TakeServed(s.Quality, w.Epoch, &said)
 }
 
-// provenLosses returns the rollbacks that the fleet-wide watch asks for.
-func (t *Tracker) provenLosses(s *rollout.State, now time.Duration) (rollbacks []rollout.Request) {
+// watchFleet returns what the fleet-wide watch asks for: withdrawals and holds, which are urgent, and lifts.
+func (t *Tracker) watchFleet(s *rollout.State, now time.Duration) (urgent, lifts []rollout.Request) {
 	c := t.counted(s)
-	for _, v := range slices.Sorted(maps.Keys(c.watched)) {
-		if slices.ContainsFunc(slices.Collect(maps.Keys(s.Quality.Versions[v].Plants)), func(p fleet.PlantID) bool { return t.awaitsCounts(s, p, now) }) {
-			continue // after an outage each plant brings a backlog, and the first must not stand for all
-		}
-		if d := c.Watch(s.Quality, v, c.allowed[v], now); d.Outcome == gate.RollBack {
-			rollbacks = append(rollbacks, rollout.Request{By: api.ByGate, Command: rollout.ProvenLoss{Version: v, Decision: d}})
-		}
+	if now < c.next {
+		return nil, nil
 	}
-	return rollbacks
+	c.next = now + time.Second/2
+	quiet := maps.Clone(c.counted)
+	for _, r := range c.watched {
+		if c.quiet[r.Version] {
+			continue
+		}
+		plants := c.Plants(s.Quality, r.Version)
+		// After an outage each plant brings a backlog, and the first must not stand for all.
+		if slices.ContainsFunc(slices.Collect(maps.Keys(plants)), func(p fleet.PlantID) bool { return t.awaitsCounts(s, p, now) }) {
+			quiet[r.Version] = false
+			continue
+		}
+		v := fleetOf(s, r, plants).Judge()
+		if v.Withdraw != nil {
+			urgent = append(urgent, rollout.Request{By: api.ByGate, Command: rollout.ProvenLoss{Version: r.Version, Decision: v.Withdraw.Withdrawal(r.AllowedLoss)}})
+		} else if len(v.Holds) > 0 {
+			urgent = append(urgent, rollout.Request{By: api.ByGate, Command: rollout.HoldFleet{Release: r, Class: v.Holds[0].Class, Ground: v.Holds[0].Ground, Seq: s.Seq}})
+		} else if len(v.Lifts) > 0 {
+			lifts = append(lifts, liftOnLabels(r.Version, v.Lifts))
+		} else {
+			continue
+		}
+		quiet[r.Version] = false
+	}
+	c.quiet = quiet
+	return urgent, lifts
 }
 
-// QualityDue returns the totals to commit, if any are due. Set the update's Time first. One that fails needs no retry.
+func fleetOf(s *rollout.State, r plan.Release, plants quality.Plants) *gate.Fleet {
+	f := gate.Fleet{AllowedLoss: r.AllowedLoss}
+	for _, id := range slices.Sorted(maps.Keys(plants)) {
+		f.Plants = append(f.Plants, slices.DeleteFunc(plants.Of(id, r), func(t health.Tally) bool { return r.SentBack && t.Wave > 0 }))
+	}
+	f.Holds, f.Lifted = s.HoldsOn(r)
+	f.Holds = slices.DeleteFunc(f.Holds, func(h plan.HoldRecord) bool { return h.Scope != fleet.Everything })
+	return &f
+}
+
+func liftOnLabels(v plan.Version, holds []plan.Hold) rollout.Request {
+	return rollout.Request{By: api.ByGate, Reason: "labels on the parts since the hold rule out the loss", Command: rollout.LiftHolds{Version: v, Holds: holds}}
+}
+
+// liftsDue returns the lifts that plants ask for. Only a fresh agent counts.
+func (t *Tracker) liftsDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
+	byVersion := map[plan.Version][]plan.Hold{}
+	for id, p := range t.plants {
+		for _, g := range p.agents {
+			if len(g.Lifts) == 0 || !t.contact(s, p, g.taken, now).Fresh() {
+				continue
+			}
+			for _, h := range g.Lifts {
+				if h.Scope != fleet.Everything && fleet.Scope(id).Covers(string(h.Scope)) && s.HeldBy(h, s.Epoch) {
+					byVersion[h.Version] = append(byVersion[h.Version], h)
+				}
+			}
+		}
+	}
+	for _, v := range slices.Sorted(maps.Keys(byVersion)) {
+		due = append(due, liftOnLabels(v, byVersion[v]))
+	}
+	return due
+}
+
+// QualityDue returns the tallies to commit, if any are due. One that fails needs no retry.
 func (t *Tracker) QualityDue(s *rollout.State, now time.Duration) (quality.Update, bool) {
 	// The log then grows no faster in a fleet of more than 60 plants.
 	pause := max(time.Minute, time.Duration(len(s.Fleet.Plants))*time.Second)
 	c := t.counted(s)
-	return c.Due(s.Quality, c.stages, pause, now)
+	return c.Due(s.Quality, c.counted, pause, now)
 }
 
-// UnsavedQuality returns the totals that the state lacks so far.
+// UnsavedQuality returns the tallies that the state lacks so far.
 func (t *Tracker) UnsavedQuality(s *rollout.State) quality.Update { return t.totals.Unsaved(s.Quality) }

@@ -38,10 +38,47 @@ func promoted(t *testing.T, fleetFile, gate string) *script {
 	return s
 }
 
-func (s *script) sendTotals(from, about fleet.PlantID, lost float64, labelled ...fleet.LineID) {
-	tally := health.Tally{Key: health.Key{Scope: fleet.Scope(about), Version: "v2"}, Labels: 100, Labelled: labelled}
-	tally.Sums.Recall = health.Balance{Against: lost, Base: 100}
-	s.send(from, 1, health.Report{Tallies: []health.Tally{tally}})
+// losses returns a tally of the release of v2 that a plant has, which has lost some of its labelled defects.
+func (s *script) losses(plant fleet.PlantID, lost, defects int64) health.Tally {
+	since := s.state.Rollouts["v2"].Since
+	if good := s.state.Good[fleet.LineID(plant+"/l01")]; good[0].Version == "v2" {
+		since = good[0].Since
+	}
+	all := func(n int64) health.Cell { return health.Cell{Judged: n, Labelled: n, Defective: n} }
+	span := health.Stretch{From: s.wall.Unix() / 300 * 5, Minutes: 5}
+	return health.Tally{
+		Key: health.Key{Scope: fleet.Scope(plant), Version: "v2", Rollout: since, Stretch: span}, Span: span, Epoch: s.state.Epoch, Labels: defects,
+		Counts: health.Counts{Both: all(defects - lost), OnlyIncumbent: all(lost), Neither: health.Cell{Judged: 500 * defects}},
+	}
+}
+
+func (s *script) sendTotals(from, about fleet.PlantID, lost int64, labelled ...fleet.LineID) {
+	tally := s.losses(about, lost, 100)
+	own := health.Tally{Key: health.Key{Scope: tally.Scope, Version: "v2", Rollout: tally.Rollout}, Labelled: labelled}
+	s.send(from, 1, health.Report{Tallies: []health.Tally{own, tally}})
+}
+
+// The loss rings the fleet's alarm and proves nothing. The parts under the hold then decide, and each step has a new leader.
+func TestAHoldOfTheFleetOutlivesItsLeaders(t *testing.T) {
+	for lost, withdrawn := range map[int64]bool{0: false, 100: true} {
+		s := promoted(t, standardFleet, "{}")
+		hear := func(tally health.Tally) {
+			s.send("p01", 1, health.Report{Agent: s.agentOf("p01"), Tallies: []health.Tally{tally}})
+			s.commitTotals(t)
+			s.play(t, "sim failover", "sim run 5m")
+		}
+		hear(s.losses("p01", 0, 5000))
+		hear(s.losses("p01", 15, 100))
+		if holds := s.state.Standing(); len(holds) != 1 || holds[0].Scope != fleet.Everything || len(s.plants["p02"].plan.Holds) != 1 {
+			t.Fatalf("the holds are %+v", holds)
+		}
+		held := s.losses("p01", lost, 1000)
+		held.Held = true
+		hear(held)
+		if s.state.IsWithdrawn("v2") != withdrawn || len(s.state.Standing()) > 0 {
+			t.Errorf("%d of 1,000 lost under the hold: withdrawn is %t, with the holds %+v", lost, !withdrawn, s.state.Standing())
+		}
+	}
 }
 
 func TestWatchWithdrawsOnlyAComparedVersionOnPlantsOwnTotals(t *testing.T) {
@@ -84,10 +121,7 @@ func TestALineWithoutAComparisonLeavesTheOthersWatched(t *testing.T) {
 		t.Errorf("status has %+v", view.Unwatched)
 	}
 
-	accepted := health.Tally{Key: health.Key{Scope: "p03", Version: "v2"}, Labels: 100}
-	accepted.Sums.Recall = health.Balance{Against: 60, Base: 100}
-	accepted.Accepted = []health.ClassSums{{Recall: accepted.Sums.Recall}}
-	s.send("p03", 1, health.Report{Tallies: []health.Tally{accepted}})
+	s.sendTotals("p03", "p03", 60)
 	if err := s.step(); err != nil || s.state.IsWithdrawn("v2") {
 		t.Fatalf("a loss that was accepted has withdrawn v2: %v", err)
 	}

@@ -113,7 +113,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		in.deciding++
 		return
 	}
-	shadow := in.s.Targets[r.Version].Lines[line].Live > r.WaveIn(line.Plant()) || in.s.LineTripped(r, line)
+	shadow := in.s.Targets[r.Version].Lines[line].Live > r.WaveIn(line.Plant()) || in.s.SetAside(r, line)
 	complete, allWell := forever, true
 	var anyFailed, anyHope bool
 	state := lineState{id: line}
@@ -165,7 +165,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	}
 }
 
-// cannotRun reports whether a required node need only be heard from: a tripwire has put its plant in shadow, which it cannot run.
+// cannotRun reports whether a required node need only be heard from: a hold has put its plant in shadow, which it cannot run.
 func (in *inspection) cannotRun(n *account.Node, shadow bool) bool {
 	return shadow && n.OneSlot && in.hasStandIn(n.ID.Plant())
 }
@@ -234,8 +234,8 @@ func (in *inspection) stuck(n *account.Node) string {
 	switch id, v := n.ID, in.r.Version; {
 	case in.withdrew(id):
 		return fmt.Sprintf("%s has rolled back %s by itself: excuse the plant, or roll back everywhere", id.Plant(), v)
-	case n.OneSlot && in.s.LineTripped(in.r, id.Line()) && !in.hasStandIn(id.Plant()):
-		return fmt.Sprintf("the tripwire of %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
+	case n.OneSlot && in.s.SetAside(in.r, id.Line()) && !in.hasStandIn(id.Plant()):
+		return fmt.Sprintf("a hold in %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
 	case in.heldByDoubt(n):
 		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: skip the line, or advance", id.Line(), v)
 	case n.Report.Cause == health.ScoringReferences && scoringWaits != "":

@@ -27,7 +27,8 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		return nil
 	}
 	rollbacks, chores := t.news(s, now)
-	rollbacks = append(rollbacks, t.provenLosses(s, now)...)
+	urgent, lifts := t.watchFleet(s, now)
+	rollbacks, chores = append(rollbacks, urgent...), slices.Concat(chores, lifts, t.liftsDue(s, now))
 	if len(rollbacks) == 0 {
 		chores = append(chores, t.confirmationsDue(s, now)...)
 	}
@@ -95,7 +96,7 @@ func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores [
 		p.unheard = s.Unheard(id, p.unheard)
 		for _, l := range p.unheard {
 			request := rollout.Request{By: api.ByPlant(id), Command: rollout.Heard{Plant: id, Local: l, Evidence: t.evidenceFor(s, l, now)}}
-			if l.Withdraws() {
+			if l.Withdraws() || l.Kind == plan.Held {
 				rollbacks = append(rollbacks, request)
 			} else {
 				chores = append(chores, request)
@@ -125,7 +126,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 		counts = t.decide(s, r, now)
 	}
 	decided := func(outcome gate.Outcome, reason string) gate.Decision {
-		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence}
+		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence, Untried: counts.Untried}
 	}
 	opening := s.Opening(r, counts.Evidence.Next, t.wall(now))
 	switch {

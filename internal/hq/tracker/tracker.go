@@ -127,7 +127,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	}
 	t.takeTallies(s, a, now)
 	t.takeReferences(s, a, now)
-	t.takeTotals(s, a, now)
+	t.takeTotals(s, a)
 	t.noteClones(s, a, now)
 }
 

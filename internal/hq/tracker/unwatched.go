@@ -29,8 +29,6 @@ const (
 	noSecond      = "no node gives a second opinion on %s: that takes one that came to it from the version before, and has not fallen back since"
 	notHeard      = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
 	tooFewLabels  = "fewer than ten labels that count have come in the last day of production since %s was promoted: label the parts that either version rejects, good ones too"
-	unclear       = "labels say that %s loses defects, but wrong labels could explain that: give second looks (kestrel plant queue)"
-	viewsMissing  = "labels say that %s loses defects, but a node that is silent may have other views of those parts: bring it back, or put it in maintenance"
 	notServingYet = "no node serves %s"
 )
 
@@ -55,6 +53,8 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		return blindSpot{words: noLabels}
 	case r != nil && place.First <= r.WaveIn(p.ID):
 		return blindSpot{} // the rollout's gate accounts for it
+	case s.HeldOn(line.ID, release):
+		return blindSpot{} // status names the hold
 	case release.SentBack:
 		return blindSpot{sentBack, release.Version}
 	case release.Unwatched:
@@ -64,14 +64,7 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 	case !some(func(n *account.Node) bool { return !n.OneSlot }):
 		return blindSpot{words: oneSlot}
 	case some(func(n *account.Node) bool { return n.Serves(release.Version) && n.Report.Second != "" }):
-		total := t.totals.Total(s.Quality, release.Version, p.ID)
-		if slices.Contains(total.Unclear, line.ID) && some(func(n *account.Node) bool { return n.Down }) {
-			return blindSpot{viewsMissing, release.Version}
-		}
-		if slices.Contains(total.Unclear, line.ID) {
-			return blindSpot{unclear, release.Version}
-		}
-		if slices.Contains(total.Labelled, line.ID) {
+		if slices.ContainsFunc(t.totals.Plants(s.Quality, release.Version)[p.ID], func(t health.Tally) bool { return slices.Contains(t.Labelled, line.ID) }) {
 			return blindSpot{}
 		}
 		return blindSpot{tooFewLabels, release.Version}

@@ -66,7 +66,7 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival, now time.Duration) {
 			tally := &a.Report.Tallies[i]
 			line := fleet.LineID(tally.Scope)
 			place, isLine := lines[line]
-			own := tally.Scope == fleet.Scope(a.Plant) && tally.Wave >= 0 || isLine && line.Plant() == a.Plant && place.First <= tally.Wave
+			own := tally.Scope == fleet.Scope(a.Plant) && tally.Wave > 0 || isLine && line.Plant() == a.Plant && place.First <= tally.Wave
 			if !own || tally.Rollout != r.Since || tally.Wave > r.Wave() || !knownClasses(s.Fleet.Plant(a.Plant), tally) ||
 				!w.pool.TakeFrom(a.Agent, tally, supersedes) {
 				continue
@@ -74,7 +74,7 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival, now time.Duration) {
 			w.gate.outdated, w.pooled[a.Plant] = true, true
 			total := tally.Counts.Total()
 			if isLine {
-				w.pace.note(line, tally.Wave, sum{total.Judged, total.Defective, gate.Weight(&tally.Sums)})
+				w.pace.note(line, tally.Wave, sum{total.Judged, total.Defective, gate.Weight(tally)})
 			}
 			if isLine && tally.Wave == w.wave.number {
 				w.wave.judged[line] = total.Judged
@@ -85,11 +85,7 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival, now time.Duration) {
 
 // knownClasses reports whether the fleet file names each of the tally's classes.
 func knownClasses(p *fleet.Plant, t *health.Tally) bool {
-	unknown := func(class string) bool { return p == nil || !slices.Contains(p.Classes, class) }
-	return (t.Trial == nil || knownClasses(p, t.Trial)) &&
-		!slices.ContainsFunc(t.Classes, func(c health.ClassSums) bool { return unknown(c.Class) }) &&
-		!slices.ContainsFunc(t.Accepted, func(c health.ClassSums) bool { return c.Class != "" && unknown(c.Class) }) &&
-		!slices.ContainsFunc(t.Doubts, func(d health.Doubt) bool { return d.Class != "" && unknown(d.Class) })
+	return !slices.ContainsFunc(t.Classes, func(c health.ClassCounts) bool { return p == nil || !slices.Contains(p.Classes, c.Class) })
 }
 
 // decide returns the gate's decision. A large fleet's is renewed less often, to bound the share of a core that it takes.
@@ -104,7 +100,7 @@ func (t *Tracker) decide(s *rollout.State, r *rollout.Rollout, now time.Duration
 func (t *Tracker) renew(s *rollout.State, r *rollout.Rollout, now time.Duration) {
 	const pausePerTally, longestPause = 100 * time.Microsecond, 10 * time.Second
 	w, in := t.watch(r), t.gateInput(s, r, now)
-	w.gate.Decision = w.pool.Decide(in, now)
+	w.gate.Decision = w.pool.Decide(in)
 	w.gate.Evidence.References = gate.ReferencesFound(in)
 	w.gate.seq, w.gate.outdated = s.Seq, false
 	w.gate.unheard = in.Awaited != "" || len(in.Unheard) > 0 && w.pool.Len() == 0
@@ -134,8 +130,13 @@ func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Durat
 		case t.awaitsCounts(s, plant, now):
 			in.Awaited = plant
 		case !w.pooled[plant] && !t.plant(plant).counted:
-			if total := t.totals.Total(s.Quality, r.Version, plant); total.Labels > 0 {
-				in.Unheard = append(in.Unheard, &total)
+			var total health.Tally
+			for _, saved := range t.totals.Plants(s.Quality, r.Version).Of(plant, r.Release) {
+				total.Add(&saved)
+				total.UsualGood = saved.UsualGood
+			}
+			if total.Labels > 0 {
+				in.Unheard = append(in.Unheard, total)
 			}
 		}
 	}

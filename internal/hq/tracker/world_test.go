@@ -130,7 +130,7 @@ func (w *world) live(id fleet.PlantID) {
 	for key, lines := range p.counts {
 		a.Report.Tallies = append(a.Report.Tallies, gate.Summarize(key.Rollout, key.Wave, lines)...)
 	}
-	a.Report.Tallies = append(a.Report.Tallies, w.trips(id)...)
+	a.Report.Agent.Lifts = w.lifts(p.plan)
 	if p.confirmed.WantPlan {
 		a.Plan = p.plan
 	}
@@ -142,19 +142,18 @@ func (w *world) live(id fleet.PlantID) {
 	}
 }
 
-// trips returns the plant's word on its tripwires. Labels clear them, unless a line of the plant gets none.
-func (w *world) trips(id fleet.PlantID) (tallies []health.Tally) {
-	cleared := true
-	for line := range w.state.Fleet.Lines(fleet.Scope(id)) {
-		cleared = cleared && !w.faults["unlabelled"].CoversLine(line.ID)
+// lifts returns the holds that a plant's labels have cleared, which is all of them unless one of its lines gets none.
+func (w *world) lifts(p *plan.Plan) (holds []plan.Hold) {
+	if p == nil {
+		return nil
 	}
-	for _, l := range w.plants[id].locals {
-		if l.Kind == plan.Tripwire {
-			doubt := health.Doubt{Line: l.Line, Ground: l.Ground, Wave: l.Wave, Cleared: cleared}
-			tallies = append(tallies, health.Tally{Key: health.Key{Scope: fleet.Scope(id), Rollout: l.Rollout}, Doubts: []health.Doubt{doubt}})
+	for _, h := range p.Holds {
+		unlabelled := func(l plan.Line) bool { return h.Scope.Covers(string(l.ID)) && w.faults["unlabelled"].CoversLine(l.ID) }
+		if !slices.ContainsFunc(p.Lines, unlabelled) {
+			holds = append(holds, h.Hold)
 		}
 	}
-	return tallies
+	return holds
 }
 
 // references gives a line a set if it has a fault such as "references-passed".

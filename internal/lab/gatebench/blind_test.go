@@ -1,7 +1,6 @@
 package gatebench
 
 import (
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,16 +8,15 @@ import (
 	"kestrel/internal/gate"
 )
 
-// In this run the line has 0.012% defects, which is fewer than wrong labels could be if nothing measured those. Its plant
-// draws first, so it has the same week without the other plants, which take most of the time.
-func TestALineThatPassesEveryPartIsStoppedWithinAWeekWithoutSecondLooks(t *testing.T) {
-	const name, seed, run = "Time, no second looks: one line comes to pass every part", 62417, 9
-	rows := realisticRows()
-	s := rows[slices.IndexFunc(rows, func(r row) bool { return r.name == name })].scenario
-	w := newWorld(s, rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(name)))<<32+run)))
+// The line has 0.012% defects, which is fewer than wrong labels could be if nothing measured those.
+func TestALineThatPassesEveryPartIsHeldWithoutSecondLooks(t *testing.T) {
+	rows := holdRows()
+	s := rows[slices.IndexFunc(rows, func(r row) bool { return r.name == "Holds, plain lab, half of the marks: a line passes everything" })].scenario
+	w := newWorld(s, rand.New(rand.NewPCG(62417, 9)))
 	w.plants = w.plants[len(w.plants)-1:]
-	if s.trial(w).paired.outcome != gate.RollBack {
-		t.Error("the version is in service after a week")
+	line := w.plants[0].lines[linesPerPlant-1]
+	if line.defectRate = 0.00012; s.trial(w).paired.outcome != gate.RollBack && !line.held {
+		t.Error("the version is in service after a day")
 	}
 }
 

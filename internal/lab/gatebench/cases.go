@@ -58,8 +58,8 @@ type scenario struct {
 	// looks says that labs give second looks, and rests that lines are idle at night and at the weekend.
 	looks, smallLabs, rests bool
 	// oneSlot splits every line. With uneven, the half that keeps the incumbent gets 20% more of the defects.
-	oneSlot, uneven        bool
-	promoted, firstRollout bool
+	oneSlot, uneven bool
+	firstRollout    bool
 	// fixedDelays makes every label take just its lab's mean delay.
 	fixedDelays bool
 	// goodsLate is how much later than its defects a lab sends the parts that it finds good.
@@ -74,7 +74,8 @@ type scenario struct {
 	badCanary bool
 	// patience is how long a wave may take before it counts as needing a person.
 	patience int
-	omits    omission
+	// fewPlants runs only the last four, and endsWhenHeld no further than the hold. Both save time where one line is bad.
+	fewPlants, endsWhenHeld bool
 	// outlastsPause lets a paused rollout run on, for a figure that asks whether it is rolled back later.
 	outlastsPause bool
 }

@@ -16,20 +16,25 @@ type figure struct {
 }
 
 var (
-	rolledBack    = figure{name: "rolled back", unit: "%", of: share(endedIn(gate.RollBack))}
-	passed        = figure{name: "passed", unit: "%", of: share(endedIn(gate.Advance))}
-	labelsToStop  = figure{name: "labelled defects to stop, median", of: median(endedIn(gate.RollBack), defects)}
-	labelsToPass  = figure{name: "labelled defects to pass, median", of: median(endedIn(gate.Advance), defects)}
-	escaped       = figure{name: "extra escaped defects, mean", of: meanShipped}
-	tripped       = figure{name: "tripwire went off", unit: "%", of: share(func(e ending) bool { return e.tripped }), ownOnly: true}
-	slowestTrip   = figure{name: "out of service, slowest run", unit: " s", of: mostSeconds, ownOnly: true}
-	notShipped    = figure{name: "not shipped without a person", unit: "%", of: share(func(e ending) bool { return e.outcome != gate.Advance })}
-	served        = figure{name: "gave verdicts where it is worse", unit: "%", of: share(func(e ending) bool { return e.served })}
-	falseAlarm    = figure{name: "paused or rolled back", unit: "%", of: share(stopped)}
-	minutesToPass = figure{name: "minutes to ship, median", of: median(endedIn(gate.Advance), minutes)}
-	minutesToStop = figure{name: "minutes to pause or roll back, median", of: median(stopped, minutes)}
-	watchAlarms   = figure{name: rolledBack.name, unit: "%", of: rolledBack.of, ownOnly: true}
-	labelsToAlarm = figure{name: labelsToStop.name, of: labelsToStop.of, ownOnly: true}
+	rolledBack        = figure{name: "rolled back", unit: "%", of: share(endedIn(gate.RollBack))}
+	passed            = figure{name: "passed", unit: "%", of: share(endedIn(gate.Advance))}
+	labelsToStop      = figure{name: "labelled defects to stop, median", of: median(endedIn(gate.RollBack), defects)}
+	labelsToPass      = figure{name: "labelled defects to pass, median", of: median(endedIn(gate.Advance), defects)}
+	escaped           = figure{name: "extra escaped defects, mean", of: meanShipped}
+	tripped           = figure{name: "an alarm rang", unit: "%", of: share(func(e ending) bool { return e.tripped }), ownOnly: true}
+	slowestTrip       = figure{name: "out of service, slowest run", unit: " s", of: mostSeconds, ownOnly: true}
+	notShipped        = figure{name: "not shipped without a person", unit: "%", of: share(func(e ending) bool { return e.outcome != gate.Advance })}
+	served            = figure{name: "gave verdicts where it is worse", unit: "%", of: share(func(e ending) bool { return e.served })}
+	falseAlarm        = figure{name: "paused or rolled back", unit: "%", of: share(stopped)}
+	minutesToPass     = figure{name: "minutes to ship, median", of: median(endedIn(gate.Advance), minutes)}
+	minutesToStop     = figure{name: "minutes to pause or roll back, median", of: median(stopped, minutes)}
+	minutesToHold     = figure{name: "minutes to hold, median", of: median(wasHeld, func(e ending) float64 { return float64(e.heldAfter) / minute })}
+	neverHeld         = figure{name: "not held within a day", unit: "%", of: share(func(e ending) bool { return !wasHeld(e) })}
+	minutesToWithdraw = figure{name: "minutes to withdraw, median", of: median(endedIn(gate.RollBack), minutes)}
+	minutesToLastLine = figure{name: "minutes to the last line, median", of: median(func(e ending) bool { return e.lastLine > 0 }, func(e ending) float64 { return float64(e.lastLine) / minute })}
+	falselyHeld       = figure{name: "lines' time held, mean", unit: "%", of: meanHeld}
+	watchAlarms       = figure{name: rolledBack.name, unit: "%", of: rolledBack.of, ownOnly: true}
+	labelsToAlarm     = figure{name: labelsToStop.name, of: labelsToStop.of, ownOnly: true}
 )
 
 func endedIn(o gate.Outcome) func(ending) bool { return func(e ending) bool { return e.outcome == o } }
@@ -47,6 +52,16 @@ func share(counts func(ending) bool) func([]ending) (float64, bool) {
 }
 
 func stopped(e ending) bool { return e.outcome == gate.RollBack || e.outcome == gate.Pause }
+
+func wasHeld(e ending) bool { return e.heldAfter > 0 }
+
+func meanHeld(all []ending) (float64, bool) {
+	var sum float64
+	for _, e := range all {
+		sum += e.heldShare
+	}
+	return 100 * sum / float64(len(all)), true
+}
 
 func defects(e ending) float64 { return float64(e.defects) }
 

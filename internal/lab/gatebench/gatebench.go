@@ -37,7 +37,7 @@ type Result struct {
 // Run simulates the cases in turn, and calls done with each result.
 func Run(ctx context.Context, o Options, done func(Result)) error {
 	trials := map[*scenario][]trial{}
-	for _, r := range slices.Concat(realisticRows(), designRows(), uniformRows()) {
+	for _, r := range slices.Concat(realisticRows(), holdRows(), uniformRows()) {
 		if !strings.Contains(r.name, o.Match) {
 			continue
 		}

@@ -37,14 +37,14 @@ func TestGateOnSimulatedParts(t *testing.T) {
 		{"no second looks: half the false rejects, 5% wrong", rolledBack, 4, 0},
 		{"Real rollout, second looks: one line of 600 blind, fixed", passed, 3, 0},
 		{"Real rollout, second looks: references, stale, one line blind", served, 4, 0},
-		{"Time, second looks: the fleet falls to 0.90, and to half", minutesToStop, 1, 17},
-		{"Time, second looks: stop 0.90 in one plant, references", minutesToStop, 3, 4},
+		{"Holds, second looks: the fleet falls to 0.90", minutesToHold, 1, 12},
+		{"Time, second looks: stop 0.90 in one plant, references", served, 2, 0},
 		{"Real rollout, second looks: references, one line of 600", served, 5, 0},
 		{"Real rollout, second looks: references, stale, recall 0.90", served, 3, 0},
 		{"Real rollout, second looks: a stricter threshold", rolledBack, 2, 0},
 		{"no second looks: recall 0.96, more false rejects", passed, 10, 0},
 		{"no second looks: better, but blind", passed, 10, 0},
-		{"no second looks: the fleet falls to 0.90", minutesToStop, 1, 200},
+		{"half of the marks: the fleet falls to 0.90", minutesToHold, 1, 12},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
@@ -69,7 +69,7 @@ func TestThresholdGateMissesOneBadLine(t *testing.T) {
 // A run has one goroutine, so this is the only test of the package that CI also gives to the race detector.
 // Runs of the realistic fleet share its first state.
 func TestWorkersDoNotChangeTheFigures(t *testing.T) {
-	for match, runs := range map[string]int{"Recall 0.50": 16, "Time, second looks: stop 0.90 in one plant, references": 2} {
+	for match, runs := range map[string]int{"Recall 0.50": 16, "Time, second looks: stop 0.90, fixed delays": 2} {
 		o := Options{Seed: 42, Runs: runs, Workers: 1, Match: match}
 		one := measure(t, o)
 		o.Workers = 4

@@ -2,7 +2,6 @@ package gatebench
 
 import (
 	"slices"
-	"time"
 
 	"kestrel/internal/gate"
 )
@@ -80,7 +79,7 @@ func (w *world) runPlant(p *plant) {
 			continue
 		}
 		s := stretch{
-			line: l, like: w.observe(l, time.Unix(int64(w.now), 0), gate.NoOpinion, gate.NoOpinion),
+			line: l, like: w.observe(l, clock(w.now), gate.NoOpinion, gate.NoOpinion),
 			parts: int64(l.share * float64(seconds*partsPerSecond)), good: good, defective: caught(w.recallOn(l), w.incumbentRecall, w.nested),
 		}
 		if w.fallenRejects != nil && w.worse(l) {
@@ -122,13 +121,9 @@ func (w *world) judgeStretch(s *stretch) {
 	if w.blind && w.random.Float64() < rareShare {
 		class = rare // what an inspector names if a good part is taken for defective
 	}
-	var judged [3][3]int64
-	w.deal(lot{line: s.line, part: s.like, n: s.parts - defects, class: class}, s.good, &judged)
-	w.deal(lot{line: s.line, part: s.like, n: defects - blindTo, defective: true, class: other}, s.defective, &judged)
-	w.deal(lot{line: s.line, part: s.like, n: blindTo, defective: true, class: rare}, chances{onlyIncumbent: w.incumbentRecall}, &judged)
-	if !w.promoted && !w.oneSlot {
-		w.tripWire(s, judged)
-	}
+	w.deal(lot{line: s.line, part: s.like, n: s.parts - defects, class: class}, s.good)
+	w.deal(lot{line: s.line, part: s.like, n: defects - blindTo, defective: true, class: other}, s.defective)
+	w.deal(lot{line: s.line, part: s.like, n: blindTo, defective: true, class: rare}, chances{onlyIncumbent: w.incumbentRecall})
 }
 
 // ration shares out a small lab's labels as gate.Queue does: nine in ten go to disagreements, while those last.
@@ -161,11 +156,10 @@ func (w *world) sort(n int64, c chances) [4]sorted {
 	return kinds
 }
 
-// deal judges a lot's parts, and adds them to judged by the candidate's opinion and the incumbent's.
-func (w *world) deal(l lot, c chances, judged *[3][3]int64) {
+// deal judges a lot's parts.
+func (w *world) deal(l lot, c chances) {
 	for _, kind := range w.sort(l.n, c) {
 		l.n, l.part.Candidate, l.part.Incumbent = kind.n, kind.candidate, kind.incumbent
-		judged[kind.candidate][kind.incumbent] += l.n
 		if w.oneSlot {
 			w.halve(l)
 		} else {
@@ -198,28 +192,5 @@ func (w *world) record(l lot) {
 	if l.n > 0 {
 		l.line.plant.watch.UpdateMany(&gate.Observation{}, &l.part, l.n)
 		w.send(l)
-	}
-}
-
-// tripWire shows the tripwire a step's parts in a random order.
-func (w *world) tripWire(s *stretch, judged [3][3]int64) {
-	wire := &s.line.plant.watch.Tripwire
-	part := s.like
-	part.Candidate, part.Incumbent = gate.Pass, gate.Pass
-	agreed := part
-	lost, gained, both := &judged[gate.Pass][gate.Reject], &judged[gate.Reject][gate.Pass], &judged[gate.Reject][gate.Reject]
-	between := judged[gate.Pass][gate.Pass] / max(1, *gained)
-	for *lost+*gained+*both > 0 {
-		switch draw := w.random.Int64N(*lost + *gained + *both); {
-		case draw < *lost:
-			part.Candidate, part.Incumbent = gate.Pass, gate.Reject
-		case draw < *lost+*gained:
-			part.Candidate, part.Incumbent = gate.Reject, gate.Pass
-			wire.Judge(&agreed, between) // they matter only just before an extra reject
-		default:
-			part.Candidate, part.Incumbent = gate.Reject, gate.Reject
-		}
-		judged[part.Candidate][part.Incumbent]--
-		wire.Judge(&part, 1)
 	}
 }

@@ -34,8 +34,11 @@ func (w *world) produce(l *line) {
 	slices.SortStableFunc(w.arrivals, func(a, b arrival) int { return cmp.Compare(a.at.UnixNano(), b.at.UnixNano()) })
 	for i := range w.arrivals {
 		a := &w.arrivals[i].lot
-		l.plant.watch.UpdateMany(&gate.Observation{}, &a.part, a.n)
-		l.plant.watch.Tripwire.Judge(&a.part, a.n)
+		if a.part.Want() == gate.WantNothing && !a.defective {
+			l.plant.watch.UpdateMany(&gate.Observation{}, &a.part, a.n)
+		} else {
+			l.plant.watch.Update(gate.Observation{}, a.part)
+		}
 		w.send(*a)
 	}
 }
@@ -91,7 +94,9 @@ func (w *world) recalls(l *line) (candidate, incumbent float64) {
 	return incumbentRecall, incumbentRecall
 }
 
-func timeOf(position int64) time.Time { return time.UnixMilli(position * 1000 / partsPerSecond) }
+func timeOf(position int64) time.Time {
+	return clock(0).Add(time.Duration(position) * time.Second / partsPerSecond)
+}
 
 func (w *world) opinion(rejects float64) gate.Opinion {
 	return gate.OpinionOf(w.random.Float64() < rejects)

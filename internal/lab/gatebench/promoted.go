@@ -2,79 +2,79 @@ package gatebench
 
 import (
 	"slices"
-	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/health"
 )
 
-// report is the plants' totals at one moment after promotion.
-type report struct {
-	at    int
-	total health.Tally
-}
-
 // afterPromotion returns a trial of the plants' watches and of HQ's. It counts from when the model turns bad.
-//
-// The plants share only the spells, so they run one after the other, each until the earliest alarm so far, and HQ's watch
-// then takes their reports. That keeps a run's memory small. The last plant goes first, since a case makes that one bad.
 func afterPromotion(uniform wave, seconds int) func(*world) trial {
 	return func(w *world) trial {
 		if !w.realistic {
 			w.widen(uniform)
 		}
 		w.wave = 0
-		all := slices.DeleteFunc(w.plants, func(p *plant) bool { return len(p.lines) == 0 })
-		earliest, until, spells := ending{}, seconds, w.random.Uint64()
-		var reports []report
-		for _, p := range slices.Backward(all) {
-			w.plants, w.now, w.late = []*plant{p}, 0, nil
-			w.beginSpells(spells)
-			for i := range w.pending {
-				w.pending[i] = w.pending[i][:0]
-			}
-			if w.watchUntil(p, until, &reports) {
-				earliest, until = w.end(gate.RollBack), w.now
-			}
-			p.watch = gate.Watch{}
-		}
-		if !w.realistic || w.omits == noFleetWatch {
-			reports = nil
-		}
-		var hq gate.FleetWatch
-		for _, r := range reports {
-			if r.at < until && hq.Look(gate.RecallByClass(&r.total), time.Duration(r.at)*time.Second).Outcome == gate.RollBack {
-				return trial{paired: ending{outcome: gate.RollBack, seconds: r.at - w.soundUntil}}
+		w.plants = slices.DeleteFunc(w.plants, func(p *plant) bool { return len(p.lines) == 0 })
+		for _, p := range w.plants {
+			for _, l := range p.lines {
+				l.share = 1
 			}
 		}
-		return trial{paired: earliest}
+		return trial{paired: w.watchUntil(seconds)}
 	}
 }
 
-// watchUntil adds the plant's totals to the reports, and says whether its watch raises an alarm in time.
-func (w *world) watchUntil(p *plant, until int, reports *[]report) bool {
-	for _, l := range p.lines {
-		l.share = 1
+func (w *world) watchUntil(until int) ending {
+	var heldAt, heldTime, allTime int
+	end := func(outcome gate.Outcome) ending {
+		e := w.end(outcome)
+		if e.heldAfter = heldAt; heldAt == 0 && outcome == gate.RollBack {
+			e.heldAfter = e.seconds
+		}
+		e.heldShare = float64(heldTime) / float64(max(1, allTime))
+		return e
 	}
-	for i := 0; w.now < until; {
+	for w.now < until {
 		if w.now == w.soundUntil {
 			w.defects, w.shipped = 0, 0
 		}
-		if w.stride = w.step; w.realistic && (w.now < w.soundUntil || w.now >= w.soundUntil+fineFor) {
-			w.stride = longStride
+		switch {
+		case !w.realistic:
+			w.stride = w.step
+		case w.now < w.soundUntil:
+			w.stride = min(longStride, w.soundUntil-w.now)
+		default:
+			w.pace(w.now-w.soundUntil, 15)
 		}
+		w.anyLine(func(l *line) bool {
+			if allTime += w.stride; l.held {
+				heldTime += w.stride
+			}
+			return false
+		})
 		w.advance()
-		if w.stride == longStride && w.now%hour != 0 && (w.soundUntil == 0 || w.now < w.soundUntil) {
-			continue // a look runs the detectors again from the oldest late label, which is most of the work
+		// A sound version is looked at every half hour, which can hide a brief alarm.
+		if sound := w.now <= w.soundUntil || w.soundUntil == 0; sound && w.realistic && w.now%(30*minute) != 0 && len(w.standing()) == 0 {
+			continue
 		}
-		if i == len(*reports) {
-			*reports = append(*reports, report{at: w.now})
+		if w.judgePlants() || w.realistic && w.judgeFleet() {
+			return end(gate.RollBack)
 		}
-		(*reports)[i].total.Add(new(gate.VersionTally(p.id, candidate, &p.watch)), 1)
-		i++
-		if p.watch.Loss() != nil {
-			return true
+		if heldAt == 0 && w.now > w.soundUntil && !w.anyLine(func(l *line) bool { return w.worse(l) && !l.held }) {
+			if heldAt = w.now - w.soundUntil; w.endsWhenHeld {
+				break
+			}
 		}
 	}
-	return false
+	return end(gate.Wait)
+}
+
+// judgeFleet lets HQ act on what the plants may tell it, and reports whether it withdraws the version.
+func (w *world) judgeFleet() bool {
+	f := gate.Fleet{AllowedLoss: gate.AllowedLoss(w.criteria)}
+	f.Holds, f.Lifted = w.holdsIn(fleet.Everything)
+	for _, p := range w.plants {
+		f.Plants = append(f.Plants, p.watch.Tallies(w.release(p)))
+	}
+	return w.obeyVerdict(f.Judge())
 }

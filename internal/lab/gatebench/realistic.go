@@ -53,9 +53,9 @@ func audited(s *scenario) { s.criteria.MinRecall, s.labels.passes = new(0.93), l
 
 func unevenly(s *scenario) { s.uneven = true }
 
-func allWeek(s *scenario) { s.promoted, s.step = true, longStride }
+func allWeek(s *scenario) { s.step = longStride }
 
-func turningBad(s *scenario) { s.promoted, s.soundUntil, s.step = true, 6*hour, 30 }
+func turningBad(s *scenario) { s.soundUntil, s.step = 6*hour, 10 }
 
 func everyHalfMinute(s *scenario) { s.timed, s.step = true, 30 }
 
@@ -116,10 +116,11 @@ func (t *table) withLooks(f figure, most float64) target {
 	return target{f, most}
 }
 
-var fleetWeek = afterPromotion(wave{}, week)
+var fleetWeek, fleetDay = afterPromotion(wave{}, week), afterPromotion(wave{}, 6*hour+day)
 
 func (t *table) wrongDecisions() {
 	kept, ships, stopped := target{rolledBack, 1}, t.withLooks(notShipped, 1), target{passed, 1}
+	rarelyHeld := target{falselyHeld, 0.5}
 	half, imported := rejecting(0.00125), withReferences(gate.Imported)
 	add := func(name string, recall float64, changes []change, targets ...target) {
 		t.add("Real rollout", name, realWorld(wholeRollout, recall, changes...), targets...)
@@ -172,9 +173,9 @@ func (t *table) wrongDecisions() {
 		add(set.words+", one line of 600 at 0.90", 0.90, []change{collected, onlyIn("p24/l25")}, target{served, noTarget})
 	}
 
-	t.add("Real week", "equal, drift, shifts and idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, byShift, resting), kept)
-	t.add("Real week", "half the false rejects, wrong labels vary by shift", realWorld(fleetWeek, 0.98, allWeek, half, byShift), kept)
-	t.add("Real week", "no false rejects, 5% wrong", realWorld(fleetWeek, 0.98, allWeek, rejecting(0), wrongLabels(0.05)), kept)
+	t.add("Real week", "equal, drift, shifts and idle nights", realWorld(fleetWeek, 0.98, allWeek, driftingRejects, byShift, resting), kept, rarelyHeld)
+	t.add("Real week", "half the false rejects, wrong labels vary by shift", realWorld(fleetWeek, 0.98, allWeek, half, byShift), kept, rarelyHeld)
+	t.add("Real week", "no false rejects, 5% wrong", realWorld(fleetWeek, 0.98, allWeek, rejecting(0), wrongLabels(0.05)), kept, rarelyHeld)
 }
 
 func (t *table) times() {
@@ -183,20 +184,62 @@ func (t *table) times() {
 		t.add("Time", name, realWorld(wholeRollout, 0.90, append([]change{everyHalfMinute}, changes...)...), t.withLooks(minutesToStop, most))
 	}
 	stop("stop 0.90", 15)
-	stop("stop 0.90, references", 2, imported, everyFiveSeconds)
 	stop("stop 0.90 in one plant", 80, onlyIn("p24"))
-	stop("stop 0.90 in one plant, references", 4, onlyIn("p24"), imported, everyFiveSeconds)
+	// References keep it from serving, and only labels withdraw it.
+	t.add("Time", "stop 0.90 in one plant, references", realWorld(wholeRollout, 0.90, everyHalfMinute, onlyIn("p24"), imported), target{served, 0}, t.withLooks(minutesToStop, 80))
 	stop("stop 0.90, fixed delays", noTarget, fixedDelays)
+}
 
-	fall := func(name string, most, recall float64, changes ...change) {
-		t.add("Time", name, realWorld(fleetWeek, recall, append(changes, turningBad)...), t.withLooks(minutesToStop, most))
+// holdRows returns the times to hold and to withdraw after a promotion, and to ship, for three kinds of lab.
+func holdRows() (rows []row) {
+	const none = noTarget
+	plain := func(marked float64) change {
+		return func(s *scenario) {
+			s.labels = habits{labelling{share: 0.9}, labelling{share: marked}, labelling{share: 0.0002}}
+		}
 	}
-	fall("the fleet falls to 0.50", 9, 0.50)
-	fall("the fleet falls to 0.90", 17, 0.90)
-	fall("the fleet falls to 0.90, small labs", 45, 0.90, smallLabs)
-	fall("the fleet falls to 0.90, small labs, half of reinspect labelled", noTarget, 0.90, smallLabs, halfOfReinspect)
-	fall("the fleet falls to 0.90, and to half the false rejects", 17, 0.90, keepingRejects(0.5))
-	fall("one line comes to pass every part", noTarget, 0, onlyIn("p24/l25"), keepingRejects(0))
-	fall("one plant falls to 0.90", 70, 0.90, onlyIn("p24"))
-	fall("one line falls to 0.50, small lab", 650, 0.50, onlyIn("p24/l25"), smallLabs)
+	oneLine := func(s *scenario) { s.only, s.fewPlants, s.endsWhenHeld = "p24/l25", true, !s.looks }
+	onePlant, passesAll := onlyIn("p24"), keepingRejects(0)
+	for _, lab := range []struct {
+		words  string
+		habits change
+	}{
+		{"second looks", func(s *scenario) { s.looks = true }}, {"plain lab, half of the marks", plain(0.5)}, {"plain lab, all marks", plain(1)},
+	} {
+		add := func(name string, trial func(*world) trial, recall float64, changes []change, targets ...target) {
+			s := realWorld(trial, recall, append([]change{lab.habits}, changes...)...)
+			for _, t := range targets {
+				rows = append(rows, row{"Holds, " + lab.words + ": " + name, s, t.figure, t.most})
+			}
+		}
+		// either chooses the target for this lab.
+		either := func(withLooks, without float64) float64 {
+			if realWorld(nil, 0, lab.habits).looks {
+				return withLooks
+			}
+			return without
+		}
+		fall := func(name string, recall, hold, withdraw float64, changes ...change) {
+			add(name, fleetDay, recall, append(changes, turningBad), target{minutesToHold, hold}, target{minutesToWithdraw, withdraw}, target{neverHeld, none})
+		}
+		fall("the fleet falls to 0.90", 0.90, 7, either(13, 15))
+		fall("the fleet falls to 0.50", 0.50, 1, 5)
+		fall("the fleet passes everything", 0, 1, 4, passesAll)
+		fall("a plant falls to 0.90", 0.90, either(25, 50), either(60, 150), onePlant)
+		fall("a plant falls to 0.50", 0.50, either(8, 10), either(20, 30), onePlant)
+		fall("a plant passes everything", 0, 1, 10, onePlant, passesAll)
+		fall("a line passes everything", 0, 8, either(70, none), oneLine, passesAll)
+		fall("a line goes blind", 0, either(25, 60), either(80, none), oneLine)
+		fall("a line falls to 0.90", 0.90, either(240, 1440), either(720, none), oneLine)
+		fall("small labs, and the fleet falls to 0.90", 0.90, none, none, smallLabs)
+		fall("half the false rejects, as the fleet falls to 0.90", 0.90, none, none, keepingRejects(0.5))
+		ships := []target{{minutesToPass, none}, {minutesToLastLine, either(200, 350)}, {rolledBack, 1}}
+		add("ship an equal model", wholeRollout, 0.98, []change{everyHalfMinute}, ships...)
+		add("ship one with half the false rejects", wholeRollout, 0.98, []change{everyHalfMinute, rejecting(0.00125)}, ships...)
+		add("keep a sound model", wholeRollout, 0.98, nil, target{rolledBack, 1}, target{notShipped, 1})
+		add("stop recall 0.96", wholeRollout, 0.96, nil, target{passed, 5})
+		add("stop a model that is blind on one line", wholeRollout, 0, []change{onlyIn("p24/l25")}, target{passed, 1})
+		add("a sound week", fleetWeek, 0.98, []change{allWeek}, target{rolledBack, 1}, target{falselyHeld, 0.5})
+	}
+	return rows
 }

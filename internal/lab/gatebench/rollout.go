@@ -17,8 +17,8 @@ const (
 	incumbent, candidate plan.Version = "v1", "v2"
 	// loadTime is how long a node takes to load the candidate, which is on its disk already.
 	loadTime = 30
-	// fineFor is how long a wave, or a loss after promotion, is followed step by step. After that, strides are long.
-	fineFor = 3 * hour
+	// longestLate is how long a promoted version is followed on the lines that have yet to take it.
+	longestLate = 16 * hour
 )
 
 // The states of HQ for the realistic fleet, before any rollout. One-slot nodes come in fours, so that lines split evenly.
@@ -73,11 +73,7 @@ func (w *world) start() *rollout.State {
 			}
 		}
 	}
-	spec := rollout.Spec{Version: candidate, Gate: w.criteria}
-	if w.omits == noFleetShadow {
-		spec.Waves = canariesAlone(enact(&s, rollout.Start{Spec: spec}).Rollouts[candidate].Spec.Waves)
-	}
-	return enact(&s, rollout.Start{Spec: spec})
+	return enact(&s, rollout.Start{Spec: rollout.Spec{Version: candidate, Gate: w.criteria}})
 }
 
 // wholeRollout takes the realistic fleet through the waves that HQ's rules make, as its gate decides.
@@ -86,28 +82,56 @@ func wholeRollout(w *world) trial {
 	if w.badCanary {
 		w.bad = s.Rollouts[candidate].Spec.Waves[0].On[0]
 	}
-	references := map[fleet.LineID]health.References{}
-	var served bool
+	w.reported = map[fleet.LineID]health.References{}
 	for {
 		r := s.Rollouts[candidate]
 		w.obey(s, r)
 		in := s.GateInput(r)
-		in.References = references
-		w.omit(&in, s.Targets[candidate])
+		in.References = w.reported
 		end, decision := w.runRealWave(in, int(r.Spec.Soak(w.wave).Seconds()))
-		served = served || w.servesBadLine(references)
-		if end.served = served; end.outcome != gate.Advance || w.wave == len(r.Spec.Waves) {
+		if end.served = w.served; end.outcome != gate.Advance {
 			return trial{paired: end}
+		}
+		for _, line := range decision.Untried {
+			w.hold(fleet.Scope(line), "", plan.GroundUntried)
+		}
+		if decision.Untried = nil; w.wave == len(r.Spec.Waves) {
+			return trial{paired: w.followLateLines(end)}
 		}
 		s = enact(s, rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision})
 	}
+}
+
+// followLateLines goes on after the promotion in the plants that still hold a line. A version that is worse only on lines
+// that never take it does not count as passed.
+func (w *world) followLateLines(end ending) ending {
+	w.wave = 0
+	for start := w.now; ; {
+		w.served = w.served || w.anyLine(w.servesBadly)
+		w.plants = slices.DeleteFunc(w.plants, func(p *plant) bool { return !slices.ContainsFunc(p.lines, func(l *line) bool { return l.held }) })
+		if len(w.plants) == 0 {
+			end.lastLine = w.now
+			break
+		}
+		if w.now >= start+longestLate {
+			break
+		}
+		w.pace(w.now, 30)
+		if w.advance(); w.judgePlants() {
+			end.outcome = gate.RollBack
+			break
+		}
+	}
+	if end.served = w.served; end.outcome == gate.Advance && w.bad != "" && !w.served {
+		end.outcome = gate.Wait
+	}
+	return end
 }
 
 // obey gives every line what its plant's plan asks for in the rollout's wave.
 func (w *world) obey(s *rollout.State, r *rollout.Rollout) {
 	w.wave = r.Wave()
 	for _, p := range w.plants {
-		p.tripped = false
 		for i, planned := range s.Plan(p.id).Lines {
 			l, c := p.lines[i], planned.Candidate
 			if c == nil {
@@ -116,32 +140,31 @@ func (w *world) obey(s *rollout.State, r *rollout.Rollout) {
 			if l.share == 0 {
 				l.loaded = w.now + loadTime
 			}
-			l.tripped, l.shadow, l.share = false, c.Shadow, 1-float64(len(c.Spared))/float64(len(planned.Nodes))
+			l.shadow, l.share = c.Shadow, 1-float64(len(c.Spared))/float64(len(planned.Nodes))
 		}
 	}
 }
 
 // runRealWave goes on until the gate ends the wave. No node is silent here, so only soak and scoring can hold it besides.
 func (w *world) runRealWave(in gate.Input, soak int) (result ending, _ gate.Decision) {
-	start, look, deadline := w.now, w.now, w.now+w.patience
+	start, deadline := w.now, w.now+w.patience
 	soaked := start + loadTime + soak
 	for w.now < deadline {
-		if w.stride = w.step; w.now-start >= fineFor {
-			w.stride = longStride
+		w.served = w.served || w.anyLine(w.servesBadly)
+		if w.pace(w.now-start, 8); w.timed {
+			w.pace(w.now-start, 25)
 		}
 		w.advance()
 		scoring := w.scoreReferences(in.References) && !in.Waves[in.Wave-1].Probe
-		if w.now < look {
-			continue
-		}
-		if look = w.now + (w.now-start)/20; w.timed {
-			look = w.now + (w.now-start)/100
+		proven := w.anyLine(func(l *line) bool { return w.reported[l.id].Outcome == health.ReferencesLoss })
+		if proven && !w.outlastsPause {
+			return w.end(gate.Pause), gate.Decision{} // only a person can let the line serve
 		}
 		switch d := w.look(&in); {
 		case result.outcome == gate.Pause && d.Outcome == gate.RollBack:
 			result.outcome = d.Outcome
 			return result, d
-		case w.oneSlot && d.Outcome == gate.Wait && len(in.Trips) > 0:
+		case w.oneSlot && d.Outcome == gate.Wait && w.alarmed:
 			return result, d // only a person ends the hold of a split line
 		case result.outcome == gate.Pause, d.Outcome == gate.Wait:
 		case d.Outcome == gate.Pause && w.outlastsPause:
@@ -154,12 +177,8 @@ func (w *world) runRealWave(in gate.Input, soak int) (result ending, _ gate.Deci
 	return result, gate.Decision{}
 }
 
-// servesBadLine reports whether the candidate gives verdicts on a line on which it is worse. Nodes wait for the references.
-func (w *world) servesBadLine(references map[fleet.LineID]health.References) bool {
-	return slices.ContainsFunc(w.plants, func(p *plant) bool {
-		return slices.ContainsFunc(p.lines, func(l *line) bool {
-			outcome := references[l.id].Outcome
-			return l.share > 0 && !l.shadow && w.worse(l) && outcome != health.ReferencesScoring && outcome != health.ReferencesLoss
-		})
-	})
+// servesBadly reports whether the candidate gives verdicts on the line, and is worse there. Nodes wait for the references.
+func (w *world) servesBadly(l *line) bool {
+	outcome := w.reported[l.id].Outcome
+	return l.share > 0 && !l.shadow && !l.held && w.worse(l) && outcome != health.ReferencesScoring && (!outcome.Objects() || l.cleared)
 }

@@ -2,12 +2,9 @@ package gatebench
 
 import (
 	"slices"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
-	"kestrel/internal/health"
-	"kestrel/internal/plan"
 )
 
 const (
@@ -25,8 +22,12 @@ type ending struct {
 	defects, shipped int
 	// seconds is the time of the end, or of the pause before it.
 	seconds int
-	// tripped says that a tripwire took the candidate out of service.
-	tripped bool
+	// heldAfter is the time until the candidate was out of service wherever it is worse, and lastLine that until it
+	// served on every line. Either is zero if that never came.
+	heldAfter, lastLine int
+	// tripped says that an alarm held the candidate, and heldShare is the share of the lines' time for which one did.
+	tripped   bool
+	heldShare float64
 	// served says that it gave verdicts on a line on which it is worse.
 	served bool
 }
@@ -72,12 +73,7 @@ func strata(waves []wave) []gate.Wave {
 }
 
 func (w *world) end(outcome gate.Outcome) ending {
-	tripped := slices.ContainsFunc(w.plants, (*plant).anyTripped)
-	return ending{outcome: outcome, defects: w.defects, shipped: w.shipped, seconds: w.now - w.soundUntil, tripped: tripped}
-}
-
-func (p *plant) anyTripped() bool {
-	return p.tripped || slices.ContainsFunc(p.lines, func(l *line) bool { return l.tripped })
+	return ending{outcome: outcome, defects: w.defects, shipped: w.shipped, seconds: w.now - w.soundUntil, tripped: w.alarmed}
 }
 
 // through returns a trial of the waves from first to last, counted from 1.
@@ -86,10 +82,8 @@ func through(waves []wave, first, last int) func(*world) trial {
 	return func(w *world) trial {
 		var t trial
 		for w.wave = first - 1; w.wave < last; {
-			tripped := t.paired.tripped
 			w.widen(waves[w.wave])
 			t.paired = w.runWave(w.input(seen))
-			t.paired.tripped = t.paired.tripped || tripped
 			if t.threshold.outcome != gate.RollBack {
 				t.threshold = w.threshold.ending
 			}
@@ -102,7 +96,7 @@ func through(waves []wave, first, last int) func(*world) trial {
 }
 
 func (w *world) input(waves []gate.Wave) gate.Input {
-	in := gate.Input{Version: "v2", Criteria: w.criteria, Waves: waves, Wave: w.wave, Trips: map[fleet.PlantID][]health.Doubt{}}
+	in := gate.Input{Version: "v2", Criteria: w.criteria, Waves: waves, Wave: w.wave}
 	for _, p := range w.plants {
 		for _, l := range p.lines {
 			in.Lines = append(in.Lines, gate.Line{ID: l.id, First: l.first})
@@ -143,43 +137,31 @@ func (w *world) runWave(in gate.Input) ending {
 
 // look lets each plant act on its own evidence and report, and then HQ decide.
 func (w *world) look(in *gate.Input) gate.Decision {
+	if w.judgePlants() {
+		return gate.Decision{Outcome: gate.RollBack}
+	}
 	for _, p := range w.plants {
-		if len(p.lines) > 0 && w.check(p, in) {
-			return gate.Decision{Outcome: gate.RollBack}
-		}
-		for _, t := range p.watch.Tallies(1, in.Criteria) {
+		for _, t := range p.watch.Tallies(w.release(p)) {
 			w.pool.Take(&t)
 		}
 	}
-	return w.pool.Decide(*in, time.Duration(w.now)*time.Second)
-}
-
-// check obeys a plant's tripwires, and reports whether the plant withdraws the version.
-func (w *world) check(p *plant, in *gate.Input) bool {
-	for _, alarm := range p.watch.Check(in.Criteria, in.Wave) {
-		if alarm.Kind == plan.CountsRollback {
-			return true
-		}
-		if !slices.Contains(in.Trips[p.id], alarm.Doubt) {
-			in.Trips[p.id] = append(in.Trips[p.id], alarm.Doubt)
-		}
-		p.tripped = p.tripped || alarm.Line == ""
-		for _, l := range p.lines {
-			l.tripped = l.tripped || l.id == alarm.Line
-		}
+	in.Holds = w.standing()
+	d := w.pool.Decide(*in)
+	if len(d.Cleared) > 0 {
+		w.anyLine(func(l *line) bool {
+			l.cleared = l.cleared || slices.Contains(d.Cleared, l.id)
+			return false
+		})
 	}
-	return p.watch.Loss() != nil
+	return d
 }
 
 // untilTripped returns a trial that ends when every line of the wave has taken the candidate out of service.
 func untilTripped(this wave) func(*world) trial {
-	serving := func(p *plant) bool {
-		return !p.tripped && slices.ContainsFunc(p.lines, func(l *line) bool { return !l.tripped })
-	}
 	return func(w *world) trial {
 		w.widen(this)
 		in := w.input(strata([]wave{this}))
-		for w.now < hour && slices.ContainsFunc(w.plants, serving) {
+		for w.now < hour && w.anyLine(func(l *line) bool { return !l.held }) {
 			w.advance()
 			w.look(&in)
 		}

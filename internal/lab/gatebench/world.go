@@ -8,6 +8,8 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
 // The simulated fleet. Times are in seconds.
@@ -28,8 +30,6 @@ type plant struct {
 	id    fleet.PlantID
 	lines []*line
 	watch gate.Watch
-	// tripped says that the tripwire has returned the plant to shadow for this wave.
-	tripped bool
 	// delay is the mean time that its lab takes over a label, and wrong is the share of wrong labels in the current shift.
 	delay int
 	wrong float64
@@ -48,8 +48,8 @@ type line struct {
 	share      float64
 	loaded     int
 	references referenceSet
-	// tripped says that the line's own tripwire has returned it to shadow for this wave.
-	tripped bool
+	// held says that a hold has returned it to the incumbent, and cleared that its labels have answered its references.
+	held, cleared bool
 	// next is the position of the next part that is drawn by itself.
 	next int64
 }
@@ -88,6 +88,13 @@ type world struct {
 	wave      int
 	pool      gate.Pool
 	threshold thresholdGate
+	// holds has all that stand, and the last that was lifted of each scope. Each change to them begins an epoch.
+	holds []plan.HoldRecord
+	epoch plan.Epoch
+	// alarmed says that an alarm has held some scope, and served that the candidate has given verdicts where it is worse.
+	alarmed, served bool
+	agedAt          int
+	reported        map[fleet.LineID]health.References
 	// defects counts the labelled defects so far, and lost the defects that only the incumbent rejected. Those in
 	// shipped left the station.
 	defects, lost, shipped int
@@ -95,7 +102,7 @@ type world struct {
 
 func newWorld(s *scenario, random *rand.Rand) *world {
 	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay) + longestDelay*slowestLab + longStride + s.goodsLate
-	w := &world{scenario: s, random: random, stride: s.step, pending: make([][]lot, longest/s.step+2), bad: s.only}
+	w := &world{scenario: s, random: random, stride: s.step, pending: make([][]lot, longest/s.step+2), bad: s.only, epoch: since}
 	w.beginSpells(random.Uint64())
 	for i := range plants {
 		p := &plant{id: plantID(i), wrong: s.wrong, disagreements: 1, rejects: 1}
@@ -104,10 +111,26 @@ func newWorld(s *scenario, random *rand.Rand) *world {
 			for l := range linesPerPlant {
 				p.lines = append(p.lines, &line{id: lineID(i, l), plant: p, defectRate: w.between(fewestDefects, mostDefects)})
 			}
+			w.rememberLabels(p)
 		}
 		w.plants = append(w.plants, p)
 	}
+	if s.fewPlants {
+		w.plants = w.plants[plants-4:]
+	}
 	return w
+}
+
+// rememberLabels gives a plant two days on which its lab has labelled the incumbent's rejects.
+func (w *world) rememberLabels(p *plant) {
+	for _, l := range p.lines {
+		for _, ago := range [...]int{2 * day, day} {
+			for label, share := range map[gate.Label]float64{gate.Good: w.falseRejects, gate.Defective: l.defectRate} {
+				part := gate.Observation{Line: l.id, Trial: gate.Trial{New: incumbent}, At: clock(-ago), Candidate: gate.Reject, Label: label}
+				p.watch.UpdateMany(&gate.Observation{}, &part, int64(share*hour*partsPerSecond))
+			}
+		}
+	}
 }
 
 func (w *world) beginSpells(seed uint64) {
@@ -129,9 +152,8 @@ func (w *world) widen(this wave) {
 			l.next = int64(w.now*partsPerSecond) + w.skip(l.defectRate+2*w.falseRejects)
 			p.lines = append(p.lines, l)
 		}
-		p.tripped = false
 		for _, l := range p.lines {
-			l.tripped, l.shadow = false, this.shadow
+			l.shadow = this.shadow
 		}
 	}
 }
@@ -171,10 +193,15 @@ func (w *world) worse(l *line) bool {
 }
 
 // observe returns a part that the line has judged at the given time.
-func (w *world) observe(l *line, at time.Time, candidate, incumbent gate.Opinion) gate.Observation {
-	return gate.Observation{
-		Line: l.id, Wave: w.wave, At: at, Shadow: l.shadow || l.tripped || l.plant.tripped, Candidate: candidate, Incumbent: incumbent,
+func (w *world) observe(l *line, at time.Time, ours, theirs gate.Opinion) gate.Observation {
+	o := gate.Observation{
+		Line: l.id, Trial: gate.Trial{New: candidate, Old: incumbent}, Epoch: w.epoch, Wave: w.wave, At: at,
+		Shadow: l.shadow && w.wave > 0 || l.held, Candidate: ours, Incumbent: theirs,
 	}
+	if w.wave > 0 {
+		o.Rollout = since
+	}
+	return o
 }
 
 // opinions returns the part's verdict and its second opinion.

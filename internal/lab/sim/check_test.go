@@ -321,7 +321,7 @@ func (w *world) checkPass(s *rollout.State, v plan.Version) {
 	for _, n := range required {
 		at, showed := n.witness.showed[v]
 		standsIn := func(other *node) bool { return other.plant == n.plant && !other.OneSlot }
-		if n.OneSlot && s.Tripped(r, n.plant.id) && slices.ContainsFunc(required, standsIn) {
+		if n.OneSlot && s.SetAside(r, n.ID.Line()) && slices.ContainsFunc(required, standsIn) {
 			// It has no room for a candidate in shadow. It must still be heard, and another must run it for the plant.
 			at, showed = n.witness.spoke, true
 		}

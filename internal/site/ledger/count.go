@@ -96,14 +96,9 @@ func (l *Ledger) count(c join.Change) {
 	}
 	before, after := c.Before.Observation(c.Line), c.After.Observation(c.Line)
 	l.state.line(c.Line).requeue(c, c.Before.Want(before.Want()), c.After.Want(after.Want()))
-	if before == after && c.Before.Trial == c.After.Trial {
-		return
+	if before != after {
+		l.evidence.update(before, after)
 	}
-	if before.Line != "" && c.Before.Trial != c.After.Trial {
-		l.evidence.update(trial(c.Before.Trial), before, gate.Observation{})
-		before = gate.Observation{}
-	}
-	l.evidence.update(trial(c.After.Trial), before, after)
 }
 
 func minuteOf(t time.Time) int64 { return t.Unix() / 60 }
@@ -123,7 +118,6 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
 	line, joiner := l.state.line(h.Node.Line()), l.joiner(h.Node.Line())
 	joiner.Block = h
 	behind := l.clockError(h.Node, h.Boot, coverage.PointOf(h)).Behind
-	l.noteRefill(h.Sealed.Add(behind))
 	if !l.state.InServices.Has(h) {
 		l.state.countVerdicts(h.Node.Line(), records, behind)
 	}

@@ -60,8 +60,8 @@ func TestWrongClocksMakeFewTallies(t *testing.T) {
 	p := newPlant(t, 1, 1)
 	p.judge(0, 5000, func(n int, r *part.Record) { r.Time = time.Unix(int64(n/10-250)*1_234_567, 0) })
 	p.expect(5000, 0, 0, p.agents...)
-	if got := len(p.agents[0].ledger.Tallies()); got != 3 {
-		t.Errorf("%d tallies for one line, its plant and their version", got)
+	if got := len(p.agents[0].ledger.Tallies()); got != 2 {
+		t.Errorf("%d tallies for one line and its plant", got)
 	}
 }
 

@@ -111,7 +111,6 @@ func (l *Ledger) countLabels(entries []part.Entry) error {
 		if l.state.Entries.has(e.ID) { // a restored backup repeats entries
 			continue
 		}
-		l.noteRefill(e.ReceivedAt())
 		if err := l.joiner(l.lineOf(e.Label)).Label(e); err != nil {
 			return err
 		}

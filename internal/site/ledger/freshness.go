@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"sync"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -27,25 +26,6 @@ type freshness struct {
 	silent map[string]bool
 	// backlogs has the agents that have a history of their own, and more pages of it to give.
 	backlogs map[string]bool
-	// backlogAt is when records or labels last came that the plant's totals at HQ may have had before.
-	backlogAt time.Time
-}
-
-// backlogPause is the least age of a backlog's records, and the longest that a node takes between two shipments of them.
-// HQ waits as long before it makes up for what an agent lacks, so newer records are never among that.
-const backlogPause = 30 * time.Second
-
-func (f *freshness) noteBacklog(now time.Time) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.backlogAt = now
-}
-
-// isRefilling reports whether a node is still sending a backlog.
-func (f *freshness) isRefilling(now time.Time) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return now.Sub(f.backlogAt).Abs() < backlogPause
 }
 
 func newFreshness() *freshness {

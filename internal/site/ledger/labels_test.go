@@ -102,7 +102,7 @@ func TestAClockStepMakesNoSecondPart(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a, n := p.agents[0], p.nodes[0]
-	p.judge(0, 30, at(n.now()))
+	p.judge(0, 35, at(n.now()))
 	p.settle(a)
 	n.ahead.Store(int64(3 * time.Hour))
 	p.judge(0, 40, at(n.now())) // another view of most

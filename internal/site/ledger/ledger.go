@@ -54,6 +54,8 @@ type Options struct {
 	NodeAddrs func() map[fleet.NodeID]string
 	// Withdrawn returns the versions that the agent knows to be rolled back, by HQ or within the plant.
 	Withdrawn func() []plan.Version
+	// Orders, if set, returns the stop orders that stand in the plant.
+	Orders func() plan.Orders
 	// Built, if set, reports whether a node has enrolled, and whether HQ has said which have.
 	Built func(fleet.NodeID) (built, known bool)
 	// Authorize checks that the request's token has one of the roles. Its error goes to rpc.WriteError.
@@ -87,8 +89,6 @@ type Ledger struct {
 	counting sync.Mutex
 	// neverCopied is the history's, for readers that do not take the turn.
 	neverCopied atomic.Bool
-	// refillMark is the state's, likewise.
-	refillMark atomic.Int64
 	// backlogs and largeBatches each admit a few at a time.
 	backlogs, largeBatches chan struct{}
 
@@ -210,16 +210,7 @@ func (l *Ledger) Tallies() []health.Tally {
 	if p == nil || l.freshness.isBehind() {
 		return nil
 	}
-	tallies := l.evidence.tallies(p)
-	// During a refill HQ would take all that the totals lack for lost, and count it again as it comes.
-	refilling := l.freshness.isRefilling(l.Now())
-	for i := range tallies {
-		t := &tallies[i]
-		t.Recounted = t.Recounted && !refilling
-		if t.Recounted {
-			t.RefillMark = l.refillMark.Load()
-		}
-	}
+	tallies := l.evidence.tallies(l.memory(p))
 	if services := l.services.Load(); services != nil {
 		tallies = append(tallies, *services...)
 	}

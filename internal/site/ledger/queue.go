@@ -28,19 +28,22 @@ const rolloutPreference = 16
 
 // wanted is a part that the gate would like inspected.
 type wanted struct {
-	ID     string    `json:"id"`
-	Judged time.Time `json:"judged"`
-	Trial  trial     `json:"trial"`
+	ID     string     `json:"id"`
+	Judged time.Time  `json:"judged"`
+	Trial  gate.Trial `json:"trial"`
 }
 
 // requeue moves a part from one reason to another. Either may be none.
 func (s *lineState) requeue(c join.Change, before, after gate.Want) {
+	if !c.After.OnTrial() {
+		after = gate.WantNothing
+	}
 	if c.ID == "" || before == after {
 		return
 	}
 	s.dequeue(c.ID, c.Before.Judged(), before)
 	// The id is cloned, since it shares its memory with all others of its block.
-	s.enqueue(wanted{strings.Clone(c.ID), c.After.Judged(), trial(c.After.Trial)}, after)
+	s.enqueue(wanted{strings.Clone(c.ID), c.After.Judged(), c.After.Trial}, after)
 }
 
 func (s *lineState) dequeue(id string, judged time.Time, want gate.Want) {
@@ -123,11 +126,11 @@ func (l *Ledger) nodesAnswer(ctx context.Context, p *plan.Plan, chosen func(flee
 
 // waiting returns the line's wanted parts, but for those of trials that are over.
 func (s *lineState) waiting(line fleet.LineID, p *plan.Plan) (all []gate.Waiting[part.Queued]) {
-	over := map[trial]bool{}
+	over := map[gate.Trial]bool{}
 	for want, list := range s.Wanted {
 		for _, w := range list {
 			if _, known := over[w.Trial]; !known {
-				over[w.Trial] = len(w.Trial.releases(p)) == 0
+				over[w.Trial] = isOver(w.Trial, p)
 			}
 			if over[w.Trial] {
 				continue

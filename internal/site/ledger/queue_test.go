@@ -34,10 +34,12 @@ type smallLab struct {
 	watch  gate.Watch
 	parts  map[string]labPart
 	// truth is what labelling every part would show, and raw what the labels show without weights.
-	truth, raw health.Sums
+	truth, raw sums
 	// listed counts the parts of each line that were inspected, and disagreed those on which the versions did.
 	listed, disagreed map[fleet.LineID]float64
 }
+
+var watched = gate.Trial{New: "v2", Old: "v1"}
 
 type labPart struct {
 	gate.Observation
@@ -63,13 +65,27 @@ func (l *smallLab) errs(newRate, oldRate, scale float64) (newErrs, oldErrs bool)
 	return x < newRate, x < shared || x >= newRate && x < newRate+oldRate-shared
 }
 
-func note(to *health.Sums, p labPart) {
+// balance has what speaks against the new version and for it, among so many parts.
+type balance struct{ Against, For, Base float64 }
+
+func (b *balance) add(other balance) {
+	b.Against, b.For, b.Base = b.Against+other.Against, b.For+other.For, b.Base+other.Base
+}
+
+type sums struct{ Recall, Rise balance }
+
+func (s *sums) add(other sums) {
+	s.Recall.add(other.Recall)
+	s.Rise.add(other.Rise)
+}
+
+func note(to *sums, p labPart) {
 	newRejects, oldRejects := p.Candidate == gate.Reject, p.Incumbent == gate.Reject
 	count := func(is bool) float64 { return map[bool]float64{true: 1}[is] }
 	if p.defective {
-		to.Recall.Add(&health.Balance{Against: count(!newRejects), For: count(!oldRejects), Base: 1}, 1)
+		to.Recall.add(balance{count(!newRejects), count(!oldRejects), 1})
 	} else {
-		to.Rise.Add(&health.Balance{Against: count(!oldRejects), For: count(!newRejects)}, 1)
+		to.Rise.add(balance{count(!oldRejects), count(!newRejects), 0})
 	}
 }
 
@@ -80,7 +96,7 @@ func (l *smallLab) produce(i int, from time.Time) {
 	anyFalseReject := l.falseRejects + oldFalseRejects - min(l.falseRejects, oldFalseRejects)/2
 	rate := l.rates[i] + anyFalseReject
 	for at := l.random.ExpFloat64() / rate; at < parts; at += l.random.ExpFloat64() / rate {
-		p := labPart{Observation: gate.Observation{Line: line, At: from.Add(time.Duration(at * float64(25*time.Millisecond)))}}
+		p := labPart{Observation: gate.Observation{Line: line, Trial: watched, At: from.Add(time.Duration(at * float64(25*time.Millisecond)))}}
 		p.defective = l.random.Float64()*rate < l.rates[i]
 		newErrs, oldErrs := l.errs(l.falseRejects, oldFalseRejects, anyFalseReject)
 		if p.defective {
@@ -93,13 +109,13 @@ func (l *smallLab) produce(i int, from time.Time) {
 		id := fmt.Sprintf("SN%09d", len(l.parts)) // serial numbers, which a poor hash would not mix
 		l.parts[id], drawn = p, drawn+1
 		l.watch.UpdateMany(&gate.Observation{}, &p.Observation, 1)
-		l.lines[line].enqueue(wanted{id, p.At, trial{Candidate: "v2"}}, p.Want())
+		l.lines[line].enqueue(wanted{id, p.At, watched}, p.Want())
 		note(&l.truth, p)
 		if p.Want() == gate.WantDisagreement {
 			l.disagreed[line]++
 		}
 	}
-	l.watch.UpdateMany(&gate.Observation{}, &gate.Observation{Line: line, At: from, Candidate: gate.Pass, Incumbent: gate.Pass}, parts-drawn)
+	l.watch.UpdateMany(&gate.Observation{}, &gate.Observation{Line: line, Trial: watched, At: from, Candidate: gate.Pass, Incumbent: gate.Pass}, parts-drawn)
 	l.truth.Rise.Base += parts * (1 - l.rates[i])
 }
 
@@ -124,22 +140,38 @@ func (l *smallLab) inspect() {
 		l.parts[id] = p
 		l.watch.UpdateMany(&before, &p.Observation, 1)
 		l.lines[p.Line].dequeue(id, p.At, w.Want)
-		l.lines[p.Line].enqueue(wanted{id, p.At, trial{Candidate: "v2"}}, p.Want())
+		l.lines[p.Line].enqueue(wanted{id, p.At, watched}, p.Want())
 	}
 }
 
-// work runs eight hours, and returns the sums that the gate would get.
-func (l *smallLab) work() health.Sums {
+// work runs eight hours, and returns what the counts show if each kind of part is taken at the lowest rate of labels, as the gate does.
+func (l *smallLab) work() sums {
 	for window := range 48 {
 		for i := range l.plan.Lines {
 			l.produce(i, time.Unix(int64(600*window), 0))
 		}
 		l.inspect()
 	}
-	return gate.VersionTally("p01", "v2", &l.watch).Sums
+	r := gate.Release{Plant: "p01", Version: "v2"}
+	for _, line := range l.plan.Lines {
+		r.Lines = append(r.Lines, gate.LineTerms{ID: line.ID, Baseline: "v1"})
+	}
+	var c health.Counts
+	for _, t := range l.watch.Tallies(&r) {
+		c.Add(&t.Counts)
+	}
+	rate := func(c health.Cell) float64 { return float64(c.Labelled) / float64(c.Judged) }
+	lowest := min(rate(c.Both), rate(c.OnlyIncumbent), rate(c.OnlyCandidate))
+	defects := func(c health.Cell) float64 { return float64(c.Defective) * lowest / rate(c) }
+	good := func(c health.Cell) float64 { return float64(c.Judged)*lowest - defects(c) }
+	all := defects(c.Both) + defects(c.OnlyIncumbent) + defects(c.OnlyCandidate)
+	return sums{
+		Recall: balance{defects(c.OnlyIncumbent), defects(c.OnlyCandidate), all},
+		Rise:   balance{good(c.OnlyCandidate), good(c.OnlyIncumbent), lowest*float64(c.Paired()) - all},
+	}
 }
 
-func harm(b health.Balance) float64 { return (b.Against - b.For) / b.Base }
+func harm(b balance) float64 { return (b.Against - b.For) / b.Base }
 
 // The lab labels about one reject in thirty, and disagreements several times as often as joint rejects.
 func TestFollowingTheQueueBiasesNothing(t *testing.T) {
@@ -149,7 +181,7 @@ func TestFollowingTheQueueBiasesNothing(t *testing.T) {
 		{"recall 0.95", 0.95, 0.0025}, {"recall 0.90", 0.90, 0.0025}, {"recall 0.995", 0.995, 0.0025},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			var truth, weighted, raw health.Sums
+			var truth, weighted, raw sums
 			var listed, disagreed [2]float64
 			var mu sync.Mutex
 			var runs sync.WaitGroup
@@ -159,12 +191,12 @@ func TestFollowingTheQueueBiasesNothing(t *testing.T) {
 				runs.Go(func() {
 					defer func() { <-room }()
 					l := newSmallLab(c, seed)
-					sums := l.work()
+					levelled := l.work()
 					mu.Lock()
 					defer mu.Unlock()
-					truth.Add(&l.truth, 1)
-					raw.Add(&l.raw, 1)
-					weighted.Add(&sums, 1)
+					truth.add(l.truth)
+					raw.add(l.raw)
+					weighted.add(levelled)
 					for i, line := range l.plan.Lines {
 						listed[i%2] += l.listed[line.ID]
 						disagreed[i%2] += l.disagreed[line.ID]
@@ -199,7 +231,7 @@ func TestQueuePrefersARunningRolloutAndLeavesTheWatchAShare(t *testing.T) {
 	state := lineState{Wanted: map[gate.Want][]wanted{}}
 	for i := range 5000 {
 		state.Wanted[gate.WantDisagreement] = append(state.Wanted[gate.WantDisagreement],
-			wanted{ID: fmt.Sprint("new", i), Trial: trial{"v3", 9}}, wanted{ID: fmt.Sprint("old", i), Trial: trial{Candidate: "v2"}})
+			wanted{ID: fmt.Sprint("new", i), Trial: gate.Trial{New: "v3", Old: "v2", Rollout: 9}}, wanted{ID: fmt.Sprint("old", i), Trial: watched})
 	}
 	old := 0
 	for _, w := range gate.Queue(state.waiting(line.ID, p), 1000) {

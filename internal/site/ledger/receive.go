@@ -15,7 +15,6 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
-	"kestrel/internal/site/ledger/coverage"
 	"kestrel/internal/site/ledger/index"
 )
 
@@ -81,9 +80,6 @@ func size(blocks [][]byte) (bytes int) {
 
 func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 	labels, err := l.unknown(s.Labels)
-	if len(labels) > 0 {
-		l.freshness.noteBacklog(l.Now())
-	}
 	if err := errors.Join(err, l.addLabels(labels)); err != nil {
 		return err
 	}
@@ -145,9 +141,6 @@ func (l *Ledger) addBlock(block []byte) error {
 	}
 	if err := l.records.Append(block); err != nil {
 		return err
-	}
-	if now, wrong := l.Now(), l.clockError(h.Node, h.Boot, coverage.PointOf(h)); now.Sub(h.Sealed.Add(wrong.Behind)) >= backlogPause {
-		l.freshness.noteBacklog(now)
 	}
 	if err := l.countBlock(h, records); err != nil {
 		return err

@@ -2,13 +2,14 @@ package ledger
 
 import (
 	"encoding/json"
-	"kestrel/internal/plan"
-	"kestrel/internal/plant/part"
-	"kestrel/internal/rpc"
 	"log/slog"
 	"maps"
 	"net/http"
 	"time"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 // Release says who ended the hold of a withdrawn version's passes, and when.

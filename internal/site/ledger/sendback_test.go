@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 )
@@ -54,32 +55,17 @@ func TestALineWithoutAComparisonEndsNoOtherLinesWatch(t *testing.T) {
 	}
 }
 
-func TestHQsWatchGetsNoLossFromARolloutWithoutAComparison(t *testing.T) {
+func TestHQsWatchGetsNoLossFromALineWithoutAComparison(t *testing.T) {
 	var e evidence
-	lose := func(in trial, line fleet.LineID, wave, n int) {
-		for range n {
-			e.update(in, gate.Observation{}, gate.Observation{Line: line, Wave: wave, At: shift, Candidate: gate.Pass, Incumbent: gate.Reject, Label: gate.Defective, Class: "crack"})
-		}
+	e.defects(20, gate.Pass, func(o *gate.Observation) { o.Rollout, o.Wave, o.Class = 0, 0, "crack" })
+	e.defects(50, gate.Pass, func(o *gate.Observation) { o.Line, o.Class = "p01/l02", "crack" })
+	m := afterTrial()
+	m.Plan.Site.Classes, m.Plan.Lines[1].Good[0].Unwatched = []string{"crack"}, true
+	var sum health.Tally
+	for _, tally := range e.tallies(m) {
+		sum.Add(&tally)
 	}
-	lose(trial{Candidate: "v2"}, "p01/l01", 0, 20)
-	lose(trial{Candidate: "v2", Rollout: 9}, "p01/l02", 1, 50)
-	p := &plan.Plan{Plant: "p01", Lines: []plan.Line{
-		{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v2", Since: 5}}},
-		{Line: fleet.Line{ID: "p01/l02"}, Good: []plan.Release{{Version: "v2", Since: 9, Unwatched: true}}},
-	}}
-	p.Site.Classes = []string{"crack"}
-	tally := e.tallies(p)[0]
-	if watched := gate.RecallByClass(&tally); tally.Sums.Recall.Against != 70 || watched.Class("").Against != 20 || watched.Class("crack").Against != 20 {
-		t.Errorf("the figures have %+v, and the watch %+v", tally.Sums.Recall, watched)
-	}
-}
-
-func TestARolloutThatSentOneLineBackProvesNoLossAfterItsPromotion(t *testing.T) {
-	p := &plan.Plan{Lines: []plan.Line{
-		{Good: []plan.Release{{Version: "v2", Since: 9}}}, {Good: []plan.Release{{Version: "v2", Since: 9, SentBack: true}}},
-	}}
-	_, rollout := trial{Rollout: 9}.compared(p)
-	if _, watch := (trial{Candidate: "v2"}).compared(p); rollout || !watch {
-		t.Errorf("the rollout's pooled counts may withdraw it: %t; those of the other line's watch: %t", rollout, watch)
+	if sum.Counts.Total().Defective != 70 || sum.Counts.OnlyIncumbent.Defective != 20 || sum.Class("crack").OnlyIncumbent.Defective != 20 {
+		t.Errorf("HQ gets %+v", sum)
 	}
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -90,21 +89,8 @@ func (s *service) line(id fleet.LineID, epoch plan.Epoch, at time.Time) *lineSer
 // noteUncounted is for when the index learns of blocks that expired before it could count them, as in a rebuild.
 // The history says which versions had passes in such blocks, unless those are held.
 func (l *Ledger) noteUncounted() {
-	l.state.RecountedAt = l.Now().Round(0) // records have only the wall clock
 	for _, v := range slices.Concat(slices.Collect(maps.Keys(l.history.Expired)), slices.Collect(maps.Keys(l.holds))) {
 		l.state.service(v).Uncounted = true
-	}
-}
-
-// noteRefill takes the time of a block or label that is about to be counted. HQ may have made up for one that is older than the recount.
-func (l *Ledger) noteRefill(at time.Time) {
-	// After a clock has been set back, every new block would pass for an old one, and HQ's totals would stand still.
-	if now := l.Now().Round(0); now.Before(l.state.RecountedAt) {
-		l.state.RecountedAt = now
-	}
-	if at.Before(l.state.RecountedAt) {
-		l.state.RefillMark = int64(rand.Uint32()) + 1
-		l.refillMark.Store(l.state.RefillMark)
 	}
 }
 
@@ -119,7 +105,6 @@ func (l *Ledger) publishServices(p *plan.Plan) {
 		s.Proof = cmp.Or(s.Proof, l.alarms.proof(v))
 	}
 	maps.DeleteFunc(l.state.Services, func(_ plan.Version, s *service) bool { return l.state.Age-s.Needed > holdFor })
-	l.evidence.noteUncounted(l.state.Services)
 	var tallies []health.Tally
 	withdrawn := l.withdrawn()
 	holes := sync.OnceValue(func() []coverage.Hole {

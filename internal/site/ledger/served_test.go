@@ -95,7 +95,7 @@ func TestAPlantTellsHQOnWhatItWithdrewAVersion(t *testing.T) {
 	p.runFor(a, 0)
 	a.stop()
 	p.start(a)
-	want := health.Proof{Scope: "p01/l01", Defects: int64(len(labels)), Lost: int64(len(labels) / 2)}
+	want := health.Proof{Scope: "p01", Defects: int64(len(labels)), Lost: int64(len(labels) / 2)}
 	p.await(fmt.Sprintf("%+v", want), func() bool {
 		return slices.ContainsFunc(a.ledger.Tallies(), func(t health.Tally) bool { return t.Withdrawn && t.Proof == want })
 	})

@@ -47,10 +47,6 @@ type state struct {
 	Services map[plan.Version]*service `json:"services,omitempty"`
 	// InServices has the blocks that an earlier release had counted in Services, until the index has been rebuilt.
 	InServices coverage.Map `json:"in_services,omitempty"`
-	// RecountedAt is when the index last learnt of blocks that expired before it could count them. RefillMark is drawn anew for
-	// each block or label from before then. A count would tell HQ of single parts.
-	RecountedAt time.Time `json:"recounted_at,omitzero"`
-	RefillMark  int64     `json:"refill_mark,omitempty"`
 	// Unmatched counts the labels that fit no part, by the Unix minute in which they came.
 	Unmatched map[int64]int `json:"unmatched"`
 	// Age is the agent's running time, summed over its restarts. Ended has its value at the end of each segment.
@@ -72,7 +68,7 @@ type checkpoint struct {
 }
 
 func newCheckpoint() checkpoint {
-	return checkpoint{Evidence: []byte("[]"), state: state{
+	return checkpoint{Evidence: []byte("null"), state: state{
 		Stored: coverage.Map{}, Entries: entrySet{}, Held: map[fleet.NodeID]seglog.Position{}, Pulled: map[string]positions{},
 		Lines: map[fleet.LineID]*lineState{}, Unmatched: map[int64]int{}, Ended: map[string]time.Duration{}, Cuts: map[string]cut{},
 	}}
@@ -151,7 +147,6 @@ func (l *Ledger) readCheckpoint() error {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 	}
 	l.state = saved.state
-	l.refillMark.Store(l.state.RefillMark)
 	return nil
 }
 
@@ -240,7 +235,7 @@ func (l *Ledger) save() error {
 	if err := errors.Join(l.records.Sync(), l.saveHistory()); err != nil {
 		return err
 	}
-	l.evidence.forget(l.plan.Load())
+	l.evidence.tidy(l.plan.Load(), l.Now())
 	evidence, err := l.evidence.MarshalJSON()
 	if err != nil {
 		return err

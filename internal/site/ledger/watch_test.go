@@ -2,11 +2,9 @@ package ledger
 
 import (
 	"crypto/sha256"
-	"slices"
 	"testing"
 	"time"
 
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 )
@@ -24,7 +22,7 @@ func raised(a *machine) bool {
 	return len(a.ledger.alarms.raised) > 0
 }
 
-func TestTripwireTakesOnlyAServingCandidateOutOfService(t *testing.T) {
+func TestTripwireHoldsOnlyAServingCandidate(t *testing.T) {
 	t.Parallel()
 	for name, serving := range map[string]bool{"serving": true, "in shadow": false} {
 		t.Run(name, func(t *testing.T) {
@@ -32,26 +30,22 @@ func TestTripwireTakesOnlyAServingCandidateOutOfService(t *testing.T) {
 			p := newPlant(t, 1, 2)
 			a := p.agents[0]
 			if serving {
-				p.judge(0, 3000, passAll)
+				p.judge(0, 3000, passAll, at(time.Now()))
 			} else {
-				p.judge(0, 3000, passAll, inShadow)
+				p.judge(0, 3000, passAll, inShadow, at(time.Now()))
 			}
 			p.settle(a)
 			if p.look(a); raised(a) != serving {
 				t.Errorf("a tripwire was raised: %t", raised(a))
 			}
 			if serving {
-				p.await("the tripwire", func() bool { return p.decided(plan.Tripwire) })
+				p.await("the tripwire", func() bool { return p.decided(plan.Held) })
 				p.mu.Lock()
 				got := p.decisions[0]
 				p.mu.Unlock()
-				if got.Kind != plan.Tripwire || got.Version != "v2" || got.Rollout != rollout || got.Wave != 1 {
+				if got.Version != "v2" || got.Rollout != rollout || got.Ground != plan.GroundPassesRejects {
 					t.Errorf("got %+v", got)
 				}
-			}
-			tallies := slices.DeleteFunc(a.ledger.Tallies(), func(t health.Tally) bool { return t.Version != "" })
-			if doubts := tallies[len(tallies)-1].Doubts; len(doubts) == 0 || doubts[0].Ground != plan.GroundPassesRejects {
-				t.Errorf("HQ would hear of the doubts %+v", doubts)
 			}
 		})
 	}
@@ -168,7 +162,9 @@ func TestWipedAgentSparesAVersionAcceptedWithoutComparison(t *testing.T) {
 	if p.look(a); raised(a) {
 		t.Fatal("the watch withdrew a version whose loss was accepted")
 	}
-	p.setPlan(func(next *plan.Plan) { next.Lines[0].Good = []plan.Release{{Version: "v2", Since: rollout}} })
+	p.setPlan(func(next *plan.Plan) {
+		next.Lines[0].Good = []plan.Release{{Version: "v2", Since: rollout}, {Version: "v1", Since: 1}}
+	})
 	p.await("a rollback of the same parts in a watched release", func() bool { return p.decided(plan.CountsRollback) })
 }
 
@@ -192,7 +188,7 @@ func TestRunsAreSeenInABacklog(t *testing.T) {
 	p.start(a)
 	p.settle(a)
 	p.label(a, labels)
-	if got := a.ledger.Tallies()[0].Sums.Recall; got.Runs < 4*got.Against {
-		t.Errorf("five runs of eight make the balance %+v", got)
+	if got := a.ledger.Tallies()[0].Counts.OnlyIncumbent; got.DefectRuns < 4*2*got.Defective {
+		t.Errorf("five runs of eight make the counts %+v", got)
 	}
 }

@@ -20,6 +20,7 @@ func (o *outgoing) follow(exact health.References) health.References {
 	}
 	o.Line, o.Rollout, o.Outcome, o.Waits = exact.Line, exact.Rollout, exact.Outcome, exact.Waits
 
+	o.OfClass, o.Class = exact.OfClass, exact.Class
 	counts, scored, before := exact.Counts, exact.Counts.Scored(), o.Counts.Scored()
 	// Counts wait while only part of a batch is left, or the last step would be that part.
 	nearlyDone := counts.Left > 0 && counts.Left < health.Batch

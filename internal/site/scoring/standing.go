@@ -89,6 +89,7 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 	test, missed, answered := b.count(t)
 	s.Report.Counts, s.Missed = test.ReferenceCounts, missed
 	s.Report.Outcome = test.Judge(t.Criteria)
+	s.Report.OfClass, s.Report.Class = test.Class != "", test.Class
 	if s.Report.Outcome == health.ReferencesLoss {
 		s.Due.Unscored = nil
 		if t.Offered.Back {

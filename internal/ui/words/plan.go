@@ -98,7 +98,7 @@ func Tripwire(rules []gate.Rule) string {
 	if !slices.ContainsFunc(rules, func(r gate.Rule) bool { return r.Criterion == gate.RecallDrop }) {
 		return ""
 	}
-	return fmt.Sprintf("Tripwire, without labels: a line or plant goes back to shadow if the new version %s, or %s.",
+	return fmt.Sprintf("Tripwire, without labels: a line or plant is held on the old version if the new version %s, or %s.",
 		plan.GroundPassesRejects.Words(""), plan.GroundExtraRejects.Words(""))
 }
 

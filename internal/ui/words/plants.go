@@ -1,6 +1,7 @@
 package words
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -70,8 +71,8 @@ func Order(o api.Order) string {
 	switch o.Kind {
 	case plan.OperatorRollback, plan.CountsRollback:
 		return fmt.Sprintf("rolled back %s in this plant", o.Version)
-	case plan.Tripwire:
-		return fmt.Sprintf("returned %s to shadow", o.Version)
+	case plan.Held, plan.Tripwire:
+		return fmt.Sprintf("held %s in shadow in %s", o.Version, cmp.Or(string(o.Line), "this plant"))
 	case plan.AllowStop:
 		return fmt.Sprintf("allowed line %s to stop", o.Line)
 	case api.ReplaceNode:

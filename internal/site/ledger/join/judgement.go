@@ -12,28 +12,20 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-// Trial is a version in one rollout, or after its promotion if Rollout is zero. Candidate is empty for a part of a
-// rollout that only the incumbent saw. The zero Trial is for a part that bears on no version.
-type Trial struct {
-	Candidate plan.Version
-	Rollout   plan.Epoch
-}
-
 // judgement is what the versions said of a part.
 type judgement struct {
-	Trial
+	// Trial has only Old for a part that bears on no comparison.
+	gate.Trial
 	epoch                               plan.Epoch
 	wave                                int
 	candidate, incumbent                gate.Opinion
 	shadow, late, failed, incumbentLate bool
-	weight                              uint32
-	// marked says that a view carried reinspect, and undrawn that a sample of the disagreements left one out.
-	marked, undrawn bool
 }
 
 func judgementOf(r *part.Record) judgement {
 	j := judgement{
-		Trial: Trial{r.CandidateVersion(), r.Rollout}, epoch: r.Epoch, wave: r.Wave, shadow: r.Candidate == part.OtherSide,
+		Trial: gate.Trial{New: r.CandidateVersion(), Old: r.Version, Rollout: r.Rollout},
+		epoch: r.Epoch, wave: r.Wave, shadow: r.Candidate == part.OtherSide,
 		late: r.Late, failed: r.Failed, incumbentLate: r.IncumbentLate || r.IncumbentFailed,
 	}
 	var verdict, second gate.Opinion
@@ -45,32 +37,27 @@ func judgementOf(r *part.Record) judgement {
 	}
 	switch r.Candidate {
 	case part.VerdictSide:
-		j.candidate, j.incumbent = verdict, second
+		j.candidate, j.incumbent, j.Old = verdict, second, r.Other
 	case part.OtherSide:
 		j.candidate, j.incumbent = second, verdict
 	default:
 		j.incumbent = verdict
 	}
-	j.marked, j.undrawn = r.Reinspect, !r.Reinspect && r.Weight > 0
-	if r.Reinspect {
-		j.weight = r.Weight
-	}
 	return j
 }
 
 func (j judgement) encode(buf []byte) []byte {
-	bits := flags(j.shadow, j.late, j.failed, j.incumbentLate, j.marked, j.undrawn)<<4 | uint64(j.candidate)<<2 | uint64(j.incumbent)
-	buf = appendNumbers(buf, int64(bits), int64(j.epoch), int64(j.Rollout), int64(j.wave), int64(j.weight))
-	return appendText(buf, string(j.Candidate))
+	bits := flags(j.shadow, j.late, j.failed, j.incumbentLate)<<4 | uint64(j.candidate)<<2 | uint64(j.incumbent)
+	buf = appendNumbers(buf, int64(bits), int64(j.epoch), int64(j.Rollout), int64(j.wave))
+	return appendText(appendText(buf, string(j.New)), string(j.Old))
 }
 
 func (r *reader) judgement() (j judgement) {
 	bits := r.number()
 	j.incumbent, j.candidate = gate.Opinion(bits&3), gate.Opinion(bits>>2&3)
 	j.shadow, j.late, j.failed, j.incumbentLate = bits&16 != 0, bits&32 != 0, bits&64 != 0, bits&128 != 0
-	j.marked, j.undrawn = bits&256 != 0, bits&512 != 0
-	j.epoch, j.Rollout, j.wave, j.weight = plan.Epoch(r.number()), plan.Epoch(r.number()), int(r.number()), uint32(r.number())
-	j.Candidate = plan.Version(r.text())
+	j.epoch, j.Rollout, j.wave = plan.Epoch(r.number()), plan.Epoch(r.number()), int(r.number())
+	j.New, j.Old = plan.Version(r.text()), plan.Version(r.text())
 	return j
 }
 
@@ -84,7 +71,7 @@ func (j judgement) with(view judgement, id string) judgement {
 	if !j.sameTrial(view) {
 		return merged
 	}
-	if j.sides() == view.sides() {
+	if j.sides() == view.sides() && (j.Old == view.Old || j.incumbent == gate.NoOpinion) {
 		if other.candidate == gate.Reject {
 			merged.candidate = gate.Reject
 		}
@@ -95,8 +82,6 @@ func (j judgement) with(view judgement, id string) judgement {
 	merged.late = j.late || view.late
 	merged.failed = j.failed || view.failed
 	merged.incumbentLate = j.incumbentLate || view.incumbentLate
-	merged.weight = max(j.weight, view.weight)
-	merged.marked, merged.undrawn = j.marked || view.marked, j.undrawn || view.undrawn
 	return merged
 }
 
@@ -106,20 +91,20 @@ func (j judgement) with(view judgement, id string) judgement {
 func (j judgement) compare(other judgement, id string) int {
 	rank := func(j judgement) (shows, seen uint64) {
 		sides := j.sides()
-		shows = flags(j.Trial != Trial{}, j.candidate == gate.Reject || j.incumbent == gate.Reject)
+		shows = flags(j.OnTrial(), j.candidate == gate.Reject || j.incumbent == gate.Reject)
 		return shows, flags(sides[bits.OnesCount32(crc32.ChecksumIEEE([]byte(id)))%2], sides[0] || sides[1], sides[0] && sides[1])
 	}
 	shows, seen := rank(j)
 	otherShows, otherSeen := rank(other)
 	if j.sameTrial(other) {
-		return cmp.Or(cmp.Compare(shows, otherShows), cmp.Compare(seen, otherSeen), cmp.Compare(other.epoch, j.epoch), cmp.Compare(flags(j.shadow), flags(other.shadow)))
+		return cmp.Or(cmp.Compare(shows, otherShows), cmp.Compare(seen, otherSeen), cmp.Compare(other.epoch, j.epoch), cmp.Compare(flags(j.shadow), flags(other.shadow)), cmp.Compare(j.Old, other.Old))
 	}
 	return cmp.Or(cmp.Compare(shows, otherShows), cmp.Compare(j.epoch, other.epoch), cmp.Compare(j.Rollout, other.Rollout))
 }
 
 // sameTrial allows for a promotion between two views, and for nodes of one line that a wave has not all swapped.
 func (j judgement) sameTrial(other judgement) bool {
-	return j.Rollout == other.Rollout && j.Rollout != 0 || j.Candidate == other.Candidate && (j.Rollout == 0 || other.Rollout == 0)
+	return j.Rollout == other.Rollout && j.Rollout != 0 || j.New == other.New && (j.Rollout == 0 || other.Rollout == 0)
 }
 
 // sides says which versions gave an opinion.
@@ -127,15 +112,21 @@ func (j judgement) sides() [2]bool {
 	return [2]bool{j.candidate != gate.NoOpinion, j.incumbent != gate.NoOpinion}
 }
 
-// Observation returns the part as the gate counts it. It is zero for a part that bears on no version.
+// OnTrial reports whether the part bears on a rollout, or on a comparison after one.
+func (j judgement) OnTrial() bool { return j.New != "" || j.Rollout != 0 }
+
+// Observation returns the part as the gate counts it. It is zero if there is no part, or no version saw it.
 func (p Part) Observation(line fleet.LineID) gate.Observation {
-	if p.Trial == (Trial{}) {
+	if p.Trial == (gate.Trial{}) {
 		return gate.Observation{}
 	}
 	o := gate.Observation{
-		Line: line, Wave: p.wave, At: time.UnixMilli(p.at), Shadow: p.shadow, Candidate: p.candidate, Incumbent: p.incumbent,
-		Late: p.late, Failed: p.failed, IncumbentLate: p.incumbentLate, Weight: float64(p.weight), Views: p.Views,
-		Unmarked: p.undrawn && !p.marked && p.weight == 0,
+		Line: line, Trial: p.Trial, Epoch: p.epoch, Wave: p.wave, At: time.UnixMilli(p.at), Shadow: p.shadow,
+		Candidate: p.candidate, Incumbent: p.incumbent, Late: p.late, Failed: p.failed, IncumbentLate: p.incumbentLate, Views: p.Views,
+	}
+	if !p.OnTrial() { // its audits still show the recall of the one version
+		o.New, o.Old, o.Candidate, o.Incumbent = p.Old, "", p.incumbent, gate.NoOpinion
+		o.Late, o.IncumbentLate = p.incumbentLate, false
 	}
 	o.Label, o.SecondLook, o.Class = p.found()
 	return o

@@ -49,37 +49,6 @@ func TestBothHalvesOfASplitLineGetTheirShareOfGoodParts(t *testing.T) {
 	}
 }
 
-func TestAPartIsUnmarkedOnlyIfASampleLeftOutAllOfItsViews(t *testing.T) {
-	type view struct {
-		marked bool
-		weight uint32
-	}
-	for name, c := range map[string]struct {
-		views    []view
-		unmarked bool
-		weight   float64
-	}{
-		"no sample":            {[]view{{true, 0}}, false, 0},
-		"drawn":                {[]view{{true, 8}}, false, 8},
-		"left out":             {[]view{{false, 8}, {false, 0}}, true, 0},
-		"left out, then drawn": {[]view{{false, 8}, {true, 4}}, false, 4},
-		"sure, then left out":  {[]view{{true, 0}, {false, 8}}, false, 0},
-	} {
-		line := newCounted()
-		for _, v := range c.views {
-			r := paired("a", start, false, true)
-			r.Reinspect, r.Weight = v.marked, v.weight
-			if _, err := line.Judge(&r, 0); err != nil {
-				t.Fatal(err)
-			}
-		}
-		want := gate.Observation{Line: line.ID, Wave: 1, Candidate: gate.Pass, Incumbent: gate.Reject, Unmarked: c.unmarked, Weight: c.weight}
-		if len(line.parts) != 1 || line.parts[want] != 1 {
-			t.Errorf("%s: the gate has %+v", name, line.parts)
-		}
-	}
-}
-
 func TestVersionsAreComparedOnlyOnViewsThatBothSaw(t *testing.T) {
 	alone := func(reject bool) part.Record { r := paired("A", start, reject, false); r.Skipped = true; return r }
 	kept := func(reject bool) part.Record {

@@ -1,0 +1,331 @@
+package gate
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// Charge is evidence against a version in one scope.
+type Charge struct {
+	Scope  fleet.Scope
+	Class  string
+	Ground plan.Ground
+	// Reason gives the evidence in plain words. It holds only counts.
+	Reason string
+	// Proof has those counts, for a proven loss of recall.
+	Proof health.Proof
+}
+
+// Verdict is what a plant's counts, or the fleet's, say of a release.
+type Verdict struct {
+	// Holds lists the scopes that must be held, and Lifts the standing holds that their labels have cleared.
+	Holds []Charge
+	Lifts []plan.Hold
+	// Withdraw is set if the version is proven worse.
+	Withdraw *Charge
+}
+
+// plantView is one look at a release in a plant.
+type plantView struct {
+	*Release
+	Verdict
+	watch *Watch
+	now   int64
+	lines []lineView
+	// allowed is the loss that the pooled lines tolerate beyond the default.
+	allowed float64
+}
+
+type lineView struct {
+	LineTerms
+	slices []slice
+	// served is the last minute in which the new version gave a verdict there.
+	served int64
+	// all is the line's sum since the release began, and byShadow the same by which version gave the verdict.
+	all      health.Tally
+	byShadow [2]health.Tally
+}
+
+// Judge returns what the plant must do about a release on its own evidence. now is on the clock that dates the parts.
+func (w *Watch) Judge(r *Release, now time.Time) Verdict {
+	v := plantView{Release: r, watch: w, now: minuteOf(now)}
+	for _, terms := range r.Lines {
+		line := lineView{LineTerms: terms, slices: w.slices(r, terms)}
+		for i := range line.slices {
+			s := &line.slices[i]
+			s.addTo(&line.byShadow[one(s.Shadow)], &s.Now)
+			if !s.Shadow {
+				line.served = max(line.served, s.From)
+			}
+		}
+		line.all.UsualGood = w.usualGood(terms.ID)
+		line.all.Add(&line.byShadow[0])
+		line.all.Add(&line.byShadow[1])
+		if v.lines = append(v.lines, line); !terms.Apart {
+			v.allowed = max(v.allowed, terms.AllowedLoss)
+		}
+	}
+	if r.Running != nil {
+		v.checkFloors(*r.Running)
+	}
+	v.lines = slices.DeleteFunc(v.lines, func(line lineView) bool { return line.Unwatched })
+	// A rollout begins with every scope held, so the sums since then may withdraw the version at any time.
+	v.seekProof(fleet.Scope(r.Plant), func(line *lineView) health.Tally { return line.all })
+	for _, h := range r.Holds {
+		v.judgeHold(h)
+	}
+	v.listen()
+	return v.Verdict
+}
+
+// pool adds up the sums of the lines that are pooled. One without any label would only lower the rates of its kinds.
+func (v *plantView) pool(sumOf func(*lineView) health.Tally) health.Tally {
+	plant := health.Tally{UsualGood: v.watch.usualGood(v.lineIDs()...)}
+	for i := range v.lines {
+		if t := sumOf(&v.lines[i]); !v.lines[i].Apart && t.Labels > 0 {
+			plant.Add(&t)
+		}
+	}
+	return plant
+}
+
+// seekProof withdraws the version if the sums of a line or of the plant, or of any line in it, prove a loss.
+func (v *plantView) seekProof(scope fleet.Scope, of func(*lineView) health.Tally) {
+	try := func(scope fleet.Scope, class string, l level, s sum) {
+		if w := showsLoss(l.tolerated, s); w.odds >= l.proof && v.Withdraw == nil {
+			v.Withdraw = provenLoss(scope, class, w.balance)
+		}
+	}
+	for i := range v.lines {
+		if line := &v.lines[i]; scope.Covers(string(line.ID)) && !line.Apart {
+			// One line may have one careless inspector.
+			s := sumOf(new(of(line)))
+			s.onlyConfirmed = true
+			try(fleet.Scope(line.ID), "", lineLevel.allowing(line.AllowedLoss), s)
+		}
+	}
+	if scope.Kind() == "line" {
+		return
+	}
+	plant := v.pool(of)
+	try(fleet.Scope(v.Plant), "", plantLevel.allowing(v.allowed), sumOf(&plant))
+	for _, c := range plant.Classes {
+		try(fleet.Scope(v.Plant), c.Class, plantClassLevel.allowing(v.allowed), classSum(&plant, c.Class))
+	}
+}
+
+// since returns a line's sum of the parts that count.
+func since(counts func(*lineView, *slice) bool) func(*lineView) health.Tally {
+	return func(line *lineView) health.Tally {
+		t := health.Tally{UsualGood: line.all.UsualGood}
+		for i := range line.slices {
+			if s := &line.slices[i]; counts(line, s) {
+				s.addTo(&t, &s.Now)
+			}
+		}
+		return t
+	}
+}
+
+// judgeHold reads a hold's sum. The parts that rang the alarm are not in it, so it is a fair sample.
+func (v *plantView) judgeHold(h plan.HoldRecord) {
+	recorded := func(_ *lineView, s *slice) bool { return h.Began != 0 && s.Now.Epoch >= h.Began }
+	// A plant that is cut off gets no new epoch. It goes by when the old version took over.
+	v.seekProof(h.Scope, since(func(line *lineView, s *slice) bool { return recorded(line, s) || s.Shadow && s.From >= line.served }))
+	if h.Began != 0 && h.Scope != fleet.Everything && v.clears(h, since(recorded)) {
+		v.Lifts = append(v.Lifts, h.Hold)
+	}
+}
+
+func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) bool {
+	c := v.criteria()
+	if h.Scope.Kind() == "line" {
+		i := slices.IndexFunc(v.lines, func(line lineView) bool { return fleet.Scope(line.ID) == h.Scope })
+		switch {
+		case i < 0, h.Ground == plan.GroundFewerCatches, h.Ground == plan.GroundManyMisses:
+			return false
+		case h.Ground == plan.GroundUntried:
+			line := record{Tally: v.lines[i].all}
+			return line.rulesOutGrossLoss(c) && !line.suspect(lineLevel.allowing(v.lines[i].AllowedLoss))
+		}
+		return rulesOutLoss(lineLevel.allowing(v.lines[i].AllowedLoss).cleared(), sumOf(new(of(&v.lines[i])))).odds >= passThreshold(c)
+	}
+	plant := v.pool(of)
+	classClears := func(name string) bool {
+		return rulesOutLoss(plantClassLevel.allowing(v.allowed).cleared(), classSum(&plant, name)).odds >= passThreshold(c)
+	}
+	if h.Class != "" {
+		return classClears(h.Class)
+	}
+	// The hold cannot say which class it is for, so each that has lost a defect must be cleared.
+	if h.Ground == plan.GroundUnlistedClass && slices.ContainsFunc(v.pool(func(line *lineView) health.Tally { return line.all }).Classes, func(c health.ClassCounts) bool {
+		return !slices.Contains(v.Classes, c.Class) && c.OnlyIncumbent.Defective >= health.Batch/2 && !classClears(c.Class)
+	}) {
+		return false
+	}
+	return rulesOutLoss(plantLevel.allowing(v.allowed).cleared(), sumOf(&plant)).odds >= passThreshold(c)
+}
+
+func (v *plantView) criteria() plan.Criteria {
+	if v.Running != nil {
+		return *v.Running
+	}
+	return plan.DefaultCriteria()
+}
+
+// checkFloors applies the limits that only a running rollout has.
+func (v *plantView) checkFloors(c plan.Criteria) {
+	withdraw := func(scope fleet.Scope, r *record, l level) {
+		if ground, b := r.fault(c, l); withdraws(ground) && v.Withdraw == nil {
+			v.Withdraw = &Charge{Scope: scope, Ground: ground, Reason: accuse(scope, ground, "", &b)}
+		}
+	}
+	for i := range v.lines {
+		line := &v.lines[i]
+		scope, r := fleet.Scope(line.ID), record{Tally: line.all}
+		r.halves.add(&line.all.Counts)
+		withdraw(scope, &r, lineLevel)
+		if ground, b := r.grossLoss(c, lineLevel.proof); ground != "" && answersOn(v.Lifted, scope, "").own == nil {
+			v.hold(Charge{Scope: scope, Ground: ground, Reason: accuse(scope, ground, "", &b)})
+		}
+	}
+	withdraw(fleet.Scope(v.Plant), &record{Tally: v.pool(func(line *lineView) health.Tally { return line.all })}, plantLevel)
+}
+
+// held reports whether the scope is held on evidence, or is about to be.
+func (v *plantView) held(scope fleet.Scope) bool {
+	return slices.ContainsFunc(v.Release.Holds, func(h plan.HoldRecord) bool { return h.Scope == scope && h.Ground != plan.GroundUntried }) ||
+		slices.ContainsFunc(v.Verdict.Holds, func(c Charge) bool { return c.Scope == scope })
+}
+
+func (v *plantView) hold(c Charge) {
+	// An untried line is held already, and its hold would be the same one.
+	if !v.held(c.Scope) && !slices.ContainsFunc(v.Release.Holds, func(h plan.HoldRecord) bool { return h.Scope == c.Scope }) {
+		v.Verdict.Holds = append(v.Verdict.Holds, c)
+	}
+}
+
+// history adds a line's parts to that of a scope.
+func (v *plantView) history(h *history, line *lineView, l lab, class string, a answers) {
+	for i := range line.slices {
+		if s := &line.slices[i]; s.paired {
+			h.add(new(l.signs(&s.Now, class, s.Shadow)), v.now-s.From, s.Now.Epoch, s.Shadow, a)
+		}
+	}
+}
+
+// listen holds the narrowest scopes whose alarms ring. What a held line loses is no news of its plant.
+func (v *plantView) listen() {
+	plant := fleet.Scope(v.Plant)
+	if v.held(plant) || v.held(fleet.Everything) {
+		return
+	}
+	var served, held health.Tally
+	for i := range v.lines {
+		served.Add(&v.lines[i].byShadow[0])
+		held.Add(&v.lines[i].byShadow[1])
+	}
+	l := labOf(&served.Counts, &held.Counts)
+	var pooled []*lineView
+	whole := func(class string) (h history) {
+		for _, line := range pooled {
+			v.history(&h, line, l, class, answersOn(v.Lifted, plant, v.listed(class)))
+		}
+		return h
+	}
+	var compared int
+	for i := range v.lines {
+		if line := &v.lines[i]; !line.Apart && line.all.Counts.Paired() > 0 {
+			compared, pooled = compared+1, append(pooled, line)
+		}
+	}
+	isHeld := func(line *lineView) bool { return v.held(fleet.Scope(line.ID)) }
+	pooled = slices.DeleteFunc(pooled, isHeld)
+	before := whole("")
+	for i := range v.lines {
+		line := &v.lines[i]
+		scope := fleet.Scope(line.ID)
+		if isHeld(line) {
+			continue
+		}
+		var own history
+		v.history(&own, line, l, "", answersOn(v.Lifted, scope, ""))
+		usual := &before
+		if line.Apart {
+			usual = &own
+		}
+		if ground := v.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss), l); ground != "" {
+			v.hold(alarm(scope, ground, ""))
+		}
+	}
+	if slices.ContainsFunc(v.Verdict.Holds, byAlarm) {
+		pooled = slices.DeleteFunc(pooled, isHeld)
+		// A loss on most lines is the plant's, whose sum can withdraw the version without second looks.
+		if 2*len(pooled) < compared {
+			v.holdPlant(v.Verdict.Holds[slices.IndexFunc(v.Verdict.Holds, byAlarm)].Ground)
+			return
+		}
+		before = whole("")
+	}
+	if ground := v.rings(plant, &before, &before, plantLevel.allowing(v.allowed), l); ground != "" {
+		v.holdPlant(ground)
+		return
+	}
+	served.Add(&held)
+	for _, c := range served.Classes {
+		if class := whole(c.Class); class.labelAlarm(plantClassLevel.allowing(v.allowed).slack, &before, nil, l.secondLooks) {
+			v.hold(alarm(plant, plan.GroundDoubtfulLoss, c.Class))
+		}
+	}
+}
+
+// holdPlant holds the whole plant, in the place of those of its lines whose alarms have just rung.
+func (v *plantView) holdPlant(ground plan.Ground) {
+	v.Verdict.Holds = append(slices.DeleteFunc(v.Verdict.Holds, byAlarm), alarm(fleet.Scope(v.Plant), ground, ""))
+}
+
+// byAlarm reports whether a hold of the plant makes a line's needless.
+func byAlarm(c Charge) bool {
+	return c.Ground != plan.GroundFewerCatches && c.Ground != plan.GroundManyMisses
+}
+
+// listed returns the name under which a class is held.
+func (v *plantView) listed(class string) string {
+	if slices.Contains(v.Classes, class) {
+		return class
+	}
+	return ""
+}
+
+// rings returns the ground of the first alarm that rings in a line or plant, or "".
+func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, l lab) plan.Ground {
+	var peers *history
+	if own != usual {
+		peers = usual
+	}
+	// Where marked parts go unlabelled, only the parts themselves can show a plant's small loss.
+	const rarely = 0.1
+	slack, minutes := level.surge, int64(hour)
+	if peers == nil && l.markedRate < rarely {
+		slack, minutes = fleetLevel.surge, day
+	}
+	switch {
+	case own.labelAlarm(level.slack, usual, peers, l.secondLooks):
+		return plan.GroundDoubtfulLoss
+	case own.surgeAlarm(slack, minutes):
+		return plan.GroundSurge
+	case v.Running == nil:
+		return ""
+	case v.NoLabels && answersOn(v.Lifted, scope, "").own == nil:
+		return own.tripwire(&signs{})
+	}
+	return own.tripwire(&own.inShadow)
+}
+
+func alarm(scope fleet.Scope, ground plan.Ground, class string) Charge {
+	return Charge{Scope: scope, Class: class, Ground: ground, Reason: accuse(scope, ground, class, nil)}
+}

@@ -1,0 +1,230 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// sameHold reports whether two holds are rounds of one release, scope and class.
+func sameHold(a, b plan.Hold) bool {
+	a.Round = b.Round
+	return a == b
+}
+
+// withHolds returns the records with newer ones in the place of their like, and without those that are dropped.
+func withHolds(all, news []plan.HoldRecord, dropped []plan.Hold) []plan.HoldRecord {
+	if len(news)+len(dropped) == 0 {
+		return all
+	}
+	all = without(all, func(old plan.HoldRecord) bool {
+		// A lift outlasts the next hold, so that a plant knows the round of the one after.
+		replaces := func(h plan.HoldRecord) bool { return sameHold(old.Hold, h.Hold) && (old.Ended == 0 || h.Ended != 0) }
+		return slices.ContainsFunc(news, replaces) || slices.Contains(dropped, old.Hold)
+	})
+	return slices.Concat(all, news)
+}
+
+// mayServe reports whether a line in the hold's scope may still serve its release.
+func (s *State) mayServe(h plan.Hold) bool {
+	if s.IsWithdrawn(h.Version) {
+		return false
+	}
+	if r := s.Rollouts[h.Version]; r != nil && r.Phase.Active() && r.Since == h.Since {
+		for line := range s.Targets[h.Version].Lines {
+			if h.Scope.Covers(string(line)) {
+				return true
+			}
+		}
+	}
+	for line := range s.Fleet.Lines(h.Scope) {
+		if slices.ContainsFunc(s.stocked(s.Good[line.ID]), func(r plan.Release) bool { return h.Covers(line.ID, r) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// HoldsOn returns the holds that stand on a release, and the last that was lifted of each scope and class.
+func (s *State) HoldsOn(r plan.Release) (standing, lifted []plan.HoldRecord) {
+	for _, h := range s.Holds {
+		switch {
+		case h.Version != r.Version || h.Since != r.Since:
+		case h.Ended == 0:
+			standing = append(standing, h)
+		default:
+			lifted = append(lifted, h)
+		}
+	}
+	return standing, lifted
+}
+
+// Standing returns the holds that keep a version from serving somewhere.
+func (s *State) Standing() []plan.HoldRecord {
+	return without(s.Holds, func(h plan.HoldRecord) bool { return h.Ended != 0 || !s.mayServe(h.Hold) })
+}
+
+// HeldOn reports whether a hold sets the release aside on the line.
+func (s *State) HeldOn(line fleet.LineID, r plan.Release) bool {
+	return slices.ContainsFunc(s.Holds, func(h plan.HoldRecord) bool { return h.Ended == 0 && h.Covers(line, r) })
+}
+
+// HeldBy reports whether the hold stands, and was recorded by that epoch.
+func (s *State) HeldBy(h plan.Hold, epoch plan.Epoch) bool {
+	return slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Ended == 0 && old.Hold == h && old.Began <= epoch })
+}
+
+// knowsHold reports whether recording the hold would change nothing.
+func (s *State) knowsHold(h plan.Hold) bool {
+	return !s.mayServe(h) || slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Lifts(h) })
+}
+
+// HeldSince returns when a hold was recorded.
+func (s *State) HeldSince(h plan.HoldRecord) time.Time { return s.timeOf(h.Began) }
+
+// addHolds gives a plan the holds that bear on its plant.
+func (s *State) addHolds(p *plan.Plan) {
+	for _, h := range s.Holds {
+		_, listed := p.Models[h.Version]
+		switch {
+		case !listed || h.Scope != fleet.Everything && !fleet.Scope(p.Plant).Covers(string(h.Scope)):
+		case h.Ended == 0:
+			p.Holds = append(p.Holds, h)
+		default:
+			p.Lifted = append(p.Lifted, h)
+		}
+	}
+}
+
+// nextHold returns the next round of a hold that HQ itself issues.
+func (s *State) nextHold(h plan.Hold) plan.Hold {
+	for _, old := range s.Holds {
+		if sameHold(old.Hold, h) && old.Ended != 0 {
+			h.Round = old.Round + 1
+		}
+	}
+	return h
+}
+
+// hold records holds. Their sums begin with the parts of the epoch that this raises.
+func (d *draft) hold(ground plan.Ground, holds ...plan.Hold) {
+	var p Patch
+	for _, h := range holds {
+		if !d.knowsHold(h) {
+			p.Holds = append(p.Holds, plan.HoldRecord{Hold: h, Ground: ground, Began: d.raise()})
+		}
+	}
+	if len(p.Holds) == 0 {
+		return
+	}
+	for _, old := range d.Holds {
+		if !d.mayServe(old.Hold) {
+			p.Unheld = append(p.Unheld, old.Hold)
+		}
+	}
+	d.put(p)
+}
+
+// holdUntried keeps lines on their old version until their own labels have ruled out a gross loss.
+func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
+	var holds []plan.Hold
+	for _, line := range lines {
+		holds = append(holds, d.nextHold(plan.Hold{Version: r.Version, Since: r.Since, Scope: fleet.Scope(line)}))
+	}
+	if d.hold(plan.GroundUntried, holds...); len(holds) > 0 {
+		d.detail("%s will take %s late, once their own labels rule out a gross loss", prose.Some(lines), r.Version)
+	}
+}
+
+// DescribeHold words a hold, as in "on p01/l02, v7 seems to have a lower recall than the version before it".
+func DescribeHold(h plan.Hold, ground plan.Ground) string {
+	where := map[string]string{"line": "on ", "plant": "in "}[h.Scope.Kind()] + string(h.Scope)
+	if h.Scope == fleet.Everything {
+		where = "on all lines together"
+	}
+	return fmt.Sprintf("%s, %s %s", where, h.Version, cmp.Or(ground.Words(h.Class), "is in doubt"))
+}
+
+// HoldFleet sets a promoted release aside everywhere, on the fleet's alarm.
+type HoldFleet struct {
+	Release plan.Release
+	Class   string
+	Ground  plan.Ground
+	// Seq is that of the state on which the alarm rang. A lift since then has answered it.
+	Seq uint64
+}
+
+func (c HoldFleet) decide(d *draft) error {
+	if c.Seq != d.Seq {
+		return refused("the fleet has changed since the alarm rang")
+	}
+	d.sayHeld(d.nextHold(plan.Hold{Version: c.Release.Version, Since: c.Release.Since, Scope: fleet.Everything, Class: c.Class}), c.Ground)
+	return nil
+}
+
+func (d *draft) sayHeld(h plan.Hold, ground plan.Ground) {
+	d.say(api.ActionHold, h.Version, "%s, so it is held: the version before it serves until labels clear or withdraw it", DescribeHold(h, ground))
+	d.hold(ground, h)
+}
+
+// LiftHolds lets a release serve again where labels have cleared it, or a person has waived the wave that waits for that.
+type LiftHolds struct {
+	Version plan.Version
+	Holds   []plan.Hold
+}
+
+func (c LiftHolds) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.lift(c.Version, func(h plan.Hold) bool { return slices.Contains(c.Holds, h) })
+	return nil
+}
+
+// Lift is a person's end of a version's holds within a scope. It needs a reason.
+type Lift struct {
+	Version plan.Version
+	Scope   fleet.Scope
+}
+
+func (c Lift) decide(d *draft) error {
+	if err := d.needReason(); err != nil {
+		return err
+	}
+	if _, known := d.Models[c.Version]; !known {
+		return BadInput("no version %.80q has been published", c.Version)
+	}
+	if c.Scope != fleet.Everything {
+		if err := d.CheckScope(c.Scope); err != nil {
+			return err
+		}
+	}
+	within := func(h plan.Hold) bool {
+		return h.Scope == c.Scope || h.Scope != fleet.Everything && c.Scope.Covers(string(h.Scope))
+	}
+	for _, h := range d.Standing() {
+		if h.Version == c.Version && !within(h.Hold) && h.Scope.Covers(string(c.Scope)) {
+			return refused("%s is held in all of %s: lift that", c.Version, h.Scope)
+		}
+	}
+	d.lift(c.Version, within)
+	return nil
+}
+
+func (d *draft) lift(v plan.Version, chosen func(plan.Hold) bool) {
+	var p Patch
+	var scopes []fleet.Scope
+	for _, h := range d.Standing() {
+		if h.Version == v && chosen(h.Hold) {
+			h.Ended = d.raise()
+			p.Holds, scopes = append(p.Holds, h), append(scopes, h.Scope)
+		}
+	}
+	if d.say(api.ActionLiftHold, v, "%s is not held there", v); len(scopes) > 0 {
+		d.say(api.ActionLiftHold, v, "the hold of %s on %s is lifted", v, prose.Some(scopes))
+		d.put(p)
+	}
+}
