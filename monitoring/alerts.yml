@@ -139,12 +139,18 @@ groups:
         annotations:
           summary: "{{ $labels.plant }} has rolled back {{ $labels.version }}, and other plants may still run it."
           runbook: runbooks.md#kestrellocalrollback
-      - alert: KestrelTripwire
-        expr: max by (plant, version) (max_over_time(kestrel_plant_tripwire[1m])) > 0
+      - alert: KestrelVersionHeld
+        expr: max by (scope, version) (max_over_time(kestrel_hold_age_seconds[1m])) >= 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.plant }} has put {{ $labels.version }} in shadow, because it disagrees too often with the incumbent."
-          runbook: runbooks.md#kestreltripwire
+          summary: "{{ $labels.version }} is held in {{ $labels.scope }}, where the version before it serves until labels decide."
+          runbook: runbooks.md#kestrelversionheld
+      - alert: KestrelHoldUndecided
+        expr: max by (scope, version) (max_over_time(kestrel_hold_age_seconds[1m])) > 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "A day's labels have not decided the hold of {{ $labels.version }} in {{ $labels.scope }}."
+          runbook: runbooks.md#kestrelholdundecided
       - alert: KestrelLoadFailing
         expr: max by (plant) (max_over_time(kestrel_plant_nodes_hindered{cause="load_failed"}[2m])) > 0
         labels: {severity: warning}

@@ -247,14 +247,16 @@ tests:
       - {series: 'up{job="kestrel-hq",instance="hq1"}', values: '1x200'}
       - {series: 'kestrel_fleet_plants{instance="hq1"}', values: '2x200'}
       - {series: 'kestrel_plant_local_rollback{plant="p01",version="v2"}', values: '1x8'}
-      - {series: 'kestrel_plant_tripwire{plant="p02",version="v2"}', values: '1x8'}
-      - {series: 'kestrel_plant_tripwire{plant="p03",version="v2"}', values: '0x8'}
+      - {series: 'kestrel_hold_age_seconds{scope="p02",version="v2"}', values: '0+15x8'}
+      - {series: 'kestrel_hold_age_seconds{scope="p03",version="v2"}', values: '86400+15x8'}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 1m
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertname="KestrelLocalRollback",alertstate="firing",severity="critical",plant="p01",version="v2"}'}
-          - {value: 1, labels: 'ALERTS{alertname="KestrelTripwire",alertstate="firing",severity="warning",plant="p02",version="v2"}'}
+          - {value: 1, labels: 'ALERTS{alertname="KestrelVersionHeld",alertstate="firing",severity="warning",scope="p02",version="v2"}'}
+          - {value: 1, labels: 'ALERTS{alertname="KestrelVersionHeld",alertstate="firing",severity="warning",scope="p03",version="v2"}'}
+          - {value: 1, labels: 'ALERTS{alertname="KestrelHoldUndecided",alertstate="firing",severity="critical",scope="p03",version="v2"}'}
 
   - name: "only defects are labelled"
     interval: 15s

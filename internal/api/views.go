@@ -32,6 +32,8 @@ type FleetView struct {
 	Unlisted []Obstacle `json:"unlisted_machines,omitempty"`
 	// Builds counts the nodes and site agents on show that have reported, by the version of kestrel that they run.
 	Builds map[string]int `json:"builds,omitempty"`
+	// Holds lists where a version is set aside.
+	Holds []Hold `json:"holds,omitempty"`
 	// Unwatched lists the lines on which a fall in recall would go unnoticed, by reason.
 	Unwatched []Unwatched `json:"unwatched_lines,omitempty"`
 	Account

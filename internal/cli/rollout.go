@@ -32,6 +32,7 @@ func (a *app) rolloutCommand() *cobra.Command {
 		a.rolloutReportCommand(),
 		a.rolloutExcuseCommand(),
 		a.rolloutSkipCommand(),
+		a.rolloutLiftCommand(),
 		a.steerCommand(hqclient.Pause, "Keep a rollout from advancing", "Its gate keeps watching, and can still roll it back."),
 		a.steerCommand(hqclient.Resume, "Let a paused rollout go on", "It advances once its gate passes."),
 		a.rolloutApproveCommand(),
@@ -123,6 +124,16 @@ func (a *app) rolloutSkipCommand() *cobra.Command {
 		Short:   "Take a plant or line out of a rollout",
 		Long:    "Leaves the lines in the scope on their good version, or sends them back to it. They are then free for another rollout.",
 		Example: `  kestrel rollout skip v2 p01/l03 --reason "needs the hotfix first"`,
+	})
+}
+
+func (a *app) rolloutLiftCommand() *cobra.Command {
+	return a.scopeCommand((*hqclient.Client).Lift, &cobra.Command{
+		Use:   "lift VERSION SCOPE",
+		Short: "Let a held version serve again, without the labels that the hold waits for",
+		Long: `Ends the version's holds on the lines and plants in the scope, during its rollout or after it. 'kestrel status' lists them.
+The alarm then rings again only for a greater loss than the hold has seen, and labels can still withdraw the version.`,
+		Example: `  kestrel rollout lift v2 p01/l03 --reason "the lab has looked: the parts are good"`,
 	})
 }
 

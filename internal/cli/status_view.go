@@ -43,6 +43,11 @@ func (v statusViewer) draw(p *page, s api.Status) {
 		drawSection(p, wary.of("Enrolled, and not in the fleet file"), s.Unlisted, shownTroubles)
 		drawSection(p, wary.of("Names with more than one key"), s.SecondKeys, shownTroubles)
 	}
+	if suspected, routine := words.Holds(s.Holds); len(s.Holds) > 0 {
+		p.gap()
+		drawSection(p, wary.of("Held until labels decide"), suspected, shownTroubles)
+		drawSection(p, faint.of("Lines that take a version late"), routine, shownBlockers)
+	}
 	drawUnwatched(p, s)
 	if len(nodes) == 0 {
 		return
@@ -195,7 +200,8 @@ func drawAgents(p *page, plant api.PlantStatus) {
 }
 
 func (v statusViewer) facts(s api.Status) []fact {
-	facts := append(obstacleFacts(shownTroubles, s.Stopped, words.LineAlarms(s.Account), s.Cloned, words.Warnings(s.Account)), fact{"fleet", fmt.Sprintf("epoch %d", s.Epoch)})
+	suspected, _ := words.Holds(s.Holds)
+	facts := append(obstacleFacts(shownTroubles, s.Stopped, suspected, words.LineAlarms(s.Account), s.Cloned, words.Warnings(s.Account)), fact{"fleet", fmt.Sprintf("epoch %d", s.Epoch)})
 	if trouble := noted(words.HQ(s)); trouble.text != "" {
 		facts = append(facts, fact{"HQ", trouble.text})
 	}

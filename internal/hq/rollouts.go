@@ -70,6 +70,10 @@ func (r rest) rolloutCalls() {
 		func(ctx context.Context, in *onVersion[api.SkipRequest]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Skip{Version: in.Version, Scope: in.Body.Scope}))
 		})
+	answer(r, r.operation("lift", "POST /v1/rollouts/{version}/lift", operating, "Let a held version serve again"),
+		func(ctx context.Context, in *onVersion[api.LiftRequest]) (api.Result, error) {
+			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Lift{Version: in.Version, Scope: in.Body.Scope}))
+		})
 	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", rollingBack, "Withdraw a version for ever"),
 		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.RollbackRequest{})

@@ -127,6 +127,11 @@ func (c *Client) Skip(ctx context.Context, v plan.Version, scope fleet.Scope, o 
 	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/skip", api.SkipRequest{Options: o, Scope: scope})
 }
 
+// Lift ends a version's holds within a scope. It needs a reason.
+func (c *Client) Lift(ctx context.Context, v plan.Version, scope fleet.Scope, o api.Options) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/lift", api.LiftRequest{Options: o, Scope: scope})
+}
+
 // Excuse frees the nodes in a scope from being required. It needs a reason.
 func (c *Client) Excuse(ctx context.Context, v plan.Version, scope fleet.Scope, o api.Options) (api.Result, error) {
 	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/excuse", api.ExcuseRequest{Options: o, Scope: scope})

@@ -129,6 +129,13 @@ func addAlarms(o metrics.Out, view api.FleetView) {
 	for _, machine := range view.Cloned {
 		o.Gauge("kestrel_machine_cloned", "1 for a name under which two machines have run at once.", 1, "name", string(machine.Scope))
 	}
+	held := map[[2]string]bool{} // a scope can be held for several classes, and the longest comes first
+	for _, h := range view.Holds {
+		if key := [...]string{string(h.Version), string(h.Scope)}; !held[key] && (!h.Routine || h.NeedsPerson) {
+			held[key] = true
+			o.Gauge("kestrel_hold_age_seconds", "How long a version has been set aside on a line, in a plant or in the fleet.", h.Age, "version", key[0], "scope", key[1])
+		}
+	}
 	o.Warnings(view.Warnings)
 	o.LineAlarms(view.Alarms)
 	unlisted := map[fleet.PlantID]int{}
@@ -217,8 +224,6 @@ func addPlant(o metrics.Out, s *rollout.State, p api.PlantStatus, t *plantTally)
 	for _, d := range p.Deliveries {
 		labels := []string{"plant", plant, "version", string(d.Version)}
 		o.Gauge("kestrel_plant_delivery_missing_bytes", "Bytes of a candidate that have yet to cross the link.", float64(d.Size-d.Have), labels...)
-		setAside := slices.ContainsFunc(s.Fleet.Plant(p.ID).Lines, func(l fleet.Line) bool { return s.SetAside(s.Rollouts[d.Version], l.ID) })
-		o.Gauge("kestrel_plant_tripwire", "1 while a hold keeps the candidate in shadow on some line of the plant.", metrics.Flag(setAside), labels...)
 	}
 }
 

@@ -61,6 +61,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 	}
 	view.Mark, view.SecondKeys = s.Point().Mark, s.Rivalries(scope)
 	view.Unlisted, view.Unwatched = t.unlisted(s, scope, now), unwatched.view(s.Fleet)
+	view.Holds = t.holds(s, within, now)
 	return view, nil
 }
 

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -139,6 +140,29 @@ func (t *Tracker) liftsDue(s *rollout.State, now time.Duration) (due []rollout.R
 		due = append(due, liftOnLabels(v, byVersion[v]))
 	}
 	return due
+}
+
+// holds describes the holds that cover one of some lines, the longest first.
+func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, now time.Duration) (all []api.Hold) {
+	plants := map[fleet.Scope]bool{fleet.Everything: true}
+	for line := range lines {
+		plants[fleet.Scope(line.Plant())] = true
+	}
+	for _, h := range s.Standing() {
+		if !plants[h.Scope] && lines[fleet.LineID(h.Scope)] == "" {
+			continue
+		}
+		since := s.HeldSince(h)
+		age := max(0, t.wall(now).Sub(since))
+		row := api.Hold{Version: h.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried, NeedsPerson: age >= 24*time.Hour}
+		row.Scope, row.Reason = h.Scope, fmt.Sprintf("%s %s, so the version before it serves", h.Version, h.Ground.Words(h.Class))
+		if row.NeedsPerson {
+			row.Reason += fmt.Sprintf("; a day's labels have not decided: have the parts in 'kestrel plant queue' labelled twice, or run 'kestrel rollback %s' or 'kestrel rollout lift'", h.Version)
+		}
+		all = append(all, row)
+	}
+	slices.SortStableFunc(all, func(a, b api.Hold) int { return a.Since.Compare(b.Since) })
+	return all
 }
 
 // QualityDue returns the tallies to commit, if any are due. One that fails needs no retry.

@@ -161,7 +161,8 @@ func concerns(s api.Status, nodes []api.NodeStatus) []ui.Concern {
 			list = append(list, ui.Concern{Scope: fleet.Scope(plant.ID), Note: note})
 		}
 	}
-	list = slices.Concat(list, ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, slices.Concat(s.Unlisted, s.SecondKeys, words.Warnings(s.Account))),
+	suspected, _ := words.Holds(s.Holds)
+	list = slices.Concat(list, ui.Obstacles(words.Wary, suspected), ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, slices.Concat(s.Unlisted, s.SecondKeys, words.Warnings(s.Account))),
 		ui.Troubles(slices.DeleteFunc(notCurrent(nodes), words.ExplainedByPlant(s.Plants)), s.Account))
 	slices.SortStableFunc(list, func(a, b ui.Concern) int { return strings.Compare(string(a.Tone), string(b.Tone)) })
 	return append(ui.Alarms(s.Account), list...)
@@ -247,6 +248,7 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	}
 	own := api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1], Held: within(o.Held), Unlisted: within(o.Unlisted), SecondKeys: within(o.SecondKeys)}}
 	own.Account = api.Account{Stopped: within(o.Stopped), Cloned: within(o.Cloned), Nodes: nodes}
+	own.Holds = slices.DeleteFunc(slices.Clone(o.Holds), func(h api.Hold) bool { return h.Scope != fleet.Everything && !scope.Covers(string(h.Scope)) })
 	own.Warnings = slices.DeleteFunc(slices.Clone(o.Warnings), func(w api.Warning) bool { return !scope.Covers(string(w.Scope)) })
 	own.Alarms = slices.DeleteFunc(slices.Clone(o.Alarms), func(a api.LineAlarm) bool { return !scope.Covers(string(a.Scope)) })
 	own.Lines = slices.DeleteFunc(slices.Clone(o.Lines), func(line api.LineStatus) bool { return !scope.Covers(string(line.ID)) })

@@ -29,6 +29,8 @@ const (
 	Advanced     Type = "rollout.advanced"
 	RolledBack   Type = "rollout.rolled_back"
 	Lifted       Type = "rollout.suspension_lifted"
+	Held         Type = "version.held"
+	HoldLifted   Type = "version.hold_lifted"
 	Paused       Type = "rollout.paused"
 	Resumed      Type = "rollout.resumed"
 	Cancelled    Type = "rollout.cancelled"
@@ -197,10 +199,9 @@ func (f Feed) nextChange(s *rollout.State) (Feed, *Event) {
 func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 	data := Data{Cluster: s.Cluster, Epoch: e.Epoch, Summary: e.Summary, Version: e.Version, By: e.By, Reason: e.Reason}
 	switch e.Action {
-	case api.ActionPass:
-		events = append(events, Event{Type: Advanced, Time: e.Time, Data: data})
-	case api.ActionLift:
-		events = append(events, Event{Type: Lifted, Time: e.Time, Data: data})
+	case api.ActionPass, api.ActionLift, api.ActionHold, api.ActionLiftHold:
+		types := map[api.Action]Type{api.ActionPass: Advanced, api.ActionLift: Lifted, api.ActionHold: Held, api.ActionLiftHold: HoldLifted}
+		events = append(events, Event{Type: types[e.Action], Time: e.Time, Data: data})
 	case api.ActionRollback, api.ActionStartHQ, api.ActionRestore, api.ActionBury, api.ActionDiverge, api.ActionRejoin, api.ActionMerge:
 		// A rollback takes the version's twins with it. One that only names a version to fall back to withdraws nothing.
 		// Each withdrawal begins an epoch, also one that a restore has kept, with its first time.

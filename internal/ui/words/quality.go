@@ -26,3 +26,15 @@ const QualityCaveat = "Audited recall is the share of all defects that the versi
 
 // NoAudits stands in for an audited recall.
 const NoAudits = "There is no audited recall, so nobody knows how many defects escape. It needs labels on a random sample of passed parts."
+
+// Holds returns the holds that a person should know of, and the lines that only wait for their first labels.
+func Holds(holds []api.Hold) (suspected, routine []api.Obstacle) {
+	for _, h := range holds {
+		if h.Routine && !h.NeedsPerson {
+			routine = append(routine, h.Obstacle)
+		} else {
+			suspected = append(suspected, h.Obstacle)
+		}
+	}
+	return suspected, routine
+}

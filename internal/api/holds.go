@@ -1,0 +1,26 @@
+package api
+
+import (
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Hold is a line, a plant or the fleet, on which the version before a suspected one serves until labels decide.
+type Hold struct {
+	Obstacle
+	Version plan.Version `json:"version"`
+	Since   time.Time    `json:"since"`
+	Age     float64      `json:"age_s"`
+	// Routine marks a line that only waits for its first labels. Nothing speaks against the version there.
+	Routine bool `json:"routine,omitempty"`
+	// NeedsPerson says that a day's labels have not decided it.
+	NeedsPerson bool `json:"needs_person,omitempty"`
+}
+
+// LiftRequest ends holds without the labels that they wait for.
+type LiftRequest struct {
+	Options
+	Scope fleet.Scope `json:"scope" doc:"A line, a plant with its lines, or * for all holds of the version."`
+}
