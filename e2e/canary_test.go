@@ -40,7 +40,7 @@ func TestModelThatPassesEverythingLeavesServiceWithoutLabels(t *testing.T) {
 	r.awaitServing("*", "v1")
 	// A better model can trip the wire too, so labels have the last word.
 	r.staysInWave(1, "*")
-	r.inPlant("p01", 0, "status").says("returned v2 to shadow")
+	r.inPlant("p01", 0, "status").says("held v2 in shadow")
 }
 
 // awaitShadow waits until HQ shows that v1 gives the scope's verdicts and v2 its second opinions.

@@ -104,6 +104,7 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	})
 	r.kill("hq")
 	r.boot("hq")
+	r.awaitRollout("v2", api.Done, 1)
 
 	r.cut("p02")
 	r.labelLosses("p02", promoted)

@@ -256,7 +256,7 @@ func TestPlantStatusListsEachDecisionOnce(t *testing.T) {
 	}))
 	got := kestrel(t, "plant", "status")
 	got.want(t, exitDone, "rolled back v3")
-	if strings.Count(got.stdout, "returned v2 to shadow") != 2 || strings.Count(got.stdout, "time unknown") != 1 {
+	if strings.Count(got.stdout, "held v2 in shadow") != 2 || strings.Count(got.stdout, "time unknown") != 1 {
 		t.Errorf("want a tripwire for each wave, and only the rollback without a time:\n%s", got.stdout)
 	}
 }

@@ -103,7 +103,7 @@ func (l lab) signs(t *health.Tally, class string, held bool) signs {
 type history struct {
 	// windows has what lies between each edge and the one before.
 	windows [numWindows]signs
-	// all has every part, inShadow those on which the old version gave the verdict, and cleared those of the last hold
+	// all has every part, inShadow those that had to pass a gate before the new version served, and cleared those of the last hold
 	// that was lifted.
 	all, inShadow, cleared signs
 }

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,8 +44,9 @@ type plantView struct {
 type lineView struct {
 	LineTerms
 	slices []slice
-	// served is the last minute in which the new version gave a verdict there.
-	served int64
+	// served is the last minute in which the new version gave a verdict there, and firstWave the first such wave.
+	served    int64
+	firstWave int
 	// all is the line's sum since the release began, and byShadow the same by which version gave the verdict.
 	all      health.Tally
 	byShadow [2]health.Tally
@@ -59,7 +61,7 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 			s := &line.slices[i]
 			s.addTo(&line.byShadow[one(s.Shadow)], &s.Now)
 			if !s.Shadow {
-				line.served = max(line.served, s.From)
+				line.served, line.firstWave = max(line.served, s.From), min(cmp.Or(line.firstWave, s.Wave), s.Wave)
 			}
 		}
 		line.all.UsualGood = w.usualGood(terms.ID)
@@ -213,7 +215,9 @@ func (v *plantView) hold(c Charge) {
 func (v *plantView) history(h *history, line *lineView, l lab, class string, a answers) {
 	for i := range line.slices {
 		if s := &line.slices[i]; s.paired {
-			h.add(new(l.signs(&s.Now, class, s.Shadow)), v.now-s.From, s.Now.Epoch, s.Shadow, a)
+			// No gate has seen the moment in shadow with which a serving wave begins.
+			known := s.Shadow && (line.served == 0 || s.Wave < line.firstWave || v.Running != nil && v.heldAt(line.ID, s.Now.Epoch))
+			h.add(new(l.signs(&s.Now, class, s.Shadow)), v.now-s.From, s.Now.Epoch, known, a)
 		}
 	}
 }
