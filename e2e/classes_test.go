@@ -15,7 +15,8 @@ func TestBetterModelThatIsBlindToOneClassIsRolledBack(t *testing.T) {
 		noLabels(o)
 		o.Rate, o.DefectRate = 80, 0.7
 	}})
-	r.publish("v2", runtime.Sim{Recall: 0.85, FalseRejectRate: firstModel.FalseRejectRate})
+	better := runtime.Sim{Seed: "v2", Recall: 0.85, FalseRejectRate: firstModel.FalseRejectRate}
+	r.publish("v2", better)
 	r.start("v2", atOnce+"gate: {min_soak: 1h, max_late_fraction: off, max_false_reject_rate: 0.5}\n")
 	r.awaitServing("*", "v2")
 	// The lab finds that the defects which only the old version catches are the cracks.
@@ -24,10 +25,10 @@ func TestBetterModelThatIsBlindToOneClassIsRolledBack(t *testing.T) {
 		file.WriteString("part,line,defective,class\n")
 		for _, a := range r.verdicts("*", 0) {
 			class := "burr"
-			if a.Reinspect {
+			if !better.Rejects(a.Node, a.Part, a.Defective) {
 				class = "crack"
 			}
-			if a.Version == "v2" && (a.Reject || a.Reinspect) {
+			if a.Reject || a.Reinspect {
 				fmt.Fprintf(&file, "%s,l01,%t,%s\n", a.Part, a.Defective, class)
 			}
 		}
