@@ -93,6 +93,15 @@ The 8 bytes are the verdict's run and uptime, which let the other agent bind. At
 **Second thoughts,** from reading the finished code. A label that waited for a silent node was tried again with every shipment, and now waits in a list of its own. A batch with
 100,000 corrections for one unknown id would have held the ledger for minutes, and is now refused after 128. And release 3 counted some labels twice, so that a reference would have ignored their first correction.
 
+**What the fault test found.** `TestTracesAndLabelsUnderRandomFaults` failed under load: a label whose record was lost no longer made an opposite one `contradicted`. I had let a waiting bare id
+stand only against labels that provably came within ten minutes, since it may be mistyped. After restarts nothing is provable. Now the sender hears `contradicted`, as before, and the label is
+stored all the same. If both are bound, the first stands, and if the first was mistyped, the second counts. The test is unchanged.
+
+## What comes next
+
+Sealed files of records can name a verdict by id and time as the index does, and the entries' numbers let a new agent copy labels in any order. With several models on a line, a label that names
+none needs one binding for each track: `Binds` then gains the track, and `join.Line` becomes one for each track.
+
 ## What stays impossible
 
 - **A bare id on a line that looks like a counter.** A first tray of 100 parts through four cameras, and a counter of 100 in its fourth lap, give the same records. One rule must serve both,

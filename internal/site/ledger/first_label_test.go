@@ -105,12 +105,10 @@ func TestALabelFromASlowAgentOfRelease2FindsItsPartAndStands(t *testing.T) {
 	p.settle(a)
 	stored := changed(allDefective(0, 10, time.Time{}), func(l *part.Label) { l.Received = time.Now().Add(-day).UnixMilli() })
 	p.inTurn(a, func(l *Ledger) { p.check(l.addLabels(legacy(stored))) })
-	p.label(a, allGood(10))
-	p.judge(0, 10, at(time.Now()))
-	p.settle(a)
-	if saved := p.label(a, allDefective(0, 10, time.Time{})); saved.Contradicted != 0 {
+	if saved := p.label(a, allGood(10)); saved.Contradicted != 10 {
 		t.Errorf("got %+v", saved)
 	}
+	p.judge(0, 10, at(time.Now()))
 	p.expect(10, 10, 10, a)
 	a.stop()
 	p.check(os.RemoveAll(filepath.Join(a.dir, indexName)))
@@ -338,4 +336,36 @@ func TestALateCopyOfACorrectionUndoesNoneOfManyLaterOnes(t *testing.T) {
 	}
 	p.correct(a, "monday", allDefective(0, 10, time.Time{}))
 	p.expect(10, 10, 0, a)
+}
+
+// Nothing says how long ago the first labels came, so they may have been mistyped, or their records lost.
+func TestAnOppositeLabelIsContradictedAndKeptIfAllMachinesHaveRestarted(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.label(a, allDefective(0, 10, time.Time{}))
+	a.stop()
+	n.stop()
+	p.start(a, n)
+	p.settle(a)
+	n.mute.Store(true)
+	p.judge(0, 10, at(n.now()))
+	if saved := p.label(a, allGood(10)); saved.Contradicted != 10 {
+		t.Errorf("got %+v", saved)
+	}
+	n.mute.Store(false)
+	p.expect(10, 10, 0, a)
+}
+
+func TestAnAgentThatHasHeardNobodySinceItsStartTakesNoLabel(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	a.stop()
+	b.stop()
+	p.nodes[0].mute.Store(true)
+	p.start(b)
+	if _, status := p.tryLabels(b, truth(0, 10)); status != http.StatusServiceUnavailable || len(storedLabels(b)) != 0 {
+		t.Errorf("got %d", status)
+	}
 }

@@ -94,6 +94,13 @@ func (f *freshness) pulled(peer string, more, news bool) {
 	}
 }
 
+// hearsNobody reports whether no node has shipped since this run began, and no other agent answers or has been copied.
+func (f *freshness) hearsNobody() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.current)+len(f.backlogs) == 0 && len(f.uncopied) > 0
+}
+
 func (f *freshness) isCopying() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -93,10 +94,13 @@ func (l *Ledger) awaitEarlierLabels(ctx context.Context) error {
 	for l.freshness.isCopying() && clock.Now() < until && ctx.Err() == nil {
 		clock.Sleep(ctx, tick/50)
 	}
-	if l.freshness.isCopying() {
-		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-		defer cancel()
-		l.refill(ctx)
+	if !l.freshness.isCopying() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	if l.refill(ctx); l.freshness.hearsNobody() {
+		return errors.New("this site agent has just started, and has had the labels of neither the other agent nor a node")
 	}
 	return nil
 }

@@ -165,12 +165,12 @@ func (t Timeline) before(run part.Run, uptime int64, moment part.Moment) bool {
 	return false
 }
 
-// withinRest reports whether two moments are known to be too close for an id to have rested between them.
-func withinRest(a, b part.Moment) bool {
+// between returns the time between two moments, if one run lasted through both.
+func between(a, b part.Moment) (_ time.Duration, known bool) {
 	for run, uptime := range a {
 		if other, ok := b[run]; ok {
-			return time.Duration(apart(uptime, other))*time.Second <= Rest
+			return time.Duration(apart(uptime, other)) * time.Second, true
 		}
 	}
-	return false
+	return 0, false
 }

@@ -50,10 +50,7 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	}
 	unbound := v.unboundNear(judged, p)
 	if p == nil {
-		same := only(unbound, func(e *part.Entry) bool {
-			return e.JudgedMilli() == judged && (judged != 0 || e.Match == part.Unbound && withinRest(e.Taken, sent.Taken))
-		})
-		return follow(sent, judged != 0, &Part{labels: same}, unbound), v.err
+		return followUnbound(sent, unbound), v.err
 	}
 	sent.Judged, sent.Match = time.UnixMilli(p.nearest(cmp.Or(judged, p.judged))).UTC(), part.Inferred
 	if p.has(judged) {
@@ -131,11 +128,36 @@ func (v *view) unboundNear(judged int64, p *Part) (labels []part.Entry) {
 	return labels
 }
 
+// followUnbound is follow for a label whose record has not come. A bare id that has waited for long may have been mistyped,
+// and must not keep out the true label of the part that has got the id since.
+func followUnbound(sent part.Entry, unbound []part.Entry) Placed {
+	judged := sent.JudgedMilli()
+	var surely, maybe Part
+	for _, e := range unbound {
+		elapsed, known := between(e.Taken, sent.Taken)
+		switch {
+		case e.JudgedMilli() != judged || e.Match == part.Ambiguous || judged == 0 && elapsed > Rest:
+		case judged != 0 || known:
+			surely.labels = append(surely.labels, e)
+			fallthrough
+		default:
+			maybe.labels = append(maybe.labels, e)
+		}
+	}
+	placed := follow(sent, judged != 0, &surely, unbound)
+	placed.Contradicted = placed.Contradicted || contradicts(standing(maybe.labels, sent.SecondLook), &sent)
+	return placed
+}
+
+func contradicts(stands outcome, sent *part.Entry) bool {
+	return !sent.Correction && !sent.Challenge && stands.settled() && stands.defective != sent.Defective
+}
+
 // follow weighs a label against those of its part. If it is news, it names all that are known, which it comes after.
 // dated says that its sender gave a time.
 func follow(sent part.Entry, dated bool, p *Part, known []part.Entry) (placed Placed) {
 	stands := standing(p.labels, sent.SecondLook)
-	placed.Contradicted = !sent.Correction && !sent.Challenge && stands.settled() && stands.defective != sent.Defective
+	placed.Contradicted = contradicts(stands, &sent)
 	if original, repeats := p.repeated(&sent, dated, stands); repeats {
 		placed.Entry = original
 		return placed
