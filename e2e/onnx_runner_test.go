@@ -96,8 +96,8 @@ func TestONNXModelDoesNotChangeWithItsDisk(t *testing.T) {
 	}
 }
 
-// The messages are those of a node of the first release, which may still be running when this runner is installed.
-func TestONNXRunnerAnswersANodeOfTheFirstRelease(t *testing.T) {
+// The messages are those of a node of release 3, which may still be running when this runner is installed.
+func TestONNXRunnerAnswersANodeThatOffersNoNumbers(t *testing.T) {
 	needsONNX(t)
 	g := graph.Graph{}
 	g.Input("x", "UINT8", 2)

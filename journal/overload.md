@@ -29,6 +29,8 @@ Until the node knows that it is overloaded, parts that can be in time go first. 
 | A station that asks each mate once | 0.99 |
 | The Go client | 0.96. It loses the first second, in which late parts hold its connections |
 
+On processes, with a real runner on a busy machine, the line of the first paragraph judged 200 and then 228 parts in time in the two halves of its burst, of a possible 232 each. None was late after it.
+
 ## The client, by itself
 
 Nodes of release 3 refuse nothing early, so the client must not keep them down either. It no longer hedges an overdue part whose node goes on judging, resends a timed-out one from such a node only within the budget for hedges,
@@ -43,3 +45,7 @@ A refusal is recorded against each version that was late on the part. Against th
 under load, so a refused part without one takes the incumbent's lateness from the last that had one.
 
 A verdict used to wait for a second opinion that never came in time, because one that was refused at once counted as in time.
+
+## Left out
+
+`lab chaos` still has models that take no time, so it does not overload a line. Its check that every line keeps judging would then depend on the load of the machine that runs it.

@@ -70,8 +70,6 @@ type ModelRecord struct {
 	Proven bool `json:"proven,omitempty"`
 	// Stopgap says that it became so only because those lines had nothing else.
 	Stopgap bool `json:"stopgap,omitempty"`
-	// Checked says that a runner runs it, and that its files were first published to an HQ of release 3 or later.
-	Checked bool `json:"checked,omitempty"`
 	// Deleted says that HQ does not hold the bytes. Publishing them again undoes it.
 	Deleted bool `json:"deleted,omitempty"`
 }

@@ -81,7 +81,7 @@ func scrape(t testing.TB, f Fleet) (series int, sums map[string]float64) {
 			sums[family.GetName()] += m.GetGauge().GetValue()
 			for _, label := range m.GetLabel() {
 				sums[family.GetName()+" "+label.GetValue()] += m.GetGauge().GetValue()
-				if strings.Contains(label.GetValue(), "/") && family.GetName() != "kestrel_agent_warning" {
+				if strings.Contains(label.GetValue(), "/") && family.GetName() != "kestrel_agent_warning" && family.GetName() != "kestrel_line_impaired" {
 					t.Fatalf("%s names the line or node %s", family.GetName(), label.GetValue())
 				}
 			}
@@ -149,12 +149,13 @@ func TestLineThatSitsOutARolloutIsNoCauseForAnAlert(t *testing.T) {
 	}
 }
 
-func TestEachKindOfAnAgentsWarningHasASeries(t *testing.T) {
+func TestEachKindOfWarningHasASeries(t *testing.T) {
 	s, _ := largeFleet(t)
 	var view api.FleetView
 	view.Warnings = account.Warnings("p0/site/1", health.Ledger{DiskLow: true, Unmatched: 100})
-	if _, sums := scrape(t, Fleet{state: s, view: view}); sums["kestrel_agent_warning"] != 2 {
-		t.Errorf("%v warnings are exported", sums["kestrel_agent_warning"])
+	view.Warnings = append(view.Warnings, api.Warning{Obstacle: api.Obstacle{Scope: "p0/l0"}, Kind: string(health.LateVerdicts)})
+	if _, sums := scrape(t, Fleet{state: s, view: view}); sums["kestrel_agent_warning"] != 2 || sums["kestrel_line_impaired p0/l0"] != 1 {
+		t.Errorf("%v warnings of agents are exported, and %v of lines", sums["kestrel_agent_warning"], sums["kestrel_line_impaired"])
 	}
 }
 

@@ -86,14 +86,13 @@ func (s *childSpec) readDecoder(v yamlfile.Value) {
 	}
 }
 
-// decodesWith reports whether the model takes pictures, and has that decoder.
-func (s *childSpec) decodesWith(decoder picture.Decoder) bool {
-	return slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil && in.recipe.Decoder == decoder })
+func (s *childSpec) takesPictures() bool {
+	return slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil })
 }
 
 // lacksDecoder reports whether the model takes pictures, and its file names no decoder.
 func (s *childSpec) lacksDecoder() bool {
-	return !s.fields["decoder"].Present() && slices.ContainsFunc(s.inputs, func(in input) bool { return in.recipe != nil })
+	return !s.fields["decoder"].Present() && s.takesPictures()
 }
 
 func (s *childSpec) readReturned(v yamlfile.Value) {
@@ -132,7 +131,7 @@ func (s *childSpec) readOptions(v yamlfile.Value) {
 
 func (s *childSpec) needs() api.ModelNeeds {
 	needs := api.ModelNeeds{Tags: s.tags, Runner: path.Join(s.runtime, s.provider)}
-	needs.JPEGHelper = s.decodesWith(picture.Strict) || s.decodesWith(picture.Turbo)
+	needs.JPEGHelper = s.takesPictures()
 	needs.UnnamedDecoder = s.lacksDecoder()
 	for _, o := range s.overrides {
 		needs.Thresholds = append(needs.Thresholds, o.scope)
