@@ -231,6 +231,7 @@ func (n *node) step(now time.Duration) {
 	}
 	if duty := n.orders.Duty; duty.Version != n.announced && !n.orders.Thawing {
 		n.journal.Serving()
+		n.journal.Serves(duty.Version)
 		slog.Info("serving", "version", duty.Version, "was", n.announced, "epoch", duty.Epoch)
 		n.announced = duty.Version
 	}
