@@ -63,6 +63,9 @@ correction, and a lab may send one every day. An agent's later label always know
 **An id that overruns is split.** Release 3 kept its first laps as one part and refused all labels. If an exact time is to name one verdict, the label must not count against the sum of three laps.
 So each verdict becomes a part. The count of parts is now exact too: 410 in the test that had 210.
 
+**Carriers are no counter.** A line that only reuses its ids was taken for a counter once it gained cameras, since only an unknown id ended the count of surplus views. But its ids rest and begin new parts between
+those views, which a counter's never do, so any new part now ends the count. I did not let such a part raise the usual number of views: a counter that paused every three laps would teach the line ever more.
+
 **The upgrade rebuilds the index,** since old values lack the views. The log of labels is not rewritten. A label of release 3 with its verdict's time needs nothing, and any other gets
 a binding by release 3's own rules, which `join/legacy.go` keeps for that alone.
 
@@ -96,6 +99,12 @@ The 8 bytes are the verdict's run and uptime, which let the other agent bind. At
 **What the fault test found.** `TestTracesAndLabelsUnderRandomFaults` failed under load: a label whose record was lost no longer made an opposite one `contradicted`. I had let a waiting bare id
 stand only against labels that provably came within ten minutes, since it may be mistyped. After restarts nothing is provable. Now the sender hears `contradicted`, as before, and the label is
 stored all the same. If both are bound, the first stands, and if the first was mistyped, the second counts. The test is unchanged.
+
+A virtual machine that is put back with its memory keeps its origin. It skips the numbers that it has copied back, but a label of the second before its first pull can get a used one,
+and then stays on that agent alone. Blocks of records have the same weakness. I did not try it on real machines.
+
+**The tests bite.** Each of five mutants fails a test: labels in ordinary tables, no check of the numbers, only the last copy of a correction deciding, order by clocks, and every verdict counting as earlier.
+The seeded test of the rules also passed 8,000 seeds.
 
 ## What comes next
 

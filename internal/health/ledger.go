@@ -90,7 +90,7 @@ func (l Ledger) Warnings() (all []string) {
 		say("the disk has %.1f GB free, and below 2.1 GB the oldest records go early: make room, or shorten the plant's retention", float64(l.FreeMB)/1000)
 	}
 	if len(l.Overrun) > 0 {
-		say("part ids on %s come round within ten minutes, so their parts take no labels: have the stations send longer ids", prose.Some(l.Overrun))
+		say(`part ids on %s come round within ten minutes, so their labels need the exact "judged": have the stations send longer ids`, prose.Some(l.Overrun))
 	}
 	if len(l.Undated) > 0 {
 		say(`labels for %s are being refused, because their ids have named several parts: send "judged" with them`, prose.Some(l.Undated))

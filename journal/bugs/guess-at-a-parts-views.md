@@ -25,3 +25,5 @@ first lap had defects that the version passed, and whose second it rejected, non
 The first only moves the corner to five cameras, and the second never finds a line that has had a counter from its start. Both fail `TestAFastCounterIsFoundOutWithinFourLapsAndStaysKnown`.
 The third passes the package's tests, but one test piece would make a counter's labels count. An agent that got the labels before the new id's record also counted 29 where the other counted 100, and the later views still counted as parts.
 Today's 29 are the ids that came round before the counter was found out, which nothing tells from parts with four views. A refused label is named to its sender, and a misplaced one can pass a bad version, so the refusal stays.
+
+**Since then** the index keeps every view, and a label with the exact time of one is never refused. A bare id on a first tray is [a stated limit](../binding-labels.md#what-stays-impossible).

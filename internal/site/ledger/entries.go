@@ -48,6 +48,10 @@ func (s entrySet) add(id part.EntryID) {
 
 // nextID needs the turn. No number is given twice, even if its entry fails to be stored: it may have reached the log.
 func (l *Ledger) nextID() part.EntryID {
+	// A virtual machine that is put back with its memory goes on with its run, and copies the numbers that it had given.
+	if given := l.state.Entries[l.run]; len(given) > 0 {
+		l.numbered = max(l.numbered, given[len(given)-1].Last)
+	}
 	l.numbered++
 	return part.EntryID{Origin: l.run, Number: l.numbered}
 }

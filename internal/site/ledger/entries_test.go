@@ -277,3 +277,14 @@ func TestLabelsByThePlantsClockAreBoundOnceTheSilentNodeHasLeftTheRoster(t *test
 	p.retire(dead)
 	p.awaitLabels(10, 10, 10, a)
 }
+
+func TestAnAgentThatIsPutBackWithItsMemoryGivesNoNumberAgainThatItHasCopied(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 20)
+	p.label(a, truth(0, 10))
+	p.inTurn(a, func(l *Ledger) { l.numbered = 0 })
+	p.label(a, truth(10, 20))
+	p.expect(20, 20, 2, a)
+}

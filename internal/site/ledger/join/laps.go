@@ -17,7 +17,7 @@ type Laps struct {
 	// Most is the most views that two ids have had, and Usual what that was when the last unknown id came.
 	Most  int `json:"most,omitempty"`
 	Usual int `json:"usual,omitempty"`
-	// Excess counts the views since then that were too many for their part, up to lapped. LastID had the latest.
+	// Excess counts the views since the last new part that were too many for their part, up to lapped. LastID had the latest.
 	Excess int    `json:"excess,omitempty"`
 	LastID string `json:"last_id,omitempty"`
 }
@@ -37,6 +37,8 @@ func (l *Laps) notePart(at int64, use Use) {
 	l.Most = max(l.Most, 1)
 	if use == NewID {
 		l.Usual, l.Excess = l.Most, 0
+	} else if l.Excess < lapped { // carriers rest and come again between the further views, and a counter's ids do not
+		l.Excess = 0
 	}
 }
 

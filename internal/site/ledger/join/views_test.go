@@ -90,8 +90,8 @@ func TestALineOfCarriersTakesItsLabelsAfterGainingCameras(t *testing.T) {
 			}
 		}
 	}
-	if placed := c.take(t, part.Label{Part: "44", Judged: last}, last); placed.Doubt != 0 || c.labels() != 1 {
-		t.Errorf("the label has the doubt %d, and %d count", placed.Doubt, c.labels())
+	if placed := c.take(t, part.Label{Part: "44", Judged: last.Add(time.Minute)}, last); placed.Doubt != 0 || placed.Part.Views != 4 || c.labels() != 1 {
+		t.Errorf("the label has the doubt %d and a part with %d views, and %d count", placed.Doubt, placed.Part.Views, c.labels())
 	}
 }
 
