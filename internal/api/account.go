@@ -30,7 +30,7 @@ type LineAlarm struct {
 // Warning is one kind of trouble at one site agent, or on one line.
 type Warning struct {
 	Obstacle
-	// Kind is records_deleted, disk_low, disk_slow, catching_up, ids_reused, labels_unmatched or node_clock.
+	// Kind is records_deleted, disk_low, disk_slow, catching_up, ids_reused, labels_unmatched, node_clock or diverged.
 	// A line's is late_verdicts, doubtful_frames or doubtful_model.
 	Kind string `json:"kind"`
 }

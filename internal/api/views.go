@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strings"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -53,6 +54,8 @@ type Totals struct {
 // PlantStatus is one plant.
 type PlantStatus struct {
 	ID fleet.PlantID `json:"id"`
+	// Name is the one that the fleet file gives it, if any. It is an operator's own text, so escape it for display.
+	Name string `json:"name,omitempty"`
 	// State is unknown without a fresh report from either agent, and pending until one has the newest plan.
 	State health.State `json:"state"`
 	Epoch plan.Epoch   `json:"epoch"`
@@ -315,3 +318,6 @@ type Fallback struct {
 // NotableSilence is how long a node must have gone unheard for that to be worth a mention. Until it counts as silent,
 // a dead node would look merely slow.
 const NotableSilence = 10 * time.Second
+
+// Title returns the plant's id, with its name if it has one.
+func (p PlantStatus) Title() string { return strings.TrimSpace(string(p.ID) + " " + p.Name) }

@@ -151,10 +151,10 @@ func drawRollouts(p *page, rollouts []api.RolloutStatus) {
 func drawPlants(p *page, plants []api.PlantStatus, nodes []api.NodeStatus, room int) {
 	rowOf, notes := map[fleet.PlantID]string{}, map[string]span{}
 	for _, plant := range plants {
-		rowOf[plant.ID] = string(plant.ID)
+		rowOf[plant.ID] = plant.Title()
 		// A silent plant's row says for how long by itself.
 		if plant.State != health.Unknown || plant.NotBuilt || plant.Awaited || plant.Totals.Unknown < plant.Totals.Nodes {
-			notes[string(plant.ID)] = noted(words.Plant(plant))
+			notes[plant.Title()] = noted(words.Plant(plant))
 		}
 	}
 	if len(plants) > room {
@@ -164,9 +164,12 @@ func drawPlants(p *page, plants []api.PlantStatus, nodes []api.NodeStatus, room 
 			alike[kind] = append(alike[kind], plant.ID)
 		}
 		for _, ids := range alike {
+			if len(ids) == 1 {
+				continue
+			}
 			name := prose.List(ids, 3)
-			notes[name] = notes[string(ids[0])]
-			if len(ids) > 1 && notes[name].text != "" {
+			notes[name] = notes[rowOf[ids[0]]]
+			if notes[name].text != "" {
 				notes[name] = notes[name].tone.of("%s: %s", ids[0], notes[name].text)
 			}
 			for _, id := range ids {

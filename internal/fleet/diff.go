@@ -26,6 +26,7 @@ func (f *File) Diff(next *File) []string {
 
 func diffPlant(old, next Plant) []string {
 	diff := diffEach(old.Lines, next.Lines, string(old.ID), "line", func(l Line) string { return string(l.ID) }, diffLine)
+	diff = changed(diff, string(old.ID)+" name", fmt.Sprintf("%q", old.Name), fmt.Sprintf("%q", next.Name))
 	diff = changed(diff, string(old.ID)+" sends labels", !old.NoLabels, !next.NoLabels)
 	diff = changed(diff, string(old.ID)+" retention", yamlfile.FormatDuration(old.Retention), yamlfile.FormatDuration(next.Retention))
 	diff = changed(diff, string(old.ID)+" references", old.References.String(), next.References.String())

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"kestrel/internal/platform/yamlfile"
 )
@@ -16,6 +17,8 @@ const (
 	MaxNodesPerPlant = 5000
 	MaxNodesPerLine  = 256
 )
+
+const maxPlantName = 40
 
 // DefaultRetention is how long a plant keeps per-part records unless its entry says otherwise.
 const DefaultRetention = 7 * 24 * time.Hour
@@ -110,8 +113,11 @@ func (r *reader) id(v yamlfile.Value, kind, parent, reserved string) string {
 }
 
 func (r *reader) readPlant(v yamlfile.Value) {
-	f := v.Fields("id", "labels", "classes", "retention", "references", "link_rate", "link_cap", "lan_cap", "time_zone", "windows", "tags", "lines")
+	f := v.Fields("id", "name", "labels", "classes", "retention", "references", "link_rate", "link_cap", "lan_cap", "time_zone", "windows", "tags", "lines")
 	p := Plant{ID: PlantID(r.id(f["id"], "plant", "", "hq"))}
+	if p.Name = strings.TrimSpace(f["name"].Text("")); utf8.RuneCountInString(p.Name) > maxPlantName || strings.ContainsFunc(p.Name, unicode.IsControl) {
+		f["name"].Failf("a plant's name is one line of at most %d characters", maxPlantName)
+	}
 	p.NoLabels = f["labels"].Is("none")
 	if f["labels"].Present() && !p.NoLabels {
 		f["labels"].Failf("labels can only be none: leave it out for a plant that sends labels")

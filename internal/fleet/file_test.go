@@ -43,11 +43,11 @@ func TestParse(t *testing.T) {
 	settings.HealthMaxAge = 2 * time.Minute
 	want := &File{
 		Fleet: Fleet{settings, []Plant{
-			{"01", Site{NoLabels: true, Retention: 30 * 24 * time.Hour}, []Line{
+			{"01", "", Site{NoLabels: true, Retention: 30 * 24 * time.Hour}, []Line{
 				{ID: "01/1.10", Nodes: []Node{{ID: "01/1.10/a"}, {ID: "01/1.10/b", Maintenance: true}, {ID: "01/1.10/c", OneSlot: true}}},
 				{ID: "01/l02", Nodes: []Node{{ID: "01/l02/n1"}, {ID: "01/l02/n2"}}},
 			}},
-			{"p02", Site{Retention: DefaultRetention}, []Line{{ID: "p02/l01", Nodes: []Node{{ID: "p02/l01/n1"}}}}},
+			{"p02", "", Site{Retention: DefaultRetention}, []Line{{ID: "p02/l01", Nodes: []Node{{ID: "p02/l01/n1"}}}}},
 		}},
 		LinkRates: map[PlantID]BitRate{"01": 20e6},
 		Lab: Lab{HQReplicas: 5, SiteAgents: 2, LAN: 1e9, Links: map[PlantID]Link{

@@ -41,6 +41,8 @@ func DefaultSettings() Settings {
 // Plant is one site with its own link to HQ.
 type Plant struct {
 	ID PlantID `json:"id"`
+	// Name is what people call it. Unlike the id, which is in certificates and records, it can change.
+	Name string `json:"name,omitempty"`
 	Site
 	Lines []Line `json:"lines"`
 }

@@ -168,6 +168,24 @@ func (s *server) serveWitness(_ context.Context, _ pki.Name, plant fleet.PlantID
 	return t.roll.AwaitsWitness(s.machine.state(), plant), nil
 }
 
+// explainNewcomers says of the new plants that get no certificate yet what they wait for.
+func (s *server) explainNewcomers(plants []api.PlantStatus) {
+	t, _ := s.leading()
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i, p := range plants {
+		if !t.roll.IsNewcomer(p.ID) {
+			continue
+		}
+		if lacking := t.roll.AwaitsWitness(s.machine.state(), p.ID); len(lacking) > 0 {
+			plants[i].Reason, plants[i].NotBuilt = awaitsWitness(lacking), true
+		}
+	}
+}
+
 // awaitReached says so if the plant of one of the machines may know keys of theirs that HQ has lost.
 func (s *server) awaitReached(ctx context.Context, names []string) string {
 	ctx, cancel := context.WithTimeout(ctx, witnessPatience)

@@ -122,7 +122,7 @@ func TestACopyHasTheAlarmsThatStand(t *testing.T) {
 		t.Fatal(err)
 	}
 	sealer := newSealer(must(pki.NewAuthority()))
-	if got := must(sealer.open(must(sealer.whole(m.current.Load())))); !slices.Equal(got.feeds["chat"].Silent, feed.Silent) {
+	if got := must(sealer.open(must(sealer.whole(m.current.Load(), &m.recent)))); !slices.Equal(got.feeds["chat"].Silent, feed.Silent) {
 		t.Errorf("the copy has the feeds %+v", got.feeds)
 	}
 }
@@ -160,6 +160,9 @@ func TestANewPlantGetsNoCertificateUntilAnotherHasItsEnrolment(t *testing.T) {
 	defer stranger.CloseIdleConnections()
 	if _, err := (enrol.Upstream{Role: pki.HQ, Addrs: c.addrs[:1]}).Ask(ctx, stranger, enrolment); err == nil || !strings.Contains(err.Error(), "waits for p01") {
 		t.Errorf("the enrolment gave %v", err)
+	}
+	if got := must(c.admin.Status(ctx, "p02")).Plants[0]; !strings.Contains(got.Reason, "waits for p01") {
+		t.Errorf("status has %+v", got)
 	}
 	witness.fetchCopy()
 	witness.report(nil)

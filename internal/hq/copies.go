@@ -57,8 +57,8 @@ type appliedEntry struct {
 }
 
 func (r *recentEntries) add(before, after *committed, data []byte) {
-	if before.opened != after.opened || !after.Upgraded() {
-		r.clear() // what a closed HQ has applied is no part of any copy
+	if before.Rescue != nil || after.Rescue != nil || !after.Upgraded() {
+		r.clear() // an agent's copy may be at the same position as these, and have other entries
 		return
 	}
 	r.mu.Lock()
@@ -112,16 +112,32 @@ func (s *sealer) seal(from plan.LogPosition, text []byte) [][]byte {
 	return [][]byte{s.aead.Seal(nil, nil, compressor.EncodeAll(text, nil), follows(from))}
 }
 
-func (s *sealer) whole(now *committed) (rpc.Copy, error) {
+// entries returns what takes a copy from one position to another, or false if some entries are no longer recent.
+func (s *sealer) entries(recent *recentEntries, from, to plan.LogPosition) (rpc.Copy, bool) {
+	entries := recent.between(from, to)
+	if entries == nil {
+		return rpc.Copy{}, false
+	}
+	text, _ := json.Marshal(entries) // each has been decoded once
+	return rpc.Copy{At: to, Pieces: s.seal(from, text)}, true
+}
+
+// whole returns a copy that begins with a snapshot. All agents ask at about the same time, so they share one that is young.
+func (s *sealer) whole(now *committed, recent *recentEntries) (rpc.Copy, error) {
+	const young = 64 // entries
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.snapshot.At != now.position() {
-		text, err := now.encode()
-		if err != nil {
-			return rpc.Copy{}, err
-		}
-		s.snapshot = rpc.Copy{At: now.position(), Whole: true, Pieces: s.seal(plan.LogPosition{}, text)}
+	if s.snapshot.At == now.position() {
+		return s.snapshot, nil
 	}
+	if since, ok := s.entries(recent, s.snapshot.At, now.position()); ok && s.snapshot.Whole && now.entries < s.snapshot.At.Entries+young {
+		return rpc.Copy{At: since.At, Whole: true, Pieces: slices.Concat(s.snapshot.Pieces, since.Pieces)}, nil
+	}
+	text, err := now.encode()
+	if err != nil {
+		return rpc.Copy{}, err
+	}
+	s.snapshot = rpc.Copy{At: now.position(), Whole: true, Pieces: s.seal(plan.LogPosition{}, text)}
 	return s.snapshot, nil
 }
 
@@ -177,12 +193,10 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 		now := s.machine.current.Load()
 		ahead := now.Head() != req.Holds.Head || now.entries > req.Holds.Entries
 		if ahead && !s.closed(now) && now.GivesCopy(from.Plant(), req.Holds.Head, req.Plans) {
-			entries := s.machine.recent.between(req.Holds, now.position())
-			if entries == nil || req.Whole {
-				return s.sealer.whole(now)
+			if news, ok := s.sealer.entries(&s.machine.recent, req.Holds, now.position()); ok && !req.Whole && req.Holds.Seq > 0 {
+				return news, nil
 			}
-			text, err := json.Marshal(entries)
-			return rpc.Copy{At: now.position(), Pieces: s.sealer.seal(req.Holds, text)}, err
+			return s.sealer.whole(now, &s.machine.recent)
 		}
 		select {
 		case <-now.replaced:

@@ -47,6 +47,7 @@ func (s *server) ownStatus(ctx context.Context) (api.Status, bool) {
 	view, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.FleetView, error) {
 		return t.Status(state, fleet.Everything, now)
 	})
+	s.explainNewcomers(view.Plants)
 	return api.Status{FleetView: view, HQ: s.ownView()}, err == nil
 }
 

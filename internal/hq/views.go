@@ -72,6 +72,7 @@ func (s *server) status(ctx context.Context, in *watchScope) (*watched[api.Statu
 	out := &watched[api.Status]{Body: api.Status{Stale: callerOf(ctx).stale, HQ: s.ownView()}}
 	if !out.Body.Stale {
 		out.Body.FleetView, out.Cursor, err = look(ctx, s, in.After, view)
+		s.explainNewcomers(out.Body.Plants)
 		return out, err
 	}
 	s.mu.Lock()

@@ -134,7 +134,7 @@ func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.Plant
 	}
 	open.Plants, open.Absent = plants, slices.DeleteFunc(slices.Clone(plants), func(id fleet.PlantID) bool { return called[id] })
 	open.Copies = r.copies()
-	if s.Forced() {
+	if s.Forced() || s.Drill() {
 		return open, ""
 	}
 	if quorum := 2*len(open.Absent) <= len(plants); quorum != r.quorum {
@@ -169,6 +169,11 @@ func (r *Roll) describeConflict(s, rival *rollout.State) string {
 	return fmt.Sprintf("HQ takes no change until an admin chooses between two histories. Its own has %s. The copy in %s has instead %s. "+
 		"'kestrel hq force-start' keeps HQ's, and 'kestrel hq restore --replace --from-plant PLANT' takes that plant's. Either keeps the rollbacks and revocations of both.",
 		s.Describe(rival), prose.Some(slices.Compact(holders)), rival.Describe(s))
+}
+
+// IsNewcomer reports whether an agent of the plant has asked for its first certificate, and none has called since.
+func (r *Roll) IsNewcomer(plant fleet.PlantID) bool {
+	return r.newcomers[plant] != 0 && !slices.ContainsFunc(r.agents(), func(a Agent) bool { return a.Plant == plant })
 }
 
 // AwaitsWitness returns nil once a new plant may get its first certificate: half of the plants at work have its enrolment in

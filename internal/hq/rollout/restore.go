@@ -107,7 +107,6 @@ func (s *State) Describe(other *State) string {
 
 // ForDrill returns a backup as the state of a spare HQ, which has no effect outside itself.
 func (s *State) ForDrill(spare *State, step RescueStep) *State {
-	step.Opens = true
 	next, r := s.Rescued(step), s.recovery()
 	r.Drill = true
 	next.Cluster, next.Tokens, next.Recovery = spare.Cluster, overlay(s.Tokens, spare.Tokens), &r

@@ -36,6 +36,10 @@ func (c ApplyFleet) checkRetirements(s *State) error {
 		return nil
 	}
 	flag := strings.ReplaceAll(prose.List(slices.Concat(c.Retire, scopes), mostNamed), ", ", ",")
+	if slices.ContainsFunc(scopes, func(scope fleet.Scope) bool { return s.Fleet.Plant(fleet.PlantID(scope)) != nil }) &&
+		slices.ContainsFunc(c.File.Plants, func(p fleet.Plant) bool { return s.Planned(p.ID) == nil }) {
+		flag += ". To rename a plant, keep its id, which its machines and records have, and give it a `name`"
+	}
 	return refused("this file leaves out nodes that may be judging parts on %s, and keeps none there that is known to, so that could stop: if that is meant, add --retire %s",
 		prose.Some(scopes), flag)
 }

@@ -166,7 +166,7 @@ func unlistedReason(s *rollout.State, plant fleet.PlantID) string {
 func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Duration) api.PlantStatus {
 	contact := t.plantContact(s, roster.ID, now)
 	_, epoch := t.plant(roster.ID).newest()
-	view := api.PlantStatus{ID: roster.ID, State: health.Current, Epoch: epoch, Age: seconds(contact.Age), Agents: t.agents(s, roster.ID, now)}
+	view := api.PlantStatus{ID: roster.ID, Name: roster.Name, State: health.Current, Epoch: epoch, Age: seconds(contact.Age), Agents: t.agents(s, roster.ID, now)}
 	view.Maintenance = inMaintenance(roster)
 	for _, g := range view.Agents {
 		name, skew := agentName(roster.ID, g.Number), time.Duration(g.Skew*float64(time.Second)).Abs()
@@ -204,12 +204,16 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 	return view
 }
 
-// Warnings returns what the plant's site agents say of their records, and the names of those that have a fresh report.
+// Warnings returns what the plant's site agents say of their records and plans, and the names of those that have a fresh report.
 func (t *Tracker) Warnings(s *rollout.State, id fleet.PlantID, now time.Duration) (all []api.Warning, heard []fleet.Scope) {
 	p := t.plant(id)
 	for _, g := range p.agents {
 		if name := agentName(id, g.number); t.contact(s, p, g.taken, now).Fresh() {
 			all, heard = append(all, account.Warnings(name, g.Ledger)...), append(heard, fleet.Scope(name))
+			if !s.Knows(id, g.Plans()...) {
+				reason := "has a plan from a history that HQ has lost, so its plant gets no other: see 'kestrel hq rejoin " + string(id) + " --dry-run'"
+				all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(name), Reason: reason}, Kind: "diverged"})
+			}
 		}
 	}
 	return all, heard

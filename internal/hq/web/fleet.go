@@ -38,6 +38,7 @@ type overview struct {
 // card is one plant in the overview.
 type card struct {
 	ID      fleet.PlantID
+	Title   string
 	Serving string
 	Note    words.Note
 	Picture ui.Picture
@@ -104,7 +105,7 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	for _, plant := range s.Plants {
 		own := o.nodes[string(plant.ID)]
 		part, err := p.Part("plant-"+string(plant.ID), "card",
-			card{plant.ID, cardServing(own), cardNote(plant, own, lines[plant.ID]), o.palette.Picture(own, cells)})
+			card{plant.ID, plant.Title(), cardServing(own), cardNote(plant, own, lines[plant.ID]), o.palette.Picture(own, cells)})
 		if err != nil {
 			return nil, err
 		}

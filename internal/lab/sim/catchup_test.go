@@ -26,15 +26,22 @@ var (
 // own. It runs the rules of HQ and of the agents. Its schedules are short and its nodes simple, so that it can play many.
 func TestCatchingUp(t *testing.T) {
 	seen := map[string]int{}
-	for seed := *firstDisaster; seed < *firstDisaster+*disasters; seed++ {
-		c := newCompany(seed, seen)
-		for range 40 {
-			c.act()
-		}
-		c.heal()
-		if c.breach != "" {
+	play := func(seed uint64, plants int, schedule func(*company)) {
+		c := newCompany(seed, plants, seen)
+		schedule(c)
+		if c.heal(); c.breach != "" {
 			t.Fatalf("breach in schedule %d: %s\n%s", seed, c.breach, strings.Join(c.log, "\n"))
 		}
+	}
+	for _, rare := range rareSchedules {
+		play(0, rare.plants, rare.schedule)
+	}
+	for seed := *firstDisaster; seed < *firstDisaster+*disasters; seed++ {
+		play(seed, 1+int(seed%3), func(c *company) {
+			for range 40 {
+				c.act()
+			}
+		})
 	}
 	t.Log(seen)
 	for _, event := range []string{"caught up", "conflict", "two losses in a row", "bury_history", "plant_diverged", "rejoin", "stray node", "new plant"} {
@@ -88,7 +95,7 @@ type company struct {
 
 var trialVersions = []plan.Version{"v2", "v3"}
 
-func newCompany(seed uint64, seen map[string]int) *company {
+func newCompany(seed uint64, plants int, seen map[string]int) *company {
 	c := &company{Rand: rand.New(rand.NewPCG(seed, 2)), seen: seen, plans: map[*plan.Signed]*issuedPlan{}}
 	c.head = &revision{State: rollout.New("sim", plan.Digest{})}
 	c.past = []*revision{c.head}
@@ -96,7 +103,7 @@ func newCompany(seed uint64, seen map[string]int) *company {
 	for i, v := range []plan.Version{"v1", "v2", "v3"} {
 		c.do(rollout.Publish{Version: v, Model: plan.Model{Digest: plan.Digest{byte(i + 1)}, Size: 1}})
 	}
-	for range 1 + c.IntN(3) {
+	for range plants {
 		c.addPlant()
 		c.round()
 	}
@@ -346,10 +353,13 @@ func (c *company) checkStart(n *camera, v plan.Version) {
 	}
 }
 
-func (c *company) round() {
+func (c *company) round() { c.calls(c.sites...) }
+
+// calls lets the plants call until HQ has had time to open, and they to obey.
+func (c *company) calls(plants ...*works) {
 	for range 4 {
-		for _, p := range c.sites {
-			c.now += time.Second
+		for _, p := range plants {
+			c.now += catchup.Grace / 2
 			p.call(true, false)
 			c.step()
 		}
@@ -369,7 +379,6 @@ func (c *company) heal() {
 		}
 	}
 	c.round()
-	c.now += catchup.Grace
 	c.round()
 	for _, p := range c.sites {
 		for _, n := range p.nodes {

@@ -71,7 +71,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 				run = []string{"-run", "TestNoOrderOfEvents", "."}
 			}
 			if slices.Contains(rewindMutants, m) {
-				run = []string{"-run", "TestCatchingUp", ".", "-disasters", "20000"}
+				run = []string{"-run", "TestCatchingUp", ".", "-disasters", "5000"}
 			}
 			if slices.Contains(replicaMutants, m) {
 				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}

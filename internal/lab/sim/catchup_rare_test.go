@@ -1,0 +1,81 @@
+package sim
+
+import "kestrel/internal/hq/rollout"
+
+// rareSchedules are those that random steps take too long to find.
+var rareSchedules = []struct {
+	plants   int
+	schedule func(*company)
+}{
+	// HQ loses a rollback that only the first plant has missed, and that plant calls first.
+	{3, func(c *company) {
+		c.promote("v2", "p1")
+		image := c.head
+		c.rollBack("v2")
+		c.calls(c.sites[1:]...)
+		c.loseDisks(image)
+		c.calls(c.sites[0])
+	}},
+	// A plant is built while the only other is cut off, and HQ then loses all record of it.
+	{1, func(c *company) {
+		image := c.head
+		c.addPlant()
+		c.calls(c.sites[1])
+		c.promote("v2", "p2")
+		c.calls(c.sites[1])
+		c.loseDisks(image)
+		c.calls(c.sites[0])
+		c.rollBack("v2")
+		c.calls(c.sites[0])
+	}},
+	// Empty disks lose nothing that the plants have, however long those take to call.
+	{2, func(c *company) {
+		c.promote("v2", "p1")
+		c.round()
+		lost := c.head.recorded()
+		c.loseDisks(c.past[0])
+		c.step()
+		if c.round(); !c.head.continues(lost) || c.closed {
+			c.fail("HQ has not caught up by itself")
+		}
+	}},
+	// A copy that continues the log comes after HQ has opened, and has taken a fleet file that changed nothing.
+	{1, func(c *company) {
+		image := c.head
+		c.applyFleet(1)
+		later := c.head
+		c.loseDisks(image)
+		c.round()
+		c.applyFleet(0)
+		c.start(c.head)
+		c.restore(later, false)
+		c.check()
+	}},
+	// Only a node that was off has a promotion, and HQ has gone on to a higher epoch.
+	{1, func(c *company) {
+		p, image := c.sites[0], c.head
+		c.promote("v2", "p1")
+		c.round()
+		p.nodes[1].off = true
+		p.nodes[0] = &camera{id: p.nodes[0].id}
+		p.restartAgent(2)
+		c.loseDisks(image)
+		c.round()
+		for variant := range 4 {
+			c.applyFleet(1 - variant%2)
+		}
+		c.rollBack("v2")
+		c.round()
+		p.nodes[1].off = false
+		c.round()
+	}},
+	// A plant's epoch is far ahead of the one that HQ has opened at, and it has no copy.
+	{3, func(c *company) {
+		image := c.head
+		c.do(rollout.Open{Run: 2, Foreign: 1e15})
+		c.calls(c.sites[0])
+		c.sites[0].copy = c.past[0]
+		c.loseDisks(image)
+		c.calls(c.sites[1:]...)
+	}},
+}
