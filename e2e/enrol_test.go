@@ -270,6 +270,7 @@ func TestARestoreBringsBackNoRevokedMachineAndNoRetiredKey(t *testing.T) {
 	r.awaitWhole()
 	key := r.identity(node).KeyID()
 
+	r.awaitCopies()
 	r.wipe("hq")
 	r.boot("hq")
 	r.await(func() error {

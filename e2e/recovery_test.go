@@ -16,8 +16,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/platform/durable"
-	"kestrel/internal/rpc"
 )
 
 // answers waits until HQ takes requests.
@@ -47,19 +45,10 @@ func (r *rig) awaitDiverged(plant fleet.PlantID) {
 	r.run("status").says("kestrel hq rejoin " + string(plant))
 }
 
-// awaitCopies waits until both agents of p01 have saved all of HQ's history.
+// awaitCopies comes before a loss of HQ's disks. A plant whose copy lacks the change behind its plan would diverge.
 func (r *rig) awaitCopies() {
 	r.t.Helper()
-	seq := decode[[]api.Entry](r.run("history", "--limit", "1", "-o", "json"))[0].Seq
-	for _, agent := range []string{"p01/site/1", "p01/site/2"} {
-		r.await(func() error {
-			var held rpc.Copy
-			if err := durable.Load(filepath.Join(r.config(agent).Data, "hq-log.json"), 1, &held); err != nil || held.At.Seq < seq {
-				return fmt.Errorf("%s has %d of %d changes: %w", agent, held.At.Seq, seq, err)
-			}
-			return nil
-		})
-	}
+	must(r.t, r.AwaitCopies(r.t.Context()))
 }
 
 func TestHQFromSnapshotsTakesNoChangeUntilItHasCaughtUp(t *testing.T) {

@@ -88,6 +88,8 @@ type AgentStatus struct {
 	Skew float64 `json:"clock_skew_s"`
 	// Trouble is what keeps its download from going on.
 	Trouble health.Cause `json:"trouble,omitempty"`
+	// CopyLacks is how many of the history's changes its copy of HQ's log lacked at its last report. Only HQ says.
+	CopyLacks uint64 `json:"copy_lacks,omitempty"`
 }
 
 // Delivery is how far a model has come into a plant.

@@ -109,6 +109,20 @@ func agentsAt(p api.PlantStatus, epoch plan.Epoch) (n int) {
 	return n
 }
 
+// AwaitCopies waits until every agent has all of HQ's history in its copy of the log.
+func (l *Lab) AwaitCopies(ctx context.Context) error {
+	return l.AwaitFleet(ctx, stepLimit, func(s api.FleetView) error {
+		for _, p := range s.Plants {
+			for _, g := range p.Agents {
+				if g.CopyLacks > 0 {
+					return fmt.Errorf("the copy of agent %d of %s lacks %d changes", g.Number, p.ID, g.CopyLacks)
+				}
+			}
+		}
+		return nil
+	})
+}
+
 func (l *Lab) replicasWhole(ctx context.Context) error {
 	client, err := l.HQ()
 	if err != nil {

@@ -56,7 +56,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := r.desk.ship(ctx, kept, patience); err != nil {
 		return err
 	}
-	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx)); err != nil {
+	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx), r.lab.AwaitCopies(ctx)); err != nil {
 		return err
 	}
 

@@ -222,7 +222,7 @@ func TestSchedules(t *testing.T) {
 	}
 	wg.Wait()
 	t.Logf("%d schedules: %v", *schedules, seen)
-	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "HQ put back", "merge_plan", "clone", "pass_wave", "rollback",
+	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "HQ put back", "hq_started", "plant_diverged", "clone", "pass_wave", "rollback",
 		"cold start", "old disk", "allow-stop", "suspension", "every disk lost", "stale replica's order", "deposed leader", "exit 3",
 		"keys changed", "revived at HQ"} {
 		if seen[what] == 0 && !t.Failed() {
