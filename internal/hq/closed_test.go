@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/pki"
 	"kestrel/internal/pki/enrol"
@@ -117,7 +118,7 @@ func TestAnEmptyHQHasEverythingBackFromACopyInPieces(t *testing.T) {
 
 func TestACopyHasTheAlarmsThatStand(t *testing.T) {
 	m := newMachine(rollout.New("test", plan.Digest{1}).Rescued(rollout.RescueStep{}))
-	feed := webhook.Feed{Revision: 1, Alarms: rollout.Alarms{Silent: []fleet.PlantID{"p01"}}}
+	feed := webhook.Feed{Revision: 1, Alarms: trust.Alarms{Silent: []fleet.PlantID{"p01"}}}
 	if err := m.Apply(must(json.Marshal(entry{Feed: &webhook.Update{Name: "chat", Feed: feed}}))); err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -22,7 +23,7 @@ const enrolGap = 100 * time.Millisecond
 
 // waiting is an applicant in the queue. done has room for the outcome of its batch.
 type waiting struct {
-	rollout.Applicant
+	trust.Applicant
 	done chan error
 }
 
@@ -47,7 +48,7 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 		return pki.Grant{}, err
 	}
 	host := s.vouchFor(claim)
-	a := rollout.Applicant{
+	a := trust.Applicant{
 		Name: claim.Name.ID, Role: claim.Name.Role.JoinRole(), Key: claim.Key, Token: pki.HashToken(in.Token), Certified: claim.Certified,
 		Bar: claim.Bar, Host: host, Loopback: loopback(host),
 	}
@@ -57,11 +58,11 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 		return pki.Grant{}, err
 	}
 	if in.Trial {
-		_, err := s.admitted(a, (*rollout.State).Admit)
+		_, err := s.admitted(a, trust.View.Admit)
 		return pki.Grant{}, err
 	}
 	// Only those with a token or a certificate get into the queue, so strangers cannot hold it up.
-	state, err := s.admitted(a, (*rollout.State).Screen)
+	state, err := s.admitted(a, trust.View.Screen)
 	if err != nil {
 		return pki.Grant{}, err
 	}
@@ -69,7 +70,7 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 		if err := s.queueUp(ctx, a); err != nil {
 			return pki.Grant{}, err
 		}
-		if state, err = s.admitted(a, (*rollout.State).Admit); err != nil {
+		if state, err = s.admitted(a, trust.View.Admit); err != nil {
 			return pki.Grant{}, err
 		}
 	}
@@ -107,7 +108,7 @@ func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (
 	if claim.Name.Role != pki.Node || claim.Name.Plant() != from.Plant() {
 		return struct{}{}, rpc.Errorf(http.StatusForbidden, "%s may replace only the nodes of its plant", from)
 	}
-	ratify := rollout.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Ends: in.Ends, Expires: newExpiry()}
+	ratify := rollout.Trust(trust.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Ends: in.Ends, Expires: newExpiry()})
 	return struct{}{}, s.commitForPlant(ctx, from.Plant(), ratify)
 }
 
@@ -118,7 +119,7 @@ func (s *server) takeHolders(ctx context.Context, from pki.Name, holders map[fle
 			return rpc.Errorf(http.StatusForbidden, "%s may speak only for the nodes of its plant", from)
 		}
 	}
-	return s.commitForPlant(ctx, from.Plant(), rollout.Seen{Holders: holders, Expires: newExpiry()})
+	return s.commitForPlant(ctx, from.Plant(), rollout.Trust(trust.Seen{Holders: holders, Expires: newExpiry()}))
 }
 
 func newExpiry() time.Time { return time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife) }
@@ -155,9 +156,9 @@ func (s *server) checkRoute(claim pki.Claim, from pki.Name) error {
 	return nil
 }
 
-func (s *server) admitted(a rollout.Applicant, check func(*rollout.State, rollout.Applicant, time.Time) (string, error)) (*rollout.State, error) {
+func (s *server) admitted(a trust.Applicant, check func(trust.View, trust.Applicant, time.Time) (string, error)) (*rollout.State, error) {
 	state := s.machine.state()
-	token, err := check(state, a, time.Now())
+	token, err := check(state.Trust(), a, time.Now())
 	// The identity folder knows of revocations that the state may have lost.
 	if err == nil && s.identity.IsRevoked(a.Key) {
 		err = pki.ErrRevoked
@@ -188,7 +189,7 @@ func (s *server) vouchFor(claim pki.Claim) string {
 
 func loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
-func (s *server) queueUp(ctx context.Context, a rollout.Applicant) error {
+func (s *server) queueUp(ctx context.Context, a trust.Applicant) error {
 	w := waiting{a, make(chan error, 1)}
 	select {
 	case s.applicants <- w:
@@ -213,10 +214,10 @@ func (s *server) enrol(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		for len(batch) < rollout.MaxApplicants && len(s.applicants) > 0 {
+		for len(batch) < trust.MaxApplicants && len(s.applicants) > 0 {
 			batch = append(batch, <-s.applicants)
 		}
-		var applicants []rollout.Applicant
+		var applicants []trust.Applicant
 		for _, w := range batch {
 			applicants = append(applicants, w.Applicant)
 		}
@@ -224,16 +225,16 @@ func (s *server) enrol(ctx context.Context) error {
 		for _, w := range batch {
 			w.done <- err
 		}
-		if result.Changed && len(batch) < rollout.MaxApplicants {
+		if result.Changed && len(batch) < trust.MaxApplicants {
 			clock.Sleep(ctx, enrolGap)
 		}
 	}
 }
 
-func (s *server) commitEnrolment(ctx context.Context, applicants []rollout.Applicant) (api.Result, error) {
+func (s *server) commitEnrolment(ctx context.Context, applicants []trust.Applicant) (api.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
 	now := time.Now().UTC().Truncate(time.Second)
-	command := rollout.Enrol{Applicants: applicants, Expires: now.Add(pki.CertificateLife), RenewBefore: renewBefore(now)}
+	command := rollout.Trust(trust.Enrol{Applicants: applicants, Expires: now.Add(pki.CertificateLife), RenewBefore: renewBefore(now)})
 	return s.commit(ctx, proposal{Request: rollout.Request{By: s.identity.Name.ID, Command: command}})
 }

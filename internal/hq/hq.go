@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/signon"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/pki/enrol"
@@ -146,7 +147,7 @@ func open(cfg config.Machine) (*server, error) {
 		identity: identity, authority: authority, endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
 		peers:   rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		founded: founded, machine: newMachine(founded), sealer: newSealer(authority),
-		turn: make(chan struct{}, 1), applicants: make(chan waiting, rollout.MaxApplicants), leaderless: clock.Now(),
+		turn: make(chan struct{}, 1), applicants: make(chan waiting, trust.MaxApplicants), leaderless: clock.Now(),
 	}
 	if err := s.checkSize(); err != nil {
 		return nil, err

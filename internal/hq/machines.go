@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
+	"kestrel/internal/hq/trust"
 )
 
 func (r rest) machineCalls() {
@@ -34,12 +35,12 @@ func (r rest) machineCalls() {
 		})
 	answer(r, r.operation("revoke-machines", "POST /v1/machines/revoke", administering, "Revoke site agents or nodes"),
 		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (api.Result, error) {
-			var command rollout.Command = rollout.RevokeMachines{Names: in.Body.Names}
+			command := rollout.Trust(trust.RevokeMachines{Names: in.Body.Names})
 			if in.Body.Key != "" {
 				if len(in.Body.Names) != 1 {
 					return api.Result{}, rollout.BadInput("a key goes with one name")
 				}
-				command = rollout.RevokeKey{Name: in.Body.Names[0], Key: in.Body.Key}
+				command = rollout.Trust(trust.RevokeKey{Name: in.Body.Names[0], Key: in.Body.Key})
 			}
 			unreached := r.awaitReached(ctx, in.Body.Names)
 			result, err := r.commitTrust(ctx, propose(ctx, &in.Body.Options, command))
@@ -50,7 +51,7 @@ func (r rest) machineCalls() {
 		})
 	answer(r, r.operation("rotate-plan-key", "POST /v1/plan-key/rotate", administering, "Sign plans with a new key"),
 		func(ctx context.Context, in *struct{ Body api.Options }) (api.Result, error) {
-			return r.commit(ctx, propose(ctx, &in.Body, rollout.RotatePlanKey{}))
+			return r.commit(ctx, propose(ctx, &in.Body, rollout.Trust(trust.RotatePlanKey{})))
 		})
 }
 
@@ -58,7 +59,7 @@ func listMachines(state *rollout.State, scope fleet.Scope) []api.Machine {
 	list := []api.Machine{}
 	for _, m := range state.Machines {
 		if scope.Covers(m.Name) {
-			list = append(list, api.Machine{MachineRecord: m, Revoked: state.Revoked[m.Key].Time, InFleet: state.InFleet(m.Name)})
+			list = append(list, api.Machine{MachineRecord: m, Revoked: state.Revoked[m.Key].Time, InFleet: state.Trust().InFleet(m.Name)})
 		}
 	}
 	slices.SortFunc(list, func(a, b api.Machine) int { return cmp.Compare(a.Name, b.Name) })

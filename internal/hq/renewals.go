@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
 )
@@ -29,14 +29,14 @@ const (
 // entry for each would bury the history twice a year. Each gets its certificate at a later call, or is noted again then.
 type renewals struct {
 	mu  sync.Mutex
-	due map[string]rollout.Applicant
+	due map[string]trust.Applicant
 }
 
 // renewBefore leaves a margin: a machine whose clock is somewhat ahead asks early, and must not be sent away with the old date.
 func renewBefore(now time.Time) time.Time { return now.Add(pki.CertificateLife/2 + pki.Backdate) }
 
 // canWait reports whether the record will do for the applicant for now, and notes a renewal that is due.
-func (r *renewals) canWait(record api.MachineRecord, a rollout.Applicant, now time.Time) bool {
+func (r *renewals) canWait(record api.MachineRecord, a trust.Applicant, now time.Time) bool {
 	if record.Key != a.Key || record.Expires.Sub(now) < urgentLife {
 		return false
 	}
@@ -44,7 +44,7 @@ func (r *renewals) canWait(record api.MachineRecord, a rollout.Applicant, now ti
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if r.due == nil {
-			r.due = map[string]rollout.Applicant{}
+			r.due = map[string]trust.Applicant{}
 		}
 		r.due[a.Name] = a
 	}
@@ -52,12 +52,12 @@ func (r *renewals) canWait(record api.MachineRecord, a rollout.Applicant, now ti
 }
 
 // take returns what has been gathered, in batches that each fit one entry.
-func (r *renewals) take() [][]rollout.Applicant {
+func (r *renewals) take() [][]trust.Applicant {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	due := slices.Collect(maps.Values(r.due))
 	r.due = nil
-	return slices.Collect(slices.Chunk(due, rollout.MaxApplicants))
+	return slices.Collect(slices.Chunk(due, trust.MaxApplicants))
 }
 
 func (s *server) renew(ctx context.Context) error {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/pki"
 )
 
@@ -16,17 +16,17 @@ func TestOnlyTimelyRenewalsAreGathered(t *testing.T) {
 	record := func(life time.Duration) api.MachineRecord {
 		return api.MachineRecord{Key: "key", Expires: now.Add(life)}
 	}
-	if r.canWait(record(pki.CertificateLife), rollout.Applicant{Key: "other"}, now) {
+	if r.canWait(record(pki.CertificateLife), trust.Applicant{Key: "other"}, now) {
 		t.Error("a new key was put off")
 	}
-	if r.canWait(record(24*time.Hour), rollout.Applicant{Key: "key"}, now) {
+	if r.canWait(record(24*time.Hour), trust.Applicant{Key: "key"}, now) {
 		t.Error("a certificate with a day left was put off")
 	}
-	if !r.canWait(record(pki.CertificateLife), rollout.Applicant{Key: "key"}, now) || len(r.take()) > 0 {
+	if !r.canWait(record(pki.CertificateLife), trust.Applicant{Key: "key"}, now) || len(r.take()) > 0 {
 		t.Error("a new certificate was renewed")
 	}
-	for call := range 4 * rollout.MaxApplicants {
-		if !r.canWait(record(pki.CertificateLife/3), rollout.Applicant{Name: fmt.Sprint(call / 2), Key: "key"}, now) {
+	for call := range 4 * trust.MaxApplicants {
+		if !r.canWait(record(pki.CertificateLife/3), trust.Applicant{Name: fmt.Sprint(call / 2), Key: "key"}, now) {
 			t.Fatal("a timely renewal did not wait")
 		}
 	}

@@ -49,8 +49,8 @@ func loadEndings(path string) (*endings, error) {
 // note is for one goroutine at a time.
 func (e *endings) note(now *committed, open bool) error {
 	before := e.known.Load()
-	trust, grown := before.With(now.State)
-	known := ended{trust, before.SignOuts.WithAll(now.signOuts), before.Plants}
+	added, grown := before.With(now.State)
+	known := ended{added, before.SignOuts.WithAll(now.signOuts), before.Plants}
 	if open {
 		known.Plants = now.Enrolled()
 	}

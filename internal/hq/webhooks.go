@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/hq/webhook"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -58,11 +59,11 @@ func (r rest) webhookCalls() {
 		})
 	answer(r, r.operation("add-webhook", "PUT /v1/webhooks/{name}", administering, "Add a webhook"),
 		func(ctx context.Context, in *onName[api.WebhookRequest]) (api.Result, error) {
-			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.AddWebhook{Name: in.Name, URL: in.Body.URL, Secret: in.Body.Secret}))
+			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Trust(trust.AddWebhook{Name: in.Name, URL: in.Body.URL, Secret: in.Body.Secret})))
 		})
 	answer(r, r.operation("remove-webhook", "DELETE /v1/webhooks/{name}", administering, "Remove a webhook"),
 		func(ctx context.Context, in *onName[*api.Options]) (api.Result, error) {
-			return r.commit(ctx, propose(ctx, in.Body, rollout.RemoveWebhook{Name: in.Name}))
+			return r.commit(ctx, propose(ctx, in.Body, rollout.Trust(trust.RemoveWebhook{Name: in.Name})))
 		})
 	answer(r, r.operation("test-webhook", "POST /v1/webhooks/{name}/test", reading, "Send a webhook a test event"), r.testWebhook)
 }

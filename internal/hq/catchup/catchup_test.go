@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -66,12 +67,12 @@ func ship(s *rollout.State, v plan.Version) *rollout.State {
 	return after(s, passed)
 }
 
-func token(name string, role plan.Role, plant fleet.PlantID) rollout.CreateToken {
-	return rollout.CreateToken{Name: name, Role: role, Plant: plant, Hash: sha256.Sum256([]byte(name))}
+func token(name string, role plan.Role, plant fleet.PlantID) rollout.Command {
+	return rollout.Trust(trust.CreateToken{Name: name, Role: role, Plant: plant, Hash: sha256.Sum256([]byte(name))})
 }
 
-func enrol(name string, key plan.KeyID) rollout.Enrol {
-	return rollout.Enrol{Applicants: []rollout.Applicant{{Name: name, Key: key, Certified: true}}}
+func enrol(name string, key plan.KeyID) rollout.Command {
+	return rollout.Trust(trust.Enrol{Applicants: []trust.Applicant{{Name: name, Key: key, Certified: true}}})
 }
 
 const node = "p1/l1/n1"
@@ -133,7 +134,7 @@ var losses = map[string]func(old *rollout.State) *rollout.State{
 // Each of these once gave a wrong answer, when HQ acted on an old state and merged its plants' plans afterwards.
 func TestACommandAfterALossActsAsIfNothingHadBeenLost(t *testing.T) {
 	old := founded()
-	replaced := after(old, rollout.RevokeMachines{Names: []string{node}}, enrol(node, "second"))
+	replaced := after(old, rollout.Trust(trust.RevokeMachines{Names: []string{node}}), enrol(node, "second"))
 	serves := func(line fleet.LineID, v plan.Version) func(*rollout.State) bool {
 		return func(s *rollout.State) bool { return s.LineReleases(line).Target().Version == v }
 	}
@@ -172,14 +173,14 @@ func TestACommandAfterALossActsAsIfNothingHadBeenLost(t *testing.T) {
 			func(s *rollout.State) bool { return s.IsWithdrawn("twin") },
 		},
 		"revoking a name ends its replacement": {
-			replaced, []rollout.Command{rollout.RevokeMachines{Names: []string{node}}},
+			replaced, []rollout.Command{rollout.Trust(trust.RevokeMachines{Names: []string{node}})},
 			func(s *rollout.State) bool { return slices.Contains(s.Plan("p1").Revoked, "second") },
 		},
 		"a replacement that nobody revokes stays": {
 			replaced, nil, func(s *rollout.State) bool { return slices.Equal(s.Plan("p1").Revoked, []plan.KeyID{"first"}) },
 		},
 		"the admin who has taken over is the only one": {
-			after(old, token("dana", plan.Admin, ""), rollout.RevokeToken{Name: rollout.FirstAdmin}), nil,
+			after(old, token("dana", plan.Admin, ""), rollout.Trust(trust.RevokeToken{Name: rollout.FirstAdmin})), nil,
 			func(s *rollout.State) bool {
 				return s.Tokens["dana"].Revoked.IsZero() && !s.Tokens[rollout.FirstAdmin].Revoked.IsZero()
 			},
@@ -203,7 +204,7 @@ func TestACommandAfterALossActsAsIfNothingHadBeenLost(t *testing.T) {
 func TestALateCopyEndsNoSessionThatBeganAfterItsRevocation(t *testing.T) {
 	const ann = "ann@example.com"
 	old := founded()
-	lost := after(old, rollout.RevokeToken{Name: ann})
+	lost := after(old, rollout.Trust(trust.RevokeToken{Name: ann}))
 	h := closedHQ{old, NewRoll()}
 	h.hear("p1", lost)
 	h.hear("p2", old)

@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/metrics"
 	"kestrel/internal/plan"
 )
@@ -167,7 +168,7 @@ func TestMaintenanceAndUnbuiltPlantsAreNoCauseForAnAlert(t *testing.T) {
 	for _, c := range []rollout.Command{
 		rollout.Publish{Version: "v1", Model: plan.Model{Digest: plan.Digest{1}, Index: plan.Digest{1}, Size: 1}},
 		rollout.ApplyFleet{File: file, Initial: "v1"},
-		rollout.Enrol{Applicants: []rollout.Applicant{{Name: "resting/l1/n1", Key: "key", Certified: true}}},
+		rollout.Trust(trust.Enrol{Applicants: []trust.Applicant{{Name: "resting/l1/n1", Key: "key", Certified: true}}}),
 		rollout.Rollback{Version: "v1", WithoutFallback: true},
 	} {
 		if err == nil {

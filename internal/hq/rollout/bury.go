@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -47,13 +48,13 @@ func (d *draft) bury(dead *State) {
 		}
 	}
 	d.keepRefusals(dead.Refusals)
-	d.buryKeys(dead)
-	d.buryEndings(dead)
+	d.trust().BuryKeys(&dead.Records)
+	d.trust().BuryEndings(&dead.Records)
 	ended, _ := Ended{}.With(dead)
 	d.endAgain(ended)
 	for name, hook := range d.LiveWebhooks() {
 		if theirs := dead.Webhooks[name]; theirs.Removed && theirs.Created.Equal(hook.Created) {
-			d.put(Patch{Webhooks: map[string]Webhook{name: theirs}})
+			d.put(Patch{Records: trust.Records{Webhooks: map[string]trust.Webhook{name: theirs}}})
 		}
 	}
 	for _, v := range slices.Sorted(maps.Keys(dead.First)) {

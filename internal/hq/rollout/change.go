@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -26,6 +27,7 @@ type Change struct {
 
 // Patch assigns to the State's fields of the same names. In a map it sets only the keys that it has.
 type Patch struct {
+	trust.Records
 	Fleet    *fleet.File                      `json:"fleet,omitempty"`
 	Models   map[plan.Version]api.ModelRecord `json:"models,omitempty"`
 	Good     []GoodLines                      `json:"good,omitempty"`
@@ -38,20 +40,14 @@ type Patch struct {
 	First       map[plan.Version]plan.Epoch     `json:"first,omitempty"`
 	FirstGood   map[plan.Version]plan.Epoch     `json:"first_good,omitempty"`
 	Recorded    map[fleet.LineID]bool           `json:"recorded,omitempty"`
-	Tokens      map[string]api.Token            `json:"tokens,omitempty"`
 	Locals      map[fleet.PlantID]plan.Locals   `json:"locals,omitempty"`
 	Paces       map[fleet.LineID]Pace           `json:"paces,omitempty"`
 	Recovery    *Recovery                       `json:"recovery,omitempty"`
-	Webhooks    map[string]Webhook              `json:"webhooks,omitempty"`
-	Machines    map[string]api.MachineRecord    `json:"machines,omitempty"`
-	Revoked     map[plan.KeyID]Revocation       `json:"revoked,omitempty"`
 	Former      map[fleet.NodeID]plan.Epoch     `json:"former,omitempty"`
 	Closed      map[fleet.PlantID]fleet.Site    `json:"closed,omitempty"`
 	RetiredGood map[fleet.LineID][]plan.Release `json:"retired_good,omitempty"`
 	Freeze      *api.Freeze                     `json:"freeze,omitempty"`
 	Consent     *Consent                        `json:"consent,omitempty"`
-	SignedOut   map[string]plan.Epoch           `json:"signed_out,omitempty"`
-	Barred      map[string]plan.Epoch           `json:"barred,omitempty"`
 	Rejoined    map[fleet.PlantID]plan.Runs     `json:"rejoined,omitempty"`
 	// A nil value in Unconfirmed deletes its key.
 	Unconfirmed map[fleet.PlantID]*Unconfirmed `json:"unconfirmed,omitempty"`
@@ -66,8 +62,6 @@ type Patch struct {
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// Buried is added to the set.
 	Buried plan.Withdrawals `json:"buried,omitempty"`
-	// PlanKey is assigned only if it is higher.
-	PlanKey int `json:"plan_key,omitempty"`
 	// Retired lists lines to delete from Good and Paces.
 	Retired []fleet.LineID `json:"retired,omitempty"`
 	// Thinned replaces the history's entry of the same Seq.

@@ -1,8 +1,6 @@
 package rollout
 
 import (
-	"time"
-
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
@@ -89,21 +87,6 @@ type Confirmed struct {
 	// Epoch is that of the state whose roster On was drawn from.
 	Epoch plan.Epoch
 }
-
-// CreateToken records a token's hash. A retry must carry the same hash. Plant is for the roles of a plant.
-type CreateToken struct {
-	Name  string
-	Role  plan.Role
-	Plant fleet.PlantID
-	Hash  plan.Digest
-	// Life is how long a join token lasts.
-	Life time.Duration `json:",omitempty"`
-	// Hosts has those that a site agent may enrol with, in canonical form.
-	Hosts []string `json:",omitempty"`
-}
-
-// RevokeToken ends a token.
-type RevokeToken struct{ Name string }
 
 // Judgement is the gate's decision on a wave. It is refused unless the rollout is still where the gate found it.
 type Judgement struct {

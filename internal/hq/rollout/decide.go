@@ -4,40 +4,28 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/refusal"
 	"kestrel/internal/plan"
 )
 
 // Every error from Decide and Preview matches one of these.
 var (
-	// ErrBadInput means that the request is malformed, or names something that does not exist.
-	ErrBadInput = errors.New("bad input")
-	// ErrRefused means that the request is well formed, but the state does not allow it.
-	ErrRefused = errors.New("refused")
+	ErrBadInput = refusal.ErrBadInput
+	ErrRefused  = refusal.ErrRefused
 	// ErrWrongEpoch is the ErrRefused of a request that expected another epoch.
 	ErrWrongEpoch = fmt.Errorf("wrong epoch: %w", ErrRefused)
 )
 
-// refusal is an error that matches its kind without printing it.
-type refusal struct{ kind, cause error }
-
-func (r refusal) Error() string   { return r.cause.Error() }
-func (r refusal) Unwrap() []error { return []error{r.kind, r.cause} }
-
 // BadInput returns an error that matches ErrBadInput.
-func BadInput(format string, args ...any) error {
-	return refusal{ErrBadInput, fmt.Errorf(format, args...)}
-}
+func BadInput(format string, args ...any) error { return refusal.BadInput(format, args...) }
 
-func refused(format string, args ...any) error {
-	return refusal{ErrRefused, fmt.Errorf(format, args...)}
-}
+func refused(format string, args ...any) error { return refusal.Refused(format, args...) }
 
 const (
 	// MaxReason is the most bytes that a reason may have.
@@ -90,10 +78,10 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 		}
 	}
 	if req.Expect != nil && *req.Expect != s.Epoch {
-		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("the fleet is at epoch %d, not %d: look at it again first", s.Epoch, *req.Expect)}
+		return nil, api.Result{}, refusal.Of(ErrWrongEpoch, fmt.Errorf("the fleet is at epoch %d, not %d: look at it again first", s.Epoch, *req.Expect))
 	}
 	if req.ExpectMark != 0 && req.ExpectMark != s.Point().Mark {
-		return nil, api.Result{}, refusal{ErrWrongEpoch, fmt.Errorf("epoch %d has the mark %d, not %d: look at the fleet again first", s.Epoch, s.Point().Mark, req.ExpectMark)}
+		return nil, api.Result{}, refusal.Of(ErrWrongEpoch, fmt.Errorf("epoch %d has the mark %d, not %d: look at the fleet again first", s.Epoch, s.Point().Mark, req.ExpectMark))
 	}
 	d := &draft{State: *s, entry: entry, signOn: req.SignOn, lastEnding: req.LastEnding}
 	founding := Patch{Run: req.Founds}

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -38,9 +39,9 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	d.buryWithdrawals(p.Withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
 	d.keepRefusals(p.Refusals)
-	ended := Ended{Machines: map[plan.KeyID]Revocation{}, Barred: p.Barred, PlanKey: p.Key}
+	ended := Ended{Machines: map[plan.KeyID]trust.Revocation{}, Barred: p.Barred, PlanKey: p.Key}
 	for _, key := range p.Revoked {
-		ended.Machines[key] = Revocation{Plant: c.Plant, Epoch: d.Epoch + 1, Time: d.entry.Time}
+		ended.Machines[key] = trust.Revocation{Plant: c.Plant, Epoch: d.Epoch + 1, Time: d.entry.Time}
 	}
 	d.endAgain(ended)
 	for _, theirs := range p.Ended.Tokens {
@@ -163,8 +164,8 @@ func rosterOf(p *plan.Plan) fleet.Plant {
 
 // EndedIn returns the part of an answer that tells a plant which gets no plan what HQ has ended.
 func (s *State) EndedIn(plant fleet.PlantID) health.Confirmation {
-	c := health.Confirmation{Withdrawn: s.withdrawals(), Withdrawals: s.WithdrawnFiles(), RevokedKeys: s.revokedIn(plant)}
-	for _, t := range s.endedTokens(plant) {
+	c := health.Confirmation{Withdrawn: s.withdrawals(), Withdrawals: s.WithdrawnFiles(), RevokedKeys: s.RevokedIn(plant)}
+	for _, t := range s.EndedTokens(plant) {
 		c.RevokedTokens = append(c.RevokedTokens, t.Hash)
 	}
 	return c

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -14,8 +15,8 @@ import (
 // Ended is the trust that HQ has ended. Each replica keeps it apart from its log, to refuse callers while that is old or
 // empty. It is never modified.
 type Ended struct {
-	Tokens   map[plan.Digest]api.Token `json:"tokens,omitempty"`
-	Machines map[plan.KeyID]Revocation `json:"machines,omitempty"`
+	Tokens   map[plan.Digest]api.Token       `json:"tokens,omitempty"`
+	Machines map[plan.KeyID]trust.Revocation `json:"machines,omitempty"`
 	// Barred and SignedOut are those of State.
 	Barred    map[string]plan.Epoch `json:"barred,omitempty"`
 	SignedOut map[string]plan.Epoch `json:"signed_out,omitempty"`
@@ -75,13 +76,13 @@ func (e Ended) Ends(s *State, name string) bool {
 
 // endAgain repeats the revocations and rotations that the state lacks.
 func (d *draft) endAgain(e Ended) {
-	lost := Patch{Revoked: missing(e.Machines, d.Revoked), Barred: laterThan(e.Barred, d.Barred), SignedOut: laterThan(e.SignedOut, d.SignedOut), PlanKey: e.PlanKey}
+	lost := trust.Records{Revoked: missing(e.Machines, d.Revoked), Barred: laterThan(e.Barred, d.Barred), SignedOut: laterThan(e.SignedOut, d.SignedOut), PlanKey: e.PlanKey}
 	if len(lost.Revoked)+len(lost.Barred)+len(lost.SignedOut) > 0 || e.PlanKey > d.PlanKey {
 		d.raise()
-		d.put(lost)
+		d.put(Patch{Records: lost})
 	}
 	if len(lost.Revoked) > 0 {
-		d.joinMachines(nil)
+		d.trust().JoinMachines(nil)
 		d.detail("the revocation of %s still holds", prose.Count(len(lost.Revoked), "machine"))
 	}
 	for _, t := range slices.SortedFunc(maps.Values(e.Tokens), func(a, b api.Token) int { return cmp.Compare(a.Name, b.Name) }) {
@@ -93,10 +94,10 @@ func (d *draft) endAgain(e Ended) {
 func (d *draft) revokeAgain(t api.Token) {
 	switch held, known := d.Tokens[t.Name]; {
 	case !known:
-		d.saveToken(t)
+		d.trust().SaveToken(t)
 	case held.Hash == t.Hash && held.Revoked.IsZero():
 		held.Revoked = t.Revoked
-		d.saveToken(held)
+		d.trust().SaveToken(held)
 		d.detail("token %s stays revoked", t.Name)
 	}
 }

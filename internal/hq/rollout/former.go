@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -51,7 +52,7 @@ func (s *State) addFormer(p *plan.Plan) {
 		}
 	}
 	for _, r := range s.Revoked {
-		if id := fleet.NodeID(r.Name); r.Plant == p.Plant && r.Name != "" && !isAgent(r.Name) {
+		if id := fleet.NodeID(r.Name); r.Plant == p.Plant && r.Name != "" && !trust.IsAgent(r.Name) {
 			p.Replaced[id] = min(cmp.Or(p.Replaced[id], r.Epoch), r.Epoch)
 		}
 	}

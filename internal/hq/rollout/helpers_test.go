@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -22,7 +23,7 @@ func labelToken(name string, plant fleet.PlantID) CreateToken {
 }
 
 func enrolled(name string, key plan.KeyID) Enrol {
-	return Enrol{Applicants: []Applicant{{Name: name, Key: key, Certified: true}}, Expires: time.Unix(3e9, 0)}
+	return Enrol{Applicants: []trust.Applicant{{Name: name, Key: key, Certified: true}}, Expires: time.Unix(3e9, 0)}
 }
 
 func wantServes(t *testing.T, s *State, want plan.Version, lines ...fleet.LineID) {

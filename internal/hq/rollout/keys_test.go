@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -20,12 +21,17 @@ func spareFor(key plan.KeyID, ends ...plan.KeyID) Ratify {
 // wantKeys checks which keys get a certificate for the seat, and which the plant must refuse.
 func wantKeys(t *testing.T, s *State, standing, revoked []plan.KeyID) {
 	t.Helper()
-	held := without(keysOf(s.Machines[seat]), s.isRevoked)
+	var held []plan.KeyID
+	for _, r := range append([]api.Rival{{Key: s.Machines[seat].Key}}, s.Machines[seat].Rivals...) {
+		if _, revoked := s.Revoked[r.Key]; !revoked {
+			held = append(held, r.Key)
+		}
+	}
 	if slices.Sort(held); !slices.Equal(held, standing) || !slices.Equal(s.Plan("p1").Revoked, revoked) {
 		t.Errorf("the name is held by %v, and the plan revokes %v", held, s.Plan("p1").Revoked)
 	}
 	for _, key := range slices.Concat(standing, revoked) {
-		if _, err := s.Admit(Applicant{Name: seat, Role: plan.JoinNode, Key: key}, time.Time{}); (err == nil) != slices.Contains(standing, key) {
+		if _, err := s.Trust().Admit(trust.Applicant{Name: seat, Role: plan.JoinNode, Key: key}, time.Time{}); (err == nil) != slices.Contains(standing, key) {
 			t.Errorf("the key %s gives %v", key, err)
 		}
 	}
@@ -83,7 +89,7 @@ func TestTheBarsOfRelease3StillHold(t *testing.T) {
 	late.Bar = 7
 	s = commit(t, says(t, s, spareFor("early"), nil, "early"), late)
 	wantKeys(t, s, keys{"late"}, keys{"early"})
-	if _, err := s.Admit(Applicant{Name: seat, Role: plan.JoinNode, Key: "forgotten", Certified: true}, time.Time{}); err == nil {
+	if _, err := s.Trust().Admit(trust.Applicant{Name: seat, Role: plan.JoinNode, Key: "forgotten", Certified: true}, time.Time{}); err == nil {
 		t.Error("a certificate from before the bar is renewed")
 	}
 }
@@ -92,8 +98,8 @@ func TestTheBarsOfRelease3StillHold(t *testing.T) {
 type buryTrust struct{ other *State }
 
 func (c buryTrust) decide(d *draft) error { //nolint:unparam // Command needs the result
-	d.buryKeys(c.other)
-	d.buryEndings(c.other)
+	d.trust().BuryKeys(&c.other.Records)
+	d.trust().BuryEndings(&c.other.Records)
 	return nil
 }
 
@@ -135,7 +141,7 @@ func TestAJoinTokenOfRelease3StillGivesAnyHost(t *testing.T) {
 	stored := s.Tokens["agents"]
 	stored.Hosts = nil
 	s.Tokens = overlay(s.Tokens, map[string]api.Token{"agents": stored})
-	s = commit(t, s, Enrol{Applicants: []Applicant{{Name: "p1/site/1", Role: plan.JoinSite, Key: "key", Token: stored.Hash, Host: "site1"}}})
+	s = commit(t, s, Enrol{Applicants: []trust.Applicant{{Name: "p1/site/1", Role: plan.JoinSite, Key: "key", Token: stored.Hash, Host: "site1"}}})
 	if host := s.Machines["p1/site/1"].Host; host != "site1" {
 		t.Errorf("it has the host %q", host)
 	}

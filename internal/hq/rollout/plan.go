@@ -1,11 +1,10 @@
 package rollout
 
 import (
-	"cmp"
 	"maps"
 	"slices"
+	"time"
 
-	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
@@ -22,16 +21,14 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		Lines:    make([]plan.Line, len(plant.Lines)),
 		Models:   map[plan.Version]plan.Model{},
 		Refusals: s.Refusals,
-		Tokens:   s.plantTokens(id),
-		Revoked:  s.revokedIn(id),
-		Barred:   s.barredIn(id),
-		Ended:    plan.Ended{Tokens: s.endedTokens(id)},
-		Joins:    s.joinTokens(id),
-		Agents:   s.agentsIn(id),
 		LinkRate: s.Fleet.LinkRates[id].Capped(plant.LinkCap),
-		Key:      s.PlanKey,
 	}
 	s.addPlace(p)
+	var began time.Time
+	if i, found := s.opening(s.Epoch); found {
+		began = s.History[i].Time
+	}
+	s.AddTo(p, began)
 	for i, line := range plant.Lines {
 		t := s.track(line, "")
 		p.Lines[i] = plan.Line{Line: line, Ahead: t.Ahead, Good: t.Good, Former: t.Former}
@@ -120,31 +117,3 @@ func (s *State) addRollout(p *plan.Plan, r *Rollout) {
 }
 
 func (s *State) withdrawals() []plan.Version { return slices.Sorted(maps.Keys(s.Withdrawn)) }
-
-// maxEndedInPlan bounds the revoked tokens that a plan names.
-const maxEndedInPlan = 100
-
-func (s *State) endedTokens(id fleet.PlantID) (ended []plan.EndedToken) {
-	var tokens []api.Token
-	for _, t := range s.Tokens {
-		if t.Plant == id && !t.Revoked.IsZero() {
-			tokens = append(tokens, t)
-		}
-	}
-	slices.SortFunc(tokens, func(a, b api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
-	for _, t := range first(tokens, maxEndedInPlan) {
-		ended = append(ended, plan.EndedToken{Hash: t.Hash, Plant: id})
-	}
-	return ended
-}
-
-func (s *State) plantTokens(id fleet.PlantID) []plan.Token {
-	var tokens []plan.Token
-	for _, t := range s.Tokens {
-		if t.Plant == id && t.Revoked.IsZero() && !t.Role.Joins() {
-			tokens = append(tokens, t.Token)
-		}
-	}
-	slices.SortFunc(tokens, func(a, b plan.Token) int { return cmp.Compare(a.Name, b.Name) })
-	return tokens
-}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -79,7 +80,7 @@ func (s *State) Restore(backup *State, step RescueStep, replace bool) (*State, e
 	for name, told := range s.Webhooks {
 		if hook, kept := next.Webhooks[name]; kept && hook.Created.Equal(told.Created) {
 			hook.Alarms = hook.Alarms.With(told.Alarms)
-			next.assign(Patch{Webhooks: map[string]Webhook{name: hook}})
+			next.assign(Patch{Records: trust.Records{Webhooks: map[string]trust.Webhook{name: hook}}})
 		}
 	}
 	switch {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -13,14 +14,14 @@ var joinToken = CreateToken{Name: "join", Role: plan.JoinNode, Plant: "p1", Hash
 func applying(key plan.KeyID, names ...string) Enrol {
 	e := Enrol{Expires: time.Unix(3e9, 0)}
 	for _, name := range names {
-		e.Applicants = append(e.Applicants, Applicant{Name: name, Role: plan.JoinNode, Key: key, Token: joinToken.Hash})
+		e.Applicants = append(e.Applicants, trust.Applicant{Name: name, Role: plan.JoinNode, Key: key, Token: joinToken.Hash})
 	}
 	return e
 }
 
 func TestOneKeyHasOneName(t *testing.T) {
 	s := commit(t, founded(t, grid(1, 1)), joinToken, applying("image", "p1/l1/n1", "p1/l1/n2"))
-	_, err := s.Admit(applying("image", "p1/l1/n3").Applicants[0], request(nil).Time)
+	_, err := s.Trust().Admit(applying("image", "p1/l1/n3").Applicants[0], request(nil).Time)
 	if len(s.Machines) != 1 || err == nil || !strings.Contains(err.Error(), "same key as p1/l1/n1") {
 		t.Errorf("HQ has %v, and answers %v", s.Machines, err)
 	}

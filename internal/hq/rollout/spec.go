@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/hq/refusal"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/yamlfile"
 )
@@ -71,7 +72,7 @@ func (s Spec) fault(m mention, format string, args ...any) error {
 	if !ok {
 		at = s.at[mention{field: "version"}]
 	}
-	return refusal{ErrBadInput, at.Errorf(format, args...)}
+	return refusal.Of(ErrBadInput, at.Errorf(format, args...))
 }
 
 // ParseSpec reads a rollout file. Its errors are of type *yamlfile.Error.

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/quality"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -48,20 +49,7 @@ type State struct {
 	FirstGood map[plan.Version]plan.Epoch `json:"first_good,omitempty"`
 	// Recorded has the lines whose releases say what they have taken. Those of the others are still as release 3 left them.
 	Recorded map[fleet.LineID]bool `json:"recorded,omitempty"`
-	// Tokens has every token by name, revoked ones too.
-	Tokens map[string]api.Token `json:"tokens"`
-	// SignedOut has, for people who sign on through the identity provider, the epoch at which their sessions were last ended.
-	SignedOut map[string]plan.Epoch `json:"signed_out,omitempty"`
-	// Webhooks has every webhook by name, removed ones too.
-	Webhooks map[string]Webhook `json:"webhooks,omitempty"`
-	// Machines has each name that has been enrolled, and Revoked every key that has been ended.
-	Machines map[string]api.MachineRecord `json:"machines,omitempty"`
-	Revoked  map[plan.KeyID]Revocation    `json:"revoked,omitempty"`
-	// Barred has the epoch at which a name was last revoked, if HQ had lost a part of its history by then. That ends every
-	// key which held the name, known or not.
-	Barred map[string]plan.Epoch `json:"barred,omitempty"`
-	// PlanKey is the number of the key that signs plans.
-	PlanKey int `json:"plan_key,omitempty"`
+	trust.Records
 	// Locals has the decisions that plants have reported.
 	Locals map[fleet.PlantID]plan.Locals `json:"locals"`
 	// Holds has those that stand, and the last that was lifted of each release, scope and class.
@@ -102,7 +90,7 @@ func New(cluster string, admin plan.Digest) *State {
 	return &State{
 		Cluster: cluster,
 		Fleet:   &fleet.File{Fleet: fleet.Fleet{Settings: fleet.DefaultSettings()}},
-		Tokens:  map[string]api.Token{FirstAdmin: {Token: plan.Token{Name: FirstAdmin, Role: plan.Admin, Hash: admin}}},
+		Records: trust.Records{Tokens: map[string]api.Token{FirstAdmin: {Token: plan.Token{Name: FirstAdmin, Role: plan.Admin, Hash: admin}}}},
 	}
 }
 
@@ -189,16 +177,6 @@ type Withdrawal struct {
 type Pace struct {
 	Parts   float64 `json:"parts"`
 	Defects float64 `json:"defects"`
-}
-
-// Authenticate returns the token in force that has the given hash.
-func (s *State) Authenticate(hash plan.Digest) (api.Token, bool) {
-	for _, t := range s.Tokens {
-		if t.Hash == hash && t.Revoked.IsZero() {
-			return t, true
-		}
-	}
-	return api.Token{}, false
 }
 
 // Active returns the rollouts that have not ended, oldest first.

@@ -252,14 +252,6 @@ func lessHarmless(old, next *fleet.File) *fleet.File {
 	return rest
 }
 
-// bindToMaker makes a new token count as its maker, who has seen its secret.
-func (d *draft) bindToMaker(t *api.Token) {
-	if d.Fleet.Settings.TwoPeople && slices.Contains([]plan.Role{plan.Publisher, plan.Operator, plan.Admin}, t.Role) {
-		t.Person = d.entry.By
-		d.entry.Summary += fmt.Sprintf(", and counts as %s until another person runs kestrel token vouch %s", t.Person, t.Name)
-	}
-}
-
 // Vouch says that a token is held by a person of its own, and not by its maker.
 type Vouch struct{ Name string }
 
@@ -276,6 +268,6 @@ func (c Vouch) decide(d *draft) error {
 		return refused("the token %s counts as %s: another person must vouch for it", t.Name, person)
 	}
 	t.Person = ""
-	d.saveToken(t)
+	d.trust().SaveToken(t)
 	return nil
 }

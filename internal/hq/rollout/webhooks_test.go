@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -36,7 +37,7 @@ func TestWebhooksAreCheckedAndNeverQuoted(t *testing.T) {
 	if gone := state.Webhooks["chat"]; gone.URL != "" || gone.Key != nil {
 		t.Errorf("a removed webhook keeps %+v", gone)
 	}
-	for i := range MaxWebhooks {
+	for i := range trust.MaxWebhooks {
 		do(AddWebhook{Name: fmt.Sprint("chat", i), URL: good, Secret: secret}, nil)
 	}
 	do(AddWebhook{Name: "chat", URL: good, Secret: secret}, ErrRefused)

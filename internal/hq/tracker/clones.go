@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -46,7 +47,7 @@ func (t *Tracker) clonesDue(s *rollout.State) (due []rollout.Request) {
 		clones := t.plants[id].clones
 		for _, name := range slices.Sorted(maps.Keys(clones)) {
 			if m, enrolled := s.Machines[name]; enrolled && m.Key == clones[name] && !m.Cloned {
-				due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.Cloned{Name: name, Key: m.Key}})
+				due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.Trust(trust.Cloned{Name: name, Key: m.Key})})
 			}
 		}
 	}

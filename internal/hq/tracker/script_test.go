@@ -14,6 +14,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -100,10 +101,10 @@ func (s *script) found() error {
 // enrol enrols the first site agent and the nodes of the fleet's plants in the scope, under new keys.
 func (s *script) enrol(scope fleet.Scope) error {
 	s.keys++
-	var applicants []rollout.Applicant
+	var applicants []trust.Applicant
 	add := func(name string) {
 		if scope.Covers(name) {
-			applicants = append(applicants, rollout.Applicant{Name: name, Key: plan.KeyID(fmt.Sprint(name, s.keys)), Certified: true})
+			applicants = append(applicants, trust.Applicant{Name: name, Key: plan.KeyID(fmt.Sprint(name, s.keys)), Certified: true})
 		}
 	}
 	for _, p := range s.state.Fleet.Plants {
@@ -114,7 +115,7 @@ func (s *script) enrol(scope fleet.Scope) error {
 			}
 		}
 	}
-	_, err := s.commit(rollout.Request{By: "hq/1", Command: rollout.Enrol{Applicants: applicants}})
+	_, err := s.commit(rollout.Request{By: "hq/1", Command: rollout.Trust(trust.Enrol{Applicants: applicants})})
 	return err
 }
 
@@ -136,11 +137,11 @@ func (s *script) hq(args words) (err error) {
 		"advance": rollout.Advance{Version: v}, "excuse": rollout.Excuse{Version: v, Scope: fleet.Scope(second)},
 		"skip":   rollout.Skip{Version: v, Scope: fleet.Scope(second)},
 		"freeze": rollout.Freeze{}, "unfreeze": rollout.Unfreeze{},
-		"revoke-machine": rollout.RevokeMachines{Names: args[1:]},
-		"revoke":         rollout.RevokeToken{Name: args.at(1)},
-		"token": rollout.CreateToken{
+		"revoke-machine": rollout.Trust(trust.RevokeMachines{Names: args[1:]}),
+		"revoke":         rollout.Trust(trust.RevokeToken{Name: args.at(1)}),
+		"token": rollout.Trust(trust.CreateToken{
 			Name: args.at(1), Role: plan.Role(second), Plant: fleet.PlantID(args.at(3)), Hash: sha256.Sum256([]byte(v)),
-		},
+		}),
 	}[args[0]]
 	switch args[0] {
 	case "start":
@@ -161,7 +162,7 @@ func (s *script) hq(args words) (err error) {
 	case "rejoin":
 		c = rollout.Rejoin{Divergence: s.tracker.Divergence(s.state, fleet.PlantID(v))}
 	case "join-token":
-		c = rollout.CreateToken{Name: "join-" + args[1], Role: plan.JoinNode, Plant: fleet.PlantID(v), Hash: sha256.Sum256([]byte(v)), Life: time.Hour}
+		c = rollout.Trust(trust.CreateToken{Name: "join-" + args[1], Role: plan.JoinNode, Plant: fleet.PlantID(v), Hash: sha256.Sum256([]byte(v)), Life: time.Hour})
 	}
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/platform/clock"
 )
 
@@ -45,7 +46,7 @@ type courier struct {
 	*Dispatcher
 	hq   HQ
 	name string
-	hook rollout.Webhook
+	hook trust.Webhook
 	stop context.CancelFunc
 	// trouble is why the last attempt failed. It needs the dispatcher's lock.
 	trouble string
@@ -75,7 +76,7 @@ func (d *Dispatcher) Run(ctx context.Context, hq HQ) {
 }
 
 // staff gives each webhook a courier, and stops the others. It needs mu.
-func (d *Dispatcher) staff(ctx context.Context, hq HQ, hooks map[string]rollout.Webhook, running *sync.WaitGroup) {
+func (d *Dispatcher) staff(ctx context.Context, hq HQ, hooks map[string]trust.Webhook, running *sync.WaitGroup) {
 	before := d.couriers
 	d.couriers = map[string]*courier{}
 	for name, c := range before {

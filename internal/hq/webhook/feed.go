@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -81,11 +82,11 @@ type Feed struct {
 	Seen uint64 `json:"seen"`
 	// Told is how many events of the entry after that have been told.
 	Told int `json:"told,omitempty"`
-	rollout.Alarms
+	trust.Alarms
 	// Earlier has the alarms from before a restore. The receiver may or may not have heard their end, so it is told of
 	// each again: that it has ended, or that it stands.
-	Earlier rollout.Alarms `json:"earlier,omitzero"`
-	Pending *Message       `json:"pending,omitempty"`
+	Earlier trust.Alarms `json:"earlier,omitzero"`
+	Pending *Message     `json:"pending,omitempty"`
 	// Rejected has the earlier messages whose content the receiver has refused, oldest first.
 	Rejected []Message `json:"rejected,omitempty"`
 	// Gone says that the receiver has answered 410, and so gets nothing more.
@@ -134,7 +135,7 @@ func (f Feeds) Mark(s *rollout.State) *rollout.State {
 }
 
 // begin returns a webhook's first feed. After a restore it goes on where the backup's was, or else with the restore.
-func begin(s *rollout.State, hook rollout.Webhook) Feed {
+func begin(s *rollout.State, hook trust.Webhook) Feed {
 	for _, e := range slices.Backward(s.History) {
 		switch {
 		case e.Action == api.ActionRestore:
@@ -299,5 +300,5 @@ func (f Feed) nextWarning(s *rollout.State, c conditions) (Feed, *Event) {
 func removed(s *rollout.State, agent string) bool {
 	m, enrolled := s.Machines[agent]
 	_, revoked := s.Revoked[m.Key]
-	return enrolled && revoked || !s.InFleet(agent)
+	return enrolled && revoked || !s.Trust().InFleet(agent)
 }

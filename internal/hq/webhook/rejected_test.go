@@ -12,6 +12,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 )
 
 // deliveries runs a courier over events with these summaries until it has nothing left to stage, and returns what the
@@ -30,7 +31,7 @@ func deliveries(t *testing.T, summaries []string, takes func(summary string, cal
 		}
 		taken = append(taken, e.Data.Summary)
 	})
-	state := &rollout.State{Webhooks: map[string]rollout.Webhook{"chat": hook}, History: []*api.Entry{{Seq: 1, Action: api.ActionAddWebhook}}}
+	state := &rollout.State{Records: trust.Records{Webhooks: map[string]trust.Webhook{"chat": hook}}, History: []*api.Entry{{Seq: 1, Action: api.ActionAddWebhook}}}
 	for i, summary := range summaries {
 		state.History = append(state.History, &api.Entry{Seq: uint64(i + 2), Action: api.ActionPass, Summary: summary})
 	}

@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 )
 
 // sendTimeout bounds one attempt.
@@ -40,7 +40,7 @@ func (r *refusal) Error() string {
 }
 
 // Send makes one attempt to deliver the message. Its error holds neither the URL's path nor the receiver's own words.
-func Send(ctx context.Context, hook rollout.Webhook, m Message) error {
+func Send(ctx context.Context, hook trust.Webhook, m Message) error {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	resp, err := post(ctx, hook, m)
@@ -62,7 +62,7 @@ func Send(ctx context.Context, hook rollout.Webhook, m Message) error {
 	return &refusal{resp.StatusCode, time.Duration(seconds) * time.Second}
 }
 
-func post(ctx context.Context, hook rollout.Webhook, m Message) (*http.Response, error) {
+func post(ctx context.Context, hook trust.Webhook, m Message) (*http.Response, error) {
 	body, err := json.Marshal(m.Event)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -158,7 +159,7 @@ func TestAWarningEndsWithItsAgent(t *testing.T) {
 	const agent = "p01/site/1"
 	low := Sight{Heard: []fleet.Scope{agent}, Warnings: account.Warnings(agent, health.Ledger{DiskLow: true})}
 	for name, remove := range map[string]func(*rollout.State){
-		"revoked":       func(s *rollout.State) { s.Revoked = map[plan.KeyID]rollout.Revocation{s.Machines[agent].Key: {}} },
+		"revoked":       func(s *rollout.State) { s.Revoked = map[plan.KeyID]trust.Revocation{s.Machines[agent].Key: {}} },
 		"plant removed": func(s *rollout.State) { s.Fleet = &fleet.File{} },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -184,7 +185,7 @@ func TestAFeedBeginsAtItsWebhookOrAtARestore(t *testing.T) {
 		{Seq: 3, Action: api.ActionAddWebhook}, {Seq: 4, Action: api.ActionPass},
 	}}
 	for since, want := range map[uint64]uint64{1: 1, 3: 3, 99: 1} {
-		if got := begin(s, rollout.Webhook{Since: since}).Seen; got != want {
+		if got := begin(s, trust.Webhook{Since: since}).Seen; got != want {
 			t.Errorf("the feed of the webhook of change %d begins after %d, want %d", since, got, want)
 		}
 	}
@@ -206,7 +207,7 @@ func (a *audience) restores(backup *rollout.State) {
 
 func newChat(t *testing.T) *audience {
 	a := newAudience(t)
-	a.state.Webhooks = map[string]rollout.Webhook{"chat": {URL: "https://chat.example"}}
+	a.state.Webhooks = map[string]trust.Webhook{"chat": {URL: "https://chat.example"}}
 	return a
 }
 
@@ -233,10 +234,10 @@ func TestAnUpdateFromAnOldLeaderIsRefused(t *testing.T) {
 	}
 }
 
-func receiver(t *testing.T, handle http.HandlerFunc) rollout.Webhook {
+func receiver(t *testing.T, handle http.HandlerFunc) trust.Webhook {
 	server := httptest.NewServer(handle)
 	t.Cleanup(server.Close)
-	return rollout.Webhook{URL: server.URL + "/hidden", Key: testKey, Since: 1}
+	return trust.Webhook{URL: server.URL + "/hidden", Key: testKey, Since: 1}
 }
 
 func TestTheStandardsOwnLibraryAcceptsOnlyTheRightKey(t *testing.T) {
@@ -261,7 +262,7 @@ func TestTheStandardsOwnLibraryAcceptsOnlyTheRightKey(t *testing.T) {
 
 func TestAFailureFollowsNoRedirectAndShowsNoPath(t *testing.T) {
 	other := receiver(t, func(http.ResponseWriter, *http.Request) { t.Error("the redirect was followed") })
-	for words, hook := range map[string]rollout.Webhook{
+	for words, hook := range map[string]trust.Webhook{
 		"redirects are not followed": receiver(t, func(w http.ResponseWriter, r *http.Request) {
 			http.Redirect(w, r, other.URL, http.StatusTemporaryRedirect)
 		}),
@@ -293,7 +294,7 @@ func TestAHungOrGoneReceiverDelaysNoOther(t *testing.T) {
 	state.Seq, state.History = 3, []*api.Entry{
 		{Seq: 1, Action: api.ActionAddWebhook}, {Seq: 2, Action: api.ActionPass}, {Seq: 3, Action: api.ActionPass},
 	}
-	state.Webhooks = map[string]rollout.Webhook{
+	state.Webhooks = map[string]trust.Webhook{
 		"hung": receiver(t, func(http.ResponseWriter, *http.Request) { <-release }),
 		"gone": receiver(t, func(w http.ResponseWriter, _ *http.Request) { arrived <- "gone"; w.WriteHeader(http.StatusGone) }),
 		"well": receiver(t, func(http.ResponseWriter, *http.Request) { arrived <- "well" }),

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
@@ -65,11 +66,11 @@ func (p *works) forgotten() bool {
 }
 
 func (p *works) enrol(names ...string) {
-	var command rollout.Enrol
+	var command trust.Enrol
 	for _, name := range names {
-		command.Applicants = append(command.Applicants, rollout.Applicant{Name: name, Key: plan.KeyID(name), Certified: true})
+		command.Applicants = append(command.Applicants, trust.Applicant{Name: name, Key: plan.KeyID(name), Certified: true})
 	}
-	p.do(command)
+	p.do(rollout.Trust(command))
 }
 
 func (p *works) restartAgent(disk int) {

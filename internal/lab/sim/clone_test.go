@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
@@ -28,7 +29,7 @@ func (w *world) cloneDisk() {
 	}
 	w.seen["clone"]++
 	w.trace("%s: a spare starts from an image of its disk", n.ID)
-	w.hq.command(rollout.Enrol{Applicants: []rollout.Applicant{{Name: string(n.ID), Key: "key", Certified: true}}})
+	w.hq.command(rollout.Trust(trust.Enrol{Applicants: []trust.Applicant{{Name: string(n.ID), Key: "key", Certified: true}}}))
 	spare := &node{process: process{w: w, name: "the spare", plant: n.plant}, Node: n.Node}
 	spare.disk.memory, spare.disk.models = n.disk.memory, maps.Clone(n.disk.models)
 	spare.witness.showed, spare.witness.sent = map[plan.Version]time.Duration{}, map[reportID]moment{}

@@ -13,9 +13,9 @@ var keyMutants = []mutant{
 	{"a withdrawal spares later generations", "plan/withdrawal.go", " && other.Generation <= f.Generation", ""},
 	{"files that are brought back outlive a plant's rollback", "hq/rollout/withdrawals.go", "known = known.With(s.Files(l.Version))", "continue"},
 	{"HQ knows a plant's rollback by its files", "hq/rollout/withdrawals.go", "s.Files(l.Version).Ends(s.Files(v))", "false"},
-	{"HQ ends only the keys that a spare's agent knew", "hq/rollout/spares.go", "len(ends) == 0 && d.isFirstHolder(old)", "true"},
-	{"an agent that knew no key ends no spare", "hq/rollout/spares.go", " && !m.Spare", ""},
-	{"HQ ends the keys that a spare has replaced", "hq/rollout/spares.go", "ends := c.Ends", "ends := c.Ends[:0]"},
-	{"two spares both stand", "hq/rollout/keys.go", "m.Rivals = append(m.Rivals, r)", "continue"},
+	{"HQ ends only the keys that a spare's agent knew", "hq/trust/spares.go", "len(ends) == 0 && d.isFirstHolder(old)", "true"},
+	{"an agent that knew no key ends no spare", "hq/trust/spares.go", " && !m.Spare", ""},
+	{"HQ ends the keys that a spare has replaced", "hq/trust/spares.go", "ends := c.Ends", "ends := c.Ends[:0]"},
+	{"two spares both stand", "hq/trust/keys.go", "m.Rivals = append(m.Rivals, r)", "continue"},
 	{"an admission ends only what its agent knew", "site/spare/spare.go", "slices.Contains(o.Ends, h.Key)", "o.Key != h.Key"},
 }

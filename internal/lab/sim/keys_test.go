@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/site/spare"
 )
@@ -47,7 +48,7 @@ func (s *seat) newKey() plan.KeyID {
 func (s *seat) report(b spare.Book) {
 	for _, o := range b.Orders {
 		if o.Key != "" {
-			s.command(rollout.Ratify{Node: seatName, Key: o.Key, Ends: o.Ends})
+			s.command(rollout.Trust(trust.Ratify{Node: seatName, Key: o.Key, Ends: o.Ends}))
 		}
 	}
 }
@@ -78,7 +79,7 @@ func (s *seat) step() {
 		*book = spare.Book{}
 	case "revocation":
 		s.revoked = s.made
-		s.command(rollout.RevokeMachines{Names: []string{seatName}})
+		s.command(rollout.Trust(trust.RevokeMachines{Names: []string{seatName}}))
 	case "old HQ":
 		s.states = s.states[:1+s.IntN(len(s.states))]
 	}
@@ -110,7 +111,7 @@ func TestNoOrderOfEventsShutsOutTheWorkingSpare(t *testing.T) {
 	first := &seat{states: []*rollout.State{rollout.New("sim", plan.Digest{})}}
 	first.command(rollout.Publish{Version: "v1", Model: plan.Model{Digest: plan.Digest{1}, Size: 1}})
 	first.command(rollout.ApplyFleet{File: file, Initial: "v1"})
-	first.command(rollout.Enrol{Applicants: []rollout.Applicant{{Name: seatName, Key: "key0", Certified: true}}})
+	first.command(rollout.Trust(trust.Enrol{Applicants: []trust.Applicant{{Name: seatName, Key: "key0", Certified: true}}}))
 	for seed := range uint64(3000) {
 		// An old HQ may be from before the first machine enrolled.
 		s := &seat{Rand: rand.New(rand.NewPCG(seed, 0)), states: slices.Clone(first.states[2:]), working: "key0"}

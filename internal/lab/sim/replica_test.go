@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 )
@@ -243,10 +244,10 @@ func (w *world) rollBackFresh() {
 func (w *world) useRevokedToken(r *replica) {
 	v := w.hq.publish()
 	name := "leaver-" + string(v)
-	w.hq.command(rollout.CreateToken{Name: name, Role: plan.Operator, Hash: plan.Digest{2, byte(w.hq.versions)}})
+	w.hq.command(rollout.Trust(trust.CreateToken{Name: name, Role: plan.Operator, Hash: plan.Digest{2, byte(w.hq.versions)}}))
 	w.runFor(2 * lag)
 	r.setApart(3 * time.Second)
-	w.hq.command(rollout.RevokeToken{Name: name})
+	w.hq.command(rollout.Trust(trust.RevokeToken{Name: name}))
 	w.sendRollback(name, v)
 	if w.chance(0.5) {
 		w.sendRollback(rollout.FirstAdmin, v)

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/site/relay"
 )
@@ -134,7 +135,7 @@ func (w *world) workAfterRewind(lost *rollout.State) {
 		h.command(rollout.ApplyFleet{File: lost.Fleet, Initial: "v1"})
 	}
 	for i := range pick(w, []plan.Epoch{0, lost.Epoch - min(lost.Epoch, h.state().Epoch), lost.Epoch + 1}) {
-		h.command(rollout.CreateToken{Name: fmt.Sprint("shift", i), Role: plan.Labels, Plant: w.plants[0].id, Hash: plan.Digest{byte(i), byte(i >> 8), 1}})
+		h.command(rollout.Trust(trust.CreateToken{Name: fmt.Sprint("shift", i), Role: plan.Labels, Plant: w.plants[0].id, Hash: plan.Digest{byte(i), byte(i >> 8), 1}}))
 	}
 }
 
@@ -173,7 +174,7 @@ func (w *world) reviveAtHQ() {
 	h.goBackTo(old)
 	h.forceOpen()
 	for i := range 3 {
-		h.command(rollout.CreateToken{Name: fmt.Sprint("shift", i), Role: plan.Labels, Plant: p.id, Hash: plan.Digest{byte(i), 0, 1}})
+		h.command(rollout.Trust(trust.CreateToken{Name: fmt.Sprint("shift", i), Role: plan.Labels, Plant: p.id, Hash: plan.Digest{byte(i), 0, 1}}))
 	}
 	for _, a := range p.agents {
 		a.side, a.disk.memory = 1, relay.Memory{}

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
 )
@@ -36,10 +37,10 @@ type promise struct {
 func (w *world) changeTokens() {
 	name := fmt.Sprintf("operator-%d", w.IntN(3))
 	if _, exists := w.hq.state().Tokens[name]; exists {
-		w.hq.command(rollout.RevokeToken{Name: name})
+		w.hq.command(rollout.Trust(trust.RevokeToken{Name: name}))
 		return
 	}
-	w.hq.command(rollout.CreateToken{Name: name, Role: plan.Operator, Hash: plan.Digest{1, name[len(name)-1]}})
+	w.hq.command(rollout.Trust(trust.CreateToken{Name: name, Role: plan.Operator, Hash: plan.Digest{1, name[len(name)-1]}}))
 }
 
 // askReplica sends a rollback to some of the replicas.

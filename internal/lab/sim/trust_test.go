@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 )
@@ -49,8 +50,8 @@ func (a *agent) identity() *pki.Identity {
 	return identity(pki.AgentName(a.plant.id, a.number), a.replaced)
 }
 
-// trust is what a plant's machines know of keys. All of them learn of a revocation with the first.
-type trust struct {
+// keyring is what a plant's machines know of keys. All of them learn of a revocation with the first.
+type keyring struct {
 	checker *pki.Identity
 	valid   map[string]bool
 }
@@ -102,10 +103,10 @@ func (w *world) changeKeys() {
 
 	before := w.hq.state().Epoch
 	if w.chance(0.5) {
-		w.hq.command(rollout.RotatePlanKey{})
+		w.hq.command(rollout.Trust(trust.RotatePlanKey{}))
 	} else {
-		w.hq.command(rollout.Enrol{Applicants: []rollout.Applicant{{Name: issuer.name, Key: issuer.identity().KeyID(), Certified: true}}})
-		w.hq.command(rollout.RevokeMachines{Names: []string{issuer.name}})
+		w.hq.command(rollout.Trust(trust.Enrol{Applicants: []trust.Applicant{{Name: issuer.name, Key: issuer.identity().KeyID(), Certified: true}}}))
+		w.hq.command(rollout.Trust(trust.RevokeMachines{Names: []string{issuer.name}}))
 		issuer.up = false
 		issuer.replaced++
 	}

@@ -52,7 +52,7 @@ type plant struct {
 	stampFuse bool
 	// acknowledged lists the local decisions that an agent has reported as safe.
 	acknowledged []plan.Decision
-	trust
+	keyring
 }
 
 // process is what HQ, agents and nodes have in common.

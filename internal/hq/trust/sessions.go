@@ -1,11 +1,14 @@
-package rollout
+package trust
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"strings"
 
 	"kestrel/internal/api"
+	"kestrel/internal/hq/refusal"
 	"kestrel/internal/plan"
 )
 
@@ -13,32 +16,32 @@ import (
 // person's last ending, and holds only while that is the present one. So an HQ that has lost some endings still ends it.
 
 // endSessions ends those that a person has begun so far. Whether they may sign on again is for the identity provider to say.
-func (d *draft) endSessions(person string) error {
+func (d *Draft) endSessions(person string) error {
 	if len(person) > api.MaxPersonName {
-		return BadInput("a person's name has at most %d bytes", api.MaxPersonName)
+		return refusal.BadInput("a person's name has at most %d bytes", api.MaxPersonName)
 	}
 	name := strings.ToLower(person)
-	random := fingerprint(d.entry) // it has the time, and the request's random id
+	random := sha256.Sum256(fmt.Append(nil, d.Entry.Time.UnixNano(), d.Entry.Seq, d.Entry.Request))
 	step := 1 + plan.Epoch(binary.BigEndian.Uint32(random[:]))
-	d.put(Patch{SignedOut: map[string]plan.Epoch{name: max(d.raise(), d.SignedOut[name], d.lastEnding) + step}})
-	d.say(api.ActionRevokeToken, "", "any sessions of %s are ended: take them out of their groups at the identity provider, or they can sign on again", person)
+	d.Put(Records{SignedOut: map[string]plan.Epoch{name: max(d.Raise(), d.SignedOut[name], d.LastEnding) + step}})
+	d.Say(api.ActionRevokeToken, "any sessions of %s are ended: take them out of their groups at the identity provider, or they can sign on again", person)
 	return nil
 }
 
 // SessionEnded reports whether the person's sessions have had a later ending than the given one.
-func (s *State) SessionEnded(person string, ending plan.Epoch) bool {
+func (s *Records) SessionEnded(person string, ending plan.Epoch) bool {
 	return ending < s.SignedOut[strings.ToLower(person)]
 }
 
-// buryEndings takes over the later endings of another history. Each gets a new number, since that history's sessions may
+// BuryEndings takes over the later endings of another history. Each gets a new number, since that history's sessions may
 // be from before an ending of this one.
-func (d *draft) buryEndings(other *State) {
+func (d *Draft) BuryEndings(other *Records) {
 	later := maps.Clone(other.SignedOut)
 	maps.DeleteFunc(later, func(person string, ending plan.Epoch) bool { return ending <= d.SignedOut[person] })
 	for person := range later {
 		later[person]++
 	}
 	if len(later) > 0 {
-		d.put(Patch{SignedOut: later})
+		d.Put(Records{SignedOut: later})
 	}
 }

@@ -1,20 +1,20 @@
-package rollout
+package trust
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/refusal"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
 
 // MaxApplicants is the most machines in one Enrol, so that the history has room to name each.
-const MaxApplicants = maxDetails
+const MaxApplicants = 50
 
 // Revocation ends a machine's key for ever.
 type Revocation struct {
@@ -53,7 +53,8 @@ type Enrol struct {
 // RotatePlanKey has the next plan key sign from now on. It needs a reason.
 type RotatePlanKey struct{}
 
-func isAgent(name string) bool {
+// IsAgent reports whether the name is a site agent's.
+func IsAgent(name string) bool {
 	id := fleet.NodeID(name)
 	return id.Line() == fleet.LineID(id.Plant()+"/site")
 }
@@ -62,36 +63,28 @@ func agentNames(plant fleet.PlantID) []string {
 	return []string{string(plant) + "/site/1", string(plant) + "/site/2"}
 }
 
-// agentsIn names the plant's site agents that have enrolled and are not revoked.
-func (s *State) agentsIn(plant fleet.PlantID) []string {
-	return without(agentNames(plant), func(name string) bool {
-		m, enrolled := s.Machines[name]
-		return !enrolled || s.isRevoked(m.Key)
-	})
-}
-
 // InFleet reports whether the fleet has the named node, or the plant of the named site agent.
-func (s *State) InFleet(name string) bool {
+func (s View) InFleet(name string) bool {
 	id := fleet.NodeID(name)
-	if isAgent(name) {
+	if IsAgent(name) {
 		return s.Fleet.Plant(id.Plant()) != nil && slices.Contains(agentNames(id.Plant()), name)
 	}
 	return strings.Count(name, "/") == 2 && s.Fleet.Has(fleet.Scope(name))
 }
 
 // Admit returns the name of the join token that lets the applicant in, "" if it needs none, or why it is refused.
-func (s *State) Admit(a Applicant, now time.Time) (token string, err error) {
+func (s View) Admit(a Applicant, now time.Time) (token string, err error) {
 	return s.admitAmong(a, now, s.namesOf)
 }
 
 // Screen is Admit without the search for another holder of the key, which would let a plant that starts in a large fleet
 // take all of the leader's cores. Enrol makes that search once for a whole batch.
-func (s *State) Screen(a Applicant, now time.Time) (token string, err error) {
+func (s View) Screen(a Applicant, now time.Time) (token string, err error) {
 	return s.admitAmong(a, now, func(plan.KeyID) []string { return nil })
 }
 
 // admitAmong asks namesOf who else holds the key, which takes a pass over all machines.
-func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) []string) (token string, err error) {
+func (s View) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) []string) (token string, err error) {
 	holder, taken := s.Machines[a.Name]
 	vacated, free := s.Revoked[holder.Key]
 	barred := s.Barred[a.Name]
@@ -99,7 +92,7 @@ func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) 
 		a.Bar = max(a.Bar, s.Tokens[holder.Token].Since)
 	}
 	if _, revoked := s.Revoked[a.Key]; revoked || a.Certified && a.Bar < barred {
-		return "", refused("this machine was revoked as %s: to enrol it anew, empty its identity folder and give it a new join token", a.Name)
+		return "", refusal.Refused("this machine was revoked as %s: to enrol it anew, empty its identity folder and give it a new join token", a.Name)
 	}
 	var t api.Token
 	var twins []string
@@ -113,66 +106,67 @@ func (s *State) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) 
 		twins = namesOf(a.Key)
 	}
 	switch {
-	case holder.Key == a.Key && a.Role == plan.JoinSite && s.Planned(fleet.NodeID(a.Name).Plant()) != nil:
+	case holder.Key == a.Key && a.Role == plan.JoinSite && s.knows(fleet.NodeID(a.Name).Plant()):
 		// A closed plant's agents renew their certificates, or they would stop hearing of revocations.
 	case !s.InFleet(a.Name):
-		return "", refused("the fleet file has no place for %s: correct the name, or add it and run 'kestrel fleet apply'", a.Name)
+		return "", refusal.Refused("the fleet file has no place for %s: correct the name, or add it and run 'kestrel fleet apply'", a.Name)
 	case holds:
 	case len(twins) > 0:
-		return "", refused("this machine has the same key as %s, most likely from a disk image: empty its identity folder and start it again", twins[0])
+		return "", refusal.Refused("this machine has the same key as %s, most likely from a disk image: empty its identity folder and start it again", twins[0])
 	case taken && !free && !a.Certified:
-		return "", refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token, "+
+		return "", refusal.Refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token, "+
 			"or for a node 'kestrel plant replace-node' in its plant", a.Name)
 	case !a.Certified && t.Since < max(vacated.Epoch, barred):
 		// The revoked machine knows the older tokens, and could otherwise come back with a new key.
-		return "", refused("the join token %s was made before %s was revoked: make a new one for its replacement", t.Name, a.Name)
+		return "", refusal.Refused("the join token %s was made before %s was revoked: make a new one for its replacement", t.Name, a.Name)
 	}
 	return t.Name, nil
 }
 
-func (s *State) joinToken(a Applicant, now time.Time) (api.Token, error) {
+func (s *Records) joinToken(a Applicant, now time.Time) (api.Token, error) {
 	t, known := s.Authenticate(a.Token)
 	switch {
 	case !known:
-		return t, refused("the join token is unknown or revoked: make a new one with 'kestrel token create'")
+		return t, refusal.Refused("the join token is unknown or revoked: make a new one with 'kestrel token create'")
 	case t.Role != a.Role || t.Plant != fleet.NodeID(a.Name).Plant():
-		return t, refused("the token %s cannot enrol %s, which needs the role %s in its own plant", t.Name, a.Name, a.Role)
+		return t, refusal.Refused("the token %s cannot enrol %s, which needs the role %s in its own plant", t.Name, a.Name, a.Role)
 	case t.Expired(now):
-		return t, refused("the join token %s expired at %s: make a new one with 'kestrel token create'", t.Name, t.Expires.Format(time.RFC3339))
+		return t, refusal.Refused("the join token %s expired at %s: make a new one with 'kestrel token create'", t.Name, t.Expires.Format(time.RFC3339))
 	}
 	return t, nil
 }
 
-func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the result
+// Decide implements Command.
+func (c Enrol) Decide(d *Draft) error {
 	changed := map[string]api.MachineRecord{}
 	enrolled, keys := 0, map[plan.KeyID]bool{}
 	holders := d.holdersOf(c.Applicants)
 	for _, a := range c.Applicants {
-		token, refusal := d.admitAmong(a, d.entry.Time, func(key plan.KeyID) []string { return holders[key] })
-		if _, twice := changed[a.Name]; refusal != nil || twice || keys[a.Key] && !a.Certified {
+		token, err := d.admitAmong(a, d.Entry.Time, func(key plan.KeyID) []string { return holders[key] })
+		if _, twice := changed[a.Name]; err != nil || twice || keys[a.Key] && !a.Certified {
 			continue
 		}
 		keys[a.Key] = true
 		m := d.Machines[a.Name]
 		host, naming := d.hostFor(a, d.Tokens[token], changed)
 		rival := slices.IndexFunc(m.Rivals, func(r api.Rival) bool { return r.Key == a.Key })
-		next := api.MachineRecord{Name: a.Name, Key: a.Key, Host: host, Token: token, Enrolled: d.entry.Time}
+		next := api.MachineRecord{Name: a.Name, Key: a.Key, Host: host, Token: token, Enrolled: d.Entry.Time}
 		switch {
 		case rival >= 0:
 			next.Token, next.Enrolled, next.Spare = m.Rivals[rival].Token, m.Rivals[rival].Enrolled, m.Rivals[rival].Spare
-			d.detail("%s runs with the key %s", a.Name, a.Key)
+			d.Detail("%s runs with the key %s", a.Name, a.Key)
 		case m.Key != a.Key && token == "":
-			d.detail("%s is known again by its certificate%s", a.Name, naming)
+			d.Detail("%s is known again by its certificate%s", a.Name, naming)
 		case m.Key != a.Key:
-			d.detail("%s enrolled with the token %s%s", a.Name, token, naming)
+			d.Detail("%s enrolled with the token %s%s", a.Name, token, naming)
 		case m.Expires.Before(c.RenewBefore):
-			d.detail("%s renewed its certificate", a.Name)
+			d.Detail("%s renewed its certificate", a.Name)
 		default:
 			continue
 		}
 		if m.Key != a.Key {
-			if m = d.joined(next, m); isAgent(a.Name) {
-				d.raise() // plans list the agents
+			if m = d.joined(next, m); IsAgent(a.Name) {
+				d.Raise() // plans list the agents
 			}
 			enrolled++
 		}
@@ -180,7 +174,7 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 		changed[a.Name] = m
 	}
 	if len(changed) > 0 {
-		d.put(Patch{Machines: changed})
+		d.Put(Records{Machines: changed})
 	}
 	var words []string
 	if enrolled > 0 {
@@ -189,12 +183,12 @@ func (c Enrol) decide(d *draft) error { //nolint:unparam // Command needs the re
 	if renewed := len(changed) - enrolled; renewed > 0 {
 		words = append(words, "renewed "+prose.Count(renewed, "certificate"))
 	}
-	d.say(api.ActionEnrol, "", "%s", strings.Join(words, " and "))
+	d.Say(api.ActionEnrol, "%s", strings.Join(words, " and "))
 	return nil
 }
 
 // hostFor returns the host that a new machine gets, and words for the history. batch has those that enrol with it.
-func (s *State) hostFor(a Applicant, token api.Token, batch map[string]api.MachineRecord) (host, words string) {
+func (s *Records) hostFor(a Applicant, token api.Token, batch map[string]api.MachineRecord) (host, words string) {
 	if a.Host == "" {
 		return "", ""
 	}
@@ -218,32 +212,16 @@ func (s *State) hostFor(a Applicant, token api.Token, batch map[string]api.Machi
 // maxPlanKey bounds the proof of succession that goes with every plan.
 const maxPlanKey = 200
 
-func (RotatePlanKey) decide(d *draft) error {
-	if err := d.needReason(); err != nil {
+// Decide implements Command.
+func (RotatePlanKey) Decide(d *Draft) error {
+	if err := d.NeedReason(); err != nil {
 		return err
 	}
 	if d.PlanKey >= maxPlanKey {
-		return refused("the plan key has been rotated %d times, which is the limit", maxPlanKey)
+		return refusal.Refused("the plan key has been rotated %d times, which is the limit", maxPlanKey)
 	}
-	d.raise()
-	d.put(Patch{PlanKey: d.PlanKey + 1})
-	d.say(api.ActionRotateKey, "", "plans are now signed with key %d", d.PlanKey)
+	d.Raise()
+	d.Put(Records{PlanKey: d.PlanKey + 1})
+	d.Say(api.ActionRotateKey, "plans are now signed with key %d", d.PlanKey)
 	return nil
-}
-
-func (s *State) revokedIn(plant fleet.PlantID) []plan.KeyID {
-	var keys []plan.KeyID
-	for key, r := range s.Revoked {
-		if r.Plant == plant {
-			keys = append(keys, key)
-		}
-	}
-	slices.Sort(keys)
-	return keys
-}
-
-func (s *State) barredIn(plant fleet.PlantID) map[string]plan.Epoch {
-	names := maps.Clone(s.Barred)
-	maps.DeleteFunc(names, func(name string, _ plan.Epoch) bool { return fleet.NodeID(name).Plant() != plant })
-	return names
 }

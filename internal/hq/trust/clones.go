@@ -1,4 +1,4 @@
-package rollout
+package trust
 
 import (
 	"kestrel/internal/api"
@@ -11,11 +11,12 @@ type Cloned struct {
 	Key  plan.KeyID
 }
 
-func (c Cloned) decide(d *draft) error { //nolint:unparam // Command needs the result
-	d.say(api.ActionCloned, "", "two machines have run as %s at once", c.Name)
+// Decide implements Command.
+func (c Cloned) Decide(d *Draft) error {
+	d.Say(api.ActionCloned, "two machines have run as %s at once", c.Name)
 	if m, enrolled := d.Machines[c.Name]; enrolled && m.Key == c.Key && !m.Cloned {
 		m.Cloned = true
-		d.put(Patch{Machines: map[string]api.MachineRecord{c.Name: m}})
+		d.Put(Records{Machines: map[string]api.MachineRecord{c.Name: m}})
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package rollout
+package trust
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/refusal"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -36,7 +37,7 @@ type Seen struct {
 	Expires time.Time
 }
 
-func (s *State) isRevoked(key plan.KeyID) bool {
+func (s *Records) isRevoked(key plan.KeyID) bool {
 	_, revoked := s.Revoked[key]
 	return revoked
 }
@@ -53,12 +54,17 @@ func keysOf(m api.MachineRecord) (keys []plan.KeyID) {
 }
 
 // namesOf returns the names that hold the key. Only release 1 let a key have several.
-func (s *State) namesOf(key plan.KeyID) []string {
+func (s *Records) namesOf(key plan.KeyID) []string {
 	return s.holdersOf([]Applicant{{Key: key}})[key]
 }
 
+// otherNames returns the names that hold the key, besides the given ones.
+func (s *Records) otherNames(key plan.KeyID, given ...string) []string {
+	return slices.DeleteFunc(s.namesOf(key), func(name string) bool { return slices.Contains(given, name) })
+}
+
 // holdersOf returns the names that hold the applicants' keys, in one pass over all machines.
-func (s *State) holdersOf(applicants []Applicant) map[plan.KeyID][]string {
+func (s *Records) holdersOf(applicants []Applicant) map[plan.KeyID][]string {
 	holders := map[plan.KeyID][]string{}
 	for _, a := range applicants {
 		holders[a.Key] = nil
@@ -77,7 +83,7 @@ func (s *State) holdersOf(applicants []Applicant) map[plan.KeyID][]string {
 }
 
 // joined returns the record with which two share a name. The first stays in front, unless its key is revoked.
-func (s *State) joined(first, second api.MachineRecord) api.MachineRecord {
+func (s *Records) joined(first, second api.MachineRecord) api.MachineRecord {
 	if first.Key == "" || s.isRevoked(first.Key) && second.Key != "" && !s.isRevoked(second.Key) {
 		first, second = second, first
 	}
@@ -96,7 +102,7 @@ func (s *State) joined(first, second api.MachineRecord) api.MachineRecord {
 
 // withoutKey takes a key out of a record. A rival then moves to the front.
 func withoutKey(m api.MachineRecord, key plan.KeyID) api.MachineRecord {
-	m.Rivals = without(m.Rivals, func(r api.Rival) bool { return r.Key == key })
+	m.Rivals = slices.DeleteFunc(slices.Clone(m.Rivals), func(r api.Rival) bool { return r.Key == key })
 	if m.Key == key && len(m.Rivals) > 0 {
 		next := m.Rivals[0]
 		m.Key, m.Token, m.Enrolled, m.Spare = next.Key, next.Token, next.Enrolled, next.Spare
@@ -105,115 +111,118 @@ func withoutKey(m api.MachineRecord, key plan.KeyID) api.MachineRecord {
 	return m
 }
 
-func (d *draft) saveMachine(m api.MachineRecord) {
+func (d *Draft) saveMachine(m api.MachineRecord) {
 	if old, known := d.Machines[m.Name]; m.Key != "" && (!known || !slices.Equal(keysOf(old), keysOf(m)) || old.Cloned != m.Cloned) {
-		d.put(Patch{Machines: map[string]api.MachineRecord{m.Name: m}})
+		d.Put(Records{Machines: map[string]api.MachineRecord{m.Name: m}})
 	}
 }
 
 // revokeKey ends a key that holds the name, or has held it.
-func (d *draft) revokeKey(key plan.KeyID, machine fleet.NodeID) {
+func (d *Draft) revokeKey(key plan.KeyID, machine fleet.NodeID) {
 	if d.isRevoked(key) {
 		return
 	}
 	name := string(machine)
-	d.put(Patch{Revoked: map[plan.KeyID]Revocation{key: {Name: name, Plant: machine.Plant(), Epoch: d.raise(), Time: d.entry.Time}}})
+	d.Put(Records{Revoked: map[plan.KeyID]Revocation{key: {Name: name, Plant: machine.Plant(), Epoch: d.Raise(), Time: d.Entry.Time}}})
 	d.saveMachine(withoutKey(d.Machines[name], key))
-	d.detail("%s had the key %s", name, key)
+	d.Detail("%s had the key %s", name, key)
 }
 
-func (c RevokeMachines) decide(d *draft) error {
-	if err := d.needReason(); err != nil {
+// Decide implements Command.
+func (c RevokeMachines) Decide(d *Draft) error {
+	if err := d.NeedReason(); err != nil {
 		return err
 	}
 	for _, name := range c.Names {
 		m, known := d.Machines[name]
 		switch {
 		case !known && strings.HasPrefix(name, "hq/"):
-			return BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/hq.md)")
+			return refusal.BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/hq.md)")
 		case !known:
-			return BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
+			return refusal.BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
 		}
-		for _, key := range without(keysOf(m), d.isRevoked) {
+		for _, key := range slices.DeleteFunc(keysOf(m), d.isRevoked) {
 			if err := d.revokeAmong(c.Names, name, key); err != nil {
 				return err
 			}
 		}
 	}
-	d.say(api.ActionRevokeMachine, "", "revoked %s", prose.Some(c.Names))
+	d.Say(api.ActionRevokeMachine, "revoked %s", prose.Some(c.Names))
 	return nil
 }
 
-func (c RevokeKey) decide(d *draft) error {
-	if err := d.needReason(); err != nil {
+// Decide implements Command.
+func (c RevokeKey) Decide(d *Draft) error {
+	if err := d.NeedReason(); err != nil {
 		return err
 	}
 	if !slices.Contains(keysOf(d.Machines[c.Name]), c.Key) && d.Revoked[c.Key].Name != c.Name {
-		return BadInput("%.80q has no key %.80q: see 'kestrel machine list -o json'", c.Name, c.Key)
+		return refusal.BadInput("%.80q has no key %.80q: see 'kestrel machine list -o json'", c.Name, c.Key)
 	}
-	d.say(api.ActionRevokeMachine, "", "revoked a key of %s", c.Name)
+	d.Say(api.ActionRevokeMachine, "revoked a key of %s", c.Name)
 	return d.revokeAmong([]string{c.Name}, c.Name, c.Key)
 }
 
 // revokeAmong ends a key, unless it also holds a name that the person has not given.
-func (d *draft) revokeAmong(given []string, name string, key plan.KeyID) error {
-	if others := without(d.namesOf(key), among(given)); len(others) > 0 {
-		return refused("%s has the same key as %s, which would be revoked too: name them all, "+
+func (d *Draft) revokeAmong(given []string, name string, key plan.KeyID) error {
+	if others := d.otherNames(key, given...); len(others) > 0 {
+		return refusal.Refused("%s has the same key as %s, which would be revoked too: name them all, "+
 			"or give each a key of its own with 'kestrel plant replace-node'", name, prose.Some(others))
 	}
 	d.revokeKey(key, fleet.NodeID(name))
 	return nil
 }
 
-func (c Seen) decide(d *draft) error { //nolint:unparam // Command needs the result
+// Decide implements Command.
+func (c Seen) Decide(d *Draft) error {
 	for _, node := range slices.Sorted(maps.Keys(c.Holders)) {
 		name := string(node)
-		for _, key := range without(c.Holders[node], d.isRevoked) {
+		for _, key := range slices.DeleteFunc(slices.Clone(c.Holders[node]), d.isRevoked) {
 			if m := d.Machines[name]; !slices.Contains(keysOf(m), key) && len(m.Rivals) < maxRivals && len(d.namesOf(key)) == 0 {
-				d.saveMachine(d.joined(m, api.MachineRecord{Name: name, Key: key, Enrolled: d.entry.Time, Expires: c.Expires}))
-				d.detail("%s is known again by its certificate, with the key %s", name, key)
+				d.saveMachine(d.joined(m, api.MachineRecord{Name: name, Key: key, Enrolled: d.Entry.Time, Expires: c.Expires}))
+				d.Detail("%s is known again by its certificate, with the key %s", name, key)
 			}
 		}
 	}
-	d.say(api.ActionEnrol, "", "learned of %s that HQ had lost", prose.Count(len(d.entry.Details), "key"))
+	d.Say(api.ActionEnrol, "learned of %s that HQ had lost", prose.Count(len(d.Entry.Details), "key"))
 	return nil
 }
 
-// buryKeys takes over the keys that another history has enrolled or ended, and its bars.
-func (d *draft) buryKeys(other *State) {
+// BuryKeys takes over the keys that another history has enrolled or ended, and its bars.
+func (d *Draft) BuryKeys(other *Records) {
 	revoked := maps.Clone(other.Revoked)
 	maps.DeleteFunc(revoked, func(key plan.KeyID, _ Revocation) bool { return d.isRevoked(key) })
 	barred := maps.Clone(other.Barred)
 	maps.DeleteFunc(barred, func(name string, epoch plan.Epoch) bool { return epoch <= d.Barred[name] })
 	if len(revoked)+len(barred) > 0 {
 		// The epoch is this history's, so that each of its join tokens counts as known to the revoked machine.
-		epoch := d.raise()
+		epoch := d.Raise()
 		for key, r := range revoked {
 			r.Epoch = epoch
 			revoked[key] = r
 		}
-		d.put(Patch{Revoked: revoked, Barred: barred})
-		d.detail("the revocation of %s still holds", prose.Count(len(revoked)+len(barred), "machine"))
+		d.Put(Records{Revoked: revoked, Barred: barred})
+		d.Detail("the revocation of %s still holds", prose.Count(len(revoked)+len(barred), "machine"))
 	}
-	d.joinMachines(other.Machines)
+	d.JoinMachines(other.Machines)
 }
 
-// joinMachines adds other records, and takes the revoked keys out of each name that has another.
-func (d *draft) joinMachines(others map[string]api.MachineRecord) {
+// JoinMachines adds other records, and takes the revoked keys out of each name that has another.
+func (d *Draft) JoinMachines(others map[string]api.MachineRecord) {
 	changed := map[string]api.MachineRecord{}
-	for name := range overlay(d.Machines, others) {
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(d.Machines)), maps.Keys(others)) {
 		old := d.Machines[name]
 		if m := d.joined(old, others[name]); !slices.Equal(keysOf(old), keysOf(m)) || m.Cloned != old.Cloned {
 			changed[name] = m
 		}
 	}
 	if len(changed) > 0 {
-		d.put(Patch{Machines: changed})
+		d.Put(Records{Machines: changed})
 	}
 }
 
 // Rivalries names the keys in the scope that share their name with a machine which HQ has heard since.
-func (s *State) Rivalries(scope fleet.Scope) (found []api.Obstacle) {
+func (s *Records) Rivalries(scope fleet.Scope) (found []api.Obstacle) {
 	for name, m := range s.Machines {
 		for _, r := range m.Rivals {
 			if scope.Covers(name) {

@@ -1,4 +1,4 @@
-package rollout
+package trust
 
 import (
 	"encoding/base64"
@@ -12,6 +12,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/refusal"
 	"kestrel/internal/plan"
 )
 
@@ -46,7 +47,11 @@ type Alarms struct {
 
 // Without returns those that the others lack.
 func (a Alarms) Without(others Alarms) Alarms {
-	return Alarms{without(a.Blocked, among(others.Blocked)), without(a.Silent, among(others.Silent)), without(a.Warned, among(others.Warned))}
+	return Alarms{less(a.Blocked, others.Blocked), less(a.Silent, others.Silent), less(a.Warned, others.Warned)}
+}
+
+func less[T comparable](all, others []T) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(item T) bool { return slices.Contains(others, item) })
 }
 
 // With returns those of both.
@@ -71,7 +76,7 @@ type AddWebhook struct{ Name, URL, Secret string }
 type RemoveWebhook struct{ Name string }
 
 // LiveWebhooks returns the webhooks in force, by name.
-func (s *State) LiveWebhooks() map[string]Webhook {
+func (s *Records) LiveWebhooks() map[string]Webhook {
 	live := map[string]Webhook{}
 	for name, w := range s.Webhooks {
 		if !w.Removed {
@@ -81,28 +86,29 @@ func (s *State) LiveWebhooks() map[string]Webhook {
 	return live
 }
 
-func (c AddWebhook) decide(d *draft) error {
+// Decide implements Command.
+func (c AddWebhook) Decide(d *Draft) error {
 	if err := fleet.CheckName(c.Name); err != nil {
-		return BadInput("webhook name: %w", err)
+		return refusal.BadInput("webhook name: %w", err)
 	}
 	if err := checkWebhookURL(c.URL); err != nil {
-		return BadInput("%w", err)
+		return refusal.BadInput("%w", err)
 	}
 	text, prefixed := strings.CutPrefix(c.Secret, api.SecretPrefix)
 	key, err := base64.StdEncoding.DecodeString(text)
 	if !prefixed || err != nil || len(key) < 24 || len(key) > 64 {
-		return BadInput("a webhook's secret is %s and then 24 to 64 random bytes in base64", api.SecretPrefix)
+		return refusal.BadInput("a webhook's secret is %s and then 24 to 64 random bytes in base64", api.SecretPrefix)
 	}
 	live := d.LiveWebhooks()
 	if _, taken := live[c.Name]; taken {
-		return refused("there is a webhook named %s: remove it first, or choose another name", c.Name)
+		return refusal.Refused("there is a webhook named %s: remove it first, or choose another name", c.Name)
 	}
 	if len(live) >= MaxWebhooks {
-		return refused("the limit of %d webhooks is reached: remove one", MaxWebhooks)
+		return refusal.Refused("the limit of %d webhooks is reached: remove one", MaxWebhooks)
 	}
-	w := Webhook{URL: c.URL, Key: key, Since: d.entry.Seq, Created: d.entry.Time}
-	d.say(api.ActionAddWebhook, "", "webhook %s sends events to %s", c.Name, w.Origin())
-	d.put(Patch{Webhooks: map[string]Webhook{c.Name: w}})
+	w := Webhook{URL: c.URL, Key: key, Since: d.Entry.Seq, Created: d.Entry.Time}
+	d.Say(api.ActionAddWebhook, "webhook %s sends events to %s", c.Name, w.Origin())
+	d.Put(Records{Webhooks: map[string]Webhook{c.Name: w}})
 	return nil
 }
 
@@ -121,14 +127,15 @@ func checkWebhookURL(text string) error {
 	return nil
 }
 
-func (c RemoveWebhook) decide(d *draft) error {
+// Decide implements Command.
+func (c RemoveWebhook) Decide(d *Draft) error {
 	w, ok := d.Webhooks[c.Name]
 	if !ok {
-		return BadInput("there is no webhook named %.80q", c.Name)
+		return refusal.BadInput("there is no webhook named %.80q", c.Name)
 	}
-	d.say(api.ActionRemoveWebhook, "", "webhook %s is removed", c.Name)
+	d.Say(api.ActionRemoveWebhook, "webhook %s is removed", c.Name)
 	if !w.Removed {
-		d.put(Patch{Webhooks: map[string]Webhook{c.Name: {Since: w.Since, Created: w.Created, Removed: true}}})
+		d.Put(Records{Webhooks: map[string]Webhook{c.Name: {Since: w.Since, Created: w.Created, Removed: true}}})
 	}
 	return nil
 }

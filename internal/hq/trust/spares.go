@@ -1,12 +1,12 @@
-package rollout
+package trust
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/refusal"
 	"kestrel/internal/plan"
 )
 
@@ -25,11 +25,12 @@ type Ratify struct {
 	Expires time.Time
 }
 
-func (c Ratify) decide(d *draft) error {
+// Decide implements Command.
+func (c Ratify) Decide(d *Draft) error {
 	name := string(c.Node)
-	d.say(api.ActionEnrol, "", "the operator of %s replaced %s with a spare", c.Node.Plant(), name)
-	if others := without(d.namesOf(c.Key), among([]string{name})); len(others) > 0 {
-		return refused("the spare for %s has the key of %s: empty its identity folder, and replace it again", name, others[0])
+	d.Say(api.ActionEnrol, "the operator of %s replaced %s with a spare", c.Node.Plant(), name)
+	if others := d.otherNames(c.Key, name); len(others) > 0 {
+		return refusal.Refused("the spare for %s has the key of %s: empty its identity folder, and replace it again", name, others[0])
 	}
 	// HQ may have forgotten a token that the plant's plan lists, so only one that it knows to be revoked counts.
 	var token api.Token
@@ -43,19 +44,19 @@ func (c Ratify) decide(d *draft) error {
 	case d.isRevoked(c.Key) || slices.Contains(keysOf(old), c.Key):
 	case !token.Revoked.IsZero():
 		d.revokeKey(c.Key, c.Node)
-		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
+		d.Say(api.ActionRevokeMachine, "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
 	case c.Bar < d.Barred[name]:
 		d.revokeKey(c.Key, c.Node)
-		d.say(api.ActionRevokeMachine, "", "revoked the spare that %s had admitted as %s before it heard that the name is revoked", c.Node.Plant(), name)
+		d.Say(api.ActionRevokeMachine, "revoked the spare that %s had admitted as %s before it heard that the name is revoked", c.Node.Plant(), name)
 	default:
 		if len(ends) == 0 && d.isFirstHolder(old) {
 			ends = keysOf(old)
 		}
-		d.saveMachine(d.joined(old, api.MachineRecord{Name: name, Key: c.Key, Token: token.Name, Enrolled: d.entry.Time, Expires: c.Expires, Spare: true}))
+		d.saveMachine(d.joined(old, api.MachineRecord{Name: name, Key: c.Key, Token: token.Name, Enrolled: d.Entry.Time, Expires: c.Expires, Spare: true}))
 	}
-	for _, key := range first(ends, maxEnds) {
+	for _, key := range ends[:min(len(ends), maxEnds)] {
 		// A key that also holds another name, as from a disk image, loses only this one.
-		if len(without(d.namesOf(key), among([]string{name}))) > 0 {
+		if len(d.otherNames(key, name)) > 0 {
 			d.saveMachine(withoutKey(d.Machines[name], key))
 		} else if key != c.Key {
 			d.revokeKey(key, c.Node)
@@ -69,27 +70,11 @@ const maxEnds = 100
 
 // isFirstHolder reports whether the record has the only key that its name has ever had. Any spare comes after that one,
 // even if its agent has never seen it.
-func (s *State) isFirstHolder(m api.MachineRecord) bool {
+func (s *Records) isFirstHolder(m api.MachineRecord) bool {
 	for _, r := range s.Revoked {
 		if r.Name == m.Name {
 			return false
 		}
 	}
 	return m.Key != "" && !m.Spare && len(m.Rivals) == 0
-}
-
-// joinTokens returns the plant's join tokens for nodes that had not expired when the epoch began.
-func (s *State) joinTokens(plant fleet.PlantID) []plan.Join {
-	var began time.Time
-	if i, found := s.opening(s.Epoch); found {
-		began = s.History[i].Time
-	}
-	var joins []plan.Join
-	for _, t := range s.Tokens {
-		if t.Plant == plant && t.Role == plan.JoinNode && t.Revoked.IsZero() && !t.Expired(began) {
-			joins = append(joins, plan.Join{Name: t.Name, Hash: t.Hash, Expires: t.Expires})
-		}
-	}
-	slices.SortFunc(joins, func(a, b plan.Join) int { return cmp.Compare(a.Hash.String(), b.Hash.String()) })
-	return joins
 }

@@ -1,0 +1,85 @@
+package trust
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// AddTo tells a plant whom to trust. began is when the plan's epoch did.
+func (s *Records) AddTo(p *plan.Plan, began time.Time) {
+	p.Tokens, p.Joins, p.Ended.Tokens = s.plantTokens(p.Plant), s.joinTokens(p.Plant, began), s.EndedTokens(p.Plant)
+	p.Agents, p.Revoked, p.Barred, p.Key = s.agentsIn(p.Plant), s.RevokedIn(p.Plant), s.barredIn(p.Plant), s.PlanKey
+}
+
+func (s *Records) plantTokens(id fleet.PlantID) []plan.Token {
+	var tokens []plan.Token
+	for _, t := range s.Tokens {
+		if t.Plant == id && t.Revoked.IsZero() && !t.Role.Joins() {
+			tokens = append(tokens, t.Token)
+		}
+	}
+	slices.SortFunc(tokens, func(a, b plan.Token) int { return cmp.Compare(a.Name, b.Name) })
+	return tokens
+}
+
+// joinTokens returns the plant's join tokens for nodes that had not expired when the epoch began.
+func (s *Records) joinTokens(plant fleet.PlantID, began time.Time) []plan.Join {
+	var joins []plan.Join
+	for _, t := range s.Tokens {
+		if t.Plant == plant && t.Role == plan.JoinNode && t.Revoked.IsZero() && !t.Expired(began) {
+			joins = append(joins, plan.Join{Name: t.Name, Hash: t.Hash, Expires: t.Expires})
+		}
+	}
+	slices.SortFunc(joins, func(a, b plan.Join) int { return cmp.Compare(a.Hash.String(), b.Hash.String()) })
+	return joins
+}
+
+// maxEndedInPlan bounds the revoked tokens that a plan names.
+const maxEndedInPlan = 100
+
+// EndedTokens returns the latest of the plant's tokens that are revoked.
+func (s *Records) EndedTokens(id fleet.PlantID) (ended []plan.EndedToken) {
+	var tokens []api.Token
+	for _, t := range s.Tokens {
+		if t.Plant == id && !t.Revoked.IsZero() {
+			tokens = append(tokens, t)
+		}
+	}
+	slices.SortFunc(tokens, func(a, b api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
+	for _, t := range tokens[:min(len(tokens), maxEndedInPlan)] {
+		ended = append(ended, plan.EndedToken{Hash: t.Hash, Plant: id})
+	}
+	return ended
+}
+
+// agentsIn names the plant's site agents that have enrolled and are not revoked.
+func (s *Records) agentsIn(plant fleet.PlantID) []string {
+	return slices.DeleteFunc(agentNames(plant), func(name string) bool {
+		m, enrolled := s.Machines[name]
+		return !enrolled || s.isRevoked(m.Key)
+	})
+}
+
+// RevokedIn returns the keys of the plant's machines that are revoked.
+func (s *Records) RevokedIn(plant fleet.PlantID) []plan.KeyID {
+	var keys []plan.KeyID
+	for key, r := range s.Revoked {
+		if r.Plant == plant {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (s *Records) barredIn(plant fleet.PlantID) map[string]plan.Epoch {
+	names := maps.Clone(s.Barred)
+	maps.DeleteFunc(names, func(name string, _ plan.Epoch) bool { return fleet.NodeID(name).Plant() != plant })
+	return names
+}
