@@ -48,3 +48,9 @@ A session carried the epoch of its person's last ending, and ended when a higher
 | **A number that rises by a random step of up to 2^32, and must equal the present one** | The stored form is unchanged, and release 3 still compares it rightly. The higher of two is the merge. A replica without a leader takes a higher one, and the leader decides its order |
 
 A merge adds one to the other history's number, since that history's later sessions may be from before an ending in this one. The person signs on again.
+
+## A package of their own
+
+Tokens, keys, sessions and webhooks were an eighth of `hq/rollout`, and are now `hq/trust`. One type of records serves as the state and as its patch, where seven fields were mirrored by hand.
+A rollout's command decides on a private draft, so one of `trust` is wrapped by `rollout.Trust`. Letting a command be any value would have spared the wrapper, and lost the compiler's check.
+The move added about 160 lines, mostly the draft that `trust` is lent. Its rules are still tested in `hq/rollout`, since what they promise shows in plans.
