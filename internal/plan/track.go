@@ -39,8 +39,8 @@ func (t Track) Releases() Releases {
 	return slices.Concat(t.Ahead, t.Good)
 }
 
-// stockedTaken is how many of a track's taken releases have their files kept for them.
-const stockedTaken = 3
+// StockedTaken is how many of a track's taken releases have their files kept for them.
+const StockedTaken = 3
 
 // Releases lists a track's releases, newest first. A promotion makes a release passed, and a passed one is taken once the
 // track has served it on HQ's word, or a person has chosen it for the track.
@@ -81,7 +81,7 @@ func (rs Releases) Stocked() (stocked Releases) {
 		if r.Taken() {
 			taken++
 		}
-		if taken == stockedTaken {
+		if taken == StockedTaken {
 			break
 		}
 	}

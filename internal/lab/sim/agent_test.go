@@ -139,6 +139,7 @@ func (a *agent) review(id fleet.NodeID, held *heldPoll) {
 	}
 	answer, due := a.rules.Answer(a.clock(), held.Held)
 	if due <= a.clock() {
+		answer.References = a.w.history.references(a, id.Line())
 		held.reply(answer)
 		held.reply = nil
 	} else if due != held.due {

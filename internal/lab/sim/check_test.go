@@ -165,6 +165,9 @@ func (n *node) check(before swap.Orders) {
 		return
 	}
 	n.checkVerdict(d)
+	if n.w.history != nil {
+		n.w.history.check(n, before.Duty)
+	}
 	if d.Version != was {
 		n.checkStart(d.Version, before)
 		n.witness.served[d.Version], n.witness.last = true, d.Version
@@ -233,7 +236,8 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 	}
 	// A node on which some version has failed may have had to pass over it.
 	hasOlder := !n.witness.unlucky && slices.ContainsFunc(line.Good, func(r plan.Release) bool {
-		return r.Since <= last.Since && !r.Passed && !stopped(n.orders.Save.Memory.Memory, r.Version) && slices.Contains(n.witness.held, r.Version) &&
+		return r.Since <= last.Since && !r.Passed && !stopped(n.orders.Save.Memory.Memory, r.Version) &&
+			!held(n.orders.Save.Memory.Memory, line.ID, r) && slices.Contains(n.witness.held, r.Version) &&
 			n.disk.has(n.witness.newest.Models[r.Version].Digest)
 	})
 	// A node may return to a good version that it has served, and has lost through a fault.
@@ -347,16 +351,20 @@ func (w *world) unconverged() string {
 				return string(n.ID) + " lacks an acknowledged local decision on " + string(l.Version)
 			}
 		}
+		if len(fallbacks) == 0 {
+			continue // the line is held until an operator names a version
+		}
+		want, open := w.history.destination(n, fallbacks)
 		switch stuck := !line.CanSwap(n.Node, w.settings); {
-		case len(fallbacks) == 0:
-			// The line is held until an operator names a version.
+		case d.Version == "" && open:
+			// Every version that it has may be resting.
 		case d.Version == "":
 			return string(n.ID) + " is out of service"
-		case len(s.Fallbacks(line.ID)) == 0:
+		case want == "":
 			if !d.Reinspect {
-				return string(n.ID) + " does not mark " + string(d.Version) + ", and its line has taken nothing that is left"
+				return string(n.ID) + " does not mark " + string(d.Version) + ", and its line has nothing sound left"
 			}
-		case stuck || n.witness.unlucky && d.Epoch == s.Epoch && !d.Reinspect:
+		case stuck || open || n.witness.unlucky && d.Epoch == s.Epoch && !d.Reinspect:
 			// A node that cannot swap stays as it is, and one on which a version has failed may rest it for hours.
 		case n.lacksCopy(s.Epoch) && !d.Reinspect:
 			// Every other node of its plant is held on a notice, so it has fallen back and takes nothing new.
@@ -364,8 +372,8 @@ func (w *world) unconverged() string {
 			return string(n.ID) + " is behind HQ's epoch"
 		case d.Reinspect:
 			return string(n.ID) + " is still falling back"
-		case d.Version != fallbacks[0].Version:
-			return string(n.ID) + " serves " + string(d.Version) + ", not " + string(fallbacks[0].Version)
+		case d.Version != want:
+			return string(n.ID) + " serves " + string(d.Version) + ", not " + string(want)
 		}
 	}
 	return w.undecided()

@@ -109,6 +109,9 @@ func (h *hq) commit(change *rollout.Change) {
 	if next.Epoch < h.state().Epoch {
 		h.w.fail("HQ's epoch fell from %d to %d", h.state().Epoch, next.Epoch)
 	}
+	if h.w.history != nil {
+		h.w.history.checkCommit(h.state(), next)
+	}
 	h.states, h.since = append(h.states, next), append(h.since, h.w.now)
 	if change.Entry != nil {
 		h.w.seen[string(change.Entry.Action)]++

@@ -19,7 +19,6 @@ type mutant struct{ rule, file, from, to string }
 var mutants = []mutant{
 	{"a lower epoch is refused", "plan/fence/memory.go", "p.Epoch <= m.Epoch()", "p.Epoch == m.Epoch()"},
 	{"a withdrawn version is never stamped", "plan/fence/fence.go", "return listed && !f.Banned(v)", "return listed || v != \"\""},
-	{"last-known-good is no newer than the last served", "plan/fence/fallback.go", "r.Since > since", "r.Since > since && false"},
 	{"a start needs a confirmation", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version)",
 		"slices.Contains(n.loaded(), next.Version) && n.confirmed()"},
 	{"the confirmation is asked for after the load", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version)", "slices.Contains(n.loaded(), next.Version)"},
@@ -45,7 +44,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants) {
+	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -72,6 +71,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			if slices.Contains(rewindMutants, m) {
 				run = []string{"-run", "TestCatchingUp", ".", "-disasters", "5000"}
+			}
+			if slices.Contains(releaseMutants, m) {
+				run = []string{"-run", "TestReleases", ".", "-release-schedules", "3000", "-breaches", "1"}
 			}
 			if slices.Contains(replicaMutants, m) {
 				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}

@@ -189,6 +189,9 @@ func (n *node) load(load swap.Load) {
 	if w.shop != nil {
 		took, end = w.shop.load(n, load.Version)
 	}
+	if w.history != nil && w.history.broken[n][load.Version] {
+		end = fails
+	}
 	n.after(took, func() {
 		if n.orders.Load != load {
 			return

@@ -27,7 +27,7 @@ func keeps(m fence.Memory, d plan.Decision) bool {
 
 // stopped reports whether a machine knows of a plant's rollback of the version, or of a suspension.
 func stopped(m fence.Memory, v plan.Version) bool {
-	return slices.ContainsFunc(m.Standing(), func(l plan.Local) bool { return l.Version == v && l.Kind != plan.Tripwire })
+	return slices.ContainsFunc(m.Standing(), func(l plan.Local) bool { return l.Version == v && l.Kind != plan.Tripwire && l.Kind != plan.Held })
 }
 
 // decideLocally is a decision within a plant, by its operator or its counts.

@@ -122,6 +122,10 @@ func (w *world) converge() {
 			calm = 0
 		}
 		if wrong != "" && w.now > deadline {
+			for _, n := range w.nodes() {
+				r := n.report()
+				w.trace("%s: %s %s %s, on %q with %v on disk, under %+v", n.ID, r.State, r.Cause, r.About, r.Serving, r.Holds, w.hq.state().Good[n.ID.Line()])
+			}
 			w.fail("no convergence: %s", wrong)
 		}
 	}
@@ -191,12 +195,14 @@ func (w *world) nodes() []*node {
 	return all
 }
 
-func TestSchedules(t *testing.T) {
+// playSchedules runs schedules side by side, and returns how often each kind of event came up in them. That is nil after a
+// breach or a replay.
+func playSchedules(t *testing.T, count uint64, run func(uint64, func(string, ...any)) *world) map[string]int {
 	if *oneSeed != 0 {
 		if w := run(*oneSeed, func(format string, args ...any) { fmt.Printf(format+"\n", args...) }); w.breach != "" {
 			t.Fatal(w.breach)
 		}
-		return
+		return nil
 	}
 	var next atomic.Uint64
 	var mu sync.Mutex
@@ -204,16 +210,16 @@ func TestSchedules(t *testing.T) {
 	seen, breaches := map[string]int{}, 0
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for i := next.Add(1) - 1; i < *schedules; i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
 				w := run(*firstSeed+i, nil)
 				mu.Lock()
-				for what, count := range w.seen {
-					seen[what] += count
+				for what, times := range w.seen {
+					seen[what] += times
 				}
 				if w.breach != "" {
 					t.Errorf("breach in -seed %d: %s", *firstSeed+i, w.breach)
 					if breaches++; breaches >= *maxBreaches {
-						next.Store(*schedules)
+						next.Store(count)
 					}
 				}
 				mu.Unlock()
@@ -221,11 +227,19 @@ func TestSchedules(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	t.Logf("%d schedules: %v", *schedules, seen)
+	t.Logf("%d schedules: %v", count, seen)
+	if t.Failed() {
+		return nil
+	}
+	return seen
+}
+
+func TestSchedules(t *testing.T) {
+	seen := playSchedules(t, *schedules, run)
 	for _, what := range []string{"start", "fall-back", "turn", "local", "amnesia", "six-hour cut", "retirement", "HQ put back", "hq_started", "plant_diverged", "clone", "pass_wave", "rollback",
 		"cold start", "old disk", "allow-stop", "suspension", "every disk lost", "stale replica's order", "deposed leader", "exit 3",
 		"keys changed", "revived at HQ"} {
-		if seen[what] == 0 && !t.Failed() {
+		if seen != nil && seen[what] == 0 {
 			t.Errorf("no schedule had a %q, so its rules went untested", what)
 		}
 	}

@@ -216,7 +216,7 @@ func (w *world) undecided() string {
 	for _, p := range w.plants {
 		for _, a := range p.agents {
 			for _, o := range a.rules.Memory().Orders {
-				if o.Kind != plan.OperatorRollback || s.IsWithdrawn(o.Version) {
+				if o.Kind != plan.OperatorRollback && o.Kind != plan.Held || s.IsWithdrawn(o.Version) {
 					return fmt.Sprintf("%s still holds an order: %+v", a.name, o.Local)
 				}
 			}
@@ -238,7 +238,7 @@ func (n *node) checkSuspensions(d swap.Duty, was plan.Version) {
 	var allowed, unsuspended int
 	if line := m.Plan.Line(n.ID.Line()); line != nil {
 		for _, r := range line.Good {
-			if !slices.Contains(m.Withdrawn, r.Version) && !m.WithdrawnHere(r.Version) {
+			if !r.Passed && !slices.Contains(m.Withdrawn, r.Version) && !m.WithdrawnHere(r.Version) {
 				// A notice of a later plan may take the version away too.
 				if !n.w.hq.state().IsWithdrawn(r.Version) {
 					allowed++

@@ -29,7 +29,7 @@ func (c choice) settled() choice {
 	if served := c.track.Place(c.served); c.sound(served) {
 		c.own = max(c.own, served.Since)
 	}
-	c.own = newest(only(c.track.Releases(), func(r plan.Release) bool { return r.Since <= c.own && c.vouchedFor(r) })).Since
+	c.own = first(c.track.Releases(), func(r plan.Release) bool { return r.Since <= c.own && c.vouchedFor(r) }).Since
 	return c
 }
 
@@ -77,12 +77,12 @@ func (c choice) lastKnownGood() plan.Release {
 	all := slices.Concat(sound, lastResorts)
 	var failedFirst plan.Release
 	if i := slices.IndexFunc(c.failed, func(v plan.Version) bool { return slices.ContainsFunc(all, named(v)) }); i >= 0 {
-		failedFirst = newest(only(all, named(c.failed[i])))
+		failedFirst = first(all, named(c.failed[i]))
 	}
 	return cmp.Or(
 		c.readiest(left), c.readiest(free), c.readiest(sound), c.obtainable(free), c.obtainable(sound),
 		c.readiest(inService), c.readiest(lastResorts), c.obtainable(lastResorts),
-		newest(only(all, func(r plan.Release) bool { return !slices.Contains(c.failed, r.Version) })), failedFirst,
+		first(all, func(r plan.Release) bool { return !slices.Contains(c.failed, r.Version) }), failedFirst,
 	)
 }
 
@@ -112,7 +112,7 @@ func (c choice) next(current plan.Release, w wish) plan.Release {
 	}
 	// HQ's word names a version, and for that of the offer it means the offer.
 	permitted := func(r plan.Release) bool { return r.Version != w.offer.Version && slices.Contains(w.named, r.Version) }
-	return cmp.Or(newest(only(usable, c.free)), newest(only(usable, permitted)), invited, newest(usable), w.offer.Release, newest(ahead))
+	return cmp.Or(first(usable, c.free), first(usable, permitted), invited, newest(usable), w.offer.Release, newest(ahead))
 }
 
 // older returns the sound releases that the node could fall back to from r, newest first.
@@ -129,18 +129,18 @@ func (c choice) fallback(r plan.Release) plan.Release {
 
 // held returns the release that a hold keeps from the track, if r is its baseline or stands in for that.
 func (c choice) held(r plan.Release) plan.Release {
-	return newest(only(c.track.Good(), func(other plan.Release) bool { return other.Since > r.Since && c.track.Held(other) }))
+	return first(c.track.Good(), func(other plan.Release) bool { return other.Since > r.Since && c.track.Held(other) })
 }
 
 // readiest returns the first release that is loaded, or else is on disk and has worked, or else is on disk.
 func (c choice) readiest(releases []plan.Release) plan.Release {
 	onDisk := only(releases, among(c.onDisk))
-	return cmp.Or(newest(only(releases, among(c.loaded))), newest(only(onDisk, among(c.works))), newest(onDisk))
+	return cmp.Or(first(releases, among(c.loaded)), first(onDisk, among(c.works)), newest(onDisk))
 }
 
 // obtainable returns the first release that need not cross the plant's link, and has not failed on the node.
 func (c choice) obtainable(releases []plan.Release) plan.Release {
-	return newest(only(releases, func(r plan.Release) bool { return among(c.inPlant)(r) && !among(c.failed)(r) }))
+	return first(releases, func(r plan.Release) bool { return among(c.inPlant)(r) && !among(c.failed)(r) })
 }
 
 func only(releases []plan.Release, wanted func(plan.Release) bool) (kept []plan.Release) {
@@ -150,6 +150,13 @@ func only(releases []plan.Release, wanted func(plan.Release) bool) (kept []plan.
 		}
 	}
 	return kept
+}
+
+func first(releases []plan.Release, wanted func(plan.Release) bool) plan.Release {
+	if i := slices.IndexFunc(releases, wanted); i >= 0 {
+		return releases[i]
+	}
+	return plan.Release{}
 }
 
 func newest(releases plan.Releases) plan.Release { return releases.Target() }

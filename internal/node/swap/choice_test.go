@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -366,4 +367,19 @@ func TestAPlantsRollbackOfALinesOnlyTakenReleaseEndsItsLateOffer(t *testing.T) {
 	s.hear(a, nil)
 	s.confirm()
 	s.marks("v2", true)
+}
+
+// BenchmarkStep steps a node whose line has had a release each week for five years.
+func BenchmarkStep(b *testing.B) {
+	s := serving(b, twoSlots)
+	for week := range 260 {
+		s.promoteUnseen(plan.Version(fmt.Sprint("w", week)))
+		s.plan.Withdrawn = append(s.plan.Withdrawn, plan.Version(fmt.Sprint("bad", week/8)))
+	}
+	s.plan.Withdrawn = slices.Compact(s.plan.Withdrawn)
+	onDisk := func(d plan.Digest) bool { return d == modelOf("w259").Digest || d == modelOf("v1").Digest }
+	s.confirm()
+	for b.Loop() {
+		s.node.Step(s.now, onDisk)
+	}
 }

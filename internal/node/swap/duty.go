@@ -32,10 +32,10 @@ func (n *Node) duty() Duty {
 	if n.serving == "" {
 		return Duty{}
 	}
-	c, served := n.choice(), n.served()
+	c, served := n.lineage(), n.served()
 	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
 	d.Reinspect = !n.fit() || n.onLastResort() || n.notice != nil && (n.notice.suspect || !n.onSound())
-	d.Fallback = newest(only(c.older(served), among(n.loaded()))).Version
+	d.Fallback = first(c.older(served), among(n.loaded())).Version
 	offer, takesPart := n.candidate()
 	offered, isOffered := n.offered()
 	baseline, _ := c.track.Baseline(served)

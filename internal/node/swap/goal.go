@@ -74,11 +74,11 @@ func (n *Node) stalled(g goal) health.Cause {
 // spareFor returns the goal of a node that has no newer version to load: a release that a hold keeps from it, for second
 // opinions, or else its newest fallback that does not rest.
 func (n *Node) spareFor(self fleet.Node) goal {
-	c, served := n.choice(), n.served()
+	c, served := n.lineage(), n.served()
 	usable := func(r plan.Release) bool {
 		return n.isLoaded(r.Version) || slices.Contains(n.holds, r.Version) && !n.deadly(r.Version)
 	}
-	r := newest(only(append([]plan.Release{c.held(served)}, c.older(served)...), usable))
+	r := first(append([]plan.Release{c.held(served)}, c.older(served)...), usable)
 	if self.OneSlot || r.Version == "" || n.before(n.switched+spareDelay) {
 		return goal{}
 	}
@@ -91,7 +91,7 @@ func (n *Node) wayBack(held func(plan.Digest) bool) goal {
 	switch {
 	case fallback.Version == "":
 		return goal{why: stranded}
-	case !held(fallback.Model.Digest) && n.choice().sound(n.served()) && held(n.item(served).Model.Digest):
+	case !held(fallback.Model.Digest) && n.lineage().sound(n.served()) && held(n.item(served).Model.Digest):
 		// Its version has crashed. Loading it again is better than waiting for a download that may never come.
 		return goal{Item: n.item(served), why: backward}
 	}

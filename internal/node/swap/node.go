@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -51,6 +52,7 @@ type Node struct {
 	booted, now, wake time.Duration
 
 	memory Memory
+	recent recent
 	// changes counts the changes to memory, and saved is the newest state known to be on disk.
 	changes    uint64
 	saved      Save
@@ -150,17 +152,19 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.now, n.wake = now, Never
 	n.weighNextPlan()
+	n.noteRecent()
 	n.tryToStart()
 	n.advanceStamp()
 	// The plan was weighed against the holdings of the last Step, so the switch must use those too.
 	n.choose()
 	// It counts as no change: until the next switch saves it, it follows from what is on disk.
-	n.memory.Own = n.choice().own
+	n.memory.Own = n.lineage().own
 	n.advanceStamp()
 	if n.start.first == 0 && n.serving != "" {
 		n.start.first = n.epoch()
 	}
 	n.takeStock(held)
+	n.noteRecent()
 	if !n.inRollback {
 		n.rollbackBegan = now
 	}
@@ -205,7 +209,29 @@ func (n *Node) before(deadline time.Duration) bool {
 	return true
 }
 
-func (n *Node) fence() fence.Fence { return n.memory.Line(n.id.Line()) }
+func (n *Node) fence() fence.Fence {
+	f := n.memory.Line(n.id.Line())
+	if n.recent.plan == n.memory.Plan {
+		return f.Of(n.recent.track)
+	}
+	return f
+}
+
+// recent is the node's track under one plan, without the releases of long ago. The rules go through it many times a Step.
+type recent struct {
+	plan  *plan.Plan
+	track plan.Track
+}
+
+func (n *Node) noteRecent() {
+	atHand := slices.Concat(n.holds, n.loaded(), n.failures(), []plan.Version{n.memory.Served.Version})
+	f := n.memory.Line(n.id.Line())
+	atHand = append(atHand, first(f.Releases(), func(r plan.Release) bool { return r.Since == n.memory.Own }).Version)
+	for _, a := range n.agents {
+		atHand = append(append(atHand, a.holds...), a.line.Loaded...)
+	}
+	n.recent = recent{n.memory.Plan, f.Recent(atHand)}
+}
 
 func (n *Node) item(v plan.Version) plan.Item {
 	if v == "" {

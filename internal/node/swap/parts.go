@@ -235,7 +235,7 @@ func (n *Node) EpochFor(v plan.Version) plan.Epoch {
 	f := n.fence()
 	r := f.Place(plan.Release{Version: v})
 	_, listed := f.Node(n.id)
-	if !listed || !n.ready() || n.notice != nil || !n.choice().sound(r) || r.Since > n.served().Since || n.failed(v) || !n.allows(n.stamped, v) {
+	if !listed || !n.ready() || n.notice != nil || !n.lineage().sound(r) || r.Since > n.served().Since || n.failed(v) || !n.allows(n.stamped, v) {
 		return 0
 	}
 	return n.epoch()

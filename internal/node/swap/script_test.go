@@ -17,7 +17,7 @@ const self, mate fleet.NodeID = "p01/l01/n1", "p01/l01/n2"
 // script plays all that is around one node: a disk that holds every model, two agents, and a mate that always serves.
 // Time stands still and no load ends unless the test says so.
 type script struct {
-	*testing.T
+	testing.TB
 	node   *Node
 	orders Orders
 	now    time.Duration
@@ -32,8 +32,8 @@ type script struct {
 }
 
 // serving returns a node that serves v1, its line's only version, at epoch 1.
-func serving(t *testing.T, oneSlot bool) *script {
-	s := &script{T: t, plan: &plan.Plan{
+func serving(t testing.TB, oneSlot bool) *script {
+	s := &script{TB: t, plan: &plan.Plan{
 		Epoch: 1, Settings: fleet.DefaultSettings(),
 		Models: map[plan.Version]plan.Model{"v1": modelOf("v1")},
 		Lines: []plan.Line{{

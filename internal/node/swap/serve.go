@@ -43,10 +43,11 @@ func (n *Node) declined() plan.Version {
 
 // next returns the newer release that the node should move to, if any.
 func (n *Node) next() (next plan.Release, shadow bool) {
-	if n.onCandidate() && n.fit() {
+	offer, _ := n.candidate()
+	inStep := offer.Version == "" && n.serving != "" && n.fence().Releases().Head().Same(n.memory.Served) && n.onSound()
+	if inStep || n.onCandidate() && n.fit() {
 		return plan.Release{}, false
 	}
-	offer, _ := n.candidate()
 	resting := func(v plan.Version) bool {
 		// One that fails on many parts needs its fallback beside it, which leaves no slot for the offer.
 		return n.failed(v) && (n.resting(v) || v == n.parts.givenUp && offer.Version != "") || n.failedOnMate(v)
@@ -69,10 +70,13 @@ func (n *Node) served() plan.Release { return n.fence().Place(n.memory.Served) }
 // needsNoWord reports whether the node may move forward to the version without HQ: it has served it before, a rollback
 // has named it, or the node has nothing sound to stay on.
 func (n *Node) needsNoWord(v plan.Version) bool {
-	c := n.choice()
+	c := n.lineage()
 	r := c.track.Place(plan.Release{Version: v})
+	if !c.sound(r) || !c.free(r) && c.sound(n.current()) {
+		return false
+	}
 	next, _ := n.next()
-	return next.Same(r) && c.sound(r) && (c.free(r) || !c.sound(n.current()))
+	return next.Same(r)
 }
 
 // onCandidate reports whether the node serves its version as the line's offer, on HQ's word. A version that is rolled out
@@ -85,7 +89,7 @@ func (n *Node) onCandidate() bool {
 // onSound reports whether the node serves a sound release as such, and not as an offer of its version that has ended.
 func (n *Node) onSound() bool {
 	served := n.served()
-	return served.Version == n.serving && served.Since >= n.memory.Served.Since && n.choice().sound(served)
+	return served.Version == n.serving && served.Since >= n.memory.Served.Since && n.lineage().sound(served)
 }
 
 // onLastResort reports whether the node serves a release that nothing vouches for, because it has no other.
@@ -163,12 +167,12 @@ func (n *Node) serve(r plan.Release, onWord bool) {
 	n.serving, n.switched = r.Version, n.now
 	n.turn = turn{nonce: n.turn.nonce}
 	var invited plan.Epoch
-	if onWord || n.memory.Invited == r.Since && n.choice().sound(r) {
+	if onWord || n.memory.Invited == r.Since && n.lineage().sound(r) {
 		invited = r.Since
 	}
 	if !n.memory.Served.Same(r) || n.memory.Invited != invited {
 		n.changeFrom(n.now, n.memory.Served.Version)
-		n.memory.Own = n.choice().own
+		n.memory.Own = n.lineage().own
 		n.memory.Served, n.memory.Invited = r, invited
 	}
 }

@@ -22,11 +22,14 @@ func (n *Node) takeStock(held func(plan.Digest) bool) {
 	slices.Sort(n.holds)
 }
 
+// lineage is choice without what the node and its plant have at hand. That is enough to tell which releases are sound.
+func (n *Node) lineage() choice {
+	return choice{track: n.fence(), own: n.memory.Own, served: n.memory.Served, serving: n.serving}.settled()
+}
+
 func (n *Node) choice() choice {
-	c := choice{
-		track: n.fence(), own: n.memory.Own, served: n.memory.Served, serving: n.serving,
-		loaded: n.loaded(), onDisk: n.holds, works: n.memory.Works, failed: n.failures(),
-	}
+	c := n.lineage()
+	c.loaded, c.onDisk, c.works, c.failed = n.loaded(), n.holds, n.memory.Works, n.failures()
 	// A one-slot node that is out may have loaded an older taken version as an offer. That is no reason to fall back to it.
 	last := c.served.Version
 	if n.serving == "" && n.oneSlot() && !n.isLoaded(last) && c.sound(n.served()) && slices.Contains(n.holds, last) && !n.failed(last) {
@@ -38,7 +41,7 @@ func (n *Node) choice() choice {
 			c.inPlant = append(c.inPlant, a.line.Loaded...)
 		}
 	}
-	return c.settled()
+	return c
 }
 
 func (n *Node) lastKnownGood() plan.Release { return n.choice().lastKnownGood() }
@@ -54,7 +57,7 @@ func (n *Node) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item, 
 	f, current := c.track, c.lastKnownGood()
 	onDisk := func(r plan.Release) bool { return held(n.item(r.Version).Model.Digest) }
 	// A rest says when to load a fallback again. If its files went meanwhile, it would count as failed for good.
-	resting := newest(only(c.older(current), func(r plan.Release) bool { return n.resting(r.Version) && onDisk(r) }))
+	resting := first(c.older(current), func(r plan.Release) bool { return n.resting(r.Version) && onDisk(r) })
 	wanted := []plan.Version{current.Version, c.fallback(current).Version, resting.Version}
 	// Only the version that the node cannot do without may push others off a full disk.
 	if g.why != backward || n.trouble(g, held) != health.DiskFull {

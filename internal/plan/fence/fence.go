@@ -36,6 +36,27 @@ func (m *Memory) Line(id fleet.LineID, also ...plan.Version) Fence {
 	return m.Track(fleet.TrackID{Line: id}, also...)
 }
 
+// Recent returns the track without those of its earlier releases that are of no use to a machine, which has the given
+// versions at hand. A list grows for years, and the files of such releases are gone.
+func (f Fence) Recent(atHand []plan.Version) plan.Track {
+	usable := 0
+	t := f.track
+	t.Good = slices.DeleteFunc(slices.Clone(t.Good), func(r plan.Release) bool {
+		recent := usable < plan.StockedTaken
+		if recent && r.Taken() && !f.Withdrawn(r.Version) && !f.Suspended(r.Version) && !f.Held(r) {
+			usable++
+		}
+		return !recent && !slices.Contains(atHand, r.Version)
+	})
+	return t
+}
+
+// Of returns the fence of a track that Recent has shortened.
+func (f Fence) Of(t plan.Track) Fence {
+	f.track = t
+	return f
+}
+
 // Roster returns the line's nodes.
 func (f Fence) Roster() fleet.Line { return f.roster }
 
@@ -115,14 +136,16 @@ func (f Fence) Prefetch() plan.Version {
 // Place returns the release as the plan has it now. If that place is gone, it returns another of the same version, a taken
 // one first, and failing that r itself.
 func (f Fence) Place(r plan.Release) plan.Release {
-	places := slices.Concat(f.track.Good, f.track.Ahead)
+	var offer []plan.Release
 	if c := f.track.Candidate; c != nil {
-		places = append(places, c.Release)
+		offer = []plan.Release{c.Release}
 	}
 	taken := func(other plan.Release) bool { return other.Version == r.Version && other.Taken() }
-	for _, matches := range []func(plan.Release) bool{r.Same, taken, is(r.Version)} {
-		if i := slices.IndexFunc(places, matches); i >= 0 {
-			return places[i]
+	for _, matches := range [...]func(plan.Release) bool{r.Same, taken, is(r.Version)} {
+		for _, places := range [...][]plan.Release{f.track.Good, f.track.Ahead, offer} {
+			if i := slices.IndexFunc(places, matches); i >= 0 {
+				return places[i]
+			}
 		}
 	}
 	return r

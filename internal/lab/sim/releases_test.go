@@ -1,0 +1,320 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/node/swap"
+	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/poll"
+)
+
+var releaseSchedules = flag.Uint64("release-schedules", 60, "how many schedules TestReleases runs")
+
+// history is what the observer knows in a schedule about lines' releases, and the checks on them use none of the rules' code.
+type history struct {
+	*world
+	// worse has the versions that fall short on a line's references, and broken those that do not load on a node.
+	worse  map[lineVersion]bool
+	broken map[*node]map[plan.Version]bool
+	// judged has the versions that have given unmarked verdicts on a line.
+	judged map[lineVersion]bool
+	// frozenAt is when the present freeze began, or zero.
+	frozenAt time.Duration
+	paths    map[*node]*path
+}
+
+type lineVersion struct {
+	line    fleet.LineID
+	version plan.Version
+}
+
+// path is the way that one node has come.
+type path struct {
+	// reached is the Since of the newest taken release that it has served and that no hold has taken from it, and ever the
+	// same without holds, since its disk may be from before one.
+	reached, ever plan.Epoch
+	// begun has the versions that it served outside a freeze, or after a mate that did, and lastOn when it last served each.
+	begun  map[plan.Version]bool
+	lastOn map[plan.Version]time.Duration
+	boots  int
+}
+
+// runReleases plays one schedule in which lines miss promotions, fail on versions, and meet freezes and holds.
+func runReleases(seed uint64, log func(string, ...any)) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 2)), log: log, seen: map[string]int{}}
+	h := &history{world: w, worse: map[lineVersion]bool{}, broken: map[*node]map[plan.Version]bool{}, judged: map[lineVersion]bool{}, paths: map[*node]*path{}}
+	w.history = h
+	w.found()
+	w.runFor(20 * time.Second)
+	// Links stay calm in half of the schedules, so that lines get further.
+	w.stormy, w.widens = seed%2 == 0, true
+	for range 40 {
+		n := pick(w, w.nodes())
+		pick(w, []func(){
+			h.promoteUnheard, h.promoteUnheard, h.promoteUnheard, h.sendBack, w.operate, w.operate, w.operate, w.rollBack, w.askReplica, w.decideLocally,
+			h.toggleFreeze, h.toggleFreeze, func() { h.hold(n) }, h.lift, w.fault, w.fault,
+			func() { w.cut(n.plant, w.outage()) }, func() { w.restartNode(n, w.outage()) }, func() { h.replace(n) }, func() { h.crashTwice(n) },
+		})()
+		w.runFor(w.between(0, pick(w, []time.Duration{time.Second, 10 * time.Second, 20 * time.Second})))
+	}
+	w.heal()
+	if h.frozenAt != 0 {
+		w.runFor(3 * w.settings.HealthMaxAge)
+		h.toggleFreeze()
+	}
+	for _, r := range w.hq.state().Active() {
+		w.hq.command(rollout.Cancel{Version: r.Version})
+	}
+	w.converge()
+	return w
+}
+
+// promoteUnheard takes a new version through its gate before any line has begun on it, or some have.
+func (h *history) promoteUnheard() {
+	v, n := h.hq.publish(), pick(h.world, h.nodes())
+	h.worse[lineVersion{n.ID.Line(), v}] = h.chance(0.4)
+	if n = pick(h.world, h.nodes()); h.chance(0.2) {
+		if h.broken[n] == nil {
+			h.broken[n] = map[plan.Version]bool{}
+		}
+		h.broken[n][v] = true
+	}
+	h.rollOut(v)
+}
+
+// sendBack rolls out a version that some line has had.
+func (h *history) sendBack() {
+	if releases := h.hq.state().LineReleases(pick(h.world, h.nodes()).ID.Line()); len(releases) > 0 {
+		h.rollOut(pick(h.world, releases).Version)
+	}
+}
+
+func (h *history) rollOut(v plan.Version) {
+	spec, err := rollout.ParseSpec("rollout.yaml", fmt.Appendf(nil, "{version: %s, waves: [{on: '*'}], gate: {min_soak: 24h, min_recall: 0.9}}", v))
+	if err != nil {
+		panic(err)
+	}
+	if !h.hq.command(rollout.Start{Spec: spec}) {
+		return
+	}
+	h.runFor(pick(h.world, []time.Duration{0, 0, 5 * time.Second}))
+	s := h.hq.state()
+	r := s.Rollouts[v]
+	h.hq.command(rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: gate.Decision{Outcome: gate.Advance}})
+}
+
+func (h *history) toggleFreeze() {
+	if h.frozenAt != 0 {
+		h.hq.command(rollout.Unfreeze{})
+		h.frozenAt = 0
+		return
+	}
+	for _, n := range h.nodes() {
+		h.note(n)
+	}
+	h.hq.command(rollout.Freeze{})
+	h.frozenAt = h.now
+}
+
+// hold has an agent hold the release that a node serves, on its line or in its plant.
+func (h *history) hold(n *node) {
+	a, r := pick(h.world, n.plant.agents), n.orders.Save.Memory.Served
+	if !a.up || n.serving() == "" {
+		return
+	}
+	hold := plan.Hold{Version: r.Version, Since: r.Since, Scope: pick(h.world, []fleet.Scope{fleet.Scope(n.ID.Line()), fleet.Scope(n.plant.id)})}
+	a.after(0, func() {
+		if p := a.rules.Memory().Plan; p != nil && p == n.rules.Plan() {
+			h.trace("%s: holds %+v", a.name, hold)
+			h.seen["hold"]++
+			hold.Round = p.Round(hold)
+			a.rules.Decide(plan.Decision{Local: hold.Local(plan.GroundRecall), By: a.name})
+			a.update()
+		}
+	})
+}
+
+func (h *history) lift() {
+	/*LIFT*/
+}
+
+// replace gives a node an empty disk.
+func (h *history) replace(n *node) {
+	if n.plant.canLoseDisk() && n.plant.spared < h.now {
+		h.trace("%s: gets an empty disk", n.ID)
+		n.kill()
+		n.disk.empty(h.world)
+		h.after(h.outage(), n.revive)
+	}
+}
+
+func (h *history) crashTwice(n *node) {
+	v := n.serving()
+	for _, after := range []time.Duration{0, 5 * time.Second} {
+		n.after(after, func() {
+			if slices.Contains(n.orders.Loaded, v) {
+				n.crash(v)
+			}
+		})
+	}
+}
+
+// references is what a line's references ask of its nodes. Like the agents', they need a taken release to compare with.
+func (h *history) references(a *agent, id fleet.LineID) poll.Scoring {
+	m := a.rules.Memory()
+	if h == nil || m.Plan == nil || m.Plan.Line(id) == nil {
+		return poll.Scoring{}
+	}
+	line := m.Plan.Line(id)
+	c := line.Candidate
+	compared := func(r plan.Release) bool { return !r.Passed && !m.WithdrawnHere(r.Version) && !held(m, id, r) }
+	if c == nil || !h.worse[lineVersion{id, c.Version}] || c.Late && !slices.ContainsFunc(line.Good, compared) {
+		return poll.Scoring{}
+	}
+	return poll.Scoring{Hold: c.Version, Decided: true}
+}
+
+// held reports whether a machine knows of a hold of the release on the line.
+func held(m fence.Memory, line fleet.LineID, r plan.Release) bool {
+	ordered := func(o plan.Order) bool {
+		return o.Kind == plan.Held && o.Version == r.Version && o.Rollout == r.Since && (o.Line == "" || o.Line == line)
+	}
+	recorded := func(h plan.HoldRecord) bool {
+		return h.Version == r.Version && h.Since == r.Since && h.Scope.Covers(string(line))
+	}
+	return slices.ContainsFunc(m.Orders, ordered) || m.Plan != nil && slices.ContainsFunc(m.Plan.Holds, recorded)
+}
+
+// closed reports whether a freeze has lasted for longer than any word of HQ's does.
+func (h *history) closed() bool { return h.frozenAt != 0 && h.now > h.frozenAt+window }
+
+// note records what the node serves now.
+func (h *history) note(n *node) *path {
+	p := h.paths[n]
+	if p == nil {
+		p = &path{begun: map[plan.Version]bool{}, lastOn: map[plan.Version]time.Duration{}}
+		h.paths[n] = p
+	}
+	if p.boots != n.boots {
+		p.boots, p.reached = n.boots, p.ever
+	}
+	if v := n.serving(); v != "" && !n.orders.Duty.Reinspect {
+		p.lastOn[v], p.begun[v] = h.now, p.begun[v] || !h.closed()
+	}
+	return p
+}
+
+// check runs after each of a node's steps.
+func (h *history) check(n *node, before swap.Duty) {
+	d, id := n.orders.Duty, n.ID.Line()
+	line, m := n.witness.newest.Line(id), n.orders.Save.Memory.Memory
+	p := h.note(n)
+	r, taken := good(line, d.Version)
+	offered := line.Candidate != nil && line.Candidate.Version == d.Version && n.report().Since == line.Candidate.Since
+	if offered {
+		r, taken = line.Candidate.Release, false
+	}
+	for _, own := range line.Good {
+		if own.Since == p.reached && own.Version != d.Version && m.Plan == n.witness.newest && held(m, id, own) {
+			p.reached--
+		}
+	}
+	if d.Reinspect {
+		h.seen["marked"]++
+		return
+	}
+	if h.worse[lineVersion{id, d.Version}] && !h.chosen(id, d.Version) {
+		h.fail("%s gives unmarked verdicts with %s, which fell short on its line's references", n.ID, d.Version)
+	}
+	if m.Plan == n.witness.newest && held(m, id, r) {
+		h.fail("%s gives unmarked verdicts with %s, which is held", n.ID, d.Version)
+	}
+	was, wasTaken := good(line, before.Version)
+	healthy := wasTaken && !before.Reinspect && !n.witness.crashed && !stopped(m, was.Version) && !held(m, id, was)
+	if healthy && d.Version != was.Version && r.Since > max(was.Since, p.reached) && !r.Chosen && h.closed() {
+		if h.seen["followed in a freeze"]++; !h.mateHasBegun(n, d.Version) {
+			h.fail("in a freeze, %s moves forward from %s to %s, which its line had not begun", n.ID, was.Version, d.Version)
+		}
+		p.begun[d.Version] = true
+	}
+	h.judged[lineVersion{id, d.Version}] = true
+	if taken || offered && line.Candidate.Late {
+		// The plan that calls an offer taken may come only after the node has left it.
+		p.ever = max(p.ever, r.Since)
+	}
+	if taken {
+		p.reached = max(p.reached, r.Since)
+	}
+}
+
+func (h *history) mateHasBegun(n *node, v plan.Version) bool {
+	return slices.ContainsFunc(n.plant.nodes, func(mate *node) bool {
+		p := h.note(mate)
+		// A mate's last report stays fresh for a while.
+		lately := p.lastOn[v] > 0 && h.now-p.lastOn[v] <= 2*h.settings.HealthMaxAge
+		return mate.ID.Line() == n.ID.Line() && lately && (p.begun[v] || h.chosen(n.ID.Line(), v))
+	})
+}
+
+// chosen reports whether a person has ever named the version for the line.
+func (h *history) chosen(line fleet.LineID, v plan.Version) bool {
+	return slices.ContainsFunc(h.hq.states, func(s *rollout.State) bool {
+		return slices.ContainsFunc(s.Good[line], func(r plan.Release) bool { return r.Version == v && r.Chosen })
+	})
+}
+
+// checkCommit checks what a change at HQ does to the lines' lists.
+func (h *history) checkCommit(before, after *rollout.State) {
+	for line, releases := range after.Good {
+		for _, r := range before.Good[line] {
+			listed := slices.ContainsFunc(releases, func(other plan.Release) bool { return other.Version == r.Version })
+			if !listed && !after.IsWithdrawn(r.Version) && !after.Locals[line.Plant()].Withdrawn(r.Version) {
+				h.fail("%s has left the releases of %s", r.Version, line)
+			}
+		}
+		for _, r := range releases {
+			if r.Passed || r.Chosen || r.Since == 1 || slices.ContainsFunc(before.Good[line], func(old plan.Release) bool { return old.Same(r) && !old.Passed }) {
+				continue
+			}
+			if h.seen["taken"]++; !h.judged[lineVersion{line, r.Version}] {
+				h.fail("%s has taken %s, which gave no unmarked verdict there", line, r.Version)
+			}
+		}
+	}
+}
+
+// destination returns the version on which a line must end once it is left in peace, or "" if its verdicts must be marked.
+// open says that the line may end on any of its releases, since some do not load there.
+func (h *history) destination(n *node, releases []plan.Release) (v plan.Version, open bool) {
+	id, m := n.ID.Line(), n.orders.Save.Memory.Memory
+	if h != nil && slices.ContainsFunc(n.plant.nodes, func(mate *node) bool { return mate.ID.Line() == id && mate.witness.unlucky }) {
+		open = true
+	}
+	sound := slices.IndexFunc(releases, func(r plan.Release) bool { return !r.Passed && !held(m, id, r) })
+	switch target := releases[0]; {
+	case sound < 0:
+		return "", open
+	case held(m, id, target) || h != nil && target.Passed && h.worse[lineVersion{id, target.Version}]:
+		return releases[sound].Version, open
+	}
+	return releases[0].Version, open
+}
+
+// TestReleases checks the rules on lines' releases under random schedules. All other checks hold in them too.
+func TestReleases(t *testing.T) {
+	seen := playSchedules(t, *releaseSchedules, runReleases)
+	for _, what := range []string{"taken", "marked", "hold", "followed in a freeze", "suspension", "turn"} {
+		if seen != nil && seen[what] == 0 {
+			t.Errorf("no schedule had a %q, so its rules went untested", what)
+		}
+	}
+}
