@@ -176,7 +176,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.save.Follow(ctx, n.remember) })
 	workers.Go(func() { n.load.Follow(ctx, n.loadModel) })
 	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
-	workers.Go(func() { n.hail.Follow(ctx, n.hailFellows) })
+	workers.Go(func() { n.hailFellows(ctx) })
 	workers.Go(func() { n.unscored.Follow(ctx, n.scoreReferences) })
 	workers.Go(func() { n.held.Run(ctx) })
 	workers.Go(func() { n.sendCounts(ctx, guidance) })

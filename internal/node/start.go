@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
@@ -22,24 +23,60 @@ import (
 // namesCheck is how often a node looks up the host names of the plant's other nodes, if any of them has one.
 const namesCheck = time.Minute
 
-// hailFellows runs one round of asking the plant's other nodes what they know. The next round ends it.
-func (n *node) hailFellows(ctx context.Context, round uint64) {
-	n.mu.Lock()
-	hail, said := n.orders.Hail, n.rules.Fellow()
-	n.mu.Unlock()
-	if round == 0 || hail.Round != round {
-		return
-	}
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	for _, addr := range hail.Addrs {
-		wg.Go(func() {
-			answer, err := rpc.Call[poll.Fellow](ctx, n.LAN, addr, rpc.PathFellow, said)
-			if err == nil {
-				opened := n.verify(&answer)
-				n.update(func(now time.Duration) { n.rules.HailAnswered(now, answer, opened) })
+// hailFellows asks the plant's other nodes what they know, round by round. A call outlives its round, since to begin it anew
+// would cost a machine that is slow to answer another handshake.
+func (n *node) hailFellows(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var underWay sync.Map
+	n.hail.Follow(ctx, func(_ context.Context, _ uint64) {
+		n.mu.Lock()
+		hail, said := n.orders.Hail, n.rules.Fellow()
+		n.mu.Unlock()
+		for _, addr := range hail.Addrs {
+			if _, busy := underWay.LoadOrStore(addr, true); busy {
+				continue
 			}
-		})
+			question := said
+			question.Relay = addr == hail.Relay
+			calls.Go(func() {
+				defer underWay.Delete(addr)
+				n.hailFellow(ctx, addr, question)
+			})
+		}
+	})
+}
+
+// hailFellow gives a machine a moment to take the call, and then much longer to answer.
+func (n *node) hailFellow(ctx context.Context, addr string, question poll.Fellow) {
+	ctx, cancel := context.WithTimeout(ctx, 2*swap.StartPatience)
+	defer cancel()
+	unreached := time.AfterFunc(poll.Window, cancel)
+	defer unreached.Stop()
+	taken := func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		// A dial can outlive its call.
+		if unreached.Stop() && ctx.Err() == nil {
+			n.rules.HailTaken(clock.Now(), addr)
+		}
+	}
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { taken() },
+		ConnectDone: func(_, _ string, err error) {
+			if err == nil {
+				taken()
+			}
+		},
+	})
+	answer, err := rpc.Call[poll.Fellow](traced, n.LAN, addr, rpc.PathFellow, question)
+	cancel()
+	n.mu.Lock()
+	n.rules.HailEnded(addr)
+	n.mu.Unlock()
+	if err == nil {
+		opened := n.verify(&answer)
+		n.update(func(now time.Duration) { n.rules.HailAnswered(now, answer, opened) })
 	}
 }
 

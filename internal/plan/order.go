@@ -152,7 +152,7 @@ func (p *Plan) Settles(d Decision) bool {
 	case d.Kind == Tripwire:
 		// An older plan lacks the wave because it has not begun.
 		return p.Epoch >= d.Epoch && !slices.ContainsFunc(p.Lines, func(l Line) bool {
-			return l.Candidate != nil && l.Candidate.Since == d.Rollout && l.Candidate.Wave <= d.Wave
+			return l.Candidate != nil && !l.Candidate.Late && l.Candidate.Since == d.Rollout && l.Candidate.Wave <= d.Wave
 		})
 	}
 	// A plant's rollback stands until the fleet's, or HQ's next plan would undo it.

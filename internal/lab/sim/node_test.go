@@ -252,7 +252,12 @@ func (n *node) hail(hail swap.Hail) {
 	said := n.rules.Fellow()
 	said.Orders = n.plant.verified(said.Orders)
 	for _, addr := range hail.Addrs {
-		fellow := n.plant.node(addr)
+		fellow, said := n.plant.node(addr), said
+		said.Relay = addr == hail.Relay
+		if fellow.up && n.reaches(&fellow.process) {
+			n.rules.HailTaken(n.clock(), addr)
+			n.after(max(time.Second, fellow.pausedUntil-n.w.now), func() { n.rules.HailEnded(addr) })
+		}
 		// The answer goes to whichever boot is running, so that only the nonce tells an old one from a new.
 		n.send(&fellow.process, func() {
 			fellow.noticeThaw()
@@ -261,6 +266,7 @@ func (n *node) hail(hail swap.Hail) {
 			fellow.step()
 			fellow.send(&n.process, func() {
 				n.noticeThaw()
+				n.rules.HailEnded(addr)
 				n.rules.HailAnswered(n.clock(), answer, n.w.hq.open(answer.Plan))
 				n.step()
 			})

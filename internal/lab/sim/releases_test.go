@@ -59,6 +59,9 @@ func runReleases(seed uint64, log func(string, ...any)) *world {
 	w.stormy, w.widens = seed%2 == 0, true
 	for range 40 {
 		n := pick(w, w.nodes())
+		for n.plant.spared > w.now {
+			w.runFor(time.Second)
+		}
 		pick(w, []func(){
 			h.promoteUnheard, h.promoteUnheard, h.promoteUnheard, h.sendBack, w.operate, w.operate, w.operate, w.rollBack, w.askReplica, w.decideLocally,
 			h.toggleFreeze, h.toggleFreeze, func() { h.hold(n) }, h.lift, w.fault, w.fault,
@@ -149,7 +152,7 @@ func (h *history) lift() {
 
 // replace gives a node an empty disk.
 func (h *history) replace(n *node) {
-	if n.plant.canLoseDisk() && n.plant.spared < h.now {
+	if n.plant.canLoseDisk() {
 		h.trace("%s: gets an empty disk", n.ID)
 		n.kill()
 		n.disk.empty(h.world)

@@ -69,6 +69,7 @@ type Node struct {
 	stamped   *plan.Plan
 	copied    plan.Epoch
 	start     start
+	hails     hails
 	departure departure
 	// thawed is when the node was last found to have been frozen, until an agent answers.
 	thawed time.Duration
@@ -141,7 +142,8 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, failedAt: map[plan.Version]time.Duration{},
 		lastWords: map[fleet.NodeID]lastWord{}, loadTimes: map[plan.Version]time.Duration{},
 	}
-	n.start = start{empty: memory.Plan == nil, fellows: map[fleet.NodeID]fellow{}}
+	n.start = start{empty: memory.Plan == nil}
+	n.hails = newHails()
 	n.memory.Own, n.memory.Lost = cmp.Or(memory.Own, memory.Lost.Since, memory.Served.Since), plan.Release{}
 	maps.Copy(n.mates, memory.Addresses)
 	n.recallStrikes()
@@ -154,6 +156,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.weighNextPlan()
 	n.noteRecent()
 	n.tryToStart()
+	n.hailFellows()
 	n.advanceStamp()
 	// The plan was weighed against the holdings of the last Step, so the switch must use those too.
 	n.choose()
@@ -175,7 +178,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	}
 	n.noteDeparture(goal)
 	cause := n.pursue(goal, held)
-	orders := Orders{Duty: n.duty(), Thawing: n.thawing(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask, Hail: n.start.hail}
+	orders := Orders{Duty: n.duty(), Thawing: n.thawing(), Loaded: n.loaded(), Load: n.loadOrder(), Ask: n.turn.ask, Hail: n.hails.order}
 	orders.Fetch, orders.Keep = n.downloads(goal, held)
 	orders.Quit = n.mayQuit()
 	n.state(goal, cause, orders)

@@ -1,6 +1,8 @@
 package poll
 
 import (
+	"time"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
@@ -11,6 +13,14 @@ type Fellow struct {
 	ID fleet.NodeID `json:"id,omitempty"`
 	// Nonce is the asking node's boot, and the answer repeats it.
 	Nonce uint64 `json:"nonce,omitempty"`
+	// Asked is when the question left, on the asking node's clock, and the answer repeats that too.
+	Asked time.Duration `json:"asked,omitempty"`
+	// Relay asks the other node to ask all the rest. In an answer it says that it does. The answer's plan and orders then
+	// cover what each node but the Unheard has said since the first such question of this boot. Unreached are those of
+	// them whose machines do not even take the relay's call.
+	Relay     bool           `json:"relay,omitempty"`
+	Unheard   []fleet.NodeID `json:"unheard,omitempty"`
+	Unreached []fleet.NodeID `json:"unreached,omitempty"`
 	// Epoch is that of the newest plan received, and Saved that of the plan on disk.
 	Epoch plan.Epoch `json:"epoch,omitempty"`
 	Saved plan.Epoch `json:"saved,omitempty"`

@@ -1,0 +1,268 @@
+package swap
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// A booting node must hear every other node that it can reach, in case one has the only copy of a newer plan. If each
+// called all the rest, a plant's start would cost the square of its size. So a node looks for the first in the roster that
+// answers, which asks all the rest as its relay. The node itself calls only those that the relay cannot reach.
+//
+// A machine that takes a call and is slow to answer is alive, and more calls would only slow the plant further.
+
+const (
+	// HailPace is the time between the rounds in which a node asks other nodes.
+	HailPace = 500 * time.Millisecond
+	// firstHail is how long a booted node gives its agents. A plant that HQ answers needs no hails.
+	firstHail = time.Second
+	// lastHails is for how long before the end of its patience a node calls each one that nobody has heard.
+	lastHails = 2 * time.Second
+	// sweepRounds is about how many rounds a search for a relay takes to go through the roster.
+	sweepRounds = 8
+	// slowAnswer is how long the search waits for a machine that has taken a call.
+	slowAnswer = 4 * time.Second
+	// fewNodes is the size of a plant in which each node simply asks all.
+	fewNodes = 4
+)
+
+// Hail is an order to send the node's Fellow to each address, and to hand each answer to HailAnswered. A call that is still
+// under way is to go on instead. The zero Hail is none, and each new one has a new Round.
+type Hail struct {
+	Round uint64
+	Addrs []string
+	// Relay is the one of Addrs whose question is to have Relay set.
+	Relay string
+}
+
+// hails is what a node knows of the plant's other nodes from asking them, and from being asked.
+type hails struct {
+	order Hail
+	// next is when the next round is due. It is zero until the node knows an address to ask.
+	next    time.Duration
+	fellows map[fleet.NodeID]fellow
+	// taken has, by address, when a machine took a call that has yet to end.
+	taken map[string]time.Duration
+	// swept is how far the search for a relay has come in the roster.
+	swept int
+	// relay is the node that asks for this one, covered has those that it has heard, and unreached those that it cannot.
+	relay     fleet.NodeID
+	covered   map[fleet.NodeID]bool
+	unreached []fleet.NodeID
+	// askers has the nodes for which this one asks. It began to at relayingSince. The newest came at newestAsker,
+	// and the last question at lastAsked.
+	askers                                map[fleet.NodeID]asker
+	relayingSince, newestAsker, lastAsked time.Duration
+}
+
+// fellow is what another node said last, at heard, to a question that left at asked.
+type fellow struct {
+	diskFailed, relays bool
+	asked, heard       time.Duration
+}
+
+// asker is one boot of a node, and when it first asked for a relay.
+type asker struct {
+	boot  uint64
+	since time.Duration
+}
+
+func newHails() hails {
+	return hails{
+		taken: map[string]time.Duration{}, fellows: map[fleet.NodeID]fellow{}, covered: map[fleet.NodeID]bool{}, askers: map[fleet.NodeID]asker{},
+	}
+}
+
+// plantNodes returns the nodes of the newest plan, this one too.
+func (n *Node) plantNodes() (ids []fleet.NodeID) {
+	for _, line := range n.toSave().Plan.Lines {
+		for _, listed := range line.Nodes {
+			ids = append(ids, listed.ID)
+		}
+	}
+	return ids
+}
+
+// hasAnswered reports whether a node has answered this one, or its relay.
+func (n *Node) hasAnswered(id fleet.NodeID) bool {
+	_, answered := n.hails.fellows[id]
+	return answered || n.hails.covered[id] || id == n.id
+}
+
+func (n *Node) allFellowsAnswered() bool {
+	return len(n.hails.fellows) > 0 && !slices.ContainsFunc(n.plantNodes(), func(id fleet.NodeID) bool { return !n.hasAnswered(id) })
+}
+
+// awaitsCopy reports whether a node that still answers is about to save this one's plan.
+func (n *Node) awaitsCopy() bool {
+	for _, f := range n.hails.fellows {
+		if !f.diskFailed && n.now < f.heard+poll.Window {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) relaying() bool {
+	return len(n.hails.askers) > 0 && n.now < n.hails.lastAsked+poll.Window
+}
+
+// hailFellows begins the next round of asking, if one is due.
+func (n *Node) hailFellows() {
+	h := &n.hails
+	relaying := n.relaying()
+	if n.memory.Plan == nil || n.ready() && !relaying {
+		h.order.Addrs, h.order.Relay = nil, ""
+		return
+	}
+	if h.next == 0 && len(n.memory.Addresses) > 0 {
+		h.next = n.now + firstHail
+	}
+	if h.next == 0 || n.before(h.next) {
+		return
+	}
+	ids := n.plantNodes()
+	var own []fleet.NodeID
+	if h.order = (Hail{Round: h.order.Round + 1}); !n.ready() {
+		own = n.toHail(ids, relaying || len(ids) <= fewNodes || ids[0] == n.id)
+		h.order.Relay = n.memory.Addresses[h.relay]
+	}
+	for _, id := range ids {
+		if addr := n.memory.Addresses[id]; addr != "" && (slices.Contains(own, id) || relaying && h.fellows[id].asked <= h.newestAsker) {
+			h.order.Addrs = append(h.order.Addrs, addr)
+		}
+	}
+	h.next = n.now + HailPace
+	n.before(h.next)
+}
+
+// toHail returns the nodes that a booting node asks for its own sake in this round. One that asks all needs no relay.
+func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
+	h := &n.hails
+	fit := func(id fleet.NodeID) bool {
+		f := h.fellows[id]
+		_, slow := h.taken[n.memory.Addresses[id]]
+		return !asksAll && f.relays && !f.diskFailed && (slow || n.now < f.heard+poll.Window)
+	}
+	if !fit(h.relay) {
+		h.relay, h.unreached = "", nil
+		if i := slices.IndexFunc(ids, fit); i >= 0 {
+			h.relay = ids[i]
+		}
+	}
+	ending := (n.start.heard || n.start.vouched) && n.now >= n.patienceEnds()-lastHails
+	awaited := func(taken time.Duration) bool { return n.now < taken+slowAnswer }
+	switch {
+	case h.relay != "" && ending:
+		due = h.unreached
+	case h.relay != "":
+	case asksAll || ending && len(h.taken) == 0:
+		due = ids
+	case !slices.ContainsFunc(slices.Collect(maps.Values(h.taken)), awaited):
+		// Every node cuts the roster alike, so that they choose few relays between them. The first cuts are short.
+		from := h.swept % len(ids)
+		h.swept = min(len(ids), from+min(from+1, max(fewNodes, len(ids)/sweepRounds)))
+		due = ids[from:h.swept]
+	}
+	lacksCopy := h.relay == "" && n.copied < n.memory.Epoch()
+	due = slices.DeleteFunc(slices.Clone(due), func(id fleet.NodeID) bool { return n.hasAnswered(id) && !lacksCopy })
+	return append(due, h.relay)
+}
+
+// Fellow returns what the node says when it hails another.
+func (n *Node) Fellow() poll.Fellow {
+	return poll.Fellow{
+		ID: n.id, Nonce: n.boot, Asked: n.now, Epoch: n.highest(), Saved: n.saved.Memory.Epoch(),
+		DiskFailed: n.diskFailed || n.diskHangs(),
+		Plan:       n.toSave().Signed, Orders: n.memory.Orders,
+	}
+}
+
+// Hailed takes the plan and orders of a node that is booting, or of its relay, and returns the answer. The orders must have
+// been verified. opened is the plan, verified, or nil.
+func (n *Node) Hailed(now time.Duration, from poll.Fellow, opened *plan.Plan) poll.Fellow {
+	n.hearFellow(now, from, opened)
+	if n.start.empty && !n.start.vouched && (!n.ready() || now < n.booted+StartPatience) {
+		// Its disk may have held the only copy, so it must not hurry the other node past a late answer.
+		return poll.Fellow{}
+	}
+	answer := n.Fellow()
+	answer.Nonce, answer.Asked = from.Nonce, from.Asked
+	answer.DiskFailed = answer.DiskFailed || answer.Epoch < from.Epoch
+	if answer.Epoch <= from.Epoch {
+		answer.Plan = nil
+	}
+	if from.Relay && n.memory.Plan != nil {
+		answer.Relay, answer.Unheard = true, n.relayFor(from)
+		answer.Unreached = slices.DeleteFunc(slices.Clone(answer.Unheard), func(id fleet.NodeID) bool {
+			_, slow := n.hails.taken[n.memory.Addresses[id]]
+			f, answered := n.hails.fellows[id]
+			return slow || answered && now < f.heard+poll.Window || now < n.hails.relayingSince+HailPace
+		})
+	}
+	return answer
+}
+
+func (n *Node) hearFellow(now time.Duration, said poll.Fellow, opened *plan.Plan) {
+	n.now = now
+	if n.retires(opened) {
+		opened = nil // only an agent's fresh answer retires a node
+	}
+	n.receive(opened, said.Plan, said.Orders)
+}
+
+// relayFor has the node ask on behalf of another, and returns the nodes that have not answered since that one booted.
+// An earlier answer may be from before the other's last stamp.
+func (n *Node) relayFor(from poll.Fellow) (unheard []fleet.NodeID) {
+	h, ids := &n.hails, n.plantNodes()
+	if !slices.Contains(ids, from.ID) {
+		return ids
+	}
+	if !n.relaying() {
+		h.relayingSince = n.now
+	}
+	if h.askers[from.ID].boot != from.Nonce {
+		h.askers[from.ID], h.newestAsker = asker{from.Nonce, n.now}, n.now
+	}
+	h.lastAsked, h.next = n.now, cmp.Or(h.next, n.now)
+	return slices.DeleteFunc(ids, func(id fleet.NodeID) bool { return id == n.id || h.fellows[id].asked > h.askers[from.ID].since })
+}
+
+// HailTaken reports that the machine at the address has taken a call.
+func (n *Node) HailTaken(now time.Duration, addr string) {
+	n.hails.taken[addr] = cmp.Or(n.hails.taken[addr], now)
+}
+
+// HailEnded reports that a call is over, answered or not.
+func (n *Node) HailEnded(addr string) { delete(n.hails.taken, addr) }
+
+// HailAnswered takes another node's answer, verified as for Hailed.
+func (n *Node) HailAnswered(now time.Duration, answer poll.Fellow, opened *plan.Plan) {
+	if answer.Nonce != n.boot || answer.ID == n.id {
+		return
+	}
+	n.hearFellow(now, answer, opened)
+	if answer.Epoch > n.highest() {
+		return
+	}
+	h := &n.hails
+	// A node of release 3 does not repeat Asked, and is no relay.
+	h.fellows[answer.ID] = fellow{diskFailed: answer.DiskFailed, relays: answer.Asked != 0, asked: max(h.fellows[answer.ID].asked, answer.Asked), heard: now}
+	if n.ready() {
+		return
+	}
+	n.start.answered(now)
+	n.copied = max(n.copied, answer.Saved)
+	if answer.Relay && answer.Epoch == n.highest() {
+		h.unreached = answer.Unreached
+		for _, id := range n.plantNodes() {
+			h.covered[id] = h.covered[id] || !slices.Contains(answer.Unheard, id)
+		}
+	}
+}

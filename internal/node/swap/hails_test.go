@@ -1,0 +1,150 @@
+package swap
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// hall is the nodes of one plant after a power cut, with no agent. Calls and disks take no time, unless a node is slow.
+type hall struct {
+	now   time.Duration
+	ids   []fleet.NodeID
+	nodes map[string]*Node
+	plans map[*plan.Signed]*plan.Plan
+	disk  Memory
+	// rounds has each node's last round, and links the pairs that have had a connection.
+	rounds map[*Node]uint64
+	links  map[[2]string]bool
+	// apart has the pairs that cannot reach each other. Until slowUntil, every machine takes calls and answers none.
+	apart     map[[2]string]bool
+	slowUntil time.Duration
+	late      []func()
+}
+
+func newHall(size int) *hall {
+	h := &hall{now: time.Hour, nodes: map[string]*Node{}, plans: map[*plan.Signed]*plan.Plan{}, rounds: map[*Node]uint64{}, links: map[[2]string]bool{}}
+	p := &plan.Plan{Epoch: 1, Settings: fleet.DefaultSettings()}
+	h.disk.Addresses = map[fleet.NodeID]string{}
+	for i := range size {
+		line := fleet.LineID(fmt.Sprintf("p01/l%d", i))
+		id := fleet.NodeID(line + "/n1")
+		p.Lines = append(p.Lines, plan.Line{Line: fleet.Line{ID: line, Nodes: []fleet.Node{{ID: id}}}})
+		h.ids, h.disk.Addresses[id] = append(h.ids, id), string(id)
+	}
+	h.disk.Plan = p
+	return h
+}
+
+func (h *hall) boot(i int, epoch plan.Epoch) *Node {
+	disk, p := h.disk, *h.disk.Plan
+	p.Epoch, disk.Plan, disk.Signed = epoch, &p, &plan.Signed{}
+	disk.Addresses = maps.Clone(disk.Addresses)
+	delete(disk.Addresses, h.ids[i])
+	h.plans[disk.Signed] = &p
+	h.nodes[string(h.ids[i])] = New(h.now, h.ids[i], uint64(i+1), 2, disk)
+	return h.nodes[string(h.ids[i])]
+}
+
+func (h *hall) run(d time.Duration) {
+	for end := h.now + d; h.now < end; h.now += HailPace / 2 {
+		for ; h.now >= h.slowUntil && len(h.late) > 0; h.late = h.late[1:] {
+			h.late[0]()
+		}
+		for _, id := range h.ids {
+			if n := h.nodes[string(id)]; n != nil {
+				h.step(n)
+			}
+		}
+	}
+}
+
+func (h *hall) step(n *Node) {
+	orders := n.Step(h.now, func(plan.Digest) bool { return true })
+	n.Saved(orders.Save, nil)
+	if orders.Hail.Round == h.rounds[n] {
+		return
+	}
+	h.rounds[n] = orders.Hail.Round
+	for _, addr := range orders.Hail.Addrs {
+		other, link, question := h.nodes[addr], [2]string{string(n.id), addr}, n.Fellow()
+		if _, underWay := n.hails.taken[addr]; other == nil || h.apart[link] || underWay {
+			continue
+		}
+		h.links[link], question.Relay = true, addr == orders.Hail.Relay
+		n.HailTaken(h.now, addr)
+		h.late = append(h.late, func() {
+			answer := other.Hailed(h.now, question, h.plans[question.Plan])
+			n.HailEnded(addr)
+			n.HailAnswered(h.now, answer, h.plans[answer.Plan])
+		})
+	}
+}
+
+func TestAPlantsStartTakesFewConnectionsForEachNode(t *testing.T) {
+	const size = 100
+	for name, c := range map[string]struct {
+		off  int
+		slow time.Duration
+		most int
+	}{
+		"all are back":               {most: 3},
+		"all are slow to answer":     {slow: 7 * time.Second, most: 8},
+		"the first half stays off":   {off: size / 2, most: 15},
+		"only the last two are back": {off: size - 2, most: 1},
+	} {
+		h := newHall(size)
+		h.slowUntil = h.now + c.slow
+		for i := c.off; i < size; i++ {
+			h.boot(i, 1)
+		}
+		h.run(15 * time.Second)
+		for _, n := range h.nodes {
+			if !n.ready() {
+				t.Fatalf("%s: %s has not started", name, n.id)
+			}
+		}
+		if len(h.links) > c.most*len(h.nodes) {
+			t.Errorf("%s: %d nodes made %d connections", name, len(h.nodes), len(h.links))
+		}
+	}
+}
+
+func TestANodeOnAnOldDiskHearsOfTheOnlyCopyInALargePlant(t *testing.T) {
+	const size, victim, holder = 40, 20, 30
+	for name, arrange := range map[string]func(*hall){
+		"its relay hears the holder": func(h *hall) { h.boot(holder, 2) },
+		"only the node itself reaches the holder": func(h *hall) {
+			h.boot(holder, 2).start.permitted = true
+			h.apart = map[[2]string]bool{}
+			for _, id := range slices.Delete(slices.Clone(h.ids), victim, victim+1) {
+				h.apart[[2]string{string(id), string(h.ids[holder])}] = true
+			}
+		},
+		"the relay heard the holder before that had the plan": func(h *hall) {
+			delete(h.nodes, string(h.ids[victim]))
+			h.boot(holder, 1)
+			h.run(4 * time.Second)
+			h.boot(holder, 2).start.permitted = true
+			h.boot(victim, 1)
+		},
+	} {
+		h := newHall(size)
+		for i := range size {
+			h.boot(i, 1)
+		}
+		arrange(h)
+		n := h.nodes[string(h.ids[victim])]
+		for end := h.now + 15*time.Second; !n.ready() && h.now < end; {
+			h.run(HailPace / 2)
+		}
+		if n.epoch() != 2 {
+			t.Errorf("where %s, it starts on epoch %d", name, n.epoch())
+		}
+	}
+}

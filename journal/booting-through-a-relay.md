@@ -1,0 +1,40 @@
+# A plant starts through one relay
+
+## The problem
+
+A booted node that no agent had vouched for after a second called every other node of its plant, and cancelled and repeated that each second. A tester, who was a model, found plants of 125 nodes taking up to 40 s
+to judge after a power cut, where the manual says 15. A call is a TLS handshake, and a cancelled one is lost work, so a slow plant only got slower.
+
+The calls keep a promise: a node on an old disk does not go back if the one node with the copy of its newer plan answers within 10 s. And any two machines must find each other.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Only stop cancelling | Still 39,800 handshakes for 200 nodes. Not built |
+| Copy each node's epoch to a few named nodes, and ask only those | If those few are off, the node takes no new plan. And an old disk's roster may name others. Either weakens a promise. Not built |
+| Leave it to the agents, which hear every node | They are the machines that may come back last. Not built |
+| One node asks for all | Chosen |
+
+A node sweeps the roster in cuts until some node answers, and takes the earliest as its relay. All cut alike, so they choose few. The relay asks everyone, and names those that have not answered since it first heard of the asker's boot.
+An earlier answer could be from before the asker's last stamp. In its last two seconds of patience the node calls those that the relay cannot reach, so it still hears every node that it could have heard before.
+
+## What failed
+
+Our first relay went by time alone: the sweep moved on each half second, and at 8 s a node called everyone that the relay had not heard. It worked when the machine kept up, and otherwise brought the flood back.
+Silence from a dead machine and from a starved one look alike to a timer. They do not to TCP, since the kernel takes a call however busy the process is. Now a call that has been taken holds the sweep for 4 s, is never begun anew,
+and does not count as unreached.
+
+## Figures
+
+One lab of 200 nodes in one plant, with its link cut, on a 32-core machine that others kept busy. All of it is killed and started again. Each figure is one run: the time until all serve, and the nodes' processor time by then.
+
+| Order | Each calls all, on 32 cores | First relay, on 3 cores | Now, on 3 cores |
+|---|---|---|---|
+| Agents first | 10.9 s, 138 s | 51.6 s, 133 s | 7.3 s, 14 s |
+| No agent | 17.9 s, 211 s | 43.5 s, 109 s | 6.7 s, 13 s |
+| No agent, nodes in reverse order | 21.1 s, 231 s | 6.6 s, 13 s | ROW3 |
+| No agent, the first half stays off | 12.2 s, 86 s | 11.3 s, 15 s | ROW4 |
+| One agent | 18.3 s, 169 s | 53.9 s, 133 s | ROW5 |
+
+Starting the 200 processes takes about 4.5 s of the last column.
