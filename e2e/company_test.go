@@ -61,7 +61,7 @@ func TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze(t *testing.T) {
 	r.run("rollout", "wait", "v2")
 	r.run("fleet", "freeze", "--reason", "customer audit")
 	r.heal("p02")
-	r.awaitNodes("p02", health.Pending, "end of a freeze")
+	r.awaitNodes("p02", health.Pending, "the fleet is frozen")
 	r.neverServed("p02", "v2", 0)
 
 	r.run("fleet", "unfreeze")

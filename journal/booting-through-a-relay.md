@@ -33,8 +33,5 @@ One lab of 200 nodes in one plant, with its link cut, on a 32-core machine that 
 |---|---|---|---|
 | Agents first | 10.9 s, 138 s | 51.6 s, 133 s | 7.3 s, 14 s |
 | No agent | 17.9 s, 211 s | 43.5 s, 109 s | 6.7 s, 13 s |
-| No agent, nodes in reverse order | 21.1 s, 231 s | 6.6 s, 13 s | ROW3 |
-| No agent, the first half stays off | 12.2 s, 86 s | 11.3 s, 15 s | ROW4 |
-| One agent | 18.3 s, 169 s | 53.9 s, 133 s | ROW5 |
 
 Starting the 200 processes takes about 4.5 s of the last column.

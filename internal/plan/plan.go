@@ -166,6 +166,8 @@ type Candidate struct {
 type Rollout struct {
 	Release
 	Criteria Criteria `json:"criteria"`
+	// Late says that it has passed already, and is listed only for the references of a late offer.
+	Late bool `json:"late,omitempty"`
 }
 
 // Token is the hash of a bearer token, and what its holder may do.

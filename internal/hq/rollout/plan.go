@@ -80,10 +80,10 @@ func (s *State) addLateOffers(p *plan.Plan) {
 		if r.Unwatched {
 			criteria.MaxRecallDrop = nil
 		}
-		line.Candidate = &plan.Candidate{Release: r, Late: true, Back: r.SentBack, Cleared: r.DoubtCleared}
+		line.Candidate = &plan.Candidate{Release: r, Late: true, Shadow: s.HeldOn(line.ID, r), Back: r.SentBack, Cleared: r.DoubtCleared}
 		line.Candidate.SentBack = true // or an agent of release 3 would withdraw it on one line's references
 		if !slices.ContainsFunc(p.Rollouts, func(listed plan.Rollout) bool { return listed.Same(r) }) {
-			p.Rollouts = append(p.Rollouts, plan.Rollout{Release: line.Candidate.Release, Criteria: criteria})
+			p.Rollouts = append(p.Rollouts, plan.Rollout{Release: line.Candidate.Release, Criteria: criteria, Late: true})
 		}
 	}
 }

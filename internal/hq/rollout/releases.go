@@ -75,6 +75,17 @@ func (s *State) Target(track fleet.TrackID) plan.Release {
 	return cmp.Or(releases.Head(), releases.Target())
 }
 
+// Due returns the track's target, or while that is held, the newest taken release that is not.
+func (s *State) Due(track fleet.TrackID) plan.Release {
+	target := s.Target(track)
+	if !s.HeldOn(track.Line, target) {
+		return target
+	}
+	releases := s.Releases(track)
+	unheld := plan.Releases(without(releases, func(r plan.Release) bool { return s.HeldOn(track.Line, r) }))
+	return cmp.Or(unheld.Head(), releases.Head(), target)
+}
+
 // fits is isFor by the line's id.
 func (s *State) fits(v plan.Version, id fleet.LineID) bool {
 	for line := range s.Fleet.Lines(fleet.Scope(id)) {

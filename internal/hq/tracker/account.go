@@ -117,14 +117,14 @@ func (t *Tracker) record(s *rollout.State, roster *fleet.Plant) *health.Record {
 	return p.record
 }
 
-// intent returns the line's candidate once that is live there, and otherwise its newest good version.
+// intent returns the line's candidate once that is live there, and otherwise the release that it should run.
 func intent(s *rollout.State, line fleet.LineID) account.Intent {
 	in := account.Intent{Epoch: s.Epoch}
 	r, place := s.Occupant(line)
 	if r != nil && place.Live <= r.WaveIn(line.Plant()) && !s.SetAside(r, line) && !s.WithdrawnIn(line.Plant(), r.Version) {
 		in.Version = r.Version
 	} else {
-		in.Version = s.Target(fleet.TrackID{Line: line}).Version
+		in.Version = s.Due(fleet.TrackID{Line: line}).Version
 	}
 	return in
 }

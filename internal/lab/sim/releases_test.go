@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/rollout"
@@ -64,7 +65,7 @@ func runReleases(seed uint64, log func(string, ...any)) *world {
 		}
 		pick(w, []func(){
 			h.promoteUnheard, h.promoteUnheard, h.promoteUnheard, h.sendBack, w.operate, w.operate, w.operate, w.rollBack, w.askReplica, w.decideLocally,
-			h.toggleFreeze, h.toggleFreeze, func() { h.hold(n) }, h.lift, w.fault, w.fault,
+			h.toggleFreeze, h.toggleFreeze, func() { h.hold(n) }, h.lift, h.lift, w.fault, w.fault,
 			func() { w.cut(n.plant, w.outage()) }, func() { w.restartNode(n, w.outage()) }, func() { h.replace(n) }, func() { h.crashTwice(n) },
 		})()
 		w.runFor(w.between(0, pick(w, []time.Duration{time.Second, 10 * time.Second, 20 * time.Second})))
@@ -147,7 +148,10 @@ func (h *history) hold(n *node) {
 }
 
 func (h *history) lift() {
-	/*LIFT*/
+	if standing := h.hq.state().Standing(); len(standing) > 0 {
+		hold := pick(h.world, standing)
+		h.hq.command(rollout.Lift{Version: hold.Version, Scope: hold.Scope})
+	}
 }
 
 // replace gives a node an empty disk.
@@ -315,7 +319,7 @@ func (h *history) destination(n *node, releases []plan.Release) (v plan.Version,
 // TestReleases checks the rules on lines' releases under random schedules. All other checks hold in them too.
 func TestReleases(t *testing.T) {
 	seen := playSchedules(t, *releaseSchedules, runReleases)
-	for _, what := range []string{"taken", "marked", "hold", "followed in a freeze", "suspension", "turn"} {
+	for _, what := range []string{"taken", "marked", "hold", string(api.ActionLiftHold), "followed in a freeze", "suspension", "turn"} {
 		if seen != nil && seen[what] == 0 {
 			t.Errorf("no schedule had a %q, so its rules went untested", what)
 		}

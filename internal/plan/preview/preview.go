@@ -2,6 +2,7 @@
 package preview
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,7 +48,7 @@ func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(flee
 			continue
 		}
 		p.Serving += serving
-		if why := unfit(before, after, working(after)); why != "" {
+		if why := unfit(before, after, working(after), &row); why != "" {
 			p.Unfit = append(p.Unfit, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: why})
 			continue
 		}
@@ -76,12 +77,12 @@ func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(flee
 }
 
 // unfit says why a line cannot count on any of the good versions that it has left, or returns "". working lacks those that have failed there.
-func unfit(before, after fence.Fence, working []plan.Release) string {
+func unfit(before, after fence.Fence, working []plan.Release, row *account.Line) string {
 	switch left, to, target := after.Good(), head(working), after.Releases().Target().Version; {
 	case to != "" && before.Suspended(to):
 		return fmt.Sprintf("would fall back to %s, which HQ has suspended", to)
-	case len(left) > 0 && to == "":
-		return fmt.Sprintf("would fall back to %s, which has failed there", head(left))
+	case to == "" && (len(left) > 0 || target != "" && row.FailsOn(target)):
+		return fmt.Sprintf("would fall back to %s, which has failed there", cmp.Or(head(left), target))
 	case to == "" && after.IsFormer(target):
 		return fmt.Sprintf("would fall back to %s, which is for its former product, and mark every verdict", target)
 	case to == "" && target != "":

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/part"
 )
 
@@ -67,5 +68,19 @@ func TestHQsWatchGetsNoLossFromALineWithoutAComparison(t *testing.T) {
 	}
 	if sum.Counts.Total().Defective != 70 || sum.Counts.OnlyIncumbent.Defective != 20 || sum.Class("crack").OnlyIncumbent.Defective != 20 {
 		t.Errorf("HQ gets %+v", sum)
+	}
+}
+
+func TestALateOfferEndsNoWatchInItsPlant(t *testing.T) {
+	v1, v2 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}
+	offered := v2
+	offered.SentBack = true // as HQ sends it, for release 3
+	p := &plan.Plan{Plant: "p01", Rollouts: []plan.Rollout{{Release: offered, Late: true}}, Lines: []plan.Line{
+		{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{v2, v1}},
+		{Line: fleet.Line{ID: "p01/l02"}, Ahead: []plan.Release{v2.WithTaken(false)}, Good: []plan.Release{v1}, Candidate: &plan.Candidate{Release: offered, Late: true}},
+	}}
+	got := releases(&fence.Memory{Plan: p}, nil)[0]
+	if got.Running != nil || got.reliedOn || len(got.Lines) != 2 || got.Lines[1].Unwatched || got.Lines[1].Baseline != "v1" {
+		t.Errorf("the gate sees %+v", got)
 	}
 }

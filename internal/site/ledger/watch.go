@@ -52,7 +52,7 @@ func releases(m *fence.Memory, shipped map[fleet.NodeID]time.Time) (all []*relea
 		for _, t := range append([]plan.Track{line.Track("")}, line.Tracks...) {
 			f := m.Track(fleet.TrackID{Line: line.ID, Model: t.Model})
 			if t.Candidate != nil {
-				add(line, f, t.Candidate.Release)
+				add(line, f, f.Place(t.Candidate.Release))
 			}
 			for _, r := range t.Releases().Stocked() {
 				add(line, f, r)
@@ -66,7 +66,7 @@ func newRelease(m *fence.Memory, r plan.Release) *release {
 	p := m.Plan
 	found := &release{Release: gate.Release{Plant: p.Plant, Version: r.Version, Since: r.Since, Classes: p.Site.Classes, NoLabels: p.Site.NoLabels}}
 	for i, running := range p.Rollouts {
-		if running.Same(r) {
+		if running.Same(r) && !running.Late {
 			found.Running, found.reliedOn = &p.Rollouts[i].Criteria, running.SentBack
 		}
 	}

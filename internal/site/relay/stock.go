@@ -42,10 +42,10 @@ func (a *Agent) wanted() []plan.Version {
 				running = append(running, r.Version)
 				if baseline, ok := f.Baseline(r); ok && f.Held(r) {
 					running = append(running, baseline.Version)
-				} else if ok && (a.holds(baseline) || slices.Contains(stocked, baseline) || a.nodeHolds(baseline.Version)) {
+				} else if ok && (a.holds(baseline) || slices.Contains(stocked, baseline)) {
 					fallbacks = append(fallbacks, baseline.Version)
 				}
-			case a.holds(r) && !a.stock.diskLow && (slices.Contains(stocked, r) || a.nodeHolds(r.Version)):
+			case a.holds(r) && !a.stock.diskLow && slices.Contains(stocked, r):
 				fallbacks = append(fallbacks, r.Version)
 			}
 		}

@@ -186,6 +186,9 @@ func pagerOf(v *ui.Visit, size, total, reach int) pager {
 func (p *pages) palette(s api.SiteStatus) *ui.Palette {
 	var candidates []plan.Version
 	for _, r := range p.Memory().Plan.Rollouts {
+		if r.Late {
+			continue
+		}
 		candidates = append(candidates, r.Version)
 	}
 	return ui.NewPalette(s.Nodes, candidates, s.Withdrawn)
