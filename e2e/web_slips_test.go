@@ -8,7 +8,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"kestrel/internal/api"
 	"kestrel/internal/lab"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 )
@@ -104,8 +106,82 @@ func TestControlRoomOfAPlantSaysThatAVersionIsOnlyInShadow(t *testing.T) {
 		t.Errorf("the page shows %q", shown)
 	}
 
+	hq := b.signIn(r.webLink())
+	b.open(hq + "/rollbacks/v2")
+	b.sees("#confirm:not(:has(#targets))", "in shadow")
 	r.run("rollout", "cancel", "v2")
-	b.open(b.signIn(r.webLink()) + "/start/v2")
+	b.open(hq + "/start/v2")
 	b.sees("#again")
 	b.sees("#waves", "shadow", "p01/l01", "on approval")
+}
+
+func TestControlRoomCallsNoLineHeldBackThatAWaiverLetThrough(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant, traffic: noLabels})
+	r.trial("v2")
+	room := b.signIn(r.webLink())
+	b.open(room + "/rollouts/v2")
+	b.sees("#bases", "held back")
+	r.promote("v2")
+	b.sees("main:has(#headline .well) #bases", "let through by an operator's waiver")
+	if shown := b.texts("#bases")[0]; strings.Contains(shown, "held back") {
+		t.Errorf("the page shows %q", shown)
+	}
+}
+
+func TestControlRoomAdvisesNoExcuseOfTheOnlyCanary(t *testing.T) {
+	r, b := webLab(t, setup{fleet: twoPlants})
+	r.publish("v2", goodModel)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	r.awaitServing("p01", "v2")
+	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it looks wrong")
+	b.signIn(r.webLink())
+	b.sees("#rollout-v2 .person")
+	b.press("#ways-v2")
+	b.sees("#reason", "p01 has rolled back v2 by itself: cancel the rollout and start it on other lines")
+	b.sees("#cancel")
+}
+
+func TestControlRoomExplainsAReportsTwoCountsOfDefects(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	r.publish("v2", runtime.Sim{Recall: 0.1})
+	r.start("v2", "waves: [{on: [p01], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.awaitRollout("v2", api.RolledBack, 1)
+	room := b.signIn(r.webLink())
+	b.do(chromedp.EmulateViewport(390, 844))
+	b.sees("#ended-v2", "rolled back")
+	if webEval[bool](b, "document.querySelector('#ended-v2 bdi').checkVisibility()") {
+		t.Error("on a phone, the reason of a failed rollout stands before the plants")
+	}
+	b.open(room + "/rollbacks/v2/report")
+	b.sees("#grounds", "version rejected")
+}
+
+func TestControlRoomTakesNamedSubfoldersAndSpeaksPlainlyOfADeadAgent(t *testing.T) {
+	r, b := webLab(t, setup{fleet: "classes: [crack]\n" + onePlant})
+	room, _ := r.signInAs(b, "quentin", plan.PlantQuality)
+	r.kill("p01/site/2")
+	const saved = "A-1~caught=v1~missed=~at=1772431230000~fr=0.png"
+	images := folderOf(t, map[string]string{"crack/" + saved: platePNG(1), "May/b.png": platePNG(2)})
+	add := func(subfolders string) {
+		b.open(room + "/references")
+		b.choose("#add [name=line]", "l01")
+		b.choose("#add [name=truth]", "defective")
+		b.choose("#add [name=subfolders]", subfolders)
+		b.attach("#folder", images)
+		b.press("#add button")
+	}
+	add("")
+	b.sees("#added", "Nothing was added", `"May"`)
+	add("May")
+	b.sees("#added", "Added 2 references", "it does not answer")
+	b.open(room + "/references/l01?text=crack")
+	b.sees("[name=only]", "disputed")
+	b.press(".gallery a")
+	b.sees("#reference", "crack", "Judged", "Mar 2026", "imported later")
+	for _, path := range []string{"/", "/labels", "/queue", "/references", "/trace?version=v1", "/part?id=A-1"} {
+		b.open(room + path)
+		if shown := b.texts("main")[0]; strings.Contains(shown, "dial tcp") {
+			t.Errorf("%s shows %q", path, shown)
+		}
+	}
 }

@@ -33,3 +33,9 @@ After a power cut of 200 nodes that is 80,000, so for two days only the answers 
 ## The file of a rollout that has ended
 
 Starting again after Cancel meant typing the waves again. Building the file from the public view would have dropped `require` and the cap on marked parts in silence. It is written from the stored rollout, and a test reads it back.
+
+## Two counts of defects in one report
+
+A report on a version that references had withdrawn gave 44 misses in its table and 22 in its sentence. References now only hold a version, and that sentence is gone: with 300 master images on each of two lines, reason and table both said 104.
+A withdrawal by labels still had 404 defects in its reason and 435 in its plot. Our first guess was that they were taken at different moments. They are not: 31 defects were passed by both versions, which the paired test leaves out and a recall must not.
+Both figures are right, so the report says which is which.

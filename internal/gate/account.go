@@ -37,7 +37,7 @@ func (h *hearing) account() []Basis {
 		case held == h.held[u.scope] && h.late(u):
 			basis.Words = "takes the version late: " + held.why
 		case held.why != "" && h.due(u):
-			basis = Basis{Words: "held back: " + held.why, Holds: true, NeedsPerson: !held.routine}
+			basis = Basis{Words: HeldBack + held.why, Holds: true, NeedsPerson: !held.routine}
 		case held.why != "":
 			basis.Words = "will be held back when its turn comes: " + held.why
 		case own != "":

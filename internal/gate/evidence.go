@@ -40,6 +40,9 @@ type Class struct {
 	Gained int64 `json:"gained"`
 }
 
+// HeldBack begins the Words of a Basis that holds its wave.
+const HeldBack = "held back: "
+
 // Basis is what the promotion of some lines rests on, or what holds it back.
 type Basis struct {
 	// Words follow the lines' names.

@@ -184,6 +184,8 @@ func (h *hearing) waitForHolds(routine bool) {
 		switch held := h.held[scope]; {
 		case !h.due(h.units[scope]):
 			delete(h.held, scope)
+		case held.routine == routine && !slices.ContainsFunc(h.Lines, func(l Line) bool { return !scope.Covers(string(l.ID)) }):
+			h.waits = append(h.waits, fmt.Sprintf("%s, %s", where(scope), held.why)) // a skip would leave no line
 		case held.routine == routine:
 			h.waits = append(h.waits, fmt.Sprintf("%s, %s (to go on without it: kestrel rollout skip %s %s)", where(scope), held.why, h.Version, scope))
 		}

@@ -172,11 +172,7 @@ func (c Excuse) decide(d *draft) error {
 	if slices.ContainsFunc(r.Excused, func(s fleet.Scope) bool { return s.Covers(string(c.Scope)) }) {
 		return nil
 	}
-	t := *d.Targets[r.Version]
-	t.Required = slices.Clone(t.Required)
-	for i, nodes := range t.Required {
-		t.Required[i] = without(nodes, func(n fleet.NodeID) bool { return c.Scope.Covers(string(n)) })
-	}
+	t := d.Targets[r.Version].excusing(c.Scope)
 	if t.Deciding(max(1, r.Wave())) == 0 {
 		return refused("excusing %s would leave no required node, and so no evidence: cancel the rollout instead", c.Scope)
 	}
@@ -269,11 +265,18 @@ func (c Judgement) decide(d *draft) error {
 	return nil
 }
 
-// noteHeldLines records which lines go on only because of a waiver.
+// noteHeldLines records which lines go on only because of a waiver. The evidence that is kept must not call them held back.
 func (d *draft) noteHeldLines(e gate.Evidence) {
 	for _, b := range e.Bases {
 		if b.Holds {
 			d.detail("the waiver also covers %s, which the gate had %s", prose.Some(b.Lines), b.Words)
+		}
+	}
+	kept := d.entry.Evidence
+	kept.Bases = slices.Clone(kept.Bases)
+	for i, b := range kept.Bases {
+		if b.Holds {
+			kept.Bases[i] = gate.Basis{Words: "let through by an operator's waiver. What it lacked: " + strings.TrimPrefix(b.Words, gate.HeldBack), Lines: b.Lines}
 		}
 	}
 }

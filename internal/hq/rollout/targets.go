@@ -93,6 +93,22 @@ func (t *Targets) Deciding(wave int) int {
 	return wave
 }
 
+// excusing returns the targets with no node of the scope required.
+func (t *Targets) excusing(scope fleet.Scope) Targets {
+	excused := *t
+	excused.Required = slices.Clone(t.Required)
+	for i, nodes := range t.Required {
+		excused.Required[i] = without(nodes, func(n fleet.NodeID) bool { return scope.Covers(string(n)) })
+	}
+	return excused
+}
+
+// Needs reports whether the scope has all the required nodes so far, so that it can be neither excused nor skipped.
+func (t *Targets) Needs(scope fleet.Scope, wave int) bool {
+	outside := func(n fleet.NodeID) bool { return !scope.Covers(string(n)) }
+	return !slices.ContainsFunc(t.Required[:max(1, wave)], func(nodes []fleet.NodeID) bool { return slices.ContainsFunc(nodes, outside) })
+}
+
 // RequiredLines returns the lines of a wave's required nodes.
 func (t *Targets) RequiredLines(wave int) []fleet.LineID {
 	var lines []fleet.LineID

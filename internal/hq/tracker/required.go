@@ -231,22 +231,32 @@ func (in *inspection) withdrew(id fleet.NodeID) bool {
 // stuck says why a node will not show the candidate unless a person acts, and what to do. It returns "" if it may.
 func (in *inspection) stuck(n *account.Node) string {
 	scoringWaits := in.watch(in.r).references[n.ID.Line()].Waits.Words()
+	plant, line := fleet.Scope(n.ID.Plant()), fleet.Scope(n.ID.Line())
+	advise := func(scope fleet.Scope, way string) string { return wayWithout(in.s, in.r, scope, way) }
 	switch id, v := n.ID, in.r.Version; {
 	case in.withdrew(id):
-		return fmt.Sprintf("%s has rolled back %s by itself: excuse the plant, or roll back everywhere", id.Plant(), v)
+		return fmt.Sprintf("%s has rolled back %s by itself: %s, or roll back everywhere", plant, v, advise(plant, "excuse the plant"))
 	case n.OneSlot && in.s.SetAside(in.r, id.Line()) && !in.hasStandIn(id.Plant()):
-		return fmt.Sprintf("a hold in %s has put %s in shadow, which none of its required nodes can run: excuse the plant, or roll back", id.Plant(), v)
+		return fmt.Sprintf("a hold in %s has put %s in shadow, which none of its required nodes can run: %s, or roll back", plant, v, advise(plant, "excuse the plant"))
 	case in.heldByDoubt(n):
-		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: skip the line, or advance", id.Line(), v)
+		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: %s, or advance", line, v, advise(line, "skip the line"))
 	case n.Report.Cause == health.ScoringReferences && scoringWaits != "":
-		return fmt.Sprintf("%[1]s %[2]s (to go on without the line: kestrel rollout skip %[3]s %[1]s)", id.Line(), scoringWaits, v)
+		return fmt.Sprintf("%s %s (to go on without the line: %s)", line, scoringWaits, advise(line, fmt.Sprintf("kestrel rollout skip %s %s", v, line)))
 	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused:
-		return lately(n, n.Trouble()) + ": mend that, or excuse the node"
+		return lately(n, n.Trouble()) + ": mend that, or " + advise(fleet.Scope(id), "excuse the node")
 	}
 	if mate := in.silentMate(n); mate != "" {
 		return fmt.Sprintf("%s, and %s is silent: bring that back, or put it in maintenance in the fleet file", lately(n, n.Trouble()), mate)
 	}
 	return ""
+}
+
+// wayWithout returns the given way to go on without a scope, unless HQ would refuse that for leaving no evidence.
+func wayWithout(s *rollout.State, r *rollout.Rollout, scope fleet.Scope, way string) string {
+	if s.Targets[r.Version].Needs(scope, r.Wave()) {
+		return "cancel the rollout and start it on other lines"
+	}
+	return way
 }
 
 // silentMate returns a silent node that the given one may be waiting for, or "". An excuse does not end such a wait.

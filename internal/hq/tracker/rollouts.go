@@ -62,7 +62,7 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	view.Blockers, view.Blocked, view.NeedsApproval = a.blockers(), a.blocked, r.NeedsApproval()
 	view.Awaited = a.awaited > 0 && a.silence == 0
 	d := t.judge(s, r, a, now)
-	view.NeedsPerson = needsPerson(r, a, d, t.watch(r).wave.age(now))
+	view.NeedsPerson = needsPerson(s, r, a, d, t.watch(r).wave.age(now))
 	switch r.Consequence(d.Outcome) {
 	case gate.Wait:
 		view.Reason = d.Reason
@@ -101,7 +101,7 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 }
 
 // needsPerson says what will not end by itself, or not unless a plant acts. age is the wave's.
-func needsPerson(r *rollout.Rollout, a assessment, d gate.Decision, age time.Duration) string {
+func needsPerson(s *rollout.State, r *rollout.Rollout, a assessment, d gate.Decision, age time.Duration) string {
 	const day = 24 * time.Hour
 	bases := d.Evidence.Bases
 	switch held := slices.IndexFunc(bases, func(b gate.Basis) bool { return b.NeedsPerson }); {
@@ -114,7 +114,8 @@ func needsPerson(r *rollout.Rollout, a assessment, d gate.Decision, age time.Dur
 	case a.person != "":
 		return a.person
 	case held >= 0 && r.Waived != r.Wave():
-		return fmt.Sprintf("the gate holds back %s: unless more labels clear that, skip or waive it", prose.Some(bases[held].Lines))
+		lines := bases[held].Lines
+		return fmt.Sprintf("the gate holds back %s: unless more labels clear that, waive the wave, or %s", prose.Some(lines), wayWithout(s, r, fleet.Scope(lines[0]), "skip it"))
 	case r.NeedsApproval():
 		return fmt.Sprintf("wave %d needs approval", r.Wave()+1)
 	case d.Outcome == gate.Wait && r.Wave() > 0 && age >= r.Spec.Soak(r.Wave())+day:

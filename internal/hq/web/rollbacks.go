@@ -100,6 +100,9 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 	data.Preview, err = share(p, v, fmt.Sprintf("preview %s %.80q", name, data.To), usual, func(ctx context.Context, hq *hqclient.Client) (api.RollbackPreview, error) {
 		return hq.PreviewRollback(ctx, name, data.To)
 	})
+	if preview := data.Preview; !preview.Withdrawn && preview.Serving+len(preview.Silent)+len(preview.Unheard) == 0 {
+		data.Targets = ui.Folded[api.Model]{} // only a line that leaves the version would get one
+	}
 	if err != nil || !data.Preview.Withdrawn || data.To != "" {
 		return ui.Page{Template: "confirm", Title: "Roll back " + string(name) + "?", Every: usual, Data: data}, err
 	}

@@ -131,7 +131,7 @@ func (f *File) chooseColumns() error {
 			open = append(open, field)
 		case name == "":
 		case len(found) == 0:
-			return fmt.Errorf("the header has no column %.40q, which --%s names", name, field.Flag())
+			return fmt.Errorf("the header has no column %.40q, which was named for the %s", name, field)
 		case len(found) > 1:
 			return fmt.Errorf("the header has %d columns %.40q: rename one", len(found), name)
 		default:

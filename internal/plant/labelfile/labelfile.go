@@ -179,7 +179,7 @@ func (f *File) check() (at int, _ error) {
 			f.ahead[k], lines[row.Line], classes[row.Class] = row, true, true
 		}
 		if len(lines) > maxLines {
-			return row.At, fmt.Errorf("the file names more than %d production lines: name their column with --%s", maxLines, Line.Flag())
+			return row.At, fmt.Errorf("the file names more than %d production lines: name the right column for the line", maxLines)
 		}
 	}
 	f.otherPlants = f.rows - rows

@@ -119,6 +119,10 @@ func Parts(n int64, incomplete bool) string {
 	return "≥\u00a0" + humanize.Comma(n)
 }
 
+// TwoCounts explains why a decision's reason has fewer defects than the recall beside it.
+const TwoCounts = "The reason counts only the defects that at least one version rejected, at one rate of labelling. " +
+	"A recall counts every labelled defect, also those that both versions passed, so its number can be higher."
+
 // Grounds says, a sentence at a time, what evidence the decision had, beside the gate's that follows it.
 // when writes a time.
 func Grounds(r api.Report, when func(time.Time) string) (sentences []string) {
@@ -127,14 +131,15 @@ func Grounds(r api.Report, when func(time.Time) string) (sentences []string) {
 		if p.Class != "" {
 			of = " of the class " + p.Class
 		}
-		sentences = append(sentences, fmt.Sprintf("The plant's own counts proved a loss on %s: of %s labelled defects%s, %s missed %s that the version before it caught, and caught %s that it missed. "+
-			"These are the counts at the proof, which scoring may have passed since. Those from labels are weighted down to the kind of part that has the smallest share labelled.",
+		sentences = append(sentences, fmt.Sprintf("The plant's own counts proved a loss on %s: of %s labelled defects%s that either version rejected, %s missed %s that the version before it caught, and caught %s that it missed. "+
+			"These are the counts at the proof, and are weighted down to the kind of part that has the smallest share labelled.",
 			p.Scope, humanize.Comma(p.Defects), of, r.Version(), humanize.Comma(p.Lost), humanize.Comma(p.Gained)))
 	}
 	switch {
 	case r.Decision.Evidence != nil && !automatic(r):
 		sentences = append(sentences, "A person decided. What follows is what the gate had at that moment.")
 	case r.Decision.Evidence != nil:
+		sentences = append(sentences, TwoCounts)
 	case len(r.Proofs) > 0:
 	case r.Decision.By != api.ByGate && automatic(r):
 		sentences = append(sentences, fmt.Sprintf("The counts on which %s decided have not reached HQ: kestrel plant status has them there.", plantOf(r.Decision.By)))
