@@ -77,12 +77,14 @@ func (r *rig) awaitRenewed(names ...string) {
 	}
 }
 
-func TestEnrolmentChangesNoPlanAndOutlivesADataFolder(t *testing.T) {
+func TestANodesEnrolmentChangesNoPlanAndOutlivesADataFolder(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	history := r.history()
 	for i, e := range history {
-		if e.Action == api.ActionEnrol && e.Epoch != history[i-1].Epoch {
-			t.Errorf("%q raised the epoch", e.Summary)
+		// Plans list the agents.
+		ofAgent := strings.Contains(strings.Join(e.Details, " "), "/site/")
+		if e.Action == api.ActionEnrol && (e.Epoch != history[i-1].Epoch) != ofAgent {
+			t.Errorf("%q took the epoch from %d to %d", e.Details, history[i-1].Epoch, e.Epoch)
 		}
 	}
 	before := r.run("machine", "list", "-o", "json")

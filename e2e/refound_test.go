@@ -22,7 +22,7 @@ import (
 func TestFleetMovesToANewClusterWithoutStoppingALine(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: func(o *traffic.Options) { o.Rejects.Share, o.Passes.Share = 0, 0 }})
 	r.exits(2, "machine", "revoke", "hq/2", "--reason", "stolen").says("found a new cluster")
-	stolen := r.identity("hq/2")
+	stolen, reached := r.identity("hq/2"), r.view().Epoch
 	masters, saved := t.TempDir(), t.TempDir()
 	must(t, traffic.WriteReferences(masters, "m", 3, true))
 	r.references(0, "add", masters, "--defective")
@@ -45,8 +45,10 @@ func TestFleetMovesToANewClusterWithoutStoppingALine(t *testing.T) {
 	admin("fleet", "apply", filepath.Join(r.Dir(), "fleet.yaml"), "--initial", "v1")
 	agents := admin("token", "create", "agents", "--role", string(plan.JoinSite), "--plant", "p01")
 	nodes := admin("token", "create", "nodes", "--role", string(plan.JoinNode), "--plant", "p01")
-	// Epochs start again, and the checker knows of one cluster only. These take the new one's as far as the old one's.
-	admin("token", "create", "lab", "--role", string(plan.Labels), "--plant", "p01")
+	// Epochs start again, and the checker knows of one cluster only. These take the new one's past the old one's.
+	for i := range reached {
+		admin("token", "create", fmt.Sprint("lab", i), "--role", string(plan.Labels), "--plant", "p01")
+	}
 	shift := admin("token", "create", "shift", "--role", string(plan.PlantOperator), "--plant", "p01")
 
 	r.references(0, "list", "--save", saved)

@@ -214,3 +214,21 @@ func (r *rig) awaitKnownKey(id *pki.Identity) {
 		})
 	}
 }
+
+func TestASpareThatAgentsOfTheLastReleaseAdmitEndsTheOldKeyAndOutlivesTheirUpgrade(t *testing.T) {
+	m := upOnLastRelease(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	m.upgrade("hq/1", "hq/2", "hq/3")
+	m.upgradeCommands("desks")
+	old, token := m.identity(node), m.token("spares", plan.JoinNode, "--plant", "p01")
+	m.awaitStamp("*", "v1", m.view().Epoch)
+	m.spareJoins(node, token)
+	m.awaitHistory("with a spare")
+	m.upgrade("p01/site/1", "p01/site/2")
+	m.upgradeCommands("plants")
+	m.shutOut(old)
+	m.inPlant("p01", 0, "status").says("let a spare replace node " + node)
+	if listed := decode[[]api.Machine](m.run("machine", "list", node, "-o", "json"))[0]; listed.Key != m.identity(node).KeyID() || len(listed.Rivals) > 0 {
+		t.Errorf("HQ lists %+v", listed)
+	}
+}
