@@ -114,13 +114,13 @@ func union(a, b []int) []int {
 // learn takes the lesson if it is due. An alarm drops it, since it may have the fault's beginning.
 func (b *band) learn(age time.Duration, alarmed bool, choose func(bins []int) []int) {
 	switch {
+	case alarmed:
+		b.Away = nil
 	case !b.ready():
 		if b.Lesson.total() < firstLesson {
 			return
 		}
 		b.anchor(age, b.Lesson.common(tails))
-	case alarmed:
-		b.Away = nil
 	case age-b.Learnt < lessonEvery || b.Lesson.total() < firstLesson:
 		return
 	default:

@@ -64,7 +64,7 @@ var harms = []harm{
 	{"frames fade to 35%", 0.35, 1, 1, 0.02},
 	{"scores collapse", 1, 0.001, 1, 0.02},
 	{"rejects stop", 1, 1, 0, 0},
-	{"half are rejected", 1, 1, 200, 0.98},
+	{"half are rejected", 1, 1, 1e6, 0.98},
 	{"only recall falls", 1, 1, 1, 0.02},
 }
 

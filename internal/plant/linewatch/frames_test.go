@@ -17,6 +17,7 @@ import (
 
 	"kestrel/examples/onnx/plate"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
 var photos = flag.String("photos", "", "also try the faults of a camera on the pictures that this pattern matches")
@@ -107,15 +108,17 @@ type bench struct {
 	track  Track
 	now    time.Duration
 	// pace is the time between two parts, and noise the sensor's in levels.
-	pace   time.Duration
-	noise  float64
-	parts  int
-	reject bool
-	alarms []health.Sign
+	pace    time.Duration
+	noise   float64
+	parts   int
+	version plan.Version
+	score   float32
+	reject  bool
+	alarms  []health.Sign
 }
 
 func newBench(t *testing.T) *bench {
-	return &bench{T: t, random: rand.New(rand.NewPCG(1, 2)), pace: 200 * time.Millisecond, noise: 1}
+	return &bench{T: t, random: rand.New(rand.NewPCG(1, 2)), pace: 200 * time.Millisecond, noise: 1, version: "v1"}
 }
 
 func (b *bench) shoot(from source, faults ...fault) Look {
@@ -139,7 +142,7 @@ func (b *bench) camera(from source, faults ...fault) func() Look {
 
 func (b *bench) judge(look Look) (marked bool) {
 	b.parts++
-	marked = b.nodes[b.parts%len(b.nodes)].See(Part{ID: fmt.Sprint(b.parts), Version: "v1", Reject: b.reject, Looks: map[string]Look{"": look}})
+	marked = b.nodes[b.parts%len(b.nodes)].See(Part{ID: fmt.Sprint(b.parts), Version: b.version, Score: b.score, Reject: b.reject, Looks: map[string]Look{"": look}})
 	before := b.now
 	if b.now += b.pace; before/CountEvery == b.now/CountEvery {
 		return marked
@@ -360,6 +363,21 @@ func TestAnAcceptedProductStaysNormalBesideTheOldOneAndTheWatchGoesOn(t *testing
 	b.run(time.Minute, b.camera(plates, black))
 	if len(b.track.Alarms()) != 1 {
 		t.Error("black frames have become normal too")
+	}
+}
+
+func TestAVersionThatComesDuringAnAlarmLearnsNoScoresFromTheFault(t *testing.T) {
+	b := newBench(t)
+	sound, broken := b.camera(plates), b.camera(plates, black)
+	b.score = 0.01
+	b.sound(time.Minute, sound)
+	b.run(time.Minute, broken)
+	b.version, b.score = "v2", 0.0001
+	b.run(time.Hour, broken)
+	b.score = 0.01
+	b.run(time.Hour, sound)
+	if !slices.Equal(b.alarms, []health.Sign{health.FramesBlack}) {
+		t.Errorf("the alarms were %v", b.alarms)
 	}
 }
 

@@ -51,7 +51,7 @@ var (
 
 const (
 	// gridSide squared points are read, each with four neighbours, whatever the frame's size. The cost is their cache misses.
-	gridSide = 24
+	gridSide = 20
 	// detailSide is about the size to which models shrink a frame. Finer detail is mostly the sensor's noise.
 	detailSide = 400
 	minSide    = 8

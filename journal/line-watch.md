@@ -1,0 +1,91 @@
+# A line's own watch
+
+## The problem
+
+A model that tried the product as a plant would use it faded the example's frames to 35% of their contrast. Recall fell to 2%. Status said that every node was current,
+no webhook came, and `kestrel quality` showed 100%. Black frames all passed. Every watch compared two versions, and a camera blinds both.
+
+The table's 100% was a true share of the defects that either version caught. HQ had the audited figure all along, and only the CSV showed it. That now leads the table and the charts.
+
+## Where it runs
+
+| Option | Why, or why not |
+|---|---|
+| Each node by itself | It sees a share of the parts, a spare knows nothing, and an acceptance must reach every node |
+| Agents, from the records | Five more numbers in each of 173 million records a day, and a new format. Marks need the node anyway |
+| **Nodes count, agents decide** | Chosen. A node sends histograms every 3 s and gets three floors back. Lost counts are not sent again: no test needs them all |
+
+Both agents get the same counts, so they need no agreement. One takes the other's whole history if that has a later acceptance, or 30 s more production. Without that, an agent
+that lost its disk during a fault would learn the fault. Acceptances and challenges are not stop orders: 150 challenges a day would empty the plant's audit of 1,000 entries in a week.
+
+## What is measured
+
+The decoded frame, and not the model's input. The input is at hand and small, but its crop and scale change with each version, and the watch would be learning just when it is needed.
+
+Sharpness is a second difference over the contrast, so a fade leaves it alone, and a blur is not called a fade. It has two directions, because a belt smears only one.
+
+The cost is cache misses. I had guessed 0.05 ms for any grid. With frames in no cache, on a machine at a load of 20 to 160:
+
+| Points | 2 megapixels | 20 megapixels | Faults named, of 48 |
+|---|---|---|---|
+| 32 by 32 | 0.27 to 0.38 ms | Not measured | 48 |
+| 24 by 24 | 0.15 to 0.26 ms | 0.19 to 0.33 ms | 48 |
+| **20 by 20** | 0.13 to 0.17 ms | 0.14 to 0.20 ms | 48 |
+
+The first benchmark went round five large frames, whose sampled pixels all stayed in the cache. It made 20 megapixels look four times cheaper than two.
+
+## What is usual
+
+The design compared a shift's median with the range of four weeks of shifts, widened by 1.5. A quick trial gave that 0.12 false alarms a month for one feature, on lots with heavy tails. I changed three things, by argument:
+
+- **A set of bins, and not a range of medians.** Two cameras on one line have two humps. The median jumps between them, and one of eight going black does not move it.
+- **It works after 200 parts,** since a line must be watched on its first day.
+- **Learning is tied to anchors.** A rolling range follows a lens that fouls by less than 1.5 a shift all the way to black.
+
+Anchors cost false alarms, and there are four features. On lines whose lots have a deviation of 10% times Student's t with four degrees, in 16 first months:
+
+| Rule | False alarms a month | A lens that fouls 7% a shift is named at |
+|---|---|---|
+| Learn within a factor of 1.41 of an anchor | Not run | 34% of the contrast, where the example is blind already |
+| Within 1.19 | 1.69 | 45% |
+| And a rise needs a factor of 2 | 1.38 | 45% |
+| **And within 1.68, once the frames have come back** | 0.44, and 0.60 in 30 months | 45% |
+
+Lots come and go, and dirt does not, so the last rule costs the slow fault nothing. That kind of line still misses the aim of 0.1, which the fleet meets at 0.08.
+Each such alarm is a shift whose frames really differ by 1.5 or more from all earlier ones. The rules were chosen on the first 16 of the same 30 seeds. The first rules are in a2e386f0.
+
+## Rejects
+
+A run of defects must count once, but each node sees only a share of it. So the agent counts stretches of at least 48 parts and 3 s, with a reject or without.
+
+My first rule gave a stretch with a reject a fixed length, so that a line's speed could not move its rate. It raised 3.4 false alarms a month where false rejects drift too: short hits among long
+misses magnify a change of rate. That simulation had steps of 15 s, as a line five times as fast would. With true lengths and steps of 3 s there were none in 30 months.
+The two changes were not measured apart. The price is that a line which rejects in every stretch, and then runs over six times as fast, raises an alarm.
+
+Rejects and scores are kept by version. A version that cuts false rejects fivefold is no fault, and scores have no common scale. Surges and audits are kept by track.
+
+A test learns nothing while its evidence is above zero, and gets those counts back if that returns to zero. On paper, a young line that learnt all the time took a surge to 30% for usual before it was proven.
+
+## One alarm for one fault
+
+A black frame is also dark, faded and repeated, and stops the rejects. With an alarm for each test, one lamp would call a person five times, and the slow tests would ring on after the repair.
+So a track has one alarm for its parts, named after the first cause. When that ends, all the evidence is dropped.
+
+Two faults showed later. A fade on the edge of the band came and went, so a sign that returns must now be gone twice as long. And a version that came during an alarm learnt its scores from black frames,
+and rang once the lamp was mended. Now nothing is learnt during an alarm.
+
+## Challenges
+
+They are named afterwards, since a station often makes its ids as the parts come. Sending stored pictures would be easier, and would test all but the camera. The agent looks the verdicts up itself, and
+marks the parts with a kind of label, so that the ledger's own copying and replay keep them out of every count.
+
+## A slow disk
+
+The agent times a sync every 5 s, so that the warning does not wait for labels to fail. With syncs delayed by `strace`, a label took as long as one sync or a little more. At 0.3 s there was no warning.
+At 1.2 s it came in 24 s, and labels were still taken. At 3 s it came in 27 s, and a sender that waits 2 s got none through.
+
+## What stays impossible
+
+- A camera that is broken from the first part looks like a dark field. Only a challenge knows the truth.
+- A darker product and a dimmer lamp give the same frames.
+- If only recall falls, only labels can tell. With 0.02% audits and 2% wrong labels, a line that misses all of its 0.1% defects moves the audits from 2.0% to 2.1%.
