@@ -268,14 +268,20 @@ func TestLabelsByThePlantsClockAreBoundOnceTheSilentNodeHasLeftTheRoster(t *test
 	dead.stop()
 	n.ahead.Store(int64(-day))
 	p.start(n)
-	p.nodes = p.nodes[:1]
-	p.judge(0, 10, at(n.now()))
+	for number := range 10 {
+		r := verdict(number)
+		r.Time = n.now()
+		n.journal.Record(r)
+	}
 	if saved := p.label(a, allDefective(0, 10, time.Now())); saved.Unmatched != 10 {
 		t.Errorf("got %+v", saved)
 	}
-	p.expect(10, 0, 0, a)
+	p.await("the records", func() bool { return total(a).Judged == 10 })
+	if p.runFor(a, 0); total(a).Labelled != 0 {
+		t.Fatal("the labels have not waited")
+	}
 	p.retire(dead)
-	p.awaitLabels(10, 10, 10, a)
+	p.await("the labels", func() bool { return total(a).Labelled == 10 })
 }
 
 func TestAnAgentThatIsPutBackWithItsMemoryGivesNoNumberAgainThatItHasCopied(t *testing.T) {
