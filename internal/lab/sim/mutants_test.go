@@ -17,7 +17,7 @@ import (
 type mutant struct{ rule, file, from, to string }
 
 var mutants = []mutant{
-	{"a lower epoch is refused", "plan/fence/memory.go", "p.Epoch <= m.Epoch()", "p.Epoch == m.Epoch()"},
+	{"a lower epoch is refused", "plan/fence/memory.go", "!p.Follows(m.Plan.Point())", "p.Epoch == m.Epoch()"},
 	{"a withdrawn version is never stamped", "plan/fence/fence.go", "return listed && !f.Banned(v)", "return listed || v != \"\""},
 	{"a start needs a confirmation", "node/swap/serve.go", "slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version)",
 		"slices.Contains(n.loaded(), next.Version) && n.confirmed()"},
