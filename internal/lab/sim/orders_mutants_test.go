@@ -3,13 +3,13 @@
 package sim
 
 var coldStartMutants = []mutant{
-	{"falling back waits for no copy", "node/swap/stamp.go", "	if n.allows(n.stamped, v) {", "	if !n.synced() {\n\t\treturn false\n\t}\n\tif n.allows(n.stamped, v) {"},
-	{"an epoch is saved before it is stamped", "node/swap/stamp.go", "if n.onDisk() || n.diskFailed ||", "if true || n.diskFailed ||"},
+	{"falling back waits for no copy", "node/swap/stamp.go", "	if n.stamp.allows(v) {", "	if !n.synced() {\n\t\treturn false\n\t}\n\tif n.stamp.allows(v) {"},
+	{"an epoch is saved before it is stamped", "node/swap/stamp.go", "if n.onDisk() || n.disk.failed ||", "if true || n.disk.failed ||"},
 	{"an epoch is on another node before it is stamped", "site/relay/fellows.go", "case c.working == 0 ||", "case true ||"},
 	{"a node's own disk is no copy", "site/relay/fellows.go", "case c.best == id:", "case false:"},
 	{"an epoch is on an agent's disk before it is stamped", "site/relay/agent.go", "syncPatience = 2 * time.Second", "syncPatience = 0"},
-	{"the copy is skipped if no version is in both plans", "node/swap/stamp.go", "return n.allows(p, v) && p.Epoch > n.epoch()",
-		"return n.allows(p, v) && p.Epoch > n.epoch() && n.copied >= p.Epoch"},
+	{"the copy is skipped if no version is in both plans", "node/swap/stamp.go", "return n.stamp.allowsUnder(p, v) && p.Epoch > n.stamp.epoch()",
+		"return n.stamp.allowsUnder(p, v) && p.Epoch > n.stamp.epoch() && n.stamp.copied >= p.Epoch"},
 	{"a booted node catches up first", "node/swap/start.go", "case s.permitted:", "case true:"},
 	{"a booted node asks the other nodes", "node/swap/node.go", "	n.hailFellows()\n", ""},
 	{"a relay covers only the nodes that it has heard", "node/swap/hails.go", "h.covered[id] || !slices.Contains(answer.Unheard, id)", "true"},

@@ -84,7 +84,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		references: a.References,
 	}
 	n.thawed = 0
-	n.copied = max(n.copied, a.Copied)
+	n.stamp.heardOfCopy(a.Copied)
 	maps.Copy(n.mates, a.Mates)
 	n.receive(opened, a.Plan, a.Orders)
 	if a.View.Epoch >= n.highest() {
@@ -94,7 +94,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	n.hearPermit(a.Permit)
 	if a.Noted {
 		n.memory.Notes = nil
-		n.changes++
+		n.disk.change()
 	}
 	// An agent with another plan cannot tell what the line's references hold under this one.
 	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch() && a.View.Epoch == a.Confirmed

@@ -42,7 +42,7 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 			continue
 		}
 		m := n.turn.answers[i]
-		m.Quitting = m.Quitting && !r.quit
+		m.Quitting = m.Quitting && r.reason != toQuit
 		c.loadTime = max(c.loadTime, m.LoadTime)
 		if m.FallingBack && node.OneSlot {
 			c.toSwap++
@@ -51,7 +51,7 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 			c.untried = append(c.untried, m.ID)
 		}
 		// A node that would stop for good must not take the place that a mate needs in order to fall back.
-		precedes := r.stop && !r.quit && m.FallingBack
+		precedes := r.reason == toStop && m.FallingBack
 		c.yields = c.yields || precedes || m.Quitting || earlier && m.Leaving && m.Serving
 		switch {
 		case m.Unjudging && !m.Leaving && !n.unjudging():
@@ -88,7 +88,7 @@ func (n *Node) countSilent(c *census, node fleet.Node, earlier bool) {
 	last := n.lastWords[node.ID]
 	saysItStays := func(a agent) bool { return n.now-a.heard < poll.Window && slices.Contains(a.line.Staying, node.ID) }
 	switch {
-	case last.Leaving && (!last.Quitting || n.turn.request.leave) && n.now < last.heard+last.LoadTime+poll.Window:
+	case last.Leaving && (!last.Quitting || n.turn.request.leaves()) && n.now < last.heard+last.LoadTime+poll.Window:
 		c.leaving++ // a load can hold a machine up
 	case node.Maintenance:
 	case n.awaitsRestarts():

@@ -33,7 +33,7 @@ func (n *Node) duty() Duty {
 		return Duty{}
 	}
 	c, served := n.lineage(), n.served()
-	d := Duty{Version: n.serving, Epoch: n.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
+	d := Duty{Version: n.serving, Epoch: n.stamp.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
 	d.Reinspect = !n.fit() || n.onLastResort() || n.notice != nil && (n.notice.suspect || !n.onSound())
 	d.Fallback = first(c.older(served), among(n.loaded())).Version
 	offer, takesPart := n.candidate()

@@ -133,19 +133,19 @@ func (n *Node) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 	}
 	r := n.request(g, due, stuck)
 	// A node that waits for its turn to stop or step aside goes on trying to load beside its version.
-	beside := r.stop || r.aside
+	beside := r.forGood() || r.reason == toStepAside
 	// It will be off its version once the load has ended, whatever the line says.
-	needsNoTurn := g.why == backward && (r.aside || r == request{})
+	needsNoTurn := g.why == backward && (r.reason == toStepAside || r.reason == noReason)
 	// Only the first load of a fallback comes before the turn to stop, which may never come.
-	if n.ending().asked && n.serving != "" && (g.why != backward || r.leave || r == request{}) {
-		due = due && g.why == backward && (beside || !r.leave)
-		r, beside = request{leave: true, stop: true, quit: true}, true
+	if n.ending().asked && n.serving != "" && (g.why != backward || r.leaves() || r.reason == noReason) {
+		due = due && g.why == backward && (beside || !r.leaves())
+		r, beside = request{reason: toQuit}, true
 	}
 	waiting := n.takeTurn(g, r)
 	if needsNoTurn {
 		waiting = ""
 	}
-	if due && !r.risky && n.wouldRiskLine(g) {
+	if due && r.reason != toRisk && n.wouldRiskLine(g) {
 		due, obstacle = false, health.LoadFailed
 	}
 	if !due || waiting != "" && !beside {
@@ -164,15 +164,15 @@ func (n *Node) wouldRiskLine(g goal) bool {
 
 // cannotStop reports whether the line has too few nodes ever to spare this one.
 func (n *Node) cannotStop() bool {
-	line, settings := n.limits(goal{}, request{leave: true})
-	return line.Mates(n.id) < settings.MinServing
+	s := n.situation(goal{})
+	return s.mates < s.terms(request{reason: toSwap}).need
 }
 
 // stuck reports whether the node cannot expect to load the goal beside its version.
 func (n *Node) stuck(g goal, held func(plan.Digest) bool) bool {
 	// A download to a disk that hangs reports no trouble.
 	hung := !held(g.Model.Digest) && n.diskHangs()
-	return hung || n.trouble(g, held) != "" || !n.oneSlot() && (n.failed(g.Version) || n.deadly(g.Version))
+	return hung || n.trouble(g, held) != "" || !n.oneSlot() && (n.versions.failed(g.Version) || n.deadly(g.Version))
 }
 
 // request returns what the node must ask its line for. due says that nothing else keeps the goal from being loaded.
@@ -185,15 +185,17 @@ func (n *Node) request(g goal, due, stuck bool) request {
 	case n.serving == "":
 		return request{}
 	case due && !n.oneSlot() && n.wouldRiskLine(g) && (!withdrawn || n.cannotStop()):
-		return request{risky: true}
+		return request{reason: toRisk}
 	case withdrawn && stuck:
-		return request{leave: true, stop: true}
+		return request{reason: toStop}
+	case due && first && n.oneSlot():
+		return request{reason: toSwap, first: g.Version}
 	case due && first:
-		return request{leave: n.oneSlot(), first: g.Version}
+		return request{reason: toTry, first: g.Version}
 	case due && n.oneSlot():
-		return request{leave: true}
+		return request{reason: toSwap}
 	case withdrawn:
-		return request{leave: true, aside: true}
+		return request{reason: toStepAside}
 	}
 	return request{}
 }
@@ -215,7 +217,7 @@ func (n *Node) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 		return health.LoadFailed
 	case g.why == backward:
 		return ""
-	case n.resting(g.Version) && n.strikes(g.Version) < failure:
+	case n.resting(g.Version) && n.versions.count(g.Version) < failure:
 		return health.Loading
 	case n.resting(g.Version):
 		return health.LoadFailed

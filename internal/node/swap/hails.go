@@ -170,7 +170,7 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 		h.swept = min(len(ids), from+min(from+1, max(fewNodes, len(ids)/sweepRounds)))
 		due = ids[from:h.swept]
 	}
-	lacksCopy := h.relay == "" && n.copied < n.memory.Epoch()
+	lacksCopy := h.relay == "" && n.stamp.copied < n.memory.Epoch()
 	due = slices.DeleteFunc(slices.Clone(due), func(id fleet.NodeID) bool { return n.hasAnswered(id) && !lacksCopy })
 	return append(due, h.relay)
 }
@@ -178,8 +178,8 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 // Fellow returns what the node says when it hails another.
 func (n *Node) Fellow() poll.Fellow {
 	return poll.Fellow{
-		ID: n.id, Nonce: n.boot, Asked: n.now, Epoch: n.highest(), Saved: n.saved.Memory.Epoch(),
-		DiskFailed: n.diskFailed || n.diskHangs(),
+		ID: n.id, Nonce: n.boot, Asked: n.now, Epoch: n.highest(), Saved: n.disk.epoch(),
+		DiskFailed: n.disk.failed || n.diskHangs(),
 		Plan:       n.toSave().Signed, Orders: n.memory.Orders,
 	}
 }
@@ -258,7 +258,7 @@ func (n *Node) HailAnswered(now time.Duration, answer poll.Fellow, opened *plan.
 		return
 	}
 	n.start.answered(now)
-	n.copied = max(n.copied, answer.Saved)
+	n.stamp.heardOfCopy(answer.Saved)
 	if answer.Relay && answer.Epoch == n.highest() {
 		h.unreached = answer.Unreached
 		for _, id := range n.plantNodes() {

@@ -143,8 +143,8 @@ func TestANodeOnAnOldDiskHearsOfTheOnlyCopyInALargePlant(t *testing.T) {
 		for end := h.now + 15*time.Second; !n.ready() && h.now < end; {
 			h.run(HailPace / 2)
 		}
-		if n.epoch() != 2 {
-			t.Errorf("where %s, it starts on epoch %d", name, n.epoch())
+		if n.stamp.epoch() != 2 {
+			t.Errorf("where %s, it starts on epoch %d", name, n.stamp.epoch())
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package swap
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -82,7 +81,7 @@ func (n *Node) firstBeside(g goal) bool {
 	proof := func(mate fleet.Node) bool {
 		return !mate.OneSlot && slices.Contains(n.lastWords[mate.ID].Works, g.Version)
 	}
-	return g.why == forward && n.serving != "" && !n.oneSlot() && !slices.Contains(n.passed(), g.Version) &&
+	return g.why == forward && n.serving != "" && !n.oneSlot() && !slices.Contains(n.versions.passed(), g.Version) &&
 		slices.ContainsFunc(n.roster().Nodes, oneSlot) && !slices.ContainsFunc(n.roster().Nodes, proof)
 }
 
@@ -101,17 +100,17 @@ func (n *Node) Mate() poll.Mate {
 		ID: n.id, Boot: n.boot, Said: n.now, Serving: n.serving != "", Version: n.serving,
 		Leaving:  t.marked || t.out || n.quit.granted || n.load != nil && n.load.first,
 		Quitting: n.ending().asked, Untried: n.serving != "" && n.serving != n.memory.Judge && len(n.slots) == 1,
-		FallingBack: n.rolledBack() && !t.request.stop, LoadTime: n.loadTimes[n.serving],
-		Works: n.passed(), Failed: n.failures(), Unjudging: n.unjudging(),
+		FallingBack: n.rolledBack() && !t.request.forGood(), LoadTime: n.versions.loadTimes[n.serving],
+		Works: n.versions.passed(), Failed: n.versions.failures(), Unjudging: n.unjudging(),
 	}
 	m.Returned = m.Serving && n.now < n.returned+handover
 	if t.marked {
 		m.Claims = t.request.first
 	}
-	for _, s := range n.memory.Strikes {
+	for _, s := range n.versions.strikes {
 		switch {
-		case n.works(s.Version):
-		case !n.failed(s.Version):
+		case n.versions.working(s.Version):
+		case !n.versions.failed(s.Version):
 			m.Trying = append(m.Trying, s.Version)
 		case !s.Survived:
 			m.Fatal = append(m.Fatal, s.Version)
@@ -120,17 +119,10 @@ func (n *Node) Mate() poll.Mate {
 	return m
 }
 
-// passed returns the versions that have loaded and warmed up here, even if they have crashed on a part since.
-func (n *Node) passed() []plan.Version {
-	versions := slices.AppendSeq(slices.Clone(n.memory.Works), maps.Keys(n.loadTimes))
-	slices.Sort(versions)
-	return slices.Compact(versions)
-}
-
 // proven reports whether the version has loaded on some node of the line.
 func (n *Node) proven(v plan.Version) bool {
 	relayed := slices.ContainsFunc(n.agents, func(a agent) bool { return slices.Contains(a.line.Works, v) })
-	return relayed || slices.Contains(n.passed(), v) || slices.ContainsFunc(n.roster().Nodes, func(mate fleet.Node) bool {
+	return relayed || slices.Contains(n.versions.passed(), v) || slices.ContainsFunc(n.roster().Nodes, func(mate fleet.Node) bool {
 		return slices.Contains(n.lastWords[mate.ID].Works, v)
 	})
 }
@@ -153,7 +145,7 @@ func (n *Node) killedMate(v plan.Version) bool {
 
 // deadly reports whether the version has killed this node, or has killed a mate and loaded on none.
 func (n *Node) deadly(v plan.Version) bool {
-	return n.failed(v) && !n.record(v).Survived || n.killedMate(v)
+	return n.versions.failed(v) && !n.versions.record(v).Survived || n.killedMate(v)
 }
 
 // trials reports whether a mate is finding out if the version works, and how many have been lost in the attempt.
@@ -198,7 +190,7 @@ func (n *Node) outOfSight(v plan.Version, answers []poll.Mate) bool {
 // witnesses returns the last words of the mates whose experience of the version decides whether this node may try it.
 // A node that has tried it too goes by its own record, or two that had both failed would wait for each other.
 func (n *Node) witnesses(v plan.Version) []lastWord {
-	if v == "" || n.proven(v) || n.strikes(v) > 0 {
+	if v == "" || n.proven(v) || n.versions.count(v) > 0 {
 		return nil
 	}
 	var words []lastWord

@@ -51,23 +51,12 @@ type Node struct {
 	boot              uint64
 	booted, now, wake time.Duration
 
-	memory Memory
-	recent recent
-	// changes counts the changes to memory, and saved is the newest state known to be on disk.
-	changes    uint64
-	saved      Save
-	minor      minorChanges
-	diskFailed bool
-	// took is when the newest plan or order came, and tookSeq the change that it made.
-	took    time.Duration
-	tookSeq uint64
-	// waiting is the memory with a newer plan in it, while the node could not obey that and go on judging. It is what
-	// the node saves.
-	waiting fence.Memory
-	// stamped is the plan whose epoch the verdicts carry, and is nil until the node has started. copied is the highest
-	// epoch that other disks are known to have.
-	stamped   *plan.Plan
-	copied    plan.Epoch
+	// memory lacks Works and Strikes, which versions keeps.
+	memory    Memory
+	recent    recent
+	disk      disk
+	stamp     stamp
+	versions  versions
 	start     start
 	hails     hails
 	departure departure
@@ -92,11 +81,9 @@ type Node struct {
 	keepMatesUntil time.Duration
 	// inRollback says that it had heard so by the last Step, and had a version to go to.
 	inRollback bool
-	loadTimes  map[plan.Version]time.Duration
 	slots      []plan.Item
 	load       *attempt
 	loads      uint64
-	failedAt   map[plan.Version]time.Duration
 	holds      []plan.Version
 	fetch      health.Fetch
 	feeders    map[plan.Version][]string
@@ -138,15 +125,16 @@ type Save struct {
 // New returns a node that has just booted. boot is random, and memory is what its disk held, which may be old or empty.
 func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Memory) *Node {
 	n := &Node{
-		id: id, boot: boot, booted: now, now: now, memory: memory, saved: Save{Memory: memory}, switched: now,
-		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, failedAt: map[plan.Version]time.Duration{},
-		lastWords: map[fleet.NodeID]lastWord{}, loadTimes: map[plan.Version]time.Duration{},
+		id: id, boot: boot, booted: now, now: now, memory: memory, switched: now,
+		disk: disk{saved: Save{Memory: memory}}, stamp: stamp{line: id.Line()},
+		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, lastWords: map[fleet.NodeID]lastWord{},
 	}
 	n.start = start{empty: memory.Plan == nil}
 	n.hails = newHails()
 	n.memory.Own, n.memory.Lost = cmp.Or(memory.Own, memory.Lost.Since, memory.Served.Since), plan.Release{}
 	maps.Copy(n.mates, memory.Addresses)
-	n.recallStrikes()
+	n.versions = recall(now, memory, n.disk.change)
+	n.memory.Works, n.memory.Strikes = nil, nil
 	return n
 }
 
@@ -164,7 +152,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.memory.Own = n.lineage().own
 	n.advanceStamp()
 	if n.start.first == 0 && n.serving != "" {
-		n.start.first = n.epoch()
+		n.start.first = n.stamp.epoch()
 	}
 	n.takeStock(held)
 	n.noteRecent()
@@ -182,7 +170,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	orders.Fetch, orders.Keep = n.downloads(goal, held)
 	orders.Quit = n.mayQuit()
 	n.state(goal, cause, orders)
-	if n.saved.Seq >= n.tookSeq || !n.before(n.took+syncPatience) {
+	if !n.disk.lacksNews() || !n.before(n.disk.took+syncPatience) {
 		orders.Seq = n.statement.Report.Seq
 	}
 	orders.Save = Save{Seq: n.saveSeq(), Memory: n.toSave()}
@@ -191,11 +179,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 }
 
 // Saved reports the outcome of writing a snapshot.
-func (n *Node) Saved(save Save, err error) {
-	if n.diskFailed = err != nil; err == nil && save.Seq > n.saved.Seq {
-		n.saved = save
-	}
-}
+func (n *Node) Saved(save Save, err error) { n.disk.wrote(save, err) }
 
 // Fetching reports the progress of the download.
 func (n *Node) Fetching(progress health.Fetch) { n.fetch = progress }
@@ -227,7 +211,7 @@ type recent struct {
 }
 
 func (n *Node) noteRecent() {
-	atHand := slices.Concat(n.holds, n.loaded(), n.failures(), []plan.Version{n.memory.Served.Version})
+	atHand := slices.Concat(n.holds, n.loaded(), n.versions.failures(), []plan.Version{n.memory.Served.Version})
 	f := n.memory.Line(n.id.Line())
 	atHand = append(atHand, first(f.Releases(), func(r plan.Release) bool { return r.Since == n.memory.Own }).Version)
 	for _, a := range n.agents {
@@ -248,19 +232,19 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	old := n.statement
 	report := health.Node{
 		ID: n.id, Boot: n.boot, Seq: old.Report.Seq, Epoch: n.savedEpoch(),
-		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds, LoadMillis: n.loadTimes[n.serving].Milliseconds(),
+		Serving: n.serving, Second: orders.Duty.Second, Holds: n.holds, LoadMillis: n.versions.loadTimes[n.serving].Milliseconds(),
 		Parts: n.partsReport(), Failing: n.failing(),
 	}
 	if n.serving != "" {
 		report.Since, report.Invited = n.served().Since, n.invited()
 	}
-	if n.failed(g.Version) {
+	if n.versions.failed(g.Version) {
 		report.FailedOn = g.Version
 	}
-	if n.diskFailed && !n.onDisk() {
+	if n.disk.failed && !n.onDisk() {
 		report.Unsaved = n.memory.Epoch()
-	} else if n.epoch() > report.Epoch {
-		report.Unsaved = n.epoch() // its disk hangs
+	} else if n.stamp.epoch() > report.Epoch {
+		report.Unsaved = n.stamp.epoch() // its disk hangs
 	}
 	report.Withdrawn = n.renounced(report.Unsaved != 0)
 	if n.fetch.Version == orders.Fetch.Version {
@@ -268,9 +252,9 @@ func (n *Node) state(g goal, cause health.Cause, orders Orders) {
 	}
 	report.State, report.Cause, report.About = n.standing(g, cause, report.Fetch)
 	n.statement = poll.Statement{
-		Format: poll.Format, Report: report, Epoch: n.highest(), Place: n.toSave().Plan.Point(), Stamped: n.epoch(), Uncopied: n.copied < report.Epoch,
-		Loaded: orders.Loaded, Works: n.memory.Works,
-		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.saved.Memory.Orders.IDs(),
+		Format: poll.Format, Report: report, Epoch: n.highest(), Place: n.toSave().Plan.Point(), Stamped: n.stamp.epoch(), Uncopied: n.stamp.copied < report.Epoch,
+		Loaded: orders.Loaded, Works: n.versions.works,
+		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.disk.saved.Memory.Orders.IDs(),
 		Awaits: n.awaits(), Notes: n.memory.Notes,
 		Confirm: n.needsConfirmation(),
 	}
@@ -306,7 +290,7 @@ func (n *Node) standing(g goal, cause health.Cause, fetch health.Fetch) (health.
 		return health.Refused, cause, g.Version
 	case cause == health.Downloading && fetch.Trouble == health.DiskFull && g.why == forward:
 		return health.Refused, health.DiskFull, g.Version
-	case n.diskFailed || n.diskHangs():
+	case n.disk.failed || n.diskHangs():
 		return health.Pending, health.DiskFull, ""
 	case !n.synced() && n.onDisk() && g.why != backward:
 		return health.Pending, health.NoCopy, ""

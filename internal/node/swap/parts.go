@@ -235,10 +235,10 @@ func (n *Node) EpochFor(v plan.Version) plan.Epoch {
 	f := n.fence()
 	r := f.Place(plan.Release{Version: v})
 	_, listed := f.Node(n.id)
-	if !listed || !n.ready() || n.notice != nil || !n.lineage().sound(r) || r.Since > n.served().Since || n.failed(v) || !n.allows(n.stamped, v) {
+	if !listed || !n.ready() || n.notice != nil || !n.lineage().sound(r) || r.Since > n.served().Since || n.versions.failed(v) || !n.stamp.allows(v) {
 		return 0
 	}
-	return n.epoch()
+	return n.stamp.epoch()
 }
 
 // Lost reports that a frame has crashed a version which is not to blame. It earns no strike, and may load again at once.

@@ -25,7 +25,7 @@ type quit struct {
 }
 
 func (n *Node) beginQuit(now time.Duration) quit {
-	patience := min(quitPatience+n.loadTimes[n.serving], longestQuit)
+	patience := min(quitPatience+n.versions.loadTimes[n.serving], longestQuit)
 	return quit{asked: true, lenient: now + patience/2, desperate: now + patience*3/4, deadline: now + patience}
 }
 
@@ -51,7 +51,7 @@ func (n *Node) mayQuit() bool {
 	// The strike of a load must leave the disk first, or an orderly stop would count as a death.
 	n.cancelLoad()
 	q.saveBy = cmp.Or(q.saveBy, n.now+diskPatience)
-	return n.saved.Seq >= n.changes || n.diskFailed || !n.before(q.saveBy)
+	return !n.disk.behind() || n.disk.failed || !n.before(q.saveBy)
 }
 
 func (n *Node) lineRuns() bool { return n.parts.judged && n.before(n.parts.last+quitPatience) }
@@ -68,22 +68,7 @@ func (n *Node) mayRetire(line fleet.Line) bool {
 
 // awaitsRestarts reports whether the node counts a mate that is down as out for its turn. In a rollback it does not, so
 // that it leaves at once, or shows as refused.
-func (n *Node) awaitsRestarts() bool { return n.turn.request.quit && !n.rolledBack() }
+func (n *Node) awaitsRestarts() bool { return n.turn.request.reason == toQuit && !n.rolledBack() }
 
 // Revoked reports that the node's key is revoked. Its mates no longer answer it, so only its deadline can end its wait to stop.
 func (n *Node) Revoked() { n.revoked = true }
-
-// limitsToQuit keeps one node serving whatever the fleet file allows, and asks for no more mates than the line has.
-func (n *Node) limitsToQuit(line fleet.Line, settings fleet.Settings) fleet.Settings {
-	if n.now >= n.ending().lenient || n.rolledBack() {
-		settings.MaxUnavailable = len(line.Nodes) + 1
-	}
-	if n.now >= n.ending().desperate {
-		settings.MinServing = 1
-	}
-	settings.MinServing = min(max(1, settings.MinServing), line.Mates(n.id))
-	if n.mayStop() {
-		settings.MinServing = 0
-	}
-	return settings
-}

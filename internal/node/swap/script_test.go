@@ -71,7 +71,7 @@ func (s *script) step() {
 		switch save := s.orders.Save; {
 		case s.mate != nil && s.orders.Ask.Nonce != 0 && !s.node.quit.granted:
 			s.node.MatesAnswered(s.orders.Ask.Nonce, []poll.Mate{*s.mate})
-		case save.Seq == s.node.saved.Seq || s.frozen || s.broken && s.node.diskFailed:
+		case save.Seq == s.node.disk.saved.Seq || s.frozen || s.broken && s.node.disk.failed:
 			return
 		case s.broken:
 			s.node.Saved(save, errors.New("input/output error"))

@@ -50,7 +50,7 @@ func (n *Node) next() (next plan.Release, shadow bool) {
 	}
 	resting := func(v plan.Version) bool {
 		// One that fails on many parts needs its fallback beside it, which leaves no slot for the offer.
-		return n.failed(v) && (n.resting(v) || v == n.parts.givenUp && offer.Version != "") || n.failedOnMate(v)
+		return n.versions.failed(v) && (n.resting(v) || v == n.parts.givenUp && offer.Version != "") || n.failedOnMate(v)
 	}
 	next = n.choice().next(n.current(), wish{offer: offer, named: n.word(), resting: resting})
 	return next, offer.Shadow && next.Same(offer.Release)
@@ -153,7 +153,7 @@ func (n *Node) choose() {
 	if served := n.served(); n.memory.Invited != served.Since && n.onSound() && (served.Chosen || n.clearedByHQ(n.serving)) {
 		if c, _ := f.Candidate(); c.Version != n.serving {
 			n.memory.Invited = served.Since
-			n.changeMinor(n.now)
+			n.disk.changeMinor(n.now)
 		}
 	}
 }
@@ -165,7 +165,7 @@ func (n *Node) serve(r plan.Release, onWord bool) {
 		n.returned, n.parts.unjudged = n.now, 0
 	}
 	n.serving, n.switched = r.Version, n.now
-	n.turn = turn{nonce: n.turn.nonce}
+	n.turn.end()
 	var invited plan.Epoch
 	if onWord || n.memory.Invited == r.Since && n.lineage().sound(r) {
 		invited = r.Since

@@ -49,13 +49,9 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 	case Succeeded:
 		n.slots = append(n.slots, item)
 		n.turn.since = now
-		n.loadTimes[item.Version] = now - began
-		n.setWorks(item.Version, true)
-		if n.strikes(item.Version) > 0 {
-			n.mend(item.Version)
-		}
+		n.versions.loaded(item.Version, now-began)
 	case Failed:
-		delete(n.loadTimes, item.Version)
+		delete(n.versions.loadTimes, item.Version)
 		n.fail(now, item.Version)
 	case Damaged:
 	}
@@ -65,20 +61,18 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 // Crashed reports that a version has stopped working. The first crash of a taken release may be chance, such as a runner that
 // was killed, so the node loads it again at once.
 func (n *Node) Crashed(now time.Duration, v plan.Version) {
-	if n.record(v).Count > 0 || !n.fence().IsGood(v) {
+	if n.versions.record(v).Count > 0 || !n.fence().IsGood(v) {
 		n.fail(now, v)
 		return
 	}
 	n.Lost(v)
-	n.setRecord(v, Strike{Release: n.newestPlace(v), Count: 1, Mended: 1})
+	n.versions.setRecord(v, Strike{Release: n.newestPlace(v), Count: 1, Mended: 1})
 }
 
-// fail lets a version rest.
+// fail unloads a version, and lets it rest.
 func (n *Node) fail(now time.Duration, v plan.Version) {
 	n.unload(func(s plan.Item) bool { return s.Version == v })
-	n.strike(v, max(1, failure-n.record(v).Count), true)
-	n.failedAt[v] = now
-	n.setWorks(v, false)
+	n.versions.fail(now, n.newestPlace(v))
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(h plan.Version) bool { return h == v })
 	if n.turn.leftFor != v {
 		// A node that cannot get back into service must not hold up its line's other swaps.
@@ -135,27 +129,27 @@ func (n *Node) startLoad(g goal) {
 	n.loads++
 	urgent := g.why == backward
 	// A fallback that has only given errors here puts the node's service at no risk.
-	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.failed(g.Version)) || n.wouldRiskLine(g) || n.firstBeside(g)
+	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.versions.failed(g.Version)) || n.wouldRiskLine(g) || n.firstBeside(g)
 	candidate, _ := n.fence().Candidate()
 	load := Load{ID: n.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
 	n.load = &attempt{Load: load, urgent: urgent, first: first, began: n.now}
 	// What has worked before a boot may kill the node after it, as with a new driver.
-	if !urgent || !n.works(g.Version) || len(n.loadTimes) == 0 {
-		n.strike(g.Version, 1, false)
-		n.load.struck = n.changes
+	if !urgent || !n.versions.working(g.Version) || len(n.versions.loadTimes) == 0 {
+		n.versions.try(n.newestPlace(g.Version))
+		n.load.struck = n.disk.changes
 	}
 }
 
 // cancelLoad ends the load in progress, and takes back its strike.
 func (n *Node) cancelLoad() {
 	if n.load != nil && n.load.struck != 0 {
-		n.strike(n.load.Version, -1, false)
+		n.versions.tried(n.newestPlace(n.load.Version))
 	}
 	n.load = nil
 }
 
 func (n *Node) loadOrder() Load {
-	if n.load == nil || n.load.struck > n.saved.Seq && (!n.load.urgent || !n.diskFailed && n.before(n.load.began+strikePatience)) {
+	if n.load == nil || n.load.struck > n.disk.saved.Seq && (!n.load.urgent || !n.disk.failed && n.before(n.load.began+strikePatience)) {
 		return Load{}
 	}
 	return n.load.Load

@@ -44,7 +44,7 @@ func (s *start) answered(now time.Duration) {
 }
 
 // ready reports whether the node may give verdicts.
-func (n *Node) ready() bool { return n.stamped != nil }
+func (n *Node) ready() bool { return n.stamp.plan != nil }
 
 // Alone reports whether the node has a plan, and waits to start because no other machine has answered.
 func (n *Node) Alone() bool { return !n.ready() && n.memory.Plan != nil && !n.start.heard }
@@ -55,14 +55,14 @@ func (n *Node) tryToStart() {
 		return
 	}
 	// A full disk does not keep a node from starting.
-	if (n.onDisk() || n.diskFailed) && n.mayStart() {
-		n.stamped = n.memory.Plan
+	if (n.onDisk() || n.disk.failed) && n.mayStart() {
+		n.stamp.plan = n.memory.Plan
 	}
 }
 
 func (n *Node) mayStart() bool {
 	s := &n.start
-	copied := n.copied >= n.memory.Epoch()
+	copied := n.stamp.copied >= n.memory.Epoch()
 	switch {
 	case s.permitted:
 		return true
@@ -95,7 +95,7 @@ func (n *Node) hearAddresses(heard map[fleet.NodeID]string) {
 	}
 	if !maps.Equal(addresses, n.memory.Addresses) {
 		n.memory.Addresses = addresses
-		n.changes++
+		n.disk.change()
 	}
 }
 
@@ -131,6 +131,6 @@ func (n *Node) note(kind plan.LocalKind, by, reason string, wall time.Time) plan
 	}
 	kept := n.memory.Notes[max(0, len(n.memory.Notes)+1-maxNotes):]
 	n.memory.Notes = append(slices.Clip(kept), d)
-	n.changes++
+	n.disk.change()
 	return d
 }

@@ -15,7 +15,7 @@ func (n *Node) takeStock(held func(plan.Digest) bool) {
 		return
 	}
 	for v, model := range n.memory.Plan.Models {
-		if held(model.Digest) && (n.strikes(v) < failure || !n.resting(v)) {
+		if held(model.Digest) && (n.versions.count(v) < failure || !n.resting(v)) {
 			n.holds = append(n.holds, v)
 		}
 	}
@@ -29,10 +29,10 @@ func (n *Node) lineage() choice {
 
 func (n *Node) choice() choice {
 	c := n.lineage()
-	c.loaded, c.onDisk, c.works, c.failed = n.loaded(), n.holds, n.memory.Works, n.failures()
+	c.loaded, c.onDisk, c.works, c.failed = n.loaded(), n.holds, n.versions.works, n.versions.failures()
 	// A one-slot node that is out may have loaded an older taken version as an offer. That is no reason to fall back to it.
 	last := c.served.Version
-	if n.serving == "" && n.oneSlot() && !n.isLoaded(last) && c.sound(n.served()) && slices.Contains(n.holds, last) && !n.failed(last) {
+	if n.serving == "" && n.oneSlot() && !n.isLoaded(last) && c.sound(n.served()) && slices.Contains(n.holds, last) && !n.versions.failed(last) {
 		c.loaded = nil
 	}
 	for _, a := range n.agents {

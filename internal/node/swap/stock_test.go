@@ -243,7 +243,7 @@ func TestANodeOnANewDiskReturnsToAFallbackThatHasRested(t *testing.T) {
 func TestAStandInGivesTheSecondOpinionIfTheLostVersionWillHaveNoTry(t *testing.T) {
 	s := onV2(t)
 	s.crashForGood("v2")
-	s.node.setRecord("v2", Strike{Release: s.node.newestPlace("v2"), Count: failure}) // as after two boots that were cut short
+	s.node.versions.setRecord("v2", Strike{Release: s.node.newestPlace("v2"), Count: failure}) // as after two boots that were cut short
 	s.step()
 	s.offerV3(false)
 	s.loads("v3")

@@ -14,7 +14,7 @@ const (
 func (n *Node) Thawed(now time.Duration) {
 	n.thawed = now
 	// Its disk has had no more time than the node itself.
-	n.took = now
+	n.disk.took = now
 	// The answers that have waited for the node are old, and an agent answers at once a poll that does not know it.
 	n.statement.Report.Seq++
 	for i := range n.agents {

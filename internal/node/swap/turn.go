@@ -22,20 +22,6 @@ const (
 	rollbackBudget = plan.RollbackPromise - 30*time.Second
 )
 
-// request is what a node needs its line's leave for. The zero request is nothing.
-type request struct {
-	// leave takes the node out of service, and stop does so with nothing to come back on.
-	leave, stop bool
-	// quit goes with both, when the node has been told to end its process or has been retired.
-	quit bool
-	// aside goes with leave, for a node that could load its fallback while it serves, but has a withdrawn version.
-	aside bool
-	// risky asks to load, beside the serving version, a fallback that has killed a node.
-	risky bool
-	// first is a version that no node of the line has loaded yet. It may kill the node, so only one at a time tries it.
-	first plan.Version
-}
-
 // turn is a node's way to have a request granted. The node marks itself as leaving before it asks, so of two mates that
 // ask at once, at least one sees the other's mark.
 type turn struct {
@@ -60,39 +46,68 @@ type turn struct {
 }
 
 // giveWay drops the request, and with it any answers on their way.
-func (n *Node) giveWay() {
-	t := n.turn
-	n.turn = turn{nonce: t.nonce, out: t.out, leftFor: t.leftFor, since: t.since}
+func (t *turn) giveWay() { *t = turn{nonce: t.nonce, out: t.out, leftFor: t.leftFor, since: t.since} }
+
+// want begins anew if the request has changed.
+func (t *turn) want(r request) {
+	if r != t.request {
+		t.giveWay()
+		t.request = r
+	}
+}
+
+// use ends the wait for the request, which has been granted.
+func (t *turn) use(now time.Duration) {
+	*t = turn{nonce: t.nonce, out: t.request.leaves() && !t.request.forGood(), since: now}
+}
+
+// end is for a node that has switched versions, and so needs no turn any more.
+func (t *turn) end() { *t = turn{nonce: t.nonce} }
+
+// claim begins a round of asking.
+func (t *turn) claim(now time.Duration) {
+	t.nonce++
+	t.marked, t.asked = !t.yielding, now
+	t.ask = Ask{Nonce: t.nonce}
+}
+
+// holds reports whether the mates have seen the node's mark, and their answers are young enough to go by.
+func (t *turn) holds(now time.Duration) bool { return t.marked && now-t.asked <= poll.Window }
+
+// missed ends a round that did not give the node its turn.
+func (t *turn) missed(now time.Duration, thin, yield bool) {
+	if thin && !t.thin {
+		t.thinSince = now
+	}
+	t.ask, t.answered, t.answers = Ask{}, false, nil
+	t.thin, t.yielding, t.marked = thin, yield, t.marked && !yield
 }
 
 // takeTurn carries out the request if the line allows it, and otherwise returns why not.
 // It runs only while the goal stands, so a turn that comes after the plan has changed is never used.
 func (n *Node) takeTurn(g goal, r request) health.Cause {
 	t := &n.turn
-	if r != t.request {
-		n.giveWay()
-		t.request = r
-	}
-	if r == (request{}) {
+	if t.want(r); r.reason == noReason {
 		return ""
 	}
-	line, settings := n.limits(g, r)
-	if r.leave && !line.CanSwap(fleet.Node{ID: n.id, OneSlot: true}, settings) {
-		n.giveWay()
+	line, s := n.roster(), n.situation(g)
+	terms := s.terms(r)
+	if r.leaves() && s.mates < terms.need {
+		t.giveWay()
 		return health.LineMinimum
 	}
 	// A node that stops starts no newer version, so nothing that holds that version holds the node.
-	swaps := r.leave && !r.quit && g.why == forward
+	swaps := r.leaves() && r.reason != toQuit && g.why == forward
 	if swaps && n.heldByReferences(g.Version) && !n.scoresFirst(g.Version) {
-		n.giveWay()
+		t.giveWay()
 		return health.ScoringReferences
 	}
 	// A disk that is behind would keep the load from beginning, with the node out of service.
-	if swaps && (!n.clearedByHQ(g.Version) && !n.needsNoWord(g.Version) || n.saved.Seq < n.changes) {
-		n.giveWay()
+	if swaps && (!n.clearedByHQ(g.Version) && !n.needsNoWord(g.Version) || n.disk.behind()) {
+		t.giveWay()
 		return n.awaitedWord(g.Version)
 	}
-	if t.answered && n.weighAnswers(g, line, settings) {
+	if t.answered && n.weighAnswers(g, line, terms) {
 		n.useTurn(g, r)
 		return ""
 	}
@@ -112,31 +127,21 @@ func (n *Node) takeTurn(g goal, r request) health.Cause {
 	return health.WaitingForTurn
 }
 
-// limits returns the roster and the limits that the request must keep to.
-func (n *Node) limits(g goal, r request) (fleet.Line, fleet.Settings) {
-	line, settings := n.roster(), n.memory.Plan.Settings
+func (n *Node) situation(g goal) situation {
+	line, q := n.roster(), n.ending()
+	s := situation{
+		settings: n.memory.Plan.Settings, nodes: len(line.Nodes), mates: line.Mates(n.id),
+		fallingBack: g.why == backward, mayStop: n.mayStop(),
+		hurried: n.now >= q.lenient || n.rolledBack(), desperate: n.now >= q.desperate,
+	}
 	if n.notice != nil {
-		settings = n.notice.settings
+		s.settings = n.notice.settings
 	}
-	switch {
-	case r.quit:
-		return line, n.limitsToQuit(line, settings)
-	case r.risky && !n.mayStop():
-		settings.MinServing = 1
-	case n.mayStop() || !r.leave && g.why == backward:
-		// A dead mate must not hold up a rollback that costs the line no node.
-		settings.MinServing = 0
-	case !r.leave:
-		settings.MinServing = min(1, line.Mates(n.id))
-	}
-	if r.first != "" {
-		settings.MaxUnavailable = 1
-	}
-	return line, settings
+	return s
 }
 
 func (n *Node) useTurn(g goal, r request) {
-	if r.quit {
+	if r.reason == toQuit {
 		n.ending().granted = true
 		n.weighNextPlan()
 		if _, listed := n.fence().Node(n.id); !listed {
@@ -144,8 +149,8 @@ func (n *Node) useTurn(g goal, r request) {
 		}
 		return
 	}
-	n.turn = turn{nonce: n.turn.nonce, out: r.leave && !r.stop, since: n.now}
-	if !r.leave {
+	n.turn.use(n.now)
+	if !r.leaves() {
 		return
 	}
 	n.unload(func(s plan.Item) bool { return s.Version == n.serving })
@@ -157,9 +162,8 @@ func (n *Node) useTurn(g goal, r request) {
 
 func (n *Node) askMates(line fleet.Line) {
 	t := &n.turn
-	t.nonce++
-	t.marked, t.asked = !t.yielding, n.now
-	t.ask = Ask{Nonce: t.nonce, Self: n.Mate()}
+	t.claim(n.now)
+	t.ask.Self = n.Mate()
 	for _, mate := range line.Nodes {
 		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" {
 			t.ask.Addrs = append(t.ask.Addrs, addr)
@@ -168,35 +172,30 @@ func (n *Node) askMates(line fleet.Line) {
 }
 
 // weighAnswers ends a round of asking, and reports whether the node has its turn now.
-func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bool {
+func (n *Node) weighAnswers(g goal, line fleet.Line, terms terms) bool {
 	t := &n.turn
 	r, c := t.request, n.takeCensus(g, line)
 	first := n.weighFirstLoad(g, c)
 	cover := c.staying
-	if !r.leave {
+	if !r.leaves() {
 		cover += c.relayed
 	}
-	untried := n.awaitsFirstPart(g, c, settings)
-	needed := r.aside && (c.sound == 0 || c.toSwap > 0) || r.risky && c.sound == 0 && !n.mayStop()
+	untried := n.awaitsFirstPart(g, c, terms)
+	needed := r.reason == toStepAside && (c.sound == 0 || c.toSwap > 0) || r.reason == toRisk && c.sound == 0 && !n.mayStop()
 	taken := first.failed || first.running || first.lost || untried || needed
-	room := !taken && cover >= settings.MinServing && c.leaving < max(settings.MaxUnavailable, n.swapsNeeded(g, c))
-	if room && t.marked && n.now-t.asked <= poll.Window {
+	room := !taken && cover >= terms.need && c.leaving < max(terms.cap, n.swapsNeeded(g, c))
+	if room && t.holds(n.now) {
 		return true
 	}
-	thin := !first.running && (cover+c.coming+c.leaving < settings.MinServing || first.lost && g.why == backward || r.risky && needed)
-	if thin && !t.thin {
-		t.thinSince = n.now
-	}
-	t.ask, t.answered, t.answers, t.thin, t.untried = Ask{}, false, nil, thin, untried
-	t.toTry = nil
+	thin := !first.running && (cover+c.coming+c.leaving < terms.need || first.lost && g.why == backward || r.reason == toRisk && needed)
+	t.untried, t.toTry = untried, nil
 	if untried {
 		t.toTry = c.untried
 	}
 	// A node that cannot expect its turn drops its mark, so that its mates may rely on it. A mate that has loaded the
 	// version may need that, to stay out and score references.
-	t.yielding = !room && (c.yields || thin || taken)
-	t.yielding = t.yielding || !room && c.leaving > c.asking && n.proven(r.first)
-	t.marked = t.marked && !t.yielding
+	yield := c.yields || thin || taken || c.leaving > c.asking && n.proven(r.first)
+	t.missed(n.now, thin, !room && yield)
 	switch {
 	case room:
 		t.nextAsk = n.now
@@ -204,7 +203,7 @@ func (n *Node) weighAnswers(g goal, line fleet.Line, settings fleet.Settings) bo
 		t.nextAsk = n.now + askLater
 	default:
 		// What it waits for is a mate's load, so a pause of a hundredth of that costs the line little.
-		t.nextAsk = n.now + min(max(askAgain, n.loadTimes[n.serving]/100), askLater)
+		t.nextAsk = n.now + min(max(askAgain, n.versions.loadTimes[n.serving]/100), askLater)
 	}
 	return false
 }
@@ -237,13 +236,13 @@ func (n *Node) weighFirstLoad(g goal, c census) (first firstLoad) {
 
 // awaitsFirstPart reports whether the node must keep its version because those of its mates have yet to meet a part.
 // A load shows little, and a version that fails on the line's frames would take them all at once.
-func (n *Node) awaitsFirstPart(g goal, c census, settings fleet.Settings) bool {
-	return g.why == forward && n.turn.request.leave && settings.MinServing > 0 && c.tried == 0 && c.staying+len(c.untried) > 0
+func (n *Node) awaitsFirstPart(g goal, c census, terms terms) bool {
+	return g.why == forward && n.turn.request.leaves() && terms.need > 0 && c.tried == 0 && c.staying+len(c.untried) > 0
 }
 
 // roundsLeft returns how many loads, one after the other, still fit in the time that a rollback may take.
 func (n *Node) roundsLeft(g goal, c census) int {
-	load := max(n.loadTimes[g.Version], n.loadTimes[n.serving], c.loadTime, time.Millisecond)
+	load := max(n.versions.loadTimes[g.Version], n.versions.loadTimes[n.serving], c.loadTime, time.Millisecond)
 	return int((n.rollbackBegan + rollbackBudget - n.now) / load)
 }
 

@@ -9,7 +9,7 @@ import (
 // renounced returns the withdrawn versions that the node will never begin to serve, which confirms their rollbacks.
 // A withdrawal in a plan that waits counts too, unless the version is loaded: the plan in force may yet fall back to it.
 func (n *Node) renounced(unsaved bool) []plan.Version {
-	versions := append([]plan.Version{}, n.saved.Memory.Withdrawn...)
+	versions := append([]plan.Version{}, n.disk.saved.Memory.Withdrawn...)
 	if unsaved {
 		versions = append(versions, n.memory.Withdrawn...)
 	}
