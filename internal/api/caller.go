@@ -13,4 +13,14 @@ type Caller struct {
 	Seq uint64 `json:"seq"`
 	// NoMajority is set, with the cause, if no majority has vouched for the answer.
 	NoMajority string `json:"no_majority,omitempty"`
+	// Closed says that the cause is HQ's catching up with its plants.
+	Closed bool `json:"closed,omitempty"`
+}
+
+// Outage is a heading for NoMajority.
+func (c Caller) Outage() string {
+	if c.Closed {
+		return "HQ is closed"
+	}
+	return "HQ has no majority"
 }

@@ -94,7 +94,7 @@ func (r rest) pageCalls() {
 			c, state := callerOf(ctx), r.machine.state()
 			out := api.Caller{Name: c.name, Role: r.roleOf(ctx), Epoch: state.Epoch, Seq: state.Seq}
 			if c.stale {
-				out.NoMajority = r.trouble()
+				out.NoMajority, out.Closed = r.trouble(), r.whyClosed() != ""
 			}
 			return out, nil
 		})

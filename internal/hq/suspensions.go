@@ -200,7 +200,11 @@ func (s *server) unsaved(order plan.Order) error {
 	if !s.suspensions.willBeDecided(state, order) {
 		message += fmt.Sprintf("This replica cannot write the order to its disk (%v). ", saveErr)
 	}
-	return rpc.Errorf(http.StatusGatewayTimeout, "%sHQ will decide it once it has a majority: %s", message, s.trouble())
+	once := "has a majority"
+	if s.whyClosed() != "" {
+		once = "opens"
+	}
+	return rpc.Errorf(http.StatusGatewayTimeout, "%sHQ will decide it once it %s: %s", message, once, s.trouble())
 }
 
 // hearOrders takes the suspensions that a plant or another replica reports.

@@ -281,14 +281,15 @@ func (v *Visit) LacksMajority() error {
 		return nil
 	case v.Method == http.MethodPost:
 		// The answer to a form stays on show, whatever becomes of HQ.
-		return &Problem{http.StatusServiceUnavailable, "Nothing was changed", "HQ had no majority when the form was sent: " + cause + "."}
+		was := strings.NewReplacer(" is ", " was ", " has ", " had ").Replace(v.Outage())
+		return &Problem{http.StatusServiceUnavailable, "Nothing was changed", was + " when the form was sent: " + cause + "."}
 	}
-	return NoMajority(cause)
+	return NoMajority(v.Caller)
 }
 
 // NoMajority returns the problem of a page that needs a majority of HQ.
-func NoMajority(cause string) error {
-	return &Problem{http.StatusServiceUnavailable, "HQ has no majority", "HQ cannot see the fleet or save a change: " + strings.TrimSuffix(cause, ".") +
+func NoMajority(c api.Caller) error {
+	return &Problem{http.StatusServiceUnavailable, c.Outage(), "HQ cannot see the fleet or save a change: " + strings.TrimSuffix(c.NoMajority, ".") +
 		". Nodes keep inspecting. A rollback still suspends its version, and each plant can roll back by itself."}
 }
 

@@ -240,7 +240,6 @@ func (l layout) splits(line fleet.Line) bool {
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 	t := &Targets{Lines: map[fleet.LineID]Place{}, Takers: map[fleet.LineID][]fleet.NodeID{}}
 	for line := range l.Fleet.Lines(fleet.Everything) {
-		// A merge can change the tags of a line that is in the rollout.
 		if l.skipped.CoversLine(line.ID) || !l.isFor(l.rollout.Version, line) {
 			continue
 		}

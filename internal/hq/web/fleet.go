@@ -55,7 +55,7 @@ func (p *pages) overview(v *ui.Visit) (*overview, error) {
 			return nil, err
 		}
 		if s.Stale {
-			return nil, ui.NoMajority(s.HQ.Trouble)
+			return nil, ui.NoMajority(api.Caller{NoMajority: s.HQ.Trouble, Closed: s.HQ.Closed})
 		}
 		return p.survey(s, time.Now())
 	})
