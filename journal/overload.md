@@ -30,6 +30,9 @@ Until the node knows that it is overloaded, parts that can be in time go first. 
 | The Go client | 0.96. It loses the first second, in which late parts hold its connections |
 
 On processes, with a real runner on a busy machine, the line of the first paragraph judged 200 and then 228 parts in time in the two halves of its burst, of a possible 232 each. None was late after it.
+A station in Python that asks each mate once got these shares of the capacity in time, in two runs of 10 s each on a machine with a load average of 80 to 150:
+0.98 and 0.96 at the capacity, 0.93 and 0.93 at 1.1 times it, 0.97 and 0.95 at 1.5, and 0.89 and 0.91 at 2. At twice the capacity 30 to 38 verdicts were late. The likely cause is that the node fills
+its queue to within 5 ms of the deadline, and such a station needs more for itself. A shorter queue under overload was not tried.
 
 ## The client, by itself
 
