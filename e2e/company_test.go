@@ -102,6 +102,16 @@ func TestAPublisherStartsAndTwoPeopleDecide(t *testing.T) {
 	second(0, "rollout", "advance", "v2", "--reason", "in a hurry")
 	r.run("rollout", "wait", "v2")
 
+	r.step("either of them may have set the job off, so it takes both to waive its gate")
+	ci(0, "model", "publish", r.model("v3", goodModel, smallModel), "--version", "v3")
+	ci(0, "rollout", "start", r.rolloutFile("v3", atOnce+heldGate))
+	bob(1, "rollout", "approve", "v3").says("another person gives the same command")
+	bob(1, "rollout", "approve", "v3")
+	r.Verdicts.Allow("v3", r.change("rollout", "approve", "v3").Epoch)
+	r.awaitServing("*", "v3")
+	r.run("history").says("waits for a second person to approve it")
+	bob(0, "rollout", "cancel", "v3")
+
 	r.exits(1, "fleet", "apply", off).says("kestrel fleet approve")
 	bob(0, "fleet", "approve", off).says("two_people: true -> false")
 	r.run("fleet", "apply", off).says("bob has approved")

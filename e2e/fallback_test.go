@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -217,4 +218,23 @@ func TestMaintenanceLeavesTheMateOnItsCandidate(t *testing.T) {
 	if slices.ContainsFunc(r.awaitParts("p01/l02", 40), func(v traffic.Attempt) bool { return v.Reinspect }) {
 		t.Fatal("the mate marks its parts for re-inspection")
 	}
+}
+
+func TestANodeThatRefusesOneRollbackConfirmsTheNext(t *testing.T) {
+	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}]}]}]\n"})
+	for _, v := range []plan.Version{"v2", "v3"} {
+		r.publish(v, goodModel)
+		r.start(v, "waves: [{on: [p01/l01]}]\n"+heldGate)
+		r.awaitServing("p01/l01", v)
+		r.promote(v)
+	}
+	r.run("rollback", "v1", "--to", "v2")
+	r.awaitStatus(func(s api.FleetView) error {
+		if len(s.Refused) == 0 {
+			return errors.New("the lone node has yet to refuse")
+		}
+		return nil
+	})
+	r.rollBackAndWait("v3")
+	r.awaitServing("p01/l02", "v1")
 }

@@ -36,7 +36,7 @@ type Plan struct {
 	Models map[Version]Model `json:"models"`
 	// Rollouts has an entry for every rollout with a candidate on one of the lines.
 	Rollouts []Rollout `json:"rollouts,omitempty"`
-	// Withdrawn lists every version that HQ has ever rolled back.
+	// Withdrawn lists every version that HQ has ever rolled back, sorted.
 	Withdrawn []Version `json:"withdrawn,omitempty"`
 	// Withdrawals has the files of those versions, so that each node can tell by itself what else has them.
 	Withdrawals Withdrawals `json:"withdrawals,omitempty"`

@@ -277,7 +277,12 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 
 // known returns the version if a plan has named it, and otherwise "".
 func (a *Agent) known(v plan.Version) plan.Version {
-	if slices.Contains(a.memory.Known, v) || a.memory.Plan != nil && slices.Contains(a.memory.Plan.Withdrawn, v) {
+	if a.memory.Plan != nil {
+		if _, withdrawn := slices.BinarySearch(a.memory.Plan.Withdrawn, v); withdrawn {
+			return v
+		}
+	}
+	if slices.Contains(a.memory.Known, v) {
 		return v
 	}
 	return ""
