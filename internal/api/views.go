@@ -196,6 +196,7 @@ type Criteria struct {
 	MaxFalseRejectRate *float64 `json:"max_false_reject_rate,omitempty"`
 	MaxLateFraction    *float64 `json:"max_late_fraction,omitempty"`
 	MaxFalseRejectRise *float64 `json:"max_false_reject_rise,omitempty"`
+	RelaxWhenScarce    bool     `json:"relax_when_scarce,omitempty"`
 	// Rules has every limit that the criteria lead to.
 	Rules []gate.Rule `json:"rules,omitempty"`
 }

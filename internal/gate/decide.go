@@ -24,6 +24,8 @@ type unit struct {
 	line Line
 	// shadow and queued say that all of its lines are so, and split that one of them is.
 	shadow, queued, split bool
+	// catches has the collected references of a line, or of a plant's lines.
+	catches referenceSample
 	// unheard is Line.Unheard, for a line or a plant.
 	unheard bool
 }
@@ -42,6 +44,8 @@ type hearing struct {
 	cleared []fleet.LineID
 	// next lists the plants that the next wave is to take.
 	next []fleet.PlantID
+	// relaxed says that defects are scarce, and that the file then asks for less.
+	relaxed bool
 	// waits has all that speaks against an advance, the gravest first.
 	waits []string
 }
@@ -52,6 +56,7 @@ func (p *Pool) Decide(in Input) Decision {
 		return Decision{Reason: fmt.Sprintf("the rollout has no wave %d", in.Wave)}
 	}
 	h := newHearing(in, p.tallies)
+	h.relaxed = h.relaxes()
 	wave := in.Waves[in.Wave-1]
 	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Since: h.whole.since}
 	if in.Awaited != "" {
@@ -70,6 +75,7 @@ func (p *Pool) Decide(in Input) Decision {
 		if u.level == lineLevel {
 			h.hearFloors(u)
 			h.hearReferences(u)
+			h.hearCatches(u)
 			h.hearOwnLabels(u)
 		}
 		if u.level == lineLevel && u.recent.Counts.Parts() > 0 {
@@ -164,6 +170,10 @@ func (h *hearing) addLine(line Line) {
 	if plant == nil {
 		plant = &unit{scope: scope, level: plantLevel, since: 1, shadow: true, queued: true, unheard: line.Unheard}
 		h.units[scope] = plant
+	}
+	if r, ok := h.References[line.ID]; ok {
+		own := (&ReferenceTest{ReferenceCounts: r.Counts}).catches()
+		h.units[fleet.Scope(line.ID)].catches, plant.catches = own, plant.catches.plus(own)
 	}
 	plant.shadow = plant.shadow && line.Shadow
 	plant.queued = plant.queued && line.Queued
@@ -280,8 +290,11 @@ func (h *hearing) decision(ev Evidence) Decision {
 		return Decision{Outcome: Advance, Evidence: ev, Reason: fmt.Sprintf("it loads and keeps time, on %d parts", ev.Whole.Judged)}
 	}
 	if len(h.waits) == 0 {
-		return Decision{Outcome: Advance, Evidence: ev,
-			Reason: fmt.Sprintf("every test passed, on %d parts with %d labelled defects", ev.Whole.Judged, ev.Whole.LabelledDefects)}
+		reason := fmt.Sprintf("every test passed, on %d parts with %d labelled defects", ev.Whole.Judged, ev.Whole.LabelledDefects)
+		if h.relaxed {
+			reason += ", by the wider limits that the file allows where defects are scarce"
+		}
+		return Decision{Outcome: Advance, Evidence: ev, Reason: reason}
 	}
 	reason := h.waits[0]
 	waiting := map[fleet.Scope]bool{}

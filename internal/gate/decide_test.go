@@ -7,13 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func cellOf(judged, labelled, defective int64) health.Cell {
@@ -340,10 +340,51 @@ func TestAnyTalliesGiveADecisionThatCanBeStored(t *testing.T) {
 	})
 }
 
-// The line's recall has fallen from 0.98 to 0.90, and it has had 50 labelled defects.
-func TestALossOfAFewPointsOnOneLineHoldsItsWave(t *testing.T) {
-	d := lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": compared(45, 5, 1)}).decide()
-	knownissue.Expect(t, d.Outcome != Advance, "%s", d.Reason)
+// The line's recall has fallen from 0.98 to 0.90. Its 50 labelled defects cannot show that, and its catches can.
+func TestCatchesHoldALineThatLosesAFewPoints(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost, peersLost int64
+		labels          health.Counts
+		want            Outcome
+	}{
+		"no catches":             {0, 0, compared(45, 5, 1), Advance},
+		"catches":                {180, 20, compared(45, 5, 1), Wait},
+		"a weak old version":     {180, 170, compared(45, 5, 1), Advance},
+		"labels clear the doubt": {180, 20, sound, Advance},
+	} {
+		r := with(lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": c.labels}), eachLineOf("p02", func(l *Line) { l.Shadow = true }))
+		r.References = map[fleet.LineID]health.References{}
+		for line, lost := range map[fleet.LineID]int64{"p02/l01": c.peersLost, "p02/l02": c.lost} {
+			if counts := (health.Opinions{Both: 2000 - lost, OnlyIncumbent: lost}); lost > 0 {
+				r.References[line] = health.References{Counts: health.ReferenceCounts{Incumbent: health.ReferenceGroup{Defective: counts}}}
+			}
+		}
+		if d := r.decide(); d.Outcome != c.want {
+			t.Errorf("%s: %s: %s", name, d.Outcome, d.Reason)
+		}
+	}
+}
+
+func TestScarceDefectsLoosenNoLimitUnlessTheFileSaysSo(t *testing.T) {
+	few, worse := compared(60, 1, 1), compared(120, 5, 0)
+	for name, c := range map[string]struct {
+		counts health.Counts
+		relax  bool
+		age    time.Duration
+		want   Outcome
+		words  string
+	}{
+		"by default":        {few, false, 5 * week, Wait, "after a week its labels rule out only a loss of over 10%"},
+		"relaxed":           {few, true, week, Advance, "wider limits"},
+		"too early":         {few, true, week - time.Hour, Wait, "more labelled defects"},
+		"seems to be worse": {worse, true, week, Wait, "after a week"},
+	} {
+		r := lastWave(lines{"p01/l01": c.counts, "p02/l01": c.counts})
+		r.Criteria.RelaxWhenScarce, r.Age = c.relax, c.age
+		if d := r.decide(); d.Outcome != c.want || !strings.Contains(d.Reason, c.words) {
+			t.Errorf("%s: %s: %s", name, d.Outcome, d.Reason)
+		}
+	}
 }
 
 // 2,040 of 2 million audits say defective. So they would at a recall of 0.98 if one in 1,000 is wrong, and at 0.49 if none is.

@@ -37,6 +37,9 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 		f.Missing = max(f.Missing, missing)
 		if !t.passed && f.Lacks == "" {
 			f.Lacks = t.lacks(r, &u.recent, missing)
+			if r.Criterion == RecallDrop && h.Age >= week {
+				f.Lacks += h.leastRuledOut(u)
+			}
 		}
 	}
 	defects = min(defects, float64(f.LabelledDefects))
@@ -81,6 +84,9 @@ func (h *hearing) try(r Rule, u *unit) trial {
 	var pass, fail weighing
 	switch r.Criterion {
 	case RecallDrop:
+		if h.relaxed {
+			limit.Pass = max(limit.Pass, Rule{Wave: Limit{Pass: relaxedWave}, Stratum: Limit{Pass: relaxedStratum}}.at(u.level).Pass)
+		}
 		pass, fail = rulesOutLoss(limit.Pass, u.recent.sums()...), showsLoss(limit.Fail, u.all.sums()...)
 	case FalseRejectRise:
 		pass, fail = u.recent.rise(limit.Pass), u.all.weigh(&rejectRise, harmful, limit.Fail)

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -60,6 +61,8 @@ type Input struct {
 	Waves []Wave
 	// Wave is the current wave, counted from 1.
 	Wave int
+	// Age is the time since the rollout started.
+	Age time.Duration
 	// Lines lists the lines that the rollout has reached, or that the current wave's passing gives the version to.
 	Lines []Line
 	// Holds lists those that stand on the rollout's release.

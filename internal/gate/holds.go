@@ -3,6 +3,7 @@ package gate
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -105,6 +106,21 @@ func (h *hearing) hearReferences(line *unit) {
 		h.cleared = append(h.cleared, line.line.ID)
 	default:
 		h.hold(line, hold{why: doubtOnReferences(&r.Counts) + ": labels on the line's own parts must show that it loses no defects"})
+	}
+}
+
+// hearCatches holds a line that has yet to serve, if it misses more of its collected defects than its plant's other lines do
+// of theirs. Every version misses some of its predecessor's catches, so only that comparison shows a loss of a few points.
+func (h *hearing) hearCatches(line *unit) {
+	if h.probes() || h.Criteria.MaxRecallDrop == nil || !line.shadow || line.line.Cleared {
+		return
+	}
+	l, own := lineLevel.allowing(AllowedLoss(h.Criteria)), line.catches
+	peers := h.units[fleet.Scope(line.line.ID.Plant())].catches.balance.plus(own.balance, -1)
+	margin := l.slack + upperShare(peers.against, peers.favour, peers.base())
+	if margin < 1 && own.loses(max(0, margin), math.Log(1000)) && rulesOutLoss(l.cleared(), line.all.sums()...).odds < passThreshold(h.Criteria) {
+		h.hold(line, hold{why: fmt.Sprintf("the new version misses %.0f of %.0f collected defects, far more than on the plant's other lines: "+
+			"labels on the line's own parts must rule out a loss", own.against, own.base())})
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	surelyWrong = 0.03
 	// mostLean is how much more often an inspector who has seen a reject may call a good part defective.
 	mostLean = 0.02
+	// markedLean is the share of that for one who has seen only a mark. It also covers one line's careless inspector.
+	markedLean = 0.25
 )
 
 func (l *levelled) mostWrong() float64 {
@@ -50,7 +52,7 @@ var recallLoss = measure{
 		case l.secondLooks:
 			return max(0, most*fewer)
 		}
-		return max(0, most*fewer) + mostLean*l.goods[lost]
+		return max(0, most*fewer) + mostLean*l.leanedOn
 	},
 }
 

@@ -174,6 +174,11 @@ func (t *ReferenceTest) weigh(g health.ReferenceGroup, collected bool) reference
 	return s
 }
 
+// catches returns all collected defects.
+func (t *ReferenceTest) catches() referenceSample {
+	return t.weigh(t.Earlier, true).plus(t.weigh(t.Incumbent, true))
+}
+
 func (s referenceSample) plus(other referenceSample) referenceSample {
 	s.balance = s.balance.plus(other.balance, 1)
 	s.sure += other.sure

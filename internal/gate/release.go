@@ -82,7 +82,9 @@ func (w *Watch) slices(r *Release, line LineTerms) (all []slice) {
 // addTo adds one of the slice's two tallies to a sum.
 func (s *slice) addTo(sum, own *health.Tally) {
 	if s.paired && !s.unviewed {
-		sum.Add(own)
+		if sum.Add(own); !s.Shadow {
+			sum.Counts.PassedOver += own.Counts.OnlyIncumbent.Judged
+		}
 		return
 	}
 	t := health.Tally{Counts: withLabels(own.Counts, &health.Counts{})}

@@ -39,6 +39,8 @@ type sum struct {
 	class *[neither]cell
 	// picked says that labels on passed parts are left out, because nearly all say defective: the lab reports only its finds.
 	picked bool
+	// rejectedLost is the share of the lost parts whose verdict was a reject.
+	rejectedLost float64
 	// quiet is a number of joint defects that the parts themselves count as, if all had labels.
 	quiet float64
 	// onlyConfirmed lets no single inspector's word count against the new version.
@@ -46,7 +48,7 @@ type sum struct {
 }
 
 func sumOf(t *health.Tally) sum {
-	s := sum{usualGood: t.UsualGood}
+	s := sum{usualGood: t.UsualGood, rejectedLost: max(0, 1-float64(t.Counts.PassedOver)/float64(max(1, t.Counts.OnlyIncumbent.Judged)))}
 	for k, c := range t.Counts.Cells() {
 		s.cells[k].add(c, 1)
 		// Where most passes have a label, the plant has not picked among them.
@@ -179,7 +181,9 @@ type levelled struct {
 	defects, goods [kinds]float64
 	// audits counts the labels on parts that both versions passed, and flagged those that said defective.
 	audits, flagged float64
-	secondLooks     bool
+	// leanedOn counts the good lost parts, each by how far its inspector may have leant towards a defect.
+	leanedOn    float64
+	secondLooks bool
 	// ofClass is the share of the defects that are of the sums' class, or one.
 	ofClass float64
 }
@@ -251,6 +255,9 @@ func (m *measure) level(sums []sum, rank int, c claim, margin float64) balance {
 			defects, goods = scale*defects, scale*goods
 			group.defects[scored.kind] += defects
 			group.goods[scored.kind] += goods
+			if scored.kind == lost {
+				group.leanedOn += (markedLean + (1-markedLean)*s.rejectedLost) * goods
+			}
 			inClass, inAll = inClass+found.defective, inAll+all.defective
 			b.count(scored.defective, defects)
 			b.count(scored.good, goods)

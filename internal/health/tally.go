@@ -125,6 +125,8 @@ type Counts struct {
 	// The two cells of the parts that only the incumbent scored, as on a node that the wave keeps on it.
 	KeptRejected Cell `json:"kept_rejected,omitzero"`
 	KeptPassed   Cell `json:"kept_passed,omitzero"`
+	// PassedOver counts the parts in OnlyIncumbent on which the candidate gave the verdict, so that no inspector saw a reject.
+	PassedOver int64 `json:"passed_over,omitempty"`
 	// Late counts the parts in the cells that the candidate scored after the deadline.
 	Late int64 `json:"late,omitempty"`
 	// Errors counts the parts that the candidate failed to score. They are in no cell.
@@ -167,6 +169,7 @@ func (c *Counts) Add(other *Counts) {
 	for i, cell := range c.Cells() {
 		cell.Add(theirs[i])
 	}
+	c.PassedOver += other.PassedOver
 	c.Late += other.Late
 	c.Errors += other.Errors
 	c.IncumbentLate += other.IncumbentLate

@@ -14,6 +14,8 @@ type Criteria struct {
 	MinRecall          *float64 `json:"min_recall,omitempty"`
 	MaxFalseRejectRate *float64 `json:"max_false_reject_rate,omitempty"`
 	MaxLateFraction    *float64 `json:"max_late_fraction,omitempty"`
+	// RelaxWhenScarce lets a rollout that has had few defects for a week pass on wider limits than MaxRecallDrop.
+	RelaxWhenScarce bool `json:"relax_when_scarce,omitempty"`
 	// MaxFalseRejectRise is the exception: nil is its default, as in the rollouts of earlier releases, and off is 1.
 	MaxFalseRejectRise *float64 `json:"max_false_reject_rise,omitempty"`
 }

@@ -29,6 +29,8 @@ func (c Criteria) Loosened() string {
 		return "max_false_reject_rise"
 	case limit(c.MaxLateFraction) > limit(def.MaxLateFraction):
 		return "max_late_fraction"
+	case c.RelaxWhenScarce:
+		return "scarce_defects"
 	}
 	return ""
 }

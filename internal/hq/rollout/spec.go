@@ -130,7 +130,7 @@ func (s Spec) readScopes(v yamlfile.Value, m mention) []fleet.Scope {
 }
 
 func readCriteria(v yamlfile.Value) plan.Criteria {
-	f := v.Fields("min_soak", "min_labelled_defects", "confidence", "max_recall_drop", "min_recall", "max_false_reject_rate", "max_false_reject_rise", "max_late_fraction")
+	f := v.Fields("min_soak", "min_labelled_defects", "confidence", "max_recall_drop", "min_recall", "max_false_reject_rate", "max_false_reject_rise", "max_late_fraction", "scarce_defects")
 	c := plan.DefaultCriteria()
 	if soak := f["min_soak"]; soak.Is("off") {
 		c.MinSoak = 0
@@ -151,6 +151,7 @@ func readCriteria(v yamlfile.Value) plan.Criteria {
 		c.MaxFalseRejectRise = cmp.Or(readLimit(rise, nil), new(1.0))
 	}
 	c.MaxLateFraction = readLimit(f["max_late_fraction"], c.MaxLateFraction)
+	c.RelaxWhenScarce = f["scarce_defects"].OneOf("ask", "ask", "relax") == "relax"
 	f["max_recall_drop"].Check(gate.CanJudge(c, true))
 	return c
 }

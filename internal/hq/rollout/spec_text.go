@@ -57,7 +57,7 @@ func (s Spec) text() string {
 }
 
 func criteriaText(c plan.Criteria) []string {
-	return []string{
+	text := []string{
 		"min_soak: " + c.MinSoak.String(),
 		"min_labelled_defects: " + strconv.Itoa(c.MinLabelledDefects),
 		"confidence: " + limitText(&c.Confidence),
@@ -67,6 +67,10 @@ func criteriaText(c plan.Criteria) []string {
 		"max_false_reject_rise: " + limitText(new(c.FalseRejectRise())),
 		"max_late_fraction: " + limitText(c.MaxLateFraction),
 	}
+	if c.RelaxWhenScarce {
+		return append(text, "scarce_defects: relax")
+	}
+	return text
 }
 
 func limitText(limit *float64) string {

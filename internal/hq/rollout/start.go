@@ -25,6 +25,9 @@ func (c Start) decide(d *draft) error {
 	if old != nil && old.Phase.Active() {
 		return refused("%s already has a rollout, from a different file: cancel that first", v)
 	}
+	if c.Spec.Gate.RelaxWhenScarce && !d.Upgraded() {
+		return refused("scarce_defects needs all of HQ upgraded")
+	}
 	r, t, err := d.Prepare(c.Spec)
 	if err != nil {
 		return err

@@ -110,7 +110,7 @@ func (t *Tracker) renew(s *rollout.State, r *rollout.Rollout, now time.Duration)
 // gateInput adds what this leader has heard to what the state says of a rollout.
 func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Duration) gate.Input {
 	w, in := t.watch(r), s.GateInput(r)
-	in.References = w.references
+	in.References, in.Age = w.references, t.wall(now).Sub(r.Started)
 	var plants []fleet.PlantID
 	for i := range in.Lines {
 		line := &in.Lines[i]

@@ -48,7 +48,7 @@ func criteriaOf(r *rollout.Rollout) api.Criteria {
 	c := r.Spec.Gate
 	view := api.Criteria{
 		MinSoak: c.MinSoak.Seconds(), MinLabelledDefects: c.MinLabelledDefects, Confidence: c.Confidence, MaxRecallDrop: c.MaxRecallDrop,
-		MinRecall: c.MinRecall, MaxFalseRejectRate: c.MaxFalseRejectRate, MaxLateFraction: c.MaxLateFraction, Rules: gate.Rules(c),
+		MinRecall: c.MinRecall, MaxFalseRejectRate: c.MaxFalseRejectRate, MaxLateFraction: c.MaxLateFraction, RelaxWhenScarce: c.RelaxWhenScarce, Rules: gate.Rules(c),
 	}
 	if rise := c.FalseRejectRise(); rise < 1 && c.MaxRecallDrop != nil {
 		view.MaxFalseRejectRise = &rise

@@ -27,7 +27,7 @@ func TestGateOnSimulatedParts(t *testing.T) {
 		{"Recall 0.96: defect rate changes fourfold", passed, 4, 0},
 		{"Recall 0.96: biased labels, few disagreements", passed, 6, 0},
 		{"One line of 6 at 0.90: half the misses shared", passed, 20, 0},
-		{"Recall 0.90: half the misses shared", labelsToStop, 20, 1200},
+		{"Recall 0.90: half the misses shared", labelsToStop, 20, 250},
 		{"Equal model: half the misses shared", labelsToPass, 20, 1200},
 		{"Passes everything, no labels", slowestTrip, 20, 30},
 		{"Recall 0.90, shadow first", escaped, 20, 0},

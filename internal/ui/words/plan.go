@@ -64,7 +64,7 @@ func Gate(c api.Criteria) []Setting {
 		}
 		return *x
 	}
-	return []Setting{
+	settings := []Setting{
 		{"min_soak", yamlfile.FormatDuration(time.Duration(math.Round(c.MinSoak * float64(time.Second))))},
 		{"min_labelled_defects", c.MinLabelledDefects},
 		{"confidence", c.Confidence},
@@ -74,6 +74,10 @@ func Gate(c api.Criteria) []Setting {
 		{"max_false_reject_rise", limit(c.MaxFalseRejectRise)},
 		{"max_late_fraction", limit(c.MaxLateFraction)},
 	}
+	if c.RelaxWhenScarce {
+		return append(settings, Setting{"scarce_defects", "relax"})
+	}
+	return settings
 }
 
 // Limit is one of the gate's rules. Pass and Fail are for the whole wave, and then for one line or plant.
