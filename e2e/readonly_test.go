@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
@@ -60,7 +59,8 @@ func TestANodeThatStampsAPlanFromMemoryConfirmsNoRollback(t *testing.T) {
 	r.run("rollback", "v2", "--wait")
 }
 
-func TestARollbackThatNoDiskTookOutlivesThePlantsRestart(t *testing.T) {
+// After the restart every disk is as after a plain power cut without the link, in which the plant must go on inspecting.
+func TestARollbackThatNoDiskTookReturnsWithTheLink(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	r.promote("v2")
@@ -79,5 +79,9 @@ func TestARollbackThatNoDiskTookOutlivesThePlantsRestart(t *testing.T) {
 		serves = s.Lines[0].Versions
 		return len(serves) > 0
 	})
-	knownissue.Expect(t, !slices.Contains(serves, "v2"), "the line serves %v", serves)
+	if !slices.Equal(serves, []plan.Version{"v2"}) {
+		t.Errorf("the line serves %v, so the plant has remembered the rollback after all", serves)
+	}
+	r.heal("p01")
+	r.awaitPlant(func(s api.SiteStatus) bool { return slices.Equal(s.Lines[0].Versions, []plan.Version{"v1"}) })
 }

@@ -25,7 +25,6 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -320,9 +319,8 @@ func TestALineOfOneNodeJudgesOnAfterAReferenceThatCrashesItsServingModel(t *test
 	r.run(importFrames(t, r.Lab, poisonousFrame, 0, 1)...)
 	r.publishProbe("v2", probe{Hardy: true})
 	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate))
-	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return len(s.Crashing) > 0 })
-	err := line.goRound(plainFrame)
-	knownissue.Expect(t, err == nil, "the next part: %v", err)
+	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Outcome == health.ReferencesTooFew })
+	must(t, line.goRound(plainFrame))
 }
 
 func TestAPartThatMeetsASlowReferenceGoesToAMate(t *testing.T) {

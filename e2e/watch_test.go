@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
 // labelLosses labels twelve defects that only the old version caught. They are far apart, so that they are no run.
@@ -138,4 +140,74 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	r.exits(2, "quality", "v9").says("v9")
 	r.exits(2, "quality", "--plant", "p09").says("p09")
 	r.exits(2, "quality", "--every", "5").says("a minute or more")
+}
+
+// The version is blind on one line and better on the others, so nothing proves a loss without second looks.
+func TestACutOffPlantHoldsABlindLineThroughRestartsUntilAPersonLifts(t *testing.T) {
+	r := up(t, setup{
+		fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 1}, {id: l03, nodes: 1}]}\n",
+		first: &runtime.Sim{Recall: 0.5}, traffic: func(o *traffic.Options) { noLabels(o); o.DefectRate = 0.1 },
+	})
+	r.publish("v2", except(runtime.Sim{Recall: 1}, runtime.Override{Scope: "p01/l01", Recall: new(0.0)}))
+	r.start("v2", atOnce+heldGate+"max_reinspect_share: off\n")
+	r.promote("v2")
+	r.awaitServing("*", "v2")
+	promoted := r.view().Epoch
+	r.cut("p01")
+
+	labelled := 0
+	r.await(func() error {
+		if r.awaitParts("p01/l01", 40)[39].Version == "v1" {
+			return nil
+		}
+		var rows []string
+		for _, a := range r.verdicts("*", 0) {
+			if a.Epoch >= promoted && a.Version == "v2" && (a.Reject || a.Reinspect) {
+				rows = append(rows, fmt.Sprintf("%s,%s,%t", a.Part, path.Base(string(a.Node.Line())), a.Defective))
+			}
+		}
+		labelled = len(rows)
+		r.inPlant("p01", 0, "labels", r.file("labels.csv", "part,line,defective\n"+strings.Join(rows, "\n")))
+		return errors.New("p01/l01 still serves v2")
+	})
+	r.awaitServing("p01/l01", "v1")
+
+	end := r.allowStall("p01/l01")
+	r.kill("p01/site/1", "p01/site/2", "p01/l01")
+	restarted := clock.Now()
+	r.boot("p01/l01", "p01/site/1", "p01/site/2")
+	r.awaitServing("p01/l01", "v1")
+	end()
+	r.inPlant("p01", 0, "status").says("held v2 in shadow in p01/l01")
+	r.heal("p01")
+	r.awaitStatus(func(s api.FleetView) error {
+		if len(s.Holds) != 1 || s.Holds[0].Scope != "p01/l01" || s.Holds[0].Version != "v2" {
+			return fmt.Errorf("the holds are %+v", s.Holds)
+		}
+		return nil
+	})
+	r.run("status").says("Held until labels decide", "p01/l01")
+	r.awaitServing("p01/l02", "v2")
+
+	// Each line keeps back fewer than ten labels of a stretch, and the test may span two.
+	countsOnce := func() error {
+		rows := decode[[]api.Quality](r.run("quality", "v2", "--every", "all", "-o", "json"))
+		if got := rows[len(rows)-1].Labels; got > int64(labelled) || got <= int64(labelled-60) {
+			return fmt.Errorf("HQ counts %d of %d labels", got, labelled)
+		}
+		return nil
+	}
+	r.await(countsOnce)
+	r.kill("p01/site/1")
+	r.wipe("p01/site/1")
+	r.boot("p01/site/1")
+	r.awaitWhole()
+	r.kill("p01/site/2")
+	r.awaitParts("p01/l01", 200)
+	must(t, countsOnce())
+	r.neverServed("p01/l01", "v2", restarted)
+
+	r.exits(2, "rollout", "lift", "v2", "p01/l01").says("reason")
+	r.run("rollout", "lift", "v2", "p01/l01", "--reason", "a test")
+	r.awaitServing("p01/l01", "v2")
 }

@@ -1,5 +1,7 @@
 # The gate's open bugs, and what was tried
 
+This was the state of release 3. [Holding on suspicion](holding-on-suspicion.md) ended most of them.
+
 | Known issue | State |
 |---|---|
 | Two agents' totals differ by single labels | [An attempt, and an argument](bugs/totals-give-single-labels-away.md#another-order-an-attempt-and-why-no-fix-is-whole) that no rule for cutting batches mends it whole. Batches by origin mended one of three ways |

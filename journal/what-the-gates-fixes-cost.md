@@ -22,7 +22,7 @@ Which change costs the two minutes was not measured.
 
 ## Wrong decisions
 
-These are on seed 62417, the seed of [the manual's tables](../docs/gate.md#measured).
+These are on seed 62417, the seed of [the manual's tables](../docs/gate-figures.md).
 
 | Case | Release 2 | Now |
 |---|---|---|

@@ -24,8 +24,6 @@ type unit struct {
 	line Line
 	// shadow and queued say that all of its lines are so, and split that one of them is.
 	shadow, queued, split bool
-	// catches has the collected references of a line, or of a plant's lines.
-	catches referenceSample
 	// unheard is Line.Unheard, for a line or a plant.
 	unheard bool
 }
@@ -68,6 +66,7 @@ func (p *Pool) Decide(in Input) Decision {
 		h.hearCharges(&h.whole)
 	}
 	h.hearHolds()
+	h.hearCatches()
 	for _, scope := range slices.Sorted(maps.Keys(h.units)) {
 		u := h.units[scope]
 		h.hearCharges(u)
@@ -75,7 +74,6 @@ func (p *Pool) Decide(in Input) Decision {
 		if u.level == lineLevel {
 			h.hearFloors(u)
 			h.hearReferences(u)
-			h.hearCatches(u)
 			h.hearOwnLabels(u)
 		}
 		if u.level == lineLevel && u.recent.Counts.Parts() > 0 {
@@ -170,10 +168,6 @@ func (h *hearing) addLine(line Line) {
 	if plant == nil {
 		plant = &unit{scope: scope, level: plantLevel, since: 1, shadow: true, queued: true, unheard: line.Unheard}
 		h.units[scope] = plant
-	}
-	if r, ok := h.References[line.ID]; ok {
-		own := (&ReferenceTest{ReferenceCounts: r.Counts}).catches()
-		h.units[fleet.Scope(line.ID)].catches, plant.catches = own, plant.catches.plus(own)
 	}
 	plant.shadow = plant.shadow && line.Shadow
 	plant.queued = plant.queued && line.Queued

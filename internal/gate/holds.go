@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -109,18 +110,39 @@ func (h *hearing) hearReferences(line *unit) {
 	}
 }
 
-// hearCatches holds a line that has yet to serve, if it misses more of its collected defects than its plant's other lines do
-// of theirs. Every version misses some of its predecessor's catches, so only that comparison shows a loss of a few points.
-func (h *hearing) hearCatches(line *unit) {
-	if h.probes() || h.Criteria.MaxRecallDrop == nil || !line.shadow || line.line.Cleared {
+// hearCatches holds the lines that have yet to serve, and miss more of their collected defects than their plant's other lines
+// do. Every version misses some of its predecessor's catches, so only that comparison shows a loss of a few points.
+func (h *hearing) hearCatches() {
+	if h.probes() || h.Criteria.MaxRecallDrop == nil {
 		return
 	}
-	l, own := lineLevel.allowing(AllowedLoss(h.Criteria)), line.catches
-	peers := h.units[fleet.Scope(line.line.ID.Plant())].catches.balance.plus(own.balance, -1)
-	margin := l.slack + upperShare(peers.against, peers.favour, peers.base())
-	if margin < 1 && own.loses(max(0, margin), math.Log(1000)) && rulesOutLoss(l.cleared(), line.all.sums()...).odds < passThreshold(h.Criteria) {
-		h.hold(line, hold{why: fmt.Sprintf("the new version misses %.0f of %.0f collected defects, far more than on the plant's other lines: "+
-			"labels on the line's own parts must rule out a loss", own.against, own.base())})
+	plants := map[fleet.PlantID][]*unit{}
+	for _, line := range h.Lines {
+		if _, scored := h.References[line.ID]; scored {
+			plants[line.ID.Plant()] = append(plants[line.ID.Plant()], h.units[fleet.Scope(line.ID)])
+		}
+	}
+	l := lineLevel.allowing(AllowedLoss(h.Criteria))
+	for plant, lines := range plants {
+		wrong, catches := new(sumOf(&h.units[fleet.Scope(plant)].all.Tally)).wrongAtFirst(), map[*unit]referenceSample{}
+		for _, u := range lines {
+			catches[u] = (&ReferenceTest{ReferenceCounts: h.References[u.line.ID].Counts, wrong: wrong}).catches()
+		}
+		// The quarter with the fewest wrong labels shows best what is usual.
+		slices.SortStableFunc(lines, func(a, b *unit) int {
+			return cmp.Compare((catches[a].allowance+1)/(catches[a].base()+1), (catches[b].allowance+1)/(catches[b].base()+1))
+		})
+		for _, u := range lines {
+			var peers balance
+			for _, peer := range lines[:min(len(lines), 2+len(lines)/4)] {
+				peers = peers.plus(catches[peer].balance, float64(one(peer != u)))
+			}
+			own, margin := catches[u], l.slack+max(0, upperShare(peers.against, peers.favour, peers.base()))
+			if u.shadow && !u.line.Cleared && margin < 1 && own.loses(margin, math.Log(1000)) && rulesOutLoss(l.cleared(), u.all.sums()...).odds < passThreshold(h.Criteria) {
+				h.hold(u, hold{why: fmt.Sprintf("the new version misses %.0f of %.0f collected defects, far more than on the plant's other lines: "+
+					"labels on the line's own parts must rule out a loss", own.against, own.base())})
+			}
+		}
 	}
 }
 

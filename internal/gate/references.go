@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -50,6 +51,8 @@ type ReferenceTest struct {
 	health.ReferenceCounts
 	// Class is set by Judge to a class of which the images show a loss.
 	Class string
+	// wrong bounds the share of good parts that get a first label of defective. Zero stands for mostWrong.
+	wrong float64
 	// classes has the defects of each class that neither version had a part in choosing. It stays in the plant.
 	classes map[string]*health.ReferenceCounts
 }
@@ -164,7 +167,7 @@ func (t *ReferenceTest) weigh(g health.ReferenceGroup, collected bool) reference
 	if !collected {
 		return s
 	}
-	wrong := float64(d.Total()) * min(1, mostWrong*float64(t.FalseRejects)/100)
+	wrong := float64(d.Total()) * min(1, cmp.Or(t.wrong, mostWrong)*float64(t.FalseRejects)/100)
 	goods := float64(g.Good.Total()) + 1
 	fewer := float64(g.Good.OnlyIncumbent-g.Good.OnlyCandidate) / goods
 	doubt := 2 * math.Sqrt(float64(g.Good.OnlyIncumbent+g.Good.OnlyCandidate)+1) / goods

@@ -141,13 +141,14 @@ func TestAWeakIncumbentsCatchesWithdrawNoEqualModel(t *testing.T) {
 	}
 }
 
-// It is only a doubt, which labels on other classes can end.
-func TestALossOfUnderHalfOfACollectedClassWithdrawsAVersion(t *testing.T) {
+// The doubt names the class, so that only its own labels can end it.
+func TestALossOfUnderHalfOfACollectedClassHoldsThatClass(t *testing.T) {
 	var test ReferenceTest
 	images(&test, Reference{Origin: CaughtEarlier, Defective: true}, 1600, 20, 20)
 	images(&test, Reference{Origin: CaughtEarlier, Defective: true, Class: "crack"}, 170, 125, 5)
-	got := test.Judge(plan.DefaultCriteria())
-	knownissue.Expect(t, got == health.ReferencesLoss, "the outcome is %s", got)
+	if got := test.Judge(plan.DefaultCriteria()); got != health.ReferencesDoubt || test.Class != "crack" {
+		t.Errorf("the outcome is %s, for the class %q", got, test.Class)
+	}
 }
 
 // The same counts are a doubt if an earlier version caught the images.

@@ -89,6 +89,16 @@ func (s *sum) secondLooks() bool {
 	return given > 0 && given+underWay >= nearlyAll*due
 }
 
+// wrongAtFirst bounds the share of good parts whose first label says defective.
+func (s *sum) wrongAtFirst() float64 {
+	c := &s.cells[gained]
+	wrong := c.overturned
+	if !s.secondLooks() {
+		wrong += c.defective
+	}
+	return min(mostWrong, ceiling(wrong, c.labelled-c.defective-c.overturned))
+}
+
 // lacksGoods reports whether the labels that say good may still be to come. Until they have, a kind with many good parts
 // seems to be labelled less often than it is.
 func (s *sum) lacksGoods() bool {

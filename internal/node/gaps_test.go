@@ -3,8 +3,6 @@ package node
 import (
 	"testing"
 	"time"
-
-	"kestrel/internal/platform/knownissue"
 )
 
 const ms, deadline = time.Millisecond, 80 * time.Millisecond
@@ -60,18 +58,4 @@ func TestANodeThatFindsNoGapStepsOutOnlyIfItsMatesHaveRoom(t *testing.T) {
 			t.Errorf("with %d mates: got %v", mates, got)
 		}
 	}
-}
-
-func TestTheFirstPartAfterAStopIsInTimeOnALineOfOneSlowNode(t *testing.T) {
-	const takes = 45 * ms
-	g := afterParts(takes, 125*ms, 125*ms)
-	if g.open(g.last+300*ms, deadline, 0) {
-		t.Fatal("a reference began while a part was overdue")
-	}
-	// The line starts again just as a reference has begun, and its part has no mate to go to.
-	var waits time.Duration
-	if g.open(g.last+time.Minute, deadline, 0) {
-		waits = takes
-	}
-	knownissue.Expect(t, waits+takes <= deadline, "the part has its verdict after %v", waits+takes)
 }

@@ -3,6 +3,9 @@ package reference
 import (
 	"bytes"
 	"encoding/binary"
+	"image/jpeg"
+	"io"
+	"strings"
 
 	"kestrel/internal/platform/tifftags"
 )
@@ -13,10 +16,18 @@ func cutShort(file []byte) bool {
 	case "png":
 		return !bytes.Contains(file, []byte("IEND"))
 	case "jpeg":
-		// A thumbnail has markers of its own, so the end must come after the last start of a scan.
+		// A thumbnail has markers of its own, so the end must come after the last start of a scan. Some cameras write none.
 		const startOfScan, endOfImage = "\xff\xda", "\xff\xd9"
 		end := bytes.LastIndex(file, []byte(endOfImage))
-		return end < 0 || end < bytes.LastIndex(file, []byte(startOfScan))
+		if end >= 0 && end > bytes.LastIndex(file, []byte(startOfScan)) {
+			return false
+		}
+		const mostPixels = 1 << 26 // a header can claim gigabytes
+		if size, err := jpeg.DecodeConfig(bytes.NewReader(file)); err != nil || size.Width*size.Height > mostPixels {
+			return true
+		}
+		_, err := jpeg.Decode(io.MultiReader(bytes.NewReader(file), strings.NewReader(endOfImage)))
+		return err != nil
 	case "bmp":
 		return bmpCutShort(file)
 	case "tiff":

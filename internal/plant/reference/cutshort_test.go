@@ -10,8 +10,6 @@ import (
 
 	"golang.org/x/image/bmp"
 	"golang.org/x/image/tiff"
-
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestAPictureOfAnyFormatThatIsCutShortIsNoticed(t *testing.T) {
@@ -52,5 +50,7 @@ func TestAWholeJPEGWithoutAnEndMarkerIsNotCutShort(t *testing.T) {
 	if !found {
 		t.Fatal("the encoder wrote no end marker")
 	}
-	knownissue.Expect(t, !cutShort(frame), "a frame with all of its rows is refused")
+	if cutShort(frame) {
+		t.Error("a frame with all of its rows is refused")
+	}
 }

@@ -268,14 +268,6 @@ func TestAnImportKnowsACollectedPictureHoweverItsStationSentIt(t *testing.T) {
 	}
 }
 
-func TestAPartThatRelease2SavedIsNoMasterImageOnALineThatHasLostIt(t *testing.T) {
-	a, _ := twoAgents(t)
-	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("A-1041.png", picture("image", "caught by v1")))
-	must(t, err)
-	r := a.hasSet("A-1041.png").References[0]
-	knownissue.Expect(t, r.Live(), "the set has %+v", r)
-}
-
 func TestAMasterImageThatAStationReplaysIsNotCollected(t *testing.T) {
 	a, holder := twoAgents(t)
 	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("master", picture("image", "x")))
@@ -289,17 +281,6 @@ func TestAMasterImageThatAStationReplaysIsNotCollected(t *testing.T) {
 	set, err := a.Set(lineID, 0)
 	must(t, err)
 	knownissue.Expect(t, len(set.References) == 1, "one picture is %d references", len(set.References))
-}
-
-// This runs no program of release 2. That takes a reference for a master image if its origin is Imported, whoever caught it.
-func TestAnAgentOfRelease2TakesNoRestoredPartForAMasterImage(t *testing.T) {
-	a, other := twoAgents(t)
-	saved := reference.Listed{Reference: reference.Reference{CaughtBy: "v1", Time: time.Unix(60, 5e6)}}
-	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("A"+saved.NameTag()+".png", picture("image", "x")))
-	must(t, err)
-	settle(a, other)
-	r := other.hasSet("A").References[0]
-	knownissue.Expect(t, r.Origin != reference.Imported, "the other agent is sent the catch of %s as %s", r.CaughtBy, r.Origin)
 }
 
 func TestACollectedPartKeepsItsClassWhenItIsAddedWithNone(t *testing.T) {

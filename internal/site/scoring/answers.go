@@ -42,8 +42,6 @@ func (a answers) standing(key reference.Key) reference.Answer {
 		}
 	case answer == reference.Fails && f.Lost == 1:
 		return reference.Lost
-	case t.OnlyNode:
-		// No mate could carry the line through another crash.
 	case earlierRollout || restarted && f.Try < 2:
 		// A restart ends only the first crash, since the image may be what restarts the node.
 		return reference.Lost
@@ -59,6 +57,7 @@ func (a answers) needs(r reference.Reference, other answers) bool {
 	if a.side == a.trial.Candidate {
 		return other.answer(r.Key) != reference.Fails && other.standing(r.Key) != reference.Crashes
 	}
-	// The incumbent serves, so it gets an image that crashed the candidate only after that has survived it.
-	return other.answer(r.Key) != reference.Crashes
+	// The incumbent serves, so it gets an image that crashed the candidate only after that has survived it. Without a mate
+	// it gets none: one could crash it, or make a part late.
+	return !a.trial.OnlyNode && other.answer(r.Key) != reference.Crashes
 }

@@ -183,7 +183,7 @@ func (b *Board) crashing(t *Trial, side plan.Item) (found []reference.Reference)
 }
 
 // gaveUp reports whether so many references have crashed a version that the line tries no more, until some are removed
-// or due for another try. A line of one node tries none again, so in a later rollout it goes on with the others until one more crashes.
+// or due for another try.
 func (b *Board) gaveUp(t *Trial) bool {
 	return slices.ContainsFunc(t.sides(), func(side plan.Item) bool {
 		crashing, s := b.crashing(t, side), b.sheets[t.sheet(side)]

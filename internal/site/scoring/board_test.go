@@ -472,43 +472,17 @@ func TestAnImageThatCrashesAModelAgainStandsForTheRollout(t *testing.T) {
 	}
 }
 
-func TestALineOfOneNodeTriesNoImageAgainThatCrashedAModel(t *testing.T) {
-	l := newLine(t)
-	l.trial.OnlyNode, l.trial.Boots = true, []uint64{0}
-	l.crashThrice(unswapped)
-	if task := l.offer("n1", l.restart(1)); task.Version != "" {
-		t.Errorf("after a restart it was given %+v", task)
-	}
-
-	// The whole set is poisonous, and nobody removes it.
-	l.answer = func(v plan.Version, i int) reference.Answer {
-		if i < maxCrashes {
-			t.Errorf("%s got image %d again", v, i)
+// A reference could crash that model, or make the first part after a stop late.
+func TestTheServingModelOfALineOfOneNodeGetsNoReference(t *testing.T) {
+	for every, hold := range map[int]plan.Version{50: "", 4: "v2"} {
+		l := newLine(t)
+		l.trial.OnlyNode, l.answer = true, missesEvery(every)
+		alone := inShadow
+		alone.Alone = true
+		l.work("n1", alone)
+		if s := l.weigh(); l.asked["v1"] > 0 || s.Due.Hold != hold || s.Report.Outcome == health.ReferencesScoring {
+			t.Errorf("with a miss in %d, after %v: %+v", every, l.asked, s)
 		}
-		if v == "v1" {
-			return reference.Crashes
-		}
-		return reference.Rejects
-	}
-	for rollouts := 1; rollouts <= 3; rollouts++ {
-		l.trial.Offered.Since++
-		l.work("n1", l.restart(1))
-		l.work("n1", l.restart(2))
-		if s := l.want(health.ReferencesScoring, "v2"); l.asked["v1"] != maxCrashes+rollouts || s.Report.Waits != health.ReferencesCrash {
-			t.Errorf("after %d more rollouts and %d crashes: %+v", rollouts, l.asked["v1"], s)
-		}
-	}
-}
-
-func TestALineOfOneNodeScoresAgainAfterAPassingFaultOfItsServingModel(t *testing.T) {
-	l := newLine(t)
-	l.trial.OnlyNode, l.trial.Boots = true, []uint64{0}
-	l.crashThrice(unswapped)
-	l.trial.Offered.Since = 9
-	l.work("n1", l.restart(1))
-	s := l.weigh().Report
-	if s.Outcome != health.ReferencesPassed || s.Counts.Unreadable != maxCrashes {
-		t.Errorf("the references say %+v", s)
 	}
 }
 

@@ -175,8 +175,12 @@ func (b *Board) count(t *Trial) (test gate.ReferenceTest, missed []reference.Key
 			// The incumbent is spared such an image, so it counts against the candidate without that answer.
 			image.Incumbent = gate.Reject
 		}
+		if t.OnlyNode && t.counts(r) && theirs < reference.Passes {
+			// Taken to be right on it, the incumbent is flattered as it is by its own catches.
+			image.Origin, image.Incumbent = gate.CaughtByIncumbent, gate.OpinionOf(r.Defective)
+		}
 		test.Count(image, 1)
-		if r.Defective && theirs == reference.Rejects && ours == reference.Passes {
+		if r.Defective && image.Incumbent == gate.Reject && ours == reference.Passes {
 			missed = append(missed, r.Key)
 		}
 	}

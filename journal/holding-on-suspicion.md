@@ -1,0 +1,40 @@
+# Holding on suspicion, and withdrawing on proof
+
+Release 3's gate had one move against a version, the rollback, so every alarm had to be a proof. To get one soon it guessed how each lab picks
+its sample, and weighted labels by that guess. HQ then took differences of the plants' running totals, and guessed which were news. Most of
+[its open bugs](open-gate.md) were wrong guesses, and each fix added another.
+
+We split the move in two. An alarm only holds the version, while the old one serves. The labels on parts since then are a sample with a known start,
+and their exact counts lift the hold or withdraw the version. A plant reports counts by when the parts were judged, and a report replaces the last.
+[The gate](../docs/gate.md) has the rules, and [the figures](../docs/gate-figures.md) what they cost and gained. The weights, the detector's stored wealth,
+and all of HQ's reasoning about recounts and backlogs are gone.
+
+## Where the prototype's rules did not survive the product
+
+| The prototype | The product | Why |
+|---|---|---|
+| Counted no part for 48 places after a counted one, to tame runs | Divides the evidence by a factor from close pairs | On a line with many rejects the dead time drops 75% to 90% of the evidence. Two agents would also count different parts, and the difference of their reports would show single labels |
+| Had no tripwire | Keeps it, as a hold | A first wave with no shadow has no earlier share for an alarm to go by |
+| Withdrew only on a hold's sum | Also on the sum since the release began | That start is known too, and a plant without an earlier share would otherwise never act |
+| Trusted the levelled counts | Also wants some loss in the counts as they are | A lab that reports only defects, or labels its lines unevenly, gives no fair sample of a kind |
+| Was given each lab's usual share of good labels | Learns it for each line, over six hours and 100 labels | Nobody gives it |
+| Allowed 2% of all good lost parts for leaning inspectors | A quarter of that where the verdict was a pass | The full allowance took 916 labelled defects to stop recall 0.90 in a wave without shadow, against release 3's 203. With none, one line's careless inspector withdrew a better version in its plant |
+| Read one agent of each plant | Keeps the fuller of the two agents' reports for each stretch | An agent that has lost its disk would otherwise erase the plant's evidence. So two agents' batches can still differ by single labels |
+| Compared a line's catches with its plant's, given second looks | Compares with the quarter of its lines that has the fewest wrong labels, and allows for the plant's measured share of those | Joint rejects get no second look, so a line with few defects collects mostly good parts. Against the whole plant and a fixed 6%, a line at 0.90 served in 4 runs of 4; now in 3 of 8 |
+| Held every scope at a rollout's start | Leaves that to the waves, and records a hold only for a line that is to follow late | It is 625 fewer records for each rollout, and the same behaviour |
+
+## What we got wrong on the way
+
+- The tripwire took all disagreement in shadow as known. A node runs a version in shadow for a moment before it serves, so one that passed everything
+  was "known" to, and stayed in service. No simulated rollout has that moment; a test on real processes did. Only shadow that a gate has passed counts now.
+- After a plant's hold was lifted, its lines rang again at once on the parts that had held it. A lift now cuts the windows of every scope within it.
+- When all lines of a plant went bad, each was held alone, and without second looks nothing could withdraw the version. A hold of most lines is now the plant's.
+
+## What stays impossible
+
+| Case | The two situations that give the same counts |
+|---|---|
+| `min_recall` without second looks | 2,040 defective labels in two million audits come from recall 0.98 with 0.1% wrong labels, and from 0.49 with none. `TestOnlySecondLooksShowMinRecallWhereWrongAuditsOutnumberMisses` |
+| A few points on one line | Five lost and one gained in 50 defects is a loss of eight points, or what an equal version shows on some lines of 600 in every rollout. Waiting for each line to rule that out took [17 hours a rollout](open-gate.md). `TestCatchesHoldALineThatLosesAFewPoints` has both the limit and its remedy |
+| Ten like labels | A count of none or all tells each label, at any size of batch. To keep such a batch back would hide just the version that misses everything. `TestABatchTellsNothingButCounts` |
+| A rollback that no disk took | After the restart every disk is as after a plain power cut without the link, and there the plant must go on inspecting. `TestARollbackThatNoDiskTookReturnsWithTheLink` |
