@@ -342,7 +342,7 @@ func TestNoReferenceLeavesThePlantAndItSeesWhatAVersionMisses(t *testing.T) {
 	r.references(0, "add", masters, "--defective", "--class", "secret-class")
 	r.publish("v2", badModel)
 	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
-	r.awaitExplained("v2", "master images prove that loss")
+	r.awaitProvenOnImages("v2")
 
 	saved := t.TempDir()
 	missed := decode[reference.Listing](r.references(0, "missed", "v2", "--save", saved, "-o", "json")).References

@@ -68,8 +68,9 @@ func passed(s api.Scoring) bool { return s.Outcome == health.ReferencesPassed }
 
 func provenWorse(s api.Scoring) bool { return s.Outcome == health.ReferencesLoss }
 
-// awaitExplained waits until the explanation of a rollout has some words.
-func (r *rig) awaitExplained(v plan.Version, words string) {
+// awaitProvenOnImages waits until the gate holds a line for a loss on its master images.
+func (r *rig) awaitProvenOnImages(v plan.Version) {
+	const words = "master images prove that loss"
 	r.t.Helper()
 	r.await(func() error {
 		out, err := r.Run(r.t.Context(), "rollout", "explain", string(v), "-o", "json")
@@ -100,7 +101,7 @@ func TestReferencesStopAModelThatIsBadOnOneLineBeforeItsFirstVerdict(t *testing.
 	r.publish("v2", except(usualModel, runtime.Override{Scope: "p02/l03", Recall: new(0.90)}))
 	r.start("v2", quickGate)
 	r.awaitScoring("p02/l03", provenWorse)
-	r.awaitExplained("v2", "master images prove that loss")
+	r.awaitProvenOnImages("v2")
 	r.neverServed("*", "v2", 0)
 	r.run("rollout", "explain", "v2").says("ONLY OLD CAUGHT")
 	r.inPlant("p02", 0, "references", "missed", "v2").says("p02-l03-D")
@@ -376,10 +377,10 @@ func TestONNXExampleIsJudgedOnItsMasterImagesWithNoLabels(t *testing.T) {
 		r.run("rollout", "start", r.rolloutFile(version, quickGate))
 	}
 	start("no-pits", "v3", "0.5")
-	r.awaitExplained("no-pits", "master images prove that loss")
+	r.awaitProvenOnImages("no-pits")
 	r.run("rollout", "cancel", "no-pits", "--reason", "it is worse")
 	start("lax", "v2", "0.9999999")
-	r.awaitExplained("lax", "master images prove that loss")
+	r.awaitProvenOnImages("lax")
 	r.run("rollout", "cancel", "lax", "--reason", "it is worse")
 	start("equal", "v2", "0.5")
 	r.awaitScoring("p01/l02", passed)

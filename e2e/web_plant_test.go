@@ -210,7 +210,7 @@ func TestControlRoomManagesReferencesAndShowsWhatAVersionMisses(t *testing.T) {
 	r.run("rollout", "cancel", "v1b", "--reason", "it is the same")
 	r.publish("v2", badModel)
 	r.start("v2", "waves: [{on: [p01/l01], shadow: true}, {on: ['*']}]\n"+heldGate)
-	r.awaitExplained("v2", "master images prove that loss")
+	r.awaitProvenOnImages("v2")
 	r.run("rollback", "v2", "--reason", "it misses master images")
 	b.open(room + "/rollbacks/v2")
 	b.press("#missed")

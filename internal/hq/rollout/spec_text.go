@@ -57,7 +57,7 @@ func (s Spec) text() string {
 }
 
 func criteriaText(c plan.Criteria) []string {
-	text := []string{
+	return []string{
 		"min_soak: " + c.MinSoak.String(),
 		"min_labelled_defects: " + strconv.Itoa(c.MinLabelledDefects),
 		"confidence: " + limitText(&c.Confidence),
@@ -66,11 +66,8 @@ func criteriaText(c plan.Criteria) []string {
 		"max_false_reject_rate: " + limitText(c.MaxFalseRejectRate),
 		"max_false_reject_rise: " + limitText(new(c.FalseRejectRise())),
 		"max_late_fraction: " + limitText(c.MaxLateFraction),
+		"scarce_defects: " + map[bool]string{false: "ask", true: "relax"}[c.RelaxWhenScarce],
 	}
-	if c.RelaxWhenScarce {
-		return append(text, "scarce_defects: relax")
-	}
-	return text
 }
 
 func limitText(limit *float64) string {
