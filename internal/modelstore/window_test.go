@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -114,18 +115,27 @@ func TestTheWindowStopsGrowingOnALinkThatDropsWhatItCannotCarry(t *testing.T) {
 	}
 }
 
-func TestAWindowFillsALongLinkWithinTenRoundTrips(t *testing.T) {
+// openedShare returns how much of an idle link of 100 Mbps with a round trip of 3.8 s a window uses after ten of those.
+func openedShare(w window) float64 {
 	const roundTrip, bytesPerSecond = 3800 * time.Millisecond, 100e6 / 8
-	w := window{rate: 100e6}
 	for now := time.Duration(0); now < 10*roundTrip; now += roundTrip {
 		size := w.bytes()
 		for range size / w.request() {
 			w.observe(sample{window: size, sent: now, answered: now + roundTrip, ended: now + roundTrip})
 		}
 	}
-	if share := float64(w.bytes()) / (bytesPerSecond * roundTrip.Seconds()); share < 0.9 {
-		t.Errorf("it uses %.0f%% of an idle link of 100 Mbps", 100*share)
+	return float64(w.bytes()) / (bytesPerSecond * roundTrip.Seconds())
+}
+
+func TestAWindowFillsALongLinkOfAStatedRateWithinTenRoundTrips(t *testing.T) {
+	if share := openedShare(window{rate: 100e6}); share < 0.9 {
+		t.Errorf("it uses %.0f%% of the link", 100*share)
 	}
+}
+
+func TestAWindowFillsALongLinkOfUnknownRateWithinTenRoundTrips(t *testing.T) {
+	share := openedShare(window{})
+	knownissue.Expect(t, share >= 0.9, "it uses %.0f%% of the link", 100*share)
 }
 
 func TestAStatedRateThatIsFourTimesTooHighMakesNoLongerQueue(t *testing.T) {

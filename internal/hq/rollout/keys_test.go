@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 const seat = "p1/l1/n1"
@@ -178,4 +179,11 @@ func TestARevocationThatOnlyTheIdentityFolderHasLeavesTheNameToTheOtherKey(t *te
 	if s := commit(t, old, repeatEndings{ended}); s.Machines[seat].Key != "working" || s.Rivalries("p1") != nil {
 		t.Errorf("HQ has %+v", s.Machines[seat])
 	}
+}
+
+func TestRevokingAnAgentEndsAKeyThatEveryCopyOfTheLogHasLost(t *testing.T) {
+	const agent = "p1/site/1"
+	s := commit(t, founded(t, grid(1, 1)), enrolled(agent, "first"), RevokeMachines{[]string{agent}})
+	_, err := s.Trust().Admit(trust.Applicant{Name: agent, Role: plan.JoinSite, Key: "its replacement", Certified: true}, time.Time{})
+	knownissue.Expect(t, err != nil, "the replacement gets its certificate")
 }
