@@ -48,6 +48,22 @@ Those newer than the head go in a field that release 3 does not know: with the f
 
 **A former product needs both rules.** Demoting its releases when the line takes a new one misses a line that is retagged later and then rolled back. The random test of HQ's rules found that in its 70th history. So the plan also lists every version that one for the present tags has followed.
 
+## What the simulation found
+
+`TestReleases` runs the real rules with one-slot nodes, suspensions and holds. It found what the model could not:
+
+- A plant rolled back a line's only taken release, and HQ gave its word for the late offer before it heard so. The offer then served unscored. Now the node itself wants a baseline.
+- That fix was too wide. A line on v1 that is sent back to v1 has no baseline either, and stayed offered for ever. The check that found it was added only because a mutant had survived.
+- A tripwire on a late offer never settled, since HQ had no rollout to end.
+- A node's step went through the whole list many times: 7.3 ms with 260 releases. It now narrows the list once to those at hand, and takes 0.27 ms.
+
+Four of the first 16 mutants survived 25 s of schedules. Three needed a line that is off at a promotion and returns in a freeze, or a hold that is lifted in one, which chance seldom brings together. Those are now actions of their own.
+
+## The node's four jobs
+
+`swap.Node` had 43 fields. What it stamps (`stamp`, with `disk`), how versions have fared (`versions`), what it chooses (`choice`) and its turn (`turn`) now each have a type that does not know the node. A table of six reasons replaces a request's five flags.
+The design hoped to delete 300 lines by that, and it deleted none: the rules on first loads and on who yields, which its model had left out, are most of a turn. To check the change, we compared the counts of all events in 55 seeded schedules before and after. They were equal.
+
 ## The migration
 
 Only a line's nodes know how far it got under release 3. HQ converts a line at its first report, once every replica is upgraded and no node of the line is still awaited. Releases up to the newest that a node runs are taken, unless they were passed over. A node on a candidate counts for the version that gives its second opinion.

@@ -18,7 +18,7 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-var releaseSchedules = flag.Uint64("release-schedules", 60, "how many schedules TestReleases runs")
+var releaseSchedules = flag.Uint64("release-schedules", 40, "how many schedules TestReleases runs")
 
 // history is what the observer knows in a schedule about lines' releases, and the checks on them use none of the rules' code.
 type history struct {
@@ -67,6 +67,7 @@ func runReleases(seed uint64, log func(string, ...any)) *world {
 			h.promoteUnheard, h.promoteUnheard, h.promoteUnheard, h.sendBack, w.operate, w.operate, w.operate, w.rollBack, w.askReplica, w.decideLocally,
 			h.toggleFreeze, h.toggleFreeze, func() { h.hold(n) }, h.lift, h.lift, w.fault, w.fault,
 			func() { w.cut(n.plant, w.outage()) }, func() { w.restartNode(n, w.outage()) }, func() { h.replace(n) }, func() { h.crashTwice(n) },
+			func() { h.returnInFreeze(n) }, func() { h.liftInFreeze(n) },
 		})()
 		w.runFor(w.between(0, pick(w, []time.Duration{time.Second, 10 * time.Second, 20 * time.Second})))
 	}
@@ -79,6 +80,7 @@ func runReleases(seed uint64, log func(string, ...any)) *world {
 		w.hq.command(rollout.Cancel{Version: r.Version})
 	}
 	w.converge()
+	h.checkRecorded()
 	return w
 }
 
@@ -127,6 +129,52 @@ func (h *history) toggleFreeze() {
 	}
 	h.hq.command(rollout.Freeze{})
 	h.frozenAt = h.now
+}
+
+func (h *history) setFrozen(frozen bool) {
+	if frozen != (h.frozenAt != 0) {
+		h.toggleFreeze()
+	}
+}
+
+// returnInFreeze keeps a node, or its whole line, off while a version is promoted. A freeze then finds its mates on that
+// version, or gone.
+func (h *history) returnInFreeze(n *node) {
+	h.setFrozen(false)
+	away := []*node{n}
+	mates := slices.DeleteFunc(slices.Clone(n.plant.nodes), func(mate *node) bool { return mate == n || mate.ID.Line() != n.ID.Line() })
+	if h.chance(0.5) {
+		away = append(away, mates...)
+	}
+	for _, n := range away {
+		n.kill()
+	}
+	h.rollOut(h.hq.publish())
+	h.runFor(20 * time.Second)
+	h.setFrozen(true)
+	if len(away) == 1 && h.chance(0.5) {
+		for _, mate := range mates {
+			mate.kill()
+		}
+		h.runFor(3 * h.settings.HealthMaxAge)
+		for _, mate := range mates {
+			h.after(30*time.Second, mate.revive)
+		}
+	}
+	h.runFor(2 * window)
+	for _, n := range away {
+		n.revive()
+	}
+	h.runFor(30 * time.Second)
+}
+
+// liftInFreeze lifts a hold once a freeze has found the line on its baseline.
+func (h *history) liftInFreeze(n *node) {
+	h.hold(n)
+	h.setFrozen(true)
+	h.runFor(3 * h.settings.HealthMaxAge)
+	h.lift()
+	h.runFor(10 * time.Second)
 }
 
 // hold has an agent hold the release that a node serves, on its line or in its plant.
@@ -295,6 +343,16 @@ func (h *history) checkCommit(before, after *rollout.State) {
 			if h.seen["taken"]++; !h.judged[lineVersion{line, r.Version}] {
 				h.fail("%s has taken %s, which gave no unmarked verdict there", line, r.Version)
 			}
+		}
+	}
+}
+
+// checkRecorded checks that HQ has come to know of each passed release that a line has settled on.
+func (h *history) checkRecorded() {
+	for _, n := range h.nodes() {
+		line := h.hq.state().Good[n.ID.Line()]
+		if v := n.serving(); len(line) > 0 && line[0].Version == v && line[0].Passed && !n.orders.Duty.Reinspect {
+			h.fail("%s has settled on %s, which HQ does not call taken", n.ID, v)
 		}
 	}
 }

@@ -117,12 +117,19 @@ func (f Fence) Candidate() (plan.Candidate, bool) {
 		return plan.Candidate{}, false
 	}
 	c := *f.track.Candidate
-	if _, compared := f.Baseline(c.Release); c.Late && !compared {
+	if c.Late && !f.mayFollow(c.Release) {
 		// The plant has stopped all that the line has taken, and HQ may give its word before it has heard so.
 		return plan.Candidate{}, false
 	}
 	c.Shadow = c.Shadow || f.Held(c.Release) || f.tripped(c)
 	return c, true
+}
+
+// mayFollow reports whether the track has a release to compare r with, or runs r's version already.
+func (f Fence) mayFollow(r plan.Release) bool {
+	_, compared := f.Baseline(r)
+	head := f.Releases().Head()
+	return compared || head.Version == r.Version && !f.Held(head)
 }
 
 // Prefetch returns the version that a later wave will bring, or "".

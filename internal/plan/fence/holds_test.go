@@ -79,3 +79,17 @@ func TestAHoldOfACandidateIsAShadowAndEndsWithItsRollout(t *testing.T) {
 		t.Error("the order outlasts the rollout")
 	}
 }
+
+func TestALateOfferNeedsABaselineUnlessTheLineRunsItsVersion(t *testing.T) {
+	for version, want := range map[plan.Version]bool{"v1": true, "v5": false} {
+		m := Memory{Plan: onV4(5)}
+		m.Plan.Lines[0].Candidate = &plan.Candidate{Release: plan.Release{Version: version, Since: 5}, Late: true}
+		stopped := []plan.Version{"v4", "v2"}
+		if !want {
+			stopped = append(stopped, "v1")
+		}
+		if _, offered := m.Line(line, stopped...).Candidate(); offered != want {
+			t.Errorf("without %v, %s is offered: %t", stopped, version, offered)
+		}
+	}
+}
