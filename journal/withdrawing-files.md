@@ -33,6 +33,8 @@ A node lists the withdrawals on its disk. It leaves out a version that is still 
 Records of releases 1 to 3 get a generation when they are read, such that an upgrade takes no version out of service. My first formula gave two `--from` twins the same one, and a plant's
 old rollback of the first then stopped the second. `TestAnUpgradeTakesNoVersionOutOfService` caught that.
 
+The leader reads the weights of their stored files within a minute of the upgrade, so that a rollback names those too.
+
 A generation is coarser than the set of rollbacks that the person knew of. If one plant's rollback is known and another's is still cut off, `--from` clears the files for both.
 The person has declared those files sound, so I left that. `TestNoOrderOfEventsBringsWithdrawnFilesBack` checks the rules against a model that has such sets and no generations, for one plant.
 

@@ -20,7 +20,7 @@ type ModelNeeds struct {
 	// FolderDigests has the digest that each release's command gives the model's folder, if publishing has recorded a
 	// decoder in it. Versions with these digests differ only in that.
 	FolderDigests []plan.Digest `json:"folder_digests,omitempty"`
-	// Weights is the hash of the model's largest file besides model.json. Records from before release 4 have none.
+	// Weights is the hash of the model's largest file besides model.json. The leader adds it to earlier records.
 	Weights plan.Digest `json:"weights,omitzero"`
 	// Thresholds lists the plants and lines that have a threshold of their own.
 	Thresholds []fleet.Scope `json:"thresholds,omitempty"`

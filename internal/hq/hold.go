@@ -127,7 +127,7 @@ func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.Model
 	}
 }
 
-// sweep removes the models that HQ no longer needs.
+// sweep removes the models that HQ no longer needs, and completes the records of the others.
 func (s *server) sweep(ctx context.Context) error {
 	for clock.Sleep(ctx, sweepInterval) {
 		// A stale state would not name the newest models.
@@ -137,8 +137,26 @@ func (s *server) sweep(ctx context.Context) error {
 		if err := s.shelf.tidy(clock.Now()); err != nil {
 			slog.Error("cannot remove old models", "error", err)
 		}
+		if t, _ := s.leading(); t != nil && s.machine.state().Upgraded() {
+			weights := rollout.NoteWeights{Weights: s.shelf.unnotedWeights(s.machine.state())}
+			bounded, cancel := context.WithTimeout(ctx, api.Patience)
+			_, _ = s.commit(bounded, proposal{Request: rollout.Request{By: api.ByGate, Command: weights}}) // the next sweep tries again
+			cancel()
+		}
 	}
 	return nil
+}
+
+// unnotedWeights returns those of the stored models whose records, from an earlier release, have none.
+func (s *shelf) unnotedWeights(state *rollout.State) map[plan.Version]plan.Digest {
+	weights := map[plan.Version]plan.Digest{}
+	for v, m := range state.Models {
+		if m.Needs.Weights == (plan.Digest{}) && s.store.Has(m.Digest) {
+			needs, _ := s.check(m.Model) // one that fails today's checks stays without
+			weights[v] = needs.Weights
+		}
+	}
+	return weights
 }
 
 // lacking lists the versions whose bytes this replica should hold and does not.

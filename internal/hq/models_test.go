@@ -8,12 +8,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -211,5 +214,33 @@ func TestPublishingAgainMendsFilesThatAreDamagedOnEveryReplica(t *testing.T) {
 	c.publish("v1")
 	if !c.holds(leader, c.model("v1").Model) {
 		t.Error("the publish has succeeded, and HQ has no sound copy")
+	}
+}
+
+func TestARollbackNamesTheSameWeightsInVersionsOfAnEarlierRelease(t *testing.T) {
+	state := rollout.New("test", plan.Digest{1})
+	do := func(c rollout.Command) (result api.Result) {
+		var err error
+		state, result, err = state.Enact(rollout.Request{By: rollout.FirstAdmin, Command: c})
+		return must(result, err)
+	}
+	s := newShelf(must(modelstore.Open(t.TempDir())), nil, nil)
+	s.checkModel = func(files *modelstore.Upload) (api.ModelNeeds, error) {
+		return api.ModelNeeds{Weights: files.Largest("model.json")}, nil
+	}
+	for _, v := range []plan.Version{"v1", "tuned"} {
+		dir := t.TempDir()
+		must(0, os.WriteFile(filepath.Join(dir, "w"), []byte("1"), 0o600))
+		must(0, os.WriteFile(filepath.Join(dir, "model.json"), []byte(v), 0o600))
+		do(rollout.Publish{Version: v, Model: must(s.receive(t.Context(), must(modelstore.Scan(dir)).Open()))})
+	}
+	do(rollout.ApplyFleet{File: must(fleet.Parse("fleet.yaml", []byte("plants: [{id: p1, lines: [{id: l1, nodes: 2}]}]"))), Initial: "tuned"})
+	entries := len(state.History)
+	do(rollout.NoteWeights{Weights: s.unnotedWeights(state)})
+	if len(state.History) != entries || len(s.unnotedWeights(state)) > 0 {
+		t.Errorf("the history has grown to %d entries, and %v lack their weights", len(state.History), s.unnotedWeights(state))
+	}
+	if details := do(rollout.Rollback{Version: "v1"}).Details; !strings.Contains(strings.Join(details, " "), "tuned has the same weights") {
+		t.Errorf("the answer is %q", details)
 	}
 }

@@ -204,3 +204,17 @@ func (d *draft) buryWithdrawals(names []plan.Version, files plan.Withdrawals, wh
 		}
 	}
 }
+
+// NoteWeights completes the records of versions from before release 4.
+type NoteWeights struct{ Weights map[plan.Version]plan.Digest }
+
+func (c NoteWeights) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.unrecorded = true
+	for _, v := range slices.Sorted(maps.Keys(c.Weights)) {
+		if m, known := d.Models[v]; known && m.Needs.Weights != c.Weights[v] {
+			m.Needs.Weights = c.Weights[v]
+			d.saveModel(m)
+		}
+	}
+	return nil
+}
