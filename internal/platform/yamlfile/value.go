@@ -96,13 +96,13 @@ func (v Value) IsScalar() bool {
 	return ok && !v.blank()
 }
 
-// blank reports whether nothing follows the value's key.
 // IsList reports whether the value is a list.
 func (v Value) IsList() bool {
 	_, is := v.node.(*ast.SequenceNode)
 	return is
 }
 
+// blank reports whether nothing follows the value's key.
 func (v Value) blank() bool { return v.node == nil || v.node.Type() == ast.NullType }
 
 // List returns a list's items. A lone scalar is a list of one.
