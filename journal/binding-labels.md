@@ -78,8 +78,11 @@ gives it after a rebuild. On 201 of them release 3's running index differed from
 **The two trials.** The replaced agent now joins 1,000 of 1,000 labels, and 100 of 100 stand against an opposite one. The numbers did not do that: the kept tables did.
 With three million labels, the old agent's log stays 1.00 times as large, the copy ends after 100 s, and both agents take new labels.
 
-**An upgrade on processes,** with release 3's own program, two agents and two nodes. Each of 11 stages sent 60 labels, corrections and late copies to either agent. They included each agent alone
-with copies from old nodes, and each release on an empty disk beside the other. After every stage both agents upheld each label against its opposite, 331 in the end.
+**An upgrade on processes,** with release 3's own program, two agents and two nodes. Between 11 checks, either agent got rounds of 60 labels, corrections and late copies. The stages included each agent alone
+with copies from old nodes, and each release on an empty disk beside the other. At every check each running agent upheld each label against its opposite, 330 in the end.
+So they did after both had gone back to release 3, with only the index moved aside.
+
+**The code grew** by about 950 lines, of which 100 are release 3's rules for its own labels. The matching by clocks was shorter than the record of facts that replaces it.
 
 **The cost,** from `BenchmarkCount/serial` and `BenchmarkLabels`. These are single runs on a busy machine, so only the bytes are exact.
 
