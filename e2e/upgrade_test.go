@@ -11,8 +11,10 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 )
 
 // lastRelease is the commit of the one earlier release that may run beside this build.
@@ -52,14 +54,19 @@ func upOnLastRelease(t *testing.T, s setup) mixed {
 func (m mixed) upgrade(machines ...string) {
 	m.t.Helper()
 	for _, name := range machines {
-		m.step("upgrade %s", name)
-		m.runs(name, filepath.Join(m.programs, "last"))
-		m.file(filepath.Join("machines", name, "upgraded"), "")
-		m.stopCleanly(name)
-		m.boot(name)
-		m.runs(name, binary)
+		m.restartUpgraded(name)
 		m.awaitWhole()
 	}
+}
+
+func (m mixed) restartUpgraded(name string) {
+	m.t.Helper()
+	m.step("upgrade %s", name)
+	m.runs(name, filepath.Join(m.programs, "last"))
+	m.file(filepath.Join("machines", name, "upgraded"), "")
+	m.stopCleanly(name)
+	m.boot(name)
+	m.runs(name, binary)
 }
 
 // runs waits until the machine's process is of that program.
@@ -139,6 +146,54 @@ func TestAFleetOfTheLastReleaseUpgradesUnderTrafficAndRollsBackAtEveryStage(t *t
 	if saved.Saved == 0 || saved.Contradicted != saved.Saved {
 		t.Errorf("the agents hold %d of %d labels", saved.Contradicted, saved.Saved)
 	}
+}
+
+// p01 takes a promotion. p02 misses it and returns in a freeze, and p03 stays cut off until all of it is upgraded.
+func TestAnUpgradeChangesTheVersionOfNoLineThatLagsOrIsCutOff(t *testing.T) {
+	m := upOnLastRelease(t, setup{fleet: twoPlants + "  - {id: p03, lines: [{id: l01, nodes: 2}]}\n"})
+	m.publish("v2", goodModel)
+	m.cut("p02")
+	m.cut("p03")
+	m.start("v2", atOnce+heldGate)
+	for _, plant := range []string{"p02", "p03"} {
+		m.run("rollout", "excuse", "v2", plant, "--reason", "its link is down")
+	}
+	m.advance("v2")
+	m.run("rollout", "wait", "v2")
+	m.awaitServing("p01", "v2")
+	m.run("fleet", "freeze", "--reason", "customer audit")
+	m.heal("p02")
+	m.awaitNodes("p02", health.Pending)
+
+	began := clock.Now()
+	for _, replica := range []string{"hq/1", "hq/2", "hq/3"} {
+		m.restartUpgraded(replica)
+		must(t, m.AwaitReplicas(t.Context()))
+	}
+	m.upgradeCommands("desks")
+	for _, plant := range []string{"p03", "p02", "p01"} {
+		for _, machine := range []string{"site/1", "site/2", "l01/n1", "l01/n2"} {
+			m.restartUpgraded(plant + "/" + machine)
+		}
+	}
+	m.heal("p03")
+	m.awaitNodes("p01", health.Current)
+	for _, plant := range []fleet.Scope{"p02", "p03"} {
+		m.awaitNodes(plant, health.Pending, "the fleet is frozen")
+		m.awaitServing(plant, "v1")
+		m.neverServed(plant, "v2", 0)
+	}
+	m.neverServed("p01", "v1", began)
+	for _, a := range m.verdicts(fleet.Everything, began) {
+		if a.Reinspect && a.Version == "v1" {
+			t.Fatalf("%s marked part %s, as if its line had not taken v1", a.Node, a.Part)
+		}
+	}
+
+	m.run("fleet", "unfreeze")
+	m.awaitServing(fleet.Everything, "v2")
+	m.rollBackAndWait("v2")
+	m.awaitServing(fleet.Everything, "v1")
 }
 
 func TestANodesCameraPortNamesThePackagesBuildAsStatusDoes(t *testing.T) {

@@ -173,7 +173,9 @@ func (h *history) liftInFreeze(n *node) {
 	h.hold(n)
 	h.setFrozen(true)
 	h.runFor(3 * h.settings.HealthMaxAge)
-	h.lift()
+	for range h.hq.state().Standing() {
+		h.lift()
+	}
 	h.runFor(10 * time.Second)
 }
 
