@@ -80,16 +80,6 @@ func (reports referenceReports) on(line fleet.LineID, rollout plan.Epoch, freshS
 	return best
 }
 
-// fromRelease2 reports whether some fresh agent is of that release, which does not number its exchanges.
-func (reports referenceReports) fromRelease2(freshSince time.Duration) bool {
-	for _, agent := range reports {
-		if agent.exchange == 0 && agent.taken > freshSince {
-			return true
-		}
-	}
-	return false
-}
-
 // referenceDefects returns the number of defects in a line's set.
 func (t *Tracker) referenceDefects(line fleet.LineID) (most int64) {
 	for _, agent := range t.references[line.Plant()] {

@@ -123,7 +123,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		rows.fill(n, id, heard)
 		counted := heard.counted
 		in.heard = in.heard || !n.Silent()
-		if n.Known() && counted > in.since && (in.cannotRun(n, shadow) || in.heldUntilNextWave(n)) {
+		if n.Known() && counted > in.since && in.cannotRun(n, shadow) {
 			continue
 		}
 		// A report from before the wave began may show the same version from an earlier rollout.
@@ -187,13 +187,6 @@ func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
 func (in *inspection) heldByDoubt(n *account.Node) bool {
 	return n.Report.Cause == health.ScoringReferences && in.watch(in.r).references[n.ID.Line()].Outcome.Objects() &&
 		!slices.Contains(in.r.Cleared, n.ID.Line())
-}
-
-// heldUntilNextWave reports whether a required node need only be heard from: its line's doubt is waived, and an agent of
-// release 2, which cannot read that, holds the node until the wave changes.
-func (in *inspection) heldUntilNextWave(n *account.Node) bool {
-	return in.r.Waived == in.r.Wave() && n.Report.Cause == health.ScoringReferences &&
-		in.watch(in.r).references[n.ID.Line()].Outcome == health.ReferencesDoubt && in.references[n.ID.Plant()].fromRelease2(in.since)
 }
 
 func (in *inspection) failedToLoad(n *account.Node) bool {

@@ -109,9 +109,7 @@ func (w *world) live(id fleet.PlantID) {
 	}
 	a := tracker.Arrival{Plant: id, Agent: 1, Wall: w.wall}
 	a.Report.Agent = health.Agent{Beacon: p.confirmed.Beacon, ClockUnix: w.wall.Add(p.skew).Unix(), RoundTrip: p.roundTrip}
-	if !w.faults["release-2"][fleet.Scope(id)] {
-		a.Report.Agent.Boot, a.Report.Agent.Exchange = 1, 1
-	}
+	a.Report.Agent.Boot, a.Report.Agent.Exchange = 1, 1
 	a.Report.Locals = slices.Clone(p.locals)
 	if p.plan != nil {
 		a.Report.Agent.Epoch, a.Report.Agent.Mark = p.plan.Epoch, p.plan.Point().Mark
@@ -243,10 +241,6 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 		return false
 	}
 	shadow := c.Shadow || slices.Contains(p.locals, plan.Local{Kind: plan.Tripwire, Version: c.Version, Rollout: c.Since, Wave: c.Wave})
-	cleared := c.Cleared
-	if w.faults["release-2"].CoversNode(n.ID) {
-		cleared = c.Wave > 1
-	}
 	switch {
 	case shadow && roster.OneSlot, slices.Contains(c.Kept, n.ID), slices.Contains(c.Spared, n.ID):
 		return false
@@ -256,7 +250,7 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 		n.State, n.Cause, n.About = health.Pending, health.LoadFailed, c.Version
 	case shadow:
 		n.Second = c.Version
-	case (w.faults["references-scoring"].CoversNode(n.ID) || w.faults["references-doubt"].CoversNode(n.ID) && !cleared) && before.Serving != c.Version:
+	case (w.faults["references-scoring"].CoversNode(n.ID) || w.faults["references-doubt"].CoversNode(n.ID) && !c.Cleared) && before.Serving != c.Version:
 		n.State, n.Cause, n.About = health.Pending, health.ScoringReferences, c.Version
 		if !roster.OneSlot {
 			n.Second = c.Version
