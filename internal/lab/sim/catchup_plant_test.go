@@ -118,6 +118,15 @@ func (p *works) call(withCopy, held bool) {
 	}
 }
 
+// poll gets HQ's plan and log before HQ has had a report.
+func (p *works) poll() {
+	if p.certified {
+		p.say("%s polls", p.id)
+		p.late = p.askForPlan(true)
+		p.deliver()
+	}
+}
+
 func (p *works) sign() {
 	_ = p.agent.Sign(func(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }) // it cannot fail
 }

@@ -69,6 +69,17 @@ var rareSchedules = []struct {
 		p.nodes[1].off = false
 		c.round()
 	}},
+	// Only a plant's copy has a rollback, and not its plan. It asks for the log before it reports.
+	{3, func(c *company) {
+		c.promote("v2", "p1")
+		c.round()
+		p, image := c.sites[0], c.head
+		c.rollBack("v2")
+		p.copy = c.head
+		c.loseDisks(image)
+		c.calls(c.sites[1:]...)
+		p.poll()
+	}},
 	// A plant's epoch is far ahead of the one that HQ has opened at, and it has no copy.
 	{3, func(c *company) {
 		image := c.head

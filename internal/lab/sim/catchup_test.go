@@ -128,8 +128,10 @@ func (c *company) act() {
 	c.now += time.Second
 	p, v := oneOf(c, c.sites), oneOf(c, trialVersions)
 	switch roll := c.IntN(100); {
-	case roll < 36:
+	case roll < 33:
 		p.call(c.IntN(8) > 0, false)
+	case roll < 36:
+		p.poll()
 	case roll < 39:
 		p.call(true, true)
 	case roll < 42:
