@@ -76,6 +76,16 @@ We first meant to drop answers that end in a row's fault. That would hide the in
   A camera's export says `result` or `status`, so only there is it asked.
 - **Other plants' rows** are left out only once someone has said what the file calls this plant. Otherwise `p01` beside `P-01` would lose rows.
 
+## What a second model's test found
+
+It ran 181 variants through the real command, with no misread, and 57 files through both release 3 and this reader. Three things were wrong:
+
+- A saved `--defective '*'` made defects of `OK - dust only`, `OK?`, `#N/A` and `n/a` in later files, with exit 0. The star now leaves those to a question.
+- Another plant's rows were imported under `Plant name` or `location`. More names would never be all, so a column of any name is asked about if only some of its rows have this plant's id.
+- A filled-in queue was refused with "keep one" if a counter had given one id to a good and a defective part within ten minutes. Its times are exact, so only equal ones clash.
+
+The changelog had also named too few of the files that release 3 read and this one asks about, such as those with a shift `N` or a column `reviewer`.
+
 ## Keeping mappings
 
 The plan would have been the simplest home, but a plant must save one while it is cut off, and headers are the plant's own business. So agents keep them. The last writer by the clock would let a wrong clock undo a correction,

@@ -21,12 +21,16 @@ type firstResult struct {
 	judged int64
 }
 
-// add returns the line of the file that has the opposite result, or zero.
-func (seen results) add(row Row) (opposite int) {
-	untimed := row.Label
-	untimed.Line, untimed.Judged = strings.ToLower(row.Line), time.Time{}
+// add returns the line of the file that has the opposite result, or zero. exact says that the row's time names its verdict,
+// so that a near one may be another lap's.
+func (seen results) add(row Row, exact bool) (opposite int) {
+	subject := row.Label
+	subject.Line = strings.ToLower(row.Line)
+	if !exact {
+		subject.Judged = time.Time{}
+	}
 	rest, judged := part.Rest.Milliseconds(), row.Judged.UnixMilli()
-	k := resultKey{keyOf(untimed), int32(judged / rest), row.Defective}
+	k := resultKey{keyOf(subject), int32(judged / rest), row.Defective}
 	if _, known := seen[k]; !known {
 		seen[k] = firstResult{int32(row.At), judged}
 	}

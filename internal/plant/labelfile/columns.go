@@ -160,6 +160,11 @@ func (f *File) chooseColumns() error {
 			return err
 		}
 	}
+	if _, has := f.columns[Plant]; !has && slices.Contains(open, Plant) {
+		if err := f.checkNoPlants(); err != nil {
+			return err
+		}
+	}
 	// Under such a name stands either who looked, or what they found. No label needs it, so it is never asked for.
 	names := f.unused(func(i int) bool { return slices.Contains(inspectorNames, squash(f.header[i])) && !f.mayHoldResults(i) })
 	if slices.Contains(open, Inspector) && len(names) == 1 {
@@ -172,6 +177,19 @@ func (f *File) chooseColumns() error {
 func (f *File) unused(test func(column int) bool) []int {
 	used := slices.Collect(maps.Values(f.columns))
 	return where(f.header, func(i int) bool { return !slices.Contains(used, i) && test(i) })
+}
+
+// checkNoPlants asks about a column of any name that has this plant's id in only some rows.
+func (f *File) checkNoPlants() error {
+	own := f.options.Known.Plant
+	found := f.unused(func(i int) bool { return f.contents[i].counts[own] > 0 && len(f.contents[i].counts) > 1 })
+	if len(found) == 0 {
+		return nil
+	}
+	return ask([]Answer{
+		answer(Plant.Flag(), f.name(found[0]), "%s has the plant", f.quote(found[0])),
+		answer(Plant.Flag(), "", "all rows are this plant's"),
+	}, "the column %s has %s in only some rows, so the others may be of other plants", f.quote(found[0]), own)
 }
 
 func (f *File) choosePart() error {

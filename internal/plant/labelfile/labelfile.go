@@ -166,7 +166,8 @@ func (f *File) check() (at int, _ error) {
 		if !row.asText {
 			rounded.add(row, repeated)
 		}
-		if opposite := seen.add(row); opposite != 0 && clash == nil {
+		// If two such rows are views of one part, the agent names the second as contradicted. A correction would replace the first unseen.
+		if opposite := seen.add(row, f.traced && !row.Correction); opposite != 0 && clash == nil {
 			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
 		}
 		// As at an agent, a repeat may add the class, and a later correction may change it.

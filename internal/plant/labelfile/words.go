@@ -14,7 +14,8 @@ var (
 		unitid uniqueid pieceid trackingid trackingcode tracecode werkstücknr werkstücknummer`)
 	partEndings = strings.Fields("serial serialno serialnr serialnum serialnumber serialid seriennr seriennummer")
 	lineNames   = strings.Fields("line lineid lineno linename linenumber productionline linie liniennr liniennummer fertigungslinie produktionslinie")
-	plantNames  = strings.Fields("plant plantid plantcode plantno factory site standort werk werknr werksnummer")
+	plantNames  = strings.Fields(`plant plantid plantcode plantno plantnumber plantname factory factoryid factoryname site siteid sitecode sitename
+		standort werk werknr werksnummer werksname`)
 	// A column "time" or "date" is more likely about the re-inspection.
 	judgedNames     = strings.Fields("judged judgedat")
 	classNames      = strings.Fields("class defectclass fehlerklasse")
@@ -45,6 +46,8 @@ var (
 		falsecall falsealarm falsereject pseudofehler pseudoausschuss fehlalarm
 		nodefect nodefects nodefectfound nofaultfound notroublefound ohnebefund keinfehler fehlerfrei`)
 	ticks = strings.Fields("x xx ✓ ✔ ✗ ✘")
+	// Programs write nullWords where they have no value.
+	nullWords = strings.Fields("na nan null none")
 )
 
 // tracedOpinion is the column in which a trace gives the other version's verdict. Labs fill in their results beside it.
@@ -117,20 +120,25 @@ func yesOrNo(value string) (yes, ok bool) {
 // longestWord has room for any word for a result, with its spaces and marks.
 const longestWord = 24
 
-// opensWithResult reports whether a cell is a word such as OK, or has one before any space or mark.
 func opensWithResult(cell string) bool {
+	_, ok := openingResult(cell)
+	return ok
+}
+
+// openingResult reads a cell that is a word such as OK, or has one before any space or mark.
+func openingResult(cell string) (defective, ok bool) {
 	if first, _ := utf8.DecodeRuneInString(cell); unicode.IsDigit(first) {
-		return false
+		return false, false
 	}
 	for end, r := range cell[:min(len(cell), longestWord)] + " " {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {
 			continue
 		}
-		if _, ok := finding(cell[:min(end, len(cell))]); ok {
-			return true
+		if defective, ok := finding(cell[:min(end, len(cell))]); ok {
+			return defective, true
 		}
 	}
-	return false
+	return false, false
 }
 
 func isMark(cell string) bool {
@@ -157,8 +165,15 @@ func sameColumn(a, b string) bool { return squash(printable(a)) == squash(printa
 
 // coveredByAnyOther is false for what may well say that nothing was found, or that nobody has looked.
 func coveredByAnyOther(value string) bool {
+	rest, marked := strings.CutPrefix(value, "#")
+	if isEmpty(value) || slices.Contains(nullWords, squash(value)) || marked && spreadsheetError().MatchString(rest) || strings.HasSuffix(value, "?") {
+		return false
+	}
+	if defective, ok := openingResult(value); ok {
+		return defective
+	}
 	yes, ok := yesOrNo(value)
-	return !isEmpty(value) && (yes || !ok || strings.EqualFold(value, "F"))
+	return yes || !ok || strings.EqualFold(value, "F")
 }
 
 // result reads a cell of the column of results.

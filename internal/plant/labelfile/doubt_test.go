@@ -1,0 +1,61 @@
+package labelfile
+
+import (
+	"errors"
+	"testing"
+)
+
+// A plant saves --defective '*' on a file with OK, crack and dent, and it then reads every later one.
+func TestAnyOtherWordMakesNoDefectOfAGoodOrUnseenPart(t *testing.T) {
+	options := Options{Line: "l01", Mapping: Mapping{Defective: []string{anyOtherWord}}}
+	for _, word := range []string{"OK - dust only", "i.O. (Staub)", "OK?", "crack?", "#N/A", "#NV", "n/a", "NULL", "none"} {
+		got, err := labelsOf("part,result\nA-1,OK\nA-2,crack\nA-3,"+word+"\n", options)
+		if q, asks := errors.AsType[*Question](err); !asks || len(q.Answers) != 2 {
+			t.Errorf("%q: got %q, %v", word, got, err)
+		}
+	}
+	const want = "A-1 defective, A-2 defective, A-3 defective"
+	if got, err := labelsOf("part,result\nA-1,NOK - crack\nA-2,no thread\nA-3,#7 burr\n", options); got != want {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestOtherPlantsRowsAreNoticedUnderAnyName(t *testing.T) {
+	options := Options{Line: "l01", Known: Known{Plant: "p01"}}
+	for text, want := range map[string]string{
+		"Plant name,part,result\nUlm,A-1,OK\nGraz,A-2,NOK\n": "A-2 defective",
+		"location,part,result\np01,A-1,OK\np02,A-2,NOK\n":    "A-1 good",
+	} {
+		got, err := labelsOf(text, options)
+		q, asks := errors.AsType[*Question](err)
+		if !asks {
+			t.Fatalf("%q: got %q, %v", text, got, err)
+		}
+		answers := map[string]bool{}
+		for _, a := range q.Answers {
+			got, _ := labelsOf(text, options.with(a.Flags))
+			answers[got] = true
+		}
+		if !answers[want] || !answers["A-1 good, A-2 defective"] {
+			t.Errorf("%q: the answers give %v", text, answers)
+		}
+	}
+	if got, err := labelsOf("location,part,result\np01,A-1,OK\n", options); got != "A-1 good" {
+		t.Errorf("only this plant's rows: got %q, %v", got, err)
+	}
+}
+
+// On a line whose counter comes round within ten minutes, the queue lists one id for several parts.
+func TestAFilledInQueueMayGiveTwoLapsOppositeResults(t *testing.T) {
+	const first = "part,line,judged,second_look,result\n17,l01,2026-03-02T06:00:30.007Z,no,OK\n"
+	const nextLap = "17,l01,2026-03-02T06:02:30.307Z,no,NOK\n"
+	if got, err := labelsOf(first+nextLap, Options{}); got != "17 good, 17 defective" {
+		t.Errorf("got %q, %v", got, err)
+	}
+	if got, err := labelsOf(first+"17,l01,2026-03-02T06:00:30.007Z,no,NOK\n", Options{}); err == nil {
+		t.Errorf("one verdict with both results: got %q", got)
+	}
+	if got, err := labelsOf(first+nextLap, Options{Correction: true}); err == nil {
+		t.Errorf("opposite corrections, perhaps of two views: got %q", got)
+	}
+}
