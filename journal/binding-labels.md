@@ -106,6 +106,14 @@ stored all the same. If both are bound, the first stands, and if the first was m
 A virtual machine that is put back with its memory keeps its origin. It skips the numbers that it has copied back, but a label of the second before its first pull can get a used one,
 and then stays on that agent alone. Blocks of records have the same weakness. I did not try it on real machines.
 
+**What a tester found.** A model that had not written the code tried it on processes, and found three faults.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| With both agents upgraded and the nodes not, a correction became disputed by the one that it had replaced | Its agent had only the stripped copy, and named that. The whole entry then took the copy's place | The copy's name counts for the entry too |
+| An acknowledged label was lost if a bare id had come too early, and came again while the node was silent | I took two waiting bare ids within ten minutes for one label, although only the second could be bound | They are one only within 5 s. An unmatched label that is sent again later is stored again |
+| A dispute showed nowhere on a line with no rollout, and a further label got a plain "saved" | Disputes used the gate's queue, which has only parts on trial | They have a list of their own, and show in `find` and in the answer |
+
 **The tests bite.** Each of five mutants fails a test: labels in ordinary tables, no check of the numbers, only the last copy of a correction deciding, order by clocks, and every verdict counting as earlier.
 The seeded test of the rules also passed 8,000 seeds.
 

@@ -175,6 +175,9 @@ func (s *soundAgent) call(ctx context.Context, method, path string, in, out any)
 
 func writeSent(w io.Writer, sent labelfile.Sent) {
 	fmt.Fprintln(w, strings.Join(sent.Summary(), "\n"))
+	if sent.Disputed > 0 {
+		fmt.Fprintf(w, "Disputed: %d whose parts have opposite labels already. A second look or a correction decides.\n", sent.Disputed)
+	}
 	if sent.Contradicted > 0 {
 		fmt.Fprintf(w, "Ignored: %d that contradict the label that stands. To replace it, send just those rows with --correction.\n", sent.Contradicted)
 	}

@@ -23,7 +23,9 @@ type Sent struct {
 	Saved            int               `json:"saved"`
 	Contradicted     int               `json:"contradicted,omitempty"`
 	ContradictedRows []ContradictedRow `json:"contradicted_rows,omitempty"`
-	Defective        int               `json:"defective"`
+	// Disputed counts the rows whose parts await a second look or a correction.
+	Disputed  int `json:"disputed,omitempty"`
+	Defective int `json:"defective"`
 	// Unmatched counts the saved labels that fit no part so far, and UnmatchedRows has the first of them.
 	Unmatched     int              `json:"unmatched"`
 	UnmatchedRows []UnmatchedRow   `json:"unmatched_rows,omitempty"`
@@ -141,6 +143,7 @@ func (f *File) Send(path string, post func(part.Batch) (part.Saved, error)) (Sen
 func (r *Sent) add(rows []Row, saved part.Saved) error {
 	r.Saved += saved.Saved
 	r.Contradicted += saved.Contradicted
+	r.Disputed += saved.Disputed
 	r.Unmatched += saved.Unmatched
 	refusals := map[int]string{}
 	for _, refusal := range saved.Refused {

@@ -120,8 +120,8 @@ func distinct(labels []Label) []Label {
 	for _, l := range slices.SortedStableFunc(slices.Values(labels), func(a, b Label) int { return cmp.Compare(a.Received, b.Received) }) {
 		if i := slices.IndexFunc(listed, l.isCopyOf); i < 0 {
 			listed = append(listed, l)
-		} else if listed[i].Judged.IsZero() {
-			listed[i].Judged = l.Judged
+		} else {
+			listed[i].Judged, listed[i].Disputed = cmp.Or(listed[i].Judged, l.Judged), listed[i].Disputed || l.Disputed
 		}
 	}
 	return listed
@@ -151,6 +151,10 @@ func (t *Trace) addOther(other Other) {
 // Kind names what sort of label it is.
 func (l Label) Kind() string {
 	switch {
+	case l.Disputed && l.Correction:
+		return "disputed correction"
+	case l.Disputed:
+		return "disputed label"
 	case l.Correction:
 		return "correction"
 	case l.SecondLook:

@@ -44,6 +44,8 @@ type Label struct {
 	// it, in Unix milliseconds.
 	By       string `json:"by,omitempty"`
 	Received int64  `json:"received,omitempty"`
+	// Disputed is only for lists of labels. It says that the part has opposite ones, none of which stands so far.
+	Disputed bool `json:"disputed,omitempty"`
 }
 
 // SaysTheSame reports whether two labels are of one kind, with one result and class.
@@ -96,6 +98,8 @@ type Saved struct {
 	// ContradictedLabels has their places in the batch, counted from 1.
 	Contradicted       int   `json:"contradicted,omitempty"`
 	ContradictedLabels []int `json:"contradicted_labels,omitempty"`
+	// Disputed counts the labels whose parts have opposite ones already, and await a second look or a correction.
+	Disputed int `json:"disputed,omitempty"`
 	// Unmatched counts the saved labels that fit no part so far. Each counts if its part had been judged, and
 	// the record comes later. UnmatchedLabels has the places in the batch of the first MaxUnmatched of them, counted from 1.
 	Unmatched       int   `json:"unmatched,omitempty"`

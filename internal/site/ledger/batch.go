@@ -129,6 +129,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 		// Senders have had fields of their own under these names, with values of any kind.
 		Inspector json.RawMessage `json:"inspector"`
 		Challenge any             `json:"challenge"`
+		Disputed  any             `json:"disputed"`
 		By        any             `json:"by"`
 		// Other fields are ignored, but these would then change what the label means.
 		SecondLookInOneWord any `json:"secondLook"`

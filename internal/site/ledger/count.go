@@ -25,6 +25,8 @@ type lineState struct {
 	SteppedAt time.Duration `json:"stepped_at,omitempty"`
 	// Pending has the ids with a label that may be ready for its binding, each with the periods that join has named.
 	Pending map[string][]int64 `json:"pending,omitempty"`
+	// Disputes has the parts that await a second look for their labels, whether or not the gate counts them.
+	Disputes []dispute `json:"disputes,omitempty"`
 	// Wanted has the parts that the gate would like inspected, oldest first.
 	Wanted map[gate.Want][]wanted `json:"wanted,omitempty"`
 }
@@ -96,6 +98,7 @@ func (l *Ledger) count(c join.Change) {
 	}
 	before, after := c.Before.Observation(c.Line), c.After.Observation(c.Line)
 	l.state.line(c.Line).requeue(c, c.Before.Want(before.Want()), c.After.Want(after.Want()))
+	l.state.line(c.Line).noteDispute(c, l.state.Age)
 	if before != after {
 		l.evidence.update(before, after)
 	}

@@ -202,11 +202,11 @@ func (l *labelling) step() {
 	}
 }
 
-// partAt returns what the agent counts of a part, and whether it asks for a second look that the gate does not.
+// partAt returns what the agent counts of a part, and whether it is disputed.
 func (l *labelling) partAt(a *machine, n int) (label gate.Label, disputed bool) {
 	l.inTurn(a, func(ledger *Ledger) {
 		p := must(ledger.joiner("p01/l01").Place(part.Entry{Label: part.Label{Part: id(n), Judged: l.judged[n]}})).Part
-		label, disputed = p.Observation("p01/l01").Label, p.Want(gate.WantNothing) == gate.WantSecondLook
+		label, disputed = p.Observation("p01/l01").Label, p.Disputed()
 	})
 	return label, disputed
 }

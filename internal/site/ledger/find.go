@@ -63,5 +63,6 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 	}
 	found.Labels = part.Listed(slices.Concat(slices.Collect(maps.Values(byID))...))
 	found.Labels = found.Labels[max(0, len(found.Labels)-part.MaxOthers):]
+	l.markDisputes(ctx, found.Labels)
 	return found, nil
 }

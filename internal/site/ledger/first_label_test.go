@@ -369,3 +369,26 @@ func TestAnAgentThatHasHeardNobodySinceItsStartTakesNoLabel(t *testing.T) {
 		t.Errorf("got %d", status)
 	}
 }
+
+func TestADisputeShowsOnALineWithNoRollout(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a := p.agents[0]
+	p.judge(0, 1, outsideARollout)
+	p.exchange()
+	p.whileApart(func(a, b *machine) {
+		p.label(a, allDefective(0, 1, time.Time{}))
+		p.label(b, allGood(1))
+	})
+	expect := func(disputed bool) {
+		t.Helper()
+		queue, listed := must(a.ledger.Queue(t.Context(), part.QueueQuery{Limit: 9})).Parts, p.find(a, id(0)).Labels
+		saved := p.label(a, allGood(1))
+		if (len(queue) == 1) != disputed || listed[0].Disputed != disputed || (saved.Disputed == 1) != disputed || (saved.Contradicted == 1) == disputed {
+			t.Errorf("the queue is %+v, the labels are %+v, and a further one gets %+v", queue, listed, saved)
+		}
+	}
+	expect(true)
+	p.label(a, changed(allDefective(0, 1, time.Time{}), func(l *part.Label) { l.SecondLook = true }))
+	expect(false)
+}

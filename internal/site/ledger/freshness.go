@@ -124,6 +124,12 @@ func (f *freshness) setBehind(reason string, behind bool) {
 	}
 }
 
+func (f *freshness) isReplaying() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.behind[replaying]
+}
+
 func (f *freshness) isBehind() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

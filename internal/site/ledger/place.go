@@ -115,6 +115,9 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 			saved.Contradicted++
 			saved.ContradictedLabels = append(saved.ContradictedLabels, i+1)
 		}
+		if placed.Disputed {
+			saved.Disputed++
+		}
 		if !placed.Part.Exists() {
 			saved.Unmatched++
 		}

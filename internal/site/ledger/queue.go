@@ -100,7 +100,7 @@ func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, erro
 	err = l.withTurn(ctx, func() error {
 		for _, line := range slices.Sorted(maps.Keys(l.state.Lines)) {
 			if asked(line) {
-				waiting = append(waiting, l.state.Lines[line].waiting(line, p)...)
+				waiting = slices.Concat(waiting, l.state.Lines[line].waiting(line, p), l.state.Lines[line].disputed(line))
 			}
 		}
 		return nil
@@ -135,9 +135,7 @@ func (s *lineState) waiting(line fleet.LineID, p *plan.Plan) (all []gate.Waiting
 			if over[w.Trial] {
 				continue
 			}
-			draw := fnv.New64a()
-			_, _ = draw.Write([]byte(w.ID + string(line))) // the line comes last, to mix ids that differ only in their last digit
-			place := draw.Sum64()
+			place := drawOf(w.ID, line)
 			if slices.ContainsFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == w.Trial.Rollout }) {
 				place /= rolloutPreference
 			}
@@ -146,4 +144,11 @@ func (s *lineState) waiting(line fleet.LineID, p *plan.Plan) (all []gate.Waiting
 		}
 	}
 	return all
+}
+
+// drawOf returns a part's place in a random order that both agents share.
+func drawOf(id string, line fleet.LineID) uint64 {
+	draw := fnv.New64a()
+	_, _ = draw.Write([]byte(id + string(line))) // the line comes last, to mix ids that differ only in their last digit
+	return draw.Sum64()
 }

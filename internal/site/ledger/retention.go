@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -66,6 +67,7 @@ func (l *Ledger) expire(limits limits) error {
 		return nil
 	}
 	for _, line := range l.state.Lines {
+		line.Disputes = slices.DeleteFunc(line.Disputes, func(d dispute) bool { return l.state.Age-d.Since > limits.retention })
 		if line.reuses() && l.state.Age-line.ReusedAt > limits.retention {
 			line.Streak, line.LastReused = 0, ""
 		}

@@ -207,7 +207,7 @@ func TestBothAgentsGetOneResultFromTheSameFacts(t *testing.T) {
 			case p.prompt && (first.disputed || second.disputed):
 				t.Fatalf("seed %d: part %d is disputed, although each agent knew all: %+v", seed, o.Wave, got.labels)
 			case first.disputed && (!slices.Contains(want.given, gate.Good) || !slices.Contains(want.given, gate.Defective)),
-				first.disputed && want.secondLook == 0 && (o.Label != 0 || got.Want(gate.WantNothing) != gate.WantSecondLook),
+				first.disputed && want.secondLook == 0 && (o.Label != 0 || !got.AwaitsSecondLook()),
 				first.disputed && o.Label != o.SecondLook,
 				!first.disputed && o.Label != want.label,
 				!second.disputed && o.SecondLook != want.secondLook:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 )
 
@@ -184,6 +185,20 @@ func TestEveryVerdictIsFoundByItsTimeAlthoughTwoNodesClocksDisagree(t *testing.T
 	for _, began := range []int{0, 30, 60} {
 		if placed := c.take(t, part.Label{Part: "1", Judged: minute(began + 1).Add(day)}, minute(100)); !placed.Exact || placed.Part.wave != began {
 			t.Errorf("the part of minute %d gets %+v", began, placed)
+		}
+	}
+}
+
+func TestALabelThatCameTooEarlySwallowsNoneThatComesInTime(t *testing.T) {
+	for _, defective := range []bool{false, true} {
+		c := newCounted()
+		c.take(t, part.Label{Part: "1"}, start)
+		c.Behind = true
+		c.take(t, part.Label{Part: "1", Defective: defective}, start.Add(15*time.Second))
+		c.judge(t, 1, start.Add(14*time.Second))
+		c.bind(t)
+		if got, _, _ := c.byWave[1].found(); got != gate.LabelOf(defective) {
+			t.Errorf("the part has %v, want defective: %t", got, defective)
 		}
 	}
 }

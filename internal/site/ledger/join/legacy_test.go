@@ -124,3 +124,20 @@ func TestACorrectionOutcountsALabelThatRelease3CountedTwice(t *testing.T) {
 		t.Errorf("got %+v", f)
 	}
 }
+
+// Both agents are upgraded, and the node that holds the second copy is not.
+func TestACorrectionReplacesOneThatItKnewOnlyFromAStrippedCopy(t *testing.T) {
+	first, second := newCounted(), newCounted()
+	second.origin = 3
+	first.judge(t, 1, start)
+	second.judge(t, 1, start)
+	monday := first.take(t, part.Label{Part: "1", Correction: true}, minute(1)).Entry
+	second.store(t, stripped(monday))
+	first.store(t, second.take(t, part.Label{Part: "1", Correction: true, Defective: true}, minute(2)).Entry)
+	second.store(t, monday)
+	for i, c := range []*counted{first, second} {
+		if got, _, _ := c.byWave[1].found(); got != gate.Defective {
+			t.Errorf("agent %d has %v", i, got)
+		}
+	}
+}

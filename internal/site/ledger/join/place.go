@@ -30,6 +30,8 @@ type Placed struct {
 	// is the stored label that the new one repeats, or that stands against it.
 	Entry             part.Entry
 	New, Contradicted bool
+	// Disputed says that the label leaves its part disputed.
+	Disputed bool
 	// Part is zero if no record fits. Exact says that the label gave the very time of one of its verdicts.
 	Part  Part
 	Exact bool
@@ -59,6 +61,13 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	placed := follow(sent, judged != 0, p, slices.Concat(p.labels, unbound))
 	placed.Part, placed.Exact = *p, sent.Match == part.Exact
 	return placed, v.err
+}
+
+// Disputed reports whether the part with a verdict of that id and time is.
+func (l *Line) Disputed(id string, judged time.Time) (bool, error) {
+	v := l.open(part.NormalID(id))
+	p := v.find(judged.UnixMilli())
+	return p != nil && p.Disputed(), v.err
 }
 
 // partMeant returns the part for a sender's time, which may be zero. With neither a part nor a doubt, the label is to wait.
@@ -137,7 +146,7 @@ func followUnbound(sent part.Entry, unbound []part.Entry) Placed {
 		elapsed, known := between(e.Taken, sent.Taken)
 		switch {
 		case e.JudgedMilli() != judged || e.Match == part.Ambiguous || judged == 0 && elapsed > Rest:
-		case judged != 0 || known:
+		case judged != 0 || known && elapsed < timelineSlack/2: // a part that was judged between the two would fit only the second
 			surely.labels = append(surely.labels, e)
 			fallthrough
 		default:
@@ -156,8 +165,11 @@ func contradicts(stands outcome, sent *part.Entry) bool {
 // follow weighs a label against those of its part. If it is news, it names all that are known, which it comes after.
 // dated says that its sender gave a time.
 func follow(sent part.Entry, dated bool, p *Part, known []part.Entry) (placed Placed) {
-	stands := standing(p.labels, sent.SecondLook)
-	placed.Contradicted = contradicts(stands, &sent)
+	stands, looks := p.outcomes()
+	if sent.SecondLook {
+		stands = looks
+	}
+	placed.Contradicted, placed.Disputed = contradicts(stands, &sent), stands.disputed && !sent.Correction && !sent.Challenge
 	if original, repeats := p.repeated(&sent, dated, stands); repeats {
 		placed.Entry = original
 		return placed

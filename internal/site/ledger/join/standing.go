@@ -25,7 +25,10 @@ func after(x, y *part.Entry) bool {
 	case b.Origin:
 		return a.Number > b.Number
 	}
-	return slices.ContainsFunc(x.After, func(id part.EntryID) bool { return id.Origin == b.Origin && id.Number >= b.Number })
+	return slices.ContainsFunc(x.After, func(id part.EntryID) bool {
+		// The agent may have had only a copy that had passed through release 3, and so went by its Received.
+		return id.Origin == b.Origin && id.Number >= b.Number || id == part.EntryID{Number: uint64(y.Received)}
+	})
 }
 
 // keyOf returns a number that only the copies of a correction with a key share, or zero.
@@ -145,14 +148,22 @@ func (p Part) found() (first, secondLook gate.Label, class string) {
 	return first, secondLook, class
 }
 
-// Want returns why the part should be inspected, given what the gate would say of it. Disputed labels need a second look.
-// Disputed second looks need a correction, and no third inspector.
+// Disputed reports whether the part has opposite labels that did not know of each other, and nothing has decided between them.
+func (p Part) Disputed() bool {
+	first, _ := p.outcomes()
+	return first.disputed
+}
+
+// AwaitsSecondLook reports whether one would end a dispute. Second looks that are at odds themselves need a correction.
+func (p Part) AwaitsSecondLook() bool {
+	first, second := p.outcomes()
+	return first.disputed && !second.disputed
+}
+
+// Want returns why the gate would like the part inspected, given its own reason. It must not ask for what a dispute hides.
 func (p Part) Want(gates gate.Want) gate.Want {
-	switch first, second := p.outcomes(); {
-	case second.disputed:
+	if first, second := p.outcomes(); first.disputed || second.disputed {
 		return gate.WantNothing
-	case first.disputed:
-		return gate.WantSecondLook
 	}
 	return gates
 }
