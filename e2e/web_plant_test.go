@@ -113,8 +113,16 @@ func TestControlRoomLetsAQualityEngineerLabelAndFindParts(t *testing.T) {
 	b.sees("#inspect[action*='skipped=']")
 	id := b.texts("#part")[0]
 	b.choose("[name=class]", "crack")
-	b.clickTwice("[value=defective]", 0)
+	at := b.middle("[value=defective]")
+	b.do(chromedp.MouseClickXY(at[0], at[1]))
 	b.sees("#saved", "Saved "+id+" as defective")
+	// The second half of a double click falls on the next part's button. A click that got through would mark the window.
+	webEval[bool](b, "(addEventListener('submit', () => (window.name = 'submitted')), true)")
+	at = b.middle("[value=defective]")
+	b.do(chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
+	if webEval[string](b, "window.name") != "" {
+		t.Fatal("a double click has labelled the next part too")
+	}
 	if next := b.texts("#part")[0]; next == id || next == skipped || id == skipped {
 		t.Errorf("after skipping %s and labelling %s comes %s", skipped, id, next)
 	}
