@@ -102,6 +102,10 @@ func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {
 	if scope == fleet.Everything {
 		title = strong.of("Fleet")
 	}
+	if c.Nodes == 0 && (s.Stale || len(s.Warnings) > 0) {
+		p.line(title, plain.of("  epoch %d  no nodes on record", s.Epoch))
+		return
+	}
 	if c.Nodes == 0 {
 		p.line(title, plain.of("  epoch %d  no nodes yet: publish a model, then 'kestrel fleet apply fleet.yaml --initial VERSION'", s.Epoch))
 		return

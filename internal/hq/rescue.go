@@ -66,6 +66,10 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		step.What = fmt.Sprintf("restored, for a drill, from a backup at epoch %d", backup.Epoch)
 	}
 	if s.majority(ctx, stalePatience) == nil && s.machine.state().Continues(backup.Head()) && !in.Drill {
+		if in.FromPlant != "" && s.machine.state().HasDiverged(in.FromPlant) {
+			return api.Result{}, rpc.Errorf(http.StatusConflict, "%s has no copy of the history that its plan is from: restore a backup that has it, "+
+				"or see 'kestrel hq rejoin %[1]s --dry-run'", in.FromPlant)
+		}
 		nudge(s.shelf.wake)
 		return api.Result{Epoch: s.machine.state().Epoch, Summary: "HQ has every change of that already, and has taken only the model files that it lacked"}, nil
 	}

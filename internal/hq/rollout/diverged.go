@@ -33,8 +33,14 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	if d.Knows(c.Plant, c.Points...) {
 		return nil
 	}
-	if u := d.Unconfirmed[c.Plant]; u == nil || !u.Diverged {
-		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: {Diverged: true}}})
+	u := cmp.Or(d.Unconfirmed[c.Plant], &Unconfirmed{})
+	next := &Unconfirmed{Diverged: true, Files: map[plan.Version]plan.Files{}, Tokens: slices.Concat(u.Tokens, without(p.Tokens, among(u.Tokens)))}
+	for v := range p.Models {
+		next.Files[v] = p.Files(v)
+	}
+	maps.Copy(next.Files, u.Files)
+	if !u.Diverged || len(next.Files) > len(u.Files) || len(next.Tokens) > len(u.Tokens) {
+		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: next}})
 		d.detail("%s", WhyDiverged(c.Plant))
 	}
 	d.buryWithdrawals(p.Withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
@@ -56,6 +62,42 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 		}
 	}
 	return nil
+}
+
+// withdrawLost rolls back a version that only plants which have diverged know of. It reports whether there is one.
+func (d *draft) withdrawLost(v plan.Version) bool {
+	var files plan.Withdrawals
+	for _, plant := range slices.Sorted(maps.Keys(d.Unconfirmed)) {
+		if f, listed := d.Unconfirmed[plant].Files[v]; listed {
+			files = files.With(f)
+		}
+	}
+	if len(files) == 0 {
+		return false
+	}
+	d.buryWithdrawals([]plan.Version{v}, files, d.why("rolled back by %s", d.entry.By))
+	d.say(api.ActionRollback, v, "rolled back %s, which was published in a history that HQ has lost", v)
+	return true
+}
+
+// LostToken returns a token of that name which works in a plant that has diverged, and which HQ has no record of.
+func (s *State) LostToken(name string) (t api.Token, found bool) {
+	for _, plant := range slices.Sorted(maps.Keys(s.Unconfirmed)) {
+		for _, theirs := range s.Unconfirmed[plant].Tokens {
+			if theirs.Name == name && s.Tokens[name].Hash != theirs.Hash {
+				return api.Token{Token: theirs, Plant: plant}, true
+			}
+		}
+	}
+	return t, false
+}
+
+// recallToken records such a token while its name is free, so that it can be revoked.
+func (d *draft) recallToken(name string) {
+	if t, found := d.LostToken(name); found {
+		t.Revoked = d.entry.Time
+		d.revokeAgain(t)
+	}
 }
 
 // WhyDiverged tells an operator what to do about a plant that has diverged.
@@ -174,7 +216,6 @@ func (s *State) EndedIn(plant fleet.PlantID) health.Confirmation {
 // GivesCopy reports whether an open HQ's log may replace a plant's copy with that head. plans has the places of its plans.
 // One that has diverged keeps the copy of its own history, so that an admin can still choose that.
 func (s *State) GivesCopy(plant fleet.PlantID, h plan.Head, plans []plan.Point) bool {
-	u := s.Unconfirmed[plant]
-	diverged := u != nil && u.Diverged || !s.Knows(plant, plans...)
+	diverged := s.HasDiverged(plant) || !s.Knows(plant, plans...)
 	return s.Upgraded() && !s.Drill() && (s.Continues(h) || s.Supersedes(h) && !diverged)
 }

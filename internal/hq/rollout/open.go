@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -130,11 +131,16 @@ func (s *State) Enrolled() (plants []fleet.PlantID) {
 		atWork := slices.ContainsFunc(p.Lines, func(line fleet.Line) bool {
 			return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.Maintenance })
 		})
-		if atWork && (s.holdsKey(string(p.ID)+"/site/1") || s.holdsKey(string(p.ID)+"/site/2")) {
+		if atWork && len(s.AgentsAtWork(p.ID)) > 0 {
 			plants = append(plants, p.ID)
 		}
 	}
 	return plants
+}
+
+// AgentsAtWork returns the numbers of the plant's agents that have a key in force.
+func (s *State) AgentsAtWork(plant fleet.PlantID) []int {
+	return without([]int{1, 2}, func(number int) bool { return !s.holdsKey(fmt.Sprint(plant, "/site/", number)) })
 }
 
 func (s *State) holdsKey(name string) bool {
@@ -163,6 +169,24 @@ type Unconfirmed struct {
 	Nodes []fleet.NodeID `json:"nodes,omitempty"`
 	// Diverged says that it has named such a plan.
 	Diverged bool `json:"diverged,omitempty"`
+	// Files and Tokens have the versions and tokens of that plan, so that those which HQ has lost can still be ended.
+	Files  map[plan.Version]plan.Files `json:"files,omitempty"`
+	Tokens []plan.Token                `json:"tokens,omitempty"`
+}
+
+// HasDiverged reports whether the plant has named a plan from another history, and has not rejoined.
+func (s *State) HasDiverged(plant fleet.PlantID) bool {
+	u := s.Unconfirmed[plant]
+	return u != nil && u.Diverged
+}
+
+// forgetRetired stops waiting for the plants that a fleet file has just taken out. One that calls is awaited again.
+func (d *draft) forgetRetired(before *State) {
+	for _, p := range before.Fleet.Plants {
+		if d.Unconfirmed[p.ID] != nil && d.Fleet.Plant(p.ID) == nil {
+			d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{p.ID: nil}})
+		}
+	}
 }
 
 // awaitWord stops trusting what HQ has on record of the plants, until they have been heard.

@@ -17,6 +17,9 @@ func (c Rollback) decide(d *draft) error {
 		return BadInput("%w", err)
 	}
 	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) {
+		if c.To == "" && d.withdrawLost(c.Version) {
+			return nil
+		}
 		return unpublished(c.Version)
 	}
 	if c.To != "" && c.To == c.Version {

@@ -43,6 +43,7 @@ func (c ApplyFleet) decide(d *draft) error {
 	if err := c.checkTwoPeople(d, &before); err != nil {
 		return err
 	}
+	d.forgetRetired(&before)
 	d.sayShortRetention(&before)
 	d.sayWhatNewLinesServe(&before, c.Initial)
 	lines, nodes := 0, 0

@@ -16,7 +16,12 @@ func Trust[C trust.Command](c C) Command { return trusting[C]{c} }
 // trusting keeps the command's type, which is a part of the hash by which a retry is known.
 type trusting[C trust.Command] struct{ Command C }
 
-func (c trusting[C]) decide(d *draft) error { return c.Command.Decide(d.trust()) }
+func (c trusting[C]) decide(d *draft) error {
+	if revoke, is := any(c.Command).(trust.RevokeToken); is {
+		d.recallToken(revoke.Name)
+	}
+	return c.Command.Decide(d.trust())
+}
 
 func (d *draft) trust() *trust.Draft {
 	return &trust.Draft{

@@ -1,6 +1,8 @@
 package tracker
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -67,4 +69,18 @@ func (t *Tracker) standingDue(s *rollout.State, id fleet.PlantID) []rollout.Requ
 		return nil
 	}
 	return []rollout.Request{{By: api.ByPlant(id), Command: rollout.Confirm{Plant: id, Nodes: unheard, Seq: s.Seq}}}
+}
+
+// forgotten returns the plants that may be at work, and of which neither the fleet nor a node's key is on record.
+func (t *Tracker) forgotten(s *rollout.State) []fleet.PlantID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Unconfirmed)), func(id fleet.PlantID) bool {
+		e := t.enrolment(s)
+		allRevoked := e.built[id] && len(e.agents[id]) == 0
+		return s.Fleet.Plant(id) != nil || len(e.unlisted[id]) > 0 || allRevoked
+	})
+}
+
+func forgottenPlant(id fleet.PlantID) api.Obstacle {
+	return api.Obstacle{Scope: fleet.Scope(id), Reason: fmt.Sprintf("is from a history that HQ has lost, and the fleet lacks it: once it calls, "+
+		"'kestrel hq restore --from-plant %s --replace' moves HQ to that history. Otherwise apply a fleet file that lists it", id)}
 }

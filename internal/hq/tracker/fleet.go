@@ -59,6 +59,11 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 			}
 		}
 	}
+	for _, id := range t.forgotten(s) {
+		if scope == fleet.Everything {
+			view.Warnings = append(view.Warnings, api.Warning{Obstacle: forgottenPlant(id), Kind: "diverged"})
+		}
+	}
 	view.Mark, view.SecondKeys = s.Point().Mark, s.Rivalries(scope)
 	view.Unlisted, view.Unwatched = t.unlisted(s, scope, now), unwatched.view(s.Fleet)
 	view.Holds = t.holds(s, within, now)

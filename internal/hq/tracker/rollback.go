@@ -133,10 +133,12 @@ func (u *survey) countLine(roster fleet.Line) {
 	for i := range line.Nodes {
 		n := &line.Nodes[i]
 		reported := u.s.SameFiles(n.Report.Serving, u.Version)
-		if !exposed && !reported || u.unbuilt(n) {
+		// A plant that has diverged goes by another roster.
+		diverged := u.s.HasDiverged(n.ID.Plant())
+		if !exposed && !reported || !diverged && u.unbuilt(n) {
 			continue
 		}
-		if takenOff(u.s, n) && (!reported || !n.Fresh()) {
+		if !diverged && takenOff(u.s, n) && (!reported || !n.Fresh()) {
 			if !n.NotBuilt && !u.confirmed(n) {
 				u.TakenOff = append(u.TakenOff, api.Obstacle{Scope: fleet.Scope(n.ID), Reason: "is in maintenance, and has not been heard since"})
 			}
@@ -199,15 +201,13 @@ func invited(s *rollout.State) map[fleet.PlantID]bool {
 	return plants
 }
 
-// countForgotten counts one node for each plant that has diverged and that the fleet lacks, since HQ cannot know how many it has.
+// countForgotten counts one node for each such plant, since HQ cannot know how many it has.
 func (u *survey) countForgotten() {
-	for _, id := range slices.Sorted(maps.Keys(u.s.Unconfirmed)) {
-		if u.s.Unconfirmed[id].Diverged && u.s.Fleet.Plant(id) == nil && len(u.enrolment(u.s).unlisted[id]) == 0 {
-			u.Nodes++
-			u.Serving++
-			u.Unheard++
-			u.Waiting = append(u.Waiting, api.Obstacle{Scope: fleet.Scope(id), Reason: "has a plan from another history, and the fleet lacks it: apply the fleet file"})
-		}
+	for _, id := range u.forgotten(u.s) {
+		u.Nodes++
+		u.Serving++
+		u.Unheard++
+		u.Waiting = append(u.Waiting, forgottenPlant(id))
 	}
 }
 

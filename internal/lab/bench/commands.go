@@ -129,19 +129,17 @@ func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err 
 	group.SetLimit(atOnce)
 	for i := range s.extras {
 		group.Go(func() (err error) {
-			s.extras[i], err = s.newExtra(enrolling, s.hq, s.operator, s.whole.Plants[i+1], &s.sparse)
-			return err
+			if s.extras[i], err = s.newExtra(enrolling, s.hq, s.operator, s.whole.Plants[i+1], &s.sparse); err != nil {
+				return err
+			}
+			// The next plants get their certificates only while half of these call.
+			for _, agent := range s.extras[i].agents {
+				running.Go(func() { agent.run(ctx) })
+			}
+			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for _, e := range s.extras {
-		for _, agent := range e.agents {
-			running.Go(func() { agent.run(ctx) })
-		}
-	}
-	return nil
+	return group.Wait()
 }
 
 func (s *session) measure(ctx context.Context, runs int) error {

@@ -36,6 +36,8 @@ type Memory struct {
 	Stamps map[fleet.NodeID]Stamps `json:"stamps,omitempty"`
 	// Left has the nodes that have confirmed each of the plant's own rollbacks, of which HQ keeps no record.
 	Left map[plan.Version][]fleet.NodeID `json:"left,omitempty"`
+	// RevokedTokens has those that HQ has ended while it gave the plant no plan.
+	RevokedTokens []plan.Digest `json:"revoked_tokens,omitempty"`
 }
 
 // Save is a numbered snapshot of the agent's memory.

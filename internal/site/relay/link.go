@@ -33,8 +33,6 @@ type link struct {
 	asked           time.Duration
 	// took has the times of the last two exchanges.
 	took [2]time.Duration
-	// revoked has the tokens that HQ has ended while the plant had diverged.
-	revoked []plan.Digest
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
 	revision, delivered uint64
 	tallies             map[health.Key]health.Tally
@@ -178,9 +176,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked
 	l.took = [2]time.Duration{now - e.asked, l.took[0]}
-	if len(c.RevokedTokens) > 0 {
-		l.revoked = c.RevokedTokens
-	}
+	a.revokeTokens(c.RevokedTokens)
 	a.news++
 	a.Withdraw(c.Withdrawn, c.Withdrawals...)
 	a.settleOffer(now, e, c)

@@ -44,15 +44,27 @@ func (a *Agent) Offered() plan.Epoch {
 	return max(a.memory.Epoch(), a.offer.plan.Epoch)
 }
 
+// revokeTokens remembers those of the hashes that the plan in force still has.
+func (a *Agent) revokeTokens(hashes []plan.Digest) {
+	if p := a.ForCallers(); p != nil {
+		for _, t := range p.Tokens {
+			if slices.Contains(hashes, t.Hash) {
+				a.memory.RevokedTokens = append(slices.Clip(a.memory.RevokedTokens), t.Hash)
+				a.changes++
+			}
+		}
+	}
+}
+
 // ForCallers returns the plan in force, without the tokens that HQ has revoked since. It is nil if there is none.
 func (a *Agent) ForCallers() *plan.Plan {
 	later := a.latest != nil && a.latest.Epoch > a.memory.Epoch()
-	if a.memory.Plan == nil || !later && len(a.link.revoked) == 0 {
+	if a.memory.Plan == nil || !later && len(a.memory.RevokedTokens) == 0 {
 		return a.memory.Plan
 	}
 	p := *a.memory.Plan
 	p.Tokens = slices.DeleteFunc(slices.Clone(p.Tokens), func(t plan.Token) bool {
-		return later && !slices.Contains(a.latest.Tokens, t) || slices.Contains(a.link.revoked, t.Hash)
+		return later && !slices.Contains(a.latest.Tokens, t) || slices.Contains(a.memory.RevokedTokens, t.Hash)
 	})
 	return &p
 }

@@ -58,3 +58,15 @@ func TestPlanThatCannotBeUndoneWaitsForHQ(t *testing.T) {
 		})
 	}
 }
+
+func TestATokenThatHQRevokesWithoutAPlanStaysRevokedAfterARestart(t *testing.T) {
+	a, p := New(0, 1, 2, 1, Memory{}), firstPlan()
+	p.Tokens = []plan.Token{{Name: "shift", Role: plan.PlantOperator, Hash: plan.Digest{1}}}
+	a.Take(0, p, &plan.Signed{})
+	before := a.Unsaved().Seq
+	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{RevokedTokens: []plan.Digest{{1}}})
+	save := a.Unsaved()
+	if tokens := New(0, 1, 2, 3, save.Memory).ForCallers().Tokens; save.Seq == before || len(tokens) > 0 {
+		t.Errorf("save %d follows %d, and callers may use %v", save.Seq, before, tokens)
+	}
+}

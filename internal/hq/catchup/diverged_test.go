@@ -1,0 +1,69 @@
+package catchup
+
+import (
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
+	"kestrel/internal/hq/trust"
+	"kestrel/internal/plan"
+)
+
+// diverge opens HQ from s, and has p1 show the plan of a lost history.
+func diverge(s, lost *rollout.State) *rollout.State {
+	shown := rollout.Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}
+	return after(s, rollout.Open{Run: 2, Foreign: lost.Epoch}, rollout.Diverge{Divergence: shown})
+}
+
+func onePlant(id, nodes string) rollout.ApplyFleet {
+	text := "plants: [{id: " + id + ", lines: [{id: l1, nodes: " + nodes + "}]}]"
+	return rollout.ApplyFleet{File: must(fleet.Parse("fleet.yaml", []byte(text))), Retire: []fleet.Scope{fleet.Everything}}
+}
+
+func TestHQWaitsForBothAgentsOfAPlant(t *testing.T) {
+	old := after(founded(), enrol("p1/site/2", "mate"))
+	h := closedHQ{old, NewRoll()}
+	for _, plant := range plants {
+		h.hear(plant, old)
+	}
+	if h.waiting(0) == "" {
+		t.Error("HQ opens at once, though the other agent may have changes that raised no epoch")
+	}
+	h.open(t)
+}
+
+func TestWhomARollbackAwaitsAfterALoss(t *testing.T) {
+	old := after(founded(), publish("v2"))
+	lost := after(old, start("v2"))
+	off := after(old, onePlant("p1", "[{id: n1, maintenance: true}, {id: n2, maintenance: true}]"))
+	forgotten := after(blank(), publish("v2"), rollout.Open{Run: 2, Plants: []fleet.PlantID{"p1"}, Absent: []fleet.PlantID{"p1"}})
+	for name, c := range map[string]struct {
+		s    *rollout.State
+		done bool
+	}{
+		"a plant that HQ knows only by name":                   {forgotten, false},
+		"that plant, once it has been listed and retired":      {after(forgotten, onePlant("p1", "2"), onePlant("p2", "2")), true},
+		"a diverged plant that HQ takes to be in maintenance":  {diverge(off, after(off, fleetOf("", 2), start("v2"))), false},
+		"a diverged plant that has been retired, and shut off": {after(diverge(old, lost), onePlant("p2", "2"), rollout.Trust(trust.RevokeMachines{Names: []string{node}})), true},
+	} {
+		status := must(tracker.New([32]byte{}, 0).Rollback(after(c.s, rollout.Rollback{Version: "v2"}), "v2", 0))
+		if status.Done != c.done {
+			t.Errorf("%s: done is %t, waiting for %v", name, status.Done, status.Waiting)
+		}
+	}
+}
+
+func TestWhatOnlyADivergedPlantKnowsOfCanBeEnded(t *testing.T) {
+	old := founded()
+	lost := after(ship(old, "v2"), token("shift", plan.PlantOperator, "p1"))
+	revoke := rollout.Trust(trust.RevokeToken{Name: "shift"})
+	ended := after(diverge(old, lost), rollout.Rollback{Version: "v2"}, revoke).EndedIn("p1")
+	if !ended.Withdrawals.End(lost.Files("v2")) || len(ended.RevokedTokens) != 1 || ended.RevokedTokens[0] != lost.Tokens["shift"].Hash {
+		t.Errorf("the plant is told %+v", ended)
+	}
+	namesake := rollout.Trust(trust.CreateToken{Name: "shift", Role: plan.Viewer, Hash: plan.Digest{7}})
+	if _, stands := after(diverge(old, lost), namesake, revoke).LostToken("shift"); !stands {
+		t.Error("revoking another token of that name passes for the end of the plant's")
+	}
+}
