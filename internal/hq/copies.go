@@ -284,7 +284,7 @@ func (s *server) serveBorrow(ctx context.Context, _ pki.Name, plant fleet.PlantI
 	}
 	lent := make(chan rpc.Copy, 1)
 	t.mu.Lock()
-	agent, found := t.roll.Newest(plant)
+	agent, found := t.roll.Newest(s.machine.state(), plant)
 	if found {
 		t.borrowers[agent] = lent
 	}

@@ -65,7 +65,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 	case in.Drill:
 		step.What = fmt.Sprintf("restored, for a drill, from a backup at epoch %d", backup.Epoch)
 	}
-	if s.majority(ctx, stalePatience) == nil && s.machine.state().Continues(backup.Head()) && !in.Drill {
+	if s.majority(ctx, stalePatience) == nil && s.machine.state().Continues(backup.Head()) && !in.Drill && !s.picks(s.machine.current.Load(), in) {
 		if in.FromPlant != "" && s.machine.state().HasDiverged(in.FromPlant) {
 			return api.Result{}, rpc.Errorf(http.StatusConflict, "%s has no copy of the history that its plan is from: restore a backup that has it, "+
 				"or see 'kestrel hq rejoin %[1]s --dry-run'", in.FromPlant)
@@ -124,6 +124,11 @@ func (s *server) receiveBackup(ctx context.Context, archive *tar.Reader, in *api
 	return err
 }
 
+// picks reports whether the restore chooses a plant's history for a closed HQ, which may have taken that copy already.
+func (s *server) picks(current *committed, in *api.RestoreQuery) bool {
+	return in.FromPlant != "" && in.Replace && s.closed(current)
+}
+
 // restoreOver returns the closed HQ that a restore leaves.
 func (s *server) restoreOver(current, backup *committed, step rollout.RescueStep, in *api.RestoreQuery) (*committed, error) {
 	next := *backup
@@ -138,6 +143,9 @@ func (s *server) restoreOver(current, backup *committed, step rollout.RescueStep
 	if current.Continues(backup.Head()) {
 		next = *current
 		next.State, next.opened = current.Rescued(step), opening{}
+		if s.picks(current, in) {
+			next.State = current.Pick(backup.Head(), step)
+		}
 		return &next, nil
 	}
 	state, err := current.feeds.Mark(current.State).Restore(backup.State, step, in.Replace)

@@ -102,10 +102,17 @@ func (r *Roll) copies() []*rollout.State {
 	})
 }
 
-// Newest returns the plant's agent that has the longest copy.
-func (r *Roll) Newest(plant fleet.PlantID) (newest Agent, found bool) {
+// Newest returns the plant's agent that has the longest copy. One with changes that s lacks goes first, since HQ gives
+// its own log to an agent that missed those.
+func (r *Roll) Newest(s *rollout.State, plant fleet.PlantID) (newest Agent, found bool) {
+	beats := func(a, b plan.Head) bool {
+		if s.Continues(a) != s.Continues(b) {
+			return s.Continues(b)
+		}
+		return a.Seq > b.Seq
+	}
 	for _, a := range r.agents() {
-		if at := r.calls[a].copy; a.Plant == plant && at != nil && at.Seq > 0 && (!found || at.Seq > r.calls[newest].copy.Seq) {
+		if at := r.calls[a].copy; a.Plant == plant && at != nil && at.Seq > 0 && (!found || beats(at.Head, r.calls[newest].copy.Head)) {
 			newest, found = a, true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/trust"
@@ -65,5 +66,31 @@ func TestWhatOnlyADivergedPlantKnowsOfCanBeEnded(t *testing.T) {
 	namesake := rollout.Trust(trust.CreateToken{Name: "shift", Role: plan.Viewer, Hash: plan.Digest{7}})
 	if _, stands := after(diverge(old, lost), namesake, revoke).LostToken("shift"); !stands {
 		t.Error("revoking another token of that name passes for the end of the plant's")
+	}
+}
+
+func TestTheCopyThatIsBorrowedHasWhatHQLacks(t *testing.T) {
+	old := founded()
+	lost, own := after(old, publish("v2")), after(old, publish("v3"), publish("v4"))
+	r := NewRoll()
+	r.Hear(Agent{"p1", 1}, health.Agent{Copy: &plan.LogPosition{Head: own.Head()}})
+	r.Hear(Agent{"p1", 2}, health.Agent{Copy: &plan.LogPosition{Head: lost.Head()}})
+	if a, _ := r.Newest(own, "p1"); a.Number != 2 {
+		t.Errorf("HQ asks %v for its own log", a)
+	}
+}
+
+func TestAnAdminCanPickTheCopyThatHQTookFirst(t *testing.T) {
+	old := founded()
+	first, second := after(old, publish("v2")), after(old, publish("v3"))
+	h := closedHQ{old, NewRoll()}
+	h.hear("p1", first)
+	h.hear("p2", second)
+	if h.waiting(0); h.waiting(Grace) == "" {
+		t.Fatal("HQ opens between two histories")
+	}
+	h.State = h.Pick(first.Head(), rollout.RescueStep{What: "restored"})
+	if !h.open(t).Continues(first.Head()) {
+		t.Error("HQ has not kept the history that was picked")
 	}
 }

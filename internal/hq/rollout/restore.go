@@ -55,6 +55,13 @@ func (s *State) Rescued(step RescueStep) *State {
 	return &next
 }
 
+// Pick returns the state with one more step on record, by which an admin has chosen a history that it continues.
+func (s *State) Pick(h plan.Head, step RescueStep) *State {
+	next := s.Rescued(step)
+	next.Rescue.Picked = h
+	return next
+}
+
 // Rivals reports whether a copy has changes that a closed HQ must not open without, unless a person says so.
 func (s *State) Rivals(other *State) bool {
 	return !s.Supersedes(other.Head()) && other.Continues(s.rescue().Picked)
