@@ -170,6 +170,9 @@ func (h *history) returnInFreeze(n *node) {
 
 // liftInFreeze lifts a hold once a freeze has found the line on its baseline.
 func (h *history) liftInFreeze(n *node) {
+	h.setFrozen(false)
+	h.rollOut(h.hq.publish())
+	h.runFor(20 * time.Second)
 	h.hold(n)
 	h.setFrozen(true)
 	h.runFor(3 * h.settings.HealthMaxAge)
@@ -274,6 +277,7 @@ func (h *history) note(n *node) *path {
 func (h *history) check(n *node, before swap.Duty) {
 	d, id := n.orders.Duty, n.ID.Line()
 	line, m := n.witness.newest.Line(id), n.orders.Save.Memory.Memory
+	hadBegun := h.hadBegun(n, h.paths[n], d.Version)
 	p := h.note(n)
 	r, taken := good(line, d.Version)
 	offered := line.Candidate != nil && line.Candidate.Version == d.Version && n.report().Since == line.Candidate.Since
@@ -298,7 +302,7 @@ func (h *history) check(n *node, before swap.Duty) {
 	was, wasTaken := good(line, before.Version)
 	healthy := wasTaken && !before.Reinspect && !n.witness.crashed && !stopped(m, was.Version) && !held(m, id, was)
 	if healthy && d.Version != was.Version && r.Since > max(was.Since, p.reached) && !r.Chosen && h.closed() {
-		if h.seen["followed in a freeze"]++; !h.mateHasBegun(n, d.Version) {
+		if h.seen["followed in a freeze"]++; !hadBegun && !h.mateHasBegun(n, d.Version) {
 			h.fail("in a freeze, %s moves forward from %s to %s, which its line had not begun", n.ID, was.Version, d.Version)
 		}
 		p.begun[d.Version] = true
@@ -315,11 +319,16 @@ func (h *history) check(n *node, before swap.Duty) {
 
 func (h *history) mateHasBegun(n *node, v plan.Version) bool {
 	return slices.ContainsFunc(n.plant.nodes, func(mate *node) bool {
-		p := h.note(mate)
-		// A mate's last report stays fresh for a while.
-		lately := p.lastOn[v] > 0 && h.now-p.lastOn[v] <= 2*h.settings.HealthMaxAge
-		return mate.ID.Line() == n.ID.Line() && lately && (p.begun[v] || h.chosen(n.ID.Line(), v))
+		return mate != n && mate.ID.Line() == n.ID.Line() && h.hadBegun(mate, h.note(mate), v)
 	})
+}
+
+// hadBegun reports whether HQ may still take the node to have begun the version. Its last report stays fresh for a while.
+func (h *history) hadBegun(n *node, p *path, v plan.Version) bool {
+	if p == nil || p.lastOn[v] == 0 || h.now-p.lastOn[v] > 2*h.settings.HealthMaxAge {
+		return false
+	}
+	return p.begun[v] || h.chosen(n.ID.Line(), v)
 }
 
 // chosen reports whether a person has ever named the version for the line.
