@@ -54,6 +54,7 @@ Those newer than the head go in a field that release 3 does not know: with the f
 
 - A plant rolled back a line's only taken release, and HQ gave its word for the late offer before it heard so. The offer then served unscored. Now the node itself wants a baseline.
 - That fix was too wide. A line on v1 that is sent back to v1 has no baseline either, and stayed offered for ever. The check that found it was added only because a mutant had survived.
+- A node loads its fallback before it obeys a plan that withdraws its version. If that load failed, it loaded a last resort and obeyed. The new plan then cleared the strike, as of another rollout, so the node chose the failed version again and stopped judging (2 of 300 schedules). Strikes now go by the newest plan received.
 - A tripwire on a late offer never settled, since HQ had no rollout to end.
 - A node's step went through the whole list many times: 7.3 ms with 260 releases. It now narrows the list once to those at hand, and takes 0.27 ms.
 

@@ -259,6 +259,24 @@ func TestANodeKeepsTheLastResortInServiceWhenANewerOnePasses(t *testing.T) {
 	s.marks("v2", true)
 }
 
+func TestANodeRemembersAFailedLoadWhenThePlanThatItWasForComesIntoForce(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.mate.Version, s.mate.FallingBack = "v1", true
+	s.pass("v2")
+	s.confirmFrozen()
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Withdrawn, line.Good = []plan.Version{"v1"}, append([]plan.Release{{Version: "v3", Since: p.Epoch, Chosen: true}}, line.Ahead...)
+		line.Candidate, line.Ahead = nil, nil
+	})
+	a := s.confirmation()
+	a.Holds = []plan.Version{"v3"}
+	s.hear(a, s.plan)
+	s.failsToLoad("v3")
+	s.serves("v1")
+	s.loads("v2")
+	s.marks("v2", true)
+}
+
 func TestOnlyASecondCrashRestsAVersion(t *testing.T) {
 	for _, slots := range []bool{twoSlots, oneSlot} {
 		s := withMate(t, slots)

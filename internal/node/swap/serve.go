@@ -115,10 +115,7 @@ func (n *Node) onWithdrawn() bool {
 }
 
 // knownWithdrawn reports whether any plan or order that the node has received withdraws the version.
-func (n *Node) knownWithdrawn(v plan.Version) bool {
-	newest := n.toSave()
-	return newest.Line(n.id.Line()).Withdrawn(v)
-}
+func (n *Node) knownWithdrawn(v plan.Version) bool { return n.newestFence().Withdrawn(v) }
 
 // rolledBack reports whether the serving version is withdrawn or suspended.
 func (n *Node) rolledBack() bool {

@@ -82,6 +82,9 @@ func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
 	for _, m := range n.memories() {
 		newOrders = m.Obey(orders...) || newOrders
 	}
+	if newPlan {
+		n.forgetOldStrikes()
+	}
 	fromPlant := func(o plan.Order) bool { return o.Kind != plan.Suspension }
 	switch {
 	case newPlan || newOrders && slices.ContainsFunc(orders, fromPlant):
@@ -122,7 +125,6 @@ func (n *Node) weighNextPlan() {
 	}
 	if canObey {
 		n.memory, n.stamp.waiting = after.memory, fence.Memory{}
-		n.forgetOldStrikes()
 		n.notice = nil
 		return
 	}
@@ -146,6 +148,14 @@ func (n *Node) toSave() Memory {
 		m.Memory = n.stamp.waiting
 	}
 	return m
+}
+
+// newestFence is that of the newest plan received.
+func (n *Node) newestFence() fence.Fence {
+	if n.stamp.waiting.Plan == nil {
+		return n.fence()
+	}
+	return n.stamp.waiting.Line(n.id.Line())
 }
 
 // highest returns the epoch of the newest plan received.

@@ -198,16 +198,18 @@ func (vs *versions) forget(gone func(plan.Version) bool, replaced func(plan.Rele
 
 // newestPlace returns the version as the candidate, if it is that, and otherwise as a good one.
 func (n *Node) newestPlace(v plan.Version) plan.Release {
-	if c, ok := n.fence().Candidate(); ok && c.Version == v {
+	f := n.newestFence()
+	if c, ok := f.Candidate(); ok && c.Version == v {
 		return c.Release
 	}
-	return n.fence().Place(plan.Release{Version: v})
+	return f.Place(plan.Release{Version: v})
 }
 
 // forgetOldStrikes clears a version's record when the line has left it behind, and its strikes when it comes back in a new rollout.
+// It must precede the weighing of a plan, or the node could lose the fallback for which it took that plan.
 func (n *Node) forgetOldStrikes() {
 	oldest := max(1, n.memory.Own)
-	for _, r := range n.fence().Releases().Stocked() {
+	for _, r := range n.newestFence().Releases().Stocked() {
 		oldest = min(oldest, r.Since)
 	}
 	gone := func(v plan.Version) bool {
