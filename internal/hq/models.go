@@ -92,7 +92,7 @@ func (s *server) modelFiles(ctx context.Context, in *named) (*huma.StreamRespons
 	case m.Deleted:
 		return nil, rollout.BadInput("HQ no longer holds the files of %s", m.Version)
 	case !s.shelf.store.Has(m.Digest):
-		return nil, fmt.Errorf("this replica has yet to copy %s from the others", m.Version)
+		return nil, fmt.Errorf("this replica has yet to copy %s from the others; if none has it, publish it again", m.Version)
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {
 		out.SetHeader("Content-Type", "application/x-tar")

@@ -39,11 +39,14 @@ type call struct {
 	plans []plan.Point
 	// booting says that it has yet to hear its plant, which may have a later plan and copy.
 	booting bool
+	// number rises with each call.
+	number uint64
 }
 
 // Roll is what one leader has heard of the plants' copies. It is not safe for concurrent use.
 type Roll struct {
 	calls map[Agent]call
+	heard uint64
 	// shown has the copies that a closed HQ has read and not taken.
 	shown map[plan.Head]*rollout.State
 	// quorum says whether half of the plants have called, and quorumAt since when.
@@ -60,7 +63,8 @@ func NewRoll() *Roll {
 
 // Hear takes an agent's report.
 func (r *Roll) Hear(from Agent, report health.Agent) {
-	r.calls[from] = call{copy: report.Copy, plans: report.Plans(), booting: report.Booting}
+	r.heard++
+	r.calls[from] = call{copy: report.Copy, plans: report.Plans(), booting: report.Booting, number: r.heard}
 }
 
 // Wants reports whether HQ must read the agent's copy. entries is how many HQ's own log has.
@@ -105,14 +109,14 @@ func (r *Roll) copies() []*rollout.State {
 // Newest returns the plant's agent that has the longest copy. One with changes that s lacks goes first, since HQ gives
 // its own log to an agent that missed those.
 func (r *Roll) Newest(s *rollout.State, plant fleet.PlantID) (newest Agent, found bool) {
-	beats := func(a, b plan.Head) bool {
-		if s.Continues(a) != s.Continues(b) {
-			return s.Continues(b)
+	beats := func(a, b call) bool {
+		if s.Continues(a.copy.Head) != s.Continues(b.copy.Head) {
+			return s.Continues(b.copy.Head)
 		}
-		return a.Seq > b.Seq
+		return cmp.Or(cmp.Compare(a.copy.Seq, b.copy.Seq), cmp.Compare(a.number, b.number)) > 0
 	}
 	for _, a := range r.agents() {
-		if at := r.calls[a].copy; a.Plant == plant && at != nil && at.Seq > 0 && (!found || beats(at.Head, r.calls[newest].copy.Head)) {
+		if at := r.calls[a].copy; a.Plant == plant && at != nil && at.Seq > 0 && (!found || beats(r.calls[a], r.calls[newest])) {
 			newest, found = a, true
 		}
 	}

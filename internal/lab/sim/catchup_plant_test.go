@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -220,7 +221,7 @@ func (p *works) hearNodes() func() {
 		}
 		if n.Plan != nil {
 			p.agent.Take(p.now, n.Plan, n.Signed)
-			p.agent.Withdraw(n.Withdrawn)
+			p.agent.Withdraw(p.plans[cmp.Or(n.Earlier, n.Signed)].Withdrawn)
 			p.agent.Obey(n.Orders...)
 		}
 		n.seq++

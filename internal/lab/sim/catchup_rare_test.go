@@ -80,6 +80,30 @@ var rareSchedules = []struct {
 		c.calls(c.sites[1:]...)
 		p.poll()
 	}},
+	// Only a node that was off has a rollback. Its plant rejoins, its agent loses its disk, and HQ tries the version again.
+	{1, func(c *company) {
+		p, image := c.sites[0], c.head
+		c.rollBack("v2")
+		c.round()
+		p.nodes[1].off = true
+		p.nodes[0] = &camera{id: p.nodes[0].id}
+		p.restartAgent(2)
+		c.loseDisks(image)
+		c.round()
+		for variant := range 4 {
+			c.applyFleet(1 - variant%2)
+		}
+		c.round()
+		p.nodes[1].off = false
+		c.round()
+		c.rejoin(p)
+		c.round()
+		p.restartAgent(2)
+		c.promote("v2", "p1")
+		if c.round(); p.nodes[0].serving == "v2" {
+			c.fail("%s serves a version whose rollback its mate has", p.nodes[0].id)
+		}
+	}},
 	// A plant's epoch is far ahead of the one that HQ has opened at, and it has no copy.
 	{3, func(c *company) {
 		image := c.head
