@@ -5,31 +5,69 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/ledger/coverage"
 )
 
 const (
 	// clockSlack is the error of a node's clock that is put down to a shipment's time on the way.
 	clockSlack = 2 * time.Second
-	// leastStep is the least change in when a boot seems to have begun that is put down to a step of the agent's clock.
+	// leastStep is the least change that is put down to a step of the agent's clock.
 	leastStep = time.Minute
 )
 
-// readClock learns a node's clock from a shipment that arrived at the given time. It needs the turn.
-func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time) {
+// readClock learns a node's clock from a shipment that arrived at the given time and reading of clock.Now.
+// It needs the turn.
+func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time, reading time.Duration) {
 	l.behind[node] = beyondSlack(arrived.Sub(s.Sent))
+	l.followClock()
 	now := l.Now()
 	l.history.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
-	start := arrived.Add(-s.Uptime).UTC()
+	start := now.Add(reading - clock.Now() - s.Uptime).UTC()
+	_, heard := l.timeline.Began[part.Run(s.Boot)]
 	if known, ok := l.history.Starts[s.Boot]; !ok {
 		l.history.newStarts = append(l.history.newStarts, s.Boot)
-	} else if start.Sub(known).Abs() > leastStep {
-		line := l.state.line(node.Line())
-		line.Step, line.SteppedAt = start.Sub(known), l.state.Age
+	} else if !heard { // the starts may be by the other agent's clock, or this one may have been set while the agent was off
+		l.stepStarts(start.Sub(known), l.timeline.Began)
 	}
 	if start.Sub(l.history.Starts[s.Boot]).Abs() > clockSlack/2 {
 		set(l.history, l.history.Starts, s.Boot, start)
 	}
+}
+
+// followClock notices that the agent's clock has been set. It needs the turn.
+func (l *Ledger) followClock() {
+	zero := l.Now().Round(0).Add(-clock.Now())
+	if !l.clockZero.IsZero() {
+		l.stepStarts(zero.Sub(l.clockZero), nil)
+	}
+	l.clockZero = zero
+}
+
+// stepStarts keeps the starts of all boots on one clock, also of those that have ended. Two views of a part would else
+// lie a step apart, if only one of their nodes has run on. It leaves out the runs that are on that clock already.
+func (l *Ledger) stepStarts(step time.Duration, dated map[part.Run]time.Duration) {
+	if step.Abs() <= leastStep {
+		return
+	}
+	for boot, start := range l.history.Starts {
+		if _, ok := dated[part.Run(boot)]; !ok {
+			set(l.history, l.history.Starts, boot, start.Add(step))
+		}
+	}
+	for _, line := range l.state.Lines {
+		line.Step, line.SteppedAt = step, l.state.Age
+	}
+}
+
+// aheadOf returns by how much this agent's clock is ahead of the one that has dated another history's starts.
+func (l *Ledger) aheadOf(other *history) time.Duration {
+	for _, boot := range l.heard {
+		if theirs, ok := other.Starts[boot]; ok {
+			return beyondSlack(l.history.Starts[boot].Sub(theirs))
+		}
+	}
+	return 0
 }
 
 func beyondSlack(d time.Duration) time.Duration {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -23,5 +25,44 @@ func TestAStartThatTheOtherAgentHasToldOfIsSavedBeforeItsRecords(t *testing.T) {
 	})
 	if !saved.Starts[boot].Equal(shift) {
 		t.Errorf("the disk has the starts %v", saved.Starts)
+	}
+}
+
+// Each part has a view on either node. One of them restarts while the first agent's clock is wrong.
+func TestViewsStayOnePartAfterAnAgentsClockIsSetRight(t *testing.T) {
+	t.Parallel()
+	for name, whileOff := range map[string]bool{"while it runs": false, "while it is off": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 2, 2)
+			a, b := p.agents[0], p.agents[1]
+			p.exchange()
+			a.ahead.Store(int64(3 * time.Hour))
+			for n := range 20 {
+				r := verdict(n / 2)
+				r.Time = time.Now()
+				p.nodes[n%2].journal.Record(r)
+			}
+			p.settle(a, b)
+			p.nodes[0].stop()
+			p.start(p.nodes[0])
+			p.settle(a, b)
+			if whileOff {
+				a.stop()
+				a.ahead.Store(0)
+				p.start(a)
+			}
+			a.ahead.Store(0)
+			p.settle(a)
+			a.stop()
+			p.check(os.RemoveAll(filepath.Join(a.dir, indexName)))
+			p.start(a)
+			p.expect(10, 0, 0, a, b)
+			b.ahead.Store(int64(-time.Hour))
+			p.wipe(b)
+			p.start(b)
+			p.exchange()
+			p.expect(10, 0, 0, b)
+		})
 	}
 }

@@ -293,9 +293,11 @@ func (l *Ledger) mergeHistory(other *history) {
 	for v, said := range other.Versions {
 		h.noteVersion(v, said)
 	}
+	l.followClock()
+	ahead := l.aheadOf(other)
 	for boot, start := range other.Starts {
 		if h.Starts[boot].IsZero() {
-			set(h, h.Starts, boot, start)
+			set(h, h.Starts, boot, start.Add(ahead))
 			h.newStarts = append(h.newStarts, boot)
 		}
 	}

@@ -113,6 +113,8 @@ type Ledger struct {
 	silent   map[fleet.NodeID]bool
 	// deferred has the labels that can be bound once their line's silent nodes have been heard.
 	deferred map[fleet.LineID]map[idPeriod]bool
+	// clockZero is what the wall clock now makes of clock.Now's zero.
+	clockZero time.Time
 	// numbered is the last number that this run has given to an entry.
 	numbered uint64
 	// lostRecords and lostLabels say that the index vouches for some that their log has lost.

@@ -34,7 +34,7 @@ func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (r
 	}
 	err = l.withTurnFor(ctx, s.Blocks, func() error {
 		l.learn(l.plan.Load())
-		l.readClock(node, s, arrived)
+		l.readClock(node, s, arrived, reading)
 		l.noteRun(s.Boot, s.Uptime, reading)
 		l.heard[node] = s.Boot
 		if s.Run == l.run {
@@ -139,6 +139,7 @@ func (l *Ledger) addBlock(block []byte) error {
 	if err := l.makeRoom(); err != nil {
 		return err
 	}
+	l.followClock()
 	if err := l.records.Append(block); err != nil {
 		return err
 	}
