@@ -75,6 +75,7 @@ func (b *batch) release() {
 	b.buckets = slices.DeleteFunc(b.buckets, func(each *bucket) bool {
 		if parts {
 			each.Told.Counts, each.Untold.Parts = withLabels(each.Now.Counts, &each.Told.Counts), 0
+			each.Told.Dropped = each.Now.Dropped
 		}
 		if labels {
 			each.Told.Counts, each.Untold.Labels = withLabels(each.Told.Counts, &each.Now.Counts), 0

@@ -123,3 +123,25 @@ func TestAHeldLabelFollowsItsPartThroughARestartAndAFurtherView(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// Such are a challenge's parts, which are named once they have been judged.
+func TestPartsThatAreTakenOutAgainLeaveWhatHQHas(t *testing.T) {
+	for _, label := range []Label{Unlabelled, Defective} {
+		var w Watch
+		part := func(minute int64, label Label) Observation {
+			return Observation{Line: "p01/a", Trial: inRollout, Epoch: 7, Wave: 1, At: time.Unix(60*minute, 0), Candidate: Reject, Incumbent: Reject, Label: label}
+		}
+		const named = health.Batch
+		w.UpdateMany(&Observation{}, new(part(0, label)), named)
+		w.UpdateMany(&Observation{}, new(part(1, Defective)), 3*health.Batch)
+		before := plantTally(t, &w)
+		w.UpdateMany(new(part(0, label)), &Observation{}, named)
+		after := plantTally(t, &w)
+		if got := after.Counts.Both; got.Judged != 3*health.Batch || got.Labelled != got.Judged {
+			t.Errorf("with the label %v, HQ is told of %+v", label, got)
+		}
+		if before.Fuller(&after) || !after.Fuller(&before) {
+			t.Errorf("with the label %v, HQ would keep %+v", label, before.Counts.Both)
+		}
+	}
+}

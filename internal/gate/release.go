@@ -87,7 +87,7 @@ func (s *slice) addTo(sum, own *health.Tally) {
 		}
 		return
 	}
-	t := health.Tally{Counts: withLabels(own.Counts, &health.Counts{})}
+	t := health.Tally{Dropped: own.Dropped, Counts: withLabels(own.Counts, &health.Counts{})}
 	if !s.unviewed {
 		t.Labels, t.Counts = own.Labels, own.Counts
 	}
@@ -137,7 +137,7 @@ func (w *Watch) Tallies(r *Release) []health.Tally {
 		all, lineGood := w.slices(r, line), w.usualGood(line.ID)
 		for i := range all {
 			s, key := &all[i], whole
-			if s.Told.Labels+s.Told.Counts.Parts() == 0 {
+			if s.Told.Labels+s.Told.Dropped+s.Told.Counts.Parts() == 0 {
 				continue
 			}
 			if s.Wave > 0 && r.Running != nil {

@@ -153,18 +153,23 @@ func (w *Watch) place(o *Observation, isNew bool) (_ place, found bool) {
 }
 
 // Update takes a change to one part. before is the zero Observation for a new part, and after for one that no longer counts.
-func (w *Watch) Update(before, after Observation) { w.update(&before, &after, 1, true) }
+func (w *Watch) Update(before, after Observation) { w.change(&before, &after, 1, true) }
 
 // UpdateMany is Update for n like parts that came in no runs. It lets a simulation run weeks of a fleet.
-func (w *Watch) UpdateMany(before, after *Observation, n int64) { w.update(before, after, n, false) }
+func (w *Watch) UpdateMany(before, after *Observation, n int64) { w.change(before, after, n, false) }
 
-func (w *Watch) update(before, after *Observation, n int64, inTurn bool) {
+func (w *Watch) change(before, after *Observation, n int64, inTurn bool) {
 	moves := before.Trial != after.Trial || before.Epoch != after.Epoch || before.Wave != after.Wave ||
 		before.Shadow != after.Shadow || !before.At.Equal(after.At)
 	if before.Line != "" && after.Line != "" && moves {
-		w.update(before, &Observation{}, n, inTurn)
+		w.update(before, &Observation{}, n, 0, inTurn)
 		before = &Observation{}
 	}
+	w.update(before, after, n, n*one(after.Line == ""), inTurn)
+}
+
+// update changes one bucket. Of the n parts, so many are dropped: they go to no other.
+func (w *Watch) update(before, after *Observation, n, dropped int64, inTurn bool) {
 	part := after
 	if after.Line == "" {
 		part = before
@@ -189,12 +194,12 @@ func (w *Watch) update(before, after *Observation, n int64, inTurn bool) {
 	if inTurn {
 		p.noteRuns(before, after)
 	}
-	news := untold{Parts: n * one(before.Line == "")}
+	news := untold{Parts: n*one(before.Line == "") + dropped}
 	// A label that is taken back counts too, or HQ would go on deciding by it on a line that gets no more.
 	if before.Label != after.Label || after.Label != Unlabelled && (before.SecondLook != after.SecondLook || before.Class != after.Class) {
 		news.Labels = n
 	}
-	p.Now.Labels += news.Labels
+	p.Now.Labels, p.Now.Dropped = p.Now.Labels+news.Labels, p.Now.Dropped+dropped
 	w.tell(p, news)
 }
 

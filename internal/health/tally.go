@@ -17,8 +17,10 @@ const Batch = 10
 type Tally struct {
 	Key
 	// Labels counts the labels, second looks and corrections that have gone into it.
-	Labels int64  `json:"labels,omitempty"`
-	Counts Counts `json:"counts,omitzero"`
+	Labels int64 `json:"labels,omitempty"`
+	// Dropped counts the parts that it has had and has no longer, such as a challenge's.
+	Dropped int64  `json:"dropped,omitempty"`
+	Counts  Counts `json:"counts,omitzero"`
 	// Classes is only in a plant's tallies. It is in the order of their names.
 	Classes []ClassCounts `json:"classes,omitempty"`
 	// UsualGood is the share of the rejects that the lab usually labels good, to a twentieth, once that is known.
@@ -73,13 +75,14 @@ func (t *Tally) Fuller(other *Tally) bool {
 	return cmp.Or(
 		cmp.Compare(t.Labels, other.Labels),
 		cmp.Compare(t.Counts.Total().Labelled, other.Counts.Total().Labelled),
-		cmp.Compare(t.Counts.Parts(), other.Counts.Parts()),
+		cmp.Compare(t.Counts.Parts()+t.Dropped, other.Counts.Parts()+other.Dropped),
+		cmp.Compare(t.Dropped, other.Dropped),
 	) > 0
 }
 
 // Add adds the counts of other parts. It changes the classes in place, so t must share them with no copy.
 func (t *Tally) Add(other *Tally) {
-	t.Labels += other.Labels
+	t.Labels, t.Dropped = t.Labels+other.Labels, t.Dropped+other.Dropped
 	t.Counts.Add(&other.Counts)
 	for i := range other.Classes {
 		theirs := &other.Classes[i]
