@@ -3,6 +3,7 @@ package onnxfile
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -11,7 +12,7 @@ var (
 	activations = []string{"Softmax", "LogSoftmax", "Sigmoid"}
 	// passOn are the operators that give some of their first input's values, or means of them.
 	passOn = []string{
-		"Identity", "Cast", "Dropout", "Reshape", "Flatten", "Squeeze", "Unsqueeze", "Transpose", "QuantizeLinear", "DequantizeLinear",
+		"Identity", "Cast", "Dropout", "Reshape", "Flatten", "Squeeze", "Unsqueeze", "Transpose",
 		"Gather", "GatherElements", "GatherND", "Slice", "Split", "Resize", "ReduceMax", "ReduceMean", "MaxPool", "GlobalMaxPool", "GlobalAveragePool",
 	}
 	draws = []string{"RandomUniform", "RandomUniformLike", "RandomNormal", "RandomNormalLike", "Bernoulli", "Multinomial"}
@@ -72,13 +73,19 @@ func (r *reader) noteOperator(s scope, node []byte) {
 	}
 }
 
-// activation returns the one that a value has had last, or "".
+// activation returns the one that a value has had last, or "". A value that stays quantized has another range, and so none.
 func (r *reader) activation(s scope, name string) string {
+	dequantized := false
 	for range maxSteps {
 		node := s.nodes[name]
-		switch kind := string(r.last(node, nodeKind)); {
+		kind, fused := strings.CutPrefix(string(r.last(node, nodeKind)), "QLinear")
+		switch {
+		case (fused || kind == "QuantizeLinear") && !dequantized:
+			return ""
 		case slices.Contains(activations, kind):
 			return kind
+		case kind == "QuantizeLinear" || kind == "DequantizeLinear":
+			dequantized = kind == "DequantizeLinear"
 		case !slices.Contains(passOn, kind):
 			return ""
 		}
