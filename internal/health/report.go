@@ -32,6 +32,8 @@ type Agent struct {
 	Ledger Ledger         `json:"ledger,omitzero"`
 	// Alarms has those of the lines' own watches.
 	Alarms []Alarm `json:"alarms,omitempty"`
+	// Unwatched lists the lines whose nodes have not lately fed its watch, so that its alarms there may be old.
+	Unwatched []fleet.LineID `json:"unwatched,omitempty"`
 	// Lifts lists the holds of the plant and its lines that their labels have cleared.
 	Lifts []plan.Hold `json:"lifts,omitempty"`
 	// Witness has HQ keep the nodes' starts.

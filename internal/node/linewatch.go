@@ -20,8 +20,6 @@ const (
 	// limitsFile lets a node that starts without its agents mark blank frames.
 	limitsFile   = "watch-limits.json"
 	limitsFormat = 1
-	// idleCounts is how often a node that judges nothing asks for the limits.
-	idleCounts = 30 * time.Second
 )
 
 // blind counts a verdict in its line's watch, and reports whether its frame cannot have shown a defect. It needs n.mu.
@@ -45,7 +43,7 @@ func (n *node) sendCounts(ctx context.Context, guidance linewatch.Guidance) {
 		n.mu.Lock()
 		counts := n.counter.Take()
 		n.mu.Unlock()
-		if len(counts.Verdicts) == 0 && asked != 0 && clock.Now()-asked < idleCounts {
+		if len(counts.Verdicts) == 0 && asked != 0 && clock.Now()-asked < linewatch.IdleEvery {
 			continue
 		}
 		asked = clock.Now()

@@ -144,7 +144,8 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	})
 	e.Report.Agent.ClockUnix, e.Report.Agent.Build = time.Now().Unix(), health.Build(build.Version())
 	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledgerStatus(), s.ledger.Witness()
-	e.Report.Agent.Alarms, e.Report.Agent.Lifts = s.watcher.Alarms(), s.ledger.Lifts()
+	e.Report.Agent.Alarms, e.Report.Agent.Unwatched = s.watcher.Alarms(), s.watcher.Unwatched(clock.Now())
+	e.Report.Agent.Lifts = s.ledger.Lifts()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})

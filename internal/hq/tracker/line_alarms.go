@@ -12,15 +12,24 @@ import (
 )
 
 // LineAlarms returns the alarms of a plant's line watches, and whether any of its agents has a fresh report. Once none has,
-// the last word stands: silence does not mend a camera.
+// the last word stands: silence does not mend a camera. An agent that does not hear a line gives way to one that does.
 func (t *Tracker) LineAlarms(s *rollout.State, id fleet.PlantID, now time.Duration) (_ []api.LineAlarm, heard bool) {
 	p := t.plant(id)
 	newest, _ := p.newest()
-	var said []health.Alarm
+	var speakers []*agent
 	for _, g := range p.agents {
 		fresh := t.contact(s, p, g.taken, now).Fresh()
 		if heard = heard || fresh; fresh || g.taken == newest {
-			said = append(said, g.Alarms...)
+			speakers = append(speakers, g)
+		}
+	}
+	var said []health.Alarm
+	for _, g := range speakers {
+		for _, a := range g.Alarms {
+			hears := func(g *agent) bool { return !slices.Contains(g.Unwatched, a.Line) }
+			if hears(g) || !slices.ContainsFunc(speakers, hears) {
+				said = append(said, a)
+			}
 		}
 	}
 	unlisted := func(a health.Alarm) bool { return a.Line.Plant() != id || !s.Fleet.Has(fleet.Scope(a.Line)) }

@@ -16,8 +16,8 @@ const (
 	shiftSlack, shiftProof = 0.15, 16
 	// rejectWeight is what a rejected part's frame counts for there. A run of defects may look unusual to a sound camera.
 	rejectWeight = 1.0 / 25
-	// A repeat is marked once the usual share of repeats makes it this unlikely, unless that share is above manyRepeats.
-	unlikelyRepeat, manyRepeats = 0.001, 0.4
+	// A frame is marked once the usual share of repeats makes its own this unlikely, unless that share is above manyRepeats.
+	unlikelyRepeat, manyRepeats = 0.001, 0.5
 )
 
 var (
@@ -33,10 +33,14 @@ var (
 
 // camera watches the frames of one input.
 type camera struct {
+	// Used is the track's age at its last frame.
+	Used  time.Duration  `json:"used"`
 	Bands [features]band `json:"bands"`
-	// Repeats is the usual share of repeated frames. Only the first lesson and an acceptance raise it.
-	Repeats       float64 `json:"repeats,omitempty"`
-	RecentRepeats rate    `json:"recent_repeats,omitzero"`
+	// Repeats is the usual share of repeated frames. Only the first lesson and an acceptance raise it. RepeatsSeen is the
+	// track's age when the share last came near that.
+	Repeats       float64       `json:"repeats,omitempty"`
+	RepeatsSeen   time.Duration `json:"repeats_seen,omitempty"`
+	RecentRepeats rate          `json:"recent_repeats,omitzero"`
 
 	Blank  [len(Floors{})]cusum `json:"blank"`
 	Frozen cusum                `json:"frozen"`
@@ -46,14 +50,18 @@ type camera struct {
 func (c *camera) ready() bool { return c.Bands[Contrast].ready() }
 
 func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found *findings) {
+	c.Used = age
 	frames := counts.Passed[Contrast].total() + counts.Rejected[Contrast].total()
 	if c.ready() {
 		c.test(age, counts, frames, found)
 	}
 	kept := min(1, recentValues/max(1, c.RecentRepeats.Chances))
 	c.RecentRepeats = rate{kept*c.RecentRepeats.Events + counts.Repeats, kept*c.RecentRepeats.Chances + frames}
-	if !c.ready() {
-		c.Repeats = c.RecentRepeats.share()
+	switch {
+	case 2*c.RecentRepeats.share() >= c.Repeats && c.ready():
+		c.RepeatsSeen = age
+	case !c.ready() || age-c.RepeatsSeen > memory:
+		c.Repeats, c.RepeatsSeen = c.RecentRepeats.generous(), age
 	}
 	for f := range c.Bands {
 		b := &c.Bands[f]
@@ -68,10 +76,8 @@ func (c *camera) test(age time.Duration, counts *FrameCounts, frames float64, fo
 	for f, sign := range blankSigns {
 		weigh(sign, &c.Blank[f], (counts.Blank[f]-blankSlack*frames)/blankProof)
 	}
-	if c.Repeats < manyRepeats {
-		// Where repeats are usual their number varies, and so a proof takes more of them.
-		weigh(health.FramesFrozen, &c.Frozen, (counts.Repeats-(blankSlack+2*c.Repeats)*frames)/(blankProof+100*c.Repeats))
-	}
+	// Where repeats are usual their number varies, and so a proof takes more of them.
+	weigh(health.FramesFrozen, &c.Frozen, (counts.Frozen-blankSlack*frames)/(blankProof+100*c.Repeats))
 	for f, signs := range shiftSigns {
 		if signs[0] == "" {
 			continue
@@ -109,7 +115,7 @@ func (c *camera) accept(age time.Duration) {
 		c.Bands[f].accept(age, trim)
 	}
 	if c.Frozen.Level >= 1 {
-		c.Repeats = max(c.Repeats, c.RecentRepeats.share())
+		c.Repeats = max(c.Repeats, c.RecentRepeats.generous())
 	}
 }
 
@@ -126,7 +132,11 @@ func (c *camera) limit() (l Limit) {
 		}
 	}
 	if c.Repeats < manyRepeats {
-		l.Repeats = max(1, int(math.Ceil(math.Log(unlikelyRepeat)/math.Log(c.Repeats))))
+		// Each frame is a bet that it has not the usual share, but the root of that. A plain count would mark every return
+		// of one that recurs all day, such as that of a dark field with nothing in it.
+		root := math.Sqrt(c.Repeats)
+		l.Repeats = max(1, int(math.Ceil(math.Log(unlikelyRepeat)/math.Log(root))))
+		l.Leak = math.Log1p(root) / -math.Log(root)
 	}
 	return l
 }

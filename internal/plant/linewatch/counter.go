@@ -13,18 +13,22 @@ const PathCounts = "/watch/v1/counts"
 // Counts is what a node has judged on one track since its last Counts. They are sent once: the watch can spare any that are lost.
 type Counts struct {
 	Model fleet.ModelName `json:"model,omitempty"`
-	// Frames is by the name of the model's input. That is "" for a model with one.
+	// Frames is by the name of the model's input, which is "" for a model with one, and then preparedMark if that applies.
 	Frames   map[string]*FrameCounts         `json:"frames,omitempty"`
 	Verdicts map[plan.Version]*VerdictCounts `json:"verdicts,omitempty"`
 }
+
+// preparedMark gives what stations have prepared a history of its own, since they crop it and choose its scale.
+const preparedMark = "\nprepared"
 
 // FrameCounts counts the frames of one input.
 type FrameCounts struct {
 	Passed   [features]Histogram `json:"passed"`
 	Rejected [features]Histogram `json:"rejected"`
-	// Blank counts the frames under each of the Floors, and Repeats those that another part has had.
+	// Blank counts the frames under each of the Floors, Repeats those that another part has had, and Frozen those that are marked for it.
 	Blank   [len(Floors{})]float64 `json:"blank"`
 	Repeats float64                `json:"repeats,omitempty"`
+	Frozen  float64                `json:"frozen,omitempty"`
 }
 
 // VerdictCounts counts the verdicts of one version.
@@ -41,8 +45,10 @@ type Limits map[string]Limit
 // Limit is what no sound frame of one input has come near. The zero value marks nothing.
 type Limit struct {
 	Floors Floors `json:"floors"`
-	// Repeats is how often a frame must have come for other parts. Zero is for a camera whose frames repeat every day.
-	Repeats int `json:"repeats,omitempty"`
+	// Repeats is how often a frame must have come for other parts, less Leak for each other frame since. Zero is for a camera
+	// whose frames mostly repeat.
+	Repeats int     `json:"repeats,omitempty"`
+	Leak    float64 `json:"leak,omitempty"`
 }
 
 // Floors has the least Brightness, Headroom and Contrast.
@@ -54,7 +60,7 @@ type Part struct {
 	Version plan.Version
 	Reject  bool
 	Score   float32
-	// Looks is by input, as Counts.Frames is.
+	// Looks is by the name of the model's input, which is "" for a model with one.
 	Looks map[string]Look
 }
 
@@ -73,6 +79,8 @@ type sighting struct {
 	// part is the last to have had the frame, and repeats how many had it before.
 	part    string
 	repeats int
+	// excess is what the Limit's Leak has left of them.
+	excess float64
 }
 
 // See counts a verdict, and reports whether its part is to be marked reinspect.
@@ -85,6 +93,9 @@ func (c *Counter) See(p Part) (mark bool) {
 		verdicts.Scores.put(binOf(float64(p.Score)), 1)
 	}
 	for input, look := range p.Looks {
+		if look.Prepared {
+			input += preparedMark
+		}
 		if look.measured() && c.seeFrame(p, input, look) {
 			mark = true
 		}
@@ -94,7 +105,7 @@ func (c *Counter) See(p Part) (mark bool) {
 
 func (c *Counter) seeFrame(p Part, input string, look Look) (mark bool) {
 	limit := c.Limits[input]
-	repeats, resent := c.sight(input, p.ID, look.Digest)
+	s, resent := c.sight(input, p.ID, look.Digest, limit)
 	counts := &FrameCounts{}
 	if !resent {
 		counts = entry(&c.counts.Frames, input)
@@ -113,33 +124,42 @@ func (c *Counter) seeFrame(p Part, input string, look Look) (mark bool) {
 			mark = true
 		}
 	}
-	if repeats > 0 {
+	if s.repeated() {
 		counts.Repeats++
 	}
-	return mark || limit.Repeats > 0 && repeats >= limit.Repeats
+	if limit.Repeats > 0 && s.excess >= float64(limit.Repeats) {
+		counts.Frozen++
+		mark = true
+	}
+	return mark
 }
 
-// sight returns how many other parts have had the frame, and whether this one has been sent again.
-func (c *Counter) sight(input, part string, digest uint64) (repeats int, resent bool) {
-	recent, s := c.recent[input], sighting{digest: digest, part: part}
+// repeated reports whether another part has had the frame. Without an id, a station's one retry looks just like another part.
+func (s sighting) repeated() bool { return s.repeats > 1 || s.repeats == 1 && s.part != "" }
+
+// sight notes a frame, and returns what is known of it, and whether its part has been sent again.
+func (c *Counter) sight(input, part string, digest uint64, limit Limit) (s sighting, resent bool) {
+	recent := c.recent[input]
 	if i := slices.IndexFunc(recent, func(s sighting) bool { return s.digest == digest }); i >= 0 {
-		resent, s.repeats = part != "" && part == recent[i].part, recent[i].repeats
-		if !resent {
-			s.repeats++
+		if s = recent[i]; part != "" && part == s.part {
+			return s, true
 		}
+		s.repeats++
 		recent = slices.Delete(recent, i, i+1)
 	} else if len(recent) == recentFrames {
 		recent = slices.Delete(recent, 0, 1)
+	}
+	for i := range recent {
+		recent[i].excess = max(0, recent[i].excess-limit.Leak)
+	}
+	if s.digest, s.part = digest, part; s.repeated() {
+		s.excess = min(s.excess+1, float64(2*limit.Repeats))
 	}
 	if c.recent == nil {
 		c.recent = map[string][]sighting{}
 	}
 	c.recent[input] = append(recent, s)
-	if part == "" {
-		// Without an id, a station's one retry looks just like another part.
-		return max(0, s.repeats-1), false
-	}
-	return s.repeats, resent
+	return s, false
 }
 
 // Take returns the counts since it was last called.

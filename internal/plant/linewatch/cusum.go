@@ -38,6 +38,12 @@ func (r rate) share() float64 { return r.Events / max(1, r.Chances) }
 func (r rate) least() float64 { return max(0, r.Events-2*math.Sqrt(r.Events)) / (r.Chances + 1) }
 func (r rate) most() float64  { return (r.Events + 1 + 2*math.Sqrt(r.Events+1)) / (r.Chances + 1) }
 
+// generous allows for it too, but is zero for what has not happened lately.
+func (r rate) generous() float64 {
+	events := math.Round(r.Events)
+	return (events + math.Sqrt(events)) / max(1, r.Chances)
+}
+
 // rateTest compares a rate with its own past.
 type rateTest struct {
 	cusum

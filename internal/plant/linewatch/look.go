@@ -32,6 +32,8 @@ type Look struct {
 	Values [features]float64
 	// Digest is the same for frames with the same pixels, whatever else their files hold.
 	Digest uint64
+	// Prepared says that the station has made the frame into the model's input itself.
+	Prepared bool
 }
 
 // Scale says what a frame's levels mean.
@@ -47,6 +49,7 @@ var (
 	Shallow    = Scale{White: 255, Grain: 1}
 	Deep       = Scale{White: 255, Grain: 1.0 / 16} // many cameras use only the low 12 of 16 bits
 	Normalised = Scale{Grain: 1.0 / 1024}
+	Whole      = Scale{Grain: 1} // signed numbers, such as a height map's
 )
 
 const (

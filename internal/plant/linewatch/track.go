@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/internal/health"
@@ -15,7 +16,7 @@ const (
 	// longestGap is the most that the time between two parts adds to a track's age. The rest is a break.
 	longestGap = 15 * time.Second
 	// keptVersions and keptInputs bound a track's size. The ones that were used longest ago go first.
-	keptVersions, keptInputs = 4, 16
+	keptVersions, keptInputs = 4, 32
 	// recentRejects is about how far back the present rate of rejects looks.
 	recentRejects = time.Hour
 )
@@ -69,7 +70,7 @@ func (t *Track) Add(now time.Duration, wall time.Time, c Counts) {
 	found.note(health.RejectsSurged, t.Surge.add(t.Age, settle, seen, surgeEvidence(t.Surge.Usual, seen)))
 	shown = shown || t.OnParts.Sign == health.RejectsSurged && t.Surge.Level >= 1
 	for input, counts := range c.Frames {
-		found.looking = input
+		found.looking = strings.TrimSuffix(input, preparedMark)
 		entry(&t.Cameras, input).add(t.Age, counts, alarmed, &found)
 		shown = shown || t.Cameras[input].shows(t.OnParts.Sign)
 	}
@@ -80,7 +81,7 @@ func (t *Track) Add(now time.Duration, wall time.Time, c Counts) {
 	t.RecentRejects = rate{kept * t.RecentRejects.Events, kept * t.RecentRejects.Chances}.plus(seen)
 	t.Parts += seen.Chances
 	keepNewest(t.Versions, keptVersions, func(v *version) time.Duration { return v.Used })
-	keepNewest(t.Cameras, keptInputs, func(c *camera) time.Duration { return c.Bands[Contrast].Learnt })
+	keepNewest(t.Cameras, keptInputs, func(c *camera) time.Duration { return c.Used })
 }
 
 func keepNewest[K comparable, V any](m map[K]V, count int, used func(V) time.Duration) {

@@ -53,6 +53,8 @@ type track struct {
 	saved checkpoint
 	// logged is the Stamp of the alarms that the agent's log last named.
 	logged string
+	// fedUntil is when, by the agent's clock, the line's nodes will be overdue.
+	fedUntil time.Duration
 }
 
 // Open reads the saved watches. It fails only on one of a later release.
@@ -129,6 +131,7 @@ func (w *Watcher) takeCounts(_ context.Context, from pki.Name, c linewatch.Count
 	}
 	t := w.track(id)
 	t.Add(clock.Now(), time.Now().UTC(), c)
+	t.fedUntil = clock.Now() + linewatch.IdleEvery*3/2
 	return linewatch.Guidance{Summary: t.Summary(), Limits: t.Limits()}, nil
 }
 
@@ -160,6 +163,21 @@ func (w *Watcher) Alarms() (all []health.Alarm) {
 	}
 	slices.SortFunc(all, health.Alarm.Compare)
 	return all
+}
+
+// Unwatched returns the lines from which no counts have come lately.
+func (w *Watcher) Unwatched(now time.Duration) (lines []fleet.LineID) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.plan == nil {
+		return nil
+	}
+	for _, line := range w.plan.Lines {
+		if t := w.tracks[fleet.TrackID{Line: line.ID}]; t == nil || now >= t.fedUntil {
+			lines = append(lines, line.ID)
+		}
+	}
+	return lines
 }
 
 // Acceptances returns what people have accepted on each track.

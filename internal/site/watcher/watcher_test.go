@@ -111,3 +111,17 @@ func TestOnlyAPartsFirstLabelCountsAndNoReplay(t *testing.T) {
 	audit(50, part.Finding{Defective: true, Labels: 1, Received: time.Now()})
 	hasAlarm(t, w, health.RecallFell)
 }
+
+func TestALineIsUnwatchedUnlessItsNodesHaveCalledLately(t *testing.T) {
+	w := openIn(t, t.TempDir())
+	if got := w.Unwatched(clock.Now()); len(got) != 1 {
+		t.Errorf("before any call, the unwatched lines are %v", got)
+	}
+	before := clock.Now()
+	if _, err := w.takeCounts(t.Context(), pki.Name{ID: "p01/lathe/n1"}, linewatch.Counts{}); err != nil {
+		t.Fatal(err)
+	}
+	if idle, cut := w.Unwatched(before+linewatch.IdleEvery+linewatch.CountEvery), w.Unwatched(clock.Now()+time.Minute); len(idle) != 0 || len(cut) != 1 {
+		t.Errorf("the unwatched lines are %v while it is idle, and %v after a cut", idle, cut)
+	}
+}

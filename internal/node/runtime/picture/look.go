@@ -28,7 +28,13 @@ func (f *Frame) measure(look func() linewatch.Look) {
 }
 
 // MeasureTensor is for a frame that the station has made into the model's input itself.
-func (f *Frame) MeasureTensor() { f.measure(func() linewatch.Look { return lookOfTensor(f.Tensor) }) }
+func (f *Frame) MeasureTensor() {
+	f.measure(func() linewatch.Look {
+		look := lookOfTensor(f.Tensor)
+		look.Prepared = true
+		return look
+	})
+}
 
 func (p *pixels[T]) look() linewatch.Look {
 	scale, full := linewatch.Shallow, float64(^T(0))
@@ -80,6 +86,10 @@ func elementOf(datatype string) (func([]byte) float64, linewatch.Scale) {
 		return func(b []byte) float64 { return float64(int8(b[0])) + 128 }, linewatch.Shallow
 	case "UINT16":
 		return func(b []byte) float64 { return float64(le.Uint16(b)) / 257 }, linewatch.Deep
+	case "INT16":
+		return func(b []byte) float64 { return float64(int16(le.Uint16(b))) }, linewatch.Whole
+	case "INT32":
+		return func(b []byte) float64 { return float64(int32(le.Uint32(b))) }, linewatch.Whole
 	case "FP16":
 		// Its bits are those of a float with a wider exponent, but for a factor.
 		return func(b []byte) float64 {

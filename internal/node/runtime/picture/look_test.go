@@ -21,11 +21,12 @@ func TestAFrameLooksTheSameInEveryFormThatAStationMaySend(t *testing.T) {
 	size := image.Pt(40, 30)
 	img := noisyGray(size)
 	var deep []uint16
-	var colors, floats, halves []byte
+	var colors, floats, halves, shorts, longs []byte
 	for _, level := range img.Pix {
 		deep, colors = append(deep, 257*uint16(level)), append(colors, level, level, level)
 		bits := math.Float32bits(float32(level) + 1)
 		floats = binary.LittleEndian.AppendUint32(floats, bits)
+		shorts, longs = binary.LittleEndian.AppendUint16(shorts, uint16(level)-128), binary.LittleEndian.AppendUint32(longs, uint32(level)-128)
 		halves = binary.LittleEndian.AppendUint16(halves, uint16(bits>>13-112<<10))
 	}
 	want := (&pixels[uint8]{size: size, channels: 1, levels: img.Pix}).look().Values[linewatch.Contrast]
@@ -35,11 +36,17 @@ func TestAFrameLooksTheSameInEveryFormThatAStationMaySend(t *testing.T) {
 		"Go's decoder": goPicture{img}.look(),
 		"bytes, NHWC":  lookOfTensor(oip.Tensor{Datatype: "UINT8", Shape: []int64{1, 30, 40, 3}, Data: colors}),
 		"floats":       lookOfTensor(oip.Tensor{Datatype: "FP32", Shape: []int64{1, 1, 30, 40}, Data: floats}),
+		"INT16":        lookOfTensor(oip.Tensor{Datatype: "INT16", Shape: []int64{30, 40}, Data: shorts}),
+		"INT32":        lookOfTensor(oip.Tensor{Datatype: "INT32", Shape: []int64{30, 40}, Data: longs}),
 		"half floats":  lookOfTensor(oip.Tensor{Datatype: "FP16", Shape: []int64{30, 40}, Data: halves}),
 	} {
 		if got := look.Values[linewatch.Contrast]; want < 50 || math.Abs(got-want) > linewatch.Shallow.Grain {
 			t.Errorf("%s: the contrast is %g, want %g", name, got, want)
 		}
+	}
+	prepared := Frame{Tensor: oip.Tensor{Datatype: "UINT8", Shape: []int64{1, 30, 40, 3}, Data: colors}}
+	if prepared.MeasureTensor(); !prepared.Look().Prepared {
+		t.Error("a model's input is taken for a camera's frame")
 	}
 	if look := lookOfTensor(oip.Tensor{Datatype: "FP32", Shape: []int64{1, 1200}, Data: floats}); look != (linewatch.Look{}) {
 		t.Errorf("a list of numbers is taken for a picture: %v", look)
