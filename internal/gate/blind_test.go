@@ -1,0 +1,116 @@
+package gate
+
+import (
+	"slices"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// watched reports whether HQ hears that the line has labels that count.
+func (l *line) watched(changes ...func(*Release)) bool {
+	return slices.ContainsFunc(l.tallies(append(changes, isPromoted)...), func(t health.Tally) bool {
+		return slices.Equal(t.Labelled, []fleet.LineID{l.next.Line})
+	})
+}
+
+// The line has two cameras, and the second sends its frames to one node only.
+func TestALineThatADeadNodeBlindsIsNotCalledWatched(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	work := func(views int, lots ...lot) {
+		for i := range lots {
+			lots[i].like.Views = views
+		}
+		for range 30 {
+			l.shift(lots...)
+		}
+	}
+	work(2, lot{20000, cleanPass}, lot{200, caughtDefect})
+	died := l.next.At
+	dead := eachLine(func(terms *LineTerms) { terms.Complete = died })
+	if !l.watched(dead) {
+		t.Fatal("the line is not watched before the node has died")
+	}
+	work(1, lot{20000, cleanPass}, lot{100, caughtDefect}, lot{100, lostDefect})
+	if v := l.verdict(isPromoted, dead); v.Withdraw != nil || len(v.Holds) == 0 && l.watched(dead) {
+		t.Errorf("3,000 of 6,000 labelled defects lack a view and seem lost: the verdict is %+v, and the line is watched: %t", v, l.watched(dead))
+	}
+	if l.loss(isPromoted) == nil {
+		t.Error("the loss is not found once the node is in maintenance")
+	}
+}
+
+// In shadow a plant labels a fifth of its rejects and a twentieth of its passes. Of the 50 parts that only the candidate
+// rejects, that leaves none or one with a label in one case of four. Even if all 50 were defects, the loss would be 10%.
+func TestAClearLossIsProvenWithOneLabelOnTheCandidatesOwnRejects(t *testing.T) {
+	for labels := range int64(4) {
+		d := canary(health.Counts{
+			Both: cellOf(4000, 800, 800), OnlyIncumbent: cellOf(600, 120, 110), OnlyCandidate: cellOf(50, labels, 0), Neither: cellOf(4500, 225, 0),
+		}).decide()
+		if d.Outcome != RollBack {
+			t.Errorf("with %d labels: %s", labels, d.Reason)
+		}
+	}
+}
+
+// One plant returns with six hours of a loss of 5%, in which the other has lost 0.4%.
+func TestAPlantsBacklogHidesNoLossOfTheFleet(t *testing.T) {
+	all := newPlants(2)
+	all[:1].run(36, lot{1195, caughtDefect}, lot{5, lostDefect}, lot{24000, cleanPass})
+	all[1:].run(36, lot{570, caughtDefect}, lot{30, lostDefect}, lot{24000, cleanPass})
+	if v := all.fleet().Judge(); v.Withdraw == nil {
+		t.Errorf("got %+v", v)
+	}
+}
+
+// The parts under the hold are few when labels lift it, so they must not drag its limit along as the version gets worse.
+func TestALiftedTripGoesOffAgainHoweverSoonOrSlowlyTheVersionGoesBlind(t *testing.T) {
+	for name, roundsAtEach := range map[string]int{"at once": 0, "slowly": 20} {
+		l := newLine(&Watch{}, "p01/l01")
+		work := func(rounds, dropped int, label Label) {
+			for range rounds {
+				l.add(dropped, 100, with(droppedReject, func(o *Observation) { o.Label = label }))
+				l.add(10-dropped, 100, with(jointReject, func(o *Observation) { o.Label = label }))
+			}
+		}
+		for rounds := 0; len(l.verdict().Holds) == 0; rounds++ {
+			if work(1, 5, Unlabelled); rounds > 100 {
+				t.Fatalf("%s: no trip", name)
+			}
+		}
+		hold := plan.HoldRecord{Hold: plan.Hold{Scope: l.verdict().Holds[0].Scope}, Began: 8, Ended: 9}
+		lifted := func(r *Release) { r.Lifted = []plan.HoldRecord{hold} }
+		l.next.Epoch, l.next.Shadow = hold.Began, true
+		work(16, 5, Good)
+		l.next.Epoch, l.next.Shadow = hold.Ended, false
+		if v := l.verdict(lifted); len(v.Holds) > 0 {
+			t.Fatalf("%s: the same disagreement gives %+v", name, v)
+		}
+		for dropped := 6; dropped < 10; dropped++ {
+			work(roundsAtEach, dropped, Unlabelled)
+		}
+		if work(40, 10, Unlabelled); len(l.verdict(lifted).Holds) != 1 {
+			t.Errorf("%s: the version passes every part, and serves on", name)
+		}
+	}
+}
+
+func TestTripwireIsQuietForLongAndThenQuick(t *testing.T) {
+	const sound, within = 500000, 1500
+	var w Watch
+	for at := range int64(sound + within) {
+		if at%10000 == 0 && at > 0 && at <= sound && len(w.verdict().Holds) > 0 {
+			t.Fatalf("at part %d a sound version gets %+v", at, w.verdict())
+		}
+		p := partAt(at, 1)
+		if at >= sound {
+			p.Candidate = Pass
+		}
+		w.Update(Observation{}, p)
+	}
+	if len(w.verdict().Holds) == 0 {
+		t.Errorf("a version that passes everything is not held within %d parts", within)
+	}
+}
