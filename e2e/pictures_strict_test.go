@@ -19,17 +19,17 @@ import (
 )
 
 func TestNoDecoderVouchesForABrokenTransfer(t *testing.T) {
-	for _, decoder := range []string{"strict", "libjpeg-turbo", "go"} {
-		if judged := judgedStaleTails(t, decoder); judged > 0 {
+	for decoder, passes := range map[string]passRule{"strict": unrefused, "libjpeg-turbo": unmarked, "go": unmarked} {
+		if judged := judgedStaleTails(t, passes, decoder); judged > 0 {
 			t.Errorf("%s: %d were judged that end in an earlier frame", decoder, judged)
 		}
 		model, disc := plateMirror(t, decoder), discJPEG(t, true)
-		if judged := judgedHoles(t, model, disc) + judgedHoles(t, model, discJPEG(t, false)); judged > 0 {
+		if judged := judgedHoles(t, passes, model, disc) + judgedHoles(t, passes, model, discJPEG(t, false)); judged > 0 {
 			t.Errorf("%s: %d were judged that have lost a packet", decoder, judged)
 		}
 		zeros := make([]byte, 640*480)
 		for _, buffer := range [][]byte{zeros, slices.Concat(zeros, []byte{0xff, 0xd9})} {
-			if judged := judgedCuts(t, model, disc, buffer); judged > 0 {
+			if judged := judgedCuts(t, passes, model, disc, buffer); judged > 0 {
 				t.Errorf("%s: %d were judged that end in zeros", decoder, judged)
 			}
 		}

@@ -147,11 +147,11 @@ for seed in range(64):
 	}
 }
 
-// judgedCuts breaks the plate's transfer off in many places, in a buffer that holds other bytes, and counts the frames that are neither refused nor marked.
-func judgedCuts(t *testing.T, model runtime.Model, plate, buffer []byte) (judged int) {
+// judgedCuts breaks the plate's transfer off in many places, in a buffer that holds other bytes, and counts the frames that pass.
+func judgedCuts(t *testing.T, passes passRule, model runtime.Model, plate, buffer []byte) (judged int) {
 	t.Helper()
 	for cut := len(plate) / 4; cut < len(plate)*3/4; cut += 499 {
-		if unmarked(t, model, slices.Concat(plate[:cut], buffer[cut:])) {
+		if passes(t, model, slices.Concat(plate[:cut], buffer[cut:])) {
 			judged++
 		}
 	}
@@ -161,7 +161,7 @@ func judgedCuts(t *testing.T, model runtime.Model, plate, buffer []byte) (judged
 func TestAJPEGThatEndsInAFillByteIsRefused(t *testing.T) {
 	model, plate := plateMirror(t, "libjpeg-turbo"), plateJPEG(t, 1, 120, "")
 	for _, fill := range []byte{0x55, 0xaa, 0xcd, 0xff} {
-		if judged := judgedCuts(t, model, plate, bytes.Repeat([]byte{fill}, 512*120)); judged > 0 {
+		if judged := judgedCuts(t, unrefused, model, plate, bytes.Repeat([]byte{fill}, 512*120)); judged > 0 {
 			t.Errorf("%d were judged that end in the byte %x", judged, fill)
 		}
 	}
@@ -188,12 +188,12 @@ func TestAJPEGWhoseCodesEndInTheMiddleOfARowIsRefused(t *testing.T) {
 	}
 }
 
-// judgedStaleTails counts the frames that are judged and not marked, of 51 that end in a longer frame's bytes.
-func judgedStaleTails(t *testing.T, decoder string) (judged int) {
+// judgedStaleTails counts the frames that pass, of 51 that end in a longer frame's bytes.
+func judgedStaleTails(t *testing.T, passes passRule, decoder string) (judged int) {
 	t.Helper()
 	model, plate, before := plateMirror(t, decoder), plateJPEG(t, 1, 120, ""), plateJPEG(t, 2, 160, "")
 	for _, buffer := range [][]byte{before, beforeTheEnd(before, junk(1, 16)), before[:len(before)-10]} {
-		judged += judgedCuts(t, model, plate, buffer)
+		judged += judgedCuts(t, passes, model, plate, buffer)
 	}
 	return judged
 }
@@ -211,18 +211,31 @@ Image.fromarray(numpy.dstack([levels, levels * 0.9, levels * 0.8]).astype("uint8
 	return file
 }
 
-// judgedHoles loses a packet of the file in many places, and counts the frames that are neither refused nor marked.
-func judgedHoles(t *testing.T, model runtime.Model, file []byte) (judged int) {
+// judgedHoles loses a packet of the file in many places, and counts the frames that pass.
+func judgedHoles(t *testing.T, passes passRule, model runtime.Model, file []byte) (judged int) {
 	t.Helper()
 	const packet = 1400
 	for at := 2000; at+2*packet < len(file); at += packet / 4 {
 		broken := slices.Clone(file)
 		clear(broken[at : at+packet])
-		if unmarked(t, model, broken) {
+		if passes(t, model, broken) {
 			judged++
 		}
 	}
 	return judged
+}
+
+// passRule says whether a broken file has got through.
+type passRule func(t *testing.T, model runtime.Model, file []byte) bool
+
+// unrefused reports whether a frame gets any verdict.
+func unrefused(t *testing.T, model runtime.Model, file []byte) bool {
+	t.Helper()
+	_, err := seenBy(t, model, oip.Bytes(file))
+	if err != nil && !errors.Is(err, runtime.ErrBadInput) {
+		t.Fatal(err)
+	}
+	return err == nil
 }
 
 // unmarked reports whether a frame gets a verdict that is not marked as doubtful.

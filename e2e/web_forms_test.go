@@ -158,6 +158,9 @@ func TestControlRoomRollsBackWithoutAMajority(t *testing.T) {
 	b.look("confirm-no-majority")
 	b.enter("#reason input", "misses cracks\r")
 	b.sees("#suspended", "v2 is suspended in p01", "has not reached p02", "admin ordered it", "misses cracks")
+	if !webEval[bool](b, "document.querySelector('#suspended').checkVisibility()") {
+		t.Error("the banner hides the answer")
+	}
 	if shown := webEval[string](b, "document.body.innerText"); strings.Contains(shown, "Nothing was changed") || strings.Contains(shown, "may or may not") {
 		t.Errorf("the page shows %q", shown)
 	}

@@ -45,6 +45,8 @@ func TestAnExtraReplyIsNoPartsVerdict(t *testing.T) {
 			_, _ = m.Judge(t.Context(), "B", NewFrame(floats(fault)))
 			if got, err := m.Judge(t.Context(), "C", NewFrame(floats(0))); !errors.Is(err, ErrCrashed) || !errors.Is(m.Wait(), runner.ErrOutOfStep) {
 				t.Errorf("numbered %t, fault %v: the next part got %+v, %v", numbered, fault, got, err)
+			} else if !numbered && (fault == answersTwice || fault == answersAgainSoon) && errors.Is(err, ErrMidPart) {
+				t.Errorf("numbered %t, fault %v: the next part is blamed: %v", numbered, fault, err)
 			}
 		}
 	}

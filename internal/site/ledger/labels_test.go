@@ -102,10 +102,11 @@ func TestAClockStepMakesNoSecondPart(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a, n := p.agents[0], p.nodes[0]
-	p.judge(0, 35, at(n.now()))
+	p.judge(0, 30, at(n.now()))
 	p.settle(a)
 	n.ahead.Store(int64(3 * time.Hour))
-	p.judge(0, 40, at(n.now())) // another view of most
+	p.judge(0, 40, at(n.now()))  // another view of most
+	p.judge(30, 40, at(n.now())) // and of the rest, since labels wait while many parts lack one
 	p.label(a, slices.Concat(truth(0, 20), judgedAt(truth(20, 35), time.Now()), judgedAt(truth(35, 40), n.now())))
 	p.expect(40, 40, 4, a)
 }

@@ -58,3 +58,19 @@ func TestANodeWithAPlanOfAnotherHistoryKeepsItAndHearsOfRollbacks(t *testing.T) 
 		t.Errorf("the node gets %+v", answer)
 	}
 }
+
+func TestABootedAgentHearsItsPlantBeforeItAsksHQForAPlan(t *testing.T) {
+	a := agentAt(1, planAt(5))
+	want := func(when string, ready bool) {
+		t.Helper()
+		if _, got := a.Ask(0); got != ready {
+			t.Errorf("%s it asks: %t", when, got)
+		}
+	}
+	want("before any node", false)
+	node := health.Node{ID: firstPlan().Lines[0].Nodes[0].ID, Boot: 1, Seq: 1, Epoch: 9}
+	a.Hear(0, poll.Poll{Statement: poll.Statement{Epoch: 9, Report: node}})
+	want("while a node is ahead", false)
+	a.Take(0, planAt(9), &plan.Signed{})
+	want("with the node's plan", true)
+}
