@@ -487,6 +487,9 @@ var scenarios = map[string]func(s *shop){
 		s.start("twin", `{on: [p2]}`, "off")
 		s.awaitServing("twin", 15*time.Minute)
 		s.must(rollout.Rollback{Version: v})
+		if phase := s.hq.state().Rollouts["twin"].Phase; phase != api.RolledBack {
+			s.fail("the twin's files are withdrawn, and HQ shows its rollout as %s", phase)
+		}
 		s.awaitServing("v1", time.Minute)
 	},
 }
