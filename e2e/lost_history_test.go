@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// loseHistory puts HQ back to its snapshots, and opens it while the plants are cut off.
+func (r *rig) loseHistory(plants ...string) {
+	r.t.Helper()
+	for _, plant := range plants {
+		r.cut(plant)
+	}
+	must(r.t, r.Rewind(r.t.Context(), "hq"))
+	r.boot("hq")
+	r.awaitClosed("force-start")
+	r.run("hq", "force-start", "--reason", "the links are down")
+}
+
+// diverge has a plant call an HQ that has lost the plant's plan.
+func (r *rig) diverge(plant fleet.PlantID) {
+	r.t.Helper()
+	r.loseHistory(string(plant))
+	r.heal(string(plant))
+	r.awaitDiverged(plant)
+}
+
+// plantOperator makes a token for p01, and returns a configuration with it once the plant takes that.
+func (r *rig) plantOperator(name string) string {
+	r.t.Helper()
+	text, err := os.ReadFile(r.PlantConfig("p01"))
+	must(r.t, err)
+	token := r.token(name, plan.PlantOperator, "--plant", "p01")
+	config := r.file(name+".yaml", regexp.MustCompile(`(?m)^token:.*$`).ReplaceAllLiteralString(string(text), "token: "+token))
+	r.awaitToken(config, true)
+	return config
+}
+
+// awaitToken waits until a plant takes the configuration's token, or calls it revoked.
+func (r *rig) awaitToken(config string, taken bool) {
+	r.t.Helper()
+	r.await(func() error {
+		out, err := r.Command(r.t.Context(), "plant", "status", "--config", config).CombinedOutput()
+		if taken && err == nil || !taken && err != nil && strings.Contains(string(out), "revoked") {
+			return nil
+		}
+		return fmt.Errorf("the plant answers: %s", out)
+	})
+}
+
+func TestARollbackAwaitsThePlantsThatAnEmptyHQOpenedWithout(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.cut("p01")
+	r.wipe("hq")
+	r.boot("hq")
+	r.awaitClosed("force-start")
+	r.run("hq", "force-start", "--reason", "the link is down").says("without p01")
+	r.run("model", "publish", filepath.Join(r.Dir(), "models", "v2"), "--version", "v2")
+	r.exits(3, "rollback", "v2", "--wait", "--timeout", "1s").says("p01")
+}
+
+func TestARollbackAwaitsADivergedPlantWhoseNodesHQHasInMaintenance(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.publish("v2", goodModel)
+	r.cut("p02")
+	off := onePlant + "  - {id: p02, lines: [{id: l01, nodes: [{id: n1, maintenance: true}, {id: n2, maintenance: true}]}]}\n"
+	r.run("fleet", "apply", r.file("off.yaml", r.fleetText(off)))
+	must(t, r.Snapshot(t.Context(), "hq"))
+	r.run("fleet", "apply", filepath.Join(r.Dir(), "fleet.yaml"))
+	r.heal("p02")
+	r.start("v2", atOnce+heldGate)
+	r.awaitServing("*", "v2")
+	r.loseHistory("p01", "p02")
+	r.heal("p01")
+	r.heal("p02")
+	r.awaitDiverged("p01")
+	r.awaitDiverged("p02")
+	r.run("hq", "rejoin", "p01", "--reason", "a choice")
+	r.awaitServing("p01", "v1")
+	r.cut("p02")
+	r.exits(3, "rollback", "v2", "--wait", "--timeout", "1s").says("p02  has diverged")
+}
+
+func TestARollbackReachesAVersionThatOnlyADivergedPlantKnows(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	must(t, r.Snapshot(t.Context(), "hq"))
+	r.trial("v2")
+	r.diverge("p01")
+	r.run("rollback", "v2")
+	r.awaitServing("p01", "v1")
+}
+
+func TestATokenThatOnlyADivergedPlantKnowsCanBeRevoked(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	must(t, r.Snapshot(t.Context(), "hq"))
+	config := r.plantOperator("shift")
+	r.diverge("p01")
+	r.run("token", "revoke", "shift")
+	r.awaitToken(config, false)
+}
+
+func TestADivergedPlantRefusesARevokedTokenAfterARestart(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.kill("p01/site/2")
+	config := r.plantOperator("shift")
+	must(t, r.Snapshot(t.Context(), "hq"))
+	r.trial("v2")
+	r.diverge("p01")
+	r.run("token", "revoke", "shift")
+	r.awaitToken(config, false)
+	r.cut("p01")
+	r.kill("p01/site/1")
+	r.boot("p01/site/1")
+	r.awaitToken(r.PlantConfig("p01"), true)
+	r.exits(1, "plant", "status", "--config", config).says("revoked")
+}
+
+func TestNoRollbackAwaitsADivergedPlantThatHasBeenShut(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	r.publish("v2", goodModel)
+	r.awaitCopies()
+	must(t, r.Snapshot(t.Context(), "hq"))
+	r.kill("p01/site")
+	r.start("v2", "waves: [{on: [p02]}]\n"+heldGate)
+	r.awaitServing("p02", "v2")
+	r.diverge("p02")
+	r.cut("p02")
+	r.boot("p01/site")
+	r.run("fleet", "apply", r.file("one.yaml", r.fleetText(onePlant)), "--retire", "p02")
+	r.run("machine", "revoke", "p02/site/1", "p02/site/2", "p02/l01/n1", "p02/l01/n2", "--reason", "the plant is shut")
+	r.run("rollback", "v2", "--wait")
+}
