@@ -59,6 +59,28 @@ forced starts, restores, and lost disks in plants. It found two faults that the 
   promote (schedule 1717). Now the wait looks at who is unheard when it is asked. That also deleted the code that reopened rollbacks for a diverged plant.
 - `restore --replace` counted as a choice even where the backup simply continued the log, so a real conflict was buried unasked (schedule 1242). Scripts always pass the flag, since release 3 asked for it.
 
+Each of 19 mutants, one for a rule, is caught. Random steps took too long for several, so those have a schedule of their own. One survived until the
+simulated agent could poll before it had reported, as a real one does.
+
+## What a tester found on processes
+
+The simulation has one agent in a plant, no maintenance and no tokens, and eleven faults lay there. Most had one cause: HQ went by its own roster and
+catalogue for a plant that has another history's.
+
+- HQ opened on one agent's word, though its mate had later changes at the same epoch. It now waits the grace for each agent.
+- `rollback --wait` exited 0 for a plant that HQ knew only by name, or took to be in maintenance. It never ended for a diverged plant that had been retired.
+- A version or token that only a diverged plant knew could not be ended. HQ now records those of the plan that it is shown. A token whose name HQ has given to another
+  still needs a rejoin, and `token revoke` then exits 3.
+- `restore --from-plant` borrowed HQ's own log back from an agent that had missed the lost changes.
+
+## What it costs
+
+In one run of `kestrel lab bench commands --plants 24 --nodes 3000 --weeks 52 --rate 2`, on a busy machine, the real agent's copy was at most 534 kB on disk, sampled every 3 s.
+An agent rewrites that file for each batch of entries. We have not measured it at 30,000 nodes, nor its share of a link.
+
+After a power cut HQ opens as soon as all agents have called, and 7 s later if one is missing. Plants have no model files to give back, so after a loss of all disks
+those published since the last backup must be published again. A restore over an HQ that has all of the backup changes nothing, so it no longer undoes a mistake.
+
 ## Limits that stand
 
 - **Images with memory** cause no start, so HQ stays open, and can answer from the old state until a plant calls. Plants then diverge. No test on the replica can tell a resumed image from a pause.

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"errors"
 	"testing"
 
 	"kestrel/internal/fleet"
@@ -37,7 +38,8 @@ func TestHQWaitsForBothAgentsOfAPlant(t *testing.T) {
 func TestWhomARollbackAwaitsAfterALoss(t *testing.T) {
 	old := after(founded(), publish("v2"))
 	lost := after(old, start("v2"))
-	off := after(old, onePlant("p1", "[{id: n1, maintenance: true}, {id: n2, maintenance: true}]"))
+	maintenance := onePlant("p1", "[{id: n1, maintenance: true}, {id: n2, maintenance: true}]")
+	off := after(old, maintenance)
 	forgotten := after(blank(), publish("v2"), rollout.Open{Run: 2, Plants: []fleet.PlantID{"p1"}, Absent: []fleet.PlantID{"p1"}})
 	for name, c := range map[string]struct {
 		s    *rollout.State
@@ -45,6 +47,8 @@ func TestWhomARollbackAwaitsAfterALoss(t *testing.T) {
 	}{
 		"a plant that HQ knows only by name":                   {forgotten, false},
 		"that plant, once it has been listed and retired":      {after(forgotten, onePlant("p1", "2"), onePlant("p2", "2")), true},
+		"a silent plant that was at work in the lost history":  {after(off, rollout.Open{Run: 2, Plants: []fleet.PlantID{"p1"}}), false},
+		"a silent plant that is put in maintenance afterwards": {after(old, rollout.Open{Run: 2, Plants: []fleet.PlantID{"p1"}}, maintenance), true},
 		"a diverged plant that HQ takes to be in maintenance":  {diverge(off, after(off, fleetOf("", 2), start("v2"))), false},
 		"a diverged plant that has been retired, and shut off": {after(diverge(old, lost), onePlant("p2", "2"), rollout.Trust(trust.RevokeMachines{Names: []string{node}})), true},
 	} {
@@ -62,6 +66,10 @@ func TestWhatOnlyADivergedPlantKnowsOfCanBeEnded(t *testing.T) {
 	ended := after(diverge(old, lost), rollout.Rollback{Version: "v2"}, revoke).EndedIn("p1")
 	if !ended.Withdrawals.End(lost.Files("v2")) || len(ended.RevokedTokens) != 1 || ended.RevokedTokens[0] != lost.Tokens["shift"].Hash {
 		t.Errorf("the plant is told %+v", ended)
+	}
+	slip := rollout.Request{By: "ann", Command: rollout.Rollback{Version: "v1"}}
+	if _, _, err := diverge(after(blank(), publish("other")), old).Enact(slip); !errors.Is(err, rollout.ErrRefused) {
+		t.Errorf("the rollback of the plant's only version gives %v", err)
 	}
 	namesake := rollout.Trust(trust.CreateToken{Name: "shift", Role: plan.Viewer, Hash: plan.Digest{7}})
 	if _, stands := after(diverge(old, lost), namesake, revoke).LostToken("shift"); !stands {

@@ -60,7 +60,7 @@ func (d *draft) bury(dead *State) {
 	for _, v := range slices.Sorted(maps.Keys(dead.First)) {
 		d.lowerFirst(v, dead.First[v])
 	}
-	d.awaitWord(without(dead.Enrolled(), among(d.Enrolled()))...)
+	d.awaitIdle(dead.Enrolled())
 	d.keepAsNotes(dead)
 }
 

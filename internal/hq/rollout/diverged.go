@@ -39,6 +39,12 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 		next.Files[v] = p.Files(v)
 	}
 	maps.Copy(next.Files, u.Files)
+	next.Good = map[fleet.LineID][]plan.Version{}
+	for _, line := range p.Lines {
+		for _, r := range line.Good {
+			next.Good[line.ID] = append(next.Good[line.ID], r.Version)
+		}
+	}
 	if !u.Diverged || len(next.Files) > len(u.Files) || len(next.Tokens) > len(u.Tokens) {
 		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: next}})
 		d.detail("%s", WhyDiverged(c.Plant))
@@ -64,20 +70,33 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	return nil
 }
 
-// withdrawLost rolls back a version that only plants which have diverged know of. It reports whether there is one.
-func (d *draft) withdrawLost(v plan.Version) bool {
+// withdrawLost rolls back a version that only plants which have diverged know of.
+func (c Rollback) withdrawLost(d *draft) error {
 	var files plan.Withdrawals
 	for _, plant := range slices.Sorted(maps.Keys(d.Unconfirmed)) {
-		if f, listed := d.Unconfirmed[plant].Files[v]; listed {
+		if f, listed := d.Unconfirmed[plant].Files[c.Version]; listed {
 			files = files.With(f)
 		}
 	}
-	if len(files) == 0 {
-		return false
+	if len(files) == 0 || c.To != "" {
+		return unpublished(c.Version)
 	}
-	d.buryWithdrawals([]plan.Version{v}, files, d.why("rolled back by %s", d.entry.By))
-	d.say(api.ActionRollback, v, "rolled back %s, which was published in a history that HQ has lost", v)
-	return true
+	d.buryWithdrawals([]plan.Version{c.Version}, files, d.why("rolled back by %s", d.entry.By))
+	d.say(api.ActionRollback, c.Version, "rolled back %s, which was published in a history that HQ has lost", c.Version)
+	var bare []fleet.LineID
+	ended := d.WithdrawnFiles()
+	for _, u := range d.Unconfirmed {
+		stands := func(v plan.Version) bool { return !d.IsWithdrawn(v) && !ended.End(u.Files[v]) }
+		for line, good := range u.Good {
+			if slices.Contains(good, c.Version) && !slices.ContainsFunc(good, stands) {
+				bare = append(bare, line)
+			}
+		}
+	}
+	if slices.Sort(bare); len(bare) > 0 && !c.WithoutFallback {
+		return refused("%s is the last good version of %s, and a rollback withdraws it for ever: if that is meant, add --without-fallback", c.Version, prose.Some(bare))
+	}
+	return nil
 }
 
 // LostToken returns a token of that name which works in a plant that has diverged, and which HQ has no record of.

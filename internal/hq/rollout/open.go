@@ -68,6 +68,7 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 	}
 	d.put(Patch{Run: c.Run})
 	d.awaitWord(plants...)
+	d.awaitIdle(c.Plants)
 	if what != "" || len(c.Absent) > 0 {
 		highest := max(d.Epoch, c.Foreign, c.Ended.Epoch)
 		for _, other := range dead {
@@ -172,6 +173,25 @@ type Unconfirmed struct {
 	// Files and Tokens have the versions and tokens of that plan, so that those which HQ has lost can still be ended.
 	Files  map[plan.Version]plan.Files `json:"files,omitempty"`
 	Tokens []plan.Token                `json:"tokens,omitempty"`
+	// Good has the good versions of each of that plan's lines.
+	Good map[fleet.LineID][]plan.Version `json:"good,omitempty"`
+	// WasAtWork says that a lost history had the plant at work, while this one has it unbuilt or all in maintenance.
+	WasAtWork bool `json:"was_at_work,omitempty"`
+}
+
+// MayHaveOtherRoster reports whether nodes may be at work in the plant, whatever the fleet file says of them.
+func (s *State) MayHaveOtherRoster(plant fleet.PlantID) bool {
+	u := s.Unconfirmed[plant]
+	return u != nil && (u.Diverged || u.WasAtWork)
+}
+
+// awaitIdle awaits those of the plants, which another history had at work, that this one takes to be idle.
+func (d *draft) awaitIdle(plants []fleet.PlantID) {
+	for _, id := range without(plants, among(d.Enrolled())) {
+		u := *cmp.Or(d.Unconfirmed[id], &Unconfirmed{})
+		u.Nodes, u.WasAtWork = nil, true
+		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{id: &u}})
+	}
 }
 
 // HasDiverged reports whether the plant has named a plan from another history, and has not rejoined.

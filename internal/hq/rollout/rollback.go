@@ -17,10 +17,7 @@ func (c Rollback) decide(d *draft) error {
 		return BadInput("%w", err)
 	}
 	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) {
-		if c.To == "" && d.withdrawLost(c.Version) {
-			return nil
-		}
-		return unpublished(c.Version)
+		return c.withdrawLost(d)
 	}
 	if c.To != "" && c.To == c.Version {
 		return BadInput("--to names the version that is being rolled back")

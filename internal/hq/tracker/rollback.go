@@ -133,12 +133,11 @@ func (u *survey) countLine(roster fleet.Line) {
 	for i := range line.Nodes {
 		n := &line.Nodes[i]
 		reported := u.s.SameFiles(n.Report.Serving, u.Version)
-		// A plant that has diverged goes by another roster.
-		diverged := u.s.HasDiverged(n.ID.Plant())
-		if !exposed && !reported || !diverged && u.unbuilt(n) {
+		byRoster := !u.s.MayHaveOtherRoster(n.ID.Plant())
+		if !exposed && !reported || byRoster && u.unbuilt(n) {
 			continue
 		}
-		if !diverged && takenOff(u.s, n) && (!reported || !n.Fresh()) {
+		if byRoster && takenOff(u.s, n) && (!reported || !n.Fresh()) {
 			if !n.NotBuilt && !u.confirmed(n) {
 				u.TakenOff = append(u.TakenOff, api.Obstacle{Scope: fleet.Scope(n.ID), Reason: "is in maintenance, and has not been heard since"})
 			}
