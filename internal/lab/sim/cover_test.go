@@ -85,6 +85,46 @@ var coverScenarios = map[string]func(s *shop){
 			s.awaitServing(v, time.Second)
 		}
 	},
+	"two-slot nodes that return together try in turn what their one-slot mates serve": func(s *shop) {
+		s.open(1, 1, 1, 2, 2)
+		v, away := s.hq.publish(), s.line[2:]
+		s.fates[v] = func(n *node) fate {
+			if n.OneSlot {
+				return loads
+			}
+			return kills
+		}
+		for _, n := range away {
+			n.kill()
+		}
+		s.start(v, "{on: [p2]}", "off")
+		s.await("the one-slot nodes serve it", 2*time.Minute, func() bool { return len(s.on(v)) == 2 })
+		s.loadTime = 20 * time.Second
+		for _, n := range away {
+			n.revive()
+		}
+		for range 90 {
+			if s.runFor(time.Second); !slices.ContainsFunc(away, func(n *node) bool { return !n.up || n.orders.Load.Version != v }) {
+				s.fail("both load %s at once", v)
+			}
+		}
+	},
+	"a node on an old disk waits for more than the first answer of a late network": func(s *shop) {
+		s.open(1, 2, 2, 2)
+		victim, behind, holder := s.line[0], s.line[1], s.line[2]
+		old := victim.disk.memory
+		behind.kill()
+		v := s.publish(loads)
+		s.start(v, "{on: [p2]}", "off")
+		s.await("the others serve it", time.Minute, func() bool { return len(s.on(v)) == 2 })
+		s.mayEmpty = true
+		s.blackout(victim.plant, time.Minute)
+		victim.disk.memory, victim.witness.holderAnswers = old, true
+		s.switchOn(&victim.process, 0, victim.revive)
+		s.switchOn(&behind.process, 12*time.Second, behind.revive)
+		s.switchOn(&holder.process, 14*time.Second, holder.revive)
+		s.awaitServing("v1", 45*time.Second)
+	},
 	"a fallback that kills nodes leaves the line its minimum":                  func(s *shop) { s.fallBackToAKiller(s.anySlots()...) },
 	"a fallback that kills nodes is not loaded beside the last node's version": func(s *shop) { s.fallBackToAKiller(2, 2) },
 	"a mate that goes away while it tries the fallback blocks no rollback": func(s *shop) {
@@ -267,6 +307,19 @@ var coverScenarios = map[string]func(s *shop){
 		}
 		s.mayEmpty = true
 		s.await("it ends with its line", 62*time.Second, func() bool { return len(s.running()) == 0 })
+	},
+	"no swap relies on a node that is told to stop and has given up asking": func(s *shop) {
+		s.open(1, 1, 1)
+		// A mate that reads no frames cannot cover for it, so it drops its mark.
+		s.idle, s.slow = true, s.line
+		for range 10 {
+			s.line[0].rules.Unjudged(s.line[0].clock(), "")
+		}
+		s.tellToStop(s.line[1])
+		s.start(s.publish(loads), "{on: [p2]}", "off")
+		if s.runFor(30 * time.Second); len(s.on("v1")) != 2 {
+			s.fail("%d nodes serve v1", len(s.on("v1")))
+		}
 	},
 	"no swap relies on a node that is told to stop": func(s *shop) {
 		s.open(1, 1, 1, 1)

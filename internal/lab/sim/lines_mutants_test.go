@@ -31,6 +31,7 @@ var lineMutants = []mutant{
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != n.serving && !c.Late", "!c.Late"},
 	{"a first load needs a mate that stays", "node/swap/reasons.go", "{need: situation.oneMateIfAny}", "{need: func(situation) int { return 0 }}"},
 	{"a load on a one-slot node proves nothing for the others", "node/swap/mates.go", "return !mate.OneSlot && slices.Contains(n.lastWords", "return slices.Contains(n.lastWords"},
+	{"a late network's first answer is not enough", "node/swap/start.go", "n.start.firstHeard+answerPatience", "n.start.firstHeard"},
 	{"a mate out of reach stays on an agent's word", "node/swap/turn.go", "cover += c.relayed", "cover += 0"},
 	{"a dead mate holds up no rollback", "node/swap/reasons.go", "if s.fallingBack {", "if false {"},
 	{"one node tries a fallback first", "node/swap/goal.go", "(g.why != backward || !n.oneSlot())", "g.why != backward"},

@@ -27,7 +27,6 @@ var coldStartMutants = []mutant{
 	{"one answer is enough after ten seconds", "node/swap/start.go", "StartPatience = 10 * time.Second", "StartPatience = time.Hour"},
 	{"a late start needs no copy if no node answers", "node/swap/start.go", "return copied || !n.awaitsCopy()", "return copied"},
 	{"a late start copies its plan to a node that answers", "node/swap/start.go", "return copied || !n.awaitsCopy()", "return true"},
-	{"a late network's first answer is not enough", "node/swap/start.go", "n.start.firstHeard+answerPatience", "n.start.firstHeard"},
 	{"no answer is not enough", "node/swap/start.go", "case !s.heard && !s.vouched:", "case false:"},
 	{"only a node that went back says so", "site/relay/fellows.go", "if boot == s.Boot {", "if false {"},
 	{"a thawed node asks first", "node/swap/thaw.go", "n.thawed = now", "n.thawed = 0"},
