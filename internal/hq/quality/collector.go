@@ -86,20 +86,20 @@ func (c *Collector) Unsaved(log Log) Update {
 }
 
 // Due returns the update to commit, if there is one: after each pause, and as soon as a version is counted no longer.
-func (c *Collector) Due(log Log, counted map[plan.Version]bool, pause, now time.Duration) (_ Update, due bool) {
-	ended := slices.DeleteFunc(slices.Collect(maps.Keys(c.versions)), func(v plan.Version) bool { return counted[v] })
+func (c *Collector) Due(log Log, counted map[plan.Version][]plan.Epoch, pause, now time.Duration) (_ Update, due bool) {
+	ended := slices.DeleteFunc(slices.Collect(maps.Keys(c.versions)), func(v plan.Version) bool { return counted[v] != nil })
 	if len(ended) == 0 && now < c.savedAt+pause {
 		return Update{}, false
 	}
 	c.savedAt = now
 	u := c.Unsaved(log)
 	for v := range log.Tallies {
-		if !counted[v] {
+		if counted[v] == nil {
 			ended = append(ended, v)
 		}
 	}
 	slices.Sort(ended)
 	u.Ended = slices.Compact(ended)
-	maps.DeleteFunc(c.versions, func(v plan.Version, _ Plants) bool { return !counted[v] })
+	maps.DeleteFunc(c.versions, func(v plan.Version, _ Plants) bool { return counted[v] == nil })
 	return u, len(u.Tallies)+len(u.Ended)+len(u.Withdrawals) > 0
 }

@@ -24,12 +24,12 @@ type hq struct {
 	t *testing.T
 	Collector
 	log     Log
-	counted map[plan.Version]bool
+	counted map[plan.Version][]plan.Epoch
 	now     time.Duration
 }
 
 func newHQ(t *testing.T) *hq {
-	return &hq{t: t, counted: map[plan.Version]bool{"v2": true}}
+	return &hq{t: t, counted: map[plan.Version][]plan.Epoch{"v2": {5}}}
 }
 
 // stretch returns a plant's tally of some minutes after the start, with n batches. Each has 1,000 parts with 100 defects,
@@ -176,7 +176,7 @@ func TestLogIsBoundedAndKeepsItsSums(t *testing.T) {
 	const releases, hours = 120, 168
 	for release := range int64(releases) {
 		v := plan.Version(fmt.Sprint("v", release))
-		h.counted[v] = true
+		h.counted[v] = []plan.Epoch{5}
 		delete(h.counted, plan.Version(fmt.Sprint("v", release-3)))
 		for n := range int64(hours) {
 			tally := stretch("p01", v, 60*(hours*release+n), 60, 1)
@@ -215,7 +215,7 @@ func TestAWrongClockSpoilsOnlyItsOwnPeriod(t *testing.T) {
 
 // BenchmarkLeader is a minute of 240 plants with a week's tallies: news from each every three seconds, the watch, and one save.
 func BenchmarkLeader(b *testing.B) {
-	h := &hq{counted: map[plan.Version]bool{"v2": true}}
+	h := &hq{counted: map[plan.Version][]plan.Epoch{"v2": {5}}}
 	sound := func(plant int, from, n int64) *health.Tally {
 		t := stretch(fleet.Scope(fmt.Sprint("p", plant)), "v2", from, 5, n)
 		t.Counts.OnlyCandidate, t.Classes = t.Counts.OnlyIncumbent, nil

@@ -36,22 +36,28 @@ func (s *State) AllowedLoss(r plan.Release) float64 {
 	return r.AllowedLoss
 }
 
-// Counted returns the versions of which plants send counts, and the promoted releases that some line compares with the
+// Counted returns the versions of which plants send counts, each with the Since of its releases, and the promoted releases that some line compares with the
 // version before. Such a release is SentBack if any other line went back to it, which spoils the counts of its rollout.
-func (s *State) Counted() (counted map[plan.Version]bool, watched []plan.Release) {
-	counted = map[plan.Version]bool{}
+func (s *State) Counted() (counted map[plan.Version][]plan.Epoch, watched []plan.Release) {
+	counted = map[plan.Version][]plan.Epoch{}
+	count := func(r plan.Release) {
+		if !slices.Contains(counted[r.Version], r.Since) {
+			counted[r.Version] = append(counted[r.Version], r.Since)
+		}
+	}
 	compared, sentBack := map[plan.Release]bool{}, map[plan.Release]bool{}
 	for _, good := range s.Good {
 		for _, r := range s.stocked(good) {
 			release := plan.Release{Version: r.Version, Since: r.Since, AllowedLoss: s.AllowedLoss(r)}
-			counted[r.Version], sentBack[release] = true, sentBack[release] || r.SentBack
+			count(r)
+			sentBack[release] = sentBack[release] || r.SentBack
 			if r.Compared() {
 				compared[release] = true
 			}
 		}
 	}
 	for _, r := range s.Active() {
-		counted[r.Version] = true
+		count(r.Release)
 	}
 	watched = slices.SortedFunc(maps.Keys(compared), func(a, b plan.Release) int { return cmp.Or(byAge(a, b), cmp.Compare(a.AllowedLoss, b.AllowedLoss)) })
 	for i, r := range watched {

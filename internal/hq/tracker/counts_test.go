@@ -107,6 +107,18 @@ func TestADeadAgentsReferencesHoldNothing(t *testing.T) {
 	}
 }
 
+func TestTotalsOfACancelledRolloutDoNotCountAgain(t *testing.T) {
+	s := begun(t, "waves: [{on: p01/l01}], gate: {min_soak: 1h}")
+	cancelled := s.losses("p01", 0, 100)
+	s.play(t, "sim run 5s", "sim fault cut p01", "hq cancel v2", "hq start v2.yaml")
+	for i, tally := range []health.Tally{cancelled, s.losses("p01", 0, 100)} {
+		s.send("p01", 1, health.Report{Agent: s.agentOf("p01"), Tallies: []health.Tally{tally}})
+		if unsaved := s.tracker.UnsavedQuality(s.state); len(unsaved.Tallies) != i {
+			t.Errorf("after the rollout of epoch %d, HQ has %+v", tally.Rollout, unsaved.Tallies)
+		}
+	}
+}
+
 func TestALossInACancelledRolloutDoesNotCountAgainstTheNext(t *testing.T) {
 	s := begun(t, "waves: [{on: p01/l01}], gate: {min_soak: 1h}")
 	cancelled := s.losses("p01", 500, 1000)

@@ -20,7 +20,7 @@ type totals struct {
 	quality.Collector
 	// counted and watched are from the state whose Seq is seq.
 	seq     uint64
-	counted map[plan.Version]bool
+	counted map[plan.Version][]plan.Epoch
 	watched []plan.Release
 	// quiet has the versions in whose tallies and holds the fleet's watch has found nothing to do. It looks again at next.
 	quiet map[plan.Version]bool
@@ -47,8 +47,9 @@ func (t *Tracker) takeTotals(s *rollout.State, a Arrival) {
 			continue
 		}
 		c, plant := t.counted(s), s.Fleet.Plant(a.Plant)
-		// An agent of release 3 sends running totals that name no release. Its plant watches alone.
-		fits := c.counted[tally.Version] && plant != nil && tally.Rollout != 0 && tally.Rollout <= s.Epoch && tally.Wave >= 0 && tally.Wave <= rollout.MaxWaves+1
+		// An agent of release 3 sends running totals that name no release, and its plant watches alone. One on an old plan
+		// sends those of a cancelled rollout, which the figures have already.
+		fits := slices.Contains(c.counted[tally.Version], tally.Rollout) && plant != nil && tally.Wave >= 0 && tally.Wave <= rollout.MaxWaves+1
 		if fits && gate.WellFormed(tally) && len(tally.Served) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) && c.Take(s.Quality, tally) {
 			delete(c.quiet, tally.Version)
 		}
@@ -80,7 +81,10 @@ func (t *Tracker) watchFleet(s *rollout.State, now time.Duration) (urgent, lifts
 		return nil, nil
 	}
 	c.next = now + time.Second/2
-	quiet := maps.Clone(c.counted)
+	quiet := map[plan.Version]bool{}
+	for v := range c.counted {
+		quiet[v] = true
+	}
 	for _, r := range c.watched {
 		if c.quiet[r.Version] {
 			continue
