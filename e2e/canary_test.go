@@ -108,8 +108,7 @@ func TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion(t *testing.T) {
 	}})
 	r.publish("v2", runtime.Sim{Recall: 0.05})
 	r.start("v2", atOnce+heldGate)
-	r.promote("v2")
-	r.awaitServing("*", "v2")
+	r.promoteDespiteHolds("v2")
 	r.cut("p01")
 
 	r.await(func() error {

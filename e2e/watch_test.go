@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -33,8 +34,13 @@ func (r *rig) labelLosses(plant fleet.PlantID, promoted plan.Epoch) {
 	var rows []string
 	r.await(func() error {
 		rows = nil
-		since := apart
+		since, stretch := apart, time.Time{}
 		for _, a := range r.verdicts(fleet.Scope(plant), 0) {
+			// Labels leave a plant by tens of one stretch of five minutes.
+			at := time.Now().Add(a.Sent - clock.Now())
+			if next := at.Add(time.Second).Truncate(5 * time.Minute); next != stretch && len(rows) < losses {
+				rows, since, stretch = nil, 0, next
+			}
 			since++
 			if a.Epoch >= promoted && a.Version == "v2" && a.Reinspect && a.Defective && since > apart {
 				rows, since = append(rows, a.Part+",l01,true,crack"), 0
@@ -68,6 +74,25 @@ func (r *rig) savedState() *rollout.State {
 	return state
 }
 
+// promoteDespiteHolds has a bad version serve everywhere. On a slow machine its tripwire goes off before the waiver is through.
+func (r *rig) promoteDespiteHolds(v plan.Version) {
+	r.t.Helper()
+	r.advance(v)
+	r.await(func() error {
+		s := r.view()
+		if len(s.Holds) > 0 {
+			r.run("rollout", "lift", string(v), "*", "--reason", "it is meant to be bad")
+		}
+		lags := func(n api.NodeStatus) bool { return n.Version != v || n.Epoch != s.Epoch }
+		if len(s.Holds) > 0 || s.Rollouts[0].State != api.Done || slices.ContainsFunc(s.Nodes, lags) {
+			return fmt.Errorf("%s does not serve everywhere: %s", v, s.Rollouts[0].Reason)
+		}
+		return nil
+	})
+	r.awaitServing("*", v)
+	r.awaitWhole()
+}
+
 func (r *rig) awaitUnwatched(scope fleet.Scope, words string) {
 	r.t.Helper()
 	r.awaitStatus(func(s api.FleetView) error {
@@ -90,7 +115,7 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	r.publish("v2", runtime.Sim{Seed: "v1", Recall: 0.6, FalseRejectRate: firstModel.FalseRejectRate})
 	// Under a cap the marked parts have weights by chance, and ten such labels can be worth fewer than six.
 	r.start("v2", atOnce+heldGate+"max_reinspect_share: off\n")
-	r.promote("v2")
+	r.promoteDespiteHolds("v2")
 	promoted := r.view().Epoch
 	r.awaitUnwatched("*", "fewer than ten labels")
 	r.run("status").says("nothing watches", "every line")
@@ -123,7 +148,7 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	r.kill(r.leader())
 	rows, err := csv.NewReader(strings.NewReader(r.run("quality", "v2", "--by", "plant", "--every", "all", "--csv").stdout)).ReadAll()
 	must(t, err)
-	if len(rows) != 3 {
+	if rows = slices.DeleteFunc(rows, func(row []string) bool { return row[1] == "rollout" }); len(rows) != 3 {
 		t.Fatalf("want a row for each plant: %v", rows)
 	}
 	for i, plant := range []string{"p01", "p02"} {
@@ -150,8 +175,7 @@ func TestACutOffPlantHoldsABlindLineThroughRestartsUntilAPersonLifts(t *testing.
 	})
 	r.publish("v2", except(runtime.Sim{Recall: 1}, runtime.Override{Scope: "p01/l01", Recall: new(0.0)}))
 	r.start("v2", atOnce+heldGate+"max_reinspect_share: off\n")
-	r.promote("v2")
-	r.awaitServing("*", "v2")
+	r.promoteDespiteHolds("v2")
 	promoted := r.view().Epoch
 	r.cut("p01")
 
@@ -187,6 +211,7 @@ func TestACutOffPlantHoldsABlindLineThroughRestartsUntilAPersonLifts(t *testing.
 		return nil
 	})
 	r.run("status").says("Held until labels decide", "p01/l01")
+	r.leaderMetrics(r.token("prometheus", plan.Viewer)).is(http.StatusOK, `kestrel_hold_age_seconds{scope="p01/l01",version="v2"}`)
 	r.awaitServing("p01/l02", "v2")
 
 	// Each line keeps back fewer than ten labels of a stretch, and the test may span two.

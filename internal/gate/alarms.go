@@ -208,12 +208,30 @@ func (h *history) surgeAlarm(slack float64, minutes int64) bool {
 	return false
 }
 
+// collapseAlarm reports whether the new version has lately come to pass far more of the rejects. The surge alarm misses
+// that where nearly all disagreements were lost parts before.
+func (h *history) collapseAlarm(slack float64) bool {
+	const fewest = 100
+	var recent signs
+	for i := 0; windowEdges[i] <= hour; i++ {
+		recent.add(&h.windows[i], 1)
+		earlier, now := lostRejects(new(h.all.less(&recent))), lostRejects(&recent)
+		now.runs = recent.disagreements().runs
+		margin := slack + max(0, earlier.harm(), lostRejects(&h.cleared).harm()) + 1/math.Sqrt(earlier.base())
+		if earlier.base() >= fewest && margin < 1 && now.above(margin) >= tripOdds {
+			return true
+		}
+	}
+	return false
+}
+
+func lostRejects(s *signs) balance {
+	return balance{against: s.lostParts, favour: s.gainedParts, even: s.jointParts}
+}
+
 // tripwire returns the ground on which the versions disagree far more than was known, if they do. It guards a rollout
 // that has no shadow or no labels, where the alarms have no earlier share to go by.
 func (h *history) tripwire(known *signs) plan.Ground {
-	lostRejects := func(s *signs) balance {
-		return balance{against: s.lostParts, favour: s.gainedParts, even: s.jointParts}
-	}
 	extraRejects := func(s *signs) balance {
 		return balance{against: s.gainedParts, favour: s.lostParts, even: s.parts - s.lostParts - s.gainedParts}
 	}

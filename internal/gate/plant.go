@@ -320,7 +320,7 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, l
 	switch {
 	case own.labelAlarm(level.slack, usual, peers, l.secondLooks):
 		return plan.GroundDoubtfulLoss
-	case own.surgeAlarm(slack, minutes):
+	case own.surgeAlarm(slack, minutes), v.Running == nil && own.collapseAlarm(level.surge):
 		return plan.GroundSurge
 	case v.Running == nil:
 		return ""

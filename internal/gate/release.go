@@ -183,17 +183,20 @@ func joined(a, b health.Stretch) health.Stretch {
 }
 
 // labelled reports whether a line's rejects have had a batch of labels since the promotion, in its last day of production.
+// They show no loss if the parts that only the old version rejects get none.
 func labelled(line []slice) bool {
-	var newest, labels int64
+	var newest int64
+	var c health.Counts
 	for i := range line {
 		newest = max(newest, line[i].From)
 	}
 	for i := range line {
-		if s, c := &line[i], &line[i].Told.Counts; s.Wave == 0 && s.paired && !s.unviewed && s.To()+day > newest {
-			labels += c.Both.Labelled + c.OnlyIncumbent.Labelled + c.OnlyCandidate.Labelled
+		if s := &line[i]; s.Wave == 0 && s.paired && !s.unviewed && s.To()+day > newest {
+			c.Add(&s.Told.Counts)
 		}
 	}
-	return labels >= health.Batch
+	lost := c.OnlyIncumbent
+	return c.Both.Labelled+lost.Labelled+c.OnlyCandidate.Labelled >= health.Batch && (lost.Labelled > 0 || lost.Judged < health.Batch)
 }
 
 // Summarize returns the tallies that a plant would send of its lines' counts in one wave. It serves programs that stand in for a plant.

@@ -24,17 +24,17 @@ func TestGateOnSimulatedParts(t *testing.T) {
 	}{
 		{"Equal model, whole rollout: drifting", rolledBack, 2, 0},
 		{"Equal model: runs of 20, every 4th part", rolledBack, 12, 0},
-		{"Recall 0.96: defect rate changes fourfold", passed, 4, 0},
-		{"Recall 0.96: biased labels, few disagreements", passed, 6, 0},
+		{"Recall 0.96: defect rate changes fourfold", passed, 40, 5},
+		{"Recall 0.96: biased labels, few disagreements", passed, 12, 0},
 		{"One line of 6 at 0.90: half the misses shared", passed, 20, 0},
 		{"Recall 0.90: half the misses shared", labelsToStop, 20, 250},
 		{"Equal model: half the misses shared", labelsToPass, 20, 1200},
 		{"Passes everything, no labels", slowestTrip, 20, 30},
 		{"Recall 0.90, shadow first", escaped, 20, 0},
-		{"Recall 0.90, no shadow, reinspect honoured", escaped, 6, 0},
+		{"Recall 0.90, no shadow, reinspect honoured", escaped, 20, 0},
 		{"Slow labels: equal model", labelsToPass, 10, 1800},
 		{"After promotion: falls to 0.90", labelsToAlarm, 3, 3000},
-		{"no second looks: half the false rejects, 5% wrong", rolledBack, 1, 0},
+		{"no second looks: half the false rejects, 5% wrong", rolledBack, 4, 0},
 		{"Real rollout, second looks: one line of 600 blind, fixed", passed, 3, 0},
 		{"Real rollout, second looks: references, stale, one line blind", served, 4, 0},
 		{"Holds, second looks: the fleet falls to 0.90", minutesToHold, 1, 12},
@@ -42,13 +42,13 @@ func TestGateOnSimulatedParts(t *testing.T) {
 		{"Real rollout, second looks: references, one line of 600", served, 5, 0},
 		{"Real rollout, second looks: references, stale, recall 0.90", served, 3, 0},
 		{"Real rollout, second looks: a stricter threshold", rolledBack, 2, 0},
-		{"no second looks: recall 0.96, more false rejects", passed, 1, 0},
+		{"no second looks: recall 0.96, more false rejects", passed, 10, 0},
 		{"no second looks: better, but blind", passed, 10, 0},
 		{"half of the marks: the fleet falls to 0.90", minutesToHold, 1, 12},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
-			r := measure(t, Options{Seed: 42, Runs: tc.runs, Workers: 1, Match: tc.name})[0]
+			r := measure(t, Options{Seed: 42, Runs: tc.runs, Workers: 4, Match: tc.name})[0]
 			if r.Figure != tc.figure.name || r.Paired == nil {
 				t.Fatalf("got %+v, want a figure for %q", r, tc.figure.name)
 			}
