@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 )
@@ -42,7 +43,7 @@ func (w *world) decideLocally() {
 	case a.rules.Nodes()[n.ID].Report.State == health.Refused:
 		a.after(0, func() { w.allowStop(a, n) })
 		return
-	case d.Rollout != 0 && w.chance(0.3):
+	case d.Rollout != 0 && (n.OneSlot || w.chance(0.3)):
 		l = plan.Local{Kind: plan.Tripwire, Version: d.Newer, Rollout: d.Rollout, Wave: d.Wave}
 	case d.Version == "v1":
 		return
@@ -56,6 +57,14 @@ func (w *world) decideLocally() {
 		decision, _ := a.rules.Decide(plan.Decision{Local: l, By: a.name})
 		a.update()
 		w.awaitTwoDisks(a, decision, 100)
+		if l.Kind == plan.Tripwire && w.chance(0.5) {
+			// Only a waiver takes a wave past a tripwire, so the nodes' reports are then all that holds it.
+			w.after(5*time.Second, func() {
+				if w.hq.up {
+					w.hq.command(rollout.Advance{Version: l.Version})
+				}
+			})
+		}
 	})
 }
 
