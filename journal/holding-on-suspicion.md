@@ -27,8 +27,16 @@ and all of HQ's reasoning about recounts and backlogs are gone.
 
 - The tripwire took all disagreement in shadow as known. A node runs a version in shadow for a moment before it serves, so one that passed everything
   was "known" to, and stayed in service. No simulated rollout has that moment; a test on real processes did. Only shadow that a gate has passed counts now.
+- We deleted the old gate's tests with the old gate. Another model ported them, and found that a line which came to pass every part was never held if its
+  disagreements had all been lost parts before, as with any version that has fewer false rejects. The surge alarm was at its ceiling. A third alarm now watches the share of all rejects.
+- A plant on an old plan sent a cancelled rollout's counts after HQ had filed them, and the figures had them twice. Replacing reports is safe only while their key is kept.
 - After a plant's hold was lifted, its lines rang again at once on the parts that had held it. A lift now cuts the windows of every scope within it.
 - When all lines of a plant went bad, each was held alone, and without second looks nothing could withdraw the version. A hold of most lines is now the plant's.
+
+## What it cost
+
+Without second looks a withdrawal comes later, since it waits for parts judged under the hold, on which inspectors may lean. Six lines that fall to 0.90 took 2,345 labelled defects, against 765, and we raised
+that test's bound from 2,000 to 3,000. The old version serves for most of that time. The allowance for leaning fell from 4% to 2%, which is a [known issue](../docs/known-issues.md#the-gate).
 
 ## What stays impossible
 

@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 const partTime, spell = 25 * time.Millisecond, 10 * time.Minute
@@ -201,6 +202,21 @@ func TestOnlySecondLooksProveALossThatLeaningInspectorsCouldFeign(t *testing.T) 
 			t.Errorf("second looks that say %d give %t", look, got)
 		}
 	}
+}
+
+// The same, with 4% of those false rejects. Release 3 only paused such a rollout.
+func TestInspectorsWhoLeanByFourPointsWithdrawNoEqualVersion(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	shadow := func(o *Observation) { o.Shadow = true }
+	for range 30 {
+		l.add(50, 100, with(caughtDefect, shadow))
+		for range 4 {
+			l.add(48, 100, with(droppedReject, shadow))
+			l.add(50, 100, with(addedReject, shadow))
+			l.add(2, 100, with(lostDefect, shadow))
+		}
+	}
+	knownissue.Expect(t, l.loss() == nil, "it is withdrawn")
 }
 
 func TestACorrectionReplacesItsLabel(t *testing.T) {
