@@ -106,7 +106,7 @@ stored all the same. If both are bound, the first stands, and if the first was m
 A virtual machine that is put back with its memory keeps its origin. It skips the numbers that it has copied back, but a label of the second before its first pull can get a used one,
 and then stays on that agent alone. Blocks of records have the same weakness. I did not try it on real machines.
 
-**What a tester found.** A model that had not written the code tried it on processes, and found four faults.
+**What a tester found.** A model that had not written the code tried it on processes, and found five faults.
 
 | Fault | Cause | Fix |
 |---|---|---|
@@ -114,9 +114,10 @@ and then stays on that agent alone. Blocks of records have the same weakness. I 
 | An acknowledged label was lost if a bare id had come too early, and came again while the node was silent | I took two waiting bare ids within ten minutes for one label, although only the second could be bound | They are one only within 5 s. An unmatched label that is sent again later is stored again |
 | A dispute showed nowhere on a line with no rollout, and a further label got a plain "saved" | Disputes used the gate's queue, which has only parts on trial | They have a list of their own, and show in `find` and in the answer |
 | After an agent's clock was set right and its index rebuilt, a part with views on two nodes became two, and the agents differed | Views are grouped by when their boots began on the agent's clock. A step dated only the running boots anew, and a copy kept the other agent's clock | A step moves the starts of all boots, and a copy is moved by the agents' difference |
+| An agent whose clock was 11 minutes fast took an id's next part for a view of the first, and dropped its label as contradicted | The index keeps the times that it has, and allowed for a step only for ten minutes | Two verdicts are compared by their uptimes, if they are of one run or of two that the agent has heard |
 
-The last is older than this design, and only narrowed: the index keeps the times that it has. If a view comes over ten minutes after a large step and its sibling came before it, they are still two parts, until a rebuild.
-A clock for grouping that never steps would end that, and `Line.Stepped` with it. But the gate reads the same time, so I left it.
+The last two are older than this design, and show that wall clocks still had a say in what a part is. They keep one where uptimes cannot be compared: for two runs of which the agent has not heard both
+since it started, and within an id that has overrun. A clock for grouping that never steps would end that, and `Line.Stepped` with it. The gate reads the same time, so I left it.
 
 **The tests bite.** Each of five mutants fails a test: labels in ordinary tables, no check of the numbers, only the last copy of a correction deciding, order by clocks, and every verdict counting as earlier.
 The seeded test of the rules also passed 8,000 seeds.

@@ -66,3 +66,23 @@ func TestViewsStayOnePartAfterAnAgentsClockIsSetRight(t *testing.T) {
 		})
 	}
 }
+
+// The second node is silent from before the step until long after it.
+func TestAViewThatComesLongAfterAStepOfTheAgentsClockJoinsItsPart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	a := p.agents[0]
+	p.settle(a)
+	p.nodes[1].mute.Store(true)
+	for n := range 20 {
+		r := verdict(n / 2)
+		r.Time = time.Now()
+		p.nodes[n%2].journal.Record(r)
+	}
+	p.await("the first views", func() bool { return total(a).Judged == 10 })
+	a.ahead.Store(int64(3 * time.Hour))
+	p.inTurn(a, func(l *Ledger) { l.followClock() })
+	p.runFor(a, time.Hour)
+	p.nodes[1].mute.Store(false)
+	p.expect(10, 0, 0, a)
+}

@@ -165,6 +165,13 @@ func (t Timeline) before(run part.Run, uptime int64, moment part.Moment) bool {
 	return false
 }
 
+// elapsed returns the time from one verdict to another, if they are of one run or of two that the agent has heard.
+func (t Timeline) elapsed(from, to verdict) (_ time.Duration, known bool) {
+	first, heardFirst := t.Began[from.run]
+	second, heardSecond := t.Began[to.run]
+	return second - first + time.Duration(to.uptime-from.uptime)*time.Second, from.run != 0 && from.run == to.run || heardFirst && heardSecond
+}
+
 // between returns the time between two moments, if one run lasted through both.
 func between(a, b part.Moment) (_ time.Duration, known bool) {
 	for run, uptime := range a {

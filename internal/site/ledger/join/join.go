@@ -104,7 +104,7 @@ func (l *Line) countNameless(judged verdict) {
 // addVerdict returns the part or the stretch that has taken it.
 func (v *view) addVerdict(judged verdict) (*Part, Use) {
 	for _, p := range v.around(judged.judged) {
-		if view := p.onOwnClock(judged, v.Stepped); p.near(view.at) {
+		if view := p.onOwnClock(judged, v.Timeline, v.Stepped); p.near(view.at) {
 			return p, v.addView(p, view)
 		}
 	}

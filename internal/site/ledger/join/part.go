@@ -74,7 +74,16 @@ func (p *Part) distance(judged int64) int64 { return apart(judged, p.nearest(jud
 func apart(a, b int64) int64 { return max(a-b, b-a) }
 
 // onOwnClock returns a verdict as the plant's clock would have dated it, had it not been stepped since the part was judged.
-func (p *Part) onOwnClock(view verdict, stepped time.Duration) verdict {
+// Uptimes say that exactly, if they can be compared. Otherwise it allows for a step that the agent has just seen.
+func (p *Part) onOwnClock(view verdict, timeline Timeline, stepped time.Duration) verdict {
+	for _, earlier := range p.verdicts {
+		if elapsed, known := timeline.elapsed(earlier, view); known {
+			if at := earlier.at + elapsed.Milliseconds(); apart(at, view.at) > clockSlack.Milliseconds() {
+				view.at = at
+			}
+			return view
+		}
+	}
 	step := stepped.Milliseconds()
 	// If the node's clock has run on, the two show whether the step lies between. If it was set too, the nearer time wins.
 	drift := (view.at - view.judged) - (p.at - p.judged)

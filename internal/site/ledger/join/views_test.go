@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestOneIDThatKeepsComingDoesNotHideAFastCounter(t *testing.T) {
@@ -131,4 +132,28 @@ func TestAKeyThatIsUsedForAnotherResultIsNoLateCopy(t *testing.T) {
 	if got, _, _ := c.byWave[1].found(); got != gate.Defective {
 		t.Errorf("got %v", got)
 	}
+}
+
+// The agent's clock was 11 minutes fast at the first part, and has long been right when the id comes again.
+func TestAnIDHasRestedByItsNodesUptimeWhateverTheAgentsClockShowed(t *testing.T) {
+	c := newCounted()
+	c.judgeAt(t, 0, 0, 0, 11*time.Minute)
+	c.take(t, part.Label{Part: "1"}, start)
+	c.judgeAt(t, 11, 11, 0, 0)
+	if placed := c.take(t, part.Label{Part: "1", Judged: minute(11), Defective: true}, minute(12)); placed.Contradicted || len(c.labelled()) != 2 {
+		t.Errorf("the second part's label gets %+v", placed)
+	}
+}
+
+// As above, but the node and the agent have both restarted between the two parts.
+func TestAnIDHasRestedAlthoughAllRestartAndTheAgentsClockIsSet(t *testing.T) {
+	c := newCounted()
+	c.judgeAt(t, 0, 0, 0, 11*time.Minute)
+	r := paired("1", minute(11), false, false)
+	c.Block = part.Header{Boot: nodesRun + 2, Sealed: r.Time, Uptime: time.Minute}
+	use, err := c.Judge(&r, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, use == ReusedID, "the second part has the use %d", use)
 }
