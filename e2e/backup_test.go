@@ -42,3 +42,31 @@ func TestHQFoundedAgainSendsNoLineBackAndSpoilsNoBackup(t *testing.T) {
 	r.audited(api.ActionRestore, "the disks were lost")
 	r.run("hq", "backup", backup, "--replace")
 }
+
+func TestAnEmptyHQAndOneAgentOnAnOldDiskSendNoLineBack(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.awaitCopies()
+	must(t, r.Snapshot(t.Context(), "p01/site/1"))
+	r.trial("v2")
+	r.promote("v2")
+	r.awaitServing("*", "v2")
+	r.awaitCopies()
+	promoted := clock.Now()
+
+	r.step("HQ has lost its disks, and that agent starts before its plant")
+	r.allowStall("p01")
+	r.kill("p01")
+	r.wipe("hq")
+	must(t, r.Rewind(t.Context(), "p01/site/1"))
+	r.boot("hq", "p01/site/1")
+	r.answers()
+	r.awaitHistory("caught up with")
+	r.boot("p01")
+	r.awaitServing("*", "v2")
+	r.awaitDiverged("p01")
+	r.awaitHistory("in another history: published v2")
+	r.run("hq", "restore", "--from-plant", "p01", "--replace", "--reason", "the plant is ahead")
+	r.awaitWhole()
+	r.awaitStamp("*", "v2", r.view().Epoch)
+	r.neverServed("*", "v1", promoted)
+}

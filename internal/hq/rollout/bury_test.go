@@ -1,0 +1,55 @@
+package rollout
+
+import (
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+// buried returns what each way of meeting a lost history leaves of an older one that has gone on without it.
+func buried(t *testing.T, old, lost *State) map[string]*State {
+	ours := commit(t, old, Open{Run: 2})
+	return map[string]*State{"a restore over it": restoreOver(t, ours, lost), "a plant's copy": commit(t, ours, Bury{Plant: "p1", Copy: lost})}
+}
+
+func TestARefusedRollbackStaysRefusedInAnotherHistory(t *testing.T) {
+	old := ship(t, founded(t, grid(1, 1)), "v2", "p1")
+	order := plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}, By: "ann", Epoch: old.Epoch}
+	for name, s := range buried(t, old, commit(t, old, Refuse{Version: "v2", Why: "the session has been ended"})) {
+		if !s.Settles(order) {
+			t.Errorf("%s: the refusals are %+v", name, s.Refusals)
+		}
+	}
+}
+
+func TestAPlantsOwnRollbackStandsInAnotherHistory(t *testing.T) {
+	old := release(t, founded(t, grid(2, 1)), "v2", gate.Evidence{})
+	for _, s := range buried(t, old, commit(t, old, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})) {
+		wantServes(t, s, "v1", "p1/l1")
+		wantServes(t, s, "v2", "p2/l1")
+	}
+}
+
+func TestARollbackKeepsWhoGaveItInAnotherHistory(t *testing.T) {
+	old := ship(t, founded(t, grid(1, 1)), "v2", "p1")
+	o := &office{t, old, request(nil).Time.AddDate(0, 0, -1)}
+	o.does("bob", Rollback{Version: "v2"})
+	for name, s := range buried(t, old, o.State) {
+		report, err := s.Report(api.RollbackStatus{Version: "v2"}, s.Quality, o.now)
+		if err != nil || report.Decision.By != "bob" || !report.Decision.Time.Equal(o.now) {
+			t.Errorf("%s: the report has the decision %+v: %v", name, report.Decision, err)
+		}
+	}
+}
+
+func TestACloneStaysFoundInAnotherHistory(t *testing.T) {
+	const node = "p1/l1/n1"
+	old := commit(t, founded(t, grid(1, 1)), enrolled(node, "first"))
+	for name, s := range buried(t, old, commit(t, old, Cloned{node, "first"})) {
+		if !s.Machines[node].Cloned {
+			t.Errorf("%s: the finding is lost", name)
+		}
+	}
+}
