@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 )
 
 // produce sends these nodes a part every second for so long.
@@ -124,6 +125,26 @@ var coverScenarios = map[string]func(s *shop){
 		s.switchOn(&behind.process, 12*time.Second, behind.revive)
 		s.switchOn(&holder.process, 14*time.Second, holder.revive)
 		s.awaitServing("v1", 45*time.Second)
+	},
+	"a line that is sent back to the only version that it has takes it": func(s *shop) {
+		s.open(1, s.anySlots()...)
+		v := s.ship()
+		s.plants[1].cutUp, s.plants[1].cutDown = true, true
+		s.release("v1", "0.02")
+		s.must(rollout.Rollback{Version: v})
+		s.plants[1].cutUp, s.plants[1].cutDown = false, false
+		s.await("HQ calls it taken", 2*time.Minute, func() bool { return s.hq.state().LineReleases(s.line[0].ID.Line()).Target().Taken() })
+	},
+	"agents fetch an old release once the newer ones have failed on new disks": func(s *shop) {
+		s.open(1, s.anySlots()...)
+		for _, v := range []plan.Version{s.ship(), s.ship()} {
+			s.fates[v] = func(*node) fate { return fails }
+		}
+		for _, a := range s.plants[1].agents {
+			clear(a.disk.models)
+		}
+		s.restart(true)
+		s.awaitServing("v1", 3*time.Minute)
 	},
 	"a fallback that kills nodes leaves the line its minimum":                  func(s *shop) { s.fallBackToAKiller(s.anySlots()...) },
 	"a fallback that kills nodes is not loaded beside the last node's version": func(s *shop) { s.fallBackToAKiller(2, 2) },
