@@ -84,6 +84,8 @@ It ran 181 variants through the real command, with no misread, and 57 files thro
 - Another plant's rows were imported under `Plant name` or `location`. More names would never be all, so a column of any name is asked about if only some of its rows have this plant's id.
 - A filled-in queue was refused with "keep one" if a counter had given one id to a good and a defective part within ten minutes. Its times are exact, so only equal ones clash.
 
+An agent on a new disk whose mate was down also read files without their saved mapping, and so took another plant's rows. It now asks, if the file has a column that it would not read. Asking about every file failed `TestAcknowledgedLabelSurvivesEitherAgentsDisk`: plain files must go on while an agent is lost.
+
 The changelog had also named too few of the files that release 3 read and this one asks about, such as those with a shift `N` or a column `reviewer`.
 
 ## Keeping mappings

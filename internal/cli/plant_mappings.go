@@ -45,8 +45,8 @@ func (a *app) listMappings(ctx context.Context, client *plantClient, _ []string)
 	if err != nil {
 		return err
 	}
-	return a.print(known, func(w io.Writer) {
-		if len(known.Mappings) == 0 {
+	err = a.print(known, func(w io.Writer) {
+		if len(known.Mappings) == 0 && !known.Partial {
 			fmt.Fprintln(w, "The plant has saved no mapping.")
 		}
 		for _, s := range known.Mappings {
@@ -56,6 +56,10 @@ func (a *app) listMappings(ctx context.Context, client *plantClient, _ []string)
 			}
 		}
 	})
+	if err != nil {
+		return err
+	}
+	return outcomeUnknown(known.Err())
 }
 
 func (a *app) forgetMapping(ctx context.Context, client *plantClient, args []string) error {

@@ -124,6 +124,12 @@ func read(text string, options Options) (_ *File, at int, _ error) {
 	if err := f.chooseColumns(); err != nil {
 		return nil, f.body.at, err
 	}
+	// The missing mapping may name a column that is not read. Plain files must go on while an agent is lost.
+	unread := f.unused(func(i int) bool { return f.contents[i].filled > 0 })
+	if err := options.Known.Err(); err != nil && len(f.mapping.Flags()) == 0 && len(unread) > 0 {
+		plain := answer(Result.Flag(), f.name(f.columns[Result]), "the plant has saved none for this header")
+		return nil, f.body.at, ask([]Answer{plain}, "%v", err)
+	}
 	if at, err := f.check(); err != nil {
 		return nil, at, err
 	}

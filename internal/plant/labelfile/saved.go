@@ -1,6 +1,7 @@
 package labelfile
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,6 +19,15 @@ type Known struct {
 	Classes []string `json:"classes,omitempty"`
 	// Mappings has several for one header only if its two agents each saved one while they were apart.
 	Mappings []Saved `json:"mappings"`
+	Partial  bool    `json:"partial,omitempty" doc:"The agent is on a new disk and has not heard the other, which may have more mappings"`
+}
+
+// Err says so if the plant may have more mappings.
+func (k Known) Err() error {
+	if !k.Partial {
+		return nil
+	}
+	return errors.New("the site agent that answers is new, and has yet to copy the other's mappings")
 }
 
 // Saved is a mapping that a plant keeps for the files with one header.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -101,10 +102,13 @@ type store struct {
 	// writing is held while the file is written, and mu only while edits is read or set.
 	writing, mu sync.Mutex
 	edits       history
+	// whole is false on a new or damaged disk, until the other agent's edits have come. The file is then written even if empty.
+	whole atomic.Bool
 }
 
 func (s *store) load() error {
 	err := durable.Load(s.path, format, &s.edits)
+	s.whole.Store(err == nil)
 	if errors.Is(err, durable.ErrDamaged) {
 		slog.Warn("the mappings of label files will be copied from the other agent", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -138,4 +142,14 @@ func (s *store) grow(add func(history) (history, error)) error {
 
 func (s *store) merge(edits history) error {
 	return s.grow(func(h history) (history, error) { return h.with(edits), nil })
+}
+
+// noteWhole is for when the store has all that the other agents have.
+func (s *store) noteWhole() {
+	if s.whole.Swap(true) {
+		return
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	_ = durable.Save(s.path, format, s.get()) // failing that, the next start must hear the others again
 }

@@ -78,6 +78,7 @@ func (s *Service) Known(ctx context.Context) labelfile.Known {
 	_ = s.exchange(ctx, readTimeout, nil) // each import says by whose mapping it was read
 	p := s.Plan()
 	known := labelfile.Known{Plant: string(p.Plant), Lines: []string{}, Classes: p.Site.Classes, Mappings: s.get().standing()}
+	known.Partial = !s.whole.Load()
 	for _, line := range p.Lines {
 		known.Lines = append(known.Lines, path.Base(string(line.ID)))
 	}
@@ -103,6 +104,9 @@ type offer struct {
 
 func (s *Service) answer(_ context.Context, _ pki.Name, o offer) (history, error) {
 	err := s.merge(o.Edits)
+	if len(o.Have) == 0 { // as in a new plant, where the agent that started first found nobody to ask
+		s.noteWhole()
+	}
 	return slices.DeleteFunc(slices.Clone(s.get()), func(e Edit) bool {
 		_, has := slices.BinarySearch(o.Have, e.ID)
 		return has
@@ -120,6 +124,10 @@ func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits his
 	for _, addr := range s.Others {
 		lacking, err := rpc.Call[history](ctx, s.LAN, addr, pathExchange, o)
 		failures = append(failures, err, s.merge(lacking))
+	}
+	// An agent of release 3 answers 404, and has no mappings.
+	if !slices.ContainsFunc(failures, func(err error) bool { return err != nil && rpc.StatusOf(err) != http.StatusNotFound }) {
+		s.noteWhole()
 	}
 	return errors.Join(failures...)
 }
