@@ -146,6 +146,23 @@ var coverScenarios = map[string]func(s *shop){
 		s.restart(true)
 		s.awaitServing("v1", 3*time.Minute)
 	},
+	"a mate on an empty disk does not talk a node on an old one into starting": func(s *shop) {
+		s.open(1, 2, 2)
+		victim, mate := s.line[0], s.line[1]
+		old := victim.disk.memory
+		v := s.ship()
+		s.mayEmpty = true
+		s.blackout(victim.plant, time.Minute)
+		victim.disk.memory, victim.witness.holderAnswers = old, true
+		mate.disk.empty(s.world)
+		for _, n := range s.line {
+			s.switchOn(&n.process, 0, n.revive)
+		}
+		for _, a := range victim.plant.agents {
+			s.switchOn(&a.process, 6*time.Second, a.revive)
+		}
+		s.awaitServing(v, 2*time.Minute)
+	},
 	"a fallback that kills nodes leaves the line its minimum":                  func(s *shop) { s.fallBackToAKiller(s.anySlots()...) },
 	"a fallback that kills nodes is not loaded beside the last node's version": func(s *shop) { s.fallBackToAKiller(2, 2) },
 	"a mate that goes away while it tries the fallback blocks no rollback": func(s *shop) {

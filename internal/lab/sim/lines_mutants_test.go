@@ -33,6 +33,7 @@ var lineMutants = []mutant{
 	{"a load on a one-slot node proves nothing for the others", "node/swap/mates.go", "return !mate.OneSlot && slices.Contains(n.lastWords", "return slices.Contains(n.lastWords"},
 	{"a late network's first answer is not enough", "node/swap/start.go", "n.start.firstHeard+answerPatience", "n.start.firstHeard"},
 	{"an offer of the head's version needs no baseline", "plan/fence/fence.go", "head.Version == r.Version &&", "false &&"},
+	{"an empty disk does not answer", "node/swap/hails.go", "if n.start.empty && !n.start.vouched && (", "if false && ("},
 	{"a mate out of reach stays on an agent's word", "node/swap/turn.go", "cover += c.relayed", "cover += 0"},
 	{"a dead mate holds up no rollback", "node/swap/reasons.go", "if s.fallingBack {", "if false {"},
 	{"one node tries a fallback first", "node/swap/goal.go", "(g.why != backward || !n.oneSlot())", "g.why != backward"},

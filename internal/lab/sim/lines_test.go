@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -501,6 +502,7 @@ func (s *shop) cutOff(p *plant, cut bool) { p.cutUp, p.cutDown = cut, cut }
 func TestLines(t *testing.T) {
 	all := maps.Clone(scenarios)
 	maps.Copy(all, coverScenarios)
+	var breaches atomic.Int64
 	for name, play := range all {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -509,9 +511,10 @@ func TestLines(t *testing.T) {
 			if *oneSeed != 0 {
 				first, last, log = *oneSeed, *oneSeed, t.Logf
 			}
-			for seed := first; seed <= last; seed++ {
+			for seed := first; seed <= last && breaches.Load() < int64(*maxBreaches); seed++ {
 				s := newShop(seed, log)
 				if s.run(play); s.breach != "" {
+					breaches.Add(1)
 					t.Fatalf("breach in -seed %d of %q: %s", seed, name, s.breach)
 				}
 			}

@@ -64,7 +64,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			run := []string{"-run", "TestSchedules", ".", "-schedules", "20000", "-breaches", "1"}
 			if slices.Contains(lineMutants, m) {
-				run = []string{"-run", "TestLines", "-failfast", ".", "-line-seeds", "6"}
+				run = []string{"-run", "TestLines", ".", "-breaches", "1", "-line-seeds", "1"}
 			}
 			if slices.Contains(keyMutants, m) {
 				run = []string{"-run", "TestNoOrderOfEvents", "."}
@@ -78,8 +78,14 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			if slices.Contains(replicaMutants, m) {
 				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}
 			}
-			out, _ := exec.Command("go", append([]string{"test", "-vet=off", "-timeout", "60m", "-overlay", overlay}, run...)...).CombinedOutput()
-			breach := regexp.MustCompile(`breach in .*`).Find(out)
+			test := func(flags ...string) (out, breach []byte) {
+				out, _ = exec.Command("go", slices.Concat([]string{"test", "-vet=off", "-timeout", "60m", "-overlay", overlay}, run, flags)...).CombinedOutput()
+				return out, regexp.MustCompile(`breach in .*`).Find(out)
+			}
+			out, breach := test()
+			if breach == nil && slices.Contains(lineMutants, m) {
+				out, breach = test("-line-seeds", "6") // most need only one
+			}
 			if breach == nil {
 				t.Fatalf("no schedule missed the rule:\n%s", out)
 			}

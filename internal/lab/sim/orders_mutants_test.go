@@ -16,7 +16,6 @@ var coldStartMutants = []mutant{
 	{"a node remembers the others' addresses", "node/swap/start.go", "n.memory.Addresses = addresses", "_ = addresses"},
 	{"a booting node answers", "node/swap/hails.go", "if n.start.empty && !n.start.vouched && (", "if !n.ready() || n.start.empty && !n.start.vouched && ("},
 	{"a booting node saves a higher plan", "node/swap/hails.go", "n.hearFellow(now, answer, opened)\n\tif answer.Epoch > n.highest() {", "if false {"},
-	{"an empty disk does not answer", "node/swap/hails.go", "if n.start.empty && !n.start.vouched && (", "if false && ("},
 	{"an answer is to this boot's question", "node/swap/hails.go", "answer.Nonce != n.boot", "answer.Nonce == 0"},
 	{"the agents' word is that of all", "node/swap/agents.go", "return !a.view.Settled || now-a.asked > poll.Window || a.view.Epoch > n.memory.Epoch()",
 		"return a.view.Boot != 0 && (!a.view.Settled || a.view.Epoch > n.memory.Epoch())"},
