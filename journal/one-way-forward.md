@@ -58,6 +58,8 @@ Those newer than the head go in a field that release 3 does not know: with the f
 - A tripwire on a late offer never settled, since HQ had no rollout to end.
 - A node's step went through the whole list many times: 7.3 ms with 260 releases. It now narrows the list once to those at hand, and takes 0.27 ms.
 
+A tester, who was a model, found on real processes what the simulation's check allowed: a node slept through a hold and its lift, came back invited, and led its line to the held release in a freeze. An invitation from before a lift is now void.
+
 Four of the first 16 mutants survived 25 s of schedules. Three needed a line that is off at a promotion and returns in a freeze, or a hold that is lifted in one, which chance seldom brings together. Those are now actions of their own.
 
 ## The node's four jobs

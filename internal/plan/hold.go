@@ -40,6 +40,12 @@ type HoldRecord struct {
 	Ended Epoch `json:"ended,omitempty"`
 }
 
+// EndedAfter reports whether the hold covered the line's release, and was lifted after the epoch. Whoever was last at that
+// epoch may have missed the hold, so an invitation to the release from that time is void.
+func (h HoldRecord) EndedAfter(epoch Epoch, line fleet.LineID, r Release) bool {
+	return h.Ended > epoch && h.Version == r.Version && h.Since == r.Since && h.Scope.Covers(string(line))
+}
+
 // Hold returns the hold that a decision of the kind Held puts on a line of the plant, or on all of it.
 func (l Local) Hold(plant fleet.PlantID) Hold {
 	scope := cmp.Or(fleet.Scope(l.Line), fleet.Scope(plant))

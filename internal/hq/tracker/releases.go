@@ -21,9 +21,16 @@ func (n *node) invitedTo(r plan.Release) bool {
 	return n.Serving == r.Version && n.Since == r.Since && n.Invited
 }
 
-// hasBegun reports whether a node of the line is known to serve the release on HQ's word.
+// hasBegun reports whether a node of the line is known to serve the release on HQ's word, and to have missed no hold of it.
 func (t *Tracker) hasBegun(s *rollout.State, line fleet.Line, r plan.Release, now time.Duration) bool {
-	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return t.node(n.ID).invitedTo(r) && new(t.Node(s, n.ID, now)).Known() })
+	return slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {
+		n := t.node(listed.ID)
+		if !n.invitedTo(r) || !new(t.Node(s, listed.ID, now)).Known() {
+			return false
+		}
+		_, lifted := s.HoldsOn(r)
+		return !slices.ContainsFunc(lifted, func(h plan.HoldRecord) bool { return h.EndedAfter(n.Epoch, line.ID, r) })
+	})
 }
 
 // takers returns the lines that serve a rollout's release at its promotion.

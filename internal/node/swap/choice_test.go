@@ -355,6 +355,24 @@ func TestANodeLeavesAHeldReleaseForItsBaselineAndReturnsOnlyOnHQsWord(t *testing
 	s.asks("v1", plan.DefaultMaxReinspect)
 }
 
+func TestANodeThatHasMissedAHoldLeadsNoMateBackInAFreeze(t *testing.T) {
+	s := onV2(t)
+	invited := func(when string, want bool) {
+		t.Helper()
+		if s.marks("v2", false); s.report().Invited != want {
+			t.Errorf("%s invited is %t", when, !want)
+		}
+	}
+	invited("at first", true)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Lifted = []plan.HoldRecord{{Hold: plan.Hold{Version: "v2", Since: line.Good[0].Since, Scope: fleet.Scope(line.ID)}, Ended: p.Epoch}}
+	})
+	s.confirmFrozen()
+	invited("in the freeze", false)
+	s.confirm()
+	invited("after it", true)
+}
+
 func TestAHoldNeverStopsALine(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.hold()

@@ -109,6 +109,14 @@ func (n *Node) invited() bool {
 	return n.memory.Invited == n.served().Since && n.fit() && !n.onLastResort()
 }
 
+// voidInvitation keeps a node that has missed a hold from leading its line back to the release once a plan lifts that.
+func (n *Node) voidInvitation(p *plan.Plan) {
+	missed := func(h plan.HoldRecord) bool { return h.EndedAfter(n.highest(), n.id.Line(), n.memory.Served) }
+	if slices.ContainsFunc(p.Lifted, missed) && n.fence().IsGood(n.memory.Served.Version) && !n.onCandidate() {
+		n.memory.Invited = 0
+	}
+}
+
 // onWithdrawn reports whether the serving version is withdrawn, by the node's plan or one that it has notice of.
 func (n *Node) onWithdrawn() bool {
 	return n.serving != "" && (n.notice != nil && n.notice.suspect || n.fence().Withdrawn(n.serving))

@@ -71,6 +71,7 @@ type notice struct {
 func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
 	newPlan := p != nil && p.Follows(n.toSave().Plan.Point())
 	if newPlan {
+		n.voidInvitation(p)
 		n.stamp.waiting = n.toSave().Memory
 		if n.stamp.waiting.Plan != nil && !n.stamp.waiting.Plan.SameRoster(p) {
 			// Feeders stand earlier in the roster. Those of two orders could wait for each other.
