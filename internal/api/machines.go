@@ -16,9 +16,6 @@ type Machine struct {
 	InFleet bool `json:"in_fleet"`
 }
 
-// FirstRelease stands for the build of a machine that reports none.
-const FirstRelease = "release 1"
-
 // RevokeRequest revokes machines.
 type RevokeRequest struct {
 	Options

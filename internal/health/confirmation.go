@@ -25,7 +25,7 @@ type Confirmation struct {
 	Withheld map[plan.Version]Cause          `json:"withheld,omitempty"`
 	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
 	Gap time.Duration `json:"gap,omitempty"`
-	// Groups says that the leader reads Report.Groups. One of release 1 would take grouped nodes for silent.
+	// Groups is always set. An agent of release 3 groups its nodes' reports only once it has seen that.
 	Groups bool `json:"groups,omitempty"`
 	// Witnessed has the starts that HQ keeps for the plant. It is nil if the report's Witness has seen them.
 	Witnessed *Witnessed `json:"witnessed,omitzero"`

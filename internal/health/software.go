@@ -6,14 +6,14 @@ import (
 	"strings"
 )
 
-// Build is the version of kestrel that a machine runs. It is empty for the first release.
+// Build is the version of kestrel that a machine runs.
 type Build string
 
 // Runners lists the runners that a node has, with commas between them. A runner that can use more than the CPU is listed
 // again with each such provider, as in "onnx,onnx/cuda,pytorch".
 type Runners string
 
-// JPEG says whether a node has the helper that decodes JPEG frames. It is empty if the node's release has no such helper.
+// JPEG says whether a node has the helper that decodes JPEG frames.
 type JPEG string
 
 // The helper is there, or missing, or missing on a node that has been sent a JPEG since it started.

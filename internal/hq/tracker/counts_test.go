@@ -1,7 +1,6 @@
 package tracker_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
-	"kestrel/internal/plan"
 )
 
 // begun returns the standard fleet with a rollout of v2 that has the given waves and gate.
@@ -163,24 +161,5 @@ func TestHQsWatchAllowsEachPlantTheLossOfItsOwnFile(t *testing.T) {
 				t.Errorf("a loss in %s, when the rollout has ended is %t: withdrawn is %t, %v", plant, ended, !want, err)
 			}
 		}
-	}
-}
-
-func TestNodesOfTheFirstReleaseGetNoSplitLine(t *testing.T) {
-	s := promoted(t, `
-plants:
-  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}
-  - {id: p03, lines: [{id: l01, nodes: 2}]}
-`, "{min_recall: 0.5}")
-	spec := rollout.Spec{Version: "v3", Gate: plan.DefaultCriteria()}
-	if err := s.tracker.Unmet(s.state, spec).Refusal; !errors.Is(err, rollout.ErrRefused) || !strings.Contains(err.Error(), "p01/l01/n1") || strings.Contains(err.Error(), "p03") {
-		t.Errorf("got %v", err)
-	}
-	for _, n := range s.plants["p01"].nodes {
-		n.Build = "2"
-	}
-	s.play(t, "sim run 3s")
-	if err := s.tracker.Unmet(s.state, spec).Refusal; err != nil {
-		t.Errorf("after the upgrade: %v", err)
 	}
 }

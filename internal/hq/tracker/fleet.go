@@ -48,7 +48,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		}
 		view.Plants = append(view.Plants, plant)
 		for _, g := range t.plant(p.ID).agents {
-			view.Builds[buildName(g.Build)]++
+			view.Builds[string(g.Build)]++
 		}
 		warnings, _ := t.Warnings(s, p.ID, now)
 		view.Warnings = append(view.Warnings, warnings...)
@@ -91,7 +91,7 @@ func addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line
 	line.Add(&view.Account, scope)
 	for i := range line.Nodes {
 		if n := &line.Nodes[i]; n.Report.ID != "" && scope.Covers(string(n.ID)) {
-			view.Builds[buildName(n.Report.Build)]++
+			view.Builds[string(n.Report.Build)]++
 		}
 	}
 	refusal := ""

@@ -37,32 +37,10 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 	if err != nil {
 		return unmet
 	}
-	var reported, unheard, unfit []fleet.NodeID
-	for line := range s.Fleet.Lines(fleet.Everything) {
-		place, reached := targets.Lines[line.ID]
-		if !reached {
-			continue
-		}
-		// A node of the first release takes the candidate although its half of the line is to keep the old version, or its
-		// references are still to be scored.
-		needsUpgrade := place.Split || spec.Gate.MaxRecallDrop != nil && t.referenceDefects(line.ID) > 0
-		for _, n := range line.Nodes {
-			switch report := t.node(n.ID); {
-			case n.Maintenance:
-			case report.taken == never:
-				unheard = append(unheard, n.ID)
-			case needsUpgrade && report.Build == "":
-				unfit = append(unfit, n.ID)
-			default:
-				reported = append(reported, n.ID)
-			}
-		}
-	}
-	if len(unfit) > 0 {
-		unmet.Refusal = fmt.Errorf("%w: %s or their agents run the first release, which can neither split a line nor wait for its reference images: "+
-			"upgrade them, or list those lines under except", rollout.ErrRefused, prose.Some(unfit))
-		return unmet
-	}
+	reported, unheard := t.nodesOn(s.Fleet, func(line fleet.Line) bool {
+		_, reached := targets.Lines[line.ID]
+		return reached
+	})
 	t.checkPrograms(&unmet, v, needs, reported, unheard, ", or list those lines under except")
 	return unmet
 }
@@ -74,9 +52,19 @@ func (t *Tracker) cannotRun(s *rollout.State, v plan.Version, roster *fleet.File
 	if needs.Runner == "" && !needs.JPEGHelper {
 		return nil
 	}
-	var reported, unheard []fleet.NodeID
+	reported, unheard := t.nodesOn(roster, func(line fleet.Line) bool { return chosen(line.ID) && needs.Tags.Fits(line.Tags) })
+	var unmet Unmet
+	t.checkPrograms(&unmet, v, needs, reported, unheard, "")
+	if unmet.Refusal != nil {
+		return append(unmet.Warnings, strings.TrimPrefix(unmet.Refusal.Error(), rollout.ErrRefused.Error()+": "))
+	}
+	return unmet.Warnings
+}
+
+// nodesOn sorts the chosen lines' nodes that are not in maintenance by whether this leader has heard them.
+func (t *Tracker) nodesOn(roster *fleet.File, chosen func(fleet.Line) bool) (reported, unheard []fleet.NodeID) {
 	for line := range roster.Lines(fleet.Everything) {
-		if !chosen(line.ID) || !needs.Tags.Fits(line.Tags) {
+		if !chosen(line) {
 			continue
 		}
 		for _, n := range line.Nodes {
@@ -89,12 +77,7 @@ func (t *Tracker) cannotRun(s *rollout.State, v plan.Version, roster *fleet.File
 			}
 		}
 	}
-	var unmet Unmet
-	t.checkPrograms(&unmet, v, needs, reported, unheard, "")
-	if unmet.Refusal != nil {
-		return append(unmet.Warnings, strings.TrimPrefix(unmet.Refusal.Error(), rollout.ErrRefused.Error()+": "))
-	}
-	return unmet.Warnings
+	return reported, unheard
 }
 
 // CannotRunInitial is cannotRun for the lines to which a fleet file gives their first version.
@@ -129,8 +112,7 @@ func (t *Tracker) checkRunner(unmet *Unmet, v plan.Version, runner string, nodes
 	var lacking []fleet.NodeID
 	var lines []fleet.LineID
 	for _, id := range nodes {
-		// A node of the first release says nothing of its runners.
-		if report := t.node(id); report.Build != "" && !report.Runners.Has(runner) {
+		if !t.node(id).Runners.Has(runner) {
 			lacking = append(lacking, id)
 			lines = append(lines, id.Line())
 		}
@@ -157,8 +139,5 @@ func (t *Tracker) checkJPEG(unmet *Unmet, v plan.Version, reported []fleet.NodeI
 	if needed := nodes[health.JPEGNeeded]; len(needed) > 0 {
 		unmet.Refusal = fmt.Errorf("%w: %s needs kestrel-jpeg for the JPEG frames that stations send, and it is missing on %s: "+
 			"install it there%s", rollout.ErrRefused, v, prose.Some(needed), otherwise)
-	} else if older := nodes[""]; len(older) > 0 {
-		unmet.Refusal = fmt.Errorf("%w: %s names its decoder, and %s or their agents run a release without it: "+
-			"upgrade them%s", rollout.ErrRefused, v, prose.Some(older), otherwise)
 	}
 }

@@ -85,9 +85,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 			}
 		}
 	}
-	if a.link.last.Groups {
-		e.Report.GroupNodes()
-	}
+	e.Report.GroupNodes()
 	for _, o := range a.memory.Orders {
 		if o.Kind == plan.Suspension {
 			e.Orders = append(e.Orders, o)

@@ -37,7 +37,7 @@ func exchangeAt(a *Agent, second int, answer health.Confirmation) health.Report 
 }
 
 func TestCountsThatWaitForTheirTurnAreNotCalledComplete(t *testing.T) {
-	answer := health.Confirmation{Tenure: 1, Gap: 2 * time.Second, Groups: true}
+	answer := health.Confirmation{Tenure: 1, Gap: 2 * time.Second}
 	const period = 24 * 2 / countsPerGap
 	firstTurns := map[int]bool{}
 	for agent := range uint64(period) {
@@ -63,11 +63,11 @@ func TestCountsThatWaitForTheirTurnAreNotCalledComplete(t *testing.T) {
 	}
 }
 
-func TestASmallFleetsCountsNeverWaitAndReleaseOneGetsNoGroups(t *testing.T) {
+func TestASmallFleetsCountsNeverWait(t *testing.T) {
 	answer := health.Confirmation{Tenure: 1, Gap: 48 * time.Millisecond}
 	a := reporting(1, answer)
 	for second := 1; second <= 5; second++ {
-		if report := exchangeAt(a, second, answer); len(report.Tallies) != 24 || len(report.Nodes) != 1 || len(report.Groups) != 0 {
+		if report := exchangeAt(a, second, answer); len(report.Tallies) != 24 || len(slices.Collect(report.AllNodes())) != 1 {
 			t.Fatalf("after %d s: %+v", second, report)
 		}
 	}
