@@ -25,6 +25,9 @@ Our first relay went by time alone: the sweep moved on each half second, and at 
 Silence from a dead machine and from a starved one look alike to a timer. They do not to TCP, since the kernel takes a call however busy the process is. Now a call that has been taken holds the sweep for 4 s, is never begun anew,
 and does not count as unreached.
 
+That trusted a hung machine as much as a slow one. A tester, who was a model, paused a relay just after its first answer, and a node on an old disk stamped a withdrawn version although the copy's holder was up.
+With eight hung machines, two live ones took 20 s to find each other. So at 8 s a node with no word from a relay in the last second calls all after all. A plant that is starved for that long floods itself as before: the promise comes first.
+
 ## Figures
 
 One lab of 200 nodes in one plant, with its link cut, on a 32-core machine that others kept busy. All of it is killed and started again. Each figure is one run: the time until all serve, and the nodes' processor time by then.

@@ -105,6 +105,9 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		return leaving[line] || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
 	}
 	d.sayWhatServes(hadIt, to, func(line fleet.LineID) string {
+		if head := d.LineReleases(line).Head(); head.Version == to && d.HeldOn(line, head) {
+			return "it is held there: kestrel rollout lift"
+		}
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
 	})
 	maps.DeleteFunc(interim, func(_ fleet.LineID, v plan.Version) bool { return v == to })
@@ -177,7 +180,8 @@ func (s *State) serves(line fleet.LineID) plan.Version {
 		return r.Version
 	}
 	releases := s.LineReleases(line)
-	return cmp.Or(releases.Head(), releases.Target()).Version
+	unheld := plan.Releases(without(releases, func(r plan.Release) bool { return s.HeldOn(line, r) }))
+	return cmp.Or(unheld.Head(), releases.Head(), releases.Target()).Version
 }
 
 // groupLines asks once for each line's kind, and yields each kind but "" with the scopes that cover its lines.

@@ -177,3 +177,12 @@ func TestUnderAHoldALineIsDueToRunItsBaseline(t *testing.T) {
 		}
 	}
 }
+
+func TestARollbackToAHeldReleaseSaysThatTheBaselineServes(t *testing.T) {
+	s := shipWithout(t, founded(t, grid(1, 1)), "v2")
+	s = commit(t, s, HoldFleet{Release: s.Rollouts["v2"].Release, Seq: s.Seq})
+	_, result, err := shipWithout(t, s, "v3").Enact(request(Rollback{Version: "v3", To: "v2"}))
+	if said := strings.Join(result.Details, "\n"); err != nil || !strings.Contains(said, "will serve v1, not v2: it is held there") {
+		t.Errorf("%v: %s", err, said)
+	}
+}

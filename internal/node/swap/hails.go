@@ -15,7 +15,8 @@ import (
 // called all the rest, a plant's start would cost the square of its size. So a node looks for the first in the roster that
 // answers, which asks all the rest as its relay. The node itself calls only those that the relay cannot reach.
 //
-// A machine that takes a call and is slow to answer is alive, and more calls would only slow the plant further.
+// A machine that takes a call and is slow to answer is alive, and more calls would only slow the plant further. But it may hang,
+// so near the end of its patience a node that has no word from a relay calls all.
 
 const (
 	// HailPace is the time between the rounds in which a node asks other nodes.
@@ -156,14 +157,16 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 			h.relay = ids[i]
 		}
 	}
-	ending := (n.start.heard || n.start.vouched) && n.now >= n.patienceEnds()-lastHails
+	ending := n.now >= n.patienceEnds()-lastHails
+	// A relay that hangs cannot say whom it has failed to reach.
+	relayed := h.relay != "" && n.now < h.fellows[h.relay].heard+2*HailPace
 	awaited := func(taken time.Duration) bool { return n.now < taken+slowAnswer }
 	switch {
-	case h.relay != "" && ending:
+	case ending && relayed:
 		due = h.unreached
-	case h.relay != "":
-	case asksAll || ending && len(h.taken) == 0:
+	case ending || asksAll:
 		due = ids
+	case h.relay != "":
 	case !slices.ContainsFunc(slices.Collect(maps.Values(h.taken)), awaited):
 		// Every node cuts the roster alike, so that they choose few relays between them. The first cuts are short.
 		from := h.swept % len(ids)

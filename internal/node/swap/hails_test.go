@@ -25,6 +25,8 @@ type hall struct {
 	apart     map[[2]string]bool
 	slowUntil time.Duration
 	late      []func()
+	// hung has the machines that take calls, and never answer again.
+	hung []fleet.NodeID
 }
 
 func newHall(size int) *hall {
@@ -73,6 +75,9 @@ func (h *hall) step(n *Node) {
 	h.rounds[n] = orders.Hail.Round
 	for _, addr := range orders.Hail.Addrs {
 		other, link, question := h.nodes[addr], [2]string{string(n.id), addr}, n.Fellow()
+		if slices.Contains(h.hung, fleet.NodeID(addr)) {
+			n.HailTaken(h.now, addr)
+		}
 		if _, underWay := n.hails.taken[addr]; other == nil || h.apart[link] || underWay {
 			continue
 		}
@@ -146,5 +151,35 @@ func TestANodeOnAnOldDiskHearsOfTheOnlyCopyInALargePlant(t *testing.T) {
 		if n.stamp.epoch() != 2 {
 			t.Errorf("where %s, it starts on epoch %d", name, n.stamp.epoch())
 		}
+	}
+}
+
+func TestARelayThatHangsHidesNoCopy(t *testing.T) {
+	const size, victim, holder = 40, 20, 30
+	for hangsAt := time.Duration(0); hangsAt < 5*time.Second; hangsAt += HailPace / 2 {
+		h := newHall(size)
+		h.boot(0, 1)
+		n := h.boot(victim, 1)
+		h.run(hangsAt)
+		h.hung = h.ids[:1]
+		delete(h.nodes, string(h.ids[0]))
+		h.run(3 * time.Second)
+		h.boot(holder, 2).start.permitted = true
+		for end := h.now + 15*time.Second; !n.ready() && h.now < end; {
+			h.run(HailPace / 2)
+		}
+		if n.stamp.epoch() != 2 {
+			t.Errorf("if its relay hangs after %s, it starts on epoch %d", hangsAt, n.stamp.epoch())
+		}
+	}
+}
+
+func TestMachinesThatHangDoNotKeepTwoNodesFromStarting(t *testing.T) {
+	h := newHall(40)
+	h.hung = h.ids[:20]
+	n := h.boot(38, 1)
+	h.boot(39, 1)
+	if h.run(12 * time.Second); !n.ready() {
+		t.Error("it has not started")
 	}
 }
