@@ -29,6 +29,8 @@ and all of HQ's reasoning about recounts and backlogs are gone.
   was "known" to, and stayed in service. No simulated rollout has that moment; a test on real processes did. Only shadow that a gate has passed counts now.
 - We deleted the old gate's tests with the old gate. Another model ported them, and found that a line which came to pass every part was never held if its
   disagreements had all been lost parts before, as with any version that has fewer false rejects. The surge alarm was at its ceiling. A third alarm now watches the share of all rejects.
+- Where only the new version's false rejects drift by a fifth in the whole fleet, the fleet's surge alarm held it six times a week, and lines were held for 5% of the time. We first asked that plants rise alike,
+  which changed nothing, since they do. Without labels that drift is a loss of several points. So the alarm is now keen only until labels have proven it wrong once.
 - A plant on an old plan sent a cancelled rollout's counts after HQ had filed them, and the figures had them twice. Replacing reports is safe only while their key is kept.
 - After a plant's hold was lifted, its lines rang again at once on the parts that had held it. A lift now cuts the windows of every scope within it.
 - When all lines of a plant went bad, each was held alone, and without second looks nothing could withdraw the version. A hold of most lines is now the plant's.

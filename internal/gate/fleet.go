@@ -36,9 +36,14 @@ func (f *Fleet) Judge() (v Verdict) {
 		return v
 	}
 	whole, secondLooks := f.history("")
+	// False rejects that drift in the whole fleet look like a small loss. Labels have shown that of a version that was held before.
+	surge := fleetLevel.surge
+	if answersOn(f.Lifted, fleet.Everything, "").own != nil {
+		surge = plantLevel.surge
+	}
 	if whole.labelAlarm(fleetLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks) {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundDoubtfulLoss, ""))
-	} else if whole.surgeAlarm(fleetLevel.surge, hour) {
+	} else if whole.surgeAlarm(surge, hour) {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundSurge, ""))
 	}
 	for _, name := range all.classes() {

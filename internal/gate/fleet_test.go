@@ -88,6 +88,20 @@ func TestALiftedHoldDoesNotRingAgainOnTheSameParts(t *testing.T) {
 	}
 }
 
+// The new version's false rejects fall by a third everywhere, which without labels looks like a loss.
+func TestDriftingFalseRejectsHoldTheFleetOnlyOnce(t *testing.T) {
+	all := newPlants(24)
+	all.run(3, append([]lot{{20, droppedReject}}, soundShift...)...)
+	f := all.fleet()
+	if v := f.Judge(); len(v.Holds) != 1 || v.Holds[0].Ground != plan.GroundSurge {
+		t.Fatalf("at first: %+v", v)
+	}
+	f.Lifted = []plan.HoldRecord{{Hold: plan.Hold{Scope: fleet.Everything}, Began: 1, Ended: 2}}
+	if v := f.Judge(); len(v.Holds) > 0 {
+		t.Errorf("after a lift: %+v", v)
+	}
+}
+
 // One plant is cut off, and returns with its chance losses after the others' chance gains.
 func TestABacklogIsJudgedWithTheOtherPlantsHours(t *testing.T) {
 	all := newPlants(2)
