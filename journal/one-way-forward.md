@@ -42,7 +42,7 @@ Those newer than the head go in a field that release 3 does not know: with the f
 
 **Nothing loads without the word,** unless it is a running candidate. Otherwise a freeze of weeks would cost each waiting node its loaded fallback.
 
-**A withdrawn release passes its allowance on.** If v2 was weaker on purpose and is rolled back under v3, the baseline of v3 becomes v1. The model's tolerance skips withdrawn releases, so the watch would have withdrawn v3 for v2's loss. Release 3 avoided that with a chain of replaced versions on each node. Now the plan adds the allowance to v3's, and the chain is gone.
+**A withdrawn release passes its allowance on.** If v2 was weaker on purpose and is rolled back under v3, the baseline of v3 becomes v1. The model's tolerance skips withdrawn releases, so the watch would have withdrawn v3 for v2's loss. Release 3 avoided that with a chain of replaced versions on each node. Now the plan adds the allowance to v3's, and the chain is gone. At first we capped v3's marks like any others. An old regression case then passed 44 of 200 defects unmarked, since v3 shared v2's fault, so the cap is off there, as in release 3.
 
 **A version that failed on many parts is not retried beside an offer.** Our first version retried it after its rest, as it does any head. An old test showed the harm: the shadow then took its fallback's slot, and a fifth of the parts had no verdict.
 
@@ -80,5 +80,4 @@ A node takes its own release from the one that it had lost, or else served. Rele
 - A late offer that fails its references is held, and no longer withdrawn.
 - A line that takes a release late costs the fleet an epoch.
 - After a rollback, nodes watch their version against its baseline again, which release 3 did not. That is two models a part, as after any promotion.
-- Marks against a baseline that a withdrawal has uncovered are capped like any others. Release 3 marked them all.
 - Plans grow. A trial put 50 lines at 13 kB after a year of weekly releases, and 62 kB after five. A table of names with a bitmap for each line made that 6 kB, and is not built.

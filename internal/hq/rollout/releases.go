@@ -141,7 +141,7 @@ func (s *State) withTaken(line fleet.Line, releases []plan.Release, r plan.Relea
 }
 
 // withoutWithdrawn leaves the withdrawn releases out. One that was compared with such a release takes over its allowance,
-// since it is now compared with the one before.
+// since it is now compared with the one before. Its marks have no cap, since it may share the withdrawn one's fault.
 func (s *State) withoutWithdrawn(releases []plan.Release, withdrawn func(plan.Version) bool) (kept []plan.Release) {
 	for _, r := range releases {
 		if !withdrawn(r.Version) {
@@ -153,6 +153,9 @@ func (s *State) withoutWithdrawn(releases []plan.Release, withdrawn func(plan.Ve
 		if last := len(kept) - 1; last >= 0 && r.Since > oldest && (!everywhere || w.Epoch > kept[last].Since) {
 			r.AllowedLoss = s.AllowedLoss(r)
 			kept[last].AllowedLoss = min(1, kept[last].AllowedLoss+r.Allowance())
+			if r.Compared() {
+				kept[last].ReinspectCap = 1
+			}
 		}
 	}
 	return kept

@@ -107,6 +107,8 @@ func TestAReleaseInheritsTheAllowanceOfAWithdrawnOneThatItWasComparedWith(t *tes
 			good := s.Plan("p1").Lines[0].Good
 			if got := good[len(good)-2]; math.Abs(got.AllowedLoss-want) > 1e-9 {
 				t.Errorf("%+v may lose more or less than %v against v1", got, want)
+			} else if uncapped := got.MaxReinspect() == 1; uncapped != (want > 0) {
+				t.Errorf("%+v has the wrong cap on marks", got)
 			}
 		}
 	}

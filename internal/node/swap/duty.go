@@ -56,6 +56,9 @@ func (n *Node) duty() Duty {
 		d.Newer, d.Second = held.Version, held.Version
 	case d.Fallback != "" && d.Fallback == baseline.Version && served.Compared():
 		d.Newer, d.Second, d.ReinspectCap = n.serving, d.Fallback, served.MaxReinspect()
+		if c.track.Uncovered(served) {
+			d.ReinspectCap = 0
+		}
 	}
 	return d
 }

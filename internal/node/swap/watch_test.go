@@ -61,8 +61,8 @@ func TestTheSuccessorOfAWithdrawnVersionIsComparedWithTheOneBefore(t *testing.T)
 	s.try("v3")
 	s.promote()
 	s.asks("v2", plan.DefaultMaxReinspect)
-	s.withdraw("v2")
+	s.node.memory.Withdraw([]plan.Version{"v2"}) // by its plant, so the plan still lists it
 	s.confirm()
 	s.loadsSpare("v1")
-	s.asks("v1", plan.DefaultMaxReinspect)
+	s.asks("v1", 0)
 }

@@ -30,6 +30,17 @@ func (f Fence) Held(r plan.Release) bool {
 	return p != nil && (slices.ContainsFunc(p.Holds, recorded) || slices.ContainsFunc(f.memory.Orders, ordered))
 }
 
+// Uncovered reports whether the release that r was compared with has been withdrawn since the plan was made, and had not
+// been accepted as weaker.
+func (f Fence) Uncovered(r plan.Release) bool {
+	for _, earlier := range f.track.Good {
+		if earlier.Since < r.Since && earlier.Version != r.Version && earlier.Taken() {
+			return f.Withdrawn(earlier.Version) && earlier.Compared()
+		}
+	}
+	return false
+}
+
 // Baseline returns the release with which r is compared, and to which a hold of r returns the track: the newest earlier
 // taken one of another version that is neither withdrawn nor held.
 func (f Fence) Baseline(r plan.Release) (plan.Release, bool) {
