@@ -239,14 +239,14 @@ type paperTotals struct {
 
 // grow adds a few seconds of production to the newest version, and returns all tallies.
 func (t *paperTotals) grow(p *plan.Plan) (tallies []health.Tally) {
-	served := map[plan.Version][]health.Served{}
+	served, waves := map[plan.Version][]health.Served{}, map[plan.Version]int{}
 	for i, line := range p.Lines {
 		if len(line.Good) == 0 {
 			continue
 		}
 		release := line.Good[0]
 		if c := line.Candidate; c != nil && !c.Shadow {
-			release = c.Release
+			release, waves[c.Version] = c.Release, c.Wave
 		}
 		n := int64(i + 1)
 		served[release.Version] = append(served[release.Version], health.Served{Line: line.ID, Epoch: release.Since, Minutes: 1, Passed: 21_730 * n, Suspect: 60 * n, Whole: line.ID != "p05/l02"})
@@ -255,9 +255,12 @@ func (t *paperTotals) grow(p *plan.Plan) (tallies []health.Tally) {
 		if t.served[v] = lines; v == "v41" {
 			continue // the first version is compared with none
 		}
-		if old := t.versions[v]; old == nil || old.Stretch.To() <= time.Now().Unix()/60 {
+		if old := t.versions[v]; old == nil || old.Wave != waves[v] || old.Wave == 0 && old.Stretch.To() <= time.Now().Unix()/60 {
 			span := health.Stretch{From: time.Now().Unix() / 300 * 5, Minutes: 5}
 			t.versions[v] = &health.Tally{Key: health.Key{Scope: fleet.Scope(p.Plant), Version: v, Rollout: lines[0].Epoch, Stretch: span}, Span: span, Epoch: p.Epoch}
+			if waves[v] > 0 {
+				t.versions[v].Wave, t.versions[v].Stretch = waves[v], health.Stretch{}
+			}
 		}
 		lost, gained := t.random.Int64N(3)/2, t.random.Int64N(2)
 		cell := func(defective, good int64) health.Cell {

@@ -19,8 +19,8 @@ and all of HQ's reasoning about recounts and backlogs are gone.
 | Trusted the levelled counts | Also wants some loss in the counts as they are | A lab that reports only defects, or labels its lines unevenly, gives no fair sample of a kind |
 | Was given each lab's usual share of good labels | Learns it for each line, over six hours and 100 labels | Nobody gives it |
 | Allowed 2% of all good lost parts for leaning inspectors | A quarter of that where the verdict was a pass | The full allowance took 916 labelled defects to stop recall 0.90 in a wave without shadow, against release 3's 203. With none, one line's careless inspector withdrew a better version in its plant |
-| Read one agent of each plant | Keeps the fuller of the two agents' reports for each stretch | An agent that has lost its disk would otherwise erase the plant's evidence. So two agents' batches can still differ by single labels |
-| Compared a line's catches with its plant's, given second looks | Compares with the quarter of its lines that has the fewest wrong labels, and allows for the plant's measured share of those | Joint rejects get no second look, so a line with few defects collects mostly good parts. Against the whole plant and a fixed 6%, a line at 0.90 served in 4 runs of 4; now in 3 of 8 |
+| Read one agent of each plant | Takes all stretches from whichever agent has counted more | An agent that has lost its disk would otherwise erase the plant's evidence. We first chose stretch by stretch, and a tester set one agent's clock ten minutes ahead: every part counted twice. So two agents' batches can still differ by single labels |
+| Compared a line's catches with its plant's, given second looks | Compares with the quarter of its lines that has the fewest wrong labels, and allows for the plant's measured share of those | Joint rejects get no second look, so a line with few defects collects mostly good parts. Against the whole plant and a fixed 6%, a line at 0.90 served in 4 runs of 4. It now does in 11 of 20 on a fresh seed, which is no better than release 3 |
 | Held every scope at a rollout's start | Leaves that to the waves, and records a hold only for a line that is to follow late | It is 625 fewer records for each rollout, and the same behaviour |
 
 ## What we got wrong on the way

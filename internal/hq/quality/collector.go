@@ -32,14 +32,14 @@ func replaced(tallies []health.Tally, t *health.Tally) ([]health.Tally, bool) {
 	if covered.Fuller(t) {
 		return tallies, false
 	}
-	tallies = append(slices.DeleteFunc(slices.Clone(tallies), func(old health.Tally) bool { return covers(t, &old) }), *t)
-	slices.SortStableFunc(tallies, func(a, b health.Tally) int { return gate.ByKey(a.Key, b.Key) })
-	return tallies, true
+	return sorted(append(slices.DeleteFunc(slices.Clone(tallies), func(old health.Tally) bool { return covers(t, &old) }), *t)), true
 }
 
 // Collector is what a leader has heard since it began from the log. The zero value is ready. It is not safe for concurrent use.
 type Collector struct {
 	versions map[plan.Version]Plants
+	// stretches has what each agent has sent to this leader of the time after a promotion.
+	stretches map[source][]health.Tally
 	// served has what the log may lack of withdrawn versions.
 	served  []Withdrawal
 	savedAt time.Duration
@@ -58,10 +58,60 @@ func (c *Collector) Plants(log Log, v plan.Version) Plants {
 }
 
 // Take takes a tally from an agent of the plant that is its scope, and reports whether it is news.
-func (c *Collector) Take(log Log, t *health.Tally) (news bool) {
+func (c *Collector) Take(log Log, agent int, boot uint64, t *health.Tally) (news bool) {
 	plants, id := c.Plants(log, t.Version), fleet.PlantID(t.Scope)
-	plants[id], news = replaced(plants[id], t)
+	if t.Stretch.Minutes == 0 {
+		plants[id], news = replaced(plants[id], t)
+		return news
+	}
+	if c.stretches == nil {
+		c.stretches = map[source][]health.Tally{}
+	}
+	from := source{id, agent, boot, plan.Release{Version: t.Version, Since: t.Rollout}}
+	if c.stretches[from] == nil {
+		// An agent that has restarted sends all again, and may have dated it anew.
+		maps.DeleteFunc(c.stretches, func(s source, _ []health.Tally) bool { return s.plant == id && s.agent == agent && s.boot != boot })
+	}
+	if c.stretches[from], news = replaced(c.stretches[from], t); news {
+		plants[id], news = withStretches(plants[id], c.stretches[from])
+	}
 	return news
+}
+
+// source is one agent's word on one release.
+type source struct {
+	plant fleet.PlantID
+	agent int
+	boot  uint64
+	plan.Release
+}
+
+// withStretches returns a plant's tallies with all of one agent's stretches of a release, unless the present ones are fuller.
+// Each agent dates parts by its own clock, so the stretches of two must never be mixed. Only those stay that are so much
+// older than the agent's first that it must have lost them.
+func withStretches(tallies, own []health.Tally) (_ []health.Tally, changed bool) {
+	const day = 24 * 60
+	gives := func(t health.Tally) bool {
+		return t.Rollout == own[0].Rollout && t.Stretch.Minutes > 0 && t.Stretch.To() > own[0].Stretch.From-day
+	}
+	var present, offered health.Tally
+	for i := range tallies {
+		if gives(tallies[i]) {
+			present.Add(&tallies[i])
+		}
+	}
+	for i := range own {
+		offered.Add(&own[i])
+	}
+	if !offered.Fuller(&present) {
+		return tallies, false
+	}
+	return sorted(append(slices.DeleteFunc(slices.Clone(tallies), gives), own...)), true
+}
+
+func sorted(tallies []health.Tally) []health.Tally {
+	slices.SortStableFunc(tallies, func(a, b health.Tally) int { return gate.ByKey(a.Key, b.Key) })
+	return tallies
 }
 
 // Of returns those of a plant's tallies that are of the release.
@@ -75,6 +125,11 @@ func (c *Collector) Unsaved(log Log) Update {
 	for _, v := range slices.Sorted(maps.Keys(c.versions)) {
 		for _, id := range slices.Sorted(maps.Keys(c.versions[v])) {
 			saved := log.Tallies[v][id]
+			for _, old := range saved {
+				if !slices.ContainsFunc(c.versions[v][id], func(t health.Tally) bool { return t.Key == old.Key }) {
+					u.Dropped = append(u.Dropped, old.Key)
+				}
+			}
 			for _, t := range c.versions[v][id] {
 				if !slices.ContainsFunc(saved, func(old health.Tally) bool { return old.Equal(&t) }) {
 					u.Tallies = append(u.Tallies, t)
@@ -101,5 +156,6 @@ func (c *Collector) Due(log Log, counted map[plan.Version][]plan.Epoch, pause, n
 	slices.Sort(ended)
 	u.Ended = slices.Compact(ended)
 	maps.DeleteFunc(c.versions, func(v plan.Version, _ Plants) bool { return counted[v] == nil })
+	maps.DeleteFunc(c.stretches, func(s source, _ []health.Tally) bool { return counted[s.Version] == nil })
 	return u, len(u.Tallies)+len(u.Ended)+len(u.Withdrawals) > 0
 }

@@ -50,6 +50,8 @@ type Series struct {
 type Update struct {
 	Format  int            `json:"format"`
 	Tallies []health.Tally `json:"tallies,omitempty"`
+	// Dropped lists those whose parts are now in others.
+	Dropped []health.Key `json:"dropped,omitempty"`
 	// Ended lists the versions that are counted no longer.
 	Ended       []plan.Version `json:"ended,omitempty"`
 	Withdrawals []Withdrawal   `json:"withdrawals,omitempty"`
@@ -62,12 +64,20 @@ func (l Log) With(u Update) Log {
 	for v, plants := range l.Tallies {
 		next.Tallies[v] = maps.Clone(plants)
 	}
+	without := func(key health.Key) []health.Tally {
+		return slices.DeleteFunc(slices.Clone(next.Tallies[key.Version][fleet.PlantID(key.Scope)]), func(t health.Tally) bool { return t.Key == key })
+	}
+	for _, key := range u.Dropped {
+		if plants := next.Tallies[key.Version]; plants != nil {
+			plants[fleet.PlantID(key.Scope)] = without(key)
+		}
+	}
 	for i := range u.Tallies {
 		t, id := &u.Tallies[i], fleet.PlantID(u.Tallies[i].Scope)
 		if next.Tallies[t.Version] == nil {
 			next.Tallies[t.Version] = Plants{}
 		}
-		next.Tallies[t.Version][id], _ = replaced(next.Tallies[t.Version][id], t)
+		next.Tallies[t.Version][id] = sorted(append(without(t.Key), *t))
 	}
 	for _, v := range u.Ended {
 		next.Series = withFigures(next.Series, v, next.Tallies[v])

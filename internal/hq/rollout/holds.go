@@ -75,6 +75,13 @@ func (s *State) HeldOn(line fleet.LineID, r plan.Release) bool {
 	return slices.ContainsFunc(s.Holds, func(h plan.HoldRecord) bool { return h.Ended == 0 && h.Covers(line, r) })
 }
 
+// suspected reports whether an alarm holds any release of the version's files on the line.
+func (s *State) suspected(line fleet.LineID, v plan.Version) bool {
+	return slices.ContainsFunc(s.Holds, func(h plan.HoldRecord) bool {
+		return h.Ended == 0 && h.Ground != plan.GroundUntried && s.SameFiles(h.Version, v) && h.Scope.Covers(string(line)) && s.mayServe(h.Hold)
+	})
+}
+
 // HeldBy reports whether the hold stands, and was recorded by that epoch.
 func (s *State) HeldBy(h plan.Hold, epoch plan.Epoch) bool {
 	return slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Ended == 0 && old.Hold == h && old.Began <= epoch })

@@ -68,6 +68,8 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
 		case d.Headless(line):
 			moved[line], interim[line] = true, d.LineReleases(line).Target().Version
+		case d.suspected(line, to):
+			whyNot[line] = "it is held there: kestrel rollout lift"
 		case before.inShadow(line, from) && !stuck(line):
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
 		case d.SameFiles(good[0].Version, to):

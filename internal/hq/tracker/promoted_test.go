@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
 
@@ -62,8 +63,10 @@ func (s *script) sendTotals(from, about fleet.PlantID, lost int64, labelled ...f
 func TestAHoldOfTheFleetOutlivesItsLeaders(t *testing.T) {
 	for lost, withdrawn := range map[int64]bool{0: false, 100: true} {
 		s := promoted(t, standardFleet, "{}")
+		var all []health.Tally
 		hear := func(tally health.Tally) {
-			s.send("p01", 1, health.Report{Agent: s.agentOf("p01"), Tallies: []health.Tally{tally}})
+			all = append(all, tally)
+			s.send("p01", 1, health.Report{Agent: s.agentOf("p01"), Tallies: all})
 			s.commitTotals(t)
 			s.play(t, "sim failover", "sim run 5m")
 		}
@@ -78,6 +81,21 @@ func TestAHoldOfTheFleetOutlivesItsLeaders(t *testing.T) {
 		if s.state.IsWithdrawn("v2") != withdrawn || len(s.state.Standing()) > 0 {
 			t.Errorf("%d of 1,000 lost under the hold: withdrawn is %t, with the holds %+v", lost, !withdrawn, s.state.Standing())
 		}
+	}
+}
+
+func TestRollbackToLeavesOutTheLinesWhereThatVersionIsHeld(t *testing.T) {
+	s := promoted(t, standardFleet, "{}")
+	held := plan.Hold{Version: "v2", Since: s.state.Rollouts["v2"].Since, Scope: "p01/l01"}
+	s.plants["p01"].locals = append(s.plants["p01"].locals, held.Local(plan.GroundSurge))
+	s.faults["unlabelled"] = fleet.NewScopes("p01/l01")
+	s.read = func(string) string { return "version: v3\nwaves: [{on: p03}, {on: '*'}]" }
+	s.play(t, "sim run 10s", "hq start v3.yaml", "hq advance v3", "sim run 10s", "hq advance v3", "sim run 10s")
+	if _, err := s.commit(rollout.Request{By: "operator", Command: rollout.Rollback{Version: "v3", To: "v2"}}); err != nil {
+		t.Fatal(err)
+	}
+	if head := s.state.LineReleases("p01/l01").Head(); !s.state.HeldOn("p01/l01", head) {
+		t.Errorf("the line is on %+v, with the holds %+v", head, s.state.Holds)
 	}
 }
 
