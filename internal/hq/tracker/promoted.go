@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // totals is the leader's knowledge of the plants' tallies of each version, in rollouts and after them.
@@ -160,13 +161,32 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 		age := max(0, t.wall(now).Sub(since))
 		row := api.Hold{Version: h.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried, NeedsPerson: age >= 24*time.Hour}
 		row.Scope, row.Reason = h.Scope, fmt.Sprintf("%s %s, so the version before it serves", h.Version, h.Ground.Words(h.Class))
-		if row.NeedsPerson {
+		if old := t.ignoring(s, h); len(old) > 0 {
+			row.NeedsPerson = true
+			row.Reason += fmt.Sprintf(", except on %s: release 3 ignores this hold, so upgrade them or run 'kestrel rollback %s'", prose.Some(old), h.Version)
+		}
+		if age >= 24*time.Hour {
 			row.Reason += fmt.Sprintf("; a day's labels have not decided: have the parts in 'kestrel plant queue' labelled twice, or run 'kestrel rollback %s' or 'kestrel rollout lift'", h.Version)
 		}
 		all = append(all, row)
 	}
 	slices.SortStableFunc(all, func(a, b api.Hold) int { return a.Since.Compare(b.Since) })
 	return all
+}
+
+// ignoring returns the nodes of release 3 that were last heard to serve a held release that their line has taken.
+func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (old []fleet.NodeID) {
+	for line := range s.Fleet.Lines(h.Scope) {
+		if !slices.ContainsFunc(s.Fallbacks(line.ID), func(r plan.Release) bool { return h.Covers(line.ID, r) }) {
+			continue
+		}
+		for _, listed := range line.Nodes {
+			if n := t.node(listed.ID); n.Serving == h.Version && n.Since == 0 {
+				old = append(old, listed.ID)
+			}
+		}
+	}
+	return old
 }
 
 // QualityDue returns the tallies to commit, if any are due. One that fails needs no retry.

@@ -193,3 +193,18 @@ func TestANodeThatRefusesAnEarlierRollbackConfirmsALaterOne(t *testing.T) {
 		t.Errorf("the rollback waits for %v", r.Waiting)
 	}
 }
+
+func TestStatusNamesTheNodesOfRelease3ThatIgnoreAHold(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2")
+	r := h.s.Rollouts["v2"].Release
+	h.do(rollout.Take{Lines: map[fleet.LineID]plan.Epoch{"p01/l01": r.Since}})
+	h.do(rollout.HoldFleet{Release: r, Seq: h.s.Seq})
+	for want, report := range map[bool]health.Node{false: h.invited("v2"), true: {Epoch: h.s.Epoch, Serving: "v2"}} {
+		h.reports(report)
+		hold := h.tracker.holds(h.s, nil, h.now)[0]
+		if strings.Contains(hold.Reason, "except on p01/l01/n1") != want || hold.NeedsPerson != want {
+			t.Errorf("with the report %+v, the hold is %+v", report, hold)
+		}
+	}
+}
