@@ -303,6 +303,22 @@ func TestTripwire(t *testing.T) {
 	}
 }
 
+func TestTripwireStopsAVersionThatRejectsEverythingWithin30Parts(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.work(20, 2, 2)
+	l.quiet(1200)
+	holds := func(parts int) bool {
+		for range parts {
+			l.add(1, 1, with(addedReject, func(o *Observation) { o.Label = Unlabelled }))
+		}
+		return len(l.charges(plan.DefaultCriteria())) > 0
+	}
+	knownissue.Expect(t, holds(30), "it serves on")
+	if !holds(120) {
+		t.Error("it serves on after 150 parts")
+	}
+}
+
 func TestTripwireAddsUpAPlantsLines(t *testing.T) {
 	var w Watch
 	for _, id := range []fleet.LineID{"p01/a", "p01/b", "p01/c", "p01/d"} {

@@ -148,7 +148,9 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 	e.Decisions = slices.DeleteFunc(s.Entries(v, 0, mostDecisions), func(entry *api.Entry) bool { return entry.Epoch < r.Since })
 	if !r.Phase.Active() || r.Wave() == 0 {
 		for _, entry := range e.Decisions {
-			e.Evidence = cmp.Or(entry.Evidence, e.Evidence)
+			if entry.Version == v { // another version's rollback can have cancelled this one
+				e.Evidence = cmp.Or(entry.Evidence, e.Evidence)
+			}
 		}
 		return e, nil
 	}

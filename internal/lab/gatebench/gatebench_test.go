@@ -3,6 +3,8 @@ package gatebench
 import (
 	"reflect"
 	"testing"
+
+	"kestrel/internal/platform/knownissue"
 )
 
 func measure(t *testing.T, o Options) []Result {
@@ -57,6 +59,11 @@ func TestGateOnSimulatedParts(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFallAfterThePromotionIsWithdrawnWithin2000LabelledDefects(t *testing.T) {
+	r := measure(t, Options{Seed: 42, Runs: 3, Workers: 3, Match: "After promotion: falls to 0.90"})[0]
+	knownissue.Expect(t, *r.Paired <= 2000, "it takes %v", *r.Paired)
 }
 
 func TestThresholdGateMissesOneBadLine(t *testing.T) {

@@ -65,6 +65,19 @@ func TestASkippedLinesLabelsWithdrawNothing(t *testing.T) {
 	}
 }
 
+func TestTheFixForAHeldVersionIsComparedWithWhatServes(t *testing.T) {
+	var e evidence
+	e.defects(100, gate.Pass, func(*gate.Observation) {})
+	m, held := onTrial(), plan.Release{Version: "held", Since: 5}
+	for i := range m.Plan.Lines {
+		m.Plan.Lines[i].Good = slices.Insert(m.Plan.Lines[i].Good, 0, held)
+	}
+	m.Plan.Holds = []plan.HoldRecord{{Hold: plan.Hold{Version: held.Version, Since: held.Since, Scope: "p01"}, Began: 6}}
+	if plant := e.tallies(m)[0]; plant.Scope != "p01" || plant.Counts.Paired() != 100 || len(e.withdrawals(m)) != 1 {
+		t.Errorf("HQ gets %+v, and the plant decides %+v", plant, e.withdrawals(m))
+	}
+}
+
 func TestOnlyTheBaselinesOpinionCounts(t *testing.T) {
 	var e evidence
 	e.defects(100, gate.Pass, func(o *gate.Observation) { o.Old = "v0" })
