@@ -59,7 +59,7 @@ forced starts, restores, and lost disks in plants. It found two faults that the 
   promote (schedule 1717). Now the wait looks at who is unheard when it is asked. That also deleted the code that reopened rollbacks for a diverged plant.
 - `restore --replace` counted as a choice even where the backup simply continued the log, so a real conflict was buried unasked (schedule 1242). Scripts always pass the flag, since release 3 asked for it.
 
-Each of 19 mutants, one for a rule, is caught. Random steps took too long for several, so those have a schedule of their own. One survived until the
+Each of 20 mutants, one for a rule, is caught. Random steps took too long for several, so those have a schedule of their own. One survived until the
 simulated agent could poll before it had reported, as a real one does.
 
 ## What a tester found on processes

@@ -98,6 +98,8 @@ var rareSchedules = []struct {
 		c.round()
 		c.rejoin(p)
 		c.round()
+		c.applyFleet(1)
+		c.round()
 		p.restartAgent(2)
 		c.promote("v2", "p1")
 		if c.round(); p.nodes[0].serving == "v2" {

@@ -51,7 +51,6 @@ var orderMutants = []mutant{
 		"	issuer := nameOf(cert.URIs)\n\tif id.IsRevoked(keyID(cert.RawSubjectPublicKeyInfo)) {\n\t\treturn ErrBadOrder\n\t}\n"},
 	{"revoking an agent settles no order", "plan/order.go", "case slices.Contains(p.Withdrawn, d.Version):", "case slices.Contains(p.Withdrawn, d.Version), len(p.Revoked) > 0:"},
 	{"rotating the plan key settles no order", "plan/order.go", "case slices.Contains(p.Withdrawn, d.Version):", "case slices.Contains(p.Withdrawn, d.Version), p.Key > 0:"},
-	{"machines remember withdrawals", "plan/fence/memory.go", "	m.Withdraw(p.Withdrawn, p.Withdrawals...)\n", "	m.Withdrawn = p.Withdrawn\n"},
 	{"a booting replica's withdrawals are obeyed", "site/relay/orders.go", "		a.recallWithdrawals()\n", ""},
 	{"an upgrade keeps unsigned rollbacks", "site/relay/agent.go", "	a.signEarlierDecisions()\n", ""},
 	{"a permission to start covers one boot", "node/swap/permit.go", "		return n.boot\n", "		return 1\n"},

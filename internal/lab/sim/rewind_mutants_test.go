@@ -17,6 +17,7 @@ var rewindMutants = []mutant{
 	{"an agent names its stray nodes", "site/relay/history.go", "return points[:min(len(points), maxStrays)]", "return nil"},
 	{"a diverged plant keeps its copy", "hq/rollout/diverged.go", "s.Supersedes(h) && !diverged", "s.Supersedes(h) && (diverged || true)"},
 	{"a copy gives way only to a log that has taken from it", "hq/rollout/diverged.go", "s.Supersedes(h) && !diverged", "!diverged"},
+	{"machines remember withdrawals", "plan/fence/memory.go", "	m.Withdraw(p.Withdrawn, p.Withdrawals...)\n", "	m.Withdrawn = p.Withdrawn\n"},
 	{"a node proves a withdrawal that its plan lacks", "plan/fence/memory.go", "m.Earlier = m.Signed", "m.Earlier = nil"},
 	{"a rejoin lifts the epoch", "hq/rollout/diverged.go", "if highest > d.Epoch {", "if false {"},
 	{"a rollback awaits the plants that are unheard", "hq/rollout/open.go", "\td.awaitWord(plants...)\n", "\t_ = plants\n"},
