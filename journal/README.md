@@ -5,12 +5,12 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## HQ
 
+- [HQ catches up from its plants, and never merges](catching-up.md)
 - [Raft, and a boot rule for disks that go back in time](raft-and-boot-rule.md)
 - [HQ's log holds decided results](decided-results.md)
 - [The election timeout is 300 ms, and followers campaign in turn](election-timeout.md)
 - [Sending every call to all replicas](racing-the-replicas.md)
 - [Telling that HQ is behind its plants](histories.md)
-- [HQ catches up from its plants, and never merges](catching-up.md)
 - [What outlives a restore](what-outlives-a-restore.md)
 - [Drills and backups that harm nothing](drills-and-backups.md)
 - [Following the recovery manual](following-the-manual.md)
@@ -18,6 +18,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Rollouts and rollbacks
 
+- [A rollback withdraws files, and a node confirms it by its own word](withdrawing-files.md)
 - [One signed order in place of three mechanisms](stop-orders.md)
 - [Nodes fall back before the plan reaches them](retreat-before-the-plan.md)
 - [What a superseded plan may do](superseded-plans.md)
@@ -31,6 +32,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Nodes and lines
 
+- [A line has one way forward](one-way-forward.md)
+- [A plant starts through one relay](booting-through-a-relay.md)
 - [Both site agents do the whole job](two-active-agents.md)
 - [One node of a line tries a version first](one-node-first.md)
 - [Good is a fact about one line](pinned-versions.md)
@@ -42,6 +45,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## The gate
 
+- [Holding on suspicion, and withdrawing on proof](holding-on-suspicion.md)
 - [A paired betting test with strata](paired-test.md)
 - [One detector, for labels that may be wrong](one-detector.md)
 - [Evidence from everywhere](evidence-from-everywhere.md)
@@ -65,6 +69,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Records and labels
 
+- [A label is bound once, and no clock orders labels](binding-labels.md)
 - [Counting at the agents](counting-at-the-agents.md)
 - [The index of parts](index-tables.md)
 - [When records are deleted](deleting-records.md)
@@ -78,6 +83,10 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Frames, runners and stations
 
+- [One check of frames for every version](doubtful-frames.md)
+- [Numbered replies, without breaking a runner](numbered-replies.md)
+- [A line that recovers from overload](overload.md)
+- [Frames that take a whole line](frames-that-take-a-line.md)
 - [The pixels of training, in time](camera-frames.md)
 - [Where a version's decoder is recorded](recorded-decoder.md)
 - [Each real model runs in a child process](model-child-process.md)
@@ -102,6 +111,9 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Identity and access
 
+- [Keys are ended, and never names](ending-keys.md)
+- [The plan lists a plant's agents](listing-the-agents.md)
+- [Limits of HQ that no fix can end](limits-of-access.md)
 - [A machine is its key](enrolment.md)
 - [Two machines under one name](cloned-machines.md)
 - [A spare node without HQ](spares.md)
@@ -110,6 +122,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Pages, alarms and other systems
 
+- [A line's own watch](line-watch.md)
+- [Pages that said less than was known](what-the-pages-knew.md)
 - [The control room is a client of the API, and polls](control-room.md)
 - [A plant's pages for its quality engineers](plant-pages.md)
 - [Buttons that act once](acting-once.md)
@@ -130,6 +144,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Testing
 
+- [CI runs its stages side by side](stages-side-by-side.md)
 - [Simulating the rules in virtual time](simulation.md)
 - [Chaos on real processes](chaos.md)
 - [The lab's network and processes](lab-network.md)
