@@ -37,4 +37,5 @@ One lab of 200 nodes in one plant, with its link cut, on a 32-core machine that 
 | Agents first | 10.9 s, 138 s | 51.6 s, 133 s | 7.3 s, 14 s |
 | No agent | 17.9 s, 211 s | 43.5 s, 109 s | 6.7 s, 13 s |
 
+The last column is from before nodes called all at 8 s. The plant had started by then in both runs. Other orders of starting were not measured with this relay.
 Starting the 200 processes takes about 4.5 s of the last column.

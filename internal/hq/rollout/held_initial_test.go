@@ -3,6 +3,7 @@ package rollout
 import (
 	"testing"
 
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/knownissue"
 )
 
@@ -15,4 +16,14 @@ func TestANewPlantDoesNotStartOnAVersionThatTheFleetHolds(t *testing.T) {
 	next, _, err := s.Enact(request(ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v2"}))
 	guarded := err != nil || next.HeldOn("p2/l1", next.LineReleases("p2/l1").Head())
 	knownissue.Expect(t, guarded, "--initial v2 gives %v, and p2/l1 is guarded: %t", err, guarded)
+}
+
+func TestAHoldOutlastsThreeLaterReleases(t *testing.T) {
+	s := shipWithout(t, founded(t, grid(1, 1)), "v2")
+	s = commit(t, s, HoldFleet{Release: s.Rollouts["v2"].Release, Seq: s.Seq})
+	for _, v := range []plan.Version{"v3", "v4", "v5", "v6"} {
+		s = shipWithout(t, s, v)
+	}
+	s = commit(t, s, Rollback{Version: "v6", To: "v2"})
+	knownissue.Expect(t, s.serves("p1/l1") != "v2", "the line serves v2, whose hold nobody has lifted")
 }
