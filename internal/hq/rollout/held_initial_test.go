@@ -1,8 +1,10 @@
 package rollout
 
 import (
+	"strings"
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/knownissue"
 )
@@ -13,9 +15,14 @@ func TestANewPlantDoesNotStartOnAVersionThatTheFleetHolds(t *testing.T) {
 	if len(s.Standing()) != 1 {
 		t.Fatalf("the holds are %v", s.Standing())
 	}
-	next, _, err := s.Enact(request(ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v2"}))
-	guarded := err != nil || next.HeldOn("p2/l1", next.LineReleases("p2/l1").Head())
-	knownissue.Expect(t, guarded, "--initial v2 gives %v, and p2/l1 is guarded: %t", err, guarded)
+	grow := ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v2"}
+	if _, _, err := s.Enact(request(grow)); err == nil || !strings.Contains(err.Error(), "v2 is held there") {
+		t.Fatalf("--initial v2 gives %v", err)
+	}
+	s = commit(t, commit(t, s, Lift{Version: "v2", Scope: fleet.Everything}), grow)
+	if got := s.serves("p2/l1"); got != "v2" {
+		t.Errorf("after the lift the new line serves %q", got)
+	}
 }
 
 func TestAHoldOutlastsThreeLaterReleases(t *testing.T) {

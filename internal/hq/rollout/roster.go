@@ -189,6 +189,9 @@ func (d *draft) initialise(v plan.Version) error {
 			if d.WithdrawnIn(line.ID.Plant(), v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
 			}
+			if d.suspected(line.ID, v) {
+				return BadInput("%s has no good version, and %s is held there: name another, or first run 'kestrel rollout lift'", line.ID, v)
+			}
 		}
 	}
 	d.addRelease(plan.Release{Version: v, Since: oldest}, chosen)
