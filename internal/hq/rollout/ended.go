@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/trust"
@@ -54,11 +53,6 @@ func laterThan[K comparable](epochs, known map[K]plan.Epoch) map[K]plan.Epoch {
 		}
 	}
 	return later
-}
-
-// EndsSession is State.SessionEnded.
-func (e Ended) EndsSession(person string, at plan.Epoch) bool {
-	return at < e.SignedOut[strings.ToLower(person)]
 }
 
 // beyond reports whether the state trusts something that has been ended, and so has lost a part of its history.
