@@ -92,15 +92,26 @@ func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 		left, known := r.beacons[b]
 		return known && left >= since
 	}
-	// A tripwire puts a plant back in shadow for one wave, which a node with one slot cannot run. It must still be heard from.
-	spared := node.OneSlot && slices.ContainsFunc(r.history, func(e *api.Entry) bool {
-		return e.Action == api.ActionLocal && e.Version == p.version && e.By == api.ByPlant(node.ID.Plant()) &&
-			e.Epoch >= p.from && e.Seq < p.entry.Seq
-	})
+	// A hold puts a line in shadow, which a node with one slot cannot run. It must still be heard from.
+	spared := node.OneSlot && r.heldDuring(p, node.ID.Plant())
 	return slices.ContainsFunc(node.reports, func(x report) bool {
 		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) && fresh(x.counted) &&
 			(spared || x.serving.Value() == p.version || x.second.Value() == p.version)
 	})
+}
+
+// heldDuring reports whether the plant held the version at some time in the wave that passed.
+func (r *Record) heldDuring(p pass, plant fleet.PlantID) (held bool) {
+	for _, e := range r.history {
+		switch {
+		case e.Version != p.version || e.Seq >= p.entry.Seq:
+		case e.Action == api.ActionHold && e.By == api.ByPlant(plant):
+			held = true
+		case e.Epoch <= p.from && (e.Action == api.ActionLiftHold || e.Action == api.ActionStart):
+			held = false
+		}
+	}
+	return held
 }
 
 // lostNodeDuring reports whether a fault silenced one of the wave's required nodes for so long that the wave had to wait.
