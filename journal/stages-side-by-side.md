@@ -39,4 +39,4 @@ and replicas that get no core for seconds lose their leader.
   It now sends the second half of a true double click to that page, and fails without the page's guard.
 - **A checker that knew only the tripwire.** Chaos with seed 3 reported a wave that passed with no fresh report from a line of one-slot nodes. Their reports were fresh, but their plant had held
   the version 16 ms before the waived wave passed, and such a node cannot run it in shadow. The promise allows that. The checker looked for the tripwire's entry in the history, which a hold has replaced.
-  It now looks for a hold that stood during the wave, and no other decision of the plant excuses a node. The failed run's record has no breach under that rule.
+  It now looks for a hold that stands at the pass, and no other decision of the plant excuses a node. A second model found our first rule too lax: it also took a hold that was lifted within the wave. The failed run's record has no breach under that rule.

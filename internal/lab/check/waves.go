@@ -93,21 +93,21 @@ func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 		return known && left >= since
 	}
 	// A hold puts a line in shadow, which a node with one slot cannot run. It must still be heard from.
-	spared := node.OneSlot && r.heldDuring(p, node.ID.Plant())
+	spared := node.OneSlot && r.heldAt(p, node.ID.Plant())
 	return slices.ContainsFunc(node.reports, func(x report) bool {
 		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) && fresh(x.counted) &&
 			(spared || x.serving.Value() == p.version || x.second.Value() == p.version)
 	})
 }
 
-// heldDuring reports whether the plant held the version at some time in the wave that passed.
-func (r *Record) heldDuring(p pass, plant fleet.PlantID) (held bool) {
+// heldAt reports whether the plant held the version when the wave passed. A lift names its scopes only in words.
+func (r *Record) heldAt(p pass, plant fleet.PlantID) (held bool) {
 	for _, e := range r.history {
 		switch {
 		case e.Version != p.version || e.Seq >= p.entry.Seq:
 		case e.Action == api.ActionHold && e.By == api.ByPlant(plant):
 			held = true
-		case e.Epoch <= p.from && (e.Action == api.ActionLiftHold || e.Action == api.ActionStart):
+		case e.Action == api.ActionStart, e.Action == api.ActionLiftHold && strings.Contains(e.Summary, string(plant)):
 			held = false
 		}
 	}
