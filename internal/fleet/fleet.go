@@ -88,6 +88,8 @@ type Line struct {
 	// since only the company knows its products. Give them as soon as lines need different models. See journal/product-tags.md.
 	Tags    Tags    `json:"tags,omitempty"`
 	Cameras Cameras `json:"cameras,omitzero"`
+	// Models is empty if the line has only the default name. Read it with Names.
+	Models []ModelName `json:"models,omitempty"`
 }
 
 // Node is one inference machine.
@@ -98,6 +100,8 @@ type Node struct {
 	// opinion: 600 such lines shipped an equal model in a median of 63 hours. Set it only if two models do not fit.
 	// See journal/lines-in-doubt.md.
 	OneSlot bool `json:"one_slot,omitempty"`
+	// Slots is set only above the default, and on a line with several model names, since one name fills no more. Read it with Budget.
+	Slots int `json:"slots,omitempty"`
 	// Maintenance marks a node that no gate waits for and no swap counts on.
 	// It keeps a machine that is away from holding up rollouts; no gain was measured. It is off because HQ then takes
 	// the node's silence for proof that it judges nothing. Set it after switching the machine off.

@@ -5,10 +5,11 @@ import (
 	"kestrel/internal/plan"
 )
 
-// References is what one agent knows of one line's reference set: images whose truth is known, on which nodes score a
-// candidate and the version before it. An agent's later entry for a line replaces its earlier one.
+// References is what one agent knows of one track's reference set: images whose truth is known, on which nodes score a
+// candidate and the version before it. An agent's later entry for a track replaces its earlier one.
 type References struct {
-	Line fleet.LineID `json:"line"`
+	Line  fleet.LineID    `json:"line"`
+	Model fleet.ModelName `json:"model,omitempty"`
 	// Size counts the images in the set, and Defects the defective ones. They leave the plant rounded down to whole batches.
 	Size    int64 `json:"size,omitempty"`
 	Defects int64 `json:"defects,omitempty"`

@@ -89,7 +89,7 @@ type Fetch struct {
 	Trouble Cause `json:"trouble,omitempty"`
 }
 
-// Node is a node's state at one moment.
+// Node is a node's state at one moment. The fields that Track has too are those of the default model name.
 type Node struct {
 	ID fleet.NodeID `json:"id"`
 	// Boot is random for each start of the node. Seq orders its reports within that boot.
@@ -134,6 +134,12 @@ type Node struct {
 	Build    Build      `json:"build,omitempty"`
 	Runners  Runners    `json:"runners,omitempty"`
 	JPEG     JPEG       `json:"jpeg,omitempty"`
+	Idle     bool       `json:"idle,omitempty"`
+	NoSlot   bool       `json:"no_slot,omitempty"`
+	// Tracks has, by name, the further model names that the node has loaded or is asked for. All others are parked.
+	Tracks []Track `json:"tracks,omitempty"`
+	// ServesNames says that the node and its agent know of model names, as release 3 does not.
+	ServesNames bool `json:"serves_names,omitempty"`
 }
 
 // Parts says whether parts arrive at a node, and whether they get verdicts. It is empty while none arrive.

@@ -31,6 +31,23 @@ func (l *Line) Track(model fleet.ModelName) Track {
 	return Track{Model: model}
 }
 
+// AllTracks returns a track for each name that the line lists.
+func (l *Line) AllTracks() []Track {
+	if !l.Lists("") {
+		return l.Tracks
+	}
+	return append([]Track{l.Track("")}, l.Tracks...)
+}
+
+// SetTrack gives the line a track that it does not have yet.
+func (l *Line) SetTrack(t Track) {
+	if t.Model == "" {
+		l.Candidate, l.Ahead, l.Good, l.Former, l.Prefetch = t.Candidate, t.Ahead, t.Good, t.Former, t.Prefetch
+	} else {
+		l.Tracks = append(l.Tracks, t)
+	}
+}
+
 // Releases returns those that HQ has not withdrawn.
 func (t Track) Releases() Releases {
 	if len(t.Ahead) == 0 {
