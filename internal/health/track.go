@@ -10,19 +10,21 @@ import (
 
 // Track is a node's state under one model name. Node explains the fields that it has too.
 type Track struct {
-	Model      fleet.ModelName `json:"model,omitempty"`
-	Serving    plan.Version    `json:"serving,omitempty"`
-	Since      plan.Epoch      `json:"since,omitempty"`
-	Invited    bool            `json:"invited,omitempty"`
-	Second     plan.Version    `json:"second,omitempty"`
-	State      State           `json:"state"`
-	Cause      Cause           `json:"cause,omitempty"`
-	About      plan.Version    `json:"about,omitempty"`
-	Parts      Parts           `json:"parts,omitempty"`
-	Impairment Impairment      `json:"impairment,omitempty"`
-	Failing    plan.Version    `json:"failing,omitempty"`
-	FailedOn   plan.Version    `json:"failed_on,omitempty"`
-	LoadMillis int64           `json:"load_ms,omitempty"`
+	Model fleet.ModelName `json:"model,omitempty"`
+	// Epoch is its own, since each track puts a plan in force by itself.
+	Epoch      plan.Epoch   `json:"epoch"`
+	Serving    plan.Version `json:"serving,omitempty"`
+	Since      plan.Epoch   `json:"since,omitempty"`
+	Invited    bool         `json:"invited,omitempty"`
+	Second     plan.Version `json:"second,omitempty"`
+	State      State        `json:"state"`
+	Cause      Cause        `json:"cause,omitempty"`
+	About      plan.Version `json:"about,omitempty"`
+	Parts      Parts        `json:"parts,omitempty"`
+	Impairment Impairment   `json:"impairment,omitempty"`
+	Failing    plan.Version `json:"failing,omitempty"`
+	FailedOn   plan.Version `json:"failed_on,omitempty"`
+	LoadMillis int64        `json:"load_ms,omitempty"`
 	// Idle says that the name is loaded but has had no part for health_max_age, on a line with several names.
 	Idle bool `json:"idle,omitempty"`
 	// NoSlot says that the name has no second opinion for want of a slot.
@@ -38,13 +40,13 @@ func (n *Node) Track(model fleet.ModelName) Track {
 		return Track{
 			Serving: n.Serving, Since: n.Since, Invited: n.Invited, Second: n.Second, State: n.State, Cause: n.Cause, About: n.About,
 			Parts: n.Parts, Impairment: n.Impairment, Failing: n.Failing, FailedOn: n.FailedOn, LoadMillis: n.LoadMillis,
-			Idle: n.Idle, NoSlot: n.NoSlot,
+			Epoch: n.Epoch, Idle: n.Idle, NoSlot: n.NoSlot,
 		}
 	}
 	if i := slices.IndexFunc(n.Tracks, func(t Track) bool { return t.Model == model }); i >= 0 {
 		return n.Tracks[i]
 	}
-	return Track{Model: model, State: Current}
+	return Track{Model: model, Epoch: n.Epoch, State: Current}
 }
 
 // AllTracks returns the default name's track, and then the others that are not parked.
@@ -84,5 +86,5 @@ func (n *Node) ServesAny() bool {
 func (n *Node) flatten(t Track) {
 	n.Serving, n.Since, n.Invited, n.Second, n.State, n.Cause, n.About = t.Serving, t.Since, t.Invited, t.Second, t.State, t.Cause, t.About
 	n.Parts, n.Impairment, n.Failing, n.FailedOn, n.LoadMillis = t.Parts, t.Impairment, t.Failing, t.FailedOn, t.LoadMillis
-	n.Idle, n.NoSlot = t.Idle, t.NoSlot
+	n.Epoch, n.Idle, n.NoSlot = t.Epoch, t.Idle, t.NoSlot
 }

@@ -88,7 +88,7 @@ func parseManifestOf(model plan.Model, raw []byte) (*manifest, error) {
 		return nil, fmt.Errorf("its manifest: %w", errWrongBytes)
 	}
 	m, err := parseManifest(raw)
-	if err == nil && m.model != model {
+	if err == nil && m.model != model.Bytes() {
 		return nil, badModel("its manifest describes other files than its digest does")
 	}
 	return m, err

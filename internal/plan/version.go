@@ -50,6 +50,12 @@ type Model struct {
 	Name fleet.ModelName `json:"name,omitempty"`
 }
 
+// Bytes returns the model without its name, as a store knows it. One copy serves every name.
+func (m Model) Bytes() Model {
+	m.Name = ""
+	return m
+}
+
 // Item is a version with its bytes. The zero Item is none.
 type Item struct {
 	Version Version
