@@ -35,6 +35,9 @@ type Entry struct {
 	Evidence *gate.Evidence `json:"evidence,omitempty"`
 	// Moves lists the rollouts that the change paused, resumed or cancelled, whatever it was mainly about.
 	Moves []Move `json:"moves,omitempty"`
+	// Held lists the holds that the change recorded, and Lifted those that it ended.
+	Held   []plan.Hold `json:"held,omitempty"`
+	Lifted []plan.Hold `json:"lifted,omitempty"`
 	// Request is the id of the request, and Command the hash of what it asked for.
 	Request string `json:"request,omitempty"`
 	Command string `json:"command_hash,omitempty"`

@@ -24,6 +24,11 @@ func (h Hold) Covers(line fleet.LineID, r Release) bool {
 	return r.Same(Release{Version: h.Version, Since: h.Since}) && h.Scope.Covers(string(line))
 }
 
+// CoversAny reports whether the hold sets one of the line's releases aside.
+func (h Hold) CoversAny(line fleet.LineID, releases []Release) bool {
+	return slices.ContainsFunc(releases, func(r Release) bool { return h.Covers(line, r) })
+}
+
 // Lifts reports whether lifting h has ended the other hold too.
 func (h Hold) Lifts(other Hold) bool {
 	round := other.Round
@@ -72,14 +77,26 @@ func (p *Plan) Round(h Hold) (round int) {
 	return round
 }
 
-// settlesHold reports whether the plan has lifted the hold, or has left its release behind on every line that it covers.
+// Lists reports whether a line in the hold's scope has its release.
+func (p *Plan) Lists(h Hold) bool {
+	return p.concerns(h, func(all Releases) Releases { return all })
+}
+
+// Watches reports whether the plant keeps counts of the hold's release on such a line, and so may issue or clear the hold.
+func (p *Plan) Watches(h Hold) bool { return p.concerns(h, Releases.Stocked) }
+
+func (p *Plan) concerns(h Hold, pick func(Releases) Releases) bool {
+	return slices.ContainsFunc(p.Lines, func(line Line) bool {
+		return h.Scope.Covers(string(line.ID)) && slices.ContainsFunc(line.AllTracks(), func(t Track) bool {
+			return t.Candidate != nil && h.Covers(line.ID, t.Candidate.Release) || h.CoversAny(line.ID, pick(t.Releases()))
+		})
+	})
+}
+
+// settlesHold reports whether the plan has lifted the hold, or no longer watches its release. HQ has then heard the plant take
+// later ones, and so has heard the hold, which lasts in its plans.
 func (p *Plan) settlesHold(d Decision) bool {
 	h := d.Hold(p.Plant)
-	concerns := func(line Line) bool {
-		t := line.Track(p.Models[h.Version].Name)
-		covered := func(r Release) bool { return h.Covers(line.ID, r) }
-		return t.Candidate != nil && covered(t.Candidate.Release) || slices.ContainsFunc(t.Releases().Stocked(), covered)
-	}
 	// An older plan lacks the release because it has yet to come.
-	return p.Round(h) > h.Round || p.Epoch >= d.Epoch && !slices.ContainsFunc(p.Lines, concerns)
+	return p.Round(h) > h.Round || p.Epoch >= d.Epoch && !p.Watches(h)
 }

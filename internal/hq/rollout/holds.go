@@ -31,24 +31,48 @@ func withHolds(all, news []plan.HoldRecord, dropped []plan.Hold) []plan.HoldReco
 	return slices.Concat(all, news)
 }
 
-// mayServe reports whether a line in the hold's scope may still serve its release.
-func (s *State) mayServe(h plan.Hold) bool {
-	if s.IsWithdrawn(h.Version) {
-		return false
-	}
-	if r := s.Rollouts[h.Version]; r != nil && r.Phase.Active() && r.Since == h.Since {
+// onTrial reports whether the hold's release is the candidate of a line in its scope, or will be.
+func (s *State) onTrial(h plan.Hold) bool {
+	if r := s.Rollouts[h.Version]; r != nil && r.Phase.Active() {
 		for line := range s.Targets[h.Version].Lines {
-			if h.Scope.Covers(string(line)) {
+			if h.Covers(line, r.Release) {
 				return true
 			}
 		}
 	}
+	return false
+}
+
+// holdsAny reports whether the hold's release is on trial, or among those that pick leaves of some track in its scope.
+func (s *State) holdsAny(h plan.Hold, pick func(fleet.TrackID) plan.Releases) bool {
 	for line := range s.Fleet.Lines(h.Scope) {
-		if slices.ContainsFunc(s.stocked(s.Good[line.ID]), func(r plan.Release) bool { return h.Covers(line.ID, r) }) {
+		if h.CoversAny(line.ID, pick(fleet.TrackID{Line: line.ID, Model: s.Models[h.Version].Name})) {
 			return true
 		}
 	}
-	return false
+	return s.onTrial(h)
+}
+
+// mayServe reports whether a line in the hold's scope could ever come to its release: by rollbacks, or by being listed again.
+func (s *State) mayServe(h plan.Hold) bool {
+	for line, had := range s.RetiredGood {
+		if len(s.Good[line]) == 0 && h.CoversAny(line, s.usable(line.Plant(), had)) {
+			return true
+		}
+	}
+	return s.holdsAny(h, s.Releases)
+}
+
+// watched reports whether a plant may issue or repeat the hold. It is plan.Plan.Watches for the whole fleet.
+func (s *State) watched(h plan.Hold) bool {
+	return s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.stocked(s.named(t.Model, s.Good[t.Line])) })
+}
+
+// wanted returns the releases that a track would serve if their holds were lifted.
+func (s *State) wanted(track fleet.TrackID) plan.Releases {
+	target, due := s.Target(track), s.Due(track)
+	allHeld := s.HeldOn(track.Line, due)
+	return without(s.Releases(track), func(r plan.Release) bool { return r.Since < due.Since && !allHeld || !r.Taken() && r != target })
 }
 
 // HoldsOn returns the holds that stand on a release, and the last that was lifted of each scope and class.
@@ -65,9 +89,15 @@ func (s *State) HoldsOn(r plan.Release) (standing, lifted []plan.HoldRecord) {
 	return standing, lifted
 }
 
-// Standing returns the holds that keep a version from serving somewhere.
+// Standing returns the holds that keep a version from serving somewhere. The others that nobody has lifted lie behind a
+// newer release, and stand again if that is rolled back.
 func (s *State) Standing() []plan.HoldRecord {
-	return without(s.Holds, func(h plan.HoldRecord) bool { return h.Ended != 0 || !s.mayServe(h.Hold) })
+	return without(s.Holds, func(h plan.HoldRecord) bool { return h.Ended != 0 || !s.holdsAny(h.Hold, s.wanted) })
+}
+
+// unlifted returns the holds of a version that a lift would end.
+func (s *State) unlifted(v plan.Version) []plan.HoldRecord {
+	return without(s.Holds, func(h plan.HoldRecord) bool { return h.Version != v || h.Ended != 0 || !s.mayServe(h.Hold) })
 }
 
 // HeldOn reports whether a hold sets the release aside on the line.
@@ -89,18 +119,20 @@ func (s *State) HeldBy(h plan.Hold, epoch plan.Epoch) bool {
 
 // knowsHold reports whether recording the hold would change nothing.
 func (s *State) knowsHold(h plan.Hold) bool {
-	return !s.mayServe(h) || slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Lifts(h) })
+	return !s.watched(h) || slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Lifts(h) })
 }
 
 // HeldSince returns when a hold was recorded.
 func (s *State) HeldSince(h plan.HoldRecord) time.Time { return s.timeOf(h.Began) }
 
-// addHolds gives a plan the holds that bear on its plant.
+// addHolds gives a plan the holds that bear on its plant. An alarm's stays however old its release, since a plant's own
+// rollbacks can lead back to that.
 func (s *State) addHolds(p *plan.Plan) {
 	for _, h := range s.Holds {
-		_, listed := p.Models[h.Version]
+		alarm := h.Ended == 0 && h.Ground != plan.GroundUntried
 		switch {
-		case !listed || h.Scope != fleet.Everything && !fleet.Scope(p.Plant).Covers(string(h.Scope)):
+		case h.Scope != fleet.Everything && !fleet.Scope(p.Plant).Covers(string(h.Scope)):
+		case alarm && !p.Lists(h.Hold), !alarm && !p.Watches(h.Hold):
 		case h.Ended == 0:
 			p.Holds = append(p.Holds, h)
 		default:
@@ -125,13 +157,14 @@ func (d *draft) hold(ground plan.Ground, holds ...plan.Hold) {
 	for _, h := range holds {
 		if !d.knowsHold(h) {
 			p.Holds = append(p.Holds, plan.HoldRecord{Hold: h, Ground: ground, Began: d.raise()})
+			d.entry.Held = append(d.entry.Held, h)
 		}
 	}
 	if len(p.Holds) == 0 {
 		return
 	}
 	for _, old := range d.Holds {
-		if !d.mayServe(old.Hold) {
+		if !d.watched(old.Hold) && (old.Ended != 0 || !d.mayServe(old.Hold)) {
 			p.Unheld = append(p.Unheld, old.Hold)
 		}
 	}
@@ -212,8 +245,8 @@ func (c Lift) decide(d *draft) error {
 	within := func(h plan.Hold) bool {
 		return h.Scope == c.Scope || h.Scope != fleet.Everything && c.Scope.Covers(string(h.Scope))
 	}
-	for _, h := range d.Standing() {
-		if h.Version == c.Version && !within(h.Hold) && h.Scope.Covers(string(c.Scope)) {
+	for _, h := range d.unlifted(c.Version) {
+		if !within(h.Hold) && h.Scope.Covers(string(c.Scope)) {
 			return refused("%s is held in all of %s: lift that", c.Version, h.Scope)
 		}
 	}
@@ -224,10 +257,11 @@ func (c Lift) decide(d *draft) error {
 func (d *draft) lift(v plan.Version, chosen func(plan.Hold) bool) {
 	var p Patch
 	var scopes []fleet.Scope
-	for _, h := range d.Standing() {
-		if h.Version == v && chosen(h.Hold) {
+	for _, h := range d.unlifted(v) {
+		if chosen(h.Hold) {
 			h.Ended = d.raise()
 			p.Holds, scopes = append(p.Holds, h), append(scopes, h.Scope)
+			d.entry.Lifted = append(d.entry.Lifted, h.Hold)
 		}
 	}
 	if d.say(api.ActionLiftHold, v, "%s is not held there", v); len(scopes) > 0 {

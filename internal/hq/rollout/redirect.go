@@ -46,6 +46,7 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 // A version that no gate has passed goes only where there is nothing else, or where it is good already: otherwise a
 // rollback would be a way around the gates.
 func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]bool) {
+	const isHeld = "it is held there: kestrel rollout lift"
 	from, to, stuck := c.Version, c.To, among(c.Stuck)
 	repeat := d.noteTo(from, to)
 	held, moved, whyNot := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
@@ -68,8 +69,6 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
 		case d.Headless(line):
 			moved[line], interim[line] = true, d.LineReleases(line).Target().Version
-		case d.suspected(line, to):
-			whyNot[line] = "it is held there: kestrel rollout lift"
 		case before.inShadow(line, from) && !stuck(line):
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
 		case d.SameFiles(good[0].Version, to):
@@ -84,31 +83,29 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			moved[line], interim[line] = true, good[0].Version
 		}
 	}
-	if overruled := d.Fleet.Cover(func(line fleet.LineID) bool {
+	untaken := map[fleet.LineID]bool{}
+	for line := range moved {
 		has := func(r plan.Release) bool { return d.SameFiles(r.Version, to) }
-		return moved[line] && slices.ContainsFunc(d.Good[line], has) && !slices.ContainsFunc(d.Fallbacks(line), has)
-	}); len(overruled) > 0 {
+		untaken[line] = slices.ContainsFunc(d.Good[line], has) && !slices.ContainsFunc(d.Fallbacks(line), has)
+	}
+	for _, line := range slices.Concat(d.standIn(to, oldest, held), d.standIn(to, max(d.Epoch, before.Epoch+1), moved)) {
+		held[line], moved[line], interim[line], whyNot[line] = false, false, "", isHeld
+	}
+	if overruled := d.Fleet.Cover(func(line fleet.LineID) bool { return moved[line] && untaken[line] }); len(overruled) > 0 {
 		d.detail("%s had not taken %s, which is unscored or fell short on the reference images there, and --to does not wait for them: "+
 			"'kestrel plant references missed %[2]s' shows any known misses",
 			prose.List(overruled, mostNamed), to)
-	}
-	// The operator has chosen it over the versions in between, so it is not compared with them.
-	if len(held) > 0 {
-		d.standIn(plan.Release{Version: to, Since: oldest, Unwatched: true, Chosen: true}, in(held))
-	}
-	if len(moved) > 0 {
-		d.standIn(plan.Release{Version: to, Since: d.raise(), Unwatched: true, Chosen: true}, in(moved))
 	}
 	if changed := d.Fleet.Cover(func(line fleet.LineID) bool { return held[line] || moved[line] }); len(changed) > 0 {
 		d.entry.Summary += fmt.Sprintf("; %s is now the good version of %s", to, prose.Some(changed))
 	}
 	reached := d.reached(from)
 	hadIt := func(line fleet.LineID) bool {
-		return leaving[line] || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
+		return leaving[line] || whyNot[line] == isHeld || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
 	}
 	d.sayWhatServes(hadIt, to, func(line fleet.LineID) string {
 		if head := d.LineReleases(line).Head(); head.Version == to && d.HeldOn(line, head) {
-			return "it is held there: kestrel rollout lift"
+			return isHeld
 		}
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
 	})
@@ -120,12 +117,16 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 }
 
 // standIn makes good a version that a rollback has named. That does not count as passing a gate.
-func (d *draft) standIn(r plan.Release, chosen func(fleet.LineID) bool) {
-	was := d.Models[r.Version]
-	d.addRelease(r, chosen)
-	m := d.Models[r.Version]
-	m.Stopgap = !was.Proven || was.Stopgap
-	d.saveModel(m)
+func (d *draft) standIn(v plan.Version, since plan.Epoch, lines map[fleet.LineID]bool) (held []fleet.LineID) {
+	was := d.Models[v]
+	// The operator has chosen it over the versions in between, so it is not compared with them.
+	held = d.addRelease(plan.Release{Version: v, Since: since, Unwatched: true, Chosen: true}, in(lines))
+	if len(held) < len(lines) {
+		m := d.Models[v]
+		m.Stopgap = !was.Proven || was.Stopgap
+		d.saveModel(m)
+	}
+	return held
 }
 
 // inShadow reports whether the files are the line's candidate, and give no verdicts there yet.

@@ -101,12 +101,26 @@ func (s *State) LateOffer(track fleet.TrackID) (plan.Release, bool) {
 	return target, !target.Taken() && s.Releases(track).Head().Version != ""
 }
 
-// addRelease gives the chosen lines a new release, passed or taken.
-func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) {
+// addRelease gives the chosen lines a new release, passed or taken. A taken one passes no gate, and a new place in the list
+// would free its version from a hold. So the lines on which an alarm holds that version are left out, and returned.
+func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) (held []fleet.LineID) {
+	gets := map[fleet.LineID]bool{}
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		switch {
+		case !chosen(line.ID):
+		case r.Taken() && d.suspected(line.ID, r.Version):
+			held = append(held, line.ID)
+		default:
+			gets[line.ID] = true
+		}
+	}
+	if len(gets) == 0 {
+		return held
+	}
 	d.noteFirst(r.Version)
 	d.noteGood(r.Version, d.raise())
 	d.setGood(func(line fleet.Line) []plan.Release {
-		if !chosen(line.ID) || d.WithdrawnIn(line.ID.Plant(), r.Version) {
+		if !gets[line.ID] || d.WithdrawnIn(line.ID.Plant(), r.Version) {
 			return d.Good[line.ID]
 		}
 		kept := d.withoutWithdrawn(d.Good[line.ID], func(v plan.Version) bool { return d.IsWithdrawn(v) || d.WithdrawnIn(line.ID.Plant(), v) })
@@ -120,6 +134,7 @@ func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) {
 	m := d.Models[r.Version]
 	m.Proven, m.Stopgap, m.Used = true, false, d.entry.Seq
 	d.saveModel(m)
+	return held
 }
 
 // withTaken returns the line's releases once it has taken r. An earlier place of the same version then goes, and a release

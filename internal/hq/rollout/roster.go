@@ -62,7 +62,11 @@ func (d *draft) sayWhatNewLinesServe(before *State, initial plan.Version) {
 			return ""
 		}
 		words := fmt.Sprintf("will serve %s", good[0].Version)
-		switch {
+		switch due := d.Due(fleet.TrackID{Line: line}); {
+		case d.HeldOn(line, due):
+			words += ", and mark every verdict, since that is held there: kestrel rollout lift"
+		case due.Since < good[0].Since:
+			words = fmt.Sprintf("will serve %s, since %s is held there", due.Version, good[0].Version)
 		case initial != "":
 			words += ", as --initial says"
 		case plan.Releases(d.RetiredGood[line]).Head() == good[0]:
@@ -189,12 +193,11 @@ func (d *draft) initialise(v plan.Version) error {
 			if d.WithdrawnIn(line.ID.Plant(), v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
 			}
-			if d.suspected(line.ID, v) {
-				return BadInput("%s has no good version, and %s is held there: name another, or first run 'kestrel rollout lift'", line.ID, v)
-			}
 		}
 	}
-	d.addRelease(plan.Release{Version: v, Since: oldest}, chosen)
+	if held := d.addRelease(plan.Release{Version: v, Since: oldest}, chosen); len(held) > 0 {
+		return BadInput("%s has no good version, and %s is held there: name another, or first run 'kestrel rollout lift'", held[0], v)
+	}
 	return nil
 }
 

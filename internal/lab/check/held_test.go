@@ -5,36 +5,53 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
-func TestOnlyItsPlantsHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T) {
+func TestOnlyItsLinesHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T) {
 	type change struct {
-		action      api.Action
-		by, summary string
+		scope          fleet.Scope
+		class          string
+		lifts, earlier bool
 	}
-	hold, lift := change{api.ActionHold, api.ByPlant("p01"), ""}, change{api.ActionLiftHold, api.ByGate, "the hold of v2 on p01 is lifted"}
+	line := fleet.Scope(n1.Line())
+	hold, lift := change{scope: "p01"}, change{scope: "p01", lifts: true}
 	for name, c := range map[string]struct {
 		first, second          []change
 		twoSlots, silent, want bool
 	}{
-		"held in the wave":       {second: []change{hold}, want: true},
-		"held since an earlier":  {first: []change{hold}, want: true},
-		"lifted in an earlier":   {first: []change{hold, lift}},
-		"lifted in the wave":     {second: []change{hold, lift}},
-		"lifted elsewhere":       {second: []change{hold, {api.ActionLiftHold, api.ByGate, "the hold of v2 on p02 is lifted"}}, want: true},
-		"never held":             {},
-		"held in another plant":  {second: []change{{api.ActionHold, api.ByPlant("p02"), ""}}},
-		"another decision":       {second: []change{{api.ActionLocal, api.ByPlant("p01"), ""}}},
-		"held, with two slots":   {second: []change{hold}, twoSlots: true},
-		"held, and not reported": {second: []change{hold}, silent: true},
+		"held in the wave":        {second: []change{hold}, want: true},
+		"held since an earlier":   {first: []change{hold}, want: true},
+		"lifted in an earlier":    {first: []change{hold, lift}},
+		"lifted in the wave":      {second: []change{hold, lift}},
+		"lifted elsewhere":        {second: []change{hold, {scope: "p02", lifts: true}}, want: true},
+		"never held":              {},
+		"held in another plant":   {second: []change{{scope: "p02"}}},
+		"another decision":        {second: []change{{}}},
+		"held on its line":        {second: []change{{scope: line}}, want: true},
+		"held on another line":    {second: []change{{scope: "p01/l09"}}},
+		"lifted on its line only": {second: []change{hold, {scope: line}, {scope: line, lifts: true}}, want: true},
+		"a class is still held":   {second: []change{hold, {scope: "p01", class: "crack"}, lift}, want: true},
+		"an earlier release held": {second: []change{{scope: "p01", earlier: true}}},
+		"held, with two slots":    {second: []change{hold}, twoSlots: true},
+		"held, and not reported":  {second: []change{hold}, silent: true},
 	} {
 		s := &story{twoSlots: c.twoSlots}
 		s.commit(1, api.ActionApplyFleet, "", "admin")
 		s.commit(10, api.ActionStart, "v2", "admin")
+		started := s.history[len(s.history)-1].Epoch
 		for wave, changes := range [][]change{c.first, c.second} {
 			for i, e := range changes {
-				s.commit(float64(12+10*wave+2*i), e.action, "v2", e.by)
-				s.history[len(s.history)-1].Summary = e.summary
+				s.commit(float64(12+10*wave+2*i), api.ActionLocal, "v2", api.ByPlant("p01"))
+				entry, h := s.history[len(s.history)-1], plan.Hold{Version: "v2", Since: started, Scope: e.scope, Class: e.class}
+				if e.earlier {
+					h.Since--
+				}
+				if e.lifts {
+					entry.Action, entry.Lifted = api.ActionLiftHold, []plan.Hold{h}
+				} else if e.scope != "" {
+					entry.Action, entry.Held = api.ActionHold, []plan.Hold{h}
+				}
 			}
 			s.commit(float64(20+10*wave), api.ActionPass, "v2", api.ByGate)
 		}

@@ -93,25 +93,27 @@ func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 		return known && left >= since
 	}
 	// A hold puts a line in shadow, which a node with one slot cannot run. It must still be heard from.
-	spared := node.OneSlot && r.heldAt(p, node.ID.Plant())
+	spared := node.OneSlot && r.heldAt(p, node.ID.Line())
 	return slices.ContainsFunc(node.reports, func(x report) bool {
 		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) && fresh(x.counted) &&
 			(spared || x.serving.Value() == p.version || x.second.Value() == p.version)
 	})
 }
 
-// heldAt reports whether the plant held the version when the wave passed. A lift names its scopes only in words.
-func (r *Record) heldAt(p pass, plant fleet.PlantID) (held bool) {
+// heldAt reports whether a hold of the rollout stood on the line when the wave passed.
+func (r *Record) heldAt(p pass, line fleet.LineID) bool {
+	var since plan.Epoch
+	var standing []plan.Hold
 	for _, e := range r.history {
-		switch {
-		case e.Version != p.version || e.Seq >= p.entry.Seq:
-		case e.Action == api.ActionHold && e.By == api.ByPlant(plant):
-			held = true
-		case e.Action == api.ActionStart, e.Action == api.ActionLiftHold && strings.Contains(e.Summary, string(plant)):
-			held = false
+		if e.Seq >= p.entry.Seq {
+			break
 		}
+		if e.Action == api.ActionStart && e.Version == p.version {
+			since = e.Epoch
+		}
+		standing = slices.DeleteFunc(append(standing, e.Held...), func(h plan.Hold) bool { return slices.Contains(e.Lifted, h) })
 	}
-	return held
+	return slices.ContainsFunc(standing, func(h plan.Hold) bool { return h.Covers(line, plan.Release{Version: p.version, Since: since}) })
 }
 
 // lostNodeDuring reports whether a fault silenced one of the wave's required nodes for so long that the wave had to wait.
