@@ -20,6 +20,8 @@ type unit struct {
 	all, recent, now record
 	// since is the first wave of recent.
 	since int
+	// lag is that of its paired counts.
+	lag plan.Lag
 	// line is set for a line.
 	line Line
 	// shadow and queued say that all of its lines are so, and split that one of them is.
@@ -132,6 +134,13 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 	for _, line := range in.Lines {
 		h.addLine(line)
 	}
+	var lag least
+	for _, t := range tallies {
+		if u := h.units[t.Scope]; u != nil && u.level == plantLevel && t.Wave >= h.whole.since && t.Counts.Paired() > 0 {
+			lag.take(t.Lag)
+		}
+	}
+	h.whole.lag = lag.Lag
 	// The whole has each plant's share since its own first wave, and not the plant's.
 	shares := map[fleet.Scope]*unit{}
 	for _, t := range tallies {
@@ -140,6 +149,7 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 			continue
 		}
 		h.add(u, t)
+		u.lag = t.Lag
 		if u.level == lineLevel {
 			for _, r := range [...]*unit{u, h.units[fleet.Scope(u.line.ID.Plant())], &h.whole} {
 				r.all.halves.add(&t.Counts)
@@ -148,6 +158,9 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 		}
 		if shares[u.scope] == nil {
 			shares[u.scope] = &unit{since: h.whole.since}
+		}
+		if lag.Less(t.Lag) {
+			t = new(unpaired(*t))
 		}
 		h.add(shares[u.scope], t)
 		h.add(&h.whole, t)
@@ -216,11 +229,14 @@ func (h *hearing) probes() bool { return h.Waves[h.Wave-1].Probe }
 func (h *hearing) hearFleet() (classes []Class) {
 	plants := h.whole.all.plants
 	for _, name := range append([]string{""}, plants.classes()...) {
-		l := fleetLevelOf(name).allowing(AllowedLoss(h.Criteria))
+		l := h.allowing(fleetLevelOf(name), &h.whole)
 		w := showsLoss(l.tolerated, plants.of(name)...)
-		if w.odds >= l.proof {
+		switch {
+		case w.odds >= l.proof && h.whole.lag.Skips:
+			h.stop(Cancel, "", accuse(fleet.Everything, plan.GroundRecall, name, &w.balance)+". It is not withdrawn, since these lines have missed a release that may have the same loss")
+		case w.odds >= l.proof:
 			h.stop(RollBack, plan.GroundRecall, accuse(fleet.Everything, plan.GroundRecall, name, &w.balance))
-		} else if w.odds >= suspicion && !h.probes() {
+		case w.odds >= suspicion && !h.probes():
 			h.waits = append(h.waits, accuse(fleet.Everything, plan.GroundDoubtfulLoss, name, &w.balance)+", so the wave waits for more labels")
 		}
 		if name != "" {
@@ -233,10 +249,10 @@ func (h *hearing) hearFleet() (classes []Class) {
 // hearCharges looks for proof against the candidate in a unit's counts.
 func (h *hearing) hearCharges(u *unit) {
 	c := h.Criteria
-	if c.MaxRecallDrop != nil && u.level != fleetLevel {
+	if c.MaxRecallDrop != nil && u.level != fleetLevel && !u.lag.Skips {
 		s := sumOf(&u.all.Tally)
 		s.onlyConfirmed = u.level == lineLevel // one line may have one careless inspector
-		if w := showsLoss(u.level.allowing(AllowedLoss(c)).tolerated, s); w.odds >= u.level.proof {
+		if w := showsLoss(h.allowing(u.level, u).tolerated, s); w.odds >= u.level.proof {
 			h.stop(RollBack, plan.GroundRecall, accuse(u.scope, plan.GroundRecall, "", &w.balance))
 		}
 	}

@@ -87,6 +87,7 @@ func (h *hearing) try(r Rule, u *unit) trial {
 		if h.relaxed {
 			limit.Pass = max(limit.Pass, Rule{Wave: Limit{Pass: relaxedWave}, Stratum: Limit{Pass: relaxedStratum}}.at(u.level).Pass)
 		}
+		limit.Pass, limit.Fail = min(1, limit.Pass+u.lag.Allowance), min(1, limit.Fail+u.lag.Allowance)
 		pass, fail = rulesOutLoss(limit.Pass, u.recent.sums()...), showsLoss(limit.Fail, u.all.sums()...)
 	case FalseRejectRise:
 		pass, fail = u.recent.rise(limit.Pass), u.all.weigh(&rejectRise, harmful, limit.Fail)

@@ -20,7 +20,28 @@ type Fleet struct {
 
 // Judge looks for a loss that is too small for any plant to see alone. It keeps nothing between two looks, so a new
 // leader goes on where the last one stopped, and a plant's recount or backlog only replaces its own tallies.
-func (f *Fleet) Judge() (v Verdict) {
+func (f *Fleet) Judge() Verdict {
+	var lag least
+	for _, tallies := range f.Plants {
+		for i := range tallies {
+			if tallies[i].Counts.Paired() > 0 {
+				lag.take(tallies[i].Lag)
+			}
+		}
+	}
+	pooled := *f
+	pooled.AllowedLoss, pooled.Plants = min(1, f.AllowedLoss+lag.Allowance), nil
+	for _, tallies := range f.Plants {
+		pooled.Plants = append(pooled.Plants, slices.DeleteFunc(slices.Clone(tallies), func(t health.Tally) bool { return lag.Less(t.Lag) }))
+	}
+	v := pooled.judge()
+	if lag.Skips {
+		v.Withdraw = nil
+	}
+	return v
+}
+
+func (f *Fleet) judge() (v Verdict) {
 	all := f.sums(func(*health.Tally) bool { return true })
 	v.Withdraw = all.proof(f.AllowedLoss)
 	for _, h := range f.Holds {

@@ -69,12 +69,11 @@ func (h *hearing) hearSuspicion(u *unit) {
 		why := "labels suggest that the new version " + plan.GroundRecall.Words(class) + ", and more must show whether it has"
 		h.hold(u, hold{why: why, untried: u.level == lineLevel})
 	}
-	allowed := AllowedLoss(h.Criteria)
-	if u.all.suspect(u.level.allowing(allowed)) {
+	if u.all.suspect(h.allowing(u.level, u)) {
 		suggest("")
 	}
 	for _, c := range u.all.Classes {
-		if showsLoss(plantClassLevel.allowing(allowed).tolerated, classSum(&u.all.Tally, c.Class)).odds >= suspicion {
+		if showsLoss(h.allowing(plantClassLevel, u).tolerated, classSum(&u.all.Tally, c.Class)).odds >= suspicion {
 			suggest(c.Class)
 		}
 	}
@@ -122,7 +121,6 @@ func (h *hearing) hearCatches() {
 			plants[line.ID.Plant()] = append(plants[line.ID.Plant()], h.units[fleet.Scope(line.ID)])
 		}
 	}
-	l := lineLevel.allowing(AllowedLoss(h.Criteria))
 	for plant, lines := range plants {
 		wrong, catches := new(sumOf(&h.units[fleet.Scope(plant)].all.Tally)).wrongAtFirst(), map[*unit]referenceSample{}
 		for _, u := range lines {
@@ -137,6 +135,7 @@ func (h *hearing) hearCatches() {
 			for _, peer := range lines[:min(len(lines), 2+len(lines)/4)] {
 				peers = peers.plus(catches[peer].balance, float64(one(peer != u)))
 			}
+			l := h.allowing(lineLevel, u)
 			own, margin := catches[u], l.slack+max(0, upperShare(peers.against, peers.favour, peers.base()))
 			if u.shadow && !u.line.Cleared && margin < 1 && own.loses(margin, math.Log(1000)) && rulesOutLoss(l.cleared(), u.all.sums()...).odds < passThreshold(h.Criteria) {
 				h.hold(u, hold{why: fmt.Sprintf("the new version misses %.0f of %.0f collected defects, far more than on the plant's other lines: "+
@@ -152,11 +151,11 @@ func (h *hearing) clearsReferences(line *unit) bool {
 	c, r := h.Criteria, h.References[line.line.ID]
 	if r.OfClass {
 		class := classSum(&h.units[fleet.Scope(line.line.ID.Plant())].all.Tally, r.Class)
-		if rulesOutLoss(plantClassLevel.allowing(AllowedLoss(c)).cleared(), class).odds < passThreshold(c) {
+		if rulesOutLoss(h.allowing(plantClassLevel, line).cleared(), class).odds < passThreshold(c) {
 			return false
 		}
 	}
-	return rulesOutLoss(*c.MaxRecallDrop, line.all.sums()...).odds >= passThreshold(c)
+	return rulesOutLoss(*c.MaxRecallDrop+line.lag.Allowance, line.all.sums()...).odds >= passThreshold(c)
 }
 
 // hearOwnLabels holds a line until its own labels rule out a gross loss, which other lines' labels would hide. A line that

@@ -323,7 +323,8 @@ func TestOnlyTheBaselinesOpinionCounts(t *testing.T) {
 func TestALineThatSkippedAReleaseIsHeldAloneAndWithdrawsNothing(t *testing.T) {
 	l := newLine(&Watch{}, "p01/l01")
 	l.add(100, 400, confirmed(lostDefect))
-	v := l.verdict(isPromoted, eachLine(func(l *LineTerms) { l.Apart = true }))
+	newLine(l.Watch, "p01/l02").add(100, 400, caughtDefect)
+	v := l.verdict(isPromoted, func(r *Release) { r.Lines[0].Lag.Skips = true })
 	if v.Withdraw != nil || len(v.Holds) != 1 || v.Holds[0].Scope != "p01/l01" {
 		t.Errorf("got %+v", v)
 	}

@@ -39,10 +39,14 @@ type plantView struct {
 	lines []lineView
 	// allowed is the loss that the pooled lines tolerate beyond the default.
 	allowed float64
+	// lag is theirs.
+	lag plan.Lag
 }
 
 type lineView struct {
 	LineTerms
+	// apart says that its counts may hold the line, but are not pooled.
+	apart  bool
 	slices []slice
 	// served is the last minute in which the new version gave a verdict there, and firstWave the first such wave.
 	served    int64
@@ -54,9 +58,9 @@ type lineView struct {
 
 // Judge returns what the plant must do about a release on its own evidence. now is on the clock that dates the parts.
 func (w *Watch) Judge(r *Release, now time.Time) Verdict {
-	v := plantView{Release: r, watch: w, now: minuteOf(now)}
+	v := plantView{Release: r, watch: w, now: minuteOf(now), lag: w.leastLag(r)}
 	for _, terms := range r.Lines {
-		line := lineView{LineTerms: terms, slices: w.slices(r, terms)}
+		line := lineView{LineTerms: terms, apart: v.lag.Less(terms.Lag), slices: w.slices(r, terms)}
 		for i := range line.slices {
 			s := &line.slices[i]
 			s.addTo(&line.byShadow[one(s.Shadow)], &s.Now)
@@ -67,7 +71,7 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 		line.all.UsualGood = w.usualGood(terms.ID)
 		line.all.Add(&line.byShadow[0])
 		line.all.Add(&line.byShadow[1])
-		if v.lines = append(v.lines, line); !terms.Apart {
+		if v.lines = append(v.lines, line); !line.apart {
 			v.allowed = max(v.allowed, terms.AllowedLoss)
 		}
 	}
@@ -88,7 +92,7 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 func (v *plantView) pool(sumOf func(*lineView) health.Tally) health.Tally {
 	plant := health.Tally{UsualGood: v.watch.usualGood(v.lineIDs()...)}
 	for i := range v.lines {
-		if t := sumOf(&v.lines[i]); !v.lines[i].Apart && t.Labels > 0 {
+		if t := sumOf(&v.lines[i]); !v.lines[i].apart && t.Labels > 0 {
 			plant.Add(&t)
 		}
 	}
@@ -96,27 +100,32 @@ func (v *plantView) pool(sumOf func(*lineView) health.Tally) health.Tally {
 }
 
 // seekProof withdraws the version if the sums of a line or of the plant, or of any line in it, prove a loss.
+// Where that may be the loss of a release that was missed, it holds the scope, until somebody has lifted such a hold.
 func (v *plantView) seekProof(scope fleet.Scope, of func(*lineView) health.Tally) {
-	try := func(scope fleet.Scope, class string, l level, s sum) {
-		if w := showsLoss(l.tolerated, s); w.odds >= l.proof && v.Withdraw == nil {
-			v.Withdraw = provenLoss(scope, class, w.balance)
+	try := func(scope fleet.Scope, class string, l level, lag plan.Lag, s sum) {
+		switch w := showsLoss(l.tolerated, s); {
+		case w.odds < l.proof:
+		case !lag.Skips:
+			v.Withdraw = cmp.Or(v.Withdraw, provenLoss(scope, class, w.balance))
+		case answersOn(v.Lifted, scope, v.listed(class)).own == nil:
+			v.hold(alarm(scope, plan.GroundDoubtfulLoss, class))
 		}
 	}
 	for i := range v.lines {
-		if line := &v.lines[i]; scope.Covers(string(line.ID)) && !line.Apart {
+		if line := &v.lines[i]; scope.Covers(string(line.ID)) {
 			// One line may have one careless inspector.
 			s := sumOf(new(of(line)))
 			s.onlyConfirmed = true
-			try(fleet.Scope(line.ID), "", lineLevel.allowing(line.AllowedLoss), s)
+			try(fleet.Scope(line.ID), "", lineLevel.allowing(line.AllowedLoss), line.Lag, s)
 		}
 	}
 	if scope.Kind() == "line" {
 		return
 	}
 	plant := v.pool(of)
-	try(fleet.Scope(v.Plant), "", plantLevel.allowing(v.allowed), sumOf(&plant))
+	try(fleet.Scope(v.Plant), "", plantLevel.allowing(v.allowed), v.lag, sumOf(&plant))
 	for _, c := range plant.Classes {
-		try(fleet.Scope(v.Plant), c.Class, plantClassLevel.allowing(v.allowed), classSum(&plant, c.Class))
+		try(fleet.Scope(v.Plant), c.Class, plantClassLevel.allowing(v.allowed), v.lag, classSum(&plant, c.Class))
 	}
 }
 
@@ -243,7 +252,7 @@ func (v *plantView) listen() {
 	}
 	var compared int
 	for i := range v.lines {
-		if line := &v.lines[i]; !line.Apart && line.all.Counts.Paired() > 0 {
+		if line := &v.lines[i]; !line.apart && line.all.Counts.Paired() > 0 {
 			compared, pooled = compared+1, append(pooled, line)
 		}
 	}
@@ -259,7 +268,7 @@ func (v *plantView) listen() {
 		var own history
 		v.history(&own, line, l, "", answersOn(v.Lifted, scope, ""))
 		usual := &before
-		if line.Apart {
+		if line.apart {
 			usual = &own
 		}
 		if ground := v.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss), l); ground != "" {

@@ -63,7 +63,7 @@ func WellFormed(t *health.Tally) bool {
 			ok = ok && fits(cell)
 		}
 	}
-	return ok && (t.UsualGood == nil || *t.UsualGood >= 0 && *t.UsualGood <= 1)
+	return ok && t.Lag.Allowance >= 0 && t.Lag.Allowance <= 1 && (t.UsualGood == nil || *t.UsualGood >= 0 && *t.UsualGood <= 1)
 }
 
 // Weight returns a number that moves whenever a line gains labels that can prove something of its recall.

@@ -35,8 +35,8 @@ type LineTerms struct {
 	Baseline plan.Version
 	// AllowedLoss is how much more loss than the default the line tolerates.
 	AllowedLoss float64
-	// Apart says that the line's counts may hold that line, but are not pooled and withdraw nothing.
-	Apart bool
+	// Lag is what lies between the two there. AllowedLoss includes its allowance.
+	Lag plan.Lag
 	// Unwatched says that a person has chosen the version there, so that no loss counts against it.
 	Unwatched bool
 	// Complete is the time up to which all of its nodes have sent their records.
@@ -91,12 +91,8 @@ func (s *slice) addTo(sum, own *health.Tally) {
 	if !s.unviewed {
 		t.Labels, t.Counts = own.Labels, own.Counts
 	}
-	if c := &t.Counts; !s.paired {
-		c.Rejected.Add(&c.Both)
-		c.Rejected.Add(&c.OnlyCandidate)
-		c.Passed.Add(&c.Neither)
-		c.Passed.Add(&c.OnlyIncumbent)
-		c.Both, c.OnlyCandidate, c.Neither, c.OnlyIncumbent = health.Cell{}, health.Cell{}, health.Cell{}, health.Cell{}
+	if !s.paired {
+		t = unpaired(t)
 	}
 	sum.Add(&t)
 }
@@ -132,6 +128,7 @@ func (w *Watch) Tallies(r *Release) []health.Tally {
 	}
 	whole := health.Key{Scope: fleet.Scope(r.Plant), Version: r.Version, Rollout: r.Since}
 	own, usualGood := health.Tally{Key: whole}, w.usualGood(r.lineIDs()...)
+	lag := w.leastLag(r)
 	watched := slices.ContainsFunc(r.Lines, func(line LineTerms) bool { return !line.Unwatched })
 	for _, line := range r.Lines {
 		all, lineGood := w.slices(r, line), w.usualGood(line.ID)
@@ -141,15 +138,16 @@ func (w *Watch) Tallies(r *Release) []health.Tally {
 				continue
 			}
 			if s.Wave > 0 && r.Running != nil {
-				add(health.Key{Scope: fleet.Scope(line.ID), Rollout: r.Since, Wave: s.Wave}, s, lineGood).Classes = nil
+				t := add(health.Key{Scope: fleet.Scope(line.ID), Rollout: r.Since, Wave: s.Wave}, s, lineGood)
+				t.Classes, t.Lag = nil, line.Lag
 			}
 			stretch := s.within(stretchMinutes).Stretch
 			if key.Wave = s.Wave; s.Wave == 0 {
 				key.Stretch, key.Held = stretch, s.Shadow
 			}
-			s.paired = s.paired && !line.Apart && (!line.Unwatched || !watched)
+			s.paired = s.paired && !lag.Less(line.Lag) && (!line.Unwatched || !watched)
 			t := add(key, s, usualGood)
-			t.Span = joined(t.Span, stretch)
+			t.Span, t.Lag = joined(t.Span, stretch), lag
 		}
 		if labelled(all) {
 			own.Labelled = append(own.Labelled, line.ID)

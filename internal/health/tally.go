@@ -29,6 +29,8 @@ type Tally struct {
 	// Span is the time in which they were judged, and is not in a line's tally.
 	Epoch plan.Epoch `json:"epoch,omitempty"`
 	Span  Stretch    `json:"span,omitzero"`
+	// Lag is that of the lines whose parts are in the four paired cells.
+	Lag plan.Lag `json:"lag,omitzero"`
 	// Labelled is all that a release's tally has. It lists the lines with a batch of labels in their last day of production.
 	Labelled []fleet.LineID `json:"labelled,omitempty"`
 	// Served and Proof are all that a withdrawn version's tally has.

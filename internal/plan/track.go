@@ -105,21 +105,20 @@ func (rs Releases) Stocked() (stocked Releases) {
 	return stocked
 }
 
-// Tolerance returns by how much more than the default r may fall short of its baseline: what its own rollout allowed, and
-// what those of the releases between the two did. skips says that there are such releases. A loss may then be any one's,
-// and so withdraws none.
-func (rs Releases) Tolerance(r, baseline Release) (loss float64, skips bool) {
-	loss = r.AllowedLoss
-	for _, skipped := range rs {
-		if skipped.Since >= r.Since || skipped.Since <= baseline.Since {
-			continue
-		}
-		skips = true
-		if skipped.Version != r.Version {
-			loss += skipped.Allowance()
-		}
+// Lag describes the releases between a release and its baseline on a track. The zero value is none.
+type Lag struct {
+	// Allowance is the loss beyond the default that their rollouts allowed, which the release may show too.
+	Allowance float64 `json:"allowance,omitempty"`
+	// Skips says that the track has missed one of them. A loss may then be that one's, and so withdraws nothing.
+	Skips bool `json:"skips,omitempty"`
+}
+
+// Less reports whether a comparison across l says more of a release than one across the other lag.
+func (l Lag) Less(other Lag) bool {
+	if l.Skips != other.Skips {
+		return other.Skips
 	}
-	return min(loss, 1), skips
+	return l.Allowance < other.Allowance
 }
 
 // Allowance returns by how much more than the default the release may have fallen short of the one before it.

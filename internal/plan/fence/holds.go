@@ -52,8 +52,16 @@ func (f Fence) Baseline(r plan.Release) (plan.Release, bool) {
 	return plan.Release{}, false
 }
 
-// Tolerance is plan.Releases.Tolerance against the release's baseline.
-func (f Fence) Tolerance(r plan.Release) (loss float64, skips bool) {
+// Tolerance returns by how much more than the default r may fall short of its baseline, and what lies between the two.
+// A held release was not missed: what follows it must make up for its loss.
+func (f Fence) Tolerance(r plan.Release) (loss float64, lag plan.Lag) {
 	baseline, _ := f.Baseline(r)
-	return f.track.Releases().Tolerance(r, baseline)
+	for _, between := range f.track.Releases() {
+		if between.Since >= r.Since || between.Since <= baseline.Since || between.Version == r.Version {
+			continue
+		}
+		lag.Allowance = min(1, lag.Allowance+between.Allowance())
+		lag.Skips = lag.Skips || !f.Held(between) && !f.Withdrawn(between.Version)
+	}
+	return min(1, r.AllowedLoss+lag.Allowance), lag
 }

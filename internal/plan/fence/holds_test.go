@@ -39,12 +39,17 @@ func TestTheBaselineIsTheNewestEarlierTakenReleaseThatIsNeitherWithdrawnNorHeld(
 }
 
 func TestALineThatSkippedAReleaseToleratesItsLossToo(t *testing.T) {
-	f := (&Memory{Plan: onV4(5)}).Line(line)
-	if loss, skips := f.Tolerance(v4); loss != 0.75 || !skips {
-		t.Errorf("v4 may lose %v, and skips is %t", loss, skips)
+	m, v5 := Memory{Plan: onV4(5)}, plan.Release{Version: "v5", Since: 5}
+	f := m.Line(line)
+	if loss, lag := f.Tolerance(v4); loss != 0.75 || lag != (plan.Lag{Allowance: 0.5, Skips: true}) {
+		t.Errorf("v4 may lose %v, with the lag %+v", loss, lag)
 	}
-	if loss, skips := f.Tolerance(plan.Release{Version: "v5", Since: 5}); loss != 0 || skips {
-		t.Errorf("v5 may lose %v, and skips is %t", loss, skips)
+	if loss, lag := f.Tolerance(v5); loss != 0 || lag.Skips {
+		t.Errorf("v5 may lose %v, with the lag %+v", loss, lag)
+	}
+	m.Obey(order(plan.Hold{Version: "v4", Since: 4, Scope: "p01"}, 5))
+	if _, lag := m.Line(line, "v3").Tolerance(v5); lag.Skips {
+		t.Error("a held and a withdrawn release excuse the loss of the one that follows them")
 	}
 }
 

@@ -42,10 +42,7 @@ func releases(m *fence.Memory, shipped map[fleet.NodeID]time.Time) (all []*relea
 		}
 		baseline, _ := f.Baseline(r)
 		terms := gate.LineTerms{ID: line.ID, Baseline: baseline.Version, Unwatched: !r.Compared(), Complete: completeUntil(line, shipped)}
-		terms.AllowedLoss, terms.Apart = f.Tolerance(r)
-		// What follows a held release must make up for it, so its loss against the baseline is its own.
-		between := func(other plan.Release) bool { return baseline.Since < other.Since && other.Since < r.Since }
-		terms.Apart = terms.Apart && slices.ContainsFunc(f.Releases(), func(other plan.Release) bool { return between(other) && !f.Held(other) })
+		terms.AllowedLoss, terms.Lag = f.Tolerance(r)
 		if !slices.ContainsFunc(all[i].Lines, func(l gate.LineTerms) bool { return l.ID == line.ID }) {
 			all[i].Lines = append(all[i].Lines, terms)
 		}

@@ -52,8 +52,8 @@ func TrialOf(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) Trial {
 	next := offer.Release
 	if i := slices.IndexFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == offer.Since }); i >= 0 {
 		t.Candidate, t.Offered, t.Criteria = item(offer.Version), offer, p.Rollouts[i].Criteria
-		if loss, skips := f.Tolerance(next); skips && t.Criteria.MaxRecallDrop != nil {
-			t.Criteria.MaxRecallDrop = new(*t.Criteria.MaxRecallDrop + loss - next.AllowedLoss)
+		if _, lag := f.Tolerance(next); t.Criteria.MaxRecallDrop != nil {
+			t.Criteria.MaxRecallDrop = new(*t.Criteria.MaxRecallDrop + lag.Allowance)
 		}
 		if drop := t.Criteria.MaxRecallDrop; drop != nil && *drop >= 1 {
 			t.Criteria.MaxRecallDrop = nil
