@@ -83,8 +83,9 @@ func (s selection) check(offered []Tensor) error {
 	return badInput("there is no output %.40q: there are %q", s.named[0].Name, names)
 }
 
-func writeVerdict(w http.ResponseWriter, part string, wanted selection, v Verdict) error {
-	resp := inferResponse{ID: part, Model: ModelName, Version: v.Version, Outputs: []wireTensor{}}
+func writeVerdict(w http.ResponseWriter, req inference, v Verdict) error {
+	wanted := req.outputs
+	resp := inferResponse{ID: req.part, Model: req.model, Version: v.Version, Outputs: []wireTensor{}}
 	resp.Parameters.Epoch, resp.Parameters.Node, resp.Parameters.Reinspect = v.Epoch, v.Node, v.Reinspect
 	var tail []byte
 	anyBinary, room := false, math.MaxInt32

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 )
@@ -21,7 +22,7 @@ func Bytes(image []byte) Tensor {
 
 // Request is one part, encoded once with the binary tensor extension. It may be sent to several nodes at once.
 type Request struct {
-	part       string
+	path, part string
 	body       []byte
 	jsonLength int
 }
@@ -63,13 +64,32 @@ func NewLineRequest(line, part string, images ...Tensor) (*Request, error) {
 	for _, image := range images {
 		body = image.appendBinary(body)
 	}
-	return &Request{part: part, body: body, jsonLength: len(text)}, nil
+	return &Request{path: inferPath, part: part, body: body, jsonLength: len(text)}, nil
+}
+
+// For returns the request for another of the line's model names. The empty name is ModelName.
+func (r *Request) For(model string) *Request {
+	named := *r
+	named.path = "/v2/models/" + escapeName(model) + "/infer"
+	return &named
+}
+
+func escapeName(model string) string { return url.PathEscape(cmp.Or(model, ModelName)) }
+
+// Load tells the node at a URL that parts of a model name are coming, and returns once it can judge them.
+func Load(ctx context.Context, transport http.RoundTripper, node, model string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, node+"/v2/repository/models/"+escapeName(model)+"/load", nil)
+	if err != nil {
+		return err
+	}
+	_, _, err = exchange(transport, req)
+	return err
 }
 
 // Send asks the node at a URL such as "http://10.1.2.3:8000" for its verdict.
 // An error that wraps ErrBadInput means that no other node would do better.
 func (r *Request) Send(ctx context.Context, transport http.RoundTripper, node string) (Verdict, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, node+inferPath, bytes.NewReader(r.body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, node+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return Verdict{}, err
 	}

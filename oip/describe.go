@@ -22,7 +22,7 @@ func (s *server) config() *pb.Config {
 		return pb.DataType(pb.DataType_value["TYPE_"+strings.Replace(t.Datatype, typeBytes, "STRING", 1)])
 	}
 	node := s.node.Describe()
-	config := &pb.Config{Name: ModelName, Platform: platform, Backend: platform}
+	config := &pb.Config{Name: s.name, Platform: platform, Backend: platform}
 	for _, t := range node.Inputs {
 		config.Input = append(config.Input, &pb.Config_Input{Name: t.Name, DataType: dataType(t), Dims: t.Shape})
 	}

@@ -56,37 +56,45 @@ func (s *server) callGRPC(w http.ResponseWriter, r *http.Request) error {
 	case "ModelInfer":
 		return s.inspect(w, r, grpcContent, decodeInference, func(req inference, v Verdict) error { return writeProto(w, protoVerdict(req, v)) })
 	case "ServerLive":
-		return s.answerQuestion(w, r, s.grpcLive)
+		return s.answerQuestion(w, r, (*server).grpcLive)
 	case "ServerReady", "ModelReady":
-		return s.answerQuestion(w, r, s.grpcReady)
+		return s.answerQuestion(w, r, (*server).grpcReady)
 	case "Check":
 		return s.checkHealth(w, r)
 	case "ServerMetadata":
-		return s.answerQuestion(w, r, s.grpcServerMetadata)
+		return s.answerQuestion(w, r, (*server).grpcServerMetadata)
 	case "ModelMetadata":
-		return s.answerQuestion(w, r, s.grpcModelMetadata)
+		return s.answerQuestion(w, r, (*server).grpcModelMetadata)
 	case "ModelConfig":
-		return s.answerQuestion(w, r, s.grpcConfig)
+		return s.answerQuestion(w, r, (*server).grpcConfig)
+	case "RepositoryModelLoad":
+		return s.grpcLoad(w, r)
 	default:
 		return refuse(http.StatusNotImplemented, "a node has no call %.60q: send parts with ModelInfer", method)
 	}
 }
 
-// answerQuestion serves a call that brings no part.
-func (s *server) answerQuestion(w http.ResponseWriter, r *http.Request, call func(version string) (proto.Message, error)) error {
+// readProto reads the message of a call that brings no part, and returns its size.
+func (s *server) readProto(w http.ResponseWriter, r *http.Request, message proto.Message) (int, error) {
 	body, err := s.bodies.read(w, r, grpcContent)
+	if err != nil {
+		return 0, err
+	}
+	defer body.release()
+	return len(body.data), unmarshal(body, message)
+}
+
+// answerQuestion serves a call about the node, or one of its model names.
+func (s *server) answerQuestion(w http.ResponseWriter, r *http.Request, call func(s *server, version string) (proto.Message, error)) error {
+	var model pb.ModelChoice
+	if _, err := s.readProto(w, r, &model); err != nil {
+		return err
+	}
+	named, err := s.under(model.Name)
 	if err != nil {
 		return err
 	}
-	defer body.release()
-	var model pb.ModelChoice
-	if err := unmarshal(body, &model); err != nil {
-		return err
-	}
-	if err := checkModel(model.Name); err != nil {
-		return err
-	}
-	answer, err := call(model.Version)
+	answer, err := call(named, model.Version)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func (s *server) grpcModelMetadata(named string) (proto.Message, error) {
 	version, err := s.serving(named)
 	node := s.node.Describe()
 	return &pb.ModelMetadata{
-		Name: ModelName, Versions: []string{version}, Platform: platform, Inputs: protoTensors(node.Inputs), Outputs: protoTensors(node.outputs()),
+		Name: s.name, Versions: []string{version}, Platform: platform, Inputs: protoTensors(node.Inputs), Outputs: protoTensors(node.outputs()),
 	}, err
 }
 
@@ -46,13 +46,17 @@ func protoTensors(tensors []Tensor) (all []*pb.Tensor) {
 // maxListed bounds a shape and a list of outputs, as maxListText does in JSON.
 const maxListed = 256
 
+func errNoName() error {
+	return refuse(http.StatusNotFound, "model_name is empty: it must be %q, or one of the line's models in the fleet file", ModelName)
+}
+
 // fromProto makes the checks that parse makes of a request in JSON.
 func fromProto(call *pb.Inference) (inference, error) {
-	req := inference{part: call.Id, version: call.ModelVersion, line: call.Parameters["line"].GetText()}
+	req := inference{model: call.ModelName, part: call.Id, version: call.ModelVersion, line: call.Parameters["line"].GetText()}
 	if call.ModelName == "" {
-		return req, refuse(http.StatusNotFound, "model_name is empty: it must be %q", ModelName)
+		return req, errNoName()
 	}
-	if err := cmp.Or(checkModel(call.ModelName), checkPart(call.Id), checkCount(len(call.Inputs))); err != nil {
+	if err := cmp.Or(checkPart(call.Id), checkCount(len(call.Inputs))); err != nil {
 		return req, err
 	}
 	if line, given := call.Parameters["line"]; given {
@@ -158,7 +162,7 @@ func protoVerdict(req inference, v Verdict) *pb.Answer {
 		})
 	}
 	answer := &pb.Answer{
-		ModelName: ModelName, ModelVersion: v.Version, Id: req.part, Outputs: protoTensors(outputs),
+		ModelName: req.model, ModelVersion: v.Version, Id: req.part, Outputs: protoTensors(outputs),
 		Parameters: map[string]*pb.Parameter{
 			"epoch":     {Value: &pb.Parameter_Number{Number: int64(v.Epoch)}},
 			"node":      {Value: &pb.Parameter_Text{Text: v.Node}},

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// ModelName is the name under which every node serves its model.
+// ModelName is the name under which a line serves its model, unless the fleet file gives it others.
 const ModelName = "inspect"
 
 // The limits of one request.
@@ -26,6 +26,9 @@ const (
 // ErrBadInput marks a request that no node could judge, so that trying a line mate is pointless.
 var ErrBadInput = errors.New("bad input")
 
+// ErrUnknownModel marks a request for a model name that the node's line does not have.
+var ErrUnknownModel = errors.New("there is no model")
+
 // The causes of a 503 from a node that is well, and so should get the next part too.
 var (
 	// ErrBusy means that it has no time for this part.
@@ -35,7 +38,7 @@ var (
 )
 
 // causes has their names in an error's body.
-var causes = map[string]error{"busy": ErrBusy, "frame": ErrMateMayRead}
+var causes = map[string]error{"busy": ErrBusy, "frame": ErrMateMayRead, "model": ErrUnknownModel}
 
 // Tensor is one image, or one output of a model.
 type Tensor struct {
@@ -124,6 +127,17 @@ type Inspector interface {
 	// Serving returns the version that would stamp a verdict now, and false if the node would answer 503.
 	Serving() (version string, ok bool)
 	Describe() Description
+}
+
+// Repository is an Inspector with several model names. Its own methods then concern the node as a whole, and get no parts.
+type Repository interface {
+	Inspector
+	// Names lists the names of the node's line.
+	Names() []string
+	// Model returns the node under one name, and false if its line lacks that.
+	Model(name string) (Inspector, bool)
+	// Load announces parts under a name that the line has, and returns once the node can judge them.
+	Load(ctx context.Context, name string) error
 }
 
 // Judge is the least that can stand behind a camera port, as in a station's tests. It takes one image a part.

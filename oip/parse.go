@@ -17,7 +17,7 @@ const byteOrderMark = "\ufeff"
 
 // inference is a request that has passed every check.
 type inference struct {
-	part, line string
+	model, part, line string
 	// version is empty unless the station wants only that one's verdict.
 	version string
 	images  []Tensor

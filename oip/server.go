@@ -15,20 +15,26 @@ import (
 func Handler(judge Judge) http.Handler { return Port(oneImage{judge}) }
 
 // Port returns a node's whole camera port. Its gRPC calls need a server that speaks HTTP/2.
+// Unless the node is a Repository, it has the one name ModelName.
 func Port(node Inspector) http.Handler {
-	s := &server{node: node, bodies: newBodies()}
-	mux := http.NewServeMux()
-	mux.Handle("/v2", route(http.MethodGet, s.metadata))
-	mux.Handle("/v2/health/live", route(http.MethodGet, live))
-	mux.Handle("/v2/health/ready", route(http.MethodGet, s.ready))
-	for _, model := range []string{"/v2/models/{model}", "/v2/models/{model}/versions/{version}"} {
-		mux.Handle(model, route(http.MethodGet, s.modelMetadata))
-		mux.Handle(model+"/ready", route(http.MethodGet, s.ready))
-		mux.Handle(model+"/config", route(http.MethodGet, s.modelConfig))
-		mux.Handle(model+"/infer", route(http.MethodPost, s.infer))
+	models, several := node.(Repository)
+	if !several {
+		models = oneName{node}
 	}
-	mux.Handle(grpcService+"{method}", route(http.MethodPost, s.serveGRPC))
-	mux.Handle(grpcHealth+"{method}", route(http.MethodPost, s.serveGRPC))
+	s := &server{models: models, name: ModelName, node: node, bodies: newBodies()}
+	mux := http.NewServeMux()
+	mux.Handle("/v2", s.route(http.MethodGet, (*server).metadata))
+	mux.Handle("/v2/health/live", s.route(http.MethodGet, (*server).live))
+	mux.Handle("/v2/health/ready", s.route(http.MethodGet, (*server).ready))
+	for _, model := range []string{"/v2/models/{model}", "/v2/models/{model}/versions/{version}"} {
+		mux.Handle(model, s.route(http.MethodGet, (*server).modelMetadata))
+		mux.Handle(model+"/ready", s.route(http.MethodGet, (*server).ready))
+		mux.Handle(model+"/config", s.route(http.MethodGet, (*server).modelConfig))
+		mux.Handle(model+"/infer", s.route(http.MethodPost, (*server).infer))
+	}
+	mux.Handle("/v2/repository/models/{model}/load", s.route(http.MethodPost, (*server).load))
+	mux.Handle(grpcService+"{method}", s.route(http.MethodPost, (*server).serveGRPC))
+	mux.Handle(grpcHealth+"{method}", s.route(http.MethodPost, (*server).serveGRPC))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		refuseRequest(w, r, refuse(http.StatusNotFound, "there is nothing at %.100q: send parts to %s", r.URL.Path, inferPath))
 	})
@@ -36,18 +42,21 @@ func Port(node Inspector) http.Handler {
 }
 
 type server struct {
+	models Repository
+	// node is the node under the model name that the request is for.
+	name   string
 	node   Inspector
 	bodies *bodies
 }
 
 // route checks the method itself, because the mux would refuse in plain text and stock clients parse every error as JSON.
-func route(method string, serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+func (s *server) route(method string, serve func(*server, http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		err := checkModel(r.PathValue("model"))
+		named, err := s.under(r.PathValue("model"))
 		switch {
 		case err != nil:
 		case r.Method == method || r.Method == http.MethodHead && method == http.MethodGet:
-			err = serve(w, r)
+			err = serve(named, w, r)
 		default:
 			w.Header().Set("Allow", method)
 			err = refuse(http.StatusMethodNotAllowed, "use %s, not %.20s", method, r.Method)
@@ -79,13 +88,6 @@ func refuseRequest(w http.ResponseWriter, r *http.Request, err error) {
 	}
 }
 
-func checkModel(name string) error {
-	if name != "" && name != ModelName {
-		return refuse(http.StatusNotFound, "there is no model %.40q: the only one is %q", name, ModelName)
-	}
-	return nil
-}
-
 func (s *server) infer(w http.ResponseWriter, r *http.Request) error {
 	decode := func(b *body) (inference, error) {
 		text, tail, err := split(b.data, r.Header.Get(headerJSONLength))
@@ -93,10 +95,10 @@ func (s *server) infer(w http.ResponseWriter, r *http.Request) error {
 			return inference{}, err
 		}
 		req, err := parse(text, tail)
-		req.version = r.PathValue("version")
+		req.model, req.version = s.name, r.PathValue("version")
 		return req, err
 	}
-	return s.inspect(w, r, httpContent, decode, func(req inference, v Verdict) error { return writeVerdict(w, req.part, req.outputs, v) })
+	return s.inspect(w, r, httpContent, decode, func(req inference, v Verdict) error { return writeVerdict(w, req, v) })
 }
 
 // inspect takes a part from its request to its answer, whichever protocol the station speaks.
@@ -110,6 +112,9 @@ func (s *server) inspect(
 		defer body.release()
 		req, err = decode(body)
 	}
+	// Over gRPC, only the body names the model.
+	s, unknown := s.under(req.model)
+	err = cmp.Or(unknown, err)
 	if err == nil {
 		err = s.admit(req)
 	}
@@ -181,7 +186,7 @@ func checkVersion(named, serving string) error {
 
 type object = map[string]any
 
-func live(w http.ResponseWriter, _ *http.Request) error {
+func (*server) live(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, object{"live": true})
 }
 
@@ -189,7 +194,7 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.serving(r.PathValue("version")); err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, object{"name": ModelName, "ready": true})
+	return writeJSON(w, http.StatusOK, object{"name": s.name, "ready": true})
 }
 
 func (s *server) metadata(w http.ResponseWriter, _ *http.Request) error {
@@ -230,7 +235,7 @@ func (s *server) modelMetadata(w http.ResponseWriter, r *http.Request) error {
 	}
 	node := s.node.Describe()
 	return writeJSON(w, http.StatusOK, object{
-		"name": ModelName, "versions": []string{version}, "platform": platform,
+		"name": s.name, "versions": []string{version}, "platform": platform,
 		"inputs": describe(node.Inputs), "outputs": describe(node.outputs()),
 	})
 }

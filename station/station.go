@@ -28,6 +28,9 @@ type Options struct {
 	// Line is the line's name, such as "p01/l01", and is required. An address can pass to a node of another line, whose
 	// model is for other parts, and only the station knows which line is its own.
 	Line string
+	// Model is one of the line's models in the fleet file; "inspect" by default. A station that judges several products
+	// makes a Line for each.
+	Model string
 	// Deadline is the time within which a verdict is wanted; 80 ms by default. Hedges and retries are paced to fit it.
 	Deadline time.Duration
 	// Timeout is how long one node is waited for, since a late verdict beats none; 2 s by default.
@@ -106,7 +109,7 @@ func (l *Line) JudgeImages(ctx context.Context, part string, images ...oip.Tenso
 		return oip.Verdict{}, err
 	}
 	l.probeSilent(ctx)
-	s := &search{Line: l, part: part, req: req, start: start}
+	s := &search{Line: l, part: part, req: req.For(l.options.Model), start: start}
 	s.queue, s.patience = l.roster.order(time.Now())
 	return s.run(ctx)
 }

@@ -39,7 +39,7 @@ func NewNode() *Node {
 }
 
 // Node adds the counters, and the node's duty: its epoch, the version that gives verdicts, and the second opinion's.
-func (o Out) Node(n *Node, epoch plan.Epoch, serving, second plan.Version) {
+func (o Out) Node(n *Node, epoch plan.Epoch, serving, second []plan.Version) {
 	by := func(name, help, label string, counts map[string]*atomic.Uint64) {
 		for value, count := range counts {
 			o.Counter(name, help, float64(count.Load()), label, value)
@@ -61,9 +61,9 @@ func (o Out) Node(n *Node, epoch plan.Epoch, serving, second plan.Version) {
 	o.Gauge("kestrel_node_last_load_seconds", "How long the last load that worked took.", time.Duration(n.LoadTime.Load()).Seconds())
 	n.Latency.Collect(o.samples)
 	o.Gauge("kestrel_node_epoch", "The epoch that stamps the node's verdicts.", float64(epoch))
-	o.Gauge("kestrel_node_serving", "1 if the node would give a verdict now.", Flag(serving != ""))
-	for duty, v := range map[string]plan.Version{"verdict": serving, "second_opinion": second} {
-		if v != "" {
+	o.Gauge("kestrel_node_serving", "1 if the node would give a verdict now.", Flag(len(serving) > 0))
+	for duty, versions := range map[string][]plan.Version{"verdict": serving, "second_opinion": second} {
+		for _, v := range versions {
 			o.Gauge("kestrel_node_version_info", "The versions at work.", 1, "duty", duty, "version", string(v))
 		}
 	}

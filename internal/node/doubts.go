@@ -26,7 +26,7 @@ func (n *node) cameras() fleet.Cameras {
 
 // inDoubt reports whether the frame or the model gives a reason to mark a verdict. It needs n.mu.
 func (n *node) inDoubt(j *job, given *opinion) bool {
-	doubt := cmp.Or(n.regions.check(given.Crops), j.frame.Doubt())
+	doubt := cmp.Or(n.regions.check(j.model, given.Crops), j.frame.Doubt())
 	if doubt != nil {
 		given.slot.logDoubt("frames may not show their parts, so their verdicts are marked reinspect", doubt)
 	}

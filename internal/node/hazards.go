@@ -44,8 +44,10 @@ var (
 
 // hazard is a frame that has held up or crashed models. Sets of them merge, so a message may be lost or repeated.
 type hazard struct {
-	Part   string `json:"part,omitempty"`
-	Digest string `json:"digest,omitempty"`
+	// Model is the name that the frame came under, and for which the sender needs cover.
+	Model  fleet.ModelName `json:"model,omitempty"`
+	Part   string          `json:"part,omitempty"`
+	Digest string          `json:"digest,omitempty"`
 	// Victims are the nodes that it has held up or crashed.
 	Victims []fleet.NodeID `json:"victims,omitempty"`
 	Crashes bool           `json:"crashes,omitempty"`
@@ -63,7 +65,7 @@ type cover struct {
 // frames is a short memory of frames that gave trouble.
 type frames struct{ known []hazard }
 
-// hazards is a node's knowledge of them. It needs the node's mu.
+// hazards is a node's knowledge of them under one model name. It needs the node's mu.
 type hazards struct {
 	frames
 	// stuck counts the parts that hold up this node's verdicts, and trying those that have held up another's.
@@ -109,41 +111,42 @@ func digestOf(p oip.Part) string {
 
 // screen lets an ordinary part through at once. One that is known as a hazard must wait until mates are free to carry
 // the line. Unless there is an error, call done when the models have finished with the part.
-func (n *node) screen(p oip.Part) (done func(), err error) {
+func (n *node) screen(model fleet.ModelName, p oip.Part) (done func(), err error) {
 	n.mu.Lock()
-	_, suspect := n.hazards.find(clock.Now(), p.ID, "")
-	diverting := n.hazards.diverting
+	known := &n.stream(model).hazards
+	_, suspect := known.find(clock.Now(), p.ID, "")
+	diverting := known.diverting
 	if !diverting && !suspect {
-		n.hazards.inHand = append(n.hazards.inHand, p.ID)
+		known.inHand = append(known.inHand, p.ID)
 	}
 	n.mu.Unlock()
 	switch {
 	case diverting:
 		return nil, errHeldUp
 	case suspect:
-		return n.awaitCover(p)
+		return n.awaitCover(known, p)
 	}
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		i := slices.Index(n.hazards.inHand, p.ID)
-		n.hazards.inHand = slices.Delete(n.hazards.inHand, i, i+1)
+		i := slices.Index(known.inHand, p.ID)
+		known.inHand = slices.Delete(known.inHand, i, i+1)
 	}, nil
 }
 
 // awaitCover is screen for a part whose id is that of a hazard.
-func (n *node) awaitCover(p oip.Part) (done func(), err error) {
+func (n *node) awaitCover(known *hazards, p oip.Part) (done func(), err error) {
 	done = func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.hazards.trying--
+		known.trying--
 	}
 	digest := digestOf(p)
 	for giveUp := clock.Now() + coverTimeout; ; {
 		// The mark comes before the question, so of two mates that try at once, at least one sees the other's.
 		n.mu.Lock()
-		h, suspect := n.hazards.find(clock.Now(), p.ID, digest)
-		n.hazards.trying++
+		h, suspect := known.find(clock.Now(), p.ID, digest)
+		known.trying++
 		mates := n.rules.MateAddresses()
 		n.mu.Unlock()
 		needed := spareMates
@@ -172,29 +175,30 @@ func (n *node) stuck(j *job, o *opinion, byPart bool) {
 		return
 	}
 	o.stuck = true
-	n.hazards.stuck++
+	n.stream(j.model).hazards.stuck++
 	n.counters.Stalls.Add(1)
 	if byPart {
 		n.warnMates(j, o, false)
 		return
 	}
 	mates := n.rules.MateAddresses()
-	n.background.Go(func() { n.tell(mates, hazard{}, func() { n.divert(o) }) })
+	n.background.Go(func() { n.tell(mates, hazard{Model: j.model}, func() { n.divert(j, o) }) })
 }
 
 // unstuck needs n.mu.
-func (n *node) unstuck(o *opinion) {
-	if o.stuck {
+func (n *node) unstuck(j *job, o *opinion) {
+	if known := &n.stream(j.model).hazards; o.stuck {
 		o.stuck = false
-		n.hazards.stuck--
-		n.hazards.diverting = n.hazards.diverting && n.hazards.stuck > 0
+		known.stuck--
+		known.diverting = known.diverting && known.stuck > 0
 	}
 }
 
-func (n *node) divert(o *opinion) {
+func (n *node) divert(j *job, o *opinion) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.hazards.diverting = n.hazards.diverting || o.stuck
+	known := &n.stream(j.model).hazards
+	known.diverting = known.diverting || o.stuck
 }
 
 // warnMates starts to tell the line that the job's frame has held up or crashed a model. It needs n.mu.
@@ -203,15 +207,15 @@ func (n *node) warnMates(j *job, o *opinion, crashed bool) {
 	o.warnings.Add(1)
 	n.background.Go(func() {
 		defer o.warnings.Done()
-		h := hazard{Part: j.ID, Digest: digestOf(j.Part), Victims: []fleet.NodeID{n.id}, Crashes: crashed}
+		h := hazard{Model: j.model, Part: j.ID, Digest: digestOf(j.Part), Victims: []fleet.NodeID{n.id}, Crashes: crashed}
 		release()
 		n.mu.Lock()
-		h = n.hazards.add(clock.Now(), h)
+		h = n.stream(j.model).hazards.add(clock.Now(), h)
 		n.mu.Unlock()
 		if crashed {
 			slog.Warn("a model died on a part, which line mates will take only while the line can spare them", "version", o.slot.version)
 		}
-		n.tell(mates, h, func() { n.divert(o) })
+		n.tell(mates, h, func() { n.divert(j, o) })
 	})
 }
 
@@ -247,21 +251,25 @@ func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, er
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h.Part != "" && len(h.Part) <= oip.MaxPartID && len(h.Digest) == 2*sha256.Size && len(h.Victims) <= maxHazards {
-		n.hazards.add(clock.Now(), h)
-	}
-	// Two nodes that work for different agents may both be scoring, and must not send a part to each other.
-	if s := n.scoring.slot; h.Scoring && (s != nil && s.version == n.duty().Version || n.rules.JustSentToMate(clock.Now())) {
+	if line, _ := n.rules.Line(); !line.Lists(h.Model) {
 		return cover{}, nil
 	}
-	return cover{Free: n.dependable() && n.rules.Stays(clock.Now()) && !slices.Contains(n.hazards.inHand, h.Part)}, nil
+	known := &n.stream(h.Model).hazards
+	if h.Part != "" && len(h.Part) <= oip.MaxPartID && len(h.Digest) == 2*sha256.Size && len(h.Victims) <= maxHazards {
+		known.add(clock.Now(), h)
+	}
+	// Two nodes that work for different agents may both be scoring, and must not send a part to each other.
+	if s := n.scoring.slot; h.Scoring && (s != nil && s.version == n.duty(h.Model).Version || n.rules.JustSentToMate(clock.Now())) {
+		return cover{}, nil
+	}
+	return cover{Free: n.dependable(h.Model) && n.rules.Track(h.Model).Stays(clock.Now()) && !slices.Contains(known.inHand, h.Part)}, nil
 }
 
-// dependable reports whether the node can judge parts now, and has none in hand that may change that. It needs n.mu.
-func (n *node) dependable() bool {
-	version := n.duty().Version
-	if version == "" || n.slots[version].death != nil || n.rules.Doubtful() {
+// dependable reports whether the node can judge the name's parts now, and has none in hand that may change that. It needs n.mu.
+func (n *node) dependable(model fleet.ModelName) bool {
+	version, known := n.duty(model).Version, &n.stream(model).hazards
+	if version == "" || n.slots[version].death != nil || n.rules.Track(model).Doubtful() {
 		return false
 	}
-	return n.hazards.stuck == 0 && n.hazards.trying == 0
+	return known.stuck == 0 && known.trying == 0
 }

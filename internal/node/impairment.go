@@ -54,10 +54,15 @@ func (i *impairments) worst(now time.Duration) health.Impairment {
 	return ""
 }
 
-// impairment needs n.mu.
-func (n *node) impairment(now time.Duration) health.Impairment {
-	if s := n.slots[n.orders.Duty.Version]; s != nil && s.objected {
-		return health.DoubtfulModel
+// addImpairments needs n.mu.
+func (n *node) addImpairments(now time.Duration, report *health.Node) {
+	for _, track := range report.AllTracks() {
+		track.Impairment = n.stream(track.Model).impairments.worst(now)
+		if s := n.slots[track.Serving]; s != nil && s.objected {
+			track.Impairment = health.DoubtfulModel
+		}
+		if track.Impairment != "" {
+			report.SetTrack(track)
+		}
 	}
-	return n.impairments.worst(now)
 }

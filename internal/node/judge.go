@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
@@ -28,6 +29,9 @@ var (
 // job is one part's way through the node.
 type job struct {
 	oip.Part
+	model fleet.ModelName
+	// track is the name's from the moment that the part has a duty. It allows nothing once the name has been parked.
+	track   *swap.Track
 	frame   *runtime.Frame
 	arrived time.Duration
 	// duty is the one that held when the part arrived.
@@ -68,13 +72,16 @@ func (j *job) size() (bytes int) {
 // due is when a verdict must leave in order to reach the station within the deadline.
 func (j *job) due() time.Duration { return j.arrived - j.Upload + j.duty.Deadline*15/16 }
 
-// duty needs n.mu. It does not rely on the timer, which may run after the verdict when the process has been paused.
-func (n *node) duty() swap.Duty {
+// duties needs n.mu. It does not rely on the timer, which may run after the verdict when the process has been paused.
+func (n *node) duties() map[fleet.ModelName]swap.Duty {
 	if now := clock.Now(); now >= n.orders.Wake {
 		n.step(now)
 	}
-	return n.orders.Duty
+	return n.orders.Duties
 }
+
+// duty needs n.mu.
+func (n *node) duty(model fleet.ModelName) swap.Duty { return n.duties()[model] }
 
 // judge gives the verdict on a part, and sees to it that the part is recorded.
 func (n *node) judge(j *job) (oip.Verdict, error) {
@@ -111,21 +118,33 @@ func (n *node) decide(j *job) (oip.Verdict, error) {
 func (n *node) begin(j *job) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	j.duty = n.duty()
+	j.duty = n.duty(j.model)
+	j.track = n.rules.Track(j.model)
 	if j.duty.Version == "" {
-		n.unjudged("")
-		return errNotServing
+		n.unjudged(j.track, "")
+		return n.notServing(j.model)
 	}
+	share := &n.stream(j.model).share
 	j.frame = runtime.NewFrame(j.Images...).From(n.cameras())
-	j.secondWasLate = n.share.secondWasLate && j.duty.Second != ""
+	j.secondWasLate = share.secondWasLate && j.duty.Second != ""
 	j.first = j.ask(n.slots[j.duty.Version])
 	n.scoring.gaps.inHand++
 	// Behind a reference, a second opinion would be late through no fault of its own.
-	if s := n.slots[j.duty.Second]; s != nil && s != n.scoring.slot && n.share.admit(j.size()) {
+	if s := n.slots[j.duty.Second]; s != nil && s != n.scoring.slot && n.secondBytes+j.size() <= maxSecondBytes && share.admit(j.size()) {
+		n.secondBytes += j.size()
 		j.second = j.ask(s)
 		n.background.Go(func() { n.score(j, j.second) })
 	}
 	return nil
+}
+
+// notServing says why a name has no duty. It needs n.mu.
+func (n *node) notServing(model fleet.ModelName) error {
+	line, _ := n.rules.Line()
+	if cause := n.rules.Standing(model).Cause; line.Parks() && cause != "" {
+		return fmt.Errorf("%s is not loaded: this node %s", model, cause.Words())
+	}
+	return errNotServing
 }
 
 // awaitSecond waits for the second opinion for as long as that leaves the verdict time to reach the station.
@@ -134,7 +153,7 @@ func (n *node) awaitSecond(j *job) {
 		return
 	}
 	n.mu.Lock()
-	hopeful := n.share.worthWaiting()
+	hopeful := n.stream(j.model).share.worthWaiting()
 	n.mu.Unlock()
 	if !hopeful {
 		return
@@ -155,16 +174,16 @@ func (n *node) awaitSecond(j *job) {
 func (n *node) conclude(j *job) (verdict oip.Verdict, next *opinion, fresh bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	duty := n.duty()
+	duty := n.duty(j.model)
 	if j.first.err == nil && duty.Version != j.duty.Version && n.slots != nil {
-		if epoch := n.rules.EpochFor(j.duty.Version); epoch != 0 {
+		if epoch := j.track.EpochFor(j.duty.Version); epoch != 0 {
 			duty.Epoch = epoch
 			return n.stamp(j, j.first, duty), nil, false
 		}
 	}
 	for _, v := range []plan.Version{duty.Version, duty.Fallback} {
 		switch o := j.opinionOf(v); {
-		case v == "" || v != duty.Version && n.rules.EpochFor(v) == 0:
+		case v == "" || v != duty.Version && j.track.EpochFor(v) == 0:
 		case o == nil:
 			return verdict, j.ask(n.slots[v]), true
 		case !o.ended():
@@ -196,16 +215,16 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 			continue
 		}
 		disagrees := gate.Reinspect(gate.OpinionOf(given.Reject), gate.OpinionOf(other.Reject))
-		mark, weight := n.sampler.Part(duty.ReinspectCap, disagrees, rand.Float64())
+		mark, weight := n.stream(j.model).sampler.Part(duty.ReinspectCap, disagrees, rand.Float64())
 		if !j.record.Reinspect {
 			j.record.Reinspect, j.record.Weight = mark, uint32(weight)
 		}
 	}
 	failed, due := j.unreadBy(), false
-	if errors.Is(j.first.err, runtime.ErrDoubtfulFrame) && !n.rules.Untried(failed) {
-		failed, due = "", n.rules.Doubted(failed)
+	if errors.Is(j.first.err, runtime.ErrDoubtfulFrame) && !j.track.Untried(failed) {
+		failed, due = "", j.track.Doubted(failed)
 	}
-	if now := clock.Now(); n.rules.Judged(now, given.slot.version, failed) || due {
+	if now := clock.Now(); j.track.Judged(now, given.slot.version, failed) || due {
 		n.step(now)
 	}
 	n.tryMates(j)
@@ -238,25 +257,25 @@ func (n *node) giveUp(j *job) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if digest != "" {
-		n.rules.SentOn()
-		_, j.repeated = n.unread.find(clock.Now(), j.ID, digest)
-		n.unread.add(clock.Now(), hazard{Part: j.ID, Digest: digest})
+		j.track.SentOn()
+		_, j.repeated = n.stream(j.model).unread.find(clock.Now(), j.ID, digest)
+		n.stream(j.model).unread.add(clock.Now(), hazard{Part: j.ID, Digest: digest})
 	}
 	version, alone := j.duty.Version, len(j.opinions) == 1
 	// A candidate in shadow has the slot of the older version, which a mate may have loaded.
 	olderUnasked := alone || j.duty.Second == j.duty.Newer && !errors.Is(j.first.err, runtime.ErrDamagedFrame)
-	mateMayRead := n.rules.Lags() || alone && (j.duty.Newer == version || n.rules.Untried(version)) || olderUnasked && n.rules.MateMayRead()
+	mateMayRead := j.track.Lags() || alone && (j.duty.Newer == version || j.track.Untried(version)) || olderUnasked && j.track.MateMayRead()
 	switch {
 	case j.repeated:
 	case !alone:
-		n.unjudged("")
+		n.unjudged(j.track, "")
 	case errors.Is(j.first.err, runtime.ErrDamagedFrame):
-		n.unjudged("")
-		if now := clock.Now(); n.rules.Undecoded(now, version) {
+		n.unjudged(j.track, "")
+		if now := clock.Now(); j.track.Undecoded(now, version) {
 			n.step(now)
 		}
 	default:
-		n.unjudged(j.unreadBy())
+		n.unjudged(j.track, j.unreadBy())
 	}
 	switch err := j.first.err; {
 	case slices.ContainsFunc(j.opinions, func(o *opinion) bool { return o.ended() && o.crashedOnIt() }):
@@ -273,8 +292,8 @@ func (n *node) giveUp(j *job) error {
 }
 
 // unjudged tells the rules of a part without a verdict. It needs n.mu.
-func (n *node) unjudged(failed plan.Version) {
-	if now := clock.Now(); n.rules.Unjudged(now, failed) {
+func (n *node) unjudged(t *swap.Track, failed plan.Version) {
+	if now := clock.Now(); t != nil && t.Unjudged(now, failed) {
 		n.step(now)
 	}
 }

@@ -25,9 +25,9 @@ func onALineOfTwo(good ...plan.Release) *node {
 	for _, r := range good {
 		p.Models[r.Version] = plan.Model{}
 	}
-	memory := swap.Memory{Memory: fence.Memory{Plan: p}, Served: good[0], Judge: good[0].Version}
+	memory := swap.Memory{Memory: fence.Memory{Plan: p}, History: swap.History{Served: good[0], Judge: good[0].Version}}
 	memory.Addresses = map[fleet.NodeID]string{mate: "mate"}
-	n := &node{Machine: &host.Machine{}, id: self, rules: swap.New(0, self, 1, 2, memory)}
+	n := &node{Machine: &host.Machine{}, id: self, rules: swap.New(0, self, 1, 2, memory), streams: map[fleet.ModelName]*stream{}}
 	n.rules.Step(0, func(plan.Digest) bool { return true })
 	return n
 }
@@ -37,15 +37,15 @@ var (
 	inShadow = swap.Duty{Version: "v2", Second: "v3", Newer: "v3", Rollout: 3}
 )
 
-// failedTwice returns a job on which both of the duty's versions have failed.
-func failedTwice(duty swap.Duty, err error) *job {
-	j := &job{duty: duty}
+// failedTwice returns the answer to a part on which both of the duty's versions have failed.
+func (n *node) failedTwice(duty swap.Duty, err error) error {
+	j := &job{duty: duty, track: n.rules.Track("")}
 	j.first, j.second = j.ask(&slot{version: duty.Version}), j.ask(&slot{version: duty.Second})
 	for _, o := range j.opinions {
 		o.err = err
 		close(o.done)
 	}
-	return j
+	return n.giveUp(j)
 }
 
 func TestAFrameThatNoVersionOfTheLineReadsIsBadInput(t *testing.T) {
@@ -59,7 +59,7 @@ func TestAFrameThatNoVersionOfTheLineReadsIsBadInput(t *testing.T) {
 		"the fallback has failed too":   {[]plan.Release{v2, v1}, swap.Duty{Version: "v2", Fallback: "v1", Second: "v1", Newer: "v2"}, runtime.ErrBadInput},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := onALineOfTwo(c.good...).giveUp(failedTwice(c.duty, c.err))
+			err := onALineOfTwo(c.good...).failedTwice(c.duty, c.err)
 			if !errors.Is(err, oip.ErrBadInput) {
 				t.Errorf("the station gets %v", err)
 			}
@@ -68,7 +68,7 @@ func TestAFrameThatNoVersionOfTheLineReadsIsBadInput(t *testing.T) {
 }
 
 func TestANodeInShadowLeavesToItsMatesAFrameThatOnlyTheirFallbackReads(t *testing.T) {
-	err := onALineOfTwo(v2, v1).giveUp(failedTwice(inShadow, runtime.ErrBadInput))
+	err := onALineOfTwo(v2, v1).failedTwice(inShadow, runtime.ErrBadInput)
 	if errors.Is(err, oip.ErrBadInput) || !errors.Is(err, oip.ErrMateMayRead) {
 		t.Errorf("the station gets %q", err)
 	}
@@ -84,6 +84,7 @@ func TestAPartThatWasInHandAtAFreezeWaitsForTheAgentsWord(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				n, j := onALineOfTwo(v2, v1), &job{duty: before, frame: runtime.NewFrame(oip.Bytes([]byte("x")))}
 				j.first, j.second = j.ask(&slot{version: "v2"}), j.ask(&slot{version: "v1"})
+				j.track = n.rules.Track("")
 				close(j.first.done)
 				close(j.second.done)
 				n.orders = swap.Orders{Thawing: true, Wake: swap.Never}
@@ -91,7 +92,7 @@ func TestAPartThatWasInHandAtAFreezeWaitsForTheAgentsWord(t *testing.T) {
 				go func() {
 					synctest.Wait()
 					n.update(func(time.Duration) {
-						n.orders = swap.Orders{Duty: after, Wake: swap.Never}
+						n.orders = swap.Orders{Duties: map[fleet.ModelName]swap.Duty{"": after}, Wake: swap.Never}
 						n.thawing.Set(false)
 					})
 				}()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/poll"
@@ -18,12 +19,12 @@ func (n *node) answerMate(_ context.Context, caller pki.Name, from poll.Mate) (a
 	}
 	n.update(func(now time.Duration) {
 		answer = n.rules.Asked(now, from)
-		if from.Leaving {
+		if from.LeavesAny() {
 			// It may go on this answer, so the scoring of references must ask anew who is free.
 			n.scoring.freeMates = 0
 		}
 		// While a frame holds this node up, no mate may count on it.
-		answer.Returned = answer.Returned || answer.Serving && !n.dependable()
+		answer = answer.Unreliable(func(model fleet.ModelName) bool { return !n.dependable(model) })
 	})
 	return answer, nil
 }

@@ -59,9 +59,17 @@ func (n *node) settledPlan(context.Context) *plan.Plan {
 }
 
 func (n *node) report(o metrics.Out) {
+	var serving, second []plan.Version
+	sampling := false
 	n.mu.Lock()
-	duty := n.orders.Duty
-	n.counters.Sampling.Store(duty.Second != "" && n.sampler.Sampling())
+	epoch := n.orders.Epoch()
+	for model, duty := range n.orders.Duties {
+		serving = append(serving, duty.Version)
+		if duty.Second != "" {
+			second, sampling = append(second, duty.Second), sampling || n.stream(model).sampler.Sampling()
+		}
+	}
 	n.mu.Unlock()
-	o.Node(n.counters, duty.Epoch, duty.Version, duty.Second)
+	n.counters.Sampling.Store(sampling)
+	o.Node(n.counters, epoch, serving, second)
 }

@@ -31,7 +31,6 @@ import (
 	"kestrel/internal/platform/systemd"
 	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
-	"kestrel/oip"
 )
 
 type node struct {
@@ -55,29 +54,24 @@ type node struct {
 	// closing holds a channel for each model that is on its way out of memory.
 	closing []chan struct{}
 	// settled is signalled when a part lets go of its models.
-	settled     sync.Cond
-	share       share
-	sampler     swap.Sampler
-	hazards     hazards
-	impairments impairments
+	settled sync.Cond
+	streams map[fleet.ModelName]*stream
+	// secondBytes is what the frames of all second opinions in progress hold.
+	secondBytes int
 	counter     linewatch.Counter
-	// unread has the frames that the serving version has lately failed on, so that a retry counts as no further part.
-	unread  frames
-	scoring scoring
-	// nextExcuse is when a candidate may next crash on a frame without counting as failed.
-	nextExcuse time.Duration
-	timer      *time.Timer
+	scoring     scoring
+	timer       *time.Timer
 	// awake is when the node last ran, and thawing says that it holds its verdicts back after a freeze.
 	awake   time.Duration
 	thawing watch.Value[bool]
-	// announced is the version that the log last said the node serves.
-	announced plan.Version
+	// announced has the versions that the log last said the node serves.
+	announced map[fleet.ModelName]plan.Version
 	origin    origin
 
 	statement, save, ask, hail watch.Value[uint64]
 	load                       watch.Value[swap.Load]
 	limitsToSave               watch.Value[*linewatch.Guidance]
-	unscored, spared           watch.Value[bool]
+	unscored, spared, parks    watch.Value[bool]
 }
 
 // Run runs a node until ctx ends.
@@ -128,7 +122,7 @@ func newNode(m *host.Machine) (*node, error) {
 	}
 	n := &node{
 		Machine: m, id: fleet.NodeID(m.Identity.Name.ID),
-		slots: map[plan.Version]*slot{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
+		slots: map[plan.Version]*slot{}, streams: map[fleet.ModelName]*stream{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
 	}
 	n.settled.L = &n.mu
 	n.held = hold.New(filepath.Join(m.Config.Data, "held"), m.Room)
@@ -169,7 +163,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	guidance := n.recallLimits()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.Serve(ctx, mux) })
-	group.Go(func() error { return rpc.ServeOpen(ctx, camera, n.afterThaw(oip.Port(cameraPort{n}))) })
+	group.Go(func() error { return rpc.ServeOpen(ctx, camera, n.afterThaw(n.stationsPort())) })
 	var workers sync.WaitGroup
 	workers.Go(func() { systemd.Attend(ctx, &n.mu) })
 	workers.Go(func() { n.cache.Run(ctx) })
@@ -178,6 +172,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
 	workers.Go(func() { n.hailFellows(ctx) })
 	workers.Go(func() { n.unscored.Follow(ctx, n.scoreReferences) })
+	workers.Go(func() { n.parks.Follow(ctx, n.measureDisk) })
 	workers.Go(func() { n.held.Run(ctx) })
 	workers.Go(func() { n.sendCounts(ctx, guidance) })
 	workers.Go(func() { n.limitsToSave.Follow(ctx, n.saveLimits) })
@@ -229,12 +224,9 @@ func (n *node) step(now time.Duration) {
 		n.held.SetPlan(p)
 		n.CapLAN(p.Site.LANCap)
 	}
-	if duty := n.orders.Duty; duty.Version != n.announced && !n.orders.Thawing {
-		n.journal.Serving()
-		n.journal.Serves(duty.Version)
-		slog.Info("serving", "version", duty.Version, "was", n.announced, "epoch", duty.Epoch)
-		n.announced = duty.Version
-	}
+	line, _ := n.rules.Line()
+	n.parks.Set(line.Parks())
+	n.announce()
 }
 
 func (n *node) current() swap.Orders {

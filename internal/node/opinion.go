@@ -76,7 +76,7 @@ func (n *node) score(j *job, o *opinion) {
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.unstuck(o)
+	n.unstuck(j, o)
 	if o.err == nil {
 		o.slot.proven = true
 	} else if errors.Is(o.err, runtime.ErrCrashed) {
@@ -99,7 +99,7 @@ func (j *job) isCandidate(o *opinion) bool {
 // must not also take the line's last model.
 func (n *node) standIn(j *job, o *opinion) {
 	j.first.warnings.Wait()
-	done, err := n.screen(j.Part)
+	done, err := n.screen(j.model, j.Part)
 	if err != nil {
 		o.err, o.at = err, clock.Now()
 		close(o.done)
@@ -140,14 +140,16 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	stream := n.stream(j.model)
 	n.scoring.gaps.took.add(clock.Now() - j.arrived)
 	if !j.trial {
-		n.impairments.add(clock.Now(), j.late(j.first), j.doubtful || errors.Is(j.first.err, runtime.ErrDoubtfulFrame))
+		stream.impairments.add(clock.Now(), j.late(j.first), j.doubtful || errors.Is(j.first.err, runtime.ErrDoubtfulFrame))
 	}
 	n.partLeft()
 	if j.second != nil {
-		n.share.done(size, j.late(j.first), !j.second.busy() && j.second.at < j.due())
-		n.share.secondWasLate = j.late(j.second)
+		n.secondBytes -= size
+		stream.share.done(size, j.late(j.first), !j.second.busy() && j.second.at < j.due())
+		stream.share.secondWasLate = j.late(j.second)
 	}
 	for _, o := range j.opinions {
 		if o.crashedOnIt() {
@@ -178,9 +180,9 @@ func (n *node) excuse(j *job, crashed *opinion) bool {
 	case !j.isCandidate(crashed):
 		// A good version has nothing left to prove, and its line needs it back.
 		return true
-	case otherScored || crashed.at < n.nextExcuse:
+	case otherScored || crashed.at < n.stream(j.model).nextExcuse:
 		return false
 	}
-	n.nextExcuse = crashed.at + excuseEvery
+	n.stream(j.model).nextExcuse = crashed.at + excuseEvery
 	return true
 }

@@ -82,7 +82,7 @@ func (o *origin) epoch() plan.Epoch { return plan.Epoch(o.copiedAt.Load()) }
 // settleCopy dates a copy by the first epoch that it stamps. The machine that it came from can have no later version.
 func (n *node) settleCopy(ctx context.Context) {
 	for n.origin.epoch() == everyEpoch && clock.Sleep(ctx, 250*time.Millisecond) {
-		if epoch := n.current().Duty.Epoch; epoch != 0 {
+		if epoch := n.current().Epoch(); epoch != 0 {
 			n.origin.settle(epoch)
 		}
 	}

@@ -74,7 +74,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.Poll, poll.Answer]) error {
 	n.mu.Lock()
 	question := n.rules.Poll(clock.Now(), agent)
-	question.Poll.Report.Impairment = n.impairment(clock.Now())
+	n.addImpairments(clock.Now(), &question.Poll.Report)
 	n.mu.Unlock()
 	question.Poll.Addr = n.Address()
 	n.survey.Describe(&question.Poll.Report)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/platform/watch"
@@ -50,9 +51,12 @@ func openRegions(path string) *regions {
 }
 
 // check learns from a part, or says why it is unusual.
-func (r *regions) check(crops []runtime.Crop) (doubt error) {
+func (r *regions) check(model fleet.ModelName, crops []runtime.Crop) (doubt error) {
 	for _, crop := range crops {
 		region, size := crop.Region.String(), fmt.Sprintf("%dx%d", crop.Frame.X, crop.Frame.Y)
+		if model != "" {
+			region = string(model) + " " + region // another name has another camera
+		}
 		if usual := r.learn(region, size); len(usual) <= maxUsualSizes && !slices.Contains(usual, size) {
 			doubt = fmt.Errorf(`the image has %s pixels, and the model's "crop" has been cut from %v: the camera may have lost its region of interest; `+
 				`if the new size is right, publish the model with its "frame"`, size, usual)

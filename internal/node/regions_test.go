@@ -22,18 +22,18 @@ func TestAFrameOfAnotherSizeIsDoubtedAlsoAfterARestart(t *testing.T) {
 		defer stop()
 		go r.run(ctx)
 		for i := range 2 * learningFrames {
-			if err := r.check(cropOf(64 + i%2)); err != nil {
+			if err := r.check("", cropOf(64+i%2)); err != nil {
 				t.Fatalf("a line with two cameras, frame %d: %v", i, err)
 			}
 		}
 		synctest.Wait()
 		r = openRegions(path)
 		for range 2 * learningFrames {
-			if r.check(cropOf(128)) == nil {
+			if r.check("", cropOf(128)) == nil {
 				t.Fatal("the whole sensor is taken for the region")
 			}
 		}
-		if err := r.check(cropOf(64)); err != nil {
+		if err := r.check("", cropOf(64)); err != nil {
 			t.Errorf("once the camera is mended: %v", err)
 		}
 	})
@@ -42,7 +42,7 @@ func TestAFrameOfAnotherSizeIsDoubtedAlsoAfterARestart(t *testing.T) {
 func TestNoSizeIsUnusualOnALineWhoseFramesVary(t *testing.T) {
 	r := openRegions(filepath.Join(t.TempDir(), regionsFile))
 	for i := range 2 * learningFrames {
-		if err := r.check(cropOf(64 + i)); err != nil {
+		if err := r.check("", cropOf(64+i)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
@@ -53,7 +54,12 @@ func (n *node) scoreReferences(ctx context.Context, due bool) {
 	n.mu.Lock()
 	n.scoring.gaps.search = search{}
 	n.mu.Unlock()
+	// names has those that have yet to be offered in this pass. Each keeps the node for as long as it has tasks.
+	var names []fleet.ModelName
 	for due && ctx.Err() == nil {
+		if len(names) == 0 {
+			names = n.namesToScore()
+		}
 		var task reference.Task
 		var from int
 		for agent := range offers {
@@ -61,7 +67,7 @@ func (n *node) scoreReferences(ctx context.Context, due bool) {
 				continue
 			}
 			var err error
-			if task, err = n.offer(ctx, agent, offers[agent]); err != nil {
+			if task, err = n.offer(ctx, agent, names[0], offers[agent]); err != nil {
 				retry[agent] = clock.Now() + 5*offerTimeout
 				continue
 			}
@@ -70,11 +76,14 @@ func (n *node) scoreReferences(ctx context.Context, due bool) {
 				break
 			}
 		}
-		if task.Version == "" {
-			clock.Sleep(ctx, offerPause)
+		if task.Version != "" {
+			offers[from] = n.work(ctx, n.Config.Agents[from], task)
 			continue
 		}
-		offers[from] = n.work(ctx, n.Config.Agents[from], task)
+		names = names[1:]
+		if len(names) == 0 {
+			clock.Sleep(ctx, offerPause)
+		}
 	}
 	// Without the last word an agent would take the node for lost, and a reference for the cause.
 	for agent, last := range offers {
@@ -84,21 +93,48 @@ func (n *node) scoreReferences(ctx context.Context, due bool) {
 	}
 }
 
-// offer adds what the node could score to the answers of its last task, and returns the agent's next task.
-func (n *node) offer(ctx context.Context, agent int, o reference.Offer) (reference.Task, error) {
+// namesToScore returns the names that have references left. If the last has just gone, it returns the default one.
+func (n *node) namesToScore() (names []fleet.ModelName) {
 	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, s := range n.slotsToScore() {
+		names = append(names, s.name)
+	}
+	if len(names) == 0 {
+		return []fleet.ModelName{""}
+	}
+	return slices.Compact(names)
+}
+
+// slotsToScore needs n.mu.
+func (n *node) slotsToScore() (slots []*slot) {
 	for _, v := range n.rules.ToScore() {
-		if v == n.duty().Version {
-			o.Serving = v
-		} else {
-			o.Others = append(o.Others, v)
+		if s := n.slots[v]; s != nil {
+			slots = append(slots, s)
+		}
+	}
+	return slots
+}
+
+// offer adds what the node could score to the answers of its last task, and returns the agent's next task.
+func (n *node) offer(ctx context.Context, agent int, model fleet.ModelName, o reference.Offer) (reference.Task, error) {
+	if o.Model != model {
+		o = reference.Offer{Model: model} // the agent has missed those answers, and has them scored again
+	}
+	n.mu.Lock()
+	serving := n.duty(model).Version
+	for _, s := range n.slotsToScore() {
+		if s.version == serving {
+			o.Serving = s.version
+		} else if s.name == model {
+			o.Others = append(o.Others, s.version)
 		}
 	}
 	mates, onlyNode := n.rules.MateAddresses(), n.rules.OnlyNode()
 	n.scoring.freeMates = len(mates) // a mate may ask to leave just after it has said that it is free
 	n.mu.Unlock()
 	var free atomic.Int64
-	covered := n.tell(mates, hazard{}, func() { free.Add(1) })
+	covered := n.tell(mates, hazard{Model: model}, func() { free.Add(1) })
 	o.Alone = !covered
 	if !covered && !onlyNode {
 		// A reference may crash the model, and with it the line.
@@ -108,8 +144,8 @@ func (n *node) offer(ctx context.Context, agent int, o reference.Offer) (referen
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.scoring.freeMates = min(n.scoring.freeMates, int(free.Load()))
-	if covered && task.Version != "" {
-		n.rules.Scoring(clock.Now())
+	if t := n.rules.Track(model); t != nil && covered && task.Version != "" {
+		t.Scoring(clock.Now())
 	}
 	return task, err
 }
@@ -130,8 +166,9 @@ type fetched struct {
 // work does as much of a task as there is time for, and returns the answers.
 func (n *node) work(ctx context.Context, agent string, task reference.Task) reference.Offer {
 	n.mu.Lock()
-	done := reference.Offer{Scored: n.plan.Models[task.Version].Digest, Answers: map[reference.Key]reference.Answer{}}
+	model := n.rules.Model(task.Version)
 	n.mu.Unlock()
+	done := reference.Offer{Model: model.Name, Scored: model.Digest, Answers: map[reference.Key]reference.Answer{}}
 	ctx, cancel := context.WithCancel(ctx)
 	images := make(chan fetched)
 	go n.fetchReferences(ctx, agent, task.References, images)
@@ -208,10 +245,11 @@ func (n *node) awaitGap(ctx context.Context, v plan.Version, ends time.Duration)
 func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	duty := n.duty()
+	duties := n.duties()
 	if s = n.slots[v]; s == nil || s.death != nil || !slices.Contains(n.rules.ToScore(), v) {
 		return nil, false
 	}
+	duty := duties[s.name]
 	// A candidate in shadow holds no verdict up, and takes no more of the machine than its second opinions would.
 	inShadow := v != duty.Version && v == duty.Newer && n.scoring.gaps.usual() <= duty.Deadline*7/8
 	now := clock.Now()
@@ -267,9 +305,9 @@ func (n *node) scoreReference(s *slot, r fetched) (reference.Answer, error) {
 
 // passReference lets a live part through at once, unless the serving model has a reference in hand, as when the line has
 // just started again. The part then waits if it can spare the time, and otherwise goes to a mate.
-func (n *node) passReference(upload time.Duration) error {
+func (n *node) passReference(model fleet.ModelName, upload time.Duration) error {
 	n.mu.Lock()
-	now, duty, s := clock.Now(), n.duty(), &n.scoring
+	now, duty, s := clock.Now(), n.duty(model), &n.scoring
 	s.gaps.arrived(now)
 	s.gaps.inHand++
 	if s.slot == nil || s.slot.version != duty.Version {
@@ -284,7 +322,7 @@ func (n *node) passReference(upload time.Duration) error {
 	select {
 	case <-done:
 	case <-timer.C:
-		if n.leaveToMate(done) {
+		if n.leaveToMate(model, done) {
 			n.counters.SentOn.Add(1)
 			return errScoring
 		}
@@ -293,7 +331,7 @@ func (n *node) passReference(upload time.Duration) error {
 }
 
 // leaveToMate reports whether a mate says that it is free before the reference is done. One that was may have died since.
-func (n *node) leaveToMate(done <-chan struct{}) bool {
+func (n *node) leaveToMate(model fleet.ModelName, done <-chan struct{}) bool {
 	n.mu.Lock()
 	// The mark comes before the question, so a mate that says yes gets no turn to leave with the part in hand.
 	n.rules.SentToMate(clock.Now())
@@ -301,7 +339,7 @@ func (n *node) leaveToMate(done <-chan struct{}) bool {
 	n.mu.Unlock()
 	// The first answer decides, since a silent mate takes longer than the part has.
 	answers := make(chan bool, len(mates)+1)
-	n.background.Go(func() { answers <- n.tell(mates, hazard{Scoring: true}, func() { answers <- true }) })
+	n.background.Go(func() { answers <- n.tell(mates, hazard{Model: model, Scoring: true}, func() { answers <- true }) })
 	select {
 	case <-done:
 		return false

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/metrics"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
@@ -37,7 +38,7 @@ func (m mateAt) RoundTrip(*http.Request) (*http.Response, error) {
 func scoringWithAFreeMate() *node {
 	n := onALineOfTwo(v1)
 	n.counters, n.LAN = metrics.NewNode(), &http.Client{Transport: mateAt{free: true}}
-	n.orders = swap.Orders{Duty: swap.Duty{Version: "v1", Deadline: deadline}, Wake: swap.Never}
+	n.orders = swap.Orders{Duties: map[fleet.ModelName]swap.Duty{"": {Version: "v1", Deadline: deadline}}, Wake: swap.Never}
 	n.scoring = scoring{slot: &slot{version: "v1"}, done: make(chan struct{}), freeMates: 1}
 	return n
 }
@@ -67,7 +68,7 @@ func TestANodeThatScoresSendsNoPartToAMateThatItLetsGo(t *testing.T) {
 				} else {
 					time.AfterFunc(c.after, ask)
 				}
-				if err := n.passReference(0); !errors.Is(err, c.want) {
+				if err := n.passReference("", 0); !errors.Is(err, c.want) {
 					t.Errorf("the part gets %v, want %v", err, c.want)
 				}
 				if goesOn := n.scoring.freeMates > 0; goesOn == c.leaving {
@@ -82,7 +83,7 @@ func TestANodeThatScoresSendsNoPartToAMateThatHasDied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := scoringWithAFreeMate()
 		n.LAN.Transport = mateAt{err: net.ErrClosed}
-		if err := n.passReference(0); err != nil || n.scoring.freeMates > 0 {
+		if err := n.passReference("", 0); err != nil || n.scoring.freeMates > 0 {
 			t.Errorf("the part gets %v, and the node counts on %d mates", err, n.scoring.freeMates)
 		}
 	})
@@ -94,7 +95,7 @@ func TestAMateThatLeavesEndsTheTaskButKeepsNoPartFromAFreeOne(t *testing.T) {
 		if _, err := n.answerMate(t.Context(), pki.Name{ID: "p01/l01/n3"}, poll.Mate{ID: "p01/l01/n3", Leaving: true}); err != nil {
 			t.Fatal(err)
 		}
-		if err := n.passReference(0); !errors.Is(err, errScoring) || n.scoring.freeMates > 0 {
+		if err := n.passReference("", 0); !errors.Is(err, errScoring) || n.scoring.freeMates > 0 {
 			t.Errorf("the part gets %v, and the task counts on %d mates", err, n.scoring.freeMates)
 		}
 	})
@@ -127,7 +128,7 @@ func TestTwoNodesThatScoreSendNoPartToEachOther(t *testing.T) {
 				n, m := scoringWithAFreeMate(), longInService(t)
 				c.mate(m)
 				n.LAN.Transport = wireTo{m}
-				if err := n.passReference(0); !errors.Is(err, c.want) {
+				if err := n.passReference("", 0); !errors.Is(err, c.want) {
 					t.Errorf("the part gets %v, want %v", err, c.want)
 				}
 				if answer, err := m.hearHazard(t.Context(), pki.Name{ID: string(mate)}, hazard{}); err != nil || !answer.Free {
@@ -144,7 +145,7 @@ func longInService(t *testing.T) *node {
 	n.rules.HailAnswered(then, poll.Fellow{ID: mate, Nonce: 1, Epoch: 3, Saved: 3}, nil)
 	for range 10 {
 		n.orders = n.rules.Step(then, func(plan.Digest) bool { return true })
-		if n.orders.Duty.Version == "v1" {
+		if n.orders.Duties[""].Version == "v1" {
 			n.slots, n.orders.Wake = map[plan.Version]*slot{"v1": {version: "v1"}}, swap.Never
 			return n
 		}
@@ -152,6 +153,6 @@ func longInService(t *testing.T) *node {
 		n.rules.Loaded(then, n.orders.Load.ID, swap.Succeeded)
 		then += time.Minute
 	}
-	t.Fatalf("the node does not serve: %+v", n.orders.Duty)
+	t.Fatalf("the node does not serve: %+v", n.orders.Duties[""])
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
@@ -20,6 +21,7 @@ const loadTimeout = 10 * time.Minute
 
 // slot is a version in memory.
 type slot struct {
+	name            fleet.ModelName
 	version         plan.Version
 	model           runtime.Model
 	inputs, outputs []oip.Tensor
@@ -65,7 +67,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		slog.Error("load failed", "version", load.Version, "error", err)
 	}
 	n.update(func(now time.Duration) {
-		s := &slot{version: load.Version, model: model}
+		s := &slot{name: load.Model.Name, version: load.Version, model: model}
 		if n.rules.Loaded(now, load.ID, outcome) {
 			s.inputs, s.outputs = model.Tensors()
 			s.objected = model.Objection() != nil
@@ -178,10 +180,10 @@ func (n *node) clearAway() {
 		n.counters.Crashes.Add(1)
 		if s.excused {
 			slog.Error("a frame crashed the model, which will be loaded again", "version", s.version, "error", s.death)
-			n.rules.Lost(s.version)
+			n.rules.Track(s.name).Lost(s.version)
 		} else {
 			slog.Error("the model crashed", "version", s.version, "error", s.death)
-			n.rules.Crashed(now, s.version)
+			n.rules.Track(s.name).Crashed(now, s.version)
 		}
 	}
 	if some {

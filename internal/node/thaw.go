@@ -23,7 +23,7 @@ func (n *node) stepRules(now time.Duration) swap.Orders {
 	}
 	orders := n.rules.Step(now, n.Store.Has)
 	if orders.Thawing {
-		orders.Duty = swap.Duty{}
+		orders.Duties = nil
 	}
 	n.thawing.Set(orders.Thawing)
 	return orders

@@ -21,24 +21,25 @@ var errTried = errors.New("this node's version needs no trial")
 type trialPort struct{ cameraPort }
 
 func (n *node) mountTrials(mux *http.ServeMux) {
-	mux.Handle("POST "+rpc.PathTrial+"/", rpc.Only(http.StripPrefix(rpc.PathTrial, oip.Port(trialPort{cameraPort{n}})), pki.Node))
+	port := oip.Port(wholePort{n, func(c cameraPort) oip.Inspector { return trialPort{c} }})
+	mux.Handle("POST "+rpc.PathTrial+"/", rpc.Only(http.StripPrefix(rpc.PathTrial, port), pki.Node))
 }
 
 func (t trialPort) Inspect(_ context.Context, p oip.Part) (oip.Verdict, error) {
 	t.mu.Lock()
-	untried := t.rules.Mate().Untried
+	untried := t.rules.Mate().Track(t.model).Untried
 	t.mu.Unlock()
 	if !untried {
 		return oip.Verdict{}, errTried
 	}
-	return t.judge(&job{Part: p, arrived: clock.Now(), trial: true})
+	return t.judge(&job{Part: p, model: t.model, arrived: clock.Now(), trial: true})
 }
 
 func (trialPort) Refused(int) {}
 
 // tryMates sends a copy of a part that has its verdict to the mates that the rules name. It needs n.mu.
 func (n *node) tryMates(j *job) {
-	addrs := n.rules.MatesToTry()
+	addrs := j.track.MatesToTry()
 	if len(addrs) == 0 {
 		return
 	}
@@ -54,7 +55,7 @@ func (n *node) tryMates(j *job) {
 		var sends sync.WaitGroup
 		for _, addr := range addrs {
 			sends.Go(func() {
-				_, _ = request.Send(ctx, n.LAN.Transport, "https://"+addr+rpc.PathTrial) // a later part makes up for a lost copy
+				_, _ = request.For(string(j.model)).Send(ctx, n.LAN.Transport, "https://"+addr+rpc.PathTrial) // a later part makes up for a lost copy
 			})
 		}
 		sends.Wait()

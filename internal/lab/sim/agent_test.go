@@ -231,7 +231,7 @@ func (w *world) tallies(a *agent) []health.Tally {
 	var waves []health.Key
 	lines := map[health.Key]map[fleet.LineID]health.Counts{}
 	for _, n := range a.plant.nodes {
-		d := n.orders.Duty
+		d := n.orders.Duties[""]
 		key := health.Key{Rollout: d.Rollout, Wave: d.Wave}
 		if n.serving() == "" || d.Rollout == 0 {
 			continue

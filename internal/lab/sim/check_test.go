@@ -89,7 +89,7 @@ func (o *witness) heard(p *plan.Plan) {
 
 func (o *witness) thaw(n *node) {
 	o.missed, o.thawedAt = "", n.w.now
-	if v := n.orders.Duty.Version; n.plant.agentsKnowWithdrawn(v) {
+	if v := n.orders.Duties[""].Version; n.plant.agentsKnowWithdrawn(v) {
 		o.missed = v
 	}
 }
@@ -105,7 +105,7 @@ func (o *witness) reported(n *node, p poll.Poll) {
 	o.held = p.Report.Holds
 	o.checkWord(n, p.Report)
 	if id := (reportID{p.Report.Boot, p.Report.Seq, p.Report.Beacon}); o.sent[id] == (moment{}) {
-		o.sent[id] = moment{n.w.now, n.orders.Duty}
+		o.sent[id] = moment{n.w.now, n.orders.Duties[""]}
 	}
 }
 
@@ -118,7 +118,7 @@ func (o *witness) reachedHQ(r health.Node) {
 }
 
 func (o *witness) stopped(n *node) {
-	if n.orders.Duty.Version != "" {
+	if n.orders.Duties[""].Version != "" {
 		o.failedAt = n.w.now
 	}
 }
@@ -139,7 +139,7 @@ func passed(line *plan.Line, v plan.Version) bool {
 // check runs after each of the node's steps.
 func (n *node) check(before swap.Orders) {
 	n.witness.received(n, n.rules.Plan())
-	d, was := n.orders.Duty, before.Duty.Version
+	d, was := n.orders.Duties[""], before.Duties[""].Version
 	if d.Version != was {
 		n.w.trace("%s: serves %q at epoch %d, with %v loaded", n.ID, d.Version, d.Epoch, n.orders.Loaded)
 	}
@@ -166,7 +166,7 @@ func (n *node) check(before swap.Orders) {
 	}
 	n.checkVerdict(d)
 	if n.w.history != nil {
-		n.w.history.check(n, before.Duty)
+		n.w.history.check(n, before.Duties[""])
 	}
 	if d.Version != was {
 		n.checkStart(d.Version, before)
@@ -242,7 +242,7 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 	})
 	// A node may return to a good version that it has served, and has lost through a fault.
 	regained := to.Since <= before.Save.Memory.Own && (n.witness.served[v] || to.Since < before.Save.Memory.Own)
-	lastResort := n.orders.Duty.Reinspect && passed(line, v) && !hasOlder
+	lastResort := n.orders.Duties[""].Reinspect && passed(line, v) && !hasOlder
 	if isGood && (to.Since <= last.Since || !hasOlder || regained || to.Chosen) || lastResort {
 		w.seen["fall-back"]++
 		return
@@ -344,7 +344,7 @@ func (w *world) unconverged() string {
 	s := w.hq.state()
 	for _, n := range w.nodes() {
 		line := s.Plan(n.plant.id).Line(n.ID.Line())
-		d, fallbacks := n.orders.Duty, s.LineReleases(line.ID)
+		d, fallbacks := n.orders.Duties[""], s.LineReleases(line.ID)
 		for _, l := range n.plant.acknowledged {
 			// A node that is held on a notice has neither the order nor the plan that settled it.
 			if !keeps(n.disk.memory.Memory, l) && !keeps(fence.Memory{Plan: s.Plan(n.plant.id)}, l) {

@@ -351,7 +351,7 @@ var coverScenarios = map[string]func(s *shop){
 		// A mate that reads no frames cannot cover for it, so it drops its mark.
 		s.idle, s.slow = true, s.line
 		for range 10 {
-			s.line[0].rules.Unjudged(s.line[0].clock(), "")
+			s.line[0].rules.Track("").Unjudged(s.line[0].clock(), "")
 		}
 		s.tellToStop(s.line[1])
 		s.start(s.publish(loads), "{on: [p2]}", "off")

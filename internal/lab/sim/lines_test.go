@@ -109,7 +109,7 @@ func (s *shop) fate(n *node, v plan.Version) fate {
 
 func (s *shop) died(n *node) {
 	s.killed[n] = true
-	s.watch(n, n.orders.Duty.Version)
+	s.watch(n, n.orders.Duties[""].Version)
 	s.after(s.reboot, n.revive)
 }
 
@@ -216,7 +216,7 @@ func (s *shop) restart(emptyDisks bool) {
 func (s *shop) wantSecond(v plan.Version) {
 	s.runFor(20 * time.Second)
 	for _, n := range s.line {
-		if d := n.orders.Duty; d.Second != v || v != "" && d.ReinspectCap != 0.005 {
+		if d := n.orders.Duties[""]; d.Second != v || v != "" && d.ReinspectCap != 0.005 {
 			s.fail("%s asks %q for a second opinion with a cap of %v, want %q", n.ID, d.Second, d.ReinspectCap, v)
 		}
 	}
@@ -440,7 +440,7 @@ var scenarios = map[string]func(s *shop){
 		file.Plants[1].Lines = []fleet.Line{{ID: fleet.LineID(subject), Nodes: []fleet.Node{s.line[0].Node, {ID: s.line[1].ID, OneSlot: true, Maintenance: true}}}}
 		s.must(rollout.ApplyFleet{File: &file})
 		s.runFor(time.Minute)
-		if d := s.line[0].orders.Duty; d.Version != v || d.Reinspect {
+		if d := s.line[0].orders.Duties[""]; d.Version != v || d.Reinspect {
 			s.fail("the mate has the duty %+v", d)
 		}
 	},
@@ -454,7 +454,7 @@ var scenarios = map[string]func(s *shop){
 			a.up = false
 		}
 		s.await("the line serves v1", 2*time.Minute, func() bool {
-			if slices.ContainsFunc(s.on(v), func(n *node) bool { return !n.orders.Duty.Reinspect }) {
+			if slices.ContainsFunc(s.on(v), func(n *node) bool { return !n.orders.Duties[""].Reinspect }) {
 				s.fail("a verdict of %s is not marked", v)
 			}
 			return len(s.on("v1")) == len(s.line)
@@ -468,7 +468,7 @@ var scenarios = map[string]func(s *shop){
 		n.crash(incumbent)
 		s.start(v, "{on: [p2]}", "0.02")
 		s.await("the incumbent gives opinions again", 2*time.Minute, func() bool {
-			d := n.orders.Duty
+			d := n.orders.Duties[""]
 			return d.Version == v && d.Second == incumbent
 		})
 	},

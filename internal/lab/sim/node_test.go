@@ -60,15 +60,15 @@ func (n *node) step() {
 	if !n.unwatched {
 		n.check(before)
 		if n.w.shop != nil {
-			n.w.shop.watch(n, before.Duty.Version)
+			n.w.shop.watch(n, before.Duties[""].Version)
 		}
 	}
-	if v := n.orders.Duty.Version; v != before.Duty.Version && v != "" {
+	if v := n.orders.Duties[""].Version; v != before.Duties[""].Version && v != "" {
 		n.after(partGap, n.judgePart)
 	}
 	if n.orders.Quit {
 		n.kill()
-		n.w.shop.watch(n, n.orders.Duty.Version)
+		n.w.shop.watch(n, n.orders.Duties[""].Version)
 		return
 	}
 	if wake := n.orders.Wake; wake != swap.Never && (wake < n.wake || n.wake <= n.clock()) {
@@ -106,10 +106,10 @@ func (n *node) judgePart() {
 	case s != nil && s.fate(n, v) == crashes:
 		n.crash(v)
 	default:
-		if n.rules.Judged(n.clock(), v, "") {
+		if n.rules.Track("").Judged(n.clock(), v, "") {
 			n.step()
 		}
-		for _, addr := range n.rules.MatesToTry() {
+		for _, addr := range n.rules.Track("").MatesToTry() {
 			mate := n.plant.node(addr)
 			n.send(&mate.process, mate.judgePart)
 		}
@@ -303,7 +303,7 @@ func (n *node) crashModel() {
 func (n *node) crash(v plan.Version) {
 	n.w.trace("%s: %s crashes", n.ID, v)
 	n.witness.unlucky, n.witness.crashed = true, true
-	n.rules.Crashed(n.clock(), v)
+	n.rules.Track("").Crashed(n.clock(), v)
 	n.step()
 	n.witness.crashed = false
 }
@@ -312,7 +312,7 @@ func (n *node) serving() plan.Version {
 	if !n.up {
 		return ""
 	}
-	return n.orders.Duty.Version
+	return n.orders.Duties[""].Version
 }
 
 func (p *plant) node(addr string) *node {

@@ -34,7 +34,7 @@ func stopped(m fence.Memory, v plan.Version) bool {
 // decideLocally is a decision within a plant, by its operator or its counts.
 func (w *world) decideLocally() {
 	n := pick(w, w.nodes())
-	a, d := pick(w, n.plant.agents), n.orders.Duty
+	a, d := pick(w, n.plant.agents), n.orders.Duties[""]
 	if !a.up || n.serving() == "" {
 		return
 	}

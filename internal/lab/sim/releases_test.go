@@ -267,7 +267,7 @@ func (h *history) note(n *node) *path {
 	if p.boots != n.boots {
 		p.boots, p.reached = n.boots, p.ever
 	}
-	if v := n.serving(); v != "" && !n.orders.Duty.Reinspect {
+	if v := n.serving(); v != "" && !n.orders.Duties[""].Reinspect {
 		p.lastOn[v], p.begun[v] = h.now, p.begun[v] || !h.closed()
 	}
 	return p
@@ -275,7 +275,7 @@ func (h *history) note(n *node) *path {
 
 // check runs after each of a node's steps.
 func (h *history) check(n *node, before swap.Duty) {
-	d, id := n.orders.Duty, n.ID.Line()
+	d, id := n.orders.Duties[""], n.ID.Line()
 	line, m := n.witness.newest.Line(id), n.orders.Save.Memory.Memory
 	hadBegun := h.hadBegun(n, h.paths[n], d.Version)
 	p := h.note(n)
@@ -362,7 +362,7 @@ func (h *history) checkCommit(before, after *rollout.State) {
 func (h *history) checkRecorded() {
 	for _, n := range h.nodes() {
 		line := h.hq.state().Good[n.ID.Line()]
-		if v := n.serving(); len(line) > 0 && line[0].Version == v && line[0].Passed && !n.orders.Duty.Reinspect {
+		if v := n.serving(); len(line) > 0 && line[0].Version == v && line[0].Passed && !n.orders.Duties[""].Reinspect {
 			h.fail("%s has settled on %s, which HQ does not call taken", n.ID, v)
 		}
 	}

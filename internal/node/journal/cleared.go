@@ -17,7 +17,7 @@ const clearingDelay = part.MaxRecordDelay + time.Second
 // clearing is what the journal needs for part.Header's Cleared. It needs mu.
 type clearing struct {
 	plan    *plan.Plan
-	serving plan.Version
+	serving []plan.Version
 	// epoch is the one for the next block. owed says that it is news, for which even an idle node must make a block.
 	epoch plan.Epoch
 	owed  bool
@@ -25,18 +25,19 @@ type clearing struct {
 	left []plan.Version
 }
 
-// Serves notes the version that gives the node's verdicts from now on, or none.
-func (j *Journal) Serves(v plan.Version) {
+// Serves notes the versions that give the node's verdicts from now on.
+func (j *Journal) Serves(versions ...plan.Version) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.clearing.serving = v
+	j.clearing.serving = versions
 	j.clearLater()
 }
 
 // clearLater needs mu. A node that has left a withdrawn version never returns to it.
 func (j *Journal) clearLater() {
-	p, v := j.clearing.plan, j.clearing.serving
-	if p == nil || v == "" || p.Locals.Withdrawn(v) || slices.Contains(p.Withdrawn, v) || !slices.ContainsFunc(p.Locals, plan.Local.Withdraws) {
+	p, serving := j.clearing.plan, j.clearing.serving
+	withdrawn := func(v plan.Version) bool { return p.Locals.Withdrawn(v) || slices.Contains(p.Withdrawn, v) }
+	if p == nil || len(serving) == 0 || slices.ContainsFunc(serving, withdrawn) || !slices.ContainsFunc(p.Locals, plan.Local.Withdraws) {
 		return
 	}
 	time.AfterFunc(clearingDelay, func() {

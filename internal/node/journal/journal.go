@@ -176,7 +176,7 @@ func (j *Journal) SetBeacon(agent int, b health.Beacon) {
 // SetPlan notes the plan that the node now obeys.
 func (j *Journal) SetPlan(p *plan.Plan) {
 	line := p.Line(j.node.Line())
-	candidate := line != nil && line.Candidate != nil
+	candidate := line != nil && hasCandidate(line)
 	j.gather.Store(int64(paceUnder(p, candidate)))
 	if !j.candidate.Swap(candidate) && candidate {
 		j.news.raise()
@@ -201,13 +201,17 @@ func (j *Journal) Serving() {
 	j.news.raise()
 }
 
+func hasCandidate(line *plan.Line) bool {
+	return slices.ContainsFunc(line.AllTracks(), func(t plan.Track) bool { return t.Candidate != nil })
+}
+
 func paceUnder(p *plan.Plan, candidate bool) time.Duration {
 	if !candidate {
 		return restPace
 	}
 	var crowded time.Duration
 	for _, line := range p.Lines {
-		if line.Candidate != nil {
+		if hasCandidate(&line) {
 			crowded += pacePerNode * time.Duration(len(line.Nodes))
 		}
 	}

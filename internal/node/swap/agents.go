@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
@@ -23,7 +24,8 @@ type agent struct {
 	// behind says that it answered with a lower epoch than the node had told it of.
 	behind     bool
 	wantsProof bool
-	references poll.Scoring
+	// references has what the line's references ask under each model name.
+	references map[fleet.ModelName]poll.Scoring
 }
 
 // confirmation is the newest word that the node's plan was current at HQ. It ages from the moment of asking.
@@ -56,7 +58,7 @@ func (n *Node) Poll(now time.Duration, agent int) Question {
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
 	p.Report.Beacon = a.beacon
 	if a.behind {
-		p.Plan = n.toSave().Signed
+		p.Plan = n.memory.Signed
 	}
 	if a.wantsProof {
 		p.Proof = &poll.Proof{Orders: n.memory.Orders, Plan: cmp.Or(n.memory.Earlier, n.memory.Signed)}
@@ -79,9 +81,13 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	if n.agents[q.Agent].view.Boot == 0 {
 		n.start.stampedBefore = max(n.start.stampedBefore, a.StampedBefore)
 	}
+	restocked := !slices.Equal(n.agents[q.Agent].holds, a.Holds)
 	n.agents[q.Agent] = agent{
 		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, heard: now, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
-		references: a.References,
+		references: a.Scorings(),
+	}
+	if restocked {
+		n.noteAgentsStock()
 	}
 	n.thawed = 0
 	n.stamp.heardOfCopy(a.Copied)
@@ -96,22 +102,32 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		n.memory.Notes = nil
 		n.disk.change()
 	}
-	// An agent with another plan cannot tell what the line's references hold under this one.
-	confirmed := a.Confirmed != 0 && a.Confirmed == n.memory.Epoch() && a.View.Epoch == a.Confirmed
-	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
-	if confirmed && q.asked >= n.confirm.asked {
-		n.confirm = confirmation{
-			asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, withheld: a.Withheld,
-			loaded: q.Poll.Loaded, references: a.References,
-		}
+	for _, t := range n.tracks {
+		t.hearConfirmation(q, a)
 	}
-	if confirmed && now-q.asked <= n.confirm.life() || n.allAgentsVouch(now) {
+	if confirms(a, n.memory.Epoch()) && now-q.asked <= timing.ConfirmationLife(a.RoundTrip) || n.allAgentsVouch(now) {
 		n.start.vouched = true
 	}
 	if a.View.Settled && a.View.Epoch != 0 {
 		n.start.answered(now)
 	}
 	return true
+}
+
+// confirms reports whether the answer says that the epoch was current at HQ. An agent with another plan cannot tell what
+// the line's references hold under this one.
+func confirms(a poll.Answer, epoch plan.Epoch) bool {
+	return a.Confirmed != 0 && a.Confirmed == epoch && a.View.Epoch == a.Confirmed
+}
+
+func (t *Track) hearConfirmation(q Question, a poll.Answer) {
+	// It ages from the asking, so a late one is only an old one. To start a version or end a boot, it must be young.
+	if confirms(a, t.obeyed.Epoch()) && q.asked >= t.confirm.asked {
+		t.confirm = confirmation{
+			asked: q.asked, roundTrip: a.RoundTrip, epoch: a.Confirmed, starts: a.Starts, withheld: a.Withheld,
+			loaded: q.Poll.Loaded, references: t.agents[q.Agent].references[t.model],
+		}
+	}
 }
 
 // allAgentsVouch reports whether no agent has a newer plan. A node stamps a plan once it is on some agent's disk, so
@@ -127,38 +143,38 @@ func (n *Node) allAgentsVouch(now time.Duration) bool {
 func (n *Node) Settled(now time.Duration) bool { return n.ready() || now >= n.booted+poll.Window }
 
 // confirmed reports whether the node has heard from HQ lately enough to load a newer version or keep a candidate.
-func (n *Node) confirmed() bool {
-	return n.confirm.epoch != 0 && n.before(n.confirm.asked+n.memory.Plan.Settings.HealthMaxAge)
+func (t *Track) confirmed() bool {
+	return t.confirm.epoch != 0 && t.before(t.confirm.asked+t.obeyed.Plan.Settings.HealthMaxAge)
 }
 
 // cleared reports whether HQ and the line's references both let the version start.
-func (n *Node) cleared(v plan.Version) bool { return n.clearedByHQ(v) && !n.heldByReferences(v) }
+func (t *Track) cleared(v plan.Version) bool { return t.clearedByHQ(v) && !t.heldByReferences(v) }
 
 // clearedByHQ reports whether HQ has said, just now and of this very plan, that the version may start.
-func (n *Node) clearedByHQ(v plan.Version) bool {
-	return n.confirm.epoch == n.memory.Epoch() && n.synced() && n.before(n.confirm.asked+n.confirm.life()) && slices.Contains(n.word(), v)
+func (t *Track) clearedByHQ(v plan.Version) bool {
+	return t.confirm.epoch == t.obeyed.Epoch() && t.synced() && t.before(t.confirm.asked+t.confirm.life()) && slices.Contains(t.word(), v)
 }
 
 // word returns the versions that HQ has lately let the line start. That is enough to load one.
-func (n *Node) word() []plan.Version {
-	if !n.confirmed() {
+func (t *Track) word() []plan.Version {
+	if !t.confirmed() {
 		return nil
 	}
-	return n.confirm.starts
+	return t.confirm.starts
 }
 
 // awaitedWord says why the node lacks HQ's word for the version.
-func (n *Node) awaitedWord(v plan.Version) health.Cause {
-	if cause := n.confirm.withheld[v]; cause != "" && n.confirmed() && !slices.Contains(n.confirm.starts, v) {
+func (t *Track) awaitedWord(v plan.Version) health.Cause {
+	if cause := t.confirm.withheld[v]; cause != "" && t.confirmed() && !slices.Contains(t.confirm.starts, v) {
 		return cause
 	}
 	return health.Unconfirmed
 }
 
-func (n *Node) needsConfirmation() bool {
-	_, candidate := n.candidate()
-	next, _ := n.next()
-	return !n.ready() || candidate || next.Version != ""
+func (t *Track) needsConfirmation() bool {
+	_, candidate := t.candidate()
+	next, _ := t.next()
+	return candidate || next.Version != ""
 }
 
 // Sources returns the agents to download from, best first. Nodes differ in their first choice, to share the load.

@@ -28,23 +28,42 @@ type census struct {
 	loadTime time.Duration
 }
 
-func (n *Node) takeCensus(g goal, line fleet.Line) census {
+// takeCensus counts the cover for the track's name. For a turn that may cost the whole node, the line has only as much
+// as it has for the worst covered of the names that it needs.
+func (t *Track) takeCensus(g goal) census {
+	c, others := t.countMates(g, t), t.others()
+	if !t.turn.request.risksNode() || len(others) == 0 {
+		return c
+	}
+	if !t.serves() || !t.needed(t.model) {
+		c.staying, c.relayed = len(t.line.Nodes), len(t.line.Nodes)
+	}
+	for _, other := range others {
+		o := t.countMates(g, other)
+		c.staying, c.relayed, c.coming = min(c.staying, o.staying), min(c.relayed, o.relayed), max(c.coming, o.coming)
+		c.leaving, c.asking, c.yields = max(c.leaving, o.leaving), max(c.asking, o.asking), c.yields || o.yields
+	}
+	return c
+}
+
+// countMates reads the answers to t's request as far as they concern one of the node's tracks.
+func (t *Track) countMates(g goal, of *Track) census {
 	var c census
-	r, earlier := n.turn.request, true
-	for _, node := range line.Nodes {
-		if node.ID == n.id {
+	r, earlier := t.turn.request, true
+	for _, node := range t.line.Nodes {
+		if node.ID == t.id {
 			earlier = false
 			continue
 		}
-		i := slices.IndexFunc(n.turn.answers, func(m poll.Mate) bool { return m.ID == node.ID })
+		i := slices.IndexFunc(t.turn.answers, func(m poll.Mate) bool { return m.ID == node.ID })
 		if i < 0 {
-			n.countSilent(&c, node, earlier)
+			t.countSilent(&c, node, of.lastWordOf(node.ID), earlier)
 			continue
 		}
-		m := n.turn.answers[i]
+		m := t.turn.answers[i].Track(of.model)
 		m.Quitting = m.Quitting && r.reason != toQuit
 		c.loadTime = max(c.loadTime, m.LoadTime)
-		if m.FallingBack && node.OneSlot {
+		if m.FallingBack && (node.OneSlot || m.Cramped) {
 			c.toSwap++
 		}
 		if m.Untried && !m.Leaving && !node.Maintenance {
@@ -52,12 +71,12 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 		}
 		// A node that would stop for good must not take the place that a mate needs in order to fall back.
 		precedes := r.reason == toStop && m.FallingBack
-		c.yields = c.yields || precedes || m.Quitting || earlier && m.Leaving && m.Serving
+		c.yields = c.yields || precedes || m.Quitting || earlier && m.Leaving && (m.Serving || m.Claims != "")
 		switch {
-		case m.Unjudging && !m.Leaving && !n.unjudging():
+		case m.Unjudging && !m.Leaving && !of.unjudging():
 			// It covers only for a node that reads no frames either.
 		case m.Stays(node) && !precedes:
-			n.countStaying(&c, g, m)
+			t.countStaying(&c, g, m)
 		case m.Leaving && m.Serving:
 			c.leaving++
 			c.asking++
@@ -65,35 +84,34 @@ func (n *Node) takeCensus(g goal, line fleet.Line) census {
 			c.leaving++
 		case m.Serving && !node.Maintenance:
 			c.coming++
-		case n.awaitsRestarts() && !node.Maintenance:
+		case t.awaitsRestarts() && !node.Maintenance:
 			c.leaving++ // it may be restarting
 		}
 	}
 	return c
 }
 
-func (n *Node) countStaying(c *census, g goal, m poll.Mate) {
+func (t *Track) countStaying(c *census, g goal, m poll.Mate) {
 	c.staying++
-	if !m.FallingBack && m.Version != n.serving && !n.knownWithdrawn(m.Version) {
+	if !m.FallingBack && m.Version != t.serving && !t.knownWithdrawn(m.Version) {
 		c.sound++
 	}
 	// On a line that has judged nothing, the old version is untried too, and still the better one to keep.
-	if !m.Untried || m.Version != g.Version && n.memory.Judge != n.serving {
+	if !m.Untried || m.Version != g.Version && t.history.Judge != t.serving {
 		c.tried++
 	}
 }
 
 // countSilent counts a mate that has not answered. It never counts as serving on its own old word.
-func (n *Node) countSilent(c *census, node fleet.Node, earlier bool) {
-	last := n.lastWords[node.ID]
-	saysItStays := func(a agent) bool { return n.now-a.heard < poll.Window && slices.Contains(a.line.Staying, node.ID) }
+func (t *Track) countSilent(c *census, node fleet.Node, last lastWord, earlier bool) {
+	saysItStays := func(a agent) bool { return t.now-a.heard < poll.Window && slices.Contains(a.line.Staying, node.ID) }
 	switch {
-	case last.Leaving && (!last.Quitting || n.turn.request.leaves()) && n.now < last.heard+last.LoadTime+poll.Window:
+	case last.Leaving && (!last.Quitting || t.turn.request.leaves()) && t.now < last.heard+last.LoadTime+poll.Window:
 		c.leaving++ // a load can hold a machine up
 	case node.Maintenance:
-	case n.awaitsRestarts():
+	case t.awaitsRestarts():
 		c.leaving++ // a process that has ended cannot say that it has its turn still
-	case (!earlier || node.OneSlot && n.proven(n.turn.request.first)) && slices.ContainsFunc(n.agents, saysItStays):
+	case (!earlier || node.OneSlot && t.proven(t.turn.request.first)) && slices.ContainsFunc(t.agents, saysItStays):
 		// Only later mates count, or two that cannot reach each other would each rely on the other. One with one slot
 		// never relies on an agent's word, so it counts too once the line has loaded the version.
 		c.relayed++

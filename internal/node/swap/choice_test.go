@@ -205,7 +205,7 @@ func TestALineWhoseLastVersionIsRolledBackVouchesForNoneThatItMissed(t *testing.
 	for range 2 {
 		s.loads("v2")
 		s.confirm()
-		if s.marks("v2", true); s.report().Invited || s.report().Cause != health.NoTakenVersion || s.node.EpochFor("v2") != 0 {
+		if s.marks("v2", true); s.report().Invited || s.report().Cause != health.NoTakenVersion || s.track().EpochFor("v2") != 0 {
 			t.Errorf("the node reports %+v", s.report())
 		}
 		s.boot()
@@ -313,10 +313,10 @@ func TestANodeOfRelease3KeepsItsVersionThroughTheUpgrade(t *testing.T) {
 	} {
 		s := serving(t, oneSlot)
 		s.commit(func(_ *plan.Plan, line *plan.Line) { line.Good = tc.good })
-		s.disk = Memory{Memory: fence.Memory{Plan: s.plan}, Served: tc.served, Lost: tc.lost, Works: []plan.Version{"v1", "v2", "v3"}}
+		s.disk = Memory{Memory: fence.Memory{Plan: s.plan}, History: History{Served: tc.served, Lost: tc.lost, Works: []plan.Version{"v1", "v2", "v3"}}}
 		s.bootCutOff()
 		s.loads(tc.want)
-		if d := s.orders.Duty; d.Version != tc.want || d.Reinspect {
+		if d := s.orders.Duties[""]; d.Version != tc.want || d.Reinspect {
 			t.Errorf("%s: it has the duty %+v", name, d)
 		}
 	}
@@ -335,7 +335,7 @@ func TestANodeLeavesAHeldReleaseForItsBaselineAndReturnsOnlyOnHQsWord(t *testing
 	h := s.hold()
 	held := func() {
 		t.Helper()
-		if d := s.orders.Duty; d.Version != "v1" || d.Reinspect || d.Second != "v2" || d.Newer != "v2" || d.ReinspectCap != 0 {
+		if d := s.orders.Duties[""]; d.Version != "v1" || d.Reinspect || d.Second != "v2" || d.Newer != "v2" || d.ReinspectCap != 0 {
 			t.Fatalf("under the hold the node has the duty %+v", d)
 		}
 	}

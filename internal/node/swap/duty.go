@@ -28,34 +28,34 @@ type Duty struct {
 	Deadline time.Duration
 }
 
-func (n *Node) duty() Duty {
-	if n.serving == "" {
+func (t *Track) duty() Duty {
+	if t.serving == "" {
 		return Duty{}
 	}
-	c, served := n.lineage(), n.served()
-	d := Duty{Version: n.serving, Epoch: n.stamp.epoch(), Deadline: n.memory.Plan.Settings.VerdictDeadline}
-	d.Reinspect = !n.fit() || n.onLastResort() || n.notice != nil && (n.notice.suspect || !n.onSound())
-	d.Fallback = first(c.older(served), among(n.loaded())).Version
-	offer, takesPart := n.candidate()
-	offered, isOffered := n.offered()
+	c, served := t.lineage(), t.served()
+	d := Duty{Version: t.serving, Epoch: t.stamped.Epoch, Deadline: t.obeyed.Plan.Settings.VerdictDeadline}
+	d.Reinspect = !t.fit() || t.onLastResort() || t.notice != nil && (t.notice.suspect || !t.onSound())
+	d.Fallback = first(c.older(served), among(t.loaded())).Version
+	offer, takesPart := t.candidate()
+	offered, isOffered := t.offered()
 	baseline, _ := c.track.Baseline(served)
 	held := c.held(served)
 	switch {
-	case takesPart && n.confirmed() && n.isLoaded(offer.Version):
+	case takesPart && t.confirmed() && t.isLoaded(offer.Version):
 		d.try(offer)
 		d.Second = offer.Version
-		if offer.Version == n.serving {
+		if offer.Version == t.serving {
 			d.Second = d.Fallback
 		}
 		if offer.Unwatched {
 			d.ReinspectCap = offer.MaxReinspect()
 		}
-	case isOffered && !takesPart && offered.Shadow && offered.Version != n.serving:
+	case isOffered && !takesPart && offered.Shadow && offered.Version != t.serving:
 		d.try(offered)
-	case n.isLoaded(held.Version):
+	case t.isLoaded(held.Version):
 		d.Newer, d.Second = held.Version, held.Version
 	case d.Fallback != "" && d.Fallback == baseline.Version && served.Compared():
-		d.Newer, d.Second, d.ReinspectCap = n.serving, d.Fallback, served.MaxReinspect()
+		d.Newer, d.Second, d.ReinspectCap = t.serving, d.Fallback, served.MaxReinspect()
 		if c.track.Uncovered(served) {
 			d.ReinspectCap = 0
 		}
@@ -68,4 +68,12 @@ func (d *Duty) try(offer plan.Candidate) {
 	if !offer.Late {
 		d.Rollout, d.Wave = offer.Since, offer.Wave
 	}
+}
+
+// Epoch returns the highest that the duties stamp, or zero.
+func (o Orders) Epoch() (epoch plan.Epoch) {
+	for _, d := range o.Duties {
+		epoch = max(epoch, d.Epoch)
+	}
+	return epoch
 }

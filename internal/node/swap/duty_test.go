@@ -20,11 +20,11 @@ func TestALineThatFallsBackToItsFormerProductMarksEveryVerdict(t *testing.T) {
 		s := onV2(t)
 		s.commit(func(_ *plan.Plan, line *plan.Line) { line.Former = []plan.Version{"v1"} })
 		s.confirm()
-		if d := s.orders.Duty; d.Version != "v2" || d.Reinspect {
+		if d := s.orders.Duties[""]; d.Version != "v2" || d.Reinspect {
 			t.Errorf("before the rollback by %s the node has the duty %+v", name, d)
 		}
 		rollBack(s)
-		if d := s.orders.Duty; d.Version != "v1" || !d.Reinspect {
+		if d := s.orders.Duties[""]; d.Version != "v1" || !d.Reinspect {
 			t.Errorf("after the rollback by %s the node has the duty %+v", name, d)
 		}
 	}
@@ -52,19 +52,19 @@ func TestAFormerProductsVersionIsMarkedWhileTheNextOneLoads(t *testing.T) {
 		p.Withdrawn, line.Good, line.Former = []plan.Version{"v2"}, []plan.Release{to, line.Good[1]}, []plan.Version{"v1"}
 	})
 	s.confirm()
-	if d := s.orders.Duty; d.Version != "v1" || !d.Reinspect {
+	if d := s.orders.Duties[""]; d.Version != "v1" || !d.Reinspect {
 		t.Errorf("the node has the duty %+v", d)
 	}
 }
 
 func TestAFormerProductsVersionNeitherStandsInNorGivesSecondOpinions(t *testing.T) {
 	s := onV2(t)
-	if d := s.orders.Duty; d.Fallback != "v1" || d.Second != "v1" {
+	if d := s.orders.Duties[""]; d.Fallback != "v1" || d.Second != "v1" {
 		t.Fatalf("with one product the node has the duty %+v", d)
 	}
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Former = []plan.Version{"v1"} })
 	s.confirm()
-	if d := s.orders.Duty; d.Version != "v2" || d.Fallback != "" || d.Second != "" {
+	if d := s.orders.Duties[""]; d.Version != "v2" || d.Fallback != "" || d.Second != "" {
 		t.Errorf("the node has the duty %+v", d)
 	}
 }
@@ -82,12 +82,12 @@ func TestTheReturnFromACancelledOlderVersionWaitsForNoWave(t *testing.T) {
 
 func TestAFormerProductsVersionStampsNoPartOnceTheNodeHasLeftIt(t *testing.T) {
 	s := onV2(t)
-	if s.node.EpochFor("v1") == 0 {
+	if s.track().EpochFor("v1") == 0 {
 		t.Fatal("with one product, v1 may not stamp a part that it had begun")
 	}
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Former = []plan.Version{"v1"} })
 	s.confirm()
-	if epoch := s.node.EpochFor("v1"); epoch != 0 {
+	if epoch := s.track().EpochFor("v1"); epoch != 0 {
 		t.Errorf("v1 may stamp under epoch %d", epoch)
 	}
 }

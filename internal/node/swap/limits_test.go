@@ -16,7 +16,7 @@ func TestANodeOnAnOldDiskStartsOnItIfNoNewerPlanAnswers(t *testing.T) {
 	old := s.disk
 	s.commit(func(*plan.Plan, *plan.Line) {})
 	s.confirm()
-	before := s.orders.Duty.Epoch
+	before := s.orders.Duties[""].Epoch
 	s.node = New(s.now, self, 2, 2, old)
 	s.step()
 	s.loads("v1")
@@ -24,11 +24,11 @@ func TestANodeOnAnOldDiskStartsOnItIfNoNewerPlanAnswers(t *testing.T) {
 	s.hear(poll.Answer{View: poll.View{Epoch: old.Epoch(), Settled: true}}, nil)
 	s.wait(StartPatience)
 	s.serves("v1")
-	if got := s.orders.Duty.Epoch; got != old.Epoch() {
+	if got := s.orders.Duties[""].Epoch; got != old.Epoch() {
 		t.Errorf("it stamps epoch %d", got)
 	}
 	s.confirm()
-	if got := s.orders.Duty.Epoch; got != before {
+	if got := s.orders.Duties[""].Epoch; got != before {
 		t.Errorf("once the newer plan has come it stamps epoch %d", got)
 	}
 }

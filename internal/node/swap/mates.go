@@ -34,18 +34,21 @@ type Ask struct {
 func (n *Node) Asked(now time.Duration, from poll.Mate) poll.Mate {
 	n.now = now
 	n.hearMate(from)
-	answer := n.Mate()
 	// This only keeps the mate from leaving. The node is still free for the parts of a mate that is held up.
-	answer.Returned = answer.Returned || answer.Serving && n.JustSentToMate(now)
-	return answer
+	return n.Mate().Unreliable(func(fleet.ModelName) bool { return n.JustSentToMate(now) })
 }
 
 // MatesAnswered hands over the answers to an Ask.
 func (n *Node) MatesAnswered(nonce uint64, answers []poll.Mate) {
-	if nonce != n.turn.ask.Nonce {
+	if nonce != n.ask.Nonce {
 		return
 	}
-	n.turn.answered, n.turn.answers = true, answers
+	for _, t := range n.tracks {
+		if t.awaitsAnswers() {
+			t.turn.answered, t.turn.answers = true, answers
+		}
+	}
+	n.ask = Ask{}
 	for _, answer := range answers {
 		n.hearMate(answer)
 	}
@@ -56,61 +59,74 @@ func (n *Node) hearMate(m poll.Mate) {
 	if last := n.lastWords[m.ID]; last.Boot == m.Boot && last.Said > m.Said {
 		return
 	}
-	if m.ID != n.id && slices.ContainsFunc(n.roster().Nodes, func(mate fleet.Node) bool { return mate.ID == m.ID }) {
+	if m.ID != n.id && slices.ContainsFunc(n.line.Nodes, func(mate fleet.Node) bool { return mate.ID == m.ID }) {
 		n.lastWords[m.ID] = lastWord{m, n.now}
+		n.hearUsage(m.Usage)
 	}
 }
 
-// roster returns the line as the newest plan has it, so that a mate which was added to rescue the line counts.
-func (n *Node) roster() fleet.Line {
-	if n.notice != nil {
-		return n.notice.line
-	}
-	return n.fence().Roster()
+// lastWordOf returns what a mate said last of the track's name.
+func (t *Track) lastWordOf(id fleet.NodeID) lastWord {
+	last := t.lastWords[id]
+	return lastWord{last.Track(t.model), last.heard}
 }
 
-// oneSlot reports whether the newest plan gives the node one slot.
-func (n *Node) oneSlot() bool {
-	return slices.ContainsFunc(n.roster().Nodes, func(listed fleet.Node) bool { return listed.ID == n.id && listed.OneSlot })
-}
+// oneSlot reports whether the track must leave service in order to load, by the newest plan or for want of a free slot.
+func (t *Track) oneSlot() bool { return t.cramped || t.budget() == 1 }
 
 // firstBeside reports whether the node may be the first of its line to load the version beside another. What has loaded
 // alone on a mate with one slot may still kill this node.
-func (n *Node) firstBeside(g goal) bool {
+func (t *Track) firstBeside(g goal) bool {
 	oneSlot := func(mate fleet.Node) bool { return mate.OneSlot }
 	proof := func(mate fleet.Node) bool {
-		return !mate.OneSlot && slices.Contains(n.lastWords[mate.ID].Works, g.Version)
+		return !mate.OneSlot && slices.Contains(t.lastWordOf(mate.ID).Works, g.Version)
 	}
-	return g.why == forward && n.serving != "" && !n.oneSlot() && !slices.Contains(n.versions.passed(), g.Version) &&
-		slices.ContainsFunc(n.roster().Nodes, oneSlot) && !slices.ContainsFunc(n.roster().Nodes, proof)
+	return g.why == forward && t.serving != "" && !t.oneSlot() && !slices.Contains(t.versions.passed(), g.Version) &&
+		slices.ContainsFunc(t.line.Nodes, oneSlot) && !slices.ContainsFunc(t.line.Nodes, proof)
 }
 
-// Stays reports whether the node's line can rely on it.
-func (n *Node) Stays(now time.Duration) bool {
-	self, _ := n.fence().Node(n.id)
-	m := n.Mate()
-	m.Returned = m.Returned && now < n.returned+handover // the last Step may be seconds ago
+// Stays reports whether the node's line can rely on it for the track's name.
+func (t *Track) Stays(now time.Duration) bool {
+	self, _ := t.fence().Node(t.id)
+	m := t.AsMate()
+	m.Returned = m.Returned && now < t.returned+handover // the last Step may be seconds ago
 	return m.Stays(self)
 }
 
 // Mate returns what the node says of itself to its line mates.
-func (n *Node) Mate() poll.Mate {
-	t := n.turn
+func (n *Node) Mate() (m poll.Mate) {
+	for _, t := range n.tracks {
+		if t.model == "" {
+			m = t.AsMate() // it is the first
+		} else {
+			m.Tracks = append(m.Tracks, t.AsMate())
+		}
+	}
+	m.ID, m.Boot, m.Said, m.Usage = n.id, n.boot, n.now, n.ownUsage()
+	return m
+}
+
+// hasTurn reports whether the track claims the node's turn, or loads in it.
+func (t *Track) hasTurn() bool { return t.turn.marked || t.load != nil && (t.load.first || t.turn.out) }
+
+// AsMate returns what the node says to its line mates of the track's name. A node has one turn, so while it has that for
+// one name, it is no cover for any.
+func (t *Track) AsMate() poll.Mate {
 	m := poll.Mate{
-		ID: n.id, Boot: n.boot, Said: n.now, Serving: n.serving != "", Version: n.serving,
-		Leaving:  t.marked || t.out || n.quit.granted || n.load != nil && n.load.first,
-		Quitting: n.ending().asked, Untried: n.serving != "" && n.serving != n.memory.Judge && len(n.slots) == 1,
-		FallingBack: n.rolledBack() && !t.request.forGood(), LoadTime: n.versions.loadTimes[n.serving],
-		Works: n.versions.passed(), Failed: n.versions.failures(), Unjudging: n.unjudging(),
+		Model: t.model, Serving: t.serving != "", Version: t.serving, Cramped: t.cramped,
+		Leaving:  t.hasTurn() || t.turn.out || t.quit.granted || t.serves() && t.anyTrack((*Track).hasTurn),
+		Quitting: t.ending().asked, Untried: t.serving != "" && t.serving != t.history.Judge && len(t.slots) == 1,
+		FallingBack: t.rolledBack() && !t.turn.request.forGood(), LoadTime: t.versions.loadTimes[t.serving],
+		Works: t.versions.passed(), Failed: t.versions.failures(), Unjudging: t.unjudging(),
 	}
-	m.Returned = m.Serving && n.now < n.returned+handover
-	if t.marked {
-		m.Claims = t.request.first
+	m.Returned = m.Serving && t.now < t.returned+handover
+	if t.turn.marked {
+		m.Claims = t.turn.request.first
 	}
-	for _, s := range n.versions.strikes {
+	for _, s := range t.versions.strikes {
 		switch {
-		case n.versions.working(s.Version):
-		case !n.versions.failed(s.Version):
+		case t.versions.working(s.Version):
+		case !t.versions.failed(s.Version):
 			m.Trying = append(m.Trying, s.Version)
 		case !s.Survived:
 			m.Fatal = append(m.Fatal, s.Version)
@@ -120,43 +136,43 @@ func (n *Node) Mate() poll.Mate {
 }
 
 // proven reports whether the version has loaded on some node of the line.
-func (n *Node) proven(v plan.Version) bool {
-	relayed := slices.ContainsFunc(n.agents, func(a agent) bool { return slices.Contains(a.line.Works, v) })
-	return relayed || slices.Contains(n.versions.passed(), v) || slices.ContainsFunc(n.roster().Nodes, func(mate fleet.Node) bool {
-		return slices.Contains(n.lastWords[mate.ID].Works, v)
+func (t *Track) proven(v plan.Version) bool {
+	relayed := slices.ContainsFunc(t.agents, func(a agent) bool { return slices.Contains(a.line.Works, v) })
+	return relayed || slices.Contains(t.versions.passed(), v) || slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
+		return slices.Contains(t.lastWordOf(mate.ID).Works, v)
 	})
 }
 
 // failedOnMate reports whether the line has given up on a version that none of its nodes has loaded: it has killed a mate,
 // or failed on two. An error on one alone may be that machine's fault, and costs the next one nothing.
-func (n *Node) failedOnMate(v plan.Version) bool {
+func (t *Track) failedOnMate(v plan.Version) bool {
 	failed := 0
-	for _, last := range n.witnesses(v) {
+	for _, last := range t.witnesses(v) {
 		if slices.Contains(last.Failed, v) {
 			failed++
 		}
 	}
-	return failed >= 2 || n.killedMate(v)
+	return failed >= 2 || t.killedMate(v)
 }
 
-func (n *Node) killedMate(v plan.Version) bool {
-	return slices.ContainsFunc(n.witnesses(v), func(last lastWord) bool { return slices.Contains(last.Fatal, v) })
+func (t *Track) killedMate(v plan.Version) bool {
+	return slices.ContainsFunc(t.witnesses(v), func(last lastWord) bool { return slices.Contains(last.Fatal, v) })
 }
 
 // deadly reports whether the version has killed this node, or has killed a mate and loaded on none.
-func (n *Node) deadly(v plan.Version) bool {
-	return n.versions.failed(v) && !n.versions.record(v).Survived || n.killedMate(v)
+func (t *Track) deadly(v plan.Version) bool {
+	return t.versions.failed(v) && !t.versions.record(v).Survived || t.killedMate(v)
 }
 
 // trials reports whether a mate is finding out if the version works, and how many have been lost in the attempt.
 // A mate that falls silent after claiming the version may have been killed by it, and has lostAfter to come back.
-func (n *Node) trials(v plan.Version, answers []poll.Mate) (running bool, lost int) {
-	for _, last := range n.witnesses(v) {
+func (t *Track) trials(v plan.Version, answers []poll.Mate) (running bool, lost int) {
+	for _, last := range t.witnesses(v) {
 		silent := !slices.ContainsFunc(answers, func(m poll.Mate) bool { return m.ID == last.ID })
 		switch {
 		case !slices.Contains(last.Trying, v) && (last.Claims != v || !silent):
 		case silent && last.Quitting:
-		case silent && n.now >= last.heard+lostAfter:
+		case silent && t.now >= last.heard+lostAfter:
 			lost++
 		default:
 			running = true
@@ -167,20 +183,20 @@ func (n *Node) trials(v plan.Version, answers []poll.Mate) (running bool, lost i
 
 // outOfSight reports whether an earlier mate that does not answer may be trying the version all the same. It is taken to
 // be off only if no agent hears it, and the node hears every agent.
-func (n *Node) outOfSight(v plan.Version, answers []poll.Mate) bool {
+func (t *Track) outOfSight(v plan.Version, answers []poll.Mate) bool {
 	if v == "" {
 		return false
 	}
-	for _, mate := range n.fence().Roster().Nodes {
-		if mate.ID == n.id {
+	for _, mate := range t.fence().Roster().Nodes {
+		if mate.ID == t.id {
 			break
 		}
 		answered := slices.ContainsFunc(answers, func(m poll.Mate) bool { return m.ID == mate.ID })
 		mayHear := func(a agent) bool {
-			stale := a.view.Epoch < n.memory.Epoch() || n.now-a.asked >= poll.MaxHold+poll.Window
+			stale := a.view.Epoch < t.obeyed.Epoch() || t.now-a.asked >= poll.MaxHold+poll.Window
 			return stale || slices.Contains(a.line.Moving, mate.ID)
 		}
-		if !answered && !mate.Maintenance && n.mates[mate.ID] != "" && slices.ContainsFunc(n.agents, mayHear) {
+		if !answered && !mate.Maintenance && t.mates[mate.ID] != "" && slices.ContainsFunc(t.agents, mayHear) {
 			return true
 		}
 	}
@@ -189,13 +205,13 @@ func (n *Node) outOfSight(v plan.Version, answers []poll.Mate) bool {
 
 // witnesses returns the last words of the mates whose experience of the version decides whether this node may try it.
 // A node that has tried it too goes by its own record, or two that had both failed would wait for each other.
-func (n *Node) witnesses(v plan.Version) []lastWord {
-	if v == "" || n.proven(v) || n.versions.count(v) > 0 {
+func (t *Track) witnesses(v plan.Version) []lastWord {
+	if v == "" || t.proven(v) || t.versions.count(v) > 0 {
 		return nil
 	}
 	var words []lastWord
-	for _, mate := range n.roster().Nodes {
-		if last, heard := n.lastWords[mate.ID]; heard && !mate.Maintenance {
+	for _, mate := range t.line.Nodes {
+		if last := t.lastWordOf(mate.ID); last.ID != "" && !mate.Maintenance {
 			words = append(words, last)
 		}
 	}

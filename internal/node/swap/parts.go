@@ -44,48 +44,48 @@ type parts struct {
 }
 
 // Judged reports a verdict, and the serving version if that had failed on the part. It returns whether a Step is due.
-func (n *Node) Judged(now time.Duration, by, failed plan.Version) bool {
-	before := n.partsNews()
-	n.parts.judged, n.parts.last, n.parts.unjudged = true, now, 0
+func (t *Track) Judged(now time.Duration, by, failed plan.Version) bool {
+	before := t.partsNews()
+	t.parts.judged, t.parts.last, t.parts.unjudged = true, now, 0
 	if failed != "" {
-		return n.failedOnPart(now, failed) || n.partsNews() != before
+		return t.failedOnPart(now, failed) || t.partsNews() != before
 	}
-	if p := &n.parts; by == p.version {
+	if p := &t.parts; by == p.version {
 		p.run, p.debt = 0, max(0, p.debt-1)
 		p.failing = p.failing && p.debt > 0
 	}
-	if by == n.serving && by != n.memory.Judge {
-		n.changeFrom(now, n.memory.Judge)
-		n.memory.Judge = by
+	if by == t.serving && by != t.history.Judge {
+		t.changeFrom(now, t.history.Judge)
+		t.history.Judge = by
 		return true
 	}
-	return n.partsNews() != before
+	return t.partsNews() != before
 }
 
 // Unjudged reports a part without a verdict, and the serving version if that failed on it and no other was tried.
 // It returns whether a Step is due.
-func (n *Node) Unjudged(now time.Duration, failed plan.Version) bool {
-	if n.turn.out {
+func (t *Track) Unjudged(now time.Duration, failed plan.Version) bool {
+	if t.turn.out {
 		return false // a mate has promised to judge it
 	}
-	before := n.partsNews()
-	if now-n.parts.last > unjudgedFor {
-		n.parts.unjudged = 0
+	before := t.partsNews()
+	if now-t.parts.last > unjudgedFor {
+		t.parts.unjudged = 0
 	}
-	n.parts.last = now
-	n.parts.unjudged++
+	t.parts.last = now
+	t.parts.unjudged++
 	// This version has never read one of the line's frames, and another may.
-	if failed != "" && n.Untried(failed) && n.failedOnPart(now, failed) {
+	if failed != "" && t.Untried(failed) && t.failedOnPart(now, failed) {
 		return true
 	}
-	return n.partsNews() != before
+	return t.partsNews() != before
 }
 
 // Undecoded reports a frame that never reached the version's model. A few are the camera's fault. But an untried version
 // that gets through none for undecodedFor cannot read this camera's files. It returns whether a Step is due.
-func (n *Node) Undecoded(now time.Duration, v plan.Version) bool {
-	p := &n.parts
-	if v != n.serving || !n.Untried(v) {
+func (t *Track) Undecoded(now time.Duration, v plan.Version) bool {
+	p := &t.parts
+	if v != t.serving || !t.Untried(v) {
 		return false
 	}
 	if p.version != v || p.run == 0 {
@@ -93,70 +93,70 @@ func (n *Node) Undecoded(now time.Duration, v plan.Version) bool {
 	} else if p.run >= longRun-1 && now < p.firstFailed+undecodedFor {
 		return false
 	}
-	return n.failedOnPart(now, v)
+	return t.failedOnPart(now, v)
 }
 
 // SentOn reports that the node could not read a frame, which the station may now take to its mates.
-func (n *Node) SentOn() { n.parts.sentOn = true }
+func (t *Track) SentOn() { t.parts.sentOn = true }
 
 // MatesToTry returns the addresses of the mates that are to get a copy of the part which this node has just judged.
 // A station that asks this node first sends them no part that it can read. So it would wait for ever for their first
 // verdict, and they would blame their version for the broken frames that it sends on.
-func (n *Node) MatesToTry() (addrs []string) {
-	for _, id := range n.turn.toTry {
-		addrs = append(addrs, n.mates[id])
+func (t *Track) MatesToTry() (addrs []string) {
+	for _, id := range t.turn.toTry {
+		addrs = append(addrs, t.mates[id])
 	}
-	n.turn.toTry = nil
-	if p := &n.parts; p.sentOn && p.last >= p.nextCopy {
+	t.turn.toTry = nil
+	if p := &t.parts; p.sentOn && p.last >= p.nextCopy {
 		p.sentOn, p.nextCopy = false, p.last+askLater
-		return n.MateAddresses()
+		return t.MateAddresses()
 	}
 	return addrs
 }
 
 // Untried reports whether the version has given no verdict since it took over, and the node has a good one to go back to.
-func (n *Node) Untried(v plan.Version) bool {
-	if n.memory.Judge == v {
+func (t *Track) Untried(v plan.Version) bool {
+	if t.history.Judge == v {
 		return false
 	}
-	f := n.fence()
-	return f.IsGood(n.memory.Judge) || n.fallback(f.Place(plan.Release{Version: v})) != ""
+	f := t.fence()
+	return f.IsGood(t.history.Judge) || t.fallback(f.Place(plan.Release{Version: v})) != ""
 }
 
 // MateMayRead reports whether a line mate may have an older good version in memory, for a frame that the serving one
 // cannot read. A mate with two slots keeps one. Any other may have gone back to one, if no frame can be read here.
-func (n *Node) MateMayRead() bool {
-	f := n.fence()
-	if n.fallback(f.Place(n.memory.Served)) == "" {
+func (t *Track) MateMayRead() bool {
+	f := t.fence()
+	if t.fallback(f.Place(t.history.Served)) == "" {
 		return false
 	}
 	return slices.ContainsFunc(f.Roster().Nodes, func(mate fleet.Node) bool {
-		return mate.ID != n.id && (!mate.OneSlot || n.parts.unjudged >= longRun)
+		return mate.ID != t.id && (!mate.OneSlot || t.parts.unjudged >= longRun)
 	})
 }
 
 // Lags reports whether a line mate may serve a version that is due here too, and that reads frames which this one cannot.
-func (n *Node) Lags() bool {
-	f := n.fence()
+func (t *Track) Lags() bool {
+	f := t.fence()
 	c, onTrial := f.Candidate()
 	good := f.Good()
-	newerGood := len(good) > 0 && good[0].Since > f.Place(n.memory.Served).Since
-	return n.roster().Mates(n.id) > 0 && (onTrial && !c.Shadow && c.Version != n.serving || newerGood || n.notice != nil)
+	newerGood := len(good) > 0 && good[0].Since > f.Place(t.history.Served).Since
+	return t.line.Mates(t.id) > 0 && (onTrial && !c.Shadow && c.Version != t.serving || newerGood || t.notice != nil)
 }
 
 // Doubtful reports whether the serving version is untried and has failed on a part, so that no mate should rely on it.
-func (n *Node) Doubtful() bool {
-	return n.parts.version == n.serving && n.parts.run > 0 && n.Untried(n.serving)
+func (t *Track) Doubtful() bool {
+	return t.parts.version == t.serving && t.parts.run > 0 && t.Untried(t.serving)
 }
 
 // Doubted reports a frame that the version has refused as doubtful, although it has judged others. Many are a camera's
 // habit, and the node then needs its fallback. It returns whether a Step is due.
-func (n *Node) Doubted(v plan.Version) bool {
-	before := n.partsNews()
-	if v == n.serving {
-		n.parts.owe(v, partsPerDoubt)
+func (t *Track) Doubted(v plan.Version) bool {
+	before := t.partsNews()
+	if v == t.serving {
+		t.parts.owe(v, partsPerDoubt)
 	}
-	return n.partsNews() != before
+	return t.partsNews() != before
 }
 
 // owe adds to the debt of the serving version.
@@ -169,28 +169,28 @@ func (p *parts) owe(v plan.Version, verdicts int) {
 }
 
 // failedOnPart reports whether the node has given the version up.
-func (n *Node) failedOnPart(now time.Duration, v plan.Version) bool {
-	if v != n.serving {
+func (t *Track) failedOnPart(now time.Duration, v plan.Version) bool {
+	if v != t.serving {
 		return false
 	}
-	n.parts.owe(v, partsPerPardon)
-	if n.parts.run++; n.parts.run < longRun {
+	t.parts.owe(v, partsPerPardon)
+	if t.parts.run++; t.parts.run < longRun {
 		return false
 	}
-	n.giveUpOnParts(now)
+	t.giveUpOnParts(now)
 	return true
 }
 
 // giveUpOnParts takes the serving version for failed. That was no chance, so it rests at once.
-func (n *Node) giveUpOnParts(now time.Duration) {
-	n.parts.version, n.parts.givenUp = "", n.serving
-	n.fail(now, n.serving)
+func (t *Track) giveUpOnParts(now time.Duration) {
+	t.parts.version, t.parts.givenUp = "", t.serving
+	t.fail(now, t.serving)
 }
 
 // failing returns the serving version if it leaves many parts to its fallback, or "".
-func (n *Node) failing() plan.Version {
-	if n.parts.failing && n.parts.version == n.serving {
-		return n.serving
+func (t *Track) failing() plan.Version {
+	if t.parts.failing && t.parts.version == t.serving {
+		return t.serving
 	}
 	return ""
 }
@@ -201,18 +201,18 @@ type partsNews struct {
 }
 
 // partsNews is what the agents must hear at once. That parts start or stop coming can wait for the next poll.
-func (n *Node) partsNews() partsNews { return partsNews{n.parts.unjudged >= longRun, n.failing()} }
+func (t *Track) partsNews() partsNews { return partsNews{t.parts.unjudged >= longRun, t.failing()} }
 
 // unjudging reports whether the latest parts, many in a row, have had no verdict.
-func (n *Node) unjudging() bool {
-	return n.parts.unjudged >= longRun && n.before(n.parts.last+unjudgedFor)
+func (t *Track) unjudging() bool {
+	return t.parts.unjudged >= longRun && t.before(t.parts.last+unjudgedFor)
 }
 
-func (n *Node) partsReport() health.Parts {
-	switch p := n.parts; {
-	case n.unjudging():
+func (t *Track) partsReport() health.Parts {
+	switch p := t.parts; {
+	case t.unjudging():
 		return health.PartsUnjudged
-	case p.judged && p.unjudged < longRun && n.now < p.last+judgedFor:
+	case p.judged && p.unjudged < longRun && t.now < p.last+judgedFor:
 		return health.PartsJudged
 	}
 	return ""
@@ -220,36 +220,36 @@ func (n *Node) partsReport() health.Parts {
 
 // keepFallback gives up a failing version when the next load needs a slot, which would otherwise be the fallback's.
 // It reports whether it has.
-func (n *Node) keepFallback(g goal, held func(plan.Digest) bool) bool {
-	if n.failing() == "" || g.why != forward || n.isLoaded(g.Version) || n.obstacle(g, held) != "" {
+func (t *Track) keepFallback(g goal, held func(plan.Digest) bool) bool {
+	if t.failing() == "" || g.why != forward || t.isLoaded(g.Version) || t.obstacle(g, held) != "" {
 		return false
 	}
-	n.giveUpOnParts(n.now)
+	t.giveUpOnParts(t.now)
 	return true
 }
 
 // EpochFor returns the epoch under which a version that does not serve may stamp one part all the same, or zero. It must be
 // sound, and no newer than the one served last: the fallback, or the version that the node is moving forward from.
 // A last resort may not, since that verdict would lack its mark.
-func (n *Node) EpochFor(v plan.Version) plan.Epoch {
-	f := n.fence()
+func (t *Track) EpochFor(v plan.Version) plan.Epoch {
+	f := t.fence()
 	r := f.Place(plan.Release{Version: v})
-	_, listed := f.Node(n.id)
-	if !listed || !n.ready() || n.notice != nil || !n.lineage().sound(r) || r.Since > n.served().Since || n.versions.failed(v) || !n.stamp.allows(v) {
+	_, listed := f.Node(t.id)
+	if !listed || t.room == 0 || !t.ready() || t.notice != nil || !t.lineage().sound(r) || r.Since > t.served().Since || t.versions.failed(v) || !t.allows(t.stamped, v) {
 		return 0
 	}
-	return n.stamp.epoch()
+	return t.stamped.Epoch
 }
 
 // Lost reports that a frame has crashed a version which is not to blame. It earns no strike, and may load again at once.
-func (n *Node) Lost(v plan.Version) {
-	n.unload(func(s plan.Item) bool { return s.Version == v })
+func (t *Track) Lost(v plan.Version) {
+	t.unload(func(s plan.Item) bool { return s.Version == v })
 }
 
 // MateAddresses returns where the node's line mates are, as far as it knows.
 func (n *Node) MateAddresses() []string {
 	var addrs []string
-	for _, mate := range n.fence().Roster().Nodes {
+	for _, mate := range n.line.Nodes {
 		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" {
 			addrs = append(addrs, addr)
 		}

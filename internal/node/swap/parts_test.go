@@ -16,7 +16,7 @@ func (s *script) report() health.Node { return s.node.Poll(s.now, 0).Poll.Report
 // judged plays parts that one version judges after another has failed on them, if any has.
 func (s *script) judged(parts int, by, failed plan.Version) {
 	for range parts {
-		if s.node.Judged(s.now, by, failed) {
+		if s.track().Judged(s.now, by, failed) {
 			s.step()
 		}
 	}
@@ -24,7 +24,7 @@ func (s *script) judged(parts int, by, failed plan.Version) {
 
 func (s *script) unjudged(parts int, failed plan.Version) {
 	for range parts {
-		if s.node.Unjudged(s.now, failed) {
+		if s.track().Unjudged(s.now, failed) {
 			s.step()
 		}
 	}
@@ -90,7 +90,7 @@ func TestVersionThatFailsOnSomePartsIsReportedUntilItStops(t *testing.T) {
 func TestOnlyAGoodVersionThatIsNoNewerMayStampBesideTheServingOne(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.try("v2")
-	if got := s.node.EpochFor("v1"); got != s.orders.Duty.Epoch {
+	if got := s.track().EpochFor("v1"); got != s.orders.Duties[""].Epoch {
 		t.Errorf("v1 may stamp under epoch %d", got)
 	}
 	s.commit(func(p *plan.Plan, line *plan.Line) {
@@ -102,7 +102,7 @@ func TestOnlyAGoodVersionThatIsNoNewerMayStampBesideTheServingOne(t *testing.T) 
 	s.confirm()
 	s.serves("v2")
 	for _, v := range []plan.Version{"v1", "v3"} {
-		if s.node.EpochFor(v) != 0 {
+		if s.track().EpochFor(v) != 0 {
 			t.Errorf("%s may stamp", v)
 		}
 	}
@@ -110,7 +110,7 @@ func TestOnlyAGoodVersionThatIsNoNewerMayStampBesideTheServingOne(t *testing.T) 
 
 func TestVersionLostToAFrameLoadsAgainAtOnce(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.node.Lost("v1")
+	s.track().Lost("v1")
 	s.step()
 	s.loads("v1")
 	s.serves("v1")
@@ -152,23 +152,23 @@ func TestRestartedOneSlotNodeKeepsAVersionThatHasReadFrames(t *testing.T) {
 }
 
 func TestAFrameIsTheStationsFaultOnlyIfNoMateMayHaveAnOlderVersion(t *testing.T) {
-	if serving(t, oneSlot).node.MateMayRead() {
+	if serving(t, oneSlot).track().MateMayRead() {
 		t.Error("the line has only one version")
 	}
 	s := promotedOnOneSlot(t, 1)
 	s.judged(1, "v2", "")
-	if !s.node.MateMayRead() {
+	if !s.track().MateMayRead() {
 		t.Error("the mate has two slots")
 	}
 	s.commit(func(_ *plan.Plan, line *plan.Line) {
 		line.Nodes = []fleet.Node{{ID: self, OneSlot: true}, {ID: mate, OneSlot: true}}
 	})
 	s.confirm()
-	if s.node.MateMayRead() {
+	if s.track().MateMayRead() {
 		t.Error("the mate has one slot")
 	}
 	s.unjudged(longRun, "v2")
-	if !s.node.MateMayRead() {
+	if !s.track().MateMayRead() {
 		t.Error("the mate may have gone back")
 	}
 }
@@ -183,7 +183,7 @@ func TestPartsThatWereSentOnInASwapAreNotReported(t *testing.T) {
 	}
 	s.loads("v2")
 	s.confirm()
-	s.node.Lost("v2")
+	s.track().Lost("v2")
 	s.step()
 	s.unjudged(2*longRun, "")
 	s.loads("v1")
@@ -196,7 +196,7 @@ func TestANodeLagsWhileAMateMayServeANewerVersion(t *testing.T) {
 	s := serving(t, twoSlots)
 	lags := func(when string, want bool) {
 		t.Helper()
-		if s.confirm(); s.node.Lags() != want {
+		if s.confirm(); s.track().Lags() != want {
 			t.Errorf("%s, Lags is %v", when, !want)
 		}
 	}
@@ -218,13 +218,13 @@ func TestANodeLagsWhileAMateMayServeANewerVersion(t *testing.T) {
 func TestDamagedFramesDoNotCountAgainstAnUntriedVersion(t *testing.T) {
 	s := promotedOnOneSlot(t, 1)
 	for range 2 * longRun {
-		s.node.Undecoded(s.now, "v2")
+		s.track().Undecoded(s.now, "v2")
 		s.unjudged(1, "")
 	}
-	if s.serves("v2"); !s.node.Doubtful() {
+	if s.serves("v2"); !s.track().Doubtful() {
 		t.Error("a mate may rely on a version that has read no frame")
 	}
-	if s.judged(1, "v2", ""); s.node.Doubtful() {
+	if s.judged(1, "v2", ""); s.track().Doubtful() {
 		t.Error("no mate may rely on it after its first verdict")
 	}
 }
@@ -232,11 +232,11 @@ func TestDamagedFramesDoNotCountAgainstAnUntriedVersion(t *testing.T) {
 func TestAnUntriedVersionThatDecodesNothingIsGivenUp(t *testing.T) {
 	s := promotedOnOneSlot(t, 1)
 	for range 2 * longRun {
-		s.node.Undecoded(s.now, "v2")
+		s.track().Undecoded(s.now, "v2")
 	}
 	s.wait(undecodedFor)
 	s.serves("v2")
-	s.node.Undecoded(s.now, "v2")
+	s.track().Undecoded(s.now, "v2")
 	s.step()
 	s.loading("v1")
 }
@@ -244,25 +244,25 @@ func TestAnUntriedVersionThatDecodesNothingIsGivenUp(t *testing.T) {
 func TestAStandbyThatGetsOnlyBrokenFramesKeepsAVersionThatItsMateJudgesWith(t *testing.T) {
 	busy, standby := promotedOnOneSlot(t, 1), promotedOnOneSlot(t, 1)
 	busy.hear(poll.Answer{Mates: map[fleet.NodeID]string{mate: "standby"}}, nil)
-	if busy.judged(1, "v2", ""); len(busy.node.MatesToTry()) > 0 {
+	if busy.judged(1, "v2", ""); len(busy.track().MatesToTry()) > 0 {
 		t.Fatal("the node sends copies although it has sent no frame on")
 	}
 	// The station asks the busy node first, so the standby gets from it only the frames that neither can read.
 	for range 2 * longRun {
 		for _, s := range []*script{busy, standby} {
-			s.node.SentOn()
+			s.track().SentOn()
 			s.unjudged(1, "")
-			s.node.Undecoded(s.now, "v2")
+			s.track().Undecoded(s.now, "v2")
 			s.wait(undecodedFor / longRun)
 			s.confirm()
 		}
-		if busy.judged(1, "v2", ""); slices.Contains(busy.node.MatesToTry(), "standby") {
+		if busy.judged(1, "v2", ""); slices.Contains(busy.track().MatesToTry(), "standby") {
 			standby.judged(1, "v2", "")
 		}
 		standby.serves("v2")
 	}
-	busy.node.SentOn()
-	if busy.judged(1, "v2", ""); len(busy.node.MatesToTry()) > 0 {
+	busy.track().SentOn()
+	if busy.judged(1, "v2", ""); len(busy.track().MatesToTry()) > 0 {
 		t.Error("the node sends copies without a pause")
 	}
 }
@@ -273,7 +273,7 @@ func TestAStandbyThatCannotLoadAVersionDoesNotKeepItsMateFromIt(t *testing.T) {
 	s.mate = &poll.Mate{ID: mate, Serving: true, Version: "v1", Untried: true, Works: []plan.Version{"v1"}, Failed: []plan.Version{"v2"}}
 	s.rollOut("v2")
 	s.serves("v1")
-	if s.judged(1, "v1", ""); len(s.node.MatesToTry()) != 1 {
+	if s.judged(1, "v1", ""); len(s.track().MatesToTry()) != 1 {
 		t.Fatal("the node sends no part to the standby that it waits for")
 	}
 	s.mate.Untried = false

@@ -1,6 +1,11 @@
 package swap
 
-import "kestrel/internal/plan"
+import (
+	"cmp"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
 
 // departure is one occasion on which the node has to leave its version. An operator's allow-stop names it, and so
 // cannot apply to a later one.
@@ -14,37 +19,51 @@ type departure struct {
 }
 
 // noteDeparture begins a new departure whenever the serving version, the reason to leave it or the newer version has changed.
-func (n *Node) noteDeparture(g goal) {
+func (t *Track) noteDeparture(g goal) {
 	var to plan.Release
 	if g.why == forward {
-		to = plan.Release{Version: g.Version, Since: n.newestPlace(g.Version).Since}
+		to = plan.Release{Version: g.Version, Since: t.newestPlace(g.Version).Since}
 	}
-	if d := n.departure; d.from != n.serving || d.why != g.why || d.to != to {
-		n.departure = departure{number: d.number + 1, from: n.serving, to: to, why: g.why}
+	if d := t.departure; d.from != t.serving || d.why != g.why || d.to != to {
+		t.departures++
+		t.departure = departure{number: t.departures, from: t.serving, to: to, why: g.why}
 	}
 }
 
 // awaits returns what a permission must name to apply to this node now, or zero.
 func (n *Node) awaits() uint64 {
-	d := n.departure
-	switch {
-	case !n.ready() && !n.start.permitted:
+	if !n.ready() && !n.start.permitted {
 		return n.boot
-	case n.serving == "" || d.permitted || d.why == idle || d.why == spare:
-		return 0
 	}
-	return n.boot + d.number
+	if t := n.departing(); t != nil {
+		return n.boot + t.departure.number
+	}
+	return 0
+}
+
+// departing returns the track that an operator's allow-stop would be for, or nil. It lets only one name stop: that on a
+// version which was rolled back, or else one whose swap the line has refused.
+func (n *Node) departing() *Track {
+	waits := func(t *Track) bool {
+		d := t.departure
+		return t.serving != "" && !d.permitted && d.why != idle && d.why != spare
+	}
+	return cmp.Or(
+		n.firstTrack(func(t *Track) bool { return waits(t) && t.rolledBack() }),
+		n.firstTrack(func(t *Track) bool { return waits(t) && t.cause == health.LineMinimum }),
+		n.firstTrack(waits),
+	)
 }
 
 func (n *Node) hearPermit(permit uint64) {
 	switch {
 	case permit == 0 || permit != n.awaits():
 	case n.ready():
-		n.departure.permitted = true
+		n.departing().departure.permitted = true
 	default:
 		n.start.permitted = true
 	}
 }
 
 // mayStop reports whether the plant's operator has allowed the line to stop so that this node can leave its version.
-func (n *Node) mayStop() bool { return n.departure.permitted }
+func (t *Track) mayStop() bool { return t.departure.permitted }

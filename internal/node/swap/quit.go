@@ -3,8 +3,6 @@ package swap
 import (
 	"cmp"
 	"time"
-
-	"kestrel/internal/fleet"
 )
 
 // A node that is told to stop waits for its turn for quitPatience and its own load time, which a mate that restarts needs
@@ -25,7 +23,10 @@ type quit struct {
 }
 
 func (n *Node) beginQuit(now time.Duration) quit {
-	patience := min(quitPatience+n.versions.loadTimes[n.serving], longestQuit)
+	patience := quitPatience
+	for _, t := range n.tracks {
+		patience = min(patience+t.versions.loadTimes[t.serving], longestQuit)
+	}
 	return quit{asked: true, lenient: now + patience/2, desperate: now + patience*3/4, deadline: now + patience}
 }
 
@@ -42,33 +43,35 @@ func (n *Node) ending() *quit {
 
 func (n *Node) mayQuit() bool {
 	q := &n.quit
-	if q.asked && (n.serving == "" || !n.before(q.deadline) && (n.revoked || !n.lineRuns())) {
+	if q.asked && (!n.anyTrack((*Track).serves) || !n.before(q.deadline) && (n.revoked || !n.anyTrack((*Track).lineRuns))) {
 		q.granted = true
 	}
 	if !q.granted {
 		return false
 	}
 	// The strike of a load must leave the disk first, or an orderly stop would count as a death.
-	n.cancelLoad()
+	for _, t := range n.tracks {
+		t.cancelLoad()
+	}
 	q.saveBy = cmp.Or(q.saveBy, n.now+diskPatience)
 	return !n.disk.behind() || n.disk.failed || !n.before(q.saveBy)
 }
 
-func (n *Node) lineRuns() bool { return n.parts.judged && n.before(n.parts.last+quitPatience) }
+func (t *Track) lineRuns() bool { return t.parts.judged && t.before(t.parts.last+quitPatience) }
 
 // mayRetire reports whether the node may obey a plan that no longer lists it. A mate may have left on its word, so it
 // takes its turn if the line goes on. Its deadline holds whatever parts arrive, since no gate watches it any more.
-func (n *Node) mayRetire(line fleet.Line) bool {
+func (n *Node) mayRetire() bool {
 	if !n.retire.asked {
 		n.retire = n.beginQuit(n.now)
 		n.retire.lenient = n.now
 	}
-	return n.retire.granted || line.Mates(n.id) == 0 || !n.before(n.retire.deadline)
+	return n.retire.granted || n.line.Mates(n.id) == 0 || !n.before(n.retire.deadline)
 }
 
 // awaitsRestarts reports whether the node counts a mate that is down as out for its turn. In a rollback it does not, so
 // that it leaves at once, or shows as refused.
-func (n *Node) awaitsRestarts() bool { return n.turn.request.reason == toQuit && !n.rolledBack() }
+func (t *Track) awaitsRestarts() bool { return t.turn.request.reason == toQuit && !t.rolledBack() }
 
 // Revoked reports that the node's key is revoked. Its mates no longer answer it, so only its deadline can end its wait to stop.
 func (n *Node) Revoked() { n.revoked = true }

@@ -90,8 +90,8 @@ func TestARetiredNodeJudgesUntilItsMateIsBack(t *testing.T) {
 	s.retire()
 	s.wait(10 * time.Second)
 	s.serves("v1")
-	if s.disk.Epoch() != s.plan.Epoch || s.node.Stays(s.now) {
-		t.Errorf("its disk has epoch %d, and its mates may rely on it: %v", s.disk.Epoch(), s.node.Stays(s.now))
+	if s.disk.Epoch() != s.plan.Epoch || s.track().Stays(s.now) {
+		t.Errorf("its disk has epoch %d, and its mates may rely on it: %v", s.disk.Epoch(), s.track().Stays(s.now))
 	}
 	s.mate = &poll.Mate{ID: mate, Serving: true}
 	s.wait(askLater)

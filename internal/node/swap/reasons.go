@@ -50,6 +50,9 @@ type request struct {
 func (r request) leaves() bool  { return reasons[r.reason].leaves }
 func (r request) forGood() bool { return reasons[r.reason].forGood }
 
+// risksNode reports whether the turn may take the whole node out of service, and not just one of its names.
+func (r request) risksNode() bool { return r.first != "" || r.reason == toRisk || r.reason == toQuit }
+
 // situation is all that the terms of a turn depend on, besides the request.
 type situation struct {
 	settings fleet.Settings

@@ -10,14 +10,21 @@ import (
 
 // ToScore returns the loaded versions that some agent has references left for.
 func (n *Node) ToScore() (versions []plan.Version) {
-	f := n.fence()
+	for _, t := range n.tracks {
+		versions = append(versions, t.toScore()...)
+	}
+	return versions
+}
+
+func (t *Track) toScore() (versions []plan.Version) {
+	f := t.fence()
 	candidate, _ := f.Candidate()
 	if candidate.Version == "" && f.Prefetch() == "" {
 		return nil
 	}
-	for _, v := range n.loaded() {
-		asks := func(a agent) bool { return slices.Contains(a.references.Unscored, v) }
-		if (v == candidate.Version || f.IsGood(v)) && slices.ContainsFunc(n.agents, asks) {
+	for _, v := range t.loaded() {
+		asks := func(a agent) bool { return slices.Contains(a.references[t.model].Unscored, v) }
+		if (v == candidate.Version || f.IsGood(v)) && slices.ContainsFunc(t.agents, asks) {
 			versions = append(versions, v)
 		}
 	}
@@ -26,9 +33,9 @@ func (n *Node) ToScore() (versions []plan.Version) {
 
 // Scoring reports that the node has references to score, and that a mate is free to carry the line. A one-slot node stays
 // out of service only while that is repeated.
-func (n *Node) Scoring(now time.Duration) {
-	if v := n.turn.leftFor; n.scoresFirst(v) && n.isLoaded(v) {
-		n.turn.since = now
+func (t *Track) Scoring(now time.Duration) {
+	if v := t.turn.leftFor; t.scoresFirst(v) && t.isLoaded(v) {
+		t.turn.since = now
 	}
 }
 
@@ -36,7 +43,7 @@ func (n *Node) Scoring(now time.Duration) {
 // One that is asking for its turn already is not the one that the node counted on, and steady scoring must not keep it waiting.
 func (n *Node) SentToMate(now time.Duration) {
 	for _, last := range n.lastWords {
-		if last.Leaving && now < last.heard+askLater+AskTimeout {
+		if last.LeavesAny() && now < last.heard+askLater+AskTimeout {
 			return
 		}
 	}
@@ -47,21 +54,21 @@ func (n *Node) SentToMate(now time.Duration) {
 func (n *Node) JustSentToMate(now time.Duration) bool { return now < n.keepMatesUntil }
 
 // heldByReferences reports whether the line's references keep the node from starting to serve the version.
-func (n *Node) heldByReferences(v plan.Version) bool { return n.confirm.references.Holds(v) }
+func (t *Track) heldByReferences(v plan.Version) bool { return t.confirm.references.Holds(v) }
 
 // fellShort reports whether some agent has found the version worse than the one that the line runs, or in doubt.
-func (n *Node) fellShort(v plan.Version) bool {
-	return slices.ContainsFunc(n.agents, func(a agent) bool {
-		return a.references.Holds(v) && a.references.Decided && n.before(a.asked+2*poll.MaxHold)
+func (t *Track) fellShort(v plan.Version) bool {
+	return slices.ContainsFunc(t.agents, func(a agent) bool {
+		return a.references[t.model].Holds(v) && a.references[t.model].Decided && t.before(a.asked+2*poll.MaxHold)
 	})
 }
 
 // scoresFirst reports whether a one-slot node must load the version in order to score the references, out of service. It
 // waits until the incumbent has scored them, since its mates may have no time for that while it is gone.
-func (n *Node) scoresFirst(v plan.Version) bool {
-	unscored := n.confirm.references.Unscored
-	return n.heldByReferences(v) && slices.Contains(unscored, v) && !slices.Contains(unscored, n.memory.Served.Version)
+func (t *Track) scoresFirst(v plan.Version) bool {
+	unscored := t.confirm.references.Unscored
+	return t.heldByReferences(v) && slices.Contains(unscored, v) && !slices.Contains(unscored, t.history.Served.Version)
 }
 
 // OnlyNode reports whether the node's line has no other in service, so that to wait for a free mate would be to wait for ever.
-func (n *Node) OnlyNode() bool { return n.fence().Roster().Mates(n.id) == 0 }
+func (n *Node) OnlyNode() bool { return n.line.Mates(n.id) == 0 }

@@ -51,7 +51,7 @@ func TestOneSlotNodeScoresOutOfServiceOnlyWhileItsLineCanSpareIt(t *testing.T) {
 	for range 100 {
 		s.wait(poll.Window)
 		s.confirmHeld("v2")
-		s.node.Scoring(s.now)
+		s.track().Scoring(s.now)
 		s.serves("")
 		s.loading("")
 	}
@@ -177,7 +177,7 @@ func TestANodeThatPassesAVersionOverLoadsItsFallbackAgain(t *testing.T) {
 	s.reports(health.WorseOnReferences)
 	s.loads("v1")
 	s.reports(health.WorseOnReferences)
-	if d := s.orders.Duty; d.Version != "v2" || d.Fallback != "v1" || d.Second != "v1" {
+	if d := s.orders.Duties[""]; d.Version != "v2" || d.Fallback != "v1" || d.Second != "v1" {
 		t.Errorf("it has the duty %+v", d)
 	}
 	// The references are removed.
@@ -224,15 +224,15 @@ func TestANodeThatHasSentAPartOnStillTakesThoseOfAMateThatIsHeldUp(t *testing.T)
 	s := serving(t, twoSlots)
 	s.wait(handover)
 	s.node.SentToMate(s.now)
-	if !s.node.Stays(s.now) {
+	if !s.track().Stays(s.now) {
 		t.Error("it says that it is not free")
 	}
 }
 
 func TestANodeIsFreeAfterTheHandoverAlthoughNothingHasHappenedSince(t *testing.T) {
 	s := serving(t, oneSlot)
-	s.node.returned = s.now
-	if s.node.Stays(s.now+handover-1) || !s.node.Stays(s.now+handover) {
+	s.track().returned = s.now
+	if s.track().Stays(s.now+handover-1) || !s.track().Stays(s.now+handover) {
 		t.Error("the answer does not change at the end of the handover")
 	}
 }

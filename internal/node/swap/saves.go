@@ -61,11 +61,11 @@ func (d *disk) changeMinor(now time.Duration) {
 
 // changeFrom notes that the memory is about to name another version in the place of this one. That is minor in a
 // rollback, since a node that boots on a stopped version falls back again.
-func (n *Node) changeFrom(now time.Duration, v plan.Version) {
-	if f := n.fence(); f.Suspended(v) || f.Withdrawn(v) {
-		n.disk.changeMinor(now)
+func (t *Track) changeFrom(now time.Duration, v plan.Version) {
+	if f := t.fence(); f.Suspended(v) || f.Withdrawn(v) {
+		t.disk.changeMinor(now)
 	} else {
-		n.disk.change()
+		t.disk.change()
 	}
 }
 

@@ -17,12 +17,12 @@ func (s *script) hearOrder(kind plan.LocalKind) {
 func TestASuspensionAndItsPlanCostOneSync(t *testing.T) {
 	s := serving(t, false)
 	s.try("v2")
-	s.node.Judged(s.now, "v2", "")
+	s.track().Judged(s.now, "v2", "")
 	s.step()
 	before := s.orders.Save.Seq
 	s.hearOrder(plan.Suspension)
 	s.serves("v1")
-	s.node.Judged(s.now, "v1", "")
+	s.track().Judged(s.now, "v1", "")
 	s.step()
 	if s.orders.Save.Seq != before || s.orders.Seq == 0 {
 		t.Fatalf("after the order the node saves change %d (was %d), and its statement is %d", s.orders.Save.Seq, before, s.orders.Seq)
@@ -70,8 +70,8 @@ func TestANodeWhoseDiskHasFailedDoesNotReportARollbackAsSaved(t *testing.T) {
 		s.wait(diskPatience)
 		s.loads("v0")
 		s.serves("v0")
-		if r := s.report(); r.Epoch != s.disk.Epoch() || r.Unsaved != s.plan.Epoch || s.orders.Duty.Epoch != s.plan.Epoch {
-			t.Errorf("%s: the disk has epoch %d, the node stamps %d, and reports %+v", how, s.disk.Epoch(), s.orders.Duty.Epoch, r)
+		if r := s.report(); r.Epoch != s.disk.Epoch() || r.Unsaved != s.plan.Epoch || s.orders.Duties[""].Epoch != s.plan.Epoch {
+			t.Errorf("%s: the disk has epoch %d, the node stamps %d, and reports %+v", how, s.disk.Epoch(), s.orders.Duties[""].Epoch, r)
 		}
 		s.broken, s.frozen = false, false
 		s.step()

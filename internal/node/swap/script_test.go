@@ -160,7 +160,7 @@ func (s *script) loads(v plan.Version) {
 
 func (s *script) serves(v plan.Version) {
 	s.Helper()
-	if got := s.orders.Duty.Version; got != v {
+	if got := s.orders.Duties[""].Version; got != v {
 		s.Fatalf("the node serves %q, want %q", got, v)
 	}
 }
@@ -173,7 +173,7 @@ func (s *script) reports(cause health.Cause) {
 }
 
 func (s *script) crash(v plan.Version) {
-	s.node.Crashed(s.now, v)
+	s.track().Crashed(s.now, v)
 	s.step()
 }
 
@@ -186,13 +186,16 @@ func (s *script) failsToLoad(v plan.Version) {
 
 // crashForGood crashes a taken release, and again after the load that follows a first crash, so that it rests.
 func (s *script) crashForGood(v plan.Version) {
-	s.node.Crashed(s.now, v)
+	s.track().Crashed(s.now, v)
 	s.crash(v)
 }
 
 func (s *script) marks(v plan.Version, marked bool) {
 	s.Helper()
-	if d := s.orders.Duty; d.Version != v || d.Reinspect != marked {
+	if d := s.orders.Duties[""]; d.Version != v || d.Reinspect != marked {
 		s.Fatalf("the node has the duty %+v, want %s with reinspect %v", d, v, marked)
 	}
 }
+
+// track returns that of the default model name.
+func (s *script) track() *Track { return s.node.Track("") }

@@ -3,181 +3,186 @@ package swap
 import (
 	"slices"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
 // offered returns the line's candidate, which is in shadow on a node that the wave keeps on the incumbent. A node that the
 // wave spares has none.
-func (n *Node) offered() (plan.Candidate, bool) {
-	c, ok := n.fence().Candidate()
-	if slices.Contains(c.Spared, n.id) {
+func (t *Track) offered() (plan.Candidate, bool) {
+	c, ok := t.fence().Candidate()
+	if slices.Contains(c.Spared, t.id) {
 		return plan.Candidate{}, false
 	}
-	c.Shadow = c.Shadow || slices.Contains(c.Kept, n.id)
+	c.Shadow = c.Shadow || slices.Contains(c.Kept, t.id)
 	return c, ok
 }
 
 // candidate returns the line's candidate if this node takes part in it. One that serves it already stays in, even if
 // its line can no longer spare it for a swap. So does any once the rollout has passed, since an operator may let it stop.
-func (n *Node) candidate() (plan.Candidate, bool) {
-	f := n.fence()
-	c, ok := n.offered()
-	self, listed := f.Node(n.id)
-	if !ok || !listed || self.OneSlot && c.Shadow {
+func (t *Track) candidate() (plan.Candidate, bool) {
+	f := t.fence()
+	c, ok := t.offered()
+	self, listed := f.Node(t.id)
+	if !ok || !listed || self.OneSlot && c.Shadow || t.cramped && (c.Shadow || c.Version != t.serving) {
 		return plan.Candidate{}, false
 	}
-	if c.Version != n.serving && !c.Late && !f.Roster().CanSwap(self, n.memory.Plan.Settings) {
+	if c.Version != t.serving && !c.Late && !f.Roster().CanSwap(self, t.obeyed.Plan.Settings) {
 		return plan.Candidate{}, false
 	}
 	return c, true
 }
 
-// declined returns the candidate that the line's wave asks for and that this node can never swap to, or "".
-func (n *Node) declined() plan.Version {
-	c, offered := n.offered()
-	if _, taken := n.candidate(); !offered || taken || c.Shadow {
-		return ""
+// declined returns the candidate that the line's wave asks for and that this node cannot swap to, if any, and why.
+func (t *Track) declined() (plan.Version, health.Cause) {
+	c, offered := t.offered()
+	switch _, taken := t.candidate(); {
+	case !offered || taken:
+	case t.cramped && (!c.Late || t.needed(t.model)):
+		return c.Version, health.NoFreeSlot
+	case !t.cramped && !c.Shadow:
+		return c.Version, health.LineTooSmall
 	}
-	return c.Version
+	return "", ""
 }
 
 // next returns the newer release that the node should move to, if any.
-func (n *Node) next() (next plan.Release, shadow bool) {
-	offer, _ := n.candidate()
-	inStep := offer.Version == "" && n.serving != "" && n.fence().Releases().Head().Same(n.memory.Served) && n.onSound()
-	if inStep || n.onCandidate() && n.fit() {
+func (t *Track) next() (next plan.Release, shadow bool) {
+	offer, _ := t.candidate()
+	inStep := offer.Version == "" && t.serving != "" && t.fence().Releases().Head().Same(t.history.Served) && t.onSound()
+	if inStep || t.onCandidate() && t.fit() {
 		return plan.Release{}, false
 	}
 	resting := func(v plan.Version) bool {
 		// One that fails on many parts needs its fallback beside it, which leaves no slot for the offer.
-		return n.versions.failed(v) && (n.resting(v) || v == n.parts.givenUp && offer.Version != "") || n.failedOnMate(v)
+		return t.versions.failed(v) && (t.resting(v) || v == t.parts.givenUp && offer.Version != "") || t.failedOnMate(v)
 	}
-	next = n.choice().next(n.current(), wish{offer: offer, named: n.word(), resting: resting})
+	next = t.choice().next(t.current(), wish{offer: offer, named: t.word(), resting: resting})
 	return next, offer.Shadow && next.Same(offer.Release)
 }
 
 // current returns the release that the node serves, or is falling back to.
-func (n *Node) current() plan.Release {
-	if n.fit() {
-		return n.served()
+func (t *Track) current() plan.Release {
+	if t.fit() {
+		return t.served()
 	}
-	return n.lastKnownGood()
+	return t.lastKnownGood()
 }
 
 // served returns the release that the node served last, as the plan has it now.
-func (n *Node) served() plan.Release { return n.fence().Place(n.memory.Served) }
+func (t *Track) served() plan.Release { return t.fence().Place(t.history.Served) }
 
 // needsNoWord reports whether the node may move forward to the version without HQ: it has served it before, a rollback
 // has named it, or the node has nothing sound to stay on.
-func (n *Node) needsNoWord(v plan.Version) bool {
-	c := n.lineage()
+func (t *Track) needsNoWord(v plan.Version) bool {
+	c := t.lineage()
 	r := c.track.Place(plan.Release{Version: v})
-	if !c.sound(r) || !c.free(r) && c.sound(n.current()) {
+	if !c.sound(r) || !c.free(r) && c.sound(t.current()) {
 		return false
 	}
-	next, _ := n.next()
+	next, _ := t.next()
 	return next.Same(r)
 }
 
 // onCandidate reports whether the node serves its version as the line's offer, on HQ's word. A version that is rolled out
 // again is an older taken one too, and a node serves it as one or the other.
-func (n *Node) onCandidate() bool {
-	c, ok := n.candidate()
-	return ok && c.Version == n.serving && n.memory.Invited == c.Since
+func (t *Track) onCandidate() bool {
+	c, ok := t.candidate()
+	return ok && c.Version == t.serving && t.history.Invited == c.Since
 }
 
 // onSound reports whether the node serves a sound release as such, and not as an offer of its version that has ended.
-func (n *Node) onSound() bool {
-	served := n.served()
-	return served.Version == n.serving && served.Since >= n.memory.Served.Since && n.lineage().sound(served)
+func (t *Track) onSound() bool {
+	served := t.served()
+	return served.Version == t.serving && served.Since >= t.history.Served.Since && t.lineage().sound(served)
 }
 
 // onLastResort reports whether the node serves a release that nothing vouches for, because it has no other.
-func (n *Node) onLastResort() bool { return n.fit() && !n.onCandidate() && !n.onSound() }
+func (t *Track) onLastResort() bool { return t.fit() && !t.onCandidate() && !t.onSound() }
 
 // fit reports whether the serving version may go on serving. If not, the node falls back.
-func (n *Node) fit() bool {
-	if n.onCandidate() {
-		c, _ := n.candidate()
-		return !c.Shadow && n.confirmed()
+func (t *Track) fit() bool {
+	if t.onCandidate() {
+		c, _ := t.candidate()
+		return !c.Shadow && t.confirmed()
 	}
-	return n.onSound() || n.serving != "" && n.lastKnownGood().Same(n.memory.Served)
+	return t.onSound() || t.serving != "" && t.lastKnownGood().Same(t.history.Served)
 }
 
 // invited reports whether the node gives unmarked verdicts with a release that HQ's word has named.
-func (n *Node) invited() bool {
-	return n.memory.Invited == n.served().Since && n.fit() && !n.onLastResort()
+func (t *Track) invited() bool {
+	return t.history.Invited == t.served().Since && t.fit() && !t.onLastResort()
 }
 
 // voidInvitation keeps a node that has missed a hold from leading its line back to the release once a plan lifts that.
-func (n *Node) voidInvitation(p *plan.Plan) {
-	missed := func(h plan.HoldRecord) bool { return h.EndedAfter(n.highest(), n.id.Line(), n.memory.Served) }
-	if slices.ContainsFunc(p.Lifted, missed) && n.fence().IsGood(n.memory.Served.Version) && !n.onCandidate() {
-		n.memory.Invited = 0
+func (t *Track) voidInvitation(p *plan.Plan) {
+	missed := func(h plan.HoldRecord) bool { return h.EndedAfter(t.highest(), t.id.Line(), t.history.Served) }
+	if slices.ContainsFunc(p.Lifted, missed) && t.fence().IsGood(t.history.Served.Version) && !t.onCandidate() {
+		t.history.Invited = 0
 	}
 }
 
 // onWithdrawn reports whether the serving version is withdrawn, by the node's plan or one that it has notice of.
-func (n *Node) onWithdrawn() bool {
-	return n.serving != "" && (n.notice != nil && n.notice.suspect || n.fence().Withdrawn(n.serving))
+func (t *Track) onWithdrawn() bool {
+	return t.serving != "" && (t.notice != nil && t.notice.suspect || t.fence().Withdrawn(t.serving))
 }
 
 // knownWithdrawn reports whether any plan or order that the node has received withdraws the version.
-func (n *Node) knownWithdrawn(v plan.Version) bool { return n.newestFence().Withdrawn(v) }
+func (t *Track) knownWithdrawn(v plan.Version) bool { return t.newestFence().Withdrawn(v) }
 
 // rolledBack reports whether the serving version is withdrawn or suspended.
-func (n *Node) rolledBack() bool {
-	return n.onWithdrawn() || n.serving != "" && n.fence().Suspended(n.serving)
+func (t *Track) rolledBack() bool {
+	return t.onWithdrawn() || t.serving != "" && t.fence().Suspended(t.serving)
 }
 
 // choose switches among the versions that are loaded.
-func (n *Node) choose() {
-	n.dropImpostors()
-	f := n.fence()
-	if _, listed := f.Node(n.id); !listed || !n.ready() || !n.isLoaded(n.serving) {
-		n.serving = ""
-		if !listed || !n.ready() {
+func (t *Track) choose() {
+	t.dropImpostors()
+	f := t.fence()
+	if _, listed := f.Node(t.id); !listed || !t.ready() || !t.isLoaded(t.serving) {
+		t.serving = ""
+		if !listed || !t.ready() {
 			return
 		}
 	}
-	next, shadow := n.next()
-	fallback := n.lastKnownGood()
+	next, shadow := t.next()
+	fallback := t.lastKnownGood()
 	switch {
-	case !shadow && n.notice == nil && slices.Contains(n.confirm.loaded, next.Version) && n.cleared(next.Version):
-		n.serve(next, true)
-	case n.notice == nil && n.isLoaded(next.Version) && n.needsNoWord(next.Version) && n.canStamp(next.Version):
-		n.serve(next, false)
-	case n.fit():
-	case n.isLoaded(fallback.Version) && n.canStamp(fallback.Version) && (n.notice == nil || n.retire.asked || !f.MayStamp(n.serving)):
+	case !shadow && t.notice == nil && slices.Contains(t.confirm.loaded, next.Version) && t.cleared(next.Version):
+		t.serve(next, true)
+	case t.notice == nil && t.isLoaded(next.Version) && t.needsNoWord(next.Version) && t.canStamp(next.Version):
+		t.serve(next, false)
+	case t.fit():
+	case t.isLoaded(fallback.Version) && t.canStamp(fallback.Version) && (t.notice == nil || t.retire.asked || !f.MayStamp(t.serving)):
 		// Any other notice says that the newer plan allows none of the loaded versions, so the fallback is no improvement.
-		n.serve(fallback, false)
-	case !f.MayStamp(n.serving):
-		n.serving = ""
+		t.serve(fallback, false)
+	case !f.MayStamp(t.serving):
+		t.serving = ""
 	}
 	// A node that came to its release for want of another is invited as soon as its line could have begun it.
-	if served := n.served(); n.memory.Invited != served.Since && n.onSound() && (served.Chosen || n.clearedByHQ(n.serving)) {
-		if c, _ := f.Candidate(); c.Version != n.serving {
-			n.memory.Invited = served.Since
-			n.disk.changeMinor(n.now)
+	if served := t.served(); t.history.Invited != served.Since && t.onSound() && (served.Chosen || t.clearedByHQ(t.serving)) {
+		if c, _ := f.Candidate(); c.Version != t.serving {
+			t.history.Invited = served.Since
+			t.disk.changeMinor(t.now)
 		}
 	}
 }
 
 // serve switches to the release. onWord says that HQ has just named it.
-func (n *Node) serve(r plan.Release, onWord bool) {
-	if n.serving == "" {
+func (t *Track) serve(r plan.Release, onWord bool) {
+	if t.serving == "" {
 		// The parts that it turned away meanwhile say nothing of the line from now on.
-		n.returned, n.parts.unjudged = n.now, 0
+		t.returned, t.parts.unjudged = t.now, 0
 	}
-	n.serving, n.switched = r.Version, n.now
-	n.turn.end()
+	t.serving, t.switched = r.Version, t.now
+	t.turn.end()
 	var invited plan.Epoch
-	if onWord || n.memory.Invited == r.Since && n.lineage().sound(r) {
+	if onWord || t.history.Invited == r.Since && t.lineage().sound(r) {
 		invited = r.Since
 	}
-	if !n.memory.Served.Same(r) || n.memory.Invited != invited {
-		n.changeFrom(n.now, n.memory.Served.Version)
-		n.memory.Own = n.lineage().own
-		n.memory.Served, n.memory.Invited = r, invited
+	if !t.history.Served.Same(r) || t.history.Invited != invited {
+		t.changeFrom(t.now, t.history.Served.Version)
+		t.history.Own = t.lineage().own
+		t.history.Served, t.history.Invited = r, invited
 	}
 }

@@ -40,19 +40,20 @@ type attempt struct {
 
 // Loaded reports how a load ended. It returns true if the node has taken the version into a slot.
 func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
-	if n.load == nil || n.load.ID != id {
+	t := n.firstTrack(func(t *Track) bool { return t.load != nil && t.load.ID == id })
+	if t == nil {
 		return false
 	}
-	item, began := n.load.Item, n.load.began
-	n.cancelLoad()
+	item, began := t.load.Item, t.load.began
+	t.cancelLoad()
 	switch outcome {
 	case Succeeded:
-		n.slots = append(n.slots, item)
-		n.turn.since = now
-		n.versions.loaded(item.Version, now-began)
+		t.slots = append(t.slots, item)
+		t.turn.since = now
+		t.versions.loaded(item.Version, now-began)
 	case Failed:
-		delete(n.versions.loadTimes, item.Version)
-		n.fail(now, item.Version)
+		delete(t.versions.loadTimes, item.Version)
+		t.fail(now, item.Version)
 	case Damaged:
 	}
 	return outcome == Succeeded
@@ -60,97 +61,97 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 
 // Crashed reports that a version has stopped working. The first crash of a taken release may be chance, such as a runner that
 // was killed, so the node loads it again at once.
-func (n *Node) Crashed(now time.Duration, v plan.Version) {
-	if n.versions.record(v).Count > 0 || !n.fence().IsGood(v) {
-		n.fail(now, v)
+func (t *Track) Crashed(now time.Duration, v plan.Version) {
+	if t.versions.record(v).Count > 0 || !t.fence().IsGood(v) {
+		t.fail(now, v)
 		return
 	}
-	n.Lost(v)
-	n.versions.setRecord(v, Strike{Release: n.newestPlace(v), Count: 1, Mended: 1})
+	t.Lost(v)
+	t.versions.setRecord(v, Strike{Release: t.newestPlace(v), Count: 1, Mended: 1})
 }
 
 // fail unloads a version, and lets it rest.
-func (n *Node) fail(now time.Duration, v plan.Version) {
-	n.unload(func(s plan.Item) bool { return s.Version == v })
-	n.versions.fail(now, n.newestPlace(v))
-	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(h plan.Version) bool { return h == v })
-	if n.turn.leftFor != v {
+func (t *Track) fail(now time.Duration, v plan.Version) {
+	t.unload(func(s plan.Item) bool { return s.Version == v })
+	t.versions.fail(now, t.newestPlace(v))
+	t.holds = slices.DeleteFunc(slices.Clone(t.holds), func(h plan.Version) bool { return h == v })
+	if t.turn.leftFor != v {
 		// A node that cannot get back into service must not hold up its line's other swaps.
-		n.turn.out = false
+		t.turn.out = false
 	}
 }
 
-func (n *Node) loaded() []plan.Version {
+func (t *Track) loaded() []plan.Version {
 	var versions []plan.Version
-	for _, s := range n.slots {
+	for _, s := range t.slots {
 		versions = append(versions, s.Version)
 	}
 	return versions
 }
 
-func (n *Node) isLoaded(v plan.Version) bool {
-	return slices.ContainsFunc(n.slots, func(s plan.Item) bool { return s.Version == v })
+func (t *Track) isLoaded(v plan.Version) bool {
+	return slices.ContainsFunc(t.slots, func(s plan.Item) bool { return s.Version == v })
 }
 
-func (n *Node) isLoading(v plan.Version) bool { return n.load != nil && n.load.Version == v }
+func (t *Track) isLoading(v plan.Version) bool { return t.load != nil && t.load.Version == v }
 
-func (n *Node) unload(which func(plan.Item) bool) {
-	n.slots = slices.DeleteFunc(n.slots, which)
-	n.confirm.loaded = slices.DeleteFunc(slices.Clone(n.confirm.loaded), func(v plan.Version) bool { return !n.isLoaded(v) })
+func (t *Track) unload(which func(plan.Item) bool) {
+	t.slots = slices.DeleteFunc(t.slots, which)
+	t.confirm.loaded = slices.DeleteFunc(slices.Clone(t.confirm.loaded), func(v plan.Version) bool { return !t.isLoaded(v) })
 }
 
 // dropImpostors unloads any version whose bytes are not those that the signed plan names. An HQ that has lost its history may give a name anew.
-func (n *Node) dropImpostors() {
-	n.unload(func(s plan.Item) bool {
-		model, listed := n.memory.Plan.Models[s.Version]
+func (t *Track) dropImpostors() {
+	t.unload(func(s plan.Item) bool {
+		model, listed := t.obeyed.Plan.Models[s.Version]
 		return listed && model.Digest != s.Model.Digest
 	})
 }
 
 // unloadUseless frees the slot of a version that can neither serve nor give an opinion. A suspended one stays until HQ
 // has decided or its slot is needed, since it may return to service.
-func (n *Node) unloadUseless(g goal) {
-	f := n.fence()
-	candidate, _ := n.candidate()
-	self, _ := f.Node(n.id)
-	n.unload(func(s plan.Item) bool {
+func (t *Track) unloadUseless(g goal) {
+	f := t.fence()
+	candidate, _ := t.candidate()
+	self, _ := f.Node(t.id)
+	t.unload(func(s plan.Item) bool {
 		useful := !self.OneSlot && (slices.ContainsFunc(f.Releases(), named(s.Version)) || s.Version == candidate.Version || f.Suspended(s.Version))
-		return s.Version != n.serving && s.Version != g.Version && !useful
+		return s.Version != t.serving && s.Version != g.Version && !useful
 	})
 }
 
-func (n *Node) startLoad(g goal) {
-	if n.load != nil && n.load.Item == g.Item {
-		n.load.urgent = n.load.urgent || g.why == backward
+func (t *Track) startLoad(g goal) {
+	if t.load != nil && t.load.Item == g.Item {
+		t.load.urgent = t.load.urgent || g.why == backward
 		return
 	}
-	n.cancelLoad()
-	n.unload(func(s plan.Item) bool { return s.Version != n.serving })
-	n.loads++
+	t.cancelLoad()
+	t.unload(func(s plan.Item) bool { return s.Version != t.serving })
+	t.loads++
 	urgent := g.why == backward
 	// A fallback that has only given errors here puts the node's service at no risk.
-	first := !n.proven(g.Version) && (!urgent || n.serving != "" && !n.versions.failed(g.Version)) || n.wouldRiskLine(g) || n.firstBeside(g)
-	candidate, _ := n.fence().Candidate()
-	load := Load{ID: n.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
-	n.load = &attempt{Load: load, urgent: urgent, first: first, began: n.now}
+	first := !t.proven(g.Version) && (!urgent || t.hasServiceToLose() && !t.versions.failed(g.Version)) || t.wouldRiskLine(g) || t.firstBeside(g)
+	candidate, _ := t.fence().Candidate()
+	load := Load{ID: t.loads, Item: g.Item, Candidate: candidate.Version == g.Version}
+	t.load = &attempt{Load: load, urgent: urgent, first: first, began: t.now}
 	// What has worked before a boot may kill the node after it, as with a new driver.
-	if !urgent || !n.versions.working(g.Version) || len(n.versions.loadTimes) == 0 {
-		n.versions.try(n.newestPlace(g.Version))
-		n.load.struck = n.disk.changes
+	if !urgent || !t.versions.working(g.Version) || len(t.versions.loadTimes) == 0 {
+		t.versions.try(t.newestPlace(g.Version))
+		t.load.struck = t.disk.changes
 	}
 }
 
 // cancelLoad ends the load in progress, and takes back its strike.
-func (n *Node) cancelLoad() {
-	if n.load != nil && n.load.struck != 0 {
-		n.versions.tried(n.newestPlace(n.load.Version))
+func (t *Track) cancelLoad() {
+	if t.load != nil && t.load.struck != 0 {
+		t.versions.tried(t.newestPlace(t.load.Version))
 	}
-	n.load = nil
+	t.load = nil
 }
 
-func (n *Node) loadOrder() Load {
-	if n.load == nil || n.load.struck > n.disk.saved.Seq && (!n.load.urgent || !n.disk.failed && n.before(n.load.began+strikePatience)) {
+func (t *Track) loadOrder() Load {
+	if t.load == nil || t.load.struck > t.disk.saved.Seq && (!t.load.urgent || !t.disk.failed && t.before(t.load.began+strikePatience)) {
 		return Load{}
 	}
-	return n.load.Load
+	return t.load.Load
 }

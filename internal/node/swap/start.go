@@ -55,8 +55,11 @@ func (n *Node) tryToStart() {
 		return
 	}
 	// A full disk does not keep a node from starting.
-	if (n.onDisk() || n.disk.failed) && n.mayStart() {
+	if (n.disk.epoch() >= n.memory.Epoch() || n.disk.failed) && n.mayStart() {
 		n.stamp.plan = n.memory.Plan
+		for _, t := range n.tracks {
+			t.stamped = n.stamp.plan
+		}
 	}
 }
 

@@ -19,12 +19,12 @@ func TestANodeStampsAnEpochOnlyOnceAnotherHasSavedIt(t *testing.T) {
 	s.hear(alone, s.plan)
 	s.reports(health.NoCopy)
 	s.loading("")
-	if stamped := s.orders.Duty.Epoch; stamped != 1 {
+	if stamped := s.orders.Duties[""].Epoch; stamped != 1 {
 		t.Fatalf("it stamps epoch %d without a copy", stamped)
 	}
 	s.confirm()
 	s.loading("v2")
-	if stamped := s.orders.Duty.Epoch; stamped != 2 {
+	if stamped := s.orders.Duties[""].Epoch; stamped != 2 {
 		t.Fatalf("it stamps epoch %d with a copy", stamped)
 	}
 }
@@ -38,11 +38,11 @@ func TestAVersionThatOnlyTheNewPlanNamesWaitsForTheDiskButNotForEver(t *testing.
 	s.hear(poll.Answer{Plan: &plan.Signed{}}, s.plan)
 	s.wait(strikePatience)
 	s.loads("v0")
-	if d := s.orders.Duty; d.Version != "v1" || d.Epoch != 1 || !d.Reinspect {
+	if d := s.orders.Duties[""]; d.Version != "v1" || d.Epoch != 1 || !d.Reinspect {
 		t.Fatalf("while the plan is being saved: %+v", d)
 	}
 	s.wait(diskPatience - strikePatience)
-	if d := s.orders.Duty; d.Version != "v0" || d.Epoch != 2 {
+	if d := s.orders.Duties[""]; d.Version != "v0" || d.Epoch != 2 {
 		t.Fatalf("with a disk that hangs: %+v", d)
 	}
 }

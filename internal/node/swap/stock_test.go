@@ -89,7 +89,7 @@ func TestNodeWhoseDiskHangsLeavesAWithdrawnVersion(t *testing.T) {
 
 func TestAFallbackThatCrashedOnceIsKeptAndLoadedAgain(t *testing.T) {
 	s := onV2(t)
-	s.node.Crashed(s.now, "v1")
+	s.track().Crashed(s.now, "v1")
 	s.step()
 	if !s.keeps("v1") {
 		t.Fatal("the node deletes its only fallback")
@@ -126,7 +126,7 @@ func TestANodeKeepsTheVersionThatItCameFromThroughItsRest(t *testing.T) {
 		s.crashForGood("v2")
 		s.wait(spareDelay)
 		s.loads("v1")
-		if d := s.orders.Duty; !slices.Contains(s.orders.Keep, modelOf("v2")) || promoted && d.Second != "" || d.Fallback != "v1" {
+		if d := s.orders.Duties[""]; !slices.Contains(s.orders.Keep, modelOf("v2")) || promoted && d.Second != "" || d.Fallback != "v1" {
 			t.Errorf("promoted %v: while v2 rests, the node keeps %d models, with the duty %+v", promoted, len(s.orders.Keep), d)
 		}
 		return s
@@ -135,7 +135,7 @@ func TestANodeKeepsTheVersionThatItCameFromThroughItsRest(t *testing.T) {
 		s := crashed(promoted)
 		s.wait(time.Minute)
 		s.loads("v2")
-		if d := s.orders.Duty; d.Version != "v3" || d.Second != "v2" {
+		if d := s.orders.Duties[""]; d.Version != "v3" || d.Second != "v2" {
 			t.Errorf("promoted %v: after the rest it has the duty %+v", promoted, d)
 		}
 
@@ -159,14 +159,14 @@ func TestANodeOnAStandInTriesItsBaselineAgainDuringARollout(t *testing.T) {
 		s.offerV3(shadow)
 		s.loads("v3")
 		s.confirm()
-		if d := s.orders.Duty; d.Version != "v1" && d.Second != "v1" || !s.keeps("v2") {
+		if d := s.orders.Duties[""]; d.Version != "v1" && d.Second != "v1" || !s.keeps("v2") {
 			t.Errorf("while v2 rests, the node has the orders %+v", s.orders)
 		}
 		s.wait(time.Minute)
 		if s.loads("v2"); shadow {
 			s.loads("v3")
 		}
-		if d := s.orders.Duty; d.Newer != "v3" || d.Version != "v2" && d.Second != "v2" {
+		if d := s.orders.Duties[""]; d.Newer != "v3" || d.Version != "v2" && d.Second != "v2" {
 			t.Errorf("after the rest it has the duty %+v", d)
 		}
 	}
@@ -182,14 +182,14 @@ func (s *script) offerV3(shadow bool) {
 func TestAShadowKeepsTheVersionThatReadsTheLinesFrames(t *testing.T) {
 	for name, part := range map[string]func(*script){
 		"a fifth fail": func(s *script) {
-			s.node.Judged(s.now, "v1", "v2")
+			s.track().Judged(s.now, "v1", "v2")
 			for range 4 {
-				s.node.Judged(s.now, "v2", "")
+				s.track().Judged(s.now, "v2", "")
 			}
 		},
 		"all are doubtful": func(s *script) {
-			s.node.Doubted("v2")
-			s.node.Judged(s.now, "v1", "")
+			s.track().Doubted("v2")
+			s.track().Judged(s.now, "v1", "")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -227,8 +227,8 @@ func TestANodeOnANewDiskReturnsToAFallbackThatHasRested(t *testing.T) {
 	}
 	s := crashed()
 	s.wait(time.Minute)
-	if s.loads("v2"); s.orders.Duty.Fallback != "v2" {
-		t.Errorf("it keeps %s as its fallback", s.orders.Duty.Fallback)
+	if s.loads("v2"); s.orders.Duties[""].Fallback != "v2" {
+		t.Errorf("it keeps %s as its fallback", s.orders.Duties[""].Fallback)
 	}
 
 	s = crashed()
@@ -243,13 +243,13 @@ func TestANodeOnANewDiskReturnsToAFallbackThatHasRested(t *testing.T) {
 func TestAStandInGivesTheSecondOpinionIfTheLostVersionWillHaveNoTry(t *testing.T) {
 	s := onV2(t)
 	s.crashForGood("v2")
-	s.node.versions.setRecord("v2", Strike{Release: s.node.newestPlace("v2"), Count: failure}) // as after two boots that were cut short
+	s.track().versions.setRecord("v2", Strike{Release: s.track().newestPlace("v2"), Count: failure}) // as after two boots that were cut short
 	s.step()
 	s.offerV3(false)
 	s.loads("v3")
 	s.confirm()
-	if s.serves("v3"); s.orders.Duty.Second != "v1" {
-		t.Errorf("the second opinion is that of %q", s.orders.Duty.Second)
+	if s.serves("v3"); s.orders.Duties[""].Second != "v1" {
+		t.Errorf("the second opinion is that of %q", s.orders.Duties[""].Second)
 	}
 	s.wait(2 * time.Minute)
 	s.loading("") // it may be the line's last node

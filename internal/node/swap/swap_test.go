@@ -74,7 +74,7 @@ func TestFailedDiskStopsNoRollback(t *testing.T) {
 	s.confirm()
 	s.serves("v1")
 	s.reports(health.DiskFull)
-	if epoch := s.orders.Duty.Epoch; epoch != s.disk.Epoch() {
+	if epoch := s.orders.Duties[""].Epoch; epoch != s.disk.Epoch() {
 		t.Fatalf("the node stamps epoch %d, which is not on its disk", epoch)
 	}
 
@@ -190,7 +190,7 @@ func TestAWithdrawalThatWaitsOutlivesAPlanThatForgetsIt(t *testing.T) {
 	s.confirm()
 	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = nil, good })
 	s.confirm()
-	if d := s.orders.Duty; !d.Reinspect || !slices.Contains(s.disk.Withdrawn, "v1") {
+	if d := s.orders.Duties[""]; !d.Reinspect || !slices.Contains(s.disk.Withdrawn, "v1") {
 		t.Errorf("the node has the duty %+v, and remembers %v", d, s.disk.Withdrawn)
 	}
 }
@@ -246,7 +246,7 @@ func TestAVersionThatHasLoadedAgainIsNotHeldAgainstAtLaterBoots(t *testing.T) {
 		s.loads("v2")
 		s.serves("v2")
 	}
-	s.node.Crashed(s.now, "v2")
+	s.track().Crashed(s.now, "v2")
 	s.step()
 	s.loads("v1")
 	s.wait(2*time.Minute - 1)
@@ -266,13 +266,13 @@ func TestAStrikeThatAnEarlierReleaseKeptIsNotHeldAgainstAVersionThatWorks(t *tes
 func TestACutOffNodeReturnsToTheGoodVersionThatItLost(t *testing.T) {
 	s := onV2(t)
 	s.wait(s.plan.Settings.HealthMaxAge)
-	s.node.Lost("v2")
+	s.track().Lost("v2")
 	s.step()
 	s.serves("v1")
 	s.loads("v2")
 	s.serves("v2")
 
-	s.node.Lost("v2")
+	s.track().Lost("v2")
 	s.step()
 	s.hearOrder(plan.OperatorRollback)
 	s.loading("")

@@ -26,8 +26,8 @@ const (
 // ask at once, at least one sees the other's mark.
 type turn struct {
 	request request
-	nonce   uint64
-	ask     Ask
+	// round is the number of the node's round of asking in which the track takes part, or zero.
+	round uint64
 	// marked is set while the node claims its turn. yielding is set instead while it only watches for one.
 	marked, yielding bool
 	asked, nextAsk   time.Duration
@@ -46,7 +46,7 @@ type turn struct {
 }
 
 // giveWay drops the request, and with it any answers on their way.
-func (t *turn) giveWay() { *t = turn{nonce: t.nonce, out: t.out, leftFor: t.leftFor, since: t.since} }
+func (t *turn) giveWay() { *t = turn{out: t.out, leftFor: t.leftFor, since: t.since} }
 
 // want begins anew if the request has changed.
 func (t *turn) want(r request) {
@@ -58,17 +58,15 @@ func (t *turn) want(r request) {
 
 // use ends the wait for the request, which has been granted.
 func (t *turn) use(now time.Duration) {
-	*t = turn{nonce: t.nonce, out: t.request.leaves() && !t.request.forGood(), since: now}
+	*t = turn{out: t.request.leaves() && !t.request.forGood(), since: now}
 }
 
 // end is for a node that has switched versions, and so needs no turn any more.
-func (t *turn) end() { *t = turn{nonce: t.nonce} }
+func (t *turn) end() { *t = turn{} }
 
-// claim begins a round of asking.
-func (t *turn) claim(now time.Duration) {
-	t.nonce++
-	t.marked, t.asked = !t.yielding, now
-	t.ask = Ask{Nonce: t.nonce}
+// claim joins a round of asking that is about to begin.
+func (t *turn) claim(now time.Duration, round uint64) {
+	t.marked, t.asked, t.round = !t.yielding, now, round
 }
 
 // holds reports whether the mates have seen the node's mark, and their answers are young enough to go by.
@@ -79,131 +77,129 @@ func (t *turn) missed(now time.Duration, thin, yield bool) {
 	if thin && !t.thin {
 		t.thinSince = now
 	}
-	t.ask, t.answered, t.answers = Ask{}, false, nil
+	t.round, t.answered, t.answers = 0, false, nil
 	t.thin, t.yielding, t.marked = thin, yield, t.marked && !yield
 }
 
 // takeTurn carries out the request if the line allows it, and otherwise returns why not.
 // It runs only while the goal stands, so a turn that comes after the plan has changed is never used.
-func (n *Node) takeTurn(g goal, r request) health.Cause {
-	t := &n.turn
-	if t.want(r); r.reason == noReason {
+func (t *Track) takeTurn(g goal, r request) health.Cause {
+	if t.turn.want(r); r.reason == noReason {
 		return ""
 	}
-	line, s := n.roster(), n.situation(g)
+	s := t.situation(g)
 	terms := s.terms(r)
 	if r.leaves() && s.mates < terms.need {
-		t.giveWay()
+		t.turn.giveWay()
 		return health.LineMinimum
 	}
 	// A node that stops starts no newer version, so nothing that holds that version holds the node.
 	swaps := r.leaves() && r.reason != toQuit && g.why == forward
-	if swaps && n.heldByReferences(g.Version) && !n.scoresFirst(g.Version) {
-		t.giveWay()
+	if swaps && t.heldByReferences(g.Version) && !t.scoresFirst(g.Version) {
+		t.turn.giveWay()
 		return health.ScoringReferences
 	}
 	// A disk that is behind would keep the load from beginning, with the node out of service.
-	if swaps && (!n.clearedByHQ(g.Version) && !n.needsNoWord(g.Version) || n.disk.behind()) {
-		t.giveWay()
-		return n.awaitedWord(g.Version)
+	if swaps && (!t.clearedByHQ(g.Version) && !t.needsNoWord(g.Version) || t.disk.behind()) {
+		t.turn.giveWay()
+		return t.awaitedWord(g.Version)
 	}
-	if t.answered && n.weighAnswers(g, line, terms) {
-		n.useTurn(g, r)
+	if t.turn.answered && t.weighAnswers(g, terms) {
+		t.useTurn(g, r)
 		return ""
 	}
-	if t.ask.Nonce == 0 && !n.before(t.nextAsk) {
-		n.askMates(line)
+	if t.turn.round == 0 && !t.before(t.turn.nextAsk) && !t.anyTrack((*Track).awaitsAnswers) {
+		t.turn.claim(t.now, t.rounds+1)
 	}
 	switch {
-	case g.why != backward && n.failedOnMate(r.first):
+	case g.why != backward && t.failedOnMate(r.first):
 		return health.FailedOnMate
-	case t.thin && !n.before(t.thinSince+refuseAfter):
+	case t.turn.thin && !t.before(t.turn.thinSince+refuseAfter):
 		return health.LineMinimum
 	case r.first != "":
 		return health.WaitingForMate
-	case t.untried:
+	case t.turn.untried:
 		return health.WaitingForPart
 	}
 	return health.WaitingForTurn
 }
 
-func (n *Node) situation(g goal) situation {
-	line, q := n.roster(), n.ending()
-	s := situation{
-		settings: n.memory.Plan.Settings, nodes: len(line.Nodes), mates: line.Mates(n.id),
-		fallingBack: g.why == backward, mayStop: n.mayStop(),
-		hurried: n.now >= q.lenient || n.rolledBack(), desperate: n.now >= q.desperate,
+func (t *Track) situation(g goal) situation {
+	q := t.ending()
+	return situation{
+		settings: t.memory.Plan.Settings, nodes: len(t.line.Nodes), mates: t.line.Mates(t.id),
+		fallingBack: g.why == backward, mayStop: t.mayStop() && (!t.turn.request.risksNode() || len(t.others()) == 0),
+		hurried: t.now >= q.lenient || t.rolledBack(), desperate: t.now >= q.desperate,
 	}
-	if n.notice != nil {
-		s.settings = n.notice.settings
-	}
-	return s
 }
 
-func (n *Node) useTurn(g goal, r request) {
+func (t *Track) useTurn(g goal, r request) {
 	if r.reason == toQuit {
-		n.ending().granted = true
-		n.weighNextPlan()
-		if _, listed := n.fence().Node(n.id); !listed {
-			n.serving = "" // no further Step may come until an agent answers
+		t.ending().granted = true
+		t.weighNextPlan()
+		for _, each := range t.tracks {
+			if !t.listed() {
+				each.serving = "" // no further Step may come until an agent answers
+			}
 		}
 		return
 	}
-	n.turn.use(n.now)
+	t.turn.use(t.now)
 	if !r.leaves() {
 		return
 	}
-	n.unload(func(s plan.Item) bool { return s.Version == n.serving })
-	n.serving = ""
+	t.leaveService()
 	if g.why == forward {
-		n.turn.leftFor = g.Version
+		t.turn.leftFor = g.Version
 	}
 }
 
-func (n *Node) askMates(line fleet.Line) {
-	t := &n.turn
-	t.claim(n.now)
-	t.ask.Self = n.Mate()
-	for _, mate := range line.Nodes {
-		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" {
-			t.ask.Addrs = append(t.ask.Addrs, addr)
-		}
+func (t *Track) awaitsAnswers() bool { return t.turn.round != 0 && t.turn.round == t.ask.Nonce }
+
+// askMates begins one round for all the tracks that have just claimed one, or ends a round that nothing waits for.
+func (n *Node) askMates() {
+	switch {
+	case n.anyTrack(func(t *Track) bool { return t.turn.round > n.rounds }) || n.ask.Nonce == 0 && n.hasUsageToTell():
+		n.rounds++
+		n.ask = Ask{Nonce: n.rounds, Addrs: n.MateAddresses(), Self: n.Mate()}
+		n.usage.untold, n.usage.nextTell = false, n.now+tellEvery
+	case !n.line.Parks() && !n.anyTrack((*Track).awaitsAnswers):
+		n.ask = Ask{}
 	}
 }
 
 // weighAnswers ends a round of asking, and reports whether the node has its turn now.
-func (n *Node) weighAnswers(g goal, line fleet.Line, terms terms) bool {
-	t := &n.turn
-	r, c := t.request, n.takeCensus(g, line)
-	first := n.weighFirstLoad(g, c)
+func (t *Track) weighAnswers(g goal, terms terms) bool {
+	r, c := t.turn.request, t.takeCensus(g)
+	first := t.weighFirstLoad(g, c)
 	cover := c.staying
 	if !r.leaves() {
 		cover += c.relayed
 	}
-	untried := n.awaitsFirstPart(g, c, terms)
-	needed := r.reason == toStepAside && (c.sound == 0 || c.toSwap > 0) || r.reason == toRisk && c.sound == 0 && !n.mayStop()
+	untried := t.awaitsFirstPart(g, c, terms)
+	needed := r.reason == toStepAside && (c.sound == 0 || c.toSwap > 0) || r.reason == toRisk && c.sound == 0 && !t.mayStop()
 	taken := first.failed || first.running || first.lost || untried || needed
-	room := !taken && cover >= terms.need && c.leaving < max(terms.cap, n.swapsNeeded(g, c))
-	if room && t.holds(n.now) {
+	room := !taken && cover >= terms.need && c.leaving < max(terms.cap, t.swapsNeeded(g, c))
+	if room && t.turn.holds(t.now) {
 		return true
 	}
 	thin := !first.running && (cover+c.coming+c.leaving < terms.need || first.lost && g.why == backward || r.reason == toRisk && needed)
-	t.untried, t.toTry = untried, nil
+	t.turn.untried, t.turn.toTry = untried, nil
 	if untried {
-		t.toTry = c.untried
+		t.turn.toTry = c.untried
 	}
 	// A node that cannot expect its turn drops its mark, so that its mates may rely on it. A mate that has loaded the
 	// version may need that, to stay out and score references.
-	yield := c.yields || thin || taken || c.leaving > c.asking && n.proven(r.first)
-	t.missed(n.now, thin, !room && yield)
+	yield := c.yields || thin || taken || c.leaving > c.asking && t.proven(r.first)
+	t.turn.missed(t.now, thin, !room && yield)
 	switch {
 	case room:
-		t.nextAsk = n.now
+		t.turn.nextAsk = t.now
 	case thin || first.failed || untried:
-		t.nextAsk = n.now + askLater
+		t.turn.nextAsk = t.now + askLater
 	default:
 		// What it waits for is a mate's load, so a pause of a hundredth of that costs the line little.
-		t.nextAsk = n.now + min(max(askAgain, n.versions.loadTimes[n.serving]/100), askLater)
+		t.turn.nextAsk = t.now + min(max(askAgain, t.versions.loadTimes[t.serving]/100), askLater)
 	}
 	return false
 }
@@ -215,44 +211,44 @@ type firstLoad struct {
 	failed, running, lost bool
 }
 
-func (n *Node) weighFirstLoad(g goal, c census) (first firstLoad) {
-	v, answers := n.turn.request.first, n.turn.answers
-	running, lost := n.trials(v, answers)
+func (t *Track) weighFirstLoad(g goal, c census) (first firstLoad) {
+	v, answers := t.turn.request.first, t.turn.answers
+	running, lost := t.trials(v, answers)
 	if g.why == backward {
-		first.running = running && (!n.rolledBack() || n.roundsLeft(g, c) >= 1)
+		first.running = running && (!t.rolledBack() || t.roundsLeft(g, c) >= 1)
 		// A node that the load had killed would have restarted and said so, and one dead mate must not block a rollback.
 		lost = max(0, lost-1)
 	} else {
-		first.running, first.failed = running, n.failedOnMate(v)
-		if lost == 0 && n.outOfSight(v, answers) {
+		first.running, first.failed = running, t.failedOnMate(v)
+		if lost == 0 && t.outOfSight(v, answers) {
 			lost = 1
 		}
 	}
 	// One lost node may be a power cut, so another tries if the line could spare it too.
-	spared := lost == 0 || lost == 1 && c.staying >= max(1, n.memory.Plan.Settings.MinServing)
-	first.lost = !spared && !n.mayStop()
+	spared := lost == 0 || lost == 1 && c.staying >= max(1, t.obeyed.Plan.Settings.MinServing)
+	first.lost = !spared && !t.mayStop()
 	return first
 }
 
 // awaitsFirstPart reports whether the node must keep its version because those of its mates have yet to meet a part.
 // A load shows little, and a version that fails on the line's frames would take them all at once.
-func (n *Node) awaitsFirstPart(g goal, c census, terms terms) bool {
-	return g.why == forward && n.turn.request.leaves() && terms.need > 0 && c.tried == 0 && c.staying+len(c.untried) > 0
+func (t *Track) awaitsFirstPart(g goal, c census, terms terms) bool {
+	return g.why == forward && t.turn.request.leaves() && terms.need > 0 && c.tried == 0 && c.staying+len(c.untried) > 0
 }
 
 // roundsLeft returns how many loads, one after the other, still fit in the time that a rollback may take.
-func (n *Node) roundsLeft(g goal, c census) int {
-	load := max(n.versions.loadTimes[g.Version], n.versions.loadTimes[n.serving], c.loadTime, time.Millisecond)
-	return int((n.rollbackBegan + rollbackBudget - n.now) / load)
+func (t *Track) roundsLeft(g goal, c census) int {
+	load := max(t.versions.loadTimes[g.Version], t.versions.loadTimes[t.serving], c.loadTime, time.Millisecond)
+	return int((t.rollbackBegan + rollbackBudget - t.now) / load)
 }
 
 // swapsNeeded returns how many nodes must be out at once if the line is to finish its rollback in the promised time.
 // It is zero outside a rollback.
-func (n *Node) swapsNeeded(g goal, c census) int {
-	if !n.rolledBack() {
+func (t *Track) swapsNeeded(g goal, c census) int {
+	if !t.rolledBack() {
 		return 0
 	}
-	rounds, waiting := n.roundsLeft(g, c), c.toSwap+1
+	rounds, waiting := t.roundsLeft(g, c), c.toSwap+1
 	if rounds < 1 {
 		return c.leaving + waiting
 	}

@@ -39,10 +39,10 @@ type versions struct {
 	changed func()
 }
 
-// recall goes on from the disk's record at a boot.
-func recall(now time.Duration, m Memory, changed func()) versions {
+// recall goes on from the disk's record, at a boot or when a parked name is asked for.
+func recall(now time.Duration, h History, changed func()) versions {
 	vs := versions{
-		works: m.Works, strikes: m.Strikes, changed: changed,
+		works: h.Works, strikes: h.Strikes, changed: changed,
 		failedAt: map[plan.Version]time.Duration{}, loadTimes: map[plan.Version]time.Duration{},
 	}
 	for _, s := range vs.strikes {
@@ -50,7 +50,7 @@ func recall(now time.Duration, m Memory, changed func()) versions {
 			vs.mend(s.Version) // releases 1 and 2 stored it unmended
 		}
 	}
-	if served := m.Served.Version; served != "" {
+	if served := h.Served.Version; served != "" {
 		vs.setWorks(served, true)
 	}
 	for i, s := range vs.strikes {
@@ -197,8 +197,8 @@ func (vs *versions) forget(gone func(plan.Version) bool, replaced func(plan.Rele
 }
 
 // newestPlace returns the version as the candidate, if it is that, and otherwise as a good one.
-func (n *Node) newestPlace(v plan.Version) plan.Release {
-	f := n.newestFence()
+func (t *Track) newestPlace(v plan.Version) plan.Release {
+	f := t.newestFence()
 	if c, ok := f.Candidate(); ok && c.Version == v {
 		return c.Release
 	}
@@ -207,24 +207,24 @@ func (n *Node) newestPlace(v plan.Version) plan.Release {
 
 // forgetOldStrikes clears a version's record when the line has left it behind, and its strikes when it comes back in a new rollout.
 // It must precede the weighing of a plan, or the node could lose the fallback for which it took that plan.
-func (n *Node) forgetOldStrikes() {
-	oldest := max(1, n.memory.Own)
-	for _, r := range n.newestFence().Releases().Stocked() {
+func (t *Track) forgetOldStrikes() {
+	oldest := max(1, t.history.Own)
+	for _, r := range t.newestFence().Releases().Stocked() {
 		oldest = min(oldest, r.Since)
 	}
 	gone := func(v plan.Version) bool {
-		return n.newestPlace(v).Since < oldest && !n.isLoaded(v) && !slices.Contains(n.holds, v)
+		return t.newestPlace(v).Since < oldest && !t.isLoaded(v) && !slices.Contains(t.holds, v)
 	}
-	n.versions.forget(gone, func(r plan.Release) bool { return n.newestPlace(r.Version).Since != r.Since || r.Since == 0 })
+	t.versions.forget(gone, func(r plan.Release) bool { return t.newestPlace(r.Version).Since != r.Since || r.Since == 0 })
 }
 
 // resting reports whether the version's strikes still keep it from being tried again.
-func (n *Node) resting(v plan.Version) bool {
-	at, failed := n.versions.failedAt[v]
-	return failed && !n.isLoading(v) && !n.isLoaded(v) && n.before(at+n.versions.rest(v))
+func (t *Track) resting(v plan.Version) bool {
+	at, failed := t.versions.failedAt[v]
+	return failed && !t.isLoading(v) && !t.isLoaded(v) && t.before(at+t.versions.rest(v))
 }
 
-func (n *Node) justFailed(v plan.Version) bool {
-	at, failed := n.versions.failedAt[v]
-	return failed && n.versions.count(v) >= failure && n.before(at+fallbackRetry)
+func (t *Track) justFailed(v plan.Version) bool {
+	at, failed := t.versions.failedAt[v]
+	return failed && t.versions.count(v) >= failure && t.before(at+fallbackRetry)
 }

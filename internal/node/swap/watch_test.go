@@ -22,7 +22,7 @@ func (s *script) loadsSpare(v plan.Version) {
 
 func (s *script) asks(second plan.Version, reinspectCap float64) {
 	s.Helper()
-	if d := s.orders.Duty; d.Second != second || d.ReinspectCap != reinspectCap {
+	if d := s.orders.Duties[""]; d.Second != second || d.ReinspectCap != reinspectCap {
 		s.Fatalf("the second opinion is that of %q with a cap of %v, want %q with %v", d.Second, d.ReinspectCap, second, reinspectCap)
 	}
 }
@@ -61,7 +61,7 @@ func TestTheSuccessorOfAWithdrawnVersionIsComparedWithTheOneBefore(t *testing.T)
 	s.try("v3")
 	s.promote()
 	s.asks("v2", plan.DefaultMaxReinspect)
-	s.node.memory.Withdraw([]plan.Version{"v2"}) // by its plant, so the plan still lists it
+	s.track().obeyed.Withdraw([]plan.Version{"v2"}) // by its plant, so the plan still lists it
 	s.confirm()
 	s.loadsSpare("v1")
 	s.asks("v1", 0)

@@ -44,7 +44,7 @@ func TestACancelledWayBackEndsLikeAnyCandidateAndNeedsNoWordFromHQ(t *testing.T)
 	s.mate = &poll.Mate{ID: mate, Leaving: true}
 	s.cancel()
 	s.hearCutOff()
-	if d := s.orders.Duty; d.Version != "v1" || !d.Reinspect || d.Epoch != epoch {
+	if d := s.orders.Duties[""]; d.Version != "v1" || !d.Reinspect || d.Epoch != epoch {
 		t.Errorf("while it waits for its turn, it has the duty %+v", d)
 	}
 	s.mate = mateIsIn
@@ -78,7 +78,7 @@ func TestAWayBackThatIsPromotedOrWhoseNewerVersionIsWithdrawnStays(t *testing.T)
 			line.Candidate = nil
 		})
 		s.confirm()
-		if d := s.orders.Duty; d.Version != "v1" || d.Reinspect || d.Epoch != s.plan.Epoch {
+		if d := s.orders.Duties[""]; d.Version != "v1" || d.Reinspect || d.Epoch != s.plan.Epoch {
 			t.Errorf("%s: it has the duty %+v", name, d)
 		}
 	}
@@ -91,7 +91,7 @@ func TestANodeThatRanItsCandidateAlreadyKeepsItWhenTheRolloutEnds(t *testing.T) 
 		s.promoteUnseen("v3")
 		s.rollOut("v2")
 		s.confirm()
-		if !s.node.onCandidate() || !slices.Contains(s.orders.Loaded, "v1") {
+		if !s.track().onCandidate() || !slices.Contains(s.orders.Loaded, "v1") {
 			t.Fatalf("the node has the orders %+v", s.orders)
 		}
 		if cancelled {
@@ -99,7 +99,7 @@ func TestANodeThatRanItsCandidateAlreadyKeepsItWhenTheRolloutEnds(t *testing.T) 
 			s.hearCutOff()
 		}
 		s.wait(s.plan.Settings.HealthMaxAge)
-		if d := s.orders.Duty; d.Version != "v2" || d.Reinspect {
+		if d := s.orders.Duties[""]; d.Version != "v2" || d.Reinspect {
 			t.Errorf("with a cancellation %v, it has the duty %+v", cancelled, d)
 		}
 	}
@@ -120,7 +120,7 @@ func TestACancelledWayBackEndsWithoutHQAlsoAfterACrashOfTheVersionThatItLeft(t *
 	s := onV2(t)
 	s.rollOut("v1")
 	s.confirm()
-	s.node.Crashed(s.now, "v2")
+	s.track().Crashed(s.now, "v2")
 	s.cancel()
 	s.hearCutOff()
 	s.serves("v1")

@@ -11,8 +11,10 @@ import (
 func (n *Node) renounced(unsaved bool) []plan.Version {
 	versions := append([]plan.Version{}, n.disk.saved.Memory.Withdrawn...)
 	if unsaved {
-		versions = append(versions, n.memory.Withdrawn...)
+		versions = append(versions, n.obeyedByAll().Withdrawn...)
 	}
 	slices.Sort(versions)
-	return slices.DeleteFunc(slices.Compact(versions), func(v plan.Version) bool { return n.isLoaded(v) && !n.fence().Banned(v) })
+	return slices.DeleteFunc(slices.Compact(versions), func(v plan.Version) bool {
+		return n.anyTrack(func(t *Track) bool { return t.isLoaded(v) && !t.fence().Banned(v) })
+	})
 }

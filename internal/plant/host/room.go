@@ -16,9 +16,11 @@ func (m *Machine) Room(p *plan.Plan) int64 {
 	}
 	coming := map[plan.Model]bool{}
 	for _, line := range p.Lines {
-		coming[p.Models[line.Prefetch]] = true
-		if line.Candidate != nil {
-			coming[p.Models[line.Candidate.Version]] = true
+		for _, track := range line.AllTracks() {
+			coming[p.Models[track.Prefetch]] = true
+			if track.Candidate != nil {
+				coming[p.Models[track.Candidate.Version]] = true
+			}
 		}
 	}
 	for model := range coming {

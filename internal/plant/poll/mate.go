@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -8,6 +9,7 @@ import (
 )
 
 // Mate is what a node says of itself to its line mates, both when it asks for its turn and when it answers.
+// The fields from Serving to Cramped concern one model name, at the top the default one: read them with Track.
 type Mate struct {
 	ID fleet.NodeID `json:"id"`
 	// Boot and Said, a time on its own clock, order its words.
@@ -38,6 +40,45 @@ type Mate struct {
 	Failed []plan.Version `json:"failed,omitempty"`
 	Fatal  []plan.Version `json:"fatal,omitempty"`
 	Trying []plan.Version `json:"trying,omitempty"`
+	// Cramped says that other names leave this one a single slot.
+	Cramped bool `json:"cramped,omitempty"`
+	// Tracks has an entry, with its Model, for each further name that is not parked.
+	Tracks []Mate          `json:"tracks,omitempty"`
+	Model  fleet.ModelName `json:"model,omitempty"`
+	Usage  Usage           `json:"usage,omitzero"`
+}
+
+// Usage says how long ago a node last had a part under each name, and how long ago it was told to prepare one.
+// It is sent only on a line with several names.
+type Usage struct {
+	Parts    map[fleet.ModelName]time.Duration `json:"parts,omitempty"`
+	Prepared map[fleet.ModelName]time.Duration `json:"prepared,omitempty"`
+}
+
+// Track returns what the node says of one model name.
+func (m Mate) Track(model fleet.ModelName) Mate {
+	if model == "" {
+		return m
+	}
+	var track Mate
+	if i := slices.IndexFunc(m.Tracks, func(t Mate) bool { return t.Model == model }); i >= 0 {
+		track = m.Tracks[i]
+	}
+	track.ID = m.ID
+	return track
+}
+
+// LeavesAny reports whether the node is Leaving under some name.
+func (m Mate) LeavesAny() bool { return m.Leaving || slices.ContainsFunc(m.Tracks, Mate.LeavesAny) }
+
+// Unreliable returns the same words, except that no mate may leave on them under the names that match.
+func (m Mate) Unreliable(under func(fleet.ModelName) bool) Mate {
+	m.Returned = m.Returned || m.Serving && under(m.Model)
+	m.Tracks = slices.Clone(m.Tracks)
+	for i, track := range m.Tracks {
+		m.Tracks[i] = track.Unreliable(under)
+	}
+	return m
 }
 
 // Stays reports whether the line can rely on the node, which has this entry in the roster. A serving node risks its own

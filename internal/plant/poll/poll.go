@@ -5,6 +5,7 @@
 package poll
 
 import (
+	"maps"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -120,13 +121,21 @@ type Answer struct {
 	Mates map[fleet.NodeID]string `json:"mates,omitempty"`
 	// Line comes with a plan, and to a node that asks for a confirmation, as one does that has a newer version to take.
 	Line LineNews `json:"line,omitzero"`
-	// References is what the line's references ask of its nodes.
-	References Scoring `json:"references,omitzero"`
+	// References is what the line's references ask of its nodes under the default model name, and NamedReferences under others.
+	References      Scoring                     `json:"references,omitzero"`
+	NamedReferences map[fleet.ModelName]Scoring `json:"named_references,omitempty"`
 	// Feeders gives, for each large model that the node lacks, the addresses of the nodes to get it from, best first.
 	Feeders map[plan.Version][]string `json:"feeders,omitempty"`
 }
 
-// Scoring is what a line's references ask of its nodes. The zero value is nothing.
+// Scorings returns what the line's references ask under each name.
+func (a Answer) Scorings() map[fleet.ModelName]Scoring {
+	all := map[fleet.ModelName]Scoring{"": a.References}
+	maps.Copy(all, a.NamedReferences)
+	return all
+}
+
+// Scoring is what a track's references ask of its nodes. The zero value is nothing.
 type Scoring struct {
 	// Unscored lists the versions that have references left to score.
 	Unscored []plan.Version `json:"unscored,omitempty"`

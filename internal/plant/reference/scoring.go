@@ -1,6 +1,9 @@
 package reference
 
-import "kestrel/internal/plan"
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
 
 // PathScore is where a node hands a site agent an Offer, and gets its next Task.
 const PathScore = "/references/v1/score"
@@ -25,6 +28,8 @@ const (
 type Offer struct {
 	// Boot is random for each start of the node.
 	Boot uint64 `json:"boot"`
+	// Model is the name that all the rest concerns. A node offers its names one after the other.
+	Model fleet.ModelName `json:"model,omitempty"`
 	// Scored is the model of the last task, and Answers has the part of it that the node had time for.
 	Scored  plan.Digest    `json:"scored,omitzero"`
 	Answers map[Key]Answer `json:"answers,omitempty"`

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/node/swap"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
+)
+
+const (
+	// slotPatience outlasts the hold that the last product's last part has on its slot.
+	slotPatience = swap.PinnedFor + 2*time.Second
+	// measureEvery is how often a node looks how much room its disk has for parked names.
+	measureEvery = 10 * time.Second
+	// diskReserve is what those leave free for records, besides the room for the images of rejects.
+	diskReserve = 2 << 30
+)
+
+// stream is what the node has learned from the parts of one model name. It needs the node's mu.
+type stream struct {
+	share       share
+	sampler     swap.Sampler
+	hazards     hazards
+	impairments impairments
+	// unread has the frames that the serving version has lately failed on, so that a retry counts as no further part.
+	unread frames
+	// nextExcuse is when a candidate may next crash on a frame without counting as failed.
+	nextExcuse time.Duration
+}
+
+// stream needs n.mu.
+func (n *node) stream(model fleet.ModelName) *stream {
+	s := n.streams[model]
+	if s == nil {
+		s = &stream{}
+		// A node without a plan is asked under any name at all.
+		if line, _ := n.rules.Line(); line.Lists(model) {
+			n.streams[model] = s
+		}
+	}
+	return s
+}
+
+// announce tells the log and the journal which versions serve, if that has changed. It needs n.mu.
+func (n *node) announce() {
+	same := func(d swap.Duty, v plan.Version) bool { return d.Version == v }
+	if n.orders.Thawing || maps.EqualFunc(n.orders.Duties, n.announced, same) {
+		return
+	}
+	was := n.announced
+	n.announced = map[fleet.ModelName]plan.Version{}
+	for model, duty := range n.orders.Duties {
+		n.announced[model] = duty.Version
+		if duty.Version != was[model] {
+			slog.Info("serving", "version", duty.Version, "was", was[model], "epoch", duty.Epoch, "model", model)
+		}
+		delete(was, model)
+	}
+	for model, v := range was {
+		slog.Info("serving", "version", "", "was", v, "epoch", 0, "model", model)
+	}
+	n.journal.Serving()
+	n.journal.Serves(slices.Collect(maps.Values(n.announced))...)
+}
+
+// prepare announces parts under the names, and returns once the node serves them all, or one is held up by more than its load.
+func (n *node) prepare(ctx context.Context, models ...fleet.ModelName) error {
+	began := clock.Now()
+	n.update(func(now time.Duration) {
+		for _, model := range models {
+			n.rules.Prepare(now, model)
+		}
+	})
+	for {
+		_, unchanged := n.statement.Get()
+		if ready, err := n.prepared(models, clock.Now()-began); ready || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-unchanged.Done():
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+func (n *node) prepared(models []fleet.ModelName, waited time.Duration) (ready bool, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.slots == nil {
+		return false, errors.New("this node is stopping")
+	}
+	lasting := []health.Cause{health.NoPlan, health.NotInRoster, health.LoadFailed, health.SourceFailing}
+	ready = true
+	for _, model := range models {
+		switch t := n.rules.Standing(model); {
+		case t.Serving != "":
+		case t.Parked():
+			return false, fmt.Errorf("%s is not loaded, and its preparation has ended", model)
+		case t.Cause == health.NoFreeSlot && waited < slotPatience:
+			ready = false
+		case t.State == health.Refused || slices.Contains(lasting, t.Cause):
+			return false, fmt.Errorf("%s is not loaded: this node %s", model, t.Cause.Words())
+		default:
+			ready = false
+		}
+	}
+	return ready, nil
+}
+
+// measureDisk tells the rules how many bytes of models fit, on a line that parks names. A disk may hang, so this runs apart.
+func (n *node) measureDisk(ctx context.Context, parks bool) {
+	for parks && ctx.Err() == nil {
+		n.mu.Lock()
+		keep, reserve := n.orders.Keep, diskReserve+n.plan.Site.References.OnNode()
+		n.mu.Unlock()
+		var stored int64
+		counted := map[plan.Digest]bool{}
+		for _, model := range keep {
+			if !counted[model.Digest] && n.Store.Has(model.Digest) {
+				counted[model.Digest] = true
+				stored += model.Size
+			}
+		}
+		room := swap.AnyRoom
+		if free := durable.FreeBytes(n.Config.Data); free >= 0 {
+			room = stored + free - reserve
+		}
+		n.update(func(time.Duration) { n.rules.DiskRoom(room) })
+		clock.Sleep(ctx, measureEvery)
+	}
+}

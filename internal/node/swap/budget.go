@@ -1,0 +1,224 @@
+package swap
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// A node's tracks share its slots and its one loader. Both are dealt out anew at each Step.
+
+// claim is a reason for a name to have its first slot, or its second.
+type claim struct {
+	slot  int
+	holds func(claimant) bool
+}
+
+// claimant is what decides a name's claims.
+type claimant struct {
+	model fleet.ModelName
+	// room is how many slots it has now.
+	room int
+	// pinned, busy, prepared, needed, inUse and kept say how lately it was asked for: see usage.go.
+	pinned, busy, prepared, needed, inUse, kept bool
+	// fallsBack, hasNewer and hasSecond say what it would load beside its serving version.
+	fallsBack, hasNewer, hasSecond bool
+	// allFit says that the node has a slot for each name that its line lists.
+	allFit bool
+}
+
+// claims are in the order in which they are met.
+var claims = [...]claim{
+	{1, func(c claimant) bool { return c.pinned && c.room > 0 }},
+	{1, func(c claimant) bool { return c.busy }},
+	{2, func(c claimant) bool { return c.fallsBack && c.busy }},
+	{1, func(c claimant) bool { return c.prepared }},
+	{1, func(c claimant) bool { return c.inUse }},
+	{2, func(c claimant) bool { return c.fallsBack }},
+	{2, func(c claimant) bool { return c.hasNewer && c.needed }},
+	{1, func(c claimant) bool { return c.kept && c.room > 0 }},
+	{2, func(c claimant) bool { return c.hasSecond && c.needed }},
+	{1, func(c claimant) bool { return c.room > 0 }},
+	{1, func(c claimant) bool { return c.allFit }},
+	{2, func(c claimant) bool { return c.hasNewer }},
+	{2, func(c claimant) bool { return c.hasSecond }},
+}
+
+// shareSlots returns how many slots each name gets. The claimants are in order, the one last asked for first.
+func shareSlots(slots int, claimants []claimant) map[fleet.ModelName]int {
+	// Of equal claims to a second slot, one that is met stands. Otherwise each part would move the slot to its name.
+	holdersFirst := slices.SortedStableFunc(slices.Values(claimants), func(a, b claimant) int { return cmp.Compare(b.room, a.room) })
+	shares := map[fleet.ModelName]int{}
+	for _, claim := range claims {
+		order := claimants
+		if claim.slot == 2 {
+			order = holdersFirst
+		}
+		for _, c := range order {
+			if slots > 0 && shares[c.model] == claim.slot-1 && claim.holds(c) {
+				shares[c.model]++
+				slots--
+			}
+		}
+	}
+	return shares
+}
+
+// budget returns the node's slots under the newest plan.
+func (n *Node) budget() int {
+	self, _ := n.entry()
+	return self.Budget()
+}
+
+// contenders returns the names that may have a claim, the one last asked for first. It does not go through the others.
+func (n *Node) contenders() []fleet.ModelName {
+	maps.DeleteFunc(n.usage.names, func(model fleet.ModelName, _ use) bool {
+		return !n.line.Lists(model) || n.Track(model) == nil && !n.inUse(model)
+	})
+	names := slices.Collect(maps.Keys(n.usage.names))
+	for _, t := range n.tracks {
+		if n.line.Lists(t.model) {
+			names = append(names, t.model)
+		}
+	}
+	if len(n.line.Names()) <= n.budget() {
+		names = append(names, n.line.Names()...)
+	}
+	slices.SortFunc(names, func(a, b fleet.ModelName) int {
+		x, y := n.usage.of(a), n.usage.of(b)
+		return cmp.Or(cmp.Compare(max(y.part, y.prepared), max(x.part, x.prepared)), cmp.Compare(a, b))
+	})
+	return slices.Compact(names)
+}
+
+// claimants leaves out the names that have nothing to load.
+func (n *Node) claimants(names []fleet.ModelName) (all []claimant) {
+	for _, model := range names {
+		c := claimant{
+			model: model, pinned: n.pinned(model), busy: n.busy(model), prepared: n.prepared(model), needed: n.needed(model),
+			inUse: n.inUse(model), kept: n.usedWithin(model, keptFor), allFit: len(n.line.Names()) <= n.budget(),
+		}
+		t := n.Track(model)
+		if t != nil {
+			c.room = t.room
+		}
+		if t != nil && t.serves() {
+			c.fallsBack, c.hasNewer, c.hasSecond = t.fallsBack(), t.hasNewer(), t.hasSecond()
+		} else if len(n.memory.Track(fleet.TrackID{Line: n.line.ID, Model: model}).Releases()) == 0 {
+			continue
+		}
+		all = append(all, c)
+	}
+	return all
+}
+
+// placeTracks deals out the slots, and parks and unparks names to match.
+func (n *Node) placeTracks(held func(plan.Digest) bool) {
+	names := n.line.Names()
+	shares := map[fleet.ModelName]int{names[0]: 2} // a line's only name keeps to one slot by the roster alone
+	if n.line.Parks() {
+		names = n.contenders()
+		shares = shareSlots(n.budget(), n.claimants(names))
+	}
+	// A name that is asked for in vain keeps its track, which says why.
+	wanted := func(model fleet.ModelName) bool {
+		return shares[model] > 0 || n.line.Lists(model) && (n.busy(model) || n.prepared(model))
+	}
+	for _, t := range n.tracks {
+		if !wanted(t.model) {
+			t.park()
+		}
+	}
+	var inUse []fleet.ModelName
+	for _, model := range slices.DeleteFunc(slices.Clone(names), func(model fleet.ModelName) bool { return !wanted(model) }) {
+		t := n.Track(model)
+		if t == nil {
+			t = n.unpark(model)
+			t.settle(held)
+			t.forgetOldStrikes()
+		}
+		t.setRoom(shares[model])
+		if n.line.Parks() && t.room > 0 && n.inUse(model) {
+			inUse = append(inUse, model)
+		}
+	}
+	slices.Sort(inUse)
+	if !slices.Equal(inUse, n.memory.InUse) {
+		n.memory.InUse = inUse
+		n.disk.changeMinor(n.now)
+	}
+}
+
+// setRoom unloads what no longer fits, the serving version last.
+func (t *Track) setRoom(room int) {
+	t.room, t.cramped = room, room < 2 && t.budget() > 1
+	if room == 0 {
+		t.cancelLoad()
+		t.turn.end()
+		t.serving = ""
+	}
+	if len(t.slots) > room {
+		t.unload(func(s plan.Item) bool { return s.Version != t.serving })
+	}
+}
+
+// fallsBack reports whether the serving track needs its fallback in memory, and has one.
+func (t *Track) fallsBack() bool {
+	if t.notice != nil {
+		return t.notice.load.Version != ""
+	}
+	return t.failing() != "" || !t.fit() && t.lastKnownGood().Version != ""
+}
+
+// hasNewer reports whether the track has an offer for this node, or has taken a newer release than the serving one.
+func (t *Track) hasNewer() bool {
+	_, offered := t.offered()
+	sound, _ := t.lineage().releases()
+	return offered || newest(sound).Since > t.served().Since || len(sound) > 0 && t.onLastResort()
+}
+
+// hasSecond reports whether there is a version that could give a second opinion.
+func (t *Track) hasSecond() bool {
+	c, served := t.lineage(), t.served()
+	return len(c.older(served)) > 0 || c.held(served).Version != ""
+}
+
+// urgency orders the tracks' loads. A more urgent one cuts a less urgent one short.
+type urgency int
+
+const (
+	partsWait urgency = iota
+	partsAreMarked
+	partsAreExpected
+	newerIsDue
+	nothingWaits
+)
+
+func (t *Track) urgency() urgency {
+	switch g := t.aim; {
+	case t.versions.failed(g.Version):
+		return nothingWaits // or its retries would cut every other load short
+	case t.serving == "" && (t.turn.out || t.running(t.model) && t.parts.unjudged > 0 || t.busy(t.model)):
+		return partsWait
+	case t.serving != "" && g.why == backward:
+		return partsAreMarked
+	case t.serving == "" && t.inUse(t.model):
+		return partsAreExpected
+	case g.why == forward || t.serving == "":
+		return newerIsDue
+	}
+	return nothingWaits
+}
+
+func moreUrgent(a, b *Track) int {
+	waits := func(t *Track) int {
+		if t.load != nil {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(a.urgency(), b.urgency()), cmp.Compare(waits(a), waits(b)))
+}

@@ -1,0 +1,135 @@
+package swap
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// AnyRoom is the room of a disk that has not been measured.
+const AnyRoom int64 = math.MaxInt64
+
+// store is what a node keeps on disk for its parked names, so that a changeover needs no agent. The list is made anew
+// only when something that it rests on has changed, since a line may have a hundred such names.
+type store struct {
+	// room is how many bytes all of the node's models may take.
+	room int64
+	// atAgents has, by name, the versions on an agent's disk.
+	atAgents map[fleet.ModelName][]plan.Version
+
+	current bool
+	// needed is what the tracks keep, and keep the same with the parked names' models after it.
+	needed, keep []plan.Model
+	// fetch is the first of the latter that the node lacks and an agent has.
+	fetch plan.Item
+}
+
+func (s *store) outdate() { s.current = false }
+
+// DiskRoom reports how many bytes the node's models may take in all. Call it every so often: a parked name's model that
+// has gone from the disk is missed only then.
+func (n *Node) DiskRoom(bytes int64) {
+	n.store.room = bytes
+	n.store.outdate()
+}
+
+func (n *Node) noteAgentsStock() {
+	n.store.outdate()
+	n.store.atAgents = map[fleet.ModelName][]plan.Version{}
+	if n.memory.Plan == nil {
+		return
+	}
+	for _, a := range n.agents {
+		for _, v := range a.holds {
+			model := n.Model(v).Name
+			n.store.atAgents[model] = append(n.store.atAgents[model], v)
+		}
+	}
+}
+
+func (s *store) obtainable(item plan.Item) bool {
+	return slices.Contains(s.atAgents[item.Model.Name], item.Version)
+}
+
+// stock returns the download to run, and the models that belong on the disk.
+func (n *Node) stock(byUrgency []*Track, held func(plan.Digest) bool) (plan.Item, []plan.Model) {
+	var goals, others []plan.Item
+	var needed []plan.Model
+	for _, t := range byUrgency {
+		fetch, keep := t.downloads(t.aim, held)
+		needed = append(needed, keep...)
+		switch fetch.Version {
+		case "":
+		case t.aim.Version:
+			goals = append(goals, fetch)
+		default:
+			others = append(others, fetch)
+		}
+	}
+	slices.SortStableFunc(needed, func(a, b plan.Model) int { return cmp.Compare(a.Name, b.Name) })
+	s := &n.store
+	if !s.current || !slices.Equal(needed, s.needed) || s.fetch.Version != "" && held(s.fetch.Model.Digest) {
+		s.fill(needed, n.parkedItems(held), held)
+	}
+	// One that has yet to cross the plant's link, which may be cut, must not hold up the rest.
+	missing := slices.Concat(goals, others, []plan.Item{s.fetch})
+	return missing[max(0, slices.IndexFunc(missing, s.obtainable))], s.keep
+}
+
+// fill adds as many of the parked names' models as fit.
+func (s *store) fill(needed []plan.Model, parked []plan.Item, held func(plan.Digest) bool) {
+	begun, left, kept := s.fetch, s.room, map[plan.Digest]bool{}
+	s.current, s.needed, s.keep, s.fetch = true, needed, slices.Clip(needed), plan.Item{}
+	for _, model := range needed {
+		if !kept[model.Digest] {
+			kept[model.Digest], left = true, left-model.Size
+		}
+	}
+	for _, item := range parked {
+		model, size := item.Model, item.Model.Size
+		if !held(model.Digest) && item != begun {
+			// The bytes of a download shrink the room until it is whole, and must not push that very download out.
+			size *= 2
+		}
+		if kept[model.Digest] || size > left {
+			continue
+		}
+		kept[model.Digest], left = true, left-model.Size
+		s.keep = append(s.keep, model)
+		if !held(model.Digest) && s.obtainable(item) {
+			s.fetch = cmp.Or(s.fetch, item)
+		}
+	}
+}
+
+// parkedItems returns what each parked name would start on, the latest used first, and then their fallbacks.
+func (n *Node) parkedItems(held func(plan.Digest) bool) []plan.Item {
+	histories := slices.Clone(n.memory.Parked)
+	for _, model := range n.line.Names() {
+		if n.Track(model) == nil && !slices.ContainsFunc(n.memory.Parked, func(h NamedHistory) bool { return h.Model == model }) {
+			histories = append(histories, NamedHistory{Model: model})
+		}
+	}
+	var firsts, fallbacks []plan.Release
+	for _, h := range histories {
+		c := choice{track: n.memory.Track(fleet.TrackID{Line: n.line.ID, Model: h.Model}), own: h.Own, served: h.Served, works: h.Works}.settled()
+		for _, r := range c.track.Releases() {
+			if held(n.Model(r.Version).Digest) {
+				c.onDisk = append(c.onDisk, r.Version)
+			}
+		}
+		sound, _ := c.releases()
+		firsts = append(firsts, c.lastKnownGood(), newest(sound))
+		fallbacks = append(fallbacks, newest(c.older(newest(sound))))
+	}
+	var items []plan.Item
+	for _, r := range slices.Concat(firsts, fallbacks) {
+		if r.Version != "" {
+			items = append(items, plan.Item{Version: r.Version, Model: n.Model(r.Version)})
+		}
+	}
+	return items
+}

@@ -1,0 +1,202 @@
+package swap
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plant/poll"
+)
+
+// No plan says which product a line makes. Nodes learn it from the parts and the preparations that reach any of them.
+
+const (
+	// PinnedFor is for how long after a part its name keeps its slot, whatever else is asked for.
+	PinnedFor = 3 * time.Second
+	// PreparedFor is when a preparation lapses. The camera port has no login, so nothing asked there may last.
+	PreparedFor = 10 * time.Minute
+	// inUseFor is for how much production a name comes before candidates, and keptFor before second opinions.
+	inUseFor, keptFor = time.Minute, 10 * time.Minute
+	// longestStep is the most that one pause between parts counts as production.
+	longestStep = time.Second
+	// tellEvery is how often a node that gets parts tells its mates their names.
+	tellEvery = time.Second
+	// longAgo is the time of what has never happened.
+	longAgo = -Never / 4
+)
+
+// usage is what a node knows of the names that its line is asked for.
+type usage struct {
+	names map[fleet.ModelName]use
+	// production is a clock that runs only while parts come, the last at lastPart. By the time of day, every name would
+	// look abandoned after a break, and the first to resume could push out the others.
+	production, lastPart time.Duration
+	// untold says that the mates have yet to hear the latest, which they may from nextTell.
+	untold   bool
+	nextTell time.Duration
+}
+
+// use is one name's.
+type use struct {
+	// part is when the line had its last part, and production the same on that clock. began is when it had the first
+	// after a pause, and pace is about the longest gap between its latest ones.
+	part, production, began, pace time.Duration
+	prepared                      time.Duration
+	// ownPart and ownPrepared are what reached this very node. It passes on nothing else, since each hop adds its delay.
+	ownPart, ownPrepared time.Duration
+}
+
+func recallUsage(inUse []fleet.ModelName) usage {
+	u := usage{names: map[fleet.ModelName]use{}, lastPart: longAgo, untold: true}
+	for _, model := range inUse {
+		resumed := u.of(model)
+		resumed.production = 0
+		u.names[model] = resumed
+	}
+	return u
+}
+
+func (u *usage) of(model fleet.ModelName) use {
+	if known, ok := u.names[model]; ok {
+		return known
+	}
+	return use{part: longAgo, production: longAgo, began: longAgo, prepared: longAgo, ownPart: longAgo, ownPrepared: longAgo}
+}
+
+// patience is for how long after a part the next is to be expected.
+func (u use) patience() time.Duration { return min(max(PinnedFor, 2*u.pace), inUseFor) }
+
+func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
+	name := u.of(model)
+	if at < name.part {
+		return
+	}
+	if at > u.lastPart {
+		u.production, u.lastPart = u.production+min(at-u.lastPart, longestStep), at
+	}
+	gap := at - name.part
+	if gap > name.patience() {
+		name.began = at
+	}
+	if gap < inUseFor {
+		name.pace = max(gap, name.pace-gap)
+	}
+	name.part, name.production = at, max(name.production, u.production-(u.lastPart-at))
+	if own {
+		name.ownPart, u.untold = at, true
+	}
+	u.names[model] = name
+}
+
+func (u *usage) notePreparation(model fleet.ModelName, at time.Duration, own bool) {
+	name := u.of(model)
+	name.prepared = max(name.prepared, at)
+	if own {
+		name.ownPrepared, u.untold, u.nextTell = at, true, at
+	}
+	u.names[model] = name
+}
+
+// Line returns the node's line as the newest plan has it, and whether that has the node in its roster.
+func (n *Node) Line() (fleet.Line, bool) { return n.line, n.listed() }
+
+// Arrived reports that a station has sent a part under the name, which loads that if it is parked. It returns whether a
+// Step is due.
+func (n *Node) Arrived(now time.Duration, model fleet.ModelName) bool {
+	if !n.line.Lists(model) {
+		return false
+	}
+	resumes, told := now >= n.usage.of(model).part+PinnedFor, !n.usage.untold
+	n.usage.notePart(model, now, true)
+	if resumes {
+		n.usage.nextTell = now
+	}
+	return n.line.Parks() && (resumes || told)
+}
+
+// Prepare announces parts under the name, so that the line's nodes load it beside those in use.
+func (n *Node) Prepare(now time.Duration, model fleet.ModelName) {
+	if n.line.Lists(model) {
+		n.usage.notePreparation(model, now, true)
+	}
+}
+
+// pinned reports whether the name has just had a part, and busy whether its next is to be expected any moment.
+func (n *Node) pinned(model fleet.ModelName) bool {
+	return n.before(n.usage.of(model).part + PinnedFor)
+}
+
+func (n *Node) busy(model fleet.ModelName) bool {
+	u := n.usage.of(model)
+	return n.before(u.part + u.patience())
+}
+
+// prepared reports whether the name has been announced, and its run has yet to begin.
+func (n *Node) prepared(model fleet.ModelName) bool {
+	u := n.usage.of(model)
+	return u.prepared > u.began && n.before(u.prepared+PreparedFor)
+}
+
+// usedWithin reports whether the line has had no more production than that since the name's last part.
+func (n *Node) usedWithin(model fleet.ModelName, production time.Duration) bool {
+	return n.usage.production-n.usage.of(model).production <= production
+}
+
+// running reports whether the name is busy, or was when the line stopped. A line's only name always is.
+func (n *Node) running(model fleet.ModelName) bool {
+	return !n.line.Parks() || n.usedWithin(model, n.usage.of(model).patience())
+}
+
+// needed reports whether the line's turns must keep the name in service.
+func (n *Node) needed(model fleet.ModelName) bool { return n.running(model) || n.prepared(model) }
+
+func (n *Node) inUse(model fleet.ModelName) bool {
+	return n.usedWithin(model, inUseFor) || n.prepared(model)
+}
+
+// idle reports whether no wave should wait for the name's parts.
+func (n *Node) idle(model fleet.ModelName) bool {
+	return n.line.Parks() && !n.before(n.usage.of(model).part+n.memory.Plan.Settings.HealthMaxAge)
+}
+
+// hasUsageToTell reports whether to ask the mates for that alone. A standby gets no parts, and must load what its line uses.
+func (n *Node) hasUsageToTell() bool {
+	if !n.line.Parks() || !n.ready() || len(n.MateAddresses()) == 0 {
+		return false
+	}
+	return (n.usage.untold || len(n.ownUsage().Prepared) > 0) && !n.before(n.usage.nextTell)
+}
+
+func (n *Node) ownUsage() (own poll.Usage) {
+	if !n.line.Parks() {
+		return own
+	}
+	own = poll.Usage{Parts: map[fleet.ModelName]time.Duration{}, Prepared: map[fleet.ModelName]time.Duration{}}
+	for model, u := range n.usage.names {
+		if u.ownPart != longAgo {
+			own.Parts[model] = n.now - u.ownPart
+		}
+		if u.ownPrepared != longAgo && n.prepared(model) {
+			own.Prepared[model] = n.now - u.ownPrepared
+		}
+	}
+	return own
+}
+
+func (n *Node) hearUsage(heard poll.Usage) {
+	// The latest part goes first, so that the earlier ones count as that much production ago.
+	latestFirst := func(a, b fleet.ModelName) int { return cmp.Compare(heard.Parts[a], heard.Parts[b]) }
+	for _, model := range slices.SortedFunc(maps.Keys(heard.Parts), latestFirst) {
+		n.usage.notePart(model, n.now-max(0, heard.Parts[model]), false)
+	}
+	for model, age := range heard.Prepared {
+		n.usage.notePreparation(model, n.now-max(0, age), false)
+	}
+}
+
+// TakesParts reports whether the node serves a name, or has none that it should. Only a part would then load one.
+func (n *Node) TakesParts() bool {
+	return n.anyTrack((*Track).serves) || len(n.tracks) == 0 && n.ready() && n.listed()
+}
