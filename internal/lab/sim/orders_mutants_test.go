@@ -3,13 +3,13 @@
 package sim
 
 var coldStartMutants = []mutant{
-	{"falling back waits for no copy", "node/swap/stamp.go", "	if n.stamp.allows(v) {", "	if !n.synced() {\n\t\treturn false\n\t}\n\tif n.stamp.allows(v) {"},
-	{"an epoch is saved before it is stamped", "node/swap/stamp.go", "if n.onDisk() || n.disk.failed ||", "if true || n.disk.failed ||"},
+	{"falling back waits for no copy", "node/swap/stamp.go", "	if t.allows(t.stamped, v) {", "	if !t.synced() {\n\t\treturn false\n\t}\n\tif t.allows(t.stamped, v) {"},
+	{"an epoch is saved before it is stamped", "node/swap/stamp.go", "if t.onDisk() || t.disk.failed ||", "if true || t.disk.failed ||"},
 	{"an epoch is on another node before it is stamped", "site/relay/fellows.go", "case c.working == 0 ||", "case true ||"},
 	{"a node's own disk is no copy", "site/relay/fellows.go", "case c.best == id:", "case false:"},
 	{"an epoch is on an agent's disk before it is stamped", "site/relay/agent.go", "syncPatience = 2 * time.Second", "syncPatience = 0"},
-	{"the copy is skipped if no version is in both plans", "node/swap/stamp.go", "return n.stamp.allowsUnder(p, v) && p.Epoch > n.stamp.epoch()",
-		"return n.stamp.allowsUnder(p, v) && p.Epoch > n.stamp.epoch() && n.stamp.copied >= p.Epoch"},
+	{"the copy is skipped if no version is in both plans", "node/swap/stamp.go", "return t.allows(p, v) && p.Epoch > t.stamped.Point().Epoch",
+		"return t.allows(p, v) && p.Epoch > t.stamped.Point().Epoch && t.stamp.copied >= p.Epoch"},
 	{"a booted node catches up first", "node/swap/start.go", "case s.permitted:", "case true:"},
 	{"a booted node asks the other nodes", "node/swap/node.go", "	n.hailFellows()\n", ""},
 	{"a relay covers only the nodes that it has heard", "node/swap/hails.go", "h.covered[id] || !slices.Contains(answer.Unheard, id)", "true"},
@@ -21,7 +21,7 @@ var coldStartMutants = []mutant{
 		"return a.view.Boot != 0 && (!a.view.Settled || a.view.Epoch > n.memory.Epoch())"},
 	{"the nodes' word is that of all", "node/swap/hails.go", "return !n.hasAnswered(id) })", "return false })"},
 	{"a booted agent waits to be shown a plan", "site/relay/polls.go", "Settled: now >= a.Settles()", "Settled: true"},
-	{"nodes show their plan to an agent that is behind", "node/swap/agents.go", "p.Plan = n.toSave().Signed", "p.Plan = nil"},
+	{"nodes show their plan to an agent that is behind", "node/swap/agents.go", "p.Plan = n.memory.Signed", "p.Plan = nil"},
 	{"one answer is not enough at once", "node/swap/start.go", "StartPatience = 10 * time.Second", "StartPatience = 0"},
 	{"one answer is enough after ten seconds", "node/swap/start.go", "StartPatience = 10 * time.Second", "StartPatience = time.Hour"},
 	{"a late start needs no copy if no node answers", "node/swap/start.go", "return copied || !n.awaitsCopy()", "return copied"},
@@ -54,7 +54,7 @@ var orderMutants = []mutant{
 	{"a booting replica's withdrawals are obeyed", "site/relay/orders.go", "		a.recallWithdrawals()\n", ""},
 	{"an upgrade keeps unsigned rollbacks", "site/relay/agent.go", "	a.signEarlierDecisions()\n", ""},
 	{"a permission to start covers one boot", "node/swap/permit.go", "		return n.boot\n", "		return 1\n"},
-	{"a permission to stop covers one departure", "node/swap/permit.go", "number: d.number + 1", "number: 1"},
+	{"a permission to stop covers one departure", "node/swap/permit.go", "number: t.departures", "number: 1"},
 }
 
 // TestReplicas catches these.
