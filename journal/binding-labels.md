@@ -103,21 +103,33 @@ The 8 bytes are the verdict's run and uptime, which let the other agent bind. At
 stand only against labels that provably came within ten minutes, since it may be mistyped. After restarts nothing is provable. Now the sender hears `contradicted`, as before, and the label is
 stored all the same. If both are bound, the first stands, and if the first was mistyped, the second counts. The test is unchanged.
 
-A virtual machine that is put back with its memory keeps its origin. It skips the numbers that it has copied back, but a label of the second before its first pull can get a used one,
-and then stays on that agent alone. Blocks of records have the same weakness. I did not try it on real machines.
+**A virtual machine that is put back with its memory** keeps its origin, and gives its numbers again until its first pull. A test on real ledgers showed two losses: each agent dropped the other's entry
+with the same number, and the labels that nodes held were never fetched again, since the agent took over the position that its own lost receipt had given. Options:
+
+| Option | Why not, or why |
+|---|---|
+| A new origin for each batch | The ranges of numbers would grow by one for each batch, for good |
+| Notice the pause | A restored boot clock shows none, and the first label can come before any other machine is heard |
+| Let the wording decide what is new | That is release 3's rule, by which an entry that the index has forgotten goes to and fro |
+| **One more key for each entry's ID** | Chosen. An ID that the index knows under another wording is a second entry. One that it does not know at all has expired |
+
+So both entries are kept. A shipment now says where its labels begin, too. To keep their order, an agent asks the other for its own highest number before each batch, and answers 503 until it has caught up.
+An agent that is alone cannot ask, and its correction can still give way to one of the time that was undone. That is pinned. It was not tried on real virtual machines.
+
+**Release 3's bare ids move.** At first the migration bound them once, and took the binding back if a better part came, which left the label on none where release 3 had moved it.
+Now a further binding prevails if its verdict is nearer to the label. That order is in the entries alone, so agents with different records cannot move a label to and fro, as they could with a count of moves.
 
 **What a tester found.** A model that had not written the code tried it on processes, and found five faults.
 
 | Fault | Cause | Fix |
 |---|---|---|
 | With both agents upgraded and the nodes not, a correction became disputed by the one that it had replaced | Its agent had only the stripped copy, and named that. The whole entry then took the copy's place | The copy's name counts for the entry too |
-| An acknowledged label was lost if a bare id had come too early, and came again while the node was silent | I took two waiting bare ids within ten minutes for one label, although only the second could be bound | They are one only within 5 s. An unmatched label that is sent again later is stored again |
+| An acknowledged label was lost if a bare id had come too early, and came again while the node was silent | I took two waiting bare ids within ten minutes for one label, although only the second could be bound | They are one only within 5 s, or if all of the line's nodes and the other agent have just shown that no part lies between |
 | A dispute showed nowhere on a line with no rollout, and a further label got a plain "saved" | Disputes used the gate's queue, which has only parts on trial | They have a list of their own, and show in `find` and in the answer |
 | After an agent's clock was set right and its index rebuilt, a part with views on two nodes became two, and the agents differed | Views are grouped by when their boots began on the agent's clock. A step dated only the running boots anew, and a copy kept the other agent's clock | A step moves the starts of all boots, and a copy is moved by the agents' difference |
 | An agent whose clock was 11 minutes fast took an id's next part for a view of the first, and dropped its label as contradicted | The index keeps the times that it has, and allowed for a step only for ten minutes | Two verdicts are compared by their uptimes, if they are of one run or of two that the agent has heard |
 
-The last two are older than this design, and show that wall clocks still had a say in what a part is. They keep one where uptimes cannot be compared: for two runs of which the agent has not heard both
-since it started, and within an id that has overrun. A clock for grouping that never steps would end that, and `Line.Stepped` with it. The gate reads the same time, so I left it.
+The last two are older than this design, and show that wall clocks still had a say in what a part is. [A steady clock](steady-clock.md) has since ended that.
 
 **The tests bite.** Each of five mutants fails a test: labels in ordinary tables, no check of the numbers, only the last copy of a correction deciding, order by clocks, and every verdict counting as earlier.
 The seeded test of the rules also passed 8,000 seeds.

@@ -69,13 +69,11 @@ func (a *app) importLabels(ctx context.Context, client *plantClient, in labelImp
 		return badInput(err)
 	}
 	defer source.Close()
-	agent, err := client.soundAgent(ctx)
+	agent, known, err := client.mappings(ctx)
 	if err != nil {
 		return err
 	}
-	if in.options.Known, err = agent.known(ctx); err != nil {
-		return err
-	}
+	in.options.Known = known
 	file, err := labelfile.Read(in.path, source, in.options)
 	if err != nil {
 		return badInput(fmt.Errorf("%w%s", err, a.commandsFor(err, in)))

@@ -37,11 +37,7 @@ func (a *app) plantMappingsCommand() *cobra.Command {
 }
 
 func (a *app) listMappings(ctx context.Context, client *plantClient, _ []string) error {
-	agent, err := client.soundAgent(ctx)
-	if err != nil {
-		return err
-	}
-	known, err := agent.known(ctx)
+	_, known, err := client.mappings(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,16 +59,14 @@ func (a *app) listMappings(ctx context.Context, client *plantClient, _ []string)
 }
 
 func (a *app) forgetMapping(ctx context.Context, client *plantClient, args []string) error {
-	agent, err := client.soundAgent(ctx)
-	if err != nil {
-		return err
-	}
-	known, err := agent.known(ctx)
+	agent, known, err := client.mappings(ctx)
 	if err != nil {
 		return err
 	}
 	i := slices.IndexFunc(known.Mappings, func(s labelfile.Saved) bool { return s.ID == args[0] })
-	if i < 0 {
+	if i < 0 && known.Partial {
+		return outcomeUnknown(known.Err())
+	} else if i < 0 {
 		return badInput(fmt.Errorf("the plant has no mapping %.40q: 'kestrel plant mappings list' gives their ids", args[0]))
 	}
 	header := known.Mappings[i].Header
@@ -86,19 +80,27 @@ func (a *app) forgetMapping(ctx context.Context, client *plantClient, args []str
 	return outcomeUnknown(changed.Err())
 }
 
-// known passes over an agent of release 3, which keeps no mappings.
-func (s *soundAgent) known(ctx context.Context) (known labelfile.Known, _ error) {
-	if err := s.call(ctx, http.MethodGet, labelfile.PathMappings, nil, &known); rpc.StatusOf(err) != http.StatusNotFound {
-		return known, err
+// mappings returns the soundest agent, and what the plant knows of its files. It passes over an agent of release 3, which
+// keeps no mappings.
+func (c *plantClient) mappings(ctx context.Context) (_ *soundAgent, known labelfile.Known, _ error) {
+	sound, err := c.soundAgent(ctx)
+	if err != nil {
+		return nil, known, err
+	}
+	if err := sound.call(ctx, http.MethodGet, labelfile.PathMappings, nil, &known); rpc.StatusOf(err) != http.StatusNotFound {
+		return sound, known, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, isolatedHedge)
 	defer cancel()
-	for _, agent := range s.client.agents {
-		if s.client.only(agent).call(ctx, http.MethodGet, labelfile.PathMappings, nil, &known) == nil {
-			break
+	silent := false
+	for _, agent := range c.agents {
+		err := c.only(agent).call(ctx, http.MethodGet, labelfile.PathMappings, nil, &known)
+		if err == nil {
+			return sound, known, nil
 		}
+		silent = silent || rpc.StatusOf(err) != http.StatusNotFound
 	}
-	return known, nil
+	return sound, labelfile.Known{Partial: silent}, nil
 }
 
 // changeMapping asks one agent at a time, or each might make an edit of its own.

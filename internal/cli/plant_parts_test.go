@@ -113,3 +113,23 @@ func TestPlantReleaseRecords(t *testing.T) {
 		t.Errorf("the agent got %+v", got)
 	}
 }
+
+// The upgraded agent may have a mapping that names the last column.
+func TestPlantLabelsAsksWhileOnlyAnAgentOfRelease3Answers(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.csv")
+	mustSucceed(t, os.WriteFile(path, []byte("part,line,result,place\nA-1,l01,OK,crack\n"), 0o600))
+	release3 := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/mappings" {
+			refusing(http.StatusNotFound, "no such call")(w, r)
+			return
+		}
+		answering(part.Saved{Saved: 1})(w, r)
+	}
+	pretend(t, pki.AgentName("p01", 1), release3, nil)
+	kestrel(t, "plant", "labels", path).want(t, exitBadInput, "runs release 3", "--result-column result")
+	kestrel(t, "plant", "labels", path, "--result-column", "result").want(t, exitDone)
+	kestrel(t, "plant", "mappings", "list").want(t, exitUnknown, "runs release 3")
+	kestrel(t, "plant", "mappings", "forget", "k3v7q2m5xa").want(t, exitUnknown, "runs release 3")
+	pretend(t, pki.AgentName("p01", 1), release3, release3)
+	kestrel(t, "plant", "labels", path).want(t, exitDone)
+}

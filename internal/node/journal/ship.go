@@ -103,7 +103,7 @@ func (s *shipper) has(end seglog.Position) bool {
 // pack returns the next shipment, and what scanned will be once it has arrived.
 func (s *shipper) pack(c cut) (part.Shipment, seglog.Position) {
 	j := s.journal
-	shipment := part.Shipment{Run: s.receipt.Run, Boot: j.boot, LabelsTo: s.receipt.LabelsTo}
+	shipment := part.Shipment{Run: s.receipt.Run, Boot: j.boot, LabelsFrom: new(s.receipt.LabelsTo), LabelsTo: s.receipt.LabelsTo}
 	if shipment.Run == 0 {
 		return shipment, s.scanned
 	}

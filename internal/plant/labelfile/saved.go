@@ -27,7 +27,7 @@ func (k Known) Err() error {
 	if !k.Partial {
 		return nil
 	}
-	return errors.New("the site agent that answers is new, and has yet to copy the other's mappings")
+	return errors.New("the site agent that answers is new or runs release 3, and has yet to copy the other's mappings")
 }
 
 // Saved is a mapping that a plant keeps for the files with one header.

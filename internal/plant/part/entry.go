@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -115,13 +116,25 @@ func (e *Entry) Precedence() []int64 {
 	rank := int64(2)
 	switch {
 	case e.Binds == nil:
-		rank = 3
+		rank = math.MaxInt64
 	case e.Match == Ambiguous:
 		rank = 0
+	case e.Legacy() && e.Binds.Judged == 0:
+		rank += e.legacyDistance()
 	case e.ID.Origin == e.Binds.ID.Origin: // by the run that took it
 		rank = 1
 	}
 	return []int64{rank, e.JudgedMilli()}
+}
+
+// legacyDistance says how badly a bare id of releases 1 to 3 fits its verdict. Any verdict from before the label beats a later one.
+func (e *Entry) legacyDistance() int64 {
+	const later = 1 << 50
+	distance := e.JudgedMilli() - cmp.Or(max(e.Clocks[0], 0), e.Received)
+	if e.Clocks[1] != 0 && e.JudgedMilli() > e.Clocks[1]+time.Minute.Milliseconds() {
+		distance += later
+	}
+	return max(distance, -distance)
 }
 
 // Binding returns an entry, still without an ID, that binds the label to a verdict, or to none if that is zero.

@@ -35,9 +35,11 @@ type Shipment struct {
 	// Sent is the node's wall clock, and Uptime how long the boot has run. By them an agent learns the clock's error.
 	Sent   time.Time     `json:"sent,omitzero"`
 	Uptime time.Duration `json:"uptime,omitempty"`
-	// Labels are those that the node holds for the agents, as far as LabelsTo in its log of them.
-	Labels   []Entry         `json:"labels,omitempty"`
-	LabelsTo seglog.Position `json:"labels_to,omitzero"`
+	// Labels are those that the node holds for the agents, from LabelsFrom to LabelsTo in its log of them.
+	// Release 3 gives no LabelsFrom.
+	Labels     []Entry          `json:"labels,omitempty"`
+	LabelsFrom *seglog.Position `json:"labels_from,omitempty"`
+	LabelsTo   seglog.Position  `json:"labels_to,omitzero"`
 	// Complete says that with this the agent has all that the node had when it got Beacon and the plan of Epoch.
 	// Epoch is zero until the node has been allowed to judge, since the plan on its disk may be an old one.
 	Complete bool          `json:"complete,omitempty"`

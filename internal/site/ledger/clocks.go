@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"context"
+	"errors"
+	"math/rand/v2"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -13,8 +16,28 @@ const (
 	// clockSlack is the error of a node's clock that is put down to a shipment's time on the way.
 	clockSlack = 2 * time.Second
 	// leastStep is the least change that is put down to a step of the agent's clock.
-	leastStep = time.Minute
+	leastStep = 10 * time.Second
+	// knownBootTimeout bounds the wait for a boot that has outlasted the agent's stop.
+	knownBootTimeout = 2 * tick
 )
+
+// awaitKnownBoot holds a new boot's first shipment back after the agent's start. Only a boot that either agent has dated
+// before can show whether the clock was set meanwhile, and the new boot's verdicts must not lie a step away from the old ones.
+func (l *Ledger) awaitKnownBoot(ctx context.Context, boot uint64) error {
+	for began := clock.Now(); ; clock.Sleep(ctx, tick/20) {
+		if l.clockChecked.Load() || clock.Now()-began > knownBootTimeout {
+			return nil
+		}
+		var known bool
+		err := l.withTurn(ctx, func() error {
+			known = len(l.history.Starts) == 0 || !l.history.Starts[boot].IsZero()
+			return nil
+		})
+		if known || err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+}
 
 // readClock learns a node's clock from a shipment that arrived at the given time and reading of clock.Now.
 // It needs the turn.
@@ -33,6 +56,7 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	if start.Sub(l.history.Starts[s.Boot]).Abs() > clockSlack/2 {
 		set(l.history, l.history.Starts, s.Boot, start)
 	}
+	l.clockChecked.Store(true)
 }
 
 // followClock notices that the agent's clock has been set. It needs the turn.
@@ -55,19 +79,25 @@ func (l *Ledger) stepStarts(step time.Duration, dated map[part.Run]time.Duration
 			set(l.history, l.history.Starts, boot, start.Add(step))
 		}
 	}
-	for _, line := range l.state.Lines {
-		line.Step, line.SteppedAt = step, l.state.Age
-	}
+	l.history.Stepped += step
+	l.history.revision = rand.Uint64()
 }
 
-// aheadOf returns by how much this agent's clock is ahead of the one that has dated another history's starts.
+// aheadOf returns by how much this history's starts are ahead of another's. A running boot says that best, and else the
+// latest that both have.
 func (l *Ledger) aheadOf(other *history) time.Duration {
 	for _, boot := range l.heard {
 		if theirs, ok := other.Starts[boot]; ok {
 			return beyondSlack(l.history.Starts[boot].Sub(theirs))
 		}
 	}
-	return 0
+	var ours, theirs time.Time
+	for boot, start := range other.Starts {
+		if l.history.Starts[boot].After(ours) {
+			ours, theirs = l.history.Starts[boot], start
+		}
+	}
+	return beyondSlack(ours.Sub(theirs))
 }
 
 func beyondSlack(d time.Duration) time.Duration {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -85,4 +86,68 @@ func TestAViewThatComesLongAfterAStepOfTheAgentsClockJoinsItsPart(t *testing.T) 
 	p.runFor(a, time.Hour)
 	p.nodes[1].mute.Store(false)
 	p.expect(10, 0, 0, a)
+}
+
+func (p *plant) judgeTenAt(judged time.Time) {
+	for n := range 10 {
+		r := verdict(n)
+		r.Time = judged
+		p.nodes[0].journal.Record(r)
+	}
+}
+
+// restartAround stops the first agent and the first node, sets that agent's clock right, and starts them again.
+func (p *plant) restartAround(setWhileOff bool) {
+	a, n := p.agents[0], p.nodes[0]
+	if !setWhileOff {
+		a.ahead.Store(0)
+	}
+	a.stop()
+	n.stop()
+	a.ahead.Store(0)
+	p.start(n)
+	p.settle(p.agents[1:]...)
+	p.start(a)
+}
+
+// The agent's clock is wrong for the first verdict of each id.
+func TestAnIDHasRestedAlthoughAllRestartAndTheAgentsClockIsSet(t *testing.T) {
+	t.Parallel()
+	const wrong = 11 * time.Minute
+	for name, c := range map[string]struct {
+		agents, nodes int
+		setWhileOff   bool
+	}{
+		"the agent sees the step": {1, 1, false},
+		"another node runs on":    {1, 2, true},
+		"the other agent runs on": {2, 1, true},
+	} {
+		for apart, parts := range map[time.Duration]int64{0: 10, wrong: 20} {
+			t.Run(fmt.Sprint(name, ", and the verdicts are apart by ", apart), func(t *testing.T) {
+				t.Parallel()
+				p := newPlant(t, c.agents, c.nodes)
+				a := p.agents[0]
+				p.settle(p.agents...)
+				a.ahead.Store(int64(wrong))
+				p.judgeTenAt(time.Now().Add(-apart))
+				p.settle(p.agents...)
+				p.restartAround(c.setWhileOff)
+				p.settle(a)
+				p.judgeTenAt(time.Now())
+				p.expect(parts, 0, 0, a)
+			})
+		}
+	}
+}
+
+// This is a stated limit. The plant is just like one whose power was off for as long as the step.
+func TestAStepWhileTheWholePlantIsOffCountsAsTimeThatHasPassed(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.agents[0].ahead.Store(int64(-11 * time.Minute))
+	p.judgeTenAt(time.Now())
+	p.settle(p.agents...)
+	p.restartAround(true)
+	p.judgeTenAt(time.Now())
+	p.expect(20, 0, 0, p.agents...)
 }

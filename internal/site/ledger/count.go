@@ -20,9 +20,6 @@ type lineState struct {
 	Overruns breaches  `json:"overruns,omitzero"`
 	Undated  breaches  `json:"undated,omitzero"`
 	Laps     join.Laps `json:"laps,omitzero"`
-	// Step is the last step of the agent's clock, as one of the line's nodes showed it at SteppedAt.
-	Step      time.Duration `json:"step,omitempty"`
-	SteppedAt time.Duration `json:"stepped_at,omitempty"`
 	// Pending has the ids with a label that may be ready for its binding, each with the periods that join has named.
 	Pending map[string][]int64 `json:"pending,omitempty"`
 	// Disputes has the parts that await a second look for their labels, whether or not the gate counts them.
@@ -82,14 +79,10 @@ func (s *state) line(id fleet.LineID) *lineState {
 // joiner returns the rules that join the line's verdicts and labels in the index, and count the result.
 func (l *Ledger) joiner(line fleet.LineID) *join.Line {
 	state := l.state.line(line)
-	joiner := &join.Line{
-		ID: line, Store: l.index, Reuses: state.reuses(), Laps: &state.Laps, Timeline: l.timeline,
+	return &join.Line{
+		ID: line, Store: l.index, Reuses: state.reuses(), Laps: &state.Laps, Timeline: l.timeline, Stepped: l.history.Stepped,
 		Changed: l.count, Waiting: l.countUnmatched, Pending: state.notePending,
 	}
-	if l.state.Age-state.SteppedAt <= join.Rest {
-		joiner.Stepped = state.Step
-	}
-	return joiner
 }
 
 func (l *Ledger) count(c join.Change) {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 
+	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger/join"
 )
 
@@ -32,6 +34,14 @@ func (s entrySet) has(id part.EntryID) bool {
 	return i < len(runs) && runs[i].First <= id.Number
 }
 
+// last returns an origin's highest number, or zero.
+func (s entrySet) last(origin uint64) uint64 {
+	if runs := s[origin]; len(runs) > 0 {
+		return runs[len(runs)-1].Last
+	}
+	return 0
+}
+
 // add ignores the zero ID of a label from releases 1 to 3.
 func (s entrySet) add(id part.EntryID) {
 	if id.Origin == 0 {
@@ -48,22 +58,57 @@ func (s entrySet) add(id part.EntryID) {
 
 // nextID needs the turn. No number is given twice, even if its entry fails to be stored: it may have reached the log.
 func (l *Ledger) nextID() part.EntryID {
-	// A virtual machine that is put back with its memory goes on with its run, and copies the numbers that it had given.
-	if given := l.state.Entries[l.run]; len(given) > 0 {
-		l.numbered = max(l.numbered, given[len(given)-1].Last)
-	}
+	l.numbered = max(l.numbered, l.state.Entries.last(l.run))
 	l.numbered++
 	return part.EntryID{Origin: l.run, Number: l.numbered}
+}
+
+// pathLastNumber, between a plant's agents, takes an origin and gives its highest number there.
+const pathLastNumber = "/parts/v1/last-number"
+
+func (l *Ledger) serveLastNumber(ctx context.Context, _ pki.Name, origin uint64) (last uint64, _ error) {
+	err := l.withTurn(ctx, func() error { last = l.state.Entries.last(origin); return nil })
+	return last, err
+}
+
+// checkNotPutBack fails while another agent has more of this run's entries than this one. A virtual machine that is put back
+// with its memory goes on with its run, and its corrections would give way to the earlier ones that it has forgotten.
+func (l *Ledger) checkNotPutBack(ctx context.Context) error {
+	var run, theirs uint64
+	if err := l.withTurn(ctx, func() error { run = l.run; return nil }); err != nil || l.freshness.isApart() {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, copyHedge)
+	defer cancel()
+	for _, peer := range l.peers {
+		last, _ := rpc.Call[uint64](asking, l.Client, peer, pathLastNumber, run) // the plant must go on with one agent
+		theirs = max(theirs, last)
+	}
+	return l.withTurn(ctx, func() error {
+		if theirs > l.state.Entries.last(run) {
+			return errors.New("this site agent has been put back to an earlier state, and is copying the labels that it has lost")
+		}
+		return nil
+	})
+}
+
+// hasHad reports whether the log has or has had an entry with an ID.
+func (l *Ledger) hasHad(e part.Entry) (bool, error) {
+	if !l.state.Entries.has(e.ID) {
+		return false, nil
+	}
+	clashes, err := join.Clashes(l.index, e)
+	return !clashes, err
 }
 
 // unknown returns one of each entry that the log has never had.
 func (l *Ledger) unknown(entries []part.Entry) ([]part.Entry, error) {
 	var news []part.Entry
-	inBatch := entrySet{}
 	for _, e := range entries {
-		if !l.state.Entries.has(e.ID) && !inBatch.has(e.ID) {
+		if had, err := l.hasHad(e); err != nil {
+			return nil, err
+		} else if !had {
 			news = append(news, e)
-			inBatch.add(e.ID)
 		}
 	}
 	return join.Unknown(l.index, news)
@@ -112,7 +157,9 @@ func (l *Ledger) countLabels(entries []part.Entry) error {
 	l.counting.Lock()
 	defer l.counting.Unlock()
 	for _, e := range entries {
-		if l.state.Entries.has(e.ID) { // a restored backup repeats entries
+		if had, err := l.hasHad(e); err != nil {
+			return err
+		} else if had { // a restored backup repeats entries
 			continue
 		}
 		if err := l.joiner(l.lineOf(e.Label)).Label(e); err != nil {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -17,6 +18,8 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestASetOfEntriesHasWhatWasAddedInAnyOrder(t *testing.T) {
@@ -293,4 +296,110 @@ func TestAnAgentThatIsPutBackWithItsMemoryGivesNoNumberAgainThatItHasCopied(t *t
 	p.inTurn(a, func(l *Ledger) { l.numbered = 0 })
 	p.label(a, truth(10, 20))
 	p.expect(20, 20, 2, a)
+}
+
+// snapshot returns a function that puts the agent back, disk and memory, as a virtual machine can be. It and the nodes
+// are then mute.
+func (p *plant) snapshot(a *machine) (putBack func()) {
+	var run, numbered uint64
+	p.inTurn(a, func(l *Ledger) { run, numbered = l.run, l.numbered })
+	p.copyDisk(a, a.dir+".snapshot")
+	return func() {
+		p.wipe(a)
+		p.check(os.Rename(a.dir+".snapshot", a.dir))
+		p.setMute(true, append([]*machine{a}, p.nodes...))
+		p.start(a)
+		p.inTurn(a, func(l *Ledger) { l.run, l.numbered = run, numbered })
+	}
+}
+
+func (p *plant) setMute(mute bool, machines []*machine) {
+	for _, m := range machines {
+		m.mute.Store(mute)
+	}
+}
+
+// takeAtOnce has the agent store labels before it has heard any other machine.
+func (p *plant) takeAtOnce(a *machine, labels []part.Label) {
+	p.inTurn(a, func(l *Ledger) {
+		entries := make([]part.Entry, len(labels))
+		for i, label := range labels {
+			label.Received = l.Now().UnixMilli()
+			entries[i].Label = label
+		}
+		kept, _, err := l.place(entries, nil, clock.Now())
+		p.check(errors.Join(err, l.admitLabels(kept)))
+	})
+	p.setMute(false, append([]*machine{a}, p.nodes...))
+}
+
+func TestAnAgentThatIsPutBackWithItsMemoryLosesNoLabel(t *testing.T) {
+	t.Parallel()
+	for _, agents := range []int{1, 2} {
+		t.Run(fmt.Sprint(agents, " agents"), func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, agents, 1)
+			a := p.agents[0]
+			p.judge(0, 20)
+			p.settle(p.agents...)
+			putBack := p.snapshot(a)
+			p.label(a, truth(0, 10))
+			p.settle(p.agents...)
+			putBack()
+			p.takeAtOnce(a, truth(10, 20))
+			p.await("all labels", func() bool {
+				p.settle(p.agents...)
+				return len(storedEntries(a)) == 20 && len(storedEntries(p.agents[agents-1])) == 20
+			})
+			p.expect(20, 20, 2, p.agents...)
+		})
+	}
+}
+
+func TestAnAgentThatIsPutBackWithItsMemoryTakesNoLabelBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.exchange()
+	var run uint64
+	p.inTurn(a, func(l *Ledger) { run = l.run })
+	p.inTurn(b, func(l *Ledger) { l.state.Entries.add(part.EntryID{Origin: run, Number: 1}) })
+	p.await("a refusal", func() bool { return a.ledger.checkNotPutBack(t.Context()) != nil })
+}
+
+func TestACorrectionCountsAtAnAgentThatIsPutBackWithItsMemoryAndAlone(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 10)
+	p.settle(a)
+	putBack := p.snapshot(a)
+	corrections := func(defective bool) []part.Label {
+		return changed(truth(0, 10), func(l *part.Label) { l.Correction, l.Defective = true, defective })
+	}
+	p.label(a, slices.Concat(corrections(false), corrections(false)))
+	putBack()
+	p.takeAtOnce(a, corrections(true))
+	p.await("all labels", func() bool { p.settle(a); return len(storedEntries(a)) == 30 })
+	p.settle(a)
+	got := total(a)
+	knownissue.Expect(t, got.Labelled == got.Defective, "the earlier correction stands")
+}
+
+func TestAnUnmatchedLabelThatIsSentAgainLaterIsStoredOnce(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.settle(a)
+	for range 3 {
+		p.takeAtOnce(a, truth(0, 10))
+		p.inTurn(a, func(l *Ledger) {
+			for run := range l.timeline.Began {
+				l.timeline.Began[run] -= time.Hour
+			}
+		})
+	}
+	if got := len(storedEntries(a)); got != 10 {
+		t.Errorf("the agent stores %d entries", got)
+	}
 }

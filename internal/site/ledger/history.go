@@ -30,6 +30,8 @@ type history struct {
 	Versions map[plan.Version]lifetime `json:"versions"`
 	// Starts has when each boot of a node began, by the clock of an agent that heard from it.
 	Starts map[uint64]time.Time `json:"starts"`
+	// Stepped sums the steps of this agent's clock. Each has moved the Starts too, so their difference never changes.
+	Stepped time.Duration `json:"stepped,omitempty"`
 	// Departures has the nodes that are no longer on the roster.
 	Departures map[fleet.NodeID]departure `json:"departures"`
 	// Dropped has the blocks that have left the log of records. Expired spans the passes in them, by version, that are

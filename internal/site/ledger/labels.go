@@ -111,6 +111,9 @@ func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 	if err := l.awaitEarlierLabels(ctx); err != nil {
 		return saved, err
 	}
+	if err := l.checkNotPutBack(ctx); err != nil {
+		return saved, err
+	}
 	silent, err := l.catchUp(ctx, p, labels)
 	if err != nil {
 		return saved, err

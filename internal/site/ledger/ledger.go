@@ -89,6 +89,8 @@ type Ledger struct {
 	counting sync.Mutex
 	// neverCopied is the history's, for readers that do not take the turn.
 	neverCopied atomic.Bool
+	// clockChecked says that a node's clock has been read since the agent started.
+	clockChecked atomic.Bool
 	// backlogs and largeBatches each admit a few at a time.
 	backlogs, largeBatches chan struct{}
 
@@ -191,6 +193,7 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+part.PathRelease, l.serveRelease)
 	mux.Handle("POST "+part.PathShip, rpc.Only(rpc.Handle(l.receive), pki.Node))
 	mux.Handle("POST "+pathCopy, rpc.Only(rpc.Handle(l.serveCopy), pki.Site))
+	mux.Handle("POST "+pathLastNumber, rpc.Only(rpc.Handle(l.serveLastNumber), pki.Site))
 	mux.Handle("POST "+pathPull, rpc.Only(rpc.Handle(l.servePull), pki.Site))
 }
 
@@ -258,6 +261,7 @@ func (l *Ledger) close() error {
 	inPlace := l.checkFolder() == nil
 	if l.run != 0 && inPlace {
 		l.age()
+		l.followClock()
 		l.learn(l.plan.Load())
 		if err := l.save(); err != nil {
 			slog.Warn("cannot save the ledger's index; the next start replays more", "error", err)
@@ -336,6 +340,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	}
 	p, limits := l.plan.Load(), l.limits()
 	l.age()
+	l.followClock()
 	l.learn(p)
 	l.heedWitness(p)
 	l.noteHoles()

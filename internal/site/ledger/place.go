@@ -95,6 +95,7 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 		}
 		line := l.joiner(l.lineOf(label.Label))
 		line.Store, line.Behind = store, behind || silentLines[line.ID]
+		line.Complete = !line.Behind && !l.freshness.isApart()
 		if moments[line.ID] == nil {
 			moments[line.ID] = l.momentOn(line.ID, arrived)
 		}

@@ -32,6 +32,9 @@ func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (r
 	if l.neverCopied.Load() && l.freshness.hasBacklog() {
 		return receipt, errors.New("this site agent is new, and is copying the other's records first")
 	}
+	if err := l.awaitKnownBoot(ctx, s.Boot); err != nil {
+		return receipt, err
+	}
 	err = l.withTurnFor(ctx, s.Blocks, func() error {
 		l.learn(l.plan.Load())
 		l.readClock(node, s, arrived, reading)
@@ -83,7 +86,10 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 	if err := errors.Join(err, l.addLabels(labels)); err != nil {
 		return err
 	}
-	l.state.Held[node] = s.LabelsTo
+	// An agent that has been put back with its memory has less than its last receipt said.
+	if s.LabelsFrom == nil || *s.LabelsFrom == l.state.Held[node] {
+		l.state.Held[node] = s.LabelsTo
+	}
 	for _, block := range s.Blocks {
 		h, err := part.DecodeHeader(block)
 		if err != nil || h.Node != node {

@@ -250,8 +250,7 @@ func TestASenderCanHaveEachRefusedLabelNamed(t *testing.T) {
 func (p *plant) arrive(from int, steps ...string) {
 	p.Helper()
 	a, now := p.agents[0], time.Now()
-	for i, step := range steps {
-		p.nodes[0].mute.Store(true)
+	for _, step := range steps {
 		step, old := strings.CutPrefix(step, "old ")
 		judged := now
 		if old {
@@ -259,10 +258,7 @@ func (p *plant) arrive(from int, steps ...string) {
 		}
 		if step == "record" {
 			p.judge(from, from+10, at(judged))
-			if i+1 == len(steps) || !strings.HasSuffix(steps[i+1], "record") { // records in a row come as one backlog
-				p.nodes[0].mute.Store(false)
-				p.settle(a)
-			}
+			p.settle(a)
 			continue
 		}
 		var labels []part.Label
@@ -275,7 +271,6 @@ func (p *plant) arrive(from int, steps ...string) {
 		}
 		must(a.ledger.serveCopy(p.Context(), a.name, part.Entries{Labels: legacy(labels)}))
 	}
-	p.nodes[0].mute.Store(false)
 }
 
 // plantThatReuses has counted 20 parts with 10 ids, or else 20 parts with ids of their own.

@@ -63,7 +63,7 @@ func (v *view) unwatch(e part.Entry) {
 func (v *view) weigh(b *bare, p *Part, view verdict) {
 	before := v.Timeline.before(view.run, view.uptime, b.Taken)
 	if b.Legacy() {
-		before, b.several = judgedBeforeLegacy(view, &b.Entry), b.several || v.misboundLegacy(b.Entry, p)
+		before = judgedBeforeLegacy(view, &b.Entry)
 	}
 	switch {
 	case !before:
@@ -79,7 +79,10 @@ func (v *view) notePending() {
 	if v.latest() == nil {
 		return
 	}
-	if slices.ContainsFunc(v.head.bare, func(b bare) bool { return b.Match == part.Unbound || b.Match == part.Inferred && b.several }) {
+	open := func(b bare) bool {
+		return b.Match == part.Unbound || b.Match == part.Inferred && b.several || v.head.reused && movable(&b.Entry)
+	}
+	if slices.ContainsFunc(v.head.bare, open) {
 		v.Pending(v.id, 0)
 	}
 	for period, s := range v.periods {
@@ -97,6 +100,10 @@ func (l *Line) Bindings(id string, period int64, origin uint64) (bindings []part
 		for _, b := range v.head.bare {
 			if b.Match == part.Inferred && b.several {
 				bindings = append(bindings, b.Binding(0))
+			} else if movable(&b.Entry) {
+				if binding, ok := v.moved(b.Entry); ok && v.head.reused {
+					bindings = append(bindings, binding)
+				}
 			} else if p := v.onlyFit(b); b.Match == part.Unbound && p != nil && !p.overrun {
 				bindings = append(bindings, b.Binding(p.judged))
 			}

@@ -63,10 +63,10 @@ func (s *slot) encode() []byte {
 func appendPart(buf []byte, p *Part) []byte {
 	buf = appendNumbers(buf, int64(flags(p.overrun, p.alone, p.nameless, len(p.labels) > 0)), p.judged)
 	if p.overrun {
-		return appendNumbers(buf, int64(p.Views), p.at, p.first, p.last)
+		return appendNumbers(buf, int64(p.Views), p.at, p.stepped, p.first, p.last)
 	}
 	buf = appendList(buf, p.verdicts, func(buf []byte, v verdict) []byte {
-		return appendNumbers(v.encode(buf), v.judged-p.judged, v.at-v.judged, int64(v.run), v.uptime)
+		return appendNumbers(v.encode(buf), v.judged-p.judged, v.at-v.judged, v.stepped, int64(v.run), v.uptime)
 	})
 	if len(p.labels) == 0 {
 		return buf
@@ -160,12 +160,12 @@ func (r *reader) part() *Part {
 	bits, judged := r.number(), r.number()
 	p := &Part{overrun: bits&1 != 0, alone: bits&2 != 0, nameless: bits&4 != 0}
 	if p.overrun {
-		p.judged, p.Views, p.at, p.first, p.last = judged, int(r.number()), r.number(), r.number(), r.number()
+		p.judged, p.Views, p.at, p.stepped, p.first, p.last = judged, int(r.number()), r.number(), r.number(), r.number(), r.number()
 		return p
 	}
 	for n := r.number(); n > 0 && !r.short; n-- {
 		v := verdict{judgement: r.judgement(), judged: judged + r.number()}
-		v.at, v.run, v.uptime = v.judged+r.number(), part.Run(r.number()), r.number()
+		v.at, v.stepped, v.run, v.uptime = v.judged+r.number(), r.number(), part.Run(r.number()), r.number()
 		p.add(v, r.partID)
 	}
 	r.short = r.short || !p.Exists()

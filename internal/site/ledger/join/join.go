@@ -49,9 +49,12 @@ type Line struct {
 	Reuses bool
 	// Behind says that the line may have judged parts whose verdicts have not come. Place and Bindings need it.
 	Behind bool
+	// Complete says that every verdict so far has come, from the line's nodes and from the other agent. Place needs it.
+	Complete bool
 	// Laps is what the line's verdicts have shown so far. Judge updates it.
 	Laps *Laps
-	// Stepped is by how much the plant's clock has been set forward within the last Rest.
+	// Stepped is by how much the plant's clock has been set forward in all. Less that, it is the steady clock, which never
+	// steps, and on which ids rest.
 	Stepped time.Duration
 	// Timeline tells whether a verdict came before a label.
 	Timeline Timeline
@@ -81,7 +84,7 @@ const (
 
 // Judge takes a verdict. behind is how far its node's clock was behind the plant's.
 func (l *Line) Judge(r *part.Record, behind time.Duration) (Use, error) {
-	id, judged := part.NormalID(r.ID), verdictOf(r, &l.Block, behind)
+	id, judged := part.NormalID(r.ID), l.verdictOf(r, behind)
 	if id == "" {
 		l.countNameless(judged)
 		return NewID, nil
@@ -104,7 +107,7 @@ func (l *Line) countNameless(judged verdict) {
 // addVerdict returns the part or the stretch that has taken it.
 func (v *view) addVerdict(judged verdict) (*Part, Use) {
 	for _, p := range v.around(judged.judged) {
-		if view := p.onOwnClock(judged, v.Timeline, v.Stepped); p.near(view.at) {
+		if view := p.byUptime(judged, v.Timeline); p.near(view.at) {
 			return p, v.addView(p, view)
 		}
 	}
@@ -144,7 +147,7 @@ func (v *view) addView(p *Part, view verdict) Use {
 // was a guess, and counts no longer.
 func (v *view) split(p *Part) {
 	whole := *v.change(p)
-	*p = Part{Views: p.Views, at: p.at, judged: p.judged, first: p.first, last: p.last, overrun: true}
+	*p = Part{Views: p.Views, at: p.at, judged: p.judged, stepped: p.stepped, first: p.first, last: p.last, overrun: true}
 	v.head.overran = true
 	for _, view := range whole.verdicts {
 		v.addAlone(view, p)

@@ -21,10 +21,25 @@ func (l *Line) Label(e part.Entry) error {
 		v.remove(stripped(e), e.JudgedMilli())
 	}
 	v.Store.Keep(wording(e), []byte{1})
+	if e.ID.Origin != 0 {
+		v.Store.Keep(numberKey(e.ID), []byte{1})
+	}
 	if v.prevails(e) {
 		v.insert(e)
 	}
 	return v.save()
+}
+
+func numberKey(id part.EntryID) string { return string(appendID([]byte("#"), id)) }
+
+// Clashes reports whether the store knows the entry's ID only as that of another entry. A virtual machine that is put back
+// with its memory gives its numbers again.
+func Clashes(store Store, e part.Entry) (bool, error) {
+	if seen, err := store.Get(wording(e)); seen != nil || err != nil {
+		return false, err
+	}
+	taken, err := store.Get(numberKey(e.ID))
+	return taken != nil, err
 }
 
 // prevails reports whether the entry is the form of its label that holds, and if so removes the others.
@@ -107,7 +122,7 @@ func (v *view) adopt(judged verdict) {
 		return
 	}
 	v.periodsAround(judged.judged)
-	v.periodsAround(judged.at)
+	v.periodsAround(judged.byPlant())
 	for _, e := range v.takeWaiting(judged.judged, func(part.Entry) bool { return true }) {
 		v.attach(v.find(judged.judged), e)
 	}

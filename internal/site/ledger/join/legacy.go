@@ -10,7 +10,7 @@ import (
 )
 
 // Releases 1 to 3 recorded only wall clocks with a label. So that their labels stand as they did, this file has their
-// rules, for those labels alone. Each is bound by them once.
+// rules, for those labels alone. Unlike any other, such a label moves if a part that fits it better comes later, as it did then.
 
 // wording returns a key of the store that an entry shares with its copies that have passed through a machine of release 3.
 func wording(e part.Entry) string {
@@ -20,22 +20,23 @@ func wording(e part.Entry) string {
 // stripped returns such a copy.
 func stripped(e part.Entry) part.Entry { return part.Entry{Label: e.Label, Sending: e.Sending} }
 
-// Unknown returns one of each entry without an ID that the store has not seen in any form, and all others.
+// Unknown returns one of each entry, less those without an ID that the store has seen in any form.
 func Unknown(store Store, entries []part.Entry) (news []part.Entry, _ error) {
 	inBatch := map[string]bool{}
 	for _, e := range entries {
+		key := wording(e)
 		if e.ID.Origin == 0 {
-			key := wording(e)
-			seen, err := store.Get(key)
-			if err != nil {
+			if seen, err := store.Get(key); err != nil {
 				return nil, err
-			}
-			if seen != nil || inBatch[key] {
+			} else if seen != nil {
 				continue
 			}
-			inBatch[key] = true
 		}
-		news = append(news, e)
+		key += numberKey(e.ID)
+		if !inBatch[key] {
+			news = append(news, e)
+		}
+		inBatch[key] = true
 	}
 	return news, nil
 }
@@ -66,7 +67,7 @@ const onlyPart = -1
 
 // judgedBeforeLegacy reports whether either clock puts the verdict before such a label.
 func judgedBeforeLegacy(view verdict, e *part.Entry) bool {
-	return e.Clocks[0] == onlyPart && min(view.judged, view.at) <= latestTaken(e)
+	return e.Clocks[0] == onlyPart && min(view.judged, view.byPlant()) <= latestTaken(e)
 }
 
 func latestTaken(e *part.Entry) int64 { return max(e.Clocks[1], e.Received) + aMinute }
@@ -77,13 +78,13 @@ func (v *view) legacyFit(e *part.Entry) *Part {
 	misfit := func(p *Part) bool {
 		switch {
 		case judged != 0:
-			return p.distance(judged) > rest && (v.head.reused || apart(judged, p.at) > rest)
+			return p.distance(judged) > rest && (v.head.reused || apart(judged, p.byPlant()) > rest)
 		case !v.head.reused: // a mistyped id did not label the part that got it later
-			return (latest != 0 || v.Reuses) && (latest == 0 || p.judged > latest+rest) && p.first > e.Received+rest
+			return (latest != 0 || v.Reuses) && (latest == 0 || p.judged > latest+rest) && p.first+p.stepped > e.Received+rest
 		case earliest == 0:
-			return !p.near(e.Received)
+			return !p.Near(e.ReceivedAt())
 		}
-		return p.judged+p.last-p.at < earliest-rest || p.judged > latest+aMinute || latest-earliest > aMinute && !p.near(e.Received)
+		return p.judged+p.last-p.at < earliest-rest || p.judged > latest+aMinute || latest-earliest > aMinute && !p.Near(e.ReceivedAt())
 	}
 	at := cmp.Or(judged, earliest, e.Received)
 	parts := slices.DeleteFunc(v.around(at), misfit)
@@ -93,9 +94,19 @@ func (v *view) legacyFit(e *part.Entry) *Part {
 	return slices.MinFunc(parts, func(a, b *Part) int { return cmp.Compare(a.distance(at), b.distance(at)) })
 }
 
-// misboundLegacy reports whether release 3 would move a bare id to this part, from the one that it has been bound to.
-func (v *view) misboundLegacy(e part.Entry, p *Part) bool {
-	bound := e.JudgedMilli()
-	e.Judged = time.Time{}
-	return bound != 0 && v.head.reused && e.Clocks[0] != onlyPart && !p.has(bound) && v.legacyFit(&e) == p
+// movable reports whether release 3 would give a bound label to another part, if that fitted it better.
+func movable(e *part.Entry) bool {
+	return e.Legacy() && e.Match == part.Inferred && e.Clocks[0] != onlyPart
+}
+
+// moved returns a binding of a movable bare id to such a part. Each prevails over the last, so agents cannot move it to and fro.
+func (v *view) moved(bound part.Entry) (binding part.Entry, ok bool) {
+	undated := bound
+	undated.Judged = time.Time{}
+	p := v.legacyFit(&undated)
+	if p == nil || p.overrun || p.has(bound.JudgedMilli()) {
+		return binding, false
+	}
+	binding = bound.Binding(p.judged)
+	return binding, slices.Compare(binding.Precedence(), bound.Precedence()) < 0
 }

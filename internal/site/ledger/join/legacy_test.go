@@ -46,14 +46,14 @@ func TestALabelOfRelease3IsBoundToThePartThatItFitted(t *testing.T) {
 	}
 }
 
-func TestALabelOfRelease3IsTakenBackFromAPartOnceItsOwnHasCome(t *testing.T) {
+func TestALabelOfRelease3MovesToItsOwnPartOnceThatHasCome(t *testing.T) {
 	c := newCounted()
 	c.store(t, part.Entry{Label: part.Label{Part: "1", Line: "l01", Received: minute(100).UnixMilli()}})
 	for _, at := range []int{20, 99} {
 		c.judgeAt(t, at, at, 0, 0)
 		c.bind(t)
 	}
-	if got := c.labelled(); got != nil {
+	if got := c.labelled(); !slices.Equal(got, []int{99}) {
 		t.Errorf("%v have the label", got)
 	}
 }

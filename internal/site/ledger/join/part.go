@@ -11,21 +11,25 @@ import (
 // verdict is one view of a part.
 type verdict struct {
 	judgement
-	// judged is its record's time in Unix milliseconds, by which a label names it. at is that time on the plant's clock.
-	judged, at int64
+	// judged is its record's time in Unix milliseconds, by which a label names it. at is that time on the steady clock,
+	// and stepped how far the plant's clock was ahead of that when the record came.
+	judged, at, stepped int64
 	// uptime is how many seconds the run of its node had lasted by then. The run is zero if the record does not say.
 	run    part.Run
 	uptime int64
 }
 
 // verdictOf takes a record of the block. behind is how far the node's clock was behind the plant's.
-func verdictOf(r *part.Record, block *part.Header, behind time.Duration) verdict {
-	v := verdict{judgement: judgementOf(r), judged: r.Time.UnixMilli(), at: r.Time.Add(behind).UnixMilli()}
-	if block.Uptime != 0 {
+func (l *Line) verdictOf(r *part.Record, behind time.Duration) verdict {
+	v := verdict{judgement: judgementOf(r), judged: r.Time.UnixMilli(), stepped: l.Stepped.Milliseconds()}
+	v.at = r.Time.Add(behind).UnixMilli() - v.stepped
+	if block := &l.Block; block.Uptime != 0 {
 		v.run, v.uptime = part.Run(block.Boot), int64((block.Uptime-block.Sealed.Sub(r.Time))/time.Second)
 	}
 	return v
 }
+
+func (v verdict) byPlant() int64 { return v.at + v.stepped }
 
 // Part is what is known of one part. The zero value is no part.
 type Part struct {
@@ -33,8 +37,8 @@ type Part struct {
 	// Views counts its verdicts.
 	Views    int
 	verdicts []verdict
-	// at and judged are those of the view that came first. first and last span all views, on the plant's clock.
-	at, judged, first, last int64
+	// at, judged and stepped are those of the view that came first. first and last span all views, on the steady clock.
+	at, judged, stepped, first, last int64
 	// overrun makes it no part, but a stretch in which its id named one after another. Each verdict is then a part that
 	// is alone. It is nameless if the id came so often that no inspector could find it.
 	overrun, alone, nameless bool
@@ -51,9 +55,12 @@ func (p Part) Exists() bool { return p.Views > 0 }
 func (p Part) Judged() time.Time { return time.UnixMilli(p.judged).UTC() }
 
 // Near reports whether a time on the plant's clock is too close to the part for its id to name another.
-func (p Part) Near(t time.Time) bool { return p.near(t.UnixMilli()) }
+func (p Part) Near(t time.Time) bool { return p.near(t.UnixMilli() - p.stepped) }
 
-// near reports whether a time on the plant's clock is within Rest of any of the part's views.
+// byPlant returns the part's time on the plant's clock.
+func (p *Part) byPlant() int64 { return p.at + p.stepped }
+
+// near reports whether a time on the steady clock is within Rest of any of the part's views.
 func (p *Part) near(at int64) bool { return p.Exists() && at >= p.first-rest && at <= p.last+rest }
 
 // has reports whether one of the part's verdicts has exactly that time.
@@ -73,33 +80,25 @@ func (p *Part) distance(judged int64) int64 { return apart(judged, p.nearest(jud
 
 func apart(a, b int64) int64 { return max(a-b, b-a) }
 
-// onOwnClock returns a verdict as the plant's clock would have dated it, had it not been stepped since the part was judged.
-// Uptimes say that exactly, if they can be compared. Otherwise it allows for a step that the agent has just seen.
-func (p *Part) onOwnClock(view verdict, timeline Timeline, stepped time.Duration) verdict {
+// byUptime dates a verdict from one of the part's, if their uptimes can be compared. That is right even if one of the two
+// came before the agent knew that its clock had been set while it was off.
+func (p *Part) byUptime(view verdict, timeline Timeline) verdict {
 	for _, earlier := range p.verdicts {
 		if elapsed, known := timeline.elapsed(earlier, view); known {
-			if at := earlier.at + elapsed.Milliseconds(); apart(at, view.at) > clockSlack.Milliseconds() {
-				view.at = at
+			if at := earlier.at + elapsed.Milliseconds(); apart(at, view.at) > timelineSlack.Milliseconds() {
+				view.at, view.stepped = at, view.byPlant()-at
 			}
-			return view
+			break
 		}
-	}
-	step := stepped.Milliseconds()
-	// If the node's clock has run on, the two show whether the step lies between. If it was set too, the nearer time wins.
-	drift := (view.at - view.judged) - (p.at - p.judged)
-	if apart(drift, step) < clockSlack.Milliseconds() || apart(view.at-step, p.at) < apart(view.at, p.at) {
-		view.at -= step
 	}
 	return view
 }
 
-// clockSlack is how far two readings of one step of a clock may differ.
-const clockSlack = 10 * time.Second
-
 // add gives the part one more view.
 func (p *Part) add(view verdict, id string) {
 	if !p.Exists() {
-		p.judgement, p.at, p.judged, p.first, p.last = view.judgement, view.at, view.judged, view.at, view.at
+		p.judgement, p.judged, p.stepped = view.judgement, view.judged, view.stepped
+		p.at, p.first, p.last = view.at, view.at, view.at
 	} else if !p.overrun {
 		p.judgement = p.with(view.judgement, id)
 	}

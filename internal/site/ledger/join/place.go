@@ -52,7 +52,7 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	}
 	unbound := v.unboundNear(judged, p)
 	if p == nil {
-		return followUnbound(sent, unbound), v.err
+		return l.followUnbound(sent, unbound), v.err
 	}
 	sent.Judged, sent.Match = time.UnixMilli(p.nearest(cmp.Or(judged, p.judged))).UTC(), part.Inferred
 	if p.has(judged) {
@@ -103,7 +103,7 @@ const aMinute = int64(time.Minute / time.Millisecond)
 // nearTo returns the part for a time that is no verdict's own. A sender may have read it off the clock of the part's node,
 // or off the plant's, and byPlant says that only the latter fits.
 func (v *view) nearTo(judged int64) (_ *Part, _ Doubt, byPlant bool) {
-	parts := slices.DeleteFunc(v.around(judged), func(p *Part) bool { return p.distance(judged) > rest && apart(judged, p.at) > rest })
+	parts := slices.DeleteFunc(v.around(judged), func(p *Part) bool { return p.distance(judged) > rest && apart(judged, p.byPlant()) > rest })
 	if len(parts) == 0 && v.latest() == nil {
 		return nil, 0, false
 	} else if len(parts) == 0 {
@@ -139,17 +139,19 @@ func (v *view) unboundNear(judged int64, p *Part) (labels []part.Entry) {
 
 // followUnbound is follow for a label whose record has not come. A bare id that has waited for long may have been mistyped,
 // and must not keep out the true label of the part that has got the id since.
-func followUnbound(sent part.Entry, unbound []part.Entry) Placed {
+func (l *Line) followUnbound(sent part.Entry, unbound []part.Entry) Placed {
 	judged := sent.JudgedMilli()
 	var surely, maybe Part
 	for _, e := range unbound {
+		if e.JudgedMilli() != judged || e.Match == part.Ambiguous {
+			continue
+		}
+		// A part that was judged between two bare ids would fit only the second.
 		elapsed, known := between(e.Taken, sent.Taken)
-		switch {
-		case e.JudgedMilli() != judged || e.Match == part.Ambiguous || judged == 0 && elapsed > Rest:
-		case judged != 0 || known && elapsed < timelineSlack/2: // a part that was judged between the two would fit only the second
+		if judged != 0 || known && elapsed < timelineSlack/2 || l.Complete && e.SaysTheSame(sent.Label) {
 			surely.labels = append(surely.labels, e)
-			fallthrough
-		default:
+		}
+		if judged != 0 || elapsed <= Rest {
 			maybe.labels = append(maybe.labels, e)
 		}
 	}

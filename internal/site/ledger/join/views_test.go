@@ -8,7 +8,6 @@ import (
 
 	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestOneIDThatKeepsComingDoesNotHideAFastCounter(t *testing.T) {
@@ -145,15 +144,15 @@ func TestAnIDHasRestedByItsNodesUptimeWhateverTheAgentsClockShowed(t *testing.T)
 	}
 }
 
-// As above, but the node and the agent have both restarted between the two parts.
-func TestAnIDHasRestedAlthoughAllRestartAndTheAgentsClockIsSet(t *testing.T) {
+// One node's clock is as far behind the other's as the agent's has just been set back. Neither run has been heard.
+func TestAStepThatEqualsANodesErrorSplitsNoPart(t *testing.T) {
+	const step = -15 * time.Minute
 	c := newCounted()
-	c.judgeAt(t, 0, 0, 0, 11*time.Minute)
-	r := paired("1", minute(11), false, false)
+	c.Stepped = step
+	c.judgeAt(t, 0, 0, step, step)
+	r := paired("1", start, false, false)
 	c.Block = part.Header{Boot: nodesRun + 2, Sealed: r.Time, Uptime: time.Minute}
-	use, err := c.Judge(&r, 0)
-	if err != nil {
-		t.Fatal(err)
+	if use, err := c.Judge(&r, step); use != View || err != nil {
+		t.Errorf("the second view has the use %d: %v", use, err)
 	}
-	knownissue.Expect(t, use == ReusedID, "the second part has the use %d", use)
 }

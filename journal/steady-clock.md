@@ -1,0 +1,30 @@
+# Ids rest on a clock that never steps
+
+## The problem
+
+[Labels name their verdict](binding-labels.md), but which verdicts make one part still went by the agent's wall clock wherever two runs of nodes could not be compared.
+A model that tested it found two faults. An agent whose clock was 11 minutes fast, and was set right around a restart of it and the node, took two parts for one.
+And one of five random runs split a fresh part right after a step of 15 minutes.
+
+The second was never run again, but its log fits the code's guess at whether a step lay between two views: the node of one view was 15 minutes slow, which looked exactly like the step.
+`TestAStepThatEqualsANodesErrorSplitsNoPart` has that input.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| The agent's running time | It stands still while the agent is off, and the nodes judge on |
+| A second table of boots' starts, on a clock of its own | The agents would merge two tables, and release 3 would drop one |
+| Rebuild the index after a step | Hours, with no labels taken |
+| **The sum of the steps** | Chosen. A step already moves every start, so a start less that sum is steady. It is one number in the history, and one byte for each verdict in the index |
+
+The guess and each line's memory of its last step are deleted. The gate and labels with a rough time still get the plant's time.
+
+A step while the agent is off is the usual kind, since time servers act at boot. Any boot that was dated before shows it: a node's that has run on, or one that the other agent has dated meanwhile.
+So after its start an agent holds the first new boot back for up to 2 s. I first forgot that the other agent's starts must then be placed by a boot that has ended, since none has been heard yet.
+
+## What stays impossible
+
+Take a plant in which every machine stops, and whose agent's clock is then 11 minutes on. The power may have been off for 11 minutes, or for a moment in which the clocks were set.
+Every disk and message is the same. `TestAStepWhileTheWholePlantIsOffCountsAsTimeThatHasPassed` asserts the first reading. A machine that has run on but cannot be reached is as good as none, unless the agent
+is to count nothing until it returns.
