@@ -17,6 +17,7 @@ const (
 	minRequest   = 16 << 10
 	usualRequest = 48 << 10
 	firstWindow  = 4 * minRequest
+	largeWindow  = rpc.MaxConnections * minRequest
 	// queueTarget is the least that a download aims to add to a link's round trip. On a long one it is a tenth.
 	queueTarget = 15 * time.Millisecond
 	// Loss makes a request take several round trips. Beyond usualTrips, smaller requests on more connections do better.
@@ -65,6 +66,8 @@ type window struct {
 	base time.Duration
 	// caution counts down the rounds since the last queue.
 	caution int
+	// filled says that there has been a queue, which ends the opening.
+	filled bool
 	// shared counts the rounds in which other traffic has filled the queue. To yield to that would stop the download,
 	// so it makes one large request at a time, and gets at most the share of one TCP connection.
 	shared int
@@ -124,6 +127,7 @@ func (w *window) observe(s sample) (roundEnded bool) {
 	r.roundTrips = slices.Insert(r.roundTrips, place, roundTrip)
 	r.took += s.ended - s.sent
 	r.windows += s.window
+	w.open(s)
 	unproven := w.queue() > w.target()/2 && len(r.roundTrips) < queueSamples && w.shared == 0
 	if s.sent < r.began || unproven {
 		return false
@@ -136,6 +140,16 @@ func (w *window) observe(s sample) (roundEnded bool) {
 	}
 	w.round = round{began: s.ended}
 	return true
+}
+
+// open lets a large window go on doubling each round trip, by what has arrived, until the link is full. A request's bytes
+// come no faster than the link carries them, so the time between its first and its last shows how much more that holds.
+func (w *window) open(s sample) {
+	bytes := s.window / rpc.MaxConnections // the request had at least these
+	holds := scaled(bytes, ratio(w.base, max(s.ended-s.answered, time.Microsecond)))
+	if !w.filled && w.size >= largeWindow && w.size < holds && s.answered-s.sent <= w.base+w.target()/2 {
+		w.size += bytes
+	}
 }
 
 // adjust sets the window at the end of a round.
@@ -169,7 +183,7 @@ func (w *window) steer(aim time.Duration) {
 	}
 	least := minRequest
 	if w.queue() > w.target()/2 || trips > maxTrips {
-		w.caution = quietRounds
+		w.caution, w.filled = quietRounds, true
 	} else {
 		w.caution = max(0, w.caution-1)
 		least *= 2
@@ -178,7 +192,7 @@ func (w *window) steer(aim time.Duration) {
 	switch {
 	case w.caution > 0:
 		w.size = scaled(met, min(ratio(aim, w.round.roundTrip()), bound, gentleStep))
-	case w.bytes() >= rpc.MaxConnections*minRequest:
+	case w.bytes() >= largeWindow:
 		w.size = max(w.size, scaled(met, min(bound, briskStep)))
 	default:
 		// Growth follows the bytes that have arrived, since new connections take some round trips to bring any.

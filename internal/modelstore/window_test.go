@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -134,8 +133,9 @@ func TestAWindowFillsALongLinkOfAStatedRateWithinTenRoundTrips(t *testing.T) {
 }
 
 func TestAWindowFillsALongLinkOfUnknownRateWithinTenRoundTrips(t *testing.T) {
-	share := openedShare(window{})
-	knownissue.Expect(t, share >= 0.9, "it uses %.0f%% of the link", 100*share)
+	if share := openedShare(window{}); share < 0.9 {
+		t.Errorf("it uses %.0f%% of the link", 100*share)
+	}
 }
 
 func TestAStatedRateThatIsFourTimesTooHighMakesNoLongerQueue(t *testing.T) {
