@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
 // loseHistory puts HQ back to its snapshots, and opens it while the plants are cut off.
@@ -101,10 +102,13 @@ func TestARollbackReachesAVersionThatOnlyADivergedPlantKnows(t *testing.T) {
 func TestATokenThatOnlyADivergedPlantKnowsCanBeRevoked(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	must(t, r.Snapshot(t.Context(), "hq"))
-	config := r.plantOperator("shift")
+	config, namesake := r.plantOperator("shift"), r.plantOperator("night")
 	r.diverge("p01")
 	r.run("token", "revoke", "shift")
 	r.awaitToken(config, false)
+	r.token("night", plan.Viewer)
+	r.run("token", "revoke", "night").says("p01 no longer takes")
+	r.awaitToken(namesake, false)
 }
 
 func TestADivergedPlantRefusesARevokedTokenAfterARestart(t *testing.T) {
@@ -137,4 +141,88 @@ func TestNoRollbackAwaitsADivergedPlantThatHasBeenShut(t *testing.T) {
 	r.run("fleet", "apply", r.file("one.yaml", r.fleetText(onePlant)), "--retire", "p02")
 	r.run("machine", "revoke", "p02/site/1", "p02/site/2", "p02/l01/n1", "p02/l01/n2", "--reason", "the plant is shut")
 	r.run("rollback", "v2", "--wait")
+}
+
+// lagCopies returns a function that stops p01's agents, and leaves them with their latest plans and the copies of HQ's log
+// that they have now. So it is if HQ's disks are lost right after a change, or if the agents ran release 3 until then.
+func (r *rig) lagCopies() (stop func()) {
+	r.t.Helper()
+	r.awaitCopies()
+	copies := map[string][]byte{}
+	for _, agent := range []string{"p01/site/1", "p01/site/2"} {
+		path := filepath.Join(r.config(agent).Data, "hq-log.json")
+		data, err := os.ReadFile(path)
+		must(r.t, err)
+		copies[path] = data
+	}
+	return func() {
+		r.t.Helper()
+		r.kill("p01/site")
+		for path, data := range copies {
+			must(r.t, os.WriteFile(path, data, 0o600))
+		}
+	}
+}
+
+func TestHQLosesItsDisksBeforeAnyCopyHasItsLastChanges(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	config := r.plantOperator("shift")
+	r.trial("v2")
+	r.promote("v2")
+	stopAgents := r.lagCopies()
+	r.rollBackAndWait("v2")
+	r.run("token", "revoke", "shift")
+	r.trial("v3")
+	r.promote("v3")
+	promoted, epoch := clock.Now(), r.view().Epoch
+
+	r.wipe("hq")
+	stopAgents()
+	r.boot("hq", "p01/site")
+	r.answers()
+	r.awaitDiverged("p01")
+	r.awaitHistory("has lost a part of its history")
+	if now := r.view().Epoch; now <= epoch {
+		t.Errorf("the epoch went from %d to %d", epoch, now)
+	}
+	r.exits(2, "rollout", "start", r.file("again.yaml", "version: v2\n"+atOnce)).says("rolled back")
+	r.awaitToken(config, false)
+	r.run("hq", "rejoin", "p01", "--dry-run").says("will serve v1 in the place of v3")
+	r.awaitParts("*", 40)
+	r.neverServed("*", "v1", promoted)
+
+	r.run("hq", "rejoin", "p01", "--reason", "no copy has v3")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.run("rollback", "v2", "--wait")
+	r.neverServed("*", "v2", promoted)
+}
+
+func TestRevokingAnAgentEndsAKeyThatOnlyItsMateKnows(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const agent = "p01/site/2"
+	stopAgents := r.lagCopies()
+	r.run("machine", "revoke", agent, "--reason", "it is dead")
+	r.replace(agent, r.token("spare", plan.JoinSite, "--plant", "p01"))
+	r.awaitWhole()
+	key := string(r.identity(agent).KeyID())
+	r.await(func() error {
+		book, err := os.ReadFile(filepath.Join(r.config("p01/site/1").Identity, "keys.json"))
+		if !strings.Contains(string(book), key) {
+			return fmt.Errorf("its mate has yet to learn the key: %w", err)
+		}
+		return nil
+	})
+
+	r.wipe("hq")
+	stopAgents()
+	r.boot("hq", "p01/site/1")
+	r.answers()
+	r.awaitDiverged("p01")
+	r.run("hq", "rejoin", "p01", "--reason", "there is no other history")
+	r.await(func() error {
+		_, err := r.Run(t.Context(), "machine", "revoke", agent, "--reason", "stolen")
+		return err
+	})
+	must(t, r.historyHas("revoked "+agent)())
+	r.run("history", "-o", "json").says(agent + " had the key " + key)
 }

@@ -183,6 +183,18 @@ func twinOnTrial(t *testing.T) *rig {
 	return r
 }
 
+func TestAPlantsRollbackNamesAVersionWithTheSameWeights(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	tuned := goodModel
+	tuned.Seed, tuned.Recall = "v2", 0.93
+	r.publish("tuned", tuned)
+	r.start("tuned", atOnce+heldGate)
+	r.awaitServing("*", "tuned")
+	r.inPlant("p01", 0, "rollback", "tuned", "--reason", "it looks odd").says("with the same weights: v2.")
+}
+
 func TestAPlantsRollbackOfATwinNamesTheLinesThatItLeavesWithNoVersion(t *testing.T) {
 	twinOnTrial(t).inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd").says("No good version is left on p01/l02")
 }

@@ -200,6 +200,14 @@ func TestHQGoesFromThreeReplicasToFive(t *testing.T) {
 	r.awaitRollout("v2", api.Running, 1)
 	r.neverServed("*", "v1", began)
 
+	for _, agent := range []string{"p01/site/1", "p01/site/2"} {
+		r.kill(agent)
+		r.reconfigure(agent, func(c *config.Machine) { c.Replicas, c.Proxy = replicas, "" })
+		r.boot(agent)
+	}
+	r.awaitStamp("*", "v2", decode[api.Result](r.run("hq", "rotate-key", "--reason", "a new plan", "-o", "json")).Epoch)
+	r.neverServed("*", "v1", began)
+
 	r.kill("hq/1", "hq/2")
 	r.rollBackAndWait("v2")
 }

@@ -72,6 +72,8 @@ type Receipt struct {
 	AuditDisks int `json:"audit_disks"`
 	// Twins lists the versions with the same files, which a rollback has withdrawn too.
 	Twins []plan.Version `json:"twins,omitempty"`
+	// SameWeights lists the plant's other versions that have the weights of the one rolled back, and stay in service.
+	SameWeights []plan.Version `json:"same_weights,omitempty"`
 	// Held lists the lines that a rollback has left with no good version.
 	Held []fleet.LineID `json:"held,omitempty"`
 	// Unfit names the lines whose remaining good versions have failed there, were passed over, are suspended, or are for a former product.

@@ -65,6 +65,10 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 			if len(entry.Twins) > 0 {
 				p.line(wary.of("Also withdrawn, because the files are the same: %s.", prose.Some(entry.Twins)))
 			}
+			if len(entry.SameWeights) > 0 {
+				p.line(wary.of("Still in service, with the same weights: %s. Roll each back too, unless the fault was in the other files of %s.",
+					prose.Some(entry.SameWeights), entry.Version))
+			}
 			if len(entry.LastFallback) > 0 {
 				p.line(wary.of("No version to fall back to is left on %s, should the one in service there be rolled back too.", prose.Some(entry.LastFallback)))
 			}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"strings"
 
@@ -34,8 +35,15 @@ version for how long, and how many parts it passed and how many are suspect in e
 
 func drawRollbackReport(p *page, r api.Report) {
 	p.line(strong.of("Rollback of %s", r.Version()), faint.of("  as of %s; times are in %s", localTime(r.Made), r.Made.Local().Format("MST (UTC-07:00)")))
+	model := "published in a history that HQ has lost"
+	if !r.Model.Published.IsZero() {
+		model = fmt.Sprintf("published %s by %s", localTime(r.Model.Published), r.Model.By)
+	}
+	if r.Model.Version != "" {
+		model = fmt.Sprintf("%s, %s", r.Model.Digest, model)
+	}
 	rows := [][]span{
-		{faint.of("Model"), plain.of("%s, published %s by %s", r.Model.Digest, localTime(r.Model.Published), r.Model.By)},
+		{faint.of("Model"), plain.of("%s", model)},
 		{faint.of("Withdrawn"), plain.of("%s by %s", words.Withdrawal(r, localTime), words.Decider(r))},
 		{faint.of("Reason"), plain.of("%s", cmp.Or(r.Decision.Reason, "none was given"))},
 		{faint.of("Containment"), noted(words.Containment(r))},

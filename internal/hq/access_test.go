@@ -35,7 +35,7 @@ func (c *cluster) session(name string, expires time.Time) string {
 // endSessions ends the person's, and returns the number of that ending once the last replica's identity folder has it.
 func (c *cluster) endSessions(name string) plan.Epoch {
 	saved := func() plan.Epoch {
-		return must(loadEndings(filepath.Join(c.identity(3), endedFile))).known.Load().SignedOut[name]
+		return must(loadEndings(filepath.Join(c.identity(3), endedFile))).known.SignedOut[name]
 	}
 	before := saved()
 	must(c.admin.RevokeToken(c.Context(), name, api.Options{}))
@@ -307,7 +307,7 @@ func TestAReplicaThatWaitsToBootAsksItsPeersBeforeItIssuesAnOrder(t *testing.T) 
 			c.stop(1)
 			must(c.admin.RevokeToken(ctx, name, api.Options{}))
 			c.await("hq/2 to know", func() bool {
-				known := must(loadEndings(filepath.Join(c.identity(2), endedFile))).known.Load()
+				known := must(loadEndings(filepath.Join(c.identity(2), endedFile))).known
 				return len(known.Tokens)+len(known.SignedOut) > 0
 			})
 			c.stop(2, 3)
@@ -414,7 +414,7 @@ func TestARollbackOfANewSessionStandsAlthoughItsReplicaMissedTheEndOfTheOld(t *t
 
 func TestASessionThatBeginsAtAnEmptyHQIsPastEveryEnding(t *testing.T) {
 	s := &server{machine: newMachine(rollout.New("test", plan.Digest{1})), endings: &endings{}}
-	s.endings.known.Store(&ended{Ended: rollout.Ended{SignedOut: map[string]plan.Epoch{"ann@example.com": 7}}})
+	s.endings.known.SignedOut = map[string]plan.Epoch{"ann@example.com": 7}
 	if ann := (signon.Person{Name: "ann@example.com", Epoch: s.lastEnding("Ann@example.com")}); s.sessionsEnded(ann) {
 		t.Errorf("a session of epoch %d has ended before it began", ann.Epoch)
 	}

@@ -74,7 +74,7 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 		return plan.Token{Name: api.ByIdentity, Role: plan.Admin}, nil
 	}
 	hash := pki.HashToken(bearer)
-	if token, ok := state.Authenticate(hash); ok && !s.endings.known.Load().Ends(state, token.Name) {
+	if token, ok := state.Authenticate(hash); ok && !s.ended().HasToken(hash) {
 		return token.Token, nil
 	}
 	if token := state.Tokens[r.PathValue("name")]; token.Hash == hash && revokesItself(token.Name) {
@@ -91,13 +91,10 @@ func (s *server) sessionsEnded(p signon.Person) bool {
 }
 
 // lastEnding returns the number of the last ending of the sessions of one of the names, or with no names, of anybody's.
-// The state may be from before an ending that the identity folder knows.
 func (s *server) lastEnding(names ...string) (epoch plan.Epoch) {
-	for _, endings := range []map[string]plan.Epoch{s.machine.state().SignedOut, s.endings.known.Load().SignedOut} {
-		for person, ended := range endings {
-			if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return strings.ToLower(name) == person }) {
-				epoch = max(epoch, ended)
-			}
+	for person, ended := range s.ended().SignedOut {
+		if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return strings.ToLower(name) == person }) {
+			epoch = max(epoch, ended)
 		}
 	}
 	return epoch
@@ -204,13 +201,7 @@ func (s *server) commitTrust(ctx context.Context, p proposal) (api.Result, error
 
 // serveRevoked asks the identity folder too: a replica whose disk lagged has applied revocations that its log lacks.
 func (s *server) serveRevoked(_ context.Context, _ pki.Name, hash plan.Digest) (bool, error) {
-	state := s.machine.state()
-	for name, token := range state.Tokens {
-		if token.Hash == hash && (!token.Revoked.IsZero() || s.endings.known.Load().Ends(state, name)) {
-			return true, nil
-		}
-	}
-	return false, nil
+	return s.ended().HasToken(hash), nil
 }
 
 func (s *server) serveEnded(_ context.Context, _ pki.Name, session string) (bool, error) {

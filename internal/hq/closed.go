@@ -46,7 +46,7 @@ func (s *server) shut(now *committed) bool { return s.closed(now) && s.founding(
 
 // founding returns the opening of a blank HQ that has no sign of a past, or nil.
 func (s *server) founding(now *committed) *opening {
-	if !now.Blank() || time.Since(s.authority.Founded()) > foundingTime || len(s.endings.known.Load().Plants) > 0 {
+	if !now.Blank() || time.Since(s.authority.Founded()) > foundingTime || len(s.ended().Plants) > 0 {
 		return nil
 	}
 	if t, _ := s.leading(); t != nil && t.called.Load() {
@@ -83,7 +83,7 @@ func (s *server) awaitOpen(ctx context.Context) error {
 
 // openIfDue is a closed HQ's step.
 func (s *server) openIfDue(ctx context.Context, t *tenure, now *committed) {
-	known := s.endings.known.Load()
+	known := s.ended()
 	t.mu.Lock()
 	open, waiting := t.roll.Decide(now.State, now.entries, known.Plants, clock.Now())
 	if size := now.opened.Replicas; size != 0 && size != len(s.replicas) && !s.sized.Load() {
@@ -188,17 +188,33 @@ func (s *server) explainNewcomers(plants []api.PlantStatus) {
 
 // awaitReached says so if the plant of one of the machines may know keys of theirs that HQ has lost.
 func (s *server) awaitReached(ctx context.Context, names []string) string {
-	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
-	defer cancel()
 	var plant fleet.PlantID
-	if s.awaitState(ctx, func(now *committed) bool {
-		return !slices.ContainsFunc(names, func(name string) bool {
-			plant = fleet.NodeID(name).Plant()
-			return now.Unreached(plant)
-		})
-	}) == nil {
+	ends := func(lack func(*committed) bool) bool {
+		ctx, cancel := context.WithTimeout(ctx, witnessPatience)
+		defer cancel()
+		return s.awaitState(ctx, func(now *committed) bool {
+			return !slices.ContainsFunc(names, func(name string) bool {
+				plant = fleet.NodeID(name).Plant()
+				return lack(now)
+			})
+		}) == nil
+	}
+	if ends(func(now *committed) bool { return now.Unreached(plant) }) &&
+		ends(func(now *committed) bool { return now.Fleet.Plant(plant) != nil && s.awaitsKeys(plant) }) {
 		return ""
 	}
 	return fmt.Sprintf("%s may have keys that HQ has lost, since it has diverged, or has not reported since HQ started: "+
 		"repeat this once 'kestrel status' shows it as current", plant)
+}
+
+// awaitsKeys reports whether the plant has called this leader, and has yet to report its keys.
+func (s *server) awaitsKeys(plant fleet.PlantID) bool {
+	t, _ := s.leading()
+	if t == nil {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	told, called := t.keysTold[plant]
+	return called && !told
 }

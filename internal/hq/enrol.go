@@ -13,7 +13,6 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/pki"
-	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -47,11 +46,8 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	if err := s.checkRoute(claim, from); err != nil {
 		return pki.Grant{}, err
 	}
-	host := s.vouchFor(claim)
-	a := trust.Applicant{
-		Name: claim.Name.ID, Role: claim.Name.Role.JoinRole(), Key: claim.Key, Token: pki.HashToken(in.Token), Certified: claim.Certified,
-		Bar: claim.Bar, Host: host, Loopback: loopback(host),
-	}
+	a := s.applicant(claim)
+	a.Token = pki.HashToken(in.Token)
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
 	if err := s.log.Barrier(ctx); err != nil {
@@ -93,13 +89,21 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	return s.authority.Grant(claim, m.Expires, state.PlanKey)
 }
 
+func (s *server) applicant(claim pki.Claim) trust.Applicant {
+	host := s.vouchFor(claim)
+	return trust.Applicant{
+		Name: claim.Name.ID, Role: claim.Name.Role.JoinRole(), Key: claim.Key, Certified: claim.Certified,
+		Bar: claim.Bar, Host: host, Loopback: loopback(host),
+	}
+}
+
 // serveRatify settles a spare that an agent has admitted. An agent is trusted with its own plant's nodes, and no others.
 func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (struct{}, error) {
 	if !s.knowsLeader() {
 		return struct{}{}, errNotLeader
 	}
-	if in.Holders != nil {
-		return struct{}{}, s.takeHolders(ctx, from, in.Holders)
+	if len(in.Holders)+len(in.Agents) > 0 {
+		return struct{}{}, s.takeHolders(ctx, from, in)
 	}
 	claim, err := s.authority.Examine(pki.Application{Request: in.Request})
 	if err != nil {
@@ -113,13 +117,21 @@ func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (
 }
 
 // takeHolders takes an agent's word on its nodes' keys, so that a revocation also ends one that HQ had lost.
-func (s *server) takeHolders(ctx context.Context, from pki.Name, holders map[fleet.NodeID][]plan.KeyID) error {
-	for node := range holders {
+// For an agent's key it needs the certificate, or one agent could outlive its revocation under the other's name.
+func (s *server) takeHolders(ctx context.Context, from pki.Name, in rpc.Spare) error {
+	for node := range in.Holders {
 		if name, err := pki.ParseName(string(node)); err != nil || name.Role != pki.Node || name.Plant() != from.Plant() {
 			return rpc.Errorf(http.StatusForbidden, "%s may speak only for the nodes of its plant", from)
 		}
 	}
-	return s.commitForPlant(ctx, from.Plant(), rollout.Trust(trust.Seen{Holders: holders, Expires: newExpiry()}))
+	seen := trust.Seen{Holders: in.Holders, Expires: newExpiry()}
+	for _, application := range in.Agents {
+		claim, err := s.authority.Examine(application)
+		if err == nil && claim.Certified && claim.Name.Role == pki.Site && claim.Name.Plant() == from.Plant() {
+			seen.Agents = append(seen.Agents, s.applicant(claim))
+		}
+	}
+	return s.commitForPlant(ctx, from.Plant(), rollout.Trust(seen))
 }
 
 func newExpiry() time.Time { return time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife) }
@@ -162,7 +174,7 @@ func (s *server) admitted(a trust.Applicant, check func(trust.View, trust.Applic
 	// The identity folder knows of revocations that the state may have lost.
 	if err == nil && s.identity.IsRevoked(a.Key) {
 		err = pki.ErrRevoked
-	} else if err == nil && token != "" && s.endings.known.Load().Ends(state, token) {
+	} else if err == nil && token != "" && s.ended().HasToken(a.Token) {
 		err = fmt.Errorf("the join token %s is revoked", token)
 	}
 	if err != nil {

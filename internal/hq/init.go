@@ -48,7 +48,7 @@ func Reissue(dir string, replicas []string, identity string) error {
 	if err != nil {
 		return err
 	}
-	return issue(dir, replicas, authority, firstToken, endings.known.Load())
+	return issue(dir, replicas, authority, firstToken, &endings.known)
 }
 
 func issue(dir string, replicas []string, authority *pki.Authority, firstToken plan.Digest, known *ended) error {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/catchup"
@@ -54,6 +55,8 @@ type tenure struct {
 	waiting string
 	// borrowers has those who wait for an agent's copy of the log.
 	borrowers map[catchup.Agent]chan rpc.Copy
+	// keysTold says, of each plant that has called the open HQ, whether an agent has reported its keys since the opening.
+	keysTold map[fleet.PlantID]bool
 	// reports counts those that brought news. news is closed by the next.
 	reports uint64
 	news    chan struct{}
@@ -81,6 +84,7 @@ func (s *server) leading() (*tenure, <-chan struct{}) {
 		s.tenure = &tenure{
 			ended: changed, name: rand.Text()[:8], term: leadership.Term, urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
 			tracker: newTracker(clock.Now()), news: make(chan struct{}), roll: catchup.NewRoll(), borrowers: map[catchup.Agent]chan rpc.Copy{},
+			keysTold: map[fleet.PlantID]bool{},
 		}
 	}
 	return s.tenure, changed

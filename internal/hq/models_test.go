@@ -226,7 +226,7 @@ func TestARollbackNamesTheSameWeightsInVersionsOfAnEarlierRelease(t *testing.T) 
 	}
 	s := newShelf(must(modelstore.Open(t.TempDir())), nil, nil)
 	s.checkModel = func(files *modelstore.Upload) (api.ModelNeeds, error) {
-		return api.ModelNeeds{Weights: files.Largest("model.json")}, nil
+		return api.ModelNeeds{Weights: files.Weights()}, nil
 	}
 	for _, v := range []plan.Version{"v1", "tuned"} {
 		dir := t.TempDir()

@@ -65,9 +65,7 @@ func (s *server) ownSuspensions() (all []hqweb.Suspension) {
 }
 
 // SignOuts implements web.SignOutStore.
-func (s *server) SignOuts() ui.SignOuts {
-	return s.endings.known.Load().SignOuts.WithAll(s.machine.current.Load().signOuts)
-}
+func (s *server) SignOuts() ui.SignOuts { return s.ended().SignOuts }
 
 // signOnOf names a sign-on among the browsers' sessions.
 func signOnOf(p signon.Person) ui.Session {

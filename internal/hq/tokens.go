@@ -3,7 +3,6 @@ package hq
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -35,10 +34,6 @@ func (r rest) tokenCalls() {
 		})
 	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),
 		func(ctx context.Context, in *onName[*api.Options]) (api.Result, error) {
-			result, err := r.commitTrust(ctx, propose(ctx, in.Body, rollout.Trust(trust.RevokeToken{Name: in.Name})))
-			if t, found := r.machine.state().LostToken(in.Name); found {
-				result.Incomplete = fmt.Sprintf("%s has diverged, and takes another token named %s until 'kestrel hq rejoin %[1]s'", t.Plant, t.Name)
-			}
-			return result, err
+			return r.commitTrust(ctx, propose(ctx, in.Body, rollout.Trust(trust.RevokeToken{Name: in.Name})))
 		})
 }

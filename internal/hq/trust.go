@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
@@ -31,36 +31,59 @@ type ended struct {
 
 // endings is every revocation and rotation that this replica has seen, whatever has become of its data folder since.
 type endings struct {
-	path    string
-	known   atomic.Pointer[ended]
+	path string
+	// failure is that of the last save.
+	failure error
+
+	mu sync.Mutex
+	// known includes all that the state seen has ended.
+	known   ended
+	seen    *committed
 	unsaved bool
 }
 
+// ended is the one answer to what this replica knows to have ended, by its state or its identity folder.
+func (s *server) ended() ended {
+	e := s.endings
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.add(s.machine.current.Load())
+	return e.known
+}
+
 func loadEndings(path string) (*endings, error) {
-	var known ended
-	if err := durable.Load(path, endedFormat, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	e := &endings{path: path}
+	if err := durable.Load(path, endedFormat, &e.known); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	e := &endings{path: path}
-	e.known.Store(&known)
 	return e, nil
 }
 
-// note is for one goroutine at a time.
-func (e *endings) note(now *committed, open bool) error {
-	before := e.known.Load()
-	added, grown := before.With(now.State)
-	known := ended{added, before.SignOuts.WithAll(now.signOuts), before.Plants}
-	if open {
-		known.Plants = now.Enrolled()
+// add needs the lock.
+func (e *endings) add(now *committed) {
+	if now == e.seen {
+		return
 	}
-	grown = grown || !slices.Equal(known.Plants, before.Plants) || !maps.EqualFunc(known.SignOuts, before.SignOuts, slices.Equal)
-	if e.known.Store(&known); !grown && !e.unsaved {
-		return nil
+	added, grown := e.known.With(now.State)
+	signOuts := e.known.SignOuts.WithAll(now.signOuts)
+	e.unsaved = e.unsaved || grown || !maps.EqualFunc(signOuts, e.known.SignOuts, slices.Equal)
+	e.known.Ended, e.known.SignOuts, e.seen = added, signOuts, now
+}
+
+// save is for one goroutine at a time. No caller waits for its disk.
+func (e *endings) save(now *committed, open bool) error {
+	e.mu.Lock()
+	e.add(now)
+	if plants := now.Enrolled(); open && !slices.Equal(plants, e.known.Plants) {
+		e.known.Plants, e.unsaved = plants, true
 	}
-	err := durable.Save(e.path, endedFormat, known)
-	e.unsaved = err != nil
-	return err
+	known, due := e.known, e.unsaved
+	e.unsaved = false
+	e.mu.Unlock()
+	if due || e.failure != nil {
+		e.failure = durable.Save(e.path, endedFormat, known)
+	}
+	return e.failure
 }
 
 // keepTrust makes the replica's port refuse the machines that have been revoked, and keeps its endings up to date.
@@ -79,8 +102,8 @@ func (s *server) keepTrust(ctx context.Context) error {
 
 func (s *server) noteTrust(now *committed) {
 	open := now.Upgraded() && !s.closed(now) && !now.Drill()
-	noteErr := s.endings.note(now, open)
-	known := s.endings.known.Load()
+	noteErr := s.endings.save(now, open)
+	known := s.ended()
 	s.identity.Bar(known.Barred)
 	s.identity.Revoke(slices.Collect(maps.Keys(known.Machines))...)
 	if err := errors.Join(noteErr, s.identity.SaveTrust(), s.noteSize(open)); err != nil {

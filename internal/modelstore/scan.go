@@ -169,11 +169,11 @@ func readFile(dir string, f file, read func(io.Reader) error) error {
 	return err
 }
 
-// Largest returns the hash of the largest file besides the named one, or zero if there is none.
-func (u *Upload) Largest(besides string) plan.Digest {
+// Weights returns the hash of the largest file besides model.json, or zero if there is none.
+func (u *Upload) Weights() plan.Digest {
 	var largest file
 	for _, f := range u.m.files {
-		if f.Path != besides && f.Size > largest.Size {
+		if f.Path != "model.json" && f.Size > largest.Size {
 			largest = f
 		}
 	}

@@ -31,6 +31,8 @@ type Spare struct {
 	Token plan.Digest `json:"token"`
 	// Holders comes alone. It has the keys with which the plant's nodes have shown a certificate from HQ, unless they are ended.
 	Holders map[fleet.NodeID][]plan.KeyID `json:"holders,omitempty"`
+	// Agents comes with Holders. It has a request and certificate for each key of the plant's agents that is not ended.
+	Agents []pki.Application `json:"agents,omitempty"`
 }
 
 // maxEnrolment is small because anyone may call.

@@ -51,6 +51,8 @@ type Exchange struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Orders has the suspensions that the plant holds. Like Plan, they are bytes that HQ signed.
 	Orders plan.Orders `json:"orders,omitempty"`
+	// KeysTold is the run of HQ in which the agent has last reported its plant's keys. An agent of release 3 reports none.
+	KeysTold *plan.RunID `json:"keys_told,omitempty"`
 	// Relay asks a follower to pass it on, since the agent may have no way to the leader.
 	Relay bool `json:"relay,omitempty"`
 }

@@ -148,7 +148,8 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.Lifts = s.ledger.Lifts()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
-	confirmation, leader, err := s.callLeader(ctx, leader, headStart, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders})
+	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, KeysTold: new(plan.RunID(s.spares.toldRun.Load()))}
+	confirmation, leader, err := s.callLeader(ctx, leader, headStart, exchange)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -93,7 +94,27 @@ func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt,
 		return api.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "the order is in force, but two disks have yet to save it; send it again, and if this lasts, see to the plant's disks")
 	}
 	receipt.AuditDisks = s.awaitAudit(ctx, decisions[0])
+	if decisions[0].Withdraws() {
+		receipt.SameWeights = s.sameWeights(o.Version)
+	}
 	return receipt, nil
+}
+
+// sameWeights returns the versions in the plant's cache that share v's weights, and are not withdrawn.
+func (s *site) sameWeights(v plan.Version) (others []plan.Version) {
+	s.mu.Lock()
+	models, memory := s.plan.Models, s.rules.Memory()
+	s.mu.Unlock()
+	weights := func(v plan.Version) (none plan.Digest) {
+		if files, err := s.Store.Scanned(models[v].Digest); err == nil {
+			return files.Weights()
+		}
+		return none
+	}
+	own := weights(v)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(models)), func(other plan.Version) bool {
+		return own == plan.Digest{} || memory.WithdrawnHere(other) || slices.Contains(memory.Withdrawn, other) || weights(other) != own
+	})
 }
 
 // awaitAudit gives the agents a moment to save a decision's audit entry, and returns how many have.

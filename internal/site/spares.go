@@ -43,6 +43,8 @@ type spares struct {
 	// changing is held while the file is written. Readers do not wait for it.
 	changing sync.Mutex
 	book     atomic.Pointer[spare.Book]
+	// toldRun is the plan.RunID of the plan that the agent had when it last told HQ of the keys.
+	toldRun atomic.Uint32
 }
 
 func openSpares(id *pki.Identity) (*spares, error) {
@@ -58,8 +60,15 @@ func openSpares(id *pki.Identity) (*spares, error) {
 			return nil, err
 		}
 	}
+	// The other agent gets this with the book, and can then tell an HQ that has lost the key.
+	proof, err := id.Reapply(nil)
+	if err != nil {
+		return nil, err
+	}
+	encode := base64.StdEncoding.EncodeToString
+	own := spare.Holder{Node: fleet.NodeID(id.Name.ID), Key: id.KeyID(), Request: encode(proof.Request), Certificate: encode(proof.Held)}
 	s := &spares{identity: id}
-	s.enforce(book.With(spare.FromList(list)))
+	s.enforce(book.With(spare.FromList(list)).With(spare.Book{Holders: []spare.Holder{own}}))
 	return s, nil
 }
 
@@ -173,10 +182,12 @@ func (s *site) keepSpares(ctx context.Context) {
 				shared = now
 			}
 		}
-		if !s.connected() {
+		// HQ begins a run whenever it may have lost keys.
+		if run := uint32(s.currentPlan().Point().Run); !s.connected() {
 			reported = nil
-		} else if now != reported && s.reportSpares(ctx, *now) == nil {
+		} else if (now != reported || run != s.spares.toldRun.Load()) && s.reportSpares(ctx, *now) == nil {
 			reported = now
+			s.spares.toldRun.Store(run)
 		}
 	}
 }
@@ -185,12 +196,15 @@ func (s *site) keepSpares(ctx context.Context) {
 // Who gave an order and why stays in the plant.
 func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 	hq := enrol.UpstreamOf(s.Config, pki.Site)
+	decode := func(text string) []byte {
+		data, _ := base64.StdEncoding.DecodeString(text) // HQ takes nothing that is damaged
+		return data
+	}
 	for _, o := range book.Orders {
 		if o.Stage != spare.Admitted {
 			continue
 		}
-		request, _ := base64.StdEncoding.DecodeString(o.Request) // HQ takes no damaged one
-		_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, rpc.Spare{Request: request, Token: o.Token, Bar: o.Bar, Ends: o.Ends})
+		_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, rpc.Spare{Request: decode(o.Request), Token: o.Token, Bar: o.Bar, Ends: o.Ends})
 		if enrol.Refused(err) {
 			slog.Error("HQ will not ratify a spare", "node", o.Node, "error", err)
 		} else if err != nil {
@@ -199,16 +213,17 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 		o.Stage = spare.Reported
 		_ = s.spares.change(func(b spare.Book) spare.Book { return b.With(spare.Book{Orders: []spare.Order{o}}) }) // if this fails, HQ hears it again
 	}
-	holders := map[fleet.NodeID][]plan.KeyID{}
+	keys := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{}}
 	for _, h := range book.Holders {
-		if h.Certified && !s.Identity.IsRevoked(h.Key) {
-			holders[h.Node] = append(holders[h.Node], h.Key)
+		switch {
+		case s.Identity.IsRevoked(h.Key):
+		case h.Request != "":
+			keys.Agents = append(keys.Agents, pki.Application{Request: decode(h.Request), Held: decode(h.Certificate)})
+		case h.Certified:
+			keys.Holders[h.Node] = append(keys.Holders[h.Node], h.Key)
 		}
 	}
-	if len(holders) == 0 {
-		return nil
-	}
-	_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, rpc.Spare{Holders: holders})
+	_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, keys)
 	return err
 }
 

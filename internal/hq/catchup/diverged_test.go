@@ -2,10 +2,14 @@ package catchup
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/trust"
@@ -71,10 +75,6 @@ func TestWhatOnlyADivergedPlantKnowsOfCanBeEnded(t *testing.T) {
 	if _, _, err := diverge(after(blank(), publish("other")), old).Enact(slip); !errors.Is(err, rollout.ErrRefused) {
 		t.Errorf("the rollback of the plant's only version gives %v", err)
 	}
-	namesake := rollout.Trust(trust.CreateToken{Name: "shift", Role: plan.Viewer, Hash: plan.Digest{7}})
-	if _, stands := after(diverge(old, lost), namesake, revoke).LostToken("shift"); !stands {
-		t.Error("revoking another token of that name passes for the end of the plant's")
-	}
 }
 
 func TestTheCopyThatIsBorrowedHasWhatHQLacks(t *testing.T) {
@@ -100,5 +100,65 @@ func TestAnAdminCanPickTheCopyThatHQTookFirst(t *testing.T) {
 	h.State = h.Pick(first.Head(), rollout.RescueStep{What: "restored"})
 	if !h.open(t).Continues(first.Head()) {
 		t.Error("HQ has not kept the history that was picked")
+	}
+}
+
+func TestRevokingANameEndsALostTokenThatSharesIt(t *testing.T) {
+	old := founded()
+	lost := after(old, token("shift", plan.PlantOperator, "p1"))
+	namesake := rollout.Trust(trust.CreateToken{Name: "shift", Role: plan.Viewer, Hash: plan.Digest{7}})
+	revoke := rollout.Trust(trust.RevokeToken{Name: "shift"})
+	ends := func(s *rollout.State) bool {
+		return slices.Contains(s.EndedIn("p1").RevokedTokens, lost.Tokens["shift"].Hash)
+	}
+	if !ends(after(diverge(old, lost), revoke)) {
+		t.Fatal("the lost token is not ended even while its name is free")
+	}
+	if !ends(after(diverge(old, lost), namesake, revoke)) {
+		t.Error("the plant is not told to refuse the lost token")
+	}
+	if !ends(after(diverge(old, lost), namesake, rollout.Bury{Plant: "p2", Copy: after(lost, revoke)})) {
+		t.Error("the plant is not told that the lost history has revoked it")
+	}
+}
+
+func TestTheReportOfALostRollbackNamesItsAuthorAndModel(t *testing.T) {
+	old := founded()
+	lost := after(ship(old, "v2"), rollout.Rollback{Version: "v2"})
+	diverged := rollout.Request{By: api.ByPlant("p1"), Time: time.Unix(2e9, 0), Command: rollout.Diverge{
+		Divergence: rollout.Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}},
+	}}
+	s, _, err := after(old, rollout.Open{Run: 2, Foreign: lost.Epoch}).Enact(diverged)
+	s = after(must(s, err), rollout.Bury{Plant: "p1", Copy: lost})
+	r := must(s.Report(api.RollbackStatus{Version: "v2"}, quality.Log{}, diverged.Time))
+	right := r.Decision.By == lost.Withdrawn["v2"].By && r.Model.Digest == lost.Models["v2"].Digest
+	if !right {
+		t.Errorf("it was withdrawn by %s, and its digest is %v", r.Decision.By, r.Model.Digest)
+	}
+}
+
+func TestPublishingWhatADivergedPlantRepublishedLeavesItInService(t *testing.T) {
+	old := founded()
+	lost := after(ship(old, "v2"), rollout.Rollback{Version: "v2"}, rollout.Republish{From: "v2", Version: "v2b"}, start("v2b"))
+	withdrawn := func(s *rollout.State) bool {
+		ended := s.EndedIn("p1")
+		return slices.Contains(ended.Withdrawn, "v2b") || ended.Withdrawals.End(lost.Files("v2b"))
+	}
+	s := diverge(old, lost)
+	if withdrawn(s) {
+		t.Fatal("the divergence alone withdraws v2b")
+	}
+	again := rollout.Publish{Version: "v2b", Model: publish("v2").Model}
+	for when, s := range map[string]*rollout.State{
+		"after its plan":  after(s, again),
+		"before its plan": diverge(after(old, again), lost),
+		"before its copy": after(old, again, rollout.Bury{Plant: "p1", Copy: lost}),
+	} {
+		if withdrawn(s) {
+			t.Errorf("published %s, the plant is told to withdraw v2b", when)
+		}
+	}
+	if again.Version = "v2c"; !after(s, again).IsWithdrawn("v2c") {
+		t.Error("the files are cleared under a name that nobody has republished")
 	}
 }

@@ -33,13 +33,19 @@ func (c Bury) decide(d *draft) error { //nolint:unparam // Command needs the res
 const notePrefix = "in another history: "
 
 func (d *draft) bury(dead *State) {
+	for v := range dead.Models {
+		d.keepGeneration(v, dead.Files(v))
+	}
 	d.raise()
-	lacking := without(dead.withdrawals(), d.IsWithdrawn)
+	lacking := without(dead.withdrawals(), d.knowsAuthor)
 	d.buryWithdrawals(dead.withdrawals(), dead.WithdrawnFiles(), "rolled back in another history")
 	for _, v := range lacking {
 		w, was := d.Withdrawn[v], dead.Withdrawn[v]
 		w.Time, w.By, w.Reason = was.Time, was.By, was.Reason
 		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
+	}
+	for v, m := range dead.Models {
+		d.keepLostModel(m, dead.Files(v))
 	}
 	for _, plant := range slices.Sorted(maps.Keys(dead.Locals)) {
 		// A plant that has lost its disks has its own rollbacks only from HQ.
@@ -62,6 +68,21 @@ func (d *draft) bury(dead *State) {
 	}
 	d.awaitIdle(dead.Enrolled())
 	d.keepAsNotes(dead)
+}
+
+// knowsAuthor reports whether the version is withdrawn, and HQ has more than a plant's plan to show for that.
+func (s *State) knowsAuthor(v plan.Version) bool {
+	w, withdrawn := s.Withdrawn[v]
+	e := s.entryOf(w)
+	return withdrawn && (e == nil || e.Action != api.ActionDiverge && e.Action != api.ActionRejoin)
+}
+
+// keepLostModel records which files a withdrawn version of another history had, for its report.
+func (d *draft) keepLostModel(m api.ModelRecord, files plan.Files) {
+	if _, known := d.Models[m.Version]; !known && d.IsWithdrawn(m.Version) && d.WithdrawnFiles().End(files) {
+		m.Name, m.Digest, m.Generation, m.Used, m.Deleted = files.Model, files.Digest, files.Generation, 0, true
+		d.saveModel(m)
+	}
 }
 
 // keepAsNotes copies the other history's own entries, and remembers that it is buried.

@@ -37,6 +37,7 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	next := &Unconfirmed{Diverged: true, Files: map[plan.Version]plan.Files{}, Tokens: slices.Concat(u.Tokens, without(p.Tokens, among(u.Tokens)))}
 	for v := range p.Models {
 		next.Files[v] = p.Files(v)
+		d.keepGeneration(v, p.Files(v))
 	}
 	maps.Copy(next.Files, u.Files)
 	next.Good = map[fleet.LineID][]plan.Version{}
@@ -82,6 +83,7 @@ func (c Rollback) withdrawLost(d *draft) error {
 		return unpublished(c.Version)
 	}
 	d.buryWithdrawals([]plan.Version{c.Version}, files, d.why("rolled back by %s", d.entry.By))
+	d.keepLostModel(api.ModelRecord{Version: c.Version}, files[0])
 	d.say(api.ActionRollback, c.Version, "rolled back %s, which was published in a history that HQ has lost", c.Version)
 	var bare []fleet.LineID
 	ended := d.WithdrawnFiles()
@@ -99,23 +101,35 @@ func (c Rollback) withdrawLost(d *draft) error {
 	return nil
 }
 
-// LostToken returns a token of that name which works in a plant that has diverged, and which HQ has no record of.
-func (s *State) LostToken(name string) (t api.Token, found bool) {
-	for _, plant := range slices.Sorted(maps.Keys(s.Unconfirmed)) {
-		for _, theirs := range s.Unconfirmed[plant].Tokens {
-			if theirs.Name == name && s.Tokens[name].Hash != theirs.Hash {
-				return api.Token{Token: theirs, Plant: plant}, true
+// revokeLost ends the tokens of that name which work in plants that have diverged, and which HQ has no record of.
+func (d *draft) revokeLost(name string) {
+	for _, plant := range slices.Sorted(maps.Keys(d.Unconfirmed)) {
+		for _, theirs := range d.Unconfirmed[plant].Tokens {
+			if _, known := d.TokenWith(theirs.Hash); theirs.Name == name && !known {
+				d.revokeAgain(api.Token{Token: theirs, Plant: plant, Revoked: d.entry.Time})
+				d.detail("%s no longer takes the token that had this name in a history which HQ has lost", plant)
 			}
 		}
 	}
-	return t, false
 }
 
-// recallToken records such a token while its name is free, so that it can be revoked.
-func (d *draft) recallToken(name string) {
-	if t, found := d.LostToken(name); found {
-		t.Revoked = d.entry.Time
-		d.revokeAgain(t)
+// lostGeneration returns the highest generation that these files have under that name in a plant which has diverged.
+func (s *State) lostGeneration(v plan.Version, m plan.Model) (generation int) {
+	for _, u := range s.Unconfirmed {
+		if theirs := u.Files[v]; theirs.Same(plan.Files{Model: m.Name, Digest: m.Digest}) {
+			generation = max(generation, theirs.Generation)
+		}
+	}
+	return generation
+}
+
+// keepGeneration follows another history in which a person has published the version's files again after their rollback.
+// Otherwise that rollback would withdraw the name here, and so in the plants of that history too.
+func (d *draft) keepGeneration(v plan.Version, theirs plan.Files) {
+	if m, ours := d.Models[v], d.Files(v); ours.Same(theirs) && ours.Generation < theirs.Generation && !d.IsWithdrawn(v) {
+		m.Generation = theirs.Generation
+		d.raise()
+		d.saveModel(m)
 	}
 }
 

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -62,9 +63,9 @@ func (e Ended) beyond(s *State) bool {
 	return probe.raised
 }
 
-// Ends reports whether the state's token of that name has been revoked.
-func (e Ended) Ends(s *State, name string) bool {
-	_, revoked := e.Tokens[s.Tokens[name].Hash]
+// HasToken reports whether the token with that hash has been revoked.
+func (e Ended) HasToken(hash plan.Digest) bool {
+	_, revoked := e.Tokens[hash]
 	return revoked
 }
 
@@ -79,19 +80,25 @@ func (d *draft) endAgain(e Ended) {
 		d.trust().JoinMachines(nil)
 		d.detail("the revocation of %s still holds", prose.Count(len(lost.Revoked), "machine"))
 	}
-	for _, t := range slices.SortedFunc(maps.Values(e.Tokens), func(a, b api.Token) int { return cmp.Compare(a.Name, b.Name) }) {
+	for _, t := range slices.SortedFunc(maps.Values(e.Tokens), func(a, b api.Token) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Hash[:], b.Hash[:]))
+	}) {
 		d.revokeAgain(t)
 	}
 }
 
 // revokeAgain also keeps a token that the state has never had, since a diverged plant may still take it.
+// If its name has been given again, it gets one that no other token can have.
 func (d *draft) revokeAgain(t api.Token) {
-	switch held, known := d.Tokens[t.Name]; {
+	switch held, known := d.TokenWith(t.Hash); {
 	case !known:
+		if _, taken := d.Tokens[t.Name]; taken {
+			t.Name = fmt.Sprintf("%s~%.12s", t.Name, t.Hash)
+		}
 		d.trust().SaveToken(t)
-	case held.Hash == t.Hash && held.Revoked.IsZero():
+	case held.Revoked.IsZero():
 		held.Revoked = t.Revoked
 		d.trust().SaveToken(held)
-		d.detail("token %s stays revoked", t.Name)
+		d.detail("token %s stays revoked", held.Name)
 	}
 }

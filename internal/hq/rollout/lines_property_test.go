@@ -49,6 +49,7 @@ func TestLinesChangeOnlyWhenTheyShould(t *testing.T) {
 			c.s = commit(t, c.s, c.publish(v))
 		}
 		c.s = commit(t, c.s, ApplyFleet{File: c.fleetFile(), Initial: "v1"})
+		c.s.Machines = map[string]api.MachineRecord{"p1/site/1": {Name: "p1/site/1", Key: "1"}, "p2/site/1": {Name: "p2/site/1", Key: "2"}}
 		for range 80 {
 			c.step()
 			c.checkRollbacks()
@@ -142,6 +143,12 @@ func (c *company) connect(plant fleet.PlantID) {
 		return
 	}
 	c.plans[plant] = p
+	if next, _, err := c.s.Enact(Request{Time: c.now, Command: Confirm{Plant: plant, Seq: c.s.Seq}}); err == nil {
+		c.s = next
+	}
+	if c.s.Unreached(plant) {
+		c.fail("%s has reported HQ's plan, and is still awaited for any version", plant)
+	}
 	c.log = append(c.log, fmt.Sprintf("%s takes the plan of epoch %d", plant, p.Epoch))
 	for _, line := range p.Lines {
 		if c.given[line.ID] == nil {
@@ -267,6 +274,10 @@ func (c *company) checkRollbacks() {
 	for plant, p := range c.plans {
 		for _, line := range p.Lines {
 			for _, v := range versionsOf(line) {
+				// Any rollback waits for a line that may run anything.
+				if c.s.Fleet.Has(fleet.Scope(line.ID)) && !c.s.Knows(plant, p.Point()) && !c.s.MayRunAnything(line.ID) {
+					c.fail("%s has a plan that HQ has lost, and not every rollback waits for it", line.ID)
+				}
 				if c.s.Knows(plant, p.Point()) && !c.s.MayRunAnything(line.ID) {
 					check(line.ID, v)
 				}

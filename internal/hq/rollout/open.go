@@ -200,11 +200,17 @@ func (s *State) HasDiverged(plant fleet.PlantID) bool {
 	return u != nil && u.Diverged
 }
 
-// forgetRetired stops waiting for the plants that a fleet file has just taken out. One that calls is awaited again.
+// forgetRetired stops waiting for the plants that a fleet file has just taken out. One that calls is awaited again, and
+// so is one that the file brings back.
 func (d *draft) forgetRetired(before *State) {
 	for _, p := range before.Fleet.Plants {
 		if d.Unconfirmed[p.ID] != nil && d.Fleet.Plant(p.ID) == nil {
 			d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{p.ID: nil}})
+		}
+	}
+	for _, id := range d.Enrolled() {
+		if before.Fleet.Plant(id) == nil && d.Upgraded() {
+			d.awaitWord(id)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (c StoredForcedStart) decide(d *draft) error { //nolint:unparam // Command 
 	c.Ended.Tokens = nil
 	d.endAgain(c.Ended)
 	for _, t := range tokens {
-		if !d.LastAdmin(d.Tokens[t.Name]) {
+		if held, known := d.Tokens[t.Name]; !known || held.Hash == t.Hash && !d.LastAdmin(held) {
 			d.revokeAgain(t)
 		}
 	}

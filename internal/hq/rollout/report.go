@@ -20,9 +20,7 @@ func (s *State) Report(progress api.RollbackStatus, figures quality.Log, now tim
 	w := s.Withdrawn[v]
 	r := api.Report{Cluster: s.Cluster, Model: s.Models[v], Made: now.UTC(), Rollback: progress, Plants: []api.PlantReport{}}
 	r.Decision = &api.Entry{Epoch: w.Epoch, Time: w.Time, By: w.By, Action: api.ActionRollback, Version: v, Reason: w.Reason}
-	if i, found := s.opening(w.Epoch); found && s.History[i].Time.Equal(w.Time) {
-		r.Decision = s.History[i] // it may be about another name for the same files
-	}
+	r.Decision = cmp.Or(s.entryOf(w), r.Decision) // it may be about another name for the same files
 	for _, e := range s.History {
 		if e.Version != v && e != r.Decision {
 			continue
@@ -43,6 +41,14 @@ func (s *State) Report(progress api.RollbackStatus, figures quality.Log, now tim
 	var err error
 	r.Quality, err = figures.Rows(api.QualityQuery{Version: v, Every: api.EveryAll})
 	return r, err
+}
+
+// entryOf returns the change that made a withdrawal, or nil if that was in another history.
+func (s *State) entryOf(w Withdrawal) *api.Entry {
+	if i, found := s.opening(w.Epoch); found && s.History[i].Time.Equal(w.Time) && s.History[i].By == w.By {
+		return s.History[i]
+	}
+	return nil
 }
 
 func (s *State) reportPlants(r *api.Report, served map[fleet.PlantID][]health.Served) {

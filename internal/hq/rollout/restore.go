@@ -83,10 +83,10 @@ func (s *State) CatchUp(other *State) *State {
 // It is closed afterwards. If that drops changes of the present state, it needs replace.
 func (s *State) Restore(backup *State, step RescueStep, replace bool) (*State, error) {
 	next := s.CatchUp(backup).Rescued(step)
-	// The receivers are still to hear the end of the alarms that the replaced state has told them of.
+	// The receivers are still to hear the end of the alarms that the replaced state has told them of, and what they have rejected.
 	for name, told := range s.Webhooks {
 		if hook, kept := next.Webhooks[name]; kept && hook.Created.Equal(told.Created) {
-			hook.Alarms = hook.Alarms.With(told.Alarms)
+			hook.Alarms, hook.Rejected = hook.Alarms.With(told.Alarms), slices.Concat(hook.Rejected, told.Rejected)
 			next.assign(Patch{Records: trust.Records{Webhooks: map[string]trust.Webhook{name: hook}}})
 		}
 	}

@@ -18,7 +18,7 @@ type trusting[C trust.Command] struct{ Command C }
 
 func (c trusting[C]) decide(d *draft) error {
 	if revoke, is := any(c.Command).(trust.RevokeToken); is {
-		d.recallToken(revoke.Name)
+		d.revokeLost(revoke.Name)
 	}
 	return c.Command.Decide(d.trust())
 }

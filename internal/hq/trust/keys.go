@@ -30,9 +30,11 @@ type RevokeKey struct {
 	Key  plan.KeyID
 }
 
-// Seen adds the keys with which a plant's nodes have called its agent.
+// Seen adds the keys with which a plant's nodes have called its agent, and those of its agents.
 type Seen struct {
 	Holders map[fleet.NodeID][]plan.KeyID
+	// Agents have all shown a certificate.
+	Agents []Applicant `json:",omitempty"`
 	// Expires is when the next certificates of the new ones end.
 	Expires time.Time
 }
@@ -175,13 +177,23 @@ func (d *Draft) revokeAmong(given []string, name string, key plan.KeyID) error {
 
 // Decide implements Command.
 func (c Seen) Decide(d *Draft) error {
+	add := func(name string, key plan.KeyID, host string) bool {
+		m := d.Machines[name]
+		if d.isRevoked(key) || slices.Contains(keysOf(m), key) || len(m.Rivals) >= maxRivals || len(d.namesOf(key)) > 0 {
+			return false
+		}
+		d.saveMachine(d.joined(m, api.MachineRecord{Name: name, Key: key, Host: host, Enrolled: d.Entry.Time, Expires: c.Expires}))
+		d.Detail("%s is known again by its certificate, with the key %s", name, key)
+		return true
+	}
 	for _, node := range slices.Sorted(maps.Keys(c.Holders)) {
-		name := string(node)
-		for _, key := range slices.DeleteFunc(slices.Clone(c.Holders[node]), d.isRevoked) {
-			if m := d.Machines[name]; !slices.Contains(keysOf(m), key) && len(m.Rivals) < maxRivals && len(d.namesOf(key)) == 0 {
-				d.saveMachine(d.joined(m, api.MachineRecord{Name: name, Key: key, Enrolled: d.Entry.Time, Expires: c.Expires}))
-				d.Detail("%s is known again by its certificate, with the key %s", name, key)
-			}
+		for _, key := range c.Holders[node] {
+			add(string(node), key, "")
+		}
+	}
+	for _, a := range c.Agents {
+		if _, err := d.Screen(a, d.Entry.Time); err == nil && add(a.Name, a.Key, a.Host) {
+			d.Raise() // plans list the agents
 		}
 	}
 	d.Say(api.ActionEnrol, "learned of %s that HQ had lost", prose.Count(len(d.Entry.Details), "key"))

@@ -33,12 +33,7 @@ func (c Ratify) Decide(d *Draft) error {
 		return refusal.Refused("the spare for %s has the key of %s: empty its identity folder, and replace it again", name, others[0])
 	}
 	// HQ may have forgotten a token that the plant's plan lists, so only one that it knows to be revoked counts.
-	var token api.Token
-	for _, t := range d.Tokens {
-		if t.Hash == c.Token {
-			token = t
-		}
-	}
+	token, _ := d.TokenWith(c.Token)
 	ends := c.Ends
 	switch old := d.Machines[name]; {
 	case d.isRevoked(c.Key) || slices.Contains(keysOf(old), c.Key):

@@ -168,8 +168,16 @@ func (c CreateToken) checkLife() error {
 
 // Authenticate returns the token in force that has the given hash.
 func (s *Records) Authenticate(hash plan.Digest) (api.Token, bool) {
+	if t, known := s.TokenWith(hash); known && t.Revoked.IsZero() {
+		return t, true
+	}
+	return api.Token{}, false
+}
+
+// TokenWith returns the token that has the given hash, even if it is revoked.
+func (s *Records) TokenWith(hash plan.Digest) (api.Token, bool) {
 	for _, t := range s.Tokens {
-		if t.Hash == hash && t.Revoked.IsZero() {
+		if t.Hash == hash {
 			return t, true
 		}
 	}

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -33,6 +34,8 @@ type Webhook struct {
 	Told uint64 `json:"told,omitempty"`
 	// Alarms has those that stood at the receiver then, or in the state that the backup replaced.
 	Alarms Alarms `json:"alarms,omitzero"`
+	// Rejected has, in the same way, the messages that the receiver had refused and was to be sent again.
+	Rejected []json.RawMessage `json:"rejected,omitempty"`
 	// Removed marks a record that is kept only so that restoring an older backup does not bring the webhook back.
 	Removed bool `json:"removed,omitempty"`
 }

@@ -122,7 +122,7 @@ func (f Feeds) Mark(s *rollout.State) *rollout.State {
 		if feed.Webhook != hook.Since {
 			feed = begin(s, hook)
 		}
-		hook.Told, hook.Alarms = feed.Seen, feed.With(feed.Earlier)
+		hook.Told, hook.Alarms, hook.Rejected = feed.Seen, feed.With(feed.Earlier), encodeRejected(feed.Rejected)
 		switch {
 		case feed.Gone:
 			hook.Told = 0
@@ -139,7 +139,7 @@ func begin(s *rollout.State, hook trust.Webhook) Feed {
 	for _, e := range slices.Backward(s.History) {
 		switch {
 		case e.Action == api.ActionRestore:
-			return Feed{Webhook: hook.Since, Seen: cmp.Or(hook.Told, e.Seq-1), Earlier: hook.Alarms}
+			return Feed{Webhook: hook.Since, Seen: cmp.Or(hook.Told, e.Seq-1), Earlier: hook.Alarms, Rejected: decodeRejected(hook.Rejected)}
 		case e.Action == api.ActionAddWebhook && e.Seq == hook.Since:
 			return Feed{Webhook: hook.Since, Seen: e.Seq}
 		}

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -61,4 +62,24 @@ func (c *courier) setAside(rejected []Message, m Message) []Message {
 
 func (c *courier) giveUp(m Message) {
 	slog.Warn("giving up on a webhook that its receiver rejects", "webhook", c.name, "type", m.Event.Type, "message", m.ID)
+}
+
+// encodeRejected returns the messages as a backup has them.
+func encodeRejected(rejected []Message) (encoded []json.RawMessage) {
+	for _, m := range rejected {
+		data, _ := json.Marshal(m) // it has been in the log
+		encoded = append(encoded, data)
+	}
+	return encoded
+}
+
+// decodeRejected leaves out repeats, since a backup and the state that it replaces may both have a message.
+func decodeRejected(encoded []json.RawMessage) (rejected []Message) {
+	for _, data := range encoded {
+		var m Message
+		if json.Unmarshal(data, &m) == nil && !slices.ContainsFunc(rejected, func(other Message) bool { return other.ID == m.ID }) {
+			rejected = append(rejected, m)
+		}
+	}
+	return rejected
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -224,6 +225,17 @@ func TestAfterARestoreEachEarlierAlarmEndsOrIsToldAgain(t *testing.T) {
 	a.sees(plants(24, tracker.Undecided), time.Minute)
 	a.sees(plants(1, tracker.Silent), time.Hour, "plant.silent 1", "plant.silence_ended 2")
 	a.sees(plants(0, tracker.Silent), time.Hour, "plant.silence_ended 1")
+}
+
+func TestARestoreKeepsTheRejectedMessagesOfBothStatesOnce(t *testing.T) {
+	a := newChat(t)
+	first, second, third := Message{ID: "1", Event: Event{Type: RolledBack}}, Message{ID: "2"}, Message{ID: "3"}
+	a.feed.Rejected = []Message{first, second}
+	backup := Feeds{"chat": a.feed}.Mark(a.state)
+	a.feed.Rejected = []Message{second, third}
+	if a.restores(backup); !reflect.DeepEqual(a.feed.Rejected, []Message{first, second, third}) {
+		t.Errorf("the feed has %+v", a.feed.Rejected)
+	}
 }
 
 func TestAnUpdateFromAnOldLeaderIsRefused(t *testing.T) {

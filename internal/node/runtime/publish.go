@@ -33,7 +33,7 @@ func Needs(files *modelstore.Upload) (api.ModelNeeds, error) {
 		return api.ModelNeeds{}, err
 	}
 	needs := s.spec.needs()
-	needs.Weights = files.Largest(SpecFile)
+	needs.Weights = files.Weights()
 	if child, ok := s.spec.(*childSpec); ok {
 		needs.FolderDigests, err = folderDigests(files, child.text)
 	}

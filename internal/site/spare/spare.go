@@ -61,9 +61,12 @@ type Holder struct {
 	Key  plan.KeyID   `json:"key"`
 	// Certified says that it has shown a certificate from HQ.
 	Certified bool `json:"certified,omitempty"`
+	// Request and Certificate, in base64, are set if the name is an agent's. They prove its key to HQ.
+	Request     string `json:"request,omitempty"`
+	Certificate string `json:"certificate,omitempty"`
 }
 
-// Book is what an agent knows of its nodes' keys. It is sorted, and never modified. Any two merge into the same book.
+// Book is what an agent knows of its plant's keys. It is sorted, and never modified. Any two merge into the same book.
 type Book struct {
 	Orders  []Order  `json:"orders,omitempty"`
 	Holders []Holder `json:"holders,omitempty"`
@@ -82,7 +85,7 @@ func (b Book) With(other Book) Book {
 	holders := slices.Concat(b.Holders, other.Holders)
 	certified := func(h Holder) int { return map[bool]int{true: -1}[h.Certified] }
 	slices.SortFunc(holders, func(x, y Holder) int {
-		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Key, y.Key), cmp.Compare(certified(x), certified(y)))
+		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Key, y.Key), cmp.Compare(certified(x), certified(y)), cmp.Compare(x.Request, y.Request))
 	})
 	merged := Book{Holders: slices.CompactFunc(holders, func(x, y Holder) bool { return x.Node == y.Node && x.Key == y.Key })}
 
