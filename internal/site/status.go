@@ -65,6 +65,7 @@ func (s *site) status() api.SiteStatus {
 	}
 	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)
 	view.Agents, view.Warnings = s.rules.Agents(now), account.Warnings(view.Agent, view.Ledger)
+	view.Warnings = append(view.Warnings, s.rules.IgnoredHolds()...)
 	view.Alarms = account.LineAlarms(s.watcher.Alarms())
 	for _, line := range s.rules.Account(now) {
 		line.Add(&view.Account, fleet.Everything)
