@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"sort"
 	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 // Defects are scarce if a rollout has had fewer than scarceDaily labelled ones a day after its first week. Its file can
@@ -39,4 +42,30 @@ func (h *hearing) leastRuledOut(u *unit) string {
 		return "; after a week its labels rule out no loss at all"
 	}
 	return fmt.Sprintf("; after a week its labels rule out only a loss of over %d%%", points)
+}
+
+// Outlook is what a week's labels will show of a version that is as good as the old one.
+type Outlook struct {
+	// RulesOut is the least loss, in points of recall, that they rule out. It is 100 if they rule out none.
+	RulesOut int
+	// Short says that the file asks for less loss than that, and Relaxed that `scarce_defects: relax` would settle for it.
+	Short, Relaxed bool
+}
+
+// AfterAWeek forecasts that for a stratum or the whole wave, from the labelled defects that it and the wave get in an hour.
+func AfterAWeek(c plan.Criteria, scope fleet.Scope, perHour, wavePerHour float64) Outlook {
+	if c.MaxRecallDrop == nil {
+		return Outlook{}
+	}
+	limit, relaxed := stratumDrops**c.MaxRecallDrop, relaxedStratum
+	if scope == fleet.Everything {
+		limit, relaxed = *c.MaxRecallDrop, relaxedWave
+	}
+	rulesOut := func(loss float64) bool {
+		needed := Rule{Criterion: RecallDrop}.needs(c, loss) // zero if no number would do
+		return needed > 0 && float64(needed) <= perHour*week.Hours()
+	}
+	o := Outlook{RulesOut: 1 + sort.Search(99, func(n int) bool { return rulesOut(float64(n+1) / 100) }), Short: !rulesOut(limit)}
+	o.Relaxed = o.Short && 24*wavePerHour < scarceDaily && rulesOut(relaxed) && wavePerHour*week.Hours() >= float64(c.MinLabelledDefects)
+	return o
 }

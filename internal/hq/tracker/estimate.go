@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -62,7 +63,14 @@ func (t *timeline) labelsDone(wave int) (done float64) {
 		s := supplies[scope]
 		t.awaited[scope] = s.since
 		t.checkPace(wave, scope, defects, s.perHour)
-		done = max(done, t.began[max(0, s.since-1)]+float64(defects)/s.perHour*time.Hour.Seconds())
+		seconds := float64(defects) / s.perHour * time.Hour.Seconds()
+		if o := gate.AfterAWeek(t.criteria, scope, s.perHour, supplies[fleet.Everything].perHour); o.Short && s.perHour > 0 {
+			t.warnOfScarcity(wave, scope, o)
+			if o.Relaxed && t.criteria.RelaxWhenScarce && t.criteria.MinRecall == nil {
+				seconds = hopeless.Seconds()
+			}
+		}
+		done = max(done, t.began[max(0, s.since-1)]+seconds)
 	}
 	strata := slices.DeleteFunc(t.strata(wave, supplies), func(scope fleet.Scope) bool { return !due(scope) })
 	each, inStrata, whole := gate.Needed(t.criteria, len(strata))
@@ -148,4 +156,22 @@ func (f *forecast) checkPace(wave int, scope fleet.Scope, defects int, perHour f
 	case hours > hopeless.Hours():
 		f.warn("%s would take %.0f days to decide wave %d: it needs %d labelled defects, and gets %.2g an hour", scope, hours/24, wave, defects, perHour)
 	}
+}
+
+// warnOfScarcity says how a scope will stand after a week that has not brought the labels which its wave needs.
+func (f *forecast) warnOfScarcity(wave int, scope fleet.Scope, o gate.Outlook) {
+	who, shown, then := string(scope), fmt.Sprintf("only a loss of over %d%%", o.RulesOut), "a person must then decide"
+	if scope == fleet.Everything {
+		who = "all lines together"
+	}
+	if o.RulesOut == 100 {
+		shown = "no loss at all"
+	}
+	switch {
+	case o.Relaxed && f.criteria.RelaxWhenScarce:
+		then = "the file settles for that"
+	case o.Relaxed:
+		then += ", unless the file says 'scarce_defects: relax'"
+	}
+	f.warn("in wave %d, a week's labels of %s would rule out %s: %s", wave, who, shown, then)
 }
