@@ -24,6 +24,8 @@ type overview struct {
 	Headline, Trouble words.Note
 	Legend            []ui.Key
 	Concerns          ui.Folded[ui.Concern]
+	// Liftable has the holds, those of alarms first.
+	Liftable ui.Folded[api.Hold]
 	// Active has the rollouts that have not ended.
 	Active []api.RolloutStatus
 	// Ended has the one that ended last, and any that were rolled back or cancelled lately.
@@ -80,6 +82,10 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	o.palette = ui.NewPalette(nodes, candidates, withdrawn)
 	list := concerns(s, nodes)
 	o.Headline, o.Concerns = ui.Headline(s.Account, o.palette), ui.Fold(list)
+	only := func(routine bool) []api.Hold {
+		return slices.DeleteFunc(slices.Clone(s.Holds), func(h api.Hold) bool { return h.Routine != routine })
+	}
+	o.Liftable = ui.Fold(append(only(false), only(true)...))
 	if unseen := unseenExposure(s); unseen.Text != "" && words.Stopped(s.Account).Text == "" {
 		o.Headline = unseen
 	}

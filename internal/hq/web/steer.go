@@ -73,7 +73,13 @@ var actions = map[string]action{
 	"skip": {describeSkip, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
 		return hq.Skip(ctx, s.Version, s.Scope, o)
 	}},
+	lift: {describeLift, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
+		return hq.Lift(ctx, s.Version, s.Scope, o)
+	}},
 }
+
+// lift is the one action that outlasts its rollout.
+const lift = "lift"
 
 func plainly(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
 	return hq.Steer(ctx, hqclient.Verb(s.Verb), s.Version, o)
@@ -163,6 +169,16 @@ func describeSkip(s *steering) error {
 	return nil
 }
 
+func describeLift(s *steering) error {
+	if s.Scope == "" {
+		return rpc.Errorf(http.StatusBadRequest, "this action must name a line, a plant or *")
+	}
+	s.Button, s.On, s.NeedsReason = fmt.Sprintf("Lift the hold of %s", s.Version), []fleet.Scope{s.Scope}, true
+	s.Effect = fmt.Sprintf("%s may give verdicts again, although no labels have cleared it. The same alarm rings again only if things get worse. This ends all of its holds in:", s.Version)
+	s.command = rollout.Lift{Version: s.Version, Scope: s.Scope}
+	return nil
+}
+
 func (s *steering) describeScope(verb, kinds string, command rollout.Command) {
 	s.Button, s.NeedsReason = fmt.Sprintf("%s %s in the rollout of %s", verb, cmp.Or(string(s.Scope), kinds), s.Version), true
 	if s.Scope == "" {
@@ -205,7 +221,7 @@ func (p *pages) confirmSteering(v *ui.Visit, verb string) (ui.Page, error) {
 	if err != nil {
 		return ui.Page{}, err
 	}
-	if !s.State.Active() {
+	if !s.State.Active() && verb != lift {
 		s.Moot = "The rollout has ended."
 	}
 	if s.command != nil {
