@@ -373,6 +373,25 @@ func TestANodeThatHasMissedAHoldLeadsNoMateBackInAFreeze(t *testing.T) {
 	invited("after it", true)
 }
 
+func TestANodeThatHasMissedTheHoldOfALateOfferLeadsNoMateToIt(t *testing.T) {
+	s := withMate(t, twoSlots)
+	s.pass("v2")
+	s.confirm()
+	s.loads("v2")
+	s.confirm()
+	s.marks("v2", false)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		p.Lifted = []plan.HoldRecord{{Hold: plan.Hold{Version: "v2", Since: line.Candidate.Since, Scope: fleet.Scope(line.ID)}, Ended: p.Epoch}}
+	})
+	s.confirmFrozen()
+	if r := s.report(); r.Serving == "v2" && r.Invited {
+		t.Fatalf("in the freeze it reports %+v", r)
+	}
+	s.marks("v1", false)
+	s.confirm()
+	s.marks("v2", false)
+}
+
 func TestAHoldNeverStopsALine(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.hold()
