@@ -31,8 +31,19 @@ Until the node knows that it is overloaded, parts that can be in time go first. 
 
 On processes, with a real runner on a busy machine, the line of the first paragraph judged 200 and then 228 parts in time in the two halves of its burst, of a possible 232 each. None was late after it.
 A station in Python that asks each mate once got these shares of the capacity in time, in two runs of 10 s each on a machine with a load average of 80 to 150:
-0.98 and 0.96 at the capacity, 0.93 and 0.93 at 1.1 times it, 0.97 and 0.95 at 1.5, and 0.89 and 0.91 at 2. At twice the capacity 30 to 38 verdicts were late. The likely cause is that the node fills
-its queue to within 5 ms of the deadline, and such a station needs more for itself. A shorter queue under overload was not tried.
+0.98 and 0.96 at the capacity, 0.93 and 0.93 at 1.1 times it, 0.97 and 0.95 at 1.5, and 0.89 and 0.91 at 2. At twice the capacity 30 to 38 verdicts were late. The node filled
+its queue to within 5 ms of the deadline, and such a station needs more for itself.
+
+## A shorter queue under overload
+
+| A part may wait for | Least share in virtual time | With a station that needs 8 ms, at about twice the capacity | The station in Python at twice the capacity, and its late verdicts |
+|---|---|---|---|
+| All of its spare time | 0.96 | 0.60 | 0.95 and 0.94; 10 and 19 |
+| 60% of it | 0.87 | Not run | 0.92 and 0.97; 19 and 3 |
+| **60%, but at least the time between two parts** | 0.96 | Over 0.95 | 0.98 and 0.98; 2 and 1 |
+
+The second rule idles the model at 1.1 to 1.3 times the capacity: it refuses a part, and the next comes after the model is free. So at such loads there is no time to give away, and the chosen rule changes nothing.
+The runs on processes lasted 10 s each, on four cores that other tests used too. Where those held the cores up, a phase fell as low as 0.58.
 
 ## The client, by itself
 
@@ -49,6 +60,7 @@ under load, so a refused part without one takes the incumbent's lateness from th
 
 A verdict used to wait for a second opinion that never came in time, because one that was refused at once counted as in time.
 
-## Left out
+## In chaos
 
-`lab chaos` still has models that take no time, so it does not overload a line. Its check that every line keeps judging would then depend on the load of the machine that runs it.
+`lab chaos` has models that take no time, or its check that every line keeps judging would depend on the machine's load. Its overload is therefore a flood of frames of another kind, which take 40 ms.
+As one more card in the deck of faults it would have changed every seed's storms, so each storm gets one from dice of its own. It claims no process, and so displaces no other fault.

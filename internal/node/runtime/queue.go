@@ -21,6 +21,9 @@ const (
 	loadWindow = maxBacklog * 3 / 4
 	// fullLoad is the share of its capacity at which a model no longer catches up.
 	fullLoad = 0.95
+	// overloadSlack is the share of its spare time that a part may wait under overload. The queue is then always as long as
+	// it may be, so with all of it, any small delay at the node or the station would make the verdicts late.
+	overloadSlack = 0.6
 )
 
 var (
@@ -105,7 +108,12 @@ func (q *queue) join(due time.Time, lead time.Duration) (*ticket, error) {
 	q.measure(now)
 	t := &ticket{queue: q, turn: make(chan error, 1), due: due, readyAt: now.Add(lead)}
 	start := q.startOf(t, now)
-	if start.Add(q.usual).After(due) {
+	slack := due.Sub(t.readyAt) - q.usual
+	if q.overloaded {
+		// With less than the time between two parts, the model would fall idle.
+		slack = min(slack, max(time.Duration(float64(slack)*overloadSlack), loadWindow/time.Duration(len(q.arrivals))))
+	}
+	if start.Sub(t.readyAt) > slack {
 		t.late = true
 		start = q.startOf(t, now)
 	}

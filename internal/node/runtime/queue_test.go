@@ -102,3 +102,24 @@ func TestTraysThatTheModelCatchesUpWithAreAllJudged(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullQueueLeavesTheStationSomeTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parts, stationNeeds = 1000, 8 * time.Millisecond
+		q := newQueue(1, perPart)
+		var c tally
+		for i := range parts {
+			c.parts.Go(func() {
+				due := time.Now().Add(allowed)
+				if q.take(t.Context(), due, func() error { time.Sleep(perPart); return nil }) == nil && time.Until(due) >= stationNeeds {
+					c.inTime.Add(1)
+				}
+			})
+			time.Sleep(time.Duration(19+i%3) * time.Millisecond)
+		}
+		c.parts.Wait()
+		if capacity := int64(parts * 20 * time.Millisecond / perPart); c.inTime.Load() < capacity*95/100 {
+			t.Errorf("%d parts were in time at the station, of a possible %d", c.inTime.Load(), capacity)
+		}
+	})
+}
