@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -151,8 +152,10 @@ func background(ctx context.Context, fail func(error), work func(context.Context
 // for the next to take further disks.
 func (r *run) storms(ctx context.Context) error {
 	weather := newWeather(rand.New(rand.NewPCG(r.Seed, 0)), r.processes)
+	overloads := rand.New(rand.NewPCG(r.Seed, math.MaxUint64))
 	for end := clock.Now() + r.Duration; r.result.Storms == 0 || clock.Now() < end; {
 		s := weather.next()
+		s.faults = append(s.faults, weather.overloadOfALine(overloads))
 		if !clock.Sleep(ctx, s.calm) {
 			return nil
 		}

@@ -184,6 +184,8 @@ func (r *run) inflict(ctx context.Context, f fault) (err error) {
 	}
 	claims := b.names
 	switch {
+	case f.Overloads:
+		claims = nil // it can overlap with any other
 	case f.wires:
 		claims = []string{wiresOf(b.target)}
 	case f.frame:

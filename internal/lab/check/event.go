@@ -130,6 +130,8 @@ type Effect struct {
 	Lossy bool `json:"lossy,omitempty"`
 	// Unloads says that their models crash, which is no excuse for an empty line.
 	Unloads bool `json:"unloads,omitempty"`
+	// Overloads says that they get more parts than they can judge, which excuses only the refusals for that reason.
+	Overloads bool `json:"overloads,omitempty"`
 }
 
 func (f Fault) hits(scope fleet.Scope) bool { return slices.ContainsFunc(f.Targets, scope.Covers) }

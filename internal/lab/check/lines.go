@@ -14,6 +14,8 @@ const (
 	promptly = time.Second
 	// hang tells a node that has stopped answering from a machine that is slow for a moment.
 	hang = 5 * time.Second
+	// recovery is how long after an overload a node may still have no time for a part.
+	recovery = 5 * time.Second
 )
 
 // checkLines holds the fifth promise: swaps leave each line a serving node, and no per-part data leaves a plant.
@@ -45,13 +47,21 @@ func (r *Record) checkLines(t *timeline) Finding {
 
 // wasServing reports whether the node was serving while the part waited, so that only a delay can have cost the verdict.
 func (r *Record) wasServing(node *seen, part traffic.Part) bool {
-	if len(node.between(part.Due, part.Done)) > 0 {
+	if len(node.between(part.Due, part.Done)) > 0 || r.wasOverloaded(node, part) {
 		return true
 	}
 	i, _ := slices.BinarySearch(node.refusals, part.Due)
 	refused := i < len(node.refusals) && node.refusals[i] <= part.Done
 	_, out := r.takenOut(node, part)
 	return !refused && !out && len(node.between(part.Due-hang, part.Done+hang)) > 0
+}
+
+// wasOverloaded reports whether the node had no time while the part waited, and a fault explains that.
+func (r *Record) wasOverloaded(node *seen, part traffic.Part) bool {
+	explains := func(x Fault) bool {
+		return x.Overloads && x.Began <= part.Done && part.Due <= x.Ended+recovery && x.hits(fleet.Scope(node.ID))
+	}
+	return slices.ContainsFunc(r.faults, explains) && slices.ContainsFunc(node.busy, func(at time.Duration) bool { return part.Due <= at && at <= part.Done })
 }
 
 // takenOut reports whether a fault had taken the node out while the part waited, and since when.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 	"unique"
@@ -13,6 +14,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/plan"
+	"kestrel/oip"
 )
 
 // Record takes the events of a run, and keeps what the checks need of them: under 100 bytes of each verdict and report.
@@ -42,9 +44,9 @@ type seen struct {
 	fleet.Node
 	// verdicts is in the order of sending once the checks begin.
 	verdicts []judged
-	// refusals has when each attempt was sent that failed at once.
-	refusals []time.Duration
-	reports  []report
+	// refusals has when each attempt was sent that failed at once, and busy has those that the node had no time for.
+	refusals, busy []time.Duration
+	reports        []report
 }
 
 type judged struct {
@@ -141,6 +143,9 @@ func (r *Record) addAttempt(a traffic.Attempt) {
 	if a.Error != "" {
 		if a.Received-a.Sent < promptly {
 			node.refusals = append(node.refusals, a.Sent)
+		}
+		if strings.Contains(a.Error, oip.ErrBusy.Error()) {
+			node.busy = append(node.busy, a.Sent)
 		}
 		return
 	}

@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/rpc"
+	"kestrel/oip"
 )
 
 // The findings, in their order.
@@ -342,6 +343,22 @@ func TestARunThatTestsNothingDoesNotPass(t *testing.T) {
 	for _, f := range NewRecord().Findings() {
 		if f.Held() || f.Breaches > 0 {
 			t.Errorf("want it untested: %+v", f)
+		}
+	}
+}
+
+func TestAnOverloadExcusesOnlyABusyNodeAndOnlyForFiveSecondsMore(t *testing.T) {
+	for _, c := range []struct {
+		ended   float64
+		refusal string
+		held    bool
+	}{{66, oip.ErrBusy.Error(), true}, {64, oip.ErrBusy.Error(), false}, {71, "503", false}} {
+		s := newStory()
+		s.faults = append(s.faults, Fault{Targets: []string{string(n1), string(n2)}, Effect: Effect{Overloads: true}, Began: at(60), Ended: at(c.ended)})
+		s.stall(70, "p01/l01", n1, n2)
+		s.attempts[len(s.attempts)-1].Error = c.refusal
+		if broken := slices.ContainsFunc(s.findings(t), func(f Finding) bool { return f.Breaches > 0 }); broken == c.held {
+			t.Errorf("with %+v, the findings are %+v", c, s.findings(t))
 		}
 	}
 }

@@ -33,6 +33,8 @@ const (
 	LabVariable = "KESTREL_LAB_NODE"
 	// SlowFrame is how long a model with odd_frames takes over an image that starts with S.
 	SlowFrame = 1500 * time.Millisecond
+	// HeavyFrame is how much longer it takes over one that starts with H.
+	HeavyFrame = 40 * time.Millisecond
 )
 
 var errOutsideLab = errors.New("load_kills, judge_crashes and odd_frames are for trying out faults, and only a lab's nodes take them")
@@ -93,6 +95,8 @@ func (m *simModel) work(ctx context.Context, first byte) error {
 	case m.oddFrames && first == 'P':
 		m.crashed.Store(true)
 		return fmt.Errorf("%w %w", ErrCrashed, ErrMidPart)
+	case m.oddFrames && first == 'H':
+		takes += HeavyFrame
 	case m.oddFrames && first == 'S':
 		alarm := supervisor.AlarmOf(ctx)
 		if clock.Sleep(ctx, min(alarm.After, SlowFrame)) && alarm.After < SlowFrame {
@@ -114,6 +118,8 @@ func (m *simModel) Tensors() (inputs, outputs []oip.Tensor) {
 }
 
 func (m *simModel) Objection() error { return nil }
+
+func (m *simModel) SampleScores() (SampleScores, bool) { return SampleScores{}, false }
 
 func (m *simModel) Wait() error { return nil }
 

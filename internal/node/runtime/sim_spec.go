@@ -37,7 +37,7 @@ type Override struct {
 	LoadKills *bool `json:"load_kills,omitempty"`
 	// JudgeCrashes lets the model load, and crash when it is asked to judge.
 	JudgeCrashes *bool `json:"judge_crashes,omitempty"`
-	// OddFrames makes the model slow on an image that starts with S, and crash on one that starts with P.
+	// OddFrames makes the model slow on an image that starts with S or H, and crash on one that starts with P.
 	OddFrames *bool `json:"odd_frames,omitempty"`
 }
 
