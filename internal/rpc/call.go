@@ -51,18 +51,38 @@ func Call[Out any](ctx context.Context, client *http.Client, addr, path string, 
 	if err != nil {
 		return out, err
 	}
-	resp, err := client.Do(req)
+	answer, err := send(client, req)
 	if err != nil {
 		return out, err
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return out, ReadError(resp)
-	}
-	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxMessage)); err != nil {
+	defer answer.Close()
+	if body, err = io.ReadAll(io.LimitReader(answer, maxMessage)); err != nil {
 		return out, err
 	}
 	return out, json.Unmarshal(body, &out)
+}
+
+// Open makes a call with a bearer token, and returns the answer as it comes, for the caller to close.
+// A refusal comes back as an *Error.
+func Open(ctx context.Context, client *http.Client, token, method, addr, path string, body []byte) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, method, "https://"+addr+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Authorization", "Bearer "+token)
+	return send(client, req)
+}
+
+func send(client *http.Client, req *http.Request) (io.ReadCloser, error) {
+	resp, err := client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		return nil, ReadError(resp)
+	}
+	return resp.Body, nil
 }
 
 func newPost(ctx context.Context, addr, path string, body []byte) (*http.Request, error) {

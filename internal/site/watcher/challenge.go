@@ -1,7 +1,6 @@
 package watcher
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -45,7 +44,7 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 	searches, searching := errgroup.WithContext(ctx)
 	searches.SetLimit(searchesAtOnce)
 	for i := range checks {
-		searches.Go(func() error { return lookUp(searching, client, c.Line, &checks[i]) })
+		searches.Go(func() error { return lookUp(searching, client, by.token, c.Line, &checks[i]) })
 	}
 	if err := searches.Wait(); err != nil {
 		return linewatch.Receipt{}, err
@@ -104,9 +103,15 @@ func unused(log []linewatch.Entry, e linewatch.Entry) error {
 }
 
 // lookUp fills in the line's last verdict on a part.
-func lookUp(ctx context.Context, client *http.Client, line fleet.LineID, check *linewatch.Check) error {
+func lookUp(ctx context.Context, client *http.Client, token string, line fleet.LineID, check *linewatch.Check) error {
 	query := part.QueryOfPart(check.Part)
-	trace, err := part.OpenTrace(ctx, query, []string{self}, func(ctx context.Context, _ string) (io.ReadCloser, error) { return open(ctx, client, query) })
+	body, err := json.Marshal(query)
+	if err != nil {
+		return err
+	}
+	trace, err := part.OpenTrace(ctx, query, []string{self}, func(ctx context.Context, _ string) (io.ReadCloser, error) {
+		return rpc.Open(ctx, client, token, http.MethodPost, self, part.PathTrace, body)
+	})
 	if err != nil {
 		return err
 	}
@@ -125,24 +130,4 @@ func lookUp(ctx context.Context, client *http.Client, line fleet.LineID, check *
 	check.Part, check.Judged = part.NormalID(last.ID), last.Time.UTC()
 	check.Rejected = slices.ContainsFunc(verdicts, func(o part.Other) bool { return o.Reject && last.Time.Sub(o.Time) < viewsWithin })
 	return nil
-}
-
-func open(ctx context.Context, client *http.Client, q part.Query) (io.ReadCloser, error) {
-	body, err := json.Marshal(q)
-	if err != nil {
-		return nil, err
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+self+part.PathTrace, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	resp, err := client.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	if resp.StatusCode != http.StatusOK {
-		defer resp.Body.Close()
-		return nil, rpc.ReadError(resp)
-	}
-	return resp.Body, nil
 }

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -96,24 +95,11 @@ func (p *pages) ask(v *ui.Visit, q part.Query, use func(*part.Trace, agentCall) 
 	defer others.CloseIdleConnections()
 	const self = "agent"
 	call := func(ctx context.Context, agent, method, path string, body []byte) (io.ReadCloser, error) {
-		req, err := http.NewRequestWithContext(ctx, method, "https://"+agent+path, bytes.NewReader(body))
-		if err != nil {
-			return nil, err
-		}
-		req.Header.Set("Authorization", "Bearer "+v.Token)
 		client := others
 		if agent == self {
 			client = rpc.Loopback(p.api, v.Token)
 		}
-		resp, err := client.Do(req)
-		if err != nil {
-			return nil, err
-		}
-		if resp.StatusCode != http.StatusOK {
-			defer resp.Body.Close()
-			return nil, rpc.ReadError(resp)
-		}
-		return resp.Body, nil
+		return rpc.Open(ctx, client, v.Token, method, agent, path, body)
 	}
 	trace, err := part.OpenTrace(v.Context(), q, append([]string{self}, p.Others...), func(ctx context.Context, agent string) (io.ReadCloser, error) {
 		return call(ctx, agent, http.MethodPost, part.PathTrace, body)
