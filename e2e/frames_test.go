@@ -250,6 +250,18 @@ func TestAnOverloadedVersionHandsNoPartToTheOneBefore(t *testing.T) {
 	l.awaitWarning(health.LateVerdicts)
 }
 
+func TestStatusNamesALineWhoseNodesScoreOneInputDifferently(t *testing.T) {
+	l := up(t, setup{fleet: onePlant, model: probe{OddNode: "n2"}.folder(t)}).probeLine()
+	l.awaitWarning(health.MatesDisagree)
+	must(t, l.Kill(t.Context(), "p01/l01/n2"))
+	l.awaitStatus(func(s api.FleetView) error {
+		if slices.ContainsFunc(s.Warnings, func(w api.Warning) bool { return strings.Contains(w.Reason, "n1, "+health.MatesDisagree.Words()) }) {
+			return fmt.Errorf("the warnings are %+v", s.Warnings)
+		}
+		return nil
+	})
+}
+
 func (l *probeLine) awaitWarning(kind health.Impairment) {
 	l.t.Helper()
 	l.awaitStatus(func(s api.FleetView) error {

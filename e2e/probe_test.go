@@ -57,6 +57,8 @@ type probe struct {
 	Gate string
 	// Fault is a file that makes it refuse everything but its three warm-up inputs for as long as it exists.
 	Fault string
+	// OddNode names a node of the line on which every score is 0.1.
+	OddNode string
 	// Size is the number of bytes in a frame; 4 by default.
 	Size int
 }
@@ -83,12 +85,15 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	runs := 0
+	dir, _ := os.Getwd()
 	return func(frame []byte) ([]float32, error) {
 		runs++
 		if _, err := os.Stat(p.Fault); err == nil && runs > 3 {
 			return nil, errors.New("out of memory on the device")
 		}
 		switch {
+		case p.OddNode != "" && strings.Contains(dir, "/"+p.OddNode+"/"):
+			return []float32{0.1}, nil
 		case frame[0] == slowFrame:
 			time.Sleep(3 * time.Second)
 		case frame[0] == poisonousFrame && !p.Hardy:

@@ -7,12 +7,14 @@ type Impairment string
 const (
 	DoubtfulModel  Impairment = "doubtful_model"
 	DoubtfulFrames Impairment = "doubtful_frames"
+	MatesDisagree  Impairment = "mates_disagree"
 	LateVerdicts   Impairment = "late_verdicts"
 )
 
 var impairmentWords = map[Impairment]string{
 	DoubtfulModel:  "all verdicts are marked reinspect, because the model's load found a fault in it: the node's log says which",
 	DoubtfulFrames: "many frames may not show their parts, and are marked reinspect or refused: the node's log says why",
+	MatesDisagree:  "the model gives the same inputs other scores than on a line mate, so one of them may pass defects: compare their processors, GPUs and runners",
 	LateVerdicts:   "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
 }
 

@@ -60,6 +60,8 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 		track.Impairment = n.stream(track.Model).impairments.worst(now)
 		if s := n.slots[track.Serving]; s != nil && s.objected {
 			track.Impairment = health.DoubtfulModel
+		} else if s != nil && s.differs {
+			track.Impairment = health.MatesDisagree
 		}
 		if track.Impairment != "" {
 			report.SetTrack(track)

@@ -33,6 +33,8 @@ type slot struct {
 	users int
 	// proven says that the model has judged a part.
 	proven bool
+	// differs says that a line mate gives the same inputs other scores.
+	differs bool
 	// nextDoubt is when the node may next log a doubt about a frame that the model was given.
 	nextDoubt time.Duration
 	// death is why the model has stopped working, and excused says that a frame was to blame.

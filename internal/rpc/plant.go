@@ -12,6 +12,8 @@ const (
 	PathMate = "/lan/v1/mate"
 	// PathHazard, on a node, takes a line mate's word of a frame that stalls or crashes models.
 	PathHazard = "/lan/v1/hazard"
+	// PathSampleScores, on a node, gives a line mate the scores of each loaded version's warm-up.
+	PathSampleScores = "/lan/v1/sample-scores"
 	// PathTrial, on a node, is the root of a camera port for a line mate's copies of parts. They leave no record.
 	PathTrial = "/lan/v1/trial"
 	// PathFellow, on a node, exchanges a poll.Fellow with a node that is booting.

@@ -14,8 +14,14 @@ import (
 	"kestrel/runner"
 )
 
-// warmUps covers the first run, which allocates, and the second, in which ONNX Runtime plans its memory anew.
-const warmUps = 3
+// warmUps cover the first run, which allocates, and the second, in which ONNX Runtime plans its memory anew. They differ,
+// so that line mates have three scores to compare: of a bright frame, in which 8-bit sums overflow first, of one that runs
+// from white to black, and of plain noise.
+var warmUps = [len(SampleScores{})]texture{
+	func(noise, _ float32) float32 { return (noise + 3.5) / 5 },
+	func(noise, place float32) float32 { return (noise + 3*(1-place)) / 4 },
+	nil,
+}
 
 // child is a model that runs in a process of its own.
 type child struct {
@@ -24,9 +30,10 @@ type child struct {
 	// decoding bounds the parts that are being made into tensors, but for those with a huge picture, which have a queue
 	// of their own. running gives the process one part at a time.
 	decoding, decodingHuge, running *queue
-	// sampleReply is the answer to the warm-up's input.
-	sampleReply []byte
-	objection   error
+	// sampleReply is the answer to the warm-up's last input.
+	sampleReply  []byte
+	sampleScores SampleScores
+	objection    error
 }
 
 func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, candidate bool) (Model, error) {
@@ -72,21 +79,29 @@ func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*
 	if objection := process.Loaded.Objection; objection != "" {
 		c.objection = objection
 	}
-	sample := e.sample()
+	if err := c.warmUp(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
+	}
+	return c, nil
+}
+
+// warmUp lets the model refuse any sample but the last, which later shows whether it still works.
+func (c *child) warmUp(ctx context.Context) (err error) {
 	fastest := maxBacklog
-	for range warmUps {
+	for i, level := range warmUps {
+		sample := c.exchange.sample(level)
 		began := time.Now()
-		c.sampleReply, err = process.WarmUp(ctx, sample...)
-		fastest = min(fastest, time.Since(began))
-		if err == nil {
-			err = e.warmedUp(c.sampleReply)
+		if c.sampleReply, err = c.process.WarmUp(ctx, sample...); isFatal(err) {
+			return err
 		}
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
+		if err == nil {
+			fastest = min(fastest, time.Since(began))
+			c.sampleScores[i] = c.exchange.topScore(c.sampleReply)
+			err = c.exchange.warmedUp(c.sampleReply)
 		}
 	}
 	c.running = newQueue(1, fastest)
-	return c, nil
+	return err
 }
 
 func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, error) {
@@ -140,7 +155,7 @@ func (c *child) run(ctx context.Context, request [][]byte) (result Result, _ err
 // checkWorks gives the warm-up's input to a runner that has just failed a part, and kills one that has died of the part
 // in all but name. After a fault on a GPU, for one, a process lives on and fails every input.
 func (c *child) checkWorks(ctx context.Context) error {
-	reply, err := c.process.Run(ctx, c.exchange.sample()...)
+	reply, err := c.process.Run(ctx, c.exchange.sample(nil)...)
 	if errors.Is(err, runner.ErrOutOfStep) && !errors.Is(err, ErrMidPart) {
 		return fmt.Errorf("%w, %w", err, ErrMidPart)
 	}
@@ -168,6 +183,8 @@ func (c *child) Tensors() (inputs, outputs []oip.Tensor) {
 }
 
 func (c *child) Objection() error { return c.objection }
+
+func (c *child) SampleScores() (SampleScores, bool) { return c.sampleScores, !c.exchange.random }
 
 func (c *child) Wait() error {
 	if err := c.process.Wait(); !errors.Is(err, supervisor.ErrClosed) {

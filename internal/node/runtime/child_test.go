@@ -433,3 +433,26 @@ func TestARunnerDiesWithAKilledNode(t *testing.T) {
 	_, _ = parent.Process.Kill(), parent.Wait()
 	eventually(t, "the runner ends", func() bool { return ended(pid) })
 }
+
+func TestSampleScoresDifferOnlyByMoreThanRounding(t *testing.T) {
+	var all []SampleScores
+	for _, load := range []string{"", "rounding varies"} {
+		model, err := Load(t.Context(), fakeFolder(t, load), node)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = model.Close() })
+		scores, _ := model.SampleScores()
+		all = append(all, scores)
+	}
+	if s := all[0]; s[0] == s[1] || s[1] == s[2] || s == all[1] || s.Differ(all[1]) {
+		t.Errorf("two sound runners gave %v", all)
+	}
+	for i := range all[0] {
+		other := all[0]
+		other[i] += 0.03
+		if !all[0].Differ(other) {
+			t.Errorf("%v passes for %v", other, all[0])
+		}
+	}
+}

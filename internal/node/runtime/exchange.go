@@ -134,9 +134,9 @@ func (e *exchange) wrongInputs(frame *Frame) error {
 }
 
 // sample returns a request for the warm-up.
-func (e *exchange) sample() (request [][]byte) {
+func (e *exchange) sample(level texture) (request [][]byte) {
 	for _, in := range e.inputs {
-		request = append(request, in.sample())
+		request = append(request, in.sample(level))
 	}
 	return request
 }
@@ -154,6 +154,19 @@ func (e *exchange) warmedUp(reply []byte) error {
 		e.described = append(e.described, oip.Tensor{Name: name, Datatype: t.Datatype, Shape: slices.Repeat([]int64{onnxfile.Dynamic}, len(t.Shape))})
 	}
 	return nil
+}
+
+// topScore returns a reply's highest score, or 0 if it has none. Unlike a Result's, it does not depend on the node's thresholds.
+func (e *exchange) topScore(reply []byte) float32 {
+	outputs, err := e.outputs(reply)
+	if err != nil {
+		return 0
+	}
+	best, err := e.output.scores(outputs[e.output.name], outputs[e.output.classOutput])
+	if err == nil && slices.Max(best) > notFound {
+		return slices.Max(best)
+	}
+	return 0
 }
 
 func (e *exchange) result(reply []byte) (Result, error) {

@@ -136,16 +136,29 @@ func finite(datatype string, data []byte) bool {
 	return true
 }
 
-// sample returns an input for the warm-up: noise where any value will do, since zeros can take a model's short cuts.
-func (in input) sample() []byte {
+// texture gives an element of a sample, from its noise and its place in the input. All three are from 0 to 1.
+type texture func(noise, place float32) float32
+
+// sample returns an input for the warm-up, which is the same on every machine. It has noise where any value will do,
+// since zeros can take a model's short cuts. Without a texture, that is all.
+func (in input) sample(level texture) []byte {
 	data := make([]byte, int(in.Size()))
+	size, black, white := float32(len(data)), float32(0), float32(1)
+	if level == nil {
+		level = func(noise, _ float32) float32 { return noise }
+	} else if r := in.recipe; r != nil && r.Float {
+		black, white = r.Scaled(0, 0), r.Scaled(255, 0)
+	}
 	switch in.Datatype {
 	case "UINT8":
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data) // never fails
+		for i, noise := range data {
+			data[i] = byte(256 * level(float32(noise)/256, float32(i)/size))
+		}
 	case "FP32":
 		noise := rand.New(rand.NewPCG(0, 0))
-		for element := range slices.Chunk(data, 4) {
-			binary.LittleEndian.PutUint32(element, math.Float32bits(noise.Float32()))
+		for i := 0; i < len(data); i += 4 {
+			binary.LittleEndian.PutUint32(data[i:], math.Float32bits(black+(white-black)*level(noise.Float32(), float32(i)/size)))
 		}
 	}
 	return data

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"image"
+	"math"
 	"path/filepath"
 
 	"kestrel/internal/api"
@@ -48,6 +49,22 @@ type Crop struct {
 	Frame  image.Point
 }
 
+// SampleScores are a model's scores on the inputs of its warm-up.
+type SampleScores [3]float32
+
+// scoreTolerance is both absolute and relative. It is ten times the step of the 16-bit floats in which a GPU may compute.
+const scoreTolerance = 0.01
+
+// Differ reports whether rounding does not explain the difference.
+func (s SampleScores) Differ(other SampleScores) bool {
+	for i := range s {
+		if a, b := float64(s[i]), float64(other[i]); math.Abs(a-b) > scoreTolerance*(1+max(math.Abs(a), math.Abs(b))) {
+			return true
+		}
+	}
+	return false
+}
+
 // Model is a loaded model. Its methods may be called concurrently.
 type Model interface {
 	// Judge scores a part. It does not keep the frame. An error that is neither ErrBadInput nor ErrCrashed means that the
@@ -58,6 +75,8 @@ type Model interface {
 	Tensors() (inputs, outputs []oip.Tensor)
 	// Objection says why the model's verdicts cannot be trusted, if its load has shown that.
 	Objection() error
+	// SampleScores returns false for a model whose scores need not be the same on every machine.
+	SampleScores() (SampleScores, bool)
 	// Wait returns ErrCrashed as soon as the model dies, even between parts, and nil once it is closed or if it cannot die.
 	Wait() error
 	// Close gives the model's memory back. Judge then returns ErrCrashed.

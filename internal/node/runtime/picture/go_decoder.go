@@ -70,7 +70,7 @@ func (p goPicture) input(r *Recipe) ([]byte, error) {
 		for c, level := range colors[:r.Channels()] {
 			at := i*t.pixelStep + c*t.colorStep
 			if r.Float {
-				binary.LittleEndian.PutUint32(t.data[at:], math.Float32bits(r.scaled(level, c)))
+				binary.LittleEndian.PutUint32(t.data[at:], math.Float32bits(r.Scaled(level, c)))
 			} else {
 				t.data[at] = byte(level + 0.5)
 			}

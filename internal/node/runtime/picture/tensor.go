@@ -30,8 +30,8 @@ func (r *Recipe) newTensor() tensor {
 	return tensor{data: data, pixelStep: r.Channels() * element, colorStep: element}
 }
 
-// scaled returns the model's value for a level from 0 to 255 of one of its colors.
-func (r *Recipe) scaled(level float32, color int) float32 {
+// Scaled returns the model's value for a level from 0 to 255 of one of its colors.
+func (r *Recipe) Scaled(level float32, color int) float32 {
 	return (level/r.DivideBy - r.Mean[color]) / r.Std[color]
 }
 
@@ -66,7 +66,7 @@ func (r *Recipe) newWriter(channels int, bgr bool, white int, within bounds) *wr
 		for i := range source.values {
 			level := float32(float64(within.low+i) * 255 / float64(white))
 			if r.Float {
-				source.values[i] = math.Float32bits(r.scaled(level, color))
+				source.values[i] = math.Float32bits(r.Scaled(level, color))
 			} else {
 				source.values[i] = uint32(level + 0.5)
 			}
