@@ -146,21 +146,33 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	r.awaitServing("*", "v1")
 
 	r.kill(r.leader())
-	rows, err := csv.NewReader(strings.NewReader(r.run("quality", "v2", "--by", "plant", "--every", "all", "--csv").stdout)).ReadAll()
-	must(t, err)
-	if rows = slices.DeleteFunc(rows, func(row []string) bool { return row[1] == "rollout" }); len(rows) != 3 {
-		t.Fatalf("want a row for each plant: %v", rows)
-	}
-	for i, plant := range []string{"p01", "p02"} {
-		if row := rows[i+1]; row[1] != "promoted" || row[4] != plant || row[7] != "10" {
-			t.Errorf("row %d is %v", i+1, row)
+	// The versions' recalls are 0.6 and 0.8, and both reject the same good parts. No crack was labelled that v2 caught.
+	for by, fits := range map[string]func(row []string) bool{
+		"plant":       func(row []string) bool { return row[7] == "10" && row[11] > "0.6" && row[11] < "0.95" },
+		"plant,class": func(row []string) bool { return row[5] == "crack" && row[11] == "0.000000" },
+	} {
+		rows, err := csv.NewReader(strings.NewReader(r.run("quality", "v2", "--by", by, "--every", "all", "--csv").stdout)).ReadAll()
+		must(t, err)
+		if rows = slices.DeleteFunc(rows, func(row []string) bool { return by == "plant" && row[1] == "rollout" }); len(rows) != 3 {
+			t.Fatalf("want a row for each plant: %v", rows)
+		}
+		for i, plant := range []string{"p01", "p02"} {
+			if row := rows[i+1]; row[1] != "promoted" || row[4] != plant || row[9] != "10" || row[14] != "1.000000" || !fits(row) {
+				t.Errorf("by %s, row %d is %v", by, i+1, row)
+			}
 		}
 	}
-	r.run("rollout", "report", "v2").says("by HQ's gate, automatically", "in all plants together, v2 caught")
+	report := r.run("rollout", "report", "v2")
+	var defects float64
+	_, reason, _ := strings.Cut(report.stdout, "before it: of ")
+	_, err := fmt.Sscanf(reason, "%g labelled defects it missed 20 that the old one caught, and caught 0", &defects)
+	must(t, err)
+	caught := fmt.Sprintf("v2 caught %.1f", 100*(defects-20)/defects)
+	report.says("by HQ's gate, automatically", "in all plants together, "+caught, "the version before it 100.0")
 	pages := webClient(t, r.CA(), pki.HQ)
 	room := r.process(r.leader()).URL
 	webCall(t, pages, http.MethodPost, room+"/sign-in", url.Values{"token": {r.webToken("vera", plan.Viewer, "")}})
-	webCall(t, pages, http.MethodGet, room+"/rollbacks/v2/report", nil).is(http.StatusOK, "Evidence after promotion", "v2 caught")
+	webCall(t, pages, http.MethodGet, room+"/rollbacks/v2/report", nil).is(http.StatusOK, "Evidence after promotion", caught)
 	r.run("quality").says("rollout", "promoted", "nothing is known")
 	r.exits(2, "quality", "v9").says("v9")
 	r.exits(2, "quality", "--plant", "p09").says("p09")

@@ -1,116 +1,169 @@
 package gate
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"slices"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
 )
 
-// A plant acts on each label as it comes, but what leaves it moves by whole batches. Every part belongs to one batchKey,
-// and every tally is a sum of whole keys. So no difference between tallies, or between two agents', is a single label.
+// A plant acts on each label as it comes, but what leaves it moves by whole batches. A change waits in its bucket until a
+// report finds that it counts for a release, and then joins that release's queue for good. Every tally is a sum of whole
+// queues, so neither a plan nor a late record can take a part of a batch out of one.
 
-// batchKey is a line in one wave of a rollout, or after the promotion a stretch of time in the whole plant.
-type batchKey struct {
-	Trial
-	line    fleet.LineID
-	wave    int
-	stretch health.Stretch
-	held    bool
+// change is what has happened to N like parts, or to their labels.
+type change struct {
+	Before, After outcome
+	N             int64
+	// News is how far it goes towards a batch. That is nothing for a further view, and less for a part that goes.
+	News int64
+	// Runs and LateSeconds are what it adds to those counts.
+	Runs, LateSeconds int64
+	// Seq keeps the order of arrival, so that batches do not depend on when reports are made.
+	Seq uint64
 }
 
-func batchOf(line fleet.LineID, t Trial, key bucketKey) batchKey {
-	if t.Rollout != 0 {
-		return batchKey{Trial: Trial{Rollout: t.Rollout}, line: line, wave: key.Wave}
-	}
-	return batchKey{Trial: Trial{New: t.New}, stretch: key.within(stretchMinutes).Stretch, held: key.Shadow}
-}
-
-type untold struct{ Parts, Labels int64 }
-
-func (u untold) plus(other untold) untold {
-	return untold{u.Parts + other.Parts, u.Labels + other.Labels}
-}
-
-// batch is the buckets of one key that have news, and how much that is.
-type batch struct {
-	untold
-	buckets []*bucket
-}
-
-// tell takes the news of a bucket, and lets it out once it completes a batch.
-func (w *Watch) tell(p place, news untold) {
-	if news == (untold{}) {
-		return
-	}
-	b := w.batch(p.batch)
-	if p.Untold == (untold{}) {
-		b.buckets = append(b.buckets, p.bucket)
-	}
-	p.Untold, b.untold = p.Untold.plus(news), b.plus(news)
-	if b.release(); len(b.buckets) == 0 {
-		delete(w.batches, p.batch)
+func (c *change) addTo(t *health.Tally) {
+	c.Before.count(t, -c.N, 0)
+	c.After.count(t, c.N, c.Runs)
+	t.Counts.LateSeconds += c.LateSeconds
+	if c.Before.Judged || c.After.Judged {
+		t.Dropped += max(0, -c.News)
+	} else {
+		t.Labels += c.News
 	}
 }
 
-func (w *Watch) batch(key batchKey) *batch {
-	b := w.batches[key]
-	if b == nil {
-		if w.batches == nil {
-			w.batches = map[batchKey]*batch{}
-		}
-		b = &batch{}
-		w.batches[key] = b
-	}
-	return b
-}
+// changes is those that have yet to make a batch.
+type changes []change
 
-// release lets out the parts if they make a batch, and the labels if they do.
-func (b *batch) release() {
-	parts, labels := b.Parts >= health.Batch, b.Labels >= health.Batch
-	if !parts && !labels {
-		return
-	}
-	b.untold = untold{}
-	b.buckets = slices.DeleteFunc(b.buckets, func(each *bucket) bool {
-		if parts {
-			each.Told.Counts, each.Untold.Parts = withLabels(each.Now.Counts, &each.Told.Counts), 0
-			each.Told.Dropped = each.Now.Dropped
-		}
-		if labels {
-			each.Told.Counts, each.Untold.Labels = withLabels(each.Told.Counts, &each.Now.Counts), 0
-			each.Told.Labels, each.Told.Classes = each.Now.Labels, slices.Clone(each.Now.Classes)
-		}
-		b.untold = b.plus(each.Untold)
-		return each.Untold == untold{}
-	})
-}
-
-// withLabels returns some counts of parts with others' labels.
-func withLabels(parts health.Counts, labels *health.Counts) health.Counts {
-	theirs := labels.Cells()
-	for k, c := range parts.Cells() {
-		judged, runs := c.Judged, c.PartRuns
-		*c = *theirs[k]
-		c.Judged, c.PartRuns = judged, runs
-	}
-	return parts
-}
-
-// findBatches sorts the buckets with news into their batches again. Those of joined stretches may make a whole one now.
-func (w *Watch) findBatches() {
-	w.batches = nil
-	for id, l := range w.lines {
-		for trial, s := range l.Trials {
-			for key, each := range s.Buckets {
-				if each.Untold != (untold{}) {
-					b := w.batch(batchOf(id, trial, key))
-					b.untold, b.buckets = b.plus(each.Untold), append(b.buckets, each)
-				}
+// add puts a change at the end, unless it is no news and can be made to one that waits.
+func (waiting *changes) add(c *change) {
+	for i := len(*waiting) - 1; i >= 0 && c.News <= 0; i-- {
+		if earlier := &(*waiting)[i]; earlier.After == c.Before && earlier.N == c.N {
+			earlier.Runs = c.Runs + earlier.Runs*one(c.Before.Kind == c.After.Kind)
+			earlier.After, earlier.News, earlier.LateSeconds = c.After, earlier.News+c.News, earlier.LateSeconds+c.LateSeconds
+			if earlier.Before == earlier.After && earlier.News == 0 {
+				*waiting = slices.Delete(*waiting, i, i+1)
 			}
+			return
 		}
 	}
-	for _, b := range w.batches {
-		b.release()
+	*waiting = append(*waiting, *c)
+}
+
+// release moves all whole batches into a tally.
+func (waiting *changes) release(to *health.Tally) {
+	var news int64
+	whole := 0
+	for i := range *waiting {
+		news += (*waiting)[i].News
+		if max(news, -news) >= health.Batch {
+			news, whole = 0, i+1
+		}
+	}
+	for i := range whole {
+		(*waiting)[i].addTo(to)
+	}
+	*waiting = slices.Delete(*waiting, 0, whole)
+}
+
+// inOrder returns the changes of several queues as if they had come to one.
+func (waiting *changes) inOrder() (merged changes) {
+	slices.SortFunc(*waiting, func(a, b change) int { return cmp.Compare(a.Seq, b.Seq) })
+	for i := range *waiting {
+		merged.add(&(*waiting)[i])
+	}
+	return merged
+}
+
+// queue lets out some parts, and their labels, each in batches of their own.
+type queue struct {
+	// Whole has the batches.
+	Whole         health.Tally
+	Parts, Labels changes
+	// Behind sums, over Dated parts, the minutes by which their nodes' clocks were behind the plant's.
+	Behind, Dated int64
+}
+
+// behind returns the mean of that, in whole stretches.
+func (q *queue) behind() int64 {
+	return stretchMinutes * int64(math.Round(float64(q.Behind)/float64(max(1, q.Dated))/stretchMinutes))
+}
+
+// join takes over another queue. Call release after the last.
+func (q *queue) join(other *queue) {
+	q.Whole.Add(&other.Whole)
+	q.Whole.Epoch = min(cmp.Or(q.Whole.Epoch, other.Whole.Epoch), other.Whole.Epoch)
+	q.Parts, q.Labels = append(q.Parts, other.Parts...), append(q.Labels, other.Labels...)
+	q.Behind, q.Dated = q.Behind+other.Behind, q.Dated+other.Dated
+}
+
+func (q *queue) release() {
+	for _, waiting := range [...]*changes{&q.Parts, &q.Labels} {
+		merged := waiting.inOrder()
+		merged.release(&q.Whole)
+		*waiting = slices.Clone(merged) // a backlog's room is not needed again
+	}
+}
+
+// queueKey is a line in one wave of a rollout, or after the promotion a stretch of time in the whole plant.
+type queueKey struct {
+	Line fleet.LineID
+	Wave int
+	// Stretch goes by the records' own times. So every agent puts a part in the same one, whatever its clock and its disk.
+	Stretch health.Stretch
+	Held    bool
+	// Old is the version that gave the other opinion. Lag is only a stretch's, which no longer knows its lines.
+	Old plan.Version
+	Lag plan.Lag
+}
+
+type queues map[queueKey]*queue
+
+// covering returns the key of the queue that has the key's parts.
+func (all queues) covering(key queueKey) queueKey {
+	for _, age := range slices.Backward(ages[:]) {
+		longer := key
+		longer.Stretch = within(key.Stretch, age.minutes)
+		if longer != key && all[longer] != nil {
+			return longer
+		}
+	}
+	return key
+}
+
+// at returns that queue, and begins one if there is none.
+func (all queues) at(key queueKey) *queue {
+	if q := all[key]; q != nil {
+		return q
+	}
+	key = all.covering(key)
+	if all[key] == nil {
+		all[key] = &queue{}
+	}
+	return all[key]
+}
+
+// age joins the stretches that are old by the plant's clock and by their nodes'. Their rests may then make a batch.
+func (all queues) age(now int64) {
+	for _, key := range slices.Collect(maps.Keys(all)) {
+		key.Stretch = aged(key.Stretch, now-max(0, all[key].behind()))
+		all.at(key)
+	}
+	grown := map[*queue]bool{}
+	for key, q := range all {
+		if to := all[all.covering(key)]; to != q {
+			to.join(q)
+			grown[to] = true
+			delete(all, key)
+		}
+	}
+	for q := range grown {
+		q.release()
 	}
 }

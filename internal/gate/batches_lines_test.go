@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/plan"
 )
 
 func toldLabels(tallies []health.Tally) (labels, lost int64) {
@@ -28,7 +31,9 @@ func TestALineThatGoesShowsHQNoSingleLabel(t *testing.T) {
 	goes.add(1, 100, lostDefect)
 	labels, lost := toldLabels(w.tallies(isPromoted))
 	labelsAfter, lostAfter := toldLabels(w.tallies(isPromoted, func(r *Release) { r.Lines = r.Lines[:1] }))
-	knownissue.Expect(t, (labels-labelsAfter)%health.Batch == 0, "the reports differ by %d label, and %d lost defect", labels-labelsAfter, lost-lostAfter)
+	if labels != health.Batch || labelsAfter != labels || lostAfter != lost {
+		t.Errorf("%d labels with %d lost defects became %d with %d", labels, lost, labelsAfter, lostAfter)
+	}
 }
 
 // A batch spans minutes, and each minute's labels are kept back by themselves while its parts lack views.
@@ -43,5 +48,61 @@ func TestLateViewsShowHQNoSingleLabel(t *testing.T) {
 	l.UpdateMany(&Observation{}, new(l.placed(with(cleanPass, views(2)))), 1000)
 	labels, lost := toldLabels(l.tallies(eachLine(func(l *LineTerms) { l.Complete = silent })))
 	labelsAfter, lostAfter := toldLabels(l.tallies())
-	knownissue.Expect(t, (labelsAfter-labels)%health.Batch == 0, "the reports differ by %d label, and %d lost defect", labelsAfter-labels, lostAfter-lost)
+	if labels != 0 || labelsAfter != health.Batch || lostAfter != 1 {
+		t.Errorf("%d labels with %d lost defects became %d with %d", labels, lost, labelsAfter, lostAfter)
+	}
+}
+
+// Lines come and go, baselines change, views are late, stretches join and the agent restarts.
+func TestNothingButBatchesMovesATally(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var w Watch
+		var parts []Observation
+		var labels int64
+		last := map[health.Key]health.Tally{}
+		for step, n := range rapid.SliceOfN(rapid.IntRange(0, 99999), 100, 300).Draw(t, "events") {
+			now := time.Unix(1_800_000_000+int64(step/100*4*3600+step), 0)
+			part := Observation{
+				Line: []fleet.LineID{"p01/a", "p01/b"}[n/7%2], Trial: promoted, Epoch: 7, At: now, Views: 1 + min(1, n%11),
+				Candidate: OpinionOf(n%3 == 0), Incumbent: Reject, Label: LabelOf(n%5 > 0),
+			}
+			w.Update(Observation{}, part)
+			parts, labels = append(parts, part), labels+1
+			if late := &parts[n%len(parts)]; late.Views == 1 {
+				viewed := with(*late, func(o *Observation) { o.Views, o.Candidate = 2, Reject })
+				w.Update(*late, viewed)
+				*late = viewed
+			}
+			if n%29 == 0 {
+				w.Age(now)
+				if data, err := w.MarshalBinary(); err != nil || w.UnmarshalBinary(data) != nil {
+					t.Fatalf("cannot restore the watch: %v", err)
+				}
+			}
+			for _, tally := range w.tallies(isPromoted, func(r *Release) {
+				r.Lines[0].Complete, r.Lines[0].Baseline = now.Add(time.Duration(n%4-1)*time.Minute), []plan.Version{"v0", "v1"}[min(1, n%13)]
+				r.Lines = r.Lines[:1+n/17%len(r.Lines)]
+			}) {
+				before, total := last[tally.Key], tally.Counts.Total()
+				found := total.Defective != before.Counts.Total().Defective
+				if !WellFormed(&tally) || total.Judged%health.Batch != 0 || total.Labelled%health.Batch != 0 || tally.Labels < before.Labels || found && tally.Labels == before.Labels {
+					t.Fatalf("%+v follows %+v", tally, before)
+				}
+				last[tally.Key] = tally
+			}
+		}
+		w.tallies(isPromoted)
+		w.Age(time.Unix(1_900_000_000, 0))
+		if told, _ := toldLabels(w.tallies(isPromoted)); told != labels-labels%health.Batch {
+			t.Fatalf("%d labels of %d have left in the end", told, labels)
+		}
+	})
+}
+
+func TestNoLinesTallyLeavesAfterThePromotion(t *testing.T) {
+	l := newLine(&Watch{}, "p01/a")
+	l.add(health.Batch, 100, caughtDefect)
+	if all := l.tallies(isPromoted); len(all) != 2 || all[0].Scope != "p01" || all[1].Scope != "p01" {
+		t.Errorf("HQ gets %+v", all)
+	}
 }

@@ -68,7 +68,7 @@ func TestABatchTellsNothingButCounts(t *testing.T) {
 		l.quiet(5000 - health.Batch*apart)
 		return plantTally(t, l.Watch)
 	}
-	if a, b := told(300), told(400); a.Counts.Both.Defective != health.Batch || !a.Equal(&b) {
+	if a, b := told(450), told(490); a.Counts.Both.Defective != health.Batch || !a.Equal(&b) {
 		t.Errorf("labels on other parts give %+v and %+v", a, b)
 	}
 }

@@ -42,6 +42,8 @@ type Observation struct {
 	Wave  int
 	// At is when the part was first judged, as near to the plant's time as is known. It must not change afterwards.
 	At time.Time
+	// Behind is how far the earliest time in its records, which is by a node's own clock, lies before that.
+	Behind time.Duration
 	// Shadow says that the incumbent gave the verdict.
 	Shadow bool
 

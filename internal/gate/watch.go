@@ -31,12 +31,13 @@ const (
 )
 
 // Watch counts a plant's parts and labels, by line, by the two versions and by when the part was judged. So labels may
-// come in any order and at any delay. All that it decides or reports is worked out from those counts when it is asked.
+// come in any order and at any delay. All that it decides is worked out from those counts when it is asked.
 // It reads no clock. The zero value is ready, and is not safe for concurrent use.
 type Watch struct {
 	lines map[fleet.LineID]*lineWatch
-	// batches has what has yet to make a whole batch. It follows from the buckets.
-	batches map[batchKey]*batch
+	// told has each release's queues, by its version and rollout. changes counts all that have come.
+	told    map[Trial]queues
+	changes uint64
 }
 
 type lineWatch struct {
@@ -65,11 +66,11 @@ type bucketKey struct {
 
 // bucket counts the parts of one stretch of time.
 type bucket struct {
-	// Now has all that has come, and Told what may leave the plant. Their Epoch is the lowest of any of the parts.
-	Now, Told health.Tally
-	Views     int64
-	// Untold counts the parts and labels that Told lacks.
-	Untold untold
+	// Now has all that has come. Its Epoch is the lowest of any of the parts.
+	Now   health.Tally
+	Views int64
+	// Waiting has the changes that no report has taken yet. Their keys have only a stretch.
+	Waiting queues
 }
 
 // habit is what a line's lab has said of the parts that the station rejected.
@@ -106,10 +107,28 @@ func (w *Watch) usualGood(lines ...fleet.LineID) *float64 {
 
 func minuteOf(t time.Time) int64 { return t.Unix() / 60 }
 
-// within returns the key of the bucket of that length which has this one's parts.
-func (k bucketKey) within(minutes int64) bucketKey {
-	if minutes > k.Minutes {
-		k.Stretch, k.Cut = health.Stretch{From: k.From - (k.From%minutes+minutes)%minutes, Minutes: minutes}, 0
+// within returns the stretch of that length which covers s, unless s is longer or is none.
+func within(s health.Stretch, minutes int64) health.Stretch {
+	if s.Minutes == 0 || s.Minutes >= minutes {
+		return s
+	}
+	return health.Stretch{From: s.From - (s.From%minutes+minutes)%minutes, Minutes: minutes}
+}
+
+// aged returns the stretch that s has joined by now.
+func aged(s health.Stretch, now int64) health.Stretch {
+	for _, age := range slices.Backward(ages[:]) {
+		if longer := within(s, age.minutes); longer.To()+age.from <= now {
+			return longer
+		}
+	}
+	return s
+}
+
+// in returns the key of the bucket of that stretch which has this one's parts.
+func (k bucketKey) in(s health.Stretch) bucketKey {
+	if s != k.Stretch {
+		k.Stretch, k.Cut = s, 0
 	}
 	return k
 }
@@ -119,7 +138,6 @@ type place struct {
 	*bucket
 	line   *lineWatch
 	series *series
-	batch  batchKey
 }
 
 // place returns the part's bucket. Only a new part may begin one.
@@ -142,14 +160,14 @@ func (w *Watch) place(o *Observation, isNew bool) (_ place, found bool) {
 	}
 	minute := bucketKey{health.Stretch{From: minuteOf(o.At), Minutes: 1}, o.Wave, o.Shadow, o.Epoch}
 	for _, age := range slices.Backward(ages[:]) {
-		if key := minute.within(age.minutes); s.Buckets[key] != nil {
-			return place{s.Buckets[key], l, s, batchOf(o.Line, o.Trial, key)}, true
+		if key := minute.in(within(minute.Stretch, age.minutes)); s.Buckets[key] != nil {
+			return place{s.Buckets[key], l, s}, true
 		}
 	}
 	if isNew {
 		s.Buckets[minute] = &bucket{Now: health.Tally{Epoch: o.Epoch}}
 	}
-	return place{s.Buckets[minute], l, s, batchOf(o.Line, o.Trial, minute)}, isNew
+	return place{s.Buckets[minute], l, s}, isNew
 }
 
 // Update takes a change to one part. before is the zero Observation for a new part, and after for one that no longer counts.
@@ -160,16 +178,16 @@ func (w *Watch) UpdateMany(before, after *Observation, n int64) { w.change(befor
 
 func (w *Watch) change(before, after *Observation, n int64, inTurn bool) {
 	moves := before.Trial != after.Trial || before.Epoch != after.Epoch || before.Wave != after.Wave ||
-		before.Shadow != after.Shadow || !before.At.Equal(after.At)
+		before.Shadow != after.Shadow || !before.At.Equal(after.At) || before.stretch() != after.stretch()
 	if before.Line != "" && after.Line != "" && moves {
-		w.update(before, &Observation{}, n, 0, inTurn)
+		w.update(before, &Observation{}, n, inTurn)
 		before = &Observation{}
 	}
-	w.update(before, after, n, n*one(after.Line == ""), inTurn)
+	w.update(before, after, n, inTurn)
 }
 
-// update changes one bucket. Of the n parts, so many are dropped: they go to no other.
-func (w *Watch) update(before, after *Observation, n, dropped int64, inTurn bool) {
+// update changes one bucket.
+func (w *Watch) update(before, after *Observation, n int64, inTurn bool) {
 	part := after
 	if after.Line == "" {
 		part = before
@@ -182,8 +200,8 @@ func (w *Watch) update(before, after *Observation, n, dropped int64, inTurn bool
 		return
 	}
 	p.Now.Epoch = min(p.Now.Epoch, part.Epoch)
-	p.count(before, -n)
-	p.count(after, n)
+	news, views := n*(one(after.Line != "")-one(before.Line != "")), n*int64(after.Views-before.Views)
+	p.series.Parts, p.series.Views, p.Views = p.series.Parts+news, p.series.Views+views, p.Views+views
 	k, scored := after.kind()
 	if before.Line == "" {
 		p.line.Pace.add(after.At, n, scored && !k.clean())
@@ -191,16 +209,50 @@ func (w *Watch) update(before, after *Observation, n, dropped int64, inTurn bool
 	if verdict, _ := after.opinions(); verdict == Reject && before.Label == Unlabelled && after.Label != Unlabelled {
 		p.line.Habit.add(minuteOf(after.At), n, after.Label == Good)
 	}
-	if inTurn {
-		p.noteRuns(before, after)
-	}
-	news := untold{Parts: n*one(before.Line == "") + dropped}
+	w.changes++
+	ofPart, ofLabel := change{N: n, News: news, Seq: w.changes}, change{N: n, Seq: w.changes}
+	ofPart.Before, ofLabel.Before = before.outcomes()
+	ofPart.After, ofLabel.After = after.outcomes()
 	// A label that is taken back counts too, or HQ would go on deciding by it on a line that gets no more.
-	if before.Label != after.Label || after.Label != Unlabelled && (before.SecondLook != after.SecondLook || before.Class != after.Class) {
-		news.Labels = n
+	if was, is := ofLabel.Before, ofLabel.After; was.Label != is.Label || was.SecondLook != is.SecondLook || was.Class != is.Class {
+		ofLabel.News = n
 	}
-	p.Now.Labels, p.Now.Dropped = p.Now.Labels+news.Labels, p.Now.Dropped+dropped
-	w.tell(p, news)
+	if inTurn {
+		p.noteRuns(before, after, &ofPart, &ofLabel)
+	}
+	p.count(part, &ofPart, &ofLabel)
+}
+
+// count makes the changes to a part and to its label, and queues them.
+func (b *bucket) count(o *Observation, ofPart, ofLabel *change) {
+	// Labels keep their order among those of other buckets, unless no report is made for long.
+	const mostWaiting = 250
+	if b.Waiting == nil {
+		b.Waiting = queues{}
+	}
+	if ofPart.Before != ofPart.After {
+		q := b.Waiting.at(queueKey{Stretch: o.stretch()})
+		ofPart.addTo(&b.Now)
+		q.Behind, q.Dated = q.Behind+ofPart.News*int64(o.Behind/time.Minute), q.Dated+ofPart.News
+		q.Parts.add(ofPart)
+		q.Parts.release(&q.Whole)
+	}
+	if ofLabel.Before != ofLabel.After {
+		q := b.Waiting.at(queueKey{Stretch: o.stretch()})
+		ofLabel.addTo(&b.Now)
+		q.Labels.add(ofLabel)
+		if len(q.Labels) >= mostWaiting {
+			q.Labels.release(&q.Whole)
+		}
+	}
+}
+
+// stretch returns the one under which HQ hears of a part after the promotion.
+func (o *Observation) stretch() health.Stretch {
+	if o.Wave > 0 {
+		return health.Stretch{}
+	}
+	return within(health.Stretch{From: minuteOf(o.At.Add(-o.Behind)), Minutes: 1}, stretchMinutes)
 }
 
 // opinions returns the part's verdict and its second opinion.
@@ -211,73 +263,39 @@ func (o *Observation) opinions() (verdict, second Opinion) {
 	return o.Candidate, o.Incumbent
 }
 
-// count adds n parts like o, or takes them out if n is negative.
-func (p place) count(o *Observation, n int64) {
-	if o.Line == "" {
-		return
-	}
-	p.series.Parts, p.series.Views, p.Views = p.series.Parts+n, p.series.Views+n*int64(o.Views), p.Views+n*int64(o.Views)
-	counts := &p.Now.Counts
-	counts.Errors += n * one(o.Failed)
-	counts.IncumbentLate += n * one(o.IncumbentLate)
-	k, scored := o.kind()
-	if !scored {
-		return
-	}
-	counts.Late += n * one(o.Late)
-	c := counts.Cells()[k]
-	c.Judged += n
-	c.Labelled += n * one(o.Label != Unlabelled)
-	if o.Label != Defective {
-		return
-	}
-	found := health.Cell{Defective: n * one(o.SecondLook != Good), Confirmed: n * one(o.SecondLook == Defective), Overturned: n * one(o.SecondLook == Good)}
-	c.Add(&found)
-	if o.Class != "" && k < neither {
-		p.Now.Class(o.Class).Cells()[k].Add(&found)
-	}
-}
-
-func (p place) noteRuns(before, after *Observation) {
+func (p place) noteRuns(before, after *Observation, ofPart, ofLabel *change) {
 	if (after.Late || after.Failed) && !before.Late && !before.Failed && p.line.lateSeconds.add(after.At.Truncate(time.Second), 0) == 0 {
-		p.Now.Counts.LateSeconds++
+		ofPart.LateSeconds++
 	}
 	was, _ := before.kind()
 	k, scored := after.kind()
 	if !scored {
 		return
 	}
-	c := p.Now.Counts.Cells()[k]
 	if was != k && !k.clean() {
-		c.PartRuns += p.line.rejects[k].add(after.At, p.line.Pace.gap())
+		ofPart.Runs = p.line.rejects[k].add(after.At, p.line.Pace.gap())
 	}
 	if after.Label == Defective && (was != k || before.Label != Defective) {
-		c.DefectRuns += p.line.defects[k].add(after.At, p.line.Pace.gap())
+		ofLabel.Runs = p.line.defects[k].add(after.At, p.line.Pace.gap())
 	}
 }
 
 // Age joins the buckets that have grown old, and drops the oldest. now is on the clock that dates the parts.
 func (w *Watch) Age(now time.Time) {
-	changed := false
 	for _, l := range w.lines {
 		for trial, s := range l.Trials {
-			changed = s.age(minuteOf(now), trial.Rollout == 0) || changed
+			s.age(minuteOf(now), trial.Rollout == 0)
 		}
 	}
-	if changed {
-		w.findBatches()
+	for _, told := range w.told {
+		told.age(minuteOf(now))
 	}
 }
 
-func (s *series) age(now int64, expires bool) (changed bool) {
+func (s *series) age(now int64, expires bool) {
 	var days []int64
 	for _, key := range slices.Collect(maps.Keys(s.Buckets)) {
-		joined := key
-		for _, age := range ages {
-			if longer := key.within(age.minutes); longer.To()+age.from <= now {
-				joined = longer
-			}
-		}
+		joined := key.in(aged(key.Stretch, now))
 		if joined.Minutes == day {
 			days = append(days, joined.From)
 		}
@@ -291,24 +309,32 @@ func (s *series) age(now int64, expires bool) (changed bool) {
 		} else {
 			to.join(b)
 		}
-		changed = true
+	}
+	for _, b := range s.Buckets {
+		if len(b.Waiting) > 1 {
+			b.Waiting.age(now)
+		}
 	}
 	// Days are counted, and not dated, so that a clock which jumps ahead loses nothing.
 	slices.Sort(days)
 	if days = slices.Compact(days); expires && len(days) > keptDays {
 		oldest := days[len(days)-keptDays]
 		maps.DeleteFunc(s.Buckets, func(key bucketKey, _ *bucket) bool { return key.Minutes == day && key.From < oldest })
-		changed = true
 	}
-	return changed
 }
 
 func (b *bucket) join(other *bucket) {
 	b.Now.Add(&other.Now)
-	b.Told.Add(&other.Told)
 	b.Now.Epoch = min(b.Now.Epoch, other.Now.Epoch)
 	b.Views += other.Views
-	b.Untold = b.Untold.plus(other.Untold)
+	if b.Waiting == nil {
+		b.Waiting = queues{}
+	}
+	for key, theirs := range other.Waiting {
+		q := b.Waiting.at(key)
+		q.join(theirs)
+		q.release()
+	}
 }
 
 // Forget drops the parts of the trials that are over. over is also given the highest epoch among their buckets.
@@ -322,27 +348,34 @@ func (w *Watch) Forget(over func(Trial, plan.Epoch) bool) {
 			return over(t, epoch)
 		})
 	}
-	w.findBatches()
+	maps.DeleteFunc(w.told, func(t Trial, _ queues) bool { return over(t, t.Rollout) })
+}
+
+// saved is what a watch keeps through a restart.
+type saved struct {
+	Lines   map[fleet.LineID]*lineWatch
+	Told    map[Trial]queues
+	Changes uint64
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler. A large plant has 10,000 buckets, too many for JSON.
 func (w *Watch) MarshalBinary() ([]byte, error) {
 	var data bytes.Buffer
-	err := gob.NewEncoder(&data).Encode(w.lines)
+	err := gob.NewEncoder(&data).Encode(saved{w.lines, w.told, w.changes})
 	return data.Bytes(), err
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (w *Watch) UnmarshalBinary(data []byte) error {
-	*w = Watch{}
-	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&w.lines); err != nil {
+	var s saved
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&s); err != nil {
 		return err
 	}
+	*w = Watch{s.Lines, s.Told, s.Changes}
 	for _, l := range w.lines {
 		if l.Trials == nil {
 			l.Trials = map[Trial]*series{}
 		}
 	}
-	w.findBatches()
 	return nil
 }

@@ -2,38 +2,71 @@ package quality
 
 import (
 	"testing"
+	"time"
 
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/api"
+	"kestrel/internal/gate"
 )
 
-func (h *hq) labelsFrom(minute int64) (labels int64) {
-	for _, t := range h.Plants(h.log, "v2")["p01"] {
-		if t.Stretch.From >= start.Unix()/60+minute {
-			labels += t.Labels
-		}
-	}
-	return labels
+// agent counts a plant's parts by a clock that is so far ahead of its nodes'.
+type agent struct {
+	gate.Watch
+	ahead time.Duration
 }
 
-// Each agent dates the same parts by its own clock.
-func TestAgentsWhoseClocksDifferByDaysCountNothingTwice(t *testing.T) {
-	const twoDays = 2 * 24 * 60
-	h := newHQ(t)
-	h.Take(h.log, 1, 1, stretch("p01", "v2", 0, 5, 1))
-	h.Take(h.log, 2, 1, stretch("p01", "v2", twoDays, 5, 1))
-	knownissue.Expect(t, h.labelsFrom(0) == 100, "HQ counts %d labels of 100", h.labelsFrom(0))
+// count takes n batches of 1,000 parts, which the nodes date so long after the start. Each has 100 rejects with that label.
+func (a *agent) count(after time.Duration, n int64, label gate.Label) {
+	part := gate.Observation{
+		Line: "p01/l01", Trial: gate.Trial{New: "v2", Old: "v1"}, Epoch: 5, At: start.Add(after + a.ahead), Behind: a.ahead, Candidate: gate.Pass, Incumbent: gate.Pass,
+	}
+	a.UpdateMany(&gate.Observation{}, &part, 900*n)
+	part.Candidate, part.Incumbent, part.Label = gate.Reject, gate.Reject, label
+	a.UpdateMany(&gate.Observation{}, &part, 100*n)
+	a.Age(part.At)
+}
+
+func (a *agent) report(h *hq) {
+	for _, t := range a.Tallies(&gate.Release{Plant: "p01", Version: "v2", Since: 5, Lines: []gate.LineTerms{{ID: "p01/l01", Baseline: "v1"}}}) {
+		h.hear(&t)
+	}
+}
+
+// The agents take turns at being the first to have a stretch's last batch. Four days join stretches into hours and days.
+func TestAgentsWhoseClocksDifferCountNoPartTwice(t *testing.T) {
+	for _, ahead := range []time.Duration{7 * time.Minute, 10 * time.Minute, 48 * time.Hour, -400 * 24 * time.Hour} {
+		h, agents := newHQ(t), []*agent{{}, {ahead: ahead}}
+		for n := range 60 {
+			at := time.Duration(n*n) * 100 * time.Second
+			first, second := agents[n%2], agents[1-n%2]
+			first.count(at, 11, gate.Defective)
+			second.count(at, 10, gate.Defective)
+			first.report(h)
+			second.report(h)
+			h.wantBatches(int64(11 * (n + 1)))
+			second.count(at, 1, gate.Defective)
+			h.failOver()
+		}
+	}
 }
 
 // The nodes send their records again, but the labels are gone.
 func TestHQHearsNewLabelsAfterBothAgentsHaveLostTheirDisks(t *testing.T) {
 	h := newHQ(t)
-	h.Take(h.log, 1, 1, stretch("p01", "v2", 0, 5, 10))
-	recounted := stretch("p01", "v2", 0, 5, 10)
-	recounted.Labels, recounted.Classes = 0, nil
-	for _, c := range recounted.Counts.Cells() {
-		c.Labelled, c.Defective = 0, 0
+	var before, after agent
+	before.count(0, 10, gate.Defective)
+	before.report(h)
+	after.count(0, 10, gate.Unlabelled)
+	after.count(5*time.Minute, 5, gate.Defective)
+	after.report(h)
+	h.wantBatches(15)
+}
+
+func TestPeriodsGoByThePlantsClockWhereTheNodesAreWrong(t *testing.T) {
+	h, a := newHQ(t), agent{ahead: time.Hour}
+	a.count(0, 1, gate.Defective)
+	a.report(h)
+	h.wait(time.Minute)
+	if rows := h.rows(api.QualityQuery{}); len(rows) != 1 || !rows[0].From.Equal(start.Add(time.Hour)) {
+		t.Errorf("the rows are %+v", rows)
 	}
-	h.Take(h.log, 1, 2, recounted)
-	h.Take(h.log, 1, 2, stretch("p01", "v2", 60, 5, 5))
-	knownissue.Expect(t, h.labelsFrom(60) == 500, "HQ has %d of the 500 labels since the loss", h.labelsFrom(60))
 }

@@ -14,8 +14,8 @@ import (
 // Plants has each plant's tallies of one version, in the order of their keys. No list is ever changed in place.
 type Plants map[fleet.PlantID][]health.Tally
 
-// replaced returns a plant's tallies with one more, and whether that changed them. Both of its agents count the same parts,
-// so a tally takes the place of those that it covers, unless they are fuller: its agent may have lost its disk.
+// replaced returns a plant's tallies with one more, and whether that changed them. Both of its agents count the same parts
+// under the same keys, so a tally takes the place of those that it covers, unless they are fuller: its agent may have lost its disk.
 func replaced(tallies []health.Tally, t *health.Tally) ([]health.Tally, bool) {
 	covers := func(a, b *health.Tally) bool {
 		return a.Rollout == b.Rollout && a.Wave == b.Wave && a.Held == b.Held && a.Stretch.Covers(b.Stretch) && (a.Stretch.Minutes == 0) == (b.Stretch.Minutes == 0)
@@ -38,8 +38,6 @@ func replaced(tallies []health.Tally, t *health.Tally) ([]health.Tally, bool) {
 // Collector is what a leader has heard since it began from the log. The zero value is ready. It is not safe for concurrent use.
 type Collector struct {
 	versions map[plan.Version]Plants
-	// stretches has what each agent has sent to this leader of the time after a promotion.
-	stretches map[source][]health.Tally
 	// served has what the log may lack of withdrawn versions.
 	served  []Withdrawal
 	savedAt time.Duration
@@ -58,55 +56,10 @@ func (c *Collector) Plants(log Log, v plan.Version) Plants {
 }
 
 // Take takes a tally from an agent of the plant that is its scope, and reports whether it is news.
-func (c *Collector) Take(log Log, agent int, boot uint64, t *health.Tally) (news bool) {
+func (c *Collector) Take(log Log, t *health.Tally) (news bool) {
 	plants, id := c.Plants(log, t.Version), fleet.PlantID(t.Scope)
-	if t.Stretch.Minutes == 0 {
-		plants[id], news = replaced(plants[id], t)
-		return news
-	}
-	if c.stretches == nil {
-		c.stretches = map[source][]health.Tally{}
-	}
-	from := source{id, agent, boot, plan.Release{Version: t.Version, Since: t.Rollout}}
-	if c.stretches[from] == nil {
-		// An agent that has restarted sends all again, and may have dated it anew.
-		maps.DeleteFunc(c.stretches, func(s source, _ []health.Tally) bool { return s.plant == id && s.agent == agent && s.boot != boot })
-	}
-	if c.stretches[from], news = replaced(c.stretches[from], t); news {
-		plants[id], news = withStretches(plants[id], c.stretches[from])
-	}
+	plants[id], news = replaced(plants[id], t)
 	return news
-}
-
-// source is one agent's word on one release.
-type source struct {
-	plant fleet.PlantID
-	agent int
-	boot  uint64
-	plan.Release
-}
-
-// withStretches returns a plant's tallies with all of one agent's stretches of a release, unless the present ones are fuller.
-// Each agent dates parts by its own clock, so the stretches of two must never be mixed. Only those stay that are so much
-// older than the agent's first that it must have lost them.
-func withStretches(tallies, own []health.Tally) (_ []health.Tally, changed bool) {
-	const day = 24 * 60
-	gives := func(t health.Tally) bool {
-		return t.Rollout == own[0].Rollout && t.Stretch.Minutes > 0 && t.Stretch.To() > own[0].Stretch.From-day
-	}
-	var present, offered health.Tally
-	for i := range tallies {
-		if gives(tallies[i]) {
-			present.Add(&tallies[i])
-		}
-	}
-	for i := range own {
-		offered.Add(&own[i])
-	}
-	if !offered.Fuller(&present) {
-		return tallies, false
-	}
-	return sorted(append(slices.DeleteFunc(slices.Clone(tallies), gives), own...)), true
 }
 
 func sorted(tallies []health.Tally) []health.Tally {
@@ -156,6 +109,5 @@ func (c *Collector) Due(log Log, counted map[plan.Version][]plan.Epoch, pause, n
 	slices.Sort(ended)
 	u.Ended = slices.Compact(ended)
 	maps.DeleteFunc(c.versions, func(v plan.Version, _ Plants) bool { return counted[v] == nil })
-	maps.DeleteFunc(c.stretches, func(s source, _ []health.Tally) bool { return counted[s.Version] == nil })
 	return u, len(u.Tallies)+len(u.Ended)+len(u.Withdrawals) > 0
 }

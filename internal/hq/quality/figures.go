@@ -35,9 +35,15 @@ func figuresOf(t *health.Tally, usual *health.Counts) Figures {
 	defective := func(c *health.Cell) int64 { return c.Defective }
 	good := func(c *health.Cell) int64 { return c.Labelled - c.Defective }
 	compared, rejects, all := common(both, onlyOld, onlyNew), common(both, onlyNew, rejected), common(both, onlyOld, onlyNew, neither, rejected, passed)
+	// Some labs inspect only the parts on which the versions differ. The joint rejects then count as caught defects, as in a proof of a loss.
+	ofRecall, unlabelled := compared, 0.0
+	if compared == 0 && rate(onlyOld)+rate(onlyNew) > 0 {
+		ofRecall = common(onlyOld, onlyNew)
+		unlabelled = round(ofRecall * float64(cells[both].Judged))
+	}
 	recall := func(of []*health.Cell) [3]float64 {
 		return [...]float64{
-			defects: at(compared, defective, of, both, onlyOld, onlyNew), lost: at(compared, defective, of, onlyOld), gained: at(compared, defective, of, onlyNew),
+			defects: at(ofRecall, defective, of, both, onlyOld, onlyNew), lost: at(ofRecall, defective, of, onlyOld), gained: at(ofRecall, defective, of, onlyNew),
 		}
 	}
 	c := cells[:]
@@ -48,6 +54,7 @@ func figuresOf(t *health.Tally, usual *health.Counts) Figures {
 		audited:    at(all, defective, c, both, onlyOld, onlyNew, neither, rejected, passed), missed: at(all, defective, c, onlyOld, neither, passed),
 	}}
 	copy(f.All[:], new(recall(c))[:])
+	f.All[defects] += unlabelled
 	if slices.ContainsFunc(usualCells[:], func(c *health.Cell) bool { return c.Labelled > 0 }) {
 		f.All[goods] = round(max(0, compared*float64(t.Counts.Paired())-f.All[defects]))
 		f.All[allGoods] = round(max(0, rejects*f.All[parts]-at(rejects, defective, c, both, onlyNew, rejected)))

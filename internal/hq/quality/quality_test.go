@@ -50,7 +50,7 @@ func stretch(plant fleet.Scope, v plan.Version, from, minutes, n int64) *health.
 
 func (h *hq) hear(tallies ...*health.Tally) {
 	for _, t := range tallies {
-		h.Take(h.log, 1, 1, t)
+		h.Take(h.log, t)
 	}
 }
 
@@ -139,20 +139,6 @@ func TestNothingIsCountedTwiceOrLost(t *testing.T) {
 	h.wantBatches(161)
 	h.hear(at(0, 60, 162), at(0, 5, 130), at(10, 5, 21))
 	h.wantBatches(162)
-}
-
-func TestAgentsWhoseClocksDifferCountNoPartTwice(t *testing.T) {
-	h := newHQ(t)
-	for n := range int64(6) {
-		for agent, ahead := range []int64{0, 10} {
-			h.Take(h.log, agent, 1, stretch("p01", "v2", 5*n+ahead, 5, 10+int64(agent)*(n%2)-int64(1-agent)*(n%2-1)))
-		}
-		h.wantBatches(10*(n+1) + n/2 + 1)
-	}
-	t.Log("two days later both have lost their records")
-	h.failOver()
-	h.hear(stretch("p01", "v2", 2*24*60, 5, 1))
-	h.wantBatches(64)
 }
 
 // 30 rejects are corrected to good an hour after their parts.

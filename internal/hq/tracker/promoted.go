@@ -51,7 +51,7 @@ func (t *Tracker) takeTotals(s *rollout.State, a Arrival) {
 		// An agent of release 3 sends running totals that name no release, and its plant watches alone. One on an old plan
 		// sends those of a cancelled rollout, which the figures have already.
 		fits := slices.Contains(c.counted[tally.Version], tally.Rollout) && plant != nil && tally.Wave >= 0 && tally.Wave <= rollout.MaxWaves+1
-		if fits && gate.WellFormed(tally) && len(tally.Served) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) && c.Take(s.Quality, a.Agent, a.Report.Agent.Boot, tally) {
+		if fits && gate.WellFormed(tally) && len(tally.Served) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) && c.Take(s.Quality, tally) {
 			delete(c.quiet, tally.Version)
 		}
 	}

@@ -56,7 +56,9 @@ func (s *script) losses(plant fleet.PlantID, lost, defects int64) health.Tally {
 func (s *script) sendTotals(from, about fleet.PlantID, lost int64, labelled ...fleet.LineID) {
 	tally := s.losses(about, lost, 100)
 	own := health.Tally{Key: health.Key{Scope: tally.Scope, Version: "v2", Rollout: tally.Rollout}, Labelled: labelled}
-	s.send(from, 1, health.Report{Tallies: []health.Tally{own, tally}})
+	agent := s.agentOf(from)
+	agent.Copy = &plan.LogPosition{}
+	s.send(from, 1, health.Report{Agent: agent, Tallies: []health.Tally{own, tally}})
 }
 
 // The loss rings the fleet's alarm and proves nothing. The parts under the hold then decide, and each step has a new leader.
@@ -183,6 +185,10 @@ plants:
 		report.Nodes = append(report.Nodes, n)
 	}
 	s.send("p01", 1, report)
+	want(map[string]string{
+		"[p01/l01 p01/l02]": "run release 3", "[p01/l03]": "no node gives a second opinion on v2", "[p01/l04]": "one slot",
+		"[p02]": "sends no labels", "[p03]": "no fresh report",
+	})
 	s.sendTotals("p01", "p01", 0, "p01/l01")
 	want(map[string]string{
 		"[p01/l02]": "fewer than ten labels", "[p01/l03]": "no node gives a second opinion on v2", "[p01/l04]": "one slot",

@@ -32,7 +32,7 @@ type release struct {
 	reliedOn bool
 }
 
-// releases returns those that some line of the plan may serve or is trying. shipped dates each node's records.
+// releases returns those that some line of the plan may serve or is trying, the newest first. shipped dates each node's records.
 func releases(m *fence.Memory, shipped map[fleet.NodeID]time.Time) (all []*release) {
 	p := m.Plan
 	add := func(line *plan.Line, f fence.Fence, r plan.Release) {
@@ -59,6 +59,7 @@ func releases(m *fence.Memory, shipped map[fleet.NodeID]time.Time) (all []*relea
 			}
 		}
 	}
+	slices.SortStableFunc(all, func(a, b *release) int { return cmp.Compare(b.Since, a.Since) })
 	return all
 }
 

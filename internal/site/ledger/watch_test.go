@@ -192,3 +192,31 @@ func TestRunsAreSeenInABacklog(t *testing.T) {
 		t.Errorf("five runs of eight make the counts %+v", got)
 	}
 }
+
+// HQ takes each stretch from whichever agent has counted more of it. Each part has a view on either node, and their clocks differ too.
+func TestAgentsPutEachPartInTheSameStretchWhateverTheirClocks(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 2)
+	a, b := p.agents[0], p.agents[1]
+	b.ahead.Store(int64(48 * time.Hour))
+	judged := time.Now()
+	for node, ahead := range []time.Duration{7 * time.Minute, 0} {
+		for n := range 20 {
+			r := verdict(n)
+			r.Time, r.Rollout, r.Wave = judged.Add(ahead), 0, 0
+			p.nodes[node].journal.Record(r)
+		}
+		p.settle(a, b)
+	}
+	for _, m := range p.agents {
+		parts := map[int64]int64{}
+		for _, tally := range m.ledger.Tallies() {
+			if n := tally.Counts.Parts(); n != 0 {
+				parts[tally.Stretch.From] = n
+			}
+		}
+		if len(parts) != 1 || parts[judged.Truncate(5*time.Minute).Unix()/60] != 20 {
+			t.Errorf("%s has the parts %v", m.name.ID, parts)
+		}
+	}
+}

@@ -124,6 +124,11 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 		Line: line, Trial: p.Trial, Epoch: p.epoch, Wave: p.wave, At: time.UnixMilli(p.byPlant()), Shadow: p.shadow,
 		Candidate: p.candidate, Incumbent: p.incumbent, Late: p.late, Failed: p.failed, IncumbentLate: p.incumbentLate, Views: p.Views,
 	}
+	earliest := p.judged // of all views, since two agents may get them in different orders
+	for i := range p.verdicts {
+		earliest = min(earliest, p.verdicts[i].judged)
+	}
+	o.Behind = o.At.Sub(time.UnixMilli(earliest))
 	if !p.OnTrial() { // its audits still show the recall of the one version
 		o.New, o.Old, o.Candidate, o.Incumbent = p.Old, "", p.incumbent, gate.NoOpinion
 		o.Late, o.IncumbentLate = p.incumbentLate, false
