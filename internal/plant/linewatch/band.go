@@ -14,9 +14,6 @@ const (
 	firstLesson = 200
 	// lessonEvery is how often it then learns from those that have come.
 	lessonEvery = 10 * time.Minute
-	// margin is how many bins a usual value may lie from a learnt one. With the bins' own width, that is a factor of about 1.5.
-	// A rise may be of about 2: it seldom hides a defect before it costs contrast or raises the rejects.
-	margin, riseMargin = 4, 7
 	// Without a person, frames are learnt only creep bins from an anchor, or swing bins once they have come back from there.
 	// Lots come and go, and a lens that fouls does not.
 	creep, swing = 2, 6
@@ -25,6 +22,13 @@ const (
 	// recentValues is about how many values an acceptance learns from.
 	recentValues = 200
 )
+
+// margin is how many bins a usual value may lie below and above a learnt one.
+type margin struct{ fall, rise int }
+
+// With the bins' own width, the ordinary margin is a fall by a factor of about 1.5. A rise may be of about 2: it seldom
+// hides a defect before it costs contrast or raises the rejects.
+var ordinary = margin{4, 7}
 
 // band is the usual values of one feature, or of one version's scores. It may have gaps, as between two cameras or products.
 type band struct {
@@ -42,8 +46,8 @@ type band struct {
 
 func (b *band) ready() bool { return len(b.Seen) > 0 }
 
-func (b *band) usual(bin int) bool {
-	for near := bin - riseMargin; near <= bin+margin; near++ {
+func (b *band) usual(bin int, m margin) bool {
+	for near := bin - m.rise; near <= bin+m.fall; near++ {
 		if _, seen := b.Seen[near]; seen {
 			return true
 		}
@@ -52,14 +56,14 @@ func (b *band) usual(bin int) bool {
 }
 
 // unusual counts the values above the band, and the others outside it. A fall is by far the commoner way into a gap.
-func (b *band) unusual(h Histogram) (low, high float64) {
+func (b *band) unusual(h Histogram, m margin) (low, high float64) {
 	if len(h) == 0 || !b.ready() {
 		return 0, 0
 	}
 	_, highest := b.ends()
 	for bin, n := range h {
 		switch {
-		case b.usual(bin):
+		case b.usual(bin, m):
 		case bin > highest:
 			high += n
 		default:
@@ -104,7 +108,7 @@ func (b *band) anchored(bins []int) []int {
 
 // adjoining chooses what is learnt of scores, which may drift as far as they like.
 func (b *band) adjoining(bins []int) []int {
-	return slices.DeleteFunc(bins, func(bin int) bool { return !b.usual(bin) })
+	return slices.DeleteFunc(bins, func(bin int) bool { return !b.usual(bin, ordinary) })
 }
 
 func union(a, b []int) []int {

@@ -29,6 +29,11 @@ var (
 		SharpAcross: {health.FramesBlurred, health.FramesNoisy},
 		SharpDown:   {health.FramesBlurred, health.FramesNoisy},
 	}
+	// A lamp moves brightness and contrast together, and noise the sharpness in both directions. A feature whose partner
+	// has stayed within its band more likely shows another lot, and must move further. That is not so for a fall of contrast
+	// or sharpness, which haze or a smear causes alone.
+	partners     = [features]Feature{Brightness: Contrast, Contrast: Brightness, SharpAcross: SharpDown, SharpDown: SharpAcross}
+	marginsAlone = [features]margin{Brightness: {8, 12}, Contrast: {4, 12}, SharpAcross: {4, 12}, SharpDown: {4, 12}}
 )
 
 // camera watches the frames of one input.
@@ -82,12 +87,20 @@ func (c *camera) test(age time.Duration, counts *FrameCounts, frames float64, fo
 		if signs[0] == "" {
 			continue
 		}
-		low, high := c.Bands[f].unusual(counts.Passed[f])
-		lowRejects, highRejects := c.Bands[f].unusual(counts.Rejected[f])
-		slack := shiftSlack * (counts.Passed[f].total() + rejectWeight*counts.Rejected[f].total())
-		weigh(signs[0], &c.Shifts[f][0], (low+rejectWeight*lowRejects-slack)/shiftProof)
-		weigh(signs[1], &c.Shifts[f][1], (high+rejectWeight*highRejects-slack)/shiftProof)
+		shifted, seconded := c.excess(counts, Feature(f), ordinary), c.excess(counts, partners[f], margin{})
+		alone := c.excess(counts, Feature(f), marginsAlone[f])
+		for way, sign := range signs {
+			weigh(sign, &c.Shifts[f][way], max(alone[way], min(shifted[way], seconded[way]))/shiftProof)
+		}
 	}
+}
+
+// excess counts the frames that are below and above a feature's band, less the slack.
+func (c *camera) excess(counts *FrameCounts, f Feature, m margin) [2]float64 {
+	low, high := c.Bands[f].unusual(counts.Passed[f], m)
+	lowRejects, highRejects := c.Bands[f].unusual(counts.Rejected[f], m)
+	slack := shiftSlack * (counts.Passed[f].total() + rejectWeight*counts.Rejected[f].total())
+	return [2]float64{low + rejectWeight*lowRejects - slack, high + rejectWeight*highRejects - slack}
 }
 
 // shows reports whether the sign still stands proven.

@@ -15,6 +15,7 @@ import (
 )
 
 var fleetLines = flag.Int("lines", 0, "simulate a month on so many lines of each kind, and print the false alarms and the times to notice")
+var firstSeed = flag.Int("seed", 0, "the seed of the first of those lines")
 
 const day = 24 * time.Hour
 
@@ -328,7 +329,7 @@ func TestFleetFigures(t *testing.T) {
 			t.Parallel()
 			signs, total := map[health.Sign]int{}, 0
 			for seed := range *fleetLines {
-				l := newSimLine(k, seed)
+				l := newSimLine(k, *firstSeed+seed)
 				l.work(30 * day)
 				for _, sign := range l.alarms {
 					signs[sign]++
@@ -340,7 +341,7 @@ func TestFleetFigures(t *testing.T) {
 			for _, h := range harms {
 				var times []time.Duration
 				for seed := range tries {
-					l := newSimLine(k, seed)
+					l := newSimLine(k, *firstSeed+seed)
 					l.work(2*day + time.Hour)
 					took, _ := l.notice(h, 2*day)
 					times = append(times, took)

@@ -336,6 +336,33 @@ func TestALensThatFoulsOverDaysIsNamed(t *testing.T) {
 	t.Logf("named at a contrast of %.2f", contrast/0.93)
 }
 
+func TestALotThatMovesOneFeatureIsToldFromALampOrNoise(t *testing.T) {
+	for name, c := range map[string]struct {
+		factors map[Feature]float64
+		want    health.Sign
+	}{
+		"darker steel":      {map[Feature]float64{Brightness: 0.55}, ""},
+		"a dimmer lamp":     {map[Feature]float64{Brightness: 0.55, Contrast: 0.7}, health.FramesDark},
+		"a far darker view": {map[Feature]float64{Brightness: 0.35}, health.FramesDark},
+		"a coarser grind":   {map[Feature]float64{SharpDown: 2.4}, ""},
+		"noise":             {map[Feature]float64{SharpDown: 2.4, SharpAcross: 2.4}, health.FramesNoisy},
+	} {
+		b := newBench(t)
+		sound := b.camera(plates)
+		b.sound(time.Minute, sound)
+		b.run(time.Minute, func() Look {
+			look := sound()
+			for f, factor := range c.factors {
+				look.Values[f] *= factor
+			}
+			return look
+		})
+		if got := b.track.OnParts.Sign; got != c.want {
+			t.Errorf("%s gave the alarm %q", name, got)
+		}
+	}
+}
+
 func TestARunOfDefectsThatLookUnusualRaisesNoAlarmButABlurThatRejectsAllDoes(t *testing.T) {
 	b := newBench(t)
 	b.pace = time.Second

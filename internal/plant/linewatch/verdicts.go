@@ -38,7 +38,7 @@ type version struct {
 
 func (v *version) add(age time.Duration, counts *VerdictCounts, alarmed bool, found *findings) {
 	v.Used = age
-	low, high := v.Scores.unusual(counts.Scores)
+	low, high := v.Scores.unusual(counts.Scores, ordinary)
 	for way, unusual := range [...]float64{low, high} {
 		found.note(health.ScoresShifted, v.Shifts[way].add(age, settle, (unusual-scoreSlack*counts.Scores.total())/scoreProof))
 	}
