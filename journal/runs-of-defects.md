@@ -51,3 +51,13 @@ within 48 places at the block's own pace. That needs no order of arrival. The ag
 
 Late verdicts come in runs too: a dozen in a row just after a swap would prove a rate above 1%. The bet to roll back counts their runs in the
 same way. The bet to pass does not, or one stall would multiply the wave's length. Only unit tests cover this; the bench has no late parts.
+
+## Clocks on a fast line
+
+Runs are found by the parts' times, and an agent left errors of up to two seconds in those. With five nodes 800 ms apart at 2,000 parts a second, six runs of 20 looked like thirty runs of four, and withdrew an equal version.
+
+We had planned to have stations number their parts. That changes the camera's protocol and the records, and helps no station that does not send the number. Counting pairs within each node needs no clock,
+but sees no run that is shorter than the line has nodes. The agent already measured each boot's start with every shipment, and threw the precision away, because a shipment's delay is in it.
+A delay only ever makes the start seem later, so the agent now keeps the earliest of each ten seconds, and dates parts by that to 10 ms.
+
+The history keeps one start for each boot. So when an index is rebuilt, old parts are dated with the drift that their node's clock has had since. That remains a [known issue](../docs/known-issues.md#the-gate).

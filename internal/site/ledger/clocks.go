@@ -15,6 +15,10 @@ import (
 const (
 	// clockSlack is the error of a node's clock that is put down to a shipment's time on the way.
 	clockSlack = 2 * time.Second
+	// clockGrain is how exactly parts are dated on the plant's clock. The gate finds runs of defects by their times, across a line's nodes.
+	clockGrain = 10 * time.Millisecond
+	// readingWindow is long enough for one of a node's shipments to come without delay.
+	readingWindow = 10 * time.Second
 	// leastStep is the least change that is put down to a step of the agent's clock.
 	leastStep = 10 * time.Second
 	// knownBootTimeout bounds the wait for a boot that has outlasted the agent's stop.
@@ -53,10 +57,37 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	} else if !heard { // the starts may be by the other agent's clock, or this one may have been set while the agent was off
 		l.stepStarts(start.Sub(known), l.timeline.Began)
 	}
-	if start.Sub(l.history.Starts[s.Boot]).Abs() > clockSlack/2 {
+	recent := l.readings[node]
+	if start, moved := recent.take(l.history.Starts[s.Boot], start, reading); moved {
 		set(l.history, l.history.Starts, s.Boot, start)
 	}
+	l.readings[node] = recent
 	l.clockChecked.Store(true)
+}
+
+// readings is the earliest start of a node's boot that its shipments have shown since some reading of clock.Now.
+type readings struct {
+	earliest time.Time
+	since    time.Duration
+}
+
+// take returns the boot's start, if it differs from the known one. A shipment's delay can only make it seem later,
+// so an earlier one is right at once. A slightly later one must last for a window, as it does if the clocks drift.
+func (r *readings) take(known, start time.Time, now time.Duration) (_ time.Time, moved bool) {
+	switch off := start.Sub(known); {
+	case off < -clockGrain || off > clockSlack:
+		*r = readings{}
+		return start, true
+	case r.earliest.IsZero():
+		r.earliest, r.since = start, now
+	case start.Before(r.earliest):
+		r.earliest = start
+	}
+	if now-r.since < readingWindow {
+		return known, false
+	}
+	start, *r = r.earliest, readings{}
+	return start, start.Sub(known) > clockGrain && start.Sub(known) <= clockSlack
 }
 
 // followClock notices that the agent's clock has been set. It needs the turn.
@@ -105,6 +136,15 @@ func beyondSlack(d time.Duration) time.Duration {
 		return 0
 	}
 	return d
+}
+
+// behindAt returns how far a node's clock was behind the plant's at a block, to a clockGrain. It needs the turn.
+func (l *Ledger) behindAt(h part.Header) time.Duration {
+	start := l.history.Starts[h.Boot]
+	if h.Uptime == 0 || start.IsZero() {
+		return l.behind[h.Node]
+	}
+	return start.Add(h.Uptime).Sub(h.Sealed).Truncate(clockGrain)
 }
 
 // clockError returns how wrong a node's clock was at a block. It needs the turn.

@@ -6,7 +6,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/site/ledger/coverage"
 	"kestrel/internal/site/ledger/join"
 )
 
@@ -113,7 +112,7 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
 	l.state.Stored.Add(h, records)
 	line, joiner := l.state.line(h.Node.Line()), l.joiner(h.Node.Line())
 	joiner.Block = h
-	behind := l.clockError(h.Node, h.Boot, coverage.PointOf(h)).Behind
+	behind := l.behindAt(h)
 	if !l.state.InServices.Has(h) {
 		l.state.countVerdicts(h.Node.Line(), records, behind)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 )
 
 func passAll(_ int, r *part.Record) { r.Reject = false }
@@ -217,6 +218,58 @@ func TestAgentsPutEachPartInTheSameStretchWhateverTheirClocks(t *testing.T) {
 		}
 		if len(parts) != 1 || parts[judged.Truncate(5*time.Minute).Unix()/60] != 20 {
 			t.Errorf("%s has the parts %v", m.name.ID, parts)
+		}
+	}
+}
+
+// Five nodes judge 2,000 parts a second, and their clocks are 800 ms apart in all. By chance the version loses six runs of 20 defects, and gains none.
+func TestClocksThatDifferCutNoRunOfAFastLine(t *testing.T) {
+	t.Parallel()
+	const nodes, rate, seconds = 5, 2000, 6
+	p := newPlant(t, 1, nodes)
+	a := p.agents[0]
+	p.settle(a)
+	var labels []part.Label
+	p.inTurn(a, func(l *Ledger) {
+		now, reading := time.Now(), clock.Now()
+		began := now.Add(-seconds * time.Second)
+		for block := range 10 * seconds * nodes {
+			n, seq := block%nodes, block/nodes
+			ahead, id, boot := time.Duration(n)*200*time.Millisecond, p.nodes[n].node(), uint64(n+1)
+			for _, delay := range []time.Duration{0, time.Duration(block%7) * 150 * time.Millisecond} {
+				l.readClock(id, part.Shipment{Boot: boot, Sent: now.Add(ahead - delay), Uptime: seconds*time.Second - delay}, now, reading)
+			}
+			var records []part.Record
+			for i := seq*rate/10 + n; i < (seq+1)*rate/10; i += nodes {
+				r := verdict(i)
+				r.Time, r.Reject, r.OtherReject = began.Add(ahead+time.Duration(i)*time.Second/rate), false, i%rate < 20
+				records = append(records, r)
+				if r.OtherReject {
+					labels = append(labels, part.Label{Part: r.ID, Line: "l01", Defective: true})
+				}
+			}
+			uptime := time.Duration(seq+1) * time.Second / 10
+			h := part.Header{Node: id, Boot: boot, Seq: uint64(seq), Sealed: began.Add(ahead + uptime), Uptime: uptime}
+			p.check(l.take(id, part.Shipment{Boot: boot, Blocks: [][]byte{part.EncodeBlock(h, records)}}))
+		}
+	})
+	p.label(a, labels)
+	p.expect(rate*seconds, 120, 120, a)
+	if due := a.ledger.evidence.withdrawals(a.ledger.memory(p.plan)); len(due) > 0 {
+		t.Errorf("six runs are taken for proof: %+v", due)
+	}
+}
+
+func TestABootsStartFollowsADriftAndNoDelay(t *testing.T) {
+	var r readings
+	known := shift
+	for second := range 1000 {
+		truth, delay := shift.Add(time.Duration(second)*200*time.Microsecond), time.Duration(second%5)*400*time.Millisecond
+		if start, moved := r.take(known, truth.Add(delay), time.Duration(second)*time.Second); moved {
+			known = start
+		}
+		if off := known.Sub(truth); off.Abs() > 2*clockGrain {
+			t.Fatalf("after %d s the start is off by %s", second, off)
 		}
 	}
 }
