@@ -35,6 +35,8 @@ type signs struct {
 	lostParts, gainedParts, jointParts, parts, partRuns float64
 	// The labelled defects that the old version rejected, and the lost parts that are labelled good.
 	lost, joint, goodLost, lostRuns float64
+	// The gained parts that are labelled defective, and all that are labelled.
+	gained, labelledGained float64
 }
 
 func (s *signs) add(other *signs, times float64) {
@@ -47,6 +49,8 @@ func (s *signs) add(other *signs, times float64) {
 	s.joint += times * other.joint
 	s.goodLost += times * other.goodLost
 	s.lostRuns += times * other.lostRuns
+	s.gained += times * other.gained
+	s.labelledGained += times * other.labelledGained
 }
 
 func (s signs) less(other *signs) signs {
@@ -54,11 +58,13 @@ func (s signs) less(other *signs) signs {
 	return s
 }
 
-// lab is what alarms need to know of a plant's labelling.
+// lab is what a release's parts show of a plant's labelling.
 type lab struct {
 	secondLooks bool
 	// markedRate is how often it labels a marked pass, for each time that it labels a rejected disagreement.
 	markedRate float64
+	// lean is that of its sums.
+	lean float64
 }
 
 // labOf takes a plant's parts of a release by which version gave the verdict.
@@ -68,7 +74,11 @@ func labOf(served, held *health.Counts) lab {
 	}
 	all := health.Tally{Counts: *served}
 	all.Counts.Add(held)
+	// The gained parts that were rejects bound the wrong labels on rejects from above, and audits those on passes from below.
+	s := sumOf(&health.Tally{Counts: *served})
+	onRejects := ceiling(s.cells[gained].defective, s.cells[gained].labelled)
 	return lab{
+		lean:        max(0, min(mostLean, onRejects-leastWrong(s.cells[neither].defective, s.cells[neither].labelled))),
 		secondLooks: new(sumOf(&all)).secondLooks(),
 		markedRate:  min(1, rate(&served.OnlyIncumbent, &held.OnlyCandidate)/rate(&served.OnlyCandidate, &held.OnlyIncumbent)),
 	}
@@ -81,6 +91,7 @@ func (l lab) signs(t *health.Tally, class string, held bool) signs {
 		lostParts: float64(c.OnlyIncumbent.Judged), gainedParts: float64(c.OnlyCandidate.Judged), jointParts: float64(c.Both.Judged),
 		parts: float64(c.Paired()), partRuns: float64(c.OnlyIncumbent.PartRuns + c.OnlyCandidate.PartRuns),
 		goodLost: float64(c.OnlyIncumbent.Labelled - c.OnlyIncumbent.Defective), lostRuns: float64(c.OnlyIncumbent.DefectRuns),
+		gained: float64(c.OnlyCandidate.Defective), labelledGained: float64(c.OnlyCandidate.Labelled),
 	}
 	missed, caught := &c.OnlyIncumbent, &c.Both
 	if class != "" {
@@ -103,9 +114,8 @@ func (l lab) signs(t *health.Tally, class string, held bool) signs {
 type history struct {
 	// windows has what lies between each edge and the one before.
 	windows [numWindows]signs
-	// all has every part, inShadow those that had to pass a gate before the new version served, and cleared those of the last hold
-	// that was lifted.
-	all, inShadow, cleared signs
+	// all has every part, known those that had to pass a gate, and cleared those of the last hold that was lifted.
+	all, known, cleared signs
 }
 
 // answers is what the lifted holds have settled about a scope.
@@ -133,10 +143,10 @@ func (a answers) during(epoch plan.Epoch) bool {
 
 // add takes some parts that were judged so many minutes ago. Those from before a lifted hold are in no window, or they
 // would ring again at once.
-func (h *history) add(s *signs, age int64, epoch plan.Epoch, shadow bool, a answers) {
+func (h *history) add(s *signs, age int64, epoch plan.Epoch, known bool, a answers) {
 	h.all.add(s, 1)
-	if shadow {
-		h.inShadow.add(s, 1)
+	if known {
+		h.known.add(s, 1)
 	}
 	if a.during(epoch) {
 		h.cleared.add(s, 1)
@@ -176,7 +186,9 @@ func (h *history) labelAlarm(slack float64, usual, peers *history, secondLooks b
 		if peers != nil {
 			earlier = peersRecent.less(&recent)
 		}
-		share := min(beyondWrong, ceiling(max(0, earlier.lost), max(0, earlier.lost+earlier.goodLost)))
+		// A careless shift raises it, and that of the gained parts as much.
+		careless := max(0, recent.gained/(recent.labelledGained+1)-earlier.gained/(max(0, earlier.labelledGained)+1))
+		share := min(beyondWrong, careless+ceiling(max(0, earlier.lost), max(0, earlier.lost+earlier.goodLost)))
 		if secondLooks {
 			share = min(share, mostWrongTwice)
 		}
@@ -208,17 +220,21 @@ func (h *history) surgeAlarm(slack float64, minutes int64) bool {
 	return false
 }
 
-// collapseAlarm reports whether the new version has lately come to pass far more of the rejects. The surge alarm misses
-// that where nearly all disagreements were lost parts before.
-func (h *history) collapseAlarm(slack float64) bool {
-	const fewest = 100
+// collapseAlarm reports whether a promoted version passes far more of the rejects than in its rollout, or under a hold of the
+// scope or its parent that was lifted. The surge alarm misses that where nearly all disagreements were lost parts before.
+// No other part moves its margin, or a loss that begins early or grows slowly would become the usual share.
+func (h *history) collapseAlarm(slack float64, parent *history) bool {
+	// A rollout lets so many lost parts by before its tripwire goes off.
+	const unnoticed = 30
+	known, cleared := lostRejects(&h.known), lostRejects(&h.cleared)
+	margin := slack + 1/math.Sqrt(known.base()+cleared.base()+4)
+	known.even += unnoticed
+	margin += max(0, known.harm(), cleared.harm(), lostRejects(&parent.cleared).harm())
 	var recent signs
-	for i := 0; windowEdges[i] <= hour; i++ {
+	for i := 0; i < numWindows && margin < 1; i++ {
 		recent.add(&h.windows[i], 1)
-		earlier, now := lostRejects(new(h.all.less(&recent))), lostRejects(&recent)
-		now.runs = recent.disagreements().runs
-		margin := slack + max(0, earlier.harm(), lostRejects(&h.cleared).harm()) + 1/math.Sqrt(earlier.base())
-		if earlier.base() >= fewest && margin < 1 && now.above(margin) >= tripOdds {
+		now := lostRejects(&recent)
+		if now.runs = recent.disagreements().runs; now.above(margin) >= tripOdds {
 			return true
 		}
 	}
@@ -231,7 +247,7 @@ func lostRejects(s *signs) balance {
 
 // tripwire returns the ground on which the versions disagree far more than was known, if they do. It guards a rollout
 // that has no shadow or no labels, where the alarms have no earlier share to go by.
-func (h *history) tripwire(known *signs) plan.Ground {
+func (h *history) tripwire(known, burst *signs) plan.Ground {
 	extraRejects := func(s *signs) balance {
 		return balance{against: s.gainedParts, favour: s.lostParts, even: s.parts - s.lostParts - s.gainedParts}
 	}
@@ -251,6 +267,10 @@ func (h *history) tripwire(known *signs) plan.Ground {
 		case beyond(extraRejects, &recent, extraRejectsLimit):
 			return plan.GroundExtraRejects
 		}
+	}
+	// A burst that the newest minutes lack is another version's, or has been answered.
+	if burst.gainedParts <= h.windows[0].gainedParts+h.windows[1].gainedParts && beyond(extraRejects, burst, extraRejectsLimit) {
+		return plan.GroundExtraRejects
 	}
 	return ""
 }

@@ -9,6 +9,12 @@ import (
 // and a large one on a clear difference, and their mean is never far behind the best.
 var stakes = [...]float64{0.025, 0.1, 0.3, 0.6, 0.85}
 
+// The gamblers' shares of the first wealth. A sound version clears a margin of wideMargin or more by far, so the large stakes
+// get most of it there. That passes it sooner, and one that is a few points worse later.
+var evenly, boldly = [len(stakes)]float64{0.2, 0.2, 0.2, 0.2, 0.2}, [len(stakes)]float64{0.02, 0.04, 0.09, 0.45, 0.4}
+
+const wideMargin = 0.05
+
 // balance is the parts that speak against the new version, those that speak for it, and those that do neither.
 // Counts that have been scaled need not be whole.
 type balance struct {
@@ -39,20 +45,23 @@ func (b balance) plus(other balance, times float64) balance {
 
 // above returns the ln odds that the harm is over the margin. If it is not, the chance that the odds ever reach 1/p is
 // at most p, however often one looks.
-func (b balance) above(margin float64) float64 { return b.bet(margin, 1+margin) }
+func (b balance) above(margin float64) float64 { return b.bet(margin, 1+margin, &evenly) }
 
 // below returns the ln odds that the harm is under the margin.
 func (b balance) below(margin float64) float64 {
 	margin = min(margin, 0.999) // a limit of all defects leaves no room to bet
-	return b.bet(margin, margin-1)
+	if margin >= wideMargin {
+		return b.bet(margin, margin-1, &boldly)
+	}
+	return b.bet(margin, margin-1, &evenly)
 }
 
 // shareAbove is above for parts of which none can speak for the new version. That allows far larger stakes.
-func (b balance) shareAbove(margin float64) float64 { return b.bet(margin, margin) }
+func (b balance) shareAbove(margin float64) float64 { return b.bet(margin, margin, &evenly) }
 
-// bet returns the logarithm of the gamblers' mean wealth, or zero if they cannot have won. room is the margin less the
+// bet returns the logarithm of the gamblers' total wealth, or zero if they cannot have won. room is the margin less the
 // outcome that costs them most.
-func (b balance) bet(margin, room float64) float64 {
+func (b balance) bet(margin, room float64, shares *[len(stakes)]float64) float64 {
 	if (b.against-b.favour-margin*b.base())/room <= b.allowance/math.Abs(room) || b.base() <= 0 {
 		return 0
 	}
@@ -67,10 +76,10 @@ func (b balance) bet(margin, room float64) float64 {
 		wealth[i] = (wealth[i] - math.Abs(stake)*b.allowance) / max(1, b.runs)
 	}
 	top, sum := slices.Max(wealth[:]), 0.0
-	for _, w := range wealth {
-		sum += math.Exp(w - top)
+	for i, w := range wealth {
+		sum += shares[i] * math.Exp(w-top)
 	}
-	return max(0, top+math.Log(sum/float64(len(wealth))))
+	return max(0, top+math.Log(sum))
 }
 
 // ceiling returns the highest share that hits in n could plausibly come from.

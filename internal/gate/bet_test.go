@@ -39,8 +39,8 @@ func TestBetsHaveTheDocumentedValues(t *testing.T) {
 	for name, c := range map[string][2]float64{
 		"above":                      {b.above(0.005), 1.745596},
 		"above, in runs, some wrong": {inRuns.above(0.005), 0.263861},
-		"below":                      {b.below(0.05), 6.421994},
-		"below, in runs, some wrong": {inRuns.below(0.05), 2.174235},
+		"below":                      {b.below(0.05), 6.793568},
+		"below, in runs, some wrong": {inRuns.below(0.05), 2.246172},
 		"a share above":              {balance{against: 30, even: 970}.shareAbove(0.01), 11.200123},
 		"no evidence":                {balance{}.above(0.005), 0},
 	} {

@@ -98,19 +98,73 @@ func TestALiftedTripGoesOffAgainHoweverSoonOrSlowlyTheVersionGoesBlind(t *testin
 }
 
 func TestTripwireIsQuietForLongAndThenQuick(t *testing.T) {
-	const sound, within = 500000, 1500
-	var w Watch
-	for at := range int64(sound + within) {
-		if at%10000 == 0 && at > 0 && at <= sound && len(w.verdict().Holds) > 0 {
-			t.Fatalf("at part %d a sound version gets %+v", at, w.verdict())
+	const sound = 500000
+	for always, within := range map[Opinion]int64{Pass: 1500, Reject: 30} {
+		var w Watch
+		for at := range sound + within {
+			if at%10000 == 0 && at > 0 && at <= sound && len(w.verdict().Holds) > 0 {
+				t.Fatalf("at part %d a sound version gets %+v", at, w.verdict())
+			}
+			p := partAt(at, 1)
+			if at >= sound {
+				p.Candidate = always
+			}
+			w.Update(Observation{}, p)
 		}
-		p := partAt(at, 1)
-		if at >= sound {
-			p.Candidate = Pass
+		if len(w.verdict().Holds) == 0 {
+			t.Errorf("a version whose opinion is always %d is not held within %d parts", always, within)
 		}
-		w.Update(Observation{}, p)
 	}
-	if len(w.verdict().Holds) == 0 {
-		t.Errorf("a version that passes everything is not held within %d parts", within)
+}
+
+func TestARolloutWithoutTheComparisonKeepsItsTripwireOnLostRejects(t *testing.T) {
+	floor := func(r *Release) { r.Running.MaxRecallDrop, r.Running.MinRecall = nil, new(0.5) }
+	l := newLine(&Watch{}, "p01/l01")
+	if l.add(300, 9, addedReject); len(l.verdict(floor).Holds) > 0 {
+		t.Error("a version with more false rejects is held")
+	}
+	l = newLine(&Watch{}, "p01/l01")
+	l.add(30, 100, with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
+	holds := l.verdict(floor).Holds
+	if len(holds) != 1 {
+		t.Fatalf("a version that passes everything gets %+v", holds)
+	}
+	held := func(r *Release) { r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: holds[0].Scope}, Began: 8}} }
+	l.next.Epoch, l.next.Shadow = 8, true
+	for range 100 {
+		l.add(3, 0, caughtDefect)
+		l.add(1, 0, lostDefect)
+		l.add(500, 0, with(cleanPass, func(o *Observation) { o.Label = Good }))
+	}
+	if v := l.verdict(floor, held); v.Withdraw != nil || len(v.Lifts) != 1 {
+		t.Errorf("labels that show a recall of 0.75 give %+v", v)
+	}
+}
+
+// No label comes, and the versions agree on all that they reject until then.
+func TestALossThatBeginsEarlyOrGrowsSlowlyBecomesNoUsualShare(t *testing.T) {
+	both, onlyOld := Observation{Candidate: Reject, Incumbent: Reject}, Observation{Candidate: Pass, Incumbent: Reject}
+	for name, lostAt := range map[string]func(shift int64) int64{
+		"early":  func(int64) int64 { return 20 },
+		"slowly": func(shift int64) int64 { return min(20, 1+shift/20) },
+	} {
+		l := newLine(&Watch{}, "p01/l01")
+		l.add(10, 100, both)
+		for shift := int64(0); len(l.verdict(isPromoted).Holds) == 0; shift++ {
+			if l.shift(lot{lostAt(shift), onlyOld}, lot{20 - lostAt(shift), both}, lot{24000, cleanPass}); shift > 600 {
+				t.Fatalf("%s: it passes every part, and serves on", name)
+			}
+		}
+	}
+}
+
+func TestAVersionThatDroppedMostRejectsInItsRolloutIsNotHeldForThatLater(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.judgeLots(lot{95, droppedReject}, lot{5, caughtDefect})
+	for range 100 {
+		l.shift(lot{95, droppedReject}, lot{5, caughtDefect}, lot{24000, cleanPass})
+	}
+	if v := l.verdict(isPromoted); len(v.Holds) > 0 {
+		t.Errorf("got %+v", v)
 	}
 }

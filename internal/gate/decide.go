@@ -230,14 +230,18 @@ func (h *hearing) hearFleet() (classes []Class) {
 	plants := h.whole.all.plants
 	for _, name := range append([]string{""}, plants.classes()...) {
 		l := h.allowing(fleetLevelOf(name), &h.whole)
-		w := showsLoss(l.tolerated, plants.of(name)...)
+		w, doubt := showsLoss(l.tolerated, plants.of(name)...), suggestsLoss(l.tolerated, plants.of(name)...)
 		switch {
 		case w.odds >= l.proof && h.whole.lag.Skips:
 			h.stop(Cancel, "", accuse(fleet.Everything, plan.GroundRecall, name, &w.balance)+". It is not withdrawn, since these lines have missed a release that may have the same loss")
 		case w.odds >= l.proof:
 			h.stop(RollBack, plan.GroundRecall, accuse(fleet.Everything, plan.GroundRecall, name, &w.balance))
-		case w.odds >= suspicion && !h.probes():
-			h.waits = append(h.waits, accuse(fleet.Everything, plan.GroundDoubtfulLoss, name, &w.balance)+", so the wave waits for more labels")
+		case doubt.odds >= suspicion && !h.probes():
+			remedy := ", so the wave waits for more labels"
+			if doubt.odds >= l.proof {
+				remedy += ". Inspectors who have seen the old version's verdict may lean towards it: second looks would tell (kestrel plant queue)"
+			}
+			h.waits = append(h.waits, accuse(fleet.Everything, plan.GroundDoubtfulLoss, name, &doubt.balance)+remedy)
 		}
 		if name != "" {
 			classes = append(classes, Class{name, int64(math.Round(w.base())), int64(math.Round(w.against)), int64(math.Round(w.favour))})

@@ -374,7 +374,7 @@ func TestScarceDefectsLoosenNoLimitUnlessTheFileSaysSo(t *testing.T) {
 		want   Outcome
 		words  string
 	}{
-		"by default":        {few, false, 5 * week, Wait, "after a week its labels rule out only a loss of over 10%"},
+		"by default":        {few, false, 5 * week, Wait, "after a week its labels rule out only a loss of over 9%"},
 		"relaxed":           {few, true, week, Advance, "wider limits"},
 		"too early":         {few, true, week - time.Hour, Wait, "more labelled defects"},
 		"seems to be worse": {worse, true, week, Wait, "after a week"},

@@ -122,7 +122,14 @@ func (h *hearing) try(r Rule, u *unit) trial {
 	case MinRecall, FalseRejectRate:
 		// A floor is a promise about every stratum, so the slack in its limit is only for the uncertainty.
 		t.passed = t.passed && t.Harm <= r.Wave.Pass
-	case ClassDrop, RecallDrop:
+	case RecallDrop:
+		// The bet may leave out joint defects that have no label, which would overstate a gain.
+		if fair := recallLoss.level(u.recent.sums(), 0, harmless, 0); fair.base() > 0 {
+			t.Harm = fair.harm()
+		}
+		// A line that loses three points soon rules out six. Few lines are strata, so each can wait while it seems to lose any.
+		t.passed = t.passed && (u.level != lineLevel || suggestsLoss(limit.Fail-lineLevel.tolerated, u.all.sums()...).odds < suspicion)
+	case ClassDrop:
 	}
 	return t
 }

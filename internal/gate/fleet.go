@@ -43,11 +43,12 @@ func (f *Fleet) Judge() Verdict {
 
 func (f *Fleet) judge() (v Verdict) {
 	all := f.sums(func(*health.Tally) bool { return true })
-	v.Withdraw = all.proof(f.AllowedLoss)
+	labs := f.labs()
+	v.Withdraw = all.proof(f.AllowedLoss, labs)
 	for _, h := range f.Holds {
 		held := f.sums(func(t *health.Tally) bool { return t.Epoch >= h.Began })
 		if v.Withdraw == nil {
-			v.Withdraw = held.proof(f.AllowedLoss)
+			v.Withdraw = held.proof(f.AllowedLoss, labs)
 		}
 		if rulesOutLoss(fleetLevelOf(h.Class).allowing(f.AllowedLoss).cleared(), held.of(h.Class)...).odds >= suspicion {
 			v.Lifts = append(v.Lifts, h.Hold)
@@ -56,7 +57,7 @@ func (f *Fleet) judge() (v Verdict) {
 	if len(f.Holds) > 0 {
 		return v
 	}
-	whole, secondLooks := f.history("")
+	whole, secondLooks := f.history("", labs), !slices.ContainsFunc(labs, func(l lab) bool { return !l.secondLooks })
 	// False rejects that drift in the whole fleet look like a small loss. Labels have shown that of a version that was held before.
 	surge := fleetLevel.surge
 	if answersOn(f.Lifted, fleet.Everything, "").own != nil {
@@ -68,7 +69,7 @@ func (f *Fleet) judge() (v Verdict) {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundSurge, ""))
 	}
 	for _, name := range all.classes() {
-		if class, _ := f.history(name); len(v.Holds) == 0 && class.labelAlarm(fleetClassLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks) {
+		if class := f.history(name, labs); len(v.Holds) == 0 && class.labelAlarm(fleetClassLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks) {
 			v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundDoubtfulLoss, name))
 		}
 	}
@@ -88,23 +89,30 @@ func (f *Fleet) sums(counts func(*health.Tally) bool) plantSums {
 	return sums
 }
 
-// history sorts the plants' tallies by their age on each plant's own clock. It reports whether all give second looks.
-func (f *Fleet) history(class string) (h history, secondLooks bool) {
-	secondLooks = true
-	a := answersOn(f.Lifted, fleet.Everything, class)
+// labs returns each plant's lab. A wave counts as a shadow only if the new version passed none of its lost parts.
+func (f *Fleet) labs() (labs []lab) {
 	for _, tallies := range f.Plants {
-		var served, others health.Counts
-		var newest int64
+		var served, held health.Counts
 		for i := range tallies {
-			t := &tallies[i]
-			if newest = max(newest, t.Span.From); t.Wave == 0 && !t.Held {
+			if t := &tallies[i]; t.Held || t.Wave > 0 && t.Counts.PassedOver == 0 {
+				held.Add(&t.Counts)
+			} else if t.Wave == 0 {
 				served.Add(&t.Counts)
-			} else {
-				others.Add(&t.Counts)
 			}
 		}
-		l := labOf(&served, &others)
-		secondLooks = secondLooks && l.secondLooks
+		labs = append(labs, labOf(&served, &held))
+	}
+	return labs
+}
+
+// history sorts the plants' tallies by their age on each plant's own clock.
+func (f *Fleet) history(class string, labs []lab) (h history) {
+	a := answersOn(f.Lifted, fleet.Everything, class)
+	for plant, tallies := range f.Plants {
+		l, newest := labs[plant], int64(0)
+		for i := range tallies {
+			newest = max(newest, tallies[i].Span.From)
+		}
 		for i := range tallies {
 			// What a held line or plant loses is no news of the fleet. Most parts of a rollout are judged in shadow.
 			if t := &tallies[i]; !t.Held || a.during(t.Epoch) {
@@ -113,7 +121,7 @@ func (f *Fleet) history(class string) (h history, secondLooks bool) {
 			}
 		}
 	}
-	return h, secondLooks
+	return h
 }
 
 // plantSums has one sum of each plant. Each is levelled by itself, since each has its own lab.
@@ -150,10 +158,13 @@ func fleetLevelOf(class string) level {
 }
 
 // proof returns the loss that the sums prove, of all defects or of a class, or nil.
-func (p plantSums) proof(allowed float64) *Charge {
+func (p plantSums) proof(allowed float64, labs []lab) *Charge {
 	for _, class := range append([]string{""}, p.classes()...) {
-		l := fleetLevelOf(class).allowing(allowed)
-		if w := showsLoss(l.tolerated, p.of(class)...); w.odds >= l.proof {
+		l, sums := fleetLevelOf(class).allowing(allowed), p.of(class)
+		for i := range sums {
+			sums[i].lean = labs[i].lean
+		}
+		if w := showsLoss(l.tolerated, sums...); w.odds >= l.proof {
 			return provenLoss(fleet.Everything, class, w.balance)
 		}
 	}

@@ -73,7 +73,7 @@ func (h *hearing) hearSuspicion(u *unit) {
 		suggest("")
 	}
 	for _, c := range u.all.Classes {
-		if showsLoss(h.allowing(plantClassLevel, u).tolerated, classSum(&u.all.Tally, c.Class)).odds >= suspicion {
+		if suggestsLoss(h.allowing(plantClassLevel, u).tolerated, classSum(&u.all.Tally, c.Class)).odds >= suspicion {
 			suggest(c.Class)
 		}
 	}
@@ -163,8 +163,10 @@ func (h *hearing) clearsReferences(line *unit) bool {
 func (h *hearing) hearOwnLabels(u *unit) {
 	line, counts := u.line, &u.all.Counts
 	compared := counts.Paired() > 0 && h.Criteria.MaxRecallDrop != nil
+	// Such a line was judged when it left its shadow. Odds go up and down, so of hundreds of lines some would always fail again.
+	tried := line.Optional && !line.Shadow && line.First < h.Wave && h.Waves[max(0, line.First-1)].Shadow
 	switch {
-	case h.probes(), line.NoLabels, line.Split, counts.Total().Judged == 0, line.Idle && compared, u.all.rulesOutGrossLoss(h.Criteria):
+	case h.probes(), tried && compared, line.NoLabels, line.Split, counts.Total().Judged == 0, line.Idle && compared, u.all.rulesOutGrossLoss(h.Criteria):
 	case compared && line.Unlabelled:
 		h.hold(u, hold{why: "its own labels must rule out a gross loss, and none that counts has come for an hour: label the parts that either version rejects", untried: true})
 	case compared:

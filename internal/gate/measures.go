@@ -13,10 +13,11 @@ const (
 	mostWrongTwice = mostWrong * mostWrong
 	// surelyWrong caps the share that audits are trusted to have shown.
 	surelyWrong = 0.03
-	// mostLean is how much more often an inspector who has seen a reject may call a good part defective.
-	mostLean = 0.02
-	// markedLean is the share of that for one who has seen only a mark. It also covers one line's careless inspector.
-	markedLean = 0.25
+	// mostLean is how much more often an inspector who has seen a reject may call a good part defective. No version is
+	// withdrawn for a loss that this could explain, and no wave waits over one that likelyLean could.
+	mostLean, likelyLean = 0.04, 0.02
+	// mostCareless is the share of all good lost parts that one line's careless inspector may add to the defects.
+	mostCareless = 0.005
 )
 
 func (l *levelled) mostWrong() float64 {
@@ -31,9 +32,13 @@ func (l *levelled) mostWrong() float64 {
 func (l *levelled) wrongShare() (least, most float64) {
 	most = min(l.mostWrong(), ceiling(l.defects[gained]/l.ofClass, l.goods[gained]))
 	if !l.secondLooks {
-		least = min(most, surelyWrong, max(0, l.flagged-2*math.Sqrt(l.flagged))/(l.audits+1))
+		least = min(most, leastWrong(l.flagged, l.audits))
 	}
 	return least, most
+}
+
+func leastWrong(flagged, audits float64) float64 {
+	return min(surelyWrong, max(0, flagged-2*math.Sqrt(flagged))/(audits+1))
 }
 
 // recallLoss is the defects that only the old version rejects, net of the reverse, out of those that either does.
@@ -52,7 +57,9 @@ var recallLoss = measure{
 		case l.secondLooks:
 			return max(0, most*fewer)
 		}
-		return max(0, most*fewer) + mostLean*l.leanedOn
+		// The gained parts may be another inspector's. But only fewer false rejects, beyond chance, let a careless one feign a loss.
+		surelyFewer := max(0, fewer-2*math.Sqrt(l.goods[lost]+l.goods[gained]))
+		return max(0, most*fewer) + min((mostWrong-most)*surelyFewer, mostCareless*l.goods[lost]) + l.leanedOn
 	},
 }
 

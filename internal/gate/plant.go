@@ -41,6 +41,9 @@ type plantView struct {
 	allowed float64
 	// lag is theirs.
 	lag plan.Lag
+	lab lab
+	// unwatched says that all of its lines are so.
+	unwatched bool
 }
 
 type lineView struct {
@@ -78,7 +81,15 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 	if r.Running != nil {
 		v.checkFloors(*r.Running)
 	}
-	v.lines = slices.DeleteFunc(v.lines, func(line lineView) bool { return line.Unwatched })
+	if v.unwatched = !slices.ContainsFunc(r.Lines, func(line LineTerms) bool { return !line.Unwatched }); !v.unwatched {
+		v.lines = slices.DeleteFunc(v.lines, func(line lineView) bool { return line.Unwatched })
+	}
+	var served, held health.Counts
+	for i := range v.lines {
+		served.Add(&v.lines[i].byShadow[0].Counts)
+		held.Add(&v.lines[i].byShadow[1].Counts)
+	}
+	v.lab = labOf(&served, &held)
 	// A rollout begins with every scope held, so the sums since then may withdraw the version at any time.
 	v.seekProof(fleet.Scope(r.Plant), func(line *lineView) health.Tally { return line.all })
 	for _, h := range r.Holds {
@@ -103,8 +114,9 @@ func (v *plantView) pool(sumOf func(*lineView) health.Tally) health.Tally {
 // Where that may be the loss of a release that was missed, it holds the scope, until somebody has lifted such a hold.
 func (v *plantView) seekProof(scope fleet.Scope, of func(*lineView) health.Tally) {
 	try := func(scope fleet.Scope, class string, l level, lag plan.Lag, s sum) {
+		s.lean = v.lab.lean
 		switch w := showsLoss(l.tolerated, s); {
-		case w.odds < l.proof:
+		case w.odds < l.proof, v.unwatched, v.onlyFloors():
 		case !lag.Skips:
 			v.Withdraw = cmp.Or(v.Withdraw, provenLoss(scope, class, w.balance))
 		case answersOn(v.Lifted, scope, v.listed(class)).own == nil:
@@ -154,6 +166,9 @@ func (v *plantView) judgeHold(h plan.HoldRecord) {
 
 func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) bool {
 	c := v.criteria()
+	passes := func(l level, t health.Tally) bool {
+		return rulesOutLoss(l.cleared(), sumOf(&t)).odds >= passThreshold(c) || v.onlyFloors() && (&record{Tally: t}).passesAlone(c)
+	}
 	if h.Scope.Kind() == "line" {
 		i := slices.IndexFunc(v.lines, func(line lineView) bool { return fleet.Scope(line.ID) == h.Scope })
 		switch {
@@ -163,7 +178,7 @@ func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) b
 			line := record{Tally: v.lines[i].all}
 			return line.rulesOutGrossLoss(c) && !line.suspect(lineLevel.allowing(v.lines[i].AllowedLoss))
 		}
-		return rulesOutLoss(lineLevel.allowing(v.lines[i].AllowedLoss).cleared(), sumOf(new(of(&v.lines[i])))).odds >= passThreshold(c)
+		return passes(lineLevel.allowing(v.lines[i].AllowedLoss), of(&v.lines[i]))
 	}
 	plant := v.pool(of)
 	classClears := func(name string) bool {
@@ -178,7 +193,7 @@ func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) b
 	}) {
 		return false
 	}
-	return rulesOutLoss(plantLevel.allowing(v.allowed).cleared(), sumOf(&plant)).odds >= passThreshold(c)
+	return passes(plantLevel.allowing(v.allowed), plant)
 }
 
 func (v *plantView) criteria() plan.Criteria {
@@ -187,6 +202,9 @@ func (v *plantView) criteria() plan.Criteria {
 	}
 	return plan.DefaultCriteria()
 }
+
+// onlyFloors reports whether the rollout's file has turned the comparison off. The tripwire on lost rejects still stands guard.
+func (v *plantView) onlyFloors() bool { return v.Running != nil && v.Running.MaxRecallDrop == nil }
 
 // checkFloors applies the limits that only a running rollout has.
 func (v *plantView) checkFloors(c plan.Criteria) {
@@ -221,32 +239,36 @@ func (v *plantView) hold(c Charge) {
 }
 
 // history adds a line's parts to that of a scope.
-func (v *plantView) history(h *history, line *lineView, l lab, class string, a answers) {
+func (v *plantView) history(h *history, line *lineView, class string, a answers) {
 	for i := range line.slices {
 		if s := &line.slices[i]; s.paired {
 			// No gate has seen the moment in shadow with which a serving wave begins.
-			known := s.Shadow && (line.served == 0 || s.Wave < line.firstWave || v.Running != nil && v.heldAt(line.ID, s.Now.Epoch))
-			h.add(new(l.signs(&s.Now, class, s.Shadow)), v.now-s.From, s.Now.Epoch, known, a)
+			known := s.Shadow && (line.served == 0 || s.Wave < line.firstWave || v.heldAt(line.ID, s.Now.Epoch))
+			if v.Running == nil {
+				known = s.Wave > 0 || s.Shadow && v.untriedAt(line.ID, s.Now.Epoch)
+			}
+			h.add(new(v.lab.signs(&s.Now, class, s.Shadow)), v.now-s.From, s.Now.Epoch, known, a)
 		}
 	}
+}
+
+// untriedAt reports whether the line had yet to pass on its own labels at an epoch.
+func (v *plantView) untriedAt(line fleet.LineID, epoch plan.Epoch) bool {
+	return slices.ContainsFunc(v.Lifted, func(h plan.HoldRecord) bool {
+		return h.Ground == plan.GroundUntried && h.Scope.Covers(string(line)) && epoch < h.Ended
+	})
 }
 
 // listen holds the narrowest scopes whose alarms ring. What a held line loses is no news of its plant.
 func (v *plantView) listen() {
 	plant := fleet.Scope(v.Plant)
-	if v.held(plant) || v.held(fleet.Everything) {
+	if v.held(plant) || v.held(fleet.Everything) || v.unwatched {
 		return
 	}
-	var served, held health.Tally
-	for i := range v.lines {
-		served.Add(&v.lines[i].byShadow[0])
-		held.Add(&v.lines[i].byShadow[1])
-	}
-	l := labOf(&served.Counts, &held.Counts)
 	var pooled []*lineView
 	whole := func(class string) (h history) {
 		for _, line := range pooled {
-			v.history(&h, line, l, class, answersOn(v.Lifted, plant, v.listed(class)))
+			v.history(&h, line, class, answersOn(v.Lifted, plant, v.listed(class)))
 		}
 		return h
 	}
@@ -266,12 +288,12 @@ func (v *plantView) listen() {
 			continue
 		}
 		var own history
-		v.history(&own, line, l, "", answersOn(v.Lifted, scope, ""))
+		v.history(&own, line, "", answersOn(v.Lifted, scope, ""))
 		usual := &before
 		if line.apart {
 			usual = &own
 		}
-		if ground := v.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss), l); ground != "" {
+		if ground := v.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss)); ground != "" {
 			v.hold(alarm(scope, ground, ""))
 		}
 	}
@@ -284,13 +306,12 @@ func (v *plantView) listen() {
 		}
 		before = whole("")
 	}
-	if ground := v.rings(plant, &before, &before, plantLevel.allowing(v.allowed), l); ground != "" {
+	if ground := v.rings(plant, &before, &before, plantLevel.allowing(v.allowed)); ground != "" {
 		v.holdPlant(ground)
 		return
 	}
-	served.Add(&held)
-	for _, c := range served.Classes {
-		if class := whole(c.Class); class.labelAlarm(plantClassLevel.allowing(v.allowed).slack, &before, nil, l.secondLooks) {
+	for _, c := range v.pool(func(line *lineView) health.Tally { return line.all }).Classes {
+		if class := whole(c.Class); !v.onlyFloors() && class.labelAlarm(plantClassLevel.allowing(v.allowed).slack, &before, nil, v.lab.secondLooks) {
 			v.hold(alarm(plant, plan.GroundDoubtfulLoss, c.Class))
 		}
 	}
@@ -315,7 +336,7 @@ func (v *plantView) listed(class string) string {
 }
 
 // rings returns the ground of the first alarm that rings in a line or plant, or "".
-func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, l lab) plan.Ground {
+func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level) plan.Ground {
 	var peers *history
 	if own != usual {
 		peers = usual
@@ -323,20 +344,29 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, l
 	// Where marked parts go unlabelled, only the parts themselves can show a plant's small loss.
 	const rarely = 0.1
 	slack, minutes := level.surge, int64(hour)
-	if peers == nil && l.markedRate < rarely {
+	if peers == nil && v.lab.markedRate < rarely {
 		slack, minutes = fleetLevel.surge, day
 	}
 	switch {
-	case own.labelAlarm(level.slack, usual, peers, l.secondLooks):
+	case v.onlyFloors():
+	case own.labelAlarm(level.slack, usual, peers, v.lab.secondLooks):
 		return plan.GroundDoubtfulLoss
-	case own.surgeAlarm(slack, minutes), v.Running == nil && own.collapseAlarm(level.surge):
+	case own.surgeAlarm(slack, minutes), v.Running == nil && own.collapseAlarm(level.surge, usual):
 		return plan.GroundSurge
 	case v.Running == nil:
 		return ""
-	case v.NoLabels && answersOn(v.Lifted, scope, "").own == nil:
-		return own.tripwire(&signs{})
 	}
-	return own.tripwire(&own.inShadow)
+	known, burst := own.known, signs{}
+	if v.NoLabels && answersOn(v.Lifted, scope, "").own == nil {
+		known = signs{}
+	}
+	if line := v.watch.lines[fleet.LineID(scope)]; line != nil {
+		burst = line.burst()
+	}
+	if ground := own.tripwire(&known, &burst); ground != plan.GroundExtraRejects || !v.onlyFloors() {
+		return ground
+	}
+	return ""
 }
 
 func alarm(scope fleet.Scope, ground plan.Ground, class string) Charge {

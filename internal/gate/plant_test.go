@@ -94,7 +94,7 @@ func TestAnyEvidenceHoldsAndOnlyLaterLabelsDecide(t *testing.T) {
 		"one line loses, by second looks":            {lines: 40, bad: 1, lots: losing(confirmed(lostDefect)), want: []string{"hold p01/l01", "withdraw p01/l01"}},
 		"a line passes all, and nothing is labelled": {lines: 8, bad: 1, lots: []lot{{120, unlabelled(lostDefect)}, {24000, cleanPass}}, want: []string{"hold p01/l01"}},
 		"a line's false rejects end":                 {lines: 8, bad: 1, lots: cured, want: []string{"hold p01/l01", "lift p01/l01"}},
-		"a rare class is lost":                       {lines: 30, bad: 30, lots: append([]lot{{1, crack(lostDefect)}}, soundShift[0], soundShift[2], soundShift[6]), want: []string{"hold p01crack", "withdraw p01crack"}},
+		"a rare class is lost":                       {lines: 20, bad: 20, lots: append([]lot{{1, crack(lostDefect)}}, soundShift[0], soundShift[2], soundShift[6]), want: []string{"hold p01crack", "withdraw p01crack"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(tc.lines)

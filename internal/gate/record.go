@@ -37,7 +37,9 @@ func (r *record) split(c claim, share float64) weighing {
 }
 
 // suspect reports whether the labels speak against the new version's recall, short of proof.
-func (r *record) suspect(l level) bool { return showsLoss(l.tolerated, r.sums()...).odds >= suspicion }
+func (r *record) suspect(l level) bool {
+	return suggestsLoss(l.tolerated, r.sums()...).odds >= suspicion
+}
 
 // withdraws reports whether a ground is proof that the version itself is worse.
 func withdraws(g plan.Ground) bool {
@@ -86,7 +88,7 @@ func (r *record) grossLoss(c plan.Criteria, odds float64) (plan.Ground, balance)
 	case !paired:
 		missed = r.weigh(&misses, harmful, splitPass)
 	}
-	if missed.odds >= odds && (!paired || showsLoss(0, r.sums()...).odds >= odds) {
+	if missed.odds >= odds && (!paired || suggestsLoss(0, r.sums()...).odds >= odds) {
 		return plan.GroundManyMisses, missed.balance
 	}
 	return "", balance{}

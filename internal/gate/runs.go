@@ -8,9 +8,9 @@ import (
 // Twenty defects from one broken tool are one piece of evidence. So each count goes with the number of its pairs that
 // came close together, less those that chance gives. The pairs a little further apart measure chance.
 const (
-	// gapParts is how many places apart two like parts may be and still be close. Good parts come between the defects of
-	// one tool, and the clocks of a line's nodes may differ by a second.
-	gapParts = 48
+	// gapParts is how many places apart two like parts may be and still be close. It must span a whole run, in which good
+	// parts come between the defects.
+	gapParts = 80
 	// quarters is how many times wider the ring around a gap is. A close pair counts that many, and one in the ring minus one.
 	quarters = 4
 	// keptTimes bounds what a line remembers of each kind.
@@ -44,28 +44,54 @@ type pace struct {
 	Newest         time.Time
 	Worked         time.Duration
 	Parts, Rejects int64
+	// Undated counts the newest parts that have added no time, as when they come out of order. A step that spans them is no break.
+	Undated int64
 }
 
 func (p *pace) add(at time.Time, n int64, reject bool) {
 	const breakParts, fadeAt = 20, 100_000
 	if step := at.Sub(p.Newest); p.Parts == 0 || step > 0 || step < -6*time.Hour {
-		longest := time.Minute
+		each := time.Minute / breakParts
 		if p.Worked > 0 {
-			longest = max(time.Millisecond, breakParts*p.Worked/time.Duration(p.Parts))
+			each = max(time.Millisecond/breakParts, p.Worked/time.Duration(p.Parts))
 		}
-		p.Worked += time.Duration(one(p.Parts > 0)) * max(0, min(step, longest*time.Duration(n)))
-		p.Newest = at
+		if step > each*time.Duration(breakParts*n+p.Undated) {
+			step, p.Undated = each*time.Duration(breakParts*n), 0
+		}
+		step = time.Duration(one(p.Parts > 0)) * max(0, step)
+		p.Worked, p.Newest, p.Undated = p.Worked+step, at, p.Undated-int64(step.Round(each)/each)
 	}
-	p.Parts, p.Rejects = p.Parts+n, p.Rejects+n*one(reject)
+	p.Parts, p.Undated, p.Rejects = p.Parts+n, max(0, p.Undated+n), p.Rejects+n*one(reject)
 	if p.Parts > fadeAt {
 		p.Worked, p.Parts, p.Rejects = p.Worked/2, p.Parts/2, p.Rejects/2
 	}
 }
 
-// gap returns how far apart close parts may be. Where rejects are frequent it shrinks to half of their usual distance,
-// or every one would have many close to it by chance.
+// gap returns how far apart close parts may be. Where rejects are frequent it shrinks to their usual distance, or every
+// one would have many close to it by chance. On a new line it leaves room for the ring.
 func (p *pace) gap() time.Duration {
 	// The first few rejects may all be of one run.
 	const oneRun = 50
-	return min(gapParts*p.Worked/time.Duration(max(1, p.Parts)), p.Worked/time.Duration(2*max(1, p.Rejects-oneRun)))
+	return p.Worked / time.Duration(max(p.Parts/gapParts, p.Rejects-oneRun, quarters+1))
+}
+
+// burst returns the line's parts from its thirtieth newest reject to its newest, which a minute's counts would dilute.
+func (l *lineWatch) burst() signs {
+	const rejects = 30
+	var newest times
+	for _, t := range l.rejects[:neither] {
+		newest = append(newest, t[max(0, len(t)-rejects):]...)
+	}
+	if slices.Sort(newest); len(newest) < rejects || l.Pace.Worked < time.Microsecond {
+		return signs{}
+	}
+	newest = newest[len(newest)-rejects:]
+	count := func(k kind) float64 {
+		from, _ := slices.BinarySearch(l.rejects[k], newest[0])
+		return float64(len(l.rejects[k]) - from)
+	}
+	s := signs{lostParts: count(lost), gainedParts: count(gained), jointParts: count(joint)}
+	places := float64(newest[rejects-1]-newest[0]) * float64(l.Pace.Parts) / float64(l.Pace.Worked.Microseconds())
+	s.parts = max(places, s.lostParts+s.gainedParts+s.jointParts)
+	return s
 }

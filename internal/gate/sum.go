@@ -41,6 +41,8 @@ type sum struct {
 	picked bool
 	// rejectedLost is the share of the lost parts whose verdict was a reject.
 	rejectedLost float64
+	// lean bounds how much more often the lab calls a good part defective if its verdict was a reject.
+	lean float64
 	// quiet is a number of joint defects that the parts themselves count as, if all had labels.
 	quiet float64
 	// onlyConfirmed lets no single inspector's word count against the new version.
@@ -48,7 +50,7 @@ type sum struct {
 }
 
 func sumOf(t *health.Tally) sum {
-	s := sum{usualGood: t.UsualGood, rejectedLost: max(0, 1-float64(t.Counts.PassedOver)/float64(max(1, t.Counts.OnlyIncumbent.Judged)))}
+	s := sum{usualGood: t.UsualGood, lean: mostLean, rejectedLost: max(0, 1-float64(t.Counts.PassedOver)/float64(max(1, t.Counts.OnlyIncumbent.Judged)))}
 	for k, c := range t.Counts.Cells() {
 		s.cells[k].add(c, 1)
 		// Where most passes have a label, the plant has not picked among them.
@@ -191,7 +193,7 @@ type levelled struct {
 	defects, goods [kinds]float64
 	// audits counts the labels on parts that both versions passed, and flagged those that said defective.
 	audits, flagged float64
-	// leanedOn counts the good lost parts, each by how far its inspector may have leant towards a defect.
+	// leanedOn is how many lost parts may be labelled defective only because their verdict was a reject.
 	leanedOn    float64
 	secondLooks bool
 	// ofClass is the share of the defects that are of the sums' class, or one.
@@ -202,7 +204,7 @@ type levelled struct {
 const asCounted = -1
 
 // commonRate returns the sum's rate of labelling of the given rank, from the lowest.
-func (m *measure) commonRate(s *sum, rank int) float64 {
+func (m *measure) commonRate(s *sum, rank int, c claim) float64 {
 	rates := make([]float64, 0, kinds)
 	for _, scored := range m.labelled {
 		if c := &s.cells[scored.kind]; !c.empty() {
@@ -213,6 +215,12 @@ func (m *measure) commonRate(s *sum, rank int) float64 {
 		return 1
 	}
 	slices.Sort(rates)
+	// A bad batch that the lab has yet to reach lowers the rate of the joint parts alone, and to scale the others down to
+	// that would hide some of the loss. Only a rate that is far lower shows that the lab picks.
+	const picks = 3
+	if c == harmless && m.twoSided && len(rates) > 1 && rates[0] == s.cells[joint].rate() && picks*rates[0] > rates[1] {
+		rates[0] = rates[1]
+	}
 	return rates[min(rank, len(rates)-1)]
 }
 
@@ -232,7 +240,7 @@ func (m *measure) level(sums []sum, rank int, c claim, margin float64) balance {
 		if c == harmful && rank != asCounted && m.twoSided && s.skewed() {
 			own = len(m.labelled) // nothing is scaled down
 		}
-		rate, group := m.commonRate(s, own), &groups[one(s.onlyConfirmed || s.secondLooks())]
+		rate, group := m.commonRate(s, own, c), &groups[one(s.onlyConfirmed || s.secondLooks())]
 		group.audits += s.cells[neither].labelled
 		group.flagged += s.cells[neither].defective
 		b.even += rate * s.quiet
@@ -266,7 +274,7 @@ func (m *measure) level(sums []sum, rank int, c claim, margin float64) balance {
 			group.defects[scored.kind] += defects
 			group.goods[scored.kind] += goods
 			if scored.kind == lost {
-				group.leanedOn += (markedLean + (1-markedLean)*s.rejectedLost) * goods
+				group.leanedOn += s.lean / (1 - s.lean) * s.rejectedLost * goods
 			}
 			inClass, inAll = inClass+found.defective, inAll+all.defective
 			b.count(scored.defective, defects)
@@ -331,6 +339,15 @@ func showsLoss(margin float64, sums ...sum) weighing {
 		w.odds = min(w.odds, counted)
 	}
 	return w
+}
+
+// suggestsLoss is showsLoss for a decision that can be undone. A class's margin is wide enough for leaning inspectors, and
+// an allowance on all good parts would hide a rare one.
+func suggestsLoss(margin float64, sums ...sum) weighing {
+	for i := range sums {
+		sums[i].lean = likelyLean * float64(one(sums[i].class == nil))
+	}
+	return showsLoss(margin, sums...)
 }
 
 // rulesOutLoss weighs the claim that it loses less. Where a sum may be skewed, the labels must show that as they are, too.

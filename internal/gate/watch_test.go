@@ -5,13 +5,13 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 const partTime, spell = 25 * time.Millisecond, 10 * time.Minute
@@ -52,10 +52,7 @@ func (w *Watch) loss(changes ...func(*Release)) *Charge { return w.verdict(chang
 
 // charges returns the withdrawal if there is one, and else the holds.
 func (w *Watch) charges(c plan.Criteria, changes ...func(*Release)) []Charge {
-	v := w.verdict(append(changes, func(r *Release) {
-		r.Running = &c
-		eachLine(func(l *LineTerms) { l.Unwatched = c.MaxRecallDrop == nil })(r)
-	})...)
+	v := w.verdict(append(changes, func(r *Release) { r.Running = &c })...)
 	if v.Withdraw != nil {
 		return []Charge{*v.Withdraw}
 	}
@@ -185,7 +182,7 @@ func TestAClassIsTestedByItself(t *testing.T) {
 	}
 }
 
-// Inspectors take 2% of the incumbent's false rejects for defects, and none of the candidate's, which they see as passes.
+// Inspectors take 4% of the incumbent's false rejects for defects, and none of the candidate's, which they see as passes.
 func TestOnlySecondLooksProveALossThatLeaningInspectorsCouldFeign(t *testing.T) {
 	for look, want := range map[Label]bool{Unlabelled: false, Good: false, Defective: true} {
 		l := newLine(&Watch{}, "p01/l01")
@@ -193,30 +190,18 @@ func TestOnlySecondLooksProveALossThatLeaningInspectorsCouldFeign(t *testing.T) 
 		for range 30 {
 			l.add(50, 100, with(caughtDefect, shadow))
 			for range 4 {
-				l.add(49, 100, with(droppedReject, shadow))
-				l.add(49, 100, with(addedReject, shadow))
-				l.add(1, 100, with(lostDefect, shadow, func(o *Observation) { o.SecondLook = look }))
+				l.add(48, 100, with(droppedReject, shadow))
+				l.add(50, 100, with(addedReject, shadow))
+				l.add(2, 100, with(lostDefect, shadow, func(o *Observation) { o.SecondLook = look }))
 			}
 		}
 		if got := l.loss() != nil; got != want {
 			t.Errorf("second looks that say %d give %t", look, got)
 		}
-	}
-}
-
-// The same, with 4% of those false rejects. Release 3 only paused such a rollout.
-func TestInspectorsWhoLeanByFourPointsWithdrawNoEqualVersion(t *testing.T) {
-	l := newLine(&Watch{}, "p01/l01")
-	shadow := func(o *Observation) { o.Shadow = true }
-	for range 30 {
-		l.add(50, 100, with(caughtDefect, shadow))
-		for range 4 {
-			l.add(48, 100, with(droppedReject, shadow))
-			l.add(50, 100, with(addedReject, shadow))
-			l.add(2, 100, with(lostDefect, shadow))
+		if d := l.decide(); look == Unlabelled && (d.Outcome != Wait || !strings.Contains(d.Reason, "second looks would tell")) {
+			t.Errorf("without second looks HQ says %s, since %s", d.Outcome, d.Reason)
 		}
 	}
-	knownissue.Expect(t, l.loss() == nil, "it is withdrawn")
 }
 
 func TestACorrectionReplacesItsLabel(t *testing.T) {
@@ -307,15 +292,8 @@ func TestTripwireStopsAVersionThatRejectsEverythingWithin30Parts(t *testing.T) {
 	l := newLine(&Watch{}, "p01/l01")
 	l.work(20, 2, 2)
 	l.quiet(1200)
-	holds := func(parts int) bool {
-		for range parts {
-			l.add(1, 1, with(addedReject, func(o *Observation) { o.Label = Unlabelled }))
-		}
-		return len(l.charges(plan.DefaultCriteria())) > 0
-	}
-	knownissue.Expect(t, holds(30), "it serves on")
-	if !holds(120) {
-		t.Error("it serves on after 150 parts")
+	if l.add(30, 1, with(addedReject, func(o *Observation) { o.Label = Unlabelled })); len(l.charges(plan.DefaultCriteria())) == 0 {
+		t.Error("it serves on")
 	}
 }
 

@@ -3,8 +3,6 @@ package gatebench
 import (
 	"reflect"
 	"testing"
-
-	"kestrel/internal/platform/knownissue"
 )
 
 func measure(t *testing.T, o Options) []Result {
@@ -35,12 +33,14 @@ func TestGateOnSimulatedParts(t *testing.T) {
 		{"Recall 0.90, shadow first", escaped, 20, 0},
 		{"Recall 0.90, no shadow, reinspect honoured", escaped, 20, 0},
 		{"Slow labels: equal model", labelsToPass, 10, 1800},
-		{"After promotion: falls to 0.90", labelsToAlarm, 3, 3000},
+		{"After promotion: falls to 0.90", labelsToAlarm, 3, 2000},
 		{"no second looks: half the false rejects, 5% wrong", rolledBack, 4, 0},
 		{"Real rollout, second looks: one line of 600 blind, fixed", passed, 3, 0},
 		{"Real rollout, second looks: references, stale, one line blind", served, 4, 0},
 		{"Holds, second looks: the fleet falls to 0.90", minutesToHold, 1, 12},
-		{"Time, second looks: stop 0.90 in one plant, references", served, 2, 0},
+		{"Time, second looks: stop 0.90 in one plant, references", served, 3, 0},
+		{"Time, second looks: the fleet falls to 0.90, and to half", minutesToStop, 1, 17},
+		{"Time, no second looks: the fleet falls to 0.90", minutesToStop, 1, 200},
 		{"Real rollout, second looks: references, one line of 600", served, 5, 0},
 		{"Real rollout, second looks: references, stale, recall 0.90", served, 3, 0},
 		{"Real rollout, second looks: a stricter threshold", rolledBack, 2, 0},
@@ -59,11 +59,6 @@ func TestGateOnSimulatedParts(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAFallAfterThePromotionIsWithdrawnWithin2000LabelledDefects(t *testing.T) {
-	r := measure(t, Options{Seed: 42, Runs: 3, Workers: 3, Match: "After promotion: falls to 0.90"})[0]
-	knownissue.Expect(t, *r.Paired <= 2000, "it takes %v", *r.Paired)
 }
 
 func TestThresholdGateMissesOneBadLine(t *testing.T) {

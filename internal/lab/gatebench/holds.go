@@ -99,7 +99,7 @@ func (w *world) anyLine(test func(*line) bool) bool {
 	return slices.ContainsFunc(w.plants, func(p *plant) bool { return slices.ContainsFunc(p.lines, test) })
 }
 
-// pace sets the next stride to a share of the time so far, in whole steps.
+// pace sets the next stride to a share of the time so far, in whole steps. Only a twentieth of that may be over longStride.
 func (w *world) pace(elapsed, share int) {
-	w.stride = max(w.step, min(longStride, elapsed/share)/w.step*w.step)
+	w.stride = max(w.step, min(max(longStride, elapsed/20), hour, elapsed/share)/w.step*w.step)
 }

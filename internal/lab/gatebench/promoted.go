@@ -7,6 +7,9 @@ import (
 	"kestrel/internal/gate"
 )
 
+// rolloutShadow is the time at the start of a run whose parts stand for the version's rollout.
+const rolloutShadow = 30 * minute
+
 // afterPromotion returns a trial of the plants' watches and of HQ's. It counts from when the model turns bad.
 func afterPromotion(uniform wave, seconds int) func(*world) trial {
 	return func(w *world) trial {
@@ -17,7 +20,7 @@ func afterPromotion(uniform wave, seconds int) func(*world) trial {
 		w.plants = slices.DeleteFunc(w.plants, func(p *plant) bool { return len(p.lines) == 0 })
 		for _, p := range w.plants {
 			for _, l := range p.lines {
-				l.share = 1
+				l.share, l.shadow = 1, true
 			}
 		}
 		return trial{paired: w.watchUntil(seconds)}
@@ -52,7 +55,11 @@ func (w *world) watchUntil(until int) ending {
 			}
 			return false
 		})
+		if w.realistic && w.now < rolloutShadow {
+			w.wave = 1
+		}
 		w.advance()
+		w.wave = 0
 		// A sound version is looked at every half hour, which can hide a brief alarm.
 		if sound := w.now <= w.soundUntil || w.soundUntil == 0; sound && w.realistic && w.now%(30*minute) != 0 && len(w.standing()) == 0 {
 			continue

@@ -188,9 +188,16 @@ func (t *table) times() {
 	// References keep it from serving, and only labels withdraw it.
 	t.add("Time", "stop 0.90 in one plant, references", realWorld(wholeRollout, 0.90, everyHalfMinute, onlyIn("p24"), imported), target{served, 0}, t.withLooks(minutesToStop, 80))
 	stop("stop 0.90, fixed delays", noTarget, fixedDelays)
+
+	fall := func(name string, most float64, changes ...change) {
+		t.add("Time", name, realWorld(fleetDay, 0.90, append(changes, turningBad)...), t.withLooks(minutesToStop, most), target{minutesToHold, noTarget})
+	}
+	fall("the fleet falls to 0.90", 17)
+	fall("the fleet falls to 0.90, small labs", 45, smallLabs)
+	fall("the fleet falls to 0.90, and to half the false rejects", 17, keepingRejects(0.5))
 }
 
-// holdRows returns the times to hold and to withdraw after a promotion, and to ship, for three kinds of lab.
+// holdRows returns the times to hold and to withdraw after a promotion, and to ship, for four kinds of lab.
 func holdRows() (rows []row) {
 	const none = noTarget
 	plain := func(marked float64) change {
@@ -203,12 +210,18 @@ func holdRows() (rows []row) {
 	for _, lab := range []struct {
 		words  string
 		habits change
+		// promised says that the targets hold for it.
+		promised bool
 	}{
-		{"second looks", func(s *scenario) { s.looks = true }}, {"plain lab, half of the marks", plain(0.5)}, {"plain lab, all marks", plain(1)},
+		{"second looks", func(s *scenario) { s.looks = true }, true}, {"plain lab, half of the marks", plain(0.5), true},
+		{"plain lab, all marks", plain(1), true}, {"plain lab, no marks", plain(0.0002), false},
 	} {
 		add := func(name string, trial func(*world) trial, recall float64, changes []change, targets ...target) {
 			s := realWorld(trial, recall, append([]change{lab.habits}, changes...)...)
 			for _, t := range targets {
+				if !lab.promised {
+					t.most = none
+				}
 				rows = append(rows, row{"Holds, " + lab.words + ": " + name, s, t.figure, t.most})
 			}
 		}
@@ -231,15 +244,18 @@ func holdRows() (rows []row) {
 		fall("a line passes everything", 0, 8, either(70, none), oneLine, passesAll)
 		fall("a line goes blind", 0, either(25, 60), either(80, none), oneLine)
 		fall("a line falls to 0.90", 0.90, either(240, 1440), either(720, none), oneLine)
-		fall("small labs, and the fleet falls to 0.90", 0.90, none, none, smallLabs)
-		fall("half the false rejects, as the fleet falls to 0.90", 0.90, none, none, keepingRejects(0.5))
+		fall("the fleet goes blind to a class", 0.98, none, none, func(s *scenario) { s.blind = true })
+		fall("good parts an hour late, as the fleet falls to 0.90", 0.90, none, none, goodsAnHourLate)
 		ships := []target{{minutesToPass, none}, {minutesToLastLine, either(200, 350)}, {rolledBack, 1}}
 		add("ship an equal model", wholeRollout, 0.98, []change{everyHalfMinute}, ships...)
 		add("ship one with half the false rejects", wholeRollout, 0.98, []change{everyHalfMinute, rejecting(0.00125)}, ships...)
 		add("keep a sound model", wholeRollout, 0.98, nil, target{rolledBack, 1}, target{notShipped, 1})
+		add("keep one with half the false rejects, where inspectors lean", wholeRollout, 0.98, []change{leaning, rejecting(0.00125)}, target{rolledBack, 1})
+		add("stop recall 0.90", wholeRollout, 0.90, []change{everyHalfMinute}, target{minutesToWithdraw, none}, target{served, 1})
 		add("stop recall 0.96", wholeRollout, 0.96, nil, target{passed, 5})
 		add("stop a model that is blind on one line", wholeRollout, 0, []change{onlyIn("p24/l25")}, target{passed, 1})
 		add("a sound week", fleetWeek, 0.98, []change{allWeek}, target{rolledBack, 1}, target{falselyHeld, 0.5})
+		add("a week of drift, where inspectors lean", fleetWeek, 0.98, []change{allWeek, driftingRejects, leaning, byShift}, target{rolledBack, 1}, target{falselyHeld, none})
 	}
 	return rows
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A wave is given up as waiting for a person after longestWave, or after a shift if it has had ampleDefects labelled by then.
-	longestWave, ampleDefects = week, 10_000
+	// longestWave is when a wave is given up as waiting for a person.
+	longestWave = week
 	// longestPause is how long a paused rollout is left to run, since it can still be rolled back.
 	longestPause = 12 * hour
 )
@@ -109,10 +109,9 @@ func (w *world) input(waves []gate.Wave) gate.Input {
 func (w *world) runWave(in gate.Input) ending {
 	w.threshold = thresholdGate{}
 	var result ending
-	before := w.defects
 	decided := func() bool { return result.outcome != gate.Wait && result.outcome != gate.Pause }
 	for start, look, deadline := w.now, w.now, w.now+longestWave; w.now < deadline; {
-		if decided() && w.threshold.outcome != gate.Wait || w.now-start >= shift && w.defects-before >= ampleDefects {
+		if decided() && w.threshold.outcome != gate.Wait {
 			break
 		}
 		w.advance()
@@ -142,8 +141,9 @@ func (w *world) look(in *gate.Input) gate.Decision {
 		return gate.Decision{Outcome: gate.RollBack}
 	}
 	for _, p := range w.plants {
-		for _, t := range p.watch.Tallies(w.release(p)) {
-			w.pool.Take(&t)
+		tallies := p.watch.Tallies(w.release(p))
+		for i := range tallies {
+			w.pool.Take(&tallies[i])
 		}
 	}
 	in.Holds = w.standing()

@@ -101,7 +101,7 @@ type world struct {
 }
 
 func newWorld(s *scenario, random *rand.Rand) *world {
-	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay) + longestDelay*slowestLab + longStride + s.goodsLate
+	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay) + longestDelay*slowestLab + hour + s.goodsLate
 	w := &world{scenario: s, random: random, stride: s.step, pending: make([][]lot, longest/s.step+2), bad: s.only, epoch: since}
 	w.beginSpells(random.Uint64())
 	for i := range plants {

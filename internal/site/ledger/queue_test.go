@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -144,7 +145,7 @@ func (l *smallLab) inspect() {
 	}
 }
 
-// work runs eight hours, and returns what the counts show if each kind of part is taken at the lowest rate of labels, as the gate does.
+// work runs eight hours, and returns the harms that the gate finds, on as many labels as the least labelled kind leaves.
 func (l *smallLab) work() sums {
 	for window := range 48 {
 		for i := range l.plan.Lines {
@@ -165,9 +166,17 @@ func (l *smallLab) work() sums {
 	defects := func(c health.Cell) float64 { return float64(c.Defective) * lowest / rate(c) }
 	good := func(c health.Cell) float64 { return float64(c.Judged)*lowest - defects(c) }
 	all := defects(c.Both) + defects(c.OnlyIncumbent) + defects(c.OnlyCandidate)
+	var pool gate.Pool
+	pool.Take(&health.Tally{Key: health.Key{Scope: "p01", Wave: 1}, Counts: c})
+	in := gate.Input{Criteria: plan.DefaultCriteria(), Waves: []gate.Wave{{Strata: []gate.Stratum{{Scope: "p01"}}}}, Wave: 1, Lines: []gate.Line{{ID: "p01/l01", First: 1}}}
+	tests := pool.Decide(in).Evidence.Whole.Tests
+	found := func(criterion gate.Criterion, disagreements, base float64) balance {
+		net := base * tests[slices.IndexFunc(tests, func(t gate.Test) bool { return t.Criterion == criterion })].Harm
+		return balance{(disagreements + net) / 2, (disagreements - net) / 2, base}
+	}
 	return sums{
-		Recall: balance{defects(c.OnlyIncumbent), defects(c.OnlyCandidate), all},
-		Rise:   balance{good(c.OnlyCandidate), good(c.OnlyIncumbent), lowest*float64(c.Paired()) - all},
+		Recall: found(gate.RecallDrop, defects(c.OnlyIncumbent)+defects(c.OnlyCandidate), all),
+		Rise:   found(gate.FalseRejectRise, good(c.OnlyCandidate)+good(c.OnlyIncumbent), lowest*float64(c.Paired())-all),
 	}
 }
 

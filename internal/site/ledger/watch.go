@@ -41,7 +41,9 @@ func releases(m *fence.Memory, shipped map[fleet.NodeID]time.Time) (all []*relea
 			i, all = len(all), append(all, newRelease(m, r))
 		}
 		baseline, _ := f.Baseline(r)
-		terms := gate.LineTerms{ID: line.ID, Baseline: baseline.Version, Unwatched: !r.Compared(), Complete: completeUntil(line, shipped)}
+		// A rollout that turns the comparison off still has its tripwire.
+		unwatched := r.SentBack || r.Unwatched && all[i].Running == nil
+		terms := gate.LineTerms{ID: line.ID, Baseline: baseline.Version, Unwatched: unwatched, Complete: completeUntil(line, shipped)}
 		terms.AllowedLoss, terms.Lag = f.Tolerance(r)
 		if !slices.ContainsFunc(all[i].Lines, func(l gate.LineTerms) bool { return l.ID == line.ID }) {
 			all[i].Lines = append(all[i].Lines, terms)

@@ -1,0 +1,79 @@
+package gate
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/health"
+)
+
+// Under the hold 4% of the lost parts are labelled defective in both plants. In one, so were the gained parts while they were rejects.
+func TestAHoldsSumAllowsOnlyForTheLeanThatItsLabMayHave(t *testing.T) {
+	for onRejects, want := range map[int64][]string{0: {"hold p01", "withdraw p01"}, 40: {"hold p01"}} {
+		s := newSite(1)
+		common := []lot{{300, caughtDefect}, {240000, cleanPass}}
+		serving := append([]lot{{onRejects, gainedDefect}, {1000 - onRejects, addedReject}}, common...)
+		s.run(144, 1, append(serving, lot{1000, droppedReject})...)
+		s.run(1, 1, append(serving, lot{960, droppedReject}, lot{40, lostDefect})...)
+		if s.run(144, 1, append(common, lot{1000, addedReject}, lot{960, droppedReject}, lot{40, lostDefect})...); !slices.Equal(s.story, want) {
+			t.Errorf("with %d in 1,000 gained rejects called defective: got %q, want %q", onRejects, s.story, want)
+		}
+	}
+}
+
+func TestACarelessShiftHoldsNothing(t *testing.T) {
+	s := newSite(1)
+	for _, wrong := range []int64{10, 50} {
+		s.run(48, 1, lot{300, caughtDefect}, lot{wrong, lostDefect}, lot{1000 - wrong, droppedReject}, lot{wrong, gainedDefect}, lot{1000 - wrong, addedReject})
+	}
+	if len(s.story) > 0 {
+		t.Errorf("got %q", s.story)
+	}
+}
+
+// The lab has labelled the first half of the parts, which show a loss of 4%. The other half has four times the defects.
+func TestABadBatchThatHasNoLabelsYetHidesNoLoss(t *testing.T) {
+	counts := health.Counts{Both: cellOf(5*9600, 9600, 9600), OnlyIncumbent: cellOf(2*50000+5*400, 50400, 400), OnlyCandidate: cellOf(2*50000, 50000, 0)}
+	if w := rulesOutLoss(0.03, sumOf(&health.Tally{Counts: counts})); w.odds > 0 {
+		t.Errorf("%+v speaks for a loss under 3%%", w)
+	}
+}
+
+func TestARequiredLineWaitsWhileItSeemsToLoseAnything(t *testing.T) {
+	for lost, want := range map[int64]Outcome{22: Advance, 50: Wait} {
+		if d := canary(compared(20000, 400, 400), compared(1000, lost, 20)).decide(); d.Outcome != want {
+			t.Errorf("%d lost against 20 gained: %s, since %s", lost, d.Outcome, d.Reason)
+		}
+	}
+}
+
+// The plant has lifted the line's first hold on labels that have yet to make a batch for HQ.
+func TestALineThatHasLeftItsShadowHoldsNoLaterWaveForItsOwnLabels(t *testing.T) {
+	for shadow, want := range map[bool]Outcome{true: Advance, false: Wait} {
+		r := with(lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": {Both: cellOf(50, 1, 1), Neither: cellOf(1000, 0, 0)}}),
+			eachLineOf("p02/l02", func(l *Line) { l.Optional, l.First = true, 1 }))
+		r.Waves[0].Shadow = shadow
+		if d := r.decide(); d.Outcome != want {
+			t.Errorf("after a shadow (%t): %s, since %s", shadow, d.Outcome, d.Reason)
+		}
+	}
+}
+
+// The line's 30 nodes take turns, and each sends a second's records at once. A broken tool spoils every fourth of 80 parts.
+func TestARunOfTwentyCountsAboutOnceOnALineOfManyNodes(t *testing.T) {
+	const nodes, each, perSecond = 30, 20, 30 * 20
+	l := newLine(&Watch{}, "p01/l01")
+	for i := range 100 * perSecond {
+		place := i/perSecond*perSecond + i%each*nodes + i%perSecond/each
+		part := l.placed(cleanPass)
+		if n := place % 6000; n >= 5000 && n < 5080 && n%4 == 0 {
+			part = l.placed(lostDefect)
+		}
+		part.At = part.At.Add(time.Duration(place) * time.Second / perSecond)
+		l.Update(Observation{}, part)
+	}
+	if w := showsLoss(0, sumOf(new(plantTally(t, l.Watch)))); w.against != 200 || w.runs < 18 {
+		t.Errorf("ten runs of 20 count as %+v", w)
+	}
+}
