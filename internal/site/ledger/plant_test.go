@@ -87,6 +87,19 @@ func (m *machine) client() *http.Client {
 	})}
 }
 
+// processClient returns a client that sends nothing after exit. A handler can outlive its machine's stop, as it cannot
+// outlive a process, and would then ship the orderly last block of a node that is meant to have crashed.
+func (m *machine) processClient() (client *http.Client, exit func()) {
+	var exited atomic.Bool
+	inner := m.client().Transport
+	return &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+		if exited.Load() {
+			return nil, net.ErrClosed
+		}
+		return inner.RoundTrip(r)
+	})}, func() { exited.Store(true) }
+}
+
 // plant is p01, whose candidate is v2. It has a line for every eight nodes.
 type plant struct {
 	testing.TB
@@ -156,14 +169,15 @@ func (p *plant) start(machines ...*machine) {
 	for _, m := range machines {
 		var handler http.Handler
 		var run func(context.Context) error
+		client, exit := m.processClient()
 		if m.name.Role == pki.Node {
-			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: m.client(), Now: m.now}))
+			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: client, Now: m.now}))
 			m.journal.Serving()
 			m.journal.SetPlan(p.plan)
 			handler, run = m.journal.Handler(), m.journal.Run
 		} else {
 			m.ledger = must(Open(Options{
-				Dir: m.dir, Self: m.name, Agents: agents, Client: m.client(), NodeAddrs: p.nodeAddrs, Authorize: authorize, Decide: p.decide,
+				Dir: m.dir, Self: m.name, Agents: agents, Client: client, NodeAddrs: p.nodeAddrs, Authorize: authorize, Decide: p.decide,
 				Now: m.now, Withdrawn: func() []plan.Version { return nil }, Isolated: m.isolated.Load,
 			}))
 			m.ledger.SetPlan(p.plan)
@@ -180,6 +194,7 @@ func (p *plant) start(machines ...*machine) {
 			m.serves.Store(nil)
 			cancel()
 			p.check(<-done)
+			exit()
 		})
 	}
 }
