@@ -172,6 +172,7 @@ func TestRollbackWait(t *testing.T) {
 	kestrel(t, "rollback", "v2", "--wait").want(t, exitFailed, "p02/l04  a lone node", "1 line cannot leave v2 yet", "by itself once a mate is back", "rollback --to")
 
 	pretend(t, pki.ReplicaName(1), progressing(cut))
+	kestrel(t, "rollback", "v2", "--wait", "--timeout", "1ms").want(t, exitUnknown, "rolled back v2", "p07")
 	got := kestrel(t, "rollback", "v2", "--wait", "--timeout", "3s", "-o", "json")
 	got.want(t, exitUnknown, "timed out")
 	wantPhrases(t, got.stderr, "90 of 100 nodes confirmed within", "p07: no report for 6m")

@@ -19,6 +19,8 @@ import (
 const (
 	// rollbackLull is how long nothing must have confirmed before the stragglers are worth naming.
 	rollbackLull = 500 * time.Millisecond
+	// leastRollbackTime is what HQ gets to save a rollback and say whom it awaits, however short the wait for the nodes is.
+	leastRollbackTime = 5 * time.Second
 	// shownStragglers limits a live view. The final report names all.
 	shownStragglers = 10
 )
@@ -50,8 +52,14 @@ It names the nodes that it takes to be off because they are in maintenance or re
 	withTimeout := timeoutFlag(cmd, plan.RollbackPromise)
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
-		ctx, cancel := withTimeout(ctx)
+		waiting, cancel := withTimeout(ctx)
 		defer cancel()
+		if deadline, limited := waiting.Deadline(); wait && limited && time.Until(deadline) < leastRollbackTime {
+			ctx, cancel = context.WithTimeout(ctx, leastRollbackTime)
+			defer cancel()
+		} else {
+			ctx = waiting
+		}
 		result, err := hq.RollbackAs(ctx, v, api.RollbackRequest{Options: options(), To: to.Version, WithoutFallback: withoutFallback})
 		if errors.Is(err, hqclient.ErrUnavailable) || errors.Is(err, hqclient.ErrOutcomeUnknown) {
 			return fmt.Errorf("%w\nIn a plant that has not obeyed, run 'kestrel plant rollback %s'. "+
@@ -60,7 +68,7 @@ It names the nodes that it takes to be off because they are in maintenance or re
 		if err != nil || !wait {
 			return a.showChange(result, err)
 		}
-		return a.awaitRollback(ctx, hq, v, result)
+		return a.awaitRollback(ctx, waiting, hq, v, result)
 	})
 	return cmd
 }
@@ -77,7 +85,8 @@ type rollbackReport struct {
 	Took  float64 `json:"took_s"`
 }
 
-func (a *app) awaitRollback(ctx context.Context, hq *hqclient.Client, v plan.Version, result api.Result) error {
+// awaitRollback follows the rollback until waiting ends. If HQ has said nothing by then, it has until ctx ends.
+func (a *app) awaitRollback(ctx, waiting context.Context, hq *hqclient.Client, v plan.Version, result api.Result) error {
 	w := &rollbackWait{started: a.started}
 	w.Version, w.Epoch, w.Changed, w.Saved = v, result.Epoch, result.Changed, w.elapsed()
 	w.Summary, w.Details = result.Summary, result.Details
@@ -87,7 +96,15 @@ func (a *app) awaitRollback(ctx context.Context, hq *hqclient.Client, v plan.Ver
 			return err
 		}
 	}
-	last, err := follow(a.stderr, hq.WatchRollback(ctx, v), w, w.observe)
+	last, err := follow(a.stderr, hq.WatchRollback(waiting, v), w, w.observe)
+	if last == nil {
+		if r, failure := hq.RollbackProgress(ctx, v); failure == nil {
+			last = &r
+			if w.observe(r) {
+				err = nil
+			}
+		}
+	}
 	if last == nil {
 		return outcomeUnknown(fmt.Errorf("HQ has saved the rollback, but could not say how far it has come: %w", err))
 	}
