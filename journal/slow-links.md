@@ -52,4 +52,23 @@ Nothing was tuned for speed here. Replicas still expect short round trips betwee
 On a round trip of 3.8 s, the window took over a minute to fill 100 Mbps: it starts at 64 kB, and needs 47 MB. Growing faster for everyone is not safe. The window overshoots by one step,
 so doubling queues a whole round trip more on a link that turns out slow, and reports and confirmations wait in that queue. Only a known rate tells a fast link from a slow one beforehand.
 With `link_rate`, the second round has a quarter of what that rate holds, and the usual steps take it there within ten round trips. I first gave it a sixteenth, which reached only 33%: a step builds on the window that the last round met, and so lags. The whole rate at once would send 47 MB into
-a link that may be shared or misstated. Below about 40 ms at 100 Mbps, a quarter is less than the second window, so nothing changes. This ran only in the window's own model of a link, not on TCP.
+a link that may be shared or misstated. Below about 40 ms at 100 Mbps, a quarter is less than the second window, so nothing changes.
+
+## Without a stated rate
+
+"Only a known rate" was too strong. A request's bytes come no faster than the link carries them, so the time from its first byte to its last bounds what the link holds.
+While that bound is above the window and there has been no queue, the window now also grows by what arrives. That doubles a large one each round trip, which before grew by half in two, and can triple one under 1 MB.
+I did not jump to the measured rate, or quadruple: a shaper that lets bursts pass shows a rate that it does not sustain, and a rollback would wait behind the excess. Doubling risks one round trip of queue there. No such shaper was tried.
+
+`BenchmarkADownloadOverALongLinkOfUnknownRate` runs on the lab's network at a round trip of 3.8 s. That has TCP connections and their handshakes, but no slow start and no loss. Three runs each, on a busy machine, in seconds:
+
+| Design | 400 MB at 100 Mbps | Slowest call beside it | 40 MB at 10 Mbps | Slowest call beside it |
+|---|---|---|---|---|
+| Before | 121 to 125 | 5.2 | 86 | 6.3 |
+| Only windows over 1 MB grow so | 93 | 6.0 | 77 | 5.4 |
+| All do, and 15 connections open beside the manifest's | 85 | 6.0 | 70 | 6.5 |
+
+A trace showed why the second was not enough: the window went 64, 96, 128, 160 kB, because most requests were waiting for a handshake. Letting a small window run three times ahead gained about 1.5 round trips, and lengthened the queue.
+Opening all 64 connections at once would put their handshakes in the queue of a slow link, so I did not try it.
+
+The wire alone needs 32 s. In one traced run of the second design at 100 Mbps, connecting and the manifest took about 26 s, and the link was full at about 75 s. With the rate stated it was full at 46 s, and the download took 64 s. So `link_rate` still pays.

@@ -3,7 +3,9 @@ package modelstore
 import (
 	"context"
 	"errors"
+	"net/http"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,39 @@ type outcome struct {
 	sample
 	bytes int
 	err   error
+}
+
+// On a link with a round trip above longRoundTrip, earlyConnections are opened beside the manifest's. Their handshakes
+// have fewer bytes than the first window.
+const (
+	longRoundTrip    = 500 * time.Millisecond
+	earlyConnections = 15
+)
+
+// connectAhead opens the connections of the first rounds, each of which would otherwise bring nothing for three round trips.
+// finish gives them one more round trip at most.
+func (d *download) connectAhead(ctx context.Context, c *call) (finish func()) {
+	if !c.Far || c.RoundTrip <= longRoundTrip {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var connecting sync.WaitGroup
+	for range min(earlyConnections, d.model.Size/minRequest) {
+		connecting.Go(func() {
+			req, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+c.Addr+PathPrefix, nil)
+			if err != nil {
+				return
+			}
+			if resp, err := c.Client.Do(req); err == nil { // any answer leaves the connection open
+				resp.Body.Close()
+			}
+		})
+	}
+	return func() {
+		defer cancel()
+		defer time.AfterFunc(c.RoundTrip, cancel).Stop()
+		connecting.Wait()
+	}
 }
 
 // pullFromFar gets all that is wanted in many small requests, each on a connection that carries nothing else meanwhile.

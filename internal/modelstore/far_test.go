@@ -136,3 +136,22 @@ func TestADownloadKeepsAFarSourceWhileItsWindowOpens(t *testing.T) {
 		t.Errorf("after %d bytes it leaves the source: %v", c.bytes.Load(), reason)
 	}
 }
+
+func TestAVeryLongLinkGetsItsFirstConnectionsWhileTheManifestIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	var connected sync.WaitGroup
+	connected.Add(earlyConnections)
+	hq := r.holder(pki.HQ).inject(func(w http.ResponseWriter, req *http.Request, store http.Handler) {
+		if req.Method == http.MethodHead {
+			connected.Done()
+		}
+		connected.Wait()
+		store.ServeHTTP(w, req)
+	})
+	agent := r.machine(pki.Site)
+	agent.fetchFrom(func() []Source {
+		return []Source{{Addr: hq.addr, Client: agent.client, Far: true, RoundTrip: time.Second}}
+	}).succeeds()
+	hq.sentAbout(2)
+}

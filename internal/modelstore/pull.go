@@ -96,6 +96,7 @@ func (d *download) stillAlive() {
 
 func (d *download) pullManifest(ctx context.Context, c *call) error {
 	c.bbr.Store(c.Far) // the manifest has only one connection
+	defer d.connectAhead(ctx, c)()
 	return d.get(ctx, c, "/manifest?", func(r io.Reader) error {
 		raw, err := io.ReadAll(io.LimitReader(r, maxManifest))
 		if err == nil {

@@ -17,7 +17,6 @@ const (
 	minRequest   = 16 << 10
 	usualRequest = 48 << 10
 	firstWindow  = 4 * minRequest
-	largeWindow  = rpc.MaxConnections * minRequest
 	// queueTarget is the least that a download aims to add to a link's round trip. On a long one it is a tenth.
 	queueTarget = 15 * time.Millisecond
 	// Loss makes a request take several round trips. Beyond usualTrips, smaller requests on more connections do better.
@@ -133,7 +132,7 @@ func (w *window) observe(s sample) (roundEnded bool) {
 		return false
 	}
 	w.took = r.took / time.Duration(len(r.roundTrips))
-	first := w.size == 0
+	first := r.began == 0
 	w.adjust()
 	if first && w.caution+w.shared == 0 {
 		w.size = max(w.size, int(float64(w.rate)/8*w.base.Seconds()/headStart))
@@ -142,14 +141,15 @@ func (w *window) observe(s sample) (roundEnded bool) {
 	return true
 }
 
-// open lets a large window go on doubling each round trip, by what has arrived, until the link is full. A request's bytes
+// open grows the window by what has arrived, which doubles the rate each round trip, until the link is full. A request's bytes
 // come no faster than the link carries them, so the time between its first and its last shows how much more that holds.
 func (w *window) open(s sample) {
-	bytes := s.window / rpc.MaxConnections // the request had at least these
+	bytes := max(minRequest, s.window/rpc.MaxConnections) // the request had at least these
 	holds := scaled(bytes, ratio(w.base, max(s.ended-s.answered, time.Microsecond)))
-	if !w.filled && w.size >= largeWindow && w.size < holds && s.answered-s.sent <= w.base+w.target()/2 {
-		w.size += bytes
+	if w.filled || w.shared > 0 || w.bytes() >= holds || s.answered-s.sent > w.base+w.target()/2 {
+		return
 	}
+	w.size = min(holds, w.bytes()+bytes)
 }
 
 // adjust sets the window at the end of a round.
@@ -192,7 +192,7 @@ func (w *window) steer(aim time.Duration) {
 	switch {
 	case w.caution > 0:
 		w.size = scaled(met, min(ratio(aim, w.round.roundTrip()), bound, gentleStep))
-	case w.bytes() >= largeWindow:
+	case w.bytes() >= rpc.MaxConnections*minRequest:
 		w.size = max(w.size, scaled(met, min(bound, briskStep)))
 	default:
 		// Growth follows the bytes that have arrived, since new connections take some round trips to bring any.
