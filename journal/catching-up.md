@@ -69,9 +69,27 @@ catalogue for a plant that has another history's.
 
 - HQ opened on one agent's word, though its mate had later changes at the same epoch. It now waits the grace for each agent.
 - `rollback --wait` exited 0 for a plant that HQ knew only by name, or took to be in maintenance. It never ended for a diverged plant that had been retired.
-- A version or token that only a diverged plant knew could not be ended. HQ now records those of the plan that it is shown. A token whose name HQ has given to another
-  still needs a rejoin, and `token revoke` then exits 3.
+- A version or token that only a diverged plant knew could not be ended. HQ now records those of the plan that it is shown.
 - `restore --from-plant` borrowed HQ's own log back from an agent that had missed the lost changes.
+
+## Names that two histories share
+
+Three later faults came from taking a name for one thing in both histories.
+
+- **Tokens** are now ended by hash. One whose name has been given again is recorded as `NAME~HASH`. Refusing to give the name again would not do, since the plant may call only afterwards.
+  The same change mended a burial, which had dropped the revocation of such a token.
+- **A version** with the same name and files in both has the higher generation, whichever HQ hears first. Otherwise the rollback before a `publish --from` withdrew the name in the plant that served it.
+- **A rollback** that HQ has only from a plan gets its author when the copy comes, and its model's record, marked as deleted.
+
+## Tests that had become weaker
+
+`TestLinesChangeOnlyWhenTheyShould` never told HQ that a plant had reported, so after one restore it skipped a check for ever. It now does, and also wants any line with a lost plan to be awaited.
+That failed at once: a plant that left the fleet file unheard and then returned to it was awaited by no rollback. A returning plant now counts as unheard.
+
+A loss of HQ's disks before the first copy of a change is too short to hit by timing. `TestHQLosesItsDisksBeforeAnyCopyHasItsLastChanges` gives real agents their earlier copies back, and leaves them their plans.
+
+Tokens, sessions and sign-outs each asked the state and the identity folder in their own way. `server.ended` now joins the two once for each state. The other replicas are still asked without a majority, and a session's
+ending in the log is still told from one that only the folder knows, since only the second can leave an order to lift.
 
 ## What it costs
 

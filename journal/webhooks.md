@@ -50,3 +50,8 @@ Signing takes a few lines of our own, so that the standard's Go library is an in
 The fleet's series move to another instance at an election, and the new leader's first scrape may show every plant silent.
 The rules drop the instance and look back a minute, so a real alert lasts through the gap; they then hold for two, so that
 one such scrape fires nothing. An age of reports would not do, because it starts again at zero with each leader.
+
+## Rejected messages in a backup
+
+A backup holds no feeds, only marks on each webhook. The rejected messages now go there too, and a restore keeps those of the backup and of the state that it replaces, each once.
+Winding the feed back to the oldest rejected event would have needed no field, but repeats every later event under a new id.
