@@ -16,6 +16,11 @@ type Line struct {
 	ID     fleet.LineID
 	Intent Intent
 	Nodes  []Node
+	// Model is the name that the row is about. If Parks is set it is about all, and each node shows its gravest.
+	Model fleet.ModelName
+	Parks bool
+	// Tracks then has a row for each name that is not parked.
+	Tracks []Line
 }
 
 // State returns whether the line gives verdicts.
@@ -26,7 +31,10 @@ func (l *Line) State() api.LineState {
 
 // state also reports whether an unknown line is silent: no node that its agents hear serves, and they do not hear the rest.
 func (l *Line) state() (_ api.LineState, silent bool) {
-	var judging, failing, serving bool
+	if t := l.failingTrack(); t != nil {
+		return t.state()
+	}
+	var judging, failing, serving, parked bool
 	expected, out, down, built := 0, 0, 0, false
 	for i := range l.Nodes {
 		n := &l.Nodes[i]
@@ -34,6 +42,7 @@ func (l *Line) state() (_ api.LineState, silent bool) {
 			judging = judging || n.Report.Parts == health.PartsJudged
 			failing = failing || n.Report.Parts == health.PartsUnjudged
 			serving = serving || n.Report.Serving != ""
+			parked = parked || l.Parks && n.Report.Track("").Parked()
 		}
 		built = built || !n.NotBuilt
 		if n.Maintenance || n.NotBuilt {
@@ -55,6 +64,8 @@ func (l *Line) state() (_ api.LineState, silent bool) {
 		return api.LineStalled, false
 	case serving:
 		return api.LineServing, false
+	case parked:
+		return api.LineParked, false
 	case out == expected:
 		return api.LineStopped, false
 	}
@@ -79,6 +90,10 @@ func (l *Line) FailsOn(v plan.Version) bool {
 func (l *Line) Status() api.LineStatus {
 	view := api.LineStatus{ID: l.ID, Intended: l.Intent.Version, Age: Seconds(l.age())}
 	view.State, view.Silent = l.state()
+	for i := range l.Tracks {
+		view.Tracks = append(view.Tracks, l.Tracks[i].trackStatus())
+		view.Versions = append(view.Versions, view.Tracks[i].Versions...)
+	}
 	for i := range l.Nodes {
 		n := &l.Nodes[i]
 		if v := n.Report.Serving; n.Known() && v != "" && !slices.Contains(view.Versions, v) {
@@ -86,7 +101,9 @@ func (l *Line) Status() api.LineStatus {
 		}
 	}
 	slices.Sort(view.Versions)
-	switch {
+	switch t := l.failingTrack(); {
+	case t != nil:
+		view.Reason = fmt.Sprintf("model %s: %s", t.Model, t.Status().Reason)
 	case view.State == api.LineStalled:
 		view.Reason = "parts arrive and get no verdict" + l.firstTrouble()
 	case view.State == api.LineStopped:
@@ -158,7 +175,11 @@ func (l *Line) Add(to *api.Account, scope fleet.Scope) {
 		if !scope.Covers(string(n.ID)) {
 			continue
 		}
-		to.Nodes = append(to.Nodes, n.Status())
+		status := n.Status()
+		if l.Parks {
+			status.Models = n.models()
+		}
+		to.Nodes = append(to.Nodes, status)
 		if n.Cloned {
 			to.Cloned = append(to.Cloned, ClonedAlarm(string(n.ID)))
 		}
@@ -167,12 +188,14 @@ func (l *Line) Add(to *api.Account, scope fleet.Scope) {
 
 // impairments returns a warning for each thing that some node says is wrong with the line's verdicts.
 func (l *Line) impairments() (all []api.Warning) {
-	for i := range l.Nodes {
-		n := &l.Nodes[i]
-		kind := n.Report.Impairment.Known()
-		if kind != "" && n.Known() && !slices.ContainsFunc(all, func(w api.Warning) bool { return w.Kind == string(kind) }) {
-			reason := fmt.Sprintf("at %s, %s", n.ID, kind.Words())
-			all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(l.ID), Reason: reason}, Kind: string(kind)})
+	for _, t := range l.Loaded() {
+		for i := range t.Nodes {
+			n := &t.Nodes[i]
+			kind := n.Report.Impairment.Known()
+			if kind != "" && n.Known() && !slices.ContainsFunc(all, func(w api.Warning) bool { return w.Kind == string(kind) }) {
+				reason := Under(t.Model, fmt.Sprintf("at %s, %s", n.ID, kind.Words()))
+				all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(l.ID), Reason: reason}, Kind: string(kind)})
+			}
 		}
 	}
 	return all

@@ -24,6 +24,8 @@ type Evidence struct {
 	Contact
 	// Report is the newest, however old. Its ID is empty if there is none.
 	Report health.Node
+	// whole is the report on all model names, once Focus has narrowed Report to one.
+	whole *health.Node
 	// Down says that the node's site agents were reporting all through its silence, so the plant's link is not the cause.
 	Down bool
 	// Cloned says that two machines have run with the node's key at once. Either may have written the report.
@@ -58,7 +60,7 @@ func (n *Node) State() health.State {
 }
 
 // Serves reports whether the node is known to stamp its verdicts with the version now.
-func (n *Node) Serves(v plan.Version) bool { return n.Known() && n.Report.Serving == v }
+func (n *Node) Serves(v plan.Version) bool { return n.Known() && n.all().Serves(v) }
 
 // Left reports whether the node says that it is off for good a version that was withdrawn at the epoch. Age does not matter,
 // since no node goes back on a withdrawal. One whose disk has failed relies on another disk of its plant to remember that.
@@ -68,7 +70,7 @@ func (n *Node) Left(v plan.Version, withdrawn plan.Epoch) bool {
 	if r.Withdrawn != nil { // release 3 gives only its epoch
 		saved = slices.Contains(r.Withdrawn, v) && (r.Unsaved == 0 || saved)
 	}
-	return r.ID != "" && !n.Cloned && saved && r.Serving != v
+	return r.ID != "" && !n.Cloned && saved && !n.all().Serves(v)
 }
 
 // CopiedSince reports whether the node's key came from another machine at or after the epoch. That machine may be cut off
@@ -84,7 +86,7 @@ func (n *Node) CopyTrouble() string {
 // No node served the version before the epoch first.
 func (n *Node) CountServing(r *api.RollbackStatus, first plan.Epoch) {
 	switch {
-	case n.Report.Serving == r.Version:
+	case n.all().Serves(r.Version):
 		r.Serving++
 	case n.Report.ID == "" || n.Cloned || n.CopiedSince(first):
 		r.Serving++

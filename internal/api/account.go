@@ -1,6 +1,9 @@
 package api
 
 import (
+	"maps"
+	"slices"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
@@ -15,9 +18,11 @@ type Account struct {
 	// Cloned lists the names under which two machines have run at once.
 	Cloned []Obstacle `json:"cloned_machines,omitempty"`
 	// Warnings says what is wrong with the records and labels that the site agents keep, and with many of a line's verdicts.
-	Warnings []Warning    `json:"warnings,omitempty"`
-	Lines    []LineStatus `json:"lines,omitempty"`
-	Nodes    []NodeStatus `json:"nodes"`
+	Warnings []Warning `json:"warnings,omitempty"`
+	// Unstocked names the plants that could not change to some of their model names while cut off.
+	Unstocked []Obstacle   `json:"unstocked_plants,omitempty"`
+	Lines     []LineStatus `json:"lines,omitempty"`
+	Nodes     []NodeStatus `json:"nodes"`
 }
 
 // LineAlarm is one sign that a line's watch has seen.
@@ -54,6 +59,9 @@ type NodeStatus struct {
 	Awaited bool `json:"awaited,omitempty"`
 	// NotBuilt marks an unknown node that has never enrolled.
 	NotBuilt bool `json:"not_built,omitempty"`
+	// Models is set on a line with several model names. It has the version that the node serves under each that is loaded.
+	// The fields above are then those of the name that most needs attention.
+	Models map[string]plan.Version `json:"models,omitzero"`
 }
 
 // LineStatus is one line.
@@ -69,6 +77,21 @@ type LineStatus struct {
 	Silent bool `json:"silent,omitempty"`
 	// Reason says why it gives no verdicts.
 	Reason string `json:"reason,omitempty"`
+	// Tracks is set on a line with several model names. It leaves out those that are parked.
+	Tracks []TrackStatus `json:"tracks,omitempty"`
+}
+
+// TrackStatus is one model name on one line.
+type TrackStatus struct {
+	Model    fleet.ModelName `json:"model"`
+	State    LineState       `json:"state"`
+	Intended plan.Version    `json:"intended,omitempty"`
+	Versions []plan.Version  `json:"versions,omitempty"`
+	// Serving counts the nodes that have it loaded, and InUse says that any of them has lately had a part for it.
+	Serving int  `json:"nodes_serving"`
+	InUse   bool `json:"in_use"`
+	// NoSlot says that no node gives a second opinion, for want of a slot.
+	NoSlot bool `json:"no_slot,omitempty"`
 }
 
 // Alarming reports whether the line gives no verdicts, or may well give none.
@@ -90,9 +113,24 @@ const (
 	LineStopped       LineState = "stopped"
 	LineInMaintenance LineState = "maintenance"
 	LineNotBuilt      LineState = "not_built"
+	// LineParked means that the line has several model names, and no station has asked for any.
+	LineParked LineState = "parked"
 )
+
+// Resting reports whether a line in this state is meant to give no verdicts.
+func (s LineState) Resting() bool {
+	return s == LineInMaintenance || s == LineNotBuilt || s == LineParked
+}
 
 // NeverHeard reports whether the node may be judging parts, with a version that this observer has no word of.
 func (n NodeStatus) NeverHeard() bool {
 	return n.State == health.Unknown && n.Epoch == 0 && !n.Maintenance && !n.NotBuilt
+}
+
+// Versions returns what the node serves under all model names.
+func (n NodeStatus) Versions() []plan.Version {
+	if n.Models != nil || n.Version == "" {
+		return slices.Sorted(maps.Values(n.Models))
+	}
+	return []plan.Version{n.Version}
 }

@@ -58,9 +58,10 @@ type File struct {
 // FleetRequest replaces the roster.
 type FleetRequest struct {
 	Options
-	File    File          `json:"file"`
-	Initial plan.Version  `json:"initial,omitempty" doc:"The good version of the new lines, and of those that have none."`
-	Retire  []fleet.Scope `json:"retire,omitempty" doc:"The lines and plants that the file is meant to stop, although they may be running."`
+	File     File           `json:"file"`
+	Initial  plan.Version   `json:"initial,omitempty" doc:"The good version of the new lines, and of those that have none."`
+	Initials []plan.Version `json:"initials,omitempty" doc:"The same for further model names, one version of each."`
+	Retire   []fleet.Scope  `json:"retire,omitempty" doc:"The lines and plants that the file is meant to stop, although they may be running."`
 
 	ShortenRetention bool `json:"shorten_retention,omitempty" doc:"Go ahead although the file deletes records that a plant now keeps."`
 }
@@ -87,7 +88,7 @@ type RollbackRequest struct {
 // PublishRequest gives a version's name to bytes that have been uploaded.
 type PublishRequest struct {
 	Options
-	Model    plan.Model        `json:"model" doc:"What the upload returned."`
+	Model    plan.Model        `json:"model" doc:"What the upload returned. Add name for a model other than inspect."`
 	Metadata map[string]string `json:"metadata,omitempty" doc:"Free notes, such as the training run. At most 64 keys and 16 KiB."`
 }
 

@@ -113,8 +113,10 @@ type Obstacle struct {
 // RolloutStatus is one rollout.
 type RolloutStatus struct {
 	Version plan.Version `json:"version"`
-	State   Phase        `json:"state"`
-	Wave    int          `json:"wave"`
+	// Model is left out for the default name.
+	Model fleet.ModelName `json:"model,omitempty"`
+	State Phase           `json:"state"`
+	Wave  int             `json:"wave"`
 	// Reason says in plain words what the rollout waits for, or why it ended.
 	Reason string `json:"reason"`
 	// Blockers lists the first of the required nodes and lines that hold the wave back, out of Blocked.

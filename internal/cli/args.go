@@ -50,7 +50,6 @@ func reasonFlag(cmd *cobra.Command, required bool) *string {
 // mistaken names the commands that people look for in the wrong group.
 var mistaken = map[string]string{
 	"rollout status":   "'kestrel status', or 'kestrel rollout explain VERSION'",
-	"rollout list":     "'kestrel status', or 'kestrel model list'",
 	"rollout rollback": "'kestrel rollback VERSION'",
 	"model rollback":   "'kestrel rollback VERSION'",
 	"fleet status":     "'kestrel status'",

@@ -2,18 +2,20 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 func (a *app) fleetCommand() *cobra.Command {
 	var dryRun, shorten bool
-	var initial versionFlag
-	var retire []string
+	var initials, retire []string
 	apply := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Replace the roster of plants, lines and nodes",
@@ -22,11 +24,12 @@ Without --initial, a new line inherits its plant's good versions, and one that i
 A file that would stop a running line or drop a plant is refused, unless --retire names it.`,
 		Example: `  kestrel fleet apply fleet.yaml --dry-run
   kestrel fleet apply fleet.yaml --initial v1
+  kestrel fleet apply fleet.yaml --initial knuckle-1,shaft-1
   kestrel fleet apply fleet.yaml --retire p01/l03`,
 		Args: arguments(1, 1),
 	}
 	apply.Flags().BoolVar(&dryRun, "dry-run", false, "show the differences and change nothing")
-	apply.Flags().Var(&initial, "initial", "the good version of the new lines, and of those that have none")
+	apply.Flags().StringSliceVar(&initials, "initial", nil, "the good `version` of the new lines, and of those that have none; one for each model name")
 	apply.Flags().StringSliceVar(&retire, "retire", nil, "the running `lines` and plants that the file is meant to stop")
 	apply.Flags().BoolVar(&shorten, "shorten-retention", false, "let the file delete records that a plant now keeps")
 	options := changeFlags(apply, false)
@@ -35,7 +38,21 @@ A file that would stop a running line or drop a plant is refused, unless --retir
 		if err != nil {
 			return err
 		}
-		req := api.FleetRequest{Options: options(), File: file, Initial: initial.Version, ShortenRetention: shorten}
+		req := api.FleetRequest{Options: options(), File: file, ShortenRetention: shorten}
+		for i, text := range initials {
+			v, err := plan.ParseVersion(text)
+			switch {
+			case err != nil:
+				return badInput(fmt.Errorf("--initial: %w", err))
+			case i == 0:
+				req.Initial = v
+			default:
+				req.Initials = append(req.Initials, v)
+			}
+		}
+		if len(initials) == 0 && apply.Flags().Changed("initial") {
+			return badInput(errors.New("--initial names no version"))
+		}
 		for _, scope := range retire {
 			req.Retire = append(req.Retire, fleet.Scope(scope))
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/cli/registry"
+	"kestrel/internal/fleet"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
@@ -39,6 +41,7 @@ A folder is uploaded whole, and needs a model.json. A file brings the model.json
 An oci:// URL names what 'oras push' has put into a registry. Its annotations become the version's metadata.
 A name stands for the same bytes for ever. After a false alarm, --from gives a withdrawn version's bytes a new name.`,
 		Example: `  kestrel model publish ./model --version v2
+  kestrel model publish ./k7 --version k7 --model knuckle-top
   kestrel model publish export/model.onnx --version v2
   kestrel model publish oci://registry.example.com/vision/cracks:v2 --version v2 --meta run=4711
   kestrel model publish --from v2 --version v2b --reason "the labels were wrong, not the model"`,
@@ -48,7 +51,9 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 	cobra.CheckErr(cmd.MarkFlagRequired("version"))
 	cmd.Flags().Var(&from, "from", "take the bytes of this published version; needs --reason")
 	meta := cmd.Flags().StringArray("meta", nil, "a note to keep with the version, as `KEY=VALUE`; may be repeated")
+	name := cmd.Flags().String("model", fleet.ModelName("").String(), "the `name` under which stations ask for it")
 	cmd.MarkFlagsMutuallyExclusive("from", "meta")
+	cmd.MarkFlagsMutuallyExclusive("from", "model")
 	options := changeFlags(cmd, false)
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		switch {
@@ -62,6 +67,10 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 			return err
 		}
 		req := api.PublishRequest{Options: options(), Metadata: metadata}
+		req.Model.Name, err = fleet.ParseModelName(*name)
+		if err := cmp.Or(err, fleet.CheckName(*name)); err != nil {
+			return badInput(err)
+		}
 		if reference, ok := strings.CutPrefix(args[0], registry.Scheme); ok {
 			return a.showChange(a.uploadFromRegistry(ctx, hq, reference, version.Version, req))
 		}
@@ -154,6 +163,12 @@ func (a *app) modelListCommand() *cobra.Command {
 						plain.of("%s", m.Version), plain.of("%s", words.Size(m.Size)), faint.of("%.12s", m.Digest),
 						plain.of("%s", localTime(m.Published)), plain.of("%s", m.By), modelState(m),
 					})
+				}
+				if slices.ContainsFunc(models, func(m api.Model) bool { return m.Name != "" }) {
+					rows[0] = slices.Insert(rows[0], 1, header("MODEL")...)
+					for i, m := range models {
+						rows[i+1] = slices.Insert(rows[i+1], 1, plain.of("%s", m.Name))
+					}
 				}
 				p.table("", rows)
 			})

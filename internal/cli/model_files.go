@@ -80,6 +80,9 @@ func (a *app) modelShowCommand() *cobra.Command {
 					cells("Size", words.Size(m.Size)), cells("Digest", m.Digest.String()),
 					cells("Published", localTime(m.Published)+" by "+m.By),
 				}
+				if m.Name != "" {
+					rows = append(rows, cells("Model", m.Name.String()))
+				}
 				if m.From != "" {
 					rows = append(rows, cells("Files of", string(m.From)))
 				}

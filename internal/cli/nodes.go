@@ -27,6 +27,7 @@ func drawAlarms(p *page, a api.Account) {
 	drawSection(p, noted(words.Blind(a)), words.LineAlarms(a), shownTroubles)
 	drawSection(p, alarm.of("Two machines under one name"), a.Cloned, shownTroubles)
 	drawSection(p, wary.of("Warnings"), words.Warnings(a), shownTroubles)
+	drawSection(p, wary.of("Plants that could not change to every model while cut off"), a.Unstocked, shownBlockers)
 	p.gap()
 }
 
@@ -34,11 +35,12 @@ func drawAlarms(p *page, a api.Account) {
 func nodeTable(p *page, nodes []api.NodeStatus) {
 	rows := [][]span{header("NODE", "STATE", "SERVING", "EPOCH", "HEARD", "")}
 	for _, n := range nodes {
-		serving := plain.of("%s", cmp.Or(n.Version, "nothing"))
+		versions := prose.List(n.Versions(), shownBlockers)
+		serving := plain.of("%s", cmp.Or(versions, "nothing"))
 		if n.State == health.Unknown {
 			serving = faint.of("?")
-			if n.Version != "" {
-				serving = faint.of("? (was %s)", n.Version)
+			if versions != "" {
+				serving = faint.of("? (was %s)", versions)
 			}
 		}
 		rows = append(rows, []span{
@@ -47,6 +49,30 @@ func nodeTable(p *page, nodes []api.NodeStatus) {
 		})
 	}
 	p.table("", rows)
+}
+
+// trackTable lists the model names that are loaded on the lines that have several.
+func trackTable(p *page, lines []api.LineStatus) {
+	rows := [][]span{header("LINE", "MODEL", "STATE", "NODES", "SERVING", "")}
+	for _, line := range lines {
+		for _, t := range line.Tracks {
+			state, note := wary.of("%s", t.State), span{}
+			switch {
+			case t.State == api.LineServing && t.InUse:
+				state = well.of("in use")
+			case t.State == api.LineServing:
+				state = faint.of("idle")
+			}
+			if t.NoSlot && t.InUse {
+				note = wary.of("no second opinion, for want of a slot")
+			}
+			rows = append(rows, []span{plain.of("%s", line.ID), plain.of("%s", t.Model), state, plain.of("%d", t.Serving), plain.of("%s", prose.Some(t.Versions)), note})
+		}
+	}
+	if len(rows) > 1 {
+		p.gap()
+		p.table("", rows)
+	}
 }
 
 // troubleTable lists the nodes that need attention, in at most limit rows.

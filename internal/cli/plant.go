@@ -78,6 +78,7 @@ func drawPlant(p *page, s api.SiteStatus, everyNode bool) {
 		groupTable(p, "LINE", s.Nodes, lineOf, nil)
 		troubleTable(p, s.Nodes, len(s.Nodes))
 	}
+	trackTable(p, s.Lines)
 	drawScoring(p, s.Scoring)
 	drawLocalDecisions(p, s)
 }

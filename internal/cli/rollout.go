@@ -27,6 +27,7 @@ func (a *app) rolloutCommand() *cobra.Command {
 	cmd.AddCommand(
 		a.rolloutPlanCommand(),
 		a.rolloutStartCommand(),
+		a.rolloutListCommand(),
 		a.rolloutWaitCommand(),
 		a.rolloutExplainCommand(),
 		a.rolloutReportCommand(),

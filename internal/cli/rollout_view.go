@@ -17,8 +17,12 @@ func rolloutHeading(r api.RolloutStatus) []span {
 	if !r.Ended.IsZero() {
 		when = "ended " + localTime(r.Ended)
 	}
+	title := string(r.Version)
+	if r.Model != "" {
+		title += " of " + r.Model.String()
+	}
 	return []span{
-		strong.of("Rollout %s  ", r.Version), noted(words.Phase(r.State)),
+		strong.of("Rollout %s  ", title), noted(words.Phase(r.State)),
 		plain.of("  %s  ", words.Wave(r)), faint.of("%s", when),
 	}
 }

@@ -16,9 +16,13 @@ import (
 
 const (
 	// shownPlants is the most plants that each get a row. In a larger fleet, the quiet ones share rows.
-	shownPlants   = 30
+	shownPlants = 30
+	// screenRows is what a fleet with many model names has to fit.
+	screenRows    = 50
 	shownTroubles = 12
 	shownEnded    = 2
+	// With more than shownInFull rollouts, the first shownBlockers get a row each.
+	shownInFull = 2
 )
 
 // statusViewer shows the status of a scope.
@@ -58,6 +62,9 @@ func (v statusViewer) draw(p *page, s api.Status) {
 		var troubles page
 		troubleTable(&troubles, slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants)), shownTroubles)
 		room := shownPlants
+		if len(s.Totals.Serving) > shownPlants {
+			room = max(shownBlockers, screenRows-len(p.lines)-len(troubles.lines)-4)
+		}
 		if v.window != nil {
 			room = max(shownBlockers, v.window().height-len(p.lines)-len(troubles.lines)-4)
 		}
@@ -77,6 +84,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 		troubleTable(p, nodes, math.MaxInt)
 	default:
 		nodeTable(p, nodes)
+		trackTable(p, s.Lines)
 	}
 }
 
@@ -88,10 +96,13 @@ func drawUnwatched(p *page, s api.Status) {
 	p.gap()
 	p.line(wary.of("Lines whose recall nothing watches"))
 	var rows [][]span
-	for _, u := range s.Unwatched {
+	for _, u := range s.Unwatched[:min(len(s.Unwatched), shownBlockers)] {
 		rows = append(rows, []span{plain.of("%s", words.Unwatched(u)), faint.of("%s", u.Reason)})
 	}
 	p.table("  ", rows)
+	if more := len(s.Unwatched) - len(rows); more > 0 {
+		p.line(faint.of("  and %d more: give a scope to see them", more))
+	}
 }
 
 func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {
@@ -120,8 +131,13 @@ func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {
 // drawRollbacks shows those that some node has not confirmed. Without a majority there are no reports, and finished ones
 // would look as if they had not begun.
 func drawRollbacks(p *page, s api.Status) {
+	brief := len(s.Rollbacks) > shownBlockers
 	for i, r := range s.Rollbacks {
-		if i == 0 || !s.Stale {
+		if i == shownBlockers {
+			p.line(alarm.of("and %d earlier rollbacks that some node has not confirmed: -o json lists them", len(s.Rollbacks)-i))
+			return
+		}
+		if i == 0 || !s.Stale && !brief {
 			p.gap()
 		}
 		title := alarm.of("Rollback %s  ", r.Version)
@@ -130,12 +146,22 @@ func drawRollbacks(p *page, s api.Status) {
 			continue
 		}
 		p.line(title, plain.of("%s  %d/%d nodes confirmed", bar(int64(r.Confirmed), int64(r.Nodes)), r.Confirmed, r.Nodes))
-		drawStragglers(p, r, shownBlockers)
+		if !brief {
+			drawStragglers(p, r, shownBlockers)
+		}
 	}
 }
 
 // drawRollouts shows those under way in full, and the latest that have ended on a line each.
 func drawRollouts(p *page, rollouts []api.RolloutStatus) {
+	underWay := slices.DeleteFunc(words.ByUrgency(rollouts), func(r api.RolloutStatus) bool { return !r.State.Active() })
+	if len(underWay) > shownInFull {
+		waiting := slices.DeleteFunc(slices.Clone(underWay), func(r api.RolloutStatus) bool { return r.NeedsPerson == "" })
+		p.gap()
+		p.line(strong.of("%d rollouts", len(underWay)), plain.of(", %d waiting for a person", len(waiting)), faint.of("  kestrel rollout list"))
+		rolloutTable(p, underWay[:min(len(underWay), shownBlockers)])
+		return
+	}
 	var ended [][]span
 	for _, r := range rollouts {
 		if r.State.Active() {
@@ -188,6 +214,9 @@ func drawPlants(p *page, plants []api.PlantStatus, nodes []api.NodeStatus, room 
 func plantKind(plant api.PlantStatus) string {
 	t := plant.Totals
 	versions := slices.Sorted(maps.Keys(t.Serving))
+	if len(versions) > shownBlockers {
+		versions = nil
+	}
 	return fmt.Sprint(plant.State, t.Pending > 0, t.Refused > 0, t.Unknown > 0, versions, words.Gist(strings.ReplaceAll(words.Plant(plant).Text, string(plant.ID), "")))
 }
 

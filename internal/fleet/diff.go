@@ -42,6 +42,8 @@ func diffPlant(old, next Plant) []string {
 
 func diffLine(old, next Line) []string {
 	diff := diffEach(old.Nodes, next.Nodes, string(old.ID), "node", func(n Node) string { return string(n.ID) }, diffNode)
+	diff = append(diff, diffEach(old.Names(), next.Names(), string(old.ID), "model",
+		func(m ModelName) string { return m.String() + " on " + string(old.ID) }, func(_, _ ModelName) []string { return nil })...)
 	diff = changed(diff, string(old.ID)+" spare_bytes", old.Cameras.SpareBytes, next.Cameras.SpareBytes)
 	diff = changed(diff, string(old.ID)+" white_is_zero", old.Cameras.WhiteIsZero, next.Cameras.WhiteIsZero)
 	return changed(diff, string(old.ID)+" tags", old.Tags.String(), next.Tags.String())
@@ -52,6 +54,9 @@ func diffNode(old, next Node) []string {
 		return nil
 	}
 	diff := changed(nil, string(old.ID)+" maintenance", old.Maintenance, next.Maintenance)
+	if old.Slots != next.Slots {
+		return changed(diff, string(old.ID)+" slots", old.Budget(), next.Budget())
+	}
 	return changed(diff, string(old.ID)+" has one slot", old.OneSlot, next.OneSlot)
 }
 

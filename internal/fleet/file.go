@@ -18,7 +18,10 @@ const (
 	MaxNodesPerLine  = 256
 )
 
-const maxPlantName = 40
+const (
+	maxPlantName = 40
+	maxSlots     = 64
+)
 
 // DefaultRetention is how long a plant keeps per-part records unless its entry says otherwise.
 const DefaultRetention = 7 * 24 * time.Hour
@@ -58,7 +61,7 @@ func Parse(name string, data []byte) (*File, error) {
 		return nil, err
 	}
 	fields := root.Fields("settings", "classes", "plants", "lab")
-	r := reader{taken: map[string]int{}}
+	r := reader{taken: map[string]int{}, models: map[string]string{defaultModelName: defaultModelName}}
 	r.file.Settings = readSettings(fields["settings"])
 	r.classes = readClasses(fields["classes"], nil)
 	for _, v := range fields["plants"].Required().List() {
@@ -95,6 +98,8 @@ type reader struct {
 	// taken gives the line of each id. Ids name folders, so two that differ only in case are the same.
 	taken             map[string]int
 	nodes, plantNodes int
+	// models has the spelling of each model name, by its lower case.
+	models map[string]string
 }
 
 // id reads a name, and returns it behind its parent's. A reserved name would clash with those of replicas or agents.
@@ -150,17 +155,18 @@ func (r *reader) readPlant(v yamlfile.Value) {
 }
 
 func (r *reader) readLine(v yamlfile.Value, plant PlantID, plantTags Tags) Line {
-	f := v.Fields("id", "tags", "cameras", "nodes")
+	f := v.Fields("id", "tags", "cameras", "models", "slots", "nodes")
 	l := Line{ID: LineID(r.id(f["id"], "line", string(plant)+"/", "site")), Tags: readTags(f["tags"], plantTags)}
-	l.Cameras = readCameras(f["cameras"])
+	l.Cameras, l.Models = readCameras(f["cameras"]), r.readModels(f["models"])
+	slots := f["slots"].Int(defaultSlots, 1, maxSlots)
 	nodes := f["nodes"].Required()
 	if nodes.IsScalar() {
 		for n := range nodes.Int(0, 1, MaxNodesPerLine) {
-			l.Nodes = append(l.Nodes, Node{ID: NodeID(fmt.Sprintf("%s/n%d", l.ID, n+1))})
+			l.Nodes = append(l.Nodes, l.NewNode(NodeID(fmt.Sprintf("%s/n%d", l.ID, n+1)), slots))
 		}
 	} else {
 		for _, node := range nodes.List() {
-			l.Nodes = append(l.Nodes, r.readNode(node, l.ID))
+			l.Nodes = append(l.Nodes, r.readNode(node, l, slots))
 		}
 	}
 	r.nodes += len(l.Nodes)
@@ -176,14 +182,21 @@ func (r *reader) readLine(v yamlfile.Value, plant PlantID, plantTags Tags) Line 
 	return l
 }
 
-func (r *reader) readNode(v yamlfile.Value, line LineID) Node {
+func (r *reader) readNode(v yamlfile.Value, line Line, slots int) Node {
 	if v.IsScalar() {
-		return Node{ID: NodeID(r.id(v, "node", string(line)+"/", ""))}
+		return line.NewNode(NodeID(r.id(v, "node", string(line.ID)+"/", "")), slots)
 	}
 	f := v.Fields("id", "slots", "maintenance")
-	return Node{
-		ID:          NodeID(r.id(f["id"], "node", string(line)+"/", "")),
-		OneSlot:     f["slots"].Int(2, 1, 64) == 1,
-		Maintenance: f["maintenance"].Bool(),
+	n := line.NewNode(NodeID(r.id(f["id"], "node", string(line.ID)+"/", "")), f["slots"].Int(slots, 1, maxSlots))
+	n.Maintenance = f["maintenance"].Bool()
+	return n
+}
+
+// NewNode returns a node for the line with so many slots.
+func (l Line) NewNode(id NodeID, slots int) Node {
+	n := Node{ID: id, OneSlot: slots == 1}
+	if l.Parks() && slots > defaultSlots {
+		n.Slots = slots
 	}
+	return n
 }

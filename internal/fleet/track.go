@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+
+	"kestrel/internal/platform/yamlfile"
 )
 
 // ModelName is the name under which stations ask for a model. The zero value is the default name, so that data which
@@ -65,4 +68,57 @@ func (n Node) Budget() int {
 		return 1
 	}
 	return max(defaultSlots, n.Slots)
+}
+
+// Spell returns the names as people write them.
+func Spell(names []ModelName) []string {
+	spelt := make([]string, len(names))
+	for i, name := range names {
+		spelt[i] = name.String()
+	}
+	return spelt
+}
+
+// On returns the name's track on a line.
+func (m ModelName) On(line LineID) TrackID { return TrackID{Line: line, Model: m} }
+
+// ByName returns the lines that list each model name.
+func (f *Fleet) ByName() map[ModelName][]Line {
+	lines := map[ModelName][]Line{}
+	for line := range f.Lines(Everything) {
+		for _, model := range line.Names() {
+			lines[model] = append(lines[model], line)
+		}
+	}
+	return lines
+}
+
+// MaxModelsPerLine is the most model names that a line may list.
+const MaxModelsPerLine = 256
+
+// readModels returns nil for a line that has only the default name.
+func (r *reader) readModels(v yamlfile.Value) (names []ModelName) {
+	items := v.List()
+	if v.Present() && (len(items) == 0 || len(items) > MaxModelsPerLine) {
+		v.Failf("list 1 to %d model names, or leave models out for %s alone", MaxModelsPerLine, defaultModelName)
+		return nil
+	}
+	for _, item := range items {
+		text := item.Text("")
+		item.Check(CheckName(text))
+		name, _ := ParseModelName(text)
+		// Names are in paths, and two spellings of one product are a slip.
+		spelt := cmp.Or(r.models[strings.ToLower(text)], text)
+		switch {
+		case spelt != text:
+			item.Failf("the model names %s and %s differ only in case", text, spelt)
+		case slices.Contains(names, name):
+			item.Failf("the line lists the model %s twice", name)
+		}
+		r.models[strings.ToLower(text)], names = spelt, append(names, name)
+	}
+	if slices.Equal(names, onlyDefault) {
+		return nil
+	}
+	return names
 }

@@ -14,8 +14,10 @@ import (
 )
 
 func TestGroupsKeepEveryFieldOfEveryNode(t *testing.T) {
+	names := rapid.SampledFrom([]fleet.ModelName{"", "knuckle", "shaft"}).AsAny()
+	config := rapid.MakeConfig{Types: map[reflect.Type]*rapid.Generator[any]{reflect.TypeFor[fleet.ModelName](): names}}
 	rapid.Check(t, func(t *rapid.T) {
-		kinds := rapid.SliceOfN(rapid.Make[Node](), 1, 4).Draw(t, "kinds")
+		kinds := rapid.SliceOfN(rapid.MakeCustom[Node](config), 1, 4).Draw(t, "kinds")
 		var single Report
 		for i, n := range rapid.SliceOfN(rapid.SampledFrom(kinds), 1, 30).Draw(t, "nodes") {
 			n.ID = fleet.NodeID(fmt.Sprintf("p01/l01/n%02d", i))

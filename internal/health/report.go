@@ -30,6 +30,10 @@ type Agent struct {
 	Holds  []plan.Version `json:"holds,omitempty"`
 	Fetch  Fetch          `json:"fetch,omitzero"`
 	Ledger Ledger         `json:"ledger,omitzero"`
+	// ServesNames says that it stocks every model name, as release 3 does not.
+	ServesNames bool `json:"serves_names,omitempty"`
+	// Lacks lists the model names of which it does not hold the version that some line would change to.
+	Lacks []fleet.ModelName `json:"lacks,omitempty"`
 	// Alarms has those of the lines' own watches.
 	Alarms []Alarm `json:"alarms,omitempty"`
 	// Unwatched lists the lines whose nodes have not lately fed its watch, so that its alarms there may be old.

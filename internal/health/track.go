@@ -34,6 +34,9 @@ type Track struct {
 // Parked reports whether the node has nothing of the name loaded, and has not been asked for it.
 func (t Track) Parked() bool { return t.Serving == "" && t.State == Current }
 
+// InUse reports whether the node judges parts under the name, or has lately.
+func (t Track) InUse() bool { return t.Serving != "" && !t.Idle }
+
 // Track returns the node's state under a model name.
 func (n *Node) Track(model fleet.ModelName) Track {
 	if model == "" {
@@ -46,11 +49,23 @@ func (n *Node) Track(model fleet.ModelName) Track {
 	if i := slices.IndexFunc(n.Tracks, func(t Track) bool { return t.Model == model }); i >= 0 {
 		return n.Tracks[i]
 	}
+	if n.Cause == NoPlan || n.Cause == NotInRoster || n.Cause == CatchingUp {
+		return Track{Model: model, Epoch: n.Epoch, State: n.State, Cause: n.Cause}
+	}
 	return Track{Model: model, Epoch: n.Epoch, State: Current}
 }
 
 // AllTracks returns the default name's track, and then the others that are not parked.
 func (n *Node) AllTracks() []Track { return append([]Track{n.Track("")}, n.Tracks...) }
+
+// Gravest returns the track that most needs attention.
+func (n *Node) Gravest() Track {
+	rank := func(t Track) int {
+		signs := []bool{t.State == Refused && t.Serving != "", t.Parts == PartsUnjudged, t.State == Refused, t.State != Current, t.Failing != "", t.InUse(), !t.Parked(), true}
+		return slices.Index(signs, true)
+	}
+	return slices.MinFunc(n.AllTracks(), func(a, b Track) int { return cmp.Compare(rank(a), rank(b)) })
+}
 
 // SetTrack replaces the node's state under a model name. Copies of the report are left alone.
 func (n *Node) SetTrack(t Track) {

@@ -152,7 +152,7 @@ func (s *shelf) unnotedWeights(state *rollout.State) map[plan.Version]plan.Diges
 	weights := map[plan.Version]plan.Digest{}
 	for v, m := range state.Models {
 		if m.Needs.Weights == (plan.Digest{}) && s.store.Has(m.Digest) {
-			needs, _ := s.check(m.Model) // one that fails today's checks stays without
+			needs, _ := s.check(m.Bytes()) // one that fails today's checks stays without
 			weights[v] = needs.Weights
 		}
 	}
@@ -163,7 +163,7 @@ func (s *shelf) unnotedWeights(state *rollout.State) map[plan.Version]plan.Diges
 func (s *server) lacking(state *rollout.State) []plan.Version {
 	var versions []plan.Version
 	for _, m := range state.Catalogue() {
-		if !m.Deleted && !s.shelf.store.Has(m.Digest) {
+		if !s.shelf.store.Has(m.Digest) {
 			versions = append(versions, m.Version)
 		}
 	}
@@ -176,7 +176,7 @@ func (s *server) checkFiles(ctx context.Context, v plan.Version) error {
 	if !known || m.Deleted || s.shelf.store.Has(m.Digest) {
 		return nil
 	}
-	if _, err := s.secure(ctx, m.Model); rpc.StatusOf(err) == http.StatusPreconditionFailed {
+	if _, err := s.secure(ctx, m.Bytes()); rpc.StatusOf(err) == http.StatusPreconditionFailed {
 		return rpc.Errorf(http.StatusConflict, "HQ has lost the files of %s: restore a backup that has them, or publish them again", v)
 	}
 	return nil

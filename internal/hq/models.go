@@ -9,12 +9,11 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"kestrel/internal/api"
-	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-
-	"github.com/danielgtaylor/huma/v2"
 )
 
 func (r rest) modelCalls() {
@@ -42,7 +41,7 @@ func (r rest) modelCalls() {
 	answer(r, r.operation("publish", "PUT /v1/models/{version}", publishing, "Name uploaded bytes, once a majority of replicas holds them"),
 		func(ctx context.Context, in *onVersion[api.PublishRequest]) (api.Result, error) {
 			p := publish(ctx, in)
-			needs, err := r.secure(ctx, in.Body.Model)
+			needs, err := r.secure(ctx, in.Body.Model.Bytes())
 			if ctx.Err() != nil {
 				return api.Result{}, ctx.Err()
 			}
@@ -115,9 +114,11 @@ func findModel(state *rollout.State, v plan.Version) (api.Model, error) {
 
 func listModels(state *rollout.State) []api.Model {
 	goodOn := map[plan.Version]int{}
-	for line := range state.Fleet.Lines(fleet.Everything) {
-		if good := state.Fallbacks(line.ID); len(good) > 0 {
-			goodOn[good[0].Version]++
+	for model, lines := range state.Good {
+		for line := range lines {
+			if good := state.Fallbacks(model.On(line)); len(good) > 0 {
+				goodOn[good[0].Version]++
+			}
 		}
 	}
 	models := []api.Model{}

@@ -26,16 +26,19 @@ func (r rest) rolloutCalls() {
 				return api.Result{}, err
 			}
 			var warnings []string
+			var veto error
 			command, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) (rollout.ApplyFleet, error) {
-				c := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
+				c := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Initials: in.Body.Initials, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
 				c.Idle, c.Serving = t.Activity(s, now)
-				warnings = t.CannotRunInitial(s, c)
+				c.InUse = t.InUse(s, now)
+				warnings, veto = t.CannotRunInitial(s, c), t.CannotServeNames(s, file)
 				return c, nil
 			})
 			if err != nil {
 				return api.Result{}, err
 			}
 			p := propose(ctx, &in.Body.Options, command)
+			p.veto = veto
 			result, err := decide(ctx, p)
 			result.Details = slices.Concat(result.Details, warnings)
 			return result, err
@@ -43,7 +46,10 @@ func (r rest) rolloutCalls() {
 	}
 	fleetCall(r.operation("apply-fleet", "PUT /v1/fleet", operating, "Replace the roster"), r.commit)
 	fleetCall(r.operation("preview-fleet", "POST /v1/previews/fleet", viewing, "Say what replacing the roster would do"),
-		func(_ context.Context, p proposal) (api.Result, error) { return r.preview(p) })
+		func(_ context.Context, p proposal) (api.Result, error) {
+			result, err := r.preview(p)
+			return result, cmp.Or(err, p.veto)
+		})
 
 	answer(r, r.operation("preview-rollout", "POST /v1/previews/rollout", viewing, "Say what starting a rollout would do"), r.previewRollout)
 	answer(r, r.operation("start", "POST /v1/rollouts", publishing, "Start a rollout"), r.start)
@@ -117,6 +123,7 @@ func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartR
 		return api.Preview{}, err
 	}
 	preview, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.Preview, error) {
+		spec.Running = t.Running(state, spec.Version, now)
 		preview, err := t.Preview(state, spec, now)
 		unmet := t.Unmet(state, spec)
 		preview.Warnings = append(preview.Warnings, unmet.Warnings...)
@@ -130,14 +137,14 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	if err != nil {
 		return api.Result{}, err
 	}
-	command := rollout.Start{Spec: spec}
-	unmet, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, _ time.Duration) (tracker.Unmet, error) {
+	unmet, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (tracker.Unmet, error) {
+		spec.Running = t.Running(state, spec.Version, now)
 		return t.Unmet(state, spec), nil
 	})
 	if err != nil {
 		return api.Result{}, err
 	}
-	p := propose(ctx, &in.Body.Options, command)
+	p := propose(ctx, &in.Body.Options, rollout.Start{Spec: spec})
 	p.veto = cmp.Or(unmet.Refusal, s.checkFiles(ctx, spec.Version))
 	result, err := s.commit(ctx, p)
 	result.Details = slices.Concat(result.Details, unmet.Warnings)

@@ -40,9 +40,12 @@ func onlyPrefetches(s *rollout.State, plant *fleet.Plant, model plan.Digest) boo
 			place, ok := s.Targets[r.Version].Lines[line.ID]
 			return ok && place.First <= r.WaveIn(plant.ID)
 		}
-		if slices.ContainsFunc(active, reached) || slices.ContainsFunc(s.Good[line.ID], isModel) {
+		fallsBack := func(r *rollout.Rollout) bool {
+			return slices.ContainsFunc(s.Good[s.NameOf(r.Version)][line.ID], isModel)
+		}
+		if slices.ContainsFunc(active, reached) || slices.ContainsFunc(active, fallsBack) {
 			return false
 		}
 	}
-	return true
+	return len(active) > 0
 }

@@ -39,9 +39,7 @@ func VerifyBackup(ctx context.Context, r io.Reader) (BackupContents, error) {
 	}
 	contents := BackupContents{Cluster: label.Cluster, Time: label.Time, Epoch: state.Epoch, Plants: len(state.Fleet.Plants), Changes: len(state.History)}
 	for _, m := range state.Catalogue() {
-		if !m.Deleted {
-			contents.Models = append(contents.Models, m.Version)
-		}
+		contents.Models = append(contents.Models, m.Version)
 	}
 	_, err = readBackupRest(ctx, archive, label, state, modelstore.CheckUpload)
 	return contents, err

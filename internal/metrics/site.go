@@ -21,10 +21,10 @@ func (o Out) Site(s api.SiteStatus) {
 		serving[n.ID.Line()] += Flag(n.State != health.Unknown && n.Version != "" && n.Cause != health.NoVerdicts)
 	}
 	for _, line := range s.Lines {
-		switch line.State {
-		case api.LineInMaintenance, api.LineNotBuilt:
+		switch {
+		case line.State.Resting():
 			delete(serving, line.ID)
-		case api.LineStalled:
+		case line.State == api.LineStalled:
 			serving[line.ID] = 0
 		}
 	}

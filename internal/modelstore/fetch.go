@@ -47,6 +47,7 @@ type FetchOptions struct {
 // Fetch gets the chunks of the model that the store lacks, and returns nil once Has is true.
 // It tries its sources until ctx ends. It gives up only for a fault of its own disk, such as ErrDiskFull, or with ErrRemoved.
 func (s *Store) Fetch(ctx context.Context, model plan.Model, options FetchOptions) error {
+	model = model.Bytes()
 	if s.Has(model.Digest) {
 		return nil
 	}

@@ -146,7 +146,9 @@ func (p *Plan) Settles(d Decision) bool {
 	case slices.Contains(p.Withdrawn, d.Version):
 		return true
 	case d.Kind == Suspension:
-		return slices.ContainsFunc(p.Refusals, func(r Refusal) bool { return r.Voids(d) })
+		// No plan brings the withdrawal of a name that the plant has never had.
+		foreign := d.Model != "" && p.Epoch > d.Epoch && !slices.ContainsFunc(p.Lines, func(l Line) bool { return l.Lists(d.Model) })
+		return foreign || slices.ContainsFunc(p.Refusals, func(r Refusal) bool { return r.Voids(d) })
 	case d.Kind == Held:
 		return p.settlesHold(d)
 	case d.Kind == Tripwire:

@@ -36,7 +36,7 @@ type Plan struct {
 	Models map[Version]Model `json:"models"`
 	// Rollouts has an entry for every rollout with a candidate on one of the lines.
 	Rollouts []Rollout `json:"rollouts,omitempty"`
-	// Withdrawn lists every version that HQ has ever rolled back, sorted.
+	// Withdrawn lists every version that HQ has ever rolled back under a model name that the plant has had, sorted.
 	Withdrawn []Version `json:"withdrawn,omitempty"`
 	// Withdrawals has the files of those versions, so that each node can tell by itself what else has them.
 	Withdrawals Withdrawals `json:"withdrawals,omitempty"`
@@ -127,6 +127,8 @@ type Release struct {
 	Passed bool `json:"passed_over,omitempty"`
 	// Missed goes with Passed, and keeps release 3 from moving forward to it. That release also set each alone.
 	Missed bool `json:"missed,omitempty"`
+	// Untried goes with Passed, and says that the track has not run since before the rollout. It is no offer until it does.
+	Untried bool `json:"untried,omitempty"`
 	// Chosen says that a rollback has named it, so that nodes move to it without HQ's word.
 	Chosen bool `json:"chosen,omitempty"`
 }
@@ -232,9 +234,11 @@ func (p *Plan) Line(id fleet.LineID) *Line {
 	return nil
 }
 
-// SameRoster reports whether the two plans list the same nodes in the same order.
+// SameRoster reports whether the two plans list the same nodes and model names in the same order.
 func (p *Plan) SameRoster(other *Plan) bool {
-	return slices.EqualFunc(p.Lines, other.Lines, func(x, y Line) bool { return slices.Equal(x.Nodes, y.Nodes) })
+	return slices.EqualFunc(p.Lines, other.Lines, func(x, y Line) bool {
+		return slices.Equal(x.Nodes, y.Nodes) && slices.Equal(x.Models, y.Models)
+	})
 }
 
 // Versions returns the withdrawn versions, and then those of Models by name.

@@ -67,6 +67,7 @@ func (s *site) status() api.SiteStatus {
 	view.Agents, view.Warnings = s.rules.Agents(now), account.Warnings(view.Agent, view.Ledger)
 	view.Warnings = append(view.Warnings, s.rules.IgnoredHolds()...)
 	view.Alarms = account.LineAlarms(s.watcher.Alarms())
+	view.Unstocked = account.Unstocked(s.plan.Plant, s.rules.Lacks())
 	for _, line := range s.rules.Account(now) {
 		line.Add(&view.Account, fleet.Everything)
 	}

@@ -34,7 +34,9 @@ func (c *Client) Publish(ctx context.Context, v plan.Version, upload *modelstore
 
 // PublishAs is Publish with metadata. It fills in the request's Model.
 func (c *Client) PublishAs(ctx context.Context, v plan.Version, upload *modelstore.Upload, req api.PublishRequest, progress func(sent int64)) (api.Result, error) {
+	name := req.Model.Name
 	req.Model = upload.Model
+	req.Model.Name = name
 	// A name that will be refused should not cost an upload first.
 	preview, err := call[api.Result](ctx, c, request{method: http.MethodPost, path: pathOf("previews/models", v)}, req)
 	if err != nil {

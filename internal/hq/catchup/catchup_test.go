@@ -136,7 +136,7 @@ func TestACommandAfterALossActsAsIfNothingHadBeenLost(t *testing.T) {
 	old := founded()
 	replaced := after(old, rollout.Trust(trust.RevokeMachines{Names: []string{node}}), enrol(node, "second"))
 	serves := func(line fleet.LineID, v plan.Version) func(*rollout.State) bool {
-		return func(s *rollout.State) bool { return s.LineReleases(line).Target().Version == v }
+		return func(s *rollout.State) bool { return s.Releases(fleet.TrackID{Line: line}).Target().Version == v }
 	}
 	busy := old
 	for i := range 64 {
@@ -286,7 +286,7 @@ func TestCopiesThatConflictWaitForAnAdminAndNoRollbackIsLost(t *testing.T) {
 		h = closedHQ{choose(h.State), NewRoll()}
 		call()
 		s := h.open(t)
-		if got := s.LineReleases("p3/l1").Target().Version; got != want || !s.IsWithdrawn("bad") || !s.IsWithdrawn("worse") || !s.Supersedes(one.Head()) || !s.Supersedes(other.Head()) {
+		if got := s.Releases(fleet.TrackID{Line: "p3/l1"}).Target().Version; got != want || !s.IsWithdrawn("bad") || !s.IsWithdrawn("worse") || !s.Supersedes(one.Head()) || !s.Supersedes(other.Head()) {
 			t.Errorf("the fleet is on %s, not %s, or something is not buried: %s", got, want, s.Describe(old))
 		}
 	}

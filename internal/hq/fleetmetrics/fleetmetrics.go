@@ -93,7 +93,7 @@ func (f Fleet) Add(o metrics.Out) {
 	resting := map[fleet.LineID]bool{}
 	for _, line := range f.view.Lines {
 		tallies[line.ID.Plant()].lines[line.State]++
-		resting[line.ID] = line.State == api.LineInMaintenance || line.State == api.LineNotBuilt
+		resting[line.ID] = line.State.Resting()
 	}
 	for _, line := range f.view.Held {
 		if id := fleet.LineID(line.Scope); !resting[id] {
@@ -229,7 +229,7 @@ func addPlant(o metrics.Out, s *rollout.State, p api.PlantStatus, t *plantTally)
 
 // inUse reports whether some line's newest good version is v, or would be but for its plant's own rollback.
 func inUse(s *rollout.State, v plan.Version) bool {
-	for _, good := range s.Good {
+	for _, good := range s.Good[s.NameOf(v)] {
 		if i := slices.IndexFunc(good, func(r plan.Release) bool { return !s.IsWithdrawn(r.Version) }); i >= 0 && good[i].Version == v {
 			return true
 		}

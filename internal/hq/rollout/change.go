@@ -33,22 +33,22 @@ type Patch struct {
 	Good     []GoodLines                      `json:"good,omitempty"`
 	Rollouts map[plan.Version]*Rollout        `json:"rollouts,omitempty"`
 	// A nil value in Targets deletes its key.
-	Targets     map[plan.Version]*Targets       `json:"targets,omitempty"`
-	Withdrawn   map[plan.Version]Withdrawal     `json:"withdrawn,omitempty"`
-	Left        map[fleet.NodeID]plan.Epoch     `json:"left,omitempty"`
-	Heard       map[fleet.NodeID]plan.Epoch     `json:"heard,omitempty"`
-	First       map[plan.Version]plan.Epoch     `json:"first,omitempty"`
-	FirstGood   map[plan.Version]plan.Epoch     `json:"first_good,omitempty"`
-	Recorded    map[fleet.LineID]bool           `json:"recorded,omitempty"`
-	Locals      map[fleet.PlantID]plan.Locals   `json:"locals,omitempty"`
-	Paces       map[fleet.LineID]Pace           `json:"paces,omitempty"`
-	Recovery    *Recovery                       `json:"recovery,omitempty"`
-	Former      map[fleet.NodeID]plan.Epoch     `json:"former,omitempty"`
-	Closed      map[fleet.PlantID]fleet.Site    `json:"closed,omitempty"`
-	RetiredGood map[fleet.LineID][]plan.Release `json:"retired_good,omitempty"`
-	Freeze      *api.Freeze                     `json:"freeze,omitempty"`
-	Consent     *Consent                        `json:"consent,omitempty"`
-	Rejoined    map[fleet.PlantID]plan.Runs     `json:"rejoined,omitempty"`
+	Targets     map[plan.Version]*Targets     `json:"targets,omitempty"`
+	Withdrawn   map[plan.Version]Withdrawal   `json:"withdrawn,omitempty"`
+	Left        map[fleet.NodeID]plan.Epoch   `json:"left,omitempty"`
+	Heard       map[fleet.NodeID]plan.Epoch   `json:"heard,omitempty"`
+	First       map[plan.Version]plan.Epoch   `json:"first,omitempty"`
+	FirstGood   map[plan.Version]plan.Epoch   `json:"first_good,omitempty"`
+	Recorded    map[fleet.LineID]bool         `json:"recorded,omitempty"`
+	Locals      map[fleet.PlantID]plan.Locals `json:"locals,omitempty"`
+	Paces       ByTrack[Pace]                 `json:"paces,omitempty"`
+	Recovery    *Recovery                     `json:"recovery,omitempty"`
+	Former      map[fleet.NodeID]plan.Epoch   `json:"former,omitempty"`
+	Closed      map[fleet.PlantID]fleet.Site  `json:"closed,omitempty"`
+	RetiredGood ByTrack[[]plan.Release]       `json:"retired_good,omitempty"`
+	Freeze      *api.Freeze                   `json:"freeze,omitempty"`
+	Consent     *Consent                      `json:"consent,omitempty"`
+	Rejoined    map[fleet.PlantID]plan.Runs   `json:"rejoined,omitempty"`
 	// A nil value in Unconfirmed deletes its key.
 	Unconfirmed map[fleet.PlantID]*Unconfirmed `json:"unconfirmed,omitempty"`
 	// BuriedHeads are added to the list.
@@ -62,16 +62,18 @@ type Patch struct {
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// Buried is added to the set.
 	Buried plan.Withdrawals `json:"buried,omitempty"`
-	// Retired lists lines to delete from Good and Paces.
-	Retired []fleet.LineID `json:"retired,omitempty"`
+	// Retired lists the lines whose track of the default name is to be deleted from Good and Paces, and Dropped other tracks.
+	Retired []fleet.LineID  `json:"retired,omitempty"`
+	Dropped []fleet.TrackID `json:"dropped,omitempty"`
 	// Thinned replaces the history's entry of the same Seq.
 	Thinned *api.Entry `json:"thinned,omitempty"`
 }
 
 // GoodLines gives several lines the same good versions.
 type GoodLines struct {
-	Lines    []fleet.LineID `json:"lines"`
-	Releases []plan.Release `json:"releases"`
+	Model    fleet.ModelName `json:"model,omitempty"`
+	Lines    []fleet.LineID  `json:"lines"`
+	Releases []plan.Release  `json:"releases"`
 }
 
 // Apply returns the state that follows from the change. With ErrStale it returns s itself.
@@ -126,16 +128,20 @@ func (s *State) assign(p Patch) {
 		s.History, s.historyUsed = slices.Clone(s.History), nil
 		s.History[p.Thinned.Seq-1] = p.Thinned
 	}
-	good := map[fleet.LineID][]plan.Release{}
+	good := ByTrack[[]plan.Release]{}
 	for _, group := range p.Good {
 		for _, line := range group.Lines {
-			good[line] = group.Releases
+			good.Set(group.Model.On(line), group.Releases)
 		}
 	}
-	s.Good = overlay(s.Good, good, p.Retired...)
+	gone := slices.Clip(p.Dropped)
+	for _, line := range p.Retired {
+		gone = append(gone, fleet.TrackID{Line: line})
+	}
+	s.Good = s.Good.with(good, gone...)
 	s.Closed = overlay(s.Closed, p.Closed)
-	s.RetiredGood = overlay(s.RetiredGood, p.RetiredGood)
-	s.Paces = overlay(s.Paces, p.Paces, p.Retired...)
+	s.RetiredGood = s.RetiredGood.with(p.RetiredGood)
+	s.Paces = s.Paces.with(p.Paces, gone...)
 	s.Targets = overlay(s.Targets, p.Targets, nilKeys(p.Targets)...)
 	s.Unconfirmed = overlay(s.Unconfirmed, p.Unconfirmed, nilKeys(p.Unconfirmed)...)
 	s.Rejoined = overlay(s.Rejoined, p.Rejoined)

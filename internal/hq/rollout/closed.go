@@ -32,12 +32,14 @@ func (d *draft) noteClosed(next *fleet.File) {
 
 // addLastModels lets the plan of a closed plant name the versions that its lines had, so that those can be traced.
 func (s *State) addLastModels(p *plan.Plan) {
-	for line, good := range s.RetiredGood {
-		if line.Plant() != p.Plant {
-			continue
-		}
-		for _, r := range without(good, func(r plan.Release) bool { return s.IsWithdrawn(r.Version) || s.Models[r.Version].Version == "" }) {
-			p.Models[r.Version] = s.Models[r.Version].Model
+	for _, lines := range s.RetiredGood {
+		for line, good := range lines {
+			if line.Plant() != p.Plant {
+				continue
+			}
+			for _, r := range without(good, func(r plan.Release) bool { return s.IsWithdrawn(r.Version) || s.Models[r.Version].Version == "" }) {
+				p.Models[r.Version] = s.Models[r.Version].Model
+			}
 		}
 	}
 }

@@ -29,6 +29,8 @@ type DeleteModel struct{ Version plan.Version }
 type ApplyFleet struct {
 	File    *fleet.File
 	Initial plan.Version
+	// Initials does the same for further model names.
+	Initials []plan.Version `json:",omitempty"`
 	// ShortenRetention says that the file is meant to delete records which a plant now keeps.
 	ShortenRetention bool `json:",omitempty"`
 	// Retire covers the lines and plants that the file is meant to stop.
@@ -36,6 +38,8 @@ type ApplyFleet struct {
 	// Idle covers what the leader knows not to be at work, and Serving the nodes that it knows to judge parts. They are no
 	// part of the request, and may differ on a retry.
 	Idle, Serving fleet.Scopes `json:"-"`
+	// InUse has the model names in use on each line of which the leader knows that. It may differ too.
+	InUse map[fleet.LineID][]fleet.ModelName `json:"-"`
 }
 
 // Start starts a rollout.

@@ -15,9 +15,9 @@ type Convert struct{ Lines map[fleet.LineID]plan.Version }
 
 func (c Convert) decide(d *draft) error {
 	converted := map[fleet.LineID]bool{}
-	d.setGood(func(line fleet.Line) []plan.Release {
+	d.setGood("", func(line fleet.Line, releases []plan.Release) []plan.Release {
 		if c.Lines[line.ID] == "" || d.Recorded[line.ID] {
-			return d.Good[line.ID]
+			return releases
 		}
 		converted[line.ID] = true
 		return d.converted(line, c.Lines[line.ID])
@@ -33,7 +33,7 @@ func (c Convert) decide(d *draft) error {
 
 // converted returns the line's releases as taken up to the one that it runs, unless it had passed them over.
 func (s *State) converted(line fleet.Line, runs plan.Version) []plan.Release {
-	releases := slices.Clone(s.Good[line.ID])
+	releases := slices.Clone(s.Good[""][line.ID])
 	reached := max(0, slices.IndexFunc(releases, named(runs)))
 	for i, r := range releases {
 		brought := s.Rollouts[r.Version]

@@ -91,7 +91,7 @@ func canHalve(line fleet.Line) bool { return len(twoSlots(line)) > 1 }
 func (l layout) rank() []ranked {
 	var plants []ranked
 	for _, p := range l.Fleet.Plants {
-		lines := slices.DeleteFunc(slices.Clone(p.Lines), func(line fleet.Line) bool { return !l.wants(line.ID) || !l.canRun(line, false) })
+		lines := slices.DeleteFunc(slices.Clone(p.Lines), func(line fleet.Line) bool { return !l.wants(line.ID) || l.parked(line) || !l.canRun(line, false) })
 		if slices.SortStableFunc(lines, l.busier); len(lines) > 0 {
 			plants = append(plants, ranked{p, lines})
 		}
@@ -107,8 +107,8 @@ func (l layout) busier(a, b fleet.Line) int {
 	return cmp.Or(
 		trueFirst(canHalve(a), canHalve(b)),
 		trueFirst(l.canRun(a, true), l.canRun(b, true)),
-		cmp.Compare(l.Paces[b.ID].Defects, l.Paces[a.ID].Defects),
-		cmp.Compare(l.Paces[b.ID].Parts, l.Paces[a.ID].Parts),
+		cmp.Compare(l.Paces[l.model][b.ID].Defects, l.Paces[l.model][a.ID].Defects),
+		cmp.Compare(l.Paces[l.model][b.ID].Parts, l.Paces[l.model][a.ID].Parts),
 		cmp.Compare(len(b.Nodes), len(a.Nodes)),
 	)
 }

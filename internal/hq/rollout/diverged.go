@@ -40,10 +40,12 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.keepGeneration(v, p.Files(v))
 	}
 	maps.Copy(next.Files, u.Files)
-	next.Good = map[fleet.LineID][]plan.Version{}
+	next.Good = ByTrack[[]plan.Version]{}
 	for _, line := range p.Lines {
-		for _, r := range line.Good {
-			next.Good[line.ID] = append(next.Good[line.ID], r.Version)
+		for _, t := range line.AllTracks() {
+			for _, r := range t.Good {
+				next.Good.Set(t.Model.On(line.ID), append(next.Good[t.Model][line.ID], r.Version))
+			}
 		}
 	}
 	if !u.Diverged || len(next.Files) > len(u.Files) || len(next.Tokens) > len(u.Tokens) {
@@ -89,7 +91,7 @@ func (c Rollback) withdrawLost(d *draft) error {
 	ended := d.WithdrawnFiles()
 	for _, u := range d.Unconfirmed {
 		stands := func(v plan.Version) bool { return !d.IsWithdrawn(v) && !ended.End(u.Files[v]) }
-		for line, good := range u.Good {
+		for line, good := range u.Good[files[0].Model] {
 			if slices.Contains(good, c.Version) && !slices.ContainsFunc(good, stands) {
 				bare = append(bare, line)
 			}
@@ -192,26 +194,30 @@ func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
 	next := &fleet.File{Fleet: fleet.Fleet{Settings: ours.Settings, Plants: []fleet.Plant{rosterOf(ours)}}}
 	d.entry.Details = theirs.Diff(next)
 	for _, v := range slices.Sorted(maps.Keys(ours.Models)) {
-		if m, listed := c.Plan.Models[v]; listed && m.Digest != ours.Models[v].Digest && !d.IsWithdrawn(v) {
+		if m, listed := c.Plan.Models[v]; listed && (m.Digest != ours.Models[v].Digest || m.Name != ours.Models[v].Name) && !d.IsWithdrawn(v) {
 			return refused("%s names other files in %s than at HQ: publish the right files under a new name, and run 'kestrel rollback %[1]s --to NAME' first", v, c.Plant)
 		}
 	}
 	meant, stopped, moves := fleet.NewScopes(c.Retire...), []fleet.LineID{}, map[fleet.LineID]string{}
 	for _, line := range c.Plan.Lines {
-		has, will := plan.Releases(d.usable(c.Plant, line.Good)).Head().Version, d.LineReleases(line.ID).Head().Version
-		if offer, offered := d.LateOffer(fleet.TrackID{Line: line.ID}); offered {
-			will = offer.Version
-		}
 		kept := ours.Line(line.ID)
 		keepsNodes := kept != nil && !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
 			return !n.Maintenance && !slices.ContainsFunc(kept.Nodes, func(other fleet.Node) bool { return other.ID == n.ID })
 		})
-		if has != "" && (will == "" || !keepsNodes) && !meant.CoversLine(line.ID) {
-			stopped = append(stopped, line.ID)
+		var changes []string
+		for _, t := range line.AllTracks() {
+			has, will := plan.Releases(d.usable(c.Plant, t.Good)).Head().Version, d.Releases(t.Model.On(line.ID)).Head().Version
+			if offer, offered := d.LateOffer(t.Model.On(line.ID)); offered {
+				will = offer.Version
+			}
+			if has != "" && (will == "" || !keepsNodes) && !meant.CoversLine(line.ID) && !slices.Contains(stopped, line.ID) {
+				stopped = append(stopped, line.ID)
+			}
+			if has != will && will != "" {
+				changes = append(changes, fmt.Sprintf("will serve %s in the place of %s", will, cmp.Or(string(has), "nothing")))
+			}
 		}
-		if has != will && will != "" {
-			moves[line.ID] = fmt.Sprintf("will serve %s in the place of %s", will, cmp.Or(string(has), "nothing"))
-		}
+		moves[line.ID] = strings.Join(changes, ", and ")
 	}
 	for words, lines := range groupLines(d.Fleet, func(id fleet.LineID) string { return moves[id] }) {
 		d.detail("%s %s", prose.List(lines, mostNamed), words)

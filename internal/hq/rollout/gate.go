@@ -26,7 +26,7 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 	for _, p := range s.Fleet.Plants {
 		inQueue := slices.Contains(in.Queue, p.ID)
 		for _, line := range p.Lines {
-			if place, ok := t.Lines[line.ID]; ok && (place.First <= r.Wave() || r.Wave() == len(r.Spec.Waves)) {
+			if place, ok := t.Lines[line.ID]; ok && !place.Parked() && (place.First <= r.Wave() || r.Wave() == len(r.Spec.Waves)) {
 				// A plant outside the queue is not the gate's to choose, so a doubt there must hold the wave before its own.
 				queued := r.queued(place) && (inQueue || place.Live > r.Wave()+1)
 				in.Lines = append(in.Lines, gate.Line{

@@ -29,7 +29,7 @@ func enrolled(name string, key plan.KeyID) Enrol {
 func wantServes(t *testing.T, s *State, want plan.Version, lines ...fleet.LineID) {
 	t.Helper()
 	for _, line := range lines {
-		if got := s.serves(line); got != want {
+		if got := s.serves(fleet.TrackID{Line: line}); got != want {
 			t.Errorf("%s is to serve %q, not %s", line, got, want)
 		}
 	}

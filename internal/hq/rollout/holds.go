@@ -45,8 +45,9 @@ func (s *State) onTrial(h plan.Hold) bool {
 
 // holdsAny reports whether the hold's release is on trial, or among those that pick leaves of some track in its scope.
 func (s *State) holdsAny(h plan.Hold, pick func(fleet.TrackID) plan.Releases) bool {
+	model := s.NameOf(h.Version)
 	for line := range s.Fleet.Lines(h.Scope) {
-		if h.CoversAny(line.ID, pick(fleet.TrackID{Line: line.ID, Model: s.Models[h.Version].Name})) {
+		if h.CoversAny(line.ID, pick(model.On(line.ID))) {
 			return true
 		}
 	}
@@ -55,8 +56,9 @@ func (s *State) holdsAny(h plan.Hold, pick func(fleet.TrackID) plan.Releases) bo
 
 // mayServe reports whether a line in the hold's scope could ever come to its release: by rollbacks, or by being listed again.
 func (s *State) mayServe(h plan.Hold) bool {
-	for line, had := range s.RetiredGood {
-		if len(s.Good[line]) == 0 && h.CoversAny(line, s.usable(line.Plant(), had)) {
+	model := s.NameOf(h.Version)
+	for line, had := range s.RetiredGood[model] {
+		if len(s.Good[model][line]) == 0 && h.CoversAny(line, s.usable(line.Plant(), had)) {
 			return true
 		}
 	}
@@ -65,7 +67,7 @@ func (s *State) mayServe(h plan.Hold) bool {
 
 // watched reports whether a plant may issue or repeat the hold. It is plan.Plan.Watches for the whole fleet.
 func (s *State) watched(h plan.Hold) bool {
-	return s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.stocked(s.named(t.Model, s.Good[t.Line])) })
+	return s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.stocked(s.Good.Of(t)) })
 }
 
 // wanted returns the releases that a track would serve if their holds were lifted.

@@ -19,7 +19,7 @@ func TestANewPlantDoesNotStartOnAVersionThatTheFleetHolds(t *testing.T) {
 		t.Fatalf("--initial v2 gives %v", err)
 	}
 	s = commit(t, commit(t, s, Lift{Version: "v2", Scope: fleet.Everything}), grow)
-	if got := s.serves("p2/l1"); got != "v2" {
+	if got := s.serves(fleet.TrackID{Line: "p2/l1"}); got != "v2" {
 		t.Errorf("after the lift the new line serves %q", got)
 	}
 }
@@ -41,8 +41,8 @@ func TestAHoldOutlastsThreeLaterReleases(t *testing.T) {
 	for _, v := range []plan.Version{"v5", "v4", "v3"} {
 		s = commit(t, s, Rollback{Version: v})
 	}
-	if s.serves("p1/l1") != "v1" || len(s.Standing()) != 1 {
-		t.Errorf("the line serves %s, and %v stand", s.serves("p1/l1"), s.Standing())
+	if s.serves(fleet.TrackID{Line: "p1/l1"}) != "v1" || len(s.Standing()) != 1 {
+		t.Errorf("the line serves %s, and %v stand", s.serves(fleet.TrackID{Line: "p1/l1"}), s.Standing())
 	}
 }
 

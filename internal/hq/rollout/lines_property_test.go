@@ -122,8 +122,8 @@ func (c *company) goBack(backup *State) {
 	c.enact(Request{Command: Open{Run: plan.RunID(c.Uint32() | 1), Plants: somePlants}})
 	clear(c.given)
 	for line := range c.s.Fleet.Lines(fleet.Everything) {
-		if got := newestOf(c.s.Fallbacks(line.ID)); got != newestOf(without(c.s.usable(line.ID.Plant(), backup.Good[line.ID]), onlyPassed)) {
-			c.fail("%s is on %q, and the backup has %v", line.ID, got, backup.Good[line.ID])
+		if got := newestOf(c.s.Fallbacks(fleet.TrackID{Line: line.ID})); got != newestOf(without(c.s.usable(line.ID.Plant(), backup.Good[""][line.ID]), onlyPassed)) {
+			c.fail("%s is on %q, and the backup has %v", line.ID, got, backup.Good[""][line.ID])
 		}
 	}
 }
@@ -195,8 +195,8 @@ func (c *company) do(command Command) {
 			c.do(judgement(c.s, "v3", gate.Advance))
 		}
 		again, _, _ := c.s.Enact(Request{Time: c.now, Command: back})
-		for line, good := range c.s.Good {
-			if !c.s.Held(line) && !c.s.Headless(line) && !slices.Equal(good, again.Good[line]) {
+		for line, good := range c.s.Good[""] {
+			if !c.s.Held(fleet.TrackID{Line: line}) && !c.s.Headless(fleet.TrackID{Line: line}) && !slices.Equal(good, again.Good[""][line]) {
 				c.fail("a repeat of %+v moves %s", back, line)
 			}
 		}
@@ -205,19 +205,19 @@ func (c *company) do(command Command) {
 
 // checkJoining wants a line to join a rollout only at its start or as it gets its first version, and to go back only for a reason.
 func (c *company) checkJoining(before *State, command Command, line fleet.LineID, reason string) {
-	r, _ := c.s.Occupant(line)
-	if was, _ := before.Occupant(line); r == nil || was != nil {
+	r, _ := c.s.Occupant(fleet.TrackID{Line: line})
+	if was, _ := before.Occupant(fleet.TrackID{Line: line}); r == nil || was != nil {
 		return
 	}
-	if _, started := command.(Start); !started && len(before.Good[line]) > 0 {
+	if _, started := command.(Start); !started && len(before.Good[""][line]) > 0 {
 		c.fail("%s has joined the rollout of %s", line, r.Version)
 	}
-	good := c.s.Fallbacks(line)
-	if c.s.Headless(line) {
+	good := c.s.Fallbacks(fleet.TrackID{Line: line})
+	if c.s.Headless(fleet.TrackID{Line: line}) {
 		return
 	}
 	had := slices.IndexFunc(good, func(old plan.Release) bool { return c.s.SameFiles(old.Version, r.Version) })
-	if _, place := c.s.Occupant(line); place.Back && had < 0 {
+	if _, place := c.s.Occupant(fleet.TrackID{Line: line}); place.Back && had < 0 {
 		c.fail("%s, on %v, is spared its references for %s", line, good, r.Version)
 	}
 	if had == 0 && c.s.Target(fleet.TrackID{Line: line}).Taken() || had > 0 && good[0].Compared() && before.Rollouts[r.Version] != nil && reason == "" {
@@ -226,10 +226,10 @@ func (c *company) checkJoining(before *State, command Command, line fleet.LineID
 }
 
 func (c *company) checkGood(before *State, command Command, line fleet.Line) {
-	good := c.s.Fallbacks(line.ID)
+	good := c.s.Fallbacks(fleet.TrackID{Line: line.ID})
 	// What the line would have if the command had only withdrawn versions.
-	left := without(c.s.usable(line.ID.Plant(), before.Good[line.ID]), onlyPassed)
-	if was, is := newestOf(before.Fallbacks(line.ID)), newestOf(good); was != "" && is != was && is != "" && c.s.isFor(was, line) && !c.s.isFor(is, line) &&
+	left := without(c.s.usable(line.ID.Plant(), before.Good[""][line.ID]), onlyPassed)
+	if was, is := newestOf(before.Fallbacks(fleet.TrackID{Line: line.ID})), newestOf(good); was != "" && is != was && is != "" && c.s.isFor(was, line) && !c.s.isFor(is, line) &&
 		!slices.Contains(c.s.Plan(line.ID.Plant()).Line(line.ID).Former, is) {
 		c.fail("%s makes %s, and falls back from %s to %s unmarked", line.ID, line.Tags, was, is)
 	}
@@ -239,12 +239,12 @@ func (c *company) checkGood(before *State, command Command, line fleet.Line) {
 	allowed := false
 	switch command := command.(type) {
 	case Judgement:
-		r, _ := before.Occupant(line.ID)
+		r, _ := before.Occupant(fleet.TrackID{Line: line.ID})
 		allowed = r != nil && r.Version == command.Rollout.Version && r.Version == newestOf(good)
 	case Rollback:
 		allowed = command.To == newestOf(good)
 	case ApplyFleet:
-		own := newestOf(c.s.usable(line.ID.Plant(), before.RetiredGood[line.ID]))
+		own := newestOf(c.s.usable(line.ID.Plant(), before.RetiredGood[""][line.ID]))
 		added := !before.Fleet.Has(fleet.Scope(line.ID))
 		allowed = len(left) == 0 && (command.Initial == newestOf(good) || added && (own == "" || own == newestOf(good)))
 	}

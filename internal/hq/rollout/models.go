@@ -11,7 +11,7 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// Besides the models that some line may need, HQ keeps the newest few of two kinds.
+// Besides the models that some line may need, HQ keeps the newest few of two kinds under each model name.
 const (
 	// KeepRetired is for those that are no longer in use, which rollback --to and publish --from may still name.
 	KeepRetired = 5
@@ -54,15 +54,18 @@ func (d *draft) saveModel(m api.ModelRecord) {
 func (c Publish) decide(d *draft) error { return PublishChecked{Publish: c}.decide(d) }
 
 func (c PublishChecked) decide(d *draft) error {
+	if c.Model.Name != "" && !d.Upgraded() {
+		return refused("--model needs all of HQ upgraded")
+	}
 	if _, known := d.Models[c.Version]; !known {
 		for _, v := range d.withdrawals() {
-			if m, ok := d.Models[v]; ok && m.Digest == c.Model.Digest {
+			if m, ok := d.Models[v]; ok && m.Digest == c.Model.Digest && m.Name == c.Model.Name {
 				return refused("these are the files of %s, which was rolled back: after a false alarm, use model publish --from %s", v, v)
 			}
 		}
 	}
-	sameFiles := func(m api.ModelRecord) bool { return m.Digest == c.Model.Digest }
-	if c.Needs.UnnamedDecoder && !slices.ContainsFunc(d.Catalogue(), sameFiles) {
+	sameFiles := func(m *api.ModelRecord) bool { return m.Digest == c.Model.Digest }
+	if c.Needs.UnnamedDecoder && len(d.catalogue(sameFiles)) == 0 {
 		return BadInput(`model.json takes pictures, and names no decoder: add "decoder": "strict", as kestrel model publish does`)
 	}
 	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs, Metadata: c.Metadata})
@@ -91,6 +94,8 @@ func (d *draft) publish(m api.ModelRecord) error {
 	switch {
 	case known && old.Digest != m.Digest:
 		return BadInput("%s already names other files, and a version never changes: choose a new name", v)
+	case known && old.Name != m.Name:
+		return BadInput("%s is a version of the model %s, and no two models share a version's name: choose a new one", v, old.Name)
 	case !known && d.IsWithdrawn(v):
 		return BadInput("%s was rolled back, which is for ever: choose a new name", v)
 	case known && !old.Deleted && (m.From == "" || old.From != "" || d.IsWithdrawn(v)):
@@ -129,18 +134,22 @@ func (d *draft) publish(m api.ModelRecord) error {
 		d.withdrawOnly(v, "its files were rolled back under another name")
 		d.detail("its files were rolled back under another name, so it is too: after a false alarm, use model publish --from %s", v)
 	}
-	d.cleanUp()
+	d.cleanUp(m.Name)
 	return nil
 }
 
-// InUse returns, for each version that some line may need, one such line.
-func (s *State) InUse() map[plan.Version]fleet.LineID {
+// InUse returns, for each version of a model name that some line may need, one such line.
+func (s *State) InUse(model fleet.ModelName) map[plan.Version]fleet.LineID {
 	used := map[plan.Version]fleet.LineID{}
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		for _, r := range slices.Concat(s.track(line, "").Releases().Stocked(), s.LineReleases(line.ID).Stocked()) {
+		track := model.On(line.ID)
+		if len(s.Good.Of(track)) == 0 {
+			continue
+		}
+		for _, r := range slices.Concat(s.stocked(s.Good.Of(track)), s.Releases(track).Stocked()) {
 			used[r.Version] = line.ID
 		}
-		if r, _ := s.Occupant(line.ID); r != nil {
+		if r, _ := s.Occupant(track); r != nil {
 			used[r.Version] = line.ID
 		}
 	}
@@ -150,26 +159,39 @@ func (s *State) InUse() map[plan.Version]fleet.LineID {
 // Keep returns the models whose bytes HQ must hold. It may remove all others.
 func (s *State) Keep() []plan.Model {
 	var keep []plan.Model
+	seen := map[plan.Model]bool{}
 	for _, m := range s.Catalogue() {
-		if !m.Deleted && !slices.Contains(keep, m.Model) {
-			keep = append(keep, m.Model)
+		if !seen[m.Bytes()] {
+			keep, seen[m.Bytes()] = append(keep, m.Bytes()), true
 		}
 	}
 	return keep
 }
 
-// Catalogue returns every version, the most recently published or promoted first.
+// Catalogue returns the versions whose bytes HQ must hold.
 func (s *State) Catalogue() []api.ModelRecord {
-	return slices.SortedFunc(maps.Values(s.Models), func(a, b api.ModelRecord) int {
-		return cmp.Or(cmp.Compare(b.Used, a.Used), cmp.Compare(a.Version, b.Version))
-	})
+	return s.catalogue(func(m *api.ModelRecord) bool { return !m.Deleted })
 }
 
-// cleanUp bounds the models that HQ holds.
-func (d *draft) cleanUp() {
-	used := d.InUse()
+// catalogue returns the chosen versions, the most recently published or promoted first.
+func (s *State) catalogue(chosen func(*api.ModelRecord) bool) (list []api.ModelRecord) {
+	var m api.ModelRecord
+	for _, m = range s.Models {
+		if chosen(&m) {
+			list = append(list, m)
+		}
+	}
+	slices.SortFunc(list, func(a, b api.ModelRecord) int {
+		return cmp.Or(cmp.Compare(b.Used, a.Used), cmp.Compare(a.Version, b.Version))
+	})
+	return list
+}
+
+// cleanUp bounds the versions of a model name that HQ holds.
+func (d *draft) cleanUp(model fleet.ModelName) {
+	used := d.InUse(model)
 	retired, untried := KeepRetired, KeepUntried
-	for _, m := range d.Catalogue() {
+	for _, m := range d.catalogue(func(m *api.ModelRecord) bool { return m.Name == model }) {
 		if m.Deleted || used[m.Version] != "" {
 			continue
 		}
@@ -194,7 +216,7 @@ func (c DeleteModel) decide(d *draft) error {
 	if m.Deleted {
 		return nil
 	}
-	if line := d.InUse()[m.Version]; line != "" {
+	if line := d.InUse(m.Name)[m.Version]; line != "" {
 		return refused("%s is a candidate, good version or fallback of %s, so HQ keeps it", m.Version, line)
 	}
 	m.Deleted = true

@@ -173,8 +173,8 @@ type Unconfirmed struct {
 	// Files and Tokens have the versions and tokens of that plan, so that those which HQ has lost can still be ended.
 	Files  map[plan.Version]plan.Files `json:"files,omitempty"`
 	Tokens []plan.Token                `json:"tokens,omitempty"`
-	// Good has the good versions of each of that plan's lines.
-	Good map[fleet.LineID][]plan.Version `json:"good,omitempty"`
+	// Good has the good versions of each of that plan's tracks.
+	Good ByTrack[[]plan.Version] `json:"good,omitempty"`
 	// WasAtWork says that a lost history had the plant at work, while this one has it unbuilt or all in maintenance.
 	WasAtWork bool `json:"was_at_work,omitempty"`
 }

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -29,21 +30,29 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		began = s.History[i].Time
 	}
 	s.AddTo(p, began)
+	active := map[fleet.ModelName][]*Rollout{}
+	for _, r := range s.Active() {
+		active[s.NameOf(r.Version)] = append(active[s.NameOf(r.Version)], r)
+	}
 	for i, line := range plant.Lines {
-		t := s.track(line, "")
-		p.Lines[i] = plan.Line{Line: line, Ahead: t.Ahead, Good: t.Good, Former: t.Former}
-		for _, r := range t.Releases() {
-			p.Models[r.Version] = s.Models[r.Version].Model
+		p.Lines[i].Line = line
+		for _, model := range line.Names() {
+			t := s.track(line, model)
+			for _, r := range t.Releases() {
+				p.Models[r.Version] = s.Models[r.Version].Model
+			}
+			for _, r := range active[model] {
+				s.addRollout(p, line, &t, r)
+			}
+			s.addLateOffer(p, line.ID, &t)
+			p.Lines[i].SetTrack(t)
 		}
 	}
+	slices.SortFunc(p.Rollouts, func(a, b plan.Rollout) int { return cmp.Or(trueFirst(!a.Late, !b.Late), byAge(a.Release, b.Release)) })
 	if len(plant.Lines) == 0 {
 		s.addLastModels(p)
 	}
 	s.addFormer(p)
-	for _, r := range s.Active() {
-		s.addRollout(p, r)
-	}
-	s.addLateOffers(p)
 	s.addHolds(p)
 	s.addWithdrawals(p)
 	for _, v := range p.Versions() {
@@ -58,61 +67,76 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 // track returns a track's releases as its plan has them. That keeps what only the plant has withdrawn: the plant falls back
 // from that by itself, line by line.
 func (s *State) track(line fleet.Line, model fleet.ModelName) plan.Track {
-	releases := s.withoutWithdrawn(s.named(model, s.Good[line.ID]), s.IsWithdrawn)
+	releases := s.withoutWithdrawn(s.Good[model][line.ID], s.IsWithdrawn)
 	head := max(0, slices.IndexFunc(releases, plan.Release.Taken))
 	t := plan.Track{Model: model, Good: releases[head:]}
 	t.Ahead = append(t.Ahead, releases[:head]...)
 	t.Former = s.former(line, model)
+	if model != "" && len(t.Good) > plan.StockedTaken {
+		t.Good = s.recent(line.ID, t.Good)
+	}
 	return t
 }
 
-// addLateOffers offers each line that has no candidate the target that it has yet to take.
-func (s *State) addLateOffers(p *plan.Plan) {
-	for i := range p.Lines {
-		line := &p.Lines[i]
-		target, due := s.LateOffer(fleet.TrackID{Line: line.ID})
-		if !due || line.Candidate != nil {
-			continue
+// recent shortens the list of a track with a name of its own, of which a plant may have thousands. It ends one release past
+// the sound ones whose files are kept, since no node could load any that is older.
+func (s *State) recent(line fleet.LineID, good []plan.Release) []plan.Release {
+	sound := 0
+	for i, r := range good {
+		if sound > plan.StockedTaken {
+			return good[:i]
 		}
-		r := line.Track("").Releases()[slices.IndexFunc(line.Track("").Releases(), target.Same)].WithTaken(true)
-		criteria := plan.DefaultCriteria()
-		criteria.MaxRecallDrop = new(*criteria.MaxRecallDrop + r.AllowedLoss)
-		if r.Unwatched {
-			criteria.MaxRecallDrop = nil
-		}
-		line.Candidate = &plan.Candidate{Release: r, Late: true, Shadow: s.HeldOn(line.ID, r), Back: r.SentBack, Cleared: r.DoubtCleared}
-		line.Candidate.SentBack = true // or an agent of release 3 would withdraw it on one line's references
-		if !slices.ContainsFunc(p.Rollouts, func(listed plan.Rollout) bool { return listed.Same(r) }) {
-			p.Rollouts = append(p.Rollouts, plan.Rollout{Release: line.Candidate.Release, Criteria: criteria, Late: true})
+		if r.Taken() && !s.WithdrawnIn(line.Plant(), r.Version) && !s.HeldOn(line, r) {
+			sound++
 		}
 	}
+	return good
 }
 
-func (s *State) addRollout(p *plan.Plan, r *Rollout) {
-	t, wave, arrived := s.Targets[r.Version], r.WaveIn(p.Plant), false
-	for i := range p.Lines {
-		line := &p.Lines[i]
-		place, ok := t.Lines[line.ID]
-		if !ok {
-			continue
-		}
-		p.Models[r.Version] = s.Models[r.Version].Model
-		if place.First > wave {
-			line.Prefetch = r.Version
-			continue
-		}
-		line.Candidate = &plan.Candidate{
-			Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave || s.HeldOn(line.ID, r.Release), Back: place.Back,
-			Kept: t.Kept(line.Line), Spared: t.Spared(line.Line, wave),
-		}
-		line.Candidate.Cleared = slices.Contains(r.Cleared, line.ID)
-		if wave > len(r.Spec.Waves) {
-			line.Candidate.Kept = nil
-		}
-		arrived = true
+// addLateOffer offers a track that has no candidate the target that it has yet to take.
+func (s *State) addLateOffer(p *plan.Plan, line fleet.LineID, t *plan.Track) {
+	target, due := s.LateOffer(t.Model.On(line))
+	if target.Untried && t.Candidate == nil {
+		t.Prefetch = cmp.Or(t.Prefetch, target.Version)
 	}
-	if arrived {
-		p.Rollouts = append(p.Rollouts, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate})
+	if !due || t.Candidate != nil {
+		return
+	}
+	r := t.Releases()[slices.IndexFunc(t.Releases(), target.Same)].WithTaken(true)
+	criteria := plan.DefaultCriteria()
+	criteria.MaxRecallDrop = new(*criteria.MaxRecallDrop + r.AllowedLoss)
+	if r.Unwatched {
+		criteria.MaxRecallDrop = nil
+	}
+	t.Candidate = &plan.Candidate{Release: r, Late: true, Shadow: s.HeldOn(line, r), Back: r.SentBack, Cleared: r.DoubtCleared}
+	t.Candidate.SentBack = true // or an agent of release 3 would withdraw it on one line's references
+	listRollout(p, plan.Rollout{Release: t.Candidate.Release, Criteria: criteria, Late: true})
+}
+
+func (s *State) addRollout(p *plan.Plan, line fleet.Line, track *plan.Track, r *Rollout) {
+	t, wave := s.Targets[r.Version], r.WaveIn(p.Plant)
+	place, ok := t.Lines[line.ID]
+	if !ok {
+		return
+	}
+	p.Models[r.Version] = s.Models[r.Version].Model
+	if place.First > wave {
+		track.Prefetch = r.Version
+		return
+	}
+	track.Candidate = &plan.Candidate{
+		Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave || s.HeldOn(line.ID, r.Release), Back: place.Back,
+		Kept: t.Kept(line), Spared: t.Spared(line, wave), Cleared: slices.Contains(r.Cleared, line.ID),
+	}
+	if wave > len(r.Spec.Waves) {
+		track.Candidate.Kept = nil
+	}
+	listRollout(p, plan.Rollout{Release: r.Release, Criteria: r.Spec.Gate})
+}
+
+func listRollout(p *plan.Plan, r plan.Rollout) {
+	if !slices.ContainsFunc(p.Rollouts, func(listed plan.Rollout) bool { return listed.Same(r.Release) }) {
+		p.Rollouts = append(p.Rollouts, r)
 	}
 }
 

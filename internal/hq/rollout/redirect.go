@@ -30,13 +30,13 @@ func (s *State) reached(v plan.Version) fleet.Scopes {
 
 // running returns the lines whose plan puts them on the version's files, or did until those were withdrawn.
 func (s *State) running(v plan.Version) map[fleet.LineID]bool {
-	lines := map[fleet.LineID]bool{}
+	lines, model := map[fleet.LineID]bool{}, s.NameOf(v)
 	for _, name := range s.fallenWith(v) {
 		reached := s.reached(name)
-		for line := range s.Good {
-			r, place := s.Occupant(line)
+		for line := range s.Good[model] {
+			r, place := s.Occupant(model.On(line))
 			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant())
-			lines[line] = lines[line] || s.isHead(line, name) || s.isTarget(line.Plant(), s.Good[line], name) || onTrial || reached.CoversLine(line) && s.Held(line)
+			lines[line] = lines[line] || s.isHead(line, name) || s.isTarget(line.Plant(), s.Good[model][line], name) || onTrial || reached.CoversLine(line) && s.Held(model.On(line))
 		}
 	}
 	return lines
@@ -48,7 +48,7 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]bool) {
 	const isHeld = "it is held there: kestrel rollout lift"
 	from, to, stuck := c.Version, c.To, among(c.Stuck)
-	repeat := d.noteTo(from, to)
+	repeat, model := d.noteTo(from, to), d.NameOf(to)
 	held, moved, whyNot := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
 	// interim is what each moved line falls back to by itself.
 	interim := map[fleet.LineID]plan.Version{}
@@ -56,26 +56,26 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	others := d.otherLines(to)
 	for l := range d.Fleet.Lines(fleet.Everything) {
 		line := l.ID
-		good := d.Fallbacks(line)
-		switch later, _ := d.Occupant(line); {
+		good := d.Fallbacks(model.On(line))
+		switch later, _ := d.Occupant(model.On(line)); {
 		case !leaving[line] && !stuck(line):
 		case d.WithdrawnIn(line.Plant(), to):
 			whyNot[line] = "their plant has rolled it back"
 		case others[line]:
 			whyNot[line] = d.onlyFor(to)
-		case len(d.LineReleases(line)) == 0:
+		case len(d.Releases(model.On(line))) == 0:
 			held[line] = true
 		case later != nil:
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
-		case d.Headless(line):
-			moved[line], interim[line] = true, d.LineReleases(line).Target().Version
+		case d.Headless(model.On(line)):
+			moved[line], interim[line] = true, d.Releases(model.On(line)).Target().Version
 		case before.inShadow(line, from) && !stuck(line):
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
 		case d.SameFiles(good[0].Version, to):
 			whyNot[line] = "those are the same files"
 		case stuck(line):
 			moved[line] = true
-		case !trusted && !slices.ContainsFunc(d.LineReleases(line), named(to)):
+		case !trusted && !slices.ContainsFunc(d.Releases(model.On(line)), named(to)):
 			whyNot[line] = "it has passed no gate, so it needs a rollout ('kestrel rollout advance' hurries one)"
 		case repeat:
 			whyNot[line] = "a repeat moves only lines that have no good version, so it needs a rollout"
@@ -86,7 +86,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	untaken := map[fleet.LineID]bool{}
 	for line := range moved {
 		has := func(r plan.Release) bool { return d.SameFiles(r.Version, to) }
-		untaken[line] = slices.ContainsFunc(d.Good[line], has) && !slices.ContainsFunc(d.Fallbacks(line), has)
+		untaken[line] = slices.ContainsFunc(d.Good[model][line], has) && !slices.ContainsFunc(d.Fallbacks(model.On(line)), has)
 	}
 	for _, line := range slices.Concat(d.standIn(to, oldest, held), d.standIn(to, max(d.Epoch, before.Epoch+1), moved)) {
 		held[line], moved[line], interim[line], whyNot[line] = false, false, "", isHeld
@@ -101,10 +101,10 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	}
 	reached := d.reached(from)
 	hadIt := func(line fleet.LineID) bool {
-		return leaving[line] || whyNot[line] == isHeld || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[line], named(from))
+		return leaving[line] || whyNot[line] == isHeld || held[line] || moved[line] || reached.CoversLine(line) || slices.ContainsFunc(d.Good[model][line], named(from))
 	}
 	d.sayWhatServes(hadIt, to, func(line fleet.LineID) string {
-		if head := d.LineReleases(line).Head(); head.Version == to && d.HeldOn(line, head) {
+		if head := d.Releases(model.On(line)).Head(); head.Version == to && d.HeldOn(line, head) {
 			return isHeld
 		}
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
@@ -131,7 +131,7 @@ func (d *draft) standIn(v plan.Version, since plan.Epoch, lines map[fleet.LineID
 
 // inShadow reports whether the files are the line's candidate, and give no verdicts there yet.
 func (s *State) inShadow(line fleet.LineID, v plan.Version) bool {
-	r, place := s.Occupant(line)
+	r, place := s.Occupant(s.NameOf(v).On(line))
 	return r != nil && s.SameFiles(r.Version, v) && place.Live > r.WaveIn(line.Plant())
 }
 
@@ -156,7 +156,7 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 			return ""
 		}
 		lines++
-		v := d.serves(line)
+		v := d.serves(d.NameOf(asked).On(line))
 		if v == asked {
 			return fmt.Sprintf("will serve %s", v)
 		}
@@ -177,13 +177,13 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 	}
 }
 
-// serves returns the version that HQ wants to give a line's verdicts, or "".
-func (s *State) serves(line fleet.LineID) plan.Version {
-	if r, place := s.Occupant(line); r != nil && place.Live <= r.WaveIn(line.Plant()) {
+// serves returns the version that HQ wants to give a track's verdicts, or "".
+func (s *State) serves(track fleet.TrackID) plan.Version {
+	if r, place := s.Occupant(track); r != nil && place.Live <= r.WaveIn(track.Line.Plant()) {
 		return r.Version
 	}
-	releases := s.LineReleases(line)
-	unheld := plan.Releases(without(releases, func(r plan.Release) bool { return s.HeldOn(line, r) }))
+	releases := s.Releases(track)
+	unheld := plan.Releases(without(releases, func(r plan.Release) bool { return s.HeldOn(track.Line, r) }))
 	return cmp.Or(unheld.Head(), releases.Head(), releases.Target()).Version
 }
 

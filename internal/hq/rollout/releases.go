@@ -19,29 +19,19 @@ const oldest plan.Epoch = 1
 
 // Releases returns those of a track that neither HQ nor its plant has withdrawn.
 func (s *State) Releases(track fleet.TrackID) plan.Releases {
-	return s.usable(track.Line.Plant(), s.named(track.Model, s.Good[track.Line]))
+	return s.usable(track.Line.Plant(), s.Good.Of(track))
 }
 
-// named returns those of a line's releases that belong to the model name.
-func (s *State) named(model fleet.ModelName, releases []plan.Release) []plan.Release {
-	return without(releases, func(r plan.Release) bool { return s.Models[r.Version].Name != model })
-}
-
-// LineReleases is Releases for the line's default model name.
-func (s *State) LineReleases(line fleet.LineID) plan.Releases {
-	return s.Releases(fleet.TrackID{Line: line})
-}
-
-// Fallbacks returns those of LineReleases that the line has taken.
-func (s *State) Fallbacks(line fleet.LineID) []plan.Release {
-	return without(s.LineReleases(line), onlyPassed)
+// Fallbacks returns those of Releases that the track has taken.
+func (s *State) Fallbacks(track fleet.TrackID) []plan.Release {
+	return without(s.Releases(track), onlyPassed)
 }
 
 // former returns a track's versions that are not for its line: those that it has not taken, and those that one for the line
 // has followed, even if that is withdrawn by now. Without such a successor, the tags may have a slip.
 func (s *State) former(line fleet.Line, model fleet.ModelName) (former []plan.Version) {
 	followed := false
-	for _, r := range s.named(model, s.Good[line.ID]) {
+	for _, r := range s.Good[model][line.ID] {
 		fits := s.isFor(r.Version, line)
 		if !fits && (followed || !r.Taken()) && !s.IsWithdrawn(r.Version) {
 			former = append(former, r.Version)
@@ -51,17 +41,17 @@ func (s *State) former(line fleet.Line, model fleet.ModelName) (former []plan.Ve
 	return former
 }
 
-// Headless reports whether the line has only releases left that it has not taken, or that are for its former product, as
+// Headless reports whether the track has only releases left that it has not taken, or that are for its former product, as
 // after a rollback of its own. Its nodes go on judging, and mark every verdict.
-func (s *State) Headless(id fleet.LineID) bool {
-	releases := s.LineReleases(id)
+func (s *State) Headless(track fleet.TrackID) bool {
+	releases := s.Releases(track)
 	head := releases.Head()
-	if len(releases) == 0 || head == s.Good[id][0] {
+	if len(releases) == 0 || head == s.Good.Of(track)[0] {
 		return false
 	}
-	for line := range s.Fleet.Lines(fleet.Scope(id)) {
-		_, offered := s.LateOffer(fleet.TrackID{Line: id})
-		return head.Version == "" || !offered && slices.Contains(s.former(line, ""), head.Version)
+	for line := range s.Fleet.Lines(fleet.Scope(track.Line)) {
+		_, offered := s.LateOffer(track)
+		return head.Version == "" || !offered && slices.Contains(s.former(line, track.Model), head.Version)
 	}
 	return false
 }
@@ -98,7 +88,7 @@ func (s *State) fits(v plan.Version, id fleet.LineID) bool {
 // and so a person must choose.
 func (s *State) LateOffer(track fleet.TrackID) (plan.Release, bool) {
 	target := s.Target(track)
-	return target, !target.Taken() && s.Releases(track).Head().Version != ""
+	return target, !target.Taken() && !target.Untried && s.Releases(track).Head().Version != ""
 }
 
 // addRelease gives the chosen lines a new release, passed or taken. A taken one passes no gate, and a new place in the list
@@ -119,11 +109,11 @@ func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) (held
 	}
 	d.noteFirst(r.Version)
 	d.noteGood(r.Version, d.raise())
-	d.setGood(func(line fleet.Line) []plan.Release {
+	d.setGood(d.NameOf(r.Version), func(line fleet.Line, old []plan.Release) []plan.Release {
 		if !gets[line.ID] || d.WithdrawnIn(line.ID.Plant(), r.Version) {
-			return d.Good[line.ID]
+			return old
 		}
-		kept := d.withoutWithdrawn(d.Good[line.ID], func(v plan.Version) bool { return d.IsWithdrawn(v) || d.WithdrawnIn(line.ID.Plant(), v) })
+		kept := d.withoutWithdrawn(old, func(v plan.Version) bool { return d.IsWithdrawn(v) || d.WithdrawnIn(line.ID.Plant(), v) })
 		kept = without(kept, func(old plan.Release) bool { return old.Version == r.Version && !old.Taken() })
 		releases := slices.SortedStableFunc(slices.Values(append([]plan.Release{r}, kept...)), func(a, b plan.Release) int { return cmp.Compare(b.Since, a.Since) })
 		if r.Taken() {
@@ -141,7 +131,7 @@ func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) (held
 // for the line's former product counts as only passed.
 func (s *State) withTaken(line fleet.Line, releases []plan.Release, r plan.Release) (after []plan.Release) {
 	for _, other := range releases {
-		earlier := other.Since < r.Since && s.Models[other.Version].Name == s.Models[r.Version].Name
+		earlier := other.Since < r.Since
 		switch {
 		case other.Same(r):
 			other = other.WithTaken(true)
@@ -177,10 +167,13 @@ func (s *State) withoutWithdrawn(releases []plan.Release, withdrawn func(plan.Ve
 }
 
 // Take records that lines serve releases on HQ's word. It has the Since of each line's release.
-type Take struct{ Lines map[fleet.LineID]plan.Epoch }
+type Take struct {
+	Model fleet.ModelName
+	Lines map[fleet.LineID]plan.Epoch
+}
 
 func (c Take) decide(d *draft) error {
-	taken := d.take(c.Lines)
+	taken := d.take(c.Model, c.Lines)
 	var said []string
 	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(taken[line]) }) {
 		said = append(said, fmt.Sprintf("%s took %s", prose.Some(on), v))
@@ -193,22 +186,22 @@ func (c Take) decide(d *draft) error {
 }
 
 // take returns the version that each line has taken only now.
-func (d *draft) take(served map[fleet.LineID]plan.Epoch) map[fleet.LineID]plan.Version {
+func (d *draft) take(model fleet.ModelName, served map[fleet.LineID]plan.Epoch) map[fleet.LineID]plan.Version {
 	taken := map[fleet.LineID]plan.Version{}
-	d.setGood(func(line fleet.Line) []plan.Release {
-		r, ok := d.MayTake(line, served[line.ID])
+	d.setGood(model, func(line fleet.Line, old []plan.Release) []plan.Release {
+		r, ok := d.MayTake(line, model, served[line.ID])
 		if !ok {
-			return d.Good[line.ID]
+			return old
 		}
 		taken[line.ID] = r.Version
-		return d.withTaken(line, d.Good[line.ID], r)
+		return d.withTaken(line, old, r)
 	})
 	return taken
 }
 
 // MayTake returns the line's release of that Since, if it is only passed, and the line could take it.
-func (s *State) MayTake(line fleet.Line, since plan.Epoch) (plan.Release, bool) {
-	for _, r := range s.Good[line.ID] {
+func (s *State) MayTake(line fleet.Line, model fleet.ModelName, since plan.Epoch) (plan.Release, bool) {
+	for _, r := range s.Good[model][line.ID] {
 		if r.Since == since && !r.Taken() && s.isFor(r.Version, line) && !s.IsWithdrawn(r.Version) {
 			return r, true
 		}
@@ -216,21 +209,22 @@ func (s *State) MayTake(line fleet.Line, since plan.Epoch) (plan.Release, bool) 
 	return plan.Release{}, false
 }
 
-// setGood gives each line the releases that pick returns for it.
-func (d *draft) setGood(pick func(fleet.Line) []plan.Release) {
+// setGood gives each of a name's tracks the releases that pick makes of its present ones.
+func (d *draft) setGood(model fleet.ModelName, pick func(fleet.Line, []plan.Release) []plan.Release) {
 	var groups []GoodLines
 	begun := map[fleet.LineID]bool{}
 	for line := range d.Fleet.Lines(fleet.Everything) {
-		releases := pick(line)
-		if slices.Equal(releases, d.Good[line.ID]) {
+		old := d.Good[model][line.ID]
+		releases := pick(line, old)
+		if slices.Equal(releases, old) {
 			continue
 		}
-		if len(d.Good[line.ID]) == 0 {
+		if len(old) == 0 && model == "" {
 			begun[line.ID] = true
 		}
 		i := slices.IndexFunc(groups, func(g GoodLines) bool { return slices.Equal(g.Releases, releases) })
 		if i < 0 {
-			i, groups = len(groups), append(groups, GoodLines{Releases: releases})
+			i, groups = len(groups), append(groups, GoodLines{Model: model, Releases: releases})
 		}
 		groups[i].Lines = append(groups[i].Lines, line.ID)
 	}

@@ -66,7 +66,7 @@ func TestALineWithoutAHeadIsOfferedNothingUntilAPersonChooses(t *testing.T) {
 	wantTrack(t, s, "p1/l1", "(v2)")
 	wantTrack(t, commit(t, s, startOn(t, "v2", "p1/l1")), "p1/l1", "(v2) offers v2")
 	s = says(t, s, Rollback{Version: "v1", To: "v2"}, nil, "had not taken v2")
-	if wantTrack(t, s, "p1/l1", "v2"); !s.Good["p1/l1"][0].Chosen {
+	if wantTrack(t, s, "p1/l1", "v2"); !s.Good[""]["p1/l1"][0].Chosen {
 		t.Error("its nodes would wait for HQ's word")
 	}
 }
@@ -75,7 +75,7 @@ func TestALineOnWhichTheNewestVersionNeverLoadsTakesOneThatItsReferencesHaveClea
 	s := shipWithout(t, shipWithout(t, founded(t, grid(1, 2)), "v2", "p1/l2"), "v3", "p1/l2")
 	s = ship(t, s, "v2", "p1/l2")
 	wantTrack(t, s, "p1/l1", "v3 v2 v1")
-	if wantTrack(t, s, "p1/l2", "v2 (v3) v1"); !s.Good["p1/l2"][0].Compared() {
+	if wantTrack(t, s, "p1/l2", "v2 (v3) v1"); !s.Good[""]["p1/l2"][0].Compared() {
 		t.Error("v2 is not compared with v1")
 	}
 }
@@ -91,7 +91,7 @@ func TestAPromotionKeepsEveryVersionThatAHeardLineHasYetToTry(t *testing.T) {
 			t.Errorf("%s has %d releases", line.ID, len(releases))
 		}
 	}
-	if used := slices.Sorted(maps.Keys(s.InUse())); fmt.Sprint(used) != "[v1 w17 w18 w19]" {
+	if used := slices.Sorted(maps.Keys(s.InUse(""))); fmt.Sprint(used) != "[v1 w17 w18 w19]" {
 		t.Errorf("HQ must keep the files of %v", used)
 	}
 }
@@ -127,8 +127,8 @@ func TestLinesOfRelease3AreConvertedWithoutAChangeOfVersion(t *testing.T) {
 		"v4 (v3) (v2) v1":           {"v1", func(good []plan.Release) { good[0].Since, good[0].Unwatched = good[0].Since+1, true }},
 	} {
 		s := *shipped
-		s.Recorded, s.Good = nil, map[fleet.LineID][]plan.Release{"p1/l1": slices.Clone(shipped.Good["p1/l1"])}
-		c.stored(s.Good["p1/l1"])
+		s.Recorded, s.Good = nil, ByTrack[[]plan.Release]{"": {"p1/l1": slices.Clone(shipped.Good[""]["p1/l1"])}}
+		c.stored(s.Good[""]["p1/l1"])
 		converted := commit(t, &s, Convert{Lines: map[fleet.LineID]plan.Version{"p1/l1": c.runs}})
 		wantTrack(t, converted, "p1/l1", want)
 		wantTrack(t, commit(t, converted, Convert{Lines: map[fleet.LineID]plan.Version{"p1/l1": "v1"}}), "p1/l1", want)
@@ -141,7 +141,7 @@ func TestARollbacksPreviewAndAnswerGoPastAVersionThatTheLinePassedOver(t *testin
 	says(t, s, Rollback{Version: "v3", To: "new"}, nil, "will serve v1, not new")
 	p := api.RollbackPreview{Version: "v3"}
 	memory := fence.Memory{Plan: s.Plan("p1")}
-	preview.AddPlant(&p, memory, memory, func(fleet.Line) account.Line { return account.Line{} })
+	preview.AddPlant(&p, "", memory, memory, func(fleet.Line) account.Line { return account.Line{} })
 	if len(p.Fallbacks) != 1 || p.Fallbacks[0].To != "v1" {
 		t.Errorf("the preview has the fallbacks %+v", p.Fallbacks)
 	}

@@ -28,7 +28,7 @@ func (c ApplyFleet) checkRetirements(s *State) error {
 		for _, line := range p.Lines {
 			loses := slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !listed[n.ID] && !c.Idle.CoversNode(n.ID) })
 			goesOn := slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return listed[n.ID] && c.Serving.CoversNode(n.ID) })
-			stopped[line.ID] = (dropped || loses && !goesOn && len(s.Good[line.ID]) > 0) && !meant.CoversLine(line.ID)
+			stopped[line.ID] = (dropped || loses && !goesOn && s.hasVersion(line)) && !meant.CoversLine(line.ID)
 		}
 	}
 	scopes := s.Fleet.Cover(func(line fleet.LineID) bool { return stopped[line] })
@@ -44,13 +44,53 @@ func (c ApplyFleet) checkRetirements(s *State) error {
 		prose.Some(scopes), flag)
 }
 
-// rememberRetired notes what the lines that leave the fleet had, in case they are listed again.
-func (d *draft) rememberRetired(lines []fleet.LineID) {
-	had := map[fleet.LineID][]plan.Release{}
-	for _, line := range lines {
-		if len(d.Good[line]) > 0 {
-			had[line] = d.Good[line]
+// hasVersion reports whether the line has been given one under some name.
+func (s *State) hasVersion(line fleet.Line) bool {
+	return slices.ContainsFunc(line.Names(), func(model fleet.ModelName) bool { return len(s.Good[model][line.ID]) > 0 })
+}
+
+// checkDropped refuses a fleet file that takes a model name from a line whose stations may be asking for it.
+func (c ApplyFleet) checkDropped(s *State) error {
+	meant := fleet.NewScopes(c.Retire...)
+	for _, t := range tracksOnlyIn(s.Fleet, c.File) {
+		inUse, known := c.InUse[t.Line]
+		if len(s.Good.Of(t)) > 0 && (!known || slices.Contains(inUse, t.Model)) && !meant.CoversLine(t.Line) && c.File.Has(fleet.Scope(t.Line)) {
+			return refused("this file takes the model %s from %s, whose stations may be asking for it: list it under models, or if that is meant, add --retire %[2]s",
+				t.Model, t.Line)
 		}
 	}
-	d.put(Patch{RetiredGood: had})
+	return nil
+}
+
+// tracksOnlyIn returns the tracks of a roster that the other lacks, in its order.
+func tracksOnlyIn(roster, other *fleet.File) (tracks []fleet.TrackID) {
+	names := map[fleet.LineID][]fleet.ModelName{}
+	for line := range other.Lines(fleet.Everything) {
+		names[line.ID] = line.Names()
+	}
+	for line := range roster.Lines(fleet.Everything) {
+		if slices.Equal(line.Names(), names[line.ID]) {
+			continue
+		}
+		for _, model := range without(line.Names(), among(names[line.ID])) {
+			tracks = append(tracks, model.On(line.ID))
+		}
+	}
+	return tracks
+}
+
+// retire returns the patch that removes tracks, and notes what they had in case they are listed again.
+func (s *State) retire(tracks []fleet.TrackID) Patch {
+	p := Patch{RetiredGood: ByTrack[[]plan.Release]{}}
+	for _, t := range tracks {
+		if had := s.Good.Of(t); len(had) > 0 {
+			p.RetiredGood.Set(t, had)
+		}
+		if t.Model == "" {
+			p.Retired = append(p.Retired, t.Line)
+		} else {
+			p.Dropped = append(p.Dropped, t)
+		}
+	}
+	return p
 }

@@ -26,11 +26,14 @@ func (c Rollback) decide(d *draft) error {
 		if err := d.available(c.To); err != nil {
 			return BadInput("nothing was rolled back, because of --to: %w", err)
 		}
+		if _, known := d.Models[c.Version]; known && d.NameOf(c.To) != d.NameOf(c.Version) {
+			return BadInput("nothing was rolled back, because --to names a version of the model %s, and %s is one of %s", d.NameOf(c.To), c.Version, d.NameOf(c.Version))
+		}
 		if d.SameFiles(c.To, c.Version) && !d.IsWithdrawn(c.Version) {
 			return BadInput("nothing was rolled back, because --to names %s, which has the same files as %s", c.To, c.Version)
 		}
 	}
-	before, leaving := d.State, d.running(c.Version)
+	before, leaving, model := d.State, d.running(c.Version), d.NameOf(c.Version)
 	d.say(api.ActionRollback, c.Version, "%s is already rolled back", c.Version)
 	if !d.IsWithdrawn(c.Version) {
 		if r := d.Rollouts[c.Version]; c.Evidence != nil && r != nil && r.Phase.Active() {
@@ -46,14 +49,14 @@ func (c Rollback) decide(d *draft) error {
 		c.redirect(d, &before, leaving)
 	}
 	if bare := d.Fleet.Cover(func(line fleet.LineID) bool {
-		return preview.LosesLastFallback(before.Fallbacks(line), d.Fallbacks(line))
+		return preview.LosesLastFallback(before.Fallbacks(model.On(line)), d.Fallbacks(model.On(line)))
 	}); len(bare) > 0 {
 		d.detail("no version to fall back to is left on %s, should the one in service there be rolled back too", prose.Some(bare))
 	}
-	for remedy, held := range groupLines(d.Fleet, d.remedyIf(d.Held)) {
+	for remedy, held := range groupLines(d.Fleet, d.remedyIf(model, d.Held)) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
-	for remedy, on := range groupLines(d.Fleet, d.remedyIf(d.Headless)) {
+	for remedy, on := range groupLines(d.Fleet, d.remedyIf(model, d.Headless)) {
 		d.detail("%s has only versions left that it has not taken, or that are for its former product, so its verdicts are marked: %s",
 			prose.Some(on), remedy)
 	}
@@ -76,9 +79,10 @@ func (c Rollback) checkFallback(before, after *State, leaving map[fleet.LineID]b
 	if c.To != "" || c.WithoutFallback {
 		return nil
 	}
-	loses := func(line fleet.LineID) bool { return leaving[line] && len(before.LineReleases(line)) > 0 }
+	model := before.NameOf(c.Version)
+	loses := func(line fleet.LineID) bool { return leaving[line] && len(before.Releases(model.On(line))) > 0 }
 	lines := after.Fleet.Cover(loses)
-	if len(lines) == 0 || len(after.Fleet.Cover(func(line fleet.LineID) bool { return loses(line) && after.canJudge(line) })) > 0 {
+	if len(lines) == 0 || len(after.Fleet.Cover(func(line fleet.LineID) bool { return loses(line) && after.canJudge(model.On(line)) })) > 0 {
 		return nil
 	}
 	names := string(c.Version)
@@ -136,30 +140,30 @@ func (d *draft) doubtNewcomers(next *fleet.File) {
 	}
 }
 
-// canJudge reports whether the line has a release left that it has taken, or that is for its product.
-func (s *State) canJudge(line fleet.LineID) bool {
-	return slices.ContainsFunc(s.LineReleases(line), func(r plan.Release) bool { return r.Taken() || s.fits(r.Version, line) })
+// canJudge reports whether the track has a release left that it has taken, or that is for its product.
+func (s *State) canJudge(track fleet.TrackID) bool {
+	return slices.ContainsFunc(s.Releases(track), func(r plan.Release) bool { return r.Taken() || s.fits(r.Version, track.Line) })
 }
 
-// Held reports whether a line has had good versions, and all of them are withdrawn.
-func (s *State) Held(line fleet.LineID) bool {
-	return len(s.Good[line]) > 0 && len(s.LineReleases(line)) == 0
+// Held reports whether a track has had good versions, and all of them are withdrawn.
+func (s *State) Held(track fleet.TrackID) bool {
+	return len(s.Good.Of(track)) > 0 && len(s.Releases(track)) == 0
 }
 
 // remedyIf gives the chosen lines their Remedy, and the others "".
-func (s *State) remedyIf(chosen func(fleet.LineID) bool) func(fleet.LineID) string {
+func (s *State) remedyIf(model fleet.ModelName, chosen func(fleet.TrackID) bool) func(fleet.LineID) string {
 	return func(line fleet.LineID) string {
-		if !chosen(line) {
+		if !chosen(model.On(line)) {
 			return ""
 		}
-		return s.Remedy(line)
+		return s.Remedy(model.On(line))
 	}
 }
 
 // Remedy says how to give a version to a line that is held, or left with one whose verdicts are marked. Its command names the last
 // of the line's versions that HQ withdrew, and one that only the plant has withdrawn if there is no other.
-func (s *State) Remedy(line fleet.LineID) string {
-	v := slices.MaxFunc(s.Good[line], func(a, b plan.Release) int {
+func (s *State) Remedy(track fleet.TrackID) string {
+	v := slices.MaxFunc(s.Good.Of(track), func(a, b plan.Release) int {
 		return cmp.Compare(s.Withdrawn[a.Version].Epoch, s.Withdrawn[b.Version].Epoch)
 	}).Version
 	remedy := fmt.Sprintf("name one with kestrel rollback %s --to VERSION", v)
@@ -190,7 +194,7 @@ func (d *draft) withdrawOnly(v plan.Version, why string) {
 
 // isHead reports whether v is the line's head, or was until it was withdrawn.
 func (s *State) isHead(line fleet.LineID, v plan.Version) bool {
-	return s.isTarget(line.Plant(), without(s.Good[line], onlyPassed), v)
+	return s.isTarget(line.Plant(), without(s.Good[s.NameOf(v)][line], onlyPassed), v)
 }
 
 // isTarget reports whether v is the newest of the releases, or was until it was withdrawn.

@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"kestrel/internal/api"
@@ -11,33 +12,59 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-func (c ApplyFleet) decide(d *draft) error {
-	if _, known := d.Models[c.Initial]; c.Initial != "" && !known {
-		return unpublished(c.Initial)
+// AllInitials returns Initial and Initials.
+func (c ApplyFleet) AllInitials() []plan.Version {
+	return without(append([]plan.Version{c.Initial}, c.Initials...), func(v plan.Version) bool { return v == "" })
+}
+
+// initialsByName checks the first versions, and that HQ can store the file's names.
+func (c ApplyFleet) initialsByName(s *State, listed map[fleet.ModelName][]fleet.Line) (map[fleet.ModelName]plan.Version, error) {
+	initials := map[fleet.ModelName]plan.Version{}
+	for _, v := range c.AllInitials() {
+		switch m, known := s.Models[v]; {
+		case !known:
+			return nil, unpublished(v)
+		case len(listed[m.Name]) == 0:
+			return nil, BadInput("%s is a version of the model %s, which no line of the file lists under models", v, m.Name)
+		case cmp.Or(initials[m.Name], v) != v:
+			return nil, BadInput("--initial names two versions of the model %s: %s and %s", m.Name, initials[m.Name], v)
+		}
+		initials[s.NameOf(v)] = v
 	}
-	if err := cmp.Or(c.checkRetirements(&d.State), c.checkRetention(&d.State)); err != nil {
+	for model := range listed {
+		if model != "" && !s.Upgraded() {
+			return nil, refused("models needs all of HQ upgraded")
+		}
+	}
+	return initials, nil
+}
+
+func (c ApplyFleet) decide(d *draft) error {
+	listed := c.File.ByName()
+	initials, err := c.initialsByName(&d.State, listed)
+	if err := cmp.Or(err, c.checkRetirements(&d.State), c.checkDropped(&d.State), c.checkRetention(&d.State)); err != nil {
 		return err
 	}
 	before := d.State
 	d.entry.Details = d.Fleet.Diff(c.File)
-	switch {
-	case len(d.entry.Details) == 0:
-	case c.Initial != "":
+	if len(d.entry.Details) > 0 {
 		d.setRoster(c.File)
-	default:
-		d.setFleet(c.File)
+		d.inherit(&before, initials)
 	}
 	if err := d.checkRetagging(&before); err != nil {
 		return err
 	}
-	if err := d.initialise(c.Initial); err != nil {
-		return err
+	names := slices.Sorted(maps.Keys(listed))
+	for _, model := range names {
+		if err := d.initialise(model, listed[model], initials[model]); err != nil {
+			return err
+		}
 	}
 	if len(d.patches) == 0 {
 		d.say(api.ActionApplyFleet, "", "the fleet is already as the file says")
 		return nil
 	}
-	if orphans := d.retarget(func(line fleet.LineID) bool { return len(before.Good[line]) == 0 }); len(orphans) > 0 {
+	if orphans := d.retarget(func(t fleet.TrackID) bool { return len(before.Good.Of(t)) == 0 }); len(orphans) > 0 {
 		return refused("this would leave the rollout of %s with no required node, and so no evidence: cancel it first", orphans[0].Version)
 	}
 	if err := c.checkTwoPeople(d, &before); err != nil {
@@ -45,7 +72,11 @@ func (c ApplyFleet) decide(d *draft) error {
 	}
 	d.forgetRetired(&before)
 	d.sayShortRetention(&before)
-	d.sayWhatNewLinesServe(&before, c.Initial)
+	for _, model := range names {
+		if !maps.EqualFunc(before.Good[model], d.Good[model], slices.Equal) {
+			d.sayWhatNewLinesServe(&before, model, initials[model])
+		}
+	}
 	lines, nodes := 0, 0
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		lines, nodes = lines+1, nodes+len(line.Nodes)
@@ -55,28 +86,29 @@ func (c ApplyFleet) decide(d *draft) error {
 }
 
 // sayWhatNewLinesServe names the version of each line that had none, and where it comes from.
-func (d *draft) sayWhatNewLinesServe(before *State, initial plan.Version) {
+func (d *draft) sayWhatNewLinesServe(before *State, model fleet.ModelName, initial plan.Version) {
 	outcome := func(line fleet.LineID) string {
-		good := d.Fallbacks(line)
-		if len(good) == 0 || len(before.LineReleases(line)) > 0 {
+		track := model.On(line)
+		good, had := d.Fallbacks(track), plan.Releases(d.RetiredGood.Of(track))
+		if len(good) == 0 || len(before.Releases(track)) > 0 {
 			return ""
 		}
 		words := fmt.Sprintf("will serve %s", good[0].Version)
-		switch due := d.Due(fleet.TrackID{Line: line}); {
+		switch due := d.Due(track); {
 		case d.HeldOn(line, due):
 			words += ", and mark every verdict, since that is held there: kestrel rollout lift"
 		case due.Since < good[0].Since:
 			words = fmt.Sprintf("will serve %s, since %s is held there", due.Version, good[0].Version)
 		case initial != "":
 			words += ", as --initial says"
-		case plan.Releases(d.RetiredGood[line]).Head() == good[0]:
+		case had.Head() == good[0]:
 			words += ", as it did before it left the fleet"
-		case len(d.RetiredGood[line]) > 0:
-			words += fmt.Sprintf(", since %s has been rolled back", plan.Releases(d.RetiredGood[line]).Head().Version)
+		case len(had) > 0:
+			words += fmt.Sprintf(", since %s has been rolled back", had.Head().Version)
 		default:
 			words += ", as most lines of its plant do: --initial names another"
 		}
-		if r, _ := d.Occupant(line); r != nil {
+		if r, _ := d.Occupant(track); r != nil {
 			words += fmt.Sprintf("; the rollout of %s covers it", r.Version)
 		}
 		return words
@@ -86,70 +118,60 @@ func (d *draft) sayWhatNewLinesServe(before *State, initial plan.Version) {
 	}
 }
 
-// setFleet replaces the roster. A line that is listed again gets its own good versions back, since it may make another
-// product than its neighbours. A new one inherits those of its plant that are for its tags. Either gets none if HQ lacks
-// the files of the newest, and with them its tags, or if that is not for the line: an older one is a person's choice.
-func (d *draft) setFleet(next *fleet.File) {
-	inherited, listed := map[fleet.LineID][]plan.Release{}, map[fleet.LineID]bool{}
-	for _, p := range d.Fleet.Plants {
-		for _, line := range p.Lines {
-			listed[line.ID] = true
-		}
-		byTags := map[string][]plan.Release{}
-		for line := range next.Lines(fleet.Scope(p.ID)) {
-			tags := line.Tags.String()
-			if _, known := byTags[tags]; !known {
-				byTags[tags] = d.commonGood(p, line)
-			}
-			inherited[line.ID] = byTags[tags]
+// inherit gives releases to the new tracks of the names without an initial version. One that is listed again gets its own
+// back, since it may make another product than its neighbours. Any other gets those of its plant that are for its tags.
+// Either gets none if HQ lacks the files of the newest, and with them its tags, or if that is not for the line: an older
+// one is a person's choice.
+func (d *draft) inherit(before *State, initials map[fleet.ModelName]plan.Version) {
+	added := ByTrack[bool]{}
+	for _, t := range tracksOnlyIn(d.Fleet, before.Fleet) {
+		if initials[t.Model] == "" {
+			added.Set(t, true)
 		}
 	}
-	d.setRoster(next)
-	d.setGood(func(line fleet.Line) []plan.Release {
-		if listed[line.ID] {
-			return d.Good[line.ID]
-		}
-		good := inherited[line.ID]
-		if own := d.RetiredGood[line.ID]; len(own) > 0 {
-			good = d.usable(line.ID.Plant(), own)
-		}
-		unfit := func(r plan.Release) bool {
-			return d.stored(r.Version) != nil || !d.isFor(r.Version, line) || !d.Models[r.Version].Proven
-		}
-		if head := plan.Releases(good).Head(); head.Version == "" || unfit(head) {
-			return nil
-		}
-		return without(good, unfit)
-	})
+	for _, model := range slices.Sorted(maps.Keys(added)) {
+		common := map[string][]plan.Release{}
+		d.setGood(model, func(line fleet.Line, good []plan.Release) []plan.Release {
+			if !added[model][line.ID] {
+				return good
+			}
+			alike := fmt.Sprint(line.ID.Plant(), " ", line.Tags)
+			if _, known := common[alike]; !known {
+				common[alike] = before.commonGood(model, line)
+			}
+			good = common[alike]
+			if own := d.RetiredGood[model][line.ID]; len(own) > 0 {
+				good = d.usable(line.ID.Plant(), own)
+			}
+			unfit := func(r plan.Release) bool {
+				return d.stored(r.Version) != nil || !d.isFor(r.Version, line) || !d.Models[r.Version].Proven
+			}
+			if head := plan.Releases(good).Head(); head.Version == "" || unfit(head) {
+				return nil
+			}
+			return without(good, unfit)
+		})
+	}
 }
 
-// setRoster replaces the roster, and leaves new lines without a version.
+// setRoster replaces the roster, and leaves new tracks without a version.
 func (d *draft) setRoster(next *fleet.File) {
-	stays := map[fleet.LineID]bool{}
-	for line := range next.Lines(fleet.Everything) {
-		stays[line.ID] = true
-	}
-	var retired []fleet.LineID
-	for line := range d.Fleet.Lines(fleet.Everything) {
-		if !stays[line.ID] {
-			retired = append(retired, line.ID)
-		}
-	}
+	p := d.retire(tracksOnlyIn(d.Fleet, next))
+	p.Fleet = &fleet.File{Fleet: next.Fleet, LinkRates: next.LinkRates}
 	d.raise()
 	d.noteFormer(next)
-	d.rememberRetired(retired)
 	d.noteClosed(next)
 	d.doubtNewcomers(next)
 	d.noteLeaving(next)
-	d.put(Patch{Fleet: &fleet.File{Fleet: next.Fleet, LinkRates: next.LinkRates}, Retired: retired})
+	d.put(p)
 }
 
 // commonGood returns the releases of a line with the head that most of the plant's lines have, among those whose head is for
 // the newcomer too. In a tie the older wins.
-func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) (best plan.Releases) {
+func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best plan.Releases) {
 	votes := map[plan.Version]int{}
-	for _, line := range p.Lines {
-		releases := s.LineReleases(line.ID)
+	for line := range s.Fleet.Lines(fleet.Scope(newcomer.ID.Plant())) {
+		releases := s.Releases(model.On(line.ID))
 		head := releases.Head()
 		if head.Version == "" || !s.isFor(head.Version, newcomer) {
 			continue
@@ -165,21 +187,26 @@ func (s *State) commonGood(p fleet.Plant, newcomer fleet.Line) (best plan.Releas
 	return best
 }
 
-// initialise gives a good version to the lines that have none.
-func (d *draft) initialise(v plan.Version) error {
-	bare := func(line fleet.LineID) bool { return len(d.LineReleases(line)) == 0 }
-	scopes := d.Fleet.Cover(bare)
-	if len(scopes) == 0 {
+// initialise gives a good version to those of a name's lines that have none.
+func (d *draft) initialise(model fleet.ModelName, lines []fleet.Line, v plan.Version) error {
+	lacking, others := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
+	for _, line := range lines {
+		if len(d.Releases(model.On(line.ID))) == 0 {
+			lacking[line.ID], others[line.ID] = true, !d.isFor(v, line)
+		}
+	}
+	if len(lacking) == 0 {
 		return nil
 	}
+	bare := in(lacking)
+	scopes := d.Fleet.Cover(bare)
 	if v == "" {
-		d.detail("no good version on %s, so nothing is judged there: name one with --initial", prose.Some(scopes))
+		d.detail("no good version%s on %s, so nothing is judged there: name one with --initial", ofModel(model), prose.Some(scopes))
 		return nil
 	}
 	if err := d.available(v); err != nil {
 		return err
 	}
-	others := d.otherLines(v)
 	chosen := func(line fleet.LineID) bool { return bare(line) && !others[line] }
 	if len(d.Fleet.Cover(chosen)) == 0 {
 		return BadInput("%s, so it cannot be the first version of %s: name another", d.onlyFor(v), prose.Some(scopes))
@@ -203,10 +230,10 @@ func (d *draft) initialise(v plan.Version) error {
 
 // retarget lays the rollouts over a changed fleet, and returns those that are left with no required node. Only a
 // newcomer may join one: any other line that is not in it was left out for a reason.
-func (d *draft) retarget(newcomer func(fleet.LineID) bool) (orphans []*Rollout) {
+func (d *draft) retarget(newcomer func(fleet.TrackID) bool) (orphans []*Rollout) {
 	for _, r := range d.Active() {
 		old, l := d.Targets[r.Version], d.layout(r)
-		t := l.targets(old, func(line fleet.LineID) bool { return newcomer(line) && l.mayJoin(line) })
+		t := l.targets(old, func(line fleet.LineID) bool { return newcomer(l.trackOn(line)) && l.mayJoin(line) })
 		d.saveTargets(r.Version, t)
 		if t.Deciding(max(1, r.Wave())) == 0 {
 			orphans = append(orphans, r)
@@ -219,4 +246,12 @@ func (d *draft) retarget(newcomer func(fleet.LineID) bool) (orphans []*Rollout) 
 		}
 	}
 	return orphans
+}
+
+// ofModel names a model after the word "version", unless it has the default name.
+func ofModel(model fleet.ModelName) string {
+	if model == "" {
+		return ""
+	}
+	return " of " + model.String()
 }

@@ -24,7 +24,7 @@ func (r *Rollout) Consequence(o gate.Outcome) gate.Outcome {
 // references. Only its own list can show that. The fleet's order of versions is a guess, and serves only to rule out
 // that the present version was itself a way back.
 func (l layout) goesBack(line fleet.Line) bool {
-	good := l.LineReleases(line.ID)
+	good := l.Releases(l.trackOn(line.ID))
 	if !slices.ContainsFunc(without(good, onlyPassed), l.hasFiles) || !l.mayGoBack(line.ID) {
 		return false
 	}
@@ -37,7 +37,7 @@ func (l layout) hasFiles(r plan.Release) bool { return slices.Contains(l.names, 
 
 // mayGoBack reports whether there is a sign that the version's files would take the line back from a newer version.
 func (l layout) mayGoBack(line fleet.LineID) bool {
-	good := l.LineReleases(line)
+	good := l.Releases(l.trackOn(line))
 	if len(good) == 0 {
 		return false
 	}
@@ -88,13 +88,10 @@ func (s *State) proven(v plan.Version) bool {
 
 // reliedOn reports whether some line has no good version but these files.
 func (s *State) reliedOn(v plan.Version) bool {
-	if !s.proven(v) {
-		return false
-	}
-	names := s.names(v)
-	other := func(r plan.Release) bool { return !slices.Contains(names, r.Version) }
-	for line := range s.Good {
-		if good := s.Fallbacks(line); len(good) > 0 && !slices.ContainsFunc(good, other) {
+	model, files := s.NameOf(v), s.Models[v].Digest
+	other := func(r plan.Release) bool { return s.Models[r.Version].Digest != files }
+	for line := range s.Good[model] {
+		if good := s.Fallbacks(model.On(line)); len(good) > 0 && !slices.ContainsFunc(good, other) {
 			return true
 		}
 	}
@@ -114,7 +111,7 @@ func (d *draft) spareReliedOn() {
 
 // overtaken reports whether the version's last rollout was cancelled, and a later one has brought the line its present version.
 func (l layout) overtaken(line fleet.LineID) bool {
-	last, good := l.Rollouts[l.rollout.Version], l.LineReleases(line)
+	last, good := l.Rollouts[l.rollout.Version], l.Releases(l.trackOn(line))
 	return last != nil && last.Phase == api.Cancelled && len(good) > 0 && good[0].Since > last.Since && l.wentForward(good[0])
 }
 

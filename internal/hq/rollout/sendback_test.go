@@ -73,7 +73,7 @@ func TestOnlyTheLinesThatGoBackAreSparedTheirProofs(t *testing.T) {
 	if back, forward := candidate(s, "p1/l1"), candidate(s, "p2/l1"); !back.Back || forward.Back || !back.SentBack {
 		t.Errorf("the candidates are %+v and %+v", back, forward)
 	}
-	if s = pass(t, s, "v2"); s.Good["p1/l1"][0].Compared() || !s.Good["p2/l1"][0].Compared() {
+	if s = pass(t, s, "v2"); s.Good[""]["p1/l1"][0].Compared() || !s.Good[""]["p2/l1"][0].Compared() {
 		t.Errorf("only the line that went forward is to be watched: %+v", s.Good)
 	}
 }
@@ -225,7 +225,7 @@ func TestALineIsHeldByItsReferencesAgainstFilesThatItNeverHad(t *testing.T) {
 		if got := candidate(s, "p1/l2"); got.Back || !got.SentBack {
 			t.Errorf("with %s, Back is %t and SentBack is %t", name, got.Back, got.SentBack)
 		}
-		if got := pass(t, s, "v2").Good["p1/l2"][0]; !got.Compared() {
+		if got := pass(t, s, "v2").Good[""]["p1/l2"][0]; !got.Compared() {
 			t.Errorf("with %s, the promoted %+v is not watched", name, got)
 		}
 	}

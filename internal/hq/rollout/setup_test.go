@@ -78,7 +78,7 @@ func grid(plants, lines int) string {
 func judgement(s *State, v plan.Version, outcome gate.Outcome) Judgement {
 	r := s.Rollouts[v]
 	j := Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: gate.Decision{Outcome: outcome}, Taken: map[fleet.LineID]plan.Epoch{}}
-	for line := range s.Good {
+	for line := range s.Good[""] {
 		j.Taken[line] = r.Since
 	}
 	return j

@@ -12,7 +12,7 @@ func TestSkippedLineStaysOutAndIsStillAskedAboutARollback(t *testing.T) {
 		Skip{"v2", "p1/l2"}, Skip{"v2", "p2/l1"}, ApplyFleet{File: fleetFile(t, grid(2, 3))})
 	targets := s.Targets["v2"]
 	for _, line := range []fleet.LineID{"p1/l2", "p2/l1"} {
-		if r, _ := s.Occupant(line); r != nil || slices.Contains(slices.Concat(targets.RequiredLines(1), targets.RequiredLines(2)), line) {
+		if r, _ := s.Occupant(fleet.TrackID{Line: line}); r != nil || slices.Contains(slices.Concat(targets.RequiredLines(1), targets.RequiredLines(2)), line) {
 			t.Errorf("%s is still in the rollout: %+v", line, targets)
 		}
 	}

@@ -28,6 +28,9 @@ type Spec struct {
 	ReinspectCap float64 `json:"max_reinspect_share,omitempty"`
 	// ByPublisher says that the file comes from the role that may waive nothing.
 	ByPublisher bool `json:"-"`
+	// Running has those of the lines with several model names on which the version's is in use. allRun stands for all.
+	Running map[fleet.LineID]bool `json:"-"`
+	allRun  bool
 	// at lets a fault that only the fleet can show name its line too. A spec that no file gave has none.
 	at map[mention]yamlfile.Position
 }

@@ -45,9 +45,12 @@ func (c Start) decide(d *draft) error {
 	if why := d.Waiver(c.Spec); why != "" {
 		d.detail("wave 1 waits for approval, since %s: another person must run kestrel rollout approve %s", why, v)
 	}
+	if note := d.ParkedNote(r, t); note != "" {
+		d.detail("%s", note)
+	}
 	if opening := d.Opening(r, nil, d.entry.Time); !opening.Allowed() {
 		d.detail("%s", opening)
-	} else if !r.NeedsApproval() {
+	} else if !r.NeedsApproval() && !r.Unplanned {
 		d.begin(*r, 1)
 		d.holdClosedPlants(v)
 	}
@@ -75,6 +78,10 @@ func (s *State) lacking(r Rollout, file Spec) bool {
 // Prepare returns the rollout that the spec would start, or why it cannot. It overlooks a rollout of the same version.
 func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 	r, t, err := s.prepare(spec)
+	if err != nil {
+		spec.allRun = true
+		r, t, err = s.prepare(spec)
+	}
 	if note := s.leftOutNote(spec); err != nil && note != "" {
 		err = fmt.Errorf("%w; %s", err, note)
 	}
@@ -108,7 +115,7 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 	}
 	release := plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil, ReinspectCap: spec.ReinspectCap}
 	release.AllowedLoss = gate.AllowedLoss(spec.Gate)
-	r := &Rollout{Release: release, Spec: spec, File: fingerprint(spec), Phase: api.Running}
+	r := &Rollout{Release: release, Spec: spec, File: fingerprint(spec), Phase: api.Running, Unplanned: spec.allRun}
 	r.Spec.Except = slices.Concat(spec.Except, s.refusingPlants(spec))
 	if len(spec.Waves) == 0 {
 		r.DefaultWaves = true
@@ -132,7 +139,7 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 			}
 		}
 	}
-	r.Spec.at = nil
+	r.Spec.at, r.Spec.Running, r.Spec.allRun = nil, nil, false
 	r.SentBack = len(l.goingBack(t)) > 0 || s.reliedOn(r.Version) || spec.ByPublisher && spec.Gate.OwnLimits() && s.proven(r.Version)
 	return r, t, s.checkVacant(r, t)
 }
@@ -204,12 +211,13 @@ func (l layout) checkLines(t *Targets, wave int) error {
 	if spec.Waves[wave-1].Shadow && spec.Gate.MaxRecallDrop == nil {
 		return spec.fault(on, "wave %d is a shadow wave, which compares two versions, but max_recall_drop is off", wave)
 	}
-	lines := 0
+	lines, parked := 0, false
 	for _, p := range l.Fleet.Plants {
 		for _, line := range p.Lines {
 			place := t.Lines[line.ID]
 			switch {
 			case !place.In(wave):
+				parked = parked || place.Parked() && l.on[wave-1].CoversLine(line.ID)
 				continue
 			case wave == 1 && p.NoLabels:
 				return spec.fault(on, "%s sends no labels, so it cannot be in the first wave", p.ID)
@@ -218,6 +226,9 @@ func (l layout) checkLines(t *Targets, wave int) error {
 			}
 			lines++
 		}
+	}
+	if lines == 0 && parked && wave > 1 {
+		return nil // the wave before it decides
 	}
 	if lines == 0 {
 		return spec.fault(on, "wave %d adds no line: all that it names is in an earlier wave, is excepted, or already has %s", wave, l.withTwins(spec.Version))
@@ -282,11 +293,11 @@ func (s *State) checkVacant(r *Rollout, t *Targets) error {
 		if _, ok := t.Lines[line.ID]; !ok {
 			continue
 		}
-		if other, _ := s.Occupant(line.ID); other != nil && other.Version != r.Version {
+		if other, _ := s.Occupant(t.Model.On(line.ID)); other != nil && other.Version != r.Version {
 			return refused("%s is in the rollout of %s: wait for that, cancel it, or list the line under except", line.ID, other.Version)
 		}
-		if len(s.LineReleases(line.ID)) == 0 {
-			return refused("%s has no good version to fall back to: give it one with fleet apply --initial", line.ID)
+		if len(s.Releases(t.Model.On(line.ID))) == 0 {
+			return refused("%s has no good version%s to fall back to: give it one with fleet apply --initial", line.ID, ofModel(t.Model))
 		}
 	}
 	return nil

@@ -26,13 +26,13 @@ type State struct {
 	Fleet *fleet.File `json:"fleet"`
 	// Models has every version ever published, so that no name comes to mean other bytes.
 	Models map[plan.Version]api.ModelRecord `json:"models"`
-	// Good lists each line's releases of every model name, newest first. A rollback leaves it alone, which keeps that
+	// Good lists each track's releases, newest first. A rollback leaves it alone, which keeps that
 	// change small; Releases leaves out what is withdrawn.
-	Good map[fleet.LineID][]plan.Release `json:"good"`
+	Good ByTrack[[]plan.Release] `json:"good"`
 	// Closed has the settings that each plant had when it last left the fleet.
 	Closed map[fleet.PlantID]fleet.Site `json:"closed,omitempty"`
-	// RetiredGood has what each line had when it last left the fleet.
-	RetiredGood map[fleet.LineID][]plan.Release `json:"retired_good,omitempty"`
+	// RetiredGood has what each track had when it last left the fleet.
+	RetiredGood ByTrack[[]plan.Release] `json:"retired_good,omitempty"`
 	// Rollouts has each version's latest rollout, and Targets the lines and nodes of those that have not ended.
 	Rollouts  map[plan.Version]*Rollout   `json:"rollouts"`
 	Targets   map[plan.Version]*Targets   `json:"targets"`
@@ -58,8 +58,8 @@ type State struct {
 	Refusals []plan.Refusal `json:"refusals,omitempty"`
 	// Former has the epoch at which each enrolled node last left the roster or went into maintenance.
 	Former map[fleet.NodeID]plan.Epoch `json:"former,omitempty"`
-	// Paces has what earlier rollouts measured of each line.
-	Paces map[fleet.LineID]Pace `json:"paces"`
+	// Paces has what earlier rollouts measured of each track.
+	Paces ByTrack[Pace] `json:"paces"`
 	// Quality has the plants' totals of each version, and what they gained over time.
 	Quality quality.Log `json:"quality,omitzero"`
 	// Consent is the latest approval of a fleet file, and is empty once the fleet has changed.
@@ -104,6 +104,8 @@ type Rollout struct {
 	Phase api.Phase   `json:"phase"`
 	// DefaultWaves says that the file named no waves.
 	DefaultWaves bool `json:"default_waves,omitempty"`
+	// Unplanned says that it waits for a track that could begin it to run. Its waves and places are provisional until then.
+	Unplanned bool `json:"unplanned,omitempty"`
 	// Again says that the version had a rollout before this one.
 	Again bool `json:"again,omitempty"`
 	// Why says why it is paused or has ended.

@@ -63,16 +63,23 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 // promote makes the candidate a passed release of all of the rollout's lines, and a taken one of those that serve it.
 func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch) {
 	t := d.Targets[r.Version]
-	for _, back := range [...]bool{false, true} {
-		for _, cleared := range [...]bool{false, true} {
+	var releases []plan.Release
+	gets := map[fleet.LineID]plan.Release{}
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		if place, member := t.Lines[line.ID]; member {
 			release := r.WithTaken(false)
-			release.SentBack, release.DoubtCleared = back, cleared
-			d.addRelease(release, func(line fleet.LineID) bool {
-				return t.Lines[line] != Place{} && t.Lines[line].Back == back && slices.Contains(r.Cleared, line) == cleared
-			})
+			release.SentBack, release.DoubtCleared = place.Back, slices.Contains(r.Cleared, line.ID)
+			release.Untried = place.Parked() && r.Waived != r.Wave() && d.canShadow(line, release)
+			gets[line.ID] = release
+			if !slices.Contains(releases, release) {
+				releases = append(releases, release)
+			}
 		}
 	}
-	d.take(taken)
+	for _, release := range releases {
+		d.addRelease(release, func(line fleet.LineID) bool { return gets[line] == release })
+	}
+	d.take(t.Model, taken)
 	if on := d.Fleet.Cover(func(line fleet.LineID) bool { return t.Lines[line] != Place{} && taken[line] == 0 }); len(on) > 0 {
 		d.detail("%s is not known to serve %s yet, and gets it as an offer", prose.Some(on), r.Version)
 	}
@@ -192,6 +199,8 @@ func (c Advance) decide(d *draft) error {
 		return refused("the rollout of %s is paused: resume it first", r.Version)
 	case r.Wave() == 0 && r.NeedsApproval():
 		return refused("the first wave of %s has not begun: approve it first", r.Version)
+	case r.Unplanned:
+		return refused("the rollout of %s has not begun: %s", r.Version, d.ParkedNote(r, d.Targets[r.Version]))
 	case r.Wave() == 0:
 		return refused("the first wave of %s has not begun: %s", r.Version, d.Opening(r, nil, d.entry.Time))
 	case r.Waived != r.Wave():
@@ -233,7 +242,7 @@ func (c Judgement) decide(d *draft) error {
 		d.say(api.ActionPause, r.Version, "the rollout of %s is paused", r.Version)
 		return nil
 	}
-	if c.Decision.Outcome != gate.Advance || c.Seq != d.Seq || r.Phase != api.Running || r.NeedsApproval() {
+	if c.Decision.Outcome != gate.Advance || c.Seq != d.Seq || r.Phase != api.Running || r.NeedsApproval() || r.Unplanned {
 		return refused("the rollout of %s may not advance on this decision", r.Version)
 	}
 	opening := d.Opening(r, c.Decision.Evidence.Next, d.entry.Time)
@@ -244,7 +253,7 @@ func (c Judgement) decide(d *draft) error {
 		d.finishIn(*r, opening)
 		return nil
 	}
-	d.put(Patch{Paces: c.Paces})
+	d.put(Patch{Paces: ByTrack[Pace]{d.NameOf(r.Version): c.Paces}})
 	r = new(*r)
 	r.Waiting = nil
 	if r.Waived == c.Wave && c.Wave > 0 {

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"kestrel/internal/api"
@@ -16,9 +17,9 @@ type PublishChecked struct {
 	Needs api.ModelNeeds
 }
 
-// isFor reports whether the version's model.json lets it run on the line.
+// isFor reports whether the line lists the version's model name, and its model.json lets it run there.
 func (s *State) isFor(v plan.Version, line fleet.Line) bool {
-	return s.Models[v].Needs.Tags.Fits(line.Tags)
+	return s.Models[v].Needs.Tags.Fits(line.Tags) && line.Lists(s.NameOf(v))
 }
 
 // otherLines returns the lines that the version is not for.
@@ -33,6 +34,12 @@ func (s *State) otherLines(v plan.Version) map[fleet.LineID]bool {
 }
 
 func (s *State) onlyFor(v plan.Version) string {
+	if len(s.Models[v].Needs.Tags) == 0 {
+		return fmt.Sprintf("%s is only for lines that list the model %s", v, s.NameOf(v))
+	}
+	if model := s.NameOf(v); model != "" {
+		return fmt.Sprintf("%s is only for lines with %s that list the model %s", v, s.Models[v].Needs.Tags, model)
+	}
 	return fmt.Sprintf("%s is only for lines with %s", v, s.Models[v].Needs.Tags)
 }
 
@@ -61,7 +68,11 @@ func (s *State) checkTags(spec Spec) error {
 		return slices.ContainsFunc(slices.Collect(s.Fleet.Lines(scope)), func(line fleet.Line) bool { return s.isFor(v, line) })
 	}
 	if len(s.Fleet.Plants) > 0 && !fits(fleet.Everything) {
-		return spec.fault(mention{field: "version"}, "%s, and the fleet has none: give them tags in the fleet file", s.onlyFor(v))
+		field := "tags"
+		if len(s.Models[v].Needs.Tags) == 0 {
+			field = "models"
+		}
+		return spec.fault(mention{field: "version"}, "%s, and the fleet has none: give them %s in the fleet file", s.onlyFor(v), field)
 	}
 	var named []mention
 	for i, w := range spec.Waves {
@@ -79,7 +90,7 @@ func (s *State) checkTags(spec Spec) error {
 		if err := s.CheckTag(m.scope); err != nil {
 			return spec.fault(m, "%v", err)
 		}
-		if m.wave > 0 && len(s.Models[v].Needs.Tags) > 0 && s.Fleet.Has(m.scope) && !fits(m.scope) {
+		if m.wave > 0 && s.Fleet.Has(m.scope) && !fits(m.scope) {
 			return spec.fault(m, "%s, which leaves none of %s", s.onlyFor(v), m.scope)
 		}
 	}
@@ -98,12 +109,17 @@ func (d *draft) checkRetagging(before *State) error {
 	outcomes := map[fleet.LineID]string{}
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		old, listed := was[line.ID]
-		lost := func(v plan.Version) bool { return listed && d.isFor(v, old) && !d.isFor(v, line) }
-		if r, _ := d.Occupant(line.ID); r != nil && lost(r.Version) {
-			return refused("%s is in the rollout of %s, and %s: skip the line or cancel the rollout first", line.ID, r.Version, d.onlyFor(r.Version))
+		if !listed || maps.Equal(old.Tags, line.Tags) && slices.Equal(old.Models, line.Models) {
+			continue
 		}
-		if good := d.Fallbacks(line.ID); len(good) > 0 && lost(good[0].Version) {
-			outcomes[line.ID] = fmt.Sprintf("will go on serving %s until a rollout replaces it, though %s", good[0].Version, d.onlyFor(good[0].Version))
+		lost := func(v plan.Version) bool { return d.isFor(v, old) && !d.isFor(v, line) }
+		for _, model := range old.Names() {
+			if r, _ := d.Occupant(model.On(line.ID)); r != nil && lost(r.Version) {
+				return refused("%s is in the rollout of %s, and %s: skip the line or cancel the rollout first", line.ID, r.Version, d.onlyFor(r.Version))
+			}
+			if good := d.Fallbacks(model.On(line.ID)); len(good) > 0 && lost(good[0].Version) {
+				outcomes[line.ID] = fmt.Sprintf("will go on serving %s until a rollout replaces it, though %s", good[0].Version, d.onlyFor(good[0].Version))
+			}
 		}
 	}
 	for words, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return outcomes[line] }) {

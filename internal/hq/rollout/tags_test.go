@@ -40,7 +40,7 @@ func wantServed(t *testing.T, s *State, want string) {
 	t.Helper()
 	var got []string
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		got = append(got, string(s.serves(line.ID)))
+		got = append(got, string(s.serves(fleet.TrackID{Line: line.ID})))
 	}
 	if strings.Join(got, " ") != want {
 		t.Errorf("the lines serve %q, want %s", got, want)

@@ -10,6 +10,8 @@ import (
 
 // Targets is a rollout's file, worked out against the fleet.
 type Targets struct {
+	// Model is the name of the tracks that it has on the lines.
+	Model fleet.ModelName        `json:"model,omitempty"`
 	Lines map[fleet.LineID]Place `json:"lines"`
 	// Required has each wave's required nodes in roster order. A wave that has begun can only lose nodes, and only
 	// through an operator: by an excuse, a skip or a fleet file.
@@ -173,6 +175,7 @@ func LeftOut(l fleet.Line, n fleet.Node, s fleet.Settings, shadow bool) string {
 type layout struct {
 	*State
 	rollout *Rollout
+	model   fleet.ModelName
 	// on and require hold each wave's scopes.
 	on, require              []fleet.Scopes
 	except, excused, skipped fleet.Scopes
@@ -183,7 +186,7 @@ type layout struct {
 }
 
 func (s *State) layout(r *Rollout) layout {
-	l := layout{State: s, ages: map[plan.Version]age{}, rollout: r, except: s.excepted(r.Spec), excused: fleet.NewScopes(r.Excused...)}
+	l := layout{State: s, ages: map[plan.Version]age{}, rollout: r, model: s.NameOf(r.Version), except: s.excepted(r.Spec), excused: fleet.NewScopes(r.Excused...)}
 	l.skipped, l.names = fleet.NewScopes(r.Skipped...), s.names(r.Version)
 	for _, w := range r.Spec.Waves {
 		l.on, l.require = append(l.on, s.Fleet.Select(w.On...)), append(l.require, s.Fleet.Select(w.Require...))
@@ -198,9 +201,7 @@ func (l layout) wants(line fleet.LineID) bool {
 }
 
 // trackOn returns the line's track of the rollout's model name.
-func (l layout) trackOn(line fleet.LineID) fleet.TrackID {
-	return fleet.TrackID{Line: line, Model: l.Models[l.rollout.Version].Name}
-}
+func (l layout) trackOn(line fleet.LineID) fleet.TrackID { return l.model.On(line) }
 
 // place finds the waves that name a line. One that joins the fleet after its wave has begun waits for the next wave that
 // names it, or for the promotion, because no gate would have looked at it otherwise.
@@ -220,6 +221,9 @@ func (l layout) place(line fleet.Line) (Place, bool) {
 		}
 	}
 	place.Halved = queues && place.First < place.Live
+	if l.parked(line) {
+		place = parkedPlace
+	}
 	return place, named && l.wants(line.ID)
 }
 
@@ -238,7 +242,7 @@ func (l layout) splits(line fleet.Line) bool {
 // targets lays the rollout over the fleet. The lines in old keep their places, and its begun waves gain no nodes.
 // free says whether a further line may join.
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
-	t := &Targets{Lines: map[fleet.LineID]Place{}, Takers: map[fleet.LineID][]fleet.NodeID{}}
+	t := &Targets{Model: l.model, Lines: map[fleet.LineID]Place{}, Takers: map[fleet.LineID][]fleet.NodeID{}}
 	for line := range l.Fleet.Lines(fleet.Everything) {
 		if l.skipped.CoversLine(line.ID) || !l.isFor(l.rollout.Version, line) {
 			continue
@@ -319,10 +323,13 @@ func (l layout) stillRequired(t *Targets, wave int, before []fleet.NodeID) []fle
 	return without(nodes, func(n fleet.NodeID) bool { return !was(n) })
 }
 
-// Occupant returns the rollout that a line is in, or nil.
-func (s *State) Occupant(line fleet.LineID) (*Rollout, Place) {
+// Occupant returns the rollout that a track is in, or nil.
+func (s *State) Occupant(track fleet.TrackID) (*Rollout, Place) {
 	for v, t := range s.Targets {
-		if place, ok := t.Lines[line]; ok {
+		if t.Model != track.Model {
+			continue
+		}
+		if place, ok := t.Lines[track.Line]; ok {
 			return s.Rollouts[v], place
 		}
 	}
@@ -332,8 +339,8 @@ func (s *State) Occupant(line fleet.LineID) (*Rollout, Place) {
 // mayJoin reports whether a line that is new to the fleet can join a rollout that has started: it is in none, has not had
 // the files, and has an older version to fall back to.
 func (l layout) mayJoin(line fleet.LineID) bool {
-	other, _ := l.Occupant(line)
-	good := l.LineReleases(line)
+	other, _ := l.Occupant(l.trackOn(line))
+	good := l.Releases(l.trackOn(line))
 	had := slices.ContainsFunc(good, l.hasFiles)
 	return other == nil && len(good) > 0 && good[0].Since < l.rollout.Since && !had && !l.mayGoBack(line) &&
 		!l.WithdrawnIn(line.Plant(), l.rollout.Version)

@@ -127,10 +127,10 @@ func (s *State) Waiver(spec Spec) string {
 func (l layout) skipsCanaries() bool {
 	wanted, live := 0, make([]int, len(l.on)+2)
 	for line := range l.Fleet.Lines(fleet.Everything) {
-		if l.wants(line.ID) {
+		if l.wants(line.ID) && !l.parked(line) {
 			wanted++
 		}
-		if place, ok := l.place(line); ok {
+		if place, ok := l.place(line); ok && !place.Parked() {
 			live[place.Live]++
 		}
 	}
@@ -164,9 +164,9 @@ func (c ApplyFleet) checkTwoPeople(d *draft, before *State) error {
 	if !before.Fleet.Settings.TwoPeople {
 		return d.checkTurningOn()
 	}
-	if before.Models[c.Initial].Used != d.Models[c.Initial].Used {
-		was := draft{State: *before, entry: d.entry, signOn: d.signOn}
-		if err := was.checkUngated(c.Initial, "name it with --initial"); err != nil {
+	was := draft{State: *before, entry: d.entry, signOn: d.signOn}
+	for _, v := range c.AllInitials() {
+		if err := was.checkUngated(v, "name it with --initial"); err != nil && before.Models[v].Used != d.Models[v].Used {
 			return err
 		}
 	}
@@ -235,6 +235,11 @@ func lessHarmless(old, next *fleet.File) *fleet.File {
 		lines := p.Lines
 		p.Lines = nil
 		for _, line := range lines {
+			for before := range old.Lines(fleet.Scope(line.ID)) {
+				if len(without(before.Names(), line.Lists)) == 0 {
+					line.Models = before.Models
+				}
+			}
 			nodes := line.Nodes
 			line.Nodes = nil
 			for _, n := range nodes {

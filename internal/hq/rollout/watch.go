@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/plan"
@@ -18,7 +19,7 @@ type ProvenLoss struct {
 }
 
 func (c ProvenLoss) decide(d *draft) error {
-	if _, watched := d.Counted(); !slices.ContainsFunc(watched, func(r plan.Release) bool { return r.Version == c.Version }) {
+	if _, watched := d.Counted(d.NameOf(c.Version)); !slices.ContainsFunc(watched, func(r plan.Release) bool { return r.Version == c.Version }) {
 		return refused("%s is no longer compared with the version before it", c.Version)
 	}
 	d.entry.Reason = c.Decision.Reason
@@ -36,9 +37,10 @@ func (s *State) AllowedLoss(r plan.Release) float64 {
 	return r.AllowedLoss
 }
 
-// Counted returns the versions of which plants send counts, each with the Since of its releases, and the promoted releases that some line compares with the
+// Counted returns a name's promoted versions of which plants send counts,
+// each with the Since of its releases, and the promoted releases that some line compares with the
 // version before. Such a release is SentBack if any other line went back to it, which spoils the counts of its rollout.
-func (s *State) Counted() (counted map[plan.Version][]plan.Epoch, watched []plan.Release) {
+func (s *State) Counted(model fleet.ModelName) (counted map[plan.Version][]plan.Epoch, watched []plan.Release) {
 	counted = map[plan.Version][]plan.Epoch{}
 	count := func(r plan.Release) {
 		if !slices.Contains(counted[r.Version], r.Since) {
@@ -46,7 +48,7 @@ func (s *State) Counted() (counted map[plan.Version][]plan.Epoch, watched []plan
 		}
 	}
 	compared, sentBack := map[plan.Release]bool{}, map[plan.Release]bool{}
-	for _, good := range s.Good {
+	for _, good := range s.Good[model] {
 		for _, r := range s.stocked(good) {
 			release := plan.Release{Version: r.Version, Since: r.Since, AllowedLoss: s.AllowedLoss(r)}
 			count(r)
@@ -55,9 +57,6 @@ func (s *State) Counted() (counted map[plan.Version][]plan.Epoch, watched []plan
 				compared[release] = true
 			}
 		}
-	}
-	for _, r := range s.Active() {
-		count(r.Release)
 	}
 	watched = slices.SortedFunc(maps.Keys(compared), func(a, b plan.Release) int { return cmp.Or(byAge(a, b), cmp.Compare(a.AllowedLoss, b.AllowedLoss)) })
 	for i, r := range watched {

@@ -85,7 +85,16 @@ func (s *State) WithdrawnIn(plant fleet.PlantID, v plan.Version) bool {
 // addWithdrawals needs the plan's Models. It names each of them that the plant has rolled back, since the plan may lack
 // the version that the plant named.
 func (s *State) addWithdrawals(p *plan.Plan) {
-	p.Withdrawn, p.Withdrawals, p.Generations = s.withdrawals(), s.WithdrawnFiles(), map[plan.Version]int{}
+	known := map[fleet.ModelName]bool{"": false}
+	foreign := func(model fleet.ModelName) bool {
+		if _, asked := known[model]; !asked {
+			known[model] = !s.ConcernsPlant(p.Plant, model)
+		}
+		return known[model]
+	}
+	p.Withdrawn = slices.DeleteFunc(s.withdrawals(), func(v plan.Version) bool { return foreign(s.NameOf(v)) })
+	p.Withdrawals = slices.DeleteFunc(s.WithdrawnFiles(), func(f plan.Files) bool { return foreign(f.Model) })
+	p.Generations = map[plan.Version]int{}
 	standing := s.standing(p.Plant)
 	p.Locals = standing
 	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
@@ -108,9 +117,15 @@ func (s *State) SameFiles(a, b plan.Version) bool {
 
 // twins returns the other versions that have the same files as v, by name.
 func (s *State) twins(v plan.Version) []plan.Version {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Models)), func(other plan.Version) bool {
-		return other == v || !s.SameFiles(v, other)
-	})
+	var twins []plan.Version
+	own, known := s.Models[v]
+	for other, m := range s.Models {
+		if known && m.Digest == own.Digest && m.Name == own.Name && other != v {
+			twins = append(twins, other)
+		}
+	}
+	slices.Sort(twins)
+	return twins
 }
 
 // names returns v and its twins.
@@ -163,13 +178,15 @@ func (d *draft) withdraw(v plan.Version, why string) {
 // nameSameWeights tells of the versions that stay although they share v's weights. Only a person knows whether the fault
 // lay in those, or in a threshold or decoder, and to withdraw both could take a line's fallback.
 func (d *draft) nameSameWeights(v plan.Version) {
-	sameFolder, used, weights := d.fromSameFolder(v), d.InUse(), d.Models[v].Needs.Weights
+	sameFolder, weights := d.fromSameFolder(v), d.Models[v].Needs.Weights
 	for _, other := range without(slices.Sorted(maps.Keys(d.Models)), d.IsWithdrawn) {
 		switch {
 		case slices.Contains(sameFolder, other):
 			d.detail("%s is from the same folder, and differs only in how it decodes pictures: roll it back too, unless that was the fault", other)
-		case used[other] != "" && weights != plan.Digest{} && d.Models[other].Needs.Weights == weights:
-			d.detail("%s has the same weights, and stays in service, as on %s: roll it back too, unless the fault was in the other files of %s", other, used[other], v)
+		case weights != plan.Digest{} && d.Models[other].Needs.Weights == weights:
+			if line := d.InUse(d.NameOf(other))[other]; line != "" {
+				d.detail("%s has the same weights, and stays in service, as on %s: roll it back too, unless the fault was in the other files of %s", other, line, v)
+			}
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 )
 
 // Line returns a line's row of the account, with those of its nodes. Whatever asks how a node is, asks this or Node.
@@ -17,9 +18,22 @@ func (t *Tracker) Line(s *rollout.State, line fleet.Line, now time.Duration) acc
 	return t.lineIn(nil, s, line, now)
 }
 
+// track is lineIn for one model name.
+func (t *Tracker) track(earlier []account.Node, s *rollout.State, line fleet.Line, model fleet.ModelName, now time.Duration) account.Line {
+	row := t.evidenceOn(earlier, s, line, now)
+	row.Focus(model, row.Intent)
+	return row
+}
+
 // lineIn is Line for a pass over the fleet. It overwrites the nodes of an earlier row, which would otherwise be most of the
 // leader's garbage.
 func (t *Tracker) lineIn(earlier []account.Node, s *rollout.State, line fleet.Line, now time.Duration) account.Line {
+	row := t.evidenceOn(earlier, s, line, now)
+	row.Split(line, func(model fleet.ModelName) plan.Version { return intended(s, model.On(line.ID)) })
+	return row
+}
+
+func (t *Tracker) evidenceOn(earlier []account.Node, s *rollout.State, line fleet.Line, now time.Duration) account.Line {
 	rows := t.rowsOf(s, line.ID, now)
 	row := account.Line{ID: line.ID, Intent: rows.intent, Nodes: slices.Grow(earlier[:0], len(line.Nodes))[:len(line.Nodes)]}
 	for i, n := range line.Nodes {
@@ -28,7 +42,7 @@ func (t *Tracker) lineIn(earlier []account.Node, s *rollout.State, line fleet.Li
 	return row
 }
 
-// Node returns one node's row of the account.
+// Node returns one node's row of the account, which shows the default model name until it is given another focus.
 func (t *Tracker) Node(s *rollout.State, id fleet.NodeID, now time.Duration) (row account.Node) {
 	t.rowsOf(s, id.Line(), now).fill(&row, id, t.node(id))
 	return row
@@ -44,7 +58,7 @@ type rows struct {
 }
 
 func (t *Tracker) rowsOf(s *rollout.State, line fleet.LineID, now time.Duration) rows {
-	return rows{t, s, now, t.plant(line.Plant()), intent(s, line)}
+	return rows{t, s, now, t.plant(line.Plant()), account.Intent{Epoch: s.Epoch}}
 }
 
 func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
@@ -117,16 +131,13 @@ func (t *Tracker) record(s *rollout.State, roster *fleet.Plant) *health.Record {
 	return p.record
 }
 
-// intent returns the line's candidate once that is live there, and otherwise the release that it should run.
-func intent(s *rollout.State, line fleet.LineID) account.Intent {
-	in := account.Intent{Epoch: s.Epoch}
-	r, place := s.Occupant(line)
-	if r != nil && place.Live <= r.WaveIn(line.Plant()) && !s.SetAside(r, line) && !s.WithdrawnIn(line.Plant(), r.Version) {
-		in.Version = r.Version
-	} else {
-		in.Version = s.Due(fleet.TrackID{Line: line}).Version
+// intended returns the track's candidate once that is live there, and otherwise the release that it should run.
+func intended(s *rollout.State, track fleet.TrackID) plan.Version {
+	line := track.Line
+	if r, place := s.Occupant(track); r != nil && place.Live <= r.WaveIn(line.Plant()) && !s.SetAside(r, line) && !s.WithdrawnIn(line.Plant(), r.Version) {
+		return r.Version
 	}
-	return in
+	return s.Due(track).Version
 }
 
 // contact weighs a report of the given date from the plant.

@@ -17,9 +17,9 @@ func (t *Tracker) Activity(s *rollout.State, now time.Duration) (idle, serving f
 	for _, p := range s.Fleet.Plants {
 		idle[fleet.Scope(p.ID)] = t.notBuilt(s, p.ID)
 		for _, line := range p.Lines {
-			for _, n := range t.Line(s, line, now).Nodes {
-				idle[fleet.Scope(n.ID)] = n.NotBuilt && !mayAdmit[p.ID] || n.Known() && n.Report.Serving == ""
-				serving[fleet.Scope(n.ID)] = n.Known() && n.Report.Serving != ""
+			for _, n := range t.evidenceOn(nil, s, line, now).Nodes {
+				idle[fleet.Scope(n.ID)] = n.NotBuilt && !mayAdmit[p.ID] || n.Known() && !n.Report.ServesAny()
+				serving[fleet.Scope(n.ID)] = n.Known() && n.Report.ServesAny()
 			}
 		}
 	}

@@ -21,13 +21,17 @@ type lag struct {
 func (t *Tracker) lag(s *rollout.State, v plan.Version, now time.Duration) lag {
 	failed, others := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
 	var row account.Line
+	model := s.NameOf(v)
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		if r, _ := s.Occupant(line.ID); s.Target(fleet.TrackID{Line: line.ID}).Version != v || r != nil && live(s, r, line.ID) {
+		if s.Target(model.On(line.ID)).Version != v {
 			continue
 		}
-		row = t.lineIn(row.Nodes, s, line, now)
+		if r, _ := s.Occupant(model.On(line.ID)); r != nil && live(s, r, line.ID) {
+			continue
+		}
+		row = t.track(row.Nodes, s, line, model, now)
 		expected := slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return !n.Maintenance && !n.NotBuilt })
-		if expected && !row.Serves(v) {
+		if expected && t.uses(line, model) && !row.Serves(v) {
 			failed[line.ID] = row.FailsOn(v)
 			others[line.ID] = !failed[line.ID]
 		}
@@ -63,8 +67,8 @@ func (t *Tracker) Lacking(s *rollout.State, v plan.Version, now time.Duration) (
 func (t *Tracker) Stuck(s *rollout.State, v plan.Version, now time.Duration) (stuck []fleet.LineID) {
 	t.follow(s)
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		others := slices.DeleteFunc(slices.Clone(s.Fallbacks(line.ID)), func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
-		row := t.Line(s, line, now)
+		others := slices.DeleteFunc(slices.Clone(s.Fallbacks(s.NameOf(v).On(line.ID))), func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
+		row := t.track(nil, s, line, s.NameOf(v), now)
 		escapes := func(r plan.Release) bool { return r.Since < s.First[v] || row.Serves(r.Version) }
 		if row.Serves(v) && !slices.ContainsFunc(others, escapes) && (len(others) == 0 || row.FailsOn(others[0].Version)) {
 			stuck = append(stuck, line.ID)

@@ -88,7 +88,7 @@ func (u *survey) cleared() (on []fleet.Scope, grown bool) {
 		whole := len(u.stillRunning(u.s, p.ID)) == 0 && !slices.ContainsFunc(u.enrolment(u.s).unlisted[p.ID], u.retiresWithIt)
 		for _, line := range p.Lines {
 			var inLine []fleet.Scope
-			exposed := u.exposed.CoversLine(line.ID)
+			exposed := u.mayHaveRun(line.ID)
 			for _, n := range line.Nodes {
 				known := !exposed || u.remembered.CoversNode(n.ID)
 				if known || u.confirmed(new(u.Node(u.s, n.ID, u.now))) {

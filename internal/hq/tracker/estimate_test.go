@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 )
 
@@ -22,7 +21,7 @@ func TestPlanForecastsWhatAWeeksLabelsWillShow(t *testing.T) {
 		h := shopOnV1(t)
 		h.publish("v2", "shaft")
 		h.tracker.follow(h.s)
-		h.tracker.paces = map[fleet.LineID]rollout.Pace{"p01/l01": {Parts: 100_000, Defects: c.perHour}}
+		h.tracker.paces = rollout.ByTrack[rollout.Pace]{"": {"p01/l01": {Parts: 100_000, Defects: c.perHour}}}
 		spec, err := rollout.ParseSpec("rollout.yaml", fmt.Appendf(nil, "{version: v2, waves: [{on: p01}], gate: {scarce_defects: %s}}", c.scarce))
 		if err != nil {
 			t.Fatal(err)

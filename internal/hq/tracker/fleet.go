@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // notableSkew is how far a plant's clock may be off before its status says so.
@@ -42,14 +43,19 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		for _, line := range p.Lines {
 			if part := within[line.ID]; part != "" {
 				row = t.lineIn(row.Nodes, s, line, now)
-				addLine(&view, &plant, s, row, part)
-				unwatched.add(t.blindSpot(s, &p, &row), line.ID)
+				t.addLine(&view, &plant, s, row, part)
+				for _, track := range row.Loaded() {
+					if t.uses(line, track.Model) {
+						unwatched.add(t.blindSpot(s, &p, &track), line.ID)
+					}
+				}
 			}
 		}
 		view.Plants = append(view.Plants, plant)
 		for _, g := range t.plant(p.ID).agents {
 			view.Builds[string(g.Build)]++
 		}
+		view.Unstocked = append(view.Unstocked, t.unstocked(s, p.ID, now)...)
 		warnings, _ := t.Warnings(s, p.ID, now)
 		view.Warnings = append(view.Warnings, warnings...)
 		t.addLineAlarms(&view.Account, s, p.ID, within, now)
@@ -86,7 +92,7 @@ func shown(s *rollout.State, scope fleet.Scope) (within map[fleet.LineID]fleet.S
 	return within, s.CheckScope(scope)
 }
 
-func addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line account.Line, scope fleet.Scope) {
+func (t *Tracker) addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line account.Line, scope fleet.Scope) {
 	before := len(view.Nodes)
 	line.Add(&view.Account, scope)
 	for i := range line.Nodes {
@@ -102,14 +108,18 @@ func addLine(view *api.FleetView, plant *api.PlantStatus, s *rollout.State, line
 			refusal = fmt.Sprintf("%s %s", node.ID, node.Reason)
 		}
 	}
+	var reasons []string
+	for _, model := range t.unsoundNames(s, line.ID) {
+		if why := whyUnsound(s, model.On(line.ID)); why != "" {
+			reasons = append(reasons, why)
+		}
+	}
 	switch {
-	case s.Held(line.ID):
-		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: heldReason(s, line.ID)})
-	case s.Headless(line.ID):
-		reason := "it has only versions left that it has not taken, or that are for its former product, and its verdicts are marked: " + s.Remedy(line.ID)
+	case len(reasons) > 1:
+		reason := fmt.Sprintf("%s (and %s)", reasons[0], prose.Count(len(reasons)-1, "more model"))
 		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: reason})
-	case len(s.Good[line.ID]) == 0:
-		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: "it has no good version yet: name one with kestrel fleet apply --initial"})
+	case len(reasons) == 1:
+		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: reasons[0]})
 	case refusal != "":
 		view.Refused = append(view.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: refusal})
 	}
@@ -128,11 +138,11 @@ func addNode(c *api.Totals, n api.NodeStatus) {
 		c.Unknown++
 		return
 	}
-	if n.Version != "" {
+	for _, v := range n.Versions() {
 		if c.Serving == nil {
 			c.Serving = map[plan.Version]int{}
 		}
-		c.Serving[n.Version]++
+		c.Serving[v]++
 	}
 }
 
@@ -259,7 +269,7 @@ func (t *Tracker) delivery(s *rollout.State, r *rollout.Rollout, roster fleet.Pl
 		}
 	}
 	for _, line := range roster.Lines {
-		if _, ok := s.Targets[r.Version].Lines[line.ID]; !ok {
+		if place, ok := s.Targets[r.Version].Lines[line.ID]; !ok || place.Parked() {
 			continue
 		}
 		for _, n := range line.Nodes {

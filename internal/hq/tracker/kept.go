@@ -14,8 +14,9 @@ import (
 // checkKeptLines holds the last wave for such lines, and then for a soak, which is the time that any other line has to begin.
 func (in *inspection) checkKeptLines() {
 	kept, excused := in.watch(in.r).wave.kept, fleet.NewScopes(in.r.Excused...)
+	model := in.s.NameOf(in.r.Version)
 	waits := func(listed fleet.Node) bool {
-		report := in.node(listed.ID)
+		report := in.node(listed.ID).Track(model)
 		return report.Cause.AwaitsWord() && report.About == in.r.Version && !excused.CoversNode(listed.ID) &&
 			new(in.Node(in.s, listed.ID, in.now)).Known()
 	}
@@ -23,7 +24,7 @@ func (in *inspection) checkKeptLines() {
 	for _, p := range in.s.Fleet.Plants {
 		admitted := in.admits(in.s, in.r, &p, in.now)
 		for _, line := range p.Lines {
-			if !slices.ContainsFunc(line.Nodes, waits) {
+			if _, member := in.s.Targets[in.r.Version].Lines[line.ID]; !member || !slices.ContainsFunc(line.Nodes, waits) {
 				continue
 			}
 			why[line.ID] = in.closedTo(in.s, in.r, line.ID, in.now)

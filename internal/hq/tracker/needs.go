@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,6 +43,7 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 		return reached
 	})
 	t.checkPrograms(&unmet, v, needs, reported, unheard, ", or list those lines under except")
+	unmet.Refusal = cmp.Or(unmet.Refusal, t.checkSlots(s, v, targets))
 	return unmet
 }
 
@@ -52,7 +54,9 @@ func (t *Tracker) cannotRun(s *rollout.State, v plan.Version, roster *fleet.File
 	if needs.Runner == "" && !needs.JPEGHelper {
 		return nil
 	}
-	reported, unheard := t.nodesOn(roster, func(line fleet.Line) bool { return chosen(line.ID) && needs.Tags.Fits(line.Tags) })
+	reported, unheard := t.nodesOn(roster, func(line fleet.Line) bool {
+		return chosen(line.ID) && needs.Tags.Fits(line.Tags) && line.Lists(s.NameOf(v))
+	})
 	var unmet Unmet
 	t.checkPrograms(&unmet, v, needs, reported, unheard, "")
 	if unmet.Refusal != nil {
@@ -81,15 +85,19 @@ func (t *Tracker) nodesOn(roster *fleet.File, chosen func(fleet.Line) bool) (rep
 }
 
 // CannotRunInitial is cannotRun for the lines to which a fleet file gives their first version.
-func (t *Tracker) CannotRunInitial(s *rollout.State, c rollout.ApplyFleet) []string {
-	return t.cannotRun(s, c.Initial, c.File, func(line fleet.LineID) bool { return len(s.LineReleases(line)) == 0 })
+func (t *Tracker) CannotRunInitial(s *rollout.State, c rollout.ApplyFleet) (warnings []string) {
+	for _, v := range c.AllInitials() {
+		bare := func(line fleet.LineID) bool { return len(s.Releases(s.NameOf(v).On(line))) == 0 }
+		warnings = append(warnings, t.cannotRun(s, v, c.File, bare)...)
+	}
+	return warnings
 }
 
 // CannotRunTo is cannotRun for the lines whose newest good version is the one that a rollback names.
 // after is the state with that rollback.
 func (t *Tracker) CannotRunTo(after *rollout.State, to plan.Version) []string {
 	return t.cannotRun(after, to, after.Fleet, func(line fleet.LineID) bool {
-		good := after.Fallbacks(line)
+		good := after.Fallbacks(after.NameOf(to).On(line))
 		return len(good) > 0 && good[0].Version == to
 	})
 }

@@ -33,14 +33,14 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		return api.Preview{}, err
 	}
 	f := forecast{Preview: api.Preview{Version: r.Version, Size: s.Models[r.Version].Size, Gate: criteriaOf(r)}, criteria: r.Spec.Gate, s: s, targets: targets}
-	f.paces = t.recentPaces(s)
+	f.paces = t.recentPaces(s, targets.Model)
 	f.Measured = len(f.paces) > 0
 	enough := gate.ReferencesNeeded(r.Spec.Gate)
 	f.References = api.ReferencesPreview{Of: len(targets.Lines), Defects: enough}
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		f.typical += f.paces[line.ID].Defects / float64(max(1, len(f.paces)))
 		f.checkLine(line)
-		if f.reaches(line) && enough > 0 && t.referenceDefects(line.ID) >= int64(enough) {
+		if f.reaches(line) && enough > 0 && t.referenceDefects(targets.Model.On(line.ID)) >= int64(enough) {
 			f.References.Lines++
 		}
 	}
@@ -59,6 +59,9 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		}
 	}
 	t.warnOfSlowLines(&f)
+	if note := s.ParkedNote(r, targets); note != "" {
+		f.warn("%s", note)
+	}
 	if back := s.MaySendBack(r, targets); len(back) > 0 {
 		f.warn("this may send %s back from a newer version, which needs a reason if %s has had a rollout", prose.Some(back), r.Version)
 	}
@@ -72,12 +75,14 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 }
 
 // recentPaces returns the latest that is known of each line.
-func (t *Tracker) recentPaces(s *rollout.State) map[fleet.LineID]rollout.Pace {
+func (t *Tracker) recentPaces(s *rollout.State, model fleet.ModelName) map[fleet.LineID]rollout.Pace {
 	paces := map[fleet.LineID]rollout.Pace{}
-	maps.Copy(paces, s.Paces)
-	maps.Copy(paces, t.paces)
+	maps.Copy(paces, s.Paces[model])
+	maps.Copy(paces, t.paces[model])
 	for _, w := range t.watches {
-		w.pace.addPaces(paces)
+		if w.model == model {
+			w.pace.addPaces(paces)
+		}
 	}
 	return paces
 }

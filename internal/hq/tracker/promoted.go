@@ -23,15 +23,38 @@ type totals struct {
 	seq     uint64
 	counted map[plan.Version][]plan.Epoch
 	watched []plan.Release
+	names   map[fleet.ModelName]countedName
 	// quiet has the versions in whose tallies and holds the fleet's watch has found nothing to do. It looks again at next.
 	quiet map[plan.Version]bool
 	next  time.Duration
 }
 
+// countedName is what State.Counted gave for a model name's releases, so that a change to one name costs the others nothing.
+type countedName struct {
+	good        map[fleet.LineID][]plan.Release
+	withdrawals int
+	counted     map[plan.Version][]plan.Epoch
+	watched     []plan.Release
+}
+
 func (t *Tracker) counted(s *rollout.State) *totals {
 	if c := &t.totals; c.counted == nil || c.seq < s.Seq {
 		c.seq, c.quiet = s.Seq, map[plan.Version]bool{}
-		c.counted, c.watched = s.Counted()
+		c.counted, c.watched = map[plan.Version][]plan.Epoch{}, nil
+		names := make(map[fleet.ModelName]countedName, len(s.Good))
+		for _, model := range slices.Sorted(maps.Keys(s.Good)) {
+			n := c.names[model]
+			if !sameMap(n.good, s.Good[model]) || n.withdrawals != len(s.Withdrawn) || model == "" {
+				n = countedName{good: s.Good[model], withdrawals: len(s.Withdrawn)}
+				n.counted, n.watched = s.Counted(model)
+			}
+			names[model], c.watched = n, append(c.watched, n.watched...)
+			maps.Copy(c.counted, n.counted)
+		}
+		c.names = names
+		for _, r := range s.Active() {
+			c.counted[r.Version] = append(slices.Clip(c.counted[r.Version]), r.Since)
+		}
 	}
 	return &t.totals
 }
@@ -157,6 +180,9 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 		if !plants[h.Scope] && lines[fleet.LineID(h.Scope)] == "" {
 			continue
 		}
+		if h.Ground == plan.GroundUntried && t.rests(s, s.NameOf(h.Version), h.Scope) {
+			continue // no label can come, and nobody need act
+		}
 		since := s.HeldSince(h)
 		age := max(0, t.wall(now).Sub(since))
 		row := api.Hold{Version: h.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried, NeedsPerson: age >= 24*time.Hour}
@@ -177,7 +203,7 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 // ignoring returns the nodes of release 3 that were last heard to serve a held release that their line has taken.
 func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (old []fleet.NodeID) {
 	for line := range s.Fleet.Lines(h.Scope) {
-		if !slices.ContainsFunc(s.Fallbacks(line.ID), func(r plan.Release) bool { return h.Covers(line.ID, r) }) {
+		if !slices.ContainsFunc(s.Fallbacks(fleet.TrackID{Line: line.ID}), func(r plan.Release) bool { return h.Covers(line.ID, r) }) {
 			continue
 		}
 		for _, listed := range line.Nodes {

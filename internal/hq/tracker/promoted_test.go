@@ -42,7 +42,7 @@ func promoted(t *testing.T, fleetFile, gate string) *script {
 // losses returns a tally of the release of v2 that a plant has, which has lost some of its labelled defects.
 func (s *script) losses(plant fleet.PlantID, lost, defects int64) health.Tally {
 	since := s.state.Rollouts["v2"].Since
-	if good := s.state.Good[fleet.LineID(plant+"/l01")]; good[0].Version == "v2" {
+	if good := s.state.Good[""][fleet.LineID(plant+"/l01")]; good[0].Version == "v2" {
 		since = good[0].Since
 	}
 	all := func(n int64) health.Cell { return health.Cell{Judged: n, Labelled: n, Defective: n} }
@@ -96,7 +96,7 @@ func TestRollbackToLeavesOutTheLinesWhereThatVersionIsHeld(t *testing.T) {
 	if _, err := s.commit(rollout.Request{By: "operator", Command: rollout.Rollback{Version: "v3", To: "v2"}}); err != nil {
 		t.Fatal(err)
 	}
-	if head := s.state.LineReleases("p01/l01").Head(); !s.state.HeldOn("p01/l01", head) {
+	if head := s.state.Releases(fleet.TrackID{Line: "p01/l01"}).Head(); !s.state.HeldOn("p01/l01", head) {
 		t.Errorf("the line is on %+v, with the holds %+v", head, s.state.Holds)
 	}
 }
@@ -133,7 +133,7 @@ func TestALineWithoutAComparisonLeavesTheOthersWatched(t *testing.T) {
 	// As after a rollback --to, or a rollout of its own with the comparison off.
 	chosen := *s.state
 	chosen.Good = maps.Clone(chosen.Good)
-	chosen.Good["p03/l01"] = []plan.Release{{Version: "v2", Since: chosen.Epoch, Unwatched: true}}
+	chosen.Good[""]["p03/l01"] = []plan.Release{{Version: "v2", Since: chosen.Epoch, Unwatched: true}}
 	chosen.Seq++
 	s.state = &chosen
 	view := must[api.FleetView](t)(s.tracker.Status(s.state, fleet.Everything, s.now))

@@ -17,7 +17,7 @@ type referenceReports map[int]*agentReferences
 type agentReferences struct {
 	boot, exchange uint64
 	taken          time.Duration
-	lines          map[fleet.LineID]health.References
+	lines          map[fleet.TrackID]health.References
 }
 
 // takeReferences keeps an agent's entries on its own plant's lines, and passes them on to the running rollouts.
@@ -31,7 +31,7 @@ func (t *Tracker) takeReferences(s *rollout.State, a Arrival, now time.Duration)
 	case agent != nil && agent.boot != a.Report.Agent.Boot && taken != never && taken < agent.taken:
 		return
 	case agent == nil || agent.boot != a.Report.Agent.Boot:
-		agent = &agentReferences{boot: a.Report.Agent.Boot, lines: map[fleet.LineID]health.References{}}
+		agent = &agentReferences{boot: a.Report.Agent.Boot, lines: map[fleet.TrackID]health.References{}}
 		reports[a.Agent] = agent
 	case a.Report.Agent.Exchange < agent.exchange:
 		return
@@ -39,13 +39,14 @@ func (t *Tracker) takeReferences(s *rollout.State, a Arrival, now time.Duration)
 	// An agent sends each entry once, so those of the first exchange after a cut count, although its beacon is forgotten.
 	agent.exchange, agent.taken = a.Report.Agent.Exchange, taken
 	for _, entry := range a.Report.References {
-		if entry.Line.Plant() != a.Plant || !s.Fleet.Has(fleet.Scope(entry.Line)) {
+		if entry.Line.Plant() != a.Plant || !s.Fleet.Has(fleet.Scope(entry.Line)) || !s.Concerns(entry.Model.On(entry.Line)) {
 			continue
 		}
-		agent.lines[entry.Line] = entry
-		if r, _ := s.Occupant(entry.Line); r != nil {
+		track := entry.Model.On(entry.Line)
+		agent.lines[track] = entry
+		if r, _ := s.Occupant(track); r != nil {
 			w := t.watch(r)
-			was, is := w.references[entry.Line], reports.on(entry.Line, r.Since, freshSince(s, now))
+			was, is := w.references[entry.Line], reports.on(track, r.Since, freshSince(s, now))
 			w.references[entry.Line], w.gate.outdated = is, true
 			if is.Waits != was.Waits {
 				w.gate.next = now // whether a person is needed has changed
@@ -54,20 +55,20 @@ func (t *Tracker) takeReferences(s *rollout.State, a Arrival, now time.Duration)
 	}
 }
 
-// on returns the line's standing in a rollout. The agents' entries differ for a while, and for good if one has died.
+// on returns the track's standing in a rollout. The agents' entries differ for a while, and for good if one has died.
 // A fresh agent counts before a silent one, and then the gravest final outcome.
-func (reports referenceReports) on(line fleet.LineID, rollout plan.Epoch, freshSince time.Duration) (best health.References) {
+func (reports referenceReports) on(track fleet.TrackID, rollout plan.Epoch, freshSince time.Duration) (best health.References) {
 	order := []health.ReferenceOutcome{"", health.ReferencesScoring, health.ReferencesTooFew, health.ReferencesPassed, health.ReferencesDoubt, health.ReferencesLoss}
 	top := -1
 	for _, number := range slices.Sorted(maps.Keys(reports)) {
-		entry, known := reports[number].lines[line]
+		entry, known := reports[number].lines[track]
 		if !known {
 			continue
 		}
 		if entry.Size == 0 && (entry.Rollout != rollout || entry.Outcome == health.ReferencesTooFew) {
 			entry = health.References{} // it knows of no set, which outweighs only an agent that has died
 		} else if entry.Rollout != rollout {
-			entry = health.References{Line: line, Size: entry.Size, Defects: entry.Defects, Outcome: health.ReferencesScoring}
+			entry = health.References{Line: track.Line, Model: track.Model, Size: entry.Size, Defects: entry.Defects, Outcome: health.ReferencesScoring}
 		}
 		rank := slices.Index(order, entry.Outcome)
 		if reports[number].taken > freshSince {
@@ -80,10 +81,10 @@ func (reports referenceReports) on(line fleet.LineID, rollout plan.Epoch, freshS
 	return best
 }
 
-// referenceDefects returns the number of defects in a line's set.
-func (t *Tracker) referenceDefects(line fleet.LineID) (most int64) {
-	for _, agent := range t.references[line.Plant()] {
-		most = max(most, agent.lines[line].Defects)
+// referenceDefects returns the number of defects in a track's set.
+func (t *Tracker) referenceDefects(track fleet.TrackID) (most int64) {
+	for _, agent := range t.references[track.Line.Plant()] {
+		most = max(most, agent.lines[track].Defects)
 	}
 	return most
 }
@@ -93,6 +94,7 @@ func (t *Tracker) hasLoaded(s *rollout.State, id fleet.LineID, v plan.Version, n
 	for line := range s.Fleet.Lines(fleet.Scope(id)) {
 		for _, listed := range line.Nodes {
 			n := t.Node(s, listed.ID, now)
+			n.Focus(s.NameOf(v))
 			underWay := n.Report.About == v && (n.Report.Cause == health.Loading || n.Report.Cause == health.ScoringReferences)
 			if n.Known() && !listed.Maintenance && (n.Report.Serving == v || n.Report.Second == v || underWay) {
 				return true

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,9 +13,9 @@ import (
 	"kestrel/internal/plan"
 )
 
-// invitedTo reports whether the node serves the release on HQ's word. A node of release 3 does not say, and counts if it is
+// invitedTo reports whether a node serves the release on HQ's word. A node of release 3 does not say, and counts if it is
 // where its plan wants it.
-func (n *node) invitedTo(r plan.Release) bool {
+func invitedTo(n health.Track, r plan.Release) bool {
 	if n.Since == 0 {
 		return n.Serving == r.Version && n.Epoch >= r.Since && n.State == health.Current
 	}
@@ -24,8 +25,8 @@ func (n *node) invitedTo(r plan.Release) bool {
 // hasBegun reports whether a node of the line is known to serve the release on HQ's word, and to have missed no hold of it.
 func (t *Tracker) hasBegun(s *rollout.State, line fleet.Line, r plan.Release, now time.Duration) bool {
 	return slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {
-		n := t.node(listed.ID)
-		if !n.invitedTo(r) || !new(t.Node(s, listed.ID, now)).Known() {
+		n := t.node(listed.ID).Track(s.NameOf(r.Version))
+		if !invitedTo(n, r) || !new(t.Node(s, listed.ID, now)).Known() {
 			return false
 		}
 		_, lifted := s.HoldsOn(r)
@@ -52,37 +53,44 @@ func live(s *rollout.State, r *rollout.Rollout, line fleet.LineID) bool {
 
 // releasesDue returns the changes that record what lines have taken.
 func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
-	take, convert := rollout.Take{Lines: map[fleet.LineID]plan.Epoch{}}, rollout.Convert{Lines: map[fleet.LineID]plan.Version{}}
+	convert := rollout.Convert{Lines: map[fleet.LineID]plan.Version{}}
+	taken, woken := rollout.ByTrack[plan.Epoch]{}, map[fleet.ModelName][]fleet.LineID{}
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		if !s.Recorded[line.ID] && len(s.Good[line.ID]) > 0 && s.Upgraded() {
-			if v := t.reached(s, line, now); v != "" {
-				convert.Lines[line.ID] = v
+		for _, model := range t.loaded(line) {
+			track := model.On(line.ID)
+			if model == "" && !s.Recorded[line.ID] && len(s.Good.Of(track)) > 0 && s.Upgraded() {
+				if v := t.reached(s, line, now); v != "" {
+					convert.Lines[line.ID] = v
+				}
+			} else if since := t.taken(s, line, model); since != 0 {
+				taken.Set(track, since)
+			} else if s.Target(track).Untried && t.uses(line, model) {
+				woken[model] = append(woken[model], line.ID)
 			}
-			continue
-		}
-		if since := t.taken(s, line); since != 0 {
-			take.Lines[line.ID] = since
 		}
 	}
 	if len(convert.Lines) > 0 {
 		due = append(due, rollout.Request{By: api.ByNodes, Command: convert})
 	}
-	if len(take.Lines) > 0 {
-		due = append(due, rollout.Request{By: api.ByNodes, Command: take})
+	for _, model := range slices.Sorted(maps.Keys(taken)) {
+		due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.Take{Model: model, Lines: taken[model]}})
+	}
+	for _, model := range slices.Sorted(maps.Keys(woken)) {
+		due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.Wake{Model: model, Lines: woken[model]}})
 	}
 	return due
 }
 
 // taken returns the Since of a passed release that a node of the line has served on HQ's word, or zero. That stays true
 // however old the report.
-func (t *Tracker) taken(s *rollout.State, line fleet.Line) plan.Epoch {
+func (t *Tracker) taken(s *rollout.State, line fleet.Line, model fleet.ModelName) plan.Epoch {
 	for _, listed := range line.Nodes {
-		n := t.node(listed.ID)
-		r, passed := s.MayTake(line, n.Since)
+		n := t.node(listed.ID).Track(model)
+		r, passed := s.MayTake(line, model, n.Since)
 		if n.Since == 0 && n.Serving != "" {
-			r, passed = s.LateOffer(fleet.TrackID{Line: line.ID, Model: s.Models[n.Serving].Name})
+			r, passed = s.LateOffer(model.On(line.ID))
 		}
-		if passed && n.invitedTo(r) {
+		if passed && invitedTo(n, r) {
 			return r.Since
 		}
 	}
@@ -91,13 +99,13 @@ func (t *Tracker) taken(s *rollout.State, line fleet.Line) plan.Epoch {
 
 // reached returns the newest of a line's good versions of release 3 that its nodes run, or "" while HQ cannot tell.
 func (t *Tracker) reached(s *rollout.State, line fleet.Line, now time.Duration) plan.Version {
-	nodes := t.Line(s, line, now).Nodes
+	nodes := t.track(nil, s, line, "", now).Nodes
 	if slices.ContainsFunc(nodes, func(n account.Node) bool { return n.Awaited() }) {
 		return ""
 	}
-	for _, r := range s.Good[line.ID] {
+	for _, r := range s.Good[""][line.ID] {
 		runs := func(n account.Node) bool {
-			onTrial := n.Report.Serving != "" && !slices.ContainsFunc(s.Good[line.ID], func(good plan.Release) bool { return good.Version == n.Report.Serving })
+			onTrial := n.Report.Serving != "" && !slices.ContainsFunc(s.Good[""][line.ID], func(good plan.Release) bool { return good.Version == n.Report.Serving })
 			// A node on a candidate came from the version that gives its second opinion, or else the newest that it holds.
 			cameFrom := n.Report.Second == r.Version || n.Report.Second == "" && slices.Contains(n.Report.Holds, r.Version) && n.Report.FailedOn != r.Version
 			return n.Known() && (n.Report.Serving == r.Version || onTrial && cameFrom)
@@ -107,7 +115,7 @@ func (t *Tracker) reached(s *rollout.State, line fleet.Line, now time.Duration) 
 		}
 	}
 	if slices.ContainsFunc(nodes, func(n account.Node) bool { return n.Known() && n.Report.Serving != "" }) {
-		return s.Good[line.ID][0].Version
+		return s.Good[""][line.ID][0].Version
 	}
 	return ""
 }

@@ -20,6 +20,8 @@ type node struct {
 	// moved is when HQ heard that the node had restarted, or serves something else.
 	moved  time.Duration
 	roster fleet.Node
+	// parks says that its line has several model names.
+	parks bool
 	// enrolled and cloned are copied from the machine's record in the state whose Seq is recordAt.
 	recordAt         uint64
 	enrolled, cloned bool
@@ -35,7 +37,8 @@ func (n *node) take(report *health.Node, taken, counted, now time.Duration) {
 	if !newer {
 		return
 	}
-	if report.Boot != n.Boot || report.Serving != n.Serving {
+	sameVersion := func(a, b health.Track) bool { return a.Serving == b.Serving }
+	if report.Boot != n.Boot || report.Serving != n.Serving || !slices.EqualFunc(report.Tracks, n.Tracks, sameVersion) {
 		n.moved = now
 	}
 	n.Node, n.taken = *report, max(n.taken, taken)

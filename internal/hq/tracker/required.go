@@ -73,6 +73,7 @@ type inspection struct {
 	assessment
 	s          *rollout.State
 	r          *rollout.Rollout
+	model      fleet.ModelName
 	now, since time.Duration
 	// seen has the nodes that block, since one that two waves require blocks once.
 	seen     map[fleet.NodeID]bool
@@ -84,6 +85,7 @@ type inspection struct {
 func (t *Tracker) assess(s *rollout.State, r *rollout.Rollout, now time.Duration) assessment {
 	in := inspection{Tracker: t, s: s, r: r, now: now, since: freshSince(s, now), seen: map[fleet.NodeID]bool{}, standIns: map[fleet.PlantID]bool{}}
 	targets := s.Targets[r.Version]
+	in.model = targets.Model
 	in.running = make([]int, r.Wave())
 	deciding := targets.Deciding(r.Wave())
 	for i, nodes := range slices.Backward(targets.Required[:r.Wave()]) {
@@ -121,6 +123,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	for _, id := range nodes {
 		heard := in.node(id)
 		rows.fill(n, id, heard)
+		n.Focus(in.model)
 		counted := heard.counted
 		in.heard = in.heard || !n.Silent()
 		if n.Known() && counted > in.since && in.cannotRun(n, shadow) {
@@ -133,7 +136,9 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		if runs {
 			in.running[wave-1]++
 		}
-		allWell = in.checkNode(n, runs, counted) && allWell
+		// A node that makes another product now is like one that is off shift: it owes fresh reports, and its line a soak.
+		rests := heard.parks && n.Known() && n.Report.Epoch >= r.Began[wave-1] && n.Report.State == health.Current && !n.Report.Track("").InUse()
+		allWell = in.checkNode(n, runs || rests, counted) && allWell
 		complete = min(complete, counted)
 		failed := in.failedToLoad(n)
 		anyFailed = anyFailed || failed
@@ -265,7 +270,9 @@ func (in *inspection) silentMate(n *account.Node) (silent fleet.NodeID) {
 			if listed.ID == n.ID || listed.Maintenance {
 				continue
 			}
-			switch mate := in.Node(in.s, listed.ID, in.now); {
+			mate := in.Node(in.s, listed.ID, in.now)
+			mate.Focus(in.model)
+			switch {
 			case mate.Silent():
 				silent = cmp.Or(silent, listed.ID)
 			case n.Report.Cause == health.NoCopy || mate.Report.Cause != n.Report.Cause && mate.State() != health.Current:

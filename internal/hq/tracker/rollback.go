@@ -49,6 +49,9 @@ func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []api.RollbackS
 	reported := map[plan.Version]bool{}
 	for _, n := range t.nodes {
 		reported[n.Serving] = true
+		for _, track := range n.Tracks {
+			reported[track.Serving] = true
+		}
 	}
 	var open []api.RollbackStatus
 	for _, v := range followed(s, reported) {
@@ -63,7 +66,8 @@ func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []api.RollbackS
 type survey struct {
 	*Tracker
 	api.RollbackStatus
-	s *rollout.State
+	s     *rollout.State
+	model fleet.ModelName
 	// remembered covers those that the state has as confirmed.
 	exposed, remembered fleet.Scopes
 	now                 time.Duration
@@ -78,16 +82,22 @@ type survey struct {
 func (t *Tracker) survey(s *rollout.State, v plan.Version, now time.Duration) *survey {
 	w := s.Withdrawn[v]
 	return &survey{
-		Tracker: t, RollbackStatus: api.RollbackStatus{Version: v, Epoch: w.Epoch}, s: s, now: now,
+		Tracker: t, RollbackStatus: api.RollbackStatus{Version: v, Epoch: w.Epoch}, s: s, model: s.NameOf(v), now: now,
 		exposed: fleet.NewScopes(w.Exposed...), remembered: fleet.NewScopes(w.Confirmed...),
 	}
 }
 
+// mayHaveRun reports whether HQ may have given the line the version.
+func (u *survey) mayHaveRun(line fleet.LineID) bool {
+	return u.exposed.CoversLine(line) && u.s.Concerns(u.model.On(line))
+}
+
 // confirmed goes by the node's report to this leader, and without one by what it has told an earlier leader.
 func (u *survey) confirmed(n *account.Node) bool {
+	n.Focus(u.model)
 	if n.Report.ID == "" && !n.Cloned {
 		// Those that were not exposed are remembered without their word.
-		return u.remembered.CoversNode(n.ID) && u.exposed.CoversLine(n.ID.Line())
+		return u.remembered.CoversNode(n.ID) && u.mayHaveRun(n.ID.Line())
 	}
 	if n.CopiedSince(u.s.First[u.Version]) && !u.remembered.CoversNode(n.ID) {
 		return false
@@ -126,8 +136,11 @@ func (u *survey) countPlant(p fleet.Plant) {
 }
 
 func (u *survey) countLine(roster fleet.Line) {
-	u.line = u.lineIn(u.line.Nodes, u.s, roster, u.now)
-	line, exposed, before := &u.line, u.exposed.CoversLine(roster.ID) || u.s.MayRunAnything(roster.ID), u.RollbackStatus
+	if !u.s.Concerns(u.model.On(roster.ID)) && !u.s.MayRunAnything(roster.ID) {
+		return
+	}
+	u.line = u.track(u.line.Nodes, u.s, roster, u.model, u.now)
+	line, exposed, before := &u.line, u.mayHaveRun(roster.ID) || u.s.MayRunAnything(roster.ID), u.RollbackStatus
 	var waiting []*account.Node
 	refusal := ""
 	for i := range line.Nodes {
@@ -153,8 +166,8 @@ func (u *survey) countLine(roster fleet.Line) {
 			u.awaited++
 		}
 		switch {
-		case reported && u.s.Held(line.ID):
-			refusal = heldReason(u.s, line.ID)
+		case reported && u.s.Held(u.model.On(line.ID)):
+			refusal = heldReason(u.s, u.model.On(line.ID))
 		case reported && n.State() == health.Refused && n.Report.Cause == health.LineMinimum && !u.overtaken(roster, n.Node) && !u.outdated(n):
 			refusal = lately(n, n.Trouble())
 		default:
@@ -217,7 +230,7 @@ func (u *survey) countUnlisted(plant fleet.PlantID) {
 		running = u.stillRunning(u.s, plant)
 	}
 	for _, id := range u.enrolment(u.s).unlisted[plant] {
-		if left, known := u.s.Left[id]; known && left < u.s.First[u.Version] {
+		if left, known := u.s.Left[id]; known && (left < u.s.First[u.Version] || !u.s.Concerns(u.model.On(id.Line()))) {
 			continue
 		}
 		if u.retiresWithIt(id) {
@@ -225,7 +238,7 @@ func (u *survey) countUnlisted(plant fleet.PlantID) {
 			continue
 		}
 		if !slices.Contains(running, id) {
-			if u.exposed.CoversLine(id.Line()) {
+			if u.mayHaveRun(id.Line()) {
 				u.TakenOff = append(u.TakenOff, api.Obstacle{Scope: fleet.Scope(id), Reason: "has left the fleet file, and stops when it hears of that"})
 			}
 			continue
@@ -255,14 +268,14 @@ func (u *survey) overtaken(line fleet.Line, refuser fleet.Node) bool {
 	asked := u.node(refuser.ID).taken - noticeWithin
 	return line.CanSwap(refuser, u.s.Fleet.Settings) && slices.ContainsFunc(line.Nodes, func(roster fleet.Node) bool {
 		mate := u.node(roster.ID)
-		return roster.ID != refuser.ID && mate.Serving != "" && mate.moved > asked
+		return roster.ID != refuser.ID && mate.Track(u.model).Serving != "" && mate.moved > asked
 	})
 }
 
 // outdated reports whether the node's refusal may be from before a later --to, since it is about another version than that.
 // Its epoch cannot tell: a node that refuses goes on reporting the one from before the rollback.
 func (u *survey) outdated(n *account.Node) bool {
-	good := u.s.Fallbacks(n.ID.Line())
+	good := u.s.Fallbacks(u.model.On(n.ID.Line()))
 	return len(good) > 0 && good[0].Since > u.Epoch && n.Report.About != "" && n.Report.About != good[0].Version
 }
 

@@ -30,16 +30,16 @@ func (t *Tracker) PreviewRollback(s *rollout.State, v, to plan.Version, now time
 	}
 	exposed := fleet.NewScopes(next.Withdrawn[v].Exposed...)
 	for _, plant := range s.Fleet.Plants {
-		if t.notBuilt(s, plant.ID) {
+		if t.notBuilt(s, plant.ID) || !s.ConcernsPlant(plant.ID, s.NameOf(v)) {
 			continue
 		}
 		if memory := (fence.Memory{Plan: s.Plan(plant.ID), Locals: s.Locals[plant.ID]}); memory.Plan != nil {
 			after := fence.Memory{Plan: next.Plan(plant.ID), Locals: memory.Locals}
-			preview.AddPlant(&p, memory, after, func(line fleet.Line) account.Line { return t.Line(s, line, now) })
+			preview.AddPlant(&p, s.Models[v].Name, memory, after, func(line fleet.Line) account.Line { return t.Line(s, line, now) })
 		}
 		var unheard []api.Obstacle
 		for _, line := range plant.Lines {
-			if row := t.Line(s, line, now); exposed.CoversLine(line.ID) {
+			if row := t.Line(s, line, now); exposed.CoversLine(line.ID) && s.Concerns(s.NameOf(v).On(line.ID)) {
 				unheard = append(unheard, row.Unheard()...)
 			}
 		}

@@ -45,7 +45,7 @@ func TestRollbackPreviewSortsLinesByWhatBecomesOfThem(t *testing.T) {
 		plant("b", plan.Locals{{Kind: plan.OperatorRollback, Version: "v2"}}, line("b/l", false, "v3", "v2", "v1")),
 		plant("c", nil, line("c/l", false, "v2")),
 	} {
-		preview.AddPlant(&p, memory, memory, rowOf)
+		preview.AddPlant(&p, "", memory, memory, rowOf)
 	}
 	got := fmt.Sprint(p.Serving, p.Fallbacks, p.Held, p.Refused)
 	want := "4 [{v1 2 [a/shadow b]} {v2 1 [a/plain]}] [a/held] " +

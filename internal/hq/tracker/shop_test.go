@@ -73,7 +73,7 @@ func (h *shop) reports(nodes ...health.Node) {
 func (h *shop) wantGood(want string) {
 	h.Helper()
 	var got []plan.Version
-	for _, r := range h.s.Fallbacks("p01/l01") {
+	for _, r := range h.s.Fallbacks(fleet.TrackID{Line: "p01/l01"}) {
 		got = append(got, r.Version)
 	}
 	if fmt.Sprint(got) != want {

@@ -13,7 +13,7 @@ func (t *Tracker) warnOfSlowLines(f *forecast) {
 	var slow []fleet.LineID
 	var longest time.Duration
 	for line := range f.s.Fleet.Lines(fleet.Everything) {
-		if took := t.rollbackTime(line, f.s.Fleet.Settings); f.reaches(line) && took > plan.RollbackPromise {
+		if took := t.rollbackTime(line, f.targets.Model, f.s.Fleet.Settings); f.reaches(line) && took > plan.RollbackPromise {
 			slow, longest = append(slow, line.ID), max(longest, took)
 		}
 	}
@@ -25,7 +25,7 @@ func (t *Tracker) warnOfSlowLines(f *forecast) {
 
 // rollbackTime returns how long the line's one-slot nodes need to load their present version again, with as many out at
 // once as the minimum allows.
-func (t *Tracker) rollbackTime(line fleet.Line, settings fleet.Settings) time.Duration {
+func (t *Tracker) rollbackTime(line fleet.Line, model fleet.ModelName, settings fleet.Settings) time.Duration {
 	var load time.Duration
 	swapping, atOnce := 0, -settings.MinServing
 	for _, n := range line.Nodes {
@@ -35,7 +35,7 @@ func (t *Tracker) rollbackTime(line fleet.Line, settings fleet.Settings) time.Du
 		atOnce++
 		if n.OneSlot && line.CanSwap(n, settings) {
 			swapping++
-			load = max(load, time.Duration(t.node(n.ID).LoadMillis)*time.Millisecond)
+			load = max(load, time.Duration(t.node(n.ID).Track(model).LoadMillis)*time.Millisecond)
 		}
 	}
 	if swapping == 0 {

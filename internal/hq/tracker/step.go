@@ -54,7 +54,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		if r.Wave() > 0 && !w.gate.unheard {
 			evidence[r.Version] = &decision.Evidence
 		}
-		chores = append(chores, t.doubtsToClear(s, r)...)
+		chores = slices.Concat(chores, t.doubtsToClear(s, r), t.wavesDue(s, r, now))
 		j := rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision}
 		switch decision.Outcome {
 		case gate.RollBack, gate.Cancel, gate.Pause:
@@ -137,6 +137,8 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 			len(a.failed), prose.Count(a.deciding, "required line"), prose.Some(a.failed)))
 	case r.Phase == api.Paused:
 		return decided(gate.Wait, r.Why)
+	case r.Unplanned:
+		return decided(gate.Wait, s.ParkedNote(r, s.Targets[r.Version]))
 	case counts.Outcome == gate.Pause:
 		return counts
 	case a.blocked > 0:

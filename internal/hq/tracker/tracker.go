@@ -38,7 +38,8 @@ type Tracker struct {
 	evidence atomic.Pointer[map[plan.Version]*gate.Evidence]
 	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
 	// nothing on a line that could not decide.
-	paces         map[fleet.LineID]rollout.Pace
+	paces         rollout.ByTrack[rollout.Pace]
+	unsound       unsound
 	totals        totals
 	references    map[fleet.PlantID]referenceReports
 	confirmations confirmations
@@ -51,7 +52,7 @@ func New(seed [32]byte, now time.Duration) *Tracker {
 	return &Tracker{
 		born: now, tenure: random.Uint64()>>1 | 1,
 		beacons: beacons{random: random, issued: map[health.Beacon]time.Duration{}},
-		plants:  map[fleet.PlantID]*plant{}, watches: map[plan.Epoch]*watch{}, paces: map[fleet.LineID]rollout.Pace{},
+		plants:  map[fleet.PlantID]*plant{}, watches: map[plan.Epoch]*watch{}, paces: rollout.ByTrack[rollout.Pace]{},
 		references: map[fleet.PlantID]referenceReports{},
 	}
 }
@@ -97,9 +98,15 @@ func (t *Tracker) follow(s *rollout.State) {
 	active := s.Active()
 	for since, w := range t.watches {
 		if !slices.ContainsFunc(active, func(r *rollout.Rollout) bool { return r.Since == since }) {
-			w.pace.addPaces(t.paces)
+			if t.paces[w.model] == nil {
+				t.paces[w.model] = map[fleet.LineID]rollout.Pace{}
+			}
+			w.pace.addPaces(t.paces[w.model])
 			delete(t.watches, since)
 		}
+	}
+	for _, r := range active {
+		t.watch(r).model = s.NameOf(r.Version)
 	}
 	if s.Fleet == t.roster {
 		return
@@ -108,7 +115,7 @@ func (t *Tracker) follow(s *rollout.State) {
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		for _, n := range line.Nodes {
 			nodes[n.ID] = t.node(n.ID)
-			nodes[n.ID].roster = n
+			nodes[n.ID].roster, nodes[n.ID].parks = n, line.Parks()
 		}
 	}
 	t.roster, t.nodes = s.Fleet, nodes

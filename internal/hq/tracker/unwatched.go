@@ -26,6 +26,7 @@ const (
 	notCompared   = "%s was chosen without a comparison: by a rollback, or by a rollout file with max_recall_drop off"
 	sentBack      = "a rollout went back to %s, and it is not compared with its successor"
 	oneSlot       = "each node has one slot, so none gives a second opinion"
+	noSlot        = "%s has no second opinion for want of a slot: raise slots in the fleet file"
 	noSecond      = "no node gives a second opinion on %s: that takes one that came to it from the version before, and has not fallen back since"
 	notHeard      = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
 	tooFewLabels  = "fewer than ten labels that count have come in the last day of production since %s was promoted: label the parts that either version rejects, good ones too"
@@ -35,8 +36,8 @@ const (
 
 // blindSpot says why nothing watches a line that may be judging parts.
 func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line) blindSpot {
-	state, good := line.State(), s.Fallbacks(line.ID)
-	if len(good) == 0 || state == api.LineStopped || state == api.LineInMaintenance || state == api.LineNotBuilt {
+	state, good := line.State(), s.Fallbacks(line.Model.On(line.ID))
+	if len(good) == 0 || state == api.LineStopped || state.Resting() {
 		return blindSpot{} // it has an alarm of its own, or judges nothing
 	}
 	some := func(test func(n *account.Node) bool) bool {
@@ -47,7 +48,7 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		}
 		return false
 	}
-	r, place := s.Occupant(line.ID)
+	r, place := s.Occupant(line.Model.On(line.ID))
 	release := good[0]
 	switch {
 	case p.NoLabels:
@@ -64,6 +65,8 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		return blindSpot{noEarlier, release.Version}
 	case !some(func(n *account.Node) bool { return !n.OneSlot }):
 		return blindSpot{words: oneSlot}
+	case line.NoSlot():
+		return blindSpot{noSlot, release.Version}
 	case some(func(n *account.Node) bool { return n.Serves(release.Version) && n.Report.Second != "" }):
 		if slices.ContainsFunc(t.totals.Plants(s.Quality, release.Version)[p.ID], func(t health.Tally) bool { return slices.Contains(t.Labelled, line.ID) }) {
 			return blindSpot{}

@@ -14,7 +14,10 @@ import (
 
 // watch is the leader's knowledge of one rollout that has not ended.
 type watch struct {
-	pool gate.Pool
+	model fleet.ModelName
+	// planAt is when to try again to plan its waves, while it has none.
+	planAt time.Duration
+	pool   gate.Pool
 	// pooled has the plants that the pool has a tally of.
 	pooled map[fleet.PlantID]bool
 	// references has each line's standing on its reference images.
@@ -64,10 +67,13 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival, now time.Duration) {
 		w, lines := t.watch(r), s.Targets[r.Version].Lines
 		for i := range a.Report.Tallies {
 			tally := &a.Report.Tallies[i]
+			if tally.Rollout != r.Since {
+				continue
+			}
 			line := fleet.LineID(tally.Scope)
 			place, isLine := lines[line]
 			own := tally.Scope == fleet.Scope(a.Plant) && tally.Wave > 0 || isLine && line.Plant() == a.Plant && place.First <= tally.Wave
-			if !own || tally.Rollout != r.Since || tally.Wave > r.Wave() || !knownClasses(s.Fleet.Plant(a.Plant), tally) ||
+			if !own || tally.Wave > r.Wave() || !knownClasses(s.Fleet.Plant(a.Plant), tally) ||
 				!w.pool.TakeFrom(a.Agent, tally, supersedes) {
 				continue
 			}
@@ -116,7 +122,7 @@ func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Durat
 		line := &in.Lines[i]
 		if w.references[line.ID].Outcome == health.ReferencesScoring {
 			// The agent that said so may have died since.
-			w.references[line.ID] = t.references[line.ID.Plant()].on(line.ID, r.Since, freshSince(s, now))
+			w.references[line.ID] = t.references[line.ID.Plant()].on(w.model.On(line.ID), r.Since, freshSince(s, now))
 		}
 		line.Loaded = w.references[line.ID].Outcome == health.ReferencesScoring && t.hasLoaded(s, line.ID, r.Version, now)
 		line.Idle, line.Unlabelled = w.pace.standing(line.ID, w.wave.age(now), now)

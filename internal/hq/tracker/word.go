@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,11 +26,18 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 	w := word{map[plan.Version][]fleet.LineID{}, map[plan.Version]health.Cause{}}
 	closed := t.closed(s, p, now)
 	admitted := map[*rollout.Rollout]bool{}
-	for _, r := range s.Active() {
-		admitted[r] = t.admits(s, r, p, now)
+	admits := func(r *rollout.Rollout) bool {
+		if _, asked := admitted[r]; !asked {
+			admitted[r] = t.admits(s, r, p, now)
+		}
+		return admitted[r]
 	}
-	for _, line := range p.Lines {
+	weighTrack := func(line fleet.Line, track fleet.TrackID) {
 		weigh := func(r plan.Release, closed health.Cause) {
+			if track.Model != "" {
+				// Parked tracks are not weighed, so the word must name its lines.
+				w.withheld[r.Version] = cmp.Or(w.withheld[r.Version], health.Unconfirmed)
+			}
 			if closed == "" || t.hasBegun(s, line, r, now) {
 				w.given[r.Version] = append(w.given[r.Version], line.ID)
 			} else {
@@ -37,12 +45,12 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			}
 		}
 		var offer plan.Release
-		r, place := s.Occupant(line.ID)
-		late, due := s.LateOffer(fleet.TrackID{Line: line.ID})
+		r, place := s.Occupant(track)
+		late, due := s.LateOffer(track)
 		switch {
 		case r != nil && place.First <= r.WaveIn(p.ID):
 			offer = r.Release
-			if !admitted[r] {
+			if !admits(r) {
 				w.withheld[r.Version] = health.Unconfirmed
 			} else if live(s, r, line.ID) || closed == "" {
 				weigh(offer, paused(r, closed))
@@ -51,7 +59,7 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			offer = late
 			weigh(offer, closed)
 		}
-		for _, stocked := range s.LineReleases(line.ID).Stocked() {
+		for _, stocked := range s.Releases(track).Stocked() {
 			switch {
 			case stocked.Version == offer.Version:
 			case stocked.Taken():
@@ -60,6 +68,11 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 				// A plant that has withdrawn the line's head may still hold a plan that offers this one.
 				w.withheld[stocked.Version] = health.Unconfirmed
 			}
+		}
+	}
+	for _, line := range p.Lines {
+		for _, model := range t.loaded(line) {
+			weighTrack(line, model.On(line.ID))
 		}
 	}
 	w.addTo(c)

@@ -40,8 +40,8 @@ func agentNumber(name string) (int, bool) {
 	return number, err == nil
 }
 
-func heldReason(s *rollout.State, line fleet.LineID) string {
-	return "it has no good version left: " + s.Remedy(line)
+func heldReason(s *rollout.State, track fleet.TrackID) string {
+	return account.Under(track.Model, "it has no good version left: "+s.Remedy(track))
 }
 
 func criteriaOf(r *rollout.Rollout) api.Criteria {

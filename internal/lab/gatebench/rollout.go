@@ -65,11 +65,11 @@ func (w *world) start() *rollout.State {
 	if w.oneSlot {
 		s = *oneSlotFleet()
 	}
-	s.Paces = map[fleet.LineID]rollout.Pace{}
+	s.Paces = rollout.ByTrack[rollout.Pace]{"": {}}
 	for _, p := range w.plants {
 		for _, l := range p.lines {
 			if !w.firstRollout {
-				s.Paces[l.id] = rollout.Pace{Defects: l.defectRate * partsPerSecond * hour}
+				s.Paces[""][l.id] = rollout.Pace{Defects: l.defectRate * partsPerSecond * hour}
 			}
 		}
 	}

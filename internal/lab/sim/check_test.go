@@ -270,7 +270,7 @@ func (n *node) checkLoad(load swap.Load) {
 	c := n.witness.newest.Line(n.ID.Line()).Candidate
 	// The load may have waited a moment for the disk.
 	if c != nil && c.Version == load.Version && !n.w.hq.allowedSince(n.w.now-n.w.settings.HealthMaxAge, n.ID.Line(), c.Version) &&
-		!c.Late && !slices.ContainsFunc(n.w.hq.state().LineReleases(n.ID.Line()), c.Same) {
+		!c.Late && !slices.ContainsFunc(n.w.hq.state().Releases(fleet.TrackID{Line: n.ID.Line()}), c.Same) {
 		n.w.fail("%s loads candidate %s, which HQ ended more than health_max_age ago", n.ID, c.Version)
 	}
 }
@@ -344,7 +344,7 @@ func (w *world) unconverged() string {
 	s := w.hq.state()
 	for _, n := range w.nodes() {
 		line := s.Plan(n.plant.id).Line(n.ID.Line())
-		d, fallbacks := n.orders.Duties[""], s.LineReleases(line.ID)
+		d, fallbacks := n.orders.Duties[""], s.Releases(fleet.TrackID{Line: line.ID})
 		for _, l := range n.plant.acknowledged {
 			// A node that is held on a notice has neither the order nor the plan that settled it.
 			if !keeps(n.disk.memory.Memory, l) && !keeps(fence.Memory{Plan: s.Plan(n.plant.id)}, l) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
@@ -133,7 +134,7 @@ var coverScenarios = map[string]func(s *shop){
 		s.release("v1", "0.02")
 		s.must(rollout.Rollback{Version: v})
 		s.plants[1].cutUp, s.plants[1].cutDown = false, false
-		s.await("HQ calls it taken", 2*time.Minute, func() bool { return s.hq.state().LineReleases(s.line[0].ID.Line()).Target().Taken() })
+		s.await("HQ calls it taken", 2*time.Minute, func() bool { return s.hq.state().Releases(fleet.TrackID{Line: s.line[0].ID.Line()}).Target().Taken() })
 	},
 	"agents fetch an old release once the newer ones have failed on new disks": func(s *shop) {
 		s.open(1, s.anySlots()...)

@@ -296,7 +296,7 @@ var scenarios = map[string]func(s *shop){
 			s.release(s.publish(pick(s.world, []fate{fails, kills})), "0.02")
 			s.runFor(30 * time.Second)
 		}
-		if taken := s.hq.state().Fallbacks(fleet.LineID(subject)); len(taken) != 2 || taken[0].Version != runs {
+		if taken := s.hq.state().Fallbacks(fleet.TrackID{Line: fleet.LineID(subject)}); len(taken) != 2 || taken[0].Version != runs {
 			s.fail("the line has taken %v, want its own and v1", taken)
 		}
 		s.restart(false)

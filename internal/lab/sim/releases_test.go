@@ -99,7 +99,7 @@ func (h *history) promoteUnheard() {
 
 // sendBack rolls out a version that some line has had.
 func (h *history) sendBack() {
-	if releases := h.hq.state().LineReleases(pick(h.world, h.nodes()).ID.Line()); len(releases) > 0 {
+	if releases := h.hq.state().Releases(fleet.TrackID{Line: pick(h.world, h.nodes()).ID.Line()}); len(releases) > 0 {
 		h.rollOut(pick(h.world, releases).Version)
 	}
 }
@@ -334,21 +334,21 @@ func (h *history) hadBegun(n *node, p *path, v plan.Version) bool {
 // chosen reports whether a person has ever named the version for the line.
 func (h *history) chosen(line fleet.LineID, v plan.Version) bool {
 	return slices.ContainsFunc(h.hq.states, func(s *rollout.State) bool {
-		return slices.ContainsFunc(s.Good[line], func(r plan.Release) bool { return r.Version == v && r.Chosen })
+		return slices.ContainsFunc(s.Good[""][line], func(r plan.Release) bool { return r.Version == v && r.Chosen })
 	})
 }
 
 // checkCommit checks what a change at HQ does to the lines' lists.
 func (h *history) checkCommit(before, after *rollout.State) {
-	for line, releases := range after.Good {
-		for _, r := range before.Good[line] {
+	for line, releases := range after.Good[""] {
+		for _, r := range before.Good[""][line] {
 			listed := slices.ContainsFunc(releases, func(other plan.Release) bool { return other.Version == r.Version })
 			if !listed && !after.IsWithdrawn(r.Version) && !after.Locals[line.Plant()].Withdrawn(r.Version) {
 				h.fail("%s has left the releases of %s", r.Version, line)
 			}
 		}
 		for _, r := range releases {
-			if r.Passed || r.Chosen || r.Since == 1 || slices.ContainsFunc(before.Good[line], func(old plan.Release) bool { return old.Same(r) && !old.Passed }) {
+			if r.Passed || r.Chosen || r.Since == 1 || slices.ContainsFunc(before.Good[""][line], func(old plan.Release) bool { return old.Same(r) && !old.Passed }) {
 				continue
 			}
 			if h.seen["taken"]++; !h.judged[lineVersion{line, r.Version}] {
@@ -361,7 +361,7 @@ func (h *history) checkCommit(before, after *rollout.State) {
 // checkRecorded checks that HQ has come to know of each passed release that a line has settled on.
 func (h *history) checkRecorded() {
 	for _, n := range h.nodes() {
-		line := h.hq.state().Good[n.ID.Line()]
+		line := h.hq.state().Good[""][n.ID.Line()]
 		if v := n.serving(); len(line) > 0 && line[0].Version == v && line[0].Passed && !n.orders.Duties[""].Reinspect {
 			h.fail("%s has settled on %s, which HQ does not call taken", n.ID, v)
 		}

@@ -24,7 +24,7 @@ func (w *world) putHQBack() {
 		return
 	}
 	for _, n := range w.nodes() {
-		if good := lost.Fallbacks(n.ID.Line()); len(good) > 0 && good[0].Version == n.serving() {
+		if good := lost.Fallbacks(fleet.TrackID{Line: n.ID.Line()}); len(good) > 0 && good[0].Version == n.serving() {
 			served[n] = n.serving()
 		}
 	}
@@ -158,7 +158,7 @@ func (w *world) reviveAtHQ() {
 	h.command(rollout.Start{Spec: must(rollout.ParseSpec("rollout.yaml", []byte(text)))})
 	w.runFor(time.Minute)
 	p, v, old := n.plant, n.serving(), h.state()
-	if len(old.Fallbacks(n.ID.Line())) < 2 || old.Fallbacks(n.ID.Line())[0].Version != v || !h.command(rollout.Rollback{Version: v}) {
+	if len(old.Fallbacks(fleet.TrackID{Line: n.ID.Line()})) < 2 || old.Fallbacks(fleet.TrackID{Line: n.ID.Line()})[0].Version != v || !h.command(rollout.Rollback{Version: v}) {
 		return
 	}
 	w.runFor(time.Minute)

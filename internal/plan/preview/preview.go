@@ -23,19 +23,19 @@ func InPlant(v plan.Version, twins []plan.Version, memory fence.Memory, rows []a
 		byLine[row.ID] = row
 		p.Unheard = append(p.Unheard, row.Unheard()...)
 	}
-	AddPlant(&p, memory, memory, func(line fleet.Line) account.Line { return byLine[line.ID] })
+	AddPlant(&p, memory.Plan.Models[v].Name, memory, memory, func(line fleet.Line) account.Line { return byLine[line.ID] })
 	return p
 }
 
 // AddPlant adds the lines of a plant that would have to leave the version or one of its twins, which the preview must list
 // already. next is the plant's memory with any version that the rollback names in its place, and rowOf gives what was last heard of a line.
-func AddPlant(p *api.RollbackPreview, memory, next fence.Memory, rowOf func(fleet.Line) account.Line) {
+func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.Memory, rowOf func(fleet.Line) account.Line) {
 	plant, names := memory.Plan, append([]plan.Version{p.Version}, p.Twins...)
 	// The lines that would be held are listed under no version.
 	moves := map[plan.Version][]fleet.Scope{}
 	for _, line := range plant.Lines {
-		before, after := memory.Line(line.ID), next.Line(line.ID, names...)
-		row := rowOf(line.Line)
+		before, after := memory.Track(model.On(line.ID)), next.Track(model.On(line.ID), names...)
+		row := new(rowOf(line.Line)).Track(model, account.Intent{})
 		working := func(f fence.Fence) []plan.Release {
 			return slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return row.FailsOn(r.Version) })
 		}

@@ -14,7 +14,7 @@ func TestAVersionThatALineHasPassedOverIsNoFallbackToCountOn(t *testing.T) {
 	previewOf := func(v plan.Version, good ...plan.Release) api.RollbackPreview {
 		memory := fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01"}, Good: good}}}}
 		p := api.RollbackPreview{Version: v}
-		AddPlant(&p, memory, memory, func(fleet.Line) account.Line { return account.Line{} })
+		AddPlant(&p, "", memory, memory, func(fleet.Line) account.Line { return account.Line{} })
 		return p
 	}
 	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
@@ -36,7 +36,7 @@ func TestAVersionThatALineHasPassedOverIsNoFallbackToCountOn(t *testing.T) {
 func TestAFormerProductsVersionIsNoFallbackToCountOn(t *testing.T) {
 	line := plan.Line{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}, Former: []plan.Version{"v1"}}
 	memory, p := fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: []plan.Line{line}}}, api.RollbackPreview{Version: "v2"}
-	if AddPlant(&p, memory, memory, func(fleet.Line) account.Line { return account.Line{} }); len(p.Unfit) != 1 || len(p.Fallbacks) > 0 {
+	if AddPlant(&p, "", memory, memory, func(fleet.Line) account.Line { return account.Line{} }); len(p.Unfit) != 1 || len(p.Fallbacks) > 0 {
 		t.Errorf("the preview is %+v", p)
 	}
 }
@@ -49,7 +49,7 @@ func TestASuspendedVersionIsNoFallbackToCountOn(t *testing.T) {
 		Orders: plan.Orders{{Decision: plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}}}},
 	}
 	p := api.RollbackPreview{Version: "v1"}
-	AddPlant(&p, memory, memory, func(fleet.Line) account.Line { return account.Line{} })
+	AddPlant(&p, "", memory, memory, func(fleet.Line) account.Line { return account.Line{} })
 	if len(p.Unfit) != 1 || len(p.Fallbacks) > 0 {
 		t.Errorf("got %+v", p)
 	}

@@ -62,8 +62,10 @@ func (a *Agent) retiring(now time.Duration) (all []health.Retiring) {
 		if _, listed := a.memory.Line(id.Line()).Node(id); listed || !a.contact(now, id).Fresh() {
 			continue
 		}
-		if v := a.known(a.nodes[id].said.Report.Serving); v != "" {
-			all = append(all, health.Retiring{Node: id, Serving: v})
+		for _, t := range a.nodes[id].said.Report.AllTracks() {
+			if v := a.known(t.Serving); v != "" {
+				all = append(all, health.Retiring{Node: id, Serving: v})
+			}
 		}
 	}
 	return all
@@ -92,29 +94,27 @@ func (a *Agent) Built(id fleet.NodeID) (built, known bool) { return !a.NotBuilt(
 func (a *Agent) Account(now time.Duration) []account.Line {
 	isolated := a.Isolated(now)
 	var lines []account.Line
-	for _, f := range a.lines() {
-		line := account.Line{ID: f.Roster().ID, Intent: a.intent(f)}
-		for _, listed := range f.Roster().Nodes {
+	for _, roster := range a.lines() {
+		line := account.Line{ID: roster.ID, Intent: account.Intent{Epoch: a.memory.Epoch()}}
+		for _, listed := range roster.Nodes {
 			e := account.Evidence{Contact: a.contact(now, listed.ID), NotBuilt: a.NotBuilt(listed.ID)}
 			if n := a.nodes[listed.ID]; n != nil {
 				e.Report, e.Cloned = n.said.Report, n.said.Report.Cloned
 			}
 			e.Down = e.Silent() && !isolated
-			line.Nodes = append(line.Nodes, account.Node{Node: listed, Intent: line.Intent, Evidence: e})
+			line.Nodes = append(line.Nodes, account.Node{Node: listed, Evidence: e})
 		}
+		line.Split(roster.Line, func(model fleet.ModelName) plan.Version { return intended(a.memory.Track(model.On(roster.ID))) })
 		lines = append(lines, line)
 	}
 	return lines
 }
 
-func (a *Agent) intent(f fence.Fence) account.Intent {
-	in := account.Intent{Epoch: a.memory.Epoch()}
-	if candidate, ok := f.Candidate(); ok && !candidate.Shadow {
-		in.Version = candidate.Version
-	} else if sound := slices.DeleteFunc(slices.Clone(f.Good()), f.Held); len(sound) > 0 {
-		in.Version = sound[0].Version
+func intended(f fence.Fence) plan.Version {
+	if offer, ok := f.Candidate(); ok && !offer.Shadow {
+		return offer.Version
 	}
-	return in
+	return plan.Releases(slices.DeleteFunc(slices.Clone(f.Good()), f.Held)).Target().Version
 }
 
 // Agents returns a row for each of the plant's site agents, this one too.
@@ -136,6 +136,7 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 	first := a.firstEpoch(v)
 	for _, line := range a.Account(now) {
 		for _, n := range line.Nodes {
+			n.FocusOn(v)
 			left := slices.Contains(a.memory.Left[v], n.ID)
 			if heard := a.nodes[n.ID]; heard != nil {
 				left = a.confirms(heard.said, v)
@@ -173,7 +174,7 @@ func (a *Agent) Rollback(now time.Duration, v plan.Version) api.RollbackStatus {
 
 func (a *Agent) confirms(said poll.Statement, v plan.Version) bool {
 	n := account.Node{Evidence: account.Evidence{Report: said.Report}}
-	return !said.Report.Cloned && !n.CopiedSince(a.firstEpoch(v)) && said.Report.Serving != v && a.knowsWithdrawal(said, v)
+	return !said.Report.Cloned && !n.CopiedSince(a.firstEpoch(v)) && !said.Report.Serves(v) && a.knowsWithdrawal(said, v)
 }
 
 // noteLeft remembers which of the plant's own rollbacks a node confirms, and forgets those that no longer stand.

@@ -95,7 +95,7 @@ func (s Stamps) before(boot uint64) plan.Epoch {
 func (a *Agent) noteStamp(s poll.Statement) {
 	id, boot := s.Report.ID, s.Report.Boot
 	old := a.memory.Stamps[id]
-	if s.Report.Serving == "" || s.Stamped <= old.Epoch {
+	if !s.Report.ServesAny() || s.Stamped <= old.Epoch {
 		return
 	}
 	stamps := map[fleet.NodeID]Stamps{}

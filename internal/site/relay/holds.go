@@ -12,7 +12,8 @@ import (
 
 // IgnoredHolds warns of each node of release 3 that was last heard to serve a version which is held on its line.
 func (a *Agent) IgnoredHolds() (all []api.Warning) {
-	for _, f := range a.lines() {
+	for _, line := range a.lines() {
+		f := a.memory.Line(line.ID)
 		releases := slices.Clone(f.Releases())
 		if c, offered := f.Candidate(); offered {
 			releases = slices.Insert(releases, 0, c.Release)

@@ -36,8 +36,8 @@ type link struct {
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
 	revision, delivered uint64
 	tallies             map[health.Key]health.Tally
-	// references has what this leader knows of each line's reference set.
-	references map[fleet.LineID]health.References
+	// references has what this leader knows of each track's reference set.
+	references map[fleet.TrackID]health.References
 	// counted dates the tallies that this leader has.
 	counted map[fleet.NodeID]health.Beacon
 	// notBuilt has the nodes that HQ last said have never enrolled, and finished the rollbacks that the plant has confirmed to it.
@@ -72,16 +72,16 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	if a.link.last.WantPlan {
 		e.Plan = a.memory.Signed
 	}
-	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch}
+	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch, ServesNames: true}
 	e.Report.Agent.Boot, e.Report.Agent.Exchange, e.Report.Agent.RoundTrip = a.boot, e.number, a.RoundTrip()
 	e.Report.Agent.Saved, e.Report.Agent.Silent = max(a.saved.Memory.Epoch(), a.copies.first), a.silences(now)
-	e.Report.Agent.Retiring = a.retiring(now)
+	e.Report.Agent.Retiring, e.Report.Agent.Lacks = a.retiring(now), a.Lacks()
 	place := a.memory.Plan.Point()
 	e.Report.Agent.Mark, e.Report.Agent.Run, e.Report.Agent.Strays, e.Report.Agent.Booting = place.Mark, place.Run, a.strays(), a.booting(now)
-	for _, f := range a.lines() {
-		for _, listed := range f.Roster().Nodes {
+	for _, line := range a.lines() {
+		for _, listed := range line.Nodes {
 			if n := a.nodes[listed.ID]; n != nil && n.revision > a.link.delivered {
-				e.Report.Nodes = append(e.Report.Nodes, a.clean(n.said.Report, e.counted[listed.ID]))
+				e.Report.Nodes = append(e.Report.Nodes, a.clean(line.Line, n.said.Report, e.counted[listed.ID]))
 			}
 		}
 	}
@@ -131,7 +131,7 @@ func (l *link) changedTallies(all []health.Tally) (changed []health.Tally) {
 func (a *Agent) AddReferences(e *Exchange, lines []health.References) {
 	var counts []health.References
 	for _, r := range lines {
-		switch sent, known := a.link.references[r.Line]; {
+		switch sent, known := a.link.references[r.Model.On(r.Line)]; {
 		case known && sent == r:
 		case sent.Rollout != r.Rollout || sent.Outcome != r.Outcome:
 			e.Report.References = append(e.Report.References, r)
@@ -144,7 +144,7 @@ func (a *Agent) AddReferences(e *Exchange, lines []health.References) {
 	}
 	// If the answer is lost, the leader may have either entry.
 	for _, r := range e.Report.References {
-		delete(a.link.references, r.Line)
+		delete(a.link.references, r.Model.On(r.Line))
 	}
 }
 
@@ -158,7 +158,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		l.tallies = map[health.Key]health.Tally{}
 	}
 	if c.Tenure != l.last.Tenure || l.references == nil {
-		l.references = map[fleet.LineID]health.References{}
+		l.references = map[fleet.TrackID]health.References{}
 	}
 	if c.Tenure != l.last.Tenure || c.WantPlan && e.Plan == nil && a.memory.Signed != nil {
 		l.delivered, l.counted = 0, nil
@@ -169,7 +169,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 			l.tallies[t.Key] = t
 		}
 		for _, r := range e.Report.References {
-			l.references[r.Line] = r
+			l.references[r.Model.On(r.Line)] = r
 		}
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked
@@ -239,24 +239,20 @@ func (a *Agent) allKnown(versions []plan.Version) (known []plan.Version) {
 	return known
 }
 
-func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
+func (a *Agent) clean(line fleet.Line, r health.Node, counted health.Beacon) health.Node {
 	c := health.Node{
-		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted, Epoch: r.Epoch,
-		Serving: a.known(r.Serving), Second: a.known(r.Second), About: a.known(r.About),
-		State: health.Pending, Cause: knownCause(r.Cause), Cloned: r.Cloned, CopiedAt: r.CopiedAt,
-		Failing: a.known(r.Failing), FailedOn: a.known(r.FailedOn), LoadMillis: r.LoadMillis, Unsaved: r.Unsaved,
-		Holds: a.allKnown(r.Holds), Since: r.Since, Invited: r.Invited,
+		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted,
+		Cloned: r.Cloned, CopiedAt: r.CopiedAt, Unsaved: r.Unsaved, Holds: a.allKnown(r.Holds), ServesNames: r.ServesNames,
+	}
+	for _, t := range r.AllTracks() {
+		// A name that has left the line must still show while it serves.
+		if t.Model == "" || line.Lists(t.Model) || slices.Contains(a.memory.Dropped, t.Model) {
+			c.SetTrack(a.cleanTrack(t))
+		}
 	}
 	if r.Withdrawn != nil {
 		c.Withdrawn = append([]plan.Version{}, a.allKnown(r.Withdrawn)...)
 	}
-	if r.State == health.Current || r.State == health.Refused {
-		c.State = r.State
-	}
-	if r.Parts == health.PartsJudged || r.Parts == health.PartsUnjudged {
-		c.Parts = r.Parts
-	}
-	c.Impairment = r.Impairment.Known()
 	if r.Build.Valid() && r.Runners.Valid() {
 		c.Build, c.Runners = r.Build, r.Runners
 	}
@@ -269,10 +265,29 @@ func (a *Agent) clean(r health.Node, counted health.Beacon) health.Node {
 	return c
 }
 
+func (a *Agent) cleanTrack(t health.Track) health.Track {
+	c := health.Track{
+		Model: t.Model, Epoch: t.Epoch, Serving: a.known(t.Serving), Since: t.Since, Invited: t.Invited, Second: a.known(t.Second),
+		State: health.Pending, Cause: knownCause(t.Cause), About: a.known(t.About), Impairment: t.Impairment.Known(),
+		Failing: a.known(t.Failing), FailedOn: a.known(t.FailedOn), LoadMillis: t.LoadMillis, Idle: t.Idle, NoSlot: t.NoSlot,
+	}
+	if t.Model != "" {
+		// Whole seconds let a line's nodes share a group.
+		c.LoadMillis = (t.LoadMillis + 999) / 1000 * 1000
+	}
+	if t.State == health.Current || t.State == health.Refused {
+		c.State = t.State
+	}
+	if t.Parts == health.PartsJudged || t.Parts == health.PartsUnjudged {
+		c.Parts = t.Parts
+	}
+	return c
+}
+
 // known returns the version if a plan has named it, and otherwise "".
 func (a *Agent) known(v plan.Version) plan.Version {
 	if a.memory.Plan != nil {
-		if _, withdrawn := slices.BinarySearch(a.memory.Plan.Withdrawn, v); withdrawn {
+		if _, withdrawn := slices.BinarySearch(a.memory.Plan.Withdrawn, v); withdrawn || a.lists(v) {
 			return v
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
@@ -23,15 +24,12 @@ func (a *Agent) mates(f fence.Fence, id fleet.NodeID) map[fleet.NodeID]string {
 
 func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
 
-// lines returns the fence of each of the plant's lines.
-func (a *Agent) lines() []fence.Fence {
-	var fences []fence.Fence
-	if a.memory.Plan != nil {
-		for _, line := range a.memory.Plan.Lines {
-			fences = append(fences, a.memory.Line(line.ID))
-		}
+// lines returns those of the plan, if there is one.
+func (a *Agent) lines() []plan.Line {
+	if a.memory.Plan == nil {
+		return nil
 	}
-	return fences
+	return a.memory.Plan.Lines
 }
 
 // Statements returns what those of a line's nodes that are heard have last said.

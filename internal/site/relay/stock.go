@@ -16,76 +16,162 @@ type stock struct {
 	fetch   health.Fetch
 	pulling bool
 	diskLow bool
+	// wasLow says that the disk has been short of room in this boot, and tooLarge is the download that last made it so.
+	wasLow   bool
+	tooLarge plan.Version
+	// versions has those of the plan, sorted.
+	plan     *plan.Plan
+	versions []plan.Version
 	// detour says that the download is not the most urgent one, and so may not use the link.
 	detour bool
 	// failingSince is since when no source has given a byte, or zero.
 	failingSince time.Duration
-	// wanted is as of these changes to the agent's memory.
+	// wanted is as of these changes to the agent's memory. loaded says of each track whether it then counted as in use.
 	wanted  []plan.Version
+	loaded  map[fleet.TrackID]bool
+	lacks   []fleet.ModelName
 	changes uint64
 	trees   map[plan.Version]tree
 	// cancelled has the models of the rollouts that were cancelled last, which may be started again.
 	cancelled []plan.Item
 }
 
-// wanted returns the versions that belong in the plant's cache, most urgent first: what nodes must serve, then
-// candidates, then what later waves will bring, then the fallbacks.
-func (a *Agent) wanted() []plan.Version {
-	var running, candidates, prefetch, fallbacks []plan.Version
-	for _, f := range a.lines() {
-		good, stocked := f.Good(), f.Releases().Stocked()
-		for _, r := range f.Releases() {
-			head := len(good) > 0 && r == good[0] || len(good) == 0 && r == stocked[0]
-			switch {
-			case f.Suspended(r.Version):
-			case head || a.inUse(f, r.Version):
-				running = append(running, r.Version)
-				if baseline, ok := f.Baseline(r); ok && f.Held(r) {
-					running = append(running, baseline.Version)
-				} else if ok && (a.holds(baseline) || slices.Contains(stocked, baseline)) {
-					fallbacks = append(fallbacks, baseline.Version)
+// urgency orders the versions in the plant's cache. Those of names in use cross the link first.
+type urgency int
+
+const (
+	running urgency = iota
+	candidate
+	prefetch
+	fallback
+	parkedHead
+	parkedFallback
+	parkedOffer
+	urgencies
+)
+
+// parked returns the urgency of a version that has this use for a track which no node has loaded.
+func (u urgency) parked() urgency {
+	return [...]urgency{running: parkedHead, candidate: parkedOffer, prefetch: parkedOffer, fallback: parkedFallback}[u]
+}
+
+// listStock works out the versions that belong in the plant's cache, most urgent first, and the names that it lacks.
+func (a *Agent) listStock() {
+	var lists [urgencies][]plan.Version
+	lacks := map[fleet.ModelName]bool{}
+	a.stock.loaded = map[fleet.TrackID]bool{}
+	for _, line := range a.lines() {
+		needed := a.needed(line.Line)
+		for _, model := range line.Names() {
+			id := model.On(line.ID)
+			_, asked := needed[model]
+			loaded, ready := asked || !line.Parks(), false
+			a.stock.loaded[id] = loaded
+			a.listTrack(a.memory.Track(id), needed[model], func(u urgency, v plan.Version) {
+				ready = ready || u == running && a.holds(v)
+				if !loaded {
+					u = u.parked()
 				}
-			case a.holds(r) && !a.stock.diskLow && slices.Contains(stocked, r):
-				fallbacks = append(fallbacks, r.Version)
+				if v != "" && a.hasRoomFor(u, v) {
+					lists[u] = append(lists[u], v)
+				}
+			})
+			if line.Parks() && !ready {
+				lacks[model] = true
 			}
 		}
-		c, _ := f.Candidate()
-		candidates, prefetch = append(candidates, c.Version), append(prefetch, f.Prefetch())
 	}
-	wanted := []plan.Version{}
-	for _, v := range slices.Concat(running, candidates, prefetch, fallbacks) {
-		if v != "" && !slices.Contains(wanted, v) {
-			wanted = append(wanted, v)
+	seen := map[plan.Version]bool{}
+	a.stock.wanted, a.stock.lacks = []plan.Version{}, sortedKeys(lacks)
+	for _, v := range slices.Concat(lists[:]...) {
+		if !seen[v] {
+			seen[v], a.stock.wanted = true, append(a.stock.wanted, v)
 		}
 	}
-	return wanted
 }
+
+// listTrack names the versions that a track may need. needed has those that its nodes serve, or are trying to.
+func (a *Agent) listTrack(f fence.Fence, needed []plan.Version, want func(urgency, plan.Version)) {
+	good, stocked := f.Good(), f.Releases().Stocked()
+	for _, r := range f.Releases() {
+		head := len(good) > 0 && r == good[0] || len(good) == 0 && r == stocked[0]
+		switch {
+		case f.Suspended(r.Version):
+		case head || slices.Contains(needed, r.Version):
+			want(running, r.Version)
+			if baseline, ok := f.Baseline(r); ok && f.Held(r) {
+				want(running, baseline.Version)
+			} else if ok && (a.holds(baseline.Version) || slices.Contains(stocked, baseline)) {
+				want(fallback, baseline.Version)
+			}
+		case a.holds(r.Version) && !a.stock.diskLow && slices.Contains(stocked, r):
+			want(fallback, r.Version)
+		}
+	}
+	c, _ := f.Candidate()
+	want(candidate, c.Version)
+	want(prefetch, f.Prefetch())
+}
+
+// hasRoomFor keeps parked names from crowding out records and the names in use. What has once given way is not fetched
+// again for a parked name in this boot, or it would cross the link over and over.
+func (a *Agent) hasRoomFor(u urgency, v plan.Version) bool {
+	switch {
+	case u < parkedHead:
+		return true
+	case u == parkedHead:
+		return a.holds(v) || !a.stock.diskLow && v != a.stock.tooLarge
+	}
+	return !a.stock.diskLow && (a.holds(v) || !a.stock.wasLow)
+}
+
+// Lacks returns the names of which the agent does not hold the version that some line would change to.
+func (a *Agent) Lacks() []fleet.ModelName { return a.stock.lacks }
 
 // SetDiskLow says whether the disk is short of room. The cache then keeps only one fallback for each version in use.
 func (a *Agent) SetDiskLow(low bool) {
+	if low && !a.stock.diskLow {
+		a.stock.wasLow, a.stock.tooLarge = true, a.stock.fetch.Version
+	}
 	if low != a.stock.diskLow {
 		a.stock.diskLow, a.stock.wanted = low, nil
 	}
 }
 
-func (a *Agent) holds(r plan.Release) bool { return slices.Contains(a.stock.holds, r.Version) }
-
-// inUse reports whether some node of the line serves the version or is trying to.
-func (a *Agent) inUse(f fence.Fence, v plan.Version) bool {
-	return slices.ContainsFunc(f.Roster().Nodes, func(listed fleet.Node) bool {
-		n := a.nodes[listed.ID]
-		return n != nil && slices.Contains(needs(n.said.Report), v)
-	})
+func (a *Agent) holds(v plan.Version) bool {
+	_, held := slices.BinarySearch(a.stock.holds, v)
+	return held
 }
 
-func needs(r health.Node) []plan.Version { return []plan.Version{r.Serving, r.About, r.Fetch.Version} }
+// needed returns the versions that the line's nodes serve or are trying to, under each name that is not parked.
+func (a *Agent) needed(line fleet.Line) map[fleet.ModelName][]plan.Version {
+	needed := map[fleet.ModelName][]plan.Version{}
+	for _, listed := range line.Nodes {
+		if n := a.nodes[listed.ID]; n != nil {
+			for _, t := range slices.DeleteFunc(n.said.Report.AllTracks(), health.Track.Parked) {
+				needed[t.Model] = append(needed[t.Model], needs(n.said.Report, t)...)
+			}
+		}
+	}
+	return needed
+}
 
-// noteNeeds has the cache's list made anew if a node needs a release that it lacks.
+func needs(r health.Node, t health.Track) []plan.Version {
+	return []plan.Version{t.Serving, t.About, r.Fetch.Version}
+}
+
+// noteNeeds has the cache's list made anew if a node needs a release that it lacks, or a name that it takes for parked.
 func (a *Agent) noteNeeds(r health.Node) {
-	for _, v := range needs(r) {
-		listed := func(release plan.Release) bool { return release.Version == v }
-		if v != "" && !slices.Contains(a.stock.wanted, v) && slices.ContainsFunc(a.memory.Line(r.ID.Line()).Releases(), listed) {
+	for _, t := range slices.DeleteFunc(r.AllTracks(), health.Track.Parked) {
+		id := t.Model.On(r.ID.Line())
+		if loaded, listed := a.stock.loaded[id]; listed && !loaded {
 			a.stock.wanted = nil
+		}
+		for _, v := range needs(r, t) {
+			listed := func(release plan.Release) bool { return release.Version == v }
+			if v != "" && !slices.Contains(a.stock.wanted, v) && slices.ContainsFunc(a.memory.Track(id).Releases(), listed) {
+				a.stock.wanted = nil
+			}
 		}
 	}
 }
@@ -97,10 +183,13 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 		return plan.Item{}, nil
 	}
 	models := a.memory.Plan.Models
-	holds := slices.DeleteFunc(sortedKeys(models), func(v plan.Version) bool { return !held(models[v].Digest) })
+	if a.stock.plan != a.memory.Plan {
+		a.stock.plan, a.stock.versions = a.memory.Plan, sortedKeys(models)
+	}
+	holds := slices.DeleteFunc(slices.Clone(a.stock.versions), func(v plan.Version) bool { return !held(models[v].Digest) })
 	if !slices.Equal(holds, a.stock.holds) || a.stock.changes != a.changes || a.stock.wanted == nil {
-		a.stock.holds = holds
-		a.stock.wanted, a.stock.changes = a.wanted(), a.changes
+		a.stock.holds, a.stock.changes = holds, a.changes
+		a.listStock()
 		a.stock.trees, a.stock.detour = nil, false
 		a.news++
 		a.urgent++
@@ -122,7 +211,7 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 // that is cut off, the agent first copies what its nodes have, since a node on a new disk can get that only from an agent.
 func (a *Agent) nextFetch() plan.Version {
 	s := &a.stock
-	missing := slices.DeleteFunc(slices.Clone(s.wanted), func(v plan.Version) bool { return slices.Contains(s.holds, v) })
+	missing := slices.DeleteFunc(slices.Clone(s.wanted), a.holds)
 	if len(missing) == 0 {
 		return ""
 	}
@@ -149,26 +238,33 @@ func (a *Agent) nodeHolds(v plan.Version) bool {
 
 // isGood reports whether the version is good on some line of the plant.
 func (a *Agent) isGood(v plan.Version) bool {
-	return slices.ContainsFunc(a.lines(), func(f fence.Fence) bool { return f.IsGood(v) })
+	return slices.ContainsFunc(a.lines(), func(line plan.Line) bool {
+		return a.memory.Track(a.memory.Plan.Models[v].Name.On(line.ID)).IsGood(v)
+	})
 }
 
-// noteCancelled remembers the versions that the last plan was rolling out and the new one lacks, until another comes.
+// noteCancelled remembers the versions that the last plan was rolling out and the new one lacks, until another of their name comes.
 func (a *Agent) noteCancelled(last, p *plan.Plan) {
 	if last == nil {
 		return
 	}
-	for v := range p.Models {
+	for v, model := range p.Models {
 		if _, known := last.Models[v]; !known {
-			a.stock.cancelled = nil
+			a.stock.cancelled = slices.DeleteFunc(a.stock.cancelled, func(old plan.Item) bool { return old.Model.Name == model.Name })
 		}
 	}
 	for _, v := range sortedKeys(last.Models) {
 		_, stays := p.Models[v]
-		offers := func(l plan.Line) bool { return l.Prefetch == v || l.Candidate != nil && l.Candidate.Version == v }
+		offers := func(l plan.Line) bool { return brings(l.Track(last.Models[v].Name), v) }
 		if !stays && slices.ContainsFunc(last.Lines, offers) {
 			a.stock.cancelled = append(a.stock.cancelled, plan.Item{Version: v, Model: last.Models[v]})
 		}
 	}
+}
+
+// brings reports whether the version is the track's offer, or will be.
+func brings(t plan.Track, v plan.Version) bool {
+	return t.Prefetch == v || t.Candidate != nil && t.Candidate.Version == v
 }
 
 // mayReturn returns the models that no line may use now, and that would cross the link again if they came back: those of

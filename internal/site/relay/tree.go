@@ -32,10 +32,13 @@ type tree struct {
 
 // feeders returns the node's place in the tree of each version that it is about to fetch.
 func (a *Agent) feeders(now time.Duration, f fence.Fence, r health.Node) map[plan.Version][]string {
-	candidate, _ := f.Candidate()
-	versions := []plan.Version{r.Fetch.Version, candidate.Version, f.Prefetch()}
-	if good := f.Good(); len(good) > 0 {
-		versions = append(versions, good[0].Version)
+	versions := []plan.Version{r.Fetch.Version}
+	for _, t := range r.AllTracks() {
+		if t.Model != "" {
+			f = a.memory.Track(t.Model.On(r.ID.Line()))
+		}
+		offer, _ := f.Candidate()
+		versions = append(versions, offer.Version, f.Prefetch(), plan.Releases(f.Good()).Head().Version)
 	}
 	var feeders map[plan.Version][]string
 	for _, v := range versions {
@@ -61,8 +64,9 @@ func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree
 	}
 	t = tree{made: now, places: map[fleet.NodeID]int{}}
 	for _, line := range a.memory.Plan.Lines {
-		good := slices.ContainsFunc(line.Good, func(r plan.Release) bool { return r.Version == v })
-		if !good && line.Prefetch != v && (line.Candidate == nil || line.Candidate.Version != v) {
+		track := line.Track(a.memory.Plan.Models[v].Name)
+		good := slices.ContainsFunc(track.Good, func(r plan.Release) bool { return r.Version == v })
+		if !good && !brings(track, v) {
 			continue
 		}
 		for _, listed := range line.Nodes {

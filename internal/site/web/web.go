@@ -222,7 +222,7 @@ func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes), Concerns: ui.Fold(concerns),
 	}
 	page.AllServe = !slices.ContainsFunc(s.Lines, func(line api.LineStatus) bool {
-		return line.State != api.LineServing && line.State != api.LineInMaintenance && line.State != api.LineNotBuilt
+		return line.State != api.LineServing && !line.State.Resting()
 	})
 	if page.Headline.Tone == words.Well && !s.Connected {
 		page.Headline = words.Wary.Of("%s, but HQ is out of reach", page.Headline.Text)

@@ -50,7 +50,7 @@ func TakeCensus(nodes []api.NodeStatus) Census {
 	for i, n := range nodes {
 		c.States[n.State]++
 		if n.State != health.Unknown {
-			c.Versions[n.Version]++
+			c.count(n)
 		}
 		if i == 0 || n.Age < c.Heard {
 			c.Heard = n.Age
@@ -59,15 +59,31 @@ func TakeCensus(nodes []api.NodeStatus) Census {
 	return c
 }
 
+func (c *Census) count(n api.NodeStatus) {
+	versions := n.Versions()
+	if len(versions) == 0 {
+		c.Versions[""]++
+	}
+	for _, v := range versions {
+		c.Versions[v]++
+	}
+}
+
+// mostVersionsNamed keeps a row to one line.
+const mostVersionsNamed = 6
+
 // Serving says what the nodes' verdicts are stamped with, as in "110 on v1, 15 on v2".
 func (c Census) Serving() string {
 	var parts []string
 	for _, version := range slices.Sorted(maps.Keys(c.Versions)) {
 		if version == "" {
 			parts = append(parts, fmt.Sprintf("%d not serving", c.Versions[version]))
-		} else {
+		} else if len(c.Versions) <= mostVersionsNamed {
 			parts = append(parts, fmt.Sprintf("%d on %s", c.Versions[version], version))
 		}
+	}
+	if len(c.Versions) > mostVersionsNamed {
+		parts = append(parts, fmt.Sprintf("%d versions", len(c.Versions)-len(parts)))
 	}
 	return strings.Join(parts, ", ")
 }

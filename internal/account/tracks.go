@@ -1,0 +1,160 @@
+package account
+
+import (
+	"cmp"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// Under begins words with the model name that they are about, unless that is the default.
+func Under(model fleet.ModelName, words string) string {
+	if model == "" {
+		return words
+	}
+	return "model " + string(model) + ": " + words
+}
+
+func (e *Evidence) all() *health.Node { return cmp.Or(e.whole, &e.Report) }
+
+// Focus narrows the report to one model name.
+func (e *Evidence) Focus(model fleet.ModelName) {
+	if e.whole == nil {
+		if model == "" && len(e.Report.Tracks) == 0 {
+			return
+		}
+		e.whole = new(e.Report)
+	}
+	e.Report = e.whole.For(model)
+}
+
+// FocusOn narrows the report to the name under which the node serves the version, if it does.
+func (e *Evidence) FocusOn(v plan.Version) {
+	for _, t := range e.all().AllTracks() {
+		if t.Serving == v {
+			e.Focus(t.Model)
+		}
+	}
+}
+
+func (n *Node) models() map[string]plan.Version {
+	models := map[string]plan.Version{}
+	for _, t := range n.all().AllTracks() {
+		if t.Serving != "" {
+			models[t.Model.String()] = t.Serving
+		}
+	}
+	return models
+}
+
+// Track returns the line's row for one model name.
+func (l *Line) Track(model fleet.ModelName, intent Intent) Line {
+	t := Line{ID: l.ID, Nodes: slices.Clone(l.Nodes)}
+	t.Focus(model, intent)
+	return t
+}
+
+// Focus narrows the row to one model name.
+func (l *Line) Focus(model fleet.ModelName, intent Intent) {
+	l.Model, l.Intent, l.Parks, l.Tracks = model, intent, false, nil
+	for i := range l.Nodes {
+		l.Nodes[i].Intent = intent
+		l.Nodes[i].Focus(model)
+	}
+}
+
+// Split completes a row that has its nodes' evidence and the intended epoch. It asks for no parked name's version.
+func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Version) {
+	intent := func(model fleet.ModelName) Intent { return Intent{Epoch: l.Intent.Epoch, Version: intended(model)} }
+	if only := roster.Names()[0]; !roster.Parks() {
+		l.Focus(only, intent(only))
+		return
+	}
+	var names []fleet.ModelName
+	for i := range l.Nodes {
+		n := &l.Nodes[i]
+		for _, t := range n.all().AllTracks() {
+			if n.Report.ID != "" && !t.Parked() && !slices.Contains(names, t.Model) && roster.Lists(t.Model) {
+				names = append(names, t.Model)
+			}
+		}
+		n.Intent = l.Intent
+		n.Focus(n.all().Gravest().Model)
+	}
+	slices.Sort(names)
+	for _, model := range names {
+		l.Tracks = append(l.Tracks, l.Track(model, intent(model)))
+	}
+	l.Parks = true
+}
+
+// failingTrack returns a track that is asked for and gives no verdicts, or nil. A load for a changeover is no failure
+// while no part waits for it, and what a silent node last had loaded says nothing about the others.
+func (l *Line) failingTrack() *Line {
+	for i := range l.Tracks {
+		t := &l.Tracks[i]
+		loads := t.some(func(r health.Track) bool { return r.Cause == health.Loading })
+		asked := t.some(func(r health.Track) bool { return !r.Parked() })
+		if state := t.State(); state == api.LineStalled || state == api.LineStopped && asked && !loads {
+			return t
+		}
+	}
+	return nil
+}
+
+// some reports whether a node is known to be in a state that passes the test.
+func (l *Line) some(test func(health.Track) bool) bool {
+	for i := range l.Nodes {
+		if n := &l.Nodes[i]; n.Known() && test(n.Report.Track("")) {
+			return true
+		}
+	}
+	return false
+}
+
+// Loaded returns a row for each of the line's names that is not parked.
+func (l *Line) Loaded() []Line {
+	if l.Parks {
+		return l.Tracks
+	}
+	return []Line{*l}
+}
+
+// InUse reports whether some node is known to have lately judged parts under the row's name.
+func (l *Line) InUse() bool { return l.some(health.Track.InUse) }
+
+// NoSlot reports whether the row's name has no second opinion for want of a slot.
+func (l *Line) NoSlot() bool {
+	return l.some(func(t health.Track) bool { return t.NoSlot }) && !l.some(func(t health.Track) bool { return t.Second != "" })
+}
+
+func (l *Line) trackStatus() api.TrackStatus {
+	line := l.Status()
+	view := api.TrackStatus{Model: l.Model, State: line.State, Intended: line.Intended, Versions: line.Versions, InUse: l.InUse(), NoSlot: l.NoSlot()}
+	for i := range l.Nodes {
+		if n := &l.Nodes[i]; n.Known() && n.Report.Serving != "" {
+			view.Serving++
+		}
+	}
+	return view
+}
+
+// Unstocked says which names a plant could not change to while cut off, given those that each of its agents lacks.
+func Unstocked(plant fleet.PlantID, lacks ...[]fleet.ModelName) []api.Obstacle {
+	if len(lacks) == 0 {
+		return nil
+	}
+	names := slices.Clone(lacks[0])
+	for _, other := range lacks[1:] {
+		names = slices.DeleteFunc(names, func(model fleet.ModelName) bool { return !slices.Contains(other, model) })
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	reason := "its site agents lack " + prose.Some(fleet.Spell(names))
+	return []api.Obstacle{{Scope: fleet.Scope(plant), Reason: reason}}
+}

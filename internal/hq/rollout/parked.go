@@ -1,0 +1,110 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// A track that is not running can give a gate no evidence, so no wave takes it. The promotion gives it an untried release,
+// which becomes an offer, held in shadow, once the track runs again.
+
+// parkedPlace lies after every wave, and after the promotion.
+var parkedPlace = Place{First: MaxWaves + 2, Live: MaxWaves + 2}
+
+// Parked reports whether the track was not running when the waves were planned.
+func (p Place) Parked() bool { return p.First == parkedPlace.First }
+
+// parked reports whether the waves are to leave the line out. One that the file requires by its id is waited for.
+func (l layout) parked(line fleet.Line) bool {
+	spec := l.rollout.Spec
+	requires := func(w WaveSpec) bool { return slices.Contains(w.Require, fleet.Scope(line.ID)) }
+	return line.Parks() && !spec.allRun && !spec.Running[line.ID] && !slices.ContainsFunc(spec.Waves, requires)
+}
+
+// PlanWaves lays out a rollout that has waited for its model to run somewhere.
+type PlanWaves struct {
+	Rollout plan.Release
+	Running map[fleet.LineID]bool
+}
+
+func (c PlanWaves) decide(d *draft) error {
+	r, err := d.active(c.Rollout.Version)
+	if err != nil {
+		return err
+	}
+	if r.Release != c.Rollout || !r.Unplanned {
+		return refused("the rollout of %s has its waves already", r.Version)
+	}
+	spec := r.Spec
+	spec.Running = c.Running
+	if r.DefaultWaves {
+		spec.Waves = nil
+	}
+	// A line that was in another rollout, or had no version, may have come into the file's scopes meanwhile.
+	outside := d.Fleet.Cover(func(line fleet.LineID) bool { return d.Targets[r.Version].Lines[line] == Place{} })
+	spec.Except = slices.Concat(without(spec.Except, func(scope fleet.Scope) bool { return !d.Fleet.Has(scope) }), outside)
+	planned, t, err := d.prepare(spec)
+	if err != nil {
+		return err
+	}
+	for _, scope := range r.Excused {
+		t = new(t.excusing(scope))
+	}
+	if t.Deciding(1) == 0 {
+		return refused("only lines that are excused from the rollout of %s are running", r.Version)
+	}
+	waves := slices.Clone(planned.Spec.Waves)
+	waves[0].Approve = r.Spec.Waves[0].Approve
+	r.Spec.Waves, r.Unplanned = waves, false
+	d.raise()
+	d.save(r)
+	d.saveTargets(r.Version, t)
+	d.say(api.ActionNote, r.Version, "model %s is running on %s, so the rollout of %s can begin", t.Model, prose.Some(d.Fleet.Cover(in(c.Running))), r.Version)
+	return nil
+}
+
+// canShadow reports whether a line's own labels could clear a release while the old one serves.
+func (s *State) canShadow(line fleet.Line, r plan.Release) bool {
+	return r.Compared() && len(twoSlots(line)) > 0 && !s.Fleet.Plant(line.ID.Plant()).NoLabels
+}
+
+// Wake offers their untried targets to tracks that are running again.
+type Wake struct {
+	Model fleet.ModelName
+	Lines []fleet.LineID
+}
+
+func (c Wake) decide(d *draft) error { //nolint:unparam // Command needs the result
+	var woken []fleet.LineID
+	d.setGood(c.Model, func(line fleet.Line, releases []plan.Release) []plan.Release {
+		if !slices.Contains(c.Lines, line.ID) {
+			return releases
+		}
+		if target := d.Target(c.Model.On(line.ID)); target.Untried {
+			releases, woken = slices.Clone(releases), append(woken, line.ID)
+			releases[slices.IndexFunc(releases, target.Same)].Untried = false
+		}
+		return releases
+	})
+	for _, line := range woken {
+		d.holdUntried(d.Target(c.Model.On(line)), []fleet.LineID{line})
+	}
+	d.say(api.ActionTake, "", "model %s is running again on %s, and tries the version that it has missed", c.Model, prose.Some(woken))
+	return nil
+}
+
+// ParkedNote says what becomes of the tracks of a rollout that are not running, or returns "".
+func (s *State) ParkedNote(r *Rollout, t *Targets) string {
+	if r.Unplanned {
+		return fmt.Sprintf("wave 1 waits until the model %s runs on a line that can begin the rollout", t.Model)
+	}
+	if on := s.Fleet.Cover(func(line fleet.LineID) bool { return t.Lines[line].Parked() }); len(on) > 0 {
+		return fmt.Sprintf("the model %s is not running on %s, which will try %s when it next does, after the promotion", t.Model, prose.Some(on), r.Version)
+	}
+	return ""
+}

@@ -1,0 +1,214 @@
+package tracker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel/internal/account"
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+// InUse returns the model names in use on each line of which that is known. A line with one name is taken to use it
+// as soon as any node serves.
+func (t *Tracker) InUse(s *rollout.State, now time.Duration) map[fleet.LineID][]fleet.ModelName {
+	t.follow(s)
+	inUse := map[fleet.LineID][]fleet.ModelName{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		row := t.Line(s, line, now)
+		if len(row.Unheard()) > 0 {
+			continue
+		}
+		inUse[line.ID] = nil
+		for _, track := range row.Loaded() {
+			if track.InUse() {
+				inUse[line.ID] = append(inUse[line.ID], track.Model)
+			}
+		}
+	}
+	return inUse
+}
+
+// Running returns a rollout.Spec's Running. It is empty while a new leader has yet to hear one of the name's lines, or the
+// first plant to report would get all the waves.
+func (t *Tracker) Running(s *rollout.State, v plan.Version, now time.Duration) map[fleet.LineID]bool {
+	t.follow(s)
+	running, model := map[fleet.LineID]bool{}, s.NameOf(v)
+	var row account.Line
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if !line.Parks() || len(s.Good[model][line.ID]) == 0 {
+			continue
+		}
+		row = t.track(row.Nodes, s, line, model, now)
+		if row.InUse() {
+			running[line.ID] = true
+		} else if slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return n.Awaited() && !n.NotBuilt && !n.Maintenance }) {
+			return nil
+		}
+	}
+	return running
+}
+
+// loaded returns the names that some node of the line was last heard to have loaded, or to be asked for. It has the default
+// name whenever the line lists that.
+func (t *Tracker) loaded(line fleet.Line) []fleet.ModelName {
+	if !line.Parks() {
+		return line.Names()
+	}
+	names := []fleet.ModelName{""}
+	for _, listed := range line.Nodes {
+		for _, track := range t.node(listed.ID).Tracks {
+			if !slices.Contains(names, track.Model) {
+				names = append(names, track.Model)
+			}
+		}
+	}
+	return slices.DeleteFunc(names, func(model fleet.ModelName) bool { return !line.Lists(model) })
+}
+
+// uses reports whether some node of the line was last heard to have the name in use.
+func (t *Tracker) uses(line fleet.Line, model fleet.ModelName) bool {
+	return !line.Parks() || slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return t.node(n.ID).Track(model).InUse() })
+}
+
+// planningPace is the time between two tries to plan a rollout that waits for its model to run.
+const planningPace = 2 * time.Second
+
+func (t *Tracker) wavesDue(s *rollout.State, r *rollout.Rollout, now time.Duration) []rollout.Request {
+	w := t.watch(r)
+	if !r.Unplanned || now < w.planAt {
+		return nil
+	}
+	w.planAt = now + planningPace
+	req := rollout.Request{By: api.ByGate}
+	if running := t.Running(s, r.Version, now); len(running) > 0 {
+		req.Command = rollout.PlanWaves{Rollout: r.Release, Running: running}
+		// A request that is bound to be refused would hold up the other rollouts' advances.
+		if _, _, err := s.Decide(req); err == nil {
+			return []rollout.Request{req}
+		}
+	}
+	return nil
+}
+
+// unsound is an index of the tracks that have no version to trust. Only a fleet file or a withdrawal makes a track so.
+type unsound struct {
+	of    *rollout.State
+	names map[fleet.LineID][]fleet.ModelName
+}
+
+func (t *Tracker) unsoundNames(s *rollout.State, line fleet.LineID) []fleet.ModelName {
+	if of := t.unsound.of; of == nil || of.Fleet != s.Fleet || len(of.Withdrawn) != len(s.Withdrawn) || !sameMap(of.Locals, s.Locals) {
+		t.unsound = unsound{s, map[fleet.LineID][]fleet.ModelName{}}
+		for l := range s.Fleet.Lines(fleet.Everything) {
+			for _, model := range l.Names() {
+				if !l.Parks() || whyUnsound(s, model.On(l.ID)) != "" {
+					t.unsound.names[l.ID] = append(t.unsound.names[l.ID], model)
+				}
+			}
+		}
+	}
+	return t.unsound.names[line]
+}
+
+// whyUnsound says why a track has no version to trust, or returns "".
+func whyUnsound(s *rollout.State, track fleet.TrackID) string {
+	switch {
+	case s.Held(track):
+		return heldReason(s, track)
+	case s.Headless(track):
+		return account.Under(track.Model, "it has only versions left that it has not taken, or that are for its former product, and its verdicts are marked: "+s.Remedy(track))
+	case len(s.Good.Of(track)) == 0:
+		return account.Under(track.Model, "it has no good version yet: name one with kestrel fleet apply --initial")
+	}
+	return ""
+}
+
+// unstocked says which names the plant could not change to while cut off. Once it is, its last word stands.
+func (t *Tracker) unstocked(s *rollout.State, id fleet.PlantID, now time.Duration) []api.Obstacle {
+	p := t.plant(id)
+	newest, _ := p.newest()
+	var lacks [][]fleet.ModelName
+	for _, g := range p.agents {
+		if g.taken == newest || t.contact(s, p, g.taken, now).Fresh() {
+			lacks = append(lacks, g.Lacks)
+		}
+	}
+	return account.Unstocked(id, lacks...)
+}
+
+// CannotServeNames refuses a fleet file that gives a line its first model name besides the default, until each machine that
+// the line relies on is known to serve such names. One that has yet to enrol is new.
+func (t *Tracker) CannotServeNames(s *rollout.State, next *fleet.File) error {
+	t.follow(s)
+	named := map[fleet.LineID]bool{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		named[line.ID] = len(line.Models) > 0
+	}
+	var old []string
+	for _, p := range next.Plants {
+		lines := slices.DeleteFunc(slices.Clone(p.Lines), func(line fleet.Line) bool { return len(line.Models) == 0 || named[line.ID] })
+		if len(lines) == 0 {
+			continue
+		}
+		for _, number := range s.AgentsAtWork(p.ID) {
+			if !slices.ContainsFunc(t.plant(p.ID).agents, func(g *agent) bool { return g.number == number && g.ServesNames }) {
+				old = append(old, agentName(p.ID, number))
+			}
+		}
+		enrolled := s.NodesAtWork(p.ID)
+		for _, line := range lines {
+			for _, n := range line.Nodes {
+				if !n.Maintenance && !t.node(n.ID).ServesNames && slices.Contains(enrolled, n.ID) {
+					old = append(old, string(n.ID))
+				}
+			}
+		}
+	}
+	if len(old) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: release 3 serves only the model inspect, and HQ has not heard a later one on %s: upgrade or start those first, or put such a node in maintenance",
+		rollout.ErrRefused, prose.Some(old))
+}
+
+// checkSlots refuses a rollout whose candidate has no slot on a node that a wave takes. Names in use come first, and so do
+// the candidates of earlier rollouts. A node with one slot swaps by turns.
+func (t *Tracker) checkSlots(s *rollout.State, v plan.Version, targets *rollout.Targets) error {
+	var full []fleet.NodeID
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if place, member := targets.Lines[line.ID]; !member || place.Parked() || !line.Parks() {
+			continue
+		}
+		for _, n := range line.Nodes {
+			const own = 2
+			needed := own
+			for _, track := range t.node(n.ID).AllTracks() {
+				if track.Model == targets.Model || !track.InUse() {
+					continue
+				}
+				needed++
+				if r, place := s.Occupant(track.Model.On(line.ID)); r != nil && !place.Parked() {
+					needed++
+				}
+			}
+			if needed > n.Budget() && !n.OneSlot && !n.Maintenance {
+				full = append(full, n.ID)
+			}
+		}
+	}
+	if len(full) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the models in use, and their candidates, leave no slot for %s on %s: wait for another rollout to end, raise slots in the fleet file, or list those lines under except",
+		rollout.ErrRefused, v, prose.Some(full))
+}
+
+// rests reports whether no line in the scope uses the name.
+func (t *Tracker) rests(s *rollout.State, model fleet.ModelName, scope fleet.Scope) bool {
+	return !slices.ContainsFunc(slices.Collect(s.Fleet.Lines(scope)), func(line fleet.Line) bool { return t.uses(line, model) })
+}
