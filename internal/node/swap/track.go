@@ -161,17 +161,16 @@ func (t *Track) leaveService() {
 func (t *Track) trackID() fleet.TrackID { return fleet.TrackID{Line: t.id.Line(), Model: t.model} }
 
 func (t *Track) fence() fence.Fence {
-	f := t.obeyed.Track(t.trackID())
-	if t.recent.plan == t.obeyed.Plan {
-		return f.Of(t.recent.track)
+	if t.recent.plan == t.obeyed.Plan && t.obeyed.Plan != nil {
+		return t.recent.fence
 	}
-	return f
+	return t.obeyed.Track(t.trackID())
 }
 
 // recent is the track under one plan, without the releases of long ago. The rules go through it many times a Step.
 type recent struct {
 	plan  *plan.Plan
-	track plan.Track
+	fence fence.Fence
 	// versions has, sorted, all of the plan's that belong to the name.
 	versions []plan.Version
 }
@@ -192,7 +191,7 @@ func (t *Track) noteRecent() {
 		}
 		slices.Sort(t.recent.versions)
 	}
-	t.recent.track = f.Recent(atHand)
+	t.recent.fence = f.Of(f.Recent(atHand))
 }
 
 func (t *Track) item(v plan.Version) plan.Item {

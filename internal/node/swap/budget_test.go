@@ -1,0 +1,59 @@
+package swap
+
+import (
+	"fmt"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// servingNames returns a node alone on a line that lists so many names, each with two releases, and uses the first few.
+func servingNames(t testing.TB, listed, used int) *script {
+	line := plan.Line{Line: fleet.Line{ID: self.Line(), Nodes: []fleet.Node{{ID: self, Slots: used}}}}
+	p := &plan.Plan{Epoch: 2, Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{}}
+	for i := range listed {
+		track := plan.Track{Model: fleet.ModelName(fmt.Sprintf("m%03d", i))}
+		for _, since := range []plan.Epoch{2, 1} {
+			v := plan.Version(fmt.Sprint(track.Model, "-", since))
+			track.Good = append(track.Good, plan.Release{Version: v, Since: since})
+			p.Models[v] = plan.Model{Digest: modelOf(v).Digest, Name: track.Model}
+		}
+		line.Models, line.Tracks = append(line.Models, track.Model), append(line.Tracks, track)
+	}
+	p.Lines = []plan.Line{line}
+	s := &script{TB: t, plan: p}
+	s.boot()
+	for i := range used {
+		track := line.Tracks[i*listed/used]
+		s.node.Arrived(s.now, track.Model)
+		s.step()
+		s.loads(track.Good[0].Version)
+	}
+	return s
+}
+
+func TestAStepLooksAtNoParkedName(t *testing.T) {
+	looks := func(listed int) (count int) {
+		s := servingNames(t, listed, 8)
+		s.node.Step(s.now, func(plan.Digest) bool { count++; return true })
+		if said := s.node.Poll(s.now, 0).Poll; len(said.Report.Tracks) != 8 || len(said.Report.Holds) != 16 || len(s.node.Mate().Tracks) != 8 {
+			t.Errorf("with %d names listed, the node says %+v", listed, said)
+		}
+		return count
+	}
+	if few, many := looks(9), looks(100); few != many {
+		t.Errorf("a Step looks for %d models with one name parked, and for %d with 92", few, many)
+	}
+}
+
+func BenchmarkStepWithNames(b *testing.B) {
+	for _, c := range []struct{ listed, used int }{{3, 1}, {100, 1}, {9, 8}, {100, 8}} {
+		b.Run(fmt.Sprint(c.used, "of", c.listed), func(b *testing.B) {
+			s := servingNames(b, c.listed, c.used)
+			for b.Loop() {
+				s.step()
+			}
+		})
+	}
+}
