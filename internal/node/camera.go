@@ -52,14 +52,6 @@ func (w wholePort) Model(name string) (oip.Inspector, bool) {
 	return w.as(cameraPort{w.node, model}), err == nil && (line.Lists(model) || !listed)
 }
 
-func (w wholePort) Load(ctx context.Context, name string) error {
-	model, err := fleet.ParseModelName(name)
-	if err != nil {
-		return err
-	}
-	return w.prepare(ctx, model)
-}
-
 func (w wholePort) Inspect(context.Context, oip.Part) (oip.Verdict, error) {
 	return oip.Verdict{}, errNotServing
 }

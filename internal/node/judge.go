@@ -138,15 +138,6 @@ func (n *node) begin(j *job) error {
 	return nil
 }
 
-// notServing says why a name has no duty. It needs n.mu.
-func (n *node) notServing(model fleet.ModelName) error {
-	line, _ := n.rules.Line()
-	if cause := n.rules.Standing(model).Cause; line.Parks() && cause != "" {
-		return fmt.Errorf("%s is not loaded: this node %s", model, cause.Words())
-	}
-	return errNotServing
-}
-
 // awaitSecond waits for the second opinion for as long as that leaves the verdict time to reach the station.
 func (n *node) awaitSecond(j *job) {
 	if j.second == nil || j.first.err != nil || j.second.ended() {

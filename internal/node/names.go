@@ -2,15 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -18,8 +15,6 @@ import (
 )
 
 const (
-	// slotPatience outlasts the hold that the last product's last part has on its slot.
-	slotPatience = swap.PinnedFor + 2*time.Second
 	// measureEvery is how often a node looks how much room its disk has for parked names.
 	measureEvery = 10 * time.Second
 	// diskReserve is what those leave free for records, besides the room for the images of rejects.
@@ -71,52 +66,6 @@ func (n *node) announce() {
 	}
 	n.journal.Serving()
 	n.journal.Serves(slices.Collect(maps.Values(n.announced))...)
-}
-
-// prepare announces parts under the names, and returns once the node serves them all, or one is held up by more than its load.
-func (n *node) prepare(ctx context.Context, models ...fleet.ModelName) error {
-	began := clock.Now()
-	n.update(func(now time.Duration) {
-		for _, model := range models {
-			n.rules.Prepare(now, model)
-		}
-	})
-	for {
-		_, unchanged := n.statement.Get()
-		if ready, err := n.prepared(models, clock.Now()-began); ready || err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-unchanged.Done():
-		case <-time.After(time.Second):
-		}
-	}
-}
-
-func (n *node) prepared(models []fleet.ModelName, waited time.Duration) (ready bool, err error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.slots == nil {
-		return false, errors.New("this node is stopping")
-	}
-	lasting := []health.Cause{health.NoPlan, health.NotInRoster, health.LoadFailed, health.SourceFailing}
-	ready = true
-	for _, model := range models {
-		switch t := n.rules.Standing(model); {
-		case t.Serving != "":
-		case t.Parked():
-			return false, fmt.Errorf("%s is not loaded, and its preparation has ended", model)
-		case t.Cause == health.NoFreeSlot && waited < slotPatience:
-			ready = false
-		case t.State == health.Refused || slices.Contains(lasting, t.Cause):
-			return false, fmt.Errorf("%s is not loaded: this node %s", model, t.Cause.Words())
-		default:
-			ready = false
-		}
-	}
-	return ready, nil
 }
 
 // measureDisk tells the rules how many bytes of models fit, on a line that parks names. A disk may hang, so this runs apart.

@@ -154,6 +154,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+rpc.PathMate, rpc.Only(rpc.Small(rpc.Handle(n.answerMate)), pki.Node))
 	mux.Handle("POST "+rpc.PathFellow, rpc.Only(rpc.Handle(n.answerFellow), pki.Node))
 	mux.Handle("POST "+rpc.PathStart, rpc.Only(rpc.Handle(n.serveStart), pki.Node))
+	mux.Handle("POST "+rpc.PathPrepare, rpc.Only(rpc.Small(rpc.Handle(n.servePrepare)), pki.Site))
 	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Small(rpc.Handle(n.hearHazard)), pki.Node))
 	mux.Handle("POST "+rpc.PathSampleScores, rpc.Only(rpc.Small(rpc.Handle(n.serveSampleScores)), pki.Node))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())

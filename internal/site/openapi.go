@@ -72,6 +72,10 @@ func documentedCalls() []documented {
 			summary: "Roll a version back in this plant, let a line stop for a swap, or start a node that waits",
 		},
 		{
+			id: "prepare-line", route: "POST " + api.PathPlantPrepare, roles: operators, in: api.Prepare{}, out: api.Preparation{},
+			summary: "Load a line's next product. Repeat the call while a node is loading",
+		},
+		{
 			id: "get-watch", route: "GET " + linewatch.PathWatch, roles: viewers, out: []linewatch.View{},
 			summary: "Show each line's alarms and last challenge, or all challenges and acceptances of one line",
 			params:  []*huma.Param{param("line", huma.TypeString, "A production line in full, such as p01/l01")},

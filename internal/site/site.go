@@ -185,6 +185,7 @@ func (s *site) routes() *http.ServeMux {
 	mux.Handle("POST "+rpc.PathPeer, rpc.Only(rpc.Handle(s.answerPeer), pki.Site))
 	mux.HandleFunc("GET "+api.PathPlantStatus, s.serveStatus)
 	mux.HandleFunc("POST "+api.PathPlantOrder, s.serveOrder)
+	mux.HandleFunc("POST "+api.PathPlantPrepare, s.servePrepare)
 	s.mountSpares(mux)
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)

@@ -51,7 +51,7 @@ func (n *Node) departing() *Track {
 	return cmp.Or(
 		n.firstTrack(func(t *Track) bool { return waits(t) && t.rolledBack() }),
 		n.firstTrack(func(t *Track) bool { return waits(t) && t.cause == health.LineMinimum }),
-		n.firstTrack(waits),
+		n.firstTrack(func(t *Track) bool { return waits(t) && !n.line.Parks() }),
 	)
 }
 

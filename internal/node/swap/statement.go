@@ -40,6 +40,9 @@ func (n *Node) state(orders Orders) {
 		Awaits: n.awaits(), Notes: n.memory.Notes,
 		Confirm: !n.ready() || n.anyTrack((*Track).needsConfirmation),
 	}
+	if t := n.departing(); t != nil {
+		n.statement.Departs = t.model
+	}
 	old.Report.Fetch.Have = report.Fetch.Have
 	for _, track := range report.AllTracks() {
 		n.statement.Uncopied = n.statement.Uncopied || n.stamp.copied < track.Epoch

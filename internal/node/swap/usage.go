@@ -13,10 +13,10 @@ import (
 // No plan says which product a line makes. Nodes learn it from the parts and the preparations that reach any of them.
 
 const (
-	// PinnedFor is for how long after a part its name keeps its slot, whatever else is asked for.
-	PinnedFor = 3 * time.Second
-	// PreparedFor is when a preparation lapses. The camera port has no login, so nothing asked there may last.
-	PreparedFor = 10 * time.Minute
+	// pinnedFor is for how long after a part its name keeps its slot, whatever else is asked for.
+	pinnedFor = 3 * time.Second
+	// preparedFor is when a preparation lapses. The camera port has no login, so nothing asked there may last.
+	preparedFor = 10 * time.Minute
 	// inUseFor is for how much production a name comes before candidates, and keptFor before second opinions.
 	inUseFor, keptFor = time.Minute, 10 * time.Minute
 	// longestStep is the most that one pause between parts counts as production.
@@ -66,7 +66,7 @@ func (u *usage) of(model fleet.ModelName) use {
 }
 
 // patience is for how long after a part the next is to be expected.
-func (u use) patience() time.Duration { return min(max(PinnedFor, 2*u.pace), inUseFor) }
+func (u use) patience() time.Duration { return min(max(pinnedFor, 2*u.pace), inUseFor) }
 
 func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
 	name := u.of(model)
@@ -108,7 +108,7 @@ func (n *Node) Arrived(now time.Duration, model fleet.ModelName) bool {
 	if !n.line.Lists(model) {
 		return false
 	}
-	resumes, told := now >= n.usage.of(model).part+PinnedFor, !n.usage.untold
+	resumes, told := now >= n.usage.of(model).part+pinnedFor, !n.usage.untold
 	n.usage.notePart(model, now, true)
 	if resumes {
 		n.usage.nextTell = now
@@ -125,7 +125,7 @@ func (n *Node) Prepare(now time.Duration, model fleet.ModelName) {
 
 // pinned reports whether the name has just had a part, and busy whether its next is to be expected any moment.
 func (n *Node) pinned(model fleet.ModelName) bool {
-	return n.before(n.usage.of(model).part + PinnedFor)
+	return n.before(n.usage.of(model).part + pinnedFor)
 }
 
 func (n *Node) busy(model fleet.ModelName) bool {
@@ -136,7 +136,7 @@ func (n *Node) busy(model fleet.ModelName) bool {
 // prepared reports whether the name has been announced, and its run has yet to begin.
 func (n *Node) prepared(model fleet.ModelName) bool {
 	u := n.usage.of(model)
-	return u.prepared > u.began && n.before(u.prepared+PreparedFor)
+	return u.prepared > u.began && n.before(u.prepared+preparedFor)
 }
 
 // usedWithin reports whether the line has had no more production than that since the name's last part.

@@ -20,6 +20,10 @@ const Window = timing.LANWindow
 // MaxHold is the longest that an agent holds a node's poll, and so the pace of reports at rest.
 const MaxHold = 10 * time.Second
 
+// PrepareHold is the longest that a node holds an agent's call to prepare a changeover. It outlasts the claim that the last
+// product's last part has on its slot.
+const PrepareHold = 5 * time.Second
+
 // Format is the version of these messages. A node of release 3 states 2, and knows no holds.
 const Format = 3
 
@@ -47,10 +51,21 @@ type Statement struct {
 	// Awaits is what an operator's permission would have to name: the node's boot until it has started, and afterwards a
 	// number for each time that it has to leave its version.
 	Awaits uint64 `json:"awaits,omitempty"`
+	// Departs is the model name whose version that is.
+	Departs fleet.ModelName `json:"departs,omitempty"`
 	// Notes are events on this node that belong in the plant's audit, until an agent has saved them.
 	Notes []plan.Decision `json:"notes,omitempty"`
 	// Confirm asks for a confirmation.
 	Confirm bool `json:"confirm,omitempty"`
+}
+
+// Saved returns the newest epoch that the node has both on disk and in force under some name.
+func (s Statement) Saved() plan.Epoch {
+	saved := s.Report.Epoch
+	for _, t := range s.Report.Tracks {
+		saved = max(saved, t.Epoch)
+	}
+	return saved
 }
 
 // Poll is a node's open question to one agent.

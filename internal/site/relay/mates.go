@@ -20,13 +20,19 @@ func (a *Agent) lineNews(now time.Duration, f fence.Fence, id fleet.NodeID) (new
 		news.Works = append(news.Works, n.said.Works...)
 		news.Loaded = append(news.Loaded, n.said.Loaded...)
 		r := n.said.Report
-		// A two-slot node that lacks a mate goes ahead as soon as it finds one.
-		staysPut := r.State == health.Current || r.Cause == health.LineTooSmall || r.Cause == health.LineMinimum && mate.OneSlot
-		if r.Epoch < a.memory.Epoch() || !staysPut {
+		moves, stays := false, r.ServesAny() && now-n.heard < poll.Window
+		for _, t := range r.AllTracks() {
+			// A two-slot node that lacks a mate goes ahead as soon as it finds one.
+			staysPut := t.State == health.Current || t.Cause == health.LineTooSmall || t.Cause == health.NoFreeSlot || t.Cause == health.LineMinimum && mate.OneSlot
+			waits := staysPut || t.Cause == health.WaitingForMate || t.Cause == health.LineMinimum
+			moves = moves || t.Epoch < a.memory.Epoch() || !staysPut
+			stays = stays && t.Epoch >= a.memory.Epoch() && waits
+		}
+		if moves {
 			news.Moving = append(news.Moving, mate.ID)
 		}
-		waits := staysPut || r.Cause == health.WaitingForMate || r.Cause == health.LineMinimum
-		if waits && r.Serving != "" && r.Epoch >= a.memory.Epoch() && now-n.heard < poll.Window {
+		uncovered := func(t health.Track) bool { return t.Serving != "" && !t.Idle && r.Track(t.Model).Serving == "" }
+		if stays && !slices.ContainsFunc(a.nodes[id].said.Report.AllTracks(), uncovered) {
 			news.Staying = append(news.Staying, mate.ID)
 		}
 	}

@@ -124,7 +124,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	switch {
 	case news:
 		due = now
-	case p.Confirm && confirmed && p.Report.State != health.Current && p.Report.Cause != health.Downloading && p.Report.Cause != health.Loading:
+	case p.Confirm && confirmed && slices.ContainsFunc(p.Report.AllTracks(), mayAwaitWord):
 		due = now
 	case p.Confirm && confirmed:
 		// The node is not waiting for it. To answer each exchange would keep a whole plant polling through a download.
@@ -147,6 +147,10 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 		answer.Feeders = a.feeders(now, f, p.Report)
 	}
 	return answer, due
+}
+
+func mayAwaitWord(t health.Track) bool {
+	return t.State != health.Current && t.Cause != health.Downloading && t.Cause != health.Loading
 }
 
 // addProtocols adds what stop orders and cold starts need to an answer, and returns when that makes it due.
@@ -174,7 +178,7 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 		answer.View.Rival != p.Seen.Rival,
 		answer.WantProof && p.Proof == nil,
 		answer.Noted, answer.Permit != 0,
-		p.Uncopied && answer.Copied >= p.Report.Epoch:
+		p.Uncopied && answer.Copied >= p.Saved():
 		return now
 	case p.Uncopied && giveUp != 0:
 		due = giveUp
@@ -193,12 +197,12 @@ func (a *Agent) hold(h Held) time.Duration {
 	p, hold := h.poll, a.longestHold()
 	confirmHold := timing.ConfirmationHold(a.RoundTrip())
 	switch {
-	case p.Confirm && p.Report.State == health.Current:
+	case p.Confirm && !slices.ContainsFunc(p.Report.AllTracks(), func(t health.Track) bool { return t.State != health.Current }):
 		// It only renews its confirmation. Its reports are frequent while a gate may wait for the first ones, and then thin out.
 		return max(confirmHold, min(hold, h.steady/2))
 	case p.Confirm:
 		return confirmHold
-	case p.Epoch > p.Report.Epoch || p.Report.Fetch.Version != "":
+	case p.Epoch > p.Saved() || p.Report.Fetch.Version != "":
 		return min(hold, busyHold)
 	}
 	return hold

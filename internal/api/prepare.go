@@ -1,0 +1,37 @@
+package api
+
+import "kestrel/internal/fleet"
+
+// PathPlantPrepare takes a posted Prepare and gives a Preparation within seconds. Repeat it while a node is loading.
+const PathPlantPrepare = "/v1/prepare"
+
+// Prepare announces that a line is about to get parts under these model names.
+type Prepare struct {
+	Line   fleet.LineID      `json:"line"`
+	Models []fleet.ModelName `json:"models"`
+}
+
+// Preparation is how far the line's nodes have come.
+type Preparation struct {
+	// Ready says that every node that answers has all the names loaded.
+	Ready bool           `json:"ready"`
+	Nodes []PreparedNode `json:"nodes"`
+}
+
+// PreparedNode is one node's part in a Preparation.
+type PreparedNode struct {
+	ID     fleet.NodeID `json:"id"`
+	State  PrepareState `json:"state"`
+	Reason string       `json:"reason,omitempty"`
+}
+
+// PrepareState says whether a node has the names loaded.
+type PrepareState string
+
+// The states of a node in a preparation.
+const (
+	PrepareReady   PrepareState = "ready"
+	PrepareLoading PrepareState = "loading"
+	PrepareRefused PrepareState = "refused"
+	PrepareSilent  PrepareState = "silent"
+)

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plant/poll"
+	"kestrel/internal/rpc"
+)
+
+// Load is a station's announcement of a changeover.
+func (w wholePort) Load(ctx context.Context, name string) error {
+	model, err := fleet.ParseModelName(name)
+	if err != nil {
+		return err
+	}
+	w.prepare(model)
+	for ctx.Err() == nil {
+		switch p := w.awaitPrepared(ctx, model); p.State {
+		case api.PrepareReady:
+			return nil
+		case api.PrepareRefused:
+			return errors.New(p.Reason)
+		}
+	}
+	return ctx.Err()
+}
+
+// servePrepare takes the same from a site agent.
+func (n *node) servePrepare(ctx context.Context, _ pki.Name, p api.Prepare) (api.PreparedNode, error) {
+	if p.Line != n.id.Line() {
+		return api.PreparedNode{}, rpc.Errorf(http.StatusConflict, "this is %s", n.id)
+	}
+	n.prepare(p.Models...)
+	return n.awaitPrepared(ctx, p.Models...), nil
+}
+
+func (n *node) prepare(models ...fleet.ModelName) {
+	n.update(func(now time.Duration) {
+		for _, model := range models {
+			n.rules.Prepare(now, model)
+		}
+	})
+}
+
+// awaitPrepared returns once the node serves all the names, and otherwise says after poll.PrepareHold how far it has come.
+func (n *node) awaitPrepared(ctx context.Context, models ...fleet.ModelName) api.PreparedNode {
+	ctx, cancel := context.WithTimeout(ctx, poll.PrepareHold)
+	defer cancel()
+	for {
+		_, unchanged := n.statement.Get()
+		if p := n.prepared(models); p.State == api.PrepareReady || ctx.Err() != nil {
+			return p
+		}
+		select {
+		case <-ctx.Done():
+		case <-unchanged.Done():
+		}
+	}
+}
+
+// hopeless has the causes, besides refusals, that no wait for a load ends.
+var hopeless = []health.Cause{health.NoPlan, health.NotInRoster, health.SourceFailing}
+
+func (n *node) prepared(models []fleet.ModelName) api.PreparedNode {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p := api.PreparedNode{ID: n.id, State: api.PrepareReady}
+	for _, model := range models {
+		if n.duty(model).Version != "" {
+			continue
+		}
+		p.State, p.Reason = api.PrepareLoading, n.notServing(model).Error()
+		if t := n.rules.Standing(model); t.State != health.Pending || t.FailedOn != "" || slices.Contains(hopeless, t.Cause) {
+			p.State = api.PrepareRefused
+			break
+		}
+	}
+	return p
+}
+
+// notServing says why a name has no duty. It needs n.mu.
+func (n *node) notServing(model fleet.ModelName) error {
+	line, _ := n.rules.Line()
+	if cause := n.rules.Standing(model).Cause; line.Parks() && cause != "" {
+		return fmt.Errorf("%s is not loaded: this node %s", model, cause.Words())
+	}
+	return errNotServing
+}
