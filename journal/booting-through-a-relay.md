@@ -26,7 +26,19 @@ Silence from a dead machine and from a starved one look alike to a timer. They d
 and does not count as unreached.
 
 That trusted a hung machine as much as a slow one. A tester, who was a model, paused a relay just after its first answer, and a node on an old disk stamped a withdrawn version although the copy's holder was up.
-With eight hung machines, two live ones took 20 s to find each other. So at 8 s a node with no word from a relay in the last second calls all after all. A plant that is starved for that long floods itself as before: the promise comes first.
+With eight hung machines, two live ones took 20 s to find each other. So at 8 s a node with no word from a relay in the last second calls all after all.
+
+That brought the flood back for a plant that is starved for 8 s, and for one whose first line hangs. From the answers alone, a plant in which half the machines hang cannot be told from one in which all are slow.
+But a starved node is late itself. So a node whose round came over 250 ms late waits for the calls that it has made, and any other gives up on a silent machine or relay after 2 s.
+The promise no longer rests on the clock: no node starts on one answer before it, or its relay, has asked everyone.
+
+Two tries failed. To call all only after a whole sweep kept two live nodes behind twenty hung ones from starting in 12 s. To heed only lateness changed nothing, probably because the starved nodes reached their
+8 s with no call under way. The search now gets twelve rounds in any case.
+
+| 100 nodes on 4 cores of a busy machine, one run each | Before | Lateness alone | Now |
+|---|---|---|---|
+| The first line hangs | 19.2 s, 37 processor s | 11.3 s, 10 s | Not run again |
+| 50 busy loops take the cores for 10 s | 20.5 s, 33 s | 21.8 s, 31 s | 13.0 s, 7 s |
 
 ## Figures
 

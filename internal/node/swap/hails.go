@@ -16,7 +16,8 @@ import (
 // answers, which asks all the rest as its relay. The node itself calls only those that the relay cannot reach.
 //
 // A machine that takes a call and is slow to answer is alive, and more calls would only slow the plant further. But it may hang,
-// so near the end of its patience a node that has no word from a relay calls all.
+// so the search soon goes on, and near the end of its patience a node with no relay calls all. Only a node that is itself late
+// knows that silence means a want of processor time. It waits instead, and outlasts its patience until all have been asked.
 
 const (
 	// HailPace is the time between the rounds in which a node asks other nodes.
@@ -27,8 +28,12 @@ const (
 	lastHails = 2 * time.Second
 	// sweepRounds is about how many rounds a search for a relay takes to go through the roster.
 	sweepRounds = 8
-	// slowAnswer is how long the search waits for a machine that has taken a call.
-	slowAnswer = 4 * time.Second
+	// searchRounds is how many it gets in any case, since a node may have spent its patience on booting.
+	searchRounds = 12
+	// slowAnswer is how long the search waits for a machine that has taken a call, and a node for its relay.
+	slowAnswer = 2 * time.Second
+	// A node is starved for starvedFor after a round that was lateRound late. It then waits for starvedAnswer.
+	lateRound, starvedFor, starvedAnswer = HailPace / 2, 4 * time.Second, 2 * StartPatience
 	// fewNodes is the size of a plant in which each node simply asks all.
 	fewNodes = 4
 )
@@ -50,8 +55,14 @@ type hails struct {
 	fellows map[fleet.NodeID]fellow
 	// taken has, by address, when a machine took a call that has yet to end.
 	taken map[string]time.Duration
-	// swept is how far the search for a relay has come in the roster.
-	swept int
+	// swept is how far the search for a relay has come in the roster, and rounds counts those that were not starved.
+	swept, rounds int
+	// starvedUntil is starvedFor after the last round that was late.
+	starvedUntil time.Duration
+	// lastAsks has when the node first asked each relay in its last seconds of patience. searchEnds is when all have had
+	// their last chance to answer, or zero while that is not known.
+	lastAsks   map[fleet.NodeID]time.Duration
+	searchEnds time.Duration
 	// relay is the node that asks for this one, covered has those that it has heard, and unreached those that it cannot.
 	relay     fleet.NodeID
 	covered   map[fleet.NodeID]bool
@@ -77,6 +88,7 @@ type asker struct {
 func newHails() hails {
 	return hails{
 		taken: map[string]time.Duration{}, fellows: map[fleet.NodeID]fellow{}, covered: map[fleet.NodeID]bool{}, askers: map[fleet.NodeID]asker{},
+		lastAsks: map[fleet.NodeID]time.Duration{},
 	}
 }
 
@@ -98,6 +110,11 @@ func (n *Node) hasAnswered(id fleet.NodeID) bool {
 
 func (n *Node) allFellowsAnswered() bool {
 	return len(n.hails.fellows) > 0 && !slices.ContainsFunc(n.plantNodes(), func(id fleet.NodeID) bool { return !n.hasAnswered(id) })
+}
+
+// searching reports whether some node that may be up has yet to have its last chance to answer.
+func (n *Node) searching() bool {
+	return n.hails.next != 0 && (n.hails.searchEnds == 0 || n.before(n.hails.searchEnds))
 }
 
 // awaitsCopy reports whether a node that still answers is about to save this one's plan.
@@ -128,6 +145,9 @@ func (n *Node) hailFellows() {
 	if h.next == 0 || n.before(h.next) {
 		return
 	}
+	if n.now > h.next+lateRound {
+		h.starvedUntil = n.now + starvedFor
+	}
 	ids := n.plantNodes()
 	var own []fleet.NodeID
 	if h.order = (Hail{Round: h.order.Round + 1}); !n.ready() {
@@ -146,10 +166,17 @@ func (n *Node) hailFellows() {
 // toHail returns the nodes that a booting node asks for its own sake in this round. One that asks all needs no relay.
 func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 	h := &n.hails
+	awaits := func(patience time.Duration) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(h.taken)), func(taken time.Duration) bool { return n.now < taken+patience })
+	}
+	starved := n.now < h.starvedUntil && awaits(starvedAnswer)
+	if !starved {
+		h.rounds++
+	}
 	fit := func(id fleet.NodeID) bool {
 		f := h.fellows[id]
 		_, slow := h.taken[n.memory.Addresses[id]]
-		return !asksAll && f.relays && !f.diskFailed && (slow || n.now < f.heard+poll.Window)
+		return !asksAll && f.relays && !f.diskFailed && (starved && slow || n.now < f.heard+slowAnswer)
 	}
 	if !fit(h.relay) {
 		h.relay, h.unreached = "", nil
@@ -158,16 +185,15 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 		}
 	}
 	ending := n.now >= n.patienceEnds()-lastHails
-	// A relay that hangs cannot say whom it has failed to reach.
-	relayed := h.relay != "" && n.now < h.fellows[h.relay].heard+2*HailPace
-	awaited := func(taken time.Duration) bool { return n.now < taken+slowAnswer }
 	switch {
-	case ending && relayed:
+	case ending && h.relay != "":
 		due = h.unreached
-	case ending || asksAll:
+		h.lastAsks[h.relay] = cmp.Or(h.lastAsks[h.relay], n.now)
+	case ending && !starved && h.rounds >= searchRounds || asksAll:
 		due = ids
+		h.searchEnds = cmp.Or(h.searchEnds, n.now+lastHails-HailPace)
 	case h.relay != "":
-	case !slices.ContainsFunc(slices.Collect(maps.Values(h.taken)), awaited):
+	case !starved && !awaits(slowAnswer):
 		// Every node cuts the roster alike, so that they choose few relays between them. The first cuts are short.
 		from := h.swept % len(ids)
 		h.swept = min(len(ids), from+min(from+1, max(fewNodes, len(ids)/sweepRounds)))
@@ -264,6 +290,10 @@ func (n *Node) HailAnswered(now time.Duration, answer poll.Fellow, opened *plan.
 	n.stamp.heardOfCopy(answer.Saved)
 	if answer.Relay && answer.Epoch == n.highest() {
 		h.unreached = answer.Unreached
+		// A relay needs a round to learn whom it cannot reach, and may hang meanwhile.
+		if first := h.lastAsks[answer.ID]; first != 0 && answer.Asked >= first+2*HailPace {
+			h.searchEnds = cmp.Or(h.searchEnds, now+2*HailPace)
+		}
 		for _, id := range n.plantNodes() {
 			h.covered[id] = h.covered[id] || !slices.Contains(answer.Unheard, id)
 		}

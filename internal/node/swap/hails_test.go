@@ -120,6 +120,33 @@ func TestAPlantsStartTakesFewConnectionsForEachNode(t *testing.T) {
 	}
 }
 
+func TestAPlantThatIsStarvedOrHasHungMachinesDoesNotFloodItself(t *testing.T) {
+	const size = 100
+	for name, suffer := range map[string]func(*hall){
+		"every boot takes 9 s": func(h *hall) { h.now += 9 * time.Second },
+		"all are late and answer nothing for 20 s": func(h *hall) {
+			for h.slowUntil = h.now + 20*time.Second; h.now < h.slowUntil; h.now += time.Second {
+				h.run(HailPace / 2)
+			}
+		},
+		"the first five hang": func(h *hall) {
+			h.hung = h.ids[:5]
+			maps.DeleteFunc(h.nodes, func(_ string, n *Node) bool { return slices.Contains(h.hung, n.id) })
+		},
+	} {
+		h := newHall(size)
+		for i := range size {
+			h.boot(i, 1)
+		}
+		suffer(h)
+		h.run(12 * time.Second)
+		waits := slices.ContainsFunc(slices.Collect(maps.Values(h.nodes)), func(n *Node) bool { return !n.ready() })
+		if waits || len(h.links) > 8*size {
+			t.Errorf("%s: %d connections, and some node still waits: %t", name, len(h.links), waits)
+		}
+	}
+}
+
 func TestANodeOnAnOldDiskHearsOfTheOnlyCopyInALargePlant(t *testing.T) {
 	const size, victim, holder = 40, 20, 30
 	for name, arrange := range map[string]func(*hall){

@@ -73,7 +73,7 @@ func (n *Node) mayStart() bool {
 		return true
 	case !s.heard && !s.vouched:
 		return false
-	case n.before(n.patienceEnds()):
+	case n.before(n.patienceEnds()), n.searching():
 		return false
 	}
 	return copied || !n.awaitsCopy()
