@@ -7,16 +7,15 @@ import (
 )
 
 // Holds returns the holds that bind the machine: those of its plan, and those of its orders that the plan lacks.
-func (m *Memory) Holds() (holds []plan.Hold) {
+func (m *Memory) Holds() []plan.HoldRecord {
 	if m.Plan == nil {
 		return nil
 	}
-	for _, recorded := range m.Plan.Holds {
-		holds = append(holds, recorded.Hold)
-	}
+	holds := slices.Clone(m.Plan.Holds)
 	for _, o := range m.Orders {
-		if h := o.Hold(m.Plan.Plant); o.Kind == plan.Held && !slices.Contains(holds, h) {
-			holds = append(holds, h)
+		h := o.Hold(m.Plan.Plant)
+		if o.Kind == plan.Held && !slices.ContainsFunc(holds, func(known plan.HoldRecord) bool { return known.Hold == h }) {
+			holds = append(holds, plan.HoldRecord{Hold: h, Ground: o.Ground})
 		}
 	}
 	return holds

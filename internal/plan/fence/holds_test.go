@@ -58,7 +58,7 @@ func TestAHoldStandsUntilAPlanLiftsItAndDoesNotReturn(t *testing.T) {
 		m, h := Memory{Plan: onV4(5)}, plan.Hold{Version: "v4", Since: 4, Scope: scope}
 		m.Obey(order(h, 5))
 		m.Take(onV4(6), nil)
-		if !m.Line(line).Held(v4) || len(m.Holds()) != 1 || m.Holds()[0] != h {
+		if !m.Line(line).Held(v4) || len(m.Holds()) != 1 || m.Holds()[0].Hold != h {
 			t.Errorf("%s: a newer plan leaves the holds %v", scope, m.Holds())
 		}
 		m.Take(onV4(7, plan.HoldRecord{Hold: h}), nil)

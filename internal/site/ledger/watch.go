@@ -74,13 +74,7 @@ func newRelease(m *fence.Memory, r plan.Release) *release {
 		}
 	}
 	other := func(h plan.HoldRecord) bool { return h.Version != r.Version || h.Since != r.Since }
-	found.Holds, found.Lifted = slices.DeleteFunc(slices.Clone(p.Holds), other), slices.DeleteFunc(slices.Clone(p.Lifted), other)
-	for _, o := range m.Orders {
-		h := plan.HoldRecord{Hold: o.Hold(p.Plant), Ground: o.Ground}
-		if o.Kind == plan.Held && !other(h) && !slices.ContainsFunc(found.Holds, func(known plan.HoldRecord) bool { return known.Hold == h.Hold }) {
-			found.Holds = append(found.Holds, h)
-		}
-	}
+	found.Holds, found.Lifted = slices.DeleteFunc(m.Holds(), other), slices.DeleteFunc(slices.Clone(p.Lifted), other)
 	return found
 }
 
