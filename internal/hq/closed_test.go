@@ -110,6 +110,7 @@ func TestAnEmptyHQHasEverythingBackFromACopyInPieces(t *testing.T) {
 	}
 	c.wantRefusal(second(first.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
 
+	c.startRollout() // a repeat needs no files
 	must(c.admin.Steer(ctx, hqclient.Cancel, "v2", api.Options{}))
 	c.wantRefusal(second(c.admin.Start(ctx, api.File{Name: "rollout.yaml", Text: "version: v2"}, api.Options{})), http.StatusConflict, "has lost the files")
 	c.publish("v2")

@@ -145,7 +145,13 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 		return api.Result{}, err
 	}
 	p := propose(ctx, &in.Body.Options, rollout.Start{Spec: spec})
-	p.veto = cmp.Or(unmet.Refusal, s.checkFiles(ctx, spec.Version))
+	p.veto = unmet.Refusal
+	// A repeat of a file changes nothing, and so needs no model.
+	if lost := s.checkFiles(ctx, spec.Version); lost != nil {
+		if would, _ := s.preview(p); would.Changed {
+			p.veto = lost
+		}
+	}
 	result, err := s.commit(ctx, p)
 	result.Details = slices.Concat(result.Details, unmet.Warnings)
 	if err != nil || result.Changed {
