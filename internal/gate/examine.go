@@ -29,6 +29,10 @@ func (h *hearing) examine(u *unit, labelled bool) Finding {
 		}
 		t := h.try(r, u)
 		f.Tests = append(f.Tests, t.Test)
+		// The halves judge different parts, so they withdraw nothing. But this wave has nothing else that could decide.
+		if r.Criterion == SplitDrop && u.level == fleetLevel && t.Fail.Proven() && h.Awaited == "" {
+			h.stop(r.Then, "", fmt.Sprintf("%s, the new version %s", where(u.scope), fmt.Sprintf(harms[SplitDrop], percent(t.Harm))))
+		}
 		missing := 0
 		if r.ofRecall() {
 			defects = max(defects, t.defects())

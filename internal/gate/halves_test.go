@@ -35,3 +35,19 @@ func TestHalvesOfALineProveALossWhereverAWindowEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAGrossLossEndsAWaveOfOnlySplitLines(t *testing.T) {
+	for name, c := range map[string]struct {
+		rollout
+		want Outcome
+	}{
+		"a third fewer":                {canary(split(4000, 6000)), Cancel},
+		"as uneven dealing could give": {canary(split(50000, 60000)), Wait},
+		"beside a line that compares":  {canary(split(4000, 6000), sound), Wait},
+		"as many":                      {canary(split(20000, 20000)), Advance},
+	} {
+		if d := c.decide(); d.Outcome != c.want {
+			t.Errorf("%s: %s, since %s", name, d.Outcome, d.Reason)
+		}
+	}
+}

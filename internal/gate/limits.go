@@ -66,7 +66,7 @@ func Rules(c plan.Criteria) []Rule {
 	if c.MaxLateFraction != nil {
 		floor(LateFraction, *c.MaxLateFraction, 0.02, Cancel)
 	}
-	return append(rules, Rule{SplitDrop, Limit{splitLimit(c), splitHold}, Limit{splitPass, splitHold}, Wait})
+	return append(rules, Rule{SplitDrop, Limit{splitLimit(c), splitHold}, Limit{splitPass, splitHold}, Cancel})
 }
 
 // riseRule has room above the limit for passing. To prove a rise under 0.1% would take a wave 60,000 parts.
