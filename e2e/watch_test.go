@@ -142,10 +142,11 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	r.heal("p02")
 	r.awaitRollout("v2", api.RolledBack, 1, "the watch after its promotion", "on all lines together")
 	r.awaitServing("p02", "v1")
+	// The plant now sends no more counts of v2, so the figures must have been saved with the rollback.
+	r.kill(r.leader())
 	r.heal("p01")
 	r.awaitServing("*", "v1")
 
-	r.kill(r.leader())
 	// The versions' recalls are 0.6 and 0.8, and both reject the same good parts. No crack was labelled that v2 caught.
 	for by, fits := range map[string]func(row []string) bool{
 		"plant":       func(row []string) bool { return row[7] == "10" && row[11] > "0.6" && row[11] < "0.95" },

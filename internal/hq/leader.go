@@ -144,6 +144,9 @@ func (s *server) step(ctx context.Context, t *tenure) {
 		return s.commitNothing(bounded)
 	}
 	for _, req := range dueAfterWrite(decide, write) {
+		if loss, proven := req.Command.(rollout.ProvenLoss); proven {
+			s.saveProof(ctx, t, loss.Version)
+		}
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
 		if _, err := s.commit(bounded, proposal{Request: req}); err != nil {
 			logUnsaved(req, err)

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 )
 
@@ -26,6 +27,19 @@ func (s *server) saveQuality(ctx context.Context, t *tenure) {
 			slog.Warn("the plants' totals were not saved; the next save includes them", "error", err)
 		}
 		cancel()
+	}
+}
+
+// saveProof commits the totals on which the fleet's watch is about to withdraw a version. Plants do not send them again once
+// it is withdrawn, so a new leader could not get them. The rollback waits for that no longer than a step.
+func (s *server) saveProof(ctx context.Context, t *tenure, v plan.Version) {
+	t.mu.Lock()
+	update := t.tracker.UnsavedQuality(s.machine.state()).Of(v)
+	t.mu.Unlock()
+	bounded, cancel := context.WithTimeout(ctx, stepInterval)
+	defer cancel()
+	if err := s.propose(bounded, &entry{Quality: &update}); err != nil {
+		slog.Debug("save the totals before a rollback", "version", v, "error", err)
 	}
 }
 

@@ -57,6 +57,15 @@ type Update struct {
 	Withdrawals []Withdrawal   `json:"withdrawals,omitempty"`
 }
 
+// Of returns what the update says of one version's tallies.
+func (u Update) Of(v plan.Version) Update {
+	return Update{
+		Format:  u.Format,
+		Tallies: slices.DeleteFunc(slices.Clone(u.Tallies), func(t health.Tally) bool { return t.Version != v }),
+		Dropped: slices.DeleteFunc(slices.Clone(u.Dropped), func(k health.Key) bool { return k.Version != v }),
+	}
+}
+
 // With returns the log after the update.
 func (l Log) With(u Update) Log {
 	next := Log{Format: Format, Tallies: map[plan.Version]Plants{}, Series: slices.Clone(l.Series)}
