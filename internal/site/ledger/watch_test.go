@@ -2,12 +2,15 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/knownissue"
 )
 
 func passAll(_ int, r *part.Record) { r.Reject = false }
@@ -222,9 +225,9 @@ func TestAgentsPutEachPartInTheSameStretchWhateverTheirClocks(t *testing.T) {
 	}
 }
 
-// Five nodes judge 2,000 parts a second, and their clocks are 800 ms apart in all. By chance the version loses six runs of 20 defects, and gains none.
-func TestClocksThatDifferCutNoRunOfAFastLine(t *testing.T) {
-	t.Parallel()
+// sixRuns returns a plant whose five nodes judge 2,000 parts a second. Each one's clock is so far ahead of the last one's.
+// By chance the version loses six runs of 20 defects, and gains none.
+func sixRuns(t *testing.T, skew time.Duration) *plant {
 	const nodes, rate, seconds = 5, 2000, 6
 	p := newPlant(t, 1, nodes)
 	a := p.agents[0]
@@ -235,7 +238,7 @@ func TestClocksThatDifferCutNoRunOfAFastLine(t *testing.T) {
 		began := now.Add(-seconds * time.Second)
 		for block := range 10 * seconds * nodes {
 			n, seq := block%nodes, block/nodes
-			ahead, id, boot := time.Duration(n)*200*time.Millisecond, p.nodes[n].node(), uint64(n+1)
+			ahead, id, boot := time.Duration(n)*skew, p.nodes[n].node(), uint64(n+1)
 			for _, delay := range []time.Duration{0, time.Duration(block%7) * 150 * time.Millisecond} {
 				l.readClock(id, part.Shipment{Boot: boot, Sent: now.Add(ahead - delay), Uptime: seconds*time.Second - delay}, now, reading)
 			}
@@ -255,9 +258,38 @@ func TestClocksThatDifferCutNoRunOfAFastLine(t *testing.T) {
 	})
 	p.label(a, labels)
 	p.expect(rate*seconds, 120, 120, a)
-	if due := a.ledger.evidence.withdrawals(a.ledger.memory(p.plan)); len(due) > 0 {
+	return p
+}
+
+func (p *plant) withdrawals(a *machine) []decision {
+	return a.ledger.evidence.withdrawals(a.ledger.memory(p.plan))
+}
+
+func TestClocksThatDifferCutNoRunOfAFastLine(t *testing.T) {
+	t.Parallel()
+	p := sixRuns(t, 200*time.Millisecond)
+	if due := p.withdrawals(p.agents[0]); len(due) > 0 {
 		t.Errorf("six runs are taken for proof: %+v", due)
 	}
+}
+
+func TestARebuildCutsNoRunAfterAClockHasDrifted(t *testing.T) {
+	t.Parallel()
+	p := sixRuns(t, 0)
+	a := p.agents[0]
+	p.inTurn(a, func(l *Ledger) {
+		now, reading := time.Now(), clock.Now()
+		for n, node := range p.nodes {
+			boot, drift := uint64(n+1), time.Duration(n)*200*time.Millisecond
+			l.readClock(node.node(), part.Shipment{Boot: boot, Sent: now.Add(drift), Uptime: now.Sub(l.history.Starts[boot]) + drift}, now, reading)
+		}
+		p.check(l.save())
+	})
+	a.stop()
+	p.check(os.RemoveAll(filepath.Join(a.dir, indexName)))
+	p.start(a)
+	p.expect(12000, 120, 120, a)
+	knownissue.Expect(t, len(p.withdrawals(a)) == 0, "six runs are taken for proof")
 }
 
 func TestABootsStartFollowsADriftAndNoDelay(t *testing.T) {
