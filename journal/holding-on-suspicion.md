@@ -34,6 +34,9 @@ and all of HQ's reasoning about recounts and backlogs are gone.
 - A plant on an old plan sent a cancelled rollout's counts after HQ had filed them, and the figures had them twice. Replacing reports is safe only while their key is kept.
 - After a plant's hold was lifted, its lines rang again at once on the parts that had held it. A lift now cuts the windows of every scope within it.
 - When all lines of a plant went bad, each was held alone, and without second looks nothing could withdraw the version. A hold of most lines is now the plant's.
+- A wave of only split lines had no way to end. On real processes, with 160 parts a second and a fifth defective, recall 0.6 against 0.95 was proven worse and then waited for a person. It is now cancelled, after 84 s in one run.
+  We kept the limit at a quarter: the bench deals one half 20% more defects, and a lower limit would cancel that equal version. Two good models that a tester had given up on after 200 s only needed time:
+  159 s on those split lines, and 271 s at 40 parts a second for one with the old version's false rejects.
 
 ## What it cost
 

@@ -38,6 +38,14 @@ so once a release has run for twice that long they may be hours or days, which b
 
 Each agent cuts batches in the order in which it counts labels. Where that differs, their totals at the same number of labels can differ by one label for another. Release 3 has this too.
 
+It is common. We tapped the links of a lab of 13 nodes whose labels went to either agent at random, up to two seconds after the verdict, so that some may have overtaken their records at the other. These are single runs on a busy machine.
+
+| | Tallies sent | Not in tens | Distinct totals | That the agents gave with different numbers of defects |
+|---|---|---|---|---|
+| Release 3, a rollout | 2,965 | 0 | 1,506 | 224 (15%) |
+| Now, the same rollout | 1,402 | 0 | 632 | 129 (20%) |
+| Now, 15 nodes under faults and restores of HQ | 5,112 | 0 | 1,226 | 146 (12%) |
+
 | Option | Why it does not end it |
 |---|---|
 | HQ reads one agent | At a failover the two totals meet. Keeping back a line's equal total does not help, since the plant's tally less the other lines' gives it |
