@@ -66,8 +66,10 @@ func TestControlRoomOfAPlantSaysWhoCannotRollBack(t *testing.T) {
 	b.sees("#confirm:not(:has(#reason)) #not-yours")
 	must(t, r.Split(t.Context(), lab.Reset, "p01/site/1"))
 	b.sees("#confirm #isolated", "may be the one that is cut off")
-	if _, err := r.Run(t.Context(), "lab", "heal", "p01/site/1", "--dir", r.Dir()); err == nil || !strings.Contains(err.Error(), "p01 is still split") {
-		t.Errorf("healing one side of a split gave %v", err)
+	r.inLab(0, "heal", "p01/site/1").says("healed")
+	b.sees("#confirm:not(:has(#isolated))")
+	for _, target := range []string{"*", "hq/leader", "p01/l01"} {
+		r.inLab(0, "heal", target)
 	}
 }
 

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"math"
 
 	"github.com/spf13/cobra"
@@ -91,8 +89,8 @@ func (a *app) labHealCommand() *cobra.Command {
 		if err := l.Heal(ctx, args[0]); err != nil {
 			return err
 		}
-		if whole, err := l.SplitAround(ctx, args[0]); err != nil || whole != "" {
-			return cmp.Or(err, fmt.Errorf("ended any cut of %s, but %s is still split: heal %[2]s to end that", args[0], whole))
+		if err := l.HealSplit(ctx, args[0]); err != nil {
+			return err
 		}
 		return a.labDone("healed", args...)
 	})

@@ -109,30 +109,23 @@ func (l *Lab) Heal(ctx context.Context, target string) error {
 	if err != nil {
 		return err
 	}
-	for _, config := range l.layout.networks() {
-		err = errors.Join(err, l.network(config.Addr).Heal(ctx, scope))
-	}
-	return err
+	return l.healEverywhere(ctx, scope)
 }
 
 // splitSuffix follows the name of HQ or a plant in that of its split.
 const splitSuffix = "/(split)"
 
-// SplitAround returns HQ or the plant, if that is split and has the target on the side that was named.
-func (l *Lab) SplitAround(ctx context.Context, target string) (fleet.Scope, error) {
+// HealSplit ends the split of HQ or the plant that has the target, if there is one.
+func (l *Lab) HealSplit(ctx context.Context, target string) error {
+	site, _, _ := strings.Cut(target, "/")
+	return l.healEverywhere(ctx, fleet.Scope(site+splitSuffix))
+}
+
+func (l *Lab) healEverywhere(ctx context.Context, scope fleet.Scope) (err error) {
 	for _, config := range l.layout.networks() {
-		status, err := l.network(config.Addr).Status(ctx)
-		if err != nil {
-			return "", err
-		}
-		for _, cut := range status.Cuts {
-			parted := slices.ContainsFunc(cut.Side, func(s fleet.Scope) bool { return fleet.Scope(target).Covers(string(s)) })
-			if parted && strings.HasSuffix(cut.Name, splitSuffix) {
-				return cut.Within, nil
-			}
-		}
+		err = errors.Join(err, l.network(config.Addr).Heal(ctx, scope))
 	}
-	return "", nil
+	return err
 }
 
 func (l *Lab) network(addr string) network.Client { return network.Client(l.layout.endpoint(addr)) }
