@@ -17,7 +17,8 @@ so the report claimed containment "within 12s of the decision", and a second per
 | **The replica's standing orders are a live page, and the rollback's entry lists those that the leader holds** | |
 
 The form now leads to the rollback's own address, which shows the suspension while an order stands and the countdown afterwards. An ordinary rollback also has an order, milliseconds old, so a person's own order counts only from 2 s.
-An order that reaches the leader only after the commit is still in no history. Replicas pass theirs on four times a second, so that takes a replica which was cut off from the new majority.
+A replica that was cut off from the new majority used to drop its order as soon as it learnt of the withdrawal, so that order was in no history. It now goes on reporting a settled order until the history has it, and the leader adds a note.
+The history itself is the acknowledgement, so nothing new is stored. A replica that crashes in between forgets the order.
 
 ## Going back in the queue
 

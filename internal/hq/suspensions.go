@@ -73,6 +73,12 @@ func (s *suspensions) standing(state *rollout.State) plan.Orders {
 	return orders
 }
 
+func (s *suspensions) overtaken(state *rollout.State) plan.Orders {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rules.Overtaken(state)
+}
+
 // obedience is an agent's word on an order.
 type obedience struct{ void bool }
 
@@ -214,7 +220,7 @@ func (s *server) hearOrders(orders plan.Orders) {
 	}
 	state := s.machine.state()
 	for _, o := range orders.Without(s.suspensions.standing(state).IDs()) {
-		if state.Settles(o.Decision) || s.identity.CheckOrder(o) != nil {
+		if state.Settles(o.Decision) && !state.Overtook(o.Decision) || s.identity.CheckOrder(o) != nil {
 			continue
 		}
 		s.suspensions.mu.Lock()
@@ -236,7 +242,8 @@ func (s *server) settleOrders(ctx context.Context) error {
 		if err := s.suspensions.save(s.machine.state()); err != nil {
 			slog.Debug("cannot save the stop orders", "error", err)
 		}
-		orders := s.suspensions.standing(s.machine.state())
+		state := s.machine.state()
+		orders := slices.Concat(s.suspensions.standing(state), slices.DeleteFunc(s.suspensions.overtaken(state), s.outlivesSession))
 		if t, _ := s.leading(); t != nil {
 			for _, o := range orders {
 				s.settle(ctx, o)
@@ -257,18 +264,26 @@ func (s *server) settle(ctx context.Context, o plan.Order) {
 	if first := now.answerTo(o.Request); first != nil {
 		refusal = cmp.Or(first.Refusal, "its request id was used for another request")
 	}
-	// A sign-out lifts no order: a person may well roll back and then log out.
-	ending := cmp.Or(o.Ending, min(o.Epoch, s.lastEnding(o.By, o.Claimed)))
-	if s.sessionsEnded(signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: ending}) {
+	if s.outlivesSession(o) {
 		refusal = "the session has been ended"
 	}
 	req, due := now.Settle(o.Decision, refusal)
+	if now.Overtook(o.Decision) {
+		req, due = rollout.Request{By: o.By, Command: rollout.NoteOrder{Order: o.Decision}}, !s.outlivesSession(o)
+	}
 	if !due {
 		return
 	}
 	if _, err := s.commit(ctx, proposal{Request: req, basis: now}); err != nil {
 		slog.Debug("a stop order is not decided yet", "version", o.Version, "error", err)
 	}
+}
+
+// outlivesSession reports whether the sessions of the order's author have been ended since. A sign-out does not count: a
+// person may well roll back and then log out.
+func (s *server) outlivesSession(o plan.Order) bool {
+	ending := cmp.Or(o.Ending, min(o.Epoch, s.lastEnding(o.By, o.Claimed)))
+	return s.sessionsEnded(signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: ending})
 }
 
 // rollBack commits a rollback. Before it refuses a plain one, it lifts any order that a replica has issued for it.

@@ -2,9 +2,11 @@ package rollout
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/plan"
 )
 
@@ -18,10 +20,40 @@ func (d *draft) noteSuspensions(req Request) {
 		return !d.IsWithdrawn(o.Version) || o.By == req.By && req.Time.Sub(o.Time) < notableDelay
 	})
 	for _, o := range slices.SortedFunc(slices.Values(orders), func(a, b plan.Order) int { return a.Time.Compare(b.Time) }) {
-		d.detail("%s had ordered the rollback of %s at %s, which suspended it until HQ could save that. Reason: %s",
-			o.By, o.Version, o.Time.UTC().Format(time.RFC3339), cmp.Or(o.Reason, "none was given"))
+		d.detail("%s", hadOrdered(o.Decision))
 		if d.entry.Ordered.IsZero() && o.Time.Before(req.Time) {
 			d.entry.Ordered = o.Time.UTC()
 		}
 	}
+}
+
+func hadOrdered(o plan.Decision) string {
+	return fmt.Sprintf("%s had ordered the rollback of %s at %s, which suspended it until HQ could save that. Reason: %s",
+		o.By, o.Version, o.Time.UTC().Format(time.RFC3339), cmp.Or(o.Reason, "none was given"))
+}
+
+// Overtook reports whether the version was withdrawn without the leader knowing of this order, so that the history lacks it.
+// Whoever has lost their access writes no history.
+func (s *State) Overtook(o plan.Decision) bool {
+	if o.Kind != plan.Suspension || !s.IsWithdrawn(o.Version) || !s.Tokens[o.By].Revoked.IsZero() ||
+		slices.ContainsFunc(s.Refusals, func(r plan.Refusal) bool { return r.Voids(o) }) {
+		return false
+	}
+	detail := hadOrdered(o)
+	return !slices.ContainsFunc(s.History, func(e *api.Entry) bool {
+		own := e.Version == o.Version && e.By == o.By && (e.Action == api.ActionRollback || e.Request != "" && e.Request == o.Request)
+		return own || slices.Contains(e.Details, detail)
+	})
+}
+
+// NoteOrder adds to the history an order that a withdrawal has overtaken.
+type NoteOrder struct{ Order plan.Decision }
+
+func (c NoteOrder) decide(d *draft) error { //nolint:unparam // Command needs the result
+	if d.Overtook(c.Order) {
+		d.say(api.ActionNote, c.Order.Version, "an order to roll back %s reached HQ's leader after that was done", c.Order.Version)
+		d.detail("%s", hadOrdered(c.Order))
+		d.entry.Ordered = c.Order.Time.UTC()
+	}
+	return nil
 }

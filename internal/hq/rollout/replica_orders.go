@@ -11,6 +11,8 @@ import (
 type ReplicaOrders struct {
 	orders plan.Orders
 	saved  []plan.OrderID
+	// settled has those that no longer stand, until the history is known to have them.
+	settled plan.Orders
 }
 
 // NewReplicaOrders returns those of a replica that has just started, and has found these on its disk.
@@ -43,17 +45,24 @@ func (r *ReplicaOrders) Issue(s *State, req Request, answered bool, sign func(pl
 
 // Hear takes a verified order, and reports whether it is new and stands.
 func (r *ReplicaOrders) Hear(s *State, o plan.Order) bool {
-	if r.orders.Has(o.ID) || s.Settles(o.Decision) {
+	if r.orders.Has(o.ID) || r.settled.Has(o.ID) && s.Settles(o.Decision) {
 		return false
 	}
 	r.orders = append(slices.Clip(r.orders), o)
-	return true
+	return r.Standing(s).Has(o.ID)
 }
 
 // Standing drops the orders that the state settles, and returns the rest.
 func (r *ReplicaOrders) Standing(s *State) plan.Orders {
+	r.settled = append(r.settled, without(r.orders, func(o plan.Order) bool { return !s.Settles(o.Decision) })...)
 	r.orders = without(r.orders, func(o plan.Order) bool { return s.Settles(o.Decision) })
 	return r.orders
+}
+
+// Overtaken returns the settled orders that the leader has yet to add to the history.
+func (r *ReplicaOrders) Overtaken(s *State) plan.Orders {
+	r.settled = without(r.settled, func(o plan.Order) bool { return !s.Overtook(o.Decision) })
+	return slices.Clone(r.settled)
 }
 
 // Unsaved returns the orders to write, unless the disk has just those.

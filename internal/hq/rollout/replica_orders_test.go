@@ -80,3 +80,24 @@ func TestASecondRollbackWithoutAMajorityLiftsNoFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderThatAWithdrawalOvertakesIsNotedOnce(t *testing.T) {
+	s, r := founded(t, grid(1, 1)), NewReplicaOrders(nil)
+	for _, by := range []string{"olga", request(nil).By} {
+		if o, err := r.Issue(s, Request{By: by, Command: Rollback{Version: "v2"}}, false, unsigned); o == nil {
+			t.Fatal(err)
+		}
+	}
+	s = commit(t, s, Rollback{Version: "v2"})
+	standing, late := r.Standing(s), r.Overtaken(s)
+	if len(standing) > 0 || len(late) != 1 || late[0].By != "olga" {
+		t.Fatalf("%v stand, and %v are overtaken", standing, late)
+	}
+	if leader := NewReplicaOrders(nil); leader.Hear(s, late[0]) || leader.Hear(s, r.Overtaken(s)[0]) || len(leader.Overtaken(s)) != 1 {
+		t.Errorf("the leader has %+v", leader)
+	}
+	noted := commit(t, s, NoteOrder{late[0].Decision})
+	if noted.Epoch != s.Epoch || len(noted.History) != len(s.History)+1 || len(r.Overtaken(noted)) > 0 {
+		t.Errorf("the history ends with %+v", noted.History[len(noted.History)-1])
+	}
+}
