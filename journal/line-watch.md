@@ -54,6 +54,25 @@ Anchors cost false alarms, and there are four features. On lines whose lots have
 Lots come and go, and dirt does not, so the last rule costs the slow fault nothing. That kind of line still misses the aim of 0.1, which the fleet meets at 0.08.
 Each such alarm is a shift whose frames really differ by 1.5 or more from all earlier ones. The rules were chosen on the first 16 of the same 30 seeds. The first rules are in a2e386f0.
 
+## Uneven lots, a second try
+
+The aim was 0.1 for that kind too. A quick simulation of the frames alone ran 150 months for each rule. It also put the plates' faults on lines that were 15 days old, 200 times each, which the first study had not done.
+Margins are in bins, eight to a factor of two.
+
+| Rule | False alarms a month | Fades named | Smears named |
+|---|---|---|---|
+| As above: a fall of 4, a rise of 7 | 0.49 | 60% | 92% |
+| A rise of 10, and a fall of 6 for brightness or one sharpness alone | 0.27 | 60% | 75% |
+| A fall of 6, or 8 alone | 0.14 | 21% | 35% |
+| As above, on other seeds | 0.63 | 60% | 91% |
+| On those, a fall of 3 from what is learnt and 6 or 7 from an anchor. It missed one photograph's blur | 0.40 | 70% | 91% |
+| **On those, 8 for brightness alone, and 12 for any rise alone** | 0.39 | 60% | 91% |
+
+Every wider margin on contrast or sharpness paid for its quiet with missed faults, so only the last rule was taken. The full simulation then gave 0.40 on fresh seeds.
+Its gain rests on lots that move features separately. Where they move both partners alike, it is 0.31 before and after.
+
+No rule on these features can go far below 0.1 there and name every fault. By the t distribution, such a line has 0.06 lots a month with the faded plates' contrast or less, and 0.04 with a smear's sharpness.
+
 ## Rejects
 
 A run of defects must count once, but each node sees only a share of it. So the agent counts stretches of at least 48 parts and 3 s, with a reject or without.
