@@ -26,6 +26,7 @@ func (s *server) mountPages(mux *http.ServeMux) {
 		Models:      func() []api.Model { return listModels(s.machine.state()) },
 		Suspensions: s.ownSuspensions,
 		Ended:       func(v plan.Version) string { return s.machine.state().EndedFile(v) },
+		CanReplace:  func(v plan.Version) func(plan.Version) bool { return s.machine.state().CanReplace(v) },
 		Preview: func(by string, command rollout.Command) (api.Result, error) {
 			return s.preview(proposal{Request: rollout.Request{By: by, Reason: "yet to be typed", Command: command}})
 		},

@@ -96,7 +96,8 @@ func (p *pages) rollback(v *ui.Visit) (ui.Page, error) {
 		return ui.Page{}, err
 	}
 	data := rollbackPage{To: plan.Version(v.FormValue("to"))}
-	data.Targets = ui.Fold(slices.DeleteFunc(usable(models), func(m api.Model) bool { return m.Version == name || !m.Proven || m.Stopgap }))
+	fits := p.replica.CanReplace(name)
+	data.Targets = ui.Fold(slices.DeleteFunc(usable(models), func(m api.Model) bool { return m.Version == name || !m.Proven || m.Stopgap || !fits(m.Version) }))
 	data.Preview, err = share(p, v, fmt.Sprintf("preview %s %.80q", name, data.To), usual, func(ctx context.Context, hq *hqclient.Client) (api.RollbackPreview, error) {
 		return hq.PreviewRollback(ctx, name, data.To)
 	})

@@ -45,6 +45,8 @@ type Replica struct {
 	Suspensions func() []Suspension
 	// Ended returns the file of the version's latest rollout if that has ended, or "".
 	Ended func(plan.Version) string
+	// CanReplace returns a test of whether another version is for any of this one's lines.
+	CanReplace func(plan.Version) func(plan.Version) bool
 	// Preview gives the answer that HQ's rules would give to a person's command, and changes nothing. The replica has
 	// caught up with the log to check the visitor's token.
 	Preview func(by string, command rollout.Command) (api.Result, error)
