@@ -234,7 +234,8 @@ func TestPrometheusScrapesEveryRoleAndAlertsFire(t *testing.T) {
 
 	// These have series only during troubles that account_test.go and package fleetmetrics bring about.
 	onlyInTrouble := []string{
-		"kestrel_line_without_verdicts", "kestrel_hold_age_seconds", "kestrel_machine_cloned", "kestrel_plant_nodes_unlisted", "kestrel_agent_warning", "kestrel_line_alarm", "kestrel_line_impaired",
+		"kestrel_line_without_verdicts", "kestrel_hold_age_seconds", "kestrel_hold_needs_person",
+		"kestrel_machine_cloned", "kestrel_plant_nodes_unlisted", "kestrel_agent_warning", "kestrel_line_alarm", "kestrel_line_impaired",
 	}
 	text, err := os.ReadFile(alertRules)
 	must(t, err)

@@ -146,10 +146,10 @@ groups:
           summary: "{{ $labels.version }} is held in {{ $labels.scope }}, where the version before it serves until labels decide."
           runbook: runbooks.md#kestrelversionheld
       - alert: KestrelHoldUndecided
-        expr: max by (scope, version) (max_over_time(kestrel_hold_age_seconds[1m])) > 86400
+        expr: max by (scope, version) (max_over_time(kestrel_hold_needs_person[1m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A day's labels have not decided the hold of {{ $labels.version }} in {{ $labels.scope }}."
+          summary: "A person must decide the hold of {{ $labels.version }} in {{ $labels.scope }}."
           runbook: runbooks.md#kestrelholdundecided
       - alert: KestrelLoadFailing
         expr: max by (plant) (max_over_time(kestrel_plant_nodes_hindered{cause="load_failed"}[2m])) > 0

@@ -249,6 +249,7 @@ tests:
       - {series: 'kestrel_plant_local_rollback{plant="p01",version="v2"}', values: '1x8'}
       - {series: 'kestrel_hold_age_seconds{scope="p02",version="v2"}', values: '0+15x8'}
       - {series: 'kestrel_hold_age_seconds{scope="p03",version="v2"}', values: '86400+15x8'}
+      - {series: 'kestrel_hold_needs_person{scope="p03",version="v2"}', values: '1x8'}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 1m

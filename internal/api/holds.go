@@ -23,4 +23,5 @@ type Hold struct {
 type LiftRequest struct {
 	Options
 	Scope fleet.Scope `json:"scope" doc:"A line, a plant with its lines, or * for all holds of the version."`
+	Seen  uint64      `json:"seen_seq,omitempty" doc:"Refuse if a hold has begun there since the history's entry with this number."`
 }

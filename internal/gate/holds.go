@@ -190,20 +190,37 @@ func (h *hearing) due(u *unit) bool {
 // One that serves on trust holds its wave, and so does one whose agent is of release 3 and clears nothing.
 func (h *hearing) late(u *unit) bool {
 	held := h.held[u.scope]
-	return u.line.Optional && u.all.Epoch != 0 && (held.standing || held.untried && u.shadow)
+	return u.line.Optional && (u.all.Epoch != 0 || u.all.Counts.Total().Judged == 0) && (held.standing || held.untried && u.shadow)
+}
+
+// leavesShadow reports whether the line is to serve once the wave has passed, with no later wave to judge it first.
+func (h *hearing) leavesShadow(u *unit) bool {
+	return h.due(u) && (u.line.ServesNext || h.Wave == len(h.Waves))
+}
+
+// uncounted returns the lines that would serve without having sent any count, as in a plant that is cut off.
+func (h *hearing) uncounted() (lines []fleet.LineID) {
+	for _, line := range h.Lines {
+		u := h.units[fleet.Scope(line.ID)]
+		needsLabels := h.Criteria.MaxRecallDrop != nil && !h.probes() && !line.NoLabels && !line.Split
+		if needsLabels && u.all.Counts.Total().Judged == 0 && h.leavesShadow(u) {
+			lines = append(lines, line.ID)
+		}
+	}
+	return lines
 }
 
 // letWait takes the late lines out of the wave's way, and returns those that are due to serve and have no hold yet.
 func (h *hearing) letWait() (untried []fleet.LineID) {
 	for _, scope := range slices.Sorted(maps.Keys(h.held)) {
 		if u := h.units[scope]; h.late(u) {
-			if !h.held[scope].standing && h.due(u) && (u.line.ServesNext || h.Wave == len(h.Waves)) {
+			if !h.held[scope].standing && h.leavesShadow(u) {
 				untried = append(untried, u.line.ID)
 			}
 			delete(h.held, scope)
 		}
 	}
-	return untried
+	return append(untried, h.uncounted()...)
 }
 
 // blocking returns the standing holds for which the wave waits. Call it after waitForHolds.

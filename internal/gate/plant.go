@@ -342,7 +342,6 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level) p
 		peers = usual
 	}
 	// Where marked parts go unlabelled, only the parts themselves can show a plant's small loss.
-	const rarely = 0.1
 	slack, minutes := level.surge, int64(hour)
 	if peers == nil && v.lab.markedRate < rarely {
 		slack, minutes = fleetLevel.surge, day

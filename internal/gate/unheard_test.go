@@ -4,8 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/plan"
 )
 
 func TestALineThatHasSentNoCountsWaitsForItsOwnLabels(t *testing.T) {
@@ -20,5 +21,11 @@ func TestALineThatHasSentNoCountsWaitsForItsOwnLabels(t *testing.T) {
 	if d.Outcome != Advance {
 		t.Fatalf("%v, since %s", d.Outcome, d.Reason)
 	}
-	knownissue.Expect(t, slices.Contains(d.Untried, unheard), "the wave passes with %v untried", d.Untried)
+	if !slices.Equal(d.Untried, []fleet.LineID{unheard}) {
+		t.Errorf("the wave passes with %v untried", d.Untried)
+	}
+	r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: unheard}, Ground: plan.GroundUntried}}
+	if d = r.decide(); d.Outcome != Advance {
+		t.Errorf("its hold keeps the wave back: %s", d.Reason)
+	}
 }

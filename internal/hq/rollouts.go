@@ -78,7 +78,7 @@ func (r rest) rolloutCalls() {
 		})
 	answer(r, r.operation("lift", "POST /v1/rollouts/{version}/lift", operating, "Let a held version serve again"),
 		func(ctx context.Context, in *onVersion[api.LiftRequest]) (api.Result, error) {
-			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Lift{Version: in.Version, Scope: in.Body.Scope}))
+			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Lift{Version: in.Version, Scope: in.Body.Scope, Seen: in.Body.Seen}))
 		})
 	answer(r, r.operation("rollback", "PUT /v1/rollbacks/{version}", rollingBack, "Withdraw a version for ever"),
 		func(ctx context.Context, in *onVersion[*api.RollbackRequest]) (api.Result, error) {

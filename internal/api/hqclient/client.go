@@ -129,7 +129,12 @@ func (c *Client) Skip(ctx context.Context, v plan.Version, scope fleet.Scope, o 
 
 // Lift ends a version's holds within a scope. It needs a reason.
 func (c *Client) Lift(ctx context.Context, v plan.Version, scope fleet.Scope, o api.Options) (api.Result, error) {
-	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/lift", api.LiftRequest{Options: o, Scope: scope})
+	return c.LiftAs(ctx, v, api.LiftRequest{Options: o, Scope: scope})
+}
+
+// LiftAs is Lift with all of its options.
+func (c *Client) LiftAs(ctx context.Context, v plan.Version, req api.LiftRequest) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/lift", req)
 }
 
 // Excuse frees the nodes in a scope from being required. It needs a reason.

@@ -129,11 +129,16 @@ func addAlarms(o metrics.Out, view api.FleetView) {
 	for _, machine := range view.Cloned {
 		o.Gauge("kestrel_machine_cloned", "1 for a name under which two machines have run at once.", 1, "name", string(machine.Scope))
 	}
-	held := map[[2]string]bool{} // a scope can be held for several classes, and the longest comes first
+	held, called := map[[2]string]bool{}, map[[2]string]bool{} // a scope can be held for several classes, and the longest comes first
 	for _, h := range view.Holds {
-		if key := [...]string{string(h.Version), string(h.Scope)}; !held[key] && (!h.Routine || h.NeedsPerson) {
+		key := [...]string{string(h.Version), string(h.Scope)}
+		if !held[key] && (!h.Routine || h.NeedsPerson) {
 			held[key] = true
 			o.Gauge("kestrel_hold_age_seconds", "How long a version has been set aside on a line, in a plant or in the fleet.", h.Age, "version", key[0], "scope", key[1])
+		}
+		if h.NeedsPerson && !called[key] {
+			called[key] = true
+			o.Gauge("kestrel_hold_needs_person", "1 for a hold that labels have not decided in time, or that nodes ignore.", 1, "version", key[0], "scope", key[1])
 		}
 	}
 	o.Warnings(view.Warnings)

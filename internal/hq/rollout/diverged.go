@@ -170,6 +170,7 @@ func (c Rejoin) decide(d *draft) error {
 		return err
 	}
 	d.entry.Details = nil
+	d.uniteReleases(c.Plan)
 	if err := c.compare(d, d.Plan(c.Plant)); err != nil {
 		return err
 	}
@@ -186,6 +187,27 @@ func (c Rejoin) decide(d *draft) error {
 	})
 	d.say(api.ActionRejoin, "", "%s leaves its plan of epoch %d for HQ's", c.Plant, c.Plan.Epoch)
 	return nil
+}
+
+// uniteReleases keeps what another history's plan knows of the releases that HQ lists too: which of them a line has taken,
+// and which are held. A release that only the other history has is what the person has chosen to give up.
+func (d *draft) uniteReleases(theirs *plan.Plan) {
+	sameFiles := func(v plan.Version) bool { return theirs.Models[v].Digest == d.Models[v].Digest }
+	for _, model := range slices.Sorted(maps.Keys(d.Good)) {
+		d.setGood(model, func(line fleet.Line, releases []plan.Release) []plan.Release {
+			for _, r := range cmp.Or(theirs.Line(line.ID), &plan.Line{}).Track(model).Releases() {
+				if ours, passed := d.MayTake(line, model, r.Since); passed && r.Taken() && ours.Same(r) && sameFiles(r.Version) {
+					releases = d.withTaken(line, releases, ours)
+				}
+			}
+			return releases
+		})
+	}
+	for _, h := range theirs.Holds {
+		if sameFiles(h.Version) {
+			d.hold(h.Ground, h.Hold)
+		}
+	}
 }
 
 // compare says what HQ's plan changes in the plant, and refuses what a fleet file could not do unasked.
@@ -227,6 +249,9 @@ func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
 	}
 	for _, t := range without(c.Plan.Tokens, among(ours.Tokens)) {
 		d.detail("the token %s will no longer work", t.Name)
+	}
+	for _, h := range d.entry.Held {
+		d.detail("the hold of %s on %s stays", h.Version, h.Scope)
 	}
 	if len(stopped) > 0 {
 		return refused("HQ's plan has no version for %s, or leaves out nodes there, so that could stop: apply the current fleet file first, "+

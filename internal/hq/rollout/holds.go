@@ -173,14 +173,20 @@ func (d *draft) hold(ground plan.Ground, holds ...plan.Hold) {
 	d.put(p)
 }
 
-// holdUntried keeps lines on their old version until their own labels have ruled out a gross loss.
+// holdUntried keeps lines on their old version until their own labels have ruled out a gross loss. It leaves out those that
+// could never show that, for want of a comparison in shadow, and those that have had a hold of their own already.
 func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
 	var holds []plan.Hold
-	for _, line := range lines {
-		holds = append(holds, d.nextHold(plan.Hold{Version: r.Version, Since: r.Since, Scope: fleet.Scope(line)}))
+	var late []fleet.LineID
+	untried, targets := among(lines), cmp.Or(d.Targets[r.Version], &Targets{})
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		h := plan.Hold{Version: r.Version, Since: r.Since, Scope: fleet.Scope(line.ID)}
+		if untried(line.ID) && (layout{State: &d.State}).canRun(line, true) && !targets.Lines[line.ID].Back && !d.knowsHold(h) {
+			holds, late = append(holds, h), append(late, line.ID)
+		}
 	}
 	if d.hold(plan.GroundUntried, holds...); len(holds) > 0 {
-		d.detail("%s will take %s late, once their own labels rule out a gross loss", prose.Some(lines), r.Version)
+		d.detail("%s will take %s late, once their own labels rule out a gross loss", prose.Some(late), r.Version)
 	}
 }
 
@@ -230,6 +236,8 @@ func (c LiftHolds) decide(d *draft) error { //nolint:unparam // Command needs th
 type Lift struct {
 	Version plan.Version
 	Scope   fleet.Scope
+	// Seen, unless zero, is the last change that the person knew of. A later hold is not theirs to lift.
+	Seen uint64 `json:",omitempty"`
 }
 
 func (c Lift) decide(d *draft) error {
@@ -251,6 +259,11 @@ func (c Lift) decide(d *draft) error {
 		if !within(h.Hold) && h.Scope.Covers(string(c.Scope)) {
 			return refused("%s is held in all of %s: lift that", c.Version, h.Scope)
 		}
+	}
+	if c.Seen != 0 && slices.ContainsFunc(d.History[min(c.Seen, uint64(len(d.History))):], func(e *api.Entry) bool {
+		return slices.ContainsFunc(e.Held, func(h plan.Hold) bool { return h.Version == c.Version && within(h) })
+	}) {
+		return refused("%s has been held there again since you looked; look again before you lift that", c.Version)
 	}
 	d.lift(c.Version, within)
 	return nil

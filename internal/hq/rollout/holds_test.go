@@ -1,10 +1,12 @@
 package rollout
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
 
@@ -80,4 +82,44 @@ func TestRollbackToGivesNoHeldVersionToALineThatHasNone(t *testing.T) {
 	s = commit(t, s, HoldFleet{Release: s.Rollouts["v2"].Release, Seq: s.Seq})
 	s = commit(t, s, ApplyFleet{File: fleetFile(t, grid(2, 1)), Initial: "v1"})
 	answers(t, s, Rollback{Version: "v1", To: "v2", WithoutFallback: true}, "p2 will not serve v2: it is held there")
+}
+
+func TestALiftSparesAHoldThatItsGiverHasNotSeen(t *testing.T) {
+	s := shipWithout(t, founded(t, grid(1, 1)), "v2")
+	s = commit(t, s, HoldFleet{Release: s.Rollouts["v2"].Release, Seq: s.Seq})
+	if _, _, err := s.Enact(request(Lift{Version: "v2", Scope: fleet.Everything, Seen: s.Seq - 1})); !errors.Is(err, ErrRefused) {
+		t.Errorf("the lift gives %v", err)
+	}
+	answers(t, s, Lift{Version: "v2", Scope: fleet.Everything, Seen: s.Seq}, "is lifted")
+}
+
+// passed promotes v2, which no line has served, with some lines untried.
+func passed(t *testing.T, s *State, untried ...fleet.LineID) *State {
+	s = commit(t, s, start(t, "{version: v2, waves: [{on: '*', require: [p1/l1]}], gate: {min_recall: 0.5}}"))
+	j := judgement(s, "v2", gate.Advance)
+	j.Taken, j.Decision.Untried = nil, untried
+	return commit(t, s, j)
+}
+
+func TestOnlyALineThatCanCompareInShadowWaitsForItsLabels(t *testing.T) {
+	s := founded(t, "plants: [{id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: 2}, {id: l3, nodes: [{id: a, slots: 1}, {id: b, slots: 1}]}]}]")
+	if holds := passed(t, s, "p1/l2", "p1/l3").Standing(); len(holds) != 1 || holds[0].Scope != "p1/l2" {
+		t.Errorf("the holds are %v", holds)
+	}
+}
+
+func TestAPlantThatRejoinsKeepsWhatItHasTakenAndWhatIsHeld(t *testing.T) {
+	backup := passed(t, founded(t, grid(1, 3)))
+	r := backup.Rollouts["v2"].Release
+	lost := commit(t, backup, Take{Lines: map[fleet.LineID]plan.Epoch{"p1/l1": r.Since, "p1/l2": r.Since}})
+	lost = commit(t, lost, Heard{Plant: "p1", Local: plan.Hold{Version: "v2", Since: r.Since, Scope: "p1/l2"}.Local(plan.GroundSurge)})
+	s, _ := New("test", plan.Digest{1}).Restore(backup, RescueStep{What: "restored"}, true)
+	s = commit(t, s, Open{Run: 7})
+	theirs := lost.Plan("p1")
+	s = answers(t, s, Rejoin{Divergence: Divergence{Plant: "p1", Plan: theirs, Points: []plan.Point{theirs.Point()}}}, "the hold of v2 on p1/l2 stays")
+	for line, want := range map[fleet.LineID]plan.Version{"p1/l1": "v2", "p1/l2": "v2", "p1/l3": "v1"} {
+		if head := s.Releases(fleet.TrackID{Line: line}).Head(); head.Version != want || s.HeldOn(line, r) != (line == "p1/l2") {
+			t.Errorf("%s has the head %s, with the holds %v", line, head.Version, s.Holds)
+		}
+	}
 }

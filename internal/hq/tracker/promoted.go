@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/prose"
 )
 
 // totals is the leader's knowledge of the plants' tallies of each version, in rollouts and after them.
@@ -143,76 +141,6 @@ func fleetOf(s *rollout.State, r plan.Release, plants quality.Plants) *gate.Flee
 	f.Holds, f.Lifted = s.HoldsOn(r)
 	f.Holds = slices.DeleteFunc(f.Holds, func(h plan.HoldRecord) bool { return h.Scope != fleet.Everything })
 	return &f
-}
-
-func liftOnLabels(v plan.Version, holds []plan.Hold) rollout.Request {
-	return rollout.Request{By: api.ByGate, Reason: "labels on the parts since the hold rule out the loss", Command: rollout.LiftHolds{Version: v, Holds: holds}}
-}
-
-// liftsDue returns the lifts that plants ask for. Only a fresh agent counts.
-func (t *Tracker) liftsDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
-	byVersion := map[plan.Version][]plan.Hold{}
-	for id, p := range t.plants {
-		for _, g := range p.agents {
-			if len(g.Lifts) == 0 || !t.contact(s, p, g.taken, now).Fresh() {
-				continue
-			}
-			for _, h := range g.Lifts {
-				if h.Scope != fleet.Everything && fleet.Scope(id).Covers(string(h.Scope)) && s.HeldBy(h, s.Epoch) {
-					byVersion[h.Version] = append(byVersion[h.Version], h)
-				}
-			}
-		}
-	}
-	for _, v := range slices.Sorted(maps.Keys(byVersion)) {
-		due = append(due, liftOnLabels(v, byVersion[v]))
-	}
-	return due
-}
-
-// holds describes the holds that cover one of some lines, the longest first.
-func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, now time.Duration) (all []api.Hold) {
-	plants := map[fleet.Scope]bool{fleet.Everything: true}
-	for line := range lines {
-		plants[fleet.Scope(line.Plant())] = true
-	}
-	for _, h := range s.Standing() {
-		if !plants[h.Scope] && lines[fleet.LineID(h.Scope)] == "" {
-			continue
-		}
-		if h.Ground == plan.GroundUntried && t.rests(s, s.NameOf(h.Version), h.Scope) {
-			continue // no label can come, and nobody need act
-		}
-		since := s.HeldSince(h)
-		age := max(0, t.wall(now).Sub(since))
-		row := api.Hold{Version: h.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried, NeedsPerson: age >= 24*time.Hour}
-		row.Scope, row.Reason = h.Scope, fmt.Sprintf("%s %s, so the version before it serves", h.Version, h.Ground.Words(h.Class))
-		if old := t.ignoring(s, h); len(old) > 0 {
-			row.NeedsPerson = true
-			row.Reason += fmt.Sprintf(", except on %s: release 3 ignores this hold, so upgrade them or run 'kestrel rollback %s'", prose.Some(old), h.Version)
-		}
-		if age >= 24*time.Hour {
-			row.Reason += fmt.Sprintf("; a day's labels have not decided: have the parts in 'kestrel plant queue' labelled twice, or run 'kestrel rollback %s' or 'kestrel rollout lift'", h.Version)
-		}
-		all = append(all, row)
-	}
-	slices.SortStableFunc(all, func(a, b api.Hold) int { return a.Since.Compare(b.Since) })
-	return all
-}
-
-// ignoring returns the nodes of release 3 that were last heard to serve a held release that their line has taken.
-func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (old []fleet.NodeID) {
-	for line := range s.Fleet.Lines(h.Scope) {
-		if !slices.ContainsFunc(s.Fallbacks(fleet.TrackID{Line: line.ID}), func(r plan.Release) bool { return h.Covers(line.ID, r) }) {
-			continue
-		}
-		for _, listed := range line.Nodes {
-			if n := t.node(listed.ID); n.Serving == h.Version && n.Since == 0 {
-				old = append(old, listed.ID)
-			}
-		}
-	}
-	return old
 }
 
 // QualityDue returns the tallies to commit, if any are due. One that fails needs no retry.

@@ -74,7 +74,7 @@ var actions = map[string]action{
 		return hq.Skip(ctx, s.Version, s.Scope, o)
 	}},
 	lift: {describeLift, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
-		return hq.Lift(ctx, s.Version, s.Scope, o)
+		return hq.LiftAs(ctx, s.Version, api.LiftRequest{Options: o, Scope: s.Scope, Seen: s.Seen})
 	}},
 }
 

@@ -1,0 +1,140 @@
+package tracker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
+)
+
+func liftOnLabels(v plan.Version, holds []plan.Hold) rollout.Request {
+	return rollout.Request{By: api.ByGate, Reason: "labels on the parts since the hold rule out the loss", Command: rollout.LiftHolds{Version: v, Holds: holds}}
+}
+
+// liftsDue returns the lifts that plants ask for. Only a fresh agent counts.
+func (t *Tracker) liftsDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
+	byVersion := map[plan.Version][]plan.Hold{}
+	for id, p := range t.plants {
+		for _, g := range p.agents {
+			if len(g.Lifts) == 0 || !t.contact(s, p, g.taken, now).Fresh() {
+				continue
+			}
+			for _, h := range g.Lifts {
+				if h.Scope != fleet.Everything && fleet.Scope(id).Covers(string(h.Scope)) && s.HeldBy(h, s.Epoch) {
+					byVersion[h.Version] = append(byVersion[h.Version], h)
+				}
+			}
+		}
+	}
+	for _, v := range slices.Sorted(maps.Keys(byVersion)) {
+		due = append(due, liftOnLabels(v, byVersion[v]))
+	}
+	return append(due, t.liftsForRelease3(s, now)...)
+}
+
+// holds describes the holds that cover one of some lines, the longest first.
+func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, now time.Duration) (all []api.Hold) {
+	plants := map[fleet.Scope]bool{fleet.Everything: true}
+	for line := range lines {
+		plants[fleet.Scope(line.Plant())] = true
+	}
+	for _, h := range s.Standing() {
+		if !plants[h.Scope] && lines[fleet.LineID(h.Scope)] == "" {
+			continue
+		}
+		if h.Ground == plan.GroundUntried && t.rests(s, s.NameOf(h.Version), h.Scope) {
+			continue // no label can come, and nobody need act
+		}
+		since := s.HeldSince(h)
+		age := max(0, t.wall(now).Sub(since))
+		row := api.Hold{Version: h.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried}
+		row.Scope, row.Reason = h.Scope, fmt.Sprintf("%s %s, so the version before it serves", h.Version, h.Ground.Words(h.Class))
+		if old := t.ignoring(s, h); len(old) > 0 {
+			row.NeedsPerson = true
+			row.Reason += fmt.Sprintf(", except on %s: release 3 ignores this hold, so upgrade them or run 'kestrel rollback %s'", prose.Some(old), h.Version)
+		}
+		if why := t.undecided(s, h, age, now); why != "" {
+			row.NeedsPerson = true
+			row.Reason += fmt.Sprintf("; %s, or run 'kestrel rollback %s' or 'kestrel rollout lift'", why, h.Version)
+		}
+		all = append(all, row)
+	}
+	slices.SortStableFunc(all, func(a, b api.Hold) int { return a.Since.Compare(b.Since) })
+	return all
+}
+
+// ignoring returns the nodes of release 3 that were last heard to serve a held release that their line has taken.
+func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (old []fleet.NodeID) {
+	for line := range s.Fleet.Lines(h.Scope) {
+		if !slices.ContainsFunc(s.Fallbacks(fleet.TrackID{Line: line.ID}), func(r plan.Release) bool { return h.Covers(line.ID, r) }) {
+			continue
+		}
+		for _, listed := range line.Nodes {
+			if n := t.node(listed.ID); n.Serving == h.Version && n.Since == 0 {
+				old = append(old, listed.ID)
+			}
+		}
+	}
+	return old
+}
+
+// undecided says why a hold of that age needs a person, or returns "".
+func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, age, now time.Duration) string {
+	const day = 24 * time.Hour
+	routine := h.Ground == plan.GroundUntried
+	switch {
+	case age < time.Hour, routine && !t.hearsAny(s, h.Scope, now):
+	case !routine && gate.MarksGoUnlabelled(t.talliesOf(s, h.Hold)):
+		return "under a tenth of the marked parts get a label, so labels may never decide: have those parts labelled"
+	case age >= day:
+		return "a day's labels have not decided: have the parts in 'kestrel plant queue' labelled twice"
+	}
+	return ""
+}
+
+func (t *Tracker) hearsAny(s *rollout.State, scope fleet.Scope, now time.Duration) bool {
+	for line := range s.Fleet.Lines(scope) {
+		if slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return new(t.Node(s, n.ID, now)).Known() }) {
+			return true
+		}
+	}
+	return false
+}
+
+// talliesOf returns the counts of a held release in the plants that the hold touches.
+func (t *Tracker) talliesOf(s *rollout.State, h plan.Hold) (all []health.Tally) {
+	plants := t.totals.Plants(s.Quality, h.Version)
+	for id := range plants {
+		if h.Scope == fleet.Everything || fleet.Scope(id).Covers(string(h.Scope)) {
+			all = append(all, plants.Of(id, plan.Release{Version: h.Version, Since: h.Since})...)
+		}
+	}
+	return all
+}
+
+// liftsForRelease3 frees the lines that were held unheard, and whose agents turn out to run release 3. Those clear no hold.
+func (t *Tracker) liftsForRelease3(s *rollout.State, now time.Duration) (due []rollout.Request) {
+	for _, h := range s.Holds {
+		p := t.plants[fleet.LineID(h.Scope).Plant()]
+		if h.Ground != plan.GroundUntried || h.Ended != 0 || p == nil {
+			continue
+		}
+		var heard, upgraded bool
+		for _, g := range p.agents {
+			heard, upgraded = heard || t.contact(s, p, g.taken, now).Fresh(), upgraded || g.Copy != nil
+		}
+		if heard && !upgraded && slices.Contains(s.Standing(), h) {
+			lift := rollout.LiftHolds{Version: h.Version, Holds: []plan.Hold{h.Hold}}
+			due = append(due, rollout.Request{By: api.ByGate, Reason: "its agents run release 3, which cannot weigh a line's own labels", Command: lift})
+		}
+	}
+	return due
+}
