@@ -27,7 +27,7 @@ var lineMutants = []mutant{
 	{"a mate that has just returned is not relied on", "node/swap/mates.go", "const handover = 300 * time.Millisecond", "const handover = 0"},
 	{"a slow rollback widens the cap", "node/swap/turn.go", "	if !t.rolledBack() {\n		return 0", "	if true {\n		return 0"},
 	{"the cap widens no more than it must", "node/swap/turn.go", "if rounds < 1 {", "if true {"},
-	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: d.raise(), Unwatched: true,", "Since: d.raise(),"},
+	{"a rollback's target is not compared", "hq/rollout/redirect.go", "Since: since, Unwatched: true,", "Since: since,"},
 	{"a node stays on its candidate when its mate goes", "node/swap/serve.go", "c.Version != t.serving && !c.Late", "!c.Late"},
 	{"a first load needs a mate that stays", "node/swap/reasons.go", "{need: situation.oneMateIfAny}", "{need: func(situation) int { return 0 }}"},
 	{"a load on a one-slot node proves nothing for the others", "node/swap/mates.go", "return !mate.OneSlot && slices.Contains(t.lastWordOf", "return slices.Contains(t.lastWordOf"},
