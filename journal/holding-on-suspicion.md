@@ -43,7 +43,7 @@ and all of HQ's reasoning about recounts and backlogs are gone.
 Without second looks a withdrawal comes later, since it waits for parts judged under the hold, on which inspectors may lean. Six lines that fall to 0.90 took 2,345 labelled defects, against 765, and we raised
 that test's bound from 2,000 to 3,000. The old version serves for most of that time. The allowance for leaning fell from 4% to 2%, which is a [known issue](../docs/known-issues.md#the-gate).
 
-With right labels on uniform lines, several rates got worse, and an equal version with defects in runs of 20 is now withdrawn in 2.5% of waves. We saw that only on the last seed, and did not find the cause.
+With right labels on uniform lines, several rates got worse, and an equal version with defects in runs of 20 is now withdrawn in 2.5% of waves. We saw that only on the last seed, and did not find the cause. [Mending the rules](mending-the-gates-rules.md) has the causes, and what became of these costs.
 
 ## What stays impossible
 

@@ -63,7 +63,7 @@ type lab struct {
 	secondLooks bool
 	// markedRate is how often it labels a marked pass, for each time that it labels a rejected disagreement.
 	markedRate float64
-	// lean is that of its sums.
+	// lean bounds that of its inspectors while the new version served.
 	lean float64
 }
 
@@ -82,6 +82,15 @@ func labOf(served, held *health.Counts) lab {
 		secondLooks: new(sumOf(&all)).secondLooks(),
 		markedRate:  min(1, rate(&served.OnlyIncumbent, &held.OnlyCandidate)/rate(&served.OnlyCandidate, &held.OnlyIncumbent)),
 	}
+}
+
+// leanAfter returns the lean to allow for under a hold. Other inspectors may be at work by then, so what was measured counts
+// only if labels showed the loss before the hold too, when leaning could not feign it.
+func (l lab) leanAfter(labelsRang bool) float64 {
+	if labelsRang {
+		return l.lean
+	}
+	return mostLean
 }
 
 // signs reads a tally, for all defects or for one class.

@@ -38,6 +38,24 @@ func TestFalseRejectsExcuseNoBlindVersion(t *testing.T) {
 	}
 }
 
+// Defects are rare, and the version sheds false rejects as it goes blind, so wrong labels could explain much of its loss.
+func TestAPlantThatGoesBlindAndShedsFalseRejectsWithdrawsWithinAnHour(t *testing.T) {
+	for name, c := range map[string]struct{ before, after []lot }{
+		"0.04% defects": {[]lot{{9, caughtDefect}, {60, jointReject}}, []lot{{9, lostDefect}, {60, droppedReject}}},
+		"0.15% defects": {[]lot{{35, caughtDefect}, {240, jointReject}}, []lot{{35, lostDefect}, {240, droppedReject}}},
+		"second looks":  {[]lot{{12, caughtDefect}, {240, jointReject}}, []lot{{12, confirmed(lostDefect)}, {240, droppedReject}}},
+		"half blind": {
+			[]lot{{7, caughtDefect}, {240, jointReject}}, []lot{{3, confirmed(lostDefect)}, {4, caughtDefect}, {120, droppedReject}, {120, jointReject}},
+		},
+	} {
+		s := newSite(10)
+		s.run(6, 10, append(c.before, lot{24000, cleanPass})...)
+		if s.run(6, 10, append(c.after, lot{24000, cleanPass})...); !slices.Contains(s.story, "withdraw p01") {
+			t.Errorf("%s: the story is %q", name, s.story)
+		}
+	}
+}
+
 // The version has half the false rejects, so nearly all disagreements were lost parts already.
 func TestALineWithFewerFalseRejectsIsHeldOnceItPassesEveryPart(t *testing.T) {
 	s := newSite(8)

@@ -44,11 +44,13 @@ func (f *Fleet) Judge() Verdict {
 func (f *Fleet) judge() (v Verdict) {
 	all := f.sums(func(*health.Tally) bool { return true })
 	labs := f.labs()
-	v.Withdraw = all.proof(f.AllowedLoss, labs)
+	whole, secondLooks := f.history("", labs), !slices.ContainsFunc(labs, func(l lab) bool { return !l.secondLooks })
+	labelsRing := whole.labelAlarm(fleetLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks)
+	v.Withdraw = all.proof(f.AllowedLoss, labs, labelsRing)
 	for _, h := range f.Holds {
 		held := f.sums(func(t *health.Tally) bool { return t.Epoch >= h.Began })
 		if v.Withdraw == nil {
-			v.Withdraw = held.proof(f.AllowedLoss, labs)
+			v.Withdraw = held.proof(f.AllowedLoss, labs, labelsRing || h.Ground == plan.GroundDoubtfulLoss)
 		}
 		if rulesOutLoss(fleetLevelOf(h.Class).allowing(f.AllowedLoss).cleared(), held.of(h.Class)...).odds >= suspicion {
 			v.Lifts = append(v.Lifts, h.Hold)
@@ -57,13 +59,12 @@ func (f *Fleet) judge() (v Verdict) {
 	if len(f.Holds) > 0 {
 		return v
 	}
-	whole, secondLooks := f.history("", labs), !slices.ContainsFunc(labs, func(l lab) bool { return !l.secondLooks })
 	// False rejects that drift in the whole fleet look like a small loss. Labels have shown that of a version that was held before.
 	surge := fleetLevel.surge
 	if answersOn(f.Lifted, fleet.Everything, "").own != nil {
 		surge = plantLevel.surge
 	}
-	if whole.labelAlarm(fleetLevel.allowing(f.AllowedLoss).slack, &whole, nil, secondLooks) {
+	if labelsRing {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundDoubtfulLoss, ""))
 	} else if whole.surgeAlarm(surge, hour) {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundSurge, ""))
@@ -158,11 +159,11 @@ func fleetLevelOf(class string) level {
 }
 
 // proof returns the loss that the sums prove, of all defects or of a class, or nil.
-func (p plantSums) proof(allowed float64, labs []lab) *Charge {
+func (p plantSums) proof(allowed float64, labs []lab, labelsRang bool) *Charge {
 	for _, class := range append([]string{""}, p.classes()...) {
 		l, sums := fleetLevelOf(class).allowing(allowed), p.of(class)
 		for i := range sums {
-			sums[i].lean = labs[i].lean
+			sums[i].lean = labs[i].leanAfter(labelsRang)
 		}
 		if w := showsLoss(l.tolerated, sums...); w.odds >= l.proof {
 			return provenLoss(fleet.Everything, class, w.balance)

@@ -22,6 +22,17 @@ func TestAHoldsSumAllowsOnlyForTheLeanThatItsLabMayHave(t *testing.T) {
 	}
 }
 
+// The hold is for fewer rejects alone, and the inspectors who come after it lean by four points.
+func TestALeanThatBeginsUnderAHoldWithdrawsNothing(t *testing.T) {
+	s := newSite(1)
+	common := []lot{{300, caughtDefect}, {240000, cleanPass}}
+	s.run(144, 1, append(common, lot{1000, addedReject}, lot{1000, droppedReject})...)
+	s.run(1, 1, append(common, lot{1000, droppedReject})...)
+	if s.run(144, 1, append(common, lot{1000, addedReject}, lot{960, droppedReject}, lot{40, lostDefect})...); !slices.Equal(s.story, []string{"hold p01"}) {
+		t.Errorf("got %q", s.story)
+	}
+}
+
 func TestACarelessShiftHoldsNothing(t *testing.T) {
 	s := newSite(1)
 	for _, wrong := range []int64{10, 50} {

@@ -91,7 +91,7 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 	}
 	v.lab = labOf(&served, &held)
 	// A rollout begins with every scope held, so the sums since then may withdraw the version at any time.
-	v.seekProof(fleet.Scope(r.Plant), func(line *lineView) health.Tally { return line.all })
+	v.seekProof(fleet.Scope(r.Plant), mostLean, func(line *lineView) health.Tally { return line.all })
 	for _, h := range r.Holds {
 		v.judgeHold(h)
 	}
@@ -112,9 +112,9 @@ func (v *plantView) pool(sumOf func(*lineView) health.Tally) health.Tally {
 
 // seekProof withdraws the version if the sums of a line or of the plant, or of any line in it, prove a loss.
 // Where that may be the loss of a release that was missed, it holds the scope, until somebody has lifted such a hold.
-func (v *plantView) seekProof(scope fleet.Scope, of func(*lineView) health.Tally) {
+func (v *plantView) seekProof(scope fleet.Scope, lean float64, of func(*lineView) health.Tally) {
 	try := func(scope fleet.Scope, class string, l level, lag plan.Lag, s sum) {
-		s.lean = v.lab.lean
+		s.lean = lean
 		switch w := showsLoss(l.tolerated, s); {
 		case w.odds < l.proof, v.unwatched, v.onlyFloors():
 		case !lag.Skips:
@@ -158,7 +158,7 @@ func since(counts func(*lineView, *slice) bool) func(*lineView) health.Tally {
 func (v *plantView) judgeHold(h plan.HoldRecord) {
 	recorded := func(_ *lineView, s *slice) bool { return h.Began != 0 && s.Now.Epoch >= h.Began }
 	// A plant that is cut off gets no new epoch. It goes by when the old version took over.
-	v.seekProof(h.Scope, since(func(line *lineView, s *slice) bool { return recorded(line, s) || s.Shadow && s.From >= line.served }))
+	v.seekProof(h.Scope, v.lab.leanAfter(h.Ground == plan.GroundDoubtfulLoss), since(func(line *lineView, s *slice) bool { return recorded(line, s) || s.Shadow && s.From >= line.served }))
 	if h.Began != 0 && h.Scope != fleet.Everything && v.clears(h, since(recorded)) {
 		v.Lifts = append(v.Lifts, h.Hold)
 	}

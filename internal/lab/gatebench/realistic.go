@@ -255,7 +255,8 @@ func holdRows() (rows []row) {
 		add("stop recall 0.96", wholeRollout, 0.96, nil, target{passed, 5})
 		add("stop a model that is blind on one line", wholeRollout, 0, []change{onlyIn("p24/l25")}, target{passed, 1})
 		add("a sound week", fleetWeek, 0.98, []change{allWeek}, target{rolledBack, 1}, target{falselyHeld, 0.5})
-		add("a week of drift, where inspectors lean", fleetWeek, 0.98, []change{allWeek, driftingRejects, leaning, byShift}, target{rolledBack, 1}, target{falselyHeld, none})
+		add("a week of drift, where inspectors lean", fleetWeek, 0.98, []change{allWeek, driftingRejects, leaning}, target{rolledBack, 1}, target{falselyHeld, none})
+		add("the same, where they lean by up to five points", fleetWeek, 0.98, []change{allWeek, driftingRejects, leaning, byShift}, target{rolledBack, none})
 	}
 	return rows
 }
