@@ -24,6 +24,7 @@ The cost: after a promotion, HQ's watch keeps the counts of a line that is retir
 
 Each agent dated parts by its own clock, so HQ could never mix two agents' stretches, and had to guess which of one's the other lacked. A stretch is now named by the earliest time in the part's records,
 which is its node's. Every agent reads that alike, also on a new disk. HQ keeps the fuller tally of each stretch, and knows nothing of agents. The tally says separately when that was on the plant's clock.
+We first took that date as it came. On real processes nothing counted twice, but a period jumped by 48 hours with whichever agent had spoken last, and the fleet's alarms go by those dates. HQ now takes the middle of the nodes' clock, the agent's and its own.
 
 | Also weighed | Why not |
 |---|---|

@@ -42,7 +42,7 @@ type Agent struct {
 	Lifts []plan.Hold `json:"lifts,omitempty"`
 	// Witness has HQ keep the nodes' starts.
 	Witness Witness `json:"witness,omitzero"`
-	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and decides nothing.
+	// ClockUnix is the agent's wall clock in seconds. It serves to report skew, and to take that out of the tallies' spans.
 	ClockUnix int64 `json:"clock_unix"`
 	// Mark and Run tell which history the plan of that epoch belongs to.
 	Mark plan.Mark  `json:"mark,omitempty"`

@@ -163,3 +163,21 @@ func TestHQsWatchAllowsEachPlantTheLossOfItsOwnFile(t *testing.T) {
 		}
 	}
 }
+
+// The fleet's alarms take a plant's newest stretch for the present.
+func TestOneWrongClockMovesNoStretch(t *testing.T) {
+	const wrong = 48 * 60
+	for name, c := range map[string]struct{ nodes, agent int64 }{"the nodes'": {wrong, 0}, "the agent's": {0, wrong}, "HQ's": {wrong, wrong}} {
+		s := promoted(t, standardFleet, "{}")
+		tally, agent := s.losses("p01", 0, 100), s.agentOf("p01")
+		want := tally.Span.From + min(c.nodes, c.agent)
+		tally.Stretch.From += c.nodes
+		tally.Span.From += c.agent
+		agent.ClockUnix = s.wall.Unix() + 60*c.agent
+		s.send("p01", 2, health.Report{Agent: agent, Tallies: []health.Tally{tally}})
+		got := s.tracker.UnsavedQuality(s.state).Tallies
+		if last := got[len(got)-1]; last.Key != tally.Key || last.Span.From != want {
+			t.Errorf("with %s clock wrong, the stretch is off by %d minutes", name, last.Span.From-want)
+		}
+	}
+}

@@ -65,7 +65,7 @@ type Arrival struct {
 	Report health.Report
 	// Plan is the plan that the agent showed, once its signature has been checked.
 	Plan *plan.Plan
-	// Wall is the leader's wall clock. It serves only to report skew.
+	// Wall is the leader's wall clock. It serves only to find an agent's skew.
 	Wall time.Time
 }
 
@@ -134,7 +134,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	}
 	t.takeTallies(s, a, now)
 	t.takeReferences(s, a, now)
-	t.takeTotals(s, a)
+	t.takeTotals(s, t.redated(a))
 	t.noteClones(s, a, now)
 }
 
