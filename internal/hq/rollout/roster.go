@@ -55,10 +55,8 @@ func (c ApplyFleet) decide(d *draft) error {
 		return err
 	}
 	names := slices.Sorted(maps.Keys(listed))
-	for _, model := range names {
-		if err := d.initialise(model, listed[model], initials[model]); err != nil {
-			return err
-		}
+	if err := d.initialiseAll(listed, initials); err != nil {
+		return err
 	}
 	if len(d.patches) == 0 {
 		d.say(api.ActionApplyFleet, "", "the fleet is already as the file says")
@@ -185,6 +183,43 @@ func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best pla
 		best[i].DoubtCleared = false // that is about the neighbour's own references
 	}
 	return best
+}
+
+// initialiseAll decides each name on a draft that has only its own versions, and joins the patches. A patch copies each
+// map that it touches, so one for each of 2,000 names would hold up rollbacks for seconds.
+func (d *draft) initialiseAll(listed map[fleet.ModelName][]fleet.Line, initials map[fleet.ModelName]plan.Version) error {
+	versions := map[fleet.ModelName]map[plan.Version]api.ModelRecord{}
+	for model := range listed {
+		versions[model] = map[plan.Version]api.ModelRecord{}
+	}
+	for v, m := range d.Models {
+		if own := versions[m.Name]; own != nil {
+			own[v] = m
+		}
+	}
+	all := Patch{
+		Models: map[plan.Version]api.ModelRecord{}, Recorded: map[fleet.LineID]bool{},
+		First: map[plan.Version]plan.Epoch{}, FirstGood: map[plan.Version]plan.Epoch{},
+	}
+	for _, model := range slices.Sorted(maps.Keys(listed)) {
+		one := draft{State: d.State, entry: d.entry, raised: d.raised}
+		one.Models, one.Good = versions[model], ByTrack[[]plan.Release]{model: d.Good[model]}
+		if err := one.initialise(model, listed[model], initials[model]); err != nil {
+			return err
+		}
+		d.entry, d.Epoch, d.raised = one.entry, one.Epoch, one.raised
+		for _, p := range one.patches {
+			all.Good = append(all.Good, p.Good...)
+			maps.Copy(all.Models, p.Models)
+			maps.Copy(all.Recorded, p.Recorded)
+			maps.Copy(all.First, p.First)
+			maps.Copy(all.FirstGood, p.FirstGood)
+		}
+	}
+	if len(all.Good) > 0 {
+		d.put(all)
+	}
+	return nil
 }
 
 // initialise gives a good version to those of a name's lines that have none.
