@@ -112,7 +112,7 @@ func groupTable(p *page, title string, nodes []api.NodeStatus, groupOf func(flee
 			}
 		}
 		serving := plain.of("%s", c.Serving())
-		if len(c.Versions) == 0 {
+		if len(c.Versions)+c.Parked == 0 {
 			serving = alarm.of("unknown for %s", words.Seconds(c.Heard))
 		}
 		if row = append(row, serving); note != nil {

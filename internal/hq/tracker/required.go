@@ -131,14 +131,12 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		}
 		// A report from before the wave began may show the same version from an earlier rollout.
 		// A node that is not current may still show the candidate, but is on its way back from it.
-		runs := n.Known() && n.Report.Epoch >= r.Began[wave-1] && n.Report.State == health.Current &&
-			(n.Report.Serving == r.Version || shadow && n.Report.Second == r.Version)
+		current := n.Known() && n.Report.Epoch >= r.Began[wave-1] && n.Report.State == health.Current
+		runs := current && (n.Report.Serving == r.Version || shadow && n.Report.Second == r.Version)
 		if runs {
 			in.running[wave-1]++
 		}
-		// A node that makes another product now is like one that is off shift: it owes fresh reports, and its line a soak.
-		rests := heard.parks && n.Known() && n.Report.Epoch >= r.Began[wave-1] && n.Report.State == health.Current && !n.Report.Track("").InUse()
-		allWell = in.checkNode(n, runs || rests, counted) && allWell
+		allWell = in.checkNode(n, runs || in.rests(heard, current), counted) && allWell
 		complete = min(complete, counted)
 		failed := in.failedToLoad(n)
 		anyFailed = anyFailed || failed
@@ -168,6 +166,11 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			return fmt.Sprintf("%s has judged no parts with %s for %s", line, r.Version, roughly(in.age(after, in.now)))
 		})
 	}
+}
+
+// rests reports whether a node makes another product now. Like one that is off shift, it owes fresh reports, and its line a soak.
+func (in *inspection) rests(n *node, current bool) bool {
+	return current && n.parks && !n.Track(in.model).InUse()
 }
 
 // cannotRun reports whether a required node need only be heard from: a hold has put its plant in shadow, which it cannot run.

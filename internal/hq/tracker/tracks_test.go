@@ -243,8 +243,8 @@ func TestStatusShowsEachNameThatIsNotParked(t *testing.T) {
 func TestANameGetsItsFirstVersionAsALineDoes(t *testing.T) {
 	h := newWorks(t)
 	h.runs("p01/l01", "a1")
-	apply := func(old, new string) rollout.ApplyFleet {
-		return rollout.ApplyFleet{File: h.file(strings.Replace(worksFile, old, new, 1)), InUse: h.tracker.InUse(h.s, h.now)}
+	apply := func(old, next string) rollout.ApplyFleet {
+		return rollout.ApplyFleet{File: h.file(strings.Replace(worksFile, old, next, 1)), InUse: h.tracker.InUse(h.s, h.now)}
 	}
 	h.wantRefusal(apply("[a, b, c]", "[b, c]"), "--retire p01/l01")
 	h.do(apply("[a, b, c]", "[a, c, d]"))

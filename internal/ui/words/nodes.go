@@ -40,6 +40,8 @@ type Census struct {
 	Nodes    int
 	States   map[health.State]int
 	Versions map[plan.Version]int
+	// Parked counts the nodes that wait for a station to ask for one of their models.
+	Parked int
 	// Heard is the age of the newest report.
 	Heard float64
 }
@@ -61,7 +63,9 @@ func TakeCensus(nodes []api.NodeStatus) Census {
 
 func (c *Census) count(n api.NodeStatus) {
 	versions := n.Versions()
-	if len(versions) == 0 {
+	if len(versions) == 0 && n.Models != nil && n.State == health.Current {
+		c.Parked++
+	} else if len(versions) == 0 {
 		c.Versions[""]++
 	}
 	for _, v := range versions {
@@ -84,6 +88,9 @@ func (c Census) Serving() string {
 	}
 	if len(c.Versions) > mostVersionsNamed {
 		parts = append(parts, fmt.Sprintf("%d versions", len(c.Versions)-len(parts)))
+	}
+	if c.Parked > 0 {
+		parts = append(parts, fmt.Sprintf("%d parked", c.Parked))
 	}
 	return strings.Join(parts, ", ")
 }
