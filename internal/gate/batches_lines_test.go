@@ -106,3 +106,20 @@ func TestNoLinesTallyLeavesAfterThePromotion(t *testing.T) {
 		t.Errorf("HQ gets %+v", all)
 	}
 }
+
+// A station sends a part again, and its second verdict is from the next wave.
+func TestAPartThatMovesLeavesBothTalliesInTens(t *testing.T) {
+	l := newLine(&Watch{}, "p01/a")
+	l.add(3*health.Batch, 0, caughtDefect)
+	for _, part := range l.all[:25] {
+		for _, tally := range l.tallies() {
+			if c := tally.Counts.Both; c.Judged%health.Batch != 0 || c.Labelled%health.Batch != 0 {
+				t.Fatalf("this has left: %+v", c)
+			}
+		}
+		l.Update(part, with(part, func(o *Observation) { o.Epoch, o.Wave = 8, 2 }))
+	}
+	if c := plantTally(t, l.Watch).Counts.Both; c.Judged != 3*health.Batch || c.Labelled != c.Judged {
+		t.Errorf("HQ has %+v", c)
+	}
+}

@@ -48,7 +48,7 @@ func figuresOf(t *health.Tally, usual *health.Counts) Figures {
 	}
 	c := cells[:]
 	f := Figures{All: Counts{
-		parts: float64(t.Counts.Total().Judged), labels: float64(t.Labels),
+		parts: float64(t.Counts.Total().Judged), labels: float64(t.Counts.Total().Labelled),
 		newRejects: at(compared, good, c, both, onlyNew), oldRejects: at(compared, good, c, both, onlyOld),
 		allRejects: at(rejects, good, c, both, onlyNew, rejected),
 		audited:    at(all, defective, c, both, onlyOld, onlyNew, neither, rejected, passed), missed: at(all, defective, c, onlyOld, neither, passed),

@@ -154,6 +154,9 @@ func TestACorrectionStaysInThePeriodOfItsPart(t *testing.T) {
 	if rows := h.rows(api.QualityQuery{}); len(rows) != 2 || rows[0].Defects != 70 || rows[0].FalseRejects.Value != 39.0/930 || !reflect.DeepEqual(rows[1], before[1]) {
 		t.Errorf("the rows are %+v", rows)
 	}
+	if labels := h.rows(api.QualityQuery{})[0].Labels; labels != before[0].Labels {
+		t.Errorf("corrections have made %d labelled parts of %d", labels, before[0].Labels)
+	}
 }
 
 func TestCountsStayWithTheStageOfTheirParts(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 )
 
 // begun returns the standard fleet with a rollout of v2 that has the given waves and gate.
@@ -174,7 +175,7 @@ func TestOneWrongClockMovesNoStretch(t *testing.T) {
 		tally.Stretch.From += c.nodes
 		tally.Span.From += c.agent
 		agent.ClockUnix = s.wall.Unix() + 60*c.agent
-		s.send("p01", 2, health.Report{Agent: agent, Tallies: []health.Tally{tally}})
+		s.tracker.Exchange(s.state, tracker.Arrival{Plant: "p01", Agent: 2, Wall: s.wall, Report: health.Report{Agent: agent, Tallies: []health.Tally{tally}}}, s.now)
 		got := s.tracker.UnsavedQuality(s.state).Tallies
 		if last := got[len(got)-1]; last.Key != tally.Key || last.Span.From != want {
 			t.Errorf("with %s clock wrong, the stretch is off by %d minutes", name, last.Span.From-want)
