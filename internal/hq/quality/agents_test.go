@@ -70,3 +70,14 @@ func TestPeriodsGoByThePlantsClockWhereTheNodesAreWrong(t *testing.T) {
 		t.Errorf("the rows are %+v", rows)
 	}
 }
+
+func TestAPeriodWithoutLabelsHasNoRateAlthoughItsPlantSendsThem(t *testing.T) {
+	h, a := newHQ(t), agent{}
+	a.count(0, 1, gate.Good)
+	a.count(5*time.Minute, 1, gate.Unlabelled)
+	a.report(h)
+	h.wait(time.Minute)
+	if rows := h.rows(api.QualityQuery{}); len(rows) != 2 || rows[0].FalseRejects == nil || rows[1].FalseRejects != nil || rows[1].OldFalseRejects != nil {
+		t.Errorf("the rows are %+v", rows)
+	}
+}

@@ -111,6 +111,9 @@ func (c Counts) describe(row api.Quality) api.Quality {
 	row.Defects, row.Lost, row.Gained = c[defects], c[lost], c[gained]
 	row.Recall, row.OldRecall = share(c[defects]-c[lost], c[defects]), share(c[defects]-c[gained], c[defects])
 	row.AuditedRecall = share(c[audited]-c[missed], c[audited])
+	if row.Labels == 0 { // its good parts are estimated from the plant's usual rate of labels, and count only in longer periods
+		return row
+	}
 	// Where there is a comparison, both rates are of the same parts.
 	row.FalseRejects = cmp.Or(share(c[newRejects], c[goods]), share(c[allRejects], c[allGoods]))
 	row.OldFalseRejects = share(c[oldRejects], c[goods])
