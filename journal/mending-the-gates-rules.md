@@ -9,6 +9,7 @@ We looked for each cause. Figures here are from the tuning seed, 21. [The manual
 |---|---|---|---|---|
 | An equal version with runs of 20 is withdrawn | The run factor was 9, not 20. The estimate of a line's pace took the step over parts that had come out of order for a break, shrank, and so took more steps for breaks | Parts that have added no time lengthen the next step that counts as work | 4 of 400 | 0 of 400; factor 13 |
 | | 48 places do not span a run of 80 | 80 places | factor 13 | 17 |
+| So is one with runs of 100, which no bench had tried | The ring that measures chance lay within the run, and cancelled it | Among five or more like defects the gap widens fivefold, twice at most | 44 of 100 | 0 of 200 |
 | Recall 0.96 waits for days, and 0.90 is stopped late | The allowance for one careless inspector took 0.5% of all good lost parts. That added a point to every margin | It applies only to false rejects that the version has shed, beyond chance. An inspector who errs on both kinds alike feigns no loss | 2 of 14 withdrawn in a shift | 99 of 100 within the week; 0.90 after 243 labelled defects, where the first bench had 351 |
 | Recall 0.96 passes where the defect rate changes fourfold | A bad batch that the lab has yet to reach lowers the joint parts' rate of labels alone. Levelling then scaled the loss down | A pass does not level down to the joint rate, unless that is three times lower | 11 of 1,000 | 6 of 1,000 |
 | One line of six at 0.95 passes | Its bet under 6% wins the race against the suspicion of over 1% | A first wave's required line waits on a suspicion of any loss | 84% of 300 | 54%. An equal version needs 943 labelled defects, not 934 |
@@ -27,6 +28,7 @@ Allowing for a careless shift has a price: with a plain lab a blind line was hel
 - We blamed the line at 0.95 on release 3's bolder stakes for strata, and brought them back. It passed in 85% before and after. We kept them, since an equal version then passes on 937 labelled defects, not 1,036.
   Still bolder ones gave 83%, and taking chance out of the careless allowance 84%. We never found why release 3 stops more of these with nearly the same bets.
 - We thought of counting runs as chains again, as release 3 did, which has no longest run. On paper a sudden flood of defects is then one chain for ever, unless each window is corrected by itself. We did not build it.
+  We then meant to list long runs as a weak spot, guessing that they would withdraw 8% of equal versions. It was 44%.
 - A week with leaning inspectors whose mistakes vary by shift withdrew an equal version in 5 of 14 runs. We took the measured lean to be stale, and now trust it only where the label alarm rang before the hold.
   That gave 4 of 14. The cause was that this week begins with every lab leaning by five points, which is past the allowance. We kept the rule, since it ends the case that we had imagined: `TestALeanThatBeginsUnderAHoldWithdrawsNothing`.
 - The test of the queue had come to level the counts by itself. Sent through the gate again, it showed a gain of 1.4 points reported as 10.6. The bet may leave out joint defects that have no label,

@@ -88,3 +88,17 @@ func TestARunOfTwentyCountsAboutOnceOnALineOfManyNodes(t *testing.T) {
 		t.Errorf("ten runs of 20 count as %+v", w)
 	}
 }
+
+// By chance the version loses four runs, and gains none.
+func TestALongRunCountsAboutOnce(t *testing.T) {
+	for _, length := range []int{50, 100, 400} {
+		l := newLine(&Watch{}, "p01/l01")
+		for range 4 {
+			l.work(1, 0, 0)
+			l.add(length, 3, lostDefect)
+		}
+		if w := showsLoss(0, sumOf(new(plantTally(t, l.Watch)))); w.runs < 0.9*float64(length) {
+			t.Errorf("runs of %d count as %+v", length, w)
+		}
+	}
+}

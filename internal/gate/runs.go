@@ -23,15 +23,29 @@ func runExcess(runs, n float64) float64 { return max(0, min(n-1, 2*runs/quarters
 // times is some parts' Unix microseconds, in order.
 type times []int64
 
-// add notes a part, and returns what it adds to the runs. That does not depend on the order of adding.
-func (t *times) add(at time.Time, gap time.Duration) int64 {
-	within := func(distance time.Duration) int64 {
-		from, _ := slices.BinarySearch(*t, at.Add(-distance).UnixMicro())
-		to, _ := slices.BinarySearch(*t, at.Add(distance).UnixMicro()+1)
-		return int64(to - from)
+func (t times) within(at time.Time, distance time.Duration) int64 {
+	from, _ := slices.BinarySearch(t, at.Add(-distance).UnixMicro())
+	to, _ := slices.BinarySearch(t, at.Add(distance).UnixMicro()+1)
+	return int64(to - from)
+}
+
+// reach returns the gap for a new defect. Among more of them than chance gives, it widens to the ring, which would
+// otherwise take the rest of a long run for chance. Parts keep the narrow gap, so that a flood is still held at once.
+func (t times) reach(at time.Time, p *pace) time.Duration {
+	const wider, crowd = quarters + 1, 5
+	gap := p.gap()
+	for _, many := range [...]int64{crowd, wider * crowd} {
+		if t.within(at, gap) >= many && 2*wider*wider*gap <= p.Worked {
+			gap *= wider
+		}
 	}
-	near := within(gap)
-	ring := within((quarters+1)*gap) - near
+	return gap
+}
+
+// add notes a part, and returns what it adds to the runs. At one gap, their total does not depend on the order of adding.
+func (t *times) add(at time.Time, gap time.Duration) int64 {
+	near := t.within(at, gap)
+	ring := t.within(at, (quarters+1)*gap) - near
 	i, _ := slices.BinarySearch(*t, at.UnixMicro())
 	if *t = slices.Insert(*t, i, at.UnixMicro()); len(*t) > keptTimes {
 		*t = slices.Delete(*t, 0, keptTimes/4)

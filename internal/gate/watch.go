@@ -276,7 +276,7 @@ func (p place) noteRuns(before, after *Observation, ofPart, ofLabel *change) {
 		ofPart.Runs = p.line.rejects[k].add(after.At, p.line.Pace.gap())
 	}
 	if after.Label == Defective && (was != k || before.Label != Defective) {
-		ofLabel.Runs = p.line.defects[k].add(after.At, p.line.Pace.gap())
+		ofLabel.Runs = p.line.defects[k].add(after.At, p.line.defects[k].reach(after.At, &p.line.Pace))
 	}
 }
 

@@ -177,6 +177,7 @@ func uniformRows() []row {
 		{"Equal model, whole rollout: runs of 5", usual(rollout, 0.98, inRuns(5, 1)), rolledBack, 1},
 		{"Equal model, whole rollout: steady", steady, tripped, noTarget},
 		{"Equal model: runs of 20, every 4th part", usual(canary, 0.98, inRuns(20, 4), fourfold), rolledBack, noTarget},
+		{"Equal model: runs of 100, every 4th part", usual(canary, 0.98, inRuns(100, 4), fourfold), rolledBack, noTarget},
 		{"Equal model: defect rate changes fourfold", usual(canary, 0.98, surging), rolledBack, noTarget},
 		{"Recall 0.96", usual(canary, 0.96), passed, 5},
 		{"Recall 0.96: defect rate changes fourfold", usual(canary, 0.96, surging), passed, 5},
