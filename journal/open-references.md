@@ -7,13 +7,13 @@ Each known issue, and how far we got. The reasoning is a model's.
 | On a line of one slow node, the first part after a stop can be late | [No rule for when to score can prevent it](bugs/parts-late-for-references.md). A second copy of the model could: see below |
 | On a line of one node, a reference can crash the serving model | No choice of images can prevent it, and a second copy could: see below |
 | A missed version serves unscored once the line's last one is rolled back | [Tried, and undone](bugs/missed-version-serves-unscored-after-a-rollback.md): lines with a sound version marked every verdict |
-| A correction after the retention leaves its reference | [Tried, and undone](bugs/late-correction-leaves-reference.md): repeats, reused ids and new disks took sound references out of use |
+| A correction after the retention leaves its reference | [Fixed at the second try](bugs/late-correction-leaves-reference.md) |
 | Live parts that release 2 saved count as master images | [No fix is possible](bugs/saved-references-withdraw-a-better-model.md): the files do not say what they are |
 | An agent of release 2 takes restored parts for master images | [Not attempted](bugs/saved-references-withdraw-a-better-model.md) |
-| Collected references can withdraw an equal model, or hold it in doubt | [Fixed in part](bugs/earlier-catches-withdraw-a-better-model.md). Nothing was tried for the rest |
+| Collected references can withdraw an equal model, or hold it in doubt | [Fixed in part](bugs/earlier-catches-withdraw-a-better-model.md). No fix is possible for the rest |
 | A likely gross loss on the incumbent's own catches is no doubt | [Not attempted](bugs/a-likely-gross-loss-is-no-doubt.md) |
 | Other classes' labels end the doubt about one class | [Fixed for a loss of over half](bugs/other-classes-clear-a-blind-model.md). Nothing was tried for the rest |
-| A replayed master image is collected beside itself | [Not attempted](bugs/collected-picture-is-imported-twice.md) |
+| A replayed master image is collected beside itself | [Fixed](bugs/collected-picture-is-imported-twice.md) |
 | An agent with a wrong list clears a held version at its start | [Fixed from the other's first call on](bugs/agent-with-a-wrong-list-clears-a-version.md). Nothing was tried for the time before |
 | A rollback that no disk took | [No fix is possible](bugs/rollback-confirmed-on-no-disk.md): the plant then sees just what it sees after an ordinary power cut |
 

@@ -5,7 +5,6 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 // images counts references of one kind into a test, by who rejects them.
@@ -123,12 +122,14 @@ func TestReferenceOutcomes(t *testing.T) {
 	}
 }
 
-// Both versions miss 8% of the defects, and the lab has labelled an eighth of the incumbent's misses.
-func TestCatchesThatWereLabelledByVerdictHoldNoEqualModel(t *testing.T) {
+// This is a stated limit. A worse model gives these counts, and so does an equal one if the incumbent shares most of its misses
+// with the version that caught the images.
+func TestEarlierCatchesThatShareTheIncumbentsMissesAreADoubt(t *testing.T) {
 	var test ReferenceTest
 	images(&test, Reference{Origin: CaughtEarlier, Defective: true}, 752, 63, 8)
-	got := test.Judge(plan.DefaultCriteria())
-	knownissue.Expect(t, got == health.ReferencesTooFew, "the outcome is %s", got)
+	if got := test.Judge(plan.DefaultCriteria()); got != health.ReferencesDoubt {
+		t.Errorf("the outcome is %s", got)
+	}
 }
 
 // Both versions miss a fifth of the defects, independently.

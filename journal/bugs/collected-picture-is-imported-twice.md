@@ -13,4 +13,5 @@ that the line has. A new hash would have changed every stored key.
 
 **Cost.** Two more hashes of each upload for each naming, of at most eight.
 
-**Left.** A station that replays the very bytes of a master image under another input's name has them collected beside it. Nothing was tried. `TestAMasterImageThatAStationReplaysIsNotCollected`.
+**The other way round,** a station that replayed a master image under another input's name had it collected beside it. The collector now compares the bare data with that of the line's imported images of about that size,
+and reads each of those once after a start. `TestAMasterImageThatAStationReplaysIsNotCollected`.

@@ -18,5 +18,9 @@ model gives those counts if the earlier version shared two thirds of the incumbe
 **Cost.** Without master images, a loss of 1% to 10% holds the line and no longer withdraws the version at once, and where the incumbent misses none of the set it is
 left to live labels. A better model can still be doubted. Collected catches of any kind still withdraw an equal model whose recall is well under 90% with independent misses.
 
-**Open.** `TestCatchesThatWereLabelledByVerdictHoldNoEqualModel` and `TestAWeakIncumbentsCatchesWithdrawNoEqualModel` show those two. Nothing was tried: the first needs
-references to carry their label's weight, and in the second a gross loss gives the same counts.
+**Labelling by verdict** has since been mended without weights. A reference notes the version that gave its verdict. What the incumbent judged and rejected counts as its own catch, and what it
+passed counts nowhere, so the share of marked parts that the lab labels plays no part. The price: only parts that an earlier version judged can show a loss under about ten points.
+`TestCatchesThatWereLabelledByVerdictHoldNoEqualModel`.
+
+**Shared misses cannot be mended.** Of 823 earlier catches, let the candidate lose 63 and gain 8. It is either seven points worse, or it gains the other 55 among defects that the earlier version and the incumbent both missed.
+Nobody has their images, so both give the same answers on every reference. A rule that lets the second serve lets the first serve. `TestEarlierCatchesThatShareTheIncumbentsMissesAreADoubt` asserts the doubt.

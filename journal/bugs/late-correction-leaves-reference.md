@@ -1,4 +1,4 @@
-# A correction does not reach a reference that is older than the retention (open)
+# A correction did not reach a reference that was older than the retention
 
 **Found by.** A model that tested the clients, on real processes.
 
@@ -16,7 +16,12 @@ The finder's script passed. A tester of the fix, a model, then took sound refere
 | An agent on a new disk, after a wrong correction had been undone. With a node's clock eight days slow, nothing need have expired | It copies labels before their records, and each then counted alone |
 
 Once the retention was raised, the old bug came back too. Requiring `judged` would mend only the second row. A label that fits no part cannot tell an expired record from one that is still to come, nor whether a later label has replaced it.
-To give the reference the corrected truth has the same faults, and would put wrong truths into use. A fix needs a reference to keep its part's labels, which is a new format.
-`plant references remove` takes the reference out.
+To give the reference the corrected truth has the same faults, and would put wrong truths into use.
 
-**Test.** `TestACorrectionReachesAReferenceThatIsOlderThanTheRetention` is expected to fail. Within the retention, its correction arrives.
+**Fix.** A reference keeps its part's entries, unless that is one plain label. The agent that takes a correction or a second look with no record asks the library, binds the label to the reference's verdict,
+and weighs it against those entries by the usual rules. So a late repeat is known by its key. A bare id is not bound while a node is silent or the line reuses ids. A replay or a copy never asks, so a new disk changes nothing;
+instead the library saves the change before the sender is answered.
+
+Letting a catch expire with its record would have been less code, but a week's retention would then end all earlier versions' catches, which alone can show a small loss.
+
+**Test.** `TestACorrectionReachesAReferenceThatIsOlderThanTheRetention` has the first two triggers too.

@@ -16,6 +16,8 @@ type Finding struct {
 	Confirmed, Disputed bool
 	// Labels counts them, so that a later finding can be told from an earlier one.
 	Labels int
+	// History has the part's entries as JSON, unless that is one plain label. It outlasts them in a reference.
+	History string
 	// Received is when an agent took the newest of them.
 	Received time.Time
 }

@@ -115,6 +115,17 @@ func DecodeFrame(encoded []byte) (Frame, error) {
 // DigestOf returns the hash by which an encoded Frame is stored and fetched.
 func DigestOf(encoded []byte) plan.Digest { return sha256.Sum256(encoded) }
 
+// Content returns a hash of the inputs' data, whatever their names, order and shapes.
+func (f Frame) Content() plan.Digest {
+	var sums [][]byte
+	for _, in := range f {
+		sum := sha256.Sum256(in.Data)
+		sums = append(sums, sum[:])
+	}
+	slices.SortFunc(sums, bytes.Compare)
+	return sha256.Sum256(bytes.Join(sums, nil))
+}
+
 // Opaque reports whether the frame has neither a picture's file nor a raw frame, as those of a lab have not.
 func (f Frame) Opaque() bool {
 	return !slices.ContainsFunc(f, func(in oip.Tensor) bool { return in.Datatype != "BYTES" || PictureType(in.Data) != "" })

@@ -32,6 +32,7 @@ type Held struct {
 	Image    plan.Digest  `json:"image"`
 	CaughtBy plan.Version `json:"caught_by,omitempty"`
 	MissedBy plan.Version `json:"missed_by,omitempty"`
+	JudgedBy plan.Version `json:"judged_by,omitempty"`
 }
 
 // Holding answers Parts. It has the views that the node holds of each, by the part's place in the list.

@@ -40,6 +40,8 @@ type Reference struct {
 	// part, it is the older.
 	CaughtBy plan.Version `json:"caught_by,omitempty" doc:"The version that rejected a collected part; of two, the older"`
 	MissedBy plan.Version `json:"missed_by,omitempty" doc:"A version that passed a collected part"`
+	// JudgedBy is flattered too, since labs inspect the station's rejects more often than its passes. Release 3 did not note it.
+	JudgedBy plan.Version `json:"judged_by,omitempty" doc:"The version that gave a collected part its verdict"`
 	// Confirmed says that a second look agreed with a collected part's label.
 	Confirmed bool      `json:"confirmed,omitempty" doc:"A second look agreed with the label"`
 	Time      time.Time `json:"time" doc:"When its part was judged, or a master image was imported"`

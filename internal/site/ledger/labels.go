@@ -136,7 +136,10 @@ func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 			return saved, err
 		}
 	}
-	return saved, nil
+	if l.References != nil {
+		err = l.References.CommitLate(ctx)
+	}
+	return saved, err
 }
 
 // checkFolder fails if a disk has been mounted over the ledger's folder. The open files would take labels that no later

@@ -64,6 +64,8 @@ type Options struct {
 	Decide func(l plan.Local, evidence string)
 	// Labelled, if set, is told what a part's labels say whenever that changes, and again when they are replayed. It must not wait.
 	Labelled func(fleet.LineID, part.Finding)
+	// References, if set, is asked about a correction or a second look that fits no record.
+	References References
 	// OthersCopied, if set, reports whether the agent has copied all else that the other agents keep. It must not wait.
 	OthersCopied func() bool
 	// Isolated, if set, reports whether the agent hears no other machine of its plant.

@@ -133,11 +133,37 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 func (l *Ledger) try(line *join.Line, label part.Entry, silent bool) (_ join.Placed, why string, _ error) {
 	line.Changed, line.Waiting, line.Pending = func(join.Change) {}, func(time.Time, int) {}, func(string, int64) {}
 	placed, err := line.Place(label)
-	if why = l.refusal(label.Label, placed, silent); err != nil || why != "" || !placed.New {
-		return placed, why, err
+	if err != nil {
+		return placed, "", err
+	}
+	if recalled := l.recall(line, label, placed); recalled.Part.Exists() {
+		return recalled, "", nil
+	}
+	if why = l.refusal(label.Label, placed, silent); why != "" || !placed.New {
+		return placed, why, nil
 	}
 	placed.Entry.ID = l.nextID()
 	return placed, "", line.Label(placed.Entry)
+}
+
+// References has the parts whose images are kept, for longer than their records and labels. Only CommitLate may wait.
+type References interface {
+	Findings(line fleet.LineID, id string) []part.Finding
+	LabelledLate(fleet.LineID, part.Finding)
+	CommitLate(context.Context) error
+}
+
+// recall gives a correction or a second look that fits no record to the reference that is left of its part, if there is one.
+func (l *Ledger) recall(line *join.Line, label part.Entry, placed join.Placed) join.Placed {
+	fitsNone := !placed.Part.Exists() && (placed.Doubt == 0 || placed.Doubt == join.NoSuchTime)
+	if l.References == nil || !fitsNone || !label.Correction && !label.SecondLook {
+		return join.Placed{}
+	}
+	recalled, finding := line.Recall(label, l.References.Findings(line.ID, part.NormalID(label.Part)), l.nextID)
+	if recalled.Part.Exists() {
+		l.References.LabelledLate(line.ID, finding)
+	}
+	return recalled
 }
 
 // refusal says, in words that follow the id, why a label's part is in doubt. It is empty if it is not.

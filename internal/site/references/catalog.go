@@ -25,6 +25,8 @@ type entry struct {
 	// Edits counts what people have done to it, and Labels the labels of its part. They order its states without a clock.
 	Edits  int `json:"edits,omitempty"`
 	Labels int `json:"labels,omitempty"`
+	// History is its Finding's.
+	History string `json:"history,omitempty"`
 	// FalseRejects is how many of the line's rejects had lately been labelled good, for every hundred labelled defective.
 	FalseRejects int64 `json:"false_rejects,omitempty"`
 	// Disputed keeps a collected part out of every set, because its labels disagree.
@@ -64,7 +66,9 @@ func (e entry) tombstone() entry {
 // supersedes orders two states of one reference. A person's word beats any label, and a removal whatever ties with it.
 func (e entry) supersedes(other entry) bool {
 	order := cmp.Or(cmp.Compare(e.Edits, other.Edits), compareBool(e.Removed, other.Removed),
-		cmp.Compare(e.Labels, other.Labels), compareBool(e.Disputed, other.Disputed))
+		cmp.Compare(e.Labels, other.Labels), compareBool(e.Disputed, other.Disputed),
+		// A copy that has passed through release 3 lacks these.
+		cmp.Compare(e.JudgedBy, other.JudgedBy), cmp.Compare(e.History, other.History))
 	if order != 0 {
 		return order > 0
 	}

@@ -98,6 +98,7 @@ func (lib *Library) relabel(name string, f part.Finding) bool {
 
 func (e entry) labelled(f part.Finding) entry {
 	e.Defective, e.Class, e.Confirmed, e.Disputed, e.Labels = f.Defective, f.Class, f.Confirmed, f.Disputed, f.Labels
+	e.History = f.History
 	return e
 }
 
@@ -246,9 +247,11 @@ func (lib *Library) take(ctx context.Context, p *plan.Plan, name string, w *want
 	}
 	e := entry{Epoch: p.Epoch, Tags: tagsOf(p, name)}.describing(w.ID, frame, encoded)
 	e.Origin, e.Time, e.CaughtBy, e.MissedBy = reference.Collected, w.Judged, v.CaughtBy, v.MissedBy
+	e.JudgedBy = v.JudgedBy
+	replayed := lib.hasImported(name, frame)
 	lib.adding.RLock()
 	defer lib.adding.RUnlock()
-	if !lib.hasImage(e.Image) {
+	if !replayed && !lib.hasImage(e.Image) {
 		if err := lib.writeImage(e.Image, encoded); err != nil {
 			return err
 		}
@@ -260,7 +263,7 @@ func (lib *Library) take(ctx context.Context, p *plan.Plan, name string, w *want
 	latest := cmp.Or(lib.wanted[name][e.part()], w)
 	delete(lib.wanted[name], e.part())
 	// A picture that the line has already, or that a person has removed, stays as it is.
-	if _, known := lib.catalog.line(name).entries[e.Key]; !known && !lib.relabel(name, latest.Finding) {
+	if _, known := lib.catalog.line(name).entries[e.Key]; !known && !replayed && !lib.relabel(name, latest.Finding) {
 		lib.catalog.merge(change{Line: name, Entry: new(e.labelled(latest.Finding))})
 	}
 	return nil

@@ -164,6 +164,7 @@ func (lib *Library) readImage(image plan.Digest) ([]byte, error) {
 func (lib *Library) deleteImage(image plan.Digest) {
 	lib.mu.Lock()
 	lib.catalog.noteImage(image, false)
+	delete(lib.contents, image)
 	lib.mu.Unlock()
 	_ = os.Remove(lib.imagePath(image)) // what a read-only disk keeps is swept away after the next start
 }

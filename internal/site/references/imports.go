@@ -158,6 +158,7 @@ func (im *importer) describe(upload reference.Upload) (entry, []byte) {
 	e.Class = cmp.Or(upload.Class, e.Class)
 	if saved, ok := reference.ParseSavedName(id); ok {
 		id, e.CaughtBy, e.MissedBy, e.Time, e.FalseRejects = saved.ID, saved.CaughtBy, saved.MissedBy, saved.Time, saved.FalseRejects
+		e.JudgedBy = saved.JudgedBy
 	}
 	encoded := upload.Frame.Encode()
 	uploaded := e.describing(id, upload.Frame, encoded)
@@ -244,7 +245,7 @@ func (im *importer) take(e entry) bool {
 	case old.Origin == reference.Collected:
 		// It stays what a version caught, however it came back.
 		e.ID, e.Time, e.Epoch = old.ID, old.Time, old.Epoch
-		e.CaughtBy, e.MissedBy, e.FalseRejects = old.CaughtBy, old.MissedBy, old.FalseRejects
+		e.CaughtBy, e.MissedBy, e.JudgedBy, e.FalseRejects = old.CaughtBy, old.MissedBy, old.JudgedBy, old.FalseRejects
 		if e.Defective {
 			e.Class = cmp.Or(e.Class, old.Class)
 		}

@@ -8,7 +8,6 @@ import (
 
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -280,7 +279,28 @@ func TestAMasterImageThatAStationReplaysIsNotCollected(t *testing.T) {
 	must(t, a.take(t.Context(), testPlan(), "l01", &want{Finding: labelled}, view{held, a.peers[0].addr}))
 	set, err := a.Set(lineID, 0)
 	must(t, err)
-	knownissue.Expect(t, len(set.References) == 1, "one picture is %d references", len(set.References))
+	if len(set.References) != 1 {
+		t.Errorf("one picture is %d references", len(set.References))
+	}
+}
+
+func TestALateLabelIsOnBothDisksOnceItIsCommitted(t *testing.T) {
+	a, b := twoAgents(t)
+	sent := reference.Frame{picture("input", "x")}.Encode()
+	held := reference.Held{Image: reference.DigestOf(sent), CaughtBy: "v1"}
+	must(t, b.writeImage(held.Image, sent))
+	f := part.Finding{ID: "A", Judged: time.Unix(60, 0).UTC(), Defective: true, Labels: 1}
+	a.Labelled(lineID, f)
+	must(t, a.take(t.Context(), testPlan(), "l01", &want{Finding: f}, view{held, a.peers[0].addr}))
+	f.Defective, f.Labels, f.History = false, 2, "[]"
+	a.LabelledLate(lineID, f)
+	must(t, a.CommitLate(t.Context()))
+	for _, agent := range []*agent{a, b} {
+		agent.crash()
+		if got := agent.Findings(lineID, "A"); len(got) != 1 || got[0] != f {
+			t.Errorf("agent %d has %+v", agent.Number, got)
+		}
+	}
 }
 
 func TestACollectedPartKeepsItsClassWhenItIsAddedWithNone(t *testing.T) {

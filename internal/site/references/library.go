@@ -67,6 +67,8 @@ type Library struct {
 	// adding is held for reading by whoever has written an image that the catalog does not name yet.
 	adding sync.RWMutex
 
+	committingLate sync.Mutex
+
 	// saving guards the log, with the seq that it reaches and the number of changes in it.
 	saving sync.Mutex
 	log    *seglog.Log
@@ -80,6 +82,10 @@ type Library struct {
 	beganEmpty, whole bool
 	sets              map[string]cachedSet
 	rejects           map[string]*labelledRejects
+	// contents has the Content of the imported images that have been compared with a live part's.
+	contents map[plan.Digest]plan.Digest
+	// late has the changes by labels whose records have expired, until CommitLate.
+	late []change
 	// wanted has each line's labelled parts whose images may be on its nodes.
 	wanted map[string]map[partKey]*want
 }
@@ -89,7 +95,7 @@ func Open(o Options) (*Library, error) {
 	lib := &Library{
 		Options: o, boot: 1 + rand.Uint64N(1<<53-1), importing: make(chan struct{}, 1),
 		catalog: newCatalog(), wanted: map[string]map[partKey]*want{},
-		sets: map[string]cachedSet{}, rejects: map[string]*labelledRejects{},
+		sets: map[string]cachedSet{}, rejects: map[string]*labelledRejects{}, contents: map[plan.Digest]plan.Digest{},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Number {

@@ -75,7 +75,7 @@ func (l *line) set(rollout plan.Epoch, incumbent plan.Version, usable func(entry
 		return cmp.Or(
 			compareBool(a.Worn(), b.Worn()),
 			compareBool(a.Live(), b.Live()),
-			compareBool(a.CaughtBy == incumbent, b.CaughtBy == incumbent),
+			compareBool(a.CaughtBy == incumbent || a.JudgedBy == incumbent, b.CaughtBy == incumbent || b.JudgedBy == incumbent),
 			cmp.Compare(a.draw, b.draw))
 	})
 	var set []entry
@@ -205,7 +205,7 @@ func (l *line) surplusOf(among func(*entry) bool, bytes int64, count int) []entr
 	// place is how far down its group an entry stands. A good part takes as much of it as four defects, as in a set.
 	place, filled := map[reference.Key]int{}, map[group]int{}
 	for _, e := range entries {
-		g := group{e.Defective, e.Class, e.CaughtBy}
+		g := group{e.Defective, e.Class, cmp.Or(e.JudgedBy, e.CaughtBy)}
 		filled[g] += reference.SetDefective / setSize(e.Defective)
 		place[e.Key] = filled[g]
 	}

@@ -115,9 +115,11 @@ func (t *Trial) origin(r reference.Reference) gate.Origin {
 		return gate.CaughtByIncumbent
 	case t.is(r.CaughtBy, t.Candidate):
 		return gate.CaughtByCandidate
-	case t.is(r.MissedBy, t.Incumbent) && !slices.Contains(t.Earlier, r.CaughtBy):
-		// What a cancelled candidate caught is credited to it only where the incumbent missed it. Any version gains on those.
+	case t.is(r.MissedBy, t.Incumbent) && (!slices.Contains(t.Earlier, r.CaughtBy) || t.is(r.JudgedBy, t.Incumbent)):
+		// A cancelled candidate or a second opinion is credited only with what the incumbent missed. Any version gains on those.
 		return gate.CaughtByCandidate
+	case t.is(r.JudgedBy, t.Incumbent):
+		return gate.CaughtByIncumbent
 	}
 	return gate.CaughtEarlier
 }

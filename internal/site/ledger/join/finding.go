@@ -1,6 +1,8 @@
 package join
 
 import (
+	"encoding/json"
+	"slices"
 	"time"
 
 	"kestrel/internal/gate"
@@ -34,5 +36,43 @@ func (p Part) finding(id string) (_ part.Finding, labelled bool) {
 		received = max(received, e.Received)
 	}
 	f.Received = time.UnixMilli(received)
+	if len(p.labels) > 1 || slices.ContainsFunc(p.labels, func(e part.Entry) bool { return e.Correction }) {
+		history, _ := json.Marshal(p.labels) // they have been stored as JSON
+		f.History = string(history)
+	}
 	return f, len(first.live) > 0
+}
+
+// Recall is Place for a label whose part the store no longer has, given the last findings of some parts with its id. It also
+// returns what that part's labels say then. The Part is zero if the label is not surely for one of them.
+func (l *Line) Recall(sent part.Entry, last []part.Finding, nextID func() part.EntryID) (Placed, part.Finding) {
+	judged := sent.JudgedMilli()
+	last = slices.DeleteFunc(last, func(f part.Finding) bool { return judged != 0 && apart(judged, f.Judged.UnixMilli()) > rest })
+	if len(last) != 1 || judged != last[0].Judged.UnixMilli() && (l.Behind || judged == 0 && l.Reuses) {
+		return Placed{}, part.Finding{}
+	}
+	f := last[0]
+	p := recalled(f)
+	sent.Part, sent.Judged, sent.Match, sent.Taken = f.ID, f.Judged, part.Inferred, nil
+	if p.has(judged) {
+		sent.Match = part.Exact
+	}
+	placed := follow(sent, judged != 0, &p, p.labels)
+	if placed.New {
+		placed.Entry.ID = nextID()
+		p.addLabel(placed.Entry)
+	}
+	placed.Part = p
+	f, _ = p.finding(f.ID)
+	return placed, f
+}
+
+// recalled returns the part of a finding, with its labels and no judgement.
+func recalled(f part.Finding) (p Part) {
+	p.add(verdict{judged: f.Judged.UnixMilli()}, f.ID)
+	if json.Unmarshal([]byte(f.History), &p.labels) != nil {
+		p.labels = []part.Entry{{Label: part.Label{Part: f.ID, Judged: f.Judged, Defective: f.Defective, Class: f.Class}}}
+	}
+	p.dropped = f.Labels - len(p.labels)
+	return p
 }
