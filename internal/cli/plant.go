@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
+	"kestrel/internal/plant/reference"
 	"kestrel/internal/ui/words"
 )
 
@@ -28,6 +29,7 @@ They need the plant's configuration file, which lists its agents.`,
 		a.plantChallengeCommand(),
 		a.plantTraceCommand(),
 		a.plantFindCommand(),
+		a.plantTuneCommand(),
 		a.plantReleaseCommand(),
 		a.plantAllowStopCommand(),
 		a.plantStartNodeCommand(),
@@ -86,7 +88,7 @@ func drawPlant(p *page, s api.SiteStatus, everyNode bool) {
 func drawScoring(p *page, lines []api.Scoring) {
 	var rows [][]span
 	for _, line := range lines {
-		rows = append(rows, []span{plain.of("%s", line.Line), plain.of("%s", words.Scoring(line))})
+		rows = append(rows, []span{plain.of("%s", reference.TrackName(string(line.Line), line.Model)), plain.of("%s", words.Scoring(line))})
 	}
 	if len(rows) > 0 {
 		p.gap()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -57,13 +58,16 @@ func (c *plantClient) history(ctx context.Context, id string) (part.History, err
 
 func drawPart(p *page, h part.History) {
 	if len(h.Verdicts) > 0 {
-		rows := [][]span{header("JUDGED", "NODE", "VERSION", "VERDICT", "SCORE", "SECOND OPINION")}
+		rows := [][]span{header("JUDGED", "NODE", "MODEL", "VERSION", "VERDICT", "SCORE", "SECOND OPINION")}
 		for _, v := range h.Verdicts {
 			second := "-"
 			if v.Other != "" {
 				second = fmt.Sprintf("%s by %s", v.Second, v.Other)
 			}
-			rows = append(rows, cells(localTime(v.Time), v.Node, cmp.Or(v.Version, "-"), v.Verdict, cmp.Or(v.Score, "-"), second))
+			rows = append(rows, cells(localTime(v.Time), v.Node, v.Model, cmp.Or(v.Version, "-"), v.Verdict, cmp.Or(v.Score, "-"), second))
+		}
+		if !slices.ContainsFunc(h.Verdicts, func(v part.Verdict) bool { return v.Model != "" }) {
+			dropColumn(rows, 2)
 		}
 		p.table("", rows)
 		for i, v := range h.Verdicts {
@@ -76,14 +80,17 @@ func drawPart(p *page, h part.History) {
 		p.line(plain.of("These are the latest %d of more.", len(h.Verdicts)))
 	}
 	if len(h.Labels) > 0 {
-		rows := [][]span{header("LABELLED", "LINE", "KIND", "RESULT", "CLASS", "JUDGED", "BY", "INSPECTOR")}
+		rows := [][]span{header("LABELLED", "LINE", "MODEL", "KIND", "RESULT", "CLASS", "JUDGED", "BY", "INSPECTOR")}
 		for _, l := range h.Labels {
 			judged := "-"
 			if !l.Judged.IsZero() {
 				judged = localTime(l.Judged)
 			}
-			rows = append(rows, cells(localTime(l.ReceivedAt()), l.Line, l.Kind(), l.Result(), cmp.Or(oneLine(l.Class), "-"),
+			rows = append(rows, cells(localTime(l.ReceivedAt()), l.Line, cmp.Or(oneLine(l.Model), "all"), l.Kind(), l.Result(), cmp.Or(oneLine(l.Class), "-"),
 				judged, cmp.Or(oneLine(l.By), "-"), cmp.Or(oneLine(l.Inspector), "-")))
+		}
+		if !slices.ContainsFunc(h.Labels, func(l part.Label) bool { return l.Model != "" }) {
+			dropColumn(rows, 2)
 		}
 		p.gap()
 		p.table("", rows)

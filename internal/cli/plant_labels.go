@@ -44,10 +44,11 @@ the plant keeps that answer for every file with the same header.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&in.options.Line, labelfile.FlagLine, "", "the production line of rows that name none")
+	flags.StringVar(&in.options.Model, "model", "", "the `name` of the model whose view was inspected, for rows that give none; by default they are about the whole part")
 	flags.BoolVar(&in.options.Correction, "correction", false, "every row replaces its part's label")
 	flags.BoolVar(&in.options.SecondLook, "second-look", false, "every row is another inspector's second look")
 	cmd.MarkFlagsMutuallyExclusive("correction", "second-look")
-	flags.BoolVar(&in.saveMapping, "save-mapping", false, "have the plant read every file with this header as the flags say, but for --line")
+	flags.BoolVar(&in.saveMapping, "save-mapping", false, "have the plant read every file with this header as the flags say, but for --line and --model")
 	mappingFlag := func(name, usage string) {
 		flags.Func(name, usage, func(value string) error { return in.options.Set(labelfile.Flag{Name: name, Value: value}) })
 	}
@@ -115,6 +116,9 @@ func (a *app) commandsFor(err error, in labelImport) string {
 	given := labelfile.Args(in.options.Flags())
 	if in.options.Line != "" {
 		given = append(given, "--"+labelfile.FlagLine, in.options.Line)
+	}
+	if in.options.Model != "" {
+		given = append(given, "--model", in.options.Model)
 	}
 	for _, flag := range []struct {
 		name string

@@ -32,6 +32,7 @@ It exits with status 3 if a site agent that does not answer may have more.`,
 		Args:    arguments(0, 0),
 	}
 	cmd.Flags().StringVar(&q.Line, "line", "", "only this production line")
+	cmd.Flags().StringVar(&q.Model, "model", "", "only the parts that the model of this `name` needs")
 	cmd.Flags().IntVar(&q.Limit, "limit", part.DefaultQueue, fmt.Sprintf("the most parts to list, up to %d", part.MaxQueue))
 	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, _ []string) error {
 		agent, err := client.soundAgent(ctx)
@@ -39,7 +40,7 @@ It exits with status 3 if a site agent that does not answer may have more.`,
 			return err
 		}
 		var queue part.Queue
-		query := url.Values{"line": {q.Line}, "limit": {strconv.Itoa(q.Limit)}}
+		query := url.Values{"line": {q.Line}, "model": {q.Model}, "limit": {strconv.Itoa(q.Limit)}}
 		path := part.PathQueue + "?" + query.Encode()
 		if err := agent.call(ctx, http.MethodGet, path, nil, &queue); err != nil {
 			return err
@@ -82,7 +83,7 @@ func mixQueues(queues []part.Queue) part.Queue {
 				continue
 			}
 			next := q.Parts[place]
-			undated := part.Queued{Part: next.Part, Line: next.Line, SecondLook: next.SecondLook}
+			undated := part.Queued{Part: next.Part, Line: next.Line, Model: next.Model, SecondLook: next.SecondLook}
 			if !slices.ContainsFunc(listed[undated], func(judged time.Time) bool { return judged.Sub(next.Judged).Abs() < part.Rest }) {
 				mixed, listed[undated] = append(mixed, next), append(listed[undated], next.Judged)
 			}
@@ -92,13 +93,22 @@ func mixQueues(queues []part.Queue) part.Queue {
 }
 
 func writeQueue(w io.Writer, queue part.Queue) {
-	rows := [][]string{{"part", "line", "judged", "second_look", "result", "class"}}
+	rows := [][]string{{"part", "line", "model", "judged", "second_look", "result", "class"}}
 	for _, p := range queue.Parts {
 		second := "no"
 		if p.SecondLook {
 			second = "yes"
 		}
-		rows = append(rows, []string{part.IDCell(p.Part), p.Line, p.Judged.UTC().Format(time.RFC3339Nano), second, "", ""})
+		rows = append(rows, []string{part.IDCell(p.Part), p.Line, p.Model, p.Judged.UTC().Format(time.RFC3339Nano), second, "", ""})
+	}
+	if !slices.ContainsFunc(queue.Parts, func(p part.Queued) bool { return p.Model != "" }) {
+		dropColumn(rows, 2)
 	}
 	_ = csv.NewWriter(w).WriteAll(rows) // print reports a failed write
+}
+
+func dropColumn[T any](rows [][]T, column int) {
+	for i := range rows {
+		rows[i] = slices.Delete(rows[i], column, column+1)
+	}
 }

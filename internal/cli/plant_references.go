@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/plant/reference/folder"
 	"kestrel/internal/platform/prose"
@@ -41,6 +42,18 @@ verdict. They fill up by themselves as labels come, and you can add master image
 	return cmd
 }
 
+// trackFlags adds --line and --model, and returns what gives the two as the agents name a track, or "" for no line.
+func trackFlags(cmd *cobra.Command, lineUsage string) func() string {
+	line := cmd.Flags().String("line", "", lineUsage)
+	model := cmd.Flags().String("model", "", "the model's `name`, on a line that has several")
+	return func() string {
+		if *line == "" {
+			return ""
+		}
+		return reference.TrackName(*line, fleet.ModelName(*model))
+	}
+}
+
 // truthFlags adds --defective and --good.
 func truthFlags(cmd *cobra.Command, defectiveUsage, goodUsage string) (defective, good *bool) {
 	defective, good = cmd.Flags().Bool("defective", false, defectiveUsage), cmd.Flags().Bool("good", false, goodUsage)
@@ -51,7 +64,7 @@ func truthFlags(cmd *cobra.Command, defectiveUsage, goodUsage string) (defective
 func (a *app) referencesAddCommand() *cobra.Command {
 	var options folder.Options
 	var truth folder.Truth
-	var line, datatype, shape string
+	var datatype, shape string
 	cmd := &cobra.Command{
 		Use:   "add DIR --line LINE --defective|--good",
 		Short: "Import a folder of master images",
@@ -63,13 +76,14 @@ For a model with several inputs, name them with --inputs, and call the files A-1
 		Args:    arguments(1, 1),
 	}
 	defective, good := truthFlags(cmd, "the images show defective parts", "the images show good parts")
-	cmd.Flags().StringVar(&line, "line", "", "the production line (required)")
+	track := trackFlags(cmd, "the production line (required)")
 	cmd.Flags().StringVar(&truth.Class, "class", "", "the class of defect, by its `name` in the fleet file")
 	cmd.Flags().StringArrayVar(&truth.Subfolders, "subfolder", nil, "the `name` of a subfolder of which the same is true, or '*' for all; may be repeated")
 	cmd.Flags().StringSliceVar(&options.Inputs, "inputs", nil, "the `names` of a part's images, if it has several")
 	cmd.Flags().StringVar(&datatype, "datatype", "UINT8", "the `type` of a raw frame's elements")
 	cmd.Flags().StringVar(&shape, "shape", "", "the shape of a raw frame, such as `1080x1920x3`")
 	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, args []string) (err error) {
+		line := track()
 		if line == "" || *defective == *good {
 			return badInput(fmt.Errorf("say which line the images are for, and what they show: %s", cmd.UseLine()))
 		}
@@ -218,7 +232,6 @@ func (c *plantClient) listReferences(ctx context.Context, query url.Values) (lis
 }
 
 func (a *app) referencesRemoveCommand() *cobra.Command {
-	var line string
 	var all bool
 	cmd := &cobra.Command{
 		Use:   "remove ID... --line LINE",
@@ -227,14 +240,15 @@ func (a *app) referencesRemoveCommand() *cobra.Command {
 that the other flags leave. No label brings a removed reference back, but you can add it again.`,
 		Example: "  kestrel plant references remove crack-017.png --line l01\n  kestrel plant references remove --all --collected --line l01",
 	}
-	cmd.Flags().StringVar(&line, "line", "", "the production line (required)")
+	track := trackFlags(cmd, "the production line (required)")
 	cmd.Flags().BoolVar(&all, "all", false, "every reference, in place of ids")
 	chosen := filterFlags(cmd)
 	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, names []string) error {
+		line := track()
 		if line == "" || all == (len(names) > 0) {
 			return badInput(fmt.Errorf("name the line, and either references or --all: %s", cmd.UseLine()))
 		}
-		for _, name := range filterNames {
+		for _, name := range append([]string{"model"}, filterNames...) {
 			// As from a script's empty variable. It would narrow nothing, and so remove more than was meant.
 			if f := cmd.Flag(name); f.Changed && f.Value.String() == f.DefValue {
 				return badInput(fmt.Errorf("--%s=%s chooses no references: name those that are to go; nothing was removed", name, f.Value))

@@ -76,17 +76,17 @@ same is true. With --save it writes their images into a folder, for whoever trai
 
 // listReferences gives a command its flags and its body. Its argument, if any, is the version whose misses it lists.
 func (a *app) listReferences(cmd *cobra.Command, draw func(*page, reference.Listing)) {
-	line := cmd.Flags().String("line", "", "only this production line")
+	track := trackFlags(cmd, "only this production line")
 	save := cmd.Flags().String("save", "", "write the images into this `folder`, by line, truth and class")
 	chosen := filterFlags(cmd)
 	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
-		query := url.Values{"line": {*line}}
+		query := url.Values{"line": {track()}}
 		if len(args) > 0 {
 			if _, err := plan.ParseVersion(args[0]); err != nil {
 				return badInput(err)
 			}
 			query.Set("missed_by", args[0])
-		} else if *line == "" && slices.ContainsFunc(append([]string{"save"}, filterNames...), cmd.Flags().Changed) {
+		} else if track() == "" && slices.ContainsFunc(append([]string{"save", "model"}, filterNames...), cmd.Flags().Changed) {
 			return badInput(errors.New("to choose or save references, name their line with --line"))
 		}
 		listing, err := client.listReferences(ctx, query)

@@ -147,12 +147,13 @@ func (c *plantClient) open(ctx context.Context, agent, method, path string, body
 // writeTraceJSON streams {"parts": [...], "vouched": [...], "gaps": [...]}. A trace that is cut short leaves it unfinished.
 func writeTraceJSON(out io.Writer, trace *part.Trace) error {
 	type row struct {
-		Part   string       `json:"part"`
-		Time   time.Time    `json:"time"`
-		Line   fleet.LineID `json:"line"`
-		Node   fleet.NodeID `json:"node"`
-		Second string       `json:"second_opinion"`
-		Score  json.Number  `json:"score,omitempty"`
+		Part   string          `json:"part"`
+		Time   time.Time       `json:"time"`
+		Line   fleet.LineID    `json:"line"`
+		Node   fleet.NodeID    `json:"node"`
+		Model  fleet.ModelName `json:"model,omitempty"`
+		Second string          `json:"second_opinion"`
+		Score  json.Number     `json:"score,omitempty"`
 	}
 	write := func(before string, v any) error {
 		text, err := json.Marshal(v)
@@ -165,7 +166,7 @@ func writeTraceJSON(out io.Writer, trace *part.Trace) error {
 	separator := "\n"
 	err := trace.Each(func(node fleet.NodeID, r *part.Record) error {
 		defer func() { separator = ",\n" }()
-		return write(separator, row{r.ID, r.Time.UTC(), node.Line(), node, r.SecondOpinion(), json.Number(r.ScoreText())})
+		return write(separator, row{r.ID, r.Time.UTC(), node.Line(), node, r.Model, r.SecondOpinion(), json.Number(r.ScoreText())})
 	})
 	if err == nil {
 		err = cmp.Or(write("\n],\"vouched\":", trace.Vouched), write(",\n\"gaps\":", append([]part.Gap{}, trace.Gaps...)))

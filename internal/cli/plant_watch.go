@@ -50,11 +50,15 @@ func drawWatches(p *page, views []linewatch.View, withLog bool) {
 			if e.IsChallenge() {
 				last = plain.of("%s, %s", localTime(e.Time), e.Outcome())
 			}
-			log = append(log, []span{faint.of("%s", localTime(e.Time)), plain.of("%s", e.By), plain.of("%s", e.Words()), plain.of("%s", e.Reason)})
+			row := []span{faint.of("%s", localTime(e.Time)), plain.of("%s", e.By), plain.of("%s", e.Words()), plain.of("%s", e.Reason)}
+			if len(views) > 1 {
+				row = slices.Insert(row, 0, plain.of("%s", v.Model))
+			}
+			log = append(log, row)
 		}
-		rows = append(rows, []span{plain.of("%s", v.Line), plain.of("%s", v.State()), last})
+		rows = append(rows, []span{plain.of("%s", v.Name()), plain.of("%s", v.State()), last})
 		for _, standing := range v.Alarms {
-			alarms = append(alarms, []span{alarm.of("%s", v.Line), plain.of("since %s", localTime(standing.Since)), plain.of("%s", standing.Words())})
+			alarms = append(alarms, []span{alarm.of("%s", v.Name()), plain.of("since %s", localTime(standing.Since)), plain.of("%s", standing.Words())})
 		}
 	}
 	p.table("", alarms)
@@ -78,6 +82,7 @@ An alarm for a fault needs no command: it ends once the line has judged a few hu
 		Args:    arguments(1, 1),
 	}
 	reason := reasonFlag(cmd, true)
+	watchedModelFlag(cmd, &acceptance.Model)
 	cmd.Flags().BoolVar(&acceptance.Forget, "forget", false, "drop what was normal before, and learn anew from the next parts")
 	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
 		line, err := client.qualify(ctx, args[0], "PLANT/LINE")
@@ -92,6 +97,10 @@ An alarm for a fault needs no command: it ends once the line has judged a few hu
 		return a.show(receipt, func(p *page) { drawReceipt(p, line, receipt) })
 	})
 	return cmd
+}
+
+func watchedModelFlag(cmd *cobra.Command, model *fleet.ModelName) {
+	cmd.Flags().Func("model", "the model's `name`, on a line that has several", func(name string) error { return model.UnmarshalText([]byte(name)) })
 }
 
 func drawReceipt(p *page, line string, r linewatch.Receipt) {
@@ -114,6 +123,7 @@ One that fails exits with status 1, and raises an alarm until one passes.`,
 	}
 	cmd.Flags().StringArrayVar(&c.Bad, "bad", nil, "the `id` of a known bad part; repeat it for each")
 	cmd.Flags().StringArrayVar(&c.Good, "good", nil, "the `id` of a known good part; repeat it for each")
+	watchedModelFlag(cmd, &c.Model)
 	cmd.Flags().StringVar(&c.Note, "note", "", "`text` to keep with it, such as the shift")
 	cmd.RunE = a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
 		line, err := client.qualify(ctx, args[0], "PLANT/LINE")

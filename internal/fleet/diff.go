@@ -34,6 +34,7 @@ func diffPlant(old, next Plant) []string {
 	diff = changed(diff, string(old.ID)+" link_cap", old.LinkCap, next.LinkCap)
 	diff = changed(diff, string(old.ID)+" lan_cap", old.LANCap, next.LANCap)
 	diff = changed(diff, string(old.ID)+" classes", fmt.Sprintf("%q", old.Classes), fmt.Sprintf("%q", next.Classes))
+	diff = changed(diff, string(old.ID)+" models of classes", old.describeClassModels(), next.describeClassModels())
 	if len(diff) == 0 && !old.Equal(next.Site) {
 		diff = append(diff, fmt.Sprintf("change the settings of %s", old.ID))
 	}

@@ -63,7 +63,7 @@ func Parse(name string, data []byte) (*File, error) {
 	fields := root.Fields("settings", "classes", "plants", "lab")
 	r := reader{taken: map[string]int{}, models: map[string]string{defaultModelName: defaultModelName}}
 	r.file.Settings = readSettings(fields["settings"])
-	r.classes = readClasses(fields["classes"], nil)
+	r.classes = readClasses(fields["classes"], Site{})
 	for _, v := range fields["plants"].Required().List() {
 		r.readPlant(v)
 	}
@@ -93,8 +93,8 @@ func readSettings(v yamlfile.Value) Settings {
 // reader builds a File, and keeps what is needed to refuse repeated names and too many nodes.
 type reader struct {
 	file File
-	// classes are those of every plant.
-	classes []string
+	// classes has those of every plant.
+	classes Site
 	// taken gives the line of each id. Ids name folders, so two that differ only in case are the same.
 	taken             map[string]int
 	nodes, plantNodes int
@@ -127,7 +127,8 @@ func (r *reader) readPlant(v yamlfile.Value) {
 	if f["labels"].Present() && !p.NoLabels {
 		f["labels"].Failf("labels can only be none: leave it out for a plant that sends labels")
 	}
-	p.Classes = readClasses(f["classes"], r.classes)
+	classes := readClasses(f["classes"], r.classes)
+	p.Classes, p.ClassModels = classes.Classes, classes.ClassModels
 	p.Retention = f["retention"].Duration(DefaultRetention, time.Minute, 3650*24*time.Hour)
 	if number, isM := strings.CutSuffix(strings.TrimSpace(f["retention"].Text("")), "m"); isM && !strings.ContainsFunc(number, unicode.IsLetter) {
 		r.file.MayMeanMonths = append(r.file.MayMeanMonths, p.ID)

@@ -68,6 +68,8 @@ type Site struct {
 	// It is empty because a label's text must not leave unasked. List the names once the labs agree on them.
 	// See journal/one-detector.md and journal/bugs/unlisted-class-holds-nothing.md.
 	Classes []string `json:"classes,omitempty"`
+	// ClassModels has, for some classes, the models that look for them. A label of such a class need not name its model.
+	ClassModels map[string][]ModelName `json:"class_models,omitempty"`
 	// Calendar says when waves may begin in the plant.
 	// Windows keep swaps to the hours in which someone can watch them; no gain was measured. There are none by default,
 	// because each wave then waits for them. Give them where the plant has such a rule. See journal/change-windows.md.

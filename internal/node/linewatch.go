@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
@@ -22,44 +23,96 @@ const (
 	limitsFormat = 1
 )
 
-// blind counts a verdict in its line's watch, and reports whether its frame cannot have shown a defect. It needs n.mu.
+// blind counts a verdict in its track's watch, and reports whether its frame cannot have shown a defect. It needs n.mu.
 func (n *node) blind(j *job, given *opinion) bool {
-	return !j.trial && n.counter.See(linewatch.Part{ID: j.ID, Version: given.slot.version, Reject: given.Reject, Score: given.Score, Looks: j.frame.Looks()})
+	return !j.trial && n.counter(j.model).See(linewatch.Part{ID: j.ID, Version: given.slot.version, Reject: given.Reject, Score: given.Score, Looks: j.frame.Looks()})
+}
+
+// counter needs n.mu.
+func (n *node) counter(model fleet.ModelName) *linewatch.Counter {
+	if n.watches == nil {
+		n.watches = map[fleet.ModelName]*linewatch.Counter{}
+	}
+	if n.watches[model] == nil {
+		n.watches[model] = &linewatch.Counter{}
+	}
+	return n.watches[model]
+}
+
+// guidances has what the agents last said under each model name.
+type guidances map[fleet.ModelName]linewatch.Guidance
+
+// savedLimits has the default name's apart.
+type savedLimits struct {
+	linewatch.Guidance
+	Named guidances `json:"named,omitempty"`
 }
 
 // recallLimits is for a node that has yet to run.
-func (n *node) recallLimits() (g linewatch.Guidance) {
-	if err := durable.Load(filepath.Join(n.Config.Data, limitsFile), limitsFormat, &g); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (n *node) recallLimits() guidances {
+	var saved savedLimits
+	if err := durable.Load(filepath.Join(n.Config.Data, limitsFile), limitsFormat, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("no blank frame is marked until a site agent answers", "error", err)
 	}
-	n.counter.Limits = g.Limits
-	return g
+	all := guidances{"": saved.Guidance}
+	maps.Copy(all, saved.Named)
+	for model, g := range all {
+		n.counter(model).Limits = g.Limits
+	}
+	return all
 }
 
-// sendCounts feeds the line's watch at both agents, and follows their limits.
-func (n *node) sendCounts(ctx context.Context, guidance linewatch.Guidance) {
-	var asked time.Duration
-	for saved := guidance.Limits; clock.Sleep(ctx, linewatch.CountEvery); {
-		n.mu.Lock()
-		counts := n.counter.Take()
-		n.mu.Unlock()
-		if len(counts.Verdicts) == 0 && asked != 0 && clock.Now()-asked < linewatch.IdleEvery {
-			continue
+// sendCounts feeds the tracks' watches at both agents, and follows their limits.
+func (n *node) sendCounts(ctx context.Context, all guidances) {
+	for asked := map[fleet.ModelName]time.Duration{}; clock.Sleep(ctx, linewatch.CountEvery); {
+		due := n.takeCounts(asked)
+		answers := make([][]linewatch.Guidance, len(due))
+		var calls sync.WaitGroup
+		for i, counts := range due {
+			calls.Go(func() { answers[i] = n.postCounts(ctx, counts) })
 		}
-		asked = clock.Now()
-		guidance = guidance.Follow(n.postCounts(ctx, counts))
+		calls.Wait()
+		changed := false
 		n.mu.Lock()
-		n.counter.Limits = guidance.Limits
+		for i, counts := range due {
+			g := all[counts.Model].Follow(answers[i])
+			changed = changed || !maps.Equal(all[counts.Model].Limits, g.Limits)
+			all[counts.Model], n.counter(counts.Model).Limits = g, g.Limits
+		}
 		n.mu.Unlock()
-		if !maps.Equal(saved, guidance.Limits) {
-			saved = guidance.Limits
-			n.limitsToSave.Set(new(guidance))
+		if changed {
+			saved := &savedLimits{all[""], maps.Clone(all)}
+			delete(saved.Named, "")
+			n.limitsToSave.Set(saved)
 		}
 	}
+}
+
+// takeCounts returns those of each name that has had parts, and now and then of the others that are loaded. The default name's
+// go in any case, and show that the node is watched. asked has when each was last returned.
+func (n *node) takeCounts(asked map[fleet.ModelName]time.Duration) (due []linewatch.Counts) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	wanted := map[fleet.ModelName]bool{"": true}
+	for _, s := range n.slots {
+		wanted[s.name] = true
+	}
+	for model := range wanted {
+		n.counter(model)
+	}
+	now := clock.Now()
+	for model, counter := range n.watches {
+		counts := counter.Take()
+		if len(counts.Verdicts) > 0 || wanted[model] && (asked[model] == 0 || now-asked[model] >= linewatch.IdleEvery) {
+			counts.Model, asked[model] = model, now
+			due = append(due, counts)
+		}
+	}
+	return due
 }
 
 // saveLimits runs apart from sendCounts, so that a disk that hangs does not stop the watch.
-func (n *node) saveLimits(_ context.Context, g *linewatch.Guidance) {
+func (n *node) saveLimits(_ context.Context, g *savedLimits) {
 	if g == nil {
 		return
 	}

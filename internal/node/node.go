@@ -58,7 +58,7 @@ type node struct {
 	streams map[fleet.ModelName]*stream
 	// secondBytes is what the frames of all second opinions in progress hold.
 	secondBytes int
-	counter     linewatch.Counter
+	watches     map[fleet.ModelName]*linewatch.Counter
 	scoring     scoring
 	timer       *time.Timer
 	// awake is when the node last ran, and thawing says that it holds its verdicts back after a freeze.
@@ -70,7 +70,7 @@ type node struct {
 
 	statement, save, ask, hail watch.Value[uint64]
 	load                       watch.Value[swap.Load]
-	limitsToSave               watch.Value[*linewatch.Guidance]
+	limitsToSave               watch.Value[*savedLimits]
 	unscored, spared, parks    watch.Value[bool]
 }
 

@@ -10,6 +10,12 @@ import (
 
 // fullRecord returns what the journal is to keep of a job, if anything. An opinion that is still out counts as skipped.
 func (j *job) fullRecord() (part.Record, bool) {
+	r, kept := j.outcome()
+	r.Model = j.model
+	return r, kept
+}
+
+func (j *job) outcome() (part.Record, bool) {
 	if j.given == nil && j.first.busy() {
 		return j.refusal()
 	}

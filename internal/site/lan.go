@@ -31,19 +31,19 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 	s.takeProof(p.Proof)
 	var held relay.Held
 	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })
-	var trial scoring.Trial
+	var trials []scoring.Trial
 	err := s.await(ctx, func(now time.Duration) (due time.Duration) {
 		answer, due = s.rules.Answer(now, held)
 		if due <= now {
 			// Under the same lock, since a plan or order that came a moment later could end the trial and so its hold.
-			trial = s.trialLocked(now, p.Report.ID.Line())
+			trials = s.trialsLocked(now, p.Report.ID.Line())
 		}
 		return due
 	})
 	if err != nil {
 		return answer, err
 	}
-	answer.References = s.scoringDue(p.Statement, trial)
+	s.addScoring(&answer, p.Statement, trials)
 	return answer, nil
 }
 

@@ -44,6 +44,9 @@ func documentedCalls() []documented {
 		inspectors = "labels, " + engineers
 	)
 	line := func() *huma.Param { return param("line", huma.TypeString, "A production line, such as l01") }
+	track := func() *huma.Param {
+		return param("line", huma.TypeString, "A production line, such as l01, or one of its models, such as l01@shaft-top")
+	}
 	return []documented{
 		{id: "get-status", route: "GET " + api.PathPlantStatus, roles: viewers, out: api.SiteStatus{}, summary: "Show the plant as this agent sees it"},
 		{id: "send-labels", route: "POST " + part.PathLabels, roles: inspectors, in: part.Batch{}, out: part.Saved{}, summary: "Send what inspectors found"},
@@ -57,7 +60,7 @@ func documentedCalls() []documented {
 		{
 			id: "get-queue", route: "GET " + part.PathQueue, roles: inspectors, out: part.Queue{},
 			summary: "List the parts whose labels the gate needs most",
-			params:  []*huma.Param{line(), param("limit", huma.TypeInteger, "The most parts to list")},
+			params:  []*huma.Param{line(), param("model", huma.TypeString, "Only the parts that this model needs"), param("limit", huma.TypeInteger, "The most parts to list")},
 		},
 		{
 			id: "list-mappings", route: "GET " + labelfile.PathMappings, roles: "labels, " + viewers, out: labelfile.Known{},
@@ -97,19 +100,23 @@ func documentedCalls() []documented {
 			summary: "Stream this agent's share of a trace, in kestrel's own blocks. 'kestrel plant trace' joins both agents' into CSV or JSON",
 		},
 		{
+			id: "try-threshold", route: "POST " + part.PathTune, roles: viewers, in: part.Tuning{}, out: part.Tuned{},
+			summary: "Count what another threshold would have made of a version's scores",
+		},
+		{
 			id: "release-records", route: "POST " + part.PathRelease, roles: operators, in: part.Release{}, out: struct{}{},
 			summary: "Stop holding a withdrawn version's passes beyond retention",
 		},
 		{
 			id: "list-references", route: "GET " + reference.PathReferences, roles: viewers, out: reference.Listing{},
 			summary: "Count each line's references, list those of a line, or list the defects that a version misses",
-			params:  []*huma.Param{line(), param("missed_by", huma.TypeString, "Only the defects that this version passes and the one before it rejects")},
+			params:  []*huma.Param{track(), param("missed_by", huma.TypeString, "Only the defects that this version passes and the one before it rejects")},
 		},
 		{
 			id: "add-references", route: "POST " + reference.PathReferences, roles: engineers, in: formType, out: reference.Added{},
 			summary: "Import master images",
 			params: []*huma.Param{
-				required(line()), required(param("defective", huma.TypeBoolean, "What the images show")),
+				required(track()), required(param("defective", huma.TypeBoolean, "What the images show")),
 				param("class", huma.TypeString, "The class of defect, by its name in the fleet file"),
 			},
 		},
@@ -121,7 +128,7 @@ func documentedCalls() []documented {
 			id: "get-reference-file", route: "GET " + reference.PathFile, roles: viewers, out: "*/*",
 			summary: "Get an image of a reference, as it was sent",
 			params: []*huma.Param{
-				required(line()), required(param("key", huma.TypeString, "The reference's key")),
+				required(track()), required(param("key", huma.TypeString, "The reference's key")),
 				param("input", huma.TypeString, "Which of its images; the first by default"),
 			},
 		},

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -28,7 +29,7 @@ const weighEvery = time.Second
 type scores struct {
 	mu        sync.Mutex
 	board     *scoring.Board
-	standings map[fleet.LineID]standing
+	standings map[fleet.TrackID]standing
 }
 
 // standing is what a line's references said when they were last weighed.
@@ -41,10 +42,10 @@ type standing struct {
 
 // covers reports whether the trial is the one that was weighed.
 func (s standing) covers(t scoring.Trial) bool {
-	return s.trial.Offered.Release == t.Offered.Release && s.trial.Incumbent == t.Incumbent
+	return s.trial.Offered.Release == t.Offered.Release && s.trial.Incumbent == t.Incumbent && s.trial.Parked == t.Parked
 }
 
-func (all *scores) of(id fleet.LineID) standing {
+func (all *scores) of(id fleet.TrackID) standing {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return all.standings[id]
@@ -53,10 +54,9 @@ func (all *scores) of(id fleet.LineID) standing {
 func (all *scores) status() (lines []api.Scoring) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(all.standings)) {
-		known := all.standings[id]
+	for _, known := range all.standings {
 		r := known.found.Report
-		if r.Rollout == 0 || r.Size == 0 && r.Outcome == health.ReferencesTooFew {
+		if known.trial.Parked || r.Rollout == 0 || r.Size == 0 && r.Outcome == health.ReferencesTooFew {
 			continue
 		}
 		view := api.Scoring{References: r, Crashing: known.found.Crashing}
@@ -65,26 +65,50 @@ func (all *scores) status() (lines []api.Scoring) {
 		}
 		lines = append(lines, view)
 	}
+	slices.SortFunc(lines, func(a, b api.Scoring) int { return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.Model, b.Model)) })
 	return lines
 }
 
-func (s *site) trial(id fleet.LineID) scoring.Trial {
+func (s *site) trials(id fleet.LineID) []scoring.Trial {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.trialLocked(clock.Now(), id)
+	return s.trialsLocked(clock.Now(), id)
 }
 
-func (s *site) trialLocked(now time.Duration, id fleet.LineID) scoring.Trial {
-	return scoring.TrialOf(new(s.rules.Memory()), id, s.rules.Statements(now, id))
+// trialsLocked returns one for each of the line's tracks that runs or has an offer.
+func (s *site) trialsLocked(now time.Duration, id fleet.LineID) (trials []scoring.Trial) {
+	memory := s.rules.Memory()
+	if memory.Plan == nil || memory.Plan.Line(id) == nil {
+		return nil
+	}
+	line, nodes := memory.Plan.Line(id), s.rules.Statements(now, id)
+	for _, t := range line.AllTracks() {
+		if t.Candidate != nil || !scoring.Parked(line.Line, t.Model, nodes) {
+			trials = append(trials, scoring.TrialOf(&memory, fleet.TrackID{Line: id, Model: t.Model}, nodes))
+		}
+	}
+	return trials
+}
+
+// addScoring gives a node's answer what the references of each track ask of it.
+func (s *site) addScoring(answer *poll.Answer, node poll.Statement, trials []scoring.Trial) {
+	answer.NamedReferences = map[fleet.ModelName]poll.Scoring{}
+	for _, t := range trials {
+		if due := s.scoringDue(node, t); t.Model == "" {
+			answer.References = due
+		} else if due.Hold != "" || len(due.Unscored) > 0 {
+			answer.NamedReferences[t.Model] = due
+		}
+	}
 }
 
 // weigh gives a line's trial its set, and brings its standing up to date. The agent must have a plan.
 func (s *site) weigh(t scoring.Trial) standing {
-	set, copying := s.references.Set(t.Line, t.Offered.Since)
+	set, copying := s.references.Set(t.Track(), t.Offered.Since)
 	t.Set, t.Partial = set, copying != nil
 	now, classes := standing{trial: t}, s.currentPlan().Site.Classes
 	s.scores.mu.Lock()
-	before := s.scores.standings[t.Line].found
+	before := s.scores.standings[t.Track()].found
 	now.found = s.scores.board.Weigh(clock.Now(), &now.trial)
 	if report := now.found.Report; report.Rollout != 0 || copying == nil {
 		if !slices.Contains(classes, report.Class) {
@@ -92,11 +116,11 @@ func (s *site) weigh(t scoring.Trial) standing {
 		}
 		now.outgoing = s.scores.board.Outgoing(report)
 	}
-	s.scores.standings[t.Line] = now
+	s.scores.standings[t.Track()] = now
 	s.scores.mu.Unlock()
 
 	if missed := now.found.Missed; len(missed) > 0 && (before.Report.Rollout != now.found.Report.Rollout || !slices.Equal(before.Missed, missed)) {
-		s.references.NoteMissed(t.Line, reference.Missed{Version: t.Candidate.Version, Against: t.Incumbent.Version, Keys: missed})
+		s.references.NoteMissed(t.Track(), reference.Missed{Version: t.Candidate.Version, Against: t.Incumbent.Version, Keys: missed})
 	}
 	return now
 }
@@ -104,7 +128,7 @@ func (s *site) weigh(t scoring.Trial) standing {
 // scoringDue returns what a line's references ask of one of its nodes. A new offer is weighed at once, or a node could start
 // to serve it first. Nothing else is, since the answer may be a rollback's.
 func (s *site) scoringDue(node poll.Statement, t scoring.Trial) poll.Scoring {
-	known := s.scores.of(t.Line)
+	known := s.scores.of(t.Track())
 	if t.Candidate.Version != "" && !known.covers(t) {
 		known = s.weigh(t)
 	}
@@ -124,7 +148,7 @@ func (s *site) referenceCounts() (lines []health.References) {
 	s.scores.mu.Lock()
 	defer s.scores.mu.Unlock()
 	for _, known := range s.scores.standings {
-		if known.outgoing.Line != "" {
+		if known.outgoing.Line != "" && !known.trial.Parked {
 			lines = append(lines, known.outgoing)
 		}
 	}
@@ -144,7 +168,12 @@ func (s *site) answerOffer(_ context.Context, from pki.Name, o reference.Offer) 
 	s.scores.mu.Lock()
 	s.scores.board.Hear(clock.Now(), p.Epoch, node, o)
 	s.scores.mu.Unlock()
-	known := s.weigh(s.trial(node.Line()))
+	var known standing
+	for _, t := range s.trials(node.Line()) {
+		if t.Model == o.Model {
+			known = s.weigh(t)
+		}
+	}
 	if len(known.found.Due.Unscored) == 0 {
 		return reference.Task{}, nil
 	}
@@ -160,15 +189,18 @@ func (s *site) keepWeighing(ctx context.Context) {
 		if p == nil {
 			continue
 		}
+		weighed := map[fleet.TrackID]bool{}
 		for _, line := range p.Lines {
-			s.weigh(s.trial(line.ID))
-		}
-		s.scores.mu.Lock()
-		for id := range s.scores.standings {
-			if p.Line(id) == nil {
-				delete(s.scores.standings, id)
+			for _, t := range s.trials(line.ID) {
+				// A parked track's offer is weighed once, and again when the model runs.
+				if !t.Parked || !s.scores.of(t.Track()).trial.Parked {
+					s.weigh(t)
+				}
+				weighed[t.Track()] = true
 			}
 		}
+		s.scores.mu.Lock()
+		maps.DeleteFunc(s.scores.standings, func(id fleet.TrackID, _ standing) bool { return !weighed[id] })
 		s.scores.mu.Unlock()
 	}
 }

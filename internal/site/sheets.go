@@ -33,7 +33,7 @@ func (s *site) sheetPath(id scoring.SheetID) string {
 }
 
 func (s *site) loadSheets() {
-	s.scores.board, s.scores.standings = scoring.New(), map[fleet.LineID]standing{}
+	s.scores.board, s.scores.standings = scoring.New(), map[fleet.TrackID]standing{}
 	folder := filepath.Join(s.Config.Data, sheetsFolder)
 	entries, _ := os.ReadDir(folder) // there is none until a reference has been scored
 	for _, entry := range entries {

@@ -163,7 +163,7 @@ func newSite(m *host.Machine) (*site, error) {
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
-		Labelled: s.labelled, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
+		Labelled: s.labelled, References: s.references, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
 		Orders: s.orders, Built: s.built, Isolated: s.isolated,
 	})
 	if err != nil {

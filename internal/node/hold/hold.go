@@ -220,7 +220,7 @@ func (h *Hold) find(parts []reference.Part) (map[int][]file, error) {
 	found := map[int][]file{}
 	for _, f := range h.files {
 		for _, i := range places[f.ID] {
-			if f.Judged.Sub(parts[i].Judged).Abs() <= samePart {
+			if f.Model == parts[i].Model && f.Judged.Sub(parts[i].Judged).Abs() <= samePart {
 				found[i] = append(found[i], f)
 			}
 		}

@@ -18,6 +18,7 @@ const (
 	Part       Field = "part"
 	Line       Field = "line"
 	Plant      Field = "plant"
+	Model      Field = "model"
 	Result     Field = "result"
 	Class      Field = "class"
 	Judged     Field = "judged"
@@ -27,7 +28,7 @@ const (
 )
 
 // Fields lists them in the order in which people are told of them.
-var Fields = []Field{Part, Line, Plant, Result, Class, Judged, Inspector, Correction, SecondLook}
+var Fields = []Field{Part, Line, Plant, Model, Result, Class, Judged, Inspector, Correction, SecondLook}
 
 // Flag is the name of the flag that chooses the field's column.
 func (f Field) Flag() string { return string(f) + "-column" }
@@ -112,7 +113,8 @@ func where(header []string, test func(column int) bool) (columns []int) {
 }
 
 var usualNames = map[Field][]string{
-	Line: lineNames, Plant: plantNames, Class: classNames, Judged: judgedNames, Correction: correctionNames, SecondLook: secondLookNames,
+	Line: lineNames, Plant: plantNames, Model: modelNames, Class: classNames,
+	Judged: judgedNames, Correction: correctionNames, SecondLook: secondLookNames,
 }
 
 // chooseColumns takes a column only if the mapping names it, or no other could be meant.
@@ -127,6 +129,7 @@ func (f *File) chooseColumns() error {
 	for _, field := range Fields {
 		name, named := f.mapping.Columns[field]
 		switch found := called(f.header, name); {
+		case !named && field == Model && len(f.options.Known.Models) == 0 && !f.traced: // such a column is about something else
 		case !named:
 			open = append(open, field)
 		case name == "":

@@ -37,8 +37,8 @@ type Options struct {
 	// Mapping goes over the one that Known has for the file's header.
 	Mapping
 	Known Known
-	// Line is the production line of the rows that state none.
-	Line string
+	// Line and Model are those of the rows that state none.
+	Line, Model string
 	// Correction and SecondLook mark every row.
 	Correction, SecondLook bool
 	// Key names the sending, as in a part.Batch. Without it, each call of Send is a new one.
@@ -84,7 +84,7 @@ type firstRow struct {
 }
 
 func keyOf(l part.Label) key {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %s %d %t %t", path.Base(l.Line), l.Part, l.Judged.UnixMilli(), l.Correction, l.SecondLook))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %d %t %t", path.Base(l.Line), l.Model, l.Part, l.Judged.UnixMilli(), l.Correction, l.SecondLook))
 	return key(sum[:])
 }
 

@@ -44,12 +44,13 @@ func (f *File) readRow(cells []string) (row Row, _ error) {
 		spelling = cmp.Or(spelling, tracedIDs)
 	}
 	row.Inspector = printable(plain(Inspector))
-	var faults [6]error
+	var faults [7]error
 	row.Part, row.asText, faults[0] = readID(f.cell(cells, Part), spelling)
 	row.Judged, faults[1] = readJudged(plain(Judged))
 	row.Defective, row.Class, faults[2] = f.readResult(plain(Result), plain(Class))
 	row.Correction, faults[3] = f.readMark(Correction, plain(Correction), f.options.Correction)
 	row.SecondLook, faults[4] = f.readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
+	row.Model, faults[6] = f.readModel(plain(Model))
 	if row.Line = cmp.Or(plain(Line), f.options.Line); row.Line == "" {
 		faults[5] = f.askLine()
 	}
@@ -73,6 +74,22 @@ func (f *File) readResult(value, class string) (defective bool, _ string, _ erro
 	}
 	result := f.columns[Result]
 	return false, "", f.askColumn(Result, []int{result}, "the columns %s disagree, with %.40q and %.40q", f.quote(result, f.columns[Class]), value, class)
+}
+
+// readModel returns the plant's spelling. A column of that name may well have the product's model.
+func (f *File) readModel(cell string) (string, error) {
+	name, known := cmp.Or(cell, f.options.Model), f.options.Known.Models
+	if name == "" || slices.Contains(known, name) || len(known) == 0 && f.traced {
+		return name, nil
+	}
+	if i := slices.IndexFunc(known, func(model string) bool { return strings.EqualFold(model, name) }); i >= 0 {
+		return known[i], nil
+	}
+	const unknown = "no line of the plant lists a model %.40q"
+	if cell == "" {
+		return "", fmt.Errorf(unknown, name)
+	}
+	return "", ask([]Answer{answer(Model.Flag(), "", "the column %s names no inspection models", f.quote(f.columns[Model]))}, unknown, name)
 }
 
 func (f *File) isThisPlant(name string) bool {

@@ -15,6 +15,8 @@ const PathMappings = "/v1/mappings"
 type Known struct {
 	Plant string   `json:"plant"`
 	Lines []string `json:"lines"`
+	// Models are those that its lines list.
+	Models []string `json:"models,omitempty"`
 	// Classes are those of defect in the fleet file.
 	Classes []string `json:"classes,omitempty"`
 	// Mappings has several for one header only if its two agents each saved one while they were apart.

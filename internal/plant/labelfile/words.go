@@ -14,6 +14,7 @@ var (
 		unitid uniqueid pieceid trackingid trackingcode tracecode werkstücknr werkstücknummer`)
 	partEndings = strings.Fields("serial serialno serialnr serialnum serialnumber serialid seriennr seriennummer")
 	lineNames   = strings.Fields("line lineid lineno linename linenumber productionline linie liniennr liniennummer fertigungslinie produktionslinie")
+	modelNames  = strings.Fields("model modelname modell modellname")
 	plantNames  = strings.Fields(`plant plantid plantcode plantno plantnumber plantname factory factoryid factoryname site siteid sitecode sitename
 		standort werk werknr werksnummer werksname`)
 	// A column "time" or "date" is more likely about the re-inspection.

@@ -2,9 +2,13 @@ package linewatch
 
 import (
 	"fmt"
+	"strings"
 
 	"kestrel/internal/platform/prose"
 )
+
+// Name returns the line's, and the model's unless that is the default.
+func (v View) Name() string { return strings.TrimSpace(string(v.Line) + " " + string(v.Model)) }
 
 // State says what the watch can see.
 func (v View) State() string {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -114,10 +115,44 @@ func EncodeBlock(h Header, records []Record) []byte {
 		}
 		last, id, at = c, next, r.Time.UnixMilli()
 	}
-	if h.Cleared != 0 {
+	named := slices.ContainsFunc(records, func(r Record) bool { return r.Model != "" })
+	if h.Cleared != 0 || named {
 		buf = appendNumbers(buf, uint64(h.Cleared))
 	}
+	if named {
+		buf = appendModels(buf, records)
+	}
 	return buf
+}
+
+// appendModels ends a block with the number of each record's model name. A new number is followed by the name.
+func appendModels(buf []byte, records []Record) []byte {
+	var names []fleet.ModelName
+	for i := range records {
+		name := records[i].Model
+		if n := slices.Index(names, name); n >= 0 {
+			buf = appendNumbers(buf, uint64(n))
+			continue
+		}
+		buf = appendText(appendNumbers(buf, uint64(len(names))), string(name))
+		names = append(names, name)
+	}
+	return buf
+}
+
+func (r *reader) models(records []Record) {
+	var names []fleet.ModelName
+	for i := range records {
+		n := r.number()
+		if n > uint64(len(names)) {
+			r.fail()
+			return
+		}
+		if n == uint64(len(names)) {
+			names = append(names, fleet.ModelName(r.bytes()))
+		}
+		records[i].Model = names[n]
+	}
 }
 
 func appendNumbers(buf []byte, numbers ...uint64) []byte {
@@ -251,6 +286,9 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 	}
 	if len(r.buf) > 0 {
 		h.Cleared = plan.Epoch(r.number())
+	}
+	if len(r.buf) > 0 {
+		r.models(d.records)
 	}
 	if r.err != nil {
 		return h, nil, r.err

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part/seglog"
 )
 
@@ -55,7 +56,7 @@ const (
 
 // Entry is a label as a plant stores and copies it. It never changes.
 //
-// A machine of release 3 reads it as one of its own labels, and passes it on without ID and the fields after that.
+// A machine of release 3 reads it as one of its own labels, and passes it on without its Model, its ID and the fields after that.
 type Entry struct {
 	Label
 	// Sending comes from the Key of a correction's batch, and its place among those of its id there.
@@ -70,6 +71,8 @@ type Entry struct {
 	// After names the labels of the id that the agent had when it took this one, by the latest of each origin.
 	// A correction replaces them, and any other label gives way to them.
 	After []EntryID `json:"after,omitempty"`
+	// Owners has the line's models to which the fleet file gave the label's class when the agent took it.
+	Owners []fleet.ModelName `json:"owners,omitempty"`
 	// Taken is when the agent took a bare id whose part might still be on a node.
 	Taken Moment `json:"taken,omitempty"`
 	// Binds makes the entry a binding: it repeats an earlier label, with a new Judged and Match.

@@ -42,6 +42,8 @@ type Verdict struct {
 	Part string       `json:"part,omitempty"`
 	Time time.Time    `json:"time"`
 	Node fleet.NodeID `json:"node"`
+	// Model is left out for the default name.
+	Model fleet.ModelName `json:"model,omitempty"`
 	// Version is empty, and Verdict "none", for a part that no version could judge.
 	Version   plan.Version `json:"version"`
 	Verdict   string       `json:"verdict"`
@@ -68,7 +70,7 @@ func (t *Trace) History(get func(agent, path string) (io.ReadCloser, error)) (Hi
 	}
 	several := slices.ContainsFunc(t.Others, func(o Other) bool { return NormalID(o.ID) != NormalID(t.Others[0].ID) })
 	for _, o := range t.Others {
-		v := Verdict{Time: o.Time.UTC(), Node: o.Node, Version: o.Version, Verdict: "pass", Score: o.ScoreText(), Reinspect: o.Reinspect}
+		v := Verdict{Time: o.Time.UTC(), Node: o.Node, Model: o.Model, Version: o.Version, Verdict: "pass", Score: o.ScoreText(), Reinspect: o.Reinspect}
 		switch {
 		case o.Version == "":
 			v.Verdict = "none"

@@ -1,16 +1,23 @@
 package part
 
-import "time"
+import (
+	"time"
 
-// Finding is what the labels of one part say, taken together.
+	"kestrel/internal/fleet"
+)
+
+// Finding is what the labels of one part say to one model, taken together.
 type Finding struct {
 	// ID is in the form of NormalID, and Judged is by the node's clock.
 	ID     string
 	Judged time.Time
-	// Rejected says that some version rejected the part.
-	Rejected  bool
-	Defective bool
-	Class     string
+	Model  fleet.ModelName
+	// Rejected says that some version of the model rejected the part, and RejectedElsewhere that one of another model did.
+	Rejected, RejectedElsewhere bool
+	// Unattributed says that the defect may be one that only another model could see.
+	Unattributed bool
+	Defective    bool
+	Class        string
 	// Confirmed says that a second look agrees with the label. Disputed says that it does not, that two labels
 	// are at odds, or that the id has named other parts too.
 	Confirmed, Disputed bool

@@ -26,7 +26,9 @@ const (
 type Label struct {
 	Part string `json:"part"`
 	// Line is the line's name within its plant, such as "l01". Its full name, "p01/l01", will do too.
-	Line      string `json:"line"`
+	Line string `json:"line"`
+	// Model names the model in whose view the part is good or defective. Without it the label is about the whole part.
+	Model     string `json:"model,omitempty"`
 	Defective bool   `json:"defective"`
 	// Class is the kind of defect, by one of the names in the fleet file. Only a defective part has one.
 	Class string `json:"class,omitempty"`
@@ -48,9 +50,10 @@ type Label struct {
 	Disputed bool `json:"disputed,omitempty"`
 }
 
-// SaysTheSame reports whether two labels are of one kind, with one result and class.
+// SaysTheSame reports whether two labels are of one kind, with one model, result and class.
 func (l Label) SaysTheSame(other Label) bool {
-	return l.Defective == other.Defective && l.Class == other.Class && l.Correction == other.Correction && l.SecondLook == other.SecondLook
+	return l.Model == other.Model && l.Defective == other.Defective && l.Class == other.Class &&
+		l.Correction == other.Correction && l.SecondLook == other.SecondLook
 }
 
 // Check reports whether the label names a part and a line. It does not know which lines exist.

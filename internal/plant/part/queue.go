@@ -21,14 +21,18 @@ type Queue struct {
 // QueueQuery asks for the parts whose labels would tell the gate most.
 type QueueQuery struct {
 	// Line is empty for all lines.
-	Line  string `json:"line,omitempty"`
+	Line string `json:"line,omitempty"`
+	// Model is empty for all models.
+	Model string `json:"model,omitempty"`
 	Limit int    `json:"limit"`
 }
 
 // Queued is a part to inspect. It shows no verdict and no label, which would sway the inspector.
 type Queued struct {
-	Part   string    `json:"part"`
-	Line   string    `json:"line"`
+	Part string `json:"part"`
+	Line string `json:"line"`
+	// Model is the one whose view is to be inspected. It is empty on a line that lists no models.
+	Model  string    `json:"model,omitempty"`
 	Judged time.Time `json:"judged"`
 	// SecondLook asks for another inspector than the one who gave the part's label.
 	SecondLook bool `json:"second_look,omitempty"`

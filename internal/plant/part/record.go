@@ -5,6 +5,7 @@ package part
 import (
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -31,6 +32,8 @@ type Record struct {
 	// Time is the node's wall clock. It is kept to the millisecond.
 	Time  time.Time
 	Epoch plan.Epoch
+	// Model is the name under which the station asked.
+	Model fleet.ModelName
 	// Version stamped the verdict, and Reject is that verdict.
 	Version plan.Version
 	Reject  bool

@@ -3,6 +3,7 @@ package reference
 import (
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -14,11 +15,12 @@ const (
 	PathRelease = "/references/v1/release"
 )
 
-// Part names a live part of a line.
+// Part names a live part of a line, as one model saw it.
 type Part struct {
 	// ID is in the form of part.NormalID, and Judged is by the node's clock.
-	ID     string    `json:"id"`
-	Judged time.Time `json:"judged"`
+	ID     string          `json:"id"`
+	Judged time.Time       `json:"judged"`
+	Model  fleet.ModelName `json:"model,omitempty"`
 }
 
 // Parts is a list of them.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -127,6 +128,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 		part.Label
 		Defective *bool `json:"defective"` // left out, it must not pass for a good part
 		// Senders have had fields of their own under these names, with values of any kind.
+		Model     json.RawMessage `json:"model"`
 		Inspector json.RawMessage `json:"inspector"`
 		Challenge any             `json:"challenge"`
 		Disputed  any             `json:"disputed"`
@@ -166,7 +168,25 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 			return part.Label{}, fmt.Errorf("plant %s has no class %q, only %s", p.Plant, in.Class, prose.List(p.Site.Classes, 20))
 		}
 	}
+	label.Model = modelMeant(p.Line(fleet.LineID(string(p.Plant)+"/"+label.Line)), nameIn(in.Model))
 	return label, nil
+}
+
+// modelMeant returns the line's spelling of a model's name, if it has one. On a line that lists no models it returns none:
+// its senders may have a field of their own with that name.
+func modelMeant(line *plan.Line, name string) string {
+	if line == nil || len(line.Models) == 0 {
+		return ""
+	}
+	name = strings.TrimSpace(name)
+	if i := slices.IndexFunc(line.Models, func(m fleet.ModelName) bool { return strings.EqualFold(m.String(), name) }); i >= 0 && !lists(line, name) {
+		return line.Models[i].String()
+	}
+	return name
+}
+
+func lists(line *plan.Line, name string) bool {
+	return slices.ContainsFunc(line.Names(), func(m fleet.ModelName) bool { return m.String() == name })
 }
 
 // nameIn returns a JSON string or number as text, cut to part.MaxInspector, and any other value as none.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/site/ledger/join"
 )
@@ -22,9 +21,8 @@ type lineState struct {
 	// Pending has the ids with a label that may be ready for its binding, each with the periods that join has named.
 	Pending map[string][]int64 `json:"pending,omitempty"`
 	// Disputes has the parts that await a second look for their labels, whether or not the gate counts them.
-	Disputes []dispute `json:"disputes,omitempty"`
-	// Wanted has the parts that the gate would like inspected, oldest first.
-	Wanted map[gate.Want][]wanted `json:"wanted,omitempty"`
+	Disputes []dispute                      `json:"disputes,omitempty"`
+	Queues   map[fleet.ModelName]trackQueue `json:"queues,omitempty"`
 }
 
 // wrapped is the streak that shows a counter coming round, and not just a reworked part or a test piece.
@@ -92,7 +90,7 @@ func (l *Ledger) count(c join.Change) {
 	l.state.line(c.Line).requeue(c, c.Before.Want(before.Want()), c.After.Want(after.Want()))
 	l.state.line(c.Line).noteDispute(c, l.state.Age)
 	if before != after {
-		l.evidence.update(before, after)
+		l.evidence.update(c.Model, before, after)
 	}
 }
 

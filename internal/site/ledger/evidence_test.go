@@ -43,7 +43,7 @@ func (e *evidence) defects(n int, candidate gate.Opinion, change func(*gate.Obse
 			Shadow: true, Candidate: candidate, Incumbent: gate.Reject, Label: gate.Defective, Views: 2,
 		}
 		change(&o)
-		e.watch.UpdateMany(&gate.Observation{}, &o, 1)
+		e.of("").UpdateMany(&gate.Observation{}, &o, 1)
 	}
 }
 
@@ -145,11 +145,11 @@ func TestARebuildCountsTheLabelsOfALongRetention(t *testing.T) {
 		}
 	}
 	for at := time.Duration(0); at < 9*day; at += 10 * time.Minute {
-		e.update(gate.Observation{}, lost(at, gate.Unlabelled))
+		e.update("", gate.Observation{}, lost(at, gate.Unlabelled))
 	}
 	e.tidy(nil, shift.Add(9*day))
 	for at := time.Duration(0); at < day; at += 10 * time.Minute {
-		e.update(lost(at, gate.Unlabelled), lost(at, gate.Defective))
+		e.update("", lost(at, gate.Unlabelled), lost(at, gate.Defective))
 	}
 	if got := e.tallies(onTrial())[0].Labels; got != 140 {
 		t.Errorf("%d labels count, of the first day's 144", got)

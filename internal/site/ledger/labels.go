@@ -50,6 +50,11 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	for i, label := range labels {
 		label.By, label.Received = who, now
 		entries[i].Label = label
+		for _, model := range p.Site.ClassModels[label.Class] {
+			if p.Line(l.lineOf(label)).Lists(model) {
+				entries[i].Owners = append(entries[i].Owners, model)
+			}
+		}
 	}
 	markSending(entries, cmp.Or(batch.Key, r.Header.Get("Idempotency-Key")))
 	saved, err := l.takeLabels(r.Context(), p, entries)

@@ -13,7 +13,7 @@ import (
 // oneReference is a library with one collected part.
 type oneReference struct{ saved, last atomic.Pointer[part.Finding] }
 
-func (r *oneReference) Findings(fleet.LineID, string) []part.Finding {
+func (r *oneReference) Findings(fleet.TrackID, string) []part.Finding {
 	return []part.Finding{*r.last.Load()}
 }
 func (r *oneReference) LabelledLate(_ fleet.LineID, f part.Finding) { r.last.Store(&f) }

@@ -194,6 +194,7 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+part.PathLabels, l.unlessIsolated(l.serveLabels))
 	mux.HandleFunc("GET "+part.PathQueue, l.unlessIsolated(l.serveQueue))
 	mux.HandleFunc("POST "+part.PathTrace, l.serveTrace)
+	mux.HandleFunc("POST "+part.PathTune, l.serveTune)
 	mux.HandleFunc("POST "+part.PathRelease, l.serveRelease)
 	mux.Handle("POST "+part.PathShip, rpc.Only(rpc.Handle(l.receive), pki.Node))
 	mux.Handle("POST "+pathCopy, rpc.Only(rpc.Handle(l.serveCopy), pki.Site))

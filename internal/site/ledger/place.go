@@ -33,7 +33,7 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Entry)
 			if err != nil {
 				return err
 			}
-			if !placed.Exact && (!placed.Part.Exists() || mayBeForALaterPart(label.Label, placed) || joiner.Reuses) {
+			if !placed.Part.JudgedBy(label.Model) || !placed.Exact && (mayBeForALaterPart(label.Label, placed) || joiner.Reuses) {
 				needed[line] = true
 			}
 		}
@@ -119,10 +119,11 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 		if placed.Disputed {
 			saved.Disputed++
 		}
-		if !placed.Part.Exists() {
-			saved.Unmatched++
+		if placed.Part.JudgedBy(label.Model) {
+			continue
 		}
-		if !placed.Part.Exists() && saved.Unmatched <= part.MaxUnmatched {
+		saved.Unmatched++
+		if saved.Unmatched <= part.MaxUnmatched {
 			saved.UnmatchedLabels = append(saved.UnmatchedLabels, i+1)
 		}
 	}
@@ -148,7 +149,7 @@ func (l *Ledger) try(line *join.Line, label part.Entry, silent bool) (_ join.Pla
 
 // References has the parts whose images are kept, for longer than their records and labels. Only CommitLate may wait.
 type References interface {
-	Findings(line fleet.LineID, id string) []part.Finding
+	Findings(track fleet.TrackID, id string) []part.Finding
 	LabelledLate(fleet.LineID, part.Finding)
 	CommitLate(context.Context) error
 }
@@ -159,7 +160,14 @@ func (l *Ledger) recall(line *join.Line, label part.Entry, placed join.Placed) j
 	if l.References == nil || !fitsNone || !label.Correction && !label.SecondLook {
 		return join.Placed{}
 	}
-	recalled, finding := line.Recall(label, l.References.Findings(line.ID, part.NormalID(label.Part)), l.nextID)
+	model, err := fleet.ParseModelName(label.Model)
+	planned := l.plan.Load().Line(line.ID)
+	if err != nil || planned == nil || label.Model == "" && planned.Parks() { // nothing shows which models have judged the part
+		return join.Placed{}
+	} else if label.Model == "" {
+		model = planned.Names()[0]
+	}
+	recalled, finding := line.Recall(label, l.References.Findings(fleet.TrackID{Line: line.ID, Model: model}, part.NormalID(label.Part)), l.nextID)
 	if recalled.Part.Exists() {
 		l.References.LabelledLate(line.ID, finding)
 	}
@@ -171,7 +179,9 @@ func (l *Ledger) recall(line *join.Line, label part.Entry, placed join.Placed) j
 func (l *Ledger) refusal(label part.Label, placed join.Placed, silent bool) string {
 	const remedy = `: say which part is meant with "judged", the time of its verdict`
 	line := l.state.line(l.lineOf(label))
-	switch {
+	switch planned := l.plan.Load().Line(l.lineOf(label)); {
+	case label.Model != "" && planned != nil && !lists(planned, label.Model) && !placed.Part.JudgedBy(label.Model):
+		return fmt.Sprintf("has no verdict of a model %.80q, and the line lists none of that name", label.Model)
 	case placed.Doubt == join.NoRest:
 		return "has named one part after another, without ten minutes of rest between them" + `: give "judged" exactly as a trace or the queue does`
 	case placed.Doubt == join.SeveralParts:

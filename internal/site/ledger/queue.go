@@ -19,7 +19,7 @@ import (
 	"kestrel/internal/site/ledger/join"
 )
 
-// maxWanted is how many of its newest parts a line keeps in the queue, for each reason.
+// maxWanted is how many of its newest parts a track keeps in the queue, for each reason.
 const maxWanted = 250
 
 // rolloutPreference is how much likelier a running rollout's part is to be listed than one of the watch after a promotion.
@@ -41,26 +41,30 @@ func (s *lineState) requeue(c join.Change, before, after gate.Want) {
 	if c.ID == "" || before == after {
 		return
 	}
-	s.dequeue(c.ID, c.Before.Judged(), before)
+	if s.Queues == nil {
+		s.Queues = map[fleet.ModelName]trackQueue{}
+	}
+	if s.Queues[c.Model] == nil {
+		s.Queues[c.Model] = trackQueue{}
+	}
+	s.Queues[c.Model].remove(c.ID, c.Before.Judged(), before)
 	// The id is cloned, since it shares its memory with all others of its block.
-	s.enqueue(wanted{strings.Clone(c.ID), c.After.Judged(), c.After.Trial}, after)
+	s.Queues[c.Model].add(wanted{strings.Clone(c.ID), c.After.Judged(), c.After.Trial}, after)
 }
 
-func (s *lineState) dequeue(id string, judged time.Time, want gate.Want) {
-	if list := s.Wanted[want]; len(list) > 0 {
-		s.Wanted[want] = slices.DeleteFunc(list, func(w wanted) bool { return w.ID == id && w.Judged.Equal(judged) })
+// trackQueue has the parts that the gate would like inspected for one model, oldest first.
+type trackQueue map[gate.Want][]wanted
+
+func (q trackQueue) remove(id string, judged time.Time, want gate.Want) {
+	if list := q[want]; len(list) > 0 {
+		q[want] = slices.DeleteFunc(list, func(w wanted) bool { return w.ID == id && w.Judged.Equal(judged) })
 	}
 }
 
-func (s *lineState) enqueue(w wanted, want gate.Want) {
-	if want == gate.WantNothing {
-		return
+func (q trackQueue) add(w wanted, want gate.Want) {
+	if list := q[want]; want != gate.WantNothing {
+		q[want] = append(list[max(0, len(list)+1-maxWanted):], w)
 	}
-	if s.Wanted == nil {
-		s.Wanted = map[gate.Want][]wanted{}
-	}
-	list := s.Wanted[want]
-	s.Wanted[want] = append(list[max(0, len(list)+1-maxWanted):], w)
 }
 
 func (l *Ledger) serveQueue(w http.ResponseWriter, r *http.Request) {
@@ -81,7 +85,7 @@ func (l *Ledger) askedQueue(r *http.Request) (part.Queue, error) {
 	if err != nil || limit < 1 || limit > part.MaxQueue {
 		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "the limit must be a whole number from 1 to %d", part.MaxQueue)
 	}
-	return l.Queue(r.Context(), part.QueueQuery{Line: query.Get("line"), Limit: limit})
+	return l.Queue(r.Context(), part.QueueQuery{Line: query.Get("line"), Model: query.Get("model"), Limit: limit})
 }
 
 // Queue returns the parts whose labels would tell the gate most, in the order in which to inspect them.
@@ -95,12 +99,16 @@ func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, erro
 		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", p.Plant, q.Line)
 	}
 	asked := func(line fleet.LineID) bool { return p.Line(line) != nil && (only == "" || only == shortName(line)) }
+	if q.Model != "" && !slices.ContainsFunc(p.Lines, func(line plan.Line) bool { return asked(line.ID) && lists(&line, q.Model) }) {
+		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "%s has no model %.80q", cmp.Or(only, string(p.Plant)), q.Model)
+	}
 	queue := part.Queue{Parts: []part.Queued{}, Partial: !l.othersAnswer(ctx, p) && !l.nodesAnswer(ctx, p, asked)}
 	var waiting []gate.Waiting[part.Queued]
 	err = l.withTurn(ctx, func() error {
 		for _, line := range slices.Sorted(maps.Keys(l.state.Lines)) {
 			if asked(line) {
-				waiting = slices.Concat(waiting, l.state.Lines[line].waiting(line, p), l.state.Lines[line].disputed(line))
+				all := append(l.state.Lines[line].waiting(line, p), l.state.Lines[line].disputed(line)...)
+				waiting = append(waiting, ofModel(all, p.Line(line), q.Model)...)
 			}
 		}
 		return nil
@@ -109,6 +117,17 @@ func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, erro
 		queue.Parts = append(queue.Parts, w.Part)
 	}
 	return queue, err
+}
+
+// ofModel returns those of a line's parts that wait for the model, if one is named. A line that lists no models shows none.
+func ofModel(all []gate.Waiting[part.Queued], line *plan.Line, name string) []gate.Waiting[part.Queued] {
+	all = slices.DeleteFunc(all, func(w gate.Waiting[part.Queued]) bool { return name != "" && w.Part.Model != name })
+	if len(line.Models) == 0 {
+		for i := range all {
+			all[i].Part.Model = ""
+		}
+	}
+	return all
 }
 
 // nodesAnswer fetches the latest records of the chosen lines, and reports whether all of their nodes in service gave them.
@@ -126,11 +145,18 @@ func (l *Ledger) nodesAnswer(ctx context.Context, p *plan.Plan, chosen func(flee
 
 // waiting returns the line's wanted parts, but for those of trials that are over.
 func (s *lineState) waiting(line fleet.LineID, p *plan.Plan) (all []gate.Waiting[part.Queued]) {
+	for _, model := range slices.Sorted(maps.Keys(s.Queues)) {
+		all = append(all, s.Queues[model].waiting(line, model, p)...)
+	}
+	return all
+}
+
+func (q trackQueue) waiting(line fleet.LineID, model fleet.ModelName, p *plan.Plan) (all []gate.Waiting[part.Queued]) {
 	over := map[gate.Trial]bool{}
-	for want, list := range s.Wanted {
+	for want, list := range q {
 		for _, w := range list {
 			if _, known := over[w.Trial]; !known {
-				over[w.Trial] = isOver(w.Trial, p)
+				over[w.Trial] = isOver(w.Trial, model, p)
 			}
 			if over[w.Trial] {
 				continue
@@ -139,7 +165,7 @@ func (s *lineState) waiting(line fleet.LineID, p *plan.Plan) (all []gate.Waiting
 			if slices.ContainsFunc(p.Rollouts, func(r plan.Rollout) bool { return r.Since == w.Trial.Rollout }) {
 				place /= rolloutPreference
 			}
-			queued := part.Queued{Part: w.ID, Line: shortName(line), Judged: w.Judged, SecondLook: want == gate.WantSecondLook || want == gate.WantDecoy}
+			queued := part.Queued{Part: w.ID, Line: shortName(line), Model: model.String(), Judged: w.Judged, SecondLook: want == gate.WantSecondLook || want == gate.WantDecoy}
 			all = append(all, gate.Waiting[part.Queued]{Part: queued, Want: want, Draw: place})
 		}
 	}

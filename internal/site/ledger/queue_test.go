@@ -55,7 +55,7 @@ func newSmallLab(c queueCase, seed int) *smallLab {
 	for i := range 25 {
 		id := fleet.LineID(fmt.Sprintf("p01/l%02d", i+1))
 		l.plan.Lines = append(l.plan.Lines, plan.Line{Line: fleet.Line{ID: id}, Good: []plan.Release{{Version: "v2"}}})
-		l.lines[id], l.rates = &lineState{}, append(l.rates, 0.0001*math.Pow(50, l.random.Float64()))
+		l.lines[id], l.rates = &lineState{Queues: map[fleet.ModelName]trackQueue{"": {}}}, append(l.rates, 0.0001*math.Pow(50, l.random.Float64()))
 	}
 	return l
 }
@@ -110,7 +110,7 @@ func (l *smallLab) produce(i int, from time.Time) {
 		id := fmt.Sprintf("SN%09d", len(l.parts)) // serial numbers, which a poor hash would not mix
 		l.parts[id], drawn = p, drawn+1
 		l.watch.UpdateMany(&gate.Observation{}, &p.Observation, 1)
-		l.lines[line].enqueue(wanted{id, p.At, watched}, p.Want())
+		l.lines[line].Queues[""].add(wanted{id, p.At, watched}, p.Want())
 		note(&l.truth, p)
 		if p.Want() == gate.WantDisagreement {
 			l.disagreed[line]++
@@ -140,8 +140,8 @@ func (l *smallLab) inspect() {
 		}
 		l.parts[id] = p
 		l.watch.UpdateMany(&before, &p.Observation, 1)
-		l.lines[p.Line].dequeue(id, p.At, w.Want)
-		l.lines[p.Line].enqueue(wanted{id, p.At, watched}, p.Want())
+		l.lines[p.Line].Queues[""].remove(id, p.At, w.Want)
+		l.lines[p.Line].Queues[""].add(wanted{id, p.At, watched}, p.Want())
 	}
 }
 
@@ -237,9 +237,9 @@ func TestQueuePrefersARunningRolloutAndLeavesTheWatchAShare(t *testing.T) {
 	candidate := plan.Release{Version: "v3", Since: 9}
 	line := plan.Line{Line: fleet.Line{ID: "p01/l01"}, Candidate: &plan.Candidate{Release: candidate}, Good: []plan.Release{{Version: "v2", Since: 5}}}
 	p := &plan.Plan{Lines: []plan.Line{line}, Rollouts: []plan.Rollout{{Release: candidate}}}
-	state := lineState{Wanted: map[gate.Want][]wanted{}}
+	state := lineState{Queues: map[fleet.ModelName]trackQueue{"": {}}}
 	for i := range 5000 {
-		state.Wanted[gate.WantDisagreement] = append(state.Wanted[gate.WantDisagreement],
+		state.Queues[""][gate.WantDisagreement] = append(state.Queues[""][gate.WantDisagreement],
 			wanted{ID: fmt.Sprint("new", i), Trial: gate.Trial{New: "v3", Old: "v2", Rollout: 9}}, wanted{ID: fmt.Sprint("old", i), Trial: watched})
 	}
 	old := 0

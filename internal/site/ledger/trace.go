@@ -54,7 +54,6 @@ func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// prepareTrace brings the ledger up to date for the request's query.
 func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, err error) {
 	if _, err := l.Authorize(r, plan.PlantViewer); err != nil {
 		return t, err
@@ -62,6 +61,12 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<16)).Decode(&t.Query); err != nil {
 		return t, rpc.Errorf(http.StatusBadRequest, "read the query: %v", plainly(err))
 	}
+	return l.beginTrace(r.Context(), t.Query)
+}
+
+// beginTrace brings the ledger up to date for the query.
+func (l *Ledger) beginTrace(ctx context.Context, q part.Query) (trace, error) {
+	t := trace{Query: q}
 	if _, err := plan.ParseVersion(string(t.Version)); err != nil && !t.OfPart() {
 		return t, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
@@ -70,8 +75,8 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 		return t, err
 	}
 	began := l.Now()
-	flushed := l.flush(r.Context(), part.Flush{Awaited: true}, func(fleet.NodeID) bool { return true })
-	err = l.withTurn(r.Context(), func() error {
+	flushed := l.flush(ctx, part.Flush{Awaited: true}, func(fleet.NodeID) bool { return true })
+	err = l.withTurn(ctx, func() error {
 		p = l.plan.Load()
 		l.learn(p)
 		witnessed := l.witness.told.Load() != nil

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +15,8 @@ import (
 )
 
 // isOver reports whether the plan has left a trial's release behind on every line.
-func isOver(t gate.Trial, p *plan.Plan) bool {
-	for _, r := range releases(&fence.Memory{Plan: p}, nil) {
+func isOver(t gate.Trial, model fleet.ModelName, p *plan.Plan) bool {
+	for _, r := range releases(&fence.Memory{Plan: p}, model, nil) {
 		if t.Rollout == r.Since || t.Rollout == 0 && t.New == r.Version {
 			return false
 		}
@@ -32,8 +31,8 @@ type release struct {
 	reliedOn bool
 }
 
-// releases returns those that some line of the plan may serve or is trying, the newest first. shipped dates each node's records.
-func releases(m *fence.Memory, shipped map[fleet.NodeID]time.Time) (all []*release) {
+// releases returns those of a model that some line of the plan may serve or is trying, the newest first. shipped dates each node's records.
+func releases(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]time.Time) (all []*release) {
 	p := m.Plan
 	add := func(line *plan.Line, f fence.Fence, r plan.Release) {
 		i := slices.IndexFunc(all, func(known *release) bool { return known.Version == r.Version && known.Since == r.Since })
@@ -51,14 +50,15 @@ func releases(m *fence.Memory, shipped map[fleet.NodeID]time.Time) (all []*relea
 	}
 	for i := range p.Lines {
 		line := &p.Lines[i]
-		for _, t := range append([]plan.Track{line.Track("")}, line.Tracks...) {
-			f := m.Track(fleet.TrackID{Line: line.ID, Model: t.Model})
-			if t.Candidate != nil {
-				add(line, f, f.Place(t.Candidate.Release))
-			}
-			for _, r := range t.Releases().Stocked() {
-				add(line, f, r)
-			}
+		if !line.Lists(model) {
+			continue
+		}
+		t, f := line.Track(model), m.Track(fleet.TrackID{Line: line.ID, Model: model})
+		if t.Candidate != nil {
+			add(line, f, f.Place(t.Candidate.Release))
+		}
+		for _, r := range t.Releases().Stocked() {
+			add(line, f, r)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b *release) int { return cmp.Compare(b.Since, a.Since) })
@@ -87,132 +87,6 @@ func completeUntil(line *plan.Line, shipped map[fleet.NodeID]time.Time) (until t
 		}
 	}
 	return until
-}
-
-// evidence holds the gate's watch. It takes every part whatever the plan says, since a wiped agent may get parts before
-// a plan. Its lock is never held during I/O. The zero value is ready.
-type evidence struct {
-	mu    sync.Mutex
-	watch gate.Watch
-	// shipped has the time on the plant's clock up to which each node has sent all of its records.
-	shipped map[fleet.NodeID]time.Time
-	// lifts has the holds that the labels had cleared at the last look.
-	lifts []plan.Hold
-}
-
-func (e *evidence) noteShipped(node fleet.NodeID, until time.Time) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.shipped == nil {
-		e.shipped = map[fleet.NodeID]time.Time{}
-	}
-	e.shipped[node] = until
-}
-
-// update takes a change to one part, as gate.Watch.Update does.
-func (e *evidence) update(before, after gate.Observation) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.watch.Update(before, after)
-}
-
-// tidy ages the counts, and drops the trials that the plan, if there is one, shows to be over.
-func (e *evidence) tidy(p *plan.Plan, now time.Time) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.watch.Age(now)
-	over := map[gate.Trial]bool{}
-	e.watch.Forget(func(t gate.Trial, epoch plan.Epoch) bool {
-		if _, known := over[t]; !known && p != nil {
-			over[t] = isOver(t, p)
-		}
-		return over[t] && epoch <= p.Epoch // or this agent's plan is behind its nodes'
-	})
-}
-
-// tallies returns what may leave the plant of each release. Every name in it is one of the plan's.
-func (e *evidence) tallies(m *fence.Memory) (all []health.Tally) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for _, r := range releases(m, e.shipped) {
-		all = append(all, e.watch.Tallies(&r.Release)...)
-	}
-	return all
-}
-
-// decisions returns what the plant must do on its own evidence.
-func (e *evidence) decisions(m *fence.Memory, now time.Time) (due []decision) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.lifts = nil
-	for _, r := range releases(m, e.shipped) {
-		v := e.watch.Judge(&r.Release, now)
-		if c := v.Withdraw; c != nil && !r.reliedOn {
-			// It names its line and class as a hold does.
-			l, proof := holdOf(m.Plan, r, c), c.Proof
-			if l.Class != c.Class {
-				proof = health.Proof{}
-			}
-			due = append(due, decision{plan.Local{Kind: plan.CountsRollback, Version: r.Version, Line: l.Line, Class: l.Class, Ground: l.Ground}, c.Reason, proof})
-			continue
-		}
-		for _, c := range v.Holds {
-			due = append(due, decision{local: holdOf(m.Plan, r, &c), evidence: c.Reason})
-		}
-		e.lifts = append(e.lifts, v.Lifts...)
-	}
-	return due
-}
-
-// holdOf returns the decision that holds a release on a charge. A class that the plan lacks is a lab's free text, and stays in the plant.
-func holdOf(p *plan.Plan, r *release, c *gate.Charge) plan.Local {
-	h, ground := plan.Hold{Version: r.Version, Since: r.Since, Scope: c.Scope, Class: c.Class}, c.Ground
-	if c.Class != "" && !slices.Contains(p.Site.Classes, c.Class) {
-		h.Class, ground = "", plan.GroundUnlistedClass
-	}
-	h.Round = p.Round(h)
-	return h.Local(ground)
-}
-
-// Lifts returns the holds of the plant and its lines that their labels have cleared. It never waits for the disk.
-func (l *Ledger) Lifts() []plan.Hold {
-	l.evidence.mu.Lock()
-	defer l.evidence.mu.Unlock()
-	return l.evidence.lifts
-}
-
-// memory returns the plan with the orders that stand beside it.
-func (l *Ledger) memory(p *plan.Plan) *fence.Memory {
-	m := &fence.Memory{Plan: p}
-	if l.Orders != nil {
-		m.Orders = l.Orders()
-	}
-	return m
-}
-
-// MarshalJSON implements json.Marshaler.
-func (e *evidence) MarshalJSON() ([]byte, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	data, err := e.watch.MarshalBinary()
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(data)
-}
-
-// UnmarshalJSON replaces all that e has counted.
-func (e *evidence) UnmarshalJSON(text []byte) error {
-	var data []byte
-	if err := json.Unmarshal(text, &data); err != nil {
-		return err
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.watch, e.lifts = (gate.Watch{}), nil; len(data) == 0 {
-		return nil
-	}
-	return e.watch.UnmarshalBinary(data)
 }
 
 // alarms holds the decisions that the evidence leads to.

@@ -81,7 +81,12 @@ func (s *Service) Known(ctx context.Context) labelfile.Known {
 	known.Partial = !s.whole.Load()
 	for _, line := range p.Lines {
 		known.Lines = append(known.Lines, path.Base(string(line.ID)))
+		for _, model := range line.Models {
+			known.Models = append(known.Models, model.String())
+		}
 	}
+	slices.Sort(known.Models)
+	known.Models = slices.Compact(known.Models)
 	return known
 }
 

@@ -57,20 +57,21 @@ func (r *labelledRejects) goodPer100() int64 { return int64(100 * (r.good + 1) /
 // Labelled takes what a part's labels say now. It never waits for the disk.
 func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
 	f.ID = strings.Clone(f.ID) // it shares its memory with all ids of its block
-	name, key := shortName(id), partKey{f.ID, f.Judged.UnixMilli()}
+	f.Disputed = f.Disputed || f.Unattributed
+	name, key := shortName(fleet.TrackID{Line: id, Model: f.Model}), partKey{f.ID, f.Judged.UnixMilli()}
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	if lib.wanted[name] == nil {
 		lib.wanted[name], lib.rejects[name] = map[partKey]*want{}, &labelledRejects{}
 	}
-	if f.Labels == 1 && f.Rejected {
+	if f.Labels == 1 && f.Rejected && !f.Unattributed {
 		lib.rejects[name].add(f.Defective)
 	}
 	if lib.relabel(name, f) {
 		return
 	}
 	wanted, now := lib.wanted[name], clock.Now()
-	if wanted[key] == nil && !f.Defective && !f.Rejected {
+	if wanted[key] == nil && (f.Unattributed || !f.Defective && !f.Rejected) {
 		return
 	}
 	// Any part may give way, or those that wait for a dead node would keep all new ones out.
@@ -155,7 +156,7 @@ type view struct {
 
 // findViews asks a line's nodes for the parts. It returns the best view of each by its place, and whether all nodes answered.
 func (lib *Library) findViews(ctx context.Context, p *plan.Plan, name string, parts reference.Parts) (best map[int]view, all bool) {
-	planned := p.Line(lineOf(p, name))
+	planned := lineOf(p, name)
 	if planned == nil {
 		return nil, true
 	}
@@ -200,7 +201,7 @@ func showsMore(a, b reference.Held) bool {
 func (lib *Library) collectLine(ctx context.Context, p *plan.Plan, name string, due []*want) map[string][]reference.Part {
 	var parts reference.Parts
 	for _, w := range due {
-		parts.Parts = append(parts.Parts, reference.Part{ID: w.ID, Judged: w.Judged})
+		parts.Parts = append(parts.Parts, reference.Part{ID: w.ID, Judged: w.Judged, Model: w.Model})
 	}
 	views, allAnswered := lib.findViews(ctx, p, name, parts)
 	taken, failed := map[string][]reference.Part{}, map[string]bool{}

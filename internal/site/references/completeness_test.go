@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"kestrel/internal/fleet"
 )
 
 func (a *agent) givesNoSet(when string) {
 	a.t.Helper()
-	if set, err := a.Set(lineID, 0); !errors.Is(err, errCopying) {
+	if set, err := a.Set(fleet.TrackID{Line: lineID}, 0); !errors.Is(err, errCopying) {
 		a.t.Fatalf("%s, agent %d offers %d references as the whole set (%v)", when, a.Number, len(set.References), err)
 	}
 }

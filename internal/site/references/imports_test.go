@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
 	"kestrel/oip"
@@ -207,7 +208,7 @@ func TestASavedPartThatIsAddedAgainStaysWhatAVersionCaught(t *testing.T) {
 func TestAMasterImageStaysOneWhenItIsSavedAsAMissAndAddedAgain(t *testing.T) {
 	a, _ := twoAgents(t)
 	a.add("master")
-	a.NoteMissed(lineID, reference.Missed{Version: "v2", Against: "v1", Keys: []reference.Key{a.hasSet("master").References[0].Key}})
+	a.NoteMissed(fleet.TrackID{Line: lineID}, reference.Missed{Version: "v2", Against: "v1", Keys: []reference.Key{a.hasSet("master").References[0].Key}})
 	missed, err := a.List(t.Context(), Query{MissedBy: "v2"})
 	must(t, err)
 	name := "master" + missed.References[0].NameTag() + ".bin"
@@ -222,7 +223,7 @@ func TestTheTimeOfAnImportMakesNoRunOfItsDefects(t *testing.T) {
 	a, _ := twoAgents(t)
 	a.add("x", "y")
 	masters := a.hasSet("x", "y").References
-	a.NoteMissed(lineID, reference.Missed{Version: "v2", Against: "v1", Keys: []reference.Key{masters[0].Key, masters[1].Key}})
+	a.NoteMissed(fleet.TrackID{Line: lineID}, reference.Missed{Version: "v2", Against: "v1", Keys: []reference.Key{masters[0].Key, masters[1].Key}})
 	missed, err := a.List(t.Context(), Query{MissedBy: "v2"})
 	must(t, err)
 	elsewhere, _ := twoAgents(t)
@@ -277,7 +278,7 @@ func TestAMasterImageThatAStationReplaysIsNotCollected(t *testing.T) {
 	labelled := part.Finding{ID: "A", Judged: time.Unix(60, 0), Defective: true, Rejected: true, Labels: 1}
 	a.Labelled(lineID, labelled)
 	must(t, a.take(t.Context(), testPlan(), "l01", &want{Finding: labelled}, view{held, a.peers[0].addr}))
-	set, err := a.Set(lineID, 0)
+	set, err := a.Set(fleet.TrackID{Line: lineID}, 0)
 	must(t, err)
 	if len(set.References) != 1 {
 		t.Errorf("one picture is %d references", len(set.References))
@@ -297,7 +298,7 @@ func TestALateLabelIsOnBothDisksOnceItIsCommitted(t *testing.T) {
 	must(t, a.CommitLate(t.Context()))
 	for _, agent := range []*agent{a, b} {
 		agent.crash()
-		if got := agent.Findings(lineID, "A"); len(got) != 1 || got[0] != f {
+		if got := agent.Findings(fleet.TrackID{Line: lineID}, "A"); len(got) != 1 || got[0] != f {
 			t.Errorf("agent %d has %+v", agent.Number, got)
 		}
 	}

@@ -10,13 +10,13 @@ import (
 // A collected reference outlives its part's record and labels. The ledger then asks here what a correction corrects.
 
 // Findings returns what the labels say of each collected part with the id. It never waits for the disk.
-func (lib *Library) Findings(line fleet.LineID, id string) (found []part.Finding) {
+func (lib *Library) Findings(track fleet.TrackID, id string) (found []part.Finding) {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
-	l := lib.catalog.line(shortName(line))
+	l := lib.catalog.line(shortName(track))
 	for _, key := range l.collected[id] {
 		e := l.entries[key].value
-		found = append(found, part.Finding{ID: id, Judged: e.Time, Defective: e.Defective, Class: e.Class, Labels: e.Labels, History: e.History})
+		found = append(found, part.Finding{ID: id, Model: track.Model, Judged: e.Time, Defective: e.Defective, Class: e.Class, Labels: e.Labels, History: e.History})
 	}
 	return found
 }
@@ -25,7 +25,7 @@ func (lib *Library) Findings(line fleet.LineID, id string) (found []part.Finding
 func (lib *Library) LabelledLate(line fleet.LineID, f part.Finding) {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
-	name := shortName(line)
+	name := shortName(fleet.TrackID{Line: line, Model: f.Model})
 	lib.relabel(name, f)
 	l := lib.catalog.line(name)
 	for _, e := range l.ofPart(l.collected[f.ID], f.Judged) {

@@ -169,10 +169,10 @@ func (lib *Library) maintain(p *plan.Plan) error {
 	return err
 }
 
-// Set returns the references on which a rollout is scored on a line; for rollout zero, those that the next would get.
+// Set returns the references on which a rollout is scored on a track; for rollout zero, those that the next would get.
 // It fails while another agent may have more of them, since part of a set proves less: after every start until that one is
 // heard, and while it has images that this one lacks. It never waits for the disk.
-func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, error) {
+func (lib *Library) Set(id fleet.TrackID, rollout plan.Epoch) (reference.Set, error) {
 	p := lib.plan.Load()
 	switch {
 	case p != nil && p.Site.References.Off:
@@ -182,8 +182,8 @@ func (lib *Library) Set(id fleet.LineID, rollout plan.Epoch) (reference.Set, err
 	}
 	tags := tagsOf(p, shortName(id))
 	basis := setBasis{rollout: cmp.Or(rollout, p.Epoch+1), tags: fmt.Sprint(tags)}
-	if planned := p.Line(id); planned != nil && len(planned.Good) > 0 {
-		basis.incumbent = planned.Good[0].Version
+	if good := trackOf(p, shortName(id)).Good; len(good) > 0 {
+		basis.incumbent = good[0].Version
 	}
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
@@ -218,7 +218,7 @@ type cachedSet struct {
 }
 
 // NoteMissed adds to the references that a version is known to miss. It never waits for the disk.
-func (lib *Library) NoteMissed(id fleet.LineID, missed reference.Missed) {
+func (lib *Library) NoteMissed(id fleet.TrackID, missed reference.Missed) {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	entries := lib.catalog.line(shortName(id)).entries
@@ -226,18 +226,29 @@ func (lib *Library) NoteMissed(id fleet.LineID, missed reference.Missed) {
 	lib.catalog.merge(change{Line: shortName(id), Missed: &missed})
 }
 
-func shortName(id fleet.LineID) string {
-	_, name, _ := strings.Cut(string(id), "/")
-	return name
+// shortName returns the track's name in the catalog, where each track is a line of its own.
+func shortName(id fleet.TrackID) string {
+	_, name, _ := strings.Cut(string(id.Line), "/")
+	return reference.TrackName(name, id.Model)
 }
 
 func tagsOf(p *plan.Plan, name string) fleet.Tags {
-	if line := p.Line(lineOf(p, name)); line != nil {
+	if line := lineOf(p, name); line != nil {
 		return line.Tags
 	}
 	return nil
 }
 
-func lineOf(p *plan.Plan, name string) fleet.LineID {
-	return fleet.LineID(string(p.Plant) + "/" + name)
+// lineOf returns nil for a line that has left the plan.
+func lineOf(p *plan.Plan, name string) *plan.Line {
+	line, _ := reference.SplitTrack(name)
+	return p.Line(fleet.LineID(string(p.Plant) + "/" + line))
+}
+
+func trackOf(p *plan.Plan, name string) plan.Track {
+	_, model := reference.SplitTrack(name)
+	if line := lineOf(p, name); line != nil {
+		return line.Track(model)
+	}
+	return plan.Track{}
 }

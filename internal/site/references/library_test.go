@@ -126,7 +126,7 @@ func (a *agent) remove(ids ...string) {
 
 func (a *agent) hasSet(want ...string) reference.Set {
 	a.t.Helper()
-	set, err := a.Set(lineID, 0)
+	set, err := a.Set(fleet.TrackID{Line: lineID}, 0)
 	must(a.t, err)
 	var ids []string
 	for _, r := range set.References {
@@ -187,12 +187,12 @@ func TestPartOfASetIsNotOfferedWhileTheRestCanBeHad(t *testing.T) {
 	b.crash()
 	a.down.Store(true)
 	_ = b.pull(t.Context(), b.peers[0])
-	if set, err := b.Set(lineID, 0); err == nil {
+	if set, err := b.Set(fleet.TrackID{Line: lineID}, 0); err == nil {
 		t.Errorf("an empty disk that has not heard the other agent offers %+v", set)
 	}
 	a.down.Store(false)
 	must(t, b.pull(t.Context(), b.peers[0]))
-	if set, err := b.Set(lineID, 0); err == nil {
+	if set, err := b.Set(fleet.TrackID{Line: lineID}, 0); err == nil {
 		t.Errorf("without the images it offers %+v", set)
 	}
 	settle(b)
@@ -220,7 +220,7 @@ func TestDamageIsMendedFromTheOtherAgent(t *testing.T) {
 	a.deleteImage(image)
 	b.deleteImage(image)
 	settle(a, b)
-	if set, err := a.Set(lineID, 0); err != nil || len(set.References) != 1 || set.Lost != 1 {
+	if set, err := a.Set(fleet.TrackID{Line: lineID}, 0); err != nil || len(set.References) != 1 || set.Lost != 1 {
 		t.Errorf("got %+v, %v", set, err)
 	}
 }
@@ -246,7 +246,7 @@ func TestMissesReachTheOtherAgent(t *testing.T) {
 	a, b := twoAgents(t)
 	a.add("x", "y")
 	missed := a.hasSet("x", "y").References[0]
-	a.NoteMissed(lineID, reference.Missed{Version: "v2", Against: "v1", Keys: []reference.Key{missed.Key, "unknown"}})
+	a.NoteMissed(fleet.TrackID{Line: lineID}, reference.Missed{Version: "v2", Against: "v1", Keys: []reference.Key{missed.Key, "unknown"}})
 	settle(b)
 	a.down.Store(true)
 	b.crash()

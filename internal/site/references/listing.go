@@ -9,8 +9,10 @@ import (
 	"slices"
 	"strings"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 )
 
@@ -33,9 +35,9 @@ func (lib *Library) findLine(name string) (*plan.Plan, string, error) {
 func withoutPlant(p *plan.Plan, name string) string {
 	name = strings.TrimSpace(name)
 	if plant, short, ok := strings.Cut(name, "/"); ok && strings.EqualFold(plant, string(p.Plant)) {
-		return short
+		name = short
 	}
-	return name
+	return reference.TrackName(reference.SplitTrack(name))
 }
 
 func (lib *Library) hasHadReferences(name string) bool {
@@ -52,16 +54,32 @@ func (lib *Library) findLineInAnyCase(name string) (*plan.Plan, string, error) {
 		return nil, "", errNoPlan
 	}
 	names, short := lib.lineNames(p), withoutPlant(p, name)
-	if i := slices.IndexFunc(names, func(known string) bool { return strings.EqualFold(known, short) }); i >= 0 {
-		return p, names[i], nil
+	line, model := reference.SplitTrack(short)
+	var tracks []string
+	for _, l := range p.Lines {
+		if own := shortName(fleet.TrackID{Line: l.ID}); strings.EqualFold(own, line) {
+			for _, listed := range l.Names() {
+				tracks = append(tracks, reference.TrackName(own, listed))
+			}
+		}
+	}
+	all := slices.Concat(tracks, names)
+	switch i := slices.IndexFunc(all, func(known string) bool { return strings.EqualFold(known, short) }); {
+	case len(tracks) == 1 && model == "":
+		return p, tracks[0], nil
+	case i >= 0:
+		return p, all[i], nil
+	case len(tracks) > 0:
+		return nil, "", rpc.Errorf(http.StatusBadRequest, "each model of line %s has its own references: name one of %s", line, prose.List(tracks, 20))
 	}
 	return nil, "", rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q; its lines are %s", p.Plant, name, strings.Join(names, ", "))
 }
 
-// lineNames returns the plan's lines, and then any others that have references.
+// lineNames returns the first track of each of the plan's lines, and then any others that have references. So a model
+// that never runs takes no share of the space.
 func (lib *Library) lineNames(p *plan.Plan) (names []string) {
 	for _, l := range p.Lines {
-		names = append(names, shortName(l.ID))
+		names = append(names, shortName(fleet.TrackID{Line: l.ID, Model: l.Names()[0]}))
 	}
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
@@ -203,7 +221,7 @@ func (lib *Library) Frame(ctx context.Context, lineName string, key reference.Ke
 
 // FrameOfPart returns a live part's images: from the library if it has been collected, and otherwise from its node.
 func (lib *Library) FrameOfPart(ctx context.Context, lineName string, wanted reference.Part) (reference.Frame, error) {
-	p, name, err := lib.findLine(lineName)
+	p, name, err := lib.findLine(reference.TrackName(lineName, wanted.Model))
 	if err != nil {
 		return nil, err
 	}

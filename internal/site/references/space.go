@@ -31,8 +31,8 @@ func (lib *Library) rotate(p *plan.Plan) {
 	names := lib.lineNames(p)
 	for _, name := range names {
 		var running plan.Epoch
-		if planned := p.Line(lineOf(p, name)); planned != nil && planned.Candidate != nil {
-			running = planned.Candidate.Since
+		if offer := trackOf(p, name).Candidate; offer != nil {
+			running = offer.Since
 		}
 		lib.mu.Lock()
 		var share int64

@@ -31,7 +31,7 @@ type Board struct {
 	// leases lets one node at a time score each of a line's versions, so that bad images cannot take several at once.
 	leases   map[SheetID]lease
 	runs     map[runID]*run
-	outgoing map[fleet.LineID]*outgoing
+	outgoing map[fleet.TrackID]*outgoing
 }
 
 type lease struct {
@@ -45,7 +45,7 @@ type lease struct {
 
 // New returns an empty Board.
 func New() *Board {
-	return &Board{sheets: map[SheetID]*sheet{}, leases: map[SheetID]lease{}, runs: map[runID]*run{}, outgoing: map[fleet.LineID]*outgoing{}}
+	return &Board{sheets: map[SheetID]*sheet{}, leases: map[SheetID]lease{}, runs: map[runID]*run{}, outgoing: map[fleet.TrackID]*outgoing{}}
 }
 
 // Hear takes the answers in a node's offer, and ends its task. epoch is that of the agent's plan.

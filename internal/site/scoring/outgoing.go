@@ -18,7 +18,7 @@ func (o *outgoing) follow(exact health.References) health.References {
 	if exact.Rollout != o.Rollout {
 		o.Counts = health.ReferenceCounts{}
 	}
-	o.Line, o.Rollout, o.Outcome, o.Waits = exact.Line, exact.Rollout, exact.Outcome, exact.Waits
+	o.Line, o.Model, o.Rollout, o.Outcome, o.Waits = exact.Line, exact.Model, exact.Rollout, exact.Outcome, exact.Waits
 
 	o.OfClass, o.Class = exact.OfClass, exact.Class
 	counts, scored, before := exact.Counts, exact.Counts.Scored(), o.Counts.Scored()

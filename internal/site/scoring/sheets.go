@@ -133,14 +133,15 @@ func (s *sheet) since(id SheetID, change uint64) Sheet {
 func (b *Board) Prune(p *plan.Plan) (dropped []SheetID) {
 	listed := map[plan.Digest]bool{}
 	for _, line := range p.Lines {
-		t := line.Track("")
-		for _, r := range t.Releases().Stocked() {
-			listed[p.Models[r.Version].Digest] = true
+		for _, t := range line.AllTracks() {
+			for _, r := range t.Releases().Stocked() {
+				listed[p.Models[r.Version].Digest] = true
+			}
+			if t.Candidate != nil {
+				listed[p.Models[t.Candidate.Version].Digest] = true
+			}
+			listed[p.Models[t.Prefetch].Digest] = true
 		}
-		if t.Candidate != nil {
-			listed[p.Models[t.Candidate.Version].Digest] = true
-		}
-		listed[p.Models[t.Prefetch].Digest] = true
 	}
 	for id := range b.sheets {
 		if !listed[id.Model] || p.Line(id.Line) == nil {
@@ -149,10 +150,14 @@ func (b *Board) Prune(p *plan.Plan) (dropped []SheetID) {
 			dropped = append(dropped, id)
 		}
 	}
-	maps.DeleteFunc(b.outgoing, func(id fleet.LineID, _ *outgoing) bool { return p.Line(id) == nil })
+	maps.DeleteFunc(b.outgoing, func(id fleet.TrackID, _ *outgoing) bool { return p.Line(id.Line) == nil })
 	maps.DeleteFunc(b.runs, func(id runID, _ *run) bool {
-		l := p.Line(id.line)
-		return l == nil || l.Candidate == nil || l.Candidate.Since != id.rollout
+		l := p.Line(id.track.Line)
+		if l == nil {
+			return true
+		}
+		offer := l.Track(id.track.Model).Candidate
+		return offer == nil || offer.Since != id.rollout
 	})
 	return dropped
 }

@@ -27,7 +27,7 @@ type Standing struct {
 }
 
 type runID struct {
-	line    fleet.LineID
+	track   fleet.TrackID
 	rollout plan.Epoch
 }
 
@@ -41,7 +41,7 @@ type run struct {
 
 // stalled reports whether the trial has had no new answer for a while, nor has its candidate just loaded.
 func (b *Board) stalled(now time.Duration, t *Trial, answered int) bool {
-	id, loaded := runID{t.Line, t.Offered.Since}, t.Loaded[t.Candidate.Version]
+	id, loaded := runID{t.Track(), t.Offered.Since}, t.Loaded[t.Candidate.Version]
 	if r := b.runs[id]; r == nil || r.answered != answered || loaded && !r.loaded {
 		b.runs[id] = &run{answered: answered, moved: now}
 	}
@@ -51,7 +51,7 @@ func (b *Board) stalled(now time.Duration, t *Trial, answered int) bool {
 
 // Weigh returns the trial's standing.
 func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
-	s := Standing{Report: health.References{Line: t.Line, Rollout: t.Offered.Since, Size: int64(len(t.Set.References))}}
+	s := Standing{Report: health.References{Line: t.Line, Model: t.Model, Rollout: t.Offered.Since, Size: int64(len(t.Set.References))}}
 	for _, r := range t.Set.References {
 		if r.Defective {
 			s.Report.Defects++
@@ -124,10 +124,11 @@ func (s *Standing) hold(t *Trial) {
 
 // Outgoing returns what may leave the plant of a report.
 func (b *Board) Outgoing(exact health.References) health.References {
-	if b.outgoing[exact.Line] == nil {
-		b.outgoing[exact.Line] = &outgoing{}
+	id := fleet.TrackID{Line: exact.Line, Model: exact.Model}
+	if b.outgoing[id] == nil {
+		b.outgoing[id] = &outgoing{}
 	}
-	return b.outgoing[exact.Line].follow(exact)
+	return b.outgoing[id].follow(exact)
 }
 
 // takeVerdicts notes what the versions said of collected references as live parts. So the serving model, whose time is

@@ -11,9 +11,10 @@ import (
 	"kestrel/internal/plant/reference"
 )
 
-// Trial compares a line's offer with its baseline.
+// Trial compares a track's offer with its baseline.
 type Trial struct {
-	Line fleet.LineID
+	Line  fleet.LineID
+	Model fleet.ModelName
 	// Set is the line's references. Partial says instead that another agent may have more of them.
 	Set     reference.Set
 	Partial bool
@@ -28,19 +29,22 @@ type Trial struct {
 	// Boots has the boot of each node of the line that is heard. OnlyNode says that no second one is in service.
 	Boots    []uint64
 	OnlyNode bool
+	// Parked says that no node has or wants a version of the model, so that nobody waits for the trial.
+	Parked bool
 	// Models is the plan's, and Earlier lists the versions from before the incumbent.
 	Models  map[plan.Version]plan.Model
 	Earlier []plan.Version
 }
 
-// TrialOf returns what a line has to score, without its set. nodes is what its running nodes last said.
-func TrialOf(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) Trial {
-	f, p := m.Line(id), m.Plan
+// TrialOf returns what a track has to score, without its set. nodes is what its line's running nodes last said.
+func TrialOf(m *fence.Memory, id fleet.TrackID, nodes []poll.Statement) Trial {
+	f, p := m.Track(id), m.Plan
 	if p == nil {
-		return Trial{Line: id}
+		return Trial{Line: id.Line, Model: id.Model}
 	}
-	t := Trial{Line: id, Loaded: map[plan.Version]bool{}, Models: p.Models}
+	t := Trial{Line: id.Line, Model: id.Model, Loaded: map[plan.Version]bool{}, Models: p.Models}
 	t.OnlyNode = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().Mates(n.ID) == 0 })
+	t.Parked = Parked(f.Roster(), id.Model, nodes)
 	for _, n := range nodes {
 		t.Boots = append(t.Boots, n.Report.Boot)
 		for _, v := range n.Loaded {
@@ -69,6 +73,16 @@ func TrialOf(m *fence.Memory, id fleet.LineID, nodes []poll.Statement) Trial {
 	return t
 }
 
+// Parked reports whether none of the line's nodes has or wants a version of the model.
+func Parked(line fleet.Line, model fleet.ModelName, nodes []poll.Statement) bool {
+	for i := range nodes {
+		if !nodes[i].Report.Track(model).Parked() {
+			return false
+		}
+	}
+	return line.Parks()
+}
+
 // earlier returns the versions that came before the baseline, withdrawn ones too.
 func earlier(p *plan.Plan, good []plan.Release, baseline plan.Release) (versions []plan.Version) {
 	for _, r := range good {
@@ -83,6 +97,9 @@ func earlier(p *plan.Plan, good []plan.Release, baseline plan.Release) (versions
 	}
 	return versions
 }
+
+// Track returns the one on trial.
+func (t *Trial) Track() fleet.TrackID { return fleet.TrackID{Line: t.Line, Model: t.Model} }
 
 func (t *Trial) sheet(of plan.Item) SheetID { return SheetID{t.Line, of.Model.Digest} }
 

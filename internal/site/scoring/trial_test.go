@@ -97,7 +97,7 @@ func offering(offer plan.Candidate, releases ...plan.Release) Trial {
 	}
 	p.Lines = []plan.Line{{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}, Good: releases, Candidate: &offer}}
 	p.Rollouts = []plan.Rollout{{Release: offer.Release, Criteria: plan.DefaultCriteria()}}
-	return TrialOf(&fence.Memory{Plan: p}, "p01/l01", []poll.Statement{node})
+	return TrialOf(&fence.Memory{Plan: p}, fleet.TrackID{Line: "p01/l01"}, []poll.Statement{node})
 }
 
 func TestALineScoresALateOfferAgainstItsHead(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 )
 
@@ -47,13 +48,15 @@ func (w *Watcher) serveViews(rw http.ResponseWriter, r *http.Request) {
 	rpc.WriteJSON(rw, http.StatusOK, views)
 }
 
-// check needs w.mu, and a plan, as any token does.
-func (w *Watcher) check(id fleet.TrackID) error {
-	switch {
-	case w.plan.Line(id.Line) == nil:
+// check also names the model, if the line has only one. It needs w.mu, and a plan, as any token does.
+func (w *Watcher) check(id *fleet.TrackID) error {
+	switch line := w.plan.Line(id.Line); {
+	case line == nil:
 		return rpc.Errorf(http.StatusNotFound, "plant %s has no line %.80q; a line's full name is like %[1]s/l01", w.plan.Plant, id.Line)
-	case !w.listed(id):
-		return rpc.Errorf(http.StatusNotFound, "line %s has no model %.80q", id.Line, id.Model)
+	case id.Model == "" && !line.Parks():
+		id.Model = line.Names()[0]
+	case !line.Lists(id.Model):
+		return rpc.Errorf(http.StatusNotFound, "line %s has no model %.80q: name one of %s", id.Line, id.Model, prose.List(line.Names(), 20))
 	}
 	return nil
 }
@@ -78,7 +81,7 @@ func (w *Watcher) accept(ctx context.Context, by caller, a linewatch.Acceptance)
 // record logs an entry, unless it has been given before or may is against it, and returns once it is on a disk.
 func (w *Watcher) record(ctx context.Context, id fleet.TrackID, e linewatch.Entry, may func(*track) error) (linewatch.Receipt, error) {
 	w.mu.Lock()
-	err := w.check(id)
+	err := w.check(&id)
 	if err == nil {
 		t := w.track(id)
 		if _, given := t.Entry(e.ID); !given {

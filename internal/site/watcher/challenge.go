@@ -34,7 +34,7 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 	checks, err := checksOf(c)
 	if err == nil {
 		w.mu.Lock()
-		err = w.check(c.TrackID)
+		err = w.check(&c.TrackID)
 		w.mu.Unlock()
 	}
 	if err != nil {
@@ -44,7 +44,7 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 	searches, searching := errgroup.WithContext(ctx)
 	searches.SetLimit(searchesAtOnce)
 	for i := range checks {
-		searches.Go(func() error { return lookUp(searching, client, by.token, c.Line, &checks[i]) })
+		searches.Go(func() error { return lookUp(searching, client, by.token, c.TrackID, &checks[i]) })
 	}
 	if err := searches.Wait(); err != nil {
 		return linewatch.Receipt{}, err
@@ -102,8 +102,8 @@ func unused(log []linewatch.Entry, e linewatch.Entry) error {
 	return nil
 }
 
-// lookUp fills in the line's last verdict on a part.
-func lookUp(ctx context.Context, client *http.Client, token string, line fleet.LineID, check *linewatch.Check) error {
+// lookUp fills in the track's last verdict on a part.
+func lookUp(ctx context.Context, client *http.Client, token string, id fleet.TrackID, check *linewatch.Check) error {
 	query := part.QueryOfPart(check.Part)
 	body, err := json.Marshal(query)
 	if err != nil {
@@ -119,9 +119,9 @@ func lookUp(ctx context.Context, client *http.Client, token string, line fleet.L
 	if err := trace.Each(func(fleet.NodeID, *part.Record) error { return nil }); err != nil {
 		return err
 	}
-	verdicts := slices.DeleteFunc(slices.Clone(trace.Others), func(o part.Other) bool { return o.Node.Line() != line || o.Version == "" })
+	verdicts := slices.DeleteFunc(slices.Clone(trace.Others), func(o part.Other) bool { return o.Node.Line() != id.Line || o.Model != id.Model || o.Version == "" })
 	if len(verdicts) == 0 {
-		return rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", line, check.Part)
+		return rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: id}.Name(), check.Part)
 	}
 	last := slices.MaxFunc(verdicts, func(a, b part.Other) int { return a.Time.Compare(b.Time) })
 	if age := time.Since(last.Time); age > challengeAge {

@@ -46,6 +46,8 @@ type Watcher struct {
 	mu     sync.Mutex
 	plan   *plan.Plan
 	tracks map[fleet.TrackID]*track
+	// fedUntil has when, by the agent's clock, each line's nodes will be overdue.
+	fedUntil map[fleet.LineID]time.Duration
 }
 
 type track struct {
@@ -53,13 +55,11 @@ type track struct {
 	saved checkpoint
 	// logged is the Stamp of the alarms that the agent's log last named.
 	logged string
-	// fedUntil is when, by the agent's clock, the line's nodes will be overdue.
-	fedUntil time.Duration
 }
 
 // Open reads the saved watches. It fails only on one of a later release.
 func Open(o Options) (*Watcher, error) {
-	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}}
+	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}, fedUntil: map[fleet.LineID]time.Duration{}}
 	return w, w.load()
 }
 
@@ -111,7 +111,7 @@ func (w *Watcher) weigh() {
 
 // listed needs w.mu.
 func (w *Watcher) listed(id fleet.TrackID) bool {
-	return w.plan != nil && w.plan.Line(id.Line) != nil && id.Model == ""
+	return w.plan != nil && w.plan.Line(id.Line) != nil && w.plan.Line(id.Line).Lists(id.Model)
 }
 
 // track needs w.mu.
@@ -126,12 +126,12 @@ func (w *Watcher) takeCounts(_ context.Context, from pki.Name, c linewatch.Count
 	id := fleet.TrackID{Line: fleet.NodeID(from.ID).Line(), Model: c.Model}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.fedUntil[id.Line] = clock.Now() + linewatch.IdleEvery*3/2
 	if !w.listed(id) {
-		return linewatch.Guidance{}, rpc.Errorf(http.StatusNotFound, "this site agent's plan has no line %s", id.Line)
+		return linewatch.Guidance{}, rpc.Errorf(http.StatusNotFound, "this site agent's plan has no model %s on line %s", id.Model, id.Line)
 	}
 	t := w.track(id)
 	t.Add(clock.Now(), time.Now().UTC(), c)
-	t.fedUntil = clock.Now() + linewatch.IdleEvery*3/2
 	return linewatch.Guidance{Summary: t.Summary(), Limits: t.Limits()}, nil
 }
 
@@ -143,9 +143,12 @@ func (w *Watcher) Labelled(line fleet.LineID, f part.Finding) {
 	if f.Labels != 1 || f.Received.Before(w.started) || time.Since(f.Received) > freshLabel {
 		return
 	}
+	if f.Unattributed && !f.Rejected && f.RejectedElsewhere { // a defect has escaped only if every model passed the part
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if t := w.tracks[fleet.TrackID{Line: line}]; t != nil {
+	if t := w.tracks[fleet.TrackID{Line: line, Model: f.Model}]; t != nil {
 		t.Label(clock.Now(), linewatch.Label{Judged: f.Judged, Rejected: f.Rejected, Defective: f.Defective})
 	}
 }
@@ -173,7 +176,7 @@ func (w *Watcher) Unwatched(now time.Duration) (lines []fleet.LineID) {
 		return nil
 	}
 	for _, line := range w.plan.Lines {
-		if t := w.tracks[fleet.TrackID{Line: line.ID}]; t == nil || now >= t.fedUntil {
+		if now >= w.fedUntil[line.ID] {
 			lines = append(lines, line.ID)
 		}
 	}
@@ -195,33 +198,35 @@ func (w *Watcher) Acceptances() map[fleet.TrackID][]linewatch.Entry {
 	return all
 }
 
-// Views returns how each track's watch stands, or with a line, that line's tracks with their whole logs.
+// Views returns how the watch stands of each track that has run, or with a line, all of its tracks with their whole logs.
 func (w *Watcher) Views(only fleet.LineID) ([]linewatch.View, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if only != "" {
-		if err := w.check(fleet.TrackID{Line: only}); err != nil {
-			return nil, err
-		}
+	if only != "" && w.plan.Line(only) == nil {
+		return nil, w.check(&fleet.TrackID{Line: only})
 	}
 	views := []linewatch.View{}
 	for _, line := range w.plan.Lines {
-		if only != "" && line.ID != only {
-			continue
-		}
-		id := fleet.TrackID{Line: line.ID}
-		t := w.track(id)
-		view := linewatch.View{TrackID: id, Learning: t.Learning(), Frames: len(t.Limits()) > 0, Alarms: t.Alarms(), Log: []linewatch.Entry{}}
-		for _, e := range t.Log {
-			if only != "" {
-				view.Log = append(view.Log, e)
-			} else if e.IsChallenge() {
-				view.Log = append(view.Log[:0], e)
+		for i, model := range line.Names() {
+			id := fleet.TrackID{Line: line.ID, Model: model}
+			if t := w.tracks[id]; line.ID == only || only == "" && (t != nil || i == 0) {
+				views = append(views, cmp.Or(t, &track{}).view(id, only != ""))
 			}
 		}
-		views = append(views, view)
 	}
 	return views, nil
+}
+
+func (t *track) view(id fleet.TrackID, wholeLog bool) linewatch.View {
+	view := linewatch.View{TrackID: id, Learning: t.Learning(), Frames: len(t.Limits()) > 0, Alarms: t.Alarms(), Log: []linewatch.Entry{}}
+	for _, e := range t.Log {
+		if wholeLog {
+			view.Log = append(view.Log, e)
+		} else if e.IsChallenge() {
+			view.Log = append(view.Log[:0], e)
+		}
+	}
+	return view
 }
 
 // ids needs w.mu.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
@@ -59,7 +60,7 @@ const (
 )
 
 func markOf(q part.Queued) string {
-	return fmt.Sprintf("%0*x", markSize, crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %d %s", q.Line, q.Judged.UnixMilli(), q.Part)))
+	return fmt.Sprintf("%0*x", markSize, crc32.ChecksumIEEE(fmt.Appendf(nil, "%s%s %d %s", q.Line, q.Model, q.Judged.UnixMilli(), q.Part)))
 }
 
 // place returns the parameters that say where in the queue the visitor is.
@@ -79,6 +80,9 @@ func unskipped(v *ui.Visit, parts []part.Queued) []part.Queued {
 // naming returns the query with the parameters that name a part.
 func naming(query url.Values, q part.Queued) url.Values {
 	query.Set("line", q.Line)
+	if q.Model != "" {
+		query.Set("model", q.Model)
+	}
 	query.Set("part", part.IDCell(q.Part))
 	query.Set("judged", q.Judged.Format(time.RFC3339Nano))
 	return query
@@ -108,7 +112,7 @@ func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 	case err != nil && len(left) > 0:
 		return ui.Page{Redirect: "/queue?" + naming(v.URL.Query(), left[0]).Encode()}, nil
 	case err == nil:
-		page.Queued = part.Queued{Part: shown.ID, Line: v.FormValue("line"), Judged: shown.Judged}
+		page.Queued = part.Queued{Part: shown.ID, Line: v.FormValue("line"), Model: v.FormValue("model"), Judged: shown.Judged}
 		page.Gone = !slices.ContainsFunc(parts, func(q part.Queued) bool { return markOf(q) == markOf(page.Queued) })
 		if page.Gone {
 			page.Saved = "" // the notice would be about another part than the one to correct
@@ -126,7 +130,11 @@ func partOf(v *ui.Visit) (reference.Part, error) {
 	if err != nil {
 		return reference.Part{}, rpc.Errorf(http.StatusBadRequest, "the form does not say when the part was judged")
 	}
-	return reference.Part{ID: part.CellID(v.FormValue("part")), Judged: judged}, nil
+	model, err := fleet.ParseModelName(v.FormValue("model"))
+	if err != nil {
+		return reference.Part{}, rpc.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return reference.Part{ID: part.CellID(v.FormValue("part")), Judged: judged, Model: model}, nil
 }
 
 // label saves a label for the part that the form names, so a second click repeats it and labels no other.
@@ -137,6 +145,7 @@ func (p *pages) label(v *ui.Visit) (next string, _ error) {
 		return "", rpc.Errorf(http.StatusBadRequest, "the form names no part, or no result")
 	}
 	label := part.Label{Part: labelled.ID, Judged: labelled.Judged, Line: v.FormValue("line"), Defective: result == "defective", SecondLook: v.FormValue("second") != ""}
+	label.Model = v.FormValue("model")
 	if label.Defective {
 		label.Class = v.PostFormValue("class")
 	}
@@ -149,7 +158,7 @@ func (p *pages) label(v *ui.Visit) (next string, _ error) {
 		return "", &ui.Problem{Status: http.StatusServiceUnavailable, Title: "The label is not safely saved yet", Cause: "Reload this page to send it again. " + err.Error()}
 	}
 	query := place(v, "")
-	query.Set("saved", naming(url.Values{}, part.Queued{Part: label.Part, Line: label.Line, Judged: label.Judged}).Encode())
+	query.Set("saved", naming(url.Values{}, part.Queued{Part: label.Part, Line: label.Line, Model: label.Model, Judged: label.Judged}).Encode())
 	query.Set("as", result)
 	if saved.Contradicted > 0 {
 		query.Set("contradicted", "yes")

@@ -182,7 +182,7 @@ func (partPage) Correction(l part.Label) string {
 	if l.SecondLook || l.Challenge || l.Judged.IsZero() {
 		return ""
 	}
-	return "/queue?" + naming(url.Values{}, part.Queued{Part: l.Part, Line: path.Base(l.Line), Judged: l.Judged}).Encode()
+	return "/queue?" + naming(url.Values{}, part.Queued{Part: l.Part, Line: path.Base(l.Line), Model: l.Model, Judged: l.Judged}).Encode()
 }
 
 func (p *pages) part(v *ui.Visit) (ui.Page, error) {

@@ -2,6 +2,7 @@ package web
 
 import (
 	"crypto/rand"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,8 @@ import (
 // watchPage is one line's watch, and what can be done about it.
 type watchPage struct {
 	linewatch.View
+	// Tracks has all of the line's, if it has several.
+	Tracks []linewatch.View
 	// Key and Seen tie an acceptance to this page.
 	Key, Seen string
 	Shown     time.Time
@@ -26,30 +29,48 @@ func (p *pages) watches(*ui.Visit) (ui.Page, error) {
 
 // watch is not live, so that what its button accepts cannot change under the visitor's hand.
 func (p *pages) watch(v *ui.Visit) (ui.Page, error) {
-	views, err := p.Watches(lineOf(v))
+	id := trackOf(v)
+	views, err := p.Watches(id.Line)
 	if err != nil {
 		return ui.Page{}, err
 	}
-	page := watchPage{View: views[0], Key: rand.Text(), Seen: linewatch.Stamp(views[0].Alarms), Shown: time.Now()}
+	// An address with the line alone leads to its first model.
+	view := views[max(0, slices.IndexFunc(views, func(view linewatch.View) bool { return view.TrackID == id }))]
+	page := watchPage{View: view, Key: rand.Text(), Seen: linewatch.Stamp(view.Alarms), Shown: time.Now()}
+	if len(views) > 1 {
+		page.Tracks = views
+	}
 	slices.Reverse(page.Log)
-	return ui.Page{Template: "watch", Title: "Watch of " + string(page.Line), Section: "Watch", Data: page}, nil
+	return ui.Page{Template: "watch", Title: "Watch of " + page.Name(), Section: "Watch", Data: page}, nil
 }
 
-func lineOf(v *ui.Visit) fleet.LineID {
-	return fleet.LineID(v.PathValue("plant") + "/" + v.PathValue("line"))
+// trackOf leaves it to the watcher to refuse a name that the line lacks.
+func trackOf(v *ui.Visit) fleet.TrackID {
+	model, err := fleet.ParseModelName(v.FormValue("model"))
+	if err != nil {
+		model = fleet.ModelName(v.FormValue("model"))
+	}
+	return fleet.TrackID{Line: fleet.LineID(v.PathValue("plant") + "/" + v.PathValue("line")), Model: model}
+}
+
+func watchAddress(id fleet.TrackID) string {
+	if id.Model == "" {
+		return "/watch/" + string(id.Line)
+	}
+	return "/watch/" + string(id.Line) + "?" + url.Values{"model": {string(id.Model)}}.Encode()
 }
 
 func (p *pages) accept(v *ui.Visit) (next string, _ error) {
-	a := linewatch.Acceptance{TrackID: fleet.TrackID{Line: lineOf(v)}, Key: v.PostFormValue("key"), Seen: v.PostFormValue("seen"), Reason: v.PostFormValue("reason")}
+	a := linewatch.Acceptance{TrackID: trackOf(v), Key: v.PostFormValue("key"), Seen: v.PostFormValue("seen"), Reason: v.PostFormValue("reason")}
 	_, err := post[linewatch.Receipt](p, v, linewatch.PathAccept, a)
-	return "/watch/" + string(a.Line), err
+	return watchAddress(a.TrackID), err
 }
 
 func (p *pages) challenge(v *ui.Visit) (next string, _ error) {
 	ids := func(field string) []string {
 		return slices.DeleteFunc(strings.Split(v.PostFormValue(field), "\n"), func(id string) bool { return strings.TrimSpace(id) == "" })
 	}
-	c := linewatch.Challenge{TrackID: fleet.TrackID{Line: lineOf(v)}, Bad: ids("bad"), Good: ids("good"), Note: v.PostFormValue("note")}
+	c := linewatch.Challenge{TrackID: trackOf(v), Bad: ids("bad"), Good: ids("good"), Note: v.PostFormValue("note")}
 	_, err := post[linewatch.Receipt](p, v, linewatch.PathChallenge, c)
-	return "/watch/" + string(c.Line), err
+	return watchAddress(c.TrackID), err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
 )
@@ -61,11 +62,15 @@ func (s *slot) encode() []byte {
 }
 
 func appendPart(buf []byte, p *Part) []byte {
-	buf = appendNumbers(buf, int64(flags(p.overrun, p.alone, p.nameless, len(p.labels) > 0)), p.judged)
+	named := slices.ContainsFunc(p.verdicts, func(v verdict) bool { return v.model != "" })
+	buf = appendNumbers(buf, int64(flags(p.overrun, p.alone, p.nameless, len(p.labels) > 0, named)), p.judged)
 	if p.overrun {
 		return appendNumbers(buf, int64(p.Views), p.at, p.stepped, p.first, p.last)
 	}
 	buf = appendList(buf, p.verdicts, func(buf []byte, v verdict) []byte {
+		if named {
+			buf = appendText(buf, string(v.model))
+		}
 		return appendNumbers(v.encode(buf), v.judged-p.judged, v.at-v.judged, v.stepped, int64(v.run), v.uptime)
 	})
 	if len(p.labels) == 0 {
@@ -82,9 +87,10 @@ func appendID(buf []byte, id part.EntryID) []byte {
 func appendEntry(buf []byte, e part.Entry) []byte {
 	bits := flags(e.Defective, e.Correction, e.SecondLook, e.Challenge, e.Binds != nil)
 	buf = appendNumbers(buf, int64(bits), e.JudgedMilli(), e.Received, int64(e.Sending), e.Clocks[0], e.Clocks[1])
-	for _, text := range [...]string{e.Class, e.By, e.Inspector, string(e.Match)} {
+	for _, text := range [...]string{e.Class, e.By, e.Inspector, e.Model, string(e.Match)} {
 		buf = appendText(buf, text)
 	}
+	buf = appendList(buf, e.Owners, func(buf []byte, m fleet.ModelName) []byte { return appendText(buf, string(m)) })
 	buf = appendList(appendID(buf, e.ID), e.After, appendID)
 	buf = appendList(buf, slices.Sorted(maps.Keys(e.Taken)), func(buf []byte, run part.Run) []byte {
 		return appendNumbers(buf, int64(run), e.Taken[run])
@@ -164,7 +170,11 @@ func (r *reader) part() *Part {
 		return p
 	}
 	for n := r.number(); n > 0 && !r.short; n-- {
-		v := verdict{judgement: r.judgement(), judged: judged + r.number()}
+		var v verdict
+		if bits&16 != 0 {
+			v.model = r.model()
+		}
+		v.judgement, v.judged = r.judgement(), judged+r.number()
 		v.at, v.stepped, v.run, v.uptime = v.judged+r.number(), r.number(), part.Run(r.number()), r.number()
 		p.add(v, r.partID)
 	}
@@ -174,6 +184,8 @@ func (r *reader) part() *Part {
 	}
 	return p
 }
+
+func (r *reader) model() fleet.ModelName { return fleet.ModelName(r.text()) }
 
 func (r *reader) unsigned() uint64 { return uint64(r.number()) }
 
@@ -187,7 +199,8 @@ func (r *reader) entry() (e part.Entry) {
 		e.Judged = time.UnixMilli(judged).UTC()
 	}
 	e.Received, e.Sending, e.Clocks = r.number(), r.unsigned(), [2]int64{r.number(), r.number()}
-	e.Class, e.By, e.Inspector, e.Match = r.text(), r.text(), r.text(), part.Match(r.text())
+	e.Class, e.By, e.Inspector, e.Model = r.text(), r.text(), r.text(), r.text()
+	e.Match, e.Owners = part.Match(r.text()), readList(r, r.model)
 	e.ID, e.After = r.id(), readList(r, r.id)
 	for n := r.number(); n > 0 && !r.short; n-- {
 		if e.Taken == nil {

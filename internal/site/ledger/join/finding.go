@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 )
 
@@ -16,6 +15,7 @@ func (c Change) Finding() (_ part.Finding, news bool) {
 	}
 	before, was := c.Before.finding(c.ID)
 	after, labelled := c.After.finding(c.ID)
+	before.Model, after.Model = c.Model, c.Model
 	if after.Labels < before.Labels { // they may have been for another part with its id
 		before.Disputed, before.Labels = true, before.Labels+1
 		return before, was
@@ -26,7 +26,7 @@ func (c Change) Finding() (_ part.Finding, news bool) {
 func (p Part) finding(id string) (_ part.Finding, labelled bool) {
 	first, second := p.outcomes()
 	f := part.Finding{
-		ID: id, Judged: p.Judged(), Rejected: p.candidate == gate.Reject || p.incumbent == gate.Reject,
+		ID: id, Judged: p.Judged(), Rejected: p.rejected(), RejectedElsewhere: p.rejectedElsewhere, Unattributed: p.unattributed,
 		Defective: first.defective, Class: first.class, Labels: len(p.labels) + p.dropped,
 		Confirmed: first.settled() && second.settled() && second.defective == first.defective,
 	}
@@ -41,6 +41,15 @@ func (p Part) finding(id string) (_ part.Finding, labelled bool) {
 		f.History = string(history)
 	}
 	return f, len(first.live) > 0
+}
+
+// FindingOn returns what the labels say of a record's part, to its model. labelled is false if they say nothing.
+func (l *Line) FindingOn(r *part.Record) (f part.Finding, labelled bool, _ error) {
+	v := l.open(part.NormalID(r.ID))
+	if p := v.find(r.Time.UnixMilli()); p != nil {
+		f, labelled = new(p.counted()).shareOf(r.Model, v.id).finding(v.id)
+	}
+	return f, labelled && !f.Disputed, v.err
 }
 
 // Recall is Place for a label whose part the store no longer has, given the last findings of some parts with its id. It also
@@ -64,12 +73,13 @@ func (l *Line) Recall(sent part.Entry, last []part.Finding, nextID func() part.E
 	}
 	placed.Part = p
 	f, _ = p.finding(f.ID)
+	f.Model = last[0].Model
 	return placed, f
 }
 
 // recalled returns the part of a finding, with its labels and no judgement.
 func recalled(f part.Finding) (p Part) {
-	p.add(verdict{judged: f.Judged.UnixMilli()}, f.ID)
+	p.add(verdict{model: f.Model, judged: f.Judged.UnixMilli()}, f.ID)
 	if json.Unmarshal([]byte(f.History), &p.labels) != nil {
 		p.labels = []part.Entry{{Label: part.Label{Part: f.ID, Judged: f.Judged, Defective: f.Defective, Class: f.Class}}}
 	}

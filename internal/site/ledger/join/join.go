@@ -32,9 +32,11 @@ type Store interface {
 	Keep(key string, value []byte)
 }
 
-// Change says that a part is new, has another view or label, or counts no longer. ID is empty if nobody could find it.
+// Change says that one model's share of a part is new, has another view or label, or counts no longer.
+// ID is empty if nobody could find it.
 type Change struct {
 	Line          fleet.LineID
+	Model         fleet.ModelName
 	ID            string
 	Before, After Part
 }
@@ -101,7 +103,7 @@ func (l *Line) Judge(r *part.Record, behind time.Duration) (Use, error) {
 func (l *Line) countNameless(judged verdict) {
 	var p Part
 	p.add(judged, "")
-	l.Changed(Change{Line: l.ID, After: p})
+	l.Changed(Change{Line: l.ID, Model: judged.model, After: p})
 }
 
 // addVerdict returns the part or the stretch that has taken it.
@@ -131,7 +133,7 @@ func (v *view) addVerdict(judged verdict) (*Part, Use) {
 
 func (v *view) addView(p *Part, view verdict) Use {
 	v.change(p).add(view, v.id)
-	lapped := v.Laps.noteView(v.id, p.Views, view.at)
+	lapped := v.Laps.noteView(v.id, p.mostViews(), view.at)
 	switch {
 	case p.overrun:
 		v.addAlone(view, p)

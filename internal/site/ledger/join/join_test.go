@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
 )
@@ -89,10 +90,11 @@ func TestTheStoreKeepsAllOfAnEntry(t *testing.T) {
 	want := part.Entry{
 		Label: part.Label{
 			Part: "1", Line: "l01", Defective: true, Class: "crack", Correction: true, SecondLook: true, Judged: start, Challenge: true,
-			Inspector: "ann", By: "lab", Received: 5,
+			Model: "top", Inspector: "ann", By: "lab", Received: 5,
 		},
 		Sending: 1 << 63, Clocks: [2]int64{-1, 4}, ID: part.EntryID{Origin: 1<<64 - 1, Number: 9}, Match: part.Inferred,
 		After: []part.EntryID{{Origin: 3, Number: 4}}, Taken: part.Moment{1<<32 - 1: -3, 5: 6}, Binds: &part.Original{ID: part.EntryID{Number: 5}, Judged: 8},
+		Owners: []fleet.ModelName{"", "top"},
 	}
 	for _, fields := range []reflect.Value{reflect.ValueOf(want), reflect.ValueOf(want.Label)} {
 		for field, value := range fields.Fields() {

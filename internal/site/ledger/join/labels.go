@@ -80,7 +80,7 @@ func (v *view) insert(e part.Entry) {
 		v.countUnmatched(&e, 1)
 		return
 	}
-	if !p.alone && v.Laps.tooMany(p.Views) {
+	if !p.alone && v.Laps.tooMany(p.mostViews()) {
 		v.split(p)
 		p = v.find(judged)
 	}

@@ -18,7 +18,10 @@ func wording(e part.Entry) string {
 }
 
 // stripped returns such a copy.
-func stripped(e part.Entry) part.Entry { return part.Entry{Label: e.Label, Sending: e.Sending} }
+func stripped(e part.Entry) part.Entry {
+	e.Model = ""
+	return part.Entry{Label: e.Label, Sending: e.Sending}
+}
 
 // Unknown returns one of each entry, less those without an ID that the store has seen in any form.
 func Unknown(store Store, entries []part.Entry) (news []part.Entry, _ error) {

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
 )
 
 // verdict is one view of a part.
 type verdict struct {
 	judgement
+	model fleet.ModelName
 	// judged is its record's time in Unix milliseconds, by which a label names it. at is that time on the steady clock,
 	// and stepped how far the plant's clock was ahead of that when the record came.
 	judged, at, stepped int64
@@ -21,7 +23,7 @@ type verdict struct {
 
 // verdictOf takes a record of the block. behind is how far the node's clock was behind the plant's.
 func (l *Line) verdictOf(r *part.Record, behind time.Duration) verdict {
-	v := verdict{judgement: judgementOf(r), judged: r.Time.UnixMilli(), stepped: l.Stepped.Milliseconds()}
+	v := verdict{judgement: judgementOf(r), model: r.Model, judged: r.Time.UnixMilli(), stepped: l.Stepped.Milliseconds()}
 	v.at = r.Time.Add(behind).UnixMilli() - v.stepped
 	if block := &l.Block; block.Uptime != 0 {
 		v.run, v.uptime = part.Run(block.Boot), int64((block.Uptime-block.Sealed.Sub(r.Time))/time.Second)
@@ -43,6 +45,8 @@ type Part struct {
 	// is alone. It is nameless if the id came so often that no inspector could find it.
 	overrun, alone, nameless bool
 	labels                   []part.Entry
+	// These are only for one model's share of a part, and are as in part.Finding.
+	unattributed, rejectedElsewhere bool
 	// dropped counts the replaced corrections that have made room for later ones, and forgotten has their keys.
 	dropped   int
 	forgotten []uint64

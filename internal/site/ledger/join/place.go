@@ -58,16 +58,19 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	if p.has(judged) {
 		sent.Match = part.Exact
 	}
-	placed := follow(sent, judged != 0, p, slices.Concat(p.labels, unbound))
+	placed := follow(sent, judged != 0, p.labelledFor(sent.Model), slices.Concat(p.labels, unbound))
+	if models := p.appendModels(nil); len(models) == 1 && sent.Model == "" { // it gives way to one that names the part's only model
+		placed.Contradicted = placed.Contradicted || contradicts(standing(p.labelledFor(models[0].String()).labels, sent.SecondLook), &sent)
+	}
 	placed.Part, placed.Exact = *p, sent.Match == part.Exact
 	return placed, v.err
 }
 
-// Disputed reports whether the part with a verdict of that id and time is.
-func (l *Line) Disputed(id string, judged time.Time) (bool, error) {
-	v := l.open(part.NormalID(id))
-	p := v.find(judged.UnixMilli())
-	return p != nil && p.Disputed(), v.err
+// Disputed reports whether a bound label is.
+func (l *Line) Disputed(bound part.Label) (bool, error) {
+	v := l.open(part.NormalID(bound.Part))
+	p := v.find(bound.JudgedMilli())
+	return p != nil && p.labelledFor(bound.Model).Disputed(), v.err
 }
 
 // partMeant returns the part for a sender's time, which may be zero. With neither a part nor a doubt, the label is to wait.
@@ -95,7 +98,7 @@ func (v *view) partMeant(judged int64) (*Part, Doubt) {
 	}
 }
 
-func (v *view) unrested(p *Part) bool { return p.overrun || v.Laps.tooMany(p.Views) }
+func (v *view) unrested(p *Part) bool { return p.overrun || v.Laps.tooMany(p.mostViews()) }
 
 // aMinute is how far out a label's time may be, if it is within Rest of two parts.
 const aMinute = int64(time.Minute / time.Millisecond)
@@ -143,7 +146,7 @@ func (l *Line) followUnbound(sent part.Entry, unbound []part.Entry) Placed {
 	judged := sent.JudgedMilli()
 	var surely, maybe Part
 	for _, e := range unbound {
-		if e.JudgedMilli() != judged || e.Match == part.Ambiguous {
+		if e.JudgedMilli() != judged || e.Model != sent.Model || e.Match == part.Ambiguous {
 			continue
 		}
 		// A part that was judged between two bare ids would fit only the second.

@@ -136,8 +136,11 @@ func (p *Part) outcomes() (first, second outcome) {
 	return first, second
 }
 
-// found returns what the part's labels say. Disputed ones say nothing.
+// found returns what the part's labels say. Disputed ones say nothing, and nor does a defect that may be another model's.
 func (p Part) found() (first, secondLook gate.Label, class string) {
+	if p.unattributed {
+		return first, secondLook, class
+	}
 	labels, looks := p.outcomes()
 	if labels.settled() {
 		first, class = gate.LabelOf(labels.defective), labels.class
@@ -179,7 +182,7 @@ func (p *Part) addLabel(e part.Entry) {
 	if len(p.labels) <= maxLabels {
 		return
 	}
-	_, replaced := latest(only(p.labels, isCorrection))
+	_, replaced := latest(only(p.labelledFor(e.Model).labels, isCorrection))
 	if len(replaced) == 0 {
 		return
 	}

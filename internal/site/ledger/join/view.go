@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
 )
 
@@ -168,16 +169,21 @@ func (v *view) save() error {
 	v.saveFurther(v.singles, singleMark)
 	v.put(v.key, v.head)
 	for _, c := range v.changes {
-		change := Change{Line: v.ID, ID: v.id, Before: c.before, After: c.after.counted()}
-		if c.after.nameless {
-			change.ID = ""
-		}
-		if change.Before.Exists() || change.After.Exists() {
-			v.Changed(change)
-		}
+		v.report(c)
 	}
 	v.notePending()
 	return nil
+}
+
+func (v *view) report(c change) {
+	id, after := v.id, c.after.counted()
+	if c.after.nameless {
+		id = ""
+	}
+	var few [8]fleet.ModelName
+	for _, model := range after.appendModels(c.before.appendModels(few[:0])) {
+		v.Changed(Change{Line: v.ID, Model: model, ID: id, Before: c.before.shareOf(model, v.id), After: after.shareOf(model, v.id)})
+	}
 }
 
 func (v *view) saveFurther(slots map[int64]*slot, mark string) {

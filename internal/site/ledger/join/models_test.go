@@ -1,0 +1,112 @@
+package join
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plant/part"
+)
+
+// shares has one part pass the stations of some models, and keeps each model's share of it.
+type shares struct {
+	*counted
+	of map[fleet.ModelName]Part
+}
+
+func newShares() *shares {
+	s := &shares{newCounted(), map[fleet.ModelName]Part{}}
+	count := s.Changed
+	s.Changed = func(c Change) {
+		count(c)
+		s.of[c.Model] = c.After
+	}
+	return s
+}
+
+func (s *shares) pass(t *testing.T, station int, model fleet.ModelName) {
+	r := paired("1", start.Add(time.Duration(station)*time.Second), model == "top", model == "top")
+	r.Model = model
+	s.verdict(t, r, r.Time, 0)
+}
+
+func TestEachModelIsCountedOnItsShareOfAPartsLabels(t *testing.T) {
+	const none, good, bad = gate.Unlabelled, gate.Good, gate.Defective
+	label := func(model string, defective bool) part.Entry {
+		return part.Entry{Label: part.Label{Part: "1", Line: "l01", Judged: start, Model: model, Defective: defective}}
+	}
+	correction := func(e part.Entry) part.Entry { e.Correction = true; return e }
+	look := func(e part.Entry) part.Entry { e.SecondLook = true; return e }
+	burr := label("", true)
+	burr.Class, burr.Owners = "burr", []fleet.ModelName{"bore"}
+	for name, c := range map[string]struct {
+		labels []part.Entry
+		// want has the label and the second look of top, and then of bore.
+		want [4]gate.Label
+	}{
+		"a good part":                     {[]part.Entry{label("", false)}, [4]gate.Label{good, none, good}},
+		"a defect somewhere":              {[]part.Entry{label("", true), look(label("", true))}, [4]gate.Label{}},
+		"a class of one model":            {[]part.Entry{burr, look(label("", true))}, [4]gate.Label{none, none, bad, bad}},
+		"one label for each":              {[]part.Entry{label("top", true), label("bore", false)}, [4]gate.Label{bad, none, good}},
+		"a defect, and then whose it is":  {[]part.Entry{label("", true), label("top", true)}, [4]gate.Label{bad}},
+		"good but for one model":          {[]part.Entry{label("top", true), label("", false)}, [4]gate.Label{bad, none, good}},
+		"corrected to good":               {[]part.Entry{label("top", true), correction(label("", false))}, [4]gate.Label{good, none, good}},
+		"corrected to a defect somewhere": {[]part.Entry{label("", false), label("bore", false), correction(label("", true))}, [4]gate.Label{none, none, good}},
+		"corrected for each":              {[]part.Entry{correction(label("top", true)), correction(label("bore", false))}, [4]gate.Label{bad, none, good}},
+		"a second look at the whole":      {[]part.Entry{label("top", true), label("bore", false), look(label("", true))}, [4]gate.Label{bad, bad, good}},
+	} {
+		taker := newShares()
+		taker.pass(t, 0, "top")
+		var entries []part.Entry
+		for _, e := range c.labels {
+			placed := taker.place(t, e)
+			if !placed.New {
+				t.Errorf("%s: got %+v", name, placed)
+			}
+			taker.store(t, placed.Entry)
+			entries = append(entries, placed.Entry)
+		}
+		models := []fleet.ModelName{"top", "bore"}
+		for _, order := range orders(len(models) + len(entries)) {
+			s := newShares()
+			for _, i := range order {
+				if i < len(models) {
+					s.pass(t, i, models[i])
+				} else {
+					s.store(t, entries[i-len(models)])
+				}
+			}
+			top, bore := s.of["top"].Observation("p01/l01"), s.of["bore"].Observation("p01/l01")
+			if got := [4]gate.Label{top.Label, top.SecondLook, bore.Label, bore.SecondLook}; got != c.want {
+				t.Errorf("%s, in the order %v: got %v", name, order, got)
+			}
+			if top.Candidate != gate.Reject || bore.Candidate != gate.Pass || len(s.parts) != 2 || !s.of["bore"].rejectedElsewhere || s.of["top"].rejectedElsewhere {
+				t.Errorf("%s, in the order %v: the gate has %v", name, order, s.parts)
+			}
+		}
+	}
+}
+
+func TestADefectCountsForTheOnlyModelThatJudgedThePart(t *testing.T) {
+	s := newShares()
+	s.pass(t, 0, "top")
+	s.take(t, part.Label{Part: "1", Defective: true}, minute(1))
+	if got, _, _ := s.of["top"].found(); got != gate.Defective {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestAFirstTrayThroughEightModelsIsNoCounter(t *testing.T) {
+	c := newCounted()
+	for station := range 8 {
+		for id := range 40 {
+			r := paired(fmt.Sprint(id), start.Add(time.Duration(40*station+id)*time.Second), false, false)
+			r.Model = fleet.ModelName(fmt.Sprint("m", station))
+			if c.verdict(t, r, r.Time, 0) == Overrun {
+				t.Fatalf("station %d overran the id %d", station, id)
+			}
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+)
+
+// twoStations is a plant whose line has the models top, at v2, and bore, at b2. top scores part n as n hundredths and rejects
+// from 0.5, and bore rejects the odd parts.
+func twoStations(t *testing.T) *plant {
+	p := newPlant(t, 2, 1)
+	p.setPlan(func(next *plan.Plan) {
+		line := &next.Lines[0]
+		line.Models = []fleet.ModelName{"top", "bore"}
+		line.SetTrack(plan.Track{Model: "top", Good: line.Good, Candidate: line.Candidate})
+		line.SetTrack(plan.Track{Model: "bore", Good: []plan.Release{{Version: "b2", Since: 3}, {Version: "b1", Since: 2}}})
+		line.SetTrack(plan.Track{})
+		next.Site.Classes, next.Site.ClassModels = []string{"crack"}, map[string][]fleet.ModelName{"crack": {"top"}}
+	})
+	p.judge(0, 100, func(n int, r *part.Record) {
+		r.Model, r.Score, r.Scored, r.Reject, r.OtherReject = "top", float32(n)/100, true, n >= 50, n >= 50
+	})
+	p.judge(0, 100, func(n int, r *part.Record) {
+		r.Model, r.Version, r.Other, r.Rollout, r.Wave, r.Reject, r.OtherReject = "bore", "b2", "b1", 0, 0, n%2 == 1, n%2 == 1
+	})
+	p.settle(p.agents...)
+	return p
+}
+
+func TestTheQueueAsksForEachModelsLabel(t *testing.T) {
+	t.Parallel()
+	p := twoStations(t)
+	a := p.agents[0]
+	waiting := func() (models []string) {
+		for _, q := range must(a.ledger.Queue(t.Context(), part.QueueQuery{Limit: part.MaxQueue})).Parts {
+			if q.Part == id(51) && !q.SecondLook {
+				models = append(models, q.Model)
+			}
+		}
+		return slices.Sorted(slices.Values(models))
+	}
+	p.label(a, []part.Label{{Part: id(51), Line: "l01", Defective: true}})
+	if got := waiting(); !slices.Equal(got, []string{"bore", "top"}) {
+		t.Errorf("after a defect of no model, the part waits for %v", got)
+	}
+	p.label(a, []part.Label{{Part: id(51), Line: "l01", Model: " Top", Defective: true}})
+	if got := waiting(); !slices.Equal(got, []string{"bore"}) {
+		t.Errorf("after one model's label, the part waits for %v", got)
+	}
+	p.expectRefusal([]part.Label{{Part: id(51), Line: "l01", Model: "side"}}, `a model "side"`)
+}
+
+func TestALineThatListsNoModelsIgnoresASendersOwnField(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	p.judge(0, 10)
+	p.label(p.agents[0], changed(truth(0, 10), func(l *part.Label) { l.Model = "Axle 300" }))
+	p.expect(10, 10, 1, p.agents...)
+}
+
+func TestAnotherThresholdIsTriedOnTheRecordsAndTheirLabels(t *testing.T) {
+	t.Parallel()
+	p := twoStations(t)
+	cracks := changed(allDefective(40, 60, time.Time{}), func(l *part.Label) { l.Class = "crack" })
+	p.label(p.agents[0], slices.Concat(allGood(10), allDefective(10, 20, time.Time{}), cracks))
+	want := part.TunedLine{
+		Line: "l01", Verdicts: part.Rejects{Total: 100, Before: 50, After: 55}, Defective: part.Rejects{Total: 20, Before: 10, After: 15},
+		Good: part.Rejects{Total: 10}, Stopped: part.Rejects{Total: 30, Before: 20, After: 22},
+	}
+	tune := func(a *machine, tuning part.Tuning) (tuned part.Tuned) {
+		resp := p.post(a, part.PathTune, plan.PlantViewer, must(json.Marshal(tuning)))
+		defer resp.Body.Close()
+		p.check(json.NewDecoder(resp.Body).Decode(&tuned))
+		return tuned
+	}
+	for _, a := range p.agents {
+		if got := tune(a, part.Tuning{Version: "v2", RejectAbove: new(float32(0.45))}).Lines; len(got) != 1 || got[0] != want {
+			t.Errorf("%s gives %+v", a.name, got)
+		}
+	}
+	if got := tune(p.agents[0], part.Tuning{Version: "v2", RejectBelow: new(float32(0.45))}).Lines; !got[0].Unlike {
+		t.Errorf("the wrong way round gives %+v", got)
+	}
+}
+
+// BenchmarkIdleTracks is what an agent's ledger does each second, in a plant of 25 lines on which nothing runs.
+func BenchmarkIdleTracks(b *testing.B) {
+	for _, names := range []int{1, 100} {
+		b.Run(fmt.Sprint(names, " names a line"), func(b *testing.B) {
+			p := newPlant(b, 1, 1)
+			p.setPlan(func(next *plan.Plan) {
+				next.Models = maps.Clone(next.Models)
+				for n := range 25 {
+					line := plan.Line{Line: fleet.Line{ID: fleet.LineID(fmt.Sprint("p01/idle", n))}}
+					for m := range names {
+						name, since := fleet.ModelName(fmt.Sprint("m", n, "-", m)), plan.Epoch(10+2*(n*names+m))
+						good := []plan.Release{{Version: plan.Version(name + "b"), Since: since + 1}, {Version: plan.Version(name + "a"), Since: since}}
+						next.Models[good[0].Version], next.Models[good[1].Version] = plan.Model{Name: name}, plan.Model{Name: name}
+						line.Models = append(line.Models, name)
+						line.SetTrack(plan.Track{Model: name, Good: good})
+					}
+					next.Lines = append(next.Lines, line)
+				}
+			})
+			a := p.agents[0]
+			p.settle(a)
+			for b.Loop() {
+				p.inTurn(a, func(l *Ledger) { p.check(l.maintain(b.Context())) })
+				a.ledger.check()
+				b.ReportMetric(float64(len(a.ledger.Tallies())), "tallies")
+			}
+		})
+	}
+}

@@ -1,0 +1,35 @@
+package references
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plant/part"
+)
+
+func TestEachModelOfALineHasItsOwnReferences(t *testing.T) {
+	a, _ := twoAgents(t)
+	p := testPlan()
+	p.Lines[0].Models = []fleet.ModelName{"top", "bore", "idle"}
+	a.SetPlan(p)
+	if _, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, uploads("a")); err == nil || !strings.Contains(err.Error(), "l01@bore") {
+		t.Errorf("an import that names no model gives %v", err)
+	}
+	_, err := a.Add(t.Context(), Import{Line: "p01/L01@Bore", Defective: true}, uploads("a", "b"))
+	must(t, err)
+	for model, want := range map[fleet.ModelName]int{"top": 0, "bore": 2} {
+		if set, err := a.Set(fleet.TrackID{Line: lineID, Model: model}, 0); err != nil || len(set.References) != want {
+			t.Errorf("%s has %d references: %v", model, len(set.References), err)
+		}
+	}
+	if got := a.lineNames(p); !slices.Equal(got, []string{"l01@top", "l01@bore"}) {
+		t.Errorf("%v share the space", got)
+	}
+	a.Labelled(lineID, part.Finding{ID: "A", Model: "top", Defective: true, Rejected: true, Labels: 1})
+	a.Labelled(lineID, part.Finding{ID: "A", Model: "bore", Defective: true, Rejected: true, Unattributed: true, Labels: 1})
+	if len(a.wanted["l01@top"]) != 1 || len(a.wanted["l01@bore"]) != 0 {
+		t.Errorf("the agent wants %v", a.wanted)
+	}
+}
