@@ -97,7 +97,7 @@ func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Vers
 func (l *Line) failingTrack() *Line {
 	for i := range l.Tracks {
 		t := &l.Tracks[i]
-		loads := t.some(func(r health.Track) bool { return r.Cause == health.Loading })
+		loads := t.some(func(r health.Track) bool { return r.Cause == health.Loading || r.Cause == health.Downloading })
 		asked := t.some(func(r health.Track) bool { return !r.Parked() })
 		if state := t.State(); state == api.LineStalled || state == api.LineStopped && asked && !loads {
 			return t

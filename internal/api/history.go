@@ -96,6 +96,8 @@ const (
 	ActionConfirm       Action = "confirm_rollback"
 	ActionAtWork        Action = "node_at_work"
 	ActionTake          Action = "version_taken"
+	ActionOffer         Action = "version_offered"
+	ActionPlanWaves     Action = "plan_waves"
 	ActionLocal         Action = "local_decision"
 	ActionStartHQ       Action = "hq_started"
 	ActionBury          Action = "bury_history"

@@ -24,6 +24,7 @@ const (
 // QualityQuery asks for recall and false rejects over time.
 type QualityQuery struct {
 	Version plan.Version  `query:"version" doc:"Only this version."`
+	Model   string        `query:"model" doc:"Only the versions of this model name."`
 	Plant   fleet.PlantID `query:"plant" doc:"Only this plant."`
 	ByPlant bool          `query:"by_plant" doc:"A row for each plant, instead of their sum."`
 	ByClass bool          `query:"by_class" doc:"A row for each class of defect, instead of all defects."`

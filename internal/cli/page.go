@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -44,7 +45,11 @@ func noted(n words.Note) span { return toneOf(n.Tone).of("%s", n.Text) }
 func (s span) width() int { return utf8.RuneCountInString(s.text) }
 
 // page is output for people.
-type page struct{ lines [][]span }
+type page struct {
+lines [][]span
+// sectionRows, unless zero, is the most rows that any list of troubles may have.
+sectionRows int
+}
 
 func (p *page) line(spans ...span) { p.lines = append(p.lines, spans) }
 
@@ -146,3 +151,6 @@ func bar(done, whole int64) string {
 	filled := int(min(width, width*done/max(1, whole)))
 	return strings.Repeat("█", filled) + strings.Repeat("░", width-filled)
 }
+
+// rows returns how many rows a list of troubles may have, if that is usually most.
+func (p *page) rows(most int) int { return min(most, cmp.Or(p.sectionRows, most)) }

@@ -33,6 +33,7 @@ defects that either caught, and on false rejects.
 		Args: arguments(0, 1),
 	}
 	cmd.Flags().StringVar((*string)(&q.Plant), "plant", "", "only this plant")
+	cmd.Flags().StringVar(&q.Model, "model", "", "only the versions of this model `name`")
 	cmd.Flags().StringSliceVar(&by, "by", nil, "a row for each `plant`, each class, or both")
 	cmd.Flags().StringVar(&q.Every, "every", "", "join periods to this `length`, such as 1h or 7d, or all")
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print CSV, with times in UTC")

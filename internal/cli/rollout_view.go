@@ -98,7 +98,7 @@ func drawObstacles(p *page, indent string, obstacles []api.Obstacle, total int) 
 func drawSection(p *page, title span, obstacles []api.Obstacle, limit int) {
 	if len(obstacles) > 0 {
 		p.line(title)
-		drawObstacles(p, "  ", obstacles[:min(limit, len(obstacles))], len(obstacles))
+		drawObstacles(p, "  ", obstacles[:min(p.rows(limit), len(obstacles))], len(obstacles))
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 const (
 	// shownPlants is the most plants that each get a row. In a larger fleet, the quiet ones share rows.
 	shownPlants = 30
-	// screenRows is what a fleet with many model names has to fit.
+	// A fleet with many model names has to fit screenRows, and so gets crowdedRows for each list of troubles.
+	crowdedRows   = 2
 	screenRows    = 50
 	shownTroubles = 12
 	shownEnded    = 2
@@ -34,6 +35,10 @@ type statusViewer struct {
 
 func (v statusViewer) draw(p *page, s api.Status) {
 	nodes := words.Nodes(s)
+	crowded := v.scope == fleet.Everything && len(s.Totals.Serving) > shownPlants
+	if crowded {
+		p.sectionRows = crowdedRows
+	}
 	drawAlarms(p, s.Account)
 	drawHeadline(p, v.scope, s, words.TakeCensus(nodes))
 	drawBuilds(p, s.Builds)
@@ -60,9 +65,9 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	switch {
 	case v.scope == fleet.Everything:
 		var troubles page
-		troubleTable(&troubles, slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants)), shownTroubles)
+		troubleTable(&troubles, slices.DeleteFunc(slices.Clone(nodes), words.ExplainedByPlant(s.Plants)), p.rows(shownTroubles))
 		room := shownPlants
-		if len(s.Totals.Serving) > shownPlants {
+		if crowded {
 			room = max(shownBlockers, screenRows-len(p.lines)-len(troubles.lines)-4)
 		}
 		if v.window != nil {
@@ -96,7 +101,7 @@ func drawUnwatched(p *page, s api.Status) {
 	p.gap()
 	p.line(wary.of("Lines whose recall nothing watches"))
 	var rows [][]span
-	for _, u := range s.Unwatched[:min(len(s.Unwatched), shownBlockers)] {
+	for _, u := range s.Unwatched[:min(len(s.Unwatched), p.rows(shownBlockers))] {
 		rows = append(rows, []span{plain.of("%s", words.Unwatched(u)), faint.of("%s", u.Reason)})
 	}
 	p.table("  ", rows)
@@ -131,9 +136,10 @@ func drawHeadline(p *page, scope fleet.Scope, s api.Status, c words.Census) {
 // drawRollbacks shows those that some node has not confirmed. Without a majority there are no reports, and finished ones
 // would look as if they had not begun.
 func drawRollbacks(p *page, s api.Status) {
-	brief := len(s.Rollbacks) > shownBlockers
+	most := p.rows(shownBlockers)
+	brief := len(s.Rollbacks) > most
 	for i, r := range s.Rollbacks {
-		if i == shownBlockers {
+		if i == most {
 			p.line(alarm.of("and %d earlier rollbacks that some node has not confirmed: -o json lists them", len(s.Rollbacks)-i))
 			return
 		}
@@ -147,7 +153,7 @@ func drawRollbacks(p *page, s api.Status) {
 		}
 		p.line(title, plain.of("%s  %d/%d nodes confirmed", bar(int64(r.Confirmed), int64(r.Nodes)), r.Confirmed, r.Nodes))
 		if !brief {
-			drawStragglers(p, r, shownBlockers)
+			drawStragglers(p, r, most)
 		}
 	}
 }

@@ -142,3 +142,28 @@ func TestARolloutPausedBeforeItsFirstWaveNamesTheWaveToApprove(t *testing.T) {
 		t.Errorf("got:\n%s", text)
 	}
 }
+
+func TestStatusFitsOneScreenWith2000NamesAnd100Rollouts(t *testing.T) {
+	s := troubledFleet(24)
+	s.Totals.Serving = map[plan.Version]int{}
+	for i := range 2000 {
+		v, n := plan.Version(fmt.Sprint("part", i, "-v1")), &s.Nodes[i%len(s.Nodes)]
+		n.Models, s.Totals.Serving[v] = map[string]plan.Version{fmt.Sprint("part", i): v}, 1
+		trouble := api.Obstacle{Scope: fleet.Scope(n.ID.Line()), Reason: string(v)}
+		s.Unwatched = append(s.Unwatched, api.Unwatched{Reason: string(v), Lines: 1, On: []fleet.Scope{trouble.Scope}})
+		s.Holds, s.Unstocked = append(s.Holds, api.Hold{Obstacle: trouble, Routine: i%2 == 0}), append(s.Unstocked, trouble)
+		if i < 100 {
+			s.Rollouts = append(s.Rollouts, api.RolloutStatus{Version: v, State: api.Running, NeedsPerson: map[int]string{77: "wave 2 needs approval"}[i]})
+			s.Rollbacks = append(s.Rollbacks, api.RollbackStatus{Version: v, Nodes: 2})
+		}
+	}
+	var p page
+	statusViewer{scope: fleet.Everything}.draw(&p, s)
+	text, widest := pageText(p), 0
+	for _, line := range p.lines {
+		widest = max(widest, len([]rune(screen{}.render(line))))
+	}
+	if len(p.lines) > screenRows || widest > 160 || !strings.Contains(text, "wave 2 needs approval") {
+		t.Errorf("status has %d rows of up to %d characters:\n%s", len(p.lines), widest, text)
+	}
+}

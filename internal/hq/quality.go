@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
@@ -58,6 +59,13 @@ func (s *server) quality(ctx context.Context, q *api.QualityQuery) ([]api.Qualit
 	}
 	if q.Plant != "" && state.Planned(q.Plant) == nil {
 		return nil, rollout.BadInput("the fleet has no plant %.80q", q.Plant)
+	}
+	if q.Model != "" {
+		model, err := fleet.ParseModelName(q.Model)
+		if err != nil || len(state.Good[model])+len(state.RetiredGood[model]) == 0 {
+			return nil, rollout.BadInput("no line has had a version of the model %.80q", q.Model)
+		}
+		log = log.Only(func(v plan.Version) bool { return state.NameOf(v) == model })
 	}
 	rows, err := log.Rows(*q)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 // Quality returns recall and false rejects over time.
 func (c *Client) Quality(ctx context.Context, q api.QualityQuery) ([]api.Quality, error) {
 	query := url.Values{
-		"version": {string(q.Version)}, "plant": {string(q.Plant)}, "every": {q.Every},
+		"version": {string(q.Version)}, "plant": {string(q.Plant)}, "every": {q.Every}, "model": {q.Model},
 		"by_plant": {strconv.FormatBool(q.ByPlant)}, "by_class": {strconv.FormatBool(q.ByClass)},
 	}
 	return get[[]api.Quality](ctx, c, "/v1/quality?"+query.Encode())

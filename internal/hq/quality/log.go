@@ -69,7 +69,7 @@ func (u Update) Of(v plan.Version) Update {
 // With returns the log after the update.
 func (l Log) With(u Update) Log {
 	next := Log{Format: Format, Tallies: map[plan.Version]Plants{}, Series: slices.Clone(l.Series)}
-	next.Withdrawals = withWithdrawals(l.Withdrawals, u.Withdrawals)
+	next.Withdrawals = withWithdrawals(l.Withdrawals, u.Withdrawals, l.room(mostWithdrawals))
 	for v, plants := range l.Tallies {
 		next.Tallies[v] = maps.Clone(plants)
 	}
@@ -142,7 +142,7 @@ func (p Plants) periods(stage api.Stage) (periods []Period) {
 
 // bound keeps the log from growing for ever.
 func (l *Log) bound() {
-	l.Series = l.Series[max(0, len(l.Series)-mostSeries):]
+	l.Series = l.Series[max(0, len(l.Series)-l.room(mostSeries)):]
 	ended := 0
 	for i, s := range slices.Backward(l.Series) {
 		if _, counted := l.Tallies[s.Version]; !counted {
@@ -155,4 +155,12 @@ func (l *Log) bound() {
 			l.Series[i].Periods = join(s.Periods, whole)
 		}
 	}
+}
+
+// Only returns the log with the figures of just the chosen versions.
+func (l Log) Only(chosen func(plan.Version) bool) Log {
+	l.Series = slices.DeleteFunc(slices.Clone(l.Series), func(s Series) bool { return !chosen(s.Version) })
+	l.Tallies = maps.Clone(l.Tallies)
+	maps.DeleteFunc(l.Tallies, func(v plan.Version, _ Plants) bool { return !chosen(v) })
+	return l
 }

@@ -13,6 +13,9 @@ import (
 // mostWithdrawals is for how many withdrawn versions a log keeps what they served.
 const mostWithdrawals = 24
 
+// room returns a bound of the log. It grows with the versions in service, of which each model name has its own.
+func (l Log) room(least int) int { return max(least, 2*len(l.Tallies)) }
+
 // Withdrawal has what the plants say that a withdrawn version did on their lines. A plant with no lines has said that it did nothing.
 type Withdrawal struct {
 	Version plan.Version                      `json:"version"`
@@ -33,7 +36,7 @@ func (l Log) Withdrawal(v plan.Version) Withdrawal {
 	return Withdrawal{}
 }
 
-func withWithdrawals(all, news []Withdrawal) []Withdrawal {
+func withWithdrawals(all, news []Withdrawal, room int) []Withdrawal {
 	for _, w := range news {
 		known, plants := Log{Withdrawals: all}.Withdrawal(w.Version), map[fleet.PlantID][]health.Served{}
 		maps.Copy(plants, known.Plants)
@@ -49,7 +52,7 @@ func withWithdrawals(all, news []Withdrawal) []Withdrawal {
 			return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
 		})
 	}
-	return all[max(0, len(all)-mostWithdrawals):]
+	return all[max(0, len(all)-room):]
 }
 
 // most returns each line's highest figures. An agent lacks the records that have yet to reach it, and after a rebuild those that have expired.
@@ -86,9 +89,9 @@ func (c *Collector) TakeServed(log Log, withdrawn plan.Epoch, t *health.Tally) {
 	if t.Proof != (health.Proof{}) {
 		news.Proofs = map[fleet.PlantID]health.Proof{id: t.Proof}
 	}
-	tooOld := len(log.Withdrawals) == mostWithdrawals && withdrawn < log.Withdrawals[0].Epoch
+	tooOld := len(log.Withdrawals) >= log.room(mostWithdrawals) && withdrawn < log.Withdrawals[0].Epoch
 	if !tooOld && !log.Withdrawal(t.Version).has(news, id) {
-		c.served = withWithdrawals(c.served, []Withdrawal{news})
+		c.served = withWithdrawals(c.served, []Withdrawal{news}, log.room(mostWithdrawals))
 	}
 }
 

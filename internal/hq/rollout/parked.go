@@ -64,7 +64,7 @@ func (c PlanWaves) decide(d *draft) error {
 	d.raise()
 	d.save(r)
 	d.saveTargets(r.Version, t)
-	d.say(api.ActionNote, r.Version, "model %s is running on %s, so the rollout of %s can begin", t.Model, prose.Some(d.Fleet.Cover(in(c.Running))), r.Version)
+	d.say(api.ActionPlanWaves, r.Version, "the model %s is running on %s, so the rollout of %s can begin", t.Model, prose.Some(d.Fleet.Cover(in(c.Running))), r.Version)
 	return nil
 }
 
@@ -73,28 +73,27 @@ func (s *State) canShadow(line fleet.Line, r plan.Release) bool {
 	return r.Compared() && len(twoSlots(line)) > 0 && !s.Fleet.Plant(line.ID.Plant()).NoLabels
 }
 
-// Wake offers their untried targets to tracks that are running again.
+// Wake offers an untried target to tracks that are running again.
 type Wake struct {
-	Model fleet.ModelName
-	Lines []fleet.LineID
+	Release plan.Release
+	Lines   []fleet.LineID
 }
 
 func (c Wake) decide(d *draft) error { //nolint:unparam // Command needs the result
 	var woken []fleet.LineID
-	d.setGood(c.Model, func(line fleet.Line, releases []plan.Release) []plan.Release {
+	model := d.NameOf(c.Release.Version)
+	d.setGood(model, func(line fleet.Line, releases []plan.Release) []plan.Release {
 		if !slices.Contains(c.Lines, line.ID) {
 			return releases
 		}
-		if target := d.Target(c.Model.On(line.ID)); target.Untried {
+		if target := d.Target(model.On(line.ID)); target.Untried && target.Same(c.Release) {
 			releases, woken = slices.Clone(releases), append(woken, line.ID)
 			releases[slices.IndexFunc(releases, target.Same)].Untried = false
 		}
 		return releases
 	})
-	for _, line := range woken {
-		d.holdUntried(d.Target(c.Model.On(line)), []fleet.LineID{line})
-	}
-	d.say(api.ActionTake, "", "model %s is running again on %s, and tries the version that it has missed", c.Model, prose.Some(woken))
+	d.holdUntried(c.Release, woken)
+	d.say(api.ActionOffer, c.Release.Version, "the model %s is running again on %s, which now tries %s", model, prose.Some(woken), c.Release.Version)
 	return nil
 }
 

@@ -68,6 +68,8 @@ func (s *State) reportPlants(r *api.Report, served map[fleet.PlantID][]health.Se
 			wasExposed[fleet.LineID(scope).Plant()] = true
 		}
 	}
+	model := s.NameOf(r.Version())
+	maps.DeleteFunc(wasExposed, func(id fleet.PlantID, _ bool) bool { return !s.ConcernsPlant(id, model) })
 	for id := range open {
 		wasExposed[id] = wasExposed[id] || s.Planned(id) != nil
 	}
@@ -80,7 +82,7 @@ func (s *State) reportPlants(r *api.Report, served map[fleet.PlantID][]health.Se
 		plant := api.PlantReport{ID: id, Open: open[id], Lines: []api.LineReport{}}
 		for _, line := range served[id] {
 			// A plant knows when the version could serve, but only HQ knows where.
-			mayHaveRun := exposed.CoversLine(line.Line) || line.Line == "" && wasExposed[id]
+			mayHaveRun := exposed.CoversLine(line.Line) && s.Concerns(model.On(line.Line)) || line.Line == "" && wasExposed[id]
 			if line.Minutes == 0 && (line.Whole || !mayHaveRun) {
 				continue
 			}

@@ -54,7 +54,7 @@ func live(s *rollout.State, r *rollout.Rollout, line fleet.LineID) bool {
 // releasesDue returns the changes that record what lines have taken.
 func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
 	convert := rollout.Convert{Lines: map[fleet.LineID]plan.Version{}}
-	taken, woken := rollout.ByTrack[plan.Epoch]{}, map[fleet.ModelName][]fleet.LineID{}
+	taken, woken := rollout.ByTrack[plan.Epoch]{}, map[plan.Epoch]rollout.Wake{}
 	for line := range s.Fleet.Lines(fleet.Everything) {
 		for _, model := range t.loaded(line) {
 			track := model.On(line.ID)
@@ -64,8 +64,8 @@ func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollou
 				}
 			} else if since := t.taken(s, line, model); since != 0 {
 				taken.Set(track, since)
-			} else if s.Target(track).Untried && t.uses(line, model) {
-				woken[model] = append(woken[model], line.ID)
+			} else if r := s.Target(track); r.Untried && t.uses(line, model) {
+				woken[r.Since] = rollout.Wake{Release: r, Lines: append(woken[r.Since].Lines, line.ID)}
 			}
 		}
 	}
@@ -75,8 +75,8 @@ func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollou
 	for _, model := range slices.Sorted(maps.Keys(taken)) {
 		due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.Take{Model: model, Lines: taken[model]}})
 	}
-	for _, model := range slices.Sorted(maps.Keys(woken)) {
-		due = append(due, rollout.Request{By: api.ByNodes, Command: rollout.Wake{Model: model, Lines: woken[model]}})
+	for _, since := range slices.Sorted(maps.Keys(woken)) {
+		due = append(due, rollout.Request{By: api.ByNodes, Command: woken[since]})
 	}
 	return due
 }

@@ -136,7 +136,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		if runs {
 			in.running[wave-1]++
 		}
-		allWell = in.checkNode(n, runs || in.rests(heard, current), counted) && allWell
+		allWell = in.checkNode(n, runs || in.makesOther(heard, current), counted) && allWell
 		complete = min(complete, counted)
 		failed := in.failedToLoad(n)
 		anyFailed = anyFailed || failed
@@ -159,17 +159,24 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	// A line that has done its soak may be off shift: it needs fresh reports, not fresh parts.
 	done := after != never && work.soaked >= r.Spec.Soak(r.Wave())
 	if allWell && !state.working && !done {
-		in.block(&in.others, string(line), func() string {
-			if after == never {
-				return fmt.Sprintf("%s has not yet been seen to judge parts with %s", line, r.Version)
-			}
-			return fmt.Sprintf("%s has judged no parts with %s for %s", line, r.Version, roughly(in.age(after, in.now)))
-		})
+		in.block(&in.others, string(line), func() string { return in.whyIdle(line, after) })
 	}
 }
 
-// rests reports whether a node makes another product now. Like one that is off shift, it owes fresh reports, and its line a soak.
-func (in *inspection) rests(n *node, current bool) bool {
+// whyIdle words a line's lack of parts. after is a date after which it has judged one.
+func (in *inspection) whyIdle(line fleet.LineID, after time.Duration) string {
+	r := in.r
+	if in.rests(in.s, in.model, fleet.Scope(line)) {
+		return fmt.Sprintf("%s is not running the model %s: wait until it is, or %s", line, in.model, wayWithout(in.s, r, fleet.Scope(line), "excuse the line"))
+	}
+	if after == never {
+		return fmt.Sprintf("%s has not yet been seen to judge parts with %s", line, r.Version)
+	}
+	return fmt.Sprintf("%s has judged no parts with %s for %s", line, r.Version, roughly(in.age(after, in.now)))
+}
+
+// makesOther reports whether a node makes another product now. Like one that is off shift, it owes fresh reports, and its line a soak.
+func (in *inspection) makesOther(n *node, current bool) bool {
 	return current && n.parks && !n.Track(in.model).InUse()
 }
 
@@ -243,7 +250,7 @@ func (in *inspection) stuck(n *account.Node) string {
 		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: %s, or advance", line, v, advise(line, "skip the line"))
 	case n.Report.Cause == health.ScoringReferences && scoringWaits != "":
 		return fmt.Sprintf("%s %s (to go on without the line: %s)", line, scoringWaits, advise(line, fmt.Sprintf("kestrel rollout skip %s %s", v, line)))
-	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused:
+	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused, n.Report.Cause == health.NoFreeSlot:
 		return lately(n, n.Trouble()) + ": mend that, or " + advise(fleet.Scope(id), "excuse the node")
 	}
 	if mate := in.silentMate(n); mate != "" {

@@ -181,7 +181,7 @@ func (t *Tracker) CannotServeNames(s *rollout.State, next *fleet.File) error {
 func (t *Tracker) checkSlots(s *rollout.State, v plan.Version, targets *rollout.Targets) error {
 	var full []fleet.NodeID
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		if place, member := targets.Lines[line.ID]; !member || place.Parked() || !line.Parks() {
+		if place, member := targets.Lines[line.ID]; !member || place.Parked() || !line.Parks() || !t.uses(line, targets.Model) {
 			continue
 		}
 		for _, n := range line.Nodes {

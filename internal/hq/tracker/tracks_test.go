@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -142,6 +143,7 @@ func TestTracksOfOneLineAreInRolloutsOfTheirOwn(t *testing.T) {
 	h.wantOffers("p01/l02", "")
 	h.wantRefusal(rollout.Rollback{Version: "b2", To: "a1"}, "a version of the model a")
 	h.do(rollout.Rollback{Version: "b2"})
+	h.do(rollout.Rollback{Version: "b1", WithoutFallback: true})
 	h.wantOffers("p01/l01", "a2?")
 	if p := h.s.Plan("p02"); len(p.Models) != 1 || len(p.Withdrawn)+len(p.Withdrawals)+len(p.Rollouts) > 0 {
 		t.Errorf("a plant that lists only c gets %+v", p)
@@ -187,7 +189,7 @@ func TestARequiredTrackThatParksPassesNoWaveWithoutParts(t *testing.T) {
 	h.do(rollout.Advance{Version: "a2"})
 	h.runs("p01/l01", "b1")
 	h.runs("p01/l02", "a1")
-	if r := h.status().Rollouts[0]; r.State != api.Running || !strings.Contains(r.Reason, "p01/l01 has not yet been seen to judge parts") {
+	if r := h.status().Rollouts[0]; r.State != api.Running || !strings.Contains(r.Reason, "p01/l01 is not running the model a") {
 		t.Errorf("the rollout is %s: %s", r.State, r.Reason)
 	}
 }
@@ -218,6 +220,9 @@ func TestARollbackWaitsForANodeThatServesTheVersionAndForNoLoad(t *testing.T) {
 	h.runs("p01/l01", "b1")
 	if r, _ := h.tracker.Rollback(h.s, "a1", h.now); !r.Done {
 		t.Errorf("with both parked: %+v", r)
+	}
+	if report, _ := h.s.Report(api.RollbackStatus{Version: "a1"}, h.s.Quality, time.Time{}); fmt.Sprint(report.Unreported) != "[p01]" {
+		t.Errorf("the report waits for the figures of %v", report.Unreported)
 	}
 }
 
