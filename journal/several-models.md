@@ -45,6 +45,11 @@ product now counts like one that is off shift: it must be fresh and current, and
 
 Where a file's wave has no running track, we considered dropping it. That would drop its approval too, or make a wide wave the first. It stays, with no required node, and the wave before it decides, as after an excuse.
 
+## The agents' stock
+
+An agent fetches one version at a time, so a version that HQ had lost would have stopped every later one, of any name. One that has failed through ten answers from HQ now goes to the end of the queue.
+Counting answers, and not time, keeps a cut link from reordering anything. What a short disk has made an agent drop is not fetched again for a parked name in that boot: dropping it makes room, and room would start the download again.
+
 ## The plan
 
 The first design was a table of releases with a bitmap for each line, and digests only for stocked files. Digests are most of the bytes, and a release without one cannot be loaded.
@@ -77,5 +82,5 @@ The last took 8.4 s with a patch for each name, since each copied the records of
 
 ## Upgrades
 
-A node of release 3 would read a plan that lacks `inspect` as a line with no version, and would confirm the rollback of a name that it never served. So a line may first list names only when
+A node of release 3 answers 404 for any name but `inspect`, and its agent stocks no other. So a line may first list names only when
 each of its enrolled nodes and its plant's agents has said that it serves them. An agent of release 3 drops that field from its nodes' reports.

@@ -46,9 +46,9 @@ func (s span) width() int { return utf8.RuneCountInString(s.text) }
 
 // page is output for people.
 type page struct {
-lines [][]span
-// sectionRows, unless zero, is the most rows that any list of troubles may have.
-sectionRows int
+	lines [][]span
+	// sectionRows, unless zero, is the most rows that any list of troubles may have.
+	sectionRows int
 }
 
 func (p *page) line(spans ...span) { p.lines = append(p.lines, spans) }

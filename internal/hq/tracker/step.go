@@ -138,7 +138,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	case r.Phase == api.Paused:
 		return decided(gate.Wait, r.Why)
 	case r.Unplanned:
-		return decided(gate.Wait, s.ParkedNote(r, s.Targets[r.Version]))
+		return decided(gate.Wait, s.ParkedNote(r, s.Targets[r.Version])+w.unplannable)
 	case counts.Outcome == gate.Pause:
 		return counts
 	case a.blocked > 0:

@@ -83,14 +83,16 @@ func (t *Tracker) wavesDue(s *rollout.State, r *rollout.Rollout, now time.Durati
 	if !r.Unplanned || now < w.planAt {
 		return nil
 	}
-	w.planAt = now + planningPace
+	w.planAt, w.unplannable = now+planningPace, ""
 	req := rollout.Request{By: api.ByGate}
 	if running := t.Running(s, r.Version, now); len(running) > 0 {
 		req.Command = rollout.PlanWaves{Rollout: r.Release, Running: running}
 		// A request that is bound to be refused would hold up the other rollouts' advances.
-		if _, _, err := s.Decide(req); err == nil {
+		_, _, err := s.Decide(req)
+		if err == nil {
 			return []rollout.Request{req}
 		}
+		w.unplannable = fmt.Sprintf("; it runs on %s, which is not enough: 'kestrel rollout plan' checks the file again", prose.Some(cover(s, running)))
 	}
 	return nil
 }

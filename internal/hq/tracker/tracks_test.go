@@ -74,6 +74,7 @@ func (h *works) report() {
 	for _, line := range p.Lines {
 		for _, listed := range line.Nodes {
 			n := health.Node{ID: listed.ID, Boot: 1, Seq: uint64(h.now), Beacon: beacon, Counted: beacon, Epoch: p.Epoch, State: health.Current}
+			n.ServesNames = listed.ID != "p01/l02/n2"
 			n.Withdrawn = append([]plan.Version{}, p.Withdrawn...)
 			for _, track := range h.tracks[line.ID] {
 				track.Epoch = p.Epoch
@@ -143,7 +144,6 @@ func TestTracksOfOneLineAreInRolloutsOfTheirOwn(t *testing.T) {
 	h.wantOffers("p01/l02", "")
 	h.wantRefusal(rollout.Rollback{Version: "b2", To: "a1"}, "a version of the model a")
 	h.do(rollout.Rollback{Version: "b2"})
-	h.do(rollout.Rollback{Version: "b1", WithoutFallback: true})
 	h.wantOffers("p01/l01", "a2?")
 	if p := h.s.Plan("p02"); len(p.Models) != 1 || len(p.Withdrawn)+len(p.Withdrawals)+len(p.Rollouts) > 0 {
 		t.Errorf("a plant that lists only c gets %+v", p)
@@ -237,6 +237,9 @@ func TestStatusShowsEachNameThatIsNotParked(t *testing.T) {
 	}
 	if len(view.Held) != 2 || !strings.HasPrefix(view.Held[0].Reason, "model c: ") || len(view.Unstocked) != 1 {
 		t.Errorf("of a parked name without a version, status says %v and %v", view.Held, view.Unstocked)
+	}
+	if w := view.Warnings; len(w) != 1 || !strings.HasPrefix(w[0].Reason, "p01/l02/n2 or its site agent runs release 3") {
+		t.Errorf("the warnings are %v", w)
 	}
 	h.tracks["p01/l01"][1] = health.Track{Model: "b", State: health.Pending, Cause: health.LoadFailed, About: "b1"}
 	h.report()

@@ -17,7 +17,9 @@ type watch struct {
 	model fleet.ModelName
 	// planAt is when to try again to plan its waves, while it has none.
 	planAt time.Duration
-	pool   gate.Pool
+	// unplannable says why the lines that ran at the last try would not do.
+	unplannable string
+	pool        gate.Pool
 	// pooled has the plants that the pool has a tally of.
 	pooled map[fleet.PlantID]bool
 	// references has each line's standing on its reference images.

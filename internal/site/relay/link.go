@@ -31,6 +31,8 @@ type link struct {
 	begun, answered uint64
 	last            health.Confirmation
 	asked           time.Duration
+	// answers counts those that HQ has answered.
+	answers uint64
 	// took has the times of the last two exchanges.
 	took [2]time.Duration
 	// revision rises with each node's report. This leader has the reports up to delivered, and these tallies.
@@ -173,6 +175,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		}
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked
+	l.answers++
 	l.took = [2]time.Duration{now - e.asked, l.took[0]}
 	a.revokeTokens(c.RevokedTokens)
 	a.news++

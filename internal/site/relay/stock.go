@@ -19,6 +19,10 @@ type stock struct {
 	// wasLow says that the disk has been short of room in this boot, and tooLarge is the download that last made it so.
 	wasLow   bool
 	tooLarge plan.Version
+	// passedOver has the versions that no source would give, the latest last. failingAt is how many
+	// answers HQ had given when the download began to fail.
+	passedOver []plan.Version
+	failingAt  uint64
 	// versions has those of the plan, sorted.
 	plan     *plan.Plan
 	versions []plan.Version
@@ -215,6 +219,7 @@ func (a *Agent) nextFetch() plan.Version {
 	if len(missing) == 0 {
 		return ""
 	}
+	a.passOver(missing)
 	if s.detour = s.detour && s.fetch.Trouble == ""; s.detour {
 		return s.fetch.Version
 	}
@@ -225,6 +230,23 @@ func (a *Agent) nextFetch() plan.Version {
 		}
 	}
 	return missing[0]
+}
+
+// passOver moves to the end of missing a download that has failed for some time although HQ answers, as when HQ has lost
+// its files. One model name must not hold up the others.
+func (a *Agent) passOver(missing []plan.Version) {
+	const exchanges = 10
+	s, models := &a.stock, a.memory.Plan.Models
+	otherName := func(v plan.Version) bool { return models[v].Name != models[s.fetch.Version].Name }
+	if s.fetch.Trouble != health.SourceFailing {
+		s.failingAt = a.link.answers
+	} else if a.link.answers-s.failingAt >= exchanges && slices.ContainsFunc(missing, otherName) {
+		s.passedOver = slices.DeleteFunc(s.passedOver, func(v plan.Version) bool { return v == s.fetch.Version || !slices.Contains(missing, v) })
+		s.passedOver = append(s.passedOver, s.fetch.Version)
+	}
+	if len(s.passedOver) > 0 {
+		slices.SortStableFunc(missing, func(x, y plan.Version) int { return slices.Index(s.passedOver, x) - slices.Index(s.passedOver, y) })
+	}
 }
 
 func (a *Agent) nodeHolds(v plan.Version) bool {

@@ -65,3 +65,18 @@ func TestNoModelNameLeavesThePlantThatItsPlansLack(t *testing.T) {
 		t.Errorf("the report is %s", text)
 	}
 }
+
+func TestAVersionThatHQHasLostHoldsUpNoOtherName(t *testing.T) {
+	a := withNames()
+	tried := map[plan.Version]bool{}
+	for range 50 {
+		fetch, _ := a.TakeStock(func(plan.Digest) bool { return false })
+		tried[fetch.Version] = true
+		a.TakeStock(func(plan.Digest) bool { return false })
+		a.Fetching(health.Fetch{Version: fetch.Version, Trouble: health.SourceFailing})
+		a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Tenure: 1, Epoch: 3})
+	}
+	if len(tried) != 4 {
+		t.Errorf("the agent has tried %v", tried)
+	}
+}
