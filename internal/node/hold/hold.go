@@ -133,7 +133,7 @@ func describe(r part.Record) (_ reference.Held, wanted bool) {
 	if r.Candidate == part.VerdictSide {
 		slices.Reverse(opinions) // the older version comes first
 	}
-	held := reference.Held{Part: reference.Part{ID: part.NormalID(r.ID), Judged: r.Time}, JudgedBy: r.Version}
+	held := reference.Held{Part: reference.Part{ID: part.NormalID(r.ID), Judged: r.Time, Model: r.Model}, JudgedBy: r.Version}
 	for _, o := range opinions {
 		if o.reject {
 			held.CaughtBy = cmp.Or(held.CaughtBy, o.version)
