@@ -36,7 +36,7 @@ type product struct {
 }
 
 func (p product) Serving() (string, bool) { return p.name + "-1", slices.Contains(p.loaded, p.name) }
-func (p product) Refused(int)             { p.products.refused = append(p.refused, p.name) }
+func (p product) Refused(int)             { p.refused = append(p.refused, p.name) }
 
 func (p product) Inspect(_ context.Context, part oip.Part) (oip.Verdict, error) {
 	version, loaded := p.Serving()
