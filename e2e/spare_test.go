@@ -232,3 +232,25 @@ func TestASpareThatAgentsOfTheLastReleaseAdmitEndsTheOldKeyAndOutlivesTheirUpgra
 		t.Errorf("HQ lists %+v", listed)
 	}
 }
+
+func TestASpareOutlivesTheOnlyAgentThatKnewItsOrder(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	token := r.token("spares", plan.JoinNode, "--plant", "p01")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.cut("p01")
+	r.kill("p01/site/2")
+	r.spareJoins(node, token)
+	r.kill("p01/site/1")
+	r.boot("p01/site/2")
+	r.heal("p01")
+	r.await(func() error {
+		if r.identity(node).Provisional() {
+			return errors.New("the spare has no certificate from HQ")
+		}
+		return nil
+	})
+	r.run("machine", "revoke", "p01/site/1", "--reason", "its board died")
+	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.run("machine", "revoke", node, "--reason", "stolen").says(string(r.identity(node).KeyID()))
+}

@@ -25,13 +25,16 @@ the working one asks for its certificate within a minute, so HQ puts the key tha
 
 - **An agent that never saw the old key** would end nothing. That is every agent of release 3, which names no keys. HQ then ends the name's key itself, but only if that is the first
   that the name ever had and no spare's. Any spare comes after that one. Ending whatever HQ holds is the old bug.
-- **A stolen node does not call,** so HQ cannot learn of its key from the machine. Agents report the keys that have shown them a certificate from HQ: when the set changes, when the link
+- **A stolen node does not call,** so HQ cannot learn of its key from the machine. Agents report the keys that have called them: when the set changes, when the link
   returns, and each minute. Without that, deleting the bars would have let a revocation miss a key that HQ had lost.
 - **Agents' keys.** At first none was reported, so a revocation missed one that every copy of the log had lost. The other agent's bare word would not do: it could put a key of its own under its mate's name,
   and outlive its revocation. A list beside the machines, read only by `machine revoke`, would have left `machine list` wrong. So each agent writes its certificate and a signed request into the book that both share,
   and HQ checks them as it does at a renewal.
 - **A wait for that report.** A plant counted as reached with its first exchange, and its keys came a second later, or a minute if its link never seemed down. An agent now reports again in each new run,
   and says in its exchanges for which run it has. `machine revoke` waits for that, or exits 3.
+- **A spare whose order died with its agent.** Agents reported only keys with a certificate from HQ, and left spares to their orders. A model that had written none of the code admitted one while the second
+  agent was down, and then lost the first. `machine revoke` exited 0 while the spare stayed current, and revoking the dead agent shut the spare out. Agents now report every key that stands, which deleted a field.
+  A key may so reach HQ before its order, so the order's token is checked unless HQ has checked it before. If the order never comes, only the plant has checked the token.
 - **Ended keys come without proof.** Release 3 sent each superseded spare's signed request, so that an agent could not name a stranger's key. A key that was only seen has no such request.
   Instead HQ ends no key that holds another name, and no machine takes a replica's key for ended.
 - **The agents' message has a new path.** An agent of release 3 would read the missing numbers as zero, take the new spare for an earlier one, and revoke it for good. On the new path

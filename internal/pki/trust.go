@@ -175,13 +175,13 @@ func (id *Identity) WhileTrusted(ctx context.Context, state *tls.ConnectionState
 	}
 }
 
-// Callers returns what their certificates say of the trusted machines of a role with which a call is in progress.
+// Callers returns the names and keys of the trusted machines of a role with which a call is in progress.
 func (id *Identity) Callers(role Role) (claims []Claim) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
 	for c := range id.calls {
 		if p := c.peer; p.name.Role == role && !id.refuses(p) {
-			claims = append(claims, Claim{Name: p.name, Key: p.key, Certified: p.sponsor == nil})
+			claims = append(claims, Claim{Name: p.name, Key: p.key})
 		}
 	}
 	return claims

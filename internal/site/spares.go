@@ -80,7 +80,7 @@ func (s *spares) change(edit func(spare.Book) spare.Book) error {
 	defer s.changing.Unlock()
 	var seen spare.Book
 	for _, c := range s.identity.Callers(pki.Node) {
-		seen.Holders = append(seen.Holders, spare.Holder{Node: fleet.NodeID(c.Name.ID), Key: c.Key, Certified: c.Certified})
+		seen.Holders = append(seen.Holders, spare.Holder{Node: fleet.NodeID(c.Name.ID), Key: c.Key})
 	}
 	next := edit(s.get().With(seen))
 	if reflect.DeepEqual(next, s.get()) {
@@ -192,8 +192,8 @@ func (s *site) keepSpares(ctx context.Context) {
 	}
 }
 
-// reportSpares asks HQ to ratify the spares that have been admitted, and tells it of the keys that it has certified.
-// Who gave an order and why stays in the plant.
+// reportSpares asks HQ to ratify the spares that have been admitted, and then tells it of every key that stands,
+// since a spare's order may have died with the agent that admitted it. Who gave an order and why stays in the plant.
 func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 	hq := enrol.UpstreamOf(s.Config, pki.Site)
 	decode := func(text string) []byte {
@@ -215,11 +215,12 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 	}
 	keys := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{}}
 	for _, h := range book.Holders {
+		o, admitted := book.Last(h.Node, func(o spare.Order) bool { return o.Key == h.Key })
 		switch {
-		case s.Identity.IsRevoked(h.Key):
+		case s.Identity.IsRevoked(h.Key) || admitted && o.Bar < s.Identity.BarOn(pki.Name{Role: pki.Node, ID: string(h.Node)}):
 		case h.Request != "":
 			keys.Agents = append(keys.Agents, pki.Application{Request: decode(h.Request), Held: decode(h.Certificate)})
-		case h.Certified:
+		default:
 			keys.Holders[h.Node] = append(keys.Holders[h.Node], h.Key)
 		}
 	}

@@ -188,3 +188,10 @@ func TestRevokingAnAgentEndsAKeyThatEveryCopyOfTheLogHasLost(t *testing.T) {
 		t.Error("the replacement gets its certificate")
 	}
 }
+
+func TestASparesTokenIsCheckedOnceThoughItsKeyWasReportedFirst(t *testing.T) {
+	before := commit(t, founded(t, grid(1, 1)), joinToken)
+	seen, revoke := Seen{Holders: map[fleet.NodeID][]plan.KeyID{seat: {"spare"}}}, RevokeToken{Name: joinToken.Name}
+	wantKeys(t, commit(t, before, revoke, seen, spareFor("spare", "old")), nil, keys{"old", "spare"})
+	wantKeys(t, commit(t, before, seen, spareFor("spare", "old"), revoke, spareFor("spare", "old")), keys{"spare"}, keys{"old"})
+}

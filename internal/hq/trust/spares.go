@@ -36,7 +36,7 @@ func (c Ratify) Decide(d *Draft) error {
 	token, _ := d.TokenWith(c.Token)
 	ends := c.Ends
 	switch old := d.Machines[name]; {
-	case d.isRevoked(c.Key) || slices.Contains(keysOf(old), c.Key):
+	case d.isRevoked(c.Key) || wasAdmitted(old, c.Key):
 	case !token.Revoked.IsZero():
 		d.revokeKey(c.Key, c.Node)
 		d.Say(api.ActionRevokeMachine, "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
@@ -47,7 +47,11 @@ func (c Ratify) Decide(d *Draft) error {
 		if len(ends) == 0 && d.isFirstHolder(old) {
 			ends = keysOf(old)
 		}
-		d.saveMachine(d.joined(old, api.MachineRecord{Name: name, Key: c.Key, Token: token.Name, Enrolled: d.Entry.Time, Expires: c.Expires, Spare: true}))
+		first, second := withoutKey(old, c.Key), api.MachineRecord{Name: name, Key: c.Key, Token: token.Name, Enrolled: d.Entry.Time, Expires: c.Expires, Spare: true}
+		if old.Key == c.Key {
+			first, second = second, old
+		}
+		d.Put(Records{Machines: map[string]api.MachineRecord{name: d.joined(first, second)}})
 	}
 	for _, key := range ends[:min(len(ends), maxEnds)] {
 		// A key that also holds another name, as from a disk image, loses only this one.
@@ -58,6 +62,13 @@ func (c Ratify) Decide(d *Draft) error {
 		}
 	}
 	return nil
+}
+
+// wasAdmitted reports whether the key holds the name, and HQ has checked its join token. It has not if an agent without
+// the spare's order reported the key.
+func wasAdmitted(m api.MachineRecord, key plan.KeyID) bool {
+	checked := func(r api.Rival) bool { return r.Key == key && (r.Spare || r.Token != "") }
+	return checked(api.Rival{Key: m.Key, Token: m.Token, Spare: m.Spare}) || slices.ContainsFunc(m.Rivals, checked)
 }
 
 // maxEnds bounds the keys that one spare can have revoked.

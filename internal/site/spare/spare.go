@@ -59,8 +59,6 @@ type Spare struct {
 type Holder struct {
 	Node fleet.NodeID `json:"node"`
 	Key  plan.KeyID   `json:"key"`
-	// Certified says that it has shown a certificate from HQ.
-	Certified bool `json:"certified,omitempty"`
 	// Request and Certificate, in base64, are set if the name is an agent's. They prove its key to HQ.
 	Request     string `json:"request,omitempty"`
 	Certificate string `json:"certificate,omitempty"`
@@ -83,9 +81,8 @@ func FromList(orders []Order) (b Book) {
 // With merges another book in.
 func (b Book) With(other Book) Book {
 	holders := slices.Concat(b.Holders, other.Holders)
-	certified := func(h Holder) int { return map[bool]int{true: -1}[h.Certified] }
 	slices.SortFunc(holders, func(x, y Holder) int {
-		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Key, y.Key), cmp.Compare(certified(x), certified(y)), cmp.Compare(x.Request, y.Request))
+		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Key, y.Key), cmp.Compare(x.Request, y.Request))
 	})
 	merged := Book{Holders: slices.CompactFunc(holders, func(x, y Holder) bool { return x.Node == y.Node && x.Key == y.Key })}
 

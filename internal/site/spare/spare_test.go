@@ -17,7 +17,7 @@ func everyNode(fleet.NodeID) bool { return true }
 
 func at(second int64) Order { return Order{Node: node, Time: time.Unix(second, 0)} }
 
-var enrolled = Book{Holders: []Holder{{Node: node, Key: "old", Certified: true}}}
+var enrolled = Book{Holders: []Holder{{Node: node, Key: "old"}}}
 
 func wantStanding(t *testing.T, b Book, want ...plan.KeyID) {
 	t.Helper()
