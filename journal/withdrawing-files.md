@@ -47,6 +47,20 @@ The cost is about 90 bytes of plan for each set of files ever withdrawn, and eac
 The record of the lines that a rollout has reached was added to by hand in two places, and a third way to give a line the candidate forgot it. It is now derived after every change.
 A new rollout required a plant that had rolled the version back, and could never pass. It now leaves the plant out, and says so.
 
+## What diverged plants showed
+
+A model that had written none of the code tried the rule on processes. It held within one history. Across two, the rollback looked only at HQ's own records:
+
+- A lost history had republished `v2` as `v2b`, after a plant's false alarm. `rollback v2` ended generation 1. Only a stop order that never settled kept `v2b` off the line, and `restore --from-plant` put it back.
+  A rollback now takes the generations in diverged plants' plans too.
+- The guard of the last good version looked at diverged plants only if HQ had lost the version's name. With the name known and the rollout lost, a plain rollback left a line nothing. One guard now serves both,
+  by the manual's rule: refuse if no line can fall back, and otherwise name those that cannot.
+- A rollback that was repeated, or taken from another history, did not name the same weights in service.
+- Status called a diverged plant's lines silent, although it is HQ that drops their reports, and a plant's own rollback hid the divergence in its row.
+
+The first stays open if the plant is still cut off at the rollback. Generation 2 there may come from a person who knew of a rollback of the whole fleet, and must then stand, or from one who knew only of a plant's.
+A count cannot tell the two apart. That would take the set of rollbacks that each version has overruled.
+
 ## Limits that stand
 
 I tried to break three arguments that a known issue cannot be fixed. All hold, and their tests now assert the stated behaviour.

@@ -3,6 +3,7 @@ package catchup
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -160,5 +161,54 @@ func TestPublishingWhatADivergedPlantRepublishedLeavesItInService(t *testing.T) 
 	}
 	if again.Version = "v2c"; !after(s, again).IsWithdrawn("v2c") {
 		t.Error("the files are cleared under a name that nobody has republished")
+	}
+}
+
+func TestARollbackEndsTheFilesThatADivergedPlantHasRepublished(t *testing.T) {
+	old := ship(founded(), "v2")
+	falseAlarm := rollout.Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}
+	lost := after(old, falseAlarm, rollout.Republish{From: "v2", Version: "v2b"}, start("v2b"))
+	s := after(diverge(old, lost), rollout.Rollback{Version: "v2"})
+	if !s.EndedIn("p1").Withdrawals.End(lost.Files("v2b")) {
+		t.Error("the plant may go on with the files as v2b")
+	}
+	if !after(lost, rollout.Bury{Plant: "p2", Copy: s}).IsWithdrawn("v2b") {
+		t.Error("the files return to service with the plant's history")
+	}
+}
+
+func TestARollbackGuardsTheLastGoodVersionOfADivergedPlant(t *testing.T) {
+	old := after(founded(), publish("v2"))
+	s := diverge(old, after(ship(old, "v2"), rollout.Rollback{Version: "v1"}))
+	request := rollout.Request{By: rollout.FirstAdmin, Command: rollout.Rollback{Version: "v2"}}
+	if _, _, err := s.Enact(request); !errors.Is(err, rollout.ErrRefused) || !strings.Contains(err.Error(), "p1/l1") {
+		t.Errorf("the rollback of a version that HQ takes to be unused gives %v", err)
+	}
+	if !after(s, rollout.Rollback{Version: "v2", WithoutFallback: true}).IsWithdrawn("v2") {
+		t.Error("--without-fallback withdraws nothing")
+	}
+}
+
+func TestARollbackThatIsRepeatedOrBuriedNamesTheSameWeightsInService(t *testing.T) {
+	weights := api.ModelNeeds{Weights: plan.Digest{2}}
+	old := after(founded(), rollout.PublishChecked{Publish: publish("v2"), Needs: weights}, rollout.PublishChecked{Publish: publish("v2b"), Needs: weights})
+	s := ship(old, "v2b")
+	for _, c := range []rollout.Command{rollout.Bury{Plant: "p2", Copy: after(old, rollout.Rollback{Version: "v2"})}, rollout.Rollback{Version: "v2"}} {
+		next, result, err := s.Enact(rollout.Request{By: rollout.FirstAdmin, Command: c})
+		if s = must(next, err); !strings.Contains(strings.Join(result.Details, "\n"), "v2b has the same weights") {
+			t.Errorf("%T says %q", c, result.Details)
+		}
+	}
+}
+
+func TestARollbackNamesADivergedLineThatAloneCannotFallBack(t *testing.T) {
+	grown := fleetOf("", 3)
+	grown.Initial = "v2"
+	for _, old := range []*rollout.State{founded(), after(founded(), publish("v2"))} {
+		s := diverge(old, after(ship(old, "v2"), grown))
+		_, result, err := s.Enact(rollout.Request{By: rollout.FirstAdmin, Command: rollout.Rollback{Version: "v2"}})
+		if err != nil || !slices.Contains(result.Details, "no good version is left on p1/l3, whose plant has diverged") {
+			t.Errorf("the rollback gives %v, and says %q", err, result.Details)
+		}
 	}
 }

@@ -84,23 +84,16 @@ func (c Rollback) withdrawLost(d *draft) error {
 	if len(files) == 0 || c.To != "" {
 		return unpublished(c.Version)
 	}
+	before := d.State
 	d.buryWithdrawals([]plan.Version{c.Version}, files, d.why("rolled back by %s", d.entry.By))
 	d.keepLostModel(api.ModelRecord{Version: c.Version}, files[0])
+	d.withdrawLaterGenerations(c.Version)
 	d.say(api.ActionRollback, c.Version, "rolled back %s, which was published in a history that HQ has lost", c.Version)
-	var bare []fleet.LineID
-	ended := d.WithdrawnFiles()
-	for _, u := range d.Unconfirmed {
-		stands := func(v plan.Version) bool { return !d.IsWithdrawn(v) && !ended.End(u.Files[v]) }
-		for line, good := range u.Good[files[0].Model] {
-			if slices.Contains(good, c.Version) && !slices.ContainsFunc(good, stands) {
-				bare = append(bare, line)
-			}
-		}
+	leaving := map[fleet.LineID]bool{}
+	if twins := without(d.twins(c.Version), before.IsWithdrawn); len(twins) > 0 {
+		leaving = before.running(twins[0])
 	}
-	if slices.Sort(bare); len(bare) > 0 && !c.WithoutFallback {
-		return refused("%s is the last good version of %s, and a rollback withdraws it for ever: if that is meant, add --without-fallback", c.Version, prose.Some(bare))
-	}
-	return nil
+	return c.checkFallback(&before, d, leaving)
 }
 
 // revokeLost ends the tokens of that name which work in plants that have diverged, and which HQ has no record of.

@@ -41,9 +41,11 @@ func (c Rollback) decide(d *draft) error {
 		}
 		d.withdraw(c.Version, d.why("rolled back by %s", d.entry.By))
 		d.say(api.ActionRollback, c.Version, "rolled back %s", c.Version)
-		if err := c.checkFallback(&before, &d.State, leaving); err != nil {
+		if err := c.checkFallback(&before, d, leaving); err != nil {
 			return err
 		}
+	} else {
+		d.nameSameWeights(c.Version)
 	}
 	if c.To != "" {
 		c.redirect(d, &before, leaving)
@@ -75,13 +77,17 @@ func (d *draft) isNewReason(v plan.Version, action api.Action) bool {
 
 // checkFallback refuses a rollback that leaves none of its lines a good version, unless the operator has said so.
 // It is most likely typed for "back to this version".
-func (c Rollback) checkFallback(before, after *State, leaving map[fleet.LineID]bool) error {
-	if c.To != "" || c.WithoutFallback {
+func (c Rollback) checkFallback(before *State, after *draft, leaving map[fleet.LineID]bool) error {
+	model := after.NameOf(c.Version)
+	bare, fallsBack := after.divergedLosses(before, model)
+	if len(bare) > 0 {
+		after.detail("no good version is left on %s, whose plant has diverged", prose.Some(bare))
+	}
+	if c.To != "" || c.WithoutFallback || fallsBack {
 		return nil
 	}
-	model := before.NameOf(c.Version)
 	loses := func(line fleet.LineID) bool { return leaving[line] && len(before.Releases(model.On(line))) > 0 }
-	lines := after.Fleet.Cover(loses)
+	lines := joinScopes(append(after.Fleet.Cover(loses), bare...))
 	if len(lines) == 0 || len(after.Fleet.Cover(func(line fleet.LineID) bool { return loses(line) && after.canJudge(model.On(line)) })) > 0 {
 		return nil
 	}
@@ -92,6 +98,28 @@ func (c Rollback) checkFallback(before, after *State, leaving map[fleet.LineID]b
 	return refused("nothing was rolled back: this would withdraw %s for ever, and leave no good version on any of its lines (%s). "+
 		"To go back to %s, roll back the version after it. To withdraw it, name a replacement with --to, or add --without-fallback",
 		names, prose.Some(lines), c.Version)
+}
+
+// divergedLosses looks at the lines of diverged plants whose version has been withdrawn since before. It returns those that
+// have no other, and whether any has.
+func (s *State) divergedLosses(before *State, model fleet.ModelName) (bare []fleet.Scope, fallsBack bool) {
+	for _, u := range s.Unconfirmed {
+		head := func(s *State, good []plan.Version) int {
+			ended := s.WithdrawnFiles()
+			return slices.IndexFunc(good, func(v plan.Version) bool { return !s.IsWithdrawn(v) && !ended.End(u.Files[v]) })
+		}
+		for line, good := range u.Good[model] {
+			switch now := head(s, good); {
+			case now == head(before, good):
+			case now < 0:
+				bare = append(bare, fleet.Scope(line))
+			default:
+				fallsBack = true
+			}
+		}
+	}
+	slices.Sort(bare)
+	return bare, fallsBack
 }
 
 func (c Confirmed) decide(d *draft) error {

@@ -167,11 +167,30 @@ func (d *draft) withdraw(v plan.Version, why string) {
 		exposed = append(exposed, d.Withdrawn[twin].Exposed...)
 	}
 	d.withdrawOnly(v, why)
+	d.withdrawLaterGenerations(v)
 	d.nameSameWeights(v)
 	// Whoever waits for this rollback waits for the lines that ran a twin too.
 	if w := d.Withdrawn[v]; len(exposed) > len(w.Exposed) {
 		w.Exposed, w.Finished = joinScopes(exposed), 0
 		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
+	}
+}
+
+// withdrawLaterGenerations extends the rollback of v to every generation of its files, at HQ or in a plant that has diverged.
+func (d *draft) withdrawLaterGenerations(v plan.Version) {
+	last := d.Files(v)
+	for _, twin := range d.twins(v) {
+		last.Generation = max(last.Generation, d.Files(twin).Generation)
+	}
+	for _, u := range d.Unconfirmed {
+		for _, theirs := range u.Files {
+			if theirs.Same(last) {
+				last.Generation = max(last.Generation, theirs.Generation)
+			}
+		}
+	}
+	if last != d.Files(v) {
+		d.buryWithdrawals(nil, plan.Withdrawals{last}, "")
 	}
 }
 
@@ -194,7 +213,8 @@ func (d *draft) nameSameWeights(v plan.Version) {
 // buryWithdrawals takes over the rollbacks of another history: its names, and its files under any name that they have here.
 // Whoever waits for one of them then waits for every line again.
 func (d *draft) buryWithdrawals(names []plan.Version, files plan.Withdrawals, why string) {
-	for _, v := range without(names, d.IsWithdrawn) {
+	fresh := without(names, d.IsWithdrawn)
+	for _, v := range fresh {
 		files = files.With(d.Files(v))
 	}
 	if known := d.WithdrawnFiles(); !slices.Equal(known.With(files...), known) {
@@ -205,7 +225,7 @@ func (d *draft) buryWithdrawals(names []plan.Version, files plan.Withdrawals, wh
 	twins := without(slices.Sorted(maps.Keys(d.Models)), func(v plan.Version) bool {
 		return d.IsWithdrawn(v) || slices.Contains(names, v) || !ended.End(d.Files(v))
 	})
-	for _, v := range without(names, d.IsWithdrawn) {
+	for _, v := range fresh {
 		d.withdrawOnly(v, why)
 		d.detail("rolled back %s", v)
 	}
@@ -219,6 +239,9 @@ func (d *draft) buryWithdrawals(names []plan.Version, files plan.Withdrawals, wh
 				d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w, twin: added}})
 			}
 		}
+	}
+	for _, v := range fresh {
+		d.nameSameWeights(v)
 	}
 }
 

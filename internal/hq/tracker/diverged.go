@@ -21,6 +21,7 @@ func (t *Tracker) Opened(now time.Duration) { t.born = now }
 func (t *Tracker) answerDiverged(s *rollout.State, a Arrival, now time.Duration) health.Confirmation {
 	a.Report.Nodes, a.Report.Groups, a.Report.Tallies, a.Report.References = nil, nil, nil, nil
 	t.take(s, a, now)
+	t.plant(a.Plant).steadySince = now // so far, no node could have been heard
 	if p := t.plant(a.Plant); a.Plan != nil && (p.shown == nil || p.shown.Epoch <= a.Plan.Epoch) {
 		p.shown, p.showsNews = a.Plan, true
 	}

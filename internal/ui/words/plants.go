@@ -36,7 +36,7 @@ func Plant(plant api.PlantStatus) Note {
 		return Wary.Of("%s", plant.Reason)
 	case plant.State == health.Unknown:
 		return Alarm.Of("%s", plant.Reason)
-	case len(plant.Withdrawn) > 0:
+	case len(plant.Withdrawn) > 0 && !plant.Diverged:
 		return Alarm.Of("rolled back %s locally", Latest(plant.Withdrawn, 3))
 	case plant.State == health.Pending:
 		return Wary.Of("heard %s ago; %s", Seconds(plant.Age), plant.Reason)

@@ -1,0 +1,17 @@
+package words
+
+import (
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+func TestAPlantsOwnRollbackDoesNotHideThatItHasDiverged(t *testing.T) {
+	plant := api.PlantStatus{State: health.Pending, Diverged: true, Reason: "it has diverged", Withdrawn: []plan.Version{"v2"}}
+	if note := Plant(plant); !strings.Contains(note.Text, plant.Reason) {
+		t.Errorf("its row says %q", note.Text)
+	}
+}
