@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // diverge opens HQ from s, and has p1 show the plan of a lost history.
@@ -211,4 +212,12 @@ func TestARollbackNamesADivergedLineThatAloneCannotFallBack(t *testing.T) {
 			t.Errorf("the rollback gives %v, and says %q", err, result.Details)
 		}
 	}
+}
+
+func TestARollbackEndsTheFilesThatACutOffPlantHasRepublishedInALostHistory(t *testing.T) {
+	old := ship(founded(), "v2")
+	falseAlarm := rollout.Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}
+	lost := after(old, falseAlarm, rollout.Republish{From: "v2", Version: "v2b"}, start("v2b"))
+	s := diverge(after(old, rollout.Rollback{Version: "v2"}), lost)
+	knownissue.Expect(t, s.EndedIn("p1").Withdrawals.End(lost.Files("v2b")), "the plant may go on with the files as v2b")
 }
