@@ -18,7 +18,11 @@ so the report claimed containment "within 12s of the decision", and a second per
 
 The form now leads to the rollback's own address, which shows the suspension while an order stands and the countdown afterwards. An ordinary rollback also has an order, milliseconds old, so a person's own order counts only from 2 s.
 A replica that was cut off from the new majority used to drop its order as soon as it learnt of the withdrawal, so that order was in no history. It now goes on reporting a settled order until the history has it, and the leader adds a note.
-The history itself is the acknowledgement, so nothing new is stored. A replica that crashes in between forgets the order.
+The history itself is the acknowledgement. At first such orders moved to a second list, which was in memory only, so a crash forgot them, and so did a look with a state from just before the commit.
+There is now one list, all of it on the disk, and only the save drops from it.
+
+A model that had written none of the code showed on processes that the commonest late order got no note: a person who gets exit 3 from a cut replica tries again elsewhere, and the rollback is then their own.
+Such an order is now noted if it is another request, and 2 s older. The report counts from the earliest order, noted late or not.
 
 ## Going back in the queue
 

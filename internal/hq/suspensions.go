@@ -107,7 +107,7 @@ func (s *suspensions) awaitsWord(plant fleet.PlantID, orders plan.Orders) bool {
 	})
 }
 
-// save writes the orders that stand, unless the disk has just those.
+// save writes the orders that stand or are overtaken, unless the disk has just those.
 func (s *suspensions) save(state *rollout.State) error {
 	s.saving.Lock()
 	defer s.saving.Unlock()

@@ -35,13 +35,14 @@ func hadOrdered(o plan.Decision) string {
 // Overtook reports whether the version was withdrawn without the leader knowing of this order, so that the history lacks it.
 // Whoever has lost their access writes no history.
 func (s *State) Overtook(o plan.Decision) bool {
-	if o.Kind != plan.Suspension || !s.IsWithdrawn(o.Version) || !s.Tokens[o.By].Revoked.IsZero() ||
+	if o.Kind != plan.Suspension || !s.IsWithdrawn(o.Version) || !s.Tokens[o.By].Revoked.IsZero() || s.SessionEnded(o.By, cmp.Or(o.Ending, o.Epoch)) ||
 		slices.ContainsFunc(s.Refusals, func(r plan.Refusal) bool { return r.Voids(o) }) {
 		return false
 	}
 	detail := hadOrdered(o)
 	return !slices.ContainsFunc(s.History, func(e *api.Entry) bool {
-		own := e.Version == o.Version && e.By == o.By && (e.Action == api.ActionRollback || e.Request != "" && e.Request == o.Request)
+		prompt := e.Action == api.ActionRollback && e.Time.Sub(o.Time) < notableDelay
+		own := e.Version == o.Version && e.By == o.By && (prompt || e.Request != "" && e.Request == o.Request)
 		return own || slices.Contains(e.Details, detail)
 	})
 }

@@ -6,13 +6,11 @@ import (
 	"kestrel/internal/plan"
 )
 
-// ReplicaOrders has the suspensions that one replica has issued or heard of, until its own state settles them.
-// It lasts for one boot of the replica.
+// ReplicaOrders has the suspensions that one replica has issued or heard of, until its own state settles them
+// and needs no note on them. It lasts for one boot of the replica.
 type ReplicaOrders struct {
 	orders plan.Orders
 	saved  []plan.OrderID
-	// settled has those that no longer stand, until the history is known to have them.
-	settled plan.Orders
 }
 
 // NewReplicaOrders returns those of a replica that has just started, and has found these on its disk.
@@ -26,14 +24,15 @@ func (r *ReplicaOrders) Issue(s *State, req Request, answered bool, sign func(pl
 	if answered {
 		return nil, nil
 	}
-	d, ok := s.anticipate(req, r.Standing(s))
+	standing := r.Standing(s)
+	d, ok := s.anticipate(req, standing)
 	if !ok {
 		return nil, nil
 	}
 	// A script that repeats the command until it succeeds would otherwise send every node a new order each time.
 	repeats := func(o plan.Order) bool { return o.Version == d.Version && o.By == d.By && o.Epoch == d.Epoch }
-	if i := slices.IndexFunc(r.orders, repeats); i >= 0 {
-		return new(r.orders[i]), nil
+	if i := slices.IndexFunc(standing, repeats); i >= 0 {
+		return new(standing[i]), nil
 	}
 	o, err := sign(d)
 	if err != nil {
@@ -45,30 +44,27 @@ func (r *ReplicaOrders) Issue(s *State, req Request, answered bool, sign func(pl
 
 // Hear takes a verified order, and reports whether it is new and stands.
 func (r *ReplicaOrders) Hear(s *State, o plan.Order) bool {
-	if r.orders.Has(o.ID) || r.settled.Has(o.ID) && s.Settles(o.Decision) {
+	if r.orders.Has(o.ID) {
 		return false
 	}
 	r.orders = append(slices.Clip(r.orders), o)
-	return r.Standing(s).Has(o.ID)
+	return !s.Settles(o.Decision)
 }
 
-// Standing drops the orders that the state settles, and returns the rest.
+// Standing returns the orders that the state does not settle.
 func (r *ReplicaOrders) Standing(s *State) plan.Orders {
-	r.settled = append(r.settled, without(r.orders, func(o plan.Order) bool { return !s.Settles(o.Decision) })...)
-	r.orders = without(r.orders, func(o plan.Order) bool { return s.Settles(o.Decision) })
-	return r.orders
+	return without(r.orders, func(o plan.Order) bool { return s.Settles(o.Decision) })
 }
 
 // Overtaken returns the settled orders that the leader has yet to add to the history.
 func (r *ReplicaOrders) Overtaken(s *State) plan.Orders {
-	r.settled = without(r.settled, func(o plan.Order) bool { return !s.Overtook(o.Decision) })
-	return slices.Clone(r.settled)
+	return slices.DeleteFunc(slices.Clone(r.orders), func(o plan.Order) bool { return !s.Overtook(o.Decision) })
 }
 
-// Unsaved returns the orders to write, unless the disk has just those.
+// Unsaved drops the orders that HQ is done with, and returns the rest to write, unless the disk has just those.
 func (r *ReplicaOrders) Unsaved(s *State) (_ plan.Orders, due bool) {
-	orders := r.Standing(s)
-	return orders, !slices.Equal(orders.IDs(), r.saved)
+	r.orders = without(r.orders, func(o plan.Order) bool { return s.Settles(o.Decision) && !s.Overtook(o.Decision) })
+	return r.orders, !slices.Equal(r.orders.IDs(), r.saved)
 }
 
 // Saved reports that the disk has these orders, and no others.

@@ -84,7 +84,7 @@ func TestASecondRollbackWithoutAMajorityLiftsNoFirst(t *testing.T) {
 func TestAnOrderThatAWithdrawalOvertakesIsNotedOnce(t *testing.T) {
 	s, r := founded(t, grid(1, 1)), NewReplicaOrders(nil)
 	for _, by := range []string{"olga", request(nil).By} {
-		if o, err := r.Issue(s, Request{By: by, Command: Rollback{Version: "v2"}}, false, unsigned); o == nil {
+		if o, err := r.Issue(s, Request{By: by, Time: request(nil).Time, Command: Rollback{Version: "v2"}}, false, unsigned); o == nil {
 			t.Fatal(err)
 		}
 	}
@@ -99,5 +99,27 @@ func TestAnOrderThatAWithdrawalOvertakesIsNotedOnce(t *testing.T) {
 	noted := commit(t, s, NoteOrder{late[0].Decision})
 	if noted.Epoch != s.Epoch || len(noted.History) != len(s.History)+1 || len(r.Overtaken(noted)) > 0 {
 		t.Errorf("the history ends with %+v", noted.History[len(noted.History)-1])
+	}
+}
+
+func TestAnOvertakenOrderOutlivesARestartUntilTheHistoryHasIt(t *testing.T) {
+	rollback := request(Rollback{Version: "v2"})
+	for _, by := range []string{"olga", rollback.By} {
+		before, r := founded(t, grid(1, 1)), NewReplicaOrders(nil)
+		o, err := r.Issue(before, Request{ID: "first try", By: by, Time: rollback.Time.Add(-time.Minute), Command: rollback.Command}, false, unsigned)
+		if o == nil {
+			t.Fatal(err)
+		}
+		s := commit(t, before, rollback.Command)
+		r.Standing(s)
+		r.Overtaken(before) // a caller may have read the state just before the commit
+		onDisk, _ := r.Unsaved(s)
+		r = NewReplicaOrders(onDisk)
+		if len(r.Standing(s)) > 0 || len(r.Overtaken(s)) != 1 {
+			t.Errorf("of %s's order, the restarted replica has %+v", by, r)
+		}
+		if left, due := r.Unsaved(commit(t, s, NoteOrder{o.Decision})); len(left) > 0 || !due {
+			t.Errorf("after the note on %s's order, %v are to be saved: %t", by, left, due)
+		}
 	}
 }

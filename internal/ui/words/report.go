@@ -51,10 +51,21 @@ func hasPlant(r api.Report, id fleet.PlantID) bool {
 	return slices.Contains(r.Unreported, id) || slices.ContainsFunc(r.Plants, func(p api.PlantReport) bool { return p.ID == id })
 }
 
+// firstOrdered returns when the withdrawal was first ordered, and whether that was before it was saved.
+func firstOrdered(r api.Report) (first time.Time, earlier bool) {
+	first = r.Decision.Time
+	for _, e := range r.Events {
+		if !e.Ordered.IsZero() && e.Ordered.Before(first) {
+			first, earlier = e.Ordered, true
+		}
+	}
+	return first, earlier
+}
+
 // Withdrawal says when a version was withdrawn. when writes a time.
 func Withdrawal(r api.Report, when func(time.Time) string) string {
-	if d := r.Decision; !d.Ordered.IsZero() {
-		return fmt.Sprintf("ordered %s, and saved %s", when(d.Ordered), when(d.Time))
+	if ordered, earlier := firstOrdered(r); earlier {
+		return fmt.Sprintf("ordered %s, and saved %s", when(ordered), when(r.Decision.Time))
 	}
 	return when(r.Decision.Time)
 }
@@ -71,7 +82,7 @@ func Containment(r api.Report) Note {
 	case r.Confirmed.IsZero():
 		return Well.Of("Out of service on all %s", nodes)
 	}
-	if ordered := r.Decision.Ordered; !ordered.IsZero() {
+	if ordered, earlier := firstOrdered(r); earlier {
 		return Well.Of("Out of service on all %s, within %s of the order", nodes, Duration(max(time.Second, r.Confirmed.Sub(ordered))))
 	}
 	return Well.Of("Out of service on all %s, within %s of the decision", nodes, Duration(max(time.Second, r.Confirmed.Sub(r.Decision.Time))))
