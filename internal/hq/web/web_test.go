@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/health"
 	"kestrel/internal/ui"
 )
 
@@ -51,6 +52,26 @@ func TestAxisHoldsEveryInterval(t *testing.T) {
 			if first < 0 || first >= last || last > perMille || float64(first) > low*perMille || float64(last) < high*perMille || (last-first)/step > 4 {
 				t.Errorf("%v to %v gets the axis %d to %d by %d", low, high, first, last, step)
 			}
+		}
+	}
+}
+
+func TestAWarningDoesNotPushAWaitingRolloutOutOfTheHeadline(t *testing.T) {
+	var s api.Status
+	s.Nodes = []api.NodeStatus{{ID: "p01/l01/n1", State: health.Current, Version: "v1"}}
+	s.Warnings = make([]api.Warning, 1)
+	s.Warnings[0].Scope, s.Warnings[0].Reason = "p01", "20 or more of the last day's labels fit no part"
+	for needs, want := range map[string]string{
+		"":           "The one node is current, but something needs attention",
+		"approve it": "The one node is current, and the rollout of v2 waits for a person",
+	} {
+		s.Rollouts = []api.RolloutStatus{{Version: "v2", State: api.Paused, NeedsPerson: needs}}
+		o, err := new(pages).survey(s, time.Now())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if o.Headline.Text != want {
+			t.Errorf("got %q, want %q", o.Headline.Text, want)
 		}
 	}
 }
