@@ -30,3 +30,15 @@ The first draft passed its own test, and missed the very fault that it was built
 
 Sums overflow only on large values, and strong noise saturates the score. The last two were chosen with this one model in view, so they show that the check can work, and not that it always will.
 A model that takes prepared tensors has no known range, and gets values from 0 to 1. No GPU was tried, so the tolerance of 0.01 plus 1% rests on the step of 16-bit floats.
+
+## What a tester found
+
+A model that had written none of the code gave one node of two a runner whose defect scores were a tenth of its mate's. Status named that for a plain model, and for none of these:
+
+| Model | Why | Now |
+|---|---|---|
+| It has a class for the background | The highest score was the background's | Classes that never reject are left out |
+| It takes `FP16` or `INT8`, as on a GPU or when quantized | All three inputs were zeros | The first two have the textures. The last stays, since a load fails if the model refuses it |
+
+Whole numbers of 16 bits and more still get zeros, since they may be indexes or sizes. A runner that refuses one of the first two inputs on one node only is also named, until its next load. That is a difference, so it stays.
+Two nodes beside one of release 3 raised no warning.

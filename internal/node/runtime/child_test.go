@@ -456,3 +456,19 @@ func TestSampleScoresDifferOnlyByMoreThanRounding(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBackgroundsScoreHidesNoDefectsFromLineMates(t *testing.T) {
+	e := &exchange{childSpec: &childSpec{output: output{reduce: true, classes: []string{"background", "crack"}}}, thresholds: thresholds{never, 0.5}}
+	if got := e.topScore(floats(0.99, 0.25).Data); got != 0.25 {
+		t.Errorf("line mates compare the score %v", got)
+	}
+}
+
+func TestLineMatesCompareInputsThatAreNotBlankAtAnyPrecision(t *testing.T) {
+	for datatype, want := range map[string]string{"FP16": "003a", "FP32": "0000403f", "FP64": "000000000000e83f", "UINT8": "c0", "INT8": "40"} {
+		in := input{Input: runner.Input{Datatype: datatype, Shape: []int64{2}}}
+		if got := fmt.Sprintf("%x", in.sample(func(_, _ float32) float32 { return 0.75 })); got != want+want {
+			t.Errorf("a light grey in %s is %s", datatype, got)
+		}
+	}
+}

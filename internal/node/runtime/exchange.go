@@ -156,13 +156,19 @@ func (e *exchange) warmedUp(reply []byte) error {
 	return nil
 }
 
-// topScore returns a reply's highest score, or 0 if it has none. Unlike a Result's, it does not depend on the node's thresholds.
+// topScore returns a reply's highest score for a class that can reject a part, or 0 if it has none. Unlike a Result's, it
+// does not jump to another class at a threshold.
 func (e *exchange) topScore(reply []byte) float32 {
 	outputs, err := e.outputs(reply)
 	if err != nil {
 		return 0
 	}
 	best, err := e.output.scores(outputs[e.output.name], outputs[e.output.classOutput])
+	for class := range best {
+		if e.thresholds[class] == never {
+			best[class] = notFound
+		}
+	}
 	if err == nil && slices.Max(best) > notFound {
 		return slices.Max(best)
 	}

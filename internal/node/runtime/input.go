@@ -139,27 +139,36 @@ func finite(datatype string, data []byte) bool {
 // texture gives an element of a sample, from its noise and its place in the input. All three are from 0 to 1.
 type texture func(noise, place float32) float32
 
-// sample returns an input for the warm-up, which is the same on every machine. It has noise where any value will do,
-// since zeros can take a model's short cuts. Without a texture, that is all.
+// putLevel writes an element of each datatype in which any value will do. Wider whole numbers may be indexes or sizes.
+var putLevel = map[string]func(element []byte, level float32){
+	"UINT8": func(element []byte, level float32) { element[0] = byte(256 * level) },
+	"INT8":  func(element []byte, level float32) { element[0] = byte(256*level) - 128 },
+	"FP32":  func(element []byte, level float32) { binary.LittleEndian.PutUint32(element, math.Float32bits(level)) },
+	"FP64": func(element []byte, level float32) {
+		binary.LittleEndian.PutUint64(element, math.Float64bits(float64(level)))
+	},
+	// No recipe makes FP16, so the level is from 0 to 1. The factor moves the exponent's bias from 127 to 15.
+	"FP16": func(element []byte, level float32) {
+		binary.LittleEndian.PutUint16(element, uint16(math.Float32bits(level*0x1p-112)>>13))
+	},
+}
+
+// sample returns an input for the warm-up, which is the same on every machine. Without a texture it is the one that no
+// model may refuse: noise in the datatypes of pictures, since zeros can take a model's short cuts, and zeros in the others.
 func (in input) sample(level texture) []byte {
-	data := make([]byte, int(in.Size()))
-	size, black, white := float32(len(data)), float32(0), float32(1)
-	if level == nil {
+	data, put := make([]byte, int(in.Size())), putLevel[in.Datatype]
+	black, white := float32(0), float32(1)
+	switch r := in.recipe; {
+	case put == nil || level == nil && in.Datatype != "UINT8" && in.Datatype != "FP32":
+		return data
+	case level == nil:
 		level = func(noise, _ float32) float32 { return noise }
-	} else if r := in.recipe; r != nil && r.Float {
+	case r != nil && r.Float:
 		black, white = r.Scaled(0, 0), r.Scaled(255, 0)
 	}
-	switch in.Datatype {
-	case "UINT8":
-		_, _ = rand.NewChaCha8([32]byte{}).Read(data) // never fails
-		for i, noise := range data {
-			data[i] = byte(256 * level(float32(noise)/256, float32(i)/size))
-		}
-	case "FP32":
-		noise := rand.New(rand.NewPCG(0, 0))
-		for i := 0; i < len(data); i += 4 {
-			binary.LittleEndian.PutUint32(data[i:], math.Float32bits(black+(white-black)*level(noise.Float32(), float32(i)/size)))
-		}
+	noise, step := rand.New(rand.NewPCG(0, 0)), oip.ElementSize(in.Datatype)
+	for i := 0; i < len(data); i += step {
+		put(data[i:], black+(white-black)*level(noise.Float32(), float32(i)/float32(len(data))))
 	}
 	return data
 }
