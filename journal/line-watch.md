@@ -108,3 +108,11 @@ At 1.2 s it came in 24 s, and labels were still taken. At 3 s it came in 27 s, a
 - A camera that is broken from the first part looks like a dark field. Only a challenge knows the truth.
 - A darker product and a dimmer lamp give the same frames.
 - If only recall falls, only labels can tell. With 0.02% audits and 2% wrong labels, a line that misses all of its 0.1% defects moves the audits from 2.0% to 2.1%.
+
+## An acceptance after the repair
+
+An alarm outlasts its fault by some hundred parts, so an engineer who has changed the lamp may well end it with `plant accept`. A model that had written none of the code did that on processes, 15 s after the repair.
+The fault was still a large share of the recent frames, and became usual. When black, saturated, dim and faded frames came again, no part was marked and no alarm rose.
+
+A shorter memory would lose the product that is one part in fifty. Instead, while an alarm stands, each band bets that its unusual values have fallen to a tenth, and drops its recent values once that has stood proven for two rounds of counts.
+With no wait, one node's counts would wipe out what only its mate's camera shows. An acceptance on a line that has not run since the repair still takes the fault: the watch has seen nothing else.

@@ -40,8 +40,22 @@ type band struct {
 	Lesson Histogram     `json:"lesson,omitempty"`
 	Learnt time.Duration `json:"learnt,omitempty"`
 	Recent Histogram     `json:"recent,omitempty"`
+	Ceased ceasing       `json:"ceased,omitzero"`
 	// Away has the bins that will be learnt when the values are back near the anchors.
 	Away []int `json:"away,omitempty"`
+}
+
+// ceasing is the evidence that what was lately common has stopped. An alarm outlasts its fault, and a person who ends it
+// after the repair must not make the fault usual.
+type ceasing struct{ cusum }
+
+// proves waits for every node's next Counts, since only one may have the camera concerned.
+func (c *ceasing) proves(age time.Duration, lately, seen rate) bool {
+	proven := c.add(age, 2*CountEvery, bet(lately.share(), 1.0/10, seen))
+	if proven {
+		*c = ceasing{}
+	}
+	return proven
 }
 
 func (b *band) ready() bool { return len(b.Seen) > 0 }
@@ -82,9 +96,17 @@ func (b *band) ends() (lowest, highest int) {
 	return lowest, highest
 }
 
-func (b *band) add(h Histogram) {
+func (b *band) unusualRate(h Histogram) rate {
+	low, high := b.unusual(h, ordinary)
+	return rate{low + high, h.total()}
+}
+
+func (b *band) add(age time.Duration, alarmed bool, h Histogram) {
 	if len(h) == 0 {
 		return
+	}
+	if alarmed && b.Ceased.proves(age, b.unusualRate(b.Recent), b.unusualRate(h)) {
+		b.Recent = nil
 	}
 	b.Lesson.add(h)
 	b.Recent.add(h)

@@ -46,6 +46,7 @@ type camera struct {
 	Repeats       float64       `json:"repeats,omitempty"`
 	RepeatsSeen   time.Duration `json:"repeats_seen,omitempty"`
 	RecentRepeats rate          `json:"recent_repeats,omitzero"`
+	RepeatsCeased ceasing       `json:"repeats_ceased,omitzero"`
 
 	Blank  [len(Floors{})]cusum `json:"blank"`
 	Frozen cusum                `json:"frozen"`
@@ -60,6 +61,9 @@ func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found
 	if c.ready() {
 		c.test(age, counts, frames, found)
 	}
+	if alarmed && c.RepeatsCeased.proves(age, c.RecentRepeats, rate{counts.Repeats, frames}) {
+		c.RecentRepeats = rate{}
+	}
 	kept := min(1, recentValues/max(1, c.RecentRepeats.Chances))
 	c.RecentRepeats = rate{kept*c.RecentRepeats.Events + counts.Repeats, kept*c.RecentRepeats.Chances + frames}
 	switch {
@@ -70,8 +74,8 @@ func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found
 	}
 	for f := range c.Bands {
 		b := &c.Bands[f]
-		b.add(counts.Passed[f])
-		b.add(counts.Rejected[f])
+		b.add(age, alarmed, counts.Passed[f])
+		b.add(age, alarmed, counts.Rejected[f])
 		b.learn(age, alarmed, b.anchored)
 	}
 }

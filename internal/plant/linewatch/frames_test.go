@@ -444,3 +444,42 @@ func TestAnAgentThatLostItsDiskDuringAFaultTakesTheOthersHistory(t *testing.T) {
 	b.run(time.Minute, broken)
 	b.hasRaised(health.FramesBlack)
 }
+
+func TestAnAcceptanceAfterTheRepairDoesNotMakeTheFaultNormal(t *testing.T) {
+	for sign, f := range map[health.Sign]fault{health.FramesBlack: black, health.FramesFaded: faded, health.FramesFrozen: nil} {
+		t.Run(string(sign), func(t *testing.T) {
+			b := newBench(t)
+			sound := b.camera(plates)
+			last := sound()
+			broken := func() Look { return last }
+			if f != nil {
+				broken = b.camera(plates, f)
+			}
+			b.sound(time.Minute, sound)
+			b.run(time.Minute, broken)
+			b.run(15*time.Second, sound)
+			b.hasRaised(sign)
+			b.accept()
+			b.sound(time.Minute, sound)
+			b.run(time.Minute, broken)
+			b.hasRaised(sign)
+		})
+	}
+}
+
+func TestAnAcceptanceTakesWhatOnlyOneNodeOfTheLineSees(t *testing.T) {
+	b := newBench(t)
+	b.pace = time.Second / 40
+	old, darker := b.camera(plates), b.camera(plates, dim)
+	mixed := func() Look {
+		if b.parts%len(b.nodes) == 0 {
+			return darker()
+		}
+		return old()
+	}
+	b.sound(time.Minute, old)
+	b.run(time.Minute, mixed)
+	b.hasRaised(health.FramesDark)
+	b.accept()
+	b.sound(2*time.Minute, mixed)
+}

@@ -23,6 +23,8 @@ type Entry struct {
 	// Signs has those that an acceptance ended, and Forgot says that it dropped the track's history.
 	Signs  []health.Sign `json:"signs,omitempty"`
 	Forgot bool          `json:"forgot,omitempty"`
+	// Follows has the ids of the failed challenges that stood at its agent, and now do not.
+	Follows []string `json:"follows,omitempty"`
 }
 
 // Check is one known part, and what the line made of it.
@@ -46,7 +48,10 @@ func (t *Track) Record(e Entry) Entry {
 	if earlier, given := t.Entry(e.ID); given {
 		return earlier
 	}
-	// The log's order decides whether a failed challenge stands, so it must not rest on two agents' clocks.
+	for _, failed := range t.failures() {
+		e.Follows = append(e.Follows, failed.ID)
+	}
+	// The later acceptance decides whose history stands, so the order must not rest on two agents' clocks.
 	if n := len(t.Log); n > 0 && !e.Time.After(t.Log[n-1].Time) {
 		e.Time = t.Log[n-1].Time.Add(time.Millisecond)
 	}
@@ -63,6 +68,17 @@ func (t *Track) Record(e Entry) Entry {
 	}
 	t.log(e)
 	return e
+}
+
+// failures returns the failed challenges that stand. Times cannot say which, since two agents may have recorded apart.
+func (t *Track) failures() (standing []Entry) {
+	for _, e := range t.Log {
+		standing = slices.DeleteFunc(standing, func(failed Entry) bool { return slices.Contains(e.Follows, failed.ID) })
+		if e.Failed() {
+			standing = append(standing, e)
+		}
+	}
+	return standing
 }
 
 // Entry returns the log's entry with that id.

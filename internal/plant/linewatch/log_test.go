@@ -47,3 +47,18 @@ func TestAChallengesPartsLeaveTheUsualRateOfRejects(t *testing.T) {
 		t.Errorf("the usual rates are still %v and %v", b.track.Surge.Usual, version.Rejects.Usual)
 	}
 }
+
+func TestAFailedChallengeIsEndedByNothingThatWasRecordedWithoutKnowingOfIt(t *testing.T) {
+	var fast, other Track
+	fast.Record(challenge("a", 5000, true))
+	other.Record(challenge("b", 1000, false))
+	fast.Merge(&other)
+	if len(fast.Alarms()) != 1 {
+		t.Errorf("an earlier pass at a fast agent leaves the alarms %v", fast.Alarms())
+	}
+	fast.Record(challenge("c", 6000, true))
+	other.Merge(&fast)
+	if len(other.Alarms()) != 0 {
+		t.Errorf("a later pass leaves the alarms %v", other.Alarms())
+	}
+}

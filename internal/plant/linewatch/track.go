@@ -121,8 +121,8 @@ func (t *Track) Learning() bool { return t.Parts < firstLesson }
 // Alarms returns those that stand.
 func (t *Track) Alarms() []Alarm {
 	all := []Alarm{t.OnParts.Alarm, t.OnLabels.Alarm}
-	if n := len(t.Log); n > 0 && t.Log[n-1].Failed() {
-		all = append(all, Alarm{Sign: health.ChallengeFailed, Since: t.Log[n-1].Time})
+	if failed := t.failures(); len(failed) > 0 {
+		all = append(all, Alarm{Sign: health.ChallengeFailed, Since: failed[0].Time})
 	}
 	return slices.DeleteFunc(all, func(a Alarm) bool { return a.Sign == "" })
 }
