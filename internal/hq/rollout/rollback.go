@@ -209,7 +209,7 @@ func (d *draft) withdrawOnly(v plan.Version, why string) {
 		w.Finished = w.Epoch
 	}
 	for _, r := range d.Active() {
-		if r.Version != v && d.fallsBackTo(r, v) {
+		if r.Version != v && d.NameOf(r.Version) == d.NameOf(v) && d.fallsBackTo(r, v) {
 			d.end(*r, api.Cancelled, fmt.Sprintf("cancelled because its fallback %s was rolled back", v))
 			d.detail("cancelled the rollout of %s, which would have fallen back to %s", r.Version, v)
 		}

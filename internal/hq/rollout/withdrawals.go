@@ -146,7 +146,7 @@ func (s *State) fromSameFolder(v plan.Version) []plan.Version {
 		}
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Models)), func(other plan.Version) bool {
-		return s.SameFiles(v, other) || !slices.Contains(linked, s.Models[other].Digest)
+		return s.Models[other].Digest == own || !slices.Contains(linked, s.Models[other].Digest)
 	})
 }
 
