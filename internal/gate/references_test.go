@@ -29,6 +29,7 @@ func TestReferenceOutcomes(t *testing.T) {
 		"misses two of twelve masters": {func(r *ReferenceTest) { images(r, master, 10, 2, 0) }, health.ReferencesTooFew},
 		"misses nine of twelve":        {func(r *ReferenceTest) { images(r, master, 3, 9, 0) }, health.ReferencesDoubt},
 		"misses all of three":          {func(r *ReferenceTest) { images(r, master, 0, 3, 0) }, health.ReferencesDoubt},
+		"misses all of twelve":         {func(r *ReferenceTest) { images(r, master, 0, 12, 0) }, health.ReferencesDoubt},
 		"a tenth is unreadable": {func(r *ReferenceTest) {
 			images(r, master, 1800, 0, 0)
 			r.Unreadable = 200
