@@ -20,6 +20,7 @@ They need the plant's configuration file, which lists its agents.`,
 	cmd.AddCommand(
 		a.plantStatusCommand(),
 		a.plantRollbackCommand(),
+		a.plantPrepareCommand(),
 		a.plantLabelsCommand(),
 		a.plantMappingsCommand(),
 		a.plantQueueCommand(),

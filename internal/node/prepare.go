@@ -79,7 +79,11 @@ func (n *node) prepared(models []fleet.ModelName) api.PreparedNode {
 			continue
 		}
 		p.State, p.Reason = api.PrepareLoading, n.notServing(model).Error()
-		if t := n.rules.Standing(model); t.State != health.Pending || t.FailedOn != "" || slices.Contains(hopeless, t.Cause) {
+		t := n.rules.Standing(model)
+		if t.Cause == health.NoFreeSlot && n.rules.SlotMayComeFree() {
+			continue
+		}
+		if t.State != health.Pending || t.FailedOn != "" || slices.Contains(hopeless, t.Cause) {
 			p.State = api.PrepareRefused
 			break
 		}

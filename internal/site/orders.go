@@ -175,12 +175,13 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 	versions := append([]plan.Version{o.Version}, receipt.Twins...)
 	var affected int
 	for _, line := range s.plan.Lines {
-		isGood := slices.ContainsFunc(line.Good, func(r plan.Release) bool { return slices.Contains(versions, r.Version) })
-		if !isGood && (line.Candidate == nil || !slices.Contains(versions, line.Candidate.Version)) {
+		t := line.Track(s.plan.Models[o.Version].Name)
+		isGood := slices.ContainsFunc(t.Good, func(r plan.Release) bool { return slices.Contains(versions, r.Version) })
+		if !isGood && (t.Candidate == nil || !slices.Contains(versions, t.Candidate.Version)) {
 			continue
 		}
 		affected++
-		if isGood && len(memory.Line(line.ID, versions...).Good()) == 0 {
+		if isGood && len(memory.Track(t.Model.On(line.ID), versions...).Good()) == 0 {
 			receipt.Held = append(receipt.Held, line.ID)
 		}
 	}
@@ -213,7 +214,7 @@ func (s *site) allowStop(id fleet.LineID, leaving plan.Version) ([]plan.Decision
 	nodes := s.rules.Nodes()
 	for _, listed := range line.Nodes {
 		heard := nodes[listed.ID]
-		r := heard.Report
+		r := heard.Report.Track(heard.Departs)
 		switch {
 		case r.Serving == "":
 			continue

@@ -62,11 +62,11 @@ func (s *site) prepare(ctx context.Context, _ pki.Name, p api.Prepare) (api.Prep
 
 func checkPrepare(line fleet.Line, nodes []fleet.Node, models []fleet.ModelName) error {
 	if len(models) == 0 {
-		return rpc.Errorf(http.StatusBadRequest, "name a model to prepare: %s has %s", line.ID, prose.Some(line.Names()))
+		return rpc.Errorf(http.StatusBadRequest, "name a model to prepare: %s has %s", line.ID, prose.Some(fleet.Spell(line.Names())))
 	}
 	for _, model := range models {
 		if !line.Lists(model) {
-			return rpc.Errorf(http.StatusBadRequest, "%s has no model %q: it has %s", line.ID, model, prose.Some(line.Names()))
+			return rpc.Errorf(http.StatusBadRequest, "%s has no model %q: it has %s", line.ID, model, prose.Some(fleet.Spell(line.Names())))
 		}
 	}
 	for _, node := range nodes {

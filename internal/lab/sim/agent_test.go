@@ -231,15 +231,17 @@ func (w *world) tallies(a *agent) []health.Tally {
 	var waves []health.Key
 	lines := map[health.Key]map[fleet.LineID]health.Counts{}
 	for _, n := range a.plant.nodes {
-		d := n.orders.Duties[""]
-		key := health.Key{Rollout: d.Rollout, Wave: d.Wave}
-		if n.serving() == "" || d.Rollout == 0 {
-			continue
+		for _, model := range slices.Sorted(maps.Keys(n.orders.Duties)) {
+			d := n.orders.Duties[model]
+			key := health.Key{Rollout: d.Rollout, Wave: d.Wave}
+			if !n.up || d.Rollout == 0 {
+				continue
+			}
+			if lines[key] == nil {
+				waves, lines[key] = append(waves, key), map[fleet.LineID]health.Counts{}
+			}
+			lines[key][n.ID.Line()] = health.Counts{Both: caught, Neither: passed}
 		}
-		if lines[key] == nil {
-			waves, lines[key] = append(waves, key), map[fleet.LineID]health.Counts{}
-		}
-		lines[key][n.ID.Line()] = health.Counts{Both: caught, Neither: passed}
 	}
 	var tallies []health.Tally
 	for _, key := range waves {

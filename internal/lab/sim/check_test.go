@@ -56,8 +56,8 @@ type reportID struct {
 }
 
 type moment struct {
-	at   time.Duration
-	duty swap.Duty
+	at     time.Duration
+	duties map[fleet.ModelName]swap.Duty
 }
 
 func (o *witness) boot(n *node) {
@@ -104,16 +104,18 @@ func (p *plant) agentsKnowWithdrawn(v plan.Version) bool {
 func (o *witness) reported(n *node, p poll.Poll) {
 	o.held = p.Report.Holds
 	o.checkWord(n, p.Report)
-	if id := (reportID{p.Report.Boot, p.Report.Seq, p.Report.Beacon}); o.sent[id] == (moment{}) {
-		o.sent[id] = moment{n.w.now, n.orders.Duties[""]}
+	if id := (reportID{p.Report.Boot, p.Report.Seq, p.Report.Beacon}); o.sent[id].duties == nil {
+		o.sent[id] = moment{n.w.now, n.orders.Duties}
 	}
 }
 
 func (o *witness) reachedHQ(r health.Node) {
 	m := o.sent[reportID{r.Boot, r.Seq, r.Beacon}]
 	o.spoke = max(o.spoke, m.at)
-	if d := m.duty; d.Rollout != 0 && (d.Newer == d.Version || d.Newer == d.Second) {
-		o.showed[d.Newer] = max(o.showed[d.Newer], m.at)
+	for _, d := range m.duties {
+		if d.Rollout != 0 && (d.Newer == d.Version || d.Newer == d.Second) {
+			o.showed[d.Newer] = max(o.showed[d.Newer], m.at)
+		}
 	}
 }
 
@@ -121,6 +123,21 @@ func (o *witness) stopped(n *node) {
 	if n.orders.Duties[""].Version != "" {
 		o.failedAt = n.w.now
 	}
+}
+
+// trackOf returns the line as if the version's model name were its only one, or nil.
+func trackOf(p *plan.Plan, id fleet.LineID, v plan.Version) *plan.Line {
+	line := p.Line(id)
+	if line == nil {
+		return nil
+	}
+	for _, t := range line.Tracks {
+		only := &plan.Line{Line: line.Line, Candidate: t.Candidate, Ahead: t.Ahead, Good: t.Good}
+		if passed(only, v) || t.Candidate != nil && t.Candidate.Version == v {
+			return only
+		}
+	}
+	return line
 }
 
 // good returns the version's place among those that the line has taken.
@@ -212,7 +229,7 @@ func (n *node) checkVerdict(d swap.Duty) {
 func (h *hq) allowedSince(then time.Duration, id fleet.LineID, v plan.Version) bool {
 	for i := len(h.states) - 1; i >= 0; i-- {
 		if p := h.states[i].Plan(id.Plant()); p != nil {
-			line := p.Line(id)
+			line := trackOf(p, id, v)
 			if _, isGood := good(line, v); isGood || line.Candidate != nil && line.Candidate.Version == v {
 				return true
 			}

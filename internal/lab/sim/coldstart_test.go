@@ -102,7 +102,7 @@ func (n *node) checkStamp(d swap.Duty) {
 }
 
 func authorizes(p *plan.Plan, n *node, v plan.Version) bool {
-	line := p.Line(n.ID.Line())
+	line := trackOf(p, n.ID.Line(), v)
 	if line == nil || slices.Contains(p.Withdrawn, v) {
 		return false
 	}

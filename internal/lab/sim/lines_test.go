@@ -142,10 +142,10 @@ func (s *shop) watch(n *node, was plan.Version) {
 	}
 }
 
-func (s *shop) await(what string, limit time.Duration, done func() bool) {
-	for end := s.now + limit; s.breach == "" && !done(); s.runFor(time.Second) {
-		if s.now > end {
-			s.fail("not within %s: %s", limit, what)
+func (w *world) await(what string, limit time.Duration, done func() bool) {
+	for end := w.now + limit; w.breach == "" && !done(); w.runFor(time.Second) {
+		if w.now > end {
+			w.fail("not within %s: %s", limit, what)
 		}
 	}
 }

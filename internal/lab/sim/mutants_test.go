@@ -4,6 +4,7 @@ package sim
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,7 +45,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants) {
+	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants, slices.Collect(maps.Keys(scenarioOf))) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -77,6 +78,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			if slices.Contains(replicaMutants, m) {
 				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}
+			}
+			if scenario := scenarioOf[m]; scenario != "" {
+				run = []string{"-run", "TestChangeovers/" + scenario, ".", "-line-seeds", "1"}
 			}
 			test := func(flags ...string) (out, breach []byte) {
 				out, _ = exec.Command("go", slices.Concat([]string{"test", "-vet=off", "-timeout", "60m", "-overlay", overlay}, run, flags)...).CombinedOutput()

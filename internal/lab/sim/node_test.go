@@ -47,6 +47,9 @@ func (n *node) kill() {
 	if n.up {
 		n.up = false
 		n.witness.stopped(n)
+		if n.w.cell != nil {
+			n.w.cell.lost(n)
+		}
 	}
 }
 
@@ -57,18 +60,22 @@ func (n *node) step() {
 		n.checkAlarm()
 	}
 	n.orders = n.rules.Step(n.clock(), n.disk.has)
-	if !n.unwatched {
+	if n.w.cell != nil {
+		n.w.cell.check(n, before)
+	} else if !n.unwatched {
 		n.check(before)
 		if n.w.shop != nil {
 			n.w.shop.watch(n, before.Duties[""].Version)
 		}
 	}
-	if v := n.orders.Duties[""].Version; v != before.Duties[""].Version && v != "" {
+	if v := n.orders.Duties[""].Version; v != before.Duties[""].Version && v != "" && n.w.cell == nil {
 		n.after(partGap, n.judgePart)
 	}
 	if n.orders.Quit {
 		n.kill()
-		n.w.shop.watch(n, n.orders.Duties[""].Version)
+		if n.w.shop != nil {
+			n.w.shop.watch(n, n.orders.Duties[""].Version)
+		}
 		return
 	}
 	if wake := n.orders.Wake; wake != swap.Never && (wake < n.wake || n.wake <= n.clock()) {
@@ -189,6 +196,9 @@ func (n *node) load(load swap.Load) {
 	if w.shop != nil {
 		took, end = w.shop.load(n, load.Version)
 	}
+	if w.cell != nil {
+		took, end = w.cell.load(n, load.Version)
+	}
 	if w.history != nil && w.history.broken[n][load.Version] {
 		end = fails
 	}
@@ -203,7 +213,11 @@ func (n *node) load(load swap.Load) {
 		case end == kills:
 			n.witness.unlucky = true
 			n.kill()
-			w.shop.died(n)
+			if w.shop != nil {
+				w.shop.died(n)
+			} else {
+				w.after(2*time.Second, n.revive)
+			}
 			return
 		case end == fails || w.stormy && w.chance(0.02):
 			outcome = swap.Failed
@@ -303,7 +317,7 @@ func (n *node) crashModel() {
 func (n *node) crash(v plan.Version) {
 	n.w.trace("%s: %s crashes", n.ID, v)
 	n.witness.unlucky, n.witness.crashed = true, true
-	n.rules.Track("").Crashed(n.clock(), v)
+	n.rules.Track(n.w.hq.state().NameOf(v)).Crashed(n.clock(), v)
 	n.step()
 	n.witness.crashed = false
 }

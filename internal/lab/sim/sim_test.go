@@ -161,7 +161,13 @@ func (w *world) foundOn(text string) {
 		signed: map[planKey]*plan.Signed{}, opened: map[*plan.Signed]*plan.Plan{},
 	}
 	w.foundReplicas()
-	if !w.hq.command(rollout.ApplyFleet{File: file, Initial: w.hq.publish()}) {
+	apply := rollout.ApplyFleet{File: file}
+	if w.cell != nil {
+		apply.Initials = w.cell.firstVersions()
+	} else {
+		apply.Initial = w.hq.publish()
+	}
+	if !w.hq.command(apply) {
 		w.fail("the fleet file was refused")
 	}
 	for _, listed := range file.Plants {

@@ -25,11 +25,11 @@ func (c *confirmations) checkWord(n *node, r health.Node) {
 	if c.boot != r.Boot {
 		*c = confirmations{boot: r.Boot}
 	}
-	if slices.Contains(c.confirmed, r.Serving) {
-		n.w.fail("%s serves %s, whose rollback it had confirmed", n.ID, r.Serving)
+	if i := slices.IndexFunc(c.confirmed, r.Serves); i >= 0 {
+		n.w.fail("%s serves %s, whose rollback it had confirmed", n.ID, c.confirmed[i])
 	}
 	for _, v := range r.Withdrawn {
-		if v == r.Serving || slices.Contains(c.confirmed, v) {
+		if r.Serves(v) || slices.Contains(c.confirmed, v) {
 			continue
 		}
 		if r.Unsaved == 0 && !slices.Contains(n.disk.memory.Withdrawn, v) {

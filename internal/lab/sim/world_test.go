@@ -34,6 +34,8 @@ type world struct {
 	// shop is set in a scenario of TestLines, and widens once that has begun a rollback which may need a wider cap.
 	shop   *shop
 	widens bool
+	// cell is set where a line has several model names.
+	cell *cell
 	// history is set in a schedule of TestReleases.
 	history *history
 	// requests lists the rollbacks that were sent to replicas.

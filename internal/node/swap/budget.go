@@ -152,6 +152,11 @@ func (n *Node) placeTracks(held func(plan.Digest) bool) {
 	}
 }
 
+// SlotMayComeFree reports whether a name keeps its slot only in case its parts are rare, and have not stopped.
+func (n *Node) SlotMayComeFree() bool {
+	return n.anyTrack(func(t *Track) bool { return t.room > 0 && n.busy(t.model) && !n.pinned(t.model) })
+}
+
 // setRoom unloads what no longer fits, the serving version last.
 func (t *Track) setRoom(room int) {
 	t.room, t.cramped = room, room < 2 && t.budget() > 1

@@ -191,17 +191,18 @@ func (a *Agent) settings() fleet.Settings {
 // Heard is a node's newest report.
 type Heard struct {
 	Report health.Node
-	// Awaits is what a permission for the node must name.
-	Awaits uint64
-	Addr   string
-	At     time.Duration
+	// Awaits is what a permission for the node must name, and Departs the model name that it would let stop.
+	Awaits  uint64
+	Departs fleet.ModelName
+	Addr    string
+	At      time.Duration
 }
 
 // Nodes returns what each node has said last. One that has not been heard since the agent booted is missing.
 func (a *Agent) Nodes() map[fleet.NodeID]Heard {
 	heard := make(map[fleet.NodeID]Heard, len(a.nodes))
 	for id, n := range a.nodes {
-		heard[id] = Heard{Report: n.said.Report, Awaits: n.said.Awaits, Addr: n.addr, At: n.heard}
+		heard[id] = Heard{Report: n.said.Report, Awaits: n.said.Awaits, Departs: n.said.Departs, Addr: n.addr, At: n.heard}
 	}
 	return heard
 }

@@ -1,0 +1,86 @@
+//go:build mutants
+
+package sim
+
+// changeoverMutants has, for scenarios of TestChangeovers, the rules that they must miss.
+var changeoverMutants = map[string][]mutant{
+	"one of three names is rolled out and back": {
+		{"a track has only its own name's releases", "node/swap/track.go", "Model: t.model}", "Model: t.line.Names()[0]}"},
+		{"each track hears HQ's word", "node/swap/agents.go", "t.hearConfirmation(q, a)", "cmp.Or(n.tracks[0], t).hearConfirmation(q, a)"},
+	},
+	"names that all fit are loaded unasked": {{"names that all fit are loaded", "node/swap/budget.go", "return c.allFit", "return false"}},
+	"a line changes with no agent or HQ, and its standby follows": {
+		{"a node stores its parked names", "node/swap/store.go", "n.parkedItems(held), held)", "nil, held)"},
+		{"a preparation reaches the mates", "node/swap/usage.go", "own.Prepared[model] = n.now - u.ownPrepared", ""},
+	},
+	"a standby that has missed a changeover catches up": {
+		{"mates hear which names get parts", "node/swap/usage.go", "own.Parts[model] = n.now - u.ownPart", ""},
+	},
+	"a line loads what it was making after a power cut": {
+		{"the names in use are saved", "node/swap/node.go", "recallUsage(memory.InUse)", "recallUsage(nil)"},
+	},
+	"a parked name keeps to its release without HQ's word": {
+		{"a parked name keeps its history", "node/swap/track.go", "h = n.memory.Parked[i].History", ""},
+	},
+	"a version that is withdrawn while parked is confirmed with no load": {
+		{"a parked name confirms a rollback", "node/swap/withdrawn.go", "return n.anyTrack(", "return n.Track(n.Model(v).Name) == nil || n.anyTrack("},
+	},
+	"a plant's own rollback reaches a parked name": {
+		{"a name wakes under the node's stop orders", "node/swap/track.go", "obeyed: n.memory.Memory", "obeyed: fence.Memory{Plan: n.memory.Plan}"},
+	},
+	"the last product's version goes at once when it is withdrawn": {
+		{"a name without parts takes no turn", "node/swap/track.go", "t.mustLeave() && !t.running(t.model)", "false"},
+	},
+	"names in use are not unloaded for one more":        {{"a name with parts is pinned", "node/swap/budget.go", "c.pinned && c.room > 0", "false"}},
+	"a slow product is not unloaded for a prepared one": {{"rare parts count for longer", "node/swap/usage.go", "2*u.pace", "0"}},
+	"a stopped line gives its slots to the next product": {
+		{"prepared names come before those of a stopped line", "node/swap/budget.go", "return c.busy }", "return c.needed && !c.prepared }"},
+	},
+	"a preparation is spent once its product has run": {{"a run ends its preparation", "node/swap/usage.go", "u.prepared > u.began && ", ""}},
+	"two rollbacks with no free slot go by turns": {
+		{"a name with one slot swaps by turns", "node/swap/mates.go", "t.cramped || t.budget() == 1", "t.budget() == 1"},
+		{"a node has one turn for all names", "node/swap/mates.go", " || t.serves() && t.anyTrack((*Track).hasTurn)", ""},
+	},
+	"a rollback's load comes before a prepared name": {{"a rollback takes a prepared name's slot", "node/swap/budget.go", "c.fallsBack && c.busy", "false"}},
+	"a candidate waits for the slot of a preparation, which lapses": {
+		{"a preparation lapses", "node/swap/usage.go", "preparedFor = 10 * time.Minute", "preparedFor = time.Hour"},
+		{"a candidate needs a free slot", "node/swap/serve.go", " || t.cramped && (c.Shadow || c.Version != t.serving)", ""},
+	},
+	"a candidate comes before a second opinion, and the node says so": {
+		{"a candidate takes a second opinion's slot", "node/swap/budget.go", "c.hasNewer && c.needed", "false"},
+		{"a name gives up the slot that it has lost", "node/swap/budget.go", "len(t.slots) > room", "false"},
+	},
+	"a break costs no name its slot, and steady work no load": {
+		{"a break is no production", "node/swap/usage.go", "min(at-u.lastPart, longestStep)", "min(at-u.lastPart, time.Hour)"},
+		{"a second slot stays where it is", "node/swap/budget.go", "order = holdersFirst", "_ = holdersFirst"},
+	},
+	"a changeover cuts a candidate's load short": {
+		{"the urgent load goes first", "node/swap/budget.go", "cmp.Compare(a.urgency(), b.urgency())", "0"},
+		{"a node has one loader", "node/swap/goal.go", "due && t.loaderTaken", "false"},
+	},
+	"a name that cannot load holds up no other's rollback": {
+		{"a failed version is tried last", "node/swap/budget.go", "case t.versions.failed(g.Version):", "case false:"},
+	},
+	"a name that cannot leave its version holds up no other's rollback": {
+		{"each track puts a plan in force", "node/swap/stamp.go", "if t.obeyed.Plan == t.memory.Plan {\n\t\treturn\n",
+			"if t.obeyed.Plan == t.memory.Plan || t.anyTrack(func(o *Track) bool { return o != t && o.notice != nil }) {\n\t\treturn\n"},
+	},
+	"a prepared name that kills nodes spares the running product": {
+		{"one node tries a prepared name first", "node/swap/goal.go", " || !t.running(t.model) && len(t.others()) > 0", ""},
+		{"a name that kills the node rests", "node/swap/goal.go", " || t.deadly(g.Version) && len(t.others()) > 0 && t.resting(g.Version)", ""},
+	},
+	"a node stops only when a mate serves every name": {
+		{"a stop needs cover for every name", "node/swap/census.go", "!t.turn.request.risksNode() || len(others) == 0", "true"},
+	},
+}
+
+// scenarioOf has the scenario of each of those.
+var scenarioOf = func() map[mutant]string {
+	scenarios := map[mutant]string{}
+	for scenario, rules := range changeoverMutants {
+		for _, m := range rules {
+			scenarios[m] = scenario
+		}
+	}
+	return scenarios
+}()

@@ -1,0 +1,403 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+var mixedSchedules = flag.Uint64("mixed-schedules", 24, "how many schedules TestMixedProduction runs")
+
+var changeovers = map[string]func(c *cell){
+	"one of three names is rolled out and back": func(c *cell) {
+		c.open("abid", 6, 6)
+		c.runSteadily("a", "b", "")
+		c.awaitServing(time.Minute, c.rollOut("b", time.Hour))
+		c.rollBack("b2")
+		c.awaitServing(2*time.Second, "a1", "b1", "i1")
+		c.missesNoPart(time.Second)
+	},
+	"names that all fit are loaded unasked": func(c *cell) {
+		c.open("abc", 3, 3)
+		c.changeTo("a", "b", "c")
+		c.missesNoPart(time.Second)
+	},
+	"a line changes with no agent or HQ, and its standby follows": func(c *cell) {
+		c.open("abcd", 2, 2)
+		c.runSteadily("a")
+		c.isolate()
+		c.changesInTime("b")
+		// From here on the second node gets no part.
+		c.prepare(c.line[0], "c")
+		c.runFor(10 * time.Second)
+		c.changeTo("c")
+		c.runFor(time.Second)
+		c.line[0].kill()
+		// Until 3 s after its last part, b keeps the other slot.
+		c.missesNoPart(2 * time.Second)
+		c.changesInTime("d")
+	},
+	"a standby that has missed a changeover catches up": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		c.line[1].kill()
+		c.runSteadily("b")
+		c.line[1].revive()
+		c.awaitServing(20*time.Second, "b1")
+	},
+	"a line loads what it was making after a power cut": func(c *cell) {
+		c.open("abcd", 3, 3)
+		c.runSteadily("c", "d")
+		c.changeTo()
+		c.isolate()
+		c.restartLine()
+		c.runFor(20 * time.Second)
+		c.changeTo("c", "d")
+		c.missesNoPart(time.Second)
+		c.changesInTime("a")
+	},
+	"a parked name keeps to its release without HQ's word": func(c *cell) {
+		c.open("abc", 2, 2, 2)
+		c.runSteadily("a")
+		c.runSteadily("b", "c")
+		c.line[2].kill()
+		c.promote("a")
+		c.runSteadily("b", "c")
+		c.line[2].revive()
+		c.await("the third node has a2", time.Minute, func() bool { return c.line[2].disk.has(plan.Digest{'a', '2'}) })
+		c.isolate()
+		c.runSteadily("a")
+		if v := c.line[2].orders.Duties["a"].Version; v != "a1" || c.standing("a").Serving != "a2" {
+			c.fail("the node that missed the rollout serves %q, and the first %q", v, c.standing("a").Serving)
+		}
+	},
+	"a version that is withdrawn while parked is confirmed with no load": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.promote("a")
+		c.runSteadily("b", "c")
+		loads := c.loads
+		c.rollBack("a2")
+		c.runFor(2 * time.Second)
+		if c.loads != loads || slices.ContainsFunc(c.line, func(n *node) bool { return !slices.Contains(n.report().Withdrawn, "a2") }) {
+			c.fail("a node has not confirmed the rollback, or has loaded something for it")
+		}
+		c.isolate()
+		c.restartLine()
+		c.runSteadily("a")
+		c.awaitServing(0, "a1")
+	},
+	"a plant's own rollback reaches a parked name": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.promote("a")
+		c.runSteadily("b", "c")
+		c.plant.cutUp, c.plant.cutDown = true, true
+		c.decide(plan.Local{Kind: plan.OperatorRollback, Version: "a2"})
+		c.runFor(time.Second)
+		c.runSteadily("a")
+		c.awaitServing(0, "a1")
+	},
+	"the last product's version goes at once when it is withdrawn": func(c *cell) {
+		c.open("abc", 2)
+		c.promote("a")
+		c.runSteadily("b")
+		c.rollBack("a2")
+		c.await("a2 is unloaded", time.Second, func() bool { return !c.serves("a2") })
+		c.missesNoPart(5 * time.Second)
+	},
+	"names in use are not unloaded for one more": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a", "b")
+		c.startStation("c", cellPace)
+		c.runFor(20 * time.Second)
+		c.reports("c", health.NoFreeSlot)
+		delete(c.stations, "c")
+		c.missesNoPart(0)
+	},
+	"a slow product is not unloaded for a prepared one": func(c *cell) {
+		c.open("abc", 2)
+		c.runSteadily("a", "b")
+		c.startStation("b", 20*time.Second)
+		c.runFor(25 * time.Second)
+		c.prepare(c.line[0], "c")
+		c.missesNoPart(time.Minute)
+		if !c.line[0].rules.SlotMayComeFree() {
+			c.fail("the node would refuse the preparation, although b may have had its last part")
+		}
+		delete(c.stations, "b")
+		c.awaitServing(time.Minute, "a1", "c1")
+	},
+	"a stopped line gives its slots to the next product": func(c *cell) {
+		c.open("abcd", 2, 2)
+		c.runSteadily("a", "b")
+		c.changeTo()
+		c.prepare(c.line[0], "c")
+		c.prepare(c.line[1], "d")
+		c.awaitServing(20*time.Second, "c1", "d1")
+	},
+	"a preparation is spent once its product has run": func(c *cell) {
+		c.open("abc", 1)
+		c.prepare(c.line[0], "a")
+		c.runFor(5 * time.Second)
+		c.runSteadily("a")
+		c.runSteadily("b")
+		c.changeTo()
+		c.runFor(20 * time.Second)
+		c.changeTo("b")
+		c.missesNoPart(time.Second)
+	},
+	"two rollbacks with no free slot go by turns": func(c *cell) {
+		c.open("abc", 2, 2, 2)
+		c.promote("a", "b")
+		c.runSteadily("a", "b")
+		c.rollBack("a2", "b2")
+		c.awaitServing(time.Minute, "a1", "b1")
+		c.missesNoPart(time.Second)
+	},
+	"a hold with no free slot goes by turns": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.promote("a")
+		c.runSteadily("a", "b")
+		c.plant.cutUp, c.plant.cutDown = true, true
+		c.decide(plan.Local{Kind: plan.Held, Version: "a2", Rollout: c.standing("a").Since})
+		c.awaitServing(time.Minute, "a1", "b1")
+		c.missesNoPart(time.Second)
+	},
+	"a rollback's load comes before a prepared name": func(c *cell) {
+		c.open("abc", 2)
+		c.promote("a")
+		c.prepare(c.line[0], "b")
+		c.runSteadily("a")
+		c.rollBack("a2")
+		c.awaitServing(20*time.Second, "a1", "b1")
+		c.missesNoPart(time.Second)
+	},
+	"a candidate waits for the slot of a preparation, which lapses": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		c.prepare(c.line[0], "b")
+		c.runFor(10 * time.Second)
+		v := c.rollOut("a", time.Hour)
+		c.runFor(9 * time.Minute)
+		c.reports("a", health.NoFreeSlot)
+		c.awaitServing(2*time.Minute, v)
+		c.missesNoPart(time.Second)
+	},
+	"a candidate comes before a second opinion, and the node says so": func(c *cell) {
+		c.open("abcd", 3, 3)
+		c.promote("a")
+		c.runSteadily("a", "b")
+		if t := c.standing("a"); t.Second != "a1" || t.NoSlot {
+			c.fail("with a free slot, the node reports %+v", t)
+		}
+		c.awaitServing(time.Minute, c.rollOut("b", time.Hour))
+		if t := c.standing("a"); t.Second != "" || !t.NoSlot {
+			c.fail("with no free slot, the node reports %+v", t)
+		}
+		c.missesNoPart(time.Second)
+	},
+	"a break costs no name its slot, and steady work no load": func(c *cell) {
+		c.open("abcde", 4)
+		c.promote("a", "b")
+		c.runSteadily("a", "b", "c")
+		loads := c.loads
+		c.changeTo()
+		c.runFor(15 * time.Minute)
+		c.changeTo("a", "b")
+		c.runFor(time.Second)
+		c.startStation("c", cellPace)
+		c.missesNoPart(20 * time.Second)
+		if c.loads != loads {
+			c.fail("the line has loaded %d models for nothing", c.loads-loads)
+		}
+	},
+	"a changeover cuts a candidate's load short": func(c *cell) {
+		c.open("abcd", 3)
+		c.runSteadily("a")
+		c.slow = []plan.Version{c.rollOut("a", time.Hour)}
+		c.await("a2 is loading", time.Minute, func() bool { return c.line[0].orders.Load.Version == "a2" })
+		c.changesInTime("b")
+	},
+	"a name that cannot load holds up no other's rollback": func(c *cell) {
+		c.open("abcde", 4)
+		c.promote("a")
+		c.slow, c.fates["b1"] = []plan.Version{"a1"}, fails
+		c.restartLine()
+		c.runSteadily("a", "b")
+		c.rollBack("a2")
+		c.awaitServing(2*time.Minute, "a1")
+	},
+	"a name that cannot leave its version holds up no other's rollback": func(c *cell) {
+		c.open("abcde", 4)
+		c.promote("a", "b")
+		c.fates["b1"] = fails
+		c.restartLine()
+		c.runSteadily("a", "b")
+		c.rollBack("b2")
+		c.runFor(10 * time.Second)
+		c.rollBack("a2")
+		c.awaitServing(2*time.Second, "a1", "b2")
+		c.missesNoPart(time.Second)
+	},
+	"a prepared name that kills nodes spares the running product": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		c.fates["b1"] = kills
+		for range 10 {
+			c.prepare(c.line[0], "b")
+			c.prepare(c.line[1], "b")
+			c.missesNoPart(10 * time.Second)
+		}
+		if boots := c.line[0].boots + c.line[1].boots; boots > 10 {
+			c.fail("the nodes have booted %d times", boots)
+		}
+	},
+	"a node stops only when a mate serves every name": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a", "b")
+		c.slow = []plan.Version{"b1"}
+		c.line[1].kill()
+		c.line[1].revive()
+		c.line[0].rules.Quit(c.line[0].clock())
+		c.line[0].step()
+		c.await("the first node has stopped", 3*time.Minute, func() bool { return !c.line[0].up })
+		c.missesNoPart(time.Second)
+	},
+	"a small disk keeps the names that were used last": func(c *cell) {
+		c.open("abcdef", 1, 1)
+		for _, model := range []fleet.ModelName{"d", "f", "e", "c"} {
+			c.runSteadily(model)
+		}
+		for _, n := range c.line {
+			n.rules.DiskRoom(3)
+			n.step()
+		}
+		c.runFor(5 * time.Second)
+		if stored := len(c.line[0].disk.models); stored != 3 {
+			c.fail("a disk for 3 models has %d", stored)
+		}
+		c.isolate()
+		c.runSteadily("f")
+		c.awaitServing(0, "f1")
+	},
+}
+
+func (c *cell) standing(model fleet.ModelName) health.Track { return c.line[0].rules.Standing(model) }
+
+func (c *cell) reports(model fleet.ModelName, cause health.Cause) {
+	if t := c.standing(model); t.State != health.Refused || t.Cause != cause {
+		c.fail("the first node reports %+v, and no refusal for %s", t, cause)
+	}
+}
+
+func (c *cell) decide(l plan.Local) {
+	a := pick(c.world, c.plant.agents)
+	a.after(0, func() {
+		c.trace("%s: decides %+v", a.name, l)
+		a.rules.Decide(plan.Decision{Local: l, By: a.name})
+		a.update()
+	})
+}
+
+func TestChangeovers(t *testing.T) {
+	for _, name := range slices.Sorted(maps.Keys(changeovers)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playSchedules(t, *lineSeeds, func(seed uint64, log func(string, ...any)) *world {
+				c := newCell(seed, log)
+				changeovers[name](c)
+				return c.world
+			})
+		})
+	}
+}
+
+// runMixed plays one schedule in which a line changes product amid rollouts, rollbacks and faults, and must then converge.
+func runMixed(seed uint64, log func(string, ...any)) *world {
+	c := newCell(seed, log)
+	slots := 1 + c.IntN(5)
+	c.open("abcdi", slices.Repeat([]int{slots}, 2+c.IntN(2))...)
+	c.stormy, c.widens = seed%4 != 0, true
+	for range 60 {
+		if c.stormy && c.chance(0.3) {
+			c.fault()
+		} else {
+			c.operate(slots)
+		}
+		c.runFor(c.between(0, pick(c.world, []time.Duration{50 * time.Millisecond, 3 * time.Second, 20 * time.Second})))
+	}
+	c.heal()
+	c.runFor(3 * c.settings.HealthMaxAge)
+	for _, r := range c.hq.state().Active() {
+		c.hq.command(rollout.Rollback{Version: r.Version})
+	}
+	for _, model := range c.names {
+		c.changeTo(model)
+		c.await(fmt.Sprint("every node serves ", model, " unmarked, under HQ's epoch"), plan.RollbackPromise, func() bool {
+			return !slices.ContainsFunc(c.line, func(n *node) bool {
+				d := n.orders.Duties[model]
+				return d.Epoch != c.hq.state().Epoch || d.Reinspect
+			})
+		})
+	}
+	return c.world
+}
+
+func (c *cell) operate(slots int) {
+	model := pick(c.world, c.names)
+	if running := slices.Sorted(maps.Keys(c.stations)); len(running) > 0 && c.chance(0.7) {
+		model = pick(c.world, running)
+	}
+	// A name's first version stays, so that it always has one to go back to.
+	v := plan.Version(fmt.Sprint(model.String()[:1], 2+c.IntN(2)))
+	_, published := c.hq.state().Models[v]
+	switch choice := c.IntN(10); {
+	case choice < 2:
+		var next []fleet.ModelName
+		for _, i := range c.Perm(len(c.names))[:c.IntN(min(slots, 3)+1)] {
+			next = append(next, c.names[i])
+		}
+		c.seen["changeover"]++
+		c.changeTo(next...)
+	case choice < 3:
+		c.prepare(pick(c.world, c.line), pick(c.world, c.names))
+	case choice < 4 && published:
+		c.decide(plan.Local{Kind: plan.OperatorRollback, Version: v})
+	case !c.hq.up:
+	case choice < 6:
+		c.hq.command(pick(c.world, []rollout.Command{rollout.Rollback{Version: v}, rollout.Cancel{Version: v}, rollout.Advance{Version: v}}))
+	case !slices.ContainsFunc(c.hq.state().Active(), func(r *rollout.Rollout) bool { return nameOf(r.Version) == model }):
+		c.rollOut(model, time.Second)
+	}
+}
+
+func (c *cell) fault() {
+	p, n, a := c.plant, pick(c.world, c.line), pick(c.world, c.plant.agents)
+	pick(c.world, []func(){
+		func() { c.cut(p, c.outage()) },
+		func() { c.split(p) },
+		func() { c.freeze(n, c.outage()) },
+		func() { c.restartNode(n, c.outage()) },
+		func() { c.restartAgent(a) },
+		func() { c.powerCut(p) },
+		func() { c.damage(n) },
+		n.crashModel,
+		c.changeLeader,
+	})()
+}
+
+func TestMixedProduction(t *testing.T) {
+	seen := playSchedules(t, *mixedSchedules, runMixed)
+	for _, what := range []string{"changeover", "turn", "pass_wave", "rollback"} {
+		if seen != nil && seen[what] == 0 {
+			t.Errorf("no schedule had a %q, so its rules went untested", what)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+# Several model names on one node
+
+## The problem
+
+A line had one model. Three cameras needed three pretend lines, and a change of product needed a fleet file and a rollout, which a cut-off plant cannot have.
+The node had to learn several names without weakening a rule that the simulation had established for one.
+
+Options marked *argued* were dropped on paper, and never built.
+
+## One node, several tracks
+
+| Option | Result |
+|---|---|
+| A whole `swap.Node` for each name | *Argued.* Each would save the plan, boot and poll by itself, and none would know that another's load may kill the machine |
+| A track for each listed name | *Argued.* A Step costs about 35 µs a track, so a hundred would hold the verdicts' lock for 3.5 ms |
+| **A track only for a name that is loaded or asked for** | Chosen. A parked name is only its history on disk, and starts as a node does after a boot, under the newest plan. So a withdrawal reaches it with no code at all |
+
+The split was mechanical. The existing schedules and scenarios passed at their first run.
+
+`BenchmarkStepWithNames`, on four cores of a busy machine:
+
+| Names in use, of those listed | 1 of 3 | 1 of 100 | 8 of 9 | 8 of 100 |
+|---|---|---|---|---|
+| At first, one run | 54 µs | 51 µs | 459 µs | 720 µs |
+| With each track's fence kept, three runs | 34–38 µs | 35–40 µs | 264–322 µs | 299–322 µs |
+
+I had expected parked names to cost nothing from the start. But each rule looked its track up among the line's hundred. The list of parked models for the disk is still
+made anew at each plan, order or change of stock, and every ten seconds.
+
+## Whose epoch
+
+One epoch for the node keeps the promise that epochs only rise in its plainest form. But a name that cannot leave a withdrawn version keeps its old plan, perhaps for hours, and would stop every other name's rollout.
+Two names that both need the new plan in order to fall back would wait for each other (*argued*). So each track puts a plan in force and stamps it by itself. The node's saved plan never falls, nor does the epoch on one name's verdicts.
+Two names differ only while one of them waits for its fallback. The journal of records gets the oldest plan in force, since a trace takes that as proof that the withdrawn versions have stopped.
+
+## Which names are in use
+
+| Option | Result |
+|---|---|
+| The plan or an agent says | A changeover must work without either |
+| Each node's own parts | A standby gets none, so it would be no cover. That is the mutant "mates hear which names get parts" |
+| **Mates tell each other, in the message that asks for a turn** | Chosen. A node passes on only what it has seen itself, or each hop would make a part look younger |
+| Age by the clock | After a break the first camera's second opinion takes the slot of a camera that has yet to resume. That is the mutant "a break is no production" |
+| **Age by production time** | Chosen. A pause counts for one second |
+
+A name keeps its slot for 3 s after a part, whatever asks. So an unannounced changeover with every slot in use takes 3 s more than its load. A node cannot tell that from mixed production any sooner.
+
+## Slots, the loader and the turn
+
+Slots are dealt out anew at each Step by one table of claims, so no reservation can leak. A track that gets one slot behaves as a one-slot node does. That gave rollbacks by turns with no new protocol.
+
+The loader goes to the most urgent track, and cuts another's load short. A version that has failed goes last, or its retry every 2 s would starve a rollback.
+
+Each track keeps its own request, since one that the line refuses for ever must not block the rest. They share the round of asking and the mark: a node that has its turn for one name stays for none.
+A node that is out and only waits for a download does not spread its mark, since that can last as long as a cut.
+
+A prepared name that no node has loaded takes a turn first, since it may kill the machine and the running product with it. A name whose parts are waiting does not: the line is already missing parts.
+So an unannounced name that kills nodes can take all of them at once, twice, before it rests. Announce a product's first run.
+
+## The stored state
+
+Release 3 drops the further names' histories if it rewrites the node's state. Each name then starts as on a new disk, which is safe. Raising the format would have cost every fleet its way back, names or not.
