@@ -60,4 +60,6 @@ We had planned to have stations number their parts. That changes the camera's pr
 but sees no run that is shorter than the line has nodes. The agent already measured each boot's start with every shipment, and threw the precision away, because a shipment's delay is in it.
 A delay only ever makes the start seem later, so the agent now keeps the earliest of each ten seconds, and dates parts by that to 10 ms.
 
-The history keeps one start for each boot. So when an index is rebuilt, old parts are dated with the drift that their node's clock has had since. That remains a [known issue](../docs/known-issues.md#the-gate).
+The history at first kept one start for each boot, so a rebuild dated old parts with the drift that their node's clock had had since. Keeping every move of a start would take 2,400 a week for each node.
+So a boot now has a curve of at most 64 points, and gives up the one whose loss changes its area least. In a simulated week at 40 parts in a million, 3 more or less by the time of day, one start was out by 24 s,
+32 points by 64 ms, and 64 by 13 ms. A line at 40 parts a second bears 2 s.

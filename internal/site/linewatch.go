@@ -28,6 +28,9 @@ func (s *site) labelled(line fleet.LineID, f part.Finding) {
 func (s *site) acceptances() (entries []api.Audit) {
 	for id, accepted := range s.watcher.Acceptances() {
 		for _, e := range accepted {
+			if id.Model != "" {
+				e.Reason = "model " + string(id.Model) + ": " + e.Reason
+			}
 			entries = append(entries, api.Audit{Order: api.Order{Kind: api.AcceptNormal, Line: id.Line, Reason: e.Reason}, Time: e.Time, By: e.By})
 		}
 	}

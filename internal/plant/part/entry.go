@@ -124,7 +124,7 @@ func (e *Entry) Precedence() []int64 {
 		rank = 0
 	case e.Legacy() && e.Binds.Judged == 0:
 		rank += e.legacyDistance()
-	case e.ID.Origin == e.Binds.ID.Origin: // by the run that took it
+	case Run(e.ID.Origin) == Run(e.Binds.ID.Origin): // by the run that took it
 		rank = 1
 	}
 	return []int64{rank, e.JudgedMilli()}

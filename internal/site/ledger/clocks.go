@@ -59,7 +59,7 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	}
 	recent := l.readings[node]
 	if start, moved := recent.take(l.history.Starts[s.Boot], start, reading); moved {
-		set(l.history, l.history.Starts, s.Boot, start)
+		l.moveStart(node, s, start)
 	}
 	l.readings[node] = recent
 	l.clockChecked.Store(true)
@@ -144,7 +144,7 @@ func (l *Ledger) behindAt(h part.Header) time.Duration {
 	if h.Uptime == 0 || start.IsZero() {
 		return l.behind[h.Node]
 	}
-	return start.Add(h.Uptime).Sub(h.Sealed).Truncate(clockGrain)
+	return start.Add(h.Uptime + l.history.Drifts[h.Boot].at(h.Uptime)).Sub(h.Sealed).Truncate(clockGrain)
 }
 
 // clockError returns how wrong a node's clock was at a block. It needs the turn.

@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger/join"
 )
@@ -73,23 +74,36 @@ func (l *Ledger) serveLastNumber(ctx context.Context, _ pki.Name, origin uint64)
 
 // checkNotPutBack fails while another agent has more of this run's entries than this one. A virtual machine that is put back
 // with its memory goes on with its run, and its corrections would give way to the earlier ones that it has forgotten.
-func (l *Ledger) checkNotPutBack(ctx context.Context) error {
+// sure is false if some machine that may have such entries cannot be asked.
+func (l *Ledger) checkNotPutBack(ctx context.Context) (sure bool, _ error) {
 	var run, theirs uint64
 	if err := l.withTurn(ctx, func() error { run = l.run; return nil }); err != nil || l.freshness.isApart() {
-		return err
+		return false, err
 	}
 	asking, cancel := context.WithTimeout(ctx, copyHedge)
 	defer cancel()
+	sure = len(l.peers) > 0
 	for _, peer := range l.peers {
-		last, _ := rpc.Call[uint64](asking, l.Client, peer, pathLastNumber, run) // the plant must go on with one agent
-		theirs = max(theirs, last)
+		last, err := rpc.Call[uint64](asking, l.Client, peer, pathLastNumber, run)
+		theirs, sure = max(theirs, last), sure && err == nil
 	}
-	return l.withTurn(ctx, func() error {
+	return sure, l.withTurn(ctx, func() error {
 		if theirs > l.state.Entries.last(run) {
 			return errors.New("this site agent has been put back to an earlier state, and is copying the labels that it has lost")
 		}
 		return nil
 	})
+}
+
+// idsApart numbers a batch under an origin of its own, so that no entry from a time that was undone can claim to know them.
+// The origin has the run's short name, and the clock's nanoseconds, which unlike a random number are not put back.
+func (l *Ledger) idsApart() func() part.EntryID {
+	id := part.EntryID{Origin: uint64(clock.Now())<<32 | uint64(part.Run(l.run))}
+	id.Number = l.state.Entries.last(id.Origin)
+	return func() part.EntryID {
+		id.Number++
+		return id
+	}
 }
 
 // hasHad reports whether the log has or has had an entry with an ID.

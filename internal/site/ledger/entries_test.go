@@ -19,7 +19,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestASetOfEntriesHasWhatWasAddedInAnyOrder(t *testing.T) {
@@ -327,7 +326,7 @@ func (p *plant) takeAtOnce(a *machine, labels []part.Label) {
 			label.Received = l.Now().UnixMilli()
 			entries[i].Label = label
 		}
-		kept, _, err := l.place(entries, nil, clock.Now())
+		kept, _, err := l.place(entries, nil, clock.Now(), false)
 		p.check(errors.Join(err, l.admitLabels(kept)))
 	})
 	p.setMute(false, append([]*machine{a}, p.nodes...))
@@ -364,10 +363,10 @@ func TestAnAgentThatIsPutBackWithItsMemoryTakesNoLabelBeforeItHasCaughtUp(t *tes
 	var run uint64
 	p.inTurn(a, func(l *Ledger) { run = l.run })
 	p.inTurn(b, func(l *Ledger) { l.state.Entries.add(part.EntryID{Origin: run, Number: 1}) })
-	p.await("a refusal", func() bool { return a.ledger.checkNotPutBack(t.Context()) != nil })
+	p.await("a refusal", func() bool { _, err := a.ledger.checkNotPutBack(t.Context()); return err != nil })
 }
 
-func TestACorrectionCountsAtAnAgentThatIsPutBackWithItsMemoryAndAlone(t *testing.T) {
+func TestACorrectionDisputesThoseThatALoneAgentHasLostWithItsMemory(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a := p.agents[0]
@@ -381,9 +380,13 @@ func TestACorrectionCountsAtAnAgentThatIsPutBackWithItsMemoryAndAlone(t *testing
 	putBack()
 	p.takeAtOnce(a, corrections(true))
 	p.await("all labels", func() bool { p.settle(a); return len(storedEntries(a)) == 30 })
-	p.settle(a)
-	got := total(a)
-	knownissue.Expect(t, got.Labelled == got.Defective, "the earlier correction stands")
+	p.inTurn(a, func(l *Ledger) {
+		for n := range 10 {
+			if !must(l.joiner("p01/l01").Disputed(part.Label{Part: id(n), Judged: verdict(n).Time})) {
+				t.Errorf("part %d is not disputed", n)
+			}
+		}
+	})
 }
 
 func TestAnUnmatchedLabelThatIsSentAgainLaterIsStoredOnce(t *testing.T) {

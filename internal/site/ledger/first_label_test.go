@@ -31,7 +31,7 @@ func (p *plant) exchange() {
 // labelledAgo has the agent store the labels as if they had come so long ago.
 func (p *plant) labelledAgo(a *machine, ago time.Duration, labels []part.Label) {
 	p.inTurn(a, func(l *Ledger) {
-		entries, _, err := l.place(legacy(labels), nil, clock.Now()-ago)
+		entries, _, err := l.place(legacy(labels), nil, clock.Now()-ago, true)
 		p.check(errors.Join(err, l.addLabels(entries)))
 	})
 }

@@ -30,6 +30,8 @@ type history struct {
 	Versions map[plan.Version]lifetime `json:"versions"`
 	// Starts has when each boot of a node began, by the clock of an agent that heard from it.
 	Starts map[uint64]time.Time `json:"starts"`
+	// Drifts has those of the boots whose records are in the log.
+	Drifts map[uint64]drift `json:"drifts,omitempty"`
 	// Stepped sums the steps of this agent's clock. Each has moved the Starts too, so their difference never changes.
 	Stepped time.Duration `json:"stepped,omitempty"`
 	// Departures has the nodes that are no longer on the roster.
@@ -94,7 +96,7 @@ func newHistory() *history {
 		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
 		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]Release{},
 		Gone: map[fleet.NodeID][]uint64{}, Missed: map[uint64]health.MissedStart{},
-		HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
+		Drifts: map[uint64]drift{}, HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
 
@@ -215,6 +217,11 @@ func (l *Ledger) forgetOldBoots() {
 	}
 	dropped := l.history.Dropped
 	for node := range dropped {
+		for _, boot := range dropped[node] {
+			if l.history.Drifts[boot.ID] != nil && !l.state.Stored.Exceeds(dropped, node, boot.ID) {
+				delete(l.history.Drifts, boot.ID)
+			}
+		}
 		for len(dropped[node]) > keptBoots {
 			old, next := dropped[node][0], dropped[node][1]
 			opening := l.state.Stored.Opening(node, next.ID)
@@ -301,6 +308,12 @@ func (l *Ledger) mergeHistory(other *history) {
 		if h.Starts[boot].IsZero() {
 			set(h, h.Starts, boot, start.Add(ahead))
 			h.newStarts = append(h.newStarts, boot)
+		}
+	}
+	for boot, d := range other.Drifts {
+		// The other's records of it are still to be counted here.
+		if h.Drifts[boot] == nil && (h.NeverCopied || slices.Contains(h.newStarts, boot)) {
+			h.Drifts[boot], h.revision = d, rand.Uint64()
 		}
 	}
 	for node, d := range other.Departures {

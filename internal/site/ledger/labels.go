@@ -116,7 +116,8 @@ func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 	if err := l.awaitEarlierLabels(ctx); err != nil {
 		return saved, err
 	}
-	if err := l.checkNotPutBack(ctx); err != nil {
+	sure, err := l.checkNotPutBack(ctx)
+	if err != nil {
 		return saved, err
 	}
 	silent, err := l.catchUp(ctx, p, labels)
@@ -127,7 +128,7 @@ func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 		if err := l.bindPending(); err != nil { // so that the new labels meet all earlier ones
 			return err
 		}
-		labels, saved, err = l.place(labels, silent, arrived)
+		labels, saved, err = l.place(labels, silent, arrived, sure)
 		if err != nil {
 			return err
 		}

@@ -4,12 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/part"
 )
 
@@ -118,5 +122,31 @@ func BenchmarkIdleTracks(b *testing.B) {
 				b.ReportMetric(float64(len(a.ledger.Tallies())), "tallies")
 			}
 		})
+	}
+}
+
+func TestARestingModelKeepsItsTalliesAndWakesAtItsNextPart(t *testing.T) {
+	v2 := plan.Release{Version: "v2", Since: rollout}
+	line := plan.Line{Line: fleet.Line{ID: "p01/l01", Models: []fleet.ModelName{"top", "idle"}}}
+	line.SetTrack(plan.Track{Model: "top", Candidate: &plan.Candidate{Release: v2, Wave: 1}, Good: []plan.Release{{Version: "v1", Since: 1}}})
+	line.SetTrack(plan.Track{Model: "idle", Good: []plan.Release{{Version: "i1", Since: 1}}})
+	m := &fence.Memory{Plan: &plan.Plan{Plant: "p01", Rollouts: []plan.Rollout{{Release: v2}}, Lines: []plan.Line{line}}}
+	var e evidence
+	for round := range int64(2) {
+		for range health.Batch {
+			e.update("top", gate.Observation{}, gate.Observation{
+				Line: line.ID, Trial: gate.Trial{New: "v2", Old: "v1", Rollout: rollout}, Epoch: rollout, Wave: 1, At: shift, Candidate: gate.Pass, Incumbent: gate.Pass,
+			})
+		}
+		fresh := e.tallies(m)
+		top := e.models["top"]
+		top.changed -= 2 * restAfter
+		asked := top.told.at
+		if rested := e.tallies(m); len(fresh) == 0 || fresh[0].Counts.Paired() != (round+1)*health.Batch || !reflect.DeepEqual(rested, fresh) || top.told.at != asked {
+			t.Errorf("in round %d HQ gets %+v, and then %+v", round, fresh, rested)
+		}
+	}
+	if e.models["idle"] != nil {
+		t.Error("a model that has had no part has a watch")
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -76,8 +77,12 @@ func (d draft) Put(key string, value []byte) { d.changed[key] = value }
 func (d draft) Keep(key string, value []byte) { d.changed[key] = value }
 
 // place returns the entries that two disks must have, and the answer to the labels' sender. They arrived at the given
-// reading of clock.Now. It needs the turn.
-func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.Duration) (kept []part.Entry, saved part.Saved, _ error) {
+// reading of clock.Now. sure is checkNotPutBack's. It needs the turn.
+func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.Duration, sure bool) (kept []part.Entry, saved part.Saved, _ error) {
+	nextID := l.nextID
+	if !sure && slices.ContainsFunc(labels, func(e part.Entry) bool { return e.Correction }) {
+		nextID = l.idsApart()
+	}
 	silentLines := map[fleet.LineID]bool{}
 	for _, node := range silent {
 		l.silent[node], silentLines[node.Line()] = true, true
@@ -100,7 +105,7 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 			moments[line.ID] = l.momentOn(line.ID, arrived)
 		}
 		label.Taken = moments[line.ID]
-		placed, why, err := l.try(line, label, silentLines[line.ID])
+		placed, why, err := l.try(line, label, silentLines[line.ID], nextID)
 		if err != nil {
 			return nil, saved, err
 		} else if why != "" {
@@ -131,19 +136,19 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 }
 
 // try places a label in a line's draft, unless there is a reason to refuse it.
-func (l *Ledger) try(line *join.Line, label part.Entry, silent bool) (_ join.Placed, why string, _ error) {
+func (l *Ledger) try(line *join.Line, label part.Entry, silent bool, nextID func() part.EntryID) (_ join.Placed, why string, _ error) {
 	line.Changed, line.Waiting, line.Pending = func(join.Change) {}, func(time.Time, int) {}, func(string, int64) {}
 	placed, err := line.Place(label)
 	if err != nil {
 		return placed, "", err
 	}
-	if recalled := l.recall(line, label, placed); recalled.Part.Exists() {
+	if recalled := l.recall(line, label, placed, nextID); recalled.Part.Exists() {
 		return recalled, "", nil
 	}
 	if why = l.refusal(label.Label, placed, silent); why != "" || !placed.New {
 		return placed, why, nil
 	}
-	placed.Entry.ID = l.nextID()
+	placed.Entry.ID = nextID()
 	return placed, "", line.Label(placed.Entry)
 }
 
@@ -155,7 +160,7 @@ type References interface {
 }
 
 // recall gives a correction or a second look that fits no record to the reference that is left of its part, if there is one.
-func (l *Ledger) recall(line *join.Line, label part.Entry, placed join.Placed) join.Placed {
+func (l *Ledger) recall(line *join.Line, label part.Entry, placed join.Placed, nextID func() part.EntryID) join.Placed {
 	fitsNone := !placed.Part.Exists() && (placed.Doubt == 0 || placed.Doubt == join.NoSuchTime)
 	if l.References == nil || !fitsNone || !label.Correction && !label.SecondLook {
 		return join.Placed{}
@@ -167,7 +172,7 @@ func (l *Ledger) recall(line *join.Line, label part.Entry, placed join.Placed) j
 	} else if label.Model == "" {
 		model = planned.Names()[0]
 	}
-	recalled, finding := line.Recall(label, l.References.Findings(fleet.TrackID{Line: line.ID, Model: model}, part.NormalID(label.Part)), l.nextID)
+	recalled, finding := line.Recall(label, l.References.Findings(fleet.TrackID{Line: line.ID, Model: model}, part.NormalID(label.Part)), nextID)
 	if recalled.Part.Exists() {
 		l.References.LabelledLate(line.ID, finding)
 	}

@@ -10,7 +10,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/platform/knownissue"
 )
 
 func passAll(_ int, r *part.Record) { r.Reject = false }
@@ -289,7 +288,9 @@ func TestARebuildCutsNoRunAfterAClockHasDrifted(t *testing.T) {
 	p.check(os.RemoveAll(filepath.Join(a.dir, indexName)))
 	p.start(a)
 	p.expect(12000, 120, 120, a)
-	knownissue.Expect(t, len(p.withdrawals(a)) == 0, "six runs are taken for proof")
+	if len(p.withdrawals(a)) > 0 {
+		t.Error("six runs are taken for proof")
+	}
 }
 
 func TestABootsStartFollowsADriftAndNoDelay(t *testing.T) {

@@ -119,7 +119,7 @@ func (l *Line) Bindings(id string, period int64, origin uint64) (bindings []part
 		if e.Legacy() {
 			p, doubt, byPlant = v.legacyFit(&e), 0, false
 		}
-		switch own := e.ID.Origin == origin; {
+		switch own := part.Run(e.ID.Origin) == part.Run(origin); {
 		case p == nil || p.overrun || doubt != 0:
 		case !byPlant || own && !l.Behind:
 			bindings = append(bindings, e.Binding(p.nearest(judged)))
