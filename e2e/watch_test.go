@@ -81,7 +81,8 @@ func (r *rig) promoteDespiteHolds(v plan.Version) {
 	r.await(func() error {
 		s := r.view()
 		if len(s.Holds) > 0 {
-			r.run("rollout", "lift", string(v), "*", "--reason", "it is meant to be bad")
+			widest := slices.MinFunc(s.Holds, func(a, b api.Hold) int { return len(a.Scope) - len(b.Scope) })
+			r.run("rollout", "lift", string(v), string(widest.Scope), "--reason", "it is meant to be bad")
 		}
 		lags := func(n api.NodeStatus) bool { return n.Version != v || n.Epoch != s.Epoch }
 		if len(s.Holds) > 0 || s.Rollouts[0].State != api.Done || slices.ContainsFunc(s.Nodes, lags) {

@@ -132,7 +132,8 @@ func (a *app) rolloutLiftCommand() *cobra.Command {
 	return a.scopeCommand((*hqclient.Client).Lift, &cobra.Command{
 		Use:   "lift VERSION SCOPE",
 		Short: "Let a held version serve again, without the labels that the hold waits for",
-		Long: `Ends the version's holds on the lines and plants in the scope, during its rollout or after it. 'kestrel status' lists them.
+		Long: `Ends the version's hold on a line, a plant or '*', during its rollout or after it. 'kestrel status' lists the holds.
+Those within the scope stay, unless it has never had one of its own.
 The alarm then rings again only for a greater loss than the hold has seen, and labels can still withdraw the version.`,
 		Example: `  kestrel rollout lift v2 p01/l03 --reason "the lab has looked: the parts are good"`,
 	})

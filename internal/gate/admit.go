@@ -49,8 +49,9 @@ func (h *hearing) admit() []Finding {
 
 // doubtOnReferences words what a line's references have against the candidate.
 func doubtOnReferences(c *health.ReferenceCounts) string {
-	lost := c.Imported.Defective.OnlyIncumbent + c.Earlier.Defective.OnlyIncumbent
-	gained := c.Imported.Defective.OnlyCandidate + c.Earlier.Defective.OnlyCandidate
+	var all ReferenceFinding
+	all.add(c)
+	lost, gained := all.Defective.OnlyIncumbent, all.Defective.OnlyCandidate
 	switch {
 	case TooManyUnreadable(c):
 		return "over a tenth of the line's reference images are lost, or the old version cannot score them"

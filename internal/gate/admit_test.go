@@ -109,3 +109,10 @@ func TestOnlyALineThatNoWaveRequiresTakesTheVersionLate(t *testing.T) {
 		}
 	}
 }
+
+func TestADoubtOnTheOldVersionsOwnCatchesGivesTheirNumber(t *testing.T) {
+	counts := health.ReferenceCounts{Incumbent: health.ReferenceGroup{Defective: health.Opinions{Both: 84, OnlyIncumbent: 316}}}
+	if got := doubtOnReferences(&counts); !strings.Contains(got, "misses 316 reference defects") {
+		t.Error(got)
+	}
+}

@@ -177,6 +177,10 @@ func (h *history) labelAlarm(slack float64, usual, peers *history, secondLooks b
 	// So high a share is never usual, and so many defects among the lost parts are never wrong labels.
 	const grossShare, beyondWrong = 0.5, 2 * mostWrong
 	var recent, peersRecent signs
+	cleared := h.cleared.lostShare()
+	if peers != nil {
+		cleared = max(cleared, peers.cleared.lostShare())
+	}
 	for i := range h.windows {
 		recent.add(&h.windows[i], 1)
 		if peers != nil {
@@ -186,7 +190,7 @@ func (h *history) labelAlarm(slack float64, usual, peers *history, secondLooks b
 			continue
 		}
 		earlier := usual.all.less(&recent)
-		margin := slack + max(min(grossShare, upperShare(earlier.lost, 0, earlier.lost+earlier.joint)), h.cleared.lost/(h.cleared.lost+h.cleared.joint+1))
+		margin := slack + max(min(grossShare, upperShare(earlier.lost, 0, earlier.lost+earlier.joint)), cleared)
 		runs := 1 + max(runExcess(recent.lostRuns, recent.lost), runExcess(usual.all.lostRuns, usual.all.lost))
 		if margin >= 1 || (balance{against: recent.lost, even: recent.joint, runs: runs}).shareAbove(margin) < holdOdds {
 			continue
@@ -208,19 +212,24 @@ func (h *history) labelAlarm(slack float64, usual, peers *history, secondLooks b
 	return false
 }
 
+func (s *signs) lostShare() float64 { return s.lost / (s.lost + s.joint + 1) }
+
 func (s *signs) disagreements() balance {
 	return balance{against: s.lostParts, favour: s.gainedParts, runs: 1 + runExcess(s.partRuns, s.lostParts+s.gainedParts)}
 }
 
 // surgeAlarm reports whether the lost parts have risen against the gained ones within so many minutes. It needs no labels.
-func (h *history) surgeAlarm(slack float64, minutes int64) bool {
+// A plant's hold stands in for those of its lines, so its lift answers their alarms too.
+func (h *history) surgeAlarm(slack float64, minutes int64, parent *history) bool {
 	var recent signs
 	for i := 0; windowEdges[i] <= minutes*3/2; i++ {
 		recent.add(&h.windows[i], 1)
 		earlier := h.all.less(&recent)
 		margin := upperShare(earlier.lostParts, earlier.gainedParts, earlier.lostParts+earlier.gainedParts)
-		if cleared := h.cleared.disagreements(); cleared.base() > 0 {
-			margin = max(margin, cleared.harm())
+		for _, cleared := range [...]balance{h.cleared.disagreements(), parent.cleared.disagreements()} {
+			if cleared.base() > 0 {
+				margin = max(margin, cleared.harm())
+			}
 		}
 		if margin += slack; margin > -1 && margin < 1 && recent.disagreements().above(margin) >= holdOdds {
 			return true

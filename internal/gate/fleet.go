@@ -66,7 +66,7 @@ func (f *Fleet) judge() (v Verdict) {
 	}
 	if labelsRing {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundDoubtfulLoss, ""))
-	} else if whole.surgeAlarm(surge, hour) {
+	} else if whole.surgeAlarm(surge, hour, &whole) {
 		v.Holds = append(v.Holds, alarm(fleet.Everything, plan.GroundSurge, ""))
 	}
 	for _, name := range all.classes() {

@@ -45,7 +45,7 @@ func (h *hearing) hearHolds() {
 		case u == nil:
 		case held.Ground == plan.GroundUntried:
 			h.hold(u, hold{why: untriedWords, routine: true, standing: true})
-		case held.Ground == plan.GroundFewerCatches || held.Ground == plan.GroundManyMisses:
+		case held.Ground.NeedsPerson():
 			h.hold(u, hold{why: why + ", so the line has gone back to the old one"})
 		default:
 			h.hold(u, hold{why: why + ", so the old one serves until labels on the parts since then show that no defects are lost", standing: true})

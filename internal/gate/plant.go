@@ -159,7 +159,15 @@ func (v *plantView) judgeHold(h plan.HoldRecord) {
 	recorded := func(_ *lineView, s *slice) bool { return h.Began != 0 && s.Now.Epoch >= h.Began }
 	// A plant that is cut off gets no new epoch. It goes by when the old version took over.
 	v.seekProof(h.Scope, v.lab.leanAfter(h.Ground == plan.GroundDoubtfulLoss), since(func(line *lineView, s *slice) bool { return recorded(line, s) || s.Shadow && s.From >= line.served }))
-	if h.Began != 0 && h.Scope != fleet.Everything && v.clears(h, since(recorded)) {
+	if h.Began == 0 || h.Scope == fleet.Everything || !v.clears(h, since(recorded)) {
+		return
+	}
+	// The lift waits until those lines' own holds stand, so that they never serve in between.
+	unanswered := v.unanswered(h.Scope, since(recorded))
+	for _, line := range unanswered {
+		v.hold(alarm(line, plan.GroundPassesRejects, ""))
+	}
+	if len(unanswered) == 0 {
 		v.Lifts = append(v.Lifts, h.Hold)
 	}
 }
@@ -172,7 +180,7 @@ func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) b
 	if h.Scope.Kind() == "line" {
 		i := slices.IndexFunc(v.lines, func(line lineView) bool { return fleet.Scope(line.ID) == h.Scope })
 		switch {
-		case i < 0, h.Ground == plan.GroundFewerCatches, h.Ground == plan.GroundManyMisses:
+		case i < 0, h.Ground.NeedsPerson():
 			return false
 		case h.Ground == plan.GroundUntried:
 			line := record{Tally: v.lines[i].all}
@@ -233,9 +241,13 @@ func (v *plantView) held(scope fleet.Scope) bool {
 
 func (v *plantView) hold(c Charge) {
 	// An untried line is held already, and its hold would be the same one.
-	if !v.held(c.Scope) && !slices.ContainsFunc(v.Release.Holds, func(h plan.HoldRecord) bool { return h.Scope == c.Scope }) {
+	if !v.held(c.Scope) && !v.hasHold(c.Scope) {
 		v.Verdict.Holds = append(v.Verdict.Holds, c)
 	}
+}
+
+func (v *plantView) hasHold(scope fleet.Scope) bool {
+	return slices.ContainsFunc(v.Release.Holds, func(h plan.HoldRecord) bool { return h.Scope == scope })
 }
 
 // history adds a line's parts to that of a scope.
@@ -323,9 +335,7 @@ func (v *plantView) holdPlant(ground plan.Ground) {
 }
 
 // byAlarm reports whether a hold of the plant makes a line's needless.
-func byAlarm(c Charge) bool {
-	return c.Ground != plan.GroundFewerCatches && c.Ground != plan.GroundManyMisses
-}
+func byAlarm(c Charge) bool { return !c.Ground.NeedsPerson() }
 
 // listed returns the name under which a class is held.
 func (v *plantView) listed(class string) string {
@@ -350,7 +360,7 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level) p
 	case v.onlyFloors():
 	case own.labelAlarm(level.slack, usual, peers, v.lab.secondLooks):
 		return plan.GroundDoubtfulLoss
-	case own.surgeAlarm(slack, minutes), v.Running == nil && own.collapseAlarm(level.surge, usual):
+	case own.surgeAlarm(slack, minutes, usual), v.Running == nil && own.collapseAlarm(level.surge, usual):
 		return plan.GroundSurge
 	case v.Running == nil:
 		return ""

@@ -52,6 +52,9 @@ var groundWords = map[Ground]string{
 	GroundFalseRejectRate: "rejects more good parts than max_false_reject_rate allows",
 }
 
+// NeedsPerson reports whether no labels can lift such a hold. It rests on the version's own verdicts, which the hold ends.
+func (g Ground) NeedsPerson() bool { return g == GroundFewerCatches || g == GroundManyMisses }
+
 // Words says what the version does, in words that follow its name. A class narrows a ground about recall to that class.
 // It is empty for an unknown ground.
 func (g Ground) Words(class string) string {

@@ -217,7 +217,11 @@ func (c HoldFleet) decide(d *draft) error {
 }
 
 func (d *draft) sayHeld(h plan.Hold, ground plan.Ground) {
-	d.say(api.ActionHold, h.Version, "%s, so it is held: the version before it serves until labels clear or withdraw it", DescribeHold(h, ground))
+	until := "labels clear or withdraw it"
+	if ground.NeedsPerson() {
+		until = "a person decides"
+	}
+	d.say(api.ActionHold, h.Version, "%s, so it is held: the version before it serves until %s", DescribeHold(h, ground), until)
 	d.hold(ground, h)
 }
 
@@ -232,7 +236,7 @@ func (c LiftHolds) decide(d *draft) error { //nolint:unparam // Command needs th
 	return nil
 }
 
-// Lift is a person's end of a version's holds within a scope. It needs a reason.
+// Lift is a person's end of a scope's hold of a version or, if it has never had one, of those within it. It needs a reason.
 type Lift struct {
 	Version plan.Version
 	Scope   fleet.Scope
@@ -252,12 +256,19 @@ func (c Lift) decide(d *draft) error {
 			return err
 		}
 	}
+	// A false alarm of the fleet's says nothing of a line's. A lifted hold counts too, so that a repeated command frees no more.
+	own := slices.ContainsFunc(d.Holds, func(h plan.HoldRecord) bool { return h.Version == c.Version && h.Scope == c.Scope })
 	within := func(h plan.Hold) bool {
-		return h.Scope == c.Scope || h.Scope != fleet.Everything && c.Scope.Covers(string(h.Scope))
+		return h.Scope == c.Scope || !own && h.Scope != fleet.Everything && c.Scope.Covers(string(h.Scope))
 	}
+	var left []fleet.Scope
 	for _, h := range d.unlifted(c.Version) {
-		if !within(h.Hold) && h.Scope.Covers(string(c.Scope)) {
+		switch {
+		case within(h.Hold):
+		case h.Scope.Covers(string(c.Scope)):
 			return refused("%s is held in all of %s: lift that", c.Version, h.Scope)
+		case c.Scope.Covers(string(h.Scope)):
+			left = append(left, h.Scope)
 		}
 	}
 	if c.Seen != 0 && slices.ContainsFunc(d.History[min(c.Seen, uint64(len(d.History))):], func(e *api.Entry) bool {
@@ -265,7 +276,12 @@ func (c Lift) decide(d *draft) error {
 	}) {
 		return refused("%s has been held there again since you looked; look again before you lift that", c.Version)
 	}
-	d.lift(c.Version, within)
+	if d.lift(c.Version, within); len(left) > 0 {
+		if len(d.entry.Lifted) == 0 {
+			d.say(api.ActionLiftHold, c.Version, "the hold of %s on %s has been lifted already", c.Version, c.Scope)
+		}
+		d.detail("%s stays held on %s: name each to lift its own hold", c.Version, prose.Some(left))
+	}
 	return nil
 }
 

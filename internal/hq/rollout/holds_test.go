@@ -123,3 +123,22 @@ func TestAPlantThatRejoinsKeepsWhatItHasTakenAndWhatIsHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestLiftingAWiderHoldLeavesALinesOwn(t *testing.T) {
+	for _, wider := range []fleet.Scope{"p1", fleet.Everything} {
+		s := shipWithout(t, founded(t, grid(1, 2)), "v2")
+		r := s.Rollouts["v2"].Release
+		heard := func(scope fleet.Scope) Command {
+			return Heard{Plant: "p1", Local: plan.Hold{Version: "v2", Since: r.Since, Scope: scope}.Local(plan.GroundSurge)}
+		}
+		s = commit(t, s, heard("p1/l2"))
+		answers(t, s, Lift{Version: "v2", Scope: wider}, "on p1/l2 is lifted")
+		s = commit(t, s, map[fleet.Scope]Command{"p1": heard("p1"), fleet.Everything: HoldFleet{Release: r, Seq: s.Seq}}[wider])
+		for range 2 {
+			s = answers(t, s, Lift{Version: "v2", Scope: wider}, "v2 stays held on p1/l2")
+		}
+		if sound, blind := s.serves(fleet.TrackID{Line: "p1/l1"}), s.serves(fleet.TrackID{Line: "p1/l2"}); sound != "v2" || blind != "v1" {
+			t.Errorf("after the lift of %s the lines serve %s and %s", wider, sound, blind)
+		}
+	}
+}

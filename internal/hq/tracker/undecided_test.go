@@ -39,3 +39,15 @@ func TestAHoldCallsAPersonAfterADayOrAnHourWhereMarksGoUnlabelled(t *testing.T) 
 		}
 	}
 }
+
+func TestAHoldThatNoLabelsCanLiftCallsAPersonAtOnce(t *testing.T) {
+	s := promoted(t, standardFleet, "{}")
+	s.faults["unlabelled"] = fleet.NewScopes("p01")
+	h := plan.Hold{Version: "v2", Since: s.state.Rollouts["v2"].Since, Scope: "p01/l01"}
+	s.plants["p01"].locals = append(s.plants["p01"].locals, h.Local(plan.GroundManyMisses))
+	s.play(t, "sim run 5s")
+	view, err := s.tracker.Status(s.state, fleet.Everything, s.now)
+	if err != nil || len(view.Holds) != 1 || !view.Holds[0].NeedsPerson || !strings.Contains(view.Holds[0].Reason, "no labels can lift") {
+		t.Errorf("the holds are %+v: %v", view.Holds, err)
+	}
+}

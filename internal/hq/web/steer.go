@@ -174,7 +174,7 @@ func describeLift(s *steering) error {
 		return rpc.Errorf(http.StatusBadRequest, "this action must name a line, a plant or *")
 	}
 	s.Button, s.On, s.NeedsReason = fmt.Sprintf("Lift the hold of %s", s.Version), []fleet.Scope{s.Scope}, true
-	s.Effect = fmt.Sprintf("%s may give verdicts again, although no labels have cleared it. The same alarm rings again only if things get worse. This ends all of its holds in:", s.Version)
+	s.Effect = fmt.Sprintf("%s may give verdicts again, although no labels have cleared it. The same alarm rings again only if things get worse. This ends its hold on:", s.Version)
 	s.command = rollout.Lift{Version: s.Version, Scope: s.Scope}
 	return nil
 }

@@ -1,0 +1,29 @@
+package gate
+
+import (
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+)
+
+// unanswered returns the lines of a held scope for which the labels that clear it do not speak, and that have no hold of their own.
+// On such a line the new version passes far more of the rejects than among the labelled parts, and nobody has looked at them.
+func (v *plantView) unanswered(held fleet.Scope, of func(*lineView) health.Tally) (lines []fleet.Scope) {
+	pool := v.pool(of).Counts
+	judged := balance{against: float64(pool.OnlyIncumbent.Judged), favour: float64(pool.OnlyCandidate.Judged), even: float64(pool.Both.Judged)}
+	labelled := balance{against: float64(pool.OnlyIncumbent.Labelled), favour: float64(pool.OnlyCandidate.Labelled), even: float64(pool.Both.Labelled)}
+	// One label puts all of a line's parts in the pool, and a lab may label few joint rejects. Each raises one of the shares.
+	margin := lostRejectsLimit + max(0, min(judged.harm(), labelled.harm()))
+	for i := range v.lines {
+		scope := fleet.Scope(v.lines[i].ID)
+		if !held.Covers(string(scope)) || v.hasHold(scope) {
+			continue
+		}
+		own := record{Tally: of(&v.lines[i])}
+		s, seen := v.lab.signs(&own.Tally, "", true), float64(own.Counts.OnlyIncumbent.Labelled)
+		unseen := lostRejects(&s).plus(balance{against: -seen, even: seen}, 1)
+		if unseen.above(margin) >= suspicion && !own.rulesOutGrossLoss(v.criteria()) {
+			lines = append(lines, scope)
+		}
+	}
+	return lines
+}
