@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestANewPlantDoesNotStartOnAVersionThatTheFleetHolds(t *testing.T) {
@@ -141,4 +142,13 @@ func TestLiftingAWiderHoldLeavesALinesOwn(t *testing.T) {
 			t.Errorf("after the lift of %s the lines serve %s and %s", wider, sound, blind)
 		}
 	}
+}
+
+func TestARolloutThatIsStartedAgainKeepsItsLinesHeld(t *testing.T) {
+	file := start(t, "{version: v2, waves: [{on: '*', require: [p1/l1]}]}")
+	s := commit(t, founded(t, grid(1, 2)), file)
+	h := plan.Hold{Version: "v2", Since: s.Rollouts["v2"].Since, Scope: "p1/l2"}
+	s = answers(t, s, Heard{Plant: "p1", Local: h.Local(plan.GroundPassesRejects)}, "so it is held")
+	s = commit(t, commit(t, s, Cancel{Version: "v2"}), file)
+	knownissue.Expect(t, s.HeldOn("p1/l2", s.Rollouts["v2"].Release), "the line may serve the files that its alarm held")
 }
