@@ -115,7 +115,8 @@ with the same number, and the labels that nodes held were never fetched again, s
 
 So both entries are kept. A shipment now says where its labels begin, too. To keep their order, an agent asks the other for its own highest number before each batch, and answers 503 until it has caught up.
 An agent that is alone cannot ask, so it gives a batch with a correction an origin of its own. A correction from the time that was undone then disputes that one, as between agents that are apart,
-where its higher number would have replaced it. That costs one range for each such batch, and is too dear for first labels: such an agent can still let one stand against an opposite one that it has lost. It was not tried on real virtual machines.
+where its higher number would have replaced it. That costs one range for each such batch, and is too dear for first labels. Two of those that were each bound when taken
+are instead ordered by what they name, also within one origin, and so dispute each other. It was not tried on real virtual machines.
 
 **Release 3's bare ids move.** At first the migration bound them once, and took the binding back if a better part came, which left the label on none where release 3 had moved it.
 Now a further binding prevails if its verdict is nearer to the label. That order is in the entries alone, so agents with different records cannot move a label to and fro, as they could with a count of moves.

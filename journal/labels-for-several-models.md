@@ -20,6 +20,16 @@ The rule that tells a counter from further cameras now counts each model's views
 | Which stands, a label on the part or one on a model? | The one that names the model, in any order. "The first stands" would let a defect somewhere on the part keep out the answer that the queue then asks for |
 | What if a sender already has a field `model`? | A line that lists no models ignores it |
 
+## What a tester found
+
+A model that had not written the code tried it on processes.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A part's second defect, of another model's class, was acknowledged and not stored | A part had one class, so it passed for a repeat | A label that gives a further model its defect is news, in a file too |
+| A model's label came back after a second correction of the part | Only the standing correction was compared with it | Any correction that speaks of the model ends its earlier labels for good |
+| A dispute over the part stayed after each model's second look | `find` asked only the labels on the part | It is one only while some model's share is disputed |
+
 ## What idle tracks cost
 
 `BenchmarkIdleTracks` has 25 lines of 100 names with two releases each. These are single runs on a busy machine.

@@ -88,6 +88,14 @@ func keyOf(l part.Label) key {
 	return key(sum[:])
 }
 
+// sentAs returns a key that the rows share of which only one is sent. Where models share a part, each may have a defect of its own class on it.
+func (f *File) sentAs(l part.Label) key {
+	if len(f.options.Known.Models) > 0 && l.Model == "" && !l.Correction {
+		l.Part += "\n" + l.Class
+	}
+	return keyOf(l)
+}
+
 // Read checks a whole file. An error begins with the name, and wraps a *Question if flags could settle it.
 func Read(name string, r io.Reader, options Options) (*File, error) {
 	text, err := readText(r)
@@ -167,7 +175,7 @@ func (f *File) check() (at int, _ error) {
 		}
 		rows++
 		f.kinds[kindOf(row.Part, row.Line)] = true
-		k := keyOf(row.Label)
+		k := f.sentAs(row.Label)
 		earlier, repeated := f.first[k]
 		if !row.asText {
 			rounded.add(row, repeated)
@@ -217,7 +225,7 @@ func (f *File) Rows() iter.Seq[Row] {
 			if err != nil {
 				return // Read has refused any such file
 			}
-			if k := keyOf(row.Label); f.ahead[k].At != row.At && int(f.first[k].at) == row.At && !yield(row) {
+			if k := f.sentAs(row.Label); f.ahead[k].At != row.At && int(f.first[k].at) == row.At && !yield(row) {
 				return
 			}
 		}

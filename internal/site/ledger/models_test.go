@@ -75,9 +75,10 @@ func TestAnotherThresholdIsTriedOnTheRecordsAndTheirLabels(t *testing.T) {
 	p := twoStations(t)
 	cracks := changed(allDefective(40, 60, time.Time{}), func(l *part.Label) { l.Class = "crack" })
 	p.label(p.agents[0], slices.Concat(allGood(10), allDefective(10, 20, time.Time{}), cracks))
+	p.label(p.agents[0], []part.Label{{Part: id(20), Line: "l01", Model: "bore", Defective: true}})
 	want := part.TunedLine{
 		Line: "l01", Verdicts: part.Rejects{Total: 100, Before: 50, After: 55}, Defective: part.Rejects{Total: 20, Before: 10, After: 15},
-		Good: part.Rejects{Total: 10}, Stopped: part.Rejects{Total: 30, Before: 20, After: 22},
+		Good: part.Rejects{Total: 10}, Stopped: part.Rejects{Total: 31, Before: 20, After: 22},
 	}
 	tune := func(a *machine, tuning part.Tuning) (tuned part.Tuned) {
 		resp := p.post(a, part.PathTune, plan.PlantViewer, must(json.Marshal(tuning)))

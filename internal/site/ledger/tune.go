@@ -42,7 +42,7 @@ type tunedKey struct {
 }
 
 // tunedPart is a labelled part. before and after say whether either threshold rejects one of its views.
-type tunedPart struct{ defective, unattributed, rejectedElsewhere, before, after bool }
+type tunedPart struct{ good, ownDefect, anyDefect, rejectedElsewhere, before, after bool }
 
 func (l *Ledger) serveTune(w http.ResponseWriter, r *http.Request) {
 	t := &tuning{labelled: map[uint64]bool{}, lines: map[fleet.LineID]*tunedLine{}}
@@ -145,11 +145,11 @@ func (l *Ledger) rescoreOne(ctx context.Context, t *tuning, id fleet.LineID, r *
 		return nil
 	}
 	return l.withTurn(ctx, func() error {
-		f, labelled, err := l.joiner(id).FindingOn(r)
-		if labelled {
+		f, anyDefect, err := l.joiner(id).FindingOn(r)
+		if good := f.Labels > 0 && !f.Defective; good || anyDefect {
 			key := tunedKey{strings.Clone(f.ID), f.Judged.UnixMilli()}
 			known := line.parts[key]
-			line.parts[key] = tunedPart{f.Defective, f.Unattributed, f.RejectedElsewhere, known.before || r.Reject, known.after || rejects}
+			line.parts[key] = tunedPart{good, f.Defective && !f.Unattributed, anyDefect, f.RejectedElsewhere, known.before || r.Reject, known.after || rejects}
 		}
 		return err
 	})
@@ -161,12 +161,13 @@ func (t *tuning) totals() []part.TunedLine {
 		line := t.lines[id]
 		line.Line, line.Unlike = shortName(id), line.worstPass >= line.bestReject
 		for _, p := range line.parts {
-			if !p.defective {
+			if p.good {
 				line.Good.Count(p.before, p.after)
-				continue
 			}
-			line.Stopped.Count(p.before || p.rejectedElsewhere, p.after || p.rejectedElsewhere)
-			if !p.unattributed {
+			if p.anyDefect {
+				line.Stopped.Count(p.before || p.rejectedElsewhere, p.after || p.rejectedElsewhere)
+			}
+			if p.ownDefect {
 				line.Defective.Count(p.before, p.after)
 			}
 		}

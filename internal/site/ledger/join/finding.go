@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -43,13 +44,22 @@ func (p Part) finding(id string) (_ part.Finding, labelled bool) {
 	return f, len(first.live) > 0
 }
 
-// FindingOn returns what the labels say of a record's part, to its model. labelled is false if they say nothing.
-func (l *Line) FindingOn(r *part.Record) (f part.Finding, labelled bool, _ error) {
+// FindingOn returns what the labels say of a record's part to its model, with no Labels if that is nothing sure, and whether
+// they show a defect in any model's view.
+func (l *Line) FindingOn(r *part.Record) (own part.Finding, defective bool, _ error) {
 	v := l.open(part.NormalID(r.ID))
-	if p := v.find(r.Time.UnixMilli()); p != nil {
-		f, labelled = new(p.counted()).shareOf(r.Model, v.id).finding(v.id)
+	p := cmp.Or(v.find(r.Time.UnixMilli()), &Part{}).counted()
+	for _, model := range p.appendModels(nil) {
+		f, labelled := p.shareOf(model, v.id).finding(v.id)
+		if !labelled || f.Disputed {
+			f.Labels, f.Defective = 0, false
+		}
+		if model == r.Model {
+			own = f
+		}
+		defective = defective || f.Defective
 	}
-	return f, labelled && !f.Disputed, v.err
+	return own, defective, v.err
 }
 
 // Recall is Place for a label whose part the store no longer has, given the last findings of some parts with its id. It also

@@ -47,7 +47,7 @@ func (p Part) labelledFor(name string) *Part {
 
 // shareOf returns the part as one model is counted on it.
 func (p *Part) shareOf(model fleet.ModelName, id string) Part {
-	shared := slices.ContainsFunc(p.verdicts, func(v verdict) bool { return v.model != model })
+	shared := p.judgedByOthers(model)
 	if !shared && !slices.ContainsFunc(p.labels, func(e part.Entry) bool { return e.Model != "" }) {
 		return *p
 	}
@@ -67,20 +67,60 @@ func (p *Part) shareOf(model fleet.ModelName, id string) Part {
 	return share
 }
 
-// labelsFor returns the labels that decide for a model. Those that name it go before those on the whole part, unless one
-// of these corrects them. unattributed says that they find a defect which may be another model's.
+// speaksOf reports whether a label on the whole part says something of the model's view.
+func speaksOf(e *part.Entry, model fleet.ModelName, shared bool) bool {
+	return !shared || !e.Defective || slices.Contains(e.Owners, model)
+}
+
+// ownLabels returns the part with the labels that name the model, less those that a correction of the whole part has ended.
+// corrected says that such a correction stands, so that only another correction can count.
+func (p *Part) ownLabels(model fleet.ModelName) (own *Part, corrected bool) {
+	shared := p.judgedByOthers(model)
+	speaks := func(e *part.Entry) bool { return speaksOf(e, model, shared) }
+	corrections := only(p.labelledFor("").labels, isCorrection)
+	live, _ := latest(corrections)
+	own, corrected = p.labelledFor(model.String()), len(only(live, speaks)) > 0
+	own.labels = only(own.labels, func(e *part.Entry) bool {
+		replaced := slices.ContainsFunc(corrections, func(c part.Entry) bool { return speaks(&c) && after(&c, e) })
+		return e.SecondLook || !replaced && (e.Correction || !corrected)
+	})
+	return own, corrected
+}
+
+// rivalsOf returns the part with the labels that a new one may repeat or contradict.
+func (p *Part) rivalsOf(sent *part.Entry) *Part {
+	model, _ := fleet.ParseModelName(sent.Model) // the ledger refuses a name that is none
+	own, corrected := p.ownLabels(model)
+	if first, _ := own.outcomes(); sent.Model == "" || corrected && len(first.live) == 0 && !sent.Correction && !sent.SecondLook {
+		return p.labelledFor("")
+	}
+	return own
+}
+
+// disputedFor reports whether the labels that name the model, or none, are at odds and still leave some model without one.
+func (p *Part) disputedFor(name, id string) bool {
+	undecided := func(model fleet.ModelName) bool { return p.shareOf(model, id).Disputed() }
+	return p.labelledFor(name).Disputed() && slices.ContainsFunc(p.appendModels(nil), undecided)
+}
+
+// labelsFor returns the labels that decide for a model: its own, or else those on the whole part. unattributed says that they
+// find a defect which may be another model's.
 func (p *Part) labelsFor(model fleet.ModelName, shared bool) (_ []part.Entry, unattributed bool) {
-	own, whole := p.labelledFor(model.String()), p.labelledFor("")
+	own, _ := p.ownLabels(model)
+	whole := p.labelledFor("")
 	ownFirst, ownSecond := own.outcomes()
 	wholeFirst, wholeSecond := whole.outcomes()
-	owned := slices.ContainsFunc(whole.labels, func(e part.Entry) bool { return e.Class == wholeFirst.class && slices.Contains(e.Owners, model) })
-	unattributed = shared && wholeFirst.settled() && wholeFirst.defective && !owned
-	corrects := slices.ContainsFunc(wholeFirst.live, func(e part.Entry) bool {
-		return e.Correction && !slices.ContainsFunc(ownFirst.live, func(earlier part.Entry) bool { return !after(&e, &earlier) })
-	})
 	first, stands := whole, wholeFirst
-	if len(ownFirst.live) > 0 && (unattributed || !corrects) {
-		first, stands, unattributed = own, ownFirst, false
+	if len(ownFirst.live) > 0 {
+		first, stands = own, ownFirst
+	} else if shared && wholeFirst.settled() && wholeFirst.defective {
+		class := whole.classOf(model, wholeFirst)
+		unattributed = class == ""
+		for i := range whole.labels {
+			if e := &whole.labels[i]; e.Defective && !unattributed {
+				e.Class = class
+			}
+		}
 	}
 	// A second look that finds a defect somewhere on the part says nothing against a good view of it.
 	second := whole
@@ -90,6 +130,22 @@ func (p *Part) labelsFor(model fleet.ModelName, shared bool) (_ []part.Entry, un
 	return slices.Concat(
 		only(first.labels, func(e *part.Entry) bool { return !e.SecondLook }),
 		only(second.labels, func(e *part.Entry) bool { return e.SecondLook })), unattributed
+}
+
+// classOf returns the class of a defective part's defect that is the model's, or "". A part may have one for each model.
+func (p *Part) classOf(model fleet.ModelName, stands outcome) (class string) {
+	for i := range p.labels {
+		e := &p.labels[i]
+		replaced := slices.ContainsFunc(stands.live, func(c part.Entry) bool { return c.Correction && after(&c, e) })
+		if !replaced && !e.SecondLook && slices.Contains(e.Owners, model) {
+			class = max(class, e.Class)
+		}
+	}
+	return class
+}
+
+func (p *Part) judgedByOthers(than fleet.ModelName) bool {
+	return slices.ContainsFunc(p.verdicts, func(v verdict) bool { return v.model != than })
 }
 
 func (j judgement) rejected() bool { return j.candidate == gate.Reject || j.incumbent == gate.Reject }

@@ -41,6 +41,8 @@ func TestEachModelIsCountedOnItsShareOfAPartsLabels(t *testing.T) {
 	look := func(e part.Entry) part.Entry { e.SecondLook = true; return e }
 	burr := label("", true)
 	burr.Class, burr.Owners = "burr", []fleet.ModelName{"bore"}
+	crack := label("", true)
+	crack.Class, crack.Owners = "crack", []fleet.ModelName{"top"}
 	for name, c := range map[string]struct {
 		labels []part.Entry
 		// want has the label and the second look of top, and then of bore.
@@ -49,6 +51,9 @@ func TestEachModelIsCountedOnItsShareOfAPartsLabels(t *testing.T) {
 		"a good part":                     {[]part.Entry{label("", false)}, [4]gate.Label{good, none, good}},
 		"a defect somewhere":              {[]part.Entry{label("", true), look(label("", true))}, [4]gate.Label{}},
 		"a class of one model":            {[]part.Entry{burr, look(label("", true))}, [4]gate.Label{none, none, bad, bad}},
+		"a defect for each":               {[]part.Entry{burr, crack}, [4]gate.Label{bad, none, bad}},
+		"a class that is corrected":       {[]part.Entry{burr, correction(crack)}, [4]gate.Label{bad}},
+		"corrected twice":                 {[]part.Entry{label("top", true), correction(label("", false)), correction(burr)}, [4]gate.Label{none, none, bad}},
 		"one label for each":              {[]part.Entry{label("top", true), label("bore", false)}, [4]gate.Label{bad, none, good}},
 		"a defect, and then whose it is":  {[]part.Entry{label("", true), label("top", true)}, [4]gate.Label{bad}},
 		"good but for one model":          {[]part.Entry{label("top", true), label("", false)}, [4]gate.Label{bad, none, good}},
@@ -108,5 +113,36 @@ func TestAFirstTrayThroughEightModelsIsNoCounter(t *testing.T) {
 				t.Fatalf("station %d overran the id %d", station, id)
 			}
 		}
+	}
+}
+
+func TestAModelsLabelThatComesAgainUndoesNoCorrectionOfThePart(t *testing.T) {
+	s := newShares()
+	s.pass(t, 0, "top")
+	s.pass(t, 1, "bore")
+	s.take(t, part.Label{Part: "1", Model: "top", Defective: true}, minute(1))
+	s.take(t, part.Label{Part: "1", Correction: true}, minute(2))
+	for _, defective := range []bool{true, false} {
+		if placed := s.take(t, part.Label{Part: "1", Model: "top", Defective: defective}, minute(3)); placed.New || placed.Contradicted != defective {
+			t.Errorf("got %+v", placed)
+		}
+	}
+}
+
+// The two labels are of one run, which was put back with its memory between them.
+func TestADisputeOverAPartEndsOnceEachModelHasItsSecondLook(t *testing.T) {
+	s := newShares()
+	s.pass(t, 0, "top")
+	s.pass(t, 1, "bore")
+	whole := part.Label{Part: "1", Line: "l01", Judged: start}
+	good := s.place(t, part.Entry{Label: whole}).Entry
+	whole.Defective = true
+	s.store(t, s.place(t, part.Entry{Label: whole}).Entry)
+	s.store(t, good)
+	for _, model := range []string{"top", "bore", ""} {
+		if disputed, err := s.Disputed(whole); disputed != (model != "") || err != nil {
+			t.Errorf("before the second look for %q, disputed is %t: %v", model, disputed, err)
+		}
+		s.take(t, part.Label{Part: "1", Model: model, SecondLook: true}, minute(1))
 	}
 }

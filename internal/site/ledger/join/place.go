@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
 )
 
@@ -58,9 +59,11 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	if p.has(judged) {
 		sent.Match = part.Exact
 	}
-	placed := follow(sent, judged != 0, p.labelledFor(sent.Model), slices.Concat(p.labels, unbound))
+	placed := follow(sent, judged != 0, p.rivalsOf(&sent), slices.Concat(p.labels, unbound))
+	placed.Disputed = placed.Disputed && (sent.SecondLook || p.disputedFor(sent.Model, v.id))
 	if models := p.appendModels(nil); len(models) == 1 && sent.Model == "" { // it gives way to one that names the part's only model
-		placed.Contradicted = placed.Contradicted || contradicts(standing(p.labelledFor(models[0].String()).labels, sent.SecondLook), &sent)
+		own, _ := p.ownLabels(models[0])
+		placed.Contradicted = placed.Contradicted || contradicts(standing(own.labels, sent.SecondLook), &sent)
 	}
 	placed.Part, placed.Exact = *p, sent.Match == part.Exact
 	return placed, v.err
@@ -70,7 +73,7 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 func (l *Line) Disputed(bound part.Label) (bool, error) {
 	v := l.open(part.NormalID(bound.Part))
 	p := v.find(bound.JudgedMilli())
-	return p != nil && p.labelledFor(bound.Model).Disputed(), v.err
+	return p != nil && p.disputedFor(bound.Model, v.id), v.err
 }
 
 // partMeant returns the part for a sender's time, which may be zero. With neither a part nor a doubt, the label is to wait.
@@ -214,5 +217,6 @@ func (p *Part) repeated(sent *part.Entry, dated bool, stands outcome) (_ part.En
 	}
 	first := stands.live[0]
 	addsClass := sent.Class != "" && stands.class == "" && !first.Correction && (stands.defective || stands.disputed)
-	return first, !addsClass && reliable(&first)
+	addsDefect := stands.defective && sent.Model == "" && slices.ContainsFunc(sent.Owners, func(m fleet.ModelName) bool { return p.classOf(m, stands) == "" })
+	return first, !addsClass && !addsDefect && reliable(&first)
 }

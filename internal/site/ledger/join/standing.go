@@ -19,10 +19,12 @@ const (
 // after reports whether x was taken by an agent that had y.
 func after(x, y *part.Entry) bool {
 	a, b := x.Original().ID, y.Original().ID
-	switch a.Origin {
-	case 0:
+	// Labels that met at their part name each other, unless their agent was put back with its memory between them.
+	met := x.Binds == nil && y.Binds == nil && x.Match != part.Unbound && y.Match != part.Unbound
+	switch {
+	case a.Origin == 0:
 		return legacyAfter(x, y)
-	case b.Origin:
+	case a.Origin == b.Origin && !met:
 		return a.Number > b.Number
 	}
 	return slices.ContainsFunc(x.After, func(id part.EntryID) bool {
