@@ -84,3 +84,10 @@ The last took 8.4 s with a patch for each name, since each copied the records of
 
 A node of release 3 answers 404 for any name but `inspect`, and its agent stocks no other. So a line may first list names only when
 each of its enrolled nodes and its plant's agents has said that it serves them. An agent of release 3 drops that field from its nodes' reports.
+
+## Small changes
+
+A version that changed one line's threshold took the usual canaries, on which it was the old version and so passed. HQ now keeps each version's digest without its overrides, and a hash of each override.
+The other way was for `model tune` to record its scope, which would miss a folder that a person has edited, and an override that was taken away. Stores already copy the chunks that they hold, so `model tune` is only a download, an edit and a publish.
+
+An emergency ends with its rollout. If its late offers kept it, a line that was cut off could change in another freeze, months later.

@@ -69,7 +69,8 @@ type FleetRequest struct {
 // StartRequest starts a rollout.
 type StartRequest struct {
 	Options
-	File File `json:"file"`
+	Emergency bool `json:"emergency,omitempty" doc:"Go on outside change windows and in a freeze. It needs a reason, and waives no gate."`
+	File      File `json:"file"`
 }
 
 // ExcuseRequest frees nodes from being required.

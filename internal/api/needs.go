@@ -1,6 +1,8 @@
 package api
 
 import (
+	"maps"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
@@ -24,4 +26,19 @@ type ModelNeeds struct {
 	Weights plan.Digest `json:"weights,omitzero"`
 	// Thresholds lists the plants and lines that have a threshold of their own.
 	Thresholds []fleet.Scope `json:"thresholds,omitempty"`
+	Tuning     Tuning        `json:"tuning,omitzero"`
+}
+
+// Tuning tells where two versions that differ only in their overrides can give different verdicts.
+type Tuning struct {
+	// Base is the digest that the model has without its overrides. It is zero for one that has no thresholds.
+	Base plan.Digest `json:"base"`
+	// Overrides has a hash of each.
+	Overrides map[fleet.Scope]string `json:"overrides,omitempty"`
+}
+
+// Spares reports whether the two differ in their overrides alone, and in none that applies to the line.
+func (t Tuning) Spares(other Tuning, line fleet.LineID) bool {
+	same := func(scope fleet.Scope) bool { return t.Overrides[scope] == other.Overrides[scope] }
+	return t.Base == other.Base && same(fleet.Scope(line)) && same(fleet.Scope(line.Plant())) && !maps.Equal(t.Overrides, other.Overrides)
 }

@@ -128,6 +128,8 @@ type RolloutStatus struct {
 	NeedsPerson string `json:"needs_person,omitempty"`
 	// WindowOpens is the next opening of a change window that the current wave, or else the next, must wait for.
 	WindowOpens time.Time `json:"window_opens,omitzero"`
+	// Emergency says that no change window or freeze holds it.
+	Emergency bool `json:"emergency,omitempty"`
 	// NeedsApproval says that the next wave waits for a person.
 	NeedsApproval bool          `json:"needs_approval,omitempty"`
 	Waves         []WaveStatus  `json:"waves"`

@@ -26,8 +26,8 @@ import (
 )
 
 func (a *app) modelCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "model", Short: "Publish, list, download and delete model versions", SuggestFor: []string{"publish"}}
-	cmd.AddCommand(a.modelPublishCommand(), a.modelListCommand(), a.modelShowCommand(), a.modelGetCommand(), a.modelDeleteCommand())
+	cmd := &cobra.Command{Use: "model", Short: "Publish, tune, list, download and delete model versions", SuggestFor: []string{"publish"}}
+	cmd.AddCommand(a.modelPublishCommand(), a.modelTuneCommand(), a.modelListCommand(), a.modelShowCommand(), a.modelGetCommand(), a.modelDeleteCommand())
 	return cmd
 }
 

@@ -55,12 +55,13 @@ func (a *app) rolloutStartCommand() *cobra.Command {
 		Args: arguments(1, 1),
 	}
 	options := changeFlags(cmd, false)
+	emergency := cmd.Flags().Bool("emergency", false, "go on outside change windows and in a freeze; needs --reason, and waives no gate")
 	cmd.RunE = a.atHQ(func(ctx context.Context, hq *hqclient.Client, args []string) error {
 		file, err := readRolloutFile(args[0])
 		if err != nil {
 			return err
 		}
-		return a.showChange(hq.Start(ctx, file, options()))
+		return a.showChange(hq.StartAs(ctx, api.StartRequest{Options: options(), File: file, Emergency: *emergency}))
 	})
 	return cmd
 }

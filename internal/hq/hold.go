@@ -138,7 +138,7 @@ func (s *server) sweep(ctx context.Context) error {
 			slog.Error("cannot remove old models", "error", err)
 		}
 		if t, _ := s.leading(); t != nil && s.machine.state().Upgraded() {
-			weights := rollout.NoteWeights{Weights: s.shelf.unnotedWeights(s.machine.state())}
+			weights := s.shelf.unnotedWeights(s.machine.state())
 			bounded, cancel := context.WithTimeout(ctx, api.Patience)
 			_, _ = s.commit(bounded, proposal{Request: rollout.Request{By: api.ByGate, Command: weights}}) // the next sweep tries again
 			cancel()
@@ -148,15 +148,15 @@ func (s *server) sweep(ctx context.Context) error {
 }
 
 // unnotedWeights returns those of the stored models whose records, from an earlier release, have none.
-func (s *shelf) unnotedWeights(state *rollout.State) map[plan.Version]plan.Digest {
-	weights := map[plan.Version]plan.Digest{}
+func (s *shelf) unnotedWeights(state *rollout.State) rollout.NoteWeights {
+	note := rollout.NoteWeights{Weights: map[plan.Version]plan.Digest{}, Tunings: map[plan.Version]api.Tuning{}}
 	for v, m := range state.Models {
 		if m.Needs.Weights == (plan.Digest{}) && s.store.Has(m.Digest) {
 			needs, _ := s.check(m.Bytes()) // one that fails today's checks stays without
-			weights[v] = needs.Weights
+			note.Weights[v], note.Tunings[v] = needs.Weights, needs.Tuning
 		}
 	}
-	return weights
+	return note
 }
 
 // lacking lists the versions whose bytes this replica should hold and does not.

@@ -236,8 +236,8 @@ func TestARollbackNamesTheSameWeightsInVersionsOfAnEarlierRelease(t *testing.T) 
 	}
 	do(rollout.ApplyFleet{File: must(fleet.Parse("fleet.yaml", []byte("plants: [{id: p1, lines: [{id: l1, nodes: 2}]}]"))), Initial: "tuned"})
 	entries := len(state.History)
-	do(rollout.NoteWeights{Weights: s.unnotedWeights(state)})
-	if len(state.History) != entries || len(s.unnotedWeights(state)) > 0 {
+	do(s.unnotedWeights(state))
+	if len(state.History) != entries || len(s.unnotedWeights(state).Weights) > 0 {
 		t.Errorf("the history has grown to %d entries, and %v lack their weights", len(state.History), s.unnotedWeights(state))
 	}
 	if details := do(rollout.Rollback{Version: "v1"}).Details; !strings.Contains(strings.Join(details, " "), "tuned has the same weights") {

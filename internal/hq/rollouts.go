@@ -137,6 +137,7 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	if err != nil {
 		return api.Result{}, err
 	}
+	spec.Emergency = in.Body.Emergency
 	unmet, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (tracker.Unmet, error) {
 		spec.Running = t.Running(state, spec.Version, now)
 		return t.Unmet(state, spec), nil

@@ -102,7 +102,12 @@ func (c *Client) Preview(ctx context.Context, file api.File) (api.Preview, error
 
 // Start starts a rollout.
 func (c *Client) Start(ctx context.Context, file api.File, o api.Options) (api.Result, error) {
-	return c.change(ctx, http.MethodPost, "/v1/rollouts", api.StartRequest{Options: o, File: file})
+	return c.StartAs(ctx, api.StartRequest{Options: o, File: file})
+}
+
+// StartAs is Start with the whole request.
+func (c *Client) StartAs(ctx context.Context, req api.StartRequest) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, "/v1/rollouts", req)
 }
 
 // Verb is a rollout command that takes only a version.

@@ -26,6 +26,8 @@ type Spec struct {
 	Gate   plan.Criteria `json:"gate"`
 	// ReinspectCap is max_reinspect_share, or zero for the default.
 	ReinspectCap float64 `json:"max_reinspect_share,omitempty"`
+	// Emergency lets the rollout go on outside change windows and in a freeze. It comes from the command, and no file can set it.
+	Emergency bool `json:"emergency,omitempty"`
 	// ByPublisher says that the file comes from the role that may waive nothing.
 	ByPublisher bool `json:"-"`
 	// Running has those of the lines with several model names on which the version's is in use. allRun stands for all.

@@ -28,6 +28,9 @@ func (c Start) decide(d *draft) error {
 	if c.Spec.Gate.RelaxWhenScarce && !d.Upgraded() {
 		return refused("scarce_defects needs all of HQ upgraded")
 	}
+	if err := d.checkEmergency(c.Spec); err != nil {
+		return err
+	}
 	r, t, err := d.Prepare(c.Spec)
 	if err != nil {
 		return err
@@ -45,6 +48,7 @@ func (c Start) decide(d *draft) error {
 	if why := d.Waiver(c.Spec); why != "" {
 		d.detail("wave 1 waits for approval, since %s: another person must run kestrel rollout approve %s", why, v)
 	}
+	d.sayUnchanged(r)
 	if note := d.ParkedNote(r, t); note != "" {
 		d.detail("%s", note)
 	}
@@ -198,6 +202,9 @@ func (s *State) noCanary(r *Rollout) error {
 		return s.CheckScope(fleet.Everything)
 	}
 	if len(s.Fleet.Cover(l.wants)) == 0 {
+		if len(s.Fleet.Cover(l.unchanged)) > 0 {
+			return r.Spec.fault(at, "%s changes the threshold of no line that the rollout could take: check the scopes of its overrides", r.Version)
+		}
 		return r.Spec.fault(at, "every line is excepted, or already has %s as its good version", s.withTwins(r.Version))
 	}
 	if r.Spec.Gate.MinRecall == nil {

@@ -197,7 +197,7 @@ func (s *State) layout(r *Rollout) layout {
 // wants reports whether the rollout has anything to bring to the line.
 func (l layout) wants(line fleet.LineID) bool {
 	track := l.trackOn(line)
-	return !l.except.CoversLine(line) && (!l.hasFiles(l.Releases(track).Head()) || !l.hasFiles(l.Target(track)))
+	return !l.except.CoversLine(line) && !l.unchanged(line) && (!l.hasFiles(l.Releases(track).Head()) || !l.hasFiles(l.Target(track)))
 }
 
 // trackOn returns the line's track of the rollout's model name.

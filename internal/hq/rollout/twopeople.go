@@ -115,6 +115,8 @@ func (s *State) Waiver(spec Spec) string {
 		return ""
 	case spec.Gate.Loosened() != "":
 		return "the file loosens " + spec.Gate.Loosened()
+	case spec.Emergency:
+		return "it is an emergency, which opens windows and freezes"
 	case two && len(spec.Waves) > 0:
 		return "the file names its own waves"
 	case len(spec.Waves) > 0 && s.layout(&Rollout{Release: plan.Release{Version: spec.Version}, Spec: spec}).skipsCanaries():

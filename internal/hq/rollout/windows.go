@@ -54,6 +54,9 @@ type Opening struct {
 // Opening returns the rollout's next move at the given time. admitted has the plants that the gate would put into the next wave.
 func (s *State) Opening(r *Rollout, admitted []fleet.PlantID, wall time.Time) Opening {
 	o := Opening{Wave: r.Wave(), freeze: s.Frozen()}
+	if r.Spec.Emergency {
+		o.freeze = nil
+	}
 	t, last := s.Targets[r.Version], len(r.Spec.Waves)
 	// A plant may have been skipped or retired since it began to wait, or since the gate looked.
 	gone := func(id fleet.PlantID) bool {
@@ -74,7 +77,7 @@ func (s *State) Opening(r *Rollout, admitted []fleet.PlantID, wall time.Time) Op
 	}
 	for _, id := range plants {
 		at := s.Fleet.Plant(id).Calendar.Opens(wall)
-		if o.freeze == nil && at.Equal(wall) {
+		if o.freeze == nil && at.Equal(wall) || r.Spec.Emergency {
 			o.Open = append(o.Open, id)
 			continue
 		}
@@ -112,7 +115,7 @@ func (o Opening) String() string {
 func (d *draft) holdClosedPlants(v plan.Version) {
 	r := *d.Rollouts[v]
 	r.Waiting = without(d.Targets[v].ChangedBy(&d.Fleet.Fleet, r.Wave(), len(r.Spec.Waves)), func(id fleet.PlantID) bool {
-		return d.Fleet.Plant(id).Calendar.Opens(d.entry.Time).Equal(d.entry.Time)
+		return r.Spec.Emergency || d.Fleet.Plant(id).Calendar.Opens(d.entry.Time).Equal(d.entry.Time)
 	})
 	if len(r.Waiting) > 0 {
 		d.save(&r)
@@ -147,6 +150,19 @@ func (c OpenPlants) decide(d *draft) error {
 	return nil
 }
 
+func (d *draft) checkEmergency(spec Spec) error {
+	switch {
+	case !spec.Emergency:
+		return nil
+	case spec.ByPublisher:
+		return refused("--emergency needs the role operator, which could end a freeze too")
+	case !d.Upgraded():
+		return refused("--emergency needs all of HQ upgraded")
+	}
+	d.detail("it is an emergency: no change window or freeze holds it, and every gate does")
+	return d.needReason()
+}
+
 // Frozen returns the freeze that is in force, or nil.
 func (s *State) Frozen() *api.Freeze {
 	if s.Freeze == nil || s.Freeze.By == "" {
@@ -167,7 +183,9 @@ func (Freeze) decide(d *draft) error {
 		d.put(Patch{Freeze: &api.Freeze{By: d.entry.By, Reason: d.entry.Reason, Since: d.entry.Time}})
 	}
 	for _, r := range d.Active() {
-		if r.Wave() > 0 {
+		if r.Spec.Emergency {
+			d.detail("the rollout of %s is an emergency, and goes on: pause it if it must not", r.Version)
+		} else if r.Wave() > 0 {
 			d.detail("the lines that have %s keep it: cancel its rollout to take it off them", r.Version)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
@@ -246,13 +247,16 @@ func (d *draft) buryWithdrawals(names []plan.Version, files plan.Withdrawals, wh
 }
 
 // NoteWeights completes the records of versions from before release 4.
-type NoteWeights struct{ Weights map[plan.Version]plan.Digest }
+type NoteWeights struct {
+	Weights map[plan.Version]plan.Digest
+	Tunings map[plan.Version]api.Tuning
+}
 
 func (c NoteWeights) decide(d *draft) error { //nolint:unparam // Command needs the result
 	d.unrecorded = true
 	for _, v := range slices.Sorted(maps.Keys(c.Weights)) {
 		if m, known := d.Models[v]; known && m.Needs.Weights != c.Weights[v] {
-			m.Needs.Weights = c.Weights[v]
+			m.Needs.Weights, m.Needs.Tuning = c.Weights[v], c.Tunings[v]
 			d.saveModel(m)
 		}
 	}

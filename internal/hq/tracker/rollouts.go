@@ -42,7 +42,7 @@ func (t *Tracker) rollouts(s *rollout.State, now time.Duration) []api.RolloutSta
 func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duration) api.RolloutStatus {
 	view := api.RolloutStatus{
 		Version: r.Version, Model: s.NameOf(r.Version), State: r.Phase, Wave: max(1, r.Wave()), Reason: r.Why,
-		Excused: r.Excused, Skipped: r.Skipped, Except: r.Spec.Except, Epoch: r.Since, Started: r.Started, Ended: r.Ended,
+		Emergency: r.Spec.Emergency, Excused: r.Excused, Skipped: r.Skipped, Except: r.Spec.Except, Epoch: r.Since, Started: r.Started, Ended: r.Ended,
 	}
 	promoted := s.Promoted(r)
 	for i, w := range r.Spec.Waves {

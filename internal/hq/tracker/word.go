@@ -52,7 +52,7 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			offer = r.Release
 			if !admits(r) {
 				w.withheld[r.Version] = health.Unconfirmed
-			} else if live(s, r, line.ID) || closed == "" {
+			} else if live(s, r, line.ID) || closed == "" || r.Spec.Emergency {
 				weigh(offer, paused(r, closed))
 			}
 		case due:
@@ -109,6 +109,9 @@ func (t *Tracker) closed(s *rollout.State, p *fleet.Plant, now time.Duration) he
 func paused(r *rollout.Rollout, closed health.Cause) health.Cause {
 	if r.Phase == api.Paused {
 		return health.WaitingForResume
+	}
+	if r.Spec.Emergency {
+		return ""
 	}
 	return closed
 }

@@ -29,8 +29,6 @@ type Memory struct {
 	fence.Memory
 	// Known lists the versions that recent plans have named. No other name may leave the plant.
 	Known []plan.Version `json:"known,omitempty"`
-	// Dropped lists the model names that a line has had and has no longer, which may leave it too.
-	Dropped []fleet.ModelName `json:"dropped,omitempty"`
 	// Audit has the plant's latest decisions, settled or not, oldest first.
 	Audit    []plan.Decision `json:"audit,omitempty"`
 	auditSum uint64
@@ -116,7 +114,6 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	}
 	a.noteSettled(standing.Without(a.memory.Orders.IDs()))
 	a.noteCancelled(last, p)
-	a.noteDropped(last, p)
 	a.countCopies()
 	a.taken = now
 	known := slices.DeleteFunc(slices.Clone(a.memory.Known), func(v plan.Version) bool { _, again := p.Models[v]; return again })
@@ -125,19 +122,6 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	a.recallWithdrawals()
 	a.nameTwins()
 	a.changed()
-}
-
-func (a *Agent) noteDropped(last, p *plan.Plan) {
-	if last == nil || last.SameRoster(p) {
-		return
-	}
-	for _, line := range last.Lines {
-		for _, model := range line.Models {
-			if now := p.Line(line.ID); now != nil && !now.Lists(model) && !slices.Contains(a.memory.Dropped, model) {
-				a.memory.Dropped = append(slices.Clip(a.memory.Dropped), model)
-			}
-		}
-	}
 }
 
 func (a *Agent) changed() {

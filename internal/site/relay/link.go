@@ -247,14 +247,16 @@ func (a *Agent) clean(line fleet.Line, r health.Node, counted health.Beacon) hea
 		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted,
 		Cloned: r.Cloned, CopiedAt: r.CopiedAt, Unsaved: r.Unsaved, Holds: a.allKnown(r.Holds), ServesNames: r.ServesNames,
 	}
-	for _, t := range r.AllTracks() {
-		// A name that has left the line must still show while it serves.
-		if t.Model == "" || line.Lists(t.Model) || slices.Contains(a.memory.Dropped, t.Model) {
-			c.SetTrack(a.cleanTrack(t))
-		}
-	}
 	if r.Withdrawn != nil {
 		c.Withdrawn = append([]plan.Version{}, a.allKnown(r.Withdrawn)...)
+	}
+	for _, t := range r.AllTracks() {
+		if t.Model == "" || line.Lists(t.Model) {
+			c.SetTrack(a.cleanTrack(t))
+		} else if t.Serving != "" {
+			// HQ cannot see what it serves under a name that has left the line, so it confirms no rollback.
+			c.Withdrawn = []plan.Version{}
+		}
 	}
 	if r.Build.Valid() && r.Runners.Valid() {
 		c.Build, c.Runners = r.Build, r.Runners

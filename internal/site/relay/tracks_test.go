@@ -80,3 +80,11 @@ func TestAVersionThatHQHasLostHoldsUpNoOtherName(t *testing.T) {
 		t.Errorf("the agent has tried %v", tried)
 	}
 }
+
+func TestANodeThatServesANameWhichHasLeftItsLineConfirmsNoRollback(t *testing.T) {
+	a, report := withNames(), health.Node{Withdrawn: []plan.Version{"a1"}}
+	report.SetTrack(health.Track{Model: "a", Serving: "a1"})
+	if got := a.clean(fleet.Line{}, report, 0); got.Withdrawn == nil || len(got.Withdrawn) > 0 {
+		t.Errorf("HQ is told %+v", got)
+	}
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
+	"kestrel/internal/fleet"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+)
+
+func (a *app) modelTuneCommand() *cobra.Command {
+	var version versionFlag
+	var threshold float64
+	cmd := &cobra.Command{
+		Use:   "tune VERSION --version NEW --reject-above SCORE",
+		Short: "Publish a version again with another threshold",
+		Long: `Publishes a version with the same weights and another threshold. Plants that have the weights fetch only its model.json.
+With --on, its default waves take only the lines whose verdicts can change. 'kestrel plant tune' shows what it would have done.`,
+		Example: "  kestrel model tune v2 --version v2b --on p01/l01 --reject-above 0.45",
+		Args:    arguments(1, 1),
+	}
+	cmd.Flags().Var(&version, "version", "the new version's name (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired("version"))
+	on := cmd.Flags().StringSlice("on", nil, "only these plants and `lines`; otherwise all that have no threshold of their own")
+	cmd.Flags().Float64Var(&threshold, "reject-above", 0, "reject this `score` and any higher")
+	cmd.Flags().Float64Var(&threshold, "reject-below", 0, "reject this `score` and any lower")
+	cmd.MarkFlagsOneRequired("reject-above", "reject-below")
+	cmd.MarkFlagsMutuallyExclusive("reject-above", "reject-below")
+	options := changeFlags(cmd, false)
+	cmd.RunE = a.onVersion(func(ctx context.Context, hq *hqclient.Client, from plan.Version, _ []string) error {
+		field := "reject_above"
+		if cmd.Flags().Changed("reject-below") {
+			field = "reject_below"
+		}
+		if len(*on) == 0 && cmd.Flags().Changed("on") {
+			return badInput(errors.New("--on names no plant or line"))
+		}
+		scopes, err := tunedScopes(ctx, hq, *on)
+		if err != nil {
+			return err
+		}
+		return a.showChange(a.republishEdited(ctx, hq, from, version.Version, options(), func(dir string) error {
+			return runtime.Tune(dir, scopes, field, threshold)
+		}))
+	})
+	return cmd
+}
+
+// tunedScopes checks that the fleet has each, since a slip would take a version's name for ever.
+func tunedScopes(ctx context.Context, hq *hqclient.Client, texts []string) (scopes []fleet.Scope, _ error) {
+	for _, text := range texts {
+		scope, err := fleet.ParseScope(text)
+		if err != nil || scope == fleet.Everything || scope.Kind() == "node" {
+			return nil, badInput(fmt.Errorf("--on takes PLANT or PLANT/LINE, and not %.80q", text))
+		}
+		if _, err := hq.Status(ctx, scope); err != nil {
+			return nil, err
+		}
+		scopes = append(scopes, scope)
+	}
+	return scopes, nil
+}
+
+func (a *app) republishEdited(ctx context.Context, hq *hqclient.Client, from, v plan.Version, o api.Options, edit func(dir string) error) (none api.Result, _ error) {
+	m, err := hq.Model(ctx, from)
+	if err != nil {
+		return none, err
+	}
+	if m.Withdrawn && strings.TrimSpace(o.Reason) == "" {
+		return none, badInput(fmt.Errorf("%s was rolled back: if only its threshold was at fault, say so with --reason", from))
+	}
+	scratch, err := os.MkdirTemp("", "kestrel-model-")
+	if err != nil {
+		return none, exitWith(exitFailed, err)
+	}
+	defer os.RemoveAll(scratch)
+	dir := filepath.Join(scratch, string(from))
+	if err := download(ctx, hq, m, dir); err != nil {
+		return none, err
+	}
+	if err := edit(dir); err != nil {
+		return none, badInput(fmt.Errorf("%s: %w", from, err))
+	}
+	return a.upload(ctx, hq, dir, v, api.PublishRequest{Options: o, Model: plan.Model{Name: m.Name}, Metadata: m.Metadata})
+}

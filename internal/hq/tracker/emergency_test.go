@@ -1,0 +1,47 @@
+package tracker
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/hq/rollout"
+)
+
+func TestAnEmergencyOpensWindowsAndFreezesForItsOwnRolloutOnly(t *testing.T) {
+	for name, closeFleet := range map[string]func(*works){
+		"freeze": func(h *works) { h.do(rollout.Freeze{}) },
+		"window": func(h *works) {
+			h.do(rollout.ApplyFleet{File: h.file(strings.Replace(worksFile, "id: p01,", "id: p01, time_zone: UTC, windows: ['Sat 10:00-11:00'],", 1))})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newWorks(t)
+			closeFleet(h)
+			h.runs("p01/l01", "a1", "b1")
+			urgent := h.spec("{version: a2, waves: [{on: '*'}]}")
+			urgent.Emergency = true
+			h.wantRefusal(rollout.Start{Spec: urgent}, "--reason")
+			h.do(rollout.Start{Spec: urgent})
+			h.do(rollout.Start{Spec: h.spec("{version: b2, waves: [{on: '*'}]}")})
+			h.report()
+			if h.wantOffers("p01/l01", "a2"); !slices.Contains(h.word.Word("p01/l01"), "a2") || h.s.Rollouts["a2"].Phase != api.Running {
+				t.Errorf("the rollout is %s, and the word is %+v", h.s.Rollouts["a2"].Phase, h.word)
+			}
+			h.promote("a2")
+		})
+	}
+}
+
+func TestNoPublisherAndUnderTwoPeopleNobodyAloneDeclaresAnEmergency(t *testing.T) {
+	h := newWorks(t)
+	h.runs("p01/l01", "a1")
+	urgent := h.spec("version: a2")
+	urgent.Emergency, urgent.ByPublisher = true, true
+	h.wantRefusal(rollout.Start{Spec: urgent}, "the role operator")
+	urgent.ByPublisher, h.s.Fleet.Settings.TwoPeople = false, true
+	h.do(rollout.Start{Spec: urgent})
+	h.wantOffers("p01/l01", "")
+	h.wantRefusal(rollout.Approve{Version: "a2"}, "another person")
+}

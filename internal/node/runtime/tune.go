@@ -1,0 +1,105 @@
+package runtime
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/modelstore"
+)
+
+type object = map[string]any
+
+// decodeSpec reads a model.json that has been checked. Its numbers keep their digits.
+func decodeSpec(text []byte) (top object, overrides []object, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	err = decoder.Decode(&top)
+	items, isList := top["overrides"].([]any)
+	if !isList {
+		items = []any{top["overrides"]}
+	}
+	for _, item := range items {
+		if override, ok := item.(object); ok {
+			overrides = append(overrides, override)
+		}
+	}
+	delete(top, "overrides")
+	return top, overrides, err
+}
+
+func scopeOf(override object) fleet.Scope { return fleet.Scope(fmt.Sprint(override["scope"])) }
+
+func tuningOf(files *modelstore.Upload, text []byte) (t api.Tuning, _ error) {
+	top, overrides, err := decodeSpec(text)
+	if err != nil {
+		return t, err
+	}
+	bare, _ := json.Marshal(top) // it was JSON
+	base, err := files.With(SpecFile, bare)
+	if err != nil {
+		return t, err
+	}
+	t.Base = base.Model.Digest
+	if len(overrides) > 0 {
+		t.Overrides = map[fleet.Scope]string{}
+	}
+	for _, override := range overrides {
+		encoded, _ := json.Marshal(override)
+		t.Overrides[scopeOf(override)] = fmt.Sprintf("%.8x", sha256.Sum256(encoded))
+	}
+	return t, nil
+}
+
+// Tune changes a threshold in the folder's model.json: for the scopes, or without any the model's own.
+// field is reject_above or reject_below. Gather checks the result.
+func Tune(dir string, scopes []fleet.Scope, field string, threshold float64) error {
+	path := filepath.Join(dir, SpecFile)
+	s, err := readSpec(path)
+	if err != nil {
+		return err
+	}
+	child, ok := s.(*childSpec)
+	if !ok {
+		return errors.New("a simulated model has no threshold")
+	}
+	if own := child.output.thresholdField(); own != field {
+		return fmt.Errorf("its model.json has %s, and not %s", own, field)
+	}
+	top, overrides, err := decodeSpec(child.text)
+	if err != nil {
+		return err
+	}
+	var places []object
+	if output, ok := top["output"].(object); ok && len(scopes) == 0 {
+		places = append(places, output)
+	}
+	for _, scope := range scopes {
+		i := slices.IndexFunc(overrides, func(o object) bool { return scopeOf(o) == scope })
+		if i < 0 {
+			i, overrides = len(overrides), append(overrides, object{"scope": scope})
+		}
+		places = append(places, overrides[i])
+	}
+	for _, place := range places {
+		if _, byClass := place[field].(object); byClass {
+			return errors.New("one number would replace its thresholds by class: change those in the model.json from 'kestrel model get', and publish that")
+		}
+		place[field] = threshold
+	}
+	if len(overrides) > 0 {
+		top["overrides"] = overrides
+	}
+	text, err := json.MarshalIndent(top, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
+}

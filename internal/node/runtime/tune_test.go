@@ -1,0 +1,56 @@
+package runtime
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/modelstore"
+)
+
+func TestTuningChangesOnlyTheThresholdThatItNames(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "v2")
+	if err := os.CopyFS(dir, os.DirFS("../../../examples/onnx/v2")); err != nil {
+		t.Fatal(err)
+	}
+	read := func() (api.Tuning, string) {
+		files, err := modelstore.Scan(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		needs, needsErr := Needs(files)
+		s, err := readSpec(filepath.Join(dir, SpecFile))
+		if err := errors.Join(needsErr, err); err != nil {
+			t.Fatal(err)
+		}
+		child := s.(*childSpec)
+		return needs.Tuning, fmt.Sprint(child.output.thresholdsOn("p01/l01/n1", child.overrides), child.output.thresholdsOn("p01/l02/n1", child.overrides))
+	}
+	before, _ := read()
+	for _, step := range []struct {
+		on        []fleet.Scope
+		threshold float64
+		want      string
+	}{
+		{nil, 0.6, "[0.6] [0.6] false false"},
+		{[]fleet.Scope{"p01/l01"}, 0.45, "[0.45] [0.6] false true"},
+		{[]fleet.Scope{"p01/l02"}, 0.4, "[0.45] [0.4] true false"},
+		{[]fleet.Scope{"p01/l01"}, 0.3, "[0.3] [0.4] false true"},
+	} {
+		if err := Tune(dir, step.on, "reject_above", step.threshold); err != nil {
+			t.Fatal(err)
+		}
+		after, thresholds := read()
+		if got := fmt.Sprint(thresholds, " ", after.Spares(before, "p01/l01"), after.Spares(before, "p01/l02")); got != step.want {
+			t.Errorf("%v on %v gives %s, want %s", step.threshold, step.on, got, step.want)
+		}
+		before = after
+	}
+	if err := Tune(dir, nil, "reject_below", 0.5); err == nil {
+		t.Error("tuning has turned the model's verdicts round")
+	}
+}
