@@ -42,8 +42,8 @@ func (l *Line) state() (_ api.LineState, silent bool) {
 		n := &l.Nodes[i]
 		if n.Known() {
 			judging = judging || n.Report.Parts == health.PartsJudged
-			failing = failing || n.Report.Parts == health.PartsUnjudged
-			serving = serving || n.Report.Serving != ""
+			failing = failing || !l.Parks && n.Report.Parts == health.PartsUnjudged
+			serving = serving || n.Report.Serving != "" || l.Parks && n.all().ServesAny()
 			parked = parked || l.Parks && n.Report.Track("").Parked()
 		}
 		built = built || !n.NotBuilt

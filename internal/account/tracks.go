@@ -93,14 +93,15 @@ func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Vers
 	l.Parks = true
 }
 
-// failingTrack returns a track that is asked for and gives no verdicts, or nil. A load for a changeover is no failure
-// while no part waits for it, and what a silent node last had loaded says nothing about the others.
+// failingTrack returns a track whose parts get no verdicts, or nil. One that is asked for and has no parts may only have been
+// prepared, so it counts only if it cannot load and no other is in use.
 func (l *Line) failingTrack() *Line {
+	inUse := slices.ContainsFunc(l.Tracks, func(t Line) bool { return t.InUse() })
 	for i := range l.Tracks {
 		t := &l.Tracks[i]
 		loads := t.some(func(r health.Track) bool { return r.Cause == health.Loading || r.Cause == health.Downloading })
 		asked := t.some(func(r health.Track) bool { return !r.Parked() })
-		if state := t.State(); state == api.LineStalled || state == api.LineStopped && asked && !loads {
+		if state := t.State(); state == api.LineStalled || state == api.LineStopped && asked && !loads && !inUse {
 			return t
 		}
 	}

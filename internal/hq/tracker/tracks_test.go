@@ -243,7 +243,12 @@ func TestStatusShowsEachNameThatIsNotParked(t *testing.T) {
 	}
 	h.tracks["p01/l01"][1] = health.Track{Model: "b", State: health.Pending, Cause: health.LoadFailed, About: "b1"}
 	h.report()
-	if stopped := h.status().Stopped; len(stopped) != 1 || !strings.HasPrefix(stopped[0].Reason, "model b: no node serves") {
+	if stopped := h.status().Stopped; len(stopped) > 0 {
+		t.Errorf("a name that is only prepared stops a line at work: %v", stopped)
+	}
+	h.tracks["p01/l01"][1].Parts = health.PartsUnjudged
+	h.report()
+	if stopped := h.status().Stopped; len(stopped) != 1 || !strings.HasPrefix(stopped[0].Reason, "model b: parts arrive") {
 		t.Errorf("one name that serves hides another that does not: %v", stopped)
 	}
 }
