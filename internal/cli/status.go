@@ -93,7 +93,7 @@ func essence(s api.Status) []string {
 		lines = append(lines, string(line.State))
 	}
 	for _, n := range s.Nodes {
-		lines = append(lines, strings.Join([]string{string(n.State), string(n.Version), words.Gist(n.Reason)}, " "))
+		lines = append(lines, strings.Join([]string{string(n.State), fmt.Sprint(n.Versions()), words.Gist(n.Reason)}, " "))
 	}
 	return lines
 }

@@ -18,7 +18,7 @@ func (o Out) Site(s api.SiteStatus) {
 	states, serving := map[health.State]int{}, map[fleet.LineID]float64{}
 	for _, n := range s.Nodes {
 		states[n.State]++
-		serving[n.ID.Line()] += Flag(n.State != health.Unknown && n.Version != "" && n.Cause != health.NoVerdicts)
+		serving[n.ID.Line()] += Flag(n.State != health.Unknown && (n.Version != "" && n.Cause != health.NoVerdicts || len(n.Models) > 0))
 	}
 	for _, line := range s.Lines {
 		switch {

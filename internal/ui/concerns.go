@@ -69,9 +69,10 @@ func Headline(a api.Account, palette *Palette) words.Note {
 			continue
 		}
 		working++
-		switch {
-		case n.State != health.Unknown && palette.looks[n.Version].Meaning == rolledBack:
-			withdrawn[n.Version] = true
+		versions := n.Versions()
+		switch i := slices.IndexFunc(versions, func(v plan.Version) bool { return palette.looks[v].Meaning == rolledBack }); {
+		case n.State != health.Unknown && i >= 0:
+			withdrawn[versions[i]] = true
 			exposed++
 		case n.Awaited:
 			awaited++

@@ -82,6 +82,9 @@ func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
 		if n.State != health.Unknown && n.Version != "" {
 			l = look{string(n.Version), strings.Trim(p.looks[n.Version].Meaning+", "+state, ", ")}
 		}
+		if n.Models != nil && l.name == string(n.Version) && p.looks[n.Version].Meaning != rolledBack {
+			l.name = "several models" // there may be thousands of versions
+		}
 		if _, listed := places[l]; !listed {
 			places[l], legend = len(legend), append(legend, Key{Marks: marks, Name: l.name, Meaning: l.meaning})
 		}
@@ -106,6 +109,8 @@ func (p *Palette) look(n api.NodeStatus) (_ []Mark, meaning string) {
 		return []Mark{{"unknown", slash}}, string(n.State)
 	case n.State == health.Refused:
 		return []Mark{{"refused", cross}}, string(n.State)
+	case n.Models != nil && n.Version == "" && n.State == health.Current:
+		return []Mark{{"resting", speck}}, "parked"
 	case len(version.Marks) == 0:
 		return []Mark{{"pending", dot}}, "not serving"
 	case n.State == health.Pending:

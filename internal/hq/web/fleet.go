@@ -76,6 +76,7 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 			withdrawn = append(withdrawn, r.Version)
 		}
 	}
+	o.Active = words.ByUrgency(o.Active)
 	for _, r := range s.Rollbacks {
 		withdrawn = append(withdrawn, r.Version)
 	}
@@ -169,7 +170,7 @@ func concerns(s api.Status, nodes []api.NodeStatus) []ui.Concern {
 		}
 	}
 	suspected, _ := words.Holds(s.Holds)
-	list = slices.Concat(list, ui.Obstacles(words.Wary, suspected), ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, slices.Concat(s.Unlisted, s.SecondKeys, words.Warnings(s.Account))),
+	list = slices.Concat(list, ui.Obstacles(words.Wary, suspected), ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, slices.Concat(s.Unlisted, s.SecondKeys, s.Unstocked, words.Warnings(s.Account))),
 		ui.Troubles(slices.DeleteFunc(notCurrent(nodes), words.ExplainedByPlant(s.Plants)), s.Account))
 	slices.SortStableFunc(list, func(a, b ui.Concern) int { return strings.Compare(string(a.Tone), string(b.Tone)) })
 	return append(ui.Alarms(s.Account), list...)
