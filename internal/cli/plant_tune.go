@@ -27,7 +27,8 @@ func (a *app) plantTuneCommand() *cobra.Command {
 		Use:   "tune VERSION --reject-above SCORE",
 		Short: "Show what another threshold would have done to last week's parts",
 		Long: `Holds the scores that the version gave in this plant against another threshold, and counts the rejects before and after:
-of all verdicts, and of the parts with labels. It changes nothing, and its figures stay in the plant.`,
+of all verdicts, and of the parts with labels. It changes nothing, and its figures stay in the plant.
+It exits with status 3 if records or labels may be missing.`,
 		Example: "  kestrel plant tune v2 --line l01 --reject-above 0.45",
 		Args:    arguments(1, 1),
 	}
@@ -64,10 +65,13 @@ of all verdicts, and of the parts with labels. It changes nothing, and its figur
 		for _, gap := range tuned.Gaps {
 			a.notef("gap: %s\n", gap)
 		}
-		if len(tuned.Lines) == 0 {
+		if len(tuned.Lines)+len(tuned.Gaps) == 0 {
 			return fmt.Errorf("the plant has no score that %s gave there since %s", t.Version, localTime(t.From))
 		}
-		return a.show(tuned, func(p *page) { drawTuned(p, tuned) })
+		if err := a.show(tuned, func(p *page) { drawTuned(p, tuned) }); err != nil || len(tuned.Gaps) == 0 {
+			return err
+		}
+		return outcomeUnknown(errors.New("the records have gaps, so the figures may lack verdicts or labels"))
 	})
 	return cmd
 }

@@ -17,6 +17,7 @@ func (j *Journal) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+part.PathFlush, rpc.Handle(j.flush))
 	mux.Handle("POST "+part.PathHold, rpc.Handle(j.hold))
+	mux.Handle("POST "+part.PathHoldForModels, rpc.Handle(j.hold))
 	return rpc.Only(mux, pki.Site)
 }
 

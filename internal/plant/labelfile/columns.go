@@ -1,6 +1,7 @@
 package labelfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -163,17 +164,22 @@ func (f *File) chooseColumns() error {
 			return err
 		}
 	}
-	if _, has := f.columns[Plant]; !has && slices.Contains(open, Plant) {
-		if err := f.checkNoPlants(); err != nil {
-			return err
-		}
+	missing := func(field Field) bool { _, has := f.columns[field]; return !has && slices.Contains(open, field) }
+	var doubts [2]error
+	if missing(Plant) {
+		doubts[0] = f.checkNoPlants()
+	}
+	if missing(Model) {
+		doubts[1] = f.checkNoModels()
+		// A file may have a column of results for each model.
+		f.options.Model = cmp.Or(f.options.Model, f.options.Known.model(f.name(f.columns[Result])))
 	}
 	// Under such a name stands either who looked, or what they found. No label needs it, so it is never asked for.
 	names := f.unused(func(i int) bool { return slices.Contains(inspectorNames, squash(f.header[i])) && !f.mayHoldResults(i) })
 	if slices.Contains(open, Inspector) && len(names) == 1 {
 		f.columns[Inspector] = names[0]
 	}
-	return nil
+	return cmp.Or(doubts[:]...)
 }
 
 // unused returns the columns that pass the test, and that no field has.
@@ -193,6 +199,19 @@ func (f *File) checkNoPlants() error {
 		answer(Plant.Flag(), f.name(found[0]), "%s has the plant", f.quote(found[0])),
 		answer(Plant.Flag(), "", "all rows are this plant's"),
 	}, "the column %s has %s in only some rows, so the others may be of other plants", f.quote(found[0]), own)
+}
+
+// checkNoModels asks about a column of any name that holds a model's. One model's good view must not count for the others.
+func (f *File) checkNoModels() error {
+	isModel := func(text string) bool { return f.options.Known.model(text) != "" }
+	found := f.unused(func(i int) bool { return slices.ContainsFunc(f.contents[i].commonest(), isModel) })
+	if len(found) == 0 {
+		return nil
+	}
+	return ask([]Answer{
+		answer(Model.Flag(), f.name(found[0]), "%s has the model whose view was inspected", f.quote(found[0])),
+		answer(Model.Flag(), "", "it is about something else"),
+	}, "the column %s names a model, so its rows may not be about whole parts", f.quote(found[0]))
 }
 
 func (f *File) choosePart() error {

@@ -78,18 +78,33 @@ func (f *File) readResult(value, class string) (defective bool, _ string, _ erro
 
 // readModel returns the plant's spelling. A column of that name may well have the product's model.
 func (f *File) readModel(cell string) (string, error) {
-	name, known := cmp.Or(cell, f.options.Model), f.options.Known.Models
-	if name == "" || slices.Contains(known, name) || len(known) == 0 && f.traced {
-		return name, nil
-	}
-	if i := slices.IndexFunc(known, func(model string) bool { return strings.EqualFold(model, name) }); i >= 0 {
-		return known[i], nil
+	name := cmp.Or(cell, f.options.Model)
+	if listed := f.options.Known.model(name); listed != "" || name == "" {
+		return listed, nil
 	}
 	const unknown = "no line of the plant lists a model %.40q"
 	if cell == "" {
 		return "", fmt.Errorf(unknown, name)
 	}
-	return "", ask([]Answer{answer(Model.Flag(), "", "the column %s names no inspection models", f.quote(f.columns[Model]))}, unknown, name)
+	if _, named := f.mapping.Columns[Model]; named || f.traced { // the agent knows whether such a model judged the part
+		return name, nil
+	}
+	column := f.columns[Model]
+	return "", ask([]Answer{
+		answer(Model.Flag(), "", "the column %s names no inspection models", f.quote(column)),
+		answer(Model.Flag(), f.name(column), "%.40q has left the fleet file since", name),
+	}, unknown, name)
+}
+
+// model returns the plant's spelling of a name that one of its lines lists, or "".
+func (k Known) model(name string) string {
+	if slices.Contains(k.Models, name) {
+		return name
+	}
+	if i := slices.IndexFunc(k.Models, func(model string) bool { return strings.EqualFold(model, name) }); i >= 0 {
+		return k.Models[i]
+	}
+	return ""
 }
 
 func (f *File) isThisPlant(name string) bool {

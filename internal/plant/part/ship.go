@@ -17,6 +17,9 @@ const (
 	PathFlush = "/journal/v1/flush"
 	// PathHold, on a node, takes Entries and answers once they are on its disk.
 	PathHold = "/journal/v1/hold"
+	// PathHoldForModels is the same, for entries that count for only some of a line's models. A node of release 3 would
+	// pass those on as labels of the whole part, and lacks this path.
+	PathHoldForModels = "/journal/v2/hold"
 )
 
 // MaxBoots is how many boots a node's journal may span. An agent remembers where it stands in that many.

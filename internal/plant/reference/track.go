@@ -16,8 +16,16 @@ func TrackName(line string, model fleet.ModelName) string {
 	if model == "" {
 		return line
 	}
-	return line + trackMark + string(model)
+	return FullTrackName(line, model)
 }
+
+// FullTrackName names the default model too.
+func FullTrackName(line string, model fleet.ModelName) string {
+	return line + trackMark + model.String()
+}
+
+// NamesModel reports whether the name has more than a line's.
+func NamesModel(name string) bool { return strings.Contains(name, trackMark) }
 
 // SplitTrack undoes TrackName. It does not check the names.
 func SplitTrack(name string) (line string, model fleet.ModelName) {

@@ -3,7 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
-	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -44,12 +44,15 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	holders := l.holders(p)
+	holders, onNode := l.holders(p), part.PathHold
+	if slices.ContainsFunc(labels, func(e part.Entry) bool { return e.Model != "" || len(e.Owners) > 0 }) {
+		onNode = part.PathHoldForModels
+	}
 	results := make(chan error, len(holders))
 	err := errors.New("no node has reported to this agent")
 	for asked, failed := 0, 0; failed < len(holders); {
 		if asked < len(holders) && ctx.Err() == nil {
-			addr, path := holders[asked], part.PathHold
+			addr, path := holders[asked], onNode
 			if asked < len(l.peers) {
 				path = pathCopy
 			}
@@ -70,7 +73,8 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 			failed++
 		}
 	}
-	return fmt.Errorf("neither another site agent nor a node took a second copy: %w", err)
+	// A holder's own status would tell the sender not to try again.
+	return rpc.Errorf(http.StatusServiceUnavailable, "neither another site agent nor a node took a second copy: %v", err)
 }
 
 func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Entries) (part.Saved, error) {

@@ -51,11 +51,15 @@ func (l *Ledger) serveTune(w http.ResponseWriter, r *http.Request) {
 		rpc.WriteError(w, err)
 		return
 	}
+	gaps := append([]part.Gap{}, records.account.Gaps...)
+	if l.neverCopied.Load() {
+		gaps = append(gaps, part.Gap{Cause: part.Uncopied})
+	}
 	// A week's records take minutes to read, so the status goes first. A failure then leaves the body empty.
 	w.Header().Set("Content-Type", "application/json")
 	err = errors.Join(http.NewResponseController(w).Flush(), l.noteLabelled(r.Context(), t), l.rescore(r.Context(), t, records))
 	if err == nil {
-		err = json.NewEncoder(w).Encode(part.Tuned{Lines: t.totals(), Gaps: append([]part.Gap{}, records.account.Gaps...)})
+		err = json.NewEncoder(w).Encode(part.Tuned{Lines: t.totals(), Gaps: gaps})
 	}
 	if err != nil && r.Context().Err() == nil {
 		slog.Warn("a trial of a threshold was cut short", "error", err)

@@ -26,10 +26,22 @@ type Query struct {
 // findLine returns the plan, and the name within the plant of the line whose references a person means. A line that has
 // left the fleet file keeps them. Its exact name means no other line even once they are removed, since a removal may be repeated.
 func (lib *Library) findLine(name string) (*plan.Plan, string, error) {
-	if p := lib.plan.Load(); p != nil && lib.hasHadReferences(withoutPlant(p, name)) {
-		return p, withoutPlant(p, name), nil
+	if p := lib.plan.Load(); p != nil {
+		short := withoutPlant(p, name)
+		if lib.hasHadReferences(short) && (reference.NamesModel(name) || ShownName(p, short) == short) {
+			return p, short, nil
+		}
 	}
 	return lib.findLineInAnyCase(name)
+}
+
+// ShownName returns what people call a track of the catalog. Where a line lists other models, its name alone must not mean
+// the default one, or a backup of "the line" would leave the others out.
+func ShownName(p *plan.Plan, name string) string {
+	if line := lineOf(p, name); line != nil && (line.Parks() || !line.Lists("")) {
+		return reference.FullTrackName(reference.SplitTrack(name))
+	}
+	return name
 }
 
 func withoutPlant(p *plan.Plan, name string) string {
@@ -54,23 +66,24 @@ func (lib *Library) findLineInAnyCase(name string) (*plan.Plan, string, error) {
 		return nil, "", errNoPlan
 	}
 	names, short := lib.lineNames(p), withoutPlant(p, name)
-	line, model := reference.SplitTrack(short)
-	var tracks []string
+	line, _ := reference.SplitTrack(short)
+	var tracks, shown []string
 	for _, l := range p.Lines {
 		if own := shortName(fleet.TrackID{Line: l.ID}); strings.EqualFold(own, line) {
 			for _, listed := range l.Names() {
-				tracks = append(tracks, reference.TrackName(own, listed))
+				track := reference.TrackName(own, listed)
+				tracks, shown = append(tracks, track), append(shown, ShownName(p, track))
 			}
 		}
 	}
 	all := slices.Concat(tracks, names)
 	switch i := slices.IndexFunc(all, func(known string) bool { return strings.EqualFold(known, short) }); {
-	case len(tracks) == 1 && model == "":
+	case len(tracks) == 1 && !reference.NamesModel(name):
 		return p, tracks[0], nil
-	case i >= 0:
+	case i >= 0 && (len(tracks) == 0 || reference.NamesModel(name)):
 		return p, all[i], nil
 	case len(tracks) > 0:
-		return nil, "", rpc.Errorf(http.StatusBadRequest, "each model of line %s has its own references: name one of %s", line, prose.List(tracks, 20))
+		return nil, "", rpc.Errorf(http.StatusBadRequest, "each model of line %s has its own references: name one of %s", line, prose.List(shown, 20))
 	}
 	return nil, "", rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q; its lines are %s", p.Plant, name, strings.Join(names, ", "))
 }
@@ -113,9 +126,10 @@ func (lib *Library) List(ctx context.Context, q Query) (reference.Listing, error
 		listing.Space = p.Site.References.OnAgent()
 	}
 	for _, name := range names {
-		listed := lib.listLine(name, q.MissedBy)
-		listing.Lines = append(listing.Lines, summarize(name, listed))
-		for _, r := range listed {
+		listed, shown := lib.listLine(name, q.MissedBy), ShownName(p, name)
+		listing.Lines = append(listing.Lines, summarize(shown, listed))
+		for i, r := range listed {
+			listed[i].Line = shown
 			if len(p.Site.Classes) == 0 && r.Class != "" && !slices.Contains(listing.Classes, r.Class) {
 				listing.Classes = append(slices.Clip(listing.Classes), r.Class)
 			}
@@ -221,7 +235,7 @@ func (lib *Library) Frame(ctx context.Context, lineName string, key reference.Ke
 
 // FrameOfPart returns a live part's images: from the library if it has been collected, and otherwise from its node.
 func (lib *Library) FrameOfPart(ctx context.Context, lineName string, wanted reference.Part) (reference.Frame, error) {
-	p, name, err := lib.findLine(reference.TrackName(lineName, wanted.Model))
+	p, name, err := lib.findLine(reference.FullTrackName(lineName, wanted.Model))
 	if err != nil {
 		return nil, err
 	}

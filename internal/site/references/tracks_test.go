@@ -33,3 +33,32 @@ func TestEachModelOfALineHasItsOwnReferences(t *testing.T) {
 		t.Errorf("the agent wants %v", a.wanted)
 	}
 }
+
+func TestALinesNameAloneMeansNoneOfItsSeveralModels(t *testing.T) {
+	a, _ := twoAgents(t)
+	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, uploads("a"))
+	must(t, err)
+	p := testPlan()
+	p.Lines[0].Models = []fleet.ModelName{"", "top"}
+	a.SetPlan(p)
+	_, listing := a.List(t.Context(), Query{Line: "l01"})
+	_, adding := a.Add(t.Context(), Import{Line: "L01", Defective: true}, uploads("b"))
+	for _, err := range []error{listing, adding} {
+		if err == nil || !strings.Contains(err.Error(), "l01@inspect, l01@top") {
+			t.Errorf("got %v", err)
+		}
+	}
+	got, err := a.List(t.Context(), Query{Line: "l01@inspect"})
+	if err != nil || len(got.References) != 1 || got.Lines[0].Line != "l01@inspect" {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	_, err = a.Frame(t.Context(), got.References[0].Line, got.References[0].Key)
+	must(t, err)
+
+	p = testPlan()
+	p.Lines[0].Models = []fleet.ModelName{"top"}
+	a.SetPlan(p)
+	if got, err := a.List(t.Context(), Query{Line: "l01"}); err != nil || got.Lines[0].Line != "l01@top" {
+		t.Errorf("once the default model has left, the line gives %+v, %v", got, err)
+	}
+}

@@ -56,7 +56,11 @@ func (w *Watcher) check(id *fleet.TrackID) error {
 	case id.Model == "" && !line.Parks():
 		id.Model = line.Names()[0]
 	case !line.Lists(id.Model):
-		return rpc.Errorf(http.StatusNotFound, "line %s has no model %.80q: name one of %s", id.Line, id.Model, prose.List(line.Names(), 20))
+		var names []string
+		for _, name := range line.Names() {
+			names = append(names, name.String())
+		}
+		return rpc.Errorf(http.StatusNotFound, "line %s has no model %.80q: name one of %s", id.Line, id.Model, prose.List(names, 20))
 	}
 	return nil
 }

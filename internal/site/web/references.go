@@ -46,7 +46,8 @@ func (p *pages) showReferences(v *ui.Visit, page referencesPage) (_ ui.Page, err
 	status, current := p.Status(), p.Memory().Plan
 	page.Classes, page.Scoring = current.Site.Classes, map[string]string{}
 	for _, s := range status.Scoring {
-		page.Scoring[reference.TrackName(path.Base(string(s.Line)), s.Model)] = words.Scoring(s)
+		track := reference.TrackName(path.Base(string(s.Line)), s.Model)
+		page.Scoring[references.ShownName(current, track)] = words.Scoring(s)
 	}
 	page.Versions = slices.Concat(status.Withdrawn[max(0, len(status.Withdrawn)-shownVersions):], slices.Collect(maps.Keys(current.Models)))
 	slices.Sort(page.Versions)

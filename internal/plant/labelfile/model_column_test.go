@@ -1,0 +1,38 @@
+package labelfile
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestOneModelsResultIsNeverTakenForTheWholePartsUnasked(t *testing.T) {
+	options := Options{Line: "l01", Known: Known{Models: []string{"top", "bore"}}}
+	// want has the label's model under each answer.
+	for text, want := range map[string][]string{
+		"part,camera,result\nA-1,Top,OK\n":    {"top", ""},
+		"part,top,bore\nA-1,OK,NOK\n":         {"top", "bore"},
+		"part,model,result\nA-1,retired,OK\n": {"", "retired"},
+	} {
+		_, err := Read("f.csv", strings.NewReader(text), options)
+		question, asks := errors.AsType[*Question](err)
+		if !asks {
+			t.Errorf("%q gives %v", text, err)
+			continue
+		}
+		var got []string
+		for _, answer := range question.Answers {
+			f, err := Read("f.csv", strings.NewReader(text), options.with(answer.Flags))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for row := range f.Rows() {
+				got = append(got, row.Model)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%q gives labels for %q", text, got)
+		}
+	}
+}
