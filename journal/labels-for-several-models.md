@@ -28,6 +28,7 @@ A model that had not written the code tried it on processes.
 |---|---|---|
 | A part's second defect, of another model's class, was acknowledged and not stored | A part had one class, so it passed for a repeat | A label that gives a further model its defect is news, in a file too |
 | A model's label came back after a second correction of the part | Only the standing correction was compared with it | Any correction that speaks of the model ends its earlier labels for good |
+| A rebuild made a good image a defective reference for good | It met one model's verdict first, and that finding tied with the true one | A finding that knows of other models counts one more |
 | A dispute over the part stayed after each model's second look | `find` asked only the labels on the part | It is one only while some model's share is disputed |
 
 ## What idle tracks cost

@@ -64,6 +64,11 @@ func (p *Part) shareOf(model fleet.ModelName, id string) Part {
 	}
 	share.labels, share.unattributed = p.labelsFor(model, shared)
 	share.dropped = p.dropped + len(only(p.labels, func(e *part.Entry) bool { return e.Model == "" || e.Model == model.String() })) - len(share.labels)
+	// A rebuild may meet this model's verdict first, and a reference must not keep what the labels say until the others come.
+	// With one label no count is needed, since a disputed reference wins a tie.
+	if shared && share.dropped+len(share.labels) > 1 {
+		share.dropped++
+	}
 	return share
 }
 

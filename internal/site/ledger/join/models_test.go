@@ -146,3 +146,15 @@ func TestADisputeOverAPartEndsOnceEachModelHasItsSecondLook(t *testing.T) {
 		s.take(t, part.Label{Part: "1", Model: model, SecondLook: true}, minute(1))
 	}
 }
+
+func TestAFindingThatKnowsOfOtherModelsOutcountsOneThatDidNot(t *testing.T) {
+	s := newShares()
+	s.pass(t, 0, "top")
+	s.take(t, part.Label{Part: "1", Model: "top"}, minute(1))
+	s.take(t, part.Label{Part: "1", Defective: true, Correction: true}, minute(2))
+	alone, _ := s.of["top"].finding("1")
+	s.pass(t, 1, "bore")
+	if shared, _ := s.of["top"].finding("1"); !alone.Defective || shared.Defective || shared.Labels <= alone.Labels {
+		t.Errorf("got %+v, and then %+v", alone, shared)
+	}
+}
