@@ -54,8 +54,20 @@ The loader goes to the most urgent track, and cuts another's load short. A versi
 Each track keeps its own request, since one that the line refuses for ever must not block the rest. They share the round of asking and the mark: a node that has its turn for one name stays for none.
 A node that is out and only waits for a download does not spread its mark, since that can last as long as a cut.
 
-A prepared name that no node has loaded takes a turn first, since it may kill the machine and the running product with it. A name whose parts are waiting does not: the line is already missing parts.
-So an unannounced name that kills nodes can take all of them at once, twice, before it rests. Announce a product's first run.
+A name that no node has loaded takes a turn first, since it may kill the machine and the running product with it.
+
+## What the first version got wrong
+
+It passed 25 directed scenarios and 24 random schedules. Another model, testing on processes, then found these. Each now has a scenario.
+
+| Fault | Cause | Rule now |
+|---|---|---|
+| A name with one slot left its version by turns, to load its second opinion | One test of the roster's slots was missed in the split. The simulation checked that turns are safe, and not that they are needed | A spare needs a free slot |
+| After power cuts in its loads, a name never judged again | It counted as deadly, and waited for a mate that served it | It needs only cover for the other names, if the line has a mate. Four such loads are excused in a version that has served |
+| An unannounced name that kills took every node at once | I had spared it the turn to save time, reasoning that the line was missing parts anyway. Its other cameras were not | It takes the turn |
+| A preparation that had found no slot took one in each break | A stop looked like the announced changeover | A name that ran on after the preparation keeps its slot |
+| A node that waited to stop loaded nothing | "Out of service" was read for the track | It is read for the node |
+| A parked name started on an older release than `rollback --to` had named | The choice prefers what has worked on the node | The named release counts as working |
 
 ## The stored state
 

@@ -61,7 +61,7 @@ func (a *app) prepare(ctx context.Context, client *plantClient, request api.Prep
 	case err != nil || result.Ready:
 		return err
 	case slices.ContainsFunc(result.Nodes, refused):
-		return fmt.Errorf("%s is not ready; its nodes go on trying for ten minutes", request.Line)
+		return fmt.Errorf("%s is not ready; repeat this once the cause has gone, as when the last product has stopped", request.Line)
 	}
 	return outcomeUnknown(fmt.Errorf("%s is not ready after %s; its nodes go on loading", request.Line, timeout))
 }

@@ -76,6 +76,12 @@ func (c *cell) open(letters string, slots ...int) {
 	models := strings.ReplaceAll(fmt.Sprint(c.names), " ", ", ")
 	c.foundOn(fmt.Sprintf("settings: {health_max_age: 40s}\nplants: [{id: p1, lines: [{id: l1, nodes: [%s], models: %s}]}]", strings.Join(nodes, ", "), models))
 	c.plant, c.line = c.plants[0], c.plants[0].nodes
+	for _, n := range c.line {
+		n.witness.rested = map[fleet.ModelName]time.Duration{}
+		for _, model := range c.names {
+			n.witness.rested[model] = 0
+		}
+	}
 	c.runFor(20*time.Second + time.Duration(len(letters))*4*time.Second)
 }
 

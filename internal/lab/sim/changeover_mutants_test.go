@@ -66,9 +66,12 @@ var changeoverMutants = map[string][]mutant{
 			"if t.obeyed.Plan == t.memory.Plan || t.anyTrack(func(o *Track) bool { return o != t && o.notice != nil }) {\n\t\treturn\n"},
 	},
 	"a prepared name that kills nodes spares the running product": {
-		{"one node tries a prepared name first", "node/swap/goal.go", " || !t.running(t.model) && len(t.others()) > 0", ""},
-		{"a name that kills the node rests", "node/swap/goal.go", " || t.deadly(g.Version) && len(t.others()) > 0 && t.resting(g.Version)", ""},
+		{"one node tries a prepared name first", "node/swap/goal.go", " || len(t.others()) > 0", ""},
+		{"a name that kills the node rests", "node/swap/goal.go", " || t.endangersOthers(g.Version) && t.resting(g.Version)", ""},
 	},
+	"a name with one slot takes no turn for a second opinion": {{"a spare needs a free slot", "node/swap/goal.go", " || t.cramped", ""}},
+	"a preparation that found no slot takes none in a break":  {{"a name that ran on keeps its slot", "node/swap/budget.go", "return c.ranOn", "return false"}},
+	"a parked name starts where a rollback has sent it":       {{"a chosen release comes first", "node/swap/stock.go", "head.Chosen && ", "false && "}},
 	"a node stops only when a mate serves every name": {
 		{"a stop needs cover for every name", "node/swap/census.go", "!t.turn.request.risksNode() || len(others) == 0", "true"},
 	},

@@ -250,12 +250,12 @@ var changeovers = map[string]func(c *cell){
 		c.open("abc", 2, 2)
 		c.runSteadily("a")
 		c.fates["b1"] = kills
-		for range 10 {
+		for range 30 {
 			c.prepare(c.line[0], "b")
 			c.prepare(c.line[1], "b")
 			c.missesNoPart(10 * time.Second)
 		}
-		if boots := c.line[0].boots + c.line[1].boots; boots > 10 {
+		if boots := c.line[0].boots + c.line[1].boots; boots > 12 {
 			c.fail("the nodes have booted %d times", boots)
 		}
 	},
@@ -269,6 +269,62 @@ var changeovers = map[string]func(c *cell){
 		c.line[0].step()
 		c.await("the first node has stopped", 3*time.Minute, func() bool { return !c.line[0].up })
 		c.missesNoPart(time.Second)
+	},
+	"a name with one slot takes no turn for a second opinion": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.promote("a")
+		c.runSteadily("a", "b")
+		if c.seen["turn"] > 0 || !c.serves("a2") {
+			c.fail("a node has left a2")
+		}
+	},
+	"a preparation that found no slot takes none in a break": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a", "b")
+		c.prepare(c.line[0], "c")
+		c.runFor(10 * time.Second)
+		c.changeTo()
+		c.runFor(10 * time.Second)
+		c.changeTo("a", "b")
+		c.missesNoPart(time.Second)
+	},
+	"an unannounced name that kills nodes spares the running one": func(c *cell) {
+		c.open("abc", 2, 2, 2)
+		c.runSteadily("a")
+		c.fates["b1"] = kills
+		c.startStation("b", cellPace)
+		c.runFor(time.Minute)
+		delete(c.stations, "b")
+		c.missesNoPart(0)
+	},
+	"power cuts in its loads keep no name out of service": func(c *cell) {
+		c.open("abc", slices.Repeat([]int{2}, 1+2*c.IntN(2))...)
+		c.runSteadily("a", "b")
+		c.cutLoadsShort("a1", 2)
+		c.awaitServing(30*time.Second, "a1", "b1")
+	},
+	"a new name is tried again after power cuts in its loads": func(c *cell) {
+		c.open("abc", 2)
+		c.runSteadily("b")
+		c.startStation("a", cellPace)
+		c.cutLoadsShort("a1", 2)
+		c.awaitServing(2*time.Minute, "a1", "b1")
+	},
+	"a node that waits to stop still changes product": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		c.line[1].kill()
+		c.line[0].rules.Quit(c.line[0].clock())
+		c.changesInTime("b")
+	},
+	"a parked name starts where a rollback has sent it": func(c *cell) {
+		c.open("abc", 2)
+		c.promote("a", "a", "a", "a", "a")
+		c.runSteadily("b", "c")
+		c.hq.command(rollout.Rollback{Version: "a6", To: "a1"})
+		c.runFor(30 * time.Second)
+		c.runSteadily("a", "b")
+		c.awaitServing(0, "a1")
 	},
 	"a small disk keeps the names that were used last": func(c *cell) {
 		c.open("abcdef", 1, 1)
@@ -287,6 +343,20 @@ var changeovers = map[string]func(c *cell){
 		c.runSteadily("f")
 		c.awaitServing(0, "f1")
 	},
+}
+
+// cutLoadsShort cuts the line's power so many times, each while the first node loads the version, and waits for it to return.
+func (c *cell) cutLoadsShort(v plan.Version, times int) {
+	for range times {
+		c.await(string(v)+" is loading", time.Minute, func() bool {
+			if c.serves(v) && c.line[0].up {
+				c.restartLine()
+			}
+			return c.line[0].up && c.line[0].orders.Load.Version == v
+		})
+		c.restartLine()
+	}
+	c.runFor(3 * time.Second)
 }
 
 func (c *cell) standing(model fleet.ModelName) health.Track { return c.line[0].rules.Standing(model) }

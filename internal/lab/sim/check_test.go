@@ -39,6 +39,8 @@ type witness struct {
 	// spoke is when the node made the newest report that has reached HQ, and showed the newest at which it ran each candidate.
 	spoke  time.Duration
 	showed map[plan.Version]time.Duration
+	// rested is the newest at which it said that each model name was not in use.
+	rested map[fleet.ModelName]time.Duration
 	// served has the versions that it has ever served, and last is the latest of them.
 	served map[plan.Version]bool
 	last   plan.Version
@@ -112,6 +114,11 @@ func (o *witness) reported(n *node, p poll.Poll) {
 func (o *witness) reachedHQ(r health.Node) {
 	m := o.sent[reportID{r.Boot, r.Seq, r.Beacon}]
 	o.spoke = max(o.spoke, m.at)
+	for model, at := range o.rested {
+		if !r.Track(model).InUse() {
+			o.rested[model] = max(at, m.at)
+		}
+	}
 	for _, d := range m.duties {
 		if d.Rollout != 0 && (d.Newer == d.Version || d.Newer == d.Second) {
 			o.showed[d.Newer] = max(o.showed[d.Newer], m.at)
@@ -345,6 +352,11 @@ func (w *world) checkPass(s *rollout.State, v plan.Version) {
 		if n.OneSlot && s.SetAside(r, n.ID.Line()) && slices.ContainsFunc(required, standsIn) {
 			// It has no room for a candidate in shadow. It must still be heard, and another must run it for the plant.
 			at, showed = n.witness.spoke, true
+		}
+		tried := func(mate *node) bool { return mate.ID.Line() == n.ID.Line() && mate.witness.showed[v] > 0 }
+		if rested := n.witness.rested[s.NameOf(v)]; rested > at && slices.ContainsFunc(required, tried) {
+			// Its line has run the candidate, and makes another product now. It must have said so just as freshly.
+			at, showed = rested, true
 		}
 		if !showed || w.now-at > w.settings.HealthMaxAge {
 			w.fail("a wave of %s passes, although required node %s has not reported it within health_max_age", v, n.ID)

@@ -24,6 +24,8 @@ type claimant struct {
 	room int
 	// pinned, busy, prepared, needed, inUse and kept say how lately it was asked for: see usage.go.
 	pinned, busy, prepared, needed, inUse, kept bool
+	// ranOn says that it was running when the line stopped, and had gone on after every preparation.
+	ranOn bool
 	// fallsBack, hasNewer and hasSecond say what it would load beside its serving version.
 	fallsBack, hasNewer, hasSecond bool
 	// allFit says that the node has a slot for each name that its line lists.
@@ -35,6 +37,7 @@ var claims = [...]claim{
 	{1, func(c claimant) bool { return c.pinned && c.room > 0 }},
 	{1, func(c claimant) bool { return c.busy }},
 	{2, func(c claimant) bool { return c.fallsBack && c.busy }},
+	{1, func(c claimant) bool { return c.ranOn }},
 	{1, func(c claimant) bool { return c.prepared }},
 	{1, func(c claimant) bool { return c.inUse }},
 	{2, func(c claimant) bool { return c.fallsBack }},
@@ -99,7 +102,7 @@ func (n *Node) claimants(names []fleet.ModelName) (all []claimant) {
 	for _, model := range names {
 		c := claimant{
 			model: model, pinned: n.pinned(model), busy: n.busy(model), prepared: n.prepared(model), needed: n.needed(model),
-			inUse: n.inUse(model), kept: n.usedWithin(model, keptFor), allFit: len(n.line.Names()) <= n.budget(),
+			ranOn: n.ranOn(model), inUse: n.inUse(model), kept: n.usedWithin(model, keptFor), allFit: len(n.line.Names()) <= n.budget(),
 		}
 		t := n.Track(model)
 		if t != nil {

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
 )
 
 // servingNames returns a node alone on a line that lists so many names, each with two releases, and uses the first few.
@@ -22,7 +23,7 @@ func servingNames(t testing.TB, listed, used int) *script {
 		line.Models, line.Tracks = append(line.Models, track.Model), append(line.Tracks, track)
 	}
 	p.Lines = []plan.Line{line}
-	s := &script{TB: t, plan: p}
+	s := &script{TB: t, plan: p, mate: &poll.Mate{}}
 	s.boot()
 	for i := range used {
 		track := line.Tracks[i*listed/used]

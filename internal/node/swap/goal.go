@@ -13,6 +13,8 @@ import (
 const (
 	// spareDelay keeps the load of a spare fallback out of the way of the switch before it.
 	spareDelay = 5 * time.Second
+	// powerCuts is how many unfinished loads in a row are put down to the power, if the version has served here.
+	powerCuts = 4
 )
 
 // goal is the version that the node needs in memory next.
@@ -87,7 +89,7 @@ func (t *Track) spareFor(self fleet.Node) goal {
 		return t.isLoaded(r.Version) || slices.Contains(t.holds, r.Version) && !t.deadly(r.Version)
 	}
 	r := first(append([]plan.Release{c.held(served)}, c.older(served)...), usable)
-	if self.OneSlot || r.Version == "" || t.before(t.switched+spareDelay) {
+	if self.OneSlot || t.cramped || r.Version == "" || t.before(t.switched+spareDelay) {
 		return goal{}
 	}
 	return goal{Item: t.item(r.Version), why: spare}
@@ -128,7 +130,7 @@ func (t *Track) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 		t.serving = ""
 	}
 	t.unloadUseless(g)
-	if t.quit.granted || t.quit.asked && t.serving == "" {
+	if t.quit.granted || t.quit.asked && !t.anyTrack((*Track).serves) {
 		t.cancelLoad()
 		return health.WaitingForTurn
 	}
@@ -179,15 +181,21 @@ func (t *Track) others() []*Track {
 	return slices.DeleteFunc(slices.Clone(t.tracks), func(other *Track) bool { return other == t || !other.serves() || !t.needed(other.model) })
 }
 
-// hasServiceToLose reports whether a first load should wait for the node's turn. One for which parts wait does not.
+// hasServiceToLose reports whether a first load should wait for the node's turn.
 func (t *Track) hasServiceToLose() bool {
-	return t.serving != "" || !t.running(t.model) && len(t.others()) > 0
+	return t.serving != "" || len(t.others()) > 0
 }
 
 // wouldRiskLine reports whether the serving node is about to load a fallback that is known to kill nodes. It stops first.
 // Where that is not allowed, it needs a mate that stays on a good version.
 func (t *Track) wouldRiskLine(g goal) bool {
-	return g.why == backward && (t.serving != "" || len(t.others()) > 0) && !t.isLoading(g.Version) && t.deadly(g.Version)
+	return g.why == backward && !t.isLoading(g.Version) && (t.serving != "" && t.deadly(g.Version) || t.endangersOthers(g.Version))
+}
+
+// endangersOthers reports whether a load of the version is likely to kill a node that serves other names.
+func (t *Track) endangersOthers(v plan.Version) bool {
+	excused := v == t.history.Served.Version && t.versions.count(v) <= powerCuts
+	return t.deadly(v) && !excused && len(t.others()) > 0
 }
 
 // cannotStop reports whether the line has too few nodes ever to spare this one.
@@ -253,7 +261,7 @@ func (t *Track) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 		return health.Downloading
 	case t.isLoading(g.Version) && g.why != forward:
 		return ""
-	case g.why == backward && (t.justFailed(g.Version) || t.deadly(g.Version) && len(t.others()) > 0 && t.resting(g.Version)):
+	case g.why == backward && (t.justFailed(g.Version) || t.endangersOthers(g.Version) && t.resting(g.Version)):
 		return health.LoadFailed
 	case g.why == backward:
 		return ""

@@ -33,7 +33,7 @@ var reasons = [...]struct {
 }{
 	noReason:    {},
 	toTry:       {need: situation.oneMateIfAny},
-	toRisk:      {need: func(situation) int { return 1 }},
+	toRisk:      {need: situation.oneMateToRisk},
 	toSwap:      {leaves: true, need: situation.minimum},
 	toStepAside: {leaves: true, need: situation.minimum},
 	toStop:      {leaves: true, forGood: true, need: situation.minimum},
@@ -58,7 +58,8 @@ type situation struct {
 	settings fleet.Settings
 	// nodes counts the line's nodes, and mates the others that are not in maintenance.
 	nodes, mates int
-	fallingBack  bool
+	// out says that the name is out of service on this node.
+	fallingBack, out bool
 	// mayStop says that the plant's operator has allowed the line to stop.
 	mayStop bool
 	// hurried and desperate say how far a node that quits has lowered its terms.
@@ -89,6 +90,14 @@ func (s situation) oneMateIfAny() int {
 		return 0 // a dead mate must not hold up a rollback that costs the line no node
 	}
 	return min(1, s.mates)
+}
+
+// oneMateToRisk lets a line's only node try a name that it would otherwise never judge again.
+func (s situation) oneMateToRisk() int {
+	if s.out {
+		return min(1, s.mates)
+	}
+	return 1
 }
 
 // minimumToQuit keeps one node serving whatever the fleet file allows, and asks for no more mates than the line has.

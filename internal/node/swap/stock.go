@@ -31,6 +31,10 @@ func (t *Track) choice() choice {
 	if t.serving == "" && t.oneSlot() && !t.isLoaded(last) && c.sound(t.served()) && slices.Contains(t.holds, last) && !t.versions.failed(last) {
 		c.loaded = nil
 	}
+	// A parked name has had no chance to move to where a rollback has sent it, and may get no second slot for that.
+	if head := c.track.Releases().Head(); head.Chosen && t.line.Parks() && !t.versions.failed(head.Version) {
+		c.works = append(slices.Clip(c.works), head.Version)
+	}
 	c.inPlant = slices.Clip(t.store.atAgents[t.model])
 	for _, a := range t.agents {
 		if t.now-a.heard < 2*poll.MaxHold {

@@ -128,7 +128,7 @@ func (t *Track) situation(g goal) situation {
 	q := t.ending()
 	return situation{
 		settings: t.memory.Plan.Settings, nodes: len(t.line.Nodes), mates: t.line.Mates(t.id),
-		fallingBack: g.why == backward, mayStop: t.mayStop() && (!t.turn.request.risksNode() || len(t.others()) == 0),
+		fallingBack: g.why == backward, out: !t.serves(), mayStop: t.mayStop() && (!t.turn.request.risksNode() || len(t.others()) == 0),
 		hurried: t.now >= q.lenient || t.rolledBack(), desperate: t.now >= q.desperate,
 	}
 }
@@ -177,7 +177,7 @@ func (t *Track) weighAnswers(g goal, terms terms) bool {
 		cover += c.relayed
 	}
 	untried := t.awaitsFirstPart(g, c, terms)
-	needed := r.reason == toStepAside && (c.sound == 0 || c.toSwap > 0) || r.reason == toRisk && c.sound == 0 && !t.mayStop()
+	needed := r.reason == toStepAside && (c.sound == 0 || c.toSwap > 0) || r.reason == toRisk && t.serves() && c.sound == 0 && !t.mayStop()
 	taken := first.failed || first.running || first.lost || untried || needed
 	room := !taken && cover >= terms.need && c.leaving < max(terms.cap, t.swapsNeeded(g, c))
 	if room && t.turn.holds(t.now) {

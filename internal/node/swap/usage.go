@@ -149,6 +149,16 @@ func (n *Node) running(model fleet.ModelName) bool {
 	return !n.line.Parks() || n.usedWithin(model, n.usage.of(model).patience())
 }
 
+// ranOn reports whether the name is running, and has had parts well after the latest preparation. A stop is then only a break.
+func (n *Node) ranOn(model fleet.ModelName) bool {
+	for _, other := range n.usage.names {
+		if n.usage.of(model).part <= other.prepared+pinnedFor {
+			return false
+		}
+	}
+	return n.running(model)
+}
+
 // needed reports whether the line's turns must keep the name in service.
 func (n *Node) needed(model fleet.ModelName) bool { return n.running(model) || n.prepared(model) }
 
