@@ -81,12 +81,15 @@ func (p *product) firstVersion() (version string) {
 	return version
 }
 
-// run sends parts until stop is called. Each must be judged.
+// run sends parts until stop is called. Each must be judged. The name is in use once it returns.
 func (p *product) run() (stop func()) {
+	p.r.t.Helper()
+	_, err := p.judge()
+	must(p.r.t, err)
 	ctx, cancel := context.WithCancel(p.r.t.Context())
 	var camera sync.WaitGroup
 	camera.Go(func() {
-		for more := true; more; more = clock.Sleep(ctx, 25*time.Millisecond) {
+		for clock.Sleep(ctx, 25*time.Millisecond) {
 			if _, err := p.judge(); err != nil {
 				p.r.t.Errorf("a part of %s: %v", p.name, err)
 				return
