@@ -36,7 +36,7 @@ var changeoverMutants = map[string][]mutant{
 	"a stopped line gives its slots to the next product": {
 		{"prepared names come before those of a stopped line", "node/swap/budget.go", "return c.busy }", "return c.needed && !c.prepared }"},
 	},
-	"a preparation is spent once its product has run": {{"a run ends its preparation", "node/swap/usage.go", "u.prepared > u.began && ", ""}},
+	"a spent preparation keeps no candidate waiting": {{"a run ends its preparation", "node/swap/usage.go", "u.prepared > u.began && ", ""}},
 	"two rollbacks with no free slot go by turns": {
 		{"a name with one slot swaps by turns", "node/swap/mates.go", "t.cramped || t.budget() == 1", "t.budget() == 1"},
 		{"a node has one turn for all names", "node/swap/mates.go", " || t.serves() && t.anyTrack((*Track).hasTurn)", ""},

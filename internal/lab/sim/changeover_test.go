@@ -153,6 +153,13 @@ var changeovers = map[string]func(c *cell){
 		c.changeTo("b")
 		c.missesNoPart(time.Second)
 	},
+	"a spent preparation keeps no candidate waiting": func(c *cell) {
+		c.open("abc", 2)
+		c.prepare(c.line[0], "a")
+		c.runFor(5 * time.Second)
+		c.runSteadily("a")
+		c.promote("b")
+	},
 	"two rollbacks with no free slot go by turns": func(c *cell) {
 		c.open("abc", 2, 2, 2)
 		c.promote("a", "b")
