@@ -130,7 +130,7 @@ One that fails exits with status 1, and raises an alarm until one passes.`,
 		if err != nil {
 			return err
 		}
-		c.Line = fleet.LineID(line)
+		c.Line, c.Key = fleet.LineID(line), rand.Text()
 		var receipt linewatch.Receipt
 		if err := client.order(ctx, linewatch.PathChallenge, c, &receipt); err != nil {
 			return err

@@ -6,7 +6,7 @@ import "kestrel/internal/fleet"
 const (
 	// PathWatch answers a GET with a View of each track. With the parameter line it gives that line's, with their whole logs.
 	PathWatch = "/v1/watch"
-	// PathAccept takes a posted Acceptance, and PathChallenge a Challenge. Both give a Receipt, and are safe to repeat.
+	// PathAccept takes a posted Acceptance, and PathChallenge a Challenge. Both give a Receipt, and are safe to repeat under a key.
 	PathAccept    = "/v1/watch/acceptances"
 	PathChallenge = "/v1/watch/challenges"
 )
@@ -40,6 +40,8 @@ type Acceptance struct {
 // Challenge names known parts that have just been run through a track.
 type Challenge struct {
 	fleet.TrackID
+	// Key is the same in each try of one challenge. Without it, a repeat of one that has passed is refused.
+	Key  string   `json:"key,omitempty"`
 	Bad  []string `json:"bad"`
 	Good []string `json:"good,omitempty"`
 	Note string   `json:"note,omitempty"`

@@ -40,6 +40,7 @@ type Trace struct {
 type Other struct {
 	Node fleet.NodeID
 	Record
+	Clock ClockError
 }
 
 // OpenTrace has ask post the query to each of the agents, and fails only if all do. The caller closes the trace.
@@ -147,7 +148,7 @@ func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, 
 		r := &records[i]
 		if !filter.Selects(r, wrong) {
 			if filter.names(r) {
-				other := Other{node, *r}
+				other := Other{node, *r, wrong}
 				other.ID = strings.Clone(r.ID)
 				t.addOther(other)
 			}

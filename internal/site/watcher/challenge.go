@@ -1,7 +1,9 @@
 package watcher
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -31,10 +33,13 @@ const (
 )
 
 func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challenge) (linewatch.Receipt, error) {
+	var log []linewatch.Entry
 	checks, err := checksOf(c)
 	if err == nil {
 		w.mu.Lock()
-		err = w.check(&c.TrackID)
+		if err = w.check(&c.TrackID); err == nil {
+			log = slices.Clone(w.track(c.TrackID).Log)
+		}
 		w.mu.Unlock()
 	}
 	if err != nil {
@@ -44,13 +49,19 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 	searches, searching := errgroup.WithContext(ctx)
 	searches.SetLimit(searchesAtOnce)
 	for i := range checks {
-		searches.Go(func() error { return lookUp(searching, client, by.token, c.TrackID, &checks[i]) })
+		searches.Go(func() error {
+			verdicts, err := lookUp(searching, client, by.token, c.TrackID, checks[i].Part)
+			if err != nil {
+				return err
+			}
+			return readLastRun(&checks[i], verdicts, log)
+		})
 	}
 	if err := searches.Wait(); err != nil {
 		return linewatch.Receipt{}, err
 	}
-	// The same verdicts are the same challenge, so a repeat at either agent records nothing new.
-	entry := linewatch.Entry{ID: fmt.Sprintf("challenge %.12x", sha256.Sum256(fmt.Append(nil, checks))), By: by.name, Reason: c.Note, Checks: checks}
+	entry := linewatch.Entry{By: by.name, Reason: c.Note, Checks: checks}
+	entry.ID = challengeID(entry, c.Key)
 	fresh := func(t *track) error { return unused(t.Log, entry) }
 	w.mu.Lock()
 	err = fresh(w.track(c.TrackID))
@@ -66,6 +77,16 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 		return linewatch.Receipt{}, fmt.Errorf("take the parts out of the rates: %w", err)
 	}
 	return w.record(ctx, c.TrackID, entry, fresh)
+}
+
+// challengeID is the same for a repeat at either agent. A pass is repeated only under its key: whoever comes with another
+// has run the parts again, and must hear that this left no verdict.
+func challengeID(e linewatch.Entry, key string) string {
+	text := fmt.Append(nil, e.Checks)
+	if !e.Failed() {
+		text = append(text, cmp.Or(key, rand.Text())...)
+	}
+	return fmt.Sprintf("challenge %.12x", sha256.Sum256(text))
 }
 
 func checksOf(c linewatch.Challenge) (checks []linewatch.Check, _ error) {
@@ -90,44 +111,60 @@ func checksOf(c linewatch.Challenge) (checks []linewatch.Check, _ error) {
 	return checks, nil
 }
 
+func used(e linewatch.Entry, partID string, judged time.Time) bool {
+	return slices.ContainsFunc(e.Checks, func(c linewatch.Check) bool { return c.Part == partID && c.Judged.Equal(judged) })
+}
+
 // unused refuses a verdict that another challenge has had, or a line could pass one that it was never given.
 func unused(log []linewatch.Entry, e linewatch.Entry) error {
-	for _, earlier := range log {
-		for _, old := range earlier.Checks {
-			if earlier.ID != e.ID && slices.ContainsFunc(e.Checks, func(c linewatch.Check) bool { return c.Part == old.Part && c.Judged.Equal(old.Judged) }) {
-				return rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q was in an earlier challenge: run the part through the line again", old.Part)
-			}
+	for _, c := range e.Checks {
+		if slices.ContainsFunc(log, func(earlier linewatch.Entry) bool { return earlier.ID != e.ID && used(earlier, c.Part, c.Judged) }) {
+			return rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q was in an earlier challenge: run the part through the line again", c.Part)
 		}
 	}
 	return nil
 }
 
-// lookUp fills in the track's last verdict on a part.
-func lookUp(ctx context.Context, client *http.Client, token string, id fleet.TrackID, check *linewatch.Check) error {
-	query := part.QueryOfPart(check.Part)
+// lookUp returns the track's verdicts on a part, or an error if it has none.
+func lookUp(ctx context.Context, client *http.Client, token string, id fleet.TrackID, partID string) ([]part.Other, error) {
+	query := part.QueryOfPart(partID)
 	body, err := json.Marshal(query)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	trace, err := part.OpenTrace(ctx, query, []string{self}, func(ctx context.Context, _ string) (io.ReadCloser, error) {
 		return rpc.Open(ctx, client, token, http.MethodPost, self, part.PathTrace, body)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer trace.Close()
 	if err := trace.Each(func(fleet.NodeID, *part.Record) error { return nil }); err != nil {
-		return err
+		return nil, err
 	}
 	verdicts := slices.DeleteFunc(slices.Clone(trace.Others), func(o part.Other) bool { return o.Node.Line() != id.Line || o.Model != id.Model || o.Version == "" })
 	if len(verdicts) == 0 {
-		return rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: id}.Name(), check.Part)
+		return nil, rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: id}.Name(), partID)
 	}
-	last := slices.MaxFunc(verdicts, func(a, b part.Other) int { return a.Time.Compare(b.Time) })
-	if age := time.Since(last.Time); age > challengeAge {
-		return rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q is %s old by its node's clock: run the part through the line again", check.Part, age.Round(time.Minute))
+	return verdicts, nil
+}
+
+// readLastRun fills in what the line made of the part when it last came through. It goes by the agent's clock, or a fast
+// node's old verdict would stay the last.
+func readLastRun(check *linewatch.Check, verdicts []part.Other, log []linewatch.Entry) error {
+	judged := func(o part.Other) time.Time { return o.Time.Add(o.Clock.Behind) }
+	slices.SortStableFunc(verdicts, func(a, b part.Other) int { return judged(b).Compare(judged(a)) })
+	last := verdicts[0]
+	if age := time.Since(judged(last)); age > challengeAge {
+		return rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q is %s old: run the part through the line again", check.Part, age.Round(time.Minute))
 	}
-	check.Part, check.Judged = part.NormalID(last.ID), last.Time.UTC()
-	check.Rejected = slices.ContainsFunc(verdicts, func(o part.Other) bool { return o.Reject && last.Time.Sub(o.Time) < viewsWithin })
+	check.Part, check.Judged, check.Rejected = part.NormalID(last.ID), last.Time.UTC(), last.Reject
+	for _, view := range verdicts[1:] {
+		endedARun := !view.Time.Equal(last.Time) && slices.ContainsFunc(log, func(e linewatch.Entry) bool { return used(e, check.Part, view.Time) })
+		if endedARun || judged(last).Sub(judged(view)) >= viewsWithin {
+			break
+		}
+		check.Rejected = check.Rejected || view.Reject
+	}
 	return nil
 }

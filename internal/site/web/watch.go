@@ -70,7 +70,7 @@ func (p *pages) challenge(v *ui.Visit) (next string, _ error) {
 	ids := func(field string) []string {
 		return slices.DeleteFunc(strings.Split(v.PostFormValue(field), "\n"), func(id string) bool { return strings.TrimSpace(id) == "" })
 	}
-	c := linewatch.Challenge{TrackID: trackOf(v), Bad: ids("bad"), Good: ids("good"), Note: v.PostFormValue("note")}
+	c := linewatch.Challenge{TrackID: trackOf(v), Key: v.PostFormValue("key"), Bad: ids("bad"), Good: ids("good"), Note: v.PostFormValue("note")}
 	_, err := post[linewatch.Receipt](p, v, linewatch.PathChallenge, c)
 	return watchAddress(c.TrackID), err
 }
