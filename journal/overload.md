@@ -45,6 +45,21 @@ its queue to within 5 ms of the deadline, and such a station needs more for itse
 The second rule idles the model at 1.1 to 1.3 times the capacity: it refuses a part, and the next comes after the model is free. So at such loads there is no time to give away, and the chosen rule changes nothing.
 The runs on processes lasted 10 s each, on four cores that other tests used too. Where those held the cores up, a phase fell as low as 0.58.
 
+## The first second, with the Go client
+
+With nothing else on its cores, the station in Python got 0.94 to 0.98 at each load from 1 to 2, so the 0.58 was noise. The Go client's loss was not. A tester, a model, saw it in each overload's first second,
+in which the node holds the late parts and they hold all of its connections. On three nodes, hedges that could no longer be in time took turns too.
+
+| On processes, over 10 s at twice the capacity | Two nodes | Three nodes |
+|---|---|---|
+| As it was, beside each of the next three | 0.86 to 0.91 | 0.82 to 0.89 |
+| 48 connections a line. A line of release 3 then never recovers, in virtual time | 0.92 to 0.95 | 0.90 to 0.91 |
+| 24 more for a node, within a deadline of a timely verdict | 0.93 to 0.95 | 0.83 to 0.88 |
+| **The same within 1 s, while the node judges, and no early hedge that would be late** | 0.92 and 0.93 | 0.86 and 0.89 |
+
+The last ran on the busiest cores, where the old client got 0.86 and 0.88, and 0.82 and 0.83. So three nodes have not been seen to reach 90% in so short an overload. Over 30 s even the old client got 0.93.
+In virtual time the first 3 s give 0.88 to 0.98, where two nodes had 0.75. A node or station that stalls gets no spare connection, so the limit still bounds a storm. That was not measured again with 3,000 nodes.
+
 ## The client, by itself
 
 Nodes of release 3 refuse nothing early, so the client must not keep them down either. It no longer hedges an overdue part whose node goes on judging, resends a timed-out one from such a node only within the budget for hedges,

@@ -21,13 +21,16 @@ import (
 // collecting garbage among their stacks makes parts late. A pool heeds a request's deadline, but not its cancellation.
 type pool struct {
 	dial func(context.Context) (net.Conn, error)
-	// busy holds a token for each part under way.
-	busy chan struct{}
+	// busy holds a token for each part under way. spare holds more, for a node that is judging and has lately been in time.
+	busy, spare chan struct{}
+	deadline    time.Duration
 	// maxWait bounds the wait for a token. A part that has used up its time here would be judged after its station has left.
 	maxWait time.Duration
 
 	mu   sync.Mutex
 	idle []*conn
+	// judged is when the node last gave a verdict, and timely when it gave one within deadline.
+	judged, timely time.Time
 }
 
 // errOldConnection marks a silence that may be the connection's, and not the node's.
@@ -39,12 +42,36 @@ type conn struct {
 	out *bufio.Writer
 }
 
-func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
+func (p *pool) noteAnswer(began time.Time, answer *http.Response) {
+	if answer == nil || answer.StatusCode != http.StatusOK {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.judged = time.Now()
+	if p.judged.Sub(began) <= p.deadline {
+		p.timely = p.judged
+	}
+}
+
+func (p *pool) spareIfTimely() chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.judged) > 2*p.deadline || time.Since(p.timely) > p.maxWait {
+		return nil
+	}
+	return p.spare
+}
+
+func (p *pool) RoundTrip(req *http.Request) (answer *http.Response, _ error) {
 	// Only parts take turns. A question about the node must get through while they wait.
 	if req.Method == http.MethodPost {
+		defer func(began time.Time) { p.noteAnswer(began, answer) }(time.Now())
 		select {
 		case p.busy <- struct{}{}:
 			defer func() { <-p.busy }()
+		case p.spareIfTimely() <- struct{}{}:
+			defer func() { <-p.spare }()
 		case <-time.After(p.maxWait):
 			return nil, fmt.Errorf("earlier parts hold every connection: %w", context.DeadlineExceeded)
 		case <-req.Context().Done():

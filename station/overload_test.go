@@ -95,6 +95,23 @@ func TestAnOverloadedLineJudgesItsCapacityInTimeAndRecovers(t *testing.T) {
 	}
 }
 
+func TestLatePartsKeepNoTimelyOneFromItsNodeWhenAnOverloadBegins(t *testing.T) {
+	for _, size := range []int{2, 3} {
+		// At just twice the capacity, parts come at the very moments at which others end, and the scheduler picks the order.
+		for _, load := range []float64{1.7, 1.9, 1.99} {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, size, 0, 0)
+				b.withModels(t)
+				over := &phase{load: load, lasts: 5 * time.Second}
+				b.play(b.withTheClient, &phase{load: 0.86, lasts: 2 * time.Second}, over)
+				if capacity := int64(size) * int64(over.lasts/perPart); over.inTime.Load() < capacity*9/10 {
+					t.Errorf("%d nodes at %.2f judged %d parts in time, of a possible %d", size, load, over.inTime.Load(), capacity)
+				}
+			})
+		}
+	}
+}
+
 // Nodes of release 3 judge parts in their order of arrival, however late.
 func TestTheClientKeepsNoLineOverloadedThatRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -80,7 +80,8 @@ func (s *search) askNext(ctx context.Context, answers chan<- answer) time.Durati
 // holdBack reports whether to leave the part with so many nodes that are working on it. It is if a slow frame could stop
 // the line by reaching one more, or if another's verdict would be late too, and so only add to the line's load.
 func (s *search) holdBack(working int, now time.Time) bool {
-	return working >= 2 || working == 1 && (s.patience >= s.options.Deadline || s.roster.usable(s.queue, now) <= 1)
+	mateTakes := s.patience * 2 / 3 // patience is half as much again as the line's usual time
+	return working >= 2 || working == 1 && (s.patience+mateTakes > s.options.Deadline || s.roster.usable(s.queue, now) <= 1)
 }
 
 // lately returns the time since which an answer shows that a node with the part is working on it, and is not frozen.

@@ -23,6 +23,10 @@ var ErrNoVerdict = errors.New("no verdict")
 // lineConnections bounds the parts that a line's nodes are given at once. Any more wait their turn.
 const lineConnections = 16
 
+// spareConnections is how many more a node gets while its verdicts are in time. When an overload begins, it holds the late
+// parts for a second and lets later ones go first, which must therefore reach it. See journal/overload.md.
+const spareConnections = 24
+
 // Options are a line's settings. The defaults suit a fleet with the default verdict_deadline.
 type Options struct {
 	// Line is the line's name, such as "p01/l01", and is required. An address can pass to a node of another line, whose
@@ -69,9 +73,11 @@ func New(nodes []string, options Options) (*Line, error) {
 		}
 		addr := net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
 		line.all = append(line.all, &node{url: strings.TrimSuffix(address, "/"), pool: &pool{
-			dial:    func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) },
-			maxWait: options.Timeout / 2,
-			busy:    make(chan struct{}, max(2, lineConnections/len(nodes))),
+			dial:     func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) },
+			maxWait:  options.Timeout / 2,
+			deadline: options.Deadline,
+			busy:     make(chan struct{}, max(2, lineConnections/len(nodes))),
+			spare:    make(chan struct{}, spareConnections),
 		}})
 	}
 	line.roster.nodes = slices.Clone(line.all)
