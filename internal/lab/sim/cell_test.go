@@ -281,6 +281,8 @@ func (c *cell) checkVerdict(n *node, model fleet.ModelName, d swap.Duty) {
 		o.stamped, o.stampedAt = d.Epoch, c.now
 	}
 	o.out = false
+	// A node's alarm that it has gone back is checked against these.
+	n.witness.first, n.witness.stamped = cmp.Or(n.witness.first, d.Epoch), max(n.witness.stamped, d.Epoch)
 	if d.Epoch > n.disk.memory.Epoch() || !authorizes(c.hq.planAt(c.plant.id, d.Epoch), n, d.Version) {
 		c.fail("%s stamps %s with epoch %d, whose plan does not allow it or is not on its disk", n.ID, d.Version, d.Epoch)
 	}
