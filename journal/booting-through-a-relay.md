@@ -40,7 +40,24 @@ Two tries failed. To call all only after a whole sweep kept two live nodes behin
 | The first line hangs | 19.2 s, 37 processor s | 11.3 s, 10 s | Not run again |
 | 50 busy loops take the cores for 10 s | 20.5 s, 33 s | 21.8 s, 31 s | 13.0 s, 7 s |
 
-## Figures
+## Machines that come back last first
+
+A model that had written none of the code started 200 nodes in five batches, from the end of the roster. They took 36.7 s and 131 processor seconds. A log of each round showed 30 to 50 relays at once.
+"All cut alike, so they choose few" holds only while the same machines are up. Here the first live node changed all the time, each search called a whole cut of 25, and whichever answered first became a relay and called 199.
+
+| Change, each on top of the last | Relays | Until all serve, on 4 cores of a busy machine |
+|---|---|---|
+| None | 38 to 50 | 36.7 s. In three more runs a third still waited at 21 s |
+| A search calls its cut one by one, until a machine takes the call. A node that a relay has called tries that one next | 17 to 24 | 12.9 s once, and over 20 s twice |
+| The search's question itself asks for a relay, and a new relay calls at once | 5 to 11 | 7.5 to 9.8 s in four runs, with 17 to 25 processor seconds |
+
+The first change alone left about two seconds from the first find to the relay's first calls, in which the others went on choosing. We did not build an election, in which only a node that has found no earlier one may relay.
+While machines keep coming back none would qualify, and at 8 s every node would call all.
+
+Seven other orders, one run each, then took 4.4 to 5.1 s with the agents first, last or absent, and 11.0 to 12.2 s in a random order, with half the plant dead or with the first line hung.
+Started line by line from the end over 16 s, the last node served 1.9 s after the last start.
+
+## Figures of the first two relays
 
 One lab of 200 nodes in one plant, with its link cut, on a 32-core machine that others kept busy. All of it is killed and started again. Each figure is one run: the time until all serve, and the nodes' processor time by then.
 
@@ -49,5 +66,5 @@ One lab of 200 nodes in one plant, with its link cut, on a 32-core machine that 
 | Agents first | 10.9 s, 138 s | 51.6 s, 133 s | 7.3 s, 14 s |
 | No agent | 17.9 s, 211 s | 43.5 s, 109 s | 6.7 s, 13 s |
 
-The last column is from before nodes called all at 8 s. The plant had started by then in both runs. Other orders of starting were not measured with this relay.
+The last column is from before nodes called all at 8 s. The plant had started by then in both runs.
 Starting the 200 processes takes about 4.5 s of the last column.

@@ -33,27 +33,40 @@ func (n *node) hailFellows(ctx context.Context) {
 		n.mu.Lock()
 		hail, said := n.orders.Hail, n.rules.Fellow()
 		n.mu.Unlock()
-		for _, addr := range hail.Addrs {
+		callEach(ctx, hail, func(addr string, taken func()) {
 			if _, busy := underWay.LoadOrStore(addr, true); busy {
-				continue
+				return
 			}
 			question := said
-			question.Relay = addr == hail.Relay
+			question.Relay = hail.AsksToRelay(addr)
 			calls.Go(func() {
 				defer underWay.Delete(addr)
-				n.hailFellow(ctx, addr, question)
+				n.hailFellow(ctx, addr, question, taken)
 			})
-		}
+		})
 	})
 }
 
+// callEach begins a round's calls. Where any one will do, it spreads them over half of the round, and ends at the first that is taken.
+func callEach(ctx context.Context, hail swap.Hail, begin func(addr string, taken func())) {
+	untaken, taken := context.WithCancel(ctx)
+	defer taken()
+	for _, addr := range hail.Addrs {
+		begin(addr, taken)
+		if hail.AnyOne && !clock.Sleep(untaken, swap.HailPace/time.Duration(2*len(hail.Addrs))) {
+			return
+		}
+	}
+}
+
 // hailFellow gives a machine a moment to take the call, and then much longer to answer.
-func (n *node) hailFellow(ctx context.Context, addr string, question poll.Fellow) {
+func (n *node) hailFellow(ctx context.Context, addr string, question poll.Fellow, onTaken func()) {
 	ctx, cancel := context.WithTimeout(ctx, 2*swap.StartPatience)
 	defer cancel()
 	unreached := time.AfterFunc(poll.Window, cancel)
 	defer unreached.Stop()
 	taken := func() {
+		onTaken()
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		// A dial can outlive its call.

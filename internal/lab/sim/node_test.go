@@ -267,8 +267,9 @@ func (n *node) hail(hail swap.Hail) {
 	said.Orders = n.plant.verified(said.Orders)
 	for _, addr := range hail.Addrs {
 		fellow, said := n.plant.node(addr), said
-		said.Relay = addr == hail.Relay
-		if fellow.up && n.reaches(&fellow.process) {
+		said.Relay = hail.AsksToRelay(addr)
+		taken := fellow.up && n.reaches(&fellow.process)
+		if taken {
 			n.rules.HailTaken(n.clock(), addr)
 			n.after(max(time.Second, fellow.pausedUntil-n.w.now), func() { n.rules.HailEnded(addr) })
 		}
@@ -285,6 +286,9 @@ func (n *node) hail(hail swap.Hail) {
 				n.step()
 			})
 		})
+		if taken && hail.AnyOne {
+			return
+		}
 	}
 }
 

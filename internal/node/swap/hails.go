@@ -43,9 +43,14 @@ const (
 type Hail struct {
 	Round uint64
 	Addrs []string
-	// Relay is the one of Addrs whose question is to have Relay set.
+	// Relay is the one of Addrs that is the node's relay.
 	Relay string
+	// AnyOne says to call them one after the other, and only until a machine takes the call. That one is to be the relay.
+	AnyOne bool
 }
+
+// AsksToRelay reports whether the question to the address is to have Relay set.
+func (h Hail) AsksToRelay(addr string) bool { return h.AnyOne || addr == h.Relay }
 
 // hails is what a node knows of the plant's other nodes from asking them, and from being asked.
 type hails struct {
@@ -67,6 +72,8 @@ type hails struct {
 	relay     fleet.NodeID
 	covered   map[fleet.NodeID]bool
 	unreached []fleet.NodeID
+	// volunteer has called this node as another's relay, and the search tries it next.
+	volunteer fleet.NodeID
 	// askers has the nodes for which this one asks. It began to at relayingSince. The newest came at newestAsker,
 	// and the last question at lastAsked.
 	askers                                map[fleet.NodeID]asker
@@ -193,11 +200,16 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 		due = ids
 		h.searchEnds = cmp.Or(h.searchEnds, n.now+lastHails-HailPace)
 	case h.relay != "":
-	case !starved && !awaits(slowAnswer):
+	case starved || awaits(slowAnswer):
+	case h.volunteer != "":
+		// While machines are coming back, each search would find another to be the first, and make that a relay too.
+		due, h.order.AnyOne, h.volunteer = []fleet.NodeID{h.volunteer}, true, ""
+	default:
 		// Every node cuts the roster alike, so that they choose few relays between them. The first cuts are short.
 		from := h.swept % len(ids)
 		h.swept = min(len(ids), from+min(from+1, max(fewNodes, len(ids)/sweepRounds)))
-		due = ids[from:h.swept]
+		// Once a machine has hung, that one takes the call no longer promises an answer.
+		due, h.order.AnyOne = ids[from:h.swept], len(h.taken) == 0
 	}
 	lacksCopy := h.relay == "" && n.stamp.copied < n.memory.Epoch()
 	due = slices.DeleteFunc(slices.Clone(due), func(id fleet.NodeID) bool { return n.hasAnswered(id) && !lacksCopy })
@@ -208,8 +220,8 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 func (n *Node) Fellow() poll.Fellow {
 	return poll.Fellow{
 		ID: n.id, Nonce: n.boot, Asked: n.now, Epoch: n.highest(), Saved: n.disk.epoch(),
-		DiskFailed: n.disk.failed || n.diskHangs(),
-		Plan:       n.toSave().Signed, Orders: n.memory.Orders,
+		DiskFailed: n.disk.failed || n.diskHangs(), Relaying: n.relaying(),
+		Plan: n.toSave().Signed, Orders: n.memory.Orders,
 	}
 }
 
@@ -217,6 +229,9 @@ func (n *Node) Fellow() poll.Fellow {
 // been verified. opened is the plan, verified, or nil.
 func (n *Node) Hailed(now time.Duration, from poll.Fellow, opened *plan.Plan) poll.Fellow {
 	n.hearFellow(now, from, opened)
+	if from.Relaying {
+		n.hails.volunteer = cmp.Or(n.hails.volunteer, from.ID)
+	}
 	if n.start.empty && !n.start.vouched && (!n.ready() || now < n.booted+StartPatience) {
 		// Its disk may have held the only copy, so it must not hurry the other node past a late answer.
 		return poll.Fellow{}
@@ -254,12 +269,13 @@ func (n *Node) relayFor(from poll.Fellow) (unheard []fleet.NodeID) {
 		return ids
 	}
 	if !n.relaying() {
-		h.relayingSince = n.now
+		// It calls at once, since the others go on making relays until they have heard from one.
+		h.relayingSince, h.next = n.now, n.now
 	}
 	if h.askers[from.ID].boot != from.Nonce {
 		h.askers[from.ID], h.newestAsker = asker{from.Nonce, n.now}, n.now
 	}
-	h.lastAsked, h.next = n.now, cmp.Or(h.next, n.now)
+	h.lastAsked = n.now
 	return slices.DeleteFunc(ids, func(id fleet.NodeID) bool { return id == n.id || h.fellows[id].asked > h.askers[from.ID].since })
 }
 

@@ -74,6 +74,9 @@ func (h *hall) step(n *Node) {
 	}
 	h.rounds[n] = orders.Hail.Round
 	for _, addr := range orders.Hail.Addrs {
+		if orders.Hail.AnyOne && len(n.hails.taken) > 0 {
+			break
+		}
 		other, link, question := h.nodes[addr], [2]string{string(n.id), addr}, n.Fellow()
 		if slices.Contains(h.hung, fleet.NodeID(addr)) {
 			n.HailTaken(h.now, addr)
@@ -81,7 +84,7 @@ func (h *hall) step(n *Node) {
 		if _, underWay := n.hails.taken[addr]; other == nil || h.apart[link] || underWay {
 			continue
 		}
-		h.links[link], question.Relay = true, addr == orders.Hail.Relay
+		h.links[link], question.Relay = true, orders.Hail.AsksToRelay(addr)
 		n.HailTaken(h.now, addr)
 		h.late = append(h.late, func() {
 			answer := other.Hailed(h.now, question, h.plans[question.Plan])
@@ -116,6 +119,27 @@ func TestAPlantsStartTakesFewConnectionsForEachNode(t *testing.T) {
 		}
 		if len(h.links) > c.most*len(h.nodes) {
 			t.Errorf("%s: %d nodes made %d connections", name, len(h.nodes), len(h.links))
+		}
+	}
+}
+
+func TestAPlantWhoseMachinesComeBackLastFirstMakesFewRelays(t *testing.T) {
+	const size = 200
+	for _, perQuarterSecond := range []int{4, 10, 20} {
+		h := newHall(size)
+		for i := range size {
+			if h.boot(size-1-i, 1); (i+1)%perQuarterSecond == 0 {
+				h.run(HailPace / 2)
+			}
+		}
+		h.run(12 * time.Second)
+		waits := slices.ContainsFunc(slices.Collect(maps.Values(h.nodes)), func(n *Node) bool { return !n.ready() })
+		relays := 0
+		for _, n := range h.nodes {
+			relays += min(1, len(n.hails.askers))
+		}
+		if waits || relays > 5 {
+			t.Errorf("%d at a time: %d relays, and some node still waits: %t", perQuarterSecond, relays, waits)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Fellow struct {
 	Relay     bool           `json:"relay,omitempty"`
 	Unheard   []fleet.NodeID `json:"unheard,omitempty"`
 	Unreached []fleet.NodeID `json:"unreached,omitempty"`
+	// Relaying says that the node asks all the rest for some other already, so that one more costs little.
+	Relaying bool `json:"relaying,omitempty"`
 	// Epoch is that of the newest plan received, and Saved that of the plan on disk.
 	Epoch plan.Epoch `json:"epoch,omitempty"`
 	Saved plan.Epoch `json:"saved,omitempty"`
