@@ -46,7 +46,7 @@ func (r *Record) checkColdStarts(f *Finding, t *timeline) {
 func (r *Record) faultsDuring(c ColdStart, deadline time.Duration) (n int) {
 	for _, x := range r.faults {
 		lasts := x.Ended > c.At || x.Lossy && x.Ended > c.Whole
-		if x.hits(fleet.Scope(c.Plant)) && !x.CutOff && x.Began < deadline && lasts {
+		if x.hits(fleet.Scope(c.Plant)) && !x.CutOff && !x.Overloads && x.Began < deadline && lasts {
 			n++
 		}
 	}

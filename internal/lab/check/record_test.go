@@ -212,6 +212,14 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 			s.fault(50, 110, down, lone)
 			s.judge(111, n1, "v2", 4)
 		}},
+		"slow rollback in an overload": {rollbacks, "still served v2", func(s *story) {
+			s.fault(50, 110, Effect{Overloads: true}, n1)
+			s.judge(111, n1, "v2", 4)
+		}},
+		"slow cold start in an overload": {rollbacks, "judged nothing within 15s", func(s *story) {
+			s.fault(301, 305, Effect{Overloads: true}, lone)
+			s.attempts[len(s.attempts)-1].Sent = at(315.1)
+		}},
 		"local rollback ignored": {rollbacks, "still served v1", func(s *story) {
 			s.calls = append(s.calls, Call{ID: "local", Action: LocalRollback, Version: "v1", Plant: "p02", Received: at(60), Outcome: Changed})
 			s.fault(50, 200, Effect{CutOff: true}, lone)

@@ -51,7 +51,7 @@ func (r *Record) undisturbed(from, to time.Duration, hinders func(Fault) bool) (
 		next, hindered := to, false
 		for _, x := range r.faults {
 			switch {
-			case x.Ended <= from || x.Began >= next || !hinders(x):
+			case x.Ended <= from || x.Began >= next || x.Overloads || !hinders(x):
 			case x.Began <= from:
 				next, hindered = min(next, x.Ended), true
 			default:
