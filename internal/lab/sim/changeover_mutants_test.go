@@ -8,6 +8,10 @@ var changeoverMutants = map[string][]mutant{
 		{"a track has only its own name's releases", "node/swap/track.go", "Model: t.model}", "Model: t.line.Names()[0]}"},
 		{"each track hears HQ's word", "node/swap/agents.go", "t.hearConfirmation(q, a)", "cmp.Or(n.tracks[0], t).hearConfirmation(q, a)"},
 	},
+	"a required node that makes another product must still be heard": {
+		{"another product excuses no silence", "hq/tracker/required.go", "if n.Known() && counted > in.since && in.cannotRun(n, shadow) {",
+			"if n.Silent() && in.makesOther(heard, true) {"},
+	},
 	"names that all fit are loaded unasked": {{"names that all fit are loaded", "node/swap/budget.go", "return c.allFit", "return false"}},
 	"a line changes with no agent or HQ, and its standby follows": {
 		{"a node stores its parked names", "node/swap/store.go", "n.parkedItems(held), held)", "nil, held)"},

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
@@ -24,6 +25,29 @@ var changeovers = map[string]func(c *cell){
 		c.rollBack("b2")
 		c.awaitServing(2*time.Second, "a1", "b1", "i1")
 		c.missesNoPart(time.Second)
+	},
+	"a required node that makes another product must still be heard": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		v := c.rollOut("a", time.Minute)
+		c.awaitServing(time.Minute, v)
+		c.runFor(30 * time.Second)
+		c.hq.command(rollout.Pause{Version: v})
+		c.runFor(2 * time.Minute)
+		c.changeTo("b")
+		c.await("no node uses a", time.Hour, func() bool {
+			return !slices.ContainsFunc(c.line, func(n *node) bool { return n.rules.Standing("a").InUse() })
+		})
+		c.runFor(c.settings.HealthMaxAge)
+		c.line[1].kill()
+		c.runFor(2 * c.settings.HealthMaxAge)
+		c.hq.command(rollout.Resume{Version: v})
+		done := func() bool { return c.hq.state().Rollouts[v].Phase == api.Done }
+		if c.runFor(time.Minute); done() {
+			c.fail("%s has passed while a required node is off", v)
+		}
+		c.line[1].revive()
+		c.await(string(v)+" is promoted", 2*time.Minute, done)
 	},
 	"names that all fit are loaded unasked": func(c *cell) {
 		c.open("abc", 3, 3)
