@@ -110,6 +110,16 @@ func TestAnyEvidenceHoldsAndOnlyLaterLabelsDecide(t *testing.T) {
 	}
 }
 
+// On so many lines, the sum since the release began is proof at the first look, and needs no hold.
+func TestARareClassThatThirtyLinesLoseIsWithdrawnWithinTenMinutes(t *testing.T) {
+	s := newSite(30)
+	s.run(144, 0)
+	s.run(1, 30, lot{1, with(lostDefect, func(o *Observation) { o.Class = "crack" })}, soundShift[0], soundShift[2], soundShift[6])
+	if !slices.Equal(s.story, []string{"withdraw p01crack"}) {
+		t.Errorf("got %q", s.story)
+	}
+}
+
 // The line has 0.01% defects, and 2% of labels are wrong. The versions agree on the plant's other lines, so nothing measures that.
 func TestABlindLineIsStoppedWhereNothingMeasuresWrongLabels(t *testing.T) {
 	for _, soundFor := range []int{0, 6} {

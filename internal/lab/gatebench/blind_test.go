@@ -3,6 +3,7 @@ package gatebench
 import (
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"kestrel/internal/gate"
@@ -21,6 +22,17 @@ func TestALineThatPassesEveryPartIsHeldWithoutSecondLooks(t *testing.T) {
 	}
 	if end := s.trial(w).paired; !line.held || end.heldAfter > hour {
 		t.Errorf("it is held after %d s, and still held after a week: %t", end.heldAfter, line.held)
+	}
+}
+
+func TestALineThatPassesEveryPartIsHeldWhereHalfOfTheMarksAreLabelled(t *testing.T) {
+	rows := holdRows()
+	s := rows[slices.IndexFunc(rows, func(r row) bool { return r.name == "Holds, plain lab, half of the marks: a line passes everything" })].scenario
+	w := newWorld(s, rand.New(rand.NewPCG(62417, 9)))
+	w.plants = w.plants[len(w.plants)-1:]
+	line := w.plants[0].lines[linesPerPlant-1]
+	if line.defectRate = 0.00012; s.trial(w).paired.outcome != gate.RollBack && !line.held {
+		t.Error("the version is in service after a day")
 	}
 }
 
