@@ -26,5 +26,5 @@ So after its start an agent holds the first new boot back for up to 2 s. I first
 ## What stays impossible
 
 Take a plant in which every machine stops, and whose agent's clock is then 11 minutes on. The power may have been off for 11 minutes, or for a moment in which the clocks were set.
-Every disk and message is the same. `TestAStepWhileTheWholePlantIsOffCountsAsTimeThatHasPassed` asserts the first reading. A machine that has run on but cannot be reached is as good as none, unless the agent
-is to count nothing until it returns.
+Every disk and message is the same. `TestAStepWhileTheWholePlantIsOffCountsAsTimeThatHasPassed` asserts the first reading. A machine that has run on, and is heard after the 2 s, does show the step.
+Grouping the verdicts since then again is possible, and not built, so that is [a known issue](../docs/known-issues.md).

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/health"
+	"kestrel/internal/platform/knownissue"
 )
 
 // Under the hold 4% of the lost parts are labelled defective in both plants. In one, so were the gained parts while they were rejects.
@@ -31,6 +32,19 @@ func TestALeanThatBeginsUnderAHoldWithdrawsNothing(t *testing.T) {
 	if s.run(144, 1, append(common, lot{1000, addedReject}, lot{960, droppedReject}, lot{40, lostDefect})...); !slices.Equal(s.story, []string{"hold p01"}) {
 		t.Errorf("got %q", s.story)
 	}
+}
+
+// Inspectors call 8% of false rejects defective, and no good part that they see as a pass. While the version serves, the gained
+// parts show that lean. Under a hold for fewer rejects it moves to the lost parts.
+func TestALeanThatShowedBeforeAHoldWithdrawsNoEqualVersion(t *testing.T) {
+	s := newSite(1)
+	common := []lot{{300, caughtDefect}, {240000, cleanPass}}
+	s.run(144, 1, append(common, lot{920, addedReject}, lot{80, gainedDefect}, lot{1000, droppedReject})...)
+	if s.run(1, 1, append(common, lot{1000, droppedReject})...); !slices.Equal(s.story, []string{"hold p01"}) {
+		t.Fatalf("got %q", s.story)
+	}
+	s.run(144, 1, append(common, lot{1000, addedReject}, lot{920, droppedReject}, lot{80, lostDefect})...)
+	knownissue.Expect(t, !slices.Contains(s.story, "withdraw p01"), "the story is %q", s.story)
 }
 
 func TestACarelessShiftHoldsNothing(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/knownissue"
 )
 
 // The other agent may not have saved the start either, and may get the records from this one.
@@ -150,4 +151,23 @@ func TestAStepWhileTheWholePlantIsOffCountsAsTimeThatHasPassed(t *testing.T) {
 	p.restartAround(true)
 	p.judgeTenAt(time.Now())
 	p.expect(20, 0, 0, p.agents...)
+}
+
+// As above, but a second node has run on. It shows the step only once the first node's verdicts are counted.
+func TestANodeThatIsHeardLateJoinsThePartsThatAStepHasSplit(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	a, late := p.agents[0], p.nodes[1]
+	a.ahead.Store(int64(-11 * time.Minute))
+	p.judgeTenAt(time.Now())
+	p.settle(a)
+	late.mute.Store(true)
+	p.restartAround(true)
+	p.judgeTenAt(time.Now())
+	p.beacon++
+	p.nodes[0].journal.SetBeacon(0, p.beacon)
+	p.await("the first node's verdicts", func() bool { return a.ledger.Counted(p.nodes[0].node()) == p.beacon })
+	late.mute.Store(false)
+	p.settle(a)
+	knownissue.Expect(t, total(a).Judged == 10, "ten parts count as %d", total(a).Judged)
 }
