@@ -110,7 +110,7 @@ func (t *Tracker) addLine(view *api.FleetView, plant *api.PlantStatus, s *rollou
 	}
 	var reasons []string
 	for _, model := range t.unsoundNames(s, line.ID) {
-		if why := whyUnsound(s, model.On(line.ID)); why != "" {
+		if why := whyUnsound(s, model.On(line.ID)); why != "" && !s.GoodInOwnPlan(model.On(line.ID)) {
 			reasons = append(reasons, why)
 		}
 	}
