@@ -192,7 +192,7 @@ func TestARevokedAgentIsDroppedByHQAndThePlant(t *testing.T) {
 	const agent = "p01/site/1"
 	r.run("machine", "revoke", agent, "--reason", "stolen")
 	r.await(func() error {
-		if r.logged(agent, "no answer from HQ") == 0 || r.logged("p01/l01/n1", "no answer from a site agent") == 0 {
+		if r.logged(agent, "no answer from HQ, which refuses") == 0 || r.logged("p01/l01/n1", "no answer from a site agent") == 0 {
 			return errors.New("HQ or the node still talks to the agent")
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,6 +95,11 @@ func (s *site) exchange(ctx context.Context) {
 	s.mu.Lock()
 	failing := s.silenceAtBoot > 0
 	s.mu.Unlock()
+	// An agent that starts during a silence has yet to log its cause.
+	logged := ""
+	if !failing {
+		logged = linkState(nil)
+	}
 	for ctx.Err() == nil {
 		_, current := s.urgent.Get()
 		began := clock.Now()
@@ -101,10 +107,13 @@ func (s *site) exchange(ctx context.Context) {
 		if (err != nil) != failing && ctx.Err() == nil {
 			failing = err != nil
 			s.noteLink(!failing)
+		}
+		if state := linkState(err); state != logged && ctx.Err() == nil {
+			logged = state
 			if failing {
-				slog.Warn("no answer from HQ", "error", err)
+				slog.Warn(state, "error", err)
 			} else {
-				slog.Info("HQ answers again")
+				slog.Info(state)
 			}
 		}
 		s.mu.Lock()
@@ -119,6 +128,18 @@ func (s *site) exchange(ctx context.Context) {
 		}
 		timer.Stop()
 	}
+}
+
+// linkState words the outcome of an exchange. HQ refuses a revoked key in the handshake, where TLS gives no cause, and
+// crypto/tls exports no error for that alert.
+func linkState(err error) string {
+	switch {
+	case err == nil:
+		return "HQ answers again"
+	case strings.Contains(err.Error(), "remote error: tls: bad certificate"):
+		return "no answer from HQ, which refuses this agent's certificate, as it does once a key is revoked: see 'kestrel machine list'"
+	}
+	return "no answer from HQ"
 }
 
 // exchangeOutOfTurn tells HQ that every node has the plan, without waiting for the exchange that is under way.
