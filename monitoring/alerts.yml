@@ -143,7 +143,7 @@ groups:
         expr: max by (scope, version) (max_over_time(kestrel_hold_age_seconds[1m])) >= 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.version }} is held in {{ $labels.scope }}, where the version before it serves until labels decide."
+          summary: "{{ $labels.version }} is held in {{ $labels.scope }}, where the version before it serves until labels or a person decide."
           runbook: runbooks.md#kestrelversionheld
       - alert: KestrelHoldUndecided
         expr: max by (scope, version) (max_over_time(kestrel_hold_needs_person[1m])) > 0

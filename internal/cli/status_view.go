@@ -54,7 +54,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	}
 	if suspected, routine := words.Holds(s.Holds); len(s.Holds) > 0 {
 		p.gap()
-		drawSection(p, wary.of("Held until labels decide"), suspected, shownTroubles)
+		drawSection(p, wary.of("%s", words.HoldsHeading(s.Holds)), suspected, shownTroubles)
 		drawSection(p, faint.of("Lines that take a version late"), routine, shownBlockers)
 	}
 	drawUnwatched(p, s)

@@ -167,3 +167,13 @@ func TestStatusFitsOneScreenWith2000NamesAnd100Rollouts(t *testing.T) {
 		t.Errorf("status has %d rows of up to %d characters:\n%s", len(p.lines), widest, text)
 	}
 }
+
+func TestStatusDoesNotSayThatLabelsDecideAHoldWhichNeedsAPerson(t *testing.T) {
+	s := troubledFleet(1)
+	s.Holds = []api.Hold{{Obstacle: api.Obstacle{Scope: "p001/l01", Reason: "no labels can lift this hold"}, NeedsPerson: true}}
+	var p page
+	statusViewer{scope: fleet.Everything}.draw(&p, s)
+	if text := pageText(p); !strings.Contains(text, "Held until a person decides") {
+		t.Errorf("got:\n%s", text)
+	}
+}
