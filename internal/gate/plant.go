@@ -290,7 +290,9 @@ func (v *plantView) listen() {
 			compared, pooled = compared+1, append(pooled, line)
 		}
 	}
-	isHeld := func(line *lineView) bool { return v.held(fleet.Scope(line.ID)) }
+	// An untried line whose alarm rings gets no second hold, but is set aside like one that does.
+	rung := map[fleet.LineID]bool{}
+	isHeld := func(line *lineView) bool { return rung[line.ID] || v.held(fleet.Scope(line.ID)) }
 	pooled = slices.DeleteFunc(pooled, isHeld)
 	before := whole("")
 	for i := range v.lines {
@@ -306,14 +308,15 @@ func (v *plantView) listen() {
 			usual = &own
 		}
 		if ground := v.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss)); ground != "" {
+			rung[line.ID] = true
 			v.hold(alarm(scope, ground, ""))
 		}
 	}
-	if slices.ContainsFunc(v.Verdict.Holds, byAlarm) {
+	if first := slices.IndexFunc(v.Verdict.Holds, byAlarm); first >= 0 || len(rung) > 0 {
 		pooled = slices.DeleteFunc(pooled, isHeld)
 		// A loss on most lines is the plant's, whose sum can withdraw the version without second looks.
-		if 2*len(pooled) < compared {
-			v.holdPlant(v.Verdict.Holds[slices.IndexFunc(v.Verdict.Holds, byAlarm)].Ground)
+		if first >= 0 && 2*len(pooled) < compared {
+			v.holdPlant(v.Verdict.Holds[first].Ground)
 			return
 		}
 		before = whole("")
