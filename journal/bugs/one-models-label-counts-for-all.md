@@ -12,3 +12,14 @@
 The first test showed a further fault. When no machine took the second copy, the sender got the last one's own status, here 404, and not the 503 that tells it to send again.
 
 `plant tune` on a new agent whose mate was down counted no labelled part, named no gap and exited 0. It now names the gap `uncopied` (`TestAThresholdsTrialSaysThatANewAgentMayLackLabels`), and exits 3 with any gap.
+
+## Three more, on a second round
+
+| How it showed | Fix | Test |
+|---|---|---|
+| Once a line listed no models again, "good for `top`" on an earlier part counted for `bore` too | The name is dropped only if the part has no verdict of that model, or only the default one's | `TestALabelKeepsItsModelAfterTheLineHasCeasedToListAny` |
+| A file corrected a part to good, and then `top`'s view to a crack. The row with a new class is sent first, so the good one replaced it | All rows of such a part go first | `TestAPartsCorrectionsAreSentInTheOrderOfTheirRows` |
+| `bore` rejected 25 defects, each labelled at once. Its records were still on the node, so `top`'s watch counted 25 escapes and raised an alarm | On a line with several models, a finding waits 9 s for a later one to replace it | `TestADefectThatAnotherModelRejectedIsNoEscapeAlthoughItsLabelComesFirst` |
+
+For the last I first had the agent fetch the line's records before it took such a label. Its unit test passed, and the processes showed that the other agent still had the label first.
+A node that is cut off for longer is a known issue: the watch takes no count back.

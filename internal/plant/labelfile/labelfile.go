@@ -209,7 +209,23 @@ func (f *File) check() (at int, _ error) {
 		return f.body.at, f.askColumn(Part, append(f.unused(f.mayHoldIDs), f.columns[Part]),
 			"the column %s has %s in %d rows, so it seems to name the type of part", f.quote(f.columns[Part]), prose.Count(len(f.first), "id"), rows)
 	}
+	if _, ok := f.columns[Model]; ok {
+		f.keepPartsInOrder()
+	}
 	return clashAt, clash
+}
+
+// keepPartsInOrder sends all of a part's rows ahead if one goes, since a correction of the whole part replaces the models' earlier labels.
+func (f *File) keepPartsInOrder() {
+	early := map[string]bool{}
+	for _, row := range f.ahead {
+		early[row.Part] = true
+	}
+	for row, err := range f.all() {
+		if k := f.sentAs(row.Label); err == nil && early[row.Part] && int(f.first[k].at) == row.At {
+			f.ahead[k] = row
+		}
+	}
 }
 
 // Rows gives each label once. One with each production line and each class comes before all others, so that an agent refuses

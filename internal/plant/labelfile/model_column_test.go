@@ -36,3 +36,14 @@ func TestOneModelsResultIsNeverTakenForTheWholePartsUnasked(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartsCorrectionsAreSentInTheOrderOfTheirRows(t *testing.T) {
+	const text = "part,model,result,class\nA-1,top,OK,\nA-2,-,OK,\nA-2,top,NOK,crack\n"
+	f, err := Read("f.csv", strings.NewReader(text), Options{Line: "l01", Correction: true, Known: Known{Models: []string{"top"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rows := slices.Collect(f.Rows()); len(rows) != 3 || rows[1].Model != "" || rows[2].Class != "crack" {
+		t.Errorf("got %+v", rows)
+	}
+}

@@ -78,6 +78,9 @@ func (f *File) readResult(value, class string) (defective bool, _ string, _ erro
 
 // readModel returns the plant's spelling. A column of that name may well have the product's model.
 func (f *File) readModel(cell string) (string, error) {
+	if isEmpty(cell) {
+		cell = ""
+	}
 	name := cmp.Or(cell, f.options.Model)
 	if listed := f.options.Known.model(name); listed != "" || name == "" {
 		return listed, nil

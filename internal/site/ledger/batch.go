@@ -172,10 +172,9 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	return label, nil
 }
 
-// modelMeant returns the line's spelling of a model's name, if it has one. On a line that lists no models it returns none:
-// its senders may have a field of their own with that name.
+// modelMeant returns the line's spelling of a model's name, if it has one.
 func modelMeant(line *plan.Line, name string) string {
-	if line == nil || len(line.Models) == 0 {
+	if line == nil {
 		return ""
 	}
 	name = strings.TrimSpace(name)

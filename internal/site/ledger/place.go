@@ -19,20 +19,25 @@ const catchUpTimeout = time.Second
 const maxUnbound = 128
 
 // catchUp fetches the latest records of the lines on which a label might be for a part that is still on its node.
-// It returns the nodes of those lines that did not answer.
+// It returns the nodes of those lines that did not answer. On a line that lists no models it drops a label's, which may be
+// a field of the sender's own, unless the part is from a time when the line had that model.
 func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Entry) (silent []fleet.NodeID, _ error) {
 	needed := map[fleet.LineID]bool{}
 	err := l.withTurn(ctx, func() error {
-		for _, label := range labels {
-			line := l.lineOf(label.Label)
-			if needed[line] {
+		for i := range labels {
+			label, line := &labels[i], l.lineOf(labels[i].Label)
+			unlisted := label.Model != "" && len(p.Line(line).Models) == 0
+			if needed[line] && !unlisted {
 				continue
 			}
 			joiner := l.joiner(line)
 			joiner.Behind = true
-			placed, err := joiner.Place(label)
+			placed, err := joiner.Place(*label)
 			if err != nil {
 				return err
+			}
+			if unlisted && (placed.Part.OnlyDefault() || !placed.Part.JudgedBy(label.Model)) {
+				label.Model = ""
 			}
 			if !placed.Part.JudgedBy(label.Model) || !placed.Exact && (mayBeForALaterPart(label.Label, placed) || joiner.Reuses) {
 				needed[line] = true

@@ -55,7 +55,23 @@ type track struct {
 	saved checkpoint
 	// logged is the Stamp of the alarms that the agent's log last named.
 	logged string
+	// recent has the findings that another model's verdict may still change.
+	recent map[partKey]recentFinding
 }
+
+type partKey struct {
+	id     string
+	judged int64
+}
+
+// recentFinding counts once the agent's clock shows due.
+type recentFinding struct {
+	part.Finding
+	due time.Duration
+}
+
+// otherVerdictsWait is long enough for a verdict that was on its node when the label came.
+const otherVerdictsWait = 3 * part.MaxRecordDelay
 
 // Open reads the saved watches. It fails only on one of a later release.
 func Open(o Options) (*Watcher, error) {
@@ -89,15 +105,21 @@ func (w *Watcher) Run(ctx context.Context) {
 	}
 	workers.Go(func() { w.keepSaved(ctx) })
 	for clock.Sleep(ctx, time.Second) {
-		w.weigh()
+		w.weigh(clock.Now())
 	}
 }
 
-func (w *Watcher) weigh() {
+func (w *Watcher) weigh(now time.Duration) {
 	var changed []func()
 	w.mu.Lock()
 	for id, t := range w.tracks {
-		t.WeighLabels(clock.Now(), time.Now().UTC())
+		for key, f := range t.recent {
+			if now >= f.due {
+				delete(t.recent, key)
+				t.count(now, f.Finding)
+			}
+		}
+		t.WeighLabels(now, time.Now().UTC())
 		if stamp := linewatch.Stamp(t.Alarms()); stamp != t.logged {
 			t.logged = stamp
 			changed = append(changed, func() { slog.Warn("a line's alarms have changed", "line", id.Line, "model", id.Model, "now", stamp) })
@@ -143,14 +165,25 @@ func (w *Watcher) Labelled(line fleet.LineID, f part.Finding) {
 	if f.Labels != 1 || f.Received.Before(w.started) || time.Since(f.Received) > freshLabel {
 		return
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch t, planned := w.tracks[fleet.TrackID{Line: line, Model: f.Model}], cmp.Or(w.plan, &plan.Plan{}).Line(line); {
+	case t == nil:
+	case planned == nil || !planned.Parks():
+		t.count(clock.Now(), f)
+	default:
+		if t.recent == nil {
+			t.recent = map[partKey]recentFinding{}
+		}
+		t.recent[partKey{f.ID, f.Judged.UnixMilli()}] = recentFinding{f, clock.Now() + otherVerdictsWait}
+	}
+}
+
+func (t *track) count(now time.Duration, f part.Finding) {
 	if f.Unattributed && !f.Rejected && f.RejectedElsewhere { // a defect has escaped only if every model passed the part
 		return
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if t := w.tracks[fleet.TrackID{Line: line, Model: f.Model}]; t != nil {
-		t.Label(clock.Now(), linewatch.Label{Judged: f.Judged, Rejected: f.Rejected, Defective: f.Defective})
-	}
+	t.Label(now, linewatch.Label{Judged: f.Judged, Rejected: f.Rejected, Defective: f.Defective})
 }
 
 // Alarms returns those that stand, fit to leave the plant.

@@ -125,3 +125,33 @@ func TestALineIsUnwatchedUnlessItsNodesHaveCalledLately(t *testing.T) {
 		t.Errorf("the unwatched lines are %v while it is idle, and %v after a cut", idle, cut)
 	}
 }
+
+// twoStations returns a watcher that has learnt from good audits. Its audit gives some parts the findings in turn, and lets time pass.
+func twoStations(t *testing.T) (w *Watcher, audit func(parts int, findings ...part.Finding)) {
+	w = openIn(t, t.TempDir())
+	w.SetPlan(&plan.Plan{Lines: []plan.Line{{Line: fleet.Line{ID: lathe.Line, Models: []fleet.ModelName{"", "bore"}}}}})
+	produce(w, 5)
+	now := clock.Now()
+	audit = func(parts int, findings ...part.Finding) {
+		for i := range parts {
+			for _, f := range findings {
+				f.Judged, f.Labels, f.Received = time.Unix(int64(60*i), 0), 1, time.Now()
+				w.Labelled(lathe.Line, f)
+			}
+		}
+		for range 2 {
+			now += time.Hour
+			w.weigh(now)
+		}
+	}
+	audit(1000, part.Finding{})
+	return w, audit
+}
+
+func TestADefectThatAnotherModelRejectedIsNoEscapeAlthoughItsLabelComesFirst(t *testing.T) {
+	w, audit := twoStations(t)
+	audit(50, part.Finding{Defective: true}, part.Finding{Defective: true, Unattributed: true, RejectedElsewhere: true})
+	hasAlarm(t, w, "")
+	audit(50, part.Finding{Defective: true}, part.Finding{Defective: true, Unattributed: true})
+	hasAlarm(t, w, health.RecallFell)
+}

@@ -26,6 +26,9 @@ func (p Part) JudgedBy(name string) bool {
 	return slices.ContainsFunc(p.verdicts, func(v verdict) bool { return name == "" || v.model.String() == name })
 }
 
+// OnlyDefault reports whether no model but the default one has judged the part.
+func (p Part) OnlyDefault() bool { return !p.judgedByOthers("") }
+
 // mostViews returns the most verdicts that one model has given. Further stations are no further laps of a counter.
 func (p *Part) mostViews() int {
 	if p.overrun {

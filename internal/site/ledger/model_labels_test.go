@@ -53,3 +53,15 @@ func TestAThresholdsTrialSaysThatANewAgentMayLackLabels(t *testing.T) {
 		t.Errorf("got %+v", tuned)
 	}
 }
+
+func TestALabelKeepsItsModelAfterTheLineHasCeasedToListAny(t *testing.T) {
+	t.Parallel()
+	p := twoStations(t)
+	p.setPlan(func(next *plan.Plan) { next.Lines[0].Models = nil })
+	p.label(p.agents[0], []part.Label{{Part: id(1), Line: "l01", Model: "top"}, {Part: id(2), Line: "l01", Model: "Axle 300"}})
+	for n, want := range map[int]string{1: "top", 2: ""} {
+		if got := must(p.agents[0].ledger.LabelsOf(t.Context(), id(n))).Labels; len(got) != 1 || got[0].Model != want {
+			t.Errorf("got %+v", got)
+		}
+	}
+}
