@@ -43,3 +43,9 @@ The bench had given waves up after a shift, which hid the careless allowance's c
 | Leaning against withdrawal in shadow. Where 4% of the lost parts are labelled defective and none of the gained, the version loses them, or the inspectors lean. Until it has served or second looks come, no count differs. `TestOnlySecondLooksProveALossThatLeaningInspectorsCouldFeign` | With 2%, such inspectors withdraw an equal version for ever | With 4%, recall 0.90 on lines with two such false rejects to a defect waits for a person (14 of 14 runs). It gives no verdict. Release 3 paused there. We chose this |
 | A hold against a quick withdrawal. The parts that ring an alarm cannot be in the proof, since they were chosen for looking bad | Release 3 withdrew six lines at 0.90 after 765 labelled defects, and the version served throughout | It now takes about twice as many, and the old version serves from the hold on |
 | The fleet's surge alarm against drifting false rejects. Without labels a drift of a fifth is a loss of several points | A keen alarm holds a fleet at 0.50 within 20 s | Labels must lift the false hold. Leaning inspectors without second looks never do, so it stands until a person lifts it |
+
+## Still worse
+
+The last bench showed two rows that we had not tuned on. Without references, a canary line at 0.95 is promoted in 16 of 20 runs, against release 3's 12 of 40, and another line at 0.90 in 20 of 20, against 14.
+The likely cause, which we have not tested, is that the promotion now comes after 76 minutes and not 226, so such a line has far fewer labels. The rule for required lines does not reach it, since the default first wave asks for no labels.
+The next thing to try is that rule on the required lines of every wave.
