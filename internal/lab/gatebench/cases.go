@@ -42,7 +42,7 @@ type scenario struct {
 	diverts bool
 	// shed is the share of the rejected and defective parts that get no second opinion, in a wave without shadow.
 	shed float64
-	// step is the time between two looks at the gate. Unless the case is timed, that grows to a twentieth of the wave's age.
+	// step is the time between two looks at the gate. That grows to a twentieth of the wave's age, but in a timed case only after a day.
 	step  int
 	timed bool
 

@@ -118,7 +118,7 @@ func (w *world) runWave(in gate.Input) ending {
 		if decided() || w.now < look {
 			continue
 		}
-		if !w.timed {
+		if !w.timed || w.now-start > day {
 			look = w.now + (w.now-start)/20
 		}
 		switch outcome := w.look(&in).Outcome; {
