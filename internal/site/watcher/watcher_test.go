@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -154,4 +155,11 @@ func TestADefectThatAnotherModelRejectedIsNoEscapeAlthoughItsLabelComesFirst(t *
 	hasAlarm(t, w, "")
 	audit(50, part.Finding{Defective: true}, part.Finding{Defective: true, Unattributed: true})
 	hasAlarm(t, w, health.RecallFell)
+}
+
+func TestADefectThatACutOffNodeRejectedIsNoOtherModelsEscape(t *testing.T) {
+	w, audit := twoStations(t)
+	audit(50, part.Finding{Defective: true})
+	audit(50, part.Finding{Defective: true, Unattributed: true, RejectedElsewhere: true})
+	knownissue.Expect(t, len(w.Alarms()) == 0, "the alarms are %v", w.Alarms())
 }
