@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 
 	"kestrel/internal/fleet"
@@ -29,16 +30,19 @@ type ModelNeeds struct {
 	Tuning     Tuning        `json:"tuning,omitzero"`
 }
 
-// Tuning tells where two versions that differ only in their overrides can give different verdicts.
+// Tuning tells where two versions that differ only in their thresholds can give different verdicts.
 type Tuning struct {
-	// Base is the digest that the model has without its overrides. It is zero for one that has no thresholds.
+	// Base is the digest that the model has without its thresholds. It is zero for one that has none.
 	Base plan.Digest `json:"base"`
-	// Overrides has a hash of each.
+	// Overrides has a hash of the thresholds that are in force in each scope. The model's own are under "*".
 	Overrides map[fleet.Scope]string `json:"overrides,omitempty"`
 }
 
-// Spares reports whether the two differ in their overrides alone, and in none that applies to the line.
+// Spares reports whether the two differ in their thresholds alone, and in none that is in force on the line.
 func (t Tuning) Spares(other Tuning, line fleet.LineID) bool {
-	same := func(scope fleet.Scope) bool { return t.Overrides[scope] == other.Overrides[scope] }
-	return t.Base == other.Base && same(fleet.Scope(line)) && same(fleet.Scope(line.Plant())) && !maps.Equal(t.Overrides, other.Overrides)
+	return t.Base == other.Base && t.on(line) == other.on(line) && !maps.Equal(t.Overrides, other.Overrides)
+}
+
+func (t Tuning) on(line fleet.LineID) string {
+	return cmp.Or(t.Overrides[fleet.Scope(line)], t.Overrides[fleet.Scope(line.Plant())], t.Overrides[fleet.Everything])
 }

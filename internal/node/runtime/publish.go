@@ -35,7 +35,7 @@ func Needs(files *modelstore.Upload) (api.ModelNeeds, error) {
 	needs := s.spec.needs()
 	needs.Weights = files.Weights()
 	if child, ok := s.spec.(*childSpec); ok {
-		if needs.Tuning, err = tuningOf(files, child.text); err != nil {
+		if needs.Tuning, err = tuningOf(files, child); err != nil {
 			return needs, err
 		}
 		needs.FolderDigests, err = folderDigests(files, child.text)

@@ -37,23 +37,27 @@ func decodeSpec(text []byte) (top object, overrides []object, err error) {
 
 func scopeOf(override object) fleet.Scope { return fleet.Scope(fmt.Sprint(override["scope"])) }
 
-func tuningOf(files *modelstore.Upload, text []byte) (t api.Tuning, _ error) {
-	top, overrides, err := decodeSpec(text)
+func tuningOf(files *modelstore.Upload, s *childSpec) (t api.Tuning, _ error) {
+	top, _, err := decodeSpec(s.text)
 	if err != nil {
 		return t, err
+	}
+	if output, ok := top["output"].(object); ok {
+		output[s.output.thresholdField()] = nil
 	}
 	bare, _ := json.Marshal(top) // it was JSON
 	base, err := files.With(SpecFile, bare)
 	if err != nil {
 		return t, err
 	}
-	t.Base = base.Model.Digest
-	if len(overrides) > 0 {
-		t.Overrides = map[fleet.Scope]string{}
+	changes := map[fleet.Scope]thresholds{fleet.Everything: nil}
+	for _, override := range s.overrides {
+		changes[override.scope] = override.changes
 	}
-	for _, override := range overrides {
-		encoded, _ := json.Marshal(override)
-		t.Overrides[scopeOf(override)] = fmt.Sprintf("%.8x", sha256.Sum256(encoded))
+	t = api.Tuning{Base: base.Model.Digest, Overrides: map[fleet.Scope]string{}}
+	for scope, own := range changes {
+		inForce := s.output.thresholds.with(changes[fleet.Scope(fleet.LineID(scope).Plant())]).with(own)
+		t.Overrides[scope] = fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, inForce)))
 	}
 	return t, nil
 }

@@ -38,8 +38,12 @@ func TestTuningChangesOnlyTheThresholdThatItNames(t *testing.T) {
 	}{
 		{nil, 0.6, "[0.6] [0.6] false false"},
 		{[]fleet.Scope{"p01/l01"}, 0.45, "[0.45] [0.6] false true"},
+		{nil, 0.7, "[0.45] [0.7] true false"},
+		{[]fleet.Scope{"p01"}, 0.8, "[0.45] [0.8] true false"},
+		{[]fleet.Scope{"p01/l02"}, 0.8, "[0.45] [0.8] true true"},
 		{[]fleet.Scope{"p01/l02"}, 0.4, "[0.45] [0.4] true false"},
 		{[]fleet.Scope{"p01/l01"}, 0.3, "[0.3] [0.4] false true"},
+		{[]fleet.Scope{"p01"}, 0.2, "[0.3] [0.4] true true"},
 	} {
 		if err := Tune(dir, step.on, "reject_above", step.threshold); err != nil {
 			t.Fatal(err)
