@@ -44,4 +44,7 @@ func TestNoPublisherAndUnderTwoPeopleNobodyAloneDeclaresAnEmergency(t *testing.T
 	h.do(rollout.Start{Spec: urgent})
 	h.wantOffers("p01/l01", "")
 	h.wantRefusal(rollout.Approve{Version: "a2"}, "another person")
+	if why := h.status().Rollouts[0].NeedsPerson; !strings.Contains(why, "emergency") {
+		t.Errorf("the second person is told only %q", why)
+	}
 }

@@ -116,6 +116,8 @@ func needsPerson(s *rollout.State, r *rollout.Rollout, a assessment, d gate.Deci
 	case held >= 0 && r.Waived != r.Wave():
 		lines := bases[held].Lines
 		return fmt.Sprintf("the gate holds back %s: unless more labels clear that, waive the wave, or %s", prose.Some(lines), wayWithout(s, r, fleet.Scope(lines[0]), "skip it"))
+	case r.NeedsApproval() && r.Spec.Emergency:
+		return fmt.Sprintf("wave %d needs approval, as an emergency that no window or freeze holds", r.Wave()+1)
 	case r.NeedsApproval():
 		return fmt.Sprintf("wave %d needs approval", r.Wave()+1)
 	case d.Outcome == gate.Wait && r.Wave() > 0 && age >= r.Spec.Soak(r.Wave())+day:
