@@ -52,6 +52,8 @@ type server struct {
 	shelf   *shelf
 	// turn is held by the one request that is being decided and committed.
 	turn chan struct{}
+	// starting is held from a new rollout's count of free slots until it is committed, so that no two count on the same one.
+	starting sync.Mutex
 	// applicants has the machines that wait to be enrolled.
 	applicants chan waiting
 	renewals   renewals

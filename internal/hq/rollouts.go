@@ -138,6 +138,9 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 		return api.Result{}, err
 	}
 	spec.Emergency = in.Body.Emergency
+	lost := s.checkFiles(ctx, spec.Version)
+	s.starting.Lock()
+	defer s.starting.Unlock()
 	unmet, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (tracker.Unmet, error) {
 		spec.Running = t.Running(state, spec.Version, now)
 		return t.Unmet(state, spec), nil
@@ -148,7 +151,7 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	p := propose(ctx, &in.Body.Options, rollout.Start{Spec: spec})
 	p.veto = unmet.Refusal
 	// A repeat of a file changes nothing, and so needs no model.
-	if lost := s.checkFiles(ctx, spec.Version); lost != nil {
+	if lost != nil {
 		if would, _ := s.preview(p); would.Changed {
 			p.veto = lost
 		}
