@@ -46,10 +46,10 @@ func drawWatches(p *page, views []linewatch.View, withLog bool) {
 	var alarms, log [][]span
 	for _, v := range views {
 		last := wary.of("none")
+		if e, ok := linewatch.LastChallenge(v.Log); ok {
+			last = plain.of("%s, %s", localTime(e.Time), e.Outcome())
+		}
 		for _, e := range v.Log {
-			if e.IsChallenge() {
-				last = plain.of("%s, %s", localTime(e.Time), e.Outcome())
-			}
 			row := []span{faint.of("%s", localTime(e.Time)), plain.of("%s", e.By), plain.of("%s", e.Words()), plain.of("%s", e.Reason)}
 			if len(views) > 1 {
 				row = slices.Insert(row, 0, plain.of("%s", v.Model))

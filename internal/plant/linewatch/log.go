@@ -81,6 +81,17 @@ func (t *Track) failures() (standing []Entry) {
 	return standing
 }
 
+// LastChallenge returns the challenge that decides: a failed one that stands, whatever the agents' clocks say, or else the latest.
+func LastChallenge(log []Entry) (Entry, bool) {
+	t := Track{Log: log}
+	for _, e := range slices.Backward(slices.Concat(log, t.failures())) {
+		if e.IsChallenge() {
+			return e, true
+		}
+	}
+	return Entry{}, false
+}
+
 // Entry returns the log's entry with that id.
 func (t *Track) Entry(id string) (Entry, bool) {
 	if i := slices.IndexFunc(t.Log, func(e Entry) bool { return e.ID == id }); i >= 0 {

@@ -252,12 +252,10 @@ func (w *Watcher) Views(only fleet.LineID) ([]linewatch.View, error) {
 
 func (t *track) view(id fleet.TrackID, wholeLog bool) linewatch.View {
 	view := linewatch.View{TrackID: id, Learning: t.Learning(), Frames: len(t.Limits()) > 0, Alarms: t.Alarms(), Log: []linewatch.Entry{}}
-	for _, e := range t.Log {
-		if wholeLog {
-			view.Log = append(view.Log, e)
-		} else if e.IsChallenge() {
-			view.Log = append(view.Log[:0], e)
-		}
+	if wholeLog {
+		view.Log = append(view.Log, t.Log...)
+	} else if last, ok := linewatch.LastChallenge(t.Log); ok {
+		view.Log = append(view.Log, last)
 	}
 	return view
 }

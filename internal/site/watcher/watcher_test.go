@@ -163,3 +163,23 @@ func TestADefectThatACutOffNodeRejectedIsNoOtherModelsEscape(t *testing.T) {
 	audit(50, part.Finding{Defective: true, Unattributed: true, RejectedElsewhere: true})
 	knownissue.Expect(t, len(w.Alarms()) == 0, "the alarms are %v", w.Alarms())
 }
+
+func TestAFailedChallengeIsShownAsTheLastWhileItsAlarmStands(t *testing.T) {
+	challenge := func(id string, at int64, rejected bool) linewatch.Entry {
+		return linewatch.Entry{ID: id, Time: time.Unix(at, 0), Checks: []linewatch.Check{{Defective: true, Rejected: rejected}}}
+	}
+	w := openIn(t, t.TempDir())
+	shows := func(id string, alarms int) {
+		t.Helper()
+		if v := w.track(lathe).view(lathe, false); len(v.Log) != 1 || v.Log[0].ID != id || len(v.Alarms) != alarms {
+			t.Errorf("the view is %+v, want the %s and %d alarms", v, id, alarms)
+		}
+	}
+	var fast linewatch.Track
+	fast.Record(challenge("earlier pass", 5000, true))
+	w.track(lathe).Record(challenge("failure", 1000, false))
+	w.track(lathe).Merge(&fast)
+	shows("failure", 1)
+	w.track(lathe).Record(challenge("later pass", 1100, true))
+	shows("later pass", 0)
+}
