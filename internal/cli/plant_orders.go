@@ -35,7 +35,8 @@ func (a *app) plantAllowStopCommand() *cobra.Command {
 		Use:   "allow-stop LINE",
 		Short: "Let a line stop judging so that it can leave a withdrawn version",
 		Long: `A line refuses a swap that would leave it too few serving nodes, even to leave a withdrawn version.
-This lets it swap all the same, this once. Parts get no verdict until a node is back.`,
+This lets it swap all the same, this once. Parts get no verdict until a node is back.
+Each node stops for one model name. If another name waits too, give the order again after that swap.`,
 		Example: `  kestrel plant allow-stop l03 --reason "belt is stopped"`,
 	}, func(ctx context.Context, client *plantClient, arg string) (api.Order, error) {
 		id, err := client.qualify(ctx, arg, "PLANT/LINE")

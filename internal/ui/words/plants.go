@@ -74,7 +74,7 @@ func Order(o api.Order) string {
 	case plan.Held, plan.Tripwire:
 		return fmt.Sprintf("held %s in shadow in %s", o.Version, cmp.Or(string(o.Line), "this plant"))
 	case plan.AllowStop:
-		return fmt.Sprintf("allowed line %s to stop", o.Line)
+		return fmt.Sprintf("allowed line %s to stop in order to leave %s", o.Line, cmp.Or(o.Version, "its version"))
 	case api.ReplaceNode:
 		return fmt.Sprintf("let a spare replace node %s", o.Node)
 	case api.AcceptNormal:

@@ -15,3 +15,9 @@ func TestAPlantsOwnRollbackDoesNotHideThatItHasDiverged(t *testing.T) {
 		t.Errorf("its row says %q", note.Text)
 	}
 }
+
+func TestAPermissionToStopNamesTheVersionThatItIsFor(t *testing.T) {
+	if got := Order(api.Order{Kind: plan.AllowStop, Line: "p01/l01", Version: "hub-2"}); !strings.Contains(got, "leave hub-2") {
+		t.Errorf("the receipt says %q", got)
+	}
+}
