@@ -40,5 +40,5 @@ A model that had written none of the code gave one node of two a runner whose de
 | It has a class for the background | The highest score was the background's | Classes that never reject are left out |
 | It takes `FP16` or `INT8`, as on a GPU or when quantized | All three inputs were zeros | The first two have the textures. The last stays, since a load fails if the model refuses it |
 
-Whole numbers of 16 bits and more still get zeros, since they may be indexes or sizes. A runner that refuses one of the first two inputs on one node only is also named, until its next load. That is a difference, so it stays.
+Whole numbers of 16 bits and more still get zeros, since they may be indexes or sizes. A runner that refuses one of the first two inputs on one node only was also named until its next load, because a refusal counted as a score of 0. We first kept that as a difference. But one refusal may be chance, and passes no defect, so such an input is now left out.
 Two nodes beside one of release 3 raised no warning.

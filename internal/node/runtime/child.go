@@ -94,6 +94,7 @@ func (c *child) warmUp(ctx context.Context) (err error) {
 		if c.sampleReply, err = c.process.WarmUp(ctx, sample...); isFatal(err) {
 			return err
 		}
+		c.sampleScores[i] = unscored
 		if err == nil {
 			fastest = min(fastest, time.Since(began))
 			c.sampleScores[i] = c.exchange.topScore(c.sampleReply)

@@ -434,6 +434,19 @@ func TestARunnerDiesWithAKilledNode(t *testing.T) {
 	eventually(t, "the runner ends", func() bool { return ended(pid) })
 }
 
+func TestAWarmUpInputThatOneMateRefusedIsNotCompared(t *testing.T) {
+	var heard SampleScores
+	sent, err := json.Marshal(SampleScores{unscored, 0.5, 0.2})
+	if err := errors.Join(err, json.Unmarshal(sent, &heard)); err != nil {
+		t.Fatal(err)
+	}
+	for own, want := range map[SampleScores]bool{{0.9, 0.5, 0.2}: false, {0.9, 0, 0.2}: true} {
+		if own.Differ(heard) != want || heard.Differ(own) != want {
+			t.Errorf("%v and %v: want a difference %v", own, heard, want)
+		}
+	}
+}
+
 func TestSampleScoresDifferOnlyByMoreThanRounding(t *testing.T) {
 	var all []SampleScores
 	for _, load := range []string{"", "rounding varies"} {

@@ -52,12 +52,18 @@ type Crop struct {
 // SampleScores are a model's scores on the inputs of its warm-up.
 type SampleScores [3]float32
 
+// unscored stands for an input that the model refused. JSON has no NaN.
+const unscored = -math.MaxFloat32
+
 // scoreTolerance is both absolute and relative. It is ten times the step of the 16-bit floats in which a GPU may compute.
 const scoreTolerance = 0.01
 
-// Differ reports whether rounding does not explain the difference.
+// Differ reports whether rounding does not explain the difference on an input that both have scored.
 func (s SampleScores) Differ(other SampleScores) bool {
 	for i := range s {
+		if s[i] == unscored || other[i] == unscored {
+			continue
+		}
 		if a, b := float64(s[i]), float64(other[i]); math.Abs(a-b) > scoreTolerance*(1+max(math.Abs(a), math.Abs(b))) {
 			return true
 		}
