@@ -1,10 +1,15 @@
 package node
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestOnlyManyLatePartsAreReportedAndOnlyWhileTheyLast(t *testing.T) {
@@ -26,5 +31,27 @@ func TestOnlyManyLatePartsAreReportedAndOnlyWhileTheyLast(t *testing.T) {
 	}
 	if got := i.worst(now + 2*sharesLast); got != "" {
 		t.Errorf("a line at rest: %q", got)
+	}
+}
+
+func TestMatesThatDisagreeHideNoOtherImpairment(t *testing.T) {
+	for _, other := range []health.Impairment{health.LateVerdicts, health.DoubtfulFrames} {
+		t.Run(string(other), func(t *testing.T) {
+			n := node{slots: map[plan.Version]*slot{"v1": {}}, streams: map[fleet.ModelName]*stream{"": {}}}
+			for range recentWeight {
+				n.stream("").impairments.add(0, other == health.LateVerdicts, other == health.DoubtfulFrames)
+			}
+			reports := func(kind health.Impairment) bool {
+				report := health.Node{Serving: "v1"}
+				n.addImpairments(0, &report)
+				return strings.Contains(fmt.Sprint(report), string(kind))
+			}
+			alone := reports(other)
+			n.slots["v1"].differs = true
+			if !alone || !reports(health.MatesDisagree) {
+				t.Fatalf("the node does not report %s, and then that its mate disagrees", other)
+			}
+			knownissue.Expect(t, reports(other), "%s is reported too: %v", other, reports(other))
+		})
 	}
 }

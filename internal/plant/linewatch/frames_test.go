@@ -18,6 +18,7 @@ import (
 	"kestrel/examples/onnx/plate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 var photos = flag.String("photos", "", "also try the faults of a camera on the pictures that this pattern matches")
@@ -465,6 +466,19 @@ func TestAnAcceptanceAfterTheRepairDoesNotMakeTheFaultNormal(t *testing.T) {
 			b.hasRaised(sign)
 		})
 	}
+}
+
+func TestAnAcceptanceBeforeARepairedLineHasRunDoesNotMakeTheFaultNormal(t *testing.T) {
+	b := newBench(t)
+	sound, broken := b.camera(plates), b.camera(plates, black)
+	b.sound(time.Minute, sound)
+	b.run(time.Minute, broken)
+	b.hasRaised(health.FramesBlack)
+	b.now += 10 * time.Minute // the line stands for its repair
+	b.accept()
+	b.sound(time.Minute, sound)
+	unmarked, _ := b.run(time.Minute, broken)
+	knownissue.Expect(t, len(b.track.Alarms()) > 0, "when the fault returns, %d parts go unmarked, and the alarms are %v", unmarked, b.track.Alarms())
 }
 
 func TestAnAcceptanceTakesWhatOnlyOneNodeOfTheLineSees(t *testing.T) {
