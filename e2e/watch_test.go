@@ -169,7 +169,11 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	_, reason, _ := strings.Cut(report.stdout, "before it: of ")
 	_, err := fmt.Sscanf(reason, "%g labelled defects it missed 20 that the old one caught, and caught 0", &defects)
 	must(t, err)
-	caught := fmt.Sprintf("v2 caught %.1f", 100*(defects-20)/defects)
+	recall := 100 * (defects - 20) / defects
+	if recall <= 60 || recall >= 95 {
+		t.Errorf("20 lost of %g defects is no recall like the plants'", defects)
+	}
+	caught := fmt.Sprintf("v2 caught %.1f", recall)
 	report.says("by HQ's gate, automatically", "in all plants together, "+caught, "the version before it 100.0")
 	pages := webClient(t, r.CA(), pki.HQ)
 	room := r.process(r.leader()).URL
