@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -345,4 +347,32 @@ func TestForgottenBootsAreNotCountedAgain(t *testing.T) {
 	n.stop()
 	p.start(n)
 	p.expect(100, 0, 0, a)
+}
+
+func TestABusyAgentCountsOnWhenAPageFindsNoTurn(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 100)
+	p.settle(a, b)
+	p.awaitPull(b, a)
+	// Only the test's own pulls go to this name, so no other changes what b knows of it.
+	alias := strings.Replace(a.addr, "127.0.0.1", "localhost", 1)
+	inner := *a.serves.Load()
+	var busy atomic.Bool
+	var occupying http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Host == alias && busy.CompareAndSwap(false, true) {
+			b.ledger.turn <- struct{}{}
+		}
+		inner.ServeHTTP(w, r)
+	})
+	a.serves.Store(&occupying)
+	p.await("a pull", func() bool {
+		(&puller{Ledger: b.ledger, peer: alias}).pull(p.Context())
+		return busy.Load()
+	})
+	<-b.ledger.turn
+	if b.ledger.Tallies() == nil {
+		t.Error("the agent gives no counts, although it lacks nothing")
+	}
 }

@@ -163,15 +163,19 @@ func (p *puller) pull(ctx context.Context) {
 		}
 		if more, err = p.store(ctx, run, got); err != nil {
 			slog.Debug("store pulled records and labels", "agent", p.peer, "error", err)
-			p.freshness.pulled(p.peer, true, true)
 			p.freshness.setBacklog(p.peer, false)
 		}
 	}
 }
 
 // store takes a page that was asked for during the given run, and reports whether to ask for another.
-func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, _ error) {
+func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, failure error) {
 	news, arrived := false, clock.Now()
+	defer func() {
+		if failure != nil && news { // the counts now lack what is known to exist
+			p.freshness.pulled(p.peer, true, true)
+		}
+	}()
 	lacks := func(block []byte) bool {
 		h, err := part.DecodeHeader(block)
 		return err == nil && p.lacks(h)
