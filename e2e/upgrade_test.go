@@ -185,7 +185,9 @@ func TestAnUpgradeChangesTheVersionOfNoLineThatLagsOrIsCutOff(t *testing.T) {
 	}
 	m.neverServed("p01", "v1", began)
 	for _, a := range m.verdicts(fleet.Everything, began) {
-		if a.Reinspect && a.Version == "v1" {
+		// A line that is offered v2 may run it in shadow, which marks the passes that v2 would reject.
+		shadowed := !a.Reject && seeded(goodModel, "v2").Rejects(a.Node, a.Part, a.Defective)
+		if a.Reinspect && a.Version == "v1" && !shadowed {
 			t.Fatalf("%s marked part %s, as if its line had not taken v1", a.Node, a.Part)
 		}
 	}
