@@ -229,6 +229,7 @@ func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
 	r.step("without the provider, and then without a majority")
 	stopProvider()
 	person{r, t.TempDir()}.exits(1, "login").says("tokens still work")
+	b.open("about:blank") // a live page reloads itself when its session ends, which would abort the next navigation
 	r.run("token", "revoke", "Erik@kestrel.example", "--reason", "left")
 	erik.exits(1, "status").says("kestrel login")
 	b.open(pages)
