@@ -166,11 +166,33 @@ func (d *draft) hold(ground plan.Ground, holds ...plan.Hold) {
 		return
 	}
 	for _, old := range d.Holds {
-		if !d.watched(old.Hold) && (old.Ended != 0 || !d.mayServe(old.Hold)) {
+		if !d.watched(old.Hold) && (old.Ended != 0 || !d.mayServe(old.Hold)) && !d.dormant(old) {
 			p.Unheld = append(p.Unheld, old.Hold)
 		}
 	}
 	d.put(p)
+}
+
+// dormant reports whether a line's or plant's alarm was unanswered when its rollout left, and a later one could bring the files back.
+func (s *State) dormant(h plan.HoldRecord) bool {
+	alarm := h.Ended == 0 && h.Ground != plan.GroundUntried && h.Scope != fleet.Everything
+	return alarm && !s.IsWithdrawn(h.Version) && !s.Models[h.Version].Deleted && !s.mayServe(h.Hold)
+}
+
+// inheritHolds moves the dormant holds of the same files to a rollout that has just started, where it takes their lines.
+func (d *draft) inheritHolds(r plan.Release) {
+	var scopes []fleet.Scope
+	for _, old := range d.Holds {
+		h := plan.Hold{Version: r.Version, Since: r.Since, Scope: old.Scope, Class: old.Class}
+		if d.SameFiles(old.Version, r.Version) && d.dormant(old) && d.onTrial(h) {
+			d.hold(old.Ground, h)
+			d.put(Patch{Unheld: []plan.Hold{old.Hold}})
+			scopes = append(scopes, h.Scope)
+		}
+	}
+	if len(scopes) > 0 {
+		d.detail("%s stays held on %s, as in an earlier rollout of its files: 'kestrel status' says why", r.Version, prose.Some(scopes))
+	}
 }
 
 // holdUntried keeps lines on their old version until their own labels have ruled out a gross loss. It leaves out those that

@@ -8,7 +8,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestANewPlantDoesNotStartOnAVersionThatTheFleetHolds(t *testing.T) {
@@ -149,6 +148,21 @@ func TestARolloutThatIsStartedAgainKeepsItsLinesHeld(t *testing.T) {
 	s := commit(t, founded(t, grid(1, 2)), file)
 	h := plan.Hold{Version: "v2", Since: s.Rollouts["v2"].Since, Scope: "p1/l2"}
 	s = answers(t, s, Heard{Plant: "p1", Local: h.Local(plan.GroundPassesRejects)}, "so it is held")
-	s = commit(t, commit(t, s, Cancel{Version: "v2"}), file)
-	knownissue.Expect(t, s.HeldOn("p1/l2", s.Rollouts["v2"].Release), "the line may serve the files that its alarm held")
+	cancel := Cancel{Version: "v2"}
+	s = commit(t, s, cancel)
+	// A rollout in between leaves the line out, and the record of its own hold sweeps the old ones.
+	swept := commit(t, s, start(t, "{version: v2, except: [p1/l2], waves: [{on: '*'}]}"))
+	other := plan.Hold{Version: "v2", Since: swept.Rollouts["v2"].Since, Scope: "p1/l1"}
+	swept = answers(t, swept, Heard{Plant: "p1", Local: other.Local(plan.GroundPassesRejects)}, "so it is held")
+	swept = commit(t, commit(t, swept, Lift{Version: "v2", Scope: "p1/l1"}), cancel)
+	for _, s := range []*State{s, swept} {
+		s = answers(t, s, file, "v2 stays held on p1/l2,")
+		if r := s.Rollouts["v2"].Release; !s.HeldOn("p1/l2", r) || s.HeldOn("p1/l1", r) || len(s.Plan("p1").Holds) != 1 {
+			t.Errorf("the holds are %v, and the plan has %v", s.Holds, s.Plan("p1").Holds)
+		}
+		s = commit(t, s, Lift{Version: "v2", Scope: "p1/l2"})
+		if s = commit(t, commit(t, s, cancel), file); len(s.Standing()) > 0 {
+			t.Errorf("a lifted hold returns: %v", s.Standing())
+		}
+	}
 }

@@ -42,6 +42,7 @@ func (c Start) decide(d *draft) error {
 	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
 	d.save(r)
 	d.saveTargets(v, t)
+	d.inheritHolds(r.Release)
 	if note := d.leftOutNote(c.Spec); note != "" {
 		d.detail("%s", note)
 	}
