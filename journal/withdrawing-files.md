@@ -58,8 +58,10 @@ A model that had written none of the code tried the rule on processes. It held w
 - A rollback that was repeated, or taken from another history, did not name the same weights in service.
 - Status called a diverged plant's lines silent, although it is HQ that drops their reports, and a plant's own rollback hid the divergence in its row.
 
-The first stays open if the plant is still cut off at the rollback. Generation 2 there may come from a person who knew of a rollback of the whole fleet, and must then stand, or from one who knew only of a plant's.
-A count cannot tell the two apart. That would take the set of rollbacks that each version has overruled.
+The first stayed open at first if the plant was still cut off at the rollback. Generation 2 there may come from a person who knew of a rollback of the whole fleet, and must then stand, or from one who knew only of a plant's.
+A count cannot tell the two apart. I thought that this would take the set of rollbacks that each version has overruled, but the plant's plan lists the fleet's rollbacks that its history knew.
+So a rollback that the plan lacks ends every generation in that plan. The exception is files that a person has published again at HQ since: they have the same generation, so the plant's call would withdraw them
+in the whole fleet, against the latest decision. If both histories rolled the files back, the one that then brought them back keeps them.
 
 ## Limits that stand
 

@@ -15,7 +15,6 @@ import (
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 // diverge opens HQ from s, and has p1 show the plan of a lost history.
@@ -219,5 +218,18 @@ func TestARollbackEndsTheFilesThatACutOffPlantHasRepublishedInALostHistory(t *te
 	falseAlarm := rollout.Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}
 	lost := after(old, falseAlarm, rollout.Republish{From: "v2", Version: "v2b"}, start("v2b"))
 	s := diverge(after(old, rollout.Rollback{Version: "v2"}), lost)
-	knownissue.Expect(t, s.EndedIn("p1").Withdrawals.End(lost.Files("v2b")), "the plant may go on with the files as v2b")
+	if !s.EndedIn("p1").Withdrawals.End(lost.Files("v2b")) {
+		t.Error("the plant may go on with the files as v2b")
+	}
+	if !after(lost, rollout.Bury{Plant: "p2", Copy: s}).IsWithdrawn("v2b") {
+		t.Error("the files return to service with the plant's history")
+	}
+	shown := rollout.Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}
+	if again := after(s, rollout.Diverge{Divergence: shown}); again.Epoch != s.Epoch {
+		t.Error("each call of the plant raises the epoch")
+	}
+	cleared := after(old, rollout.Rollback{Version: "v2"}, rollout.Republish{From: "v2", Version: "v2c"})
+	if diverge(cleared, lost).IsWithdrawn("v2c") {
+		t.Error("the plant's call withdraws files that a person has brought back since the rollback")
+	}
 }

@@ -53,6 +53,7 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.detail("%s", WhyDiverged(c.Plant))
 	}
 	d.buryWithdrawals(p.Withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
+	d.extendMissedWithdrawals(p)
 	d.keepRefusals(p.Refusals)
 	ended := Ended{Machines: map[plan.KeyID]trust.Revocation{}, Barred: p.Barred, PlanKey: p.Key}
 	for _, key := range p.Revoked {
@@ -71,6 +72,23 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 		}
 	}
 	return nil
+}
+
+// extendMissedWithdrawals ends each generation in the plan of files whose rollback its history lacks: whoever published them
+// again there cannot have overruled that. Files that a person has brought back here since stay, or the whole fleet would lose them.
+func (d *draft) extendMissedWithdrawals(p *plan.Plan) {
+	missed := without(d.WithdrawnFiles(), p.Withdrawals.End)
+	for v := range d.Models {
+		if !d.IsWithdrawn(v) {
+			missed = without(missed, d.Files(v).Same)
+		}
+	}
+	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
+		if theirs := p.Files(v); theirs.Generation > 0 && slices.ContainsFunc(missed, theirs.Same) && !d.WithdrawnFiles().End(theirs) {
+			d.buryWithdrawals(nil, plan.Withdrawals{theirs}, "")
+			d.detail("its %s is rolled back too, since HQ has rolled back the same files", v)
+		}
+	}
 }
 
 // withdrawLost rolls back a version that only plants which have diverged know of.
