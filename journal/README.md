@@ -43,8 +43,17 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [What a line cannot do](what-a-line-cannot-do.md)
 - [What is still open on nodes and lines](open-line.md)
 
+## Several models on a line
+
+- [Several models on a line, at HQ and in the agents](several-models.md)
+- [Several model names on one node](changeovers-on-the-node.md)
+- [One part, and a share of it for each model](labels-for-several-models.md)
+
 ## The gate
 
+- [Mending the gate's rules where release 3 decided better](mending-the-gates-rules.md)
+- [Recording what has left the plant](what-has-left-the-plant.md)
+- [A plant that missed a release](a-plant-that-missed-a-release.md)
 - [Holding on suspicion, and withdrawing on proof](holding-on-suspicion.md)
 - [A paired betting test with strata](paired-test.md)
 - [One detector, for labels that may be wrong](one-detector.md)
@@ -61,6 +70,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## References
 
+- [Scoring 4,000 catches gains too little](more-catches.md)
 - [Keeping references](keeping-references.md)
 - [Who scores a line's references, and who keeps the answers](scoring-references.md)
 - [Judging a line on its references](judging-references.md)
@@ -69,6 +79,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Records and labels
 
+- [Ids rest on a clock that never steps](steady-clock.md)
 - [A label is bound once, and no clock orders labels](binding-labels.md)
 - [Counting at the agents](counting-at-the-agents.md)
 - [The index of parts](index-tables.md)
@@ -83,6 +94,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Frames, runners and stations
 
+- [Line mates that disagree](mates-that-disagree.md)
 - [One check of frames for every version](doubtful-frames.md)
 - [Numbered replies, without breaking a runner](numbered-replies.md)
 - [A line that recovers from overload](overload.md)
@@ -144,6 +156,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Testing
 
+- [Tests on starved cores](tests-on-starved-cores.md)
 - [CI runs its stages side by side](stages-side-by-side.md)
 - [Simulating the rules in virtual time](simulation.md)
 - [Chaos on real processes](chaos.md)
