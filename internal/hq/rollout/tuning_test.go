@@ -9,12 +9,14 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
+func tuned(v plan.Version, base byte, overrides map[fleet.Scope]string) Command {
+	return PublishChecked{Publish: publish(v), Needs: api.ModelNeeds{Tuning: api.Tuning{Base: plan.Digest{base}, Overrides: overrides}}}
+}
+
 func TestAChangeOfOneLinesThresholdIsTriedOnThatLine(t *testing.T) {
-	tuned := func(v plan.Version, base byte, overrides map[fleet.Scope]string) Command {
-		return PublishChecked{Publish: publish(v), Needs: api.ModelNeeds{Tuning: api.Tuning{Base: plan.Digest{base}, Overrides: overrides}}}
-	}
 	s := commit(t, New("test", plan.Digest{1}), tuned("v1", 1, map[fleet.Scope]string{"p1/l1": "a"}), ApplyFleet{File: fleetFile(t, grid(2, 2)), Initial: "v1"})
 	for want, next := range map[string]Command{
 		"[p1/l2]":                   tuned("v2", 1, map[fleet.Scope]string{"p1/l1": "a", "p1/l2": "b"}),
@@ -26,4 +28,12 @@ func TestAChangeOfOneLinesThresholdIsTriedOnThatLine(t *testing.T) {
 			t.Errorf("the rollout takes %s, want %s", got, want)
 		}
 	}
+}
+
+func TestTuningOneLineBringsBackNoThresholdThatAnotherHasRolledBack(t *testing.T) {
+	s := commit(t, New("test", plan.Digest{1}), tuned("v1", 1, nil), ApplyFleet{File: fleetFile(t, grid(2, 2)), Initial: "v1"},
+		tuned("v2", 1, map[fleet.Scope]string{"p1/l1": "a"}), tuned("v3", 1, map[fleet.Scope]string{"p1/l1": "a", "p1/l2": "b"}),
+		start(t, "version: v2"), Rollback{Version: "v2"})
+	s, _, err := s.Enact(request(start(t, "version: v3")))
+	knownissue.Expect(t, err != nil || s.Targets["v3"].Lines["p1/l1"] == Place{}, "p1/l1 gets the threshold of v2 again")
 }
