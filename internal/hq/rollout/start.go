@@ -17,7 +17,10 @@ import (
 func (c Start) decide(d *draft) error {
 	v := c.Spec.Version
 	old := d.Rollouts[v]
-	repeated := old != nil && old.File == fingerprint(c.Spec) && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v)
+	if old != nil && old.Phase.Active() && c.Spec.Emergency && !old.Spec.Emergency {
+		return refused("%s already has a rollout, which is no emergency: cancel that first", v)
+	}
+	repeated := old != nil && old.File == c.Spec.file() && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v)
 	if repeated && (old.Phase.Active() || !d.lacking(*old, c.Spec)) {
 		d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
 		return nil
@@ -64,6 +67,12 @@ func (c Start) decide(d *draft) error {
 		d.detail("%s is the good version of %s: a rollback, also one by the gate, withdraws it there too", v, prose.Some(lines))
 	}
 	return nil
+}
+
+// file identifies what the file says, without what the command adds.
+func (s Spec) file() plan.Digest {
+	s.Emergency = false
+	return fingerprint(s)
 }
 
 // lacking reports whether the file of a finished rollout names a line that has another target, and could take this one.
@@ -120,7 +129,7 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 	}
 	release := plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil, ReinspectCap: spec.ReinspectCap}
 	release.AllowedLoss = gate.AllowedLoss(spec.Gate)
-	r := &Rollout{Release: release, Spec: spec, File: fingerprint(spec), Phase: api.Running, Unplanned: spec.allRun}
+	r := &Rollout{Release: release, Spec: spec, File: spec.file(), Phase: api.Running, Unplanned: spec.allRun}
 	r.Spec.Except = slices.Concat(spec.Except, s.refusingPlants(spec))
 	if len(spec.Waves) == 0 {
 		r.DefaultWaves = true

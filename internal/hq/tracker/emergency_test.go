@@ -48,3 +48,20 @@ func TestNoPublisherAndUnderTwoPeopleNobodyAloneDeclaresAnEmergency(t *testing.T
 		t.Errorf("the second person is told only %q", why)
 	}
 }
+
+func TestAnEmergencyMakesNoFileADifferentOne(t *testing.T) {
+	h := newWorks(t)
+	h.runs("p01/l01", "a1", "b1")
+	start := func(text string, emergency bool) rollout.Start {
+		spec := h.spec(text)
+		spec.Emergency = emergency
+		return rollout.Start{Spec: spec}
+	}
+	h.do(start("version: a2", false))
+	h.wantRefusal(start("version: a2", true), "no emergency")
+	h.do(start("version: b2", true))
+	h.do(start("version: b2", false))
+	if !h.s.Rollouts["b2"].Spec.Emergency {
+		t.Error("repeating its file has ended an emergency")
+	}
+}
