@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/yamlfile"
 )
 
 func (a *app) modelTuneCommand() *cobra.Command {
@@ -41,6 +43,10 @@ With --on, its default waves take only the lines whose verdicts can change. 'kes
 		if cmd.Flags().Changed("reject-below") {
 			field = "reject_below"
 		}
+		flag := fmt.Sprintf("--%s %v", strings.ReplaceAll(field, "_", "-"), threshold)
+		if math.IsNaN(threshold) || math.Abs(threshold) > math.MaxFloat32 {
+			return badInput(fmt.Errorf("%s: give a number such as 0.45", flag))
+		}
 		if len(*on) == 0 && cmd.Flags().Changed("on") {
 			return badInput(errors.New("--on names no plant or line"))
 		}
@@ -48,9 +54,13 @@ With --on, its default waves take only the lines whose verdicts can change. 'kes
 		if err != nil {
 			return err
 		}
-		return a.showChange(a.republishEdited(ctx, hq, from, version.Version, options(), func(dir string) error {
+		result, err := a.republishEdited(ctx, hq, from, version.Version, options(), func(dir string) error {
 			return runtime.Tune(dir, scopes, field, threshold)
-		}))
+		})
+		if fault, inSpec := errors.AsType[*yamlfile.Error](err); inSpec { // its place is in a temporary copy
+			return badInput(fmt.Errorf("%s with %s: %s", from, flag, fault.Message))
+		}
+		return a.showChange(result, err)
 	})
 	return cmd
 }
