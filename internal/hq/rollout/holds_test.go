@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestANewPlantDoesNotStartOnAVersionThatTheFleetHolds(t *testing.T) {
@@ -165,4 +166,20 @@ func TestARolloutThatIsStartedAgainKeepsItsLinesHeld(t *testing.T) {
 			t.Errorf("a lifted hold returns: %v", s.Standing())
 		}
 	}
+}
+
+func TestARolloutThatIsStartedAgainKeepsAHoldHeardAfterItsCancel(t *testing.T) {
+	file := start(t, "{version: v2, waves: [{on: '*', require: [p1/l1]}]}")
+	running := commit(t, founded(t, grid(1, 2)), file)
+	h := plan.Hold{Version: "v2", Since: running.Rollouts["v2"].Since, Scope: "p1/l2"}
+	heard, cancel := Heard{Plant: "p1", Local: h.Local(plan.GroundPassesRejects)}, Cancel{Version: "v2"}
+	heldAfter := func(commands ...Command) bool {
+		s := commit(t, running, commands...)
+		return s.HeldOn("p1/l2", s.Rollouts["v2"].Release)
+	}
+	if !heldAfter(heard, cancel, file) {
+		t.Fatal("a hold that was heard before the cancel is forgotten")
+	}
+	before, after := heldAfter(cancel, heard, file), heldAfter(cancel, file, heard)
+	knownissue.Expect(t, before && after, "held if heard before the new start: %t, and if heard after it: %t", before, after)
 }

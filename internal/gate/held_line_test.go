@@ -1,0 +1,28 @@
+package gate
+
+import (
+	"testing"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
+)
+
+func TestAHeldLineWithoutLabelsLetsItsWavePass(t *testing.T) {
+	const held = "p01/l02"
+	beside := func(counts health.Counts) Decision {
+		r := with(canary().count(1, lines{"p01/l01": sound, held: counts}), eachLineOf(held, func(l *Line) { l.Optional, l.Shadow = true, true }))
+		r.Waves = []Wave{{Strata: []Stratum{{Scope: "p01/l01"}}}}
+		r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: held}, Ground: plan.GroundPassesRejects}}
+		for i := range r.tallies {
+			r.tallies[i].Epoch = 7 // without one they are release 3's, whose lines cannot be late
+		}
+		return r.decide()
+	}
+	if d := beside(health.Counts{}); d.Outcome != Advance {
+		t.Fatalf("beside a held line that is idle: %v, %s", d.Outcome, d.Reason)
+	}
+	blind := health.Counts{OnlyIncumbent: cellOf(2140, 0, 0), Neither: cellOf(100000, 0, 0)}
+	d := beside(blind)
+	knownissue.Expect(t, d.Outcome == Advance, "%v: %s", d.Outcome, d.Reason)
+}
