@@ -48,4 +48,18 @@ The bench had given waves up after a shift, which hid the careless allowance's c
 
 The last bench showed two rows that we had not tuned on. Without references, a canary line at 0.95 is promoted in 16 of 20 runs, against release 3's 12 of 40, and another line at 0.90 in 20 of 20, against 14.
 The likely cause, which we have not tested, is that the promotion now comes after 76 minutes and not 226, so such a line has far fewer labels. The rule for required lines does not reach it, since the default first wave asks for no labels.
-The next thing to try is that rule on the required lines of every wave.
+
+We then tried that rule on the canary lines in every later wave, in three forms, and have adopted none yet. A star marks seed 21, and the other figures are from the manual's seed. Times are median minutes, and brackets count runs.
+
+| A canary line must | Canary at 0.95 promoted | Line of 600 at 0.90 promoted | Equal, to the last line: second looks (target 200) | Plain lab (target 350) | Small labs, to the promotion |
+|---|---|---|---|---|---|
+| Do no more than today | 16 of 20; 16 of 18\* | 20 of 20 | 140 (11) | 203 (11) | 478 (5) |
+| Wait while its labels suggest any loss | 11 of 20; 12 of 18\* | not measured | 140 (11) | 203 (11) | 478 (5) |
+| Pass as a stratum in every wave, so also rule out a loss of 6% | 9 of 18\* | 19 of 20 | 155 (9)\* | 222 (9)\* | 5 of 5 need a person |
+| Wait so in every wave, and pass as a stratum in the last | 10 of 18\* | not measured | 140 (9)\* | 204 (9)\* | not measured |
+
+Passing in every wave meets both targets, but with small labs an equal version never leaves its shadow within the bench's day, so we rejected it.
+With the last form and a plain lab that labels no marks, an equal version took 554 minutes, against 268 with the form before it, and 1 run of 9 needed a person. We did not find out why.
+Waiting alone is the one to take further: 23 promotions of 38 against 32, with no cost in the medians that we have. In `Decide`, it makes a wave after a probe wait while `suggestsLoss(0, ...)` reaches `suspicion` on a stratum of the first wave; the margin should be the loss that the file and the line's lag allow.
+It has yet to go through the tests, and through the rows with leaning inspectors and with no marks, where a false suspicion could stall a sound version.
+No form reaches release 3's 30%, and none asks more of a line that is no canary. Ruling out 6% still let half through, after 106 to 214 minutes, so the earlier promotion may not be the whole cause.
