@@ -52,7 +52,10 @@ func TestACorrectionReachesAReferenceThatIsOlderThanTheRetention(t *testing.T) {
 	expire()
 	p.correct(a, "monday", good(shift))
 	expect("a late copy of the first", true, false)
-	p.inTurn(a, func(l *Ledger) { l.state.line("p01/l01").LastReused = "B" })
+	p.inTurn(a, func(l *Ledger) {
+		line := l.state.line("p01/l01")
+		line.LastReused, line.ReusedAt = "B", l.state.Age
+	})
 	secondLook := func(l *part.Label) { l.SecondLook = true }
 	p.label(a, changed(good(time.Time{}), secondLook))
 	expect("a second look that may be for a later part", true, false)
