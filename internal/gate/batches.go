@@ -95,6 +95,23 @@ func (q *queue) behind() int64 {
 	return stretchMinutes * int64(math.Round(float64(q.Behind)/float64(max(1, q.Dated))/stretchMinutes))
 }
 
+// addLabel queues a change to a label. A further view amends the batch that has its label, if that has yet to leave: HQ would
+// else count a miss that the view has undone, until ten more labels came.
+func (q *queue) addLabel(c *change) {
+	waiting := len(q.Labels)
+	q.Labels.add(c)
+	if c.News != 0 || len(q.Labels) <= waiting || q.Whole.Labels == 0 {
+		return
+	}
+	var amended health.Tally
+	amended.Add(&q.Whole)
+	c.addTo(&amended)
+	if WellFormed(&amended) {
+		c.addTo(&q.Whole)
+		q.Labels = q.Labels[:waiting]
+	}
+}
+
 // join takes over another queue. Call release after the last.
 func (q *queue) join(other *queue) {
 	q.Whole.Add(&other.Whole)

@@ -123,3 +123,22 @@ func TestAPartThatMovesLeavesBothTalliesInTens(t *testing.T) {
 		t.Errorf("HQ has %+v", c)
 	}
 }
+
+// So many labels make whole batches while they wait for the views that correct them.
+func TestABacklogOfLabelsLeavesWithItsLateViews(t *testing.T) {
+	const backlog = 600
+	l := newLine(&Watch{}, "p01/a")
+	l.UpdateMany(&Observation{}, new(l.placed(with(cleanPass, func(o *Observation) { o.Views = 2 }))), 10000)
+	l.next.At = l.next.At.Add(2 * time.Minute)
+	silent := l.next.At
+	l.add(backlog, 0, with(lostDefect, func(o *Observation) { o.Views = 1 }))
+	if labels, _ := toldLabels(l.tallies(eachLine(func(l *LineTerms) { l.Complete = silent }))); labels != 0 {
+		t.Fatalf("%d labels have left without their views", labels)
+	}
+	for _, part := range l.all {
+		l.Update(part, with(part, func(o *Observation) { o.Views, o.Candidate = 2, Reject }))
+	}
+	if labels, lost := toldLabels(l.tallies()); labels != backlog || lost != 0 {
+		t.Errorf("HQ hears of %d labels with %d lost defects, although the second view rejected each part", labels, lost)
+	}
+}

@@ -240,7 +240,7 @@ func (b *bucket) count(o *Observation, ofPart, ofLabel *change) {
 	if ofLabel.Before != ofLabel.After {
 		q := b.Waiting.at(queueKey{Stretch: o.stretch()})
 		ofLabel.addTo(&b.Now)
-		q.Labels.add(ofLabel)
+		q.addLabel(ofLabel)
 		if len(q.Labels) >= mostWaiting {
 			q.Labels.release(&q.Whole)
 		}
