@@ -20,6 +20,10 @@ We weighed two other ways on paper.
 
 The cost: after a promotion, HQ's watch keeps the counts of a line that is retired. The plant's own watch drops them.
 
+The queue bred one bug, which an old regression case found in two of four runs on processes. A bucket folds 250 waiting labels into whole batches, to bound its memory.
+While a second camera was cut off, its defects were folded in as misses. Its views then came, but a view is no news, so their corrections waited for ten more labels while the batches left.
+HQ withdrew a version of recall 0.999 for missing 34%. A view now amends the batches that are still in its bucket, and four more runs passed. Never folding would be simpler, but a bucket would then grow with each label for as long as a camera is silent.
+
 ## Stretches
 
 Each agent dated parts by its own clock, so HQ could never mix two agents' stretches, and had to guess which of one's the other lacked. A stretch is now named by the earliest time in the part's records,
