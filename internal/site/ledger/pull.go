@@ -202,16 +202,8 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 	if err != nil {
 		return false, err
 	}
-	for blocks := range slices.Chunk(got.Blocks, blocksPerTurn) {
-		err := p.withTurnFor(ctx, blocks, func() (err error) {
-			for i := 0; err == nil && i < len(blocks); i++ {
-				err = p.addBlock(blocks[i])
-			}
-			return err
-		})
-		if err != nil {
-			return false, err
-		}
+	if err := p.storeBlocks(ctx, got.Blocks); err != nil {
+		return false, err
 	}
 	err = p.withTurn(ctx, func() error {
 		if err := p.bindPending(); errors.Is(err, index.ErrDamaged) || run != p.run { // a rebuilt index asks for everything again
@@ -227,4 +219,19 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 		return nil
 	})
 	return more, err
+}
+
+func (p *puller) storeBlocks(ctx context.Context, all [][]byte) error {
+	for blocks := range slices.Chunk(all, blocksPerTurn) {
+		err := p.withTurnFor(ctx, blocks, func() (err error) {
+			for i := 0; err == nil && i < len(blocks); i++ {
+				err = p.addBlock(blocks[i])
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
