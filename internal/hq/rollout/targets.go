@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"slices"
+	"sync"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -183,6 +184,8 @@ type layout struct {
 	names []plan.Version
 	// ages remembers the results of filesAge, which most lines share.
 	ages map[plan.Version]age
+	// changesALine reads the whole fleet, but only once, and only for a change of thresholds.
+	changesALine func() bool
 }
 
 func (s *State) layout(r *Rollout) layout {
@@ -191,6 +194,7 @@ func (s *State) layout(r *Rollout) layout {
 	for _, w := range r.Spec.Waves {
 		l.on, l.require = append(l.on, s.Fleet.Select(w.On...)), append(l.require, s.Fleet.Select(w.Require...))
 	}
+	l.changesALine = sync.OnceValue(func() bool { return len(s.Fleet.Cover(l.changes)) > 0 })
 	return l
 }
 
