@@ -78,8 +78,15 @@ func (b *browser) atProvider(account string) {
 	b.press("button[type=submit]")
 }
 
+// leave comes before a session's end, at which a live page would reload itself and abort the next navigation.
+func (b *browser) leave() {
+	b.t.Helper()
+	b.open("about:blank")
+}
+
 func (b *browser) forgetCookies() {
 	b.t.Helper()
+	b.leave()
 	b.do(chromedp.Func(func(ctx context.Context, t *chromedp.Target) error {
 		_, err := cdp.Call(ctx, t, network.ClearBrowserCookies, cdp.Empty{})
 		return err
@@ -229,7 +236,7 @@ func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
 	r.step("without the provider, and then without a majority")
 	stopProvider()
 	person{r, t.TempDir()}.exits(1, "login").says("tokens still work")
-	b.open("about:blank") // a live page reloads itself when its session ends, which would abort the next navigation
+	b.leave()
 	r.run("token", "revoke", "Erik@kestrel.example", "--reason", "left")
 	erik.exits(1, "status").says("kestrel login")
 	b.open(pages)

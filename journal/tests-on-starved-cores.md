@@ -8,7 +8,8 @@ The disk was shared with other work in both runs. On two cores the packages took
 | A trace named no gap after a crash | A handler of the "crashed" node outlived it, and shipped its closing block | The rig's | A stopped machine's client sends nothing |
 | The sound agent gave no counts while the other was replaced | Any failure to store a pulled page, also a mere wait for the ledger's turn, counted as lacking its contents | The product's | Only a page that had news does |
 | A lagging line marked a part during an upgrade | Its late offer ran in shadow, as it should. On an idle machine the test ended first | The test's | It allows exactly the shadow's marks |
-| A browser's navigation was aborted | The page reloaded itself, since its session had just been revoked | The test's | It leaves the page first |
+| A browser's navigation was aborted | The page reloaded itself, since its session had just been revoked, or its cookies cleared. The first fix covered only the revocation, and the test failed again | The test's | It leaves the page first |
+| A lab's pause of a node timed out | The signal goes to the node's whole group. It stopped a child between fork and exec, and the thread that waits for that exec could then never stop. A process that only starts programs showed it at once | The lab's | A pause without effect is lifted and repeated |
 | A saved folder had five references, not three | The traffic's catches had joined it | The test's | That plant collects none |
 | An HQ in a package's test lost its connections | Sixteen such tests on two cores | The script's | About one test a core |
 | Chaos did not converge, a gate ran out of time, and a prefetch kept pace with the canary plant | Twenty processes under the race detector on two cores. A download of a small model took 78 s. For the prefetch this is a guess | The script's | Under eight cores, labs run without the detector |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/signal"
 	"slices"
 	"sync"
 	"syscall"
@@ -14,6 +15,9 @@ import (
 
 // settleLimit bounds the wait for a signal's effect, which only a stuck disk can hold up.
 const settleLimit = time.Minute
+
+// pauseAgain is how long a pause may go without effect before it is repeated.
+const pauseAgain = 100 * time.Millisecond
 
 type child struct {
 	Program
@@ -69,10 +73,7 @@ func (f *family) do(ctx context.Context, order Order) error {
 		return nil
 	}
 	goal := map[Action]State{Kill: Stopped, Pause: Paused, Resume: Running}[order.Action]
-	return f.await(ctx, func() bool {
-		maps.DeleteFunc(before, func(c *child, was Status) bool { return c.State == goal || c.PID != was.PID })
-		return len(before) == 0
-	})
+	return f.await(ctx, goal, before)
 }
 
 // apply acts on one child, and returns its status from before.
@@ -130,6 +131,23 @@ func (f *family) start(c *child) error {
 	return nil
 }
 
+// watch reaps the children until stop is called.
+func (f *family) watch() (stop func()) {
+	changes := make(chan os.Signal, 1)
+	signal.Notify(changes, syscall.SIGCHLD)
+	var reaper sync.WaitGroup
+	reaper.Go(func() {
+		for range changes {
+			f.reap()
+		}
+	})
+	return func() {
+		signal.Stop(changes)
+		close(changes)
+		reaper.Wait()
+	}
+}
+
 // reap takes note of every child that has ended, stopped or continued, whoever caused it.
 func (f *family) reap() {
 	f.mu.Lock()
@@ -161,19 +179,29 @@ func (f *family) bury(c *child, how string) {
 	c.Status, c.slept, c.suspended = Status{State: Stopped, Ended: how}, 0, 0
 }
 
-// await waits until done, which is called under the lock.
-func (f *family) await(ctx context.Context, done func() bool) error {
+// await waits until each of the processes has reached the goal, or is gone.
+func (f *family) await(ctx context.Context, goal State, pending map[*child]Status) error {
 	ctx, cancel := context.WithTimeout(ctx, settleLimit)
 	defer cancel()
-	for {
+	for stuck := false; ; {
 		f.mu.Lock()
-		finished, changed := done(), f.changed
+		maps.DeleteFunc(pending, func(c *child, was Status) bool { return c.State == goal || c.PID != was.PID })
+		if stuck && goal == Paused {
+			// A process that has forked cannot stop before its child has run exec, and the same signal has stopped that child.
+			for c := range pending {
+				_ = errors.Join(syscall.Kill(-c.PID, syscall.SIGCONT), syscall.Kill(-c.PID, syscall.SIGSTOP)) // it may have ended
+			}
+		}
+		changed := f.changed
 		f.mu.Unlock()
-		if finished {
+		if len(pending) == 0 {
 			return nil
 		}
 		select {
 		case <-changed:
+			stuck = false
+		case <-time.After(pauseAgain):
+			stuck = true
 		case <-ctx.Done():
 			return fmt.Errorf("wait for the signal's effect: %w", ctx.Err())
 		}

@@ -11,10 +11,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"os/signal"
-	"sync"
-	"syscall"
 	"time"
 
 	"kestrel/internal/lab/control"
@@ -122,17 +118,7 @@ func Serve(ctx context.Context, listener net.Listener, e control.Endpoint, progr
 	}()
 
 	f := newFamily(programs)
-	changes := make(chan os.Signal, 1)
-	signal.Notify(changes, syscall.SIGCHLD)
-	var reaper sync.WaitGroup
-	reaper.Go(func() {
-		for range changes {
-			f.reap()
-		}
-	})
-	defer reaper.Wait()
-	defer close(changes)
-	defer signal.Stop(changes)
+	defer f.watch()()
 
 	mux := http.NewServeMux()
 	mux.Handle(pathStatus, control.Handle(e, func(context.Context, struct{}) (map[string]Status, error) {
