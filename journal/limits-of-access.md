@@ -46,3 +46,8 @@ would make the numbers useless to people. So the number can repeat, and its mark
 The requests of two people and of one person with two vouched tokens are the same bytes. The half of that issue which could be fixed was the CI job: HQ cannot tell who set it off, so
 whoever waives its gate may be that person. Two people now give the same command. The first request is a note in the history, which needs no new state and no new command.
 I weighed letting the first exit 0, and refused it instead, since a script would take 0 for a waived gate.
+
+## An alarm that reached no copy
+
+HQ tells a webhook of an alarm, loses every disk before a plant has copied that entry, and the alarm ends meanwhile. All surviving disks are those of a run without the alarm, so no end is sent.
+To wait for a copy before sending would silence `plant.silent` just when all links are down. To send an end for every possible alarm after each opening would be thousands of messages.

@@ -233,3 +233,25 @@ func TestARollbackEndsTheFilesThatACutOffPlantHasRepublishedInALostHistory(t *te
 		t.Error("the plant's call withdraws files that a person has brought back since the rollback")
 	}
 }
+
+func TestWhatADivergedPlantHasRolledBackByItselfIsNoFallback(t *testing.T) {
+	old := after(founded(), publish("v2"))
+	s := after(diverge(old, ship(old, "v2")), rollout.Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}})
+	request := rollout.Request{By: rollout.FirstAdmin, Command: rollout.Rollback{Version: "v2"}}
+	if _, _, err := s.Enact(request); !errors.Is(err, rollout.ErrRefused) || !strings.Contains(err.Error(), "p1/l1") {
+		t.Errorf("the rollback of the plant's last good version gives %v", err)
+	}
+}
+
+func TestARollbackNamesTheFilesThatALostHistoryHasBroughtBackAfterTheSameRollback(t *testing.T) {
+	old, rollback := ship(founded(), "v2"), rollout.Rollback{Version: "v2"}
+	lost := after(old, rollback, rollout.Republish{From: "v2", Version: "v2b"}, start("v2b"))
+	s := after(old, rollout.Open{Run: 2, Foreign: lost.Epoch}, rollback)
+	call := rollout.Diverge{Divergence: rollout.Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}}
+	for _, c := range []rollout.Command{call, rollback} {
+		next, result, err := s.Enact(rollout.Request{By: rollout.FirstAdmin, Command: c})
+		if s = must(next, err); !strings.Contains(strings.Join(result.Details, "\n"), "v2b has the same files as v2, and stays in service in p1") {
+			t.Errorf("%T says %q", c, result.Details)
+		}
+	}
+}

@@ -54,6 +54,9 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	d.buryWithdrawals(p.Withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
 	d.extendMissedWithdrawals(p)
+	for _, v := range d.withdrawals() {
+		d.nameDivergedTwins(v)
+	}
 	d.keepRefusals(p.Refusals)
 	ended := Ended{Machines: map[plan.KeyID]trust.Revocation{}, Barred: p.Barred, PlanKey: p.Key}
 	for _, key := range p.Revoked {

@@ -100,29 +100,29 @@ func (c Rollback) checkFallback(before *State, after *draft, leaving map[fleet.L
 		names, prose.Some(lines), c.Version)
 }
 
-// divergedHead returns the index of the first of a diverged plant's good versions that HQ has not rolled back, or -1.
-func (s *State) divergedHead(u *Unconfirmed, good []plan.Version) int {
-	ended := s.WithdrawnFiles()
-	return slices.IndexFunc(good, func(v plan.Version) bool { return !s.IsWithdrawn(v) && !ended.End(u.Files[v]) })
+// stays reports whether a version in a diverged plant's plan is rolled back neither by HQ nor by that plant.
+func (s *State) stays(plant fleet.PlantID, v plan.Version, ended plan.Withdrawals) bool {
+	return !s.IsWithdrawn(v) && !ended.End(s.Unconfirmed[plant].Files[v]) && !s.WithdrawnIn(plant, v)
+}
+
+// divergedHead returns the index of the first good version that stays on a track of a diverged plant, or -1.
+func (s *State) divergedHead(track fleet.TrackID) int {
+	plant, ended := track.Line.Plant(), s.WithdrawnFiles()
+	return slices.IndexFunc(s.Unconfirmed[plant].Good.Of(track), func(v plan.Version) bool { return s.stays(plant, v, ended) })
 }
 
 // GoodInOwnPlan reports whether the track's plant has diverged, and keeps a plan that still gives it a good version.
 func (s *State) GoodInOwnPlan(track fleet.TrackID) bool {
-	plant := track.Line.Plant()
-	if !s.HasDiverged(plant) {
-		return false
-	}
-	u := s.Unconfirmed[plant]
-	return s.divergedHead(u, without(u.Good.Of(track), func(v plan.Version) bool { return s.WithdrawnIn(plant, v) })) >= 0
+	return s.HasDiverged(track.Line.Plant()) && s.divergedHead(track) >= 0
 }
 
 // divergedLosses looks at the lines of diverged plants whose version has been withdrawn since before. It returns those that
 // have no other, and whether any has.
 func (s *State) divergedLosses(before *State, model fleet.ModelName) (bare []fleet.Scope, fallsBack bool) {
 	for _, u := range s.Unconfirmed {
-		for line, good := range u.Good[model] {
-			switch now := s.divergedHead(u, good); {
-			case now == before.divergedHead(u, good):
+		for line := range u.Good[model] {
+			switch now := s.divergedHead(model.On(line)); {
+			case now == before.divergedHead(model.On(line)):
 			case now < 0:
 				bare = append(bare, fleet.Scope(line))
 			default:

@@ -268,3 +268,13 @@ func TestWhoeverSetsOffACIJobCannotWaiveItsGate(t *testing.T) {
 		takesTwo(Resume{Version: "v2"})
 	}
 }
+
+// HQ cannot see who has kept a token's secret, so it goes by the word of whoever vouches.
+func TestAVouchedTokenIsASecondPersonEvenInItsMakersHand(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", token("laptop", plan.Operator))
+	o.does("bob", Vouch{"laptop"})
+	o.does("ann", startOn(t, "v2", "p1"))
+	o.mayNot("ann", Approve{"v2"})
+	o.does("laptop", Approve{"v2"})
+}

@@ -209,6 +209,23 @@ func (d *draft) nameSameWeights(v plan.Version) {
 			}
 		}
 	}
+	d.nameDivergedTwins(v)
+}
+
+// nameDivergedTwins tells of the names under which a lost history has brought v's files back after its own rollback of them.
+func (d *draft) nameDivergedTwins(v plan.Version) {
+	for _, plant := range slices.Sorted(maps.Keys(d.Unconfirmed)) {
+		theirs := d.Unconfirmed[plant].Files
+		for _, other := range slices.Sorted(maps.Keys(theirs)) {
+			if !theirs[other].Same(d.Files(v)) || !d.stays(plant, other, d.WithdrawnFiles()) {
+				continue
+			}
+			words := fmt.Sprintf("%s has the same files as %s, and stays in service in %s, which has diverged: roll it back too, unless that was meant", other, v, plant)
+			if !slices.Contains(d.entry.Details, words) {
+				d.detail("%s", words)
+			}
+		}
+	}
 }
 
 // buryWithdrawals takes over the rollbacks of another history: its names, and its files under any name that they have here.

@@ -341,3 +341,13 @@ func TestAHungOrGoneReceiverDelaysNoOther(t *testing.T) {
 		t.Errorf("the receivers got %v, and the feeds are %+v", counts, feeds)
 	}
 }
+
+// The feed is then that of a run without the alarm, so nothing can say that one has ended.
+func TestAnAlarmThatReachedNoCopyHasNoEndButIsToldAgainIfItStands(t *testing.T) {
+	a := newChat(t)
+	copied := a.feed
+	a.sees(plants(1, tracker.Silent), time.Minute, "plant.silent 1")
+	a.feed, a.watch = copied, watch{}
+	a.sees(plants(0, tracker.Silent), time.Hour)
+	a.sees(plants(1, tracker.Silent), time.Minute, "plant.silent 1")
+}
