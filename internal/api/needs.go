@@ -40,7 +40,12 @@ type Tuning struct {
 
 // Spares reports whether the two differ in their thresholds alone, and in none that is in force on the line.
 func (t Tuning) Spares(other Tuning, line fleet.LineID) bool {
-	return t.Base == other.Base && t.on(line) == other.on(line) && !maps.Equal(t.Overrides, other.Overrides)
+	return t.SameOn(other, line) && !maps.Equal(t.Overrides, other.Overrides)
+}
+
+// SameOn reports whether the two differ at most in thresholds that are not in force on the line.
+func (t Tuning) SameOn(other Tuning, line fleet.LineID) bool {
+	return t.Base == other.Base && t.on(line) == other.on(line)
 }
 
 func (t Tuning) on(line fleet.LineID) string {

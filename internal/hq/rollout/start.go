@@ -52,7 +52,9 @@ func (c Start) decide(d *draft) error {
 	if why := d.Waiver(c.Spec); why != "" {
 		d.detail("wave 1 waits for approval, since %s: another person must run kestrel rollout approve %s", why, v)
 	}
-	d.sayUnchanged(r)
+	for _, note := range d.TuningNotes(r) {
+		d.detail("%s", note)
+	}
 	if note := d.ParkedNote(r, t); note != "" {
 		d.detail("%s", note)
 	}
@@ -97,9 +99,16 @@ func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
 		r, t, err = s.prepare(spec)
 	}
 	if note := s.leftOutNote(spec); err != nil && note != "" {
-		err = fmt.Errorf("%w; %s", err, note)
+		err = withNotes(err, note)
 	}
 	return r, t, err
+}
+
+func withNotes(err error, notes ...string) error {
+	for _, note := range notes {
+		err = fmt.Errorf("%w; %s", err, note)
+	}
+	return err
 }
 
 // refusingPlants returns those that have rolled back the files by themselves, and so would never pass a wave.
@@ -134,7 +143,7 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 	if len(spec.Waves) == 0 {
 		r.DefaultWaves = true
 		if r.Spec.Waves = s.layout(r).defaultWaves(); len(r.Spec.Waves) == 0 {
-			return nil, nil, s.noCanary(r)
+			return nil, nil, withNotes(s.noCanary(r), s.TuningNotes(r)...)
 		}
 	}
 	if old := s.Rollouts[spec.Version]; old != nil && old.File == r.File && s.Models[spec.Version].Proven && !r.DefaultWaves {
@@ -149,7 +158,7 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 	for i := range r.Spec.Waves {
 		for _, check := range []func(*Targets, int) error{l.checkLines, l.checkRequire, l.checkStrata} {
 			if err := check(t, i+1); err != nil {
-				return nil, nil, err
+				return nil, nil, withNotes(err, s.TuningNotes(r)...)
 			}
 		}
 	}
@@ -212,9 +221,6 @@ func (s *State) noCanary(r *Rollout) error {
 		return s.CheckScope(fleet.Everything)
 	}
 	if len(s.Fleet.Cover(l.wants)) == 0 {
-		if len(s.Fleet.Cover(l.unchanged)) > 0 {
-			return r.Spec.fault(at, "%s changes the threshold of no line that the rollout could take: check the scopes of its overrides", r.Version)
-		}
 		return r.Spec.fault(at, "every line is excepted, or already has %s as its good version", s.withTwins(r.Version))
 	}
 	if r.Spec.Gate.MinRecall == nil {

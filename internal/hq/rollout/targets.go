@@ -186,6 +186,8 @@ type layout struct {
 	ages map[plan.Version]age
 	// changesALine reads the whole fleet, but only once, and only for a change of thresholds.
 	changesALine func() bool
+	// sameWeights remembers the version's tunings.
+	sameWeights func() []plan.Version
 }
 
 func (s *State) layout(r *Rollout) layout {
@@ -194,14 +196,16 @@ func (s *State) layout(r *Rollout) layout {
 	for _, w := range r.Spec.Waves {
 		l.on, l.require = append(l.on, s.Fleet.Select(w.On...)), append(l.require, s.Fleet.Select(w.Require...))
 	}
-	l.changesALine = sync.OnceValue(func() bool { return len(s.Fleet.Cover(l.changes)) > 0 })
+	l.changesALine = sync.OnceValue(l.changesAny)
+	l.sameWeights = sync.OnceValue(func() []plan.Version { return s.tunings(r.Version) })
 	return l
 }
 
 // wants reports whether the rollout has anything to bring to the line.
 func (l layout) wants(line fleet.LineID) bool {
 	track := l.trackOn(line)
-	return !l.except.CoversLine(line) && !l.unchanged(line) && (!l.hasFiles(l.Releases(track).Head()) || !l.hasFiles(l.Target(track)))
+	return !l.except.CoversLine(line) && !l.unchanged(line) && l.revived(line) == "" &&
+		(!l.hasFiles(l.Releases(track).Head()) || !l.hasFiles(l.Target(track)))
 }
 
 // trackOn returns the line's track of the rollout's model name.

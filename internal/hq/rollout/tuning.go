@@ -1,25 +1,88 @@
 package rollout
 
 import (
+	"fmt"
+	"slices"
+
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
+
+func (s *State) tuning(v plan.Version) api.Tuning { return s.Models[v].Needs.Tuning }
+
+// tunings returns the versions that differ from v in thresholds at most, by name.
+func (s *State) tunings(v plan.Version) (versions []plan.Version) {
+	own := s.Models[v]
+	if own.Needs.Tuning.Base == (plan.Digest{}) {
+		return nil
+	}
+	for other, m := range s.Models {
+		if m.Name == own.Name && m.Needs.Tuning.Base == own.Needs.Tuning.Base {
+			versions = append(versions, other)
+		}
+	}
+	slices.Sort(versions)
+	return versions
+}
 
 // unchanged reports whether the default waves leave the line out, because the version differs from the line's own only in
 // other lines' thresholds. As a canary it would pass any change. A version that changes no line's threshold leaves none out.
 func (l layout) unchanged(line fleet.LineID) bool { return l.spares(line) && l.changesALine() }
 
-// changes reports whether the version may change verdicts on a line that the rollout could take.
-func (l layout) changes(line fleet.LineID) bool { return !l.except.CoversLine(line) && !l.spares(line) }
+// changesAny reports whether the version may change verdicts on a line that it is for, and that its file does not except.
+func (l layout) changesAny() bool {
+	for line := range l.Fleet.Lines(fleet.Everything) {
+		if l.isFor(l.rollout.Version, line) && !l.except.CoversLine(line.ID) && !l.spares(line.ID) {
+			return true
+		}
+	}
+	return false
+}
 
 func (l layout) spares(line fleet.LineID) bool {
 	target := l.Target(l.trackOn(line))
 	return l.rollout.DefaultWaves && target.Taken() && !l.HeldOn(line, target) &&
-		l.Models[l.rollout.Version].Needs.Tuning.Spares(l.Models[target.Version].Needs.Tuning, line)
+		l.tuning(l.rollout.Version).Spares(l.tuning(target.Version), line)
 }
 
-func (d *draft) sayUnchanged(r *Rollout) {
-	if on := d.Fleet.Cover(d.layout(r).unchanged); len(on) > 0 {
-		d.detail("the rollout leaves out %s, where %s would change no verdict", prose.Some(on), r.Version)
+// revived returns the rolled-back version whose threshold the rollout would bring to the line, or "". A version that is made
+// from a tuned one keeps its overrides. Where the line lacks the weights, the rollback was not of a change of threshold, and
+// where it has that threshold under another version, the rollback was for other lines.
+func (l layout) revived(line fleet.LineID) plan.Version {
+	tunings := l.sameWeights()
+	alike := func(v plan.Version) bool { return l.tuning(v).SameOn(l.tuning(l.rollout.Version), line) }
+	sound := func(v plan.Version) bool { return !l.IsWithdrawn(v) && !l.WithdrawnIn(line.Plant(), v) }
+	i := slices.IndexFunc(tunings, func(v plan.Version) bool {
+		republished := func(other plan.Version) bool { return l.SameFiles(v, other) && sound(other) }
+		return !sound(v) && alike(v) && !slices.ContainsFunc(tunings, republished)
+	})
+	if i < 0 {
+		return ""
 	}
+	own := without(l.Releases(l.trackOn(line)), func(r plan.Release) bool { return !slices.Contains(tunings, r.Version) })
+	if len(own) == 0 || slices.ContainsFunc(own, func(r plan.Release) bool { return alike(r.Version) }) {
+		return ""
+	}
+	return tunings[i]
+}
+
+// TuningNotes says which lines a change of thresholds leaves out, and why.
+func (s *State) TuningNotes(r *Rollout) (notes []string) {
+	l := s.layout(r)
+	revived := func(line fleet.LineID) string {
+		if l.except.CoversLine(line) {
+			return ""
+		}
+		return string(l.revived(line))
+	}
+	for v, on := range groupLines(s.Fleet, revived) {
+		notes = append(notes, fmt.Sprintf("the rollout leaves out %s, where %s has the threshold of %s, which was rolled back: after a false alarm, use model publish --from %[3]s",
+			prose.Some(on), r.Version, v))
+	}
+	if on := s.Fleet.Cover(l.unchanged); len(on) > 0 {
+		notes = append(notes, fmt.Sprintf("the rollout leaves out %s, where %s would change no verdict", prose.Some(on), r.Version))
+	}
+	return notes
 }

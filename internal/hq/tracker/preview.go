@@ -59,6 +59,9 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 		}
 	}
 	t.warnOfSlowLines(&f)
+	for _, note := range s.TuningNotes(r) {
+		f.warn("%s", note)
+	}
 	if note := s.ParkedNote(r, targets); note != "" {
 		f.warn("%s", note)
 	}
