@@ -55,7 +55,7 @@ func (p *Pool) Decide(in Input) Decision {
 	if in.Wave < 1 || in.Wave > len(in.Waves) {
 		return Decision{Reason: fmt.Sprintf("the rollout has no wave %d", in.Wave)}
 	}
-	h := newHearing(in, p.tallies)
+	h := newHearing(in, p.pooled(in))
 	h.relaxed = h.relaxes()
 	wave := in.Waves[in.Wave-1]
 	ev := Evidence{Wave: in.Wave, Shadow: wave.Shadow, Since: h.whole.since}

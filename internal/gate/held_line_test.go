@@ -5,7 +5,6 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestAHeldLineWithoutLabelsLetsItsWavePass(t *testing.T) {
@@ -22,7 +21,14 @@ func TestAHeldLineWithoutLabelsLetsItsWavePass(t *testing.T) {
 	if d := beside(health.Counts{}); d.Outcome != Advance {
 		t.Fatalf("beside a held line that is idle: %v, %s", d.Outcome, d.Reason)
 	}
-	blind := health.Counts{OnlyIncumbent: cellOf(2140, 0, 0), Neither: cellOf(100000, 0, 0)}
-	d := beside(blind)
-	knownissue.Expect(t, d.Outcome == Advance, "%v: %s", d.Outcome, d.Reason)
+	for _, labels := range []int64{0, 10} {
+		blind := health.Counts{OnlyIncumbent: cellOf(2140, labels, labels), Neither: cellOf(100000, 0, 0)}
+		if d := beside(blind); d.Outcome != Advance {
+			t.Errorf("beside a held line with %d labels: %v, %s", labels, d.Outcome, d.Reason)
+		}
+	}
+	proven := health.Counts{OnlyIncumbent: cellOf(2140, 2140, 1000), Neither: cellOf(100000, 0, 0)}
+	if d := beside(proven); d.Outcome != RollBack {
+		t.Errorf("beside a held line whose labels prove the loss: %v, %s", d.Outcome, d.Reason)
+	}
 }
