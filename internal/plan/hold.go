@@ -7,8 +7,9 @@ import (
 	"kestrel/internal/fleet"
 )
 
-// Hold sets a release aside in one scope, where its baseline serves until a plan lifts the hold.
+// Hold sets a version aside in one scope, where its baseline serves until a plan lifts the hold.
 type Hold struct {
+	// Version and Since are those of the release on which it was issued.
 	Version Version `json:"version"`
 	Since   Epoch   `json:"since"`
 	// Scope is a line, a plant or the fleet. Class narrows the evidence, not the effect, to one class of defect.
@@ -17,16 +18,6 @@ type Hold struct {
 	// Round is how many holds of this release, scope and class its issuer knew to be lifted. So both agents of a plant
 	// issue the same hold, and an order that arrives after its lift holds nothing.
 	Round int `json:"round,omitempty"`
-}
-
-// Covers reports whether the hold sets the release aside on the line.
-func (h Hold) Covers(line fleet.LineID, r Release) bool {
-	return r.Same(Release{Version: h.Version, Since: h.Since}) && h.Scope.Covers(string(line))
-}
-
-// CoversAny reports whether the hold sets one of the line's releases aside.
-func (h Hold) CoversAny(line fleet.LineID, releases []Release) bool {
-	return slices.ContainsFunc(releases, func(r Release) bool { return h.Covers(line, r) })
 }
 
 // Lifts reports whether lifting h has ended the other hold too.
@@ -40,15 +31,44 @@ func (h Hold) Lifts(other Hold) bool {
 type HoldRecord struct {
 	Hold
 	Ground Ground `json:"ground,omitempty"`
+	// Files are those that an alarm sets aside.
+	Files Files `json:"files,omitzero"`
 	// Began is the epoch that recorded it, and Ended that which lifted it.
 	Began Epoch `json:"began,omitempty"`
 	Ended Epoch `json:"ended,omitempty"`
 }
 
-// EndedAfter reports whether the hold covered the line's release, and was lifted after the epoch. Whoever was last at that
-// epoch may have missed the hold, so an invitation to the release from that time is void.
-func (h HoldRecord) EndedAfter(epoch Epoch, line fleet.LineID, r Release) bool {
-	return h.Ended > epoch && h.Version == r.Version && h.Since == r.Since && h.Scope.Covers(string(line))
+// Alarm reports whether evidence speaks against the files. Any other hold is one rollout's wait for a line's own labels.
+func (h HoldRecord) Alarm() bool { return h.Ground != GroundUntried }
+
+// Unanswered reports whether it is an alarm that nobody has lifted.
+func (h HoldRecord) Unanswered() bool { return h.Alarm() && h.Ended == 0 }
+
+// Catalogue knows the files of versions. A plan does, and so does HQ's state.
+type Catalogue interface{ Files(Version) Files }
+
+// names reports whether the hold is about the release. An alarm is about its files in every later release too, under any
+// name, or a second start would free them. It spares earlier ones, which may be what the line falls back to.
+func (h HoldRecord) names(r Release, c Catalogue) bool {
+	if !h.Alarm() || r.Since <= h.Since {
+		return r.Version == h.Version && r.Since == h.Since
+	}
+	return r.Version == h.Version || h.Files.Ends(c.Files(r.Version))
+}
+
+// Covers reports whether the hold sets the release aside on the line, or would if it had not been lifted.
+func (h HoldRecord) Covers(line fleet.LineID, r Release, c Catalogue) bool {
+	return h.Scope.Covers(string(line)) && h.names(r, c)
+}
+
+// StoodOn reports whether the hold has ever set the release aside. A lift from before a rollout answers nothing in it.
+func (h HoldRecord) StoodOn(r Release, c Catalogue) bool {
+	return (h.Ended == 0 || h.Ended > r.Since) && h.names(r, c)
+}
+
+// Record returns what a decision of the kind Held binds the plant to, until HQ has recorded it.
+func (d Decision) Record(plant fleet.PlantID) HoldRecord {
+	return HoldRecord{Hold: d.Hold(plant), Ground: d.Ground, Files: d.Files()}
 }
 
 // Hold returns the hold that a decision of the kind Held puts on a line of the plant, or on all of it.
@@ -77,26 +97,35 @@ func (p *Plan) Round(h Hold) (round int) {
 	return round
 }
 
-// Lists reports whether a line in the hold's scope has its release.
-func (p *Plan) Lists(h Hold) bool {
-	return p.concerns(h, func(all Releases) Releases { return all })
+// Lists reports whether the hold covers a release of some line.
+func (p *Plan) Lists(h HoldRecord) bool {
+	return p.hasRelease(h.Scope, func(all Releases) Releases { return all }, func(r Release) bool { return h.names(r, p) })
 }
 
-// Watches reports whether the plant keeps counts of the hold's release on such a line, and so may issue or clear the hold.
-func (p *Plan) Watches(h Hold) bool { return p.concerns(h, Releases.Stocked) }
+// Watches reports whether the plant keeps counts of such a release, and so may issue or clear the hold.
+func (p *Plan) Watches(h HoldRecord) bool {
+	return p.hasRelease(h.Scope, Releases.Stocked, func(r Release) bool { return h.names(r, p) })
+}
 
-func (p *Plan) concerns(h Hold, pick func(Releases) Releases) bool {
+// MayClear reports whether labels on the release of that Since may lift the hold. Those on a later release may be from other
+// lines of the plant, and so count only once the hold's own is gone.
+func (p *Plan) MayClear(since Epoch, h Hold) bool {
+	return since == h.Since || !p.hasRelease(h.Scope, Releases.Stocked, Release{Version: h.Version, Since: h.Since}.Same)
+}
+
+// hasRelease reports whether an offer in the scope matches, or one of the releases that pick leaves of a track there.
+func (p *Plan) hasRelease(scope fleet.Scope, pick func(Releases) Releases, matches func(Release) bool) bool {
 	return slices.ContainsFunc(p.Lines, func(line Line) bool {
-		return h.Scope.Covers(string(line.ID)) && slices.ContainsFunc(line.AllTracks(), func(t Track) bool {
-			return t.Candidate != nil && h.Covers(line.ID, t.Candidate.Release) || h.CoversAny(line.ID, pick(t.Releases()))
+		return scope.Covers(string(line.ID)) && slices.ContainsFunc(line.AllTracks(), func(t Track) bool {
+			return t.Candidate != nil && matches(t.Candidate.Release) || slices.ContainsFunc(pick(t.Releases()), matches)
 		})
 	})
 }
 
-// settlesHold reports whether the plan has lifted the hold, or no longer watches its release. HQ has then heard the plant take
-// later ones, and so has heard the hold, which lasts in its plans.
+// settlesHold reports whether the plan has lifted the hold, or watches no release that it covers. The plant still tells HQ
+// of its latest decisions, and HQ keeps the hold for any plan that brings the files back.
 func (p *Plan) settlesHold(d Decision) bool {
-	h := d.Hold(p.Plant)
+	h := d.Record(p.Plant)
 	// An older plan lacks the release because it has yet to come.
-	return p.Round(h) > h.Round || p.Epoch >= d.Epoch && !p.Watches(h)
+	return p.Round(h.Hold) > h.Round || p.Epoch >= d.Epoch && !p.Watches(h)
 }

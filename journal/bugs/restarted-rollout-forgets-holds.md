@@ -6,6 +6,6 @@
 
 **Cause.** A hold belongs to a release, and each start makes a new one.
 
-**Fix.** A start moves to its release the unanswered alarms on the same files, for the lines and plants that it takes. A copy would come back at the next start, although labels had lifted it. Such records are no longer swept while their version could return, or any other hold between the cancel and the start would have lost them. A hold that HQ first hears of after the cancel is still not recorded.
+**Fix.** [An alarm holds files](../holding-files.md).
 
 **Test.** `TestARolloutThatIsStartedAgainKeepsItsLinesHeld`.

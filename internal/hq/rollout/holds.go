@@ -31,43 +31,50 @@ func withHolds(all, news []plan.HoldRecord, dropped []plan.Hold) []plan.HoldReco
 	return slices.Concat(all, news)
 }
 
-// onTrial reports whether the hold's release is the candidate of a line in its scope, or will be.
-func (s *State) onTrial(h plan.Hold) bool {
-	if r := s.Rollouts[h.Version]; r != nil && r.Phase.Active() {
-		for line := range s.Targets[h.Version].Lines {
-			if h.Covers(line, r.Release) {
-				return true
-			}
+// holdRecord returns a hold as HQ would record it, but for its epochs.
+func (s *State) holdRecord(h plan.Hold, ground plan.Ground) plan.HoldRecord {
+	record := plan.HoldRecord{Hold: h, Ground: ground}
+	if record.Alarm() {
+		record.Files = s.Files(h.Version)
+	}
+	return record
+}
+
+func (s *State) coversAny(h plan.HoldRecord, line fleet.LineID, releases ...plan.Release) bool {
+	return slices.ContainsFunc(releases, func(r plan.Release) bool { return h.Covers(line, r, s) })
+}
+
+// holdsAny reports whether the hold covers what a rollout has or will have on some track, or what pick leaves of its releases.
+func (s *State) holdsAny(h plan.HoldRecord, pick func(fleet.TrackID) plan.Releases) bool {
+	model := s.NameOf(h.Version)
+	for line := range s.Fleet.Lines(h.Scope) {
+		if s.coversAny(h, line.ID, pick(model.On(line.ID))...) {
+			return true
+		}
+		if r, _ := s.Occupant(model.On(line.ID)); r != nil && s.coversAny(h, line.ID, r.Release) {
+			return true
 		}
 	}
 	return false
 }
 
-// holdsAny reports whether the hold's release is on trial, or among those that pick leaves of some track in its scope.
-func (s *State) holdsAny(h plan.Hold, pick func(fleet.TrackID) plan.Releases) bool {
-	model := s.NameOf(h.Version)
-	for line := range s.Fleet.Lines(h.Scope) {
-		if h.CoversAny(line.ID, pick(model.On(line.ID))) {
-			return true
-		}
+// lasts reports whether a hold is not lifted, and a line could still come to what it covers: by rollbacks, by being listed
+// again or, for an alarm, by another rollout.
+func (s *State) lasts(h plan.HoldRecord) bool {
+	if h.Alarm() || h.Ended != 0 {
+		return h.Unanswered() && !s.IsWithdrawn(h.Version)
 	}
-	return s.onTrial(h)
+	model, line := s.NameOf(h.Version), fleet.LineID(h.Scope)
+	retired := len(s.Good[model][line]) == 0 && s.coversAny(h, line, s.usable(line.Plant(), s.RetiredGood[model][line])...)
+	return retired || s.holdsAny(h, s.Releases)
 }
 
-// mayServe reports whether a line in the hold's scope could ever come to its release: by rollbacks, or by being listed again.
-func (s *State) mayServe(h plan.Hold) bool {
-	model := s.NameOf(h.Version)
-	for line, had := range s.RetiredGood[model] {
-		if len(s.Good[model][line]) == 0 && h.CoversAny(line, s.usable(line.Plant(), had)) {
-			return true
-		}
-	}
-	return s.holdsAny(h, s.Releases)
-}
-
-// watched reports whether a plant may issue or repeat the hold. It is plan.Plan.Watches for the whole fleet.
-func (s *State) watched(h plan.Hold) bool {
-	return s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.stocked(s.Good.Of(t)) })
+// watched reports whether the hold would bear on some plan, now or after another start. Its lift must be kept for so long,
+// since a plant repeats its latest decisions.
+func (s *State) watched(h plan.HoldRecord) bool {
+	m, published := s.Models[h.Version]
+	return published && !s.IsWithdrawn(h.Version) &&
+		(h.Alarm() && !m.Deleted || s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.stocked(s.Good.Of(t)) }))
 }
 
 // wanted returns the releases that a track would serve if their holds were lifted.
@@ -81,7 +88,7 @@ func (s *State) wanted(track fleet.TrackID) plan.Releases {
 func (s *State) HoldsOn(r plan.Release) (standing, lifted []plan.HoldRecord) {
 	for _, h := range s.Holds {
 		switch {
-		case h.Version != r.Version || h.Since != r.Since:
+		case !h.StoodOn(r, s):
 		case h.Ended == 0:
 			standing = append(standing, h)
 		default:
@@ -91,27 +98,20 @@ func (s *State) HoldsOn(r plan.Release) (standing, lifted []plan.HoldRecord) {
 	return standing, lifted
 }
 
-// Standing returns the holds that keep a version from serving somewhere. The others that nobody has lifted lie behind a
-// newer release, and stand again if that is rolled back.
+// Standing returns the holds that keep a version from serving somewhere. The others that nobody has lifted stand again
+// if a rollback or another rollout brings their files back.
 func (s *State) Standing() []plan.HoldRecord {
-	return without(s.Holds, func(h plan.HoldRecord) bool { return h.Ended != 0 || !s.holdsAny(h.Hold, s.wanted) })
+	return without(s.Holds, func(h plan.HoldRecord) bool { return h.Ended != 0 || !s.holdsAny(h, s.wanted) })
 }
 
-// unlifted returns the holds of a version that a lift would end.
+// unlifted returns the holds of a version's files that a lift would end.
 func (s *State) unlifted(v plan.Version) []plan.HoldRecord {
-	return without(s.Holds, func(h plan.HoldRecord) bool { return h.Version != v || h.Ended != 0 || !s.mayServe(h.Hold) })
+	return without(s.Holds, func(h plan.HoldRecord) bool { return !s.SameFiles(h.Version, v) || !s.lasts(h) })
 }
 
 // HeldOn reports whether a hold sets the release aside on the line.
 func (s *State) HeldOn(line fleet.LineID, r plan.Release) bool {
-	return slices.ContainsFunc(s.Holds, func(h plan.HoldRecord) bool { return h.Ended == 0 && h.Covers(line, r) })
-}
-
-// suspected reports whether an alarm holds any release of the version's files on the line.
-func (s *State) suspected(line fleet.LineID, v plan.Version) bool {
-	return slices.ContainsFunc(s.Holds, func(h plan.HoldRecord) bool {
-		return h.Ended == 0 && h.Ground != plan.GroundUntried && s.SameFiles(h.Version, v) && h.Scope.Covers(string(line)) && s.mayServe(h.Hold)
-	})
+	return slices.ContainsFunc(s.Holds, func(h plan.HoldRecord) bool { return h.Ended == 0 && h.Covers(line, r, s) })
 }
 
 // HeldBy reports whether the hold stands, and was recorded by that epoch.
@@ -119,22 +119,27 @@ func (s *State) HeldBy(h plan.Hold, epoch plan.Epoch) bool {
 	return slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Ended == 0 && old.Hold == h && old.Began <= epoch })
 }
 
-// knowsHold reports whether recording the hold would change nothing.
-func (s *State) knowsHold(h plan.Hold) bool {
-	return !s.watched(h) || slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Lifts(h) })
+// knowsHold reports whether recording the hold would change nothing. A wait for a line's labels does not stand for an
+// alarm that its plant raised before it knew of that.
+func (s *State) knowsHold(h plan.HoldRecord) bool {
+	return slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Lifts(h.Hold) && (old.Alarm() || !h.Alarm()) }) || !s.watched(h)
 }
 
-// HeldSince returns when a hold was recorded.
-func (s *State) HeldSince(h plan.HoldRecord) time.Time { return s.timeOf(h.Began) }
+// HeldSince returns when a hold was recorded or, if that is later, when its version's running rollout started.
+func (s *State) HeldSince(h plan.HoldRecord) time.Time {
+	if r := s.Rollouts[h.Version]; r != nil && r.Phase.Active() {
+		return s.timeOf(max(h.Began, r.Since))
+	}
+	return s.timeOf(h.Began)
+}
 
 // addHolds gives a plan the holds that bear on its plant. An alarm's stays however old its release, since a plant's own
-// rollbacks can lead back to that.
+// rollbacks can lead back to that. It needs the plan's Generations.
 func (s *State) addHolds(p *plan.Plan) {
 	for _, h := range s.Holds {
-		alarm := h.Ended == 0 && h.Ground != plan.GroundUntried
 		switch {
 		case h.Scope != fleet.Everything && !fleet.Scope(p.Plant).Covers(string(h.Scope)):
-		case alarm && !p.Lists(h.Hold), !alarm && !p.Watches(h.Hold):
+		case h.Unanswered() && !p.Lists(h), !h.Unanswered() && !p.Watches(h):
 		case h.Ended == 0:
 			p.Holds = append(p.Holds, h)
 		default:
@@ -157,8 +162,9 @@ func (s *State) nextHold(h plan.Hold) plan.Hold {
 func (d *draft) hold(ground plan.Ground, holds ...plan.Hold) {
 	var p Patch
 	for _, h := range holds {
-		if !d.knowsHold(h) {
-			p.Holds = append(p.Holds, plan.HoldRecord{Hold: h, Ground: ground, Began: d.raise()})
+		if record := d.holdRecord(h, ground); !d.knowsHold(record) {
+			record.Began = d.raise()
+			p.Holds = append(p.Holds, record)
 			d.entry.Held = append(d.entry.Held, h)
 		}
 	}
@@ -166,31 +172,20 @@ func (d *draft) hold(ground plan.Ground, holds ...plan.Hold) {
 		return
 	}
 	for _, old := range d.Holds {
-		if !d.watched(old.Hold) && (old.Ended != 0 || !d.mayServe(old.Hold)) && !d.dormant(old) {
+		if !d.lasts(old) && !d.watched(old) {
 			p.Unheld = append(p.Unheld, old.Hold)
 		}
 	}
 	d.put(p)
 }
 
-// dormant reports whether a line's or plant's alarm was unanswered when its rollout left, and a later one could bring the files back.
-func (s *State) dormant(h plan.HoldRecord) bool {
-	alarm := h.Ended == 0 && h.Ground != plan.GroundUntried && h.Scope != fleet.Everything
-	return alarm && !s.IsWithdrawn(h.Version) && !s.Models[h.Version].Deleted && !s.mayServe(h.Hold)
-}
-
-// inheritHolds moves the dormant holds of the same files to a rollout that has just started, where it takes their lines.
-func (d *draft) inheritHolds(r plan.Release) {
-	var scopes []fleet.Scope
-	for _, old := range d.Holds {
-		h := plan.Hold{Version: r.Version, Since: r.Since, Scope: old.Scope, Class: old.Class}
-		if d.SameFiles(old.Version, r.Version) && d.dormant(old) && d.onTrial(h) {
-			d.hold(old.Ground, h)
-			d.put(Patch{Unheld: []plan.Hold{old.Hold}})
-			scopes = append(scopes, h.Scope)
-		}
+// sayStillHeld tells of the earlier alarms that hold a rollout which has just started.
+func (d *draft) sayStillHeld(r plan.Release) {
+	held := func(line fleet.LineID) bool {
+		_, taken := d.Targets[r.Version].Lines[line]
+		return taken && d.HeldOn(line, r)
 	}
-	if len(scopes) > 0 {
+	if scopes := d.Fleet.Cover(held); len(scopes) > 0 {
 		d.detail("%s stays held on %s, as in an earlier rollout of its files: 'kestrel status' says why", r.Version, prose.Some(scopes))
 	}
 }
@@ -201,9 +196,11 @@ func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
 	var holds []plan.Hold
 	var late []fleet.LineID
 	untried, targets := among(lines), cmp.Or(d.Targets[r.Version], &Targets{})
+	had := slices.Concat(d.HoldsOn(r))
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		h := plan.Hold{Version: r.Version, Since: r.Since, Scope: fleet.Scope(line.ID)}
-		if untried(line.ID) && (layout{State: &d.State}).canRun(line, true) && !targets.Lines[line.ID].Back && !d.knowsHold(h) {
+		own := func(old plan.HoldRecord) bool { return old.Scope == h.Scope }
+		if untried(line.ID) && d.canRun(line, true) && !targets.Lines[line.ID].Back && !slices.ContainsFunc(had, own) {
 			holds, late = append(holds, h), append(late, line.ID)
 		}
 	}
@@ -279,7 +276,7 @@ func (c Lift) decide(d *draft) error {
 		}
 	}
 	// A false alarm of the fleet's says nothing of a line's. A lifted hold counts too, so that a repeated command frees no more.
-	own := slices.ContainsFunc(d.Holds, func(h plan.HoldRecord) bool { return h.Version == c.Version && h.Scope == c.Scope })
+	own := slices.ContainsFunc(d.Holds, func(h plan.HoldRecord) bool { return d.SameFiles(h.Version, c.Version) && h.Scope == c.Scope })
 	within := func(h plan.Hold) bool {
 		return h.Scope == c.Scope || !own && h.Scope != fleet.Everything && c.Scope.Covers(string(h.Scope))
 	}
@@ -294,7 +291,7 @@ func (c Lift) decide(d *draft) error {
 		}
 	}
 	if c.Seen != 0 && slices.ContainsFunc(d.History[min(c.Seen, uint64(len(d.History))):], func(e *api.Entry) bool {
-		return slices.ContainsFunc(e.Held, func(h plan.Hold) bool { return h.Version == c.Version && within(h) })
+		return slices.ContainsFunc(e.Held, func(h plan.Hold) bool { return d.SameFiles(h.Version, c.Version) && within(h) })
 	}) {
 		return refused("%s has been held there again since you looked; look again before you lift that", c.Version)
 	}

@@ -8,7 +8,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestANewPlantDoesNotStartOnAVersionThatTheFleetHolds(t *testing.T) {
@@ -180,6 +179,40 @@ func TestARolloutThatIsStartedAgainKeepsAHoldHeardAfterItsCancel(t *testing.T) {
 	if !heldAfter(heard, cancel, file) {
 		t.Fatal("a hold that was heard before the cancel is forgotten")
 	}
-	before, after := heldAfter(cancel, heard, file), heldAfter(cancel, file, heard)
-	knownissue.Expect(t, before && after, "held if heard before the new start: %t, and if heard after it: %t", before, after)
+	if before, after := heldAfter(cancel, heard, file), heldAfter(cancel, file, heard); !before || !after {
+		t.Errorf("held if heard before the new start: %t, and if heard after it: %t", before, after)
+	}
+	// A plant repeats its latest decisions, and the record of another hold sweeps the old ones.
+	other := heard
+	other.Local.Line = "p1/l1"
+	if heldAfter(heard, cancel, Lift{Version: "v2", Scope: "p1/l2"}, other, heard, file, heard) {
+		t.Error("a hold that was lifted returns")
+	}
+}
+
+func TestAHoldFollowsItsFilesToAnotherName(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 2)), start(t, "{version: v2, waves: [{on: '*'}]}"))
+	order := plan.Decision{Local: plan.Hold{Version: "v2", Since: s.Rollouts["v2"].Since, Scope: "p1/l2"}.Local(plan.GroundSurge), Epoch: s.Epoch}.Stopping(s.Files("v2"))
+	s = commit(t, s, Cancel{Version: "v2"}, Republish{From: "v2", Version: "twin"}, start(t, "{version: twin, waves: [{on: '*'}]}"))
+	if s.Plan("p1").Settles(order) {
+		t.Error("the plant drops its order before HQ has heard of it")
+	}
+	s = commit(t, s, Heard{Plant: "p1", Local: order.Local})
+	if p := s.Plan("p1"); len(p.Holds) != 1 || !p.Line("p1/l2").Candidate.Shadow || p.Line("p1/l1").Candidate.Shadow || len(s.GateInput(s.Rollouts["twin"]).Holds) != 1 {
+		t.Errorf("with the holds %v, the plan has the lines %+v", s.Holds, p.Lines)
+	}
+	s = answers(t, s, Lift{Version: "twin", Scope: "p1/l2"}, "is lifted")
+	if p := s.Plan("p1"); p.Line("p1/l2").Candidate.Shadow || !p.Settles(order) {
+		t.Errorf("the hold or its order outlasts the lift: %v", s.Holds)
+	}
+}
+
+func TestAWaitForLabelsDoesNotSwallowTheAlarmOfAPlantThatWasCutOff(t *testing.T) {
+	waiting := passed(t, founded(t, grid(1, 2)), "p1/l2")
+	heard := Heard{Plant: "p1", Local: waiting.Holds[0].Local(plan.GroundPassesRejects)}
+	for _, s := range []*State{waiting, commit(t, waiting, Lift{Version: "v2", Scope: "p1/l2"})} {
+		if holds := commit(t, s, heard).Standing(); len(holds) != 1 || !holds[0].Alarm() {
+			t.Errorf("the holds are %v", holds)
+		}
+	}
 }

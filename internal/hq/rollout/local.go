@@ -142,7 +142,7 @@ func (d *draft) pauseFor(c Heard, words string) {
 // hasHeard reports whether the history has the plant's decision. A rollback there may have another name for the files.
 func (s *State) hasHeard(plant fleet.PlantID, l plan.Local) bool {
 	if l.Kind == plan.Held {
-		return s.knowsHold(l.Hold(plant))
+		return s.knowsHold(s.holdRecord(l.Hold(plant), l.Ground))
 	}
 	return slices.ContainsFunc(s.Locals[plant], func(heard plan.Local) bool {
 		if s.ends(heard, l.Version) {

@@ -53,8 +53,8 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 		s.addLastModels(p)
 	}
 	s.addFormer(p)
-	s.addHolds(p)
 	s.addWithdrawals(p)
+	s.addHolds(p)
 	for _, v := range p.Versions() {
 		p.First = append(p.First, s.First[v])
 	}

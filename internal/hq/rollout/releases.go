@@ -91,14 +91,14 @@ func (s *State) LateOffer(track fleet.TrackID) (plan.Release, bool) {
 	return target, !target.Taken() && !target.Untried && s.Releases(track).Head().Version != ""
 }
 
-// addRelease gives the chosen lines a new release, passed or taken. A taken one passes no gate, and a new place in the list
-// would free its version from a hold. So the lines on which an alarm holds that version are left out, and returned.
+// addRelease gives the chosen lines a new release, passed or taken. A taken one is to serve at once, with no gate.
+// So the lines on which an alarm holds its files are left out, and returned.
 func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) (held []fleet.LineID) {
-	gets := map[fleet.LineID]bool{}
+	gets, newest := map[fleet.LineID]bool{}, plan.Release{Version: r.Version, Since: d.Epoch + 1}
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		switch {
 		case !chosen(line.ID):
-		case r.Taken() && d.suspected(line.ID, r.Version):
+		case r.Taken() && d.HeldOn(line.ID, newest):
 			held = append(held, line.ID)
 		default:
 			gets[line.ID] = true

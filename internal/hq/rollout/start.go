@@ -45,7 +45,7 @@ func (c Start) decide(d *draft) error {
 	r.Since, r.Started, r.Again = d.raise(), d.entry.Time, old != nil
 	d.save(r)
 	d.saveTargets(v, t)
-	d.inheritHolds(r.Release)
+	d.sayStillHeld(r.Release)
 	if note := d.leftOutNote(c.Spec); note != "" {
 		d.detail("%s", note)
 	}
@@ -307,8 +307,8 @@ func (l layout) checkStrata(t *Targets, wave int) error {
 }
 
 // canRun reports whether any node of the line could be required, in shadow or else live.
-func (l layout) canRun(line fleet.Line, shadow bool) bool {
-	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return LeftOut(line, n, l.Fleet.Settings, shadow) == "" })
+func (s *State) canRun(line fleet.Line, shadow bool) bool {
+	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return LeftOut(line, n, s.Fleet.Settings, shadow) == "" })
 }
 
 func (s *State) checkVacant(r *Rollout, t *Targets) error {

@@ -74,7 +74,7 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 // ignoring returns the nodes of release 3 that were last heard to serve a held release that their line has taken.
 func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (old []fleet.NodeID) {
 	for line := range s.Fleet.Lines(h.Scope) {
-		if !slices.ContainsFunc(s.Fallbacks(fleet.TrackID{Line: line.ID}), func(r plan.Release) bool { return h.Covers(line.ID, r) }) {
+		if !slices.ContainsFunc(s.Fallbacks(fleet.TrackID{Line: line.ID}), func(r plan.Release) bool { return h.Covers(line.ID, r, s) }) {
 			continue
 		}
 		for _, listed := range line.Nodes {

@@ -139,7 +139,8 @@ func fleetOf(s *rollout.State, r plan.Release, plants quality.Plants) *gate.Flee
 		f.Plants = append(f.Plants, slices.DeleteFunc(plants.Of(id, r), func(t health.Tally) bool { return r.SentBack && t.Wave > 0 }))
 	}
 	f.Holds, f.Lifted = s.HoldsOn(r)
-	f.Holds = slices.DeleteFunc(f.Holds, func(h plan.HoldRecord) bool { return h.Scope != fleet.Everything })
+	// The counts of a later release of the files are from other lines, and so lift no hold of an earlier one.
+	f.Holds = slices.DeleteFunc(f.Holds, func(h plan.HoldRecord) bool { return h.Scope != fleet.Everything || h.Since != r.Since })
 	return &f
 }
 

@@ -30,7 +30,7 @@ func (t *Tracker) hasBegun(s *rollout.State, line fleet.Line, r plan.Release, no
 			return false
 		}
 		_, lifted := s.HoldsOn(r)
-		return !slices.ContainsFunc(lifted, func(h plan.HoldRecord) bool { return h.EndedAfter(n.Epoch, line.ID, r) })
+		return !slices.ContainsFunc(lifted, func(h plan.HoldRecord) bool { return h.Ended > n.Epoch && h.Covers(line.ID, r, s) })
 	})
 }
 

@@ -10,9 +10,9 @@ import (
 
 func TestOnlyItsLinesHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T) {
 	type change struct {
-		scope          fleet.Scope
-		class          string
-		lifts, earlier bool
+		scope                   fleet.Scope
+		class                   string
+		lifts, earlier, untried bool
 	}
 	line := fleet.Scope(n1.Line())
 	hold, lift := change{scope: "p01"}, change{scope: "p01", lifts: true}
@@ -32,7 +32,9 @@ func TestOnlyItsLinesHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T
 		"held on another line":    {second: []change{{scope: "p01/l09"}}},
 		"lifted on its line only": {second: []change{hold, {scope: line}, {scope: line, lifts: true}}, want: true},
 		"a class is still held":   {second: []change{hold, {scope: "p01", class: "crack"}, lift}, want: true},
-		"an earlier release held": {second: []change{{scope: "p01", earlier: true}}},
+		"an earlier release held": {second: []change{{scope: "p01", earlier: true}}, want: true},
+		"untried in an earlier":   {second: []change{{scope: line, earlier: true, untried: true}}},
+		"untried in this one":     {second: []change{{scope: line, untried: true}}, want: true},
 		"held, with two slots":    {second: []change{hold}, twoSlots: true},
 		"held, and not reported":  {second: []change{hold}, silent: true},
 	} {
@@ -47,9 +49,12 @@ func TestOnlyItsLinesHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T
 				if e.earlier {
 					h.Since--
 				}
-				if e.lifts {
+				switch {
+				case e.untried:
+					entry.Held = []plan.Hold{h}
+				case e.lifts:
 					entry.Action, entry.Lifted = api.ActionLiftHold, []plan.Hold{h}
-				} else if e.scope != "" {
+				case e.scope != "":
 					entry.Action, entry.Held = api.ActionHold, []plan.Hold{h}
 				}
 			}

@@ -104,6 +104,7 @@ func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
 func (r *Record) heldAt(p pass, line fleet.LineID) bool {
 	var since plan.Epoch
 	var standing []plan.Hold
+	alarms := map[plan.Hold]bool{}
 	for _, e := range r.history {
 		if e.Seq >= p.entry.Seq {
 			break
@@ -111,9 +112,15 @@ func (r *Record) heldAt(p pass, line fleet.LineID) bool {
 		if e.Action == api.ActionStart && e.Version == p.version {
 			since = e.Epoch
 		}
+		for _, h := range e.Held {
+			alarms[h] = e.Action == api.ActionHold
+		}
 		standing = slices.DeleteFunc(append(standing, e.Held...), func(h plan.Hold) bool { return slices.Contains(e.Lifted, h) })
 	}
-	return slices.ContainsFunc(standing, func(h plan.Hold) bool { return h.Covers(line, plan.Release{Version: p.version, Since: since}) })
+	return slices.ContainsFunc(standing, func(h plan.Hold) bool {
+		// An alarm outlasts its rollout.
+		return h.Version == p.version && (h.Since == since || alarms[h]) && h.Scope.Covers(string(line))
+	})
 }
 
 // lostNodeDuring reports whether a fault silenced one of the wave's required nodes for so long that the wave had to wait.

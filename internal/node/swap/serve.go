@@ -116,7 +116,9 @@ func (t *Track) invited() bool {
 
 // voidInvitation keeps a node that has missed a hold from leading its line back to the release once a plan lifts that.
 func (t *Track) voidInvitation(p *plan.Plan) {
-	missed := func(h plan.HoldRecord) bool { return h.EndedAfter(t.highest(), t.id.Line(), t.history.Served) }
+	missed := func(h plan.HoldRecord) bool {
+		return h.Ended > t.highest() && h.Covers(t.id.Line(), t.history.Served, p)
+	}
 	if slices.ContainsFunc(p.Lifted, missed) {
 		t.history.Invited = 0
 	}

@@ -13,9 +13,9 @@ func (m *Memory) Holds() []plan.HoldRecord {
 	}
 	holds := slices.Clone(m.Plan.Holds)
 	for _, o := range m.Orders {
-		h := o.Hold(m.Plan.Plant)
-		if o.Kind == plan.Held && !slices.ContainsFunc(holds, func(known plan.HoldRecord) bool { return known.Hold == h }) {
-			holds = append(holds, plan.HoldRecord{Hold: h, Ground: o.Ground})
+		h := o.Record(m.Plan.Plant)
+		if o.Kind == plan.Held && !slices.ContainsFunc(holds, func(known plan.HoldRecord) bool { return known.Hold == h.Hold }) {
+			holds = append(holds, h)
 		}
 	}
 	return holds
@@ -24,9 +24,9 @@ func (m *Memory) Holds() []plan.HoldRecord {
 // Held reports whether a hold sets the release aside on the track.
 func (f Fence) Held(r plan.Release) bool {
 	p := f.memory.Plan
-	recorded := func(h plan.HoldRecord) bool { return h.Covers(f.roster.ID, r) }
-	ordered := func(o plan.Order) bool { return o.Kind == plan.Held && o.Hold(p.Plant).Covers(f.roster.ID, r) }
-	return p != nil && (slices.ContainsFunc(p.Holds, recorded) || slices.ContainsFunc(f.memory.Orders, ordered))
+	covers := func(h plan.HoldRecord) bool { return h.Covers(f.roster.ID, r, p) }
+	ordered := func(o plan.Order) bool { return o.Kind == plan.Held && covers(o.Record(p.Plant)) }
+	return p != nil && (slices.ContainsFunc(p.Holds, covers) || slices.ContainsFunc(f.memory.Orders, ordered))
 }
 
 // Uncovered reports whether the release that r was compared with has been withdrawn since the plan was made, and had not

@@ -169,7 +169,7 @@ func (e *modelEvidence) decisions(m *fence.Memory, all []*release, now time.Time
 		for _, c := range v.Holds {
 			due = append(due, decision{local: holdOf(m.Plan, r, &c), evidence: c.Reason})
 		}
-		e.lifts = append(e.lifts, v.Lifts...)
+		e.lifts = append(e.lifts, slices.DeleteFunc(v.Lifts, func(h plan.Hold) bool { return !m.Plan.MayClear(r.Since, h) })...)
 	}
 	return due
 }

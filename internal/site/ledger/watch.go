@@ -73,7 +73,7 @@ func newRelease(m *fence.Memory, r plan.Release) *release {
 			found.Running, found.reliedOn = &p.Rollouts[i].Criteria, running.SentBack
 		}
 	}
-	other := func(h plan.HoldRecord) bool { return h.Version != r.Version || h.Since != r.Since }
+	other := func(h plan.HoldRecord) bool { return !h.StoodOn(r, p) }
 	found.Holds, found.Lifted = slices.DeleteFunc(m.Holds(), other), slices.DeleteFunc(slices.Clone(p.Lifted), other)
 	return found
 }

@@ -32,3 +32,19 @@ func TestAPlantNamesTheNodesOfRelease3ThatIgnoreAHold(t *testing.T) {
 		t.Errorf("under the hold: %+v", got)
 	}
 }
+
+func TestAPlantsHoldBindsTheNextRolloutOfItsFilesBeforeHQHasHeardOfIt(t *testing.T) {
+	const line = "p01/l01"
+	offering := func(r plan.Release) *plan.Plan {
+		p := planAt(r.Since)
+		p.Models[r.Version], p.Generations = plan.Model{Digest: plan.Digest{2}}, map[plan.Version]int{r.Version: 1}
+		p.Lines = []plan.Line{{Line: fleet.Line{ID: line}, Good: []plan.Release{{Version: "v1", Since: 1}}, Candidate: &plan.Candidate{Release: r}}}
+		return p
+	}
+	a, twin := agentAt(1, offering(plan.Release{Version: "v2", Since: 2})), plan.Release{Version: "twin", Since: 5}
+	a.Decide(plan.Decision{Local: plan.Local{Kind: plan.Held, Version: "v2", Rollout: 2, Line: line, Ground: plan.GroundSurge}})
+	signed(a).Take(0, offering(twin), &plan.Signed{})
+	if offer, _ := a.memory.Line(line).Candidate(); offer.Version != "twin" || !offer.Shadow {
+		t.Errorf("the line's offer is %+v", offer)
+	}
+}

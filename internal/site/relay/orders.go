@@ -17,7 +17,7 @@ func (a *Agent) Decide(d plan.Decision) (recorded plan.Decision, fresh bool) {
 		return a.memory.Orders[i].Decision, false
 	}
 	d.Epoch = a.memory.Epoch()
-	if d.Withdraws() && a.memory.Plan != nil {
+	if (d.Withdraws() || d.Kind == plan.Held) && a.memory.Plan != nil {
 		d = d.Stopping(a.memory.Plan.Files(d.Version))
 	}
 	if d.Permission() {

@@ -1,0 +1,31 @@
+# An alarm holds files
+
+## The problem
+
+A hold named a release, and every start, `rollback --to` and `--initial` makes a new one. Three patches carried a hold across: one kept its record while no line had the release,
+one moved it at the next start, and one searched by files before a version was given without a gate. A test by a model that had written none of them showed what was left.
+If HQ first heard of the hold after the cancel, as from a plant that was cut off, there was no record to move, and the blind line served the version again.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| A fourth patch: move a hold that is heard late | The plant drops its order on the first new plan, before HQ has answered. And it repeats its latest decisions, so HQ would have to remember each one that it had moved |
+| Hold the files in every release, as a withdrawal does | On a way back from v3 to v2, an alarm says only that v2 is weaker than v3. It would also hold the line's earlier v2, and a rollback of v3 would then go to v1. A line that began on v2 would mark every verdict |
+| **Hold the files from the alarm's release on** | Chosen |
+
+The first two were argued, and not built.
+
+## The rule
+
+An alarm's record and its stop order have the files, and cover every later release of them under any name. HQ, agents and nodes use one function for that, and no record ever moves.
+HQ keeps an alarm until it is lifted or the files are withdrawn. It keeps the lift while it has the files, or a plant's repeated decision would bring the hold back.
+
+Four things follow.
+
+- The wait for a line's own labels is no evidence against files, and stays with its release.
+- That wait had the same identity as an alarm of the same line, and so swallowed the alarm of a plant that was cut off at the promotion. Its order would now have stood with no record to lift. An alarm replaces the wait.
+- A lift from before a rollout still settles the old order, but the gate does not see it. It would switch off the alarms that ring only once.
+- A later release may be on other lines. Its labels lift a plant's hold only once the hold's own release is gone there, and never the fleet's.
+
+The first try gave a plan its holds before its generations, so that a twin's plan lacked them. `TestAHoldFollowsItsFilesToAnotherName` found that.
