@@ -26,7 +26,7 @@ const (
 )
 
 // awaitKnownBoot holds a new boot's first shipment back after the agent's start. Only a boot that either agent has dated
-// before can show whether the clock was set meanwhile, and the new boot's verdicts must not lie a step away from the old ones.
+// before can show whether the clock was set meanwhile, and if it comes later, the new boot's verdicts must be counted again.
 func (l *Ledger) awaitKnownBoot(ctx context.Context, boot uint64) error {
 	for began := clock.Now(); ; clock.Sleep(ctx, tick/20) {
 		if l.clockChecked.Load() || clock.Now()-began > knownBootTimeout {
@@ -51,11 +51,12 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	now := l.Now()
 	l.history.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
 	start := now.Add(reading - clock.Now() - s.Uptime).UTC()
-	_, heard := l.timeline.Began[part.Run(s.Boot)]
-	if known, ok := l.history.Starts[s.Boot]; !ok {
-		l.history.newStarts = append(l.history.newStarts, s.Boot)
-	} else if !heard { // the starts may be by the other agent's clock, or this one may have been set while the agent was off
-		l.stepStarts(start.Sub(known), l.timeline.Began)
+	if _, known := l.history.Starts[s.Boot]; known {
+		l.link(s.Boot, start)
+	} else {
+		l.expectEra(l.history.present)
+		l.history.addBoot(s.Boot, start, l.history.present)
+		delete(l.readings, node)
 	}
 	recent := l.readings[node]
 	if start, moved := recent.take(l.history.Starts[s.Boot], start, reading); moved {
@@ -94,41 +95,24 @@ func (r *readings) take(known, start time.Time, now time.Duration) (_ time.Time,
 func (l *Ledger) followClock() {
 	zero := l.Now().Round(0).Add(-clock.Now())
 	if !l.clockZero.IsZero() {
-		l.stepStarts(zero.Sub(l.clockZero), nil)
+		l.history.stepClock(zero.Sub(l.clockZero))
 	}
 	l.clockZero = zero
 }
 
-// stepStarts keeps the starts of all boots on one clock, also of those that have ended. Two views of a part would else
-// lie a step apart, if only one of their nodes has run on. It leaves out the runs that are on that clock already.
-func (l *Ledger) stepStarts(step time.Duration, dated map[part.Run]time.Duration) {
-	if step.Abs() <= leastStep {
-		return
+// stepClock keeps the starts of all boots on one clock, also of those that have ended. Two views of a part would else
+// lie a step apart, if only one of their nodes has run on.
+func (h *history) stepClock(step time.Duration) {
+	if step.Abs() > leastStep {
+		h.moveStarts(h.bootsOf(0, h.present), step)
+		h.Stepped, h.revision = h.Stepped+step, rand.Uint64()
 	}
-	for boot, start := range l.history.Starts {
-		if _, ok := dated[part.Run(boot)]; !ok {
-			set(l.history, l.history.Starts, boot, start.Add(step))
-		}
-	}
-	l.history.Stepped += step
-	l.history.revision = rand.Uint64()
 }
 
-// aheadOf returns by how much this history's starts are ahead of another's. A running boot says that best, and else the
-// latest that both have.
-func (l *Ledger) aheadOf(other *history) time.Duration {
-	for _, boot := range l.heard {
-		if theirs, ok := other.Starts[boot]; ok {
-			return beyondSlack(l.history.Starts[boot].Sub(theirs))
-		}
+func (h *history) moveStarts(boots []uint64, by time.Duration) {
+	for _, boot := range boots {
+		set(h, h.Starts, boot, h.Starts[boot].Add(by))
 	}
-	var ours, theirs time.Time
-	for boot, start := range other.Starts {
-		if l.history.Starts[boot].After(ours) {
-			ours, theirs = l.history.Starts[boot], start
-		}
-	}
-	return beyondSlack(ours.Sub(theirs))
 }
 
 func beyondSlack(d time.Duration) time.Duration {

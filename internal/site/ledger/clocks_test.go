@@ -9,7 +9,6 @@ import (
 
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
-	"kestrel/internal/platform/knownissue"
 )
 
 // The other agent may not have saved the start either, and may get the records from this one.
@@ -153,21 +152,97 @@ func TestAStepWhileTheWholePlantIsOffCountsAsTimeThatHasPassed(t *testing.T) {
 	p.expect(20, 0, 0, p.agents...)
 }
 
+// awaitFirstNode returns once the agents have counted all that it has judged.
+func (p *plant) awaitFirstNode(agents ...*machine) {
+	p.beacon++
+	for i, a := range agents {
+		p.nodes[0].journal.SetBeacon(i, p.beacon)
+		p.await("the first node's verdicts", func() bool { return a.ledger.Counted(p.nodes[0].node()) == p.beacon })
+	}
+}
+
 // As above, but a second node has run on. It shows the step only once the first node's verdicts are counted.
 func TestANodeThatIsHeardLateJoinsThePartsThatAStepHasSplit(t *testing.T) {
 	t.Parallel()
-	p := newPlant(t, 1, 2)
-	a, late := p.agents[0], p.nodes[1]
+	const step = 11 * time.Minute
+	restart := func(p *plant) {
+		p.agents[0].stop()
+		p.start(p.agents[0])
+	}
+	for name, c := range map[string]struct {
+		agents    int
+		meanwhile func(*plant)
+		rebuilds  bool
+	}{
+		"one agent":          {1, func(*plant) {}, false},
+		"two agents":         {2, func(p *plant) { p.awaitPull(p.agents[0], p.agents[1]) }, false},
+		"the agent restarts": {1, func(p *plant) { restart(p); p.awaitFirstNode(p.agents...) }, false},
+		"the agent restarts and hears the late node first": {1, func(p *plant) {
+			p.nodes[0].mute.Store(true)
+			restart(p)
+			p.nodes[1].mute.Store(false)
+			p.await("the late node", func() bool { return p.agents[0].ledger.clockChecked.Load() })
+			p.nodes[0].mute.Store(false)
+		}, false},
+		"the snapshot is gone": {1, func(p *plant) { p.inTurn(p.agents[0], (*Ledger).dropSnapshot) }, true},
+	} {
+		for apart, parts := range map[time.Duration]int64{0: 10, step: 20} {
+			t.Run(fmt.Sprint(name, ", and the verdicts are apart by ", apart), func(t *testing.T) {
+				t.Parallel()
+				p := newPlant(t, c.agents, 2)
+				first, late := p.nodes[0], p.nodes[1]
+				for _, a := range p.agents {
+					a.ahead.Store(int64(2*apart - step))
+				}
+				p.judgeTenAt(time.Now().Add(-apart))
+				p.settle(p.agents...)
+				var index uint64
+				p.inTurn(p.agents[0], func(l *Ledger) { index = l.state.Name })
+				late.mute.Store(true)
+				for _, a := range p.agents {
+					a.stop()
+					a.ahead.Store(0)
+				}
+				first.stop()
+				p.start(first)
+				for _, a := range p.agents {
+					p.start(a)
+				}
+				p.judgeTenAt(time.Now())
+				p.awaitFirstNode(p.agents...)
+				c.meanwhile(p)
+				late.mute.Store(false)
+				p.expect(parts, 0, 0, p.agents...)
+				p.inTurn(p.agents[0], func(l *Ledger) {
+					l.expireSnapshot()
+					_, err := os.Stat(filepath.Join(l.Dir, snapshotName))
+					if rebuilt := l.state.Name != index; rebuilt != c.rebuilds || err == nil {
+						t.Errorf("the index was rebuilt: %t, and its snapshot is left: %t", rebuilt, err == nil)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The other agent has run on, and has dated both of the node's boots.
+func TestAnAgentThatIsHeardLateJoinsThePartsThatAStepHasSplit(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, other := p.agents[0], newHistory()
+	judge := func() {
+		p.judgeTenAt(time.Now())
+		p.settle(a)
+		p.inTurn(a, func(l *Ledger) {
+			boot := l.heard[p.nodes[0].node()]
+			other.addBoot(boot, l.history.Starts[boot].Add(time.Hour-time.Duration(a.ahead.Load())), 2)
+		})
+	}
 	a.ahead.Store(int64(-11 * time.Minute))
-	p.judgeTenAt(time.Now())
-	p.settle(a)
-	late.mute.Store(true)
+	judge()
 	p.restartAround(true)
-	p.judgeTenAt(time.Now())
-	p.beacon++
-	p.nodes[0].journal.SetBeacon(0, p.beacon)
-	p.await("the first node's verdicts", func() bool { return a.ledger.Counted(p.nodes[0].node()) == p.beacon })
-	late.mute.Store(false)
-	p.settle(a)
-	knownissue.Expect(t, total(a).Judged == 10, "ten parts count as %d", total(a).Judged)
+	judge()
+	p.expect(20, 0, 0, a)
+	p.inTurn(a, func(l *Ledger) { l.mergeHistory(other) })
+	p.expect(10, 0, 0, a)
 }

@@ -34,6 +34,11 @@ type history struct {
 	Drifts map[uint64]drift `json:"drifts,omitempty"`
 	// Stepped sums the steps of this agent's clock. Each has moved the Starts too, so their difference never changes.
 	Stepped time.Duration `json:"stepped,omitempty"`
+	// Eras has the era of each of the Starts. Misdated says that some starts have moved against others since their verdicts
+	// were counted, so that the index must go back to the Snapshot, if there is one.
+	Eras     map[uint64]era `json:"eras,omitempty"`
+	Misdated bool           `json:"misdated,omitempty"`
+	Snapshot *snapshot      `json:"snapshot,omitempty"`
 	// Departures has the nodes that are no longer on the roster.
 	Departures map[fleet.NodeID]departure `json:"departures"`
 	// Dropped has the blocks that have left the log of records. Expired spans the passes in them, by version, that are
@@ -59,6 +64,7 @@ type history struct {
 	revision, saved uint64
 	// newStarts has the boots whose start is not yet on disk.
 	newStarts []uint64
+	present   era
 }
 
 // lifetime is what plans and records have said of a version. Zero is unknown.
@@ -96,7 +102,7 @@ func newHistory() *history {
 		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
 		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]Release{},
 		Gone: map[fleet.NodeID][]uint64{}, Missed: map[uint64]health.MissedStart{},
-		Drifts: map[uint64]drift{}, HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
+		Drifts: map[uint64]drift{}, Eras: map[uint64]era{}, HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
 
@@ -105,6 +111,7 @@ func (l *Ledger) historyPath() string { return filepath.Join(l.Dir, "history") }
 func (l *Ledger) loadHistory() error {
 	l.history = newHistory()
 	err := durable.Load(l.historyPath(), historyFormat, l.history)
+	l.history.beginEra()
 	if l.history.Name == 0 {
 		l.history.Name = rand.Uint64() | 1
 	} else if err == nil {
@@ -231,6 +238,7 @@ func (l *Ledger) forgetOldBoots() {
 			dropped.Forget(node, old.ID)
 			l.state.Stored.Forget(node, old.ID)
 			delete(l.history.Starts, old.ID)
+			delete(l.history.Eras, old.ID)
 			l.history.noteGone(node, old.ID)
 		}
 	}
@@ -302,14 +310,7 @@ func (l *Ledger) mergeHistory(other *history) {
 	for v, said := range other.Versions {
 		h.noteVersion(v, said)
 	}
-	l.followClock()
-	ahead := l.aheadOf(other)
-	for boot, start := range other.Starts {
-		if h.Starts[boot].IsZero() {
-			set(h, h.Starts, boot, start.Add(ahead))
-			h.newStarts = append(h.newStarts, boot)
-		}
-	}
+	l.mergeStarts(other)
 	for boot, d := range other.Drifts {
 		// The other's records of it are still to be counted here.
 		if h.Drifts[boot] == nil && (h.NeverCopied || slices.Contains(h.newStarts, boot)) {

@@ -331,7 +331,8 @@ func (l *Ledger) stopIfDamaged(err error) error {
 
 // maintain needs the turn.
 func (l *Ledger) maintain(ctx context.Context) error {
-	if l.run == 0 {
+	if l.run == 0 || l.history.Misdated {
+		l.run = 0
 		if err := l.load(ctx); err != nil {
 			return err
 		}
@@ -349,6 +350,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	l.learn(p)
 	l.heedWitness(p)
 	l.noteHoles()
+	l.expireSnapshot()
 	err := errors.Join(l.bindPending(), l.expire(limits))
 	l.updateStatus(p, limits)
 	l.publishServices(p)

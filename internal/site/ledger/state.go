@@ -112,11 +112,16 @@ func (l *Ledger) load(ctx context.Context) error {
 }
 
 func (l *Ledger) readCheckpoint() error {
-	if l.rebuild {
+	if l.rebuild || l.history.Misdated {
 		if err := l.index.Clear(); err != nil {
 			return err
 		}
 		l.rebuild = false
+	}
+	if l.history.Misdated {
+		if err := l.restoreSnapshot(); err != nil {
+			return err
+		}
 	}
 	data, err := l.index.Load()
 	if err != nil {
