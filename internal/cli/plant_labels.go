@@ -60,6 +60,7 @@ the plant keeps that answer for every file with the same header.`,
 	mappingFlag(labelfile.FlagIDs, "the `spelling` of the ids: exact, as the station sent them, or traced, as a trace gives them")
 	mappingFlag(labelfile.FlagPlant, "this plant's `name` in the file; other plants' rows are left out")
 	mappingFlag(labelfile.FlagHeaderLine, "the `number` of the header's line, if the titles above it look like labels")
+	mappingFlag(labelfile.FlagResultModel, "the `name` of the model whose view the column of results is about; unlike --model, it is saved with a mapping")
 	mappingFlag(labelfile.FlagHashRows, "`what` the rows are that begin with #: labels or comments")
 	return cmd
 }

@@ -169,10 +169,11 @@ func (f *File) chooseColumns() error {
 	if missing(Plant) {
 		doubts[0] = f.checkNoPlants()
 	}
+	f.options.Model = cmp.Or(f.options.Model, f.mapping.ResultModel)
 	if missing(Model) {
-		doubts[1] = f.checkNoModels()
 		// A file may have a column of results for each model.
 		f.options.Model = cmp.Or(f.options.Model, f.options.Known.model(f.name(f.columns[Result])))
+		doubts[1] = cmp.Or(f.checkNoModels(), f.checkResultIsOfParts())
 	}
 	// Under such a name stands either who looked, or what they found. No label needs it, so it is never asked for.
 	names := f.unused(func(i int) bool { return slices.Contains(inspectorNames, squash(f.header[i])) && !f.mayHoldResults(i) })
@@ -212,6 +213,30 @@ func (f *File) checkNoModels() error {
 		answer(Model.Flag(), f.name(found[0]), "%s has the model whose view was inspected", f.quote(found[0])),
 		answer(Model.Flag(), "", "it is about something else"),
 	}, "the column %s names a model, so its rows may not be about whole parts", f.quote(found[0]))
+}
+
+// checkResultIsOfParts asks about a column of results whose name has a model's in it, or else one word of a model's.
+func (f *File) checkResultIsOfParts() error {
+	column := f.columns[Result]
+	words := qualifiers(f.header[column])
+	var whole, partly []Answer
+	for _, model := range f.options.Known.Models {
+		a := answer(FlagResultModel, model, "it is about the view of %s", model)
+		if own := qualifiers(model); len(own) > 0 && strings.Join(own, "") == strings.Join(words, "") {
+			whole = append(whole, a)
+		} else if slices.ContainsFunc(own, func(word string) bool { return slices.Contains(words, word) }) {
+			partly = append(partly, a)
+		}
+	}
+	answers := whole
+	if answers == nil {
+		answers = partly
+	}
+	if answers == nil || f.options.Model != "" {
+		return nil
+	}
+	answers = append(answers[:min(len(answers), maxAnswers-1)], answer(Model.Flag(), "", "it is about whole parts"))
+	return ask(answers, "the column %s is named like a model, so it may not be about whole parts", f.quote(column))
 }
 
 func (f *File) choosePart() error {

@@ -13,13 +13,14 @@ import (
 
 // Mapping says what a file's cells mean, where the usual names and words do not. A plant can save one for each header.
 type Mapping struct {
-	Columns    map[Field]string `json:"columns,omitempty" doc:"The name of each field's column. An empty name means that the file has none"`
-	Good       []string         `json:"good,omitempty" doc:"The inspector's words for a good part"`
-	Defective  []string         `json:"defective,omitempty" doc:"The inspector's words for a defective part. * is any other word"`
-	IDs        string           `json:"ids,omitempty" enum:"exact,traced" doc:"Whether ids stand as the station sent them, or as a trace spells them"`
-	Plant      string           `json:"plant,omitempty" doc:"What the file calls this plant. Other plants' rows are left out"`
-	HeaderLine int              `json:"header_line,omitempty" doc:"If the header is on this line, all above it are titles"`
-	HashRows   string           `json:"hash_rows,omitempty" enum:"labels,comments" doc:"What the rows are that begin with #"`
+	Columns     map[Field]string `json:"columns,omitempty" doc:"The name of each field's column. An empty name means that the file has none"`
+	ResultModel string           `json:"result_model,omitempty" doc:"The model whose view the column of results is about"`
+	Good        []string         `json:"good,omitempty" doc:"The inspector's words for a good part"`
+	Defective   []string         `json:"defective,omitempty" doc:"The inspector's words for a defective part. * is any other word"`
+	IDs         string           `json:"ids,omitempty" enum:"exact,traced" doc:"Whether ids stand as the station sent them, or as a trace spells them"`
+	Plant       string           `json:"plant,omitempty" doc:"What the file calls this plant. Other plants' rows are left out"`
+	HeaderLine  int              `json:"header_line,omitempty" doc:"If the header is on this line, all above it are titles"`
+	HashRows    string           `json:"hash_rows,omitempty" enum:"labels,comments" doc:"What the rows are that begin with #"`
 }
 
 // The values of IDs and HashRows, and the word that stands for any other.
@@ -34,12 +35,13 @@ type Flag struct{ Name, Value string }
 
 // The names of the flags, besides those of the columns.
 const (
-	FlagGood       = "good"
-	FlagDefective  = "defective"
-	FlagIDs        = "ids"
-	FlagPlant      = "plant"
-	FlagHeaderLine = "header-line"
-	FlagHashRows   = "hash-rows"
+	FlagResultModel = "result-model"
+	FlagGood        = "good"
+	FlagDefective   = "defective"
+	FlagIDs         = "ids"
+	FlagPlant       = "plant"
+	FlagHeaderLine  = "header-line"
+	FlagHashRows    = "hash-rows"
 	// FlagLine is no part of a mapping, since the next file with the same header may be another line's.
 	FlagLine = "line"
 )
@@ -65,6 +67,8 @@ func (m *Mapping) Set(flag Flag) (err error) {
 		m.IDs, err = oneOf(exactIDs, tracedIDs)
 	case flag.Name == FlagHashRows:
 		m.HashRows, err = oneOf(asLabels, asComments)
+	case flag.Name == FlagResultModel:
+		m.ResultModel = flag.Value
 	case flag.Name == FlagPlant:
 		m.Plant = flag.Value
 	case flag.Name == FlagHeaderLine:
@@ -102,7 +106,7 @@ func (m Mapping) Flags() (flags []Flag) {
 	for _, word := range m.Defective {
 		flags = append(flags, Flag{FlagDefective, word})
 	}
-	for _, flag := range []Flag{{FlagIDs, m.IDs}, {FlagPlant, m.Plant}, {FlagHashRows, m.HashRows}} {
+	for _, flag := range []Flag{{FlagResultModel, m.ResultModel}, {FlagIDs, m.IDs}, {FlagPlant, m.Plant}, {FlagHashRows, m.HashRows}} {
 		if flag.Value != "" {
 			flags = append(flags, flag)
 		}
@@ -123,10 +127,13 @@ func (m Mapping) With(flags ...Flag) (Mapping, error) {
 	return m, nil
 }
 
-// over returns the saved mapping with what this one says instead. Words are those of one column.
+// over returns the saved mapping with what this one says instead. Words and the model are those of one column.
 func (m Mapping) over(saved Mapping) (Mapping, error) {
 	if name, ok := m.Columns[Result]; ok && !sameColumn(name, saved.Columns[Result]) {
-		saved.Good, saved.Defective = nil, nil
+		saved.Good, saved.Defective, saved.ResultModel = nil, nil, ""
+	}
+	if _, ok := m.Columns[Model]; ok {
+		saved.ResultModel = ""
 	}
 	return saved.With(m.Flags()...)
 }

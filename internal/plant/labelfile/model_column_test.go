@@ -8,12 +8,16 @@ import (
 )
 
 func TestOneModelsResultIsNeverTakenForTheWholePartsUnasked(t *testing.T) {
-	options := Options{Line: "l01", Known: Known{Models: []string{"top", "bore"}}}
+	options := Options{Line: "l01", Known: Known{Models: []string{"top", "bore", "shaft-end", "surface-defect"}}}
 	// want has the label's model under each answer.
 	for text, want := range map[string][]string{
-		"part,camera,result\nA-1,Top,OK\n":    {"top", ""},
-		"part,top,bore\nA-1,OK,NOK\n":         {"top", "bore"},
-		"part,model,result\nA-1,retired,OK\n": {"", "retired"},
+		"part,camera,result\nA-1,Top,OK\n":      {"top", ""},
+		"part,top,bore\nA-1,OK,NOK\n":           {"top", "bore"},
+		"part,model,result\nA-1,retired,OK\n":   {"", "retired"},
+		"part,top result\nA-1,OK\n":             {"top", ""},
+		"part,ResultTop\nA-1,OK\n":              {"top", ""},
+		"part,Ergebnis (end)\nA-1,OK\n":         {"shaft-end", ""},
+		"part,Top result,bore_ok\nA-1,OK,NOK\n": {"top", "", "bore", ""},
 	} {
 		_, err := Read("f.csv", strings.NewReader(text), options)
 		question, asks := errors.AsType[*Question](err)
@@ -33,6 +37,28 @@ func TestOneModelsResultIsNeverTakenForTheWholePartsUnasked(t *testing.T) {
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("%q gives labels for %q", text, got)
+		}
+	}
+}
+
+func TestAResultsModelIsAskedForOnlyWhileItIsInDoubt(t *testing.T) {
+	known := Known{Models: []string{"top", "surface-defect"}}
+	chosen := Mapping{Columns: map[Field]string{Result: "top result"}}
+	for _, c := range []struct {
+		column  string
+		options Options
+		asks    bool
+	}{
+		{"top result", Options{Mapping: chosen}, true},
+		{"top result", Options{Mapping: chosen, Model: "Top"}, false},
+		{"lab result", Options{}, false},
+		{"stop result", Options{}, false},
+		{"defect", Options{}, false},
+	} {
+		c.options.Line, c.options.Known = "l01", known
+		_, err := Read("f.csv", strings.NewReader("part,"+c.column+"\nA-1,OK\n"), c.options)
+		if _, asks := errors.AsType[*Question](err); asks != c.asks || !asks && err != nil {
+			t.Errorf("%q with %v gives %v", c.column, c.options, err)
 		}
 	}
 }

@@ -82,6 +82,19 @@ func namesResult(column string) bool {
 	return slices.Contains(resultNames, squash(column)) || endsWith(squash(column), resultEndings)
 }
 
+// qualifiers returns the words of a name, less those that only say "result".
+func qualifiers(name string) (words []string) {
+	for word := range strings.FieldsFuncSeq(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+		for _, ending := range resultEndings {
+			word = strings.TrimPrefix(strings.TrimSuffix(word, ending), ending)
+		}
+		if word != "" && !slices.Contains(resultNames, word) {
+			words = append(words, word)
+		}
+	}
+	return words
+}
+
 // namesFinding allows that a byte which cannot be read is a space.
 func namesFinding(column string) bool {
 	return slices.ContainsFunc([]string{squash(column), squash(strings.ToValidUTF8(column, ""))}, func(name string) bool {
