@@ -38,7 +38,10 @@ func TestEachModelOfALineHasItsOwnLabelsReferencesAndWatch(t *testing.T) {
 	r.inPlant("p01", 0, "find", "RED").says("MODEL") // both agents then have every record
 
 	r.inPlant("p01", 2, "labels", r.file("axles.csv", "part,line,model,result\nA,l01,Axle 300,NOK\n")).says("--model-column")
+	ofBore := r.file("bore.csv", "part,line,bore result\nA,l01,OK\n")
+	r.inPlant("p01", 2, "labels", ofBore).says("--result-model bore")
 	r.inPlant("p01", 0, "labels", r.file("labels.csv", "part,line,model,result\nA,l01,Top,NOK\nA,l01,bore,OK\nB,l01,,NOK\n")).says("Labels saved: 3")
+	r.inPlant("p01", 0, "labels", ofBore, "--result-model", "bore") // a repeat
 	history := decode[part.History](r.inPlant("p01", 0, "find", "A", "-o", "json"))
 	if len(history.Verdicts) != 2 || history.Verdicts[0].Model == history.Verdicts[1].Model || len(history.Labels) != 2 || history.Labels[0].Model != "top" {
 		t.Errorf("got %+v", history)
@@ -50,7 +53,7 @@ func TestEachModelOfALineHasItsOwnLabelsReferencesAndWatch(t *testing.T) {
 	r.awaitListed(1, "--model", "top")
 	r.awaitListed(0, "--model", "bore")
 
-	r.inPlant("p01", 0, "challenge", "l01", "--model", "top", "--bad", "RED")
+	r.inPlant("p01", 0, "challenge", "l01", "--model", "Top", "--bad", "RED")
 	r.inPlant("p01", 1, "challenge", "l01", "--model", "bore", "--bad", "RED")
 	r.inPlant("p01", 0, "status").says("model bore: ")
 	r.inPlant("p01", 0, "watch").says("p01/l01 top", "p01/l01 bore")
@@ -70,7 +73,7 @@ func TestEachModelOfALineHasItsOwnLabelsReferencesAndWatch(t *testing.T) {
 	r.await(func() error {
 		tries++
 		_, err := bore.Judge(t.Context(), fmt.Sprint("C", tries), oip.Bytes([]byte("D bore")))
-		if queue := r.inPlant("p01", 0, "queue", "--model", "bore").stdout; err != nil || !strings.Contains(queue, ",l01,bore,") {
+		if queue := r.inPlant("p01", 0, "queue", "--model", "Bore").stdout; err != nil || !strings.Contains(queue, ",l01,bore,") {
 			return errors.Join(err, fmt.Errorf("the queue is %q", queue))
 		}
 		return nil

@@ -56,6 +56,15 @@ func (l Line) Names() []ModelName {
 // Lists reports whether the line has a track of the name.
 func (l Line) Lists(m ModelName) bool { return slices.Contains(l.Names(), m) }
 
+// Meant returns the listed name that a person has typed in any case, or else the typed one.
+func (l Line) Meant(typed ModelName) ModelName {
+	alike := func(m ModelName) bool { return strings.EqualFold(m.String(), typed.String()) }
+	if i := slices.IndexFunc(l.Names(), alike); i >= 0 && !l.Lists(typed) {
+		return l.Names()[i]
+	}
+	return typed
+}
+
 // Parks reports whether the line's nodes load a name only when it is needed. A line with one name always has it loaded.
 func (l Line) Parks() bool { return len(l.Models) > 1 }
 

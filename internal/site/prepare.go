@@ -31,6 +31,9 @@ func (s *site) prepare(ctx context.Context, _ pki.Name, p api.Prepare) (api.Prep
 	if line == nil {
 		return api.Preparation{}, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", plant, p.Line)
 	}
+	for i, typed := range p.Models {
+		p.Models[i] = line.Meant(typed)
+	}
 	p.Models = slices.Compact(slices.Sorted(slices.Values(p.Models)))
 	nodes := slices.DeleteFunc(slices.Clone(line.Nodes), func(n fleet.Node) bool { return n.Maintenance })
 	if err := checkPrepare(line.Line, nodes, p.Models); err != nil {

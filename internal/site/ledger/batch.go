@@ -174,14 +174,10 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 
 // modelMeant returns the line's spelling of a model's name, if it has one.
 func modelMeant(line *plan.Line, name string) string {
-	if line == nil {
+	if name = strings.TrimSpace(name); line == nil || name == "" {
 		return ""
 	}
-	name = strings.TrimSpace(name)
-	if i := slices.IndexFunc(line.Models, func(m fleet.ModelName) bool { return strings.EqualFold(m.String(), name) }); i >= 0 && !lists(line, name) {
-		return line.Models[i].String()
-	}
-	return name
+	return line.Meant(fleet.ModelName(name)).String()
 }
 
 func lists(line *plan.Line, name string) bool {

@@ -99,7 +99,7 @@ func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, erro
 		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", p.Plant, q.Line)
 	}
 	asked := func(line fleet.LineID) bool { return p.Line(line) != nil && (only == "" || only == shortName(line)) }
-	if q.Model != "" && !slices.ContainsFunc(p.Lines, func(line plan.Line) bool { return asked(line.ID) && lists(&line, q.Model) }) {
+	if q.Model != "" && !slices.ContainsFunc(p.Lines, func(line plan.Line) bool { return asked(line.ID) && lists(&line, modelMeant(&line, q.Model)) }) {
 		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "%s has no model %.80q", cmp.Or(only, string(p.Plant)), q.Model)
 	}
 	queue := part.Queue{Parts: []part.Queued{}, Partial: !l.othersAnswer(ctx, p) && !l.nodesAnswer(ctx, p, asked)}
@@ -121,6 +121,7 @@ func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, erro
 
 // ofModel returns those of a line's parts that wait for the model, if one is named. A line that lists no models shows none.
 func ofModel(all []gate.Waiting[part.Queued], line *plan.Line, name string) []gate.Waiting[part.Queued] {
+	name = modelMeant(line, name)
 	all = slices.DeleteFunc(all, func(w gate.Waiting[part.Queued]) bool { return name != "" && w.Part.Model != name })
 	if len(line.Models) == 0 {
 		for i := range all {

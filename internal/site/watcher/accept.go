@@ -55,12 +55,10 @@ func (w *Watcher) check(id *fleet.TrackID) error {
 		return rpc.Errorf(http.StatusNotFound, "plant %s has no line %.80q; a line's full name is like %[1]s/l01", w.plan.Plant, id.Line)
 	case id.Model == "" && !line.Parks():
 		id.Model = line.Names()[0]
-	case !line.Lists(id.Model):
-		var names []string
-		for _, name := range line.Names() {
-			names = append(names, name.String())
-		}
-		return rpc.Errorf(http.StatusNotFound, "line %s has no model %.80q: name one of %s", id.Line, id.Model, prose.List(names, 20))
+	case line.Lists(line.Meant(id.Model)):
+		id.Model = line.Meant(id.Model)
+	default:
+		return rpc.Errorf(http.StatusNotFound, "line %s has no model %.80q: name one of %s", id.Line, id.Model, prose.List(fleet.Spell(line.Names()), 20))
 	}
 	return nil
 }
