@@ -31,6 +31,32 @@ A model that had not written the code tried it on processes.
 | A rebuild made a good image a defective reference for good | It met one model's verdict first, and that finding tied with the true one | A finding that knows of other models counts one more |
 | A dispute over the part stayed after each model's second look | `find` asked only the labels on the part | It is one only while some model's share is disputed |
 
+## When a label is an escape
+
+The line's watch cannot take a label back, and gave other models' verdicts 9 s. With a node cut off for longer, 50 defects that it had rejected counted as escapes of the model that passed them, and raised an alarm.
+A line with one model and several cameras had the same fault, with no wait at all. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| A longer wait | A cut has no bound |
+| Count at once, and undo | The false alarm stands for the whole cut |
+| Wait until every node of the line has answered | Never wrong, but one dead node blinds the watch for days |
+| Wait until every listed model has judged the part | A line lists other products' models too, which never will |
+| **Wait for the nodes only if the part has fewer views than usual** | Chosen. A dead node's stations turn to its mates, so their parts have all their views. Only a node that judges unheard takes views away |
+
+Good labels wait as defective ones do, or the end of a cut would bring a batch of only defects. The usual number is a fading mean over a hundred labelled parts, since a maximum would keep one retry for good.
+
+One case cannot be told. A part has the two views that all parts have had, both passes, and a node is silent. Either that node is dead and the defect has escaped, or a third station has just begun to send only to it, and has rejected the part.
+The agent has the same records. It takes the first reading, which `TestEscapesWithTheirUsualViewsCountWhileANodeIsSilent` asserts.
+
+## Smaller faults
+
+| Fault | Fix |
+|---|---|
+| Seven models with ten views each overran an id's 64 | The bound is for each model, as the rule for counters already was |
+| A column `top result` gave labels on whole parts, so one camera's OK made another's true reject a false one | The importer asks if the column's name has a word of a model's. It does not take that model unasked: `final result` need not be about a model `final` |
+| A rebuild met one model's verdict first, and collected the image of a defect that then proved to be nobody's | Such a part is wanted no longer, and a defect's image waits 3 s for other models' verdicts |
+
 ## What idle tracks cost
 
 `BenchmarkIdleTracks` has 25 lines of 100 names with two releases each. These are single runs on a busy machine.

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 
@@ -14,7 +15,8 @@ func (s *site) openWatcher() (err error) {
 	number := s.Identity.Name.Number()
 	s.watcher, err = watcher.Open(watcher.Options{
 		Dir: filepath.Join(s.Config.Data, "watch"), Client: s.LAN, Authorize: s.authorize,
-		Peers: slices.Delete(slices.Clone(s.Config.Agents), number-1, number),
+		Peers:        slices.Delete(slices.Clone(s.Config.Agents), number-1, number),
+		FetchRecords: func(ctx context.Context, line fleet.LineID) bool { return s.ledger.FetchRecords(ctx, line) },
 	})
 	return err
 }

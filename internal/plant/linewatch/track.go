@@ -50,6 +50,8 @@ type History struct {
 	Audits    labelled `json:"audits"`
 	Confirmed labelled `json:"confirmed"`
 	OnLabels  alarm    `json:"on_labels,omitzero"`
+	// Views shows when a labelled part may have further verdicts on a silent node.
+	Views UsualViews `json:"views,omitzero"`
 }
 
 // Add takes a node's counts.

@@ -14,6 +14,9 @@ type Finding struct {
 	Model  fleet.ModelName
 	// Rejected says that some version of the model rejected the part, and RejectedElsewhere that one of another model did.
 	Rejected, RejectedElsewhere bool
+	// Views counts the part's verdicts, of all models. OnlyViews says that nothing else has changed since its last finding.
+	Views     int
+	OnlyViews bool
 	// Unattributed says that the defect may be one that only another model could see.
 	Unattributed bool
 	Defective    bool

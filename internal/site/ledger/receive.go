@@ -161,6 +161,12 @@ func (l *Ledger) refill(ctx context.Context) {
 	l.flush(ctx, part.Flush{}, func(node fleet.NodeID) bool { return !l.freshness.isCurrent(node) })
 }
 
+// FetchRecords has the line's nodes ship all that they have, and reports whether all of it has been counted.
+func (l *Ledger) FetchRecords(ctx context.Context, line fleet.LineID) bool {
+	p := l.plan.Load()
+	return p != nil && l.nodesAnswer(ctx, p, func(id fleet.LineID) bool { return id == line }) && !l.freshness.isBehind()
+}
+
 // flush has the chosen nodes ship all that they have, and returns those that did.
 func (l *Ledger) flush(ctx context.Context, req part.Flush, chosen func(fleet.NodeID) bool) map[fleet.NodeID]bool {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)

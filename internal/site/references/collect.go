@@ -56,6 +56,9 @@ func (r *labelledRejects) goodPer100() int64 { return int64(100 * (r.good + 1) /
 
 // Labelled takes what a part's labels say now. It never waits for the disk.
 func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
+	if f.OnlyViews {
+		return
+	}
 	f.ID = strings.Clone(f.ID) // it shares its memory with all ids of its block
 	f.Disputed = f.Disputed || f.Unattributed
 	name, key := shortName(fleet.TrackID{Line: id, Model: f.Model}), partKey{f.ID, f.Judged.UnixMilli()}
@@ -81,7 +84,12 @@ func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
 		}
 		delete(wanted, other)
 	}
-	wanted[key] = &want{Finding: f, since: now, due: now + time.Duration(lib.Number-1)*headStart}
+	due := now + time.Duration(lib.Number-1)*headStart
+	// Another model's verdict may be on its way, or further on in a log that is being replayed. The defect may then be that one's.
+	if line := cmp.Or(lib.plan.Load(), &plan.Plan{}).Line(id); f.Defective && line != nil && line.Parks() {
+		due += part.MaxRecordDelay
+	}
+	wanted[key] = &want{Finding: f, since: now, due: due}
 }
 
 // relabel reports whether the catalog has the part, or a person has removed it, and brings it up to date. It needs lib.mu.
@@ -137,7 +145,7 @@ func (lib *Library) dueParts(p *plan.Plan) map[string][]*want {
 	for name, wanted := range lib.wanted {
 		// The other agent may have collected it meanwhile.
 		maps.DeleteFunc(wanted, func(_ partKey, w *want) bool {
-			return !collects || now-w.since > awayTime || lib.relabel(name, w.Finding)
+			return !collects || now-w.since > awayTime || lib.relabel(name, w.Finding) || w.Unattributed
 		})
 		for _, w := range wanted {
 			if w.due <= now && len(due[name]) < maxAsked {

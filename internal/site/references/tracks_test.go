@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 )
 
 func TestEachModelOfALineHasItsOwnReferences(t *testing.T) {
@@ -30,6 +31,27 @@ func TestEachModelOfALineHasItsOwnReferences(t *testing.T) {
 	a.Labelled(lineID, part.Finding{ID: "A", Model: "top", Defective: true, Rejected: true, Labels: 1})
 	a.Labelled(lineID, part.Finding{ID: "A", Model: "bore", Defective: true, Rejected: true, Unattributed: true, Labels: 1})
 	if len(a.wanted["l01@top"]) != 1 || len(a.wanted["l01@bore"]) != 0 {
+		t.Errorf("the agent wants %v", a.wanted)
+	}
+}
+
+// A rebuild has the label first, and then each model's verdict.
+func TestARebuildCollectsNoDefectThatMayBeAnotherModels(t *testing.T) {
+	a, _ := twoAgents(t)
+	p := testPlan()
+	p.Lines[0].Models = []fleet.ModelName{"top", "bore"}
+	a.SetPlan(p)
+	f := part.Finding{ID: "A", Model: "top", Defective: true, Rejected: true, Labels: 1}
+	before := clock.Now()
+	a.Labelled(lineID, f)
+	for _, w := range a.wanted["l01@top"] {
+		if w.due < before+part.MaxRecordDelay {
+			t.Error("the part is due before the other verdict can have come")
+		}
+	}
+	f.Unattributed = true
+	a.Labelled(lineID, f)
+	if due := a.dueParts(p); len(due)+len(a.wanted["l01@top"]) > 0 {
 		t.Errorf("the agent wants %v", a.wanted)
 	}
 }

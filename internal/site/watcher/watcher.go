@@ -17,7 +17,6 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
-	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -31,6 +30,8 @@ type Options struct {
 	Client *http.Client
 	// Authorize checks that the request's token has one of the roles.
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
+	// FetchRecords reports whether the agent has all that the line has judged so far, and has told Labelled of it.
+	FetchRecords func(context.Context, fleet.LineID) bool
 }
 
 // Watcher has the watch of each of a plant's tracks.
@@ -55,23 +56,9 @@ type track struct {
 	saved checkpoint
 	// logged is the Stamp of the alarms that the agent's log last named.
 	logged string
-	// recent has the findings that another model's verdict may still change.
-	recent map[partKey]recentFinding
+	// pending has the findings that a further verdict may still change.
+	pending map[partKey]*pendingFinding
 }
-
-type partKey struct {
-	id     string
-	judged int64
-}
-
-// recentFinding counts once the agent's clock shows due.
-type recentFinding struct {
-	part.Finding
-	due time.Duration
-}
-
-// otherVerdictsWait is long enough for a verdict that was on its node when the label came.
-const otherVerdictsWait = 3 * part.MaxRecordDelay
 
 // Open reads the saved watches. It fails only on one of a later release.
 func Open(o Options) (*Watcher, error) {
@@ -104,6 +91,11 @@ func (w *Watcher) Run(ctx context.Context) {
 		workers.Go(func() { w.follow(ctx, peer) })
 	}
 	workers.Go(func() { w.keepSaved(ctx) })
+	workers.Go(func() {
+		for clock.Sleep(ctx, time.Second) {
+			w.fetchRecords(ctx, clock.Now())
+		}
+	})
 	for clock.Sleep(ctx, time.Second) {
 		w.weigh(clock.Now())
 	}
@@ -113,12 +105,7 @@ func (w *Watcher) weigh(now time.Duration) {
 	var changed []func()
 	w.mu.Lock()
 	for id, t := range w.tracks {
-		for key, f := range t.recent {
-			if now >= f.due {
-				delete(t.recent, key)
-				t.count(now, f.Finding)
-			}
-		}
+		t.countPending(now, false)
 		t.WeighLabels(now, time.Now().UTC())
 		if stamp := linewatch.Stamp(t.Alarms()); stamp != t.logged {
 			t.logged = stamp
@@ -155,35 +142,6 @@ func (w *Watcher) takeCounts(_ context.Context, from pki.Name, c linewatch.Count
 	t := w.track(id)
 	t.Add(clock.Now(), time.Now().UTC(), c)
 	return linewatch.Guidance{Summary: t.Summary(), Limits: t.Limits()}, nil
-}
-
-// freshLabel is the age beyond which a label is taken for one that the ledger replays, or copies after an absence.
-const freshLabel = 5 * time.Minute
-
-// Labelled takes what a part's labels say. Only its first label counts.
-func (w *Watcher) Labelled(line fleet.LineID, f part.Finding) {
-	if f.Labels != 1 || f.Received.Before(w.started) || time.Since(f.Received) > freshLabel {
-		return
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	switch t, planned := w.tracks[fleet.TrackID{Line: line, Model: f.Model}], cmp.Or(w.plan, &plan.Plan{}).Line(line); {
-	case t == nil:
-	case planned == nil || !planned.Parks():
-		t.count(clock.Now(), f)
-	default:
-		if t.recent == nil {
-			t.recent = map[partKey]recentFinding{}
-		}
-		t.recent[partKey{f.ID, f.Judged.UnixMilli()}] = recentFinding{f, clock.Now() + otherVerdictsWait}
-	}
-}
-
-func (t *track) count(now time.Duration, f part.Finding) {
-	if f.Unattributed && !f.Rejected && f.RejectedElsewhere { // a defect has escaped only if every model passed the part
-		return
-	}
-	t.Label(now, linewatch.Label{Judged: f.Judged, Rejected: f.Rejected, Defective: f.Defective})
 }
 
 // Alarms returns those that stand, fit to leave the plant.

@@ -1,6 +1,8 @@
 package watcher
 
 import (
+	"cmp"
+	"context"
 	"net/http"
 	"os"
 	"testing"
@@ -13,7 +15,6 @@ import (
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -21,7 +22,7 @@ var lathe = fleet.TrackID{Line: "p01/lathe"}
 
 func openIn(t *testing.T, dir string) *Watcher {
 	t.Helper()
-	w, err := Open(Options{Dir: dir})
+	w, err := Open(Options{Dir: dir, FetchRecords: nodesAnswer(true)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -137,15 +138,17 @@ func twoStations(t *testing.T) (w *Watcher, audit func(parts int, findings ...pa
 		for i := range parts {
 			for _, f := range findings {
 				f.Judged, f.Labels, f.Received = time.Unix(int64(60*i), 0), 1, time.Now()
+				f.Views = cmp.Or(f.Views, 1)
 				w.Labelled(lathe.Line, f)
 			}
 		}
 		for range 2 {
 			now += time.Hour
+			w.fetchRecords(t.Context(), now)
 			w.weigh(now)
 		}
 	}
-	audit(1000, part.Finding{})
+	audit(1000, part.Finding{Views: 2})
 	return w, audit
 }
 
@@ -157,11 +160,44 @@ func TestADefectThatAnotherModelRejectedIsNoEscapeAlthoughItsLabelComesFirst(t *
 	hasAlarm(t, w, health.RecallFell)
 }
 
+func nodesAnswer(all bool) func(context.Context, fleet.LineID) bool {
+	return func(context.Context, fleet.LineID) bool { return all }
+}
+
 func TestADefectThatACutOffNodeRejectedIsNoOtherModelsEscape(t *testing.T) {
 	w, audit := twoStations(t)
+	w.FetchRecords = nodesAnswer(false)
 	audit(50, part.Finding{Defective: true})
-	audit(50, part.Finding{Defective: true, Unattributed: true, RejectedElsewhere: true})
-	knownissue.Expect(t, len(w.Alarms()) == 0, "the alarms are %v", w.Alarms())
+	hasAlarm(t, w, "")
+	w.FetchRecords, w.started = nodesAnswer(true), time.Now().Add(time.Hour) // the labels are fresh no longer
+	audit(50, part.Finding{Defective: true, Unattributed: true, RejectedElsewhere: true, Views: 2})
+	hasAlarm(t, w, "")
+}
+
+func TestADefectThatACutOffNodeRejectedIsNoOtherCamerasEscape(t *testing.T) {
+	w, audit := twoStations(t)
+	w.SetPlan(&plan.Plan{Lines: []plan.Line{{Line: fleet.Line{ID: lathe.Line}}}})
+	w.FetchRecords = nodesAnswer(false)
+	audit(50, part.Finding{Defective: true})
+	audit(50, part.Finding{Defective: true, Rejected: true, Views: 2})
+	hasAlarm(t, w, "")
+}
+
+func TestEscapesThatWaitedForASilentNodeCountOnceItIsHeard(t *testing.T) {
+	w, audit := twoStations(t)
+	w.FetchRecords = nodesAnswer(false)
+	audit(50, part.Finding{Defective: true})
+	w.FetchRecords = nodesAnswer(true)
+	audit(0)
+	hasAlarm(t, w, health.RecallFell)
+}
+
+// This has a stated limit: the silent node may be alive, and have a third station's views, which no part has had before.
+func TestEscapesWithTheirUsualViewsCountWhileANodeIsSilent(t *testing.T) {
+	w, audit := twoStations(t)
+	w.FetchRecords = nodesAnswer(false)
+	audit(50, part.Finding{Defective: true, Unattributed: true, Views: 2})
+	hasAlarm(t, w, health.RecallFell)
 }
 
 func TestAFailedChallengeIsShownAsTheLastWhileItsAlarmStands(t *testing.T) {

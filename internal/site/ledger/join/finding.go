@@ -21,14 +21,17 @@ func (c Change) Finding() (_ part.Finding, news bool) {
 		before.Disputed, before.Labels = true, before.Labels+1
 		return before, was
 	}
-	return after, labelled && after != before
+	news = labelled && after != before
+	before.Views = after.Views
+	after.OnlyViews = news && after == before
+	return after, news
 }
 
 func (p Part) finding(id string) (_ part.Finding, labelled bool) {
 	first, second := p.outcomes()
 	f := part.Finding{
 		ID: id, Judged: p.Judged(), Rejected: p.rejected(), RejectedElsewhere: p.rejectedElsewhere, Unattributed: p.unattributed,
-		Defective: first.defective, Class: first.class, Labels: len(p.labels) + p.dropped,
+		Views: p.Views + p.viewsElsewhere, Defective: first.defective, Class: first.class, Labels: len(p.labels) + p.dropped,
 		Confirmed: first.settled() && second.settled() && second.defective == first.defective,
 	}
 	f.Disputed = first.disputed || len(second.live) > 0 && !f.Confirmed

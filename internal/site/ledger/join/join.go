@@ -20,7 +20,7 @@ const (
 	// Rest is how long an id must go unused before it names a new part, and how far out a label's time may be.
 	Rest = part.Rest
 	rest = int64(Rest / time.Millisecond)
-	// maxViews is more than any part has. An id with more verdicts is naming one part after another.
+	// maxViews is more than any model has of a part. An id with more verdicts is naming one part after another.
 	maxViews = 64
 )
 
@@ -133,11 +133,12 @@ func (v *view) addVerdict(judged verdict) (*Part, Use) {
 
 func (v *view) addView(p *Part, view verdict) Use {
 	v.change(p).add(view, v.id)
-	lapped := v.Laps.noteView(v.id, p.mostViews(), view.at)
+	views := p.mostViews()
+	lapped := v.Laps.noteView(v.id, views, view.at)
 	switch {
 	case p.overrun:
 		v.addAlone(view, p)
-	case lapped || p.Views > maxViews || p.last-p.first > rest:
+	case lapped || views > maxViews || p.last-p.first > rest:
 		v.split(p)
 	default:
 		return View
@@ -149,7 +150,7 @@ func (v *view) addView(p *Part, view verdict) Use {
 // was a guess, and counts no longer.
 func (v *view) split(p *Part) {
 	whole := *v.change(p)
-	*p = Part{Views: p.Views, at: p.at, judged: p.judged, stepped: p.stepped, first: p.first, last: p.last, overrun: true}
+	*p = Part{Views: p.mostViews(), at: p.at, judged: p.judged, stepped: p.stepped, first: p.first, last: p.last, overrun: true}
 	v.head.overran = true
 	for _, view := range whole.verdicts {
 		v.addAlone(view, p)
@@ -165,7 +166,7 @@ func (v *view) addAlone(view verdict, stretch *Part) {
 	if s.parts == nil {
 		s.parts = []*Part{{alone: true, nameless: stretch.Views > maxViews}}
 	}
-	if p := s.parts[0]; p.Views < maxViews {
+	if p := s.parts[0]; p.mostViews() < maxViews {
 		v.change(p).add(view, v.id)
 	} else {
 		v.countNameless(view)

@@ -65,6 +65,7 @@ func (p *Part) shareOf(model fleet.ModelName, id string) Part {
 	if !share.Exists() {
 		return Part{}
 	}
+	share.viewsElsewhere = p.Views - share.Views
 	share.labels, share.unattributed = p.labelsFor(model, shared)
 	share.dropped = p.dropped + len(only(p.labels, func(e *part.Entry) bool { return e.Model == "" || e.Model == model.String() })) - len(share.labels)
 	// A rebuild may meet this model's verdict first, and a reference must not keep what the labels say until the others come.

@@ -7,7 +7,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestALabelNeedsNoTimeForAPartThatSevenModelsViewTenTimes(t *testing.T) {
@@ -23,9 +22,30 @@ func TestALabelNeedsNoTimeForAPartThatSevenModelsViewTenTimes(t *testing.T) {
 		}
 		return c.take(t, part.Label{Part: "A1"}, start.Add(time.Minute)).Doubt == NoRest
 	}
-	if needsTime(9) {
-		t.Fatal("a label needs its time after 63 views")
+	for views, want := range map[int]bool{9: false, 10: false, maxViews: false, maxViews + 1: true} {
+		if needs := needsTime(views); needs != want {
+			t.Errorf("after %d views by each model, a label needs its time: %t", views, needs)
+		}
 	}
-	needs := needsTime(10)
-	knownissue.Expect(t, !needs, "after 70 views, a label needs its time: %t", needs)
+}
+
+func TestAFindingCountsTheViewsOfAllModels(t *testing.T) {
+	c := newCounted()
+	var last part.Finding
+	c.Changed = func(change Change) {
+		if f, news := change.Finding(); news && f.Model == "top" {
+			last = f
+		}
+	}
+	for n, model := range []fleet.ModelName{"top", "bore", "bore"} {
+		r := paired("A1", start.Add(time.Duration(n)*time.Second), false, false)
+		r.Model = model
+		if _, err := c.Judge(&r, 0); err != nil {
+			t.Fatal(err)
+		}
+		c.take(t, part.Label{Part: "A1", Defective: true}, start.Add(time.Minute))
+		if last.Views != n+1 || last.OnlyViews != (n == 2) {
+			t.Errorf("after %d views the finding is %+v", n+1, last)
+		}
+	}
 }

@@ -47,6 +47,7 @@ type Part struct {
 	labels                   []part.Entry
 	// These are only for one model's share of a part, and are as in part.Finding.
 	unattributed, rejectedElsewhere bool
+	viewsElsewhere                  int
 	// dropped counts the replaced corrections that have made room for later ones, and forgotten has their keys.
 	dropped   int
 	forgotten []uint64
