@@ -48,6 +48,16 @@ func (c choice) sound(r plan.Release) bool {
 // free reports whether the node may move to a sound release without HQ's word.
 func (c choice) free(r plan.Release) bool { return r.Since <= c.own || r.Chosen }
 
+// farBehind reports whether the release is older than the baseline of the node's own. No gate has compared those two, and
+// a fault that takes a release and its baseline, such as a want of memory, says nothing in favour of a third.
+func (c choice) farBehind(r plan.Release) bool {
+	if r.Since >= c.own {
+		return false
+	}
+	sound, _ := c.releases()
+	return len(only(sound, func(newer plan.Release) bool { return newer.Since > r.Since && newer.Since <= c.own })) > 1
+}
+
 // releases returns the sound ones and the last resorts, each newest first.
 func (c choice) releases() (sound, lastResorts []plan.Release) {
 	for _, r := range c.track.Releases() {

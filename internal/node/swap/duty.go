@@ -34,7 +34,7 @@ func (t *Track) duty() Duty {
 	}
 	c, served := t.lineage(), t.served()
 	d := Duty{Version: t.serving, Epoch: t.stamped.Epoch, Deadline: t.obeyed.Plan.Settings.VerdictDeadline}
-	d.Reinspect = !t.fit() || t.onLastResort() || t.notice != nil && (t.notice.suspect || !t.onSound())
+	d.Reinspect = !t.fit() || t.onLastResort() || c.farBehind(served) || t.notice != nil && (t.notice.suspect || !t.onSound())
 	d.Fallback = first(c.older(served), among(t.loaded())).Version
 	offer, takesPart := t.candidate()
 	offered, isOffered := t.offered()

@@ -2,8 +2,7 @@ package swap
 
 import (
 	"testing"
-
-	"kestrel/internal/platform/knownissue"
+	"time"
 )
 
 func TestRunnersThatAreAllKilledTwiceLeaveNoNodeTwoReleasesBackUnmarked(t *testing.T) {
@@ -21,10 +20,14 @@ func TestRunnersThatAreAllKilledTwiceLeaveNoNodeTwoReleasesBackUnmarked(t *testi
 	s.wait(spareDelay)
 	s.loads("v2")
 	killAll()
-	s.loads(s.orders.Load.Version)
-	d := s.orders.Duties[""]
-	if d.Version == "" {
-		t.Fatal("the node gives no verdicts")
-	}
-	knownissue.Expect(t, d.Version != "v1" || d.Reinspect, "the node serves %s with reinspect %v", d.Version, d.Reinspect)
+	s.loads("v1")
+	s.marks("v1", true)
+	s.wait(time.Minute)
+	s.loads("v3")
+	s.marks("v3", false)
+
+	s.wait(spareDelay)
+	s.loads("v2")
+	s.crash("v3")
+	s.marks("v2", false)
 }
