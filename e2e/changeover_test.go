@@ -139,12 +139,17 @@ func TestALineJudgesWithThreeONNXModelsWhileOneIsRolledOutAndBack(t *testing.T) 
 	}
 }
 
-func TestACutOffLineChangesProductWithMachinesDeadAndAfterAPowerCut(t *testing.T) {
-	simulated := func(i int) string {
+// simulatedModels returns a maker of folders with different models, which load in 0.3 s.
+func simulatedModels(t *testing.T) func(i int) string {
+	return func(i int) string {
 		dir := t.TempDir()
 		must(t, runtime.WriteSim(dir, seeded(loading(goodModel, 300), plan.Version(fmt.Sprint(i))), smallModel))
 		return dir
 	}
+}
+
+func TestACutOffLineChangesProductWithMachinesDeadAndAfterAPowerCut(t *testing.T) {
+	simulated := simulatedModels(t)
 	r := up(t, setup{fleet: onePlant, model: simulated(-1)})
 	r.listNames(2, simulated, "knuckle", "shaft", "hub", "flange")
 	image := []byte("a frame")
@@ -178,4 +183,19 @@ func TestACutOffLineChangesProductWithMachinesDeadAndAfterAPowerCut(t *testing.T
 	if version := knuckle.firstVersion(); version != "knuckle-1" {
 		t.Errorf("after the power cut, %s judges", version)
 	}
+}
+
+func TestANodeThatHasLoadedNothingLeavesATraceCompleteIfItDiesAfterTheRollback(t *testing.T) {
+	simulated := simulatedModels(t)
+	r := up(t, setup{fleet: onePlant, model: simulated(-1)})
+	r.listNames(2, simulated, "knuckle", "shaft", "hub")
+	idle := cellNodes[1]
+	r.stopCleanly(idle)
+	r.boot(idle)
+	r.run("model", "publish", simulated(9), "--version", "knuckle-2", "--model", "knuckle")
+	r.run("rollback", "knuckle-1", "--to", "knuckle-2", "--wait")
+	r.awaitWhole()
+	r.trace("knuckle-1")
+	r.kill(idle)
+	r.trace("knuckle-1")
 }

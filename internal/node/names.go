@@ -46,10 +46,11 @@ func (n *node) stream(model fleet.ModelName) *stream {
 	return s
 }
 
-// announce tells the log and the journal which versions serve, if that has changed. It needs n.mu.
+// announce tells the log and the journal which versions serve, if that has changed. A node that starts with every name
+// parked says so too, or a trace could not tell which rollbacks it has obeyed. It needs n.mu.
 func (n *node) announce() {
 	same := func(d swap.Duty, v plan.Version) bool { return d.Version == v }
-	if n.orders.Thawing || maps.EqualFunc(n.orders.Duties, n.announced, same) {
+	if n.orders.Thawing || !n.orders.Started || n.announced != nil && maps.EqualFunc(n.orders.Duties, n.announced, same) {
 		return
 	}
 	was := n.announced

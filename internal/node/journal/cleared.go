@@ -18,6 +18,8 @@ const clearingDelay = part.MaxRecordDelay + time.Second
 type clearing struct {
 	plan    *plan.Plan
 	serving []plan.Version
+	// started says that the node has said what it serves, which may be nothing.
+	started bool
 	// epoch is the one for the next block. owed says that it is news, for which even an idle node must make a block.
 	epoch plan.Epoch
 	owed  bool
@@ -29,7 +31,7 @@ type clearing struct {
 func (j *Journal) Serves(versions ...plan.Version) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.clearing.serving = versions
+	j.clearing.serving, j.clearing.started = versions, true
 	j.clearLater()
 }
 
@@ -37,7 +39,7 @@ func (j *Journal) Serves(versions ...plan.Version) {
 func (j *Journal) clearLater() {
 	p, serving := j.clearing.plan, j.clearing.serving
 	withdrawn := func(v plan.Version) bool { return p.Locals.Withdrawn(v) || slices.Contains(p.Withdrawn, v) }
-	if p == nil || len(serving) == 0 || slices.ContainsFunc(serving, withdrawn) || !slices.ContainsFunc(p.Locals, plan.Local.Withdraws) {
+	if p == nil || !j.clearing.started || slices.ContainsFunc(serving, withdrawn) || !slices.ContainsFunc(p.Locals, plan.Local.Withdraws) {
 		return
 	}
 	time.AfterFunc(clearingDelay, func() {

@@ -86,6 +86,8 @@ type Node struct {
 type Orders struct {
 	// Duties has one for each model name that the node serves.
 	Duties map[fleet.ModelName]Duty
+	// Started says that the node has heard enough since its boot to give verdicts.
+	Started bool
 	// Thawing holds the duties back for a moment: the node has been frozen, and is asking its agents what it has missed.
 	Thawing bool
 	// Quit says that a node which was told to stop may do so now.
@@ -152,7 +154,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 		t.cause = t.pursue(t.aim, held)
 	}
 	n.askMates()
-	orders := Orders{Duties: map[fleet.ModelName]Duty{}, Thawing: n.thawing(), Ask: n.ask, Hail: n.hails.order}
+	orders := Orders{Duties: map[fleet.ModelName]Duty{}, Started: n.ready(), Thawing: n.thawing(), Ask: n.ask, Hail: n.hails.order}
 	for _, t := range n.tracks {
 		if t.serving != "" {
 			orders.Duties[t.model] = t.duty()
