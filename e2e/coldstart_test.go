@@ -84,6 +84,14 @@ func TestNodeThatReachesNobodyWaitsForACommandOnItsMachine(t *testing.T) {
 }
 
 func TestThawedNodeAsksItsAgentsBeforeItsNextVerdict(t *testing.T) {
+	freezeThroughARollback(t, func(*rig) {})
+}
+
+func TestThawedNodeWithoutAgentsAsksItsMateBeforeItsNextVerdict(t *testing.T) {
+	freezeThroughARollback(t, func(r *rig) { r.kill("p01/site") })
+}
+
+func freezeThroughARollback(t *testing.T, beforeThaw func(*rig)) {
 	const node = "p01/l01/n1"
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
@@ -95,6 +103,7 @@ func TestThawedNodeAsksItsAgentsBeforeItsNextVerdict(t *testing.T) {
 	r.rollBack("v2")
 	r.awaitServing("p01/l01/n2", "v1")
 	r.awaitParts("p01/l01/n2", 80)
+	beforeThaw(r)
 	thawed := clock.Now()
 	r.thaw(node)
 	r.awaitServing(node, "v1")

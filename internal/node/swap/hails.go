@@ -56,8 +56,10 @@ func (h Hail) AsksToRelay(addr string) bool { return h.AnyOne || addr == h.Relay
 type hails struct {
 	order Hail
 	// next is when the next round is due. It is zero until the node knows an address to ask.
-	next    time.Duration
-	fellows map[fleet.NodeID]fellow
+	next time.Duration
+	// neighboursAsked is when a node that has started last asked its neighbours, or thawed.
+	neighboursAsked time.Duration
+	fellows         map[fleet.NodeID]fellow
 	// taken has, by address, when a machine took a call that has yet to end.
 	taken map[string]time.Duration
 	// swept is how far the search for a relay has come in the roster, and rounds counts those that were not starved.
@@ -143,7 +145,7 @@ func (n *Node) hailFellows() {
 	h := &n.hails
 	relaying := n.relaying()
 	if n.memory.Plan == nil || n.ready() && !relaying {
-		h.order.Addrs, h.order.Relay = nil, ""
+		n.hailNeighbours()
 		return
 	}
 	if h.next == 0 && len(n.memory.Addresses) > 0 {

@@ -31,6 +31,8 @@ type start struct {
 	// heard says that some machine with a plan has answered, first at firstHeard.
 	heard      bool
 	firstHeard time.Duration
+	// ended is when it had heard enough.
+	ended time.Duration
 	// first is the first epoch that the node stamped in this boot, and stampedBefore the highest of earlier boots, as far
 	// as its agents know.
 	first, stampedBefore plan.Epoch
@@ -56,7 +58,7 @@ func (n *Node) tryToStart() {
 	}
 	// A full disk does not keep a node from starting.
 	if (n.disk.epoch() >= n.memory.Epoch() || n.disk.failed) && n.mayStart() {
-		n.stamp.plan = n.memory.Plan
+		n.stamp.plan, n.start.ended = n.memory.Plan, n.now
 		for _, t := range n.tracks {
 			t.stamped = n.stamp.plan
 		}

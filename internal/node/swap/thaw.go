@@ -10,9 +10,10 @@ const (
 )
 
 // Thawed reports that the node has been frozen or suspended, and so may have missed a rollback. It asks its agents
-// before its next verdict.
+// before its next verdict, and its neighbours if those do not answer.
 func (n *Node) Thawed(now time.Duration) {
 	n.thawed = now
+	n.hails.neighboursAsked = now
 	// Its disk has had no more time than the node itself.
 	n.disk.took = now
 	// The answers that have waited for the node are old, and an agent answers at once a poll that does not know it.

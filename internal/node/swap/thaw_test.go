@@ -1,13 +1,13 @@
 package swap
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestAThawedNodeWithoutAgentsLearnsOfARollbackFromItsMate(t *testing.T) {
@@ -18,6 +18,7 @@ func TestAThawedNodeWithoutAgentsLearnsOfARollbackFromItsMate(t *testing.T) {
 	p.Lines[0].Nodes = []fleet.Node{{ID: self}, {ID: mate}}
 	s.plan = &p
 	s.confirm()
+	s.node.hearAddresses(map[fleet.NodeID]string{mate: "mate"})
 	other := &script{TB: t, plan: &p, mate: &poll.Mate{}, node: New(0, mate, 2, 2, Memory{})}
 	other.step()
 	other.confirm()
@@ -32,19 +33,49 @@ func TestAThawedNodeWithoutAgentsLearnsOfARollbackFromItsMate(t *testing.T) {
 	other.loads(good)
 	s.now = other.now
 	s.node.Thawed(s.now)
-	for range 10 {
-		s.node.Arrived(s.now, parked)
-		*s.mate = other.node.Asked(other.now, s.node.Mate())
-		s.node.Asked(s.now, other.node.Mate())
-		other.wait(thawPatience)
-		s.wait(thawPatience)
-		if v := s.orders.Load.Version; v != "" {
-			s.loads(v)
+	s.node.Arrived(s.now, parked)
+	for s.step(); s.orders.Thawing; s.wait(thawHailPace) {
+		if slices.Contains(s.orders.Hail.Addrs, "mate") {
+			s.node.HailAnswered(s.now, other.node.Hailed(s.now, s.node.Fellow(), nil), nil)
 		}
 	}
-	d := s.orders.Duties[parked]
-	if d.Version == "" || s.orders.Thawing {
-		t.Fatal("the node gives no verdicts")
+	s.loads(good)
+	if d := s.orders.Duties[parked]; d.Version != good || d.Reinspect {
+		t.Errorf("the node serves %q with reinspect %v", d.Version, d.Reinspect)
 	}
-	knownissue.Expect(t, d.Version == good || d.Reinspect, "the node serves %s with reinspect %v", d.Version, d.Reinspect)
+}
+
+func TestANodeThatHearsAnAgentHailsNobody(t *testing.T) {
+	s := serving(t, false)
+	s.node.hearAddresses(map[fleet.NodeID]string{mate: "mate"})
+	for range 10 {
+		s.wait(poll.MaxHold)
+		s.node.Thawed(s.now)
+		s.wait(thawHailPace / 2)
+		s.confirm()
+	}
+	if s.orders.Hail.Round != 0 {
+		t.Errorf("the node has made %d rounds of hails", s.orders.Hail.Round)
+	}
+}
+
+func TestAnOrderThatOneNodeHasReachesAPlantWithoutAgents(t *testing.T) {
+	const size = 40
+	h := newHall(size)
+	for i := range size {
+		h.boot(i, 1)
+	}
+	h.run(time.Minute)
+	clear(h.links)
+	order := plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})
+	h.nodes[string(h.ids[7])].receive(nil, nil, plan.Orders{order})
+	h.run(time.Minute)
+	for _, n := range h.nodes {
+		if !n.memory.Orders.Has(order.ID) {
+			t.Errorf("%s lacks the order", n.id)
+		}
+	}
+	if len(h.links) > otherNeighbours*size {
+		t.Errorf("%d nodes made %d connections", size, len(h.links))
+	}
 }

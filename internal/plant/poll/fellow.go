@@ -7,7 +7,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Fellow is what a booting node says to another node of its plant, and what that node answers.
+// Fellow is what a node that boots or hears no agent says to another node of its plant, and what that node answers.
 // The zero Fellow is the answer of a node that has lost its disk, and counts as silence.
 type Fellow struct {
 	ID fleet.NodeID `json:"id,omitempty"`
