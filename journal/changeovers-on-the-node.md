@@ -43,7 +43,27 @@ Two names differ only while one of them waits for its fallback. The journal of r
 | Age by the clock | After a break the first camera's second opinion takes the slot of a camera that has yet to resume. That is the mutant "a break is no production" |
 | **Age by production time** | Chosen. A pause counts for one second |
 
-A name keeps its slot for 3 s after a part, whatever asks. So an unannounced changeover with every slot in use takes 3 s more than its load. A node cannot tell that from mixed production any sooner.
+## A changeover with every slot in use
+
+At first a name kept its slot for 3 s after a part, whatever asked, so such a changeover took 3 s more than its load. I had argued that a node cannot tell it from mixed production any sooner.
+That was wrong. In a changeover one name's parts stop as the other's begin, and the node knows when the old name's next part was due.
+
+| Option | Result |
+|---|---|
+| Load beside the full slots | *Argued.* `slots` is the machine's memory |
+| A short pin for all | A camera with a part every 2 s loses its slot to one name too many. That is the mutant "a name keeps its slot until its part is overdue" |
+| A pin of one cycle and a margin | With one name too many, each pause of a station costs a load. That is the mutant "names that have come together are mixed" |
+| **The same, and longer by the time for which both names have had parts, up to 3 s** | Chosen |
+
+The margin was 0.5 s at first, and the simulation took 1.01 s more than the load. Beside a name that goes on, a first load needs a turn, and a mate that is silent makes that round last 0.5 s. It is 0.4 s now.
+
+The cost: one stray part under a parked name, in a stop of over 0.4 s, now takes the running name's slot, where the stop had to last 3 s. So a name that loses its slot has ended its run, and its next part is a changeover again.
+The stray then costs one load and 0.4 s, and not 3 s as well. It also keeps the old product from being reported as refused for want of a slot.
+
+## Fetching parked names
+
+An agent's stock was no news to a held poll, so a node learned of a parked name's model up to 10 s late. To answer every poll at each change of stock would cost a plant with 2,000 names 400,000 answers (*argued*).
+A node now lists what it would fetch, and the agent answers that node as soon as it has one of them.
 
 ## Slots, the loader and the turn
 

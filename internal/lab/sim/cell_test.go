@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
@@ -261,7 +262,7 @@ func (c *cell) check(n *node, before swap.Orders) {
 			if withdrawn && !slices.Contains(before.Loaded, d.Version) {
 				c.fail("%s has loaded %s and serves it, although it knew of its withdrawal", n.ID, d.Version)
 			}
-		case was != "" && c.now < c.witness(n, model).partAt+window:
+		case was != "" && c.now < c.witness(n, model).partAt+window && !c.changedFrom(n, model):
 			c.checkLeave(n, model)
 		}
 	}
@@ -292,6 +293,15 @@ func (c *cell) checkVerdict(n *node, model fleet.ModelName, d swap.Duty) {
 	if d.Rollout != 0 && d.Newer == d.Version && !d.Reinspect && !c.hq.allowedSince(c.now-c.settings.HealthMaxAge, cellLine, d.Version) {
 		c.fail("%s keeps candidate %s, which HQ ended more than health_max_age ago", n.ID, d.Version)
 	}
+}
+
+// changedFrom reports whether the node has given the name's slot to another, which has had parts since its own stopped.
+func (c *cell) changedFrom(n *node, model fleet.ModelName) bool {
+	last := c.witness(n, model).partAt
+	slotless := n.rules.Track(model) == nil || n.rules.Standing(model).Cause == health.NoFreeSlot
+	return slotless && c.now >= last+400*time.Millisecond && slices.ContainsFunc(c.names, func(other fleet.ModelName) bool {
+		return other != model && slices.ContainsFunc(c.line, func(each *node) bool { return c.witness(each, other).partAt > last })
+	})
 }
 
 // checkLeave checks a node that has stopped serving a name whose parts it gets.
@@ -338,7 +348,12 @@ func (c *cell) missesNoPart(d time.Duration) {
 
 // changesInTime changes to the name unannounced, which may take its load time and a second.
 func (c *cell) changesInTime(model fleet.ModelName) {
-	c.changeTo(model)
+	c.changeTo()
+	c.startsInTime(model, cellPace)
+}
+
+func (c *cell) startsInTime(model fleet.ModelName, pace time.Duration) {
+	c.startStation(model, pace)
 	c.runFor(3 * cellLoad)
 	if s := c.stations[model]; s.waited > cellLoad+time.Second {
 		c.fail("the change to %s took %s or more", model, s.waited)

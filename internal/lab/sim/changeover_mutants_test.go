@@ -37,10 +37,21 @@ var changeoverMutants = map[string][]mutant{
 	},
 	"names in use are not unloaded for one more":        {{"a name with parts is pinned", "node/swap/budget.go", "c.pinned && c.room > 0", "false"}},
 	"a slow product is not unloaded for a prepared one": {{"rare parts count for longer", "node/swap/usage.go", "2*u.pace", "0"}},
+	"an unannounced changeover needs no free slot":      {{"a changeover ends a pin", "node/swap/usage.go", "+changeoverAfter)", "+pinnedFor)"}},
+	"a slow or uneven product is not unloaded for one more": {
+		{"a name keeps its slot until its part is overdue", "node/swap/usage.go", "u.part+u.cycle+overlap", "u.part+overlap"},
+		{"names that have come together are mixed", "node/swap/usage.go", "u.cycle+overlap", "u.cycle+0*overlap"},
+	},
+	"a stray part in a short stop costs one load":         {{"a lost slot ends a run", "node/swap/usage.go", "return u.part < u.displaced", "return false"}},
+	"a parked name is fetched as soon as an agent has it": {{"a node says what it would fetch", "node/swap/statement.go", " Wants: n.store.awaited,", ""}},
+	"a thawed node without agents hears of a rollback from its mate": {
+		{"a thawed node asks its neighbours at once", "node/swap/neighbours.go", "pace = thawHailPace", "_ = thawHailPace"},
+	},
 	"a stopped line gives its slots to the next product": {
 		{"prepared names come before those of a stopped line", "node/swap/budget.go", "return c.busy }", "return c.needed && !c.prepared }"},
 	},
-	"a spent preparation keeps no candidate waiting": {{"a run ends its preparation", "node/swap/usage.go", "u.prepared > u.began && ", ""}},
+	"a spent preparation keeps no candidate waiting": {{"a run ends its preparation", "node/swap/usage.go", "u.prepared > u.began && u.part < u.prepared+pinnedFor && ", ""}},
+	"short runs leave no name refused or prepared":   {{"a run that goes on ends its preparation", "node/swap/usage.go", "u.part < u.prepared+pinnedFor && ", ""}},
 	"two rollbacks with no free slot go by turns": {
 		{"a name with one slot swaps by turns", "node/swap/mates.go", "t.cramped || t.budget() == 1", "t.budget() == 1"},
 		{"a node has one turn for all names", "node/swap/mates.go", " || t.serves() && t.anyTrack((*Track).hasTurn)", ""},

@@ -145,6 +145,89 @@ var changeovers = map[string]func(c *cell){
 		delete(c.stations, "c")
 		c.missesNoPart(0)
 	},
+	"an unannounced changeover needs no free slot": func(c *cell) {
+		c.open("abcd", slices.Repeat([]int{2}, 1+c.IntN(3))...)
+		c.runSteadily("a", "b")
+		c.changesInTime("c")
+		c.runSteadily("c", "d")
+		// One camera changes, and the other goes on.
+		delete(c.stations, "d")
+		c.startsInTime("a", cellPace)
+		delete(c.stations, "a")
+		c.startsInTime("d", cellPace)
+		delete(c.stations, "d")
+		c.missesNoPart(0)
+	},
+	"a slow line changes in time with one slot": func(c *cell) {
+		c.open("ab", 1, 1)
+		for _, pace := range []time.Duration{400, 900, 1700, 2900, 5000} {
+			pace *= time.Millisecond
+			c.changeTo()
+			c.startStation("a", pace)
+			c.runFor(30*pace - cellPace)
+			c.changeTo()
+			c.startStation("b", pace)
+			c.await("b is served", cellLoad+time.Second, func() bool { return c.standing("b").Serving == "b1" })
+		}
+	},
+	"a slow or uneven product is not unloaded for one more": func(c *cell) {
+		c.open("abc", 2)
+		c.runSteadily("a", "b")
+		c.startStation("b", 2*time.Second)
+		c.runFor(10*time.Second + 2*cellPace)
+		c.startStation("c", cellPace)
+		loads := c.loads
+		for range 5 {
+			c.runFor(5 * time.Second)
+			delete(c.stations, "a")
+			c.runFor(2 * time.Second)
+			c.startStation("a", cellPace)
+		}
+		if c.loads != loads {
+			c.fail("the line has loaded %d models for nothing", c.loads-loads)
+		}
+	},
+	"short runs leave no name refused or prepared": func(c *cell) {
+		c.open("ab", 1, 1)
+		for _, model := range []fleet.ModelName{"a", "b", "a", "b", "a"} {
+			c.changesInTime(model)
+			if tracks := c.line[0].report().Tracks; len(tracks) != 1 {
+				c.fail("after the change to %s, the node reports %+v", model, tracks)
+			}
+			c.prepare(c.line[1], model)
+			c.runFor(c.between(5*time.Second, 20*time.Second))
+		}
+	},
+	"a stray part in a short stop costs one load": func(c *cell) {
+		c.open("ab", 1)
+		c.runSteadily("a")
+		c.changeTo()
+		c.offer(c.line[0], "b")
+		c.runFor(time.Second)
+		c.changesInTime("a")
+	},
+	"a parked name is fetched as soon as an agent has it": func(c *cell) {
+		c.open("abc", 2)
+		c.promote("a", "a", "a", "a", "a")
+		c.runSteadily("b", "c")
+		c.hq.command(rollout.Rollback{Version: "a6", To: "a1"})
+		digest := plan.Digest{'a', '1'}
+		c.await("an agent has a1", time.Minute, func() bool {
+			return slices.ContainsFunc(c.plant.agents, func(a *agent) bool { return a.disk.has(digest) })
+		})
+		c.await("the node fetches a1", time.Second, func() bool { return c.line[0].orders.Fetch.Version == "a1" || c.line[0].disk.has(digest) })
+	},
+	"a thawed node without agents hears of a rollback from its mate": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.promote("a")
+		c.runSteadily("a")
+		c.freeze(c.line[0], time.Minute)
+		c.rollBack("a2")
+		c.runFor(10 * time.Second)
+		c.isolate()
+		c.runFor(50*time.Second + 400*time.Millisecond)
+		c.awaitServing(0, "a1")
+	},
 	"a slow product is not unloaded for a prepared one": func(c *cell) {
 		c.open("abc", 2)
 		c.runSteadily("a", "b")

@@ -131,6 +131,9 @@ func (n *Node) placeTracks(held func(plan.Digest) bool) {
 		return shares[model] > 0 || n.line.Lists(model) && (n.busy(model) || n.prepared(model))
 	}
 	for _, t := range n.tracks {
+		if t.room > 0 && shares[t.model] == 0 {
+			n.usage.noteDisplaced(t.model, n.now)
+		}
 		if !wanted(t.model) {
 			t.park()
 		}

@@ -35,7 +35,7 @@ func (n *Node) state(orders Orders) {
 	}
 	n.statement = poll.Statement{
 		Format: poll.Format, Report: report, Epoch: n.highest(), Place: n.memory.Plan.Point(), Stamped: n.stamp.epoch(),
-		Loaded: orders.Loaded, Works: works,
+		Loaded: orders.Loaded, Works: works, Wants: n.store.awaited,
 		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.disk.saved.Memory.Orders.IDs(),
 		Awaits: n.awaits(), Notes: n.memory.Notes,
 		Confirm: !n.ready() || n.anyTrack((*Track).needsConfirmation),

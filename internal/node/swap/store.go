@@ -23,8 +23,9 @@ type store struct {
 	current bool
 	// needed is what the tracks keep, and keep the same with the parked names' models after it.
 	needed, keep []plan.Model
-	// fetch is the first of the latter that the node lacks and an agent has.
-	fetch plan.Item
+	// fetch is the first of the latter that the node lacks and an agent has. awaited are those that no agent has yet.
+	fetch   plan.Item
+	awaited []plan.Version
 }
 
 func (s *store) outdate() { s.current = false }
@@ -82,7 +83,7 @@ func (n *Node) stock(byUrgency []*Track, held func(plan.Digest) bool) (plan.Item
 // fill adds as many of the parked names' models as fit.
 func (s *store) fill(needed []plan.Model, parked []plan.Item, held func(plan.Digest) bool) {
 	begun, left, kept := s.fetch, s.room, map[plan.Digest]bool{}
-	s.current, s.needed, s.keep, s.fetch = true, needed, slices.Clip(needed), plan.Item{}
+	s.current, s.needed, s.keep, s.fetch, s.awaited = true, needed, slices.Clip(needed), plan.Item{}, nil
 	for _, model := range needed {
 		if !kept[model.Digest] {
 			kept[model.Digest], left = true, left-model.Size
@@ -99,8 +100,12 @@ func (s *store) fill(needed []plan.Model, parked []plan.Item, held func(plan.Dig
 		}
 		kept[model.Digest], left = true, left-model.Size
 		s.keep = append(s.keep, model)
-		if !held(model.Digest) && s.obtainable(item) {
+		switch {
+		case held(model.Digest):
+		case s.obtainable(item):
 			s.fetch = cmp.Or(s.fetch, item)
+		default:
+			s.awaited = append(s.awaited, item.Version)
 		}
 	}
 }

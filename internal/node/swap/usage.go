@@ -13,8 +13,11 @@ import (
 // No plan says which product a line makes. Nodes learn it from the parts and the preparations that reach any of them.
 
 const (
-	// pinnedFor is for how long after a part its name keeps its slot, whatever else is asked for.
+	// pinnedFor is for how long after a part its name keeps its slot, unless the line changes product.
 	pinnedFor = 3 * time.Second
+	// changeoverAfter is for how long one name's part must be overdue, and another name must wait, to show that it has.
+	// With the AskTimeout of a first load beside a dead mate, it must stay under the second that a changeover may add to its load.
+	changeoverAfter = 400 * time.Millisecond
 	// preparedFor is when a preparation lapses. The camera port has no login, so nothing asked there may last.
 	preparedFor = 10 * time.Minute
 	// inUseFor is for how much production a name comes before candidates, and keptFor before second opinions.
@@ -43,7 +46,10 @@ type use struct {
 	// part is when the line had its last part, and production the same on that clock. began is when it had the first
 	// after a pause, and pace is about the longest gap between its latest ones.
 	part, production, began, pace time.Duration
-	prepared                      time.Duration
+	// cycle is pace without the gaps that outlast a pin.
+	cycle time.Duration
+	// displaced is when it lost its last slot, which ends its run.
+	prepared, displaced time.Duration
 	// ownPart and ownPrepared are what reached this very node. It passes on nothing else, since each hop adds its delay.
 	ownPart, ownPrepared time.Duration
 }
@@ -62,11 +68,21 @@ func (u *usage) of(model fleet.ModelName) use {
 	if known, ok := u.names[model]; ok {
 		return known
 	}
-	return use{part: longAgo, production: longAgo, began: longAgo, prepared: longAgo, ownPart: longAgo, ownPrepared: longAgo}
+	return use{part: longAgo, production: longAgo, began: longAgo, prepared: longAgo, displaced: longAgo, ownPart: longAgo, ownPrepared: longAgo}
 }
 
 // patience is for how long after a part the next is to be expected.
 func (u use) patience() time.Duration { return min(max(pinnedFor, 2*u.pace), inUseFor) }
+
+// ended reports whether the name has had no part since it lost its slot.
+func (u use) ended() bool { return u.part < u.displaced }
+
+func (u *usage) noteDisplaced(model fleet.ModelName, at time.Duration) {
+	if name, known := u.names[model]; known {
+		name.displaced = at
+		u.names[model] = name
+	}
+}
 
 func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
 	name := u.of(model)
@@ -77,11 +93,14 @@ func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
 		u.production, u.lastPart = u.production+min(at-u.lastPart, longestStep), at
 	}
 	gap := at - name.part
-	if gap > name.patience() {
+	if gap > name.patience() || name.ended() {
 		name.began = at
 	}
 	if gap < inUseFor {
 		name.pace = max(gap, name.pace-gap)
+	}
+	if gap < pinnedFor {
+		name.cycle = max(gap, name.cycle-gap)
 	}
 	name.part, name.production = at, max(name.production, u.production-(u.lastPart-at))
 	if own {
@@ -108,7 +127,8 @@ func (n *Node) Arrived(now time.Duration, model fleet.ModelName) bool {
 	if !n.line.Lists(model) {
 		return false
 	}
-	resumes, told := now >= n.usage.of(model).part+pinnedFor, !n.usage.untold
+	u := n.usage.of(model)
+	resumes, told := now >= u.part+pinnedFor || u.ended(), !n.usage.untold
 	n.usage.notePart(model, now, true)
 	if resumes {
 		n.usage.nextTell = now
@@ -123,20 +143,31 @@ func (n *Node) Prepare(now time.Duration, model fleet.ModelName) {
 	}
 }
 
-// pinned reports whether the name has just had a part, and busy whether its next is to be expected any moment.
+// pinned reports whether the name has just had a part, and the line has not changed from it to one that has no slot.
+// In a changeover one name's parts stop as the other's begin. The longer both have come, the more likely they are mixed.
 func (n *Node) pinned(model fleet.ModelName) bool {
-	return n.before(n.usage.of(model).part + pinnedFor)
+	u := n.usage.of(model)
+	until := u.part + pinnedFor
+	for other, next := range n.usage.names {
+		if t := n.Track(other); (t == nil || t.room == 0) && n.busy(other) {
+			overlap := max(0, u.part-next.began)
+			until = min(until, max(next.began, u.part+u.cycle+overlap)+changeoverAfter)
+		}
+	}
+	return n.before(until)
 }
 
+// busy reports whether the name's next part is to be expected any moment.
 func (n *Node) busy(model fleet.ModelName) bool {
 	u := n.usage.of(model)
-	return n.before(u.part + u.patience())
+	return !u.ended() && n.before(u.part+u.patience())
 }
 
-// prepared reports whether the name has been announced, and its run has yet to begin.
+// prepared reports whether the name has been announced, and its run has yet to begin. A run that follows a short pause, or
+// whose first part overtook the announcement, shows only by going on.
 func (n *Node) prepared(model fleet.ModelName) bool {
 	u := n.usage.of(model)
-	return u.prepared > u.began && n.before(u.prepared+preparedFor)
+	return u.prepared > u.began && u.part < u.prepared+pinnedFor && n.before(u.prepared+preparedFor)
 }
 
 // usedWithin reports whether the line has had no more production than that since the name's last part.

@@ -43,6 +43,8 @@ type Statement struct {
 	Loaded   []plan.Version `json:"loaded,omitempty"`
 	// Works lists the versions that have loaded on the node.
 	Works []plan.Version `json:"works,omitempty"`
+	// Wants lists the versions of parked names that the node would fetch, if it knew of an agent that has them.
+	Wants []plan.Version `json:"wants,omitempty"`
 	// Withdrawn lists the versions withdrawn by any plan that the node has received.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Orders names the stop orders that the node holds, and SavedOrders those on its disk.

@@ -121,6 +121,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 		answer.Starts, answer.Withheld = a.link.last.Word(p.Report.ID.Line()), a.link.last.Withheld
 	}
 	news := answer.Plan != nil || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
+	news = news || slices.ContainsFunc(p.Wants, a.holds)
 	switch {
 	case news:
 		due = now
