@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
+	"net/http"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,8 +16,11 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/yamlfile"
+	"kestrel/internal/rpc"
 )
+
+// specFault finds a fault's words after its place, which is in an edited model.json that nobody sees.
+var specFault = regexp.MustCompile(`model\.json:[\d:]+ (.*)`)
 
 func (a *app) modelTuneCommand() *cobra.Command {
 	var version versionFlag
@@ -54,11 +57,11 @@ With --on, its default waves take only the lines whose verdicts can change. 'kes
 		if err != nil {
 			return err
 		}
-		result, err := a.republishEdited(ctx, hq, from, version.Version, options(), func(dir string) error {
-			return runtime.Tune(dir, scopes, field, threshold)
+		result, err := republishEdited(ctx, hq, from, version.Version, options(), func(spec []byte) ([]byte, error) {
+			return runtime.Tune(spec, scopes, field, threshold)
 		})
-		if fault, inSpec := errors.AsType[*yamlfile.Error](err); inSpec { // its place is in a temporary copy
-			return badInput(fmt.Errorf("%s with %s: %s", from, flag, fault.Message))
+		if fault := specFault.FindStringSubmatch(fmt.Sprint(err)); fault != nil {
+			return badInput(fmt.Errorf("%s with %s: %s", from, flag, fault[1]))
 		}
 		return a.showChange(result, err)
 	})
@@ -80,7 +83,7 @@ func tunedScopes(ctx context.Context, hq *hqclient.Client, texts []string) (scop
 	return scopes, nil
 }
 
-func (a *app) republishEdited(ctx context.Context, hq *hqclient.Client, from, v plan.Version, o api.Options, edit func(dir string) error) (none api.Result, _ error) {
+func republishEdited(ctx context.Context, hq *hqclient.Client, from, v plan.Version, o api.Options, edit func(spec []byte) ([]byte, error)) (none api.Result, _ error) {
 	m, err := hq.Model(ctx, from)
 	if err != nil {
 		return none, err
@@ -88,17 +91,14 @@ func (a *app) republishEdited(ctx context.Context, hq *hqclient.Client, from, v 
 	if m.Withdrawn && strings.TrimSpace(o.Reason) == "" {
 		return none, badInput(fmt.Errorf("%s was rolled back: if only its threshold was at fault, say so with --reason", from))
 	}
-	scratch, err := os.MkdirTemp("", "kestrel-model-")
-	if err != nil {
-		return none, exitWith(exitFailed, err)
-	}
-	defer os.RemoveAll(scratch)
-	dir := filepath.Join(scratch, string(from))
-	if err := download(ctx, hq, m, dir); err != nil {
+	spec, err := hq.ModelSpec(ctx, from)
+	if rpc.StatusOf(err) == http.StatusNotFound {
+		return none, exitWith(exitFailed, errors.New("model tune needs all of HQ upgraded"))
+	} else if err != nil {
 		return none, err
 	}
-	if err := edit(dir); err != nil {
+	if spec, err = edit(spec); err != nil {
 		return none, badInput(fmt.Errorf("%s: %w", from, err))
 	}
-	return a.upload(ctx, hq, dir, v, api.PublishRequest{Options: o, Model: plan.Model{Name: m.Name}, Metadata: m.Metadata})
+	return hq.PublishSpec(ctx, v, from, spec, api.PublishRequest{Options: o, Model: plan.Model{Name: m.Name}, Metadata: m.Metadata})
 }

@@ -1,34 +1,37 @@
 package cli
 
 import (
-	"archive/tar"
-	"bytes"
+	"errors"
+	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"kestrel/internal/api"
-	"kestrel/internal/modelstore"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
+	"kestrel/internal/rpc"
 )
 
 func TestTuningNamesTheFlagOfABadThreshold(t *testing.T) {
-	const dir = "../../examples/onnx/v2"
-	files, err := modelstore.Scan(dir)
+	dir := t.TempDir()
+	mustSucceed(t, os.CopyFS(dir, os.DirFS("../../examples/onnx/v2")))
+	path := filepath.Join(dir, runtime.SpecFile)
+	spec, err := os.ReadFile(path)
 	mustSucceed(t, err)
 	var model api.Model
-	model.Version, model.Digest = "v2", files.Model.Digest
-	var packed bytes.Buffer
-	archive := tar.NewWriter(&packed)
-	mustSucceed(t, archive.AddFS(os.DirFS(dir)))
-	mustSucceed(t, archive.Close())
+	model.Version = "v2"
 	pretend(t, pki.ReplicaName(1), func(w http.ResponseWriter, r *http.Request) {
 		switch {
+		case r.URL.Path == "/v1/uploads/from/v2":
+			edited, err := io.ReadAll(r.Body)
+			rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "%v", errors.Join(err, os.WriteFile(path, edited, 0o600), runtime.Check(dir))))
 		case r.Method != http.MethodGet:
 			t.Error("a change was sent")
-		case strings.HasSuffix(r.URL.Path, "/files"):
-			_, _ = w.Write(packed.Bytes())
+		case strings.HasSuffix(r.URL.Path, "/files/model.json"):
+			_, _ = w.Write(spec)
 		default:
 			answering(model)(w, r)
 		}
@@ -40,8 +43,8 @@ func TestTuningNamesTheFlagOfABadThreshold(t *testing.T) {
 	} {
 		got := kestrel(t, strings.Fields("model tune v2 --version v2b "+flag)...)
 		got.want(t, exitBadInput, flag+": ", phrase)
-		if strings.Contains(got.stderr, "kestrel-model-") {
-			t.Errorf("%s shows a temporary path: %s", flag, got.stderr)
+		if strings.Contains(got.stderr, "model.json:") {
+			t.Errorf("%s shows a place in a file that nobody has: %s", flag, got.stderr)
 		}
 	}
 }

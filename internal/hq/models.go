@@ -25,11 +25,17 @@ func (r rest) modelCalls() {
 	files := r.operation("model-files", "GET /v1/models/{version}/files", access{role: plan.Publisher, local: true}, "Download a version's files")
 	files.Responses = map[string]*huma.Response{"200": {Description: "A tar archive.", Content: map[string]*huma.MediaType{"application/x-tar": {}}}}
 	register(r, files, r.modelFiles)
+	spec := r.operation("model-spec", "GET /v1/models/{version}/files/"+specFile, access{role: plan.Publisher, local: true}, "Download only a version's model.json")
+	spec.Responses = map[string]*huma.Response{"200": {Description: "The file.", Content: map[string]*huma.MediaType{"application/json": {}}}}
+	register(r, spec, r.modelSpec)
 
 	r.uploadCall("upload", "POST /v1/uploads", r.shelf.store.Receive,
 		"What the command line sends: the manifest's length as 4 bytes, big-endian; the manifest; then each file's bytes. Other clients use uploads/tar.")
 	r.uploadCall("upload-tar", "POST /v1/uploads/tar", r.shelf.store.ReceiveTar,
 		"An uncompressed tar archive of the model's files, with model.json at its top.")
+	derive := r.operation("upload-spec", "POST /v1/uploads/from/{version}", access{role: plan.Publisher, local: true}, "Store a version's files with another model.json")
+	derive.RequestBody = octetStream("The new model.json, of at most 1 MiB.")
+	answer(r, derive, r.uploadSpec)
 
 	publish := func(ctx context.Context, in *onVersion[api.PublishRequest]) proposal {
 		return propose(ctx, &in.Body.Options, rollout.Publish{Version: in.Version, Model: in.Body.Model, Metadata: in.Body.Metadata})
@@ -73,25 +79,67 @@ type receiver func(context.Context, io.Reader) (plan.Model, error)
 func (r rest) uploadCall(id, route string, receive receiver, format string) {
 	upload := r.operation(id, route, access{role: plan.Publisher, local: true}, "Store a model's bytes until they are published")
 	upload.RequestBody = octetStream(format)
-	answer(r, upload, func(ctx context.Context, _ *struct{}) (plan.Model, error) {
-		model, err := r.shelf.receiveWith(ctx, receive, callerOf(ctx).stream)
-		if err != nil {
-			return model, err
-		}
-		_, err = r.shelf.check(model)
+	answer(r, upload, func(ctx context.Context, _ *struct{}) (plan.Model, error) { return r.takeUpload(ctx, receive) })
+}
+
+func (s *server) takeUpload(ctx context.Context, receive receiver) (plan.Model, error) {
+	model, err := s.shelf.receiveWith(ctx, receive, callerOf(ctx).stream)
+	if err != nil {
 		return model, err
+	}
+	_, err = s.shelf.check(model)
+	return model, err
+}
+
+// storedModel returns a version whose files this replica holds.
+func (s *server) storedModel(v plan.Version) (api.Model, error) {
+	m, err := findModel(s.machine.state(), v)
+	switch {
+	case err != nil:
+		return m, err
+	case m.Deleted:
+		return m, rollout.BadInput("HQ no longer holds the files of %s", m.Version)
+	case !s.shelf.store.Has(m.Digest):
+		return m, fmt.Errorf("this replica has yet to copy %s from the others; if none has it, publish it again", m.Version)
+	}
+	return m, nil
+}
+
+const specFile, maxSpecSize = "model.json", 1 << 20
+
+func (s *server) modelSpec(_ context.Context, in *named) (*huma.StreamResponse, error) {
+	m, err := s.storedModel(in.Version)
+	if err != nil {
+		return nil, err
+	}
+	text, err := s.shelf.store.ReadFile(m.Digest, specFile)
+	if err != nil {
+		return nil, err
+	}
+	return &huma.StreamResponse{Body: func(out huma.Context) {
+		out.SetHeader("Content-Type", "application/json")
+		_, _ = out.BodyWriter().Write(text)
+	}}, nil
+}
+
+func (s *server) uploadSpec(ctx context.Context, in *named) (plan.Model, error) {
+	m, err := s.storedModel(in.Version)
+	if err != nil {
+		return plan.Model{}, err
+	}
+	text, err := io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(callerOf(ctx).stream), maxSpecSize))
+	if err != nil {
+		return plan.Model{}, rollout.BadInput("read a %s of at most 1 MiB: %v", specFile, err)
+	}
+	return s.takeUpload(ctx, func(ctx context.Context, _ io.Reader) (plan.Model, error) {
+		return s.shelf.store.Derive(ctx, m.Digest, specFile, text)
 	})
 }
 
 func (s *server) modelFiles(ctx context.Context, in *named) (*huma.StreamResponse, error) {
-	m, err := findModel(s.machine.state(), in.Version)
-	switch {
-	case err != nil:
+	m, err := s.storedModel(in.Version)
+	if err != nil {
 		return nil, err
-	case m.Deleted:
-		return nil, rollout.BadInput("HQ no longer holds the files of %s", m.Version)
-	case !s.shelf.store.Has(m.Digest):
-		return nil, fmt.Errorf("this replica has yet to copy %s from the others; if none has it, publish it again", m.Version)
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {
 		out.SetHeader("Content-Type", "application/x-tar")

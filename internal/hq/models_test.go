@@ -24,6 +24,36 @@ import (
 	"kestrel/internal/rpc"
 )
 
+func TestHQMakesAVersionFromAnothersFilesAndAModelJSON(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	dir := c.model("v1").Dir()
+	must(0, os.WriteFile(filepath.Join(dir, specFile), []byte(`{"a": 1}`), 0o600))
+	must(0, os.WriteFile(filepath.Join(dir, "classes.txt"), []byte("burr"), 0o600))
+	upload, edited := must(modelstore.Scan(dir)), []byte(`{"a": 2}`)
+	must(c.admin.Publish(ctx, "v1", upload, api.Options{}, nil))
+	if spec := must(c.admin.ModelSpec(ctx, "v1")); string(spec) != `{"a": 1}` {
+		t.Errorf("its model.json is %q", spec)
+	}
+	for n := 1; n <= 3; n++ {
+		c.await("every replica to hold the model", func() bool {
+			status, _ := c.raw(n, http.MethodGet, "/v1/models/v1/files/model.json", "", nil)
+			return status == http.StatusOK
+		})
+	}
+	must(0, os.Truncate(must(filepath.Glob(filepath.Join(c.data(1), "models", "*", "*", "weights.bin")))[0], 9))
+	post := func(replica int, spec string, want int) {
+		if status, text := c.raw(replica, http.MethodPost, "/v1/uploads/from/v1", "", strings.NewReader(spec)); status != want {
+			t.Errorf("hq/%d answers %d, want %d: %s", replica, status, want, text)
+		}
+	}
+	post(1, string(edited), http.StatusServiceUnavailable)
+	post(2, strings.Repeat(" ", maxSpecSize+1), http.StatusBadRequest)
+	must(c.admin.PublishSpec(ctx, "v1b", "v1", edited, api.PublishRequest{}))
+	if got, want := must(c.admin.Model(ctx, "v1b")).Model, must(upload.With(specFile, edited)).Model; got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
 func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
 	_, up, down := c.leader()

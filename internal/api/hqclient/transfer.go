@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -47,13 +48,32 @@ func (c *Client) PublishAs(ctx context.Context, v plan.Version, upload *modelsto
 			return result, err
 		}
 	}
+	return c.uploadAndName(ctx, v, req, "/v1/uploads", upload.Open, progress)
+}
+
+// ModelSpec returns a version's model.json.
+func (c *Client) ModelSpec(ctx context.Context, v plan.Version) ([]byte, error) {
+	var text bytes.Buffer
+	err := c.download(ctx, pathOf("models", v)+"/files/model.json", &text, "download")
+	return text.Bytes(), err
+}
+
+// PublishSpec is PublishAs for the files of a published version with another model.json. It sends only that.
+func (c *Client) PublishSpec(ctx context.Context, v, from plan.Version, spec []byte, req api.PublishRequest) (api.Result, error) {
+	return c.uploadAndName(ctx, v, req, pathOf("uploads/from", from), func() io.ReadCloser { return io.NopCloser(bytes.NewReader(spec)) }, nil)
+}
+
+func (c *Client) uploadAndName(ctx context.Context, v plan.Version, req api.PublishRequest, path string, open func() io.ReadCloser, progress func(int64)) (result api.Result, err error) {
 	// The replica that takes the upload may fail before any other has copied it. The next one then gets it.
-	var result api.Result
 	for range len(c.replicas)/2 + 1 {
 		err = c.inTurn(ctx, func(replica int) error {
-			body := upload.Open()
+			body := open()
 			defer body.Close()
-			return c.transfer(ctx, replica, http.MethodPost, "/v1/uploads", body, io.Discard, progress)
+			var stored bytes.Buffer
+			if err := c.transfer(ctx, replica, http.MethodPost, path, body, &stored, progress); err != nil {
+				return err
+			}
+			return json.Unmarshal(stored.Bytes(), &req.Model) // it has no name, so the request's stays
 		})
 		if err != nil {
 			return api.Result{}, err

@@ -6,13 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/modelstore"
+	"kestrel/internal/node/runtime/picture"
 )
 
 type object = map[string]any
@@ -62,24 +61,23 @@ func tuningOf(files *modelstore.Upload, s *childSpec) (t api.Tuning, _ error) {
 	return t, nil
 }
 
-// Tune changes a threshold in the folder's model.json: for the scopes, or without any the model's own.
-// field is reject_above or reject_below. Gather checks the result.
-func Tune(dir string, scopes []fleet.Scope, field string, threshold float64) error {
-	path := filepath.Join(dir, SpecFile)
-	s, err := readSpec(path)
+// Tune returns a model.json with another threshold: for the scopes, or without any the model's own.
+// field is reject_above or reject_below. It records a decoder as Gather does.
+func Tune(spec []byte, scopes []fleet.Scope, field string, threshold float64) ([]byte, error) {
+	s, err := parseSpec(SpecFile, spec)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	child, ok := s.(*childSpec)
 	if !ok {
-		return errors.New("a simulated model has no threshold")
+		return nil, errors.New("a simulated model has no threshold")
 	}
 	if own := child.output.thresholdField(); own != field {
-		return fmt.Errorf("its model.json has %s, and not %s", own, field)
+		return nil, fmt.Errorf("its model.json has %s, and not %s", own, field)
 	}
 	top, overrides, err := decodeSpec(child.text)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var places []object
 	if output, ok := top["output"].(object); ok && len(scopes) == 0 {
@@ -94,7 +92,7 @@ func Tune(dir string, scopes []fleet.Scope, field string, threshold float64) err
 	}
 	for _, place := range places {
 		if _, byClass := place[field].(object); byClass {
-			return errors.New("one number would replace its thresholds by class: change those in the model.json from 'kestrel model get', and publish that")
+			return nil, errors.New("one number would replace its thresholds by class: change those in the model.json from 'kestrel model get', and publish that")
 		}
 		place[field] = threshold
 	}
@@ -103,7 +101,11 @@ func Tune(dir string, scopes []fleet.Scope, field string, threshold float64) err
 	}
 	text, err := json.MarshalIndent(top, "", "  ")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return os.WriteFile(path, text, 0o600)
+	if child.lacksDecoder() {
+		text = withDecoder(text, picture.Strict)
+	}
+	_, err = parseSpec(SpecFile, text)
+	return text, err
 }

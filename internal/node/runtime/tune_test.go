@@ -30,6 +30,15 @@ func TestTuningChangesOnlyTheThresholdThatItNames(t *testing.T) {
 		child := s.(*childSpec)
 		return needs.Tuning, fmt.Sprint(child.output.thresholdsOn("p01/l01/n1", child.overrides), child.output.thresholdsOn("p01/l02/n1", child.overrides))
 	}
+	tune := func(scopes []fleet.Scope, field string, threshold float64) error {
+		path := filepath.Join(dir, SpecFile)
+		spec, readErr := os.ReadFile(path)
+		spec, err := Tune(spec, scopes, field, threshold)
+		if err := errors.Join(readErr, os.WriteFile(path, spec, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		return err
+	}
 	before, _ := read()
 	for _, step := range []struct {
 		on        []fleet.Scope
@@ -45,7 +54,7 @@ func TestTuningChangesOnlyTheThresholdThatItNames(t *testing.T) {
 		{[]fleet.Scope{"p01/l01"}, 0.3, "[0.3] [0.4] false true"},
 		{[]fleet.Scope{"p01"}, 0.2, "[0.3] [0.4] true true"},
 	} {
-		if err := Tune(dir, step.on, "reject_above", step.threshold); err != nil {
+		if err := tune(step.on, "reject_above", step.threshold); err != nil {
 			t.Fatal(err)
 		}
 		after, thresholds := read()
@@ -54,7 +63,7 @@ func TestTuningChangesOnlyTheThresholdThatItNames(t *testing.T) {
 		}
 		before = after
 	}
-	if err := Tune(dir, nil, "reject_below", 0.5); err == nil {
+	if err := tune(nil, "reject_below", 0.5); err == nil {
 		t.Error("tuning has turned the model's verdicts round")
 	}
 }
