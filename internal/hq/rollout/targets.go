@@ -178,7 +178,8 @@ type layout struct {
 	rollout *Rollout
 	model   fleet.ModelName
 	// on and require hold each wave's scopes.
-	on, require              []fleet.Scopes
+	on, require []fleet.Scopes
+	// except also has the lines that the version is not for.
 	except, excused, skipped fleet.Scopes
 	// names has the version and its twins.
 	names []plan.Version
@@ -196,7 +197,7 @@ func (s *State) layout(r *Rollout) layout {
 	for _, w := range r.Spec.Waves {
 		l.on, l.require = append(l.on, s.Fleet.Select(w.On...)), append(l.require, s.Fleet.Select(w.Require...))
 	}
-	l.changesALine = sync.OnceValue(l.changesAny)
+	l.changesALine = sync.OnceValue(func() bool { return len(s.Fleet.Cover(l.changes)) > 0 })
 	l.sameWeights = sync.OnceValue(func() []plan.Version { return s.tunings(r.Version) })
 	return l
 }

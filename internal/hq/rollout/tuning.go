@@ -31,15 +31,8 @@ func (s *State) tunings(v plan.Version) (versions []plan.Version) {
 // other lines' thresholds. As a canary it would pass any change. A version that changes no line's threshold leaves none out.
 func (l layout) unchanged(line fleet.LineID) bool { return l.spares(line) && l.changesALine() }
 
-// changesAny reports whether the version may change verdicts on a line that it is for, and that its file does not except.
-func (l layout) changesAny() bool {
-	for line := range l.Fleet.Lines(fleet.Everything) {
-		if l.isFor(l.rollout.Version, line) && !l.except.CoversLine(line.ID) && !l.spares(line.ID) {
-			return true
-		}
-	}
-	return false
-}
+// changes reports whether the version may change verdicts on a line that the rollout could take.
+func (l layout) changes(line fleet.LineID) bool { return !l.except.CoversLine(line) && !l.spares(line) }
 
 func (l layout) spares(line fleet.LineID) bool {
 	target := l.Target(l.trackOn(line))
