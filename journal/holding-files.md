@@ -29,3 +29,5 @@ Four things follow.
 - A later release may be on other lines. Its labels lift a plant's hold only once the hold's own release is gone there, and never the fleet's.
 
 The first try gave a plan its holds before its generations, so that a twin's plan lacked them. `TestAHoldFollowsItsFilesToAnotherName` found that.
+
+One run on real processes had a plant hold a line while cut off, and HQ cancel and start again meanwhile. After the cut the line served no part with the version, until its labels lifted the hold.

@@ -88,7 +88,8 @@ each of its enrolled nodes and its plant's agents has said that it serves them. 
 ## Small changes
 
 A version that changed one line's threshold took the usual canaries, on which it was the old version and so passed. HQ now keeps each version's digest without its overrides, and a hash of each override.
-The other way was for `model tune` to record its scope, which would miss a folder that a person has edited, and an override that was taken away. Stores already copy the chunks that they hold, so `model tune` is only a download, an edit and a publish.
+The other way was for `model tune` to record its scope, which would miss a folder that a person has edited, and an override that was taken away. Stores already copy the chunks that they hold, so `model tune` was at first a download, an edit and a publish. That took the weights through the operator's machine twice.
+It now edits only `model.json`, and a replica joins that to the files on its own disk, as an upload to itself. The edit stays in the command, since HQ may not import the runtimes.
 
 A model that had written none of the code found the same fault one step on: after one line had its own threshold, a change of its plant's or the model's took that line as the canary.
 So the digest leaves out every threshold, and each hash is of the thresholds in force in its scope, as a node works them out.
