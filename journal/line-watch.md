@@ -115,4 +115,16 @@ An alarm outlasts its fault by some hundred parts, so an engineer who has change
 The fault was still a large share of the recent frames, and became usual. When black, saturated, dim and faded frames came again, no part was marked and no alarm rose.
 
 A shorter memory would lose the product that is one part in fifty. Instead, while an alarm stands, each band bets that its unusual values have fallen to a tenth, and drops its recent values once that has stood proven for two rounds of counts.
-With no wait, one node's counts would wipe out what only its mate's camera shows. An acceptance on a line that has not run since the repair still takes the fault: the watch has seen nothing else.
+With no wait, one node's counts would wipe out what only its mate's camera shows. An acceptance on a line that had not run since the repair still took the fault: the watch had seen nothing else.
+
+That bet looked at the wrong side of the acceptance. Before it, a repaired line that stands and a new product are the same. Only the parts afterwards differ. So an acceptance is now on trial, and the bet before it is gone.
+
+| Option | Why not |
+|---|---|
+| Refuse an acceptance while the line stands | A line may stand because all of a new product's parts are marked |
+| Learn only from the parts afterwards | The marks would go on after a person had ended them, and a rate would have no past for hours |
+| One trial for a band | A black camera would be accepted along with the darker product that ran before it |
+| **One for each new bin, for the repeats and for each rate** | Chosen |
+
+Each is a sequential test between the accepted share and a tenth of it, or for a rate the former one, to odds of 3,000 either way. Labels count only if their part was judged after the acceptance, since a lab goes on with the fault's parts for hours.
+The known issue named black frames. The test now has seven signs, and a late lab. The cost: a product that is accepted after its last part raises its alarm again at its next run.

@@ -40,22 +40,10 @@ type band struct {
 	Lesson Histogram     `json:"lesson,omitempty"`
 	Learnt time.Duration `json:"learnt,omitempty"`
 	Recent Histogram     `json:"recent,omitempty"`
-	Ceased ceasing       `json:"ceased,omitzero"`
+	// Trials has the bins that are in Seen only by an acceptance, until later values have shown whether they still come.
+	Trials map[int]*trial `json:"trials,omitempty"`
 	// Away has the bins that will be learnt when the values are back near the anchors.
 	Away []int `json:"away,omitempty"`
-}
-
-// ceasing is the evidence that what was lately common has stopped. An alarm outlasts its fault, and a person who ends it
-// after the repair must not make the fault usual.
-type ceasing struct{ cusum }
-
-// proves waits for every node's next Counts, since only one may have the camera concerned.
-func (c *ceasing) proves(age time.Duration, lately, seen rate) bool {
-	proven := c.add(age, 2*CountEvery, bet(lately.share(), 1.0/10, seen))
-	if proven {
-		*c = ceasing{}
-	}
-	return proven
 }
 
 func (b *band) ready() bool { return len(b.Seen) > 0 }
@@ -96,17 +84,19 @@ func (b *band) ends() (lowest, highest int) {
 	return lowest, highest
 }
 
-func (b *band) unusualRate(h Histogram) rate {
-	low, high := b.unusual(h, ordinary)
-	return rate{low + high, h.total()}
-}
-
-func (b *band) add(age time.Duration, alarmed bool, h Histogram) {
+func (b *band) add(age time.Duration, h Histogram) {
 	if len(h) == 0 {
 		return
 	}
-	if alarmed && b.Ceased.proves(age, b.unusualRate(b.Recent), b.unusualRate(h)) {
-		b.Recent = nil
+	for bin, t := range b.Trials {
+		over, repaired := t.add(age, h.near(bin, creep))
+		if over {
+			delete(b.Trials, bin)
+		}
+		if repaired {
+			delete(b.Seen, bin)
+			b.Anchors = slices.DeleteFunc(b.Anchors, func(anchor int) bool { return anchor == bin })
+		}
 	}
 	b.Lesson.add(h)
 	b.Recent.add(h)
@@ -175,9 +165,16 @@ func (b *band) anchor(age time.Duration, bins []int) {
 	b.Anchors = union(b.Anchors, bins)
 }
 
-// accept makes the latest values usual too.
+// accept makes the latest values usual too, on trial.
 func (b *band) accept(age time.Duration, trim float64) {
-	if b.ready() {
-		b.anchor(age, b.Recent.common(trim))
+	if !b.ready() {
+		return
 	}
+	bins := b.Recent.common(trim)
+	for _, bin := range bins {
+		if _, seen := b.Seen[bin]; !seen {
+			*entry(&b.Trials, bin) = *trialOfNews(b.Recent.near(bin, creep))
+		}
+	}
+	b.anchor(age, bins)
 }

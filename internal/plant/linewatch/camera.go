@@ -46,7 +46,9 @@ type camera struct {
 	Repeats       float64       `json:"repeats,omitempty"`
 	RepeatsSeen   time.Duration `json:"repeats_seen,omitempty"`
 	RecentRepeats rate          `json:"recent_repeats,omitzero"`
-	RepeatsCeased ceasing       `json:"repeats_ceased,omitzero"`
+	// FormerRepeats comes back if the trial of an acceptance shows a repair.
+	FormerRepeats float64 `json:"former_repeats,omitempty"`
+	RepeatsTrial  *trial  `json:"repeats_trial,omitempty"`
 
 	Blank  [len(Floors{})]cusum `json:"blank"`
 	Frozen cusum                `json:"frozen"`
@@ -61,8 +63,12 @@ func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found
 	if c.ready() {
 		c.test(age, counts, frames, found)
 	}
-	if alarmed && c.RepeatsCeased.proves(age, c.RecentRepeats, rate{counts.Repeats, frames}) {
-		c.RecentRepeats = rate{}
+	over, repaired := c.RepeatsTrial.add(age, rate{counts.Repeats, frames})
+	if over {
+		c.RepeatsTrial = nil
+	}
+	if repaired {
+		c.Repeats = c.FormerRepeats
 	}
 	kept := min(1, recentValues/max(1, c.RecentRepeats.Chances))
 	c.RecentRepeats = rate{kept*c.RecentRepeats.Events + counts.Repeats, kept*c.RecentRepeats.Chances + frames}
@@ -74,8 +80,8 @@ func (c *camera) add(age time.Duration, counts *FrameCounts, alarmed bool, found
 	}
 	for f := range c.Bands {
 		b := &c.Bands[f]
-		b.add(age, alarmed, counts.Passed[f])
-		b.add(age, alarmed, counts.Rejected[f])
+		b.add(age, counts.Passed[f])
+		b.add(age, counts.Rejected[f])
 		b.learn(age, alarmed, b.anchored)
 	}
 }
@@ -132,6 +138,10 @@ func (c *camera) accept(age time.Duration) {
 		c.Bands[f].accept(age, trim)
 	}
 	if c.Frozen.Level >= 1 {
+		if c.RepeatsTrial == nil {
+			c.FormerRepeats = c.Repeats
+		}
+		c.RepeatsTrial = trialOfNews(c.RecentRepeats)
 		c.Repeats = max(c.Repeats, c.RecentRepeats.generous())
 	}
 }

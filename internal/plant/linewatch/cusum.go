@@ -34,6 +34,9 @@ func (r rate) plus(other rate) rate {
 
 func (r rate) share() float64 { return r.Events / max(1, r.Chances) }
 
+// likely is near the share, and never zero.
+func (r rate) likely() float64 { return (r.Events + 0.5) / (r.Chances + 1) }
+
 // least and most allow for the luck in a short history.
 func (r rate) least() float64 { return max(0, r.Events-2*math.Sqrt(r.Events)) / (r.Chances + 1) }
 func (r rate) most() float64  { return (r.Events + 1 + 2*math.Sqrt(r.Events+1)) / (r.Chances + 1) }
@@ -53,6 +56,20 @@ type rateTest struct {
 	Suspect rate `json:"suspect,omitzero"`
 	// Learnt is the track's age when Usual last changed.
 	Learnt time.Duration `json:"learnt,omitempty"`
+	// Former is usual again if the trial of an acceptance shows a repair.
+	Former rate   `json:"former,omitzero"`
+	Trial  *trial `json:"trial,omitempty"`
+}
+
+// try takes parts that were judged after the last acceptance.
+func (t *rateTest) try(age time.Duration, seen rate) {
+	over, repaired := t.Trial.add(age, seen)
+	if over {
+		t.Trial = nil
+	}
+	if repaired {
+		t.Usual = t.Former
+	}
 }
 
 func (t *rateTest) add(age, delay time.Duration, seen rate, evidence float64) (rings bool) {
@@ -65,10 +82,13 @@ func (t *rateTest) add(age, delay time.Duration, seen rate, evidence float64) (r
 	return rings
 }
 
-// reset drops the evidence. If it is accepted, a rate that has plainly moved becomes the usual one.
+// reset drops the evidence. If it is accepted, a rate that has plainly moved becomes the usual one, on trial.
 func (t *rateTest) reset(accepted bool) {
 	if accepted && t.Level >= 0.5 {
-		t.Usual = t.Suspect
+		if t.Trial == nil {
+			t.Former = t.Usual
+		}
+		t.Usual, t.Trial = t.Suspect, &trial{Accepted: t.Suspect.likely(), Repaired: t.Former.likely()}
 	}
 	t.cusum, t.Suspect = cusum{}, rate{}
 }

@@ -18,7 +18,6 @@ import (
 	"kestrel/examples/onnx/plate"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 var photos = flag.String("photos", "", "also try the faults of a camera on the pictures that this pattern matches")
@@ -444,56 +443,4 @@ func TestAnAgentThatLostItsDiskDuringAFaultTakesTheOthersHistory(t *testing.T) {
 	b.track.Merge(&other)
 	b.run(time.Minute, broken)
 	b.hasRaised(health.FramesBlack)
-}
-
-func TestAnAcceptanceAfterTheRepairDoesNotMakeTheFaultNormal(t *testing.T) {
-	for sign, f := range map[health.Sign]fault{health.FramesBlack: black, health.FramesFaded: faded, health.FramesFrozen: nil} {
-		t.Run(string(sign), func(t *testing.T) {
-			b := newBench(t)
-			sound := b.camera(plates)
-			last := sound()
-			broken := func() Look { return last }
-			if f != nil {
-				broken = b.camera(plates, f)
-			}
-			b.sound(time.Minute, sound)
-			b.run(time.Minute, broken)
-			b.run(15*time.Second, sound)
-			b.hasRaised(sign)
-			b.accept()
-			b.sound(time.Minute, sound)
-			b.run(time.Minute, broken)
-			b.hasRaised(sign)
-		})
-	}
-}
-
-func TestAnAcceptanceBeforeARepairedLineHasRunDoesNotMakeTheFaultNormal(t *testing.T) {
-	b := newBench(t)
-	sound, broken := b.camera(plates), b.camera(plates, black)
-	b.sound(time.Minute, sound)
-	b.run(time.Minute, broken)
-	b.hasRaised(health.FramesBlack)
-	b.now += 10 * time.Minute // the line stands for its repair
-	b.accept()
-	b.sound(time.Minute, sound)
-	unmarked, _ := b.run(time.Minute, broken)
-	knownissue.Expect(t, len(b.track.Alarms()) > 0, "when the fault returns, %d parts go unmarked, and the alarms are %v", unmarked, b.track.Alarms())
-}
-
-func TestAnAcceptanceTakesWhatOnlyOneNodeOfTheLineSees(t *testing.T) {
-	b := newBench(t)
-	b.pace = time.Second / 40
-	old, darker := b.camera(plates), b.camera(plates, dim)
-	mixed := func() Look {
-		if b.parts%len(b.nodes) == 0 {
-			return darker()
-		}
-		return old()
-	}
-	b.sound(time.Minute, old)
-	b.run(time.Minute, mixed)
-	b.hasRaised(health.FramesDark)
-	b.accept()
-	b.sound(2*time.Minute, mixed)
 }

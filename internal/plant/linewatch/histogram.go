@@ -45,6 +45,15 @@ func (h Histogram) total() (sum float64) {
 	return sum
 }
 
+// near returns the rate of the values that lie at most so many bins from one.
+func (h Histogram) near(bin, bins int) rate {
+	r := rate{Chances: h.total()}
+	for other := bin - bins; other <= bin+bins; other++ {
+		r.Events += h[other]
+	}
+	return r
+}
+
 // shrink scales the counts down to a total, so that later ones weigh more.
 func (h Histogram) shrink(total float64) {
 	factor := total / h.total()

@@ -26,32 +26,37 @@ type Label struct {
 // labelled is the defective share of one kind of labelled part.
 type labelled struct {
 	rateTest
-	// waiting has the labels since the agent's clock showed began.
-	waiting rate
-	began   time.Duration
-	runs    []time.Time
+	// waiting has the labels since the agent's clock showed began, and later those of them on parts judged after the last acceptance.
+	waiting, later rate
+	began          time.Duration
+	runs           []time.Time
 }
 
 // take counts only one defect of a run, whose parts are judged within the given time.
-func (l *labelled) take(now time.Duration, label Label, run time.Duration) {
+func (l *labelled) take(now time.Duration, label Label, run time.Duration, accepted time.Time) {
 	if l.waiting.Chances == 0 {
 		l.began = now
 	}
+	seen := rate{Chances: 1}
 	if label.Defective {
 		if slices.ContainsFunc(l.runs, func(judged time.Time) bool { return judged.Sub(label.Judged).Abs() < run }) {
 			return
 		}
 		l.runs = append(l.runs[max(0, len(l.runs)+1-keptRuns):], label.Judged)
-		l.waiting.Events++
+		seen.Events++
 	}
-	l.waiting.Chances++
+	l.waiting = l.waiting.plus(seen)
+	if label.Judged.After(accepted) {
+		l.later = l.later.plus(seen)
+	}
 }
 
-func (l *labelled) due(now, every time.Duration) (seen rate, due bool) {
+func (l *labelled) due(age, now, every time.Duration) (seen rate, due bool) {
 	if l.waiting.Chances == 0 || now-l.began < every {
 		return rate{}, false
 	}
-	seen, l.waiting = l.waiting, rate{}
+	l.try(age, l.later)
+	seen, l.waiting, l.later = l.waiting, rate{}, rate{}
 	return seen, true
 }
 
@@ -59,21 +64,21 @@ func (l *labelled) due(now, every time.Duration) (seen rate, due bool) {
 func (t *Track) Label(now time.Duration, l Label) {
 	run := time.Duration(runLength * float64(t.Age) / max(1, t.Parts))
 	if l.Rejected {
-		t.Confirmed.take(now, l, run)
+		t.Confirmed.take(now, l, run, t.Accepted)
 	} else {
-		t.Audits.take(now, l, run)
+		t.Audits.take(now, l, run, t.Accepted)
 	}
 }
 
 // WeighLabels is to be called every few seconds, since labels come while a line stands still too.
 func (t *Track) WeighLabels(now time.Duration, wall time.Time) {
 	var found findings
-	if seen, due := t.Audits.due(now, auditsEvery); due {
+	if seen, due := t.Audits.due(t.Age, now, auditsEvery); due {
 		// When defects surge, more of them escape at the same recall. More are then rejected too.
 		surge := max(1, t.RecentRejects.share()/t.Surge.Usual.most())
 		found.note(health.RecallFell, t.Audits.add(t.Age, 0, seen, bet(2*surge*t.Audits.Usual.most(), further, seen)))
 	}
-	if seen, due := t.Confirmed.due(now, confirmedEvery); due {
+	if seen, due := t.Confirmed.due(t.Age, now, confirmedEvery); due {
 		found.note(health.DefectsFell, t.Confirmed.add(t.Age, 0, seen, min(confirmedStep, fallEvidence(t.Confirmed.Usual, seen))))
 	}
 	sign := t.OnLabels.Sign

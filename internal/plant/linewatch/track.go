@@ -69,6 +69,7 @@ func (t *Track) Add(now time.Duration, wall time.Time, c Counts) {
 		seen = seen.plus(rate{counts.Rejects, counts.Parts})
 		shown = shown || t.Versions[name].shows(t.OnParts.Sign)
 	}
+	t.Surge.try(t.Age, seen)
 	found.note(health.RejectsSurged, t.Surge.add(t.Age, settle, seen, surgeEvidence(t.Surge.Usual, seen)))
 	shown = shown || t.OnParts.Sign == health.RejectsSurged && t.Surge.Level >= 1
 	for input, counts := range c.Frames {

@@ -42,7 +42,7 @@ func (v *version) add(age time.Duration, counts *VerdictCounts, alarmed bool, fo
 	for way, unusual := range [...]float64{low, high} {
 		found.note(health.ScoresShifted, v.Shifts[way].add(age, settle, (unusual-scoreSlack*counts.Scores.total())/scoreProof))
 	}
-	v.Scores.add(age, alarmed, counts.Scores)
+	v.Scores.add(age, counts.Scores)
 	v.Scores.learn(age, alarmed, v.Scores.adjoining)
 
 	v.stretch = v.stretch.plus(rate{counts.Rejects, counts.Parts})
@@ -50,6 +50,7 @@ func (v *version) add(age time.Duration, counts *VerdictCounts, alarmed bool, fo
 		return
 	}
 	seen := rate{min(1, v.stretch.Events), v.stretch.Chances}
+	v.Rejects.try(age, seen)
 	found.note(health.RejectsFell, v.Rejects.add(age, settle, seen, fallEvidence(v.Rejects.Usual, seen)))
 	v.stretch, v.stretchBegan = rate{}, age
 }
