@@ -202,7 +202,7 @@ func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq u
 	var candidate *plan.Candidate
 	counts := map[fleet.LineID]health.Counts{}
 	for i, line := range memory.Plan.Lines {
-		usual := health.Node{Epoch: memory.Epoch(), State: health.Current, Serving: line.Good[0].Version, Holds: report.Agent.Holds}
+		usual := health.Node{Holds: report.Agent.Holds, Default: health.Track{Epoch: memory.Epoch(), State: health.Current, Serving: line.Good[0].Version}}
 		if c := line.Candidate; c != nil {
 			if usual.Second = c.Version; !c.Shadow {
 				usual.Serving, usual.Second = usual.Second, usual.Serving

@@ -28,7 +28,7 @@ func TestSilenceLimit(t *testing.T) {
 func node(change func(*Node)) Node {
 	n := Node{Node: fleet.Node{ID: "p/l/n"}, Intent: Intent{Epoch: 7, Version: "v1"}}
 	n.Contact = Contact{Heard: true, Age: time.Second, Limit: 20 * time.Second}
-	n.Report = health.Node{ID: n.ID, Epoch: 7, Serving: "v1", State: health.Current}
+	n.Report = health.Node{ID: n.ID, Default: health.Track{Epoch: 7, Serving: "v1", State: health.Current}}
 	change(&n)
 	return n
 }
@@ -129,7 +129,7 @@ func TestBootsTellACloneFromARestart(t *testing.T) {
 
 func TestANodeConfirmsARollbackByItsOwnWordWhateverItsEpoch(t *testing.T) {
 	saying := func(epoch plan.Epoch, withdrawn ...plan.Version) *Node {
-		return &Node{Evidence: Evidence{Report: health.Node{ID: "p01/l01/n1", Epoch: epoch, Serving: "v1", Withdrawn: append([]plan.Version{}, withdrawn...)}}}
+		return &Node{Evidence: Evidence{Report: health.Node{ID: "p01/l01/n1", Withdrawn: append([]plan.Version{}, withdrawn...), Default: health.Track{Epoch: epoch, Serving: "v1"}}}}
 	}
 	if saying(9000).Left("v2", 8) {
 		t.Error("a plan of another history, with a higher epoch, has confirmed the rollback")

@@ -193,10 +193,11 @@ func (l *Line) impairments() (all []api.Warning) {
 	for _, t := range l.Loaded() {
 		for i := range t.Nodes {
 			n := &t.Nodes[i]
-			kind := n.Report.Impairment.Known()
-			if kind != "" && n.Known() && !slices.ContainsFunc(all, func(w api.Warning) bool { return w.Kind == string(kind) }) {
-				reason := Under(t.Model, fmt.Sprintf("at %s, %s", n.ID, kind.Words()))
-				all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(l.ID), Reason: reason}, Kind: string(kind)})
+			for _, kind := range n.Report.Impairments {
+				if kind.Known() && n.Known() && !slices.ContainsFunc(all, func(w api.Warning) bool { return w.Kind == string(kind) }) {
+					reason := Under(t.Model, fmt.Sprintf("at %s, %s", n.ID, kind.Words()))
+					all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(l.ID), Reason: reason}, Kind: string(kind)})
+				}
 			}
 		}
 	}

@@ -51,7 +51,7 @@ func received(t *rapid.T, sent Report) []Node {
 func TestGroupWithUnevenListsYieldsOnlyWholeReports(t *testing.T) {
 	r := Report{Groups: []Group{{IDs: []fleet.NodeID{"p01/l01/n1", "p01/l01/n2"}, Boots: []uint64{7}, Seqs: []uint64{1, 2}, LoadMillis: []int64{3, 4}}}}
 	got := slices.Collect(r.AllNodes())
-	if want := []Node{{ID: "p01/l01/n1", Boot: 7, Seq: 1, LoadMillis: 3}}; !reflect.DeepEqual(got, want) {
+	if want := []Node{{ID: "p01/l01/n1", Boot: 7, Seq: 1, Default: Track{LoadMillis: 3}}}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, want %+v", got, want)
 	}
 }

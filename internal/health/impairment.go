@@ -21,10 +21,5 @@ var impairmentWords = map[Impairment]string{
 // Words can follow a line's name and a colon. It is "" for an unknown code.
 func (i Impairment) Words() string { return impairmentWords[i] }
 
-// Known returns the code if it is one of these, and so may leave a plant, or else "".
-func (i Impairment) Known() Impairment {
-	if i.Words() == "" {
-		return ""
-	}
-	return i
-}
+// Known reports whether the code is one of these, and so may leave a plant.
+func (i Impairment) Known() bool { return i.Words() != "" }

@@ -93,7 +93,7 @@ type Fetch struct {
 	Trouble Cause `json:"trouble,omitempty"`
 }
 
-// Node is a node's state at one moment. The fields that Track has too are those of the default model name.
+// Node is a node's state at one moment.
 type Node struct {
 	ID fleet.NodeID `json:"id"`
 	// Boot is random for each start of the node. Seq orders its reports within that boot.
@@ -102,30 +102,10 @@ type Node struct {
 	// Beacon dates this report.
 	Beacon Beacon `json:"beacon,omitempty"`
 	// Counted dates the plant's tallies: they include all that the node had judged when it got this beacon.
-	Counted Beacon     `json:"counted,omitempty"`
-	Epoch   plan.Epoch `json:"epoch"`
-	// Serving is the version that stamps the node's verdicts, and is empty while the node answers 503.
-	Serving plan.Version `json:"serving,omitempty"`
-	// Since says as which release it serves that, and Invited that HQ's word named that release. Release 3 says neither.
-	Since   plan.Epoch `json:"since,omitempty"`
-	Invited bool       `json:"invited,omitempty"`
-	// Second is the version that gives the second opinion.
-	Second plan.Version `json:"second,omitempty"`
-	State  State        `json:"state"`
-	// Cause says why the node is not Current, and About names the version that it concerns.
-	Cause Cause          `json:"cause,omitempty"`
-	About plan.Version   `json:"about,omitempty"`
+	Counted Beacon `json:"counted,omitempty"`
+	Default
 	Holds []plan.Version `json:"holds,omitempty"`
 	Fetch Fetch          `json:"fetch,omitzero"`
-	// Parts says what has lately become of the parts that cameras sent to the node.
-	Parts      Parts      `json:"parts,omitempty"`
-	Impairment Impairment `json:"impairment,omitempty"`
-	// Failing is a version that keeps failing on some parts, which the previous good version then judges.
-	Failing plan.Version `json:"failing,omitempty"`
-	// FailedOn is the version that the node needs next, if that has failed there. Cause may name a passing wait, or the next try.
-	FailedOn plan.Version `json:"failed_on,omitempty"`
-	// LoadMillis is how long the serving version took to load.
-	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Cloned is set by an agent that has heard another machine under this name while this boot was running.
 	Cloned bool `json:"cloned,omitempty"`
 	// Unsaved is the epoch of a plan that the node obeys from memory, because its disk takes no write.
@@ -138,8 +118,6 @@ type Node struct {
 	Build    Build      `json:"build,omitempty"`
 	Runners  Runners    `json:"runners,omitempty"`
 	JPEG     JPEG       `json:"jpeg,omitempty"`
-	Idle     bool       `json:"idle,omitempty"`
-	NoSlot   bool       `json:"no_slot,omitempty"`
 	// Tracks has, by name, the further model names that the node has loaded or is asked for. All others are parked.
 	Tracks []Track `json:"tracks,omitempty"`
 	// ServesNames says that the node and its agent know of model names, as release 3 does not.

@@ -8,28 +8,39 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Track is a node's state under one model name. Node explains the fields that it has too.
+// Track is a node's state under one model name.
 type Track struct {
 	Model fleet.ModelName `json:"model,omitempty"`
 	// Epoch is its own, since each track puts a plan in force by itself.
-	Epoch      plan.Epoch   `json:"epoch"`
-	Serving    plan.Version `json:"serving,omitempty"`
-	Since      plan.Epoch   `json:"since,omitempty"`
-	Invited    bool         `json:"invited,omitempty"`
-	Second     plan.Version `json:"second,omitempty"`
-	State      State        `json:"state"`
-	Cause      Cause        `json:"cause,omitempty"`
-	About      plan.Version `json:"about,omitempty"`
-	Parts      Parts        `json:"parts,omitempty"`
-	Impairment Impairment   `json:"impairment,omitempty"`
-	Failing    plan.Version `json:"failing,omitempty"`
-	FailedOn   plan.Version `json:"failed_on,omitempty"`
-	LoadMillis int64        `json:"load_ms,omitempty"`
+	Epoch plan.Epoch `json:"epoch"`
+	// Serving is the version that stamps the node's verdicts, and is empty while the node answers 503.
+	Serving plan.Version `json:"serving,omitempty"`
+	// Since says as which release it serves that, and Invited that HQ's word named that release. Release 3 says neither.
+	Since   plan.Epoch `json:"since,omitempty"`
+	Invited bool       `json:"invited,omitempty"`
+	// Second is the version that gives the second opinion.
+	Second plan.Version `json:"second,omitempty"`
+	State  State        `json:"state"`
+	// Cause says why the node is not Current, and About names the version that it concerns.
+	Cause Cause        `json:"cause,omitempty"`
+	About plan.Version `json:"about,omitempty"`
+	// Parts says what has lately become of the parts that cameras sent to the node.
+	Parts       Parts        `json:"parts,omitempty"`
+	Impairments []Impairment `json:"impairments,omitempty"`
+	// Failing is a version that keeps failing on some parts, which the previous good version then judges.
+	Failing plan.Version `json:"failing,omitempty"`
+	// FailedOn is the version that the node needs next, if that has failed there. Cause may name a passing wait, or the next try.
+	FailedOn plan.Version `json:"failed_on,omitempty"`
+	// LoadMillis is how long the serving version took to load.
+	LoadMillis int64 `json:"load_ms,omitempty"`
 	// Idle says that the name is loaded but has had no part for health_max_age, on a line with several names.
 	Idle bool `json:"idle,omitempty"`
 	// NoSlot says that the name has no second opinion for want of a slot.
 	NoSlot bool `json:"no_slot,omitempty"`
 }
+
+// Default is the track of the default model name. A Node has its fields as its own, which is how release 3 reads them.
+type Default = Track
 
 // Parked reports whether the node has nothing of the name loaded, and has not been asked for it.
 func (t Track) Parked() bool { return t.Serving == "" && t.State == Current }
@@ -40,11 +51,9 @@ func (t Track) InUse() bool { return t.Serving != "" && !t.Idle }
 // Track returns the node's state under a model name.
 func (n *Node) Track(model fleet.ModelName) Track {
 	if model == "" {
-		return Track{
-			Serving: n.Serving, Since: n.Since, Invited: n.Invited, Second: n.Second, State: n.State, Cause: n.Cause, About: n.About,
-			Parts: n.Parts, Impairment: n.Impairment, Failing: n.Failing, FailedOn: n.FailedOn, LoadMillis: n.LoadMillis,
-			Epoch: n.Epoch, Idle: n.Idle, NoSlot: n.NoSlot,
-		}
+		t := n.Default
+		t.Model = "" // whatever the sender has put there
+		return t
 	}
 	if i := slices.IndexFunc(n.Tracks, func(t Track) bool { return t.Model == model }); i >= 0 {
 		return n.Tracks[i]
@@ -70,7 +79,7 @@ func (n *Node) Gravest() Track {
 // SetTrack replaces the node's state under a model name. Copies of the report are left alone.
 func (n *Node) SetTrack(t Track) {
 	if t.Model == "" {
-		n.flatten(t)
+		n.Default = t
 		return
 	}
 	tracks := slices.DeleteFunc(slices.Clone(n.Tracks), func(old Track) bool { return old.Model == t.Model })
@@ -83,8 +92,8 @@ func (n *Node) SetTrack(t Track) {
 // For returns the report of a node that has only the one model name, and has it as the default.
 func (n *Node) For(model fleet.ModelName) Node {
 	only := *n
-	only.flatten(n.Track(model))
-	only.Tracks = nil
+	only.Default = n.Track(model)
+	only.Model, only.Tracks = "", nil
 	return only
 }
 
@@ -96,10 +105,4 @@ func (n *Node) Serves(v plan.Version) bool {
 // ServesAny reports whether the node gives verdicts under some name.
 func (n *Node) ServesAny() bool {
 	return n.Serving != "" || slices.ContainsFunc(n.Tracks, func(t Track) bool { return t.Serving != "" })
-}
-
-func (n *Node) flatten(t Track) {
-	n.Serving, n.Since, n.Invited, n.Second, n.State, n.Cause, n.About = t.Serving, t.Since, t.Invited, t.Second, t.State, t.Cause, t.About
-	n.Parts, n.Impairment, n.Failing, n.FailedOn, n.LoadMillis = t.Parts, t.Impairment, t.Failing, t.FailedOn, t.LoadMillis
-	n.Epoch, n.Idle, n.NoSlot = t.Epoch, t.Idle, t.NoSlot
 }

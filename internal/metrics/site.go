@@ -39,7 +39,7 @@ func (o Out) Site(s api.SiteStatus) {
 // Warnings adds what site agents say of their records and labels, and nodes of their verdicts. An agent has its own, and HQ's leader has all.
 func (o Out) Warnings(all []api.Warning) {
 	for _, w := range all {
-		if health.Impairment(w.Kind).Known() != "" {
+		if health.Impairment(w.Kind).Known() {
 			o.Gauge("kestrel_line_impaired", "1 for each thing that is wrong with many of a line's verdicts.", 1,
 				"plant", string(fleet.LineID(w.Scope).Plant()), "line", string(w.Scope), "kind", w.Kind)
 			continue

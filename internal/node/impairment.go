@@ -43,27 +43,31 @@ func (i *impairments) add(now time.Duration, late, doubtful bool) {
 	i.doubtful.add(doubtful)
 }
 
-func (i *impairments) worst(now time.Duration) health.Impairment {
-	switch {
-	case now-i.last > sharesLast:
-	case i.doubtful.high:
-		return health.DoubtfulFrames
-	case i.late.high:
-		return health.LateVerdicts
+func (i *impairments) standing(now time.Duration) (all []health.Impairment) {
+	if now-i.last > sharesLast {
+		return nil
 	}
-	return ""
+	if i.doubtful.high {
+		all = append(all, health.DoubtfulFrames)
+	}
+	if i.late.high {
+		all = append(all, health.LateVerdicts)
+	}
+	return all
 }
 
 // addImpairments needs n.mu.
 func (n *node) addImpairments(now time.Duration, report *health.Node) {
 	for _, track := range report.AllTracks() {
-		track.Impairment = n.stream(track.Model).impairments.worst(now)
-		if s := n.slots[track.Serving]; s != nil && s.objected {
-			track.Impairment = health.DoubtfulModel
-		} else if s != nil && s.differs {
-			track.Impairment = health.MatesDisagree
+		track.Impairments = n.stream(track.Model).impairments.standing(now)
+		s := n.slots[track.Serving]
+		if s != nil && s.objected {
+			track.Impairments = append(track.Impairments, health.DoubtfulModel)
 		}
-		if track.Impairment != "" {
+		if s != nil && s.differs {
+			track.Impairments = append(track.Impairments, health.MatesDisagree)
+		}
+		if len(track.Impairments) > 0 {
 			report.SetTrack(track)
 		}
 	}

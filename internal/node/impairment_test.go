@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestOnlyManyLatePartsAreReportedAndOnlyWhileTheyLast(t *testing.T) {
@@ -25,11 +24,11 @@ func TestOnlyManyLatePartsAreReportedAndOnlyWhileTheyLast(t *testing.T) {
 			now += 50 * time.Millisecond
 			i.add(now, (part+1)%c.lateEvery == 0, false)
 		}
-		if got := i.worst(now); got != c.want {
+		if got := i.standing(now); fmt.Sprint(got) != fmt.Sprintf("[%s]", c.want) {
 			t.Errorf("after %+v: %q", c, got)
 		}
 	}
-	if got := i.worst(now + 2*sharesLast); got != "" {
+	if got := i.standing(now + 2*sharesLast); got != nil {
 		t.Errorf("a line at rest: %q", got)
 	}
 }
@@ -42,7 +41,7 @@ func TestMatesThatDisagreeHideNoOtherImpairment(t *testing.T) {
 				n.stream("").impairments.add(0, other == health.LateVerdicts, other == health.DoubtfulFrames)
 			}
 			reports := func(kind health.Impairment) bool {
-				report := health.Node{Serving: "v1"}
+				report := health.Node{Default: health.Track{Serving: "v1"}}
 				n.addImpairments(0, &report)
 				return strings.Contains(fmt.Sprint(report), string(kind))
 			}
@@ -51,7 +50,9 @@ func TestMatesThatDisagreeHideNoOtherImpairment(t *testing.T) {
 			if !alone || !reports(health.MatesDisagree) {
 				t.Fatalf("the node does not report %s, and then that its mate disagrees", other)
 			}
-			knownissue.Expect(t, reports(other), "%s is reported too: %v", other, reports(other))
+			if !reports(other) {
+				t.Errorf("%s is no longer reported", other)
+			}
 		})
 	}
 }

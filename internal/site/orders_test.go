@@ -22,7 +22,7 @@ func TestAPlantsRollbackNamesALineWhoseFallbackHasFailed(t *testing.T) {
 	now := clock.Now()
 	s := &site{plan: p, rules: relay.New(now, 1, 2, 1, relay.Memory{})}
 	s.rules.Take(now, p, &plan.Signed{})
-	s.rules.Hear(now, poll.Poll{Statement: poll.Statement{Epoch: 5, Report: health.Node{ID: node, Boot: 1, Epoch: 5, Serving: "v2", FailedOn: "v1"}}})
+	s.rules.Hear(now, poll.Poll{Statement: poll.Statement{Epoch: 5, Report: health.Node{ID: node, Boot: 1, Default: health.Track{Epoch: 5, Serving: "v2", FailedOn: "v1"}}}})
 	if rows := s.rules.Account(now); len(rows) != 1 || !rows[0].FailsOn("v1") {
 		t.Fatalf("the agent does not know of the failure: %+v", rows)
 	}

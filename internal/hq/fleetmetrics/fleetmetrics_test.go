@@ -55,7 +55,7 @@ func largeFleet(t testing.TB) (*rollout.State, *tracker.Tracker) {
 		counts := map[fleet.LineID]health.Counts{}
 		for _, line := range p.Lines {
 			for _, n := range line.Nodes {
-				a.Report.Nodes = append(a.Report.Nodes, health.Node{ID: n.ID, Beacon: beacon, Epoch: s.Epoch, Serving: "v2", State: health.Current})
+				a.Report.Nodes = append(a.Report.Nodes, health.Node{ID: n.ID, Beacon: beacon, Default: health.Track{Epoch: s.Epoch, Serving: "v2", State: health.Current}})
 			}
 			counts[line.ID] = health.Counts{Neither: health.Cell{Judged: 100}}
 		}

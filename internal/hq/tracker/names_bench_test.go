@@ -92,7 +92,7 @@ func BenchmarkNames(b *testing.B) {
 		beacon := t.Exchange(s, arrival, now).Beacon
 		arrival.Report.Agent.Beacon = beacon
 		for _, line := range p.Lines {
-			n := health.Node{Beacon: beacon, Counted: beacon, Epoch: s.Epoch, State: health.Current}
+			n := health.Node{Beacon: beacon, Counted: beacon, Default: health.Track{Epoch: s.Epoch, State: health.Current}}
 			for _, model := range line.Models[:namesInUse] {
 				n.SetTrack(health.Track{Model: model, Epoch: s.Epoch, Serving: plan.Version(model + "-v1"), Since: 1, State: health.Current})
 			}

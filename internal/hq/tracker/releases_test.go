@@ -42,7 +42,7 @@ func (h *shop) promotesUnheard(versions ...plan.Version) {
 
 // invited is the report of a node that serves the release of the version's latest rollout on HQ's word.
 func (h *shop) invited(v plan.Version) health.Node {
-	return health.Node{Epoch: h.s.Epoch, Serving: v, Since: h.s.Rollouts[v].Since, Invited: true}
+	return health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: v, Since: h.s.Rollouts[v].Since, Invited: true}}
 }
 
 func (h *shop) wantWord(want string, withheld health.Cause) {
@@ -58,11 +58,11 @@ func TestALineTakesOnlyWhatANodeServesOnHQsWord(t *testing.T) {
 	h.promotesUnheard("v2", "v3")
 	lastResort := h.invited("v3")
 	lastResort.Invited = false
-	h.reports(lastResort, health.Node{Epoch: h.s.Epoch, Serving: "v3", State: health.Pending})
+	h.reports(lastResort, health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v3", State: health.Pending}})
 	h.wantGood("[v1]")
 	h.reports(lastResort, h.invited("v2"))
 	h.wantGood("[v2 v1]")
-	h.reports(lastResort, health.Node{Epoch: h.s.Epoch, Serving: "v3", State: health.Current}) // of release 3
+	h.reports(lastResort, health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v3", State: health.Current}}) // of release 3
 	h.wantGood("[v3 v2 v1]")
 	if due := h.tracker.releasesDue(h.s, h.now); len(due) > 0 {
 		t.Errorf("%+v is still due, and would hold up every wave", due)
@@ -72,7 +72,7 @@ func TestALineTakesOnlyWhatANodeServesOnHQsWord(t *testing.T) {
 func TestAFreezeHoldsAPlantThatHasAMissedVersionsFilesAndHasYetToServeIt(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2")
-	ready := health.Node{Epoch: h.s.Epoch, Serving: "v1", Since: 1, Holds: []plan.Version{"v1", "v2"}}
+	ready := health.Node{Holds: []plan.Version{"v1", "v2"}, Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", Since: 1}}
 	h.reports(ready, ready)
 	h.wantWord("[v1 v2]", "")
 	h.do(rollout.Freeze{})
@@ -83,7 +83,7 @@ func TestInAFreezeALineFollowsOnlyANodeThatHQInvited(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2")
 	h.do(rollout.Freeze{})
-	behind, ahead := health.Node{Serving: "v1", Since: 1}, h.invited("v2")
+	behind, ahead := health.Node{Default: health.Track{Serving: "v1", Since: 1}}, h.invited("v2")
 	h.reports(behind, ahead)
 	h.wantWord("[v2]", "")
 	ahead.Invited = false // it has a new disk
@@ -96,7 +96,7 @@ func TestALineThatNeverLeftTheOlderVersionBeginsNoWayBackInAFreeze(t *testing.T)
 	h.promotesUnheard("v2")
 	h.starts("v1")
 	h.do(rollout.Freeze{})
-	stayed := health.Node{Epoch: h.s.Epoch, Serving: "v1", Since: 1, Invited: true}
+	stayed := health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", Since: 1, Invited: true}}
 	h.reports(stayed, stayed)
 	h.wantWord("[]", health.WaitingForUnfreeze)
 }
@@ -144,7 +144,7 @@ func TestALineIsStuckWhereItsHeadFails(t *testing.T) {
 	if stuck := h.tracker.Stuck(h.s, "v2", h.now); len(stuck) != 0 {
 		t.Errorf("with v1 to fall back to, the stuck lines are %v", stuck)
 	}
-	waiting := health.Node{Serving: "v1", State: health.Pending, Cause: health.NoCopy, FailedOn: "v2"}
+	waiting := health.Node{Default: health.Track{Serving: "v1", State: health.Pending, Cause: health.NoCopy, FailedOn: "v2"}}
 	h.reports(waiting, waiting)
 	if stuck := h.tracker.Stuck(h.s, "v1", h.now); len(stuck) != 1 {
 		t.Errorf("the stuck lines are %v", stuck)
@@ -153,9 +153,9 @@ func TestALineIsStuckWhereItsHeadFails(t *testing.T) {
 
 func TestALineOfRelease3IsConvertedByWhatItsNodesRun(t *testing.T) {
 	for want, nodes := range map[string][]health.Node{
-		"[v3 v2 v1]": {{Serving: "v1"}, {Serving: "v3"}},
-		"[v2 v1]":    {{Serving: "v4", Second: "v2", Holds: []plan.Version{"v2", "v3"}}, {Serving: "v1"}},
-		"[v1]":       {{Serving: "v1"}, {}},
+		"[v3 v2 v1]": {{Default: health.Track{Serving: "v1"}}, {Default: health.Track{Serving: "v3"}}},
+		"[v2 v1]":    {{Default: health.Track{Serving: "v4", Second: "v2"}, Holds: []plan.Version{"v2", "v3"}}, {Default: health.Track{Serving: "v1"}}},
+		"[v1]":       {{Default: health.Track{Serving: "v1"}}, {}},
 	} {
 		h := shopOnV1(t)
 		for _, v := range []plan.Version{"v2", "v3"} {
@@ -178,12 +178,12 @@ func TestALineOfRelease3IsConvertedByWhatItsNodesRun(t *testing.T) {
 func TestANodeThatRefusesAnEarlierRollbackConfirmsALaterOne(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2", "v3")
-	refusing := health.Node{Epoch: h.s.Epoch, Serving: "v1", Holds: []plan.Version{"v1"}, Cause: health.LineMinimum, About: "v1"}
+	refusing := health.Node{Holds: []plan.Version{"v1"}, Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", Cause: health.LineMinimum, About: "v1"}}
 	h.do(rollout.Rollback{Version: "v1"})
 	h.do(rollout.Rollback{Version: "v3"})
 	refusing.Withdrawn = []plan.Version{"v1", "v3"}
 	for range 2 {
-		h.reports(refusing, health.Node{Epoch: h.s.Epoch, Serving: "v2"})
+		h.reports(refusing, health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v2"}})
 	}
 	r, err := h.tracker.Rollback(h.s, "v3", h.now)
 	if err != nil {
@@ -200,7 +200,7 @@ func TestStatusNamesTheNodesOfRelease3ThatIgnoreAHold(t *testing.T) {
 	r := h.s.Rollouts["v2"].Release
 	h.do(rollout.Take{Lines: map[fleet.LineID]plan.Epoch{"p01/l01": r.Since}})
 	h.do(rollout.HoldFleet{Release: r, Seq: h.s.Seq})
-	for want, report := range map[bool]health.Node{false: h.invited("v2"), true: {Epoch: h.s.Epoch, Serving: "v2"}} {
+	for want, report := range map[bool]health.Node{false: h.invited("v2"), true: {Default: health.Track{Epoch: h.s.Epoch, Serving: "v2"}}} {
 		h.reports(report)
 		hold := h.tracker.holds(h.s, nil, h.now)[0]
 		if strings.Contains(hold.Reason, "except on p01/l01/n1") != want || hold.NeedsPerson != want {

@@ -29,7 +29,7 @@ func TestAWaveThatWaitsBehindASilentNodeCallsAPerson(t *testing.T) {
 		h := tryingV2(t)
 		h.do(rollout.Excuse{Version: "v2", Scope: "p01/l01/n2"})
 		for start := h.now; h.now < start+time.Hour; {
-			h.reports(health.Node{Epoch: h.s.Epoch, Serving: "v1", State: health.Pending, Cause: cause, About: "v2"})
+			h.reports(health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", State: health.Pending, Cause: cause, About: "v2"}})
 		}
 		view, err := h.tracker.Rollout(h.s, "v2", h.now)
 		if err != nil || !strings.Contains(view.NeedsPerson, "p01/l01/n2 is silent: bring that back") {
@@ -42,7 +42,7 @@ func TestANodeThatIsFallingBackFromTheCandidateHoldsItsWave(t *testing.T) {
 	for state, holds := range map[health.State]bool{health.Current: false, health.Pending: true} {
 		h := tryingV2(t)
 		for range 5 {
-			h.reports(health.Node{Epoch: h.s.Epoch, Serving: "v2", State: health.Current}, health.Node{Epoch: h.s.Epoch, Serving: "v2", State: state})
+			h.reports(health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v2", State: health.Current}}, health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v2", State: state}})
 		}
 		view, err := h.tracker.Rollout(h.s, "v2", h.now)
 		if err != nil || strings.Contains(view.Reason, "p01/l01/n2") != holds {

@@ -30,7 +30,7 @@ func TestRollbackPreviewSortsLinesByWhatBecomesOfThem(t *testing.T) {
 	shadow.Candidate = &plan.Candidate{Release: plan.Release{Version: "v3"}, Shadow: true}
 	elsewhere := []fleet.NodeID{"a/shadow/n1", "a/later/n1", "c/l/n1"}
 	rowOf := func(line fleet.Line) account.Line {
-		heard := account.Evidence{Contact: account.Contact{Heard: true, Limit: time.Minute}, Report: health.Node{ID: line.Nodes[0].ID, State: health.Current}}
+		heard := account.Evidence{Contact: account.Contact{Heard: true, Limit: time.Minute}, Report: health.Node{ID: line.Nodes[0].ID, Default: health.Track{State: health.Current}}}
 		if !slices.Contains(elsewhere, line.Nodes[0].ID) {
 			heard.Report.Serving = "v3"
 		}

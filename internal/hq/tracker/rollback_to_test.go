@@ -17,7 +17,7 @@ func TestARefusalFromBeforeALineGotAnotherVersionEndsNoWait(t *testing.T) {
 	h.makes("shaft", "v1")
 	before := h.s.Epoch
 	refuses := func(v plan.Version) {
-		report := health.Node{Epoch: before, Serving: "v1", State: health.Refused, Cause: health.LineMinimum, About: v}
+		report := health.Node{Default: health.Track{Epoch: before, Serving: "v1", State: health.Refused, Cause: health.LineMinimum, About: v}}
 		h.reports(report, report)
 	}
 	want := func(when string, refused int) {

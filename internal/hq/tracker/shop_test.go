@@ -51,7 +51,7 @@ func (h *shop) makes(product string, initial plan.Version) {
 func (h *shop) serves(versions ...plan.Version) {
 	var nodes []health.Node
 	for _, v := range versions {
-		nodes = append(nodes, health.Node{Serving: v, Holds: []plan.Version{v}})
+		nodes = append(nodes, health.Node{Holds: []plan.Version{v}, Default: health.Track{Serving: v}})
 	}
 	h.reports(nodes...)
 }

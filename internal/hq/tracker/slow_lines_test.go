@@ -34,7 +34,7 @@ func TestPlanNamesTheLinesThatCouldNotRollBackInTime(t *testing.T) {
 	var report health.Report
 	for line := range file.Lines(fleet.Everything) {
 		for _, n := range line.Nodes {
-			report.Nodes = append(report.Nodes, health.Node{ID: n.ID, Serving: "v1", LoadMillis: map[bool]int64{true: 45_000, false: 160_000}[line.ID == "p01/quick"]})
+			report.Nodes = append(report.Nodes, health.Node{ID: n.ID, Default: health.Track{Serving: "v1", LoadMillis: map[bool]int64{true: 45_000, false: 160_000}[line.ID == "p01/quick"]}})
 		}
 	}
 	tracker := New([32]byte{}, 0)

@@ -64,7 +64,7 @@ func TestTheNewestReportWinsThroughEitherAgent(t *testing.T) {
 		{"another plant speaking for the node", "p02", 2, 2, beacons[3], false},
 	} {
 		mark := plan.Version(fmt.Sprint("mark", i))
-		s.send(c.plant, 1+i%2, health.Report{Nodes: []health.Node{{ID: "p01/l01/n1", Boot: c.boot, Seq: c.seq, Beacon: c.beacon, Serving: mark}}})
+		s.send(c.plant, 1+i%2, health.Report{Nodes: []health.Node{{ID: "p01/l01/n1", Boot: c.boot, Seq: c.seq, Beacon: c.beacon, Default: health.Track{Serving: mark}}}})
 		if shown := must[api.FleetView](t)(s.tracker.Status(s.state, "p01/l01/n1", s.now)).Nodes[0].Version; (shown == mark) != c.kept {
 			t.Errorf("%s: kept is %t", c.why, !c.kept)
 		}

@@ -73,7 +73,7 @@ func (h *works) report() {
 	arrival.Report.Agent = health.Agent{Beacon: beacon, Epoch: at.Epoch, Mark: at.Mark, Run: at.Run, Lacks: h.lacks}
 	for _, line := range p.Lines {
 		for _, listed := range line.Nodes {
-			n := health.Node{ID: listed.ID, Boot: 1, Seq: uint64(h.now), Beacon: beacon, Counted: beacon, Epoch: p.Epoch, State: health.Current}
+			n := health.Node{ID: listed.ID, Boot: 1, Seq: uint64(h.now), Beacon: beacon, Counted: beacon, Default: health.Track{Epoch: p.Epoch, State: health.Current}}
 			n.ServesNames = listed.ID != "p01/l02/n2"
 			n.Withdrawn = append([]plan.Version{}, p.Withdrawn...)
 			for _, track := range h.tracks[line.ID] {

@@ -95,8 +95,8 @@ func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Con
 	holds := slices.Sorted(maps.Keys(n.plan.Models))
 	for _, line := range n.lines {
 		report := health.Node{
-			Seq: uint64(n.plan.Epoch), Epoch: n.plan.Epoch,
-			State: health.Current, Holds: holds, Parts: health.PartsJudged, JPEG: health.JPEGReady, Build: health.Build(build.Version()), Runners: "onnx",
+			Seq: uint64(n.plan.Epoch), Holds: holds, JPEG: health.JPEGReady, Build: health.Build(build.Version()), Runners: "onnx",
+			Default: health.Track{Epoch: n.plan.Epoch, State: health.Current, Parts: health.PartsJudged},
 		}
 		report.Serving, report.Second = versionsOn(line)
 		hold := poll.MaxHold

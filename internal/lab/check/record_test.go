@@ -110,7 +110,7 @@ func (s *story) report(when, beaconAt float64, serving plan.Version, nodes ...fl
 	beacon := health.Beacon(at(beaconAt))
 	var exchange rpc.Exchange
 	for _, id := range nodes {
-		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{ID: id, Beacon: beacon, Counted: beacon, Serving: serving})
+		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{ID: id, Beacon: beacon, Counted: beacon, Default: health.Track{Serving: serving}})
 	}
 	down, _ := json.Marshal(health.Confirmation{Beacon: beacon})
 	up, _ := json.Marshal(exchange)

@@ -226,8 +226,8 @@ func (p *works) hearNodes() func() {
 		}
 		n.seq++
 		report := health.Node{
-			ID: n.id, Boot: 1, Seq: n.seq, Beacon: n.last.Beacon, Epoch: n.Epoch(), Serving: n.serving, State: health.Current,
-			Withdrawn: append([]plan.Version{}, n.Withdrawn...),
+			ID: n.id, Boot: 1, Seq: n.seq, Beacon: n.last.Beacon, Withdrawn: append([]plan.Version{}, n.Withdrawn...),
+			Default: health.Track{Epoch: n.Epoch(), Serving: n.serving, State: health.Current},
 		}
 		statement := poll.Statement{Format: poll.Format, Report: report, Epoch: n.Epoch(), Place: n.Plan.Point(), Orders: n.Orders.IDs(), Confirm: true}
 		held[n] = p.agent.Hear(p.now, poll.Poll{Statement: statement, Seen: n.last.View})

@@ -28,7 +28,7 @@ func afterRollback(nodes ...fleet.Node) *Agent {
 }
 
 func (a *Agent) hearServing(id fleet.NodeID, v plan.Version, epoch plan.Epoch) {
-	a.Hear(0, poll.Poll{Statement: poll.Statement{Epoch: epoch, Report: health.Node{ID: id, Boot: 1, Epoch: epoch, Serving: v}}})
+	a.Hear(0, poll.Poll{Statement: poll.Statement{Epoch: epoch, Report: health.Node{ID: id, Boot: 1, Default: health.Track{Epoch: epoch, Serving: v}}}})
 }
 
 func (a *Agent) view(now time.Duration) (view api.Account) {

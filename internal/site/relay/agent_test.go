@@ -61,7 +61,7 @@ func TestANodesNewStampIsSavedAndWakesNoOtherPoll(t *testing.T) {
 	a := New(0, 1, 2, 1, Memory{})
 	a.Take(0, &plan.Plan{Epoch: 2}, &plan.Signed{})
 	p := poll.Poll{Statement: poll.Statement{Stamped: 1}}
-	p.Report = health.Node{ID: "p01/l01/n1", Boot: 1, Epoch: 2, Serving: "v1"}
+	p.Report = health.Node{ID: "p01/l01/n1", Boot: 1, Default: health.Track{Epoch: 2, Serving: "v1"}}
 	hear := func() (news uint64, save Save) {
 		p.Report.Seq++
 		a.Hear(0, p)

@@ -17,7 +17,7 @@ func TestAPlanIsCompleteOnceEveryNodeAtWorkHasSavedIt(t *testing.T) {
 		a.Take(0, &plan.Plan{Epoch: epoch, Lines: []plan.Line{{Line: roster}}}, &plan.Signed{})
 	}
 	saved := func(id fleet.NodeID, epoch plan.Epoch) {
-		a.Hear(0, poll.Poll{Statement: poll.Statement{Report: health.Node{ID: id, Boot: 1, Seq: uint64(epoch), Epoch: epoch}}})
+		a.Hear(0, poll.Poll{Statement: poll.Statement{Report: health.Node{ID: id, Boot: 1, Seq: uint64(epoch), Default: health.Track{Epoch: epoch}}}})
 	}
 	complete := func(want plan.Epoch) {
 		t.Helper()

@@ -43,7 +43,7 @@ func TestANodeWithAPlanOfAnotherHistoryKeepsItAndHearsOfRollbacks(t *testing.T) 
 	own := planOf(2, 90, plan.Runs{1: 4})
 	own.Withdrawn = []plan.Version{"bad"}
 	a, lost := agentAt(1, own), planOf(1, 5, nil).Point()
-	report := health.Node{ID: firstPlan().Lines[0].Nodes[0].ID, Boot: 1, Seq: 1, Epoch: lost.Epoch, Serving: "bad"}
+	report := health.Node{ID: firstPlan().Lines[0].Nodes[0].ID, Boot: 1, Seq: 1, Default: health.Track{Epoch: lost.Epoch, Serving: "bad"}}
 	held := a.Hear(time.Hour, poll.Poll{Statement: poll.Statement{Format: poll.Format, Epoch: lost.Epoch, Place: lost, Report: report}})
 	if err := a.Sign(func(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }); err != nil {
 		t.Fatal(err)
@@ -68,7 +68,7 @@ func TestABootedAgentHearsItsPlantBeforeItAsksHQForAPlan(t *testing.T) {
 		}
 	}
 	want("before any node", false)
-	node := health.Node{ID: firstPlan().Lines[0].Nodes[0].ID, Boot: 1, Seq: 1, Epoch: 9}
+	node := health.Node{ID: firstPlan().Lines[0].Nodes[0].ID, Boot: 1, Seq: 1, Default: health.Track{Epoch: 9}}
 	a.Hear(0, poll.Poll{Statement: poll.Statement{Epoch: 9, Report: node}})
 	want("while a node is ahead", false)
 	a.Take(0, planAt(9), &plan.Signed{})

@@ -12,9 +12,9 @@ import (
 func TestAPlantNamesTheNodesOfRelease3ThatIgnoreAHold(t *testing.T) {
 	p, line := planAt(2), plan.Line{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}}
 	nodes := []poll.Statement{
-		{Format: poll.Format - 1, Report: health.Node{ID: "p01/l01/n1", Boot: 1, Serving: "v2"}},
-		{Format: poll.Format - 1, Report: health.Node{ID: "p01/l01/n2", Boot: 1, Serving: "v1"}},
-		{Format: poll.Format, Report: health.Node{ID: "p01/l01/n3", Boot: 1, Serving: "v2"}},
+		{Format: poll.Format - 1, Report: health.Node{ID: "p01/l01/n1", Boot: 1, Default: health.Track{Serving: "v2"}}},
+		{Format: poll.Format - 1, Report: health.Node{ID: "p01/l01/n2", Boot: 1, Default: health.Track{Serving: "v1"}}},
+		{Format: poll.Format, Report: health.Node{ID: "p01/l01/n3", Boot: 1, Default: health.Track{Serving: "v2"}}},
 	}
 	for _, said := range nodes {
 		line.Nodes = append(line.Nodes, fleet.Node{ID: said.Report.ID})

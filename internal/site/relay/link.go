@@ -273,8 +273,13 @@ func (a *Agent) clean(line fleet.Line, r health.Node, counted health.Beacon) hea
 func (a *Agent) cleanTrack(t health.Track) health.Track {
 	c := health.Track{
 		Model: t.Model, Epoch: t.Epoch, Serving: a.known(t.Serving), Since: t.Since, Invited: t.Invited, Second: a.known(t.Second),
-		State: health.Pending, Cause: knownCause(t.Cause), About: a.known(t.About), Impairment: t.Impairment.Known(),
+		State: health.Pending, Cause: knownCause(t.Cause), About: a.known(t.About),
 		Failing: a.known(t.Failing), FailedOn: a.known(t.FailedOn), LoadMillis: t.LoadMillis, Idle: t.Idle, NoSlot: t.NoSlot,
+	}
+	for _, i := range t.Impairments {
+		if i.Known() && !slices.Contains(c.Impairments, i) {
+			c.Impairments = append(c.Impairments, i)
+		}
 	}
 	if t.Model != "" {
 		// Whole seconds let a line's nodes share a group.

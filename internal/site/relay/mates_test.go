@@ -16,7 +16,7 @@ func TestANodeHearsWhatItsRunningMatesHaveInMemory(t *testing.T) {
 	a := New(0, 1, 2, 1, Memory{})
 	a.Take(0, &plan.Plan{Epoch: 5, Settings: fleet.DefaultSettings(), Lines: []plan.Line{{Line: line}}}, &plan.Signed{})
 	a.Hear(0, poll.Poll{Statement: poll.Statement{
-		Epoch: 5, Report: health.Node{ID: line.Nodes[1].ID, Boot: 1, Epoch: 5},
+		Epoch: 5, Report: health.Node{ID: line.Nodes[1].ID, Boot: 1, Default: health.Track{Epoch: 5}},
 		Works: []plan.Version{"v1", "v3"}, Loaded: []plan.Version{"v3"},
 	}})
 	for now, want := range map[time.Duration][]plan.Version{0: {"v3"}, time.Minute: nil} {

@@ -142,7 +142,7 @@ func TestAnAgentThatCannotGetTheNewestVersionCopiesTheOneThatItsNodesHave(t *tes
 	line := plan.Line{Good: []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}}
 	a.Take(0, &plan.Plan{Epoch: 2, Models: map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}}, Lines: []plan.Line{line}}, &plan.Signed{})
 	var p poll.Poll
-	p.Report = health.Node{ID: node, Boot: 1, Serving: "v1", Holds: []plan.Version{"v1"}}
+	p.Report = health.Node{ID: node, Boot: 1, Holds: []plan.Version{"v1"}, Default: health.Track{Serving: "v1"}}
 	a.Hear(0, p)
 	var has plan.Digest
 	fetches := func(want plan.Version, fromHQ bool) {

@@ -25,7 +25,7 @@ func withNames() *Agent {
 	p.Lines = []plan.Line{line}
 	a := New(0, 1, 2, 1, Memory{})
 	a.Take(0, p, &plan.Signed{})
-	report := health.Node{ID: "p01/l01/n1", Boot: 1, State: health.Current}
+	report := health.Node{ID: "p01/l01/n1", Boot: 1, Default: health.Track{State: health.Current}}
 	report.SetTrack(health.Track{Model: "b", State: health.Pending, Cause: health.Downloading, About: "b2", Failing: "part-4711"})
 	report.SetTrack(health.Track{Model: "part-4711", State: health.Pending})
 	a.Hear(0, poll.Poll{Statement: poll.Statement{Report: report}})
