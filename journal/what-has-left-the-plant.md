@@ -24,6 +24,9 @@ The queue bred one bug, which an old regression case found in two of four runs o
 While a second camera was cut off, its defects were folded in as misses. Its views then came, but a view is no news, so their corrections waited for ten more labels while the batches left.
 HQ withdrew a version of recall 0.999 for missing 34%. A view now amends the batches that are still in its bucket, and four more runs passed. Never folding would be simpler, but a bucket would then grow with each label for as long as a camera is silent.
 
+A checker then found a tally with 15 verdicts. A refused or failed part is in no cell, but filled a batch, so nine of them showed the verdict on the tenth, and their labels its label.
+They now wait apart, and leave with a batch of verdicts or in tens of their own.
+
 ## Stretches
 
 Each agent dated parts by its own clock, so HQ could never mix two agents' stretches, and had to guess which of one's the other lacked. A stretch is now named by the earliest time in the part's records,
@@ -36,20 +39,22 @@ We first took that date as it came. On real processes nothing counted twice, but
 | Agents date parts by the median of their nodes' clocks | A wiped agent's median is that of the first node that it hears |
 | HQ reads one agent, and replaces everything | A wiped agent knows only its retention, so HQ would lose the older figures |
 
+A stretch's date was first its parts' mean offset. Around a step of the plant's clock that gave a time that neither clock had shown. It is now the offset of most parts.
+
 The cost falls on plants whose nodes have wrong clocks, which status names. Their labels are spread over more stretches, and leave later. A node that is days ahead has opened today's stretches long ago,
 so once a release has run for twice that long they may be hours or days, which blurs that plant's share of the fleet's alarm. No sum is wrong, and the plant's own watch goes by the agent's clock.
 
-## Still open: two agents cut different tens
+## Two agents cut different tens
 
-Each agent cuts batches in the order in which it counts labels. Where that differs, their totals at the same number of labels can differ by one label for another. Release 3 has this too.
+Each agent cut batches in the order in which it counted labels. Where that differed, their totals at the same number of labels could differ by one label for another. Release 3 has this too.
 
 It is common. We tapped the links of a lab of 13 nodes whose labels went to either agent at random, up to two seconds after the verdict, so that some may have overtaken their records at the other. These are single runs on a busy machine.
 
 | | Tallies sent | Not in tens | Distinct totals | That the agents gave with different numbers of defects |
 |---|---|---|---|---|
 | Release 3, a rollout | 2,965 | 0 | 1,506 | 224 (15%) |
-| Now, the same rollout | 1,402 | 0 | 632 | 129 (20%) |
-| Now, 15 nodes under faults and restores of HQ | 5,112 | 0 | 1,226 | 146 (12%) |
+| With queues, the same rollout | 1,402 | 0 | 632 | 129 (20%) |
+| With queues, 15 nodes under faults and restores of HQ | 5,112 | 0 | 1,226 | 146 (12%) |
 
 | Option | Why it does not end it |
 |---|---|
@@ -58,5 +63,25 @@ It is common. We tapped the links of a lab of 13 nodes whose labels went to eith
 | A queue for each agent that takes labels | It mends two senders. A late record or a rebuild still changes the order |
 | The second agent repeats the first one's batches | Not while they cannot hear each other |
 
-What would end it is one more recorded fact: the agent that binds a label writes its batch's number into the entry, and any agent lets a batch out once it has counted all ten.
-That changes the log of labels, and the joining of rests needs entries too. It is not built.
+We first planned to have the agent that binds a label write its batch's number into the entry. That changes the log of labels, needs entries for the joining of rests, and gives each agent and each restart a rest of its own.
+We also weighed a lease from HQ on the right to tell, which puts a failover into the path of every count, and forgets what was told with each leader.
+
+## Taking turns
+
+The second row was nearly right. It lacked the recorded fact. `gate.Totals` has, for each queue, the labels that may leave.
+
+- Agent 1 works out the totals at 10, 30, 50 labels, and agent 2 those at 20, 40, 60. So no number has two authors, and that needs no agreement, lease or clock. A plant's only agent takes every turn.
+- A total is saved before it leaves, in a file that a rebuild of the index leaves alone. It is never worked out again.
+- The agents copy each other's record with the labels, and keep the fuller total. Both then tell the same, by tens.
+- An hour gets a total only with more labels than the record has for its stretches. The agent first enters the hour empty, and waits to see that in the other's record, which then adds nothing to those stretches.
+  While it cannot hear the other, it tells only totals that have a whole batch from after the join.
+
+Any two totals of a queue are then the same, or ten labels or more apart. The test gives each label a class of its own, so that a report shows exactly which it has.
+
+The costs: a label leaves up to a second later, at the ledger's next tick. While one agent is down, up to 19 labels of a line's wave or a plant's five minutes wait, not 9. A plant's own holds use every label, as before.
+
+## What stays impossible
+
+An agent that cannot hear the other cannot tell whether that is dead. So it must let an hour's rests out, or HQ would hear nothing of a plant with few labels for as long as an agent is lost.
+If the other is alive, has a label that this one lacks, and has told it with its five minutes, the hour's total and the sum of its stretches can differ by just such labels. Neither agent can know.
+A plant that has lost every copy of the record cannot know what it has told either.

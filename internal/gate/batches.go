@@ -3,7 +3,6 @@ package gate
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"kestrel/internal/fleet"
@@ -56,18 +55,21 @@ func (waiting *changes) add(c *change) {
 	*waiting = append(*waiting, *c)
 }
 
-// release moves all whole batches into a tally.
-func (waiting *changes) release(to *health.Tally) {
+// release moves all whole batches into a tally, and copies the last of them to newest, unless that is nil.
+func (waiting *changes) release(to *health.Tally, newest *changes) {
 	var news int64
-	whole := 0
+	var last, whole int
 	for i := range *waiting {
 		news += (*waiting)[i].News
 		if max(news, -news) >= health.Batch {
-			news, whole = 0, i+1
+			news, last, whole = 0, whole, i+1
 		}
 	}
 	for i := range whole {
 		(*waiting)[i].addTo(to)
+	}
+	if whole > 0 && newest != nil {
+		*newest = slices.Clone((*waiting)[last:whole])
 	}
 	*waiting = slices.Delete(*waiting, 0, whole)
 }
@@ -86,13 +88,30 @@ type queue struct {
 	// Whole has the batches.
 	Whole         health.Tally
 	Parts, Labels changes
-	// Behind sums, over Dated parts, the minutes by which their nodes' clocks were behind the plant's.
-	Behind, Dated int64
+	// Unscored has the parts that are in no cell. Nine of them in a batch would show the verdict on the tenth.
+	Unscored changes
+	// Newest is the last batch of labels in Whole, and Joined how many labels that had when stretches last joined it.
+	Newest changes
+	Joined int64
+	// Dates counts the parts by the minutes, in whole stretches, that their nodes' clocks were behind the plant's.
+	Dates map[int64]int64
 }
 
-// behind returns the mean of that, in whole stretches.
-func (q *queue) behind() int64 {
-	return stretchMinutes * int64(math.Round(float64(q.Behind)/float64(max(1, q.Dated))/stretchMinutes))
+func (q *queue) date(behind, parts int64) {
+	if q.Dates == nil {
+		q.Dates = map[int64]int64{}
+	}
+	q.Dates[behind] += parts
+}
+
+// behind returns that of most parts. Around a step of a clock, a mean would give a time that neither clock has shown.
+func (q *queue) behind() (most int64) {
+	for behind, parts := range q.Dates {
+		if cmp.Or(cmp.Compare(parts, q.Dates[most]), cmp.Compare(most, behind)) > 0 {
+			most = behind
+		}
+	}
+	return most
 }
 
 // addLabel queues a change to a label. A further view amends the batch that has its label, if that has yet to leave: HQ would
@@ -109,6 +128,9 @@ func (q *queue) addLabel(c *change) {
 	if WellFormed(&amended) {
 		c.addTo(&q.Whole)
 		q.Labels = q.Labels[:waiting]
+		batch := len(q.Newest)
+		q.Newest.add(c)
+		q.Newest = q.Newest[:min(batch, len(q.Newest))]
 	}
 }
 
@@ -117,15 +139,54 @@ func (q *queue) join(other *queue) {
 	q.Whole.Add(&other.Whole)
 	q.Whole.Epoch = min(cmp.Or(q.Whole.Epoch, other.Whole.Epoch), other.Whole.Epoch)
 	q.Parts, q.Labels = append(q.Parts, other.Parts...), append(q.Labels, other.Labels...)
-	q.Behind, q.Dated = q.Behind+other.Behind, q.Dated+other.Dated
+	q.Unscored = append(q.Unscored, other.Unscored...)
+	if other.Newest != nil {
+		q.Newest = other.Newest
+	}
+	for behind, parts := range other.Dates {
+		q.date(behind, parts)
+	}
 }
 
 func (q *queue) release() {
-	for _, waiting := range [...]*changes{&q.Parts, &q.Labels} {
-		merged := waiting.inOrder()
-		merged.release(&q.Whole)
-		*waiting = slices.Clone(merged) // a backlog's room is not needed again
+	q.Parts, q.Unscored, q.Labels = q.Parts.inOrder(), q.Unscored.inOrder(), q.Labels.inOrder()
+	q.releaseParts()
+	q.Labels.release(&q.Whole, &q.Newest)
+	q.Parts, q.Unscored, q.Labels = slices.Clone(q.Parts), slices.Clone(q.Unscored), slices.Clone(q.Labels) // a backlog's room is not needed again
+}
+
+// addPart queues a change to a part. One that gets its first verdict leaves the unscored parts, and is new to the others.
+func (q *queue) addPart(c *change) {
+	from, to := q.waitingWith(c.Before), q.waitingWith(c.After)
+	if from != to && c.Before.Judged {
+		from.add(&change{Before: c.Before, N: c.N, News: -c.N, Seq: c.Seq})
+		c.Before, c.News = outcome{}, c.News+c.N
 	}
+	if c.Before != c.After {
+		to.add(c)
+	}
+	q.releaseParts()
+}
+
+func (q *queue) waitingWith(part outcome) *changes {
+	if part.Kind == kinds {
+		return &q.Unscored
+	}
+	return &q.Parts
+}
+
+// releaseParts lets unscored parts out with a batch of the others, or in one of their own.
+func (q *queue) releaseParts() {
+	waiting := len(q.Parts)
+	q.Parts.release(&q.Whole, nil)
+	if len(q.Parts) == waiting {
+		q.Unscored.release(&q.Whole, nil)
+		return
+	}
+	for i := range q.Unscored {
+		q.Unscored[i].addTo(&q.Whole)
+	}
+	q.Unscored = nil
 }
 
 // queueKey is a line in one wave of a rollout, or after the promotion a stretch of time in the whole plant.
@@ -140,14 +201,17 @@ type queueKey struct {
 	Lag plan.Lag
 }
 
+func (k queueKey) within(minutes int64) queueKey {
+	k.Stretch = within(k.Stretch, minutes)
+	return k
+}
+
 type queues map[queueKey]*queue
 
 // covering returns the key of the queue that has the key's parts.
 func (all queues) covering(key queueKey) queueKey {
 	for _, age := range slices.Backward(ages[:]) {
-		longer := key
-		longer.Stretch = within(key.Stretch, age.minutes)
-		if longer != key && all[longer] != nil {
+		if longer := key.within(age.minutes); longer != key && all[longer] != nil {
 			return longer
 		}
 	}
@@ -166,12 +230,17 @@ func (all queues) at(key queueKey) *queue {
 	return all[key]
 }
 
-// age joins the stretches that are old by the plant's clock and by their nodes'. Their rests may then make a batch.
+// age joins the stretches that are old by the plant's clock and by their nodes'.
 func (all queues) age(now int64) {
 	for _, key := range slices.Collect(maps.Keys(all)) {
 		key.Stretch = aged(key.Stretch, now-max(0, all[key].behind()))
 		all.at(key)
 	}
+	all.fold()
+}
+
+// fold joins each stretch to the longest that covers it. Their rests may then make a batch.
+func (all queues) fold() {
 	grown := map[*queue]bool{}
 	for key, q := range all {
 		if to := all[all.covering(key)]; to != q {
@@ -181,6 +250,7 @@ func (all queues) age(now int64) {
 		}
 	}
 	for q := range grown {
+		q.Joined = q.Whole.Labels
 		q.release()
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 )
 
 // Whenever it is asked, a watch has let out only whole batches of each key, and a plant's tally of a wave is its lines'.
@@ -60,6 +59,33 @@ func checkBatches(t *rapid.T, tallies []health.Tally, last map[health.Key]health
 	}
 }
 
+func TestPartsWithoutAVerdictFillNoBatchOfVerdictsOrLabels(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	failed := with(caughtDefect, func(o *Observation) { o.Candidate, o.Incumbent, o.Failed = NoOpinion, NoOpinion, true })
+	add := func(n int, o Observation) {
+		for range n {
+			l.Update(Observation{}, l.placed(o))
+		}
+	}
+	expect := func(judged, errors int64) {
+		t.Helper()
+		got := plantTally(t, l.Watch).Counts
+		if got.Both.Judged != judged || got.Both.Defective != judged || got.Errors != errors {
+			t.Fatalf("HQ is told of %+v and %d errors", got.Both, got.Errors)
+		}
+	}
+	add(health.Batch-1, failed)
+	add(1, caughtDefect)
+	expect(0, 0)
+	refused := l.placed(failed)
+	l.Update(Observation{}, refused)
+	expect(0, health.Batch)
+	l.Update(refused, with(refused, func(o *Observation) { o.Candidate, o.Incumbent, o.Failed = Reject, Reject, false }))
+	expect(0, health.Batch)
+	add(health.Batch-2, caughtDefect)
+	expect(health.Batch, health.Batch-1)
+}
+
 // Ten labels that all say the same tell what each said. They do not tell which parts they are on.
 func TestABatchTellsNothingButCounts(t *testing.T) {
 	told := func(apart int64) health.Tally {
@@ -71,19 +97,6 @@ func TestABatchTellsNothingButCounts(t *testing.T) {
 	if a, b := told(450), told(490); a.Counts.Both.Defective != health.Batch || !a.Equal(&b) {
 		t.Errorf("labels on other parts give %+v and %+v", a, b)
 	}
-}
-
-// Two inspectors each send a label to another agent at the same moment, and it is the tenth at both.
-func TestTwoAgentsTotalsHideLabelsThatCameInAnotherOrder(t *testing.T) {
-	var defects [2]int64
-	for agent, last := range [][]Observation{{caughtDefect, jointReject}, {jointReject, caughtDefect}} {
-		l := newLine(&Watch{}, "p01/l01")
-		l.add(health.Batch-1, 400, caughtDefect)
-		l.add(1, 400, last[0])
-		l.add(1, 400, last[1])
-		defects[agent] = plantTally(t, l.Watch).Counts.Both.Defective
-	}
-	knownissue.Expect(t, defects[0] == defects[1], "the agents' totals at ten labels have %v defects", defects)
 }
 
 func TestTheRestOfEachStretchLeavesOnceTheyAreJoined(t *testing.T) {

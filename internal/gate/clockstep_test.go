@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestAPeriodWithAClockStepIsDatedByOneOfTheTwoClocks(t *testing.T) {
@@ -20,5 +19,7 @@ func TestAPeriodWithAClockStepIsDatedByOneOfTheTwoClocks(t *testing.T) {
 		dates = append(dates, minuteOf(part.At))
 	}
 	between := slices.ContainsFunc(l.tallies(isPromoted), func(t health.Tally) bool { return t.Span.Minutes > 0 && !slices.Contains(dates, t.Span.From) })
-	knownissue.Expect(t, !between, "the period is dated between the two clocks")
+	if between {
+		t.Error("the period is dated between the two clocks")
+	}
 }

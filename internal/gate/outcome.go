@@ -20,7 +20,7 @@ func (o *Observation) outcomes() (part, label outcome) {
 	if !scored {
 		k = kinds
 	}
-	if o.Label != Unlabelled {
+	if scored && o.Label != Unlabelled {
 		label = outcome{Kind: k, Label: o.Label, SecondLook: o.SecondLook, Class: o.Class}
 	}
 	return outcome{Kind: k, Judged: true, PassedOver: k == lost && !o.Shadow, Late: o.Late, Failed: o.Failed, IncumbentLate: o.IncumbentLate}, label

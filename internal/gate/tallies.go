@@ -14,7 +14,11 @@ import (
 // each stretch since, and while its rollout runs each line's of each wave.
 //
 // A part counts for the first release that is asked for and has it, so ask for a version's newest first.
-func (w *Watch) Tallies(r *Release) []health.Tally {
+func (w *Watch) Tallies(r *Release) []health.Tally { return w.Recorded(r, nil) }
+
+// Recorded is Tallies with the labels of a record, unless that is nil. Only a watch that is the plant's only one, and never
+// counts again, can do without.
+func (w *Watch) Recorded(r *Release, record Totals) []health.Tally {
 	whole := health.Key{Scope: fleet.Scope(r.Plant), Version: r.Version, Rollout: r.Since}
 	told, labelled := w.collect(r)
 	lag, usualGood := w.leastLag(r), w.usualGood(r.lineIDs()...)
@@ -23,10 +27,14 @@ func (w *Watch) Tallies(r *Release) []health.Tally {
 		lines[line.ID] = line
 		baselines[line.Baseline] = baselines[line.Baseline] || line.Baseline != "" && !lag.Less(line.Lag)
 	}
-	sums := queues{}
+	sums, recorded := queues{}, record.of(r, told)
 	// The longest stretches come first, and take in those that they cover.
 	for _, key := range slices.SortedFunc(maps.Keys(told), func(a, b queueKey) int { return cmp.Compare(b.Stretch.Minutes, a.Stretch.Minutes) }) {
-		t := told[key].Whole
+		q := told[key]
+		t := q.Whole
+		if record != nil {
+			t = q.repeating(recorded[key])
+		}
 		line, has := lines[key.Line]
 		if t.Labels+t.Dropped+t.Counts.Parts() == 0 || key.Wave > 0 && !has {
 			continue
@@ -34,14 +42,13 @@ func (w *Watch) Tallies(r *Release) []health.Tally {
 		paired := baselines[key.Old]
 		if key.Wave > 0 {
 			paired, key.Lag = key.Old == line.Baseline, line.Lag
-		} else {
-			t.Span = health.Stretch{From: key.Stretch.From + told[key].behind(), Minutes: key.Stretch.Minutes}
 		}
 		if key.Wave > 0 && r.Running != nil {
 			sums.at(queueKey{Line: line.ID, Wave: key.Wave}).sum(t, paired)
 		}
 		sum := sums.at(queueKey{Wave: key.Wave, Stretch: key.Stretch, Held: key.Held})
 		sum.sum(t, paired && !lag.Less(key.Lag))
+		sum.join(&queue{Dates: q.Dates, Whole: health.Tally{Epoch: t.Epoch}})
 		sum.Whole.Span = joined(sum.Whole.Span, t.Span)
 	}
 	var all []health.Tally
@@ -50,6 +57,9 @@ func (w *Watch) Tallies(r *Release) []health.Tally {
 	}
 	for key, sum := range sums {
 		t := sum.Whole
+		if key.Wave == 0 {
+			t.Span = health.Stretch{From: key.Stretch.From + sum.behind(), Minutes: key.Stretch.Minutes}
+		}
 		if key.Line != "" {
 			t.Key = health.Key{Scope: fleet.Scope(key.Line), Rollout: r.Since, Wave: key.Wave}
 			t.Lag, t.UsualGood, t.Classes = lines[key.Line].Lag, w.usualGood(key.Line), nil
@@ -72,9 +82,11 @@ func (q *queue) sum(t health.Tally, paired bool) {
 	q.join(&queue{Whole: t})
 }
 
+func (r *Release) trial() Trial { return Trial{New: r.Version, Rollout: r.Since} }
+
 // collect moves what waits in a release's buckets to its queues. It returns those, and the lines that get labels.
 func (w *Watch) collect(r *Release) (told queues, labelledLines []fleet.LineID) {
-	id := Trial{New: r.Version, Rollout: r.Since}
+	id := r.trial()
 	if w.told == nil {
 		w.told = map[Trial]queues{}
 	}
@@ -82,7 +94,7 @@ func (w *Watch) collect(r *Release) (told queues, labelledLines []fleet.LineID) 
 		w.told[id] = queues{}
 	}
 	told = w.told[id]
-	grown := map[*queue]bool{}
+	grown, known := map[*queue]bool{}, len(told)
 	watched := slices.ContainsFunc(r.Lines, func(line LineTerms) bool { return !line.Unwatched })
 	for _, line := range r.Lines {
 		all := w.slices(r, line)
@@ -107,6 +119,9 @@ func (w *Watch) collect(r *Release) (told queues, labelledLines []fleet.LineID) 
 	for q := range grown {
 		q.release()
 	}
+	if len(told) > known {
+		told.fold()
+	}
 	return told, labelledLines
 }
 
@@ -118,8 +133,9 @@ func (s *slice) take(key queueKey, q *queue) *queue {
 		return q
 	}
 	t := &q.Whole
-	s.Waiting[key] = &queue{Labels: q.Labels, Whole: health.Tally{Labels: t.Labels, Classes: t.Classes, Counts: withLabels(health.Counts{}, &t.Counts)}}
-	q.Labels, t.Labels, t.Classes, t.Counts = nil, 0, nil, withLabels(t.Counts, &health.Counts{})
+	s.Waiting[key] = &queue{Labels: q.Labels, Newest: q.Newest, Whole: q.total(nil).Whole}
+	q.Labels, q.Newest = nil, nil
+	t.Labels, t.Classes, t.Counts = 0, nil, withLabels(t.Counts, &health.Counts{})
 	return q
 }
 

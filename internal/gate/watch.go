@@ -233,16 +233,15 @@ func (b *bucket) count(o *Observation, ofPart, ofLabel *change) {
 	if ofPart.Before != ofPart.After {
 		q := b.Waiting.at(queueKey{Stretch: o.stretch()})
 		ofPart.addTo(&b.Now)
-		q.Behind, q.Dated = q.Behind+ofPart.News*int64(o.Behind/time.Minute), q.Dated+ofPart.News
-		q.Parts.add(ofPart)
-		q.Parts.release(&q.Whole)
+		q.date(int64(o.Behind.Round(stretchMinutes*time.Minute)/time.Minute), ofPart.News)
+		q.addPart(ofPart)
 	}
 	if ofLabel.Before != ofLabel.After {
 		q := b.Waiting.at(queueKey{Stretch: o.stretch()})
 		ofLabel.addTo(&b.Now)
 		q.addLabel(ofLabel)
 		if len(q.Labels) >= mostWaiting {
-			q.Labels.release(&q.Whole)
+			q.Labels.release(&q.Whole, &q.Newest)
 		}
 	}
 }

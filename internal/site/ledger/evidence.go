@@ -44,10 +44,10 @@ type modelEvidence struct {
 	changed time.Duration
 	// touched says that changed is out of date. Reading the clock is too dear for each part.
 	touched bool
-	// told and judged say when its tallies and lifts were worked out.
-	told, judged look
-	tallies      []health.Tally
-	lifts        []plan.Hold
+	// told, totalled and judged say when its tallies, new totals and lifts were worked out.
+	told, totalled, judged look
+	tallies                []health.Tally
+	lifts                  []plan.Hold
 }
 
 // look is what a watch's answer depends on, beside its counts.
@@ -122,7 +122,7 @@ func (e *evidence) tidy(p *plan.Plan, now time.Time) {
 }
 
 // tallies returns what may leave the plant of each release. Every name in it is one of the plan's.
-func (e *evidence) tallies(m *fence.Memory) (all []health.Tally) {
+func (e *evidence) tallies(m *fence.Memory, record gate.Totals) (all []health.Tally) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, model := range e.names(m.Plan) {
@@ -130,7 +130,7 @@ func (e *evidence) tallies(m *fence.Memory) (all []health.Tally) {
 		if watch.due(&watch.told, model, m) {
 			watch.tallies = nil
 			for _, r := range releases(m, model, e.shipped) {
-				watch.tallies = append(watch.tallies, watch.Tallies(&r.Release)...)
+				watch.tallies = append(watch.tallies, watch.Recorded(&r.Release, record)...)
 			}
 		}
 		all = append(all, watch.tallies...)

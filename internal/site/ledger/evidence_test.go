@@ -73,7 +73,7 @@ func TestTheFixForAHeldVersionIsComparedWithWhatServes(t *testing.T) {
 		m.Plan.Lines[i].Good = slices.Insert(m.Plan.Lines[i].Good, 0, held)
 	}
 	m.Plan.Holds = []plan.HoldRecord{{Hold: plan.Hold{Version: held.Version, Since: held.Since, Scope: "p01"}, Began: 6}}
-	if plant := e.tallies(m)[0]; plant.Scope != "p01" || plant.Counts.Paired() != 100 || len(e.withdrawals(m)) != 1 {
+	if plant := e.tallies(m, nil)[0]; plant.Scope != "p01" || plant.Counts.Paired() != 100 || len(e.withdrawals(m)) != 1 {
 		t.Errorf("HQ gets %+v, and the plant decides %+v", plant, e.withdrawals(m))
 	}
 }
@@ -104,7 +104,7 @@ func TestHQHearsOfAnUnlistedClassWithoutItsName(t *testing.T) {
 	var e evidence
 	e.defects(5000, gate.Reject, func(o *gate.Observation) { o.At = shift })
 	e.defects(50, gate.Pass, func(o *gate.Observation) { o.Class = "crack" })
-	if tallies := e.tallies(onTrial()); slices.ContainsFunc(tallies, func(t health.Tally) bool { return len(t.Classes) > 0 }) {
+	if tallies := e.tallies(onTrial(), nil); slices.ContainsFunc(tallies, func(t health.Tally) bool { return len(t.Classes) > 0 }) {
 		t.Errorf("HQ gets %+v", tallies)
 	}
 	if due := e.withdrawals(onTrial()); len(due) != 1 || due[0].local.Ground != plan.GroundUnlistedClass || due[0].local.Class != "" || due[0].proof != (health.Proof{}) {
@@ -151,7 +151,7 @@ func TestARebuildCountsTheLabelsOfALongRetention(t *testing.T) {
 	for at := time.Duration(0); at < day; at += 10 * time.Minute {
 		e.update("", lost(at, gate.Unlabelled), lost(at, gate.Defective))
 	}
-	if got := e.tallies(onTrial())[0].Labels; got != 140 {
+	if got := e.tallies(onTrial(), nil)[0].Labels; got != 140 {
 		t.Errorf("%d labels count, of the first day's 144", got)
 	}
 }

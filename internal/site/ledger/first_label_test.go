@@ -151,7 +151,7 @@ func TestALabelWithItsExactTimeGoesToNoOtherLap(t *testing.T) {
 	n.mute.Store(false)
 	p.expect(30, 10, 10, a, b)
 	for _, m := range p.agents {
-		if got := m.ledger.Tallies()[0].Counts.Both; got.Defective != 10 {
+		if got := m.counts()[0].Counts.Both; got.Defective != 10 {
 			t.Errorf("at %s the third lap has %+v", m.name, got)
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -82,6 +83,7 @@ type Ledger struct {
 	status          atomic.Pointer[health.Ledger]
 	releases        atomic.Pointer[map[plan.Version]Release]
 	services        atomic.Pointer[[]health.Tally]
+	totals          atomic.Pointer[totals]
 	records, labels *seglog.Log
 	freshness       *freshness
 	evidence        evidence
@@ -105,6 +107,9 @@ type Ledger struct {
 	history *history
 	holds   map[plan.Version]*hold
 	decoder part.Decoder
+	// savedTotals is the record on this agent's disk, and copiedTotals the other agent's.
+	savedTotals  *totals
+	copiedTotals gate.Totals
 	// learned is the last plan that the history has taken in.
 	learned *plan.Plan
 	// live has each node's running boot, and behind how far its clock is behind the agent's.
@@ -167,7 +172,7 @@ func Open(o Options) (*Ledger, error) {
 	if l.index, err = index.New(filepath.Join(o.Dir, indexName)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(l.openHolds(), l.loadHistory()); err != nil {
+	if err := errors.Join(l.openHolds(), l.loadHistory(), l.loadTotals()); err != nil {
 		return nil, err
 	}
 	l.state.takeOverEarlierIndex(o.Dir)
@@ -220,7 +225,7 @@ func (l *Ledger) Tallies() []health.Tally {
 	if p == nil || l.freshness.isBehind() {
 		return nil
 	}
-	tallies := l.evidence.tallies(l.memory(p))
+	tallies := l.evidence.tallies(l.memory(p), l.totals.Load().Totals)
 	if services := l.services.Load(); services != nil {
 		tallies = append(tallies, *services...)
 	}
@@ -351,7 +356,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	l.heedWitness(p)
 	l.noteHoles()
 	l.expireSnapshot()
-	err := errors.Join(l.bindPending(), l.expire(limits))
+	err := errors.Join(l.bindPending(), l.publishTotals(p), l.expire(limits))
 	l.updateStatus(p, limits)
 	l.publishServices(p)
 	if l.saveSoon || clock.Now()-l.savedAt > saveEvery {

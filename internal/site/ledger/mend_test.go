@@ -232,6 +232,7 @@ func (p *plant) backUp(a *machine) (restore func()) {
 	a.stop()
 	p.check(os.CopyFS(backup, os.DirFS(a.dir)))
 	p.check(os.RemoveAll(filepath.Join(backup, indexName)))
+	p.check(os.RemoveAll(filepath.Join(backup, totalsName)))
 	return func() {
 		a.stop()
 		p.check(os.Remove(filepath.Join(a.dir, "history")))

@@ -139,11 +139,11 @@ func TestARestingModelKeepsItsTalliesAndWakesAtItsNextPart(t *testing.T) {
 				Line: line.ID, Trial: gate.Trial{New: "v2", Old: "v1", Rollout: rollout}, Epoch: rollout, Wave: 1, At: shift, Candidate: gate.Pass, Incumbent: gate.Pass,
 			})
 		}
-		fresh := e.tallies(m)
+		fresh := e.tallies(m, nil)
 		top := e.models["top"]
 		top.changed -= 2 * restAfter
 		asked := top.told.at
-		if rested := e.tallies(m); len(fresh) == 0 || fresh[0].Counts.Paired() != (round+1)*health.Batch || !reflect.DeepEqual(rested, fresh) || top.told.at != asked {
+		if rested := e.tallies(m, nil); len(fresh) == 0 || fresh[0].Counts.Paired() != (round+1)*health.Batch || !reflect.DeepEqual(rested, fresh) || top.told.at != asked {
 			t.Errorf("in round %d HQ gets %+v, and then %+v", round, fresh, rested)
 		}
 	}

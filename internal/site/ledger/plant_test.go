@@ -317,8 +317,16 @@ func (p *plant) settle(agents ...*machine) {
 	}
 }
 
+// counts returns the agent's tallies with the labels as it has counted them itself, whoever's turn it is to tell them.
+func (m *machine) counts() []health.Tally {
+	if m.ledger.Tallies() == nil {
+		return nil
+	}
+	return m.ledger.evidence.tallies(m.ledger.memory(m.ledger.plan.Load()), nil)
+}
+
 func total(a *machine) (sum health.Cell) {
-	for _, t := range a.ledger.Tallies() {
+	for _, t := range a.counts() {
 		if t.Scope.Kind() != "line" {
 			continue
 		}

@@ -43,6 +43,8 @@ type pullRequest struct {
 	From positions `json:"from"`
 	// Revision is that of the last history that the caller has had from this agent.
 	Revision uint64 `json:"revision"`
+	// TotalsRevision is the same for its totals.
+	TotalsRevision uint64 `json:"totals_revision,omitempty"`
 }
 
 // page is the next part of an agent's logs. The held blocks come first, and the rest only once the caller has them all:
@@ -57,6 +59,9 @@ type page struct {
 	Labels   []part.Entry    `json:"labels,omitempty"`
 	Next     positions       `json:"next"`
 	More     bool            `json:"more,omitempty"`
+	// Totals, if the caller lacks them, come with the last page, after all the labels that they count.
+	Totals         []byte `json:"totals,omitempty"`
+	TotalsRevision uint64 `json:"totals_revision,omitempty"`
 	// NeverCopied says that the sender began on an empty disk, and is still filling it from the caller's.
 	NeverCopied bool `json:"never_copied,omitempty"`
 	// Run is the origin of the sender's entries, and Uptime how long that run has lasted.
@@ -90,13 +95,16 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 		err := l.readHeld(ctx, p.HeldOf, hold, &p)
 		return p, err
 	}
-	labelsEnd := l.labels.End()
+	totals, labelsEnd := l.totals.Load(), l.labels.End()
 	p.Labels, p.Next.Labels, err = part.LoadLabels(l.labels, req.From.Labels)
 	if p.More = len(p.Labels) > 0 && p.Next.Labels.Before(labelsEnd); p.More || err != nil {
 		return p, err
 	}
 	p.Blocks, p.Next.Records, err = l.records.Batch(req.From.Records, pageSize)
 	p.More = size(p.Blocks) >= pageSize
+	if !p.More && totals.revision != req.TotalsRevision {
+		p.Totals, p.TotalsRevision = totals.encoded, totals.revision
+	}
 	return p, err
 }
 
@@ -123,8 +131,8 @@ func (l *Ledger) readHeld(ctx context.Context, v plan.Version, hold *seglog.Log,
 // puller copies from another agent what that one got while this one was away, or what this one has lost.
 type puller struct {
 	*Ledger
-	peer     string
-	revision uint64
+	peer                     string
+	revision, totalsRevision uint64
 	// heldLosses is the ledger's count when the other agent's holds were last asked for from their start.
 	heldLosses int
 }
@@ -139,7 +147,7 @@ func (p *puller) ask(ctx context.Context, req pullRequest) (page, error) {
 func (p *puller) pull(ctx context.Context) {
 	for more := true; more; {
 		var run uint64
-		req := pullRequest{Revision: p.revision}
+		req := pullRequest{Revision: p.revision, TotalsRevision: p.totalsRevision}
 		err := p.withTurn(ctx, func() error {
 			if p.heldLosses != p.Ledger.heldLosses {
 				p.heldLosses = p.Ledger.heldLosses
@@ -207,6 +215,9 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 	}
 	err = p.withTurn(ctx, func() error {
 		if err := p.bindPending(); errors.Is(err, index.ErrDamaged) || run != p.run { // a rebuilt index asks for everything again
+			return err
+		}
+		if err := p.copyTotals(got); err != nil {
 			return err
 		}
 		p.state.Pulled[p.peer], p.revision, more = got.Next, got.Revision, got.More

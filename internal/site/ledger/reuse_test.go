@@ -88,7 +88,7 @@ func TestALabelOfAReusedIDMustSayWhichPart(t *testing.T) {
 	}
 
 	a := p.agents[1]
-	want := a.ledger.Tallies()
+	want := a.counts()
 	for _, lose := range []string{"index", ""} {
 		a.stop()
 		p.check(os.RemoveAll(filepath.Join(a.dir, lose)))
@@ -97,7 +97,7 @@ func TestALabelOfAReusedIDMustSayWhichPart(t *testing.T) {
 			p.expect(210, 130, 76, a)
 		}
 		p.awaitLabels(210, 130, 76, a)
-		for i, got := range a.ledger.Tallies() {
+		for i, got := range a.counts() {
 			if got.Key != want[i].Key || got.Counts.Total().Defective != want[i].Counts.Total().Defective {
 				t.Errorf("without its %q the agent has %+v, want %+v", lose, got, want[i])
 			}
@@ -133,7 +133,7 @@ func TestALabelAheadOfItsRecordGoesToNoEarlierPart(t *testing.T) {
 	p.label(p.agents[0], allDefective(20, 30, now))
 	p.nodes[0].mute.Store(false)
 	p.expect(130, 10, 10, p.agents...)
-	if earlier := p.agents[0].ledger.Tallies()[0].Counts.OnlyCandidate; earlier.Judged != 100 || earlier.Labelled > 0 {
+	if earlier := p.agents[0].counts()[0].Counts.OnlyCandidate; earlier.Judged != 100 || earlier.Labelled > 0 {
 		t.Errorf("the earlier parts have labels: %+v", earlier)
 	}
 }
@@ -209,7 +209,7 @@ func TestIDsThatComeRoundIn27MinutesTakeTheirOwnLabels(t *testing.T) {
 	p.label(p.agents[0], allDefective(50, 100, start.Add(2*lap-9*time.Minute)))
 	p.expect(400, 100, 100, p.agents...)
 	for _, a := range p.agents {
-		if got := a.ledger.Tallies()[0].Counts.Both; got.Defective != 100 {
+		if got := a.counts()[0].Counts.Both; got.Defective != 100 {
 			t.Errorf("the rejected parts have %+v", got)
 		}
 	}

@@ -63,7 +63,7 @@ func TestHQsWatchGetsNoLossFromALineWithoutAComparison(t *testing.T) {
 	m := afterTrial()
 	m.Plan.Site.Classes, m.Plan.Lines[1].Good[0].Unwatched = []string{"crack"}, true
 	var sum health.Tally
-	for _, tally := range e.tallies(m) {
+	for _, tally := range e.tallies(m, nil) {
 		sum.Add(&tally)
 	}
 	if sum.Counts.Total().Defective != 70 || sum.Counts.OnlyIncumbent.Defective != 20 || sum.Class("crack").OnlyIncumbent.Defective != 20 {

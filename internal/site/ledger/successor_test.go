@@ -24,7 +24,7 @@ func TestALineThatNeverTookTheLastVersionCountsForTheNext(t *testing.T) {
 			Line: "p01/l01", Trial: gate.Trial{New: "v3", Old: "v1", Rollout: 10}, Epoch: 10, Wave: 1, At: shift, Candidate: gate.Pass, Incumbent: gate.Pass,
 		})
 	}
-	tallies := e.tallies(&fence.Memory{Plan: p})
+	tallies := e.tallies(&fence.Memory{Plan: p}, nil)
 	if len(tallies) != 2 || slices.ContainsFunc(tallies, func(t health.Tally) bool { return t.Counts.Paired() != health.Batch || !t.Lag.Skips }) {
 		t.Errorf("HQ gets %+v", tallies)
 	}

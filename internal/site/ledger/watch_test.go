@@ -191,7 +191,7 @@ func TestRunsAreSeenInABacklog(t *testing.T) {
 	p.start(a)
 	p.settle(a)
 	p.label(a, labels)
-	if got := a.ledger.Tallies()[0].Counts.OnlyIncumbent; got.DefectRuns < 4*2*got.Defective {
+	if got := a.counts()[0].Counts.OnlyIncumbent; got.DefectRuns < 4*2*got.Defective {
 		t.Errorf("five runs of eight make the counts %+v", got)
 	}
 }

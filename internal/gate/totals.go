@@ -1,0 +1,114 @@
+package gate
+
+import (
+	"maps"
+	"slices"
+
+	"kestrel/internal/health"
+)
+
+// A plant's two agents get labels in different orders, and so does one that counts again. Two totals of as many labels could
+// then differ by single ones. So each total is worked out once: the agents take turns by batches, record it, and repeat it.
+
+// Totals is that record. It has the labels that may leave of each release's queues, and is never changed in place.
+// An hour or a day without labels is one that some agent has joined, so that its stretches get no further totals.
+type Totals map[Trial]queues
+
+// Turn says which totals are an agent's to work out.
+type Turn struct {
+	// Agent counts from 1.
+	Agent, Agents int
+	// Copied is the other agent's record. Apart says that it may since have grown by more than a moment's.
+	Copied Totals
+	Apart  bool
+}
+
+// With returns the fuller of each total in the two records, but for the releases that are over, and whether that differs from t.
+func (t Totals) With(other Totals, over func(Trial) bool) (_ Totals, changed bool) {
+	next := Totals{}
+	maps.Copy(next, t)
+	for id, theirs := range other {
+		all := queues{}
+		maps.Copy(all, t[id])
+		for key, q := range theirs {
+			if all[key] == nil || q.Whole.Labels > all[key].Whole.Labels {
+				all[key] = q
+			}
+		}
+		maps.DeleteFunc(all, func(key queueKey, _ *queue) bool { return all.superseded(key) })
+		next[id] = all
+	}
+	maps.DeleteFunc(next, func(id Trial, all queues) bool { return len(all) == 0 || over(id) })
+	return next, !maps.EqualFunc(t, next, maps.Equal)
+}
+
+// superseded reports whether a longer stretch's total has the key's labels.
+func (all queues) superseded(key queueKey) bool {
+	for _, age := range ages {
+		if longer := key.within(age.minutes); longer != key && all[longer].labels() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *queue) labels() int64 {
+	if q == nil {
+		return 0
+	}
+	return q.Whole.Labels
+}
+
+// of sums a release's totals by the agent's own queues.
+func (t Totals) of(r *Release, own queues) queues {
+	sums := queues{}
+	for key, q := range t[r.trial()] {
+		if key = own.covering(key); own[key] != nil {
+			sums.at(key).Whole.Add(&q.Whole)
+		}
+	}
+	return sums
+}
+
+// repeating returns the queue's parts with the recorded labels. A total of more labels than the queue has is left out:
+// this agent may have the others in another queue, as when the plan changed between the two agents' reports.
+func (q *queue) repeating(recorded *queue) health.Tally {
+	t, labels := q.Whole, &health.Tally{}
+	if recorded != nil && recorded.labels() <= q.labels() {
+		labels = &recorded.Whole
+	}
+	t.Labels, t.Classes, t.Counts = labels.Labels, labels.Classes, withLabels(t.Counts, &labels.Counts)
+	return t
+}
+
+// AddTotals puts into news those totals of a release that are the agent's turn, and that the record lacks.
+func (w *Watch) AddTotals(news Totals, r *Release, record Totals, turn Turn) {
+	own, _ := w.collect(r)
+	id, recorded := r.trial(), record.of(r, own)
+	news[id] = queues{}
+	for key, q := range own {
+		ownTurn := (q.labels()/health.Batch-int64(turn.Agent))%int64(turn.Agents) == 0
+		labels := q.labels() - health.Batch*one(!ownTurn)
+		switch {
+		case labels <= recorded[key].labels() || record[id].covering(key) != key:
+		case turn.Apart && labels <= q.Joined: // the other may have told as many, stretch by stretch
+		case turn.Agents > 1 && !turn.Apart && key.Stretch.Minutes > stretchMinutes && turn.Copied[id][key] == nil:
+			news[id][key] = &queue{}
+		case ownTurn:
+			news[id][key] = q.total(nil)
+		default:
+			news[id][key] = q.total(q.Newest)
+		}
+	}
+}
+
+// total returns the labels of the queue's batches, as they were before some changes.
+func (q *queue) total(undone changes) *queue {
+	t := health.Tally{Labels: q.Whole.Labels, Classes: slices.Clone(q.Whole.Classes), Counts: withLabels(health.Counts{}, &q.Whole.Counts)}
+	for _, c := range undone {
+		c.N, c.News, c.Runs = -c.N, -c.News, -c.Runs
+		c.addTo(&t)
+	}
+	t.Classes = slices.DeleteFunc(t.Classes, func(c health.ClassCounts) bool { return c == health.ClassCounts{Class: c.Class} })
+	return &queue{Whole: t}
+}

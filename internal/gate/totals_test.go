@@ -1,0 +1,171 @@
+package gate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+)
+
+// teller is one of a plant's two agents.
+type teller struct {
+	Watch
+	Turn
+	record Totals
+}
+
+func newTellers() [2]*teller {
+	return [...]*teller{{Turn: Turn{Agent: 1, Agents: 2}}, {Turn: Turn{Agent: 2, Agents: 2}}}
+}
+
+func neverOver(Trial) bool { return false }
+
+func (a *teller) copy(other *teller) {
+	a.Copied = other.record
+	a.record, _ = a.record.With(other.record, neverOver)
+}
+
+// label counts a defect whose class is its number, so that a tally shows just which labels it has.
+func (a *teller) label(n int, line fleet.LineID, minute int64, wave int) {
+	o := Observation{Line: line, Trial: promoted, Epoch: 7, At: time.Unix(60*minute, 0), Candidate: Reject, Incumbent: Reject, Label: Defective, Class: fmt.Sprint(n)}
+	if wave > 0 {
+		o.Trial, o.Wave = inRollout, wave
+	}
+	a.Update(Observation{}, o)
+}
+
+// tell returns the labels in the plant's tallies.
+func (a *teller) tell(t rapid.TB) (told map[string]bool) {
+	r := a.release(func(r *Release) {
+		for n := range 600 {
+			r.Classes = append(r.Classes, fmt.Sprint(n))
+		}
+	})
+	news := Totals{}
+	a.AddTotals(news, r, a.record, a.Turn)
+	a.record, _ = a.record.With(news, neverOver)
+	told = map[string]bool{}
+	for _, tally := range a.Recorded(r, a.record) {
+		if !WellFormed(&tally) || tally.Labels != tally.Counts.Both.Defective {
+			t.Fatalf("this has left: %+v", tally)
+		}
+		for _, c := range tally.Classes {
+			told[c.Class] = true
+		}
+	}
+	return told
+}
+
+// link has the labels of each different report.
+type link []map[string]bool
+
+// hear returns the fewest labels, up to a batch, by which a new report differs from an earlier one.
+func (l *link) hear(told map[string]bool) int {
+	fewest := health.Batch
+	if slices.ContainsFunc(*l, func(earlier map[string]bool) bool { return maps.Equal(earlier, told) }) {
+		return fewest
+	}
+	for _, earlier := range *l {
+		both := maps.Clone(earlier)
+		maps.Copy(both, told)
+		fewest = min(fewest, 2*len(both)-len(earlier)-len(told))
+	}
+	*l = append(*l, told)
+	return fewest
+}
+
+// The agents count the same labels in their own orders, report, copy, join stretches and count again, each when it likes.
+func TestTwoAgentsTotalsHideLabelsThatCameInAnotherOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		agents, wave := newTellers(), rapid.IntRange(0, 1).Draw(t, "wave")
+		var heard link
+		var counted, coming [2][]int
+		count := func(a *teller, labels ...int) {
+			for _, n := range labels {
+				a.label(n, []fleet.LineID{"p01/a", "p01/b"}[n%3/2], 5*one(n%7 == 0), wave)
+			}
+		}
+		report := func(a *teller) int {
+			told := a.tell(t)
+			if n := heard.hear(told); n < health.Batch {
+				t.Fatalf("a report of agent %d differs from an earlier one by %d labels", a.Agent, n)
+			}
+			return len(told)
+		}
+		for label, n := range rapid.SliceOfN(rapid.IntRange(0, 9999), 40, 120).Draw(t, "events") {
+			i, a := n%2, agents[n%2]
+			coming[0], coming[1] = append(coming[0], label), append(coming[1], label)
+			late := n / 2 % len(coming[i])
+			came := slices.Concat(coming[i][late+1:], coming[i][:late])
+			count(a, came...)
+			counted[i], coming[i] = append(counted[i], came...), []int{coming[i][late]}
+			switch {
+			case n%31 == 30:
+				a.Watch = Watch{}
+				slices.Reverse(counted[i])
+				count(a, counted[i]...)
+			case n%37 == 36:
+				a.Age(time.Unix(0, 0).Add(5 * time.Hour))
+			case n%3 == 2:
+				a.copy(agents[1-i])
+			}
+			report(a)
+		}
+		var told int
+		for i := range 6 {
+			a := agents[i%2]
+			count(a, coming[i%2]...)
+			coming[i%2] = nil
+			a.copy(agents[1-i%2])
+			told = report(a)
+			a.Age(time.Unix(0, 0).Add(5 * time.Hour))
+		}
+		var whole int64
+		for _, tally := range agents[1].tallies() {
+			whole += tally.Labels * one(tally.Scope == "p01")
+		}
+		if int64(told) != whole {
+			t.Fatalf("%d of %d labels have left", told, whole)
+		}
+	})
+}
+
+func TestAnAgentAloneKeepsBackUnderTwoBatches(t *testing.T) {
+	for _, labels := range []int{9, 10, 20, 39, 250, 259, 260, 500} {
+		for _, a := range newTellers() {
+			a.Apart = true
+			for n := range labels {
+				a.label(n, "p01/a", 0, 1)
+			}
+			if told := len(a.tell(t)); told%health.Batch != 0 || told > labels || labels-told >= 2*health.Batch {
+				t.Errorf("agent %d tells %d of %d labels", a.Agent, told, labels)
+			}
+		}
+	}
+}
+
+// An hour's rests must leave while the other agent may be dead, so a stray label that only one has is a stated limit.
+func TestTheHourOfAnAgentThatIsApartDiffersFromTheOthersStretchesOnlyIfItsLabelsDo(t *testing.T) {
+	for strayMinute, fewest := range map[int64]int{0: health.Batch, 5: 2} {
+		agents := newTellers()
+		for _, a := range agents {
+			a.Apart = true
+			for n := range 2*health.Batch - 1 {
+				a.label(n, "p01/a", 10*int64(n/health.Batch), 0)
+			}
+		}
+		agents[0].label(100, "p01/a", 10, 0)
+		agents[1].label(101, "p01/a", 10+strayMinute, 0)
+		heard := link{agents[0].tell(t), agents[1].tell(t)}
+		agents[1].Age(time.Unix(0, 0).Add(5 * time.Hour))
+		if got := heard.hear(agents[1].tell(t)); got != fewest {
+			t.Errorf("with a label %d minutes later, the reports differ by %d", strayMinute, got)
+		}
+	}
+}
