@@ -77,6 +77,7 @@ func (p *Pool) Decide(in Input) Decision {
 			h.hearFloors(u)
 			h.hearReferences(u)
 			h.hearOwnLabels(u)
+			h.hearHints(u)
 		}
 		if u.level == lineLevel && u.recent.Counts.Parts() > 0 {
 			ev.Lines = append(ev.Lines, ratesOf(scope, &u.recent.Counts))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
@@ -69,13 +70,33 @@ func (h *hearing) hearSuspicion(u *unit) {
 		why := "labels suggest that the new version " + plan.GroundRecall.Words(class) + ", and more must show whether it has"
 		h.hold(u, hold{why: why, untried: u.level == lineLevel})
 	}
-	if u.all.suspect(h.allowing(u.level, u)) {
+	if u.all.oddsOfLoss(h.allowing(u.level, u)) >= suspicion {
 		suggest("")
 	}
 	for _, c := range u.all.Classes {
 		if suggestsLoss(h.allowing(plantClassLevel, u).tolerated, classSum(&u.all.Tally, c.Class)).odds >= suspicion {
 			suggest(c.Class)
 		}
+	}
+}
+
+// A rollout can end before most lines have the labels to raise a suspicion. So for the time of hintsCount, a line waits on
+// a hint of a loss. After that only a suspicion counts, so that chance cannot keep a line whose labels are slow or have ceased.
+const hintsCount = 6 * time.Hour
+
+// hint is the ln odds of a loss at which a line stays in shadow.
+var hint = math.Log(3)
+
+// hearHints holds a line on weak evidence where that costs little. One in shadow need delay only itself. Canaries are few and
+// have the most labels, so they wait on any odds of a loss over the fleet's limit.
+func (h *hearing) hearHints(line *unit) {
+	if h.Criteria.MaxRecallDrop == nil || h.probes() || h.Age >= hintsCount || line.line.Idle {
+		return
+	}
+	// A first wave that asks for labels has tested its lines as strata.
+	canary := h.Waves[0].Probe && slices.ContainsFunc(h.Waves[0].Strata, func(s Stratum) bool { return s.Scope == line.scope })
+	if canary && line.all.oddsOfLoss(h.allowing(fleetLevel, line)) > 0 || line.shadow && line.all.oddsOfLoss(h.allowing(lineLevel, line)) >= hint {
+		h.hold(line, hold{why: "its first labels show a small loss, which is often chance, so it waits for more", routine: true, untried: true})
 	}
 }
 

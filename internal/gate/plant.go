@@ -183,8 +183,11 @@ func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) b
 		case i < 0, h.Ground.NeedsPerson():
 			return false
 		case h.Ground == plan.GroundUntried:
-			line := record{Tally: v.lines[i].all}
-			return line.rulesOutGrossLoss(c) && !line.suspect(lineLevel.allowing(v.lines[i].AllowedLoss))
+			line, doubt := record{Tally: v.lines[i].all}, hint
+			if slices.ContainsFunc(v.lines[i].slices, func(s slice) bool { return v.now-s.From >= int64(hintsCount.Minutes()) }) {
+				doubt = suspicion
+			}
+			return line.rulesOutGrossLoss(c) && line.oddsOfLoss(lineLevel.allowing(v.lines[i].AllowedLoss)) < doubt
 		}
 		return passes(lineLevel.allowing(v.lines[i].AllowedLoss), of(&v.lines[i]))
 	}

@@ -36,9 +36,9 @@ func (r *record) split(c claim, share float64) weighing {
 	return r.halves.weigh(c, share, r.UsualGood)
 }
 
-// suspect reports whether the labels speak against the new version's recall, short of proof.
-func (r *record) suspect(l level) bool {
-	return suggestsLoss(l.tolerated, r.sums()...).odds >= suspicion
+// oddsOfLoss returns the ln odds at which the labels speak against the new version's recall, for a decision that can be undone.
+func (r *record) oddsOfLoss(l level) float64 {
+	return suggestsLoss(l.tolerated, r.sums()...).odds
 }
 
 // withdraws reports whether a ground is proof that the version itself is worse.

@@ -3,8 +3,6 @@ package gatebench
 import (
 	"reflect"
 	"testing"
-
-	"kestrel/internal/platform/knownissue"
 )
 
 func measure(t *testing.T, o Options) []Result {
@@ -66,7 +64,9 @@ func TestGateOnSimulatedParts(t *testing.T) {
 // Release 3 passed it in 12 runs of 40.
 func TestACanaryLineThatLosesThreePointsMostlyStopsItsRollout(t *testing.T) {
 	r := measure(t, Options{Seed: 42, Runs: 4, Workers: 4, Match: "Real rollout, second looks: one canary line at 0.95"})[0]
-	knownissue.Expect(t, *r.Paired < 50, "it passes in %v%%", *r.Paired)
+	if *r.Paired >= 50 {
+		t.Errorf("it passes in %v%%", *r.Paired)
+	}
 }
 
 func TestThresholdGateMissesOneBadLine(t *testing.T) {

@@ -2,6 +2,7 @@ package gatebench
 
 import (
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -146,7 +147,7 @@ func (w *world) look(in *gate.Input) gate.Decision {
 			w.pool.Take(&tallies[i])
 		}
 	}
-	in.Holds = w.standing()
+	in.Holds, in.Age = w.standing(), time.Duration(w.now)*time.Second
 	d := w.pool.Decide(*in)
 	if len(d.Cleared) > 0 {
 		w.anyLine(func(l *line) bool {
