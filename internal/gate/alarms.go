@@ -63,7 +63,7 @@ type lab struct {
 	secondLooks bool
 	// markedRate is how often it labels a marked pass, for each time that it labels a rejected disagreement.
 	markedRate float64
-	// lean bounds that of its inspectors while the new version served.
+	// lean bounds that of its inspectors while the new version served. It is over mostLean only if their labels showed one.
 	lean float64
 }
 
@@ -76,21 +76,27 @@ func labOf(served, held *health.Counts) lab {
 	all.Counts.Add(held)
 	// The gained parts that were rejects bound the wrong labels on rejects from above, and audits those on passes from below.
 	s := sumOf(&health.Tally{Counts: *served})
-	onRejects := ceiling(s.cells[gained].defective, s.cells[gained].labelled)
+	rejects, audits := s.cells[gained], s.cells[neither]
+	onRejects, most := ceiling(rejects.defective, rejects.labelled), mostLean
+	// Under a hold the gained parts are passes. Defects that the version truly gains are in both shares, and cancel.
+	onPasses := floor(float64(held.OnlyCandidate.Defective), float64(held.OnlyCandidate.Labelled))
+	if floor(rejects.defective, rejects.labelled)-onPasses > likelyLean {
+		most = shownLean(onRejects - onPasses)
+	}
 	return lab{
-		lean:        max(0, min(mostLean, onRejects-leastWrong(s.cells[neither].defective, s.cells[neither].labelled))),
+		lean:        max(0, min(most, onRejects-leastWrong(audits.defective, audits.labelled))),
 		secondLooks: new(sumOf(&all)).secondLooks(),
 		markedRate:  min(1, rate(&served.OnlyIncumbent, &held.OnlyCandidate)/rate(&served.OnlyCandidate, &held.OnlyIncumbent)),
 	}
 }
 
-// leanAfter returns the lean to allow for under a hold. Other inspectors may be at work by then, so what was measured counts
+// leanAfter returns the lean to allow for under a hold. Other inspectors may be at work by then, so one under mostLean counts
 // only if labels showed the loss before the hold too, when leaning could not feign it.
 func (l lab) leanAfter(labelsRang bool) float64 {
 	if labelsRang {
 		return l.lean
 	}
-	return mostLean
+	return max(mostLean, l.lean)
 }
 
 // signs reads a tally, for all defects or for one class.

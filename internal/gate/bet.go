@@ -84,3 +84,6 @@ func (b balance) bet(margin, room float64, shares *[len(stakes)]float64) float64
 
 // ceiling returns the highest share that hits in n could plausibly come from.
 func ceiling(hits, n float64) float64 { return (hits + 1 + 2*math.Sqrt(hits+1)) / (n + 1) }
+
+// floor returns the lowest.
+func floor(hits, n float64) float64 { return max(0, hits-2*math.Sqrt(hits)) / (n + 1) }

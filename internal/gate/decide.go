@@ -168,6 +168,7 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 	}
 	h.whole.all.plants, h.whole.recent.plants = append(plantSums{}, in.Unheard...), plantSums{}
 	for _, scope := range slices.Sorted(maps.Keys(shares)) {
+		shares[scope].all.Scope = scope
 		h.whole.all.plants = append(h.whole.all.plants, shares[scope].all.Tally)
 		h.whole.recent.plants = append(h.whole.recent.plants, shares[scope].recent.Tally)
 	}
@@ -231,7 +232,11 @@ func (h *hearing) hearFleet() (classes []Class) {
 	plants := h.whole.all.plants
 	for _, name := range append([]string{""}, plants.classes()...) {
 		l := h.allowing(fleetLevelOf(name), &h.whole)
-		w, doubt := showsLoss(l.tolerated, plants.of(name)...), suggestsLoss(l.tolerated, plants.of(name)...)
+		sums := plants.of(name)
+		for i := range sums {
+			sums[i].lean = h.lean(plants[i].Scope, &sums[i])
+		}
+		w, doubt := showsLoss(l.tolerated, sums...), suggestsLoss(l.tolerated, plants.of(name)...)
 		switch {
 		case w.odds >= l.proof && h.whole.lag.Skips:
 			h.stop(Cancel, "", accuse(fleet.Everything, plan.GroundRecall, name, &w.balance)+". It is not withdrawn, since these lines have missed a release that may have the same loss")
@@ -251,11 +256,24 @@ func (h *hearing) hearFleet() (classes []Class) {
 	return classes
 }
 
+// lean returns the lean to allow for in a plant's sum. A wave's counts do not tell the parts under a hold from the others, so
+// after one, every gained defect may be a leaning label on a reject. The plant can tell, and withdraws the version itself.
+func (h *hearing) lean(plant fleet.Scope, s *sum) float64 {
+	within := func(held plan.HoldRecord) bool { return held.Alarm() && plant.Covers(string(held.Scope)) }
+	if s.rejectedLost == 1 || !slices.ContainsFunc(h.Holds, within) && !slices.ContainsFunc(h.Lifted, within) {
+		return mostLean
+	}
+	return shownLean(s.cells[gained].defective / (1 + (1-s.rejectedLost)*s.cells[gained].labelled))
+}
+
 // hearCharges looks for proof against the candidate in a unit's counts.
 func (h *hearing) hearCharges(u *unit) {
 	c := h.Criteria
 	if c.MaxRecallDrop != nil && u.level != fleetLevel && !u.lag.Skips {
 		s := sumOf(&u.all.Tally)
+		if u.level == plantLevel {
+			s.lean = h.lean(u.scope, &s)
+		}
 		s.onlyConfirmed = u.level == lineLevel // one line may have one careless inspector
 		if w := showsLoss(h.allowing(u.level, u).tolerated, s); w.odds >= u.level.proof {
 			h.stop(RollBack, plan.GroundRecall, accuse(u.scope, plan.GroundRecall, "", &w.balance))

@@ -65,8 +65,8 @@ type Input struct {
 	Age time.Duration
 	// Lines lists the lines that the rollout has reached, or that the current wave's passing gives the version to.
 	Lines []Line
-	// Holds lists those that stand on the rollout's release.
-	Holds []plan.HoldRecord
+	// Holds lists those that stand on the rollout's release, and Lifted the last that was lifted of each scope and class.
+	Holds, Lifted []plan.HoldRecord
 	// Trips lists the lines and plants that an agent of release 3 has taken back to shadow for the wave.
 	Trips []fleet.Scope
 	// Overruled lists the grounds of the pauses that a person has resumed from.

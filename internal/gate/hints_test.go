@@ -15,9 +15,9 @@ func TestAHintOfALossOnACanaryKeepsTheLastWaveForSomeHours(t *testing.T) {
 		want          Outcome
 	}{
 		"no loss":               {4, 4, time.Hour, Advance},
-		"a hint":                {12, 4, time.Hour, Wait},
-		"on another line":       {4, 12, time.Hour, Advance},
-		"that has not grown":    {12, 4, hintsCount, Advance},
+		"a hint":                {15, 4, time.Hour, Wait},
+		"on another line":       {4, 15, time.Hour, Advance},
+		"that has not grown":    {15, 4, hintsCount, Advance},
 		"that is now suspicion": {40, 4, hintsCount, Wait},
 	} {
 		r := canary(compared(0, 0, 0)).count(2, lines{"p01/l01": compared(400, tc.canary, 4), "p01/l02": compared(400, tc.other, 4), "p01/l03": compared(9000, 90, 90), "p02/l01": sound})
@@ -30,7 +30,7 @@ func TestAHintOfALossOnACanaryKeepsTheLastWaveForSomeHours(t *testing.T) {
 }
 
 func TestALineWithAHintOfALossTakesTheVersionLate(t *testing.T) {
-	for lost, late := range map[int64]bool{1: false, 9: true} {
+	for lost, late := range map[int64]bool{1: false, 11: true} {
 		r := with(lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": compared(90, lost, 1)}),
 			eachLineOf("p02/l02", func(l *Line) { l.Optional, l.Shadow = true, true }))
 		for i := range r.tallies {

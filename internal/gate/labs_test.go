@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/plan"
 )
 
 // Under the hold 4% of the lost parts are labelled defective in both plants. In one, so were the gained parts while they were rejects.
@@ -44,7 +44,55 @@ func TestALeanThatShowedBeforeAHoldWithdrawsNoEqualVersion(t *testing.T) {
 		t.Fatalf("got %q", s.story)
 	}
 	s.run(144, 1, append(common, lot{1000, addedReject}, lot{920, droppedReject}, lot{80, lostDefect})...)
-	knownissue.Expect(t, !slices.Contains(s.story, "withdraw p01"), "the story is %q", s.story)
+	if !slices.Equal(s.story, []string{"hold p01"}) {
+		t.Errorf("got %q", s.story)
+	}
+	hq := Fleet{Plants: [][]health.Tally{s.tallies(isPromoted, func(r *Release) { r.Holds = s.holds })}}
+	if v := hq.Judge(); v.Withdraw != nil {
+		t.Errorf("HQ withdraws it: %s", v.Withdraw.Reason)
+	}
+}
+
+// The same lab, in a wave that served for a tenth of its time. Without a hold, the version lost those defects in shadow.
+func TestALeanThatShowedBeforeAHoldEndsNoRollout(t *testing.T) {
+	counts := health.Counts{
+		Both: cellOf(3000, 3000, 3000), OnlyIncumbent: cellOf(10000, 10000, 720), OnlyCandidate: cellOf(10000, 10000, 80),
+		Neither: cellOf(2400000, 0, 0), PassedOver: 1000,
+	}
+	hold := []plan.HoldRecord{{Hold: plan.Hold{Scope: "p01/l01"}, Ground: plan.GroundSurge}}
+	for name, change := range map[string]func(*rollout){
+		"held": func(r *rollout) { r.Holds = hold }, "lifted": func(r *rollout) { r.Lifted = hold }, "never held": func(*rollout) {},
+	} {
+		if d := with(canary(counts), change).decide(); d.Outcome == Advance || (d.Outcome == RollBack) != (name == "never held") {
+			t.Errorf("%s: %s, since %s", name, d.Outcome, d.Reason)
+		}
+	}
+}
+
+// While the version serves, 8% of its gained parts are labelled defective. Then it loses defects.
+func TestWhatLooksLikeALeanShieldsOnlyALossThatALeanCouldFeign(t *testing.T) {
+	common := []lot{{300, caughtDefect}, {240000, cleanPass}}
+	for name, held := range map[string][]lot{
+		"the gains go on, so they are no lean": {{920, addedReject}, {80, gainedDefect}, {850, droppedReject}, {150, lostDefect}},
+		"the loss is past the lean":            {{1000, addedReject}, {850, droppedReject}, {150, lostDefect}},
+	} {
+		s := newSite(1)
+		s.run(144, 1, append(common, lot{920, addedReject}, lot{80, gainedDefect}, lot{1000, droppedReject})...)
+		s.run(1, 1, append(common, lot{1000, droppedReject})...)
+		if s.run(144, 1, append(common, held...)...); !slices.Equal(s.story, []string{"hold p01", "withdraw p01"}) {
+			t.Errorf("%s: got %q", name, s.story)
+		}
+	}
+}
+
+// No part is gained, so nothing measures wrong labels. Of the lost parts, 6% may be wrongly called defective, but not 9%.
+func TestAVersionThatPassesEverythingIsWithdrawnOnDefectsPastTheMostWrongLabels(t *testing.T) {
+	for defects, want := range map[int64][]string{33: {"hold p01"}, 50: {"hold p01", "withdraw p01"}} {
+		s := newSite(1)
+		if s.run(4, 1, lot{defects, lostDefect}, lot{550 - defects, droppedReject}, lot{9450, cleanPass}); !slices.Equal(s.story, want) {
+			t.Errorf("%d defects: got %q", defects, s.story)
+		}
+	}
 }
 
 func TestACarelessShiftHoldsNothing(t *testing.T) {

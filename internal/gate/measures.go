@@ -16,6 +16,8 @@ const (
 	// mostLean is how much more often an inspector who has seen a reject may call a good part defective. No version is
 	// withdrawn for a loss that this could explain, and no wave waits over one that likelyLean could.
 	mostLean, likelyLean = 0.04, 0.02
+	// mostShownLean caps a lean that the labels themselves show. A version with few false rejects of its own seems to show any.
+	mostShownLean = 0.25
 	// mostCareless is the share of all good lost parts that one line's careless inspector may add to the defects.
 	mostCareless = 0.005
 )
@@ -37,9 +39,10 @@ func (l *levelled) wrongShare() (least, most float64) {
 	return least, most
 }
 
-func leastWrong(flagged, audits float64) float64 {
-	return min(surelyWrong, max(0, flagged-2*math.Sqrt(flagged))/(audits+1))
-}
+func leastWrong(flagged, audits float64) float64 { return min(surelyWrong, floor(flagged, audits)) }
+
+// shownLean returns the lean to allow for where labels on rejects show one of up to so much.
+func shownLean(most float64) float64 { return max(mostLean, min(mostShownLean, most)) }
 
 // recallLoss is the defects that only the old version rejects, net of the reverse, out of those that either does.
 // A version that rejects fewer good parts seems to lose all those that are wrongly labelled, and one that rejects more
@@ -59,7 +62,9 @@ var recallLoss = measure{
 		}
 		// The gained parts may be another inspector's. But only fewer false rejects, beyond chance, let a careless one feign a loss.
 		surelyFewer := max(0, fewer-2*math.Sqrt(l.goods[lost]+l.goods[gained]))
-		return max(0, most*fewer) + min((mostWrong-most)*surelyFewer, mostCareless*l.goods[lost]) + l.leanedOn
+		// mostWrong holds for rejects too, so it includes a lean that is only assumed.
+		twice := max(0, most+min(mostLean, l.leanedOn/max(1, l.goods[lost]))-mostWrong)
+		return (most-twice)*max(0, fewer) + min((mostWrong-most)*surelyFewer, mostCareless*l.goods[lost]) + l.leanedOn
 	},
 }
 

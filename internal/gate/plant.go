@@ -91,7 +91,7 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 	}
 	v.lab = labOf(&served, &held)
 	// A rollout begins with every scope held, so the sums since then may withdraw the version at any time.
-	v.seekProof(fleet.Scope(r.Plant), mostLean, func(line *lineView) health.Tally { return line.all })
+	v.seekProof(fleet.Scope(r.Plant), v.lab.leanAfter(false), func(line *lineView) health.Tally { return line.all })
 	for _, h := range r.Holds {
 		v.judgeHold(h)
 	}

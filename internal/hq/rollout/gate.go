@@ -15,7 +15,7 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 		Version: r.Version, Criteria: r.Spec.Gate, Waves: t.GateWaves(&s.Fleet.Fleet, r.Spec), Wave: r.Wave(),
 		Overruled: r.Overruled,
 	}
-	in.Holds, _ = s.HoldsOn(r.Release)
+	in.Holds, in.Lifted = s.HoldsOn(r.Release)
 	required := map[fleet.LineID]bool{}
 	for wave := range t.Required {
 		for _, line := range t.RequiredLines(wave + 1) {
