@@ -30,20 +30,26 @@ func (h *hearing) account() []Basis {
 		if other := h.held[plant.scope]; held.why == "" || held.routine && other.why != "" {
 			held = other
 		}
+		// A probe does not wait for references, but a person who reads its evidence should know what they prove.
+		r := h.References[line.ID]
+		foreseen := h.probes() && held.why == "" && r.Outcome == health.ReferencesLoss
+		if foreseen {
+			held.why = lossOnReferences(&r.Counts)
+		}
 		if held.missing > 0 {
-			held.why += referenceNotes[h.References[line.ID].Outcome]
+			held.why += referenceNotes[r.Outcome]
 		}
 		switch {
 		case held == h.held[u.scope] && h.late(u):
 			basis.Words = "takes the version late: " + held.why
-		case held.why != "" && h.due(u):
+		case held.why != "" && h.due(u) && !foreseen:
 			basis = Basis{Words: HeldBack + held.why, Holds: true, NeedsPerson: !held.routine}
 		case held.why != "":
 			basis.Words = "will be held back when its turn comes: " + held.why
 		case own != "":
 			basis.Words = "rests on " + own + h.blindness(line, u)
 		default:
-			basis.Words = "rests on " + borrowedBasis(u, passes(plant), passes(&h.whole)) + h.ownLabels(u) + h.blindness(line, u) + referenceNotes[h.References[line.ID].Outcome]
+			basis.Words = "rests on " + borrowedBasis(u, passes(plant), passes(&h.whole)) + h.ownLabels(u) + h.blindness(line, u) + referenceNotes[r.Outcome]
 		}
 		i := slices.IndexFunc(bases, func(b Basis) bool { return b.Words == basis.Words && b.NeedsPerson == basis.NeedsPerson })
 		if i < 0 {

@@ -47,6 +47,10 @@ func (h *hearing) admit() []Finding {
 	return findings
 }
 
+func lossOnReferences(c *health.ReferenceCounts) string {
+	return doubtOnReferences(c) + ": master images prove that loss, so roll it back, or remove them if they are outdated"
+}
+
 // doubtOnReferences words what a line's references have against the candidate.
 func doubtOnReferences(c *health.ReferenceCounts) string {
 	var all ReferenceFinding

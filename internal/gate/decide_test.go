@@ -400,3 +400,11 @@ func TestOnlySecondLooksShowMinRecallWhereWrongAuditsOutnumberMisses(t *testing.
 		}
 	}
 }
+
+func TestAProbeTellsOfALossThatMasterImagesProve(t *testing.T) {
+	r := canary(unlabelled)
+	r.Waves[0].Probe, r.References = true, map[fleet.LineID]health.References{"p01/l01": {Outcome: health.ReferencesLoss}}
+	if d := r.decide(); d.Outcome != Advance || d.Evidence.Bases[0].Holds || !strings.Contains(d.Evidence.Bases[0].Words, "master images prove") {
+		t.Errorf("%s, on %+v", d.Outcome, d.Evidence.Bases)
+	}
+}

@@ -122,7 +122,7 @@ func (h *hearing) hearReferences(line *unit) {
 		h.hold(line, hold{why: "reference images are still being scored", routine: true})
 	case !r.Outcome.Objects() || line.line.Cleared:
 	case r.Outcome == health.ReferencesLoss:
-		h.hold(line, hold{why: doubtOnReferences(&r.Counts) + ": master images prove that loss, so roll it back, or remove them if they are outdated"})
+		h.hold(line, hold{why: lossOnReferences(&r.Counts)})
 	case h.clearsReferences(line):
 		h.cleared = append(h.cleared, line.line.ID)
 	default:
