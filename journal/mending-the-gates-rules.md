@@ -44,7 +44,9 @@ The bench had given waves up after a shift, which hid the careless allowance's c
 | A hold against a quick withdrawal. The parts that ring an alarm cannot be in the proof, since they were chosen for looking bad | Release 3 withdrew six lines at 0.90 after 765 labelled defects, and the version served throughout | It now takes about twice as many, and the old version serves from the hold on |
 | The fleet's surge alarm against drifting false rejects. Without labels a drift of a fifth is a loss of several points | A keen alarm holds a fleet at 0.50 within 20 s | Labels must lift the false hold. Leaning inspectors without second looks never do, so it stands until a person lifts it |
 
-## Still worse
+## Two rows that stayed worse
+
+These trials came first. [A later entry](weak-hints-and-shown-leans.md) has the cause and the rule.
 
 The last bench showed two rows that we had not tuned on. Without references, a canary line at 0.95 is promoted in 16 of 20 runs, against release 3's 12 of 40, and another line at 0.90 in 20 of 20, against 14.
 The likely cause, which we have not tested, is that the promotion now comes after 76 minutes and not 226, so such a line has far fewer labels. The rule for required lines does not reach it, since the default first wave asks for no labels.
