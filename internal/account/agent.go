@@ -28,9 +28,9 @@ func Warnings(agent string, l health.Ledger) (all []api.Warning) {
 		only health.Ledger
 	}{
 		{"records_deleted", health.Ledger{Cuts: l.Cuts}},
-		{"disk_low", health.Ledger{DiskLow: l.DiskLow, FreeMB: l.FreeMB, Full: l.Full}},
+		{"disk_low", health.Ledger{DiskLow: l.DiskLow, FreeMB: l.FreeMB, Full: l.Full, RoomHours: l.RoomHours}},
 		{"disk_slow", health.Ledger{SlowDisk: l.SlowDisk}},
-		{"catching_up", health.Ledger{Rebuilding: l.Rebuilding, Copying: l.Copying}},
+		{"catching_up", health.Ledger{Rebuilding: l.Rebuilding, Copying: l.Copying, Counting: l.Counting}},
 		{"ids_reused", health.Ledger{Overrun: l.Overrun, Undated: l.Undated}},
 		{"labels_unmatched", health.Ledger{Unmatched: l.Unmatched}},
 		{"node_clock", health.Ledger{Clocks: l.Clocks}},

@@ -17,6 +17,10 @@ type Ledger struct {
 	Rebuilding bool `json:"rebuilding,omitempty"`
 	// Copying says that another agent may have records, labels or references that it lacks.
 	Copying bool `json:"copying,omitempty"`
+	// Counting says that it has stored records which are not in its counts yet, after a rebuild or a copy.
+	Counting bool `json:"counting,omitempty"`
+	// RoomHours is set if its disk will hold less than the retention, and says how many hours of production that is.
+	RoomHours int64 `json:"room_hours,omitempty"`
 	// DiskLow says that the agent will have to delete records early unless it gets more room. FreeMB is what it has.
 	DiskLow bool  `json:"disk_low,omitempty"`
 	FreeMB  int64 `json:"free_mb,omitempty"`
@@ -70,6 +74,9 @@ func (l Ledger) Warnings() (all []string) {
 	if l.Copying {
 		say("it has not finished copying from the other agent, or cannot reach it: do not replace that one until this is done")
 	}
+	if l.Counting {
+		say("it is counting its stored records: until that is done it gives the gate nothing, and may call a label unmatched that will count")
+	}
 	for _, c := range l.Cuts {
 		switch kept := prose.Count(int(c.Hours), "hour"); c.What {
 		case KeptPasses:
@@ -88,6 +95,9 @@ func (l Ledger) Warnings() (all []string) {
 	}
 	if l.DiskLow {
 		say("the disk has %.1f GB free, and below 2.1 GB the oldest records go early: make room, or shorten the plant's retention", float64(l.FreeMB)/1000)
+	}
+	if l.RoomHours > 0 {
+		say("at the present rate its disk will hold only %.1f days of records, which is less than the plant's retention: make room, or shorten that", float64(l.RoomHours)/24)
 	}
 	if len(l.Overrun) > 0 {
 		say(`part ids on %s come round within ten minutes, so their labels need the exact "judged": have the stations send longer ids`, prose.Some(l.Overrun))

@@ -56,9 +56,9 @@ func (s *lineState) notePending(id string, period int64) {
 }
 
 // bindPending stores a binding for each label whose record has come after it. Either agent does that, since the one that
-// took the label may be lost. An agent in the middle of a long copy knows too little. It needs the turn.
+// took the label may be lost. An agent in the middle of a long copy or count knows too little. It needs the turn.
 func (l *Ledger) bindPending() error {
-	if l.freshness.hasBacklog() || clock.Now() < l.bindAfter {
+	if l.freshness.hasBacklog() || l.state.Uncounted != nil || clock.Now() < l.bindAfter {
 		return nil
 	}
 	for id, line := range l.state.Lines {

@@ -78,6 +78,9 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 }
 
 func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Entries) (part.Saved, error) {
+	if err := l.restoreAhead(ctx, batch.Labels); err != nil {
+		return part.Saved{}, err
+	}
 	return part.Saved{Saved: len(batch.Labels)}, l.withTurn(ctx, func() error { return l.admitLabels(batch.Labels) })
 }
 

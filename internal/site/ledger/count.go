@@ -107,7 +107,10 @@ func (l *Ledger) countUnmatched(received time.Time, n int) {
 // countBlock takes a block that is in the log. Even a part that counts for nothing is noted, or its label could go to
 // another with its id.
 func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
-	l.state.Stored.Add(h, records)
+	if l.state.Counted.Has(h) {
+		return nil
+	}
+	l.state.Counted.Add(h, nil)
 	line, joiner := l.state.line(h.Node.Line()), l.joiner(h.Node.Line())
 	joiner.Block = h
 	behind := l.behindAt(h)

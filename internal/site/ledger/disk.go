@@ -1,18 +1,21 @@
 package ledger
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/site/ledger/archive"
 )
 
 const (
-	// Whatever the retention, the records are cut to maxLog, and the index to maxIndex, a twentieth of which wants to be
-	// in memory. Labels and held passes are never cut: labels are refused instead.
-	maxLog   = 64 << 30
-	maxIndex = 20 << 30
-	// The ledger leaves modelRoom for the models that rollouts bring. To keep that, it cuts both to minLog.
+	// maxIndex bounds the index's unlabelled parts. It is about half a day of the largest plant's, and what it forgets is
+	// restored when a label needs it.
+	maxIndex = 4 << 30
+	// The ledger leaves modelRoom for the models that rollouts bring. To keep that, it cuts the records and the index to
+	// minLog each. Labels and held passes are never cut: labels are refused instead.
 	modelRoom = 2 << 30
 	minLog    = 256 << 20
 	// lastRoom is for plans. It is less than any download leaves, so that none costs a record.
@@ -32,7 +35,10 @@ type limits struct {
 }
 
 func (l *Ledger) limits() limits {
-	limits := limits{retention: l.retention(), log: maxLog, index: maxIndex, free: l.free(l.Dir)}
+	limits := limits{retention: l.retention(), log: math.MaxInt64, index: maxIndex, free: l.free(l.Dir)}
+	if before := l.freeBeforeMerge.Load(); limits.free >= max(before/2, lastRoom) { // a merge gives back what it takes
+		limits.free = max(limits.free, before)
+	}
 	if limits.free < 0 || limits.free >= warnRoom {
 		l.roomyAt = l.state.Age
 		return limits
@@ -56,7 +62,7 @@ func (l *Ledger) tooFullForLabels() bool {
 		}
 	}
 	free := l.free(l.Dir)
-	return free >= 0 && free < lastRoom+fallback || l.labels.Size() >= maxLog
+	return free >= 0 && free < lastRoom+fallback
 }
 
 func isGood(p *plan.Plan, v plan.Version) bool {
@@ -78,16 +84,33 @@ func incomingBytes(p *plan.Plan) (bytes int64) {
 	return bytes
 }
 
-// diskLow reports whether the disk is nearly full, or will be within a day because nothing is old enough to expire.
-func (l *Ledger) diskLow(limits limits) bool {
-	var growth int64
-	if oldest, _ := l.records.Oldest(); l.ageOf(recordsName, oldest) < limits.retention*9/10 && l.records.Size() < maxLog*9/10 {
-		for _, s := range slices.Backward(l.records.Segments()) {
-			if l.ageOf(recordsName, s) > day {
-				break
-			}
-			growth += 2 * s.End.Offset // the index grows by about as much
+// perDay returns the bytes that a log has gained in a day, on average over the last week, so that a weekend counts too.
+func (l *Ledger) perDay(name string, files []archive.File) float64 {
+	slices.SortFunc(files, func(a, b archive.File) int { return cmp.Compare(l.ageOf(name, a), l.ageOf(name, b)) })
+	var span time.Duration
+	var within, all int64
+	for _, f := range files {
+		// Only a file's end is dated, so the oldest files just mark where the span begins.
+		if age := l.ageOf(name, f); age > span && span < 7*day {
+			span, within = age, all
 		}
+		all += f.Size
 	}
-	return limits.free >= 0 && limits.free < warnRoom+growth
+	return float64(within) * float64(day) / float64(max(span, day))
+}
+
+// forecast returns for how many hours of production the disk has room, if that is less than the retention, or else zero.
+// low says that it is nearly full, or will be within a day.
+func (l *Ledger) forecast(limits limits) (low bool, hours int64) {
+	if limits.free < 0 {
+		return false, 0
+	}
+	perDay := l.perDay(recordsName, l.records.Files()) + l.perDay(labelsName, l.labelFiles())
+	needed := perDay * float64(limits.retention) / float64(day)
+	needed += min(maxIndex, 2*needed) // a part takes about twice as much in the index
+	room := float64(limits.free - modelRoom + l.records.Size() + l.labels.Size() + l.index.Size())
+	if needed <= max(room, minLog) {
+		return limits.free < warnRoom, 0
+	}
+	return limits.free < warnRoom+int64(perDay), max(1, int64(limits.retention.Hours()*room/needed))
 }

@@ -168,6 +168,9 @@ func (l *Ledger) addLabels(entries []part.Entry) error {
 
 // countLabels takes entries that are in the log.
 func (l *Ledger) countLabels(entries []part.Entry) error {
+	if err := l.restoreParts(entries); err != nil {
+		return err
+	}
 	l.counting.Lock()
 	defer l.counting.Unlock()
 	for _, e := range entries {

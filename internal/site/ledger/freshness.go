@@ -8,8 +8,11 @@ import (
 	"kestrel/internal/health"
 )
 
-// replaying is a reason to be behind. The others are the addresses of agents with records or labels that are not yet here.
-const replaying = "replaying"
+// These are reasons to be behind. The others are the addresses of agents with records or labels that are not yet here.
+const (
+	replaying  = "replaying"
+	recounting = "recounting"
+)
 
 // freshness says how up to date the counts are. Its lock is never held during I/O.
 type freshness struct {
@@ -128,6 +131,12 @@ func (f *freshness) isReplaying() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.behind[replaying]
+}
+
+func (f *freshness) isRecounting() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.behind[recounting]
 }
 
 func (f *freshness) isBehind() bool {

@@ -53,10 +53,8 @@ type history struct {
 	Released map[plan.Version]Release `json:"releases"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
 	Forgotten plan.Epoch `json:"forgotten,omitempty"`
-	// DroppedTo is the last segment that this agent has dropped from its own log of records, and HoldEnds has the end of
-	// each segment that its holds should have.
-	DroppedTo uint64                             `json:"dropped_to,omitempty"`
-	HoldEnds  map[plan.Version][]seglog.Position `json:"hold_ends"`
+	// HoldEnds has the end of each file that this agent's holds should have.
+	HoldEnds map[plan.Version][]seglog.Position `json:"hold_ends"`
 	// NeverCopied says that the agent began on an empty disk, and has not reached the end of the others' logs since.
 	NeverCopied bool `json:"never_copied,omitempty"`
 
@@ -120,7 +118,7 @@ func (l *Ledger) loadHistory() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		l.history.takeOverFirstRelease(l.Dir)
-		l.history.NeverCopied = len(l.peers) > 0 && len(l.records.Segments()) == 0
+		l.history.NeverCopied = len(l.peers) > 0 && len(l.records.Files()) == 0
 		fallthrough
 	case errors.Is(err, durable.ErrDamaged):
 		// An index would vouch for blocks that have expired, and only the history knew what was in them.
@@ -218,7 +216,7 @@ const keptBoots = 50
 func (l *Ledger) forgetOldBoots() {
 	var held plan.Epoch
 	for v, hold := range l.holds {
-		if _, ok := hold.Oldest(); ok || hold.End().Offset > 0 {
+		if hold.Size() > 0 {
 			held = coverage.Earlier(held, max(l.history.Versions[v].First, 1))
 		}
 	}
@@ -237,6 +235,7 @@ func (l *Ledger) forgetOldBoots() {
 			}
 			dropped.Forget(node, old.ID)
 			l.state.Stored.Forget(node, old.ID)
+			l.state.Counted.Forget(node, old.ID)
 			delete(l.history.Starts, old.ID)
 			delete(l.history.Eras, old.ID)
 			l.history.noteGone(node, old.ID)

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // hold is one version's. Its fields need the turn.
 type hold struct {
-	*seglog.Log
+	*archive.Log
 	// has is the blocks that are known to be in it. While it is mending it takes all others that another agent holds.
 	has     coverage.Map
 	mending bool
@@ -39,7 +40,7 @@ func (h *hold) noteHoles() []seglog.Hole {
 			h.holes = append(h.holes, hole)
 		}
 	}
-	h.holes = slices.DeleteFunc(h.holes, func(hole seglog.Hole) bool { return hole.End.Segment < h.Segments()[0].End.Segment })
+	h.holes = slices.DeleteFunc(h.holes, func(hole seglog.Hole) bool { return !h.Has(hole.End) })
 	return slices.Clone(h.holes)
 }
 
@@ -47,7 +48,7 @@ func (l *Ledger) openHold(v plan.Version) error {
 	if l.holds[v] != nil {
 		return nil
 	}
-	log, err := seglog.Open(l.holdDir(v), segmentSize)
+	log, err := archive.Open(l.holdDir(v), segmentSize)
 	if err == nil {
 		l.holds[v] = &hold{Log: log, has: coverage.Map{}}
 	}
@@ -127,23 +128,18 @@ func (l *Ledger) hold(v plan.Version, blocks [][]byte) error {
 		}
 	}
 	err := hold.Sync()
-	l.history.HoldEnds[v], l.history.revision = ends(hold.Log), rand.Uint64()
+	l.history.HoldEnds[v], l.history.revision = endsOf(written(hold.Files())), rand.Uint64()
 	return err
 }
 
 // checkHolds notices a hold that has lost a file, or the end of one.
 func (l *Ledger) checkHolds() {
 	for v, want := range l.history.HoldEnds {
-		var have []seglog.Position
-		if l.openHold(v) == nil {
-			have = ends(l.holds[v].Log)
-		}
-		missing := func(end seglog.Position) bool {
-			return !slices.ContainsFunc(have, func(p seglog.Position) bool { return p.Tag == end.Tag && p.Offset >= end.Offset })
-		}
-		if slices.ContainsFunc(want, missing) {
+		if l.openHold(v) != nil {
 			l.loseHeld(v)
-			l.history.HoldEnds[v] = have
+		} else if hold := l.holds[v]; !hold.Has(want...) {
+			l.loseHeld(v)
+			l.history.HoldEnds[v] = endsOf(written(hold.Files()))
 		}
 	}
 }
@@ -225,28 +221,37 @@ func (l *Ledger) expireHolds() (err error) {
 		if l.history.isReleased(v) {
 			retention = 0
 		}
-		drop := func(oldest seglog.Segment) error { return l.dropHeld(v, oldest) }
-		err = errors.Join(err, l.expireLog(holdsName+string(v), hold.Log, retention, false, drop))
+		// A full disk fails the rotation, and only a drop can cure that.
+		err = errors.Join(err, hold.RotateAfter(segmentTime(retention)))
+		if oldest, due := l.due(holdsName+string(v), hold.Files(), retention); due {
+			err = errors.Join(err, l.dropHeld(v, oldest))
+		}
 	}
 	return err
 }
 
-func (l *Ledger) dropHeld(v plan.Version, oldest seglog.Segment) error {
-	for entry, err := range l.holds[v].ReadSegment(oldest) {
-		if err != nil {
-			return err
-		}
-		if h, records, err := l.decoder.Decode(entry.Data); err != nil {
+func (l *Ledger) dropHeld(v plan.Version, oldest archive.File) error {
+	name, hold := holdsName+string(v), l.holds[v]
+	blocks, read, err := l.expiring[name].readOn(hold.Log, oldest)
+	if err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		if h, records, err := l.decoder.Decode(block); err != nil {
 			l.loseHeld(v)
 		} else if passes, ok := l.passesIn(h, records)[v]; ok {
 			l.history.noteExpired(v, passes.From, passes.To)
 		}
 	}
-	l.history.HoldEnds[v] = slices.DeleteFunc(ends(l.holds[v].Log), func(end seglog.Position) bool { return end == oldest.End })
+	l.expiring[name] = read
+	if read.next != oldest.End {
+		return nil
+	}
+	l.history.HoldEnds[v] = slices.DeleteFunc(endsOf(written(hold.Files())), func(end seglog.Position) bool { return end == oldest.End })
 	l.history.revision = rand.Uint64()
 	// The history comes first: without it, the trace would vouch for what is gone.
 	if err := l.saveHistory(); err != nil {
 		return err
 	}
-	return l.holds[v].Drop()
+	return hold.Drop(oldest)
 }

@@ -120,12 +120,15 @@ func (l *Ledger) takeLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 	if err != nil {
 		return saved, err
 	}
+	if err := l.restoreAhead(ctx, labels); err != nil {
+		return saved, err
+	}
 	silent, err := l.catchUp(ctx, p, labels)
 	if err != nil {
 		return saved, err
 	}
 	err = l.withTurn(ctx, func() (err error) {
-		if err := l.bindPending(); err != nil { // so that the new labels meet all earlier ones
+		if err := errors.Join(l.bindPending(), l.restoreParts(labels)); err != nil { // so that the new labels meet all earlier ones
 			return err
 		}
 		labels, saved, err = l.place(labels, silent, arrived, sure)

@@ -6,6 +6,7 @@
 // damaged index is rebuilt. Every agent of a plant keeps a whole ledger of its own, and copies what it lacks from the others.
 //
 // The rules are in two packages below: join makes parts of verdicts and labels, and coverage says what a trace can vouch for.
+// The records' files are archive's.
 package ledger
 
 import (
@@ -31,6 +32,7 @@ import (
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/index"
 	"kestrel/internal/site/ledger/join"
 )
@@ -78,23 +80,28 @@ type Options struct {
 // Ledger is one agent's ledger.
 type Ledger struct {
 	Options
-	peers           []string
-	plan            atomic.Pointer[plan.Plan]
-	status          atomic.Pointer[health.Ledger]
-	releases        atomic.Pointer[map[plan.Version]Release]
-	services        atomic.Pointer[[]health.Tally]
-	totals          atomic.Pointer[totals]
-	records, labels *seglog.Log
-	freshness       *freshness
-	evidence        evidence
-	alarms          *alarms
-	witness         witness
+	peers     []string
+	plan      atomic.Pointer[plan.Plan]
+	status    atomic.Pointer[health.Ledger]
+	releases  atomic.Pointer[map[plan.Version]Release]
+	services  atomic.Pointer[[]health.Tally]
+	totals    atomic.Pointer[totals]
+	records   *archive.Log
+	labels    *seglog.Log
+	freshness *freshness
+	evidence  evidence
+	alarms    *alarms
+	witness   witness
 	// counting is held while labels are counted, so that no decision rests on half of a batch.
 	counting sync.Mutex
 	// neverCopied is the history's, for readers that do not take the turn.
 	neverCopied atomic.Bool
 	// clockChecked says that a node's clock has been read since the agent started.
 	clockChecked atomic.Bool
+	// sealing lets one goroutine at a time seal and merge.
+	sealing sync.Mutex
+	// freeBeforeMerge is the room that the disk had before the running merge of files, or zero.
+	freeBeforeMerge atomic.Int64
 	// backlogs and largeBatches each admit a few at a time.
 	backlogs, largeBatches chan struct{}
 
@@ -128,8 +135,13 @@ type Ledger struct {
 	clockZero time.Time
 	// numbered is the last number that this run has given to an entry.
 	numbered uint64
-	// lostRecords and lostLabels say that the index vouches for some that their log has lost.
+	// lostRecords and lostLabels say that the state vouches for some that their log has lost. newHoles has the records' damage.
 	lostRecords, lostLabels bool
+	newHoles                []seglog.Hole
+	// restored has what has been put back into the index since it last forgot anything, and whether that was all of the id.
+	restored map[sought]bool
+	// expiring is how far the file that is to go next has been read, by the name of its log.
+	expiring map[string]progress
 	// heldLosses counts the times that a hold was found to have lost blocks.
 	heldLosses int
 	// folder is Dir as it was when the ledger was opened, and free measures the room on its disk.
@@ -153,7 +165,7 @@ func Open(o Options) (*Ledger, error) {
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{}, readings: map[fleet.NodeID]readings{},
 		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}},
 		heard:    map[fleet.NodeID]uint64{}, silent: map[fleet.NodeID]bool{}, deferred: map[fleet.LineID]map[idPeriod]bool{},
-		witness: witness{noted: map[uint64]bool{}},
+		witness: witness{noted: map[uint64]bool{}}, expiring: map[string]progress{},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
@@ -163,7 +175,7 @@ func Open(o Options) (*Ledger, error) {
 	l.freshness.begin(l.peers)
 	l.status.Store(&health.Ledger{Copying: len(l.peers) > 0})
 	var err error
-	if l.records, err = seglog.Open(filepath.Join(o.Dir, recordsName), segmentSize); err != nil {
+	if l.records, err = archive.Open(filepath.Join(o.Dir, recordsName), segmentSize); err != nil {
 		return nil, err
 	}
 	if l.labels, err = seglog.Open(filepath.Join(o.Dir, labelsName), segmentSize); err != nil {
@@ -205,6 +217,7 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+pathCopy, rpc.Only(rpc.Handle(l.serveCopy), pki.Site))
 	mux.Handle("POST "+pathLastNumber, rpc.Only(rpc.Handle(l.serveLastNumber), pki.Site))
 	mux.Handle("POST "+pathPull, rpc.Only(rpc.Handle(l.servePull), pki.Site))
+	mux.Handle("POST "+pathFile, rpc.Only(rpc.Small(http.HandlerFunc(l.serveFile)), pki.Site))
 }
 
 // unlessIsolated sends a lab on to the other agent, if any. One that is cut off would refuse new tokens, lines and classes by its
@@ -241,12 +254,14 @@ func (l *Ledger) Counted(node fleet.NodeID) health.Beacon { return l.freshness.c
 func (l *Ledger) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { l.alarms.deliver(ctx, l.Decide) })
-	wg.Go(func() { every(ctx, tick, l.check) })
-	wg.Go(func() { every(ctx, tick, func() { l.refill(ctx) }) })
+	wg.Go(func() { everyTick(ctx, l.check) })
+	wg.Go(func() { everyTick(ctx, func() { l.refill(ctx) }) })
+	wg.Go(func() { everyTick(ctx, func() { l.recount(ctx) }) })
+	wg.Go(func() { l.keepSealing(ctx) })
 	wg.Go(func() { l.scrub(ctx) })
 	for _, peer := range l.peers {
 		p := &puller{Ledger: l, peer: peer}
-		wg.Go(func() { every(ctx, tick, func() { p.pull(ctx) }) })
+		wg.Go(func() { everyTick(ctx, func() { p.pull(ctx) }) })
 	}
 	for failing := false; ctx.Err() == nil; {
 		err := l.stopIfDamaged(l.maintain(ctx))
@@ -291,9 +306,9 @@ func (l *Ledger) close() error {
 	return err
 }
 
-// every calls work at once and then after each pause, until ctx ends.
-func every(ctx context.Context, pause time.Duration, work func()) {
-	for work(); clock.Sleep(ctx, pause); {
+// everyTick calls work at once and then after each tick, until ctx ends.
+func everyTick(ctx context.Context, work func()) {
+	for work(); clock.Sleep(ctx, tick); {
 		work()
 	}
 }
@@ -325,10 +340,10 @@ func (l *Ledger) takeTurn(ctx context.Context) bool {
 	return false
 }
 
-// stopIfDamaged makes the next call of maintain rebuild a damaged index.
+// stopIfDamaged makes the next call of maintain rebuild a damaged index, or take stock of damaged records.
 func (l *Ledger) stopIfDamaged(err error) error {
-	if errors.Is(err, index.ErrDamaged) {
-		l.run, l.rebuild = 0, true
+	if damaged := errors.Is(err, index.ErrDamaged); damaged || errors.Is(err, errRecordsLost) {
+		l.run, l.rebuild = 0, damaged
 		l.freshness.setBehind(replaying, true)
 	}
 	return err

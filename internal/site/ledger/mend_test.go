@@ -68,7 +68,7 @@ func TestDamagedRecordsAreFetchedAgain(t *testing.T) {
 	}
 }
 
-func passesOn(log *seglog.Log) (n int) {
+func passesOn(log seglog.Reader) (n int) {
 	var decoder part.Decoder
 	for entry, err := range log.Read(seglog.Position{}) {
 		_, records, _ := decoder.Decode(must(entry, err).Data)
@@ -110,13 +110,13 @@ func TestAnAgentThatWasOffHoldsWhatTheOtherHolds(t *testing.T) {
 	p.expectTrace(a, v2, 90)
 
 	b.stop()
-	var index uint64
-	p.inTurn(a, func(l *Ledger) { index = l.state.Name })
+	var run uint64
+	p.inTurn(a, func(l *Ledger) { run = l.run })
 	p.rot(a, "records/*", 0)
 	p.trace(a, v2)
-	p.await("a new index", func() (built bool) {
-		_ = a.ledger.withTurn(p.Context(), func() error { built = a.ledger.state.Name != index; return nil })
-		return built
+	p.await("the loss to be noted", func() (noted bool) {
+		_ = a.ledger.withTurn(p.Context(), func() error { noted = a.ledger.run != run; return nil })
+		return noted
 	})
 	p.expectTrace(a, v2, 90)
 }
@@ -143,11 +143,21 @@ func TestPassesThatRelease2TookForDroppedAreHeld(t *testing.T) {
 
 func TestDamagedRecordsLeaveAGapOnceTheyHaveExpired(t *testing.T) {
 	t.Parallel()
-	for name, from := range map[string]float64{"all of a node's": 0, "its last": 0.5} {
+	for name, from := range map[string]float64{"all of a node's": 0, "its last": 0.5, "sealed": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := plantWithoutNodes(t, 1)
+			p := newPlant(t, 1, 1)
 			a := p.agents[0]
+			p.judge(0, 100)
+			p.settle(a)
+			p.setPlan(withdrawV2)
+			p.retireInOrder(p.nodes[0])
+			if name == "sealed" {
+				p.runFor(a, 0)
+			}
+			a.ledger.sealing.Lock()
+			defer a.ledger.sealing.Unlock()
+			p.inTurn(a, func(l *Ledger) { p.check(errors.Join(l.records.RotateAfter(0), l.maintain(p.Context()))) })
 			p.rot(a, "records/*", from)
 			p.inTurn(a, func(l *Ledger) { l.state.Age += 8 * day })
 			p.await("the file to expire", func() bool { return len(must(filepath.Glob(filepath.Join(a.dir, "records/0000000001*")))) == 0 })

@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/index"
 )
 
@@ -62,6 +63,8 @@ type page struct {
 	// Totals, if the caller lacks them, come with the last page, after all the labels that they count.
 	Totals         []byte `json:"totals,omitempty"`
 	TotalsRevision uint64 `json:"totals_revision,omitempty"`
+	// File is set if the Blocks are not the last of a sealed file.
+	File *offer `json:"file,omitempty"`
 	// NeverCopied says that the sender began on an empty disk, and is still filling it from the caller's.
 	NeverCopied bool `json:"never_copied,omitempty"`
 	// Run is the origin of the sender's entries, and Uptime how long that run has lasted.
@@ -72,10 +75,12 @@ type page struct {
 func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (page, error) {
 	p := page{Revision: req.Revision, Next: req.From}
 	p.Next.Holds = map[plan.Version]seglog.Position{}
-	var hold *seglog.Log
+	var hold *archive.Log
+	var file *offer
 	err := l.withTurn(ctx, func() (err error) {
 		p.Next.Index, p.NeverCopied = l.state.Name, l.history.NeverCopied
 		p.Run, p.Uptime = l.run, clock.Now()-l.loadedAt
+		file = l.offerAfter(req.From.Records)
 		for v, log := range l.holds {
 			p.Next.Holds[v] = req.From.Holds[v]
 			if req.From.Holds[v] != log.End() {
@@ -105,11 +110,14 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	if !p.More && totals.revision != req.TotalsRevision {
 		p.Totals, p.TotalsRevision = totals.encoded, totals.revision
 	}
+	if p.More && file != nil && p.Next.Records.Before(file.End) {
+		p.File = file
+	}
 	return p, err
 }
 
 // readHeld fills a page from a hold. Damage goes into the history, so that the caller's traces name it too.
-func (l *Ledger) readHeld(ctx context.Context, v plan.Version, hold *seglog.Log, p *page) error {
+func (l *Ledger) readHeld(ctx context.Context, v plan.Version, hold *archive.Log, p *page) error {
 	end, bytes := hold.End(), 0
 	p.More = true
 	for entry, err := range hold.Read(p.Next.Holds[v]) {
@@ -135,6 +143,8 @@ type puller struct {
 	revision, totalsRevision uint64
 	// heldLosses is the ledger's count when the other agent's holds were last asked for from their start.
 	heldLosses int
+	// declined is the end of a file of the other's that has come damaged.
+	declined seglog.Position
 }
 
 func (p *puller) ask(ctx context.Context, req pullRequest) (page, error) {
@@ -188,6 +198,9 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 		h, err := part.DecodeHeader(block)
 		return err == nil && p.lacks(h)
 	}
+	if err := p.restoreAhead(ctx, got.Labels); err != nil {
+		return false, err
+	}
 	err := p.withTurn(ctx, func() error {
 		if got.History != nil {
 			other := newHistory()
@@ -209,6 +222,11 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 	})
 	if err != nil {
 		return false, err
+	}
+	if taken, err := p.takeOffer(ctx, got.File); err != nil {
+		return false, err
+	} else if taken {
+		got.Blocks, got.Next.Records = nil, got.File.End
 	}
 	if err := p.storeBlocks(ctx, got.Blocks); err != nil {
 		return false, err

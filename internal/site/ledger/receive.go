@@ -28,7 +28,7 @@ const (
 // receive takes a node's shipment. It does not sync the records: if they are lost, the next run asks for them again.
 func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (receipt part.Receipt, err error) {
 	node, arrived, reading := fleet.NodeID(from.ID), l.Now(), clock.Now()
-	// A full index forgets what came first. So a new agent takes the records in the other's order, with the newest last.
+	// The other agent's files have what the nodes would send, and in the order in which it should be counted.
 	if l.neverCopied.Load() && l.freshness.hasBacklog() {
 		return receipt, errors.New("this site agent is new, and is copying the other's records first")
 	}
@@ -149,11 +149,12 @@ func (l *Ledger) addBlock(block []byte) error {
 	if err := l.records.Append(block); err != nil {
 		return err
 	}
-	if err := l.countBlock(h, records); err != nil {
-		return err
-	}
+	l.state.Stored.Add(h, records)
 	l.state.Records = l.records.End()
-	return nil
+	if l.state.Uncounted != nil {
+		return nil
+	}
+	return l.countBlock(h, records)
 }
 
 // refill asks for the journals of the nodes that have not shipped since this run began. An idle one would not by itself.

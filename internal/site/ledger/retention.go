@@ -3,12 +3,13 @@ package ledger
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -16,8 +17,8 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
-	"kestrel/internal/site/ledger/index"
 )
 
 // The names of what expires. A hold has its version's name after holdsName.
@@ -50,18 +51,20 @@ func (l *Ledger) age() {
 	l.index.SetAge(l.state.Age, cmp.Or(l.retention(), fleet.DefaultRetention))
 }
 
-func segmentKey(log string, s seglog.Segment) string { return fmt.Sprintf("%s/%d", log, s.End.Segment) }
+func fileKey(log string, f archive.File) string {
+	return log + "/" + strconv.FormatUint(f.End.Segment, 10)
+}
 
-// ageOf returns for how long the agent has run since a segment ended.
-func (l *Ledger) ageOf(log string, s seglog.Segment) time.Duration {
-	ended, ok := l.state.Ended[segmentKey(log, s)]
+// ageOf returns for how long the agent has run since a file ended.
+func (l *Ledger) ageOf(log string, f archive.File) time.Duration {
+	ended, ok := l.state.Ended[fileKey(log, f)]
 	if !ok {
 		return 0
 	}
 	return l.state.Age - ended
 }
 
-// expire drops the oldest segment of each log, and the oldest table of the index, if it is too old or there are too many.
+// expire drops the oldest file of each log, and the oldest table of the index, if it is too old or there is no room.
 func (l *Ledger) expire(limits limits) error {
 	if limits.retention == 0 {
 		return nil
@@ -72,45 +75,60 @@ func (l *Ledger) expire(limits limits) error {
 			line.Streak, line.LastReused = 0, ""
 		}
 	}
-	return errors.Join(
-		l.expireIndex(limits),
-		l.expireLog(recordsName, l.records, limits.retention, l.records.Size() > limits.log, l.dropRecords),
-		l.expireLog(labelsName, l.labels, limits.retention, false, func(seglog.Segment) error { return l.labels.Drop() }),
-		l.expireHolds(),
-	)
+	// A full disk fails a rotation, and only a drop can cure that.
+	span := segmentTime(limits.retention)
+	err := errors.Join(l.records.RotateAfter(span), l.labels.RotateAfter(span), l.expireIndex(limits), l.expireRecords(limits))
+	if _, due := l.due(labelsName, l.labelFiles(), limits.retention); due {
+		err = errors.Join(err, l.labels.Drop())
+	}
+	return errors.Join(err, l.expireHolds())
 }
 
-func (l *Ledger) expireLog(name string, log *seglog.Log, retention time.Duration, tooLarge bool, drop func(seglog.Segment) error) error {
-	// A full disk fails this, and only a drop can cure that.
-	rotated := log.RotateAfter(min(time.Hour, retention/10))
-	segments := log.Segments()
-	for _, segment := range segments[:max(0, len(segments)-1)] {
-		if _, ok := l.state.Ended[segmentKey(name, segment)]; !ok {
-			l.state.Ended[segmentKey(name, segment)] = l.state.Age
+// segmentTime is the longest that a log writes to one segment.
+func segmentTime(retention time.Duration) time.Duration { return min(time.Hour, retention/10) }
+
+// date notes the end of each of a log's files but the last.
+func (l *Ledger) date(name string, files []archive.File) (ended []archive.File) {
+	ended, keys := files[:max(0, len(files)-1)], map[string]bool{}
+	for _, f := range ended {
+		key := fileKey(name, f)
+		keys[key] = true
+		if _, ok := l.state.Ended[key]; !ok {
+			l.state.Ended[key] = l.state.Age
 		}
 	}
-	oldest, ok := log.Oldest()
-	age := l.ageOf(name, oldest)
-	if !ok || age < retention && !tooLarge {
-		return rotated
-	}
-	if age < retention {
-		l.noteCut(name, age)
-	}
-	err := drop(oldest)
-	// After a restore, two segments can have one number.
-	if next, _ := log.Oldest(); next.End.Segment != oldest.End.Segment {
-		delete(l.state.Ended, segmentKey(name, oldest))
-	}
-	return errors.Join(rotated, err)
+	maps.DeleteFunc(l.state.Ended, func(key string, _ time.Duration) bool { return !keys[key] && strings.HasPrefix(key, name+"/") })
+	return ended
 }
 
-func (l *Ledger) noteCut(name string, kept time.Duration) {
-	maps.DeleteFunc(l.state.Cuts, func(_ string, c cut) bool { return l.state.Age-c.At > day })
-	if _, known := l.state.Cuts[name]; !known {
-		slog.Warn("deleting the oldest before their time, for want of room", "what", name, "kept", kept.Round(time.Minute))
+// due returns a log's oldest file that has ended, if it has the age. That is the first, unless a sealed one has come from
+// the other agent.
+func (l *Ledger) due(name string, files []archive.File, age time.Duration) (oldest archive.File, due bool) {
+	files = l.date(name, files)
+	for i, f := range files {
+		if i == 0 || f.Sealed() && l.ageOf(name, f) > l.ageOf(name, oldest) {
+			oldest = f
+		}
 	}
-	l.state.Cuts[name] = cut{At: l.state.Age, Kept: kept}
+	return oldest, len(files) > 0 && l.ageOf(name, oldest) >= age
+}
+
+func (l *Ledger) expireRecords(limits limits) error {
+	keep := limits.retention
+	if l.records.Size() > limits.log {
+		keep = 0
+	}
+	oldest, due := l.due(recordsName, l.records.Files(), keep)
+	if !due {
+		return nil
+	}
+	if age := l.ageOf(recordsName, oldest); age < limits.retention {
+		if l.state.Cut == nil || l.state.Age-l.state.Cut.At > day {
+			slog.Warn("deleting the oldest before their time, for want of room", "what", recordsName, "kept", age.Round(time.Minute))
+		}
+		l.state.Cut = &cut{At: l.state.Age, Kept: age}
+	}
+	return l.dropRecords(oldest)
 }
 
 func (l *Ledger) expireIndex(limits limits) error {
@@ -119,7 +137,7 @@ func (l *Ledger) expireIndex(limits limits) error {
 		return nil
 	}
 	if age <= limits.retention {
-		l.noteCut(indexName, age)
+		l.state.Forgotten, l.restored = max(l.state.Age-age, l.state.Forgotten)+1, nil
 	}
 	path, err := l.index.DropOldest()
 	if path == "" {
@@ -129,18 +147,38 @@ func (l *Ledger) expireIndex(limits limits) error {
 	return errors.Join(err, l.save(), os.RemoveAll(path))
 }
 
-// dropRecords first moves the passes of withdrawn versions to their holds, and saves which traces will now have a gap.
-func (l *Ledger) dropRecords(oldest seglog.Segment) error {
-	var blocks [][]byte
-	for entry, err := range l.records.ReadSegment(oldest) {
+// progress is how far a file has been read from its start.
+type progress struct{ start, next seglog.Position }
+
+// readOn returns the next blocks of a file that is to go, about a segment at a time. A hole is a block without bytes.
+func (p progress) readOn(log *archive.Log, f archive.File) (blocks [][]byte, _ progress, _ error) {
+	if p.start != f.Start {
+		p = progress{f.Start, f.Start}
+	}
+	var bytes int64
+	for entry, err := range log.Read(p.next) {
 		if err != nil {
-			return err
+			return nil, p, err
+		} else if f.End.Before(entry.Next) {
+			break
+		} else if bytes > segmentSize {
+			return blocks, p, nil
 		}
-		blocks = append(blocks, entry.Data)
+		blocks, p.next, bytes = append(blocks, entry.Data), entry.Next, bytes+entry.Size
+	}
+	return blocks, progress{f.Start, f.End}, nil
+}
+
+// dropRecords first moves the passes of withdrawn versions to their holds, and saves which traces will now have a gap.
+// A large file takes many calls.
+func (l *Ledger) dropRecords(oldest archive.File) error {
+	blocks, read, err := l.expiring[recordsName].readOn(l.records, oldest)
+	if err != nil {
+		return err
 	}
 	if l.noteHoles(); l.lostRecords {
-		// The segment may be all that shows the loss, so it waits for the new index. A full disk cannot wait.
-		if err := l.saveOrCondemn(); errors.Is(err, index.ErrDamaged) {
+		// The file may be all that shows the loss, so it waits until that has been noted. A full disk cannot wait.
+		if err := l.saveOrCondemn(); errors.Is(err, errRecordsLost) {
 			return err
 		}
 		for v := range l.history.Versions {
@@ -150,10 +188,17 @@ func (l *Ledger) dropRecords(oldest seglog.Segment) error {
 	if err := l.retire(blocks); err != nil {
 		return err
 	}
+	if from := l.state.Uncounted; from != nil && from.Before(oldest.End) {
+		l.noteUncounted()
+	}
+	l.expiring[recordsName] = read
+	if read.next != oldest.End {
+		return nil
+	}
 	l.forgetOldBoots()
-	l.history.DroppedTo, l.history.revision = oldest.End.Segment, rand.Uint64()
-	// A full disk fails the save, and only the drop can cure that. The next save has the gap, or else a start misses the segment.
-	return errors.Join(l.saveHistory(), l.records.Drop())
+	l.saveSoon = true
+	// A full disk fails the save, and only the drop can cure that. The next save has the gap, or else a start misses the file.
+	return errors.Join(l.saveHistory(), l.records.Drop(oldest))
 }
 
 // retire takes blocks that are not to be in the log of records. Each pass in them ends up in a hold or in a gap.

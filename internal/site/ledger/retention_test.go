@@ -23,7 +23,7 @@ func (p *plant) inTurn(a *machine, do func(l *Ledger)) {
 	p.await("a turn", func() bool { return a.ledger.withTurn(p.Context(), func() error { do(a.ledger); return nil }) == nil })
 }
 
-// runFor ends the agent's open segments, and has it run for so long. It then drops all that is due.
+// runFor ends and seals the agent's open segments, and has it run for so long. It then drops all that is due.
 func (p *plant) runFor(a *machine, d time.Duration) {
 	p.inTurn(a, func(l *Ledger) {
 		p.check(l.records.RotateAfter(0))
@@ -32,6 +32,9 @@ func (p *plant) runFor(a *machine, d time.Duration) {
 			p.check(hold.RotateAfter(0))
 		}
 		p.check(l.maintain(p.Context()))
+	})
+	p.check(a.ledger.sealAll(p.Context()))
+	p.inTurn(a, func(l *Ledger) {
 		l.state.Age += d
 		for range 10 {
 			p.check(l.maintain(p.Context()))
@@ -138,7 +141,7 @@ func TestAFillingDiskIsAnnouncedAndSoIsWhatItCosts(t *testing.T) {
 	}
 	cuts := func(free int64) (cuts bool) {
 		a.free.Store(free)
-		p.inTurn(a, func(l *Ledger) { cuts = l.limits().log < maxLog })
+		p.inTurn(a, func(l *Ledger) { cuts = l.limits().log == minLog })
 		return cuts
 	}
 	if cuts(1 << 30) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -17,9 +18,11 @@ import (
 	"kestrel/internal/site/ledger/index"
 )
 
-// The index turns away a second copy of a label or block that its log has lost, which would leave that on one disk for
-// ever, and traces would vouch for it. So damage that the index does not know of condemns it, whoever has met it. The new
-// one has only what can be read, and asks the other agent and the nodes for all that they hold.
+// The ledger turns away a second copy of a label or block that its log has lost, which would leave that on one disk for
+// ever, and traces would vouch for it. So damage that it does not know of ends its run, whoever has met it. The next one
+// knows only what can be read, and asks the other agent and the nodes for all that they hold. Lost labels cost the index too.
+
+var errRecordsLost = errors.New("the log of records has lost some")
 
 const (
 	scrubEvery = time.Hour
@@ -40,17 +43,26 @@ func (l *Ledger) scrub(ctx context.Context) {
 	}
 }
 
-func readSlowly(ctx context.Context, log *seglog.Log, visit func(seglog.Entry)) error {
-	for _, segment := range log.Segments() {
-		for entry, err := range log.ReadSegment(segment) {
-			if err != nil {
-				return err
-			}
-			visit(entry)
+// pacer returns a function that takes the bytes that have been read, and sleeps as scrubRate asks.
+func pacer(ctx context.Context) func(bytes int) error {
+	var unpaid int
+	return func(bytes int) error {
+		unpaid += bytes
+		if unpaid >= segmentSize {
+			clock.Sleep(ctx, time.Duration(unpaid)*time.Second/scrubRate)
+			unpaid = 0
 		}
-		if !clock.Sleep(ctx, time.Duration(segment.End.Offset)*time.Second/scrubRate) {
-			return ctx.Err()
+		return ctx.Err()
+	}
+}
+
+func readSlowly(ctx context.Context, log seglog.Reader, visit func(seglog.Entry)) error {
+	pace := pacer(ctx)
+	for entry, err := range log.Read(seglog.Position{}) {
+		if err = cmp.Or(err, pace(int(entry.Size))); err != nil {
+			return err
 		}
+		visit(entry)
 	}
 	return nil
 }
@@ -73,7 +85,7 @@ func (l *Ledger) scrubHolds(ctx context.Context) error {
 				readable.Add(h, nil)
 			}
 		})
-		if err != nil {
+		if err = cmp.Or(err, hold.Scrub(pacer(ctx))); err != nil {
 			return err
 		}
 		l.awaitTurn(ctx, func() {
@@ -109,7 +121,7 @@ func (l *Ledger) scrubRecords(ctx context.Context) error {
 		}
 	})
 	hold()
-	return cmp.Or(err, fault)
+	return cmp.Or(err, fault, l.records.Scrub(pacer(ctx)))
 }
 
 func isNew(holes, known []seglog.Hole) bool {
@@ -118,16 +130,32 @@ func isNew(holes, known []seglog.Hole) bool {
 
 // noteHoles takes in the damage that the logs' readers have met. It needs the turn.
 func (l *Ledger) noteHoles() {
-	records, labels := isNew(l.records.TakeHoles(), l.state.Holes), isNew(l.labels.TakeHoles(), l.state.Holes)
-	l.lostRecords, l.lostLabels = l.lostRecords || records, l.lostLabels || labels
-	l.saveSoon = l.saveSoon || records || labels
+	l.noteLostRecords()
+	if isNew(l.labels.TakeHoles(), l.state.Holes) {
+		l.lostLabels, l.saveSoon = true, true
+	}
 }
 
-// saveOrCondemn gives up an index that vouches for what is lost, but only on a disk that can take a new one.
+func (l *Ledger) noteLostRecords() {
+	for _, hole := range l.records.TakeHoles() {
+		if !hole.Within(l.state.Holes) && !hole.Within(l.newHoles) {
+			l.newHoles, l.lostRecords, l.saveSoon = append(l.newHoles, hole), true, true
+		}
+	}
+}
+
+// saveOrCondemn ends a run that vouches for what is lost, but only on a disk that can take the next one's checkpoint.
 func (l *Ledger) saveOrCondemn() error {
 	if err := l.save(); err != nil || !l.lostRecords && !l.lostLabels {
 		return err
 	}
 	slog.Warn("stored records or labels are damaged; fetching them again from the other machines")
-	return fmt.Errorf("%w: it has what the logs have lost", index.ErrDamaged)
+	var err error
+	if l.lostRecords {
+		err = errRecordsLost
+	}
+	if l.lostLabels {
+		err = errors.Join(err, fmt.Errorf("%w: it has labels that their log has lost", index.ErrDamaged))
+	}
+	return err
 }

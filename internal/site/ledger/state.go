@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
 	"kestrel/internal/site/ledger/index"
 )
@@ -32,7 +32,12 @@ type state struct {
 	// Records and Labels are how far the logs are covered.
 	Records seglog.Position `json:"records"`
 	Labels  seglog.Position `json:"labels"`
-	// Name is random for each index that is built, and Holes is the damage that the logs had then.
+	// Counted has the blocks that are in the counts. Uncounted, while those lag, is where the others begin.
+	Counted   coverage.Map     `json:"counted"`
+	Uncounted *seglog.Position `json:"uncounted,omitempty"`
+	// Forgotten is the Age up to which the index has given up unlabelled parts before their time, or zero.
+	Forgotten time.Duration `json:"forgotten,omitempty"`
+	// Name is random for each index that is built. Holes is the logs' damage that the state allows for.
 	Name  uint64        `json:"name,omitempty"`
 	Holes []seglog.Hole `json:"holes,omitempty"`
 	// Stored has the blocks in the log of records, and those that the history has as dropped.
@@ -49,17 +54,17 @@ type state struct {
 	InServices coverage.Map `json:"in_services,omitempty"`
 	// Unmatched counts the labels that fit no part, by the Unix minute in which they came.
 	Unmatched map[int64]int `json:"unmatched"`
-	// Age is the agent's running time, summed over its restarts. Ended has its value at the end of each segment.
+	// Age is the agent's running time, summed over its restarts. Ended has its value at the end of each file.
 	Age   time.Duration            `json:"age"`
 	Ended map[string]time.Duration `json:"ended"`
-	// Cuts has what was last deleted before its time, by the name of its log.
-	Cuts map[string]cut `json:"cuts"`
+	// Cut is set once records have been deleted before their time.
+	Cut *cut `json:"cut,omitempty"`
 }
 
 // checkpoint is what is saved with the index, in its catalogue.
 type checkpoint struct {
 	state
-	// LabelEnds and RecordEnds have the end of each segment, which shows one that is gone or cut short between two entries.
+	// LabelEnds and RecordEnds have the end of each file, which shows one that is gone or cut short between two entries.
 	LabelEnds  []seglog.Position `json:"label_ends,omitempty"`
 	RecordEnds []seglog.Position `json:"record_ends,omitempty"`
 	Evidence   json.RawMessage   `json:"evidence"`
@@ -69,8 +74,8 @@ type checkpoint struct {
 
 func newCheckpoint() checkpoint {
 	return checkpoint{Evidence: []byte("null"), state: state{
-		Stored: coverage.Map{}, Entries: entrySet{}, Held: map[fleet.NodeID]seglog.Position{}, Pulled: map[string]positions{},
-		Lines: map[fleet.LineID]*lineState{}, Unmatched: map[int64]int{}, Ended: map[string]time.Duration{}, Cuts: map[string]cut{},
+		Stored: coverage.Map{}, Counted: coverage.Map{}, Entries: entrySet{}, Held: map[fleet.NodeID]seglog.Position{}, Pulled: map[string]positions{},
+		Lines: map[fleet.LineID]*lineState{}, Unmatched: map[int64]int{}, Ended: map[string]time.Duration{},
 	}}
 }
 
@@ -92,22 +97,47 @@ func (l *Ledger) load(ctx context.Context) error {
 	// Saving is left to maintain, so that an agent with a full disk can still trace, and make room.
 	l.saveSoon = true
 	anew := l.state.Records == seglog.Position{} && l.state.Labels == seglog.Position{}
+	l.restored = nil
+	l.fallBehind()
+	if err := l.takeStock(ctx); err != nil {
+		return err
+	}
 	// The index keeps every label, and may have to forget the oldest parts. So each label must be there when its part comes.
 	if err := l.replayLabels(ctx); err != nil {
 		return err
 	}
-	if err := l.replayRecords(ctx); err != nil {
+	if err := l.countSome(ctx, countAtStart); err != nil {
 		return err
 	}
 	if anew {
-		l.state.Holes = append(l.records.TakeHoles(), l.labels.TakeHoles()...)
-		l.lostRecords, l.lostLabels = false, false
+		l.state.Holes, l.lostLabels = append(l.state.Holes, l.labels.TakeHoles()...), false
 	}
+	l.noteLostRecords()
+	if l.lostRecords {
+		return l.takeStock(ctx)
+	}
+	return nil
+}
+
+// takeStock notes the blocks that the log has gained since the checkpoint. After a loss it notes all anew, so that traces
+// name what is missing, and the other machines are asked for it. The counts stay as they are.
+func (l *Ledger) takeStock(ctx context.Context) error {
+	knewDropped := l.state.Stored.Lacking(l.history.Dropped) == 0
+	l.noteLostRecords()
+	if l.lostRecords {
+		l.state.Stored, l.state.Records, l.state.Holes = coverage.Map{}, seglog.Position{}, append(l.state.Holes, l.newHoles...)
+		clear(l.state.Pulled)
+	}
+	gained, err := l.records.Blocks(ctx, l.state.Records, l.state.Holes)
+	if err != nil {
+		return err
+	}
+	l.state.Stored.Merge(gained)
+	l.state.Records, l.lostRecords, l.newHoles = l.records.End(), false, nil
 	// This comes last, since a restored backup can have blocks that had been dropped.
-	if l.state.Stored.Merge(l.history.Dropped) && (l.state.InServices == nil || l.state.InServices.Merge(l.history.Dropped)) {
+	if l.state.Stored.Merge(l.history.Dropped) && !knewDropped && (l.state.InServices == nil || l.state.InServices.Merge(l.history.Dropped)) {
 		l.noteUncounted()
 	}
-	l.state.InServices = nil
 	return nil
 }
 
@@ -131,7 +161,7 @@ func (l *Ledger) readCheckpoint() error {
 	if data == nil {
 		saved.Name = rand.Uint64()
 		if l.state.Ended != nil { // damage does not start the retention again
-			saved.Age, saved.Ended, saved.Cuts = l.state.Age, l.state.Ended, l.state.Cuts
+			saved.Age, saved.Ended, saved.Cut = l.state.Age, l.state.Ended, l.state.Cut
 		}
 		if l.state.InServices != nil && l.state.Name == 0 {
 			saved.Services, saved.InServices = l.state.Services, l.state.InServices
@@ -142,58 +172,25 @@ func (l *Ledger) readCheckpoint() error {
 	if saved.History != 0 && saved.History != l.history.Name {
 		return fmt.Errorf("%w: the history has been replaced, as by a backup's", index.ErrDamaged)
 	}
-	if !l.logsHold(saved) {
-		return fmt.Errorf("%w: it covers more than the logs hold", index.ErrDamaged)
+	if !l.labels.Reaches(append(saved.LabelEnds, saved.Labels)...) {
+		return fmt.Errorf("%w: it covers more labels than their log holds", index.ErrDamaged)
 	}
-	if passedOver(l.records, saved.Records, saved.RecordEnds) || passedOver(l.labels, saved.Labels, saved.LabelEnds) {
+	if passedOver(endsOf(l.records.Files()), saved.Records, saved.RecordEnds) || passedOver(l.labelEnds(), saved.Labels, saved.LabelEnds) {
 		return fmt.Errorf("%w: the logs have gained earlier files, as from a backup", index.ErrDamaged)
 	}
 	if err := l.evidence.UnmarshalJSON(saved.Evidence); err != nil {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 	}
-	l.state = saved.state
+	l.state, l.lostRecords = saved.state, l.lostRecords || !l.records.Has(saved.RecordEnds...)
 	return nil
-}
-
-// logsHold reports whether the logs have all that the checkpoint covers, but for what has expired.
-func (l *Ledger) logsHold(saved checkpoint) bool {
-	oldest, _ := l.records.Oldest()
-	first := cmp.Or(oldest.End, l.records.End()).Segment
-	for _, end := range saved.RecordEnds {
-		if end.Segment > l.history.DroppedTo && end.Segment < first {
-			return false
-		}
-	}
-	return l.records.Reaches(append(saved.RecordEnds, saved.Records)...) && l.labels.Reaches(append(saved.LabelEnds, saved.Labels)...)
 }
 
 // passedOver reports whether a replay from the position would skip a segment that the checkpoint does not know.
-func passedOver(log *seglog.Log, from seglog.Position, known []seglog.Position) bool {
-	return slices.ContainsFunc(ends(log), func(end seglog.Position) bool {
+func passedOver(ends []seglog.Position, from seglog.Position, known []seglog.Position) bool {
+	return slices.ContainsFunc(ends, func(end seglog.Position) bool {
 		same := func(p seglog.Position) bool { return p.Segment == end.Segment && p.Tag == end.Tag }
 		return end.Segment <= from.Segment && !same(from) && !slices.ContainsFunc(known, same)
 	})
-}
-
-func (l *Ledger) replayRecords(ctx context.Context) error {
-	var decoder part.Decoder
-	for entry, err := range l.records.Read(l.state.Records) {
-		if err != nil {
-			return err
-		}
-		// A bad block leaves a hole, and a restored backup repeats blocks that the nodes have shipped again.
-		if h, records, err := decoder.Decode(entry.Data); err == nil && !l.state.Stored.Has(h) {
-			if err := l.countBlock(h, records); err != nil {
-				return err
-			}
-		}
-		l.state.Records = entry.Next
-		if err := errors.Join(l.makeRoom(), ctx.Err()); err != nil {
-			return err
-		}
-	}
-	l.state.Records = l.records.End()
-	return nil
 }
 
 func (l *Ledger) replayLabels(ctx context.Context) error {
@@ -221,21 +218,34 @@ func (l *Ledger) makeRoom() error {
 	if l.run == 0 {
 		l.status.Store(&health.Ledger{Rebuilding: true})
 	}
+	l.age()
 	return errors.Join(l.save(), l.expireIndex(l.limits()))
 }
 
-// ends returns the ends of a log's segments. An empty one is not synced, so a power cut may take it.
-func ends(log *seglog.Log) (list []seglog.Position) {
-	for _, segment := range log.Segments() {
-		if segment.End.Offset > 0 {
-			list = append(list, segment.End)
-		}
+func endsOf(files []archive.File) (ends []seglog.Position) {
+	for _, f := range files {
+		ends = append(ends, f.End)
 	}
-	return list
+	return ends
 }
+
+// written leaves out the files that are empty. Those are not synced, so a power cut may take them.
+func written(files []archive.File) []archive.File {
+	return slices.DeleteFunc(files, func(f archive.File) bool { return f.Size == 0 })
+}
+
+func (l *Ledger) labelFiles() (files []archive.File) {
+	for _, s := range l.labels.Segments() {
+		files = append(files, archive.File{End: s.End, Size: s.End.Offset})
+	}
+	return files
+}
+
+func (l *Ledger) labelEnds() []seglog.Position { return endsOf(written(l.labelFiles())) }
 
 func (l *Ledger) save() error {
 	l.savedAt, l.saveSoon = clock.Now(), false
+	l.date(recordsName, l.records.Files()) // no later than the index dates their parts, or lastForgotten would miss some
 	// These come first, or after a power cut the checkpoint could vouch for records that are nowhere.
 	if err := errors.Join(l.records.Sync(), l.saveHistory()); err != nil {
 		return err
@@ -245,7 +255,7 @@ func (l *Ledger) save() error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(checkpoint{state: l.state, LabelEnds: ends(l.labels), RecordEnds: ends(l.records), Evidence: evidence, History: l.history.Name})
+	data, err := json.Marshal(checkpoint{state: l.state, LabelEnds: l.labelEnds(), RecordEnds: endsOf(l.records.Files()), Evidence: evidence, History: l.history.Name})
 	if err != nil {
 		return err
 	}

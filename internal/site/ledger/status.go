@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -26,17 +24,15 @@ func (l *Ledger) updateStatus(p *plan.Plan, limits limits) {
 		return
 	}
 	s := health.Ledger{
-		Copying: l.OthersCopied != nil && !l.OthersCopied(), DiskLow: l.diskLow(limits), Full: l.tooFullForLabels(),
+		Copying: l.OthersCopied != nil && !l.OthersCopied(), Counting: l.state.Uncounted != nil, Full: l.tooFullForLabels(),
 		Unmatched: max(0, l.unmatched()-l.lostInCrashes()) / health.Batch * health.Batch,
 	}
+	s.DiskLow, s.RoomHours = l.forecast(limits)
 	if s.DiskLow {
 		s.FreeMB = limits.free / 1e8 * 100
 	}
-	for _, name := range slices.Sorted(maps.Keys(l.state.Cuts)) {
-		c := l.state.Cuts[name]
-		if l.state.Age-c.At <= day && (name == recordsName || name == indexName) {
-			s.Cuts = append(s.Cuts, health.Cut{What: health.Kept(name), Hours: int64(c.Kept.Hours())})
-		}
+	if c := l.state.Cut; c != nil && l.state.Age-c.At <= day {
+		s.Cuts = []health.Cut{{What: health.KeptRecords, Hours: int64(c.Kept.Hours())}}
 	}
 	for _, line := range p.Lines {
 		state := l.state.line(line.ID)

@@ -3,22 +3,20 @@ package ledger
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"iter"
 	"log/slog"
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -26,14 +24,13 @@ import (
 type trace struct {
 	part.Query
 	account part.Account
-	logs    []iter.Seq2[seglog.Entry, error]
+	// logs has the holds, and then the records.
+	logs []archive.Snapshot
 	// ifNone is the gap to name if no record matches.
 	ifNone []part.Gap
 	// holes is the damage that the account allows for.
-	holes []seglog.Hole
-	// starts and behind are copies of what the ledger knew of the nodes' clocks.
-	starts map[uint64]time.Time
-	behind map[fleet.NodeID]time.Duration
+	holes  []seglog.Hole
+	clocks coverage.Clocks
 }
 
 func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
@@ -47,7 +44,7 @@ func (l *Ledger) serveTrace(w http.ResponseWriter, r *http.Request) {
 	out := part.TraceWriter{W: buffered}
 	// The gaps go out at once, so that the caller knows of them before the first part.
 	if err = errors.Join(out.Begin(t.account), buffered.Flush(), http.NewResponseController(w).Flush()); err == nil {
-		err = errors.Join(l.scan(r.Context(), t, out), buffered.Flush())
+		err = errors.Join(t.scan(r.Context(), out), buffered.Flush())
 	}
 	if err != nil && r.Context().Err() == nil {
 		slog.Warn("a trace was cut short", "error", err)
@@ -96,50 +93,85 @@ func (l *Ledger) beginTrace(ctx context.Context, q part.Query) (trace, error) {
 		damaged := l.lostRecords
 		for version, hold := range l.holds {
 			if version == t.Version || t.OfPart() {
-				t.logs = append(t.logs, hold.Read(seglog.Position{}))
+				t.logs = append(t.logs, hold.Snapshot())
 				damaged = damaged || len(hold.noteHoles()) > 0
 			}
 		}
 		if damaged {
 			t.account.Gaps = append(t.account.Gaps, part.Gap{Cause: part.Damaged})
 		}
-		t.starts, t.behind = maps.Clone(l.history.Starts), maps.Clone(l.behind)
-		t.logs, t.holes = append(t.logs, l.records.Read(seglog.Position{})), l.state.Holes
+		t.logs, t.holes, t.clocks = append(t.logs, l.records.Snapshot()), l.state.Holes, l.copyClocks()
 		return nil
 	})
 	return t, err
 }
 
-// scan writes the blocks that match, and ends the trace.
-func (l *Ledger) scan(ctx context.Context, t trace, out part.TraceWriter) error {
+// copyClocks returns what the ledger now knows of the nodes' clocks, for use without the turn. It needs the turn.
+func (l *Ledger) copyClocks() coverage.Clocks {
+	starts, behind := maps.Clone(l.history.Starts), maps.Clone(l.behind)
+	return func(node fleet.NodeID, boot uint64, at coverage.Point) part.ClockError {
+		return clockError(starts[boot], behind[node], at)
+	}
+}
+
+// search returns what the trace needs of the sealed files.
+func (t *trace) search() archive.Query {
+	q, times := archive.Query{Clocks: t.clocks}, archive.Want{}
+	if !t.Others {
+		q.Version, times.From, times.To = t.Version, t.From, t.To
+	}
+	for _, id := range part.IDsMeant(t.Part) {
+		q.Any = append(q.Any, archive.Want{ID: id, From: times.From, To: times.To})
+	}
+	if q.Any == nil {
+		q.Any = []archive.Want{times}
+	}
+	return q
+}
+
+// match is a block that a trace wants. One without data stands for damage that its account does not allow for.
+type match struct {
+	block []byte
+	wrong part.ClockError
+}
+
+func (t *trace) sift(entries []seglog.Entry) (matches []match) {
 	var decoder part.Decoder
-	var found []part.Gap
 	filter := t.Filter(t.account.Withdrawn)
-	for _, log := range t.logs {
-		for entry, err := range log {
-			if err = cmp.Or(err, ctx.Err()); err != nil {
-				return err
-			}
-			// A segment that was missing at the start is in the account already, and a restored backup has numbers of its own.
-			if entry.Unnumbered || entry.Damaged && entry.Hole().Within(t.holes) {
-				continue
-			}
-			// A block spells out its versions, so most can be passed over without decoding.
-			if !entry.Damaged && !t.Others && !bytes.Contains(entry.Data, []byte(t.Version)) {
-				continue
-			}
-			h, records, err := decoder.Decode(entry.Data)
-			if err != nil {
+	for _, entry := range entries {
+		if entry.Damaged && entry.Hole().Within(t.holes) {
+			continue
+		}
+		// A block spells out its versions, so most can be passed over without decoding.
+		if !entry.Damaged && !t.Others && !bytes.Contains(entry.Data, []byte(t.Version)) {
+			continue
+		}
+		h, records, err := decoder.Decode(entry.Data)
+		if err != nil {
+			matches = append(matches, match{})
+		} else if wrong := t.clocks(h.Node, h.Boot, coverage.PointOf(h)); filter.Wants(records, wrong) {
+			matches = append(matches, match{entry.Data, wrong})
+		}
+	}
+	return matches
+}
+
+// scan writes the blocks that match, and ends the trace.
+func (t *trace) scan(ctx context.Context, out part.TraceWriter) error {
+	var found []part.Gap
+	write := func(matches []match) (err error) {
+		for i := 0; err == nil && i < len(matches); i++ {
+			if m := matches[i]; m.block == nil {
 				found = []part.Gap{{Cause: part.Damaged}}
+			} else {
+				t.ifNone, err = nil, out.Block(m.block, m.wrong)
 			}
-			wrong := clockError(t.starts[h.Boot], t.behind[h.Node], coverage.PointOf(h))
-			if !filter.Wants(records, wrong) {
-				continue
-			}
-			t.ifNone = nil
-			if err := out.Block(entry.Data, wrong); err != nil {
-				return err
-			}
+		}
+		return err
+	}
+	for _, log := range t.logs {
+		if err := archive.Search(ctx, log, t.search(), t.sift, write); err != nil {
+			return err
 		}
 	}
 	if slices.Contains(t.account.Gaps, part.Gap{Cause: part.Damaged}) {

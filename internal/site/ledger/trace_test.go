@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -258,31 +257,4 @@ func TestExpiredRecordsShowAsAGap(t *testing.T) {
 	p.expectTrace(a, v2, 0, part.Expired)
 	p.expectTrace(a, part.Query{Version: "v2", From: shift.Add(time.Hour)}, 0)
 	p.expect(100, 100, 10, a)
-}
-
-// BenchmarkTrace times a trace from the request to the last row of CSV, over TLS, with two answers to merge. Blocks have 24
-// records, as those of a node that judges 8 parts a second.
-func BenchmarkTrace(b *testing.B) {
-	const parts, perBlock = 2_400_000, 24
-	p := newPlant(b, 1, 1)
-	a := p.agents[0]
-	p.settle(a)
-	records := make([]part.Record, perBlock)
-	p.check(a.ledger.withTurn(b.Context(), func() error {
-		for seq := range parts / perBlock {
-			for i := range records {
-				records[i] = verdict(seq*perBlock + i)
-				records[i].Time, records[i].Reject = shift.Add(time.Duration(seq*perBlock+i)*125*time.Millisecond), false
-			}
-			p.check(a.ledger.records.Append(part.EncodeBlock(part.Header{Node: "p01/l01/n1", Boot: 1 << 63, Seq: uint64(seq), Sealed: records[perBlock-1].Time}, records)))
-		}
-		return nil
-	}))
-	for b.Loop() {
-		trace := must(p.openTrace(v2, a, a))
-		p.check(trace.Each(part.NewTraceCSV(io.Discard).Write))
-		trace.Close()
-	}
-	b.ReportMetric(parts*float64(b.N)/b.Elapsed().Seconds(), "records/s")
-	b.ReportMetric(float64(a.ledger.records.Size())/parts, "B/record")
 }

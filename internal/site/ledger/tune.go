@@ -18,6 +18,7 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -52,7 +53,7 @@ func (l *Ledger) serveTune(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	gaps := append([]part.Gap{}, records.account.Gaps...)
-	if l.neverCopied.Load() {
+	if l.neverCopied.Load() || l.freshness.isRecounting() {
 		gaps = append(gaps, part.Gap{Cause: part.Uncopied})
 	}
 	// A week's records take minutes to read, so the status goes first. A failure then leaves the body empty.
@@ -105,30 +106,29 @@ func (l *Ledger) noteLabelled(ctx context.Context, t *tuning) error {
 func (l *Ledger) rescore(ctx context.Context, t *tuning, source trace) error {
 	var decoder part.Decoder
 	seen := coverage.Map{}
-	for entry, err := range source.logs[len(source.logs)-1] {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-		if !bytes.Contains(entry.Data, []byte(t.Version)) {
-			continue
-		}
-		h, records, err := decoder.Decode(entry.Data)
-		if err != nil || seen.Has(h) || t.Line != "" && t.Line != shortName(h.Node.Line()) { // a restored backup repeats blocks
-			continue
-		}
-		seen.Add(h, records)
-		behind := clockError(source.starts[h.Boot], source.behind[h.Node], coverage.PointOf(h)).Behind
-		for i := range records {
-			r := &records[i]
-			if at := r.Time.Add(behind); r.Version != t.Version || !r.Scored || !source.Overlaps(at, at) {
+	ofVersion := func(entries []seglog.Entry) []seglog.Entry {
+		return slices.DeleteFunc(entries, func(e seglog.Entry) bool { return !bytes.Contains(e.Data, []byte(t.Version)) })
+	}
+	return archive.Search(ctx, source.logs[len(source.logs)-1], source.search(), ofVersion, func(entries []seglog.Entry) error {
+		for _, entry := range entries {
+			h, records, err := decoder.Decode(entry.Data)
+			if err != nil || seen.Has(h) || t.Line != "" && t.Line != shortName(h.Node.Line()) { // a restored backup repeats blocks
 				continue
 			}
-			if err := l.rescoreOne(ctx, t, h.Node.Line(), r); err != nil {
+			seen.Add(h, records)
+			behind := source.clocks(h.Node, h.Boot, coverage.PointOf(h)).Behind
+			for i := 0; err == nil && i < len(records); i++ {
+				r := &records[i]
+				if at := r.Time.Add(behind); r.Version == t.Version && r.Scored && source.Overlaps(at, at) {
+					err = l.rescoreOne(ctx, t, h.Node.Line(), r)
+				}
+			}
+			if err != nil {
 				return err
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (l *Ledger) rescoreOne(ctx context.Context, t *tuning, id fleet.LineID, r *part.Record) error {

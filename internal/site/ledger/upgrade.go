@@ -61,7 +61,7 @@ func (s *state) takeOverEarlierIndex(dir string) {
 		}
 		err := durable.Load(filepath.Join(dir, indexName, fmt.Sprintf("0000000000.v%d", format)), format, &catalogue)
 		if old := catalogue.Checkpoint; err == nil && old.Ended != nil {
-			s.Age, s.Ended, s.Cuts = old.Age, old.Ended, map[string]cut{}
+			s.Age, s.Ended = old.Age, old.Ended
 			if old.Services != nil {
 				s.Services, s.InServices = old.Services, old.Stored
 			}

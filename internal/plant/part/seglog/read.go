@@ -62,8 +62,24 @@ func (l *Log) Read(from Position) iter.Seq2[Entry, error] {
 // ReadSegment yields the entries of one segment.
 func (l *Log) ReadSegment(s Segment) iter.Seq2[Entry, error] { return l.read([]Segment{s}, 0) }
 
+// ReadRest yields the entries of one segment from an offset on.
+func (l *Log) ReadRest(s Segment, offset int64) iter.Seq2[Entry, error] {
+	return l.read([]Segment{s}, offset)
+}
+
 // Batch returns the entries after the position, up to about size bytes, and the position after them.
 func (l *Log) Batch(from Position, size int) (entries [][]byte, next Position, err error) {
+	return BatchOf(l, from, size)
+}
+
+// Reader is a Log, or something that keeps a Log's entries at their positions.
+type Reader interface {
+	End() Position
+	Read(from Position) iter.Seq2[Entry, error]
+}
+
+// BatchOf is Batch for any Reader.
+func BatchOf(l Reader, from Position, size int) (entries [][]byte, next Position, err error) {
 	next = l.End()
 	for entry, err := range l.Read(from) {
 		if err != nil {

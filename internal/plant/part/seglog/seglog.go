@@ -50,6 +50,7 @@ type Log struct {
 	started     time.Time
 	listed      bool // the folder has been synced since file was made
 	unsynced    atomic.Bool
+	skipped     uint64 // no new segment gets this number or a lower one
 
 	mu       sync.Mutex // never held during I/O
 	segments []Segment
@@ -192,7 +193,7 @@ func (l *Log) Rotate() error {
 	if err := errors.Join(l.Close(), os.MkdirAll(l.dir, 0o700)); err != nil {
 		return err
 	}
-	end := Position{Segment: l.End().Segment + 1, Tag: rand.Uint32()}
+	end := Position{Segment: max(l.End().Segment, l.skipped) + 1, Tag: rand.Uint32()}
 	file, err := os.OpenFile(l.path(end), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -202,6 +203,12 @@ func (l *Log) Rotate() error {
 	defer l.mu.Unlock()
 	l.segments = append(l.segments, Segment{End: end, Modified: l.started})
 	return nil
+}
+
+// Skip ends the last segment, and keeps the numbers up to the given one for segments that are stored elsewhere.
+func (l *Log) Skip(number uint64) error {
+	l.skipped = number
+	return l.Close()
 }
 
 // RotateAfter starts a new segment if the last has entries and is older than age, so that a quiet log can expire too.

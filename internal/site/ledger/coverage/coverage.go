@@ -116,6 +116,22 @@ func (m Map) Exceeds(other Map, node fleet.NodeID, id uint64) bool {
 	return mine != nil && (theirs == nil || slices.ContainsFunc(mine.Runs, theirs.lacks))
 }
 
+// Lacking counts the other map's blocks that are not in this one.
+func (m Map) Lacking(other Map) (blocks uint64) {
+	for node, boots := range other {
+		for _, theirs := range boots {
+			mine := cmp.Or(m.Boot(node, theirs.ID), &Boot{})
+			for _, run := range theirs.Runs {
+				blocks += run.Last.Seq + 1 - run.First.Seq
+				for i := mine.reaching(run.First.Seq); i < len(mine.Runs) && mine.Runs[i].First.Seq <= run.Last.Seq; i++ {
+					blocks -= min(mine.Runs[i].Last.Seq, run.Last.Seq) + 1 - max(mine.Runs[i].First.Seq, run.First.Seq)
+				}
+			}
+		}
+	}
+	return blocks
+}
+
 // Opening returns an epoch that no verdict before the boot exceeds, or zero.
 func (m Map) Opening(node fleet.NodeID, id uint64) plan.Epoch {
 	if b := m.Boot(node, id); b != nil {

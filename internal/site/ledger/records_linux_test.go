@@ -1,0 +1,232 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/site/ledger/archive"
+)
+
+var (
+	benchRecords = flag.Int("records", 5_000_000, "how many records BenchmarkRecords stores")
+	benchUUIDs   = flag.Bool("uuids", false, "give every line of BenchmarkRecords random UUIDs")
+)
+
+// factory makes the records of the largest plant: 2,000 parts a second on 25 lines of 8 nodes. Line n makes 1/n as many as
+// the first. Ids are random UUIDs, serial numbers and GS1 codes with a random serial, line by line in turn. Each day has its own
+// version, which the one before checks for four hours. Scores are random, and one part in 50 is rejected.
+type factory struct {
+	random *rand.Rand
+	round  int
+	made   [factoryLines]int
+	// samples has about one part in 20,000.
+	samples []part.Label
+}
+
+const (
+	factoryLines = 25
+	factoryNodes = 8
+	// factoryRound is how often a node makes a block.
+	factoryRound = 3 * time.Second
+	// firstLineRate is in parts a second.
+	firstLineRate = 524.1
+)
+
+func newFactory() *factory { return &factory{random: rand.New(rand.NewPCG(1, 2))} }
+
+func (f *factory) elapsed() time.Duration { return time.Duration(f.round) * factoryRound }
+
+func (f *factory) parts() (n int) {
+	for _, made := range f.made {
+		n += made
+	}
+	return n
+}
+
+func (f *factory) id(line int) string {
+	switch {
+	case line%3 == 0 || *benchUUIDs:
+		h := hex.EncodeToString(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), f.random.Uint64()), f.random.Uint64()))
+		return h[:8] + "-" + h[8:12] + "-4" + h[13:16] + "-" + h[16:20] + "-" + h[20:]
+	case line%3 == 1:
+		return "AX" + strconv.Itoa(line) + "-2026-" + strconv.Itoa(1e9+f.made[line])
+	}
+	return "010401234500001" + strconv.Itoa(line%10) + "10L" + strconv.Itoa(f.made[line]/5000) + "\x1d21" + strconv.FormatUint(f.random.Uint64()>>12, 36)
+}
+
+// blocks returns the next block of each node.
+func (f *factory) blocks() (blocks [][]byte) {
+	began, days := shift.Add(f.elapsed()), int(f.elapsed()/day)
+	record := part.Record{Epoch: plan.Epoch(10 + days), Version: plan.Version(fmt.Sprint("day", days)), Scored: true}
+	if f.elapsed()%day < 4*time.Hour {
+		record.Other, record.Candidate, record.Rollout, record.Wave = plan.Version(fmt.Sprint("day", days-1)), part.VerdictSide, record.Epoch, 1
+	}
+	var records []part.Record
+	for k := range factoryLines * factoryNodes {
+		line := k / factoryNodes
+		n := int(firstLineRate*factoryRound.Seconds()/factoryNodes/float64(line+1) + f.random.Float64())
+		records = records[:0]
+		for i := range n {
+			record.ID, record.Score = f.id(line), f.random.Float32()
+			record.Time = began.Add(time.Duration((float64(i) + f.random.Float64()) / float64(n) * float64(factoryRound)))
+			record.Reject, record.OtherReject = record.Score > 0.98, record.Other != "" && record.Score > 0.979
+			records = append(records, record)
+			f.made[line]++
+			if f.random.IntN(20_000) == 0 {
+				f.samples = append(f.samples, part.Label{Part: record.ID, Line: fmt.Sprintf("l%02d", line+1), Judged: record.Time})
+			}
+		}
+		node := fleet.NodeID(fmt.Sprintf("p01/l%02d/m%d", line+1, k%factoryNodes))
+		h := part.Header{Node: node, Boot: uint64(k+1) * 0x9e3779b97f4a7c15, Seq: uint64(f.round), Sealed: began.Add(factoryRound), Uptime: f.elapsed() + factoryRound}
+		blocks = append(blocks, part.EncodeBlock(h, records))
+	}
+	f.round++
+	return blocks
+}
+
+// fill stores records as if the agent had counted them long ago, and its index had forgotten them. The agent seals and merges
+// them as it does in production, on a running time that follows the records'.
+func (p *plant) fill(a *machine, records int) *factory {
+	p.setPlan(func(next *plan.Plan) {
+		next.Site.Retention = 90 * day
+		for line := 2; line <= factoryLines; line++ {
+			next.Lines = append(next.Lines, plan.Line{Line: fleet.Line{ID: fleet.LineID(fmt.Sprintf("p01/l%02d", line))}})
+		}
+	})
+	f := newFactory()
+	for f.parts() < records {
+		p.inTurn(a, func(l *Ledger) {
+			for range 100 {
+				for _, block := range f.blocks() {
+					h := must(part.DecodeHeader(block))
+					p.check(l.records.Append(block))
+					l.state.Stored.Add(h, nil)
+					l.history.Starts[h.Boot] = shift
+				}
+				l.state.Age += factoryRound
+			}
+			l.history.noteVersion(plan.Version(fmt.Sprint("day", int(f.elapsed()/day))), lifetime{})
+			l.date(recordsName, l.records.Files())
+			l.state.Counted.Merge(l.state.Stored)
+			l.state.Records, l.state.Forgotten = l.records.End(), l.state.Age
+		})
+		for len(slices.DeleteFunc(a.ledger.records.Files(), archive.File.Sealed)) > 50 {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	p.check(a.ledger.sealAll(p.Context()))
+	return f
+}
+
+func (p *plant) dropPageCache(a *machine) {
+	for _, path := range must(filepath.Glob(filepath.Join(a.dir, "records/*.sealed.*"))) {
+		file := must(os.Open(path))
+		p.check(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		p.check(file.Close())
+	}
+}
+
+// timed logs how long work takes, from the disk and then again from the page cache.
+func (p *plant) timed(what string, a *machine, rounds int, work func(round int)) {
+	var times [2][]time.Duration
+	before := p.cost()
+	for round := range 2 * rounds {
+		if round%2 == 0 {
+			p.dropPageCache(a)
+		}
+		began := time.Now()
+		work(round)
+		times[round%2] = append(times[round%2], time.Since(began).Round(time.Millisecond))
+	}
+	spread := func(t []time.Duration) string {
+		slices.Sort(t)
+		return fmt.Sprintf("%v (%v to %v)", t[len(t)/2], t[0], t[len(t)-1])
+	}
+	cpu := time.Duration(p.cost().cpu-before.cpu) / time.Duration(2*rounds)
+	fmt.Printf("%s: cold %s, warm %s, CPU %v\n", what, spread(times[0]), spread(times[1]), cpu.Round(time.Millisecond))
+}
+
+// rows runs a query over TLS to the last row of CSV.
+func (p *plant) rows(q part.Query, agents ...*machine) (rows int) {
+	trace, csv := must(p.openTrace(q, agents...)), part.NewTraceCSV(io.Discard)
+	defer trace.Close()
+	p.check(trace.Each(func(node fleet.NodeID, r *part.Record) error { rows++; return csv.Write(node, r) }))
+	return rows + len(trace.Others)
+}
+
+// BenchmarkRecords measures the largest plant's records: their size, and the time to find, trace and label them.
+func BenchmarkRecords(b *testing.B) {
+	p := newPlant(b, 1, 1)
+	a := p.agents[0]
+	f := p.fill(a, *benchRecords)
+	fmt.Printf("%d records in %d files, %.1f bytes each\n", f.parts(), len(a.ledger.records.Files()), float64(a.ledger.records.Size())/float64(f.parts()))
+	f.random.Shuffle(len(f.samples), func(i, j int) { f.samples[i], f.samples[j] = f.samples[j], f.samples[i] })
+	p.timed("find", a, 21, func(round int) {
+		if p.rows(part.QueryOfPart(f.samples[round/2].Part), a) != 1 {
+			b.Fatal("the part was not found once")
+		}
+	})
+	inDay := min(1, float64(day)/float64(f.elapsed())) * float64(f.parts())
+	checked := min(1, float64(4*time.Hour)/float64(f.elapsed())) * float64(f.parts())
+	for _, trace := range []struct {
+		part.Query
+		records, share float64
+	}{
+		{part.Query{Version: "day0", From: shift.Add(10 * time.Minute), To: shift.Add(20 * time.Minute)}, 1.2e6, 0.98},
+		{part.Query{Version: "day0", To: shift.Add(4*time.Hour - time.Millisecond), Suspect: true}, checked, 0.001},
+		{part.Query{Version: "day0"}, inDay, 0.98},
+	} {
+		p.timed(fmt.Sprintf("trace of %.1f%% of %.0f records", 100*trace.share, trace.records), a, 3, func(int) {
+			if got := float64(p.rows(trace.Query, a)) / trace.records / trace.share; got < 0.95 || got > 1.05 {
+				b.Fatalf("the trace has %.2f times the rows expected", got)
+			}
+		})
+	}
+	batch := min(1000, len(f.samples)/12)
+	for _, dated := range []bool{true, false} {
+		p.timed(fmt.Sprintf("%d labels of forgotten parts, dated: %t", batch, dated), a, 3, func(int) {
+			labels := f.samples[:batch]
+			if f.samples = f.samples[batch:]; !dated {
+				labels = judgedAt(labels, time.Time{})
+			}
+			if saved := p.label(a, labels); saved.Saved != batch || saved.Unmatched > 0 {
+				b.Fatalf("got %+v", saved)
+			}
+		})
+	}
+}
+
+// BenchmarkNewAgent measures how long an agent on an empty disk takes to copy those records over TLS, and to count them.
+func BenchmarkNewAgent(b *testing.B) {
+	p := newPlant(b, 2, 1)
+	old, fresh := p.agents[0], p.agents[1]
+	p.wipe(fresh)
+	parts, began := p.fill(old, *benchRecords).parts(), time.Now()
+	p.start(fresh)
+	for fresh.ledger.freshness.isCopying() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	fmt.Printf("copied %d records in %v, at %.0f MB/s\n", parts, time.Since(began), float64(old.ledger.records.Size())/1e6/time.Since(began).Seconds())
+	for fresh.ledger.freshness.isBehind() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	fmt.Printf("counted them after %v, at %.0f a second\n", time.Since(began), float64(parts)/time.Since(began).Seconds())
+	if q := (part.Query{Version: "day0", Suspect: true}); p.rows(q, old) != p.rows(q, fresh) {
+		b.Error("the agents' traces differ")
+	}
+}
