@@ -223,9 +223,10 @@ var changeovers = map[string]func(c *cell){
 		c.runSteadily("a")
 		c.freeze(c.line[0], time.Minute)
 		c.rollBack("a2")
-		c.runFor(10 * time.Second)
+		// The agents die so late that the mate has yet to call by itself.
+		c.runFor(59 * time.Second)
 		c.isolate()
-		c.runFor(50*time.Second + 400*time.Millisecond)
+		c.runFor(1400 * time.Millisecond)
 		c.awaitServing(0, "a1")
 	},
 	"a slow product is not unloaded for a prepared one": func(c *cell) {
