@@ -2,11 +2,15 @@ package modelstore
 
 import (
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 )
 
 // shares lets two greedy streams send for a minute of virtual time, and returns each one's Mbps.
@@ -45,5 +49,26 @@ func TestACappedSourceIsNotTakenForFrozenOrSlow(t *testing.T) {
 	m.fetch(capped, other).succeeds()
 	if other.sentAbout(0); time.Since(start) < 3800*time.Millisecond {
 		t.Errorf("the second chunk came after %v, and the cap allows one in four seconds", time.Since(start))
+	}
+}
+
+// A reader that saw no queue would ask for megabytes at once, and all of those cross the link twice if it freezes.
+func TestAShortWaitForACapHoldsBackTheAnswersFirstByte(t *testing.T) {
+	r := newRig(t, 2)
+	capped := r.holder(pki.HQ)
+	capped.times.beat = time.Hour
+	waited := false
+	onceFull := func(*http.Request, plan.Digest) []Limit {
+		if waited {
+			return nil
+		}
+		waited = true
+		return []Limit{{Meter: &Meter{spent: clock.Now() + time.Second}, Rate: 1e6}}
+	}
+	answer := httptest.NewRecorder()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, PathPrefix+r.model.Digest.String()+"/chunks?from=0&to=1&skip=0", nil)
+	capped.Handler(onceFull).ServeHTTP(answer, request)
+	if answer.Code != http.StatusOK || !waited || answer.Flushed {
+		t.Errorf("status %d; met the cap: %v; answered before the chunk: %v", answer.Code, waited, answer.Flushed)
 	}
 }

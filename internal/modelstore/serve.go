@@ -178,7 +178,12 @@ func (out *sender) await(s span) error {
 			return nil
 		}
 		if !time.Now().Before(out.nextBeat) {
-			if err := send(out.w, []byte{frameWait, 0, 0}); err != nil {
+			tell := send
+			if o.Next > s.chunk && out.nextBeat.IsZero() {
+				// A reader sets its window by an answer's first byte, so a wait for a cap must hold that back as a queue would.
+				tell = write
+			}
+			if err := tell(out.w, []byte{frameWait, 0, 0}); err != nil {
 				return err
 			}
 			out.nextBeat = time.Now().Add(out.s.times.beat)

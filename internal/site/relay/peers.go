@@ -23,6 +23,8 @@ type peer struct {
 	// moved is when its download last changed.
 	moved time.Duration
 	lost  bool
+	// leadsUntil is until when it is left the download, whatever has been heard of it.
+	leadsUntil time.Duration
 }
 
 // Tell returns what to say to another agent. Its Seq changes when that agent should hear it at once.
@@ -71,6 +73,19 @@ func (a *Agent) LostPeer(number int) {
 	if p := a.peers[number]; !p.lost && p.said.Boot != 0 {
 		p.lost = true
 		a.news++
+	}
+}
+
+// Idled reports that the agent has had no event between two times. A download makes several a second, so a long gap in one
+// is a freeze. The other agent has then taken over, and its silence and the calls to it that timed out are this one's doing.
+func (a *Agent) Idled(from, to time.Duration) {
+	if to-from <= peerSilence-PeerHold || a.stock.fetch.Version == "" {
+		return
+	}
+	for _, p := range a.peers {
+		if p.alive(from) {
+			p.leadsUntil, a.stock.pulling = to+peerSilence, false
+		}
 	}
 }
 

@@ -58,6 +58,8 @@ const maxNodeSources = 3
 func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 	p, mine := a.peers[number], a.stock.fetch
 	switch {
+	case now < p.leadsUntil:
+		return true
 	case !p.alive(now):
 		return false
 	case p.said.Boot == 0:
