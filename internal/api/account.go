@@ -40,6 +40,9 @@ type Warning struct {
 	Kind string `json:"kind"`
 }
 
+// WarningMQTT is the Kind of a site agent's trouble with its plant's broker.
+const WarningMQTT = "mqtt"
+
 // NodeStatus is one node. For an unknown one, Version, Second and Epoch are what it last reported.
 type NodeStatus struct {
 	ID    fleet.NodeID `json:"id"`

@@ -88,6 +88,14 @@ func (c *plantClient) status(ctx context.Context) (api.SiteStatus, error) {
 		)
 	})
 	c.putFirst(best.agent)
+	// HQ shows both agents' other warnings, but hears nothing of the plant's broker.
+	for _, other := range views {
+		for _, w := range other.status.Warnings {
+			if other.agent != best.agent && w.Kind == api.WarningMQTT {
+				best.status.Warnings = append(best.status.Warnings, w)
+			}
+		}
+	}
 	return best.status, nil
 }
 

@@ -34,6 +34,9 @@ type Machine struct {
 	// the company's identity provider and certificate: set them if it has those. See journal/sign-on.md.
 	SignOn *SignOn `yaml:"sign_on,omitempty"`
 	Pages  *Pages  `yaml:"pages,omitempty"`
+	// MQTT is only for a site agent. With it PLCs and an MES hear of their lines' versions and alarms. It is off because it
+	// needs the plant's broker: set it if there is one. See journal/mqtt.md.
+	MQTT *MQTT `yaml:"mqtt,omitempty"`
 }
 
 // Operator configures the command line, for HQ's commands with Replicas and for a plant's with Agents.

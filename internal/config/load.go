@@ -26,7 +26,7 @@ func LoadMachine(path string) (Machine, error) {
 	if err != nil {
 		return Machine{}, err
 	}
-	f := root.Fields("name", "join", "identity", "data", "listen", "advertise", "camera", "replicas", "agents", "proxy", "plant_proxy", "sign_on", "pages")
+	f := root.Fields("name", "join", "identity", "data", "listen", "advertise", "camera", "replicas", "agents", "proxy", "plant_proxy", "sign_on", "pages", "mqtt")
 	name, err := pki.ParseName(f["name"].Required().Text(""))
 	f["name"].Check(err)
 	m := Machine{
@@ -42,6 +42,7 @@ func LoadMachine(path string) (Machine, error) {
 		Proxy:      proxy(f["proxy"]),
 		SignOn:     readSignOn(f["sign_on"]),
 		Pages:      readPages(path, f["pages"]),
+		MQTT:       readMQTT(path, f["mqtt"]),
 		PlantProxy: proxy(f["plant_proxy"]),
 	}
 	if rel, err := filepath.Rel(m.Data, m.Identity); err == nil && filepath.IsLocal(rel) {
@@ -63,6 +64,9 @@ func (m *Machine) fitRole(name pki.Name, f map[string]yamlfile.Value) {
 		if name.Role != pki.HQ && f[key].Present() {
 			f[key].Failf("%s is only for a replica of HQ", key)
 		}
+	}
+	if name.Role != pki.Site && f["mqtt"].Present() {
+		f["mqtt"].Failf("mqtt is only for a site agent")
 	}
 	key, own := "agents", m.Agents
 	switch name.Role {

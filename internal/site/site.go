@@ -30,6 +30,7 @@ import (
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger"
 	"kestrel/internal/site/mappings"
+	"kestrel/internal/site/mqtt"
 	"kestrel/internal/site/references"
 	"kestrel/internal/site/relay"
 	"kestrel/internal/site/watcher"
@@ -51,6 +52,8 @@ type site struct {
 	hqTime         hqTime
 	logCopy        *logCopy
 	cache          cache.Cache
+	// mqtt is nil in a plant without a broker.
+	mqtt *mqtt.Publisher
 
 	// mu is never held across I/O.
 	mu    sync.Mutex
@@ -98,6 +101,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.references.Run(ctx) })
 	workers.Go(func() { s.mappings.Run(ctx) })
 	workers.Go(func() { s.watcher.Run(ctx) })
+	workers.Go(func() { s.runMQTT(ctx) })
 	workers.Go(func() { s.disk.run(ctx, cfg.Data) })
 	workers.Go(func() { s.keepWeighing(ctx) })
 	workers.Go(func() { s.keepSheets(ctx) })
@@ -167,6 +171,9 @@ func newSite(m *host.Machine) (*site, error) {
 		Orders: s.orders, Built: s.built, Isolated: s.isolated,
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := s.openMQTT(); err != nil {
 		return nil, err
 	}
 	// The time to be shown newer plans starts only now, because nobody could reach the agent while its ledger opened.

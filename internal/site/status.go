@@ -65,7 +65,7 @@ func (s *site) status() api.SiteStatus {
 	}
 	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)
 	view.Agents, view.Warnings = s.rules.Agents(now), account.Warnings(view.Agent, view.Ledger)
-	view.Warnings = append(view.Warnings, s.rules.IgnoredHolds()...)
+	view.Warnings = slices.Concat(view.Warnings, s.rules.IgnoredHolds(), s.mqtt.Warnings())
 	view.Alarms = account.LineAlarms(s.watcher.Alarms())
 	view.Unstocked = account.Unstocked(s.plan.Plant, s.rules.Lacks())
 	for _, line := range s.rules.Account(now) {

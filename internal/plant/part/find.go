@@ -36,9 +36,9 @@ type History struct {
 	Gaps   []Gap   `json:"gaps"`
 }
 
-// Verdict is one record in a History.
+// Verdict is one record as people and their programs see it.
 type Verdict struct {
-	// Part is set if the plant has two ids, one of which is how a trace spells the other.
+	// A History sets Part only if the plant has two ids, one of which is how a trace spells the other.
 	Part string       `json:"part,omitempty"`
 	Time time.Time    `json:"time"`
 	Node fleet.NodeID `json:"node"`
@@ -52,6 +52,21 @@ type Verdict struct {
 	// Second is the opinion of the version Other, if it gave one.
 	Other  plan.Version `json:"other,omitempty"`
 	Second string       `json:"second_opinion,omitempty"`
+}
+
+// Verdict returns the record of a part that the node has judged.
+func (r *Record) Verdict(node fleet.NodeID) Verdict {
+	v := Verdict{Part: r.ID, Time: r.Time.UTC(), Node: node, Model: r.Model, Version: r.Version, Verdict: "pass", Score: r.ScoreText(), Reinspect: r.Reinspect}
+	switch {
+	case r.Version == "":
+		v.Verdict = "none"
+	case r.Reject:
+		v.Verdict = "reject"
+	}
+	if r.HasSecond() {
+		v.Other, v.Second = r.Other, r.SecondOpinion()
+	}
+	return v
 }
 
 // History reads a trace of a QueryOfPart to its end, and then has get fetch the labels of each agent that gave it. Those
@@ -70,18 +85,9 @@ func (t *Trace) History(get func(agent, path string) (io.ReadCloser, error)) (Hi
 	}
 	several := slices.ContainsFunc(t.Others, func(o Other) bool { return NormalID(o.ID) != NormalID(t.Others[0].ID) })
 	for _, o := range t.Others {
-		v := Verdict{Time: o.Time.UTC(), Node: o.Node, Model: o.Model, Version: o.Version, Verdict: "pass", Score: o.ScoreText(), Reinspect: o.Reinspect}
-		switch {
-		case o.Version == "":
-			v.Verdict = "none"
-		case o.Reject:
-			v.Verdict = "reject"
-		}
-		if several {
-			v.Part = o.ID
-		}
-		if o.HasSecond() {
-			v.Other, v.Second = o.Other, o.SecondOpinion()
+		v := o.Verdict(o.Node)
+		if !several {
+			v.Part = ""
 		}
 		h.Verdicts = append(h.Verdicts, v)
 	}

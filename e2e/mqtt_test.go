@@ -1,0 +1,122 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/config"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/site/mqtt"
+	"kestrel/internal/site/mqtt/mqtttest"
+)
+
+const lineTopics = "kestrel/p01/lines/l01/"
+
+func (r *rig) withBroker(verdicts bool) *mqtttest.Broker {
+	b := mqtttest.New(r.t)
+	b.Start()
+	for _, agent := range []string{"p01/site/1", "p01/site/2"} {
+		r.reconfigure(agent, func(c *config.Machine) {
+			c.MQTT = &config.MQTT{Broker: "mqtt://" + b.Address(), Prefix: "kestrel", Verdicts: verdicts}
+		})
+		r.kill(agent)
+		r.boot(agent)
+	}
+	presences := mqtttest.Subscribe[map[string]any](b, "kestrel/p01/agents/+")
+	for _, agent := range []string{"p01/site/1", "p01/site/2"} {
+		awaitMessage(r, presences, func(p map[string]any) bool { return p["agent"] == agent })
+	}
+	return b
+}
+
+func awaitMessage[T any](r *rig, messages func() []T, fits func(T) bool) {
+	r.t.Helper()
+	r.await(func() error {
+		if all := messages(); !slices.ContainsFunc(all, fits) {
+			return fmt.Errorf("none of %d messages fits; the last are %+v", len(all), all[max(0, len(all)-3):])
+		}
+		return nil
+	})
+}
+
+func TestABrokerGetsVersionsVerdictsAndAlarmsThroughItsOwnFaultsAndAnAgentsDeath(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	b := r.withBroker(true)
+	statuses, verdicts := mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status"), mqtttest.Subscribe[mqtt.Verdicts](b, lineTopics+"verdicts")
+	serves := func(v plan.Version, ok bool) {
+		t.Helper()
+		awaitMessage(r, statuses, func(s mqtt.Status) bool {
+			return s.OK == ok && slices.Equal(s.Models["inspect"].Versions, []plan.Version{v})
+		})
+	}
+	published := func(parts []traffic.Attempt) {
+		t.Helper()
+		r.await(func() error {
+			got := map[string]bool{}
+			for _, m := range verdicts() {
+				for _, v := range m.Verdicts {
+					got[fmt.Sprint(v.Part, v.Node, v.Version, v.Verdict == "reject")] = true
+				}
+			}
+			for _, p := range parts {
+				if !got[fmt.Sprint(p.Part, p.Node, p.Version, p.Reject)] {
+					return fmt.Errorf("the broker has not had %+v", p)
+				}
+			}
+			return nil
+		})
+	}
+	serves("v1", true)
+	awaitMessage(r, verdicts, func(mqtt.Verdicts) bool { return true })
+
+	r.publish("v2", goodModel)
+	must(t, b.Process.Process.Signal(syscall.SIGSTOP))
+	r.start("v2", atOnce+heldGate)
+	r.awaitServing("p01", "v2")
+	meanwhile := r.awaitParts("p01", 50)
+	r.kill("p01/site/1")
+	must(t, b.Process.Process.Signal(syscall.SIGCONT))
+	serves("v2", true)
+	published(append(meanwhile, r.awaitParts("p01", 50)...))
+
+	b.Kill()
+	r.awaitPlant(func(s api.SiteStatus) bool {
+		return slices.ContainsFunc(s.Warnings, func(w api.Warning) bool { return w.Kind == api.WarningMQTT })
+	})
+	r.boot("p01/site/1") // an agent that hears no machine at all calls no line silent
+	r.allowStall("p01")
+	r.kill("p01/l01")
+	b.Start()
+	awaitMessage(r, mqtttest.Subscribe[mqtt.Alarm](b, lineTopics+"alarms/+"), func(a mqtt.Alarm) bool { return a.Kind == "silent" && a.Active })
+	awaitMessage(r, mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status"), func(s mqtt.Status) bool { return !s.OK && len(s.Alarms) == 1 })
+}
+
+func TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant(t *testing.T) {
+	folder := func(i int) string {
+		dir := filepath.Join(t.TempDir(), "model")
+		must(t, runtime.WriteSim(dir, seeded(goodModel, plan.Version(fmt.Sprint("m", i))), smallModel))
+		return dir
+	}
+	r := up(t, setup{fleet: onePlant, model: folder(9)})
+	r.listNames(2, folder, "top", "bore", "shaft")
+	b := r.withBroker(false)
+	r.cut("p01")
+	answers := mqtttest.Subscribe[mqtt.Readiness](b, lineTopics+"preparation")
+	for model, want := range map[string]api.PrepareState{"shaft": api.PrepareReady, "shatf": api.PrepareRefused} {
+		awaitMessage(r, func() []mqtt.Readiness {
+			b.Publish(lineTopics+"prepare", fmt.Sprintf(`{"id": %q, "models": [%[1]q]}`, model))
+			return answers()
+		}, func(a mqtt.Readiness) bool { return a.ID == model && a.State == want })
+	}
+	_, err := r.product("shaft", []byte("a part")).judge()
+	must(t, err)
+	awaitMessage(r, mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status"), func(s mqtt.Status) bool {
+		return slices.Contains(s.Models["shaft"].Versions, "shaft-1")
+	})
+}

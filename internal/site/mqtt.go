@@ -1,0 +1,48 @@
+package site
+
+import (
+	"context"
+	"path/filepath"
+
+	"kestrel/internal/api"
+	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/site/mqtt"
+)
+
+func (s *site) openMQTT() (err error) {
+	if s.Config.MQTT == nil {
+		return nil
+	}
+	s.mqtt, err = mqtt.Open(mqtt.Options{
+		MQTT: *s.Config.MQTT, Dir: filepath.Join(s.Config.Data, "mqtt"), Self: s.Identity.Name, Lines: s.lineStatuses, Records: s.ledger,
+		Prepare: func(ctx context.Context, p api.Prepare) (api.Preparation, error) {
+			return s.prepare(ctx, pki.Name{}, p)
+		},
+	})
+	return err
+}
+
+// runMQTT waits out the agent's start, since its disk may have an old plan.
+func (s *site) runMQTT(ctx context.Context) {
+	if s.mqtt == nil {
+		return
+	}
+	for pause := new(clock.Backoff); s.settledPlan(ctx) == nil; {
+		if !pause.Wait(ctx) {
+			return
+		}
+	}
+	s.mqtt.Run(ctx)
+}
+
+func (s *site) lineStatuses() (all []mqtt.Status) {
+	s.mu.Lock()
+	lines, memory := s.rules.Account(clock.Now()), s.rules.Memory()
+	s.mu.Unlock()
+	alarms := s.watcher.Alarms()
+	for _, line := range lines {
+		all = append(all, mqtt.Describe(&line, &memory, alarms))
+	}
+	return all
+}
