@@ -150,6 +150,10 @@ func (s *server) commitNothing(ctx context.Context) error {
 // preview says what a proposal would do.
 func (s *server) preview(p proposal) (api.Result, error) {
 	p.ID, p.Time, p.SignOn = "", time.Now(), s.signOn != nil
-	_, result, err := s.machine.state().Decide(p.Request)
+	now := s.machine.current.Load()
+	if s.closed(now) && s.founding(now) != nil {
+		p.Founds = newRun()
+	}
+	_, result, err := now.Decide(p.Request)
 	return result, err
 }
