@@ -136,7 +136,9 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		if runs {
 			in.running[wave-1]++
 		}
-		allWell = in.checkNode(n, runs || in.makesOther(heard, current), counted) && allWell
+		// A node of an earlier wave has shown the candidate, or that wave would not have passed.
+		tried := wave < r.Wave() || in.watch(r).wave.hasShown(id, runs)
+		allWell = in.checkNode(n, runs || tried && in.makesOther(heard, current), counted) && allWell
 		complete = min(complete, counted)
 		failed := in.failedToLoad(n)
 		anyFailed = anyFailed || failed
@@ -297,6 +299,9 @@ func (in *inspection) silentMate(n *account.Node) (silent fleet.NodeID) {
 func (in *inspection) whyNot(n *account.Node, runs bool, counted time.Duration) string {
 	if runs {
 		return fmt.Sprintf("no complete counts from %s for %s", n.ID, roughly(in.age(counted, in.now)))
+	}
+	if line := n.ID.Line(); in.rests(in.s, in.model, fleet.Scope(line)) && n.Report.State == health.Current && counted > in.since {
+		return in.whyIdle(line, never)
 	}
 	return cmp.Or(
 		in.closedTo(in.s, in.r, n.ID.Line(), in.now),

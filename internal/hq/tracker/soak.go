@@ -19,6 +19,8 @@ type waveWatch struct {
 	soaked time.Duration
 	// kept has when this leader last saw each line wait for a start that HQ withheld.
 	kept map[fleet.LineID]time.Duration
+	// shown has the required nodes that this leader has seen run the candidate in the wave.
+	shown map[fleet.NodeID]bool
 }
 
 // lineWork dates a line's latest parts. Counts that grow may have waited hours behind a cut link, so their arrival says
@@ -45,6 +47,14 @@ func (w *waveWatch) line(id fleet.LineID) *lineWork {
 		w.lines[id] = &lineWork{complete: never, after: never, soakedTo: never}
 	}
 	return w.lines[id]
+}
+
+// hasShown notes whether a node runs the candidate now, and reports whether it has in this wave.
+func (w *waveWatch) hasShown(id fleet.NodeID, runs bool) bool {
+	if runs {
+		w.shown[id] = true
+	}
+	return w.shown[id]
 }
 
 // note dates the line's parts, given the date up to which its counts are now complete.

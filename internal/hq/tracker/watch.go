@@ -51,7 +51,10 @@ func (t *Tracker) watch(r *rollout.Rollout) *watch {
 		t.watches[r.Since] = w
 	}
 	if r.Wave() > w.wave.number {
-		w.wave = waveWatch{number: r.Wave(), began: never, judged: map[fleet.LineID]int64{}, lines: map[fleet.LineID]*lineWork{}, kept: map[fleet.LineID]time.Duration{}}
+		w.wave = waveWatch{
+			number: r.Wave(), began: never, judged: map[fleet.LineID]int64{}, lines: map[fleet.LineID]*lineWork{},
+			kept: map[fleet.LineID]time.Duration{}, shown: map[fleet.NodeID]bool{},
+		}
 	}
 	return w
 }

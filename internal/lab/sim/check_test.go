@@ -353,10 +353,9 @@ func (w *world) checkPass(s *rollout.State, v plan.Version) {
 			// It has no room for a candidate in shadow. It must still be heard, and another must run it for the plant.
 			at, showed = n.witness.spoke, true
 		}
-		tried := func(mate *node) bool { return mate.ID.Line() == n.ID.Line() && mate.witness.showed[v] > 0 }
-		if rested := n.witness.rested[s.NameOf(v)]; rested > at && slices.ContainsFunc(required, tried) {
-			// Its line has run the candidate, and makes another product now. It must have said so just as freshly.
-			at, showed = rested, true
+		if rested := n.witness.rested[s.NameOf(v)]; rested > at {
+			// It makes another product now. It must have said so just as freshly, and have run the candidate itself.
+			at = rested
 		}
 		if !showed || w.now-at > w.settings.HealthMaxAge {
 			w.fail("a wave of %s passes, although required node %s has not reported it within health_max_age", v, n.ID)
