@@ -305,6 +305,19 @@ var changeovers = map[string]func(c *cell){
 		c.awaitServing(2*time.Minute, v)
 		c.missesNoPart(time.Second)
 	},
+	"a product that has stopped does not miss its candidate's slot": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		v := c.rollOut("a", time.Hour)
+		c.slow = append(c.slow, v)
+		c.runFor(20 * time.Second)
+		c.runSteadily("b")
+		if t := c.standing("a"); t.State != health.Current {
+			c.fail("the first node reports %+v", t)
+		}
+		c.changeTo("a")
+		c.awaitServing(5*time.Minute, v)
+	},
 	"a candidate comes before a second opinion, and the node says so": func(c *cell) {
 		c.open("abcd", 3, 3)
 		c.promote("a")

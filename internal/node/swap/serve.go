@@ -38,7 +38,7 @@ func (t *Track) declined() (plan.Version, health.Cause) {
 	c, offered := t.offered()
 	switch _, taken := t.candidate(); {
 	case !offered || taken:
-	case t.cramped && (!c.Late || t.needed(t.model)):
+	case t.cramped && t.needed(t.model):
 		return c.Version, health.NoFreeSlot
 	case !t.cramped && !c.Shadow:
 		return c.Version, health.LineTooSmall
