@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/platform/yamlfile"
 )
 
@@ -43,11 +45,27 @@ func diffPlant(old, next Plant) []string {
 
 func diffLine(old, next Line) []string {
 	diff := diffEach(old.Nodes, next.Nodes, string(old.ID), "node", func(n Node) string { return string(n.ID) }, diffNode)
-	diff = append(diff, diffEach(old.Names(), next.Names(), string(old.ID), "model",
-		func(m ModelName) string { return m.String() + " on " + string(old.ID) }, func(_, _ ModelName) []string { return nil })...)
+	diff = append(diff, diffNames(old, next)...)
 	diff = changed(diff, string(old.ID)+" spare_bytes", old.Cameras.SpareBytes, next.Cameras.SpareBytes)
 	diff = changed(diff, string(old.ID)+" white_is_zero", old.Cameras.WhiteIsZero, next.Cameras.WhiteIsZero)
 	return changed(diff, string(old.ID)+" tags", old.Tags.String(), next.Tags.String())
+}
+
+// diffNames counts most of the names that a line gains. It spells out all that it loses, since their stations get no more verdicts.
+func diffNames(old, next Line) (diff []string) {
+	onlyIn := func(line, other Line) []string {
+		return Spell(slices.DeleteFunc(slices.Clone(line.Names()), other.Lists))
+	}
+	if added := onlyIn(next, old); len(added) > 0 {
+		diff = append(diff, fmt.Sprintf("add %s on %s: %s", prose.Count(len(added), "model"), old.ID, prose.Some(added)))
+	}
+	if removed := onlyIn(old, next); len(removed) > 0 {
+		diff = append(diff, fmt.Sprintf("remove %s on %s: %s", prose.Count(len(removed), "model"), old.ID, strings.Join(removed, ", ")))
+	}
+	if diff == nil && !slices.Equal(old.Names(), next.Names()) {
+		diff = append(diff, fmt.Sprintf("reorder the models of %s", old.ID))
+	}
+	return diff
 }
 
 func diffNode(old, next Node) []string {

@@ -70,11 +70,13 @@ func (c ApplyFleet) decide(d *draft) error {
 	}
 	d.forgetRetired(&before)
 	d.sayShortRetention(&before)
+	var routine []string
 	for _, model := range names {
 		if !maps.EqualFunc(before.Good[model], d.Good[model], slices.Equal) {
-			d.sayWhatNewLinesServe(&before, model, initials[model])
+			routine = append(routine, d.sayWhatNewLinesServe(&before, model, initials[model])...)
 		}
 	}
+	d.detailFew(routine, "kestrel model list shows where each version is")
 	lines, nodes := 0, 0
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		lines, nodes = lines+1, nodes+len(line.Nodes)
@@ -83,8 +85,10 @@ func (c ApplyFleet) decide(d *draft) error {
 	return nil
 }
 
-// sayWhatNewLinesServe names the version of each line that had none, and where it comes from.
-func (d *draft) sayWhatNewLinesServe(before *State, model fleet.ModelName, initial plan.Version) {
+// sayWhatNewLinesServe names the version of each line that had none, and where it comes from. It returns the
+// rows of a further model name instead, unless one of them tells of a hold, a rollback or a rollout.
+func (d *draft) sayWhatNewLinesServe(before *State, model fleet.ModelName, initial plan.Version) (routine []string) {
+	notable := model == ""
 	outcome := func(line fleet.LineID) string {
 		track := model.On(line)
 		good, had := d.Fallbacks(track), plan.Releases(d.RetiredGood.Of(track))
@@ -94,25 +98,42 @@ func (d *draft) sayWhatNewLinesServe(before *State, model fleet.ModelName, initi
 		words := fmt.Sprintf("will serve %s", good[0].Version)
 		switch due := d.Due(track); {
 		case d.HeldOn(line, due):
+			notable = true
 			words += ", and mark every verdict, since that is held there: kestrel rollout lift"
 		case due.Since < good[0].Since:
+			notable = true
 			words = fmt.Sprintf("will serve %s, since %s is held there", due.Version, good[0].Version)
 		case initial != "":
 			words += ", as --initial says"
 		case had.Head() == good[0]:
 			words += ", as it did before it left the fleet"
 		case len(had) > 0:
+			notable = true
 			words += fmt.Sprintf(", since %s has been rolled back", had.Head().Version)
 		default:
 			words += ", as most lines of its plant do: --initial names another"
 		}
 		if r, _ := d.Occupant(track); r != nil {
+			notable = true
 			words += fmt.Sprintf("; the rollout of %s covers it", r.Version)
 		}
 		return words
 	}
 	for words, on := range groupLines(d.Fleet, outcome) {
-		d.detail("%s %s", prose.List(on, mostNamed), words)
+		routine = append(routine, prose.List(on, mostNamed)+" "+words)
+	}
+	if notable {
+		d.entry.Details, routine = append(d.entry.Details, routine...), nil
+	}
+	return routine
+}
+
+// detailFew gives the first of some rows that are alike, of which there may be one for each model name, and counts the rest.
+func (d *draft) detailFew(rows []string, advice string) {
+	const shown = 8
+	d.entry.Details = append(d.entry.Details, rows[:min(len(rows), shown)]...)
+	if len(rows) > shown {
+		d.detail("and %d more like these: %s", len(rows)-shown, advice)
 	}
 }
 
@@ -201,7 +222,14 @@ func (d *draft) initialiseAll(listed map[fleet.ModelName][]fleet.Line, initials 
 		Models: map[plan.Version]api.ModelRecord{}, Recorded: map[fleet.LineID]bool{},
 		First: map[plan.Version]plan.Epoch{}, FirstGood: map[plan.Version]plan.Epoch{},
 	}
+	var bare []string
 	for _, model := range slices.Sorted(maps.Keys(listed)) {
+		if initials[model] == "" {
+			if lacking := d.withoutRelease(model, listed[model]); len(lacking) > 0 {
+				bare = append(bare, fmt.Sprintf("no good version%s on %s, so nothing is judged there: name one with --initial", ofModel(model), prose.Some(d.Fleet.Cover(in(lacking)))))
+			}
+			continue
+		}
 		one := draft{State: d.State, entry: d.entry, raised: d.raised}
 		one.Models, one.Good = versions[model], ByTrack[[]plan.Release]{model: d.Good[model]}
 		if err := one.initialise(model, listed[model], initials[model]); err != nil {
@@ -216,29 +244,35 @@ func (d *draft) initialiseAll(listed map[fleet.ModelName][]fleet.Line, initials 
 			maps.Copy(all.FirstGood, p.FirstGood)
 		}
 	}
+	d.detailFew(bare, "kestrel status lists them")
 	if len(all.Good) > 0 {
 		d.put(all)
 	}
 	return nil
 }
 
+// withoutRelease returns those of the lines that have no version of the name.
+func (s *State) withoutRelease(model fleet.ModelName, lines []fleet.Line) map[fleet.LineID]bool {
+	lacking := map[fleet.LineID]bool{}
+	for _, line := range lines {
+		if len(s.Releases(model.On(line.ID))) == 0 {
+			lacking[line.ID] = true
+		}
+	}
+	return lacking
+}
+
 // initialise gives a good version to those of a name's lines that have none.
 func (d *draft) initialise(model fleet.ModelName, lines []fleet.Line, v plan.Version) error {
-	lacking, others := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
+	lacking, others := d.withoutRelease(model, lines), map[fleet.LineID]bool{}
 	for _, line := range lines {
-		if len(d.Releases(model.On(line.ID))) == 0 {
-			lacking[line.ID], others[line.ID] = true, !d.isFor(v, line)
-		}
+		others[line.ID] = lacking[line.ID] && !d.isFor(v, line)
 	}
 	if len(lacking) == 0 {
 		return nil
 	}
 	bare := in(lacking)
 	scopes := d.Fleet.Cover(bare)
-	if v == "" {
-		d.detail("no good version%s on %s, so nothing is judged there: name one with --initial", ofModel(model), prose.Some(scopes))
-		return nil
-	}
 	if err := d.available(v); err != nil {
 		return err
 	}
