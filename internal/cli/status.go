@@ -41,7 +41,7 @@ A plant as the scope shows its lines, and a line its nodes. A node without a fre
 		if err != nil {
 			return err
 		}
-		return a.show(status, func(p *page) { statusViewer{scope: scope}.draw(p, status) })
+		return a.show(status, func(p *page) { statusViewer{scope: scope, width: screenOf(a.stdout).width}.draw(p, status) })
 	})
 	return cmd
 }

@@ -31,6 +31,8 @@ type statusViewer struct {
 	scope fleet.Scope
 	// window is set in a live view, which has to fit it.
 	window func() screen
+	// width is the terminal's in any other view, or zero.
+	width int
 }
 
 func (v statusViewer) draw(p *page, s api.Status) {
@@ -38,6 +40,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	crowded := v.scope == fleet.Everything && len(s.Totals.Serving) > shownPlants
 	if crowded {
 		p.sectionRows = crowdedRows
+		defer v.clip(p)
 	}
 	drawAlarms(p, s.Account)
 	drawHeadline(p, v.scope, s, words.TakeCensus(nodes))
@@ -90,6 +93,18 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	default:
 		nodeTable(p, nodes)
 		trackTable(p, s.Lines)
+	}
+}
+
+// clip cuts the rows that the terminal would wrap, since those would push the first ones off the screen.
+func (v statusViewer) clip(p *page) {
+	if v.window != nil {
+		v.width = v.window().width
+	}
+	for i, line := range p.lines {
+		if rows := wrap(line, v.width-2); len(rows) > 1 {
+			p.lines[i] = append(rows[0], faint.of("…"))
+		}
 	}
 }
 

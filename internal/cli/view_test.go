@@ -166,6 +166,14 @@ func TestStatusFitsOneScreenWith2000NamesAnd100Rollouts(t *testing.T) {
 	if len(p.lines) > screenRows || widest > 160 || !strings.Contains(text, "wave 2 needs approval") {
 		t.Errorf("status has %d rows of up to %d characters:\n%s", len(p.lines), widest, text)
 	}
+	s.Rollouts[77].NeedsPerson += strings.Repeat(", and more", 30)
+	p = page{}
+	statusViewer{scope: fleet.Everything, width: 80}.draw(&p, s)
+	for _, line := range p.lines {
+		if row := (screen{}).render(line); len([]rune(row)) >= 80 {
+			t.Errorf("a terminal of 80 columns wraps %q", row)
+		}
+	}
 }
 
 func TestStatusDoesNotSayThatLabelsDecideAHoldWhichNeedsAPerson(t *testing.T) {

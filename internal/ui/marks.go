@@ -84,6 +84,7 @@ func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
 		}
 		if n.Models != nil && l.name == string(n.Version) && p.looks[n.Version].Meaning != rolledBack {
 			l.name = "several models" // there may be thousands of versions
+			l.meaning = strings.Replace(l.meaning, "with "+string(n.Second)+" in", "with one in", 1)
 		}
 		if _, listed := places[l]; !listed {
 			places[l], legend = len(legend), append(legend, Key{Marks: marks, Name: l.name, Meaning: l.meaning})
@@ -217,11 +218,12 @@ func (p *Palette) Choices(nodes []api.NodeStatus, served []plan.Version) Choices
 		}
 	}
 	for _, n := range nodes {
-		switch v := n.Version; {
-		case p.looks[v].Meaning == rolledBack:
-			lingering[v] = true
-		case v != "":
-			counts[v]++
+		for _, v := range n.Versions() {
+			if p.looks[v].Meaning == rolledBack {
+				lingering[v] = true
+			} else {
+				counts[v]++
+			}
 		}
 	}
 	var keys []Key

@@ -28,8 +28,10 @@ type overview struct {
 	Liftable ui.Folded[api.Hold]
 	// Active has the rollouts that have not ended.
 	Active []api.RolloutStatus
+	// Crowd has them too, if they are too many for a card each.
+	Crowd *crowd
 	// Ended has the one that ended last, and any that were rolled back or cancelled lately.
-	Ended []api.RolloutStatus
+	Ended ui.Folded[api.RolloutStatus]
 	Cards []ui.Part
 	// UnwatchedLines is the sum of Unwatched.
 	UnwatchedLines int
@@ -64,7 +66,7 @@ func (p *pages) overview(v *ui.Visit) (*overview, error) {
 }
 
 func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
-	o, nodes := &overview{Status: s, Trouble: words.HQ(s), Ended: lately(s.Rollouts, now)}, words.Nodes(s)
+	o, nodes := &overview{Status: s, Trouble: words.HQ(s), Ended: ui.Fold(lately(s.Rollouts, now))}, words.Nodes(s)
 	for _, u := range s.Unwatched {
 		o.UnwatchedLines += u.Lines
 	}
@@ -77,6 +79,7 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 		}
 	}
 	o.Active = words.ByUrgency(o.Active)
+	o.Crowd = crowdOf(o.Active)
 	for _, r := range s.Rollbacks {
 		withdrawn = append(withdrawn, r.Version)
 	}
@@ -138,8 +141,10 @@ func cardServing(nodes []api.NodeStatus) string {
 	}
 	var last []plan.Version
 	for _, n := range nodes {
-		if n.Version != "" && !slices.Contains(last, n.Version) {
-			last = append(last, n.Version)
+		for _, v := range n.Versions() {
+			if !slices.Contains(last, v) {
+				last = append(last, v)
+			}
 		}
 	}
 	if len(last) == 0 {

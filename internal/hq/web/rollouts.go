@@ -10,11 +10,35 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/ui"
+	"kestrel/internal/ui/words"
 )
 
 func (p *pages) rollouts(v *ui.Visit) (ui.Page, error) {
 	o, err := p.overview(v)
-	return ui.Page{Template: "rollouts", Title: "Rollouts", Section: "Rollouts", Every: usual, Data: o}, err
+	if err != nil {
+		return ui.Page{}, err
+	}
+	return ui.Page{Template: "rollouts", Title: "Rollouts", Section: "Rollouts", Every: usual, Data: words.ByUrgency(o.Rollouts)}, nil
+}
+
+// mostCards is the most rollouts that get a card each on the fleet's page. More would push its alarms and plants out of sight.
+const mostCards = 4
+
+// crowd is many rollouts under way, a row each.
+type crowd struct {
+	// Waiting has the Count of them that wait for a person.
+	Waiting ui.Folded[api.RolloutStatus]
+	Count   int
+	Others  []api.RolloutStatus
+}
+
+// crowdOf takes rollouts in the order of their urgency. It returns nil for a few.
+func crowdOf(active []api.RolloutStatus) *crowd {
+	if len(active) <= mostCards {
+		return nil
+	}
+	waiting := words.Waiting(active)
+	return &crowd{Count: waiting, Waiting: ui.Fold(active[:waiting]), Others: active[waiting:]}
 }
 
 // rolloutPage is a rollout with its evidence.

@@ -15,3 +15,13 @@ func ByUrgency(rollouts []api.RolloutStatus) []api.RolloutStatus {
 	slices.SortStableFunc(rollouts, func(a, b api.RolloutStatus) int { return rank(a) - rank(b) })
 	return rollouts
 }
+
+// Waiting counts the rollouts that wait for a person.
+func Waiting(rollouts []api.RolloutStatus) (count int) {
+	for _, r := range rollouts {
+		if r.NeedsPerson != "" {
+			count++
+		}
+	}
+	return count
+}
