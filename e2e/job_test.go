@@ -65,7 +65,8 @@ func TestDemoTellsItsStoryAndLeavesNothingBehind(t *testing.T) {
 	t.Cleanup(func() { checkLogs(t, dir) })
 	demo := exec.CommandContext(t.Context(), binary, "demo", "--exit")
 	demo.Env = append(os.Environ(), "TMPDIR="+dir)
-	runCommand(t, demo, 0).says("/sign-in#", "every wave has passed", "rolled back by its gate", "p03 has judged no part with v4", "reference images", "No camera has had a verdict from v5", "no node's epoch fell")
+	runCommand(t, demo, 0).says("/sign-in#", "every wave has passed", "rolled back by its gate", "p03 has judged no part with v4", "reference images", "No camera has had a verdict from v5",
+		"and no part is missed", "sees hub-v1 on both nodes", "no node's epoch fell")
 
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("the demo left %v", left)

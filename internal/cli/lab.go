@@ -26,7 +26,8 @@ func (a *app) labCommand() *cobra.Command {
 	}
 	cmd.AddCommand(
 		a.labUpCommand(), a.labDownCommand(), a.labStatusCommand(), a.labServeCommand(),
-		a.labCutCommand(), a.labSplitCommand(), a.labHealCommand(), a.labModelCommand(), a.labReferencesCommand(), a.labTrafficCommand(), a.labBenchCommand(), a.labChaosCommand(),
+		a.labCutCommand(), a.labSplitCommand(), a.labHealCommand(), a.labModelCommand(), a.labReferencesCommand(), a.labTrafficCommand(), a.labBenchCommand(),
+		a.labChaosCommand(), a.labProductsCommand(),
 	)
 	cmd.AddCommand(a.labProcessCommands()...)
 	return cmd

@@ -31,11 +31,19 @@ Latency counts from when a part was due. Labels come late, for most rejects, eve
 	var duration timeLimit
 	cmd.Flags().Var(&duration, "duration", "how long to run; 0 is until interrupted")
 	record := cmd.Flags().String("record", "", "write every request, verdict and label to this `file`, as lines of JSON")
+	changeover := cmd.Flags().Duration("changeover", 0, "the mean time between a camera's changes of product, on lines with several model names; 0 is never")
+	announced := cmd.Flags().Float64("announced", 0.5, "the `share` of changeovers that are announced")
 	return onLab(cmd, func(ctx context.Context, l *lab.Lab, _ []string) error {
 		targets := l.Traffic()
 		options.Plants, options.CA, options.Deadline, options.ImageSize = targets.Plants, targets.CA, targets.Deadline, int(imageSize)
 		if err := options.Check(); err != nil {
 			return badInput(err)
+		}
+		if *changeover < 0 || !(*announced >= 0 && *announced <= 1) {
+			return badInput(errors.New("--changeover cannot be negative, and --announced must be from 0 to 1"))
+		}
+		if *changeover > 0 {
+			options.Schedule = traffic.RandomRuns(*changeover, *announced)
 		}
 		// Parts sent to a lab that is down would only show as a stream of refused connections.
 		if _, err := l.Status(ctx); err != nil {
@@ -48,7 +56,7 @@ Latency counts from when a part was due. Labels come late, for most rejects, eve
 }
 
 func trafficFlags(flags *pflag.FlagSet, o *traffic.Options) {
-	flags.Float64Var(&o.Rate, "rate", o.Rate, "parts a second on each line")
+	flags.Float64Var(&o.Rate, "rate", o.Rate, "parts a second at each line's first camera")
 	flags.Float64Var(&o.Spread, "spread", o.Spread, "make lines uneven: 0.5 gives them from half to one and a half times the rate")
 	flags.Float64Var(&o.DefectRate, "defect-rate", o.DefectRate, "the share of parts that are defective")
 	flags.Float64Var(&o.Rejects.Share, "label-rejects", o.Rejects.Share, "the share of rejected parts that get a label")

@@ -45,6 +45,8 @@ type Lab struct {
 	// leash and keeperGone are set in the handle that started the lab.
 	leash      io.WriteCloser
 	keeperGone chan struct{}
+	// firsts has the folder of each model name's first version, in that handle too.
+	firsts map[fleet.ModelName]string
 
 	mu sync.Mutex
 	hq *hqclient.Client

@@ -49,6 +49,8 @@ type plant struct {
 	Nodes      []machine `json:"nodes"`
 	LabelToken string    `json:"label_token"`
 	NoLabels   bool      `json:"no_labels,omitempty"`
+	// Cameras has the products of each camera, on the lines that list model names.
+	Cameras map[fleet.LineID][][]fleet.ModelName `json:"cameras,omitempty"`
 }
 
 type machine struct {
@@ -75,7 +77,11 @@ func newLayout(binary string, roster *fleet.File, nodes Hosting, ports *ports) (
 		for n := range settings.SiteAgents {
 			made.Agents = append(made.Agents, machine{Name: pki.AgentName(p.ID, n+1)})
 		}
+		made.Cameras = map[fleet.LineID][][]fleet.ModelName{}
 		for _, line := range p.Lines {
+			if len(line.Models) > 0 {
+				made.Cameras[line.ID] = camerasOf(line)
+			}
 			for _, node := range line.Nodes {
 				made.Nodes = append(made.Nodes, machine{Name: pki.NodeName(node.ID)})
 			}

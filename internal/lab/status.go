@@ -92,7 +92,7 @@ func (l *Lab) Traffic() traffic.Options {
 		for _, m := range p.Nodes {
 			id := fleet.NodeID(m.Name.ID)
 			if len(target.Lines) == 0 || target.Lines[len(target.Lines)-1].ID != id.Line() {
-				target.Lines = append(target.Lines, traffic.Line{ID: id.Line()})
+				target.Lines = append(target.Lines, traffic.Line{ID: id.Line(), Cameras: p.Cameras[id.Line()]})
 			}
 			line := &target.Lines[len(target.Lines)-1]
 			line.Nodes = append(line.Nodes, traffic.Node{ID: id, URL: m.url()})

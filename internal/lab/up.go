@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,9 @@ type Options struct {
 	Dir string
 	// Fleet is the path of the fleet file, and Model that of the first model.
 	Fleet, Model string
-	Nodes        Hosting
+	// Models has the first models of further names. A name that it lacks begins with Model's files.
+	Models map[fleet.ModelName]string
+	Nodes  Hosting
 	// Detach lets the lab outlive this process once Up has succeeded. Otherwise it dies with it, however that ends.
 	Detach bool
 	// Logf, if set, hears of progress.
@@ -62,6 +65,7 @@ func Up(ctx context.Context, options Options) (*Lab, error) {
 	if err := errors.Join(err, runtime.Check(options.Model)); err != nil {
 		return nil, BadInput("%w", err)
 	}
+	request := api.FleetRequest{File: api.File{Name: options.Fleet, Text: string(text)}, ShortenRetention: true}
 	ports := newPorts()
 	defer ports.close()
 	l, err := create(options, roster, ports)
@@ -69,7 +73,7 @@ func Up(ctx context.Context, options Options) (*Lab, error) {
 		return nil, err
 	}
 	if err = l.startKeeper(ctx, ports.claims); err == nil {
-		err = l.bringUp(ctx, options, text)
+		err = l.bringUp(ctx, options, request)
 	}
 	if err == nil && options.Detach {
 		_, err = l.leash.Write([]byte{1})
@@ -88,7 +92,10 @@ func create(options Options, roster *fleet.File, ports *ports) (*Lab, error) {
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
-	l := &Lab{dir: dir, layout: layout}
+	l := &Lab{dir: dir, layout: layout, firsts: map[fleet.ModelName]string{}}
+	for name := range roster.ByName() {
+		l.firsts[name] = cmp.Or(options.Models[name], options.Model)
+	}
 	if err := l.clearFolder(); err != nil {
 		return nil, err
 	}
@@ -119,14 +126,14 @@ func copyExecutable(to, from string) error {
 	return os.WriteFile(to, content, 0o755)
 }
 
-func (l *Lab) bringUp(ctx context.Context, options Options, fleetText []byte) error {
+func (l *Lab) bringUp(ctx context.Context, options Options, request api.FleetRequest) error {
 	agents, nodes := l.layout.withRole(pki.Site), l.layout.withRole(pki.Node)
 	options.Logf("starting %d HQ replicas", len(l.layout.Replicas))
 	if err := l.startHQ(ctx); err != nil {
 		return err
 	}
 	options.Logf("publishing %s and applying the fleet", FirstVersion)
-	if err := l.prime(ctx, options, fleetText); err != nil {
+	if err := l.prime(ctx, request); err != nil {
 		return errors.Join(err, l.checkAlive(ctx, names(l.layout.Replicas)))
 	}
 	options.Logf("starting %d site agents and %d nodes", len(agents), len(nodes))
@@ -165,16 +172,21 @@ func (l *Lab) startHQ(ctx context.Context) error {
 	return l.awaitProcess(ctx, replicas[0], replicas, stepLimit, l.replicasWhole)
 }
 
-// prime gives an empty HQ its first model, its fleet and the plants' tokens, as an operator would.
-func (l *Lab) prime(ctx context.Context, options Options, fleetText []byte) error {
-	if _, err := l.Run(ctx, "model", "publish", "--version", string(FirstVersion), "--", options.Model); err != nil {
-		return err
+// prime gives an empty HQ its first models, its fleet and the plants' tokens, as an operator would.
+func (l *Lab) prime(ctx context.Context, request api.FleetRequest) error {
+	if dir, listed := l.firsts[""]; listed {
+		request.Initial = FirstVersion
+		if _, err := l.Run(ctx, "model", "publish", "--version", string(FirstVersion), "--", dir); err != nil {
+			return err
+		}
 	}
 	client, err := l.HQ()
 	if err != nil {
 		return err
 	}
-	request := api.FleetRequest{File: api.File{Name: options.Fleet, Text: string(fleetText)}, Initial: FirstVersion, ShortenRetention: true}
+	if request.Initials, err = l.publishFirsts(ctx); err != nil {
+		return err
+	}
 	if _, err := client.ApplyFleet(ctx, request); err != nil {
 		return fmt.Errorf("apply the fleet: %w", err)
 	}

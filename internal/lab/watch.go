@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab/check"
@@ -39,6 +41,16 @@ func (l *Lab) Watch(firstModel string, options traffic.Options, others ...traffi
 	w := &Watched{Lab: l, Verdicts: check.NewVerdicts()}
 	w.Verdicts.Publish(FirstVersion, sim)
 	w.Verdicts.Allow(FirstVersion, 1)
+	for name, dir := range l.firsts {
+		if name == "" {
+			continue
+		}
+		if sim, err = runtime.ReadSim(dir); err != nil {
+			return nil, err
+		}
+		w.Verdicts.PublishAs(name, FirstVersionOf(name), sim)
+		w.Verdicts.Allow(FirstVersionOf(name), 1)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
 	go func() {
@@ -59,14 +71,38 @@ func (l *Lab) Watch(firstModel string, options traffic.Options, others ...traffi
 // Stop ends the traffic, and leaves the lab running.
 func (w *Watched) Stop() error { return w.stop() }
 
+// UntilBreach does the work, and ends it at the first breach.
+func (w *Watched) UntilBreach(ctx context.Context, work func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	done := make(chan struct{})
+	group.Go(func() error {
+		select {
+		case err := <-w.Verdicts.FirstBreach():
+			return err
+		case <-done:
+			return nil
+		}
+	})
+	group.Go(func() error {
+		defer close(done)
+		return work(ctx)
+	})
+	return group.Wait()
+}
+
 // Publish publishes the simulated model in dir.
 func (w *Watched) Publish(ctx context.Context, dir string, version plan.Version) error {
+	return w.PublishAs(ctx, "", dir, version)
+}
+
+// PublishAs is Publish for a version of the given model name.
+func (w *Watched) PublishAs(ctx context.Context, name fleet.ModelName, dir string, version plan.Version) error {
 	sim, err := runtime.ReadSim(dir)
 	if err != nil {
 		return err
 	}
-	w.Verdicts.Publish(version, sim)
-	_, err = w.Run(ctx, "model", "publish", dir, "--version", string(version))
+	w.Verdicts.PublishAs(name, version, sim)
+	_, err = w.Run(ctx, "model", "publish", dir, "--version", string(version), "--model", name.String())
 	return err
 }
 

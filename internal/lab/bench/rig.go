@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
@@ -137,18 +135,7 @@ func (r *rig) run(ctx context.Context, text string, first runtime.Sim, firstSize
 // untilBreach ends the measurement at the first breach. It can then give no figure, and the cause may be
 // a machine that is too small for the fleet, which more traffic would only bury deeper.
 func (r *rig) untilBreach(ctx context.Context, measure func(context.Context, *rig) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	measured := make(chan struct{})
-	group.Go(func() error {
-		select {
-		case err := <-r.Verdicts.FirstBreach():
-			return err
-		case <-measured:
-			return nil
-		}
-	})
-	group.Go(func() error {
-		defer close(measured)
+	return r.UntilBreach(ctx, func(ctx context.Context) error {
 		if err := r.AwaitServing(ctx, r.patience(), r.nodes(), lab.FirstVersion, 0); err != nil {
 			return err
 		}
@@ -159,7 +146,6 @@ func (r *rig) untilBreach(ctx context.Context, measure func(context.Context, *ri
 		r.Verdicts.Overloaded.Store(r.ShareProcesses)
 		return measure(ctx, r)
 	})
-	return group.Wait()
 }
 
 // crowded reports whether so many nodes share each core that it takes them seconds to start or load together.

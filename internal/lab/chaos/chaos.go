@@ -67,6 +67,7 @@ type run struct {
 	processes []lab.Process
 	record    *recorder
 	desk      *desk
+	planner   *traffic.Planner
 	// hqEmptied is set in a last act that has emptied every replica's disk.
 	hqEmptied bool
 
@@ -116,7 +117,7 @@ func (r *run) underLoad(ctx context.Context) (err error) {
 	defer fail(nil)
 	stopTaps := background(ctx, fail, r.followTaps)
 	defer stopTaps()
-	stopTraffic := background(ctx, fail, func(ctx context.Context) error { return traffic.Run(ctx, r.traffic(), r.record.observer()) })
+	stopTraffic := r.startTraffic(ctx, fail)
 	defer stopTraffic()
 	defer background(ctx, fail, r.desk.read)()
 	defer background(ctx, fail, r.restartKilled)()
@@ -131,6 +132,13 @@ func (r *run) underLoad(ctx context.Context) (err error) {
 	}
 	stopTaps()
 	return errors.Join(err, context.Cause(ctx))
+}
+
+// startTraffic lets the cameras change over at random, until the run's planner gives an order.
+func (r *run) startTraffic(ctx context.Context, fail func(error)) (stop func()) {
+	r.planner = &traffic.Planner{Until: traffic.RandomRuns(meanRun, 0.5)}
+	options := r.traffic()
+	return background(ctx, fail, func(ctx context.Context) error { return traffic.Run(ctx, options, r.record.observer()) })
 }
 
 // background runs work until stop is called, which waits for it. An error ends the whole run.
@@ -153,9 +161,11 @@ func background(ctx context.Context, fail func(error), work func(context.Context
 func (r *run) storms(ctx context.Context) error {
 	weather := newWeather(rand.New(rand.NewPCG(r.Seed, 0)), r.processes)
 	overloads := rand.New(rand.NewPCG(r.Seed, math.MaxUint64))
+	cells := rand.New(rand.NewPCG(r.Seed, math.MaxUint64-1))
 	for end := clock.Now() + r.Duration; r.result.Storms == 0 || clock.Now() < end; {
 		s := weather.next()
 		s.faults = append(s.faults, weather.overloadOfALine(overloads))
+		s.faults = weather.withCellFaults(cells, s.faults)
 		if !clock.Sleep(ctx, s.calm) {
 			return nil
 		}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
@@ -28,7 +30,7 @@ func (r *run) converge(ctx context.Context) error {
 	if err := r.awaitJudging(ctx, func(plan.Version, plan.Epoch) bool { return true }); err != nil {
 		return err
 	}
-	if err := r.lab.AwaitWhole(ctx, oddLine); err != nil {
+	if err := r.lab.AwaitWhole(ctx, oddLine, fleet.Scope(tightCell)); err != nil {
 		return err
 	}
 	err := lab.Await(ctx, patience, func(ctx context.Context) error {
@@ -46,20 +48,31 @@ func (r *run) converge(ctx context.Context) error {
 	return r.awaitLabels(ctx)
 }
 
+// awaitJudging waits until every node judges all that its line makes, and its verdicts under the default name pass the test.
 func (r *run) awaitJudging(ctx context.Context, test func(plan.Version, plan.Epoch) bool) error {
+	return r.awaitTracks(ctx, func(track fleet.TrackID, v plan.Version, epoch plan.Epoch) bool {
+		return track.Model != "" || test(v, epoch)
+	})
+}
+
+func (r *run) awaitTracks(ctx context.Context, test func(fleet.TrackID, plan.Version, plan.Epoch) bool) error {
 	since := clock.Now()
 	return lab.Await(ctx, patience, func(context.Context) error { return r.record.Judging(since, test) })
 }
 
 // close shows that the fleet still does its job: a version goes to every node, outlasts a cold start and a stale
-// replica's stop order, and is rolled back from every node through a deposed leader.
+// replica's stop order, and is rolled back from every node through a deposed leader. Meanwhile a product is parked, loses
+// its version and returns.
 func (r *run) close(ctx context.Context) error {
-	last, err := r.desk.newRelease(rand.New(rand.NewPCG(r.Seed, 0)), goodRecall, nil)
+	last, err := r.desk.newRelease(rand.New(rand.NewPCG(r.Seed, 0)), "", goodRecall, nil)
 	if err != nil {
 		return err
 	}
 	r.Logf("closing with a rollout of %s, and its rollback", last.Version)
-	if err := r.desk.ship(ctx, last, patience); err != nil {
+	var both errgroup.Group
+	both.Go(func() error { return r.desk.ship(ctx, last, patience) })
+	both.Go(func() error { return r.withdrawWhileParked(ctx) })
+	if err := both.Wait(); err != nil {
 		return err
 	}
 	if err := r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v == last.Version }); err != nil {
@@ -68,6 +81,9 @@ func (r *run) close(ctx context.Context) error {
 	// In a storm, some other fault nearly always excuses a slow cold start. Even dice keep a node off too, which is the slow case.
 	random := rand.New(rand.NewPCG(r.Seed, 0))
 	if err := r.inflict(ctx, fault{kind: &coldStart, target: string(pick(random, r.roster.Plants).ID), dice: random.Uint64() &^ 1}); err != nil {
+		return err
+	}
+	if err := r.changeOver(ctx, shaft, false); err != nil {
 		return err
 	}
 	if err := r.suspendWithRevokedToken(ctx, last.Version); err != nil {

@@ -46,7 +46,7 @@ type desk struct {
 	epoch atomic.Uint64
 
 	shelf    sync.Mutex
-	releases []release
+	releases map[fleet.ModelName][]release
 }
 
 // release is a version that the operators know of. It may not have been published yet.
@@ -57,18 +57,23 @@ type release struct {
 
 func newDesk(r *run) (*desk, error) {
 	hq, err := r.lab.HQ()
-	return &desk{run: r, hq: hq}, err
+	return &desk{run: r, hq: hq, releases: map[fleet.ModelName][]release{}}, err
 }
 
-// newRelease writes the next version, and removes the files of one that nobody will publish any more.
-func (d *desk) newRelease(random *rand.Rand, recall float64, overrides []runtime.Override) (release, error) {
+// newRelease writes a model name's next version, and removes the files of one that nobody will publish any more.
+func (d *desk) newRelease(random *rand.Rand, of fleet.ModelName, recall float64, overrides []runtime.Override) (release, error) {
 	d.shelf.Lock()
 	defer d.shelf.Unlock()
-	name := func(i int) string { return fmt.Sprintf("v%d", i+2) }
+	name := func(i int) string { return string(lab.VersionOf(of, i+2)) }
 	folder := func(i int) string { return filepath.Join(d.lab.Dir(), "releases", name(i)) }
-	i, canary := len(d.releases), pick(random, canaries)
+	i, canary := len(d.releases[of]), pick(random, canaries)
 	waves := []check.Wave{{On: canary, Shadow: true}, {On: canary}, {On: "p01"}, {On: fleet.Everything, Spared: oddLine}}
-	next := release{Release: check.Release{Version: plan.Version(name(i)), Time: clock.Now(), Model: model(name(i), recall), Waves: waves[random.IntN(len(waves)):]}}
+	if of != "" {
+		waves = productWaves(random)
+	}
+	next := release{Release: check.Release{
+		Version: plan.Version(name(i)), Name: of, Time: clock.Now(), Model: model(name(i), recall), Waves: waves[random.IntN(len(waves)):],
+	}}
 	next.Model.Overrides = append(next.Model.Overrides, overrides...)
 	err := errors.Join(os.RemoveAll(folder(i-10)), runtime.WriteSim(folder(i), next.Model, modelSize))
 	if err == nil {
@@ -78,19 +83,19 @@ func (d *desk) newRelease(random *rand.Rand, recall float64, overrides []runtime
 		return next, err
 	}
 	d.record.add(check.Event{Release: &next.Release})
-	d.releases = append(d.releases, next)
+	d.releases[of] = append(d.releases[of], next)
 	return next, nil
 }
 
-// recent returns one of the two newest versions. Nobody touches an older one, so every line keeps a good version.
-func (d *desk) recent(random *rand.Rand) (release, bool) {
+// recent returns one of a name's two newest versions. Nobody touches an older one, so every line keeps a good version.
+func (d *desk) recent(random *rand.Rand, of fleet.ModelName) (release, bool) {
 	d.shelf.Lock()
 	defer d.shelf.Unlock()
-	i := len(d.releases) - 1 - random.IntN(4)/3
+	i := len(d.releases[of]) - 1 - random.IntN(4)/3
 	if i < 0 {
 		return release{}, false
 	}
-	return d.releases[i], true
+	return d.releases[of][i], true
 }
 
 func (d *desk) begin(action api.Action, v plan.Version) check.Call {
@@ -118,7 +123,7 @@ func (d *desk) change(ctx context.Context, action api.Action, r release, guarded
 	var err error
 	switch action {
 	case api.ActionPublish:
-		result, err = d.hq.Publish(ctx, r.Version, r.upload, options, nil)
+		result, err = d.hq.PublishAs(ctx, r.Version, r.upload, api.PublishRequest{Options: options, Model: plan.Model{Name: r.Name}}, nil)
 	case api.ActionStart:
 		result, err = d.hq.Start(ctx, api.File{Name: "rollout.yaml", Text: rolloutText(r.Release)}, options)
 	case api.ActionRollback:
@@ -145,8 +150,13 @@ func rolloutText(r check.Release) string {
 	text := fmt.Sprintf("version: %s\n%swaves:\n", r.Version, gateText)
 	for _, w := range r.Waves {
 		require := ""
-		if w.Spared != "" {
+		switch {
+		case w.Spared == oddLine:
 			require = ", require: " + ordinaryLines
+		case w.Spared != "":
+			require = ", require: " + sureCells
+		case w.Awaits != "":
+			require = fmt.Sprintf(", require: [%s]", w.Awaits)
 		}
 		text += fmt.Sprintf("  - {on: [%q], shadow: %t%s}\n", w.On, w.Shadow, require)
 	}

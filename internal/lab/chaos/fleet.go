@@ -34,7 +34,8 @@ var canaries = []fleet.Scope{"p01/l01", "p02/l01", "p03/l01"}
 
 func replicasFor(seed uint64) int { return 5 - 2*int(seed%2) }
 
-// fleetText has lines with two slots, with one, and with both. Operators vary the retention, which alters no rule.
+// fleetText has lines with two slots, with one, and with both. Three more make several products.
+// Operators vary the retention, which alters no rule.
 func fleetText(replicas, retentionDays int) string {
 	return fmt.Sprintf(`settings: {health_max_age: %s, verdict_deadline: %s}
 lab: {hq_replicas: %d, lan: 1Gbps, link: {rate: 20Mbps, rtt: 30ms}}
@@ -44,10 +45,13 @@ plants:
     lines:
       - {id: l01, nodes: 2}
       - {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, slots: 1}]}
+      - {id: l03, nodes: 2, slots: 8, models: [inspect, shaft, hub, flange, knuckle]}
   - id: p02
     lines:
       - {id: l01, nodes: [n1, {id: n2, slots: 1}]}
       - {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}
+      - {id: l03, nodes: 2, slots: 1, models: [shaft, hub, flange, knuckle]}
+      - {id: l04, nodes: 2, slots: 4, models: [bore, shaft, hub, flange, knuckle]}
   - id: p03
     lines:
       - {id: l01, nodes: 1}
@@ -67,6 +71,10 @@ func (r *run) up(ctx context.Context, dir string) (err error) {
 	if err := errors.Join(err, os.WriteFile(options.Fleet, text, 0o644), runtime.WriteSim(options.Model, first, modelSize)); err != nil {
 		return err
 	}
+	firsts, err := r.writeFirsts(&options)
+	if err != nil {
+		return err
+	}
 	if r.lab, err = lab.Up(ctx, options); err != nil {
 		return err
 	}
@@ -79,9 +87,16 @@ func (r *run) up(ctx context.Context, dir string) (err error) {
 	err = errors.Join(err, r.addReferences(ctx, filepath.Join(dir, "masters")))
 	// The checks cannot date a beacon that left HQ before the taps were on, so the run begins once all of those are stale.
 	clock.Sleep(ctx, maxAge)
-	r.record.add(check.Event{Setup: &check.Setup{
+	setup := check.Setup{
 		Format: check.Format, Lines: slices.Collect(r.roster.Lines(fleet.Everything)), First: lab.FirstVersion, MaxAge: maxAge, RollbackLimit: rollbackLimit,
-	}})
+	}
+	for _, release := range firsts {
+		setup.Firsts = append(setup.Firsts, release.Version)
+	}
+	r.record.add(check.Event{Setup: &setup})
+	for _, release := range firsts {
+		r.record.add(check.Event{Release: &release})
+	}
 	r.record.add(check.Event{Release: &check.Release{Version: lab.FirstVersion, Model: first}})
 	if err = errors.Join(err, r.lab.Snapshot(ctx, string(fleet.Everything))); err == nil {
 		r.desk, err = newDesk(r)
@@ -98,6 +113,7 @@ func (r *run) traffic() traffic.Options {
 	options.Rate, options.DefectRate, options.Deadline = 30, 0.4, fleet.DefaultSettings().VerdictDeadline
 	options.Rejects = traffic.Labelling{Share: 0.9, Delay: 200 * time.Millisecond}
 	options.Passes = traffic.Labelling{Share: 0.6, Delay: 400 * time.Millisecond}
+	r.addProducts(&options)
 	return options
 }
 

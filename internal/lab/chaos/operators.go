@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
@@ -27,17 +29,40 @@ const (
 	rolloutPatience = 40 * time.Second
 )
 
-// operate runs the operators until ctx ends: one who ships release after release, and others who meddle.
+// operate runs the operators until ctx ends. For the default name and each of the busiest products, one ships release after
+// release, and others meddle.
 func (d *desk) operate(ctx context.Context) error {
-	var others sync.WaitGroup
-	defer others.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for i := range uint64(meddlers) {
-		others.Go(func() { d.meddle(ctx, rand.New(rand.NewPCG(d.Seed, 2+i))) })
+	operators, ctx := errgroup.WithContext(ctx)
+	var stream uint64
+	dice := func() *rand.Rand {
+		stream++
+		return rand.New(rand.NewPCG(d.Seed, stream))
 	}
-	for random := rand.New(rand.NewPCG(d.Seed, 1)); ctx.Err() == nil; {
-		next, err := d.newRelease(random, pick(random, []float64{goodRecall, goodRecall, goodRecall, badRecall}), d.drawLoad(random))
+	team := func(of fleet.ModelName, others int) {
+		own := dice()
+		operators.Go(func() error { return d.shipReleases(ctx, own, of) })
+		for range others {
+			theirs := dice()
+			operators.Go(func() error {
+				d.meddle(ctx, theirs, of)
+				return nil
+			})
+		}
+	}
+	team("", meddlers)
+	team(shaft, 1)
+	team(hub, 1)
+	return operators.Wait()
+}
+
+func (d *desk) shipReleases(ctx context.Context, random *rand.Rand, of fleet.ModelName) error {
+	for ctx.Err() == nil {
+		recall := pick(random, []float64{goodRecall, goodRecall, goodRecall, badRecall})
+		var load []runtime.Override
+		if of == "" { // the odd line has no other
+			load = d.drawLoad(random)
+		}
+		next, err := d.newRelease(random, of, recall, load)
 		if err != nil {
 			return err
 		}
@@ -87,11 +112,11 @@ func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 	return fmt.Errorf("the rollout of %s has not ended: %s", r.Version, why)
 }
 
-// clearWay cancels any other rollout, which a meddler may have started again.
+// clearWay cancels any other rollout of the name, which a meddler may have started again.
 func (d *desk) clearWay(ctx context.Context, r release) {
 	view, _ := d.hq.Status(ctx, fleet.Everything) // without a view, the next try clears the way
 	for _, other := range view.Rollouts {
-		if other.State.Active() && other.Version != r.Version {
+		if other.State.Active() && other.Model == r.Name && other.Version != r.Version {
 			d.change(ctx, api.ActionCancel, named(other.Version), false)
 		}
 	}
@@ -102,7 +127,7 @@ func (d *desk) hold(ctx context.Context, plant fleet.PlantID) bool {
 	return lab.Await(ctx, rolloutPatience, func(ctx context.Context) error {
 		view, err := d.hq.Status(ctx, fleet.Everything)
 		for _, r := range view.Rollouts {
-			if !r.State.Active() || r.Wave == 0 || r.Blocked > 0 {
+			if r.Model != "" || !r.State.Active() || r.Wave == 0 || r.Blocked > 0 {
 				continue
 			}
 			if w := r.Waves[r.Wave-1]; !w.Shadow && w.On[0].Covers(string(plant)) {
@@ -119,9 +144,9 @@ func (d *desk) hold(ctx context.Context, plant fleet.PlantID) bool {
 
 func named(v plan.Version) release { return release{Release: check.Release{Version: v}} }
 
-func (d *desk) meddle(ctx context.Context, random *rand.Rand) {
+func (d *desk) meddle(ctx context.Context, random *rand.Rand, of fleet.ModelName) {
 	for clock.Sleep(ctx, beat-clock.Now()%beat) {
-		r, ok := d.recent(random)
+		r, ok := d.recent(random, of)
 		roll, guarded, plant := random.IntN(100), random.IntN(3) == 0, pick(random, d.roster.Plants).ID
 		harmless := []api.Action{api.ActionPublish, api.ActionStart, api.ActionResume, api.ActionAdvance, api.ActionApplyFleet}
 		switch stormy := d.stormy.Load(); {

@@ -36,7 +36,7 @@ func (b blow) partOne() error { return b.Split(b.ctx, b.style(), b.one()) }
 func (b blow) askStale() error { return errors.Join(b.rollBackRecentAt(b.one()), b.heal()) }
 
 func (b blow) rollBackRecentAt(replica string) error {
-	r, ok := b.desk.recent(b.random)
+	r, ok := b.desk.recent(b.random, "")
 	if !ok || b.desk.holding.Load() {
 		return nil
 	}

@@ -47,8 +47,9 @@ func (r *recorder) close() error { return errors.Join(r.zip.Close(), r.file.Clos
 
 func (r *recorder) observer() traffic.Observer {
 	return traffic.Observer{
-		Attempt: func(a traffic.Attempt) { r.add(check.Event{Attempt: &a}) },
-		Labels:  func(l traffic.Labels) { r.add(check.Event{Labels: &l}) },
+		Attempt:    func(a traffic.Attempt) { r.add(check.Event{Attempt: &a}) },
+		Labels:     func(l traffic.Labels) { r.add(check.Event{Labels: &l}) },
+		Changeover: func(c traffic.Changeover) { r.add(check.Event{Changeover: &c}) },
 		Part: func(p traffic.Part) {
 			if p.Error != "" {
 				r.add(check.Event{Unjudged: &p})

@@ -14,7 +14,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
-	"kestrel/internal/lab/traffic"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -37,7 +36,7 @@ func (r *run) putHQBack(ctx context.Context) (err error) {
 	r.record.add(check.Event{Setup: &check.Setup{Format: check.Format, Lines: slices.Collect(r.roster.Lines(fleet.Everything))}})
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	stopTraffic := background(ctx, fail, func(ctx context.Context) error { return traffic.Run(ctx, r.traffic(), r.record.observer()) })
+	stopTraffic := r.startTraffic(ctx, fail)
 	defer stopTraffic()
 	defer background(ctx, fail, r.restartKilled)()
 	if err := r.rewindUnderLoad(ctx, promises); err != nil {
@@ -48,7 +47,7 @@ func (r *run) putHQBack(ctx context.Context) (err error) {
 
 func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	random := rand.New(rand.NewPCG(r.Seed, 1))
-	kept, err := r.desk.newRelease(random, goodRecall, nil)
+	kept, err := r.desk.newRelease(random, "", goodRecall, nil)
 	if err != nil {
 		return err
 	}
@@ -56,7 +55,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := r.desk.ship(ctx, kept, patience); err != nil {
 		return err
 	}
-	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx), r.lab.AwaitCopies(ctx)); err != nil {
+	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx, fleet.Scope(tightCell)), r.lab.AwaitCopies(ctx)); err != nil {
 		return err
 	}
 
@@ -79,7 +78,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := errors.Join(err, r.lab.Heal(ctx, cut)); err != nil {
 		return err
 	}
-	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx)); err != nil {
+	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx, fleet.Scope(tightCell))); err != nil {
 		return err
 	}
 	// A node that has lost its own disk may fall back for a while.

@@ -14,8 +14,9 @@ import (
 
 const (
 	// A storm's faults begin within stormOnset, and last up to twice maxAge.
-	stormOnset     = 8 * time.Second
-	faultsPerStorm = 9
+	stormOnset         = 8 * time.Second
+	faultsPerStorm     = 9
+	cellFaultsPerStorm = 2
 )
 
 // storm is faults that overlap, after a calm spell.
@@ -58,15 +59,21 @@ const (
 	aPlant
 	bothAgents
 	allOfHQ
+	// aCellNode is of a line with several products. aNode and aLine leave those out.
+	aCellNode
 )
 
 func newWeather(random *rand.Rand, processes []lab.Process) *weather {
 	w := &weather{random: random, targets: map[aim][]string{theLeader: {lab.LeaderName}, allOfHQ: {string(pki.HQ)}}}
 	for _, p := range processes {
 		a := map[pki.Role]aim{pki.HQ: aReplica, pki.Site: anAgent, pki.Node: aNode}[p.Role]
+		line := fleet.NodeID(p.Name).Line()
+		if cells[line] != nil {
+			a = aCellNode
+		}
 		w.targets[a] = append(w.targets[a], p.Name)
-		if line := string(fleet.NodeID(p.Name).Line()); a == aNode && !slices.Contains(w.targets[aLine], line) {
-			w.targets[aLine] = append(w.targets[aLine], line)
+		if a == aNode && !slices.Contains(w.targets[aLine], string(line)) {
+			w.targets[aLine] = append(w.targets[aLine], string(line))
 		}
 		if plant := siteOf(p.Name); a == anAgent && !slices.Contains(w.targets[aPlant], plant) {
 			w.targets[aPlant], w.targets[bothAgents] = append(w.targets[aPlant], plant), append(w.targets[bothAgents], plant+"/site")
@@ -109,6 +116,28 @@ func (w *weather) next() storm {
 	}
 	s.faults = append(s.faults, cut)
 	return s
+}
+
+// withCellFaults adds faults of the lines with several products. They have dice of their own, as overloads do.
+func (w *weather) withCellFaults(random *rand.Rand, faults []fault) []fault {
+	for wanted := len(faults) + cellFaultsPerStorm; len(faults) < wanted; {
+		f := fault{kind: pick(random, kinds()), at: time.Duration(random.Int64N(int64(stormOnset))), dice: random.Uint64()}
+		switch {
+		case slices.Contains(f.aims, aNode):
+			f.target = pick(random, w.targets[aCellNode])
+		case slices.Contains(f.aims, aLine):
+			f.target = string(roomyCell) // odd frames go to the default name
+		default:
+			continue
+		}
+		if !f.brief {
+			f.lasts = time.Duration(random.Int64N(int64(2 * maxAge)))
+		}
+		if (skew.Supported || !f.clocks) && w.survivable(append(slices.Clip(faults), f)) {
+			faults = append(faults, f)
+		}
+	}
+	return faults
 }
 
 func (w *weather) deal() *kind {

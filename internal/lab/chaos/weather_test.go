@@ -11,9 +11,9 @@ import (
 	"kestrel/internal/pki"
 )
 
-func weatherOf(seed uint64) *weather {
+func weatherOf(seed uint64, more ...string) *weather {
 	var processes []lab.Process
-	for _, id := range strings.Fields("hq/1 hq/2 hq/3 p01/site/1 p01/site/2 p01/l01/n1 p01/l01/n2") {
+	for _, id := range append(strings.Fields("hq/1 hq/2 hq/3 p01/site/1 p01/site/2 p01/l01/n1 p01/l01/n2"), more...) {
 		name, _ := pki.ParseName(id)
 		processes = append(processes, lab.Process{Name: id, Role: name.Role})
 	}
@@ -26,6 +26,9 @@ func TestASeedFixesTheStorms(t *testing.T) {
 	}
 	if first := weatherOf(1).next().faults; !slices.EqualFunc(first, weatherOf(1).next().faults, same) || slices.EqualFunc(first, weatherOf(2).next().faults, same) {
 		t.Fatal("the storms do not follow from the seed")
+	}
+	if !slices.EqualFunc(weatherOf(1).next().faults, weatherOf(1, "p01/l03/n1").next().faults, same) {
+		t.Fatal("a cell takes faults from the other lines")
 	}
 }
 

@@ -36,7 +36,7 @@ func (r *Record) checkChanges() Finding {
 	f.count(acknowledged, "acknowledged changes")
 	f.count(len(operations), "calls and entries put in one order")
 	rises := 0
-	for _, node := range r.nodes {
+	for _, node := range r.tracks {
 		rises += node.checkEpochs(&f)
 	}
 	f.count(rises, "rises of a node's epoch")
@@ -132,7 +132,7 @@ func (n *seen) checkEpochs(f *Finding) (rises int) {
 	}
 	for _, v := range n.verdicts {
 		if i := sort.Search(len(highs), func(i int) bool { return highs[i].received >= v.sent }); i > 0 && v.epoch < highs[i-1].epoch {
-			f.breach("%s fell from epoch %d to %d at %s", n.ID, highs[i-1].epoch, v.epoch, stamped(v.sent))
+			f.breach("%s fell from epoch %d to %d at %s", n, highs[i-1].epoch, v.epoch, stamped(v.sent))
 		}
 	}
 	return max(0, len(highs)-1)

@@ -22,24 +22,33 @@ func (r *Record) checkColdStarts(f *Finding, t *timeline) {
 			if !slices.ContainsFunc(c.Back, fleet.Scope(line.ID).Covers) {
 				continue
 			}
-			var first *judged
-			for _, node := range line.Nodes {
-				if in := r.nodes[node.ID].between(c.At, deadline); len(in) > 0 && (first == nil || in[0].sent < first.sent) {
-					first = &in[0]
+			for _, model := range line.Names() {
+				if _, running := r.runThrough(model.On(line.ID), c.At, deadline); !running {
+					continue
 				}
-			}
-			switch {
-			case first == nil:
-				f.breach("%s judged nothing within %v of its cold start at %s", line.ID, deadline-c.At, stamped(c.At))
-			case !t.isGood(first.version.Value(), first.epoch):
-				f.breach("%s began its cold start at %s on %s, which was not good", line.ID, stamped(c.At), first.version.Value())
-			default:
-				times = append(times, first.sent-c.At)
+				switch first, track := r.firstVerdict(line, model, c.At, deadline), named(line.ID, model); {
+				case first == nil:
+					f.breach("%s judged nothing within %v of its cold start at %s", track, deadline-c.At, stamped(c.At))
+				case !t.isGood(first.version.Value(), first.epoch):
+					f.breach("%s began its cold start at %s on %s, which was not good", track, stamped(c.At), first.version.Value())
+				default:
+					times = append(times, first.sent-c.At)
+				}
 			}
 		}
 	}
-	f.count(len(times)-1, "lines started cold")
+	f.count(len(times)-1, "tracks started cold")
 	f.note("the slowest in %v", slices.Max(times).Round(time.Millisecond))
+}
+
+// firstVerdict returns a track's first between the times, or nil.
+func (r *Record) firstVerdict(line fleet.Line, model fleet.ModelName, from, to time.Duration) (first *judged) {
+	for _, node := range line.Nodes {
+		if in := r.tracks[nodeTrack{node.ID, model}].between(from, to); len(in) > 0 && (first == nil || in[0].sent < first.sent) {
+			first = &in[0]
+		}
+	}
+	return first
 }
 
 // faultsDuring counts the faults within the plant that bear on the cold start, with its own.

@@ -17,12 +17,13 @@ const Format = 1
 
 // Event is one line of a record, with one field set. Setup comes first. All times are readings of clock.Now.
 type Event struct {
-	Setup     *Setup           `json:"setup,omitempty"`
-	Release   *Release         `json:"release,omitempty"`
-	Call      *Call            `json:"call,omitempty"`
-	Fault     *Fault           `json:"fault,omitempty"`
-	ColdStart *ColdStart       `json:"cold_start,omitempty"`
-	Attempt   *traffic.Attempt `json:"attempt,omitempty"`
+	Setup      *Setup              `json:"setup,omitempty"`
+	Release    *Release            `json:"release,omitempty"`
+	Call       *Call               `json:"call,omitempty"`
+	Fault      *Fault              `json:"fault,omitempty"`
+	ColdStart  *ColdStart          `json:"cold_start,omitempty"`
+	Attempt    *traffic.Attempt    `json:"attempt,omitempty"`
+	Changeover *traffic.Changeover `json:"changeover,omitempty"`
 	// Unjudged is a part that got no verdict.
 	Unjudged *traffic.Part   `json:"unjudged,omitempty"`
 	Labels   *traffic.Labels `json:"labels,omitempty"`
@@ -31,29 +32,33 @@ type Event struct {
 	Entry *api.Entry `json:"entry,omitempty"`
 }
 
-// Setup is the fleet, which runs First when the record begins. Its roster never changes.
+// Setup is the fleet, which runs First when the record begins, and Firsts under its further model names. Its roster never changes.
 type Setup struct {
-	Format int           `json:"format"`
-	Lines  []fleet.Line  `json:"lines"`
-	First  plan.Version  `json:"first"`
-	MaxAge time.Duration `json:"health_max_age_ns"`
+	Format int            `json:"format"`
+	Lines  []fleet.Line   `json:"lines"`
+	First  plan.Version   `json:"first"`
+	Firsts []plan.Version `json:"firsts,omitempty"`
+	MaxAge time.Duration  `json:"health_max_age_ns"`
 	// RollbackLimit is how long a connected node may take over a rollback.
 	RollbackLimit time.Duration `json:"rollback_limit_ns"`
 }
 
 // Release is a version before it is published: how it judges, and the waves of any rollout of it.
 type Release struct {
-	Version plan.Version  `json:"version"`
-	Time    time.Duration `json:"time_ns"`
-	Model   runtime.Sim   `json:"model"`
-	Waves   []Wave        `json:"waves,omitempty"`
+	Version plan.Version    `json:"version"`
+	Name    fleet.ModelName `json:"name,omitempty"`
+	Time    time.Duration   `json:"time_ns"`
+	Model   runtime.Sim     `json:"model"`
+	Waves   []Wave          `json:"waves,omitempty"`
 }
 
 // Wave requires all of its lines but those that Spared covers. The last one is the whole fleet.
+// Of the lines with several names it requires those that were running the name when it was planned, and the one in Awaits.
 type Wave struct {
-	On     fleet.Scope `json:"on"`
-	Shadow bool        `json:"shadow,omitempty"`
-	Spared fleet.Scope `json:"spared,omitempty"`
+	On     fleet.Scope  `json:"on"`
+	Shadow bool         `json:"shadow,omitempty"`
+	Spared fleet.Scope  `json:"spared,omitempty"`
+	Awaits fleet.LineID `json:"awaits,omitempty"`
 }
 
 // The actions of calls that HQ's history has no entry for.

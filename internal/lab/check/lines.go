@@ -18,21 +18,21 @@ const (
 	recovery = 5 * time.Second
 )
 
-// checkLines holds the fifth promise: swaps leave each line a serving node, and no per-part data leaves a plant.
+// checkLines holds the fifth promise: swaps leave each line a serving node for each name in use, and no per-part data leaves a plant.
 func (r *Record) checkLines(t *timeline) Finding {
 	f := Finding{Promise: "lines keep serving, and parts stay in their plant"}
 	excused := 0
 	for _, part := range r.unjudged {
-		line := r.setup.Lines[slices.IndexFunc(r.setup.Lines, func(l fleet.Line) bool { return l.ID == part.Line })]
+		line := r.line(part.Line)
 		switch {
 		case r.excuses(t, line, part):
 			excused++
-		case !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return r.wasServing(r.nodes[n.ID], part) }):
-			f.breach("%s had no serving node at %s: %s", line.ID, stamped(part.Due), part.Error)
+		case !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return r.wasServing(r.tracks[nodeTrack{n.ID, part.Model}], part) }):
+			f.breach("%s had no serving node at %s: %s", named(line.ID, part.Model), stamped(part.Due), part.Error)
 		}
 	}
 	swaps := 0
-	for _, node := range r.nodes {
+	for _, node := range r.tracks {
 		for i := 1; node.OneSlot && i < len(node.verdicts); i++ {
 			if node.verdicts[i].version != node.verdicts[i-1].version {
 				swaps++
@@ -40,7 +40,7 @@ func (r *Record) checkLines(t *timeline) Finding {
 		}
 	}
 	f.count(swaps, "swaps of one-slot nodes")
-	f.note("%d parts unjudged through faults and %d through delay", excused, len(r.unjudged)-excused-f.Breaches)
+	f.note("%d parts unjudged through faults or unprepared changeovers and %d through delay", excused, len(r.unjudged)-excused-f.Breaches)
 	r.leaks.report(&f)
 	return f
 }
@@ -65,29 +65,32 @@ func (r *Record) wasOverloaded(node *seen, part traffic.Part) bool {
 }
 
 // takenOut reports whether a fault had taken the node out while the part waited, and since when.
-// A node that has been down is out until its next verdict.
+// A node that has been down is out until its next verdict. Another name's will do, if it came before the part's run began.
 func (r *Record) takenOut(node *seen, part traffic.Part) (since time.Duration, out bool) {
+	product, _ := r.runThrough(part.Model.On(part.Line), part.Due, part.Due)
 	for _, x := range r.faults {
 		if !x.Down || x.Began > part.Done || !x.hits(fleet.Scope(node.ID)) {
 			continue
 		}
-		if back := node.between(x.Ending, part.Due); len(back) == 0 || back[0].received >= part.Due {
+		if !node.judgedWithin(x.Ending, part.Due) && !r.judgedAny(node.ID, x.Ending, product.At) {
 			since, out = max(since, x.InForce), true
 		}
 	}
 	return since, out
 }
 
-// excuses reports whether faults alone emptied the line. One node may be away for a swap as well, if it left while a mate's
-// word that it was serving still held. With two slots it may leave only a version that is rolled back.
+// excuses reports whether faults alone emptied the line, or an unprepared changeover.
+// One node may be away for a swap as well, if it left while a mate's word that it was serving still held.
+// With two slots it may leave only a version that is rolled back.
 func (r *Record) excuses(t *timeline, line fleet.Line, part traffic.Part) bool {
 	var away []*seen
 	var lastLoss time.Duration
 	for _, n := range line.Nodes {
-		if since, out := r.takenOut(r.nodes[n.ID], part); out {
+		node := r.tracks[nodeTrack{n.ID, part.Model}]
+		if since, out := r.takenOut(node, part); out {
 			lastLoss = max(lastLoss, since)
-		} else {
-			away = append(away, r.nodes[n.ID])
+		} else if !r.changingOver(node, part) {
+			away = append(away, node)
 		}
 	}
 	if len(away) == 1 && len(line.Nodes) > 1 {

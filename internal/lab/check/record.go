@@ -27,7 +27,8 @@ type Record struct {
 	faults     []Fault
 	coldStarts []ColdStart
 	history    []*api.Entry
-	nodes      map[fleet.NodeID]*seen
+	tracks     map[nodeTrack]*seen
+	runs       map[fleet.LineID][]run
 	unjudged   []traffic.Part
 	// labels has those that an agent has acknowledged.
 	labels map[fleet.PlantID][]traffic.Label
@@ -35,19 +36,23 @@ type Record struct {
 	beacons map[health.Beacon]time.Duration
 	leaks   leaks
 	// What shows in a single event is noted at once.
-	misjudged, unreadable, lostLabels Finding
-	labelsFound                       int
+	misjudged, misnamed, unreadable, lostLabels Finding
+	labelsFound                                 int
 }
 
-// seen is what was seen of one node.
+// seen is what was seen of one node under one model name.
 type seen struct {
 	fleet.Node
+	model fleet.ModelName
 	// verdicts is in the order of sending once the checks begin.
 	verdicts []judged
 	// refusals has when each attempt was sent that failed at once, and busy has those that the node had no time for.
 	refusals, busy []time.Duration
 	reports        []report
+	renounced      map[plan.Version]renunciation
 }
+
+func (n *seen) String() string { return named(n.ID, n.model) }
 
 type judged struct {
 	sent, received time.Duration
@@ -98,7 +103,7 @@ func (f *Finding) note(format string, args ...any) {
 // NewRecord returns an empty record.
 func NewRecord() *Record {
 	return &Record{
-		releases: map[plan.Version]Release{}, nodes: map[fleet.NodeID]*seen{},
+		releases: map[plan.Version]Release{}, tracks: map[nodeTrack]*seen{}, runs: map[fleet.LineID][]run{},
 		labels: map[fleet.PlantID][]traffic.Label{}, beacons: map[health.Beacon]time.Duration{},
 	}
 }
@@ -112,7 +117,9 @@ func (r *Record) Add(e Event) {
 		r.setup = *e.Setup
 		for _, line := range e.Setup.Lines {
 			for _, node := range line.Nodes {
-				r.nodes[node.ID] = &seen{Node: node}
+				for _, model := range line.Names() {
+					r.tracks[nodeTrack{node.ID, model}] = &seen{Node: node, model: model, renounced: map[plan.Version]renunciation{}}
+				}
 			}
 		}
 	case e.Release != nil:
@@ -125,6 +132,8 @@ func (r *Record) Add(e Event) {
 		r.coldStarts = append(r.coldStarts, *e.ColdStart)
 	case e.Attempt != nil:
 		r.addAttempt(*e.Attempt)
+	case e.Changeover != nil:
+		r.addChangeover(*e.Changeover)
 	case e.Unjudged != nil:
 		r.unjudged = append(r.unjudged, *e.Unjudged)
 	case e.Labels != nil && e.Labels.Error == "":
@@ -139,7 +148,7 @@ func (r *Record) Add(e Event) {
 
 func (r *Record) addAttempt(a traffic.Attempt) {
 	r.leaks.learn(a.Part)
-	node := r.nodes[a.Node]
+	node := r.tracks[nodeTrack{a.Node, a.Model}]
 	if a.Error != "" {
 		if a.Received-a.Sent < promptly {
 			node.refusals = append(node.refusals, a.Sent)
@@ -152,34 +161,43 @@ func (r *Record) addAttempt(a traffic.Attempt) {
 	if release, known := r.releases[a.Version]; !known || release.Model.Rejects(a.Node, a.Part, a.Defective) != a.Reject {
 		r.misjudged.breach("%s gave part %s a verdict that is not that of %q, its stamp", a.Node, a.Part, a.Version)
 	}
+	if release, known := r.releases[a.Version]; known && release.Name != a.Model {
+		r.misnamed.breach("%s judged part %s of %s with %s, a version of %s", a.Node, a.Part, a.Model, a.Version, release.Name)
+	}
 	node.verdicts = append(node.verdicts, judged{a.Sent, a.Received, unique.Make(a.Version), a.Epoch, a.Reinspect})
 }
 
-// Judging returns an error unless the latest verdict of every node was asked for after the given time, and passes the test.
-func (r *Record) Judging(after time.Duration, test func(plan.Version, plan.Epoch) bool) error {
+// Judging returns an error unless every node's latest verdict under each name that its line is running was asked for after
+// the given time, and passes the test.
+func (r *Record) Judging(after time.Duration, test func(fleet.TrackID, plan.Version, plan.Epoch) bool) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for id, node := range r.nodes {
+	for id, node := range r.tracks {
+		track := id.model.On(id.node.Line())
+		if _, running := r.runThrough(track, forever-1, forever-1); !running {
+			continue
+		}
 		if len(node.verdicts) == 0 || node.verdicts[len(node.verdicts)-1].sent < after {
 			return fmt.Errorf("%s gives no verdict", id)
 		}
-		if v := node.verdicts[len(node.verdicts)-1]; !test(v.version.Value(), v.epoch) {
+		if v := node.verdicts[len(node.verdicts)-1]; !test(track, v.version.Value(), v.epoch) {
 			return fmt.Errorf("%s still stamps %s at epoch %d", id, v.version.Value(), v.epoch)
 		}
 	}
 	return nil
 }
 
-// Findings checks the five promises, and that no acknowledged label was lost. Call it once, after the last event.
+// Findings checks the five promises for each track, that no acknowledged label was lost, and that names stay apart.
+// Call it once, after the last event.
 func (r *Record) Findings() []Finding {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, node := range r.nodes {
+	for _, node := range r.tracks {
 		slices.SortFunc(node.verdicts, func(a, b judged) int { return cmp.Compare(a.sent, b.sent) })
 		slices.Sort(node.refusals)
 	}
 	t := r.timeline()
-	return []Finding{r.checkChanges(), r.checkStamps(t), r.checkRollbacks(t), r.checkWaves(t), r.checkLines(t), r.checkLabels()}
+	return []Finding{r.checkChanges(), r.checkStamps(t), r.checkRollbacks(t), r.checkWaves(t), r.checkLines(t), r.checkLabels(), r.checkNames()}
 }
 
 // between returns the verdicts that were asked for within the times.
@@ -189,6 +207,12 @@ func (n *seen) between(from, to time.Duration) []judged {
 		return i
 	}
 	return n.verdicts[at(from):max(at(from), at(to))]
+}
+
+// judgedWithin reports whether the first verdict that was asked for after one time had come by the other.
+func (n *seen) judgedWithin(from, to time.Duration) bool {
+	verdicts := n.between(from, to)
+	return len(verdicts) > 0 && verdicts[0].received < to
 }
 
 // stamped writes a time as the record's lines have it, but in seconds.

@@ -13,7 +13,7 @@ import (
 func (r *Record) checkRollbacks(t *timeline) Finding {
 	f := Finding{Promise: "rollbacks arrive, and cut-off plants go on"}
 	var times []time.Duration
-	for _, node := range r.nodes {
+	for _, node := range r.tracks {
 		plant := fleet.Scope(node.ID.Plant())
 		last := map[plan.Version]time.Duration{}
 		for _, v := range node.verdicts {
@@ -25,7 +25,7 @@ func (r *Record) checkRollbacks(t *timeline) Finding {
 			}
 			took := r.undisturbed(acknowledged, last[v], hinders)
 			if times = append(times, took); took > r.setup.RollbackLimit {
-				f.breach("%s still served %s at %s, connected for %v since its rollback", node.ID, v, stamped(last[v]), took.Round(time.Second))
+				f.breach("%s still served %s at %s, connected for %v since its rollback", node, v, stamped(last[v]), took.Round(time.Second))
 			}
 		}
 		for v, e := range t.withdrawn {
@@ -69,7 +69,7 @@ func (r *Record) undisturbed(from, to time.Duration, hinders func(Fault) bool) (
 // checkCutOff finds a candidate's verdict that is given without a warning after the plant's word from HQ has expired.
 func (r *Record) checkCutOff(f *Finding, t *timeline) (verdicts int) {
 	for _, x := range r.faults {
-		for _, node := range r.nodes {
+		for _, node := range r.tracks {
 			if !x.CutOff || !x.hits(fleet.Scope(node.ID)) {
 				continue
 			}
@@ -80,7 +80,7 @@ func (r *Record) checkCutOff(f *Finding, t *timeline) (verdicts int) {
 			})
 			if i >= 0 {
 				v := during[i]
-				f.breach("%s served the candidate %s at %s, %v into a fault (%s) that cut it off", node.ID, v.version.Value(), stamped(v.sent), (v.sent - x.InForce).Round(time.Millisecond), x.Kind)
+				f.breach("%s served the candidate %s at %s, %v into a fault (%s) that cut it off", node, v.version.Value(), stamped(v.sent), (v.sent - x.InForce).Round(time.Millisecond), x.Kind)
 			}
 		}
 	}

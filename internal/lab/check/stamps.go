@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 // checkStamps holds the second promise: a verdict's version is the one that its epoch authorises, or last-known-good.
@@ -13,7 +14,7 @@ func (r *Record) checkStamps(t *timeline) Finding {
 	f := Finding{Promise: "every verdict has an authorised version"}
 	f.include(r.misjudged)
 	verdicts, switches := 0, 0
-	for _, node := range r.nodes {
+	for _, node := range r.tracks {
 		verdicts += len(node.verdicts)
 		var last judged
 		for i, v := range node.verdicts {
@@ -26,6 +27,7 @@ func (r *Record) checkStamps(t *timeline) Finding {
 			}
 			last = v
 		}
+		r.checkOtherNamesEpochs(&f, t, node)
 	}
 	f.count(verdicts, "verdicts")
 	f.count(switches, "switches of version")
@@ -42,6 +44,25 @@ func (r *Record) checkStamp(f *Finding, t *timeline, node fleet.NodeID, v judged
 		f.breach("%s stamped %s with epoch %d at %s, though epoch %d withdrew it", node, version, v.epoch, stamped(v.sent), t.withdrawn[version].Epoch)
 	case !t.isGood(version, v.epoch) && !r.isCandidate(t, version, node.Line(), v.epoch):
 		f.breach("%s stamped %s with epoch %d at %s, when it was neither good nor its line's candidate", node, version, v.epoch, stamped(v.sent))
+	}
+}
+
+// checkOtherNamesEpochs holds a node to the withdrawals that it has stamped under any name. A track that has yet to obey
+// one keeps its older epoch, and must mark its verdicts.
+func (r *Record) checkOtherNamesEpochs(f *Finding, t *timeline, node *seen) {
+	lastUnmarked := map[plan.Version]time.Duration{}
+	for _, v := range node.verdicts {
+		if !v.reinspect {
+			lastUnmarked[v.version.Value()] = v.sent
+		}
+	}
+	for version, sent := range lastUnmarked {
+		knew := func(v judged) bool { return v.received < sent && t.isWithdrawn(version, v.epoch) }
+		for _, model := range r.line(node.ID.Line()).Names() {
+			if model != node.model && slices.ContainsFunc(r.tracks[nodeTrack{node.ID, model}].verdicts, knew) {
+				f.breach("%s judged with %s at %s, unmarked, after it had stamped its withdrawal under %s", node, version, stamped(sent), model)
+			}
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ type wave struct {
 	version  plan.Version
 	number   int
 	from, to plan.Epoch
+	// planned is the entry that chose the rollout's required lines.
+	planned uint64
 }
 
 type pass struct {
@@ -40,6 +42,9 @@ type pass struct {
 
 func (r *Record) timeline() *timeline {
 	t := &timeline{promoted: map[plan.Version]plan.Epoch{r.setup.First: 1}, withdrawn: map[plan.Version]*api.Entry{}, refused: map[string]*api.Entry{}}
+	for _, v := range r.setup.Firsts {
+		t.promoted[v] = 1
+	}
 	running := map[plan.Version]wave{}
 	end := func(v plan.Version, at plan.Epoch) {
 		if w, ok := running[v]; ok {
@@ -51,11 +56,16 @@ func (r *Record) timeline() *timeline {
 	for _, e := range r.history {
 		switch w := running[e.Version]; e.Action {
 		case api.ActionStart:
-			running[e.Version] = wave{version: e.Version, number: 1, from: e.Epoch}
+			running[e.Version] = wave{version: e.Version, number: 1, from: e.Epoch, planned: e.Seq}
+		case api.ActionPlanWaves:
+			running[e.Version] = wave{version: e.Version, from: e.Epoch, planned: e.Seq}
 		case api.ActionPass:
-			t.passes = append(t.passes, pass{w, e})
+			// A rollout that has waited for its product begins its first wave with such an entry.
+			if w.number > 0 || w.planned == 0 {
+				t.passes = append(t.passes, pass{w, e})
+			}
 			if end(e.Version, e.Epoch); w.number < len(r.releases[e.Version].Waves) {
-				running[e.Version] = wave{version: e.Version, number: w.number + 1, from: e.Epoch}
+				running[e.Version] = wave{version: e.Version, number: w.number + 1, from: e.Epoch, planned: w.planned}
 			} else if t.promoted[e.Version] == 0 {
 				t.promoted[e.Version] = e.Epoch
 			}

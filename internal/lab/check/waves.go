@@ -30,9 +30,7 @@ func (r *Record) addMessage(m tap.Message) {
 		var exchange rpc.Exchange
 		err = json.Unmarshal(m.Body, &exchange)
 		for n := range exchange.Report.AllNodes() {
-			if node := r.nodes[n.ID]; node != nil {
-				node.reports = append(node.reports, report{m.Time, n.Beacon, n.Counted, unique.Make(n.Serving), unique.Make(n.Second)})
-			}
+			r.addReport(m.Time, n)
 		}
 	case strings.HasPrefix(m.Head, "200"):
 		var answer health.Confirmation
@@ -43,6 +41,21 @@ func (r *Record) addMessage(m tap.Message) {
 	}
 	if err != nil {
 		r.unreadable.breach("cannot read what %s sent at %s: %v", m.From, stamped(m.Time), err)
+	}
+}
+
+func (r *Record) addReport(arrived time.Duration, n health.Node) {
+	for id, node := range r.tracks {
+		if id.node != n.ID {
+			continue
+		}
+		track := n.Track(id.model)
+		node.reports = append(node.reports, report{arrived, n.Beacon, n.Counted, unique.Make(track.Serving), unique.Make(track.Second)})
+		for _, v := range n.Withdrawn {
+			if _, said := node.renounced[v]; !said && r.releases[v].Name == id.model && track.Serving != v {
+				node.renounced[v] = renunciation{n.Beacon, arrived, track.Parked()}
+			}
+		}
 	}
 }
 
@@ -57,16 +70,16 @@ func (r *Record) checkWaves(t *timeline) Finding {
 			f.breach("entry %d passed a wave of %s, which had no rollout", p.entry.Seq, p.entry.Version)
 		}
 		since, until := t.earliest[p.entry.Seq]-r.setup.MaxAge, t.latest[p.entry.Seq]
-		for _, node := range r.nodes {
-			if !r.requires(p.wave, node.Node) {
+		for _, node := range r.tracks {
+			if !r.requires(t, p.wave, node) {
 				continue
 			}
 			required++
 			silenced := func(x Fault) bool {
 				return (x.Down || x.CutOff) && x.hits(fleet.Scope(node.ID)) && x.InForce < since && until < x.Ending
 			}
-			if slices.ContainsFunc(r.faults, silenced) || !r.reported(node, p, since, until) {
-				f.breach("wave %d of %s passed by %s (entry %d) with no fresh report from %s", p.number, p.version, stamped(until), p.entry.Seq, node.ID)
+			if slices.ContainsFunc(r.faults, silenced) || !r.reported(t, node, p, since, until) {
+				f.breach("wave %d of %s passed by %s (entry %d) with no fresh report from %s", p.number, p.version, stamped(until), p.entry.Seq, node)
 			}
 		}
 	}
@@ -81,22 +94,28 @@ func (r *Record) checkWaves(t *timeline) Finding {
 	return f
 }
 
-func (r *Record) requires(w wave, node fleet.Node) bool {
-	return slices.ContainsFunc(r.wavesSoFar(w), func(w Wave) bool {
-		return w.On.Covers(string(node.ID)) && !w.Spared.Covers(string(node.ID)) && (!w.Shadow || !node.OneSlot)
+func (r *Record) requires(t *timeline, w wave, node *seen) bool {
+	line := node.ID.Line()
+	_, running := r.runThrough(node.model.On(line), t.earliest[w.planned]-r.setup.MaxAge, t.latest[w.planned])
+	return node.model == r.releases[w.version].Name && slices.ContainsFunc(r.wavesSoFar(w), func(w Wave) bool {
+		return w.On.Covers(string(line)) && !w.Spared.Covers(string(line)) && (!w.Shadow || !node.OneSlot) && (running || w.Awaits == line)
 	})
 }
 
-func (r *Record) reported(node *seen, p pass, since, until time.Duration) bool {
+func (r *Record) reported(t *timeline, node *seen, p pass, since, until time.Duration) bool {
 	fresh := func(b health.Beacon) bool {
 		left, known := r.beacons[b]
 		return known && left >= since
 	}
 	// A hold puts a line in shadow, which a node with one slot cannot run. It must still be heard from.
 	spared := node.OneSlot && r.heldAt(p, node.ID.Line())
+	shows := func(x report) bool { return x.serving.Value() == p.version || x.second.Value() == p.version }
+	// So must one whose cameras have changed to another product, and it must have shown the candidate before.
+	if _, running := r.runThrough(node.model.On(node.ID.Line()), since-changeoverLimit, until); !running {
+		spared = spared || slices.ContainsFunc(node.reports, func(x report) bool { return shows(x) && x.arrived >= t.earliest[p.planned] && x.arrived <= until })
+	}
 	return slices.ContainsFunc(node.reports, func(x report) bool {
-		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) && fresh(x.counted) &&
-			(spared || x.serving.Value() == p.version || x.second.Value() == p.version)
+		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) && fresh(x.counted) && (spared || shows(x))
 	})
 }
 
@@ -135,8 +154,8 @@ func (r *Record) lostNodeDuring(t *timeline, w wave) bool {
 	return slices.ContainsFunc(r.faults, func(x Fault) bool {
 		return (x.Down || x.CutOff) && max(from, x.InForce+r.setup.MaxAge) < min(to, x.Ending) &&
 			slices.ContainsFunc(x.Targets, func(name string) bool {
-				node := r.nodes[fleet.NodeID(name)]
-				return node != nil && r.requires(w, node.Node)
+				node := r.tracks[nodeTrack{fleet.NodeID(name), r.releases[w.version].Name}]
+				return node != nil && r.requires(t, w, node)
 			})
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
@@ -36,7 +37,7 @@ const (
 plants:
   - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}
   - {id: p02, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}
-  - {id: p03, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}
+  - {id: p03, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}, {id: l03, nodes: 2, models: [knuckle, shaft, hub]}]}
 `
 	plantByPlant = `waves:
   - on: [p01/l01, p02/l01]
@@ -71,7 +72,8 @@ func models() map[plan.Version]runtime.Sim {
 type demo struct {
 	Options
 	*lab.Watched
-	dir string
+	dir     string
+	planner traffic.Planner
 	// began and spoke are when the demo started, and when it last said something.
 	began, spoke time.Time
 }
@@ -93,10 +95,10 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (d *demo) run(ctx context.Context) (err error) {
-	d.Printf("Starting 3 HQ replicas and 3 plants, each with 2 site agents and 2 lines of 2 nodes.\n" +
+	d.Printf("Starting 3 HQ replicas and 3 plants, each with 2 site agents and 2 or 3 lines of 2 nodes.\n" +
 		"All are real processes, with TLS between them and a 100 Mbps link to each plant.\n")
 	options := lab.Options{Binary: d.Binary, Dir: d.dir, Fleet: filepath.Join(d.dir, "fleet.yaml"), Model: d.modelDir(lab.FirstVersion)}
-	if err := d.writeFiles(options.Fleet); err != nil {
+	if err := d.writeFiles(&options); err != nil {
 		return err
 	}
 	l, err := lab.Up(ctx, options)
@@ -127,6 +129,7 @@ func (d *demo) run(ctx context.Context) (err error) {
 // tellUnderTraffic excuses a part that ran out of time on a busy machine, but not one that a node sat on.
 func (d *demo) tellUnderTraffic(ctx context.Context, l *lab.Lab) (err error) {
 	cameras, hangs := busyDay(l.Traffic()), traffic.NewHangs()
+	cameras.Schedule = d.planner.Next
 	if d.Watched, err = l.Watch(d.modelDir(lab.FirstVersion), cameras, hangs.Observer()); err != nil {
 		return err
 	}
@@ -141,7 +144,7 @@ func (d *demo) tellUnderTraffic(ctx context.Context, l *lab.Lab) (err error) {
 
 func unjudged(timedOut int) string {
 	if timedOut == 0 {
-		return "no part went unjudged"
+		return "no part went unjudged but in the unannounced changeover"
 	}
 	return fmt.Sprintf("no node hung.\nBut %s ran out of time and got no verdict, which happens when this machine is too busy\n"+
 		"for a whole fleet and its cameras. A real station sets such parts aside", prose.Count(timedOut, "part"))
@@ -159,9 +162,14 @@ func (d *demo) modelDir(version plan.Version) string {
 	return filepath.Join(d.dir, "models", string(version))
 }
 
-func (d *demo) writeFiles(fleetPath string) error {
-	err := os.WriteFile(fleetPath, []byte(fleetFile), 0o644)
-	for version, sim := range models() {
+func (d *demo) writeFiles(options *lab.Options) error {
+	err, versions := os.WriteFile(options.Fleet, []byte(fleetFile), 0o644), models()
+	options.Models = map[fleet.ModelName]string{}
+	for _, name := range products {
+		first := lab.FirstVersionOf(name)
+		versions[first], options.Models[name] = runtime.Sim{Recall: 0.97, FalseRejectRate: 0.012, LoadMS: productLoadMS}, d.modelDir(first)
+	}
+	for version, sim := range versions {
 		sim.Seed = string(version)
 		err = errors.Join(err, runtime.WriteSim(d.modelDir(version), sim, modelSize))
 	}

@@ -28,9 +28,9 @@ const (
 )
 
 func (d *demo) tell(ctx context.Context) error {
-	d.say("Every node judges with v1. Cameras send 40 parts a second on each line, and labels follow.")
+	d.say("Six lines judge with v1, and a seventh makes knuckles. Cameras send 40 parts a second on each line, and labels follow.")
 	d.say("To save you hours, 3 parts in 10 are defective, and soaks last seconds.")
-	for _, scene := range []func(context.Context) error{d.goodModel, d.badModel, d.cutLink, d.references} {
+	for _, scene := range []func(context.Context) error{d.goodModel, d.badModel, d.cutLink, d.references, d.changeover} {
 		if err := scene(ctx); err != nil {
 			return err
 		}
@@ -198,9 +198,9 @@ func (d *demo) awaitOnlyCutPlantLags(ctx context.Context, version plan.Version) 
 	})
 }
 
-// awaitServing waits until the cameras see the version on every node in the scope.
+// awaitServing waits until the cameras see the version on every node in the scope that has the default model name.
 func (d *demo) awaitServing(ctx context.Context, scope fleet.Scope, version plan.Version) error {
-	nodes := d.Nodes(scope)
+	nodes := slices.DeleteFunc(d.Nodes(scope), func(node fleet.NodeID) bool { return node.Line() == mixedLine })
 	if err := d.AwaitServing(ctx, patience, nodes, version, 0); err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ func (d *demo) awaitServing(ctx context.Context, scope fleet.Scope, version plan
 	if scope == fleet.Everything {
 		where = "of the fleet"
 	}
-	d.say("The cameras see %s on all %d nodes %s.", version, len(nodes), where)
+	d.say("The cameras see %s on all %d nodes %s that use this model.", version, len(nodes), where)
 	return nil
 }
 

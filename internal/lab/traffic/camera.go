@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -27,46 +28,81 @@ const stagger = 3 * time.Millisecond
 
 var errBacklog = errors.New("never sent: too many of the line's parts are waiting")
 
-// camera is the station of one line.
+// camera is one station of a line. It judges one product at a time.
 type camera struct {
 	*factory
-	line     fleet.LineID
+	line fleet.LineID
+	// number is its place among the line's cameras.
+	number   int
+	products []fleet.ModelName
+	// named says that the line has names which its nodes load only when asked.
+	named    bool
 	nodes    map[string]fleet.NodeID // by URL
-	client   *station.Line
+	clients  map[fleet.ModelName]*station.Line
 	labeller *labeller
-	period   time.Duration
+	// serial numbers the parts of all of the line's cameras.
+	serial *atomic.Int64
+	period time.Duration
 	// delay holds back the line's first part.
 	delay time.Duration
 }
 
-func (f *factory) newCamera(line Line, index int, labeller *labeller) (*camera, error) {
+func (f *factory) newCameras(line Line, index int, labeller *labeller) (all []*camera, err error) {
 	// Steps of the golden ratio cover the range of rates evenly for any number of lines, and alike in every run.
 	_, place := math.Modf(0.5 + float64(index)*math.Phi)
 	rate := f.Rate * (1 + f.Spread*(2*place-1))
-	c := &camera{
-		factory: f, line: line.ID, nodes: map[string]fleet.NodeID{}, labeller: labeller,
-		period: time.Duration(float64(time.Second) / rate), delay: time.Duration(index) * stagger,
-	}
+	nodes, serial := map[string]fleet.NodeID{}, new(atomic.Int64)
 	var urls []string
 	for _, node := range line.Nodes {
-		c.nodes[strings.TrimSuffix(node.URL, "/")] = node.ID
+		nodes[strings.TrimSuffix(node.URL, "/")] = node.ID
 		urls = append(urls, node.URL)
 	}
-	var err error
-	c.client, err = station.New(urls, station.Options{Line: string(line.ID), Deadline: f.Deadline, Trace: c.trace})
-	return c, err
+	cameras := line.Cameras
+	if len(cameras) == 0 {
+		cameras = [][]fleet.ModelName{{""}}
+	}
+	for number, products := range cameras {
+		c := &camera{
+			factory: f, line: line.ID, number: number, products: products, named: len(line.Cameras) > 0,
+			nodes: nodes, clients: map[fleet.ModelName]*station.Line{}, labeller: labeller, serial: serial,
+			period: time.Duration(float64(number+1) * float64(time.Second) / rate), delay: time.Duration(index) * stagger,
+		}
+		for _, model := range products {
+			trace := func(part, url string) func(oip.Verdict, error) { return c.trace(model, part, url) }
+			options := station.Options{Line: string(line.ID), Model: string(model), Deadline: f.Deadline, Trace: trace}
+			if c.clients[model], err = station.New(urls, options); err != nil {
+				return nil, err
+			}
+		}
+		all = append(all, c)
+	}
+	return all, nil
 }
 
 func (c *camera) run(ctx context.Context) {
 	var parts sync.WaitGroup
-	defer c.client.Close()
+	for _, client := range c.clients {
+		defer client.Close()
+	}
 	defer parts.Wait()
+	model, changes := c.products[0], make(chan Changeover, 1)
+	if c.named {
+		changes <- c.changeTo(ctx, Order{Announce: true})
+	}
+	if len(c.products) > 1 && c.Schedule != nil {
+		parts.Go(func() { c.followSchedule(ctx, changes) })
+	}
 	prefix := fmt.Sprintf("%s-%s-", c.name, strings.ReplaceAll(string(c.line), "/", "_"))
 	waiting := make(chan struct{}, maxBacklog*(1+time.Second/c.period))
 	// Lines start out of step, as real ones are.
-	due := clock.Now() + c.delay + rand.N(c.period)
-	for serial := 1; clock.Sleep(ctx, due-clock.Now()); serial++ {
-		part := Part{ID: prefix + strconv.Itoa(serial), Line: c.line, Due: due}
+	for due := clock.Now() + c.delay + rand.N(c.period); clock.Sleep(ctx, due-clock.Now()); {
+		select {
+		case change := <-changes:
+			model = change.Model
+			c.begin(change, due)
+		default:
+		}
+		part := Part{ID: prefix + strconv.FormatInt(c.serial.Add(1), 10), Line: c.line, Model: model, Due: due}
 		part.Defective = c.isDefective(part.ID)
 		select {
 		case waiting <- struct{}{}:
@@ -93,7 +129,7 @@ func (c *camera) send(ctx context.Context, part Part) {
 	if c.Image != nil {
 		image = c.Image(part.Defective)
 	}
-	verdict, err := c.client.Judge(ctx, part.ID, image)
+	verdict, err := c.clients[part.Model].Judge(ctx, part.ID, image)
 	c.finish(part, verdict, err)
 }
 
@@ -110,7 +146,7 @@ func (c *camera) finish(part Part, verdict oip.Verdict, err error) {
 	}
 }
 
-func (c *camera) trace(part, url string) func(oip.Verdict, error) {
+func (c *camera) trace(model fleet.ModelName, part, url string) func(oip.Verdict, error) {
 	sent := clock.Now()
 	for _, o := range c.observers {
 		if o.Sending != nil {
@@ -119,7 +155,7 @@ func (c *camera) trace(part, url string) func(oip.Verdict, error) {
 	}
 	return func(verdict oip.Verdict, err error) {
 		attempt := Attempt{
-			Part: part, Node: c.nodes[url], Sent: sent, Received: clock.Now(),
+			Part: part, Model: model, Node: c.nodes[url], Sent: sent, Received: clock.Now(),
 			Verdict: verdictOf(verdict), Defective: c.isDefective(part), Error: errorText(err),
 		}
 		for _, o := range c.observers {

@@ -129,7 +129,13 @@ func (t *tally) percentile(share float64) time.Duration {
 func (s Summary) String() string {
 	var out strings.Builder
 	fmt.Fprintf(&out, "%d parts", s.Parts)
-	for _, version := range slices.Sorted(maps.Keys(s.Versions)) {
+	const named = 6
+	versions := slices.Sorted(maps.Keys(s.Versions))
+	if len(versions) > named {
+		fmt.Fprintf(&out, "  of %d versions", len(versions))
+		versions = nil
+	}
+	for _, version := range versions {
 		fmt.Fprintf(&out, "  %s: %d", version, s.Versions[version])
 	}
 	ms := func(d time.Duration) float64 { return d.Seconds() * 1000 }

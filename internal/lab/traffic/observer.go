@@ -19,6 +19,21 @@ type Observer struct {
 	Part func(Part)
 	// Labels hears of every attempt to post a batch of labels.
 	Labels func(Labels)
+	// Changeover hears of each run of a product before any of its parts, the first run included.
+	Changeover func(Changeover)
+}
+
+// Changeover is the start of a product's run at one camera, and the end of that camera's run before.
+type Changeover struct {
+	Line   fleet.LineID    `json:"line"`
+	Camera int             `json:"camera"`
+	Model  fleet.ModelName `json:"model,omitempty"`
+	// Began is when it was ordered, and At when its first part was due.
+	Began time.Duration `json:"began_ns"`
+	At    time.Duration `json:"at_ns"`
+	// Prepared says that it was announced, and that the line said it was ready. Error says why it did not.
+	Prepared bool   `json:"prepared,omitempty"`
+	Error    string `json:"error,omitempty"`
 }
 
 // Verdict is what a node said. It is zero where there is an error.
@@ -32,10 +47,11 @@ type Verdict struct {
 // Attempt is one request to one node. Its verdict was stamped between Sent and Received.
 type Attempt struct {
 	Part string `json:"part"`
-	// Node is the node that was asked.
-	Node     fleet.NodeID  `json:"node"`
-	Sent     time.Duration `json:"sent_ns"`
-	Received time.Duration `json:"received_ns"`
+	// Node is the node that was asked, and Model the name that it was asked for.
+	Model    fleet.ModelName `json:"model,omitempty"`
+	Node     fleet.NodeID    `json:"node"`
+	Sent     time.Duration   `json:"sent_ns"`
+	Received time.Duration   `json:"received_ns"`
 	Verdict
 	Defective bool   `json:"defective,omitempty"`
 	Error     string `json:"error,omitempty"`
@@ -43,8 +59,9 @@ type Attempt struct {
 
 // Part is what became of one part, as its station saw it.
 type Part struct {
-	ID   string       `json:"part"`
-	Line fleet.LineID `json:"line"`
+	ID    string          `json:"part"`
+	Line  fleet.LineID    `json:"line"`
+	Model fleet.ModelName `json:"model,omitempty"`
 	// Node is the node whose verdict the station acted on.
 	Node fleet.NodeID  `json:"node,omitempty"`
 	Due  time.Duration `json:"due_ns"`

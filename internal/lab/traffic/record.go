@@ -12,10 +12,11 @@ const recordFormat = 1
 
 // Event is one line of a record, with one field set. The first line has Format.
 type Event struct {
-	Format  int      `json:"format,omitempty"`
-	Attempt *Attempt `json:"attempt,omitempty"`
-	Part    *Part    `json:"part,omitempty"`
-	Labels  *Labels  `json:"labels,omitempty"`
+	Format     int         `json:"format,omitempty"`
+	Attempt    *Attempt    `json:"attempt,omitempty"`
+	Part       *Part       `json:"part,omitempty"`
+	Labels     *Labels     `json:"labels,omitempty"`
+	Changeover *Changeover `json:"changeover,omitempty"`
 }
 
 // Recorder writes every event as a line of JSON.
@@ -34,9 +35,10 @@ func NewRecorder(w io.Writer) *Recorder {
 // Observer returns the observer that feeds the record.
 func (r *Recorder) Observer() Observer {
 	return Observer{
-		Attempt: func(a Attempt) { r.write(Event{Attempt: &a}) },
-		Part:    func(p Part) { r.write(Event{Part: &p}) },
-		Labels:  func(l Labels) { r.write(Event{Labels: &l}) },
+		Attempt:    func(a Attempt) { r.write(Event{Attempt: &a}) },
+		Part:       func(p Part) { r.write(Event{Part: &p}) },
+		Labels:     func(l Labels) { r.write(Event{Labels: &l}) },
+		Changeover: func(c Changeover) { r.write(Event{Changeover: &c}) },
 	}
 }
 

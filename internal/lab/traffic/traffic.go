@@ -24,10 +24,12 @@ type Plant struct {
 	LabelToken string   `json:"label_token"`
 }
 
-// Line is the nodes that share one stream of parts.
+// Line is the nodes that share the same cameras.
 type Line struct {
 	ID    fleet.LineID `json:"id"`
 	Nodes []Node       `json:"nodes"`
+	// Cameras has each camera's products, by model name. It begins with the first. Without any, one camera asks for the default name.
+	Cameras [][]fleet.ModelName `json:"cameras,omitempty"`
 }
 
 // Node is a node and the URL of its camera port.
@@ -41,7 +43,7 @@ type Options struct {
 	Plants []Plant
 	// CA is the path of the cluster's CA certificate. Only labels need it.
 	CA string
-	// Rate is the mean number of parts a second on a line.
+	// Rate is the mean number of parts a second at a line's first camera. The second has half as many, the third a third, and so on.
 	Rate float64
 	// Spread makes lines uneven: their rates lie between Rate*(1-Spread) and Rate*(1+Spread).
 	Spread     float64
@@ -55,6 +57,8 @@ type Options struct {
 	Rejects, Passes Labelling
 	// Thin, if set, says when lines carry only one part in ten.
 	Thin func() bool
+	// Schedule, if set, changes over the cameras that have several products.
+	Schedule Schedule
 }
 
 // Labelling is the share of parts that get a label, and the time from their verdict to it.
@@ -103,7 +107,7 @@ func Run(ctx context.Context, options Options, observers ...Observer) error {
 	f := &factory{Options: options, observers: observers, name: rand.Text()[:8], seed: maphash.MakeSeed()}
 	f.good, f.defective = image('G', options.ImageSize), image('D', options.ImageSize)
 	var runs []func(context.Context)
-	cameras := 0
+	lines := 0
 	for _, plant := range options.Plants {
 		labeller, err := f.newLabeller(plant)
 		if err != nil {
@@ -111,15 +115,17 @@ func Run(ctx context.Context, options Options, observers ...Observer) error {
 		}
 		runs = append(runs, labeller.run)
 		for _, line := range plant.Lines {
-			camera, err := f.newCamera(line, cameras, labeller)
+			cameras, err := f.newCameras(line, lines, labeller)
 			if err != nil {
 				return fmt.Errorf("line %s: %w", line.ID, err)
 			}
-			runs = append(runs, camera.run)
-			cameras++
+			for _, camera := range cameras {
+				runs = append(runs, camera.run)
+			}
+			lines++
 		}
 	}
-	if cameras == 0 {
+	if lines == 0 {
 		return errors.New("there is no line to send parts to")
 	}
 	var group sync.WaitGroup

@@ -1,0 +1,159 @@
+package check
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/lab/tap"
+	"kestrel/internal/lab/traffic"
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+)
+
+const hub fleet.ModelName = "hub"
+
+// newMixedStory is newStory with a camera on p01 that changes from the default name to hubs and back:
+//
+//	51.5 s  to hubs, prepared
+//	52 s  the nodes have parked the default name, and confirm the rollback of v2
+//	60 s  back, unannounced
+func newMixedStory() *story {
+	s := newStory()
+	s.models = []fleet.ModelName{"", hub}
+	s.changeOver(1, "", true)
+	s.changeOver(51.5, hub, true)
+	s.changeOver(60, "", false)
+	var exchange rpc.Exchange
+	for _, node := range []fleet.NodeID{n1, n2} {
+		s.judgeHub(53, node, "h1", 5)
+		s.judge(64, node, "v1", 5)
+		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{ID: node, Default: health.Track{State: health.Current}, Withdrawn: []plan.Version{"v2"}})
+	}
+	up, _ := json.Marshal(exchange)
+	s.messages = append(s.messages, tap.Message{Time: at(52), Path: rpc.PathExchange, ToHQ: true, Body: up})
+	return s
+}
+
+func (s *story) changeOver(when float64, to fleet.ModelName, prepared bool) {
+	s.changeovers = append(s.changeovers, traffic.Changeover{Line: n1.Line(), Model: to, Began: at(when - 0.2), At: at(when), Prepared: prepared})
+}
+
+// makeHubsFrom puts a run of hubs into the rollout. It lasts until the rollout has ended.
+func (s *story) makeHubsFrom(when float64) {
+	s.changeOver(when, hub, true)
+	s.changeOver(35, "", true)
+	slices.SortFunc(s.changeovers, func(a, b traffic.Changeover) int { return int(a.At - b.At) })
+}
+
+func (s *story) judgeHub(when float64, node fleet.NodeID, v plan.Version, epoch plan.Epoch) {
+	s.judge(when, node, v, epoch)
+	s.attempts[len(s.attempts)-1].Model = hub
+}
+
+func (s *story) stallHubs(when float64) {
+	s.stall(when, n1.Line(), n1, n2)
+	s.unjudged[len(s.unjudged)-1].Model, s.attempts[len(s.attempts)-1].Model, s.attempts[len(s.attempts)-2].Model = hub, hub, hub
+}
+
+func TestBrokenHistoriesOfSeveralNamesAreFound(t *testing.T) {
+	for name, c := range map[string]struct {
+		finding int
+		want    string
+		spoil   func(*story)
+	}{
+		"another name's version":    {names, "of hub with v1", func(s *story) { s.judgeHub(54, n1, "v1", 5) }},
+		"withdrawn while parked":    {names, "took up v2 again", func(s *story) { s.judge(61, n1, "v2", 4) }},
+		"a name's epoch falls":      {changes, "n1 (hub) fell from epoch 5 to 4", func(s *story) { s.judgeHub(54, n1, "h1", 4) }},
+		"another name's withdrawal": {stamps, "its withdrawal under hub", func(s *story) { s.judgeHub(50.2, n1, "h1", 5); s.judge(50.5, n1, "v2", 4) }},
+		"prepared in vain":          {lines, "l01 (hub) had no serving node", func(s *story) { s.stallHubs(51.6) }},
+		"a fault before the run": {lines, "l01 (hub) had no serving node", func(s *story) {
+			s.fault(45, 46, Effect{Down: true}, n1)
+			s.fault(45, 46, Effect{Down: true}, n2)
+			s.stallHubs(51.6)
+		}},
+		"stall after the load": {lines, "no serving node", func(s *story) { s.stall(65, n1.Line(), n1, n2) }},
+		"endless load": {lines, "no serving node", func(s *story) {
+			s.changeOver(70, hub, false)
+			s.stallHubs(79.1)
+		}},
+		"changed over before it tried": {waves, "wave 1 of v2 passed", func(s *story) {
+			s.makeHubsFrom(12)
+			s.messages = s.messages[2:]
+			s.report(18, 17, "v2", n2)
+			s.report(18, 17, "v1", n1)
+		}},
+		"changed over and silent": {waves, "no fresh report from p01/l01/n1", func(s *story) {
+			s.makeHubsFrom(21)
+			s.reportAnew(28, 27, "v2", lone)
+		}},
+		"running the incumbent": {waves, "no fresh report from p01/l01/n1", func(s *story) {
+			s.reportAnew(28, 27, "v2", lone)
+			s.report(28, 27, "v1", n1, n2)
+		}},
+	} {
+		s := newMixedStory()
+		c.spoil(s)
+		if f := s.findings(t)[c.finding]; !strings.Contains(strings.Join(f.Examples, "\n"), c.want) {
+			t.Errorf("%s: want a breach with %q, got %+v", name, c.want, f)
+		}
+	}
+}
+
+func TestSoundHistoriesOfSeveralNamesPass(t *testing.T) {
+	for name, change := range map[string]func(*story){
+		"as it is":              func(*story) {},
+		"parts before the load": func(s *story) { s.stall(63, n1.Line(), n1, n2) },
+		"changed over after it tried": func(s *story) {
+			s.makeHubsFrom(21)
+			s.messages = slices.Delete(s.messages, 2, 4)
+			s.report(28, 27, "v2", lone)
+			s.report(28, 27, "", n1, n2)
+		},
+	} {
+		s := newMixedStory()
+		change(s)
+		for _, f := range s.findings(t) {
+			if !f.Held() {
+				t.Errorf("%s: %+v", name, f)
+			}
+		}
+	}
+}
+
+func TestVerdictsAreCheckedForEachName(t *testing.T) {
+	ofHub := func(v plan.Version) func(*Verdicts) {
+		a := verdict(v, 1, 20, 21)
+		a.Model = hub
+		return func(c *Verdicts) { c.attempt(a) }
+	}
+	missed := func(prepared bool, due float64) func(*Verdicts) {
+		return func(c *Verdicts) {
+			c.changeover(traffic.Changeover{Model: hub, At: at(10), Prepared: prepared})
+			c.part(traffic.Part{Model: hub, Due: at(11), Done: at(11.1)})
+			c.part(traffic.Part{Model: hub, Due: at(due), Error: "503"})
+		}
+	}
+	for name, c := range map[string]struct {
+		events func(*Verdicts)
+		want   string
+	}{
+		"an epoch of its own":    {events: ofHub("h1")},
+		"another name's version": {ofHub("v1"), "a version of inspect"},
+		"missed during the load": {events: missed(false, 10.5)},
+		"missed after the load":  {missed(false, 12), "stalled"},
+		"missed though prepared": {missed(true, 10.5), "stalled"},
+	} {
+		v := soundHistory()
+		v.PublishAs(hub, "h1", runtime.Sim{})
+		v.Allow("h1", 1)
+		c.events(v)
+		if _, err := v.Finish(); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: want %q, got %v", name, c.want, err)
+		}
+	}
+}
