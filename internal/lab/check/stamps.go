@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel/internal/api"
@@ -73,7 +74,7 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 	if to.sent <= from.received || !t.isGood(left, from.epoch) || !t.isGood(to.version.Value(), t.promoted[left]) {
 		return
 	}
-	if r.isCandidate(t, to.version.Value(), node.Line(), to.epoch) {
+	if r.isCandidate(t, to.version.Value(), node.Line(), to.epoch) || r.lostOffer(t, node.Line(), from, to) {
 		return
 	}
 	lost := func(x Fault) bool {
@@ -82,6 +83,31 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 	if !r.rolledBack(t, node, from, to.received) && !slices.ContainsFunc(r.faults, lost) {
 		f.breach("%s left the good %s for the older %s at %s, without cause", node, left, to.version.Value(), stamped(to.sent))
 	}
+}
+
+// lostOffer reports whether the line had a promoted version only as an offer, and lost that: to a later rollout, or for want of HQ's word.
+func (r *Record) lostOffer(t *timeline, line fleet.LineID, from, to judged) bool {
+	v := from.version.Value()
+	says := func(sentences []string, what string) bool {
+		return slices.ContainsFunc(sentences, func(text string) bool {
+			scopes, _, found := strings.Cut(text+" ", what+string(v)+" ")
+			return found && slices.ContainsFunc(strings.Split(scopes, ", "), func(s string) bool { return fleet.Scope(s).Covers(string(line)) })
+		})
+	}
+	offered, superseded := false, false
+	for _, e := range r.history {
+		switch {
+		case e.Action == api.ActionPass && says(e.Details, " is not known to serve "):
+			offered = true
+		case e.Action == api.ActionTake && e.Epoch <= to.epoch && says(strings.Split(e.Summary, "; "), " took "):
+			offered = false
+		case e.Action == api.ActionStart && r.releases[e.Version].Name == r.releases[v].Name && t.earliest[e.Seq] < to.received:
+			superseded = offered
+		}
+	}
+	return offered && (superseded || slices.ContainsFunc(r.faults, func(x Fault) bool {
+		return !x.Overloads && (x.hits("hq") || x.hits(fleet.Scope(line.Plant()))) && x.Began < to.received && x.Ended > from.sent-r.setup.MaxAge
+	}))
 }
 
 // rolledBack reports whether the node may by then have heard that the version of its last verdict is to leave service.

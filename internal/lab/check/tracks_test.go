@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/lab/tap"
@@ -121,6 +122,38 @@ func TestSoundHistoriesOfSeveralNamesPass(t *testing.T) {
 			if !f.Held() {
 				t.Errorf("%s: %+v", name, f)
 			}
+		}
+	}
+}
+
+func TestALateLineStepsBackOnlyFromAnOfferThatItHasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		late              string
+		taken, superseded bool
+		excused           bool
+	}{
+		"superseded":        {late: "p02, p01/l01", superseded: true, excused: true},
+		"still on offer":    {late: "p01/l01"},
+		"taken since":       {late: "p01/l01", taken: true, superseded: true},
+		"another line late": {late: "p02", superseded: true},
+	} {
+		s := &story{}
+		s.commit(1, api.ActionApplyFleet, "", "admin")
+		s.commit(10, api.ActionStart, "v2", "admin")
+		s.commit(12, api.ActionPass, "v2", api.ByGate)
+		s.commit(14, api.ActionPass, "v2", api.ByGate)
+		s.history[3].Details = []string{c.late + " is not known to serve v2 yet, and gets it as an offer"}
+		s.judge(16, n1, "v2", 4)
+		if c.taken {
+			s.commit(18, api.ActionTake, "v2", api.ByGate)
+			s.history[4].Summary = "p01 took v2"
+		}
+		if c.superseded {
+			s.commit(20, api.ActionStart, "v3", "admin")
+		}
+		s.judge(22, n1, "v1", plan.Epoch(len(s.history)))
+		if f := s.findings(t)[stamps]; (f.Breaches == 0) != c.excused {
+			t.Errorf("%s: %+v", name, f)
 		}
 	}
 }
