@@ -73,6 +73,17 @@ Its gain rests on lots that move features separately. Where they move both partn
 
 No rule on these features can go far below 0.1 there and name every fault. By the t distribution, such a line has 0.06 lots a month with the faded plates' contrast or less, and 0.04 with a smear's sharpness.
 
+The same sum gives what a fixed limit on contrast and both sharpnesses would do, if it knew the line's true middle and nobody accepted anything. It takes 90 lots a month, and a fade to 44%.
+
+| Limit | False alarms a month | Fades named |
+|---|---|---|
+| 55% | 0.52 | 95% |
+| 52% | 0.39 | 92% |
+| 45% | 0.18 | 58% |
+| 39% | 0.10 | 17% |
+
+So the aim of 0.1 would cost five fades in six. At today's 0.40 there is room, from 60% towards 92%, which the band probably loses by keeping every odd lot for four weeks. A limit from the median of many lots is not built.
+
 ## Rejects
 
 A run of defects must count once, but each node sees only a share of it. So the agent counts stretches of at least 48 parts and 3 s, with a reject or without.

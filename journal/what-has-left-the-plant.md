@@ -78,6 +78,18 @@ The second row was nearly right. It lacked the recorded fact. `gate.Totals` has,
 
 Any two totals of a queue are then the same, or ten labels or more apart. The test gives each label a class of its own, so that a report shows exactly which it has.
 
+We tapped the same labs again. Release 3's row above was not run again.
+
+| | Tallies sent | Not in tens | Distinct totals | Given with different numbers of defects |
+|---|---|---|---|---|
+| The rollout | 1,626 | 0 | 803 | 5 (0.6%) |
+| Faults and restores | 5,977 | 0 | 1,342 | 25 (1.9%) |
+| The same again | 6,033 | 0 | 1,324 | 4 (0.3%) |
+
+We had expected none. But a tally sums several queues, such as two lines', or those with and without a second opinion. Each agent can be a batch ahead in a different one, and such totals differ by twenty labels.
+The first row's five were sums of totals that the lines had told. The second's could not all be taken apart from the link alone, so for the third the agents also logged each total as they worked it out.
+None of the 1,634 was worked out twice, and the four were sums of them.
+
 The costs: a label leaves up to a second later, at the ledger's next tick. While one agent is down, up to 19 labels of a line's wave or a plant's five minutes wait, not 9. A plant's own holds use every label, as before.
 
 ## What stays impossible
