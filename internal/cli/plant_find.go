@@ -36,7 +36,7 @@ as when it finds none and some have expired, and otherwise with 1 if there is no
 			switch {
 			case len(history.Gaps) > 0:
 				return outcomeUnknown(errors.New("the records have gaps, so verdicts or labels may be missing"))
-			case len(history.Verdicts) == 0:
+			case !slices.ContainsFunc(history.Verdicts, func(v part.Verdict) bool { return v.Version != "" }):
 				return fmt.Errorf("the plant has no verdict on %q, which does not make the part safe: check the id", history.Part)
 			}
 			return nil

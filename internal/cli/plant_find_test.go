@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
@@ -47,4 +48,20 @@ func TestFindShowsTheLabelsOfEveryAgentThatGaveTheVerdicts(t *testing.T) {
 	kestrel(t, "plant", "find", "A-1").want(t, exitUnknown, "labels may be missing")
 	pretend(t, pki.AgentName("p01", 1), agent(has(true)), agent(has(false, good)))
 	kestrel(t, "plant", "find", "A-1").want(t, exitDone, "good")
+}
+
+func TestFindExitsWithOneForAPartThatEveryNodeRefused(t *testing.T) {
+	agent := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == part.PathLabels {
+			answering(part.Labels{})(w, r)
+			return
+		}
+		refusal := part.Record{ID: "A-1", Time: time.Now(), Other: "v2", Candidate: part.OtherSide, Failed: true}
+		out := part.TraceWriter{W: w}
+		_ = out.Begin(part.Account{})
+		_ = out.Block(part.EncodeBlock(part.Header{Node: "p01/l01/n1"}, []part.Record{refusal}), part.ClockError{})
+		_ = out.End(nil)
+	}
+	pretend(t, pki.AgentName("p01", 1), agent, nil)
+	kestrel(t, "plant", "find", "A-1").want(t, 1, "p01/l01/n1", "no verdict")
 }
