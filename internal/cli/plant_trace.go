@@ -100,8 +100,7 @@ func (a *app) trace(ctx context.Context, q part.Query, scores bool) error {
 		if scores {
 			newTable = part.NewScoredTraceCSV
 		}
-		table := newTable(out)
-		err = cmp.Or(trace.Each(table.Write), table.Flush())
+		err = newTable(out).WriteTrace(ctx, trace)
 	}
 	if err := out.Flush(); err != nil {
 		return err

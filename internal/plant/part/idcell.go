@@ -1,6 +1,7 @@
 package part
 
 import (
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"slices"
@@ -51,18 +52,20 @@ func IDsMeant(text string) []string {
 }
 
 func spellOut(id string) string {
-	var out strings.Builder
+	out := make([]byte, 0, 128)
 	for _, r := range id {
 		switch {
+		case r >= ' ' && r <= '~':
+			out = append(out, byte(r))
+		case r < utf8.RuneSelf: // every GS1 code of a trace has one
+			out = hex.AppendEncode(append(out, `\x`...), []byte{byte(r)})
 		case unicode.IsGraphic(r):
-			out.WriteRune(r)
-		case r < utf8.RuneSelf:
-			fmt.Fprintf(&out, `\x%02x`, r)
+			out = utf8.AppendRune(out, r)
 		case r <= 0xffff:
-			fmt.Fprintf(&out, `\u%04x`, r)
+			out = append(out, fmt.Sprintf(`\u%04x`, r)...)
 		default:
-			fmt.Fprintf(&out, `\U%08x`, r)
+			out = append(out, fmt.Sprintf(`\U%08x`, r)...)
 		}
 	}
-	return out.String()
+	return string(out)
 }

@@ -1,6 +1,7 @@
 package part
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -107,39 +108,81 @@ func (t *Trace) adopt(agents []*traceReader) {
 // Each calls visit once with every record that matches the query. The record is valid only during the call.
 // An agent whose answer breaks off vouches for nothing, and Each fails if all do.
 func (t *Trace) Each(visit func(fleet.NodeID, *Record) error) error {
+	filter := t.filter()
+	for blocks := range t.batches {
+		if err := t.visitBlocks(filter, blocks, visit); err != nil {
+			return err
+		}
+	}
+	return t.end()
+}
+
+func (t *Trace) filter() *Filter {
 	var withdrawn []plan.Version
 	for _, agent := range t.agents {
 		withdrawn = append(withdrawn, agent.Withdrawn...)
 	}
-	var decoder Decoder
-	var whole []*traceReader
-	var fault error
-	filter, seen := t.query.Filter(withdrawn), blockSet{}
+	return t.query.Filter(withdrawn)
+}
+
+// tracedBlock is a block, and the error of its node's clock.
+type tracedBlock struct {
+	data  []byte
+	wrong ClockError
+}
+
+// batches yields each of the agents' blocks once.
+func (t *Trace) batches(yield func([]tracedBlock) bool) {
+	const batchSize = 64 << 10
+	seen := blockSet{}
 	for _, agent := range t.agents {
+		var blocks []tracedBlock
+		var size int
 		for agent.next() {
-			if h, err := DecodeHeader(agent.block); err == nil && seen.has(h) {
-				continue
-			}
-			h, records, err := decoder.Decode(agent.block)
+			h, err := DecodeHeader(agent.block)
 			if err != nil {
 				agent.err = err
 				break
+			} else if seen.has(h) {
+				continue
 			}
 			seen.add(h)
-			if err := t.visitBlock(filter, h.Node, records, agent.wrong, visit); err != nil {
-				return err
+			blocks, size = append(blocks, tracedBlock{bytes.Clone(agent.block), agent.wrong}), size+len(agent.block)
+			if size < batchSize {
+				continue
+			} else if !yield(blocks) {
+				return
 			}
+			blocks, size = nil, 0
 		}
-		fault = agent.err
-		if fault == nil {
-			whole = append(whole, agent)
+		if !yield(blocks) { // the next agent may be slow
+			return
 		}
 	}
+}
+
+// end takes the account of the agents whose answers were whole.
+func (t *Trace) end() error {
+	whole := slices.DeleteFunc(slices.Clone(t.agents), func(agent *traceReader) bool { return agent.err != nil })
 	if len(whole) == 0 {
-		return fault
+		return t.agents[len(t.agents)-1].err
 	}
 	t.agents = whole
 	t.adopt(whole)
+	return nil
+}
+
+func (t *Trace) visitBlocks(filter *Filter, blocks []tracedBlock, visit func(fleet.NodeID, *Record) error) error {
+	var decoder Decoder
+	for _, block := range blocks {
+		h, records, err := decoder.Decode(block.data)
+		if err == nil {
+			err = t.visitBlock(filter, h.Node, records, block.wrong, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

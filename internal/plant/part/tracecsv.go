@@ -1,6 +1,9 @@
 package part
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"encoding/csv"
 	"io"
 	"math"
@@ -8,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/platform/inorder"
 )
 
 const timeLayout = "2006-01-02T15:04:05.000Z"
@@ -33,6 +37,7 @@ func (r *Record) ScoreText() string {
 
 // TraceCSV writes a trace as CSV.
 type TraceCSV struct {
+	to      io.Writer
 	w       *csv.Writer
 	columns int
 	// Formatting a time is the dearest step, so the text of the last second is kept.
@@ -49,9 +54,38 @@ func NewScoredTraceCSV(w io.Writer) *TraceCSV { return newTraceCSV(w, len(traceC
 var traceColumns = []string{"part", "time", "line", "node", "second_opinion", "score"}
 
 func newTraceCSV(w io.Writer, columns int) *TraceCSV {
-	t := &TraceCSV{w: csv.NewWriter(w), columns: columns}
+	t := &TraceCSV{to: w, w: csv.NewWriter(w), columns: columns}
 	_ = t.w.Write(traceColumns[:columns])
 	return t
+}
+
+// WriteTrace writes all of a trace's parts and flushes them. It does what Each would with Write, but on all cores.
+func (t *TraceCSV) WriteTrace(ctx context.Context, trace *Trace) error {
+	type rows struct {
+		text bytes.Buffer
+		Trace
+	}
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	filter := trace.filter()
+	err := inorder.Map(ctx, trace.batches, func(blocks []tracedBlock) (*rows, error) {
+		some := &rows{Trace: Trace{query: trace.query}}
+		some.text.Grow(256 << 10)
+		table := &TraceCSV{w: csv.NewWriter(&some.text), columns: t.columns}
+		return some, cmp.Or(some.visitBlocks(filter, blocks, table.Write), table.Flush())
+	}, func(some *rows) error {
+		trace.Widened += some.Widened
+		for _, other := range some.Others {
+			trace.addOther(other)
+		}
+		_, err := some.text.WriteTo(t.to)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return trace.end()
 }
 
 // Write writes one part.

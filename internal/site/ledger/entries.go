@@ -8,6 +8,7 @@ import (
 
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/ledger/join"
@@ -159,21 +160,24 @@ func (l *Ledger) addLabels(entries []part.Entry) error {
 	if err := part.SaveLabels(l.labels, news); err != nil {
 		return err
 	}
-	if err := l.countLabels(news); err != nil {
+	if err := l.countLabels(news, l.labels.End()); err != nil {
 		return err
 	}
 	l.state.Labels = l.labels.End()
 	return nil
 }
 
-// countLabels takes entries that are in the log.
-func (l *Ledger) countLabels(entries []part.Entry) error {
+// countLabels takes entries that are in the log, between the state's position and the given one.
+func (l *Ledger) countLabels(entries []part.Entry, end seglog.Position) error {
 	if err := l.restoreParts(entries); err != nil {
 		return err
 	}
 	l.counting.Lock()
 	defer l.counting.Unlock()
 	for _, e := range entries {
+		if err := l.noteSegments(e.Part, l.state.Labels.Segment, end.Segment); err != nil {
+			return err
+		}
 		if had, err := l.hasHad(e); err != nil {
 			return err
 		} else if had { // a restored backup repeats entries

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -33,6 +35,60 @@ func (l *Ledger) ServeLabelsOf(w http.ResponseWriter, r *http.Request) {
 	rpc.WriteJSON(w, http.StatusOK, found)
 }
 
+// segmentRange is the numbers of some of the segments of labels, with both ends included.
+type segmentRange struct{ First, Last uint32 }
+
+func segmentsKey(id string) string { return "segments " + part.NormalID(id) }
+
+// segmentsOf returns those that have an id's latest labels. It needs the turn.
+func (l *Ledger) segmentsOf(id string) ([]segmentRange, error) {
+	value, err := l.index.Get(segmentsKey(id))
+	ranges := make([]segmentRange, len(value)/binary.Size(segmentRange{}))
+	_, _ = binary.Decode(value, binary.LittleEndian, ranges) // they fit
+	return ranges, err
+}
+
+// noteSegments needs the turn.
+func (l *Ledger) noteSegments(id string, first, last uint64) error {
+	ranges, err := l.segmentsOf(id)
+	ranges = slices.Compact(append(ranges[max(0, len(ranges)-keptEntries):], segmentRange{uint32(first), uint32(last)}))
+	value, _ := binary.Append(nil, binary.LittleEndian, ranges) // a range has a fixed size
+	l.index.Keep(segmentsKey(id), value)
+	return err
+}
+
+// entriesOf yields the entries of the segments that have labels for the ids, or of all, if the index cannot say.
+func (l *Ledger) entriesOf(ctx context.Context, ids []string) iter.Seq2[seglog.Entry, error] {
+	var ranges []segmentRange
+	lookUp := func() error {
+		for _, id := range ids {
+			some, err := l.segmentsOf(id)
+			if err != nil {
+				return err
+			}
+			ranges = append(ranges, some...)
+		}
+		return nil
+	}
+	known := !l.freshness.isReplaying() && l.withTurn(ctx, lookUp) == nil
+	return func(yield func(seglog.Entry, error) bool) {
+		for _, s := range l.labels.Segments() {
+			n := uint32(s.End.Segment)
+			if known && !slices.ContainsFunc(ranges, func(r segmentRange) bool { return r.First <= n && n <= r.Last }) {
+				continue
+			}
+			for entry, err := range l.labels.ReadSegment(s) {
+				if !yield(entry, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// keptEntries is more than are listed, since a label can have several entries.
+const keptEntries = 4 * part.MaxOthers
+
 // LabelsOf returns the latest labels for an id on any line, in the order in which they came. It reads the log, since the
 // index has them only by line and time.
 func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error) {
@@ -46,7 +102,7 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 		stored = append(stored, quoted[1:len(quoted)-1])
 	}
 	byID := map[string][]part.Entry{}
-	for entry, err := range l.labels.Read(seglog.Position{}) {
+	for entry, err := range l.entriesOf(ctx, ids) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return found, err
 		}
@@ -56,8 +112,7 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 		}
 		for _, e := range entries {
 			if id := part.NormalID(e.Part); slices.Contains(ids, id) {
-				// A label can have several entries, so more are kept than are listed.
-				byID[id] = append(byID[id][max(0, len(byID[id])+1-4*part.MaxOthers):], e)
+				byID[id] = append(byID[id][max(0, len(byID[id])+1-keptEntries):], e)
 			}
 		}
 	}

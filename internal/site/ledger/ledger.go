@@ -142,6 +142,8 @@ type Ledger struct {
 	restored map[sought]bool
 	// expiring is how far the file that is to go next has been read, by the name of its log.
 	expiring map[string]progress
+	// otherRecounts says that the other agent takes no turn with the totals, although it answers.
+	otherRecounts bool
 	// heldLosses counts the times that a hold was found to have lost blocks.
 	heldLosses int
 	// folder is Dir as it was when the ledger was opened, and free measures the room on its disk.

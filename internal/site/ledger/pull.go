@@ -67,6 +67,8 @@ type page struct {
 	File *offer `json:"file,omitempty"`
 	// NeverCopied says that the sender began on an empty disk, and is still filling it from the caller's.
 	NeverCopied bool `json:"never_copied,omitempty"`
+	// Recounting says that the sender works out no totals for now, which may last for hours.
+	Recounting bool `json:"recounting,omitempty"`
 	// Run is the origin of the sender's entries, and Uptime how long that run has lasted.
 	Run    uint64        `json:"run,omitempty"`
 	Uptime time.Duration `json:"uptime,omitempty"`
@@ -79,7 +81,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	var file *offer
 	err := l.withTurn(ctx, func() (err error) {
 		p.Next.Index, p.NeverCopied = l.state.Name, l.history.NeverCopied
-		p.Run, p.Uptime = l.run, clock.Now()-l.loadedAt
+		p.Run, p.Uptime, p.Recounting = l.run, clock.Now()-l.loadedAt, l.state.Uncounted != nil
 		file = l.offerAfter(req.From.Records)
 		for v, log := range l.holds {
 			p.Next.Holds[v] = req.From.Holds[v]
@@ -223,12 +225,7 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 	if err != nil {
 		return false, err
 	}
-	if taken, err := p.takeOffer(ctx, got.File); err != nil {
-		return false, err
-	} else if taken {
-		got.Blocks, got.Next.Records = nil, got.File.End
-	}
-	if err := p.storeBlocks(ctx, got.Blocks); err != nil {
+	if err := p.storeRecords(ctx, &got); err != nil {
 		return false, err
 	}
 	err = p.withTurn(ctx, func() error {
@@ -250,8 +247,15 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 	return more, err
 }
 
-func (p *puller) storeBlocks(ctx context.Context, all [][]byte) error {
-	for blocks := range slices.Chunk(all, blocksPerTurn) {
+// storeRecords moves the page's end to that of its file, if the agent then has all of that.
+func (p *puller) storeRecords(ctx context.Context, got *page) error {
+	if taken, err := p.takeOffer(ctx, got.File); err != nil {
+		return err
+	} else if taken {
+		got.Next.Records = got.File.End
+		return nil
+	}
+	for blocks := range slices.Chunk(got.Blocks, blocksPerTurn) {
 		err := p.withTurnFor(ctx, blocks, func() (err error) {
 			for i := 0; err == nil && i < len(blocks); i++ {
 				err = p.addBlock(blocks[i])

@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -161,12 +161,19 @@ func (p *plant) timed(what string, a *machine, rounds int, work func(round int))
 	fmt.Printf("%s: cold %s, warm %s, CPU %v\n", what, spread(times[0]), spread(times[1]), cpu.Round(time.Millisecond))
 }
 
-// rows runs a query over TLS to the last row of CSV.
-func (p *plant) rows(q part.Query, agents ...*machine) (rows int) {
-	trace, csv := must(p.openTrace(q, agents...)), part.NewTraceCSV(io.Discard)
+type lineCounter int
+
+func (n *lineCounter) Write(text []byte) (int, error) {
+	*n += lineCounter(bytes.Count(text, []byte("\n")))
+	return len(text), nil
+}
+
+// rows runs a query over TLS to the last row of CSV, as the command does.
+func (p *plant) rows(q part.Query, agents ...*machine) int {
+	trace, lines := must(p.openTrace(q, agents...)), lineCounter(-1)
 	defer trace.Close()
-	p.check(trace.Each(func(node fleet.NodeID, r *part.Record) error { rows++; return csv.Write(node, r) }))
-	return rows + len(trace.Others)
+	p.check(part.NewTraceCSV(&lines).WriteTrace(p.Context(), trace))
+	return int(lines) + len(trace.Others)
 }
 
 // BenchmarkRecords measures the largest plant's records: their size, and the time to find, trace and label them.

@@ -260,6 +260,55 @@ func TestLabelsBindToPartsThatTheIndexHasForgotten(t *testing.T) {
 	}
 }
 
+// Each verdict of such an id is a part of its own, and each of a carrier's rounds is one.
+func TestLabelsBindToForgottenPartsOfIDsThatKeepComing(t *testing.T) {
+	t.Parallel()
+	for name, pause := range map[string]time.Duration{"without rest": time.Minute, "a carrier": 11 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 1, 1)
+			a := p.agents[0]
+			var labels []part.Label
+			for round := range 300 {
+				judged := shift.Add(time.Duration(round) * pause)
+				p.judge(0, 1, at(judged))
+				if round%10 == 0 {
+					labels = append(labels, allDefective(0, 1, judged)...)
+				}
+			}
+			p.settle(a)
+			p.forget(a)
+			if _, status := p.tryLabels(a, truth(0, 1)); status != http.StatusConflict {
+				t.Errorf("the bare id got %d", status)
+			}
+			for some := range slices.Chunk(labels, 10) {
+				p.label(a, some)
+				p.forget(a)
+			}
+			p.expect(300, 30, 30, a)
+		})
+	}
+}
+
+func TestFindReadsOnlyTheFilesThatHaveThePartsLabels(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 3)
+	for _, label := range []part.Label{truth(0, 1)[0], truth(1, 2)[0], {Part: id(0), Line: "l01", Correction: true}} {
+		p.label(a, []part.Label{label})
+		p.runFor(a, 0)
+	}
+	read := 0
+	for _, err := range a.ledger.entriesOf(t.Context(), []string{id(0)}) {
+		p.check(err)
+		read++
+	}
+	if found := must(a.ledger.LabelsOf(t.Context(), id(0))); len(found.Labels) != 2 || read != 2 {
+		t.Errorf("read %d entries, and found %+v", read, found)
+	}
+}
+
 func TestStatusSaysLongBeforehandThatTheDiskWillNotHoldTheRetention(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)

@@ -197,7 +197,7 @@ func (l *Ledger) replayLabels(ctx context.Context) error {
 	for l.state.Labels != l.labels.End() {
 		labels, next, err := part.LoadLabels(l.labels, l.state.Labels)
 		if err == nil {
-			err = l.countLabels(labels)
+			err = l.countLabels(labels, next)
 		}
 		if err != nil {
 			return err

@@ -67,7 +67,7 @@ func (l *Ledger) publishTotals(p *plan.Plan) (err error) {
 	if p == nil || l.freshness.isBehind() {
 		return nil
 	}
-	turn := gate.Turn{Agent: l.Self.Number(), Agents: len(l.peers) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart()}
+	turn := gate.Turn{Agent: l.Self.Number(), Agents: len(l.peers) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts}
 	t := l.totals.Load()
 	t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), p)
 	if t != l.savedTotals {
@@ -82,6 +82,7 @@ func (l *Ledger) publishTotals(p *plan.Plan) (err error) {
 
 // copyTotals takes the other agent's record, which is on that one's disk. It needs the turn.
 func (p *puller) copyTotals(got page) error {
+	p.otherRecounts = got.Recounting
 	if got.Totals == nil {
 		return nil
 	}

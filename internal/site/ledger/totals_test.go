@@ -21,6 +21,24 @@ func (p *plant) awaitTold(a *machine, labels int64) (defects int64) {
 	return defects
 }
 
+func TestAnAgentAwaitsNoTurnOfOneThatCountsAgain(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	for _, recounts := range []bool{true, false} {
+		p.inTurn(b, func(l *Ledger) {
+			l.state.Uncounted = new(l.state.Records)
+			if !recounts {
+				p.check(l.countSome(t.Context(), pageSize))
+			}
+		})
+		p.await("the other agent to hear of it", func() (heard bool) {
+			p.inTurn(a, func(l *Ledger) { heard = l.otherRecounts == recounts })
+			return heard
+		})
+	}
+}
+
 // The labels come last part first, so the first ten have no defect. Counted again, they come in the order of the records.
 func TestATotalThatHasLeftIsRepeatedByAgentsThatCountAgain(t *testing.T) {
 	t.Parallel()

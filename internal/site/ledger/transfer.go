@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"kestrel/internal/plant/part/seglog"
@@ -57,7 +58,8 @@ func (l *Ledger) serveFile(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = io.Copy(w, f.Bytes()) // the caller checks every byte
+	w.Header().Set("Content-Length", strconv.FormatInt(f.Size, 10)) // so that a merge meanwhile does not pass for damage
+	_, _ = io.Copy(w, f.Bytes())
 }
 
 // takeOffer reports whether the agent has all that it needs of a file, so that the pull can go on after it. A file that it

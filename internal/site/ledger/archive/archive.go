@@ -144,7 +144,7 @@ func (l *Log) setFiles(files []*file) (err error) {
 	l.mu.Unlock()
 	for _, f := range files {
 		if !used[f] {
-			err = errors.Join(err, os.RemoveAll(f.path))
+			err = errors.Join(err, os.RemoveAll(f.path), f.handle.Close())
 		}
 	}
 	return err
@@ -271,7 +271,6 @@ func (l *Log) Drop(f File) error {
 		return err
 	}
 	others := slices.DeleteFunc(slices.Clone(l.files), func(other *file) bool { return other == f.sealed })
-	// Closing it frees its room at once, whoever is still reading.
 	return errors.Join(l.setFiles(others), f.sealed.handle.Close())
 }
 

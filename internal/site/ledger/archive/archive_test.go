@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -77,8 +78,10 @@ func sealAll(t *testing.T, l *Log) *Log {
 	return l
 }
 
-func read(l *Log, from seglog.Position) (entries []seglog.Entry) {
-	for entry, err := range l.Read(from) {
+func read(l *Log, from seglog.Position) []seglog.Entry { return collect(l.Read(from)) }
+
+func collect(reader iter.Seq2[seglog.Entry, error]) (entries []seglog.Entry) {
+	for entry, err := range reader {
 		entries = append(entries, must(entry, err))
 	}
 	return entries
@@ -107,12 +110,21 @@ func search(t *testing.T, s Snapshot, q Query) (blocks []int) {
 func TestEntriesKeepTheirPositionsThroughSealsAndMerges(t *testing.T) {
 	l := logOf(t, 100)
 	want, before := read(l, seglog.Position{}), l.Snapshot()
-	sealAll(t, l)
+	readers := []iter.Seq2[seglog.Entry, error]{l.Read(seglog.Position{})}
+	for d := nextDraft(t, l); d != nil; d = nextDraft(t, l) {
+		check(l.Commit(d))
+		readers = append(readers, l.Read(seglog.Position{}))
+	}
+	for i, reader := range readers {
+		if !same(collect(reader), want) {
+			t.Errorf("a reader that began before step %d gets other entries", i)
+		}
+	}
 	if files := l.Files(); len(files) != 3 || len(must(os.ReadDir(l.dir))) != 3 || !files[1].Sealed() {
 		t.Fatalf("the files are %v", files)
 	}
 	if !slices.Equal(search(t, before, Query{}), numbers(want)) {
-		t.Error("a reader that began earlier lacks blocks")
+		t.Error("a search that began earlier lacks blocks")
 	}
 	for _, l := range []*Log{l, must(Open(l.dir, testSegment))} {
 		for i := 0; i < len(want); i += 3 {

@@ -39,7 +39,7 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 )
 
-// file is a sealed file. It stays open for as long as a reader has it, even once a merge has removed it.
+// file is a sealed file. It is closed when it leaves the log, which frees its room at once, whoever is still reading.
 type file struct {
 	summary
 	handle *os.File
@@ -106,7 +106,7 @@ func isDamage(err error) bool { return errors.Is(err, durable.ErrDamaged) }
 // checksum depends on the extent's number, so that neither zeros nor another extent's slot pass.
 func checksum(n int, data []byte) uint32 { return crc32.Update(uint32(n)+1, castagnoli, data) }
 
-// read takes a file that has expired meanwhile for a damaged one.
+// read takes a file that has been closed for a damaged one.
 func (f *file) read(offset, size int64) ([]byte, error) {
 	if offset < 0 || size > maxExtent || offset > f.size-size {
 		return nil, durable.ErrDamaged

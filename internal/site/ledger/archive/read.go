@@ -43,28 +43,21 @@ func stretches(segments []segment, after seglog.Position) iter.Seq[stretch] {
 // groupInFile is for a sealed stretch.
 func (s stretch) groupInFile() int { return s.group + int(s.from/groupSize) }
 
-func (l *Log) load(s stretch) (entries []seglog.Entry, _ error) {
-	if s.file != nil {
-		return l.loadGroup(s)
+// load follows a stretch whose file has been replaced since the reader began.
+func (l *Log) load(s stretch) ([]seglog.Entry, error) {
+	entries, err := l.loadFromFile(s)
+	if err != nil || !slices.ContainsFunc(entries, func(e seglog.Entry) bool { return e.Damaged }) {
+		return entries, err
 	}
-	for entry, err := range l.tail.ReadRest(seglog.Segment{End: s.end}, s.from) {
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, entry)
-	}
-	if !slices.ContainsFunc(entries, func(e seglog.Entry) bool { return e.Damaged }) {
+	now, _ := l.segmentOf(s.end)
+	if now.file == nil || now.file == s.file {
+		l.noteHoles(entries...)
 		return entries, nil
 	}
-	sealed, _ := l.segmentOf(s.end)
-	if sealed.file == nil {
-		return entries, nil
-	}
-	// It has been sealed and removed since the reader began.
 	from := s.end
-	entries, from.Offset, sealed.end = nil, s.from, s.end
-	for group := range stretches([]segment{sealed}, from) {
-		more, err := l.loadGroup(group)
+	entries, from.Offset, now.end.Offset = nil, s.from, s.to
+	for group := range stretches([]segment{now}, from) {
+		more, err := l.load(group)
 		if err != nil {
 			return nil, err
 		}
@@ -73,7 +66,20 @@ func (l *Log) load(s stretch) (entries []seglog.Entry, _ error) {
 	return entries, nil
 }
 
-func (l *Log) loadGroup(s stretch) ([]seglog.Entry, error) {
+func (l *Log) loadFromFile(s stretch) (entries []seglog.Entry, _ error) {
+	if s.file != nil {
+		return s.loadGroup()
+	}
+	for entry, err := range l.tail.ReadRest(seglog.Segment{End: s.end}, s.from) {
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (s stretch) loadGroup() ([]seglog.Entry, error) {
 	packed, err := s.file.extent(s.groupInFile())
 	if err != nil && !isDamage(err) {
 		return nil, err
@@ -83,11 +89,6 @@ func (l *Log) loadGroup(s stretch) ([]seglog.Entry, error) {
 	entries, whole := unpackGroup(packed, start)
 	if !whole {
 		entries = []seglog.Entry{{Damaged: true, Next: end, Size: end.Offset - start.Offset}}
-	}
-	for _, e := range entries {
-		if e.Damaged {
-			l.noteHole(e.Hole())
-		}
 	}
 	return slices.DeleteFunc(entries, func(e seglog.Entry) bool { return e.Next.Offset <= s.from || e.Next.Offset > s.to }), nil
 }
@@ -117,11 +118,13 @@ func (l *Log) Batch(from seglog.Position, size int) (blocks [][]byte, next seglo
 	return seglog.BatchOf(l, from, size)
 }
 
-func (l *Log) noteHole(h seglog.Hole) {
+func (l *Log) noteHoles(entries ...seglog.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.holes) < maxHoles {
-		l.holes[h] = true
+	for _, e := range entries {
+		if e.Damaged && len(l.holes) < maxHoles {
+			l.holes[e.Hole()] = true
+		}
 	}
 }
 

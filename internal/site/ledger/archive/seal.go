@@ -68,8 +68,12 @@ func (l *Log) Commit(d *Draft) (err error) {
 	if err := durable.Sync(l.dir); err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(slices.Clone(l.files), func(other *file) bool { return other.path == path })
-	err = errors.Join(l.setFiles(append(others, f)), l.dropSealedTail())
+	files := append(slices.Clone(l.files), f)
+	if i := slices.IndexFunc(l.files, func(worn *file) bool { return worn.path == path }); i >= 0 {
+		defer files[i].handle.Close()
+		files = slices.Delete(files, i, i+1)
+	}
+	err = errors.Join(l.setFiles(files), l.dropSealedTail())
 	if d.copied { // the last file never expires
 		_ = l.tail.Rotate() // Append tries again
 	}
@@ -98,8 +102,8 @@ func (l *Log) Seal(ctx context.Context) (*Draft, error) {
 		if h, records, err := decoder.Decode(entry.Data); err == nil {
 			times[group] = times[group].with(s.addBlock(h, records))
 			keys = appendKeys(keys, records, group)
-		} else if entry.Damaged {
-			l.noteHole(entry.Hole())
+		} else {
+			l.noteHoles(entry)
 		}
 	}
 	slices.Sort(keys)

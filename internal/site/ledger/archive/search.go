@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +10,7 @@ import (
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/inorder"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -52,46 +52,37 @@ func (s Snapshot) Between(first, last seglog.Position) Snapshot {
 	return Snapshot{s.log, s.segments[from:to]}
 }
 
+// refreshed returns the same entries in the files that have them now. One that has been replaced could rule nothing out.
+func (s Snapshot) refreshed() Snapshot {
+	_, sealed, _ := s.log.parts()
+	segments := slices.Clone(s.segments)
+	for i, old := range segments {
+		if now, ok := segmentIn(old.end, sealed); ok && now.end.Offset >= old.end.Offset {
+			segments[i].file, segments[i].group = now.file, now.group
+		}
+	}
+	return Snapshot{s.log, segments}
+}
+
 // Search calls sift, on all cores, with the stretches of entries that may have records of the query. It calls use with the
 // results, one at a time and in the log's order.
 func Search[T any](ctx context.Context, s Snapshot, q Query, sift func([]seglog.Entry) T, use func(T) error) error {
+	s = s.refreshed()
 	chosen, err := s.choose(ctx, q)
 	if err != nil {
 		return err
 	}
-	workers, working := errgroup.WithContext(ctx)
-	workers.SetLimit(2 * runtime.GOMAXPROCS(0))
-	turn := make(chan struct{})
-	close(turn)
-	for stretch := range stretches(s.segments, seglog.Position{}) {
-		if stretch.file != nil && !chosen[stretch.file][stretch.groupInFile()] {
-			continue
-		} else if working.Err() != nil {
-			break
+	wanted := func(yield func(stretch) bool) {
+		for next := range stretches(s.segments, seglog.Position{}) {
+			if (next.file == nil || chosen[next.file][next.groupInFile()]) && !yield(next) {
+				return
+			}
 		}
-		mine, next := turn, make(chan struct{})
-		turn = next
-		workers.Go(func() error {
-			entries, err := s.log.load(stretch)
-			if err != nil {
-				return err
-			}
-			result := sift(entries)
-			select {
-			case <-mine:
-			case <-working.Done():
-				return working.Err()
-			}
-			if err = use(result); err == nil {
-				close(next)
-			}
-			return err
-		})
 	}
-	if err := workers.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+	return inorder.Map(ctx, wanted, func(next stretch) (T, error) {
+		entries, err := s.log.load(next)
+		return sift(entries), err
+	}, use)
 }
 
 // choose says of each group of each file whether to read it.
