@@ -68,13 +68,13 @@ func (r *Record) checkOtherNamesEpochs(f *Finding, t *timeline, node *seen) {
 }
 
 // checkStepBack makes sure that last-known-good is not just any good version: a node leaves one for an older one only
-// because it is rolled back, because a rollout sends its line back, or because a fault has cost the node what it had.
+// because it is rolled back or held, because a rollout sends its line back, or because a fault has cost the node what it had.
 func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from, to judged) {
 	left := from.version.Value()
 	if to.sent <= from.received || !t.isGood(left, from.epoch) || !t.isGood(to.version.Value(), t.promoted[left]) {
 		return
 	}
-	if r.isCandidate(t, to.version.Value(), node.Line(), to.epoch) || r.lostOffer(t, node.Line(), from, to) {
+	if r.isCandidate(t, to.version.Value(), node.Line(), to.epoch) || r.lostOffer(t, node.Line(), from, to) || r.wasHeld(t, node.Line(), from, to) {
 		return
 	}
 	lost := func(x Fault) bool {
@@ -83,6 +83,22 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 	if !r.rolledBack(t, node, from, to.received) && !slices.ContainsFunc(r.faults, lost) {
 		f.breach("%s left the good %s for the older %s at %s, without cause", node, left, to.version.Value(), stamped(to.sent))
 	}
+}
+
+// wasHeld reports whether a hold of the first verdict's version may have stood on the line between the two.
+// A plant obeys its own at once, and tells HQ as soon as no fault hinders it.
+func (r *Record) wasHeld(t *timeline, line fleet.LineID, from, to judged) bool {
+	hinders := func(x Fault) bool { return x.hits("hq") || x.hits(fleet.Scope(line.Plant())) }
+	var standing []plan.Hold
+	for _, e := range r.history {
+		if r.undisturbed(to.received, t.earliest[e.Seq], hinders) < r.setup.MaxAge {
+			standing = append(standing, e.Held...)
+		}
+		if e.Epoch <= from.epoch {
+			standing = slices.DeleteFunc(standing, func(h plan.Hold) bool { return slices.Contains(e.Lifted, h) })
+		}
+	}
+	return slices.ContainsFunc(standing, func(h plan.Hold) bool { return h.Version == from.version.Value() && h.Scope.Covers(string(line)) })
 }
 
 // lostOffer reports whether the line had a promoted version only as an offer, and lost that: to a later rollout, or for want of HQ's word.
@@ -128,5 +144,5 @@ func (r *Record) rolledBack(t *timeline, node fleet.NodeID, last judged, by time
 
 // fromPlant reports whether a plant's counts made the entry, and so acted there before HQ knew.
 func (r *Record) fromPlant(e *api.Entry) bool {
-	return slices.ContainsFunc(r.setup.Lines, func(l fleet.Line) bool { return string(l.ID.Plant()) == e.By })
+	return slices.ContainsFunc(r.setup.Lines, func(l fleet.Line) bool { return api.ByPlant(l.ID.Plant()) == e.By })
 }

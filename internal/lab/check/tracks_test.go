@@ -126,6 +126,45 @@ func TestSoundHistoriesOfSeveralNamesPass(t *testing.T) {
 	}
 }
 
+// newPromotion is a story in which v2 has just become good, and has judged a part.
+func newPromotion() *story {
+	s := &story{}
+	s.commit(1, api.ActionApplyFleet, "", "admin")
+	s.commit(10, api.ActionStart, "v2", "admin")
+	s.commit(12, api.ActionPass, "v2", api.ByGate)
+	s.commit(14, api.ActionPass, "v2", api.ByGate)
+	s.judge(16, n1, "v2", 4)
+	return s
+}
+
+func TestOnlyAStandingHoldOfItsLineIsACauseToStepBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		scope           fleet.Scope
+		recorded        float64
+		lifted, excused bool
+	}{
+		"held":             {scope: "p01", recorded: 18, excused: true},
+		"HQ hears of it":   {scope: "p01", recorded: 31, excused: true},
+		"held much later":  {scope: "p01", recorded: 60},
+		"in another plant": {scope: "p02", recorded: 18},
+		"lifted":           {scope: "p01", recorded: 18, lifted: true},
+	} {
+		s, hold := newPromotion(), []plan.Hold{{Version: "v2", Since: 2, Scope: c.scope}}
+		s.commit(c.recorded, api.ActionHold, "v2", api.ByGate)
+		s.history[4].Held = hold
+		epoch := plan.Epoch(4)
+		if c.lifted {
+			s.commit(20, api.ActionLiftHold, "v2", api.ByGate)
+			s.history[5].Lifted, epoch = hold, 6
+			s.judge(25, n1, "v2", epoch)
+		}
+		s.judge(30, n1, "v1", epoch)
+		if f := s.findings(t)[stamps]; (f.Breaches == 0) != c.excused {
+			t.Errorf("%s: %+v", name, f)
+		}
+	}
+}
+
 func TestALateLineStepsBackOnlyFromAnOfferThatItHasLost(t *testing.T) {
 	for name, c := range map[string]struct {
 		late              string
@@ -137,13 +176,8 @@ func TestALateLineStepsBackOnlyFromAnOfferThatItHasLost(t *testing.T) {
 		"taken since":       {late: "p01/l01", taken: true, superseded: true},
 		"another line late": {late: "p02", superseded: true},
 	} {
-		s := &story{}
-		s.commit(1, api.ActionApplyFleet, "", "admin")
-		s.commit(10, api.ActionStart, "v2", "admin")
-		s.commit(12, api.ActionPass, "v2", api.ByGate)
-		s.commit(14, api.ActionPass, "v2", api.ByGate)
+		s := newPromotion()
 		s.history[3].Details = []string{c.late + " is not known to serve v2 yet, and gets it as an offer"}
-		s.judge(16, n1, "v2", 4)
 		if c.taken {
 			s.commit(18, api.ActionTake, "v2", api.ByGate)
 			s.history[4].Summary = "p01 took v2"
