@@ -51,15 +51,19 @@ func nodeTable(p *page, nodes []api.NodeStatus) {
 	p.table("", rows)
 }
 
-// trackTable lists the model names that are loaded on the lines that have several.
+// trackTable lists the model names that are loaded on the lines that have several. Beside other lines, a line's idle ones share a row.
 func trackTable(p *page, lines []api.LineStatus) {
 	rows := [][]span{header("LINE", "MODEL", "STATE", "NODES", "SERVING", "")}
 	for _, line := range lines {
+		var idle []string
 		for _, t := range line.Tracks {
 			state, note := wary.of("%s", t.State), span{}
 			switch {
 			case t.State == api.LineServing && t.InUse:
 				state = well.of("in use")
+			case t.State == api.LineServing && len(lines) > 1:
+				idle = append(idle, t.Model.String())
+				continue
 			case t.State == api.LineServing:
 				state = faint.of("idle")
 			}
@@ -67,6 +71,9 @@ func trackTable(p *page, lines []api.LineStatus) {
 				note = wary.of("no second opinion, for want of a slot")
 			}
 			rows = append(rows, []span{plain.of("%s", line.ID), plain.of("%s", t.Model), state, plain.of("%d", t.Serving), plain.of("%s", prose.Some(t.Versions)), note})
+		}
+		if len(idle) > 0 {
+			rows = append(rows, []span{plain.of("%s", line.ID), {}, faint.of("idle"), {}, {}, faint.of("%s", prose.Some(idle))})
 		}
 	}
 	if len(rows) > 1 {

@@ -45,6 +45,17 @@ type Key struct {
 	Nodes         int
 }
 
+// ofKind gives a version the first mark of its kind, for a legend that does not tell versions apart.
+func (k Key) ofKind() Key {
+	switch {
+	case k.Meaning == onTrial:
+		k.Marks = []Mark{{"candidate", circle}}
+	case k.Meaning == "" && k.Marks != nil:
+		k.Marks = []Mark{{"good", square}}
+	}
+	return k
+}
+
 // Palette gives each version its mark.
 type Palette struct{ looks map[plan.Version]Key }
 
@@ -101,6 +112,9 @@ func (p *Palette) Legend(nodes []api.NodeStatus) (legend []Key) {
 // look returns a node's marks, the lowest first, and unless they are simply its version's, what they mean.
 func (p *Palette) look(n api.NodeStatus) (_ []Mark, meaning string) {
 	version, second := p.looks[n.Version], p.looks[n.Second]
+	if n.Models != nil {
+		version, second = version.ofKind(), second.ofKind()
+	}
 	switch {
 	case words.Resting(n) && n.Maintenance:
 		return []Mark{{"resting", speck}}, "in maintenance"

@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ type overview struct {
 	// Ended has the one that ended last, and any that were rolled back or cancelled lately.
 	Ended ui.Folded[api.RolloutStatus]
 	Cards []ui.Part
-	// UnwatchedLines is the sum of Unwatched.
+	// UnwatchedLines counts the lines in Unwatched. One with several model names may be there for each.
 	UnwatchedLines int
 	palette        *ui.Palette
 	nodes          map[string][]api.NodeStatus
@@ -67,9 +68,7 @@ func (p *pages) overview(v *ui.Visit) (*overview, error) {
 
 func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	o, nodes := &overview{Status: s, Trouble: words.HQ(s), Ended: ui.Fold(lately(s.Rollouts, now))}, words.Nodes(s)
-	for _, u := range s.Unwatched {
-		o.UnwatchedLines += u.Lines
-	}
+	o.UnwatchedLines = unwatchedLines(s)
 	var candidates, withdrawn []plan.Version
 	for _, r := range slices.Backward(s.Rollouts) {
 		if r.State.Active() {
@@ -122,6 +121,19 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 		o.Cards = append(o.Cards, part)
 	}
 	return o, nil
+}
+
+func unwatchedLines(s api.Status) (count int) {
+	unwatched := fleet.Scopes{}
+	for _, u := range s.Unwatched {
+		maps.Copy(unwatched, fleet.NewScopes(u.On...))
+	}
+	for _, line := range s.Lines {
+		if unwatched.CoversLine(line.ID) {
+			count++
+		}
+	}
+	return count
 }
 
 // unseenExposure names a withdrawn version that must be taken to serve on more nodes than HQ hears on it.

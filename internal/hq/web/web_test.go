@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/ui"
 )
@@ -73,5 +74,14 @@ func TestAWarningDoesNotPushAWaitingRolloutOutOfTheHeadline(t *testing.T) {
 		if o.Headline.Text != want {
 			t.Errorf("got %q, want %q", o.Headline.Text, want)
 		}
+	}
+}
+
+func TestALineWithSeveralUnwatchedNamesCountsOnce(t *testing.T) {
+	var s api.Status
+	s.Lines = []api.LineStatus{{ID: "p01/l01"}, {ID: "p01/l02"}, {ID: "p02/l01"}}
+	s.Unwatched = []api.Unwatched{{Lines: 2, On: []fleet.Scope{"p01"}}, {Lines: 1, On: []fleet.Scope{"p01/l02"}}}
+	if got := unwatchedLines(s); got != 2 {
+		t.Errorf("%d lines are unwatched", got)
 	}
 }
