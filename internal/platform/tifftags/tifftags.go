@@ -15,9 +15,11 @@ const (
 	StripOffsets        = 273
 	Orientation         = 274
 	SamplesPerPixel     = 277
+	RowsPerStrip        = 278
 	StripByteCounts     = 279
 	PlanarConfiguration = 284
 	Predictor           = 317
+	TileWidth           = 322
 	TileOffsets         = 324
 	TileByteCounts      = 325
 )

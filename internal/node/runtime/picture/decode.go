@@ -2,7 +2,6 @@ package picture
 
 import (
 	"bytes"
-	"encoding/binary"
 	"image"
 	"image/color"
 	"image/jpeg"
@@ -22,14 +21,19 @@ type format struct {
 	magic        string
 	decodeConfig func(io.Reader) (image.Config, error)
 	decode       func(io.Reader) (image.Image, error)
+	// shortCut gives the same pixels sooner for the files that cameras write, and nil for any other.
+	shortCut func(file []byte, config image.Config) decoded
 }
 
 var (
-	jpegFormat = format{"\xff\xd8", jpeg.DecodeConfig, jpeg.Decode}
-	pngFormat  = format{"\x89PNG", png.DecodeConfig, png.Decode}
+	jpegFormat = format{"\xff\xd8", jpeg.DecodeConfig, jpeg.Decode, nil}
+	pngFormat  = format{"\x89PNG", png.DecodeConfig, png.Decode, nil}
 	// Every correct decoder gives the same pixels for these.
 	losslessFormats = []format{
-		pngFormat, {"BM", bmp.DecodeConfig, bmp.Decode}, {"II*\x00", tiff.DecodeConfig, tiff.Decode}, {"MM\x00*", tiff.DecodeConfig, tiff.Decode},
+		pngFormat,
+		{"BM", bmp.DecodeConfig, bmp.Decode, bmpInPlace},
+		{"II*\x00", tiff.DecodeConfig, tiff.Decode, tiffInPlace},
+		{"MM\x00*", tiff.DecodeConfig, tiff.Decode, tiffInPlace},
 	}
 )
 
@@ -72,6 +76,11 @@ func (f format) read(file []byte, check func(width, height int) error, convert f
 	if err := check(config.Width, config.Height); err != nil {
 		return nil, err
 	}
+	if f.shortCut != nil {
+		if p := f.shortCut(file, config); p != nil {
+			return p, nil
+		}
+	}
 	if pixelMemory(config) > hugeBytes {
 		// The collector would otherwise let the last few such frames pile up.
 		runtime.GC()
@@ -113,15 +122,13 @@ func pack(img opaqueImage) decoded {
 	case *image.Gray:
 		return &pixels[uint8]{size: size, channels: 1, levels: img.Pix}
 	case *image.RGBA:
-		return &pixels[uint8]{size: size, channels: 3, levels: dropAlpha(img.Pix)}
+		return &pixels[uint8]{size: size, channels: 3, levels: img.Pix, pixelGap: 1}
 	case *image.NRGBA:
-		return &pixels[uint8]{size: size, channels: 3, levels: dropAlpha(img.Pix)}
+		return &pixels[uint8]{size: size, channels: 3, levels: img.Pix, pixelGap: 1}
 	case *image.Paletted:
 		return lookUp(img)
 	case *image.Gray16:
-		levels := make([]uint16, size.X*size.Y)
-		_, _ = binary.Decode(img.Pix, binary.BigEndian, levels) // the sizes agree
-		return &pixels[uint16]{size: size, channels: 1, levels: levels}
+		return &pixels[uint16]{size: size, channels: 1, levels: viewAs[uint16](img.Pix), bigEndian: true}
 	}
 	levels := make([]uint16, 0, 3*size.X*size.Y)
 	for y := range size.Y {
@@ -131,16 +138,6 @@ func pack(img opaqueImage) decoded {
 		}
 	}
 	return &pixels[uint16]{size: size, channels: 3, levels: levels}
-}
-
-// dropAlpha works in place.
-func dropAlpha(rgba []byte) []byte {
-	to := 0
-	for from := 0; from < len(rgba); from += 4 {
-		binary.LittleEndian.PutUint32(rgba[to:], binary.LittleEndian.Uint32(rgba[from:]))
-		to += 3
-	}
-	return rgba[:to]
 }
 
 // lookUp replaces each index by its color. A gray camera's BMP has a palette of grays, and stays one channel.
@@ -204,7 +201,5 @@ func (r *Recipe) rawPixels(t oip.Tensor) (decoded, error) {
 	if t.Datatype == "UINT8" {
 		return &pixels[uint8]{size: size, channels: channels, bgr: r.Raw == BGR, levels: t.Data}, nil
 	}
-	levels := make([]uint16, len(t.Data)/2)
-	_, err := binary.Decode(t.Data, binary.LittleEndian, levels)
-	return &pixels[uint16]{size: size, channels: channels, bgr: r.Raw == BGR, levels: levels}, err
+	return &pixels[uint16]{size: size, channels: channels, bgr: r.Raw == BGR, levels: viewAs[uint16](t.Data)}, nil
 }

@@ -43,9 +43,9 @@ func (p *pixels[T]) look() linewatch.Look {
 	}
 	perLevel := scale.White / (full * float64(p.channels))
 	return linewatch.Measure(p.size, scale, func(x, y int) float64 {
-		at, sum := (y*p.size.X+x)*p.channels, 0
-		for _, level := range p.levels[at : at+p.channels] {
-			sum += int(level)
+		sum := 0
+		for _, level := range p.from(x, y)[:p.channels] {
+			sum += int(p.valueOf(level))
 		}
 		return perLevel * float64(sum)
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"image"
 	"math"
+	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -24,6 +25,26 @@ type pixels[T level] struct {
 	channels int
 	bgr      bool
 	levels   []T
+	// The rest is for pixels that are read where a file has them. The gaps count the unused levels after each pixel and row.
+	pixelGap, rowGap    int
+	bottomUp, bigEndian bool
+}
+
+func (p *pixels[T]) stride() int { return p.size.X*(p.channels+p.pixelGap) + p.rowGap }
+
+// from returns the levels that start with a pixel's.
+func (p *pixels[T]) from(x, y int) []T {
+	if p.bottomUp {
+		y = p.size.Y - 1 - y
+	}
+	return p.levels[y*p.stride()+x*(p.channels+p.pixelGap):]
+}
+
+func (p *pixels[T]) valueOf(stored T) T {
+	if p.bigEndian {
+		return T(bits.ReverseBytes16(uint16(stored)))
+	}
+	return stored
 }
 
 func (p *pixels[T]) dimensions() image.Point { return p.size }
@@ -78,16 +99,29 @@ func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 }
 
 // white returns the level that stands for 255.
-func (p *pixels[T]) white(bits int) (int, error) {
+func (p *pixels[T]) white(depth int) (int, error) {
 	full := int(^T(0))
-	if bits == 0 || full == math.MaxUint8 {
+	if depth == 0 || full == math.MaxUint8 {
 		return full, nil
 	}
-	white := 1<<bits - 1
-	if highest := int(slices.Max(p.levels)); highest > white {
-		return 0, unreadable(`the image has the level %d, which does not fit in the model's %d "bits"`, highest, bits)
+	white := 1<<depth - 1
+	if white == full || int(p.valueOf(T(bitsInUse(p.levels)))) <= white {
+		return white, nil
 	}
-	return white, nil
+	highest := slices.MaxFunc(p.levels, func(a, b T) int { return cmp.Compare(p.valueOf(a), p.valueOf(b)) })
+	return 0, unreadable(`the image has the level %d, which does not fit in the model's %d "bits"`, p.valueOf(highest), depth)
+}
+
+// bitsInUse returns those that are set in any of some 16-bit levels. It takes sixteen at a time, and so keeps up with the memory.
+func bitsInUse[T level](levels []T) uint16 {
+	var set uint64
+	for words := viewAs[uint64](levels); len(words) >= 4; words = words[4:] {
+		set |= words[0] | words[1] | words[2] | words[3]
+	}
+	for _, level := range levels[len(levels)&^15:] {
+		set |= uint64(level)
+	}
+	return uint16(set | set>>16 | set>>32 | set>>48)
 }
 
 // place returns where the resized picture lies on the model's input. It may leave a margin, or reach over the edges.
@@ -109,10 +143,7 @@ func (r *Recipe) place(from image.Point) image.Rectangle {
 
 // rows returns a function that gives a row of the crop with so many channels. Each call may overwrite the last one's row.
 func (p *pixels[T]) rows(crop image.Rectangle, channels int, filter Filter) func(y int) []T {
-	row := func(y int) []T {
-		start := ((crop.Min.Y+y)*p.size.X + crop.Min.X) * p.channels
-		return p.levels[start : start+crop.Dx()*p.channels]
-	}
+	row := p.plainRows(crop)
 	if channels == p.channels {
 		return row
 	}
@@ -133,4 +164,42 @@ func (p *pixels[T]) rows(crop image.Rectangle, channels int, filter Filter) func
 		}
 		return gray
 	}
+}
+
+// plainRows is rows with all of the picture's channels.
+func (p *pixels[T]) plainRows(crop image.Rectangle) func(y int) []T {
+	length := crop.Dx() * p.channels
+	if p.pixelGap == 0 && !p.bigEndian {
+		return func(y int) []T { return p.from(crop.Min.X, crop.Min.Y+y)[:length] }
+	}
+	plain := make([]T, length)
+	return func(y int) []T {
+		stored := p.from(crop.Min.X, crop.Min.Y+y)
+		if p.bigEndian {
+			swapBytes(plain, stored)
+		} else {
+			dropFourths(plain, stored)
+		}
+		return plain
+	}
+}
+
+// swapBytes fills a list of 16-bit levels from one in the other byte order.
+func swapBytes[T level](to, from []T) {
+	const low = 0x00ff00ff00ff00ff
+	words := viewAs[uint64](to)
+	for i, word := range viewAs[uint64](from)[:len(words)] {
+		words[i] = word&low<<8 | word>>8&low
+	}
+	for i := 4 * len(words); i < len(to); i++ {
+		to[i] = T(bits.ReverseBytes16(uint16(from[i])))
+	}
+}
+
+// dropFourths fills a list with three levels a pixel from one with four. They may start at the same place.
+func dropFourths[T level](to, from []T) {
+	for ; len(to) > 3; to, from = to[3:], from[4:] {
+		*(*[4]T)(to) = [4]T(from)
+	}
+	copy(to, from)
 }
