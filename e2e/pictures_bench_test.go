@@ -75,12 +75,9 @@ func timeInputs(b *testing.B, jpeg []byte, versions []*picture.Recipe) time.Dura
 	var judging sync.WaitGroup
 	for _, r := range versions {
 		judging.Go(func() {
-			input, err := r.Input(b.Context(), frame)
-			if err != nil {
+			if _, err := r.Input(b.Context(), frame); err != nil {
 				b.Error(err)
-				return
 			}
-			r.Recycle(input)
 		})
 	}
 	judging.Wait()

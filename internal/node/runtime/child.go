@@ -125,7 +125,6 @@ func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, erro
 	if err != nil {
 		return Result{}, err
 	}
-	defer c.exchange.recycle(request, frame)
 	var result Result
 	err = turn.take(ctx, func() (err error) {
 		result, err = c.run(ctx, request)

@@ -113,15 +113,6 @@ func (e *exchange) crops(frame *Frame) (crops []Crop) {
 	return crops
 }
 
-// recycle takes back a request that the runner no longer needs.
-func (e *exchange) recycle(request [][]byte, frame *Frame) {
-	for i, in := range e.inputs {
-		if in.isPicture(e.sentFor(in, frame).Tensor) {
-			in.recipe.Recycle(request[i])
-		}
-	}
-}
-
 func (e *exchange) wrongInputs(frame *Frame) error {
 	var takes, sent []string
 	for _, in := range e.stationInputs() {

@@ -10,7 +10,8 @@ import (
 )
 
 // Frame is what a station sent for one part: a tensor or a picture from each camera. Every version that judges the part is
-// given the same Frame, so that a picture is decoded once. Its methods may be called concurrently.
+// given the same Frame, so that a picture is decoded once, and resized once for versions that take the same input.
+// Its methods may be called concurrently.
 type Frame struct {
 	inputs []*picture.Frame
 }
@@ -60,7 +61,7 @@ func (f *Frame) Looks() map[string]linewatch.Look {
 	return looks
 }
 
-// Close frees the decoded pictures. Call it once, when every Judge that was given the frame has returned.
+// Close frees the decoded pictures and the inputs. Call it once, when every Judge that was given the frame has returned.
 func (f *Frame) Close() {
 	for _, in := range f.inputs {
 		in.Close()

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"image"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -97,6 +98,16 @@ type Recipe struct {
 
 	// spare holds inputs that the model has finished with. A new one of 5 MB costs more in page faults than filling it does.
 	spare sync.Pool
+	// last is how the last frame was converted. A camera's frames are all alike.
+	last atomic.Pointer[conversion]
+}
+
+// equal reports whether two recipes make the same input of every frame, and refuse the same frames.
+func (r *Recipe) equal(o *Recipe) bool {
+	return r.Decoder == o.Decoder && r.Raw == o.Raw && r.Bits == o.Bits && slices.Equal(r.Frames, o.Frames) && r.Crop == o.Crop &&
+		r.Colors == o.Colors && r.Filter == o.Filter && r.Letterbox == o.Letterbox && r.Pad == o.Pad && r.ResizeTo == o.ResizeTo &&
+		r.ShorterSide == o.ShorterSide && r.Size == o.Size && r.Planar == o.Planar && r.Float == o.Float && r.DivideBy == o.DivideBy &&
+		slices.Equal(r.Mean, o.Mean) && slices.Equal(r.Std, o.Std)
 }
 
 // Channels returns the number of colors in the model's input.
@@ -108,7 +119,7 @@ func (r *Recipe) Channels() int {
 }
 
 // Frame is one camera's picture: a file as BYTES, or a raw frame as a tensor. Recipes that are given the same Frame
-// share its decoding.
+// share its decoding, and equal ones their input.
 type Frame struct {
 	oip.Tensor
 	Cameras fleet.Cameras
@@ -116,10 +127,41 @@ type Frame struct {
 	doubt atomic.Pointer[error]
 	size  atomic.Pointer[image.Point]
 	look  atomic.Pointer[linewatch.Look]
+
+	mu     sync.Mutex
+	inputs []*sharedInput
 }
 
-// Close frees the decoded picture. No call of Input may be using the frame.
+// sharedInput is what equal recipes make of one frame. Its mutex is held while one of them does.
+type sharedInput struct {
+	sync.Mutex
+	recipe *Recipe
+	// data is nil until it has been made, and maker is the recipe whose memory it is.
+	data  []byte
+	maker *Recipe
+}
+
+func (f *Frame) inputFor(r *Recipe) *sharedInput {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, in := range f.inputs {
+		if in.recipe.equal(r) {
+			return in
+		}
+	}
+	in := &sharedInput{recipe: r}
+	f.inputs = append(f.inputs, in)
+	return in
+}
+
+// Close frees the decoded picture, and the inputs that were made of it. No call of Input may be using the frame.
 func (f *Frame) Close() {
+	for _, in := range f.inputs {
+		if data := in.data; data != nil {
+			in.maker.spare.Put(&data)
+		}
+	}
+	f.inputs = nil
 	if f.Datatype == "BYTES" {
 		for _, buffers := range allBuffers {
 			buffers.forget(f)
@@ -127,8 +169,20 @@ func (f *Frame) Close() {
 	}
 }
 
-// Input returns the bytes of the model's input. ctx bounds the wait for other frames that are being decoded.
-func (r *Recipe) Input(ctx context.Context, frame *Frame) ([]byte, error) {
+// Input returns the bytes of the model's input, which last until the frame is closed and must not be changed.
+// ctx bounds the wait for other frames that are being decoded.
+func (r *Recipe) Input(ctx context.Context, frame *Frame) (_ []byte, err error) {
+	in := frame.inputFor(r)
+	in.Lock()
+	defer in.Unlock()
+	if in.data == nil {
+		in.data, err = r.makeInput(ctx, frame)
+		in.maker = r
+	}
+	return in.data, err
+}
+
+func (r *Recipe) makeInput(ctx context.Context, frame *Frame) ([]byte, error) {
 	if frame.Datatype != "BYTES" {
 		raw, err := r.rawPixels(frame.Tensor)
 		if err != nil {
@@ -156,9 +210,6 @@ func (r *Recipe) inputOf(frame *Frame, p decoded) ([]byte, error) {
 	frame.measure(p.look)
 	return p.input(r)
 }
-
-// Recycle takes back what Input returned.
-func (r *Recipe) Recycle(input []byte) { r.spare.Put(&input) }
 
 // decoded is a frame's pixels, in whichever form its decoder gives them.
 type decoded interface {

@@ -62,15 +62,8 @@ func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 		return nil, err
 	}
 	channels := min(p.channels, r.Channels())
-	s := newScaling(cmp.Or(r.Filter, PillowBilinear), crop.Size(), r.place(crop.Size()), r.Size, channels, white)
-	// Pillow resizes a deep frame in floats, where two of its filters overshoot black and white at a sharp edge.
-	if ^T(0) > math.MaxUint8 && (r.Filter == PillowBicubic || r.Filter == PillowLanczos) {
-		s.between = unbounded
-		if r.Float {
-			s.last = bounds{-white, 2 * white} // beyond any overshoot
-		}
-	}
-	w := r.newWriter(channels, p.bgr, white, s.last)
+	c := r.conversionOf(source{crop.Size(), channels, white, p.bgr, ^T(0) > math.MaxUint8})
+	s, t := c.scaling, r.newTensor()
 	bands := 1
 	// OpenCV's filter reads so few pixels that waking other threads costs more than it saves.
 	if r.Filter != OpenCVBilinear {
@@ -82,11 +75,11 @@ func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 		padding := slices.Clone(row)
 		for y := band * r.Size.Y / bands; y < (band+1)*r.Size.Y/bands; y++ {
 			if y < s.shown.Min.Y || y >= s.shown.Max.Y {
-				w.writeRow(y, padding)
+				c.writeRow(t, y, padding)
 				continue
 			}
 			b.scaleRow(row[s.shown.Min.X*channels:s.shown.Max.X*channels], y)
-			w.writeRow(y, row)
+			c.writeRow(t, y, row)
 		}
 	}
 	var others sync.WaitGroup
@@ -95,7 +88,38 @@ func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 	}
 	fill(0)
 	others.Wait()
-	return w.data, nil
+	return t.data, nil
+}
+
+// source is all that a recipe needs to know of a picture in order to plan its work.
+type source struct {
+	size            image.Point
+	channels, white int
+	bgr, deep       bool
+}
+
+// conversion has the tables that turn pictures of one kind into inputs. For 16 bits they take longer to fill than to use.
+type conversion struct {
+	source  source
+	scaling *scaling
+	*writer
+}
+
+func (r *Recipe) conversionOf(from source) *conversion {
+	if c := r.last.Load(); c != nil && c.source == from {
+		return c
+	}
+	s := newScaling(cmp.Or(r.Filter, PillowBilinear), from.size, r.place(from.size), r.Size, from.channels, from.white)
+	// Pillow resizes a deep frame in floats, where two of its filters overshoot black and white at a sharp edge.
+	if from.deep && (r.Filter == PillowBicubic || r.Filter == PillowLanczos) {
+		s.between = unbounded
+		if r.Float {
+			s.last = bounds{-from.white, 2 * from.white} // beyond any overshoot
+		}
+	}
+	c := &conversion{from, s, r.newWriter(from.channels, from.bgr, from.white, s.last)}
+	r.last.Store(c)
+	return c
 }
 
 // white returns the level that stands for 255.

@@ -37,7 +37,6 @@ func (r *Recipe) Scaled(level float32, color int) float32 {
 
 // writer fills a tensor from rows of a picture's levels.
 type writer struct {
-	tensor
 	float bool
 	// channels is the number of levels for each pixel of a row.
 	channels int
@@ -55,7 +54,7 @@ type colorSource struct {
 
 // newWriter prepares for rows with levels within the bounds, of which white stands for 255.
 func (r *Recipe) newWriter(channels int, bgr bool, white int, within bounds) *writer {
-	w := &writer{tensor: r.newTensor(), float: r.Float, channels: channels, low: int32(within.low)}
+	w := &writer{float: r.Float, channels: channels, low: int32(within.low)}
 	for color := range r.Channels() {
 		source := colorSource{channel: color, values: make([]uint32, within.high-within.low+1)}
 		if channels == 1 {
@@ -77,16 +76,16 @@ func (r *Recipe) newWriter(channels int, bgr bool, white int, within bounds) *wr
 }
 
 // writeRow may be called for different rows at once.
-func (w *writer) writeRow(y int, row []int32) {
+func (w *writer) writeRow(t tensor, y int, row []int32) {
 	width := len(row) / w.channels
 	for color, source := range w.colors {
-		to := w.data[y*width*w.pixelStep+color*w.colorStep:]
+		to := t.data[y*width*t.pixelStep+color*t.colorStep:]
 		if w.float {
-			writeFloats(to, w.pixelStep, row[source.channel:], w.channels, source.values, w.low)
+			writeFloats(to, t.pixelStep, row[source.channel:], w.channels, source.values, w.low)
 			continue
 		}
 		for x := range width {
-			to[x*w.pixelStep] = byte(source.values[row[x*w.channels+source.channel]-w.low])
+			to[x*t.pixelStep] = byte(source.values[row[x*w.channels+source.channel]-w.low])
 		}
 	}
 }
