@@ -30,7 +30,7 @@ var (
 	pngFormat  = format{"\x89PNG", png.DecodeConfig, png.Decode, nil}
 	// Every correct decoder gives the same pixels for these.
 	losslessFormats = []format{
-		pngFormat,
+		{pngFormat.magic, png.DecodeConfig, png.Decode, plainPNG},
 		{"BM", bmp.DecodeConfig, bmp.Decode, bmpInPlace},
 		{"II*\x00", tiff.DecodeConfig, tiff.Decode, tiffInPlace},
 		{"MM\x00*", tiff.DecodeConfig, tiff.Decode, tiffInPlace},
