@@ -6,6 +6,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "kestrel/oip/internal/inferencepb"
 )
 
 const (
@@ -24,10 +26,40 @@ func unmarshal(b *body, message proto.Message) error {
 	if err := b.reserve(cost); err != nil {
 		return err
 	}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(b.data, message); err != nil {
+	if err := merge(message, b.data); err != nil {
 		return badInput("the message is not a request of this call: %.200s", err)
 	}
 	return nil
+}
+
+// rawInputs is the field of a request that has its images.
+var rawInputs = new(pb.Inference).ProtoReflect().Descriptor().Fields().ByName("raw_inputs")
+
+// merge decodes one field at a time, so that raw images can stay in the request's memory. The decoder would copy them.
+func merge(message proto.Message, wire []byte) error {
+	call, isInference := message.(*pb.Inference)
+	for len(wire) > 0 {
+		number, kind, length := protowire.ConsumeField(wire)
+		switch {
+		case length < 0:
+			return protowire.ParseError(length)
+		case isInference && number == rawInputs.Number() && kind == protowire.BytesType:
+			call.RawInputs = append(call.RawInputs, bytesOf(wire))
+		default:
+			if err := (proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}).Unmarshal(wire[:length], message); err != nil {
+				return err
+			}
+		}
+		wire = wire[length:]
+	}
+	return nil
+}
+
+// bytesOf returns the value of the first field, which must be whole and have a length.
+func bytesOf(wire []byte) []byte {
+	_, _, tag := protowire.ConsumeTag(wire)
+	value, _ := protowire.ConsumeBytes(wire[tag:])
+	return value
 }
 
 // decodedSize bounds the memory that a message needs on its way to tensors: two bytes on the wire can become a whole struct.
@@ -39,10 +71,8 @@ func decodedSize(message protoreflect.MessageDescriptor, wire []byte) (size int)
 			break
 		}
 		size += fieldCost
-		if field := message.Fields().ByNumber(number); field != nil && kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(wire)
-			value, _ := protowire.ConsumeBytes(wire[tag:])
-			size += valueSize(field, value)
+		if field := message.Fields().ByNumber(number); field != nil && field != rawInputs && kind == protowire.BytesType {
+			size += valueSize(field, bytesOf(wire))
 		}
 		wire = wire[length:]
 	}
