@@ -1,7 +1,6 @@
 package oip
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -23,7 +22,7 @@ func Bytes(image []byte) Tensor {
 // Request is one part, encoded once with the binary tensor extension. It may be sent to several nodes at once.
 type Request struct {
 	path, part string
-	body       []byte
+	body       *payload
 	jsonLength int
 }
 
@@ -33,6 +32,16 @@ func NewRequest(part string, image Tensor) (*Request, error) { return NewLineReq
 // NewLineRequest is NewRequest for one image or several, which then need names. If line is given, such as "p01/l01",
 // a node of another line refuses the part.
 func NewLineRequest(line, part string, images ...Tensor) (*Request, error) {
+	r, err := NewBorrowingRequest(line, part, images...)
+	if err == nil {
+		r.Detach()
+	}
+	return r, err
+}
+
+// NewBorrowingRequest is NewLineRequest without the copy. The images must stay as they are until Detach, or until every
+// Send has returned and its transport has closed the body.
+func NewBorrowingRequest(line, part string, images ...Tensor) (*Request, error) {
 	if err := cmp.Or(checkPart(part), checkCount(len(images)), checkImages(images)); err != nil {
 		return nil, err
 	}
@@ -60,12 +69,15 @@ func NewLineRequest(line, part string, images ...Tensor) (*Request, error) {
 	if len(text)+total > MaxBody {
 		return nil, badInput("%v", tooLarge())
 	}
-	body := append(make([]byte, 0, len(text)+total), text...)
+	body := &payload{size: len(text) + total, pieces: [][]byte{text}}
 	for _, image := range images {
-		body = image.appendBinary(body)
+		body.pieces = append(body.pieces, image.appendPrefix(nil), image.Data)
 	}
 	return &Request{path: inferPath, part: part, body: body, jsonLength: len(text)}, nil
 }
+
+// Detach copies the images, so that the caller may change them. The request may be on its way meanwhile.
+func (r *Request) Detach() { r.body.detach() }
 
 // For returns the request for another of the line's model names. The empty name is ModelName.
 func (r *Request) For(model string) *Request {
@@ -89,10 +101,12 @@ func Load(ctx context.Context, transport http.RoundTripper, node, model string) 
 // Send asks the node at a URL such as "http://10.1.2.3:8000" for its verdict.
 // An error that wraps ErrBadInput means that no other node would do better.
 func (r *Request) Send(ctx context.Context, transport http.RoundTripper, node string) (Verdict, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, node+r.path, bytes.NewReader(r.body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, node+r.path, nil)
 	if err != nil {
 		return Verdict{}, err
 	}
+	req.ContentLength, req.GetBody = int64(r.body.size), r.body.open
+	req.Body, _ = r.body.open() // never fails
 	req.Header.Set("Content-Type", "application/octet-stream")
 	req.Header.Set(headerJSONLength, strconv.Itoa(r.jsonLength))
 	answer, header, err := exchange(transport, req)

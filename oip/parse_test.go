@@ -25,7 +25,8 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			t.Fatalf("the client refuses what the server took: %v", err)
 		}
-		second, err := parse(req.body[:req.jsonLength], req.body[req.jsonLength:])
+		body := req.body.pieces[0]
+		second, err := parse(body[:req.jsonLength], body[req.jsonLength:])
 		first.images[0].Name = cmp.Or(first.images[0].Name, inputName) // the client fills in a missing one
 		if err != nil || second.part != first.part || !reflect.DeepEqual(second.images, first.images) {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)

@@ -56,11 +56,14 @@ func (t Tensor) checkData(size int) error {
 }
 
 // appendBinary appends the tensor's data as the binary extension has it.
-func (t Tensor) appendBinary(buf []byte) []byte {
+func (t Tensor) appendBinary(buf []byte) []byte { return append(t.appendPrefix(buf), t.Data...) }
+
+// appendPrefix adds what comes before the data in binary form.
+func (t Tensor) appendPrefix(buf []byte) []byte {
 	if t.Datatype == typeBytes {
 		buf = binary.LittleEndian.AppendUint32(buf, uint32(len(t.Data)))
 	}
-	return append(buf, t.Data...)
+	return buf
 }
 
 func (t Tensor) binarySize() int {

@@ -38,8 +38,25 @@ var errOldConnection = errors.New("no answer on a connection that had lain idle"
 
 type conn struct {
 	net.Conn
-	in  *bufio.Reader
-	out *bufio.Writer
+	in *bufio.Reader
+}
+
+// writeSize takes few system calls for a large frame, and still fits in a core's cache.
+const writeSize = 256 << 10
+
+// writers are shared, since a process may have thousands of connections and few of them send at once.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeSize) }}
+
+func (c *conn) send(req *http.Request) error {
+	out := writers.Get().(*bufio.Writer)
+	defer writers.Put(out)
+	// The wrappers hide what their contents are. A socket would take the body in pieces of its own choosing, and
+	// a buffer would be flushed after the headers, which wakes the node twice.
+	out.Reset(struct{ io.Writer }{c})
+	if err := req.Write(struct{ *bufio.Writer }{out}); err != nil {
+		return err
+	}
+	return out.Flush()
 }
 
 func (p *pool) noteAnswer(began time.Time, answer *http.Response) {
@@ -99,7 +116,7 @@ func (p *pool) RoundTrip(req *http.Request) (answer *http.Response, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.exchange(&conn{socket, bufio.NewReader(socket), bufio.NewWriter(socket)}, req)
+	return p.exchange(&conn{socket, bufio.NewReader(socket)}, req)
 }
 
 // exchange reads the whole answer, so that the connection is free again when it returns.
@@ -117,10 +134,7 @@ func (p *pool) exchange(c *conn, req *http.Request) (resp *http.Response, err er
 	if err := c.SetDeadline(deadline); err != nil {
 		return nil, err
 	}
-	if err := req.Write(c.out); err != nil {
-		return nil, err
-	}
-	if err := c.out.Flush(); err != nil {
+	if err := c.send(req); err != nil {
 		return nil, err
 	}
 	if resp, err = http.ReadResponse(c.in, req); err != nil {

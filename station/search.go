@@ -42,6 +42,7 @@ func (s *search) run(ctx context.Context) (oip.Verdict, error) {
 		}
 		select {
 		case got := <-answers:
+			s.out = slices.DeleteFunc(s.out, func(n *node) bool { return n == got.node })
 			if got.err == nil {
 				s.roster.timed(got.took)
 				return got.verdict, nil
@@ -88,7 +89,6 @@ func (s *search) holdBack(working int, now time.Time) bool {
 func (s *search) lately() time.Time { return s.asked.Add(s.patience / 2) }
 
 func (s *search) failed(got answer) {
-	s.out = slices.DeleteFunc(s.out, func(n *node) bool { return n == got.node })
 	s.lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
 	// A frozen node is not waited for again once the part is overdue.
 	silent := errors.Is(got.err, context.DeadlineExceeded) || errors.Is(got.err, os.ErrDeadlineExceeded)

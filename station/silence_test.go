@@ -28,6 +28,8 @@ type machine struct {
 	// model, if set, judges in place of turn and takes. refusal, if set, is its answer to every part.
 	model   runtime.Model
 	refusal atomic.Pointer[error]
+	// sees, if set, is shown each part.
+	sees func(oip.Part)
 }
 
 func (m *machine) Accept() (net.Conn, error) {
@@ -44,6 +46,9 @@ func (m *machine) Serving() (string, bool)   { return "v1", true }
 func (m *machine) Describe() oip.Description { return oip.Description{Node: "p01/l01/n"} }
 
 func (m *machine) Inspect(_ context.Context, part oip.Part) (oip.Verdict, error) {
+	if m.sees != nil {
+		m.sees(part)
+	}
 	if m.swapping.Load() {
 		return oip.Verdict{}, net.ErrClosed
 	}

@@ -110,14 +110,19 @@ func (l *Line) Judge(ctx context.Context, part string, image oip.Tensor) (oip.Ve
 // JudgeImages is Judge for a model that takes several images of a part. Each needs the name that the model gives it.
 func (l *Line) JudgeImages(ctx context.Context, part string, images ...oip.Tensor) (oip.Verdict, error) {
 	start := time.Now()
-	req, err := oip.NewLineRequest(l.options.Line, part, images...)
+	req, err := oip.NewBorrowingRequest(l.options.Line, part, images...)
 	if err != nil {
 		return oip.Verdict{}, err
 	}
 	l.probeSilent(ctx)
 	s := &search{Line: l, part: part, req: req.For(l.options.Model), start: start}
 	s.queue, s.patience = l.roster.order(time.Now())
-	return s.run(ctx)
+	verdict, err := s.run(ctx)
+	if len(s.out) > 0 {
+		// A node that has not answered may still be getting the images.
+		req.Detach()
+	}
+	return verdict, err
 }
 
 // ask sends the part to one node. The attempt outlives a lost race: cancelling it would close its connection, and a
