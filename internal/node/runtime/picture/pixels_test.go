@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"image"
 	"image/png"
+	"math/rand/v2"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/image/bmp"
@@ -52,4 +55,74 @@ func FuzzLosslessFormats(f *testing.F) {
 			t.Errorf("got %v", got)
 		}
 	})
+}
+
+func TestOneLevelThatIsTooHighIsFoundAnywhere(t *testing.T) {
+	r := Recipe{Decoder: Strict, Bits: 12, Colors: Gray, Filter: OpenCVBilinear, Size: image.Pt(2, 2)}
+	const rows, columns = 5, 9
+	for at := range rows * columns {
+		// A request's images start at any address.
+		data := bytes.Repeat([]byte{0x0f}, 1+2*rows*columns)[1:]
+		data[2*at], data[2*at+1] = 0, 0x10
+		_, err := r.Input(t.Context(), &Frame{Tensor: oip.Tensor{Datatype: "UINT16", Shape: []int64{rows, columns}, Data: data}})
+		if err == nil || !strings.Contains(err.Error(), "has the level 4096") {
+			t.Errorf("at pixel %d: %v", at, err)
+		}
+	}
+}
+
+func TestOnlyEqualRecipesShareAnInput(t *testing.T) {
+	recipe := func() *Recipe {
+		return &Recipe{Decoder: Strict, Colors: Gray, Filter: OpenCVBilinear, Size: image.Pt(2, 2)}
+	}
+	frame := &Frame{Tensor: oip.Tensor{Datatype: "UINT8", Shape: []int64{3, 3}, Data: make([]byte, 9)}}
+	first, _ := recipe().Input(t.Context(), frame)
+	if second, err := recipe().Input(t.Context(), frame); err != nil || &first[0] != &second[0] {
+		t.Errorf("equal recipes made an input each: %v", err)
+	}
+	// This finds a field that has been added to Recipe, and not to its comparison.
+	for field := range reflect.TypeFor[Recipe]().Fields() {
+		if !field.IsExported() {
+			continue
+		}
+		other := recipe()
+		v := reflect.ValueOf(other).Elem().FieldByIndex(field.Index)
+		for v.Kind() == reflect.Struct {
+			v = v.Field(0)
+		}
+		switch v.Kind() {
+		case reflect.Bool:
+			v.SetBool(true)
+		case reflect.Slice:
+			v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		default:
+			v.Set(reflect.ValueOf(77).Convert(v.Type()))
+		}
+		if frame.inputFor(other) == frame.inputFor(recipe()) {
+			t.Errorf("recipes with another %s share an input", field.Name)
+		}
+	}
+}
+
+func TestARecipeFollowsFramesThatChangeTheirKind(t *testing.T) {
+	d, least := dice{rand.New(rand.NewPCG(5, 6))}, image.Pt(8, 8)
+	for seed := range uint64(10) {
+		recipe := func() *Recipe {
+			r := dice{rand.New(rand.NewPCG(seed, 0))}.recipe(least)
+			r.Bits = 8 * int(seed%2)
+			return r
+		}
+		used := recipe()
+		for range 30 {
+			size, channels, bgr := least.Mul(pick(d, 1, 1, 2)), pick(d, 1, 3), pick(d, false, true)
+			var p decoded = &pixels[uint8]{size: size, channels: channels, bgr: bgr, levels: d.levels(3 * size.X * size.Y)}
+			if d.IntN(2) == 0 {
+				p = &pixels[uint16]{size: size, channels: channels, bgr: bgr, levels: slices.Repeat([]uint16{0, 255, 255, 9, 0}, size.X*size.Y)}
+			}
+			want, _ := p.input(recipe())
+			if got, err := p.input(used); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("got %v, %v; a fresh recipe gives %v", got, err, want)
+			}
+		}
+	}
 }
