@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -73,7 +74,25 @@ A file that would stop a running line or drop a plant is refused, unless --retir
 		})
 	})
 	cmd := &cobra.Command{Use: "fleet", Short: "Say which plants, lines and nodes exist, and freeze them"}
-	cmd.AddCommand(apply, a.fleetApproveCommand())
+	cmd.AddCommand(apply, a.fleetGetCommand(), a.fleetApproveCommand())
 	cmd.AddCommand(a.freezeCommands()...)
 	return cmd
+}
+
+func (a *app) fleetGetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "get",
+		Short: "Print the fleet file that is in force",
+		Long: `Prints the roster and settings as a file that 'kestrel fleet apply' takes with no change.
+HQ keeps what a file says, and not its comments or its lab section.`,
+		Example: "  kestrel fleet get >fleet.yaml",
+		Args:    arguments(0, 0),
+		RunE: a.atHQ(func(ctx context.Context, hq *hqclient.Client, _ []string) error {
+			applied, err := hq.Fleet(ctx)
+			if err != nil {
+				return err
+			}
+			return a.print(applied, func(w io.Writer) { fmt.Fprint(w, applied.File.Text) })
+		}),
+	}
 }

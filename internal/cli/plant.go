@@ -19,6 +19,7 @@ They need the plant's configuration file, which lists its agents.`,
 	}
 	cmd.AddCommand(
 		a.plantStatusCommand(),
+		a.plantLogsCommand(),
 		a.plantRollbackCommand(),
 		a.plantPrepareCommand(),
 		a.plantLabelsCommand(),

@@ -49,6 +49,7 @@ func (a *app) nodeCommand() *cobra.Command {
 	})
 	cmd.Long += "\nAfter that signal it goes on judging until its line can spare it, for a minute and its model's load time at most.\n" +
 		"A line's last node stays for as long as parts arrive, or until a second signal."
+	cmd.AddCommand(a.nodeShowCommand())
 	return cmd
 }
 

@@ -5,26 +5,38 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
 	"kestrel/internal/ui/words"
 )
 
 func (a *app) rolloutReportCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "report VERSION",
-		Short: "Report on a version that was rolled back",
-		Long: `Gives what a corrective-action report asks for: what happened when, who decided on what evidence, which lines ran the
-version for how long, and how many parts it passed and how many are suspect in each plant. The control room has it as a page to print.`,
+		Short: "Report on a version that passed its rollout, or was rolled back",
+		Long: `For a version that passed, gives what an auditor asks for: who published, started and approved it, the gate's criteria,
+each wave's evidence, and every waiver.
+For one that was rolled back, gives what a corrective-action report asks for: who decided on what evidence, which lines ran it
+for how long, and how many parts it passed and how many are suspect in each plant. The control room has both as pages to print.`,
 		Example: "  kestrel rollout report v2",
 		Args:    arguments(1, 1),
 		RunE: a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
 			report, err := hq.Report(ctx, v)
+			if rpc.StatusOf(err) == http.StatusBadRequest {
+				release, noRelease := hq.ReleaseReport(ctx, v)
+				if noRelease != nil {
+					return fmt.Errorf("%w; %s", noRelease, err.Error())
+				}
+				return a.show(release, func(p *page) { drawReleaseReport(p, release) })
+			}
 			if err != nil {
 				return err
 			}
@@ -33,8 +45,36 @@ version for how long, and how many parts it passed and how many are suspect in e
 	}
 }
 
+func asOf(made time.Time) span {
+	return faint.of("  as of %s; times are in %s", localTime(made), made.Local().Format("MST (UTC-07:00)"))
+}
+
+func drawReleaseReport(p *page, r api.ReleaseReport) {
+	p.line(strong.of("Release of %s", r.Model.Version), asOf(r.Made))
+	var rows [][]span
+	for _, fact := range words.Release(r, localTime) {
+		rows = append(rows, []span{faint.of("%s", fact.Name), plain.of("%s", fact.Text)})
+	}
+	p.table("  ", rows)
+	p.gap()
+	p.line(strong.of("Rollout file"))
+	for line := range strings.SplitSeq(strings.TrimSpace(r.File), "\n") {
+		p.line(plain.of("  %s", line))
+	}
+	for _, e := range r.Evidence() {
+		drawEvidence(p, r.Model.Version, *e)
+	}
+	if len(r.Quality) > 0 {
+		p.gap()
+		drawQuality(p, r.Quality, false)
+	}
+	p.gap()
+	p.line(strong.of("What happened"))
+	drawHistory(p, r.Events)
+}
+
 func drawRollbackReport(p *page, r api.Report) {
-	p.line(strong.of("Rollback of %s", r.Version()), faint.of("  as of %s; times are in %s", localTime(r.Made), r.Made.Local().Format("MST (UTC-07:00)")))
+	p.line(strong.of("Rollback of %s", r.Version()), asOf(r.Made))
 	model := "published in a history that HQ has lost"
 	if !r.Model.Published.IsZero() {
 		model = fmt.Sprintf("published %s by %s", localTime(r.Model.Published), r.Model.By)

@@ -1,5 +1,5 @@
 // Package health defines all that ever leaves a plant: names from the roster, versions, epochs, states, codes and counts.
-// No field may hold a part's id, time, score or image, or free text.
+// No field may hold a part's id, time, score or image. The only free text is Failure.Words.
 package health
 
 import (
@@ -12,7 +12,7 @@ import (
 // Beacon is a random number from HQ's leader. A report that names one was taken after it was issued. Zero is none.
 type Beacon uint64
 
-// Report is what one site agent tells HQ. Nodes, Groups, Tallies and References hold only the entries that have changed
+// Report is what one site agent tells HQ. Nodes, Groups, Tallies, References and Vitals hold only the entries that have changed
 // since this leader last answered this agent. Read the nodes' reports with AllNodes.
 type Report struct {
 	Agent      Agent        `json:"agent"`
@@ -21,6 +21,7 @@ type Report struct {
 	Tallies    []Tally      `json:"tallies,omitempty"`
 	References []References `json:"references,omitempty"`
 	Locals     plan.Locals  `json:"locals,omitempty"`
+	Vitals     []Vitals     `json:"vitals,omitempty"`
 }
 
 // Agent is a site agent's own state.

@@ -54,6 +54,8 @@ type server struct {
 	turn chan struct{}
 	// starting is held from a new rollout's count of free slots until it is committed, so that no two count on the same one.
 	starting sync.Mutex
+	// writingFleet admits one call for the fleet file at a time, since checking its text takes as much memory as applying it.
+	writingFleet sync.Mutex
 	// applicants has the machines that wait to be enrolled.
 	applicants chan waiting
 	renewals   renewals

@@ -47,6 +47,7 @@ func (s *server) saveProof(ctx context.Context, t *tenure, v plan.Version) {
 func (r rest) qualityCalls() {
 	answer(r, r.operation("quality", "GET /v1/quality", viewing, "List recall and false rejects over time"), r.quality)
 	answer(r, r.operation("report", "GET /v1/rollbacks/{version}/report", viewing, "Report on a version that was rolled back"), r.report)
+	answer(r, r.operation("release-report", "GET /v1/rollouts/{version}/report", viewing, "Report on a version that passed its rollout"), r.releaseReport)
 }
 
 func (s *server) quality(ctx context.Context, q *api.QualityQuery) ([]api.Quality, error) {

@@ -25,3 +25,13 @@ func (s *server) report(ctx context.Context, in *struct {
 	}
 	return state.Report(progress, figures, time.Now())
 }
+
+func (s *server) releaseReport(ctx context.Context, in *struct {
+	Version plan.Version `path:"version"`
+}) (api.ReleaseReport, error) {
+	state, figures, err := s.qualityLog(ctx)
+	if err != nil {
+		return api.ReleaseReport{}, err
+	}
+	return state.ReleaseReport(in.Version, figures, time.Now())
+}

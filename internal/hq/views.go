@@ -34,6 +34,8 @@ type watched[View any] struct {
 
 func (r rest) viewCalls() {
 	register(r, r.operation("status", "GET /v1/status", access{role: plan.Viewer, stale: true}, "Show rollouts, plants and nodes"), r.status)
+	answer(r, r.operation("node", "GET /v1/nodes/{plant}/{line}/{node}", viewing, "Show a node's last failure, latency, disk and processor"), r.nodeDetail)
+	answer(r, r.operation("get-fleet", "GET /v1/fleet", viewing, "Give the roster as a fleet file"), r.appliedFleet)
 	versionView(r, r.operation("rollout", "GET /v1/rollouts/{version}", viewing, "Show a version's latest rollout"), (*tracker.Tracker).Rollout)
 	versionView(r, r.operation("explain", "GET /v1/rollouts/{version}/explanation", viewing, "Show a rollout's evidence"), (*tracker.Tracker).Explain)
 	versionView(r, r.operation("rollback-progress", "GET /v1/rollbacks/{version}", viewing, "Show how far a rollback has come"), (*tracker.Tracker).Rollback)
@@ -81,6 +83,31 @@ func (s *server) status(ctx context.Context, in *watchScope) (*watched[api.Statu
 	out.Body.HQ.Trouble = s.trouble()
 	out.Body.FleetView, err = view(newTracker(silentSince), s.machine.state(), clock.Now())
 	return out, err
+}
+
+func (s *server) nodeDetail(ctx context.Context, in *struct {
+	Plant string `path:"plant"`
+	Line  string `path:"line"`
+	Node  string `path:"node"`
+}) (api.NodeDetail, error) {
+	detail, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.NodeDetail, error) {
+		return t.NodeDetail(state, fleet.NodeID(in.Plant+"/"+in.Line+"/"+in.Node), now)
+	})
+	return detail, err
+}
+
+func (s *server) appliedFleet(context.Context, *struct{}) (api.AppliedFleet, error) {
+	state := s.machine.state()
+	if len(state.Fleet.Plants) == 0 {
+		return api.AppliedFleet{}, fmt.Errorf("%w: no fleet file has been applied yet", rollout.ErrRefused)
+	}
+	s.writingFleet.Lock()
+	defer s.writingFleet.Unlock()
+	text, err := state.Fleet.Text()
+	if err != nil {
+		return api.AppliedFleet{}, fmt.Errorf("%w: the fleet cannot be written as a file: %s", rollout.ErrRefused, err.Error())
+	}
+	return api.AppliedFleet{Epoch: state.Epoch, File: api.File{Name: "fleet.yaml", Text: text}}, nil
 }
 
 func (s *server) ownView() api.Replica {

@@ -21,6 +21,7 @@ func (n *node) countVerdict(v oip.Verdict, took time.Duration) {
 		n.counters.Reinspect.Add(1)
 	}
 	n.counters.Latency.Observe(took.Seconds())
+	n.vitals.judged(took)
 }
 
 func (n *node) countRefusal(status int) {

@@ -27,6 +27,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/host"
 	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/plant/nodelog"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/systemd"
 	"kestrel/internal/platform/watch"
@@ -42,6 +43,7 @@ type node struct {
 	counters *metrics.Node
 	survey   *runtime.Survey
 	regions  *regions
+	vitals   vitals
 	// background owns the goroutines that finish a second opinion, warn line mates or close a model.
 	background sync.WaitGroup
 
@@ -157,6 +159,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+rpc.PathPrepare, rpc.Only(rpc.Small(rpc.Handle(n.servePrepare)), pki.Site))
 	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Small(rpc.Handle(n.hearHazard)), pki.Node))
 	mux.Handle("POST "+rpc.PathSampleScores, rpc.Only(rpc.Small(rpc.Handle(n.serveSampleScores)), pki.Node))
+	mux.Handle("POST "+nodelog.PathOnNode, rpc.Only(rpc.Small(rpc.Handle(n.serveLog)), pki.Site))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.held.Mount(mux)
 	n.mountTrials(mux)
@@ -182,6 +185,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })
+	workers.Go(func() { n.measureVitals(ctx) })
 	workers.Go(func() { n.regions.run(ctx) })
 	for agent := range n.Config.Agents {
 		workers.Go(func() { n.pollAgent(ctx, agent) })

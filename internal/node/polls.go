@@ -76,7 +76,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	question := n.rules.Poll(clock.Now(), agent)
 	n.addImpairments(clock.Now(), &question.Poll.Report)
 	n.mu.Unlock()
-	question.Poll.Addr = n.Address()
+	question.Poll.Addr, question.Poll.Vitals = n.Address(), n.vitals.get()
 	n.survey.Describe(&question.Poll.Report)
 	question.Poll.Report.CopiedAt = n.origin.epoch()
 

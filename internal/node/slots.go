@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
@@ -52,6 +53,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	switch {
 	case err == nil:
 		n.counters.Loaded.Add(1)
+		n.vitals.loaded(load.Version)
 		n.counters.LoadTime.Store(int64(clock.Now() - began))
 		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began)
 		if objection := model.Objection(); objection != nil {
@@ -66,6 +68,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	default:
 		outcome = swap.Failed
 		n.counters.LoadFailed.Add(1)
+		n.vitals.failed(health.Failure{Version: load.Version, Words: runtime.QuoteLoadError(err)})
 		slog.Error("load failed", "version", load.Version, "error", err)
 	}
 	n.update(func(now time.Duration) {
@@ -180,6 +183,7 @@ func (n *node) clearAway() {
 		}
 		some = true
 		n.counters.Crashes.Add(1)
+		n.vitals.failed(health.Failure{Version: s.version})
 		if s.excused {
 			slog.Error("a frame crashed the model, which will be loaded again", "version", s.version, "error", s.death)
 			n.rules.Track(s.name).Lost(s.version)

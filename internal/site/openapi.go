@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/plant/nodelog"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
@@ -77,6 +78,10 @@ func documentedCalls() []documented {
 		{
 			id: "prepare-line", route: "POST " + api.PathPlantPrepare, roles: operators, in: api.Prepare{}, out: api.Preparation{},
 			summary: "Load a line's next product. Repeat the call while a node is loading",
+		},
+		{
+			id: "get-log", route: "GET " + nodelog.Path, roles: operators, out: nodelog.Log{}, summary: "Show the end of a node's log",
+			params: []*huma.Param{required(param("node", huma.TypeString, "A node in full, such as p01/l01/n1"))},
 		},
 		{
 			id: "get-watch", route: "GET " + linewatch.PathWatch, roles: viewers, out: []linewatch.View{},

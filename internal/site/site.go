@@ -23,6 +23,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/host"
+	"kestrel/internal/plant/nodelog"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/systemd"
@@ -193,6 +194,7 @@ func (s *site) routes() *http.ServeMux {
 	mux.HandleFunc("GET "+api.PathPlantStatus, s.serveStatus)
 	mux.HandleFunc("POST "+api.PathPlantOrder, s.serveOrder)
 	mux.HandleFunc("POST "+api.PathPlantPrepare, s.servePrepare)
+	mux.HandleFunc("GET "+nodelog.Path, s.serveLog)
 	s.mountSpares(mux)
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)

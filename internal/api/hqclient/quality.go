@@ -22,3 +22,8 @@ func (c *Client) Quality(ctx context.Context, q api.QualityQuery) ([]api.Quality
 func (c *Client) Report(ctx context.Context, v plan.Version) (api.Report, error) {
 	return get[api.Report](ctx, c, pathOf("rollbacks", v)+"/report")
 }
+
+// ReleaseReport returns the report on a version that passed its rollout.
+func (c *Client) ReleaseReport(ctx context.Context, v plan.Version) (api.ReleaseReport, error) {
+	return get[api.ReleaseReport](ctx, c, pathOf("rollouts", v)+"/report")
+}

@@ -15,6 +15,7 @@ import (
 // node is a node's newest report, through whichever agent it came.
 type node struct {
 	health.Node
+	vitals health.Vitals
 	// taken is a date before the report was taken, and counted one before which all its parts are in the tallies.
 	taken, counted time.Duration
 	// moved is when HQ heard that the node had restarted, or serves something else.

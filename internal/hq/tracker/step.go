@@ -133,7 +133,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	case counts.Outcome == gate.RollBack, counts.Outcome == gate.Cancel:
 		return counts
 	case 2*len(a.failed) > a.deciding:
-		return decided(gate.Cancel, fmt.Sprintf("%d of the wave's %s failed to load or run it (%s)",
+		return decided(gate.Cancel, fmt.Sprintf("%d of the wave's %s failed to load or run it (%s): kestrel node show NODE says why",
 			len(a.failed), prose.Count(a.deciding, "required line"), prose.Some(a.failed)))
 	case r.Phase == api.Paused:
 		return decided(gate.Wait, r.Why)

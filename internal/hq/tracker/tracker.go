@@ -132,6 +132,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 			p.counted = p.counted || n.counted != never
 		}
 	}
+	t.takeVitals(a)
 	t.takeTallies(s, a, now)
 	t.takeReferences(s, a, now)
 	t.takeTotals(s, t.redated(a))

@@ -81,6 +81,7 @@ func Mount(mux *http.ServeMux, sessionKey [32]byte, signOuts ui.SignOutStore, re
 	p.Show("/history", p.history)
 	p.Show("/history/{seq}", p.decision)
 	p.Show("/rollbacks/{version}/report", p.report)
+	p.Show("/rollouts/{version}/report", p.releaseReport)
 	p.Show("/quality", p.quality)
 	p.Offer("/quality/{version}/csv", p.downloadQuality)
 	p.Show("/start", p.chooseStart)

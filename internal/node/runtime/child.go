@@ -49,7 +49,9 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 	if err != nil && e.order.Protocol != runner.Protocol && s.fitsFirstProtocol() && ctx.Err() == nil {
 		c, err = startShapeless(ctx, command, e, err)
 	}
-	if err != nil {
+	if err != nil && s.runtime != onnx {
+		return nil, foreignError{err}
+	} else if err != nil {
 		return nil, err
 	}
 	if s.runtime == onnx && c.objection == nil {

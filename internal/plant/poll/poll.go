@@ -81,6 +81,8 @@ type Poll struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Proof is shown to an agent that has asked for it.
 	Proof *Proof `json:"proof,omitempty"`
+	// Vitals is no part of the statement, since a change in it can wait for the next poll.
+	Vitals health.Vitals `json:"vitals,omitzero"`
 }
 
 // Proof backs what a statement claims, since an agent takes no node's word that a version is stopped.

@@ -61,6 +61,7 @@ type queue struct {
 }
 
 func (q *queue) Write(line []byte) (int, error) {
+	remember(line)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting) >= maxWaiting {

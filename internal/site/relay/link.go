@@ -40,6 +40,8 @@ type link struct {
 	tallies             map[health.Key]health.Tally
 	// references has what this leader knows of each track's reference set.
 	references map[fleet.TrackID]health.References
+	// vitals has what it knows of each node's machine.
+	vitals map[fleet.NodeID]health.Vitals
 	// counted dates the tallies that this leader has.
 	counted map[fleet.NodeID]health.Beacon
 	// notBuilt has the nodes that HQ last said have never enrolled, and finished the rollbacks that the plant has confirmed to it.
@@ -84,6 +86,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		for _, listed := range line.Nodes {
 			if n := a.nodes[listed.ID]; n != nil && n.revision > a.link.delivered {
 				e.Report.Nodes = append(e.Report.Nodes, a.clean(line.Line, n.said.Report, e.counted[listed.ID]))
+				a.addVitals(&e, n)
 			}
 		}
 	}
@@ -161,6 +164,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	}
 	if c.Tenure != l.last.Tenure || l.references == nil {
 		l.references = map[fleet.TrackID]health.References{}
+		l.vitals = map[fleet.NodeID]health.Vitals{}
 	}
 	if c.Tenure != l.last.Tenure || c.WantPlan && e.Plan == nil && a.memory.Signed != nil {
 		l.delivered, l.counted = 0, nil
@@ -172,6 +176,9 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		}
 		for _, r := range e.Report.References {
 			l.references[r.Model.On(r.Line)] = r
+		}
+		for _, v := range e.Report.Vitals {
+			l.vitals[v.ID] = v
 		}
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked

@@ -18,9 +18,10 @@ const (
 )
 
 type node struct {
-	said  poll.Statement
-	addr  string
-	heard time.Duration
+	said   poll.Statement
+	addr   string
+	vitals health.Vitals
+	heard  time.Duration
 	// changed is when its statement last changed.
 	changed time.Duration
 	// waiting is since when it has dropped each poll for a newer one, with no sign of having had an answer.
@@ -71,7 +72,7 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 		}
 		a.noteNeeds(p.Report)
 		a.link.revision++
-		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}
+		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, vitals: p.Vitals, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}
 		if !known || old.said.Report.Epoch != p.Report.Epoch {
 			a.countCopies()
 		}

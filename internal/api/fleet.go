@@ -1,0 +1,21 @@
+package api
+
+import (
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// AppliedFleet is a fleet file that says what was in force at an epoch.
+type AppliedFleet struct {
+	Epoch plan.Epoch `json:"epoch"`
+	File  File       `json:"file"`
+}
+
+// NodeDetail is all that HQ last heard of one node. If the node is unknown, so is whether any of it still holds.
+type NodeDetail struct {
+	NodeStatus
+	Build   health.Build   `json:"build,omitempty"`
+	Runners health.Runners `json:"runners,omitempty"`
+	health.Usage
+	Failure health.Failure `json:"failure,omitzero"`
+}

@@ -1,0 +1,68 @@
+package words
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/platform/prose"
+)
+
+// Fact is one row of a report's summary.
+type Fact struct{ Name, Text string }
+
+// Release sums up the report on a release. when writes a time.
+func Release(r api.ReleaseReport, when func(time.Time) string) []Fact {
+	m := r.Model
+	facts := []Fact{
+		{"Model", fmt.Sprintf("%s of %s, published %s by %s", m.Version, m.Name, when(m.Published), m.By)},
+		{"Digest", m.Digest.String()},
+	}
+	for _, key := range slices.Sorted(maps.Keys(m.Metadata)) {
+		facts = append(facts, Fact{"Metadata", key + "=" + m.Metadata[key]})
+	}
+	facts = append(facts,
+		Fact{"Started", fmt.Sprintf("%s by %s", when(r.Started), r.StartedBy)},
+		Fact{"Passed", when(r.Passed)},
+		Fact{"Gate", strings.Join(r.Gate, ", ")},
+		Fact{"Exceptions", cmp.Or(strings.Join(exceptions(r), "; "), "none")},
+		Fact{"Good on", cmp.Or(prose.List(r.Taken, math.MaxInt32), "no line")},
+	)
+	if len(r.Held) > 0 {
+		facts = append(facts, Fact{"Now held on", prose.List(r.Held, math.MaxInt32)})
+	}
+	if r.Withdrawn {
+		facts = append(facts, Fact{"Withdrawn", "it has been rolled back since"})
+	}
+	return facts
+}
+
+// exceptions says where people set the gate aside.
+func exceptions(r api.ReleaseReport) (all []string) {
+	if r.Emergency {
+		all = append(all, "an emergency, which no change window or freeze holds up")
+	}
+	for _, wave := range r.Waived {
+		all = append(all, fmt.Sprintf("the soak and evidence of wave %d were waived", wave))
+	}
+	for _, ground := range r.Overruled {
+		all = append(all, fmt.Sprintf("a person overruled the gate (%s)", ground))
+	}
+	if len(r.Excused) > 0 {
+		all = append(all, "excused from reporting: "+prose.List(r.Excused, math.MaxInt32))
+	}
+	if len(r.Skipped) > 0 {
+		all = append(all, "skipped: "+prose.List(r.Skipped, math.MaxInt32))
+	}
+	for _, e := range r.Events {
+		if e.Action == api.ActionLiftHold && e.Request != "" {
+			all = append(all, e.By+" lifted a hold")
+		}
+	}
+	return all
+}
