@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
+	"kestrel/internal/lab"
 	"kestrel/internal/modelstore"
 )
 
@@ -32,14 +34,20 @@ func (r *rig) startRegistry() string {
 	settings := fmt.Sprintf("version: 0.1\nstorage: {filesystem: {rootdirectory: %q}}\nhttp: {addr: %q}\nauth: {htpasswd: {realm: test, path: %q}}\n",
 		r.t.TempDir(), addr, r.file("htpasswd", registryLogin+"\n"))
 	r.keepRunning(exec.CommandContext(r.t.Context(), "docker-registry", "serve", r.file("registry.yaml", settings)))
-	r.await(func() error {
+	r.awaitListening(addr)
+	return addr
+}
+
+// awaitListening allows for a Python server that starts on a busy machine.
+func (r *rig) awaitListening(addr string) {
+	r.t.Helper()
+	must(r.t, lab.Await(r.t.Context(), 5*patience, func(context.Context) error {
 		conn, err := net.Dial("tcp", addr)
 		if err != nil {
 			return err
 		}
 		return conn.Close()
-	})
-	return addr
+	}))
 }
 
 func (r *rig) shownModel(version string) (m api.Model) {

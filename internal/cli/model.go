@@ -39,11 +39,13 @@ func (a *app) modelPublishCommand() *cobra.Command {
 		Long: `Uploads a model, and returns once a majority of HQ's replicas holds its verified bytes. No node gets it until a rollout.
 A folder is uploaded whole, and needs a model.json. A file brings the model.json beside it and the model's other files, and no more.
 An oci:// URL names what 'oras push' has put into a registry. Its annotations become the version's metadata.
+models:/NAME/VERSION and models:/NAME@ALIAS name an ONNX model in the MLflow at MLFLOW_TRACKING_URI.
 A name stands for the same bytes for ever. After a false alarm, --from gives a withdrawn version's bytes a new name.`,
 		Example: `  kestrel model publish ./model --version v2
   kestrel model publish ./k7 --version k7 --model knuckle-top
   kestrel model publish export/model.onnx --version v2
   kestrel model publish oci://registry.example.com/vision/cracks:v2 --version v2 --meta run=4711
+  kestrel model publish models:/cracks@champion --version v2 --model-json model.json
   kestrel model publish --from v2 --version v2b --reason "the labels were wrong, not the model"`,
 		Args: arguments(0, 1),
 	}
@@ -52,6 +54,7 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 	cmd.Flags().Var(&from, "from", "take the bytes of this published version; needs --reason")
 	meta := cmd.Flags().StringArray("meta", nil, "a note to keep with the version, as `KEY=VALUE`; may be repeated")
 	name := cmd.Flags().String("model", fleet.ModelName("").String(), "the `name` under which stations ask for it")
+	specFile := cmd.Flags().String("model-json", "", "the model.json `file` of a model from MLflow, in place of one that was logged with it")
 	cmd.MarkFlagsMutuallyExclusive("from", "meta")
 	cmd.MarkFlagsMutuallyExclusive("from", "model")
 	options := changeFlags(cmd, false)
@@ -59,6 +62,8 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 		switch {
 		case (len(args) == 0) == (from.Version == ""):
 			return badInput(errors.New("give either a model's folder, file or URL, or --from VERSION"))
+		case cmd.Flags().Changed("model-json") && (*specFile == "" || len(args) == 0 || !strings.HasPrefix(args[0], registry.MLflowScheme)):
+			return badInput(errors.New("--model-json names a file, and only for a model from MLflow: any other brings its own"))
 		case len(args) == 0:
 			return a.showChange(hq.Republish(ctx, from.Version, version.Version, options()))
 		}
@@ -71,8 +76,12 @@ A name stands for the same bytes for ever. After a false alarm, --from gives a w
 		if err := cmp.Or(err, fleet.CheckName(*name)); err != nil {
 			return badInput(err)
 		}
-		if reference, ok := strings.CutPrefix(args[0], registry.Scheme); ok {
-			return a.showChange(a.uploadFromRegistry(ctx, hq, reference, version.Version, req))
+		remote, err := parseRemote(args[0], *specFile)
+		if err != nil {
+			return badInput(err)
+		}
+		if remote != nil {
+			return a.showChange(a.uploadFromRegistry(ctx, hq, args[0], remote, version.Version, req))
 		}
 		return a.showChange(a.upload(ctx, hq, args[0], version.Version, req))
 	})

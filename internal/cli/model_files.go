@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/yamlfile"
 	"kestrel/internal/ui/words"
 )
 
@@ -35,23 +37,42 @@ func parseMetadata(pairs []string) (map[string]string, error) {
 	return metadata, nil
 }
 
-// uploadFromRegistry publishes an artifact with its annotations as metadata. The request's own keys come first.
-func (a *app) uploadFromRegistry(ctx context.Context, hq *hqclient.Client, reference string, v plan.Version, req api.PublishRequest) (api.Result, error) {
-	artifact, err := registry.Parse(reference)
-	if err != nil {
-		return api.Result{}, badInput(err)
+// remoteModel is a model in a registry.
+type remoteModel interface {
+	Pull(ctx context.Context, dir string) (metadata map[string]string, _ error)
+}
+
+// parseRemote returns nil for a path on this machine. specFile is the value of --model-json.
+func parseRemote(source, specFile string) (_ remoteModel, err error) {
+	if reference, ok := strings.CutPrefix(source, registry.Scheme); ok {
+		return registry.Parse(reference)
 	}
+	reference, ok := strings.CutPrefix(source, registry.MLflowScheme)
+	if !ok {
+		return nil, nil
+	}
+	var spec []byte
+	if specFile != "" {
+		if spec, err = yamlfile.Read(specFile); len(spec) == 0 {
+			return nil, cmp.Or(err, fmt.Errorf("%s is empty", specFile))
+		}
+	}
+	return registry.ParseMLflow(reference, spec)
+}
+
+// uploadFromRegistry publishes a model with what its registry says of it as metadata. The request's own keys come first.
+func (a *app) uploadFromRegistry(ctx context.Context, hq *hqclient.Client, source string, artifact remoteModel, v plan.Version, req api.PublishRequest) (api.Result, error) {
 	dir, err := os.MkdirTemp("", "kestrel-model-")
 	if err != nil {
 		return api.Result{}, exitWith(exitFailed, err)
 	}
 	defer os.RemoveAll(dir)
-	a.progressf("fetching %s%s", registry.Scheme, reference)
+	a.progressf("fetching %s", source)
 	metadata, err := artifact.Pull(ctx, dir)
 	if errors.Is(err, modelstore.ErrBadModel) {
-		return api.Result{}, badInput(fmt.Errorf("%s%s: %w", registry.Scheme, reference, err))
+		return api.Result{}, badInput(fmt.Errorf("%s: %w", source, err))
 	} else if err != nil {
-		return api.Result{}, exitWith(exitFailed, fmt.Errorf("fetch %s%s: %w", registry.Scheme, reference, err))
+		return api.Result{}, exitWith(exitFailed, fmt.Errorf("fetch %s: %w", source, err))
 	}
 	maps.Copy(metadata, req.Metadata)
 	req.Metadata = metadata

@@ -1,4 +1,4 @@
-// Package registry fetches a model from an OCI registry, as 'oras push' leaves it there.
+// Package registry fetches a model from an OCI registry, as 'oras push' leaves it there, or from MLflow's.
 package registry
 
 import (
@@ -57,10 +57,8 @@ func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]str
 		Client: &http.Client{Transport: retry.NewTransport(transport)}, Cache: auth.NewCache(), Credential: credentials.Credential(logins),
 	}
 
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(a.maxStall, func() { cancel(fmt.Errorf("no byte has come from the registry for %v", a.maxStall)) })
-	defer watchdog.Stop()
+	ctx, moved, stop := untilStalled(ctx, a.maxStall)
+	defer stop()
 
 	found, text, err := oras.FetchBytes(ctx, a.repository, a.repository.Reference.Reference, oras.DefaultFetchBytesOptions)
 	if err != nil {
@@ -73,7 +71,7 @@ func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]str
 	if err := checkLayers(manifest.Layers); err != nil {
 		return nil, err
 	}
-	if err := a.fetch(ctx, manifest.Layers, dir, func() { watchdog.Reset(a.maxStall) }); err != nil {
+	if err := a.fetch(ctx, manifest.Layers, dir, moved); err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 
@@ -83,6 +81,16 @@ func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]str
 	pinned.Reference = found.Digest.String()
 	metadata["source"] = Scheme + pinned.String()
 	return metadata, nil
+}
+
+// untilStalled returns a context that ends once moved has not been called for that long.
+func untilStalled(ctx context.Context, limit time.Duration) (_ context.Context, moved, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	watchdog := time.AfterFunc(limit, func() { cancel(fmt.Errorf("no byte has come from the registry for %v", limit)) })
+	return ctx, func() { watchdog.Reset(limit) }, func() {
+		watchdog.Stop()
+		cancel(nil)
+	}
 }
 
 func checkLayers(layers []ocispec.Descriptor) error {
