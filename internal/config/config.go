@@ -7,6 +7,8 @@ type Machine struct {
 	Name string `yaml:"name"`
 	// Join is the token with which a site agent or node enrols at its first start.
 	Join string `yaml:"join,omitempty"`
+	// JoinMissing says why the variable or file that should hold Join gave none. That is no fault once the machine has enrolled.
+	JoinMissing string `yaml:"-"`
 	// Identity is the folder with the machine's keys and certificates. It lies outside Data, and outlives a lost disk.
 	Identity string `yaml:"identity"`
 	// Data is the folder for all that the machine stores.

@@ -27,11 +27,12 @@ func LoadMachine(path string) (Machine, error) {
 		return Machine{}, err
 	}
 	f := root.Fields("name", "join", "identity", "data", "listen", "advertise", "camera", "replicas", "agents", "proxy", "plant_proxy", "sign_on", "pages", "mqtt")
-	name, err := pki.ParseName(f["name"].Required().Text(""))
+	text, err := outside(path, f["name"].Required())
+	f["name"].Check(err)
+	name, err := pki.ParseName(text)
 	f["name"].Check(err)
 	m := Machine{
 		Name:       name.ID,
-		Join:       f["join"].Text(""),
 		Identity:   beside(path, f["identity"], filepath.Join(stateDir, string(name.Role), "identity")),
 		Data:       beside(path, f["data"], filepath.Join(stateDir, string(name.Role), "data")),
 		Listen:     address(f["listen"]),
@@ -44,6 +45,9 @@ func LoadMachine(path string) (Machine, error) {
 		Pages:      readPages(path, f["pages"]),
 		MQTT:       readMQTT(path, f["mqtt"]),
 		PlantProxy: proxy(f["plant_proxy"]),
+	}
+	if m.Join, err = outside(path, f["join"]); err != nil {
+		m.JoinMissing = err.Error()
 	}
 	if rel, err := filepath.Rel(m.Data, m.Identity); err == nil && filepath.IsLocal(rel) {
 		f["identity"].Failf("the identity folder must lie outside the data folder, which may be wiped")

@@ -150,6 +150,9 @@ func Token(cfg config.Machine) (pki.Name, pki.JoinToken, error) {
 	if err != nil {
 		return name, pki.JoinToken{}, err
 	}
+	if cfg.JoinMissing != "" {
+		return name, pki.JoinToken{}, fmt.Errorf("%s holds no certificate, and `join` gives no token: %s", cfg.Identity, cfg.JoinMissing)
+	}
 	if cfg.Join == "" {
 		return name, pki.JoinToken{}, fmt.Errorf("%s holds no certificate, and the configuration has no `join`: "+
 			"put there what 'kestrel token create NAME --role %s --plant %s' prints", cfg.Identity, name.Role.JoinRole(), name.Plant())

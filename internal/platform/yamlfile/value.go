@@ -102,6 +102,12 @@ func (v Value) IsList() bool {
 	return is
 }
 
+// IsMapping reports whether the value holds fields.
+func (v Value) IsMapping() bool {
+	_, is := v.node.(*ast.MappingNode)
+	return is
+}
+
 // blank reports whether nothing follows the value's key.
 func (v Value) blank() bool { return v.node == nil || v.node.Type() == ast.NullType }
 
