@@ -26,6 +26,11 @@ func (l layout) parked(line fleet.Line) bool {
 	return line.Parks() && !spec.allRun && !spec.Running[line.ID] && !slices.ContainsFunc(spec.Waves, requires)
 }
 
+// awaitsRunning reports whether the waves depend on which tracks are running, and HQ cannot tell that yet.
+func (s *State) awaitsRunning(spec Spec) bool {
+	return spec.Running == nil && slices.ContainsFunc(s.Fleet.ByName()[s.NameOf(spec.Version)], fleet.Line.Parks)
+}
+
 // PlanWaves lays out a rollout that has waited for its model to run somewhere.
 type PlanWaves struct {
 	Rollout plan.Release

@@ -30,7 +30,8 @@ type Spec struct {
 	Emergency bool `json:"emergency,omitempty"`
 	// ByPublisher says that the file comes from the role that may waive nothing.
 	ByPublisher bool `json:"-"`
-	// Running has those of the lines with several model names on which the version's is in use. allRun stands for all.
+	// Running has those of the lines with several model names on which the version's may be in use. It is nil while HQ cannot tell.
+	// allRun stands for all.
 	Running map[fleet.LineID]bool `json:"-"`
 	allRun  bool
 	// at lets a fault that only the fleet can show name its line too. A spec that no file gave has none.

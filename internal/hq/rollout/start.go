@@ -93,6 +93,7 @@ func (s *State) lacking(r Rollout, file Spec) bool {
 
 // Prepare returns the rollout that the spec would start, or why it cannot. It overlooks a rollout of the same version.
 func (s *State) Prepare(spec Spec) (*Rollout, *Targets, error) {
+	spec.allRun = s.awaitsRunning(spec)
 	r, t, err := s.prepare(spec)
 	if err != nil {
 		spec.allRun = true

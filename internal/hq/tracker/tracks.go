@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
@@ -33,7 +34,7 @@ func (t *Tracker) InUse(s *rollout.State, now time.Duration) map[fleet.LineID][]
 	return inUse
 }
 
-// Running returns a rollout.Spec's Running. It is empty while a new leader has yet to hear one of the name's lines, or the
+// Running returns a rollout.Spec's Running. It is nil while a new leader has yet to hear one of the name's lines, or the
 // first plant to report would get all the waves.
 func (t *Tracker) Running(s *rollout.State, v plan.Version, now time.Duration) map[fleet.LineID]bool {
 	t.follow(s)
@@ -44,13 +45,26 @@ func (t *Tracker) Running(s *rollout.State, v plan.Version, now time.Duration) m
 			continue
 		}
 		row = t.track(row.Nodes, s, line, model, now)
-		if row.InUse() {
-			running[line.ID] = true
-		} else if slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return n.Awaited() && !n.NotBuilt && !n.Maintenance }) {
+		expected := func(n account.Node) bool { return !n.NotBuilt && !n.Maintenance }
+		switch runs, said := t.lastSaid(line, model); {
+		case !runs && slices.ContainsFunc(row.Nodes, func(n account.Node) bool { return n.Awaited() && expected(n) }):
 			return nil
+		case runs || !said && slices.ContainsFunc(row.Nodes, expected):
+			running[line.ID] = true // silence must hold a wave back, and not free it of the line
 		}
 	}
 	return running
+}
+
+// lastSaid reports whether the line runs the name by its nodes' last reports, however old, and whether any of those could tell.
+func (t *Tracker) lastSaid(line fleet.Line, model fleet.ModelName) (runs, said bool) {
+	for _, listed := range line.Nodes {
+		n := t.node(listed.ID)
+		if track := n.Track(model); n.Boot != 0 && n.Cause != health.NoPlan && n.Cause != health.CatchingUp && !listed.Maintenance {
+			runs, said = runs || !track.Parked() && !track.Idle, true
+		}
+	}
+	return runs, said
 }
 
 // loaded returns the names that some node of the line was last heard to have loaded, or to be asked for. It has the default

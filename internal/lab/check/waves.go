@@ -96,10 +96,20 @@ func (r *Record) checkWaves(t *timeline) Finding {
 
 func (r *Record) requires(t *timeline, w wave, node *seen) bool {
 	line := node.ID.Line()
-	_, running := r.runThrough(node.model.On(line), t.earliest[w.planned]-r.setup.MaxAge, t.latest[w.planned])
+	_, running := r.runThrough(node.model.On(line), r.lastUndisturbed(line, t.earliest[w.planned]), t.latest[w.planned])
 	return node.model == r.releases[w.version].Name && slices.ContainsFunc(r.wavesSoFar(w), func(w Wave) bool {
 		return w.On.Covers(string(line)) && !w.Spared.Covers(string(line)) && (!w.Shadow || !node.OneSlot) && (running || w.Awaits == line)
 	})
+}
+
+// lastUndisturbed returns the start of the last health_max_age before a time in which no fault kept HQ from hearing the line.
+func (r *Record) lastUndisturbed(line fleet.LineID, before time.Duration) time.Duration {
+	for _, x := range r.faults {
+		if !x.Overloads && (x.hits("hq") || x.hits(fleet.Scope(line.Plant()))) && x.Began < before && x.Ended > before-r.setup.MaxAge {
+			return r.lastUndisturbed(line, x.Began)
+		}
+	}
+	return before - r.setup.MaxAge
 }
 
 func (r *Record) reported(t *timeline, node *seen, p pass, since, until time.Duration) bool {
