@@ -109,28 +109,21 @@ func (b Node) probe(ctx context.Context, r *rig) (times []time.Duration, err err
 func (b Node) idle(ctx context.Context, nodes []procfs.Proc, result *NodeResult) error {
 	// The last records and labels are on their way for a few seconds.
 	clock.Sleep(ctx, 5*rest)
-	before, err1 := cpuTime(nodes)
+	before, err1 := totalCPU(nodes)
 	start := clock.Now()
 	clock.Sleep(ctx, b.Idle)
-	after, err2 := cpuTime(nodes)
+	after, err2 := totalCPU(nodes)
 	result.IdlePercent = 100 * (after - before).Seconds() / (clock.Now() - start).Seconds() / float64(len(nodes))
 	return errors.Join(err1, err2)
 }
 
-// cpuTime adds up the scheduler's account of each thread. A process's own total moves in steps of 10 ms, too coarse here.
-func cpuTime(processes []procfs.Proc) (total time.Duration, err error) {
+func totalCPU(processes []procfs.Proc) (total time.Duration, err error) {
 	for _, p := range processes {
-		threads, err := procfs.AllThreads(p.PID)
+		used, err := cpuTime(p.PID)
 		if err != nil {
 			return 0, err
 		}
-		for _, thread := range threads {
-			stat, err := thread.Schedstat()
-			if err != nil {
-				return 0, err
-			}
-			total += time.Duration(stat.RunningNanoseconds)
-		}
+		total += used
 	}
 	return total, nil
 }

@@ -53,6 +53,9 @@ type RollbackRun struct {
 	// FaultMS is the most by which the fault came before the command.
 	FaultMS float64 `json:"fault_before_ms,omitempty"`
 	Census  *Census `json:"census,omitempty"`
+	// Rollout is what it took to bring the bad version to every node, and Rollback to take it back.
+	Rollout  CPU `json:"rollout_cpu"`
+	Rollback CPU `json:"rollback_cpu"`
 }
 
 func (r RollbackRun) String() string {
@@ -63,7 +66,7 @@ func (r RollbackRun) String() string {
 	if r.Census != nil {
 		text += ", " + r.Census.String()
 	}
-	return text
+	return fmt.Sprintf("%s\n  the rollout took %v, the rollback %.1f and %.1f", text, r.Rollout, r.Rollback.Node, r.Rollback.Agents)
 }
 
 const (
@@ -85,14 +88,21 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 	result.Verdicts, err = b.with(ctx, shape, model(lab.FirstVersion, b.Load), b.Size, func(ctx context.Context, r *rig) (err error) {
 		clock.Sleep(ctx, rest)
 		r.Meter.Lap()
+		cpu := &cpuMeter{rig: r}
+		if _, err := cpu.lap(ctx); err != nil {
+			return err
+		}
 		if result.Rest, err = r.atRest(ctx, b.Idle); err != nil {
+			return err
+		}
+		if err := cpu.calibrate(ctx); err != nil {
 			return err
 		}
 		result.Idle.add(r.Meter.Lap())
 		b.Logf("at rest: at most %.1f kbit/s on a link; HQ's leader %v", result.Rest.WorstLinkKbits, result.Rest.Leader)
 		result.Leader, err = leaderUsage(ctx, r.Lab, func() error {
 			for n := 1; n <= b.Runs; n++ {
-				run, err := b.once(ctx, r, n)
+				run, err := b.once(ctx, r, cpu, n)
 				if err != nil {
 					return fmt.Errorf("run %d: %w", n, err)
 				}
@@ -119,7 +129,7 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 	return result, nil
 }
 
-func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err error) {
+func (b Rollback) once(ctx context.Context, r *rig, cpu *cpuMeter, n int) (run RollbackRun, err error) {
 	bad := plan.Version(fmt.Sprintf("bad%d", n))
 	var spares []string
 	if b.Download {
@@ -131,6 +141,9 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 	// costs. During the rollback itself, a stalled line voids the figure, unless the nodes' logs vouch for it.
 	r.Verdicts.Overloaded.Store(true)
 	r.thin.Store(b.crowded())
+	if _, err := cpu.lap(ctx); err != nil {
+		return run, err
+	}
 	if err := b.serveEverywhere(ctx, r, bad, spares); err != nil {
 		return run, err
 	}
@@ -139,6 +152,9 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 		if err := r.fillLinks(ctx, filler, spares); err != nil {
 			return run, err
 		}
+	}
+	if run.Rollout, err = cpu.lap(ctx); err != nil {
+		return run, err
 	}
 	r.Verdicts.Overloaded.Store(b.ShareProcesses)
 	victims, struck, err := b.strike(ctx, r, n)
@@ -160,6 +176,9 @@ func (b Rollback) once(ctx context.Context, r *rig, n int) (run RollbackRun, err
 	}
 	clock.Sleep(ctx, rest)
 	run.LastBadMS = milliseconds(max(0, r.Verdicts.Last(fleet.Everything, bad)-start))
+	if run.Rollback, err = cpu.lap(ctx); err != nil {
+		return run, err
+	}
 
 	r.Verdicts.Overloaded.Store(true)
 	r.thin.Store(b.crowded())
