@@ -74,11 +74,7 @@ func (s *site) obey(orders plan.Orders) {
 func (s *site) nodeAddrs() map[fleet.NodeID]string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	addrs := map[fleet.NodeID]string{}
-	for id, heard := range s.rules.Nodes() {
-		addrs[id] = heard.Addr
-	}
-	return addrs
+	return s.rules.Addresses()
 }
 
 // peerQuestion asks the other agent to answer once it has something to say beyond its last answer.

@@ -211,9 +211,8 @@ func (s *site) allowStop(id fleet.LineID, leaving plan.Version) ([]plan.Decision
 	}
 	d := plan.Decision{Local: plan.Local{Kind: plan.AllowStop, Line: id}}
 	var declined, other plan.Version
-	nodes := s.rules.Nodes()
 	for _, listed := range line.Nodes {
-		heard := nodes[listed.ID]
+		heard, _ := s.rules.Node(listed.ID)
 		r := heard.Report.Track(heard.Departs)
 		switch {
 		case r.Serving == "":
@@ -252,7 +251,8 @@ func (s *site) startNode(id fleet.NodeID) ([]plan.Decision, error) {
 	if _, listed := memory.Line(id.Line()).Node(id); !listed {
 		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no node %.80q", s.plan.Plant, id)
 	}
-	report := s.rules.Nodes()[id].Report
+	heard, _ := s.rules.Node(id)
+	report := heard.Report
 	start := plan.Local{Kind: plan.StartNode, Line: id.Line(), Boot: report.Boot}
 	if earlier, ok := s.justGiven(func(e plan.Decision) bool { return e.Local == start }); ok {
 		return []plan.Decision{earlier}, nil

@@ -33,7 +33,8 @@ func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 		Boot: func(id fleet.NodeID) uint64 {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			return s.rules.Nodes()[id].Report.Boot
+			heard, _ := s.rules.Node(id)
+			return heard.Report.Boot
 		},
 		Memory: func() fence.Memory {
 			s.mu.Lock()

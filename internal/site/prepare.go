@@ -26,7 +26,7 @@ func (s *site) servePrepare(w http.ResponseWriter, r *http.Request) {
 // prepare passes a changeover's announcement to a line's nodes. The agent keeps nothing of it.
 func (s *site) prepare(ctx context.Context, _ pki.Name, p api.Prepare) (api.Preparation, error) {
 	s.mu.Lock()
-	plant, line, heard := s.plan.Plant, s.plan.Line(p.Line), s.rules.Nodes()
+	plant, line, addrs := s.plan.Plant, s.plan.Line(p.Line), s.rules.Addresses()
 	s.mu.Unlock()
 	if line == nil {
 		return api.Preparation{}, rpc.Errorf(http.StatusBadRequest, "plant %s has no line %.80q", plant, p.Line)
@@ -45,7 +45,7 @@ func (s *site) prepare(ctx context.Context, _ pki.Name, p api.Prepare) (api.Prep
 	var calls sync.WaitGroup
 	for i, node := range nodes {
 		calls.Go(func() {
-			answer, err := rpc.Call[api.PreparedNode](ctx, s.LAN, heard[node.ID].Addr, rpc.PathPrepare, p)
+			answer, err := rpc.Call[api.PreparedNode](ctx, s.LAN, addrs[node.ID], rpc.PathPrepare, p)
 			if err != nil || answer.ID != node.ID {
 				answer = api.PreparedNode{ID: node.ID, State: api.PrepareSilent}
 			}

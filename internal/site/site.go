@@ -218,7 +218,7 @@ func (s *site) update(event func(now time.Duration)) {
 	}
 	s.rules.SetDiskLow(s.ledger.Status().DiskLow)
 	s.cache.Want(s.rules.TakeStock(s.Store.Has))
-	s.save.Set(s.rules.Unsaved().Seq)
+	s.save.Set(s.rules.Changes())
 	news, urgent := s.rules.News()
 	s.news.Set(news)
 	s.urgent.Set(urgent)

@@ -154,7 +154,7 @@ func (s *site) shareSpares(ctx context.Context, node fleet.NodeID) (silence time
 func (s *site) silence(node fleet.NodeID) (_ time.Duration, heard bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	last, heard := s.rules.Nodes()[node]
+	last, heard := s.rules.Node(node)
 	return clock.Now() - max(last.At, s.booted), heard
 }
 

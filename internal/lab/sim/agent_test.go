@@ -126,7 +126,7 @@ func (a *agent) hearNode(p poll.Poll, reply func(poll.Answer)) {
 	}
 	held := &heldPoll{Held: a.rules.Hear(a.clock(), p), reply: reply}
 	// A repeat of an old poll is answered too, but does not take the place of the open one.
-	if heard := a.rules.Nodes()[p.Report.ID]; heard.Report.Seq == p.Report.Seq {
+	if heard, _ := a.rules.Node(p.Report.ID); heard.Report.Seq == p.Report.Seq {
 		a.polls[p.Report.ID], a.beacons[p.Report.ID] = held, p.Report.Beacon
 	}
 	a.update()

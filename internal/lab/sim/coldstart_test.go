@@ -236,7 +236,7 @@ func (w *world) startNode(n *node, a *agent) {
 	w.cut(n.plant, 5*time.Second)
 	w.restartNode(n, 0)
 	a.after(500*time.Millisecond, func() {
-		said := a.rules.Nodes()[n.ID]
+		said, _ := a.rules.Node(n.ID)
 		if n.plant.spared > w.now || !n.up || n.ready() || said.Report.Boot != n.rules.Fellow().Nonce || said.Awaits == 0 {
 			return
 		}

@@ -39,8 +39,8 @@ func (w *world) decideLocally() {
 		return
 	}
 	l := plan.Local{Kind: pick(w, []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback}), Version: d.Version}
-	switch {
-	case a.rules.Nodes()[n.ID].Report.State == health.Refused:
+	switch heard, _ := a.rules.Node(n.ID); {
+	case heard.Report.State == health.Refused:
 		a.after(0, func() { w.allowStop(a, n) })
 		return
 	case d.Rollout != 0 && (n.OneSlot || w.chance(0.3)):
@@ -70,10 +70,10 @@ func (w *world) decideLocally() {
 
 // allowStop permits what the nodes of a refused node's line are waiting for.
 func (w *world) allowStop(a *agent, refused *node) {
-	heard := a.rules.Nodes()
-	d := plan.Decision{Local: plan.Local{Kind: plan.AllowStop, Line: refused.ID.Line(), Version: heard[refused.ID].Report.Serving, Boot: w.Uint64()}}
+	heard, _ := a.rules.Node(refused.ID)
+	d := plan.Decision{Local: plan.Local{Kind: plan.AllowStop, Line: refused.ID.Line(), Version: heard.Report.Serving, Boot: w.Uint64()}}
 	for _, n := range a.plant.nodes {
-		if said := heard[n.ID]; n.ID.Line() == d.Line && said.Report.Serving != "" && said.Awaits != 0 {
+		if said, _ := a.rules.Node(n.ID); n.ID.Line() == d.Line && said.Report.Serving != "" && said.Awaits != 0 {
 			d.Permits = append(d.Permits, said.Awaits)
 			n.witness.mayStop = true
 		}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -188,15 +189,8 @@ func (a *Agent) noteLeft(said poll.Statement) {
 		if !l.Withdraws() || slices.Contains(before, id) || !a.confirms(said, l.Version) {
 			continue
 		}
-		// A snapshot that is being saved shares the old map.
-		left := map[plan.Version][]fleet.NodeID{}
-		for v, nodes := range a.memory.Left {
-			if standing.Withdrawn(v) {
-				left[v] = nodes
-			}
-		}
-		left[l.Version] = append(slices.Clip(before), id)
-		a.memory.Left = left
+		maps.DeleteFunc(a.memory.Left, func(v plan.Version, _ []fleet.NodeID) bool { return !standing.Withdrawn(v) })
+		a.memory.Left[l.Version] = append(before, id)
 		a.stampChanges++
 	}
 }

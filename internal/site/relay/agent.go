@@ -5,6 +5,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,17 @@ type Memory struct {
 	RevokedTokens []plan.Digest `json:"revoked_tokens,omitempty"`
 }
 
+// clone returns a copy with its own Stamps and Left, which are all that an agent changes in place.
+func (m Memory) clone() Memory {
+	stamps, left := make(map[fleet.NodeID]Stamps, len(m.Stamps)), map[plan.Version][]fleet.NodeID{}
+	maps.Copy(stamps, m.Stamps)
+	for v, nodes := range m.Left {
+		left[v] = slices.Clip(nodes)
+	}
+	m.Stamps, m.Left = stamps, left
+	return m
+}
+
 // Save is a numbered snapshot of the agent's memory.
 type Save struct {
 	Seq    uint64
@@ -68,11 +80,12 @@ type Agent struct {
 	// the nodes with such plans need.
 	refused   map[plan.Point]bool
 	forStrays plan.Orders
-	// orderChanges and addressChanges count the changes to the orders and to the nodes' addresses.
-	orderChanges, addressChanges uint64
-	copies                       copies
-	link                         link
-	offer                        offer
+	// orderChanges counts the changes to the orders.
+	orderChanges uint64
+	addresses    addressBook
+	copies       copies
+	link         link
+	offer        offer
 	// latest is the highest plan that was ever set aside.
 	latest *plan.Plan
 	stock  stock
@@ -87,7 +100,7 @@ type Agent struct {
 func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Agent {
 	memory.auditSum = sumOf(memory.Audit)
 	a := &Agent{
-		number: number, boot: boot, booted: now, memory: memory, saved: Save{Memory: memory},
+		number: number, boot: boot, booted: now, memory: memory.clone(), saved: Save{Memory: memory},
 		nodes: map[fleet.NodeID]*node{}, peers: map[int]*peer{}, refused: map[plan.Point]bool{},
 	}
 	for other := 1; other <= agents; other++ {
@@ -95,6 +108,7 @@ func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Age
 			a.peers[other] = &peer{heard: now}
 		}
 	}
+	a.countCopies()
 	a.signEarlierDecisions()
 	return a
 }
@@ -131,7 +145,10 @@ func (a *Agent) changed() {
 }
 
 // Unsaved returns the snapshot to write, unless its Seq has been written already.
-func (a *Agent) Unsaved() Save { return Save{Seq: a.changes + a.stampChanges, Memory: a.memory} }
+func (a *Agent) Unsaved() Save { return Save{Seq: a.Changes(), Memory: a.memory.clone()} }
+
+// Changes returns the Seq that a snapshot would have.
+func (a *Agent) Changes() uint64 { return a.changes + a.stampChanges }
 
 // Saved reports that a snapshot is on disk.
 func (a *Agent) Saved(save Save) {
@@ -182,11 +199,22 @@ type Heard struct {
 	At      time.Duration
 }
 
-// Nodes returns what each node has said last. One that has not been heard since the agent booted is missing.
-func (a *Agent) Nodes() map[fleet.NodeID]Heard {
-	heard := make(map[fleet.NodeID]Heard, len(a.nodes))
-	for id, n := range a.nodes {
-		heard[id] = Heard{Report: n.said.Report, Awaits: n.said.Awaits, Departs: n.said.Departs, Addr: n.addr, At: n.heard}
+// Node returns what a node has said last, and false if it has not been heard since the agent booted.
+func (a *Agent) Node(id fleet.NodeID) (Heard, bool) {
+	n := a.nodes[id]
+	if n == nil {
+		return Heard{}, false
 	}
-	return heard
+	return Heard{Report: n.said.Report, Awaits: n.said.Awaits, Departs: n.said.Departs, Addr: n.addr, At: n.heard}, true
+}
+
+// Addresses returns that of each node that has been heard. The map is never changed, and callers share it.
+func (a *Agent) Addresses() map[fleet.NodeID]string {
+	if a.addresses.all == nil {
+		a.addresses.all = make(map[fleet.NodeID]string, len(a.nodes))
+		for id, n := range a.nodes {
+			a.addresses.all[id] = n.addr
+		}
+	}
+	return a.addresses.all
 }

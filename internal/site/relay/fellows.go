@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"maps"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -11,9 +10,11 @@ import (
 
 // This file has what an agent tells each node of the others, for the day when it boots with no agent to ask.
 
-// copies has the two highest epochs that the roster's nodes have saved, so that each node can be told the highest but its own.
+// copies counts the roster's nodes by the epoch that they have saved, so that each can be told the highest but its own.
 type copies struct {
-	best         fleet.NodeID
+	roster  map[fleet.NodeID]fleet.Node
+	byEpoch map[plan.Epoch]int
+	// first is the highest of those epochs, and other the highest if one node with that is left out.
 	first, other plan.Epoch
 	// working is how many of the roster's nodes are outside maintenance, and only is one of them.
 	working int
@@ -22,34 +23,54 @@ type copies struct {
 	lacking int
 }
 
+// countCopies counts them anew, as a new plan needs.
 func (a *Agent) countCopies() {
-	if a.memory.Plan == nil {
-		return
-	}
-	var c copies
-	for _, line := range a.memory.Plan.Lines {
+	c := &a.copies
+	*c = copies{roster: map[fleet.NodeID]fleet.Node{}, byEpoch: map[plan.Epoch]int{}}
+	for _, line := range a.lines() {
 		for _, listed := range line.Nodes {
 			if !listed.Maintenance {
 				c.working, c.only = c.working+1, listed.ID
 			}
-			n := a.nodes[listed.ID]
-			if !listed.Maintenance && (n == nil || n.said.Report.Epoch < a.memory.Epoch()) {
-				c.lacking++
-			}
-			if n == nil {
-				continue
-			}
-			if saved := n.said.Report.Epoch; saved > c.first {
-				c.best, c.first, c.other = listed.ID, saved, c.first
-			} else {
-				c.other = max(c.other, saved)
-			}
+			c.roster[listed.ID] = listed
+			a.countCopy(listed.ID, 1)
 		}
 	}
-	if c.first != a.copies.first || c.other != a.copies.other {
+	a.rankCopies()
+}
+
+// countCopy adds what a node last said that it has saved, or with -1 takes that away.
+func (a *Agent) countCopy(id fleet.NodeID, by int) {
+	c := &a.copies
+	entry, listed := c.roster[id]
+	if !listed {
+		return
+	}
+	var saved plan.Epoch
+	if n := a.nodes[id]; n != nil {
+		saved = n.said.Report.Epoch
+	}
+	if !entry.Maintenance && saved < a.memory.Epoch() {
+		c.lacking += by
+	}
+	c.byEpoch[saved] += by
+	if c.byEpoch[saved] == 0 {
+		delete(c.byEpoch, saved)
+	}
+}
+
+func (a *Agent) rankCopies() {
+	var first, other plan.Epoch
+	for epoch, nodes := range a.copies.byEpoch {
+		first, other = max(first, epoch), max(other, min(first, epoch))
+		if nodes > 1 {
+			other = max(other, epoch)
+		}
+	}
+	if first != a.copies.first || other != a.copies.other {
+		a.copies.first, a.copies.other = first, other
 		a.news++
 	}
-	a.copies = c
 }
 
 // copied returns the highest epoch that the node may stamp once it has saved it. That epoch is on this agent's disk,
@@ -57,20 +78,51 @@ func (a *Agent) countCopies() {
 // wake is when that changes without any event, or zero.
 func (a *Agent) copied(now time.Duration, id fleet.NodeID) (epoch plan.Epoch, wake time.Duration) {
 	epoch, wake = a.savedEpoch(now)
+	_, listed := a.copies.roster[id]
 	switch c := a.copies; {
 	case c.working == 0 || c.working == 1 && c.only == id:
 		return epoch, wake
-	case c.best == id:
+	case listed && a.nodes[id].said.Report.Epoch == c.first:
 		return min(epoch, c.other), wake
 	default:
 		return min(epoch, c.first), wake
 	}
 }
 
-func (a *Agent) addresses() map[fleet.NodeID]string {
-	addresses := make(map[fleet.NodeID]string, len(a.nodes))
+// addressBook numbers the changes to the nodes' addresses, so that a node is sent only those that it lacks.
+type addressBook struct {
+	changes uint64
+	// all is nil until it is asked for.
+	all map[fleet.NodeID]string
+	// quietUntil is when the held polls will look at the book again by themselves.
+	quietUntil time.Duration
+}
+
+// addressPace is how often a node hears of newcomers while a whole plant boots. It saves all addresses each time.
+func (a *Agent) addressPace() time.Duration {
+	const nodesPerSecond = 200
+	return time.Second * time.Duration(max(1, len(a.copies.roster)/nodesPerSecond))
+}
+
+func (a *Agent) noteAddress(now time.Duration, n *node) {
+	a.addresses.changes++
+	a.addresses.all = nil
+	n.addrChange = a.addresses.changes
+	if now >= a.addresses.quietUntil {
+		a.addresses.quietUntil = now + a.addressPace()
+		a.news++
+	}
+}
+
+// addressesSince returns those that have changed since the answer that a node has seen.
+func (a *Agent) addressesSince(seen poll.View) map[fleet.NodeID]string {
+	var known uint64
+	if seen.Boot == a.boot {
+		known = seen.Addresses - a.boot
+	}
+	addresses := map[fleet.NodeID]string{}
 	for id, n := range a.nodes {
-		if n.addr != "" {
+		if n.addr != "" && n.addrChange > known {
 			addresses[id] = n.addr
 		}
 	}
@@ -98,9 +150,6 @@ func (a *Agent) noteStamp(s poll.Statement) {
 	if !s.Report.ServesAny() || s.Stamped <= old.Epoch {
 		return
 	}
-	stamps := map[fleet.NodeID]Stamps{}
-	maps.Copy(stamps, a.memory.Stamps)
-	stamps[id] = Stamps{Boot: boot, Epoch: s.Stamped, Others: old.before(boot)}
-	a.memory.Stamps = stamps
+	a.memory.Stamps[id] = Stamps{Boot: boot, Epoch: s.Stamped, Others: old.before(boot)}
 	a.stampChanges++
 }

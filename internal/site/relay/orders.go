@@ -134,12 +134,17 @@ func (a *Agent) Safe(d plan.Decision) bool {
 		count(p.said.SavedOrders)
 	}
 	for _, n := range a.nodes {
+		if disks >= 2 {
+			break
+		}
 		count(n.said.SavedOrders)
 	}
 	return disks >= 2 || a.memory.Settles(d)
 }
 
-// awaitsDisks reports whether an operator may be waiting for Safe.
-func (a *Agent) awaitsDisks() bool {
-	return slices.ContainsFunc(a.memory.Orders, func(o plan.Order) bool { return o.Kind == plan.OperatorRollback })
+// awaitsDisks reports whether an operator may be waiting for one of the orders to be Safe.
+func (a *Agent) awaitsDisks(ids []plan.OrderID) bool {
+	return slices.ContainsFunc(a.memory.Orders, func(o plan.Order) bool {
+		return o.Kind == plan.OperatorRollback && slices.Contains(ids, o.ID) && !a.Safe(o.Decision)
+	})
 }

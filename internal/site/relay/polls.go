@@ -22,6 +22,8 @@ type node struct {
 	addr   string
 	vitals health.Vitals
 	heard  time.Duration
+	// addrChange is the number of the change that brought addr.
+	addrChange uint64
 	// changed is when its statement last changed.
 	changed time.Duration
 	// waiting is since when it has dropped each poll for a newer one, with no sign of having had an answer.
@@ -63,19 +65,21 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 		if !sameBoot || old.said.Report.Seq < p.Report.Seq || p.Seen.Tenure != old.tenure || p.Report.Cloned != old.said.Report.Cloned {
 			a.urgent++
 		}
-		if len(p.SavedOrders) > 0 && a.awaitsDisks() && (!known || !slices.Equal(old.said.SavedOrders, p.SavedOrders)) {
-			a.news++
-		}
-		if !known || old.addr != p.Addr {
-			a.addressChanges++
+		if a.awaitsDisks(p.SavedOrders) && (!known || !slices.Equal(old.said.SavedOrders, p.SavedOrders)) {
 			a.news++
 		}
 		a.noteNeeds(p.Report)
 		a.link.revision++
-		a.nodes[p.Report.ID] = &node{said: p.Statement, addr: p.Addr, vitals: p.Vitals, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}
-		if !known || old.said.Report.Epoch != p.Report.Epoch {
-			a.countCopies()
+		n := &node{said: p.Statement, addr: p.Addr, vitals: p.Vitals, heard: now, changed: changed, waiting: waiting, revision: a.link.revision, tenure: p.Seen.Tenure}
+		if known && old.addr == p.Addr {
+			n.addrChange = old.addrChange
+		} else {
+			a.noteAddress(now, n)
 		}
+		a.countCopy(p.Report.ID, -1)
+		a.nodes[p.Report.ID] = n
+		a.countCopy(p.Report.ID, 1)
+		a.rankCopies()
 	}
 	a.nodes[p.Report.ID].boots = boots
 	if a.stray(p.Statement) {
@@ -140,7 +144,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	// A node whose statement keeps changing needs beacons too, or HQ would take it for silent.
 	if due = min(due, h.arrived+a.hold(h), h.waiting+a.longestHold()); due <= now {
 		if answer.View.Addresses != p.Seen.Addresses {
-			answer.Addresses = a.addresses()
+			answer.Addresses = a.addressesSince(p.Seen)
 		}
 		answer.Mates = a.mates(f, p.Report.ID)
 		if p.Confirm || answer.Plan != nil {
@@ -159,7 +163,7 @@ func mayAwaitWord(t health.Track) bool {
 func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (due time.Duration) {
 	p := h.poll
 	due = h.arrived + poll.MaxHold
-	answer.View.Orders, answer.View.Addresses = a.boot+a.orderChanges, a.boot+a.addressChanges
+	answer.View.Orders, answer.View.Addresses = a.boot+a.orderChanges, a.boot+a.addresses.changes
 	answer.View.Rival = a.nodes[p.Report.ID].boots.Newest()
 	answer.Orders, answer.WantProof = a.memory.Orders.Without(p.Orders), a.wantsProof(p.Statement)
 	if p.Format < poll.Format {
@@ -186,8 +190,9 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 		due = giveUp
 	}
 	if answer.View.Addresses != p.Seen.Addresses {
-		// While a whole plant boots, each node hears of the newcomers once a second.
-		due = min(due, h.arrived+busyHold)
+		due = min(due, h.arrived+a.addressPace())
+	} else if now < a.addresses.quietUntil {
+		due = min(due, a.addresses.quietUntil)
 	}
 	return due
 }
