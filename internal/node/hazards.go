@@ -15,6 +15,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
+	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 	"kestrel/oip"
@@ -227,7 +228,7 @@ func (n *node) tell(mates []string, h hazard, onFree func()) bool {
 	var calls sync.WaitGroup
 	for _, addr := range mates {
 		calls.Go(func() {
-			if answer, err := rpc.Call[cover](ctx, n.LAN, addr, rpc.PathHazard, h); err == nil && answer.Free {
+			if answer, err := rpc.CallBriefly[cover](ctx, n.LAN, addr, rpc.PathHazard, h, poll.Window); err == nil && answer.Free {
 				free.Store(true)
 				onFree()
 			}

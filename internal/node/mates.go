@@ -41,7 +41,7 @@ func (n *node) askMates(ctx context.Context, nonce uint64) {
 	var wg sync.WaitGroup
 	for i, addr := range ask.Addrs {
 		wg.Go(func() {
-			if mate, err := rpc.Call[poll.Mate](ctx, n.LAN, addr, rpc.PathMate, ask.Self); err == nil {
+			if mate, err := rpc.CallBriefly[poll.Mate](ctx, n.LAN, addr, rpc.PathMate, ask.Self, poll.Window); err == nil {
 				answers[i] = mate
 			}
 		})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -133,18 +132,21 @@ func (n *node) offer(ctx context.Context, agent int, model fleet.ModelName, o re
 	mates, onlyNode := n.rules.MateAddresses(), n.rules.OnlyNode()
 	n.scoring.freeMates = len(mates) // a mate may ask to leave just after it has said that it is free
 	n.mu.Unlock()
-	var free atomic.Int64
-	covered := n.tell(mates, hazard{Model: model}, func() { free.Add(1) })
-	o.Alone = !covered
-	if !covered && !onlyNode {
-		// A reference may crash the model, and with it the line.
-		o.Serving = ""
-	}
+	// Most offers get no task, so the node counts on its mates at first, and asks them only once it has one.
+	o.Alone = onlyNode
 	task, err := n.sendOffer(context.WithoutCancel(ctx), agent, o)
+	free := 0
+	if task.Version != "" {
+		free = n.freeMates(mates, hazard{Model: model})
+	}
+	if task.Version != "" && free == 0 && !onlyNode {
+		// A reference may crash the serving version, and with it the line.
+		task, err = n.sendOffer(context.WithoutCancel(ctx), agent, reference.Offer{Model: model, Others: o.Others, Alone: true})
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.scoring.freeMates = min(n.scoring.freeMates, int(free.Load()))
-	if t := n.rules.Track(model); t != nil && covered && task.Version != "" {
+	n.scoring.freeMates = min(n.scoring.freeMates, free)
+	if t := n.rules.Track(model); t != nil && free > 0 && task.Version != "" {
 		t.Scoring(clock.Now())
 	}
 	return task, err

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"time"
 
@@ -60,6 +61,31 @@ func Call[Out any](ctx context.Context, client *http.Client, addr, path string, 
 		return out, err
 	}
 	return out, json.Unmarshal(body, &out)
+}
+
+// CallBriefly is Call for a caller that waits only a moment. A call that has its connection goes on after ctx has ended, until
+// linger has passed. To drop it would close that connection, and a machine that is slow from load would pay for a handshake each time.
+func CallBriefly[Out any](ctx context.Context, client *http.Client, addr, path string, in any, linger time.Duration) (out Out, _ error) {
+	type result struct {
+		out Out
+		err error
+	}
+	call, cancel := context.WithTimeout(context.WithoutCancel(ctx), linger)
+	detach := context.AfterFunc(ctx, cancel)
+	call = httptrace.WithClientTrace(call, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { detach() }})
+	done := make(chan result, 1)
+	go func() {
+		defer cancel()
+		defer detach()
+		answer, err := Call[Out](call, client, addr, path, in)
+		done <- result{answer, err}
+	}()
+	select {
+	case r := <-done:
+		return r.out, r.err
+	case <-ctx.Done():
+		return out, ctx.Err()
+	}
 }
 
 // Open makes a call with a bearer token, and returns the answer as it comes, for the caller to close.

@@ -89,7 +89,11 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	if restocked {
 		n.noteAgentsStock()
 	}
-	n.thawed = 0
+	if q.asked >= n.thawed {
+		n.thawed = 0
+	} else {
+		n.agents[q.Agent].view.Boot = 0 // the next poll is answered at once
+	}
 	n.stamp.heardOfCopy(a.Copied)
 	maps.Copy(n.mates, a.Mates)
 	n.receive(opened, a.Plan, a.Orders)

@@ -24,6 +24,9 @@ const (
 	HailPace = 500 * time.Millisecond
 	// firstHail is how long a booted node gives its agents. A plant that HQ answers needs no hails.
 	firstHail = time.Second
+	// newcomerPatience is what a node with an empty disk adds to that for each node of its plant. Such nodes are no relays, so in
+	// a new plant whose agents are slow from all that they have to hand out, each would end by calling all the rest.
+	newcomerPatience = 100 * time.Millisecond
 	// lastHails is for how long before the end of its patience a node calls each one that nobody has heard.
 	lastHails = 2 * time.Second
 	// sweepRounds is about how many rounds a search for a relay takes to go through the roster.
@@ -150,6 +153,9 @@ func (n *Node) hailFellows() {
 	}
 	if h.next == 0 && len(n.memory.Addresses) > 0 {
 		h.next = n.now + firstHail
+		if n.start.empty {
+			h.next += time.Duration(len(n.plantNodes())) * newcomerPatience
+		}
 	}
 	if h.next == 0 || n.before(h.next) {
 		return

@@ -25,6 +25,7 @@ func (n *Node) state(orders Orders) {
 		report.Unsaved = stamped // its disk hangs
 	}
 	report.Withdrawn = n.renounced(report.Unsaved != 0)
+	report.Fetch.Version = orders.Fetch.Version
 	if n.fetch.Version == orders.Fetch.Version {
 		report.Fetch = n.fetch
 	}

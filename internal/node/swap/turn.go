@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -35,6 +36,8 @@ type turn struct {
 	answers          []poll.Mate
 	thin             bool
 	thinSince        time.Duration
+	// follows is the mate whose first load this round only looks at. Such a round gives no turn.
+	follows fleet.NodeID
 	// untried says that the node waits for a mate to judge a part, and toTry lists those that it may send one.
 	untried bool
 	toTry   []fleet.NodeID
@@ -65,8 +68,8 @@ func (t *turn) use(now time.Duration) {
 func (t *turn) end() { *t = turn{} }
 
 // claim joins a round of asking that is about to begin.
-func (t *turn) claim(now time.Duration, round uint64) {
-	t.marked, t.asked, t.round = !t.yielding, now, round
+func (t *turn) claim(now time.Duration, round uint64, follows fleet.NodeID) {
+	t.marked, t.asked, t.round, t.follows = !t.yielding && follows == "", now, round, follows
 }
 
 // holds reports whether the mates have seen the node's mark, and their answers are young enough to go by.
@@ -84,8 +87,16 @@ func (t *turn) missed(now time.Duration, thin, yield bool) {
 // takeTurn carries out the request if the line allows it, and otherwise returns why not.
 // It runs only while the goal stands, so a turn that comes after the plan has changed is never used.
 func (t *Track) takeTurn(g goal, r request) health.Cause {
+	fresh := r != t.turn.request
 	if t.turn.want(r); r.reason == noReason {
 		return ""
+	}
+	// A line's nodes get a new version together. If each asked all the others until one had loaded it, the calls would grow
+	// with the square of the line. So they begin one after the other, and then ask only the one that has come first.
+	queues := r.reason == toTry && g.why == forward
+	if fresh && queues {
+		place := slices.IndexFunc(t.line.Nodes, func(listed fleet.Node) bool { return listed.ID == t.id })
+		t.turn.nextAsk = t.now + min(time.Duration(place)*askAgain, askLater)
 	}
 	s := t.situation(g)
 	terms := s.terms(r)
@@ -104,12 +115,20 @@ func (t *Track) takeTurn(g goal, r request) health.Cause {
 		t.turn.giveWay()
 		return t.awaitedWord(g.Version)
 	}
+	if t.turn.answered && t.turn.follows != "" {
+		t.turn.missed(t.now, false, true)
+		t.turn.nextAsk = t.now + t.loadPause()
+	}
 	if t.turn.answered && t.weighAnswers(g, terms) {
 		t.useTurn(g, r)
 		return ""
 	}
 	if t.turn.round == 0 && !t.before(t.turn.nextAsk) && !t.anyTrack((*Track).awaitsAnswers) {
-		t.turn.claim(t.now, t.rounds+1)
+		var follows fleet.NodeID
+		if queues && !t.turn.marked {
+			follows = t.tryingMate(r.first)
+		}
+		t.turn.claim(t.now, t.rounds+1, follows)
 	}
 	switch {
 	case g.why != backward && t.failedOnMate(r.first):
@@ -122,6 +141,22 @@ func (t *Track) takeTurn(g goal, r request) health.Cause {
 		return health.WaitingForPart
 	}
 	return health.WaitingForTurn
+}
+
+// tryingMate returns the mate that has lately said that it tries the version, or asks to. It is "" if there is none, or
+// if that one has been silent in the last round.
+func (t *Track) tryingMate(v plan.Version) fleet.NodeID {
+	for _, last := range t.witnesses(v) {
+		if last.Leaving && (last.Claims == v || slices.Contains(last.Trying, v)) && last.heard > t.turn.asked {
+			return last.ID
+		}
+	}
+	return ""
+}
+
+// loadPause is the time between the rounds of a node that waits for a mate's load. A hundredth of that costs the line little.
+func (t *Track) loadPause() time.Duration {
+	return min(max(askAgain, t.versions.loadTimes[t.serving]/100), askLater)
 }
 
 func (t *Track) situation(g goal) situation {
@@ -158,11 +193,18 @@ func (t *Track) awaitsAnswers() bool { return t.turn.round != 0 && t.turn.round 
 
 // askMates begins one round for all the tracks that have just claimed one, or ends a round that nothing waits for.
 func (n *Node) askMates() {
+	follower := n.firstTrack(func(t *Track) bool { return t.turn.round > n.rounds })
+	needsAll := func(t *Track) bool {
+		return t.turn.round > n.rounds && (t.turn.follows == "" || t.turn.follows != follower.turn.follows)
+	}
 	switch {
-	case n.anyTrack(func(t *Track) bool { return t.turn.round > n.rounds }) || n.ask.Nonce == 0 && n.hasUsageToTell():
+	case n.anyTrack(needsAll) || n.ask.Nonce == 0 && n.hasUsageToTell():
 		n.rounds++
 		n.ask = Ask{Nonce: n.rounds, Addrs: n.MateAddresses(), Self: n.Mate()}
 		n.usage.untold, n.usage.nextTell = false, n.now+tellEvery
+	case follower != nil:
+		n.rounds++
+		n.ask = Ask{Nonce: n.rounds, Addrs: []string{n.mates[follower.turn.follows]}, Self: n.Mate()}
 	case !n.line.Parks() && !n.anyTrack((*Track).awaitsAnswers):
 		n.ask = Ask{}
 	}
@@ -198,8 +240,7 @@ func (t *Track) weighAnswers(g goal, terms terms) bool {
 	case thin || first.failed || untried:
 		t.turn.nextAsk = t.now + askLater
 	default:
-		// What it waits for is a mate's load, so a pause of a hundredth of that costs the line little.
-		t.turn.nextAsk = t.now + min(max(askAgain, t.versions.loadTimes[t.serving]/100), askLater)
+		t.turn.nextAsk = t.now + t.loadPause()
 	}
 	return false
 }

@@ -116,9 +116,9 @@ func (a *Agent) noteAddress(now time.Duration, n *node) {
 
 // addressesSince returns those that have changed since the answer that a node has seen.
 func (a *Agent) addressesSince(seen poll.View) map[fleet.NodeID]string {
-	var known uint64
-	if seen.Boot == a.boot {
-		known = seen.Addresses - a.boot
+	known := seen.Addresses - a.boot
+	if known > a.addresses.changes {
+		known = 0 // that answer was from another boot
 	}
 	addresses := map[fleet.NodeID]string{}
 	for id, n := range a.nodes {
