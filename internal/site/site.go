@@ -60,6 +60,8 @@ type site struct {
 	mu    sync.Mutex
 	rules *relay.Agent
 	plan  *plan.Plan
+	// updated is the time of the last event.
+	updated time.Duration
 	// leader is the index of the replica that answered the last exchange.
 	leader int
 	// silenceAtBoot is for how long HQ had been silent when the agent booted, until HQ answers.
@@ -212,7 +214,10 @@ func (s *site) routes() *http.ServeMux {
 func (s *site) update(event func(now time.Duration)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	event(clock.Now())
+	now := clock.Now()
+	s.rules.Idled(s.updated, now)
+	s.updated = now
+	event(now)
 	if err := s.rules.Sign(s.Identity.SignOrder); err != nil {
 		slog.Error("cannot sign a stop order", "error", err)
 	}
