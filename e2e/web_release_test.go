@@ -130,7 +130,8 @@ func TestControlRoomShowsQualityRollsBackToANamedVersionAndReports(t *testing.T)
 	if !strings.HasPrefix(csv, "version,stage,from") || !strings.Contains(csv, ",p02,") {
 		t.Errorf("the download is\n%s", csv)
 	}
-	r.exits(2, "rollout", "report", "v3").says("has not been rolled back")
+	r.exits(2, "rollout", "report", "v1").says("has not been rolled back")
+	r.run("rollout", "report", "v3").says("Release of v3")
 
 	r.cut("p02")
 	b.open(room + "/rollbacks/v3")

@@ -6,7 +6,7 @@ Whoever had lost the fleet file, or doubted that theirs was the applied one, cou
 
 Storing the text would keep its comments. But a fleet applied by release 3 has none, so a writer was needed anyway, and up to 4 MiB would go into each snapshot and each plant's copy of the log.
 So HQ writes the file from its state. The danger is a setting that the writer forgets, which the next `apply` would silently undo. The writer therefore parses its own text and
-refuses to answer if that differs, and a test fails on any field that its example leaves at zero. Long lists get anchors: 1,300 lines with the same 100 model names passed the limit of a file without them.
+refuses to answer if that differs, and a test fails on any field that its example leaves at zero. Long lists get anchors: 1,300 lines with the same 100 model names would pass the limit of a file without them.
 
 ## The report on a release
 
@@ -37,3 +37,4 @@ The image is the two Debian packages, with the libraries that `ldd` names. A bas
 crun 1.8.1 would start no container on the test machine ("cgroups in hybrid mode not supported"), so the image has never run as one. Its unpacked programs ran a lab with the ONNX example.
 
 Debian has a cross compiler and a static libjpeg-turbo for arm64. apt fetches the library with package lists of its own, so the system takes on no second architecture.
+Under qemu, that decoder passed the tests of pixels against Pillow, OpenCV and the published versions, and those of broken JPEGs. It has not run on an Arm processor.

@@ -31,7 +31,7 @@ type ReleaseReport struct {
 	Skipped   []fleet.Scope `json:"skipped,omitempty"`
 	// Emergency says that the rollout could go on outside change windows, and in a freeze.
 	Emergency bool `json:"emergency,omitempty"`
-	// Taken covers the lines that have served it and still count it as good, and Held those on which it is set aside now.
+	// Taken covers the lines that count it among their good versions, and Held those on which it is set aside now.
 	Taken []fleet.Scope `json:"taken_on,omitempty"`
 	Held  []fleet.Scope `json:"held_on,omitempty"`
 	// Withdrawn says that it has been rolled back since.

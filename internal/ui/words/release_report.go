@@ -31,7 +31,7 @@ func Release(r api.ReleaseReport, when func(time.Time) string) []Fact {
 		Fact{"Passed", when(r.Passed)},
 		Fact{"Gate", strings.Join(r.Gate, ", ")},
 		Fact{"Exceptions", cmp.Or(strings.Join(exceptions(r), "; "), "none")},
-		Fact{"Good on", cmp.Or(prose.List(r.Taken, math.MaxInt32), "no line")},
+		Fact{"In use or a fallback on", cmp.Or(prose.List(r.Taken, math.MaxInt32), "no line")},
 	)
 	if len(r.Held) > 0 {
 		facts = append(facts, Fact{"Now held on", prose.List(r.Held, math.MaxInt32)})
