@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/hq"
-	"kestrel/internal/platform/durable"
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/ui/words"
 )
@@ -82,23 +80,7 @@ func saveBackup(ctx context.Context, client *hqclient.Client, path string, repla
 	if err != nil {
 		return 0, badInput(fmt.Errorf("%s may have changes that HQ lacks, so move it away first: %w", path, err))
 	}
-	file, err := createPartial(path)
-	if err != nil {
-		return 0, badInput(err)
-	}
-	defer file.Close()
-	defer os.Remove(file.Name()) // a finished file has another name
-	if err := client.Backup(ctx, file, query); err != nil {
-		return 0, err
-	}
-	info, err := file.Stat()
-	if err := cmp.Or(err, file.Sync()); err != nil {
-		return 0, err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return 0, err
-	}
-	return info.Size(), durable.Sync(filepath.Dir(path))
+	return saveFile(path, func(file io.Writer) error { return client.Backup(ctx, file, query) })
 }
 
 func queryToReplace(path string) (api.BackupQuery, error) {

@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/backup"
 )
 
 // pathOpenAPI describes the calls that a plant's own programs make. Like HQ's, it needs no token.
@@ -107,6 +108,14 @@ func documentedCalls() []documented {
 		{
 			id: "try-threshold", route: "POST " + part.PathTune, roles: viewers, in: part.Tuning{}, out: part.Tuned{},
 			summary: "Count what another threshold would have made of a version's scores",
+		},
+		{
+			id: "get-records", route: "GET " + part.PathRecords, roles: viewers, out: part.Feed{}, summary: "List the next verdicts that this agent has stored",
+			params: []*huma.Param{param("after", huma.TypeString, "The cursor of an earlier answer from either agent, or now. Without it the oldest come first")},
+		},
+		{
+			id: "get-backup", route: "GET " + backup.Path, roles: operators, out: "application/x-tar", summary: "Stream a backup of the records, labels, references and mappings",
+			params: []*huma.Param{param("partial", huma.TypeBoolean, "Answer even if this agent may lack what the other has")},
 		},
 		{
 			id: "release-records", route: "POST " + part.PathRelease, roles: operators, in: part.Release{}, out: struct{}{},

@@ -28,10 +28,15 @@ type Query struct {
 	Part    string `json:"part,omitempty"`
 	// Others also asks for the verdicts on Part that the query does not select.
 	Others bool `json:"others,omitempty"`
+	// Every, without a Version, selects all verdicts in the range of time, by any version.
+	Every bool `json:"every,omitempty"`
 	// From and To bound the time of the verdict, both included. Zero is no bound.
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
 }
+
+// OfAllVersions reports whether the query has no Version on purpose.
+func (q *Query) OfAllVersions() bool { return q.OfPart() || q.Version == "" && q.Every }
 
 // Overlaps reports whether the query's time range meets another, in which zero is no bound either.
 func (q *Query) Overlaps(from, to time.Time) bool {
@@ -87,7 +92,8 @@ func (q *Query) Filter(withdrawn []plan.Version) *Filter {
 // Selects reports whether the record belongs in the trace. One whose time or second opinion is in doubt does.
 func (f *Filter) Selects(r *Record, wrong ClockError) bool {
 	q := &f.query
-	if r.Version != q.Version || q.OfPart() || r.Reject || q.Part != "" && !slices.Contains(f.ids, NormalID(r.ID)) {
+	passed := r.Version == q.Version && !r.Reject
+	if !passed && !q.OfAllVersions() || q.OfPart() || q.Part != "" && !slices.Contains(f.ids, NormalID(r.ID)) {
 		return false
 	}
 	if q.Suspect && r.HasSecond() && !r.OtherReject && !slices.Contains(f.withdrawn, r.Other) {

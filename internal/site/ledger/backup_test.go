@@ -1,26 +1,114 @@
 package ledger
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/site/backup"
 )
+
+// extractedBackup takes one from a running agent.
+func (p *plant) extractedBackup(a *machine) (dir string) {
+	var file bytes.Buffer
+	w, dir := must(backup.NewWriter(&file, "p01", shift)), p.TempDir()
+	p.await("the nodes' records", func() bool { return a.ledger.Gather(p.Context()) == nil })
+	p.check(errors.Join(a.ledger.Backup(p.Context(), w, "."), w.Close(), must(backup.NewReader(&file)).Extract(dir)))
+	return dir
+}
+
+// plantWithABackup has 90 held passes of v2, and 90 of v1 with 100 labels, which no node has any more.
+func plantWithABackup(t *testing.T) (_ *plant, a *machine, saved string) {
+	p := newPlant(t, 1, 1)
+	a = p.agents[0]
+	p.judge(100, 200)
+	p.settle(a)
+	p.setPlan(withdrawV2)
+	p.runFor(a, 8*day)
+	for from := 0; from < 100; from += 50 {
+		p.judge(from, from+50, outsideARollout, func(_ int, r *part.Record) { r.Epoch = p.plan.Epoch })
+		p.settle(a)
+		p.label(a, truth(from, from+50))
+		p.runFor(a, day)
+	}
+	p.retireInOrder(p.nodes[0])
+	return p, a, p.extractedBackup(a)
+}
+
+func (p *plant) expectRestored(a *machine, saved string) {
+	p.Helper()
+	a.stop()
+	staged := p.TempDir()
+	p.check(errors.Join(os.CopyFS(staged, os.DirFS(saved)), Restore(staged, a.dir)))
+	p.start(a)
+	p.expectTrace(a, v2, 90)
+	p.awaitTrace(a, part.Query{Version: "v1"}, 90, true)
+	for _, n := range []int{0, 99} {
+		if found := must(a.ledger.LabelsOf(p.Context(), id(n))); len(found.Labels) != 1 {
+			p.Errorf("part %d has the labels %v", n, found)
+		}
+	}
+}
+
+func TestARestoreThatIsKilledAfterAnyFileNamesItsGapsAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	p, a, saved := plantWithABackup(t)
+	var files []string
+	for _, pattern := range []string{"records/*", "held/*/*", "labels/*"} { // in the order of Restore
+		files = append(files, must(fs.Glob(os.DirFS(saved), pattern))...)
+	}
+	for moved := range len(files) + 1 {
+		p.wipe(a)
+		for _, name := range files[:moved] {
+			p.check(durable.WriteFile(filepath.Join(a.dir, name), must(os.ReadFile(filepath.Join(saved, name)))))
+		}
+		p.start(a)
+		for _, v := range []plan.Version{"v1", "v2"} {
+			if ids, gaps := p.trace(a, part.Query{Version: v}); len(ids) != 90 && len(gaps) == 0 {
+				t.Errorf("after %v, %s has %d parts and no gap", files[:moved], v, len(ids))
+			}
+		}
+		p.expectRestored(a, saved)
+	}
+}
+
+func TestARestoreMendsALoneAgentsDamage(t *testing.T) {
+	t.Parallel()
+	p, a, saved := plantWithABackup(t)
+	a.stop()
+	p.rot(a, "records/*", 0)
+	p.rot(a, "labels/*", 0)
+	second := must(filepath.Glob(filepath.Join(a.dir, "records/*.sealed.*")))[1]
+	data := must(os.ReadFile(second))
+	data[8+binary.LittleEndian.Uint32(data)]++ // the offset of its first group
+	p.check(os.WriteFile(second, data, 0o600))
+	p.start(a)
+	if ids, _ := p.trace(a, part.Query{Version: "v1"}); len(ids) > 0 {
+		t.Fatalf("the damage has left %d parts", len(ids))
+	}
+	p.expectRestored(a, saved)
+}
 
 // The agent has lost its disk and has run since, so the backup's files have the same numbers as its own.
 func TestABackupCanBeCopiedOverALedgerInUse(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
-	a, n, backup := p.agents[0], p.nodes[0], t.TempDir()
+	a, n, saved := p.agents[0], p.nodes[0], t.TempDir()
 	p.judge(0, 100)
 	p.settle(a)
 	p.label(a, truth(0, 100))
 	n.stop()
 	a.stop()
-	p.check(os.CopyFS(backup, os.DirFS(a.dir)))
-	p.check(os.RemoveAll(filepath.Join(backup, indexName)))
-	p.check(os.RemoveAll(filepath.Join(backup, totalsName)))
+	p.check(os.CopyFS(saved, os.DirFS(a.dir)))
+	p.check(os.RemoveAll(filepath.Join(saved, indexName)))
+	p.check(os.RemoveAll(filepath.Join(saved, totalsName)))
 	p.wipe(a)
 	p.wipe(n)
 	p.start(a, n)
@@ -35,7 +123,7 @@ func TestABackupCanBeCopiedOverALedgerInUse(t *testing.T) {
 
 	a.stop()
 	p.check(os.Remove(filepath.Join(a.dir, "history")))
-	p.check(os.CopyFS(a.dir, os.DirFS(backup)))
+	p.check(os.CopyFS(a.dir, os.DirFS(saved)))
 	p.start(a)
 	p.expectTrace(a, v2, 270)
 	p.expect(300, 300, 30, a)
@@ -44,7 +132,7 @@ func TestABackupCanBeCopiedOverALedgerInUse(t *testing.T) {
 func TestABackupThatWasCopiedOverALedgerInUseExpires(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
-	a, n, backup := p.agents[0], p.nodes[0], t.TempDir()
+	a, n, saved := p.agents[0], p.nodes[0], t.TempDir()
 	fill := func(first int) {
 		for from := first; from < first+300; from += 100 {
 			p.judge(from, from+100)
@@ -56,16 +144,16 @@ func TestABackupThatWasCopiedOverALedgerInUseExpires(t *testing.T) {
 	fill(0)
 	n.stop()
 	a.stop()
-	p.check(os.CopyFS(backup, os.DirFS(a.dir)))
-	p.check(os.RemoveAll(filepath.Join(backup, indexName)))
-	p.check(os.RemoveAll(filepath.Join(backup, totalsName)))
+	p.check(os.CopyFS(saved, os.DirFS(a.dir)))
+	p.check(os.RemoveAll(filepath.Join(saved, indexName)))
+	p.check(os.RemoveAll(filepath.Join(saved, totalsName)))
 	p.wipe(a)
 	p.wipe(n)
 	p.start(a, n)
 	fill(300)
 	a.stop()
 	p.check(os.Remove(filepath.Join(a.dir, "history")))
-	p.check(os.CopyFS(a.dir, os.DirFS(backup)))
+	p.check(os.CopyFS(a.dir, os.DirFS(saved)))
 	p.start(a)
 	p.expectTrace(a, v2, 540)
 	p.runFor(a, 8*day)
@@ -79,7 +167,7 @@ func TestABackupThatWasCopiedOverALedgerInUseExpires(t *testing.T) {
 func TestABackupsHistoryHidesNoRecordsThatHaveExpiredSince(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
-	a, n, backup := p.agents[0], p.nodes[0], t.TempDir()
+	a, n, saved := p.agents[0], p.nodes[0], t.TempDir()
 	for from := 0; from < 50; from += 10 {
 		p.judge(from, from+10, outsideARollout)
 		p.settle(a)
@@ -88,9 +176,9 @@ func TestABackupsHistoryHidesNoRecordsThatHaveExpiredSince(t *testing.T) {
 	p.judge(50, 100, outsideARollout)
 	p.settle(a)
 	a.stop()
-	p.check(os.CopyFS(backup, os.DirFS(a.dir)))
-	p.check(os.RemoveAll(filepath.Join(backup, indexName)))
-	p.check(os.RemoveAll(filepath.Join(backup, totalsName)))
+	p.check(os.CopyFS(saved, os.DirFS(a.dir)))
+	p.check(os.RemoveAll(filepath.Join(saved, indexName)))
+	p.check(os.RemoveAll(filepath.Join(saved, totalsName)))
 	p.wipe(a)
 	p.start(a)
 	p.judge(100, 200)
@@ -101,7 +189,7 @@ func TestABackupsHistoryHidesNoRecordsThatHaveExpiredSince(t *testing.T) {
 
 	a.stop()
 	p.check(os.Remove(filepath.Join(a.dir, "history")))
-	p.check(os.CopyFS(a.dir, os.DirFS(backup)))
+	p.check(os.CopyFS(a.dir, os.DirFS(saved)))
 	p.start(a)
 	if ids, gaps := p.trace(a, v2); len(gaps) == 0 {
 		t.Errorf("the trace has %d of 90 passes, and no gap", len(ids))

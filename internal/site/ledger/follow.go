@@ -1,6 +1,18 @@
 package ledger
 
-import "kestrel/internal/plant/part/seglog"
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/rpc"
+)
+
+// feedSize is the bytes of blocks in a part.Feed: a few thousand records.
+const feedSize = 128 << 10
 
 // RecordsEnd returns the cursor after the newest record.
 func (l *Ledger) RecordsEnd() seglog.Position { return l.records.End() }
@@ -9,4 +21,64 @@ func (l *Ledger) RecordsEnd() seglog.Position { return l.records.End() }
 // restarts and sealing. One that is zero, has expired or is another agent's leads to the oldest record. A block can come twice.
 func (l *Ledger) RecordsAfter(cursor seglog.Position) (blocks [][]byte, next seglog.Position, _ error) {
 	return l.records.Batch(cursor, pageSize)
+}
+
+func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
+	var feed part.Feed
+	_, err := l.Authorize(r, plan.PlantViewer)
+	if err == nil {
+		feed, err = l.feed(r.Context(), r.URL.Query().Get("after"))
+	}
+	if err != nil {
+		rpc.WriteError(w, err)
+		return
+	}
+	rpc.WriteJSON(w, http.StatusOK, feed)
+}
+
+func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
+	self, feed := l.Self.Number(), part.Feed{Records: []part.FedRecord{}}
+	if after == part.CursorNow {
+		err := l.withTurn(ctx, func() error {
+			feed.Cursor = l.cursorAt(l.records.End(), part.Cursor{})
+			return nil
+		})
+		return feed, err
+	}
+	cursor, err := part.ParseCursor(after)
+	if err != nil {
+		return feed, rpc.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	from, placed := cursor[self]
+	lost := from.Segment != 0 && !l.records.Has(seglog.Position{Segment: from.Segment, Tag: from.Tag})
+	feed.Rewound = lost || !placed && len(cursor) > 0
+	blocks, next, err := l.records.Batch(from, feedSize)
+	if err != nil {
+		return feed, err
+	}
+	if err := l.withTurn(ctx, func() error { feed.Cursor = l.cursorAt(next, cursor); return nil }); err != nil {
+		return feed, err
+	}
+	feed.More = size(blocks) >= feedSize
+	var decoder part.Decoder
+	for _, block := range blocks {
+		h, records, _ := decoder.Decode(block) // it was decoded before it was stored
+		for i := range records {
+			feed.Records = append(feed.Records, part.FedRecord{Record: fmt.Sprintf("%s/%016x/%d/%d", h.Node, h.Boot, h.Seq, i), Verdict: records[i].Verdict(h.Node)})
+		}
+	}
+	return feed, nil
+}
+
+// cursorAt moves a cursor on in this agent's log. At its end the holder has had all that this agent has pulled from the
+// others, unless some of that is damaged, so the cursor moves on in their logs too. It needs the turn.
+func (l *Ledger) cursorAt(p seglog.Position, cursor part.Cursor) string {
+	l.noteLostRecords()
+	for i, addr := range l.Agents {
+		if pulled, ok := l.state.Pulled[addr]; ok && p == l.records.End() && !l.lostRecords && !l.freshness.isCopying() {
+			cursor[i+1] = pulled.Records
+		}
+	}
+	cursor[l.Self.Number()] = p
+	return cursor.String()
 }

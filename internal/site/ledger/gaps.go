@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -17,6 +18,9 @@ func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bo
 	if expired, ok := l.history.Expired[q.Version]; ok {
 		holes = append(holes, coverage.Hole{Gap: expired})
 	}
+	if q.Every && len(l.history.Dropped) > 0 {
+		holes = append(holes, coverage.Hole{Gap: l.allExpired()})
+	}
 	nodes, unreceived := l.unreceived(p, flushed)
 	a.Nodes = nodes
 	named := map[part.Gap]bool{} // boots whose clock is unknown can leave the same gap
@@ -27,6 +31,22 @@ func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bo
 		}
 	}
 	return a
+}
+
+// allExpired returns a gap that has every record which has expired, also those that are no passes.
+func (l *Ledger) allExpired() part.Gap {
+	ends := []time.Time{{}}
+	for _, passes := range l.history.Expired {
+		ends = append(ends, passes.To)
+	}
+	for node, boots := range l.history.Dropped {
+		for _, boot := range boots {
+			last := boot.Runs[len(boot.Runs)-1].Last
+			_, to := l.clockError(node, boot.ID, last).Span(last.Sealed)
+			ends = append(ends, last.Sealed, to)
+		}
+	}
+	return part.Gap{To: slices.MaxFunc(ends, time.Time.Compare), Cause: part.Expired}
 }
 
 // unreceived returns the nodes that may have judged parts, and the stretches whose records may never have come.

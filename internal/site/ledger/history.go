@@ -20,7 +20,10 @@ import (
 	"kestrel/internal/site/ledger/coverage"
 )
 
-const historyFormat = 1
+const (
+	historyName   = "history"
+	historyFormat = 1
+)
 
 // history is what a trace needs that the logs do not hold. It has a file of its own, so it outlives a rebuilt index, and
 // agents merge each other's, so it outlives a replaced agent. Without it traces only have more gaps.
@@ -104,7 +107,7 @@ func newHistory() *history {
 	}
 }
 
-func (l *Ledger) historyPath() string { return filepath.Join(l.Dir, "history") }
+func (l *Ledger) historyPath() string { return filepath.Join(l.Dir, historyName) }
 
 func (l *Ledger) loadHistory() error {
 	l.history = newHistory()

@@ -212,6 +212,7 @@ func (l *Ledger) currentPlan() (*plan.Plan, error) {
 func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+part.PathLabels, l.unlessIsolated(l.serveLabels))
 	mux.HandleFunc("GET "+part.PathQueue, l.unlessIsolated(l.serveQueue))
+	mux.HandleFunc("GET "+part.PathRecords, l.unlessIsolated(l.serveFeed))
 	mux.HandleFunc("POST "+part.PathTrace, l.serveTrace)
 	mux.HandleFunc("POST "+part.PathTune, l.serveTune)
 	mux.HandleFunc("POST "+part.PathRelease, l.serveRelease)

@@ -64,7 +64,7 @@ func (l *Ledger) prepareTrace(w http.ResponseWriter, r *http.Request) (t trace, 
 // beginTrace brings the ledger up to date for the query.
 func (l *Ledger) beginTrace(ctx context.Context, q part.Query) (trace, error) {
 	t := trace{Query: q}
-	if _, err := plan.ParseVersion(string(t.Version)); err != nil && !t.OfPart() {
+	if _, err := plan.ParseVersion(string(t.Version)); err != nil && !t.OfAllVersions() {
 		return t, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	p, err := l.currentPlan()
@@ -79,7 +79,7 @@ func (l *Ledger) beginTrace(ctx context.Context, q part.Query) (trace, error) {
 		witnessed := l.witness.told.Load() != nil
 		l.heedWitness(p)
 		// A mistyped name must not read as a version that passed nothing.
-		if _, known := l.history.Versions[t.Version]; !known && !l.withdrawn()[t.Version] && !t.OfPart() {
+		if _, known := l.history.Versions[t.Version]; !known && !l.withdrawn()[t.Version] && !t.OfAllVersions() {
 			return rpc.Errorf(http.StatusNotFound, "plant %s knows of no version %s", p.Plant, t.Version)
 		}
 		t.account = l.account(t.Query, p, flushed)
@@ -92,7 +92,7 @@ func (l *Ledger) beginTrace(ctx context.Context, q part.Query) (trace, error) {
 		l.noteHoles()
 		damaged := l.lostRecords
 		for version, hold := range l.holds {
-			if version == t.Version || t.OfPart() {
+			if version == t.Version || t.OfAllVersions() {
 				t.logs = append(t.logs, hold.Snapshot())
 				damaged = damaged || len(hold.noteHoles()) > 0
 			}

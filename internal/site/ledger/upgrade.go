@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -68,4 +70,20 @@ func (s *state) takeOverEarlierIndex(dir string) {
 			return
 		}
 	}
+}
+
+// Unseal lets release 3 read a ledger that is not open. It may be repeated.
+func Unseal(dir string) error {
+	h, path := newHistory(), filepath.Join(dir, historyName)
+	if err := durable.Load(path, historyFormat, h); err != nil {
+		return err
+	}
+	clear(h.HoldEnds) // the held passes are about to move
+	err := errors.Join(durable.Save(path, historyFormat, h), removeIndex(dir))
+	for _, log := range archivesIn(dir) {
+		if err == nil {
+			err = archive.Unseal(filepath.Join(dir, log), segmentSize)
+		}
+	}
+	return err
 }

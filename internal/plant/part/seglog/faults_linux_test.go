@@ -7,7 +7,7 @@ import (
 
 // withLastSegment opens the log again, with another file in the place of its last segment.
 func withLastSegment(t *testing.T, l *Log, target string) *Log {
-	last := l.path(l.End())
+	last := l.Path(l.End())
 	check(t, os.Remove(last))
 	check(t, os.Symlink(target, last))
 	return open(t, l.dir, "x")

@@ -129,7 +129,7 @@ func (l *Log) load(from Position, end int64) (_ []byte, spoiled bool, _ error) {
 		return nil, false, nil
 	}
 	buf := make([]byte, end-from.Offset)
-	file, err := os.Open(l.path(from))
+	file, err := os.Open(l.Path(from))
 	if errors.Is(err, fs.ErrNotExist) || durable.BadSector(err) {
 		return buf, durable.BadSector(err), nil
 	} else if err != nil {

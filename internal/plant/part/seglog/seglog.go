@@ -107,7 +107,7 @@ func (l *Log) cutTornTail() error {
 		})
 	}
 	// A disk that takes no write can still be read. A tail that stays on it shows as damage after a later start.
-	if file, err := os.OpenFile(l.path(last.End), os.O_WRONLY, 0); err == nil {
+	if file, err := os.OpenFile(l.Path(last.End), os.O_WRONLY, 0); err == nil {
 		defer file.Close()
 		if last.End.Offset < size {
 			_ = file.Truncate(last.End.Offset)
@@ -117,7 +117,8 @@ func (l *Log) cutTornTail() error {
 	return nil
 }
 
-func (l *Log) path(p Position) string { return filepath.Join(l.dir, p.name()) }
+// Path returns that of the position's segment.
+func (l *Log) Path(p Position) string { return filepath.Join(l.dir, p.name()) }
 
 // Segments returns the segments, oldest first.
 func (l *Log) Segments() []Segment {
@@ -194,7 +195,7 @@ func (l *Log) Rotate() error {
 		return err
 	}
 	end := Position{Segment: max(l.End().Segment, l.skipped) + 1, Tag: rand.Uint32()}
-	file, err := os.OpenFile(l.path(end), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(l.Path(end), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -265,7 +266,7 @@ func (l *Log) Drop() error {
 	if !ok {
 		return nil
 	}
-	if err := os.Remove(l.path(oldest.End)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(l.Path(oldest.End)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	l.mu.Lock()

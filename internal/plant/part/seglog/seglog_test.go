@@ -58,13 +58,13 @@ func TestReadsOnFromAPosition(t *testing.T) {
 func TestDamageCostsOnlyItself(t *testing.T) {
 	for at := range headerSize + 1 {
 		l := open(t, t.TempDir(), "abcdefg")
-		path := l.path(l.Segments()[0].End)
+		path := l.Path(l.Segments()[0].End)
 		data, err := os.ReadFile(path)
 		check(t, err)
 		data[headerSize+1+at] ^= 0x10
 		check(t, os.WriteFile(path, data, 0o600))
 		expect(t, l, Position{}, "a?cdefg")
-		check(t, os.Remove(l.path(l.Segments()[1].End)))
+		check(t, os.Remove(l.Path(l.Segments()[1].End)))
 		expect(t, l, Position{}, "a?c?g")
 		expect(t, open(t, l.dir, ""), Position{}, "a?c?g")
 	}
@@ -73,7 +73,7 @@ func TestDamageCostsOnlyItself(t *testing.T) {
 func TestTornTailIsNoDamage(t *testing.T) {
 	l := open(t, t.TempDir(), "abcde")
 	end := l.End()
-	check(t, os.Truncate(l.path(end), end.Offset-1))
+	check(t, os.Truncate(l.Path(end), end.Offset-1))
 	open(t, l.dir, "f")
 	l = open(t, l.dir, "")
 	if expect(t, l, Position{}, "abcdf"); l.Reaches(end) {

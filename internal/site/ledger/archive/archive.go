@@ -33,6 +33,9 @@ type Log struct {
 	dir  string
 	tail *seglog.Log
 
+	// dropping is held by Drop.
+	dropping sync.Mutex
+
 	mu sync.Mutex // never held during I/O
 	// files and sealed are in order. They are replaced, and never changed.
 	files  []*file
@@ -261,8 +264,10 @@ func (l *Log) Unsynced() bool { return l.tail.Unsynced() }
 // RotateAfter ends the last segment if it has entries and is older than age, so that a quiet log is sealed and expires too.
 func (l *Log) RotateAfter(age time.Duration) error { return l.tail.RotateAfter(age) }
 
-// Drop removes a sealed file or the first one, but never the last.
+// Drop removes a sealed file or the first one if that is not the last.
 func (l *Log) Drop(f File) error {
+	l.dropping.Lock()
+	defer l.dropping.Unlock()
 	if err := l.dropSealedTail(); err != nil {
 		return err
 	} else if !f.Sealed() {

@@ -341,6 +341,32 @@ func TestAFileThatIsRemovedWhileOpenIsWrittenAgain(t *testing.T) {
 	}
 }
 
+func TestAPositionWithinAnEntryMakesNoHole(t *testing.T) {
+	l := sealAll(t, logOf(t, 40))
+	all := read(l, seglog.Position{})
+	for _, i := range []int{3, 35} {
+		within := all[i].Next
+		within.Offset -= 100
+		if got, holes := read(l, within), l.TakeHoles(); !same(got, all[i:]) || len(holes) > 0 {
+			t.Errorf("entry %d leads to the blocks %v and the holes %v", i, numbers(got), holes)
+		}
+	}
+}
+
+func TestACopyOfALogIsWholeAlthoughItsFilesAreMergedMeanwhile(t *testing.T) {
+	l := logOf(t, 115)
+	check(l.Commit(nextDraft(t, l)))
+	want, copied := read(l, seglog.Position{}), folder{}
+	check(l.EachFile(func(name string, content *io.SectionReader) error {
+		sealAll(t, l)
+		copied[name] = must(io.ReadAll(content))
+		return nil
+	}))
+	if !same(read(copied.open(t), seglog.Position{}), want) {
+		t.Errorf("the files %v have other entries", slices.Sorted(maps.Keys(copied)))
+	}
+}
+
 func TestAFileOfANewerReleaseIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	check(os.WriteFile(filepath.Join(dir, fmt.Sprintf(nameLayout, 1, 1, 1, format+1)), nil, 0o600))

@@ -74,6 +74,10 @@ func (l *Log) loadFromFile(s stretch) (entries []seglog.Entry, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		if entry.Damaged && len(entries) == 0 && s.from > 0 { // a position from outside may lie within a sound entry
+			all, err := l.loadFromFile(stretch{s.segment, 0, s.to})
+			return slices.DeleteFunc(all, func(e seglog.Entry) bool { return e.Next.Offset <= s.from }), err
+		}
 		entries = append(entries, entry)
 	}
 	return entries, nil
@@ -134,5 +138,5 @@ func (l *Log) TakeHoles() []seglog.Hole {
 	holes := slices.Collect(maps.Keys(l.holes))
 	clear(l.holes)
 	l.mu.Unlock()
-	return append(slices.DeleteFunc(holes, func(h seglog.Hole) bool { return !l.Has(h.End) }), l.tail.TakeHoles()...)
+	return slices.DeleteFunc(holes, func(h seglog.Hole) bool { return !l.Has(h.End) })
 }

@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"kestrel/internal/config"
+	"kestrel/internal/pki"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
+	"kestrel/internal/site"
+	"kestrel/internal/site/backup"
+	"kestrel/internal/ui/words"
+)
+
+func (a *app) plantBackupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the plant's records, labels, references and mappings to a file",
+		Long: `Saves them from a running site agent as a tar file, which appears only once it is whole and checked. It needs a
+plant-operator token. The file has part ids and images, so keep it in the plant.`,
+		Example: "  kestrel plant backup p01-monday.tar",
+		Args:    arguments(1, 1),
+		RunE: a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
+			var partial bool
+			size, err := saveNewFile(args[0], func(file io.Writer) (err error) {
+				partial, err = client.backup(ctx, file)
+				return err
+			})
+			if err == nil {
+				err = a.show(map[string]any{"file": args[0], "size": size, "partial": partial}, func(p *page) {
+					p.line(plain.of("saved a backup of %s to %s", words.Size(size), args[0]))
+				})
+			}
+			if err == nil && partial {
+				return outcomeUnknown(errors.New("its site agent has not copied all that the other may have, so keep the earlier backup too"))
+			}
+			return err
+		}),
+	}
+}
+
+// backup takes one from an agent that may lack some of the other's only if no other gives one.
+func (c *plantClient) backup(ctx context.Context, to io.Writer) (partial bool, _ error) {
+	if err := c.checkToken(ctx); err != nil {
+		return false, err
+	}
+	var failures []error
+	for _, partial := range []bool{false, true} {
+		failures = nil
+		for _, agent := range c.agents {
+			body, err := c.open(ctx, agent, http.MethodGet, fmt.Sprint(backup.Path, "?partial=", partial), nil)
+			if err == nil {
+				return partial, errors.Join(copyBackup(to, body), body.Close())
+			} else if isRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound { // release 3 has no such call
+				return false, err
+			}
+			failures = append(failures, err)
+		}
+	}
+	return false, errors.Join(failures...)
+}
+
+func copyBackup(to io.Writer, from io.Reader) error {
+	file := bufio.NewWriterSize(to, 1<<20)
+	r, err := backup.NewReader(io.TeeReader(from, file))
+	if err == nil {
+		err = r.Each(func(string, io.Reader) error { return nil })
+	}
+	if err == nil {
+		_, err = io.Copy(file, struct{ io.Reader }{from}) // the tar's end
+	}
+	if err != nil {
+		err = outcomeUnknown(fmt.Errorf("nothing was saved, and the site agent's log may say why: %w", err))
+	}
+	return cmp.Or(file.Flush(), err)
+}
+
+// saveNewFile has write fill a file, which gets its name only once it is whole and synced.
+func saveNewFile(path string, write func(io.Writer) error) (size int64, _ error) {
+	if _, err := os.Lstat(path); err == nil || path == "-" {
+		return 0, badInput(fmt.Errorf("%s is not the name of a new file: choose another", path))
+	}
+	return saveFile(path, write)
+}
+
+func saveFile(path string, write func(io.Writer) error) (size int64, _ error) {
+	file, err := createPartial(path)
+	if err != nil {
+		return 0, badInput(err)
+	}
+	defer file.Close()
+	defer os.Remove(file.Name()) // a finished file has another name
+	if err := write(file); err != nil {
+		return 0, err
+	}
+	info, err := file.Stat()
+	if err := cmp.Or(err, file.Sync()); err != nil {
+		return 0, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return 0, err
+	}
+	return info.Size(), durable.Sync(filepath.Dir(path))
+}
+
+func (a *app) plantRestoreCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore FILE --config AGENT.yaml",
+		Short: "Add a backup to a stopped site agent's data",
+		Long: `Run it on a site agent's machine, with the agent stopped, as the agent's user and with its configuration. It checks the
+whole backup first, and keeps all that the agent has. If it is interrupted, run it again. The other agent copies from this one.`,
+		Example: "  sudo -u kestrel kestrel plant restore p01-monday.tar --config /etc/kestrel/site.yaml",
+		Args:    arguments(1, 1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return a.restorePlant(cmd.Context(), args[0]) },
+	}
+}
+
+func (a *app) plantUnsealCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "unseal --config AGENT.yaml",
+		Short: "Let release 3 read a stopped site agent's records",
+		Long: `Run it before a site agent goes back to release 3: on its machine, with the agent stopped, as the agent's user and with its
+configuration. The records then take up to twice as much room. If it is interrupted, run it again.`,
+		Args: arguments(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			name, data, err := a.localAgent()
+			if err == nil {
+				err = site.Unseal(data)
+			}
+			if err != nil {
+				return err
+			}
+			return a.show(map[string]any{"agent": name.ID}, func(p *page) { p.line(plain.of("release 3 can now read the records of %s", name)) })
+		},
+	}
+}
+
+// localAgent returns the name and the data folder of the site agent whose configuration was given.
+func (a *app) localAgent() (name pki.Name, data string, _ error) {
+	path, err := a.configFile()
+	if err != nil {
+		return name, "", err
+	}
+	machine, err := config.LoadMachine(path)
+	name, _ = pki.ParseName(machine.Name)
+	if err != nil || name.Role != pki.Site {
+		return name, "", badInput(errors.Join(errors.New("--config must name a site agent's own configuration"), err))
+	}
+	return name, machine.Data, nil
+}
+
+func (a *app) restorePlant(ctx context.Context, path string) error {
+	name, data, err := a.localAgent()
+	if err != nil {
+		return err
+	}
+	file, err := a.openBackup(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { _ = file.Close() })()
+	from, err := backup.NewReader(bufio.NewReaderSize(file, 1<<20))
+	if err != nil {
+		return badInput(fmt.Errorf("%s: %w", path, err))
+	} else if from.Plant != name.Plant() {
+		return badInput(fmt.Errorf("%s is a backup of plant %.40q, and this agent is %s", path, from.Plant, name))
+	}
+	if err := site.Restore(data, from); err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return a.show(from.Header, func(p *page) {
+		p.line(plain.of("restored the backup of %s to %s: start the agent", localTime(from.Time), name))
+	})
+}

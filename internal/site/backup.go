@@ -1,0 +1,118 @@
+package site
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
+	"kestrel/internal/site/backup"
+	"kestrel/internal/site/ledger"
+	"kestrel/internal/site/mappings"
+	"kestrel/internal/site/references"
+)
+
+// The folders in an agent's data folder.
+const (
+	ledgerName     = "ledger"
+	referencesName = "references"
+	restoringName  = "restoring"
+)
+
+// backupStall ends a backup that nobody reads, since the file that it has open cannot give up its room.
+const backupStall = time.Minute
+
+func (s *site) mountBackup(mux *http.ServeMux) { mux.HandleFunc("GET "+backup.Path, s.serveBackup) }
+
+func (s *site) serveBackup(w http.ResponseWriter, r *http.Request) {
+	who, err := s.authorize(r, plan.PlantOperator)
+	if err == nil && r.URL.Query().Get("partial") != "true" && (s.ledger.Status().Copying || len(s.otherAgents()) > 0 && s.isolated()) {
+		err = errors.New("this site agent may lack what the other has: ask that one")
+	}
+	if err == nil {
+		err = s.ledger.Gather(r.Context())
+	}
+	if err != nil {
+		rpc.WriteError(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/x-tar")
+	out := bufio.NewWriterSize(impatientWriter{w}, 256<<10)
+	if err := errors.Join(s.writeBackup(r.Context(), out), out.Flush()); err != nil {
+		slog.Warn("a backup was cut short", "by", who, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	slog.Info("gave a backup", "by", who)
+}
+
+type impatientWriter struct{ http.ResponseWriter }
+
+func (w impatientWriter) Write(data []byte) (int, error) {
+	control := http.NewResponseController(w.ResponseWriter)
+	_ = control.SetWriteDeadline(time.Now().Add(backupStall)) // this fails only where there is no socket
+	defer func() { _ = control.SetWriteDeadline(time.Time{}) }()
+	return w.ResponseWriter.Write(data)
+}
+
+func (s *site) writeBackup(ctx context.Context, to io.Writer) error {
+	w, err := backup.NewWriter(to, s.Identity.Name.Plant(), time.Now())
+	if err == nil {
+		err = s.ledger.Backup(ctx, w, ledgerName)
+	}
+	if err == nil {
+		err = cmp.Or(s.references.Backup(w, referencesName), s.mappings.Backup(w))
+	}
+	if err != nil {
+		return err
+	}
+	return w.Close()
+}
+
+// Restore adds a backup to the data folder of a stopped agent. It changes nothing before it has checked all of the backup,
+// removes no record, label, reference or mapping, and may be repeated.
+func Restore(data string, from *backup.Reader) error {
+	return whileStopped(data, func() error {
+		staged := filepath.Join(data, restoringName)
+		defer os.RemoveAll(staged)
+		if err := errors.Join(os.RemoveAll(staged), from.Extract(staged)); err != nil {
+			return err
+		}
+		return errors.Join(
+			ledger.Restore(filepath.Join(staged, ledgerName), filepath.Join(data, ledgerName)),
+			references.Restore(filepath.Join(staged, referencesName), filepath.Join(data, referencesName)),
+			mappings.Restore(staged, data),
+		)
+	})
+}
+
+// Unseal lets release 3 read the records in the data folder of a stopped agent.
+func Unseal(data string) error {
+	return whileStopped(data, func() error { return ledger.Unseal(filepath.Join(data, ledgerName)) })
+}
+
+func whileStopped(data string, change func() error) error {
+	if info, err := os.Stat(data); err == nil {
+		if owner, ok := info.Sys().(*syscall.Stat_t); ok && int(owner.Uid) != os.Geteuid() {
+			return fmt.Errorf("run this as the user who owns %s, or the agent could not read its files", data)
+		}
+	}
+	lock, err := durable.Lock(data)
+	if errors.Is(err, durable.ErrLocked) {
+		return fmt.Errorf("stop the site agent first: %w", err)
+	} else if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return change()
+}

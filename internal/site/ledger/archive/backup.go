@@ -1,0 +1,137 @@
+package archive
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/durable"
+)
+
+// EachFile calls visit with files that together have all entries so far, but for those that expire meanwhile. One that has
+// been merged meanwhile may repeat earlier ones, which Open then removes.
+func (l *Log) EachFile(visit func(name string, content *io.SectionReader) error) error {
+	given := map[seglog.Position]bool{}
+	for _, s := range l.segmentsFrom(seglog.Position{}) {
+		if given[startOf(s.end)] {
+			continue
+		}
+		now, handle, err := l.openSegment(s.end)
+		if err != nil {
+			return err
+		} else if handle == nil {
+			continue
+		}
+		size := now.end.Offset
+		if now.file != nil {
+			size, _ = handle.Seek(0, io.SeekEnd) // a plain file can seek
+			for _, end := range now.file.Segments {
+				given[startOf(end)] = true
+			}
+		}
+		if err := errors.Join(visit(filepath.Base(handle.Name()), io.NewSectionReader(around{handle}, 0, size)), handle.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openSegment opens the file that has the position's segment, for a caller that must outlast a merge. It gives no handle if
+// the segment has expired.
+func (l *Log) openSegment(p seglog.Position) (segment, *os.File, error) {
+	s, ok := l.segmentOf(p)
+	if !ok {
+		return s, nil, nil
+	}
+	path := l.tail.Path(p)
+	if s.file != nil {
+		path = s.file.path
+	}
+	handle, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		l.dropping.Lock() // a drop removes the file before it forgets it
+		now, ok := l.segmentOf(p)
+		l.dropping.Unlock()
+		if !ok || now.file != s.file {
+			return l.openSegment(p)
+		}
+	}
+	return s, handle, err
+}
+
+// around reads a bad sector as zeros, so that it costs a copy no more than it costs the log.
+type around struct{ file *os.File }
+
+func (a around) ReadAt(buf []byte, offset int64) (int, error) {
+	clear(buf)
+	if _, err := durable.ReadAround(a.file, buf, offset); err != nil {
+		return 0, err
+	}
+	return len(buf), nil
+}
+
+// Mend appends to the log in a folder what it has lost to damage, and a copy of it in another folder still has.
+func Mend(dir, copyDir string, segmentSize int64) error {
+	l, err := Open(dir, segmentSize)
+	if err != nil {
+		return err
+	}
+	saved, err := Open(copyDir, segmentSize)
+	for _, f := range l.files {
+		if err == nil && f.Blocks == nil && saved.Has(startOf(f.end())) { // it would keep the copy's out
+			err = l.Drop(f.public())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for entry, err := range l.Read(seglog.Position{}) {
+		if err == nil && entry.Damaged {
+			start := entry.Next
+			start.Offset -= entry.Size
+			err = l.appendFrom(saved, start, entry.Next)
+		}
+		if err != nil {
+			return errors.Join(err, l.Close())
+		}
+	}
+	return l.Close()
+}
+
+// appendFrom appends the sound entries that a log has between two positions.
+func (l *Log) appendFrom(source *Log, start, end seglog.Position) error {
+	if !source.Has(start) {
+		return nil
+	}
+	for entry, err := range source.Read(start) {
+		if err != nil || end.Before(entry.Next) {
+			return err
+		} else if entry.Damaged {
+			continue
+		}
+		if err := l.Append(entry.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Unseal moves all entries of the log in a folder to new segments, in their order. A crash repeats some entries.
+func Unseal(dir string, segmentSize int64) error {
+	l, err := Open(dir, segmentSize)
+	if err != nil {
+		return err
+	}
+	for _, f := range l.Files() {
+		if err == nil {
+			err = errors.Join(l.appendFrom(l, f.Start, f.End), l.Sync())
+		}
+		if err == nil {
+			err = l.Drop(f)
+		}
+	}
+	return errors.Join(err, l.Close())
+}

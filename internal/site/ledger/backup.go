@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/site/backup"
+	"kestrel/internal/site/ledger/archive"
+)
+
+// Gather has the nodes ship what they have. It fails while the ledger takes no requests.
+func (l *Ledger) Gather(ctx context.Context) error {
+	l.flush(ctx, part.Flush{Awaited: true}, func(fleet.NodeID) bool { return true })
+	return l.withTurn(ctx, l.checkFolder)
+}
+
+// Backup adds all that cannot be derived, under a folder's name. Records may expire meanwhile, so the history and the holds
+// come after them: those then have the gap, or the passes.
+func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string) error {
+	addLog := func(name string, log *archive.Log) error {
+		return log.EachFile(func(file string, content *io.SectionReader) error {
+			return w.Add(path.Join(folder, name, file), content)
+		})
+	}
+	if err := addLog(recordsName, l.records); err != nil {
+		return err
+	}
+	var history []byte
+	var holds map[plan.Version]*hold
+	var err error
+	l.awaitTurn(ctx, func() {
+		holds = maps.Clone(l.holds)
+		history, err = durable.Encode(historyFormat, l.history)
+	})
+	if err := errors.Join(err, ctx.Err(), w.AddBytes(path.Join(folder, historyName), history)); err != nil {
+		return err
+	}
+	for v, hold := range holds {
+		if err := addLog(holdsName+string(v), hold.Log); err != nil {
+			return err
+		}
+	}
+	for _, segment := range l.labels.Segments() {
+		file := l.labels.Path(segment.End)
+		if err := w.AddFile(path.Join(folder, labelsName, filepath.Base(file)), file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Restore adds an extracted backup to a ledger that is not open. The index goes first and the history comes last, so a
+// ledger that is opened after any share of it vouches for nothing that it lacks.
+func Restore(from, to string) error {
+	logs, err := archivesIn(from), removeIndex(to)
+	for i := 0; err == nil && i < len(logs); i++ {
+		saved, own := filepath.Join(from, logs[i]), filepath.Join(to, logs[i])
+		if err = archive.Mend(own, saved, segmentSize); err == nil {
+			err = backup.MoveIn(saved, own)
+		}
+	}
+	if err == nil {
+		err = backup.MoveIn(filepath.Join(from, labelsName), filepath.Join(to, labelsName))
+	}
+	if err == nil { // the ledger's own copies of the rest may be damaged
+		err = backup.MoveIn(filepath.Join(from, labelsName), filepath.Join(to, foundName, rand.Text()))
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(filepath.Join(from, historyName), filepath.Join(to, historyName)), durable.Sync(to))
+}
+
+// archivesIn returns the names of a ledger's logs of records.
+func archivesIn(dir string) []string {
+	logs := []string{recordsName}
+	holds, _ := os.ReadDir(filepath.Join(dir, holdsName)) // most ledgers have none
+	for _, hold := range holds {
+		logs = append(logs, holdsName+hold.Name())
+	}
+	return logs
+}
+
+func removeIndex(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, snapshotName)), os.RemoveAll(filepath.Join(dir, indexName)), durable.MkdirAll(dir), durable.Sync(dir))
+}

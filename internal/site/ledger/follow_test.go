@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"maps"
+	"net/http"
+	"testing"
+	"time"
+
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
+)
+
+// follow reads an agent's feed to its end, and returns the parts by their records' names.
+func (p *plant) follow(a *machine, cursor string) (parts map[string]string, last part.Feed) {
+	p.inTurn(a, func(*Ledger) {}) // it has started
+	parts, rewound := map[string]string{}, false
+	for last = (part.Feed{Cursor: cursor, More: true}); last.More; {
+		last = must(a.ledger.feed(p.Context(), last.Cursor))
+		for _, r := range last.Records {
+			parts[r.Record] = r.Part
+		}
+		rewound = rewound || last.Rewound
+	}
+	last.Rewound = rewound
+	return parts, last
+}
+
+func TestACursorLeadsOnAtTheOtherAgent(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 2)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 4000, func(n int, r *part.Record) { r.ID = uuid(n) }) // two pages
+	p.settle(a, b)
+	p.awaitPull(a, b)
+	all, feed := p.follow(a, "")
+	now, _ := p.follow(a, part.CursorNow)
+	a.stop()
+	p.judge(4000, 4100)
+	p.settle(b)
+	p.runFor(b, 0)
+	later, feed := p.follow(b, feed.Cursor)
+	if len(all) != 4000 || len(now) != 0 || len(later) != 100 || feed.Rewound {
+		t.Fatalf("got %d, %d and %d records, and %+v", len(all), len(now), len(later), feed.Rewound)
+	}
+
+	p.wipe(a)
+	p.start(a)
+	p.awaitPull(a, b)
+	maps.Copy(all, later)
+	if again, rewound := p.follow(a, feed.Cursor); !maps.Equal(again, all) || !rewound.Rewound {
+		t.Errorf("a new agent gives %d records, and has rewound: %t", len(again), rewound.Rewound)
+	}
+	for _, wrong := range []string{feed.Cursor[:len(feed.Cursor)-1], feed.Cursor[1:], "null", "12"} {
+		if _, err := a.ledger.feed(t.Context(), wrong); rpc.StatusOf(err) != http.StatusBadRequest {
+			t.Errorf("the cursor %q gives %v", wrong, err)
+		}
+	}
+}
+
+func TestACursorThatHasPassedDamageMissesNothingAtTheOtherAgent(t *testing.T) {
+	t.Parallel()
+	p, a, b := plantWithASealedFile(t)
+	p.start(b)
+	p.expectAllOnce(b)
+	p.awaitPull(a, b)
+	b.deaf.Store(true)
+	p.spoilSealed(a)
+	parts, feed := p.follow(a, "")
+	rest, _ := p.follow(b, feed.Cursor)
+	left := len(parts)
+	if maps.Copy(parts, rest); left == 2000 || len(parts) != 2000 {
+		t.Errorf("got %d records, and %d in all", left, len(parts))
+	}
+}
+
+func TestATraceOfEveryVerdictNamesThoseThatHaveExpired(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 10, func(_ int, r *part.Record) { r.Reject = true })
+	p.settle(a)
+	p.expectTrace(a, part.Query{Every: true}, 10)
+	p.runFor(a, 8*day)
+	later := time.Now().Add(time.Hour)
+	p.judge(10, 50, at(later))
+	p.judge(50, 100, at(later), outsideARollout)
+	p.expectTrace(a, part.Query{Every: true}, 90, part.Expired)
+	p.runFor(a, 0)
+	p.expectTrace(a, part.Query{Every: true, From: later.Add(-time.Minute)}, 90)
+}
