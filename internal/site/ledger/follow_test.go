@@ -32,6 +32,7 @@ func TestACursorLeadsOnAtTheOtherAgent(t *testing.T) {
 	p.judge(0, 4000, func(n int, r *part.Record) { r.ID = uuid(n) }) // two pages
 	p.settle(a, b)
 	p.awaitPull(a, b)
+	p.awaitPull(b, a)
 	all, feed := p.follow(a, "")
 	now, _ := p.follow(a, part.CursorNow)
 	a.stop()

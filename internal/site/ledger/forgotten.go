@@ -42,7 +42,9 @@ type sought struct {
 
 // restoration is one search of the records.
 type restoration struct {
-	records   archive.Snapshot
+	// records has every part that the index had forgotten, up to the position through.
+	records   *archive.Log
+	through   seglog.Position
 	forgotten time.Duration
 	query     archive.Query
 	times     map[lineID][]int64
@@ -91,20 +93,21 @@ func (l *Ledger) beginRestoration(labels []part.Entry) (*restoration, error) {
 		if _, done := l.restored[sought{id, judged}]; done || l.restored[sought{id, 0}] || l.state.Entries.has(label.ID) {
 			continue
 		}
+		if settled, err := l.joiner(id.line).Settles(id.id, judged); err != nil {
+			return nil, err
+		} else if settled {
+			continue
+		}
 		want := archive.Want{ID: id.id}
 		if judged != 0 {
 			want.From, want.To = label.Judged.Add(-restoreMargin), label.Judged.Add(restoreMargin)
-		} else if placed, err := l.joiner(id.line).Place(label); err != nil {
-			return nil, err
-		} else if placed.Doubt != 0 { // more verdicts would not end it
-			continue
 		}
 		r.query.Any, r.times[id] = append(r.query.Any, want), append(r.times[id], judged)
 	}
 	if len(r.times) == 0 {
 		return nil, nil
 	}
-	r.records, r.query.Clocks = l.records.Snapshot().Between(seglog.Position{}, l.lastForgotten()), l.copyClocks()
+	r.records, r.through, r.query.Clocks = l.records, l.lastForgotten(), l.copyClocks()
 	return r, nil
 }
 
@@ -122,8 +125,8 @@ func (l *Ledger) lastForgotten() (end seglog.Position) {
 
 func (r *restoration) search(ctx context.Context) error {
 	r.found, r.clipped = map[lineID][]join.Stored{}, map[lineID]bool{}
-	seen := coverage.Map{}
-	return archive.Search(ctx, r.records, r.query, r.sift, func(blocks [][]join.Stored) error {
+	records, seen := r.records.Snapshot().Between(seglog.Position{}, r.through), coverage.Map{}
+	return archive.Search(ctx, records, r.query, r.sift, func(blocks [][]join.Stored) error {
 		for _, verdicts := range blocks {
 			if h := verdicts[0].Block; !seen.Has(h) { // a restored backup and a copied file repeat blocks
 				seen.Add(h, nil)

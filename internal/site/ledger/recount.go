@@ -29,11 +29,11 @@ func (l *Ledger) countSome(ctx context.Context, bytes int64) error {
 		return nil
 	}
 	for {
-		f, ok := l.records.After(*l.state.Uncounted)
-		if !ok || !f.Sealed() || l.state.Counted.Lacking(f.Blocks()) > 0 {
+		f, through, sealed := l.records.SealedAfter(*l.state.Uncounted)
+		if !sealed || l.state.Counted.Lacking(f.Blocks()) > 0 {
 			break
 		}
-		l.state.Uncounted = &f.End
+		l.state.Uncounted = &through
 	}
 	for entry, err := range l.records.Read(*l.state.Uncounted) {
 		if err = errors.Join(err, ctx.Err()); err != nil || bytes <= 0 {

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +16,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/durable"
 	"kestrel/internal/site/ledger/archive"
 )
 
@@ -169,6 +172,33 @@ func TestADamagedSealedFileIsAGapUntilItIsMendedAndIsNeverCountedAgain(t *testin
 			t.Error("the index was rebuilt")
 		}
 	})
+}
+
+func TestRecordsAreCopiedAndCountedThatLieAmongThoseOfARestoredFile(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.wipe(a)
+	p.wipe(b)
+	for boot := range 2 { // two logs with the same numbers
+		log := must(archive.Open(filepath.Join(t.TempDir(), recordsName), segmentSize))
+		for n := range 2100 {
+			r := verdict(2100*boot + n)
+			r.ID += string(make([]byte, 1000))
+			p.check(log.Append(part.EncodeBlock(part.Header{Node: "p01/l01/n2", Boot: uint64(boot + 1), Seq: uint64(n), Sealed: r.Time}, []part.Record{r})))
+			if n%700 == 699 {
+				p.check(errors.Join(log.RotateAfter(0), log.Commit(must(log.Seal(t.Context())))))
+			}
+		}
+		p.check(log.Commit(must(log.Merge(t.Context(), func(f archive.File) int64 { return int64(f.End.Segment / 3) }, 1<<30))))
+		p.check(log.EachFile(func(name string, content *io.SectionReader) error {
+			return durable.WriteFile(filepath.Join(a.dir, recordsName, name), must(io.ReadAll(content)))
+		}))
+		p.check(log.Close())
+	}
+	p.start(a, b)
+	p.awaitPull(b, a)
+	p.expect(4200, 0, 0, a, b)
 }
 
 func TestANewAgentGetsWhatIsLeftOfADamagedFile(t *testing.T) {

@@ -22,7 +22,7 @@ const pathFile = "/parts/v1/file"
 // transferStall is how long a file's sender may be silent.
 const transferStall = 10 * time.Second
 
-// fileName names the sealed file that follows a position. A merge may replace it at any time.
+// fileName names the sealed file that has the log from one position to another. A merge may replace it at any time.
 type fileName struct {
 	After seglog.Position `json:"after"`
 	End   seglog.Position `json:"end"`
@@ -39,11 +39,11 @@ type offer struct {
 
 // offerAfter needs the turn.
 func (l *Ledger) offerAfter(p seglog.Position) *offer {
-	f, ok := l.records.After(p)
-	if !ok || !f.Sealed() {
+	f, through, sealed := l.records.SealedAfter(p)
+	if !sealed {
 		return nil
 	}
-	return &offer{fileName{p, f.End, f.Size}, f.Blocks(), l.ageOf(recordsName, f)}
+	return &offer{fileName{p, through, f.Size}, f.Blocks(), l.ageOf(recordsName, f)}
 }
 
 func (l *Ledger) serveFile(w http.ResponseWriter, r *http.Request) {
@@ -52,8 +52,8 @@ func (l *Ledger) serveFile(w http.ResponseWriter, r *http.Request) {
 		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "%v", err))
 		return
 	}
-	f, ok := l.records.After(name.After)
-	if !ok || !f.Sealed() || f.End != name.End || f.Size != name.Size {
+	f, through, sealed := l.records.SealedAfter(name.After)
+	if !sealed || through != name.End || f.Size != name.Size {
 		rpc.WriteError(w, rpc.Errorf(http.StatusNotFound, "the file has been merged, or has expired"))
 		return
 	}
@@ -63,7 +63,7 @@ func (l *Ledger) serveFile(w http.ResponseWriter, r *http.Request) {
 }
 
 // takeOffer reports whether the agent has all that it needs of a file, so that the pull can go on after it. A file that it
-// lacks little of, or that is damaged, comes block by block.
+// lacks little of or has no room for, or that is damaged, comes block by block.
 func (p *puller) takeOffer(ctx context.Context, o *offer) (taken bool, _ error) {
 	if o == nil || o.End == p.declined {
 		return false, nil
@@ -72,7 +72,7 @@ func (p *puller) takeOffer(ctx context.Context, o *offer) (taken bool, _ error) 
 	if err := p.withTurn(ctx, func() error { lacking = p.state.Stored.Lacking(o.Blocks); return nil }); err != nil || lacking == 0 {
 		return err == nil, err
 	}
-	if lacking > (coverage.Map{}).Lacking(o.Blocks)/2 {
+	if free := p.free(p.Dir); lacking > (coverage.Map{}).Lacking(o.Blocks)/2 && (free < 0 || free > o.Size+modelRoom) {
 		p.freshness.pulled(p.peer, true, true)
 		if err := p.copyFile(ctx, o); !errors.Is(err, durable.ErrDamaged) {
 			return err == nil, err

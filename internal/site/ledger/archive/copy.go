@@ -12,15 +12,20 @@ import (
 	"kestrel/internal/site/ledger/coverage"
 )
 
-// After returns the file that has the first entry after the position, and whether there is one.
-func (l *Log) After(p seglog.Position) (File, bool) {
-	for s := range stretches(l.segmentsFrom(p), p) {
-		if s.file != nil {
-			return s.file.public(), true
+// SealedAfter returns the file that has the first entry after the position, if that is sealed, and how far the log goes on
+// in it. That is its end, unless a backup has brought another with the same numbers.
+func (l *Log) SealedAfter(p seglog.Position) (_ File, through seglog.Position, sealed bool) {
+	segments := l.segmentsFrom(p)
+	for s := range stretches(segments, p) {
+		if s.file == nil {
+			break
 		}
-		return File{Start: startOf(s.end), End: s.end, Size: s.end.Offset}, true
+		for i, _ := find(segments, s.end); i < len(segments) && segments[i].file == s.file; i++ {
+			through = segments[i].end
+		}
+		return s.file.public(), through, true
 	}
-	return File{}, false
+	return File{}, p, false
 }
 
 // Blocks returns those that a sealed file was made with. The caller must not change them.

@@ -54,9 +54,16 @@ func (s Snapshot) Between(first, last seglog.Position) Snapshot {
 
 // refreshed returns the same entries in the files that have them now. One that has been replaced could rule nothing out.
 func (s Snapshot) refreshed() Snapshot {
-	_, sealed, _ := s.log.parts()
+	files, sealed, _ := s.log.parts()
+	present := map[*file]bool{}
+	for _, f := range files {
+		present[f] = true
+	}
 	segments := slices.Clone(s.segments)
 	for i, old := range segments {
+		if present[old.file] {
+			continue
+		}
 		if now, ok := segmentIn(old.end, sealed); ok && now.end.Offset >= old.end.Offset {
 			segments[i].file, segments[i].group = now.file, now.group
 		}
@@ -72,6 +79,9 @@ func Search[T any](ctx context.Context, s Snapshot, q Query, sift func([]seglog.
 	if err != nil {
 		return err
 	}
+	s.segments = slices.DeleteFunc(s.segments, func(segment segment) bool {
+		return segment.file != nil && !slices.Contains(chosen[segment.file][segment.group:][:groupsIn(segment.end)], true)
+	})
 	wanted := func(yield func(stretch) bool) {
 		for next := range stretches(s.segments, seglog.Position{}) {
 			if (next.file == nil || chosen[next.file][next.groupInFile()]) && !yield(next) {

@@ -14,6 +14,20 @@ type Stored struct {
 	Behind time.Duration
 }
 
+// restoredMark ends the key that says of an id that its parts may lack views, since a search has cut through them.
+const restoredMark = "!"
+
+// Settles reports whether no forgotten verdict could change what becomes of a label with that time, which may be zero.
+func (l *Line) Settles(id string, judged int64) (bool, error) {
+	v := l.open(id)
+	if judged == 0 {
+		_, doubt := v.partMeant(0)
+		return doubt != 0, v.err
+	}
+	whole := v.find(judged) != nil && v.get(v.key+restoredMark) == nil
+	return whole, v.err
+}
+
 // Restore puts back those of an id's verdicts that the store has forgotten. Judge has had them all, so it reports no change.
 func (l *Line) Restore(id string, verdicts []Stored) error {
 	quiet := *l
@@ -29,6 +43,7 @@ func (l *Line) Restore(id string, verdicts []Stored) error {
 	if len(forgotten) == 0 {
 		return v.err
 	}
+	v.Store.Keep(v.key+restoredMark, []byte{1})
 	latest := v.latest()
 	for _, view := range forgotten {
 		v.addVerdict(view)
