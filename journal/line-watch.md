@@ -139,3 +139,8 @@ That bet looked at the wrong side of the acceptance. Before it, a repaired line 
 
 Each is a sequential test between the accepted share and a tenth of it, or for a rate the former one, to odds of 3,000 either way. Labels count only if their part was judged after the acceptance, since a lab goes on with the fault's parts for hours.
 The known issue named black frames. The test now has seven signs, and a late lab. The cost: a product that is accepted after its last part raises its alarm again at its next run.
+
+A model that had written none of the code then broke the trial, in virtual time: it ended after 6 s either way. Six seconds of black frames after the acceptance, as from a lamp that warms up, or 15 parts
+jogged through before the repair, made the fault usual for good. An hour later, none of 1,500 black frames was marked. Faded and frozen frames and shifted scores did the same.
+The two errors do not cost the same, so they no longer take the same time: a repair is still proven in 6 s, and an acceptance only after a minute and 200 values. Time alone would not do, since each stop adds 15 s to a track's age.
+Of 30 acceptances at different moments of alternating lots, 24 now hold at the first try, against 27. The manual's recipe for a rare product ended with the acceptance, so the trial undid it; it now says to run on.

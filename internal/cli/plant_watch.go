@@ -77,6 +77,7 @@ func (a *app) plantAcceptCommand() *cobra.Command {
 		Use:   "accept LINE",
 		Short: "End a line's alarms, and take what it shows now as normal",
 		Long: `For a change that was meant, such as a new product or a new light. What was normal before stays so.
+The line must go on showing it for a minute and 200 parts, or it counts as a fault that has been repaired.
 An alarm for a fault needs no command: it ends once the line has judged a few hundred parts soundly.`,
 		Example: `  kestrel plant accept l03 --reason "black-oxide hubs from today"`,
 		Args:    arguments(1, 1),

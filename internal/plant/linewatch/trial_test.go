@@ -56,6 +56,41 @@ func TestAnAcceptanceBeforeARepairedLineHasRunDoesNotMakeTheFaultNormal(t *testi
 	}
 }
 
+func TestAFaultThatOutlastsItsAcceptanceByAFewPartsDoesNotBecomeNormal(t *testing.T) {
+	for _, sign := range []health.Sign{health.FramesBlack, health.FramesFrozen, health.ScoresShifted} {
+		for name, c := range map[string]struct {
+			times       int
+			runs, stops time.Duration
+		}{"a lamp warms up": {1, 15 * time.Second, 0}, "the line is jogged": {5, CountEvery, time.Minute}} {
+			t.Run(string(sign)+"/"+name, func(t *testing.T) {
+				b := newBench(t)
+				sound, broken := b.showing(""), b.showing(sign)
+				b.sound(time.Minute, sound)
+				b.run(2*time.Minute, broken)
+				b.accept()
+				for range c.times {
+					b.run(c.runs, broken)
+					b.now += c.stops
+				}
+				b.sound(2*time.Minute, sound)
+				b.run(2*time.Minute, broken)
+				b.hasRaised(sign)
+			})
+		}
+	}
+}
+
+func TestARareProductIsAcceptedByRunningItAlone(t *testing.T) {
+	b := newBench(t)
+	usual, rare := b.camera(plates), b.camera(plates, black)
+	b.sound(time.Minute, usual)
+	b.run(time.Minute, rare)
+	b.accept()
+	b.run(time.Minute+2*CountEvery, rare)
+	b.sound(30*time.Minute, usual)
+	b.sound(time.Minute, rare)
+}
+
 // showing returns a line that rejects one part in fifty, but for the fault with that sign.
 func (b *bench) showing(sign health.Sign) func() Look {
 	camera := b.camera(plates, map[health.Sign][]fault{health.FramesBlack: {black}, health.FramesFaded: {faded}, health.FramesDark: {dim}}[sign]...)
