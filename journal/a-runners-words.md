@@ -18,9 +18,13 @@ the engineer who had to mend the export sat at HQ. Yet a report had no free text
 Each load has a new process, which gets the model and three frames of noise. A crash comes from one that may have seen parts, so HQ learns only its version.
 
 That argument is whole for our own runtimes, which keep nothing between processes. A plant's own runner could: it is never told a part's id, but it might read a serial
-number from a frame, save it, and mention it at its next start. To withhold all its words would leave PyTorch's users with nothing. So each word with a digit is masked,
-which takes serial numbers, times and scores, and leaves "No module named 'torchvision'". It costs line numbers and sizes, which the plant's log has. An id with no digit, saved and
-printed by such a runner, would still cross. The runner is a program that the plant installs and trusts with its images, and the manual tells its author.
+number from a frame, save it, and mention it at its next start. To withhold all its words would leave PyTorch's users with nothing.
+
+The first answer was to mask each word with a digit, and to tell runners' authors to be careful. A model that had written none of the code tried that on a lab, with a runner that reports on its last part at a load.
+HQ showed `(serial QXKZ-TRWB) verdict REJECT crack`, and 150 bytes that stood for pixels, since grey levels from 65 to 122 are letters. An objection took another path, and was not masked at all: `AX-20931`, `score 0.97`.
+
+No filter that passes unknown words can keep the promise. So such text now only chooses among 22 fixed phrases, such as "No module named 'torch'" and "out of memory", and the rest is in `plant logs`.
+The same goes for what `kestrel-onnx` prints, since a plant may wrap it in a script. Its refusal comes through the protocol, and is still quoted whole.
 
 ## Latency, disk and processor
 

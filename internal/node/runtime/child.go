@@ -56,6 +56,8 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 	}
 	if s.runtime == onnx && c.objection == nil {
 		c.objection = e.objectToONNX(dir)
+	} else if s.runtime != onnx && c.objection != nil {
+		c.objection = foreignError{c.objection}
 	}
 	return c, nil
 }

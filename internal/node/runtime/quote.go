@@ -2,28 +2,42 @@ package runtime
 
 import (
 	"errors"
-	"regexp"
+	"fmt"
+	"slices"
+	"strings"
 
 	"kestrel/internal/health"
+	"kestrel/internal/node/runtime/supervisor"
 )
 
-// foreignError is a failed load of a runner other than kestrel-onnx.
+// foreignError is a failed load, or an objection, of a runner other than kestrel-onnx.
 type foreignError struct{ error }
 
 func (e foreignError) Unwrap() error { return e.error }
 
-var wordWithDigit = regexp.MustCompile(`\S*\pN\S*`)
+// knownPhrases name the common causes of a failed load, the most telling first.
+var knownPhrases = []string{
+	"No module named 'torch'", "No module named 'torchvision'", "No module named 'numpy'", "No module named",
+	"cannot open shared object file", "out of memory", "bad_alloc", "MemoryError", "training mode", "random numbers",
+	"Permission denied", "No such file", "No space left", "NVIDIA driver", "CUDA error", "ImportError", "KeyError",
+	"Illegal instruction", "Segmentation fault", "signal: aborted", "signal: killed", "warm-up",
+}
 
 // QuoteLoadError returns what may leave the plant of an error of Load.
 //
-// A load has a new process, which gets only the model and noise. Our own runtimes keep nothing from one process to the
-// next. Another runner might, and print it, so its words lose whatever could be a serial number, a time or a score.
+// A load has a new process, which gets only the model and noise, and our own runtimes keep nothing from one process to the
+// next. Another runner might, and so might a script around ours, which shares its output. No filter can tell a part's id,
+// verdict or pixels from other words, so of their text only one of the knownPhrases leaves.
 func QuoteLoadError(err error) string {
-	text := err.Error()
+	text, withheld, _ := strings.Cut(err.Error(), supervisor.BeforeOutput)
 	if _, foreign := errors.AsType[foreignError](err); foreign {
-		text = wordWithDigit.ReplaceAllString(text, "#")
+		text, withheld = "its runner failed", err.Error()
 	}
-	// A library's message begins with the cause, and a traceback ends with it.
+	said := func(phrase string) bool { return strings.Contains(strings.ToLower(withheld), strings.ToLower(phrase)) }
+	if i := slices.IndexFunc(knownPhrases, said); i >= 0 {
+		text += fmt.Sprintf(" with %q", knownPhrases[i])
+	}
+	// A library's message may begin with the cause, or end with it.
 	const half = (health.MaxFailureWords - 1) / 2
 	if all := []rune(text); len(all) > health.MaxFailureWords {
 		return string(all[:half]) + "…" + string(all[len(all)-half:])

@@ -12,26 +12,28 @@ import (
 )
 
 func TestWhatARunnerKeptOfEarlierPartsIsNotQuoted(t *testing.T) {
-	dir := t.TempDir()
-	for name, text := range map[string]string{
-		"kestrel-other": "#!/bin/sh\nexit 1\n",
-		SpecFile:        strings.Replace(exampleSpec, `"onnx"`, `"other"`, 1),
+	for load, want := range map[string]string{
+		"fails":   `its runner failed`,
+		"objects": `its runner failed with "training mode"`,
 	} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o700); err != nil {
-			t.Fatal(err)
+		if _, err := LoadCandidate(t.Context(), fakeFolder(t, load), node); QuoteLoadError(err) != want {
+			t.Errorf("a runner that %s is quoted as %q", load, QuoteLoadError(err))
 		}
 	}
-	t.Setenv("PATH", dir)
-	_, err := Load(t.Context(), dir, "p01/l01/n1")
-	if _, foreign := errors.AsType[foreignError](err); !foreign {
-		t.Fatalf("the load gave %#v", err)
+	if said := errors.New("opset 27 is not known"); QuoteLoadError(said) != said.Error() {
+		t.Errorf("our own is quoted as %q", QuoteLoadError(said))
 	}
-	said := errors.New("resuming after part AX-20931 (0.97): no module named torchvision")
-	if got := QuoteLoadError(foreignError{said}); got != "resuming after part # # no module named torchvision" {
-		t.Errorf("another runner is quoted as %q", got)
+}
+
+func TestWhatAScriptAroundOurRunnerPrintsIsNotQuoted(t *testing.T) {
+	dir := folder(t, exampleSpec)
+	script := "#!/bin/sh\necho after part QXKZ, a reject: Out of memory\nexit 1\n"
+	if err := os.WriteFile(filepath.Join(dir, "kestrel-onnx"), []byte(script), 0o700); err != nil {
+		t.Fatal(err)
 	}
-	if got := QuoteLoadError(said); got != said.Error() {
-		t.Errorf("our own is quoted as %q", got)
+	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
+	if _, err := Load(t.Context(), dir, node); !strings.HasPrefix(QuoteLoadError(err), "kestrel-onnx") || strings.Contains(QuoteLoadError(err), "QXKZ") {
+		t.Errorf("it is quoted as %q", QuoteLoadError(err))
 	}
 }
 

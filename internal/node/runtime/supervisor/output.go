@@ -35,11 +35,14 @@ func (w *lastWords) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
+// BeforeOutput comes before what the runner has printed, in the text of an error.
+const BeforeOutput = "; it last printed "
+
 func (w *lastWords) quote() string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.tail) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; it last printed %q", bytes.TrimSpace(w.tail))
+	return fmt.Sprintf("%s%q", BeforeOutput, bytes.TrimSpace(w.tail))
 }
