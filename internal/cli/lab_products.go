@@ -28,7 +28,7 @@ func (a *app) labProductsCommand() *cobra.Command {
 	flags.IntVar(&o.Cameras, "cameras", 8, "the most that a line uses at a time")
 	flags.IntVar(&o.Rollouts, "rollouts", 100, "the number of rollouts; every fourth is of a bad version")
 	flags.Float64Var(&o.Rate, "rate", 20, "the mean of the parts a second at a line's busiest camera")
-	flags.DurationVar(&o.MeanRun, "changeover", 5*time.Minute, "the mean time between a camera's changeovers")
+	flags.DurationVar(&o.MeanRun, "changeover", 2*time.Minute, "the mean time between a camera's changeovers, which end after three times that")
 	flags.DurationVar(&o.Timeout, "timeout", time.Hour, "how long the rollouts may take")
 	flags.StringVar(&o.Dir, "dir", "", "the `folder` in which to make the run's (default $TMPDIR)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

@@ -54,12 +54,15 @@ const (
 	badEvery = 4
 	// announced is the share of changeovers that are.
 	announced = 0.7
+	// After randomRuns times the mean run, the cameras return to their first products. A rollout waits while its name is parked.
+	randomRuns = 3
 )
 
+// The models differ so much that a few hundred parts decide. The quietest camera sends under two a second.
 var (
-	firstModel = runtime.Sim{Recall: 0.9, FalseRejectRate: 0.03}
-	goodModel  = runtime.Sim{Recall: 0.99, FalseRejectRate: 0.002}
-	badModel   = runtime.Sim{Recall: 0.6, FalseRejectRate: 0.002}
+	firstModel = runtime.Sim{Recall: 0.8, FalseRejectRate: 0.1}
+	goodModel  = runtime.Sim{Recall: 0.95, FalseRejectRate: 0.002}
+	badModel   = runtime.Sim{Recall: 0.5, FalseRejectRate: 0.002}
 )
 
 type run struct {
@@ -87,7 +90,7 @@ func (o Options) check() error {
 
 // shape gives the traffic far more defects and quicker labels than a real plant's, so that a quiet name's gate decides in minutes.
 func (o Options) shape(t traffic.Options) traffic.Options {
-	t.Rate, t.Spread, t.DefectRate, t.ImageSize = o.Rate, 0.5, 0.4, 100
+	t.Rate, t.Spread, t.DefectRate, t.ImageSize = o.Rate, 0.25, 0.4, 100
 	t.Rejects = traffic.Labelling{Share: 1, Delay: 300 * time.Millisecond}
 	t.Passes = traffic.Labelling{Share: 0.9, Delay: 500 * time.Millisecond}
 	return t

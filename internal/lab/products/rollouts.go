@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
@@ -17,9 +19,10 @@ import (
 
 const (
 	// gateText leaves the waves and the evidence as they are by default. Lateness would only measure the lab's machine.
-	gateText = "gate: {min_soak: 5s, max_late_fraction: off}\n"
-	readPace = time.Second
-	logPace  = 30 * time.Second
+	gateText   = "gate: {min_soak: 5s, max_late_fraction: off}\n"
+	publishers = 8
+	readPace   = time.Second
+	logPace    = 30 * time.Second
 )
 
 type rollout struct {
@@ -32,19 +35,26 @@ func (r *run) rollOut(ctx context.Context) error {
 	if err := r.awaitFirstProducts(ctx, nil); err != nil {
 		return err
 	}
+	home := time.AfterFunc(randomRuns*r.MeanRun, r.returnToFirstProducts)
+	defer home.Stop()
+	publishing, publishCtx := errgroup.WithContext(ctx)
+	publishing.SetLimit(publishers)
 	shipped, open := map[fleet.ModelName]plan.Version{}, map[plan.Version]*rollout{}
 	for _, x := range r.rollouts {
 		model := badModel
 		if !x.bad {
 			model, shipped[x.name] = goodModel, x.version
 		}
-		dir, err := r.writeModel(x.version, model)
-		if err != nil {
-			return err
-		}
-		if err := r.PublishAs(ctx, x.name, dir, x.version); err != nil {
-			return err
-		}
+		publishing.Go(func() error {
+			dir, err := r.writeModel(x.version, model)
+			if err != nil {
+				return err
+			}
+			return r.PublishAs(publishCtx, x.name, dir, x.version)
+		})
+	}
+	if err := publishing.Wait(); err != nil {
+		return err
 	}
 	r.Logf("starting %s", prose.Count(len(r.rollouts), "rollout"))
 	for _, x := range r.rollouts {
@@ -56,9 +66,16 @@ func (r *run) rollOut(ctx context.Context) error {
 	if err := r.awaitEnds(ctx, open); err != nil {
 		return err
 	}
-	r.Logf("every rollout has ended, and the cameras return to their first products")
-	r.planner.Make(0, true)
+	r.Logf("every rollout has ended; waiting for the lines that take their version late")
+	if home.Stop() {
+		r.returnToFirstProducts()
+	}
 	return r.awaitFirstProducts(ctx, shipped)
+}
+
+func (r *run) returnToFirstProducts() {
+	r.Logf("the cameras return to their first products")
+	r.planner.Make(0, true)
 }
 
 // awaitEnds follows HQ's status until each of the open rollouts has ended as it should.
