@@ -42,6 +42,7 @@ So its release has a flag, `Untried`, and is no offer. When HQ hears the track i
 
 A wave needs the required nodes of all earlier waves to show the candidate. With changeovers, that would need all those lines to make one product at the same moment. A required node that makes another
 product now counts like one that is off shift: it must be fresh and current, and its own wave still needs its line's parts, soak and labels.
+That let a node count which had never run the candidate: [it must now have done so](many-names-in-the-lab.md).
 
 Where a file's wave has no running track, we considered dropping it. That would drop its approval too, or make a wide wave the first. It stays, with no required node, and the wave before it decides, as after an excuse.
 

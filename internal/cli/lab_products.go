@@ -55,7 +55,7 @@ func writeProducts(w io.Writer, o products.Options, result products.Result) {
 	ends("good", "shipped", result.Shipped)
 	ends("bad", "stopped", result.Stopped)
 	c := result.Changeovers
-	fmt.Fprintf(w, "%d runs of a product began prepared, and lost no part\n", c.Prepared)
+	fmt.Fprintf(w, "%d runs of a product began prepared, and no line refused a part of theirs\n", c.Prepared)
 	fmt.Fprintf(w, "%d began unprepared (%d announced in vain), and lost %s; the slowest was judged after %v\n",
 		c.Unprepared, c.Refused, prose.Count(c.Missed, "part"), c.Slowest.Round(time.Millisecond))
 	fmt.Fprintf(w, "%d verdicts checked, no breach; %s ran out of time\n", result.Verdicts, prose.Count(result.TimedOut, "part"))
