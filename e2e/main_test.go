@@ -65,7 +65,7 @@ func roomForLabs() int {
 	return min(perCore*runtime.GOMAXPROCS(0), most)
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
