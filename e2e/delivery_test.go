@@ -229,7 +229,11 @@ func TestBytesDamagedOnDiskAreNeitherLoadedNorPassedOn(t *testing.T) {
 	must(t, r.sound(node, "v1"))
 }
 
-func TestBytesThatChangeDuringALoadDoNotServe(t *testing.T) {
+func TestBytesThatChangeDuringALoadDoNotServe(t *testing.T) { damageDuringALoad(t, false) }
+
+func TestALoadThatHangsOnDamagedBytesIsEnded(t *testing.T) { damageDuringALoad(t, true) }
+
+func damageDuringALoad(t *testing.T, hangs bool) {
 	const node = "p01/l01/n1"
 	began := filepath.Join(t.TempDir(), "began")
 	r := up(t, setup{fleet: onePlant, model: probe{Gate: began}.folder(t)})
@@ -248,7 +252,10 @@ func TestBytesThatChangeDuringALoadDoNotServe(t *testing.T) {
 	must(t, err)
 	weights[0] ^= 1
 	must(t, os.WriteFile(paths[0], weights, 0o644))
-	must(t, os.Remove(began))
+	if !hangs {
+		must(t, os.Remove(began))
+	}
 	r.await(func() error { return r.hasLogged(node, "the model on disk is damaged") })
+	must(t, os.RemoveAll(began))
 	r.awaitNodes(node, health.Current)
 }

@@ -17,8 +17,12 @@ import (
 	"kestrel/oip"
 )
 
-// loadTimeout is when a load that hangs counts as failed.
-const loadTimeout = 10 * time.Minute
+const (
+	// loadTimeout is when a load that hangs counts as failed.
+	loadTimeout = 10 * time.Minute
+	// slowLoad is when the files are checked while a load still runs, since damage may be what holds it up.
+	slowLoad = 5 * time.Second
+)
 
 // slot is a version in memory.
 type slot struct {
@@ -48,7 +52,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		return
 	}
 	began := clock.Now()
-	model, err := n.verifyAndLoad(ctx, load)
+	model, err := n.loadAndVerify(ctx, load)
 	outcome := swap.Succeeded
 	switch {
 	case err == nil:
@@ -84,13 +88,10 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	})
 }
 
-func (n *node) verifyAndLoad(ctx context.Context, load swap.Load) (runtime.Model, error) {
+// loadAndVerify checks the files after the runner has read them, since a check before would not show what it read.
+func (n *node) loadAndVerify(ctx context.Context, load swap.Load) (runtime.Model, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	if err := n.Store.Verify(ctx, load.Model); err != nil {
-		return nil, err
-	}
-	// The check needs no room, so it has run while the last model was being freed.
 	if !n.waitForMemory(ctx) {
 		return nil, ctx.Err()
 	}
@@ -98,8 +99,14 @@ func (n *node) verifyAndLoad(ctx context.Context, load swap.Load) (runtime.Model
 	if load.Candidate {
 		start = runtime.LoadCandidate
 	}
-	loaded, err := start(ctx, n.Store.Dir(load.Model.Digest), n.id)
-	// The runner has read the files by itself, perhaps minutes after the check. What it read, or failed on, may be damage.
+	loading, endLoad := context.WithCancel(ctx)
+	n.background.Go(func() {
+		if clock.Sleep(loading, slowLoad) && errors.Is(n.Store.Verify(loading, load.Model), modelstore.ErrDamaged) {
+			endLoad()
+		}
+	})
+	loaded, err := start(loading, n.Store.Dir(load.Model.Digest), n.id)
+	endLoad()
 	if damage := n.Store.Verify(ctx, load.Model); damage != nil && (err == nil || errors.Is(damage, modelstore.ErrDamaged)) {
 		if err == nil {
 			_ = loaded.Close() // the damage is the error that matters
