@@ -66,14 +66,20 @@ func (p *pixels[T]) input(r *Recipe) ([]byte, error) {
 	s, t := c.scaling, r.newTensor()
 	bands := 1
 	// OpenCV's filter reads so few pixels that waking other threads costs more than it saves.
-	if r.Filter != OpenCVBilinear {
+	if !s.sparse {
 		bands = min(maxBands, runtime.GOMAXPROCS(0), 1+crop.Dx()*crop.Dy()/bandPixels)
 	}
-	fill := func(band int) {
-		b := newBand(s, p.rows(crop, channels, r.Filter))
+	fill := func(number int) {
+		b, ok := c.bands.Get().(*band[T])
+		if !ok {
+			b = newBand[T](s)
+		}
+		defer c.bands.Put(b)
+		defer clear(b.sources)
+		b.start(func() func(int) []T { return p.rows(crop, channels, r.Filter) })
 		row := slices.Repeat([]int32{int32(r.Pad * white / 255)}, r.Size.X*channels)
 		padding := slices.Clone(row)
-		for y := band * r.Size.Y / bands; y < (band+1)*r.Size.Y/bands; y++ {
+		for y := number * r.Size.Y / bands; y < (number+1)*r.Size.Y/bands; y++ {
 			if y < s.shown.Min.Y || y >= s.shown.Max.Y {
 				c.writeRow(t, y, padding)
 				continue
@@ -103,6 +109,8 @@ type conversion struct {
 	source  source
 	scaling *scaling
 	*writer
+	// bands holds those that are not in use.
+	bands sync.Pool
 }
 
 func (r *Recipe) conversionOf(from source) *conversion {
@@ -117,7 +125,7 @@ func (r *Recipe) conversionOf(from source) *conversion {
 			s.last = bounds{-from.white, 2 * from.white} // beyond any overshoot
 		}
 	}
-	c := &conversion{from, s, r.newWriter(from.channels, from.bgr, from.white, s.last)}
+	c := &conversion{source: from, scaling: s, writer: r.newWriter(from.channels, from.bgr, from.white, s.last)}
 	r.last.Store(c)
 	return c
 }
@@ -220,10 +228,17 @@ func swapBytes[T level](to, from []T) {
 	}
 }
 
-// dropFourths fills a list with three levels a pixel from one with four. They may start at the same place.
+// dropFourths fills a list with three levels a pixel from one with four.
 func dropFourths[T level](to, from []T) {
-	for ; len(to) > 3; to, from = to[3:], from[4:] {
-		*(*[4]T)(to) = [4]T(from)
+	for ; len(to) > 12; to, from = to[12:], from[16:] {
+		// Each pixel's fourth level is overwritten by the next one's first.
+		t, f := (*[13]T)(to), (*[16]T)(from)
+		*(*[4]T)(t[0:]) = [4]T(f[0:])
+		*(*[4]T)(t[3:]) = [4]T(f[4:])
+		*(*[4]T)(t[6:]) = [4]T(f[8:])
+		*(*[4]T)(t[9:]) = [4]T(f[12:])
 	}
-	copy(to, from)
+	for ; len(to) > 0; to, from = to[3:], from[4:] {
+		copy(to[:3], from)
+	}
 }
