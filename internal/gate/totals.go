@@ -84,6 +84,7 @@ func (q *queue) repeating(recorded *queue) health.Tally {
 // AddTotals puts into news those totals of a release that are the agent's turn, and that the record lacks.
 func (w *Watch) AddTotals(news Totals, r *Release, record Totals, turn Turn) {
 	own, _ := w.collect(r)
+	own.joinAs(record[r.trial()])
 	id, recorded := r.trial(), record.of(r, own)
 	news[id] = queues{}
 	for key, q := range own {
@@ -99,6 +100,18 @@ func (w *Watch) AddTotals(news Totals, r *Release, record Totals, turn Turn) {
 		default:
 			news[id][key] = q.total(q.Newest)
 		}
+	}
+}
+
+// joinAs joins the stretches that the record has joined. An agent whose clock is ahead does that early, and HQ then takes
+// only the longer one.
+func (all queues) joinAs(record queues) {
+	known := len(all)
+	for _, key := range slices.Collect(maps.Keys(all)) {
+		all.at(record.covering(key))
+	}
+	if len(all) > known {
+		all.fold()
 	}
 }
 

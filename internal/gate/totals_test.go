@@ -169,3 +169,30 @@ func TestTheHourOfAnAgentThatIsApartDiffersFromTheOthersStretchesOnlyIfItsLabels
 		}
 	}
 }
+
+// HQ takes no stretch of a day that it has whole, so it would hear nothing more of the plant until midnight.
+func TestADayThatAnAgentWithAWrongClockHasJoinedGoesOnWithoutThatAgent(t *testing.T) {
+	agents := newTellers()
+	sound, ahead := agents[0], agents[1]
+	for n := range 2 * health.Batch {
+		sound.label(n, "p01/a", 0, 0)
+		ahead.label(n, "p01/a", 0, 0)
+	}
+	ahead.tallies()
+	ahead.Age(time.Unix(0, 0).Add(200 * time.Hour))
+	for range 2 {
+		ahead.tell(t)
+		sound.copy(ahead)
+		ahead.copy(sound)
+	}
+	sound.Apart = true
+	if told := len(sound.tell(t)); told != 2*health.Batch {
+		t.Errorf("it repeats %d of the other's labels", told)
+	}
+	for n := range 3 * health.Batch {
+		sound.label(100+n, "p01/a", 30, 0)
+	}
+	if told := len(sound.tell(t)); told != 5*health.Batch {
+		t.Errorf("it tells %d labels", told)
+	}
+}

@@ -82,7 +82,7 @@ func (l *Ledger) publishTotals(p *plan.Plan) (err error) {
 
 // copyTotals takes the other agent's record, which is on that one's disk. It needs the turn.
 func (p *puller) copyTotals(got page) error {
-	p.otherRecounts = got.Recounting
+	p.otherRecounts = got.Recounting || got.Run == 0 // release 3 takes no turn either
 	if got.Totals == nil {
 		return nil
 	}
