@@ -26,7 +26,8 @@ Four things follow.
 - The wait for a line's own labels is no evidence against files, and stays with its release.
 - That wait had the same identity as an alarm of the same line, and so swallowed the alarm of a plant that was cut off at the promotion. Its order would now have stood with no record to lift. An alarm replaces the wait.
 - A lift from before a rollout still settles the old order, but the gate does not see it. It would switch off the alarms that ring only once.
-- A later release may be on other lines. Its labels lift a plant's hold only once the hold's own release is gone there, and never the fleet's.
+- A later release may be on other lines. Its labels lift a plant's hold only once the hold's own release is gone there, and never the fleet's. A line's hold needs no such care.
+  It had it at first, and on a way back to the version 780 labelled defects without a loss lifted nothing. A model that had written none of the code found that.
 
 The first try gave a plan its holds before its generations, so that a twin's plan lacked them. `TestAHoldFollowsItsFilesToAnotherName` found that.
 

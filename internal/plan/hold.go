@@ -108,9 +108,9 @@ func (p *Plan) Watches(h HoldRecord) bool {
 }
 
 // MayClear reports whether labels on the release of that Since may lift the hold. Those on a later release may be from other
-// lines of the plant, and so count only once the hold's own is gone.
+// lines of the plant, and so lift a plant's hold only once its own is gone.
 func (p *Plan) MayClear(since Epoch, h Hold) bool {
-	return since == h.Since || !p.hasRelease(h.Scope, Releases.Stocked, Release{Version: h.Version, Since: h.Since}.Same)
+	return since == h.Since || h.Scope.Kind() == "line" || !p.hasRelease(h.Scope, Releases.Stocked, Release{Version: h.Version, Since: h.Since}.Same)
 }
 
 // hasRelease reports whether an offer in the scope matches, or one of the releases that pick leaves of a track there.

@@ -42,6 +42,14 @@ func TestALaterReleaseClearsAHoldOnlyOnceItsOwnIsGone(t *testing.T) {
 	}
 }
 
+func TestALinesOwnLabelsClearItsHoldOnTheWayBack(t *testing.T) {
+	back := &Candidate{Release: Release{Version: "v2", Since: 9}}
+	p := &Plan{Lines: []Line{{Line: fleet.Line{ID: "p01/l01"}, Good: []Release{{Version: "v3", Since: 7}, {Version: "v2", Since: 5}}, Candidate: back}}}
+	if !p.MayClear(9, Hold{Version: "v2", Since: 5, Scope: "p01/l01"}) {
+		t.Error("no labels can lift the hold")
+	}
+}
+
 func TestALiftEndsNoLaterHold(t *testing.T) {
 	h := Hold{Version: "v2", Since: 5, Scope: "p01", Round: 1}
 	for other, want := range map[Hold]bool{
