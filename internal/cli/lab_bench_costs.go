@@ -55,6 +55,8 @@ func (a *app) benchLeaderCommand() *cobra.Command {
 	a.benchFlags(cmd, &b.Setup)
 	cmd.Flags().DurationVar(&b.Hold, "hold", 10*time.Second, "how long the fleet stays at rest, in the last wave, and under watch")
 	cmd.Flags().IntVar(&b.Runs, "runs", 1, "how many versions to roll out and back")
+	cmd.Flags().IntVar(&b.Names, "names", 0, "how many model names the fleet has besides inspect; a line lists up to 100, and runs 1 to 8")
+	cmd.Flags().IntVar(&b.Rollouts, "rollouts", 0, "how many other rollouts run meanwhile, of uneven size")
 	binary := cmd.Flags().String("binary", "", "the `path` of another kestrel to measure")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		b.Binary = cmp.Or(*binary, b.Binary)
@@ -68,6 +70,7 @@ func (a *app) benchLeaderCommand() *cobra.Command {
 				for _, phase := range r.Phases {
 					fmt.Fprintf(w, "  %s: %v\n", phase.Name, phase.Leader)
 				}
+				fmt.Fprintf(w, "status took %.0f ms\n", r.StatusMS)
 				fmt.Fprintf(w, "every plant had the rollback after %.0f ms, and its plan after %.0f ms; --wait returned after %.0f ms\n",
 					r.StoppedMS, r.WithdrawnMS, r.ConfirmedMS)
 			}

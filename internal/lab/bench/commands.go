@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -120,7 +121,16 @@ func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err 
 	if s.hq, err = s.HQ(); err != nil {
 		return err
 	}
-	if _, err := s.hq.ApplyFleet(ctx, api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: s.roster}, Initial: s.good}); err != nil {
+	firsts := map[plan.Version]fleet.ModelName{}
+	for name := range s.whole.ByName() {
+		firsts[lab.FirstVersionOf(name)] = name
+	}
+	delete(firsts, lab.FirstVersion)
+	if err := s.publishAll(ctx, firsts); err != nil {
+		return err
+	}
+	request := api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: s.roster}, Initial: s.good, Initials: slices.Sorted(maps.Keys(firsts))}
+	if _, err := s.hq.ApplyFleet(ctx, request); err != nil {
 		return err
 	}
 	s.Logf("enrolling the machines of %d more plants", len(s.whole.Plants)-1)

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"hash/maphash"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,7 +20,7 @@ const (
 	changeTime = time.Second
 	// shortestHold is how soon a node with a candidate polls again.
 	shortestHold = 2 * time.Second
-	// extraRate is the parts a second on each line.
+	// extraRate is the parts a second on the busiest lines. Most have a tenth of that or less.
 	extraRate = 40
 )
 
@@ -32,6 +31,9 @@ type extraNodes struct {
 	plan   *plan.Plan
 	lines  []plan.Line
 	sparse bool
+	// reports has what the nodes of each line say, and trying whether they have a candidate.
+	reports []health.Node
+	trying  []bool
 	// obeyed is when the plan came, and tenure that of the leader whose beacons the nodes have.
 	obeyed time.Duration
 	tenure uint64
@@ -55,26 +57,34 @@ func (n *extraNodes) obey(now time.Duration, p *plan.Plan, sparse bool) {
 		number  int
 	}
 	counts := map[wave]map[fleet.LineID]health.Counts{}
-	watched := map[plan.Version][]fleet.LineID{}
-	for _, line := range n.lines {
-		if len(line.Good) > 1 {
-			watched[line.Good[0].Version] = append(watched[line.Good[0].Version], line.ID)
-		}
-		if c := line.Candidate; c != nil {
-			watched[c.Version] = append(watched[c.Version], line.ID)
-			w := wave{c.Since, c.Wave}
-			if counts[w] == nil {
-				counts[w] = map[fleet.LineID]health.Counts{}
+	watched := map[plan.Release][]fleet.LineID{}
+	n.reports, n.trying = make([]health.Node, len(n.lines)), make([]bool, len(n.lines))
+	for i, line := range n.lines {
+		n.reports[i] = reportOn(p, i)
+		for _, t := range line.AllTracks()[:inUse(i, line.Line)] {
+			watch := func(r plan.Release) {
+				r = plan.Release{Version: r.Version, Since: r.Since}
+				watched[r] = append(watched[r], line.ID)
 			}
-			counts[w][line.ID] = betterCounts
+			if len(t.Good) > 1 {
+				watch(t.Good[0])
+			}
+			if c := t.Candidate; c != nil {
+				watch(c.Release)
+				w := wave{c.Since, c.Wave}
+				if counts[w] == nil {
+					counts[w] = map[fleet.LineID]health.Counts{}
+				}
+				counts[w][line.ID], n.trying[i] = betterCounts, true
+			}
 		}
 	}
 	for w, lines := range counts {
 		n.first = append(n.first, gate.Summarize(w.rollout, w.number, lines)...)
 	}
-	for v, lines := range watched {
+	for r, lines := range watched {
 		total := gate.Summarize(0, 1, map[fleet.LineID]health.Counts{lines[0]: betterCounts})[0]
-		total.Key, total.Labelled = health.Key{Scope: fleet.Scope(p.Plant), Version: v}, lines
+		total.Key, total.Labelled = health.Key{Scope: fleet.Scope(p.Plant), Version: r.Version, Rollout: r.Since}, lines
 		n.first = append(n.first, total)
 	}
 }
@@ -92,15 +102,9 @@ func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Con
 		n.beacons = [...]health.Beacon{last.Beacon, last.Beacon, last.Beacon}
 	}
 	n.tenure = last.Tenure
-	holds := slices.Sorted(maps.Keys(n.plan.Models))
-	for _, line := range n.lines {
-		report := health.Node{
-			Seq: uint64(n.plan.Epoch), Holds: holds, JPEG: health.JPEGReady, Build: health.Build(build.Version()), Runners: "onnx",
-			Default: health.Track{Epoch: n.plan.Epoch, State: health.Current, Parts: health.PartsJudged},
-		}
-		report.Serving, report.Second = versionsOn(line)
-		hold := poll.MaxHold
-		if line.Candidate != nil {
+	for i, line := range n.lines {
+		report, hold := n.reports[i], poll.MaxHold
+		if n.trying[i] {
 			hold = min(max(shortestHold, (now-n.obeyed)/2), hold)
 		}
 		for _, node := range line.Nodes {
@@ -110,7 +114,7 @@ func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Con
 			// Real nodes differ in these, and have their beacons from different exchanges.
 			report.ID, report.Boot = node.ID, maphash.String(bootSeed, string(node.ID))
 			report.LoadMillis, report.Beacon = 1000+int64(report.Boot%1000), n.beacons[rand.N(len(n.beacons))]
-			statement := poll.Statement{Format: poll.Format, Report: report, Epoch: report.Epoch, Confirm: line.Candidate != nil}
+			statement := poll.Statement{Format: poll.Format, Report: report, Epoch: report.Epoch, Confirm: n.trying[i]}
 			agent.Hear(now, poll.Poll{Statement: statement, Seen: poll.View{Tenure: last.Tenure}})
 			// A poll is noticed only at the next exchange, so it must fall due early to be heard as often as a real one.
 			n.nextPoll[node.ID], n.counted[node.ID] = now+hold-rand.N(hold/2), n.beacons[rand.N(len(n.beacons))]
@@ -118,19 +122,45 @@ func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Con
 	}
 }
 
-// versionsOn returns the version that gives a line's verdicts, and the one that gives its second opinion.
-func versionsOn(line plan.Line) (serving, second plan.Version) {
-	switch c := line.Candidate; {
-	case len(line.Good) == 0:
-		return "", ""
-	case c == nil && len(line.Good) > 1:
-		return line.Good[0].Version, line.Good[1].Version
+// reportOn returns what the nodes of the plan's i-th line have in common.
+func reportOn(p *plan.Plan, i int) health.Node {
+	line := p.Lines[i]
+	report := health.Node{
+		Seq: uint64(p.Epoch), JPEG: health.JPEGReady, Build: health.Build(build.Version()), Runners: "onnx", ServesNames: true,
+		Withdrawn: append([]plan.Version{}, p.Withdrawn...),
+	}
+	for place, t := range line.AllTracks() {
+		for _, r := range t.Releases().Stocked() {
+			report.Holds = append(report.Holds, r.Version)
+		}
+		if t.Candidate != nil {
+			report.Holds = append(report.Holds, t.Candidate.Version)
+		} else if t.Prefetch != "" {
+			report.Holds = append(report.Holds, t.Prefetch)
+		}
+		if serving, second := versionsOn(t); place < inUse(i, line.Line) {
+			report.SetTrack(health.Track{
+				Model: t.Model, Epoch: p.Epoch, State: health.Current, Parts: health.PartsJudged,
+				Serving: serving.Version, Since: serving.Since, Invited: true, Second: second,
+			})
+		}
+	}
+	return report
+}
+
+// versionsOn returns the release that gives a track's verdicts, and the version that gives its second opinion.
+func versionsOn(t plan.Track) (serving plan.Release, second plan.Version) {
+	switch c := t.Candidate; {
+	case len(t.Good) == 0:
+		return serving, ""
+	case c == nil && len(t.Good) > 1:
+		return t.Good[0], t.Good[1].Version
 	case c == nil:
-		return line.Good[0].Version, ""
+		return t.Good[0], ""
 	case c.Shadow:
-		return line.Good[0].Version, c.Version
+		return t.Good[0], c.Version
 	default:
-		return c.Version, line.Good[0].Version
+		return c.Release, t.Good[0].Version
 	}
 }
 
@@ -139,7 +169,7 @@ func (n *extraNodes) tallies(now time.Duration) []health.Tally {
 	tallies := slices.Clone(n.first)
 	for i := range tallies {
 		if tallies[i].Wave > 0 || tallies[i].Version != "" {
-			tallies[i].Counts.Neither.Judged += int64(extraRate * now.Seconds())
+			tallies[i].Counts.Neither.Judged += int64(extraRate*now.Seconds()) / int64(1+maphash.String(bootSeed, string(tallies[i].Scope))%extraRate)
 		}
 	}
 	return tallies

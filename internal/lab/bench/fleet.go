@@ -18,6 +18,8 @@ type shape struct {
 	spare bool
 	// first, if set, is the number of nodes in the first plant. The other plants share the rest.
 	first int
+	// names is how many further model names the lines of the other plants list between them.
+	names int
 }
 
 func spareLine(plant fleet.PlantID) string { return string(plant) + "/spare" }
@@ -53,8 +55,14 @@ func (s Setup) fleetFile(shape shape) (string, *fleet.File, error) {
 		writeRate("    link_cap", s.LinkCap)
 		writeRate("    lan_cap", s.LANCap)
 		text.WriteString("    lines:\n")
-		for l, size := range LineSizes(s.nodesIn(p, shape)) {
-			fmt.Fprintf(&text, "      - {id: l%02d, nodes: %s}\n", l+1, shape.nodes(size))
+		sizes := LineSizes(s.nodesIn(p, shape))
+		for l, size := range sizes {
+			models := ""
+			if p > 0 && shape.names > 0 {
+				listed := listing(p*len(sizes)+l, s.Plants*len(sizes), shape.names)
+				models = fmt.Sprintf(", slots: %d, models: [%s]", 2*mostInUse, strings.Join(fleet.Spell(listed), ","))
+			}
+			fmt.Fprintf(&text, "      - {id: l%02d, nodes: %s%s}\n", l+1, shape.nodes(size), models)
 		}
 		if shape.spare {
 			text.WriteString("      - {id: spare, nodes: 1}\n")

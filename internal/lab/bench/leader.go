@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,8 @@ type Leader struct {
 	Hold time.Duration
 	// Runs is how many versions go through all that, on one lab.
 	Runs int
+	// Names is how many model names there are besides the default, and Rollouts how many other rollouts run meanwhile.
+	Names, Rollouts int
 }
 
 // LeaderResult is what Leader measured in one run.
@@ -48,6 +51,8 @@ type LeaderResult struct {
 	StoppedMS   float64 `json:"stopped_ms"`
 	WithdrawnMS float64 `json:"withdrawn_ms"`
 	ConfirmedMS float64 `json:"confirmed_ms"`
+	// StatusMS is the median time of 'kestrel status' in the last wave.
+	StatusMS float64 `json:"status_ms"`
 }
 
 // Phase is what the leader took during one part of the benchmark.
@@ -64,6 +69,8 @@ type leaderRun struct {
 	shipped plan.Version
 	// size is the number of nodes in the whole fleet.
 	size int
+	// except has the real plant, and the lines that other rollouts of the default name have.
+	except []string
 }
 
 // Run runs the benchmark.
@@ -71,10 +78,19 @@ func (b Leader) Run(ctx context.Context) (results []LeaderResult, err error) {
 	if b.Plants < 3 || b.Runs < 1 {
 		return nil, lab.BadInput("there must be at least three plants and one run")
 	}
+	if b.Names < 0 || b.Rollouts < 0 {
+		return nil, lab.BadInput("the numbers of names and rollouts cannot be negative")
+	}
 	s := &session{}
-	err = s.withExtras(ctx, b.Setup, shape{first: 1}, func(ctx context.Context) error {
+	err = s.withExtras(ctx, b.Setup, shape{first: 1, names: b.Names}, func(ctx context.Context) error {
+		b.Logf("starting %d other rollouts", b.Rollouts)
+		except, err := s.startSides(ctx, b.Rollouts)
+		if err != nil {
+			return err
+		}
+		except = append(except, string(s.whole.Plants[0].ID))
 		for run := range b.Runs {
-			r := &leaderRun{session: s, hold: b.Hold, size: b.Nodes, shipped: plan.Version(fmt.Sprintf("v%d", run+2))}
+			r := &leaderRun{session: s, hold: b.Hold, size: b.Nodes, except: except, shipped: plan.Version(fmt.Sprintf("v%d", run+2))}
 			if err := r.measure(ctx); err != nil {
 				return err
 			}
@@ -153,7 +169,7 @@ func (r *leaderRun) stay(ctx context.Context) error {
 
 // rollOut takes the version to its last wave, and stays there. The real plant stays out of it.
 func (r *leaderRun) rollOut(ctx context.Context) error {
-	text := fmt.Sprintf("version: %s\nexcept: [%s]\ngate: {min_soak: 24h}\n", r.shipped, r.whole.Plants[0].ID)
+	text := fmt.Sprintf("version: %s\nexcept: [%s]\ngate: {min_soak: 24h}\n", r.shipped, strings.Join(r.except, ", "))
 	if _, err := r.hq.Start(ctx, api.File{Name: "rollout.yaml", Text: text}, api.Options{}); err != nil {
 		return err
 	}
@@ -219,8 +235,9 @@ func (r *leaderRun) serving(v plan.Version) func(context.Context) error {
 		if len(view.Nodes) != r.size {
 			return fmt.Errorf("HQ shows %d nodes of %d", len(view.Nodes), r.size)
 		}
+		except := r.excepted()
 		for _, n := range view.Nodes {
-			if n.State != health.Current || n.Version != v && n.ID.Plant() != r.whole.Plants[0].ID {
+			if n.State != health.Current || !slices.Contains(n.Versions(), v) && !except.CoversNode(n.ID) {
 				return fmt.Errorf("HQ sees %s as %s on %q, and it is current on %s: %s", n.ID, n.State, n.Version, v, n.Reason)
 			}
 		}
@@ -241,14 +258,45 @@ func (r *leaderRun) countsArrive(ctx context.Context) error {
 	for _, line := range e.Evidence.Lines {
 		defects[line.Scope] = line.LabelledDefects
 	}
-	sent := betterCounts.Total().Defective
+	sent, except := betterCounts.Total().Defective, r.excepted()
 	for _, p := range r.whole.Plants[1:] {
 		for _, line := range p.Lines {
 			// A line has sent so many in each wave, and those of earlier waves may count on.
-			if have := defects[fleet.Scope(line.ID)]; have == 0 || have%sent != 0 {
+			if have := defects[fleet.Scope(line.ID)]; have == 0 && !except.CoversLine(line.ID) || have%sent != 0 {
 				return fmt.Errorf("HQ has %d labelled defects from %s, which has sent %d in each wave", have, line.ID, sent)
 			}
 		}
 	}
+	return r.timeStatus(ctx)
+}
+
+// timeStatus also checks that no rollout waits for a node.
+func (r *leaderRun) timeStatus(ctx context.Context) error {
+	view, err := r.hq.Status(ctx, fleet.Everything)
+	if err != nil {
+		return err
+	}
+	for _, other := range view.Rollouts {
+		if other.Blocked > 0 {
+			return fmt.Errorf("%s is held up: %s", other.Version, other.Reason)
+		}
+	}
+	var status Timing
+	for range 5 {
+		start := clock.Now()
+		if _, err := r.Run(ctx, "status"); err != nil {
+			return err
+		}
+		status.MS = append(status.MS, milliseconds(clock.Now()-start))
+	}
+	r.StatusMS = status.Median()
 	return nil
+}
+
+func (r *leaderRun) excepted() fleet.Scopes {
+	except := fleet.Scopes{}
+	for _, scope := range r.except {
+		except[fleet.Scope(scope)] = true
+	}
+	return except
 }
