@@ -18,14 +18,17 @@ func (f *Fleet) Plant(id PlantID) *Plant {
 // Lines yields, in roster order, each line that lies within the scope, holds the node that it names, or has its tag.
 func (f *Fleet) Lines(s Scope) iter.Seq[Line] {
 	key, value, tagged := s.Tag()
+	own := LineID(s).Plant()
 	return func(yield func(Line) bool) {
-		for _, p := range f.Plants {
-			if !tagged && !s.Touches(string(p.ID)) {
+		for i := range f.Plants {
+			p := &f.Plants[i]
+			if !tagged && s != Everything && p.ID != own {
 				continue
 			}
-			for _, l := range p.Lines {
+			for j := range p.Lines {
+				l := &p.Lines[j]
 				chosen := s.Touches(string(l.ID)) || tagged && l.Tags[key] == value
-				if chosen && !yield(l) {
+				if chosen && !yield(*l) {
 					return
 				}
 			}

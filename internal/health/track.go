@@ -67,6 +67,18 @@ func (n *Node) Track(model fleet.ModelName) Track {
 // AllTracks returns the default name's track, and then the others that are not parked.
 func (n *Node) AllTracks() []Track { return append([]Track{n.Track("")}, n.Tracks...) }
 
+// EachTrack yields AllTracks without making a list.
+func (n *Node) EachTrack(yield func(Track) bool) {
+	if !yield(n.Track("")) {
+		return
+	}
+	for i := range n.Tracks {
+		if !yield(n.Tracks[i]) {
+			return
+		}
+	}
+}
+
 // Gravest returns the track that most needs attention.
 func (n *Node) Gravest() Track {
 	rank := func(t Track) int {

@@ -143,6 +143,7 @@ func (s *State) assign(p Patch) {
 	s.RetiredGood = s.RetiredGood.with(p.RetiredGood)
 	s.Paces = s.Paces.with(p.Paces, gone...)
 	s.Targets = overlay(s.Targets, p.Targets, nilKeys(p.Targets)...)
+	s.index.noteTargets(p.Targets)
 	s.Unconfirmed = overlay(s.Unconfirmed, p.Unconfirmed, nilKeys(p.Unconfirmed)...)
 	s.Rejoined = overlay(s.Rejoined, p.Rejoined)
 	s.Models = overlay(s.Models, p.Models)
@@ -161,6 +162,9 @@ func (s *State) assign(p Patch) {
 	s.Revoked = overlay(s.Revoked, p.Revoked)
 	s.PlanKey = max(s.PlanKey, p.PlanKey)
 	s.Former = overlay(s.Former, p.Former)
-	s.Holds = withHolds(s.Holds, p.Holds, p.Unheld)
+	if len(p.Holds)+len(p.Unheld) > 0 {
+		s.Holds = withHolds(s.Holds, p.Holds, p.Unheld)
+		s.index.setHolds(s.Holds)
+	}
 	s.Locals = overlay(s.Locals, p.Locals)
 }

@@ -285,7 +285,7 @@ func rosterOf(p *plan.Plan) fleet.Plant {
 // EndedIn returns the part of an answer that tells a plant which gets no plan what HQ has ended.
 func (s *State) EndedIn(plant fleet.PlantID) health.Confirmation {
 	c := health.Confirmation{Withdrawn: s.withdrawals(), Withdrawals: s.WithdrawnFiles(), RevokedKeys: s.RevokedIn(plant)}
-	for _, t := range s.EndedTokens(plant) {
+	for _, t := range s.TokensByPlant()[plant].Ended() {
 		c.RevokedTokens = append(c.RevokedTokens, t.Hash)
 	}
 	return c

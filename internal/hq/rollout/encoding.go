@@ -43,8 +43,12 @@ func (e Stored[T]) Open() (*T, error) {
 	case e.Body == nil:
 		return nil, errors.New("decode HQ's state: it is empty")
 	}
-	if s, isState := any(e.Body).(*State); isState && s.Quality.Format > quality.Format {
-		return nil, fmt.Errorf("HQ's figures over time in format %d: %w", s.Quality.Format, ErrNewerFormat)
+	if s, isState := any(e.Body).(*State); isState {
+		if s.Quality.Format > quality.Format {
+			return nil, fmt.Errorf("HQ's figures over time in format %d: %w", s.Quality.Format, ErrNewerFormat)
+		}
+		s.index.noteTargets(s.Targets)
+		s.index.setHolds(s.Holds)
 	}
 	return e.Body, nil
 }

@@ -23,7 +23,11 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 		}
 	}
 	in.Queue, in.Admit = s.queue(r)
-	for _, p := range s.Fleet.Plants {
+	for i := range s.Fleet.Plants {
+		p := &s.Fleet.Plants[i]
+		if !s.runsIn(r.Version, p.ID) && len(s.Locals[p.ID]) == 0 {
+			continue
+		}
 		inQueue := slices.Contains(in.Queue, p.ID)
 		for _, line := range p.Lines {
 			if place, ok := t.Lines[line.ID]; ok && !place.Parked() && (place.First <= r.Wave() || r.Wave() == len(r.Spec.Waves)) {

@@ -20,9 +20,6 @@ func sameHold(a, b plan.Hold) bool {
 
 // withHolds returns the records with newer ones in the place of their like, and without those that are dropped.
 func withHolds(all, news []plan.HoldRecord, dropped []plan.Hold) []plan.HoldRecord {
-	if len(news)+len(dropped) == 0 {
-		return all
-	}
 	all = without(all, func(old plan.HoldRecord) bool {
 		// A lift outlasts the next hold, so that a plant knows the round of the one after.
 		replaces := func(h plan.HoldRecord) bool { return sameHold(old.Hold, h.Hold) && (old.Ended == 0 || h.Ended != 0) }
@@ -101,8 +98,11 @@ func (s *State) HoldsOn(r plan.Release) (standing, lifted []plan.HoldRecord) {
 // Standing returns the holds that keep a version from serving somewhere. The others that nobody has lifted stand again
 // if a rollback or another rollout brings their files back.
 func (s *State) Standing() []plan.HoldRecord {
-	return without(s.Holds, func(h plan.HoldRecord) bool { return h.Ended != 0 || !s.holdsAny(h, s.wanted) })
+	return without(s.Holds, func(h plan.HoldRecord) bool { return !s.Stands(h) })
 }
+
+// Stands reports whether one of the state's holds is among Standing.
+func (s *State) Stands(h plan.HoldRecord) bool { return h.Ended == 0 && s.holdsAny(h, s.wanted) }
 
 // unlifted returns the holds of a version's files that a lift would end.
 func (s *State) unlifted(v plan.Version) []plan.HoldRecord {
@@ -111,7 +111,12 @@ func (s *State) unlifted(v plan.Version) []plan.HoldRecord {
 
 // HeldOn reports whether a hold sets the release aside on the line.
 func (s *State) HeldOn(line fleet.LineID, r plan.Release) bool {
-	return slices.ContainsFunc(s.Holds, func(h plan.HoldRecord) bool { return h.Ended == 0 && h.Covers(line, r, s) })
+	for _, scope := range [...]fleet.Scope{fleet.Everything, fleet.Scope(line.Plant()), fleet.Scope(line)} {
+		if slices.ContainsFunc(s.index.unlifted[scope], func(h plan.HoldRecord) bool { return h.Covers(line, r, s) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // HeldBy reports whether the hold stands, and was recorded by that epoch.

@@ -7,11 +7,20 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
 // Plan returns a plant's plan. It is the same for every state of one epoch. It is nil for a plant that the fleet never had.
-func (s *State) Plan(id fleet.PlantID) *plan.Plan {
+func (s *State) Plan(id fleet.PlantID) *plan.Plan { return s.Plans()(id) }
+
+// Plans returns Plan for a caller that needs many. It may be called side by side.
+func (s *State) Plans() func(fleet.PlantID) *plan.Plan {
+	tokens := s.TokensByPlant()
+	return func(id fleet.PlantID) *plan.Plan { return s.planWith(id, tokens[id]) }
+}
+
+func (s *State) planWith(id fleet.PlantID, tokens trust.PlantTokens) *plan.Plan {
 	plant := s.Planned(id)
 	if plant == nil {
 		return nil
@@ -29,13 +38,13 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan {
 	if i, found := s.opening(s.Epoch); found {
 		began = s.History[i].Time
 	}
-	s.AddTo(p, began)
+	s.AddTo(p, tokens, began)
 	active := map[fleet.ModelName][]*Rollout{}
-	for _, r := range s.Active() {
+	for _, r := range s.ActiveIn(id) {
 		active[s.NameOf(r.Version)] = append(active[s.NameOf(r.Version)], r)
 	}
 	for i, line := range plant.Lines {
-		p.Lines[i].Line = line
+		p.Lines[i] = plan.Line{Line: line, Tracks: slices.Grow([]plan.Track(nil), len(line.Models))}
 		for _, model := range line.Names() {
 			t := s.track(line, model)
 			for _, r := range t.Releases() {

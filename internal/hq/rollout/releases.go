@@ -30,8 +30,11 @@ func (s *State) Fallbacks(track fleet.TrackID) []plan.Release {
 // former returns a track's versions that are not for its line: those that it has not taken, and those that one for the line
 // has followed, even if that is withdrawn by now. Without such a successor, the tags may have a slip.
 func (s *State) former(line fleet.Line, model fleet.ModelName) (former []plan.Version) {
-	followed := false
-	for _, r := range s.Good[model][line.ID] {
+	followed, good := false, s.Good[model][line.ID]
+	if len(good) == 1 && good[0].Taken() {
+		return nil
+	}
+	for _, r := range good {
 		fits := s.isFor(r.Version, line)
 		if !fits && (followed || !r.Taken()) && !s.IsWithdrawn(r.Version) {
 			former = append(former, r.Version)

@@ -87,21 +87,35 @@ func (s *State) proven(v plan.Version) bool {
 }
 
 // reliedOn reports whether some line has no good version but these files.
-func (s *State) reliedOn(v plan.Version) bool {
-	model, files := s.NameOf(v), s.Models[v].Digest
-	other := func(r plan.Release) bool { return s.Models[r.Version].Digest != files }
-	for line := range s.Good[model] {
-		if good := s.Fallbacks(model.On(line)); len(good) > 0 && !slices.ContainsFunc(good, other) {
-			return true
+func (s *State) reliedOn(v plan.Version) bool { return s.soleFiles(s.NameOf(v))[s.Models[v].Digest] }
+
+// soleFiles returns the files that are the only good ones of some track of the name.
+func (s *State) soleFiles(model fleet.ModelName) map[plan.Digest]bool {
+	sole := map[plan.Digest]bool{}
+	var last []plan.Release
+	for line, releases := range s.Good[model] {
+		good := without(s.usable(line.Plant(), releases), onlyPassed)
+		if len(good) == 0 || slices.Equal(good, last) {
+			continue
+		}
+		last = good
+		files := s.Models[good[0].Version].Digest
+		if !slices.ContainsFunc(good, func(r plan.Release) bool { return s.Models[r.Version].Digest != files }) {
+			sole[files] = true
 		}
 	}
-	return false
+	return sole
 }
 
 // spareReliedOn follows each change to a plan, since any may leave a line with a running rollout's version alone.
 func (d *draft) spareReliedOn() {
+	sole := map[fleet.ModelName]map[plan.Digest]bool{}
 	for _, r := range d.Active() {
-		if !r.SentBack && d.reliedOn(r.Version) {
+		model := d.NameOf(r.Version)
+		if sole[model] == nil {
+			sole[model] = d.soleFiles(model)
+		}
+		if !r.SentBack && sole[model][d.Models[r.Version].Digest] {
 			spared := *r
 			spared.SentBack = true
 			d.save(&spared)

@@ -80,6 +80,7 @@ type State struct {
 	History []*api.Entry `json:"history"`
 	// historyUsed is how much of the array behind History is in use, by any of the states that share it.
 	historyUsed *atomic.Int64
+	index       index
 }
 
 // FirstAdmin is the name of the token that a cluster is founded with.

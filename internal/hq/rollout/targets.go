@@ -134,8 +134,10 @@ func (t *Targets) Leads(spec Spec, line fleet.LineID, wave int) bool {
 // before it, whose lines still run the candidate, so that no wave passes without evidence on recall.
 func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
 	unlabelled := map[fleet.PlantID]bool{}
-	for _, p := range f.Plants {
-		unlabelled[p.ID] = p.NoLabels
+	for i := range f.Plants {
+		if f.Plants[i].NoLabels {
+			unlabelled[f.Plants[i].ID] = true
+		}
 	}
 	noLabels := func(s gate.Stratum) bool { return s.NoLabels }
 	waves := make([]gate.Wave, len(spec.Waves))
@@ -334,12 +336,12 @@ func (l layout) stillRequired(t *Targets, wave int, before []fleet.NodeID) []fle
 
 // Occupant returns the rollout that a track is in, or nil.
 func (s *State) Occupant(track fleet.TrackID) (*Rollout, Place) {
-	for v, t := range s.Targets {
-		if t.Model != track.Model {
+	for _, r := range s.index.running[track.Line.Plant()] {
+		if r.model != track.Model {
 			continue
 		}
-		if place, ok := t.Lines[track.Line]; ok {
-			return s.Rollouts[v], place
+		if place, ok := s.Targets[r.version].Lines[track.Line]; ok {
+			return s.Rollouts[r.version], place
 		}
 	}
 	return nil, Place{}

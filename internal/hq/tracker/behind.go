@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -18,11 +19,11 @@ type lag struct {
 	failed, others []fleet.Scope
 }
 
-func (t *Tracker) lag(s *rollout.State, v plan.Version, now time.Duration) lag {
+func (t *Tracker) lag(s *rollout.State, v plan.Version, lines iter.Seq[fleet.Line], now time.Duration) lag {
 	failed, others := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}
 	var row account.Line
 	model := s.NameOf(v)
-	for line := range s.Fleet.Lines(fleet.Everything) {
+	for line := range lines {
 		if s.Target(model.On(line.ID)).Version != v {
 			continue
 		}
@@ -52,7 +53,7 @@ func (t *Tracker) Lacking(s *rollout.State, v plan.Version, now time.Duration) (
 	if r := s.Rollouts[v]; r == nil || r.Phase.Active() {
 		return lacking
 	}
-	lag := t.lag(s, v, now)
+	lag := t.lag(s, v, s.Fleet.Lines(fleet.Everything), now)
 	if len(lag.others) > 0 {
 		lacking.Warnings = []string{fmt.Sprintf("no node is known to serve %s on %s: 'kestrel status' says why", v, prose.Some(lag.others))}
 	}
@@ -66,9 +67,13 @@ func (t *Tracker) Lacking(s *rollout.State, v plan.Version, now time.Duration) (
 // Stuck returns the lines that serve the version, have taken no older one, and on which any newer ones fail.
 func (t *Tracker) Stuck(s *rollout.State, v plan.Version, now time.Duration) (stuck []fleet.LineID) {
 	t.follow(s)
+	var row account.Line
 	for line := range s.Fleet.Lines(fleet.Everything) {
+		if !s.Concerns(s.NameOf(v).On(line.ID)) {
+			continue
+		}
 		others := slices.DeleteFunc(slices.Clone(s.Fallbacks(s.NameOf(v).On(line.ID))), func(r plan.Release) bool { return s.SameFiles(r.Version, v) })
-		row := t.track(nil, s, line, s.NameOf(v), now)
+		row = t.track(row.Nodes, s, line, s.NameOf(v), now)
 		escapes := func(r plan.Release) bool { return r.Since < s.First[v] || row.Serves(r.Version) }
 		if row.Serves(v) && !slices.ContainsFunc(others, escapes) && (len(others) == 0 || row.FailsOn(others[0].Version)) {
 			stuck = append(stuck, line.ID)

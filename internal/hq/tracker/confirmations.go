@@ -62,7 +62,8 @@ func (t *Tracker) confirmationsDue(s *rollout.State, now time.Duration) (due []r
 // heardInMaintenance returns the epochs of the nodes that the state has as off, and whose reports show that they are not.
 func (t *Tracker) heardInMaintenance(s *rollout.State) map[fleet.NodeID]plan.Epoch {
 	heard := map[fleet.NodeID]plan.Epoch{}
-	for id, n := range t.nodes {
+	for _, n := range t.resting {
+		id := n.roster.ID
 		if epoch := max(n.Epoch, n.Unsaved); s.DeclaredOff(n.roster) && s.ShowsAtWork(id, epoch) {
 			heard[id] = epoch
 		}

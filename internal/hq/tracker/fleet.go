@@ -206,7 +206,7 @@ func (t *Tracker) plantStatus(s *rollout.State, roster fleet.Plant, now time.Dur
 	case epoch < s.Epoch:
 		view.State, view.Reason = health.Pending, fmt.Sprintf("it does not have the plan of epoch %d yet", s.Epoch)
 	}
-	for _, r := range s.Active() {
+	for _, r := range s.ActiveIn(roster.ID) {
 		if d := t.delivery(s, r, roster); d.Nodes > 0 {
 			view.Deliveries = append(view.Deliveries, d)
 		}

@@ -133,7 +133,7 @@ func (t *Tracker) liftsForRelease3(s *rollout.State, now time.Duration) (due []r
 		for _, g := range p.agents {
 			heard, upgraded = heard || t.contact(s, p, g.taken, now).Fresh(), upgraded || g.Copy != nil
 		}
-		if heard && !upgraded && slices.Contains(s.Standing(), h) {
+		if heard && !upgraded && s.Stands(h) {
 			lift := rollout.LiftHolds{Version: h.Version, Holds: []plan.Hold{h.Hold}}
 			due = append(due, rollout.Request{By: api.ByGate, Reason: "its agents run release 3, which cannot weigh a line's own labels", Command: lift})
 		}

@@ -21,19 +21,16 @@ func (in *inspection) checkKeptLines() {
 			new(in.Node(in.s, listed.ID, in.now)).Known()
 	}
 	why := map[fleet.LineID]string{}
-	for _, p := range in.s.Fleet.Plants {
-		admitted := in.admits(in.s, in.r, &p, in.now)
-		for _, line := range p.Lines {
-			if _, member := in.s.Targets[in.r.Version].Lines[line.ID]; !member || !slices.ContainsFunc(line.Nodes, waits) {
-				continue
-			}
-			why[line.ID] = in.closedTo(in.s, in.r, line.ID, in.now)
-			if !admitted && why[line.ID] == "" {
-				why[line.ID] = fmt.Sprintf("%s may not begin to serve %s until the earlier waves' required nodes are heard", p.ID, in.r.Version)
-			}
-			if why[line.ID] != "" {
-				kept[line.ID] = in.now
-			}
+	for line := range in.linesConcerned(in.r.Version) {
+		if _, member := in.s.Targets[in.r.Version].Lines[line.ID]; !member || !slices.ContainsFunc(line.Nodes, waits) {
+			continue
+		}
+		why[line.ID] = in.closedTo(in.s, in.r, line.ID, in.now)
+		if p := in.s.Fleet.Plant(line.ID.Plant()); why[line.ID] == "" && !in.admits(in.s, in.r, p, in.now) {
+			why[line.ID] = fmt.Sprintf("%s may not begin to serve %s until the earlier waves' required nodes are heard", p.ID, in.r.Version)
+		}
+		if why[line.ID] != "" {
+			kept[line.ID] = in.now
 		}
 	}
 	named := map[fleet.LineID]bool{} // by a required node that blocks

@@ -56,7 +56,7 @@ func fleetOfNames(b *testing.B) (*rollout.State, rollout.ApplyFleet) {
 // aged returns the state with so many releases on each track of p01.
 func aged(s *rollout.State, releases int) *rollout.State {
 	old := *s
-	old.Good, old.Models, old.Targets = rollout.ByTrack[[]plan.Release]{}, map[plan.Version]api.ModelRecord{}, nil
+	old.Good, old.Models = rollout.ByTrack[[]plan.Release]{}, map[plan.Version]api.ModelRecord{}
 	for line := range s.Fleet.Lines("p01") {
 		for _, model := range line.Models {
 			var good []plan.Release

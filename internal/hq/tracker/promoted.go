@@ -33,6 +33,8 @@ type countedName struct {
 	withdrawals int
 	counted     map[plan.Version][]plan.Epoch
 	watched     []plan.Release
+	// untaken has the lines with a release that has only passed.
+	untaken []fleet.LineID
 }
 
 func (t *Tracker) counted(s *rollout.State) *totals {
@@ -40,10 +42,14 @@ func (t *Tracker) counted(s *rollout.State) *totals {
 		c.seq, c.quiet = s.Seq, map[plan.Version]bool{}
 		c.counted, c.watched = map[plan.Version][]plan.Epoch{}, nil
 		names := make(map[fleet.ModelName]countedName, len(s.Good))
+		withdrawals := map[fleet.ModelName]int{}
+		for v := range s.Withdrawn {
+			withdrawals[s.NameOf(v)]++
+		}
 		for _, model := range slices.Sorted(maps.Keys(s.Good)) {
 			n := c.names[model]
-			if !sameMap(n.good, s.Good[model]) || n.withdrawals != len(s.Withdrawn) || model == "" {
-				n = countedName{good: s.Good[model], withdrawals: len(s.Withdrawn)}
+			if !sameMap(n.good, s.Good[model]) || n.withdrawals != withdrawals[model] || model == "" {
+				n = countedName{good: s.Good[model], withdrawals: withdrawals[model], untaken: untaken(s, model)}
 				n.counted, n.watched = s.Counted(model)
 			}
 			names[model], c.watched = n, append(c.watched, n.watched...)

@@ -51,12 +51,34 @@ func live(s *rollout.State, r *rollout.Rollout, line fleet.LineID) bool {
 	return member && place.Live <= r.WaveIn(line.Plant())
 }
 
+// untaken returns the lines that have something to take under the name, or whose releases are still as release 3 left them.
+func untaken(s *rollout.State, model fleet.ModelName) (lines []fleet.LineID) {
+	for line, good := range s.Good[model] {
+		if slices.ContainsFunc(good, func(r plan.Release) bool { return !r.Taken() || r.Untried }) || model == "" && !s.Recorded[line] {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
 // releasesDue returns the changes that record what lines have taken.
 func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
 	convert := rollout.Convert{Lines: map[fleet.LineID]plan.Version{}}
 	taken, woken := rollout.ByTrack[plan.Epoch]{}, map[plan.Epoch]rollout.Wake{}
+	open := map[fleet.LineID][]fleet.ModelName{}
+	for model, name := range t.counted(s).names {
+		for _, line := range name.untaken {
+			open[line] = append(open[line], model)
+		}
+	}
+	if len(open) == 0 {
+		return nil
+	}
 	for line := range s.Fleet.Lines(fleet.Everything) {
-		for _, model := range t.loaded(line) {
+		if open[line.ID] == nil {
+			continue
+		}
+		for _, model := range slices.DeleteFunc(slices.Clone(t.loaded(line)), func(m fleet.ModelName) bool { return !slices.Contains(open[line.ID], m) }) {
 			track := model.On(line.ID)
 			if model == "" && !s.Recorded[line.ID] && len(s.Good.Of(track)) > 0 && s.Upgraded() {
 				if v := t.reached(s, line, now); v != "" {

@@ -21,8 +21,7 @@ type node struct {
 	// moved is when HQ heard that the node had restarted, or serves something else.
 	moved  time.Duration
 	roster fleet.Node
-	// parks says that its line has several model names.
-	parks bool
+	line   *fleet.Line
 	// enrolled and cloned are copied from the machine's record in the state whose Seq is recordAt.
 	recordAt         uint64
 	enrolled, cloned bool

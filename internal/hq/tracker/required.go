@@ -78,6 +78,8 @@ type inspection struct {
 	// seen has the nodes that block, since one that two waves require blocks once.
 	seen     map[fleet.NodeID]bool
 	standIns map[fleet.PlantID]bool
+	// row is that of the node that is being checked.
+	row account.Node
 }
 
 // assess checks that each required node of the waves so far freshly shows the candidate, and that each required line of
@@ -119,7 +121,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	complete, allWell := forever, true
 	var anyFailed, anyHope bool
 	state := lineState{id: line}
-	rows, n := in.rowsOf(in.s, line, in.now), &account.Node{}
+	rows, n := in.rowsOf(in.s, line, in.now), &in.row
 	for _, id := range nodes {
 		heard := in.node(id)
 		rows.fill(n, id, heard)
@@ -179,7 +181,7 @@ func (in *inspection) whyIdle(line fleet.LineID, after time.Duration) string {
 
 // makesOther reports whether a node makes another product now. Like one that is off shift, it owes fresh reports, and its line a soak.
 func (in *inspection) makesOther(n *node, current bool) bool {
-	return current && n.parks && !n.Track(in.model).InUse()
+	return current && n.line.Parks() && !n.Track(in.model).InUse()
 }
 
 // cannotRun reports whether a required node need only be heard from: a hold has put its plant in shadow, which it cannot run.

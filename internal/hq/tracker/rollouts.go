@@ -51,7 +51,7 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 		})
 	}
 	if r.Phase == api.Done {
-		if failed := t.lag(s, r.Version, now).failed; len(failed) > 0 {
+		if failed := t.lag(s, r.Version, t.linesConcerned(r.Version), now).failed; len(failed) > 0 {
 			view.Reason += "; it does not load or fit on " + prose.Some(failed)
 		}
 	}

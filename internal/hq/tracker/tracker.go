@@ -29,11 +29,16 @@ type Tracker struct {
 	tenure     uint64
 	beacons    beacons
 	// seq and roster are those of the newest state seen. The maps hold only what that state names.
-	seq     uint64
-	roster  *fleet.File
-	nodes   map[fleet.NodeID]*node
-	plants  map[fleet.PlantID]*plant
-	watches map[plan.Epoch]*watch
+	seq    uint64
+	roster *fleet.File
+	nodes  map[fleet.NodeID]*node
+	// byLine has the same nodes in the roster's order, and resting those in maintenance.
+	byLine  map[fleet.LineID][]node
+	resting []*node
+	// concerned has the nodes whose reports name a version as the one that they wait for, or have failed on.
+	concerned map[plan.Version]map[*node]bool
+	plants    map[fleet.PlantID]*plant
+	watches   map[plan.Epoch]*watch
 	// evidence has what the gate had on each running rollout at the last step.
 	evidence atomic.Pointer[map[plan.Version]*gate.Evidence]
 	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
@@ -95,9 +100,8 @@ func (t *Tracker) follow(s *rollout.State) {
 		return
 	}
 	t.seq = s.Seq
-	active := s.Active()
 	for since, w := range t.watches {
-		if !slices.ContainsFunc(active, func(r *rollout.Rollout) bool { return r.Since == since }) {
+		if w.running(s) == nil {
 			if t.paces[w.model] == nil {
 				t.paces[w.model] = map[fleet.LineID]rollout.Pace{}
 			}
@@ -105,20 +109,12 @@ func (t *Tracker) follow(s *rollout.State) {
 			delete(t.watches, since)
 		}
 	}
-	for _, r := range active {
+	for _, r := range s.Active() {
 		t.watch(r).model = s.NameOf(r.Version)
 	}
-	if s.Fleet == t.roster {
-		return
+	if s.Fleet != t.roster {
+		t.setRoster(s.Fleet)
 	}
-	nodes := make(map[fleet.NodeID]*node, len(t.nodes))
-	for line := range s.Fleet.Lines(fleet.Everything) {
-		for _, n := range line.Nodes {
-			nodes[n.ID] = t.node(n.ID)
-			nodes[n.ID].roster, nodes[n.ID].parks = n, line.Parks()
-		}
-	}
-	t.roster, t.nodes = s.Fleet, nodes
 }
 
 func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
@@ -128,7 +124,9 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	own := fleet.Scope(a.Plant)
 	for report := range a.Report.AllNodes() {
 		if n := t.nodes[report.ID]; n != nil && own.Covers(string(report.ID)) {
+			t.unindex(n)
 			n.take(&report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
+			t.index(n)
 			p.counted = p.counted || n.counted != never
 		}
 	}

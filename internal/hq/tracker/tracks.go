@@ -75,9 +75,10 @@ func (t *Tracker) loaded(line fleet.Line) []fleet.ModelName {
 	}
 	names := []fleet.ModelName{""}
 	for _, listed := range line.Nodes {
-		for _, track := range t.node(listed.ID).Tracks {
-			if !slices.Contains(names, track.Model) {
-				names = append(names, track.Model)
+		tracks := t.node(listed.ID).Tracks
+		for i := range tracks {
+			if !slices.Contains(names, tracks[i].Model) {
+				names = append(names, tracks[i].Model)
 			}
 		}
 	}
@@ -118,17 +119,47 @@ type unsound struct {
 }
 
 func (t *Tracker) unsoundNames(s *rollout.State, line fleet.LineID) []fleet.ModelName {
-	if of := t.unsound.of; of == nil || of.Fleet != s.Fleet || len(of.Withdrawn) != len(s.Withdrawn) || !sameMap(of.Locals, s.Locals) {
-		t.unsound = unsound{s, map[fleet.LineID][]fleet.ModelName{}}
-		for l := range s.Fleet.Lines(fleet.Everything) {
-			for _, model := range l.Names() {
-				if !l.Parks() || whyUnsound(s, model.On(l.ID)) != "" {
-					t.unsound.names[l.ID] = append(t.unsound.names[l.ID], model)
-				}
+	if t.unsound.of != s {
+		t.unsound.follow(s)
+	}
+	return t.unsound.names[line]
+}
+
+// follow looks again only at the tracks that a new withdrawal can have touched.
+func (u *unsound) follow(s *rollout.State) {
+	old := u.of
+	u.of = s
+	if old == nil || old.Fleet != s.Fleet {
+		u.names = map[fleet.LineID][]fleet.ModelName{}
+		u.survey(fleet.Everything)
+		return
+	}
+	for plant, locals := range s.Locals {
+		if !slices.Equal(locals, old.Locals[plant]) {
+			u.survey(fleet.Scope(plant))
+		}
+	}
+	for v := range s.Withdrawn {
+		if old.IsWithdrawn(v) {
+			continue
+		}
+		for line := range s.Good[s.NameOf(v)] {
+			if whyUnsound(s, s.NameOf(v).On(line)) != "" {
+				u.survey(fleet.Scope(line))
 			}
 		}
 	}
-	return t.unsound.names[line]
+}
+
+func (u *unsound) survey(scope fleet.Scope) {
+	for line := range u.of.Fleet.Lines(scope) {
+		u.names[line.ID] = nil
+		for _, model := range line.Names() {
+			if !line.Parks() || whyUnsound(u.of, model.On(line.ID)) != "" {
+				u.names[line.ID] = append(u.names[line.ID], model)
+			}
+		}
+	}
 }
 
 // whyUnsound says why a track has no version to trust, or returns "".

@@ -14,7 +14,8 @@ import (
 
 // watch is the leader's knowledge of one rollout that has not ended.
 type watch struct {
-	model fleet.ModelName
+	release plan.Release
+	model   fleet.ModelName
 	// planAt is when to try again to plan its waves, while it has none.
 	planAt time.Duration
 	// unplannable says why the lines that ran at the last try would not do.
@@ -47,7 +48,7 @@ type watch struct {
 func (t *Tracker) watch(r *rollout.Rollout) *watch {
 	w := t.watches[r.Since]
 	if w == nil {
-		w = &watch{pooled: map[fleet.PlantID]bool{}, references: map[fleet.LineID]health.References{}, pace: paceWatch{}, wave: waveWatch{number: -1}}
+		w = &watch{release: r.Release, pooled: map[fleet.PlantID]bool{}, references: map[fleet.LineID]health.References{}, pace: paceWatch{}, wave: waveWatch{number: -1}}
 		t.watches[r.Since] = w
 	}
 	if r.Wave() > w.wave.number {
@@ -59,6 +60,14 @@ func (t *Tracker) watch(r *rollout.Rollout) *watch {
 	return w
 }
 
+// running returns the watch's rollout, or nil once that has ended.
+func (w *watch) running(s *rollout.State) *rollout.Rollout {
+	if w == nil || s.Targets[w.release.Version] == nil || !s.Rollouts[w.release.Version].Same(w.release) {
+		return nil
+	}
+	return s.Rollouts[w.release.Version]
+}
+
 // takeTallies keeps those of a plant's tallies that are about its own parts in a running rollout.
 func (t *Tracker) takeTallies(s *rollout.State, a Arrival, now time.Duration) {
 	p, taken := t.plant(a.Plant), t.beacons.date(a.Report.Agent.Beacon)
@@ -68,28 +77,27 @@ func (t *Tracker) takeTallies(s *rollout.State, a Arrival, now time.Duration) {
 		i := slices.IndexFunc(p.agents, func(g *agent) bool { return g.number == sender })
 		return taken != never && taken >= p.agents[i].taken && (sender == a.Agent || !t.contact(s, p, p.agents[i].taken, now).Fresh())
 	}
-	for _, r := range s.Active() {
+	for i := range a.Report.Tallies {
+		tally := &a.Report.Tallies[i]
+		r := t.watches[tally.Rollout].running(s)
+		if r == nil {
+			continue
+		}
 		w, lines := t.watch(r), s.Targets[r.Version].Lines
-		for i := range a.Report.Tallies {
-			tally := &a.Report.Tallies[i]
-			if tally.Rollout != r.Since {
-				continue
-			}
-			line := fleet.LineID(tally.Scope)
-			place, isLine := lines[line]
-			own := tally.Scope == fleet.Scope(a.Plant) && tally.Wave > 0 || isLine && line.Plant() == a.Plant && place.First <= tally.Wave
-			if !own || tally.Wave > r.Wave() || !knownClasses(s.Fleet.Plant(a.Plant), tally) ||
-				!w.pool.TakeFrom(a.Agent, tally, supersedes) {
-				continue
-			}
-			w.gate.outdated, w.pooled[a.Plant] = true, true
-			total := tally.Counts.Total()
-			if isLine {
-				w.pace.note(line, tally.Wave, sum{total.Judged, total.Defective, gate.Weight(tally)})
-			}
-			if isLine && tally.Wave == w.wave.number {
-				w.wave.judged[line] = total.Judged
-			}
+		line := fleet.LineID(tally.Scope)
+		place, isLine := lines[line]
+		own := tally.Scope == fleet.Scope(a.Plant) && tally.Wave > 0 || isLine && line.Plant() == a.Plant && place.First <= tally.Wave
+		if !own || tally.Wave > r.Wave() || !knownClasses(s.Fleet.Plant(a.Plant), tally) ||
+			!w.pool.TakeFrom(a.Agent, tally, supersedes) {
+			continue
+		}
+		w.gate.outdated, w.pooled[a.Plant] = true, true
+		total := tally.Counts.Total()
+		if isLine {
+			w.pace.note(line, tally.Wave, sum{total.Judged, total.Defective, gate.Weight(tally)})
+		}
+		if isLine && tally.Wave == w.wave.number {
+			w.wave.judged[line] = total.Judged
 		}
 	}
 }

@@ -11,16 +11,28 @@ import (
 	"kestrel/internal/plan"
 )
 
+// PlantTokens lists all tokens that one plant has had.
+type PlantTokens []*api.Token
+
+// TokensByPlant returns those of each plant.
+func (s *Records) TokensByPlant() map[fleet.PlantID]PlantTokens {
+	all := map[fleet.PlantID]PlantTokens{}
+	for _, t := range s.Tokens {
+		all[t.Plant] = append(all[t.Plant], &t)
+	}
+	return all
+}
+
 // AddTo tells a plant whom to trust. began is when the plan's epoch did.
-func (s *Records) AddTo(p *plan.Plan, began time.Time) {
-	p.Tokens, p.Joins, p.Ended.Tokens = s.plantTokens(p.Plant), s.joinTokens(p.Plant, began), s.EndedTokens(p.Plant)
+func (s *Records) AddTo(p *plan.Plan, tokens PlantTokens, began time.Time) {
+	p.Tokens, p.Joins, p.Ended.Tokens = tokens.inForce(), tokens.joins(began), tokens.Ended()
 	p.Agents, p.Revoked, p.Barred, p.Key = s.agentsIn(p.Plant), s.RevokedIn(p.Plant), s.barredIn(p.Plant), s.PlanKey
 }
 
-func (s *Records) plantTokens(id fleet.PlantID) []plan.Token {
+func (own PlantTokens) inForce() []plan.Token {
 	var tokens []plan.Token
-	for _, t := range s.Tokens {
-		if t.Plant == id && t.Revoked.IsZero() && !t.Role.Joins() {
+	for _, t := range own {
+		if t.Revoked.IsZero() && !t.Role.Joins() {
 			tokens = append(tokens, t.Token)
 		}
 	}
@@ -28,11 +40,11 @@ func (s *Records) plantTokens(id fleet.PlantID) []plan.Token {
 	return tokens
 }
 
-// joinTokens returns the plant's join tokens for nodes that had not expired when the epoch began.
-func (s *Records) joinTokens(plant fleet.PlantID, began time.Time) []plan.Join {
+// joins returns the plant's join tokens for nodes that had not expired when the epoch began.
+func (own PlantTokens) joins(began time.Time) []plan.Join {
 	var joins []plan.Join
-	for _, t := range s.Tokens {
-		if t.Plant == plant && t.Role == plan.JoinNode && t.Revoked.IsZero() && !t.Expired(began) {
+	for _, t := range own {
+		if t.Role == plan.JoinNode && t.Revoked.IsZero() && !t.Expired(began) {
 			joins = append(joins, plan.Join{Name: t.Name, Hash: t.Hash, Expires: t.Expires})
 		}
 	}
@@ -43,17 +55,17 @@ func (s *Records) joinTokens(plant fleet.PlantID, began time.Time) []plan.Join {
 // maxEndedInPlan bounds the revoked tokens that a plan names.
 const maxEndedInPlan = 100
 
-// EndedTokens returns the latest of the plant's tokens that are revoked.
-func (s *Records) EndedTokens(id fleet.PlantID) (ended []plan.EndedToken) {
-	var tokens []api.Token
-	for _, t := range s.Tokens {
-		if t.Plant == id && !t.Revoked.IsZero() {
+// Ended returns the latest of the plant's tokens that are revoked.
+func (own PlantTokens) Ended() (ended []plan.EndedToken) {
+	var tokens PlantTokens
+	for _, t := range own {
+		if !t.Revoked.IsZero() {
 			tokens = append(tokens, t)
 		}
 	}
-	slices.SortFunc(tokens, func(a, b api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(tokens, func(a, b *api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
 	for _, t := range tokens[:min(len(tokens), maxEndedInPlan)] {
-		ended = append(ended, plan.EndedToken{Hash: t.Hash, Plant: id})
+		ended = append(ended, plan.EndedToken{Hash: t.Hash, Plant: t.Plant})
 	}
 	return ended
 }
