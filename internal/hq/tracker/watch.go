@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -31,6 +32,10 @@ type watch struct {
 	// gate is the latest decision. It is outdated once tallies have changed, and need not be renewed before next.
 	gate struct {
 		gate.Decision
+		// given is what the state of that seq and roster says of the rollout.
+		given    gate.Input
+		rollout  *rollout.Rollout
+		roster   *fleet.File
 		seq      uint64
 		outdated bool
 		next     time.Duration
@@ -108,27 +113,44 @@ func knownClasses(p *fleet.Plant, t *health.Tally) bool {
 }
 
 // decide returns the gate's decision. A large fleet's is renewed less often, to bound the share of a core that it takes.
+// A change of the state renews it at once, unless that leaves the rollout and the gate's input as they were.
 func (t *Tracker) decide(s *rollout.State, r *rollout.Rollout, now time.Duration) gate.Decision {
 	w := t.watch(r)
-	if w.gate.seq != s.Seq || w.gate.outdated && now >= w.gate.next || now >= w.gate.next+time.Second {
+	due := w.gate.outdated && now >= w.gate.next || now >= w.gate.next+time.Second
+	if due || w.gate.seq != s.Seq && (w.gate.rollout != r || w.gate.roster != s.Fleet || !reflect.DeepEqual(w.gate.given, s.GateInput(r))) {
 		t.renew(s, r, now)
 	}
+	w.gate.seq = s.Seq
 	return w.gate.Decision
 }
 
 func (t *Tracker) renew(s *rollout.State, r *rollout.Rollout, now time.Duration) {
-	const pausePerTally, longestPause = 100 * time.Microsecond, 10 * time.Second
-	w, in := t.watch(r), t.gateInput(s, r, now)
+	w := t.watch(r)
+	w.gate.given, w.gate.rollout, w.gate.roster = s.GateInput(r), r, s.Fleet
+	in := t.gateInput(s, r, now)
 	w.gate.Decision = w.pool.Decide(in)
 	w.gate.Evidence.References = gate.ReferencesFound(in)
 	w.gate.seq, w.gate.outdated = s.Seq, false
 	w.gate.unheard = in.Awaited != "" || len(in.Unheard) > 0 && w.pool.Len() == 0
-	w.gate.next = now + min(time.Duration(w.pool.Len())*pausePerTally, longestPause)
+	w.gate.next = now + t.gatePause(w)
 }
 
-// gateInput adds what this leader has heard to what the state says of a rollout.
+// gatePause shares the time for gates evenly among the rollouts, and the large ones get what the small ones leave.
+// So no rollout waits longer than one that had all their tallies.
+func (t *Tracker) gatePause(w *watch) time.Duration {
+	const pausePerTally, longestPause = 100 * time.Microsecond, 10 * time.Second
+	tallies := 0
+	for _, other := range t.watches {
+		tallies += min(w.pool.Len(), other.pool.Len())
+	}
+	return min(time.Duration(tallies)*pausePerTally, longestPause)
+}
+
+// gateInput adds what this leader has heard to what the state has given the gate.
 func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Duration) gate.Input {
-	w, in := t.watch(r), s.GateInput(r)
+	w := t.watch(r)
+	in := w.gate.given
+	in.Lines = slices.Clone(in.Lines)
 	in.References, in.Age = w.references, t.wall(now).Sub(r.Started)
 	var plants []fleet.PlantID
 	for i := range in.Lines {
