@@ -172,15 +172,19 @@ func (l *Line) Add(to *api.Account, scope fleet.Scope) {
 		to.Stopped = slices.Insert(to.Stopped, at, api.Obstacle{Scope: fleet.Scope(l.ID), Reason: row.Reason})
 	}
 	to.Warnings = append(append(to.Warnings, l.impairments()...), l.outdated()...)
+	var before *Node
 	for i := range l.Nodes {
 		n := &l.Nodes[i]
 		if !scope.Covers(string(n.ID)) {
 			continue
 		}
 		status := n.Status()
-		if l.Parks {
+		if l.Parks && before != nil && n.servesAlike(before) {
+			status.Models = to.Nodes[len(to.Nodes)-1].Models
+		} else if l.Parks {
 			status.Models = n.models()
 		}
+		before = n
 		to.Nodes = append(to.Nodes, status)
 		if n.Cloned {
 			to.Cloned = append(to.Cloned, ClonedAlarm(string(n.ID)))

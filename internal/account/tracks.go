@@ -21,7 +21,10 @@ func Under(model fleet.ModelName, words string) string {
 
 func (e *Evidence) all() *health.Node { return cmp.Or(e.whole, &e.Report) }
 
-// Focus narrows the report to one model name.
+// Share spares Focus a copy of the report. The given one must equal it, and stay so while the row is in use.
+func (e *Evidence) Share(report *health.Node) { e.whole = report }
+
+// Focus narrows the report to one model name, which it then has as the default.
 func (e *Evidence) Focus(model fleet.ModelName) {
 	if e.whole == nil {
 		if model == "" && len(e.Report.Tracks) == 0 {
@@ -29,12 +32,13 @@ func (e *Evidence) Focus(model fleet.ModelName) {
 		}
 		e.whole = new(e.Report)
 	}
-	e.Report = e.whole.For(model)
+	e.Report.Default = e.whole.Track(model)
+	e.Report.Model, e.Report.Tracks = "", nil
 }
 
 // FocusOn narrows the report to the name under which the node serves the version, if it does.
 func (e *Evidence) FocusOn(v plan.Version) {
-	for _, t := range e.all().AllTracks() {
+	for t := range e.all().EachTrack {
 		if t.Serving == v {
 			e.Focus(t.Model)
 		}
@@ -43,12 +47,22 @@ func (e *Evidence) FocusOn(v plan.Version) {
 
 func (n *Node) models() map[string]plan.Version {
 	models := map[string]plan.Version{}
-	for _, t := range n.all().AllTracks() {
+	for t := range n.all().EachTrack {
 		if t.Serving != "" {
 			models[t.Model.String()] = t.Serving
 		}
 	}
 	return models
+}
+
+// servesAlike reports whether the two nodes have the same models.
+func (n *Node) servesAlike(other *Node) bool {
+	a, b := n.all(), other.all()
+	same := a.Serving == b.Serving && len(a.Tracks) == len(b.Tracks)
+	for i := 0; same && i < len(a.Tracks); i++ {
+		same = a.Tracks[i].Model == b.Tracks[i].Model && a.Tracks[i].Serving == b.Tracks[i].Serving
+	}
+	return same
 }
 
 // Track returns the line's row for one model name.
@@ -68,6 +82,7 @@ func (l *Line) Focus(model fleet.ModelName, intent Intent) {
 }
 
 // Split completes a row that has its nodes' evidence and the intended epoch. It asks for no parked name's version.
+// It overwrites any rows that Tracks has room for.
 func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Version) {
 	intent := func(model fleet.ModelName) Intent { return Intent{Epoch: l.Intent.Epoch, Version: intended(model)} }
 	l.named = len(roster.Models) > 0
@@ -78,7 +93,7 @@ func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Vers
 	var names []fleet.ModelName
 	for i := range l.Nodes {
 		n := &l.Nodes[i]
-		for _, t := range n.all().AllTracks() {
+		for t := range n.all().EachTrack {
 			if n.Report.ID != "" && !t.Parked() && !slices.Contains(names, t.Model) && roster.Lists(t.Model) {
 				names = append(names, t.Model)
 			}
@@ -87,8 +102,10 @@ func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Vers
 		n.Focus(n.all().Gravest().Model)
 	}
 	slices.Sort(names)
-	for _, model := range names {
-		l.Tracks = append(l.Tracks, l.Track(model, intent(model)))
+	l.Tracks = slices.Grow(l.Tracks, len(names))[:len(names)]
+	for i, model := range names {
+		l.Tracks[i] = Line{ID: l.ID, Nodes: append(l.Tracks[i].Nodes[:0], l.Nodes...)}
+		l.Tracks[i].Focus(model, intent(model))
 	}
 	l.Parks = true
 }
@@ -96,12 +113,17 @@ func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Vers
 // failingTrack returns a track whose parts get no verdicts, or nil. One that is asked for and has no parts may only have been
 // prepared, so it counts only if it cannot load and no other is in use.
 func (l *Line) failingTrack() *Line {
-	inUse := slices.ContainsFunc(l.Tracks, func(t Line) bool { return t.InUse() })
 	for i := range l.Tracks {
 		t := &l.Tracks[i]
+		switch state := t.State(); {
+		case state == api.LineStalled:
+			return t
+		case state != api.LineStopped:
+			continue
+		}
 		loads := t.some(func(r health.Track) bool { return r.Cause == health.Loading || r.Cause == health.Downloading })
 		asked := t.some(func(r health.Track) bool { return !r.Parked() })
-		if state := t.State(); state == api.LineStalled || state == api.LineStopped && asked && !loads && !inUse {
+		if asked && !loads && !slices.ContainsFunc(l.Tracks, func(t Line) bool { return t.InUse() }) {
 			return t
 		}
 	}

@@ -125,6 +125,18 @@ func (s LineState) Resting() bool {
 	return s == LineInMaintenance || s == LineNotBuilt || s == LineParked
 }
 
+// EachVersion yields Versions in any order.
+func (n NodeStatus) EachVersion(yield func(plan.Version) bool) {
+	if n.Models == nil && n.Version != "" {
+		yield(n.Version)
+	}
+	for _, v := range n.Models {
+		if !yield(v) {
+			return
+		}
+	}
+}
+
 // NeverHeard reports whether the node may be judging parts, with a version that this observer has no word of.
 func (n NodeStatus) NeverHeard() bool {
 	return n.State == health.Unknown && n.Epoch == 0 && !n.Maintenance && !n.NotBuilt

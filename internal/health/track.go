@@ -81,11 +81,18 @@ func (n *Node) EachTrack(yield func(Track) bool) {
 
 // Gravest returns the track that most needs attention.
 func (n *Node) Gravest() Track {
-	rank := func(t Track) int {
+	rank := func(t *Track) int {
 		signs := []bool{t.State == Refused && t.Serving != "", t.Parts == PartsUnjudged, t.State == Refused, t.State != Current, t.Failing != "", t.InUse(), !t.Parked(), true}
 		return slices.Index(signs, true)
 	}
-	return slices.MinFunc(n.AllTracks(), func(a, b Track) int { return cmp.Compare(rank(a), rank(b)) })
+	gravest := n.Track("")
+	least := rank(&gravest)
+	for i := range n.Tracks {
+		if r := rank(&n.Tracks[i]); r < least {
+			gravest, least = n.Tracks[i], r
+		}
+	}
+	return gravest
 }
 
 // SetTrack replaces the node's state under a model name. Copies of the report are left alone.

@@ -15,7 +15,7 @@ import (
 
 // Line returns a line's row of the account, with those of its nodes. Whatever asks how a node is, asks this or Node.
 func (t *Tracker) Line(s *rollout.State, line fleet.Line, now time.Duration) account.Line {
-	return t.lineIn(nil, s, line, now)
+	return t.lineIn(account.Line{}, s, line, now)
 }
 
 // track is lineIn for one model name.
@@ -27,8 +27,9 @@ func (t *Tracker) track(earlier []account.Node, s *rollout.State, line fleet.Lin
 
 // lineIn is Line for a pass over the fleet. It overwrites the nodes of an earlier row, which would otherwise be most of the
 // leader's garbage.
-func (t *Tracker) lineIn(earlier []account.Node, s *rollout.State, line fleet.Line, now time.Duration) account.Line {
-	row := t.evidenceOn(earlier, s, line, now)
+func (t *Tracker) lineIn(earlier account.Line, s *rollout.State, line fleet.Line, now time.Duration) account.Line {
+	row := t.evidenceOn(earlier.Nodes, s, line, now)
+	row.Tracks = earlier.Tracks[:0]
 	row.Split(line, func(model fleet.ModelName) plan.Version { return intended(s, model.On(line.ID)) })
 	return row
 }
@@ -36,8 +37,13 @@ func (t *Tracker) lineIn(earlier []account.Node, s *rollout.State, line fleet.Li
 func (t *Tracker) evidenceOn(earlier []account.Node, s *rollout.State, line fleet.Line, now time.Duration) account.Line {
 	rows := t.rowsOf(s, line.ID, now)
 	row := account.Line{ID: line.ID, Intent: rows.intent, Nodes: slices.Grow(earlier[:0], len(line.Nodes))[:len(line.Nodes)]}
+	known := t.byLine[line.ID]
 	for i, n := range line.Nodes {
-		rows.fill(&row.Nodes[i], n.ID, t.node(n.ID))
+		if i < len(known) && known[i].roster.ID == n.ID {
+			rows.fill(&row.Nodes[i], n.ID, &known[i])
+		} else { // the line is from another roster
+			rows.fill(&row.Nodes[i], n.ID, t.node(n.ID))
+		}
 	}
 	return row
 }
@@ -88,6 +94,8 @@ func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {
 	}
 	if about := row.Report.About; about != "" && s.Models[about].Version == "" {
 		row.Report.About = ""
+	} else {
+		row.Share(&n.Node)
 	}
 }
 

@@ -42,7 +42,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 		plant := t.plantStatus(s, p, now)
 		for _, line := range p.Lines {
 			if part := within[line.ID]; part != "" {
-				row = t.lineIn(row.Nodes, s, line, now)
+				row = t.lineIn(row, s, line, now)
 				t.addLine(&view, &plant, s, row, part)
 				for _, track := range row.Loaded() {
 					if t.uses(line, track.Model) {
@@ -52,6 +52,7 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 			}
 		}
 		view.Plants = append(view.Plants, plant)
+		addTotals(&view.Totals, plant.Totals)
 		for _, g := range t.plant(p.ID).agents {
 			view.Builds[string(g.Build)]++
 		}
@@ -102,7 +103,6 @@ func (t *Tracker) addLine(view *api.FleetView, plant *api.PlantStatus, s *rollou
 	}
 	refusal := ""
 	for _, node := range view.Nodes[before:] {
-		addNode(&view.Totals, node)
 		addNode(&plant.Totals, node)
 		if node.State == health.Refused && refusal == "" {
 			refusal = fmt.Sprintf("%s %s", node.ID, node.Reason)
@@ -138,11 +138,25 @@ func addNode(c *api.Totals, n api.NodeStatus) {
 		c.Unknown++
 		return
 	}
-	for _, v := range n.Versions() {
+	for v := range n.EachVersion {
 		if c.Serving == nil {
 			c.Serving = map[plan.Version]int{}
 		}
 		c.Serving[v]++
+	}
+}
+
+func addTotals(c *api.Totals, more api.Totals) {
+	c.Nodes += more.Nodes
+	c.Current += more.Current
+	c.Pending += more.Pending
+	c.Refused += more.Refused
+	c.Unknown += more.Unknown
+	for v, n := range more.Serving {
+		if c.Serving == nil {
+			c.Serving = map[plan.Version]int{}
+		}
+		c.Serving[v] += n
 	}
 }
 

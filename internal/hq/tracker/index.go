@@ -14,6 +14,7 @@ func (t *Tracker) setRoster(roster *fleet.File) {
 		count += len(line.Nodes)
 	}
 	free, nodes := make([]node, count), make(map[fleet.NodeID]*node, count)
+	t.served = map[plan.Version]int{}
 	t.byLine, t.resting, t.concerned = map[fleet.LineID][]node{}, nil, map[plan.Version]map[*node]bool{}
 	for line := range roster.Lines(fleet.Everything) {
 		for i, listed := range line.Nodes {
@@ -42,6 +43,9 @@ func (n *node) concerns(yield func(plan.Version) bool) {
 }
 
 func (t *Tracker) index(n *node) {
+	for track := range n.EachTrack {
+		t.served[track.Serving]++
+	}
 	for v := range n.concerns {
 		if t.concerned[v] == nil {
 			t.concerned[v] = map[*node]bool{}
@@ -51,6 +55,12 @@ func (t *Tracker) index(n *node) {
 }
 
 func (t *Tracker) unindex(n *node) {
+	for track := range n.EachTrack {
+		t.served[track.Serving]--
+		if t.served[track.Serving] == 0 {
+			delete(t.served, track.Serving)
+		}
+	}
 	for v := range n.concerns {
 		delete(t.concerned[v], n)
 		if len(t.concerned[v]) == 0 {

@@ -29,12 +29,12 @@ const latestRollbacks = 3
 
 // followed returns the rollbacks that may be open, newest first: those that never finished, the latest few, and any
 // whose version is reported.
-func followed(s *rollout.State, reported map[plan.Version]bool) (versions []plan.Version) {
+func followed(s *rollout.State, served map[plan.Version]int) (versions []plan.Version) {
 	newestFirst := slices.SortedFunc(maps.Keys(s.Withdrawn), func(a, b plan.Version) int {
 		return cmp.Or(cmp.Compare(s.Withdrawn[b].Epoch, s.Withdrawn[a].Epoch), cmp.Compare(a, b))
 	})
 	for i, v := range newestFirst {
-		if s.Withdrawn[v].Finished == 0 || i < latestRollbacks || reported[v] {
+		if s.Withdrawn[v].Finished == 0 || i < latestRollbacks || served[v] > 0 {
 			versions = append(versions, v)
 		}
 	}
@@ -46,15 +46,8 @@ func (t *Tracker) rollbacks(s *rollout.State, now time.Duration) []api.RollbackS
 	if len(s.Withdrawn) == 0 {
 		return nil
 	}
-	reported := map[plan.Version]bool{}
-	for _, n := range t.nodes {
-		reported[n.Serving] = true
-		for _, track := range n.Tracks {
-			reported[track.Serving] = true
-		}
-	}
 	var open []api.RollbackStatus
-	for _, v := range followed(s, reported) {
+	for _, v := range followed(s, t.served) {
 		if view := t.rollback(s, v, now); !view.Done {
 			open = append(open, view)
 		}

@@ -35,6 +35,8 @@ type Tracker struct {
 	// byLine has the same nodes in the roster's order, and resting those in maintenance.
 	byLine  map[fleet.LineID][]node
 	resting []*node
+	// served counts the nodes whose reports show each version at work.
+	served map[plan.Version]int
 	// concerned has the nodes whose reports name a version as the one that they wait for, or have failed on.
 	concerned map[plan.Version]map[*node]bool
 	plants    map[fleet.PlantID]*plant

@@ -12,8 +12,11 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Nodes returns HQ's view of the nodes, with maintenance put into their reasons.
+// Nodes returns HQ's view of the nodes, with maintenance put into their reasons. The list may be that of the status.
 func Nodes(s api.Status) []api.NodeStatus {
+	if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Maintenance }) {
+		return s.Nodes
+	}
 	nodes := slices.Clone(s.Nodes)
 	for i, n := range nodes {
 		if n.Maintenance {
@@ -62,14 +65,15 @@ func TakeCensus(nodes []api.NodeStatus) Census {
 }
 
 func (c *Census) count(n api.NodeStatus) {
-	versions := n.Versions()
-	if len(versions) == 0 && n.Models != nil && n.State == health.Current {
-		c.Parked++
-	} else if len(versions) == 0 {
-		c.Versions[""]++
-	}
-	for _, v := range versions {
+	serves := false
+	for v := range n.EachVersion {
 		c.Versions[v]++
+		serves = true
+	}
+	if !serves && n.Models != nil && n.State == health.Current {
+		c.Parked++
+	} else if !serves {
+		c.Versions[""]++
 	}
 }
 
