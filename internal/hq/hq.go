@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,8 @@ type server struct {
 	shelf   *shelf
 	// turn is held by the one request that is being decided and committed.
 	turn chan struct{}
+	// signers has a place for each core, so that plans are signed in the order of their polls.
+	signers chan struct{}
 	// starting is held from a new rollout's count of free slots until it is committed, so that no two count on the same one.
 	starting sync.Mutex
 	// writingFleet admits one call for the fleet file at a time, since checking its text takes as much memory as applying it.
@@ -150,7 +153,7 @@ func open(cfg config.Machine) (*server, error) {
 	s := &server{
 		identity: identity, authority: authority, endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
 		peers:   rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
-		founded: founded, machine: newMachine(founded), sealer: newSealer(authority),
+		founded: founded, machine: newMachine(founded), sealer: newSealer(authority), signers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, trust.MaxApplicants), leaderless: clock.Now(),
 	}
 	if err := s.checkSize(); err != nil {

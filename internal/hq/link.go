@@ -37,7 +37,7 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 		if !booting && !s.closed(now) && now.Epoch > req.After && now.Knows(from.Plant(), append(req.Strays, req.Holds)...) {
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
 				turn = time.After(wait)
-			} else if signed, err := s.signedPlan(now, from.Plant()); signed != nil || err != nil {
+			} else if signed, err := s.signedPlan(ctx, now, from.Plant()); signed != nil || err != nil {
 				return rpc.PlanAnswer{Plan: signed}, err
 			}
 		}
@@ -73,10 +73,28 @@ func (s *server) stops(state *rollout.State, plant fleet.PlantID, req rpc.PlanRe
 	return answer
 }
 
-// signedPlan returns nil if HQ may give the plant no plan.
-func (s *server) signedPlan(now *committed, plant fleet.PlantID) (*plan.Signed, error) {
-	sign, _ := now.signed.LoadOrStore(plant, sync.OnceValues(func() (*plan.Signed, error) {
-		if p := now.Plan(plant); p != nil && !now.Drill() {
+// signedPlans caches the plants' plans of one epoch.
+type signedPlans struct {
+	prepare sync.Once
+	planOf  func(fleet.PlantID) *plan.Plan
+	byPlant sync.Map
+}
+
+// signedPlan returns nil if HQ may give the plant no plan, or if the poll ends before its turn.
+func (s *server) signedPlan(ctx context.Context, now *committed, plant fleet.PlantID) (*plan.Signed, error) {
+	if wait := s.signingDelay(now, plant); wait > 0 {
+		clock.Sleep(ctx, wait)
+	}
+	select {
+	case s.signers <- struct{}{}:
+		defer func() { <-s.signers }()
+	case <-ctx.Done():
+		return nil, nil
+	}
+	plans := now.signed
+	plans.prepare.Do(func() { plans.planOf = now.Plans() })
+	sign, _ := plans.byPlant.LoadOrStore(plant, sync.OnceValues(func() (*plan.Signed, error) {
+		if p := plans.planOf(plant); p != nil && !now.Drill() {
 			return s.authority.Sign(*p)
 		}
 		return nil, nil

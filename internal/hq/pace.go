@@ -38,3 +38,18 @@ func (s *server) planTurn(now *committed, plant fleet.PlantID) time.Duration {
 	place := time.Duration(crc32.ChecksumIEEE([]byte(plant)) % places)
 	return now.epochBegan + exchangeGap(now.State)*place/places
 }
+
+// signingDelay puts the plants of another follower's share at the end of this one's queue. Their agents drop the poll once
+// they have the plan, so it is signed here only if that follower is behind or gone.
+func (s *server) signingDelay(now *committed, plant fleet.PlantID) time.Duration {
+	leadership, _ := s.log.Leader()
+	if leadership.Leader == s.number || leadership.Leader == 0 {
+		return 0
+	}
+	follower := int(crc32.ChecksumIEEE([]byte(plant)) % uint32(len(s.replicas)-1))
+	if (leadership.Leader+follower)%len(s.replicas)+1 == s.number {
+		return 0
+	}
+	const shareOfGap = 128
+	return exchangeGap(now.State) / shareOfGap
+}

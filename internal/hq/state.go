@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,7 +105,7 @@ type committed struct {
 	// entries counts those that were applied since every replica was upgraded.
 	entries uint64
 	// signed caches the plants' plans at this epoch.
-	signed *sync.Map
+	signed *signedPlans
 	// epochBegan is when this replica applied the epoch, by its own clock.
 	epochBegan time.Duration
 	// replaced is closed once there is a newer one.
@@ -143,7 +142,7 @@ type machine struct {
 func newMachine(initial *rollout.State) *machine {
 	m := &machine{}
 	m.broken, m.fail = context.WithCancelCause(context.Background())
-	m.current.Store(&committed{State: initial, signed: &sync.Map{}, replaced: make(chan struct{})})
+	m.current.Store(&committed{State: initial, signed: &signedPlans{}, replaced: make(chan struct{})})
 	return m
 }
 
@@ -178,7 +177,7 @@ func (m *machine) Apply(data []byte) any {
 		return err
 	}
 	if next.Point() != now.Point() {
-		next.signed, next.epochBegan = &sync.Map{}, clock.Now()
+		next.signed, next.epochBegan = &signedPlans{}, clock.Now()
 	}
 	m.recent.add(now, &next, data)
 	m.publish(next)
@@ -253,7 +252,7 @@ func decodeSnapshot(data []byte) (*committed, error) {
 	state, err := snap.State.Open()
 	return &committed{
 		State: state, settled: snap.Settled, feeds: snap.Feeds, signOuts: snap.SignOuts, backedUp: snap.BackedUp, starts: snap.Starts,
-		opened: snap.Opened, entries: snap.Entries, signed: &sync.Map{},
+		opened: snap.Opened, entries: snap.Entries, signed: &signedPlans{},
 	}, err
 }
 

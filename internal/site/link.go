@@ -34,11 +34,18 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 	var backoff clock.Backoff
 	var given plan.Orders
 	for ctx.Err() == nil {
+		_, noNewPlan := s.offered.Get()
 		asking := s.nextAsking(ctx)
 		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
+		// Once one replica has given the plan, the others need neither sign nor send it.
+		stop := context.AfterFunc(noNewPlan, cancel)
 		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
 		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
+		stop()
 		cancel()
+		if err != nil && noNewPlan.Err() != nil {
+			continue
+		}
 		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
 			s.obey(answer.Orders)
 			s.update(func(time.Duration) { s.rules.Withdraw(answer.Withdrawn) })
@@ -56,7 +63,7 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		if err == nil {
 			backoff.Reset()
 		}
-		if err != nil || s.offered() == asking.After {
+		if offered, _ := s.offered.Get(); err != nil || offered == asking.After {
 			backoff.Wait(ctx)
 		}
 	}
@@ -82,12 +89,6 @@ func (s *site) nextAsking(ctx context.Context) (asking relay.Asking) {
 		return now + bootLook
 	})
 	return asking
-}
-
-func (s *site) offered() plan.Epoch {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.rules.Offered()
 }
 
 // exchange reports to HQ at once when something has changed, and otherwise at the rules' pace.

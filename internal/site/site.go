@@ -68,7 +68,7 @@ type site struct {
 	silenceAtBoot time.Duration
 
 	news, urgent, save watch.Value[uint64]
-	complete           watch.Value[plan.Epoch]
+	offered, complete  watch.Value[plan.Epoch]
 	// cutOff is the time of HQ's last answer, or zero while it answers.
 	cutOff watch.Value[time.Time]
 }
@@ -227,6 +227,7 @@ func (s *site) update(event func(now time.Duration)) {
 	news, urgent := s.rules.News()
 	s.news.Set(news)
 	s.urgent.Set(urgent)
+	s.offered.Set(s.rules.Offered())
 	s.complete.Set(s.rules.Complete())
 	if p := s.rules.Memory().Plan; p != s.plan {
 		s.plan = p

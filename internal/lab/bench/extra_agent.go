@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/relay"
 )
@@ -32,7 +33,8 @@ type extraAgent struct {
 	// sparse leaves out all but the first line and ignores HQ's pace, so that years of rollouts pass in minutes.
 	sparse *atomic.Bool
 	// news has room for the word that a plan has come.
-	news chan struct{}
+	news  chan struct{}
+	epoch watch.Value[plan.Epoch]
 
 	mu     sync.Mutex
 	plan   *plan.Plan
@@ -77,6 +79,7 @@ func (a *extraAgent) pollPlans(ctx context.Context, replica string) {
 	var request rpc.PlanRequest
 	var withdrawn []plan.Version
 	for ctx.Err() == nil {
+		_, noNewPlan := a.epoch.Get()
 		if p, _ := a.newest(); p != nil {
 			request.After, request.Holds = p.Epoch, p.Point()
 			request.Versions = p.Versions()[len(p.Withdrawn):]
@@ -84,7 +87,9 @@ func (a *extraAgent) pollPlans(ctx context.Context, replica string) {
 				return slices.Contains(p.Withdrawn, v) || slices.Contains(withdrawn, v)
 			})
 		}
-		answer, _ := call[rpc.PlanAnswer](ctx, a, replica, rpc.PathPlan, request)
+		poll, cancel := clock.Until(ctx, noNewPlan.Done())
+		answer, _ := call[rpc.PlanAnswer](poll, a, replica, rpc.PathPlan, request)
+		cancel()
 		for _, order := range answer.Orders {
 			a.plant.note(a.plant.stopped, order.Version)
 			request.Orders = answer.Orders.IDs()
@@ -108,6 +113,7 @@ func (a *extraAgent) take(signed *plan.Signed) error {
 		return err
 	}
 	a.plan, a.signed = p, signed
+	a.epoch.Set(p.Epoch)
 	a.plant.note(a.plant.stopped, p.Withdrawn...)
 	a.plant.note(a.plant.withdrawn, p.Withdrawn...)
 	select {
