@@ -3,7 +3,6 @@ package health
 import (
 	"iter"
 	"reflect"
-	"slices"
 
 	"kestrel/internal/fleet"
 )
@@ -17,6 +16,10 @@ type Group struct {
 	Boots      []uint64       `json:"boots"`
 	Seqs       []uint64       `json:"seqs"`
 	LoadMillis []int64        `json:"load_ms"`
+	// Beacons and Counted are listed too for nodes with several model names, whose reports are too long to repeat for each
+	// beacon. Release 3 has no such nodes, and would not read these.
+	Beacons []Beacon `json:"beacons,omitempty"`
+	Counted []Beacon `json:"counted,omitempty"`
 }
 
 // GroupNodes moves the reports in Nodes to Groups.
@@ -24,13 +27,23 @@ func (r *Report) GroupNodes() {
 	for _, n := range r.Nodes {
 		shared := n
 		shared.ID, shared.Boot, shared.Seq, shared.LoadMillis = "", 0, 0, 0
-		i := slices.IndexFunc(r.Groups, func(g Group) bool { return g.Shared.Beacon == n.Beacon && reflect.DeepEqual(&g.Shared, &shared) })
+		if len(n.Tracks) > 0 {
+			shared.Beacon, shared.Counted = 0, 0
+		}
+		// The group of a line mate is among the last.
+		i := len(r.Groups) - 1
+		for i >= 0 && (r.Groups[i].Shared.Beacon != shared.Beacon || !reflect.DeepEqual(&r.Groups[i].Shared, &shared)) {
+			i--
+		}
 		if i < 0 {
 			i, r.Groups = len(r.Groups), append(r.Groups, Group{Shared: shared})
 		}
 		g := &r.Groups[i]
 		g.IDs, g.Boots = append(g.IDs, n.ID), append(g.Boots, n.Boot)
 		g.Seqs, g.LoadMillis = append(g.Seqs, n.Seq), append(g.LoadMillis, n.LoadMillis)
+		if len(n.Tracks) > 0 {
+			g.Beacons, g.Counted = append(g.Beacons, n.Beacon), append(g.Counted, n.Counted)
+		}
 	}
 	r.Nodes = nil
 }
@@ -47,6 +60,9 @@ func (r *Report) AllNodes() iter.Seq[Node] {
 			n := g.Shared
 			for i := range min(len(g.IDs), len(g.Boots), len(g.Seqs), len(g.LoadMillis)) {
 				n.ID, n.Boot, n.Seq, n.LoadMillis = g.IDs[i], g.Boots[i], g.Seqs[i], g.LoadMillis[i]
+				if i < min(len(g.Beacons), len(g.Counted)) {
+					n.Beacon, n.Counted = g.Beacons[i], g.Counted[i]
+				}
 				if !yield(n) {
 					return
 				}

@@ -85,7 +85,9 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	for _, line := range a.lines() {
 		for _, listed := range line.Nodes {
 			if n := a.nodes[listed.ID]; n != nil && n.revision > a.link.delivered {
-				e.Report.Nodes = append(e.Report.Nodes, a.clean(line.Line, n.said.Report, e.counted[listed.ID]))
+				report := n.said.Report
+				report.Holds = a.worthTelling(&line, report.Holds)
+				e.Report.Nodes = append(e.Report.Nodes, a.clean(line.Line, report, e.counted[listed.ID]))
 				a.addVitals(&e, n)
 			}
 		}
@@ -102,6 +104,25 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		}
 	}
 	return e
+}
+
+// worthTelling returns those of a node's stored versions that HQ follows: the default name's, and any that a rollout brings.
+// The others may be hundreds.
+func (a *Agent) worthTelling(line *plan.Line, held []plan.Version) (told []plan.Version) {
+	var coming []plan.Version
+	for i := range line.Tracks {
+		if t := &line.Tracks[i]; t.Candidate != nil {
+			coming = append(coming, t.Candidate.Version, t.Prefetch)
+		} else if t.Prefetch != "" {
+			coming = append(coming, t.Prefetch)
+		}
+	}
+	for _, v := range held {
+		if a.memory.Plan.Models[v].Name == "" || slices.Contains(coming, v) {
+			told = append(told, v)
+		}
+	}
+	return told
 }
 
 // countsDue reports whether so many counts may go in an exchange that begins now. They go once in each period, whose length
