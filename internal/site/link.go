@@ -145,7 +145,10 @@ func linkState(err error) string {
 
 // exchangeOutOfTurn tells HQ that every node has the plan, without waiting for the exchange that is under way.
 func (s *site) exchangeOutOfTurn(ctx context.Context, complete plan.Epoch) {
-	if complete != 0 {
+	s.mu.Lock()
+	delay := s.rules.OutOfTurnDelay()
+	s.mu.Unlock()
+	if complete != 0 && (delay == 0 || clock.Sleep(ctx, delay)) {
 		_ = s.exchangeOnce(ctx) // the next in turn says the same
 	}
 }

@@ -127,13 +127,22 @@ func (a *extraAgent) report(ctx context.Context) {
 	rules := relay.New(clock.Now(), a.identity.Name.Number(), agentsPerPlant, rand.Uint64()|1, relay.Memory{})
 	var nodes extraNodes
 	var last health.Confirmation
-	for leader := 0; ctx.Err() == nil; {
-		began, sparse := clock.Now(), a.sparse.Load()
+	hear := func(now time.Duration) {
+		sparse := a.sparse.Load()
 		if p, signed := a.newest(); p != nodes.plan || p != nil && sparse != nodes.sparse {
-			rules.Take(began, p, signed)
-			nodes.obey(began, p, sparse)
+			rules.Take(now, p, signed)
+			nodes.obey(now, p, sparse)
 		}
-		nodes.poll(began, rules, last)
+		nodes.poll(now, rules, last)
+	}
+	// turn is when the last exchange in turn began.
+	var turn time.Duration
+	for leader, inTurn := 0, true; ctx.Err() == nil; {
+		began := clock.Now()
+		if inTurn {
+			turn = began
+		}
+		hear(began)
 		e := rules.Begin(began, maps.Clone(nodes.counted), nodes.tallies(began))
 		e.Report.Agent.ClockUnix = time.Now().Unix()
 		_, urgent := rules.News()
@@ -142,21 +151,34 @@ func (a *extraAgent) report(ctx context.Context) {
 			leader = (leader + 1) % len(a.replicas)
 			continue
 		}
-		if sparse {
+		if nodes.sparse {
 			answer.Gap = 0
 		}
 		rules.Confirmed(clock.Now(), e, answer)
 		last = answer
 
 		gap, pace := rules.Pace()
-		if _, now := rules.News(); now == urgent && !nodes.changing(began) {
-			select {
-			case <-time.After(began + pace - clock.Now()):
-				continue
-			case <-a.news:
-			case <-ctx.Done():
+		due := turn + pace
+		if _, now := rules.News(); now != urgent || nodes.changing(began) {
+			due = turn + gap
+		}
+		for inTurn = true; a.awaitPlan(ctx, due); {
+			hear(clock.Now())
+			due = min(due, turn+gap)
+			if early := clock.Now() + rules.OutOfTurnDelay(); rules.Complete() != 0 && early < due {
+				due, inTurn = early, false
 			}
 		}
-		clock.Sleep(ctx, began+gap-clock.Now())
 	}
+}
+
+// awaitPlan reports whether a new plan has come before the deadline.
+func (a *extraAgent) awaitPlan(ctx context.Context, deadline time.Duration) bool {
+	select {
+	case <-a.news:
+		return true
+	case <-time.After(deadline - clock.Now()):
+	case <-ctx.Done():
+	}
+	return false
 }

@@ -232,12 +232,21 @@ func (a *Agent) Pace() (gap, pace time.Duration) {
 }
 
 // Complete returns the plan's epoch once every node has saved it, and otherwise zero. Whoever waits for a rollback
-// waits for that news, so it is worth one exchange out of turn, unless the fleet is so large that HQ has asked for a longer gap.
+// waits for that news, so it is worth one exchange out of turn. In a fleet so large that HQ has asked for a longer gap, it
+// is only while HQ lacks the plant's confirmation of a rollback.
 func (a *Agent) Complete() plan.Epoch {
-	if a.copies.lacking > 0 || a.link.last.Gap > leastGap {
+	p := a.memory.Plan
+	if p == nil || a.copies.lacking > 0 || a.link.last.Gap > leastGap && len(p.Withdrawn) <= len(a.link.finished) {
 		return 0
 	}
-	return a.memory.Epoch()
+	return p.Epoch
+}
+
+// OutOfTurnDelay returns how long such an exchange waits, so that those of a large fleet do not arrive together.
+func (a *Agent) OutOfTurnDelay() time.Duration {
+	const shareOfGap = 5
+	spread := max(0, a.link.last.Gap-leastGap) / shareOfGap
+	return time.Duration(a.boot % uint64(spread+1))
 }
 
 // Current reports whether the plan in force is the one that HQ last called current.
