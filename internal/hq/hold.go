@@ -82,7 +82,7 @@ func (s *server) secure(ctx context.Context, model plan.Model) (api.ModelNeeds, 
 	ctx, cancel := context.WithTimeout(ctx, holdPatience+2*time.Second)
 	defer cancel()
 	enough := func(answers []peerAnswer[holding]) bool { return countHolders(answers) > len(s.replicas)/2 }
-	in := holdRequest{Model: model, Reread: slices.Contains(s.machine.state().Keep(), model)}
+	in := holdRequest{Model: model, Reread: slices.Contains(s.machine.state().KeepUnordered(), model)}
 	return judgeHoldings(len(s.replicas), askAll(ctx, s, pathHold, s.serveHold, in, enough))
 }
 
@@ -157,17 +157,6 @@ func (s *shelf) unnotedWeights(state *rollout.State) rollout.NoteWeights {
 		}
 	}
 	return note
-}
-
-// lacking lists the versions whose bytes this replica should hold and does not.
-func (s *server) lacking(state *rollout.State) []plan.Version {
-	var versions []plan.Version
-	for _, m := range state.Catalogue() {
-		if !s.shelf.store.Has(m.Digest) {
-			versions = append(versions, m.Version)
-		}
-	}
-	return versions
 }
 
 // checkFiles refuses a version whose files no replica holds, as when HQ has its log back from a plant.

@@ -167,7 +167,7 @@ func open(cfg config.Machine) (*server, error) {
 	for i := 1; i < len(cfg.Replicas); i++ {
 		sources = append(sources, modelstore.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: bulk, Far: true})
 	}
-	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().Keep() })
+	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().KeepUnordered() })
 	s.log, err = replica.Open(replica.Options{
 		Dir: filepath.Join(cfg.Data, "log"), Identity: identity, Replicas: cfg.Replicas, Proxy: cfg.HQProxy(), Machine: s.machine,
 	})

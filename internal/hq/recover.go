@@ -71,7 +71,7 @@ func (s *server) backup(ctx context.Context, in *api.BackupQuery) (*huma.StreamR
 	if err := checkWorthSaving(in, state); err != nil {
 		return nil, err
 	}
-	if lacking := s.lacking(state); len(lacking) > 0 {
+	if lacking := state.Lacking(s.shelf.store.Has); len(lacking) > 0 {
 		return nil, fmt.Errorf("this replica has yet to copy %s from the others; if none has them, publish or delete them", prose.Some(lacking))
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {

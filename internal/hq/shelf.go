@@ -166,14 +166,15 @@ func (s *shelf) trouble(digest plan.Digest) error {
 
 // wanted returns the models that are named or pinned.
 func (s *shelf) wanted(now time.Duration) map[plan.Digest]plan.Model {
-	wanted := map[plan.Digest]plan.Model{}
+	named := s.named()
+	wanted := make(map[plan.Digest]plan.Model, len(named))
 	s.mu.Lock()
 	maps.DeleteFunc(s.pins, func(_ plan.Digest, p pin) bool { return p.until < now })
 	for digest, p := range s.pins {
 		wanted[digest] = p.model
 	}
 	s.mu.Unlock()
-	for _, model := range s.named() {
+	for _, model := range named {
 		wanted[model.Digest] = model
 	}
 	return wanted

@@ -115,7 +115,7 @@ func (s *server) ownView() api.Replica {
 	closed := s.whyClosed()
 	return api.Replica{
 		Number: own.Number, Leader: own.Leader, Booting: own.Booting, Epoch: state.Epoch, Build: build.Version(),
-		Silent: own.Silent, Closed: closed != "", Trouble: cmp.Or(own.Trouble, closed), Lacks: s.lacking(state),
+		Silent: own.Silent, Closed: closed != "", Trouble: cmp.Or(own.Trouble, closed), Lacks: state.Lacking(s.shelf.store.Has),
 	}
 }
 

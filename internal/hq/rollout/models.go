@@ -168,9 +168,28 @@ func (s *State) Keep() []plan.Model {
 	return keep
 }
 
+// KeepUnordered is Keep in any order and with repeats, for a replica that asks every second.
+func (s *State) KeepUnordered() []plan.Model {
+	keep := make([]plan.Model, 0, len(s.Models))
+	for _, m := range s.Models {
+		if !m.Deleted {
+			keep = append(keep, m.Bytes())
+		}
+	}
+	return keep
+}
+
 // Catalogue returns the versions whose bytes HQ must hold.
 func (s *State) Catalogue() []api.ModelRecord {
 	return s.catalogue(func(m *api.ModelRecord) bool { return !m.Deleted })
+}
+
+// Lacking returns those of the Catalogue whose files a replica does not have.
+func (s *State) Lacking(has func(plan.Digest) bool) (versions []plan.Version) {
+	for _, m := range s.catalogue(func(m *api.ModelRecord) bool { return !m.Deleted && !has(m.Digest) }) {
+		versions = append(versions, m.Version)
+	}
+	return versions
 }
 
 // catalogue returns the chosen versions, the most recently published or promoted first.
