@@ -106,10 +106,14 @@ func troubleTable(p *page, nodes []api.NodeStatus, limit int) {
 
 // groupTable gives a row to each plant or line. note may add a last column.
 func groupTable(p *page, title string, nodes []api.NodeStatus, groupOf func(fleet.NodeID) string, note func(group string) span) {
-	rows := [][]span{header(title, "NODES", "CURRENT", "PENDING", "REFUSED", "UNKNOWN", "SERVING")}
 	names, groups := words.GroupNodes(nodes, groupOf)
+	censusTable(p, title, names, func(group string) words.Census { return words.TakeCensus(groups[group]) }, note)
+}
+
+func censusTable(p *page, title string, names []string, census func(group string) words.Census, note func(group string) span) {
+	rows := [][]span{header(title, "NODES", "CURRENT", "PENDING", "REFUSED", "UNKNOWN", "SERVING")}
 	for _, name := range names {
-		c := words.TakeCensus(groups[name])
+		c := census(name)
 		row := []span{plain.of("%s", name), plain.of("%d", c.Nodes)}
 		for _, state := range []health.State{health.Current, health.Pending, health.Refused, health.Unknown} {
 			if n := c.States[state]; n > 0 {

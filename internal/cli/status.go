@@ -37,7 +37,11 @@ A plant as the scope shows its lines, and a line its nodes. A node without a fre
 		if watch {
 			return a.watchStatus(ctx, hq, scope)
 		}
-		status, err := hq.Status(ctx, scope)
+		ask := hq.Status
+		if scope == fleet.Everything && !a.wantsJSON() {
+			ask = hq.BriefStatus
+		}
+		status, err := ask(ctx, scope)
 		if err != nil {
 			return err
 		}

@@ -43,7 +43,8 @@ func (v statusViewer) draw(p *page, s api.Status) {
 		defer v.clip(p)
 	}
 	drawAlarms(p, s.Account)
-	drawHeadline(p, v.scope, s, words.TakeCensus(nodes))
+	census := words.TakeCensus(nodes).Complete(s.Totals)
+	drawHeadline(p, v.scope, s, census)
 	drawBuilds(p, s.Builds)
 	drawFreeze(p, s.Freeze)
 	drawRollbacks(p, s)
@@ -61,7 +62,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 		drawSection(p, faint.of("Lines that take a version late"), routine, shownBlockers)
 	}
 	drawUnwatched(p, s)
-	if len(nodes) == 0 {
+	if census.Nodes == 0 {
 		return
 	}
 	p.gap()
@@ -228,7 +229,18 @@ func drawPlants(p *page, plants []api.PlantStatus, nodes []api.NodeStatus, room 
 			}
 		}
 	}
-	groupTable(p, "PLANT", nodes, func(id fleet.NodeID) string { return rowOf[id.Plant()] }, func(row string) span { return notes[row] })
+	var rows []string
+	totals := map[string][]api.Totals{}
+	for _, plant := range plants {
+		row := rowOf[plant.ID]
+		if totals[row] == nil {
+			rows = append(rows, row)
+		}
+		totals[row] = append(totals[row], plant.Totals)
+	}
+	_, groups := words.GroupNodes(nodes, func(id fleet.NodeID) string { return rowOf[id.Plant()] })
+	census := func(row string) words.Census { return words.TakeCensus(groups[row]).Complete(totals[row]...) }
+	censusTable(p, "PLANT", rows, census, func(row string) span { return notes[row] })
 }
 
 // plantKind is the same for plants that differ only in their numbers.

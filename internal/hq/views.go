@@ -24,6 +24,7 @@ type watchVersion struct {
 
 type watchScope struct {
 	Scope string `query:"scope" default:"*" doc:"*, a plant, a line, a node, or a tag such as product=knuckle."`
+	Brief bool   `query:"brief" doc:"Lists only the nodes, lines and deliveries that may need attention. The totals still count all."`
 	After string `query:"after" doc:"The last answer's Kestrel-Cursor. The call then waits up to a second for news."`
 }
 
@@ -69,6 +70,9 @@ func (s *server) status(ctx context.Context, in *watchScope) (*watched[api.Statu
 		return nil, rollout.BadInput("%w", err)
 	}
 	view := func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.FleetView, error) {
+		if in.Brief {
+			return t.BriefStatus(state, scope, now)
+		}
 		return t.Status(state, scope, now)
 	}
 	out := &watched[api.Status]{Body: api.Status{Stale: callerOf(ctx).stale, HQ: s.ownView()}}

@@ -21,6 +21,16 @@ const notableSkew = 10 * time.Second
 
 // Status returns the view of a scope. Rollouts and rollbacks are shown whole, whatever the scope.
 func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration) (api.FleetView, error) {
+	return t.status(s, scope, false, now)
+}
+
+// BriefStatus is Status without the rows that say no more than the totals: those of nodes that are current and serve, of
+// lines with no alarm, and of deliveries that are complete.
+func (t *Tracker) BriefStatus(s *rollout.State, scope fleet.Scope, now time.Duration) (api.FleetView, error) {
+	return t.status(s, scope, true, now)
+}
+
+func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now time.Duration) (api.FleetView, error) {
 	t.follow(s)
 	scope = cmp.Or(scope, fleet.Everything)
 	within, err := shown(s, scope)
@@ -29,17 +39,16 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 	}
 	view := api.FleetView{Epoch: s.Epoch, Freeze: s.Frozen(), Rollouts: t.rollouts(s, now), Rollbacks: t.rollbacks(s, now), Plants: []api.PlantStatus{}}
 	view.Nodes, view.Builds = []api.NodeStatus{}, map[string]int{}
-	if scope == fleet.Everything {
-		view.Nodes = slices.Grow(view.Nodes, len(t.nodes))
+	if scope == fleet.Everything && !brief {
+		view.Nodes, view.Lines = slices.Grow(view.Nodes, len(t.nodes)), slices.Grow(view.Lines, len(within))
 	}
-	view.Lines = slices.Grow(view.Lines, len(within))
 	unwatched := blindSpots{}
 	var row account.Line
 	for _, p := range s.Fleet.Plants {
 		if !slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return within[line.ID] != "" }) {
 			continue
 		}
-		plant := t.plantStatus(s, p, now)
+		plant, nodesBefore, linesBefore := t.plantStatus(s, p, now), len(view.Nodes), len(view.Lines)
 		for _, line := range p.Lines {
 			if part := within[line.ID]; part != "" {
 				row = t.lineIn(row, s, line, now)
@@ -50,6 +59,11 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 					}
 				}
 			}
+		}
+		if brief {
+			view.Nodes = view.Nodes[:nodesBefore+len(slices.DeleteFunc(view.Nodes[nodesBefore:], unremarkable))]
+			view.Lines = view.Lines[:linesBefore+len(slices.DeleteFunc(view.Lines[linesBefore:], func(l api.LineStatus) bool { return !l.Alarming() }))]
+			plant.Deliveries = slices.DeleteFunc(plant.Deliveries, func(d api.Delivery) bool { return d.Trouble == "" && d.Have == d.Size && d.Holding == d.Nodes })
 		}
 		view.Plants = append(view.Plants, plant)
 		addTotals(&view.Totals, plant.Totals)
@@ -75,6 +89,10 @@ func (t *Tracker) Status(s *rollout.State, scope fleet.Scope, now time.Duration)
 	view.Unlisted, view.Unwatched = t.unlisted(s, scope, now), unwatched.view(s.Fleet)
 	view.Holds = t.holds(s, within, now)
 	return view, nil
+}
+
+func unremarkable(n api.NodeStatus) bool {
+	return n.State == health.Current && !n.Maintenance && n.Version != ""
 }
 
 // shown returns the lines that a status shows, each with the scope that covers its nodes on show.

@@ -64,6 +64,23 @@ func TakeCensus(nodes []api.NodeStatus) Census {
 	return c
 }
 
+// Complete adds the nodes that a brief status has only in its totals.
+func (c Census) Complete(totals ...api.Totals) Census {
+	unlisted, serving := -c.Nodes, map[plan.Version]int{}
+	for _, t := range totals {
+		unlisted += t.Nodes
+		for v, n := range t.Serving {
+			serving[v] += n
+		}
+	}
+	if unlisted > 0 {
+		c.Nodes += unlisted
+		c.States[health.Current] += unlisted
+		maps.Copy(c.Versions, serving)
+	}
+	return c
+}
+
 func (c *Census) count(n api.NodeStatus) {
 	serves := false
 	for v := range n.EachVersion {
