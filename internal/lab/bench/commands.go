@@ -135,21 +135,29 @@ func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err 
 	}
 	s.Logf("enrolling the machines of %d more plants", len(s.whole.Plants)-1)
 	s.extras = make([]*extra, len(s.whole.Plants)-1)
-	group, enrolling := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for i := range s.extras {
-		group.Go(func() (err error) {
-			if s.extras[i], err = s.newExtra(enrolling, s.hq, s.operator, s.whole.Plants[i+1], &s.sparse); err != nil {
-				return err
-			}
-			// The next plants get their certificates only while half of these call.
-			for _, agent := range s.extras[i].agents {
-				running.Go(func() { agent.run(ctx) })
-			}
-			return nil
-		})
+	// Agents come first, or each would wait for half of the plants before it to call, and give all of those a new plan.
+	for _, enrol := range []func(context.Context, int) error{
+		func(ctx context.Context, i int) (err error) {
+			s.extras[i], err = s.newExtra(ctx, s.hq, s.operator, s.whole.Plants[i+1], &s.sparse)
+			return err
+		},
+		func(ctx context.Context, i int) error { return s.extras[i].enrolNodes(ctx) },
+	} {
+		group, enrolling := errgroup.WithContext(ctx)
+		group.SetLimit(atOnce)
+		for i := range s.extras {
+			group.Go(func() error { return enrol(enrolling, i) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
 	}
-	return group.Wait()
+	for _, e := range s.extras {
+		for _, agent := range e.agents {
+			running.Go(func() { agent.run(ctx) })
+		}
+	}
+	return nil
 }
 
 func (s *session) measure(ctx context.Context, runs int) error {

@@ -49,7 +49,7 @@ func newExtraAgent(plant *extra, identity *pki.Identity, replicas []string, spar
 func (a *extraAgent) run(ctx context.Context) {
 	defer a.link.CloseIdleConnections()
 	// Real agents do not start in the same instant.
-	clock.Sleep(ctx, rand.N(time.Second))
+	clock.Sleep(ctx, rand.N(3*time.Second))
 	var polls sync.WaitGroup
 	for _, replica := range a.replicas {
 		polls.Go(func() { a.pollPlans(ctx, replica) })

@@ -30,13 +30,15 @@ const agentsPerPlant = 2
 // extra stands in for a plant. It exists only as what its site agents say to HQ.
 type extra struct {
 	agents []*extraAgent
+	// enrolNodes enrols them through one of the agents.
+	enrolNodes func(context.Context) error
 
 	mu sync.Mutex
 	// stopped has when either agent first heard that a version must stop, and withdrawn when one had a plan that says so.
 	stopped, withdrawn map[plan.Version]time.Duration
 }
 
-// newExtra enrols the plant's agents and nodes.
+// newExtra enrols the plant's agents.
 func (r *rig) newExtra(ctx context.Context, hq *hqclient.Client, operator config.Operator, p fleet.Plant, sparse *atomic.Bool) (*extra, error) {
 	siteToken, _, err1 := hq.CreateJoinToken(ctx, "agents-"+string(p.ID), pki.Site.JoinRole(), p.ID, time.Hour, api.Options{})
 	nodeToken, _, err2 := hq.CreateJoinToken(ctx, "nodes-"+string(p.ID), pki.Node.JoinRole(), p.ID, time.Hour, api.Options{})
@@ -57,14 +59,17 @@ func (r *rig) newExtra(ctx context.Context, hq *hqclient.Client, operator config
 		}
 		e.agents = append(e.agents, newExtraAgent(e, identity, operator.Replicas, sparse))
 	}
-	var group errgroup.Group
-	for _, line := range p.Lines {
-		for _, node := range line.Nodes {
-			group.Go(func() error { return enrolNode(ctx, cfg, e.agents[0].link, node.ID, nodeToken) })
+	e.enrolNodes = func(ctx context.Context) error {
+		var group errgroup.Group
+		for _, line := range p.Lines {
+			for _, node := range line.Nodes {
+				group.Go(func() error { return enrolNode(ctx, cfg, e.agents[0].link, node.ID, nodeToken) })
+			}
 		}
-	}
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("enrol the nodes of %s: %w", p.ID, err)
+		if err := group.Wait(); err != nil {
+			return fmt.Errorf("enrol the nodes of %s: %w", p.ID, err)
+		}
+		return nil
 	}
 	return e, nil
 }

@@ -120,6 +120,9 @@ func (s *session) startSides(ctx context.Context, count int) (busy []string, err
 	if err != nil {
 		return nil, err
 	}
+	if err := s.AwaitWhole(ctx); err != nil {
+		return nil, err
+	}
 	for _, r := range sides {
 		// HQ keeps only a few untried versions of a name.
 		if err := s.publishAll(ctx, map[plan.Version]fleet.ModelName{r.version: r.name}); err != nil {
