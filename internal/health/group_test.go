@@ -22,6 +22,9 @@ func TestGroupsKeepEveryFieldOfEveryNode(t *testing.T) {
 		for i, n := range rapid.SliceOfN(rapid.SampledFrom(kinds), 1, 30).Draw(t, "nodes") {
 			n.ID = fleet.NodeID(fmt.Sprintf("p01/l01/n%02d", i))
 			n.Boot, n.Seq, n.LoadMillis = rapid.Uint64().Draw(t, "boot"), rapid.Uint64().Draw(t, "seq"), rapid.Int64().Draw(t, "load")
+			if len(n.Tracks) > 0 {
+				n.Beacon, n.Counted = Beacon(rapid.Uint64().Draw(t, "beacon")), Beacon(rapid.Uint64().Draw(t, "counted"))
+			}
 			single.Nodes = append(single.Nodes, n)
 		}
 		grouped := single

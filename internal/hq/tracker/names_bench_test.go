@@ -17,29 +17,32 @@ import (
 	"kestrel/internal/plan"
 )
 
-// The fleet of BenchmarkNames has 3,000 nodes. Each plant has some 220 of the names, and each of its lines 100 of those.
-const benchPlants, benchLines, benchNames, listedNames, namesInUse, benchRollouts = 24, 25, 2000, 100, 8, 100
+// Each plant has 125 nodes and some 220 of the names, and each of its lines 100 of those.
+const benchLines, benchNames, listedNames, namesInUse, benchRollouts = 25, 2000, 100, 8, 100
 
 func benchVersion(name, number int) plan.Version {
 	return plan.Version(fmt.Sprintf("part%04d-v%d", name, number))
 }
 
-func fleetOfNames(b *testing.B) (*rollout.State, rollout.ApplyFleet) {
+func fleetOfNames(b *testing.B, plants int) (*rollout.State, rollout.ApplyFleet) {
 	var text strings.Builder
 	text.WriteString("plants:\n")
-	for p := range benchPlants {
+	for p := range plants {
 		fmt.Fprintf(&text, "- id: p%02d\n  lines:\n", p)
 		for l := range benchLines {
-			var names []string
-			for n := range listedNames {
-				names = append(names, fmt.Sprintf("part%04d", (p*benchNames/benchPlants+5*l+n)%benchNames))
-			}
-			fmt.Fprintf(&text, "  - {id: l%02d, nodes: 5, slots: 16, models: [%s]}\n", l, strings.Join(names, ", "))
+			fmt.Fprintf(&text, "  - {id: l%02d, nodes: 5, slots: 16}\n", l)
 		}
 	}
 	file, err := fleet.Parse("fleet.yaml", []byte(text.String()))
 	if err != nil {
 		b.Fatal(err)
+	}
+	for p, plant := range file.Plants {
+		for l := range plant.Lines {
+			for n := range listedNames {
+				plant.Lines[l].Models = append(plant.Lines[l].Models, fleet.ModelName(fmt.Sprintf("part%04d", (p*benchNames/plants+5*l+n)%benchNames)))
+			}
+		}
 	}
 	s, apply := rollout.New("test", plan.Digest{}), rollout.ApplyFleet{File: file}
 	s.Runs.Current, s.Models = 1, map[plan.Version]api.ModelRecord{}
@@ -76,8 +79,13 @@ func benchRecord(v plan.Version) api.ModelRecord {
 }
 
 // BenchmarkNames measures the leader with 2,000 model names, 60,000 tracks and 100 rollouts.
-func BenchmarkNames(b *testing.B) {
-	empty, apply := fleetOfNames(b)
+func BenchmarkNames(b *testing.B) { benchmarkNames(b, 24) }
+
+// BenchmarkTenfold is BenchmarkNames with 30,000 nodes.
+func BenchmarkTenfold(b *testing.B) { benchmarkNames(b, 240) }
+
+func benchmarkNames(b *testing.B, plants int) {
+	empty, apply := fleetOfNames(b, plants)
 	enact := func(s *rollout.State, c rollout.Command) *rollout.State {
 		next, _, err := s.Enact(rollout.Request{By: rollout.FirstAdmin, Command: c})
 		if err != nil {

@@ -99,7 +99,7 @@ func (w *world) step() error {
 			return err
 		}
 	}
-	return nil
+	return w.tracker.CheckIndexes(w.state)
 }
 
 func (w *world) live(id fleet.PlantID) {

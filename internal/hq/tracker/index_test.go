@@ -1,0 +1,98 @@
+package tracker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+// CheckIndexes compares the tracker's and the state's indexes with a scan. The scripts call it at each step.
+func (t *Tracker) CheckIndexes(s *rollout.State) error {
+	t.follow(s)
+	scan := Tracker{served: map[plan.Version]int{}, concerned: map[plan.Version]map[*node]bool{}}
+	for _, n := range t.nodes {
+		scan.index(n)
+	}
+	if !maps.Equal(t.served, scan.served) || !maps.EqualFunc(t.concerned, scan.concerned, maps.Equal) {
+		return fmt.Errorf("the indexes have %v and %v, and a scan finds %v and %v", t.served, t.concerned, scan.served, scan.concerned)
+	}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		for _, model := range line.Names() {
+			track := model.On(line.ID)
+			if whyUnsound(s, track) != "" && !slices.Contains(t.unsoundNames(s, line.ID), model) {
+				return fmt.Errorf("%v is unsound, and not in the index", track)
+			}
+			var occupant *rollout.Rollout
+			releases := s.Good.Of(track)
+			for v, targets := range s.Targets {
+				if _, member := targets.Lines[line.ID]; member && targets.Model == model {
+					occupant, releases = s.Rollouts[v], append(slices.Clip(releases), s.Rollouts[v].Release)
+				}
+			}
+			if r, _ := s.Occupant(track); r != occupant {
+				return fmt.Errorf("%v is in %v, and the index has %v", track, occupant, r)
+			}
+			for _, r := range releases {
+				held := slices.ContainsFunc(s.Holds, func(h plan.HoldRecord) bool { return h.Ended == 0 && h.Covers(line.ID, r, s) })
+				if s.HeldOn(line.ID, r) != held {
+					return fmt.Errorf("the index is wrong about the holds of %s on %s", r.Version, line.ID)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func TestEachKindOfWithdrawalShowsAParkedTrackAsUnsound(t *testing.T) {
+	local := rollout.Heard{Plant: "p01", Local: plan.Local{Kind: plan.OperatorRollback, Version: "b1"}}
+	for _, withdrawal := range []rollout.Command{rollout.Rollback{Version: "b1", WithoutFallback: true}, local} {
+		h := newWorks(t)
+		h.runs("p01/l01", "a1")
+		for _, want := range []int{0, 2} {
+			if view, _ := h.tracker.Status(h.s, fleet.Everything, h.now); len(view.Held) != want {
+				t.Fatalf("%T: %v have no good version, want %d lines", withdrawal, view.Held, want)
+			}
+			h.do(withdrawal)
+		}
+	}
+}
+
+func TestOnlyItsOwnChangeRenewsARolloutsGateAtOnce(t *testing.T) {
+	h := shopOnV1(t)
+	r := h.starts("v2")
+	renewed := func() bool {
+		before := h.tracker.watch(r).gate.next
+		h.now++
+		h.tracker.Step(h.s, h.now)
+		return h.tracker.watch(r).gate.next != before
+	}
+	renewed()
+	if h.publish("v3", "shaft"); renewed() {
+		t.Error("a publish has renewed the gate")
+	}
+	hold := plan.Hold{Version: "v2", Since: r.Since, Scope: "p01/l01"}
+	if h.do(rollout.Heard{Plant: "p01", Local: hold.Local(plan.GroundRecall)}); !renewed() {
+		t.Error("a hold has not renewed the gate")
+	}
+}
+
+func TestABriefStatusKeepsTheTotalsAndAllThatNeedsAttention(t *testing.T) {
+	h := newWorks(t)
+	h.runs("p01/l01", "a1", "b1")
+	whole, _ := h.tracker.Status(h.s, fleet.Everything, h.now)
+	brief, _ := h.tracker.BriefStatus(h.s, fleet.Everything, h.now)
+	if whole.Nodes[0].State != health.Current || whole.Totals.Serving["b1"] != 2 {
+		t.Fatalf("the first line is not at ease: %+v", whole)
+	}
+	whole.Nodes, whole.Lines = whole.Nodes[2:], []api.LineStatus{}
+	if got, want := fmt.Sprintf("%+v", brief), fmt.Sprintf("%+v", whole); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
