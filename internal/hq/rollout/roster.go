@@ -73,7 +73,7 @@ func (c ApplyFleet) decide(d *draft) error {
 	var routine []string
 	for _, model := range names {
 		if !maps.EqualFunc(before.Good[model], d.Good[model], slices.Equal) {
-			routine = append(routine, d.sayWhatNewLinesServe(&before, model, initials[model])...)
+			routine = append(routine, d.sayWhatNewLinesServe(&before, around(d.Fleet, listed[model]), model, initials[model])...)
 		}
 	}
 	d.detailFew(routine, "kestrel model list shows where each version is")
@@ -87,7 +87,7 @@ func (c ApplyFleet) decide(d *draft) error {
 
 // sayWhatNewLinesServe names the version of each line that had none, and where it comes from. It returns the
 // rows of a further model name instead, unless one of them tells of a hold, a rollback or a rollout.
-func (d *draft) sayWhatNewLinesServe(before *State, model fleet.ModelName, initial plan.Version) (routine []string) {
+func (d *draft) sayWhatNewLinesServe(before *State, roster *fleet.File, model fleet.ModelName, initial plan.Version) (routine []string) {
 	notable := model == ""
 	outcome := func(line fleet.LineID) string {
 		track := model.On(line)
@@ -119,7 +119,7 @@ func (d *draft) sayWhatNewLinesServe(before *State, model fleet.ModelName, initi
 		}
 		return words
 	}
-	for words, on := range groupLines(d.Fleet, outcome) {
+	for words, on := range groupLines(roster, outcome) {
 		routine = append(routine, prose.List(on, mostNamed)+" "+words)
 	}
 	if notable {
@@ -232,6 +232,7 @@ func (d *draft) initialiseAll(listed map[fleet.ModelName][]fleet.Line, initials 
 		}
 		one := draft{State: d.State, entry: d.entry, raised: d.raised}
 		one.Models, one.Good = versions[model], ByTrack[[]plan.Release]{model: d.Good[model]}
+		one.Fleet = around(d.Fleet, listed[model])
 		if err := one.initialise(model, listed[model], initials[model]); err != nil {
 			return err
 		}
@@ -249,6 +250,23 @@ func (d *draft) initialiseAll(listed map[fleet.ModelName][]fleet.Line, initials 
 		d.put(all)
 	}
 	return nil
+}
+
+// around returns the roster with only the plants of some lines, so that the work on each of
+// thousands of names does not scan the fleet. One other plant stays, or those would be called the whole fleet.
+func around(f *fleet.File, lines []fleet.Line) *fleet.File {
+	own := map[fleet.PlantID]bool{}
+	for i := range lines {
+		own[lines[i].ID.Plant()] = true
+	}
+	narrow, hasOther := *f, false
+	narrow.Plants = make([]fleet.Plant, 0, len(own)+1)
+	for i := range f.Plants {
+		if p := &f.Plants[i]; own[p.ID] || !hasOther {
+			narrow.Plants, hasOther = append(narrow.Plants, *p), hasOther || !own[p.ID]
+		}
+	}
+	return &narrow
 }
 
 // withoutRelease returns those of the lines that have no version of the name.
