@@ -48,9 +48,27 @@ func (f *Fleet) Has(s Scope) bool {
 
 // Cover returns the fewest scopes that cover just the chosen lines.
 func (f *Fleet) Cover(chosen func(LineID) bool) []Scope {
+	return f.CoverIn(func(PlantID) bool { return true }, chosen)
+}
+
+// CoverSet is Cover for the lines that a set has as true.
+func (f *Fleet) CoverSet(lines map[LineID]bool) []Scope {
+	plants := map[PlantID]bool{}
+	for line := range lines {
+		plants[line.Plant()] = true
+	}
+	return f.CoverIn(func(p PlantID) bool { return plants[p] }, func(line LineID) bool { return lines[line] })
+}
+
+// CoverIn is Cover for a caller that knows in which plants the lines are. It reads no others.
+func (f *Fleet) CoverIn(plants func(PlantID) bool, chosen func(LineID) bool) []Scope {
 	var scopes []Scope
 	whole := 0
-	for _, p := range f.Plants {
+	for i := range f.Plants {
+		p := &f.Plants[i]
+		if !plants(p.ID) {
+			continue
+		}
 		start := len(scopes)
 		for _, l := range p.Lines {
 			if chosen(l.ID) {

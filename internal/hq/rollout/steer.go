@@ -322,7 +322,8 @@ func (d *draft) noteReached(before *State) {
 		if old := before.Rollouts[r.Version]; old != nil && old.Since == r.Since {
 			reached = old.reached()
 		}
-		reached = joinScopes(reached, d.Fleet.Cover(func(line fleet.LineID) bool {
+		runsIn := func(plant fleet.PlantID) bool { return d.runsIn(r.Version, plant) }
+		reached = joinScopes(reached, d.Fleet.CoverIn(runsIn, func(line fleet.LineID) bool {
 			place, included := d.Targets[r.Version].Lines[line]
 			return included && place.First <= r.WaveIn(line.Plant())
 		}))

@@ -44,7 +44,7 @@ func cover(s *rollout.State, lines map[fleet.LineID]bool) []fleet.Scope {
 	if len(lines) == 0 {
 		return nil
 	}
-	return s.Fleet.Cover(func(line fleet.LineID) bool { return lines[line] })
+	return s.Fleet.CoverSet(lines)
 }
 
 // Lacking says what to tell an operator who starts a finished rollout again, if lines lack its version.

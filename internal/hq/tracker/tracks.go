@@ -257,5 +257,10 @@ func (t *Tracker) checkSlots(s *rollout.State, v plan.Version, targets *rollout.
 
 // rests reports whether no line in the scope uses the name.
 func (t *Tracker) rests(s *rollout.State, model fleet.ModelName, scope fleet.Scope) bool {
-	return !slices.ContainsFunc(slices.Collect(s.Fleet.Lines(scope)), func(line fleet.Line) bool { return t.uses(line, model) })
+	for line := range s.Fleet.Lines(scope) {
+		if t.uses(line, model) {
+			return false
+		}
+	}
+	return true
 }

@@ -105,7 +105,7 @@ func (b blindSpots) view(f *fleet.File) (list []api.Unwatched) {
 		if why.version != "" {
 			reason = fmt.Sprintf(why.words, why.version)
 		}
-		list = append(list, api.Unwatched{Reason: reason, Lines: len(lines), On: f.Cover(func(line fleet.LineID) bool { return lines[line] })})
+		list = append(list, api.Unwatched{Reason: reason, Lines: len(lines), On: f.CoverSet(lines)})
 	}
 	slices.SortFunc(list, func(a, b api.Unwatched) int {
 		return cmp.Or(cmp.Compare(b.Lines, a.Lines), cmp.Compare(a.Reason, b.Reason))
