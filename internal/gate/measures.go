@@ -50,7 +50,7 @@ func shownLean(most float64) float64 { return max(mostLean, min(mostShownLean, m
 var recallLoss = measure{
 	twoSided: true,
 	labelled: []scoring{{kind: lost, defective: against}, {kind: gained, defective: inFavour}, {kind: joint, defective: even}},
-	allowance: func(l *levelled, c claim, margin float64) float64 {
+	allowance: func(l levelled, c claim, margin float64) float64 {
 		least, most := l.wrongShare()
 		fewer := l.goods[lost] - l.goods[gained]
 		switch {
@@ -72,7 +72,7 @@ var recallLoss = measure{
 var rejectRise = measure{
 	labelled: []scoring{{kind: gained, good: against}, {kind: lost, good: inFavour}, {kind: joint, good: even}},
 	even:     []kind{neither},
-	allowance: func(l *levelled, c claim, _ float64) float64 {
+	allowance: func(l levelled, c claim, _ float64) float64 {
 		return ifHarmful(c, mostWrong*(l.defects[gained]-l.defects[lost]))
 	},
 }
@@ -81,7 +81,7 @@ var rejectRise = measure{
 var falseRejects = measure{
 	labelled: []scoring{{kind: joint, good: against}, {kind: gained, good: against}, {kind: rejected, good: against}},
 	even:     []kind{lost, neither, passed},
-	allowance: func(l *levelled, c claim, _ float64) float64 {
+	allowance: func(l levelled, c claim, _ float64) float64 {
 		return ifHarmful(c, mostWrong*(l.defects[joint]+l.defects[gained]+l.defects[rejected]))
 	},
 }
@@ -99,7 +99,7 @@ func missesAllowing(share float64) measure {
 			{kind: joint, defective: even}, {kind: lost, defective: against}, {kind: gained, defective: even},
 			{kind: neither, defective: against}, {kind: rejected, defective: even}, {kind: passed, defective: against},
 		},
-		allowance: func(l *levelled, c claim, _ float64) float64 {
+		allowance: func(l levelled, c claim, _ float64) float64 {
 			return ifHarmful(c, share*l.mostWrong()*(l.goods[lost]+l.goods[neither]+l.goods[passed]))
 		},
 	}
@@ -117,7 +117,7 @@ func ifHarmful(c claim, allowance float64) float64 {
 var fewerCatches = measure{
 	twoSided: true,
 	labelled: []scoring{{kind: keptRejected, defective: against}, {kind: rejected, defective: inFavour}},
-	allowance: func(l *levelled, c claim, margin float64) float64 {
+	allowance: func(l levelled, c claim, margin float64) float64 {
 		fewer := mostWrong * (l.goods[keptRejected] - l.goods[rejected])
 		if c == harmful {
 			return max(0, fewer)

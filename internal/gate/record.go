@@ -21,11 +21,14 @@ func (r *record) add(t *health.Tally) {
 	r.UsualGood, r.Epoch = cmp.Or(t.UsualGood, r.UsualGood), max(r.Epoch, t.Epoch)
 }
 
-func (r *record) sums() []sum {
+// sums is short enough to be inlined, which keeps a line's one sum on the caller's stack.
+func (r *record) sums() []sum { return r.sumsIn(make([]sum, 0, 1)) }
+
+func (r *record) sumsIn(room []sum) []sum {
 	if r.plants != nil {
 		return r.plants.of("")
 	}
-	return []sum{sumOf(&r.Tally)}
+	return append(room, sumOf(&r.Tally))
 }
 
 func (r *record) weigh(m *measure, c claim, margin float64) weighing {

@@ -184,8 +184,8 @@ type measure struct {
 	even []kind
 	// twoSided says that it sets the two versions' defects against each other.
 	twoSided bool
-	// allowance returns how many parts wrong labels could explain.
-	allowance func(l *levelled, c claim, margin float64) float64
+	// allowance returns how many parts wrong labels could explain. With a pointer, every test would allocate its sums.
+	allowance func(l levelled, c claim, margin float64) float64
 }
 
 // levelled is some sums after each has been brought to one rate of labelling. All have second looks, or none has.
@@ -294,7 +294,7 @@ func (m *measure) level(sums []sum, rank int, c claim, margin float64) balance {
 	}
 	for i := range groups {
 		groups[i].ofClass = (inClass + 1) / (inAll + 1)
-		b.allowance += m.allowance(&groups[i], c, margin)
+		b.allowance += m.allowance(groups[i], c, margin)
 	}
 	return b
 }
