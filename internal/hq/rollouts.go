@@ -95,7 +95,7 @@ func (r rest) rolloutCalls() {
 				})
 			}
 			result, err := r.rollBack(ctx, propose(ctx, &body.Options, command), in.Version)
-			if err != nil {
+			if err != nil || command.To == "" {
 				return result, err
 			}
 			// The rollback is saved, so it has succeeded even if this replica no longer leads.
