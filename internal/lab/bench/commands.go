@@ -68,6 +68,8 @@ type session struct {
 	// good is the newest version that has been rolled out.
 	good   plan.Version
 	sparse atomic.Bool
+	// settingUp is held while the extras need not follow each epoch.
+	settingUp sync.RWMutex
 	// err is the first failure. No call is timed after it.
 	err error
 }
@@ -114,7 +116,6 @@ func (s *session) withExtras(ctx context.Context, setup Setup, whole shape, meas
 }
 
 func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err error) {
-	const atOnce = 8
 	if s.operator, err = config.LoadOperator(s.OperatorConfig()); err != nil {
 		return err
 	}
@@ -136,7 +137,7 @@ func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err 
 	s.Logf("enrolling the machines of %d more plants", len(s.whole.Plants)-1)
 	s.extras = make([]*extra, len(s.whole.Plants)-1)
 	// Agents come first, or each would wait for half of the plants before it to call, and give all of those a new plan.
-	for _, enrol := range []func(context.Context, int) error{
+	for stage, enrol := range []func(context.Context, int) error{
 		func(ctx context.Context, i int) (err error) {
 			s.extras[i], err = s.newExtra(ctx, s.hq, s.operator, s.whole.Plants[i+1], &s.sparse)
 			return err
@@ -144,7 +145,7 @@ func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err 
 		func(ctx context.Context, i int) error { return s.extras[i].enrolNodes(ctx) },
 	} {
 		group, enrolling := errgroup.WithContext(ctx)
-		group.SetLimit(atOnce)
+		group.SetLimit([...]int{250, 8}[stage]) // an agent mostly waits, and a plant's nodes come all at once
 		for i := range s.extras {
 			group.Go(func() error { return enrol(enrolling, i) })
 		}
@@ -154,7 +155,7 @@ func (s *session) castExtras(ctx context.Context, running *sync.WaitGroup) (err 
 	}
 	for _, e := range s.extras {
 		for _, agent := range e.agents {
-			running.Go(func() { agent.run(ctx) })
+			running.Go(func() { agent.run(ctx, s.settingUp.RLocker()) })
 		}
 	}
 	return nil

@@ -46,13 +46,14 @@ func newExtraAgent(plant *extra, identity *pki.Identity, replicas []string, spar
 	return &extraAgent{plant: plant, identity: identity, link: link, replicas: replicas, sparse: sparse, news: make(chan struct{}, 1)}
 }
 
-func (a *extraAgent) run(ctx context.Context) {
+// run begins no poll while it cannot get the lock.
+func (a *extraAgent) run(ctx context.Context, mayPoll sync.Locker) {
 	defer a.link.CloseIdleConnections()
 	// Real agents do not start in the same instant.
 	clock.Sleep(ctx, rand.N(3*time.Second))
 	var polls sync.WaitGroup
 	for _, replica := range a.replicas {
-		polls.Go(func() { a.pollPlans(ctx, replica) })
+		polls.Go(func() { a.pollPlans(ctx, replica, mayPoll) })
 	}
 	a.report(ctx)
 	polls.Wait()
@@ -75,11 +76,13 @@ func call[Out any](ctx context.Context, a *extraAgent, replica, path string, in 
 	return out, err
 }
 
-func (a *extraAgent) pollPlans(ctx context.Context, replica string) {
+func (a *extraAgent) pollPlans(ctx context.Context, replica string, mayPoll sync.Locker) {
 	var request rpc.PlanRequest
 	var withdrawn []plan.Version
 	for ctx.Err() == nil {
+		mayPoll.Lock()
 		_, noNewPlan := a.epoch.Get()
+		mayPoll.Unlock()
 		if p, _ := a.newest(); p != nil {
 			request.After, request.Holds = p.Epoch, p.Point()
 			request.Versions = p.Versions()[len(p.Withdrawn):]

@@ -102,7 +102,7 @@ func (b Leader) Run(ctx context.Context) (results []LeaderResult, err error) {
 }
 
 func (r *leaderRun) measure(ctx context.Context) error {
-	if err := errors.Join(r.publish(ctx, r.shipped, 0, r.Size), r.AwaitWhole(ctx)); err != nil {
+	if err := errors.Join(r.publishAll(ctx, map[plan.Version]fleet.ModelName{r.shipped: ""}), r.AwaitWhole(ctx)); err != nil {
 		return err
 	}
 	browser, site, err := r.signIn(ctx)

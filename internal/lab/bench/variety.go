@@ -123,18 +123,24 @@ func (s *session) startSides(ctx context.Context, count int) (busy []string, err
 	if err := s.AwaitWhole(ctx); err != nil {
 		return nil, err
 	}
+	s.settingUp.Lock()
+	defer s.settingUp.Unlock()
+	// HQ keeps only a few untried versions of a name.
+	const atOnce = 8
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
 	for _, r := range sides {
-		// HQ keeps only a few untried versions of a name.
-		if err := s.publishAll(ctx, map[plan.Version]fleet.ModelName{r.version: r.name}); err != nil {
-			return nil, err
-		}
-		text := fmt.Sprintf("version: %s\nwaves: [{on: [%s]}]\ngate: {min_soak: 24h}\n", r.version, strings.Join(r.lines, ", "))
-		if _, err := s.hq.Start(ctx, api.File{Name: "rollout.yaml", Text: text}, api.Options{}); err != nil {
-			return nil, err
-		}
+		group.Go(func() error {
+			if err := s.publishAll(ctx, map[plan.Version]fleet.ModelName{r.version: r.name}); err != nil {
+				return err
+			}
+			text := fmt.Sprintf("version: %s\nwaves: [{on: [%s]}]\ngate: {min_soak: 24h}\n", r.version, strings.Join(r.lines, ", "))
+			_, err := s.hq.Start(ctx, api.File{Name: "rollout.yaml", Text: text}, api.Options{})
+			return err
+		})
 		if r.name == "" {
 			busy = append(busy, r.lines...)
 		}
 	}
-	return busy, nil
+	return busy, group.Wait()
 }
