@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,8 +61,8 @@ type tenure struct {
 	// reports counts those that brought news. news is closed by the next.
 	reports uint64
 	news    chan struct{}
-	// lookTime is how long the last view took to make.
-	lookTime time.Duration
+	// lookTime has how long the last view of each type took to make.
+	lookTime map[reflect.Type]time.Duration
 }
 
 func newTracker(since time.Duration) *tracker.Tracker {
@@ -84,7 +85,7 @@ func (s *server) leading() (*tenure, <-chan struct{}) {
 		s.tenure = &tenure{
 			ended: changed, name: rand.Text()[:8], term: leadership.Term, urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
 			tracker: newTracker(clock.Now()), news: make(chan struct{}), roll: catchup.NewRoll(), borrowers: map[catchup.Agent]chan rpc.Copy{},
-			keysTold: map[fleet.PlantID]bool{},
+			keysTold: map[fleet.PlantID]bool{}, lookTime: map[reflect.Type]time.Duration{},
 		}
 	}
 	return s.tenure, changed

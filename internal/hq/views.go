@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -135,7 +136,7 @@ func look[View any](ctx context.Context, s *server, after string,
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if rest := lookRest * t.lookTime; after != "" {
+	if rest := lookRest * t.lookTime[reflect.TypeFor[View]()]; after != "" {
 		t.mu.Unlock()
 		clock.Sleep(ctx, rest)
 		t.mu.Lock()
@@ -156,7 +157,7 @@ func look[View any](ctx context.Context, s *server, after string,
 	}
 	now, began := s.machine.current.Load(), clock.Now()
 	v, err := view(t.tracker, now.State, began)
-	t.lookTime = clock.Now() - began
+	t.lookTime[reflect.TypeFor[View]()] = clock.Now() - began
 	return v, t.cursor(now), err
 }
 

@@ -162,11 +162,15 @@ func Troubles(nodes []api.NodeStatus) []*Trouble {
 	}
 	groups := map[key]*Trouble{}
 	var list []*Trouble
+	var reason, gist string
 	for _, n := range nodes {
 		if n.State == health.Current || n.Awaited || n.Cause == health.Cloned {
 			continue
 		}
-		k := key{n.ID.Plant(), n.State, Gist(n.Reason)}
+		if n.Reason != reason {
+			reason, gist = n.Reason, Gist(n.Reason)
+		}
+		k := key{n.ID.Plant(), n.State, gist}
 		t := groups[k]
 		if t == nil {
 			t = &Trouble{State: n.State, Tone: NodeTone(n), Reason: n.Reason, Silent: n.Age, notBuilt: n.NotBuilt}
