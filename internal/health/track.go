@@ -108,14 +108,6 @@ func (n *Node) SetTrack(t Track) {
 	n.Tracks = slices.SortedFunc(slices.Values(tracks), func(a, b Track) int { return cmp.Compare(a.Model, b.Model) })
 }
 
-// For returns the report of a node that has only the one model name, and has it as the default.
-func (n *Node) For(model fleet.ModelName) Node {
-	only := *n
-	only.Default = n.Track(model)
-	only.Model, only.Tracks = "", nil
-	return only
-}
-
 // Serves reports whether the version stamps the node's verdicts under its name.
 func (n *Node) Serves(v plan.Version) bool {
 	return n.Serving == v || slices.ContainsFunc(n.Tracks, func(t Track) bool { return t.Serving == v })

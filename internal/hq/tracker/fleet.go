@@ -65,20 +65,7 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 			view.Lines = view.Lines[:linesBefore+len(slices.DeleteFunc(view.Lines[linesBefore:], func(l api.LineStatus) bool { return !l.Alarming() }))]
 			plant.Deliveries = slices.DeleteFunc(plant.Deliveries, func(d api.Delivery) bool { return d.Trouble == "" && d.Have == d.Size && d.Holding == d.Nodes })
 		}
-		view.Plants = append(view.Plants, plant)
-		addTotals(&view.Totals, plant.Totals)
-		for _, g := range t.plant(p.ID).agents {
-			view.Builds[string(g.Build)]++
-		}
-		view.Unstocked = append(view.Unstocked, t.unstocked(s, p.ID, now)...)
-		warnings, _ := t.Warnings(s, p.ID, now)
-		view.Warnings = append(view.Warnings, warnings...)
-		t.addLineAlarms(&view.Account, s, p.ID, within, now)
-		for _, g := range plant.Agents {
-			if name := agentName(p.ID, g.Number); t.plant(p.ID).cloned(s, name) {
-				view.Cloned = append(view.Cloned, account.ClonedAlarm(name))
-			}
-		}
+		t.addPlant(&view, s, plant, within, now)
 	}
 	for _, id := range t.forgotten(s) {
 		if scope == fleet.Everything {
@@ -89,6 +76,24 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 	view.Unlisted, view.Unwatched = t.unlisted(s, scope, now), unwatched.view(s.Fleet)
 	view.Holds = t.holds(s, within, now)
 	return view, nil
+}
+
+// addPlant adds the plant's row, and what its agents say.
+func (t *Tracker) addPlant(view *api.FleetView, s *rollout.State, plant api.PlantStatus, within map[fleet.LineID]fleet.Scope, now time.Duration) {
+	view.Plants = append(view.Plants, plant)
+	addTotals(&view.Totals, plant.Totals)
+	for _, g := range t.plant(plant.ID).agents {
+		view.Builds[string(g.Build)]++
+	}
+	view.Unstocked = append(view.Unstocked, t.unstocked(s, plant.ID, now)...)
+	warnings, _ := t.Warnings(s, plant.ID, now)
+	view.Warnings = append(view.Warnings, warnings...)
+	t.addLineAlarms(&view.Account, s, plant.ID, within, now)
+	for _, g := range plant.Agents {
+		if name := agentName(plant.ID, g.Number); t.plant(plant.ID).cloned(s, name) {
+			view.Cloned = append(view.Cloned, account.ClonedAlarm(name))
+		}
+	}
 }
 
 func unremarkable(n api.NodeStatus) bool {
