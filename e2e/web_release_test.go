@@ -132,6 +132,10 @@ func TestControlRoomShowsQualityRollsBackToANamedVersionAndReports(t *testing.T)
 	}
 	r.exits(2, "rollout", "report", "v1").says("has not been rolled back")
 	r.run("rollout", "report", "v3").says("Release of v3")
+	b.open(room + "/models")
+	b.press("a[href='/rollouts/v3/report']")
+	b.sees("#report", "Report on the release of v3", "were waived")
+	b.look("release-report")
 
 	r.cut("p02")
 	b.open(room + "/rollbacks/v3")

@@ -40,7 +40,33 @@ Each ran once, with Debian's Mosquitto 2.0.11 and its clients on a lab.
 - By reading, and not by a trial: the ledger does not sync each record, so after a power cut a fresh cursor could lie past its end. The saved one is therefore a minute old.
 - [The manual](../docs/mqtt.md#measured) has the figures for 30 lines. Nearly all of a verdict's delay is its wait on the node for a block to close.
 
+## What a second look found
+
+A model that had written none of the code ran these on labs of one line, once before and once after the fix. The cursor held across four sealed files and a restart: none of 1,265 traced passes was missing.
+
+A new agent copies months of records, and must not publish them. It first left out all that the nodes' clocks dated before its start. I knew that a slow clock could hide verdicts. The rule also lost them with every clock right:
+
+| A new agent, and | Traced passes that the broker never got | Now |
+|---|---|---|
+| Its mate is dead, and the nodes are an hour behind | 140 of 183 | 0 of 189 |
+| Its mate is dead, and the line ran for 20 s with no agent | 98 of 238 | 0 of 231 |
+| Its mate is replaced too, while the broker is away | 72 of 281 | 0 of 290 |
+
+| Option | Why, or why not |
+|---|---|
+| Correct each block's time, as the ledger can | It mends only the first row |
+| Publish all that `progress` lacks | After an empty broker, that is every record of the retention |
+| Leave out all that comes from the mate | It leaves the third row |
+| **The mate says which blocks of each page it still owes** | Chosen. The rest are noted in the new agent's history, as stretches of its own log |
+
+Every doubt now costs a repeat. A sealed file comes whole, so one that the mate's cursor lies in is owed whole, less what `progress` lists.
+
+Two untrue alarms came to light too:
+
+- Agents that thawed after 35 s heard each other before their nodes. They told of a `silent` alarm on two sound lines, and ended one that still stood. A silence now counts only 5 s after the agent's own freeze or isolation has ended.
+- On a line that stood, a corrected announcement took the slots of the mistaken one. The answer was `ready`, but the status was `stopped` with `ok` false, since the first names had no slot. That lasts until a part comes, or ten minutes,
+  and a PLC that waits for `ok` sends none.
+
 ## What it costs
 
-Each agent takes its account of the plant four times a second, and does not see a condition that lasts less than that. The manual lists the cases that repeat an alarm, and the one that can skip verdicts:
-a new agent has only the nodes' clocks to tell copied records from new ones.
+Each agent takes its account of the plant four times a second, and does not see a condition that lasts less than that. The manual lists the cases that repeat an alarm or a verdict.

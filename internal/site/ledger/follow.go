@@ -14,15 +14,6 @@ import (
 // feedSize is the bytes of blocks in a part.Feed: a few thousand records.
 const feedSize = 128 << 10
 
-// RecordsEnd returns the cursor after the newest record.
-func (l *Ledger) RecordsEnd() seglog.Position { return l.records.End() }
-
-// RecordsAfter returns the next blocks of records that this agent has stored, and the cursor after them. A cursor outlasts
-// restarts and sealing. One that is zero, has expired or is another agent's leads to the oldest record. A block can come twice.
-func (l *Ledger) RecordsAfter(cursor seglog.Position) (blocks [][]byte, next seglog.Position, _ error) {
-	return l.records.Batch(cursor, pageSize)
-}
-
 func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 	var feed part.Feed
 	_, err := l.Authorize(r, plan.PlantViewer)

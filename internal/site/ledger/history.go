@@ -60,6 +60,8 @@ type history struct {
 	HoldEnds map[plan.Version][]seglog.Position `json:"hold_ends"`
 	// NeverCopied says that the agent began on an empty disk, and has not reached the end of the others' logs since.
 	NeverCopied bool `json:"never_copied,omitempty"`
+	// Settled has the records of that first copy which the other agent did not owe the MQTT broker.
+	Settled []stretch `json:"settled,omitempty"`
 
 	// revision is random, and new after each change. saved is the revision on disk.
 	revision, saved uint64
@@ -113,6 +115,8 @@ func (l *Ledger) loadHistory() error {
 	l.history = newHistory()
 	err := durable.Load(l.historyPath(), historyFormat, l.history)
 	l.history.beginEra()
+	// A history from a backup can be ahead of the log, where other blocks will now follow.
+	l.history.Settled = slices.DeleteFunc(l.history.Settled, func(s stretch) bool { return !l.records.Has(s.End) })
 	if l.history.Name == 0 {
 		l.history.Name = rand.Uint64() | 1
 	} else if err == nil {

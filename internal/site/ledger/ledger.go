@@ -96,6 +96,8 @@ type Ledger struct {
 	counting sync.Mutex
 	// neverCopied is the history's, for readers that do not take the turn.
 	neverCopied atomic.Bool
+	// published is the cursor of the agent's MQTT client, or nil if that sends no verdicts.
+	published atomic.Pointer[seglog.Position]
 	// clockChecked says that a node's clock has been read since the agent started.
 	clockChecked atomic.Bool
 	// sealing lets one goroutine at a time seal and merge.

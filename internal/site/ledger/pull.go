@@ -46,6 +46,8 @@ type pullRequest struct {
 	Revision uint64 `json:"revision"`
 	// TotalsRevision is the same for its totals.
 	TotalsRevision uint64 `json:"totals_revision,omitempty"`
+	// NeverCopied asks what the agent owes the MQTT broker.
+	NeverCopied bool `json:"never_copied,omitempty"`
 }
 
 // page is the next part of an agent's logs. The held blocks come first, and the rest only once the caller has them all:
@@ -63,6 +65,8 @@ type page struct {
 	// Totals, if the caller lacks them, come with the last page, after all the labels that they count.
 	Totals         []byte `json:"totals,omitempty"`
 	TotalsRevision uint64 `json:"totals_revision,omitempty"`
+	// Owed counts the last of the Blocks, which the sender has yet to publish.
+	Owed int `json:"owed,omitempty"`
 	// File is set if the Blocks are not the last of a sealed file.
 	File *offer `json:"file,omitempty"`
 	// NeverCopied says that the sender began on an empty disk, and is still filling it from the caller's.
@@ -115,6 +119,9 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	if p.More && file != nil && p.Next.Records.Before(file.End) {
 		p.File = file
 	}
+	if err == nil && req.NeverCopied {
+		err = l.noteOwed(ctx, &p, req.From.Records)
+	}
 	return p, err
 }
 
@@ -165,7 +172,7 @@ func (p *puller) pull(ctx context.Context) {
 				p.heldLosses = p.Ledger.heldLosses
 				clear(p.state.Pulled[p.peer].Holds)
 			}
-			run, req.From = p.run, p.state.Pulled[p.peer]
+			run, req.From, req.NeverCopied = p.run, p.state.Pulled[p.peer], p.history.NeverCopied
 			req.From.Holds = maps.Clone(req.From.Holds)
 			return nil
 		})
@@ -255,13 +262,10 @@ func (p *puller) storeRecords(ctx context.Context, got *page) error {
 		got.Next.Records = got.File.End
 		return nil
 	}
+	settled := len(got.Blocks) - got.Owed
 	for blocks := range slices.Chunk(got.Blocks, blocksPerTurn) {
-		err := p.withTurnFor(ctx, blocks, func() (err error) {
-			for i := 0; err == nil && i < len(blocks); i++ {
-				err = p.addBlock(blocks[i])
-			}
-			return err
-		})
+		err := p.withTurnFor(ctx, blocks, func() error { return p.addCopied(blocks, settled) })
+		settled -= len(blocks)
 		if err != nil {
 			return err
 		}

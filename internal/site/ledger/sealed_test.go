@@ -372,7 +372,7 @@ func TestACursorOutlastsSealsAndMerges(t *testing.T) {
 		p.runFor(a, time.Duration(from/20)*day)
 		p.judge(from+5, from+10)
 		p.trace(a, v2)
-		blocks, next, err := a.ledger.RecordsAfter(cursor)
+		blocks, next, err := a.ledger.OwedAfter(t.Context(), cursor)
 		for _, block := range must(blocks, err) {
 			_, records, _ := decoder.Decode(block)
 			for _, r := range records {

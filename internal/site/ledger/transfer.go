@@ -35,6 +35,8 @@ type offer struct {
 	Blocks coverage.Map `json:"blocks"`
 	// Age is how much of its retention has passed.
 	Age time.Duration `json:"age"`
+	// Owed says that the sender has yet to publish some of it.
+	Owed bool `json:"owed,omitempty"`
 }
 
 // offerAfter needs the turn.
@@ -43,7 +45,7 @@ func (l *Ledger) offerAfter(p seglog.Position) *offer {
 	if !sealed {
 		return nil
 	}
-	return &offer{fileName{p, through, f.Size}, f.Blocks(), l.ageOf(recordsName, f)}
+	return &offer{fileName: fileName{p, through, f.Size}, Blocks: f.Blocks(), Age: l.ageOf(recordsName, f)}
 }
 
 func (l *Ledger) serveFile(w http.ResponseWriter, r *http.Request) {
@@ -95,7 +97,10 @@ func (p *puller) copyFile(ctx context.Context, o *offer) error {
 		p.state.Stored.Merge(draft.File().Blocks())
 		p.state.Ended[fileKey(recordsName, draft.File())] = p.state.Age - o.Age
 		p.state.Records, p.saveSoon = p.records.End(), true
-		return nil
+		if o.Owed {
+			return nil
+		}
+		return p.settle(stretch{End: draft.File().End})
 	})
 }
 

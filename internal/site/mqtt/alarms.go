@@ -40,6 +40,7 @@ type alarmLog struct {
 	// heardHere and heardThere have until when each line counts as heard by this agent and by the other. A line that only
 	// one of them has lost is not silent.
 	heardHere, heardThere map[fleet.LineID]time.Duration
+	observed              time.Duration
 }
 
 type loggedAlarm struct {
@@ -60,12 +61,14 @@ type heldAlarm struct {
 // observe begins and ends alarms. An agent that cannot see a line does neither for it.
 func (l *alarmLog) observe(now time.Duration, wall time.Time, self pki.Name, lines []Status) {
 	fresh, blind := map[fleet.LineID][]Condition{}, map[fleet.LineID]bool{}
+	thawed := l.observed > 0 && now-l.observed > skew
+	l.observed = now
 	for _, s := range lines {
-		if s.NodesHeard > 0 {
+		// An agent that was frozen or cut off hears its machines again one by one. Their silence until then was its own.
+		if s.NodesHeard > 0 || thawed || !slices.ContainsFunc(s.Alarms, Condition{Kind: "silent"}.same) {
 			l.heardHere[s.Line] = now + skew
 		}
-		blind[s.Line] = s.State == api.LineUnknown && s.NodesHeard == 0 &&
-			(now < max(l.heardHere[s.Line], l.heardThere[s.Line]) || !slices.ContainsFunc(s.Alarms, Condition{Kind: "silent"}.same))
+		blind[s.Line] = s.State == api.LineUnknown && s.NodesHeard == 0 && now < max(l.heardHere[s.Line], l.heardThere[s.Line])
 		if !blind[s.Line] {
 			fresh[s.Line] = s.conditions()
 		}

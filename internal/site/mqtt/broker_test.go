@@ -23,7 +23,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
-	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
@@ -55,12 +54,12 @@ type agent struct {
 	running *Publisher
 	stop    func()
 
-	mu       sync.Mutex
-	status   Status
-	blocks   [][]byte
-	copying  bool
-	prepared []string
-	loaded   bool
+	mu        sync.Mutex
+	status    Status
+	blocks    [][]byte
+	published seglog.Position
+	prepared  []string
+	loaded    bool
 }
 
 func newAgent(t *testing.T, b *mqtttest.Broker, number int) *agent {
@@ -110,19 +109,16 @@ func (a *agent) record(seq uint64, sealed time.Time) {
 }
 
 func (a *agent) RecordsEnd() seglog.Position {
-	_, end, _ := a.RecordsAfter(seglog.Position{})
+	_, end, _ := a.OwedAfter(context.Background(), seglog.Position{})
 	return end
 }
 
-func (a *agent) RecordsAfter(at seglog.Position) (blocks [][]byte, next seglog.Position, _ error) {
+func (a *agent) OwedAfter(_ context.Context, at seglog.Position) (blocks [][]byte, next seglog.Position, _ error) {
 	a.with(func() { blocks, next.Offset = a.blocks[at.Offset:], int64(len(a.blocks)) })
 	return blocks, next, nil
 }
 
-func (a *agent) Status() (l health.Ledger) {
-	a.with(func() { l.Copying = a.copying })
-	return l
-}
+func (a *agent) SetPublished(at seglog.Position) { a.with(func() { a.published = at }) }
 
 func TestAnAlarmOutlivesAFrozenBrokerItsEmptyRestartAndTheAgents(t *testing.T) {
 	t.Parallel()
@@ -187,7 +183,7 @@ func TestOnlyALiveCommandPreparesALineAndEachGetsAnAnswer(t *testing.T) {
 	}
 }
 
-func TestAnAgentSendsTheVerdictsThatTheOtherHasNotAndNoneThatItCopiedAtItsFirstStart(t *testing.T) {
+func TestAnAgentSendsTheVerdictsThatTheOtherHasNotWhateverTheNodesClock(t *testing.T) {
 	t.Parallel()
 	const topic = "kestrel/p01/lines/l01/verdicts"
 	b := mqtttest.New(t)
@@ -201,7 +197,7 @@ func TestAnAgentSendsTheVerdictsThatTheOtherHasNotAndNoneThatItCopiedAtItsFirstS
 		await(t, progress, func(s spans) bool { return s.has(part.Header{Node: "p01/l01/n1", Boot: 1, Seq: seq}) })
 	}
 	first, second := newAgent(t, b, 1), newAgent(t, b, 2)
-	first.options.Verdicts, second.options.Verdicts, first.copying = true, true, true
+	first.options.Verdicts, second.options.Verdicts = true, true
 	_, err := Open(second.options)
 	must(t, err)
 	first.start()
@@ -222,12 +218,16 @@ func TestAnAgentSendsTheVerdictsThatTheOtherHasNotAndNoneThatItCopiedAtItsFirstS
 	sent(3)
 	first.record(4, later)
 	first.start()
+	await(t, func() (at []seglog.Position) {
+		first.with(func() { at = append(at, first.published) })
+		return at
+	}, func(at seglog.Position) bool { return at == first.RecordsEnd() })
 	await(t, messages, func(v Verdicts) bool { return strings.HasSuffix(v.ID, "/4") })
 	var parts []string
 	for _, m := range messages()[1:] {
 		parts = append(parts, m.Verdicts[0].Part)
 	}
-	if !slices.Equal(parts, []string{"1", "2", "3", "4"}) {
+	if !slices.Equal(parts, []string{"0", "1", "2", "3", "4"}) {
 		t.Errorf("the parts are %q", parts)
 	}
 }

@@ -189,6 +189,21 @@ func TestAnAgentThatAloneHasLostALineRaisesAndEndsNoAlarm(t *testing.T) {
 	}
 }
 
+func TestAgentsThatWereFrozenOrCutOffCallNoLineSilentAndEndNoAlarm(t *testing.T) {
+	for _, frozen := range []bool{true, false} {
+		p := newPlant(t)
+		p.sees = [2]Status{serving("late_verdicts"), serving("late_verdicts")}
+		p.run(time.Minute, "p01/site/1 serving 1")
+		p.down, p.dead, p.sees = true, [2]bool{frozen, frozen}, [2]Status{unheard(), unheard()}
+		p.run(time.Minute)
+		p.dead, p.sees = [2]bool{}, [2]Status{unheard("silent"), unheard("silent")} // they hear each other first
+		p.run(time.Second)
+		p.down, p.sees = false, [2]Status{serving("late_verdicts"), serving("late_verdicts")}
+		p.run(time.Minute)
+		p.told("1 late_verdicts true")
+	}
+}
+
 func TestAlarmsThatCameAndWentWithoutABrokerAreToldOnceAndAgainIfItRestartsEmpty(t *testing.T) {
 	p := newPlant(t)
 	p.down = true

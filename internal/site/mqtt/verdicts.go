@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
@@ -29,17 +28,15 @@ const (
 // Records is the agent's ledger, which is all the queue that verdicts need.
 type Records interface {
 	RecordsEnd() seglog.Position
-	RecordsAfter(seglog.Position) ([][]byte, seglog.Position, error)
-	Status() health.Ledger
+	OwedAfter(context.Context, seglog.Position) ([][]byte, seglog.Position, error)
+	SetPublished(seglog.Position)
 }
 
 // feed is how far the agent has come with its records.
 type feed struct {
 	Cursor seglog.Position `json:"cursor"`
-	// Since is when verdicts were turned on. A new agent then copies months of records, which end at Copied. Until then, those
-	// from before Since are left out. Afterwards none is, so that a node's wrong clock hides no verdict.
-	Since  time.Time        `json:"since,omitzero"`
-	Copied *seglog.Position `json:"copied,omitempty"`
+	// Since is when verdicts were turned on, or zero while they are off.
+	Since time.Time `json:"since,omitzero"`
 
 	// unsaved is the feed as it was when it was last noted, and saved the cursor on disk.
 	unsaved *feed
@@ -92,15 +89,16 @@ func (all spans) with(more spans) spans {
 
 // openFeed begins at the present when verdicts are turned on, and forgets its place when they are turned off.
 func (p *Publisher) openFeed() {
-	switch {
-	case p.Verdicts == !p.feed.Since.IsZero():
-		return
-	case p.Verdicts:
-		p.feed = feed{Cursor: p.Records.RecordsEnd(), Since: wallTime()}
-	default:
+	if p.Verdicts == p.feed.Since.IsZero() {
 		p.feed = feed{}
+		if p.Verdicts {
+			p.feed = feed{Cursor: p.Records.RecordsEnd(), Since: wallTime()}
+		}
+		_ = p.save(feedFile, p.feed) // it is saved again with the first verdicts
 	}
-	_ = p.save(feedFile, p.feed) // it is saved again with the first verdicts
+	if p.Verdicts {
+		p.Records.SetPublished(p.feed.Cursor)
+	}
 }
 
 // saveFeed saves where the feed was a minute ago. The ledger does not sync each record, and a cursor past those that
@@ -113,7 +111,7 @@ func (p *Publisher) saveFeed(now time.Duration) {
 	if f.unsaved != nil && f.unsaved.Cursor != f.saved && p.save(feedFile, f.unsaved) == nil {
 		f.saved = f.unsaved.Cursor
 	}
-	f.unsaved, f.noted = &feed{Cursor: f.Cursor, Since: f.Since, Copied: f.Copied}, now
+	f.unsaved, f.noted = &feed{Cursor: f.Cursor, Since: f.Since}, now
 }
 
 type block struct {
@@ -124,18 +122,14 @@ type block struct {
 // sendVerdicts returns once the broker has had every record so far.
 func (s *session) sendVerdicts(ctx context.Context) error {
 	for f := &s.feed; ctx.Err() == nil; {
-		if f.Copied == nil && !s.Records.Status().Copying {
-			f.Copied = new(s.Records.RecordsEnd())
-		}
 		s.saveFeed(clock.Now())
-		page, next, err := s.Records.RecordsAfter(f.Cursor)
+		page, next, err := s.Records.OwedAfter(ctx, f.Cursor)
 		if err != nil || next == f.Cursor {
 			return err
 		}
 		var blocks []block
 		for _, data := range page {
-			h, err := part.DecodeHeader(data)
-			if old := (f.Copied == nil || f.Cursor.Before(*f.Copied)) && h.Sealed.Before(f.Since); err == nil && !old {
+			if h, err := part.DecodeHeader(data); err == nil {
 				blocks = append(blocks, block{h, data})
 			}
 		}
@@ -147,6 +141,7 @@ func (s *session) sendVerdicts(ctx context.Context) error {
 			return err
 		}
 		f.Cursor = next
+		s.Records.SetPublished(next)
 	}
 	return ctx.Err()
 }
