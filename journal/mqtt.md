@@ -65,7 +65,7 @@ Two untrue alarms came to light too:
 
 - Agents that thawed after 35 s heard each other before their nodes. They told of a `silent` alarm on two sound lines, and ended one that still stood. A silence now counts only 5 s after the agent's own freeze or isolation has ended.
 - On a line that stood, a corrected announcement took the slots of the mistaken one. The answer was `ready`, but the status was `stopped` with `ok` false, since the first names had no slot. That lasts until a part comes, or ten minutes,
-  and a PLC that waits for `ok` sends none.
+  and a PLC that waits for `ok` sends none. A name without a slot now fails its line only when its parts come.
 
 ## What it costs
 

@@ -111,7 +111,7 @@ func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Vers
 }
 
 // failingTrack returns a track whose parts get no verdicts, or nil. One that is asked for and has no parts may only have been
-// prepared, so it counts only if it cannot load and no other is in use.
+// prepared, so it counts only if it cannot load and no other is in use. One without a slot has given way to a later one.
 func (l *Line) failingTrack() *Line {
 	for i := range l.Tracks {
 		t := &l.Tracks[i]
@@ -121,9 +121,11 @@ func (l *Line) failingTrack() *Line {
 		case state != api.LineStopped:
 			continue
 		}
-		loads := t.some(func(r health.Track) bool { return r.Cause == health.Loading || r.Cause == health.Downloading })
+		waits := t.some(func(r health.Track) bool {
+			return r.Cause == health.Loading || r.Cause == health.Downloading || r.Cause == health.NoFreeSlot
+		})
 		asked := t.some(func(r health.Track) bool { return !r.Parked() })
-		if asked && !loads && !slices.ContainsFunc(l.Tracks, func(t Line) bool { return t.InUse() }) {
+		if asked && !waits && !slices.ContainsFunc(l.Tracks, func(t Line) bool { return t.InUse() }) {
 			return t
 		}
 	}
