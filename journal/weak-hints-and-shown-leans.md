@@ -40,6 +40,9 @@ With the third row an equal version reached its last line after 144 minutes with
 **Hints lapse after six hours.** Chance gives a sound canary a hint in many rollouts, and only more labels end it. Those may be very slow, as with small labs, or cease: a lab that labels no marks sees no lost part once the line serves.
 The lapse means that this rule alone never calls a person, and it let us take the bolder row. By then nearly every bad canary has odds of 20.
 
+On the fresh seed the canary was promoted in 19 of 60 runs, against release 3's 18, and the other line in 37, against 30.
+The bolder row cost more than the model had said: an equal version with second looks was promoted after 128 minutes, not about 80, and reached its last line after 152, not 140 (11 runs).
+
 This does not take the version off the bad line sooner, since the watch after a promotion reads the same labels. It keeps the rollout from being reported as a success.
 
 ## Leaning inspectors withdrew an equal version under a false hold
@@ -63,3 +66,6 @@ So for a plant that has had an alarm's hold HQ takes the first option, and leave
 It gains no part, so nothing measures wrong labels. The gate allowed 6% for those and 4% for leaning, and 9% of the lost parts were defects. Raising the lean from 2% had brought that about.
 But 6% is the most wrong labels on any kind of part, rejects included. For the false rejects that the version has shed, the two allowances together now end there.
 Where both versions have as many false rejects, nothing changes. Simply capping the lean at 6% less the measured share would have changed that too, since true gains raise the share.
+
+With both changes to the lean, on the fresh seed, a version in a fleet that falls to 0.90 and to half the false rejects was withdrawn after 5 minutes without second looks, against 236 (7 runs each).
+The price is that a lab which calls 6% to 10% of false rejects defective, and has not shown that on gained parts, can now withdraw a version that only sheds false rejects. That is past the 6% which the manual states.
