@@ -31,18 +31,21 @@ func (t *Tracker) Unmet(s *rollout.State, spec rollout.Spec) (unmet Unmet) {
 	if absent := slices.DeleteFunc(slices.Clone(needs.Thresholds), s.Fleet.Has); len(absent) > 0 {
 		unmet.Warnings = append(unmet.Warnings, fmt.Sprintf("%s has a threshold for %s, which the fleet does not list", v, prose.Some(absent)))
 	}
-	if r := s.Rollouts[v]; r != nil && r.Phase.Active() {
-		return unmet
-	}
-	_, targets, err := s.Prepare(spec)
-	if err != nil {
-		return unmet
+	targets, begun := s.Targets[v]
+	if !begun {
+		var err error
+		if _, targets, err = s.Prepare(spec); err != nil {
+			return unmet
+		}
 	}
 	reported, unheard := t.nodesOn(s.Fleet, func(line fleet.Line) bool {
 		_, reached := targets.Lines[line.ID]
 		return reached
 	})
 	t.checkPrograms(&unmet, v, needs, reported, unheard, ", or list those lines under except")
+	if begun { // the answer to the first request may have been lost
+		return Unmet{Warnings: unmet.Warnings}
+	}
 	unmet.Refusal = cmp.Or(unmet.Refusal, t.checkSlots(s, v, targets))
 	return unmet
 }

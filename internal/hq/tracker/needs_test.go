@@ -46,3 +46,17 @@ func TestAVersionThatComesWithoutARolloutNamesTheNodesThatCannotRunIt(t *testing
 	h.do(rollout.Rollback{Version: "v1", To: "v2"})
 	want("--to", h.tracker.CannotRunTo(h.s, "v2"))
 }
+
+func TestAStartThatIsSentAgainStillNamesTheLinesThatLackItsRunner(t *testing.T) {
+	h := newWorks(t)
+	h.do(rollout.PublishChecked{
+		Publish: rollout.Publish{Version: "a3", Model: plan.Model{Name: "a", Digest: plan.Digest{3}}}, Needs: api.ModelNeeds{Runner: "onnx/cuda"},
+	})
+	h.runs("p01/l01", "a1")
+	spec := h.spec("version: a3\nwaves: [{on: [p01]}]")
+	first := h.tracker.Unmet(h.s, spec)
+	h.do(rollout.Start{Spec: spec})
+	if again := h.tracker.Unmet(h.s, spec); len(first.Warnings) == 0 || !slices.Equal(first.Warnings, again.Warnings) || again.Refusal != nil {
+		t.Fatalf("the start was told %+v, and its repeat %+v", first, again)
+	}
+}
