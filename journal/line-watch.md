@@ -144,3 +144,4 @@ A model that had written none of the code then broke the trial, in virtual time:
 jogged through before the repair, made the fault usual for good. An hour later, none of 1,500 black frames was marked. Faded and frozen frames and shifted scores did the same.
 The two errors do not cost the same, so they no longer take the same time: a repair is still proven in 6 s, and an acceptance only after a minute and 200 values. Time alone would not do, since each stop adds 15 s to a track's age.
 Of 30 acceptances at different moments of alternating lots, 24 now hold at the first try, against 27. The manual's recipe for a rare product ended with the acceptance, so the trial undid it; it now says to run on.
+On processes, with 10 s of black frames after the acceptance, their return had 0 of 591 marked before the fix. After it, all 590 were, and the alarm came again.
