@@ -228,8 +228,10 @@ func (r Role) Joins() bool { return r == JoinSite || r == JoinNode }
 
 // Line returns the line with the given id, or nil.
 func (p *Plan) Line(id fleet.LineID) *Line {
-	if i := slices.IndexFunc(p.Lines, func(l Line) bool { return l.ID == id }); i >= 0 {
-		return &p.Lines[i]
+	for i := range p.Lines { // slices.IndexFunc would copy each line
+		if p.Lines[i].ID == id {
+			return &p.Lines[i]
+		}
 	}
 	return nil
 }

@@ -2,12 +2,15 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"kestrel/internal/pki"
 )
@@ -40,5 +43,29 @@ func TestASmallCallHasALimit(t *testing.T) {
 		if w.Code != want {
 			t.Errorf("%d bytes got %d %s", size, w.Code, w.Body)
 		}
+	}
+}
+
+func TestABriefCallThatIsGivenUpKeepsItsConnection(t *testing.T) {
+	idle, release := make(chan error, 1), make(chan struct{})
+	ctx, giveUp := context.WithCancel(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{PutIdleConn: func(err error) { idle <- err }}))
+	defer giveUp()
+	server := httptest.NewTLSServer(Handle(func(_ context.Context, _ pki.Name, in int) (int, error) {
+		giveUp()
+		<-release
+		return in, nil
+	}))
+	defer server.Close()
+	_, err := CallBriefly[int](ctx, server.Client(), server.Listener.Addr().String(), "/", 1, time.Hour)
+	close(release)
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("the call gives %v", err)
+	}
+	select {
+	case err = <-idle:
+	case <-time.After(time.Minute):
+	}
+	if err != nil {
+		t.Errorf("the connection is not kept: %v", err)
 	}
 }

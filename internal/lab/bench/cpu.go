@@ -45,7 +45,7 @@ func (m *cpuMeter) lap(ctx context.Context) (CPU, error) {
 		}
 	}
 	total := m.rig.Meter.Total().Parts
-	nodes, parts := float64(m.rig.Setup.Nodes), float64(total-m.parts)
+	nodes, parts := float64(m.rig.Nodes), float64(total-m.parts)
 	m.used, m.parts = used, total
 	return CPU{
 		Node:   milliseconds(byRole[pki.Node])/nodes - parts*m.perPart.Node,

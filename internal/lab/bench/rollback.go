@@ -98,6 +98,7 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 		if err := cpu.calibrate(ctx); err != nil {
 			return err
 		}
+		b.Logf("at rest: a part takes %.2f ms of CPU on its node and %.2f on the agents, with their upkeep", cpu.perPart.Node*float64(b.Nodes), cpu.perPart.Agents*float64(b.Nodes))
 		result.Idle.add(r.Meter.Lap())
 		b.Logf("at rest: at most %.1f kbit/s on a link; HQ's leader %v", result.Rest.WorstLinkKbits, result.Rest.Leader)
 		result.Leader, err = leaderUsage(ctx, r.Lab, func() error {

@@ -234,3 +234,19 @@ func TestMachinesThatHangDoNotKeepTwoNodesFromStarting(t *testing.T) {
 		t.Error("it has not started")
 	}
 }
+
+func TestALargePlantOnEmptyDisksWaitsForItsSlowAgentsBeforeEachNodeCallsAll(t *testing.T) {
+	const size = 200
+	h := newHall(size)
+	for i := range size {
+		h.boot(i, 1).start.empty = true
+	}
+	h.run(2 * StartPatience)
+	if len(h.links) > 0 {
+		t.Errorf("the nodes have made %d connections", len(h.links))
+	}
+	h.run(2 * firstHail)
+	if len(h.links) == 0 {
+		t.Error("the nodes wait for their agents for ever")
+	}
+}

@@ -79,3 +79,32 @@ func TestAnOrderThatOneNodeHasReachesAPlantWithoutAgents(t *testing.T) {
 		t.Errorf("%d nodes made %d connections", size, len(h.links))
 	}
 }
+
+func TestANodeThatKeepsThawingKeepsItsPollAndStillAsksAfterTheLastFreeze(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	thaw := func() {
+		s.now += 2 * FreezeGap
+		s.node.Thawed(s.now)
+		s.step()
+	}
+	thaw()
+	question, answer := s.node.Poll(s.now, 0), s.confirmation()
+	for range 5 {
+		thaw()
+	}
+	answer.View.Boot = 7
+	answer.Orders = plan.Orders{plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})}
+	if !s.node.Answered(s.now, question, answer, nil) {
+		t.Fatal("the node has dropped its poll")
+	}
+	s.step()
+	if seen := s.node.Poll(s.now, 0).Poll.Seen; !s.orders.Thawing || seen == answer.View {
+		t.Fatalf("after an answer from before the last freeze, the node holds its verdicts: %v, and says that it has seen %+v", s.orders.Thawing, seen)
+	}
+	s.confirm()
+	s.serves("v1")
+	if s.orders.Thawing {
+		t.Error("a fresh answer does not end the thaw")
+	}
+}

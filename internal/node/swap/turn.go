@@ -38,6 +38,8 @@ type turn struct {
 	thinSince        time.Duration
 	// follows is the mate whose first load this round only looks at. Such a round gives no turn.
 	follows fleet.NodeID
+	// earlier has the answers of the round before.
+	earlier []poll.Mate
 	// untried says that the node waits for a mate to judge a part, and toTry lists those that it may send one.
 	untried bool
 	toTry   []fleet.NodeID
@@ -80,7 +82,7 @@ func (t *turn) missed(now time.Duration, thin, yield bool) {
 	if thin && !t.thin {
 		t.thinSince = now
 	}
-	t.round, t.answered, t.answers = 0, false, nil
+	t.round, t.answered, t.answers, t.earlier = 0, false, nil, t.answers
 	t.thin, t.yielding, t.marked = thin, yield, t.marked && !yield
 }
 
@@ -147,7 +149,8 @@ func (t *Track) takeTurn(g goal, r request) health.Cause {
 // if that one has been silent in the last round.
 func (t *Track) tryingMate(v plan.Version) fleet.NodeID {
 	for _, last := range t.witnesses(v) {
-		if last.Leaving && (last.Claims == v || slices.Contains(last.Trying, v)) && last.heard > t.turn.asked {
+		heard := t.turn.asked == 0 || slices.ContainsFunc(t.turn.earlier, func(m poll.Mate) bool { return m.ID == last.ID })
+		if last.Leaving && (last.Claims == v || slices.Contains(last.Trying, v)) && heard {
 			return last.ID
 		}
 	}

@@ -26,17 +26,20 @@ func (l *Ledger) noteEnded(boot, later uint64) {
 	}
 }
 
-// momentOn returns a reading of clock.Now as the uptimes of this agent and of the line's nodes. It needs the turn.
-func (l *Ledger) momentOn(line fleet.LineID, at time.Duration) part.Moment {
-	moment := part.Moment{}
-	note := func(run uint64) { moment[part.Run(run)] = int64((at - l.timeline.Began[part.Run(run)]) / time.Second) }
-	note(l.run)
-	for node, boot := range l.heard {
-		if node.Line() == line {
-			note(boot)
+// moments returns a reading of clock.Now, for any line, as the uptimes of this agent and of that line's nodes. It needs the turn.
+func (l *Ledger) moments(at time.Duration) func(fleet.LineID) part.Moment {
+	uptime := func(run uint64) int64 { return int64((at - l.timeline.Began[part.Run(run)]) / time.Second) }
+	byLine := map[fleet.LineID]part.Moment{}
+	momentOn := func(line fleet.LineID) part.Moment {
+		if byLine[line] == nil {
+			byLine[line] = part.Moment{part.Run(l.run): uptime(l.run)}
 		}
+		return byLine[line]
 	}
-	return moment
+	for node, boot := range l.heard {
+		momentOn(node.Line())[part.Run(boot)] = uptime(boot)
+	}
+	return momentOn
 }
 
 // lacksRecordsOf reports whether the line may have judged parts whose records have not come. It needs the turn.

@@ -92,7 +92,7 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 	for _, node := range silent {
 		l.silent[node], silentLines[node.Line()] = true, true
 	}
-	store, moments, behind := draft{l.index, map[string][]byte{}}, map[fleet.LineID]part.Moment{}, l.freshness.isBehind()
+	store, momentOn, behind := draft{l.index, map[string][]byte{}}, l.moments(arrived), l.freshness.isBehind()
 	unbound := map[idPeriod]int{}
 	for i, label := range labels {
 		refuse := func(why string) {
@@ -106,10 +106,7 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 		line := l.joiner(l.lineOf(label.Label))
 		line.Store, line.Behind = store, behind || silentLines[line.ID]
 		line.Complete = !line.Behind && !l.freshness.isApart()
-		if moments[line.ID] == nil {
-			moments[line.ID] = l.momentOn(line.ID, arrived)
-		}
-		label.Taken = moments[line.ID]
+		label.Taken = momentOn(line.ID)
 		placed, why, err := l.try(line, label, silentLines[line.ID], nextID)
 		if err != nil {
 			return nil, saved, err

@@ -1,0 +1,58 @@
+package swap
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+func TestNodesThatWaitForAFirstLoadAskOnlyTheMateThatMakesIt(t *testing.T) {
+	const size, load, tick = 8, 2 * time.Second, 10 * time.Millisecond
+	hq, addresses := serving(t, twoSlots), map[fleet.NodeID]string{}
+	hq.commit(func(_ *plan.Plan, line *plan.Line) {
+		line.Nodes = nil
+		for n := range size {
+			id := fleet.NodeID(fmt.Sprintf("p01/l01/n%d", n+1))
+			line.Nodes, addresses[id] = append(line.Nodes, fleet.Node{ID: id}), string(id)
+		}
+	})
+	roster, line := hq.plan.Lines[0].Nodes, map[string]*script{}
+	for _, listed := range roster {
+		s := &script{TB: t, now: time.Hour, plan: hq.plan, node: New(time.Hour, listed.ID, 1, 2, Memory{Addresses: addresses})}
+		s.step()
+		s.confirm()
+		s.loads("v1")
+		s.wait(time.Second)
+		s.rollOut("v2")
+		line[string(listed.ID)] = s
+	}
+	calls, began := 0, map[*script]time.Duration{}
+	for now := tick; now < load+load/4; now += tick {
+		for _, listed := range roster {
+			s := line[string(listed.ID)]
+			s.wait(tick)
+			var answers []poll.Mate
+			for _, addr := range s.orders.Ask.Addrs {
+				calls, answers = calls+1, append(answers, line[addr].node.Asked(s.now, s.orders.Ask.Self))
+			}
+			s.node.MatesAnswered(s.orders.Ask.Nonce, answers)
+			if began[s] == 0 && s.orders.Load.Version == "v2" {
+				began[s] = now
+			}
+			if began[s] != 0 && now == began[s]+load {
+				s.loads("v2")
+			}
+		}
+		if now <= load && len(began) > 1 {
+			t.Fatalf("%d nodes try the version at once", len(began))
+		}
+	}
+	if most := size * int(load/askAgain); len(began) != size || calls > most {
+		t.Errorf("%d nodes have begun to load after %d calls, want all after at most %d", len(began), calls, most)
+	}
+	t.Log(calls, "calls")
+}
