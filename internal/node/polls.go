@@ -7,7 +7,10 @@ import (
 	"sync"
 	"time"
 
+	json "github.com/go-json-experiment/json/v1"
+
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/host"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
@@ -21,6 +24,7 @@ const firstRetry = time.Second
 func (n *node) pollAgent(ctx context.Context, agent int) {
 	polls := rpc.NewStream[poll.Poll, poll.Answer](ctx, n.LAN, n.Config.Agents[agent], rpc.PathPoll)
 	defer polls.Close()
+	prepareDecoders()
 	var backoff clock.Backoff
 	var failing, answered bool
 	var retryAt time.Duration
@@ -114,4 +118,10 @@ func localize(answer *poll.Answer, agent string) {
 			feeders[i] = host.Via(addr, agent)
 		}
 	}
+}
+
+// prepareDecoders reads a made-up stop order. The first takes forty times as long as the next, and a rollback would wait for that.
+func prepareDecoders() {
+	text, _ := json.Marshal(poll.Answer{Orders: plan.Orders{plan.NewOrder(plan.Decision{})}}) // it holds only plain values
+	_ = json.Unmarshal(text, new(poll.Answer))
 }

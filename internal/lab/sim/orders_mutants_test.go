@@ -6,7 +6,7 @@ var coldStartMutants = []mutant{
 	{"falling back waits for no copy", "node/swap/stamp.go", "	if t.allows(t.stamped, v) {", "	if !t.synced() {\n\t\treturn false\n\t}\n\tif t.allows(t.stamped, v) {"},
 	{"an epoch is saved before it is stamped", "node/swap/stamp.go", "if t.onDisk() || t.disk.failed ||", "if true || t.disk.failed ||"},
 	{"an epoch is on another node before it is stamped", "site/relay/fellows.go", "case c.working == 0 ||", "case true ||"},
-	{"a node's own disk is no copy", "site/relay/fellows.go", "case c.best == id:", "case false:"},
+	{"a node's own disk is no copy", "site/relay/fellows.go", "case listed && a.nodes", "case false && listed && a.nodes"},
 	{"an epoch is on an agent's disk before it is stamped", "site/relay/agent.go", "syncPatience = 2 * time.Second", "syncPatience = 0"},
 	{"the copy is skipped if no version is in both plans", "node/swap/stamp.go", "return t.allows(p, v) && p.Epoch > t.stamped.Point().Epoch",
 		"return t.allows(p, v) && p.Epoch > t.stamped.Point().Epoch && t.stamp.copied >= p.Epoch"},

@@ -23,6 +23,10 @@ const Never = time.Duration(1<<63 - 1)
 // syncPatience is how long polls wait for a new plan or order to reach the disk, which changes the statement again.
 const syncPatience = 50 * time.Millisecond
 
+// planLag is how long polls wait after a suspension. Its plan comes a round trip of the link later, and until then the agents have
+// better things to do than to read polls: they pass the order on to the other nodes.
+const planLag = 40 * time.Millisecond
+
 // Memory is what a node keeps on disk.
 type Memory struct {
 	fence.Memory
@@ -79,6 +83,8 @@ type Node struct {
 	feeders           map[plan.Version][]string
 
 	statement poll.Statement
+	// pollsFrom is planLag after the last suspension.
+	pollsFrom time.Duration
 }
 
 // Orders is all that the node should be doing after a Step. It describes a state: what an earlier Step ordered and this
@@ -165,7 +171,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	orders.Fetch, orders.Keep = n.stock(byUrgency, held)
 	orders.Quit = n.mayQuit()
 	n.state(orders)
-	if !n.disk.lacksNews() || !n.before(n.disk.took+syncPatience) {
+	if syncing := n.disk.lacksNews() && n.before(n.disk.took+syncPatience); !syncing && !n.before(n.pollsFrom) {
 		orders.Seq = n.statement.Report.Seq
 	}
 	orders.Save = Save{Seq: n.saveSeq(), Memory: n.toSave()}

@@ -24,6 +24,10 @@ func TestASuspensionAndItsPlanCostOneSync(t *testing.T) {
 	s.serves("v1")
 	s.track().Judged(s.now, "v1", "")
 	s.step()
+	if s.orders.Seq != 0 || s.orders.Wake > s.now+planLag {
+		t.Fatalf("right after the order the statement is %d, and the node sleeps for %v", s.orders.Seq, s.orders.Wake-s.now)
+	}
+	s.wait(planLag)
 	if s.orders.Save.Seq != before || s.orders.Seq == 0 {
 		t.Fatalf("after the order the node saves change %d (was %d), and its statement is %d", s.orders.Save.Seq, before, s.orders.Seq)
 	}

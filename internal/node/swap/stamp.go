@@ -79,6 +79,7 @@ func (n *Node) receive(p *plan.Plan, signed *plan.Signed, orders plan.Orders) {
 	case newOrders:
 		// The plan that settles a suspension is usually right behind it, and the agents have saved it.
 		n.disk.changeMinor(n.now)
+		n.pollsFrom = n.now + planLag
 	}
 	n.weighNextPlan()
 }

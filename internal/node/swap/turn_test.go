@@ -54,5 +54,4 @@ func TestNodesThatWaitForAFirstLoadAskOnlyTheMateThatMakesIt(t *testing.T) {
 	if most := size * int(load/askAgain); len(began) != size || calls > most {
 		t.Errorf("%d nodes have begun to load after %d calls, want all after at most %d", len(began), calls, most)
 	}
-	t.Log(calls, "calls")
 }

@@ -119,7 +119,7 @@ func (n *names) dial(ctx context.Context, network, address string) (net.Conn, er
 		conn, err := dialer.DialContext(ctx, network, address)
 		if err == nil {
 			limitRetransmission(conn)
-			return conn, nil
+			return withRawCalls(conn), nil
 		}
 		errs = append(errs, err)
 	}
@@ -134,7 +134,8 @@ func (m *Machine) Listen(ctx context.Context, address string) (net.Listener, err
 	}
 	// As net.Listen would, it prefers IPv4.
 	i := slices.IndexFunc(addresses, func(a string) bool { return a[0] != '[' })
-	return net.Listen("tcp", addresses[max(i, 0)])
+	listener, err := net.Listen("tcp", addresses[max(i, 0)])
+	return rawListener{listener}, err
 }
 
 // LearnNames looks up the hosts among the addresses now, so that they can be reached when the name server cannot.
@@ -142,4 +143,11 @@ func (m *Machine) LearnNames(ctx context.Context, addresses []string) {
 	for _, address := range addresses {
 		_, _ = m.names.resolve(ctx, address) // a name that fails is looked up again when it is called
 	}
+}
+
+type rawListener struct{ net.Listener }
+
+func (l rawListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return withRawCalls(conn), err
 }

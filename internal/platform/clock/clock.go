@@ -12,7 +12,7 @@ import (
 // which would make an old confirmation look fresh.
 func Now() time.Duration {
 	var ts unix.Timespec
-	if err := unix.ClockGettime(throughSuspend, &ts); err != nil {
+	if err := read(&ts); err != nil {
 		panic(err) // every supported kernel has this clock
 	}
 	return time.Duration(ts.Nano())

@@ -133,11 +133,14 @@ func BenchmarkAnEpoch(b *testing.B) {
 	for _, size := range []int{125, 500, 2000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			c := newCrowd(size)
+			for node := range c.polls {
+				c.says(0, node, 1)
+			}
 			for b.Loop() {
 				c.nextPlan()
 				for node := range c.polls {
+					c.polls[node].Seen = poll.View{Boot: c.boot, Epoch: c.plan.Epoch, Addresses: c.boot + uint64(size)}
 					c.Answer(0, c.says(0, node, c.plan.Epoch))
-					c.polls[node].Seen = poll.View{Boot: c.boot, Epoch: c.plan.Epoch + 1, Addresses: c.boot + uint64(size)}
 				}
 			}
 		})

@@ -1,0 +1,5 @@
+package host
+
+import "net"
+
+func withRawCalls(conn net.Conn) net.Conn { return conn }
