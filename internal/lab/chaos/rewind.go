@@ -55,7 +55,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := r.desk.ship(ctx, kept, patience); err != nil {
 		return err
 	}
-	if err := errors.Join(r.awaitJudging(ctx, onKept), r.lab.AwaitWhole(ctx, fleet.Scope(tightCell)), r.lab.AwaitCopies(ctx)); err != nil {
+	if err := errors.Join(r.awaitJudging(ctx, onKept), r.awaitTaken(ctx, kept.Version), r.lab.AwaitWhole(ctx, fleet.Scope(tightCell)), r.lab.AwaitCopies(ctx)); err != nil {
 		return err
 	}
 
@@ -92,6 +92,19 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 		return err
 	}
 	return r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v != kept.Version })
+}
+
+// awaitTaken waits until HQ has recorded that every line has taken the version. One that no wave required may serve it as a
+// late offer, which it rightly gives up without HQ's word.
+func (r *run) awaitTaken(ctx context.Context, v plan.Version) error {
+	lines := len(r.roster.ByName()[""])
+	return lab.Await(ctx, patience, func(ctx context.Context) error {
+		model, err := r.desk.hq.Model(ctx, v)
+		if err == nil && model.GoodOn < lines {
+			return fmt.Errorf("only %d of %d lines have taken %s", model.GoodOn, lines, v)
+		}
+		return err
+	})
 }
 
 // loseHQ cuts a plant off, and starts every replica on its last snapshot or on an empty disk.
