@@ -54,17 +54,23 @@ type Roll struct {
 	quorumAt time.Duration
 	// newcomers has, for each plant that waits for its first certificate, a Seq at which its enrolment was in the history.
 	newcomers map[fleet.PlantID]uint64
+	// called has the plants of the calls.
+	called map[fleet.PlantID]bool
+	// atWork lists the plants that can witness an enrolment, as of the state whose Head is atWorkIn.
+	atWork   []fleet.PlantID
+	atWorkIn plan.Head
 }
 
 // NewRoll returns the roll of a leader that has heard nobody.
 func NewRoll() *Roll {
-	return &Roll{calls: map[Agent]call{}, shown: map[plan.Head]*rollout.State{}, newcomers: map[fleet.PlantID]uint64{}}
+	return &Roll{calls: map[Agent]call{}, shown: map[plan.Head]*rollout.State{}, newcomers: map[fleet.PlantID]uint64{}, called: map[fleet.PlantID]bool{}}
 }
 
 // Hear takes an agent's report.
 func (r *Roll) Hear(from Agent, report health.Agent) {
 	r.heard++
 	r.calls[from] = call{copy: report.Copy, plans: report.Plans(), booting: report.Booting, number: r.heard}
+	r.called[from.Plant] = true
 }
 
 // Wants reports whether HQ must read the agent's copy. entries is how many HQ's own log has.
@@ -196,7 +202,7 @@ func (r *Roll) describeConflict(s, rival *rollout.State) string {
 
 // IsNewcomer reports whether an agent of the plant has asked for its first certificate, and none has called since.
 func (r *Roll) IsNewcomer(plant fleet.PlantID) bool {
-	return r.newcomers[plant] != 0 && !slices.ContainsFunc(r.agents(), func(a Agent) bool { return a.Plant == plant })
+	return r.newcomers[plant] != 0 && !r.called[plant]
 }
 
 // AwaitsWitness returns nil once a new plant may get its first certificate: half of the plants at work have its enrolment in
@@ -213,8 +219,10 @@ func (r *Roll) AwaitsWitness(s *rollout.State, plant fleet.PlantID) (lacking []f
 		// An agent of release 3 keeps no copy, so there is nothing to wait for.
 		witnessed[a.Plant] = witnessed[a.Plant] || c.copy == nil || c.copy.Seq >= r.newcomers[plant] && s.Continues(c.copy.Head)
 	}
-	atWork := slices.DeleteFunc(s.Enrolled(), func(id fleet.PlantID) bool { return len(s.NodesAtWork(id)) == 0 })
-	if lacking = slices.DeleteFunc(slices.Clone(atWork), func(id fleet.PlantID) bool { return witnessed[id] }); 2*len(lacking) <= len(atWork) {
+	if head := s.Head(); head != r.atWorkIn {
+		r.atWork, r.atWorkIn = slices.DeleteFunc(s.Enrolled(), func(id fleet.PlantID) bool { return len(s.NodesAtWork(id)) == 0 }), head
+	}
+	if lacking = slices.DeleteFunc(slices.Clone(r.atWork), func(id fleet.PlantID) bool { return witnessed[id] }); 2*len(lacking) <= len(r.atWork) {
 		return nil
 	}
 	return lacking
