@@ -45,12 +45,15 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Several models on a line
 
+- [Several model names in chaos, and 2,000 in one lab](many-names-in-the-lab.md)
 - [Several models on a line, at HQ and in the agents](several-models.md)
 - [Several model names on one node](changeovers-on-the-node.md)
 - [One part, and a share of it for each model](labels-for-several-models.md)
 
 ## The gate
 
+- [An alarm holds files](holding-files.md)
+- [Waiting on weak hints, and allowing for a lean that labels show](weak-hints-and-shown-leans.md)
 - [Mending the gate's rules where release 3 decided better](mending-the-gates-rules.md)
 - [Recording what has left the plant](what-has-left-the-plant.md)
 - [A plant that missed a release](a-plant-that-missed-a-release.md)
@@ -79,6 +82,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Records and labels
 
+- [Keeping 90 days of records](sealed-records.md)
+- [A feed, an export and a backup](records-for-the-plant.md)
 - [Ids rest on a clock that never steps](steady-clock.md)
 - [A label is bound once, and no clock orders labels](binding-labels.md)
 - [Counting at the agents](counting-at-the-agents.md)
@@ -134,6 +139,9 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Pages, alarms and other systems
 
+- [Telling the plant's systems through MQTT](mqtt.md)
+- [A runner's words at HQ, and logs in the plant](a-runners-words.md)
+- [The fleet file back, a release's report, MLflow and the image](fleet-files-mlflow-and-images.md)
 - [A line's own watch](line-watch.md)
 - [Pages that said less than was known](what-the-pages-knew.md)
 - [The control room is a client of the API, and polls](control-room.md)
