@@ -29,6 +29,11 @@ Four things follow.
 - A later release may be on other lines. Its labels lift a plant's hold only once the hold's own release is gone there, and never the fleet's. A line's hold needs no such care.
   It had it at first, and on a way back to the version 780 labelled defects without a loss lifted nothing. A model that had written none of the code found that.
 
+The same test found two more faults of that last rule. Status said "until labels decide" of holds that no labels could lift; it now calls a person.
+And after a cancel and a new start, a sound canary lifted its plant's hold in 5 s. The next wave had no shadow, so the two blind lines for which the alarm had rung passed 77 more defects.
+Such lines now wait for their own labels. Keeping the plant's hold until all its lines have the release would have stopped the first wave for ever.
+They wait in a third rollout too, since the second may have left them out. A person's lift frees them all.
+
 The first try gave a plan its holds before its generations, so that a twin's plan lacked them. `TestAHoldFollowsItsFilesToAnotherName` found that.
 
 One run on real processes had a plant hold a line while cut off, and HQ cancel and start again meanwhile. After the cut the line served no part with the version, until its labels lifted the hold.

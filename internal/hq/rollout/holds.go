@@ -214,6 +214,30 @@ func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
 	}
 }
 
+// freedUnseen returns the lines that the wave would have serve with no shadow before it, where labels have lifted their plant's hold
+// from an earlier rollout. Those labels may be from other lines than the alarm was.
+func (s *State) freedUnseen(r *Rollout, wave int) (lines []fleet.LineID) {
+	for _, h := range s.Holds {
+		byLabels := func(e *api.Entry) bool { return e.By == api.ByGate && slices.Contains(e.Lifted, h.Hold) }
+		earlier := h.Scope.Kind() == "plant" && h.Since < r.Since && h.Files.Ends(s.Files(r.Version))
+		if !earlier || r.Spec.Gate.MaxRecallDrop == nil || !slices.ContainsFunc(s.History, byLabels) {
+			continue
+		}
+		for line := range s.Fleet.Lines(h.Scope) {
+			if place := s.Targets[r.Version].Lines[line.ID]; place.First == wave && place.Live == wave && !s.Fleet.Plant(line.ID.Plant()).NoLabels {
+				lines = append(lines, line.ID)
+			}
+		}
+	}
+	return lines
+}
+
+// BeyondLabels reports whether a standing hold covers only later releases, whose labels may not lift it. See plan.Plan.MayClear.
+func (s *State) BeyondLabels(h plan.HoldRecord) bool {
+	own := plan.HoldRecord{Hold: h.Hold, Ground: plan.GroundUntried} // which covers one release
+	return h.Scope.Kind() != "line" && !s.holdsAny(own, s.wanted) && (h.Scope == fleet.Everything || s.watched(own))
+}
+
 // DescribeHold words a hold, as in "on p01/l02, v7 seems to have a lower recall than the version before it".
 func DescribeHold(h plan.Hold, ground plan.Ground) string {
 	where := map[string]string{"line": "on ", "plant": "in "}[h.Scope.Kind()] + string(h.Scope)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
@@ -213,6 +214,26 @@ func TestAWaitForLabelsDoesNotSwallowTheAlarmOfAPlantThatWasCutOff(t *testing.T)
 	for _, s := range []*State{waiting, commit(t, waiting, Lift{Version: "v2", Scope: "p1/l2"})} {
 		if holds := commit(t, s, heard).Standing(); len(holds) != 1 || !holds[0].Alarm() {
 			t.Errorf("the holds are %v", holds)
+		}
+	}
+}
+
+func TestACanaryThatLiftsItsPlantsEarlierHoldFreesNoLineOfALaterWave(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 2)), start(t, "{version: v2, waves: [{on: '*'}]}"))
+	h := plan.Hold{Version: "v2", Since: s.Rollouts["v2"].Since, Scope: "p1"}
+	s = commit(t, s, Heard{Plant: "p1", Local: h.Local(plan.GroundPassesRejects)}, Cancel{Version: "v2"},
+		start(t, "{version: v2, waves: [{on: p1/l1}, {on: '*'}]}"))
+	byLabels, _, err := s.Enact(Request{By: api.ByGate, Command: LiftHolds{Version: "v2", Holds: []plan.Hold{h}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for s, want := range map[*State]int{byLabels: 1, commit(t, s, Lift{Version: "v2", Scope: "p1"}): 0} {
+		next := commit(t, s, judgement(s, "v2", gate.Advance))
+		third := commit(t, s, Cancel{Version: "v2"}, start(t, "{version: v2, waves: [{on: [p1/l2, p2]}]}"))
+		for _, holds := range [][]plan.HoldRecord{next.Standing(), third.Standing()} {
+			if len(holds) != want || want > 0 && (holds[0].Scope != "p1/l2" || holds[0].Alarm()) {
+				t.Errorf("the holds are %v, want %d", holds, want)
+			}
 		}
 	}
 }

@@ -260,7 +260,7 @@ func (c Judgement) decide(d *draft) error {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
 		d.noteHeldLines(c.Decision.Evidence)
 	} else {
-		d.holdUntried(r.Release, c.Decision.Untried)
+		d.holdUntried(r.Release, slices.Concat(c.Decision.Untried, d.freedUnseen(r, c.Wave+1)))
 	}
 	if c.Wave == len(r.Spec.Waves) {
 		d.promote(*r, r.howItPassed(), c.Taken)

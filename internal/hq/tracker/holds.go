@@ -91,7 +91,7 @@ func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, age, now time.D
 	const day = 24 * time.Hour
 	routine := h.Ground == plan.GroundUntried
 	switch {
-	case h.Ground.NeedsPerson():
+	case h.Ground.NeedsPerson(), s.BeyondLabels(h):
 		return "no labels can lift this hold: leave it"
 	case age < time.Hour, routine && !t.hearsAny(s, h.Scope, now):
 	case !routine && gate.MarksGoUnlabelled(t.talliesOf(s, h.Hold)):

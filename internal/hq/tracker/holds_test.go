@@ -26,3 +26,25 @@ func TestNoLineWaitsForAgentsOfRelease3ToClearIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldThatALaterRolloutsLabelsCannotLiftCallsAPersonAtOnce(t *testing.T) {
+	for scope, want := range map[fleet.Scope]bool{"p01/l01": false, "p01": true, fleet.Everything: true} {
+		h := shopOnV1(t)
+		for _, v := range []plan.Version{"v2", "v3"} {
+			h.promotesUnheard(v)
+			h.do(rollout.Take{Lines: map[fleet.LineID]plan.Epoch{"p01/l01": h.s.Rollouts[v].Since}})
+		}
+		if r := h.s.Rollouts["v2"].Release; scope == fleet.Everything {
+			h.do(rollout.HoldFleet{Release: r, Seq: h.s.Seq})
+		} else {
+			h.do(rollout.Heard{Plant: "p01", Local: plan.Hold{Version: "v2", Since: r.Since, Scope: scope}.Local(plan.GroundSurge)})
+		}
+		s, _, err := h.s.Enact(rollout.Request{Reason: "back", Command: rollout.Start{Spec: h.s.Rollouts["v2"].Spec}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if holds := h.tracker.holds(s, map[fleet.LineID]fleet.Scope{"p01/l01": "p01"}, h.now); len(holds) != 1 || holds[0].NeedsPerson != want {
+			t.Errorf("%s: the holds are %+v", scope, holds)
+		}
+	}
+}
