@@ -112,6 +112,21 @@ func TestLatePartsKeepNoTimelyOneFromItsNodeWhenAnOverloadBegins(t *testing.T) {
 	}
 }
 
+func TestAPartThatWaitsForAGapTurnsNoOthersAwayFromItsNode(t *testing.T) {
+	for _, load := range []float64{1.3, 1.5, 1.7, 1.9} {
+		synctest.Test(t, func(t *testing.T) {
+			const size = 3
+			b := newBench(t, size, 0, 0)
+			b.withModels(t)
+			over := &phase{load: load, lasts: 2 * time.Second}
+			b.play(b.withTheClient, &phase{load: 0.86, lasts: 2 * time.Second}, over)
+			if capacity := size * int64(over.lasts/perPart); over.inTime.Load() < capacity*93/100 {
+				t.Errorf("at %.2f, %d parts were in time, of a possible %d", load, over.inTime.Load(), capacity)
+			}
+		})
+	}
+}
+
 // Nodes of release 3 judge parts in their order of arrival, however late.
 func TestTheClientKeepsNoLineOverloadedThatRefusesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -119,13 +119,14 @@ func (r *roster) anyAnswers(nodes []*node, now time.Time, patience time.Duration
 }
 
 // avoid notes that a part has lost patience with the node. One that has been heard lately needs no probe.
-func (r *roster) avoid(n *node, now, lately time.Time) {
+func (r *roster) avoid(n *node, now time.Time, patience time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if until := now.Add(avoidSilent); until.After(n.avoidUntil) {
+	// A node that goes on judging has only let timely parts go first. Passing it over would bunch them up at its mates.
+	if until := now.Add(avoidSilent); until.After(n.avoidUntil) && now.Sub(n.judged) >= patience {
 		n.avoidUntil = until
 	}
-	if !n.silent() && n.heard.Before(lately) {
+	if !n.silent() && now.Sub(n.heard) > patience/2 {
 		n.silentSince = now
 	}
 }

@@ -112,7 +112,7 @@ func (s *search) failed(got answer) {
 func (s *search) losePatience(ctx context.Context, now time.Time) (again time.Duration) {
 	overdue := now.Sub(s.start) - s.options.Deadline
 	if s.awaited != nil {
-		s.roster.avoid(s.awaited, now, now.Add(-s.patience/2))
+		s.roster.avoid(s.awaited, now, s.patience)
 		s.probeSilent(ctx)
 		// The frame itself may be slow. If so, the nodes that have it will have warned their mates by this time.
 		warned := s.start.Add(max(2*s.options.Deadline, 3*s.patience))

@@ -277,7 +277,7 @@ func TestAnOverloadedLineGetsAboutOneProbeAPart(t *testing.T) {
 func besideAFrozenNode(now time.Time) (r *roster, live *node) {
 	live, frozen := &node{url: "live"}, &node{url: "frozen"}
 	r = &roster{deadline: 80 * time.Millisecond, nodes: []*node{frozen, live}}
-	r.avoid(frozen, now.Add(-time.Minute), now)
+	r.avoid(frozen, now.Add(-time.Minute), 0)
 	r.toProbe(now)
 	return r, live
 }
@@ -287,7 +287,7 @@ func TestANodeThatIsOftenSlowIsProbedEachTime(t *testing.T) {
 	r, live := besideAFrozenNode(now)
 	for frame := range 3 {
 		now = now.Add(100 * time.Millisecond)
-		r.avoid(live, now, now)
+		r.avoid(live, now, 0)
 		if !slices.Contains(r.toProbe(now), live) {
 			t.Fatalf("slow frame %d leaves the node as silent as its frozen mate", frame)
 		}
@@ -298,7 +298,7 @@ func TestANodeThatIsOftenSlowIsProbedEachTime(t *testing.T) {
 func TestANodeOnASlowFrameComesBeforeOneThatHasLongBeenSilent(t *testing.T) {
 	now := time.Now()
 	r, live := besideAFrozenNode(now)
-	r.avoid(live, now, now)
+	r.avoid(live, now, 0)
 	nodes, _ := r.order(now.Add(5 * time.Millisecond))
 	if nodes[0] != live {
 		t.Errorf("the next part goes to the %s node first", nodes[0].url)
