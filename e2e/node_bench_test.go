@@ -115,7 +115,17 @@ func (l *benchLine) timeVerdicts(b *testing.B, every time.Duration, frame oip.Te
 
 const inShadow = "waves: [{on: [p01], shadow: true}, {on: [p01]}]\n" + heldGate
 
-// convolutions writes a model that takes pictures. Each layer is about a millisecond of one core.
+// modelThatTakes writes a model of pictures that needs about so long on this machine.
+func modelThatTakes(b *testing.B, takes time.Duration, threads int, filter string) string {
+	const layers = 20
+	model, fastest := onnxLoad(b, convolutions(b, layers, threads, filter)), time.Hour
+	for range 20 {
+		fastest = min(fastest, onnxTime(b, model, oip.Tensor{Datatype: "FP32", Shape: []int64{3, 224, 224}, Data: make([]byte, 3*224*224*4)}))
+	}
+	// The first layer has few channels, and takes next to no time.
+	return convolutions(b, 1+max(1, int(math.Round((layers-1)*float64(takes)/float64(fastest)))), threads, filter)
+}
+
 func convolutions(b *testing.B, layers, threads int, filter string) string {
 	const width = 64
 	var g graph.Graph
@@ -175,13 +185,14 @@ func cameraFrame(b *testing.B, size image.Point, format string) oip.Tensor {
 	return oip.Bytes(file.Bytes())
 }
 
-// BenchmarkCameraFrames sends one node 40 frames a second, which two small models judge. Give it a number of parts, as in -benchtime 400x.
+// BenchmarkCameraFrames sends one node 40 frames a second, which two models of 4 ms judge. Give it a number of parts, as in -benchtime 400x.
 func BenchmarkCameraFrames(b *testing.B) {
 	needsONNX(b)
 	needsJPEG(b)
 	for _, filter := range []string{"bilinear", "pillow-bilinear", "pillow-lanczos"} {
 		b.Run(filter, func(b *testing.B) {
-			l := newBenchLine(b, "nodes: 1", convolutions(b, 5, 1, filter), convolutions(b, 5, 1, filter), inShadow)
+			const takes = 4 * time.Millisecond
+			l := newBenchLine(b, "nodes: 1", modelThatTakes(b, takes, 1, filter), modelThatTakes(b, takes, 1, filter), inShadow)
 			for _, size := range []image.Point{{1920, 1080}, {2592, 1944}, {4024, 3036}} {
 				for _, format := range []string{"mono8", "mono12", "rgb8", "gray-bmp", "bmp", "gray-tiff", "jpeg", "gray-png"} {
 					b.Run(fmt.Sprintf("%dMP-%s", size.X*size.Y/1e6, format), func(b *testing.B) {
@@ -193,20 +204,21 @@ func BenchmarkCameraFrames(b *testing.B) {
 	}
 }
 
-// BenchmarkVerdictsBesideALargeShadow sends 8 parts a second to two models that each keep four cores busy for over half of the deadline.
+// BenchmarkVerdictsBesideALargeShadow sends 6 parts a second to two models that each keep four cores busy for 50 ms.
 func BenchmarkVerdictsBesideALargeShadow(b *testing.B) {
 	needsONNX(b)
-	l := newBenchLine(b, "nodes: 1", convolutions(b, 150, 4, "bilinear"), convolutions(b, 150, 4, "bilinear"), inShadow)
-	l.timeVerdicts(b, 125*time.Millisecond, cameraFrame(b, image.Pt(1920, 1080), "mono8"))
+	const takes = 50 * time.Millisecond
+	l := newBenchLine(b, "nodes: 1", modelThatTakes(b, takes, 4, "bilinear"), modelThatTakes(b, takes, 4, "bilinear"), inShadow)
+	l.timeVerdicts(b, time.Second/6, cameraFrame(b, image.Pt(1920, 1080), "mono8"))
 }
 
 // BenchmarkOneSlotRollback times the load of 790 MB that a rollback needs, beside the runner's own load and warm-up.
 func BenchmarkOneSlotRollback(b *testing.B) {
 	needsONNX(b)
 	large := onnxDense(b, 188)
-	l := newBenchLine(b, "nodes: 2, slots: 1", large, onnxDense(b, 1), atOnce+oneSlotGate)
+	l := newBenchLine(b, "nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]", large, onnxDense(b, 1), atOnce+oneSlotGate)
 	l.run(b, "rollback", "v2")
-	b.ReportMetric(l.awaitLoad(b, "v1", 2).Seconds(), "node-s")
+	took := l.awaitLoad(b, "v1", 2)
 	for b.Loop() {
 		model, err := runtime.Load(b.Context(), large, "p01/l01/n1")
 		must(b, err)
@@ -214,4 +226,5 @@ func BenchmarkOneSlotRollback(b *testing.B) {
 		must(b, model.Close())
 		b.StartTimer()
 	}
+	b.ReportMetric(took.Seconds(), "node-s")
 }
