@@ -42,8 +42,8 @@ func runHost(ctx context.Context, s *setup) error {
 	for _, role := range append(roles, h.keepTime, h.playFirewall) {
 		group.Go(func() error { return role(ctx) })
 	}
-	// No host may stop its services while another still watches the last round.
-	whole := h.clock.sleepUntil(ctx, s.rounds[len(s.rounds)-1].watchEnd+2*time.Second)
+	// No host may stop its services while another is still busy with the last round.
+	whole := h.clock.sleepUntil(ctx, s.rounds[len(s.rounds)-1].watchEnd+5*time.Second)
 	finish()
 	if err := group.Wait(); err != nil || !whole {
 		return errors.Join(errors.New("the run was cut short"), err)

@@ -81,7 +81,7 @@ func (h *host) runReplica(ctx context.Context, number int) error {
 	}
 	defer replica.kill()
 	for _, r := range h.rounds {
-		if !slices.Contains([]string{kill, freeze, minority}, r.kind) || !h.clock.sleepUntil(ctx, r.rollback-time.Second/2) {
+		if !slices.Contains([]string{kill, freeze, headless, gated, minority}, r.kind) || !h.clock.sleepUntil(ctx, r.rollback-time.Second/2) {
 			continue
 		}
 		leader, err := h.leader(ctx, number)

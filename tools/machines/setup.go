@@ -33,6 +33,7 @@ type setup struct {
 	replicas                        []string
 	plants                          []plant
 	size                            int64
+	soak                            time.Duration
 	start                           time.Time
 	rounds                          []round
 }
@@ -62,7 +63,8 @@ func parseSetup(args []string) (*setup, error) {
 	flags.Int64Var(&s.size, "size", 1e6, "the `bytes` of the model to fall back to")
 	start := flags.Int64("start", 0, "when the first round begins, in Unix `seconds`; the fleet must be up by then")
 	cases := flags.String("cases", "plain:10", "the `cases` and how many rounds of each, out of "+strings.Join(caseNames(), ", "))
-	lead := flags.Duration("lead", 8*time.Second, "the time from the start of each rollout to its rollback")
+	lead := flags.Duration("lead", 8*time.Second, "the time from the start of each rollout to its rollback, unless its case has one, as in gated:1:33m")
+	flags.DurationVar(&s.soak, "soak", 0, "the min_soak of a gated round, if not the default")
 	if err := flags.Parse(args); err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func parseSetup(args []string) (*setup, error) {
 		s.plants = append(s.plants, newPlant(fleet.PlantID(fmt.Sprintf("p%02d", i+1)), strings.Split(hosts, "+"), *nodes))
 	}
 	s.rounds, err = timetable(*cases, *lead)
-	if slices.ContainsFunc(s.rounds, func(r round) bool { return r.kind == firewall }) {
+	if err == nil && slices.ContainsFunc(s.rounds, func(r round) bool { return r.kind == firewall }) {
 		_, err = exec.LookPath("nft")
 	}
 	return s, err

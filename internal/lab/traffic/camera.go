@@ -102,8 +102,8 @@ func (c *camera) run(ctx context.Context) {
 			c.begin(change, due)
 		default:
 		}
-		part := Part{ID: prefix + strconv.FormatInt(c.serial.Add(1), 10), Line: c.line, Model: model, Due: due}
-		part.Defective = c.isDefective(part.ID)
+		part := Part{Line: c.line, Model: model, Due: due}
+		part.ID, part.Defective = c.nextPart(prefix)
 		select {
 		case waiting <- struct{}{}:
 			parts.Go(func() {
@@ -119,6 +119,18 @@ func (c *camera) run(ctx context.Context) {
 			due += 9 * c.period
 		}
 	}
+}
+
+func (c *camera) nextPart(prefix string) (id string, defective bool) {
+	next := func() string { return prefix + strconv.FormatInt(c.serial.Add(1), 10) }
+	id = next()
+	if !c.isDefective(id) {
+		return id, false
+	}
+	for !c.isDefective(id) || c.Occurs != nil && !c.Occurs(id) {
+		id = next()
+	}
+	return id, true
 }
 
 func (c *camera) send(ctx context.Context, part Part) {

@@ -49,6 +49,9 @@ type Options struct {
 	Spread     float64
 	ImageSize  int
 	DefectRate float64
+	// Occurs, if set, shapes the defects: a defective part for whose id it is false gives way to another defective one.
+	// A simulated model goes by the id, so this can make the defects that one version misses more common.
+	Occurs func(part string) bool
 	// Image, if set, draws each part. Otherwise images are ImageSize bytes that only a simulated model can judge.
 	Image func(defective bool) oip.Tensor
 	// Deadline is the time from when a part is due within which its verdict is wanted.

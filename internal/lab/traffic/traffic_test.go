@@ -104,6 +104,25 @@ func runUntil(t *testing.T, options traffic.Options, meter *traffic.Meter, done 
 	return events
 }
 
+func TestShapedDefectsKeepTheirRate(t *testing.T) {
+	options := oneLine(t, &judge{})
+	options.Rate, options.DefectRate = 1000, 0.5
+	options.Occurs = func(part string) bool { return part[len(part)-1] == '7' }
+	meter := &traffic.Meter{}
+	var defects int64
+	for _, event := range runUntil(t, options, meter, func() bool { return meter.Total().Parts >= 300 }) {
+		if p := event.Part; p != nil && p.Defective {
+			defects++
+			if !options.Occurs(p.ID) {
+				t.Errorf("%s is defective", p.ID)
+			}
+		}
+	}
+	if parts := meter.Total().Parts; defects < parts/4 || defects > parts*3/4 {
+		t.Errorf("%d of %d parts are defective", defects, parts)
+	}
+}
+
 func TestLabelsFollowVerdictsLateAndTellTheTruth(t *testing.T) {
 	options := oneLine(t, &judge{})
 	options.DefectRate = 0.5
