@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -19,12 +20,15 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/site/ledger/archive"
+	"kestrel/internal/site/ledger/coverage"
 )
 
 var (
 	benchRecords = flag.Int("records", 5_000_000, "how many records BenchmarkRecords stores")
 	benchUUIDs   = flag.Bool("uuids", false, "give every line of BenchmarkRecords random UUIDs")
+	benchKept    = flag.String("kept", "", "a `folder` in which BenchmarkRecords keeps its records for the next run, on the disk of TMPDIR")
 )
 
 // factory makes the records of the largest plant: 2,000 parts a second on 25 lines of 8 nodes. Line n makes 1/n as many as
@@ -34,8 +38,6 @@ type factory struct {
 	random *rand.Rand
 	round  int
 	made   [factoryLines]int
-	// samples has about one part in 20,000.
-	samples []part.Label
 }
 
 const (
@@ -43,7 +45,8 @@ const (
 	factoryNodes = 8
 	// factoryRound is how often a node makes a block.
 	factoryRound = 3 * time.Second
-	// firstLineRate is in parts a second.
+	// These are in parts a second.
+	factoryRate   = 2000
 	firstLineRate = 524.1
 )
 
@@ -87,9 +90,6 @@ func (f *factory) blocks() (blocks [][]byte) {
 			record.Reject, record.OtherReject = record.Score > 0.98, record.Other != "" && record.Score > 0.979
 			records = append(records, record)
 			f.made[line]++
-			if f.random.IntN(20_000) == 0 {
-				f.samples = append(f.samples, part.Label{Part: record.ID, Line: fmt.Sprintf("l%02d", line+1), Judged: record.Time})
-			}
 		}
 		node := fleet.NodeID(fmt.Sprintf("p01/l%02d/m%d", line+1, k%factoryNodes))
 		h := part.Header{Node: node, Boot: uint64(k+1) * 0x9e3779b97f4a7c15, Seq: uint64(f.round), Sealed: began.Add(factoryRound), Uptime: f.elapsed() + factoryRound}
@@ -99,38 +99,87 @@ func (f *factory) blocks() (blocks [][]byte) {
 	return blocks
 }
 
-// fill stores records as if the agent had counted them long ago, and its index had forgotten them. The agent seals and merges
-// them as it does in production, on a running time that follows the records'.
-func (p *plant) fill(a *machine, records int) *factory {
-	p.setPlan(func(next *plan.Plan) {
-		next.Site.Retention = 90 * day
-		for line := 2; line <= factoryLines; line++ {
-			next.Lines = append(next.Lines, plan.Line{Line: fleet.Line{ID: fleet.LineID(fmt.Sprintf("p01/l%02d", line))}})
-		}
-	})
-	f := newFactory()
-	for f.parts() < records {
+// generate has the agent seal and merge records as it does in production, on a running time that follows theirs.
+func (p *plant) generate(a *machine) {
+	for f := newFactory(); f.parts() < *benchRecords; {
 		p.inTurn(a, func(l *Ledger) {
 			for range 100 {
 				for _, block := range f.blocks() {
-					h := must(part.DecodeHeader(block))
 					p.check(l.records.Append(block))
-					l.state.Stored.Add(h, nil)
-					l.history.Starts[h.Boot] = shift
 				}
 				l.state.Age += factoryRound
 			}
-			l.history.noteVersion(plan.Version(fmt.Sprint("day", int(f.elapsed()/day))), lifetime{})
-			l.date(recordsName, l.records.Files())
-			l.state.Counted.Merge(l.state.Stored)
-			l.state.Records, l.state.Forgotten = l.records.End(), l.state.Age
 		})
 		for len(slices.DeleteFunc(a.ledger.records.Files(), archive.File.Sealed)) > 50 {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
 	p.check(a.ledger.sealAll(p.Context()))
-	return f
+}
+
+// linkRecords reports whether there were any.
+func (p *plant) linkRecords(from, to string) bool {
+	paths := must(filepath.Glob(filepath.Join(from, "*.v1")))
+	for _, path := range paths {
+		p.check(errors.Join(os.MkdirAll(to, 0o700), os.Link(path, filepath.Join(to, filepath.Base(path)))))
+	}
+	return len(paths) > 0
+}
+
+// fill gives an agent records as if it had counted them long ago, and its index had forgotten them. It returns their span.
+func (p *plant) fill(a *machine) (span time.Duration) {
+	p.setPlan(func(next *plan.Plan) {
+		next.Site.Retention = 90 * day
+		for line := 2; line <= factoryLines; line++ {
+			next.Lines = append(next.Lines, plan.Line{Line: fleet.Line{ID: fleet.LineID(fmt.Sprintf("p01/l%02d", line))}})
+		}
+	})
+	p.wipe(a)
+	own := filepath.Join(a.dir, recordsName)
+	kept := *benchKept != "" && p.linkRecords(*benchKept, own)
+	p.start(a)
+	if !kept {
+		p.generate(a)
+	}
+	a.ledger.sealing.Lock()
+	p.Cleanup(a.ledger.sealing.Unlock)
+	if !kept && *benchKept != "" {
+		p.linkRecords(own, *benchKept)
+	}
+	p.inTurn(a, func(l *Ledger) {
+		l.state.Records = seglog.Position{}
+		p.check(l.takeStock(p.Context()))
+		for node, boots := range l.state.Stored {
+			for _, boot := range boots {
+				last := boot.Runs[0].Last
+				l.history.Starts[boot.ID] = last.Sealed.Add(-last.Uptime)
+				if node != p.nodes[0].node() {
+					span = last.Uptime
+				}
+			}
+		}
+		l.history.noteVersion("day0", lifetime{})
+		l.state.Counted.Merge(l.state.Stored)
+		l.state.Forgotten = l.state.Age + day
+	})
+	return span
+}
+
+// samples returns parts from random times, each once.
+func (p *plant) samples(a *machine, span time.Duration, n int) (labels []part.Label) {
+	q := archive.Query{Clocks: func(fleet.NodeID, uint64, coverage.Point) part.ClockError { return part.ClockError{} }}
+	for range n {
+		at := shift.Add(rand.N(span))
+		q.Any = append(q.Any, archive.Want{From: at, To: at})
+	}
+	p.check(archive.Search(p.Context(), a.ledger.records.Snapshot(), q, func(entries []seglog.Entry) (one []part.Label) {
+		if h, records, _ := new(part.Decoder).Decode(entries[rand.N(len(entries))].Data); len(records) > 0 {
+			one = append(one, part.Label{Part: records[0].ID, Line: shortName(h.Node.Line()), Judged: records[0].Time})
+		}
+		return one
+	}, func(one []part.Label) error { labels = append(labels, one...); return nil }))
+	rand.Shuffle(len(labels), func(i, j int) { labels[i], labels[j] = labels[j], labels[i] })
+	return labels
 }
 
 func (p *plant) dropPageCache(a *machine) {
@@ -180,23 +229,22 @@ func (p *plant) rows(q part.Query, agents ...*machine) int {
 func BenchmarkRecords(b *testing.B) {
 	p := newPlant(b, 1, 1)
 	a := p.agents[0]
-	f := p.fill(a, *benchRecords)
-	fmt.Printf("%d records in %d files, %.1f bytes each\n", f.parts(), len(a.ledger.records.Files()), float64(a.ledger.records.Size())/float64(f.parts()))
-	f.random.Shuffle(len(f.samples), func(i, j int) { f.samples[i], f.samples[j] = f.samples[j], f.samples[i] })
+	span := p.fill(a)
+	partsIn := func(d time.Duration) float64 { return factoryRate * min(d, span).Seconds() }
+	fmt.Printf("%.0f records in %d files, %.1f bytes each\n", partsIn(span), len(a.ledger.records.Files()), float64(a.ledger.records.Size())/partsIn(span))
+	samples := p.samples(a, span, 12_000)
 	p.timed("find", a, 21, func(round int) {
-		if p.rows(part.QueryOfPart(f.samples[round/2].Part), a) != 1 {
+		if p.rows(part.QueryOfPart(samples[round/2].Part), a) != 1 {
 			b.Fatal("the part was not found once")
 		}
 	})
-	inDay := min(1, float64(day)/float64(f.elapsed())) * float64(f.parts())
-	checked := min(1, float64(4*time.Hour)/float64(f.elapsed())) * float64(f.parts())
 	for _, trace := range []struct {
 		part.Query
 		records, share float64
 	}{
-		{part.Query{Version: "day0", From: shift.Add(10 * time.Minute), To: shift.Add(20 * time.Minute)}, 1.2e6, 0.98},
-		{part.Query{Version: "day0", To: shift.Add(4*time.Hour - time.Millisecond), Suspect: true}, checked, 0.001},
-		{part.Query{Version: "day0"}, inDay, 0.98},
+		{part.Query{Version: "day0", From: shift.Add(10 * time.Minute), To: shift.Add(20 * time.Minute)}, partsIn(10 * time.Minute), 0.98},
+		{part.Query{Version: "day0", To: shift.Add(4*time.Hour - time.Millisecond), Suspect: true}, partsIn(4 * time.Hour), 0.001},
+		{part.Query{Version: "day0"}, partsIn(day), 0.98},
 	} {
 		p.timed(fmt.Sprintf("trace of %.1f%% of %.0f records", 100*trace.share, trace.records), a, 3, func(int) {
 			if got := float64(p.rows(trace.Query, a)) / trace.records / trace.share; got < 0.95 || got > 1.05 {
@@ -204,11 +252,12 @@ func BenchmarkRecords(b *testing.B) {
 			}
 		})
 	}
-	batch := min(1000, len(f.samples)/12)
+	batch := min(1000, len(samples)/12)
 	for _, dated := range []bool{true, false} {
 		p.timed(fmt.Sprintf("%d labels of forgotten parts, dated: %t", batch, dated), a, 3, func(int) {
-			labels := f.samples[:batch]
-			if f.samples = f.samples[batch:]; !dated {
+			labels := samples[:batch]
+			samples = samples[batch:]
+			if !dated {
 				labels = judgedAt(labels, time.Time{})
 			}
 			if saved := p.label(a, labels); saved.Saved != batch || saved.Unmatched > 0 {
@@ -223,7 +272,7 @@ func BenchmarkNewAgent(b *testing.B) {
 	p := newPlant(b, 2, 1)
 	old, fresh := p.agents[0], p.agents[1]
 	p.wipe(fresh)
-	parts, began := p.fill(old, *benchRecords).parts(), time.Now()
+	parts, began := int(factoryRate*p.fill(old).Seconds()), time.Now()
 	p.start(fresh)
 	for fresh.ledger.freshness.isCopying() {
 		time.Sleep(10 * time.Millisecond)
