@@ -166,20 +166,24 @@ func appendText(buf []byte, s string) []byte { return append(appendNumbers(buf, 
 
 var errMalformed = errors.New("a block of part records is malformed")
 
-// reader takes values from the start of buf. After a fault it returns zeros.
+// reader takes values from buf. After a fault it returns zeros.
 type reader struct {
-	buf    []byte
+	buf []byte
+	// at moves, and not buf, since each store of a pointer costs a write barrier while the collector runs.
+	at     int
 	err    error
 	format uint64
 }
 
+func (r *reader) rest() []byte { return r.buf[r.at:] }
+
 func (r *reader) number() uint64 {
-	n, size := binary.Uvarint(r.buf)
+	n, size := binary.Uvarint(r.rest())
 	if size <= 0 {
 		r.fail()
 		return 0
 	}
-	r.buf = r.buf[size:]
+	r.at += size
 	return n
 }
 
@@ -190,27 +194,28 @@ func (r *reader) signed() int64 {
 
 func (r *reader) bytes() []byte {
 	size := r.number()
-	if size > uint64(len(r.buf)) {
+	if size > uint64(len(r.rest())) {
 		r.fail()
 		return nil
 	}
-	text := r.buf[:size]
-	r.buf = r.buf[size:]
+	text := r.rest()[:size]
+	r.at += int(size)
 	return text
 }
 
 func (r *reader) score() float32 {
-	if len(r.buf) < 4 {
+	if len(r.rest()) < 4 {
 		r.fail()
 		return 0
 	}
-	score := math.Float32frombits(binary.LittleEndian.Uint32(r.buf))
-	r.buf = r.buf[4:]
+	score := math.Float32frombits(binary.LittleEndian.Uint32(r.rest()))
+	r.at += 4
 	return score
 }
 
 func (r *reader) fail() {
-	if r.buf = nil; r.err == nil {
+	r.at = len(r.buf)
+	if r.err == nil {
 		r.err = errMalformed
 	}
 }
@@ -218,7 +223,7 @@ func (r *reader) fail() {
 func (r *reader) header() Header {
 	r.format = r.number()
 	if r.format > blockFormat {
-		r.buf, r.err = nil, fmt.Errorf("part records have format %d, and this release reads only %d: run a newer kestrel", r.format, blockFormat)
+		r.at, r.err = len(r.buf), fmt.Errorf("part records have format %d, and this release reads only %d: run a newer kestrel", r.format, blockFormat)
 	}
 	h := Header{Node: fleet.NodeID(r.bytes()), Boot: r.number(), Seq: r.number(), Previous: r.number()}
 	flags := r.number()
@@ -284,10 +289,10 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 		}
 		d.records = append(d.records, record)
 	}
-	if len(r.buf) > 0 {
+	if len(r.rest()) > 0 {
 		h.Cleared = plan.Epoch(r.number())
 	}
-	if len(r.buf) > 0 {
+	if len(r.rest()) > 0 {
 		r.models(d.records)
 	}
 	if r.err != nil {

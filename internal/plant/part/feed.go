@@ -51,7 +51,7 @@ func (c Cursor) String() string {
 func ParseCursor(text string) (Cursor, error) {
 	buf, _ := cursorText.DecodeString(text)
 	r, c := reader{buf: buf}, Cursor{}
-	for r.number(); len(r.buf) > 0; {
+	for r.number(); len(r.rest()) > 0; {
 		agent := int(r.number())
 		c[agent] = seglog.Position{Segment: r.number(), Tag: uint32(r.number()), Offset: int64(r.number())}
 	}

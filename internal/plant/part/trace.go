@@ -80,7 +80,7 @@ func (t *traceReader) next() bool {
 	}
 	r := reader{buf: t.frame}
 	t.wrong = ClockError{Behind: time.Duration(r.signed()) * time.Millisecond, Unknown: r.number() == 1}
-	t.block, t.err = r.buf, r.err
+	t.block, t.err = r.rest(), r.err
 	return t.err == nil
 }
 

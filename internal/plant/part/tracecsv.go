@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"strconv"
+	"sync"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -62,17 +63,16 @@ func newTraceCSV(w io.Writer, columns int) *TraceCSV {
 // WriteTrace writes all of a trace's parts and flushes them. It does what Each would with Write, but on all cores.
 func (t *TraceCSV) WriteTrace(ctx context.Context, trace *Trace) error {
 	type rows struct {
-		text bytes.Buffer
+		text *bytes.Buffer
 		Trace
 	}
 	if err := t.Flush(); err != nil {
 		return err
 	}
-	filter := trace.filter()
+	filter, buffers := trace.filter(), sync.Pool{New: func() any { return &bytes.Buffer{} }}
 	err := inorder.Map(ctx, trace.batches, func(blocks []tracedBlock) (*rows, error) {
-		some := &rows{Trace: Trace{query: trace.query}}
-		some.text.Grow(256 << 10)
-		table := &TraceCSV{w: csv.NewWriter(&some.text), columns: t.columns}
+		some := &rows{text: buffers.Get().(*bytes.Buffer), Trace: Trace{query: trace.query}}
+		table := &TraceCSV{w: csv.NewWriter(some.text), columns: t.columns}
 		return some, cmp.Or(some.visitBlocks(filter, blocks, table.Write), table.Flush())
 	}, func(some *rows) error {
 		trace.Widened += some.Widened
@@ -80,6 +80,7 @@ func (t *TraceCSV) WriteTrace(ctx context.Context, trace *Trace) error {
 			trace.addOther(other)
 		}
 		_, err := some.text.WriteTo(t.to)
+		buffers.Put(some.text)
 		return err
 	})
 	if err != nil {
