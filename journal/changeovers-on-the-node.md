@@ -60,6 +60,11 @@ The margin was 0.5 s at first, and the simulation took 1.01 s more than the load
 The cost: one stray part under a parked name, in a stop of over 0.4 s, now takes the running name's slot, where the stop had to last 3 s. So a name that loses its slot has ended its run, and its next part is a changeover again.
 The stray then costs one load and 0.4 s, and not 3 s as well. It also keeps the old product from being reported as refused for want of a slot.
 
+A model that had written none of the code found that this stopped a whole line. With trays of three products in turn, 0.9 s each, two slots and loads of 2.5 s, each name came back as a new run and displaced the next before its load ended.
+On processes 0 of 571 parts were judged. Now a name that is back within 3 s has only paused, and the overlap counts from when the later of the two began, so a stray part still yields at once. The same trays then got 386 of 563: every part of two products.
+Two things remain. A standby hears of parts up to a second late, so with gaps over 2 s it can keep reloading (11 of 200 simulated schedules, in all of which the line kept two names).
+And with gaps over 3 s each tray is a changeover, so trays of 1.8 s got no verdict. That needs a slot for each name, and the manual says so.
+
 ## Fetching parked names
 
 An agent's stock was no news to a held poll, so a node learned of a parked name's model up to 10 s late. To answer every poll at each change of stock would cost a plant with 2,000 names 400,000 answers (*argued*).

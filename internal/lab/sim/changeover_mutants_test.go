@@ -42,7 +42,10 @@ var changeoverMutants = map[string][]mutant{
 		{"a name keeps its slot until its part is overdue", "node/swap/usage.go", "u.part+u.cycle+overlap", "u.part+overlap"},
 		{"names that have come together are mixed", "node/swap/usage.go", "u.cycle+overlap", "u.cycle+0*overlap"},
 	},
-	"a stray part in a short stop costs one load":         {{"a lost slot ends a run", "node/swap/usage.go", "return u.part < u.displaced", "return false"}},
+	"trays of one name too many leave the others their slots": {
+		{"a name that is back at once has only paused", "node/swap/usage.go", " && gap > pinnedFor", ""},
+	},
+	"a stray part in a short stop costs one load":         {{"names are mixed only since both began", "node/swap/usage.go", "max(u.began, next.began)", "next.began"}},
 	"a parked name is fetched as soon as an agent has it": {{"a node says what it would fetch", "node/swap/statement.go", " Wants: n.store.awaited,", ""}},
 	"a thawed node without agents hears of a rollback from its mate": {
 		{"a thawed node asks its neighbours at once", "node/swap/neighbours.go", "pace = thawHailPace", "_ = thawHailPace"},
@@ -51,7 +54,10 @@ var changeoverMutants = map[string][]mutant{
 		{"prepared names come before those of a stopped line", "node/swap/budget.go", "return c.busy }", "return c.needed && !c.prepared }"},
 	},
 	"a spent preparation keeps no candidate waiting": {{"a run ends its preparation", "node/swap/usage.go", "u.prepared > u.began && u.part < u.prepared+pinnedFor && ", ""}},
-	"short runs leave no name refused or prepared":   {{"a run that goes on ends its preparation", "node/swap/usage.go", "u.part < u.prepared+pinnedFor && ", ""}},
+	"short runs leave no name refused or prepared": {
+		{"a run that goes on ends its preparation", "node/swap/usage.go", "u.part < u.prepared+pinnedFor && ", ""},
+		{"a lost slot ends a run", "node/swap/usage.go", "return u.part < u.displaced", "return false"},
+	},
 	"two rollbacks with no free slot go by turns": {
 		{"a name with one slot swaps by turns", "node/swap/mates.go", "t.cramped || t.budget() == 1", "t.budget() == 1"},
 		{"a node has one turn for all names", "node/swap/mates.go", " || t.serves() && t.anyTrack((*Track).hasTurn)", ""},

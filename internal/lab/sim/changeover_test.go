@@ -187,6 +187,23 @@ var changeovers = map[string]func(c *cell){
 			c.fail("the line has loaded %d models for nothing", c.loads-loads)
 		}
 	},
+	"trays of one name too many leave the others their slots": func(c *cell) {
+		c.open("abc", slices.Repeat([]int{2}, 1+c.IntN(2))...)
+		c.runSteadily("a", "b")
+		tray := c.between(500*time.Millisecond, 1200*time.Millisecond)
+		for lap := range 30 {
+			served := 0
+			for _, model := range c.names {
+				c.changeTo(model)
+				if c.runFor(tray); c.stations[model].missed == 0 {
+					served++
+				}
+			}
+			if lap >= 10 && served < 2 {
+				c.fail("with trays of %s, two slots serve %d names", tray, served)
+			}
+		}
+	},
 	"short runs leave no name refused or prepared": func(c *cell) {
 		c.open("ab", 1, 1)
 		for _, model := range []fleet.ModelName{"a", "b", "a", "b", "a"} {

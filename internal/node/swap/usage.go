@@ -48,7 +48,7 @@ type use struct {
 	part, production, began, pace time.Duration
 	// cycle is pace without the gaps that outlast a pin.
 	cycle time.Duration
-	// displaced is when it lost its last slot, which ends its run.
+	// displaced is when it lost its last slot, which ends its run unless it is back within a pin.
 	prepared, displaced time.Duration
 	// ownPart and ownPrepared are what reached this very node. It passes on nothing else, since each hop adds its delay.
 	ownPart, ownPrepared time.Duration
@@ -93,7 +93,8 @@ func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
 		u.production, u.lastPart = u.production+min(at-u.lastPart, longestStep), at
 	}
 	gap := at - name.part
-	if gap > name.patience() || name.ended() {
+	// A name that is back so soon has only paused. If it began anew, each name would in turn displace another before its load ends.
+	if gap > name.patience() || name.ended() && gap > pinnedFor {
 		name.began = at
 	}
 	if gap < inUseFor {
@@ -150,7 +151,7 @@ func (n *Node) pinned(model fleet.ModelName) bool {
 	until := u.part + pinnedFor
 	for other, next := range n.usage.names {
 		if t := n.Track(other); (t == nil || t.room == 0) && n.busy(other) {
-			overlap := max(0, u.part-next.began)
+			overlap := max(0, u.part-max(u.began, next.began))
 			until = min(until, max(next.began, u.part+u.cycle+overlap)+changeoverAfter)
 		}
 	}
