@@ -14,4 +14,8 @@ A model found it by testing on processes: a node was frozen through a plant's ro
 The neighbours are fixed, so they cost a few lasting connections. With nodes chosen in rotation, each round would be a handshake, and the plant would end with the square of its size.
 The first version counted the agents' silence from the boot, and added two connections a node to a cold start, which its test caught. A node that has just started has just asked everybody, so the silence counts from there.
 
-`TestAThawedNodeWithoutAgentsLearnsOfARollbackFromItsMate`, `TestAnOrderThatOneNodeHasReachesAPlantWithoutAgents`, `TestThawedNodeWithoutAgentsAsksItsMateBeforeItsNextVerdict`.
+A model that had written none of the code then switched off the lines before and after the frozen one. That parted the ring, and the line judged with the withdrawn version for the 35 s until an agent returned.
+A node whose two followers are silent now also asks two further on, and moves on each round until one answers: 3.5 s on the same processes. To ask ever more of them would be quicker,
+but after a fault of the plant's switch every node would be calling all the rest when it ends (*argued*).
+
+`TestAnOrderPassesTheLinesThatAreOff`, `TestAThawedNodeWithoutAgentsLearnsOfARollbackFromItsMate`, `TestAnOrderThatOneNodeHasReachesAPlantWithoutAgents`, `TestThawedNodeWithoutAgentsAsksItsMateBeforeItsNextVerdict`.

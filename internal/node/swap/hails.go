@@ -62,7 +62,9 @@ type hails struct {
 	next time.Duration
 	// neighboursAsked is when a node that has started last asked its neighbours, or thawed.
 	neighboursAsked time.Duration
-	fellows         map[fleet.NodeID]fellow
+	// passed is how many of the nodes that follow its line it has passed over, in search of a neighbour that answers.
+	passed  int
+	fellows map[fleet.NodeID]fellow
 	// taken has, by address, when a machine took a call that has yet to end.
 	taken map[string]time.Duration
 	// swept is how far the search for a relay has come in the roster, and rounds counts those that were not starved.

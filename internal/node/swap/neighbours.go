@@ -3,6 +3,7 @@ package swap
 import (
 	"slices"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/poll"
 )
 
@@ -30,7 +31,7 @@ func (n *Node) hailNeighbours() {
 		pace = thawHailPace
 	}
 	if !n.before(h.neighboursAsked + pace) {
-		h.order, h.neighboursAsked = Hail{Round: h.order.Round + 1, Addrs: n.neighbours()}, n.now
+		h.order, h.neighboursAsked = Hail{Round: h.order.Round + 1, Addrs: n.chooseNeighbours()}, n.now
 		n.before(n.now + pace)
 	}
 }
@@ -43,14 +44,30 @@ func (n *Node) hearsAnAgent() bool {
 	return n.thawed == 0 && n.before(heard+agentSilence)
 }
 
-// neighbours returns the addresses of the line mates, and of the nodes that follow the line in the roster. They are always
-// the same, so that a plant without agents needs few connections.
-func (n *Node) neighbours() []string {
-	addrs, ids := n.MateAddresses(), n.plantNodes()
-	wanted, own := len(addrs)+otherNeighbours, max(0, slices.Index(ids, n.id))
-	for _, id := range slices.Concat(ids[own:], ids[:own]) {
-		if addr := n.mates[id]; addr != "" && id.Line() != n.id.Line() && len(addrs) < wanted {
-			addrs = append(addrs, addr)
+// chooseNeighbours returns the addresses of the line mates, and of the nodes that follow the line in the roster. They stay
+// the same, so that a plant without agents needs few connections. But lines that are off would part the plant, so while
+// those nodes are silent it asks as many more, and moves on through the roster until one answers.
+func (n *Node) chooseNeighbours() []string {
+	h, ids := &n.hails, n.plantNodes()
+	own := max(0, slices.Index(ids, n.id))
+	others := slices.DeleteFunc(slices.Concat(ids[own:], ids[:own]), func(id fleet.NodeID) bool {
+		return n.mates[id] == "" || id.Line() == n.id.Line()
+	})
+	after := func(passed int) []fleet.NodeID {
+		return others[min(passed, len(others)):min(passed+otherNeighbours, len(others))]
+	}
+	answered := func(id fleet.NodeID) bool { return h.fellows[id].heard >= h.neighboursAsked }
+	switch {
+	case n.thawing(), len(h.order.Addrs) == 0: // nobody has had the time to answer
+	case len(others) == 0 || slices.ContainsFunc(after(0), answered):
+		h.passed = 0
+	case !slices.ContainsFunc(after(h.passed), answered):
+		h.passed = (h.passed + otherNeighbours) % len(others)
+	}
+	addrs := n.MateAddresses()
+	for _, id := range slices.Concat(after(0), after(h.passed)) {
+		if !slices.Contains(addrs, n.mates[id]) {
+			addrs = append(addrs, n.mates[id])
 		}
 	}
 	return addrs

@@ -108,3 +108,24 @@ func TestANodeThatKeepsThawingKeepsItsPollAndStillAsksAfterTheLastFreeze(t *test
 		t.Error("a fresh answer does not end the thaw")
 	}
 }
+
+func TestAnOrderPassesTheLinesThatAreOff(t *testing.T) {
+	const size, apart = 40, 10
+	h := newHall(size)
+	for i := 0; i < size; i += apart {
+		h.boot(i, 1)
+	}
+	h.run(time.Minute)
+	clear(h.links)
+	order := plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})
+	h.nodes[string(h.ids[0])].receive(nil, nil, plan.Orders{order})
+	h.run(3 * poll.Window)
+	for _, n := range h.nodes {
+		if !n.memory.Orders.Has(order.ID) {
+			t.Errorf("%s lacks the order", n.id)
+		}
+	}
+	if h.run(time.Minute); len(h.links) != len(h.nodes) {
+		t.Errorf("%d nodes made %d connections", len(h.nodes), len(h.links))
+	}
+}
