@@ -37,7 +37,7 @@ func (s *site) mountBackup(mux *http.ServeMux) { mux.HandleFunc("GET "+backup.Pa
 
 func (s *site) serveBackup(w http.ResponseWriter, r *http.Request) {
 	who, err := s.authorize(r, plan.PlantOperator)
-	if err == nil && r.URL.Query().Get("partial") != "true" && (s.ledger.Status().Copying || len(s.otherAgents()) > 0 && s.isolated()) {
+	if err == nil && r.URL.Query().Get("partial") != "true" && (s.ledger.MayLack() || len(s.otherAgents()) > 0 && s.isolated()) {
 		err = errors.New("this site agent may lack what the other has: ask that one")
 	}
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -23,6 +24,9 @@ func (l *Ledger) Gather(ctx context.Context) error {
 	l.flush(ctx, part.Flush{Awaited: true}, func(fleet.NodeID) bool { return true })
 	return l.withTurn(ctx, l.checkFolder)
 }
+
+// MayLack reports whether another agent may have something that this one has not copied.
+func (l *Ledger) MayLack() bool { return l.Status().Copying || l.freshness.isApart() }
 
 // Backup adds all that cannot be derived, under a folder's name. Records may expire meanwhile, so the history and the holds
 // come after them: those then have the gap, or the passes.
@@ -78,7 +82,36 @@ func Restore(from, to string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(filepath.Join(from, historyName), filepath.Join(to, historyName)), durable.Sync(to))
+	history := filepath.Join(to, historyName)
+	if err := os.Link(history, filepath.Join(to, replacedPrefix+rand.Text())); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return errors.Join(durable.Sync(to), os.Rename(filepath.Join(from, historyName), history), durable.Sync(to))
+}
+
+// replacedPrefix names the histories that a backup's has taken the place of.
+const replacedPrefix = "replaced-history-"
+
+// mergeReplaced takes in what the agent knew before a restore, as it would another agent's history. It must come before any
+// record is counted, since that needs the starts of their boots. It needs the turn.
+func (l *Ledger) mergeReplaced() error {
+	names, _ := fs.Glob(os.DirFS(l.Dir), replacedPrefix+"*") // the pattern is sound
+	for _, name := range names {
+		own, path := newHistory(), filepath.Join(l.Dir, name)
+		if err := durable.Load(path, historyFormat, own); err != nil && !errors.Is(err, durable.ErrDamaged) {
+			return err
+		}
+		l.mergeHistory(own)
+		for v, ends := range own.HoldEnds {
+			l.history.HoldEnds[v] = append(l.history.HoldEnds[v], ends...)
+		}
+		l.checkHolds()
+		l.history.revision++
+		if l.saveHistory() == nil { // or else the next start does this again
+			_ = os.Remove(path)
+		}
+	}
+	return nil
 }
 
 // archivesIn returns the names of a ledger's logs of records.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
@@ -212,5 +213,90 @@ func TestAHistoryWithoutANameKeepsItsIndex(t *testing.T) {
 		if index != built || history == 0 {
 			t.Fatalf("after start %d the index is %x, not %x, and the history %x", start+1, index, built, history)
 		}
+	}
+}
+
+// plantBeforeARestore has lost both disks and has run since. The backup has a large file on each side of the new log's end.
+func plantBeforeARestore(t *testing.T) (_ *plant, a, b *machine, saved string) {
+	p := newPlant(t, 2, 1)
+	a, b = p.agents[0], p.agents[1]
+	p.wipe(b)
+	for n, seq := 0, 0; n < 6; n++ {
+		p.inTurn(a, func(l *Ledger) {
+			for range 300 {
+				r := verdict(seq)
+				r.ID += string(make([]byte, 1000))
+				p.check(l.addBlock(part.EncodeBlock(part.Header{Node: "p01/l01/n2", Boot: 1, Seq: uint64(seq), Sealed: r.Time}, []part.Record{r, {ID: "B" + r.ID, Time: r.Time}})))
+				seq++
+			}
+		})
+		p.runFor(a, day)
+	}
+	saved = p.extractedBackup(a)
+	p.wipe(a)
+	p.start(a, b)
+	for n := 5000; n < 5002; n++ {
+		p.judge(n, n+1, outsideARollout)
+		p.settle(a)
+		p.runFor(a, 0)
+	}
+	p.awaitPull(b, a)
+	return p, a, b, saved
+}
+
+func TestTheOtherAgentCopiesAllOfARestoredBackup(t *testing.T) {
+	t.Parallel()
+	p, a, b, saved := plantBeforeARestore(t)
+	a.stop()
+	p.check(Restore(saved, a.dir))
+	p.start(a)
+	p.awaitTrace(b, v2, 1620, false)
+}
+
+func TestARestoreKeepsWhatTheAgentHasLearntSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	saved := p.extractedBackup(a)
+	n.stop()
+	p.start(n)
+	p.judge(0, 100)
+	p.settle(a)
+	p.setPlan(withdrawV2)
+	p.retireInOrder(n)
+	p.runFor(a, 8*day)
+	a.stop()
+	p.check(Restore(saved, a.dir))
+	for range 2 {
+		p.start(a)
+		p.expectTrace(a, v2, 90)
+		p.expectTrace(a, part.Query{Version: "v2", From: shift.Add(time.Hour)}, 0) // the node's clock is known
+		a.stop()
+	}
+}
+
+func TestAnAgentThatNoLongerHearsTheOtherMayLackSomething(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.await("the first copy", func() bool { return !a.ledger.MayLack() })
+	b.deaf.Store(true)
+	p.await("the doubt", a.ledger.MayLack)
+}
+
+func TestUnsealingHidesNoLossOfHeldPasses(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(path string) error{
+		"damaged": func(path string) error { return os.Truncate(path, 10) },
+		"removed": os.Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, a, _ := plantWithABackup(t)
+			a.stop()
+			p.check(errors.Join(lose(must(filepath.Glob(filepath.Join(a.dir, "held/v2/*.sealed.*")))[0]), Unseal(a.dir)))
+			p.start(a)
+			p.expectTrace(a, v2, 0, part.Expired)
+		})
 	}
 }

@@ -186,7 +186,7 @@ func (p *puller) pull(ctx context.Context) {
 			return
 		}
 		if got.Next.Index != req.From.Index && (req.From.Labels != seglog.Position{} || req.From.Records != seglog.Position{}) {
-			got.Next, got.More = positions{Index: got.Next.Index}, true
+			got.Next, got.More, got.File = positions{Index: got.Next.Index}, true, nil
 		}
 		if more, err = p.store(ctx, run, got); err != nil {
 			slog.Debug("store pulled records and labels", "agent", p.peer, "error", err)

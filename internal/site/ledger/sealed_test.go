@@ -386,3 +386,19 @@ func TestACursorOutlastsSealsAndMerges(t *testing.T) {
 		t.Errorf("files were merged: %t, and the cursor gave %v", merged, ids)
 	}
 }
+
+func TestANewAgentGetsEachRecordOnceOfAFileThatWasCutShortAndMended(t *testing.T) {
+	t.Parallel()
+	p, a, b := plantWithASealedFile(t)
+	p.start(b)
+	p.expectAllOnce(b)
+	p.rot(a, "records/*.sealed.*", 0.1)
+	p.check(a.ledger.records.Scrub(pacer(t.Context())))
+	p.check(a.ledger.sealAll(t.Context())) // which writes the file again, before any reader has met the damage
+	p.awaitPull(a, b)
+	p.awaitTrace(a, part.Query{Version: "v2", Part: id(1999)}, 1, true)
+	p.wipe(b)
+	p.start(b)
+	p.awaitTrace(b, v2, 1800, true)
+	p.await("each part to be counted once", func() bool { return total(b).Judged == 2000 })
+}

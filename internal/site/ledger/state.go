@@ -102,6 +102,9 @@ func (l *Ledger) load(ctx context.Context) error {
 	if err := l.takeStock(ctx); err != nil {
 		return err
 	}
+	if err := l.mergeReplaced(); err != nil {
+		return err
+	}
 	// The index keeps every label, and may have to forget the oldest parts. So each label must be there when its part comes.
 	if err := l.replayLabels(ctx); err != nil {
 		return err

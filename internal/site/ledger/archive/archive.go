@@ -61,6 +61,15 @@ func find(segments []segment, p seglog.Position) (int, bool) {
 
 func (f *file) end() seglog.Position { return f.Segments[len(f.Segments)-1] }
 
+func (f *file) segments() (all []segment) {
+	group := 0
+	for _, end := range f.Segments {
+		all = append(all, segment{end, f, group})
+		group += groupsIn(end)
+	}
+	return all
+}
+
 func (f *file) name() string {
 	return fmt.Sprintf(nameLayout, f.Segments[0].Segment, f.end().Segment, f.end().Tag, format)
 }
@@ -128,11 +137,7 @@ func (l *Log) openListed(name string) (*file, error) {
 func (l *Log) setFiles(files []*file) (err error) {
 	var sealed []segment
 	for _, f := range files {
-		group := 0
-		for _, end := range f.Segments {
-			sealed = append(sealed, segment{end, f, group})
-			group += groupsIn(end)
-		}
+		sealed = append(sealed, f.segments()...)
 	}
 	slices.SortFunc(sealed, func(a, b segment) int {
 		return cmp.Or(compare(a.end, b.end), cmp.Compare(b.end.Offset, a.end.Offset), len(b.file.Segments)-len(a.file.Segments))

@@ -374,3 +374,13 @@ func TestAFileOfANewerReleaseIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFileThatIsWrittenAgainClaimsOnlyTheBlocksThatAreLeft(t *testing.T) {
+	l := sealAll(t, logOf(t, 85))
+	check(errors.Join(os.Truncate(l.files[0].path, l.files[0].table+int64(l.files[0].extents()*slotSize)), l.Scrub(func(int) error { return nil })))
+	holes, left := sealAll(t, l).TakeHoles(), numbers(read(l, seglog.Position{}))
+	claimed := coverage.Map{}.Lacking(must(l.Blocks(t.Context(), seglog.Position{}, nil)))
+	if len(left) == 85 || int(claimed) != len(left) || len(holes) == 0 {
+		t.Errorf("the files claim %d blocks and have %d, and the holes are %v", claimed, len(left), holes)
+	}
+}

@@ -1,10 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
 	"slices"
+
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/site/ledger/coverage"
 )
 
 // A search for an id reads a little of every file, so files should be few. They also expire whole, so they should be small.
@@ -36,7 +40,11 @@ func (l *Log) Merge(ctx context.Context, period func(File) int64, room int64) (*
 			inputs = nil
 		}
 		if len(inputs) > 0 && sizeOf(inputs) <= room {
-			return l.merge(ctx, inputs)
+			draft, err := l.merge(ctx, inputs)
+			if isDamage(err) && slices.ContainsFunc(inputs, func(f *file) bool { return !l.Has(f.end()) }) {
+				return nil, nil // one has expired meanwhile
+			}
+			return draft, err
 		}
 		files = files[n:]
 	}
@@ -68,13 +76,18 @@ func sizeOf(files []*file) (size int64) {
 }
 
 func (l *Log) merge(ctx context.Context, inputs []*file) (*Draft, error) {
-	s := newSummary()
+	s, lost := newSummary(), map[*file]map[int]bool{}
 	for _, f := range inputs {
-		s.addFile(&f.summary)
+		left, groups, err := l.remainsOf(ctx, f)
+		if err != nil {
+			return nil, err
+		}
+		s.addFile(&left)
+		lost[f] = groups
 	}
 	return l.draft(func(to *os.File) error {
 		return writeFile(ctx, to, s, func(add func([]byte) error) error {
-			err := copyGroups(inputs, add)
+			err := copyGroups(inputs, lost, add)
 			for first := 0; err == nil && first < s.buckets(); first += bucketsPerPass {
 				err = s.mergeBuckets(inputs, first, min(first+bucketsPerPass, s.buckets()), add)
 			}
@@ -83,14 +96,34 @@ func (l *Log) merge(ctx context.Context, inputs []*file) (*Draft, error) {
 	})
 }
 
-// copyGroups adds the groups as they are, and then their times. A damaged one becomes empty, and so stays a hole.
-func copyGroups(inputs []*file, add func([]byte) error) error {
+// remainsOf returns a file's summary with only the blocks that can still be read, and the groups that cannot. A file whose
+// checksums are right is taken at its word, here and by the agent that copies it.
+func (l *Log) remainsOf(ctx context.Context, f *file) (left summary, lost map[int]bool, _ error) {
+	if err := f.verify(0, func(int) error { return ctx.Err() }); !isDamage(err) {
+		return f.summary, nil, err
+	}
+	left, lost = f.summary, map[int]bool{}
+	left.Blocks = coverage.Map{}
+	for group := range stretches(f.segments(), seglog.Position{}) {
+		entries, err := group.loadGroup()
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return left, nil, err
+		}
+		l.noteHoles(entries...)
+		left.Blocks.Merge(blocksIn(entries))
+		lost[group.groupInFile()] = len(entries) == 1 && entries[0].Damaged
+	}
+	return left, lost, nil
+}
+
+// copyGroups adds the groups as they are, and then their times. A lost one becomes empty, and so stays a hole.
+func copyGroups(inputs []*file, lost map[*file]map[int]bool, add func([]byte) error) error {
 	var all []span
 	for _, f := range inputs {
 		times, err := f.times()
 		for group := 0; err == nil && group < f.Groups; group++ {
 			var packed []byte
-			if packed, err = f.extent(group); err == nil || isDamage(err) {
+			if packed, err = f.extent(group); err == nil || isDamage(err) && lost[f][group] {
 				err = add(packed)
 			}
 		}
