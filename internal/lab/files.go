@@ -98,6 +98,11 @@ func (l *Lab) configure(machines []machine, joinToken string) error {
 	for _, m := range machines {
 		c := l.machineConfig(m)
 		c.Join = joinToken
+		parent := filepath.Dir(l.machineFile(m.Name.ID, ""))
+		if err := os.MkdirAll(parent, 0o755); err != nil {
+			return err
+		}
+		spreadChildren(parent)
 		if err := os.MkdirAll(l.machineFile(m.Name.ID, ""), 0o755); err != nil {
 			return err
 		}
