@@ -9,6 +9,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/platform/clock"
@@ -61,6 +62,7 @@ func (n *node) scoreReferences(ctx context.Context, due bool) {
 		}
 		var task reference.Task
 		var from int
+		began := clock.Now()
 		for agent := range offers {
 			if clock.Now() < retry[agent] {
 				continue
@@ -81,7 +83,7 @@ func (n *node) scoreReferences(ctx context.Context, due bool) {
 		}
 		names = names[1:]
 		if len(names) == 0 {
-			clock.Sleep(ctx, offerPause)
+			clock.Sleep(ctx, max(offerPause, swap.RestAfter(clock.Now()-began)))
 		}
 	}
 	// Without the last word an agent would take the node for lost, and a reference for the cause.

@@ -10,15 +10,19 @@ import (
 	"kestrel/internal/pki"
 )
 
-// CPU is the processor time that a stage took for each node, in ms, beyond what its parts would have taken at rest.
+// CPU is processor time in ms. That of a stage is for each node, and beyond what its parts would have taken at rest.
 type CPU struct {
-	Node float64 `json:"node_ms"`
-	// Agents is that of both of the node's site agents together.
+	// Node is zero if nodes share processes.
+	Node float64 `json:"node_ms,omitempty"`
+	// Agents is that of both site agents together.
 	Agents float64 `json:"agents_ms"`
 }
 
 func (c CPU) String() string {
-	return fmt.Sprintf("%.1f ms of CPU on each node and %.1f for it on the agents", c.Node, c.Agents)
+	if c.Node == 0 {
+		return fmt.Sprintf("%.3g ms on the agents", c.Agents)
+	}
+	return fmt.Sprintf("%.3g ms on the node and %.3g on the agents", c.Node, c.Agents)
 }
 
 // cpuMeter divides the processor time of a lab's nodes and agents into laps.
@@ -48,8 +52,8 @@ func (m *cpuMeter) lap(ctx context.Context) (CPU, error) {
 	nodes, parts := float64(m.rig.Nodes), float64(total-m.parts)
 	m.used, m.parts = used, total
 	return CPU{
-		Node:   milliseconds(byRole[pki.Node])/nodes - parts*m.perPart.Node,
-		Agents: milliseconds(byRole[pki.Site])/nodes - parts*m.perPart.Agents,
+		Node:   (milliseconds(byRole[pki.Node]) - parts*m.perPart.Node) / nodes,
+		Agents: (milliseconds(byRole[pki.Site]) - parts*m.perPart.Agents) / nodes,
 	}, nil
 }
 
@@ -57,7 +61,7 @@ func (m *cpuMeter) lap(ctx context.Context) (CPU, error) {
 func (m *cpuMeter) calibrate(ctx context.Context) error {
 	before := m.parts
 	rest, err := m.lap(ctx)
-	if parts := float64(m.parts - before); parts > 0 {
+	if parts := float64(m.parts-before) / float64(m.rig.Nodes); parts > 0 {
 		m.perPart = CPU{Node: rest.Node / parts, Agents: rest.Agents / parts}
 	}
 	return err

@@ -66,7 +66,7 @@ func (r RollbackRun) String() string {
 	if r.Census != nil {
 		text += ", " + r.Census.String()
 	}
-	return fmt.Sprintf("%s\n  the rollout took %v, the rollback %.1f and %.1f", text, r.Rollout, r.Rollback.Node, r.Rollback.Agents)
+	return fmt.Sprintf("%s\n  CPU for each node: the rollout %v; the rollback %v", text, r.Rollout, r.Rollback)
 }
 
 const (
@@ -98,7 +98,7 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 		if err := cpu.calibrate(ctx); err != nil {
 			return err
 		}
-		b.Logf("at rest: a part takes %.2f ms of CPU on its node and %.2f on the agents, with their upkeep", cpu.perPart.Node*float64(b.Nodes), cpu.perPart.Agents*float64(b.Nodes))
+		b.Logf("at rest: CPU for each part, with all upkeep: %v", cpu.perPart)
 		result.Idle.add(r.Meter.Lap())
 		b.Logf("at rest: at most %.1f kbit/s on a link; HQ's leader %v", result.Rest.WorstLinkKbits, result.Rest.Leader)
 		result.Leader, err = leaderUsage(ctx, r.Lab, func() error {

@@ -92,12 +92,8 @@ func (n *Node) hearAddresses(heard map[fleet.NodeID]string) {
 	if len(heard) == 0 {
 		return
 	}
-	addresses := map[fleet.NodeID]string{}
-	for id, addr := range n.mates {
-		if id != n.id && addr != "" {
-			addresses[id] = addr
-		}
-	}
+	addresses := maps.Clone(n.mates)
+	maps.DeleteFunc(addresses, func(id fleet.NodeID, addr string) bool { return id == n.id || addr == "" })
 	if !maps.Equal(addresses, n.memory.Addresses) {
 		n.memory.Addresses = addresses
 		n.disk.change()

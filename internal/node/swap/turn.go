@@ -23,6 +23,10 @@ const (
 	rollbackBudget = plan.RollbackPromise - 30*time.Second
 )
 
+// RestAfter returns the least pause after calls that took so long, if nothing urgent waits for the next. Machines that are slow
+// from load are then asked less often.
+func RestAfter(took time.Duration) time.Duration { return min(5*took, poll.Window) }
+
 // turn is a node's way to have a request granted. The node marks itself as leaving before it asks, so of two mates that
 // ask at once, at least one sees the other's mark.
 type turn struct {
@@ -117,13 +121,17 @@ func (t *Track) takeTurn(g goal, r request) health.Cause {
 		t.turn.giveWay()
 		return t.awaitedWord(g.Version)
 	}
-	if t.turn.answered && t.turn.follows != "" {
+	ended := t.turn.answered
+	if ended && t.turn.follows != "" {
 		t.turn.missed(t.now, false, true)
 		t.turn.nextAsk = t.now + t.loadPause()
 	}
 	if t.turn.answered && t.weighAnswers(g, terms) {
 		t.useTurn(g, r)
 		return ""
+	}
+	if ended && queues && t.turn.yielding {
+		t.turn.nextAsk = max(t.turn.nextAsk, t.now+RestAfter(t.now-t.turn.asked))
 	}
 	if t.turn.round == 0 && !t.before(t.turn.nextAsk) && !t.anyTrack((*Track).awaitsAnswers) {
 		var follows fleet.NodeID

@@ -55,3 +55,22 @@ func TestNodesThatWaitForAFirstLoadAskOnlyTheMateThatMakesIt(t *testing.T) {
 		t.Errorf("%d nodes have begun to load after %d calls, want all after at most %d", len(began), calls, most)
 	}
 }
+
+func TestANodeWhoseMatesAreTooSlowToAnswerSeldomAsksForAFirstLoad(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.mate = nil
+	s.rollOut("v2")
+	rounds := 0
+	for range time.Minute / AskTimeout {
+		nonce := s.orders.Ask.Nonce
+		s.wait(AskTimeout)
+		if nonce != 0 {
+			rounds++
+			s.node.MatesAnswered(nonce, nil)
+			s.step()
+		}
+	}
+	if rounds < 2 || rounds > int(time.Minute/poll.Window) {
+		t.Errorf("the node has asked %d times in a minute", rounds)
+	}
+}

@@ -47,6 +47,7 @@ type Machine struct {
 	lock        io.Closer
 	memory      durable.Register
 	address     atomic.Pointer[string]
+	coming      atomic.Pointer[comingModels]
 	saveFailing atomic.Bool
 	lanCap      atomic.Int64
 	lanMeter    modelstore.Meter

@@ -14,19 +14,34 @@ func (m *Machine) Room(p *plan.Plan) int64 {
 	if room < 0 {
 		return math.MaxInt64 / 2
 	}
-	coming := map[plan.Model]bool{}
-	for _, line := range p.Lines {
-		for _, track := range line.AllTracks() {
-			coming[p.Models[track.Prefetch]] = true
-			if track.Candidate != nil {
-				coming[p.Models[track.Candidate.Version]] = true
-			}
-		}
+	coming := m.coming.Load()
+	if coming == nil || coming.plan != p {
+		coming = comingIn(p)
+		m.coming.Store(coming)
 	}
-	for model := range coming {
+	for model := range coming.models {
 		if !m.Store.Has(model.Digest) {
 			room -= model.Size
 		}
 	}
 	return room
+}
+
+// comingModels has those that a plan brings. Room is asked for each rejected part, and must not go through every line.
+type comingModels struct {
+	plan   *plan.Plan
+	models map[plan.Model]bool
+}
+
+func comingIn(p *plan.Plan) *comingModels {
+	models := map[plan.Model]bool{}
+	for _, line := range p.Lines {
+		for _, track := range line.AllTracks() {
+			models[p.Models[track.Prefetch]] = true
+			if track.Candidate != nil {
+				models[p.Models[track.Candidate.Version]] = true
+			}
+		}
+	}
+	return &comingModels{p, models}
 }

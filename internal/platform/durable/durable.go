@@ -98,8 +98,12 @@ func Save(path string, format int, v any) error {
 // Encode returns what Save writes: v in an envelope, as one line.
 func Encode(format int, v any) ([]byte, error) {
 	data, err := json.Marshal(v)
+	return seal(format, data), err
+}
+
+func seal(format int, data []byte) []byte {
 	sum := envelope{Format: format, Data: data}.sum()
-	return fmt.Appendf(nil, `{"format":%d,"crc32":%d,"data":%s}`+"\n", format, sum, data), err
+	return fmt.Appendf(nil, `{"format":%d,"crc32":%d,"data":%s}`+"\n", format, sum, data)
 }
 
 // Load reads what Save wrote in this format or an older one.

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // minHalf is the least size of a register's half. It is a multiple of any disk's sector, so no write touches both.
@@ -61,10 +64,12 @@ func (r *Register) Load(v any) error {
 // Save replaces the value. After a crash the file has the old value or the new; once Save has returned nil it has the new.
 func (r *Register) Save(v any) error {
 	seq := r.seq + 1
-	line, err := Encode(r.Format, numbered[any]{seq, v})
+	// This writes what encoding/json would, but sorts no map. Those of a large plant were most of the work.
+	data, err := jsonv2.Marshal(numbered[any]{seq, v}, jsonv1.DefaultOptionsV1(), jsonv2.Deterministic(false))
 	if err != nil {
 		return fmt.Errorf("save %s: %w", r.Path, err)
 	}
+	line := seal(r.Format, data)
 	if len(line) <= r.half {
 		err = r.overwrite(line, int(seq%2)*r.half)
 	}

@@ -108,7 +108,7 @@ func (a *Agent) hearBoot(now time.Duration, boots *account.Boots, p poll.Poll) b
 // Answer returns the answer to a held poll, and when it is due. Ask again then, or sooner if News changes.
 func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.Duration) {
 	p := h.poll
-	memory := a.memory.Memory
+	memory := &a.memory.Memory
 	f := memory.Line(p.Report.ID.Line(), p.Withdrawn...)
 	answer = poll.Answer{Beacon: a.link.last.Beacon, Holds: a.stock.holds}
 	answer.View = poll.View{Boot: a.boot, Epoch: memory.Epoch(), Settled: now >= a.Settles(), Tenure: a.link.last.Tenure}
