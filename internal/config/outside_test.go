@@ -31,3 +31,16 @@ func TestNameAndTokenComeFromTheEnvironmentOrAFile(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenThatIsGivenAsTheNameIsNotRepeated(t *testing.T) {
+	secret := strings.Repeat("S", 26)
+	for _, token := range []string{"kst_" + secret, "kstj/p01/node/" + strings.Repeat("P", 32) + "/" + secret} {
+		t.Setenv("TOKEN", token)
+		for _, name := range []string{token, "{env: TOKEN}"} {
+			_, err := LoadMachine(write(t, "agents: [a:7401]\nname: "+name))
+			if err == nil || strings.Contains(err.Error(), secret[:8]) || !strings.Contains(err.Error(), "like a token") {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	}
+}

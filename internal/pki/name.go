@@ -3,6 +3,7 @@ package pki
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
@@ -51,6 +52,8 @@ func ParseName(text string) (Name, error) {
 	number := Name{ID: text}.Number()
 	_, err := fleet.ParseScope(text)
 	switch {
+	case strings.Contains(text, joinPrefix+"/") && len(parts) > 3, strings.Contains(text, tokenPrefix) && len(parts) == 1:
+		return Name{}, errors.New("this looks like a token, and not a machine's name: it is not repeated here, since it is a secret")
 	case err != nil:
 	case number >= 1 && text == ReplicaName(number).ID:
 		return ReplicaName(number), nil

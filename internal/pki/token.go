@@ -9,8 +9,10 @@ import (
 	"kestrel/internal/plan"
 )
 
+const tokenPrefix = "kst_"
+
 // NewToken returns a bearer token. Only its hash is ever stored.
-func NewToken() string { return "kst_" + rand.Text() }
+func NewToken() string { return tokenPrefix + rand.Text() }
 
 // HashToken returns the hash by which a token is known.
 func HashToken(token string) plan.Digest { return sha256.Sum256([]byte(token)) }
