@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/platform/prose"
 )
 
@@ -31,10 +32,10 @@ func Release(r api.ReleaseReport, when func(time.Time) string) []Fact {
 		Fact{"Passed", when(r.Passed)},
 		Fact{"Gate", strings.Join(r.Gate, ", ")},
 		Fact{"Exceptions", cmp.Or(strings.Join(exceptions(r), "; "), "none")},
-		Fact{"In use or a fallback on", cmp.Or(prose.List(r.Taken, math.MaxInt32), "no line")},
+		Fact{"In use or a fallback on", cmp.Or(allScopes(r.Taken), "no line")},
 	)
 	if len(r.Held) > 0 {
-		facts = append(facts, Fact{"Now held on", prose.List(r.Held, math.MaxInt32)})
+		facts = append(facts, Fact{"Now held on", allScopes(r.Held)})
 	}
 	if r.Withdrawn {
 		facts = append(facts, Fact{"Withdrawn", "it has been rolled back since"})
@@ -54,10 +55,10 @@ func exceptions(r api.ReleaseReport) (all []string) {
 		all = append(all, fmt.Sprintf("a person overruled the gate (%s)", ground))
 	}
 	if len(r.Excused) > 0 {
-		all = append(all, "excused from reporting: "+prose.List(r.Excused, math.MaxInt32))
+		all = append(all, "excused from reporting: "+allScopes(r.Excused))
 	}
 	if len(r.Skipped) > 0 {
-		all = append(all, "skipped: "+prose.List(r.Skipped, math.MaxInt32))
+		all = append(all, "skipped: "+allScopes(r.Skipped))
 	}
 	for _, e := range r.Events {
 		if e.Action == api.ActionLiftHold && e.Request != "" {
@@ -65,4 +66,11 @@ func exceptions(r api.ReleaseReport) (all []string) {
 		}
 	}
 	return all
+}
+
+func allScopes(scopes []fleet.Scope) string {
+	if slices.Contains(scopes, fleet.Everything) {
+		return "all lines"
+	}
+	return prose.List(scopes, math.MaxInt32)
 }
