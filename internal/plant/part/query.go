@@ -116,3 +116,8 @@ func (f *Filter) Wants(records []Record, wrong ClockError) bool {
 	}
 	return false
 }
+
+// HasVerdict reports whether a version judged the query's part in one of the records. A refusal is no verdict.
+func (f *Filter) HasVerdict(records []Record) bool {
+	return f.query.Others && slices.ContainsFunc(records, func(r Record) bool { return r.Version != "" && f.names(&r) })
+}

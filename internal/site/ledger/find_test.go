@@ -74,6 +74,10 @@ func TestAPartWhoseRecordsMayHaveExpiredIsNotDenied(t *testing.T) {
 	if h := p.find(a, id(1)); len(h.Gaps) != 0 || len(h.Verdicts) != 1 {
 		t.Errorf("the new part has %+v", h)
 	}
+	p.judge(0, 1, func(_ int, r *part.Record) { *r = part.Record{ID: r.ID, Time: r.Time, Epoch: r.Epoch} })
+	if h := p.find(a, id(0)); len(h.Verdicts) != 1 || len(h.Gaps) != 1 || h.Gaps[0].Cause != part.Expired {
+		t.Errorf("after a refusal, the expired part has %+v", h)
+	}
 }
 
 func TestAnAgentThatHasNeverCopiedDoesNotSayThatAPartHasNoLabel(t *testing.T) {

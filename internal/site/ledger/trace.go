@@ -26,7 +26,7 @@ type trace struct {
 	account part.Account
 	// logs has the holds, and then the records.
 	logs []archive.Snapshot
-	// ifNone is the gap to name if no record matches.
+	// ifNone is the gap to name if the part has no verdict.
 	ifNone []part.Gap
 	// holes is the damage that the account allows for.
 	holes  []seglog.Hole
@@ -133,6 +133,8 @@ func (t *trace) search() archive.Query {
 type match struct {
 	block []byte
 	wrong part.ClockError
+	// judged says that it has a verdict on the query's part.
+	judged bool
 }
 
 func (t *trace) sift(entries []seglog.Entry) (matches []match) {
@@ -150,7 +152,7 @@ func (t *trace) sift(entries []seglog.Entry) (matches []match) {
 		if err != nil {
 			matches = append(matches, match{})
 		} else if wrong := t.clocks(h.Node, h.Boot, coverage.PointOf(h)); filter.Wants(records, wrong) {
-			matches = append(matches, match{entry.Data, wrong})
+			matches = append(matches, match{entry.Data, wrong, filter.HasVerdict(records)})
 		}
 	}
 	return matches
@@ -164,7 +166,10 @@ func (t *trace) scan(ctx context.Context, out part.TraceWriter) error {
 			if m := matches[i]; m.block == nil {
 				found = []part.Gap{{Cause: part.Damaged}}
 			} else {
-				t.ifNone, err = nil, out.Block(m.block, m.wrong)
+				err = out.Block(m.block, m.wrong)
+			}
+			if matches[i].judged {
+				t.ifNone = nil
 			}
 		}
 		return err
