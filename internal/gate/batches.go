@@ -231,9 +231,9 @@ func (all queues) at(key queueKey) *queue {
 }
 
 // age joins the stretches that are old by the plant's clock and by their nodes'.
-func (all queues) age(now int64) {
+func (all queues) age(clock *ageClock) {
 	for _, key := range slices.Collect(maps.Keys(all)) {
-		key.Stretch = aged(key.Stretch, now-max(0, all[key].behind()))
+		key.Stretch = clock.aged(key.Stretch, max(0, all[key].behind()))
 		all.at(key)
 	}
 	all.fold()

@@ -112,7 +112,11 @@ func (f *Fleet) history(class string, labs []lab) (h history) {
 	for plant, tallies := range f.Plants {
 		l, newest := labs[plant], int64(0)
 		for i := range tallies {
-			newest = max(newest, tallies[i].Span.From)
+			t := &tallies[i]
+			newest = max(newest, t.Span.From)
+			if t.Wave == 0 { // or the last day of a plant that stands still would drown the others' newest minutes
+				newest = max(newest, t.Span.To()-stretchMinutes)
+			}
 		}
 		for i := range tallies {
 			// What a held line or plant loses is no news of the fleet. Most parts of a rollout are judged in shadow.

@@ -1,11 +1,15 @@
 package gate
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -133,6 +137,41 @@ func TestLateSecondLooksAreNoNewLossAtHQ(t *testing.T) {
 			if f.AllowedLoss = c.allowed; f.Judge().Withdraw != nil {
 				t.Errorf("%s: %s", name, f.Judge().Withdraw.Reason)
 			}
+		}
+	}
+}
+
+func TestThePlantsThatStandStillDoNotDrownTheFleetsAlarm(t *testing.T) {
+	all, idle := newPlants(12), newPlants(4)
+	for _, l := range idle {
+		l.Age(l.next.At.Add(200 * time.Hour))
+	}
+	all.run(1, slightLoss...)
+	if v := append(all, idle...).fleet().Judge(); len(v.Holds) != 1 {
+		t.Errorf("HQ says %+v", v)
+	}
+}
+
+func TestAClockThatIsSetAheadJoinsNoStretchThatIsStillRunning(t *testing.T) {
+	for _, ahead := range []time.Duration{5 * time.Hour, 200 * time.Hour} {
+		l := newLine(&Watch{}, "p01/l01")
+		plants{l}.run(2, soundShift...)
+		l.tallies(isPromoted)
+		l.next.At, l.next.Behind = l.next.At.Add(ahead), ahead
+		for range 3 {
+			data, err := l.MarshalBinary()
+			if err := errors.Join(err, l.UnmarshalBinary(data)); err != nil {
+				t.Fatal(err)
+			}
+			l.Age(l.next.At)
+			l.shift(soundShift...)
+		}
+		coarse := func(t health.Tally) bool { return t.Stretch.Minutes > stretchMinutes }
+		if slices.ContainsFunc(l.tallies(isPromoted), coarse) {
+			t.Errorf("%s ahead, new parts have joined an hour or a day", ahead)
+		}
+		if (plants{l}).run(60, soundShift...); !slices.ContainsFunc(l.tallies(isPromoted), coarse) {
+			t.Errorf("%s ahead, the hours that are over stay apart", ahead)
 		}
 	}
 }

@@ -38,6 +38,30 @@ type Watch struct {
 	// told has each release's queues, by its version and rollout. changes counts all that have come.
 	told    map[Trial]queues
 	changes uint64
+	clock   ageClock
+}
+
+// ageClock is the time by which a watch was last aged.
+type ageClock struct {
+	// Leap is the last advance of over an hour. The agent was off for so long, or else its clock was set ahead.
+	Now, Leap int64
+}
+
+func (c *ageClock) set(now int64) {
+	if c.Now != 0 && now-c.Now > hour {
+		c.Leap = now - c.Now
+	}
+	c.Now = now
+}
+
+// aged returns the stretch that s has joined, by a clock that is so many minutes behind. It joins none that would still be
+// running but for the leap: nothing can split that again, so its further parts would reach HQ too coarse for its alarms.
+func (c *ageClock) aged(s health.Stretch, behind int64) health.Stretch {
+	now := c.Now - behind
+	if longer := aged(s, now); !longer.Covers(health.Stretch{From: now - c.Leap, Minutes: 1}) {
+		return longer
+	}
+	return aged(s, now-c.Leap)
 }
 
 type lineWatch struct {
@@ -281,20 +305,21 @@ func (p place) noteRuns(before, after *Observation, ofPart, ofLabel *change) {
 
 // Age joins the buckets that have grown old, and drops the oldest. now is on the clock that dates the parts.
 func (w *Watch) Age(now time.Time) {
+	w.clock.set(minuteOf(now))
 	for _, l := range w.lines {
 		for trial, s := range l.Trials {
-			s.age(minuteOf(now), trial.Rollout == 0)
+			s.age(&w.clock, trial.Rollout == 0)
 		}
 	}
 	for _, told := range w.told {
-		told.age(minuteOf(now))
+		told.age(&w.clock)
 	}
 }
 
-func (s *series) age(now int64, expires bool) {
+func (s *series) age(clock *ageClock, expires bool) {
 	var days []int64
 	for _, key := range slices.Collect(maps.Keys(s.Buckets)) {
-		joined := key.in(aged(key.Stretch, now))
+		joined := key.in(aged(key.Stretch, clock.Now))
 		if joined.Minutes == day {
 			days = append(days, joined.From)
 		}
@@ -309,9 +334,10 @@ func (s *series) age(now int64, expires bool) {
 			to.join(b)
 		}
 	}
-	for _, b := range s.Buckets {
-		if len(b.Waiting) > 1 {
-			b.Waiting.age(now)
+	for key, b := range s.Buckets {
+		// A young bucket's labels are young, whatever date their nodes' clocks give them.
+		if len(b.Waiting) > 1 && key.Minutes >= hour {
+			b.Waiting.age(clock)
 		}
 	}
 	// Days are counted, and not dated, so that a clock which jumps ahead loses nothing.
@@ -355,12 +381,13 @@ type saved struct {
 	Lines   map[fleet.LineID]*lineWatch
 	Told    map[Trial]queues
 	Changes uint64
+	Clock   ageClock
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler. A large plant has 10,000 buckets, too many for JSON.
 func (w *Watch) MarshalBinary() ([]byte, error) {
 	var data bytes.Buffer
-	err := gob.NewEncoder(&data).Encode(saved{w.lines, w.told, w.changes})
+	err := gob.NewEncoder(&data).Encode(saved{w.lines, w.told, w.changes, w.clock})
 	return data.Bytes(), err
 }
 
@@ -370,7 +397,7 @@ func (w *Watch) UnmarshalBinary(data []byte) error {
 	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&s); err != nil {
 		return err
 	}
-	*w = Watch{s.Lines, s.Told, s.Changes}
+	*w = Watch{s.Lines, s.Told, s.Changes, s.Clock}
 	for _, l := range w.lines {
 		if l.Trials == nil {
 			l.Trials = map[Trial]*series{}
