@@ -34,6 +34,11 @@ And after a cancel and a new start, a sound canary lifted its plant's hold in 5 
 Such lines now wait for their own labels. Keeping the plant's hold until all its lines have the release would have stopped the first wave for ever.
 They wait in a third rollout too, since the second may have left them out. A person's lift frees them all.
 
+That rule first covered only lines that joined later, with no shadow and with `max_recall_drop` on. Each exception let a line serve unseen: one that stood still in the wave of the lift, or through its shadow, and any under a file with `min_recall` alone.
+Now every line of the plant waits. One whose labels lifted the plant's hold has them already, and loses a second round trip to HQ. A first wave that awaits approval was suspected too, but a test shows that it was covered.
+
+The wave's own sentence also promised labels that could not help, and status named a hold by its first version, so that it missed the nodes of release 3 that served a twin. Both now ask the state.
+
 The first try gave a plan its holds before its generations, so that a twin's plan lacked them. `TestAHoldFollowsItsFilesToAnotherName` found that.
 
 One run on real processes had a plant hold a line while cut off, and HQ cancel and start again meanwhile. After the cut the line served no part with the version, until its labels lifted the hold.

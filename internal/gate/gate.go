@@ -67,6 +67,8 @@ type Input struct {
 	Lines []Line
 	// Holds lists those that stand on the rollout's release, and Lifted the last that was lifted of each scope and class.
 	Holds, Lifted []plan.HoldRecord
+	// BeyondLabels lists those of Holds that are from an earlier release, and that no labels can lift any more.
+	BeyondLabels []plan.Hold
 	// Trips lists the lines and plants that an agent of release 3 has taken back to shadow for the wave.
 	Trips []fleet.Scope
 	// Overruled lists the grounds of the pauses that a person has resumed from.

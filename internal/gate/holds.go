@@ -40,7 +40,11 @@ func (h *hearing) hold(u *unit, next hold) {
 func (h *hearing) hearHolds() {
 	for _, held := range h.Holds {
 		why := "the new version " + held.Ground.Words(held.Class)
+		remedy := fmt.Sprintf(", and no labels can lift this hold: run 'kestrel rollout cancel %s' or 'kestrel rollout lift'", h.Version)
+		beyond := slices.Contains(h.BeyondLabels, held.Hold)
 		switch u := h.units[held.Scope]; {
+		case held.Scope == fleet.Everything && beyond:
+			h.waits = append(h.waits, accuse(held.Scope, held.Ground, held.Class, nil)+remedy)
 		case held.Scope == fleet.Everything:
 			h.waits = append(h.waits, accuse(held.Scope, held.Ground, held.Class, nil)+", so it is held")
 		case u == nil:
@@ -48,6 +52,8 @@ func (h *hearing) hearHolds() {
 			h.hold(u, hold{why: untriedWords, routine: true, standing: true})
 		case held.Ground.NeedsPerson():
 			h.hold(u, hold{why: why + ", so the line has gone back to the old one"})
+		case beyond:
+			h.hold(u, hold{why: why + remedy, standing: true})
 		default:
 			h.hold(u, hold{why: why + ", so the old one serves until labels on the parts since then show that no defects are lost", standing: true})
 		}

@@ -16,6 +16,11 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 		Overruled: r.Overruled,
 	}
 	in.Holds, in.Lifted = s.HoldsOn(r.Release)
+	for _, h := range in.Holds {
+		if s.BeyondLabels(h) {
+			in.BeyondLabels = append(in.BeyondLabels, h.Hold)
+		}
+	}
 	required := map[fleet.LineID]bool{}
 	for wave := range t.Required {
 		for _, line := range t.RequiredLines(wave + 1) {

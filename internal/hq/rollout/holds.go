@@ -130,9 +130,27 @@ func (s *State) knowsHold(h plan.HoldRecord) bool {
 	return slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Lifts(h.Hold) && (old.Alarm() || !h.Alarm()) }) || !s.watched(h)
 }
 
-// HeldSince returns when a hold was recorded or, if that is later, when its version's running rollout started.
-func (s *State) HeldSince(h plan.HoldRecord) time.Time {
-	if r := s.Rollouts[h.Version]; r != nil && r.Phase.Active() {
+// HeldRelease returns the newest release that a standing hold keeps from serving. It may have the files under another name.
+func (s *State) HeldRelease(h plan.HoldRecord) plan.Release {
+	newest := plan.Release{Version: h.Version, Since: h.Since}
+	for line := range s.Fleet.Lines(h.Scope) {
+		track := s.NameOf(h.Version).On(line.ID)
+		releases := s.wanted(track)
+		if r, _ := s.Occupant(track); r != nil {
+			releases = append(slices.Clip(releases), r.Release)
+		}
+		for _, r := range releases {
+			if r.Since > newest.Since && h.Covers(line.ID, r, s) {
+				newest = r
+			}
+		}
+	}
+	return newest
+}
+
+// HeldSince returns when a hold was recorded or, if that is later, when the held version's running rollout started.
+func (s *State) HeldSince(h plan.HoldRecord, v plan.Version) time.Time {
+	if r := s.Rollouts[v]; r != nil && r.Phase.Active() {
 		return s.timeOf(max(h.Began, r.Since))
 	}
 	return s.timeOf(h.Began)
@@ -214,17 +232,17 @@ func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
 	}
 }
 
-// freedUnseen returns the lines that the wave would have serve with no shadow before it, where labels have lifted their plant's hold
-// from an earlier rollout. Those labels may be from other lines than the alarm was.
-func (s *State) freedUnseen(r *Rollout, wave int) (lines []fleet.LineID) {
-	for _, h := range s.Holds {
+// freedUnseen returns the lines that begin to serve with the wave, where one of the holds is their plant's from an earlier
+// rollout, and labels have lifted it. Those labels may be from other lines than the alarm was.
+func (d *draft) freedUnseen(r *Rollout, wave int, holds []plan.HoldRecord) (lines []fleet.LineID) {
+	for _, h := range holds {
 		byLabels := func(e *api.Entry) bool { return e.By == api.ByGate && slices.Contains(e.Lifted, h.Hold) }
-		earlier := h.Scope.Kind() == "plant" && h.Since < r.Since && h.Files.Ends(s.Files(r.Version))
-		if !earlier || r.Spec.Gate.MaxRecallDrop == nil || !slices.ContainsFunc(s.History, byLabels) {
+		earlier := h.Scope.Kind() == "plant" && h.Since < r.Since && h.Files.Ends(d.Files(r.Version))
+		if !earlier || !byLabels(&d.entry) && !slices.ContainsFunc(d.History, byLabels) {
 			continue
 		}
-		for line := range s.Fleet.Lines(h.Scope) {
-			if place := s.Targets[r.Version].Lines[line.ID]; place.First == wave && place.Live == wave && !s.Fleet.Plant(line.ID.Plant()).NoLabels {
+		for line := range d.Fleet.Lines(h.Scope) {
+			if d.Targets[r.Version].Lines[line.ID].Live == wave && !d.Fleet.Plant(line.ID.Plant()).NoLabels {
 				lines = append(lines, line.ID)
 			}
 		}
@@ -280,7 +298,17 @@ type LiftHolds struct {
 }
 
 func (c LiftHolds) decide(d *draft) error { //nolint:unparam // Command needs the result
-	d.lift(c.Version, func(h plan.Hold) bool { return slices.Contains(c.Holds, h) })
+	lifted := d.lift(c.Version, func(h plan.Hold) bool { return slices.Contains(c.Holds, h) })
+	// A line whose wave has begun may have stood still while the others' labels came.
+	for _, r := range d.Active() {
+		var unseen []fleet.LineID
+		for wave := range r.Wave() {
+			unseen = append(unseen, d.freedUnseen(r, wave+1, lifted)...)
+		}
+		if len(unseen) > 0 && r.Waived != r.Wave() {
+			d.holdUntried(r.Release, unseen)
+		}
+	}
 	return nil
 }
 
@@ -333,7 +361,7 @@ func (c Lift) decide(d *draft) error {
 	return nil
 }
 
-func (d *draft) lift(v plan.Version, chosen func(plan.Hold) bool) {
+func (d *draft) lift(v plan.Version, chosen func(plan.Hold) bool) (lifted []plan.HoldRecord) {
 	var p Patch
 	var scopes []fleet.Scope
 	for _, h := range d.unlifted(v) {
@@ -347,4 +375,5 @@ func (d *draft) lift(v plan.Version, chosen func(plan.Hold) bool) {
 		d.say(api.ActionLiftHold, v, "the hold of %s on %s is lifted", v, prose.Some(scopes))
 		d.put(p)
 	}
+	return p.Holds
 }

@@ -227,6 +227,7 @@ func TestACanaryThatLiftsItsPlantsEarlierHoldFreesNoLineOfALaterWave(t *testing.
 	if err != nil {
 		t.Fatal(err)
 	}
+	byLabels = commit(t, byLabels, Lift{Version: "v2", Scope: "p1/l1"})
 	for s, want := range map[*State]int{byLabels: 1, commit(t, s, Lift{Version: "v2", Scope: "p1"}): 0} {
 		next := commit(t, s, judgement(s, "v2", gate.Advance))
 		third := commit(t, s, Cancel{Version: "v2"}, start(t, "{version: v2, waves: [{on: [p1/l2, p2]}]}"))
@@ -234,6 +235,36 @@ func TestACanaryThatLiftsItsPlantsEarlierHoldFreesNoLineOfALaterWave(t *testing.
 			if len(holds) != want || want > 0 && (holds[0].Scope != "p1/l2" || holds[0].Alarm()) {
 				t.Errorf("the holds are %v, want %d", holds, want)
 			}
+		}
+	}
+}
+
+func TestEachLineWaitsForItsOwnLabelsOnceOthersHaveLiftedItsPlantsEarlierHold(t *testing.T) {
+	for file, liftedFirst := range map[string]bool{
+		"waves: [{on: '*'}]":                          false, // the line may have stood still
+		"waves: [{on: '*', approve: true}]":           true,
+		"waves: [{on: '*', shadow: true}, {on: '*'}]": true,
+		"waves: [{on: p1/l1}, {on: '*'}], gate: {max_recall_drop: off, min_recall: 0.9}": false,
+	} {
+		s := commit(t, founded(t, grid(2, 2)), start(t, "{version: v2, waves: [{on: '*'}]}"))
+		h := plan.Hold{Version: "v2", Since: s.Rollouts["v2"].Since, Scope: "p1"}
+		again := start(t, "{version: v2, "+file+"}")
+		s = commit(t, s, Heard{Plant: "p1", Local: h.Local(plan.GroundPassesRejects)}, Cancel{Version: "v2"}, again)
+		s, _, err := s.Enact(Request{By: api.ByGate, Command: LiftHolds{Version: "v2", Holds: []plan.Hold{h}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if liftedFirst {
+			s = commit(t, s, Cancel{Version: "v2"}, again)
+		}
+		if s.Rollouts["v2"].NeedsApproval() {
+			s = commit(t, s, Approve{Version: "v2"})
+		}
+		if s.Rollouts["v2"].Wave() < len(again.Spec.Waves) {
+			s = commit(t, s, judgement(s, "v2", gate.Advance))
+		}
+		if r := s.Rollouts["v2"].Release; !s.HeldOn("p1/l2", r) || s.HeldOn("p2/l2", r) {
+			t.Errorf("%s: the holds are %v", file, s.Standing())
 		}
 	}
 }

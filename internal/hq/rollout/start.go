@@ -61,7 +61,7 @@ func (c Start) decide(d *draft) error {
 	if opening := d.Opening(r, nil, d.entry.Time); !opening.Allowed() {
 		d.detail("%s", opening)
 	} else if !r.NeedsApproval() && !r.Unplanned {
-		d.holdUntried(r.Release, d.freedUnseen(r, 1))
+		d.holdUntried(r.Release, d.freedUnseen(r, 1, d.Holds))
 		d.begin(*r, 1)
 		d.holdClosedPlants(v)
 	}

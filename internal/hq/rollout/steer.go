@@ -256,18 +256,20 @@ func (c Judgement) decide(d *draft) error {
 	d.put(Patch{Paces: ByTrack[Pace]{d.NameOf(r.Version): c.Paces}})
 	r = new(*r)
 	r.Waiting = nil
+	if c.Wave < len(r.Spec.Waves) {
+		d.admit(r, c.Decision.Evidence.Next)
+	}
 	if r.Waived == c.Wave && c.Wave > 0 {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
 		d.noteHeldLines(c.Decision.Evidence)
 	} else {
-		d.holdUntried(r.Release, slices.Concat(c.Decision.Untried, d.freedUnseen(r, c.Wave+1)))
+		d.holdUntried(r.Release, slices.Concat(c.Decision.Untried, d.freedUnseen(r, c.Wave+1, d.Holds)))
 	}
 	if c.Wave == len(r.Spec.Waves) {
 		d.promote(*r, r.howItPassed(), c.Taken)
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
 		return nil
 	}
-	d.admit(r, c.Decision.Evidence.Next)
 	d.begin(*r, c.Wave+1)
 	d.holdClosedPlants(r.Version)
 	d.say(api.ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, prose.Some(r.Spec.Waves[c.Wave].On))

@@ -53,17 +53,21 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 		if h.Ground == plan.GroundUntried && t.rests(s, s.NameOf(h.Version), h.Scope) {
 			continue // no label can come, and nobody need act
 		}
-		since := s.HeldSince(h)
+		held := s.HeldRelease(h)
+		since := s.HeldSince(h, held.Version)
 		age := max(0, t.wall(now).Sub(since))
-		row := api.Hold{Version: h.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried}
-		row.Scope, row.Reason = h.Scope, fmt.Sprintf("%s %s, so the version before it serves", h.Version, h.Ground.Words(h.Class))
+		row := api.Hold{Version: held.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried}
+		row.Scope, row.Reason = h.Scope, fmt.Sprintf("%s %s, so the version before it serves", held.Version, h.Ground.Words(h.Class))
+		if held.Version != h.Version {
+			row.Reason += fmt.Sprintf(" (the alarm rang for %s, which has the same files)", h.Version)
+		}
 		if old := t.ignoring(s, h); len(old) > 0 {
 			row.NeedsPerson = true
-			row.Reason += fmt.Sprintf(", except on %s: release 3 ignores this hold, so upgrade them or run 'kestrel rollback %s'", prose.Some(old), h.Version)
+			row.Reason += fmt.Sprintf(", except on %s: release 3 ignores this hold, so upgrade them or run 'kestrel rollback %s'", prose.Some(old), held.Version)
 		}
-		if why := t.undecided(s, h, age, now); why != "" {
+		if why := t.undecided(s, h, held, age, now); why != "" {
 			row.NeedsPerson = true
-			row.Reason += fmt.Sprintf("; %s, or run 'kestrel rollback %s' or 'kestrel rollout lift'", why, h.Version)
+			row.Reason += fmt.Sprintf("; %s, or run 'kestrel rollback %s' or 'kestrel rollout lift'", why, held.Version)
 		}
 		all = append(all, row)
 	}
@@ -74,11 +78,14 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 // ignoring returns the nodes of release 3 that were last heard to serve a held release that their line has taken.
 func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (old []fleet.NodeID) {
 	for line := range s.Fleet.Lines(h.Scope) {
-		if !slices.ContainsFunc(s.Fallbacks(fleet.TrackID{Line: line.ID}), func(r plan.Release) bool { return h.Covers(line.ID, r, s) }) {
-			continue
+		var held []plan.Version
+		for _, r := range s.Fallbacks(fleet.TrackID{Line: line.ID}) {
+			if h.Covers(line.ID, r, s) {
+				held = append(held, r.Version)
+			}
 		}
 		for _, listed := range line.Nodes {
-			if n := t.node(listed.ID); n.Serving == h.Version && n.Since == 0 {
+			if n := t.node(listed.ID); slices.Contains(held, n.Serving) && n.Since == 0 {
 				old = append(old, listed.ID)
 			}
 		}
@@ -87,14 +94,14 @@ func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (old []fleet.Nod
 }
 
 // undecided says why a hold of that age needs a person, or returns "".
-func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, age, now time.Duration) string {
+func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, held plan.Release, age, now time.Duration) string {
 	const day = 24 * time.Hour
 	routine := h.Ground == plan.GroundUntried
 	switch {
 	case h.Ground.NeedsPerson(), s.BeyondLabels(h):
 		return "no labels can lift this hold: leave it"
 	case age < time.Hour, routine && !t.hearsAny(s, h.Scope, now):
-	case !routine && gate.MarksGoUnlabelled(t.talliesOf(s, h.Hold)):
+	case !routine && gate.MarksGoUnlabelled(t.talliesOf(s, h.Scope, held)):
 		return "under a tenth of the marked parts get a label, so labels may never decide: have those parts labelled"
 	case age >= day:
 		return "a day's labels have not decided: have the parts in 'kestrel plant queue' labelled twice"
@@ -112,11 +119,11 @@ func (t *Tracker) hearsAny(s *rollout.State, scope fleet.Scope, now time.Duratio
 }
 
 // talliesOf returns the counts of a held release in the plants that the hold touches.
-func (t *Tracker) talliesOf(s *rollout.State, h plan.Hold) (all []health.Tally) {
-	plants := t.totals.Plants(s.Quality, h.Version)
+func (t *Tracker) talliesOf(s *rollout.State, scope fleet.Scope, r plan.Release) (all []health.Tally) {
+	plants := t.totals.Plants(s.Quality, r.Version)
 	for id := range plants {
-		if h.Scope == fleet.Everything || fleet.Scope(id).Covers(string(h.Scope)) {
-			all = append(all, plants.Of(id, plan.Release{Version: h.Version, Since: h.Since})...)
+		if scope == fleet.Everything || fleet.Scope(id).Covers(string(scope)) {
+			all = append(all, plants.Of(id, r)...)
 		}
 	}
 	return all

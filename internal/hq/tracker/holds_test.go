@@ -1,7 +1,9 @@
 package tracker
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -46,5 +48,31 @@ func TestAHoldThatALaterRolloutsLabelsCannotLiftCallsAPersonAtOnce(t *testing.T)
 		if holds := h.tracker.holds(s, map[fleet.LineID]fleet.Scope{"p01/l01": "p01"}, h.now); len(holds) != 1 || holds[0].NeedsPerson != want {
 			t.Errorf("%s: the holds are %+v", scope, holds)
 		}
+		h.now += time.Hour
+		if why := h.tracker.decide(s, s.Rollouts["v2"], h.now).Reason; strings.Contains(why, "no labels can lift") != want {
+			t.Errorf("%s: the wave says %q", scope, why)
+		}
+	}
+}
+
+func TestAHoldIsShownUnderTheNameThatItNowKeepsFromServing(t *testing.T) {
+	h := shopOnV1(t)
+	first := h.starts("v2")
+	h.do(rollout.Heard{Plant: "p01", Local: plan.Hold{Version: "v2", Since: first.Since, Scope: "p01/l01"}.Local(plan.GroundSurge)})
+	spec := first.Spec
+	spec.Version = "twin"
+	for _, c := range []rollout.Command{rollout.Cancel{Version: "v2"}, rollout.Republish{From: "v2", Version: "twin"}, rollout.Start{Spec: spec}} {
+		var err error
+		if h.s, _, err = h.s.Enact(rollout.Request{Reason: "again", Command: c}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r := h.s.Rollouts["twin"].Release
+	h.do(rollout.Judgement{Rollout: r, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Taken: map[fleet.LineID]plan.Epoch{"p01/l01": r.Since}})
+	old := health.Node{ID: "p01/l01/n1", Default: health.Track{Epoch: h.s.Epoch, Serving: "twin"}}
+	h.tracker.Exchange(h.s, Arrival{Plant: "p01", Agent: 1, Report: health.Report{Nodes: []health.Node{old}}}, h.now)
+	holds := h.tracker.holds(h.s, map[fleet.LineID]fleet.Scope{"p01/l01": "p01"}, h.now)
+	if len(holds) != 1 || holds[0].Version != "twin" || !holds[0].NeedsPerson || !strings.Contains(holds[0].Reason, "except on p01/l01/n1") {
+		t.Errorf("the holds are %+v", holds)
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"testing"
 
 	"kestrel/internal/api"
@@ -11,6 +12,7 @@ import (
 func TestOnlyItsLinesHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T) {
 	type change struct {
 		scope                   fleet.Scope
+		of                      plan.Version
 		class                   string
 		lifts, earlier, untried bool
 	}
@@ -33,6 +35,9 @@ func TestOnlyItsLinesHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T
 		"lifted on its line only": {second: []change{hold, {scope: line}, {scope: line, lifts: true}}, want: true},
 		"a class is still held":   {second: []change{hold, {scope: "p01", class: "crack"}, lift}, want: true},
 		"an earlier release held": {second: []change{{scope: "p01", earlier: true}}, want: true},
+		"a twin held":             {second: []change{{scope: "p01", earlier: true, of: "v3"}}, want: true},
+		"other files held":        {second: []change{{scope: "p01", earlier: true, of: "v4"}}},
+		"another name held":       {second: []change{{scope: "p01", earlier: true, of: "h1"}}},
 		"untried in an earlier":   {second: []change{{scope: line, earlier: true, untried: true}}},
 		"untried in this one":     {second: []change{{scope: line, untried: true}}, want: true},
 		"held, with two slots":    {second: []change{hold}, twoSlots: true},
@@ -45,7 +50,7 @@ func TestOnlyItsLinesHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T
 		for wave, changes := range [][]change{c.first, c.second} {
 			for i, e := range changes {
 				s.commit(float64(12+10*wave+2*i), api.ActionLocal, "v2", api.ByPlant("p01"))
-				entry, h := s.history[len(s.history)-1], plan.Hold{Version: "v2", Since: started, Scope: e.scope, Class: e.class}
+				entry, h := s.history[len(s.history)-1], plan.Hold{Version: cmp.Or(e.of, "v2"), Since: started, Scope: e.scope, Class: e.class}
 				if e.earlier {
 					h.Since--
 				}

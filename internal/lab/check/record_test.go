@@ -157,6 +157,7 @@ func (s *story) record(t *testing.T) *Record {
 		r.Add(Event{Release: &Release{Version: v, Model: runtime.Sim{}, Waves: []Wave{{On: "p01"}, {On: fleet.Everything}}}})
 	}
 	r.Add(Event{Release: &Release{Version: "h1", Name: hub}})
+	r.Add(Event{Release: &Release{Version: "v4", Model: runtime.Sim{Seed: "other files"}}})
 	add(r, s.changeovers, func(c *traffic.Changeover) Event { return Event{Changeover: c} })
 	add(r, s.history, func(e **api.Entry) Event { return Event{Entry: *e} })
 	add(r, s.calls, func(c *Call) Event { return Event{Call: c} })

@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -147,9 +148,14 @@ func (r *Record) heldAt(p pass, line fleet.LineID) bool {
 		standing = slices.DeleteFunc(append(standing, e.Held...), func(h plan.Hold) bool { return slices.Contains(e.Lifted, h) })
 	}
 	return slices.ContainsFunc(standing, func(h plan.Hold) bool {
-		// An alarm outlasts its rollout.
-		return h.Version == p.version && (h.Since == since || alarms[h]) && h.Scope.Covers(string(line))
+		// An alarm outlasts its rollout, and holds the files under any name.
+		own := h.Version == p.version && h.Since == since
+		return (own || alarms[h] && r.sameFiles(h.Version, p.version)) && h.Scope.Covers(string(line))
 	})
+}
+
+func (r *Record) sameFiles(a, b plan.Version) bool {
+	return r.releases[a].Name == r.releases[b].Name && reflect.DeepEqual(r.releases[a].Model, r.releases[b].Model)
 }
 
 // lostNodeDuring reports whether a fault silenced one of the wave's required nodes for so long that the wave had to wait.
