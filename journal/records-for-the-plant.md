@@ -22,6 +22,12 @@ follower has just passed damage, and a test covers that. Only the chosen way was
 In a lab of three nodes, we killed each agent, then both, froze one, and killed the follower once. It got all 2,018 records that an export had, in 2,375 lines.
 A cursor has a checksum, since one that a script cuts short could skip records. A position from outside could also lie within an entry, which first looked like damage to the log.
 
+A model that had written none of the code then found two silent losses, on real processes:
+
+- **An agent with a full disk still answers.** The follower stayed with it, and got 10,407 of 15,000 records. An agent that cannot copy the other now says so, and the command then reads both.
+  It got all, in 15,512 lines. Refusing the call instead would have ended the feed whenever one agent is dead.
+- **A restore puts files before a cursor.** The feed gave 7,000 of 28,000 restored records. A place now has the name of the agent's history, which a restore changes. The index's name would have repeated everything after each rebuild.
+
 ## The export
 
 It is a trace that selects every verdict, so it has both agents' records, no repeats, and the gaps, with no new call. Converting sealed files one by one would have had none of those.

@@ -28,6 +28,8 @@ const (
 	feedPause = 500 * time.Millisecond
 	// feedPatience is how long one agent may take over a page before the other is asked.
 	feedPatience = 8 * time.Second
+	// sparePatience is the same for one that is asked only because the first may lack something.
+	sparePatience = 2 * time.Second
 	// rewindAfter is how long a follower waits for a silent agent that may know its cursor, while the other does not.
 	rewindAfter = time.Minute
 )
@@ -58,7 +60,7 @@ line that you have dealt with as --after, and none is missed. One may come twice
 }
 
 func (a *app) printRecords(ctx context.Context, client *plantClient, cursor string, follow bool) error {
-	var rewound error
+	var rewound, partial error
 	answered := clock.Now()
 	for failing := false; ctx.Err() == nil; {
 		feed, err := client.feed(ctx, cursor, !follow || clock.Now()-answered > rewindAfter)
@@ -67,6 +69,14 @@ func (a *app) printRecords(ctx context.Context, client *plantClient, cursor stri
 			if feed.Rewound {
 				a.notef("no site agent that answers has the cursor's place, so this begins again at the oldest record\n")
 				rewound = outcomeUnknown(errors.New("records may have been repeated, and any that have expired since the cursor are missing"))
+			}
+			if feed.Partial && partial == nil {
+				partial = outcomeUnknown(errors.New("only one site agent gives records after this cursor: any that only the other has will come once it is back"))
+				if follow {
+					a.notef("%v\n", partial)
+				}
+			} else if !feed.Partial && !feed.More {
+				partial = nil
 			}
 			if err := printFeed(a.stdout, cursor, feed); err != nil {
 				return err
@@ -79,7 +89,7 @@ func (a *app) printRecords(ctx context.Context, client *plantClient, cursor stri
 		}
 		failing = err != nil
 		if !feed.More && !follow {
-			return rewound
+			return cmp.Or(rewound, partial)
 		} else if !feed.More {
 			clock.Sleep(ctx, feedPause)
 		}
@@ -115,25 +125,34 @@ func printFeed(to io.Writer, before string, feed part.Feed) error {
 }
 
 // feed stays with one agent while it answers, since each change repeats some records. It prefers one that knows the cursor.
+// If that has no more and may lack some, as on a full disk, it asks the other too. The result is partial if that was in vain.
 func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (part.Feed, error) {
-	var rewound part.Feed
+	var rewound, drained part.Feed
 	var failures []error
+	patience := feedPatience
 	for _, agent := range slices.Clone(c.agents) {
 		var feed part.Feed
-		asking, cancel := context.WithTimeout(ctx, feedPatience)
+		asking, cancel := context.WithTimeout(ctx, patience)
 		err := c.only(agent).call(asking, http.MethodGet, part.PathRecords+"?"+url.Values{"after": {cursor}}.Encode(), nil, &feed)
 		cancel()
 		switch {
-		case isRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound: // release 3 has no such call
+		case isRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound && !drained.Partial: // release 3 has no such call
 			return part.Feed{}, err
 		case err != nil:
 			failures = append(failures, errors.New(err.Error())) // the status is left behind, since it would end a follower
 		case feed.Rewound:
 			rewound = feed
+		case feed.Partial && !feed.More && len(feed.Records) == 0:
+			drained, cursor, patience = feed, feed.Cursor, sparePatience
 		default:
 			c.putFirst(agent)
+			feed.More, feed.Partial = feed.More || feed.Partial, false
 			return feed, nil
 		}
+	}
+	if drained.Partial {
+		drained.Partial = failures != nil || rewound.Rewound || len(c.agents) == 1
+		return drained, nil
 	}
 	if rewound.Rewound && (impatient || failures == nil) {
 		return rewound, nil

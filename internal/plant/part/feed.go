@@ -24,6 +24,8 @@ type Feed struct {
 	More   bool   `json:"more"`
 	// Rewound says that the agent has no place for the cursor, and has begun at its oldest record.
 	Rewound bool `json:"rewound,omitempty"`
+	// Partial says that the other agent may have records which do not reach this one.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // FedRecord is a verdict in a Feed.
@@ -34,7 +36,14 @@ type FedRecord struct {
 }
 
 // Cursor has a place in each agent's log, by the agent's number. Its holder has had all records before each of them.
-type Cursor map[int]seglog.Position
+type Cursor map[int]LogPlace
+
+// LogPlace is a position in an agent's log of records.
+type LogPlace struct {
+	// Log is random, and changes when a restore may have put records before the position.
+	Log uint64
+	seglog.Position
+}
 
 // A cursor has only letters and digits, so that no shell, URL or flag needs it quoted.
 var cursorText = base32.StdEncoding.WithPadding(base32.NoPadding)
@@ -42,7 +51,7 @@ var cursorText = base32.StdEncoding.WithPadding(base32.NoPadding)
 func (c Cursor) String() string {
 	var buf []byte
 	for _, agent := range slices.Sorted(maps.Keys(c)) {
-		buf = appendNumbers(buf, uint64(agent), c[agent].Segment, uint64(c[agent].Tag), uint64(c[agent].Offset))
+		buf = appendNumbers(buf, uint64(agent), c[agent].Log, c[agent].Segment, uint64(c[agent].Tag), uint64(c[agent].Offset))
 	}
 	return cursorText.EncodeToString(append(appendNumbers(nil, uint64(crc32.ChecksumIEEE(buf))), buf...))
 }
@@ -53,7 +62,7 @@ func ParseCursor(text string) (Cursor, error) {
 	r, c := reader{buf: buf}, Cursor{}
 	for r.number(); len(r.rest()) > 0; {
 		agent := int(r.number())
-		c[agent] = seglog.Position{Segment: r.number(), Tag: uint32(r.number()), Offset: int64(r.number())}
+		c[agent] = LogPlace{r.number(), seglog.Position{Segment: r.number(), Tag: uint32(r.number()), Offset: int64(r.number())}}
 	}
 	if text != "" && c.String() != text {
 		return nil, errors.New(`the cursor is neither "now" nor one that came with a record`)

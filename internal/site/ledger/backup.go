@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	mathrand "math/rand/v2"
 	"os"
 	"path"
 	"path/filepath"
@@ -106,8 +107,8 @@ func (l *Ledger) mergeReplaced() error {
 			l.history.HoldEnds[v] = append(l.history.HoldEnds[v], ends...)
 		}
 		l.checkHolds()
-		l.history.revision++
-		if l.saveHistory() == nil { // or else the next start does this again
+		l.history.Name, l.history.revision = mathrand.Uint64()|1, mathrand.Uint64() // which ends the cursors of feeds
+		if l.saveHistory() == nil {                                                 // or else the next start does this again
 			_ = os.Remove(path)
 		}
 	}

@@ -28,7 +28,7 @@ func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 }
 
 func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
-	self, feed := l.Self.Number(), part.Feed{Records: []part.FedRecord{}}
+	self, feed := l.Self.Number(), part.Feed{Records: []part.FedRecord{}, Partial: l.freshness.isApart()}
 	if after == part.CursorNow {
 		err := l.withTurn(ctx, func() error {
 			feed.Cursor = l.cursorAt(l.records.End(), part.Cursor{})
@@ -40,10 +40,17 @@ func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
 	if err != nil {
 		return feed, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
+	var name uint64
+	if err := l.withTurn(ctx, func() error { name = l.history.Name; return nil }); err != nil {
+		return feed, err
+	}
 	from, placed := cursor[self]
-	lost := from.Segment != 0 && !l.records.Has(seglog.Position{Segment: from.Segment, Tag: from.Tag})
-	feed.Rewound = lost || !placed && len(cursor) > 0
-	blocks, next, err := l.records.Batch(from, feedSize)
+	restored := from.Log != name && from.Log != 0 // release 3 tells no name
+	lost := from.Segment != 0 && (restored || !l.records.Has(seglog.Position{Segment: from.Segment, Tag: from.Tag}))
+	if feed.Rewound = lost || !placed && len(cursor) > 0; feed.Rewound {
+		from = part.LogPlace{}
+	}
+	blocks, next, err := l.records.Batch(from.Position, feedSize)
 	if err != nil {
 		return feed, err
 	}
@@ -66,10 +73,12 @@ func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
 func (l *Ledger) cursorAt(p seglog.Position, cursor part.Cursor) string {
 	l.noteLostRecords()
 	for i, addr := range l.Agents {
-		if pulled, ok := l.state.Pulled[addr]; ok && p == l.records.End() && !l.lostRecords && !l.freshness.isCopying() {
-			cursor[i+1] = pulled.Records
+		_, placed := cursor[i+1]
+		mayBeFurther := placed && l.freshness.isApart()
+		if pulled, ok := l.state.Pulled[addr]; ok && p == l.records.End() && !l.lostRecords && !mayBeFurther {
+			cursor[i+1] = part.LogPlace{Log: pulled.History, Position: pulled.Records}
 		}
 	}
-	cursor[l.Self.Number()] = p
+	cursor[l.Self.Number()] = part.LogPlace{Log: l.history.Name, Position: p}
 	return cursor.String()
 }

@@ -89,3 +89,39 @@ func TestATraceOfEveryVerdictNamesThoseThatHaveExpired(t *testing.T) {
 	p.runFor(a, 0)
 	p.expectTrace(a, part.Query{Every: true, From: later.Add(-time.Minute)}, 90)
 }
+
+func TestACursorMissesNothingThatARestorePutsBeforeIt(t *testing.T) {
+	t.Parallel()
+	p, a, b, saved := plantBeforeARestore(t)
+	_, own := p.follow(a, "")
+	_, others := p.follow(b, "")
+	a.stop()
+	p.check(Restore(saved, a.dir))
+	p.start(a)
+	for _, before := range []part.Feed{own, others} {
+		if parts, feed := p.follow(a, before.Cursor); len(parts) != 3602 || !feed.Rewound {
+			t.Errorf("got %d records, and the agent has rewound: %t", len(parts), feed.Rewound)
+		}
+	}
+}
+
+func TestAnAgentThatDoesNotHearTheOtherSaysSoAndLeavesItsPlaceAlone(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.awaitPull(a, b)
+	a.frozen.Store(true)
+	p.await("a pull to fail", a.ledger.freshness.isApart)
+	p.judge(0, 10)
+	p.settle(b)
+	cursor, given := "", 0
+	for _, agent := range []*machine{a, b, a, b} {
+		parts, feed := p.follow(agent, cursor)
+		if cursor, given = feed.Cursor, given+len(parts); agent == a && !feed.Partial || feed.Rewound {
+			t.Errorf("%s gives %+v", agent.name, feed)
+		}
+	}
+	if given != 10 {
+		t.Errorf("got %d records", given)
+	}
+}

@@ -380,6 +380,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	l.updateStatus(p, limits)
 	l.publishServices(p)
 	if l.saveSoon || clock.Now()-l.savedAt > saveEvery {
+		l.savedAt, l.saveSoon = clock.Now(), false // other saves do not count, since they act on no damage
 		return errors.Join(err, l.index.Check(), l.saveOrCondemn())
 	}
 	// Nodes do not sync what an agent has taken, and a power cut may take the whole plant.

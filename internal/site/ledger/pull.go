@@ -38,6 +38,8 @@ type positions struct {
 	Labels  seglog.Position                  `json:"labels"`
 	Records seglog.Position                  `json:"records"`
 	Holds   map[plan.Version]seglog.Position `json:"holds,omitempty"`
+	// History is the name of its history, which a feed's cursor needs.
+	History uint64 `json:"history,omitempty"`
 }
 
 type pullRequest struct {
@@ -84,7 +86,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	var hold *archive.Log
 	var file *offer
 	err := l.withTurn(ctx, func() (err error) {
-		p.Next.Index, p.NeverCopied = l.state.Name, l.history.NeverCopied
+		p.Next.Index, p.Next.History, p.NeverCopied = l.state.Name, l.history.Name, l.history.NeverCopied
 		p.Run, p.Uptime, p.Recounting = l.run, clock.Now()-l.loadedAt, l.state.Uncounted != nil
 		file = l.offerAfter(req.From.Records)
 		for v, log := range l.holds {

@@ -402,3 +402,17 @@ func TestANewAgentGetsEachRecordOnceOfAFileThatWasCutShortAndMended(t *testing.T
 	p.awaitTrace(b, v2, 1800, true)
 	p.await("each part to be counted once", func() bool { return total(b).Judged == 2000 })
 }
+
+// A busy plant saves for want of memory more often than once a minute.
+func TestASaveForAnotherReasonDelaysNoMending(t *testing.T) {
+	t.Parallel()
+	p, a, _ := plantWithASealedFile(t)
+	p.inTurn(a, func(l *Ledger) {
+		p.spoilSealed(a)
+		p.check(readSlowly(t.Context(), l.records, func(seglog.Entry) {}))
+		l.noteHoles()
+		if err := l.stopIfDamaged(errors.Join(l.save(), l.maintain(t.Context()))); !errors.Is(err, errRecordsLost) {
+			t.Errorf("the run goes on: %v", err)
+		}
+	})
+}

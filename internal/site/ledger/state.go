@@ -247,7 +247,6 @@ func (l *Ledger) labelFiles() (files []archive.File) {
 func (l *Ledger) labelEnds() []seglog.Position { return endsOf(written(l.labelFiles())) }
 
 func (l *Ledger) save() error {
-	l.savedAt, l.saveSoon = clock.Now(), false
 	l.date(recordsName, l.records.Files()) // no later than the index dates their parts, or lastForgotten would miss some
 	// These come first, or after a power cut the checkpoint could vouch for records that are nowhere.
 	if err := errors.Join(l.records.Sync(), l.saveHistory()); err != nil {
