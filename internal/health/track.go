@@ -55,8 +55,10 @@ func (n *Node) Track(model fleet.ModelName) Track {
 		t.Model = "" // whatever the sender has put there
 		return t
 	}
-	if i := slices.IndexFunc(n.Tracks, func(t Track) bool { return t.Model == model }); i >= 0 {
-		return n.Tracks[i]
+	for i := range n.Tracks { // slices.IndexFunc would copy each
+		if n.Tracks[i].Model == model {
+			return n.Tracks[i]
+		}
 	}
 	if n.Cause == NoPlan || n.Cause == NotInRoster || n.Cause == CatchingUp {
 		return Track{Model: model, Epoch: n.Epoch, State: n.State, Cause: n.Cause}

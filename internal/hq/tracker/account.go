@@ -37,13 +37,8 @@ func (t *Tracker) lineIn(earlier account.Line, s *rollout.State, line fleet.Line
 func (t *Tracker) evidenceOn(earlier []account.Node, s *rollout.State, line fleet.Line, now time.Duration) account.Line {
 	rows := t.rowsOf(s, line.ID, now)
 	row := account.Line{ID: line.ID, Intent: rows.intent, Nodes: slices.Grow(earlier[:0], len(line.Nodes))[:len(line.Nodes)]}
-	known := t.byLine[line.ID]
 	for i, n := range line.Nodes {
-		if i < len(known) && known[i].roster.ID == n.ID {
-			rows.fill(&row.Nodes[i], n.ID, &known[i])
-		} else { // the line is from another roster
-			rows.fill(&row.Nodes[i], n.ID, t.node(n.ID))
-		}
+		rows.fill(&row.Nodes[i], n.ID, rows.next(n.ID))
 	}
 	return row
 }
@@ -61,10 +56,23 @@ type rows struct {
 	now    time.Duration
 	plant  *plant
 	intent account.Intent
+	// rest has the line's nodes after the last that next has returned.
+	rest []node
 }
 
 func (t *Tracker) rowsOf(s *rollout.State, line fleet.LineID, now time.Duration) rows {
-	return rows{t, s, now, t.plant(line.Plant()), account.Intent{Epoch: s.Epoch}}
+	return rows{t, s, now, t.plant(line.Plant()), account.Intent{Epoch: s.Epoch}, t.byLine[line]}
+}
+
+// next is Tracker.node without a lookup, as long as the nodes are asked for in the roster's order.
+func (r *rows) next(id fleet.NodeID) *node {
+	for i := range r.rest {
+		if n := &r.rest[i]; n.roster.ID == id {
+			r.rest = r.rest[i+1:]
+			return n
+		}
+	}
+	return r.node(id)
 }
 
 func (r rows) fill(row *account.Node, id fleet.NodeID, n *node) {

@@ -123,7 +123,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	state := lineState{id: line}
 	rows, n := in.rowsOf(in.s, line, in.now), &in.row
 	for _, id := range nodes {
-		heard := in.node(id)
+		heard := rows.next(id)
 		rows.fill(n, id, heard)
 		n.Focus(in.model)
 		counted := heard.counted

@@ -26,6 +26,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	if s.Seq < t.seq {
 		return nil
 	}
+	t.stepped = now
 	rollbacks, chores := t.news(s, now)
 	urgent, lifts := t.watchFleet(s, now)
 	rollbacks, chores = append(rollbacks, urgent...), slices.Concat(chores, lifts, t.liftsDue(s, now))

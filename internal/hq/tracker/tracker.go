@@ -24,6 +24,8 @@ import (
 // use. Each call takes the newest committed state, and now from clock.Now.
 type Tracker struct {
 	born time.Duration
+	// stepped is the time of the latest step.
+	stepped time.Duration
 	// wallAtZero is what the wall clock showed when now was zero.
 	wallAtZero time.Time
 	tenure     uint64

@@ -33,12 +33,12 @@ type watch struct {
 	gate struct {
 		gate.Decision
 		// given is what the state of that seq and roster says of the rollout.
-		given    gate.Input
-		rollout  *rollout.Rollout
-		roster   *fleet.File
-		seq      uint64
-		outdated bool
-		next     time.Duration
+		given       gate.Input
+		rollout     *rollout.Rollout
+		roster      *fleet.File
+		seq         uint64
+		outdated    bool
+		next, pause time.Duration
 		// unheard says that this leader has yet to get counts that the plants have, so its evidence would deny their parts.
 		unheard bool
 	}
@@ -116,7 +116,11 @@ func knownClasses(p *fleet.Plant, t *health.Tally) bool {
 // A change of the state renews it at once, unless that leaves the rollout and the gate's input as they were.
 func (t *Tracker) decide(s *rollout.State, r *rollout.Rollout, now time.Duration) gate.Decision {
 	w := t.watch(r)
-	due := w.gate.outdated && now >= w.gate.next || now >= w.gate.next+time.Second
+	next := w.gate.next
+	if now != t.stepped {
+		next += w.gate.pause // somebody waits for this view, and the next step will do the work
+	}
+	due := w.gate.outdated && now >= next || now >= next+time.Second
 	if due || w.gate.seq != s.Seq && (w.gate.rollout != r || w.gate.roster != s.Fleet || !reflect.DeepEqual(w.gate.given, s.GateInput(r))) {
 		t.renew(s, r, now)
 	}
@@ -132,7 +136,8 @@ func (t *Tracker) renew(s *rollout.State, r *rollout.Rollout, now time.Duration)
 	w.gate.Evidence.References = gate.ReferencesFound(in)
 	w.gate.seq, w.gate.outdated = s.Seq, false
 	w.gate.unheard = in.Awaited != "" || len(in.Unheard) > 0 && w.pool.Len() == 0
-	w.gate.next = now + t.gatePause(w)
+	w.gate.pause = t.gatePause(w)
+	w.gate.next = now + w.gate.pause
 }
 
 // gatePause shares the time for gates evenly among the rollouts, and the large ones get what the small ones leave.
