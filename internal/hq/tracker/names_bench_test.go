@@ -149,6 +149,7 @@ func benchmarkNames(b *testing.B, plants int) {
 		{"status", func() { _, _ = t.Status(s, fleet.Everything, now) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
+			c.run() // fills the leader's indexes
 			for size = 0; b.Loop(); {
 				c.run()
 			}
