@@ -59,4 +59,13 @@ On 5.4 million records, four shared cores and a load of over 200, of which the b
 | `find` reads only the groups that have the id | 1.4 CPU-seconds, a scan of all | 0.035, nearly all for the unsealed 8 MiB |
 | The command writes a trace's rows on all cores | 4.7 s | 3.3 s, for 8% more CPU |
 
+Reused buffers, and a block reader that moves an offset and not a slice, then took that trace from 5.3 to 5.4 CPU-seconds to 4.6 to 5.0, in three alternating runs on eight shared cores.
+The two were not measured apart.
+
 `find` also read every label. The index now names the segments that have an id's labels; that gain was not measured. The figures at full size are in [the manual](../docs/storage.md#figures).
+
+## What fell short
+
+- A trace that lists every record gives 5 million a second, against a target of 10. It costs 0.96 µs of CPU a record, so even eight idle cores would give about 8. The agent and the command each decode every block, and the rest is CSV.
+- A new agent has all records in under an hour, but needs about 35 more to count them. If the other agent dies meanwhile, the plant's gates wait. Copying the counts would end that.
+- One boot whose clock no agent has seen makes its whole file fit any range of time. In a second run of the benchmark, which had lost one boot's start, a trace of ten minutes so read the version's whole day, in 17 s.
