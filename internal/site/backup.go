@@ -33,8 +33,6 @@ const (
 // backupStall ends a backup that nobody reads, since the file that it has open cannot give up its room.
 const backupStall = time.Minute
 
-func (s *site) mountBackup(mux *http.ServeMux) { mux.HandleFunc("GET "+backup.Path, s.serveBackup) }
-
 func (s *site) serveBackup(w http.ResponseWriter, r *http.Request) {
 	who, err := s.authorize(r, plan.PlantOperator)
 	if err == nil && r.URL.Query().Get("partial") != "true" && (s.ledger.MayLack() || len(s.otherAgents()) > 0 && s.isolated()) {

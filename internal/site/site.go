@@ -29,6 +29,7 @@ import (
 	"kestrel/internal/platform/systemd"
 	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/backup"
 	"kestrel/internal/site/ledger"
 	"kestrel/internal/site/mappings"
 	"kestrel/internal/site/mqtt"
@@ -158,7 +159,7 @@ func newSite(m *host.Machine) (*site, error) {
 		return nil, err
 	}
 	s.references, err = references.Open(references.Options{
-		Dir: filepath.Join(cfg.Data, "references"), Agents: cfg.Agents, Number: name.Number(), Client: m.LAN,
+		Dir: filepath.Join(cfg.Data, referencesName), Agents: cfg.Agents, Number: name.Number(), Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Room: m.Room,
 	})
 	if err != nil {
@@ -168,7 +169,7 @@ func newSite(m *host.Machine) (*site, error) {
 		return nil, err
 	}
 	s.ledger, err = ledger.Open(ledger.Options{
-		Dir: filepath.Join(cfg.Data, "ledger"), Self: name, Agents: cfg.Agents, Client: m.LAN,
+		Dir: filepath.Join(cfg.Data, ledgerName), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
 		Labelled: s.labelled, References: s.references, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
 		Orders: s.orders, Built: s.built, Isolated: s.isolated,
@@ -201,6 +202,7 @@ func (s *site) routes() *http.ServeMux {
 	rpc.MountEnrol(mux, s.relayEnrolment)
 	s.ledger.Mount(mux)
 	mux.HandleFunc("GET "+part.PathLabels, s.ledger.ServeLabelsOf)
+	mux.HandleFunc("GET "+backup.Path, s.serveBackup)
 	s.references.Mount(mux)
 	s.watcher.Mount(mux)
 	s.mappings.Mount(mux)

@@ -118,7 +118,6 @@ type sparesMessage struct {
 }
 
 func (s *site) mountSpares(mux *http.ServeMux) {
-	s.mountBackup(mux)
 	mux.HandleFunc("POST "+api.PathPlantReplace, s.serveReplace)
 	mux.Handle("POST "+rpc.PathSpares, rpc.Only(rpc.Handle(s.answerSpares), pki.Site))
 }
