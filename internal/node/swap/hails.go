@@ -24,8 +24,8 @@ const (
 	HailPace = 500 * time.Millisecond
 	// firstHail is how long a booted node gives its agents. A plant that HQ answers needs no hails.
 	firstHail = time.Second
-	// newcomerPatience is what a node with an empty disk adds to that for each node of its plant. Such nodes are no relays, so in
-	// a new plant whose agents are slow from all that they have to hand out, each would end by calling all the rest.
+	// newcomerPatience, for each node of the plant, is how long one with an empty disk calls only one at a time if it meets none but
+	// its like. Those are no relays, so in a new plant whose agents are slow, each would soon call all the rest.
 	newcomerPatience = 100 * time.Millisecond
 	// lastHails is for how long before the end of its patience a node calls each one that nobody has heard.
 	lastHails = 2 * time.Second
@@ -69,6 +69,8 @@ type hails struct {
 	taken map[string]time.Duration
 	// swept is how far the search for a relay has come in the roster, and rounds counts those that were not starved.
 	swept, rounds int
+	// metNewcomer says that a node with an empty disk has answered.
+	metNewcomer bool
 	// starvedUntil is starvedFor after the last round that was late.
 	starvedUntil time.Duration
 	// lastAsks has when the node first asked each relay in its last seconds of patience. searchEnds is when all have had
@@ -155,9 +157,6 @@ func (n *Node) hailFellows() {
 	}
 	if h.next == 0 && len(n.memory.Addresses) > 0 {
 		h.next = n.now + firstHail
-		if n.start.empty {
-			h.next += time.Duration(len(n.plantNodes())) * newcomerPatience
-		}
 	}
 	if h.next == 0 || n.before(h.next) {
 		return
@@ -201,12 +200,13 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 			h.relay = ids[i]
 		}
 	}
+	newPlant := n.start.empty && h.metNewcomer && len(h.fellows) == 0 && n.now < n.booted+time.Duration(len(ids))*newcomerPatience
 	ending := n.now >= n.patienceEnds()-lastHails
 	switch {
 	case ending && h.relay != "":
 		due = h.unreached
 		h.lastAsks[h.relay] = cmp.Or(h.lastAsks[h.relay], n.now)
-	case ending && !starved && h.rounds >= searchRounds || asksAll:
+	case ending && !starved && !newPlant && h.rounds >= searchRounds || asksAll:
 		due = ids
 		h.searchEnds = cmp.Or(h.searchEnds, n.now+lastHails-HailPace)
 	case h.relay != "":
@@ -219,7 +219,7 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 		from := h.swept % len(ids)
 		h.swept = min(len(ids), from+min(from+1, max(fewNodes, len(ids)/sweepRounds)))
 		// Once a machine has hung, that one takes the call no longer promises an answer.
-		due, h.order.AnyOne = ids[from:h.swept], len(h.taken) == 0
+		due, h.order.AnyOne = ids[from:h.swept], len(h.taken) == 0 || newPlant
 	}
 	lacksCopy := h.relay == "" && n.stamp.copied < n.memory.Epoch()
 	due = slices.DeleteFunc(slices.Clone(due), func(id fleet.NodeID) bool { return n.hasAnswered(id) && !lacksCopy })
@@ -299,6 +299,7 @@ func (n *Node) HailEnded(addr string) { delete(n.hails.taken, addr) }
 
 // HailAnswered takes another node's answer, verified as for Hailed.
 func (n *Node) HailAnswered(now time.Duration, answer poll.Fellow, opened *plan.Plan) {
+	n.hails.metNewcomer = n.hails.metNewcomer || answer.ID == ""
 	if answer.Nonce != n.boot || answer.ID == n.id {
 		return
 	}

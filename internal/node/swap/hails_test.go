@@ -241,12 +241,26 @@ func TestALargePlantOnEmptyDisksWaitsForItsSlowAgentsBeforeEachNodeCallsAll(t *t
 	for i := range size {
 		h.boot(i, 1).start.empty = true
 	}
-	h.run(2 * StartPatience)
-	if len(h.links) > 0 {
+	h.run(size * newcomerPatience)
+	if len(h.links) > size*size/10 {
 		t.Errorf("the nodes have made %d connections", len(h.links))
 	}
-	h.run(2 * firstHail)
-	if len(h.links) == 0 {
-		t.Error("the nodes wait for their agents for ever")
+	h.run(2 * HailPace)
+	if len(h.links) != size*(size-1) {
+		t.Errorf("at the end of their patience, they have made %d", len(h.links))
+	}
+}
+
+func TestALineOnEmptyDisksStartsWithoutDelayInALargePlant(t *testing.T) {
+	const size, wiped = 400, 8
+	h := newHall(size)
+	for i := range size {
+		h.boot(i, 1).start.empty = i < wiped
+	}
+	h.run(StartPatience + 5*time.Second)
+	for _, id := range h.ids[:wiped] {
+		if !h.nodes[string(id)].ready() {
+			t.Errorf("%s has not started", id)
+		}
 	}
 }
