@@ -22,3 +22,8 @@ It is worth starting only once 1,500 nodes hold on one machine.
 | That length is over 31 minutes for the default gate | With 24 plants there are seven waves. The first soaks for one minute, and each other for five |
 | Stalls count through the whole round | The tool looked only at the seconds around the command, and only for unjudged parts. A line whose every verdict was late during a rollout would have passed |
 | A drop in recall comes from the parts, not from the model | A simulated model goes by a hash of the part's id, so the cameras choose ids until the version misses half of the defects. The share of defects stays the same, nodes need no switch for tests, and every verdict can still be checked. A model that was bad from the start would never have been promoted |
+
+## A second question
+
+With four cores for a plant, lines still stalled whenever a wave first reached all of it, and the cores were then full. Real nodes share no cores.
+Do the stalls end with eight for each plant? The gate with its whole soak runs on those, since four have already answered no.
