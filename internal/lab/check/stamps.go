@@ -86,19 +86,35 @@ func (r *Record) checkStepBack(f *Finding, t *timeline, node fleet.NodeID, from,
 }
 
 // wasHeld reports whether a hold of the first verdict's version may have stood on the line between the two.
-// A plant obeys its own at once, and tells HQ as soon as no fault hinders it.
+// A plant obeys its own alarm at once, and tells HQ as soon as no fault hinders it. HQ records any other hold first.
 func (r *Record) wasHeld(t *timeline, line fleet.LineID, from, to judged) bool {
-	hinders := func(x Fault) bool { return x.hits("hq") || x.hits(fleet.Scope(line.Plant())) }
+	hinders := func(x Fault) bool { return x.separates(line) }
+	v := from.version.Value()
+	var since plan.Epoch
 	var standing []plan.Hold
+	alarms := map[plan.Hold]bool{}
 	for _, e := range r.history {
-		if r.undisturbed(to.received, t.earliest[e.Seq], hinders) < r.setup.MaxAge {
-			standing = append(standing, e.Held...)
+		if e.Action == api.ActionStart && e.Version == v && e.Epoch <= from.epoch {
+			since = e.Epoch
+		}
+		for _, h := range e.Held {
+			alarm, recorded := e.Action == api.ActionHold, t.earliest[e.Seq]
+			if recorded < to.received || alarm && h.Scope != fleet.Everything && r.undisturbed(to.received, recorded, hinders) < r.setup.MaxAge {
+				standing, alarms[h] = append(standing, h), alarm
+			}
 		}
 		if e.Epoch <= from.epoch {
 			standing = slices.DeleteFunc(standing, func(h plan.Hold) bool { return slices.Contains(e.Lifted, h) })
 		}
 	}
-	return slices.ContainsFunc(standing, func(h plan.Hold) bool { return h.Version == from.version.Value() && h.Scope.Covers(string(line)) })
+	return slices.ContainsFunc(standing, func(h plan.Hold) bool {
+		return h.Version == v && (alarms[h] || h.Since == since) && h.Scope.Covers(string(line))
+	})
+}
+
+// separates reports whether the fault can keep the line from HQ. One that hits only the nodes of other lines cannot.
+func (f Fault) separates(line fleet.LineID) bool {
+	return f.hits("hq") || f.hits(fleet.Scope(line.Plant()+"/site")) || f.hits(fleet.Scope(line))
 }
 
 // lostOffer reports whether the line had a promoted version only as an offer, and lost that: to a later rollout, or for want of HQ's word.
@@ -122,7 +138,7 @@ func (r *Record) lostOffer(t *timeline, line fleet.LineID, from, to judged) bool
 		}
 	}
 	return offered && (superseded || slices.ContainsFunc(r.faults, func(x Fault) bool {
-		return !x.Overloads && (x.hits("hq") || x.hits(fleet.Scope(line.Plant()))) && x.Began < to.received && x.Ended > from.sent-r.setup.MaxAge
+		return !x.Overloads && x.separates(line) && x.Began < to.received && x.Ended > from.sent-r.setup.MaxAge
 	}))
 }
 

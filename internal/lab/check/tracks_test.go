@@ -139,19 +139,31 @@ func newPromotion() *story {
 
 func TestOnlyAStandingHoldOfItsLineIsACauseToStepBack(t *testing.T) {
 	for name, c := range map[string]struct {
-		scope           fleet.Scope
-		recorded        float64
-		lifted, excused bool
+		scope                             fleet.Scope
+		recorded                          float64
+		lifted, untried, earlier, excused bool
 	}{
-		"held":             {scope: "p01", recorded: 18, excused: true},
-		"HQ hears of it":   {scope: "p01", recorded: 31, excused: true},
-		"held much later":  {scope: "p01", recorded: 60},
-		"in another plant": {scope: "p02", recorded: 18},
-		"lifted":           {scope: "p01", recorded: 18, lifted: true},
+		"held":                  {scope: "p01", recorded: 18, excused: true},
+		"HQ hears of it":        {scope: "p01", recorded: 31, excused: true},
+		"held much later":       {scope: "p01", recorded: 60},
+		"in the fleet":          {scope: fleet.Everything, recorded: 18, excused: true},
+		"in the fleet, later":   {scope: fleet.Everything, recorded: 33},
+		"an earlier rollout's":  {scope: "p01", recorded: 18, earlier: true, excused: true},
+		"untried":               {scope: "p01/l01", recorded: 18, untried: true, excused: true},
+		"untried, later":        {scope: "p01/l01", recorded: 33, untried: true},
+		"untried in an earlier": {scope: "p01/l01", recorded: 18, untried: true, earlier: true},
+		"in another plant":      {scope: "p02", recorded: 18},
+		"lifted":                {scope: "p01", recorded: 18, lifted: true},
 	} {
 		s, hold := newPromotion(), []plan.Hold{{Version: "v2", Since: 2, Scope: c.scope}}
 		s.commit(c.recorded, api.ActionHold, "v2", api.ByGate)
 		s.history[4].Held = hold
+		if c.untried {
+			s.history[4].Action = api.ActionLiftHold
+		}
+		if c.earlier {
+			hold[0].Since--
+		}
 		epoch := plan.Epoch(4)
 		if c.lifted {
 			s.commit(20, api.ActionLiftHold, "v2", api.ByGate)
@@ -168,16 +180,22 @@ func TestOnlyAStandingHoldOfItsLineIsACauseToStepBack(t *testing.T) {
 func TestALateLineStepsBackOnlyFromAnOfferThatItHasLost(t *testing.T) {
 	for name, c := range map[string]struct {
 		late              string
+		struck            fleet.NodeID
 		taken, superseded bool
 		excused           bool
 	}{
-		"superseded":        {late: "p02, p01/l01", superseded: true, excused: true},
-		"still on offer":    {late: "p01/l01"},
-		"taken since":       {late: "p01/l01", taken: true, superseded: true},
-		"another line late": {late: "p02", superseded: true},
+		"superseded":           {late: "p02, p01/l01", superseded: true, excused: true},
+		"still on offer":       {late: "p01/l01"},
+		"taken since":          {late: "p01/l01", taken: true, superseded: true},
+		"its agent is down":    {late: "p01/l01", struck: "p01/site/1", excused: true},
+		"another line is down": {late: "p01/l01", struck: "p01/l02/n1"},
+		"another line late":    {late: "p02", superseded: true},
 	} {
 		s := newPromotion()
 		s.history[3].Details = []string{c.late + " is not known to serve v2 yet, and gets it as an offer"}
+		if c.struck != "" {
+			s.fault(17, 21, Effect{Down: true}, c.struck)
+		}
 		if c.taken {
 			s.commit(18, api.ActionTake, "v2", api.ByGate)
 			s.history[4].Summary = "p01 took v2"

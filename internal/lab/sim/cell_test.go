@@ -262,7 +262,7 @@ func (c *cell) check(n *node, before swap.Orders) {
 			if withdrawn && !slices.Contains(before.Loaded, d.Version) {
 				c.fail("%s has loaded %s and serves it, although it knew of its withdrawal", n.ID, d.Version)
 			}
-		case was != "" && c.now < c.witness(n, model).partAt+window && !c.changedFrom(n, model):
+		case was != "" && c.now < c.witness(n, model).partAt+window && !c.changedFrom(n, model, before):
 			c.checkLeave(n, model)
 		}
 	}
@@ -295,12 +295,12 @@ func (c *cell) checkVerdict(n *node, model fleet.ModelName, d swap.Duty) {
 	}
 }
 
-// changedFrom reports whether the node has given the name's slot to another, which has had parts since its own stopped.
-func (c *cell) changedFrom(n *node, model fleet.ModelName) bool {
+// changedFrom reports whether the node has given the name's slot to one that it did not serve, and that has had parts since its own stopped.
+func (c *cell) changedFrom(n *node, model fleet.ModelName, before swap.Orders) bool {
 	last := c.witness(n, model).partAt
 	slotless := n.rules.Track(model) == nil || n.rules.Standing(model).Cause == health.NoFreeSlot
 	return slotless && c.now >= last+400*time.Millisecond && slices.ContainsFunc(c.names, func(other fleet.ModelName) bool {
-		return other != model && slices.ContainsFunc(c.line, func(each *node) bool { return c.witness(each, other).partAt > last })
+		return before.Duties[other].Version == "" && slices.ContainsFunc(c.line, func(each *node) bool { return c.witness(each, other).partAt > last })
 	})
 }
 
