@@ -96,4 +96,6 @@ The costs: a label leaves up to a second later, at the ledger's next tick. While
 
 An agent that cannot hear the other cannot tell whether that is dead. So it must let an hour's rests out, or HQ would hear nothing of a plant with few labels for as long as an agent is lost.
 If the other is alive, has a label that this one lacks, and has told it with its five minutes, the hour's total and the sum of its stretches can differ by just such labels. Neither agent can know.
-A plant that has lost every copy of the record cannot know what it has told either.
+
+We first listed a plant that has lost every copy of the record here too, since it cannot know what it has told. A model that had written none of the code saw that it need not know.
+It could tell only totals with a whole batch from after the loss, as it does after a join. The price is that HQ may never hear of the labels that had yet to leave. That is not built, so it is a known issue.

@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // site is a plant with a promoted version, and an HQ that records and lifts its holds at once.
@@ -108,6 +109,19 @@ func TestAnyEvidenceHoldsAndOnlyLaterLabelsDecide(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Two of three lines go blind, and stand still from the hold on.
+func TestASoundLinesLabelsFreeNoIdleLineThatRangItsPlantsHold(t *testing.T) {
+	s := newSite(3)
+	s.run(144, 0)
+	if s.run(1, 2, lot{60, lostDefect}, lot{60, droppedReject}, lot{24000, cleanPass}); !slices.Equal(s.story, []string{"hold p01"}) {
+		t.Fatalf("got %q", s.story)
+	}
+	s.lines = s.lines[2:]
+	s.run(12, 0)
+	held := slices.ContainsFunc(s.holds, func(h plan.HoldRecord) bool { return h.Scope.Covers("p01/l01") })
+	knownissue.Expect(t, held, "the story is %q", s.story)
 }
 
 // On so many lines, the sum since the release began is proof at the first look, and needs no hold.

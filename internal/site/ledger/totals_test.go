@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrel/internal/health"
+	"kestrel/internal/platform/knownissue"
 )
 
 // awaitTold returns the defects in the line's total of so many labels, once that may leave the agent.
@@ -83,4 +84,23 @@ func TestATotalThatHasLeftIsRepeatedByAgentsThatCountAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+// As above, but the record of totals is lost too, as in a restore from a backup.
+func TestAPlantThatHasLostItsTotalsShowsNoSingleLabel(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 30)
+	p.settle(a)
+	p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
+	p.label(a, truth(0, 1))
+	before := p.awaitTold(a, 10)
+	saved := p.extractedBackup(a)
+	p.wipe(a)
+	p.check(Restore(saved, a.dir))
+	p.start(a)
+	p.expect(30, 10, 1, a)
+	after := p.awaitTold(a, 10)
+	knownissue.Expect(t, after == before, "ten labels had %d defects, and now have %d", before, after)
 }
