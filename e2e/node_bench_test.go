@@ -204,10 +204,10 @@ func BenchmarkCameraFrames(b *testing.B) {
 	}
 }
 
-// BenchmarkVerdictsBesideALargeShadow sends 6 parts a second to two models that each keep four cores busy for 50 ms.
+// BenchmarkVerdictsBesideALargeShadow sends 6 parts a second to two models that each keep four cores busy for 40 ms at best.
 func BenchmarkVerdictsBesideALargeShadow(b *testing.B) {
 	needsONNX(b)
-	const takes = 50 * time.Millisecond
+	const takes = 40 * time.Millisecond
 	l := newBenchLine(b, "nodes: 1", modelThatTakes(b, takes, 4, "bilinear"), modelThatTakes(b, takes, 4, "bilinear"), inShadow)
 	l.timeVerdicts(b, time.Second/6, cameraFrame(b, image.Pt(1920, 1080), "mono8"))
 }

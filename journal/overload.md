@@ -79,3 +79,18 @@ A verdict used to wait for a second opinion that never came in time, because one
 
 `lab chaos` has models that take no time, or its check that every line keeps judging would depend on the machine's load. Its overload is therefore a flood of frames of another kind, which take 40 ms.
 As one more card in the deck of faults it would have changed every seed's storms, so each storm gets one from dice of its own. It claims no process, and so displaces no other fault.
+
+## Three nodes, and the client's own caution
+
+Counting each second showed that nearly all of the loss lay in the first, where a station that just asks each mate once lost next to nothing. So the cause was in the client, and not in the node's
+slowness to call itself overloaded, as we had guessed. We took its rules out one at a time, in virtual time, on three nodes at 1.15 to 2 times their capacity.
+
+| The client | Share of the capacity in time, in the first 2 s |
+|---|---|
+| As it was | 0.80 to 0.86 |
+| Never passes over a node for a late verdict | 0.77 to 0.86 |
+| Never passes over a node for which a part has lost patience | 0.95 to 1.00 |
+
+A node holds a late part back and judges the next ones. The client took that for silence, and gave two nodes the parts of three. It now passes over only a node that has judged nothing meanwhile.
+On processes, over 10 s at 1.1, 1.2, 1.5 and 2 times the capacity, in three alternate rounds, the share went from 0.919–0.939 to 0.942–0.972. The machine was quieter than for the 0.86 above.
+An earlier run of the old client that day gave 0.899.
