@@ -133,7 +133,6 @@ func (n *node) begin(j *job) error {
 	if s := n.slots[j.duty.Second]; s != nil && s != n.scoring.slot && n.secondBytes+j.size() <= maxSecondBytes && share.admit(j.size()) {
 		n.secondBytes += j.size()
 		j.second = j.ask(s)
-		j.second.yields = share.yields(j.duty, n.scoring.gaps.inHand)
 		n.background.Go(func() { n.score(j, j.second) })
 	}
 	return nil
@@ -147,8 +146,14 @@ func (n *node) awaitSecond(j *job) {
 	n.mu.Lock()
 	hopeful := n.stream(j.model).share.worthWaiting()
 	n.mu.Unlock()
-	if hopeful {
-		j.await(j.second)
+	if !hopeful {
+		return
+	}
+	timer := time.NewTimer(j.due() - clock.Now())
+	defer timer.Stop()
+	select {
+	case <-j.second.done:
+	case <-timer.C:
 	}
 }
 

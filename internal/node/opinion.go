@@ -19,8 +19,6 @@ type opinion struct {
 	holds bool
 	// stuck says that the part holds the model up. It needs the node's mu.
 	stuck bool
-	// yields says that its model is to wait for the first opinion's.
-	yields bool
 	// warnings are the calls that tell line mates of trouble with the frame.
 	warnings sync.WaitGroup
 
@@ -29,8 +27,6 @@ type opinion struct {
 	runtime.Result
 	err error
 	at  time.Duration
-	// yielded is how long it has waited so. That is not its model's lateness.
-	yielded time.Duration
 }
 
 func (o *opinion) ended() bool {
@@ -51,19 +47,7 @@ func (o *opinion) crashedOnIt() bool {
 func (o *opinion) busy() bool { return errors.Is(o.err, runtime.ErrBusy) }
 
 // late reports whether the opinion came after the deadline, which runs from the request's first byte, or was refused for want of time.
-func (j *job) late(o *opinion) bool {
-	return o.at-o.yielded-j.arrived+j.Upload > j.duty.Deadline || o.busy()
-}
-
-// await waits for an opinion until the verdict is due.
-func (j *job) await(o *opinion) {
-	timer := time.NewTimer(j.due() - clock.Now())
-	defer timer.Stop()
-	select {
-	case <-o.done:
-	case <-timer.C:
-	}
-}
+func (j *job) late(o *opinion) bool { return o.at-j.arrived+j.Upload > j.duty.Deadline || o.busy() }
 
 // ask adds an opinion to the job, which the caller must then get with score or standIn. It needs the node's mu.
 func (j *job) ask(s *slot) *opinion {
@@ -82,13 +66,6 @@ func (n *node) score(j *job, o *opinion) {
 	ctx, forVerdict := runtime.WithDue(context.Background(), time.Now().Add(j.due()-clock.Now())), o != j.second
 	if forVerdict {
 		ctx = supervisor.WithAlarm(ctx, supervisor.Alarm{After: j.duty.Deadline * 3 / 4, Stuck: func(byPart bool) { n.stuck(j, o, byPart) }})
-	}
-	if o.yields {
-		ctx = runtime.WithYield(ctx, func() {
-			began := clock.Now()
-			j.await(j.first)
-			o.yielded = clock.Now() - began
-		})
 	}
 	if o.holds {
 		o.Result, o.err = o.slot.model.Judge(ctx, j.ID, j.frame)

@@ -17,10 +17,6 @@ func TestRecordSaysWhatEachVersionDid(t *testing.T) {
 		close(o.done)
 		return o
 	}
-	yielded := func(ms time.Duration, o *opinion) *opinion {
-		o.yielded = ms * time.Millisecond
-		return o
-	}
 	failure := errors.New("failure")
 	serves := swap.Duty{Version: "v2", Second: "v1", Newer: "v2", Rollout: 5}
 	shadow := swap.Duty{Version: "v1", Second: "v2", Newer: "v2", Rollout: 5}
@@ -33,10 +29,6 @@ func TestRecordSaysWhatEachVersionDid(t *testing.T) {
 		"both late": {serves, []*opinion{said("v2", 90, nil), said("v1", 91, nil)},
 			part.Record{Version: "v2", Other: "v1", Candidate: part.VerdictSide, Rollout: 5, Late: true, IncumbentLate: true}},
 		"late in shadow": {shadow, []*opinion{said("v1", 10, nil), said("v2", 90, nil)},
-			part.Record{Version: "v1", Other: "v2", Candidate: part.OtherSide, Rollout: 5, Late: true}},
-		"late only for yielding": {shadow, []*opinion{said("v1", 30, nil), yielded(30, said("v2", 60, nil))},
-			part.Record{Version: "v1", Other: "v2", Candidate: part.OtherSide, Rollout: 5}},
-		"late after yielding too": {shadow, []*opinion{said("v1", 30, nil), yielded(30, said("v2", 75, nil))},
 			part.Record{Version: "v1", Other: "v2", Candidate: part.OtherSide, Rollout: 5, Late: true}},
 		"skipped in shadow": {shadow, []*opinion{said("v1", 90, nil)},
 			part.Record{Version: "v1", Other: "v2", Candidate: part.OtherSide, Rollout: 5, IncumbentLate: true, Skipped: true}},

@@ -1,9 +1,6 @@
 package node
 
-import (
-	"kestrel/internal/node/swap"
-	"kestrel/oip"
-)
+import "kestrel/oip"
 
 const (
 	// maxSeconds bounds the second opinions in progress, so that a slow model cannot pile up work. maxSecondBytes bounds
@@ -13,8 +10,6 @@ const (
 	runLength, runLate = 20, 3
 	// maxPause leaves one part in sixteen with a second opinion under any pressure, so that evidence keeps coming.
 	maxPause = 15 * runLength
-	// maxSpell is the most runs in which a candidate in shadow yields, before it is tried beside the verdicts again.
-	maxSpell = 200
 )
 
 // share decides which parts are scored twice, before anything is known of them. It is all of them unless verdicts are
@@ -28,8 +23,6 @@ type share struct {
 	seen, late int
 	// pause is the length of the last pause, and skip what is left of it.
 	pause, skip int
-	// spell is the number of runs in the last spell of yielding, and yielding what is left of it.
-	spell, yielding int
 	// missed is a moving average of the share of second opinions that came too late for their verdicts.
 	missed float64
 	// secondWasLate says that the last second opinion came after the deadline, or was refused.
@@ -69,24 +62,7 @@ func (s *share) done(size int, verdictLate, secondInTime bool) {
 	} else {
 		s.pause = 0
 	}
-	switch {
-	case s.yielding > 0:
-		s.yielding--
-	case s.late >= runLate:
-		s.spell = min(8*s.spell+3, maxSpell)
-		s.yielding = s.spell
-	default:
-		s.spell = 0
-	}
 	s.skip, s.seen, s.late = s.pause, 0, 0
-}
-
-// yields reports whether a part's second opinion is to leave the cores to its verdict, and begin after that.
-//
-// It may then come too late to mark the part. So only a candidate in shadow yields, and never the version that watches
-// over one that serves. Nor does it behind other parts, where both versions must meet the same queue.
-func (s *share) yields(duty swap.Duty, partsInHand int) bool {
-	return s.yielding > 0 && duty.Second == duty.Newer && partsInHand == 1
 }
 
 // worthWaiting is false while hardly any second opinion comes in time, so that no verdict is held back for nothing.

@@ -3,7 +3,6 @@ package node
 import (
 	"testing"
 
-	"kestrel/internal/node/swap"
 	"kestrel/oip"
 )
 
@@ -46,32 +45,5 @@ func TestSecondOpinionsThatHangLeaveMemoryForVerdicts(t *testing.T) {
 		if s.done(frame, false, false); !s.admit(frame) {
 			t.Errorf("a frame of %d bytes finds no room that another has left", frame)
 		}
-	}
-}
-
-func TestAShadowThatMakesVerdictsLateYieldsToThem(t *testing.T) {
-	shadow, serving := swap.Duty{Version: "v1", Second: "v2", Newer: "v2"}, swap.Duty{Version: "v2", Second: "v1", Newer: "v2"}
-	var s share
-	const parts = 10_000
-	given, late := 0, 0
-	for range parts {
-		sideBySide := !s.yields(shadow, 1)
-		got := seconds(&s, 1, sideBySide, false)
-		given += got
-		if sideBySide {
-			late += got
-		}
-	}
-	if late > parts/100 || given < parts*98/100 {
-		t.Errorf("of %d parts, %d were late and %d got a second opinion", parts, late, given)
-	}
-	if !s.yields(shadow, 1) || s.yields(serving, 1) || s.yields(shadow, 2) {
-		t.Error("only a shadow may yield, and only on a node with no other part")
-	}
-	seconds(&s, (maxSpell+1)*runLength, false, true)
-	seconds(&s, runLength, true, false)
-	seconds(&s, 4*runLength, false, true)
-	if s.yields(shadow, 1) {
-		t.Error("one stall makes a shadow yield for long")
 	}
 }

@@ -109,14 +109,6 @@ func (c *child) warmUp(ctx context.Context) (err error) {
 	return err
 }
 
-type yieldKey struct{}
-
-// WithYield returns a context under which Judge calls wait once the input is ready, and before the model works on it.
-// A simulated model takes no core, and so does not wait.
-func WithYield(ctx context.Context, wait func()) context.Context {
-	return context.WithValue(ctx, yieldKey{}, wait)
-}
-
 func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, error) {
 	decoding := c.decoding
 	if c.exchange.isHuge(frame) {
@@ -136,9 +128,6 @@ func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, erro
 	})
 	if err != nil {
 		return Result{}, err
-	}
-	if yield, ok := ctx.Value(yieldKey{}).(func()); ok {
-		yield()
 	}
 	var result Result
 	err = turn.take(ctx, func() (err error) {

@@ -221,15 +221,6 @@ func TestEachPartGetsItsOwnAnswer(t *testing.T) {
 	stations.Wait()
 }
 
-func TestAPartThatYieldsKeepsNoOtherFromTheModel(t *testing.T) {
-	m := load(t, fakeFolder(t, ""), node)
-	var other Result
-	ctx := WithYield(t.Context(), func() { other, _ = m.Judge(t.Context(), "B", NewFrame(floats(1))) })
-	if got, err := m.Judge(ctx, "A", NewFrame(floats(0))); err != nil || got.Reject || !other.Reject {
-		t.Errorf("got %v, %v, and meanwhile %v", got, err, other)
-	}
-}
-
 func TestFailuresThatLeaveTheModelWorking(t *testing.T) {
 	m := load(t, fakeFolder(t, ""), node)
 	for _, c := range []struct {
