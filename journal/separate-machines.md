@@ -235,5 +235,5 @@ So the cores explain it. Each shape was run once, and the stalls were fewer than
 | It uses only documented commands and files | The same program times release 1. It does not time the baseline, which we did not try |
 | The firewall is `nft`, marking new connections and dropping the rest | A proxy that forgets covers only the link. Real filters found [a fault within the plant](forgotten-connections.md#what-we-missed-at-first) |
 
-It has not yet run on separate machines: none could be had on the day that it was written. `tools/machines/namespaces` plays the hosts on one machine.
+No separate machines could be had on the day that it was written, and [its first runs on them](the-gate-at-full-size.md) came much later. `tools/machines/namespaces` plays the hosts on one machine.
 That kernel had no `netem`, so the delay is a relay between two TAP devices.

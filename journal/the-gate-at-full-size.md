@@ -23,6 +23,43 @@ It is worth starting only once 1,500 nodes hold on one machine.
 | Stalls count through the whole round | The tool looked only at the seconds around the command, and only for unjudged parts. A line whose every verdict was late during a rollout would have passed |
 | A drop in recall comes from the parts, not from the model | A simulated model goes by a hash of the part's id, so the cameras choose ids until the version misses half of the defects. The share of defects stays the same, nodes need no switch for tests, and every verdict can still be checked. A model that was bad from the start would never have been promoted |
 
+HQ had three machines of four cores, and the operator one of two. Each plant had one machine for its two agents, 125 nodes and the cameras of its 26 lines, with folders on
+one ext4 disk without a journal. That is 24,960 parts and about 7,000 labels a second in all. Links had 100 Mbps and 30 ms, and packets up to 60 kB. Models were simulated and had 1 MB.
+All were virtual machines on AMD EPYC of family 26, on hosts with other tenants, and their network is a tunnel that uses their own cores. Speeds vary between runs, and by up to a factor of two between machines.
+
+Before we began, one lab of 1,500 nodes had held on 32 cores with its folders in memory. With all of them on one disk, one had not.
+
+A **stall** is a line with no verdict in time for 0.5 s. Its parts may all get late ones. Every run is listed, and none was repeated.
+
+## Four cores for a plant
+
+The build was `74e4635a`. In the first series each rollout went to all 624 lines at once, 10 s before its rollback. Times are in milliseconds.
+
+| Case | Last bad verdict | In the median plant | Stalls in each round | Longest |
+|---|---|---|---|---|
+| Plain | 260, 137, 184, 232, 128 | 86, 78, 72, 76, 74 | 451, 225, 109, 44, 28 | 2,099 |
+| The leader killed | 134, 142, 140, 309, 183 | 70, 71, 81, 85, 74 | 41, 16, 6, 8, 25 | 1,266 |
+| The leader and an agent of each plant killed | 443, 318, 386 | 96, 96, 137 | 24, 19, 16 | 906 |
+| Half of the defects lost after a promotion | 7,353 | 7,161 | 31 | 747 |
+
+All 6,889,238 verdicts were right for their stamps. Of 6,788,170 parts 120,066 were late, and one went unjudged, in the first rollout, which began together with the cameras.
+`perf` ran on one plant in round 9 and on three in round 12, and its output was worked through at the lowest priority around those rollbacks. Other plants were the slowest in both.
+
+Then one version went through the default waves and gate, **with `min_soak` cut to 15 s.** Each wave took 33 to 35 s, and the seventh began after 200 s. Ten seconds later it was rolled back
+as the leader was killed: in 186 ms, and 86 in the median plant. All 5,517,691 verdicts were right, and no part went unjudged. But lines stalled 133 times, in 9 of the 24 plants, for up to 1.3 s.
+The slowest parts mostly came as the cameras started and as wave 2 put the version in shadow everywhere.
+
+### What limits it
+
+- **Not HQ.** Its leader used 0.23 cores and 108 MB through the gated rollout, and the median plant was no slower for its death.
+- **Not the steady load.** A plant's machine was 0.9 to 1.4 cores busy over that rollout, and the cameras were a third of that.
+- **A rollout's burst.** In three plants' profiles, the four cores were full for 1.2 to 1.7 s as the 125 nodes took a version. That is 30 to 40 ms for each, with the agents' share.
+  The profile is flat: sending, receiving and checking the model take about 15%, polls 8%, references 8%, opening files 7%, Go's `sysmon` up to 7%, and the swap's rules 6%.
+- **The hosts.** Linux counted 0.02 to 1.14 of a plant's cores as stolen during the gated rollout. The three plants that lost most had 89 of its 133 stalls. But two that lost almost none had 30, so that is not the whole cause.
+- **The worst of 24.** A rollback's figure is its slowest plant's, and that was seldom the same one.
+
+Stalls fell tenfold over the first four rollouts. We guess at first handshakes between nodes, and at memory that a new virtual machine has yet to touch. Neither was tested.
+
 ## A second question
 
 With four cores for a plant, lines still stalled whenever a wave first reached all of it, and the cores were then full. Real nodes share no cores.

@@ -166,6 +166,7 @@ func (c *cameras) part(p traffic.Part) {
 	if gap >= stallAfter && !line.stalled {
 		line.stalled = true
 		r.Stalls++
+		fmt.Println(line.inTime.Round(time.Millisecond), p.Line, "stalled")
 	}
 	if p.Error == "" {
 		line.judged = max(line.judged, done)
