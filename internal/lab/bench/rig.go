@@ -151,7 +151,7 @@ func (r *rig) untilBreach(ctx context.Context, measure func(context.Context, *ri
 // crowded reports whether so many nodes share each core that it takes them seconds to start or load together.
 // Under full traffic, the parts that piled up meanwhile would use up the cameras' open files.
 func (s Setup) crowded() bool {
-	const nodesPerCore = 32
+	const nodesPerCore = 48
 	return float64(s.Nodes)*(1-s.Quiet) > nodesPerCore*float64(goruntime.NumCPU())
 }
 

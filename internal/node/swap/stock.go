@@ -94,6 +94,9 @@ func (t *Track) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item,
 	for _, s := range t.slots {
 		keep = append(keep, s.Model)
 	}
+	if g.why != backward && t.awaitsItsLine(fetch.Version) {
+		fetch = plan.Item{}
+	}
 	return fetch, keep
 }
 
