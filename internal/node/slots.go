@@ -89,6 +89,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 }
 
 // loadAndVerify checks the files after the runner has read them, since a check before would not show what it read.
+// No repair can come between the two: the step that orders one also ends the load.
 func (n *node) loadAndVerify(ctx context.Context, load swap.Load) (runtime.Model, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()

@@ -41,7 +41,7 @@ type Cache struct {
 	// Changed says that the store has gained or lost a model.
 	Changed func()
 	// SyncLater lets a model count as held a minute before it is synced. A node can afford that: it checks
-	// every byte before a load, and what a power cut has spoilt comes again from the agents, which sync first.
+	// every byte at each load, and what a power cut has spoilt comes again from the agents, which sync first.
 	SyncLater bool
 
 	fetch watch.Value[order]

@@ -66,6 +66,24 @@ func TestDamagedBytesAreNotHeldAgainstTheModel(t *testing.T) {
 	}
 }
 
+// The check after such a load would see only the repaired files.
+func TestALoadEndsOnceItsFilesNeedRepair(t *testing.T) {
+	for v, begin := range map[plan.Version]func(*script){"v1": (*script).boot, "v2": func(s *script) { s.rollOut("v2") }} {
+		s := serving(t, twoSlots)
+		begin(s)
+		s.loading(v)
+		spoilt := s.orders.Load.ID
+		s.lacks = []plan.Version{v}
+		s.step()
+		s.lacks = nil
+		s.step()
+		s.loading(v)
+		if s.node.Loaded(s.now, spoilt, Succeeded) {
+			t.Errorf("the node took %s as it was read before its repair", v)
+		}
+	}
+}
+
 func TestFailedDiskStopsNoRollback(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.try("v2")
