@@ -1,14 +1,17 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -144,6 +147,12 @@ func TestTheLastReleaseCopiesSealedRecordsAndReadsUnsealedOnes(t *testing.T) {
 
 	m.step("the upgraded agent goes back, and is alone")
 	m.kill(two)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	last := exec.CommandContext(ctx, filepath.Join(m.programs, "last"), "site", "--config", m.process(one).Config)
+	if out, err := last.CombinedOutput(); last.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), "run a newer kestrel") {
+		t.Fatalf("on sealed files, release 3 ends with %v: %s", err, out)
+	}
 	m.upgradeCommands("plants")
 	m.exits(0, "plant", "unseal", "--config", m.process(one).Config)
 	must(t, os.Remove(filepath.Join(filepath.Dir(m.process(one).Config), "upgraded")))

@@ -43,6 +43,8 @@ type LogPlace struct {
 	// Log is random, and changes when a restore may have put records before the position.
 	Log uint64
 	seglog.Position
+	// Digest shows whether the agent still has the same blocks before the position.
+	Digest uint32
 }
 
 // A cursor has only letters and digits, so that no shell, URL or flag needs it quoted.
@@ -51,7 +53,7 @@ var cursorText = base32.StdEncoding.WithPadding(base32.NoPadding)
 func (c Cursor) String() string {
 	var buf []byte
 	for _, agent := range slices.Sorted(maps.Keys(c)) {
-		buf = appendNumbers(buf, uint64(agent), c[agent].Log, c[agent].Segment, uint64(c[agent].Tag), uint64(c[agent].Offset))
+		buf = appendNumbers(buf, uint64(agent), c[agent].Log, c[agent].Segment, uint64(c[agent].Tag), uint64(c[agent].Offset), uint64(c[agent].Digest))
 	}
 	return cursorText.EncodeToString(append(appendNumbers(nil, uint64(crc32.ChecksumIEEE(buf))), buf...))
 }
@@ -62,7 +64,7 @@ func ParseCursor(text string) (Cursor, error) {
 	r, c := reader{buf: buf}, Cursor{}
 	for r.number(); len(r.rest()) > 0; {
 		agent := int(r.number())
-		c[agent] = LogPlace{r.number(), seglog.Position{Segment: r.number(), Tag: uint32(r.number()), Offset: int64(r.number())}}
+		c[agent] = LogPlace{r.number(), seglog.Position{Segment: r.number(), Tag: uint32(r.number()), Offset: int64(r.number())}, uint32(r.number())}
 	}
 	if text != "" && c.String() != text {
 		return nil, errors.New(`the cursor is neither "now" nor one that came with a record`)

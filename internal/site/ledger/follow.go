@@ -31,8 +31,9 @@ func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
 	self, feed := l.Self.Number(), part.Feed{Records: []part.FedRecord{}, Partial: l.freshness.isApart()}
 	if after == part.CursorNow {
 		err := l.withTurn(ctx, func() error {
-			feed.Cursor = l.cursorAt(l.records.End(), part.Cursor{})
-			return nil
+			sum, err := l.digestAt(l.records.End())
+			feed.Cursor = l.cursorAt(l.records.End(), sum, part.Cursor{})
+			return err
 		})
 		return feed, err
 	}
@@ -50,11 +51,19 @@ func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
 	if feed.Rewound = lost || !placed && len(cursor) > 0; feed.Rewound {
 		from = part.LogPlace{}
 	}
-	blocks, next, err := l.records.Batch(from.Position, feedSize)
+	start, err := l.resumeAt(from.Position, from.Digest)
 	if err != nil {
 		return feed, err
 	}
-	if err := l.withTurn(ctx, func() error { feed.Cursor = l.cursorAt(next, cursor); return nil }); err != nil {
+	blocks, next, err := l.records.Batch(start, feedSize)
+	if err != nil {
+		return feed, err
+	}
+	sum, err := l.digestAt(next)
+	if err != nil {
+		return feed, err
+	}
+	if err := l.withTurn(ctx, func() error { feed.Cursor = l.cursorAt(next, sum, cursor); return nil }); err != nil {
 		return feed, err
 	}
 	feed.More = size(blocks) >= feedSize
@@ -70,15 +79,15 @@ func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
 
 // cursorAt moves a cursor on in this agent's log. At its end the holder has had all that this agent has pulled from the
 // others, unless some of that is damaged, so the cursor moves on in their logs too. It needs the turn.
-func (l *Ledger) cursorAt(p seglog.Position, cursor part.Cursor) string {
+func (l *Ledger) cursorAt(p seglog.Position, sum uint32, cursor part.Cursor) string {
 	l.noteLostRecords()
 	for i, addr := range l.Agents {
 		_, placed := cursor[i+1]
 		mayBeFurther := placed && l.freshness.isApart()
 		if pulled, ok := l.state.Pulled[addr]; ok && p == l.records.End() && !l.lostRecords && !mayBeFurther {
-			cursor[i+1] = part.LogPlace{Log: pulled.History, Position: pulled.Records}
+			cursor[i+1] = part.LogPlace{Log: pulled.History, Position: pulled.Records, Digest: pulled.Digest}
 		}
 	}
-	cursor[l.Self.Number()] = part.LogPlace{Log: l.history.Name, Position: p}
+	cursor[l.Self.Number()] = part.LogPlace{Log: l.history.Name, Position: p, Digest: sum}
 	return cursor.String()
 }

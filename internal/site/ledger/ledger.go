@@ -92,6 +92,7 @@ type Ledger struct {
 	evidence  evidence
 	alarms    *alarms
 	witness   witness
+	digests   digests
 	// counting is held while labels are counted, so that no decision rests on half of a batch.
 	counting sync.Mutex
 	// neverCopied is the history's, for readers that do not take the turn.
@@ -156,7 +157,7 @@ type Ledger struct {
 	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
 	rebuild, saveSoon bool
 	// Readings of clock.Now.
-	loadedAt, savedAt, agedAt, bindAfter time.Duration
+	loadedAt, savedAt, agedAt, ageSavedAt, bindAfter time.Duration
 	// roomyAt is the state's Age when the disk last had no need of a warning, or when the agent started.
 	roomyAt time.Duration
 }
@@ -371,6 +372,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	}
 	p, limits := l.plan.Load(), l.limits()
 	l.age()
+	l.saveAge()
 	l.followClock()
 	l.learn(p)
 	l.heedWitness(p)

@@ -40,6 +40,8 @@ type positions struct {
 	Holds   map[plan.Version]seglog.Position `json:"holds,omitempty"`
 	// History is the name of its history, which a feed's cursor needs.
 	History uint64 `json:"history,omitempty"`
+	// Digest is that of Records.
+	Digest uint32 `json:"digest,omitempty"`
 }
 
 type pullRequest struct {
@@ -71,6 +73,8 @@ type page struct {
 	Owed int `json:"owed,omitempty"`
 	// File is set if the Blocks are not the last of a sealed file.
 	File *offer `json:"file,omitempty"`
+	// FileDigest is that of the File's end.
+	FileDigest uint32 `json:"file_digest,omitempty"`
 	// NeverCopied says that the sender began on an empty disk, and is still filling it from the caller's.
 	NeverCopied bool `json:"never_copied,omitempty"`
 	// Recounting says that the sender works out no totals for now, which may last for hours.
@@ -85,10 +89,14 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	p.Next.Holds = map[plan.Version]seglog.Position{}
 	var hold *archive.Log
 	var file *offer
-	err := l.withTurn(ctx, func() (err error) {
+	from, err := l.resumeAt(req.From.Records, req.From.Digest)
+	if err != nil {
+		return page{}, err
+	}
+	err = l.withTurn(ctx, func() (err error) {
 		p.Next.Index, p.Next.History, p.NeverCopied = l.state.Name, l.history.Name, l.history.NeverCopied
 		p.Run, p.Uptime, p.Recounting = l.run, clock.Now()-l.loadedAt, l.state.Uncounted != nil
-		file = l.offerAfter(req.From.Records)
+		file = l.offerAfter(from)
 		for v, log := range l.holds {
 			p.Next.Holds[v] = req.From.Holds[v]
 			if req.From.Holds[v] != log.End() {
@@ -113,16 +121,20 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	if p.More = len(p.Labels) > 0 && p.Next.Labels.Before(labelsEnd); p.More || err != nil {
 		return p, err
 	}
-	p.Blocks, p.Next.Records, err = l.records.Batch(req.From.Records, pageSize)
+	p.Blocks, p.Next.Records, err = l.records.Batch(from, pageSize)
+	if err == nil {
+		p.Next.Digest, err = l.digestAt(p.Next.Records)
+	}
 	p.More = size(p.Blocks) >= pageSize
 	if !p.More && totals.revision != req.TotalsRevision {
 		p.Totals, p.TotalsRevision = totals.encoded, totals.revision
 	}
-	if p.More && file != nil && p.Next.Records.Before(file.End) {
+	if err == nil && p.More && file != nil && p.Next.Records.Before(file.End) {
 		p.File = file
+		p.FileDigest, err = l.digestAt(file.End)
 	}
 	if err == nil && req.NeverCopied {
-		err = l.noteOwed(ctx, &p, req.From.Records)
+		err = l.noteOwed(ctx, &p, from)
 	}
 	return p, err
 }
@@ -261,7 +273,7 @@ func (p *puller) storeRecords(ctx context.Context, got *page) error {
 	if taken, err := p.takeOffer(ctx, got.File); err != nil {
 		return err
 	} else if taken {
-		got.Next.Records = got.File.End
+		got.Next.Records, got.Next.Digest = got.File.End, got.FileDigest
 		return nil
 	}
 	settled := len(got.Blocks) - got.Owed

@@ -16,7 +16,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
-	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
 )
@@ -41,14 +40,6 @@ func (l *Ledger) retention() time.Duration {
 		return cmp.Or(p.Site.Retention, fleet.DefaultRetention)
 	}
 	return 0
-}
-
-// age advances the running time. Only that makes anything expire, since a wall clock may be wrong by years.
-func (l *Ledger) age() {
-	now := clock.Now()
-	l.state.Age += now - l.agedAt
-	l.agedAt = now
-	l.index.SetAge(l.state.Age, cmp.Or(l.retention(), fleet.DefaultRetention))
 }
 
 func fileKey(log string, f archive.File) string {

@@ -156,6 +156,7 @@ func (l *Ledger) readCheckpoint() error {
 			return err
 		}
 	}
+	age := l.savedAge()
 	data, err := l.index.Load()
 	if err != nil {
 		return err
@@ -184,6 +185,7 @@ func (l *Ledger) readCheckpoint() error {
 	if err := l.evidence.UnmarshalJSON(saved.Evidence); err != nil {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 	}
+	saved.Age = max(saved.Age, age)
 	l.state, l.lostRecords = saved.state, l.lostRecords || !l.records.Has(saved.RecordEnds...)
 	return nil
 }
