@@ -62,8 +62,25 @@ The stray then costs one load and 0.4 s, and not 3 s as well. It also keeps the 
 
 A model that had written none of the code found that this stopped a whole line. With trays of three products in turn, 0.9 s each, two slots and loads of 2.5 s, each name came back as a new run and displaced the next before its load ended.
 On processes 0 of 571 parts were judged. Now a name that is back within 3 s has only paused, and the overlap counts from when the later of the two began, so a stray part still yields at once. The same trays then got 386 of 563: every part of two products.
-Two things remain. A standby hears of parts up to a second late, so with gaps over 2 s it can keep reloading (11 of 200 simulated schedules, in all of which the line kept two names).
-And with gaps over 3 s each tray is a changeover, so trays of 1.8 s got no verdict. That needs a slot for each name, and the manual says so.
+
+## Trays that are shorter than a load
+
+That left two faults. With gaps over 3 s each tray was a changeover, so trays of 1.8 s got no verdict. And a standby, which heard of parts up to a second late, could keep reloading (11 of 200 simulated schedules).
+The first is what evicting the least recently used does to a cycle: the name that goes is the next to come. No fixed pin ends it, since one part of each name every 20 s does the same.
+
+| Option | Result |
+|---|---|
+| A wasted load earns its name a pin that grows with the load's cost | *Argued.* A lap can outlast any such pin, and after one stray part the pin holds up a true changeover |
+| Give one slot to whichever name comes, and pin the rest | *Argued.* That slot loads for ever and judges nothing: all of a one-slot node |
+| **Two names that have each wasted a load do not displace each other, while both keep coming in short trays** | Chosen. It needs no clock: the holder must have had a part since the other's tray before |
+| Count a load that served only one short tray as wasted too | No gain: the same 12 of 200 schedules took over twelve loads |
+| Drop the rule that a name which is back at once has only paused | Trays of 0.6 s, which look like one long tray, again left two slots with no whole tray |
+| Keep that rule at 3 s | With gaps of about 3 s, 5 of 200 schedules still reloaded after 200 laps. Each bout ended before it had wasted a load, so nothing was learned. It is 1.5 s now, the gap that ends a tray |
+
+A name that is new, prepared, or last ran for long is not held back, so a true changeover keeps its time. Mates hear of each tray at once.
+
+One limit stands. When a refused name of the mix goes on for good, its first 1.8 s are those of any other tray. To serve it within its load and a second, the node would have to give up a slot within the first second of every tray, which is the fault itself.
+So it waits for twice the tray and 0.4 s. The scenario "short trays hold up no changeover" asserts that, and the mutant "names that alternate keep their slots" shows the other side.
 
 ## Fetching parked names
 

@@ -9,6 +9,7 @@ const (
 	DoubtfulFrames Impairment = "doubtful_frames"
 	MatesDisagree  Impairment = "mates_disagree"
 	LateVerdicts   Impairment = "late_verdicts"
+	StandIn        Impairment = "stand_in"
 )
 
 var impairmentWords = map[Impairment]string{
@@ -16,6 +17,7 @@ var impairmentWords = map[Impairment]string{
 	DoubtfulFrames: "many frames may not show their parts, and are marked reinspect or refused: the node's log says why",
 	MatesDisagree:  "the model gives the same inputs other scores than on a line mate, so one of them may pass defects: compare their processors, GPUs and runners",
 	LateVerdicts:   "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
+	StandIn:        "all verdicts are marked reinspect, because neither the node's release nor a baseline of it runs there, and another version stands in",
 }
 
 // Words can follow a line's name and a colon. It is "" for an unknown code.

@@ -59,7 +59,7 @@ func (i *impairments) standing(now time.Duration) (all []health.Impairment) {
 // addImpairments needs n.mu.
 func (n *node) addImpairments(now time.Duration, report *health.Node) {
 	for _, track := range report.AllTracks() {
-		track.Impairments = n.stream(track.Model).impairments.standing(now)
+		track.Impairments = append(n.stream(track.Model).impairments.standing(now), track.Impairments...)
 		s := n.slots[track.Serving]
 		if s != nil && s.objected {
 			track.Impairments = append(track.Impairments, health.DoubtfulModel)

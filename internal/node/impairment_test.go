@@ -34,14 +34,14 @@ func TestOnlyManyLatePartsAreReportedAndOnlyWhileTheyLast(t *testing.T) {
 }
 
 func TestMatesThatDisagreeHideNoOtherImpairment(t *testing.T) {
-	for _, other := range []health.Impairment{health.LateVerdicts, health.DoubtfulFrames} {
+	for _, other := range []health.Impairment{health.LateVerdicts, health.DoubtfulFrames, health.StandIn} {
 		t.Run(string(other), func(t *testing.T) {
 			n := node{slots: map[plan.Version]*slot{"v1": {}}, streams: map[fleet.ModelName]*stream{"": {}}}
 			for range recentWeight {
 				n.stream("").impairments.add(0, other == health.LateVerdicts, other == health.DoubtfulFrames)
 			}
 			reports := func(kind health.Impairment) bool {
-				report := health.Node{Default: health.Track{Serving: "v1"}}
+				report := health.Node{Default: health.Track{Serving: "v1", Impairments: []health.Impairment{health.StandIn}}}
 				n.addImpairments(0, &report)
 				return strings.Contains(fmt.Sprint(report), string(kind))
 			}

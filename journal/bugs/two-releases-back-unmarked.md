@@ -11,4 +11,6 @@ A model found it on processes. After the second kill the node's release and its 
 
 The rule goes by the newest release that the node has served, and not by the line's head. A node that has only lagged, as in a cut, is on its own last-known-good and marks nothing.
 
+Status at first said only that a load had failed, and nothing of the marks. A new cause would have hidden `load_failed`, by which HQ judges a candidate. So the node reports the impairment `stand_in` beside its cause, as it does on a last resort.
+
 `TestRunnersThatAreAllKilledTwiceLeaveNoNodeTwoReleasesBackUnmarked`.

@@ -42,8 +42,18 @@ var changeoverMutants = map[string][]mutant{
 		{"a name keeps its slot until its part is overdue", "node/swap/usage.go", "u.part+u.cycle+overlap", "u.part+overlap"},
 		{"names that have come together are mixed", "node/swap/usage.go", "u.cycle+overlap", "u.cycle+0*overlap"},
 	},
-	"trays of one name too many leave the others their slots": {
-		{"a name that is back at once has only paused", "node/swap/usage.go", " && gap > pinnedFor", ""},
+	"trays that are shorter than a load leave no slot idle": {
+		{"names that alternate keep their slots", "node/swap/budget.go", "n.stopThrashing(names, shares)", ""},
+	},
+	"a standby does not keep reloading": {{"a wasted load is remembered", "node/swap/usage.go", "!t.serves() || name.part <= t.firstLoaded", "false"}},
+	"short trays hold up no changeover": {
+		{"a long tray is a changeover", "node/swap/usage.go", "at-name.tray > name.shortTray", "false"},
+		{"a name that misses a lap yields", "node/swap/usage.go", " && u.part > other.previous", ""},
+		{"a new name is no tray", "node/swap/usage.go", " && other.shortTray > 0", ""},
+		{"a prepared name is no tray", "node/swap/budget.go", " || n.prepared(next)", ""},
+	},
+	"trays in quick succession leave no slot idle": {
+		{"a name that is back at once has only paused", "node/swap/usage.go", " && gap > trayGap", ""},
 	},
 	"a stray part in a short stop costs one load":         {{"names are mixed only since both began", "node/swap/usage.go", "max(u.began, next.began)", "next.began"}},
 	"a parked name is fetched as soon as an agent has it": {{"a node says what it would fetch", "node/swap/statement.go", " Wants: n.store.awaited,", ""}},

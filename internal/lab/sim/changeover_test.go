@@ -204,6 +204,56 @@ var changeovers = map[string]func(c *cell){
 			}
 		}
 	},
+	"trays that are shorter than a load leave no slot idle": func(c *cell) {
+		slots := 1 + c.IntN(3)
+		c.open("abcde"[:slots+1+c.IntN(2)], slices.Repeat([]int{slots}, 1+c.IntN(3))...)
+		c.settlesOnTrays(c.between(300*time.Millisecond, cellLoad), pick(c.world, []time.Duration{0, 0, time.Second, 20 * time.Second}), c.names...)
+	},
+	"trays in quick succession leave no slot idle": func(c *cell) {
+		c.open("abc", 2)
+		for tray := 400 * time.Millisecond; tray < 800*time.Millisecond; tray += 10 * time.Millisecond {
+			c.runSteadily("c")
+			c.runSteadily("a", "b")
+			c.settlesOnTrays(tray, 0, c.names...)
+		}
+	},
+	"a standby does not keep reloading": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a", "b")
+		// Such a name is back after about as long as its pin lasts, so the wasted loads may come in any lap.
+		tray, loading := c.between(1200*time.Millisecond, 1500*time.Millisecond), 0
+		for range 50 {
+			loads := c.loads
+			c.lap(tray, 0, c.names...)
+			loading += min(1, c.loads-loads)
+		}
+		if loading > 6 {
+			c.fail("trays of %s have cost loads in %d laps", tray, loading)
+		}
+	},
+	"short trays hold up no changeover": func(c *cell) {
+		const tray = 1800 * time.Millisecond
+		c.open("abcd", 2)
+		refused := func() fleet.ModelName {
+			c.settlesOnTrays(tray, 0, "a", "b", "c")
+			return c.names[slices.IndexFunc(c.names, func(model fleet.ModelName) bool { return c.standing(model).Serving == "" })]
+		}
+		refused()
+		c.changesInTime("d")
+		// One of the trays' own names shows a changeover only by going on.
+		next := refused()
+		c.changeTo(next)
+		c.awaitServing(2*tray+cellLoad+time.Second, plan.Version(next+"1"))
+		next = refused()
+		c.changeTo()
+		c.startStation(next, 5*time.Second)
+		c.awaitServing(5*time.Second+cellLoad+time.Second, plan.Version(next+"1"))
+		next = refused()
+		c.changeTo()
+		c.runFor(10 * time.Second)
+		c.prepare(c.line[0], next)
+		c.awaitServing(cellLoad+time.Second, plan.Version(next+"1"))
+	},
 	"short runs leave no name refused or prepared": func(c *cell) {
 		c.open("ab", 1, 1)
 		for _, model := range []fleet.ModelName{"a", "b", "a", "b", "a"} {
@@ -488,6 +538,30 @@ var changeovers = map[string]func(c *cell){
 		c.runSteadily("f")
 		c.awaitServing(0, "f1")
 	},
+}
+
+// lap sends a tray of each name in turn, and returns how many missed no part.
+func (c *cell) lap(tray, pause time.Duration, models ...fleet.ModelName) (served int) {
+	for _, model := range models {
+		c.changeTo(model)
+		if c.runFor(tray); c.stations[model].missed == 0 {
+			served++
+		}
+		c.changeTo()
+		c.runFor(pause)
+	}
+	return served
+}
+
+// settlesOnTrays runs laps. From the seventh, each slot must judge a whole tray in each, with no more loads.
+func (c *cell) settlesOnTrays(tray, pause time.Duration, models ...fleet.ModelName) {
+	for lap := range 16 {
+		loads := c.loads
+		served := c.lap(tray, pause, models...)
+		if slots := c.line[0].Budget(); lap >= 6 && (served < slots || c.loads > loads) {
+			c.fail("in lap %d of %d trays of %s, %s apart, %d nodes of %d slots serve %d names and begin %d loads", lap, len(models), tray, pause, len(c.line), slots, served, c.loads-loads)
+		}
+	}
 }
 
 // cutLoadsShort cuts the line's power so many times, each while the first node loads the version, and waits for it to return.

@@ -118,6 +118,27 @@ func (n *Node) claimants(names []fleet.ModelName) (all []claimant) {
 	return all
 }
 
+// stopThrashing takes back each slot that would pass between two names that alternate. The name that has waited longest
+// is the next to come, so otherwise each would lose its slot before its load had given a verdict.
+func (n *Node) stopThrashing(names []fleet.ModelName, shares map[fleet.ModelName]int) {
+	for _, next := range names {
+		if shares[next] == 0 || n.hasSlot(next) || n.prepared(next) {
+			continue
+		}
+		for _, holder := range names {
+			if shares[holder] == 0 && n.hasSlot(holder) && n.usage.of(holder).alternatesWith(n.usage.of(next)) {
+				shares[holder], shares[next] = shares[next], 0
+				break
+			}
+		}
+	}
+}
+
+func (n *Node) hasSlot(model fleet.ModelName) bool {
+	t := n.Track(model)
+	return t != nil && t.room > 0
+}
+
 // placeTracks deals out the slots, and parks and unparks names to match.
 func (n *Node) placeTracks(held func(plan.Digest) bool) {
 	names := n.line.Names()
@@ -125,6 +146,7 @@ func (n *Node) placeTracks(held func(plan.Digest) bool) {
 	if n.line.Parks() {
 		names = n.contenders()
 		shares = shareSlots(n.budget(), n.claimants(names))
+		n.stopThrashing(names, shares)
 	}
 	// A name that is asked for in vain keeps its track, which says why.
 	wanted := func(model fleet.ModelName) bool {
@@ -132,7 +154,7 @@ func (n *Node) placeTracks(held func(plan.Digest) bool) {
 	}
 	for _, t := range n.tracks {
 		if t.room > 0 && shares[t.model] == 0 {
-			n.usage.noteDisplaced(t.model, n.now)
+			t.noteDisplaced()
 		}
 		if !wanted(t.model) {
 			t.park()

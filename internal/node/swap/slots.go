@@ -48,6 +48,9 @@ func (n *Node) Loaded(now time.Duration, id uint64, outcome Outcome) bool {
 	t.cancelLoad()
 	switch outcome {
 	case Succeeded:
+		if !t.serves() {
+			t.firstLoaded = now
+		}
 		t.slots = append(t.slots, item)
 		t.turn.since = now
 		t.versions.loaded(item.Version, now-began)

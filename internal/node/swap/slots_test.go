@@ -1,8 +1,11 @@
 package swap
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"kestrel/internal/health"
 )
 
 func TestRunnersThatAreAllKilledTwiceLeaveNoNodeTwoReleasesBackUnmarked(t *testing.T) {
@@ -22,6 +25,7 @@ func TestRunnersThatAreAllKilledTwiceLeaveNoNodeTwoReleasesBackUnmarked(t *testi
 	killAll()
 	s.loads("v1")
 	s.marks("v1", true)
+	s.reportsStandIn(true)
 	s.wait(time.Minute)
 	s.loads("v3")
 	s.marks("v3", false)
@@ -30,4 +34,18 @@ func TestRunnersThatAreAllKilledTwiceLeaveNoNodeTwoReleasesBackUnmarked(t *testi
 	s.loads("v2")
 	s.crash("v3")
 	s.marks("v2", false)
+	s.reportsStandIn(false)
+}
+
+func TestANodeOnItsLastResortSaysThatItMarksEveryVerdict(t *testing.T) {
+	for _, slots := range []bool{twoSlots, oneSlot} {
+		onLastResort(t, slots).reportsStandIn(true)
+	}
+}
+
+func (s *script) reportsStandIn(want bool) {
+	s.Helper()
+	if r := s.report(); slices.Contains(r.Impairments, health.StandIn) != want {
+		s.Fatalf("the node reports %+v", r)
+	}
 }

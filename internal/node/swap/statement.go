@@ -86,7 +86,16 @@ func (t *Track) report(duty Duty, fetch health.Fetch) health.Track {
 		fetch = health.Fetch{}
 	}
 	r.State, r.Cause, r.About = t.standing(t.aim, t.cause, fetch)
+	// Other causes tell of the version that the node lacks, and not of its marks.
+	if t.standsIn() && r.Cause != health.NoTakenVersion {
+		r.Impairments = []health.Impairment{health.StandIn}
+	}
 	return r
+}
+
+// standsIn reports whether the serving version is behind the baseline of the node's release, or a last resort that its line has not taken.
+func (t *Track) standsIn() bool {
+	return t.serves() && (t.lineage().farBehind(t.served()) || t.onLastResort() && !t.served().Taken())
 }
 
 // standing says how the track stands towards its plan, and why.

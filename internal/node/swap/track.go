@@ -41,6 +41,8 @@ type Track struct {
 	// room is how many of the node's slots it may fill. cramped says that other names keep it from having two.
 	room    int
 	cramped bool
+	// firstLoaded is when the load ended that brought it into service.
+	firstLoaded time.Duration
 
 	// obeyed has the plan in force. While that is not the node's newest, notice stands in for the newest.
 	obeyed fence.Memory

@@ -26,6 +26,8 @@ const (
 	longestStep = time.Second
 	// tellEvery is how often a node that gets parts tells its mates their names.
 	tellEvery = time.Second
+	// trayGap is the pause that ends a tray. The mates hear of the next at once, or on their side its name's pin would lapse.
+	trayGap = pinnedFor / 2
 	// longAgo is the time of what has never happened.
 	longAgo = -Never / 4
 )
@@ -48,8 +50,12 @@ type use struct {
 	part, production, began, pace time.Duration
 	// cycle is pace without the gaps that outlast a pin.
 	cycle time.Duration
-	// displaced is when it lost its last slot, which ends its run unless it is back within a pin.
+	// displaced is when it lost its last slot, which ends its run unless it is back within trayGap.
 	prepared, displaced time.Duration
+	// A tray is a series of parts without a pause. The latest began at tray, and the one before it ended at previous.
+	tray, previous time.Duration
+	// shortTray is set by a load that gave no verdict, until a tray lasts that long.
+	shortTray time.Duration
 	// ownPart and ownPrepared are what reached this very node. It passes on nothing else, since each hop adds its delay.
 	ownPart, ownPrepared time.Duration
 }
@@ -77,11 +83,27 @@ func (u use) patience() time.Duration { return min(max(pinnedFor, 2*u.pace), inU
 // ended reports whether the name has had no part since it lost its slot.
 func (u use) ended() bool { return u.part < u.displaced }
 
-func (u *usage) noteDisplaced(model fleet.ModelName, at time.Duration) {
-	if name, known := u.names[model]; known {
-		name.displaced = at
-		u.names[model] = name
+// alternatesWith reports whether both names come in trays that are too short for a load, and u has had one since the other's last.
+func (u use) alternatesWith(other use) bool {
+	return u.shortTray > 0 && other.shortTray > 0 && u.part > other.previous
+}
+
+// noteDisplaced notes that the track is about to lose its last slot.
+func (t *Track) noteDisplaced() {
+	name, known := t.usage.names[t.model]
+	if !known {
+		return
 	}
+	name.displaced = t.now
+	spent := t.versions.loadTimes[t.serving]
+	if t.load != nil {
+		spent = t.now - t.load.began
+	}
+	if !t.serves() || name.part <= t.firstLoaded {
+		// Trays vary, so only one of twice the length counts as a changeover.
+		name.shortTray = 2*min(name.part-name.tray, spent) + changeoverAfter
+	}
+	t.usage.names[t.model] = name
 }
 
 func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
@@ -94,8 +116,14 @@ func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
 	}
 	gap := at - name.part
 	// A name that is back so soon has only paused. If it began anew, each name would in turn displace another before its load ends.
-	if gap > name.patience() || name.ended() && gap > pinnedFor {
+	if gap > name.patience() || name.ended() && gap > trayGap {
 		name.began = at
+	}
+	if gap > trayGap || name.ended() {
+		name.tray, name.previous = at, name.part
+	}
+	if at-name.tray > name.shortTray {
+		name.shortTray = 0
 	}
 	if gap < inUseFor {
 		name.pace = max(gap, name.pace-gap)
@@ -129,12 +157,13 @@ func (n *Node) Arrived(now time.Duration, model fleet.ModelName) bool {
 		return false
 	}
 	u := n.usage.of(model)
-	resumes, told := now >= u.part+pinnedFor || u.ended(), !n.usage.untold
+	resumes, told := now > u.part+trayGap || u.ended(), !n.usage.untold
 	n.usage.notePart(model, now, true)
 	if resumes {
 		n.usage.nextTell = now
 	}
-	return n.line.Parks() && (resumes || told)
+	goesOn := n.usage.of(model).shortTray < u.shortTray
+	return n.line.Parks() && (resumes || told || goesOn)
 }
 
 // Prepare announces parts under the name, so that the line's nodes load it beside those in use.
@@ -150,7 +179,7 @@ func (n *Node) pinned(model fleet.ModelName) bool {
 	u := n.usage.of(model)
 	until := u.part + pinnedFor
 	for other, next := range n.usage.names {
-		if t := n.Track(other); (t == nil || t.room == 0) && n.busy(other) {
+		if !n.hasSlot(other) && n.busy(other) {
 			overlap := max(0, u.part-max(u.began, next.began))
 			until = min(until, max(next.began, u.part+u.cycle+overlap)+changeoverAfter)
 		}
