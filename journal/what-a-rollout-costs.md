@@ -3,7 +3,7 @@
 ## The problem
 
 No lab of 1,500 nodes ended on 32 cores, one plant of 1,000 did not start, and 750 nodes took over 100 ms to roll back. We aimed at 55 ms, and at 10 ms of
-a node's CPU for a rollout and 2 for a rollback. **The large labs now end. The other three targets are missed.**
+a node's CPU for a rollout and 2 for a rollback. **The large labs now end, that of 1,500 only with its folders in memory. The other three targets are missed.**
 
 We ran `perf` over all of a lab's processes, and logged every call, poll and save of one node. The profile was flat. The log showed the waste at once.
 The benchmark now prints each stage's CPU, less what its parts take at rest. "Quiet" below is 32 cores (AMD EPYC, family 25) that ran nothing else, and "busy" is 9 cores shared with other work.
@@ -21,6 +21,13 @@ The second change hardly worked in that build. It compared the time of a mate's 
 
 **The bound.** Of the 30 ms or so that remain, 13 are the 1 MB model: five files and folders, TLS, fresh pages twice, and three hashes, of which two guard the load. Six rounds of polls take 3, five synced saves 2.5, mates 3,
 and Go's scheduler and collector the rest. Each save guards against a crash: the plan, the strike before a load, its removal, the switch, and the first verdict. So 10 ms cannot be had with that model on this hardware. About 20 could.
+
+### Spreading it
+
+With 125 nodes on 4 cores, a wave still filled them for over a second. Lines now begin a small model's download 30 ms a node apart. We did not run that change alone in alternation.
+Against the last labs before it, which also lacked the rests and the folders' spacing below, 750 nodes had 5 to 23 late parts in place of 59 to 203, and a node's rollout took 19 to 28 ms in place of 26 to 55.
+It costs a wave up to 10 s, and the agents' 9 to 15 ms a node became 17 to 23, probably because they report to HQ at the fast pace for longer.
+**It does nothing for a model above 16 MiB,** where a wait would add to the delivery. So it flatters the benchmark's 1 MB model beside a real one.
 
 ## An agent
 
@@ -75,5 +82,20 @@ We took the collapse for a starved camera process, which plays 300 lines and get
 | Kept off 10 of the cores | 119, and 43,286 late | |
 | As they are, with `--dir /dev/shm` | None, and 188 late | |
 
-It was the one file system under all of them. That ext4 has no journal, and then passes over each lately freed inode of a group before it makes a file. The lab now has it keep machines' folders apart.
+It was the one file system under all of them, and we have found only a part of the reason. That ext4 has no journal, and then passes over each lately freed inode of a group before it makes a file. The lab now has it keep machines' folders apart.
 With 400 nodes on the busy cores, `openat` fell from 935 samples to 249. No real machine shares its disk, so this is a gain of the lab alone.
+**It was not enough,** as the results show. We suspect the 7,500 synced saves of a rollout, and have not profiled that machine.
+
+## Results
+
+`kestrel lab bench rollback --runs 3` on the quiet machine, with `0b16be5d`, or the same changes before a rebase. A semicolon separates labs.
+
+| Fleet | Last bad verdict, ms | Late or unjudged | Unjudged |
+|---|---|---|---|
+| 750 nodes in 6 plants | 78 78 166; 85 72 68; 75 74 74 | 16; 23; 5 | None |
+| Release 3, in turn with those | 98 75 94; 109 133 314; 189 85 113 | 879; 1,020; 480 | None |
+| 1,000 in one plant | 283 142 93 | None | None |
+| 1,500 in 12 plants, in memory | 448 470 288; 409 391 411; 398 342 322 | 510; 2,618; 134 | None |
+| The same on disk | 1,202 614 871; 550, then a line stalled; 656 680 1,436 | 210,329; unknown; 132,349 | 62,401; unknown; 5,726 |
+
+In the first two rounds on disk, the host withheld 30 to 121 s of CPU from each build. Labs of this size used to get a tenth of their parts during rollouts, and these got all.

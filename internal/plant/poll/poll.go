@@ -125,7 +125,7 @@ type Answer struct {
 	Copied plan.Epoch `json:"copied,omitempty"`
 	// StampedBefore is the highest epoch that the agent has heard the node stamp in an earlier boot.
 	StampedBefore plan.Epoch `json:"stamped_before,omitempty"`
-	// Addresses has those of all the plant's nodes, if View.Addresses has changed.
+	// Addresses has those of the plant's nodes that have changed since the poll's Seen.
 	Addresses map[fleet.NodeID]string `json:"addresses,omitempty"`
 	// Confirmed is an epoch that was current at HQ after the poll arrived, and Starts the versions that HQ let the line start then.
 	Confirmed plan.Epoch     `json:"confirmed,omitempty"`
