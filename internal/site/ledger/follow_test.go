@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"testing"
@@ -15,7 +16,13 @@ func (p *plant) follow(a *machine, cursor string) (parts map[string]string, last
 	p.inTurn(a, func(*Ledger) {}) // it has started
 	parts, rewound := map[string]string{}, false
 	for last = (part.Feed{Cursor: cursor, More: true}); last.More; {
-		last = must(a.ledger.feed(p.Context(), last.Cursor))
+		after := last.Cursor
+		var err error
+		p.await("a page of the feed", func() bool { // damage has the agent load its ledger again, and a follower asks again
+			last, err = a.ledger.feed(p.Context(), after)
+			return !errors.Is(err, errNotLoaded)
+		})
+		p.check(err)
 		for _, r := range last.Records {
 			parts[r.Record] = r.Part
 		}

@@ -319,6 +319,8 @@ func everyTick(ctx context.Context, work func()) {
 	}
 }
 
+var errNotLoaded = errors.New("this site agent cannot read its ledger of parts at present")
+
 // withTurn runs change while no other change runs.
 func (l *Ledger) withTurn(ctx context.Context, change func() error) error {
 	if !l.takeTurn(ctx) {
@@ -326,7 +328,7 @@ func (l *Ledger) withTurn(ctx context.Context, change func() error) error {
 	}
 	defer func() { <-l.turn }()
 	if l.run == 0 {
-		return errors.New("this site agent cannot read its ledger of parts at present")
+		return errNotLoaded
 	}
 	return l.stopIfDamaged(change())
 }
