@@ -76,3 +76,26 @@ func TestAHoldIsShownUnderTheNameThatItNowKeepsFromServing(t *testing.T) {
 		t.Errorf("the holds are %+v", holds)
 	}
 }
+
+func TestAVersionWithoutTheComparisonIsNotPromotedUnderAHoldThatFollowedTheWaiver(t *testing.T) {
+	h := shopOnV1(t)
+	h.publish("v2", "shaft")
+	spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: v2, waves: [{on: p01}], gate: {max_recall_drop: off, min_recall: 0.5}}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.do(rollout.Start{Spec: spec})
+	h.do(rollout.Advance{Version: "v2"})
+	says := func(outcome gate.Outcome, want string) {
+		t.Helper()
+		h.now += time.Minute
+		if d := h.tracker.judge(h.s, h.s.Rollouts["v2"], assessment{}, h.now); d.Outcome != outcome || !strings.Contains(d.Reason, want) {
+			t.Errorf("the gate says %v, %q, want %v, %q", d.Outcome, d.Reason, outcome, want)
+		}
+	}
+	hold := plan.Hold{Version: "v2", Since: h.s.Rollouts["v2"].Since, Scope: "p01"}
+	h.do(rollout.Heard{Plant: "p01", Local: hold.Local(plan.GroundPassesRejects)})
+	says(gate.Wait, "kestrel rollout lift v2 p01")
+	h.do(rollout.LiftHolds{Version: "v2", Holds: []plan.Hold{hold}})
+	says(gate.Advance, "waived")
+}
