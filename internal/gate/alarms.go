@@ -18,6 +18,9 @@ var holdOdds, tripOdds = math.Log(3000), 12.0
 // The tripwire's limits: on the share of rejects that the new version loses, net, and on the net share of all parts that it alone rejects.
 const lostRejectsLimit, extraRejectsLimit = 0.10, 0.02
 
+// It also tries each limit on so many of a line's newest rejects. Thirty lost ones fall short of its odds after a short shadow.
+const lostBurst, extraBurst = 50, 30
+
 // windowEdges has the lengths of the windows in minutes. Each is half as long again as the one before.
 var windowEdges = func() (edges [numWindows]int64) {
 	edges[0] = 1
@@ -270,8 +273,8 @@ func lostRejects(s *signs) balance {
 }
 
 // tripwire returns the ground on which the versions disagree far more than was known, if they do. It guards a rollout
-// that has no shadow or no labels, where the alarms have no earlier share to go by.
-func (h *history) tripwire(known, burst *signs) plan.Ground {
+// that has no shadow or no labels, where the alarms have no earlier share to go by. line is nil for a plant.
+func (h *history) tripwire(known *signs, line *lineWatch) plan.Ground {
 	extraRejects := func(s *signs) balance {
 		return balance{against: s.gainedParts, favour: s.lostParts, even: s.parts - s.lostParts - s.gainedParts}
 	}
@@ -292,8 +295,16 @@ func (h *history) tripwire(known, burst *signs) plan.Ground {
 			return plan.GroundExtraRejects
 		}
 	}
+	if line == nil {
+		return ""
+	}
 	// A burst that the newest minutes lack is another version's, or has been answered.
-	if burst.gainedParts <= h.windows[0].gainedParts+h.windows[1].gainedParts && beyond(extraRejects, burst, extraRejectsLimit) {
+	recent = h.windows[0]
+	recent.add(&h.windows[1], 1)
+	if burst := line.burst(lostBurst); burst.lostParts <= recent.lostParts && beyond(lostRejects, &burst, lostRejectsLimit) {
+		return plan.GroundPassesRejects
+	}
+	if burst := line.burst(extraBurst); burst.gainedParts <= recent.gainedParts && beyond(extraRejects, &burst, extraRejectsLimit) {
 		return plan.GroundExtraRejects
 	}
 	return ""

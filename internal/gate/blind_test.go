@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // watched reports whether HQ hears that the line has labels that count.
@@ -167,4 +168,40 @@ func TestAVersionThatDroppedMostRejectsInItsRolloutIsNotHeldForThatLater(t *test
 	if v := l.verdict(isPromoted); len(v.Holds) > 0 {
 		t.Errorf("got %+v", v)
 	}
+}
+
+// The rollout asked only for a recall of 0.5, and labels show 0.75.
+func TestMinRecallLiftsAHoldThatHasOutlastedItsRollout(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.next.Trial, l.next.Wave, l.next.Epoch, l.next.Shadow = promoted, 0, 8, true
+	for range 100 {
+		l.add(3, 0, caughtDefect)
+		l.add(1, 0, lostDefect)
+		l.add(500, 0, with(cleanPass, func(o *Observation) { o.Label = Good }))
+	}
+	v := l.verdict(isPromoted, eachLine(func(terms *LineTerms) { terms.Unwatched = true }), func(r *Release) {
+		r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: "p01"}, Ground: plan.GroundPassesRejects, Began: 8}}
+	})
+	knownissue.Expect(t, len(v.Lifts) == 1, "the verdict is %+v", v)
+}
+
+func TestAPromotedVersionIsHeldAsQuicklyLateInAMinuteAsEarly(t *testing.T) {
+	passed := func(second int) (n int) {
+		l := newLine(&Watch{}, "p01/l01")
+		work := func(seconds int) {
+			for range seconds * 4 / 3 {
+				l.add(8, 2, caughtDefect)
+				l.add(1, 2, lostDefect)
+				l.add(1, 2, gainedDefect)
+			}
+		}
+		work(60)
+		l.next.Trial, l.next.Wave, l.next.Epoch = promoted, 0, 8
+		for work(60 + second); len(l.verdict(isPromoted).Holds) == 0 && n < 2000; n++ {
+			l.add(1, 2, with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
+		}
+		return n
+	}
+	early, late := passed(0), passed(40)
+	knownissue.Expect(t, late <= 2*early, "it passes %d defects early in a minute, and %d late", early, late)
 }

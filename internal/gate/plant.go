@@ -371,14 +371,11 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level) p
 	case v.Running == nil:
 		return ""
 	}
-	known, burst := own.known, signs{}
+	known := own.known
 	if v.NoLabels && answersOn(v.Lifted, scope, "").own == nil {
 		known = signs{}
 	}
-	if line := v.watch.lines[fleet.LineID(scope)]; line != nil {
-		burst = line.burst()
-	}
-	if ground := own.tripwire(&known, &burst); ground != plan.GroundExtraRejects || !v.onlyFloors() {
+	if ground := own.tripwire(&known, v.watch.lines[fleet.LineID(scope)]); ground != plan.GroundExtraRejects || !v.onlyFloors() {
 		return ground
 	}
 	return ""

@@ -89,9 +89,8 @@ func (p *pace) gap() time.Duration {
 	return p.Worked / time.Duration(max(p.Parts/gapParts, p.Rejects-oneRun, quarters+1))
 }
 
-// burst returns the line's parts from its thirtieth newest reject to its newest, which a minute's counts would dilute.
-func (l *lineWatch) burst() signs {
-	const rejects = 30
+// burst returns the line's parts that span so many of its newest rejects, which a minute's counts would dilute.
+func (l *lineWatch) burst(rejects int) signs {
 	var newest times
 	for _, t := range l.rejects[:neither] {
 		newest = append(newest, t[max(0, len(t)-rejects):]...)

@@ -297,6 +297,24 @@ func TestTripwireStopsAVersionThatRejectsEverythingWithin30Parts(t *testing.T) {
 	}
 }
 
+// A third of the parts are defects, so the minute's sound ones far outnumber the first that are lost.
+func TestTripwireIsAsQuickLateInAMinuteAsEarly(t *testing.T) {
+	for _, second := range []int{0, 20, 45} {
+		l := newLine(&Watch{}, "p01/l01")
+		l.next.Shadow = true
+		l.add(800, 2, caughtDefect) // a minute
+		l.next.Shadow, l.next.Wave = false, 2
+		l.add(second*40/3, 2, caughtDefect)
+		passed := 0
+		for ; len(l.verdict().Holds) == 0 && passed < 1000; passed++ {
+			l.add(1, 2, with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
+		}
+		if passed < 20 || passed > 35 {
+			t.Errorf("a version that goes blind %d s into a minute is held after %d defects", second, passed)
+		}
+	}
+}
+
 func TestTripwireAddsUpAPlantsLines(t *testing.T) {
 	var w Watch
 	for _, id := range []fleet.LineID{"p01/a", "p01/b", "p01/c", "p01/d"} {
