@@ -153,6 +153,14 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Speed and scale
 
+- [What a rollout and a rollback cost a plant](what-a-rollout-costs.md)
+- [Raw socket calls](raw-socket-calls.md)
+- [The gate at full size](the-gate-at-full-size.md)
+- [A rollout on a GPU](on-a-gpu.md)
+- [Real frames at the pace of their upload](frames-in-place.md)
+- [One check for each load](one-check-for-a-load.md)
+- [A shadow that yields to verdicts: tried, and removed](a-shadow-that-yields.md)
+- [The leader with many rollouts and model names](many-rollouts.md)
 - [The baseline](baseline.md)
 - [Cheap messages within a plant](cheap-messages.md)
 - [What metrics cost](metrics-cost.md)
