@@ -1,5 +1,8 @@
 # The gate at full size
 
+3,000 nodes took a model through the default gate to its last wave, and rolled it back as HQ's leader died. Every verdict was right.
+**But lines still stalled, and no rollback of the whole fleet took under 100 ms.**
+
 ## The question
 
 Can 3,000 nodes at full traffic, on separate machines, take a model through the default waves and gate to the last wave, and roll it back as HQ's leader dies,
@@ -8,7 +11,7 @@ with no line stalled and every verdict checked? And does a rollback then take at
 Release 3 could not. On 24 machines of four cores no promise of safety broke in 39 million verdicts, but lines stalled over a thousand times, for up to 44 s,
 and no gated rollout reached its last wave. Rollbacks took 106 to 155 ms, and one 521.
 
-One machine cannot answer it. 3,000 nodes and their cameras need about a hundred cores, so on 32 the figure would be the queue for a core.
+One machine cannot answer it. 3,000 nodes and their cameras keep about 30 cores busy at rest, and far more in a rollout, so on 32 the figure would be the queue for a core.
 The smallest cluster that can is the one on which release 3 failed: four cores for each of 24 plants, three machines for HQ, and one for the operator.
 It is worth starting only once 1,500 nodes hold on one machine.
 
@@ -64,3 +67,51 @@ Stalls fell tenfold over the first four rollouts. We guess at first handshakes b
 
 With four cores for a plant, lines still stalled whenever a wave first reached all of it, and the cores were then full. Real nodes share no cores.
 Do the stalls end with eight for each plant? The gate with its whole soak runs on those, since four have already answered no.
+
+## Eight cores for a plant
+
+### The default gate
+
+The build was `01c8c8ca`, and the rollout file named only the version. Nobody steered it.
+
+| | Wave 2 | 3 | 4 | 5 | 6 | 7, the last | The leader's death and the rollback |
+|---|---|---|---|---|---|---|---|
+| Began after, in minutes | 1:15 | 8:07 | 13:50 | 20:02 | 27:03 | 33:36 | 36:30 |
+
+- All 3,000 nodes served the version before the command, and HQ had all of their confirmations 2.1 s after it.
+- All 54,944,316 verdicts were right for their stamps, and no stamp broke a promise. Of 54,911,466 parts 10,738 were late, and none unjudged. Agents took 15.7 million labels.
+- The last bad verdict came after **571 ms.** Two other plants took 444 and 200, and the other 21 took 88 to 114. The command returned in 98 ms.
+- **Lines stalled 21 times, for up to 812 ms,** in two plants. To go by the slowest part of each ten seconds, two stalls came as the cameras started, and 19 while their plant was in shadow and wave 5 soaked elsewhere.
+  None came with a wave or the rollback.
+
+Around those stalls the hosts were stealing about four and five of the machines' eight cores, and under two were busy. The three slow plants of the rollback were losing 2.4 to 4.7.
+So we blame the hosts, but only machines without other tenants can show that.
+
+**We changed the timetable during the run.** It allowed 34 minutes, and the waves were slower than we had reckoned. After 29 we restarted the operator's part, without its set-up and with its clock 150 s behind, and the other hosts followed.
+No replica, agent, node or camera was touched. For those 150 s, in wave 6's soak, stalls were not counted. Verdicts and late parts were: 48 were late, 46 of them in one plant, and none took over 132 ms.
+
+**A soak of five minutes took 5:43 to 7:02.** HQ counts the gap between two of a line's reports only up to twice the gap before, since more may be a break. In one stretch of 96 s the soak grew by 75.
+The likely cause is that a line's date moves unevenly as its nodes renew theirs: with gaps of 1 and 9 s in turn, the rule counts 2:54 of five minutes (`TestALineThatNeverRestsSoaksAllTheTime`).
+That errs on the safe side, and a looser rule would count real breaks, so it is a known issue for now.
+
+### Rollbacks
+
+The build was `567ee36e`, in which lines fetch a small model one after the other. Each rollout went to all lines, 13 s before its rollback. Both the build and the cores differ from the first series, so neither's own gain shows.
+
+| Case | Last bad verdict, ms | In the median plant | Stalls in each round | Longest |
+|---|---|---|---|---|
+| Plain | 169, 133, 367, 476 | 70, 66, 74, 76 | 0, 0, 3, 0 | 602 |
+| The leader killed | 290, 146, 273, 262 | 64, 61, 68, 66 | 0, 0, 12, 1 | 838 |
+
+All 3,159,263 verdicts were right. Of 3,144,010 parts 7,972 were late, and none unjudged. In 18 plants every rollback took at most 90 ms.
+The two plants whose hosts stole most, 2.4 and 3.4 cores on average, had all 16 stalls, and one or the other was the slowest in six rounds.
+
+## Wrong guesses
+
+- That twice the cores would make the slowest plant quicker. They ended most stalls, but these machines lost more to their hosts, and the worst rollback was slower.
+- That the default gate needs little more than the sum of its soaks. Allow 36 minutes to reach the last wave.
+
+## Not tried
+
+Release 3 in turn with these builds on the same machines; models of real size; uneven traffic; the whole soak on four cores; the last wave's own gate at this size; and the newest build on four cores.
+The drop in recall was run once, with a lab far quicker than a real one, so its 7.4 s is what the system adds and not what a plant will see.
