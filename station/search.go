@@ -26,8 +26,9 @@ type search struct {
 	asked time.Time
 	// probeDue says that the nodes which have the part are to be probed before another gets it, and probed that they have been.
 	probeDue, probed bool
-	lastErr          error
 	lastRound        bool
+	// failures has each node's latest.
+	failures []answer
 	// stalled says that the part has once found every mate silent too.
 	stalled bool
 }
@@ -63,7 +64,11 @@ func (s *search) run(ctx context.Context) (oip.Verdict, error) {
 			return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, ctx.Err())
 		}
 	}
-	return oip.Verdict{}, fmt.Errorf("%w: %w", ErrNoVerdict, s.lastErr)
+	err, joint := ErrNoVerdict, ":"
+	for _, got := range s.failures {
+		err, joint = fmt.Errorf("%w%s %s: %w", err, joint, got.node.url, got.err), ";"
+	}
+	return oip.Verdict{}, err
 }
 
 // askNext gives the part to the next node, and returns when to look again.
@@ -89,7 +94,7 @@ func (s *search) holdBack(working int, now time.Time) bool {
 func (s *search) lately() time.Time { return s.asked.Add(s.patience / 2) }
 
 func (s *search) failed(got answer) {
-	s.lastErr = fmt.Errorf("%s: %w", got.node.url, got.err)
+	s.failures = append(slices.DeleteFunc(s.failures, func(a answer) bool { return a.node == got.node }), got)
 	// A frozen node is not waited for again once the part is overdue.
 	silent := errors.Is(got.err, context.DeadlineExceeded) || errors.Is(got.err, os.ErrDeadlineExceeded)
 	switch works, late := s.roster.judgedSince(got.node, s.start); {

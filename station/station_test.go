@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -208,4 +209,13 @@ func TestNodesThatSwapInTurnCostNoPartOnASlowStation(t *testing.T) {
 		return refusing(n)
 	}}
 	judge(t, start(t, station.Options{Deadline: deadline, Timeout: time.Minute}, first, second), 1)
+}
+
+func TestNoVerdictNamesEachNodesReason(t *testing.T) {
+	busy, swapping := &node{before: func(int64) error { return oip.ErrBusy }}, &node{before: refusing}
+	line := start(t, station.Options{Deadline: 2 * time.Second, Timeout: time.Minute}, busy, swapping)
+	_, err := line.Judge(t.Context(), "1", oip.Bytes([]byte("x")))
+	if !errors.Is(err, station.ErrNoVerdict) || !errors.Is(err, oip.ErrBusy) || strings.Count(err.Error(), "swapping") != 1 {
+		t.Errorf("got %v", err)
+	}
 }
