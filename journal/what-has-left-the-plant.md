@@ -99,3 +99,6 @@ If the other is alive, has a label that this one lacks, and has told it with its
 
 We first listed a plant that has lost every copy of the record here too, since it cannot know what it has told. A model that had written none of the code saw that it need not know.
 It could tell only totals with a whole batch from after the loss, as it does after a join. The price is that HQ may never hear of the labels that had yet to leave. That is not built, so it is a known issue.
+
+A later trial showed that this rule is not enough. After a restore, labs send their later labels again, and those look like a whole new batch: with 11 labels resent in another order, the first ten had 0 defects and then 1, in 3 of 3 runs.
+Two ways are untried. Counting as new only the parts judged after the loss would hide late labels of earlier parts from HQ. Having HQ return its totals changes the protocol.
