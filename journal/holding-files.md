@@ -37,9 +37,13 @@ They wait in a third rollout too, since the second may have left them out. A per
 That rule first covered only lines that joined later, with no shadow and with `max_recall_drop` on. Each exception let a line serve unseen: one that stood still in the wave of the lift, or through its shadow, and any under a file with `min_recall` alone.
 Now every line of the plant waits. One whose labels lifted the plant's hold has them already, and loses a second round trip to HQ. A first wave that awaits approval was suspected too, but a test shows that it was covered.
 
-The same gap is open within one release: two blind lines ring their plant's hold and stand still, and the third line's labels lift it. The rule does not extend to that.
+The same gap was open within one release: two blind lines ring their plant's hold and stand still, and the third line's labels lift it. The rule does not extend to that.
 We gave such a line the wait for its own labels in a test. It was lifted before the line had judged another part, since that wait reads the whole release, with the sound day before the loss.
-A fix belongs in the plant's `unanswered`, which now reads only the parts since the hold. It could also hold a line that has hardly any, if its last parts before the hold ring an alarm. That has not been tried.
+So before a lift the plant now replays the alarms of each line with under 50 rejects since the hold, as of the hold's start. One that rings gets its own hold, which only later parts can lift.
+The other idle lines are replayed together, since a plant's alarm can ring where no line's does.
+Old buckets are joined into hours and days, which dilutes ten bad minutes. Where that has happened the line is held without a replay, at the price of holding a sound idle line until it has labels.
+Holding every idle line would pay that price at each lift. Keeping the lines' holds beside the plant's would make every line wait for its own labels after a false alarm. Neither was built.
+`TestASoundLinesLabelsFreeNoIdleLineThatRangItsPlantsHold` has pauses of up to a weekend. It has no case in which lines ring only together.
 
 The wave's own sentence also promised labels that could not help, and status named a hold by its first version, so that it missed the nodes of release 3 that served a twin. Both now ask the state.
 

@@ -163,7 +163,7 @@ func (v *plantView) judgeHold(h plan.HoldRecord) {
 		return
 	}
 	// The lift waits until those lines' own holds stand, so that they never serve in between.
-	unanswered := v.unanswered(h.Scope, since(recorded))
+	unanswered := v.unanswered(h, since(recorded))
 	for _, line := range unanswered {
 		v.hold(alarm(line, plan.GroundPassesRejects, ""))
 	}

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 // site is a plant with a promoted version, and an HQ that records and lifts its holds at once.
@@ -111,17 +111,40 @@ func TestAnyEvidenceHoldsAndOnlyLaterLabelsDecide(t *testing.T) {
 	}
 }
 
-// Two of three lines go blind, and stand still from the hold on.
+// Two of three lines stand still from the hold on, and are sound when they work again.
 func TestASoundLinesLabelsFreeNoIdleLineThatRangItsPlantsHold(t *testing.T) {
-	s := newSite(3)
-	s.run(144, 0)
-	if s.run(1, 2, lot{60, lostDefect}, lot{60, droppedReject}, lot{24000, cleanPass}); !slices.Equal(s.story, []string{"hold p01"}) {
-		t.Fatalf("got %q", s.story)
+	blind := []lot{{60, lostDefect}, {60, droppedReject}, {24000, cleanPass}}
+	unlabelled := []lot{{120, with(lostDefect, func(o *Observation) { o.Label = Unlabelled })}, {24000, cleanPass}}
+	both := []string{"hold p01", "hold p01/l01", "hold p01/l02", "lift p01", "lift p01/l01", "lift p01/l02"}
+	for name, c := range map[string]struct {
+		lots    []lot
+		working int
+		pause   time.Duration
+		want    []string
+	}{
+		"both rang":       {blind, 2, 0, both},
+		"with no labels":  {unlabelled, 2, 0, both},
+		"two hours later": {unlabelled, 2, 2 * time.Hour, both},
+		"after a weekend": {unlabelled, 2, 80 * time.Hour, both},
+		"one was sound":   {blind, 1, 0, []string{"hold p01", "hold p01/l01", "lift p01", "lift p01/l01"}},
+	} {
+		s := newSite(3)
+		s.run(144, 0)
+		s.run(1, 2, c.lots...)
+		all := s.lines
+		for _, l := range all {
+			l.next.At = l.next.At.Add(c.pause)
+		}
+		s.Age(all[0].next.At)
+		s.lines = all[c.working : c.working+1]
+		if s.run(12, 0); s.story[len(s.story)-1] != "lift p01" {
+			t.Errorf("%s: while they stand still, got %q", name, s.story)
+		}
+		s.lines = all
+		if s.run(12, 0); !slices.Equal(s.story, c.want) {
+			t.Errorf("%s: got %q, want %q", name, s.story, c.want)
+		}
 	}
-	s.lines = s.lines[2:]
-	s.run(12, 0)
-	held := slices.ContainsFunc(s.holds, func(h plan.HoldRecord) bool { return h.Scope.Covers("p01/l01") })
-	knownissue.Expect(t, held, "the story is %q", s.story)
 }
 
 // On so many lines, the sum since the release began is proof at the first look, and needs no hold.
