@@ -175,7 +175,7 @@ func (v *plantView) judgeHold(h plan.HoldRecord) {
 func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) bool {
 	c := v.criteria()
 	passes := func(l level, t health.Tally) bool {
-		return rulesOutLoss(l.cleared(), sumOf(&t)).odds >= passThreshold(c) || v.onlyFloors() && (&record{Tally: t}).passesAlone(c)
+		return rulesOutLoss(l.cleared(), sumOf(&t)).odds >= passThreshold(c) || c.MaxRecallDrop == nil && (&record{Tally: t}).passesAlone(c)
 	}
 	if h.Scope.Kind() == "line" {
 		i := slices.IndexFunc(v.lines, func(line lineView) bool { return fleet.Scope(line.ID) == h.Scope })
@@ -211,7 +211,11 @@ func (v *plantView) criteria() plan.Criteria {
 	if v.Running != nil {
 		return *v.Running
 	}
-	return plan.DefaultCriteria()
+	c := plan.DefaultCriteria()
+	if v.Floor != (plan.RecallFloor{}) {
+		c.MaxRecallDrop, c.MinRecall, c.Confidence = nil, new(v.Floor.MinRecall), v.Floor.Confidence
+	}
+	return c
 }
 
 // onlyFloors reports whether the rollout's file has turned the comparison off. The tripwire on lost rejects still stands guard.

@@ -16,6 +16,8 @@ type Release struct {
 	Since   plan.Epoch
 	// Running has the criteria of its rollout, until that ends.
 	Running *plan.Criteria
+	// Floor is what remains of them after that.
+	Floor plan.RecallFloor
 	// Lines has the lines that have it. What it did on others counts for nothing.
 	Lines []LineTerms
 	// Classes lists the classes of defect whose names may leave the plant.

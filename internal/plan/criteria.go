@@ -28,6 +28,20 @@ func (c Criteria) FalseRejectRise() float64 {
 	return *c.MaxFalseRejectRise
 }
 
+// RecallFloor is what labels must show of a version that is not compared with the one before it.
+type RecallFloor struct {
+	MinRecall  float64 `json:"min_recall"`
+	Confidence float64 `json:"confidence"`
+}
+
+// SoleFloor returns min_recall if that is the only limit on recall, or else zero.
+func (c Criteria) SoleFloor() RecallFloor {
+	if c.MaxRecallDrop != nil || c.MinRecall == nil {
+		return RecallFloor{}
+	}
+	return RecallFloor{MinRecall: *c.MinRecall, Confidence: c.Confidence}
+}
+
 // DefaultCriteria returns the criteria of a rollout file that states none.
 func DefaultCriteria() Criteria {
 	return Criteria{

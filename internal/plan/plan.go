@@ -121,6 +121,8 @@ type Release struct {
 	ReinspectCap float64 `json:"reinspect_cap,omitempty"`
 	// AllowedLoss is by how much its rollout file raised max_recall_drop above the default. Its watches tolerate so much more.
 	AllowedLoss float64 `json:"allowed_loss,omitempty"`
+	// Floor is its rollout file's SoleFloor, by which labels lift a hold that has outlasted the rollout.
+	Floor RecallFloor `json:"recall_floor,omitzero"`
 	// DoubtCleared says of a line's good version that its rollout had cleared the line, so a doubt on references does not hold it.
 	DoubtCleared bool `json:"doubt_cleared,omitempty"`
 	// Passed says that the line has not taken it: see Releases.

@@ -9,6 +9,7 @@ The rollout ended as done while the old version served, in 4 of 4 runs. A model 
 
 **Not taken.** Letting the waiver or the promotion end later holds. Without labels this version looks like a blind one, which would then serve with no watch.
 
-**Left open.** A hold that reaches HQ after the promotion.
+**A hold that reaches HQ after the promotion** cannot be waited for. So the release itself keeps `min_recall` and its confidence, as it keeps its allowed loss, and the plant lifts by those.
+A rollout that release 3 began has no such record, and still needs `rollout lift`. `TestOnlyAFloorThatLabelsShowLiftsAPromotedVersionsHold` shows the lift.
 
 **Test.** `TestAVersionWithoutTheComparisonIsNotPromotedUnderAHoldThatFollowedTheWaiver`.

@@ -129,6 +129,16 @@ func TestTheReinspectCapReachesThePlanAndOutlivesThePromotion(t *testing.T) {
 	}
 }
 
+func TestASoleMinRecallOutlivesThePromotion(t *testing.T) {
+	for drop, want := range map[string]float64{"off": 0.5, "2%": 0} {
+		s := commit(t, founded(t, grid(1, 1)), start(t, "version: v2\nwaves: [{on: [p1]}]\ngate: {min_recall: 50%, max_recall_drop: "+drop+"}"))
+		s = commit(t, s, judgement(s, "v2", gate.Advance))
+		if good := s.Plan("p1").Lines[0].Good[0]; good.Version != "v2" || good.Floor.MinRecall != want {
+			t.Errorf("%q gives %+v", drop, good)
+		}
+	}
+}
+
 func TestFilesThatAPlantRolledBackDoNotReturnUnderANewName(t *testing.T) {
 	s := commit(t, founded(t, grid(2, 1)), Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}})
 	s = commit(t, s, Publish{Version: "again", Model: publish("v2").Model}, Republish{"v2", "cleared"})

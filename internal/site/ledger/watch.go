@@ -39,6 +39,7 @@ func releases(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]t
 		if i < 0 {
 			i, all = len(all), append(all, newRelease(m, r))
 		}
+		all[i].Floor = cmp.Or(all[i].Floor, r.Floor)
 		baseline, _ := f.Baseline(r)
 		// A rollout that turns the comparison off still has its tripwire.
 		unwatched := r.SentBack || r.Unwatched && all[i].Running == nil
