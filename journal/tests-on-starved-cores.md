@@ -9,6 +9,7 @@ The disk was shared with other work in both runs. On two cores the packages took
 | The sound agent gave no counts while the other was replaced | Any failure to store a pulled page, also a mere wait for the ledger's turn, counted as lacking its contents | The product's | Only a page that had news does |
 | A lagging line marked a part during an upgrade | Its late offer ran in shadow, as it should. On an idle machine the test ended first | The test's | It allows exactly the shadow's marks |
 | A browser's navigation was aborted | The page reloaded itself, since its session had just been revoked, or its cookies cleared. The first fix covered only the revocation, and the test failed again | The test's | It leaves the page first |
+| A short chaos run counted no node as rolled back | It counted nodes that served until a second before the commit. A stop order had taken all of them off the version an election earlier | The checker's | It counts from the request |
 | A lab's pause of a node timed out | The signal goes to the node's whole group. It stopped a child between fork and exec, and the thread that waits for that exec could then never stop. A process that only starts programs showed it at once | The lab's | A pause without effect is lifted and repeated |
 | A saved folder had five references, not three | The traffic's catches had joined it | The test's | That plant collects none |
 | An HQ in a package's test lost its connections | Sixteen such tests on two cores | The script's | About one test a core |

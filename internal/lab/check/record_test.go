@@ -377,3 +377,12 @@ func TestAnOverloadExcusesOnlyABusyNodeAndOnlyForFiveSecondsMore(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesThatObeyAStopOrderLongBeforeItsCommitCountAsRolledBack(t *testing.T) {
+	s := newStory()
+	s.attempts = slices.DeleteFunc(s.attempts, func(a traffic.Attempt) bool { return a.Sent > at(45) && a.Sent < at(50) })
+	s.call("change 5").Sent = at(42.5)
+	if f := s.findings(t)[rollbacks]; !f.Held() {
+		t.Errorf("%+v", f)
+	}
+}

@@ -19,8 +19,8 @@ func (r *Record) checkRollbacks(t *timeline) Finding {
 		for _, v := range node.verdicts {
 			last[v.version.Value()] = v.sent
 		}
-		reach := func(v plan.Version, acknowledged time.Duration, hinders func(Fault) bool) {
-			if last[v] < acknowledged-time.Second {
+		reach := func(v plan.Version, asked, acknowledged time.Duration, hinders func(Fault) bool) {
+			if last[v] < asked-time.Second {
 				return // the node had left it before
 			}
 			took := r.undisturbed(acknowledged, last[v], hinders)
@@ -29,11 +29,16 @@ func (r *Record) checkRollbacks(t *timeline) Finding {
 			}
 		}
 		for v, e := range t.withdrawn {
-			reach(v, t.latest[e.Seq], func(x Fault) bool { return x.hits(plant) || x.hits("hq") })
+			// A stop order takes a version out of service as soon as it is asked for, which can be an election before its commit.
+			asked := t.latest[e.Seq]
+			if i := slices.IndexFunc(r.calls, func(c Call) bool { return c.ID == e.Reason }); i >= 0 {
+				asked = min(asked, r.calls[i].Sent)
+			}
+			reach(v, asked, t.latest[e.Seq], func(x Fault) bool { return x.hits(plant) || x.hits("hq") })
 		}
 		for _, c := range r.calls {
 			if c.Action == LocalRollback && c.Outcome == Changed && fleet.Scope(c.Plant) == plant {
-				reach(c.Version, c.Received, func(x Fault) bool { return x.hits(plant) && !x.CutOff })
+				reach(c.Version, c.Sent, c.Received, func(x Fault) bool { return x.hits(plant) && !x.CutOff })
 			}
 		}
 	}
