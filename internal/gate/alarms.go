@@ -134,6 +134,8 @@ type history struct {
 	windows [numWindows]signs
 	// all has every part, known those that had to pass a gate, and cleared those of the last hold that was lifted.
 	all, known, cleared signs
+	// newest has a line's sums since each of its last seconds. A plant has none, as its lines do not report in step.
+	newest []signs
 }
 
 // answers is what the lifted holds have settled about a scope.
@@ -257,15 +259,18 @@ func (h *history) collapseAlarm(slack float64, parent *history) bool {
 	margin := slack + 1/math.Sqrt(known.base()+cleared.base()+4)
 	known.even += unnoticed
 	margin += max(0, known.harm(), cleared.harm(), lostRejects(&parent.cleared).harm())
+	rings := func(s signs) bool {
+		now := lostRejects(&s)
+		now.runs = s.disagreements().runs
+		return margin < 1 && now.above(margin) >= tripOdds
+	}
 	var recent signs
-	for i := 0; i < numWindows && margin < 1; i++ {
-		recent.add(&h.windows[i], 1)
-		now := lostRejects(&recent)
-		if now.runs = recent.disagreements().runs; now.above(margin) >= tripOdds {
+	for i := range h.windows {
+		if recent.add(&h.windows[i], 1); rings(recent) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(h.newest, rings)
 }
 
 func lostRejects(s *signs) balance {

@@ -202,6 +202,22 @@ func TestAPromotedVersionIsHeldAsQuicklyLateInAMinuteAsEarly(t *testing.T) {
 		}
 		return n
 	}
-	early, late := passed(0), passed(40)
-	knownissue.Expect(t, late <= 2*early, "it passes %d defects early in a minute, and %d late", early, late)
+	early := passed(0)
+	for _, second := range []int{20, 40, 58} {
+		if late := passed(second); late > 2*early {
+			t.Errorf("it passes %d defects early in a minute, and %d from second %d", early, late, second)
+		}
+	}
+}
+
+func TestARunOfDroppedRejectsLateInAMinuteHoldsNoPromotedVersion(t *testing.T) {
+	l := newLine(&Watch{}, "p01/l01")
+	l.add(720, 9, caughtDefect) // three minutes
+	l.next.Trial, l.next.Wave, l.next.Epoch = promoted, 0, 8
+	l.add(400, 9, caughtDefect)
+	for n := range 100 {
+		if l.add(1, 0, with(droppedReject, func(o *Observation) { o.Label = Unlabelled })); len(l.verdict(isPromoted).Holds) > 0 {
+			t.Fatalf("a run of %d holds it", n+1)
+		}
+	}
 }

@@ -44,13 +44,13 @@ func (v *plantView) suspects(h plan.HoldRecord, idle []fleet.Scope) (lines []fle
 		if !slices.Contains(idle, scope) || !slices.ContainsFunc(line.slices, open) {
 			continue
 		}
-		var own history
+		own := history{newest: line.sinceEachSecond(then.now, a)}
 		then.history(&own, line, "", a)
 		usual := &plant
 		if line.apart {
 			usual = &own
 		}
-		if slices.ContainsFunc(line.slices, then.blurred) || then.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss)) != "" {
+		if slices.ContainsFunc(line.slices, then.blurred) || then.untimed(line) || then.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss)) != "" {
 			lines = append(lines, scope)
 		} else if !line.apart {
 			rest = append(rest, scope)

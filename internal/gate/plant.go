@@ -308,8 +308,9 @@ func (v *plantView) listen() {
 		if isHeld(line) {
 			continue
 		}
-		var own history
-		v.history(&own, line, "", answersOn(v.Lifted, scope, ""))
+		answered := answersOn(v.Lifted, scope, "")
+		own := history{newest: line.sinceEachSecond(v.now, answered)}
+		v.history(&own, line, "", answered)
 		usual := &before
 		if line.apart {
 			usual = &own

@@ -95,6 +95,8 @@ type bucket struct {
 	Views int64
 	// Waiting has the changes that no report has taken yet. Their keys have only a stretch.
 	Waiting queues
+	// seconds has a minute's rejects by their second. It is not saved: the whole minute still counts after a restart.
+	seconds *[60]rejects
 }
 
 // habit is what a line's lab has said of the parts that the station rejected.
@@ -256,7 +258,9 @@ func (b *bucket) count(o *Observation, ofPart, ofLabel *change) {
 	}
 	if ofPart.Before != ofPart.After {
 		q := b.Waiting.at(queueKey{Stretch: o.stretch()})
+		before := rejectsOf(&b.Now.Counts)
 		ofPart.addTo(&b.Now)
+		b.noteSecond(o.At.Second(), before)
 		q.date(int64(o.Behind.Round(stretchMinutes*time.Minute)/time.Minute), ofPart.News)
 		q.addPart(ofPart)
 	}
@@ -335,6 +339,9 @@ func (s *series) age(clock *ageClock, expires bool) {
 		}
 	}
 	for key, b := range s.Buckets {
+		if key.Minutes > 1 {
+			b.seconds = nil
+		}
 		// A young bucket's labels are young, whatever date their nodes' clocks give them.
 		if len(b.Waiting) > 1 && key.Minutes >= hour {
 			b.Waiting.age(clock)

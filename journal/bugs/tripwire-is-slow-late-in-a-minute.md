@@ -15,6 +15,6 @@ and leaving the shadow's parts out of the window would not have helped a loss th
 
 **Cost.** A run of about 35 lost parts now holds a line at any second, as it did before early in a minute. False holds were not measured again.
 
-**Left open.** The alarms after a promotion are diluted too: 39 defects against 224. They allow for runs and listen for months, so they need a count of false holds before they get such a window.
+The alarms after a promotion were [diluted too](collapse-alarm-is-slow-late-in-a-minute.md).
 
 **Test.** `TestTripwireIsAsQuickLateInAMinuteAsEarly`.
