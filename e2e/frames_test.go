@@ -18,6 +18,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -406,4 +407,25 @@ func (r *rig) awaitCause(cause health.Cause, action func()) {
 		}
 		return nil
 	})
+}
+
+func TestAPoisonousFrameThatIsACandidatesFirstPartSparesTheLastNode(t *testing.T) {
+	gate := filepath.Join(t.TempDir(), "gate")
+	model := probe{Gate: gate}
+	l := up(t, setup{fleet: onePlant, model: model.folder(t)}).probeLine()
+	l.publishProbe("v2", model)
+	l.start("v2", atOnce+heldGate)
+	l.await(func() error {
+		if n := l.loggedAnywhere("msg=serving version=v2"); n < 2 {
+			return fmt.Errorf("%d nodes serve v2", n)
+		}
+		return nil
+	})
+	must(t, os.WriteFile(gate, nil, 0o600)) // no crashed model comes back
+	if l.goRound(poisonousFrame) == nil {
+		t.Fatal("the frame got a verdict")
+	}
+	err := l.goRound(plainFrame)
+	must(t, os.Remove(gate))
+	knownissue.Expect(t, err == nil, "the next part got %v", err)
 }

@@ -20,11 +20,14 @@ func (r *Record) checkRollbacks(t *timeline) Finding {
 			last[v.version.Value()] = v.sent
 		}
 		reach := func(v plan.Version, asked, acknowledged time.Duration, hinders func(Fault) bool) {
-			if last[v] < asked-time.Second {
-				return // the node had left it before
+			if acknowledged == forever || last[v] < asked-time.Second {
+				return // nobody saw it committed, or the node had left it before
 			}
 			took := r.undisturbed(acknowledged, last[v], hinders)
-			if times = append(times, took); took > r.setup.RollbackLimit {
+			if len(node.between(last[v]+1, forever)) > 0 {
+				times = append(times, took)
+			}
+			if took > r.setup.RollbackLimit {
 				f.breach("%s still served %s at %s, connected for %v since its rollback", node, v, stamped(last[v]), took.Round(time.Second))
 			}
 		}
