@@ -154,7 +154,13 @@ func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
 	r.kill("p01/site/2")
 	r.spareJoins(node, token)
 	r.heal("p01")
-	r.awaitHistory("with a spare")
+	secondHoldsTheName := func() error {
+		if m := decode[[]api.Machine](r.run("machine", "list", node, "-o", "json"))[0]; m.Key != r.identity(node).KeyID() || !m.Revoked.IsZero() || len(m.Rivals) > 0 {
+			return fmt.Errorf("HQ lists %+v", m)
+		}
+		return nil
+	}
+	r.await(secondHoldsTheName) // site/1 reports the spares one by one
 	r.kill("p01/site/1")
 	r.boot("p01/site/2")
 	r.await(func() error {
@@ -165,9 +171,7 @@ func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
 		}
 		return nil
 	})
-	if m := decode[[]api.Machine](r.run("machine", "list", node, "-o", "json"))[0]; m.Key != r.identity(node).KeyID() || !m.Revoked.IsZero() {
-		t.Fatalf("HQ lists %+v", m)
-	}
+	must(t, secondHoldsTheName())
 	r.boot("p01/site/1")
 	r.awaitWhole()
 }
