@@ -6,7 +6,7 @@ its sample, and weighted labels by that guess. HQ then took differences of the p
 
 We split the move in two. An alarm only holds the version, while the old one serves. The labels on parts since then are a sample with a known start,
 and their exact counts lift the hold or withdraw the version. A plant reports counts by when the parts were judged, and a report replaces the last.
-[The gate](../docs/gate.md) has the rules, and [the figures](../docs/gate-figures.md) what they cost and gained. The weights, the detector's stored wealth,
+[The gate](../docs/gate.md) has the rules, and [the figures](gate-figures-by-case.md) what they cost and gained. The weights, the detector's stored wealth,
 and all of HQ's reasoning about recounts and backlogs are gone.
 
 ## Where the prototype's rules did not survive the product

@@ -62,7 +62,7 @@ On 5.4 million records, four shared cores and a load of over 200, of which the b
 Reused buffers, and a block reader that moves an offset and not a slice, then took that trace from 5.3 to 5.4 CPU-seconds to 4.6 to 5.0, in three alternating runs on eight shared cores.
 The two were not measured apart.
 
-`find` also read every label. The index now names the segments that have an id's labels; that gain was not measured. The figures at full size are in [the manual](../docs/storage.md#figures).
+`find` also read every label. The index now names the segments that have an id's labels; that gain was not measured. The figures at full size are in [the manual](../docs/performance.md#records).
 
 ## What fell short
 

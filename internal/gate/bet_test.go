@@ -32,7 +32,7 @@ func TestABetWinsByChanceNoMoreOftenThanItsThresholdSays(t *testing.T) {
 	}
 }
 
-// The values were worked out apart from this code, by the formulas in docs/gate.md.
+// The values were worked out apart from this code, by the formulas in docs/gate-figures.md.
 func TestBetsHaveTheDocumentedValues(t *testing.T) {
 	b := balance{against: 30, favour: 10, even: 960}
 	inRuns := with(b, func(b *balance) { b.runs, b.allowance = 2, 3 })

@@ -13,7 +13,7 @@ no second opinions, since then nothing watches it afterwards.
 
 **Test.** `TestDecide`, `own_labels.txtar`, and the bench's blind rows. The first was seen to fail with the fix taken out.
 
-**Cost.** An equal model ships in hours, not in one; with small labs it takes about a day. docs/gate.md has the figures. Each bench run takes several times as
+**Cost.** An equal model ships in hours, not in one; with small labs it takes about a day. docs/gate-figures.md has the figures. Each bench run takes several times as
 long, so the tables have fewer runs.
 
 **Tried and dropped.** Letting a line go as soon as its parts stop counting as fresh, after five minutes, was dropped on paper: every lunch break would have
