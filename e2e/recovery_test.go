@@ -165,7 +165,7 @@ func TestAPlantThatHasDivergedKeepsItsPlanUntilAnAdminChooses(t *testing.T) {
 	}
 }
 
-// TestHQGoesFromThreeReplicasToFive follows docs/hq.md.
+// TestHQGoesFromThreeReplicasToFive follows docs/recover.md.
 func TestHQGoesFromThreeReplicasToFive(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")

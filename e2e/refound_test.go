@@ -18,7 +18,7 @@ import (
 	"kestrel/internal/plant/reference"
 )
 
-// TestFleetMovesToANewClusterWithoutStoppingALine follows docs/hq.md for a stolen replica.
+// TestFleetMovesToANewClusterWithoutStoppingALine follows docs/security.md for a stolen replica.
 func TestFleetMovesToANewClusterWithoutStoppingALine(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: func(o *traffic.Options) { o.Rejects.Share, o.Passes.Share = 0, 0 }})
 	r.exits(2, "machine", "revoke", "hq/2", "--reason", "stolen").says("found a new cluster")

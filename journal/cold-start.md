@@ -8,7 +8,7 @@ down judged nothing if one agent stayed dead. Nor did it if the name server was 
 No quorum gives both a start with machines missing and safety against an old disk. A stamp is safe only if its copies on other nodes
 are at least the nodes unheard at the boot plus the old disks. Small models, searched exhaustively before we built anything, ruled out a majority of nodes: it starts none when half
 the lines are switched off, fails across a change of roster, and deadlocks `rollback --to` on one-slot nodes.
-We took one copy and a wait of 10 s, which [the manual](../docs/cold-start.md) describes.
+We took one copy and a wait of 10 s, which [package swap](../internal/node/swap/doc.go) describes.
 
 ## Choices within that
 

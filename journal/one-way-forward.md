@@ -12,7 +12,7 @@ We knew from the known issues. Sixteen had this one cause, and each earlier fix 
 
 ## The choice
 
-Record the fact. HQ writes which releases a line has taken, and prunes no name. A line has one offer. Every move past a node's own release needs HQ's word for that line. [The manual](../docs/lines.md#good-versions) has the rules.
+Record the fact. HQ writes which releases a line has taken, and prunes no name. A line has one offer. Every move past a node's own release needs HQ's word for that line. [Package plan](../internal/plan/doc.go) has the rules.
 
 The rules were first tried in a throwaway model of one line, which had no one-slot nodes, suspensions or holds. It broke these drafts:
 

@@ -31,7 +31,7 @@ func (a *app) hqInitCommand() *cobra.Command {
 		Short: "Found a cluster: its CA, its replicas' identities and the first admin token",
 		Long: `Writes into DIR an identity folder and a configuration for each replica, the CA's certificate, and operator.yaml with the
 first admin token. An identity folder holds the cluster's keys: move each to its own machine, and keep it secret.
-With --from it founds nothing, and writes the folders for another number of replicas of an existing cluster: see docs/hq.md.`,
+With --from it founds nothing, and writes the folders for another number of replicas of an existing cluster: see docs/recover.md.`,
 		Example: "  kestrel hq init cluster --replicas hq1.example:7400,hq2.example:7400,hq3.example:7400",
 		Args:    arguments(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {

@@ -112,7 +112,7 @@ func (s *server) checkSize() error {
 	case err != nil:
 		return err
 	case size != len(s.replicas):
-		return fmt.Errorf("`replicas` lists %d, and the cluster has %d: list them all, or see 'From three replicas to five' in docs/hq.md", len(s.replicas), size)
+		return fmt.Errorf("`replicas` lists %d, and the cluster has %d: list them all, or see 'From three replicas to five' in docs/recover.md", len(s.replicas), size)
 	}
 	s.sized.Store(true)
 	return nil

@@ -1,6 +1,3 @@
-// Package modelstore keeps models on disk and moves them between machines, as verified chunks.
-// HQ replicas, site agents and nodes use it alike: each fetches from some stores and serves others,
-// also while its own download is under way. No byte is stored or passed on before its chunk's hash has been checked.
 package modelstore
 
 import (

@@ -1,4 +1,3 @@
-// Package plan holds a plant's desired state: what HQ signs, and what the plant adds by itself.
 package plan
 
 import (

@@ -139,7 +139,7 @@ func (c RevokeMachines) Decide(d *Draft) error {
 		m, known := d.Machines[name]
 		switch {
 		case !known && strings.HasPrefix(name, "hq/"):
-			return refusal.BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/hq.md)")
+			return refusal.BadInput("a replica holds the CA's key, so revoking it would end nothing: erase a retired one's disk, and after a theft found a new cluster (docs/security.md)")
 		case !known:
 			return refusal.BadInput("no site agent or node has enrolled as %.80q: see 'kestrel machine list'", name)
 		}

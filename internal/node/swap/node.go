@@ -1,7 +1,3 @@
-// Package swap decides what a node serves, loads and downloads, and when it may leave its line to swap.
-//
-// It does no I/O and reads no clock. The caller reports each event to a Node, then calls Step and carries out the Orders.
-// Times are durations on one machine's clock.
 package swap
 
 import (
