@@ -2,6 +2,10 @@
 //
 // The test binary plays every role, so the race detector covers them all. Each test starts its own lab with up, which
 // keeps cameras sending parts, checks every verdict, and fails the test on a race or a panic in any log.
+//
+// A test fails if all of a line's nodes refuse a part, unless it has taken them away. An overloaded machine makes parts
+// time out, so a timeout fails it only if the node answered 20 liveness calls in a row meanwhile, and no part. Each node
+// is excused once if its stacks then show no waiting part. A full disk is played by a limit on the size of files.
 package e2e
 
 import (

@@ -1,5 +1,3 @@
-// Package station is the client for camera stations. It spreads parts over the nodes of one line, and gets each part its
-// verdict in time although some of those nodes are swapping models, dead or frozen.
 package station
 
 import (

@@ -1,5 +1,16 @@
 // Package lab runs a whole fleet as real processes on one machine, on loopback, with shaped links and faults on demand.
 // The roles know nothing of it: it gives them ordinary configuration files, in which the links are HTTP proxies.
+//
+//	l, err := lab.Up(ctx, lab.Options{Binary: kestrel, Dir: dir, Fleet: "fleet.yaml", Model: "m1"})
+//	defer l.Down()
+//	w, err := l.Watch("m1", l.Traffic()) // traffic, with every verdict checked
+//	err = l.Cut(ctx, "p01", lab.Both, lab.Blackhole)
+//	out, err := l.Run(ctx, "status", "-o", "json")
+//	err = w.Stop()
+//	checked, err := w.Verdicts.Finish()
+//
+// Such a lab dies with the process that started it, even on SIGKILL. Any number may start at once, since each claims its
+// own ports outside the ephemeral range. A node runs with GOMAXPROCS=2, or 1 in fleets of over 500, and a replica with 4.
 package lab
 
 import (

@@ -1,5 +1,3 @@
-// Package node is the role that judges parts. It is a thin loop around the rules in package swap: each event goes to
-// the rules under one lock, and a goroutine for each kind of work follows their orders.
 package node
 
 import (

@@ -1,8 +1,3 @@
-// Command machines times rollouts and rollbacks on a fleet of separate machines. docs/performance.md says how to use it.
-//
-// Every host runs it with the same arguments but for --host, and works out its own part from them. The hosts follow one
-// timetable, and tell each other nothing but the time. It drives kestrel through the documented commands and files,
-// so it can time any release.
 package main
 
 import (

@@ -1,5 +1,3 @@
-// Package bench measures rollback and delivery on a lab of real processes, from the cameras' side and at the links.
-// Every verdict is checked, and a run with a breach gives no figure.
 package bench
 
 import (

@@ -1,6 +1,3 @@
-// Package chaos runs a lab through seeded storms of faults, under traffic and racing operators, and has the record checked.
-//
-// The seed fixes the faults and each operator's dice. The processes are real, so their timing differs from run to run.
 package chaos
 
 import (

@@ -1,5 +1,10 @@
 // Package runtime loads a model's folder and judges parts with it. The folder's model.json names the runtime:
 // the simulated one, or a runner in a child process.
+//
+// A runner loads ten steps of niceness below the node, and infers at the node's priority. It is killed, with its workers,
+// when it is unloaded, gives a reply too many, or fails a part and then the warm-up's input too. It is taken for hung after
+// 5 s plus ten times its usual time, after 1 s stopped by a signal, or after a minute in all. On Linux, waiting for a
+// processor or a disk does not count towards the first of these, nor does a pause of the whole machine.
 package runtime
 
 import (

@@ -1,6 +1,10 @@
 // Package picture turns a camera's frame into a model's input, with the pixels that Pillow or OpenCV gave in training.
 //
 // A published version must see the same pixels for ever. So a change that moves any pixel needs a new Decoder.
+//
+// Two versions share one decoding of a frame, and one tensor if their recipes agree. JPEGs go through kestrel-jpeg, which
+// also reads their codes for signs of a broken transfer. Eight frames are decoded at once, and three more that need over
+// 64 MiB each. Those share 256 MiB: twelve of the largest 16-bit PNGs, sent at once, took a node to 680 MB.
 package picture
 
 import (
