@@ -12,7 +12,7 @@ Without loss the stream filled the link's queue, and a rollback waited behind it
 - **Many small requests under one window** (kept). The agent bounds the bytes that it has asked for and not received, spreads them over up to
   64 connections, and steers by the time to each answer's first byte.
 
-aria2 with 16 connections stands for a third, many long streams. The method is in [Performance](../docs/performance.md#lossy-links).
+aria2 with 16 connections stands for a third, many long streams. The method is in [the earlier figures](earlier-figures.md#lossy-links).
 Times are over wire time, for 600 MB at 100 Mbps and 150 ms, with what the download added to the round trip:
 
 | | One stream with BBR | 16 long streams | The window |

@@ -1,7 +1,7 @@
 # The leader with many rollouts and model names
 
 The targets were `status` in 0.3 s and `rollback --wait` in 1 s at 30,000 nodes with 200 rollouts; the same with 2,000 model names and 100 rollouts,
-on 2 cores and 2 GB; and 100,000 nodes on 1 core and 600 MB in the busiest second. **Most are missed.** [The manual](../docs/performance.md#hqs-leader) has today's figures.
+on 2 cores and 2 GB; and 100,000 nodes on 1 core and 600 MB in the busiest second. **Most are missed.** [The manual](../docs/performance.md#hq) has today's figures.
 
 ## How we knew
 

@@ -38,7 +38,7 @@ Each ran once, with Debian's Mosquitto 2.0.11 and its clients on a lab.
   The agent now repeats its last status as a handover first. A line that is really silent is told 2 s later for it.
   The same faults then gave no such blip, and none of 7,330 passes was missing. This time 14 of 304 messages came twice, most as the cut healed, and the silence came twice under one id.
 - By reading, and not by a trial: the ledger does not sync each record, so after a power cut a fresh cursor could lie past its end. The saved one is therefore a minute old.
-- [The manual](../docs/performance.md) has the figures for 30 lines. Nearly all of a verdict's delay is its wait on the node for a block to close.
+- [The manual](../docs/performance.md#verdicts) has the figures for 30 lines. Nearly all of a verdict's delay is its wait on the node for a block to close.
 
 ## What a second look found
 

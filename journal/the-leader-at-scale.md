@@ -48,7 +48,7 @@ answer its own polls over the next seconds. Orders and withdrawals do not wait. 
 Both CPU targets are missed. On a quiet machine of family 25 the busiest second took 1.44, 1.34 and 1.17 cores at 30,000 nodes, against 6.82, 6.35 and 6.57 for release 1 in turn with it.
 Release 1's replicas had 32 cores to spread over, and today's four; we did not measure how much of the gain is that. At 100,000 nodes it took 3.2 and 3.3 cores, with means below 2.
 Memory there reached 1,124 MB in the first run and 1,338 MB in the second, on the same lab. We have not found out why it grew, or whether it goes on growing.
-[The manual](../docs/performance.md#hqs-leader) has the table.
+[The manual](../docs/performance.md#hq) has the table.
 
 ## The price
 
