@@ -156,12 +156,12 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	if !deciding || complete == forever || !in.s.Targets[r.Version].Leads(r.Spec, line, wave) {
 		return
 	}
-	work := in.watch(r).wave.note(line, complete)
+	work := in.watch(r).wave.note(line, complete, in.now)
 	after := work.after
 	state.working = allWell && after > in.since
 	in.lines = append(in.lines, state)
 	// A line that has done its soak may be off shift: it needs fresh reports, not fresh parts.
-	done := after != never && work.soaked >= r.Spec.Soak(r.Wave())
+	done := after != never && work.soaked() >= r.Spec.Soak(r.Wave())
 	if allWell && !state.working && !done {
 		in.block(&in.others, string(line), func() string { return in.whyIdle(line, after) })
 	}

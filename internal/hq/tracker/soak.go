@@ -29,10 +29,30 @@ type lineWork struct {
 	judged int64
 	// complete is the date up to which judged is complete, and after one after which the line has judged a part.
 	complete, after time.Duration
-	// soaked is how long the line has worked, up to soakedTo. That is never if the latest step found it idle.
-	soaked, soakedTo time.Duration
-	// stride is the time between its last two batches of parts.
-	stride time.Duration
+	// seen times its work by when its counts grow, and dated by their dates. The lesser counts: a backlog that trickles in
+	// fools the first, and a short rest between two dates the second.
+	seen, dated workMeter
+}
+
+func (l *lineWork) soaked() time.Duration { return min(l.seen.sum, l.dated.sum) }
+
+// workMeter adds up the time between a line's batches of parts.
+type workMeter struct {
+	// last is the time of the last batch, or never if the latest step found the line idle. stride is the time before that one.
+	sum, last, stride time.Duration
+}
+
+// The time between two batches counts up to twice the time before, since more is a break. That limit is at most longestStride,
+// and at least what a line that never rests may show: its counts come every few seconds, and its nodes renew their dates
+// every ten or so.
+const seenStride, datedStride, longestStride = 5 * time.Second, 20 * time.Second, time.Minute
+
+func (m *workMeter) add(batch, usual time.Duration) {
+	if m.last != never && batch > m.last {
+		stride := batch - m.last
+		m.sum += min(stride, max(2*m.stride, usual), longestStride)
+		m.last, m.stride = batch, stride
+	}
 }
 
 // lineState is how a required line stands at one step.
@@ -44,7 +64,7 @@ type lineState struct {
 
 func (w *waveWatch) line(id fleet.LineID) *lineWork {
 	if w.lines[id] == nil {
-		w.lines[id] = &lineWork{complete: never, after: never, soakedTo: never}
+		w.lines[id] = &lineWork{complete: never, after: never, seen: workMeter{last: never}, dated: workMeter{last: never}}
 	}
 	return w.lines[id]
 }
@@ -58,35 +78,29 @@ func (w *waveWatch) hasShown(id fleet.NodeID, runs bool) bool {
 }
 
 // note dates the line's parts, given the date up to which its counts are now complete.
-func (w *waveWatch) note(id fleet.LineID, complete time.Duration) *lineWork {
+func (w *waveWatch) note(id fleet.LineID, complete, now time.Duration) *lineWork {
 	line := w.line(id)
 	if judged := w.judged[id]; judged > line.judged {
 		line.after = max(line.after, line.complete)
+		line.seen.add(now, seenStride)
+		line.dated.add(line.after, datedStride)
 	}
 	line.judged, line.complete = w.judged[id], complete
 	return line
 }
 
-// The time between two batches of parts counts as soak up to twice the time before, since more is a break. That limit is
-// kept between these.
-const shortestStride, longestStride = 5 * time.Second, time.Minute
-
-// tick counts the time between a working line's batches of parts as soak.
-func (w *waveWatch) tick(required []lineState) {
+// tick runs the meters of the working lines, and stops the others'.
+func (w *waveWatch) tick(required []lineState, now time.Duration) {
 	for i, state := range required {
 		line := w.line(state.id)
 		switch {
 		case !state.working:
-			line.soakedTo = never
-		case line.soakedTo == never:
-			line.soakedTo = line.complete
-		case line.after > line.soakedTo:
-			stride := line.after - line.soakedTo
-			line.soaked += min(stride, max(2*line.stride, shortestStride), longestStride)
-			line.soakedTo, line.stride = line.after, stride
+			line.seen.last, line.dated.last = never, never
+		case line.seen.last == never:
+			line.seen.last, line.dated.last = now, line.complete
 		}
-		if i == 0 || line.soaked < w.soaked {
-			w.soaked = line.soaked
+		if i == 0 || line.soaked() < w.soaked {
+			w.soaked = line.soaked()
 		}
 	}
 }

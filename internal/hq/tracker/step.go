@@ -38,7 +38,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	for _, r := range s.Active() {
 		a := t.assess(s, r, now)
 		w := t.watch(r)
-		w.wave.tick(a.lines)
+		w.wave.tick(a.lines, now)
 		w.pace.tick(now)
 		if t.mayOpen(s, r, now) {
 			chores = append(chores, rollout.Request{By: api.ByGate, Command: rollout.OpenPlants{Rollout: r.Release}})
