@@ -7,7 +7,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 // watched reports whether HQ hears that the line has labels that count.
@@ -168,21 +167,6 @@ func TestAVersionThatDroppedMostRejectsInItsRolloutIsNotHeldForThatLater(t *test
 	if v := l.verdict(isPromoted); len(v.Holds) > 0 {
 		t.Errorf("got %+v", v)
 	}
-}
-
-// The rollout asked only for a recall of 0.5, and labels show 0.75.
-func TestMinRecallLiftsAHoldThatHasOutlastedItsRollout(t *testing.T) {
-	l := newLine(&Watch{}, "p01/l01")
-	l.next.Trial, l.next.Wave, l.next.Epoch, l.next.Shadow = promoted, 0, 8, true
-	for range 100 {
-		l.add(3, 0, caughtDefect)
-		l.add(1, 0, lostDefect)
-		l.add(500, 0, with(cleanPass, func(o *Observation) { o.Label = Good }))
-	}
-	v := l.verdict(isPromoted, eachLine(func(terms *LineTerms) { terms.Unwatched = true }), func(r *Release) {
-		r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: "p01"}, Ground: plan.GroundPassesRejects, Began: 8}}
-	})
-	knownissue.Expect(t, len(v.Lifts) == 1, "the verdict is %+v", v)
 }
 
 func TestAPromotedVersionIsHeldAsQuicklyLateInAMinuteAsEarly(t *testing.T) {

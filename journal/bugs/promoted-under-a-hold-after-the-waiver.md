@@ -10,6 +10,8 @@ The rollout ended as done while the old version served, in 4 of 4 runs. A model 
 **Not taken.** Letting the waiver or the promotion end later holds. Without labels this version looks like a blind one, which would then serve with no watch.
 
 **A hold that reaches HQ after the promotion** cannot be waited for. So the release itself keeps `min_recall` and its confidence, as it keeps its allowed loss, and the plant lifts by those.
-A rollout that release 3 began has no such record, and still needs `rollout lift`. `TestOnlyAFloorThatLabelsShowLiftsAPromotedVersionsHold` shows the lift.
+We first copied them at the start, which left out a rollout that release 3 had begun. The promotion now reads them from the rollout's file, and so does the conversion of a line that release 3 has stored.
+So the field needs no new version of any format: release 3 knows no holds, and if one of its replicas drops the field, the conversion follows the last replica's upgrade.
+`TestASoleMinRecallOutlivesThePromotion` shows both ways, and `TestOnlyAFloorThatLabelsShowLiftsAPromotedVersionsHold` the lift.
 
 **Test.** `TestAVersionWithoutTheComparisonIsNotPromotedUnderAHoldThatFollowedTheWaiver`.

@@ -36,8 +36,11 @@ func (s *State) converted(line fleet.Line, runs plan.Version) []plan.Release {
 	releases := slices.Clone(s.Good[""][line.ID])
 	reached := max(0, slices.IndexFunc(releases, named(runs)))
 	for i, r := range releases {
-		brought := s.Rollouts[r.Version]
-		r.Chosen = r.Chosen || r.Unwatched && (brought == nil || !sameRun(brought.Release, r))
+		if brought := s.Rollouts[r.Version]; brought != nil && sameRun(brought.Release, r) {
+			r.Floor = brought.Spec.Gate.SoleFloor()
+		} else if r.Unwatched {
+			r.Chosen = true
+		}
 		releases[i] = r.WithTaken(!r.Passed && (i == reached || i > reached && !r.Missed || r.Chosen))
 	}
 	if i := slices.IndexFunc(releases, plan.Release.Taken); i >= 0 {

@@ -132,9 +132,15 @@ func TestTheReinspectCapReachesThePlanAndOutlivesThePromotion(t *testing.T) {
 func TestASoleMinRecallOutlivesThePromotion(t *testing.T) {
 	for drop, want := range map[string]float64{"off": 0.5, "2%": 0} {
 		s := commit(t, founded(t, grid(1, 1)), start(t, "version: v2\nwaves: [{on: [p1]}]\ngate: {min_recall: 50%, max_recall_drop: "+drop+"}"))
+		s.Rollouts["v2"].Floor = plan.RecallFloor{} // as release 3 begins it
 		s = commit(t, s, judgement(s, "v2", gate.Advance))
-		if good := s.Plan("p1").Lines[0].Good[0]; good.Version != "v2" || good.Floor.MinRecall != want {
-			t.Errorf("%q gives %+v", drop, good)
+		byRelease3, stored := *s, slices.Clone(s.Good[""]["p1/l1"])
+		stored[0].Floor = plan.RecallFloor{}
+		byRelease3.Recorded, byRelease3.Good = nil, ByTrack[[]plan.Release]{"": {"p1/l1": stored}}
+		for _, s := range []*State{s, commit(t, &byRelease3, Convert{Lines: map[fleet.LineID]plan.Version{"p1/l1": "v2"}})} {
+			if good := s.Plan("p1").Lines[0].Good[0]; good.Version != "v2" || good.Floor.MinRecall != want {
+				t.Errorf("%q gives %+v", drop, good)
+			}
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 		return nil, nil, err
 	}
 	release := plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil, ReinspectCap: spec.ReinspectCap}
-	release.AllowedLoss, release.Floor = gate.AllowedLoss(spec.Gate), spec.Gate.SoleFloor()
+	release.AllowedLoss = gate.AllowedLoss(spec.Gate)
 	r := &Rollout{Release: release, Spec: spec, File: spec.file(), Phase: api.Running, Unplanned: spec.allRun}
 	r.Spec.Except = slices.Concat(spec.Except, s.refusingPlants(spec))
 	if len(spec.Waves) == 0 {

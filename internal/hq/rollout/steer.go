@@ -69,6 +69,7 @@ func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch
 		if place, member := t.Lines[line.ID]; member {
 			release := r.WithTaken(false)
 			release.SentBack, release.DoubtCleared = place.Back, slices.Contains(r.Cleared, line.ID)
+			release.Floor = r.Spec.Gate.SoleFloor()
 			release.Untried = place.Parked() && r.Waived != r.Wave() && d.canShadow(line, release)
 			gets[line.ID] = release
 			if !slices.Contains(releases, release) {
