@@ -45,6 +45,20 @@ Old buckets are joined into hours and days, which dilutes ten bad minutes. Where
 Holding every idle line would pay that price at each lift. Keeping the lines' holds beside the plant's would make every line wait for its own labels after a false alarm. Neither was built.
 `TestASoundLinesLabelsFreeNoIdleLineThatRangItsPlantsHold` has pauses of up to a weekend. It has no case in which lines ring only together.
 
+That price is paid often. A throwaway test gave six sound lines random parts, a quarter of whose rejects only the old version made. Their plant was held, five stood still, and the sixth's labels cleared the hold.
+Each cell counts the idle lines that got a hold of their own, of 200.
+
+| Rejects a minute | Cleared at once | After 30 minutes or 2 hours | After 6, 12 or 80 hours |
+|---|---|---|---|
+| 12 | 0 | 0 | 200 |
+| 240 | 0 | 200 | 200 |
+
+No replay rang by chance. The holds come from buckets that have joined: a minute loses its seconds after 20 minutes, and joins its hour after three. Such a line serves the old version until its own labels lift the hold, so the manual states it as a rule.
+
+We weighed recording in the hold which lines had rung, to delete the replay, and did not. A hold is a plant's signed decision, and is the same from both agents only because it names no evidence: two agents a second apart would list different lines.
+Where only the plant's sum rings, no line could be listed. Holding every idle line would delete the replay too, but turns the table's zeros into 200.
+A lifted hold does now record whether the gate lifted it, so HQ no longer searches its history for that.
+
 The wave's own sentence also promised labels that could not help, and status named a hold by its first version, so that it missed the nodes of release 3 that served a twin. Both now ask the state.
 
 The first try gave a plan its holds before its generations, so that a twin's plan lacked them. `TestAHoldFollowsItsFilesToAnotherName` found that.

@@ -36,6 +36,8 @@ type HoldRecord struct {
 	// Began is the epoch that recorded it, and Ended that which lifted it.
 	Began Epoch `json:"began,omitempty"`
 	Ended Epoch `json:"ended,omitempty"`
+	// ByGate says that the gate lifted it, and no person.
+	ByGate bool `json:"by_gate,omitempty"`
 }
 
 // Alarm reports whether evidence speaks against the files. Any other hold is one rollout's wait for a line's own labels.

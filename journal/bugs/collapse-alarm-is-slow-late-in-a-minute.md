@@ -4,6 +4,7 @@
 
 **Fix.** A minute's bucket also counts its rejects by the second, in memory only. A line's collapse alarm tries a window from each second of this minute and the last.
 The tripwire's list of newest rejects would not do: it mixes versions and epochs, and has no count of runs.
+Nor can the seconds replace that list: they count no passes, which the limit on extra rejects needs, and the tripwire must also see a partial loss. So both stay.
 
 **What failed.** At first any such window of 50 rejects counted, and false holds rose. One that began within a run missed the run's pairs, which are counted at its start, and some start always fitted a run.
 Now a window takes the runs of the longer ones, and counts only if 95% of its rejects are lost, net.

@@ -119,9 +119,9 @@ func (s *State) HeldOn(line fleet.LineID, r plan.Release) bool {
 	return false
 }
 
-// HeldBy reports whether the hold stands, and was recorded by that epoch.
+// HeldBy reports whether the hold was recorded by that epoch, and a lift would end it.
 func (s *State) HeldBy(h plan.Hold, epoch plan.Epoch) bool {
-	return slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Ended == 0 && old.Hold == h && old.Began <= epoch })
+	return slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Hold == h && old.Began <= epoch && s.lasts(old) })
 }
 
 // knowsHold reports whether recording the hold would change nothing. A wait for a line's labels does not stand for an
@@ -236,9 +236,8 @@ func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
 // rollout, and labels have lifted it. Those labels may be from other lines than the alarm was.
 func (d *draft) freedUnseen(r *Rollout, wave int, holds []plan.HoldRecord) (lines []fleet.LineID) {
 	for _, h := range holds {
-		byLabels := func(e *api.Entry) bool { return e.By == api.ByGate && slices.Contains(e.Lifted, h.Hold) }
 		earlier := h.Scope.Kind() == "plant" && h.Since < r.Since && h.Files.Ends(d.Files(r.Version))
-		if !earlier || !byLabels(&d.entry) && !slices.ContainsFunc(d.History, byLabels) {
+		if !earlier || !h.ByGate {
 			continue
 		}
 		for line := range d.Fleet.Lines(h.Scope) {
@@ -366,7 +365,7 @@ func (d *draft) lift(v plan.Version, chosen func(plan.Hold) bool) (lifted []plan
 	var scopes []fleet.Scope
 	for _, h := range d.unlifted(v) {
 		if chosen(h.Hold) {
-			h.Ended = d.raise()
+			h.Ended, h.ByGate = d.raise(), d.entry.By == api.ByGate
 			p.Holds, scopes = append(p.Holds, h), append(scopes, h.Scope)
 			d.entry.Lifted = append(d.entry.Lifted, h.Hold)
 		}

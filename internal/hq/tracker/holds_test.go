@@ -99,3 +99,21 @@ func TestAVersionWithoutTheComparisonIsNotPromotedUnderAHoldThatFollowedTheWaive
 	h.do(rollout.LiftHolds{Version: "v2", Holds: []plan.Hold{hold}})
 	says(gate.Advance, "waived")
 }
+
+// The plant is cut off just after it has asked, so its report stays fresh for minutes.
+func TestALiftThatCanChangeNothingHoldsUpNoAdvance(t *testing.T) {
+	h := shopOnV1(t)
+	hold := plan.Hold{Version: "v2", Since: h.starts("v2").Since, Scope: "p01/l01"}
+	h.do(rollout.Heard{Plant: "p01", Local: hold.Local(plan.GroundSurge)})
+	agent := health.Agent{Lifts: []plan.Hold{hold}}
+	for range 2 {
+		agent.Beacon = h.tracker.Exchange(h.s, Arrival{Plant: "p01", Agent: 1, Report: health.Report{Agent: agent}}, h.now).Beacon
+	}
+	if due := h.tracker.liftsDue(h.s, h.now); len(due) != 1 {
+		t.Fatalf("%+v is due, want the lift", due)
+	}
+	h.do(rollout.Rollback{Version: "v2"})
+	if due := h.tracker.Step(h.s, h.now); len(due) > 0 {
+		t.Errorf("every step puts %+v before any advance", due)
+	}
+}
