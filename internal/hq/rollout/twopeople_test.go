@@ -269,6 +269,45 @@ func TestWhoeverSetsOffACIJobCannotWaiveItsGate(t *testing.T) {
 	}
 }
 
+// holds has p1 hold v2 for the first time, or again after so many lifts.
+func (o *office) holds(round int) {
+	h := plan.Hold{Version: "v2", Since: o.Rollouts["v2"].Since, Scope: "p1", Round: round}
+	o.does("p1", Heard{Plant: "p1", Local: h.Local(plan.GroundSurge)})
+}
+
+func TestNobodyLiftsAHoldOfTheirOwnRollout(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", start(t, "version: v2"))
+	o.holds(0)
+	for _, c := range []Command{Republish{"v2", "twin"}, Cancel{Version: "v2"}} {
+		o.does("ann", c)
+		for _, lift := range []Lift{{Version: "v2", Scope: "p1"}, {Version: "v2", Scope: "*"}, {Version: "twin", Scope: "p1"}} {
+			o.mayNot("ann", lift)
+			new(*o).does("bob", lift)
+		}
+	}
+}
+
+func TestEachHoldOfACIJobsVersionTakesTwoToLift(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", token("job", plan.Publisher))
+	o.does("bob", Vouch{"job"})
+	o.does("job", start(t, "version: v2"))
+	for o.Rollouts["v2"].Phase.Active() {
+		o.does(api.ByGate, judgement(o.State, "v2", gate.Advance))
+	}
+	lift := Lift{Version: "v2", Scope: "p1"}
+	for round, people := range [][2]string{{"ann", "bob"}, {"bob", "ann"}} {
+		o.holds(round)
+		if err := o.asks(people[0], lift); !errors.Is(err, ErrRefused) {
+			t.Fatalf("%s alone: %v", people[0], err)
+		}
+		if err := o.asks(people[1], lift); err != nil || len(o.Standing()) > 0 {
+			t.Fatalf("%s too: %v, and %v stand", people[1], err, o.Standing())
+		}
+	}
+}
+
 // HQ cannot see who has kept a token's secret, so it goes by the word of whoever vouches.
 func TestAVouchedTokenIsASecondPersonEvenInItsMakersHand(t *testing.T) {
 	o := newOffice(t)

@@ -37,6 +37,8 @@ func (s *State) steering(command Command) (Ask, bool) {
 		w = Ask{Version: c.Version, What: "excuse nodes from it", Scope: c.Scope}
 	case Skip:
 		w = Ask{Version: c.Version, What: "skip lines", Scope: c.Scope}
+	case Lift:
+		return s.lifting(c)
 	case Resume:
 		if r := s.Rollouts[c.Version]; r != nil && r.Phase == api.Paused && !r.OwnPause {
 			w = Ask{Version: c.Version, What: "undo a pause that is not only the starter's"}
@@ -50,6 +52,23 @@ func (s *State) steering(command Command) (Ask, bool) {
 	// The approval of a first wave is a waiver if the file has asked for less than the defaults.
 	w.routine = !r.Phase.Active() || approves && (r.Wave() > 0 || r.DefaultWaves && r.Spec.Gate.Loosened() == "")
 	return w, true
+}
+
+// lifting describes a lift, which frees the files under any name, and also after their rollout. The latest one counts.
+func (s *State) lifting(c Lift) (Ask, bool) {
+	w := Ask{What: "lift its hold", Scope: c.Scope, routine: true}
+	for _, r := range s.Rollouts {
+		if r.Since > w.Since && s.SameFiles(r.Version, c.Version) {
+			w.Version, w.Since = r.Version, r.Since
+		}
+	}
+	for _, h := range s.unlifted(c.Version) {
+		// A request answers no later hold.
+		if c.Scope.Covers(string(h.Scope)) {
+			w.Since, w.routine = max(w.Since, h.Began), false
+		}
+	}
+	return w, w.Version != ""
 }
 
 // seconded reports whether the request needs no further person.
