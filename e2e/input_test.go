@@ -73,7 +73,7 @@ func (r *rig) cutUploadShort(version plan.Version) {
 	must(r.t, err)
 	ctx, hangUp := context.WithCancel(r.t.Context())
 	defer hangUp()
-	if _, err := hq.Publish(ctx, version, upload, api.Options{}, func(sent int64) {
+	if _, err := hq.PublishAs(ctx, version, upload, api.PublishRequest{}, func(sent int64) {
 		if sent > size/4 {
 			hangUp()
 		}

@@ -17,7 +17,7 @@ func TestHQRefusesAnUploadThatNoNodeCouldLoad(t *testing.T) {
 	for path, words := range map[string]string{"bare/weights.bin": "the upload has no model.json", "wrong/model.json": " model.json:1: "} {
 		upload, err := modelstore.Scan(filepath.Dir(r.file(path, "{}")))
 		must(t, err)
-		if _, err := hq.Publish(t.Context(), "v2", upload, api.Options{}, nil); err == nil || !strings.Contains(err.Error(), words) {
+		if _, err := hq.PublishAs(t.Context(), "v2", upload, api.PublishRequest{}, nil); err == nil || !strings.Contains(err.Error(), words) {
 			t.Errorf("%s: got %v, want %q", path, err, words)
 		}
 	}

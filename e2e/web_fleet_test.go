@@ -129,7 +129,7 @@ func (f *paperFleet) publish(version plan.Version) {
 	f.done(nil, runtime.WriteSim(dir, seeded(goodModel, version), smallModel))
 	upload, err := modelstore.Scan(dir)
 	f.done(nil, err)
-	f.done(f.Publish(f.t.Context(), version, upload, api.Options{}, nil))
+	f.done(f.PublishAs(f.t.Context(), version, upload, api.PublishRequest{}, nil))
 }
 
 func (f *paperFleet) start(version plan.Version, text string) {

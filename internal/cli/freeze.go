@@ -55,8 +55,6 @@ func drawSchedule(p *page, waves []api.WavePreview) {
 		}
 	}
 	if len(rows) > 0 {
-		p.gap()
-		p.line(strong.of("Change windows"), faint.of("  the earliest beginning, on each plant's clocks"))
-		p.table("  ", append([][]span{header("WAVE", "BEGINS", "IN")}, rows...))
+		p.section(append([][]span{header("WAVE", "BEGINS", "IN")}, rows...), strong.of("Change windows"), faint.of("  the earliest beginning, on each plant's clocks"))
 	}
 }

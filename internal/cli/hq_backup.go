@@ -41,9 +41,7 @@ changes which HQ lacks.`,
 				return err
 			}
 			a.confirmBackup(ctx, client)
-			return a.show(map[string]any{"file": args[0], "size": size}, func(p *page) {
-				p.line(plain.of("saved a backup of %s to %s", words.Size(size), args[0]))
-			})
+			return a.showLine(map[string]any{"file": args[0], "size": size}, "saved a backup of %s to %s", words.Size(size), args[0])
 		}),
 	}
 	cmd.Flags().BoolVar(&replace, "replace", false, "overwrite FILE if it exists")

@@ -112,7 +112,7 @@ closed or without a majority. Make a lasting one with it: kestrel token create N
 			return badInput(fmt.Errorf("%s is not a replica's identity folder: %w", *identity, err))
 		}
 		a.notef("This token expires at %s.\n", expires.Format(time.RFC3339))
-		return a.show(map[string]any{"token": token, "expires": expires}, func(p *page) { p.line(plain.of("%s", token)) })
+		return a.showLine(map[string]any{"token": token, "expires": expires}, "%s", token)
 	}
 	return cmd
 }

@@ -118,11 +118,7 @@ func (a *app) labServeCommand() *cobra.Command {
 func (a *app) labStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status --dir DIR", Short: "Show the lab's processes, links and cuts", Args: arguments(0, 0)}
 	return onLab(cmd, func(ctx context.Context, l *lab.Lab, _ []string) error {
-		status, err := l.Status(ctx)
-		if err != nil {
-			return err
-		}
-		return a.show(status, func(p *page) { drawLabStatus(p, status) })
+		return showing(a, drawLabStatus)(l.Status(ctx))
 	})
 }
 

@@ -45,9 +45,7 @@ configuration has no token then run under your own name, with the role of your g
 				return err
 			}
 			session.Token = ""
-			return a.show(session, func(p *page) {
-				p.line(plain.of("Signed on as %s, with the role %s, until %s", session.Name, session.Role, localTime(session.Expires)))
-			})
+			return a.showLine(session, "Signed on as %s, with the role %s, until %s", session.Name, session.Role, localTime(session.Expires))
 		},
 	}
 }

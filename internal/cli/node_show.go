@@ -32,11 +32,7 @@ func (a *app) nodeShowCommand() *cobra.Command {
 			if err != nil || name.Role != pki.Node {
 				return badInput(fmt.Errorf("%.80q must have the form PLANT/LINE/NODE", args[0]))
 			}
-			n, err := hq.Node(ctx, fleet.NodeID(name.ID))
-			if err != nil {
-				return err
-			}
-			return a.show(n, func(p *page) { drawNode(p, n) })
+			return showing(a, drawNode)(hq.Node(ctx, fleet.NodeID(name.ID)))
 		}),
 	}
 }

@@ -92,9 +92,7 @@ func troubleTable(p *page, nodes []api.NodeStatus, limit int) {
 	for _, t := range list[:min(limit, len(list))] {
 		rows = append(rows, []span{toneOf(t.Tone).of("%s", t.State), plain.of("%s", prose.List(t.Nodes, 2)), plain.of("%s", t.Why())})
 	}
-	p.gap()
-	p.line(strong.of("Needs attention"))
-	p.table("  ", rows)
+	p.section(rows, strong.of("Needs attention"))
 	if len(list) > limit {
 		hidden := 0
 		for _, t := range list[limit:] {

@@ -100,6 +100,13 @@ func (p *page) table(indent string, rows [][]span) {
 	}
 }
 
+// section adds a table under a title of its own.
+func (p *page) section(rows [][]span, title ...span) {
+	p.gap()
+	p.line(title...)
+	p.table("  ", rows)
+}
+
 // screen describes where a page goes. The zero value is a file or a pipe.
 type screen struct {
 	terminal, colour bool
@@ -143,6 +150,21 @@ func (a *app) show(v any, draw func(*page)) error {
 		out.WriteString(screen.render(line) + "\n")
 	}
 	return a.write(out.String())
+}
+
+// showing is show for the outcome of a call.
+func showing[T any](a *app, draw func(*page, T)) func(T, error) error {
+	return func(v T, err error) error {
+		if err != nil {
+			return err
+		}
+		return a.show(v, func(p *page) { draw(p, v) })
+	}
+}
+
+// showLine is show for a result that people get as one line.
+func (a *app) showLine(v any, format string, args ...any) error {
+	return a.show(v, func(p *page) { p.line(plain.of(format, args...)) })
 }
 
 // bar draws how much of a whole is done. It is full only when all is.

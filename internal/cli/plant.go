@@ -98,9 +98,7 @@ func drawScoring(p *page, lines []api.Scoring) {
 		rows = append(rows, []span{plain.of("%s", reference.TrackName(string(line.Line), line.Model)), plain.of("%s", words.Scoring(line))})
 	}
 	if len(rows) > 0 {
-		p.gap()
-		p.line(strong.of("Reference images"))
-		p.table("  ", rows)
+		p.section(rows, strong.of("Reference images"))
 	}
 }
 
@@ -119,8 +117,6 @@ func drawLocalDecisions(p *page, s api.SiteStatus) {
 		rows = append(rows, []span{faint.of("%s", when), plain.of("%s", entry.By), plain.of("%s", what)})
 	}
 	if len(rows) > 0 {
-		p.gap()
-		p.line(strong.of("Latest local decisions"))
-		p.table("  ", rows)
+		p.section(rows, strong.of("Latest local decisions"))
 	}
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -62,7 +61,7 @@ func (c *plantClient) status(ctx context.Context) (api.SiteStatus, error) {
 				return api.SiteStatus{}, got.err
 			case got.err == nil && !got.status.Isolated:
 				enough = time.After(agentHedge)
-			case enough == nil && (got.err == nil || isRefusal(got.err)):
+			case enough == nil && (got.err == nil || rpc.IsRefusal(got.err)):
 				enough = time.After(isolatedHedge)
 			}
 			if got.err == nil {
@@ -72,7 +71,7 @@ func (c *plantClient) status(ctx context.Context) (api.SiteStatus, error) {
 			}
 		}
 	}
-	if i := slices.IndexFunc(failures, isRefusal); len(views) == 0 && i >= 0 {
+	if i := slices.IndexFunc(failures, rpc.IsRefusal); len(views) == 0 && i >= 0 {
 		return api.SiteStatus{}, failures[i]
 	} else if len(views) == 0 {
 		return api.SiteStatus{}, errors.Join(failures...)
@@ -108,11 +107,6 @@ func nodesHeard(s api.SiteStatus) (n int) {
 	return n
 }
 
-func isRefusal(err error) bool {
-	status := rpc.StatusOf(err)
-	return status != 0 && status < http.StatusInternalServerError
-}
-
 // isRevoked reports whether an agent knows that the token is revoked. That is for ever, so an agent that takes it is behind.
 func isRevoked(err error) bool {
 	refusal, ok := errors.AsType[*rpc.Error](err)
@@ -146,8 +140,8 @@ func (c *plantClient) postInTurn(ctx context.Context, patience time.Duration, pa
 	var failures []error
 	full := 0
 	for _, agent := range c.agents {
-		err := c.post(ctx, patience, agent+path, contentType, body, out)
-		if err == nil || isRefusal(err) && len(failures) == 0 {
+		err := c.post(ctx, patience, agent, path, contentType, body, out)
+		if err == nil || rpc.IsRefusal(err) && len(failures) == 0 {
 			c.putFirst(agent)
 			return err
 		}
@@ -163,22 +157,13 @@ func (c *plantClient) postInTurn(ctx context.Context, patience time.Duration, pa
 	return outcomeUnknown(fmt.Errorf("no site agent completed the request; it is safe to repeat:\n%w", errors.Join(failures...)))
 }
 
-func (c *plantClient) post(ctx context.Context, patience time.Duration, url, contentType string, body []byte, out any) error {
+func (c *plantClient) post(ctx context.Context, patience time.Duration, agent, path, contentType string, body []byte, out any) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	req.Header.Set("Authorization", "Bearer "+c.token)
-	req.Header.Set("Content-Type", contentType)
-	resp, err := c.client.Do(req)
+	resp, err := rpc.SendAs(ctx, c.client, c.token, http.MethodPost, agent, path, contentType, body)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return rpc.ReadError(resp)
-	}
 	return json.NewDecoder(resp.Body).Decode(out)
 }

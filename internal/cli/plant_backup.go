@@ -61,7 +61,7 @@ func (c *plantClient) backup(ctx context.Context, to io.Writer) (partial bool, _
 			body, err := c.open(ctx, agent, http.MethodGet, fmt.Sprint(backup.Path, "?partial=", partial), nil)
 			if err == nil {
 				return partial, errors.Join(copyBackup(to, body), body.Close())
-			} else if isRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound { // release 3 has no such call
+			} else if rpc.IsRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound { // release 3 has no such call
 				return false, err
 			}
 			failures = append(failures, err)

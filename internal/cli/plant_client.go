@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -74,7 +73,7 @@ func (c *plantClient) call(ctx context.Context, method, path string, in, out any
 }
 
 // do returns the first 200 that any agent gives; the caller closes its body. A refusal (4xx) comes back as a
-// *wire.Error. If every agent fails or answers 503, the error says so for each, and the outcome is unknown.
+// *rpc.Error. If every agent fails or answers 503, the error says so for each, and the outcome is unknown.
 func (c *plantClient) do(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
 	race, endRace := context.WithTimeout(ctx, agentPatience)
 	defer endRace()
@@ -114,19 +113,9 @@ func (c *plantClient) do(ctx context.Context, method, path string, body []byte) 
 func (c *plantClient) ask(ctx, race context.Context, agent, method, path string, body []byte) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer context.AfterFunc(race, func() { cancel(fmt.Errorf("no answer in %s", agentPatience)) })()
-	req, err := http.NewRequestWithContext(ctx, method, "https://"+agent+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
+	resp, err := rpc.SendAs(ctx, c.client, c.token, method, agent, path, "application/json", body)
+	if rpc.StatusOf(err) != 0 { // any other error names the agent already
+		return nil, fmt.Errorf("%s: %w", agent, err)
 	}
-	req.Header.Set("Authorization", "Bearer "+c.token)
-	req.Header.Set("Content-Type", "application/json")
-	resp, err := c.client.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	if resp.StatusCode != http.StatusOK {
-		defer resp.Body.Close()
-		return nil, fmt.Errorf("%s: %w", agent, rpc.ReadError(resp))
-	}
-	return resp, nil
+	return resp, err
 }

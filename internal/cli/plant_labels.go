@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/prose"
+	"kestrel/internal/rpc"
 )
 
 // labelImport is one run of the command.
@@ -160,7 +161,7 @@ type soundAgent struct {
 
 func (c *plantClient) soundAgent(ctx context.Context) (*soundAgent, error) {
 	_, err := c.status(ctx)
-	if err != nil && !isRefusal(err) || isRevoked(err) {
+	if err != nil && !rpc.IsRefusal(err) || isRevoked(err) {
 		return nil, err
 	}
 	return &soundAgent{c, err == nil && len(c.agents) > 1}, nil
@@ -168,7 +169,7 @@ func (c *plantClient) soundAgent(ctx context.Context) (*soundAgent, error) {
 
 func (s *soundAgent) call(ctx context.Context, method, path string, in, out any) error {
 	if s.chosen {
-		if err := s.client.only(s.client.agents[0]).call(ctx, method, path, in, out); err == nil || isRefusal(err) {
+		if err := s.client.only(s.client.agents[0]).call(ctx, method, path, in, out); err == nil || rpc.IsRefusal(err) {
 			return err
 		}
 		s.chosen = false

@@ -82,7 +82,7 @@ func (a *app) printRecords(ctx context.Context, client *plantClient, cursor stri
 				return err
 			}
 			cursor, answered = feed.Cursor, clock.Now()
-		case !follow || isRefusal(err):
+		case !follow || rpc.IsRefusal(err):
 			return err
 		case !failing && ctx.Err() == nil:
 			a.notef("waiting for a site agent: %v\n", err)
@@ -136,7 +136,7 @@ func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (
 		err := c.only(agent).call(asking, http.MethodGet, part.PathRecords+"?"+url.Values{"after": {cursor}}.Encode(), nil, &feed)
 		cancel()
 		switch {
-		case isRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound && !drained.Partial: // release 3 has no such call
+		case rpc.IsRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound && !drained.Partial: // release 3 has no such call
 			return part.Feed{}, err
 		case err != nil:
 			failures = append(failures, errors.New(err.Error())) // the status is left behind, since it would end a follower
@@ -201,9 +201,7 @@ func (a *app) export(ctx context.Context, client *plantClient, q part.Query, pat
 	if err != nil {
 		return err
 	}
-	err = a.show(map[string]any{"file": path, "size": size, "rows": rows.Rows, "gaps": append([]part.Gap{}, trace.Gaps...)}, func(p *page) {
-		p.line(plain.of("saved %s to %s (%s)", prose.Count(rows.Rows, "verdict"), path, words.Size(size)))
-	})
+	err = a.showLine(map[string]any{"file": path, "size": size, "rows": rows.Rows, "gaps": append([]part.Gap{}, trace.Gaps...)}, "saved %s to %s (%s)", prose.Count(rows.Rows, "verdict"), path, words.Size(size))
 	a.noteDoubts(trace)
 	if err == nil && len(trace.Gaps) > 0 {
 		return outcomeUnknown(errors.New("the file may lack verdicts in these gaps"))

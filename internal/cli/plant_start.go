@@ -82,9 +82,7 @@ func (a *app) startHere(ctx context.Context, reason string) error {
 	} else if err != nil {
 		return err
 	}
-	return a.show(receipt, func(p *page) {
-		p.line(plain.of("%s %s. The node keeps that for the plant's audit until it reaches a site agent.", receipt.By, words.Order(receipt.Order)))
-	})
+	return a.showLine(receipt, "%s %s. The node keeps that for the plant's audit until it reaches a site agent.", receipt.By, words.Order(receipt.Order))
 }
 
 // ownPort returns where this machine reaches a port that it listens on.

@@ -77,9 +77,7 @@ func (a *app) releaseRecords(ctx context.Context, version plan.Version) error {
 	if err := client.call(ctx, http.MethodPost, part.PathRelease, release, &struct{}{}); err != nil {
 		return err
 	}
-	return a.show(release, func(p *page) {
-		p.line(plain.of("The passes of %s now expire like any other records.", version))
-	})
+	return a.showLine(release, "The passes of %s now expire like any other records.", version)
 }
 
 func (a *app) trace(ctx context.Context, q part.Query, scores bool) error {

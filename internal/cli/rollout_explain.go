@@ -30,11 +30,7 @@ or why the rollout ended.`,
 		Example: "  kestrel rollout explain v2",
 		Args:    arguments(1, 1),
 		RunE: a.onVersion(func(ctx context.Context, hq *hqclient.Client, v plan.Version, _ []string) error {
-			explanation, err := hq.Explain(ctx, v)
-			if err != nil {
-				return err
-			}
-			return a.show(explanation, func(p *page) { drawExplanation(p, explanation) })
+			return showing(a, drawExplanation)(hq.Explain(ctx, v))
 		}),
 	}
 }

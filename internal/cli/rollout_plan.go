@@ -24,11 +24,7 @@ func (a *app) rolloutPlanCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			preview, err := hq.Preview(ctx, file)
-			if err != nil {
-				return err
-			}
-			return a.show(preview, func(p *page) { drawPreview(p, preview) })
+			return showing(a, drawPreview)(hq.Preview(ctx, file))
 		}),
 	}
 }
@@ -67,9 +63,7 @@ func drawGate(p *page, c api.Criteria) {
 	for _, setting := range words.Gate(c) {
 		rows = append(rows, cells(setting.Name+":", setting.Value))
 	}
-	p.gap()
-	p.line(strong.of("Gate after every wave"))
-	p.table("  ", rows)
+	p.section(rows, strong.of("Gate after every wave"))
 }
 
 func drawLimits(p *page, rules []gate.Rule) {
@@ -77,9 +71,7 @@ func drawLimits(p *page, rules []gate.Rule) {
 	for _, limit := range words.Limits(rules) {
 		rows = append(rows, cells(limit.Harm, limit.Pass, limit.Fail, limit.Then))
 	}
-	p.gap()
-	p.line(strong.of("Limits"), faint.of("  for the whole wave / for one line or plant"))
-	p.table("  ", rows)
+	p.section(rows, strong.of("Limits"), faint.of("  for the whole wave / for one line or plant"))
 	if tripwire := words.Tripwire(rules); tripwire != "" {
 		p.line(faint.of("  %s", tripwire))
 	}
@@ -90,7 +82,5 @@ func drawLinks(p *page, links []api.LinkPreview) {
 	for _, link := range words.LinkTimes(links) {
 		rows = append(rows, cells(prose.List(link.Plants, 6), link.Time))
 	}
-	p.gap()
-	p.line(strong.of("Time on each plant's link"))
-	p.table("  ", rows)
+	p.section(rows, strong.of("Time on each plant's link"))
 }

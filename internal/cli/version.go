@@ -15,9 +15,7 @@ func (a *app) versionCommand() *cobra.Command {
 		Args:  arguments(0, 0),
 		RunE: func(*cobra.Command, []string) error {
 			version, platform := build.Version(), runtime.GOOS+"/"+runtime.GOARCH
-			return a.show(map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func(p *page) {
-				p.line(plain.of("kestrel %s (%s, %s)", version, runtime.Version(), platform))
-			})
+			return a.showLine(map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, "kestrel %s (%s, %s)", version, runtime.Version(), platform)
 		},
 	}
 }

@@ -236,7 +236,7 @@ func TestADownloadEndsWithItsToken(t *testing.T) {
 	// More than the sockets' buffers hold.
 	must(0, os.WriteFile(filepath.Join(dir, "weights.bin"), make([]byte, 48<<20), 0o600))
 	model := must(modelstore.Scan(dir))
-	must(c.admin.Publish(ctx, "v1", model, api.Options{}, nil))
+	must(c.admin.PublishAs(ctx, "v1", model, api.PublishRequest{}, nil))
 	leader, _, _ := c.leader()
 	c.await("the leader's copy", func() bool { return c.holds(leader, model.Model) })
 	for name, download := range map[string]func(*hqclient.Client, io.Writer) error{

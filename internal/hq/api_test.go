@@ -102,7 +102,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 			t.Errorf("%s gave %d %.300s, want %d and %q", bad.call, status, text, bad.status, bad.words)
 		}
 	}
-	_, err := c.admin.Publish(ctx, "v1", c.model("other"), api.Options{}, func(int64) { t.Error("a refused name was uploaded") })
+	_, err := c.admin.PublishAs(ctx, "v1", c.model("other"), api.PublishRequest{}, func(int64) { t.Error("a refused name was uploaded") })
 	c.wantRefusal(err, http.StatusBadRequest, "other files")
 	if after := c.history(); !slices.Equal(before, after) {
 		t.Errorf("history went from %q to %q", before, after)
@@ -120,8 +120,10 @@ func TestRoles(t *testing.T) {
 		least int
 		try   func(*hqclient.Client) error
 	}{
-		"status":   {1, func(a *hqclient.Client) error { return second(a.Status(ctx, "*")) }},
-		"publish":  {2, func(a *hqclient.Client) error { return second(a.Publish(ctx, "v3", c.model("v3"), api.Options{}, nil)) }},
+		"status": {1, func(a *hqclient.Client) error { return second(a.Status(ctx, "*")) }},
+		"publish": {2, func(a *hqclient.Client) error {
+			return second(a.PublishAs(ctx, "v3", c.model("v3"), api.PublishRequest{}, nil))
+		}},
 		"rollback": {2, func(a *hqclient.Client) error { return second(a.Rollback(ctx, "v2", "", api.Options{})) }},
 		"tokens":   {3, func(a *hqclient.Client) error { return second(a.Tokens(ctx)) }},
 		"revoke":   {3, func(a *hqclient.Client) error { return second(a.RevokeToken(ctx, "admin", api.Options{})) }},

@@ -120,7 +120,7 @@ func TestEveryFlippedBitInABackupsLabelAndManifestsIsFound(t *testing.T) {
 	c := newCluster(t)
 	dir := t.TempDir()
 	must(0, os.WriteFile(filepath.Join(dir, "weights.bin"), []byte("weights"), 0o600))
-	must(c.admin.Publish(t.Context(), "v1", must(modelstore.Scan(dir)), api.Options{}, nil))
+	must(c.admin.PublishAs(t.Context(), "v1", must(modelstore.Scan(dir)), api.PublishRequest{}, nil))
 	whole := c.backup()
 	must(VerifyBackup(t.Context(), bytes.NewReader(whole)))
 	rest := bytes.NewReader(whole)

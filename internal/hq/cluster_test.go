@@ -169,7 +169,7 @@ func (c *cluster) model(seed string) *modelstore.Upload {
 }
 
 func (c *cluster) publish(v plan.Version) {
-	must(c.admin.Publish(c.Context(), v, c.model(string(v)), api.Options{}, nil))
+	must(c.admin.PublishAs(c.Context(), v, c.model(string(v)), api.PublishRequest{}, nil))
 }
 
 func (c *cluster) startRollout() {

@@ -25,13 +25,12 @@ func (r rest) machineCalls() {
 				return nil, rollout.BadInput("%w", err)
 			}
 			list := listMachines(r.machine.state(), scope)
-			list, _, err = look(ctx, r.server, "", func(t *tracker.Tracker, _ *rollout.State, _ time.Duration) ([]api.Machine, error) {
+			return lookNow(ctx, r.server, func(t *tracker.Tracker, _ *rollout.State, _ time.Duration) ([]api.Machine, error) {
 				for i := range list {
 					list[i].Build = t.Build(list[i].Name)
 				}
 				return list, nil
 			})
-			return list, err
 		})
 	answer(r, r.operation("revoke-machines", "POST /v1/machines/revoke", administering, "Revoke site agents or nodes"),
 		func(ctx context.Context, in *struct{ Body api.RevokeRequest }) (api.Result, error) {

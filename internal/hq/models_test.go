@@ -30,7 +30,7 @@ func TestHQMakesAVersionFromAnothersFilesAndAModelJSON(t *testing.T) {
 	must(0, os.WriteFile(filepath.Join(dir, specFile), []byte(`{"a": 1}`), 0o600))
 	must(0, os.WriteFile(filepath.Join(dir, "classes.txt"), []byte("burr"), 0o600))
 	upload, edited := must(modelstore.Scan(dir)), []byte(`{"a": 2}`)
-	must(c.admin.Publish(ctx, "v1", upload, api.Options{}, nil))
+	must(c.admin.PublishAs(ctx, "v1", upload, api.PublishRequest{}, nil))
 	if spec := must(c.admin.ModelSpec(ctx, "v1")); string(spec) != `{"a": 1}` {
 		t.Errorf("its model.json is %q", spec)
 	}
@@ -59,7 +59,7 @@ func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 	_, up, down := c.leader()
 	c.stop(down)
 	upload, sent := c.model("v1"), make(chan int64, 1000)
-	must(c.client(c.token, up).Publish(ctx, "v1", upload, api.Options{}, func(n int64) { sent <- n }))
+	must(c.client(c.token, up).PublishAs(ctx, "v1", upload, api.PublishRequest{}, func(n int64) { sent <- n }))
 	var last int64
 	for len(sent) > 0 {
 		last = <-sent
@@ -72,7 +72,7 @@ func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 			t.Errorf("when the publish returned, hq/%d held the model: %v", n, n == down)
 		}
 	}
-	if must(c.admin.Publish(ctx, "v1", upload, api.Options{}, func(int64) { t.Error("the model was uploaded again") })).Changed {
+	if must(c.admin.PublishAs(ctx, "v1", upload, api.PublishRequest{}, func(int64) { t.Error("the model was uploaded again") })).Changed {
 		t.Error("publishing again changed something")
 	}
 
@@ -94,7 +94,7 @@ func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 func TestARepeatedPublishGetsItsFirstAnswerWhateverTheReplicasHoldNow(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
 	upload := c.model("v1")
-	must(c.admin.Publish(ctx, "v1", upload, api.Options{}, nil))
+	must(c.admin.PublishAs(ctx, "v1", upload, api.PublishRequest{}, nil))
 	leader, _, _ := c.leader()
 	publish := func() (int, string) {
 		return c.raw(leader, http.MethodPut, "/v1/models/v2", "job-7", jsonBody(api.PublishRequest{Model: upload.Model}))
@@ -145,7 +145,7 @@ func TestCleanUpSparesWhatIsNamedPinnedOrArriving(t *testing.T) {
 	s := newShelf(must(modelstore.Open(t.TempDir())), nil, func() []plan.Model { return named })
 	receive := func(ctx context.Context, body io.ReadCloser) plan.Model {
 		defer body.Close()
-		return must(s.receive(ctx, body))
+		return must(s.receiveWith(ctx, s.store.Receive, body))
 	}
 	kept, abandoned := receive(t.Context(), c.model("kept").Open()), receive(t.Context(), c.model("abandoned").Open())
 	named = append(named, kept)
@@ -262,7 +262,7 @@ func TestARollbackNamesTheSameWeightsInVersionsOfAnEarlierRelease(t *testing.T) 
 		dir := t.TempDir()
 		must(0, os.WriteFile(filepath.Join(dir, "w"), []byte("1"), 0o600))
 		must(0, os.WriteFile(filepath.Join(dir, "model.json"), []byte(v), 0o600))
-		do(rollout.Publish{Version: v, Model: must(s.receive(t.Context(), must(modelstore.Scan(dir)).Open()))})
+		do(rollout.Publish{Version: v, Model: must(s.receiveWith(t.Context(), s.store.Receive, must(modelstore.Scan(dir)).Open()))})
 	}
 	do(rollout.ApplyFleet{File: must(fleet.Parse("fleet.yaml", []byte("plants: [{id: p1, lines: [{id: l1, nodes: 2}]}]"))), Initial: "tuned"})
 	entries := len(state.History)

@@ -45,7 +45,7 @@ func noSuchCall(w http.ResponseWriter, r *http.Request) {
 
 // ownStatus is the Status of web.Replica. The visitor's token has just been checked, with a majority behind it.
 func (s *server) ownStatus(ctx context.Context) (api.Status, bool) {
-	view, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.FleetView, error) {
+	view, err := lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.FleetView, error) {
 		return t.Status(state, fleet.Everything, now)
 	})
 	s.explainNewcomers(view.Plants)
@@ -102,9 +102,8 @@ func (r rest) pageCalls() {
 			Version plan.Version `path:"version"`
 			To      plan.Version `query:"to" doc:"The version to return to. The details then say what each line would serve."`
 		}) (api.RollbackPreview, error) {
-			preview, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackPreview, error) {
+			return lookNow(ctx, r.server, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackPreview, error) {
 				return t.PreviewRollback(state, in.Version, in.To, now)
 			})
-			return preview, err
 		})
 }

@@ -78,7 +78,7 @@ func (s *server) quality(ctx context.Context, q *api.QualityQuery) ([]api.Qualit
 // qualityLog returns the state, and its log with what the leader has yet to save.
 func (s *server) qualityLog(ctx context.Context) (*rollout.State, quality.Log, error) {
 	var state *rollout.State
-	unsaved, _, err := look(ctx, s, "", func(t *tracker.Tracker, current *rollout.State, _ time.Duration) (quality.Update, error) {
+	unsaved, err := lookNow(ctx, s, func(t *tracker.Tracker, current *rollout.State, _ time.Duration) (quality.Update, error) {
 		state = current
 		return t.UnsavedQuality(current), nil
 	})

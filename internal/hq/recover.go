@@ -48,7 +48,7 @@ func (r rest) recoveryCalls() {
 		answer(r, op, func(ctx context.Context, in *onPlant) (api.Result, error) {
 			command := rollout.Rejoin{Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
 			var err error
-			command.Divergence, _, err = look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, _ time.Duration) (rollout.Divergence, error) {
+			command.Divergence, err = lookNow(ctx, r.server, func(t *tracker.Tracker, s *rollout.State, _ time.Duration) (rollout.Divergence, error) {
 				return t.Divergence(s, in.Plant), nil
 			})
 			if err != nil {

@@ -7,13 +7,10 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
-	"kestrel/internal/plan"
 )
 
-func (s *server) report(ctx context.Context, in *struct {
-	Version plan.Version `path:"version"`
-}) (api.Report, error) {
-	progress, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackStatus, error) {
+func (s *server) report(ctx context.Context, in *named) (api.Report, error) {
+	progress, err := lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.RollbackStatus, error) {
 		return t.Rollback(state, in.Version, now)
 	})
 	if err != nil {
@@ -26,9 +23,7 @@ func (s *server) report(ctx context.Context, in *struct {
 	return state.Report(progress, figures, time.Now())
 }
 
-func (s *server) releaseReport(ctx context.Context, in *struct {
-	Version plan.Version `path:"version"`
-}) (api.ReleaseReport, error) {
+func (s *server) releaseReport(ctx context.Context, in *named) (api.ReleaseReport, error) {
 	state, figures, err := s.qualityLog(ctx)
 	if err != nil {
 		return api.ReleaseReport{}, err

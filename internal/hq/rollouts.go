@@ -27,7 +27,7 @@ func (r rest) rolloutCalls() {
 			}
 			var warnings []string
 			var veto error
-			command, _, err := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) (rollout.ApplyFleet, error) {
+			command, err := lookNow(ctx, r.server, func(t *tracker.Tracker, s *rollout.State, now time.Duration) (rollout.ApplyFleet, error) {
 				c := rollout.ApplyFleet{File: file, Initial: in.Body.Initial, Initials: in.Body.Initials, Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
 				c.Idle, c.Serving = t.Activity(s, now)
 				c.InUse = t.InUse(s, now)
@@ -90,7 +90,7 @@ func (r rest) rolloutCalls() {
 			}
 			if command.To != "" {
 				// A failure here must not hold up the rollback, and a repeat moves the lines that it has missed.
-				command.Stuck, _, _ = look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, now time.Duration) ([]fleet.LineID, error) {
+				command.Stuck, _ = lookNow(ctx, r.server, func(t *tracker.Tracker, s *rollout.State, now time.Duration) ([]fleet.LineID, error) {
 					return t.Stuck(s, in.Version, now), nil
 				})
 			}
@@ -99,7 +99,7 @@ func (r rest) rolloutCalls() {
 				return result, err
 			}
 			// The rollback is saved, so it has succeeded even if this replica no longer leads.
-			warnings, _, _ := look(ctx, r.server, "", func(t *tracker.Tracker, s *rollout.State, _ time.Duration) ([]string, error) {
+			warnings, _ := lookNow(ctx, r.server, func(t *tracker.Tracker, s *rollout.State, _ time.Duration) ([]string, error) {
 				return t.CannotRunTo(s, command.To), nil
 			})
 			result.Details = slices.Concat(result.Details, warnings)
@@ -122,14 +122,13 @@ func (s *server) previewRollout(ctx context.Context, in *struct{ Body api.StartR
 	if err != nil {
 		return api.Preview{}, err
 	}
-	preview, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.Preview, error) {
+	return lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.Preview, error) {
 		spec.Running = t.Running(state, spec.Version, now)
 		preview, err := t.Preview(state, spec, now)
 		unmet := t.Unmet(state, spec)
 		preview.Warnings = append(preview.Warnings, unmet.Warnings...)
 		return preview, cmp.Or(err, unmet.Refusal)
 	})
-	return preview, err
 }
 
 func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest }) (api.Result, error) {
@@ -141,7 +140,7 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	lost := s.checkFiles(ctx, spec.Version)
 	s.starting.Lock()
 	defer s.starting.Unlock()
-	unmet, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (tracker.Unmet, error) {
+	unmet, err := lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (tracker.Unmet, error) {
 		spec.Running = t.Running(state, spec.Version, now)
 		return t.Unmet(state, spec), nil
 	})
@@ -161,7 +160,7 @@ func (s *server) start(ctx context.Context, in *struct{ Body api.StartRequest })
 	if err != nil || result.Changed {
 		return result, err
 	}
-	lacking, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (tracker.Unmet, error) {
+	lacking, err := lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (tracker.Unmet, error) {
 		return t.Lacking(state, spec.Version, now), nil
 	})
 	result.Details = slices.Concat(result.Details, lacking.Warnings)

@@ -74,11 +74,7 @@ func newShelf(s *modelstore.Store, sources []modelstore.Source, named func() []p
 	}
 }
 
-// receive stores an upload, and pins it.
-func (s *shelf) receive(ctx context.Context, upload io.Reader) (plan.Model, error) {
-	return s.receiveWith(ctx, s.store.Receive, upload)
-}
-
+// receiveWith stores an upload, and pins it.
 func (s *shelf) receiveWith(ctx context.Context, receive receiver, upload io.Reader) (plan.Model, error) {
 	s.receiving.RLock()
 	defer s.receiving.RUnlock()

@@ -95,10 +95,9 @@ func (s *server) nodeDetail(ctx context.Context, in *struct {
 	Line  string `path:"line"`
 	Node  string `path:"node"`
 }) (api.NodeDetail, error) {
-	detail, _, err := look(ctx, s, "", func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.NodeDetail, error) {
+	return lookNow(ctx, s, func(t *tracker.Tracker, state *rollout.State, now time.Duration) (api.NodeDetail, error) {
 		return t.NodeDetail(state, fleet.NodeID(in.Plant+"/"+in.Line+"/"+in.Node), now)
 	})
-	return detail, err
 }
 
 func (s *server) appliedFleet(context.Context, *struct{}) (api.AppliedFleet, error) {
@@ -163,4 +162,10 @@ func look[View any](ctx context.Context, s *server, after string,
 
 func (t *tenure) cursor(now *committed) string {
 	return fmt.Sprintf("%s.%d.%d", t.name, now.Seq, t.reports)
+}
+
+// lookNow is look for a caller that does not watch.
+func lookNow[View any](ctx context.Context, s *server, view func(*tracker.Tracker, *rollout.State, time.Duration) (View, error)) (View, error) {
+	v, _, err := look(ctx, s, "", view)
+	return v, err
 }

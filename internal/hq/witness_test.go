@@ -90,7 +90,7 @@ func TestARestoreOverOlderStartsKeepsThoseOfTheBackupToo(t *testing.T) {
 	c.wipe(1, 2, 3)
 	c.start(1, 2, 3)
 	c.leader()
-	must(c.admin.Publish(t.Context(), "v1", c.model("v1"), api.Options{}, nil))
+	must(c.admin.PublishAs(t.Context(), "v1", c.model("v1"), api.PublishRequest{}, nil))
 	must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: testFleet}, Initial: "v1"}))
 	starts(3)
 	replaced := must(c.admin.Status(t.Context(), "*")).Epoch

@@ -52,12 +52,12 @@ func Call[Out any](ctx context.Context, client *http.Client, addr, path string, 
 	if err != nil {
 		return out, err
 	}
-	answer, err := send(client, req)
+	answer, err := Send(client, req)
 	if err != nil {
 		return out, err
 	}
-	defer answer.Close()
-	if body, err = io.ReadAll(io.LimitReader(answer, maxMessage)); err != nil {
+	defer answer.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(answer.Body, maxMessage)); err != nil {
 		return out, err
 	}
 	return out, json.Unmarshal(body, &out)
@@ -88,18 +88,28 @@ func CallBriefly[Out any](ctx context.Context, client *http.Client, addr, path s
 	}
 }
 
-// Open makes a call with a bearer token, and returns the answer as it comes, for the caller to close.
-// A refusal comes back as an *Error.
+// Open is SendAs for JSON, and returns only the answer's body.
 func Open(ctx context.Context, client *http.Client, token, method, addr, path string, body []byte) (io.ReadCloser, error) {
+	resp, err := SendAs(ctx, client, token, method, addr, path, "application/json", body)
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
+}
+
+// SendAs is Send for a call with a bearer token.
+func SendAs(ctx context.Context, client *http.Client, token, method, addr, path, contentType string, body []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, "https://"+addr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Authorization", "Bearer "+token)
-	return send(client, req)
+	req.Header.Set("Content-Type", contentType)
+	return Send(client, req)
 }
 
-func send(client *http.Client, req *http.Request) (io.ReadCloser, error) {
+// Send returns a 200 as it comes, for the caller to close. Any other answer comes back as an *Error.
+func Send(client *http.Client, req *http.Request) (*http.Response, error) {
 	resp, err := client.Do(req)
 	if err != nil {
 		return nil, err
@@ -108,7 +118,7 @@ func send(client *http.Client, req *http.Request) (io.ReadCloser, error) {
 		defer resp.Body.Close()
 		return nil, ReadError(resp)
 	}
-	return resp.Body, nil
+	return resp, nil
 }
 
 func newPost(ctx context.Context, addr, path string, body []byte) (*http.Request, error) {
@@ -176,6 +186,12 @@ func StatusOf(err error) int {
 		return refusal.Status
 	}
 	return 0
+}
+
+// IsRefusal reports whether a server has answered that the fault is the caller's.
+func IsRefusal(err error) bool {
+	status := StatusOf(err)
+	return status != 0 && status < http.StatusInternalServerError
 }
 
 // WriteJSON answers with the value.

@@ -3,7 +3,6 @@ package site
 import (
 	"context"
 	"path/filepath"
-	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -12,10 +11,9 @@ import (
 )
 
 func (s *site) openWatcher() (err error) {
-	number := s.Identity.Name.Number()
 	s.watcher, err = watcher.Open(watcher.Options{
 		Dir: filepath.Join(s.Config.Data, "watch"), Client: s.LAN, Authorize: s.authorize,
-		Peers:        slices.Delete(slices.Clone(s.Config.Agents), number-1, number),
+		Peers:        s.otherAgents(),
 		FetchRecords: func(ctx context.Context, line fleet.LineID) bool { return s.ledger.FetchRecords(ctx, line) },
 	})
 	return err

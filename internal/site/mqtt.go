@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 
 	"kestrel/internal/api"
-	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/mqtt"
 )
@@ -17,7 +16,7 @@ func (s *site) openMQTT() (err error) {
 	s.mqtt, err = mqtt.Open(mqtt.Options{
 		MQTT: *s.Config.MQTT, Dir: filepath.Join(s.Config.Data, "mqtt"), Self: s.Identity.Name, Lines: s.lineStatuses, Records: s.ledger,
 		Prepare: func(ctx context.Context, p api.Prepare) (api.Preparation, error) {
-			return s.prepare(ctx, pki.Name{}, p)
+			return s.prepare(ctx, "", p)
 		},
 	})
 	return err

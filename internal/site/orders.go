@@ -12,7 +12,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/preview"
 	"kestrel/internal/plant/host"
@@ -48,16 +47,6 @@ func (s *site) currentPlan() *plan.Plan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.plan
-}
-
-func (s *site) serveOrder(w http.ResponseWriter, r *http.Request) {
-	who, err := s.authorize(r, plan.PlantOperator)
-	if err != nil {
-		rpc.WriteError(w, err)
-		return
-	}
-	order := func(ctx context.Context, _ pki.Name, o api.Order) (api.Receipt, error) { return s.order(ctx, who, o) }
-	rpc.Small(rpc.Handle(order)).ServeHTTP(w, r)
 }
 
 // order carries out an operator's decision. For a rollback it returns once two disks hold the stop order.

@@ -8,23 +8,13 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/pki"
-	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 )
 
-func (s *site) servePrepare(w http.ResponseWriter, r *http.Request) {
-	if _, err := s.authorize(r, plan.PlantOperator); err != nil {
-		rpc.WriteError(w, err)
-		return
-	}
-	rpc.Small(rpc.Handle(s.prepare)).ServeHTTP(w, r)
-}
-
 // prepare passes a changeover's announcement to a line's nodes. The agent keeps nothing of it.
-func (s *site) prepare(ctx context.Context, _ pki.Name, p api.Prepare) (api.Preparation, error) {
+func (s *site) prepare(ctx context.Context, _ string, p api.Prepare) (api.Preparation, error) {
 	s.mu.Lock()
 	plant, line, addrs := s.plan.Plant, s.plan.Line(p.Line), s.rules.Addresses()
 	s.mu.Unlock()

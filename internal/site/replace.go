@@ -18,17 +18,6 @@ import (
 	"kestrel/internal/site/spare"
 )
 
-func (s *site) serveReplace(w http.ResponseWriter, r *http.Request) {
-	who, err := s.authorize(r, plan.PlantOperator)
-	if err != nil {
-		rpc.WriteError(w, err)
-		return
-	}
-	rpc.Small(rpc.Handle(func(ctx context.Context, _ pki.Name, in api.ReplaceRequest) (api.Replacement, error) {
-		return s.replace(ctx, who, in)
-	})).ServeHTTP(w, r)
-}
-
 // replace opens an order for a spare, once the node has proved to be silent.
 func (s *site) replace(ctx context.Context, who string, in api.ReplaceRequest) (api.Replacement, error) {
 	if strings.TrimSpace(in.Reason) == "" || len(in.Reason) > plan.MaxReason {

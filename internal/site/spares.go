@@ -118,7 +118,7 @@ type sparesMessage struct {
 }
 
 func (s *site) mountSpares(mux *http.ServeMux) {
-	mux.HandleFunc("POST "+api.PathPlantReplace, s.serveReplace)
+	mux.Handle("POST "+api.PathPlantReplace, rpc.AdmitCall(s.authorize, s.replace, plan.PlantOperator))
 	mux.Handle("POST "+rpc.PathSpares, rpc.Only(rpc.Handle(s.answerSpares), pki.Site))
 }
 

@@ -12,16 +12,9 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/rpc"
 )
 
-func (s *site) serveStatus(w http.ResponseWriter, r *http.Request) {
-	if _, err := s.authorize(r, plan.PlantViewer); err != nil {
-		rpc.WriteError(w, err)
-		return
-	}
-	rpc.WriteJSON(w, http.StatusOK, s.status())
-}
+func (s *site) serveStatus(*http.Request) (api.SiteStatus, error) { return s.status(), nil }
 
 // withdrawn returns the versions that HQ or the plant has rolled back.
 func (s *site) withdrawn() []plan.Version {

@@ -44,7 +44,7 @@ func TestAPublishUploadsAgainIfItsReplicaFailsBeforeAnyOtherHasACopy(t *testing.
 	}
 	client := must(NewClient(config.Operator{Replicas: addrs, CA: filepath.Join(dir, pki.CAFile)}))
 	defer client.Close()
-	if _, err := client.Publish(t.Context(), "v1", must(modelstore.Scan(model)), api.Options{}, nil); err != nil || uploads.Load() != 2 {
+	if _, err := client.PublishAs(t.Context(), "v1", must(modelstore.Scan(model)), api.PublishRequest{}, nil); err != nil || uploads.Load() != 2 {
 		t.Errorf("after %d uploads: %v", uploads.Load(), err)
 	}
 }

@@ -30,7 +30,7 @@ const (
 	maxAnswer = 256 << 20
 )
 
-// A call fails with a *wire.Error if HQ refused it, and otherwise with one of these.
+// A call fails with a *rpc.Error if HQ refused it, and otherwise with one of these.
 var (
 	// ErrOutcomeUnknown marks a change that HQ may or may not have made. Any other error means that it was not made.
 	ErrOutcomeUnknown = errors.New("the outcome is unknown")

@@ -26,14 +26,9 @@ import (
 // copyPatience is how long a publish waits for a majority of replicas to copy the model.
 const copyPatience = time.Hour
 
-// Publish uploads a scanned model and names it. It returns once a majority of replicas holds the verified bytes and the
+// PublishAs uploads a scanned model and names it. It returns once a majority of replicas holds the verified bytes and the
 // name is committed. progress, which may be nil, hears how many of upload.Len() bytes have been sent; it starts again
-// from zero if the replica fails, and is not called if HQ has the version already.
-func (c *Client) Publish(ctx context.Context, v plan.Version, upload *modelstore.Upload, o api.Options, progress func(sent int64)) (api.Result, error) {
-	return c.PublishAs(ctx, v, upload, api.PublishRequest{Options: o}, progress)
-}
-
-// PublishAs is Publish with metadata. It fills in the request's Model.
+// from zero if the replica fails, and is not called if HQ has the version already. It fills in the request's Model.
 func (c *Client) PublishAs(ctx context.Context, v plan.Version, upload *modelstore.Upload, req api.PublishRequest, progress func(sent int64)) (api.Result, error) {
 	name := req.Model.Name
 	req.Model = upload.Model

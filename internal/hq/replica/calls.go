@@ -197,14 +197,11 @@ func (r *Replica) post(ctx context.Context, peer int, path string, header http.H
 	if header != nil {
 		req.Header = header
 	}
-	resp, err := r.client.Do(req)
+	resp, err := rpc.Send(r.client, req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return rpc.ReadError(resp)
-	}
 	return read(progress{resp.Body, feed})
 }
 

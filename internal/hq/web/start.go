@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -71,7 +70,7 @@ func (p *pages) rolloutFile(v *ui.Visit, name plan.Version) (file api.File, hash
 // endedRollout returns the version's latest rollout if that has ended, and otherwise the zero value.
 func endedRollout(ctx context.Context, hq *hqclient.Client, name plan.Version) (api.RolloutStatus, error) {
 	r, err := hq.Rollout(ctx, name)
-	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status < http.StatusInternalServerError || err == nil && r.State.Active() {
+	if rpc.IsRefusal(err) || err == nil && r.State.Active() {
 		return api.RolloutStatus{}, nil
 	}
 	return r, err
@@ -91,9 +90,8 @@ func (p *pages) plan(v *ui.Visit) (ui.Page, error) {
 	}
 	page.Ended = last.Epoch
 	preview, err := hq.Preview(v.Context(), file)
-	refusal, refused := errors.AsType[*rpc.Error](err)
 	switch {
-	case refused && refusal.Status < http.StatusInternalServerError:
+	case rpc.IsRefusal(err):
 		page.Refusal = err.Error()
 	case err != nil:
 		return ui.Page{}, err

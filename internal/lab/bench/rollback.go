@@ -125,8 +125,7 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 			times[i] = max(times[i], run.Census.LastSwitchMS)
 		}
 	}
-	slices.Sort(times)
-	result.MedianMS, result.WorstMS = (times[(b.Runs-1)/2]+times[b.Runs/2])/2, times[b.Runs-1]
+	result.MedianMS, result.WorstMS = Timing{MS: times}.Median(), slices.Max(times)
 	return result, nil
 }
 

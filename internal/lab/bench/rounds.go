@@ -129,14 +129,11 @@ func (s *session) load(ctx context.Context, client *http.Client, method, address
 	req.Header = header
 	req.Header.Set("Authorization", "Bearer "+s.operator.Token)
 	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	resp, err := client.Do(req)
+	resp, err := rpc.Send(client, req)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, rpc.ReadError(resp)
-	}
 	return io.ReadAll(resp.Body)
 }
 

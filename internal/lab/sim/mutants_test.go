@@ -36,7 +36,7 @@ var mutants = []mutant{
 	{"a line has a cap on swaps", "node/swap/turn.go", " && c.leaving < max(terms.cap, t.swapsNeeded(g, c))", ""},
 	{"a node marks itself before it asks", "node/swap/mates.go", "return t.turn.marked || ", "return "},
 	{"silence counts as not serving", "node/swap/census.go", "t.countSilent(&c, node, of.lastWordOf(node.ID), earlier)", "c.staying++"},
-	{"a report is as old as its beacon", "site/relay/link.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
+	{"a report is as old as its beacon", "site/relay/clean.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},
 	{"a tripped plant must still run the candidate", "hq/tracker/required.go", " && in.hasStandIn(n.ID.Plant())", ""},
 	{"a cloned node confirms no rollback", "account/node.go", `r.ID != "" && !n.Cloned && `, `r.ID != "" && `},
 	{"HQ saves that a node is cloned", "hq/tracker/account.go", "n.cloned || len(p.clones)", "len(p.clones)"},

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -132,21 +131,11 @@ func (l *labeller) post(ctx context.Context, agent string, batch []Label) error 
 	if err != nil {
 		return err
 	}
-	url := "https://" + strings.TrimPrefix(agent, "https://") + "/v1/labels"
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	req.Header.Set("Authorization", "Bearer "+l.plant.LabelToken)
-	req.Header.Set("Content-Type", "application/json")
-	resp, err := l.client.Do(req)
+	resp, err := rpc.SendAs(ctx, l.client, l.plant.LabelToken, http.MethodPost, strings.TrimPrefix(agent, "https://"), "/v1/labels", "application/json", body)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return rpc.ReadError(resp)
-	}
 	_, _ = io.Copy(io.Discard, resp.Body) // the status was the acknowledgement
 	return nil
 }

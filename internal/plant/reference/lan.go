@@ -36,14 +36,11 @@ func FetchEncoded(ctx context.Context, client *http.Client, addr string, image p
 	if err != nil {
 		return nil, err
 	}
-	resp, err := client.Do(req)
+	resp, err := rpc.Send(client, req)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, rpc.ReadError(resp)
-	}
 	if resp.ContentLength < 0 || resp.ContentLength > MaxFrame {
 		return nil, fmt.Errorf("a reference cannot have %d bytes", resp.ContentLength)
 	}

@@ -53,23 +53,9 @@ func (s *Service) Edits() []Edit { return s.get() }
 
 // Mount adds the calls of people and of the other agent.
 func (s *Service) Mount(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+labelfile.PathMappings, func(w http.ResponseWriter, r *http.Request) {
-		if _, err := s.Authorize(r, plan.Labels, plan.PlantViewer); err != nil {
-			rpc.WriteError(w, err)
-			return
-		}
-		rpc.WriteJSON(w, http.StatusOK, s.Known(r.Context()))
-	})
-	mux.HandleFunc("POST "+labelfile.PathMappings, func(w http.ResponseWriter, r *http.Request) {
-		who, err := s.Authorize(r, plan.PlantQuality)
-		if err != nil {
-			rpc.WriteError(w, err)
-			return
-		}
-		rpc.Small(rpc.Handle(func(ctx context.Context, _ pki.Name, c labelfile.Change) (labelfile.Changed, error) {
-			return s.change(ctx, who, c)
-		})).ServeHTTP(w, r)
-	})
+	list := func(r *http.Request) (labelfile.Known, error) { return s.Known(r.Context()), nil }
+	mux.Handle("GET "+labelfile.PathMappings, rpc.AdmitRead(s.Authorize, list, plan.Labels, plan.PlantViewer))
+	mux.Handle("POST "+labelfile.PathMappings, rpc.AdmitCall(s.Authorize, s.change, plan.PlantQuality))
 	mux.Handle("POST "+pathExchange, rpc.Only(rpc.Handle(s.answer), pki.Site))
 }
 

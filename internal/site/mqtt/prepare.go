@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -146,10 +145,10 @@ func (s *session) awaitLoads(ctx context.Context, r Readiness) Readiness {
 		result, err := s.Prepare(ctx, api.Prepare{Line: r.Line, Models: slices.Clone(r.Models)})
 		r.Nodes = result.Nodes
 		refusing := slices.IndexFunc(r.Nodes, func(n api.PreparedNode) bool { return n.State == api.PrepareRefused })
-		switch refusal, isCoded := errors.AsType[*rpc.Error](err); {
+		switch {
 		case result.Ready:
 			r.State = api.PrepareReady
-		case isCoded && refusal.Status < http.StatusInternalServerError:
+		case rpc.IsRefusal(err):
 			return r.refused(err)
 		case refusing >= 0:
 			return r.refused(fmt.Errorf("%s: %s", r.Nodes[refusing].ID, r.Nodes[refusing].Reason))

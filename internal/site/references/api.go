@@ -1,45 +1,29 @@
 package references
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 
 	"kestrel/internal/api"
-	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
 )
 
 func (lib *Library) mountAPI(mux *http.ServeMux) {
-	handle := func(route string, role plan.Role, serve func(w http.ResponseWriter, r *http.Request, who string) error) {
-		mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
-			who, err := lib.Authorize(r, role)
-			if err == nil {
-				err = serve(w, r, who)
-			}
-			if err != nil {
-				rpc.WriteError(w, err)
-			}
-		})
-	}
-	handle("GET "+reference.PathReferences, plan.PlantViewer, lib.serveList)
-	handle("POST "+reference.PathReferences, plan.PlantQuality, lib.serveAdd)
-	handle("POST "+reference.PathRemove, plan.PlantQuality, lib.serveRemove)
-	handle("GET "+reference.PathFile, plan.PlantViewer, lib.serveFile)
+	mux.Handle("GET "+reference.PathReferences, rpc.AdmitRead(lib.Authorize, lib.serveList, plan.PlantViewer))
+	mux.Handle("POST "+reference.PathReferences, rpc.Admit(lib.Authorize, lib.serveAdd, plan.PlantQuality))
+	mux.Handle("POST "+reference.PathRemove, rpc.AdmitCall(lib.Authorize, lib.Remove, plan.PlantQuality))
+	mux.Handle("GET "+reference.PathFile, rpc.Admit(lib.Authorize, lib.serveFile, plan.PlantViewer))
 }
 
-func (lib *Library) serveList(w http.ResponseWriter, r *http.Request, _ string) error {
+func (lib *Library) serveList(r *http.Request) (reference.Listing, error) {
 	query := r.URL.Query()
 	listing, err := lib.List(r.Context(), Query{Line: query.Get("line"), MissedBy: plan.Version(query.Get("missed_by"))})
 	if err == nil && listing.Partial && lib.Completeness() == NeverCopied {
-		return rpc.Errorf(http.StatusServiceUnavailable, "this site agent has yet to copy the other's references")
+		return listing, rpc.Errorf(http.StatusServiceUnavailable, "this site agent has yet to copy the other's references")
 	}
-	if err == nil {
-		rpc.WriteJSON(w, http.StatusOK, listing)
-	}
-	return err
+	return listing, err
 }
 
 func (lib *Library) serveAdd(w http.ResponseWriter, r *http.Request, who string) error {
@@ -58,13 +42,6 @@ func (lib *Library) serveAdd(w http.ResponseWriter, r *http.Request, who string)
 		rpc.WriteJSON(w, http.StatusOK, added)
 	}
 	return err
-}
-
-func (lib *Library) serveRemove(w http.ResponseWriter, r *http.Request, who string) error {
-	rpc.Small(rpc.Handle(func(ctx context.Context, _ pki.Name, removal reference.Removal) (reference.Removed, error) {
-		return lib.Remove(ctx, who, removal)
-	})).ServeHTTP(w, r)
-	return nil
 }
 
 func (lib *Library) serveFile(w http.ResponseWriter, r *http.Request, _ string) error {

@@ -2,7 +2,7 @@
 // a new version. People import them, and the agent collects them from the nodes as labels come.
 //
 // A catalog lists them, and each image is a file named by its hash. Every agent keeps a whole library, and copies what it
-// lacks from the others. catalog.go and rotation.go have the rules, and do no I/O.
+// lacks from the others. entry.go, catalog.go and rotation.go have the rules, and do no I/O.
 package references
 
 import (

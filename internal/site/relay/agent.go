@@ -195,7 +195,6 @@ type Heard struct {
 	// Awaits is what a permission for the node must name, and Departs the model name that it would let stop.
 	Awaits  uint64
 	Departs fleet.ModelName
-	Addr    string
 	At      time.Duration
 }
 
@@ -205,7 +204,7 @@ func (a *Agent) Node(id fleet.NodeID) (Heard, bool) {
 	if n == nil {
 		return Heard{}, false
 	}
-	return Heard{Report: n.said.Report, Awaits: n.said.Awaits, Departs: n.said.Departs, Addr: n.addr, At: n.heard}, true
+	return Heard{Report: n.said.Report, Awaits: n.said.Awaits, Departs: n.said.Departs, At: n.heard}, true
 }
 
 // Addresses returns that of each node that has been heard. The map is never changed, and callers share it.

@@ -1,0 +1,90 @@
+package references
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
+)
+
+// entry is the state of one reference. The agents exchange entries, and the later one of a key replaces the other.
+type entry struct {
+	reference.Reference
+	Inputs []string `json:"inputs,omitempty"`
+	// Epoch is that of the plan when it was added.
+	Epoch plan.Epoch `json:"epoch,omitempty"`
+	// Tags are those that its line had then.
+	Tags fleet.Tags `json:"tags,omitempty"`
+	// Edits counts what people have done to it, and Labels the labels of its part. They order its states without a clock.
+	Edits  int `json:"edits,omitempty"`
+	Labels int `json:"labels,omitempty"`
+	// History is its Finding's.
+	History string `json:"history,omitempty"`
+	// FalseRejects is how many of the line's rejects had lately been labelled good, for every hundred labelled defective.
+	FalseRejects int64 `json:"false_rejects,omitempty"`
+	// Disputed keeps a collected part out of every set, because its labels disagree.
+	Disputed bool `json:"disputed,omitempty"`
+	// Removed marks what is left of a reference that has gone, so that the other agent does not bring it back.
+	Removed bool `json:"removed,omitempty"`
+}
+
+// eligible reports whether the rollout's set may have the reference.
+func (e entry) eligible(rollout plan.Epoch) bool {
+	return !e.Removed && !e.Disputed && (e.Origin != reference.Collected || e.Epoch < rollout)
+}
+
+// fits reports whether the line still makes what the reference shows. A tag that has only been added or removed says nothing
+// of that, and must not switch master images off.
+func (e entry) fits(tags fleet.Tags) bool {
+	for name, was := range e.Tags {
+		if is, set := tags[name]; set && is != was {
+			return false
+		}
+	}
+	return true
+}
+
+func (e entry) part() partKey { return partKey{e.ID, e.Time.UnixMilli()} }
+
+// tombstone returns the entry's state once it has gone. That of a live part which a person has removed still names the part,
+// since other nodes may hold other views of it.
+func (e entry) tombstone() entry {
+	gone := entry{Reference: reference.Reference{Key: e.Key, Origin: e.Origin}, Edits: e.Edits, Removed: true}
+	if e.Origin == reference.Collected && e.Edits > 0 {
+		gone.ID, gone.Time = e.ID, e.Time
+	}
+	return gone
+}
+
+// supersedes orders two states of one reference. A person's word beats any label, and a removal whatever ties with it.
+func (e entry) supersedes(other entry) bool {
+	order := cmp.Or(cmp.Compare(e.Edits, other.Edits), compareBool(e.Removed, other.Removed),
+		cmp.Compare(e.Labels, other.Labels), compareBool(e.Disputed, other.Disputed),
+		// A copy that has passed through release 3 lacks these.
+		cmp.Compare(e.JudgedBy, other.JudgedBy), cmp.Compare(e.History, other.History))
+	if order != 0 {
+		return order > 0
+	}
+	// Both agents made a state at once. Any choice will do, if they make the same.
+	a, _ := json.Marshal(e)
+	b, _ := json.Marshal(other)
+	return bytes.Compare(a, b) < 0
+}
+
+func compareBool(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+type partKey struct {
+	id     string
+	judged int64
+}
