@@ -39,13 +39,12 @@ Now every line of the plant waits. One whose labels lifted the plant's hold has 
 
 The same gap was open within one release: two blind lines ring their plant's hold and stand still, and the third line's labels lift it. The rule does not extend to that.
 We gave such a line the wait for its own labels in a test. It was lifted before the line had judged another part, since that wait reads the whole release, with the sound day before the loss.
-So before a lift the plant now replays the alarms of each line with under 50 rejects since the hold, as of the hold's start. One that rings gets its own hold, which only later parts can lift.
-The other idle lines are replayed together, since a plant's alarm can ring where no line's does.
-Old buckets are joined into hours and days, which dilutes ten bad minutes. Where that has happened the line is held without a replay, at the price of holding a sound idle line until it has labels.
-Holding every idle line would pay that price at each lift. Keeping the lines' holds beside the plant's would make every line wait for its own labels after a false alarm. Neither was built.
-`TestASoundLinesLabelsFreeNoIdleLineThatRangItsPlantsHold` has pauses of up to a weekend. It has no case in which lines ring only together.
+So before a lift the plant first replayed the alarms of each line with under 50 rejects since the hold, as of the hold's start (e957dd4c). One that rang got its own hold, which only later parts can lift.
+The other idle lines were replayed together, since a plant's alarm can ring where no line's does.
+Old buckets are joined into hours and days, which dilutes ten bad minutes. Where that had happened the line was held without a replay, at the price of holding a sound idle line until it has labels.
+Keeping the lines' holds beside the plant's would make every line wait for its own labels after a false alarm, and was not built.
 
-That price is paid often. A throwaway test gave six sound lines random parts, a quarter of whose rejects only the old version made. Their plant was held, five stood still, and the sixth's labels cleared the hold.
+That price was paid often. A throwaway test gave six sound lines random parts, a quarter of whose rejects only the old version made. Their plant was held, five stood still, and the sixth's labels cleared the hold.
 Each cell counts the idle lines that got a hold of their own, of 200.
 
 | Rejects a minute | Cleared at once | After 30 minutes or 2 hours | After 6, 12 or 80 hours |
@@ -53,10 +52,19 @@ Each cell counts the idle lines that got a hold of their own, of 200.
 | 12 | 0 | 0 | 200 |
 | 240 | 0 | 200 | 200 |
 
-No replay rang by chance. The holds come from buckets that have joined: a minute loses its seconds after 20 minutes, and joins its hour after three. Such a line serves the old version until its own labels lift the hold, so the manual states it as a rule.
+No replay rang by chance. The holds came from buckets that had joined: a minute loses its seconds after 20 minutes, and joins its hour after three.
 
-We weighed recording in the hold which lines had rung, to delete the replay, and did not. A hold is a plant's signed decision, and is the same from both agents only because it names no evidence: two agents a second apart would list different lines.
-Where only the plant's sum rings, no line could be listed. Holding every idle line would delete the replay too, but turns the table's zeros into 200.
+The replay was also wrong. A model that had written none of it showed two blind lines freed where the plant was cut off for three minutes after the alarm, so that the replay looked at the wrong time, and where the agents restarted in a rollout.
+
+| Option | Outcome |
+|---|---|
+| Two more patches to the replay | Not built. It had two already |
+| Record in the hold which lines rang | A hold is a plant's signed decision, and is the same from both agents only because it names no evidence. Where only the plant's sum rings, no line could be listed. Not built |
+| Hold every line with under 50 rejects | A quick lab lifts a false alarm in minutes, when most working lines have fewer. Not built |
+| **Hold every idle line that has ever lost a reject.** A line is not idle once its few rejects rule out a gross loss, which takes about ten | Chosen. The replay is gone, and the first table's zeros become 200 |
+
+Such a line serves the old version until its own labels lift the hold, and status gives idleness as the reason. One with a partial loss that stops after ten to fifty rejects is freed, and its alarm must ring again.
+`TestIdleLinesThatMayHaveRungAreNotFreedWithTheirPlant` has the cut and the restart, and `TestASoundLinesLabelsFreeNoIdleLineThatRangItsPlantsHold` pauses of up to a weekend.
 A lifted hold does now record whether the gate lifted it, so HQ no longer searches its history for that.
 
 The wave's own sentence also promised labels that could not help, and status named a hold by its first version, so that it missed the nodes of release 3 that served a twin. Both now ask the state.

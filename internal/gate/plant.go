@@ -164,8 +164,8 @@ func (v *plantView) judgeHold(h plan.HoldRecord) {
 	}
 	// The lift waits until those lines' own holds stand, so that they never serve in between.
 	unanswered := v.unanswered(h, since(recorded))
-	for _, line := range unanswered {
-		v.hold(alarm(line, plan.GroundPassesRejects, ""))
+	for _, c := range unanswered {
+		v.hold(c)
 	}
 	if len(unanswered) == 0 {
 		v.Lifts = append(v.Lifts, h.Hold)

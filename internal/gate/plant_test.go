@@ -126,9 +126,8 @@ func TestASoundLinesLabelsFreeNoIdleLineThatRangItsPlantsHold(t *testing.T) {
 		"with no labels":  {unlabelled, 2, 0, both},
 		"two hours later": {unlabelled, 2, 2 * time.Hour, both},
 		"after a weekend": {unlabelled, 2, 80 * time.Hour, both},
-		"one was sound":   {blind, 1, 0, []string{"hold p01", "hold p01/l01", "lift p01", "lift p01/l01"}},
-		// Its last minutes have joined their hour by then.
-		"a sound one, hours later": {blind, 1, 6 * time.Hour, []string{"hold p01", "hold p01/l01", "hold p01/l03", "lift p01", "lift p01/l01", "lift p01/l03"}},
+		// Nothing shows that the idle l03 did not ring too.
+		"one was sound": {blind, 1, 0, []string{"hold p01", "hold p01/l01", "hold p01/l03", "lift p01", "lift p01/l01", "lift p01/l03"}},
 	} {
 		s := newSite(3)
 		s.run(144, 0)

@@ -65,19 +65,3 @@ func (line *lineView) sinceEachSecond(now int64, a answers) (sums []signs) {
 	}
 	return sums
 }
-
-// untimed reports whether a line's last lost parts may have rung by their seconds, which a restart or their age has since taken.
-func (v *plantView) untimed(line *lineView) bool {
-	var all, timed int64
-	for _, s := range line.slices {
-		if !s.paired || s.To() < v.now {
-			continue
-		}
-		if all += s.Now.Counts.OnlyIncumbent.Judged; s.seconds != nil {
-			for _, r := range s.seconds {
-				timed += r.lost
-			}
-		}
-	}
-	return v.Running == nil && timed < all && float64(all) >= blindShare*lostBurst
-}

@@ -3,6 +3,9 @@ package gate
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"kestrel/internal/plan"
 )
 
 func TestOtherLinesLabelsGiveNoBlindLineItsVersionBack(t *testing.T) {
@@ -33,6 +36,69 @@ func TestOtherLinesLabelsGiveNoBlindLineItsVersionBack(t *testing.T) {
 		}
 		if !slices.Equal(s.story, c.want) {
 			t.Errorf("%s: got %q, want %q", name, s.story, c.want)
+		}
+	}
+}
+
+// Two lines go blind, ring their plant's hold and stand still. Of the sound ones, l03 has the labels, l04 makes a few more
+// rejects, and l05 stands still but has never lost one.
+func TestIdleLinesThatMayHaveRungAreNotFreedWithTheirPlant(t *testing.T) {
+	for name, c := range map[string]struct {
+		promoted, restart bool
+		cut, pause        time.Duration
+	}{
+		"at once":                     {promoted: true},
+		"half an hour later":          {promoted: true, pause: 30 * time.Minute},
+		"HQ hears of it late":         {promoted: true, cut: 3 * time.Minute},
+		"the same in a rollout":       {cut: 3 * time.Minute},
+		"agents restart in a rollout": {restart: true},
+	} {
+		s := newSite(5)
+		stage := func(r *Release) {
+			if c.promoted {
+				isPromoted(r)
+			}
+		}
+		work := func(l *line, d time.Duration) {
+			for end := l.next.At.Add(d); l.next.At.Before(end); {
+				l.add(8, 2, caughtDefect)
+				l.add(1, 2, droppedReject)
+				l.add(1, 2, addedReject)
+			}
+		}
+		s.lines[4].add(100, 2, caughtDefect)
+		for _, l := range s.lines[:4] {
+			l.next.Shadow = true
+			work(l, time.Minute)
+			l.next.Shadow, l.next.Wave, l.next.Epoch = false, 2, 8
+			if c.promoted {
+				l.next.Trial, l.next.Wave = promoted, 0
+			}
+			work(l, 105*time.Second)
+		}
+		for n := 0; len(s.verdict(stage).Holds) == 0; n++ {
+			if n > 100 {
+				t.Fatalf("%s: two blind lines ring no alarm", name)
+			}
+			for _, l := range s.lines[:2] {
+				l.add(1, 2, with(lostDefect, func(o *Observation) { o.Label = Unlabelled }))
+			}
+		}
+		labelled, slow := s.lines[2], s.lines[3]
+		labelled.next.Shadow, slow.next.Shadow = true, true
+		work(labelled, c.cut)
+		if data, err := s.MarshalBinary(); c.restart && (err != nil || s.UnmarshalBinary(data) != nil) {
+			t.Fatalf("%s: the watch does not outlast a restart", name)
+		}
+		labelled.next.Epoch, slow.next.Epoch, labelled.next.At = 9, 9, labelled.next.At.Add(c.pause)
+		s.Age(labelled.next.At)
+		labelled.add(3000, 9, caughtDefect)
+		slow.add(15, 100, with(caughtDefect, func(o *Observation) { o.Label = Unlabelled }))
+		hold := plan.HoldRecord{Hold: plan.Hold{Scope: "p01"}, Ground: plan.GroundSurge, Began: 9}
+		s.holds = []plan.HoldRecord{hold}
+		s.obey(s.verdict(stage, func(r *Release) { r.Holds = s.holds }))
+		if want := []string{"hold p01/l01", "hold p01/l02"}; !slices.Equal(s.story, want) {
+			t.Errorf("%s: got %q, want %q", name, s.story, want)
 		}
 	}
 }

@@ -23,6 +23,7 @@ const (
 	GroundDoubtfulLoss  Ground = "doubtful_loss"
 	GroundSurge         Ground = "surge"
 	GroundUntried       Ground = "untried"
+	GroundIdle          Ground = "idle"
 	GroundPassesRejects Ground = "passes_rejects"
 	GroundExtraRejects  Ground = "extra_rejects"
 	GroundFewerCatches  Ground = "fewer_catches"
@@ -47,6 +48,7 @@ var groundWords = map[Ground]string{
 	GroundManyMisses:      "passes many parts that are labelled defective",
 	GroundSurge:           "has lately passed more of the parts that the version before it rejects",
 	GroundUntried:         "has yet to show, by the line's own labels, that it catches most of its defects",
+	GroundIdle:            "was held in the whole plant, and has since judged too few parts on the line to be cleared there",
 	GroundDoubtfulLoss:    "seems to have a lower recall than the version before it",
 	GroundFalseRejectRise: "rejects more good parts than the version before it, by more than max_false_reject_rise",
 	GroundFalseRejectRate: "rejects more good parts than max_false_reject_rate allows",

@@ -50,7 +50,7 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 		if !plants[h.Scope] && lines[fleet.LineID(h.Scope)] == "" {
 			continue
 		}
-		if h.Ground == plan.GroundUntried && t.rests(s, s.NameOf(h.Version), h.Scope) {
+		if (h.Ground == plan.GroundUntried || h.Ground == plan.GroundIdle) && t.rests(s, s.NameOf(h.Version), h.Scope) {
 			continue // no label can come, and nobody need act
 		}
 		held := s.HeldRelease(h)
