@@ -18,7 +18,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -232,23 +231,51 @@ func TestAnOverloadedVersionHandsNoPartToTheOneBefore(t *testing.T) {
 	l.awaitVerdicts("v2")
 	l.promote("v2")
 	stop()
+	l.overload("v2")
+	l.awaitWarning(health.LateVerdicts)
+}
+
+// overload sends 40 parts at once to the first node, whose version takes 200 ms for each, and returns how many it refused.
+func (l *probeLine) overload(version string) int64 {
+	l.t.Helper()
 	var parts sync.WaitGroup
 	var refused atomic.Int64
 	for range 40 {
 		request, err := oip.NewRequest(l.next(plainFrame))
-		must(t, err)
+		must(l.t, err)
 		parts.Go(func() {
-			if v, err := request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, l.urls[0]); err != nil {
+			if v, err := request.Send(l.t.Context(), &http.Transport{DisableKeepAlives: true}, l.urls[0]); err != nil {
 				refused.Add(1)
-			} else if v.Version != "v2" {
-				t.Errorf("%s judged a part", v.Version)
+			} else if v.Version != version {
+				l.t.Errorf("%s judged a part", v.Version)
 			}
 		})
 	}
 	if parts.Wait(); refused.Load() == 0 {
-		t.Error("the node took 8 s of work at once")
+		l.t.Error("the node took 8 s of work at once")
 	}
-	l.awaitWarning(health.LateVerdicts)
+	return refused.Load()
+}
+
+func TestTheGateCountsThePartsThatACandidateRefusesAsLate(t *testing.T) {
+	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
+	stop := l.flow(plainFrame, 500*time.Millisecond)
+	l.publishProbe("v2", probe{Takes: 200 * time.Millisecond})
+	l.start("v2", atOnce+heldGate)
+	l.awaitVerdicts("v2")
+	stop()
+	refused := l.overload("v2") + l.overload("v2")
+	hq, err := l.HQ()
+	must(t, err)
+	l.await(func() error {
+		// Counts leave the plant in batches. Further parts fill them, but for that of the parts which neither version scored.
+		_, _ = l.judge(plainFrame)
+		e, err := hq.Explain(t.Context(), "v2")
+		if err == nil && (e.Evidence == nil || e.Evidence.Whole.Late <= refused-health.Batch) {
+			return fmt.Errorf("%d parts were refused, and the gate has %+v", refused, e.Evidence)
+		}
+		return err
+	})
 }
 
 func TestStatusNamesALineWhoseNodesScoreOneInputDifferently(t *testing.T) {
@@ -410,22 +437,40 @@ func (r *rig) awaitCause(cause health.Cause, action func()) {
 }
 
 func TestAPoisonousFrameThatIsACandidatesFirstPartSparesTheLastNode(t *testing.T) {
-	gate := filepath.Join(t.TempDir(), "gate")
-	model := probe{Gate: gate}
-	l := up(t, setup{fleet: onePlant, model: model.folder(t)}).probeLine()
-	l.publishProbe("v2", model)
-	l.start("v2", atOnce+heldGate)
-	l.await(func() error {
-		if n := l.loggedAnywhere("msg=serving version=v2"); n < 2 {
-			return fmt.Errorf("%d nodes serve v2", n)
-		}
-		return nil
-	})
-	must(t, os.WriteFile(gate, nil, 0o600)) // no crashed model comes back
-	if l.goRound(poisonousFrame) == nil {
-		t.Fatal("the frame got a verdict")
+	for name, candidate := range map[string]probe{"it crashes both versions": {}, "only the fallback can read it": {Size: 8}} {
+		t.Run(name, func(t *testing.T) {
+			gate := filepath.Join(t.TempDir(), "gate")
+			l := up(t, setup{fleet: onePlant, model: probe{Gate: gate}.folder(t)}).probeLine()
+			candidate.Gate = gate
+			l.publishProbe("v2", candidate)
+			l.start("v2", atOnce+heldGate)
+			l.await(func() error {
+				if n := l.loggedAnywhere("msg=serving version=v2"); n < 2 {
+					return fmt.Errorf("%d nodes serve v2", n)
+				}
+				return nil
+			})
+			must(t, os.WriteFile(gate, nil, 0o600)) // no crashed model comes back
+			if l.goRound(poisonousFrame) == nil {
+				t.Fatal("the frame got a verdict")
+			}
+			if err := l.goRound(plainFrame); err != nil {
+				t.Errorf("the next part got %v", err)
+			}
+			must(t, os.Remove(gate))
+		})
 	}
-	err := l.goRound(plainFrame)
-	must(t, os.Remove(gate))
-	knownissue.Expect(t, err == nil, "the next part got %v", err)
+}
+
+// If it died on a part instead, the last node would refuse that part.
+func TestACandidateThatDiesOnEveryFrameFailsItsLoadAndCostsNoPart(t *testing.T) {
+	const fleet = "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\n"
+	// The station has given a part up before v1 is back.
+	l := up(t, setup{fleet: fleet, model: probe{Loads: 2 * time.Second}.folder(t)}).probeLine()
+	l.flow(plainFrame, flowPace)
+	l.awaitVerdicts("v1")
+	l.publishProbe("v2", probe{Frail: true})
+	l.start("v2", atOnce+oneSlotGate)
+	l.awaitRollout("v2", api.Cancelled, 1, "failed to load")
+	l.awaitVerdicts("v1")
 }

@@ -47,8 +47,8 @@ type probe struct {
 	// Takes is the time for a part, and Loads that for the load.
 	Takes, Loads time.Duration
 	Picky        bool
-	// Hardy makes it survive a poisonousFrame.
-	Hardy bool
+	// Hardy makes it survive a poisonousFrame, and Frail makes it die on everything but its three warm-up inputs.
+	Hardy, Frail bool
 	// MissesEvery makes it pass the defects whose number is a multiple of this.
 	MissesEvery int
 	// Log is a file that gets a line for each part scored.
@@ -96,7 +96,7 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 			return []float32{0.1}, nil
 		case frame[0] == slowFrame:
 			time.Sleep(3 * time.Second)
-		case frame[0] == poisonousFrame && !p.Hardy:
+		case frame[0] == poisonousFrame && !p.Hardy, p.Frail && runs > 3:
 			os.Exit(1)
 		case frame[0] == deadlyFrame:
 			_ = syscall.Kill(node, syscall.SIGKILL)

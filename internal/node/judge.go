@@ -219,6 +219,7 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 		n.step(now)
 	}
 	n.tryMates(j)
+	n.keepSafeFrame(j)
 	return oip.Verdict{
 		Part: j.ID, Version: string(j.record.Version), Epoch: uint64(duty.Epoch), Node: string(n.id),
 		Reject: given.Reject, Reinspect: j.record.Reinspect, Score: given.Score, Class: given.Class, Scored: true,

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
+	"kestrel/oip"
 )
 
 const (
@@ -31,6 +32,8 @@ type stream struct {
 	unread frames
 	// nextExcuse is when a candidate may next crash on a frame without counting as failed.
 	nextExcuse time.Duration
+	// safeFrame is a frame that the serving version has judged in time, for the next candidate's load.
+	safeFrame []oip.Tensor
 }
 
 // stream needs n.mu.

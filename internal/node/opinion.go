@@ -85,8 +85,8 @@ func (n *node) score(j *job, o *opinion) {
 		// The station may get another version's verdict, and then never sees why this one fails.
 		o.slot.logDoubt("a version refuses frames that may not show their parts", o.err)
 	}
-	// A candidate that has never judged a part says nothing about the frame that it dies on.
-	if forVerdict && o.crashedOnIt() && (o.slot.proven || !j.isCandidate(o)) {
+	// A shadow's death costs the line nothing, so it must not keep the part from the mates.
+	if o.crashedOnIt() && (forVerdict || o.slot.version == j.duty.Fallback) {
 		n.warnMates(j, o, true)
 	}
 }

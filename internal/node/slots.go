@@ -36,7 +36,7 @@ type slot struct {
 	// The rest needs the node's mu. users counts the parts that the model was asked about and that are not yet settled.
 	// It only rises while the slot is in the node's map.
 	users int
-	// proven says that the model has judged a part.
+	// proven says that the model has judged a frame from the line.
 	proven bool
 	// differs says that a line mate gives the same inputs other scores.
 	differs bool
@@ -53,6 +53,10 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	}
 	began := clock.Now()
 	model, err := n.loadAndVerify(ctx, load)
+	proven := false
+	if err == nil && load.Candidate {
+		proven, err = n.trySafeFrame(ctx, load, model)
+	}
 	outcome := swap.Succeeded
 	switch {
 	case err == nil:
@@ -76,7 +80,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		slog.Error("load failed", "version", load.Version, "error", err)
 	}
 	n.update(func(now time.Duration) {
-		s := &slot{name: load.Model.Name, version: load.Version, model: model}
+		s := &slot{name: load.Model.Name, version: load.Version, model: model, proven: proven}
 		if n.rules.Loaded(now, load.ID, outcome) {
 			s.inputs, s.outputs = model.Tensors()
 			s.objected = model.Objection() != nil
