@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -81,11 +82,17 @@ func (p *product) firstVersion() (version string) {
 	return version
 }
 
-// run sends parts until stop is called. Each must be judged. The name is in use once it returns.
+// run sends parts until stop is called. Each must be judged. Once it returns, the name is in use on every running node.
 func (p *product) run() (stop func()) {
 	p.r.t.Helper()
 	_, err := p.judge()
 	must(p.r.t, err)
+	// A node that has yet to hear of a mate's part would give the name's slot to the next name that it is asked for.
+	for _, node := range cellNodes {
+		request, err := oip.NewRequest(fmt.Sprint(p.name, p.parts.Add(1)), oip.Bytes(p.image))
+		must(p.r.t, err)
+		_, _ = request.For(p.name).Send(p.r.t.Context(), &http.Transport{DisableKeepAlives: true}, p.r.process(node).URL) // it may be dead
+	}
 	ctx, cancel := context.WithCancel(p.r.t.Context())
 	var camera sync.WaitGroup
 	camera.Go(func() {
