@@ -103,6 +103,7 @@ func (r *run) aroundKilled(b blow, act func(blow) error) error {
 		case len(b.names):
 			return err
 		case 0:
+			r.Logf("%s is dead, so its fault goes on in spite of: %v", b.target, err)
 			return nil
 		}
 		b.names = others
