@@ -57,6 +57,26 @@ While machines keep coming back none would qualify, and at 8 s every node would 
 Seven other orders, one run each, then took 4.4 to 5.1 s with the agents first, last or absent, and 11.0 to 12.2 s in a random order, with half the plant dead or with the first line hung.
 Started line by line from the end over 16 s, the last node served 1.9 s after the last start.
 
+## Against release 3
+
+A lab of 40 lines of five nodes, with its link cut, on four cores of an otherwise idle AMD EPYC. After `lab kill p01`, `lab start` brings the machines back in the order given. Each figure is the seconds from the first start
+until every started node has given a verdict, as the range of three runs. The two builds took turns.
+
+| Order | Release 3 | Now |
+|---|---|---|
+| Agents first | 28.1 to 35.9 | 3.8 to 3.9 |
+| No agents | 35.6 to 42.9 | 4.1 to 4.3 |
+| Agents 3 s after the nodes | 31.9 to over 45 | 5.6 to 6.3 |
+| Lines in a random order, no agents | 42.1 to 45.0 | 8.2 to 8.3 |
+| One agent, and the first half of the nodes stays dead | 13.1 to 14.3 | 11.3 to 12.0 |
+| The first line hangs, no agents | 33.3 to 36.5 | 12.1 to 12.4 |
+| Five batches from the end, no agents | 32.9 to 40.9 | 8.2, 8.7 and **26.4** |
+| Line by line from the end, no agents | 40.4 to 42.5 | 13.5 to **15.7**, which is 1.5 to 1.9 after the last start |
+
+The run of 26.4 s used 94 processor seconds, against 21, so the flood had probably come back. To catch it with a log of each round we ran that order 36 more times, and all took 6.6 to 9.0 s. So its cause is not known.
+Our guess is a relay that gets too little of the shared cores to answer within 2 s, while its idle askers are never late and so do not think themselves starved. With 4 s in place of 2 s, 36 runs took 6.3 to 9.3 s, which shows nothing either way,
+and we left the rule alone. Even that run cost each node only half a processor second, which should not hold up a node with a processor of its own.
+
 ## Figures of the first two relays
 
 One lab of 200 nodes in one plant, with its link cut, on a 32-core machine that others kept busy. All of it is killed and started again. Each figure is one run: the time until all serve, and the nodes' processor time by then.
