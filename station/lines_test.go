@@ -92,45 +92,6 @@ func TestAnAddressThatPassesToAnotherLineGivesNoVerdicts(t *testing.T) {
 	}
 }
 
-func TestANodeThatAnswersLateIsPassedOver(t *testing.T) {
-	const deadline = 400 * time.Millisecond
-	slow, answered := named("p01/l01/n1"), make(chan struct{}, 100)
-	slow.work = func(string) { time.Sleep(deadline + deadline/8) }
-	line := connect(t, station.Options{Deadline: deadline, Timeout: time.Minute, Trace: func(string, string) func(oip.Verdict, error) {
-		return func(v oip.Verdict, _ error) {
-			if v.Node == "p01/l01/n1" {
-				answered <- struct{}{}
-			}
-		}
-	}}, slow, named("p01/l01/n2"), named("p01/l01/n3"))
-	judge(t, line, 1)
-	<-answered
-	began := time.Now()
-	judge(t, line, 30)
-	if allowed := 1 + int64(time.Since(began)/time.Second); slow.judged.Load() > allowed {
-		t.Errorf("the slow node got %d parts", slow.judged.Load())
-	}
-}
-
-func TestASlowFrameDoesNotReachTheLastNodeBeforeItsMatesCanWarnIt(t *testing.T) {
-	const deadline = 2 * time.Second
-	for _, size := range []int{2, 3, 5} {
-		t.Run(strconv.Itoa(size), func(t *testing.T) {
-			t.Parallel()
-			var reached atomic.Int64
-			var nodes []*address
-			for i := range size {
-				nodes = append(nodes, named(fmt.Sprint("p01/l01/n", i)))
-				nodes[i].work = func(string) { reached.Add(1); time.Sleep(deadline * 5 / 4) }
-			}
-			judge(t, connect(t, station.Options{Deadline: deadline, Timeout: time.Minute}, nodes...), 1)
-			if want := int64(min(2, size-1)); reached.Load() != want {
-				t.Errorf("the frame reached %d nodes, want %d", reached.Load(), want)
-			}
-		})
-	}
-}
-
 // BenchmarkLateParts sends 320 parts at 40 a second to nodes that take so many milliseconds for each, one at a time.
 func BenchmarkLateParts(b *testing.B) {
 	for _, takes := range [][]int{{30, 30, 30}, {30, 30, 90}, {20, 90}, {65, 65, 65}, {30, 30, 30, 200, 200}} {

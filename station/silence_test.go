@@ -75,16 +75,22 @@ type bench struct {
 }
 
 func newBench(t *testing.T, size int, takes, lag time.Duration) *bench {
+	return newBenchWith(t, Options{}, size, takes, lag)
+}
+
+func newBenchWith(t *testing.T, options Options, size int, takes, lag time.Duration) *bench {
 	b := &bench{}
 	var urls []string
 	for i := range size {
 		urls = append(urls, fmt.Sprint("http://n", i))
 	}
-	var err error
-	b.line, err = New(urls, Options{Line: "p01/l01", Trace: func(string, string) func(oip.Verdict, error) {
+	options.Line = "p01/l01"
+	options.Trace = func(string, string) func(oip.Verdict, error) {
 		b.sent.Add(1)
 		return func(oip.Verdict, error) {}
-	}})
+	}
+	var err error
+	b.line, err = New(urls, options)
 	if err != nil {
 		t.Fatal(err)
 	}

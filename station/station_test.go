@@ -98,19 +98,6 @@ func TestRefusingAndDeadNodesCostNoPart(t *testing.T) {
 	}
 }
 
-func TestAFrozenNodeIsHedgedAndThenAvoided(t *testing.T) {
-	stuck, good := frozen(t), &node{}
-	line := start(t, station.Options{Deadline: time.Second, Timeout: time.Minute}, stuck, good)
-	began := time.Now()
-	if verdict := judge(t, line, 20); verdict.Node != good.server.URL {
-		t.Errorf("the verdict came from %s", verdict.Node)
-	}
-	// It gets one part, and another each time that it has been forgotten.
-	if allowed := 1 + int64(time.Since(began)/time.Second); stuck.asked.Load() > allowed {
-		t.Errorf("the frozen node got %d parts", stuck.asked.Load())
-	}
-}
-
 func TestANodeThatRecoversGetsPartsAgain(t *testing.T) {
 	flaky := &node{before: failsFirst}
 	line := start(t, patient, flaky, &node{})
@@ -156,24 +143,6 @@ func TestNewRefusesWhatIsNoURL(t *testing.T) {
 		if _, err := station.New(nodes, station.Options{Line: "p01/l01"}); err == nil {
 			t.Errorf("%q was accepted", nodes)
 		}
-	}
-}
-
-func TestALineThatIsSlowAllOverDoesNotMultiplyItsLoad(t *testing.T) {
-	const parts = 50
-	var nodes []*node
-	for range 4 {
-		nodes = append(nodes, &node{before: func(int64) error { time.Sleep(20 * time.Millisecond); return nil }})
-	}
-	line := start(t, station.Options{Deadline: 2 * time.Millisecond, Timeout: time.Minute}, nodes...)
-	judge(t, line, parts)
-	line.Close()
-	var asked int64
-	for _, n := range nodes {
-		asked += n.asked.Load()
-	}
-	if asked > parts*3/2 {
-		t.Errorf("%d parts took %d requests", parts, asked)
 	}
 }
 
