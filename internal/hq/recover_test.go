@@ -162,6 +162,16 @@ func TestLoneReplicaOnAnOldDiskRefusesARevokedToken(t *testing.T) {
 	c.wantRefusal(second(leaver.Status(ctx, "*")), http.StatusUnauthorized, "revoked")
 }
 
+// keepOneDisk leaves two replicas running without a majority: one whose disk has every change, and one with an empty disk.
+func (c *cluster) keepOneDisk() (holder, empty int) {
+	holder, empty, _ = c.leader()
+	c.reboot(holder) // a leader commits without waiting for its own disk
+	c.stop(1, 2, 3)
+	c.wipe(empty)
+	c.start(holder, empty)
+	return holder, empty
+}
+
 func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	c.startRollout()
@@ -169,10 +179,7 @@ func TestForceStartWithoutAReplicaThatNeverReturns(t *testing.T) {
 	c.admin = c.client(must(secret, err))
 	must(c.admin.RevokeToken(ctx, "admin", api.Options{}))
 	epoch := must(c.admin.Status(ctx, "*")).Epoch
-	leader, empty, _ := c.leader()
-	c.stop(1, 2, 3)
-	c.wipe(empty)
-	c.start(leader, empty)
+	_, empty := c.keepOneDisk()
 
 	if got := must(c.admin.Status(ctx, "*")); !got.Stale || !strings.Contains(got.HQ.Trouble, "force") {
 		t.Errorf("status: %+v", got)
@@ -274,13 +281,10 @@ func TestRestoreWithoutAMajorityGoesToTheReplicaThatKnowsMost(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	backup := c.backup()
 	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
-	leader, empty, _ := c.leader()
-	c.stop(1, 2, 3)
-	c.wipe(empty)
-	c.start(leader, empty)
+	holder, _ := c.keepOneDisk()
 	// The empty replica is the first to answer.
-	c.fronts[leader-1].freeze(true)
-	time.AfterFunc(3*time.Second, func() { c.fronts[leader-1].freeze(false) })
+	c.fronts[holder-1].freeze(true)
+	time.AfterFunc(3*time.Second, func() { c.fronts[holder-1].freeze(false) })
 	must(c.restore(backup, true))
 	if models := must(c.admin.Models(ctx)); !models[1].Withdrawn {
 		t.Errorf("after the restore: %+v", models[1])

@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"bytes"
+	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -54,16 +59,53 @@ func TestAnElectionIsGivenTimeForTheSlowestDisks(t *testing.T) {
 
 func TestAnEntryThatNoDiskTookIsNotCommittedWhenThereIsRoomAgain(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	c := newCluster(t, 3)
+	var full atomic.Bool
+	hanging, fail := context.WithCancel(t.Context())
+	c.tune = func(r *Replica) {
+		guard := r.disk.guard
+		r.disk.guard = func(write func() error) error {
+			if !full.Load() {
+				return guard(write)
+			}
+			<-hanging.Done()
+			return syscall.ENOSPC
+		}
+	}
+	c.start(c.all()...)
 	leader := c.settle()
 	c.write(leader, "before")
-	for _, n := range c.all() {
-		c.must(c.at(n).disk.db.Close())
+	for _, n := range c.all() { // a leader sends little to a follower that has yet to acknowledge anything
+		c.awaitDisk(n, "the first entry", logWith("before"))
 	}
-	if _, err := c.at(leader).Propose(c.within(patience), []byte("unsaved")); err == nil {
+	full.Store(true)
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := c.at(leader).Propose(c.within(patience), []byte("unsaved"))
+		outcome <- err
+	}()
+	for _, n := range c.all() {
+		c.await("the entry in memory", func() bool {
+			r := c.at(n)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return logWith("unsaved")(r.image())
+		})
+	}
+	if fail(); <-outcome == nil {
 		t.Fatal("it was acknowledged")
 	}
+	for _, n := range c.all() {
+		c.awaitTrouble(n, "cannot write its log")
+	}
+	full.Store(false)
 	c.await("a leader again", func() bool { return c.at(leader).Barrier(c.within(time.Second)) == nil })
 	c.write(c.settle(), "after")
 	c.expect("before", "after")
+}
+
+func logWith(item string) func(image) bool {
+	return func(log image) bool {
+		return slices.ContainsFunc(log.Entries, func(e entry) bool { return bytes.HasSuffix(e.Data, []byte(item)) })
+	}
 }

@@ -142,13 +142,17 @@ func TestEntriesDoNotWaitForASnapshot(t *testing.T) {
 // awaitShortLogs waits until a snapshot has taken the place of most entries on every disk.
 func (c *cluster) awaitShortLogs() {
 	for _, n := range c.all() {
-		c.await("a snapshot on disk", func() bool {
-			copied := &disk{dir: c.TempDir(), size: len(c.addrs)}
-			c.must(os.WriteFile(copied.path(), c.copyDisk(n), 0o600))
-			log, err := copied.read()
-			return err == nil && len(log.Entries) <= 48
-		})
+		c.awaitDisk(n, "a snapshot", func(log image) bool { return len(log.Entries) <= 48 })
 	}
+}
+
+func (c *cluster) awaitDisk(n int, what string, holds func(image) bool) {
+	c.await(what+" on disk", func() bool {
+		copied := &disk{dir: c.TempDir(), size: len(c.addrs)}
+		c.must(os.WriteFile(copied.path(), c.copyDisk(n), 0o600))
+		log, err := copied.read()
+		return err == nil && holds(log)
+	})
 }
 
 func TestOnlySyncedDisksCountTowardsAMajority(t *testing.T) {
@@ -254,6 +258,8 @@ func TestWaitingReplicaShowsItsStaleState(t *testing.T) {
 	leader := c.settle()
 	items := numbered("x", 20)
 	c.write(leader, items...)
+	// The other two disks are enough for a commit.
+	c.awaitDisk(leader, "the entries", func(log image) bool { return log.last().Index > uint64(len(items)) })
 	c.stop(c.all()...)
 	c.start(leader)
 	if got := c.at(leader).list.read(); len(got) < 16 || !slices.Equal(got, items[:len(got)]) {
