@@ -164,11 +164,18 @@ func inferFake(input []byte) ([]float32, error) {
 	case dawdles:
 		time.Sleep(5 * time.Millisecond)
 	case labours:
-		for began := time.Now(); time.Since(began) < 1500*time.Millisecond; {
+		for began := cpuTime(); cpuTime()-began < 1500*time.Millisecond; {
 			continue
 		}
 	}
 	return []float32{score}, nil
+}
+
+// cpuTime is what the supervisor counts of a busy runner. On a starved machine that is little of the time that passes.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on wrong arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func fakeFolder(t *testing.T, load string) string {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	goruntime "runtime"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"testing"
@@ -149,6 +150,7 @@ func TestBytesAreResidentOutsideTheHeapUntilClose(t *testing.T) {
 	if err := WriteSim(dir, DefaultSim(), size); err != nil {
 		t.Fatal(err)
 	}
+	debug.FreeOSMemory() // or what earlier tests have left may be given back during the load
 	before, heapBefore := usage()
 	m := load(t, dir, node)
 	loaded, heapLoaded := usage()
