@@ -13,6 +13,7 @@ import (
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
 )
 
@@ -76,7 +77,8 @@ func TestALabelFindsAPartThatItsNodeJudgedBeforeARestart(t *testing.T) {
 	a, n := p.agents[0], p.nodes[0]
 	a.stop()
 	p.judge(0, 10, at(n.now()))
-	n.stop()
+	n.stop() // which waits only a second for the disk
+	p.await("the records to be written", func() bool { return passesOn(must(seglog.Open(filepath.Join(n.dir, "records"), segmentSize))) == 9 })
 	n.mute.Store(true)
 	p.start(n, a)
 	p.label(a, truth(0, 10))
