@@ -19,8 +19,11 @@ import (
 
 const (
 	labelInterval = 250 * time.Millisecond
-	labelTimeout  = 3 * time.Second
-	maxBatch      = 2000
+	// A batch gets twice as long after each try that runs out of time. On a starved machine, one that needs longer than
+	// labelTimeout would otherwise be sent for ever, and keep all later labels from the gate.
+	labelTimeout    = 3 * time.Second
+	maxLabelTimeout = 8 * labelTimeout
+	maxBatch        = 2000
 	// maxWaiting bounds a plant's unsent labels. While its agents take none, further parts go unlabelled.
 	maxWaiting = 500_000
 )
@@ -97,7 +100,12 @@ func (l *labeller) run(ctx context.Context) {
 	agent := rand.N(len(l.plant.Agents))
 	for pause := rand.N(labelInterval); clock.Sleep(ctx, pause); {
 		batch := l.takeDue()
-		for len(batch) > 0 && !l.deliver(ctx, l.plant.Agents[agent], batch) {
+		for timeout := labelTimeout; len(batch) > 0; {
+			began := clock.Now()
+			if l.deliver(ctx, l.plant.Agents[agent], batch, timeout) {
+				break
+			}
+			timeout = min(max(timeout, 2*(clock.Now()-began)), maxLabelTimeout)
 			agent = (agent + 1) % len(l.plant.Agents)
 			if !clock.Sleep(ctx, labelInterval) {
 				return
@@ -109,9 +117,9 @@ func (l *labeller) run(ctx context.Context) {
 	}
 }
 
-func (l *labeller) deliver(ctx context.Context, agent string, batch []Label) bool {
+func (l *labeller) deliver(ctx context.Context, agent string, batch []Label, timeout time.Duration) bool {
 	sent := clock.Now()
-	err := l.post(ctx, agent, batch)
+	err := l.post(ctx, agent, batch, timeout)
 	if err != nil && ctx.Err() != nil {
 		return false
 	}
@@ -124,8 +132,8 @@ func (l *labeller) deliver(ctx context.Context, agent string, batch []Label) boo
 	return err == nil || rpc.StatusOf(err) == http.StatusConflict // it has saved all that it ever will
 }
 
-func (l *labeller) post(ctx context.Context, agent string, batch []Label) error {
-	ctx, cancel := context.WithTimeout(ctx, labelTimeout)
+func (l *labeller) post(ctx context.Context, agent string, batch []Label, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	body, err := json.Marshal(map[string][]Label{"labels": batch})
 	if err != nil {

@@ -162,6 +162,18 @@ func TestLabelsFollowVerdictsLateAndTellTheTruth(t *testing.T) {
 	}
 }
 
+func TestLabelsReachAnAgentThatIsSlowerThanTheFirstTimeout(t *testing.T) {
+	t.Parallel()
+	options := oneLine(t, &judge{})
+	options.Rate, options.Passes = 20, traffic.Labelling{Share: 1}
+	agents(t, &options, func([]traffic.Label) int {
+		time.Sleep(3100 * time.Millisecond)
+		return http.StatusOK
+	})
+	var meter traffic.Meter
+	runUntil(t, options, &meter, func() bool { return meter.Total().Labels > 0 })
+}
+
 func TestPartsKeepComingWhileTheNodeIsStuck(t *testing.T) {
 	stuck := &judge{gate: make(chan struct{})}
 	options := oneLine(t, stuck)
