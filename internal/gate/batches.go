@@ -93,6 +93,8 @@ type queue struct {
 	// Newest is the last batch of labels in Whole, and Joined how many labels that had when stretches last joined it.
 	Newest changes
 	Joined int64
+	// Judged dates the parts of its labels, with those that wait.
+	Judged partTimes
 	// Dates counts the parts by the minutes, in whole stretches, that their nodes' clocks were behind the plant's.
 	Dates map[int64]int64
 }
@@ -140,6 +142,7 @@ func (q *queue) join(other *queue) {
 	q.Whole.Epoch = min(cmp.Or(q.Whole.Epoch, other.Whole.Epoch), other.Whole.Epoch)
 	q.Parts, q.Labels = append(q.Parts, other.Parts...), append(q.Labels, other.Labels...)
 	q.Unscored = append(q.Unscored, other.Unscored...)
+	q.Judged.add(other.Judged...)
 	if other.Newest != nil {
 		q.Newest = other.Newest
 	}

@@ -44,6 +44,8 @@ type Observation struct {
 	At time.Time
 	// Behind is how far the earliest time in its records, which is by a node's own clock, lies before that.
 	Behind time.Duration
+	// Steady is At in milliseconds on a clock of the agent's that is never set.
+	Steady int64
 	// Shadow says that the incumbent gave the verdict.
 	Shadow bool
 

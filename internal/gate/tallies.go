@@ -133,8 +133,8 @@ func (s *slice) take(key queueKey, q *queue) *queue {
 		return q
 	}
 	t := &q.Whole
-	s.Waiting[key] = &queue{Labels: q.Labels, Newest: q.Newest, Whole: q.total(nil).Whole}
-	q.Labels, q.Newest = nil, nil
+	s.Waiting[key] = &queue{Labels: q.Labels, Newest: q.Newest, Judged: q.Judged, Whole: q.total(nil).Whole}
+	q.Labels, q.Newest, q.Judged = nil, nil, nil
 	t.Labels, t.Classes, t.Counts = 0, nil, withLabels(t.Counts, &health.Counts{})
 	return q
 }

@@ -21,6 +21,37 @@ type Turn struct {
 	// Copied is the other agent's record. Apart says that it may since have grown by more than a moment's.
 	Copied Totals
 	Apart  bool
+	// Since is when the agent began its record, as in Observation.Steady, and OtherSince when the other did. Any label of an
+	// earlier part may be in a total that has left, and whose record was lost with a disk.
+	Since, OtherSince int64
+}
+
+// partTimes has, in order, when the earliest and the latest of some parts were judged.
+type partTimes []int64
+
+func (p *partTimes) add(more ...int64) {
+	const latest = 3 * health.Batch // a total lacks under two batches of its queue's labels
+	*p = append(*p, more...)
+	slices.Sort(*p)
+	if len(*p) > 1+latest {
+		*p = slices.Delete(*p, 1, len(*p)-latest)
+	}
+}
+
+func (p partTimes) anyBefore(t int64) bool { return len(p) > 0 && p[0] < t }
+
+// hidesEarlier reports whether a total of so many of the queue's labels has a batch that no total can have had, since their
+// parts are later than the time and than all of the recorded total's. That batch hides the labels that may have left before.
+func (q *queue) hidesEarlier(labels, since int64, recorded *queue) bool {
+	if recorded != nil {
+		since = slices.Max(append(partTimes{since}, recorded.Judged...))
+	}
+	lacking := q.labels() - labels
+	for i := range q.Labels {
+		lacking += q.Labels[i].News
+	}
+	earlier, _ := slices.BinarySearch(q.Judged, since+1)
+	return int64(len(q.Judged)-earlier)-lacking >= health.Batch
 }
 
 // With returns the fuller of each total in the two records, but for the releases that are over, and whether that differs from t.
@@ -64,7 +95,7 @@ func (t Totals) of(r *Release, own queues) queues {
 	sums := queues{}
 	for key, q := range t[r.trial()] {
 		if key = own.covering(key); own[key] != nil {
-			sums.at(key).Whole.Add(&q.Whole)
+			sums.at(key).join(q)
 		}
 	}
 	return sums
@@ -92,7 +123,8 @@ func (w *Watch) AddTotals(news Totals, r *Release, record Totals, turn Turn) {
 		labels := q.labels() - health.Batch*one(!ownTurn)
 		switch {
 		case labels <= recorded[key].labels() || record[id].covering(key) != key:
-		case turn.Apart && labels <= q.Joined: // the other may have told as many, stretch by stretch
+		case q.Judged.anyBefore(turn.Since) && !q.hidesEarlier(labels, turn.Since, recorded[key]):
+		case (turn.Apart || q.Judged.anyBefore(turn.OtherSince)) && labels <= q.Joined: // the other may have told as many, stretch by stretch
 		case turn.Agents > 1 && !turn.Apart && key.Stretch.Minutes > stretchMinutes && turn.Copied[id][key] == nil:
 			news[id][key] = &queue{}
 		case ownTurn:
@@ -123,5 +155,5 @@ func (q *queue) total(undone changes) *queue {
 		c.addTo(&t)
 	}
 	t.Classes = slices.DeleteFunc(t.Classes, func(c health.ClassCounts) bool { return c == health.ClassCounts{Class: c.Class} })
-	return &queue{Whole: t}
+	return &queue{Whole: t, Judged: slices.Clone(q.Judged[max(0, len(q.Judged)-1):])}
 }

@@ -33,7 +33,7 @@ func (a *teller) copy(other *teller) {
 
 // label counts a defect whose class is its number, so that a tally shows just which labels it has.
 func (a *teller) label(n int, line fleet.LineID, minute int64, wave int) {
-	o := Observation{Line: line, Trial: promoted, Epoch: 7, At: time.Unix(60*minute, 0), Candidate: Reject, Incumbent: Reject, Label: Defective, Class: fmt.Sprint(n)}
+	o := Observation{Line: line, Trial: promoted, Epoch: 7, At: time.Unix(60*minute, 0), Steady: int64(n), Candidate: Reject, Incumbent: Reject, Label: Defective, Class: fmt.Sprint(n)}
 	if wave > 0 {
 		o.Trial, o.Wave = inRollout, wave
 	}
@@ -134,6 +134,67 @@ func TestTwoAgentsTotalsHideLabelsThatCameInAnotherOrder(t *testing.T) {
 			t.Fatalf("%d of %d labels have left", told, whole)
 		}
 	})
+}
+
+// Labels of the parts from before the loss come again at any time. HQ can subtract any total from any other, so each one that
+// adds such a label must also add a batch that is surely new.
+func TestEachTotalAfterALostRecordAddsABatchOfLaterParts(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const loss = 100
+		a, wave := &teller{Turn: Turn{Agent: 1, Agents: rapid.IntRange(1, 2).Draw(t, "agents"), Apart: true, Since: loss}}, rapid.IntRange(0, 1).Draw(t, "wave")
+		var last map[string]bool
+		report := func() {
+			told, later := a.tell(t), 0
+			for n := loss; n < 3*loss; n++ {
+				later += int(one(told[fmt.Sprint(n)] && !last[fmt.Sprint(n)]))
+			}
+			if later < health.Batch && !maps.Equal(told, last) {
+				t.Fatalf("a total of %d labels adds only %d of later parts", len(told), later)
+			}
+			last = told
+		}
+		next := [...]int{0, loss}
+		events := rapid.SliceOfN(rapid.IntRange(0, 9999), 40, loss).Draw(t, "events")
+		for _, n := range events {
+			a.label(next[n%2], "p01/a", 5*one(n%7 == 0), wave)
+			next[n%2]++
+			if n%37 == 36 {
+				a.Age(time.Unix(0, 0).Add(5 * time.Hour))
+			}
+			if n%3 > 0 {
+				report()
+			}
+		}
+		a.Age(time.Unix(0, 0).Add(5 * time.Hour))
+		report()
+		for n := range 3 * health.Batch {
+			a.label(next[1]+n, "p01/a", 0, wave)
+		}
+		report()
+		if len(last) <= len(events)+health.Batch {
+			t.Fatalf("only %d of %d labels have left", len(last), len(events)+3*health.Batch)
+		}
+	})
+}
+
+// The first agent tells two stretches while the second is off, and then loses its disk.
+func TestAnHourDoesNotRepeatTheStretchesThatTheOtherAgentHasForgotten(t *testing.T) {
+	agents := newTellers()
+	for n := range 2 * (health.Batch + 1) {
+		agents[0].label(n, "p01/a", 5*int64(n%2), 0)
+		agents[1].label(21-n, "p01/a", 5*int64(1-n%2), 0)
+	}
+	heard, b := link{agents[0].tell(t)}, agents[1]
+	agents[0], b.OtherSince = &teller{Turn: Turn{Agent: 1, Agents: 2, Since: 100}}, 100
+	b.tell(t)
+	b.Age(time.Unix(0, 0).Add(5 * time.Hour))
+	for range 2 {
+		if n := heard.hear(b.tell(t)); n < health.Batch {
+			t.Errorf("the hour differs from its stretches by %d labels", n)
+		}
+		agents[0].copy(b)
+		b.copy(agents[0])
+	}
 }
 
 func TestAnAgentAloneKeepsBackUnderTwoBatches(t *testing.T) {

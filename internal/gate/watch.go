@@ -268,6 +268,9 @@ func (b *bucket) count(o *Observation, ofPart, ofLabel *change) {
 		q := b.Waiting.at(queueKey{Stretch: o.stretch()})
 		ofLabel.addTo(&b.Now)
 		q.addLabel(ofLabel)
+		if ofLabel.News > 0 {
+			q.Judged.add(o.Steady)
+		}
 		if len(q.Labels) >= mostWaiting {
 			q.Labels.release(&q.Whole, &q.Newest)
 		}

@@ -37,12 +37,15 @@ func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string) er
 			return w.Add(path.Join(folder, name, file), content)
 		})
 	}
+	totals, err := durable.Encode(totalsFormat, l.totals.Load().begun(notBegun))
+	if err := errors.Join(err, w.AddBytes(path.Join(folder, totalsName), totals)); err != nil {
+		return err
+	}
 	if err := addLog(recordsName, l.records); err != nil {
 		return err
 	}
 	var history []byte
 	var holds map[plan.Version]*hold
-	var err error
 	l.awaitTurn(ctx, func() {
 		holds = maps.Clone(l.holds)
 		history, err = durable.Encode(historyFormat, l.history)
@@ -67,7 +70,7 @@ func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string) er
 // Restore adds an extracted backup to a ledger that is not open. The index goes first and the history comes last, so a
 // ledger that is opened after any share of it vouches for nothing that it lacks.
 func Restore(from, to string) error {
-	logs, err := archivesIn(from), removeIndex(to)
+	logs, err := archivesIn(from), errors.Join(removeIndex(to), restoreTotals(from, to))
 	for i := 0; err == nil && i < len(logs); i++ {
 		saved, own := filepath.Join(from, logs[i]), filepath.Join(to, logs[i])
 		if err = archive.Mend(own, saved, segmentSize); err == nil {

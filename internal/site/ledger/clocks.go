@@ -100,6 +100,12 @@ func (l *Ledger) followClock() {
 	l.clockZero = zero
 }
 
+// steadyNow returns the plant's time in Unix milliseconds, less all steps of its clock. It needs the turn.
+func (l *Ledger) steadyNow() int64 {
+	l.followClock()
+	return l.clockZero.Add(clock.Now() - l.history.Stepped).UnixMilli()
+}
+
 // stepClock keeps the starts of all boots on one clock, also of those that have ended. Two views of a part would else
 // lie a step apart, if only one of their nodes has run on.
 func (h *history) stepClock(step time.Duration) {

@@ -120,6 +120,8 @@ type Ledger struct {
 	// savedTotals is the record on this agent's disk, and copiedTotals the other agent's.
 	savedTotals  *totals
 	copiedTotals gate.Totals
+	// otherSince is when that one was begun, on this agent's steady clock.
+	otherSince int64
 	// learned is the last plan that the history has taken in.
 	learned *plan.Plan
 	// live has each node's running boot, and behind how far its clock is behind the agent's.
@@ -157,7 +159,7 @@ type Ledger struct {
 	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
 	rebuild, saveSoon bool
 	// Readings of clock.Now.
-	loadedAt, savedAt, agedAt, ageSavedAt, bindAfter time.Duration
+	openedAt, loadedAt, savedAt, agedAt, ageSavedAt, bindAfter time.Duration
 	// roomyAt is the state's Age when the disk last had no need of a warning, or when the agent started.
 	roomyAt time.Duration
 }
@@ -165,7 +167,7 @@ type Ledger struct {
 // Open opens the ledger, also on a disk that is full or read-only. It takes requests once Run has replayed its logs.
 func Open(o Options) (*Ledger, error) {
 	l := &Ledger{
-		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes,
+		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes, openedAt: clock.Now(),
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{}, readings: map[fleet.NodeID]readings{},
 		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}},
@@ -189,10 +191,10 @@ func Open(o Options) (*Ledger, error) {
 	if l.index, err = index.New(filepath.Join(o.Dir, indexName)); err != nil {
 		return nil, err
 	}
+	l.state.takeOverEarlierIndex(o.Dir)
 	if err := errors.Join(l.openHolds(), l.loadHistory(), l.loadTotals()); err != nil {
 		return nil, err
 	}
-	l.state.takeOverEarlierIndex(o.Dir)
 	l.publishReleases()
 	l.neverCopied.Store(l.history.NeverCopied && len(l.peers) > 0)
 	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made

@@ -69,6 +69,8 @@ type page struct {
 	// Totals, if the caller lacks them, come with the last page, after all the labels that they count.
 	Totals         []byte `json:"totals,omitempty"`
 	TotalsRevision uint64 `json:"totals_revision,omitempty"`
+	// TotalsAge is for how many milliseconds the sender has kept its record of them.
+	TotalsAge int64 `json:"totals_age,omitempty"`
 	// Owed counts the last of the Blocks, which the sender has yet to publish.
 	Owed int `json:"owed,omitempty"`
 	// File is set if the Blocks are not the last of a sealed file.
@@ -96,6 +98,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	err = l.withTurn(ctx, func() (err error) {
 		p.Next.Index, p.Next.History, p.NeverCopied = l.state.Name, l.history.Name, l.history.NeverCopied
 		p.Run, p.Uptime, p.Recounting = l.run, clock.Now()-l.loadedAt, l.state.Uncounted != nil
+		p.TotalsAge = max(0, l.steadyNow()-l.totals.Load().Since)
 		file = l.offerAfter(from)
 		for v, log := range l.holds {
 			p.Next.Holds[v] = req.From.Holds[v]
@@ -127,7 +130,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	}
 	p.More = size(p.Blocks) >= pageSize
 	if !p.More && totals.revision != req.TotalsRevision {
-		p.Totals, p.TotalsRevision = totals.encoded, totals.revision
+		p.Totals, p.TotalsRevision = totals.Encoded, totals.revision
 	}
 	if err == nil && p.More && file != nil && p.Next.Records.Before(file.End) {
 		p.File = file
@@ -240,6 +243,7 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 		p.freshness.setBacklog(p.peer, got.More && !got.NeverCopied)
 		if got.Run != 0 { // release 3 does not say
 			p.noteRun(got.Run, got.Uptime, arrived)
+			p.otherSince = p.steadyNow() - got.TotalsAge
 		}
 		return errors.Join(err, p.copyHeld(got.HeldOf, got.Held), p.addLabels(labels))
 	})

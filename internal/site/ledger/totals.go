@@ -11,43 +11,71 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 )
 
 const (
 	totalsName   = "totals"
 	totalsFormat = 1
+	// notBegun is later than any time.
+	notBegun = 1 << 52
 )
 
 // totals is the record of the labels' totals that may leave the plant. Counting again would not give the same ones, so it
 // has a file of its own, and agents merge each other's. It is never changed in place.
 type totals struct {
-	gate.Totals
-	encoded []byte
+	gate.Totals `json:"-"`
+	Encoded     []byte `json:"encoded"`
+	// Since is the time on the steady clock from which it has every total that this agent has worked out.
+	Since int64 `json:"since"`
 	// revision is random, and zero for a record that has never had anything.
 	revision uint64
 }
 
 func (l *Ledger) totalsPath() string { return filepath.Join(l.Dir, totalsName) }
 
-func decodeTotals(encoded []byte) (*totals, error) {
-	t := &totals{Totals: gate.Totals{}, encoded: encoded, revision: rand.Uint64()}
-	return t, gob.NewDecoder(bytes.NewReader(encoded)).Decode(&t.Totals)
+func decodeTotals(encoded []byte) (gate.Totals, error) {
+	t := gate.Totals{}
+	return t, gob.NewDecoder(bytes.NewReader(encoded)).Decode(&t)
 }
 
-func (l *Ledger) loadTotals() error {
-	var encoded []byte
-	l.savedTotals = &totals{Totals: gate.Totals{}}
-	err := durable.Load(l.totalsPath(), totalsFormat, &encoded)
-	if err == nil {
-		l.savedTotals, err = decodeTotals(encoded)
+// readTotals returns an empty record for one that is missing or damaged.
+func readTotals(path string) (*totals, error) {
+	t := &totals{Totals: gate.Totals{}, Since: notBegun}
+	err := durable.Load(path, totalsFormat, t)
+	if err == nil && t.Encoded != nil {
+		t.revision = rand.Uint64()
+		t.Totals, err = decodeTotals(t.Encoded)
 	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		return t, nil
+	}
+	return t, err
+}
+
+func (l *Ledger) loadTotals() (err error) {
+	l.savedTotals, err = readTotals(l.totalsPath())
 	l.totals.Store(l.savedTotals)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) { // the other agent has a copy
-		return nil
+	// Releases 1 to 3 worked their totals out anew all the time, and an upgrade must not take their labels from the gate.
+	if err == nil && hasEarlierIndex(l.Dir) {
+		_ = l.saveTotals(l.savedTotals.begun(0)) // maintain tries again
 	}
 	return err
 }
+
+// restoreTotals adds a backup's totals to those of a ledger that is not open. The backup lacks those that have left since,
+// so it does not make the record any older.
+func restoreTotals(from, to string) error {
+	saved, savedErr := readTotals(filepath.Join(from, totalsName))
+	own, err := readTotals(filepath.Join(to, totalsName))
+	if err := errors.Join(savedErr, err); err != nil {
+		return err
+	}
+	return durable.Save(filepath.Join(to, totalsName), totalsFormat, own.with(saved.Totals, nil))
+}
+
+func (t *totals) begun(at int64) *totals { return &totals{t.Totals, t.Encoded, at, t.revision} }
 
 // with returns t itself if the other record adds nothing, and the plan, if there is one, ends nothing.
 func (t *totals) with(other gate.Totals, p *plan.Plan) *totals {
@@ -59,19 +87,29 @@ func (t *totals) with(other gate.Totals, p *plan.Plan) *totals {
 	}
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(next) // a buffer takes all
-	return &totals{next, encoded.Bytes(), rand.Uint64()}
+	return &totals{next, encoded.Bytes(), t.Since, rand.Uint64()}
 }
 
 // publishTotals records those that are this agent's turn, and then lets them leave. It needs the turn.
-func (l *Ledger) publishTotals(p *plan.Plan) (err error) {
-	if p == nil || l.freshness.isBehind() {
-		return nil
-	}
-	turn := gate.Turn{Agent: l.Self.Number(), Agents: len(l.peers) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts}
+func (l *Ledger) publishTotals(p *plan.Plan) error {
 	t := l.totals.Load()
-	t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), p)
+	// Only a node shows whether the clock was set while the agent was off. If that went unnoticed, the record begins again.
+	if now := l.steadyNow(); t.Since > now && l.clockChecked.Load() {
+		t = t.begun(now - (clock.Now() - l.openedAt).Milliseconds())
+	}
+	if p != nil && !l.freshness.isBehind() {
+		turn := gate.Turn{
+			Agent: l.Self.Number(), Agents: len(l.peers) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts,
+			Since: t.Since, OtherSince: l.otherSince,
+		}
+		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), p)
+	}
+	return l.saveTotals(t)
+}
+
+func (l *Ledger) saveTotals(t *totals) (err error) {
 	if t != l.savedTotals {
-		err = durable.Save(l.totalsPath(), totalsFormat, t.encoded)
+		err = durable.Save(l.totalsPath(), totalsFormat, t)
 	}
 	if err == nil {
 		l.savedTotals = t
@@ -88,8 +126,8 @@ func (p *puller) copyTotals(got page) error {
 	}
 	other, err := decodeTotals(got.Totals)
 	if err == nil {
-		p.copiedTotals, p.totalsRevision = other.Totals, got.TotalsRevision
-		p.totals.Store(p.totals.Load().with(other.Totals, p.plan.Load()))
+		p.copiedTotals, p.totalsRevision = other, got.TotalsRevision
+		p.totals.Store(p.totals.Load().with(other, p.plan.Load()))
 	}
 	return err
 }

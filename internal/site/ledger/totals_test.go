@@ -1,12 +1,15 @@
 package ledger
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/health"
+	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/knownissue"
 )
 
@@ -60,7 +63,7 @@ func TestATotalThatHasLeftIsRepeatedByAgentsThatCountAgain(t *testing.T) {
 			t.Parallel()
 			p := newPlant(t, c.agents, 1)
 			a := p.agents[0]
-			p.judge(0, 30)
+			p.judge(0, 30, justNow)
 			p.settle(p.agents...)
 			p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
 			p.label(a, truth(0, 1))
@@ -86,21 +89,114 @@ func TestATotalThatHasLeftIsRepeatedByAgentsThatCountAgain(t *testing.T) {
 	}
 }
 
-// As above, but the record of totals is lost too, as in a restore from a backup.
+// justNow dates a part after the start of the agents that run, by more than the error of their dates.
+func justNow(n int, r *part.Record) {
+	if n%10 == 0 {
+		time.Sleep(2 * clockGrain)
+	}
+	r.Time = time.Now()
+}
+
+// told returns the line's labels that may leave the agent, once that has had its turn.
+func (p *plant) told(a *machine) (labels, defects int64) {
+	p.settle(a)
+	p.inTurn(a, func(l *Ledger) { p.check(l.maintain(p.Context())) })
+	for _, t := range a.ledger.Tallies() {
+		if t.Scope.Kind() == "line" {
+			labels, defects = t.Labels, t.Counts.Total().Defective
+		}
+	}
+	return labels, defects
+}
+
+// The lab sends its eleven labels again, now with the defect among the first ten.
 func TestAPlantThatHasLostItsTotalsShowsNoSingleLabel(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name     string
+		agents   int
+		repeated int64
+	}{{"a later backup", 1, 10}, {"an earlier backup", 1, 0}, {"only that file", 1, 0}, {"the other agent was off", 2, 0}} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, c.agents, 1)
+			a := p.agents[0]
+			p.judge(0, 30, justNow)
+			for _, other := range p.agents[1:] {
+				p.told(other)
+				other.stop()
+			}
+			p.settle(a)
+			backups := map[string]string{"an earlier backup": p.extractedBackup(a)}
+			p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
+			p.label(a, truth(0, 1))
+			p.awaitTold(a, 10)
+			backups["a later backup"] = p.extractedBackup(a)
+			if c.name == "only that file" {
+				a.stop()
+				p.check(errors.Join(os.Remove(filepath.Join(a.dir, totalsName)), removeIndex(a.dir)))
+			} else {
+				p.wipe(a)
+			}
+			if saved, ok := backups[c.name]; ok {
+				p.check(Restore(saved, a.dir))
+			}
+			p.start(p.agents...)
+			p.settle(a)
+			p.label(a, slices.Concat(truth(0, 1), truth(11, 16), truth(21, 26)))
+			if labels, defects := p.told(a); labels != c.repeated || defects != 0 {
+				t.Errorf("ten labels had no defect, and now %d have %d", labels, defects)
+			}
+			p.judge(30, 50, justNow)
+			p.settle(a)
+			p.label(a, truth(30, 49))
+			if defects := p.awaitTold(a, 30); defects != 3 {
+				t.Errorf("with those of later parts, thirty labels have %d defects", defects)
+			}
+		})
+	}
+}
+
+func TestLabelsOfPartsFromBeforeARestartLeave(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a := p.agents[0]
-	p.judge(0, 30)
-	p.settle(a)
-	p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
-	p.label(a, truth(0, 1))
-	before := p.awaitTold(a, 10)
-	saved := p.extractedBackup(a)
-	p.wipe(a)
-	p.check(Restore(saved, a.dir))
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.crash(a)
 	p.start(a)
-	p.expect(30, 10, 1, a)
-	after := p.awaitTold(a, 10)
+	p.label(a, truth(0, 10))
+	p.awaitTold(a, 10)
+}
+
+func TestSettingANewAgentsClockKeepsNoLabelBack(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	for i, ahead := range []time.Duration{-2 * day, 2 * day, 0} {
+		p.judge(10*i, 10*i+10, justNow)
+		p.told(a)
+		p.inTurn(a, func(*Ledger) { a.ahead.Store(int64(ahead)) })
+		p.label(a, truth(10*i, 10*i+10))
+		p.awaitTold(a, int64(10*i+10))
+	}
+}
+
+func TestAnAgentThatIsPutBackFromAnImageOfItsDiskShowsNoSingleLabel(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.copyDisk(a, a.dir+".image")
+	p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
+	before := p.awaitTold(a, 10)
+	p.wipe(a)
+	p.wipe(b)
+	p.wipe(p.nodes[0])
+	p.check(os.Rename(a.dir+".image", a.dir))
+	p.start(a, b, p.nodes[0])
+	p.label(a, slices.Concat(truth(0, 1), truth(11, 16), truth(21, 25)))
+	_, after := p.told(a)
 	knownissue.Expect(t, after == before, "ten labels had %d defects, and now have %d", before, after)
 }

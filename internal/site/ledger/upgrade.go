@@ -3,6 +3,8 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -48,6 +50,11 @@ func (h *history) takeOverFirstRelease(dir string) {
 			h.Forgotten = max(h.Forgotten, node.Origin.Before)
 		}
 	}
+}
+
+func hasEarlierIndex(dir string) bool {
+	files, _ := fs.Glob(os.DirFS(dir), indexName+"/*.v[1-5]") // the pattern is sound
+	return len(files) > 0
 }
 
 // takeOverEarlierIndex keeps what a rebuild could not find in the logs, if the index is of release 2 or 3: how old the

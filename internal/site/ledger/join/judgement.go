@@ -121,7 +121,7 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 		return gate.Observation{}
 	}
 	o := gate.Observation{
-		Line: line, Trial: p.Trial, Epoch: p.epoch, Wave: p.wave, At: time.UnixMilli(p.byPlant()), Shadow: p.shadow,
+		Line: line, Trial: p.Trial, Epoch: p.epoch, Wave: p.wave, At: time.UnixMilli(p.byPlant()), Steady: p.at, Shadow: p.shadow,
 		Candidate: p.candidate, Incumbent: p.incumbent, Late: p.late, Failed: p.failed, IncumbentLate: p.incumbentLate, Views: p.Views,
 	}
 	earliest := p.judged // of all views, since two agents may get them in different orders

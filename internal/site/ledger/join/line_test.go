@@ -36,7 +36,7 @@ func newCounted() *counted {
 	c := &counted{parts: map[gate.Observation]int{}, byWave: map[int]Part{}, pending: map[string][]int64{}, stored: map[part.EntryID]bool{}, origin: 1}
 	add := func(p Part, n int) {
 		o := p.Observation("p01/l01")
-		o.At, o.Behind, o.Views, o.Trial, o.Epoch = time.Time{}, 0, 0, gate.Trial{}, 0
+		o.At, o.Behind, o.Steady, o.Views, o.Trial, o.Epoch = time.Time{}, 0, 0, 0, gate.Trial{}, 0
 		if c.parts[o] += n; c.parts[o] == 0 || !p.Exists() {
 			delete(c.parts, o)
 		}
