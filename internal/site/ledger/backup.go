@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/site/backup"
 	"kestrel/internal/site/ledger/archive"
@@ -29,8 +30,8 @@ func (l *Ledger) Gather(ctx context.Context) error {
 // MayLack reports whether another agent may have something that this one has not copied.
 func (l *Ledger) MayLack() bool { return l.Status().Copying || l.freshness.isApart() }
 
-// Backup adds all that cannot be derived, under a folder's name. Records may expire meanwhile, so the history and the holds
-// come after them: those then have the gap, or the passes.
+// Backup adds the ledger under a folder's name. The counts come first, so that the logs have all that is in them. Records may
+// expire meanwhile, so the history and the holds come after them: those then have the gap, or the passes.
 func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string) error {
 	addLog := func(name string, log *archive.Log) error {
 		return log.EachFile(func(file string, content *io.SectionReader) error {
@@ -38,7 +39,7 @@ func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string) er
 		})
 	}
 	totals, err := durable.Encode(totalsFormat, l.totals.Load().begun(notBegun))
-	if err := errors.Join(err, w.AddBytes(path.Join(folder, totalsName), totals)); err != nil {
+	if err := errors.Join(err, w.AddBytes(path.Join(folder, totalsName), totals), l.addSeed(ctx, w, folder)); err != nil {
 		return err
 	}
 	if err := addLog(recordsName, l.records); err != nil {
@@ -67,13 +68,14 @@ func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string) er
 	return nil
 }
 
-// Restore adds an extracted backup to a ledger that is not open. The index goes first and the history comes last, so a
-// ledger that is opened after any share of it vouches for nothing that it lacks.
+// Restore adds an extracted backup to a ledger that is not open. The old index goes first, and the history and the new
+// index come last, so a ledger that is opened after any share of it vouches for nothing that it lacks.
 func Restore(from, to string) error {
 	logs, err := archivesIn(from), errors.Join(removeIndex(to), restoreTotals(from, to))
+	damage := map[string][]seglog.Hole{}
 	for i := 0; err == nil && i < len(logs); i++ {
 		saved, own := filepath.Join(from, logs[i]), filepath.Join(to, logs[i])
-		if err = archive.Mend(own, saved, segmentSize); err == nil {
+		if damage[logs[i]], err = archive.Mend(own, saved, segmentSize); err == nil {
 			err = backup.MoveIn(saved, own)
 		}
 	}
@@ -83,6 +85,9 @@ func Restore(from, to string) error {
 	if err == nil { // the ledger's own copies of the rest may be damaged
 		err = backup.MoveIn(filepath.Join(from, labelsName), filepath.Join(to, foundName, rand.Text()))
 	}
+	if err == nil {
+		err = durable.Save(damagePath(from), damageFormat, damage[recordsName])
+	}
 	if err != nil {
 		return err
 	}
@@ -90,7 +95,23 @@ func Restore(from, to string) error {
 	if err := os.Link(history, filepath.Join(to, replacedPrefix+rand.Text())); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return errors.Join(durable.Sync(to), os.Rename(filepath.Join(from, historyName), history), durable.Sync(to))
+	if err := errors.Join(durable.Sync(to), os.Rename(filepath.Join(from, historyName), history), durable.Sync(to)); err != nil {
+		return err
+	}
+	return installSeed(from, to)
+}
+
+const damageFormat = 1
+
+// damagePath has the holes that a restore has met in the records. Loading the index removes it.
+func damagePath(dir string) string { return filepath.Join(dir, indexName, "damage") }
+
+// meetDamage reads those files again, since nothing counts them. A trace would else name a gap that the restore has mended.
+func (l *Ledger) meetDamage(ctx context.Context) {
+	var holes []seglog.Hole
+	if durable.Load(damagePath(l.Dir), damageFormat, &holes) == nil {
+		_, _ = l.records.Blocks(ctx, seglog.Position{}, holes) // takeStock reports a failure
+	}
 }
 
 // replacedPrefix names the histories that a backup's has taken the place of.

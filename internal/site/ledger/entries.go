@@ -46,16 +46,27 @@ func (s entrySet) last(origin uint64) uint64 {
 
 // add ignores the zero ID of a label from releases 1 to 3.
 func (s entrySet) add(id part.EntryID) {
-	if id.Origin == 0 {
-		return
+	if id.Origin != 0 {
+		s.addRun(id.Origin, numbers{id.Number, id.Number})
 	}
-	runs, run := s[id.Origin], numbers{id.Number, id.Number}
-	from := reaching(runs, id.Number-1)
+}
+
+func (s entrySet) addRun(origin uint64, run numbers) {
+	runs := s[origin]
+	from := reaching(runs, run.First-1)
 	to := from
-	for ; to < len(runs) && runs[to].First <= id.Number+1; to++ {
+	for ; to < len(runs) && runs[to].First <= run.Last+1; to++ {
 		run = numbers{min(run.First, runs[to].First), max(run.Last, runs[to].Last)}
 	}
-	s[id.Origin] = slices.Replace(runs, from, to, run)
+	s[origin] = slices.Replace(runs, from, to, run)
+}
+
+func (s entrySet) merge(other entrySet) {
+	for origin, runs := range other {
+		for _, run := range runs {
+			s.addRun(origin, run)
+		}
+	}
 }
 
 // nextID needs the turn. No number is given twice, even if its entry fails to be stored: it may have reached the log.
@@ -107,9 +118,9 @@ func (l *Ledger) idsApart() func() part.EntryID {
 	}
 }
 
-// hasHad reports whether the log has or has had an entry with an ID.
-func (l *Ledger) hasHad(e part.Entry) (bool, error) {
-	if !l.state.Entries.has(e.ID) {
+// isIn reports whether one of the sets has an entry with an ID.
+func (l *Ledger) isIn(e part.Entry, sets ...entrySet) (bool, error) {
+	if !slices.ContainsFunc(sets, func(s entrySet) bool { return s.has(e.ID) }) {
 		return false, nil
 	}
 	clashes, err := join.Clashes(l.index, e)
@@ -120,7 +131,7 @@ func (l *Ledger) hasHad(e part.Entry) (bool, error) {
 func (l *Ledger) unknown(entries []part.Entry) ([]part.Entry, error) {
 	var news []part.Entry
 	for _, e := range entries {
-		if had, err := l.hasHad(e); err != nil {
+		if had, err := l.isIn(e, l.state.Entries); err != nil {
 			return nil, err
 		} else if !had {
 			news = append(news, e)
@@ -178,12 +189,11 @@ func (l *Ledger) countLabels(entries []part.Entry, end seglog.Position) error {
 		if err := l.noteSegments(e.Part, l.state.Labels.Segment, end.Segment); err != nil {
 			return err
 		}
-		if had, err := l.hasHad(e); err != nil {
-			return err
-		} else if had { // a restored backup repeats entries
-			continue
+		counted, err := l.isIn(e, l.state.Entries, l.state.Seeded) // a restored backup repeats entries
+		if err == nil && !counted {
+			err = l.joiner(l.lineOf(e.Label)).Label(e)
 		}
-		if err := l.joiner(l.lineOf(e.Label)).Label(e); err != nil {
+		if err != nil {
 			return err
 		}
 		l.state.Entries.add(e.ID)

@@ -90,7 +90,7 @@ func (l *Ledger) beginRestoration(labels []part.Entry) (*restoration, error) {
 	r := &restoration{forgotten: l.state.Forgotten, times: map[lineID][]int64{}}
 	for _, label := range labels {
 		id, judged := lineID{l.lineOf(label.Label), part.NormalID(label.Part)}, label.JudgedMilli()
-		if _, done := l.restored[sought{id, judged}]; done || l.restored[sought{id, 0}] || l.state.Entries.has(label.ID) {
+		if _, done := l.restored[sought{id, judged}]; done || l.restored[sought{id, 0}] || l.state.Entries.has(label.ID) || l.state.Seeded.has(label.ID) {
 			continue
 		}
 		if settled, err := l.joiner(id.line).Settles(id.id, judged); err != nil {

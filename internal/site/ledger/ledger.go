@@ -154,6 +154,8 @@ type Ledger struct {
 	// folder is Dir as it was when the ledger was opened, and free measures the room on its disk.
 	folder fs.FileInfo
 	free   func(dir string) int64
+	// countAtOnce is countAtStart, unless a test lowers it.
+	countAtOnce int64
 	// opened leads to that folder even once a disk has been mounted over it.
 	opened *os.Root
 	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
@@ -167,7 +169,7 @@ type Ledger struct {
 // Open opens the ledger, also on a disk that is full or read-only. It takes requests once Run has replayed its logs.
 func Open(o Options) (*Ledger, error) {
 	l := &Ledger{
-		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes, openedAt: clock.Now(),
+		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes, openedAt: clock.Now(), countAtOnce: countAtStart,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{}, readings: map[fleet.NodeID]readings{},
 		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}},
@@ -191,10 +193,11 @@ func Open(o Options) (*Ledger, error) {
 	if l.index, err = index.New(filepath.Join(o.Dir, indexName)); err != nil {
 		return nil, err
 	}
-	l.state.takeOverEarlierIndex(o.Dir)
+	_ = os.RemoveAll(filepath.Join(o.Dir, seedName)) // a read-only disk may keep it
 	if err := errors.Join(l.openHolds(), l.loadHistory(), l.loadTotals()); err != nil {
 		return nil, err
 	}
+	l.state.takeOverEarlierIndex(o.Dir)
 	l.publishReleases()
 	l.neverCopied.Store(l.history.NeverCopied && len(l.peers) > 0)
 	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made
@@ -226,6 +229,7 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+pathLastNumber, rpc.Only(rpc.Handle(l.serveLastNumber), pki.Site))
 	mux.Handle("POST "+pathPull, rpc.Only(rpc.Handle(l.servePull), pki.Site))
 	mux.Handle("POST "+pathFile, rpc.Only(rpc.Small(http.HandlerFunc(l.serveFile)), pki.Site))
+	mux.Handle("POST "+pathSeed, rpc.Only(rpc.Small(http.HandlerFunc(l.serveSeed)), pki.Site))
 }
 
 // unlessIsolated sends a lab on to the other agent, if any. One that is cut off would refuse new tokens, lines and classes by its
@@ -269,7 +273,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	wg.Go(func() { l.scrub(ctx) })
 	for _, peer := range l.peers {
 		p := &puller{Ledger: l, peer: peer}
-		wg.Go(func() { everyTick(ctx, func() { p.pull(ctx) }) })
+		wg.Go(func() { everyTick(ctx, func() { p.catchUp(ctx) }) })
 	}
 	for failing := false; ctx.Err() == nil; {
 		err := l.stopIfDamaged(l.maintain(ctx))

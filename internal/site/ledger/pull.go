@@ -52,6 +52,7 @@ type pullRequest struct {
 	TotalsRevision uint64 `json:"totals_revision,omitempty"`
 	// NeverCopied asks what the agent owes the MQTT broker.
 	NeverCopied bool `json:"never_copied,omitempty"`
+	Recounting  bool `json:"recounting,omitempty"`
 }
 
 // page is the next part of an agent's logs. The held blocks come first, and the rest only once the caller has them all:
@@ -81,6 +82,8 @@ type page struct {
 	NeverCopied bool `json:"never_copied,omitempty"`
 	// Recounting says that the sender works out no totals for now, which may last for hours.
 	Recounting bool `json:"recounting,omitempty"`
+	// Seed is for a caller that is Recounting.
+	Seed seedOffer `json:"seed,omitzero"`
 	// Run is the origin of the sender's entries, and Uptime how long that run has lasted.
 	Run    uint64        `json:"run,omitempty"`
 	Uptime time.Duration `json:"uptime,omitempty"`
@@ -99,6 +102,9 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 		p.Next.Index, p.Next.History, p.NeverCopied = l.state.Name, l.history.Name, l.history.NeverCopied
 		p.Run, p.Uptime, p.Recounting = l.run, clock.Now()-l.loadedAt, l.state.Uncounted != nil
 		p.TotalsAge = max(0, l.steadyNow()-l.totals.Load().Since)
+		if req.Recounting {
+			p.Seed = l.offerSeed()
+		}
 		file = l.offerAfter(from)
 		for v, log := range l.holds {
 			p.Next.Holds[v] = req.From.Holds[v]
@@ -171,6 +177,18 @@ type puller struct {
 	heldLosses int
 	// declined is the end of a file of the other's that has come damaged.
 	declined seglog.Position
+	// seed is the other's last offer, and seedAfter the reading of clock.Now before which none is taken.
+	seed      seedOffer
+	seedAfter time.Duration
+}
+
+func (p *puller) catchUp(ctx context.Context) {
+	if !p.pull(ctx) || !p.freshness.isRecounting() {
+		return
+	}
+	if err := p.takeSeed(ctx); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot copy the other agent's counts; counting the records meanwhile", "agent", p.peer, "error", err)
+	}
 }
 
 func (p *puller) ask(ctx context.Context, req pullRequest) (page, error) {
@@ -180,10 +198,10 @@ func (p *puller) ask(ctx context.Context, req pullRequest) (page, error) {
 }
 
 // pull returns once it has caught up, or has failed.
-func (p *puller) pull(ctx context.Context) {
+func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 	for more := true; more; {
 		var run uint64
-		req := pullRequest{Revision: p.revision, TotalsRevision: p.totalsRevision}
+		req := pullRequest{Revision: p.revision, TotalsRevision: p.totalsRevision, Recounting: p.freshness.isRecounting()}
 		err := p.withTurn(ctx, func() error {
 			if p.heldLosses != p.Ledger.heldLosses {
 				p.heldLosses = p.Ledger.heldLosses
@@ -194,13 +212,13 @@ func (p *puller) pull(ctx context.Context) {
 			return nil
 		})
 		if err != nil {
-			return
+			return false
 		}
 		got, err := p.ask(ctx, req)
 		if err != nil {
 			slog.Debug("pull records and labels", "agent", p.peer, "error", err)
 			p.freshness.unanswered(p.peer)
-			return
+			return false
 		}
 		if got.Next.Index != req.From.Index && (req.From.Labels != seglog.Position{} || req.From.Records != seglog.Position{}) {
 			got.Next, got.More, got.File = positions{Index: got.Next.Index}, true, nil
@@ -208,8 +226,10 @@ func (p *puller) pull(ctx context.Context) {
 		if more, err = p.store(ctx, run, got); err != nil {
 			slog.Debug("store pulled records and labels", "agent", p.peer, "error", err)
 			p.freshness.setBacklog(p.peer, false)
+			return false
 		}
 	}
+	return true
 }
 
 // store takes a page that was asked for during the given run, and reports whether to ask for another.
@@ -260,7 +280,7 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 		if err := p.copyTotals(got); err != nil {
 			return err
 		}
-		p.state.Pulled[p.peer], p.revision, more = got.Next, got.Revision, got.More
+		p.state.Pulled[p.peer], p.revision, p.seed, more = got.Next, got.Revision, got.Seed, got.More
 		// An agent that has just started may lack anything that is still to come, unless that was copied from itself.
 		p.freshness.pulled(p.peer, more, news || p.freshness.isStarting(p.peer) && !got.NeverCopied)
 		if p.history.NeverCopied && !p.freshness.isCopying() {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
+	"kestrel/internal/site/ledger/index"
 )
 
 var (
@@ -267,21 +269,45 @@ func BenchmarkRecords(b *testing.B) {
 	}
 }
 
-// BenchmarkNewAgent measures how long an agent on an empty disk takes to copy those records over TLS, and to count them.
+func (p *plant) labelEvery(nth int, a *machine) {
+	var labels []part.Label
+	var decoder part.Decoder
+	for entry, err := range a.ledger.records.Read(seglog.Position{}) {
+		p.check(err)
+		h, records, _ := decoder.Decode(entry.Data)
+		for _, r := range records {
+			if rand.N(nth) == 0 {
+				labels = append(labels, part.Label{Part: strings.Clone(r.ID), Line: shortName(h.Node.Line()), Judged: r.Time})
+			}
+		}
+	}
+	for batch := range slices.Chunk(labels, 1000) {
+		p.label(a, batch)
+	}
+}
+
+// BenchmarkNewAgent measures how long an agent takes to count those records, and one on an empty disk to copy them with their counts.
 func BenchmarkNewAgent(b *testing.B) {
 	p := newPlant(b, 2, 1)
 	old, fresh := p.agents[0], p.agents[1]
 	p.wipe(fresh)
 	parts, began := int(factoryRate*p.fill(old).Seconds()), time.Now()
+	p.inTurn(old, func(l *Ledger) { _ = l.stopIfDamaged(index.ErrDamaged) })
+	for old.ledger.freshness.isBehind() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	fmt.Printf("rebuilt an index in %v, at %.0f records a second\n", time.Since(began), float64(parts)/time.Since(began).Seconds())
+	p.labelEvery(100, old)
+	began = time.Now()
 	p.start(fresh)
 	for fresh.ledger.freshness.isCopying() {
 		time.Sleep(10 * time.Millisecond)
 	}
-	fmt.Printf("copied %d records in %v, at %.0f MB/s\n", parts, time.Since(began), float64(old.ledger.records.Size())/1e6/time.Since(began).Seconds())
+	fmt.Printf("copied %d records of %d MB, and their labels, in %v\n", parts, old.ledger.records.Size()/1e6, time.Since(began))
 	for fresh.ledger.freshness.isBehind() {
 		time.Sleep(10 * time.Millisecond)
 	}
-	fmt.Printf("counted them after %v, at %.0f a second\n", time.Since(began), float64(parts)/time.Since(began).Seconds())
+	fmt.Printf("had their counts after %v, at %.0f a second\n", time.Since(began), float64(parts)/time.Since(began).Seconds())
 	if q := (part.Query{Version: "day0", Suspect: true}); p.rows(q, old) != p.rows(q, fresh) {
 		b.Error("the agents' traces differ")
 	}

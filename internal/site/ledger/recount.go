@@ -79,8 +79,10 @@ func (l *Ledger) recount(ctx context.Context) {
 	}
 }
 
-// countFrom reads without the turn, and takes it for a few blocks at a time.
+// countFrom reads without the turn, and takes it for a few blocks at a time. It returns in the next segment, so that files
+// which have been counted are passed over.
 func (l *Ledger) countFrom(ctx context.Context, from seglog.Position) error {
+	first := from.Segment
 	var entries []seglog.Entry
 	count := func() (err error) {
 		if l.state.Uncounted == nil || *l.state.Uncounted != from {
@@ -97,7 +99,7 @@ func (l *Ledger) countFrom(ctx context.Context, from seglog.Position) error {
 		if err == nil && len(entries) == blocksPerTurn {
 			err = errors.Join(l.withTurn(ctx, count), ctx.Err())
 		}
-		if err != nil {
+		if err != nil || from.Segment != first {
 			return err
 		}
 	}

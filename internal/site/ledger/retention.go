@@ -128,7 +128,7 @@ func (l *Ledger) expireIndex(limits limits) error {
 		return nil
 	}
 	if age <= limits.retention {
-		l.state.Forgotten, l.restored = max(l.state.Age-age, l.state.Forgotten)+1, nil
+		l.state.Forgotten, l.restored = max(l.state.Age-age, l.state.Forgotten, l.state.SeededAt)+1, nil
 	}
 	path, err := l.index.DropOldest()
 	if path == "" {

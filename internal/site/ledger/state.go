@@ -37,13 +37,16 @@ type state struct {
 	Uncounted *seglog.Position `json:"uncounted,omitempty"`
 	// Forgotten is the Age up to which the index has given up unlabelled parts before their time, or zero.
 	Forgotten time.Duration `json:"forgotten,omitempty"`
+	// SeededAt is the Age at which the index was copied. Its parts may be in any file that had been begun by then.
+	SeededAt time.Duration `json:"seeded_at,omitempty"`
 	// Name is random for each index that is built. Holes is the logs' damage that the state allows for.
 	Name  uint64        `json:"name,omitempty"`
 	Holes []seglog.Hole `json:"holes,omitempty"`
 	// Stored has the blocks in the log of records, and those that the history has as dropped.
 	Stored coverage.Map `json:"stored"`
-	// Entries has those of the log of labels.
+	// Entries has those of the log of labels, and Seeded those that the index had when it was copied.
 	Entries entrySet `json:"entries"`
+	Seeded  entrySet `json:"seeded,omitempty"`
 	// Held is how far the labels that each node holds are here, and Pulled how far each other agent's logs are, by address.
 	Held   map[fleet.NodeID]seglog.Position `json:"held"`
 	Pulled map[string]positions             `json:"pulled"`
@@ -70,6 +73,8 @@ type checkpoint struct {
 	Evidence   json.RawMessage   `json:"evidence"`
 	// History names the history that knows what was in the blocks that Stored has and the log no longer does.
 	History uint64 `json:"history,omitempty"`
+	// Seed is set in a seed, and has the clocks of the ledger that it is from.
+	Seed *history `json:"seed,omitempty"`
 }
 
 func newCheckpoint() checkpoint {
@@ -81,6 +86,7 @@ func newCheckpoint() checkpoint {
 
 // load takes up the last checkpoint, and replays what the logs have gained since.
 func (l *Ledger) load(ctx context.Context) error {
+	l.meetDamage(ctx)
 	err := l.readCheckpoint()
 	if errors.Is(err, index.ErrDamaged) {
 		slog.Warn("rebuilding the index of parts from the stored records and labels", "error", err)
@@ -109,7 +115,7 @@ func (l *Ledger) load(ctx context.Context) error {
 	if err := l.replayLabels(ctx); err != nil {
 		return err
 	}
-	if err := l.countSome(ctx, countAtStart); err != nil {
+	if err := l.countSome(ctx, l.countAtOnce); err != nil {
 		return err
 	}
 	if anew {
@@ -173,6 +179,17 @@ func (l *Ledger) readCheckpoint() error {
 	} else if err := json.Unmarshal(data, &saved); err != nil {
 		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 	}
+	if err := l.evidence.UnmarshalJSON(saved.Evidence); err != nil {
+		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
+	}
+	if saved.Seed != nil {
+		if l.state.Stored == nil {
+			l.state = newCheckpoint().state
+			l.state.Name = rand.Uint64()
+		}
+		l.adoptSeed(&saved)
+		return nil
+	}
 	if saved.History != 0 && saved.History != l.history.Name {
 		return fmt.Errorf("%w: the history has been replaced, as by a backup's", index.ErrDamaged)
 	}
@@ -181,9 +198,6 @@ func (l *Ledger) readCheckpoint() error {
 	}
 	if passedOver(endsOf(l.records.Files()), saved.Records, saved.RecordEnds) || passedOver(l.labelEnds(), saved.Labels, saved.LabelEnds) {
 		return fmt.Errorf("%w: the logs have gained earlier files, as from a backup", index.ErrDamaged)
-	}
-	if err := l.evidence.UnmarshalJSON(saved.Evidence); err != nil {
-		return fmt.Errorf("%w: %w", index.ErrDamaged, err)
 	}
 	saved.Age = max(saved.Age, age)
 	l.state, l.lostRecords = saved.state, l.lostRecords || !l.records.Has(saved.RecordEnds...)

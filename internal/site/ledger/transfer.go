@@ -104,18 +104,27 @@ func (p *puller) copyFile(ctx context.Context, o *offer) error {
 	})
 }
 
-func (p *puller) download(ctx context.Context, name fileName) (*archive.Draft, error) {
+func (p *puller) download(ctx context.Context, name fileName) (draft *archive.Draft, _ error) {
+	request, _ := json.Marshal(name) // numbers always encode
+	err := p.fetch(ctx, pathFile, request, func(body io.Reader) (err error) {
+		draft, err = p.records.Copy(io.LimitReader(body, name.Size))
+		return err
+	})
+	return draft, err
+}
+
+// fetch reads an answer of any length.
+func (p *puller) fetch(ctx context.Context, path string, request []byte, read func(io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stall := time.AfterFunc(transferStall, cancel)
 	defer stall.Stop()
-	request, _ := json.Marshal(name) // numbers always encode
-	body, err := rpc.Open(ctx, p.Client, "", http.MethodPost, p.peer, pathFile, request)
+	body, err := rpc.Open(ctx, p.Client, "", http.MethodPost, p.peer, path, request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer body.Close()
-	return p.records.Copy(stallingReader{io.LimitReader(body, name.Size), stall})
+	return read(stallingReader{body, stall})
 }
 
 // stallingReader runs a timer while it waits.

@@ -74,10 +74,11 @@ func (a around) ReadAt(buf []byte, offset int64) (int, error) {
 }
 
 // Mend appends to the log in a folder what it has lost to damage, and a copy of it in another folder still has.
-func Mend(dir, copyDir string, segmentSize int64) error {
+// It returns the damage.
+func Mend(dir, copyDir string, segmentSize int64) ([]seglog.Hole, error) {
 	l, err := Open(dir, segmentSize)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	saved, err := Open(copyDir, segmentSize)
 	for _, f := range l.files {
@@ -86,7 +87,7 @@ func Mend(dir, copyDir string, segmentSize int64) error {
 		}
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for entry, err := range l.Read(seglog.Position{}) {
 		if err == nil && entry.Damaged {
@@ -95,10 +96,10 @@ func Mend(dir, copyDir string, segmentSize int64) error {
 			err = l.appendFrom(saved, start, entry.Next)
 		}
 		if err != nil {
-			return errors.Join(err, l.Close())
+			return nil, errors.Join(err, l.Close())
 		}
 	}
-	return l.Close()
+	return l.TakeHoles(), l.Close()
 }
 
 // appendFrom appends the sound entries that a log has between two positions.
