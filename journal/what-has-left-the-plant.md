@@ -97,8 +97,26 @@ The costs: a label leaves up to a second later, at the ledger's next tick. While
 An agent that cannot hear the other cannot tell whether that is dead. So it must let an hour's rests out, or HQ would hear nothing of a plant with few labels for as long as an agent is lost.
 If the other is alive, has a label that this one lacks, and has told it with its five minutes, the hour's total and the sum of its stretches can differ by just such labels. Neither agent can know.
 
-We first listed a plant that has lost every copy of the record here too, since it cannot know what it has told. A model that had written none of the code saw that it need not know.
-It could tell only totals with a whole batch from after the loss, as it does after a join. The price is that HQ may never hear of the labels that had yet to leave. That is not built, so it is a known issue.
+## A lost record
 
-A later trial showed that this rule is not enough. After a restore, labs send their later labels again, and those look like a whole new batch: with 11 labels resent in another order, the first ten had 0 defects and then 1, in 3 of 3 runs.
-Two ways are untried. Counting as new only the parts judged after the loss would hide late labels of earlier parts from HQ. Having HQ return its totals changes the protocol.
+We first listed a plant that has lost every copy of the record as impossible too, since it cannot know what it has told. A model that had written none of the code saw that it need not know.
+
+| Rule | Result |
+|---|---|
+| A total needs a whole batch of labels that *came* after the loss | Tried. Labs send their later labels again after a restore, and those look new: the first ten had 0 defects and then 1, in 3 of 3 runs |
+| HQ returns its totals | Weighed. A leader keeps the lines' tallies only in memory, so HQ does not know all that has crossed the link |
+| Labels of earlier parts never leave | Weighed. A running wave would lose all its evidence for good |
+| A total needs a batch on parts that were *judged* after the loss | Weighed. Once one such total has left, the next may add only ten old labels. The difference of the two can then be compared with a lost total |
+| **Each total with a label of an earlier part adds a batch on parts later than the loss and than all of the last total's** | Built. A property test sends old labels at random times, and fails without either half of the rule |
+
+The record says when it was begun. A queue keeps the times of its earliest and its 30 latest labelled parts. Both are on the steady clock: by the wall clock, a new machine that is set back two days would keep all labels back for that long.
+
+Each agent has its own beginning, and does not take the other's. The other may have been off while the lost totals left. For the same reason, an agent treats an hour from before the other's beginning as if it could not hear the other.
+Backups now have the totals, so a restored plant repeats those. Its record still begins at the restore.
+
+An agent that finds the index of an earlier release takes its record to be complete. Those releases worked their totals out anew all the time, so there is nothing to protect. Our first test for that missed release 1's files, and its running rollout lost all 40 labels at HQ.
+
+The cost: if every agent is new, late labels of stretches before that reach HQ only once their hour or day gains a batch on later parts, or never. A running wave's labels move by about twenty. The plant's own watch has every label.
+
+Two cases stay open. A disk that is put back from an image looks like a restart, and beginning the record at every start would hide late labels after each power cut. That is a known issue.
+And, by reading, a restored machine whose clock is behind takes the backup's last parts for later ones, if every node has restarted too, so that nothing shows the error.

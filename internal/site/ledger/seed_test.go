@@ -22,6 +22,7 @@ func plantWithAPast(t *testing.T, forget bool) (_ *plant, a, b *machine) {
 		p.judge(from, from+100)
 		p.settle(a)
 		p.label(a, truth(from, from+50))
+		p.inTurn(a, func(l *Ledger) { p.check(l.save()) })
 		p.runFor(a, day)
 	}
 	if forget {
@@ -119,7 +120,9 @@ func TestARestoredAgentCountsOnlyWhatTheBackupsSeedLacks(t *testing.T) {
 				t.Errorf("the agent has joined %d labels, and only ten came after the backup", *joined)
 			}
 			p.expect(310, 160, 16, a)
-			p.inTurn(a, func(l *Ledger) { p.check(l.expireIndex(limits{retention: 7 * day})) }) // it forgets the seed's oldest table
+			for range 2 { // the index forgets the seed's oldest tables
+				p.inTurn(a, func(l *Ledger) { p.check(l.expireIndex(limits{retention: 7 * day})) })
+			}
 			p.label(a, truth(0, 300))
 			p.expect(310, 310, 31, a)
 		})
