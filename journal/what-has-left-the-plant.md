@@ -118,5 +118,7 @@ An agent that finds the index of an earlier release takes its record to be compl
 
 The cost: if every agent is new, late labels of stretches before that reach HQ only once their hour or day gains a batch on later parts, or never. A running wave's labels move by about twenty. The plant's own watch has every label.
 
-Two cases stay open. A disk that is put back from an image looks like a restart, and beginning the record at every start would hide late labels after each power cut. That is a known issue.
+A disk that is put back from an image looks like a restart. A checking model showed on the link that one such agent told another ten while the other was down. So until an agent has copied the other, its record begins at its start.
+
+Two cases stay open. If no other agent has the later totals, only beginning the record for good at every start would help, and that would hide late labels after each power cut. That is a known issue.
 And, by reading, a restored machine whose clock is behind takes the backup's last parts for later ones, if every node has restarted too, so that nothing shows the error.

@@ -92,15 +92,19 @@ func (t *totals) with(other gate.Totals, p *plan.Plan) *totals {
 
 // publishTotals records those that are this agent's turn, and then lets them leave. It needs the turn.
 func (l *Ledger) publishTotals(p *plan.Plan) error {
-	t := l.totals.Load()
+	t, now := l.totals.Load(), l.steadyNow()
+	started := now - (clock.Now() - l.openedAt).Milliseconds()
 	// Only a node shows whether the clock was set while the agent was off. If that went unnoticed, the record begins again.
-	if now := l.steadyNow(); t.Since > now && l.clockChecked.Load() {
-		t = t.begun(now - (clock.Now() - l.openedAt).Milliseconds())
+	if t.Since > now && l.clockChecked.Load() {
+		t = t.begun(started)
 	}
 	if p != nil && !l.freshness.isBehind() {
 		turn := gate.Turn{
 			Agent: l.Self.Number(), Agents: len(l.peers) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts,
 			Since: t.Since, OtherSince: l.otherSince,
+		}
+		if l.freshness.isCopying() { // an old disk looks like a restart, and only the other agent has the totals since
+			turn.Since = max(turn.Since, started)
 		}
 		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), p)
 	}

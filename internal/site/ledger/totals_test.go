@@ -157,6 +157,29 @@ func TestAPlantThatHasLostItsTotalsShowsNoSingleLabel(t *testing.T) {
 	}
 }
 
+func TestAnAgentOnAnOldDiskRepeatsNoTurnWhileTheOtherIsDown(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.copyDisk(a, a.dir+".image")
+	p.label(a, slices.Concat(truth(21, 26), truth(11, 16)))
+	p.awaitTold(b, 10)
+	p.wipe(a)
+	b.stop()
+	p.check(os.Rename(a.dir+".image", a.dir))
+	p.start(a)
+	p.label(a, slices.Concat(truth(0, 1), truth(11, 16), truth(21, 25)))
+	if labels, defects := p.told(a); labels != 0 {
+		t.Errorf("ten labels had no defect, and now %d have %d", labels, defects)
+	}
+	p.start(b)
+	if defects := p.awaitTold(a, 10); defects != 0 {
+		t.Errorf("the ten labels now have %d defects", defects)
+	}
+}
+
 func TestLabelsOfPartsFromBeforeARestartLeave(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
