@@ -131,7 +131,7 @@ func (p *puller) copyTotals(got page) error {
 	other, err := decodeTotals(got.Totals)
 	if err == nil {
 		p.copiedTotals, p.totalsRevision = other, got.TotalsRevision
-		p.totals.Store(p.totals.Load().with(other, p.plan.Load()))
+		_ = p.saveTotals(p.totals.Load().with(other, p.plan.Load())) // maintain tries again
 	}
 	return err
 }
