@@ -193,6 +193,7 @@ func (c *cell) offer(n *node, model fleet.ModelName) bool {
 		n.step()
 	}
 	if v != "" {
+		n.witness.judgedAt[model] = c.now
 		for _, addr := range t.MatesToTry() {
 			mate := c.plant.node(addr)
 			n.send(&mate.process, func() { c.tryOn(mate, model) })

@@ -41,6 +41,8 @@ type witness struct {
 	showed map[plan.Version]time.Duration
 	// rested is the newest at which it said that each model name was not in use.
 	rested map[fleet.ModelName]time.Duration
+	// judgedAt is when it last judged a part of each name, in this boot.
+	judgedAt map[fleet.ModelName]time.Duration
 	// served has the versions that it has ever served, and last is the latest of them.
 	served map[plan.Version]bool
 	last   plan.Version
@@ -64,7 +66,7 @@ type moment struct {
 
 func (o *witness) boot(n *node) {
 	o.loadedAt, o.newest, o.withdrawn, o.mayStop = map[plan.Version]time.Duration{}, nil, nil, false
-	o.told = nil
+	o.told, o.judgedAt = nil, map[fleet.ModelName]time.Duration{}
 	if o.served == nil {
 		o.served = map[plan.Version]bool{}
 	}
@@ -108,6 +110,16 @@ func (o *witness) reported(n *node, p poll.Poll) {
 	o.checkWord(n, p.Report)
 	if id := (reportID{p.Report.Boot, p.Report.Seq, p.Report.Beacon}); o.sent[id].duties == nil {
 		o.sent[id] = moment{n.w.now, n.orders.Duties}
+		o.checkUse(n, p.Report)
+	}
+}
+
+// checkUse checks a node's word that it makes another product, for which checkPass excuses it from running the candidate.
+func (o *witness) checkUse(n *node, r health.Node) {
+	for model, at := range o.judgedAt {
+		if n.orders.Duties[model].Version != "" && !r.Track(model).InUse() && n.w.now-at < n.w.settings.HealthMaxAge/2 {
+			n.w.fail("%s says that %s is not in use, %s after it judged a part", n.ID, model, n.w.now-at)
+		}
 	}
 }
 
