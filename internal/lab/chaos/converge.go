@@ -70,7 +70,7 @@ func (r *run) close(ctx context.Context) error {
 	}
 	r.Logf("closing with a rollout of %s, and its rollback", last.Version)
 	var both errgroup.Group
-	both.Go(func() error { return r.desk.ship(ctx, last, patience) })
+	both.Go(func() error { return r.desk.shipLast(ctx, last) })
 	both.Go(func() error { return r.withdrawWhileParked(ctx) })
 	if err := both.Wait(); err != nil {
 		return err

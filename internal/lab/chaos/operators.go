@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -110,6 +112,29 @@ func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 		why = view.Reason
 	}
 	return fmt.Errorf("the rollout of %s has not ended: %s", r.Version, why)
+}
+
+// shipLast is ship for a sound version after the storms. Those may have left a weak one promoted, on waived evidence.
+// When the gate rolls that back, HQ rightly cancels the rollout that would fall back to it, and the operator starts again.
+func (d *desk) shipLast(ctx context.Context, r release) error {
+	for {
+		err := d.ship(ctx, r, patience)
+		if err == nil || !d.lostWeakFallback(r.Name, err) {
+			return err
+		}
+		d.Logf("%v, so it is started again", err)
+		if err := d.insist(ctx, api.ActionStart, r); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *desk) lostWeakFallback(of fleet.ModelName, ended error) bool {
+	d.shelf.Lock()
+	defer d.shelf.Unlock()
+	return slices.ContainsFunc(d.releases[of], func(r release) bool {
+		return r.Model.Recall == badRecall && strings.Contains(ended.Error(), fmt.Sprintf("its fallback %s was rolled back", r.Version))
+	})
 }
 
 // clearWay cancels any other rollout of the name, which a meddler may have started again.

@@ -90,7 +90,7 @@ func (r *run) withdrawWhileParked(ctx context.Context) error {
 	if err := r.changeOver(ctx, shaft, false); err != nil {
 		return err
 	}
-	if err := r.desk.ship(ctx, last, patience); err != nil {
+	if err := r.desk.shipLast(ctx, last); err != nil {
 		return err
 	}
 	err = r.awaitTracks(ctx, func(track fleet.TrackID, v plan.Version, _ plan.Epoch) bool {

@@ -52,7 +52,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 		return err
 	}
 	onKept := func(v plan.Version, _ plan.Epoch) bool { return v == kept.Version }
-	if err := r.desk.ship(ctx, kept, patience); err != nil {
+	if err := r.desk.shipLast(ctx, kept); err != nil {
 		return err
 	}
 	if err := errors.Join(r.awaitJudging(ctx, onKept), r.awaitTaken(ctx, kept.Version), r.lab.AwaitWhole(ctx, fleet.Scope(tightCell)), r.lab.AwaitCopies(ctx)); err != nil {
