@@ -62,7 +62,8 @@ func models() map[plan.Version]runtime.Sim {
 		"v2": {Recall: 0.97, FalseRejectRate: 0.012},
 		"v3": {Recall: 0.70, FalseRejectRate: 0.012},
 		"v4": {Recall: 0.98, FalseRejectRate: 0.012},
-		"v5": {Recall: 0.98, FalseRejectRate: 0.012, Overrides: []runtime.Override{{Scope: weakLine, Recall: new(0.85)}}},
+		// Labels must prove this loss for the whole plant. At 0.85, that took up to 100 s of a step's three minutes.
+		"v5": {Recall: 0.98, FalseRejectRate: 0.012, Overrides: []runtime.Override{{Scope: weakLine, Recall: new(0.70)}}},
 		// The spares.
 		"v6": {Recall: 0.998, FalseRejectRate: 0.001},
 		"v7": {Recall: 0.70, FalseRejectRate: 0.012},
