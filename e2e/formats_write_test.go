@@ -28,6 +28,12 @@ const keptFleet = "classes: [crack, pore]\nplants: [{id: p01, retention: 3650d, 
 // keptModel is the size of the models in an archive.
 const keptModel = 2000
 
+// Add an archive with each release that changes a format, and never replace one:
+//
+//	go test ./e2e -run TestWriteTheFoldersOfARelease -write-release 4
+//
+// release-3 is from shortly before that release, and release-3-final from the release itself. No archive has a session,
+// home.json or names, which belong to one machine, nor ledger/held or ledger/found, whose logs are like the others.
 func TestWriteTheFoldersOfARelease(t *testing.T) {
 	if *newRelease == "" {
 		t.Skip("this runs once a release, with -write-release N")

@@ -5,7 +5,7 @@
 //
 // A plant feeds a Watch with every part. The watch judges the plant and its lines, and gives the tallies that may leave
 // the plant. During a rollout HQ collects those in a Pool, which decides on each wave, and afterwards it judges them as
-// a Fleet. Every test is a bet that may be looked at as often as one likes.
+// a Fleet. Every test is a bet that may be looked at as often as one likes. README.md has the formulas.
 //
 // The package does no I/O and reads no clock: freshness, required nodes and soak are for its callers to check.
 package gate
