@@ -74,8 +74,13 @@ func (l *Lab) AwaitFleet(ctx context.Context, limit time.Duration, check func(ap
 func (l *Lab) AwaitReplicas(ctx context.Context) error { return Await(ctx, stepLimit, l.replicasWhole) }
 
 // AwaitWhole waits until every replica takes part, every agent has its plant's plan and has copied the other's data, and
-// HQ sees every node as current. A node in a lagging scope need only have the plan.
-func (l *Lab) AwaitWhole(ctx context.Context, lagging ...fleet.Scope) error {
+// HQ sees every node as current.
+func (l *Lab) AwaitWhole(ctx context.Context) error {
+	return l.AwaitWholeBut(ctx, func(api.NodeStatus) bool { return false })
+}
+
+// AwaitWholeBut is AwaitWhole, except that a node which may lag need only have the plan.
+func (l *Lab) AwaitWholeBut(ctx context.Context, mayLag func(api.NodeStatus) bool) error {
 	if err := l.AwaitReplicas(ctx); err != nil {
 		return err
 	}
@@ -91,7 +96,7 @@ func (l *Lab) AwaitWhole(ctx context.Context, lagging ...fleet.Scope) error {
 			}
 		}
 		for _, node := range s.Nodes {
-			lags := fleet.NewScopes(lagging...).CoversNode(node.ID) && node.State != health.Unknown && node.Epoch >= s.Epoch
+			lags := mayLag(node) && node.State != health.Unknown && node.Epoch >= s.Epoch
 			if node.State != health.Current && !lags {
 				return fmt.Errorf("HQ sees %s as %s: %s", node.ID, node.State, node.Reason)
 			}

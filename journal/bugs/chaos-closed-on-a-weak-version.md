@@ -9,4 +9,7 @@ and HQ cancelled the rollout that would have fallen back to it, as it must. The 
 
 **Fix.** The closing starts its rollout again, but only if the fallback was a version that the run had made weak. To roll all weak versions back beforehand would have taken that work from the gate.
 
-**Test.** `TestOnlyTheRollbackOfAWeakFallbackExcusesACancelledClosing`.
+**The same cause, in seed 402.** The closing's rollback made a weak version the newest again. A line that had never taken it scored it on its references, and rightly kept its own. The run waited in vain for
+every node to be current. A node may now lag for that reason, again only behind a version that the run had made weak.
+
+**Test.** `TestOnlyAWeakVersionExcusesACancelledClosingOrANodeThatLags`.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
@@ -30,7 +31,7 @@ func (r *run) converge(ctx context.Context) error {
 	if err := r.awaitJudging(ctx, func(plan.Version, plan.Epoch) bool { return true }); err != nil {
 		return err
 	}
-	if err := r.lab.AwaitWhole(ctx, oddLine, fleet.Scope(tightCell)); err != nil {
+	if err := r.awaitWhole(ctx, oddLine, fleet.Scope(tightCell)); err != nil {
 		return err
 	}
 	err := lab.Await(ctx, patience, func(ctx context.Context) error {
@@ -46,6 +47,13 @@ func (r *run) converge(ctx context.Context) error {
 	}
 	r.desk.whole.Store(int64(clock.Now()))
 	return r.awaitLabels(ctx)
+}
+
+// awaitWhole lets a node keep its version if its line's references have found out a weak one, which a waiver has promoted.
+func (r *run) awaitWhole(ctx context.Context, lagging ...fleet.Scope) error {
+	return r.lab.AwaitWholeBut(ctx, func(n api.NodeStatus) bool {
+		return fleet.NewScopes(lagging...).CoversNode(n.ID) || r.desk.refusesWeak(n)
+	})
 }
 
 // awaitJudging waits until every node judges all that its line makes, and its verdicts under the default name pass the test.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/node/runtime"
@@ -119,7 +121,7 @@ func (d *desk) ship(ctx context.Context, r release, limit time.Duration) error {
 func (d *desk) shipLast(ctx context.Context, r release) error {
 	for {
 		err := d.ship(ctx, r, patience)
-		if err == nil || !d.lostWeakFallback(r.Name, err) {
+		if err == nil || !d.lostWeakFallback(err) {
 			return err
 		}
 		d.Logf("%v, so it is started again", err)
@@ -129,11 +131,21 @@ func (d *desk) shipLast(ctx context.Context, r release) error {
 	}
 }
 
-func (d *desk) lostWeakFallback(of fleet.ModelName, ended error) bool {
+func (d *desk) lostWeakFallback(ended error) bool {
+	return d.namesWeak(ended.Error(), "its fallback %s was rolled back")
+}
+
+func (d *desk) refusesWeak(n api.NodeStatus) bool {
+	return n.Cause == health.WorseOnReferences && d.namesWeak(n.Reason, "(%s)")
+}
+
+// namesWeak reports whether the text has the phrase for some version that the run has given a bad recall.
+func (d *desk) namesWeak(text, phrase string) bool {
 	d.shelf.Lock()
 	defer d.shelf.Unlock()
-	return slices.ContainsFunc(d.releases[of], func(r release) bool {
-		return r.Model.Recall == badRecall && strings.Contains(ended.Error(), fmt.Sprintf("its fallback %s was rolled back", r.Version))
+	all := slices.Concat(slices.Collect(maps.Values(d.releases))...)
+	return slices.ContainsFunc(all, func(r release) bool {
+		return r.Model.Recall == badRecall && strings.Contains(text, fmt.Sprintf(phrase, r.Version))
 	})
 }
 
