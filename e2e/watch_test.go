@@ -123,6 +123,14 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 
 	r.labelLosses("p01", promoted)
 	r.awaitUnwatched("p02", "fewer than ten labels")
+	// A plant says at once that a line gets labels, and sends their total at its ledger's next tick.
+	r.await(func() error {
+		rows := decode[[]api.Quality](r.run("quality", "v2", "--plant", "p01", "-o", "json"))
+		if !slices.ContainsFunc(rows, func(q api.Quality) bool { return q.Labels > 0 }) {
+			return errors.New("HQ has not heard the totals of p01")
+		}
+		return nil
+	})
 	r.cut("p01")
 	r.await(func() error {
 		if !slices.ContainsFunc(r.savedState().Quality.Tallies["v2"]["p01"], func(t health.Tally) bool { return t.Labels > 0 }) {

@@ -122,3 +122,8 @@ A disk that is put back from an image looks like a restart. A checking model sho
 
 Two cases stay open. If no other agent has the later totals, only beginning the record for good at every start would help, and that would hide late labels after each power cut. That is a known issue.
 And, by reading, a restored machine whose clock is behind takes the backup's last parts for later ones, if every node has restarted too, so that nothing shows the error.
+
+## A test that cut too early
+
+`TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts` failed once on two cores. It cut a plant as soon as status said that its line got labels. That comes from the agent's own count, while the total waits for the next tick.
+With totals worked out only every 15 seconds, it failed in the same way. It now waits until HQ has heard the total, and passes with that delay too.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,7 +30,7 @@ Latency counts from when a part was due. Labels come late, for most rejects, eve
 	imageSize := sizeFlag(options.ImageSize)
 	cmd.Flags().Var(&imageSize, "image-size", "the size of each image")
 	var duration timeLimit
-	cmd.Flags().Var(&duration, "duration", "how long to run; 0 is until interrupted")
+	cmd.Flags().Var(&duration, "duration", "how long to run; 0 is until interrupted, or until the lab is down")
 	record := cmd.Flags().String("record", "", "write every request, verdict and label to this `file`, as lines of JSON")
 	changeover := cmd.Flags().Duration("changeover", 0, "the mean time between a camera's changes of product, on lines with several model names; 0 is never")
 	announced := cmd.Flags().Float64("announced", 0.5, "the `share` of changeovers that are announced")
@@ -50,7 +51,13 @@ Latency counts from when a part was due. Labels come late, for most rejects, eve
 			return err
 		}
 		ctx, cancel := duration.apply(ctx)
+		var watch sync.WaitGroup
+		defer watch.Wait()
 		defer cancel()
+		watch.Go(func() { // a later lab may get the same ports, and would count these parts
+			l.AwaitDown(ctx)
+			cancel()
+		})
 		return a.recordTraffic(ctx, options, *record)
 	})
 }

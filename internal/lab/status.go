@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/lab/network"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
 )
 
 // Status is the lab at one moment.
@@ -100,6 +101,13 @@ func (l *Lab) Traffic() traffic.Options {
 		options.Plants = append(options.Plants, target)
 	}
 	return options
+}
+
+// AwaitDown returns once the lab is down, or ctx has ended.
+func (l *Lab) AwaitDown(ctx context.Context) {
+	for l.running() && ctx.Err() == nil {
+		clock.Sleep(ctx, pollInterval)
+	}
 }
 
 func (m machine) url() string {
