@@ -41,3 +41,4 @@ A restore over damaged records named a gap for a moment, since the counting had 
 ## What stays
 
 A plant with no sound index and no backup still counts everything. So does the first agent to be upgraded from release 3, which has at most 8.6 days, while the other feeds the gate.
+That is a known issue and no limit: counting first from the start of the oldest running rollout is untried, and would need the old parts kept from pushing out the new.

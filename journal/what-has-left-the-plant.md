@@ -120,7 +120,7 @@ The cost: if every agent is new, late labels of stretches before that reach HQ o
 
 A disk that is put back from an image looks like a restart. A checking model showed on the link that one such agent told another ten while the other was down. So until an agent has copied the other, its record begins at its start.
 
-Two cases stay open. If no other agent has the later totals, only beginning the record for good at every start would help, and that would hide late labels after each power cut. That is a known issue.
+Two cases stay open. If no other agent has the later totals, beginning the record for good at every start would help, but would hide late labels after each power cut. Having the nodes remember how far an agent's record had come is untried. That is a known issue.
 And, by reading, a restored machine whose clock is behind takes the backup's last parts for later ones, if every node has restarted too, so that nothing shows the error.
 
 ## A test that cut too early

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 )
 
 // plantWithAPast has 300 parts in three sealed files, and labels for half of them. The second agent has lost its disk.
@@ -155,6 +156,19 @@ func TestADamagedSeedCostsOnlyTheCounting(t *testing.T) {
 	p.check(Restore(saved, a.dir))
 	p.start(a)
 	p.expect(300, 150, 15, a)
+}
+
+func TestAPlantWithNoIndexToCopyGivesTheGateItsNewestParts(t *testing.T) {
+	t.Parallel()
+	p, a, _ := plantWithAPast(t, false)
+	a.stop()
+	p.check(removeIndex(a.dir))
+	l, _ := p.byHand(a)
+	l.catchUp(t.Context())
+	tallies := l.Tallies()
+	p.finish(a, l)
+	p.expect(300, 150, 15, a)
+	knownissue.Expect(t, tallies != nil, "the gate gets nothing before the oldest records are counted")
 }
 
 func TestASeedTakesNoRoomThatRecordsNeed(t *testing.T) {
