@@ -54,8 +54,11 @@ type product struct {
 	parts atomic.Int64
 }
 
-func (r *rig) product(name string, image []byte) *product {
-	line, err := station.New([]string{r.process(cellNodes[0]).URL, r.process(cellNodes[1]).URL}, station.Options{Line: "p01/l01", Model: name, Timeout: patience})
+func (r *rig) product(name string, image []byte) *product { return r.productWithin(0, name, image) }
+
+// productWithin takes the station's deadline, or zero for the default.
+func (r *rig) productWithin(deadline time.Duration, name string, image []byte) *product {
+	line, err := station.New([]string{r.process(cellNodes[0]).URL, r.process(cellNodes[1]).URL}, station.Options{Line: "p01/l01", Model: name, Deadline: deadline, Timeout: patience})
 	must(r.t, err)
 	r.t.Cleanup(line.Close)
 	return &product{Line: line, r: r, name: name, image: image}

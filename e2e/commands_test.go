@@ -160,6 +160,7 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 	r.awaitWhole()
 	r.run("plant", "status", "--config", local)
 	const agent = "p01/site/1"
+	r.awaitPlanSaved(agent)
 	putBack := r.image(agent)
 	revokedAt := r.change("token", "revoke", "ben").Epoch
 	r.awaitWhole()

@@ -123,7 +123,10 @@ func TestAFrameThatKillsEachNodeStopsItsLineOnlyUntilOneHasRestarted(t *testing.
 
 // The station asks a second node while the first is still working, and the third as soon as the first has crashed.
 func TestMateThatHasThePoisonousFrameInHandIsNotFree(t *testing.T) {
-	l := up(t, setup{fleet: threeNodes, model: probe{Loads: 3 * time.Second}.folder(t)}).probeLine()
+	release := t.TempDir()
+	// With this deadline, no node warns its mates of the frame before it has crashed.
+	fleet := "settings: {verdict_deadline: 10s}\n" + threeNodes
+	l := up(t, setup{fleet: fleet, defaults: true, model: probe{Loads: 3 * time.Second, Release: release}.folder(t)}).probeLine()
 	l.flow(plainFrame, flowPace)
 	l.awaitVerdicts("v1")
 	request, err := oip.NewRequest(l.next(slowPoison))
@@ -131,14 +134,26 @@ func TestMateThatHasThePoisonousFrameInHandIsNotFree(t *testing.T) {
 	send := func(node int) {
 		_, _ = request.Send(t.Context(), &http.Transport{DisableKeepAlives: true}, l.urls[node])
 	}
-	var hedge sync.WaitGroup
-	hedge.Go(func() {
-		time.Sleep(300 * time.Millisecond)
-		send(1)
-	})
-	send(0)
-	send(2)
-	hedge.Wait()
+	awaitInHand := func(nodes int) (held []string) {
+		l.await(func() error {
+			if held, _ = filepath.Glob(filepath.Join(release, "*")); len(held) < nodes {
+				return fmt.Errorf("%d models have the frame", len(held))
+			}
+			return nil
+		})
+		return held
+	}
+	var first, others sync.WaitGroup
+	first.Go(func() { send(0) })
+	atFirst := awaitInHand(1)
+	others.Go(func() { send(1) })
+	awaitInHand(2)
+	must(t, os.Remove(atFirst[0]))
+	first.Wait()
+	others.Go(func() { send(2) })
+	time.Sleep(300 * time.Millisecond) // the third node asks its mates meanwhile
+	must(t, os.RemoveAll(release))
+	others.Wait()
 	l.awaitVerdicts("v1")
 	if n := l.loggedAnywhere("a frame crashed the model"); n != 2 {
 		t.Errorf("the frame crashed %d nodes", n)

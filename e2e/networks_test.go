@@ -67,10 +67,9 @@ func (p companyProxy) tunnels() int {
 }
 
 func (r *rig) freeAddress() string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addr, err := r.FreeAddress()
 	must(r.t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	return addr
 }
 
 // keepRunning starts a command that ends with the test's context.

@@ -119,11 +119,13 @@ func TestAReplicaThatIsBehindSaysThatItsOrderIsVoid(t *testing.T) {
 	r.trial("v2")
 	r.promote("v2")
 	secret := strings.TrimSpace(r.run("token", "create", "leaver", "--role", "operator").stdout)
-	must(t, r.Split(t.Context(), lab.Reset, "hq/3"))
-	r.run("token", "revoke", "leaver")
 	stale, err := r.Replica("hq/3", secret)
 	must(t, err)
 	defer stale.Close()
+	_, err = stale.Caller(t.Context()) // the majority that saved the token need not include this replica
+	must(t, err)
+	must(t, r.Split(t.Context(), lab.Reset, "hq/3"))
+	r.run("token", "revoke", "leaver")
 
 	r.step("the first order is lifted, and voids the next")
 	_, _ = stale.Rollback(t.Context(), "v2", "", api.Options{}) // the lift may come before its answer or after

@@ -30,7 +30,7 @@ const (
 	plainFrame = iota
 	slowFrame
 	poisonousFrame
-	// slowPoison crashes the probe after a while, but before its node would warn a mate.
+	// slowPoison crashes the probe when the test says so: see Release.
 	slowPoison
 	hangingFrame
 	// oldFrame is one that a probe with Picky fails on.
@@ -55,6 +55,8 @@ type probe struct {
 	Log string
 	// Gate is a file that holds each load up for as long as it exists. A load that waits writes into it.
 	Gate string
+	// Release is a folder. A probe that has a slowPoison makes a file there, and crashes once that is gone.
+	Release string
 	// Fault is a file that makes it refuse everything but its three warm-up inputs for as long as it exists.
 	Fault string
 	// OddNode names a node of the line on which every score is 0.1.
@@ -102,7 +104,9 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 			_ = syscall.Kill(node, syscall.SIGKILL)
 			os.Exit(1)
 		case frame[0] == slowPoison:
-			time.Sleep(600 * time.Millisecond)
+			for held, err := os.CreateTemp(p.Release, ""); err == nil; _, err = os.Stat(held.Name()) {
+				time.Sleep(10 * time.Millisecond)
+			}
 			os.Exit(1)
 		case frame[0] == hangingFrame:
 			time.Sleep(time.Hour)

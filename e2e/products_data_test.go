@@ -25,7 +25,8 @@ func TestEachModelOfALineHasItsOwnLabelsReferencesAndWatch(t *testing.T) {
 		return dir
 	}
 	r.listNames(4, func(i int) string { return model(plan.Version(fmt.Sprint("first", i)), 1) }, "top", "bore")
-	top, bore := r.product("top", []byte("G")), r.product("bore", []byte("G"))
+	// Verdicts are counted below, so these stations must not ask the mate of a node that is slow.
+	top, bore := r.productWithin(patience, "top", []byte("G")), r.productWithin(patience, "bore", []byte("G"))
 	top.firstVersion()
 	bore.firstVersion()
 	// Each part has a defect that only top can see.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os/exec"
 	"path/filepath"
 	"reflect"
@@ -170,12 +169,7 @@ func TestHQGoesFromThreeReplicasToFive(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
 	backup, cluster, replicas := filepath.Join(r.Dir(), "backup.tar"), filepath.Join(r.Dir(), "cluster5"), r.config("hq/1").Replicas
-	for range 2 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		replicas = append(replicas, listener.Addr().String())
-		must(t, listener.Close())
-	}
+	replicas = append(replicas, r.freeAddress(), r.freeAddress())
 	r.run("hq", "backup", backup)
 	r.run("hq", "init", cluster, "--from", r.config("hq/1").Identity, "--replicas", strings.Join(replicas, ",")).says("Stop all")
 	r.token("newer", plan.Viewer)

@@ -23,7 +23,9 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
 )
 
 // Small fleets.
@@ -240,6 +242,46 @@ func (r *rig) logged(name, text string) int {
 	log, err := os.ReadFile(r.process(name).Log)
 	must(r.t, err)
 	return strings.Count(string(log), text)
+}
+
+// awaitSaved waits until a file in a machine's data folder has the words. A machine acts on news before it has saved it.
+func (r *rig) awaitSaved(name, file string, words ...string) {
+	r.t.Helper()
+	path := filepath.Join(r.process(name).Data, file)
+	r.await(func() error {
+		text, err := os.ReadFile(path)
+		if err == nil && !hasAll(string(text), words) {
+			return fmt.Errorf("%s has not saved %q in %s", name, words, file)
+		}
+		return err
+	})
+}
+
+// awaitMemory waits until what a node or agent has on its disk passes the check.
+func awaitMemory[T any](r *rig, name string, check func(T) bool) {
+	r.t.Helper()
+	file := durable.Register{Path: filepath.Join(r.process(name).Data, "memory"), Format: 2}
+	r.await(func() error {
+		var memory T
+		err := file.Load(&memory)
+		if err == nil && !check(memory) {
+			return fmt.Errorf("%s has saved %.2000s", name, fmt.Sprintf("%+v", memory))
+		}
+		return err
+	})
+}
+
+// awaitPlanSaved waits until HQ's newest plan is on the machine's disk. An agent reports an epoch before that.
+func (r *rig) awaitPlanSaved(name string) {
+	r.t.Helper()
+	id, epoch := r.identity(name), r.view().Epoch
+	awaitMemory(r, name, func(m fence.Memory) bool {
+		if m.Signed == nil {
+			return false
+		}
+		p, err := id.OpenPastPlan(m.Signed, id.Name.Plant())
+		return err == nil && p.Epoch >= epoch
+	})
 }
 
 // awaitWhole waits until every replica takes part and HQ sees every node as current.

@@ -12,8 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -157,9 +157,7 @@ func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
 	dana.exits(2, "login").says("no identity provider")
 	dana.exits(2, "status").says("kestrel login")
 
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	port, replicas := free.Addr().(*net.TCPAddr).Port, r.config("hq/1").Replicas
+	port, replicas := netip.MustParseAddrPort(r.freeAddress()).Port(), r.config("hq/1").Replicas
 	pages := fmt.Sprintf("https://localhost:%d", port)
 	issuer, stopProvider := startProvider(t, pages+"/sign-on/callback", "https://"+replicas[2]+"/sign-on/callback")
 	company := r.companyCertificate()
@@ -171,7 +169,6 @@ func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
 	} {
 		r.signOnAt(name, issuer, more)
 	}
-	must(t, free.Close())
 	r.boot("hq")
 	r.leader()
 

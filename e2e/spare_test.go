@@ -149,6 +149,7 @@ func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
 	const node = "p01/l01/n1"
 	token := r.token("spares", plan.JoinNode, "--plant", "p01")
 	r.awaitStamp("*", "v1", r.view().Epoch)
+	r.awaitKnownKey(r.identity(node))
 	r.cut("p01")
 	r.spareJoins(node, token)
 	r.kill("p01/site/2")

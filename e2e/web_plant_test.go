@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/prose"
 	"kestrel/oip"
 )
 
@@ -151,7 +152,9 @@ func TestControlRoomLetsAQualityEngineerLabelAndFindParts(t *testing.T) {
 
 	b.press("nav a[href='/part']")
 	b.enter("#find input", " "+id+"\r")
-	b.sees("#verdicts", "1 verdict on "+id, "by v1 on p01/l01/n", "v2 would")
+	// A station also asks the mate of a node that has been silent for 20 ms.
+	answers := slices.DeleteFunc(r.verdicts("p01", 0), func(a traffic.Attempt) bool { return a.Part != id })
+	b.sees("#verdicts", prose.Count(len(answers), "verdict")+" on "+id, "by v1 on p01/l01/n", "v2 would")
 	b.sees("#labels", "3 labels", "label: defective (crack)", "second look: good", "correction: good")
 	b.look("plant-part")
 	r.inPlant("p01", 0, "find", id).says("v1", "crack", "second look", "correction")

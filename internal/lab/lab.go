@@ -58,6 +58,8 @@ type Lab struct {
 	keeperGone chan struct{}
 	// firsts has the folder of each model name's first version, in that handle too.
 	firsts map[fleet.ModelName]string
+	// unused has the claimed addresses that no process got, in that handle too.
+	unused []string
 
 	mu sync.Mutex
 	hq *hqclient.Client

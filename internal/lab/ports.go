@@ -62,6 +62,18 @@ func (p *ports) take(n int) ([]string, error) {
 	return taken, nil
 }
 
+// FreeAddress returns another address for a program that runs beside the lab. The kernel gives its port to nobody.
+func (l *Lab) FreeAddress() (string, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.unused) == 0 {
+		return "", errors.New("the lab has no port to spare")
+	}
+	addr := l.unused[0]
+	l.unused = l.unused[1:]
+	return addr, nil
+}
+
 // claim adds the block's unused ports to the free ones, unless another lab has the block.
 func (p *ports) claim(first uint16) {
 	marker, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, first)))

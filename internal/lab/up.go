@@ -92,7 +92,7 @@ func create(options Options, roster *fleet.File, ports *ports) (*Lab, error) {
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
-	l := &Lab{dir: dir, layout: layout, firsts: map[fleet.ModelName]string{}}
+	l := &Lab{dir: dir, layout: layout, firsts: map[fleet.ModelName]string{}, unused: ports.free}
 	for name := range roster.ByName() {
 		l.firsts[name] = cmp.Or(options.Models[name], options.Model)
 	}
