@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/config"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -38,6 +40,21 @@ func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
 	r.rollBackAndWait("v2")
 	r.awaitServing("*", "v3")
 	r.inPlant("p01", 0, "labels", labels)
+}
+
+func TestAnAgentThatCannotStoreWhatItMissedSaysWhyItRefusesLabels(t *testing.T) {
+	const agent = "p01/site/1"
+	r := up(t, setup{fleet: onePlant, traffic: noLabels})
+	r.kill(agent)
+	labels := r.file("labels.csv", "part,line,defective\nA-1,l01,true\n")
+	r.inPlant("p01", 0, "labels", labels)
+	r.fault("restart read-only", r.RestartReadOnly, []string{agent})
+	t.Cleanup(func() { must(t, r.MakeWritable(context.Background(), agent)) })
+
+	operator, err := config.LoadOperator(r.PlantConfig("p01"))
+	must(t, err)
+	alone := r.file("alone.yaml", fmt.Sprintf("agents: [%s]\nca: %s\ntoken: %s\n", operator.Agents[0], r.CA(), operator.Token))
+	r.exits(3, "plant", "labels", labels, "--config", alone).says("permission denied")
 }
 
 func TestANodeThatStampsAPlanFromMemoryConfirmsNoRollback(t *testing.T) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 
 	"kestrel/internal/fleet"
@@ -29,6 +30,8 @@ type freshness struct {
 	silent map[string]bool
 	// backlogs has the agents that have a history of their own, and more pages of it to give.
 	backlogs map[string]bool
+	// unstored is why the last page of a pull could not be stored, or nil.
+	unstored error
 }
 
 func newFreshness() *freshness {
@@ -97,11 +100,23 @@ func (f *freshness) pulled(peer string, more, news bool) {
 	}
 }
 
-// hearsNobody reports whether no node has shipped since this run began, and no other agent answers or has been copied.
-func (f *freshness) hearsNobody() bool {
+func (f *freshness) stored(err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.current)+len(f.backlogs) == 0 && len(f.uncopied) > 0
+	f.unstored = err
+}
+
+// checkHeard fails if no node has shipped since this run began, and no other agent answers or has been copied.
+func (f *freshness) checkHeard() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case len(f.current)+len(f.backlogs) > 0 || len(f.uncopied) == 0:
+		return nil
+	case f.unstored != nil:
+		return errors.New("this site agent cannot store what the other one has: " + f.unstored.Error()) // without its status, so the sender retries
+	}
+	return errors.New("this site agent has just started, and has had the labels of neither the other agent nor a node")
 }
 
 func (f *freshness) isCopying() bool {

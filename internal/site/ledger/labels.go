@@ -104,10 +104,8 @@ func (l *Ledger) awaitEarlierLabels(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	if l.refill(ctx); l.freshness.hearsNobody() {
-		return errors.New("this site agent has just started, and has had the labels of neither the other agent nor a node")
-	}
-	return nil
+	l.refill(ctx)
+	return l.freshness.checkHeard()
 }
 
 // takeLabels returns once two disks have all of the labels that it does not refuse.

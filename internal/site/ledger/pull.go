@@ -223,7 +223,9 @@ func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 		if got.Next.Index != req.From.Index && (req.From.Labels != seglog.Position{} || req.From.Records != seglog.Position{}) {
 			got.Next, got.More, got.File = positions{Index: got.Next.Index}, true, nil
 		}
-		if more, err = p.store(ctx, run, got); err != nil {
+		more, err = p.store(ctx, run, got)
+		p.freshness.stored(err)
+		if err != nil {
 			slog.Debug("store pulled records and labels", "agent", p.peer, "error", err)
 			p.freshness.setBacklog(p.peer, false)
 			return false
