@@ -14,3 +14,32 @@ so HQ rightly listed two keys, and the test failed on a state that it had not me
 
 A sleep of one second after each report made the old test fail with the same message. The new one waits until HQ lists
 the second spare alone, and passes with that sleep. It also checks at the end that no other key has come back.
+
+## Reading every end-to-end test
+
+A model read all of them with the code behind them, and tried each suspect with one delay in one process. Such a delay finds more than random ones do,
+because a test's premise usually fails when one machine lags and the others do not.
+
+| Test | What it took for granted | Shown by | Now |
+|---|---|---|---|
+| `EachModelOfALine…` | One verdict for each model. A station asks a second node after 20 ms | Stations that hedge at once | Its stations have a deadline at which they never hedge |
+| `…QualityEngineerLabelAndFindParts` | The same, as "1 verdict" on a page | A loaded machine | The page must show as many as the camera got |
+| `RevokedTokensStopWorking…` | An agent's reported epoch is on its disk. `awaitWhole` does not promise that | 0.9 s before each of its saves | It reads the plan from the disk before it copies that |
+| `ADivergedPlantRefusesARevokedToken…` | An agent that refuses a token has saved that | The same | It waits for the file |
+| `MateThatHasThePoisonousFrame…` | A sleep of 300 ms ends before one of 600 ms | 0.9 s before the second request | The test tells each model when to crash |
+| `PlantStartsOnReadOnlyDisks…` | Nothing: the product was wrong. An agent that could not store what the other had said for ever that it had just started | Random delays, and one slow disk | The refusal gives the disk's error |
+
+These we mended from reading alone, since our delays did not make them fail:
+
+- Several tests took a port from the kernel, closed it and used it later, MLflow after many seconds. Any listener on port 0 could take it meanwhile. They now use the lab's claimed ports.
+- Five went on to a kill or cut without knowing that a replica had a token, or that machines had saved their mates' addresses, a node's key, an alarm or the time of a cut.
+
+Wrong guesses: the tests of spares, of labels on two disks and of diverged plants hold with a slow agent. Ten tests of records, reports, windows and old folders pass with the clock
+just before midnight at the end of February, though on a machine so slow that midnight came early in each. In one look at 28 running labs we saw almost no extra elections.
+
+What remains:
+
+- The tests of poisonous frames need a call between mates within 250 ms, and those of thawed nodes an answer within 500 ms. These are the product's own limits.
+- An import costs two syncs an image on each agent. On a saturated disk, 500 images took over two minutes.
+- If every sync of one agent takes 0.9 s, its ledger's upkeep takes about 4 s a round, and a node's records can fail to get in for minutes. The two tests of a plant that is put back then fail.
+  We did not find out why each round syncs several times, and have not seen this with occasional delays.
