@@ -21,6 +21,9 @@ const lostRejectsLimit, extraRejectsLimit = 0.10, 0.02
 // It also tries each limit on so many of a line's newest rejects. Thirty lost ones fall short of its odds after a short shadow.
 const lostBurst, extraBurst = 50, 30
 
+// A rollout lets so many lost parts by before its tripwire goes off. Fewer must not set a margin.
+const unnoticed = 30
+
 // windowEdges has the lengths of the windows in minutes. Each is half as long again as the one before.
 var windowEdges = func() (edges [numWindows]int64) {
 	edges[0] = 1
@@ -134,15 +137,17 @@ type history struct {
 	windows [numWindows]signs
 	// all has every part, known those that had to pass a gate, and cleared those of the last hold that was lifted.
 	all, known, cleared signs
+	// covered has those of the last lifted hold that covered the scope, which may be its parent's.
+	covered signs
 	// newest has a line's sums since each of its last seconds. A plant has none, as its lines do not report in step.
 	newest []signs
 }
 
 // answers is what the lifted holds have settled about a scope.
 type answers struct {
-	// from is the epoch at which the last one that covers it began, and own the last of its own.
-	from plan.Epoch
-	own  *plan.HoldRecord
+	// from is the epoch at which the last one that covers it began, to that at which it ended, and own the last of its own.
+	from, to plan.Epoch
+	own      *plan.HoldRecord
 }
 
 func answersOn(lifted []plan.HoldRecord, scope fleet.Scope, class string) (a answers) {
@@ -150,7 +155,10 @@ func answersOn(lifted []plan.HoldRecord, scope fleet.Scope, class string) (a ans
 		if h.Ground == plan.GroundUntried || h.Class != class || h.Scope != scope && (scope == fleet.Everything || !h.Scope.Covers(string(scope))) {
 			continue
 		}
-		if a.from = max(a.from, h.Began); h.Scope == scope {
+		if h.Began > a.from {
+			a.from, a.to = h.Began, h.Ended
+		}
+		if h.Scope == scope {
 			a.own = &lifted[i]
 		}
 	}
@@ -170,6 +178,9 @@ func (h *history) add(s *signs, age int64, epoch plan.Epoch, known bool, a answe
 	}
 	if a.during(epoch) {
 		h.cleared.add(s, 1)
+	}
+	if a.from <= epoch && epoch < a.to {
+		h.covered.add(s, 1)
 	}
 	// A time well ahead of the clock is from before the clock was set back.
 	if i, _ := slices.BinarySearch(windowEdges[:], age+1); i < numWindows && epoch >= a.from && age > -2*stretchMinutes {
@@ -253,8 +264,6 @@ func (h *history) surgeAlarm(slack float64, minutes int64, parent *history) bool
 // scope or its parent that was lifted. The surge alarm misses that where nearly all disagreements were lost parts before.
 // No other part moves its margin, or a loss that begins early or grows slowly would become the usual share.
 func (h *history) collapseAlarm(slack float64, parent *history) bool {
-	// A rollout lets so many lost parts by before its tripwire goes off.
-	const unnoticed = 30
 	known, cleared := lostRejects(&h.known), lostRejects(&h.cleared)
 	margin := slack + 1/math.Sqrt(known.base()+cleared.base()+4)
 	known.even += unnoticed
@@ -277,16 +286,27 @@ func lostRejects(s *signs) balance {
 	return balance{against: s.lostParts, favour: s.gainedParts, even: s.jointParts}
 }
 
-// tripwire returns the ground on which the versions disagree far more than was known, if they do. It guards a rollout
-// that has no shadow or no labels, where the alarms have no earlier share to go by. line is nil for a plant.
-func (h *history) tripwire(known *signs, line *lineWatch) plan.Ground {
+// tripwire returns the ground on which the versions disagree far more than was known or a lift has answered, if they do.
+// It guards a rollout that has no shadow or no labels, where the alarms have no earlier share to go by. line is nil for a plant.
+func (h *history) tripwire(known *signs, parent *history, line *lineWatch) plan.Ground {
 	extraRejects := func(s *signs) balance {
 		return balance{against: s.gainedParts, favour: s.lostParts, even: s.parts - s.lostParts - s.gainedParts}
+	}
+	// A plant's lift may rest on other lines' labels, so it answers only those of a line's lost parts that were labelled good.
+	harmless := h.covered
+	harmless.lostParts, harmless.jointParts = harmless.goodLost, harmless.jointParts+harmless.lostParts-harmless.goodLost
+	answered := [...]signs{h.cleared, parent.cleared, harmless}
+	for i := range answered {
+		answered[i].jointParts += unnoticed
 	}
 	beyond := func(measure func(*signs) balance, recent *signs, limit float64) bool {
 		margin, before := limit, measure(known)
 		if before.base() > 0 {
-			margin += max(0, before.harm()) + 1/math.Sqrt(before.base())
+			usual := max(0, before.harm())
+			for i := range answered {
+				usual = max(usual, measure(&answered[i]).harm())
+			}
+			margin += usual + 1/math.Sqrt(before.base())
 		}
 		return margin < 1 && measure(recent).above(margin) >= tripOdds
 	}

@@ -377,10 +377,10 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level) p
 		return ""
 	}
 	known := own.known
-	if v.NoLabels && answersOn(v.Lifted, scope, "").own == nil {
+	if v.NoLabels && answersOn(v.Lifted, scope, "").from == 0 {
 		known = signs{}
 	}
-	if ground := own.tripwire(&known, v.watch.lines[fleet.LineID(scope)]); ground != plan.GroundExtraRejects || !v.onlyFloors() {
+	if ground := own.tripwire(&known, usual, v.watch.lines[fleet.LineID(scope)]); ground != plan.GroundExtraRejects || !v.onlyFloors() {
 		return ground
 	}
 	return ""

@@ -16,7 +16,7 @@ import (
 )
 
 func liftOnLabels(v plan.Version, holds []plan.Hold) rollout.Request {
-	return rollout.Request{By: api.ByGate, Reason: "labels on the parts since the hold rule out the loss", Command: rollout.LiftHolds{Version: v, Holds: holds}}
+	return rollout.Request{By: api.ByGate, Reason: "labels on the parts since the hold show that the version is within its limits", Command: rollout.LiftHolds{Version: v, Holds: holds}}
 }
 
 // liftsDue returns the lifts that plants ask for. Only a fresh agent counts.
