@@ -59,12 +59,13 @@ func (r *rig) awaitFiles(folder string, enough func(n int) bool, machines ...str
 		patterns = append(patterns, filepath.Join(r.process(name).Data, folder, "*"))
 	}
 	r.await(func() error {
-		n := 0
+		n, drafts := 0, 0
 		for _, pattern := range patterns {
 			files, _ := filepath.Glob(pattern)
-			n += len(files)
+			unfinished, _ := filepath.Glob(filepath.Join(filepath.Dir(pattern), ".*"))
+			n, drafts = n+len(files), drafts+len(unfinished)
 		}
-		if !enough(n) {
+		if !enough(n) || !enough(n-drafts) {
 			return fmt.Errorf("%v have %d files in %s", machines, n, folder)
 		}
 		return nil
@@ -152,6 +153,10 @@ func TestImportedReferencesSurviveALostDiskAndRemovalsStay(t *testing.T) {
 	r.boot(one, two)
 	r.awaitFiles("references/images", exactly(1500), one)
 	r.kill(two)
+	r.await(func() error { // the last image has its name before it is synced
+		_, err := r.Run(t.Context(), "plant", "references", "list", "--line", "l01", "--config", r.PlantConfig("p01"))
+		return err
+	})
 	r.awaitListed(1500)
 
 	r.references(3, "remove", "m-D00001.img").says("Removed 1 reference", "only one site agent")

@@ -27,6 +27,7 @@ because a test's premise usually fails when one machine lags and the others do n
 | `RevokedTokensStopWorking…` | An agent's reported epoch is on its disk. `awaitWhole` does not promise that | 0.9 s before each of its saves | It reads the plan from the disk before it copies that |
 | `ADivergedPlantRefusesARevokedToken…` | An agent that refuses a token has saved that | The same | It waits for the file |
 | `MateThatHasThePoisonousFrame…` | A sleep of 300 ms ends before one of 600 ms | 0.9 s before the second request | The test tells each model when to crash |
+| `ImportedReferencesSurviveALostDisk…` | 1,500 files are 1,500 images. Some were still being written | Random delays | It waits for finished files |
 | `PlantStartsOnReadOnlyDisks…` | Nothing: the product was wrong. An agent that could not store what the other had said for ever that it had just started | Random delays, and one slow disk | The refusal gives the disk's error |
 
 These we mended from reading alone, since our delays did not make them fail:
