@@ -67,5 +67,20 @@ The two were not measured apart.
 ## What fell short
 
 - A trace that lists every record gives 5 million a second, against a target of 10. It costs 0.96 µs of CPU a record, so even eight idle cores would give about 8. The agent and the command each decode every block, and the rest is CSV.
-- A new agent has all records in under an hour, but needs about 35 more to count them. If the other agent dies meanwhile, the plant's gates wait. Copying the counts would end that.
+- A new agent has all records in under an hour, but needs about 35 more to count them. If the other agent dies meanwhile, the plant's gates wait. [Copying the counts](copying-the-counts.md) has since cut that.
 - One boot whose clock no agent has seen makes its whole file fit any range of time. In a second run of the benchmark, which had lost one boot's start, a trace of ten minutes so read the version's whole day, in 17 s.
+
+## A faster trace
+
+A profile of a full trace put 41% of the processor's time in writing rows, and 24% in decoding. These are seconds of CPU for 10.2 million rows, with the agent and the command in one process on three busy cores, and the files in memory. Each row adds to the one above.
+
+| Change | CPU |
+|---|---|
+| None | 8.2, 8.1 and 8.4 |
+| Rows that need no quotes skip the CSV writer. A fuzz test compares the two | 6.4 |
+| Ids are checked by bytes, not runes | 6.0 |
+| Records are decoded where they lie | 5.5, 5.4 and 6.5 |
+
+The first and the last ran in turn. The rate rose from 3.5–3.8 to 4.7–5.4 million records a second. At 0.53 to 0.64 µs a record, eight cores could give at most 12 to 15 million. That was not measured, and the one connection may limit it first.
+
+Of what is left, 27% is decoding, 26% rows, 9% zstd and 8% sending. Half of the decoding is the agent's, which could stop at a block's first match, but would then no longer name a malformed block as a gap.

@@ -280,14 +280,15 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 		start := len(d.ids)
 		d.ids = append(append(d.ids, id[:shared]...), rest...)
 		id, d.ends = d.ids[start:], append(d.ends, len(d.ids))
-		record := c.record(flags, at)
+		d.records = append(d.records, Record{})
+		record := &d.records[len(d.records)-1]
+		c.fill(record, flags, at)
 		if record.Scored {
 			record.Score = r.score()
 		}
 		if flags&flagWeight != 0 {
 			record.Weight = uint32(r.number())
 		}
-		d.records = append(d.records, record)
 	}
 	if len(r.rest()) > 0 {
 		h.Cleared = plan.Epoch(r.number())
@@ -305,14 +306,13 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 	return h, d.records, nil
 }
 
-func (c *setting) record(flags uint64, unixMilli int64) Record {
-	r := Record{
-		Time: time.UnixMilli(unixMilli), Epoch: c.epoch, Version: c.version, Rollout: c.rollout, Wave: c.wave,
-		Reject: flags&flagReject != 0, OtherReject: flags&flagOtherReject != 0,
-		Late: flags&flagLate != 0, Failed: flags&flagFailed != 0, Reinspect: flags&flagReinspect != 0,
-		IncumbentLate: flags&flagIncumbentLate != 0, IncumbentFailed: flags&flagIncumbentFailed != 0,
-		Scored: flags&flagUnscored == 0, Skipped: flags&flagSkipped != 0,
-	}
+// fill sets the fields of a zero record where it lies, since a copy would cost as much again.
+func (c *setting) fill(r *Record, flags uint64, unixMilli int64) {
+	r.Time, r.Epoch, r.Version, r.Rollout, r.Wave = time.UnixMilli(unixMilli), c.epoch, c.version, c.rollout, c.wave
+	r.Reject, r.OtherReject = flags&flagReject != 0, flags&flagOtherReject != 0
+	r.Late, r.Failed, r.Reinspect = flags&flagLate != 0, flags&flagFailed != 0, flags&flagReinspect != 0
+	r.IncumbentLate, r.IncumbentFailed = flags&flagIncumbentLate != 0, flags&flagIncumbentFailed != 0
+	r.Scored, r.Skipped = flags&flagUnscored == 0, flags&flagSkipped != 0
 	if flags&flagOther != 0 {
 		r.Other = c.other
 	}
@@ -321,5 +321,4 @@ func (c *setting) record(flags uint64, unixMilli int64) Record {
 	} else if flags&flagCandidateOther != 0 {
 		r.Candidate = OtherSide
 	}
-	return r
 }

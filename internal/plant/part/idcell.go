@@ -24,7 +24,7 @@ func IDCell(id string) string {
 	if strings.Contains(id, `\`) {
 		id = escapes().ReplaceAllString(id, `\x5c$1`)
 	}
-	if strings.ContainsFunc(id, func(r rune) bool { return r < ' ' || r > '~' }) {
+	if printable(id) < len(id) {
 		id = spellOut(id)
 	}
 	// A label file takes an apostrophe before a number for the mark that keeps it as text.
@@ -51,12 +51,23 @@ func IDsMeant(text string) []string {
 	return slices.DeleteFunc(slices.Compact([]string{NormalID(text), NormalID(CellID(NormalID(text)))}), func(id string) bool { return id == "" })
 }
 
+// printable returns how many of the text's first bytes are printable ASCII.
+func printable(text string) (n int) {
+	for n < len(text) && text[n] >= ' ' && text[n] <= '~' {
+		n++
+	}
+	return n
+}
+
 func spellOut(id string) string {
 	out := make([]byte, 0, 128)
-	for _, r := range id {
+	for {
+		n := printable(id)
+		r, size := utf8.DecodeRuneInString(id[n:])
+		out, id = append(out, id[:n]...), id[n+size:]
 		switch {
-		case r >= ' ' && r <= '~':
-			out = append(out, byte(r))
+		case size == 0:
+			return string(out)
 		case r < utf8.RuneSelf: // every GS1 code of a trace has one
 			out = hex.AppendEncode(append(out, `\x`...), []byte{byte(r)})
 		case unicode.IsGraphic(r):
@@ -67,5 +78,4 @@ func spellOut(id string) string {
 			out = append(out, fmt.Sprintf(`\U%08x`, r)...)
 		}
 	}
-	return string(out)
 }

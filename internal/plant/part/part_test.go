@@ -35,6 +35,26 @@ func TestTraceCutShortIsAnError(t *testing.T) {
 	}
 }
 
+func FuzzTraceRowsAreThoseOfTheCSVLibrary(f *testing.F) {
+	for _, text := range []string{"", "A-1", `\.`, "a,b", `a"b`, " a", "\u00a0a", "a\rb", "10LOT\x1d21"} {
+		f.Add(text, "p01/l01/n1")
+		f.Add("A-1", "p01/"+text+"/n1")
+	}
+	f.Fuzz(func(t *testing.T, id, name string) {
+		var got, want bytes.Buffer
+		table, rows := NewScoredTraceCSV(&got), [][]string{traceColumns}
+		for _, node := range []fleet.NodeID{"p01/l02/n1", fleet.NodeID("p" + name), "p01/l02/n1"} {
+			r := Record{ID: id, Time: time.UnixMilli(42), Scored: true, Score: 0.5}
+			rows = append(rows, []string{IDCell(id), "1970-01-01T00:00:00.042Z", string(node.Line()), string(node), "", "0.5"})
+			_ = table.Write(node, &r)
+		}
+		_, _ = table.Flush(), csv.NewWriter(&want).WriteAll(rows)
+		if got.String() != want.String() {
+			t.Fatalf("got %q, want %q", &got, &want)
+		}
+	})
+}
+
 func FuzzTraceCSVIsInert(f *testing.F) {
 	for _, id := range []string{"A-1", "=1+1", " @x", "-5", "a;=1", "\t=1", "a\n=1", "\x1b[2J", "\xff", `a;"=1`, "é\u202e", "A;-5", "'=A", "10LOT\x1d21", `A\x1d`, `A\x5cx1d`, `ASM\frame`, "\\\x1d"} {
 		f.Add(id, int64(1_772_431_200_042))

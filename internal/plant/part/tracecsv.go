@@ -1,6 +1,7 @@
 package part
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -39,8 +40,13 @@ func (r *Record) ScoreText() string {
 // TraceCSV writes a trace as CSV.
 type TraceCSV struct {
 	to      io.Writer
-	w       *csv.Writer
 	columns int
+	// w writes into buffered, as do the rows that need no quotes.
+	w        *csv.Writer
+	buffered *bufio.Writer
+	// place is the cells of the last node and its line, between commas, or empty if they need quotes.
+	node  fleet.NodeID
+	place string
 	// Formatting a time is the dearest step, so the text of the last second is kept.
 	second int64
 	stamp  []byte
@@ -55,9 +61,14 @@ func NewScoredTraceCSV(w io.Writer) *TraceCSV { return newTraceCSV(w, len(traceC
 var traceColumns = []string{"part", "time", "line", "node", "second_opinion", "score"}
 
 func newTraceCSV(w io.Writer, columns int) *TraceCSV {
-	t := &TraceCSV{to: w, w: csv.NewWriter(w), columns: columns}
+	t := newTraceRows(w, columns)
 	_ = t.w.Write(traceColumns[:columns])
 	return t
+}
+
+func newTraceRows(w io.Writer, columns int) *TraceCSV {
+	buffered := bufio.NewWriter(w) // csv adds no buffer to one
+	return &TraceCSV{to: w, w: csv.NewWriter(buffered), buffered: buffered, columns: columns}
 }
 
 // WriteTrace writes all of a trace's parts and flushes them. It does what Each would with Write, but on all cores.
@@ -72,7 +83,7 @@ func (t *TraceCSV) WriteTrace(ctx context.Context, trace *Trace) error {
 	filter, buffers := trace.filter(), sync.Pool{New: func() any { return &bytes.Buffer{} }}
 	err := inorder.Map(ctx, trace.batches, func(blocks []tracedBlock) (*rows, error) {
 		some := &rows{text: buffers.Get().(*bytes.Buffer), Trace: Trace{query: trace.query}}
-		table := &TraceCSV{w: csv.NewWriter(some.text), columns: t.columns}
+		table := newTraceRows(some.text, t.columns)
 		return some, cmp.Or(some.visitBlocks(filter, blocks, table.Write), table.Flush())
 	}, func(some *rows) error {
 		trace.Widened += some.Widened
@@ -91,11 +102,36 @@ func (t *TraceCSV) WriteTrace(ctx context.Context, trace *Trace) error {
 
 // Write writes one part.
 func (t *TraceCSV) Write(node fleet.NodeID, r *Record) error {
-	row := []string{IDCell(r.ID), t.time(r.Time), string(node.Line()), string(node), r.SecondOpinion(), ""}
-	if t.columns == len(row) {
-		row[len(row)-1] = r.ScoreText()
+	if node != t.node {
+		t.node, t.place = node, ""
+		if isPlainCell(string(node)) {
+			t.place = "," + string(node.Line()) + "," + string(node) + ","
+		}
 	}
-	return t.w.Write(row[:t.columns])
+	id := IDCell(r.ID)
+	if t.place == "" || !isPlainCell(id) {
+		row := []string{id, string(t.time(r.Time)), string(node.Line()), string(node), r.SecondOpinion(), r.ScoreText()}
+		return t.w.Write(row[:t.columns])
+	}
+	row := append(append(t.buffered.AvailableBuffer(), id...), ',')
+	row = append(row, t.time(r.Time)...)
+	row = append(row, t.place...)
+	row = append(row, r.SecondOpinion()...)
+	if t.columns == len(traceColumns) {
+		row = append(append(row, ','), r.ScoreText()...)
+	}
+	_, err := t.buffered.Write(append(row, '\n'))
+	return err
+}
+
+// isPlainCell reports whether csv would surely write the text as it is.
+func isPlainCell(text string) bool {
+	for _, c := range []byte(text) {
+		if c <= '"' || c == ',' || c > '~' {
+			return false
+		}
+	}
+	return text != `\.`
 }
 
 // Flush writes what is buffered.
@@ -104,11 +140,11 @@ func (t *TraceCSV) Flush() error {
 	return t.w.Error()
 }
 
-func (t *TraceCSV) time(at time.Time) string {
+func (t *TraceCSV) time(at time.Time) []byte {
 	if t.stamp == nil || at.Unix() != t.second {
 		t.second, t.stamp = at.Unix(), at.UTC().AppendFormat(t.stamp[:0], timeLayout)
 	}
 	milli, digits := at.Nanosecond()/1e6, t.stamp[len(t.stamp)-len("000Z"):]
 	digits[0], digits[1], digits[2] = byte('0'+milli/100), byte('0'+milli/10%10), byte('0'+milli%10)
-	return string(t.stamp)
+	return t.stamp
 }
