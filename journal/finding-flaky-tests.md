@@ -44,3 +44,32 @@ What remains:
 - An import costs two syncs an image on each agent. On a saturated disk, 500 images took over two minutes.
 - If every sync of one agent takes 0.9 s, its ledger's upkeep takes about 4 s a round, and a node's records can fail to get in for minutes. The two tests of a plant that is put back then fail.
   We did not find out why each round syncs several times, and have not seen this with occasional delays.
+
+## The packages' tests
+
+A model read those that use real time, sockets or processes, and ran the largest packages with injected delays.
+
+| Test | What it took for granted | Shown by | Now |
+|---|---|---|---|
+| `ForceStartWithoutAReplica…`, `RestoreWithoutAMajority…` | The leader's disk has what it has committed. The other two disks are enough for that | 0.7 s before each of the leader's writes | That replica first reboots, which copies the log |
+| `WaitingReplicaShowsItsStaleState` | The same | The same | It reads the disk first |
+| `AnEntryThatNoDiskTook…` | Three disks that are closed in turn fail together | Random syncs of 1.1 s | All hang until each replica has the entry in memory, and then fail |
+| `ALabelFindsAPart…BeforeARestart` | A stopped node has written its records. It waits only 1 s | A writer that is 1.3 s late | It waits for the file |
+| `AgentsThatAreReplacedInTurnKeepEveryRecord` | The writer keeps up with 200,000 records at once | A busy machine, and then the same delay | The agents fetch every 5,000 |
+| `ASlowFrameMakesPartsLate…` | A busy runner gets 60 ms of CPU in 1.5 s | 25 busy loops on its core | The frame takes 1.5 s of CPU |
+| `BytesAreResident…` | Go gives no memory back during the load | 400 MB of earlier garbage, and a pause | It gives that back first |
+| `ASlowFrameDoesNotReachTheLastNode…` | A probe is answered in 125 ms | Pauses of the process | It and three like it run in virtual time |
+
+Random delays found little: HQ's and the ledger's tests passed with one sync in 25 late by 0.9 s, and with one call in 25 late by up to 1.1 s.
+Our first new test of the entry that no disk took was flaky itself: a leader sends nothing more to a follower whose first acknowledgement hangs.
+
+Wrong guesses: the 13 properties with random seeds held for 2,000 to 10,000 cases each. Of 73 packages that started just before a Friday's midnight
+at a month's end, none failed for the date. Two tests failed there only because files and Mosquitto kept the true time.
+
+What remains:
+
+- With 0.7 s on every write of one of two survivors, an election and a commit can outlast a request's 10 s. `RollbackOutlivesTheLeader` and `LateCopiesOfARequest…` then fail.
+  With a leader that stalls about once a second, so does `ARepeatedPublish…`.
+- Several ledger tests send labels once. `ASenderCanHaveEachRefusedLabelNamed` got a 503 on a saturated disk with injected delays on top.
+- `OnlyTheRestCrossesTheLinkAfterBothAgentsDie` once failed in its first publish, when each replica had lost both others. A stream is dropped after 2 s of silence,
+  and its pings wait for no disk. We guess that the lab's network process stood still, and have not reproduced it.
