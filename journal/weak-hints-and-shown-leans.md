@@ -69,3 +69,29 @@ Where both versions have as many false rejects, nothing changes. Simply capping 
 
 With both changes to the lean, on the fresh seed, a version in a fleet that falls to 0.90 and to half the false rejects was withdrawn after 5 minutes without second looks, against 236 (7 runs each).
 The price is that a lab which calls 6% to 10% of false rejects defective, and has not shown that on gained parts, can now withdraw a version that only sheds false rejects. That is past the 6% which the manual states.
+
+## With more runs, one gap is real and the other is not
+
+Sixty runs had left two doubts. We ran both gates again, and tried the simple rules that might help.
+
+**One line of 600 at 0.90 is promoted more often than by release 3:** in 199 of 300 runs on three fresh seeds, against 153. That is 3.8 deviations. The canary at 0.95 is level, at 84 against 86.
+
+| A line stays in shadow on odds of | That line is promoted | An equal version reaches its last line, median minutes (target 200) |
+|---|---|---|
+| **3** | 96 of 150 on seed 22; 407 of 600 on seeds 23 to 25 | 152 (16 runs); 158 to 172 (three times 21) |
+| 2 | 380 of 600 on seeds 23 to 25 | 159 to 179 (three times 21) |
+| 1.5 | 85 of 150 on seed 22 | 166 (16); 200 (12) |
+| 1.15 | not run | 356 (16) |
+| Release 3 | 76 of 150 on seed 22 | 226 |
+
+The runs of 16 look at the gate every two minutes, and the others every half minute. Odds of 1.5 win back half of the gap and use up the target, and 2 wins a quarter.
+We kept 3. A line leaves its shadow at the first look without a hint, and at 0.90 its first ten defects include no lost one in over a third of the cases, so no such threshold can close the gap.
+A later promotion would close it, but would take the version off no line: by then the line serves, and the watch after the promotion reads the same labels. This stays a **miss**.
+
+**A plain lab's line at 0.90 meets its target.** It is held after a median of 593 minutes, and still serves after a day in 152 of 400 runs. The earlier 33 of 60 was an unlucky seed: two others gave 22 of 60 and 39 of 120.
+The line's defect rate decides it. In a trace of 30 runs, each line over 0.05% was held within the day, and 10 of the 12 below were not.
+There, 3% to 4% of the lost parts are labelled defective, and wrong labels and the other lines' true losses explain about 3%.
+Bounding that share by the line's own gained parts gave 36 of 120 in place of 39, with the same median, so we left it out.
+
+**One blind line got through,** in 60 runs with stale references and no second looks. It had 0.014% defects. Thirteen wrong labels on parts that the version rejected outweighed its 12 lost ones, and it served from minute 188.
+The test of a line's own labels has 95% confidence, so that is within its promise. We changed nothing.
