@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +22,10 @@ import (
 )
 
 func TestShortChaosRunKeepsEveryPromise(t *testing.T) {
-	t.Parallel()
+	// Its 28 machines keep a whole core busy, which is three times what roomForLabs allows a lab.
+	if runtime.GOMAXPROCS(0) >= 8 {
+		t.Parallel()
+	}
 	dir := t.TempDir()
 	t.Cleanup(func() { checkLogs(t, dir) })
 	out := runCommand(t, exec.CommandContext(t.Context(), binary, "lab", "chaos", "--seed", "1", "--duration", "25s", "--dir", dir), 0)

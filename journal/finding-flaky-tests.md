@@ -73,3 +73,11 @@ What remains:
 - Several ledger tests send labels once. `ASenderCanHaveEachRefusedLabelNamed` got a 503 on a saturated disk with injected delays on top.
 - `OnlyTheRestCrossesTheLinkAfterBothAgentsDie` once failed in its first publish, when each replica had lost both others. A stream is dropped after 2 s of silence,
   and its pings wait for no disk. We guess that the lab's network process stood still, and have not reproduced it.
+
+## The short chaos run on two cores
+
+On two cores, beside five other labs, `TestShortChaosRunKeepsEveryPromise` broke no promise, but did not converge in
+3 minutes. HQ's followers lost their leader every few seconds, 10,286 parts were late, and the operators raised the epoch
+faster than the agents reported it. Alone on the same cores it passed, and used 108 s of CPU in 107 s. The suite allows a
+lab a third of a core. So on a machine of under eight cores this lab now runs alone, with the same seed, faults and
+limits. That starvation was the whole cause is inferred from the logs, and not proven.
