@@ -115,3 +115,9 @@ The two plants whose hosts stole most, 2.4 and 3.4 cores on average, had all 16 
 
 Release 3 in turn with these builds on the same machines; models of real size; uneven traffic; the whole soak on four cores; the last wave's own gate at this size; and the newest build on four cores.
 The drop in recall was run once, with a lab far quicker than a real one, so its 7.4 s is what the system adds and not what a plant will see.
+
+## A third question
+
+Lines now fetch a small model one after the other, and a soak no longer loses time. Neither has run on four cores for a plant.
+Do 3,000 nodes at full traffic on 24 such machines take a model through the default gate to its last wave, and back as HQ's leader dies, with no line stalled and every verdict checked?
+One machine of 32 cores still cannot say, and the smallest cluster that can is that of the first question.
