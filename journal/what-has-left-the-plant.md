@@ -114,6 +114,10 @@ The record says when it was begun. A queue keeps the times of its earliest and i
 Each agent has its own beginning, and does not take the other's. The other may have been off while the lost totals left. For the same reason, an agent treats an hour from before the other's beginning as if it could not hear the other.
 Backups now have the totals, so a restored plant repeats those. Its record still begins at the restore.
 
+A model that had written none of the code found that a copied total kept the time of its author's steady clock. Each such clock keeps the error that its machine had at first.
+So a new agent that had begun two hours behind waited two hours for a later part, and once the other was dead, the gate got no label. The agents now translate these times as they copy them.
+A seed or a backup moves the agent's own steady clock, so a time that lies in the future also becomes the present. That rule alone would hold each total back by the labels' delay, and miss a clock that errs the other way.
+
 An agent that finds the index of an earlier release takes its record to be complete. Those releases worked their totals out anew all the time, so there is nothing to protect. Our first test for that missed release 1's files, and its running rollout lost all 40 labels at HQ.
 
 The cost: if every agent is new, late labels of stretches before that reach HQ only once their hour or day gains a batch on later parts, or never. A running wave's labels move by about twenty. The plant's own watch has every label.

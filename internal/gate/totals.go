@@ -73,6 +73,26 @@ func (t Totals) With(other Totals, over func(Trial) bool) (_ Totals, changed boo
 	return next, !maps.EqualFunc(t, next, maps.Equal)
 }
 
+// Redated returns the record with its parts' times on another clock, or nil if that changes none.
+func (t Totals) Redated(date func(int64) int64) (next Totals) {
+	for id, all := range t {
+		var moved queues
+		for key, q := range all {
+			if len(q.Judged) == 0 || date(q.Judged[0]) == q.Judged[0] { // a total has only its latest
+				continue
+			}
+			if next == nil {
+				next = maps.Clone(t)
+			}
+			if moved == nil {
+				moved = maps.Clone(all)
+			}
+			moved[key], next[id] = &queue{Whole: q.Whole, Judged: partTimes{date(q.Judged[0])}}, moved
+		}
+	}
+	return next
+}
+
 // superseded reports whether a longer stretch's total has the key's labels.
 func (all queues) superseded(key queueKey) bool {
 	for _, age := range ages {

@@ -72,6 +72,8 @@ type page struct {
 	TotalsRevision uint64 `json:"totals_revision,omitempty"`
 	// TotalsAge is for how many milliseconds the sender has kept its record of them.
 	TotalsAge int64 `json:"totals_age,omitempty"`
+	// Steady is the sender's steady clock, by which they date their parts.
+	Steady int64 `json:"steady,omitempty"`
 	// Owed counts the last of the Blocks, which the sender has yet to publish.
 	Owed int `json:"owed,omitempty"`
 	// File is set if the Blocks are not the last of a sealed file.
@@ -101,7 +103,8 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	err = l.withTurn(ctx, func() (err error) {
 		p.Next.Index, p.Next.History, p.NeverCopied = l.state.Name, l.history.Name, l.history.NeverCopied
 		p.Run, p.Uptime, p.Recounting = l.run, clock.Now()-l.loadedAt, l.state.Uncounted != nil
-		p.TotalsAge = max(0, l.steadyNow()-l.totals.Load().Since)
+		p.Steady = l.steadyNow()
+		p.TotalsAge = max(0, p.Steady-l.totals.Load().Since)
 		if req.Recounting {
 			p.Seed = l.offerSeed()
 		}
@@ -173,6 +176,8 @@ type puller struct {
 	*Ledger
 	peer                     string
 	revision, totalsRevision uint64
+	// otherBehind is how far the other's steady clock is behind this one's. Each keeps the error that its machine had at first.
+	otherBehind time.Duration
 	// heldLosses is the ledger's count when the other agent's holds were last asked for from their start.
 	heldLosses int
 	// declined is the end of a file of the other's that has come damaged.
@@ -266,6 +271,7 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 		if got.Run != 0 { // release 3 does not say
 			p.noteRun(got.Run, got.Uptime, arrived)
 			p.otherSince = p.steadyNow() - got.TotalsAge
+			p.otherBehind = beyondSlack(time.Duration(p.steadyNow()-got.Steady)*time.Millisecond - (clock.Now() - arrived))
 		}
 		return errors.Join(err, p.copyHeld(got.HeldOf, got.Held), p.addLabels(labels))
 	})

@@ -85,9 +85,28 @@ func (t *totals) with(other gate.Totals, p *plan.Plan) *totals {
 	if !changed {
 		return t
 	}
+	return t.holding(next)
+}
+
+func (t *totals) holding(next gate.Totals) *totals {
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(next) // a buffer takes all
 	return &totals{next, encoded.Bytes(), t.Since, rand.Uint64()}
+}
+
+// datedUpTo brings parts back from the future, where a seed or a backup with another clock leaves them. The next total may
+// need later ones.
+func (t *totals) datedUpTo(now int64) *totals {
+	next := t.Redated(func(at int64) int64 {
+		if at > now+leastStep.Milliseconds() {
+			return now
+		}
+		return at
+	})
+	if next == nil {
+		return t
+	}
+	return t.holding(next)
 }
 
 // publishTotals records those that are this agent's turn, and then lets them leave. It needs the turn.
@@ -95,8 +114,10 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 	t, now := l.totals.Load(), l.steadyNow()
 	started := now - (clock.Now() - l.openedAt).Milliseconds()
 	// Only a node shows whether the clock was set while the agent was off. If that went unnoticed, the record begins again.
-	if t.Since > now && l.clockChecked.Load() {
-		t = t.begun(started)
+	if l.clockChecked.Load() {
+		if t = t.datedUpTo(now); t.Since > now {
+			t = t.begun(started)
+		}
 	}
 	if p != nil && !l.freshness.isBehind() {
 		turn := gate.Turn{
@@ -130,6 +151,9 @@ func (p *puller) copyTotals(got page) error {
 	}
 	other, err := decodeTotals(got.Totals)
 	if err == nil {
+		if own := other.Redated(func(at int64) int64 { return at + p.otherBehind.Milliseconds() }); own != nil {
+			other = own
+		}
 		p.copiedTotals, p.totalsRevision = other, got.TotalsRevision
 		_ = p.saveTotals(p.totals.Load().with(other, p.plan.Load())) // maintain tries again
 	}

@@ -223,3 +223,67 @@ func TestAnAgentThatIsPutBackFromAnImageOfItsDiskShowsNoSingleLabel(t *testing.T
 	_, after := p.told(a)
 	knownissue.Expect(t, after == before, "ten labels had %d defects, and now have %d", before, after)
 }
+
+// plantWithTwoSteadyClocks has told ten labels. Its second agent began on a wrong clock, which has since been set right.
+func plantWithTwoSteadyClocks(t *testing.T, ahead time.Duration) (_ *plant, a, b *machine) {
+	p := newPlant(t, 2, 1)
+	a, b = p.agents[0], p.agents[1]
+	p.judge(0, 10, justNow)
+	p.told(a)
+	p.label(a, truth(0, 10))
+	p.awaitTold(a, 10)
+	p.wipe(b)
+	a.stop() // so that the new agent hears a node first
+	b.ahead.Store(int64(ahead))
+	p.start(b)
+	p.told(b)
+	p.start(a)
+	p.awaitTold(b, 10)
+	p.inTurn(b, func(*Ledger) { b.ahead.Store(0) })
+	p.told(b)
+	return p, a, b
+}
+
+func TestAnotherAgentsClockKeepsNoLabelBack(t *testing.T) {
+	t.Parallel()
+	expectLabels := func(p *plant, m *machine, labels int) {
+		p.told(m)
+		p.judge(10, labels, justNow)
+		p.settle(m)
+		p.label(m, truth(10, labels))
+		p.awaitTold(m, int64(labels))
+	}
+	t.Run("once that is dead", func(t *testing.T) {
+		t.Parallel()
+		p, a, b := plantWithTwoSteadyClocks(t, -2*time.Hour)
+		a.stop()
+		expectLabels(p, b, 40)
+	})
+	t.Run("in its backup", func(t *testing.T) {
+		t.Parallel()
+		p, a, b := plantWithTwoSteadyClocks(t, -2*time.Hour)
+		saved := p.extractedBackup(b)
+		a.stop()
+		b.stop()
+		p.check(Restore(saved, a.dir))
+		p.start(a)
+		expectLabels(p, a, 50)
+	})
+}
+
+// Too early a date would let a total's own parts pass for the batch that hides the next one's.
+func TestACopiedTotalIsDatedByTheAgentsOwnClock(t *testing.T) {
+	t.Parallel()
+	began := time.Now()
+	p, _, b := plantWithTwoSteadyClocks(t, 2*time.Hour)
+	var ages []time.Duration
+	p.inTurn(b, func(l *Ledger) {
+		l.totals.Load().Redated(func(at int64) int64 {
+			ages = append(ages, time.Duration(l.steadyNow()-at)*time.Millisecond)
+			return at
+		})
+	})
+	if len(ages) == 0 || slices.Max(ages) > time.Since(began)+time.Minute {
+		t.Errorf("its parts have the ages %v", ages)
+	}
+}
