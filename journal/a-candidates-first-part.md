@@ -23,4 +23,6 @@ A node that has judged nothing since it started has no such frame. Its candidate
 **A wrong step.** The first version dropped the frame whenever its name stopped serving, which a node with one slot does just before the load. Its test passed all the same, because the old version was back
 before the station gave the part up. The test's model now takes 2 s to load.
 
+**Another.** Each frame was at first used once, and then dropped. A model that had written none of the code saw, by reading, that on a line in a break a second load had no frame, and so passed. A frame now stays until the next part replaces it.
+
 **Tests.** `TestAPoisonousFrameThatIsACandidatesFirstPartSparesTheLastNode` fails under the first row, and `TestACandidateThatDiesOnEveryFrameFailsItsLoadAndCostsNoPart` under the second.

@@ -33,7 +33,8 @@ type stream struct {
 	// nextExcuse is when a candidate may next crash on a frame without counting as failed.
 	nextExcuse time.Duration
 	// safeFrame is a frame that the serving version has judged in time, for the next candidate's load.
-	safeFrame []oip.Tensor
+	safeFrame      []oip.Tensor
+	safeFrameTried bool
 }
 
 // stream needs n.mu.

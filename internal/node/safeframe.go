@@ -17,10 +17,10 @@ import (
 // errDiedOnSafeFrame is shown at HQ, so it has none of the runner's words, which may tell of the frame.
 var errDiedOnSafeFrame = errors.New("it crashed or hung on a frame that the serving version had judged")
 
-// keepSafeFrame copies the frame of a part that has its verdict, unless the node has one. It needs n.mu.
+// keepSafeFrame copies the frame of a part that has its verdict, unless the node has an untried one. It needs n.mu.
 func (n *node) keepSafeFrame(j *job) {
 	s := n.stream(j.model)
-	if s.safeFrame != nil || j.given != j.first || j.late(j.given) {
+	if s.safeFrame != nil && !s.safeFrameTried || j.given != j.first || j.late(j.given) {
 		return
 	}
 	for model, other := range n.streams {
@@ -28,6 +28,7 @@ func (n *node) keepSafeFrame(j *job) {
 			other.safeFrame = nil // a line may go through thousands of names
 		}
 	}
+	s.safeFrame, s.safeFrameTried = nil, false
 	for _, image := range j.Images {
 		image.Data = slices.Clone(image.Data)
 		s.safeFrame = append(s.safeFrame, image)
@@ -35,12 +36,12 @@ func (n *node) keepSafeFrame(j *job) {
 }
 
 // trySafeFrame reports whether a model that has just loaded has judged the safe frame, and closes one that has died on it.
-// Each frame is used once, so that one odd frame cannot bar a candidate for ever.
+// The next part then replaces the frame, so that one odd frame cannot bar a candidate for ever.
 func (n *node) trySafeFrame(ctx context.Context, load swap.Load, model runtime.Model) (judged bool, _ error) {
 	n.mu.Lock()
 	s := n.stream(load.Model.Name)
 	images, cameras := s.safeFrame, n.cameras()
-	s.safeFrame = nil
+	s.safeFrameTried = true
 	n.mu.Unlock()
 	if images == nil {
 		return false, nil
