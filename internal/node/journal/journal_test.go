@@ -134,3 +134,39 @@ func TestAFullNodeRefusesLabelsUntilEveryAgentHasItsOldest(t *testing.T) {
 		t.Errorf("once both agents have the labels: %v", err)
 	}
 }
+
+// The other agent gives its labels' second copy to a node whenever this one is slow.
+func TestAStreamOfHeldLabelsKeepsNoRecordsFromASlowAgent(t *testing.T) {
+	const stream = 10
+	var j *Journal
+	hold := func() error {
+		_, err := j.hold(t.Context(), pki.AgentName("p01", 1), part.Entries{Labels: []part.Entry{{Label: part.Label{Part: "A"}}}})
+		return err
+	}
+	shipments := make(chan part.Shipment, 2*stream)
+	agent := httptest.NewUnstartedServer(rpc.Handle(func(_ context.Context, _ pki.Name, s part.Shipment) (_ part.Receipt, err error) {
+		if shipments <- s; len(shipments) < stream {
+			err = hold()
+		}
+		return part.Receipt{Run: 1, LabelsTo: s.LabelsTo}, err
+	}))
+	client := &http.Client{}
+	j, err := Open(Options{Dir: t.TempDir(), Identity: t.TempDir(), Node: "p01/l01/n1", Agents: []string{agent.Listener.Addr().String()}, Client: client})
+	if err != nil {
+		t.Fatal(err)
+	}
+	agent.StartTLS()
+	defer agent.Close()
+	client.Transport = agent.Client().Transport
+	j.Record(part.Record{ID: "A", Version: "v1"})
+	if err := j.shippers[0].ship(t.Context(), j.cut(true)); err != nil || len(shipments) != 3 {
+		t.Fatalf("the record took %d shipments: %v", len(shipments), err)
+	}
+	<-shipments // it asks where the agent stands
+	if s := <-shipments; len(s.Labels) != 1 || len(s.Blocks) > 0 {
+		t.Errorf("the earlier label did not go ahead alone: %+v", s)
+	}
+	if s := <-shipments; len(s.Labels) != 1 || len(s.Blocks) == 0 || !s.Complete {
+		t.Errorf("the record did not go with the later label: %+v", s)
+	}
+}

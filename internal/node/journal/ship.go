@@ -65,8 +65,9 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	labelsAlone := true
 	for {
-		shipment, scanned := s.pack(c)
+		shipment, scanned := s.pack(c, labelsAlone)
 		shipment.Sent, shipment.Uptime = s.journal.now(), s.journal.uptime()
 		callCtx, cancel := context.WithTimeout(ctx, shipTimeout)
 		receipt, err := rpc.Call[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
@@ -80,9 +81,10 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 		s.receipt = receipt
 		s.labelsTo.Store(&receipt.LabelsTo)
 		if receipt.Run != shipment.Run {
-			s.scanned, s.current = seglog.Position{}, false
+			s.scanned, s.current, labelsAlone = seglog.Position{}, false, true
 			continue
 		}
+		labelsAlone = len(shipment.Labels) == 0
 		s.scanned = scanned
 		if shipment.Complete {
 			s.current = true
@@ -101,17 +103,20 @@ func (s *shipper) has(end seglog.Position) bool {
 }
 
 // pack returns the next shipment, and what scanned will be once it has arrived.
-func (s *shipper) pack(c cut) (part.Shipment, seglog.Position) {
+//
+// Held labels go ahead alone, so that they wait behind no backlog at the agent. Those that come meanwhile go with the
+// records, or a steady stream of them would keep all records from an agent whose disk is slow.
+func (s *shipper) pack(c cut, labelsAlone bool) (part.Shipment, seglog.Position) {
 	j := s.journal
 	shipment := part.Shipment{Run: s.receipt.Run, Boot: j.boot, LabelsFrom: new(s.receipt.LabelsTo), LabelsTo: s.receipt.LabelsTo}
 	if shipment.Run == 0 {
 		return shipment, s.scanned
 	}
-	if shipment.LabelsTo != j.labels.End() {
+	if end := j.labels.End(); shipment.LabelsTo != end {
 		var err error
 		if shipment.Labels, shipment.LabelsTo, err = part.LoadLabels(j.labels, shipment.LabelsTo); err != nil {
 			slog.Warn("read held labels", "error", err)
-		} else if len(shipment.Labels) > 0 {
+		} else if len(shipment.Labels) > 0 && (labelsAlone || shipment.LabelsTo.Before(end)) {
 			return shipment, s.scanned
 		}
 	}
