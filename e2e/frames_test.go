@@ -18,6 +18,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
+	"kestrel/internal/node/swap"
 	"kestrel/oip"
 )
 
@@ -123,12 +124,17 @@ func TestAFrameThatKillsEachNodeStopsItsLineOnlyUntilOneHasRestarted(t *testing.
 
 // The station asks a second node while the first is still working, and the third as soon as the first has crashed.
 func TestMateThatHasThePoisonousFrameInHandIsNotFree(t *testing.T) {
-	release := t.TempDir()
-	// With this deadline, no node warns its mates of the frame before it has crashed.
-	fleet := "settings: {verdict_deadline: 10s}\n" + threeNodes
-	l := up(t, setup{fleet: fleet, defaults: true, model: probe{Loads: 3 * time.Second, Release: release}.folder(t)}).probeLine()
+	release, gate := t.TempDir(), filepath.Join(t.TempDir(), "gate")
+	// With this deadline, no node warns its mates of the frame before it has crashed. The third takes it only if two mates
+	// are free, so the second's answer matters only on a line of four.
+	const fleet = "settings: {verdict_deadline: 10s}\nplants: [{id: p01, lines: [{id: l01, nodes: 4}]}]\n"
+	l := up(t, setup{fleet: fleet, defaults: true, model: probe{Gate: gate, Release: release}.folder(t)}).probeLine()
 	l.flow(plainFrame, flowPace)
 	l.awaitVerdicts("v1")
+	for _, node := range l.Nodes("p01") {
+		awaitMemory(l.rig, string(node), func(m swap.Memory) bool { return len(m.Addresses) == 3 })
+	}
+	must(t, os.WriteFile(gate, nil, 0o600)) // no crashed model comes back
 	request, err := oip.NewRequest(l.next(slowPoison))
 	must(t, err)
 	send := func(node int) {
@@ -154,6 +160,7 @@ func TestMateThatHasThePoisonousFrameInHandIsNotFree(t *testing.T) {
 	time.Sleep(300 * time.Millisecond) // the third node asks its mates meanwhile
 	must(t, os.RemoveAll(release))
 	others.Wait()
+	must(t, os.Remove(gate))
 	l.awaitVerdicts("v1")
 	if n := l.loggedAnywhere("a frame crashed the model"); n != 2 {
 		t.Errorf("the frame crashed %d nodes", n)
