@@ -255,3 +255,30 @@ Each row is one run, on that machine.
 
 The last line is at the limit: a part must wait for each reference, so a stall of the machine makes it late sooner. With uneven parts it finds no time until it stops.
 The serving incumbent sets the pace in every row, and has that work only for images that it has never seen.
+
+## The manual's last figures of releases 1 to 3
+
+These left the manual when it came to hold only the current release's figures. [Plain delivery and a node's cost were measured again](against-release-3.md), and the rest were not.
+
+In release 2, with up to 375 nodes, a rollback without a majority took 35–99 ms (target 250). After a firewall had dropped every connection it took 3.0–4.3 s (target 5).
+
+| Case | Release | Runs | Time | Target |
+|---|---|---|---|---|
+| 800 MB to 200 nodes on [separate machines](../journal/separate-machines.md#the-fleet) | 1 | 2 | 1.02, or 65 s | 1.10 |
+| `lab bench delivery --nodes 40 --size 100MB --dir /dev/shm` | 2 | 2 | 1.08–**1.43** | 1.10 |
+| The same with `--fault kill` | 2 | 3 | 1.15–**2.40** | 1.25 |
+| The same with `--shared 0.9 --shift`: only a tenth is new | 2 | 1 | 0.21 | |
+| 600 MB; 30 ms and 0.1% packet loss | 2 | 6 | 1.07–**1.33** | 1.10 |
+| 150 ms and 0.1% | 2 | 6 | 1.13–**1.27** | 1.15 |
+| The same through a proxy | 2 | 3 | **1.16–1.44** | 1.15 |
+| 150 ms and 1%, with BBR available | 2 | 3 | 1.16–**1.36** | 1.30 |
+| The same without BBR | 2 | 2 | About 2.3 | |
+
+Release 2's rows come from a heavily loaded machine, and its lossy links were emulated. `tools/measure-delivery` repeats them on any two hosts. The link carried 1.01 copies of the model, or **1.03** with kills (target 1.02). A download added up to 26 ms to the round trip (target 30), or **34** on slower links.
+
+| Also measured | Result | Method |
+|---|---|---|
+| A node's own cost, for 150 kB images | 0.6–0.9 ms; p99 1.4–**2.8** (target 2); 10 MB besides models | `lab bench node`, release 1 |
+| Scoring 1,500 reference images between parts | 56–228 s, with models of 15–65 ms; far longer on a line near its capacity | `-bench ScoringReferences -benchtime 1x`, release 3 |
+
+With five years of history and 30,000 nodes, most commands took 10–70 ms in release 1, and a restore 1.7 s (`lab bench commands --plants 240 --nodes 30000 --weeks 260 --rate 2`).
