@@ -1,7 +1,7 @@
 # The gate at full size
 
 3,000 nodes took a model through the default gate to its last wave, and rolled it back as HQ's leader died. Every verdict was right.
-**But lines still stalled, and no rollback of the whole fleet took under 100 ms.**
+**But lines still stalled, and no rollback of the whole fleet took under 100 ms.** [The last runs](#a-third-question), on four slower cores for a plant, were the worst.
 
 ## The question
 
@@ -111,7 +111,7 @@ The two plants whose hosts stole most, 2.4 and 3.4 cores on average, had all 16 
 - That twice the cores would make the slowest plant quicker. They ended most stalls, but these machines lost more to their hosts, and the worst rollback was slower.
 - That the default gate needs little more than the sum of its soaks. Allow 36 minutes to reach the last wave.
 
-## Not tried
+## Not tried by then
 
 Release 3 in turn with these builds on the same machines; models of real size; uneven traffic; the whole soak on four cores; the last wave's own gate at this size; and the newest build on four cores.
 The drop in recall was run once, with a lab far quicker than a real one, so its 7.4 s is what the system adds and not what a plant will see.
@@ -121,3 +121,24 @@ The drop in recall was run once, with a lab far quicker than a real one, so its 
 Lines now fetch a small model one after the other, and a soak no longer loses time. Neither has run on four cores for a plant.
 Do 3,000 nodes at full traffic on 24 such machines take a model through the default gate to its last wave, and back as HQ's leader dies, with no line stalled and every verdict checked?
 One machine of 32 cores still cannot say, and the smallest cluster that can is that of the first question.
+
+**No. The gate and the rollback worked, and every verdict was right, but lines stalled more than before, and parts went unjudged.**
+
+The build was `84aee47c`. These machines had AMD EPYC of family 25, not 26, so the figures do not show what spreading the downloads gains.
+One fleet ran `--lead 13s --cases plain:3,leader:3,gated:1:29m`. Nobody steered it, and no profiler ran. We read the plants' logs twice, in wave 3.
+
+| Case | Last bad verdict, ms | In the median plant | Stalls in each round | Longest |
+|---|---|---|---|---|
+| Plain | 547, 960, 747 | 122, 99, 153 | 732, 205, 311 | 9,781 |
+| The leader killed | 1,024, 670, 547 | 202, 129, 98 | 353, 184, 214 | 13,179 |
+| The default gate, and the leader killed | 278 | 126 | 2,566 | 9,768 |
+
+| | Wave 2 | 3 | 4 | 5 | 6 | 7, the last | The leader's death and the rollback |
+|---|---|---|---|---|---|---|---|
+| Began after, in minutes | 1:17 | 6:30 | 11:52 | 17:05 | 22:21 | 27:35 | 29:00 |
+
+- All 46,498,814 verdicts were right for their stamps. Of 46,074,604 parts 512,327 were late, and **16,803 unjudged.** Agents took 13.2 million labels.
+- **The soak is mended.** Five minutes took 5:13 to 5:22. HQ had all 3,000 confirmations 2.3 s after the command.
+- **The six short rounds left 11,211 parts unjudged, 10,067 of them in one plant.** Its machine was 3.6 cores busy, where the others needed 1.3 to 2.3 for the same traffic. Every plant stalled at least once.
+- **In the gated round, few stalls came with a wave.** 123 came as wave 2 began. Four plants had 2,277 of the 2,566, mostly in the middle of soaks, and their hosts stole 0.5 to 1.4 cores on average. Two of them had all 5,592 unjudged parts. Nine plants never stalled.
+- The report names only a round's first fault, so a stall hides whether every node served the version before the command. By the raw results, all 3,000 did in the seven rounds.
