@@ -140,5 +140,20 @@ One fleet ran `--lead 13s --cases plain:3,leader:3,gated:1:29m`. Nobody steered 
 - All 46,498,814 verdicts were right for their stamps. Of 46,074,604 parts 512,327 were late, and **16,803 unjudged.** Agents took 13.2 million labels.
 - **The soak is mended.** Five minutes took 5:13 to 5:22. HQ had all 3,000 confirmations 2.3 s after the command.
 - **The six short rounds left 11,211 parts unjudged, 10,067 of them in one plant.** Its machine was 3.6 cores busy, where the others needed 1.3 to 2.3 for the same traffic. Every plant stalled at least once.
-- **In the gated round, few stalls came with a wave.** 123 came as wave 2 began. Four plants had 2,277 of the 2,566, mostly in the middle of soaks, and their hosts stole 0.5 to 1.4 cores on average. Two of them had all 5,592 unjudged parts. Nine plants never stalled.
+- **In the gated round, few stalls came with a wave.** 123 came as wave 2 began. Four plants had 2,277 of the 2,566, mostly in the middle of soaks, and their hosts stole 0.5 to 1.4 cores on average. Two of them had all 5,592 unjudged parts. One lost 5,315 within a minute in which its host stole 2.2 to 2.9 cores. Nine plants never stalled.
 - The report names only a round's first fault, so a stall hides whether every node served the version before the command. By the raw results, all 3,000 did in the seven rounds.
+
+### The short rounds again
+
+We had planned release 3 and then this build once more, on the same machines. **Release 3 never started:** the tool now gives `token create` the flag `--host`, which that release lacks, and we had not tried the pair beforehand.
+So nothing here tells slower machines from a slower build. One plant's machine was lost with its results, and we do not know when or why. These figures are summed from the other 23 plants' files, since the report refuses an incomplete set.
+
+| Case | Last bad verdict, ms | In the median plant | Stalls in each round | Longest |
+|---|---|---|---|---|
+| Plain | 544, 399, 724 | 144, 109, 84 | 313, 209, 192 | 4,811 |
+| The leader killed | 289, 511, 502 | 87, 89, 115 | 127, 68, 79 | 2,772 |
+
+All 2,319,401 verdicts were right, and all 2,875 nodes served each version. Of 2,247,493 parts 101,559 were late, and 576 unjudged, 537 of them in one plant.
+The plant that had lost 10,067 parts lost none, with the same build and traffic. So a machine's speed varies within an hour by enough to decide the result.
+
+We changed nothing in the product, and took no new profile. The next step is machines without other tenants, with the two releases in turn.
