@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -40,18 +41,35 @@ func (l *lineWork) soaked() time.Duration { return min(l.seen.sum, l.dated.sum) 
 type workMeter struct {
 	// last is the time of the last batch, or never if the latest step found the line idle. stride is the time before that one.
 	sum, last, stride time.Duration
+	// pace is the time that a part takes. A batch on either side of a break counts only for what its parts took.
+	pace    time.Duration
+	pending pendingWork
 }
+
+// pendingWork is the rest of the last batch's time, and its pace. They count once the next batch shows that no break had begun.
+type pendingWork struct{ time, pace time.Duration }
 
 // The time between two batches counts up to twice the time before, since more is a break. That limit is at most longestStride,
 // and at least what a line that never rests may show: its counts come every few seconds, and its nodes renew their dates
 // every ten or so.
 const seenStride, datedStride, longestStride = 5 * time.Second, 20 * time.Second, time.Minute
 
-func (m *workMeter) add(batch, usual time.Duration) {
-	if m.last != never && batch > m.last {
-		stride := batch - m.last
-		m.sum += min(stride, max(2*m.stride, usual), longestStride)
-		m.last, m.stride = batch, stride
+// add counts a batch of so many parts, or zero if the times do not say when those were judged.
+func (m *workMeter) add(batch, usual time.Duration, parts int64) {
+	if m.last == never || batch <= m.last {
+		return
+	}
+	stride, limit := batch-m.last, max(2*m.stride, usual)
+	if stride <= limit {
+		m.sum += m.pending.time
+		m.pace = cmp.Or(m.pending.pace, m.pace)
+	}
+	most := min(stride, limit, longestStride)
+	worked := min(most, cmp.Or(cmp.Or(m.pace, m.pending.pace)*time.Duration(parts), most))
+	m.sum += worked
+	m.last, m.stride, m.pending = batch, stride, pendingWork{}
+	if stride <= limit && parts > 0 {
+		m.pending = pendingWork{time: most - worked, pace: most / time.Duration(parts)}
 	}
 }
 
@@ -82,8 +100,8 @@ func (w *waveWatch) note(id fleet.LineID, complete, now time.Duration) *lineWork
 	line := w.line(id)
 	if judged := w.judged[id]; judged > line.judged {
 		line.after = max(line.after, line.complete)
-		line.seen.add(now, seenStride)
-		line.dated.add(line.after, datedStride)
+		line.seen.add(now, seenStride, judged-line.judged)
+		line.dated.add(line.after, datedStride, 0)
 	}
 	line.judged, line.complete = w.judged[id], complete
 	return line
@@ -96,6 +114,7 @@ func (w *waveWatch) tick(required []lineState, now time.Duration) {
 		switch {
 		case !state.working:
 			line.seen.last, line.dated.last = never, never
+			line.seen.pending = pendingWork{}
 		case line.seen.last == never:
 			line.seen.last, line.dated.last = now, line.complete
 		}

@@ -70,14 +70,16 @@ func TestALineWhoseCountsComeSeldomSoaksAllTheTime(t *testing.T) {
 	})
 }
 
-func TestABreakSoaksForSecondsAtMostHoweverTheDatesFall(t *testing.T) {
+func TestABreakIsNoSoakHoweverTheDatesFall(t *testing.T) {
 	for _, rest := range []int64{12, 25, 70} {
 		eachSoakingLine(func(s *soakingLine) {
-			for breaks := range int64(20) {
+			for range 20 {
 				s.run(15, 40)
-				s.wantSoak(t, 0, s.worked+breaks*(5+s.every))
+				s.wantSoak(t, 0, s.worked)
 				s.run(rest, 0)
+				s.wantSoak(t, 0, s.worked)
 			}
+			s.wantSoak(t, s.worked-20, s.worked)
 		})
 	}
 }
