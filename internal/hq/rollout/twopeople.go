@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -84,7 +85,7 @@ func (d *draft) checkTwoPeople(command Command) error {
 		if err := d.notAlone(d.starter(w.Version), "started the rollout of "+string(w.Version), w.What); err != nil {
 			return err
 		}
-		return d.checkSeconded(w)
+		return cmp.Or(d.checkLifter(command), d.checkSeconded(w))
 	}
 	switch c := command.(type) {
 	case Start:
@@ -97,6 +98,21 @@ func (d *draft) checkTwoPeople(command Command) error {
 		return d.checkUngated(c.To, "name it with --to; the rollback itself needs only one")
 	}
 	return nil
+}
+
+// checkLifter bars the starter of each running rollout whose hold a lift would end. The same files may be in several.
+func (d *draft) checkLifter(command Command) (err error) {
+	c, lifts := command.(Lift)
+	if !lifts {
+		return nil
+	}
+	for _, r := range d.Active() {
+		frees := func(h plan.HoldRecord) bool { return h.Since == r.Since && c.Scope.Covers(string(h.Scope)) }
+		if slices.ContainsFunc(d.unlifted(c.Version), frees) {
+			err = cmp.Or(err, d.notAlone(d.starter(r.Version), "started the rollout of "+string(r.Version), "lift its hold"))
+		}
+	}
+	return err
 }
 
 // checkUngated keeps one person from both publishing a version and making it good without a gate.

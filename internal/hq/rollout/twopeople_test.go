@@ -288,6 +288,20 @@ func TestNobodyLiftsAHoldOfTheirOwnRollout(t *testing.T) {
 	}
 }
 
+func TestALaterRolloutOfTheSameFilesLetsNobodyLiftTheirOwnHold(t *testing.T) {
+	o := newOffice(t)
+	o.does("ann", token("cat", plan.Operator))
+	o.does("bob", Vouch{"cat"})
+	o.does("ann", start(t, "version: v2\nexcept: [p2]"))
+	o.does("bob", Republish{"v2", "twin"})
+	o.does("bob", start(t, "version: twin\nexcept: [p1]"))
+	o.holds(0)
+	for _, lift := range []Lift{{Version: "v2", Scope: "p1"}, {Version: "v2", Scope: "*"}, {Version: "twin", Scope: "p1"}} {
+		o.mayNot("ann", lift)
+		new(*o).does("cat", lift)
+	}
+}
+
 func TestEachHoldOfACIJobsVersionTakesTwoToLift(t *testing.T) {
 	o := newOffice(t)
 	o.does("ann", token("job", plan.Publisher))
