@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // Three lines agree with the old version in shadow. Then some of them differ, under a hold and after its lift.
@@ -54,4 +55,26 @@ func TestAfterALiftTheTripwireReturnsOnlyForWhatThatDidNotAnswer(t *testing.T) {
 			}
 		}
 	}
+}
+
+// One of three lines rightly passes false rejects of the old version under its hold, which is then lifted.
+func TestALinesLiftDoesNotHoldItsPlant(t *testing.T) {
+	s := newSite(3)
+	for i, l := range s.lines {
+		work := func(rounds, dropped int) {
+			for range rounds {
+				l.add(5, 2, caughtDefect)
+				l.add(dropped, 2, droppedReject)
+				l.quiet(int64(75 - 3*dropped))
+			}
+		}
+		l.next.Shadow = true
+		work(800, 0)
+		l.next.Wave, l.next.Epoch, l.next.Shadow = 2, 9, i == 0
+		work(30, 5*int(one(i == 0)))
+	}
+	v := s.verdict(func(r *Release) {
+		r.Lifted = []plan.HoldRecord{{Hold: plan.Hold{Scope: "p01/l01"}, Ground: plan.GroundPassesRejects, Began: 9, Ended: 10}}
+	})
+	knownissue.Expect(t, len(v.Holds) == 0, "the parts that lifted the line's hold bring %+v", v.Holds)
 }
