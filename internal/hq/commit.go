@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
 
@@ -34,6 +35,11 @@ type proposal struct {
 func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 	if ask, due := s.machine.state().AskFor(p.Request); due {
 		if _, err := s.commit(ctx, proposal{Request: ask}); err != nil {
+			return api.Result{}, err
+		}
+	}
+	for _, take := range s.takesBefore(p) {
+		if _, err := s.commit(ctx, proposal{Request: take}); err != nil {
 			return api.Result{}, err
 		}
 	}
@@ -79,6 +85,20 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 		}
 		return answer.Result, nil
 	}
+}
+
+// takesBefore returns the takes to commit ahead of a proposal that may begin a wave. They would spoil one that expects an
+// epoch, and so follow that.
+func (s *server) takesBefore(p proposal) []rollout.Request {
+	switch p.Command.(type) {
+	case rollout.Start, rollout.Approve, rollout.ApproveWave, rollout.Advance, rollout.OpenPlants:
+		if t, _ := s.leading(); t != nil && p.Expect == nil && p.ExpectMark == 0 {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			return t.tracker.Takes(s.machine.state(), clock.Now())
+		}
+	}
+	return nil
 }
 
 // decide returns the answer to the proposal, and the entry, if any, that must be committed before it holds.

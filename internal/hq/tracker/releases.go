@@ -61,8 +61,41 @@ func untaken(s *rollout.State, model fleet.ModelName) (lines []fleet.LineID) {
 	return lines
 }
 
+// Takes returns the changes that record the passed releases which lines have been heard to serve. Commit them before a wave
+// begins: its candidate ends a line's late offer, and a node leaves an offer that has ended untaken.
+func (t *Tracker) Takes(s *rollout.State, now time.Duration) []rollout.Request {
+	t.follow(s)
+	return slices.DeleteFunc(t.releasesDue(s, now), func(req rollout.Request) bool {
+		_, takes := req.Command.(rollout.Take)
+		return !takes
+	})
+}
+
+// keepTakes remembers the takes that a node's last report shows and its next does not, since they may not be committed yet.
+func (t *Tracker) keepTakes(s *rollout.State, n *node, next *health.Node) {
+	for last := range n.EachTrack {
+		if !last.Invited || invitedTo(next.Track(last.Model), plan.Release{Version: last.Serving, Since: last.Since}) {
+			continue
+		}
+		if r, passed := s.MayTake(*n.line, last.Model, last.Since); passed && invitedTo(last, r) {
+			track := last.Model.On(n.line.ID)
+			t.pendingTakes.Set(track, max(r.Since, t.pendingTakes.Of(track)))
+		}
+	}
+}
+
+// forgetTakes drops the pending takes that the state no longer lacks.
+func (t *Tracker) forgetTakes(s *rollout.State) {
+	for model, lines := range t.pendingTakes {
+		maps.DeleteFunc(lines, func(line fleet.LineID, since plan.Epoch) bool {
+			return !slices.ContainsFunc(s.Good[model][line], func(r plan.Release) bool { return r.Since == since && !r.Taken() })
+		})
+	}
+}
+
 // releasesDue returns the changes that record what lines have taken.
 func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollout.Request) {
+	t.forgetTakes(s)
 	convert := rollout.Convert{Lines: map[fleet.LineID]plan.Version{}}
 	taken, woken := rollout.ByTrack[plan.Epoch]{}, map[plan.Epoch]rollout.Wake{}
 	open := map[fleet.LineID][]fleet.ModelName{}
@@ -116,7 +149,8 @@ func (t *Tracker) taken(s *rollout.State, line fleet.Line, model fleet.ModelName
 			return r.Since
 		}
 	}
-	return 0
+	r, _ := s.MayTake(line, model, t.pendingTakes[model][line.ID])
+	return r.Since
 }
 
 // reached returns the newest of a line's good versions of release 3 that its nodes run, or "" while HQ cannot tell.

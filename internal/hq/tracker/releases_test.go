@@ -69,6 +69,37 @@ func TestALineTakesOnlyWhatANodeServesOnHQsWord(t *testing.T) {
 	}
 }
 
+// reportsBetweenLooks is reports before the tracker's next look for takes is due.
+func (h *shop) reportsBetweenLooks(nodes ...health.Node) {
+	h.tracker.confirmations.next = h.now + 2*confirmationPace
+	h.reports(nodes...)
+}
+
+func TestALineTakesWhatItWasHeardToServeThoughTheNextRolloutEndsTheOffer(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2")
+	node := h.invited("v2")
+	h.reportsBetweenLooks(node)
+	h.starts("v3")
+	h.wantGood("[v1]")
+	node.Invited = false
+	h.reports(node)
+	h.wantGood("[v2 v1]")
+	if due := h.tracker.Takes(h.s, h.now); len(due)+len(h.tracker.pendingTakes[""]) > 0 {
+		t.Errorf("%+v is still due, and %v pending", due, h.tracker.pendingTakes)
+	}
+}
+
+func TestATakeNeedNotWaitForTheNextLook(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2")
+	h.reportsBetweenLooks(h.invited("v2"))
+	for _, take := range h.tracker.Takes(h.s, h.now) {
+		h.do(take.Command)
+	}
+	h.wantGood("[v2 v1]")
+}
+
 func TestAFreezeHoldsAPlantThatHasAMissedVersionsFilesAndHasYetToServeIt(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2")

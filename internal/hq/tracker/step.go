@@ -70,6 +70,9 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		}
 	}
 	t.evidence.Store(&evidence)
+	if len(advances) > 0 && len(rollbacks)+len(chores) == 0 {
+		chores = t.Takes(s, now)
+	}
 	if len(rollbacks)+len(chores) > 0 {
 		return append(rollbacks, chores[:min(len(chores), maxChores)]...)
 	}

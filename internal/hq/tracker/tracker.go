@@ -47,7 +47,9 @@ type Tracker struct {
 	evidence atomic.Pointer[map[plan.Version]*gate.Evidence]
 	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
 	// nothing on a line that could not decide.
-	paces         rollout.ByTrack[rollout.Pace]
+	paces rollout.ByTrack[rollout.Pace]
+	// pendingTakes has the Since of each passed release that a node served on HQ's word, in a report that a newer one has replaced.
+	pendingTakes  rollout.ByTrack[plan.Epoch]
 	unsound       unsound
 	totals        totals
 	references    map[fleet.PlantID]referenceReports
@@ -62,7 +64,7 @@ func New(seed [32]byte, now time.Duration) *Tracker {
 		born: now, tenure: random.Uint64()>>1 | 1,
 		beacons: beacons{random: random, issued: map[health.Beacon]time.Duration{}},
 		plants:  map[fleet.PlantID]*plant{}, watches: map[plan.Epoch]*watch{}, paces: rollout.ByTrack[rollout.Pace]{},
-		references: map[fleet.PlantID]referenceReports{},
+		references: map[fleet.PlantID]referenceReports{}, pendingTakes: rollout.ByTrack[plan.Epoch]{},
 	}
 }
 
@@ -128,6 +130,7 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 	own := fleet.Scope(a.Plant)
 	for report := range a.Report.AllNodes() {
 		if n := t.nodes[report.ID]; n != nil && own.Covers(string(report.ID)) {
+			t.keepTakes(s, n, &report)
 			t.unindex(n)
 			n.take(&report, t.beacons.date(report.Beacon), t.beacons.date(report.Counted), now)
 			t.index(n)
