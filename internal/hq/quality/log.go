@@ -44,6 +44,14 @@ type Series struct {
 	Version plan.Version `json:"version"`
 	Stage   api.Stage    `json:"stage"`
 	Periods []Period     `json:"periods"`
+	// Sums says which tallies the periods have. A rollback can bring the version back, and its plants then send those again.
+	Sums map[fleet.PlantID]map[plan.Epoch]Sum `json:"sums,omitempty"`
+}
+
+// Sum is what a series has of one release in one plant: its waves, or its stretches up to a minute of their keys.
+type Sum struct {
+	Figures
+	Until int64 `json:"until,omitempty"`
 }
 
 // Update has the tallies that have changed. They are whole, so an update that is lost or repeated does no harm.
@@ -106,38 +114,56 @@ func withFigures(all []Series, v plan.Version, plants Plants) []Series {
 		}
 	}
 	for _, stage := range [...]api.Stage{api.StageRollout, api.StagePromoted} {
-		periods := slices.DeleteFunc(plants.periods(stage), func(p Period) bool { return !p.To.After(counted) })
-		if len(periods) == 0 {
-			continue
-		}
+		s := Series{Version: v, Stage: stage, Sums: map[fleet.PlantID]map[plan.Epoch]Sum{}}
 		i := slices.IndexFunc(all, func(s Series) bool { return s.Version == v && s.Stage == stage })
-		if i < 0 {
-			i, all = len(all), append(all, Series{Version: v, Stage: stage})
+		if i >= 0 {
+			s.Periods = slices.Clone(all[i].Periods)
+			maps.Copy(s.Sums, all[i].Sums)
 		}
-		periods = slices.Concat(all[i].Periods, periods)
-		slices.SortStableFunc(periods, func(a, b Period) int { return a.From.Compare(b.From) })
-		all[i].Periods = join(periods, time.Minute)
+		for _, id := range slices.Sorted(maps.Keys(plants)) {
+			s.add(id, plants[id], counted)
+		}
+		slices.SortStableFunc(s.Periods, func(a, b Period) int { return a.From.Compare(b.From) })
+		if s.Periods = join(s.Periods, time.Minute); i >= 0 {
+			all[i] = s
+		} else if len(s.Periods) > 0 {
+			all = append(all, s)
+		}
 	}
 	return all
 }
 
-// periods returns one for each tally of the stage.
-func (p Plants) periods(stage api.Stage) (periods []Period) {
-	for _, id := range slices.Sorted(maps.Keys(p)) {
-		tallies := slices.DeleteFunc(slices.Clone(p[id]), func(t health.Tally) bool { return t.Span.Minutes == 0 || t.Wave > 0 != (stage == api.StageRollout) })
-		usual := map[bool]*health.Counts{false: {}, true: {}}
-		for i := range tallies {
-			usual[tallies[i].Held].Add(&tallies[i].Counts)
+// add appends a period for each of a plant's tallies of the stage. Those that the series has had give only what they have gained.
+func (s *Series) add(id fleet.PlantID, tallies []health.Tally, counted time.Time) {
+	tallies = slices.DeleteFunc(slices.Clone(tallies), func(t health.Tally) bool { return t.Span.Minutes == 0 || t.Wave > 0 != (s.Stage == api.StageRollout) })
+	if len(tallies) == 0 {
+		return
+	}
+	usual := map[bool]*health.Counts{false: {}, true: {}}
+	for i := range tallies {
+		usual[tallies[i].Held].Add(&tallies[i].Counts)
+	}
+	had, sums := s.Sums[id], map[plan.Epoch]Sum{}
+	maps.Copy(sums, had)
+	s.Sums[id] = sums
+	// unmatched is what is left of each sum after the tallies that have come again.
+	unmatched := maps.Clone(had)
+	for i := range tallies {
+		t := &tallies[i]
+		f := figuresOf(t, usual[t.Held])
+		if left, again := unmatched[t.Rollout]; again && (t.Wave > 0 || t.Stretch.From < left.Until) {
+			gain := f.plus(left.negated())
+			if gain.All[parts] < 0 || gain.All[labels] < 0 || gain.All[parts]+gain.All[labels] == 0 {
+				unmatched[t.Rollout] = Sum{gain.negated(), left.Until}
+				continue
+			}
+			f, unmatched[t.Rollout] = gain, Sum{Until: left.Until}
 		}
-		for i := range tallies {
-			t := &tallies[i]
-			periods = append(periods, Period{
-				From: time.Unix(60*t.Span.From, 0).UTC(), To: time.Unix(60*t.Span.To(), 0).UTC(),
-				Plants: map[fleet.PlantID]Figures{id: figuresOf(t, usual[t.Held])},
-			})
+		sums[t.Rollout] = Sum{sums[t.Rollout].plus(f), max(sums[t.Rollout].Until, t.Stretch.To())}
+		if to := time.Unix(60*t.Span.To(), 0).UTC(); had != nil || to.After(counted) {
+			s.Periods = append(s.Periods, Period{From: time.Unix(60*t.Span.From, 0).UTC(), To: to, Plants: map[fleet.PlantID]Figures{id: f}})
 		}
 	}
-	return periods
 }
 
 // bound keeps the log from growing for ever.

@@ -22,7 +22,7 @@ type Figures struct {
 	Classes map[string][3]float64 `json:"classes,omitempty"`
 }
 
-// Counts is a list, and not an object, because a log has very many. In those of release 3, a correction can have made any of them negative.
+// Counts is a list, and not an object, because a log has very many. In a gain, as all of release 3's are, a correction can have made any of them negative.
 type Counts [numCounts]float64
 
 // The places in Counts, which are part of the format. All but parts and labels are at one rate of labelling.
@@ -70,6 +70,16 @@ func (f Figures) plus(other Figures) Figures {
 		f.addClass(name, counts)
 	}
 	return f
+}
+
+func (f Figures) negated() (minus Figures) {
+	for i, n := range f.All {
+		minus.All[i] = -n
+	}
+	for name, c := range f.Classes {
+		minus.addClass(name, [3]float64{-c[0], -c[1], -c[2]})
+	}
+	return minus
 }
 
 func (p Period) plus(other Period) Period {
