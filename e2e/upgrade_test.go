@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
@@ -96,6 +97,7 @@ func TestAFleetOfTheLastReleaseUpgradesUnderTrafficAndRollsBackAtEveryStage(t *t
 		t.Helper()
 		m.awaitServing(fleet.Everything, good)
 		m.trial(version)
+		m.awaitLabelOf(version)
 		m.rollBackAndWait(version)
 		m.awaitServing(fleet.Everything, good)
 	}
@@ -105,6 +107,22 @@ func TestAFleetOfTheLastReleaseUpgradesUnderTrafficAndRollsBackAtEveryStage(t *t
 		m.boot("hq")
 		m.awaitWhole()
 	}
+	// A node that crashed would leave a gap in the trace, so only agents are killed.
+	restartEach := func(machines ...string) {
+		t.Helper()
+		for _, name := range machines {
+			if strings.Contains(name, "site") {
+				m.kill(name)
+			} else {
+				m.stopCleanly(name)
+			}
+			m.boot(name)
+			m.awaitWhole()
+		}
+	}
+	tryAndRollBack("before")
+	m.references(0, "add", folderOf(t, map[string]string{"a.img": "D a", "b.img": "D b"}), "--defective")
+	before := map[string]any{"history": m.ask("history"), "references": m.ask("references")}
 
 	m.upgrade("hq/1")
 	tryAndRollBack("one-replica")
@@ -117,6 +135,7 @@ func TestAFleetOfTheLastReleaseUpgradesUnderTrafficAndRollsBackAtEveryStage(t *t
 	restartHQ()
 	m.upgrade("p01/site/1")
 	tryAndRollBack("one-agent")
+	restartEach("p01/site/1", "p01/site/2", "p01/l01/n1")
 	restartHQ()
 	m.upgrade("p01/site/2")
 	m.upgradeCommands("plants")
@@ -124,25 +143,51 @@ func TestAFleetOfTheLastReleaseUpgradesUnderTrafficAndRollsBackAtEveryStage(t *t
 	m.upgrade("p01/l01/n1")
 	tryAndRollBack("one-node")
 	m.trial("v3")
+	m.awaitLabelOf("v3")
 	m.promote("v3")
+	restartEach("p01/l01/n1", "p01/l01/n2")
 	m.upgrade("p01/l01/n2")
 	m.awaitServing(fleet.Everything, "v3")
 	m.rollBackAndWait("v3")
 	m.awaitRollout("v3", api.RolledBack, 0)
 	m.awaitServing(fleet.Everything, good)
 
-	m.step("the agents have every part that %s passed, and every label that they acknowledged", good)
+	m.step("the fleet has its history and references, every part that passed, and every label that it acknowledged")
+	for question, was := range before {
+		if was == nil {
+			t.Fatalf("the last release gave no %s", question)
+		}
+		must(t, covers(question, was, m.ask(question)))
+	}
 	must(t, m.cameras.stop())
+	for _, version := range []plan.Version{good, "before", "all-replicas", "one-agent", "both-agents", "one-node", "v3"} {
+		m.keepsPartsOf(version)
+	}
+}
+
+func (m mixed) awaitLabelOf(version plan.Version) {
+	m.t.Helper()
+	m.await(func() error {
+		if strings.Count(m.cameras.oppositeLabels(version), "\n") == 1 {
+			return fmt.Errorf("no part of %s has a label", version)
+		}
+		return nil
+	})
+}
+
+// keepsPartsOf checks that p01 has every part that the version passed, and every acknowledged label of its parts.
+func (m mixed) keepsPartsOf(version plan.Version) {
+	t := m.t
 	traced := map[string]bool{}
-	for _, p := range decode[struct{ Parts []struct{ Part string } }](m.inPlant("p01", 0, "trace", string(good), "-o", "json")).Parts {
+	for _, p := range decode[struct{ Parts []struct{ Part string } }](m.inPlant("p01", 0, "trace", string(version), "-o", "json")).Parts {
 		traced[p.Part] = true
 	}
 	for _, a := range m.verdicts(fleet.Everything, 0) {
-		if a.Version == good && !a.Reject && !traced[a.Part] {
+		if a.Version == version && !a.Reject && !traced[a.Part] {
 			t.Fatalf("the trace lacks %s, which %s passed", a.Part, a.Node)
 		}
 	}
-	saved := decode[part.Saved](m.inPlant("p01", 0, "labels", m.file("opposite.csv", m.cameras.oppositeLabels(good)), "-o", "json"))
+	saved := decode[part.Saved](m.inPlant("p01", 0, "labels", m.file("opposite.csv", m.cameras.oppositeLabels(version)), "-o", "json"))
 	if saved.Saved == 0 || saved.Contradicted != saved.Saved {
 		t.Errorf("the agents hold %d of %d labels", saved.Contradicted, saved.Saved)
 	}
