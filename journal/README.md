@@ -52,6 +52,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## The gate
 
+- [The gate's figures, case by case](gate-figures-by-case.md)
 - [An alarm holds files](holding-files.md)
 - [Waiting on weak hints, and allowing for a lean that labels show](weak-hints-and-shown-leans.md)
 - [Mending the gate's rules where release 3 decided better](mending-the-gates-rules.md)
@@ -82,6 +83,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Records and labels
 
+- [A new agent copies the counts](copying-the-counts.md)
 - [Keeping 90 days of records](sealed-records.md)
 - [A feed, an export and a backup](records-for-the-plant.md)
 - [Ids rest on a clock that never steps](steady-clock.md)
@@ -99,6 +101,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Frames, runners and stations
 
+- [A candidate that dies on its first part](a-candidates-first-part.md)
 - [Line mates that disagree](mates-that-disagree.md)
 - [One check of frames for every version](doubtful-frames.md)
 - [Numbered replies, without breaking a runner](numbered-replies.md)
@@ -153,6 +156,9 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Speed and scale
 
+- [Measuring again, in turn with release 3](against-release-3.md)
+- [Figures of earlier releases](earlier-figures.md)
+- [The size of the source](size-of-the-source.md)
 - [What a rollout and a rollback cost a plant](what-a-rollout-costs.md)
 - [Raw socket calls](raw-socket-calls.md)
 - [The gate at full size](the-gate-at-full-size.md)
@@ -172,6 +178,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 ## Testing
 
+- [Finding flaky tests before CI does](finding-flaky-tests.md)
 - [Tests on starved cores](tests-on-starved-cores.md)
 - [CI runs its stages side by side](stages-side-by-side.md)
 - [Simulating the rules in virtual time](simulation.md)

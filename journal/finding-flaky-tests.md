@@ -81,3 +81,5 @@ On two cores, beside five other labs, `TestShortChaosRunKeepsEveryPromise` broke
 faster than the agents reported it. Alone on the same cores it passed, and used 108 s of CPU in 107 s. The suite allows a
 lab a third of a core. So on a machine of under eight cores this lab now runs alone, with the same seed, faults and
 limits. That starvation was the whole cause is inferred from the logs, and not proven.
+
+The slow agent has since been [explained and fixed](bugs/held-labels-starve-records.md).
