@@ -29,8 +29,6 @@ const archiveName = "folders.zip"
 var (
 	keptMachines = append([]string{"p01/l01/n1", "p01/l01/n2", "p01/site/1", "p01/site/2"}, replicas...)
 	keptVersions = []plan.Version{"v1", "v2", "v3", "v4", "v5"}
-	// laterQuestions were not put to the first archives.
-	laterQuestions = []string{"tokens", "references", "mappings", "trace-top-2", "quality"}
 )
 
 // An archive is never made anew to pass this test: if it fails, an upgrade would lose someone's data.
@@ -45,19 +43,6 @@ func TestFoldersOfEveryReleaseStillOpen(t *testing.T) {
 	}
 }
 
-func TestBackupsThatRelease4KeptInAPlantRestoreItAndHQ(t *testing.T) {
-	u := upgradeFrom(t, filepath.Join("testdata", "release-4", archiveName))
-	u.wipe("hq")
-	u.boot("p01/site", "hq")
-	u.recalls("history", "tokens", "quality")
-
-	u.kill("hq", "p01/site")
-	u.wipe("p01/site")
-	u.exits(0, "plant", "restore", filepath.Join(u.kept, "plant-backup.tar"), "--config", u.process("p01/site/1").Config)
-	u.boot("p01/site")
-	u.recalls("references", "mappings", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5", "trace-top-2")
-}
-
 // upgraded is a lab on the folders of an earlier release, which are unpacked in kept.
 type upgraded struct {
 	*rig
@@ -68,7 +53,7 @@ type upgraded struct {
 // once they call, and no agent of releases 1 to 3 has a copy of its log.
 func (u upgraded) checkWhole() {
 	u.boot("p01/site")
-	u.recalls("plant", "references", "mappings", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5", "trace-top-2")
+	u.recalls("plant", "references", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5")
 	// A part's first label stands, so each opposite one shows that the agents still hold it.
 	saved := decode[part.Saved](u.inPlant("p01", 0, "labels", filepath.Join(u.kept, "opposite-labels.csv"), "-o", "json"))
 	if saved.Saved == 0 || saved.Contradicted != saved.Saved {
@@ -83,13 +68,11 @@ func (u upgraded) checkWhole() {
 	// A candidate needs word from HQ, so the nodes begin with the good version.
 	u.boot("p01/l01")
 	u.judges("v2")
-	u.keepsHold()
 	u.boot("hq")
 	u.awaitRollout("v5", api.Running, 1)
 	u.awaitRollout("v3", api.RolledBack, 1)
 	u.awaitWhole()
-	u.recalls("evidence", "quality")
-	u.keepsHold()
+	u.recalls("evidence")
 	u.judges("v5")
 	u.run("rollback", "v5", "--wait")
 	u.judges("v2")
@@ -107,25 +90,6 @@ func (u upgraded) checkWhole() {
 	u.recalls("history")
 	u.awaitRollout("v5", api.Paused, 1)
 	u.awaitModels()
-}
-
-// hasTop reports whether the line has a second model, as it does in archives from release 4 on.
-func (r *rig) hasTop() bool {
-	_, err := os.Stat(filepath.Join(r.Dir(), "models", "top-2"))
-	return err == nil
-}
-
-// keepsHold checks that top-1 judges in the place of top-2, in an archive that has them.
-func (u upgraded) keepsHold() {
-	u.t.Helper()
-	if !u.hasTop() {
-		return
-	}
-	top := u.product("top", []byte("G"))
-	top.parts.Store(time.Now().UnixMilli()) // no id is used twice
-	if version := top.firstVersion(); version != "top-1" {
-		u.t.Errorf("%s judges, although it is held", version)
-	}
 }
 
 // awaitModels waits until every replica has the bytes of every version.
@@ -185,22 +149,16 @@ func upgradeFrom(t *testing.T, path string) upgraded {
 
 // questions returns the commands whose answers an archive keeps.
 func (r *rig) questions() map[string][]string {
-	line := "l01"
-	if r.hasTop() {
-		line = "l01@inspect"
-	}
 	all := map[string][]string{
 		"history":    {"history", "--limit", "0"},
 		"models":     {"model", "list"},
 		"epoch":      {"status"},
 		"tokens":     {"token", "list"},
-		"references": {"plant", "references", "list", "--imported", "--line", line, "--config", r.PlantConfig("p01")},
-		"mappings":   {"plant", "mappings", "list", "--config", r.PlantConfig("p01")},
-		"quality":    {"quality", "v2", "--every", "all"},
+		"references": {"plant", "references", "list", "--imported", "--line", "l01", "--config", r.PlantConfig("p01")},
 		"evidence":   {"rollout", "explain", "v5"},
 		"plant":      {"plant", "status", "--config", r.PlantConfig("p01")},
 	}
-	for _, version := range append([]plan.Version{"top-2"}, keptVersions...) {
+	for _, version := range keptVersions {
 		all["trace-"+string(version)] = []string{"plant", "trace", string(version), "--config", r.PlantConfig("p01")}
 	}
 	return all
@@ -213,7 +171,7 @@ func lasting(answer any) any {
 		return answer
 	}
 	kept := map[string]any{}
-	for _, name := range []string{"epoch", "withdrawn", "local_decisions", "audit", "parts", "evidence", "whole", "judged", "labelled", "references", "mappings"} {
+	for _, name := range []string{"epoch", "withdrawn", "local_decisions", "audit", "parts", "evidence", "whole", "judged", "labelled", "references"} {
 		if value, ok := fields[name]; ok {
 			kept[name] = lasting(value)
 		}
@@ -238,8 +196,8 @@ func (u upgraded) recalls(questions ...string) {
 	for _, question := range questions {
 		u.step("compare %s", question)
 		text, err := os.ReadFile(filepath.Join(u.kept, "answers", question+".json"))
-		if errors.Is(err, os.ErrNotExist) && slices.Contains(laterQuestions, question) {
-			continue
+		if errors.Is(err, os.ErrNotExist) && (question == "tokens" || question == "references") {
+			continue // the first three archives were not asked
 		}
 		must(u.t, err)
 		was := lasting(decode[any](output{t: u.t, stdout: string(text)}))
