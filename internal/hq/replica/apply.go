@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -98,7 +99,7 @@ func (a *applier) do(w work) error {
 			return fmt.Errorf("restore a snapshot: %w", err)
 		}
 		a.entries, a.bytes = 0, 0
-		a.reached(w.restore.Last, ticket{}, nil)
+		a.reached(w.restore.Last, true, ticket{}, nil)
 	}
 	for _, e := range w.entries {
 		t, result, err := applyEntry(a.r.machine, e.GetData())
@@ -106,7 +107,7 @@ func (a *applier) do(w work) error {
 			return err
 		}
 		at := position{e.GetTerm(), e.GetIndex()}
-		a.reached(at, t, result)
+		a.reached(at, bytes.HasPrefix(e.GetData(), []byte{kindEntry}), t, result)
 		a.entries, a.bytes = a.entries+1, a.bytes+len(e.GetData())
 		if a.entries < a.r.tuning.snapshotEntries && a.bytes < snapshotBytes {
 			continue
@@ -122,9 +123,12 @@ func (a *applier) do(w work) error {
 	return nil
 }
 
-func (s *session) reached(at position, t ticket, result any) {
+func (s *session) reached(at position, changed bool, t ticket, result any) {
 	s.locked(func() {
 		s.applied = at
+		if changed {
+			s.changedAt = at.Index
+		}
 		offer(s.proposals[t], result)
 		s.settle()
 	})

@@ -22,8 +22,8 @@ const (
 	stragglerWait = 50 * time.Millisecond
 )
 
-// boot follows the boot rule until it has a log to vote with. It returns nil if ctx ends first.
-func (r *Replica) boot(ctx context.Context) *image {
+// boot follows the boot rule until it has taken a log to vote with. It returns false if ctx ends first.
+func (r *Replica) boot(ctx context.Context) bool {
 	var earlier []report
 	logged, patience := time.Now(), stragglerWait
 	for ctx.Err() == nil {
@@ -35,21 +35,16 @@ func (r *Replica) boot(ctx context.Context) *image {
 		}
 		r.mu.Lock()
 		r.waiting = v
+		sourceNonce := r.peerNonces[v.from.Number]
 		r.mu.Unlock()
 
 		var err error
-		switch v.step {
-		case found:
-			log := r.genesis
-			log.Term = max(log.Term, v.term)
-			return &log
-		case join, adopt:
-			var log image
-			if log, err = r.fetch(ctx, v.from, v.step == join); err == nil {
-				log.Term = max(log.Term, v.term)
-				slog.Info("took the log", "from", names(v.from.Number), "term", log.Term, "index", log.last().Index)
-				return &log
-			}
+		log := r.genesis
+		if v.step == join || v.step == adopt {
+			log, err = r.fetch(ctx, v.from, v.step == join)
+		}
+		if err == nil && v.step != wait && v.step != stuck && r.takeFrom(v, sourceNonce, log) {
+			return true
 		}
 		patience = min(2*patience, silenceLimit/2)
 		if time.Since(logged) > 10*time.Second {
@@ -61,7 +56,23 @@ func (r *Replica) boot(ctx context.Context) *image {
 		case <-time.After(surveyPause):
 		}
 	}
-	return nil
+	return false
+}
+
+// takeFrom takes the log that the verdict has chosen, unless a new process has called in its source's name since the one
+// with sourceNonce. That process may be on an old disk, and has been told that this replica lacks the log.
+func (r *Replica) takeFrom(v verdict, sourceNonce uint64, log image) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now := r.peerNonces[v.from.Number]; now != sourceNonce && now != v.from.Nonce {
+		return false
+	}
+	log.Term = max(log.Term, v.term)
+	if v.step != found {
+		slog.Info("took the log", "from", names(v.from.Number), "term", log.Term, "index", log.last().Index)
+	}
+	r.take(log)
+	return true
 }
 
 // survey asks every replica for its report, and returns them in order of number, with the reasons of any that refused.

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +28,42 @@ type witness struct {
 	seen   map[int]string
 	never  []string
 	faults []string
+	// synced has, for each item that a client is proposing, the replicas whose disks have taken it.
+	synced map[string]map[int]bool
+}
+
+// watchDisk notes after each of the replica's writes which of the items under way its file has.
+func (w *witness) watchDisk(r *Replica) {
+	guard := r.disk.guard
+	r.disk.guard = func(write func() error) error {
+		if err := guard(write); err != nil {
+			return err
+		}
+		file, err := os.ReadFile(r.disk.path())
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for item, disks := range w.synced {
+			if bytes.Contains(file, []byte(item)) {
+				disks[r.self] = true
+			}
+		}
+		return err
+	}
+}
+
+// propose wants a majority of the disks behind an acknowledgement.
+func (w *witness) propose(ctx context.Context, p *process, item string) (any, error) {
+	w.mu.Lock()
+	w.synced[item] = map[int]bool{}
+	w.mu.Unlock()
+	place, err := p.Propose(ctx, []byte(item))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil && len(w.synced[item]) < majority(p.size()) {
+		w.faults = append(w.faults, fmt.Sprintf("%s was acknowledged with only the disks %v", item, w.synced[item]))
+	}
+	delete(w.synced, item)
+	return place, err
 }
 
 func (w *witness) begin() (floor int) {
@@ -63,7 +101,7 @@ func (w *witness) client(ctx context.Context, c *cluster, name int) {
 			if p.Barrier(call) == nil {
 				w.saw(floor, 0, p.list.read()...)
 			}
-		} else if place, err := p.Propose(call, []byte(item)); err == nil {
+		} else if place, err := w.propose(call, p, item); err == nil {
 			w.saw(floor+1, place.(int), item)
 		} else if errors.Is(err, ErrNotApplied) {
 			w.mu.Lock()
@@ -85,19 +123,22 @@ func TestWitnessFindsBrokenHistories(t *testing.T) {
 }
 
 // saboteur injects any faults at all, except that at most a minority are between losing a disk and finishing a boot.
-// Any number of disks may be full.
+// Any number of disks may be full, or hang for a while.
 type saboteur struct {
 	*cluster
 	random *rand.Rand
 	disks  map[int][][]byte
 	lost   map[int]bool
 	full   []atomic.Bool
+	// hangs has, for each disk, how long its next write takes.
+	hangs []atomic.Int64
 }
 
 // failWhenFull makes the replica's writes fail while its disk is full, some after they have reached it, as a sync can.
 func (s *saboteur) failWhenFull(r *Replica) {
 	guard := r.disk.guard
 	r.disk.guard = func(write func() error) error {
+		time.Sleep(time.Duration(s.hangs[r.self-1].Swap(0)))
 		if !s.full[r.self-1].Load() {
 			return guard(write)
 		}
@@ -179,6 +220,8 @@ func (s *saboteur) strike() {
 		}
 	case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14:
 		s.makeRoom()
+	case 15, 16, 17:
+		s.hangs[n-1].Store(s.random.Int64N(int64(time.Second)))
 	}
 	switch s.random.IntN(12) {
 	case 0:
@@ -212,15 +255,16 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 		t.Run(fmt.Sprintf("%d replicas, seed %d", size, seed), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, size)
-			s := &saboteur{c, rand.New(rand.NewPCG(seed, 0)), map[int][][]byte{}, map[int]bool{}, make([]atomic.Bool, size)}
+			s := &saboteur{c, rand.New(rand.NewPCG(seed, 0)), map[int][][]byte{}, map[int]bool{}, make([]atomic.Bool, size), make([]atomic.Int64, size)}
+			w := &witness{seen: map[int]string{}, synced: map[string]map[int]bool{}}
 			c.tune = func(r *Replica) {
 				r.tuning.snapshotEntries, r.tuning.electionTicks = 16, 12
+				w.watchDisk(r)
 				s.failWhenFull(r)
 			}
 			s.loseACluster()
 			c.start(c.all()...)
 			c.settle()
-			w := &witness{seen: map[int]string{}}
 			ctx, stop := context.WithCancel(t.Context())
 			var clients sync.WaitGroup
 			for name := range 6 {

@@ -23,17 +23,9 @@ const diskFormat = 2
 
 var (
 	errDamaged = durable.ErrDamaged
-	// errDisk ends a session without ending Run. The replica boots again, and meanwhile answers from the state in memory.
+	// errDisk ends a session without ending Run. The replica writes its log anew, and meanwhile answers from the state in memory.
 	errDisk = errors.New("cannot write its log")
 )
-
-// writing runs a write, and turns its failure, or damage that it meets in the file, into errDisk.
-func (d *disk) writing(write func() error) error {
-	if err := d.guard(write); err != nil {
-		return fmt.Errorf("%w: %w", errDisk, err)
-	}
-	return nil
-}
 
 // Each record has a bucket to itself, or bbolt would write a large one out again whenever a neighbour changed.
 // An entry's bucket is named by its index.

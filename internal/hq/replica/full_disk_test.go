@@ -109,3 +109,98 @@ func logWith(item string) func(image) bool {
 		return slices.ContainsFunc(log.Entries, func(e entry) bool { return bytes.HasSuffix(e.Data, []byte(item)) })
 	}
 }
+
+// faultyDisk fails or holds up a replica's writes, across its restarts.
+type faultyDisk struct {
+	full, hung atomic.Bool
+	// struck counts the writes that have met a fault.
+	struck atomic.Int32
+}
+
+// startOnFaultyDisks returns three replicas, and their disks by number.
+func startOnFaultyDisks(t *testing.T) (*cluster, []faultyDisk) {
+	t.Parallel()
+	c, disks := newCluster(t, 3), make([]faultyDisk, 4)
+	c.tune = func(r *Replica) {
+		d, guard := &disks[r.self], r.disk.guard
+		r.disk.guard = func(write func() error) error {
+			if d.hung.Load() || d.full.Load() {
+				d.struck.Add(1)
+			}
+			for d.hung.Load() && t.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			if d.full.Load() {
+				return syscall.ENOSPC
+			}
+			return guard(write)
+		}
+	}
+	c.start(c.all()...)
+	return c, disks
+}
+
+func TestALogThatWaitsForItsDiskCountsWhenTheOthersGoBack(t *testing.T) {
+	for _, name := range []string{"full", "hung"} {
+		t.Run(name, func(t *testing.T) {
+			c, disks := startOnFaultyDisks(t)
+			c.write(c.settle(), "before")
+			c.stop(c.all()...)
+			images := map[int][]byte{1: c.copyDisk(1), 2: c.copyDisk(2)}
+			c.start(c.all()...)
+			c.settle()
+			c.stop(3)
+			c.write(c.settle(), numbered("since", 30)...)
+			disks[3].full.Store(name == "full")
+			disks[3].hung.Store(name == "hung")
+			c.start(3)
+			c.await("hq/3 to take the log", func() bool { return disks[3].struck.Load() > 0 })
+
+			c.stop(1, 2)
+			for n, image := range images {
+				c.setDisk(n, image)
+			}
+			c.start(1, 2)
+			c.read(1)
+			disks[3].full.Store(false)
+			disks[3].hung.Store(false)
+			c.write(1, "after")
+			c.expect(slices.Concat([]string{"before"}, numbered("since", 30), []string{"after"})...)
+		})
+	}
+}
+
+func TestTwoReplicasGoOnAfterAMomentOfAFullDisk(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			c, disks := startOnFaultyDisks(t)
+			c.settle()
+			c.stop(3)
+			full := c.settle()
+			if role == "follower" {
+				full = c.others(full)[0]
+			}
+			c.write(full, "before")
+			disks[full].full.Store(true)
+			_, _ = c.at(full).Propose(c.within(patience), []byte("before")) // a repeat, which may or may not be applied
+			c.awaitTrouble(full, "cannot write its log")
+			disks[full].full.Store(false)
+			c.write(c.settle(), "after")
+			c.expect("before", "after")
+		})
+	}
+}
+
+func TestAReplicaNamesItsHungDiskAndLeavesAHistoryThatIsOver(t *testing.T) {
+	c, disks := startOnFaultyDisks(t)
+	hung := c.settle()
+	other := c.others(hung)[0]
+	disks[hung].hung.Store(true)
+	c.write(other, "without one disk")
+	c.awaitTrouble(hung, "has not finished a write")
+	c.must(c.at(other).Seed(c.within(patience), &list{}, func() ([]byte, []byte, error) { return []byte("[]"), []byte("restored"), nil }))
+	c.await("the hung replica to stop running", func() bool { return c.at(hung).Status().Booting })
+	disks[hung].hung.Store(false)
+	c.expect("restored")
+	c.await("the trouble to end", func() bool { return c.at(hung).Status().Trouble == "" })
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -17,6 +18,40 @@ func (r *Replica) Propose(ctx context.Context, entry []byte) (any, error) {
 	}
 	_, result, err := r.commit(ctx, kindEntry, entry)
 	return result, err
+}
+
+// SaveCommit returns once a majority's disks know that all which the machine holds is committed. A disk learns that only
+// with a later entry, and a replica that restarts without a majority applies no further. The error is ErrUnknown.
+func (r *Replica) SaveCommit(ctx context.Context) error {
+	s := r.awaitLeader(ctx)
+	if s == nil {
+		return r.failure(ctx, ErrUnknown)
+	}
+	r.mu.Lock()
+	wanted, saved := s.changedAt, s.commitSaved
+	r.mu.Unlock()
+	if saved >= wanted {
+		return nil
+	}
+	select {
+	case s.savingCommit <- struct{}{}:
+		defer func() { <-s.savingCommit }()
+	case <-ctx.Done():
+		return r.failure(ctx, ErrUnknown)
+	}
+	r.mu.Lock()
+	covered, saved := s.changedAt, s.commitSaved
+	r.mu.Unlock()
+	if saved >= wanted {
+		return nil
+	}
+	if _, _, err := r.commit(ctx, kindMark, nil); err != nil {
+		return r.failure(ctx, ErrUnknown)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.commitSaved = covered
+	return nil
 }
 
 // commit also returns the session in which the entry was applied.
@@ -88,5 +123,5 @@ func (r *Replica) failure(ctx context.Context, outcome error) error {
 	if trouble := r.Status().Trouble; trouble != "" {
 		return fmt.Errorf("%w: %s", outcome, trouble)
 	}
-	return fmt.Errorf("%w: %w", outcome, ctx.Err())
+	return fmt.Errorf("%w: %w", outcome, cmp.Or(ctx.Err(), errNewHistory))
 }

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel/internal/pki"
@@ -27,6 +28,9 @@ const PathPrefix = "/replica/"
 
 // diskRetry is the pause before another try at a disk that has failed.
 const diskRetry = time.Second
+
+// diskOverdue is how long a write may take before the disk counts as failing.
+const diskOverdue = 10 * time.Second
 
 // MaxEntry is the size of the largest entry.
 const MaxEntry = 32 << 20
@@ -84,8 +88,14 @@ type Replica struct {
 	session *session
 	held    image
 	damaged bool
+	// vetted says that held is safe to vote with: the boot rule gave it, or this process has run on it.
+	vetted bool
+	// aside is the suffix under which the next write of a whole log keeps the present file.
+	aside string
 	// diskFailure is set from a failed write until the log has been written anew.
 	diskFailure error
+	// overdue counts the writes that have been under way for diskOverdue.
+	overdue atomic.Int32
 	// waiting is the outcome of the last survey during a boot.
 	waiting verdict
 	// newest is the highest history in which this process has run Raft.
@@ -187,56 +197,72 @@ func (r *Replica) live(ctx context.Context) error {
 	defer cancel(nil)
 	r.mu.Lock()
 	invited := r.invited
-	var log *image
 	if invited.Log.History.Number > r.newest { // or else it has voted in that history since it was invited
-		log = &invited.Log
+		r.take(invited.Log)
 	}
 	r.invited, r.interrupt, r.waiting = invitation{}, cancel, verdict{}
-	own, damaged := r.held, r.damaged
+	vetted := r.vetted
 	r.mu.Unlock()
 
-	if log == nil {
-		if log = r.boot(ctx); log == nil {
-			return context.Cause(ctx)
-		}
+	if !vetted && !r.boot(ctx) {
+		return context.Cause(ctx)
 	}
-	aside := ""
-	if damaged {
-		aside = ".damaged"
-	} else if own.contradicts(*log) {
-		aside = ".replaced"
-	}
-	for !r.noteDisk(r.disk.writing(func() error { return r.disk.replace(*log, aside) })) {
+	log := r.held // only this goroutine changes it
+	for !r.noteDisk(r.writing(func() error { return r.disk.replace(log, r.aside) })) {
 		if !clock.Sleep(ctx, diskRetry) {
 			return context.Cause(ctx)
 		}
 	}
-	s, err := newSession(r, *log, cancel)
+	defer r.disk.close()
+	s, err := newSession(r, log, cancel)
 	if err != nil {
-		r.disk.close()
 		return err
 	}
 	r.mu.Lock()
-	r.session, r.held, r.damaged, r.newest = s, image{}, false, max(r.newest, log.History.Number)
+	r.session, r.held, r.damaged, r.aside, r.newest = s, image{}, false, "", max(r.newest, log.History.Number)
 	r.takePause(pause{ID: invited.Pause})
 	r.mu.Unlock()
 
 	s.run(ctx)
-	r.disk.close()
+	return context.Cause(ctx)
+}
 
-	// After a failed write the replica goes on from its disk, as after a crash. An entry that no disk took would
-	// otherwise be committed whenever there is room again, however old its grounds are by then.
-	var saved image
-	if errors.Is(context.Cause(ctx), errDisk) {
-		saved, _ = r.disk.read() // if that fails too, memory has the only log
+// take makes a log the one that the replica will vote with. It is reported from now on, however long the disk needs for it,
+// or the others could meanwhile start from a shorter one. It needs the lock.
+func (r *Replica) take(log image) {
+	if r.damaged {
+		r.aside = ".damaged"
+	} else if r.held.contradicts(log) {
+		r.aside = ".replaced"
 	}
+	r.held, r.vetted = log, true
+}
+
+// leave ends the session's part in the cluster. It does not wait for a write, which may hang.
+func (r *Replica) leave(s *session, cause error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.session, r.held = nil, s.image(); saved.History == s.history {
-		r.held = saved
+	r.session, r.held, r.vetted = nil, s.image(), errors.Is(cause, errDisk)
+	if r.vetted {
+		// This process has forgotten no promise, so it needs no boot. It drops the entries that it has not acknowledged,
+		// or one that no disk took would be committed whenever there is room again, however old its grounds are by then.
+		r.held.Entries = r.held.Entries[:max(s.synced, s.commit)-s.snapshot.Last.Index]
 	}
 	r.announce(Leadership{})
-	return context.Cause(ctx)
+	close(s.ended)
+}
+
+// writing runs a write, and turns its failure, or damage that it meets in the file, into errDisk.
+func (r *Replica) writing(write func() error) error {
+	late := time.AfterFunc(diskOverdue, func() { r.overdue.Add(1) })
+	err := r.disk.guard(write)
+	if !late.Stop() {
+		r.overdue.Add(-1)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	}
+	return nil
 }
 
 // noteDisk keeps the outcome of a write for Status, and reports whether it succeeded.

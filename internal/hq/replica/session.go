@@ -42,7 +42,9 @@ type session struct {
 	leader   int
 	applied  position
 	// booted is the commit index that the session began with. Until that is applied, the machine may be far behind.
-	booted   uint64
+	booted uint64
+	// synced is the index up to which the disk has the entries that are in log.
+	synced   uint64
 	ticks    int
 	election election
 
@@ -53,15 +55,20 @@ type session struct {
 
 	proposals map[ticket]chan<- any
 	reads     reads
+
+	// changedAt is the index of the last entry that the machine has had, and commitSaved the highest that SaveCommit has covered.
+	changedAt, commitSaved uint64
+	// savingCommit is held by one SaveCommit, so that those who wait can share its entry.
+	savingCommit chan struct{}
 }
 
 func newSession(r *Replica, start image, stop context.CancelCauseFunc) (*session, error) {
 	s := &session{
 		r: r, history: start.History, stop: stop, ended: make(chan struct{}),
 		voters: &pb.ConfState{}, log: raft.NewMemoryStorage(), snapshot: start.Snapshot, term: start.Term, commit: start.Commit,
-		booted: start.Commit, election: newElection(r.self, r.size(), r.tuning.electionTicks),
+		booted: start.Commit, synced: start.last().Index, election: newElection(r.self, r.size(), r.tuning.electionTicks),
 		links: map[int][]*link{}, writes: newQueue[write](), applies: newQueue[work](), snapshots: newQueue[dueSnapshot](),
-		proposals: map[ticket]chan<- any{},
+		proposals: map[ticket]chan<- any{}, savingCommit: make(chan struct{}, 1),
 	}
 	for n := range r.size() {
 		s.voters.Voters = append(s.voters.Voters, uint64(n+1))
@@ -97,7 +104,6 @@ func newSession(r *Replica, start image, stop context.CancelCauseFunc) (*session
 
 // run returns when ctx has ended, which stop brings about, and all of the session's goroutines with it.
 func (s *session) run(ctx context.Context) {
-	defer close(s.ended)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { s.stop(s.writeLoop(ctx)) })
@@ -113,6 +119,7 @@ func (s *session) run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
+			s.r.leave(s, context.Cause(ctx))
 			return
 		case <-ticker.C:
 			s.locked(s.tick)
@@ -173,6 +180,9 @@ func (s *session) tick() {
 // receive takes a peer's message. It needs the lock.
 func (s *session) receive(m *pb.Message) {
 	from, term := int(m.GetFrom()), m.GetTerm()
+	if m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetIndex() > s.last().Index {
+		return // Raft would count it for entries that are yet to be made
+	}
 	s.drive(func() { s.step(m) })
 	if from == s.leader && term == s.term {
 		s.election.heard(from)
@@ -227,10 +237,13 @@ func (s *session) append(m *pb.Message) {
 	if !raft.IsEmptySnap(m.GetSnapshot()) {
 		must(s.log.ApplySnapshot(m.GetSnapshot()))
 		received := snapshotOf(m.GetSnapshot())
-		s.snapshot, w.snapshot = received, &received
+		s.snapshot, w.snapshot, s.synced = received, &received, 0
 		s.applies.push(work{restore: &received})
 	}
 	must(s.log.Append(w.entries))
+	if len(w.entries) > 0 {
+		s.synced = min(s.synced, w.entries[0].GetIndex()-1)
+	}
 	for _, response := range m.GetResponses() {
 		if response.GetType() == pb.MsgStorageAppendResp {
 			s.step(response)
@@ -254,21 +267,31 @@ func (s *session) writeLoop(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := s.r.disk.writing(func() error { return s.r.disk.save(batch) }); err != nil {
+		if err := s.r.writing(func() error { return s.r.disk.save(batch) }); err != nil {
 			return err
 		}
 		s.locked(func() {
 			for _, w := range batch {
+				s.noteSynced(w.entries)
 				for _, m := range w.then {
 					s.route(m)
 				}
 			}
 		})
 		if i := slices.IndexFunc(batch, func(w write) bool { return w.switched != nil }); i >= 0 {
-			if err := s.r.disk.writing(s.r.disk.switchOver); err != nil {
+			if err := s.r.writing(s.r.disk.switchOver); err != nil {
 				return err
 			}
 			close(batch[i].switched)
+		}
+	}
+}
+
+// noteSynced passes over the entries that a later leader has replaced while they were being written.
+func (s *session) noteSynced(entries []*pb.Entry) {
+	for _, e := range entries {
+		if term, err := s.log.Term(e.GetIndex()); err == nil && term == e.GetTerm() {
+			s.synced = max(s.synced, e.GetIndex())
 		}
 	}
 }

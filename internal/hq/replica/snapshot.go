@@ -28,7 +28,7 @@ func (s *session) snapshotLoop(ctx context.Context) error {
 		due := batch[len(batch)-1]
 		next := snapshot{Last: due.at}
 		if next.Data, err = due.encode(); err == nil {
-			err = s.r.disk.writing(func() error { return s.r.disk.prepare(next) })
+			err = s.r.writing(func() error { return s.r.disk.prepare(next) })
 		}
 		if err != nil {
 			return fmt.Errorf("take a snapshot: %w", err)

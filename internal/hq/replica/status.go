@@ -29,7 +29,9 @@ type Status struct {
 	Silent []int
 	// Stranded says that no election will help it: a replica must come back first, or an admin must act.
 	Stranded bool
-	// Trouble says in plain words whom the replica waits for and what to do. It is empty when there is a leader.
+	// DiskFails says that the last write of the log has failed, or that one is overdue.
+	DiskFails bool
+	// Trouble says in plain words what the replica waits for and what to do. It is empty with a leader and a sound disk.
 	Trouble string
 }
 
@@ -81,15 +83,26 @@ func (r *Replica) announce(now Leadership) {
 func (r *Replica) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	status := r.clusterStatus()
+	switch {
+	case r.diskFailure != nil:
+		status.DiskFails, status.Stranded = true, true
+		status.Trouble = fmt.Sprintf("%s %v. Make room on its disk, or mend it; the replica then goes on by itself.", names(r.self), r.diskFailure)
+	case r.overdue.Load() > 0:
+		status.DiskFails = true
+		status.Trouble = fmt.Sprintf("%s has not finished a write to its log for over %v, and counts towards no majority meanwhile. "+
+			"Mend its disk; the replica then goes on by itself.", names(r.self), diskOverdue)
+	}
+	return status
+}
+
+// clusterStatus leaves the disk out. It needs the lock.
+func (r *Replica) clusterStatus() Status {
 	status := Status{Number: r.self, Leadership: r.leadership}
 	if r.session == nil {
 		status.Booting, status.Silent = true, r.waiting.silent
 		status.Trouble = bootTrouble(r.self, r.size(), r.waiting)
 		status.Stranded = r.waiting.step == stuck || r.waiting.step != join && len(status.Silent) > 0
-		if r.diskFailure != nil {
-			status.Stranded = true
-			status.Trouble = fmt.Sprintf("%s %v. Make room on its disk, or mend it; the replica then goes on by itself.", names(r.self), r.diskFailure)
-		}
 		return status
 	}
 	status.Booting = r.session.applied.Index < r.session.booted
