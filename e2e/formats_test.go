@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +31,8 @@ const archiveName = "folders.zip"
 var (
 	keptMachines = append([]string{"p01/l01/n1", "p01/l01/n2", "p01/site/1", "p01/site/2"}, replicas...)
 	keptVersions = []plan.Version{"v1", "v2", "v3", "v4", "v5"}
+	// laterQuestions were not put to the first archives.
+	laterQuestions = []string{"tokens", "references", "mappings", "trace-top-2", "quality"}
 )
 
 // An archive is never made anew to pass this test: if it fails, an upgrade would lose someone's data.
@@ -43,6 +47,20 @@ func TestFoldersOfEveryReleaseStillOpen(t *testing.T) {
 	}
 }
 
+func TestBackupsThatRelease4KeptInAPlantRestoreItAndHQ(t *testing.T) {
+	u := upgradeFrom(t, filepath.Join("testdata", "release-4", archiveName))
+	u.wipe("hq")
+	u.boot("p01/site", "hq")
+	u.recalls("history", "tokens", "quality")
+
+	u.kill("hq", "p01/site")
+	u.wipe("p01/site")
+	u.exits(0, "plant", "restore", filepath.Join(u.kept, "plant-backup.tar"), "--config", u.process("p01/site/1").Config)
+	// Emptied agents know no token until some machine gives them a plan.
+	u.boot("p01")
+	u.recalls("references", "mappings", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5", "trace-top-2")
+}
+
 // upgraded is a lab on the folders of an earlier release, which are unpacked in kept.
 type upgraded struct {
 	*rig
@@ -53,7 +71,7 @@ type upgraded struct {
 // once they call, and no agent of releases 1 to 3 has a copy of its log.
 func (u upgraded) checkWhole() {
 	u.boot("p01/site")
-	u.recalls("plant", "references", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5")
+	u.recalls("plant", "references", "mappings", "trace-v1", "trace-v2", "trace-v3", "trace-v4", "trace-v5", "trace-top-2")
 	// A part's first label stands, so each opposite one shows that the agents still hold it.
 	saved := decode[part.Saved](u.inPlant("p01", 0, "labels", filepath.Join(u.kept, "opposite-labels.csv"), "-o", "json"))
 	if saved.Saved == 0 || saved.Contradicted != saved.Saved {
@@ -61,18 +79,21 @@ func (u upgraded) checkWhole() {
 	}
 
 	u.boot("hq")
-	u.recalls("history", "models", "epoch", "tokens")
+	// Before any new part is judged, since unlabelled parts change how quality weighs the labelled ones.
+	u.recalls("history", "models", "epoch", "tokens", "quality")
 	u.awaitModels()
 	u.kill("hq")
 
 	// A candidate needs word from HQ, so the nodes begin with the good version.
 	u.boot("p01/l01")
 	u.judges("v2")
+	u.keepsHold()
 	u.boot("hq")
 	u.awaitRollout("v5", api.Running, 1)
 	u.awaitRollout("v3", api.RolledBack, 1)
 	u.awaitWhole()
 	u.recalls("evidence")
+	u.keepsHold()
 	u.judges("v5")
 	u.run("rollback", "v5", "--wait")
 	u.judges("v2")
@@ -90,6 +111,25 @@ func (u upgraded) checkWhole() {
 	u.recalls("history")
 	u.awaitRollout("v5", api.Paused, 1)
 	u.awaitModels()
+}
+
+// hasTop reports whether the line has a second model, as it does in archives from release 4 on.
+func (r *rig) hasTop() bool {
+	_, err := os.Stat(filepath.Join(r.Dir(), "models", "top-2"))
+	return err == nil
+}
+
+// keepsHold checks that top-1 judges in the place of top-2, in an archive that has them.
+func (u upgraded) keepsHold() {
+	u.t.Helper()
+	if !u.hasTop() {
+		return
+	}
+	top := u.product("top", []byte("G"))
+	top.parts.Store(time.Now().UnixMilli()) // no id is used twice
+	if version := top.firstVersion(); version != "top-1" {
+		u.t.Errorf("%s judges, although it is held", version)
+	}
 }
 
 // awaitModels waits until every replica has the bytes of every version.
@@ -149,16 +189,22 @@ func upgradeFrom(t *testing.T, path string) upgraded {
 
 // questions returns the commands whose answers an archive keeps.
 func (r *rig) questions() map[string][]string {
+	line := "l01"
+	if r.hasTop() {
+		line = "l01@inspect"
+	}
 	all := map[string][]string{
 		"history":    {"history", "--limit", "0"},
 		"models":     {"model", "list"},
 		"epoch":      {"status"},
 		"tokens":     {"token", "list"},
-		"references": {"plant", "references", "list", "--imported", "--line", "l01", "--config", r.PlantConfig("p01")},
+		"references": {"plant", "references", "list", "--imported", "--line", line, "--config", r.PlantConfig("p01")},
+		"mappings":   {"plant", "mappings", "list", "--config", r.PlantConfig("p01")},
+		"quality":    {"quality", "v2", "--every", "all"},
 		"evidence":   {"rollout", "explain", "v5"},
 		"plant":      {"plant", "status", "--config", r.PlantConfig("p01")},
 	}
-	for _, version := range keptVersions {
+	for _, version := range append([]plan.Version{"top-2"}, keptVersions...) {
 		all["trace-"+string(version)] = []string{"plant", "trace", string(version), "--config", r.PlantConfig("p01")}
 	}
 	return all
@@ -171,7 +217,7 @@ func lasting(answer any) any {
 		return answer
 	}
 	kept := map[string]any{}
-	for _, name := range []string{"epoch", "withdrawn", "local_decisions", "audit", "parts", "evidence", "whole", "judged", "labelled", "references"} {
+	for _, name := range []string{"epoch", "withdrawn", "local_decisions", "audit", "parts", "evidence", "whole", "judged", "labelled", "references", "mappings"} {
 		if value, ok := fields[name]; ok {
 			kept[name] = lasting(value)
 		}
@@ -179,15 +225,24 @@ func lasting(answer any) any {
 	return kept
 }
 
-// ask returns what lasts of today's answer to a question, or nil if there is none.
-func (r *rig) ask(question string) any {
+// ask returns what lasts of today's answer to a question.
+func (r *rig) ask(question string) (any, error) {
 	r.t.Helper()
+	out, err := r.Run(r.t.Context(), append(r.questions()[question], "-o", "json")...)
 	// A trace exits with 3 while nodes are down, and still lists its parts.
-	out, _ := r.Run(r.t.Context(), append(r.questions()[question], "-o", "json")...)
-	if len(out) == 0 {
-		return nil
+	if err != nil && (len(out) == 0 || !strings.HasPrefix(question, "trace-")) {
+		return nil, fmt.Errorf("ask for %s: %w", question, err)
 	}
-	return lasting(decode[any](output{t: r.t, stdout: string(out)}))
+	return lasting(decode[any](output{t: r.t, stdout: string(out)})), nil
+}
+
+// stillAnswers returns what today's answer to a question lacks of an earlier one.
+func (r *rig) stillAnswers(question string, was any) error {
+	is, err := r.ask(question)
+	if err != nil {
+		return err
+	}
+	return covers(question, was, is)
 }
 
 // recalls waits until today's answers hold all that the release's did.
@@ -196,12 +251,12 @@ func (u upgraded) recalls(questions ...string) {
 	for _, question := range questions {
 		u.step("compare %s", question)
 		text, err := os.ReadFile(filepath.Join(u.kept, "answers", question+".json"))
-		if errors.Is(err, os.ErrNotExist) && (question == "tokens" || question == "references") {
-			continue // the first three archives were not asked
+		if errors.Is(err, os.ErrNotExist) && slices.Contains(laterQuestions, question) {
+			continue
 		}
 		must(u.t, err)
 		was := lasting(decode[any](output{t: u.t, stdout: string(text)}))
-		u.await(func() error { return covers(question, was, u.ask(question)) })
+		u.await(func() error { return u.stillAnswers(question, was) })
 	}
 }
 
@@ -221,6 +276,15 @@ func covers(path string, was, is any) error {
 		}
 		for i, value := range was {
 			lacks = append(lacks, covers(fmt.Sprintf("%s[%d]", path, i), value, is[i]))
+		}
+	case float64:
+		// This estimate weighs each kind of part by its rate of labelling, which depends a little on the order in which counts arrive.
+		margin := 0.0
+		if strings.Contains(path, ".audited_recall.") {
+			margin = 0.005
+		}
+		if now, ok := is.(float64); !ok || math.Abs(now-was) > margin {
+			return fmt.Errorf("%s was %v, and is %v", path, was, is)
 		}
 	default:
 		if !reflect.DeepEqual(was, is) {

@@ -11,10 +11,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
 	"kestrel/internal/lab/keeper"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/ui"
@@ -30,7 +32,7 @@ const keptModel = 2000
 
 // Add an archive with each release that changes a format, and never replace one:
 //
-//	go test ./e2e -run TestWriteTheFoldersOfARelease -write-release 4
+//	go test ./e2e -run TestWriteTheFoldersOfARelease -write-release 5
 //
 // release-3 is from shortly before that release, and release-3-final from the release itself. No archive has a session,
 // home.json or names, which belong to one machine, nor ledger/held or ledger/found, whose logs are like the others.
@@ -44,6 +46,8 @@ func TestWriteTheFoldersOfARelease(t *testing.T) {
 	}
 	r := up(t, setup{fleet: keptFleet, size: keptModel})
 	r.makeOddments()
+	r.makeHold()
+	r.withBroker(true) // this restarts the agents, which then seal their records
 	r.makeHistory()
 
 	stage := t.TempDir()
@@ -51,6 +55,7 @@ func TestWriteTheFoldersOfARelease(t *testing.T) {
 	keep("fleet.yaml", keptFleet)
 	keep("opposite-labels.csv", r.cameras.oppositeLabels("v5"))
 	r.run("hq", "backup", filepath.Join(stage, "backup.tar"))
+	r.inPlant("p01", 0, "backup", filepath.Join(stage, "plant-backup.tar"))
 	for name, args := range r.questions() {
 		status := 0
 		if name == "trace-v1" {
@@ -108,6 +113,38 @@ func (r *rig) makeOddments() {
 	must(r.t, signOuts.SignOut(r.t.Context(), ui.Session{Name: "lab at p01/site/1", Expires: 1}))
 }
 
+// makeHold gives the line a second model, top, and leaves its blind version top-2 promoted and held.
+func (r *rig) makeHold() {
+	r.t.Helper()
+	for version, recall := range map[plan.Version]float64{"top-1": 1, "top-2": 0} {
+		r.run("model", "publish", r.model(version, runtime.Sim{Recall: recall}, keptModel), "--version", string(version), "--model", "top")
+	}
+	names := strings.Replace(keptFleet, "nodes: 2", "nodes: 2, slots: 4, models: [inspect, top]", 1)
+	r.run("fleet", "apply", r.file("names.yaml", r.fleetText(names)), "--initial", "top-1")
+	good, cracked := r.product("top", []byte("G")), r.product("top", []byte("D"))
+	cracked.parts.Store(1_000_000)
+	good.awaitVersion("top-1")
+	r.start("top-2", atOnce+heldGate+"max_reinspect_share: off\n")
+	good.awaitVersion("top-2")
+	stop := good.run()
+	r.promote("top-2")
+	stop()
+	r.await(func() error {
+		if len(r.view().Holds) > 0 {
+			return nil
+		}
+		for range 100 { // defects that come together count as one
+			good.firstVersion()
+		}
+		cracked.firstVersion()
+		labels := r.file("top.csv", fmt.Sprintf("part,line,call\ntop%d,l01,defective\n", cracked.parts.Load()))
+		r.inPlant("p01", 0, "labels", labels, "--result-column", "call", "--save-mapping")
+		time.Sleep(1500 * time.Millisecond) // more labels than a hold takes would withdraw the version
+		return errors.New("top-2 is not held")
+	})
+	good.awaitVersion("top-1")
+}
+
 // makeHistory leaves v2 good, v3 withdrawn by HQ, v4 withdrawn by the plant and v5 running, with labels and no traffic.
 func (r *rig) makeHistory() {
 	r.t.Helper()
@@ -132,8 +169,8 @@ func (r *rig) makeHistory() {
 	r.run("hq", "rotate-key", "--reason", "yearly")
 	try("v5", heldGate)
 	must(r.t, r.cameras.stop())
-	r.references(0, "add", folderOf(r.t, map[string]string{"a.png": shade(1), "b.png": shade(2)}), "--defective", "--class", "crack")
-	r.references(0, "add", folderOf(r.t, map[string]string{"c.png": shade(3)}), "--good")
+	r.inPlant("p01", 0, "references", "add", "--line", "l01@inspect", folderOf(r.t, map[string]string{"a.png": shade(1), "b.png": shade(2)}), "--defective", "--class", "crack")
+	r.inPlant("p01", 0, "references", "add", "--line", "l01@inspect", folderOf(r.t, map[string]string{"c.png": shade(3)}), "--good")
 	r.awaitWhole()
 
 	// A trace collects the nodes' last records. Their counts must reach HQ before its answers are kept.
@@ -179,6 +216,17 @@ func (r *rig) stopCleanly(name string) {
 	r.await(func() error {
 		if r.process(name).State == keeper.Running {
 			return fmt.Errorf("%s still runs", name)
+		}
+		return nil
+	})
+}
+
+// awaitVersion sends parts until the version judges one.
+func (p *product) awaitVersion(want string) {
+	p.r.t.Helper()
+	p.r.await(func() error {
+		if version, err := p.judge(); version != want {
+			return errors.Join(fmt.Errorf("%q judges, want %s", version, want), err)
 		}
 		return nil
 	})

@@ -122,7 +122,12 @@ func TestAFleetOfTheLastReleaseUpgradesUnderTrafficAndRollsBackAtEveryStage(t *t
 	}
 	tryAndRollBack("before")
 	m.references(0, "add", folderOf(t, map[string]string{"a.img": "D a", "b.img": "D b"}), "--defective")
-	before := map[string]any{"history": m.ask("history"), "references": m.ask("references")}
+	before := map[string]any{}
+	for _, question := range []string{"history", "references"} {
+		answer, err := m.ask(question)
+		must(t, err)
+		before[question] = answer
+	}
 
 	m.upgrade("hq/1")
 	tryAndRollBack("one-replica")
@@ -157,7 +162,7 @@ func TestAFleetOfTheLastReleaseUpgradesUnderTrafficAndRollsBackAtEveryStage(t *t
 		if was == nil {
 			t.Fatalf("the last release gave no %s", question)
 		}
-		must(t, covers(question, was, m.ask(question)))
+		must(t, m.stillAnswers(question, was))
 	}
 	must(t, m.cameras.stop())
 	for _, version := range []plan.Version{good, "before", "all-replicas", "one-agent", "both-agents", "one-node", "v3"} {
