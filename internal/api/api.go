@@ -49,6 +49,12 @@ type ResumeRequest struct {
 	Seen uint64 `json:"seen_seq,omitempty" doc:"Refuse if the rollout has been paused since the history's entry with this number."`
 }
 
+// AdvanceRequest waives a wave's gate.
+type AdvanceRequest struct {
+	Options
+	Seen uint64 `json:"seen_seq,omitempty" doc:"Refuse if the version has been held since the history's entry with this number."`
+}
+
 // File is a YAML file. HQ parses it.
 type File struct {
 	Name string `json:"name" maxLength:"4096" doc:"The name to use in messages about the file."`

@@ -11,7 +11,7 @@ import (
 type Hold struct {
 	Obstacle
 	Version plan.Version `json:"version"`
-	Since   time.Time    `json:"since"`
+	Since   time.Time    `json:"since,omitzero"`
 	Age     float64      `json:"age_s"`
 	// Routine marks a line that only waits for its first labels. Nothing speaks against the version there.
 	Routine bool `json:"routine,omitempty"`

@@ -96,6 +96,8 @@ type SiteStatus struct {
 	// Agents lists the plant's site agents. Of another one, the age is the time since it last answered this one.
 	Agents []AgentStatus `json:"agents"`
 	Account
+	// Holds lists the lines on which a version is set aside. Only HQ knows since when.
+	Holds []Hold `json:"holds,omitempty"`
 	// Ledger says what is wrong with this agent's records and labels.
 	Ledger health.Ledger `json:"ledger,omitzero"`
 	// Scoring has the lines whose references are being scored, or have been for the running rollout.

@@ -122,6 +122,8 @@ type RolloutStatus struct {
 	// Blockers lists the first of the required nodes and lines that hold the wave back, out of Blocked.
 	Blockers []Obstacle `json:"blockers,omitempty"`
 	Blocked  int        `json:"blocked,omitempty"`
+	// Holds lists where its files are set aside, also once it has ended.
+	Holds []Hold `json:"holds,omitempty"`
 	// Awaited says that some of them have yet to report to a new leader, and that none is overdue.
 	Awaited bool `json:"awaited,omitempty"`
 	// NeedsPerson says what only a person can end, if there is any such thing.

@@ -80,6 +80,7 @@ func drawPlant(p *page, s api.SiteStatus, everyNode bool) {
 	if len(s.Withdrawn) > 0 {
 		p.line(plain.of("Rolled back: %s", words.Latest(s.Withdrawn, 8)))
 	}
+	drawHolds(p, s.Holds)
 	p.gap()
 	if everyNode {
 		nodeTable(p, s.Nodes)

@@ -40,7 +40,8 @@ func (a *app) rolloutCommand() *cobra.Command {
 		a.steerCommand(hqclient.Cancel, "End a rollout, and return its lines to their good version",
 			"The version is not withdrawn, and may start again. To take a bad version back for good, use 'kestrel rollback'."),
 		a.steerCommand(hqclient.Advance, "Waive the current wave's soak and evidence, for an urgent fix",
-			"The wave still needs fresh reports from its required nodes, and its gate can still roll it back."),
+			"It also ends the holds for which the wave waits, and names them. A later hold needs another waiver.\n"+
+				"The wave still needs fresh reports from its required nodes, and its gate can still roll it back."),
 	)
 	return cmd
 }

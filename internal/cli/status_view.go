@@ -56,11 +56,7 @@ func (v statusViewer) draw(p *page, s api.Status) {
 		drawSection(p, wary.of("Enrolled, and not in the fleet file"), s.Unlisted, shownTroubles)
 		drawSection(p, wary.of("Names with more than one key"), s.SecondKeys, shownTroubles)
 	}
-	if suspected, routine := words.Holds(s.Holds); len(s.Holds) > 0 {
-		p.gap()
-		drawSection(p, wary.of("%s", words.HoldsHeading(s.Holds)), suspected, shownTroubles)
-		drawSection(p, faint.of("Lines that take a version late"), routine, shownBlockers)
-	}
+	drawHolds(p, s.Holds)
 	drawUnwatched(p, s)
 	if census.Nodes == 0 {
 		return
@@ -94,6 +90,14 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	default:
 		nodeTable(p, nodes)
 		trackTable(p, s.Lines)
+	}
+}
+
+func drawHolds(p *page, holds []api.Hold) {
+	if suspected, routine := words.Holds(holds); len(holds) > 0 {
+		p.gap()
+		drawSection(p, wary.of("%s", words.HoldsHeading(holds)), suspected, shownTroubles)
+		drawSection(p, faint.of("Lines that take a version late"), routine, shownBlockers)
 	}
 }
 

@@ -104,8 +104,8 @@ type Line struct {
 	NoLabels bool
 	// Loaded says that one of its nodes has the candidate, and so can score its references.
 	Loaded bool
-	// Cleared says that a doubt of its references no longer holds it.
-	Cleared bool
+	// Cleared says that a doubt of its references no longer holds it, and LossAccepted that a proven loss does not.
+	Cleared, LossAccepted bool
 	// Idle marks a line that has long judged no part, and Unlabelled one that has long worked without a label that counts.
 	Idle, Unlabelled bool
 	// Unheard says that HQ's leader has no counts of its plant, and cannot tell whether there are any.

@@ -126,7 +126,7 @@ func (h *hearing) hearReferences(line *unit) {
 		h.hold(line, hold{why: "the line " + r.Waits.Words()})
 	case r.Outcome == health.ReferencesScoring && line.line.Loaded:
 		h.hold(line, hold{why: "reference images are still being scored", routine: true})
-	case !r.Outcome.Objects() || line.line.Cleared:
+	case !r.Outcome.Holds(line.line.Cleared, line.line.LossAccepted):
 	case r.Outcome == health.ReferencesLoss:
 		h.hold(line, hold{why: lossOnReferences(&r.Counts)})
 	case h.clearsReferences(line):

@@ -105,3 +105,9 @@ func (c *ReferenceCounts) Scored() int64 {
 	}
 	return n
 }
+
+// Holds reports whether the outcome keeps a line from a version, given what has been answered there. A doubt that is cleared
+// says nothing of a loss that further images prove.
+func (o ReferenceOutcome) Holds(doubtCleared, lossAccepted bool) bool {
+	return o == ReferencesDoubt && !doubtCleared || o == ReferencesLoss && !lossAccepted
+}

@@ -67,7 +67,17 @@ func (r rest) rolloutCalls() {
 		})
 	steer(hqclient.Approve, "Let the next wave begin", func(v plan.Version) rollout.Command { return rollout.Approve{Version: v} })
 	steer(hqclient.Cancel, "End a rollout without withdrawing its version", func(v plan.Version) rollout.Command { return rollout.Cancel{Version: v} })
-	steer(hqclient.Advance, "Waive the current wave's soak and evidence", func(v plan.Version) rollout.Command { return rollout.Advance{Version: v} })
+	answer(r, r.operation("advance", "POST /v1/rollouts/{version}/advance", operating, "Waive the current wave's soak, evidence and present holds"),
+		func(ctx context.Context, in *onVersion[*api.AdvanceRequest]) (api.Result, error) {
+			body := cmp.Or(in.Body, &api.AdvanceRequest{})
+			command, err := lookNow(ctx, r.server, func(t *tracker.Tracker, s *rollout.State, _ time.Duration) (rollout.Advance, error) {
+				return rollout.Advance{Version: in.Version, Seen: body.Seen, Losses: t.ProvenLosses(s, in.Version)}, nil
+			})
+			if err != nil {
+				return api.Result{}, err
+			}
+			return r.commit(ctx, propose(ctx, &body.Options, command))
+		})
 	answer(r, r.operation("excuse", "POST /v1/rollouts/{version}/excuse", operating, "Free nodes from being required"),
 		func(ctx context.Context, in *onVersion[api.ExcuseRequest]) (api.Result, error) {
 			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Excuse{Version: in.Version, Scope: in.Body.Scope}))

@@ -124,6 +124,8 @@ type Release struct {
 	Floor RecallFloor `json:"recall_floor,omitzero"`
 	// DoubtCleared says of a line's good version that its rollout had cleared the line, so a doubt on references does not hold it.
 	DoubtCleared bool `json:"doubt_cleared,omitempty"`
+	// LossAccepted says of a line's good version or candidate that a person has waived a loss that its master images prove.
+	LossAccepted bool `json:"loss_accepted,omitempty"`
 	// Passed says that the line has not taken it: see Releases.
 	Passed bool `json:"passed_over,omitempty"`
 	// Missed goes with Passed, and keeps release 3 from moving forward to it. That release also set each alone.

@@ -136,6 +136,11 @@ func (c *Client) Steer(ctx context.Context, verb Verb, v plan.Version, o api.Opt
 	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/"+string(verb), o)
 }
 
+// AdvanceAs waives a wave's gate, with all of its options.
+func (c *Client) AdvanceAs(ctx context.Context, v plan.Version, req api.AdvanceRequest) (api.Result, error) {
+	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/"+string(Advance), req)
+}
+
 // Skip takes the lines in a scope out of a rollout. It needs a reason.
 func (c *Client) Skip(ctx context.Context, v plan.Version, scope fleet.Scope, o api.Options) (api.Result, error) {
 	return c.change(ctx, http.MethodPost, pathOf("rollouts", v)+"/skip", api.SkipRequest{Options: o, Scope: scope})

@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -13,6 +14,8 @@ import (
 type ClearDoubts struct {
 	Rollout plan.Release
 	Lines   []fleet.LineID
+	// Losses lists those of the lines on which a person has accepted a proven loss. Labels answer only a doubt.
+	Losses []fleet.LineID `json:",omitempty"`
 }
 
 func (c ClearDoubts) decide(d *draft) error {
@@ -24,10 +27,18 @@ func (c ClearDoubts) decide(d *draft) error {
 		return refused("the rollout of %s has moved on since the gate looked at it", r.Version)
 	}
 	d.say(api.ActionClear, r.Version, "%s may serve on %s, although reference images there leave it in doubt", r.Version, prose.Some(c.Lines))
-	if lines := without(c.Lines, func(line fleet.LineID) bool { return slices.Contains(r.Cleared, line) }); len(lines) > 0 {
-		r.Cleared = slices.Concat(r.Cleared, lines)
+	if len(c.Losses) > 0 {
+		d.detail("on %s, master images prove it worse", prose.Some(c.Losses))
+	}
+	if lines, losses := without(c.Lines, among(r.Cleared)), without(c.Losses, among(r.LossAccepted)); len(lines)+len(losses) > 0 {
+		r.Cleared, r.LossAccepted = slices.Concat(r.Cleared, lines), slices.Concat(r.LossAccepted, losses)
 		d.raise()
 		d.save(r)
 	}
 	return nil
+}
+
+// HeldByReferences reports whether that outcome of the line's references keeps the line from the candidate.
+func (r *Rollout) HeldByReferences(line fleet.LineID, outcome health.ReferenceOutcome) bool {
+	return outcome.Holds(slices.Contains(r.Cleared, line), slices.Contains(r.LossAccepted, line))
 }

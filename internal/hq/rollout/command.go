@@ -67,10 +67,6 @@ type Excuse struct {
 	Scope   fleet.Scope
 }
 
-// Advance waives the current wave's soak and evidence. The wave passes as soon as its reports are fresh.
-// It needs a reason.
-type Advance struct{ Version plan.Version }
-
 // Rollback withdraws a version for ever. To, if set, becomes the newest good version of the lines that it leaves.
 type Rollback struct {
 	Version, To plan.Version

@@ -64,7 +64,7 @@ func TestBadInput(t *testing.T) {
 		Publish{Version: "v1", Model: publish("other").Model}, publish("../v"), Rollback{Version: "v9"}, Rollback{Version: "v2", To: "v9"}, Rollback{Version: "v2", To: "v2"},
 		Pause{"v1"}, ApplyFleet{File: s.Fleet, Initial: "v9"}, DeleteModel{"v9"}, RevokeToken{"nobody"},
 		// These lack a reason.
-		Advance{"v2"}, Excuse{"v2", "p2"}, Republish{"v1", "v1b"},
+		Advance{Version: "v2"}, Excuse{"v2", "p2"}, Republish{"v1", "v1b"},
 	} {
 		if change, _, err := s.Decide(Request{Command: c}); change != nil || !errors.Is(err, ErrBadInput) {
 			t.Errorf("%T%.60v gives %v", c, c, err)

@@ -40,7 +40,8 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 				queued := r.queued(place) && (inQueue || place.Live > r.Wave()+1)
 				in.Lines = append(in.Lines, gate.Line{
 					ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split,
-					Optional: !required[line.ID], ServesNext: place.Live == r.Wave()+1 || inQueue, NoLabels: p.NoLabels, Cleared: slices.Contains(r.Cleared, line.ID),
+					Optional: !required[line.ID], ServesNext: place.Live == r.Wave()+1 || inQueue, NoLabels: p.NoLabels,
+					Cleared: slices.Contains(r.Cleared, line.ID), LossAccepted: slices.Contains(r.LossAccepted, line.ID),
 				})
 			}
 		}

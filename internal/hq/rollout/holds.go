@@ -119,6 +119,35 @@ func (s *State) HeldOn(line fleet.LineID, r plan.Release) bool {
 	return false
 }
 
+// alarmOn reports whether an alarm would hold a new release of the version on the line.
+func (s *State) alarmOn(line fleet.LineID, v plan.Version) bool {
+	return s.HeldOn(line, plan.Release{Version: v, Since: s.Epoch + 1})
+}
+
+// suspected reports whether the release is held on the line, and evidence speaks against it there.
+func (s *State) suspected(line fleet.LineID, r plan.Release) bool {
+	return s.HeldOn(line, r) && s.alarmOn(line, r.Version)
+}
+
+// heldFiles reports whether a hold keeps the version's files from the line: an alarm on them, or the line's wait for its
+// own labels on a release that has them, unless it has taken another that does.
+func (s *State) heldFiles(line fleet.LineID, v plan.Version) bool {
+	listed := without(s.Releases(s.NameOf(v).On(line)), func(r plan.Release) bool { return !s.SameFiles(r.Version, v) })
+	free := s.unheld(line, listed)
+	return s.alarmOn(line, v) || len(free) < len(listed) && free.Head().Version == ""
+}
+
+// unheld leaves out the releases that a hold sets aside on the line.
+func (s *State) unheld(line fleet.LineID, releases []plan.Release) plan.Releases {
+	return without(releases, func(r plan.Release) bool { return s.HeldOn(line, r) })
+}
+
+// OnlyHeld reports whether all that the track could fall back to is held. Its nodes then judge with that, and mark every verdict.
+func (s *State) OnlyHeld(track fleet.TrackID) bool {
+	taken := s.Fallbacks(track)
+	return len(taken) > 0 && len(s.unheld(track.Line, taken)) == 0
+}
+
 // HeldBy reports whether the hold was recorded by that epoch, and a lift would end it.
 func (s *State) HeldBy(h plan.Hold, epoch plan.Epoch) bool {
 	return slices.ContainsFunc(s.Holds, func(old plan.HoldRecord) bool { return old.Hold == h && old.Began <= epoch && s.lasts(old) })
@@ -346,9 +375,7 @@ func (c Lift) decide(d *draft) error {
 			left = append(left, h.Scope)
 		}
 	}
-	if c.Seen != 0 && slices.ContainsFunc(d.History[min(c.Seen, uint64(len(d.History))):], func(e *api.Entry) bool {
-		return slices.ContainsFunc(e.Held, func(h plan.Hold) bool { return d.SameFiles(h.Version, c.Version) && within(h) })
-	}) {
+	if d.heldAfter(c.Seen, func(h plan.Hold) bool { return d.SameFiles(h.Version, c.Version) && within(h) }) {
 		return refused("%s has been held there again since you looked; look again before you lift that", c.Version)
 	}
 	if d.lift(c.Version, within); len(left) > 0 {
@@ -358,6 +385,13 @@ func (c Lift) decide(d *draft) error {
 		d.detail("%s stays held on %s: name each to lift its own hold", c.Version, prose.Some(left))
 	}
 	return nil
+}
+
+// heldAfter reports whether a change after the one that a person has seen, if any, has recorded one of the chosen holds.
+func (s *State) heldAfter(seen uint64, chosen func(plan.Hold) bool) bool {
+	return seen != 0 && slices.ContainsFunc(s.History[min(seen, uint64(len(s.History))):], func(e *api.Entry) bool {
+		return slices.ContainsFunc(e.Held, chosen)
+	})
 }
 
 func (d *draft) lift(v plan.Version, chosen func(plan.Hold) bool) (lifted []plan.HoldRecord) {

@@ -137,6 +137,7 @@ func (s *State) addRollout(p *plan.Plan, line fleet.Line, track *plan.Track, r *
 		Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave || s.HeldOn(line.ID, r.Release), Back: place.Back,
 		Kept: t.Kept(line), Spared: t.Spared(line, wave), Cleared: slices.Contains(r.Cleared, line.ID),
 	}
+	track.Candidate.LossAccepted = slices.Contains(r.LossAccepted, line.ID)
 	if wave > len(r.Spec.Waves) {
 		track.Candidate.Kept = nil
 	}

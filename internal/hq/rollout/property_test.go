@@ -78,7 +78,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 	file := fleetFile(t, grid(rapid.IntRange(2, 3).Draw(t, "plants"), rapid.IntRange(1, 3).Draw(t, "lines")))
 	kind := rapid.SampledFrom([]plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Tripwire}).Draw(t, "kind")
 	commands := []Command{
-		begin, begin, publish(v), ApplyFleet{File: file, Initial: v, Retire: everything}, Pause{v}, Resume{Version: v}, Approve{v}, Cancel{v}, Advance{v},
+		begin, begin, publish(v), ApplyFleet{File: file, Initial: v, Retire: everything}, Pause{v}, Resume{Version: v}, Approve{v}, Cancel{v}, Advance{Version: v},
 		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{Version: v, To: other, WithoutFallback: true}, DeleteModel{v},
 		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest, 0, nil}, RevokeToken{string(v)},
 		Heard{Plant: plant, Local: plan.Local{Kind: kind, Version: v}},

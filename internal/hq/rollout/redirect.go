@@ -179,12 +179,11 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 
 // serves returns the version that HQ wants to give a track's verdicts, or "".
 func (s *State) serves(track fleet.TrackID) plan.Version {
-	if r, place := s.Occupant(track); r != nil && place.Live <= r.WaveIn(track.Line.Plant()) {
+	if r, place := s.Occupant(track); r != nil && place.Live <= r.WaveIn(track.Line.Plant()) && !s.HeldOn(track.Line, r.Release) {
 		return r.Version
 	}
 	releases := s.Releases(track)
-	unheld := plan.Releases(without(releases, func(r plan.Release) bool { return s.HeldOn(track.Line, r) }))
-	return cmp.Or(unheld.Head(), releases.Head(), releases.Target()).Version
+	return cmp.Or(s.unheld(track.Line, releases).Head(), releases.Head(), releases.Target()).Version
 }
 
 // groupLines asks once for each line's kind, and yields each kind but "" with the scopes that cover its lines.

@@ -44,9 +44,12 @@ func (s *State) former(line fleet.Line, model fleet.ModelName) (former []plan.Ve
 	return former
 }
 
-// Headless reports whether the track has only releases left that it has not taken, or that are for its former product, as
-// after a rollback of its own. Its nodes go on judging, and mark every verdict.
+// Headless reports whether the track has only releases left that it has not taken, that are held, or that are for its former
+// product, as after a rollback of its own. Its nodes go on judging, and mark every verdict.
 func (s *State) Headless(track fleet.TrackID) bool {
+	if s.OnlyHeld(track) {
+		return true
+	}
 	releases := s.Releases(track)
 	head := releases.Head()
 	if len(releases) == 0 || head == s.Good.Of(track)[0] {
@@ -75,8 +78,7 @@ func (s *State) Due(track fleet.TrackID) plan.Release {
 		return target
 	}
 	releases := s.Releases(track)
-	unheld := plan.Releases(without(releases, func(r plan.Release) bool { return s.HeldOn(track.Line, r) }))
-	return cmp.Or(unheld.Head(), releases.Head(), target)
+	return cmp.Or(s.unheld(track.Line, releases).Head(), releases.Head(), target)
 }
 
 // fits is isFor by the line's id.
@@ -95,13 +97,13 @@ func (s *State) LateOffer(track fleet.TrackID) (plan.Release, bool) {
 }
 
 // addRelease gives the chosen lines a new release, passed or taken. A taken one is to serve at once, with no gate.
-// So the lines on which an alarm holds its files are left out, and returned.
+// So the lines on which its files are held are left out, and returned.
 func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) (held []fleet.LineID) {
-	gets, newest := map[fleet.LineID]bool{}, plan.Release{Version: r.Version, Since: d.Epoch + 1}
+	gets := map[fleet.LineID]bool{}
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		switch {
 		case !chosen(line.ID):
-		case r.Taken() && d.HeldOn(line.ID, newest):
+		case r.Taken() && d.heldFiles(line.ID, r.Version):
 			held = append(held, line.ID)
 		default:
 			gets[line.ID] = true

@@ -59,7 +59,7 @@ func (c Rollback) decide(d *draft) error {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
 	for remedy, on := range groupLines(d.Fleet, d.remedyIf(model, d.Headless)) {
-		d.detail("%s has only versions left that it has not taken, or that are for its former product, so its verdicts are marked: %s",
+		d.detail("%s has only versions left that it has not taken, that are held, or that are for its former product, so its verdicts are marked: %s",
 			prose.Some(on), remedy)
 	}
 	if len(d.patches) == 0 && d.isNewReason(c.Version, api.ActionRollback) {
@@ -180,9 +180,11 @@ func (d *draft) doubtNewcomers(next *fleet.File) {
 	}
 }
 
-// canJudge reports whether the track has a release left that it has taken, or that is for its product.
+// canJudge reports whether the track has a release left that no alarm holds, and that it has taken or is for its product.
 func (s *State) canJudge(track fleet.TrackID) bool {
-	return slices.ContainsFunc(s.Releases(track), func(r plan.Release) bool { return r.Taken() || s.fits(r.Version, track.Line) })
+	return slices.ContainsFunc(s.Releases(track), func(r plan.Release) bool {
+		return (r.Taken() || s.fits(r.Version, track.Line)) && !s.suspected(track.Line, r)
+	})
 }
 
 // Held reports whether a track has had good versions, and all of them are withdrawn.
@@ -232,9 +234,10 @@ func (d *draft) withdrawOnly(v plan.Version, why string) {
 	d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
 }
 
-// isHead reports whether v is the line's head, or was until it was withdrawn.
+// isHead reports whether v is the line's head or serves in the place of a held one, or did until it was withdrawn.
 func (s *State) isHead(line fleet.LineID, v plan.Version) bool {
-	return s.isTarget(line.Plant(), without(s.Good[s.NameOf(v)][line], onlyPassed), v)
+	passedOver := func(r plan.Release) bool { return !r.Taken() || r.Version != v && s.HeldOn(line, r) }
+	return s.isTarget(line.Plant(), without(s.Good[s.NameOf(v)][line], passedOver), v)
 }
 
 // isTarget reports whether v is the newest of the releases, or was until it was withdrawn.

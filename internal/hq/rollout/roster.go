@@ -201,7 +201,7 @@ func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best pla
 		}
 	}
 	for i := range best {
-		best[i].DoubtCleared = false // that is about the neighbour's own references
+		best[i].DoubtCleared, best[i].LossAccepted = false, false // those are about the neighbour's own references
 	}
 	return best
 }

@@ -120,12 +120,16 @@ type Rollout struct {
 	// Approved is the latest wave that a person has approved, and Waived the latest whose soak and evidence one waived.
 	Approved int `json:"approved,omitempty"`
 	Waived   int `json:"waived,omitempty"`
-	// WaivedAt is the epoch at which that waiver was given.
-	WaivedAt plan.Epoch `json:"waived_at,omitempty"`
+	// WaivedBy gave that waiver. It answers the holds up to the epoch WaivedAt, and the losses on master images that had
+	// been proven on the lines in WaivedLosses.
+	WaivedBy     string         `json:"waived_by,omitempty"`
+	WaivedAt     plan.Epoch     `json:"waived_at,omitempty"`
+	WaivedLosses []fleet.LineID `json:"waived_losses,omitempty"`
 	// WaivedWaves lists the waves that have passed on such a waiver.
 	WaivedWaves []int `json:"waived_waves,omitempty"`
-	// Cleared lists the lines that a doubt on their references does not hold.
-	Cleared []fleet.LineID `json:"cleared,omitempty"`
+	// Cleared lists the lines that a doubt on their references does not hold, and LossAccepted those of them that a proven loss does not.
+	Cleared      []fleet.LineID `json:"cleared,omitempty"`
+	LossAccepted []fleet.LineID `json:"loss_accepted,omitempty"`
 	// PausedOn is the ground on which the gate has paused it, and Overruled lists those that a person has resumed from.
 	PausedOn  plan.Ground   `json:"paused_on,omitempty"`
 	Overruled []plan.Ground `json:"overruled,omitempty"`

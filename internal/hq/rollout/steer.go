@@ -69,6 +69,7 @@ func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch
 		if place, member := t.Lines[line.ID]; member {
 			release := r.WithTaken(false)
 			release.SentBack, release.DoubtCleared = place.Back, slices.Contains(r.Cleared, line.ID)
+			release.LossAccepted = slices.Contains(r.LossAccepted, line.ID)
 			release.Floor = r.Spec.Gate.SoleFloor()
 			release.Untried = place.Parked() && r.Waived != r.Wave() && d.canShadow(line, release)
 			gets[line.ID] = release
@@ -187,28 +188,6 @@ func (c Excuse) decide(d *draft) error {
 	r.Excused = append(slices.Clip(r.Excused), c.Scope)
 	d.save(r)
 	d.saveTargets(r.Version, &t)
-	return nil
-}
-
-func (c Advance) decide(d *draft) error {
-	r, err := d.active(c.Version)
-	if err := cmp.Or(err, d.needReason()); err != nil {
-		return err
-	}
-	switch {
-	case r.Phase == api.Paused:
-		return refused("the rollout of %s is paused: resume it first", r.Version)
-	case r.Wave() == 0 && r.NeedsApproval():
-		return refused("the first wave of %s has not begun: approve it first", r.Version)
-	case r.Unplanned:
-		return refused("the rollout of %s has not begun: %s", r.Version, d.ParkedNote(r, d.Targets[r.Version]))
-	case r.Wave() == 0:
-		return refused("the first wave of %s has not begun: %s", r.Version, d.Opening(r, nil, d.entry.Time))
-	case r.Waived != r.Wave():
-		r.Waived, r.WaivedAt = r.Wave(), d.Epoch
-		d.save(r)
-	}
-	d.say(api.ActionAdvance, r.Version, "soak and evidence are waived for wave %d of %s: it passes once its required nodes show the candidate at work", r.Wave(), r.Version)
 	return nil
 }
 

@@ -40,39 +40,56 @@ func (l layout) spares(line fleet.LineID) bool {
 		l.tuning(l.rollout.Version).Spares(l.tuning(target.Version), line)
 }
 
-// revived returns the rolled-back version whose threshold the rollout would bring to the line, or "". A version that is made
-// from a tuned one keeps its overrides. Where the line lacks the weights, the rollback was not of a change of threshold, and
-// where it has that threshold under another version, the rollback was for other lines.
+// revived returns the rolled-back or held version whose threshold the rollout would bring to the line, or "". A version that
+// is made from a tuned one keeps its overrides. Where the line has that threshold under another version, the rollback or hold
+// was for other lines.
 func (l layout) revived(line fleet.LineID) plan.Version {
 	tunings := l.sameWeights()
+	if len(tunings) < 2 {
+		return ""
+	}
 	alike := func(v plan.Version) bool { return l.tuning(v).SameOn(l.tuning(l.rollout.Version), line) }
-	sound := func(v plan.Version) bool { return !l.IsWithdrawn(v) && !l.WithdrawnIn(line.Plant(), v) }
-	i := slices.IndexFunc(tunings, func(v plan.Version) bool {
-		republished := func(other plan.Version) bool { return l.SameFiles(v, other) && sound(other) }
-		return !sound(v) && alike(v) && !slices.ContainsFunc(tunings, republished)
+	own := without(l.Releases(l.trackOn(line)), func(r plan.Release) bool {
+		return !slices.Contains(tunings, r.Version) || l.suspected(line, r)
 	})
-	if i < 0 {
+	if slices.ContainsFunc(own, func(r plan.Release) bool { return alike(r.Version) }) {
 		return ""
 	}
-	own := without(l.Releases(l.trackOn(line)), func(r plan.Release) bool { return !slices.Contains(tunings, r.Version) })
-	if len(own) == 0 || slices.ContainsFunc(own, func(r plan.Release) bool { return alike(r.Version) }) {
-		return ""
+	sound := func(v plan.Version) bool { return !l.IsWithdrawn(v) && !l.WithdrawnIn(line.Plant(), v) }
+	for _, v := range tunings {
+		republished := func(other plan.Version) bool { return l.SameFiles(v, other) && sound(other) }
+		switch {
+		case !alike(v):
+		case sound(v):
+			// A hold follows its own files into the rollout, but no others.
+			if l.alarmOn(line, v) && !l.SameFiles(v, l.rollout.Version) {
+				return v
+			}
+		case slices.ContainsFunc(tunings, republished):
+		// HQ's rollback of weights that the line lacks may have been for the very threshold that has changed. A plant's own
+		// rollback is about its own lines.
+		case len(own) > 0, !l.IsWithdrawn(v):
+			return v
+		}
 	}
-	return tunings[i]
+	return ""
 }
 
 // TuningNotes says which lines a change of thresholds leaves out, and why.
 func (s *State) TuningNotes(r *Rollout) (notes []string) {
 	l := s.layout(r)
 	revived := func(line fleet.LineID) string {
-		if l.except.CoversLine(line) {
+		switch v := l.revived(line); {
+		case v == "", l.except.CoversLine(line):
 			return ""
+		case s.IsWithdrawn(v), s.WithdrawnIn(line.Plant(), v):
+			return fmt.Sprintf("%s, which was rolled back: after a false alarm, use model publish --from %[1]s", v)
+		default:
+			return fmt.Sprintf("%s, which is held there: after a false alarm, use rollout lift %[1]s", v)
 		}
-		return string(l.revived(line))
 	}
-	for v, on := range groupLines(s.Fleet, revived) {
-		notes = append(notes, fmt.Sprintf("the rollout leaves out %s, where %s has the threshold of %s, which was rolled back: after a false alarm, use model publish --from %[3]s",
-			prose.Some(on), r.Version, v))
+	for why, on := range groupLines(s.Fleet, revived) {
+		notes = append(notes, fmt.Sprintf("the rollout leaves out %s, where %s has the threshold of %s", prose.Some(on), r.Version, why))
 	}
 	if on := s.Fleet.Cover(l.unchanged); len(on) > 0 {
 		notes = append(notes, fmt.Sprintf("the rollout leaves out %s, where %s would change no verdict", prose.Some(on), r.Version))

@@ -59,7 +59,7 @@ func TestNobodyTakesTheirOwnRolloutPastAGate(t *testing.T) {
 		return ApplyFleet{File: fleetFile(t, strings.Replace(twoPeople+grid(2, 2), old, text, 1)), Retire: everything}
 	}
 	for _, c := range []Command{
-		Approve{"v2"}, ApproveWave{"v2", 2}, Advance{"v2"}, Excuse{"v2", "p1/l1"}, Skip{"v2", "p1/l1"},
+		Approve{"v2"}, ApproveWave{"v2", 2}, Advance{Version: "v2"}, Excuse{"v2", "p1/l1"}, Skip{"v2", "p1/l1"},
 		fleetWith("nodes: 5", "nodes: 4"), fleetWith("nodes: 5", "nodes: [n1, n2, n3, n4, {id: n5, maintenance: true}]"),
 		fleetWith("- id: p2\n", "- id: p2\n  labels: none\n"), fleetWith("true", "true, health_max_age: 1h"),
 	} {
@@ -83,7 +83,7 @@ func TestNobodyTakesTheirOwnRolloutPastAGate(t *testing.T) {
 	o.mayNot("ann", Vouch{"third"})
 	o.mayNot("second", Vouch{"third"})
 	o.does("bob", Vouch{"third"})
-	o.does("third", Advance{"v2"})
+	o.does("third", Advance{Version: "v2"})
 	new(*o).does("ann", Cancel{"v2"})
 	o.does("ann", Rollback{Version: "v2"})
 }
@@ -213,7 +213,7 @@ func TestWithSignOnAnOperatorsTokenIsNoPerson(t *testing.T) {
 		command Command
 		allowed bool
 	}{
-		{"ann", Approve{"v2"}, false}, {"ann", Advance{"v2"}, false}, {"ann", Vouch{"danas"}, false},
+		{"ann", Approve{"v2"}, false}, {"ann", Advance{Version: "v2"}, false}, {"ann", Vouch{"danas"}, false},
 		{"ann", startOn(t, "v3", "p2"), false}, {"job", startOn(t, "v3", "p2"), false},
 		{"ann", ApproveFleet{off}, false}, {"ann", ApplyFleet{File: off}, false},
 		{"erik@example.com", Approve{"v2"}, true}, {"danas", startOn(t, "v3", "p2"), true},
@@ -258,10 +258,10 @@ func TestWhoeverSetsOffACIJobCannotWaiveItsGate(t *testing.T) {
 	gatePasses := func() { o.does(api.ByGate, judgement(o.State, "v2", gate.Advance)) }
 	takesTwo(Approve{"v2"})
 	gatePasses()
-	takesTwo(Advance{"v2"})
+	takesTwo(Advance{Version: "v2"})
 	o.does("ann", Approve{"v2"})
 	gatePasses()
-	takesTwo(Advance{"v2"})
+	takesTwo(Advance{Version: "v2"})
 	takesTwo(Skip{"v2", "p2/l2"})
 	for range 2 {
 		o.does("bob", Pause{"v2"})

@@ -49,6 +49,12 @@ func (s *State) steering(command Command) (Ask, bool) {
 		return w, false
 	}
 	w.Since, w.Wave = r.Since, r.Wave()
+	if _, waives := command.(Advance); waives {
+		holds, _ := s.HoldsOn(r.Release)
+		for _, h := range holds {
+			w.Since = max(w.Since, h.Began) // a request answers no later hold
+		}
+	}
 	// The approval of a first wave is a waiver if the file has asked for less than the defaults.
 	w.routine = !r.Phase.Active() || approves && (r.Wave() > 0 || r.DefaultWaves && r.Spec.Gate.Loosened() == "")
 	return w, true

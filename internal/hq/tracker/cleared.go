@@ -1,13 +1,16 @@
 package tracker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // doubtsToClear returns the changes that end a doubt's hold on lines: where their own labels have answered it, and where a
@@ -17,33 +20,72 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 		return nil
 	}
 	w := t.watch(r)
-	var answered, waived []fleet.LineID
+	var answered, waived, losses []fleet.LineID
 	for line, entry := range w.references {
 		place, member := s.Targets[r.Version].Lines[line]
-		if !member || !entry.Outcome.Objects() || slices.Contains(r.Cleared, line) {
+		if !member || !r.HeldByReferences(line, entry.Outcome) {
 			continue
 		}
 		admitted := w.gate.Evidence.Next
 		servesNext := slices.Contains(admitted, line.Plant()) || len(admitted) == 0 && place.Live == r.Wave()+1
-		switch {
-		case slices.Contains(w.gate.Cleared, line):
+		switch loss := entry.Outcome == health.ReferencesLoss; {
+		case !loss && slices.Contains(w.gate.Cleared, line):
 			answered = append(answered, line)
-		case r.Waived == r.Wave() && (place.Live <= r.Wave() || servesNext):
+		case r.Waived != r.Wave(), place.Live > r.Wave() && !servesNext:
+		case !loss:
 			waived = append(waived, line)
+		case slices.Contains(r.WaivedLosses, line):
+			waived, losses = append(waived, line), append(losses, line)
 		}
 	}
-	add := func(lines []fleet.LineID, reason string) {
-		if slices.Sort(lines); len(lines) > 0 {
-			requests = append(requests, rollout.Request{By: api.ByGate, Reason: reason, Command: rollout.ClearDoubts{Rollout: r.Release, Lines: lines}})
-		}
+	for _, lines := range [...][]fleet.LineID{answered, waived, losses} {
+		slices.Sort(lines)
 	}
-	add(answered, "labels on the lines' own parts show that it loses no defects")
-	waiver := fmt.Sprintf("an operator waived the evidence of wave %d", r.Wave())
-	add(waived, waiver)
-	// A waiver answers the holds that its giver could see.
-	holds := slices.DeleteFunc(slices.Clone(w.gate.Blocking), func(h plan.Hold) bool { return r.Waived != r.Wave() || !s.HeldBy(h, r.WaivedAt) })
-	if len(holds) > 0 {
-		requests = append(requests, rollout.Request{By: api.ByGate, Reason: waiver, Command: rollout.LiftHolds{Version: r.Version, Holds: holds}})
+	if len(answered) > 0 {
+		const reason = "labels on the lines' own parts show that it loses no defects"
+		requests = append(requests, rollout.Request{By: api.ByGate, Reason: reason, Command: rollout.ClearDoubts{Rollout: r.Release, Lines: answered}})
+	}
+	onWaiver := func(c rollout.Command) {
+		// Release 4 recorded no waiver's author.
+		by, reason := cmp.Or(r.WaivedBy, api.ByGate), fmt.Sprintf("an operator waived the evidence of wave %d", r.Wave())
+		requests = append(requests, rollout.Request{By: by, Reason: reason, Command: c})
+	}
+	if len(waived) > 0 {
+		onWaiver(rollout.ClearDoubts{Rollout: r.Release, Lines: waived, Losses: losses})
+	}
+	if holds := slices.DeleteFunc(slices.Clone(w.gate.Blocking), func(h plan.Hold) bool { return !s.Waives(r, h) }); len(holds) > 0 {
+		onWaiver(rollout.LiftHolds{Version: r.Version, Holds: holds})
 	}
 	return requests
+}
+
+// ProvenLosses returns the lines that wait because their master images prove a running rollout's version worse.
+func (t *Tracker) ProvenLosses(s *rollout.State, v plan.Version) (lines []fleet.LineID) {
+	t.follow(s)
+	r := s.Rollouts[v]
+	if r == nil || !r.Phase.Active() {
+		return nil
+	}
+	for line, entry := range t.watch(r).references {
+		if _, member := s.Targets[v].Lines[line]; member && entry.Outcome == health.ReferencesLoss && r.HeldByReferences(line, entry.Outcome) {
+			lines = append(lines, line)
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+// heldSinceWaiver words the holds that came after the wave's waiver, and so keep it waiting, or returns "".
+func heldSinceWaiver(s *rollout.State, r *rollout.Rollout, blocking []plan.Hold) string {
+	var scopes []fleet.Scope
+	for _, h := range blocking {
+		if r.Waived == r.Wave() && s.HeldBy(h, s.Epoch) && !s.Waives(r, h) {
+			scopes = append(scopes, h.Scope)
+		}
+	}
+	if len(scopes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%[1]s was held on %[2]s after the waiver: unless labels lift that, run kestrel rollout lift %[1]s %[3]s, or waive the wave again",
+		r.Version, prose.Some(scopes), scopes[0])
 }

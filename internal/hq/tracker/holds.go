@@ -41,15 +41,17 @@ func (t *Tracker) liftsDue(s *rollout.State, now time.Duration) (due []rollout.R
 }
 
 // holds describes the holds that cover one of some lines, the longest first.
-func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, now time.Duration) (all []api.Hold) {
+func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, now time.Duration) []api.Hold {
 	plants := map[fleet.Scope]bool{fleet.Everything: true}
 	for line := range lines {
 		plants[fleet.Scope(line.Plant())] = true
 	}
+	return slices.DeleteFunc(t.standingHolds(s, now), func(h api.Hold) bool { return !plants[h.Scope] && lines[fleet.LineID(h.Scope)] == "" })
+}
+
+// standingHolds describes those of the whole fleet.
+func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.Hold) {
 	for _, h := range s.Standing() {
-		if !plants[h.Scope] && lines[fleet.LineID(h.Scope)] == "" {
-			continue
-		}
 		if (h.Ground == plan.GroundUntried || h.Ground == plan.GroundIdle) && t.rests(s, s.NameOf(h.Version), h.Scope) {
 			continue // no label can come, and nobody need act
 		}
@@ -58,6 +60,9 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 		age := max(0, t.wall(now).Sub(since))
 		row := api.Hold{Version: held.Version, Since: since, Age: seconds(age), Routine: h.Ground == plan.GroundUntried}
 		row.Scope, row.Reason = h.Scope, fmt.Sprintf("%s %s, so the version before it serves", held.Version, h.Ground.Words(h.Class))
+		if bare := onlyHeld(s, h); len(bare) > 0 {
+			row.Reason += fmt.Sprintf(", except on %s, where none is left and its own verdicts are marked", prose.Some(bare))
+		}
 		if held.Version != h.Version {
 			row.Reason += fmt.Sprintf(" (the alarm rang for %s, which has the same files)", h.Version)
 		}
@@ -73,6 +78,16 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 	}
 	slices.SortStableFunc(all, func(a, b api.Hold) int { return a.Since.Compare(b.Since) })
 	return all
+}
+
+// onlyHeld returns the hold's lines that have nothing else to serve.
+func onlyHeld(s *rollout.State, h plan.HoldRecord) (lines []fleet.LineID) {
+	for line := range s.Fleet.Lines(h.Scope) {
+		if s.OnlyHeld(s.NameOf(h.Version).On(line.ID)) {
+			lines = append(lines, line.ID)
+		}
+	}
+	return lines
 }
 
 // ignoring returns the nodes of release 3 that were last heard to serve a held release that their line has taken.

@@ -100,6 +100,30 @@ func TestAVersionWithoutTheComparisonIsNotPromotedUnderAHoldThatFollowedTheWaive
 	says(gate.Advance, "waived")
 }
 
+func TestAHoldAfterAWaiverKeepsTheNextWaveBackUntilItsGiverWaivesAgain(t *testing.T) {
+	h := shopOnV1(t)
+	h.publish("v2", "shaft")
+	spec, err := rollout.ParseSpec("rollout.yaml", []byte("{version: v2, waves: [{on: p01, shadow: true}, {on: p01}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.do(rollout.Start{Spec: spec})
+	h.do(rollout.Advance{Version: "v2"})
+	h.do(rollout.Heard{Plant: "p01", Local: plan.Hold{Version: "v2", Since: h.s.Rollouts["v2"].Since, Scope: "p01"}.Local(plan.GroundPassesRejects)})
+	h.now += time.Minute
+	r := h.s.Rollouts["v2"]
+	d := h.tracker.judge(h.s, r, assessment{}, h.now)
+	if person := needsPerson(h.s, r, assessment{}, d, 0); d.Outcome != gate.Wait || !strings.Contains(person, "after the waiver") || len(h.tracker.doubtsToClear(h.s, r)) > 0 {
+		t.Fatalf("the gate says %v, %q, and asks a person: %q", d.Outcome, d.Reason, person)
+	}
+	if h.s, _, err = h.s.Enact(rollout.Request{By: "bea", Reason: "a false alarm", Command: rollout.Advance{Version: "v2"}}); err != nil {
+		t.Fatal(err)
+	}
+	if due := h.tracker.doubtsToClear(h.s, h.s.Rollouts["v2"]); len(due) != 1 || due[0].By != "bea" {
+		t.Errorf("%+v is due, want a lift by bea", due)
+	}
+}
+
 // The plant is cut off just after it has asked, so its report stays fresh for minutes.
 func TestALiftThatCanChangeNothingHoldsUpNoAdvance(t *testing.T) {
 	h := shopOnV1(t)

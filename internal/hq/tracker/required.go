@@ -204,8 +204,7 @@ func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
 
 // heldByDoubt reports whether the node stays on its version because its line's references leave the candidate in doubt.
 func (in *inspection) heldByDoubt(n *account.Node) bool {
-	return n.Report.Cause == health.ScoringReferences && in.watch(in.r).references[n.ID.Line()].Outcome.Objects() &&
-		!slices.Contains(in.r.Cleared, n.ID.Line())
+	return n.Report.Cause == health.ScoringReferences && in.r.HeldByReferences(n.ID.Line(), in.watch(in.r).references[n.ID.Line()].Outcome)
 }
 
 func (in *inspection) failedToLoad(n *account.Node) bool {

@@ -22,27 +22,32 @@ func (t *Tracker) Rollout(s *rollout.State, v plan.Version, now time.Duration) (
 	if err != nil {
 		return api.RolloutStatus{}, err
 	}
-	return t.rollout(s, r, now), nil
+	return t.rollout(s, r, t.standingHolds(s, now), now), nil
 }
 
 func (t *Tracker) rollouts(s *rollout.State, now time.Duration) []api.RolloutStatus {
 	const latestEnded = 20
-	views, ended := []api.RolloutStatus{}, 0
+	views, ended, holds := []api.RolloutStatus{}, 0, t.standingHolds(s, now)
 	for _, r := range slices.Backward(slices.SortedFunc(maps.Values(s.Rollouts), rollout.ByStart)) {
 		if !r.Phase.Active() {
 			if ended++; ended > latestEnded {
 				continue
 			}
 		}
-		views = append(views, t.rollout(s, r, now))
+		views = append(views, t.rollout(s, r, holds, now))
 	}
 	return views
 }
 
-func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duration) api.RolloutStatus {
+func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, holds []api.Hold, now time.Duration) api.RolloutStatus {
 	view := api.RolloutStatus{
 		Version: r.Version, Model: s.NameOf(r.Version), State: r.Phase, Wave: max(1, r.Wave()), Reason: r.Why,
 		Emergency: r.Spec.Emergency, Excused: r.Excused, Skipped: r.Skipped, Except: r.Spec.Except, Epoch: r.Since, Started: r.Started, Ended: r.Ended,
+	}
+	for _, h := range holds {
+		if s.SameFiles(h.Version, r.Version) {
+			view.Holds = append(view.Holds, h)
+		}
 	}
 	promoted := s.Promoted(r)
 	for i, w := range r.Spec.Waves {
@@ -103,7 +108,7 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, now time.Duratio
 // needsPerson says what will not end by itself, or not unless a plant acts. age is the wave's.
 func needsPerson(s *rollout.State, r *rollout.Rollout, a assessment, d gate.Decision, age time.Duration) string {
 	const day = 24 * time.Hour
-	bases := d.Evidence.Bases
+	bases, unwaived := d.Evidence.Bases, heldSinceWaiver(s, r, d.Blocking)
 	switch held := slices.IndexFunc(bases, func(b gate.Basis) bool { return b.NeedsPerson }); {
 	case r.Phase == api.Paused:
 		return "it is paused: resume it, or cancel it"
@@ -113,6 +118,8 @@ func needsPerson(s *rollout.State, r *rollout.Rollout, a assessment, d gate.Deci
 		return "all required nodes are silent: bring them back, or cancel the rollout and start it again with their lines under except"
 	case a.person != "":
 		return a.person
+	case unwaived != "":
+		return unwaived
 	case held >= 0 && r.Waived != r.Wave():
 		lines := bases[held].Lines
 		return fmt.Sprintf("the gate holds back %s: unless more labels clear that, waive the wave, or %s", prose.Some(lines), wayWithout(s, r, fleet.Scope(lines[0]), "skip it"))

@@ -134,7 +134,7 @@ func (s *script) hq(args words) (err error) {
 		"strand": rollout.Rollback{Version: v, WithoutFallback: true},
 		"pause":  rollout.Pause{Version: v}, "resume": rollout.Resume{Version: v},
 		"approve": rollout.Approve{Version: v}, "cancel": rollout.Cancel{Version: v},
-		"advance": rollout.Advance{Version: v}, "excuse": rollout.Excuse{Version: v, Scope: fleet.Scope(second)},
+		"excuse": rollout.Excuse{Version: v, Scope: fleet.Scope(second)},
 		"skip":   rollout.Skip{Version: v, Scope: fleet.Scope(second)},
 		"freeze": rollout.Freeze{}, "unfreeze": rollout.Unfreeze{},
 		"revoke-machine": rollout.Trust(trust.RevokeMachines{Names: args[1:]}),
@@ -159,6 +159,8 @@ func (s *script) hq(args words) (err error) {
 		c = apply
 	case "rollback":
 		c = rollout.Rollback{Version: v, To: second, Stuck: s.tracker.Stuck(s.state, v, s.now)}
+	case "advance":
+		c = rollout.Advance{Version: v, Losses: s.tracker.ProvenLosses(s.state, v)}
 	case "rejoin":
 		c = rollout.Rejoin{Divergence: s.tracker.Divergence(s.state, fleet.PlantID(v))}
 	case "join-token":

@@ -130,7 +130,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 		counts = t.decide(s, r, now)
 	}
 	decided := func(outcome gate.Outcome, reason string) gate.Decision {
-		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence, Untried: counts.Untried}
+		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence, Blocking: counts.Blocking, Untried: counts.Untried}
 	}
 	opening := s.Opening(r, counts.Evidence.Next, t.wall(now))
 	switch {
@@ -153,11 +153,8 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	var waits []string
 	if r.Waived == r.Wave() && r.Wave() > 0 {
 		counts.Reason = "an operator waived soak and evidence"
-		// A waiver answers no later hold, and after the promotion min_recall no longer could.
-		for _, h := range counts.Blocking {
-			if r.Unwatched && r.Wave() == len(r.Spec.Waves) && s.HeldBy(h, s.Epoch) && !s.HeldBy(h, r.WaivedAt) {
-				waits = append(waits, fmt.Sprintf("%[1]s was held on %[2]s after the waiver: labels must lift that, or kestrel rollout lift %[1]s %[2]s", r.Version, h.Scope))
-			}
+		if held := heldSinceWaiver(s, r, counts.Blocking); held != "" {
+			waits = append(waits, held)
 		}
 	} else if r.Wave() > 0 {
 		if counts.Outcome != gate.Advance {

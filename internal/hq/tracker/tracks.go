@@ -168,7 +168,7 @@ func whyUnsound(s *rollout.State, track fleet.TrackID) string {
 	case s.Held(track):
 		return heldReason(s, track)
 	case s.Headless(track):
-		return account.Under(track.Model, "it has only versions left that it has not taken, or that are for its former product, and its verdicts are marked: "+s.Remedy(track))
+		return account.Under(track.Model, "it has only versions left that it has not taken, that are held, or that are for its former product, and its verdicts are marked: "+s.Remedy(track))
 	case len(s.Good.Of(track)) == 0:
 		return account.Under(track.Model, "it has no good version yet: name one with kestrel fleet apply --initial")
 	}

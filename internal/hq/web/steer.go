@@ -66,7 +66,9 @@ var actions = map[string]action{
 	"approve": {describeApproval, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
 		return hq.ApproveWave(ctx, s.Version, s.Names, o)
 	}},
-	"advance": {describeWaiver, plainly},
+	"advance": {describeWaiver, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
+		return hq.AdvanceAs(ctx, s.Version, api.AdvanceRequest{Options: o, Seen: s.Seen})
+	}},
 	"excuse": {describeExcuse, func(ctx context.Context, hq *hqclient.Client, s *steering, o api.Options) (api.Result, error) {
 		return hq.Excuse(ctx, s.Version, s.Scope, o)
 	}},
@@ -149,6 +151,7 @@ func describeWaiver(s *steering) error {
 	w, err := s.wave()
 	s.Button, s.On, s.NeedsReason = fmt.Sprintf("Waive the gate of wave %d of %s", s.Names, s.Version), w.On, true
 	s.Effect = "The wave passes without its soak and evidence, and lines that are in doubt get the version too. " +
+		"Any hold that it waits for ends, also in the plants of earlier waves. " +
 		"It still needs fresh reports from its required nodes, and the gate can still roll it back. The wave is on:"
 	s.command = rollout.Advance{Version: s.Version}
 	if w.State != api.WaveCurrent {

@@ -29,6 +29,29 @@ func (f Fence) Held(r plan.Release) bool {
 	return p != nil && (slices.ContainsFunc(p.Holds, covers) || slices.ContainsFunc(f.memory.Orders, ordered))
 }
 
+// SetAside returns a hold for each release that the track would serve without it, newest first, and under that release's
+// version. An alarm counts before a wait for the line's labels.
+func (f Fence) SetAside() (found []plan.HoldRecord) {
+	holds := f.memory.Holds()
+	releases := slices.DeleteFunc(slices.Clone(f.Releases()), func(r plan.Release) bool { return f.Withdrawn(r.Version) })
+	if offer, ok := f.Candidate(); ok && !slices.ContainsFunc(releases, offer.Same) {
+		releases = slices.Insert(releases, 0, offer.WithTaken(false))
+	}
+	for i, r := range releases {
+		covering := slices.DeleteFunc(slices.Clone(holds), func(h plan.HoldRecord) bool { return !h.Covers(f.roster.ID, r, f.memory.Plan) })
+		switch {
+		case i > 0 && !r.Taken():
+		case len(covering) > 0:
+			h := covering[max(0, slices.IndexFunc(covering, plan.HoldRecord.Alarm))]
+			h.Version = r.Version
+			found = append(found, h)
+		case r.Taken():
+			return found
+		}
+	}
+	return found
+}
+
 // Uncovered reports whether the release that r was compared with has been withdrawn since the plan was made, and had not
 // been accepted as weaker.
 func (f Fence) Uncovered(r plan.Release) bool {

@@ -93,9 +93,9 @@ func Describe(line *account.Line, memory *fence.Memory, watches []health.Alarm) 
 			s.NodesHeard++
 		}
 	}
-	if holds := memory.Holds(); len(holds) > 0 {
-		for _, model := range memory.Line(line.ID).Roster().Names() {
-			s.addHolds(model, memory.Track(model.On(line.ID)), memory.Plan, holds)
+	for _, model := range memory.Line(line.ID).Roster().Names() {
+		for _, h := range memory.Track(model.On(line.ID)).SetAside() {
+			s.Holds = append(s.Holds, Hold{Model: model.String(), Version: h.Version, Routine: !h.Alarm(), Reason: h.Ground.Words(h.Class)})
 		}
 	}
 	serves := func(h Hold) bool { return slices.Contains(s.Models[h.Model].Versions, h.Version) }
@@ -106,25 +106,6 @@ func Describe(line *account.Line, memory *fence.Memory, watches []health.Alarm) 
 func (s *Status) raise(c Condition) {
 	if !slices.ContainsFunc(s.Alarms, c.same) {
 		s.Alarms = append(s.Alarms, c)
-	}
-}
-
-// addHolds leaves out those that lie behind a newer release which the line has taken.
-func (s *Status) addHolds(model fleet.ModelName, f fence.Fence, p *plan.Plan, holds []plan.HoldRecord) {
-	releases := slices.DeleteFunc(slices.Clone(f.Releases()), func(r plan.Release) bool { return f.Withdrawn(r.Version) })
-	if offer, ok := f.Candidate(); ok && !slices.ContainsFunc(releases, offer.Same) {
-		releases = slices.Insert(releases, 0, offer.WithTaken(false))
-	}
-	for i, r := range releases {
-		switch at := slices.IndexFunc(holds, func(h plan.HoldRecord) bool { return h.Covers(s.Line, r, p) && h.Ground != plan.GroundUntried }); {
-		case i > 0 && !r.Taken():
-		case at >= 0:
-			s.Holds = append(s.Holds, Hold{Model: model.String(), Version: r.Version, Reason: holds[at].Ground.Words(holds[at].Class)})
-		case f.Held(r):
-			s.Holds = append(s.Holds, Hold{Model: model.String(), Version: r.Version, Routine: true, Reason: plan.GroundUntried.Words("")})
-		case r.Taken():
-			return
-		}
 	}
 }
 

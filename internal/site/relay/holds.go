@@ -32,3 +32,19 @@ func (a *Agent) IgnoredHolds() (all []api.Warning) {
 	}
 	return all
 }
+
+// Holds returns a row for each line and version that a hold sets aside, whether the plant or HQ has issued it.
+func (a *Agent) Holds() (rows []api.Hold) {
+	for _, line := range a.lines() {
+		for _, model := range line.Names() {
+			for _, h := range a.memory.Track(model.On(line.ID)).SetAside() {
+				why := fmt.Sprintf("%s %s, so it is held", h.Version, h.Ground.Words(h.Class))
+				rows = append(rows, api.Hold{
+					Obstacle: api.Obstacle{Scope: fleet.Scope(line.ID), Reason: why}, Version: h.Version,
+					Routine: !h.Alarm(), NeedsPerson: h.Ground.NeedsPerson(),
+				})
+			}
+		}
+	}
+	return rows
+}

@@ -158,7 +158,9 @@ func TestALossIsProvenOnPartOfTheSet(t *testing.T) {
 	if s := l.want(health.ReferencesLoss, "v2"); len(s.Due.Unscored) > 0 || l.asked["v2"] > 1000 {
 		t.Errorf("%+v after %v", s, l.asked)
 	}
-	l.trial.Offered.Cleared = true
+	l.trial.Offered.Cleared = true // as when labels had answered a doubt, before these images came
+	l.want(health.ReferencesLoss, "v2")
+	l.trial.Offered.LossAccepted = true
 	l.want(health.ReferencesLoss, "")
 }
 

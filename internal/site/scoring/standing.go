@@ -116,7 +116,7 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 // cleared the line.
 func (s *Standing) hold(t *Trial) {
 	outcome := s.Report.Outcome
-	s.Due.Decided = outcome.Objects() && !t.Offered.Cleared && !t.Offered.Back
+	s.Due.Decided = outcome.Holds(t.Offered.Cleared, t.Offered.LossAccepted) && !t.Offered.Back
 	if s.Due.Decided || outcome == health.ReferencesScoring {
 		s.Due.Hold = t.Candidate.Version
 	}

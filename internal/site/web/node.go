@@ -24,6 +24,8 @@ type nodePage struct {
 	Remedy   remedy
 	Isolated bool
 	Shown    time.Time
+	// Holds are those of its line.
+	Holds []api.Hold
 }
 
 // remedy is advice, and the order that follows it if the plant has one.
@@ -82,7 +84,12 @@ func (p *pages) findNode(v *ui.Visit) (api.NodeStatus, error) {
 // node is not live, so that its button cannot become another under the visitor's hand.
 func (p *pages) node(v *ui.Visit) (ui.Page, error) {
 	n, err := p.findNode(v)
-	page := nodePage{n, path.Base(string(n.ID)), p.Boot(n.ID), remedyFor(n), p.Status().Isolated, time.Now()}
+	s := p.Status()
+	holds := slices.DeleteFunc(s.Holds, func(h api.Hold) bool { return !h.Scope.Covers(string(n.ID)) })
+	page := nodePage{n, path.Base(string(n.ID)), p.Boot(n.ID), remedyFor(n), s.Isolated, time.Now(), holds}
+	if len(holds) > 0 && n.Reason == "" && page.Remedy.Kind == "" {
+		page.Remedy.Advice = "The node needs no order. Labels on the line's parts can end the hold, and so can an operator at HQ."
+	}
 	if page.Remedy.Kind == api.ReplaceNode {
 		if _, ordered := p.Spares().Waiting(n.ID); ordered {
 			page.Remedy = remedy{Advice: "A spare may take its name: that has been ordered already. Start the spare with this name and a join token."}

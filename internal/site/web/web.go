@@ -216,7 +216,8 @@ func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 	for _, agent := range words.SilentAgents(s.Agents) {
 		concerns = append(concerns, ui.Concern{Scope: fleet.Scope(pki.AgentName(s.Plant, agent.Number).ID), Note: words.Agent(agent)})
 	}
-	concerns = slices.Concat(concerns, ui.Troubles(s.Nodes, s.Account), ui.Obstacles(words.Wary, words.Warnings(s.Account)))
+	suspected, _ := words.Holds(s.Holds)
+	concerns = slices.Concat(concerns, ui.Obstacles(words.Wary, suspected), ui.Troubles(s.Nodes, s.Account), ui.Obstacles(words.Wary, words.Warnings(s.Account)))
 	page := plantPage{
 		SiteStatus: s, Headline: ui.Qualify(ui.Headline(s.Account, palette), concerns), Link: words.Link(s),
 		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes), Concerns: ui.Fold(concerns),
