@@ -41,6 +41,16 @@ func (d disk) checkRoom(dir string, need int64) error {
 	return err
 }
 
+// overwrite writes into a file that exists, and leaves the rest of it as it is.
+func (d disk) overwrite(path string, data []byte, offset int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = d.writeAt(f, data, offset)
+	return errors.Join(err, f.Close())
+}
+
 func diskError(err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
@@ -82,17 +92,12 @@ func (w *writer) write(c chunk, data []byte) error {
 	if err := w.disk.checkRoom(string(w.dir), int64(len(data))); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(w.dir.file(c.path), os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = w.disk.writeAt(f, data, c.offset)
-	if err := errors.Join(err, f.Close()); err != nil {
+	if err := w.disk.overwrite(w.dir.file(c.path), data, c.offset); err != nil {
 		return err
 	}
 	if w.unsynced.Add(int64(len(data))) >= syncEvery {
 		select {
-		case w.dirty <- f.Name():
+		case w.dirty <- w.dir.file(c.path):
 			w.unsynced.Store(0)
 		default: // the disk is busy already
 		}

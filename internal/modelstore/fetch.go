@@ -200,7 +200,8 @@ func (d *download) distrust(err error) error {
 	return err
 }
 
-// audit hashes what an earlier run, or the damage, has left.
+// audit hashes what an earlier run, or the damage, has left, and writes again what is sound. After a failed sync, Linux keeps
+// the bytes in its cache as if they were on the disk, and the next sync succeeds without them.
 func (d *download) audit(ctx context.Context) error {
 	// Someone may have deleted files since the last Fetch, above all if that failed for want of room.
 	audited := d.held() == 0 || d.e.dir.hasFiles(d.m)
@@ -218,12 +219,20 @@ func (d *download) audit(ctx context.Context) error {
 	if audited {
 		return nil
 	}
+	if err := d.s.disk.overwrite(d.e.dir.manifest(), d.m.raw, 0); err != nil {
+		return d.distrust(err)
+	}
 	buf := make([]byte, d.m.longest)
 	for i, c := range d.m.chunks {
 		if err := ctx.Err(); err != nil {
 			return d.distrust(err)
 		}
-		_, err := d.e.dir.read(c, buf)
+		data, err := d.e.dir.read(c, buf)
+		if err == nil {
+			if err := d.s.disk.overwrite(d.e.dir.file(c.path), data, c.offset); err != nil {
+				return d.distrust(err)
+			}
+		}
 		d.e.update(func() {
 			d.e.mark(i, err == nil)
 			d.e.feed.until = d.liveUntil()

@@ -464,3 +464,22 @@ func TestSyncMakesNoFileSoThatItWorksOnAFullDisk(t *testing.T) {
 	}
 	m.holdsModel()
 }
+
+// After a failed sync, Linux keeps the bytes in its cache as if they were written, and the next sync succeeds.
+func TestAFetchWritesAgainWhatAnEarlierOneHasLeft(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 4)
+	m := r.holder(pki.HQ)
+	must(t, os.Remove(m.folder(r.model.Digest).sealPath()))
+	m.open(m.dir)
+	var written atomic.Int64
+	m.disk.writeAt = func(f *os.File, data []byte, offset int64) (int, error) {
+		written.Add(int64(len(data)))
+		return f.WriteAt(data, offset)
+	}
+	m.disk.free = func(string) (int64, error) { return 0, nil }
+	m.fetch().succeeds()
+	if written.Load() <= r.model.Size {
+		t.Errorf("%d bytes were written for the manifest and a model of %d", written.Load(), r.model.Size)
+	}
+}
