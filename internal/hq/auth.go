@@ -3,7 +3,6 @@ package hq
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"kestrel/internal/api"
-	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/signon"
 	"kestrel/internal/pki"
@@ -57,6 +55,12 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 		return e != nil && e.Action == api.ActionRevokeToken && e.By == name && r.Method == http.MethodDelete && r.PathValue("name") == name
 	}
 	bearer := pki.BearerToken(r.Header)
+	if s.isFolderToken(bearer) {
+		return plan.Token{Name: api.ByIdentity, Role: plan.Admin}, nil
+	}
+	if s.ended().Partial && !s.hasWholeLog() {
+		return plan.Token{}, errEndingsLost
+	}
 	if signon.IsSession(bearer) {
 		person, err := s.signOn.Open(bearer)
 		token := plan.Token{Name: person.Name, Role: person.Role}
@@ -69,9 +73,6 @@ func (s *server) authenticate(state *rollout.State, r *http.Request) (plan.Token
 			err = signon.ErrEndedHere
 		}
 		return token, err
-	}
-	if s.isFolderToken(bearer) {
-		return plan.Token{Name: api.ByIdentity, Role: plan.Admin}, nil
 	}
 	hash := pki.HashToken(bearer)
 	if token, ok := state.Authenticate(hash); ok && !s.ended().HasToken(hash) {
@@ -184,19 +185,6 @@ func (s *server) authorizeWithPeers(state *rollout.State, r *http.Request, need 
 		return "", errBadToken()
 	}
 	return name, nil
-}
-
-// commitTrust commits a change to who is trusted, and then an entry that does nothing. A disk learns that an entry is
-// committed only with the next one, and a replica that restarts without a majority must judge callers by its disk.
-func (s *server) commitTrust(ctx context.Context, p proposal) (api.Result, error) {
-	result, err := s.commit(ctx, p)
-	if err != nil {
-		return result, err
-	}
-	if err := s.commitNothing(ctx); err != nil {
-		return result, fmt.Errorf("%w: %w", replica.ErrUnknown, err)
-	}
-	return result, nil
 }
 
 // serveRevoked asks the identity folder too: a replica whose disk lagged has applied revocations that its log lacks.

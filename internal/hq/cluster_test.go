@@ -46,8 +46,10 @@ type cluster struct {
 	addrs  []string
 	fronts []*front
 	stops  []func()
-	token  string
-	admin  *hqclient.Client
+	// servers has the replicas by number, as they were last started.
+	servers [6]*server
+	token   string
+	admin   *hqclient.Client
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -91,7 +93,9 @@ func (c *cluster) start(numbers ...int) {
 		cfg.SignOn = &config.SignOn{} // tests seal their own sessions, so no provider is called
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error, 1)
-		go func() { done <- serve(ctx, cfg, needWeights, listener) }()
+		s := must(open(cfg))
+		c.servers[n] = s
+		go func() { done <- s.serve(ctx, cfg, needWeights, listener) }()
 		c.stops[n-1] = sync.OnceFunc(func() {
 			c.fronts[n-1].pointAt("")
 			cancel()

@@ -31,8 +31,17 @@ type proposal struct {
 	opens *opening
 }
 
-// commit decides a request against the newest state, and returns once a majority has the outcome.
+// commit decides a request against the newest state, and returns once a majority has the outcome. A caller's request
+// also waits until their disks know that, so that replicas which restart without a majority act on what was acknowledged.
 func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
+	result, err := s.decideAndPropose(ctx, p)
+	if err == nil && p.call != (plan.Digest{}) {
+		err = s.log.SaveCommit(ctx)
+	}
+	return result, err
+}
+
+func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, error) {
 	if ask, due := s.machine.state().AskFor(p.Request); due {
 		if _, err := s.commit(ctx, proposal{Request: ask}); err != nil {
 			return api.Result{}, err

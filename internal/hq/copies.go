@@ -207,13 +207,14 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 }
 
 type shownCopy struct {
-	Plant fleet.PlantID `json:"plant"`
-	Agent int           `json:"agent"`
-	Copy  rpc.Copy      `json:"copy"`
+	Plant       fleet.PlantID `json:"plant"`
+	Agent       int           `json:"agent"`
+	Copy        rpc.Copy      `json:"copy"`
+	Certificate []byte        `json:"certificate,omitempty"`
 }
 
 func (s *server) serveShowCopy(ctx context.Context, from pki.Name, c rpc.Copy) (struct{}, error) {
-	return atLeader(ctx, s, pathShown, s.serveShown, shownCopy{from.Plant(), from.Number(), c})
+	return atLeader(ctx, s, pathShown, s.serveShown, shownCopy{from.Plant(), from.Number(), c, certificateOf(ctx)})
 }
 
 // serveShown has a closed HQ take a copy or hold it against its own log, and an open one bury it.
@@ -221,6 +222,13 @@ func (s *server) serveShown(ctx context.Context, _ pki.Name, in shownCopy) (done
 	t, _ := s.leading()
 	if t == nil {
 		return done, errNotLeader
+	}
+	ctx, release := s.onBehalfOf(ctx, in.Certificate)
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, api.Patience)
+	defer cancel()
+	if err := s.trustedBarrier(ctx); err != nil {
+		return done, err
 	}
 	t.lend(in)
 	if now := s.machine.current.Load(); now.Supersedes(in.Copy.At.Head) && (now.Head() != in.Copy.At.Head || now.entries >= in.Copy.At.Entries) {
@@ -230,8 +238,6 @@ func (s *server) serveShown(ctx context.Context, _ pki.Name, in shownCopy) (done
 	if err != nil {
 		return done, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, api.Patience)
-	defer cancel()
 	if !s.closed(s.machine.current.Load()) {
 		_, err := s.commit(ctx, proposal{Request: rollout.Request{By: api.ByPlant(in.Plant), Command: rollout.Bury{Plant: in.Plant, Copy: other.State}}})
 		return done, err

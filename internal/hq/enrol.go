@@ -50,7 +50,7 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	a.Token = pki.HashToken(in.Token)
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
-	if err := s.log.Barrier(ctx); err != nil {
+	if err := s.trustedBarrier(ctx); err != nil {
 		return pki.Grant{}, err
 	}
 	if in.Trial {
@@ -142,7 +142,7 @@ func (s *server) commitForPlant(ctx context.Context, plant fleet.PlantID, comman
 	}
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
-	if err := s.log.Barrier(ctx); err != nil {
+	if err := s.trustedBarrier(ctx); err != nil {
 		return err
 	}
 	if s.machine.state().Blank() {

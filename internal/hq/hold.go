@@ -30,7 +30,7 @@ const (
 
 type holdRequest struct {
 	plan.Model
-	// Reread asks for every byte to be read first. Whoever publishes files again may do so to mend them.
+	// Reread asks for every byte to be read first. A copy that is there already may have gone bad.
 	Reread bool `json:"reread,omitempty"`
 }
 
@@ -77,13 +77,16 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, in holdRequest) (hol
 	return holding{Has: true, Needs: needs}, nil
 }
 
-// secure has all replicas copy the model, and returns its needs once a majority holds it.
+// secure has all replicas copy the model, and returns its needs once a majority has just checked its copies.
 func (s *server) secure(ctx context.Context, model plan.Model) (api.ModelNeeds, error) {
+	return judgeHoldings(len(s.replicas), s.askHolders(ctx, holdRequest{Model: model, Reread: true}, len(s.replicas)/2+1))
+}
+
+// askHolders returns the replicas' answers, as soon as the wanted number of them hold the model.
+func (s *server) askHolders(ctx context.Context, in holdRequest, wanted int) []peerAnswer[holding] {
 	ctx, cancel := context.WithTimeout(ctx, holdPatience+2*time.Second)
 	defer cancel()
-	enough := func(answers []peerAnswer[holding]) bool { return countHolders(answers) > len(s.replicas)/2 }
-	in := holdRequest{Model: model, Reread: slices.Contains(s.machine.state().KeepUnordered(), model)}
-	return judgeHoldings(len(s.replicas), askAll(ctx, s, pathHold, s.serveHold, in, enough))
+	return askAll(ctx, s, pathHold, s.serveHold, in, func(answers []peerAnswer[holding]) bool { return countHolders(answers) >= wanted })
 }
 
 func countHolders(answers []peerAnswer[holding]) (n int) {
@@ -130,8 +133,8 @@ func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.Model
 // sweep removes the models that HQ no longer needs, and completes the records of the others.
 func (s *server) sweep(ctx context.Context) error {
 	for clock.Sleep(ctx, sweepInterval) {
-		// A stale state would not name the newest models.
-		if s.barrier(ctx, api.Patience) != nil {
+		// A stale state would not name the newest models, and a blank one may be that of an HQ which has lost its log.
+		if s.barrier(ctx, api.Patience) != nil || s.machine.state().Blank() {
 			continue
 		}
 		if err := s.shelf.tidy(clock.Now()); err != nil {
@@ -159,14 +162,8 @@ func (s *shelf) unnotedWeights(state *rollout.State) rollout.NoteWeights {
 	return note
 }
 
-// checkFiles refuses a version whose files no replica holds, as when HQ has its log back from a plant.
-func (s *server) checkFiles(ctx context.Context, v plan.Version) error {
-	m, known := s.machine.state().Models[v]
-	if !known || m.Deleted || s.shelf.store.Has(m.Digest) {
-		return nil
-	}
-	if _, err := s.secure(ctx, m.Bytes()); rpc.StatusOf(err) == http.StatusPreconditionFailed {
-		return rpc.Errorf(http.StatusConflict, "HQ has lost the files of %s: restore a backup that has them, or publish them again", v)
-	}
-	return nil
+// scrub starts the shelf's once there are models to name, which on an empty log is only after the boot.
+func (s *server) scrub(ctx context.Context) error {
+	_ = s.awaitState(ctx, func(now *committed) bool { return !now.Blank() && !s.log.Status().Booting }) // the shelf sees the end too
+	return s.shelf.scrub(ctx)
 }

@@ -81,10 +81,6 @@ func Run(ctx context.Context, cfg config.Machine, checkModel ModelChecker) error
 	if err != nil {
 		return err
 	}
-	return serve(ctx, cfg, checkModel, listener)
-}
-
-func serve(ctx context.Context, cfg config.Machine, checkModel ModelChecker, listener net.Listener) error {
 	defer listener.Close()
 	lock, err := durable.Lock(cfg.Data)
 	if err != nil {
@@ -95,13 +91,18 @@ func serve(ctx context.Context, cfg config.Machine, checkModel ModelChecker, lis
 	if err != nil {
 		return err
 	}
+	return s.serve(ctx, cfg, checkModel, listener)
+}
+
+func (s *server) serve(ctx context.Context, cfg config.Machine, checkModel ModelChecker, listener net.Listener) error {
 	s.shelf.checkModel = checkModel
 	s.renewOwnCertificate()
+	s.refuseEnded()
 	defer s.peers.CloseIdleConnections()
 	slog.Info("HQ replica started", "id", s.identity.Name.ID, "listen", listener.Addr().String(), "epoch", s.machine.state().Epoch)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.shelf.repair, s.shelf.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf} {
+	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.saveOrders, s.shelf.repair, s.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {
@@ -119,6 +120,9 @@ func serve(ctx context.Context, cfg config.Machine, checkModel ModelChecker, lis
 }
 
 func open(cfg config.Machine) (*server, error) {
+	if err := pki.MendTrust(cfg.Identity); err != nil {
+		return nil, err
+	}
 	identity, err := enrol.Load(cfg)
 	if errors.Is(err, pki.ErrNotEnrolled) {
 		return nil, fmt.Errorf("%w: copy there the folder that 'kestrel hq init' made for %s", err, cfg.Name)
@@ -138,7 +142,9 @@ func open(cfg config.Machine) (*server, error) {
 		return nil, err
 	}
 	endings, err := loadEndings(filepath.Join(cfg.Identity, endedFile))
-	if err != nil {
+	if errors.Is(err, durable.ErrDamaged) {
+		slog.Warn("this replica takes no token until it has its list of revocations back", "error", err)
+	} else if err != nil {
 		return nil, err
 	}
 	suspensions, err := loadSuspensions(filepath.Join(cfg.Data, "orders"))
@@ -179,9 +185,9 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle(replica.PathPrefix, s.log.Handler())
 	mux.Handle(modelstore.PathPrefix, rpc.Only(rpc.PreferBBR(s.shelf.store.Handler(paceModels(s.machine.state))), pki.HQ, pki.Site))
 	mux.Handle("POST "+rpc.PathPlan, rpc.Only(rpc.Handle(s.servePlan), pki.Site))
-	mux.Handle("POST "+rpc.PathExchange, rpc.Only(rpc.Handle(s.serveExchange), pki.Site))
+	mux.Handle("POST "+rpc.PathExchange, rpc.Only(keepCertificate(rpc.Handle(s.serveExchange)), pki.Site))
 	mux.Handle("POST "+rpc.PathCopy, rpc.Only(rpc.Handle(s.serveCopy), pki.Site))
-	mux.Handle("POST "+rpc.PathShowCopy, rpc.Only(rpc.Handle(s.serveShowCopy), pki.Site))
+	mux.Handle("POST "+rpc.PathShowCopy, rpc.Only(keepCertificate(rpc.Handle(s.serveShowCopy)), pki.Site))
 	mux.Handle("POST "+pathShown, rpc.Only(rpc.Handle(s.serveShown), pki.HQ))
 	mux.Handle("POST "+pathBorrow, rpc.Only(rpc.Handle(s.serveBorrow), pki.HQ))
 	mux.Handle("POST "+pathWaiting, rpc.Only(rpc.Handle(s.serveWaiting), pki.HQ))
@@ -190,6 +196,7 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle("POST "+pathHold, rpc.Only(rpc.Handle(s.serveHold), pki.HQ))
 	mux.Handle("POST "+pathOrders, rpc.Only(rpc.Handle(s.serveOrders), pki.HQ))
 	mux.Handle("POST "+pathEnded, rpc.Only(rpc.Handle(s.serveEnded), pki.HQ))
+	mux.Handle("POST "+pathEndings, rpc.Only(rpc.Handle(s.serveEndings), pki.HQ))
 	mux.Handle("POST "+pathRevoked, rpc.Only(rpc.Handle(s.serveRevoked), pki.HQ))
 	mux.Handle("POST "+rpc.PathRatify, rpc.Only(rpc.Handle(s.serveRatify), pki.Site))
 	rpc.MountEnrol(mux, s.serveEnrol)

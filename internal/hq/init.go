@@ -103,13 +103,18 @@ func saveSize(folder string, size int) error {
 	return durable.Save(filepath.Join(folder, sizeFile), sizeFormat, size)
 }
 
+// loadSize returns zero for a folder of releases 1 to 3, which wrote none.
+func loadSize(folder string) (size int, _ error) {
+	if err := durable.Load(filepath.Join(folder, sizeFile), sizeFormat, &size); !errors.Is(err, fs.ErrNotExist) {
+		return size, err
+	}
+	return 0, nil
+}
+
 // checkSize refuses a list of replicas with which this one could be part of a second majority.
 func (s *server) checkSize() error {
-	var size int
-	switch err := durable.Load(filepath.Join(s.identity.Dir(), sizeFile), sizeFormat, &size); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil // releases 1 to 3 wrote none
-	case err != nil:
+	switch size, err := loadSize(s.identity.Dir()); {
+	case err != nil || size == 0:
 		return err
 	case size != len(s.replicas):
 		return fmt.Errorf("`replicas` lists %d, and the cluster has %d: list them all, or see 'From three replicas to five' in docs/recover.md", len(s.replicas), size)

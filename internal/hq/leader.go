@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/webhook"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -99,6 +100,7 @@ func (s *server) lead(ctx context.Context) error {
 		spell, cancel := clock.Until(ctx, changed)
 		var helpers sync.WaitGroup
 		if t != nil {
+			helpers.Go(func() { s.saveCommits(spell) })
 			helpers.Go(func() { s.dispatch(spell, t) })
 			helpers.Go(func() { s.saveQuality(spell, t) })
 			helpers.Go(func() { s.saveWitnesses(spell, t) })
@@ -116,6 +118,17 @@ func (s *server) lead(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// saveCommits tells the disks at once of each new epoch, for HQ's own decisions have no caller who waits for that.
+func (s *server) saveCommits(ctx context.Context) {
+	var saved plan.Epoch
+	for s.awaitState(ctx, func(now *committed) bool { return now.Epoch != saved }) == nil {
+		saved = s.machine.state().Epoch
+		if s.log.SaveCommit(ctx) != nil {
+			return // the next leader's first entry does the same
+		}
+	}
 }
 
 // step commits what is due, and waits until more may be.

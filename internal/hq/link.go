@@ -106,8 +106,9 @@ func (s *server) signedPlan(ctx context.Context, now *committed, plant fleet.Pla
 const pathRelayed = "/peer/v1/exchange"
 
 type relayedExchange struct {
-	Agent    string       `json:"agent"`
-	Exchange rpc.Exchange `json:"exchange"`
+	Agent       string       `json:"agent"`
+	Exchange    rpc.Exchange `json:"exchange"`
+	Certificate []byte       `json:"certificate,omitempty"`
 }
 
 // serveExchange answers an agent, or passes its exchange on to the leader if it asks for that.
@@ -115,7 +116,7 @@ func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchan
 	if leadership, changed := s.log.Leader(); in.Relay && leadership.Leader != 0 && leadership.Leader != s.number {
 		ctx, cancel := clock.Until(ctx, changed)
 		defer cancel()
-		return rpc.Call[health.Confirmation](ctx, s.peers, s.replicas[leadership.Leader-1], pathRelayed, relayedExchange{from.ID, in})
+		return rpc.Call[health.Confirmation](ctx, s.peers, s.replicas[leadership.Leader-1], pathRelayed, relayedExchange{from.ID, in, certificateOf(ctx)})
 	}
 	return s.exchangeOnce(ctx, from, in)
 }
@@ -125,6 +126,8 @@ func (s *server) serveRelayed(ctx context.Context, _ pki.Name, in relayedExchang
 	if err != nil {
 		return health.Confirmation{}, err
 	}
+	ctx, release := s.onBehalfOf(ctx, in.Certificate)
+	defer release()
 	return s.exchangeOnce(ctx, agent, in.Exchange)
 }
 
@@ -156,7 +159,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	ctx, cancel = clock.Until(ctx, t.ended)
 	defer cancel()
 	awaitBatch(ctx, s.machine.state())
-	if err := s.log.Barrier(ctx); err != nil {
+	if err := s.trustedBarrier(ctx); err != nil {
 		return health.Confirmation{}, err
 	}
 	// A follower passes the barrier too, but its tracker would be that of a tenure that is over.

@@ -42,7 +42,7 @@ func (r rest) machineCalls() {
 				command = rollout.Trust(trust.RevokeKey{Name: in.Body.Names[0], Key: in.Body.Key})
 			}
 			unreached := r.awaitReached(ctx, in.Body.Names)
-			result, err := r.commitTrust(ctx, propose(ctx, &in.Body.Options, command))
+			result, err := r.commit(ctx, propose(ctx, &in.Body.Options, command))
 			if result.Incomplete = unreached; unreached != "" && statusOf(err) == http.StatusBadRequest {
 				err = fmt.Errorf("%w; %s", err, unreached)
 			}

@@ -3,6 +3,7 @@ package hq
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
 )
 
 func (r rest) modelCalls() {
@@ -60,7 +62,17 @@ func (r rest) modelCalls() {
 		})
 	answer(r, r.operation("republish", "POST /v1/models/{version}/republish", operating, "Give a published model's bytes a new name"),
 		func(ctx context.Context, in *onVersion[api.RepublishRequest]) (api.Result, error) {
-			return r.commit(ctx, propose(ctx, &in.Body.Options, rollout.Republish{From: in.Body.From, Version: in.Version}))
+			p := propose(ctx, &in.Body.Options, rollout.Republish{From: in.Body.From, Version: in.Version})
+			if m, known := r.machine.state().Models[in.Body.From]; known && !m.Deleted {
+				_, p.veto = r.secure(ctx, m.Bytes())
+			}
+			if ctx.Err() != nil {
+				return api.Result{}, ctx.Err()
+			}
+			if rpc.StatusOf(p.veto) == http.StatusPreconditionFailed {
+				p.veto = errLostFiles(in.Body.From)
+			}
+			return r.commit(ctx, p)
 		})
 	answer(r, r.operation("delete-model", "DELETE /v1/models/{version}", operating, "Free the bytes of a version that no line can need"),
 		func(ctx context.Context, in *onVersion[*api.Options]) (api.Result, error) {
@@ -83,6 +95,9 @@ func (r rest) uploadCall(id, route string, receive receiver, format string) {
 }
 
 func (s *server) takeUpload(ctx context.Context, receive receiver) (plan.Model, error) {
+	if status := s.log.Status(); status.DiskFails {
+		return plan.Model{}, errors.New(status.Trouble) // the client goes on to the next replica
+	}
 	model, err := s.shelf.receiveWith(ctx, receive, callerOf(ctx).stream)
 	if err != nil {
 		return model, err

@@ -274,3 +274,50 @@ func TestARollbackNamesTheSameWeightsInVersionsOfAnEarlierRelease(t *testing.T) 
 		t.Errorf("the answer is %q", details)
 	}
 }
+
+// flipBit damages a replica's copy of a model.
+func (c *cluster) flipBit(n int, model plan.Model) {
+	weights := filepath.Join(c.servers[n].shelf.store.Dir(model.Digest), "weights.bin")
+	damaged := must(os.ReadFile(weights))
+	damaged[len(damaged)/2] ^= 1
+	must(0, os.WriteFile(weights, damaged, 0o600))
+}
+
+func TestNoPublishCountsADamagedCopy(t *testing.T) {
+	for name, publish := range map[string]func(*cluster){
+		"after a deletion": func(c *cluster) {
+			must(c.admin.DeleteModel(c.Context(), "v1", api.Options{}))
+			c.publish("v1")
+		},
+		"under a new name": func(c *cluster) { must(c.admin.Republish(c.Context(), "v1", "v1b", api.Options{Reason: "a test"})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			leader, other, down := c.leader()
+			c.stop(down)
+			c.admin = c.client(c.token, leader)
+			c.publish("v1")
+			c.flipBit(other, c.model("v1").Model)
+			publish(c)
+			if !c.holds(other, c.model("v1").Model) {
+				t.Error("the publish has succeeded with one sound copy")
+			}
+		})
+	}
+}
+
+// loseFiles restarts HQ without the files of a version.
+func (c *cluster) loseFiles(v plan.Version) {
+	c.stop(1, 2, 3)
+	for n := 1; n <= 3; n++ {
+		must(0, os.RemoveAll(filepath.Join(c.data(n), "models", c.model(string(v)).Model.Digest.String())))
+	}
+	c.start(1, 2, 3)
+	c.leader()
+}
+
+func TestLostFilesGetNoNewName(t *testing.T) {
+	c := newFleet(t)
+	c.loseFiles("v2")
+	c.wantRefusal(second(c.admin.Republish(t.Context(), "v2", "v2b", api.Options{Reason: "a test"})), http.StatusConflict, "has lost the files of v2")
+}

@@ -75,7 +75,10 @@ func signOnOf(p signon.Person) ui.Session {
 
 // SignOut implements web.SignOutStore.
 func (s *server) SignOut(ctx context.Context, session ui.Session) error {
-	return s.propose(ctx, &entry{SignOut: &session})
+	if err := s.propose(ctx, &entry{SignOut: &session}); err != nil {
+		return err
+	}
+	return s.log.SaveCommit(ctx)
 }
 
 // pageCalls adds the calls that the control room needs beyond the command line's.

@@ -2,7 +2,6 @@ package hq
 
 import (
 	"context"
-	"sync"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/rpc"
@@ -15,27 +14,30 @@ type peerAnswer[T any] struct {
 	err     error
 }
 
-// askAll calls every replica, this one through local, and returns their answers once enough says so or all are in.
+// askAll calls every replica, this one through local, and returns their answers once all are in or enough, which may be nil,
+// says so. This replica counts as silent like any other when ctx ends, for its disk may hang.
 func askAll[In, Out any](ctx context.Context, s *server, path string, local func(context.Context, pki.Name, In) (Out, error), in In,
 	enough func([]peerAnswer[Out]) bool) []peerAnswer[Out] {
 	ctx, cancel := context.WithCancel(ctx)
-	var askers sync.WaitGroup
-	defer askers.Wait()
 	defer cancel()
 	arriving := make(chan peerAnswer[Out], len(s.replicas))
 	for i, addr := range s.replicas {
-		askers.Go(func() {
-			a := peerAnswer[Out]{replica: pki.ReplicaName(i + 1)}
+		name := pki.ReplicaName(i + 1)
+		inTime := context.AfterFunc(ctx, func() { arriving <- peerAnswer[Out]{replica: name, err: ctx.Err()} })
+		go func() {
+			a := peerAnswer[Out]{replica: name}
 			if i+1 == s.number {
-				a.value, a.err = local(ctx, a.replica, in)
+				a.value, a.err = local(ctx, name, in)
 			} else {
 				a.value, a.err = rpc.Call[Out](ctx, s.peers, addr, path, in)
 			}
-			arriving <- a
-		})
+			if inTime() {
+				arriving <- a
+			}
+		}()
 	}
 	var answers []peerAnswer[Out]
-	for len(answers) < len(s.replicas) && !enough(answers) {
+	for len(answers) < len(s.replicas) && (enough == nil || !enough(answers)) {
 		answers = append(answers, <-arriving)
 	}
 	return answers

@@ -54,14 +54,17 @@ func (r rest) recoveryCalls() {
 			if err != nil {
 				return api.Result{}, err
 			}
-			return decide(ctx, propose(ctx, &in.Body.Options, command))
+			p := propose(ctx, &in.Body.Options, command)
+			p.veto = r.checkRejoin(ctx, command.Plan)
+			return decide(ctx, p)
 		})
 	}
 	rejoin(r.operation("rejoin", "POST /v1/plants/{plant}/rejoin", administering, "Move a plant that has diverged to HQ's plan"), r.commit)
 	rejoin(r.operation("preview-rejoin", "POST /v1/previews/plants/{plant}/rejoin", viewing, "Say what that would change in the plant"),
 		func(_ context.Context, p proposal) (api.Result, error) {
 			p.Reason = cmp.Or(p.Reason, "yet to be typed")
-			return r.preview(p)
+			result, err := r.preview(p)
+			return result, cmp.Or(err, p.veto)
 		})
 }
 

@@ -32,6 +32,8 @@ const (
 	ordersFormat = 1
 	// reportPace is the time between a replica's reports of its orders. An ordinary rollback is committed before the first.
 	reportPace = 250 * time.Millisecond
+	// saveTimeout is how long the answer to a rollback waits for its order to reach the disk.
+	saveTimeout = time.Second
 )
 
 // suspensions keeps this replica's stop orders for its handlers, and on its disk.
@@ -131,8 +133,8 @@ func (s *suspensions) save(state *rollout.State) error {
 // so that nothing is anticipated which the leader would refuse unread.
 func (s *server) anticipate(r *http.Request, body []byte, handler http.HandlerFunc) (order *plan.Order) {
 	const longest = 8 * plan.MaxReason // no plain rollback is long
-	// A replica that waits to boot may have missed any number of revocations.
-	name, err := s.identify(r, rollingBack.role, s.log.Status().Booting)
+	// A replica that follows no leader may have missed any number of revocations.
+	name, err := s.identify(r, rollingBack.role, !s.hasWholeLog())
 	if err != nil || s.machine.state().Drill() || len(body) > longest {
 		return nil
 	}
@@ -190,7 +192,14 @@ func (s *suspensions) willBeDecided(state *rollout.State, order plan.Order) bool
 // unsaved returns the answer to a rollback that this replica has anticipated, and that no majority has committed.
 func (s *server) unsaved(order plan.Order) error {
 	state := s.machine.state()
-	saveErr := s.suspensions.save(state)
+	saved := make(chan error, 1)
+	go func() { saved <- s.suspensions.save(state) }()
+	var saveErr error
+	select {
+	case saveErr = <-saved:
+	case <-time.After(saveTimeout):
+		saveErr = errors.New("the write has not finished")
+	}
 	obeying, refusing, missed := s.suspensions.reach(state, order)
 	if len(refusing) > 0 {
 		return rpc.Errorf(http.StatusGatewayTimeout, "the rollback is not saved, and %s stays in service: this replica is behind %s, where its order is void "+
@@ -236,12 +245,19 @@ func (s *server) serveOrders(_ context.Context, _ pki.Name, orders plan.Orders) 
 	return struct{}{}, nil
 }
 
-// settleOrders saves the orders that stand and reports them to the other replicas, and decides them when this one leads.
-func (s *server) settleOrders(ctx context.Context) error {
+// saveOrders keeps the orders that stand on the disk. Nothing else that is done with them waits for it.
+func (s *server) saveOrders(ctx context.Context) error {
 	for clock.Sleep(ctx, reportPace) {
 		if err := s.suspensions.save(s.machine.state()); err != nil {
 			slog.Debug("cannot save the stop orders", "error", err)
 		}
+	}
+	return nil
+}
+
+// settleOrders reports the orders that stand to the other replicas, and decides them when this one leads.
+func (s *server) settleOrders(ctx context.Context) error {
+	for clock.Sleep(ctx, reportPace) {
 		state := s.machine.state()
 		orders := slices.Concat(s.suspensions.standing(state), slices.DeleteFunc(s.suspensions.overtaken(state), s.outlivesSession))
 		if t, _ := s.leading(); t != nil {
@@ -250,7 +266,7 @@ func (s *server) settleOrders(ctx context.Context) error {
 			}
 		} else if len(orders) > 0 {
 			bounded, cancel := context.WithTimeout(ctx, stalePatience)
-			askAll(bounded, s, pathOrders, s.serveOrders, orders, func([]peerAnswer[struct{}]) bool { return false })
+			askAll(bounded, s, pathOrders, s.serveOrders, orders, nil)
 			cancel()
 		}
 	}

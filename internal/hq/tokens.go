@@ -28,12 +28,12 @@ func (r rest) tokenCalls() {
 					return api.Result{}, rollout.BadInput("%.80q is no host name or address: give it without a port, and each host by itself", host)
 				}
 			}
-			return r.commitTrust(ctx, propose(ctx, &t.Options, rollout.Trust(trust.CreateToken{
+			return r.commit(ctx, propose(ctx, &t.Options, rollout.Trust(trust.CreateToken{
 				Name: in.Name, Role: t.Role, Plant: t.Plant, Hash: t.Hash, Life: time.Duration(t.Life) * time.Second, Hosts: t.Hosts,
 			})))
 		})
 	answer(r, r.operation("revoke-token", "DELETE /v1/tokens/{name}", administering, "Revoke a token"),
 		func(ctx context.Context, in *onName[*api.Options]) (api.Result, error) {
-			return r.commitTrust(ctx, propose(ctx, in.Body, rollout.Trust(trust.RevokeToken{Name: in.Name})))
+			return r.commit(ctx, propose(ctx, in.Body, rollout.Trust(trust.RevokeToken{Name: in.Name})))
 		})
 }

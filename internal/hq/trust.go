@@ -6,11 +6,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/ui"
 )
@@ -19,7 +22,12 @@ const (
 	// endedFile, in a replica's identity folder, holds its ended.
 	endedFile   = "ended.json"
 	endedFormat = 1
+	// pathEndings gives a replica's ended.
+	pathEndings = "/peer/v1/endings"
 )
+
+var errEndingsLost = errors.New("this replica's list of revocations was damaged, so it takes no token until another replica has given it one " +
+	"or HQ is open: meanwhile, use one from 'kestrel hq admin-token'")
 
 // ended adds to the state's endings those of single sessions, which the log keeps beside it.
 type ended struct {
@@ -27,12 +35,15 @@ type ended struct {
 	SignOuts ui.SignOuts `json:"sign_outs,omitempty"`
 	// Plants has those that had enrolled when HQ was last open. With an old or empty log it waits for them all the same.
 	Plants []fleet.PlantID `json:"plants,omitempty"`
+	// Partial says that the file was damaged. It stays so until the list is whole, so that a restart finds the same.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // endings is every revocation and rotation that this replica has seen, whatever has become of its data folder since.
 type endings struct {
 	path string
-	// failure is that of the last save.
+	// saving guards failure, which is that of the last save.
+	saving  sync.Mutex
 	failure error
 
 	mu sync.Mutex
@@ -40,6 +51,8 @@ type endings struct {
 	known   ended
 	seen    *committed
 	unsaved bool
+	// enforced says that the identity refuses every machine in known.
+	enforced bool
 }
 
 // ended is the one answer to what this replica knows to have ended, by its state or its identity folder.
@@ -51,13 +64,17 @@ func (s *server) ended() ended {
 	return e.known
 }
 
+// loadEndings returns a partial list with the error of a damaged file.
 func loadEndings(path string) (*endings, error) {
 	e := &endings{path: path}
 	if err := durable.Load(path, endedFormat, &e.known); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return &endings{path: path, known: ended{Partial: true}}, err
 	}
 	return e, nil
 }
+
+// hasWholeLog reports whether the state is that of an open HQ, which has all that any replica had ended before it opened.
+func (s *server) hasWholeLog() bool { return s.knowsLeader() && !s.log.Status().Booting }
 
 // add needs the lock.
 func (e *endings) add(now *committed) {
@@ -68,14 +85,34 @@ func (e *endings) add(now *committed) {
 	signOuts := e.known.SignOuts.WithAll(now.signOuts)
 	e.unsaved = e.unsaved || grown || !maps.EqualFunc(signOuts, e.known.SignOuts, slices.Equal)
 	e.known.Ended, e.known.SignOuts, e.seen = added, signOuts, now
+	e.enforced = e.enforced && !grown
 }
 
-// save is for one goroutine at a time. No caller waits for its disk.
+// learn adds what another replica knows.
+func (e *endings) learn(theirs ended) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	next := e.known
+	next.Ended, next.Partial = next.Union(theirs.Ended), next.Partial && theirs.Partial
+	if len(theirs.SignOuts) > 0 {
+		next.SignOuts = next.SignOuts.WithAll(theirs.SignOuts)
+	}
+	if e.known.Partial {
+		next.Plants = theirs.Plants
+	}
+	if !reflect.DeepEqual(next, e.known) {
+		e.known, e.unsaved, e.enforced = next, true, false
+	}
+}
+
+// save writes what is new. Nobody who asks what has ended waits for its disk.
 func (e *endings) save(now *committed, open bool) error {
+	e.saving.Lock()
+	defer e.saving.Unlock()
 	e.mu.Lock()
 	e.add(now)
-	if plants := now.Enrolled(); open && !slices.Equal(plants, e.known.Plants) {
-		e.known.Plants, e.unsaved = plants, true
+	if plants := now.Enrolled(); open && (e.known.Partial || !slices.Equal(plants, e.known.Plants)) {
+		e.known.Plants, e.known.Partial, e.unsaved = plants, false, true
 	}
 	known, due := e.known, e.unsaved
 	e.unsaved = false
@@ -86,27 +123,75 @@ func (e *endings) save(now *committed, open bool) error {
 	return e.failure
 }
 
-// keepTrust makes the replica's port refuse the machines that have been revoked, and keeps its endings up to date.
-func (s *server) keepTrust(ctx context.Context) error {
-	for {
-		now := s.machine.current.Load()
-		s.noteTrust(now)
-		select {
-		case <-now.replaced:
-		case <-ctx.Done():
-			s.noteTrust(s.machine.current.Load())
-			return nil
-		}
+// refuseEnded makes the replica's port refuse the machines that have been revoked. It waits for no disk.
+func (s *server) refuseEnded() {
+	e := s.endings
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.add(s.machine.current.Load())
+	if !e.enforced {
+		s.identity.Bar(e.known.Barred)
+		s.identity.Revoke(slices.Collect(maps.Keys(e.known.Machines))...)
+		e.enforced = true
 	}
 }
 
-func (s *server) noteTrust(now *committed) {
-	open := now.Upgraded() && !s.closed(now) && !now.Drill()
-	noteErr := s.endings.save(now, open)
-	known := s.ended()
-	s.identity.Bar(known.Barred)
-	s.identity.Revoke(slices.Collect(maps.Keys(known.Machines))...)
-	if err := errors.Join(noteErr, s.identity.SaveTrust(), s.noteSize(open)); err != nil {
+// keepTrust enforces the endings as they become known, and has another goroutine save them.
+func (s *server) keepTrust(ctx context.Context) error {
+	due := make(chan struct{}, 1)
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	defer close(due)
+	saver.Go(func() {
+		for range due {
+			s.saveTrust()
+		}
+	})
+	note := func() {
+		s.refuseEnded()
+		nudge(due)
+	}
+	defer note()
+	var learner sync.WaitGroup
+	defer learner.Wait()
+	learner.Go(func() { s.learnEndings(ctx, note) })
+	for ctx.Err() == nil {
+		now := s.machine.current.Load()
+		note()
+		select {
+		case <-now.replaced:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// learnEndings asks the other replicas for theirs, for as long as no leader's log brings them.
+func (s *server) learnEndings(ctx context.Context, learnt func()) {
+	for ctx.Err() == nil {
+		if !s.hasWholeLog() || s.ended().Partial {
+			bounded, cancel := context.WithTimeout(ctx, revokedPatience)
+			for _, a := range askAll(bounded, s, pathEndings, s.serveEndings, struct{}{}, nil) {
+				if a.err == nil {
+					s.endings.learn(a.value)
+				}
+			}
+			cancel()
+			learnt()
+		}
+		clock.Sleep(ctx, revokedPatience)
+	}
+}
+
+func (s *server) serveEndings(context.Context, pki.Name, struct{}) (ended, error) {
+	return s.ended(), nil
+}
+
+func (s *server) saveTrust() {
+	whole := s.hasWholeLog() // read before the state, which a boot replaces
+	now := s.machine.current.Load()
+	open := now.Upgraded() && !s.closed(now) && !now.Drill() && (whole || !s.ended().Partial)
+	if err := errors.Join(s.endings.save(now, open), s.identity.SaveTrust(), s.noteSize(open)); err != nil {
 		slog.Error("cannot save the revocations in the identity folder", "error", err)
 	}
 }

@@ -56,7 +56,8 @@ func VerifyIdentity(dir, cluster string) error {
 	}
 	_, keysErr := pki.LoadAuthority(dir)
 	_, endedErr := loadEndings(filepath.Join(dir, endedFile))
-	return errors.Join(keysErr, endedErr, durable.Load(filepath.Join(dir, firstTokenFile), firstTokenFormat, new(plan.Digest)))
+	_, sizeErr := loadSize(dir)
+	return errors.Join(keysErr, endedErr, sizeErr, durable.Load(filepath.Join(dir, firstTokenFile), firstTokenFormat, new(plan.Digest)))
 }
 
 // QueryToReplace returns the query for a backup that is to take the place of the one in r.

@@ -61,19 +61,27 @@ func NewAuthority() (*Authority, error) {
 
 // LoadAuthority reads the cluster's secrets from an HQ replica's identity folder.
 func LoadAuthority(dir string) (*Authority, error) {
+	a, err1 := loadSecrets(dir)
+	trust, err2 := readTrust(dir)
+	if err := errors.Join(err1, err2); err != nil {
+		return nil, err
+	}
+	if !trust.PlanKeys.Keys[0].Equal(a.planKey.Public()) {
+		return nil, fmt.Errorf("%s: %w: it is not the key that %s names", filepath.Join(dir, planKeyFile), durable.ErrDamaged, trustFile)
+	}
+	return a, nil
+}
+
+func loadSecrets(dir string) (*Authority, error) {
 	ca, err1 := readCert(filepath.Join(dir, CAFile))
 	caKey, err2 := readKey(filepath.Join(dir, caKeyFile))
 	planKey, err3 := readPEM[ed25519.PrivateKey](filepath.Join(dir, planKeyFile), x509.ParsePKCS8PrivateKey)
-	trust, err4 := readTrust(dir)
-	if err := errors.Join(err1, err2, err3, err4); err != nil {
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
 	// Most damage to a key gives another valid key.
-	switch {
-	case !caKey.PublicKey.Equal(ca.PublicKey):
+	if !caKey.PublicKey.Equal(ca.PublicKey) {
 		return nil, fmt.Errorf("%s: %w: it is not the key of %s", filepath.Join(dir, caKeyFile), durable.ErrDamaged, CAFile)
-	case !trust.PlanKeys.Keys[0].Equal(planKey.Public()):
-		return nil, fmt.Errorf("%s: %w: it is not the key that %s names", filepath.Join(dir, planKeyFile), durable.ErrDamaged, trustFile)
 	}
 	return &Authority{ca: ca, caKey: caKey, planKey: planKey}, nil
 }
