@@ -1,17 +1,14 @@
 package e2e
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -103,7 +100,7 @@ func TestAPlantsRecordsAreFedExportedAndRestoredAfterEveryDiskIsLost(t *testing.
 	}
 }
 
-func TestTheLastReleaseCopiesSealedRecordsAndReadsUnsealedOnes(t *testing.T) {
+func TestTheLastReleaseCopiesAnUpgradedAgentsRecordsAndOpensItsFolder(t *testing.T) {
 	const one, two = "p01/site/1", "p01/site/2"
 	m := upOnLastRelease(t, setup{fleet: onePlant, traffic: noLabels})
 	must(t, m.cameras.stop())
@@ -140,21 +137,13 @@ func TestTheLastReleaseCopiesSealedRecordsAndReadsUnsealedOnes(t *testing.T) {
 				return nil
 			}
 		}
-		return errors.New("release 3 has copied nothing")
+		return errors.New("the last release has copied nothing")
 	})
 	m.stopCleanly(one)
 	awaitPasses()
 
 	m.step("the upgraded agent goes back, and is alone")
 	m.kill(two)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	last := exec.CommandContext(ctx, filepath.Join(m.programs, "last"), "site", "--config", m.process(one).Config)
-	if out, err := last.CombinedOutput(); last.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), "run a newer kestrel") {
-		t.Fatalf("on sealed files, release 3 ends with %v: %s", err, out)
-	}
-	m.upgradeCommands("plants")
-	m.exits(0, "plant", "unseal", "--config", m.process(one).Config)
 	must(t, os.Remove(filepath.Join(filepath.Dir(m.process(one).Config), "upgraded")))
 	m.boot(one)
 	m.runs(one, filepath.Join(m.programs, "last"))
