@@ -302,14 +302,26 @@ func TestTheGateCountsThePartsThatACandidateRefusesAsLate(t *testing.T) {
 
 func TestStatusNamesALineWhoseNodesScoreOneInputDifferently(t *testing.T) {
 	l := up(t, setup{fleet: onePlant, model: probe{OddNode: "n2"}.folder(t)}).probeLine()
-	l.awaitWarning(health.MatesDisagree)
-	must(t, l.Kill(t.Context(), "p01/l01/n2"))
-	l.awaitStatus(func(s api.FleetView) error {
-		if slices.ContainsFunc(s.Warnings, func(w api.Warning) bool { return strings.Contains(w.Reason, "n1, "+health.MatesDisagree.Words()) }) {
-			return fmt.Errorf("the warnings are %+v", s.Warnings)
+	namesN1 := func(want bool) func(api.FleetView) error {
+		return func(s api.FleetView) error {
+			if slices.ContainsFunc(s.Warnings, func(w api.Warning) bool {
+				return w.Scope == "p01/l01" && w.Kind == string(health.MatesDisagree) && strings.Contains(w.Reason, "n1, "+health.MatesDisagree.Words())
+			}) != want {
+				return fmt.Errorf("the warnings are %+v", s.Warnings)
+			}
+			return nil
 		}
-		return nil
-	})
+	}
+	l.awaitStatus(namesN1(true))
+	must(t, l.Kill(t.Context(), "p01/l01/n2"))
+	if v, err := l.judge(plainFrame); err != nil || !v.Reinspect {
+		t.Errorf("before a person has said which node is wrong, a part got %+v, %v", v, err)
+	}
+	l.change("fleet", "apply", l.file("repair.yaml", l.fleetText("plants: [{id: p01, lines: [{id: l01, nodes: [n1, {id: n2, maintenance: true}]}]}]\n")))
+	l.awaitStatus(namesN1(false))
+	if v, err := l.judge(plainFrame); err != nil || v.Reinspect {
+		t.Errorf("with the odd node in maintenance, a part got %+v, %v", v, err)
+	}
 }
 
 func (l *probeLine) awaitWarning(kind health.Impairment) {

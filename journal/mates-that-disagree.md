@@ -16,6 +16,8 @@ A GPU, a driver or a runner's build can do the same, and nothing would have said
 
 Each node asks its mates every 5 s, and not once after its load, so the warning ends by itself when the odd mate goes. It only warns: on a line of two nothing shows which is right, and to mark both would send every part to inspectors.
 
+Release 5 [marks such verdicts after all](bugs/an-outvoted-node-passes-unmarked.md).
+
 ## The inputs matter
 
 The first draft passed its own test, and missed the very fault that it was built for. That showed only with release 3's runner on an emulated Haswell.

@@ -25,3 +25,4 @@ When lines got their [record of taken releases](one-way-forward.md), we tried ea
 - **A pause that no clock saw.** A count of parts is no clock, since stations stop too.
 
 All six stand. Their tests now assert the behaviour that the manual states.
+Since release 5, a start on one answer [does mark its verdicts](bugs/an-old-disk-passes-unmarked.md).

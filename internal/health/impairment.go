@@ -1,23 +1,27 @@
 package health
 
+import "slices"
+
 // Impairment says what has lately been wrong with many of a node's verdicts, although it serves as its plan asks.
 type Impairment string
 
 // The impairments.
 const (
-	DoubtfulModel  Impairment = "doubtful_model"
-	DoubtfulFrames Impairment = "doubtful_frames"
-	MatesDisagree  Impairment = "mates_disagree"
-	LateVerdicts   Impairment = "late_verdicts"
-	StandIn        Impairment = "stand_in"
+	DoubtfulModel   Impairment = "doubtful_model"
+	DoubtfulFrames  Impairment = "doubtful_frames"
+	MatesDisagree   Impairment = "mates_disagree"
+	LateVerdicts    Impairment = "late_verdicts"
+	StandIn         Impairment = "stand_in"
+	UnconfirmedPlan Impairment = "unconfirmed_plan"
 )
 
 var impairmentWords = map[Impairment]string{
-	DoubtfulModel:  "all verdicts are marked reinspect, because the model's load found a fault in it: the node's log says which",
-	DoubtfulFrames: "many frames may not show their parts, and are marked reinspect or refused: the node's log says why",
-	MatesDisagree:  "the model gives the same inputs other scores than on a line mate, so one of them may pass defects: compare their processors, GPUs and runners",
-	LateVerdicts:   "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
-	StandIn:        "all verdicts are marked reinspect, because neither the node's release nor a baseline of it runs there, and another version stands in",
+	DoubtfulModel:   "all verdicts are marked reinspect, because the model's load found a fault in it: the node's log says which",
+	DoubtfulFrames:  "many frames may not show their parts, and are marked reinspect or refused: the node's log says why",
+	MatesDisagree:   "the model gives the same inputs other scores than on a line mate, so nodes without a majority mark their verdicts reinspect: compare their processors, GPUs and runners",
+	LateVerdicts:    "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
+	StandIn:         "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts, or neither it nor its baseline runs there",
+	UnconfirmedPlan: "all verdicts are marked reinspect, because too few machines have answered since the node's start to rule out a missed rollback: bring back the link or both agents, or see kestrel plant start-node",
 }
 
 // Words can follow a line's name and a colon. It is "" for an unknown code.
@@ -25,3 +29,8 @@ func (i Impairment) Words() string { return impairmentWords[i] }
 
 // Known reports whether the code is one of these, and so may leave a plant.
 func (i Impairment) Known() bool { return i.Words() != "" }
+
+// Impaired reports whether the node has the impairment under any model name.
+func (n Node) Impaired(i Impairment) bool {
+	return slices.ContainsFunc(n.AllTracks(), func(t Track) bool { return slices.Contains(t.Impairments, i) })
+}

@@ -2,9 +2,13 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"maps"
+	"sync"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -13,9 +17,9 @@ import (
 )
 
 // One model can score differently on two processors, GPUs or builds of its runner. Line mates therefore compare the scores
-// of their warm-ups. Nothing shows which of them is right, so a difference is only reported. See journal/mates-that-disagree.md.
+// of their warm-ups. A node that has no majority on its side marks its verdicts. See journal/mates-that-disagree.md.
 
-// compareEvery is how soon a difference shows after a load, and ends after the mate has been mended or has left.
+// compareEvery is how soon a difference shows after a mate's load, and ends after that one has been mended.
 const compareEvery = 5 * time.Second
 
 // sampleScores has those of the versions that a node has loaded.
@@ -37,40 +41,79 @@ func (n *node) serveSampleScores(context.Context, pki.Name, struct{}) (sampleSco
 	return n.sampleScores(), nil
 }
 
-func (n *node) compareWithMates(ctx context.Context) {
-	for clock.Sleep(ctx, compareEvery) {
-		own := n.sampleScores()
-		if len(own) == 0 {
-			continue
+// mateScores has what each line mate said last. It outlasts a mate's silence, which does not show that the mate was wrong.
+type mateScores map[fleet.NodeID]sampleScores
+
+// votes counts the line mates whose scores agree with a model's, and those whose scores differ.
+type votes struct{ agree, differ int }
+
+// outvoted is true in a tie too, since nothing then shows which side is right.
+func (v votes) outvoted() bool { return v.differ > v.agree }
+
+func (m mateScores) votesOn(version plan.Version, own runtime.SampleScores) (v votes) {
+	for _, scores := range m {
+		switch theirs, loaded := scores[version]; {
+		case !loaded:
+		case own.Differ(theirs):
+			v.differ++
+		default:
+			v.agree++
 		}
-		differing := n.differingScores(ctx, own)
+	}
+	return v
+}
+
+// compareWithMates begins anew after each load.
+func (n *node) compareWithMates(ctx context.Context, load uint64) {
+	for due := load != 0; due; due = clock.Sleep(ctx, compareEvery) {
 		n.mu.Lock()
-		for version, s := range n.slots {
-			other, differs := differing[version]
-			if differs && !s.differs {
-				slog.Error("a line mate gives the same inputs other scores", "version", version, "here", own[version], "there", other)
-			}
-			s.differs = differs
-		}
+		mates := n.rules.MatesInService()
+		maps.DeleteFunc(n.mateScores, func(id fleet.NodeID, _ sampleScores) bool { return mates[id] == "" })
+		n.countVotes()
 		n.mu.Unlock()
+		if len(n.sampleScores()) > 0 {
+			n.askScores(ctx, mates)
+		}
 	}
 }
 
-// differingScores asks each mate in turn.
-func (n *node) differingScores(ctx context.Context, own sampleScores) sampleScores {
-	n.mu.Lock()
-	mates := n.rules.MateAddresses()
-	n.mu.Unlock()
-	differing := sampleScores{}
-	for _, addr := range mates {
-		ctx, cancel := context.WithTimeout(ctx, compareEvery)
-		theirs, _ := rpc.Call[sampleScores](ctx, n.LAN, addr, rpc.PathSampleScores, struct{}{}) // a mate that is down, or runs release 3, has none
-		cancel()
-		for version, other := range theirs {
-			if scores, loaded := own[version]; loaded && scores.Differ(other) {
-				differing[version] = other
+func (n *node) askScores(ctx context.Context, mates map[fleet.NodeID]string) {
+	ctx, cancel := context.WithTimeout(ctx, compareEvery)
+	defer cancel()
+	var calls sync.WaitGroup
+	for id, addr := range mates {
+		calls.Go(func() {
+			if theirs, err := rpc.Call[sampleScores](ctx, n.LAN, addr, rpc.PathSampleScores, struct{}{}); err == nil {
+				n.hearScores(id, theirs)
 			}
+		})
+	}
+	calls.Wait()
+}
+
+// hearScores keeps a mate's earlier scores of the plan's versions, since one that has restarted has none until its loads end.
+func (n *node) hearScores(id fleet.NodeID, theirs sampleScores) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	known := sampleScores{}
+	for version, scores := range n.mateScores[id] {
+		if _, listed := n.rules.Plan().Models[version]; listed {
+			known[version] = scores
 		}
 	}
-	return differing
+	maps.Copy(known, theirs)
+	n.mateScores[id] = known
+	n.countVotes()
+}
+
+// countVotes needs n.mu.
+func (n *node) countVotes() {
+	for version, s := range n.slots {
+		own, _ := s.model.SampleScores()
+		was := s.votes
+		s.votes = n.mateScores.votesOn(version, own)
+		if s.votes.differ > was.differ {
+			slog.Error("line mates give the same inputs other scores", "version", version, "here", own, "there", fmt.Sprint(n.mateScores), "marks", s.votes.outvoted())
+		}
+	}
 }

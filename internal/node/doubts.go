@@ -2,12 +2,10 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/node/runtime"
 	"kestrel/internal/platform/clock"
 )
 
@@ -24,15 +22,14 @@ func (n *node) cameras() fleet.Cameras {
 	return fleet.Cameras{}
 }
 
-// inDoubt reports whether the frame or the model gives a reason to mark a verdict. It needs n.mu.
+// inDoubt reports whether the frame gives a reason to mark a verdict. It needs n.mu.
 func (n *node) inDoubt(j *job, given *opinion) bool {
 	doubt := cmp.Or(n.regions.check(j.model, given.Crops), j.frame.Doubt())
 	if doubt != nil {
 		given.slot.logDoubt("frames may not show their parts, so their verdicts are marked reinspect", doubt)
 	}
-	// An older version has stood in on a frame that the serving one doubts.
-	j.doubtful = doubt != nil || errors.Is(j.first.err, runtime.ErrDoubtfulFrame)
-	return j.doubtful || given.slot.objected
+	j.doubtful = doubt != nil
+	return j.doubtful
 }
 
 // logDoubt needs the node's mu.

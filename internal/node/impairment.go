@@ -64,7 +64,7 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 		if s != nil && s.objected {
 			track.Impairments = append(track.Impairments, health.DoubtfulModel)
 		}
-		if s != nil && s.differs {
+		if s != nil && s.votes.differ > 0 {
 			track.Impairments = append(track.Impairments, health.MatesDisagree)
 		}
 		if len(track.Impairments) > 0 {

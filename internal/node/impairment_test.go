@@ -46,7 +46,7 @@ func TestMatesThatDisagreeHideNoOtherImpairment(t *testing.T) {
 				return strings.Contains(fmt.Sprint(report), string(kind))
 			}
 			alone := reports(other)
-			n.slots["v1"].differs = true
+			n.slots["v1"].votes.differ = 1
 			if !alone || !reports(health.MatesDisagree) {
 				t.Fatalf("the node does not report %s, and then that its mate disagrees", other)
 			}

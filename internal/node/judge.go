@@ -17,8 +17,8 @@ import (
 	"kestrel/oip"
 )
 
-// maxTurns allows for a failure and two switches of version while one part is being judged.
-const maxTurns = 4
+// maxTurns allows for a failure, a refusal and two switches of version while one part is being judged.
+const maxTurns = 5
 
 var (
 	errNotServing = errors.New("this node has no model that it may use now; try another node of the line")
@@ -168,8 +168,10 @@ func (n *node) conclude(j *job) (verdict oip.Verdict, next *opinion, fresh bool)
 	duty := n.duty(j.model)
 	if j.first.err == nil && duty.Version != j.duty.Version && n.slots != nil {
 		if epoch := j.track.EpochFor(j.duty.Version); epoch != 0 {
-			duty.Epoch = epoch
-			return n.stamp(j, j.first, duty), nil, false
+			// The verdict is still the old duty's, and so are its marks.
+			begun := j.duty
+			begun.Epoch = epoch
+			return n.stamp(j, j.first, begun), nil, false
 		}
 	}
 	for _, v := range []plan.Version{duty.Version, duty.Fallback} {
@@ -177,7 +179,7 @@ func (n *node) conclude(j *job) (verdict oip.Verdict, next *opinion, fresh bool)
 		case v == "" || v != duty.Version && j.track.EpochFor(v) == 0:
 		case o == nil:
 			return verdict, j.ask(n.slots[v]), true
-		case !o.ended():
+		case !o.ended(), j.late(o) && n.giveUpIfTooSlow(j, o):
 			return verdict, o, false
 		case o.err == nil:
 			return n.stamp(j, o, duty), nil, false
@@ -194,18 +196,16 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 	j.given = given
 	j.record = part.Record{
 		ID: j.ID, Time: time.Now(), Epoch: duty.Epoch, Version: given.slot.version,
-		Reject: given.Reject, Score: given.Score, Scored: true, Reinspect: duty.Reinspect && given.slot.version == duty.Version,
+		Reject: given.Reject, Score: given.Score, Scored: true,
 	}
-	j.record.Reinspect = n.blind(j, given) || j.record.Reinspect
-	// No rollback reaches a revoked node. It goes on judging, since it may be its line's only one.
-	j.record.Reinspect = j.record.Reinspect || n.Revoked()
-	j.record.Reinspect = n.inDoubt(j, given) || j.record.Reinspect
+	blind, doubtful := n.blind(j, given), n.inDoubt(j, given)
+	j.record.Reinspect = blind || doubtful || !n.trusted(j, given, duty)
 	for _, other := range j.opinions {
-		compared := other.slot.version == duty.Version || other.slot.version == duty.Second
-		if other == given || !compared || !other.ended() || other.err != nil {
+		if other == given || other.slot.version != duty.Second || !other.ended() || other.err != nil && !other.failedOnContent() {
 			continue
 		}
-		disagrees := gate.Reinspect(gate.OpinionOf(given.Reject), gate.OpinionOf(other.Reject))
+		// What a model fails on may be the very defect, as when a score overflows.
+		disagrees := gate.Reinspect(gate.OpinionOf(given.Reject), gate.OpinionOf(other.Reject || other.err != nil))
 		mark, weight := n.stream(j.model).sampler.Part(duty.ReinspectCap, disagrees, rand.Float64())
 		if !j.record.Reinspect {
 			j.record.Reinspect, j.record.Weight = mark, uint32(weight)
@@ -224,6 +224,14 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 		Part: j.ID, Version: string(j.record.Version), Epoch: uint64(duty.Epoch), Node: string(n.id),
 		Reject: given.Reject, Reinspect: j.record.Reinspect, Score: given.Score, Class: given.Class, Scored: true,
 	}.WithOutputs(given.Outputs...)
+}
+
+// trusted reports whether a verdict may go without a mark: the version on duty has given it, under an unmarked duty, and not
+// in the place of one that failed on the part. An older version may be blind to just what that one failed on. It needs n.mu.
+func (n *node) trusted(j *job, given *opinion, duty swap.Duty) bool {
+	standsIn := given.slot.version != duty.Version || j.unreadBy() != "" || j.first.crashedOnIt()
+	// No rollback reaches a revoked node. It goes on judging, since it may be its line's only one.
+	return !standsIn && !duty.Reinspect && !given.slot.objected && !given.slot.votes.outvoted() && !n.Revoked()
 }
 
 // unreadBy returns the serving version if it works and has made nothing of the frame, or "".

@@ -61,6 +61,7 @@ type node struct {
 	watches     map[fleet.ModelName]*linewatch.Counter
 	scoring     scoring
 	timer       *time.Timer
+	mateScores  mateScores
 	// awake is when the node last ran, and thawing says that it holds its verdicts back after a freeze.
 	awake   time.Duration
 	thawing watch.Value[bool]
@@ -68,10 +69,10 @@ type node struct {
 	announced map[fleet.ModelName]plan.Version
 	origin    origin
 
-	statement, save, ask, hail watch.Value[uint64]
-	load                       watch.Value[swap.Load]
-	limitsToSave               watch.Value[*savedLimits]
-	unscored, spared, parks    watch.Value[bool]
+	statement, save, ask, hail, loaded watch.Value[uint64]
+	load                               watch.Value[swap.Load]
+	limitsToSave                       watch.Value[*savedLimits]
+	unscored, spared, parks            watch.Value[bool]
 }
 
 // Run runs a node until ctx ends.
@@ -121,7 +122,7 @@ func newNode(m *host.Machine) (*node, error) {
 		return nil, err
 	}
 	n := &node{
-		Machine: m, id: fleet.NodeID(m.Identity.Name.ID),
+		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), mateScores: mateScores{},
 		slots: map[plan.Version]*slot{}, streams: map[fleet.ModelName]*stream{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
 	}
 	n.settled.L = &n.mu
@@ -173,7 +174,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.save.Follow(ctx, n.remember) })
 	workers.Go(func() { n.load.Follow(ctx, n.loadModel) })
 	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
-	workers.Go(func() { n.compareWithMates(ctx) })
+	workers.Go(func() { n.loaded.Follow(ctx, n.compareWithMates) })
 	workers.Go(func() { n.hailFellows(ctx) })
 	workers.Go(func() { n.unscored.Follow(ctx, n.scoreReferences) })
 	workers.Go(func() { n.parks.Follow(ctx, n.measureDisk) })

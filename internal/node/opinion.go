@@ -43,6 +43,11 @@ func (o *opinion) crashedOnIt() bool {
 	return errors.Is(o.err, runtime.ErrCrashed) && errors.Is(o.err, runtime.ErrMidPart)
 }
 
+// failedOnContent reports whether the model took the frame, and then failed on what it shows.
+func (o *opinion) failedOnContent() bool {
+	return o.crashedOnIt() || o.err != nil && !o.busy() && !errors.Is(o.err, runtime.ErrBadInput) && !errors.Is(o.err, runtime.ErrCrashed)
+}
+
 // busy reports whether the model had no time for the part.
 func (o *opinion) busy() bool { return errors.Is(o.err, runtime.ErrBusy) }
 

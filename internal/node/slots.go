@@ -38,8 +38,8 @@ type slot struct {
 	users int
 	// proven says that the model has judged a frame from the line.
 	proven bool
-	// differs says that a line mate gives the same inputs other scores.
-	differs bool
+	// votes is how the line mates' scores compare with the model's.
+	votes votes
 	// nextDoubt is when the node may next log a doubt about a frame that the model was given.
 	nextDoubt time.Duration
 	// death is why the model has stopped working, and excused says that a frame was to blame.
@@ -85,6 +85,8 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 			s.inputs, s.outputs = model.Tensors()
 			s.objected = model.Objection() != nil
 			n.slots[load.Version] = s
+			n.countVotes()
+			n.loaded.Set(load.ID)
 			n.background.Go(func() { n.watch(s) })
 		} else if err == nil {
 			n.release(s)

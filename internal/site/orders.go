@@ -246,7 +246,7 @@ func (s *site) startNode(id fleet.NodeID) ([]plan.Decision, error) {
 	if earlier, ok := s.justGiven(func(e plan.Decision) bool { return e.Local == start }); ok {
 		return []plan.Decision{earlier}, nil
 	}
-	if report.Cause != health.CatchingUp {
+	if report.Cause != health.CatchingUp && !report.Impaired(health.UnconfirmedPlan) {
 		return nil, rpc.Errorf(http.StatusConflict, "%s is not waiting at %s to be started", id, s.Identity.Name)
 	}
 	return []plan.Decision{{Local: start, Node: id, Permits: []uint64{report.Boot}}}, nil

@@ -79,6 +79,9 @@ func (n *node) checkStamp(d swap.Duty) {
 		if o.first != 0 || n.disk.rewound < o.stampedAt || o.protected || o.hasHolders && !gaveUp {
 			w.fail("%s stamps epoch %d after %d", n.ID, d.Epoch, o.stamped)
 		}
+		if o.hasHolders && !o.permitted && !d.Reinspect {
+			w.fail("%s stamps epoch %d after %d, without reinspect", n.ID, d.Epoch, o.stamped)
+		}
 		w.seen["went back"]++
 	}
 	if d.Epoch != o.stamped {

@@ -190,6 +190,13 @@ func (c *child) Objection() error { return c.objection }
 
 func (c *child) SampleScores() (SampleScores, bool) { return c.sampleScores, !c.exchange.random }
 
+// Workload is that of the slowest stage.
+func (c *child) Workload() Workload {
+	w := c.running.workload()
+	w.PerPart = max(w.PerPart, c.decoding.workload().PerPart, c.decodingHuge.workload().PerPart)
+	return w
+}
+
 func (c *child) Wait() error {
 	if err := c.process.Wait(); !errors.Is(err, supervisor.ErrClosed) {
 		return fmt.Errorf("%w: %w", ErrCrashed, err)

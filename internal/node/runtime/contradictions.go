@@ -2,6 +2,7 @@ package runtime
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"path/filepath"
 	"regexp"
@@ -73,6 +74,11 @@ func (s *childSpec) contradictions(graph onnxfile.Graph, t thresholds) (all []co
 			found("output", sameThreshold, `"classes" has %q as number %d, and the model's metadata as number %d; list them in the order %.300s`,
 				name, class, number[0], graph.Metadata["names"])
 		}
+	}
+	// A grid of another width does not load, but a box names its class only once the model finds one.
+	if count := len(slices.Concat(slices.Collect(maps.Values(names))...)); count > len(o.classes) && (o.layout == layoutBoxes || o.classOutput != "") {
+		found("output", true, `"classes" names %d, and the model's metadata %d; list all of %.300s, and give those that are no defect the threshold "never"`,
+			len(o.classes), count, graph.Metadata["names"])
 	}
 	return all
 }

@@ -36,6 +36,7 @@ func TestAModelJSONThatContradictsItsFileIsRefused(t *testing.T) {
 	const (
 		first  = `"index": 0, "reject_above": `
 		yolov5 = `"reduce": "max", "layout": "yolov5", "classes": ["crack"], "reject_above": 0.5`
+		boxes  = `"reduce": "max", "layout": "box-score-class", "classes": ["stain", "pit"], "reject_above": 0.5`
 		yolov8 = `"reduce": "max", "layout": "yolov8", "classes": ["stain", "pit"], "reject_above": `
 	)
 	for _, c := range []struct {
@@ -64,6 +65,8 @@ func TestAModelJSONThatContradictsItsFileIsRefused(t *testing.T) {
 		{notes("names", `{"1": "stain", "0": "pit"}`), yolov8 + `0.5`, "", `"stain" as number 0`, false},
 		{notes("names", `["dent", "stain"]`), yolov8 + `0.5`, "", `"stain" as number 0`, false},
 		{notes("names", `{0: 'stain', 1: "Poren 'klein'"}`), yolov8 + `0.5`, "", "", false},
+		{notes("names", "{0: 'stain', 1: 'pit', 2: 'crack'}"), boxes, "", `"classes" names 2, and the model's metadata 3`, false},
+		{notes("names", "{0: 'stain', 1: 'pit'}"), boxes, "", "", false},
 		{ends("RandomUniformLike"), first + `0.5`, "", "call eval()", true},
 		{ends("RandomUniformLike"), first + `0.5`, `"random": true,`, "", false},
 		{dropout(0.2, 1), first + `0.5`, "", "call eval()", true},

@@ -89,6 +89,39 @@ func (q *queue) usualTime() time.Duration {
 	return q.usual
 }
 
+// Workload is what a model has lately been asked, and how fast it works.
+type Workload struct {
+	// Rate is in parts a second, with the refused ones. SteadyRate leaves out a burst, such as follows a pause.
+	Rate, SteadyRate float64
+	PerPart          time.Duration
+}
+
+// RelievedBy reports whether parts keep coming too fast for this model, and not for the other. That must be clearly faster
+// on recent parts, so that an equal model is not blamed for its line's overload.
+func (w Workload) RelievedBy(other Workload) bool {
+	// A model that has just taken over has seen too few parts to tell their pace.
+	overloaded := max(w.SteadyRate, other.SteadyRate)*w.PerPart.Seconds() >= fullLoad
+	otherHasTime := other.Rate > 0 && max(w.Rate, other.Rate)*other.PerPart.Seconds() < fullLoad
+	return overloaded && otherHasTime && w.PerPart > other.PerPart*4/3
+}
+
+func (q *queue) workload() Workload {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	const third = loadWindow / 3
+	var parts [3]int
+	for _, arrival := range q.arrivals {
+		if age := time.Since(arrival); age < loadWindow {
+			parts[age/third]++
+		}
+	}
+	return Workload{
+		Rate:       float64(parts[0]+parts[1]+parts[2]) / loadWindow.Seconds(),
+		SteadyRate: float64(slices.Min(parts[:])) / third.Seconds(),
+		PerPart:    q.usual / time.Duration(q.room),
+	}
+}
+
 // take does the work in its turn.
 func (q *queue) take(ctx context.Context, due time.Time, work func() error) error {
 	t, err := q.join(due, 0)

@@ -123,3 +123,28 @@ func TestAFullQueueLeavesTheStationSomeTime(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAClearlyFasterModelRelievesOneThatIsSteadilyOverloaded(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		own, other, pace time.Duration
+		relieved         bool
+	}{
+		"the other has time":      {95 * ms, 5 * ms, 50 * ms, true},
+		"it is only late":         {95 * ms, 5 * ms, 200 * ms, false},
+		"neither has time":        {95 * ms, 60 * ms, 50 * ms, false},
+		"they are about equal":    {52 * ms, 45 * ms, 50 * ms, false},
+		"all parts come together": {95 * ms, 5 * ms, 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			own, other := newQueue(1, c.own), newQueue(1, c.other)
+			for range 40 {
+				time.Sleep(c.pace)
+				own.arrivals, other.arrivals = append(own.arrivals, time.Now()), append(other.arrivals, time.Now())
+			}
+			if own.workload().RelievedBy(other.workload()) != c.relieved {
+				t.Errorf("%s: relieved is %t", name, !c.relieved)
+			}
+		})
+	}
+}

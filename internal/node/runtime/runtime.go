@@ -88,6 +88,8 @@ type Model interface {
 	Objection() error
 	// SampleScores returns false for a model whose scores need not be the same on every machine.
 	SampleScores() (SampleScores, bool)
+	// Workload says how busy the latest parts keep the model.
+	Workload() Workload
 	// Wait returns ErrCrashed as soon as the model dies, even between parts, and nil once it is closed or if it cannot die.
 	Wait() error
 	// Close gives the model's memory back. Judge then returns ErrCrashed.

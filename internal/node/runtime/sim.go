@@ -121,6 +121,8 @@ func (m *simModel) Objection() error { return nil }
 
 func (m *simModel) SampleScores() (SampleScores, bool) { return SampleScores{}, false }
 
+func (m *simModel) Workload() Workload { return m.running.workload() }
+
 func (m *simModel) Wait() error { return nil }
 
 func (m *simModel) Close() error {

@@ -112,6 +112,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	if confirms(a, n.memory.Epoch()) && now-q.asked <= timing.ConfirmationLife(a.RoundTrip) || n.allAgentsVouch(now) {
 		n.start.vouched = true
 	}
+	n.start.confirmed = n.start.confirmed || confirms(a, n.memory.Epoch())
 	if a.View.Settled && a.View.Epoch != 0 {
 		n.start.answered(now)
 	}

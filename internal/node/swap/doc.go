@@ -28,5 +28,6 @@
 // A node stamps an epoch once the plan is on its own disk, an agent's and another node's, and shows no_copy until then.
 // At a boot it takes the highest plan and every stop order that it can find. It starts at once on the word of HQ, of all
 // agents or of all other nodes, after StartPatience on one answer, and with no answer only on an operator's command.
+// After a start on one answer it marks its verdicts, until it has the others or that command.
 // So no epoch falls if all disks are intact, nor with one old disk if the copy's node answers in time (stamp.go, start.go).
 package swap

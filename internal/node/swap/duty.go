@@ -11,7 +11,8 @@ type Duty struct {
 	// Version gives the verdict. While it is empty the node answers 503.
 	Version plan.Version
 	Epoch   plan.Epoch
-	// Reinspect marks every verdict, because the node is about to fall back from Version, or serves it as a last resort.
+	// Reinspect marks every verdict, because the node is about to fall back from Version, serves it for want of
+	// a better one, or cannot tell whether it has been rolled back.
 	Reinspect bool
 	// Fallback is an older taken release that is loaded too. It may judge a frame that Version cannot read.
 	Fallback plan.Version
@@ -34,7 +35,8 @@ func (t *Track) duty() Duty {
 	}
 	c, served := t.lineage(), t.served()
 	d := Duty{Version: t.serving, Epoch: t.stamped.Epoch, Deadline: t.obeyed.Plan.Settings.VerdictDeadline}
-	d.Reinspect = !t.fit() || t.onLastResort() || c.farBehind(served) || t.notice != nil && (t.notice.suspect || !t.onSound())
+	d.Reinspect = !t.fit() || t.onLastResort() || c.farBehind(served) || t.standsInOnParts() || !t.start.caughtUp ||
+		t.notice != nil && (t.notice.suspect || !t.onSound())
 	d.Fallback = first(c.older(served), among(t.loaded())).Version
 	offer, takesPart := t.candidate()
 	offered, isOffered := t.offered()

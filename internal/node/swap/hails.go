@@ -65,6 +65,8 @@ type hails struct {
 	// passed is how many of the nodes that follow its line it has passed over, in search of a neighbour that answers.
 	passed  int
 	fellows map[fleet.NodeID]fellow
+	// awaited is the first node that had not answered by the last round of a node that has started, and has yet to catch up.
+	awaited fleet.NodeID
 	// taken has, by address, when a machine took a call that has yet to end.
 	taken map[string]time.Duration
 	// swept is how far the search for a relay has come in the roster, and rounds counts those that were not starved.

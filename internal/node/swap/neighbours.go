@@ -17,12 +17,14 @@ const (
 	thawHailPace = thawPatience / 5
 	// otherNeighbours is how many nodes of other lines a node asks, since a line may be frozen whole, or have one node.
 	otherNeighbours = 2
+	// unheardAtOnce bounds the calls of a round in which a node catches up with those that came back after it.
+	unheardAtOnce = 16
 )
 
 // hailNeighbours begins the next round of a node that is neither booting nor a relay, if one is due.
 func (n *Node) hailNeighbours() {
 	h := &n.hails
-	if !n.ready() || n.hearsAnAgent() {
+	if !n.ready() || n.hearsAnAgent() && n.start.caughtUp {
 		h.order.Addrs, h.order.Relay = nil, ""
 		return
 	}
@@ -31,9 +33,35 @@ func (n *Node) hailNeighbours() {
 		pace = thawHailPace
 	}
 	if !n.before(h.neighboursAsked + pace) {
-		h.order, h.neighboursAsked = Hail{Round: h.order.Round + 1, Addrs: n.chooseNeighbours()}, n.now
+		var addrs []string
+		if !n.hearsAnAgent() {
+			addrs = n.chooseNeighbours()
+		}
+		if !n.start.caughtUp {
+			addrs = n.withUnheard(addrs)
+		}
+		h.order, h.neighboursAsked = Hail{Round: h.order.Round + 1, Addrs: addrs}, n.now
 		n.before(n.now + pace)
 	}
+}
+
+// withUnheard adds some of the nodes that have not answered since this one booted. It needs them all, so while the first of
+// them stays silent, it asks no other.
+func (n *Node) withUnheard(addrs []string) []string {
+	unheard := slices.DeleteFunc(n.plantNodes(), n.hasAnswered)
+	if len(unheard) == 0 {
+		return addrs
+	}
+	if h := &n.hails; h.awaited == "" || h.awaited == unheard[0] {
+		unheard = unheard[:1]
+	}
+	n.hails.awaited = unheard[0]
+	for _, id := range unheard[:min(len(unheard), unheardAtOnce)] {
+		if addr := n.mates[id]; addr != "" && !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
 }
 
 func (n *Node) hearsAnAgent() bool {

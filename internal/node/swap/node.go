@@ -138,6 +138,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.now, n.wake = now, Never
 	n.weighNextPlan()
 	n.tryToStart()
+	n.noteCaughtUp()
 	n.hailFellows()
 	for _, t := range n.tracks {
 		t.settle(held)

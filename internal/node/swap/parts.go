@@ -34,7 +34,7 @@ type parts struct {
 	version   plan.Version
 	run, debt int
 	failing   bool
-	// givenUp is the last version that the node has left for failing on parts.
+	// givenUp is the last version that the node has left in this boot for failing on parts.
 	givenUp plan.Version
 	// firstFailed is when a run of files that did not decode began.
 	firstFailed time.Duration
@@ -53,6 +53,10 @@ func (t *Track) Judged(now time.Duration, by, failed plan.Version) bool {
 	if p := &t.parts; by == p.version {
 		p.run, p.debt = 0, max(0, p.debt-1)
 		p.failing = p.failing && p.debt > 0
+	}
+	if by == t.serving && slices.Contains(t.history.GivenUp, by) {
+		t.forgetGivenUp(func(v plan.Version) bool { return v == by })
+		t.disk.changeMinor(now)
 	}
 	if by == t.serving && by != t.history.Judge {
 		t.changeFrom(now, t.history.Judge)
@@ -184,7 +188,32 @@ func (t *Track) failedOnPart(now time.Duration, v plan.Version) bool {
 // giveUpOnParts takes the serving version for failed. That was no chance, so it rests at once.
 func (t *Track) giveUpOnParts(now time.Duration) {
 	t.parts.version, t.parts.givenUp = "", t.serving
+	t.forgetGivenUp(func(v plan.Version) bool { return v == t.serving || t.newestPlace(v).Since == 0 })
+	t.history.GivenUp = append(t.history.GivenUp, t.serving)
 	t.fail(now, t.serving)
+}
+
+// standsInOnParts reports whether the serving version does so only because a newer good one failed on the line's parts.
+// It may be blind to what that one failed on.
+func (t *Track) standsInOnParts() bool {
+	return slices.ContainsFunc(t.history.GivenUp, func(v plan.Version) bool {
+		r := t.fence().Place(plan.Release{Version: v})
+		return r.Since > t.served().Since && t.lineage().sound(r)
+	})
+}
+
+func (t *Track) forgetGivenUp(which func(plan.Version) bool) {
+	t.history.GivenUp = slices.DeleteFunc(slices.Clone(t.history.GivenUp), which)
+}
+
+// TooSlow reports that the version cannot keep up with parts for which the fallback has time. It returns whether the node has given
+// it up, which it does only with a candidate.
+func (t *Track) TooSlow(now time.Duration, v plan.Version) bool {
+	if v != t.serving || !t.onCandidate() {
+		return false
+	}
+	t.giveUpOnParts(now)
+	return true
 }
 
 // failing returns the serving version if it leaves many parts to its fallback, or "".
@@ -252,6 +281,17 @@ func (n *Node) MateAddresses() []string {
 	for _, mate := range n.line.Nodes {
 		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" {
 			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// MatesInService returns the known addresses of the line mates that are not in maintenance.
+func (n *Node) MatesInService() map[fleet.NodeID]string {
+	addrs := map[fleet.NodeID]string{}
+	for _, mate := range n.line.Nodes {
+		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" && !mate.Maintenance {
+			addrs[mate.ID] = addr
 		}
 	}
 	return addrs

@@ -337,3 +337,29 @@ func TestNoMateStopsOnTheWordOfANodeThatReadsNoFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestAFallbackMarksItsVerdictsWhileTheGoodVersionRestsForFailingOnParts(t *testing.T) {
+	s := onV2(t)
+	s.judged(longRun, "v1", "v2")
+	s.marks("v1", true)
+	s.boot()
+	s.loads("v1")
+	s.marks("v1", true)
+	if !slices.Contains(s.report().Impairments, health.StandIn) {
+		t.Error("the node does not report its marks")
+	}
+	s.wait(time.Minute)
+	s.loads("v2")
+	s.marks("v2", false)
+	s.judged(1, "v2", "")
+	s.crashForGood("v2")
+	s.marks("v1", false)
+}
+
+func TestAFallbackMarksNothingOnceTheVersionThatFailedOnPartsIsRolledBack(t *testing.T) {
+	s := onV2(t)
+	s.judged(longRun, "v1", "v2")
+	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v2"}, line.Good[1:] })
+	s.confirm()
+	s.marks("v1", false)
+}

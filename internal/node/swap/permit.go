@@ -57,11 +57,11 @@ func (n *Node) departing() *Track {
 
 func (n *Node) hearPermit(permit uint64) {
 	switch {
-	case permit == 0 || permit != n.awaits():
-	case n.ready():
-		n.departing().departure.permitted = true
-	default:
+	case permit == 0:
+	case permit == n.boot:
 		n.start.permitted = true
+	case permit == n.awaits():
+		n.departing().departure.permitted = true
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-// A node that has booted may be on an old disk. It gives no verdict until others have had their chance to say so.
+// A node that has booted may be on an old disk. It gives no verdict until others have had their chance to say so, and marks
+// its verdicts until it has heard a disk that must have every epoch which it ever stamped.
 
 const (
 	// StartPatience is how long a booted node waits for all of its agents, or all other nodes, before fewer will do.
@@ -28,6 +29,10 @@ type start struct {
 	empty bool
 	// vouched says that HQ or all agents know no newer plan, and permitted that an operator has said to start.
 	vouched, permitted bool
+	// confirmed says that HQ has called its plan current, however long the answer took.
+	confirmed bool
+	// caughtUp says that the node has missed no epoch that it stamped before, or that an operator answers for that.
+	caughtUp bool
 	// heard says that some machine with a plan has answered, first at firstHeard.
 	heard      bool
 	firstHeard time.Duration
@@ -65,6 +70,13 @@ func (n *Node) tryToStart() {
 	}
 }
 
+// noteCaughtUp needs no young answers: any from this boot is later than the node's earlier stamps.
+func (n *Node) noteCaughtUp() {
+	mayKnowMore := func(a agent) bool { return !a.view.Settled || a.view.Epoch > n.memory.Epoch() }
+	s := &n.start
+	s.caughtUp = s.caughtUp || n.ready() && (s.vouched || s.confirmed || s.permitted || !slices.ContainsFunc(n.agents, mayKnowMore) || n.allFellowsAnswered())
+}
+
 func (n *Node) mayStart() bool {
 	s := &n.start
 	copied := n.stamp.copied >= n.memory.Epoch()
@@ -100,11 +112,11 @@ func (n *Node) hearAddresses(heard map[fleet.NodeID]string) {
 	}
 }
 
-// Start is an operator's command, on this machine, to start without word from any other. It returns the entry for the
+// Start is an operator's command, on this machine, to judge unmarked without word from others. It returns the entry for the
 // plant's audit, or why the command does not apply.
 func (n *Node) Start(command poll.Start, wall time.Time) (plan.Decision, error) {
 	switch {
-	case n.ready():
+	case n.start.caughtUp:
 		return plan.Decision{}, fmt.Errorf("%s is not waiting to be started", n.id)
 	case n.memory.Plan == nil:
 		return plan.Decision{}, fmt.Errorf("%s has no plan on its disk, so it needs a site agent", n.id)

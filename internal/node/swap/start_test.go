@@ -1,9 +1,11 @@
 package swap
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
@@ -77,5 +79,39 @@ func TestANodeProvesAWithdrawalThatLaterPlansOmit(t *testing.T) {
 	s.hear(poll.Answer{WantProof: true}, nil)
 	if proof := s.node.Poll(s.now, 0).Poll.Proof; proof == nil || proof.Plan != withdrawing {
 		t.Errorf("it shows %+v", proof)
+	}
+}
+
+func TestANodeThatStartsOnOneAnswerMarksItsVerdictsUntilItHasCaughtUp(t *testing.T) {
+	settled := poll.Answer{View: poll.View{Boot: 1, Epoch: 1, Settled: true}, Addresses: map[fleet.NodeID]string{mate: "mate"}}
+	for name, catchUp := range map[string]func(*script){
+		"HQ answers":              (*script).confirm,
+		"the other agent answers": func(s *script) { s.node.Answered(s.now, s.node.Poll(s.now, 1), settled, nil) },
+		"the other node answers": func(s *script) {
+			if slices.Contains(s.orders.Hail.Addrs, "mate") {
+				s.node.HailAnswered(s.now, poll.Fellow{ID: mate, Nonce: 1, Epoch: 1, Saved: 1}, nil)
+			}
+		},
+		"an operator tells the agent": func(s *script) { s.hear(poll.Answer{Permit: 1}, nil) },
+		"an operator tells the node": func(s *script) {
+			if _, err := s.node.Start(poll.Start{}, time.Time{}); err != nil {
+				s.Error(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := serving(t, twoSlots)
+			s.node = New(s.now, self, 1, 2, s.disk)
+			s.step()
+			for range time.Minute / HailPace {
+				s.hear(settled, nil)
+				s.wait(HailPace)
+			}
+			s.loads("v1")
+			s.marks("v1", true)
+			catchUp(s)
+			s.step()
+			s.marks("v1", false)
+		})
 	}
 }

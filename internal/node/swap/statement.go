@@ -39,7 +39,7 @@ func (n *Node) state(orders Orders) {
 		Loaded: orders.Loaded, Works: works, Wants: n.store.awaited,
 		Withdrawn: n.memory.Withdrawn, Orders: n.memory.Orders.IDs(), SavedOrders: n.disk.saved.Memory.Orders.IDs(),
 		Awaits: n.awaits(), Notes: n.memory.Notes,
-		Confirm: !n.ready() || n.anyTrack((*Track).needsConfirmation),
+		Confirm: !n.ready() || !n.start.caughtUp || n.anyTrack((*Track).needsConfirmation),
 	}
 	if t := n.departing(); t != nil {
 		n.statement.Departs = t.model
@@ -90,12 +90,16 @@ func (t *Track) report(duty Duty, fetch health.Fetch) health.Track {
 	if t.standsIn() && r.Cause != health.NoTakenVersion {
 		r.Impairments = []health.Impairment{health.StandIn}
 	}
+	if t.serves() && !t.start.caughtUp {
+		r.Impairments = append(r.Impairments, health.UnconfirmedPlan)
+	}
 	return r
 }
 
-// standsIn reports whether the serving version is behind the baseline of the node's release, or a last resort that its line has not taken.
+// standsIn reports whether the serving version is behind the baseline of the node's release, is behind a release that failed
+// on parts, or is a last resort that its line has not taken.
 func (t *Track) standsIn() bool {
-	return t.serves() && (t.lineage().farBehind(t.served()) || t.onLastResort() && !t.served().Taken())
+	return t.serves() && (t.lineage().farBehind(t.served()) || t.standsInOnParts() || t.onLastResort() && !t.served().Taken())
 }
 
 // standing says how the track stands towards its plan, and why.

@@ -22,6 +22,8 @@ type History struct {
 	Lost plan.Release `json:"lost,omitzero"`
 	// Judge is the last version that gave a verdict while it served.
 	Judge plan.Version `json:"judge,omitempty"`
+	// GivenUp lists the versions that the node has left for failing on parts, until they judge one again.
+	GivenUp []plan.Version `json:"given_up,omitempty"`
 	// Works lists the plan's versions that have loaded here, and not failed since.
 	Works   []plan.Version `json:"works,omitempty"`
 	Strikes []Strike       `json:"strikes,omitempty"`
@@ -99,7 +101,7 @@ func (n *Node) unpark(model fleet.ModelName) *Track {
 	}
 	t := &Track{
 		Node: n, model: model, obeyed: n.memory.Memory, stamped: n.stamp.plan, switched: n.now,
-		history:  History{Served: h.Served, Invited: h.Invited, Own: cmp.Or(h.Own, h.Lost.Since, h.Served.Since), Judge: h.Judge},
+		history:  History{Served: h.Served, Invited: h.Invited, Own: cmp.Or(h.Own, h.Lost.Since, h.Served.Since), Judge: h.Judge, GivenUp: h.GivenUp},
 		versions: recall(n.now, h, n.disk.change),
 	}
 	n.tracks = append(n.tracks, t)

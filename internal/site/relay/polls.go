@@ -175,6 +175,8 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 	answer.Noted, answer.StampedBefore = a.noted(p.Statement), a.memory.Stamps[p.Report.ID].before(p.Report.Boot)
 	if a.permits(p.Awaits) {
 		answer.Permit = p.Awaits
+	} else if a.permits(p.Report.Boot) && p.Report.Impaired(health.UnconfirmedPlan) {
+		answer.Permit = p.Report.Boot
 	}
 	var giveUp time.Duration
 	answer.Copied, giveUp = a.copied(now, p.Report.ID)
