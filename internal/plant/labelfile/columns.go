@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -88,7 +89,7 @@ func (f *File) applySaved() (err error) {
 	switch saved := f.options.Known.For(f.header); {
 	case len(saved) == 1:
 		f.saved = &saved[0]
-		f.mapping, err = f.mapping.over(f.saved.Mapping)
+		f.mapping, err = f.mapping.over(f.saved.Mapping, f.header)
 	case len(saved) > 1 && len(f.mapping.Flags()) == 0:
 		var answers []Answer
 		for _, s := range saved {
@@ -151,6 +152,9 @@ func (f *File) chooseColumns() error {
 			f.columns[field] = found[0]
 		}
 	}
+	if _, ok := f.columns[Judged]; !ok && f.traced && slices.Contains(open, Judged) && len(called(f.header, tracedTime)) == 1 {
+		f.columns[Judged] = called(f.header, tracedTime)[0]
+	}
 	if _, ok := f.columns[Line]; !ok && f.options.Line == "" {
 		return f.askLine()
 	}
@@ -168,6 +172,9 @@ func (f *File) chooseColumns() error {
 	var doubts [2]error
 	if missing(Plant) {
 		doubts[0] = f.checkNoPlants()
+	}
+	if err := f.checkModelOfResult(); err != nil {
+		return err
 	}
 	f.options.Model = cmp.Or(f.options.Model, f.mapping.ResultModel)
 	if missing(Model) {
@@ -215,6 +222,18 @@ func (f *File) checkNoModels() error {
 	}, "the column %s names a model, so its rows may not be about whole parts", f.quote(found[0]))
 }
 
+// checkModelOfResult refuses to save one model's column of results for another.
+func (f *File) checkModelOfResult() error {
+	column, meant := f.columns[Result], []string{f.mapping.ResultModel}
+	if f.mapping.ResultModel == "" {
+		meant = slices.DeleteFunc(slices.Clone(f.options.Known.Models), func(model string) bool { return !namedAfter(f.header[column], model) })
+	}
+	if f.options.Model == "" || len(meant) == 0 || slices.ContainsFunc(meant, func(model string) bool { return sameWord(model, f.options.Model) }) {
+		return nil
+	}
+	return fmt.Errorf("the column %s is about the model %.40s, not %.40s: give --%s and --%s", f.quote(column), meant[0], f.options.Model, Result.Flag(), FlagResultModel)
+}
+
 // checkResultIsOfParts asks about a column of results whose name has a model's in it, or else one word of a model's.
 func (f *File) checkResultIsOfParts() error {
 	column := f.columns[Result]
@@ -222,9 +241,9 @@ func (f *File) checkResultIsOfParts() error {
 	var whole, partly []Answer
 	for _, model := range f.options.Known.Models {
 		a := answer(FlagResultModel, model, "it is about the view of %s", model)
-		if own := qualifiers(model); len(own) > 0 && strings.Join(own, "") == strings.Join(words, "") {
+		if namedAfter(f.header[column], model) {
 			whole = append(whole, a)
-		} else if slices.ContainsFunc(own, func(word string) bool { return slices.Contains(words, word) }) {
+		} else if slices.ContainsFunc(qualifiers(model), func(word string) bool { return slices.Contains(words, word) }) {
 			partly = append(partly, a)
 		}
 	}
@@ -245,6 +264,10 @@ func (f *File) choosePart() error {
 	if others := slices.DeleteFunc(slices.Clone(found), numbersRows); len(others) > 0 {
 		found = others
 	}
+	// A database exports its own numbers under that name.
+	if len(found) == 1 && squash(f.header[found[0]]) == "id" && f.contents[found[0]].all(allDigits) {
+		found = f.unused(func(i int) bool { return i == found[0] || f.mayHoldIDs(i) && f.looksLikeIDs(i) })
+	}
 	switch len(found) {
 	case 0:
 		return f.askColumn(Part, f.unused(f.mayHoldIDs), "no column has a usual name for the part, such as \"part\" or \"serial\"")
@@ -260,6 +283,14 @@ func (f *File) mayHoldIDs(column int) bool {
 	return c.filled == f.rows && 2*len(c.counts) > min(f.rows, maxValues) && !f.mayHoldResults(column)
 }
 
+// looksLikeIDs is false for times, measurements and prose.
+func (f *File) looksLikeIDs(column int) bool {
+	return !endsWith(squash(f.header[column]), whenEndings) && f.contents[column].all(func(value string) bool {
+		_, err := strconv.ParseFloat(strings.Replace(value, ",", ".", 1), 64)
+		return allDigits(value) || hasDigit(value) && err != nil && !strings.ContainsAny(value, ": ")
+	})
+}
+
 // mayHoldResults goes by the name and by whole words, and reads no sentence: a note may overrule the camera in any words.
 func (f *File) mayHoldResults(column int) bool {
 	name, c := f.header[column], f.contents[column]
@@ -272,7 +303,9 @@ func (f *File) mayHoldResults(column int) bool {
 	isClass := func(text string) bool {
 		return slices.ContainsFunc(f.options.Known.Classes, func(class string) bool { return sameColumn(class, text) })
 	}
-	return namesFinding(name) || namesNote(name) || c.holdsResults(f.rows) || isClass(name) || slices.ContainsFunc(c.commonest(), isClass)
+	// A column "defective" is the inspector's own finding, as in the API, so a note beside it only describes that.
+	mayOverrule := namesNote(name) && len(called(f.header, "defective")) == 0
+	return namesFinding(name) || mayOverrule || c.holdsResults(f.rows) || isClass(name) || slices.ContainsFunc(c.commonest(), isClass)
 }
 
 func (f *File) chooseResult() error {

@@ -35,6 +35,36 @@ func (f *File) checkTitles(t table) (at int, _ error) {
 	return 0, nil
 }
 
+// hashID reports whether the row begins with the column of the ids, and there with a # and no space.
+func (f *File) hashID(cells []string) bool {
+	name, named := f.mapping.Columns[Part]
+	first := strings.TrimSpace(cells[0])
+	return len(first) > 1 && first[0] == '#' && !strings.ContainsFunc(first, unicode.IsSpace) && (named && sameColumn(name, f.header[0]) || !named && namesPart(f.header[0]))
+}
+
+func (f *File) hasHashIDs() bool {
+	body := f.body
+	for hashes := strings.Contains(body.rest, "#"); hashes && body.more(); {
+		cells, err := body.next()
+		if err != nil {
+			return false // the survey names it
+		}
+		if f.hashID(cells) && !blank(cells[1:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// isComment is false for what may be an id beside an empty result.
+func (f *File) isComment(cells []string) bool {
+	if !strings.HasPrefix(strings.TrimSpace(cells[0]), "#") {
+		return false
+	}
+	mayBeLabel := f.hashIDs || f.mapping.HashRows == asLabels || slices.Contains(f.mapping.Good, "") || slices.Contains(f.mapping.Defective, "")
+	return f.mapping.HashRows == asComments || blank(cells[1:]) && (!mayBeLabel || !f.hashID(cells))
+}
+
 // checkHash refuses a row before which a # may have been put. Only these begin with one by themselves: an id, a spreadsheet's
 // error, and the values of a column in which all do.
 func (f *File) checkHash(cells []string) error {
@@ -42,7 +72,7 @@ func (f *File) checkHash(cells []string) error {
 	switch {
 	case !marked || f.mapping.HashRows == asLabels:
 		return nil
-	case f.columns[Part] == 0 && !strings.HasPrefix(rest, " "):
+	case f.columns[Part] == 0 && !strings.HasPrefix(rest, " ") && (f.hashIDs || !blank(cells[1:])):
 		return nil
 	case f.columns[Part] != 0 && f.columns[Result] != 0 && (spreadsheetError().MatchString(rest) || f.rows > 1 && f.contents[0].hashes == f.rows):
 		return nil
@@ -62,11 +92,15 @@ func (f *File) checkHeader(cells []string) error {
 	const cause = "the row seems to be another header: send each table in a file of its own"
 	column, id, value := f.columns[Result], f.cell(cells, Part), f.cell(cells, Result)
 	kind, repeats := kindOf(id, ""), sameName(id, f.header[f.columns[Part]])
-	if kind.idHasDigit && !kind.idHasSpace && !repeats || !namesResult(value) {
+	_, usual := usualResult(f.header[column], value)
+	reordered := !usual && slices.ContainsFunc(cells, func(cell string) bool { return sameName(cell, f.header[f.columns[Part]]) })
+	switch {
+	case kind.idHasDigit && !kind.idHasSpace && !repeats:
 		return nil
-	}
-	if repeats || namesPart(id) {
+	case reordered, (repeats || namesPart(id)) && (namesResult(value) || !usual):
 		return errors.New(cause)
+	case !namesResult(value):
+		return nil
 	}
 	good := slices.Contains(goodNames, squash(value))
 	declared := slices.ContainsFunc(slices.Concat(f.mapping.Good, f.mapping.Defective), func(word string) bool { return sameWord(word, value) })

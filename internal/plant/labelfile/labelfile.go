@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"iter"
 	"maps"
@@ -68,6 +69,8 @@ type File struct {
 	kinds    map[rowKind]bool
 	// traced says that the header is that of a trace or a queue, which spell some ids out.
 	traced bool
+	// hashIDs says that the rows begin with ids, of which some begin with #.
+	hashIDs bool
 	// otherPlants counts the rows that are left out as theirs.
 	otherPlants int
 	// first has the row that is sent for each part, and ahead one with each production line and each class.
@@ -79,8 +82,9 @@ type File struct {
 type key [11]byte
 
 type firstRow struct {
-	at      int32
-	classed bool
+	at int32
+	// class is the hash of the row's class, and zero if it has none.
+	class uint32
 }
 
 func keyOf(l part.Label) key {
@@ -90,11 +94,14 @@ func keyOf(l part.Label) key {
 
 // sentAs returns a key that the rows share of which only one is sent. Where models share a part, each may have a defect of its own class on it.
 func (f *File) sentAs(l part.Label) key {
-	if len(f.options.Known.Models) > 0 && l.Model == "" && !l.Correction {
+	if f.isShared(l) && !l.Correction {
 		l.Part += "\n" + l.Class
 	}
 	return keyOf(l)
 }
+
+// isShared reports whether the label may count for several models.
+func (f *File) isShared(l part.Label) bool { return len(f.options.Known.Models) > 0 && l.Model == "" }
 
 // Read checks a whole file. An error begins with the name, and wraps a *Question if flags could settle it.
 func Read(name string, r io.Reader, options Options) (*File, error) {
@@ -185,10 +192,14 @@ func (f *File) check() (at int, _ error) {
 			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
 		}
 		// As at an agent, a repeat may add the class, and a later correction may change it.
-		if repeated && (earlier.classed && !row.Correction || row.Class == "") {
+		if repeated && (earlier.class != 0 && !row.Correction || row.Class == "") {
 			continue
 		}
-		f.first[k] = firstRow{int32(row.At), row.Class != ""}
+		class := crc32.ChecksumIEEE([]byte(strings.ToLower(row.Class)))
+		if earlier.class != 0 && earlier.class != class && f.isShared(row.Label) {
+			return row.At, fmt.Errorf("part %q has another class on line %d of the file, which this correction would replace: keep one, or name each one's model", row.Part, earlier.at)
+		}
+		f.first[k] = firstRow{int32(row.At), class}
 		newClass := row.Class != "" && !classes[row.Class] && len(classes) < maxClasses
 		if _, replaces := f.ahead[k]; replaces || newClass || !lines[row.Line] {
 			f.ahead[k], lines[row.Line], classes[row.Class] = row, true, true
@@ -281,10 +292,6 @@ func (f *File) cells(body *table) iter.Seq2[[]string, error] {
 			}
 		}
 	}
-}
-
-func (f *File) isComment(cells []string) bool {
-	return strings.HasPrefix(strings.TrimSpace(cells[0]), "#") && (f.mapping.HashRows == asComments || blank(cells[1:]))
 }
 
 func sameName(a, b string) bool { return strings.EqualFold(strings.TrimSpace(a), strings.TrimSpace(b)) }

@@ -127,10 +127,22 @@ func (m Mapping) With(flags ...Flag) (Mapping, error) {
 	return m, nil
 }
 
-// over returns the saved mapping with what this one says instead. Words and the model are those of one column.
-func (m Mapping) over(saved Mapping) (Mapping, error) {
-	if name, ok := m.Columns[Result]; ok && !sameColumn(name, saved.Columns[Result]) {
+// over returns the mapping that is saved for the header, with what this one says instead. Words and the model are those of one column.
+func (m Mapping) over(saved Mapping, header []string) (Mapping, error) {
+	// A mapping that names no column was made on one with a usual name.
+	meant := slices.DeleteFunc(slices.Clone(header), func(name string) bool { return !namesResult(name) })
+	if name, ok := saved.Columns[Result]; ok {
+		meant = []string{name}
+	}
+	name, named := m.Columns[Result]
+	switch ownWords := len(m.Good)+len(m.Defective) > 0; {
+	case !named:
+	case !slices.ContainsFunc(meant, func(column string) bool { return sameColumn(name, column) }):
 		saved.Good, saved.Defective, saved.ResultModel = nil, nil, ""
+	case len(meant) > 1 && ownWords:
+		saved.Good, saved.Defective = nil, nil
+	case len(meant) > 1 && len(saved.Good)+len(saved.Defective) > 0:
+		return m, fmt.Errorf("the saved mapping (%s) does not say whether its words are those of the column %.40q: give --good and --defective too", saved, name)
 	}
 	if _, ok := m.Columns[Model]; ok {
 		saved.ResultModel = ""

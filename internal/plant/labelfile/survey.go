@@ -25,6 +25,7 @@ type contents struct {
 // survey sums up the columns. It returns the line of the file that an error is about.
 func (f *File) survey() (at int, _ error) {
 	f.contents = make([]contents, len(f.header))
+	f.hashIDs = f.hasHashIDs()
 	body := f.body
 	for cells, err := range f.cells(&body) {
 		if err != nil {
@@ -71,6 +72,11 @@ func isEmpty(value string) bool { return value == "" || value == "-" }
 func (c *contents) holdsResults(rows int) bool {
 	constant := c.counts["0"] == rows || c.counts["1"] == rows
 	return c.results || c.filled > 0 && !c.others && !constant
+}
+
+// all reports whether each of the values that were kept passes the test.
+func (c *contents) all(test func(string) bool) bool {
+	return !slices.ContainsFunc(c.commonest(), func(value string) bool { return !test(value) })
 }
 
 // commonest returns the values that were kept, the most frequent first.

@@ -54,6 +54,9 @@ var (
 // tracedOpinion is the column in which a trace gives the other version's verdict. Labs fill in their results beside it.
 const tracedOpinion = "secondopinion"
 
+// tracedTime is the column in which it gives the time of the verdict.
+const tracedTime = "time"
+
 const punctuation = " \t\r\n\u00a0_-./?#:*()"
 
 // squash reads a byte that is not UTF-8 as the one letter beyond ASCII that the known names have. So they are known in any
@@ -93,6 +96,12 @@ func qualifiers(name string) (words []string) {
 		}
 	}
 	return words
+}
+
+// namedAfter reports whether the column's name is the model's, apart from words that only say "result".
+func namedAfter(column, model string) bool {
+	own := strings.Join(qualifiers(model), "")
+	return own != "" && own == strings.Join(qualifiers(column), "")
 }
 
 // namesFinding allows that a byte which cannot be read is a space.

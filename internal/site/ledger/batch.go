@@ -129,6 +129,7 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 		Defective *bool `json:"defective"` // left out, it must not pass for a good part
 		// Senders have had fields of their own under these names, with values of any kind.
 		Model     json.RawMessage `json:"model"`
+		Plant     json.RawMessage `json:"plant"`
 		Inspector json.RawMessage `json:"inspector"`
 		Challenge any             `json:"challenge"`
 		Disputed  any             `json:"disputed"`
@@ -156,6 +157,9 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	}
 	if in.Defective == nil {
 		return part.Label{}, errors.New(`"defective" is missing`)
+	}
+	if plant := strings.TrimSpace(nameIn(in.Plant)); plant != "" && !strings.EqualFold(plant, string(p.Plant)) {
+		return part.Label{}, fmt.Errorf("it is of the plant %.40q, and this is %s", plant, p.Plant)
 	}
 	label.Judged, label.Line = label.Judged.UTC(), findLine(p, in.Line)
 	if label.Line == "" {

@@ -203,6 +203,7 @@ func TestALabelThatCannotMeanWhatItsSenderDidIsRefused(t *testing.T) {
 	for fields, want := range map[string]string{
 		`"part":"Geh` + "\xe4" + `use-1"`:              "not UTF-8",
 		`"part":"A","class":"Ri` + "\xdf" + `"`:        "not UTF-8",
+		`"part":"A","plant":"p02"`:                     `of the plant "p02"`,
 		`"part":"A","secondLook":true`:                 `"second_look"`,
 		`"part":"A","judgedAt":"2026-03-02T06:00:30Z"`: `"judged"`,
 	} {

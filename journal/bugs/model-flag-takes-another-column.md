@@ -1,0 +1,11 @@
+# `--model` saved one camera's results under the other's name
+
+**Found by.** A model that tested the clients, and had written none of them.
+
+**How it showed.** With a mapping for the column `top`, `--model bore` saved that column as the labels of bore.
+
+**Cause.** `--model` won over the model of the column.
+
+**Fix.** It is refused if the mapping, or else the column's name, gives the column another model.
+
+**Test.** `TestOneModelsColumnIsNeverSavedForAnother`.
