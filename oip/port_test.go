@@ -106,6 +106,29 @@ func TestANodeRefusesThePartsOfAnotherLine(t *testing.T) {
 	}
 }
 
+// refusing counts the parts that the port refuses for its node.
+type refusing struct {
+	detector
+	statuses *[]int
+}
+
+func (r refusing) Refused(status int) { *r.statuses = append(*r.statuses, status) }
+
+func TestAPartWithAnUnknownModelNameCountsAgainstItsOwnLineOnly(t *testing.T) {
+	var refused []int
+	for line, status := range map[string]int{"p01/l01": 404, "p01/l02": 503} {
+		text := `{"parameters":{"line":"` + line + `"},` + request("BYTES", "[1]", `"data":["x"]`)[1:]
+		w := httptest.NewRecorder()
+		oip.Port(refusing{statuses: &refused}).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v2/models/hub/infer", strings.NewReader(text)))
+		if w.Code != status {
+			t.Errorf("a part of %s gets %d %s", line, w.Code, w.Body)
+		}
+	}
+	if len(refused) != 1 || refused[0] != 404 {
+		t.Errorf("the node counts the refusals %v", refused)
+	}
+}
+
 func TestStalledUploadsGiveWayToNewParts(t *testing.T) {
 	server := httptest.NewServer(oip.Port(detector{}))
 	defer server.Close()

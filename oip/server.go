@@ -30,7 +30,7 @@ func Port(node Inspector) http.Handler {
 		mux.Handle(model, s.route(http.MethodGet, (*server).modelMetadata))
 		mux.Handle(model+"/ready", s.route(http.MethodGet, (*server).ready))
 		mux.Handle(model+"/config", s.route(http.MethodGet, (*server).modelConfig))
-		mux.Handle(model+"/infer", s.route(http.MethodPost, (*server).infer))
+		mux.Handle(model+"/infer", only(http.MethodPost, s.infer))
 	}
 	mux.Handle("/v2/repository/models/{model}/load", s.route(http.MethodPost, (*server).load))
 	mux.Handle(grpcService+"{method}", s.route(http.MethodPost, (*server).serveGRPC))
@@ -49,15 +49,24 @@ type server struct {
 	bodies *bodies
 }
 
-// route checks the method itself, because the mux would refuse in plain text and stock clients parse every error as JSON.
+// route serves a call under the model name in its path.
 func (s *server) route(method string, serve func(*server, http.ResponseWriter, *http.Request) error) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+	return only(method, func(w http.ResponseWriter, r *http.Request) error {
 		named, err := s.under(r.PathValue("model"))
-		switch {
-		case err != nil:
-		case r.Method == method || r.Method == http.MethodHead && method == http.MethodGet:
-			err = serve(named, w, r)
-		default:
+		if err != nil {
+			return err
+		}
+		return serve(named, w, r)
+	})
+}
+
+// only checks the method itself, because the mux would refuse in plain text and stock clients parse every error as JSON.
+func only(method string, serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var err error
+		if r.Method == method || r.Method == http.MethodHead && method == http.MethodGet {
+			err = serve(w, r)
+		} else {
 			w.Header().Set("Allow", method)
 			err = refuse(http.StatusMethodNotAllowed, "use %s, not %.20s", method, r.Method)
 		}
@@ -95,7 +104,7 @@ func (s *server) infer(w http.ResponseWriter, r *http.Request) error {
 			return inference{}, err
 		}
 		req, err := parse(text, tail)
-		req.model, req.version = s.name, r.PathValue("version")
+		req.model, req.version = r.PathValue("model"), r.PathValue("version")
 		return req, err
 	}
 	return s.inspect(w, r, httpContent, decode, func(req inference, v Verdict) error { return writeVerdict(w, req, v) })
@@ -113,8 +122,9 @@ func (s *server) inspect(
 		req, err = decode(body)
 	}
 	// Over gRPC, only the body names the model.
-	s, unknown := s.under(req.model)
-	err = cmp.Or(unknown, err)
+	s, unknown := s.under(cmp.Or(r.PathValue("model"), req.model))
+	// Another line's node may well lack the name, and the station must still try its other addresses.
+	err = cmp.Or(s.checkLine(req.line), unknown, err)
 	if err == nil {
 		err = s.admit(req)
 	}
@@ -138,13 +148,19 @@ func (s *server) inspect(
 	return answer(req, verdict)
 }
 
+// checkLine gives no 400: the station's other addresses may be right.
+func (s *server) checkLine(line string) error {
+	if line == "" {
+		return nil
+	}
+	if node := s.node.Describe().Node; lineOf(node) != "" && !SameLine(lineOf(node), line) {
+		return fmt.Errorf("this is node %s, which judges no parts of line %.70q: %w", node, line, errOtherLine)
+	}
+	return nil
+}
+
 // admit makes the checks that need the node, but no model.
 func (s *server) admit(req inference) (err error) {
-	node := s.node.Describe()
-	// Not a 400: the station's other addresses may be right, and it should try them.
-	if own := lineOf(node.Node); own != "" && req.line != "" && !SameLine(own, req.line) {
-		return fmt.Errorf("this is node %s, which judges no parts of line %.70q: %w", node.Node, req.line, errOtherLine)
-	}
 	if len(req.outputs.named) > 0 {
 		err = s.checkOutputs(req.outputs)
 	}
