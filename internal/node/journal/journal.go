@@ -89,6 +89,8 @@ type Journal struct {
 	withdrawn    int
 	serving      bool
 	clearing     clearing
+	// ceiling is the highest epoch in this boot's blocks.
+	ceiling plan.Epoch
 	// A beacon alone is news again from beaconDue on.
 	beaconDue, beaconPace time.Duration
 }
@@ -229,6 +231,14 @@ func (j *Journal) seal(last bool) {
 	if j.next == 0 {
 		h.Previous, h.OtherDisk = j.previous, j.otherDisk
 	}
+	lowest, highest := part.Epochs(j.pending)
+	if floor := j.sealedEpoch(); floor < lowest {
+		h.Floor = floor
+	}
+	if j.ceiling > highest {
+		h.Ceiling = j.ceiling
+	}
+	j.ceiling = max(j.ceiling, highest)
 	block := part.EncodeBlock(h, j.pending)
 	j.pending = j.pending[:0]
 	j.next++

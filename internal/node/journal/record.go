@@ -96,8 +96,8 @@ func (j *Journal) sealedEpoch() plan.Epoch {
 	for a := range j.awaited {
 		epoch = min(epoch, a.epoch)
 	}
-	if len(j.pending) > 0 {
-		epoch = min(epoch, j.pending[0].Epoch)
+	if lowest, _ := part.Epochs(j.pending); lowest != 0 {
+		epoch = min(epoch, lowest)
 	}
 	return epoch
 }

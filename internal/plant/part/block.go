@@ -1,6 +1,7 @@
 package part
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,6 +38,18 @@ type Header struct {
 	// Cleared is an epoch whose plan withdraws no version that the node uses after this block, or zero. It follows the
 	// records, where release 3 does not look, so only Decoder gives it.
 	Cleared plan.Epoch
+	// No later verdict of the boot has an epoch below Floor, and no earlier one an epoch above Ceiling. Each model name
+	// stamps its own, so the block's records may not show that. Each is zero where they do, and only Decoder gives them.
+	Floor, Ceiling plan.Epoch
+}
+
+// Epochs returns the lowest and the highest epoch of some records, or zeros if there are none.
+func Epochs(records []Record) (lowest, highest plan.Epoch) {
+	for i := range records {
+		e := records[i].Epoch
+		lowest, highest = cmp.Or(min(lowest, e), lowest, e), max(highest, e)
+	}
+	return lowest, highest
 }
 
 // The flags that start each record. The commonest come first, so that most records need one byte for them.
@@ -116,11 +129,15 @@ func EncodeBlock(h Header, records []Record) []byte {
 		last, id, at = c, next, r.Time.UnixMilli()
 	}
 	named := slices.ContainsFunc(records, func(r Record) bool { return r.Model != "" })
-	if h.Cleared != 0 || named {
+	bounded := h.Floor != 0 || h.Ceiling != 0
+	if h.Cleared != 0 || named || bounded {
 		buf = appendNumbers(buf, uint64(h.Cleared))
 	}
-	if named {
+	if named || bounded {
 		buf = appendModels(buf, records)
+	}
+	if bounded {
+		buf = appendNumbers(buf, uint64(h.Floor), uint64(h.Ceiling))
 	}
 	return buf
 }
@@ -295,6 +312,9 @@ func (d *Decoder) Decode(block []byte) (Header, []Record, error) {
 	}
 	if len(r.rest()) > 0 {
 		r.models(d.records)
+	}
+	if len(r.rest()) > 0 {
+		h.Floor, h.Ceiling = plan.Epoch(r.number()), plan.Epoch(r.number())
 	}
 	if r.err != nil {
 		return h, nil, r.err

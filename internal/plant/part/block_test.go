@@ -32,6 +32,7 @@ func TestBlockKeepsEveryField(t *testing.T) {
 	var decoder Decoder
 	rapid.Check(t, func(t *rapid.T) {
 		h := Header{Node: "p01/l01/n1", Boot: 1 << 63, Seq: 7, Previous: 3, Last: true, Sealed: time.UnixMilli(1e12)}
+		h.Floor, h.Ceiling = plan.Epoch(rapid.IntRange(0, 1).Draw(t, "floor")), plan.Epoch(rapid.IntRange(0, 1).Draw(t, "ceiling"))
 		records := rapid.SliceOf(record).Draw(t, "records")
 		gotHeader, got, err := decoder.Decode(EncodeBlock(h, records))
 		if err != nil || gotHeader != h || !slices.Equal(got, records) {

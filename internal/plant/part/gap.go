@@ -14,6 +14,8 @@ type Account struct {
 	Nodes []fleet.NodeID `json:"nodes"`
 	At    time.Time      `json:"at"`
 	Gaps  []Gap          `json:"gaps"`
+	// Outside has the gaps that the agent's clock puts outside the query's range.
+	Outside []Gap `json:"outside,omitempty"`
 	// Withdrawn has the versions that the agent knows to be rolled back.
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Witnessed says that the agent has looked in its records for the starts of nodes that HQ keeps.
@@ -122,6 +124,27 @@ func (a Account) withMissedStartsOf(other Account) Account {
 		}
 	}
 	return a
+}
+
+// clockSlack is how far two agents' answers to one question may lie apart if their clocks agree.
+const clockSlack = 2 * time.Second
+
+// withClockOf is for a query with a range of time, which either agent's clock may be the right one for. An agent has looked
+// only at what its own puts in the range. So it vouches against none of the other's gaps if their clocks differ, nor
+// against one that it has too, and dates otherwise.
+func (a Account) withClockOf(other Account) Account {
+	differ := a.At.Sub(other.At).Abs() > clockSlack
+	for _, g := range other.Gaps {
+		if (differ || slices.ContainsFunc(a.Outside, g.mayBe)) && !slices.Contains(a.Gaps, g) {
+			a.Gaps = append(slices.Clip(a.Gaps), g)
+		}
+	}
+	return a
+}
+
+// mayBe reports whether two agents' gaps may be one. Both then span the times of the node's own clock.
+func (g Gap) mayBe(other Gap) bool {
+	return g.Node == other.Node && g.Cause == other.Cause && (&Query{From: g.From, To: g.To}).Overlaps(other.From, other.To)
 }
 
 // Interval is a stretch for which a trace has every part of a node. From is zero if that is so since its first start.

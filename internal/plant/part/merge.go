@@ -101,6 +101,9 @@ func (t *Trace) adopt(agents []*traceReader) {
 	account := agents[0].Account
 	for _, other := range agents[1:] {
 		account = account.withNodesOf(other.Account).withMissedStartsOf(other.Account)
+		if t.query.hasRange() {
+			account = account.withClockOf(other.Account)
+		}
 	}
 	t.Gaps, t.Vouched = account.Gaps, account.vouched(&t.query)
 }
@@ -129,9 +132,11 @@ func (t *Trace) filter() *Filter {
 type tracedBlock struct {
 	data  []byte
 	wrong ClockError
+	// earlier has the errors under which it has come from other agents.
+	earlier []ClockError
 }
 
-// batches yields each of the agents' blocks once.
+// batches yields each of the agents' blocks once. In a range of time, it does so for each agent that dates it otherwise.
 func (t *Trace) batches(yield func([]tracedBlock) bool) {
 	const batchSize = 64 << 10
 	seen := blockSet{}
@@ -143,11 +148,17 @@ func (t *Trace) batches(yield func([]tracedBlock) bool) {
 			if err != nil {
 				agent.err = err
 				break
-			} else if seen.has(h) {
+			}
+			var dating ClockError
+			if t.query.hasRange() {
+				dating = agent.wrong
+			}
+			earlier := seen.datings(h)
+			if slices.Contains(earlier, dating) {
 				continue
 			}
-			seen.add(h)
-			blocks, size = append(blocks, tracedBlock{bytes.Clone(agent.block), agent.wrong}), size+len(agent.block)
+			seen.add(h, dating)
+			blocks, size = append(blocks, tracedBlock{bytes.Clone(agent.block), agent.wrong, earlier}), size+len(agent.block)
 			if size < batchSize {
 				continue
 			} else if !yield(blocks) {
@@ -177,7 +188,7 @@ func (t *Trace) visitBlocks(filter *Filter, blocks []tracedBlock, visit func(fle
 	for _, block := range blocks {
 		h, records, err := decoder.Decode(block.data)
 		if err == nil {
-			err = t.visitBlock(filter, h.Node, records, block.wrong, visit)
+			err = t.visitBlock(filter, h.Node, records, block, visit)
 		}
 		if err != nil {
 			return err
@@ -186,12 +197,15 @@ func (t *Trace) visitBlocks(filter *Filter, blocks []tracedBlock, visit func(fle
 	return nil
 }
 
-func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, wrong ClockError, visit func(fleet.NodeID, *Record) error) error {
+func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, block tracedBlock, visit func(fleet.NodeID, *Record) error) error {
 	for i := range records {
 		r := &records[i]
-		if !filter.Selects(r, wrong) {
-			if filter.names(r) {
-				other := Other{node, *r, wrong}
+		if slices.ContainsFunc(block.earlier, func(wrong ClockError) bool { return filter.Selects(r, wrong) }) {
+			continue
+		}
+		if !filter.Selects(r, block.wrong) {
+			if filter.names(r) && block.earlier == nil {
+				other := Other{node, *r, block.wrong}
 				other.ID = strings.Clone(r.ID)
 				t.addOther(other)
 			}
@@ -208,14 +222,34 @@ func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, 
 }
 
 // blockSet has a bit for each block, since a week's trace has tens of millions.
-type blockSet map[blockGroup]uint64
+type blockSet map[blockGroup][]datedBlocks
+
+// datedBlocks are those of a group that have come with one error of their node's clock.
+type datedBlocks struct {
+	wrong ClockError
+	bits  uint64
+}
 
 type blockGroup struct {
 	node        fleet.NodeID
 	boot, group uint64
 }
 
-func (s blockSet) has(h Header) bool {
-	return s[blockGroup{h.Node, h.Boot, h.Seq / 64}]>>(h.Seq%64)&1 != 0
+// datings returns the errors with which the block has come.
+func (s blockSet) datings(h Header) (all []ClockError) {
+	for _, dated := range s[blockGroup{h.Node, h.Boot, h.Seq / 64}] {
+		if dated.bits>>(h.Seq%64)&1 != 0 {
+			all = append(all, dated.wrong)
+		}
+	}
+	return all
 }
-func (s blockSet) add(h Header) { s[blockGroup{h.Node, h.Boot, h.Seq / 64}] |= 1 << (h.Seq % 64) }
+
+func (s blockSet) add(h Header, wrong ClockError) {
+	group, bit := blockGroup{h.Node, h.Boot, h.Seq / 64}, uint64(1)<<(h.Seq%64)
+	if i := slices.IndexFunc(s[group], func(d datedBlocks) bool { return d.wrong == wrong }); i >= 0 {
+		s[group][i].bits |= bit
+	} else {
+		s[group] = append(s[group], datedBlocks{wrong, bit})
+	}
+}

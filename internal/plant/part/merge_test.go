@@ -91,3 +91,39 @@ func TestAnAgentOfRelease2DoesNotHideThatThePlantWasPutBack(t *testing.T) {
 		t.Errorf("got the gaps %v, and %v vouched for", trace.Gaps, trace.Vouched)
 	}
 }
+
+func TestRowsAndGapsCountByEitherAgentsClock(t *testing.T) {
+	at := func(minutes int64) time.Time { return time.Unix(60*minutes, 0).UTC() }
+	block := EncodeBlock(Header{Node: "a", Boot: 1}, []Record{{ID: "1", Version: "v2", Time: at(299)}, {ID: "2", Version: "v2", Time: at(301)}})
+	answer := func(a Account, wrong ClockError) string {
+		var buf bytes.Buffer
+		out := TraceWriter{W: &buf}
+		a.Nodes = []fleet.NodeID{"a"}
+		_, _, _ = out.Begin(a), out.Block(block, wrong), out.End(nil)
+		return buf.String()
+	}
+	gaps := []Gap{{"a", at(182), at(303), Crashed}}
+	right := answer(Account{At: at(400), Gaps: gaps}, ClockError{Behind: -2 * time.Hour})
+	for name, test := range map[string]struct {
+		other Account
+		gaps  []Gap
+	}{
+		"the other's clock is wrong":  {Account{At: at(520)}, gaps},
+		"the other's clock was wrong": {Account{At: at(400), Outside: []Gap{{"a", at(302), at(303), Crashed}}}, gaps},
+		"the other has another gap":   {Account{At: at(400), Outside: []Gap{{"a", at(350), at(351), Crashed}}}, nil},
+	} {
+		q, agents := Query{Version: "v2", From: at(100), To: at(300)}, []string{answer(test.other, ClockError{}), right}
+		trace, err := OpenTrace(t.Context(), q, agents, func(_ context.Context, answer string) (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewBufferString(answer)), nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var ids []string
+		err = trace.Each(func(_ fleet.NodeID, r *Record) error { ids = append(ids, r.ID); return nil })
+		trace.Close()
+		if err != nil || !slices.Equal(ids, []string{"1", "2"}) || !slices.Equal(trace.Gaps, test.gaps) {
+			t.Errorf("%s: got %v with the gaps %v, %v", name, ids, trace.Gaps, err)
+		}
+	}
+}

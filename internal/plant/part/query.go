@@ -38,6 +38,8 @@ type Query struct {
 // OfAllVersions reports whether the query has no Version on purpose.
 func (q *Query) OfAllVersions() bool { return q.OfPart() || q.Version == "" && q.Every }
 
+func (q *Query) hasRange() bool { return !q.From.IsZero() || !q.To.IsZero() }
+
 // Overlaps reports whether the query's time range meets another, in which zero is no bound either.
 func (q *Query) Overlaps(from, to time.Time) bool {
 	return (q.From.IsZero() || to.IsZero() || !to.Before(q.From)) && (q.To.IsZero() || from.IsZero() || !from.After(q.To))

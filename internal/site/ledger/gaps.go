@@ -25,9 +25,14 @@ func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bo
 	a.Nodes = nodes
 	named := map[part.Gap]bool{} // boots whose clock is unknown can leave the same gap
 	for _, h := range append(holes, unreceived...) {
-		if l.history.Versions[q.Version].meets(h) && q.Overlaps(h.From, h.To) && !named[h.Gap] {
+		if !l.history.Versions[q.Version].meets(h) || named[h.Gap] {
+			continue
+		}
+		named[h.Gap] = true
+		if q.Overlaps(h.From, h.To) {
 			a.Gaps = append(a.Gaps, h.Gap)
-			named[h.Gap] = true
+		} else {
+			a.Outside = append(a.Outside, h.Gap)
 		}
 	}
 	return a

@@ -26,7 +26,7 @@ const (
 // hold is one version's. Its fields need the turn.
 type hold struct {
 	*archive.Log
-	// has is the blocks that are known to be in it. While it is mending it takes all others that another agent holds.
+	// has is the blocks that are known to be in it. mending says that it has asked for all that the others hold.
 	has     coverage.Map
 	mending bool
 	// holes is the damage that has been met since the agent started, and mended that for which it has been copied again.
@@ -155,19 +155,27 @@ func (h *history) hasLostHeld(v plan.Version) bool {
 
 // copyHeld takes blocks from another agent's hold of the version.
 func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
+	if len(blocks) == 0 {
+		return nil
+	} else if _, err := plan.ParseVersion(string(v)); err != nil {
+		return err
+	}
 	var news, dropped, logged [][]byte
 	for _, block := range blocks {
 		switch h, err := part.DecodeHeader(block); {
 		case err != nil:
 		case l.history.Dropped.Has(h):
-			dropped = append(dropped, block)
+			if hold := l.holds[v]; hold == nil || !hold.has.Has(h) {
+				dropped = append(dropped, block)
+			}
 		case l.lacks(h):
 			news = append(news, block)
 		case l.state.Stored.Has(h):
 			logged = append(logged, block)
 		}
 	}
-	if hold := l.holds[v]; hold != nil && hold.mending && !l.history.isReleased(v) {
+	// This agent has lost these, or has let them expire before it heard of the rollback.
+	if len(dropped) > 0 && !l.history.isReleased(v) {
 		if err := l.hold(v, dropped); err != nil {
 			return err
 		}
@@ -180,7 +188,7 @@ func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 		return err
 	}
 	l.learn(p)
-	if _, err := plan.ParseVersion(string(v)); err == nil && !l.withdrawn()[v] && !l.history.isReleased(v) {
+	if !l.withdrawn()[v] && !l.history.isReleased(v) {
 		// The other agent has heard of the rollback first.
 		if err := l.hold(v, slices.Concat(news, logged)); err != nil {
 			return err

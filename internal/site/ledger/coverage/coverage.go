@@ -87,11 +87,8 @@ func (b *Boot) End() Block {
 
 // Add enters a block.
 func (m Map) Add(h part.Header, records []part.Record) {
-	run := Run{First: PointOf(h), Last: PointOf(h), Cleared: h.Cleared}
-	for i := range records {
-		run.Opening = max(run.Opening, records[i].Epoch)
-		run.Closing = Earlier(run.Closing, records[i].Epoch)
-	}
+	lowest, highest := part.Epochs(records)
+	run := Run{First: PointOf(h), Last: PointOf(h), Opening: cmp.Or(h.Ceiling, highest), Closing: cmp.Or(h.Floor, lowest), Cleared: h.Cleared}
 	m.join(h.Node, &Boot{ID: h.Boot, Previous: h.Previous, OtherDisk: h.OtherDisk, Closed: h.Last, Runs: []Run{run}})
 }
 
@@ -207,7 +204,7 @@ func (b *Boot) Closing() plan.Epoch { return b.Runs[len(b.Runs)-1].Closing }
 func (b *Boot) Reach(epoch plan.Epoch) bool {
 	last := &b.Runs[len(b.Runs)-1]
 	was := *last
-	last.Opening = Earlier(last.Opening, epoch)
+	last.Opening = cmp.Or(last.Opening, epoch) // the epoch is that of the slowest model name
 	last.Closing = max(last.Closing, epoch)
 	return *last != was
 }

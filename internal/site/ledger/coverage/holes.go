@@ -169,6 +169,9 @@ func (s *series) add(b *Boot, momentOf func(Point) moment) {
 		s.ended = momentOf(run.Last)
 		// A record waits for its second opinion, so it can be older than the last block.
 		from, _ := s.ended.wrong.Span(s.ended.at.Add(-part.MaxRecordDelay))
+		if i == 0 && b.OtherDisk { // its plan may be older than the last boot's, and allow a withdrawn version
+			s.end.After, s.end.Cleared = 0, 0
+		}
 		s.end.follow(Hole{Gap: part.Gap{From: from}, After: run.Closing, Cleared: run.Cleared})
 	}
 	s.boot = b

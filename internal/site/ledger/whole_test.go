@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+)
+
+// traceOfBoth returns what the command makes of both agents' answers.
+func (p *plant) traceOfBoth(q part.Query) (rows int, gaps []part.Gap) {
+	for _, a := range p.agents {
+		p.trace(a, q) // until it answers
+	}
+	trace := must(p.openTrace(q, p.agents...))
+	defer trace.Close()
+	p.check(trace.Each(func(fleet.NodeID, *part.Record) error { rows++; return nil }))
+	return rows, trace.Gaps
+}
+
+// setPlanWithout keeps a new plan from one machine.
+func (p *plant) setPlanWithout(m *machine, change func(*plan.Plan)) {
+	agents, nodes := p.agents, p.nodes
+	isIt := func(other *machine) bool { return other == m }
+	others := &plant{TB: p.TB, plan: p.plan, agents: slices.DeleteFunc(slices.Clone(agents), isIt), nodes: slices.DeleteFunc(slices.Clone(nodes), isIt)}
+	others.setPlan(change)
+	p.plan = others.plan
+}
+
+// The name that has no fallback keeps its old epoch, and so does the node's journal.
+func TestAnotherModelsNewerEpochHidesNoGapOfAWithdrawnVersion(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.judge(0, 100)
+	p.settle(a)
+	p.setPlanWithout(n, withdrawV2)
+	n.journal.Record(part.Record{ID: "H-1", Time: time.Now(), Epoch: p.plan.Epoch, Model: "hub", Version: "hub-v1"})
+	p.expectTrace(a, v2, 90)
+	p.crashOnceStarted(n)
+	p.expectTrace(a, v2, 90, part.Unreachable)
+	p.start(n)
+	p.expectTrace(a, v2, 90, part.Crashed)
+	p.awaitServed(a, 90, false)
+}
+
+func TestANodeThatWentBackToAWithdrawnVersionOnAnotherDiskLeavesAGap(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n, old := p.agents[0], p.nodes[0], p.plan
+	p.setPlan(withdrawV2)
+	p.expectTrace(a, v2, 0)
+	n.stop()
+	p.check(os.RemoveAll(n.dir))
+	p.plan = old
+	p.start(n)
+	p.judge(0, 100)
+	p.expectTrace(a, v2, 90)
+	p.crashOnceStarted(n)
+	p.expectTrace(a, v2, 90, part.Unreachable)
+}
+
+func TestAGapCountsByEitherAgentsClock(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	n := p.nodes[0]
+	n.ahead.Store(int64(2 * time.Hour))
+	p.agents[0].ahead.Store(int64(2 * time.Hour))
+	p.judge(0, 10, at(n.now()))
+	q := part.Query{Version: "v2", From: time.Now().Add(-time.Hour), To: time.Now().Add(time.Hour)}
+	p.traceOfBoth(q)
+	p.crashOnceStarted(n)
+	if rows, gaps := p.traceOfBoth(q); rows != 9 || len(gaps) != 1 || gaps[0].Cause != part.Unreachable {
+		t.Errorf("got %d rows and the gaps %v", rows, gaps)
+	}
+}
+
+func TestAnAgentThatHeardLateOfARollbackTakesTheHeldPassesBack(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 100)
+	p.settle(a, b)
+	b.deaf.Store(true)
+	p.await("a pull to fail", a.ledger.freshness.isApart)
+	p.runFor(a, 8*day)
+	p.setPlan(withdrawV2)
+	p.runFor(b, 8*day)
+	b.deaf.Store(false)
+	p.awaitTrace(a, v2, 90, false)
+}
