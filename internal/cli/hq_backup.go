@@ -78,7 +78,8 @@ func saveBackup(ctx context.Context, client *hqclient.Client, path string, repla
 	if err != nil {
 		return 0, badInput(fmt.Errorf("%s may have changes that HQ lacks, so move it away first: %w", path, err))
 	}
-	return saveFile(path, func(file io.Writer) error { return client.Backup(ctx, file, query) })
+	mayReplace := func(other fs.FileInfo) bool { return other.Mode().IsRegular() && (replace || other.Size() == 0) }
+	return saveFile(path, mayReplace, func(file *os.File) error { return client.Backup(ctx, file, query) })
 }
 
 func queryToReplace(path string) (api.BackupQuery, error) {

@@ -9,13 +9,11 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/config"
 	"kestrel/internal/pki"
-	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site"
 	"kestrel/internal/site/backup"
@@ -32,7 +30,7 @@ plant-operator token. The file has part ids and images, so keep it in the plant.
 		Args:    arguments(1, 1),
 		RunE: a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
 			var partial bool
-			size, err := saveNewFile(args[0], func(file io.Writer) (err error) {
+			size, err := saveNewFile(args[0], func(file *os.File) (err error) {
 				partial, err = client.backup(ctx, file)
 				return err
 			})
@@ -42,15 +40,16 @@ plant-operator token. The file has part ids and images, so keep it in the plant.
 				})
 			}
 			if err == nil && partial {
-				return outcomeUnknown(errors.New("its site agent has not copied all that the other may have, so keep the earlier backup too"))
+				return outcomeUnknown(errors.New("its site agent has not copied all that the other may have, or is repairing damage, so keep the earlier backup too"))
 			}
 			return err
 		}),
 	}
 }
 
-// backup takes one from an agent that may lack some of the other's only if no other gives one.
-func (c *plantClient) backup(ctx context.Context, to io.Writer) (partial bool, _ error) {
+// backup takes one from an agent that may lack some of the other's only if no other gives one. An agent that meets
+// damage breaks its backup off.
+func (c *plantClient) backup(ctx context.Context, to *os.File) (partial bool, _ error) {
 	if err := c.checkToken(ctx); err != nil {
 		return false, err
 	}
@@ -59,18 +58,28 @@ func (c *plantClient) backup(ctx context.Context, to io.Writer) (partial bool, _
 		failures = nil
 		for _, agent := range c.agents {
 			body, err := c.open(ctx, agent, http.MethodGet, fmt.Sprint(backup.Path, "?partial=", partial), nil)
-			if err == nil {
-				return partial, errors.Join(copyBackup(to, body), body.Close())
-			} else if rpc.IsRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound { // release 3 has no such call
+			if rpc.IsRefusal(err) {
 				return false, err
+			} else if err != nil {
+				failures = append(failures, err)
+				continue
 			}
-			failures = append(failures, err)
+			broken, err := copyBackup(to, body)
+			if err = errors.Join(err, body.Close()); err != nil || broken == nil {
+				return partial, err
+			}
+			failures = append(failures, broken)
 		}
 	}
 	return false, errors.Join(failures...)
 }
 
-func copyBackup(to io.Writer, from io.Reader) error {
+// copyBackup fills the file from its start. It returns what is wrong with the backup, and with the file.
+func copyBackup(to *os.File, from io.Reader) (broken, unwritten error) {
+	_, err := to.Seek(0, io.SeekStart)
+	if err := errors.Join(err, to.Truncate(0)); err != nil {
+		return nil, err
+	}
 	file := bufio.NewWriterSize(to, 1<<20)
 	r, err := backup.NewReader(io.TeeReader(from, file))
 	if err == nil {
@@ -82,35 +91,7 @@ func copyBackup(to io.Writer, from io.Reader) error {
 	if err != nil {
 		err = outcomeUnknown(fmt.Errorf("nothing was saved, and the site agent's log may say why: %w", err))
 	}
-	return cmp.Or(file.Flush(), err)
-}
-
-// saveNewFile has write fill a file, which gets its name only once it is whole and synced.
-func saveNewFile(path string, write func(io.Writer) error) (size int64, _ error) {
-	if _, err := os.Lstat(path); err == nil || path == "-" {
-		return 0, badInput(fmt.Errorf("%s is not the name of a new file: choose another", path))
-	}
-	return saveFile(path, write)
-}
-
-func saveFile(path string, write func(io.Writer) error) (size int64, _ error) {
-	file, err := createPartial(path)
-	if err != nil {
-		return 0, badInput(err)
-	}
-	defer file.Close()
-	defer os.Remove(file.Name()) // a finished file has another name
-	if err := write(file); err != nil {
-		return 0, err
-	}
-	info, err := file.Stat()
-	if err := cmp.Or(err, file.Sync()); err != nil {
-		return 0, err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return 0, err
-	}
-	return info.Size(), durable.Sync(filepath.Dir(path))
+	return err, file.Flush()
 }
 
 func (a *app) plantRestoreCommand() *cobra.Command {

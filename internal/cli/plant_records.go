@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"time"
 
@@ -72,6 +73,9 @@ func (a *app) printRecords(ctx context.Context, client *plantClient, cursor stri
 			}
 			if feed.Partial && partial == nil {
 				partial = outcomeUnknown(errors.New("only one site agent gives records after this cursor: any that only the other has will come once it is back"))
+				if feed.Damaged {
+					partial = outcomeUnknown(errors.New("a site agent's records are damaged: those that it can repair will come after this cursor"))
+				}
 				if follow {
 					a.notef("%v\n", partial)
 				}
@@ -143,6 +147,7 @@ func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (
 		case feed.Rewound:
 			rewound = feed
 		case feed.Partial && !feed.More && len(feed.Records) == 0:
+			feed.Damaged = feed.Damaged || drained.Damaged
 			drained, cursor, patience = feed, feed.Cursor, sparePatience
 		default:
 			c.putFirst(agent)
@@ -151,7 +156,7 @@ func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (
 		}
 	}
 	if drained.Partial {
-		drained.Partial = failures != nil || rewound.Rewound || len(c.agents) == 1
+		drained.Partial = failures != nil || rewound.Rewound || len(c.agents) == 1 || drained.Damaged
 		return drained, nil
 	}
 	if rewound.Rewound && (impatient || failures == nil) {
@@ -185,7 +190,7 @@ whole. If records may be missing, it names the gaps on standard error and in the
 func (a *app) export(ctx context.Context, client *plantClient, q part.Query, path string) error {
 	var rows *export.Writer
 	var trace *part.Trace
-	size, err := saveNewFile(path, func(file io.Writer) (err error) {
+	size, err := saveNewFile(path, func(file *os.File) (err error) {
 		if trace, err = client.trace(ctx, q); err != nil {
 			return err
 		}

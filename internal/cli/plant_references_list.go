@@ -104,7 +104,7 @@ func (a *app) listReferences(cmd *cobra.Command, draw func(*page, reference.List
 			a.notef("Saved the images of %s in %s.\n", prose.Count(len(listing.References), "reference"), *save)
 		}
 		if listing.Partial {
-			return outcomeUnknown(errors.New("there may be more: the site agent that answered has not heard the other since it started"))
+			return outcomeUnknown(errors.New("there may be more: the site agent that answered does not hear the other"))
 		}
 		return nil
 	})

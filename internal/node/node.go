@@ -135,6 +135,7 @@ func newNode(m *host.Machine) (*node, error) {
 	}
 	n.journal, err = journal.Open(journal.Options{
 		Dir: filepath.Join(m.Config.Data, "journal"), Identity: m.Config.Identity, Node: n.id, Agents: m.Config.Agents, Client: m.LAN,
+		Fellows: n.fellowAddresses,
 	})
 	if err != nil {
 		return nil, err
@@ -161,6 +162,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+nodelog.PathOnNode, rpc.Only(rpc.Small(rpc.Handle(n.serveLog)), pki.Site))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.held.Mount(mux)
+	hold.MountMarks(mux, filepath.Join(n.Config.Data, "reference-marks.json"))
 	n.mountTrials(mux)
 	n.MountMetrics(mux, n.settledPlan, n.report)
 

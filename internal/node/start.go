@@ -146,3 +146,9 @@ func (n *node) watchStart(ctx context.Context) {
 		n.LearnNames(ctx, slices.Collect(maps.Values(addresses)))
 	}
 }
+
+func (n *node) fellowAddresses() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Collect(maps.Values(n.orders.Save.Memory.Addresses))
+}

@@ -11,9 +11,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
@@ -33,10 +35,26 @@ const (
 // backupStall ends a backup that nobody reads, since the file that it has open cannot give up its room.
 const backupStall = time.Minute
 
+var errMayLack = errors.New("this site agent may lack what the other has: ask that one")
+
+// checkWhole fails unless a backup has all that the plant's agents have.
+func (s *site) checkWhole(ctx context.Context) error {
+	hasPeer := len(slices.DeleteFunc(s.otherAgents(), s.isRevoked)) > 0
+	if hasPeer && s.isolated() || s.ledger.BackupMayLack(ctx) || s.references.MayLack(ctx) || s.mappings.MayLack(ctx) {
+		return errMayLack
+	}
+	return nil
+}
+
+func (s *site) isRevoked(agent string) bool {
+	return pki.AgentIsRevoked(s.currentPlan(), slices.Index(s.Config.Agents, agent)+1)
+}
+
 func (s *site) serveBackup(w http.ResponseWriter, r *http.Request) {
 	who, err := s.authorize(r, plan.PlantOperator)
-	if err == nil && r.URL.Query().Get("partial") != "true" && (s.ledger.MayLack() || len(s.otherAgents()) > 0 && s.isolated()) {
-		err = errors.New("this site agent may lack what the other has: ask that one")
+	partial := r.URL.Query().Get("partial") == "true"
+	if err == nil && !partial {
+		err = s.checkWhole(r.Context())
 	}
 	if err == nil {
 		err = s.ledger.Gather(r.Context())
@@ -47,7 +65,7 @@ func (s *site) serveBackup(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/x-tar")
 	out := bufio.NewWriterSize(impatientWriter{w}, 256<<10)
-	if err := errors.Join(s.writeBackup(r.Context(), out), out.Flush()); err != nil {
+	if err := errors.Join(s.writeBackup(r.Context(), out, partial), out.Flush()); err != nil {
 		slog.Warn("a backup was cut short", "by", who, "error", err)
 		panic(http.ErrAbortHandler)
 	}
@@ -63,13 +81,14 @@ func (w impatientWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-func (s *site) writeBackup(ctx context.Context, to io.Writer) error {
+// writeBackup leaves it without its sum if it has met damage, unless a partial one will do.
+func (s *site) writeBackup(ctx context.Context, to io.Writer, partial bool) error {
 	w, err := backup.NewWriter(to, s.Identity.Name.Plant(), time.Now())
 	if err == nil {
-		err = s.ledger.Backup(ctx, w, ledgerName)
+		err = s.ledger.Backup(ctx, w, ledgerName, partial)
 	}
 	if err == nil {
-		err = cmp.Or(s.references.Backup(w, referencesName), s.mappings.Backup(w))
+		err = cmp.Or(s.references.Backup(ctx, w, referencesName, partial), s.mappings.Backup(w))
 	}
 	if err != nil {
 		return err

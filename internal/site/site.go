@@ -147,7 +147,9 @@ func newSite(m *host.Machine) (*site, error) {
 	if s.spares, err = openSpares(m.Identity); err != nil {
 		return nil, err
 	}
-	s.mappings, err = mappings.Open(mappings.Options{Data: cfg.Data, Others: s.otherAgents(), LAN: m.LAN, Authorize: s.authorize, Plan: s.currentPlan})
+	s.mappings, err = mappings.Open(mappings.Options{
+		Data: cfg.Data, Others: s.otherAgents(), LAN: m.LAN, Authorize: s.authorize, Plan: s.currentPlan, Revoked: s.isRevoked,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +173,7 @@ func newSite(m *host.Machine) (*site, error) {
 	s.ledger, err = ledger.Open(ledger.Options{
 		Dir: filepath.Join(cfg.Data, ledgerName), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
-		Labelled: s.labelled, References: s.references, OthersCopied: func() bool { return s.references.Completeness() == references.Whole },
+		Labelled: s.labelled, References: s.references, OthersCopied: s.references.Copied,
 		Orders: s.orders, Built: s.built, Isolated: s.isolated,
 	})
 	if err != nil {

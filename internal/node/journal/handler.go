@@ -12,13 +12,16 @@ import (
 // PathPrefix is where the node mounts Handler.
 const PathPrefix = "/journal/"
 
-// Handler serves the plant's site agents, and refuses everyone else.
+// Handler serves the plant's site agents, and takes the starts of its other nodes.
 func (j *Journal) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+part.PathFlush, rpc.Handle(j.flush))
 	mux.Handle("POST "+part.PathHold, rpc.Handle(j.hold))
 	mux.Handle("POST "+part.PathHoldForModels, rpc.Handle(j.hold))
-	return rpc.Only(mux, pki.Site)
+	all := http.NewServeMux()
+	all.Handle("POST "+pathStart, rpc.Only(rpc.Small(rpc.Handle(j.keepStart)), pki.Node))
+	all.Handle("/", rpc.Only(mux, pki.Site))
+	return all
 }
 
 func (j *Journal) shipperFor(agent pki.Name) (*shipper, error) {

@@ -54,6 +54,8 @@ type Options struct {
 	Agents []string
 	// Client calls the agents with the node's certificate.
 	Client *http.Client
+	// Fellows, if set, returns the addresses of the plant's other nodes, which Client calls too.
+	Fellows func() []string
 	// Now is the wall clock. Nil means time.Now.
 	Now func() time.Time
 }
@@ -69,6 +71,10 @@ type Journal struct {
 	labels         *seglog.Log
 	labelsTurn     chan struct{} // a lock on changing labels, which a waiter can give up on
 	shippers       []*shipper
+	client         *http.Client
+	fellows        func() []string
+	starts         keptStarts
+	onDisk         atomic.Bool // this node's or another's has this boot
 	candidate      atomic.Bool
 	gather         atomic.Int64  // the time between shipments
 	taken          atomic.Uint64 // an agent has the blocks before this one
@@ -112,7 +118,7 @@ func Open(o Options) (*Journal, error) {
 	j := &Journal{
 		node: o.Node, boot: rand.Uint64() | 1, beacons: make([]health.Beacon, len(o.Agents)),
 		labelsTurn: make(chan struct{}, 1), news: newSignal(), hurry: newSignal(), unwritten: newSignal(),
-		now: o.Now, started: clock.Now(), awaited: map[*awaited]bool{},
+		now: o.Now, started: clock.Now(), awaited: map[*awaited]bool{}, client: o.Client, fellows: o.Fellows,
 	}
 	if j.now == nil {
 		j.now = time.Now
@@ -122,6 +128,9 @@ func Open(o Options) (*Journal, error) {
 		return nil, err
 	}
 	if j.labels, err = seglog.Open(filepath.Join(o.Dir, "labels"), segmentSize); err != nil {
+		return nil, err
+	}
+	if err := j.starts.open(filepath.Join(o.Dir, startsName)); err != nil {
 		return nil, err
 	}
 	j.gather.Store(int64(restPace))
@@ -285,6 +294,7 @@ func (j *Journal) Run(ctx context.Context) error {
 	for _, s := range j.shippers {
 		wg.Go(func() { s.follow(ctx) })
 	}
+	wg.Go(func() { j.announce(ctx) })
 	j.pace(ctx)
 	wg.Wait()
 
@@ -349,6 +359,12 @@ func (j *Journal) write(stop <-chan struct{}) {
 				err = j.records.Sync()
 			}
 			next = c.end()
+		}
+		if err == nil {
+			j.onDisk.Store(true)
+		}
+		if j.starts.unsaved.Load() {
+			_ = j.starts.save(context.Background()) // failing that, the next start tells the agents again
 		}
 		if err != nil && !failing {
 			slog.Warn("cannot write the part journal; records go to the site agents from memory", "error", err)

@@ -68,6 +68,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 	labelsAlone := true
 	for {
 		shipment, scanned := s.pack(c, labelsAlone)
+		shipment.Starts = s.journal.starts.owedTo(s.agent)
 		shipment.Sent, shipment.Uptime = s.journal.now(), s.journal.uptime()
 		callCtx, cancel := context.WithTimeout(ctx, shipTimeout)
 		receipt, err := rpc.Call[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
@@ -77,6 +78,10 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 		}
 		if receipt.Run == 0 {
 			return errors.New("the agent gave no receipt")
+		}
+		if receipt.StartsSaved {
+			s.journal.starts.settle(s.agent, shipment.Starts)
+			s.journal.unwritten.raise()
 		}
 		s.receipt = receipt
 		s.labelsTo.Store(&receipt.LabelsTo)

@@ -26,6 +26,8 @@ type Feed struct {
 	Rewound bool `json:"rewound,omitempty"`
 	// Partial says that the other agent may have records which do not reach this one.
 	Partial bool `json:"partial,omitempty"`
+	// Damaged says that this agent has lost some, which the other may have lost too, and a node may yet bring back.
+	Damaged bool `json:"damaged,omitempty"`
 }
 
 // FedRecord is a verdict in a Feed.

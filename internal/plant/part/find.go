@@ -22,7 +22,8 @@ func (q *Query) OfPart() bool { return q.Version == "" && q.Others && NormalID(q
 // Labels is what an agent answers to a GET of PathLabels with the parameter part: the labels for that id, as they came.
 type Labels struct {
 	Labels []Label `json:"labels"`
-	// Partial says that the agent has never copied the other's. It then answers only a call with the parameter partial=true.
+	// Partial says that another machine may have more. An agent that has never copied the other's answers only a call with
+	// the parameter partial=true.
 	Partial bool `json:"partial,omitempty"`
 }
 

@@ -48,6 +48,7 @@ const (
 	Damaged     GapCause = "damaged"
 	Forgotten   GapCause = "forgotten"
 	Uncopied    GapCause = "uncopied"
+	Unconfirmed GapCause = "unconfirmed"
 )
 
 func (c GapCause) words() string {
@@ -66,6 +67,8 @@ func (c GapCause) words() string {
 		return "records on a site agent's disk are damaged"
 	case Uncopied:
 		return "labels may be missing, since a site agent did not give its own, or has yet to copy the other's"
+	case Unconfirmed:
+		return "the node seems to have been off, but only HQ can confirm that the plant was not put back from images: try again once it answers"
 	case Forgotten:
 		return "the site agents had lost their disks before they were upgraded"
 	}

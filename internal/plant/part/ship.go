@@ -43,6 +43,8 @@ type Shipment struct {
 	Labels     []Entry          `json:"labels,omitempty"`
 	LabelsFrom *seglog.Position `json:"labels_from,omitempty"`
 	LabelsTo   seglog.Position  `json:"labels_to,omitzero"`
+	// Starts are those that the node keeps for others.
+	Starts []Start `json:"starts,omitempty"`
 	// Complete says that with this the agent has all that the node had when it got Beacon and the plan of Epoch.
 	// Epoch is zero until the node has been allowed to judge, since the plan on its disk may be an old one.
 	Complete bool          `json:"complete,omitempty"`
@@ -58,6 +60,15 @@ type Receipt struct {
 	// After a complete shipment it has only that shipment's boot.
 	Next     map[uint64]uint64 `json:"next,omitempty"`
 	LabelsTo seglog.Position   `json:"labels_to,omitzero"`
+	// StartsSaved says that the shipment's Starts are on the agent's disk.
+	StartsSaved bool `json:"starts_saved,omitempty"`
+}
+
+// Start is one that its node could neither write down nor tell an agent. The node's next start will not name it.
+type Start struct {
+	Node     fleet.NodeID `json:"node"`
+	Boot     uint64       `json:"boot"`
+	Previous uint64       `json:"previous,omitempty"`
 }
 
 // Flush asks a node for its records.

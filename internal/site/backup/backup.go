@@ -68,17 +68,6 @@ func (w *Writer) AddBytes(name string, content []byte) error {
 	return w.Add(name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
 }
 
-// AddFile adds as much of a file as there is now. One that has gone is left out.
-func (w *Writer) AddFile(name, path string) error {
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return w.AddBytes(name, content)
-}
-
 func (w *Writer) begin(name string, size int64) error {
 	return w.tar.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: w.time})
 }

@@ -27,12 +27,56 @@ func (l *Ledger) Gather(ctx context.Context) error {
 	return l.withTurn(ctx, l.checkFolder)
 }
 
-// MayLack reports whether another agent may have something that this one has not copied.
-func (l *Ledger) MayLack() bool { return l.Status().Copying || l.freshness.isApart() }
+// BackupMayLack is MayLack with what only a backup needs: held passes, and the records that this agent has deleted for room.
+func (l *Ledger) BackupMayLack(ctx context.Context) bool {
+	var lacks bool
+	err := l.withTurn(ctx, func() error {
+		c := l.state.Cut
+		cut := c != nil && l.state.Age-c.At+c.Kept < l.retention() && len(l.unrevokedPeers()) > 0
+		lacks = l.hasDamagedHold() || l.mayLack() || cut
+		return nil
+	})
+	return err != nil || lacks
+}
 
-// Backup adds the ledger under a folder's name. The counts come first, so that the logs have all that is in them. Records may
+// Backup adds the ledger under a folder's name. Unless a partial one will do, it fails if damage has been met meanwhile:
+// what the repair brings back lies after the files that it has copied.
+func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string, partial bool) error {
+	before := l.repairs(ctx)
+	err := l.addFiles(ctx, w, folder)
+	if err == nil && !partial && l.repairs(ctx) != (repairs{run: before.run, heldLosses: before.heldLosses}) {
+		return errors.New("this site agent has damaged records or labels, and is repairing them")
+	}
+	return err
+}
+
+// repairs changes when one is due or has begun.
+type repairs struct {
+	run        uint64
+	heldLosses int
+	due        bool
+}
+
+func (l *Ledger) repairs(ctx context.Context) repairs {
+	r := repairs{due: true}
+	l.awaitTurn(ctx, func() { r = repairs{l.run, l.heldLosses, l.hasDamagedHold() || l.isDamaged()} })
+	return r
+}
+
+// hasDamagedHold also has it mended. It needs the turn.
+func (l *Ledger) hasDamagedHold() bool {
+	for _, hold := range l.holds {
+		if isNew(hold.noteHoles(), hold.mended) {
+			l.heldDamaged.Store(true)
+			return true
+		}
+	}
+	return false
+}
+
+// addFiles checks each log that it copies. The counts come first, so that the logs have all that is in them. Records may
 // expire meanwhile, so the history and the holds come after them: those then have the gap, or the passes.
-func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string) error {
+func (l *Ledger) addFiles(ctx context.Context, w *backup.Writer, folder string) error {
 	addLog := func(name string, log *archive.Log) error {
 		return log.EachFile(func(file string, content *io.SectionReader) error {
 			return w.Add(path.Join(folder, name, file), content)
@@ -60,8 +104,11 @@ func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string) er
 		}
 	}
 	for _, segment := range l.labels.Segments() {
-		file := l.labels.Path(segment.End)
-		if err := w.AddFile(path.Join(folder, labelsName, filepath.Base(file)), file); err != nil {
+		content, err := l.labels.Copy(segment)
+		if err == nil && content != nil {
+			err = w.AddBytes(path.Join(folder, labelsName, filepath.Base(l.labels.Path(segment.End))), content)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -21,7 +21,7 @@ func (p *plant) extractedBackup(a *machine) (dir string) {
 	var file bytes.Buffer
 	w, dir := must(backup.NewWriter(&file, "p01", shift)), p.TempDir()
 	p.await("the nodes' records", func() bool { return a.ledger.Gather(p.Context()) == nil })
-	p.check(errors.Join(a.ledger.Backup(p.Context(), w, "."), w.Close(), must(backup.NewReader(&file)).Extract(dir)))
+	p.check(errors.Join(a.ledger.Backup(p.Context(), w, ".", false), w.Close(), must(backup.NewReader(&file)).Extract(dir)))
 	return dir
 }
 
@@ -279,9 +279,9 @@ func TestAnAgentThatNoLongerHearsTheOtherMayLackSomething(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 2, 1)
 	a, b := p.agents[0], p.agents[1]
-	p.await("the first copy", func() bool { return !a.ledger.MayLack() })
+	p.await("the first copy", func() bool { return !a.ledger.MayLack(t.Context()) })
 	b.deaf.Store(true)
-	p.await("the doubt", a.ledger.MayLack)
+	p.await("the doubt", func() bool { return a.ledger.MayLack(t.Context()) })
 }
 
 func TestUnsealingHidesNoLossOfHeldPasses(t *testing.T) {

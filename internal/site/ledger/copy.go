@@ -92,7 +92,7 @@ func (l *Ledger) othersAnswer(ctx context.Context, p *plan.Plan) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	return !slices.ContainsFunc(l.peers, func(peer string) bool {
+	return !slices.ContainsFunc(l.unrevokedPeers(), func(peer string) bool {
 		_, err := rpc.Call[part.Saved](ctx, l.Client, peer, pathCopy, part.Entries{})
 		return err != nil
 	})

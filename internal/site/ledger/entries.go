@@ -190,6 +190,9 @@ func (l *Ledger) countLabels(entries []part.Entry, end seglog.Position) error {
 			return err
 		}
 		counted, err := l.isIn(e, l.state.Entries, l.state.Seeded) // a restored backup repeats entries
+		if err == nil {
+			err = l.recallStored(e)
+		}
 		if err == nil && !counted {
 			err = l.joiner(l.lineOf(e.Label)).Label(e)
 		}

@@ -25,7 +25,7 @@ func (l *Ledger) ServeLabelsOf(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		found, err = l.LabelsOf(r.Context(), r.URL.Query().Get("part"))
 	}
-	if err == nil && found.Partial && r.URL.Query().Get("partial") != "true" {
+	if err == nil && l.neverCopied.Load() && r.URL.Query().Get("partial") != "true" {
 		err = errors.New("this site agent has yet to copy the other's labels: ask that one")
 	}
 	if err != nil {
@@ -92,7 +92,7 @@ const keptEntries = 4 * part.MaxOthers
 // LabelsOf returns the latest labels for an id on any line, in the order in which they came. It reads the log, since the
 // index has them only by line and time.
 func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error) {
-	found, ids := part.Labels{Labels: []part.Label{}, Partial: l.neverCopied.Load()}, part.IDsMeant(text)
+	found, ids := part.Labels{Labels: []part.Label{}, Partial: l.MayLack(ctx)}, part.IDsMeant(text)
 	if len(ids) == 0 {
 		return found, rpc.Errorf(http.StatusBadRequest, "name the part")
 	}
@@ -105,6 +105,9 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 	for entry, err := range l.entriesOf(ctx, ids) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return found, err
+		}
+		if entry.Damaged && len(l.unrevokedPeers()) == 0 { // no other agent has repaired it
+			found.Partial = true
 		}
 		var entries []part.Entry
 		if !slices.ContainsFunc(stored, func(id []byte) bool { return bytes.Contains(entry.Data, id) }) || json.Unmarshal(entry.Data, &entries) != nil {
@@ -119,5 +122,6 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 	found.Labels = part.Listed(slices.Concat(slices.Collect(maps.Values(byID))...))
 	found.Labels = found.Labels[max(0, len(found.Labels)-part.MaxOthers):]
 	l.markDisputes(ctx, found.Labels)
+	found.Partial = found.Partial || l.MayLack(ctx)
 	return found, nil
 }

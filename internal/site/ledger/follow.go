@@ -42,7 +42,7 @@ func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
 		return feed, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	var name uint64
-	if err := l.withTurn(ctx, func() error { name = l.history.Name; return nil }); err != nil {
+	if err := l.withTurn(ctx, func() error { name, feed.Partial = l.history.Name, l.mayLack(); return nil }); err != nil {
 		return feed, err
 	}
 	from, placed := cursor[self]
@@ -63,7 +63,12 @@ func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
 	if err != nil {
 		return feed, err
 	}
-	if err := l.withTurn(ctx, func() error { feed.Cursor = l.cursorAt(next, sum, cursor); return nil }); err != nil {
+	err = l.withTurn(ctx, func() error {
+		feed.Cursor, feed.Damaged = l.cursorAt(next, sum, cursor), l.isDamaged()
+		feed.Partial = feed.Partial || l.mayLack()
+		return nil
+	})
+	if err != nil {
 		return feed, err
 	}
 	feed.More = size(blocks) >= feedSize

@@ -51,6 +51,15 @@ func (f *freshness) begin(peers []string) {
 	}
 }
 
+// askAgain notes that the other agents may have what this one has lost.
+func (f *freshness) askAgain(peers []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, peer := range peers {
+		f.uncopied[peer] = true
+	}
+}
+
 // unanswered notes that a pull has failed. The plant must go on with one agent.
 func (f *freshness) unanswered(peer string) {
 	f.mu.Lock()

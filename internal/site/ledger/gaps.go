@@ -24,7 +24,7 @@ func (l *Ledger) account(q part.Query, p *plan.Plan, flushed map[fleet.NodeID]bo
 	nodes, unreceived := l.unreceived(p, flushed)
 	a.Nodes = nodes
 	named := map[part.Gap]bool{} // boots whose clock is unknown can leave the same gap
-	for _, h := range append(holes, unreceived...) {
+	for _, h := range slices.Concat(holes, unreceived, l.unconfirmedHoles(nodes)) {
 		if !l.history.Versions[q.Version].meets(h) || named[h.Gap] {
 			continue
 		}
@@ -93,7 +93,7 @@ func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) 
 		live = l.live[node]
 	}
 	life := l.state.Stored.Life(node, live, l.clockError)
-	holes, since := life.Holes, life.Since
+	holes, since := append(life.Holes, l.unrecordedHoles(node)...), life.Since
 	// A machine knows of no boot before its first. If it has replaced another, that one's records are missing.
 	if replaced := p.Replaced[node]; life.Before != nil && replaced != 0 && (life.Before.Before == 0 || life.Before.Before >= replaced) {
 		holes = append(holes, *life.Before)

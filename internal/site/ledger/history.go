@@ -52,6 +52,10 @@ type history struct {
 	Gone map[fleet.NodeID][]uint64 `json:"gone,omitempty"`
 	// Missed has, by boot, the starts of nodes that HQ has named and that the records lack.
 	Missed map[uint64]health.MissedStart `json:"missed,omitempty"`
+	// Unrecorded has, by boot, those that another node has named.
+	Unrecorded map[uint64]unrecorded `json:"unrecorded,omitempty"`
+	// Confirmed has, for each node, the boot up to which the plant is known not to have been put back from images.
+	Confirmed map[fleet.NodeID]uint64 `json:"confirmed,omitempty"`
 	// Released has the withdrawn versions whose passes need no longer be held.
 	Released map[plan.Version]Release `json:"releases"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
@@ -105,6 +109,7 @@ func newHistory() *history {
 		Versions: map[plan.Version]lifetime{}, Starts: map[uint64]time.Time{}, Departures: map[fleet.NodeID]departure{},
 		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]Release{},
 		Gone: map[fleet.NodeID][]uint64{}, Missed: map[uint64]health.MissedStart{},
+		Unrecorded: map[uint64]unrecorded{}, Confirmed: map[fleet.NodeID]uint64{},
 		Drifts: map[uint64]drift{}, Eras: map[uint64]era{}, HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
@@ -331,6 +336,9 @@ func (l *Ledger) mergeHistory(other *history) {
 	}
 	for _, m := range other.Missed {
 		l.noteMissed(m)
+	}
+	for _, u := range other.Unrecorded {
+		l.noteUnrecorded(u)
 	}
 	for node, gone := range h.Gone {
 		other.Dropped[node] = slices.DeleteFunc(other.Dropped[node], func(b *coverage.Boot) bool { return slices.Contains(gone, b.ID) })

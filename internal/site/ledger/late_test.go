@@ -62,3 +62,28 @@ func TestACorrectionReachesAReferenceThatIsOlderThanTheRetention(t *testing.T) {
 	p.label(a, changed(good(shift), secondLook))
 	expect("its own second look", true, true)
 }
+
+func TestALateCorrectionReachesTheReferenceOfAnAgentThatWasOff(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	libraryOf := func(m *machine) *oneReference {
+		library := &oneReference{}
+		library.last.Store(&part.Finding{ID: id(0), Judged: shift, Defective: true, Labels: 1})
+		p.inTurn(m, func(l *Ledger) { l.References = library })
+		return library
+	}
+	p.settle(a, b)
+	lost := libraryOf(a)
+	b.stop()
+	p.correct(a, "monday", judgedAt(allGood(1), shift))
+	p.wipe(a)
+	p.nodes[0].stop()
+	p.start(b)
+	library := libraryOf(b)
+	p.start(p.nodes[0])
+	p.settle(b)
+	if f := library.last.Load(); f.Defective || f.Disputed || f.Labels != lost.last.Load().Labels {
+		t.Errorf("the reference has %+v", f)
+	}
+}

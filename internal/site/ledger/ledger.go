@@ -101,6 +101,8 @@ type Ledger struct {
 	published atomic.Pointer[seglog.Position]
 	// clockChecked says that a node's clock has been read since the agent started.
 	clockChecked atomic.Bool
+	// heldDamaged brings the next scrub of the holds forward.
+	heldDamaged atomic.Bool
 	// sealing lets one goroutine at a time seal and merge.
 	sealing sync.Mutex
 	// freeBeforeMerge is the room that the disk had before the running merge of files, or zero.
@@ -236,7 +238,7 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 // old plan, list an old queue, and keep labels that it can neither place rightly nor acknowledge.
 func (l *Ledger) unlessIsolated(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if len(l.peers) > 0 && l.Isolated != nil && l.Isolated() {
+		if len(l.unrevokedPeers()) > 0 && l.Isolated != nil && l.Isolated() {
 			rpc.WriteError(w, errors.New("this site agent hears no other machine of its plant: ask the other agent, or start a node"))
 			return
 		}
@@ -271,6 +273,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	wg.Go(func() { everyTick(ctx, func() { l.recount(ctx) }) })
 	wg.Go(func() { l.keepSealing(ctx) })
 	wg.Go(func() { l.scrub(ctx) })
+	wg.Go(func() { everyTick(ctx, func() { l.mendHolds(ctx) }) })
 	for _, peer := range l.peers {
 		p := &puller{Ledger: l, peer: peer}
 		wg.Go(func() { everyTick(ctx, func() { p.catchUp(ctx) }) })

@@ -161,20 +161,50 @@ type References interface {
 	CommitLate(context.Context) error
 }
 
-// recall gives a correction or a second look that fits no record to the reference that is left of its part, if there is one.
-func (l *Ledger) recall(line *join.Line, label part.Entry, placed join.Placed, nextID func() part.EntryID) join.Placed {
-	fitsNone := !placed.Part.Exists() && (placed.Doubt == 0 || placed.Doubt == join.NoSuchTime)
-	if l.References == nil || !fitsNone || !label.Correction && !label.SecondLook {
-		return join.Placed{}
+// findingsFor returns what the references say of the parts that a correction or a second look may be for.
+func (l *Ledger) findingsFor(line fleet.LineID, label part.Entry) []part.Finding {
+	if l.References == nil || !label.Correction && !label.SecondLook {
+		return nil
 	}
 	model, err := fleet.ParseModelName(label.Model)
-	planned := l.plan.Load().Line(line.ID)
-	if err != nil || planned == nil || label.Model == "" && planned.Parks() { // nothing shows which models have judged the part
-		return join.Placed{}
-	} else if label.Model == "" {
-		model = planned.Names()[0]
+	if err != nil {
+		return nil
 	}
-	recalled, finding := line.Recall(label, l.References.Findings(fleet.TrackID{Line: line.ID, Model: model}, part.NormalID(label.Part)), nextID)
+	if p := l.plan.Load(); p != nil {
+		planned := p.Line(line)
+		if planned == nil || label.Model == "" && planned.Parks() { // nothing shows which models have judged the part
+			return nil
+		} else if label.Model == "" {
+			model = planned.Names()[0]
+		}
+	}
+	return l.References.Findings(fleet.TrackID{Line: line, Model: model}, part.NormalID(label.Part))
+}
+
+func fitsNoRecord(placed join.Placed) bool {
+	return !placed.Part.Exists() && (placed.Doubt == 0 || placed.Doubt == join.NoSuchTime)
+}
+
+// recallStored is recall for an entry of the log. The agent that took it may have lost its disk, and the reference's change with it.
+func (l *Ledger) recallStored(e part.Entry) error {
+	line := l.lineOf(e.Label)
+	finding, news := join.Replay(e, l.findingsFor(line, e))
+	if !news {
+		return nil
+	}
+	placed, err := l.joiner(line).Place(e)
+	if err == nil && fitsNoRecord(placed) {
+		l.References.LabelledLate(line, finding)
+	}
+	return err
+}
+
+// recall gives a correction or a second look that fits no record to the reference that is left of its part, if there is one.
+func (l *Ledger) recall(line *join.Line, label part.Entry, placed join.Placed, nextID func() part.EntryID) join.Placed {
+	if !fitsNoRecord(placed) {
+		return join.Placed{}
+	}
+	recalled, finding := line.Recall(label, l.findingsFor(line.ID, label), nextID)
 	if recalled.Part.Exists() {
 		l.References.LabelledLate(line.ID, finding)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -107,6 +108,8 @@ type plant struct {
 	agents, nodes []*machine
 	person        *http.Client
 	beacon        health.Beacon
+	// cutOff says that an agent which starts gets no answer from HQ.
+	cutOff bool
 
 	mu        sync.Mutex
 	decisions []plan.Local
@@ -171,7 +174,7 @@ func (p *plant) start(machines ...*machine) {
 		var run func(context.Context) error
 		client, exit := m.processClient()
 		if m.name.Role == pki.Node {
-			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: client, Now: m.now}))
+			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: client, Now: m.now, Fellows: p.fellowsOf(m)}))
 			m.journal.Serving()
 			m.journal.SetPlan(p.plan)
 			handler, run = m.journal.Handler(), m.journal.Run
@@ -181,6 +184,9 @@ func (p *plant) start(machines ...*machine) {
 				Now: m.now, Withdrawn: func() []plan.Version { return nil }, Isolated: m.isolated.Load,
 			}))
 			m.ledger.SetPlan(p.plan)
+			if !p.cutOff {
+				m.ledger.Witnessed(nil, p.plan.Epoch)
+			}
 			m.ledger.free = func(string) int64 { return m.free.Load() }
 			mux := http.NewServeMux()
 			m.ledger.Mount(mux)
@@ -246,6 +252,12 @@ func (p *plant) nodeAddrs() map[fleet.NodeID]string {
 		addrs[fleet.NodeID(m.name.ID)] = m.addr
 	}
 	return addrs
+}
+
+func (p *plant) fellowsOf(m *machine) func() []string {
+	addrs := p.nodeAddrs()
+	delete(addrs, m.node())
+	return func() []string { return slices.Collect(maps.Values(addrs)) }
 }
 
 // authorize takes a role's name for its token.

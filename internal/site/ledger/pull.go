@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -222,7 +221,7 @@ func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 		got, err := p.ask(ctx, req)
 		if err != nil {
 			slog.Debug("pull records and labels", "agent", p.peer, "error", err)
-			p.freshness.unanswered(p.peer)
+			p.noteUnanswered(ctx)
 			return false
 		}
 		if got.Next.Index != req.From.Index && (req.From.Labels != seglog.Position{} || req.From.Records != seglog.Position{}) {
@@ -237,6 +236,17 @@ func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 		}
 	}
 	return true
+}
+
+func (p *puller) noteUnanswered(ctx context.Context) {
+	if !p.isRevoked(p.peer) {
+		p.freshness.unanswered(p.peer)
+		return
+	}
+	// It has given all that it ever will.
+	p.freshness.setBacklog(p.peer, false)
+	p.freshness.pulled(p.peer, false, false)
+	_ = p.withTurn(ctx, func() error { p.noteCopied(); return nil }) // the next pull tries again
 }
 
 // store takes a page that was asked for during the given run, and reports whether to ask for another.
@@ -289,12 +299,10 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 			return err
 		}
 		p.state.Pulled[p.peer], p.revision, p.seed, more = got.Next, got.Revision, got.Seed, got.More
+		more = more || p.heldLosses != p.Ledger.heldLosses
 		// An agent that has just started may lack anything that is still to come, unless that was copied from itself.
 		p.freshness.pulled(p.peer, more, news || p.freshness.isStarting(p.peer) && !got.NeverCopied)
-		if p.history.NeverCopied && !p.freshness.isCopying() {
-			p.history.NeverCopied, p.history.revision = false, rand.Uint64()
-			p.neverCopied.Store(false)
-		}
+		p.noteCopied()
 		return nil
 	})
 	return more, err

@@ -45,7 +45,7 @@ func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (r
 				return err
 			}
 		}
-		receipt = part.Receipt{Run: l.run, Next: map[uint64]uint64{}, LabelsTo: l.state.Held[node]}
+		receipt = part.Receipt{Run: l.run, Next: map[uint64]uint64{}, LabelsTo: l.state.Held[node], StartsSaved: l.takeStarts(node, s)}
 		for _, b := range l.state.Stored[node] {
 			if b.ID == s.Boot || s.Run != l.run || !s.Complete {
 				receipt.Next[b.ID] = b.Next()
@@ -117,7 +117,7 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 			left.HandedOver, left.Through = true, l.state.Stored.Boot(node, s.Boot).End()
 			l.history.noteDeparture(node, left)
 		}
-		l.live[node] = s.Boot
+		l.noteLive(node, s.Boot)
 		delete(l.silent, node)
 		if err := l.bindPending(); errors.Is(err, index.ErrDamaged) { // maintain reports any other failure
 			return err

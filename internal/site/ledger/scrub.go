@@ -95,10 +95,17 @@ func (l *Ledger) scrubHolds(ctx context.Context) error {
 				slog.Warn("held passes are damaged; fetching them again from the other agent", "version", v)
 				hold.has, hold.mended, hold.mending = readable, holes, true
 				l.heldLosses++
+				l.freshness.askAgain(l.peers)
 			}
 		})
 	}
 	return nil
+}
+
+func (l *Ledger) mendHolds(ctx context.Context) {
+	if l.heldDamaged.Swap(false) {
+		_ = l.scrubHolds(ctx) // the hourly scrub reports a failure
+	}
 }
 
 // scrubRecords also holds the blocks that the history has as dropped, and that release 2 left in the log alone.

@@ -121,7 +121,7 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 	}
 	if p != nil && !l.freshness.isBehind() {
 		turn := gate.Turn{
-			Agent: l.Self.Number(), Agents: len(l.peers) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts,
+			Agent: l.Self.Number(), Agents: len(l.unrevokedPeers()) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts,
 			Since: t.Since, OtherSince: l.otherSince,
 		}
 		if l.freshness.isCopying() { // an old disk looks like a restart, and only the other agent has the totals since

@@ -28,6 +28,8 @@ type tuning struct {
 	// labelled has a hash of each id with a label, which spares the index all other records.
 	labelled map[uint64]bool
 	lines    map[fleet.LineID]*tunedLine
+	// damaged says that the records have damage which the account does not allow for.
+	damaged bool
 }
 
 type tunedLine struct {
@@ -53,12 +55,16 @@ func (l *Ledger) serveTune(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	gaps := append([]part.Gap{}, records.account.Gaps...)
-	if l.neverCopied.Load() || l.freshness.isRecounting() {
-		gaps = append(gaps, part.Gap{Cause: part.Uncopied})
-	}
+	uncopied := l.MayLack(r.Context()) || l.freshness.isRecounting()
 	// A week's records take minutes to read, so the status goes first. A failure then leaves the body empty.
 	w.Header().Set("Content-Type", "application/json")
 	err = errors.Join(http.NewResponseController(w).Flush(), l.noteLabelled(r.Context(), t), l.rescore(r.Context(), t, records))
+	if damaged := (part.Gap{Cause: part.Damaged}); t.damaged && !slices.Contains(gaps, damaged) {
+		gaps = append(gaps, damaged)
+	}
+	if uncopied || l.MayLack(r.Context()) {
+		gaps = append(gaps, part.Gap{Cause: part.Uncopied})
+	}
 	if err == nil {
 		err = json.NewEncoder(w).Encode(part.Tuned{Lines: t.totals(), Gaps: gaps})
 	}
@@ -107,10 +113,11 @@ func (l *Ledger) rescore(ctx context.Context, t *tuning, source trace) error {
 	var decoder part.Decoder
 	seen := coverage.Map{}
 	ofVersion := func(entries []seglog.Entry) []seglog.Entry {
-		return slices.DeleteFunc(entries, func(e seglog.Entry) bool { return !bytes.Contains(e.Data, []byte(t.Version)) })
+		return slices.DeleteFunc(entries, func(e seglog.Entry) bool { return !e.Damaged && !bytes.Contains(e.Data, []byte(t.Version)) })
 	}
 	return archive.Search(ctx, source.logs[len(source.logs)-1], source.search(), ofVersion, func(entries []seglog.Entry) error {
 		for _, entry := range entries {
+			t.damaged = t.damaged || entry.Damaged && !entry.Hole().Within(source.holes)
 			h, records, err := decoder.Decode(entry.Data)
 			if err != nil || seen.Has(h) || t.Line != "" && t.Line != shortName(h.Node.Line()) { // a restored backup repeats blocks
 				continue

@@ -1,7 +1,12 @@
 package ledger
 
 import (
+	"bytes"
+	"errors"
+	"net/http"
+	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +14,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/site/backup"
 )
 
 // traceOfBoth returns what the command makes of both agents' answers.
@@ -92,4 +98,87 @@ func TestAnAgentThatHeardLateOfARollbackTakesTheHeldPassesBack(t *testing.T) {
 	p.runFor(b, 8*day)
 	b.deaf.Store(false)
 	p.awaitTrace(a, v2, 90, false)
+}
+
+func TestAStartThatOnlyAnotherNodeHeardOfIsAGap(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	a, n, mate := p.agents[0], p.nodes[0], p.nodes[1]
+	p.judge(0, 100)
+	p.expectTrace(a, v2, 90)
+	n.stop()
+	putBack := p.image(n)
+	records := filepath.Join(n.dir, "records")
+	p.check(errors.Join(os.RemoveAll(records), os.Symlink("nowhere/at/all", records))) // it takes no write
+	a.stop()
+	p.start(n)
+	p.await("the mate to keep the start", func() bool { _, err := os.Stat(filepath.Join(mate.dir, "starts.json")); return err == nil })
+	putBack()
+	mate.stop()
+	p.start(a, n, mate)
+	p.expectTrace(a, v2, 90, part.Lost)
+	p.trace(a, v2) // the node is heard after its mate, which ends the gap
+	p.expectTrace(a, part.Query{Version: "v2", From: time.Now().Add(time.Second)}, 0)
+	p.release("v3")
+	p.expectTrace(a, part.Query{Version: "v3"}, 0)
+}
+
+func TestAFeedThatMeetsDamageSaysSo(t *testing.T) {
+	t.Parallel()
+	p := plantWithoutNodes(t, 2)
+	a := p.agents[0]
+	p.rot(a, "records/*", 0)
+	if parts, feed := p.follow(a, ""); len(parts) != 100 && !feed.Partial {
+		t.Errorf("the feed has %d of 100 records, and is not partial", len(parts))
+	}
+}
+
+func TestLabelsArePartialWhileTheOtherAgentIsSilentAndNotRevoked(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	partial := func() bool { return must(a.ledger.LabelsOf(t.Context(), id(0))).Partial }
+	p.await("the first copy", func() bool { return !partial() })
+	b.stop()
+	p.await("a pull to fail", a.ledger.freshness.isApart)
+	if found, status := p.labelsOf(a, url.Values{"part": {id(0)}}); !found.Partial || status != http.StatusOK {
+		t.Fatalf("got %d, %+v", status, found)
+	}
+	p.setPlan(func(next *plan.Plan) { next.Agents, next.Revoked = []string{a.name.ID}, make([]plan.KeyID, 1) })
+	p.wipe(a)
+	p.start(a)
+	p.await("the agent to go on alone", func() bool { return !partial() && !a.ledger.neverCopied.Load() })
+}
+
+func TestABackupThatMeetsDamageFailsUntilThatIsRepaired(t *testing.T) {
+	t.Parallel()
+	for _, log := range []string{"records", "labels", "held/v2"} {
+		t.Run(log, func(t *testing.T) {
+			t.Parallel()
+			p := plantWithoutNodes(t, 2)
+			a, b := p.agents[0], p.agents[1]
+			if log == "held/v2" {
+				p.runFor(a, 8*day)
+				p.runFor(b, 8*day)
+			}
+			p.label(a, truth(0, 100))
+			p.awaitPull(a, b)
+			p.runFor(a, 0)
+			p.rot(a, log+"/*", 0)
+			var file bytes.Buffer
+			p.await("a backup", func() bool {
+				file.Reset()
+				w := must(backup.NewWriter(&file, "p01", shift))
+				return !a.ledger.BackupMayLack(t.Context()) && errors.Join(a.ledger.Backup(t.Context(), w, ".", false), w.Close()) == nil
+			})
+			p.wipe(a)
+			p.wipe(b)
+			saved := t.TempDir()
+			p.check(errors.Join(must(backup.NewReader(&file)).Extract(saved), Restore(saved, a.dir)))
+			p.start(a)
+			if ids, _ := p.trace(a, v2); len(ids) != 90 || len(must(a.ledger.LabelsOf(t.Context(), id(0))).Labels) != 1 {
+				t.Errorf("the backup brings back %d of 90 passes, and %d entries of labels", len(ids), len(storedLabels(a)))
+			}
+		})
+	}
 }

@@ -22,8 +22,12 @@ type witness struct {
 	// told is HQ's last word, and asking what the agent wants of it.
 	told   atomic.Pointer[witnessed]
 	asking atomic.Pointer[health.Witness]
+	// answered says that HQ has answered since the agent started, also if it keeps no start.
+	answered atomic.Bool
 	// noted has the starts that HQ has kept while they ran here. The other agent may know of a later one. It needs the turn.
 	noted map[uint64]bool
+	// heeded says that the history has what that answer named. It needs the turn.
+	heeded bool
 }
 
 // witnessed is the starts that HQ keeps, and its epoch when it named them.
@@ -36,6 +40,9 @@ type witnessed struct {
 func (l *Ledger) Witnessed(starts *health.Witnessed, epoch plan.Epoch) {
 	if starts != nil && epoch != 0 {
 		l.witness.told.Store(&witnessed{*starts, epoch})
+	}
+	if epoch != 0 {
+		l.witness.answered.Store(true)
 	}
 }
 
@@ -91,6 +98,10 @@ func (l *Ledger) heedWitness(p *plan.Plan) {
 	if p == nil {
 		return
 	}
+	l.witness.heeded = l.witness.answered.Load()
+	for node, boot := range l.live {
+		l.noteLive(node, boot)
+	}
 	var told witnessed
 	if last := l.witness.told.Load(); last != nil {
 		told = *last
@@ -144,6 +155,31 @@ func (l *Ledger) missedHoles() (holes []coverage.Hole) {
 			hole.To = left.By
 		}
 		holes = append(holes, hole)
+	}
+	return holes
+}
+
+// noteLive takes a node's running boot. That is confirmed if HQ has had its say, or if this agent has run on since the
+// last confirmed one did. It needs the turn.
+func (l *Ledger) noteLive(node fleet.NodeID, boot uint64) {
+	h := l.history
+	if l.witness.heeded || l.live[node] != 0 && l.live[node] == h.Confirmed[node] {
+		set(h, h.Confirmed, node, boot)
+	}
+	l.live[node] = boot
+}
+
+// unconfirmedHoles returns the times in which both a node and this agent seem to have been off, until HQ has had its say.
+// A plant that ran on, and was then put back from images, has the same disks.
+func (l *Ledger) unconfirmedHoles(nodes []fleet.NodeID) (holes []coverage.Hole) {
+	if l.witness.heeded {
+		return nil
+	}
+	for _, node := range nodes {
+		holes = append(holes, l.state.Stored.Pauses(node, l.history.Confirmed[node], l.clockError)...)
+	}
+	for i := range holes {
+		holes[i].Cause = part.Unconfirmed
 	}
 	return holes
 }

@@ -237,8 +237,8 @@ func TestANewAgentDoesNotMissAStartThatTheOtherHasForgotten(t *testing.T) {
 	}
 }
 
-// Its disks are those of a plant that was switched off meanwhile, whose trace must be whole. Only HQ can tell the two apart.
-func TestAPlantThatIsPutBackWhileItIsCutOffLooksLikeOneThatWasOff(t *testing.T) {
+// Its disks are those of a plant that was switched off meanwhile. Only HQ can tell the two apart.
+func TestAPlantThatIsPutBackWhileItIsCutOffVouchesForNoneOfThatTime(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
 	a, n := p.agents[0], p.nodes[0]
@@ -259,6 +259,27 @@ func TestAPlantThatIsPutBackWhileItIsCutOffLooksLikeOneThatWasOff(t *testing.T) 
 		p.check(os.RemoveAll(dir))
 		p.check(os.Rename(dir+".image", dir))
 	}
+	p.cutOff = true
 	p.start(a, n)
+	p.expectTrace(a, v2, 90, part.Unconfirmed)
+	p.expectTrace(a, part.Query{Version: "v2", From: time.Now().Add(time.Second)}, 0)
+	a.stop()
+	p.start(a)
+	p.expectTrace(a, v2, 90, part.Unconfirmed)
+	a.ledger.Witnessed(nil, p.plan.Epoch) // an HQ that knows of no other start
 	p.expectTrace(a, v2, 90)
+}
+
+func TestACutOffPlantWhoseMachinesRestartInTurnHasAWholeTrace(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.judge(0, 100)
+	p.expectTrace(a, v2, 90)
+	p.cutOff = true
+	for _, m := range []*machine{n, a, n, a} {
+		m.stop()
+		p.start(m)
+		p.expectTrace(a, v2, 90)
+	}
 }

@@ -34,6 +34,8 @@ type Options struct {
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Plan is called only once a token has been accepted, and so once there is one.
 	Plan func() *plan.Plan
+	// Revoked, if set, reports whether the plant goes on without one of the Others.
+	Revoked func(addr string) bool
 }
 
 // Service is one agent's mappings.
@@ -76,6 +78,9 @@ func (s *Service) Known(ctx context.Context) labelfile.Known {
 	return known
 }
 
+// MayLack copies the other agents' edits, and reports whether that has failed.
+func (s *Service) MayLack(ctx context.Context) bool { return s.exchange(ctx, writeTimeout, nil) != nil }
+
 func (s *Service) change(ctx context.Context, by string, c labelfile.Change) (changed labelfile.Changed, _ error) {
 	_ = s.exchange(ctx, readTimeout, nil) // a mapping that is missed here stands beside the new one, and neither is used
 	if err := s.grow(func(h history) (history, error) { return h.changed(by, c) }); err != nil {
@@ -114,7 +119,9 @@ func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits his
 	var failures []error
 	for _, addr := range s.Others {
 		lacking, err := rpc.Call[history](ctx, s.LAN, addr, pathExchange, o)
-		failures = append(failures, err, s.merge(lacking))
+		if err == nil || s.Revoked == nil || !s.Revoked(addr) {
+			failures = append(failures, err, s.merge(lacking))
+		}
 	}
 	// An agent of release 3 answers 404, and has no mappings.
 	if !slices.ContainsFunc(failures, func(err error) bool { return err != nil && rpc.StatusOf(err) != http.StatusNotFound }) {

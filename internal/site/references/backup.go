@@ -1,51 +1,78 @@
 package references
 
 import (
-	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"maps"
+	"math"
+	"net/http"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 
+	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
 	"kestrel/internal/site/backup"
 )
 
-// Backup adds the catalog and the images under a folder's name.
-func (lib *Library) Backup(w *backup.Writer, folder string) error {
-	catalog, err := lib.catalogFiles()
-	for name, content := range catalog {
-		err = cmp.Or(err, w.AddBytes(path.Join(folder, "catalog", name), content))
-	}
+// Backup adds the catalog and the images under a folder's name. It takes the catalog from memory, and an image that the disk
+// lacks from another agent. Unless a partial backup will do, it fails if one that may have it does not answer.
+func (lib *Library) Backup(ctx context.Context, w *backup.Writer, folder string, partial bool) error {
 	lib.mu.Lock()
-	images := slices.Collect(maps.Keys(lib.catalog.stored))
+	changes, _ := lib.catalog.search(0, math.MaxInt)
+	images := slices.Collect(maps.Keys(lib.catalog.users))
+	others := lib.others()
 	lib.mu.Unlock()
-	for i := 0; err == nil && i < len(images); i++ {
-		err = w.AddFile(path.Join(folder, "images", images[i].String()), lib.imagePath(images[i]))
+	pages, err := encodePages(changes)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// catalogFiles reads them all at once, since a save may replace them.
-func (lib *Library) catalogFiles() (map[string][]byte, error) {
-	lib.saving.Lock()
-	defer lib.saving.Unlock()
-	files := map[string][]byte{}
-	for _, segment := range lib.log.Segments() {
-		path := lib.log.Path(segment.End)
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
+	name, content := seglog.Encode(pages)
+	if err := w.AddBytes(path.Join(folder, "catalog", name), content); err != nil {
+		return err
+	}
+	for _, image := range images {
+		switch encoded, err := lib.findImage(ctx, image, others); {
+		case err == nil:
+			if err := w.AddBytes(path.Join(folder, "images", image.String()), encoded); err != nil {
+				return err
+			}
+		case rpc.StatusOf(err) == http.StatusNotFound: // the plant no longer has it
+		case partial:
+			others = nil // each image would wait for them again
+		default:
+			return fmt.Errorf("a reference's image: %w", err)
 		}
-		files[filepath.Base(path)] = content
 	}
-	return files, nil
+	return ctx.Err()
 }
 
 // Restore adds an extracted backup to a library that is not open. The catalog goes first, since images without it are swept away.
 func Restore(from, to string) error {
-	if err := backup.MoveIn(filepath.Join(from, "catalog"), filepath.Join(to, "catalog")); err != nil {
+	saved, err := Open(Options{Dir: from})
+	if err != nil {
 		return err
 	}
-	return backup.MoveIn(filepath.Join(from, "images"), filepath.Join(to, "images"))
+	own, err := Open(Options{Dir: to})
+	if err != nil {
+		return err
+	}
+	changes, _ := saved.catalog.search(0, math.MaxInt)
+	for _, ch := range changes {
+		own.catalog.merge(ch)
+	}
+	if err := errors.Join(own.save(), own.log.Close(), durable.MkdirAll(own.imagesDir())); err != nil {
+		return err
+	}
+	for image := range saved.catalog.stored {
+		if _, err := own.readImage(image); err == nil {
+			continue
+		}
+		if err := os.Rename(saved.imagePath(image), own.imagePath(image)); err != nil {
+			return err
+		}
+	}
+	return durable.Sync(own.imagesDir())
 }

@@ -3,6 +3,7 @@ package references
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -135,8 +136,10 @@ func (c *catalog) merge(ch change) {
 	l := c.line(ch.Line)
 	switch {
 	case ch.Entry != nil:
-		if old, known := l.entries[ch.Entry.Key]; !known || ch.Entry.supersedes(old.value) {
+		if old, known := l.entries[ch.Entry.Key]; !known {
 			c.put(ch.Line, *ch.Entry)
+		} else if e, changed := old.value.merged(*ch.Entry); changed {
+			c.put(ch.Line, e)
 		}
 	case ch.Missed != nil:
 		known, missed := l.missed[ch.Missed.Version].value.Keys, *ch.Missed
@@ -148,6 +151,16 @@ func (c *catalog) merge(ch change) {
 		l.edits[*ch.Edit] = c.number(ch)
 	case ch.Rollout != 0 && l.rollouts[ch.Rollout] == 0:
 		l.rollouts[ch.Rollout] = c.number(ch)
+	}
+}
+
+// closeEarlierRemovals keeps the removals that releases 1 to 4 have stored from ending any later import.
+func (c *catalog) closeEarlierRemovals() {
+	changes, _ := c.search(0, math.MaxInt) // in their order, by which the oldest are forgotten
+	for _, ch := range changes {
+		if e := ch.Entry; e != nil && e.Removed && e.Edits > 0 && len(e.Imports) == 0 {
+			c.put(ch.Line, e.tombstone())
+		}
 	}
 }
 

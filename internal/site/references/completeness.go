@@ -1,6 +1,7 @@
 package references
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -16,10 +17,9 @@ type Completeness int
 const (
 	// NeverCopied is a library that is empty and has not heard the others, or that still lacks images which they have.
 	NeverCopied Completeness = iota
-	// Unheard is one with a catalog of its own, which has not heard the others since the agent started.
+	// Unheard is one with a catalog of its own, which does not hear the others at present.
 	Unheard
-	// Whole has had all that the others had, at some time since the agent started, but for collected images that its disk
-	// has no room for. It stays so until the next start, unless a plan lists an agent that its file lacks.
+	// Whole has the catalog of each agent that is not revoked, as that one has just given it.
 	Whole
 )
 
@@ -27,24 +27,54 @@ const (
 func (lib *Library) Completeness() Completeness {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
-	if !lib.whole && lib.heardAll() {
-		lacks := func(name string) bool { return len(lib.catalog.lacking(name)) > 0 }
-		lib.whole = !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.copied }) || !slices.ContainsFunc(lib.catalog.names(), lacks)
-	}
+	caughtUp := lib.hasCaughtUp()
 	switch {
-	case lib.missesAnAgent():
+	case lib.missesAnAgent() || !caughtUp && (lib.heardAll() || lib.beganEmpty):
 		return NeverCopied
-	case lib.whole:
-		return Whole
-	case lib.heardAll() || lib.beganEmpty:
-		return NeverCopied
+	case !caughtUp || slices.ContainsFunc(lib.others(), func(p *peer) bool { return p.err != nil || p.more }):
+		return Unheard
 	}
-	return Unheard
+	return Whole
+}
+
+// MayLack asks the other agents, and reports whether one may know of references that this one does not.
+func (lib *Library) MayLack(ctx context.Context) bool {
+	lib.catchUp(ctx)
+	return lib.Completeness() != Whole
+}
+
+// Copied reports whether the other agents could be replaced, as far as this one has heard. It never waits for the disk.
+func (lib *Library) Copied() bool {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	return !lib.missesAnAgent() && lib.hasCaughtUp() && !slices.ContainsFunc(lib.catalog.names(), func(name string) bool {
+		return lib.peerMayHave(name, slices.DeleteFunc(lib.catalog.lacking(name), func(e entry) bool { return e.Origin != reference.Imported }))
+	})
+}
+
+// others returns the agents that count: all but those that are revoked and silent. It needs lib.mu.
+func (lib *Library) others() []*peer {
+	return slices.DeleteFunc(slices.Clone(lib.peers), func(p *peer) bool {
+		return (p.err != nil || !p.heard) && pki.AgentIsRevoked(lib.plan.Load(), p.number)
+	})
+}
+
+// hasCaughtUp reports whether the library has had all that the others had, at some time since the agent started, but for
+// collected images that its disk has no room for. It needs lib.mu.
+func (lib *Library) hasCaughtUp() bool {
+	lacks := func(name string) bool { return len(lib.catalog.lacking(name)) > 0 }
+	for _, p := range lib.others() {
+		p.copied = p.copied || p.heard && !slices.ContainsFunc(lib.catalog.names(), lacks)
+		if !p.copied {
+			return false
+		}
+	}
+	return true
 }
 
 // heardAll reports whether the library has had every other agent's catalog since the start. It needs lib.mu.
 func (lib *Library) heardAll() bool {
-	return !slices.ContainsFunc(lib.peers, func(p *peer) bool { return !p.heard })
+	return !slices.ContainsFunc(lib.others(), func(p *peer) bool { return !p.heard })
 }
 
 // missesAnAgent reports whether the plant may have an agent for which this one has no address. Only a plan can say that it has none.
@@ -69,10 +99,10 @@ func (lib *Library) unlisted(p *plan.Plan) string {
 // peerMayHave reports whether another agent may have the image of one of the line's entries, which this one lacks. Where
 // both have given images up for room, the one that lacks fewer goes ahead. It needs lib.mu.
 func (lib *Library) peerMayHave(name string, lacking []entry) bool {
-	return len(lacking) > 0 && slices.ContainsFunc(lib.peers, func(p *peer) bool {
+	return len(lacking) > 0 && slices.ContainsFunc(lib.others(), func(p *peer) bool {
 		hasMore := p.lacking[name] < len(lib.catalog.lacking(name))
 		return slices.ContainsFunc(lacking, func(e entry) bool {
-			if e.Origin == reference.Collected && lib.whole && p.err != nil {
+			if e.Origin == reference.Collected && (p.copied || p.reached) && p.err != nil {
 				// An agent that dies under load takes its last few along, and the set fills up again by itself.
 				return false
 			}

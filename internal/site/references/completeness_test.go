@@ -62,10 +62,11 @@ func TestNoDiskGivesASetUntilTheOtherAgentIsHeard(t *testing.T) {
 			}
 			b.down.Store(false)
 			settle(a)
+			a.is(Whole)
 			b.down.Store(true)
 			settle(a)
 			a.hasSet("x", "y")
-			a.is(Whole)
+			a.is(Unheard)
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part/seglog"
@@ -26,7 +27,8 @@ const (
 	// pageSize is how many changes one damaged page can cost.
 	pageSize = 64
 	// logSlack is how many outdated changes the log may have, beyond as many as the catalog has entries.
-	logSlack = 10_000
+	logSlack   = 10_000
+	scrubEvery = time.Hour
 )
 
 // page is an entry of the catalog's log.
@@ -48,6 +50,7 @@ func (lib *Library) load() (err error) {
 			var p page
 			if stored.Damaged || json.Unmarshal(stored.Data, &p) != nil {
 				slog.Warn("part of the list of references is damaged, and will be copied from the other agent")
+				lib.beganDamaged = true
 				continue
 			}
 			if p.Format > catalogFormat {
@@ -60,6 +63,8 @@ func (lib *Library) load() (err error) {
 		}
 	}
 	lib.saved, lib.beganEmpty = lib.catalog.seq, lib.catalog.seq == 0
+	lib.synced.Store(new(lib.log.End()))
+	lib.catalog.closeEarlierRemovals()
 	files, err := os.ReadDir(lib.imagesDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -81,7 +86,8 @@ func (lib *Library) save() error {
 	lib.saving.Lock()
 	defer lib.saving.Unlock()
 	lib.mu.Lock()
-	anew := lib.logged > 2*lib.catalog.size()+logSlack
+	anew := lib.logged > 2*lib.catalog.size()+logSlack || lib.rewrite
+	keepOld := lib.rewrite && lib.lacksNames()
 	changes, reached := lib.catalog.since(lib.saved, math.MaxInt)
 	if anew {
 		changes, reached = lib.catalog.search(0, math.MaxInt)
@@ -90,13 +96,9 @@ func (lib *Library) save() error {
 	if len(changes) == 0 {
 		return nil
 	}
-	var pages [][]byte
-	for some := range slices.Chunk(changes, pageSize) {
-		encoded, err := json.Marshal(page{catalogFormat, some})
-		if err != nil {
-			return err
-		}
-		pages = append(pages, encoded)
+	pages, err := encodePages(changes)
+	if err != nil {
+		return err
 	}
 	if anew {
 		if err := lib.log.Rotate(); err != nil {
@@ -107,12 +109,49 @@ func (lib *Library) save() error {
 		return err
 	}
 	lib.saved = reached
+	lib.synced.Store(new(lib.log.End()))
 	lib.logged += len(changes)
 	if !anew {
 		return nil
 	}
-	lib.logged = len(changes)
+	lib.logged, lib.rewrite = len(changes), false
+	if keepOld { // the damage tells the next start to keep the images too
+		return nil
+	}
 	return lib.log.Trim(math.MaxInt64, 1)
+}
+
+func encodePages(changes []change) (pages [][]byte, _ error) {
+	for some := range slices.Chunk(changes, pageSize) {
+		encoded, err := json.Marshal(page{catalogFormat, some})
+		if err != nil {
+			return nil, err
+		}
+		pages = append(pages, encoded)
+	}
+	return pages, nil
+}
+
+// scrubCatalog has the next save write the catalog anew from memory, if its log has new damage.
+func (lib *Library) scrubCatalog() {
+	lib.saving.Lock()
+	defer lib.saving.Unlock()
+	for _, err := range lib.log.Read(seglog.Position{}) {
+		if err != nil {
+			slog.Warn("cannot check the list of references", "error", err)
+		}
+	}
+	for _, hole := range lib.log.TakeHoles() {
+		if !hole.Within(lib.holes) {
+			lib.holes, lib.rewrite = append(lib.holes, hole), true
+		}
+	}
+}
+
+// lacksNames reports whether some images may be those of references that damage has taken from the catalog. It needs lib.mu.
+func (lib *Library) lacksNames() bool {
+	maps.DeleteFunc(lib.unnamed, func(image plan.Digest, _ bool) bool { return !lib.catalog.unused[image] })
+	return lib.beganDamaged && len(lib.unnamed) > 0
 }
 
 func (lib *Library) imagesDir() string { return filepath.Join(lib.Dir, "images") }
@@ -170,7 +209,7 @@ func (lib *Library) deleteImage(image plan.Digest) {
 }
 
 // sweep deletes the images that no reference has. Those that had none at the start wait until the library is whole: its
-// catalog may be damaged or old, and the other agent may yet name them.
+// catalog may be damaged or old, and the other agent may yet name them. After damage they stay until something does.
 func (lib *Library) sweep() {
 	whole := lib.Completeness() == Whole
 	if !lib.adding.TryLock() {
@@ -178,12 +217,11 @@ func (lib *Library) sweep() {
 	}
 	defer lib.adding.Unlock()
 	lib.mu.Lock()
-	unused := slices.Collect(maps.Keys(lib.catalog.unused))
+	mayBeNamed := lib.lacksNames() || !whole
+	unused := slices.DeleteFunc(slices.Collect(maps.Keys(lib.catalog.unused)), func(image plan.Digest) bool { return mayBeNamed && lib.unnamed[image] })
 	lib.mu.Unlock()
 	for _, image := range unused {
-		if whole || !lib.unnamed[image] {
-			lib.deleteImage(image)
-		}
+		lib.deleteImage(image)
 	}
 }
 

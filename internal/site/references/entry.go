@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"slices"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -21,6 +22,9 @@ type entry struct {
 	// Edits counts what people have done to it, and Labels the labels of its part. They order its states without a clock.
 	Edits  int `json:"edits,omitempty"`
 	Labels int `json:"labels,omitempty"`
+	// Imports has, in order, the runs of agents in which people have imported it. An agent on an empty or old disk counts
+	// Edits from too low a number, so a removal ends only the imports that it names.
+	Imports []uint32 `json:"imports,omitempty"`
 	// History is its Finding's.
 	History string `json:"history,omitempty"`
 	// FalseRejects is how many of the line's rejects had lately been labelled good, for every hundred labelled defective.
@@ -53,10 +57,42 @@ func (e entry) part() partKey { return partKey{e.ID, e.Time.UnixMilli()} }
 // since other nodes may hold other views of it.
 func (e entry) tombstone() entry {
 	gone := entry{Reference: reference.Reference{Key: e.Key, Origin: e.Origin}, Edits: e.Edits, Removed: true}
+	if e.Edits > 0 {
+		gone.Imports = union(e.Imports, earlierImports)
+	}
 	if e.Origin == reference.Collected && e.Edits > 0 {
 		gone.ID, gone.Time = e.ID, e.Time
 	}
 	return gone
+}
+
+// earlierImports stands for those of releases 1 to 4, which have no number. Every removal names it.
+const earlierImports = 0
+
+func union(imports []uint32, more ...uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(imports, more))))
+}
+
+// merged returns the state of a reference once another state of it is known too, and whether that is a change.
+func (e entry) merged(other entry) (_ entry, changed bool) {
+	had, imports := len(e.Imports), union(e.Imports, other.Imports...)
+	switch {
+	case e.outlives(other) && e.Edits <= other.Edits:
+		e.Edits, changed = other.Edits+1, true
+	case other.outlives(e):
+		other.Edits = max(other.Edits, e.Edits+1)
+	}
+	e.Imports, other.Imports = imports, imports
+	if other.supersedes(e) {
+		return other, true
+	}
+	return e, changed || len(imports) > had
+}
+
+// outlives reports whether a removal knew nothing of one of the entry's imports. One that names none has just come from an
+// agent of release 4, which drops the numbers, and only Edits can order that.
+func (e entry) outlives(removal entry) bool {
+	return !e.Removed && removal.Removed && len(removal.Imports) > 0 && len(union(removal.Imports, e.Imports...)) > len(removal.Imports)
 }
 
 // supersedes orders two states of one reference. A person's word beats any label, and a removal whatever ties with it.

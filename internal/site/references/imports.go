@@ -114,6 +114,7 @@ func (lib *Library) newImporter(p *plan.Plan, name string, in Import) (*importer
 	}
 	im.template.Reference = reference.Reference{Defective: in.Defective, Class: class, Origin: reference.Imported, Time: time.Now().UTC().Truncate(time.Second)}
 	im.template.Epoch, im.template.Tags = p.Epoch, tagsOf(p, name)
+	im.template.Imports = []uint32{uint32(lib.boot) | 1}
 	for key, stored := range lib.catalog.line(name).entries {
 		e := stored.value
 		im.known[key] = e
@@ -263,6 +264,7 @@ func (im *importer) take(e entry) bool {
 		im.count--
 		im.bytes -= e.Size
 	}
+	e.Imports = union(old.Imports, im.template.Imports...)
 	im.known[e.Key] = e
 	im.changes = append(im.changes, e)
 	return true

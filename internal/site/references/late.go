@@ -33,7 +33,8 @@ func (lib *Library) LabelledLate(line fleet.LineID, f part.Finding) {
 	}
 }
 
-// CommitLate saves what LabelledLate has changed, at the other agent too if that answers. No replay of labels would bring it back.
+// CommitLate saves what LabelledLate has changed, at the other agent too if that answers. Otherwise the label
+// brings it there.
 func (lib *Library) CommitLate(ctx context.Context) error {
 	lib.committingLate.Lock()
 	defer lib.committingLate.Unlock()
@@ -47,5 +48,10 @@ func (lib *Library) CommitLate(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := lib.commit(ctx, changes)
+	if err != nil { // another batch may have added some of them, and must not be confirmed either
+		lib.mu.Lock()
+		defer lib.mu.Unlock()
+		lib.late = append(lib.late, changes...)
+	}
 	return err
 }

@@ -62,26 +62,34 @@ type Library struct {
 	peers []*peer
 	// unnamed has the images that were on the disk at the start, and that the catalog did not name.
 	unnamed map[plan.Digest]bool
+	// beganDamaged says that part of the catalog could not be read at the start.
+	beganDamaged bool
 	// importing admits one import at a time, which bounds their memory.
 	importing chan struct{}
 	// adding is held for reading by whoever has written an image that the catalog does not name yet.
 	adding sync.RWMutex
 
 	committingLate sync.Mutex
+	marker         marker
+	// synced is how far the log is on the disk.
+	synced atomic.Pointer[seglog.Position]
 
 	// saving guards the log, with the seq that it reaches and the number of changes in it.
 	saving sync.Mutex
 	log    *seglog.Log
 	saved  uint64
 	logged int
+	// holes is the log's damage that is known, and rewrite says that some is new.
+	holes   []seglog.Hole
+	rewrite bool
 
 	// mu is never held across I/O.
 	mu      sync.Mutex
 	catalog *catalog
-	// beganEmpty says that the disk had no catalog at the start, and whole that the others' references have since been copied.
-	beganEmpty, whole bool
-	sets              map[string]cachedSet
-	rejects           map[string]*labelledRejects
+	// beganEmpty says that the disk had no catalog at the start.
+	beganEmpty bool
+	sets       map[string]cachedSet
+	rejects    map[string]*labelledRejects
 	// contents has the Content of the imported images that have been compared with a live part's.
 	contents map[plan.Digest]plan.Digest
 	// late has the changes by labels whose records have expired, until CommitLate.
@@ -141,6 +149,8 @@ func (lib *Library) Run(ctx context.Context) {
 		}
 		failing = err != nil
 	})
+	every(scrubEvery, func(*plan.Plan) { lib.scrubCatalog() })
+	every(tick, func(p *plan.Plan) { lib.keepMarks(ctx, p) })
 	every(collectEvery, func(p *plan.Plan) { lib.collect(ctx, p) })
 	for _, other := range lib.peers {
 		// This waits for no plan: once a replaced agent shows in status, its operator may take the other one down.
@@ -171,7 +181,7 @@ func (lib *Library) maintain(p *plan.Plan) error {
 
 // Set returns the references on which a rollout is scored on a track; for rollout zero, those that the next would get.
 // It fails while another agent may have more of them, since part of a set proves less: after every start until that one is
-// heard, and while it has images that this one lacks. It never waits for the disk.
+// heard or its mark is reached, and while it has images that this one lacks. It never waits for the disk.
 func (lib *Library) Set(id fleet.TrackID, rollout plan.Epoch) (reference.Set, error) {
 	p := lib.plan.Load()
 	switch {
@@ -191,7 +201,8 @@ func (lib *Library) Set(id fleet.TrackID, rollout plan.Epoch) (reference.Set, er
 	l, lacking := lib.catalog.line(name), lib.catalog.lacking(name)
 	basis.seq, basis.lacking, basis.deletions = l.seq, len(lacking), lib.catalog.deletions
 	lacking = slices.DeleteFunc(lacking, func(e entry) bool { return !e.eligible(basis.rollout) || !e.fits(tags) })
-	if !lib.heardAll() || lib.missesAnAgent() || lib.peerMayHave(name, lacking) {
+	unheard := slices.ContainsFunc(lib.others(), func(other *peer) bool { return !other.heard && !other.reached })
+	if unheard || lib.missesAnAgent() || lib.peerMayHave(name, lacking) {
 		return reference.Set{}, errCopying
 	}
 	if lib.sets[name].basis != basis {

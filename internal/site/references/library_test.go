@@ -70,9 +70,10 @@ func twoAgents(t *testing.T) (a, b *agent) {
 		t.Cleanup(server.Close)
 		addrs, client = append(addrs, server.Listener.Addr().String()), server.Client()
 	}
+	node := newMarkingNode(t)
 	for i, self := range agents {
 		self.room.Store(1 << 40)
-		self.open(Options{Dir: t.TempDir(), Agents: addrs, Number: i + 1, Client: client, Room: func(*plan.Plan) int64 { return self.room.Load() }})
+		self.open(Options{Dir: t.TempDir(), Agents: addrs, Number: i + 1, Client: client, NodeAddrs: node.addrsFor(i + 1), Room: func(*plan.Plan) int64 { return self.room.Load() }})
 	}
 	settle(agents...)
 	return agents[0], agents[1]
@@ -292,5 +293,34 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	must(t, errors.Join(log.Append([]byte(`{"format": 2}`)), log.Close()))
 	if _, err := Open(Options{Dir: dir}); !errors.Is(err, durable.ErrNewerFormat) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheScrubWritesADamagedCatalogAnew(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	a.flip("catalog")
+	a.scrubCatalog()
+	settle(a)
+	a.crash()
+	b.wipe()
+	settle(a, b)
+	a.hasSet("x")
+}
+
+// Release 4 drops the numbers of imports.
+func TestARemovalOfRelease4EndsAnImportUnlessItWasStoredBefore(t *testing.T) {
+	imported := entry{Reference: reference.Reference{Key: "k", Origin: reference.Imported}, Edits: 1, Imports: []uint32{7}}
+	removal := entry{Reference: imported.Reference, Edits: 2, Removed: true}
+	for _, stored := range []bool{false, true} {
+		c := newCatalog()
+		c.merge(change{Line: "l01", Entry: &removal})
+		if stored {
+			c.closeEarlierRemovals()
+		}
+		c.merge(change{Line: "l01", Entry: &imported})
+		if kept := len(c.line("l01").kept()) == 1; kept != stored {
+			t.Errorf("stored before: %t, kept: %t", stored, kept)
+		}
 	}
 }

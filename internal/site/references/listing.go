@@ -217,16 +217,12 @@ func (lib *Library) Frame(ctx context.Context, lineName string, key reference.Ke
 	}
 	lib.mu.Lock()
 	stored, known := lib.catalog.line(name).entries[key]
+	others := lib.others()
 	lib.mu.Unlock()
 	if !known || stored.value.Removed {
 		return nil, rpc.Errorf(http.StatusNotFound, "line %s has no reference with the key %.80q", name, key)
 	}
-	encoded, err := lib.readImage(stored.value.Image)
-	for _, other := range lib.peers {
-		if err != nil {
-			encoded, err = reference.FetchEncoded(ctx, lib.Client, other.addr, stored.value.Image)
-		}
-	}
+	encoded, err := lib.findImage(ctx, stored.value.Image, others)
 	if err != nil {
 		return nil, err
 	}

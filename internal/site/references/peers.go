@@ -66,12 +66,15 @@ type peer struct {
 	// heard says that a pull since the start has brought its whole catalog, and err how the last one ended.
 	heard   bool
 	err     error
+	more    bool
 	lacking map[string]int
 	// uncopied says why the last round of copying left images out, and askAgain is when to try those again.
 	uncopied map[plan.Digest]error
 	askAgain time.Duration
 	// copied says that a round since its catalog came has left out no imported image that it has.
 	copied bool
+	// reached says that the library has what the agent's last mark names.
+	reached bool
 }
 
 func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor) (news, error) {
@@ -112,7 +115,7 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 		if err == nil {
 			other.cursor, other.lacking = answer.Next, answer.Lacking
 		}
-		other.err = err
+		other.err, other.more = err, answer.More
 		if err == nil && !answer.More {
 			other.heard = true
 		}
@@ -170,6 +173,18 @@ func (lib *Library) copyLacking(ctx context.Context, p *plan.Plan, other *peer) 
 	other.copied = other.copied || copied
 }
 
+// findImage returns an encoded frame from the disk, or else from another agent. Its error is a 404 only if all lack it.
+func (lib *Library) findImage(ctx context.Context, image plan.Digest, others []*peer) ([]byte, error) {
+	encoded, failure := lib.readImage(image)
+	for i := 0; failure != nil && i < len(others); i++ {
+		var err error
+		if encoded, err = reference.FetchEncoded(ctx, lib.Client, others[i].addr, image); rpc.StatusOf(err) != http.StatusNotFound {
+			failure = err
+		}
+	}
+	return encoded, failure
+}
+
 var errNoRoom = rpc.Errorf(http.StatusInsufficientStorage,
 	"the site agent's disk has under %d GiB free, which records and models need", importRoom>>30)
 
@@ -207,8 +222,14 @@ func (lib *Library) commit(ctx context.Context, changes []change) (reference.Cop
 	if err := lib.save(); err != nil {
 		return reference.Copies{}, fmt.Errorf("cannot save the list of references: %w", err)
 	}
+	if slices.ContainsFunc(changes, func(ch change) bool { return ch.Edit != nil }) {
+		lib.leaveMark(ctx, true)
+	}
 	var failures []error
-	for _, other := range lib.peers {
+	lib.mu.Lock()
+	others := lib.others()
+	lib.mu.Unlock()
+	for _, other := range others {
 		lib.mu.Lock()
 		err := other.err
 		lib.mu.Unlock()

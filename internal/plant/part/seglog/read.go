@@ -67,6 +67,30 @@ func (l *Log) ReadRest(s Segment, offset int64) iter.Seq2[Entry, error] {
 	return l.read([]Segment{s}, offset)
 }
 
+// Copy returns a segment's bytes, or nil if it has none or has been dropped. Any damage in them goes to TakeHoles.
+func (l *Log) Copy(s Segment) ([]byte, error) {
+	start := Position{Segment: s.End.Segment, Tag: s.End.Tag}
+	buf, _, err := l.load(start, s.End.Offset)
+	if err != nil || find(l.Segments(), s.End) < 0 {
+		return nil, err
+	}
+	split(buf, start, func(entry Entry, _ error) bool {
+		if entry.Damaged {
+			l.noteHole(entry.Hole())
+		}
+		return true
+	})
+	return buf, nil
+}
+
+// Encode returns the name and the bytes of a file that is a whole log of the entries.
+func Encode(entries [][]byte) (name string, content []byte) {
+	for _, entry := range entries {
+		content = appendFrame(content, entry)
+	}
+	return Position{Segment: 1, Tag: crc32.ChecksumIEEE(content)}.name(), content
+}
+
 // Batch returns the entries after the position, up to about size bytes, and the position after them.
 func (l *Log) Batch(from Position, size int) (entries [][]byte, next Position, err error) {
 	return BatchOf(l, from, size)

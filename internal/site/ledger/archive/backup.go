@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -12,7 +13,7 @@ import (
 )
 
 // EachFile calls visit with files that together have all entries so far, but for those that expire meanwhile. One that has
-// been merged meanwhile may repeat earlier ones, which Open then removes.
+// been merged meanwhile may repeat earlier ones, which Open then removes. Any damage to their entries goes to TakeHoles.
 func (l *Log) EachFile(visit func(name string, content *io.SectionReader) error) error {
 	given := map[seglog.Position]bool{}
 	for _, s := range l.segmentsFrom(seglog.Position{}) {
@@ -32,7 +33,33 @@ func (l *Log) EachFile(visit func(name string, content *io.SectionReader) error)
 				given[startOf(end)] = true
 			}
 		}
-		if err := errors.Join(visit(filepath.Base(handle.Name()), io.NewSectionReader(around{handle}, 0, size)), handle.Close()); err != nil {
+		err = visit(filepath.Base(handle.Name()), io.NewSectionReader(around{handle}, 0, size))
+		if err == nil {
+			err = l.checkCopied(now, handle, size)
+		}
+		if err := errors.Join(err, handle.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCopied looks for damage in the file that has a segment. It fails if a copy of it lacks entries that the log can still give.
+func (l *Log) checkCopied(s segment, handle *os.File, size int64) error {
+	segments := []segment{s}
+	if s.file != nil {
+		copied := &file{summary: s.file.summary, handle: handle, size: size, table: s.file.table}
+		if err := copied.verify(0, func(int) error { return nil }); !isDamage(err) {
+			return err
+		}
+		if summaries, _ := copied.summaries(); len(summaries) == 0 && s.file.Blocks != nil {
+			s.file.worn.Store(true)
+			return fmt.Errorf("%s: %w", handle.Name(), durable.ErrDamaged)
+		}
+		segments = s.file.segments()
+	}
+	for part := range stretches(segments, seglog.Position{}) {
+		if _, err := l.load(part); err != nil {
 			return err
 		}
 	}

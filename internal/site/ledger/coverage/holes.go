@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -70,6 +71,34 @@ func (m Map) Life(node fleet.NodeID, live uint64, clocks Clocks) Life {
 	return life
 }
 
+// After returns all time after a boot's last block, without a cause. It has no bound if the boot is not known.
+func (m Map) After(node fleet.NodeID, boot uint64, clocks Clocks) Hole {
+	s := series{end: Hole{Gap: part.Gap{Node: node}}}
+	if b := m.Boot(node, boot); b != nil {
+		s.add(b, func(p Point) moment { return moment{p.Sealed, clocks(node, boot, p)} })
+	}
+	return s.end
+}
+
+// Pauses returns the stretches between an orderly stop and the next start, but for those that led up to the given boot.
+// They have no cause.
+func (m Map) Pauses(node fleet.NodeID, upTo uint64, clocks Clocks) (pauses []Hole) {
+	earlier := map[uint64]bool{}
+	for b := m.Boot(node, upTo); b != nil && !earlier[b.ID]; b = m.Boot(node, b.Previous) {
+		earlier[b.ID] = true
+	}
+	first := slices.IndexFunc(m[node], func(b *Boot) bool { return b.ID == upTo })
+	for _, b := range m[node][first+1:] {
+		if previous := m.Boot(node, b.Previous); previous != nil && previous.Closed && !earlier[b.ID] {
+			pause, opened := m.After(node, b.Previous, clocks), b.Runs[0].First
+			_, to := clocks(node, b.ID, opened).Span(opened.Sealed)
+			pause.Bound(to, 0)
+			pauses = append(pauses, pause)
+		}
+	}
+	return pauses
+}
+
 // follow narrows the hole to what comes after another's start.
 func (h *Hole) follow(earlier Hole) {
 	h.After, h.Cleared = max(h.After, earlier.After), max(h.Cleared, earlier.Cleared)
@@ -126,11 +155,14 @@ func (s *series) bound(to time.Time, before plan.Epoch) {
 
 func (m Map) series(node fleet.NodeID, live uint64, clocks Clocks) (all []*series) {
 	known, next := map[uint64]bool{}, map[uint64]*Boot{}
+	followers := map[uint64]int{}
 	for _, b := range m[node] {
 		known[b.ID] = true
+		followers[b.Previous]++
 	}
 	for _, b := range m[node] {
-		if known[b.Previous] && next[b.Previous] == nil {
+		// If two name the same boot, the node has forgotten one of them, and the order in which they came does not say which.
+		if known[b.Previous] && followers[b.Previous] == 1 {
 			next[b.Previous] = b
 		}
 	}

@@ -90,6 +90,28 @@ func (l *Line) Recall(sent part.Entry, last []part.Finding, nextID func() part.E
 	return placed, f
 }
 
+// Replay is Recall for an entry that an agent has tied to its part already. It reports whether the entry is news to a finding.
+func Replay(e part.Entry, last []part.Finding) (_ part.Finding, news bool) {
+	last = slices.DeleteFunc(last, func(f part.Finding) bool { return apart(e.JudgedMilli(), f.Judged.UnixMilli()) > rest })
+	if len(last) != 1 || e.Binds != nil || e.Match != part.Exact && e.Match != part.Inferred {
+		return part.Finding{}, false
+	}
+	p := recalled(last[0])
+	// A part with many labels forgets the oldest, which a later one then follows.
+	knows := func(known part.Entry) bool {
+		return known.SameLabel(&e) || p.dropped > 0 && slices.ContainsFunc(known.After, func(id part.EntryID) bool {
+			return id.Origin == e.ID.Origin && id.Number >= e.ID.Number
+		})
+	}
+	if slices.ContainsFunc(p.labels, knows) {
+		return part.Finding{}, false
+	}
+	p.addLabel(e)
+	f, _ := p.finding(last[0].ID)
+	f.Model = last[0].Model
+	return f, true
+}
+
 // recalled returns the part of a finding, with its labels and no judgement.
 func recalled(f part.Finding) (p Part) {
 	p.add(verdict{model: f.Model, judged: f.Judged.UnixMilli()}, f.ID)

@@ -1,0 +1,126 @@
+package journal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
+)
+
+// A node whose disk takes no write, and that reaches no agent, would leave no sign of its start. It needs another node to
+// begin judging, so that one keeps the start for the agents.
+
+// pathStart, between a plant's nodes, takes a part.Start and answers once that is on disk.
+const pathStart = PathPrefix + "v1/start"
+
+const (
+	startsName   = "starts.json"
+	startsFormat = 1
+	// announcePause lets a sound disk take the first block.
+	announcePause = 250 * time.Millisecond
+)
+
+// announce tells the other nodes of this start, until some disk has it.
+func (j *Journal) announce(ctx context.Context) {
+	for pause := announcePause; j.fellows != nil && clock.Sleep(ctx, pause) && !j.onDisk.Load() && j.taken.Load() == 0; pause = time.Second {
+		round, cancel := context.WithTimeout(ctx, time.Second)
+		var calls sync.WaitGroup
+		for _, addr := range j.fellows() {
+			calls.Go(func() {
+				if _, err := rpc.Call[struct{}](round, j.client, addr, pathStart, part.Start{Boot: j.boot, Previous: j.previous}); err == nil {
+					j.onDisk.Store(true)
+				}
+			})
+		}
+		calls.Wait()
+		cancel()
+	}
+}
+
+func (j *Journal) keepStart(ctx context.Context, from pki.Name, start part.Start) (struct{}, error) {
+	start.Node = fleet.NodeID(from.ID)
+	defer j.news.raise()
+	j.starts.change(func(owed []owedStart) []owedStart {
+		for agent := range j.shippers {
+			if o := (owedStart{start, agent}); !slices.Contains(owed, o) {
+				owed = append(owed, o)
+			}
+		}
+		return owed[max(0, len(owed)-part.MaxBoots):]
+	})
+	return struct{}{}, j.starts.save(ctx)
+}
+
+// owedStart is another node's start, which the agent with that index has yet to save.
+type owedStart struct {
+	part.Start
+	Agent int `json:"agent"`
+}
+
+// keptStarts holds them.
+type keptStarts struct {
+	path string
+	// turn is a lock on the file, which a waiter can give up on.
+	turn    chan struct{}
+	unsaved atomic.Bool
+
+	mu   sync.Mutex // never held during I/O
+	owed []owedStart
+}
+
+func (k *keptStarts) open(path string) error {
+	k.path, k.turn = path, make(chan struct{}, 1)
+	if err := durable.Load(path, startsFormat, &k.owed); errors.Is(err, durable.ErrNewerFormat) {
+		return err
+	}
+	return nil // a damaged file must not stop the line
+}
+
+func (k *keptStarts) change(edit func([]owedStart) []owedStart) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.owed = edit(slices.Clone(k.owed))
+	k.unsaved.Store(true)
+}
+
+func (k *keptStarts) all() []owedStart {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.owed
+}
+
+func (k *keptStarts) save(ctx context.Context) error {
+	select {
+	case k.turn <- struct{}{}:
+		defer func() { <-k.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	k.unsaved.Store(false)
+	return durable.Save(k.path, startsFormat, k.all())
+}
+
+func (k *keptStarts) owedTo(agent int) (starts []part.Start) {
+	for _, o := range k.all() {
+		if o.Agent == agent {
+			starts = append(starts, o.Start)
+		}
+	}
+	return starts
+}
+
+// settle leaves the file to the journal's writer, so that no shipment waits for the disk.
+func (k *keptStarts) settle(agent int, saved []part.Start) {
+	k.change(func(owed []owedStart) []owedStart {
+		return slices.DeleteFunc(owed, func(o owedStart) bool { return o.Agent == agent && slices.Contains(saved, o.Start) })
+	})
+}

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"kestrel/internal/pki"
+)
+
+// MayLack reports whether another machine may have records or labels that this agent has not copied, or has lost to damage.
+// A reader asks before it reads, since a repair may end meanwhile, and afterwards, since it may be the first to meet the damage.
+func (l *Ledger) MayLack(ctx context.Context) bool {
+	lacks := true
+	if !l.freshness.isReplaying() {
+		_ = l.withTurn(ctx, func() error { lacks = l.mayLack(); return nil }) // a ledger that cannot say vouches for nothing
+	}
+	return lacks
+}
+
+// mayLack needs the turn.
+func (l *Ledger) mayLack() bool {
+	p := l.plan.Load()
+	return l.isDamaged() || l.freshness.isApart() || p != nil && len(p.Agents) > len(l.Agents)
+}
+
+// isDamaged reports whether a reader has met damage whose repair has not begun. It needs the turn.
+func (l *Ledger) isDamaged() bool {
+	l.noteHoles()
+	return l.lostRecords || l.lostLabels
+}
+
+func (l *Ledger) isRevoked(peer string) bool {
+	return pki.AgentIsRevoked(l.plan.Load(), slices.Index(l.Agents, peer)+1)
+}
+
+// unrevokedPeers returns the addresses of the other agents that the plant still has.
+func (l *Ledger) unrevokedPeers() []string {
+	return slices.DeleteFunc(slices.Clone(l.peers), l.isRevoked)
+}
+
+// noteCopied ends a new agent's first copy, if no other agent has more to give. It needs the turn.
+func (l *Ledger) noteCopied() {
+	if l.history.NeverCopied && !l.freshness.isCopying() {
+		l.history.NeverCopied, l.history.revision = false, rand.Uint64()
+		l.neverCopied.Store(false)
+	}
+}

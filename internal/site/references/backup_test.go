@@ -1,0 +1,145 @@
+package references
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kestrel/internal/plan"
+	"kestrel/internal/site/backup"
+)
+
+// backUp returns the folder of an extracted backup.
+func (a *agent) backUp() (string, error) {
+	var file bytes.Buffer
+	w, err := backup.NewWriter(&file, "p01", time.Now())
+	if err := errors.Join(err, a.Backup(a.t.Context(), w, ".", false), w.Close()); err != nil {
+		return "", err
+	}
+	r, err := backup.NewReader(&file)
+	must(a.t, err)
+	dir := a.t.TempDir()
+	return dir, r.Extract(dir)
+}
+
+func (a *agent) wipe() {
+	a.Dir = a.t.TempDir()
+	a.crash()
+}
+
+func (a *agent) restore(saved string) {
+	must(a.t, Restore(saved, a.Dir))
+	a.crash()
+}
+
+// flip changes one bit of the first file in a folder.
+func (a *agent) flip(folder string) {
+	files, _ := filepath.Glob(filepath.Join(a.Dir, folder, "*"))
+	data, err := os.ReadFile(files[0])
+	must(a.t, err)
+	data[len(data)/4] ^= 1
+	must(a.t, os.WriteFile(files[0], data, 0o600))
+}
+
+func TestABackupHasWhatItsAgentsDiskHasLost(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x", "y")
+	a.room.Store(1 << 30)
+	b.add("z")
+	a.flip("catalog")
+	a.flip("images")
+	saved, err := a.backUp()
+	must(t, err)
+	b.down.Store(true)
+	if _, err := a.backUp(); err == nil {
+		t.Error("a backup passes for whole without the images of an agent that does not answer")
+	}
+	b.down.Store(false)
+	a.wipe()
+	b.wipe()
+	a.restore(saved)
+	settle(a, b)
+	a.hasSet("x", "y", "z")
+}
+
+func TestARestoreRepairsReferences(t *testing.T) {
+	for _, folder := range []string{"catalog", "images"} {
+		t.Run(folder, func(t *testing.T) {
+			a, b := twoAgents(t)
+			a.add("x", "y")
+			saved, err := a.backUp()
+			must(t, err)
+			b.wipe()
+			a.flip(folder)
+			a.restore(saved)
+			settle(a, b)
+			b.hasSet("x", "y")
+		})
+	}
+}
+
+func TestARemovalEndsOnlyTheImportsThatItKnew(t *testing.T) {
+	for name, meet := range map[string]func(a, b *agent, saved string){
+		"in a backup": func(a, b *agent, saved string) {
+			b.wipe()
+			a.add("x")
+			a.restore(saved)
+		},
+		"at the other agent": func(a, b *agent, _ string) {
+			b.down.Store(true)
+			a.add("x")
+			b.down.Store(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoAgents(t)
+			a.add("x", "y")
+			a.remove("x", "y")
+			saved, err := a.backUp()
+			must(t, err)
+			a.wipe()
+			meet(a, b, saved)
+			settle(a, b)
+			a.hasSet("x")
+			b.hasSet("x")
+
+			saved, err = a.backUp()
+			must(t, err)
+			b.remove("x")
+			a.restore(saved)
+			settle(a, b)
+			a.hasSet()
+		})
+	}
+}
+
+func TestAListIsPartialWhileTheOtherAgentIsSilentAndNotRevoked(t *testing.T) {
+	a, b := twoAgents(t)
+	b.down.Store(true)
+	if listing, err := a.List(t.Context(), Query{}); err != nil || !listing.Partial {
+		t.Errorf("got %+v, %v", listing, err)
+	}
+	a.crash()
+	p := testPlan()
+	p.Agents, p.Revoked = []string{"p01/site/1"}, make([]plan.KeyID, 1)
+	a.SetPlan(p)
+	must(t, a.add("x").Err())
+	a.hasSet("x")
+	a.is(Whole)
+}
+
+func TestImagesStayWhileDamageHidesTheirReferences(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	a.add("y")
+	a.flip("catalog")
+	a.crash()
+	b.wipe()
+	settle(a, b)
+	if files, _ := os.ReadDir(a.imagesDir()); len(files) != 2 {
+		t.Errorf("%d of 2 images are left", len(files))
+	}
+}

@@ -1,0 +1,82 @@
+package references
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/rpc"
+)
+
+// markingNode keeps marks as a node does. It tells the agents apart by a port for each.
+type markingNode struct {
+	t     *testing.T
+	mu    sync.Mutex
+	marks reference.Marks
+}
+
+func newMarkingNode(t *testing.T) *markingNode { return &markingNode{t: t, marks: reference.Marks{}} }
+
+func (n *markingNode) addrsFor(agent int) func() map[fleet.NodeID]string {
+	mux := http.NewServeMux()
+	mux.Handle(reference.PathMarks, rpc.Handle(func(_ context.Context, _ pki.Name, m *reference.Mark) (reference.Marks, error) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if m != nil {
+			n.marks[agent] = *m
+		}
+		return maps.Clone(n.marks), nil
+	}))
+	server := httptest.NewTLSServer(mux)
+	n.t.Cleanup(server.Close)
+	return func() map[fleet.NodeID]string {
+		return map[fleet.NodeID]string{"p01/l09/n1": server.Listener.Addr().String()}
+	}
+}
+
+func TestAnAgentThatStartsAloneGivesASetIfItReachesTheNodesMarks(t *testing.T) {
+	for name, tc := range map[string]struct {
+		change         func(a, b *agent)
+		oldDisk, gives bool
+	}{
+		"its disk is sound":   {change: func(a, _ *agent) { a.add("y") }, gives: true},
+		"it lacks an import":  {change: func(_, b *agent) { b.add("y") }, oldDisk: true},
+		"it lacks a removal":  {change: func(a, _ *agent) { a.remove("x") }, oldDisk: true},
+		"it missed an import": {change: func(a, b *agent) { a.down.Store(true); b.add("y") }},
+		"it missed a collected image": {change: func(_, b *agent) {
+			b.collected("live", "D live", 1)
+			b.leaveMark(t.Context(), true)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoAgents(t)
+			a.add("x")
+			b.leaveMark(t.Context(), true)
+			old := t.TempDir()
+			must(t, os.CopyFS(old, os.DirFS(a.Dir)))
+			tc.change(a, b)
+			if tc.oldDisk {
+				a.Dir = old
+			}
+			b.down.Store(true)
+			for range 2 {
+				a.crash()
+				settle(a)
+				a.keepMarks(t.Context(), a.plan.Load())
+				a.is(Unheard)
+				if tc.gives {
+					a.hasSet("x", "y")
+				} else {
+					a.givesNoSet("with the other agent down")
+				}
+			}
+		})
+	}
+}
