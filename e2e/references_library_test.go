@@ -43,12 +43,32 @@ func (r *rig) awaitListed(want int, flags ...string) (found []reference.Listed) 
 	r.t.Helper()
 	r.await(func() error {
 		found = r.listed(flags...)
-		if len(found) != want || slices.ContainsFunc(found, func(l reference.Listed) bool { return l.Lacking }) {
-			return fmt.Errorf("want %d whole references, got %d: %.500v", want, len(found), fmt.Sprint(found))
-		}
-		return nil
+		return checkListed(found, want)
 	})
 	return found
+}
+
+// awaitListedAlone is awaitListed for a plant with one agent down, whose list must say that there may be more.
+func (r *rig) awaitListedAlone(want int) []reference.Listed {
+	r.t.Helper()
+	var listing reference.Listing
+	r.await(func() error { // a new agent gives no list until its last image is synced
+		out, _ := r.Command(r.t.Context(), "plant", "references", "list", "-o", "json", "--line", "l01", "--config", r.PlantConfig("p01")).Output()
+		listing = reference.Listing{}
+		if err := json.Unmarshal(out, &listing); err != nil {
+			return err
+		}
+		return checkListed(listing.References, want)
+	})
+	r.references(3, "list").says("there may be more")
+	return listing.References
+}
+
+func checkListed(found []reference.Listed, want int) error {
+	if len(found) != want || slices.ContainsFunc(found, func(l reference.Listed) bool { return l.Lacking }) {
+		return fmt.Errorf("want %d whole references, got %d: %.500v", want, len(found), fmt.Sprint(found))
+	}
+	return nil
 }
 
 // awaitFiles waits until a folder in the data folders of the machines has so many files, all told.
@@ -153,11 +173,7 @@ func TestImportedReferencesSurviveALostDiskAndRemovalsStay(t *testing.T) {
 	r.boot(one, two)
 	r.awaitFiles("references/images", exactly(1500), one)
 	r.kill(two)
-	r.await(func() error { // the last image has its name before it is synced
-		_, err := r.Run(t.Context(), "plant", "references", "list", "--line", "l01", "--config", r.PlantConfig("p01"))
-		return err
-	})
-	r.awaitListed(1500)
+	r.awaitListedAlone(1500)
 
 	r.references(3, "remove", "m-D00001.img").says("Removed 1 reference", "only one site agent")
 	r.references(3, "add", folderOf(t, map[string]string{"late.img": "D late"}), "--defective").says("Added 1 reference", "only one site agent")
@@ -168,7 +184,7 @@ func TestImportedReferencesSurviveALostDiskAndRemovalsStay(t *testing.T) {
 		return err
 	})
 	r.kill(one)
-	if found := r.awaitListed(1500); found[0].ID != "late.img" || found[1].ID != "m-D00002.img" {
+	if found := r.awaitListedAlone(1500); found[0].ID != "late.img" || found[1].ID != "m-D00002.img" {
 		t.Errorf("the second agent begins with %s and %s", found[0].ID, found[1].ID)
 	}
 

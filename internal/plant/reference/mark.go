@@ -2,7 +2,7 @@ package reference
 
 import "kestrel/internal/plant/part/seglog"
 
-// PathMarks, on a node, takes the calling agent's Mark or null, and gives the node's Marks.
+// PathMarks is on a node. It takes the calling agent's Mark or null, and gives the node's Marks.
 const PathMarks = "/references/v1/marks"
 
 // Mark says how far an agent's references have come. The nodes keep it, since an old disk cannot show that it is old.
