@@ -72,10 +72,7 @@ func (a *app) printRecords(ctx context.Context, client *plantClient, cursor stri
 				rewound = outcomeUnknown(errors.New("records may have been repeated, and any that have expired since the cursor are missing"))
 			}
 			if feed.Partial && partial == nil {
-				partial = outcomeUnknown(errors.New("only one site agent gives records after this cursor: any that only the other has will come once it is back"))
-				if feed.Damaged {
-					partial = outcomeUnknown(errors.New("a site agent's records are damaged: those that it can repair will come after this cursor"))
-				}
+				partial = whyPartial(feed)
 				if follow {
 					a.notef("%v\n", partial)
 				}
@@ -212,4 +209,11 @@ func (a *app) export(ctx context.Context, client *plantClient, q part.Query, pat
 		return outcomeUnknown(errors.New("the file may lack verdicts in these gaps"))
 	}
 	return err
+}
+
+func whyPartial(feed part.Feed) error {
+	if feed.Damaged {
+		return outcomeUnknown(errors.New("a site agent's records are damaged: those that it can repair will come after this cursor"))
+	}
+	return outcomeUnknown(errors.New("only one site agent gives records after this cursor: any that only the other has will come once it is back"))
 }

@@ -43,6 +43,9 @@ func (l *Ledger) BackupMayLack(ctx context.Context) bool {
 // what the repair brings back lies after the files that it has copied.
 func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string, partial bool) error {
 	before := l.repairs(ctx)
+	if !partial && l.BackupMayLack(ctx) {
+		return errors.New("this site agent has yet to copy the other's records or labels")
+	}
 	err := l.addFiles(ctx, w, folder)
 	if err == nil && !partial && l.repairs(ctx) != (repairs{run: before.run, heldLosses: before.heldLosses}) {
 		return errors.New("this site agent has damaged records or labels, and is repairing them")

@@ -21,7 +21,7 @@ func (p *plant) extractedBackup(a *machine) (dir string) {
 	var file bytes.Buffer
 	w, dir := must(backup.NewWriter(&file, "p01", shift)), p.TempDir()
 	p.await("the nodes' records", func() bool { return a.ledger.Gather(p.Context()) == nil })
-	p.check(errors.Join(a.ledger.Backup(p.Context(), w, ".", false), w.Close(), must(backup.NewReader(&file)).Extract(dir)))
+	p.check(errors.Join(a.ledger.Backup(p.Context(), w, ".", true), w.Close(), must(backup.NewReader(&file)).Extract(dir)))
 	return dir
 }
 

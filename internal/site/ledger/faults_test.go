@@ -92,10 +92,15 @@ func (o *ordeal) running(machines []*machine) []*machine {
 
 func (o *ordeal) produce() {
 	for _, n := range o.running(o.nodes) {
+		stuck := n.stuck != nil && o.rand.IntN(2) == 0
 		for range o.rand.IntN(8) {
 			s := &shot{id: id(len(o.shots)), node: n.node(), at: time.Now(), version: o.version, reject: o.rand.IntN(5) == 0}
 			o.shots = append(o.shots, s)
-			n.journal.Record(part.Record{ID: s.id, Time: n.now(), Epoch: o.plan.Epoch, Version: s.version, Reject: s.reject})
+			r := part.Record{ID: s.id, Time: n.now(), Epoch: o.plan.Epoch, Version: s.version, Reject: s.reject}
+			if stuck {
+				s.version, r.Version, r.Epoch, r.Model = n.stuck.Version, n.stuck.Version, n.stuck.Since, "shaft"
+			}
+			n.journal.Record(r)
 		}
 	}
 	// Steps take milliseconds, so the nodes' own pace would ship next to nothing.

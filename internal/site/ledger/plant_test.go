@@ -57,6 +57,8 @@ type machine struct {
 
 	ledger  *Ledger
 	journal *journal.Journal
+	// stuck is the version and epoch that one of a node's model names cannot leave until the node starts again, or nil.
+	stuck *plan.Release
 }
 
 func (m *machine) now() time.Time { return time.Now().Add(time.Duration(m.ahead.Load())) }
@@ -175,6 +177,7 @@ func (p *plant) start(machines ...*machine) {
 		client, exit := m.processClient()
 		if m.name.Role == pki.Node {
 			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: client, Now: m.now, Fellows: p.fellowsOf(m)}))
+			m.stuck = nil
 			m.journal.Serving()
 			m.journal.SetPlan(p.plan)
 			handler, run = m.journal.Handler(), m.journal.Run
@@ -242,7 +245,9 @@ func (p *plant) setPlan(change func(next *plan.Plan)) {
 		m.ledger.SetPlan(p.plan)
 	}
 	for _, m := range p.nodes {
-		m.journal.SetPlan(p.plan)
+		if m.stuck == nil {
+			m.journal.SetPlan(p.plan)
+		}
 	}
 }
 

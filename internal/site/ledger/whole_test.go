@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
 	"net/url"
@@ -14,7 +13,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/site/backup"
 )
 
 // traceOfBoth returns what the command makes of both agents' answers.
@@ -165,17 +163,7 @@ func TestABackupThatMeetsDamageFailsUntilThatIsRepaired(t *testing.T) {
 			p.awaitPull(a, b)
 			p.runFor(a, 0)
 			p.rot(a, log+"/*", 0)
-			var file bytes.Buffer
-			p.await("a backup", func() bool {
-				file.Reset()
-				w := must(backup.NewWriter(&file, "p01", shift))
-				return !a.ledger.BackupMayLack(t.Context()) && errors.Join(a.ledger.Backup(t.Context(), w, ".", false), w.Close()) == nil
-			})
-			p.wipe(a)
-			p.wipe(b)
-			saved := t.TempDir()
-			p.check(errors.Join(must(backup.NewReader(&file)).Extract(saved), Restore(saved, a.dir)))
-			p.start(a)
+			p.restoreAfterLosingBoth(a)
 			if ids, _ := p.trace(a, v2); len(ids) != 90 || len(must(a.ledger.LabelsOf(t.Context(), id(0))).Labels) != 1 {
 				t.Errorf("the backup brings back %d of 90 passes, and %d entries of labels", len(ids), len(storedLabels(a)))
 			}
