@@ -79,7 +79,7 @@ func TestAPlantsRecordsAreFedExportedAndRestoredAfterEveryDiskIsLost(t *testing.
 	})
 	r.kill(one)
 
-	r.awaitListed(1)
+	r.awaitListedAlone(1)
 	if known := decode[labelfile.Known](r.inPlant("p01", 0, "mappings", "list", "-o", "json")); len(known.Mappings) != 1 {
 		t.Errorf("the mappings are %v", known.Mappings)
 	}

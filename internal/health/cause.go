@@ -67,7 +67,7 @@ var words = map[Cause]string{
 	NoFreeSlot:         "has no slot for the model, since names in use fill them all",
 	ScoringReferences:  "waits until the line's reference images clear the model",
 	WorseOnReferences:  "keeps its version, because the line's reference images prove the newer one worse, or leave it in doubt",
-	ReferencesCopying:  "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost",
+	ReferencesCopying:  "cannot score its reference images until its site agent has copied the other agent's: start that one, on an empty disk if its own is lost, or revoke it",
 	ReferencesNoModel:  "cannot score its reference images, because no node has one of the two versions loaded",
 	ReferencesNoTime:   "is not getting on with its reference images: live parts leave no time, or no second node is free to carry the line",
 	ReferencesCrash:    "has stopped scoring its reference images, because several crashed a model: kestrel plant status names them",
