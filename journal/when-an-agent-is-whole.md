@@ -1,0 +1,29 @@
+# When a site agent's answer is whole
+
+**Problem.** Each reader had its own test, and most were latches: an agent that had once copied the other stayed complete. Testers got exit 0 from a `find`, a list and a backup that lacked what the other agent had. The one strict test, for a rollout's references, stopped all rollouts once an agent restarted alone.
+
+Nothing here was measured. The options were weighed against the testers' cases.
+
+## Answers to people
+
+An answer is whole only if every unrevoked agent was heard at the last try, and no damage awaits its repair. Otherwise it has all that the agent knows, and exits 3. A reader asks before and after it reads: a repair may end meanwhile, and the reader may be the first to meet the damage.
+
+## References for a rollout
+
+The same rule would stop rollouts whenever an agent dies.
+
+| Option | Why, or why not |
+|---|---|
+| A marker on the agent's disk | [Failed in an earlier release](bugs/lone-agent-offers-part-of-a-set.md): an old disk has it too |
+| HQ keeps how far the catalog has come | Weighed. Each collected image follows one label, so the figure would tell HQ of single parts, and cost a commit |
+| **The nodes keep it** | Built. It stays in the plant, and a rollout needs the nodes anyway |
+
+A mark has the end of the agent's own log, hashes of the latest imports and removals, and each line's number of collected images. An agent that starts alone asks the nodes, of which half must answer. It hands out sets if its log reaches its own newest mark, and it has the edits and nine tenths of the images of both.
+
+A hash of the whole catalog would be shorter. But an agent that dies under load takes its last few collected images along, and the other would then never match it.
+
+## What stays
+
+- An agent that missed an import, or much collecting, waits until the other is back or revoked.
+- If the agent and the nodes that answer are all put back from images while the other agent is dead, the old marks fit the old disk.
+- Nodes of release 4 keep no marks.
