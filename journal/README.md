@@ -140,6 +140,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [A spare node without HQ](spares.md)
 - [Sessions that need no provider](sign-on.md)
 - [Two people, when one of them makes the tokens](two-people.md)
+- [One person, two people, or no telling](who-is-a-person.md)
 
 ## Pages, alarms and other systems
 

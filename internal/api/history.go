@@ -24,9 +24,13 @@ type Entry struct {
 	// Ordered is when the first order suspended the version, if a rollback was saved only later. Details has each order.
 	Ordered time.Time `json:"ordered,omitzero"`
 	// By is a token's name, ByGate, ByNodes, ByPlant, or the name of the replica that enrolled machines.
-	By      string       `json:"by"`
-	Action  Action       `json:"action"`
-	Version plan.Version `json:"version,omitempty"`
+	By string `json:"by"`
+	// Login is set if By is a sign-on.
+	Login Login `json:"login,omitzero"`
+	// Seconded is the Seq of another person's request for the same, if two_people called for one.
+	Seconded uint64       `json:"seconded,omitempty"`
+	Action   Action       `json:"action"`
+	Version  plan.Version `json:"version,omitempty"`
 	// Summary says what happened in one line, and Details lists what followed from it.
 	Summary string   `json:"summary"`
 	Details []string `json:"details,omitempty"`

@@ -102,6 +102,8 @@ type Token struct {
 	Hosts []string `json:"hosts,omitzero"`
 	// Person is set for a token that counts as its maker under two_people.
 	Person string `json:"counts_as,omitempty"`
+	// Login is set if that maker is a sign-on.
+	Login Login `json:"login,omitzero"`
 	// Since is the epoch that was current when the token was made.
 	Since plan.Epoch `json:"since,omitempty"`
 }

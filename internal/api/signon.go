@@ -30,6 +30,16 @@ type Session struct {
 	Token   string    `json:"token,omitempty"`
 }
 
+// Login is what HQ records of a sign-on besides its name, which can change. Releases before 5 recorded none.
+type Login struct {
+	// Subject is the account, as its subject at the provider's host.
+	Subject string `json:"subject,omitempty"`
+	// Claimed is an address that the provider has not verified.
+	Claimed string `json:"claimed,omitempty"`
+	// Ending is the number of the last ending of the person's sessions before this one began.
+	Ending plan.Epoch `json:"ending,omitempty"`
+}
+
 // MaxPersonName is the most bytes that the name of someone who signs on may have.
 const MaxPersonName = 254
 

@@ -45,7 +45,7 @@ func (c *cluster) endSessions(name string) plan.Epoch {
 
 func (c *cluster) sessionAt(name string, epoch plan.Epoch, expires time.Time) string {
 	key := must(pki.LoadAuthority(filepath.Join(c.dir, "hq1"))).SessionKey()
-	person := map[string]any{"name": name, "claimed": "unverified." + name, "role": plan.Admin, "epoch": epoch}
+	person := map[string]any{"name": name, "subject": "id-" + name, "claimed": "unverified." + name, "role": plan.Admin, "epoch": epoch}
 	plain := must(json.Marshal(map[string]any{"value": person, "expires": expires.Unix()}))
 	box := must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key[:])))).Seal(nil, nil, plain, []byte("session"))
 	return "kso_" + base64.RawURLEncoding.EncodeToString(box)

@@ -42,11 +42,6 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 }
 
 func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, error) {
-	if ask, due := s.machine.state().AskFor(p.Request); due {
-		if _, err := s.commit(ctx, proposal{Request: ask}); err != nil {
-			return api.Result{}, err
-		}
-	}
 	for _, take := range s.takesBefore(p) {
 		if _, err := s.commit(ctx, proposal{Request: take}); err != nil {
 			return api.Result{}, err
@@ -78,6 +73,11 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 			}
 			p.Founds = newRun()
 		}
+		if asked, err := s.askFirst(ctx, now, p); err != nil {
+			return api.Result{}, err
+		} else if asked {
+			continue
+		}
 		e, answer, err := p.decide(now)
 		if err == nil && e != nil {
 			err = s.propose(ctx, e)
@@ -94,6 +94,23 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 		}
 		return answer.Result, nil
 	}
+}
+
+// askFirst commits the note of a request that needs a second person, and reports whether the state has moved on.
+// A repeat gets its first answer, and must not ask anew.
+func (s *server) askFirst(ctx context.Context, now *committed, p proposal) (asked bool, _ error) {
+	ask, due := now.AskFor(p.Request)
+	if !due || now.answerTo(p.ID) != nil {
+		return false, nil
+	}
+	e, _, err := proposal{Request: ask}.decide(now)
+	if err != nil || e == nil {
+		return false, err
+	}
+	if err := s.propose(ctx, e); !errors.Is(err, rollout.ErrStale) {
+		return true, err
+	}
+	return true, nil
 }
 
 // takesBefore returns the takes to commit ahead of a proposal that may begin a wave. They would spoil one that expects an

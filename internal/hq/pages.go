@@ -27,8 +27,8 @@ func (s *server) mountPages(mux *http.ServeMux) {
 		Suspensions: s.ownSuspensions,
 		Ended:       func(v plan.Version) string { return s.machine.state().EndedFile(v) },
 		CanReplace:  func(v plan.Version) func(plan.Version) bool { return s.machine.state().CanReplace(v) },
-		Preview: func(by string, command rollout.Command) (api.Result, error) {
-			return s.preview(proposal{Request: rollout.Request{By: by, Reason: "yet to be typed", Command: command}})
+		Preview: func(by, token string, command rollout.Command) (api.Result, error) {
+			return s.preview(proposal{Request: rollout.Request{By: by, Login: s.loginOf(token), Reason: "yet to be typed", Command: command}})
 		},
 	}
 	room := hqweb.Mount(mux, s.authority.SessionKey(), s, own, s.identity.Name.ID, others, noSuchCall)

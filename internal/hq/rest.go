@@ -159,7 +159,7 @@ func answer[In, Body any](r rest, op huma.Operation, handle func(context.Context
 // propose wraps the command in a proposal from the request's caller. o may be nil.
 func propose(ctx context.Context, o *api.Options, command rollout.Command) proposal {
 	c := callerOf(ctx)
-	p := proposal{Request: rollout.Request{ID: c.id, By: c.name, Command: command}, call: c.call}
+	p := proposal{Request: rollout.Request{ID: c.id, By: c.name, Login: c.login, Command: command}, call: c.call}
 	if o != nil {
 		p.Reason, p.Expect, p.ExpectMark = o.Reason, o.Expect, o.ExpectMark
 	}

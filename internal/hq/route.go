@@ -48,6 +48,7 @@ type access struct {
 // caller is an admitted request. Handlers find it in their context.
 type caller struct {
 	name, id string
+	login    api.Login
 	// call is the hash of who asked for what.
 	call plan.Digest
 	// stale says that no majority has vouched for the state.
@@ -221,7 +222,14 @@ func (s *server) admit(w http.ResponseWriter, r *http.Request, a access, c calle
 		rpc.WriteError(w, err)
 		return
 	}
+	c.login = s.loginOf(pki.BearerToken(r.Header))
 	c.enter(w, r, next)
+}
+
+// loginOf returns the zero Login for a token. A session that has expired since it was admitted still says what it was.
+func (s *server) loginOf(bearer string) api.Login {
+	person, _ := s.signOn.Open(bearer)
+	return person.Login()
 }
 
 // barrier returns nil once this replica's state is current: a majority has vouched for it, and HQ is open.

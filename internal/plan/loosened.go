@@ -38,7 +38,7 @@ func (c Criteria) Loosened() string {
 // OwnLimits reports whether a limit that can withdraw a version differs from its default.
 func (c Criteria) OwnLimits() bool {
 	limits := func(c Criteria) []*float64 {
-		return []*float64{c.MaxRecallDrop, c.MinRecall, c.MaxFalseRejectRate, c.MaxLateFraction}
+		return []*float64{c.MaxRecallDrop, c.MinRecall, c.MaxFalseRejectRate, c.MaxLateFraction, new(c.FalseRejectRise()), &c.Confidence}
 	}
 	return !reflect.DeepEqual(limits(c), limits(DefaultCriteria()))
 }

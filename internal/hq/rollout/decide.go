@@ -41,6 +41,8 @@ type Request struct {
 	// ID makes a retry the same change. It may be empty.
 	ID string
 	By string
+	// Login is set if By is a sign-on.
+	Login api.Login
 	// Time is the leader's wall clock.
 	Time time.Time
 	// Expect, if set, is the epoch that the fleet must be at, and ExpectMark the mark that its epoch must have.
@@ -67,7 +69,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if len(req.Reason) > MaxReason {
 		return nil, api.Result{}, BadInput("a reason may have at most %d bytes", MaxReason)
 	}
-	entry := api.Entry{Seq: s.Seq + 1, Time: req.Time.UTC(), By: req.By, Reason: strings.TrimSpace(req.Reason), Request: req.ID}
+	entry := api.Entry{Seq: s.Seq + 1, Time: req.Time.UTC(), By: req.By, Login: req.Login, Reason: strings.TrimSpace(req.Reason), Request: req.ID}
 	if req.ID != "" {
 		entry.Command = fingerprint(req.Command).String()[:16]
 		if done := s.MadeBy(req.ID); done != nil {
@@ -92,6 +94,10 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if err := req.Command.decide(d); err != nil {
 		return nil, api.Result{}, err
 	}
+	if err := d.checkRedirect(s, req.Command); err != nil {
+		return nil, api.Result{}, err
+	}
+	d.voidRevokedConsents()
 	d.noteSuspensions(req)
 	if d.raised {
 		d.spareReliedOn()

@@ -94,7 +94,7 @@ func (c Pause) decide(d *draft) error {
 		return err
 	}
 	d.say(api.ActionPause, r.Version, "the rollout of %s is paused", r.Version)
-	own := d.Person(d.entry.By) == d.Person(d.starter(r.Version))
+	own := d.samePerson(d.author(), d.starter(r.Version))
 	switch last := d.pauseAfter(r.Version, 0); {
 	case r.Phase != api.Paused || r.OwnPause && !own:
 		r.Phase, r.Why, r.OwnPause = api.Paused, d.why("paused by %s", d.entry.By), own

@@ -19,8 +19,30 @@ type trusting[C trust.Command] struct{ Command C }
 func (c trusting[C]) decide(d *draft) error {
 	if revoke, is := any(c.Command).(trust.RevokeToken); is {
 		d.revokeLost(revoke.Name)
+		if err := d.revokeAliases(revoke.Name); err != nil {
+			return err
+		}
 	}
 	return c.Command.Decide(d.trust())
+}
+
+// trustChange is any Command that Trust has made.
+type trustChange interface{ changesTrust() }
+
+func (trusting[C]) changesTrust() {}
+
+// revokeAliases ends the sessions that a person's account has begun under another name.
+func (d *draft) revokeAliases(name string) error {
+	if !api.IsPerson(name) {
+		return nil
+	}
+	for _, alias := range d.aliases(name) {
+		if err := (trust.RevokeToken{Name: alias}).Decide(d.trust()); err != nil {
+			return err
+		}
+		d.detail("so are those of %s, which is the same account", alias)
+	}
+	return nil
 }
 
 func (d *draft) trust() *trust.Draft {

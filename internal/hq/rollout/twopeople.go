@@ -17,63 +17,60 @@ import (
 // aloneFor is how long only one person must have been left before that one can turn the setting off.
 const aloneFor = 7 * 24 * time.Hour
 
-// Person returns who is behind a name in the history: a token counts as its maker, and that one as its own.
-func (s *State) Person(name string) string {
-	// A restore joins the tokens of two histories, in which two names may have made each other.
-	for range len(s.Tokens) {
-		maker := s.Tokens[name].Person
-		if maker == "" {
-			break
-		}
-		name = maker
-	}
-	return name
-}
-
-// people returns the persons who have a token that can approve.
-func (s *State) people() (people []string) {
-	for _, t := range s.Tokens {
-		if t.Revoked.IsZero() && (t.Role == plan.Operator || t.Role == plan.Admin) {
-			people = append(people, s.Person(t.Name))
-		}
-	}
-	slices.Sort(people)
-	return slices.Compact(people)
-}
-
-// starter returns who started the version's latest rollout, or "".
-func (s *State) starter(v plan.Version) string {
-	for _, e := range slices.Backward(s.History) {
-		if e.Action == api.ActionStart && e.Version == v {
-			return e.By
-		}
-	}
-	return ""
-}
-
-// checkPerson refuses a token that can approve where people sign on, since any of them may hold it as well.
-func (d *draft) checkPerson(what string) error {
-	person := d.Person(d.entry.By)
-	if role := d.Tokens[person].Role; d.signOn && (role == plan.Operator || role == plan.Admin) {
-		return refused("two_people is on, and HQ cannot tell who holds the token %s: sign on with kestrel login to %s", person, what)
+// checkShared refuses a token that anybody who signs on may hold.
+func (d *draft) checkShared(what string) error {
+	if by := d.author(); d.shared(by) {
+		return refused("two_people is on, and HQ cannot tell who holds the token %s: sign on with kestrel login to %s", d.owner(by).name, what)
 	}
 	return nil
 }
 
-// notAlone refuses the request if it comes from the person who did what the first author did.
-func (d *draft) notAlone(first, did, what string) error {
-	by := d.entry.By
-	if first == "" {
+// checkPerson refuses an author who cannot be one of two people.
+func (d *draft) checkPerson(what string) error {
+	if why := d.unknown(d.author()); why != "" {
+		return refused("two_people is on, and %s: sign on with kestrel login to %s", why, what)
+	}
+	return nil
+}
+
+// onlyLooks reports whether the request is a dry run by somebody who could not give the command.
+func (d *draft) onlyLooks() bool {
+	t, isToken := d.Tokens[d.entry.By]
+	return d.entry.By == "" || isToken && !canApprove(t.Role)
+}
+
+// notSame refuses the request if it comes from the person who did what the first author did, or from nobody in particular.
+func (d *draft) notSame(first author, did, what string) error {
+	switch by := d.author(); {
+	case first.name == "" || d.onlyLooks():
+		return nil
+	case !d.samePerson(first, by):
+		return d.checkPerson(what)
+	case first.name == by.name:
+		return refused("two_people is on, and %s %s: another person must %s", by.name, did, what)
+	case api.IsPerson(d.owner(by).name):
+		return refused("two_people is on, and %s %s: another person must %s. %s and %[1]s are one account", first.name, did, what, by.name)
+	default:
+		return refused("two_people is on, and %s %s: another person must %s. %s and %[1]s both count as %[5]s, until another person runs kestrel token vouch",
+			first.name, did, what, by.name, d.owner(by).name)
+	}
+}
+
+// notAlone refuses the request unless two known people are behind it. If the first author is none, two must ask.
+func (d *draft) notAlone(first author, did string, w Ask) error {
+	err, why := d.notSame(first, did, w.What), d.unknown(first)
+	if why == "" || w.routine || d.onlyLooks() || d.unknown(d.author()) != "" {
+		return err
+	}
+	if asked := d.askedBefore(w); asked != nil && err == nil {
+		if d.entry.Seconded == 0 {
+			d.detail("%s has asked for this too", asked.By)
+		}
+		d.entry.Seconded = asked.Seq
 		return nil
 	}
-	if d.Person(first) != d.Person(by) {
-		return d.checkPerson(what)
-	}
-	if first == by {
-		return refused("two_people is on, and %s %s: another person must %s", by, did, what)
-	}
-	return refused("two_people is on, and %s %s: another person must %s. %s and %[1]s both count as %[5]s, until another person runs kestrel token vouch",
-		first, did, what, by, d.Person(by))
+	return unseconded{w, refused("two_people is on: %s %s, and %s. "+
+		"The history has your request, and it takes effect when another person gives the same command", first.name, did, why)}
 }
 
 // checkTwoPeople runs before a command's own rules.
@@ -82,26 +79,27 @@ func (d *draft) checkTwoPeople(command Command) error {
 		return nil
 	}
 	if w, steers := d.steering(command); steers {
-		if err := d.notAlone(d.starter(w.Version), "started the rollout of "+string(w.Version), w.What); err != nil {
-			return err
-		}
-		return cmp.Or(d.checkLifter(command), d.checkSeconded(w))
+		return cmp.Or(d.notAlone(d.starter(w.Version), "started the rollout of "+string(w.Version), w), d.checkLifter(command, w))
 	}
-	switch c := command.(type) {
+	switch command.(type) {
+	case Pause, Cancel, Freeze, Rollback, Refuse, NoteOrder, Open, Rejoin, trustChange:
+		return nil
+	case LiftHolds, ClearDoubts:
+		return nil // HQ gives these, in the name of whoever waived the gate
+	case Publish, PublishChecked, Republish:
+		return nil // an HQ that has lost files needs them again, and no one person can give them to a line
 	case Start:
-		return d.checkPerson("start a rollout")
+		return d.checkShared("start a rollout")
 	case ApproveFleet:
 		return d.checkPerson("approve a fleet file")
 	case Vouch:
 		return d.checkPerson("vouch for a token")
-	case Rollback:
-		return d.checkUngated(c.To, "name it with --to; the rollback itself needs only one")
 	}
-	return nil
+	return d.checkShared("make this change")
 }
 
 // checkLifter bars the starter of each running rollout whose hold a lift would end. The same files may be in several.
-func (d *draft) checkLifter(command Command) (err error) {
+func (d *draft) checkLifter(command Command, w Ask) (err error) {
 	c, lifts := command.(Lift)
 	if !lifts {
 		return nil
@@ -109,57 +107,46 @@ func (d *draft) checkLifter(command Command) (err error) {
 	for _, r := range d.Active() {
 		frees := func(h plan.HoldRecord) bool { return h.Since == r.Since && c.Scope.Covers(string(h.Scope)) }
 		if slices.ContainsFunc(d.unlifted(c.Version), frees) {
-			err = cmp.Or(err, d.notAlone(d.starter(r.Version), "started the rollout of "+string(r.Version), "lift its hold"))
+			err = cmp.Or(err, d.notAlone(d.starter(r.Version), "started the rollout of "+string(r.Version), w))
 		}
 	}
 	return err
 }
 
-// checkUngated keeps one person from both publishing a version and making it good without a gate.
-func (d *draft) checkUngated(v plan.Version, what string) error {
-	m := d.Models[v]
-	if m.Proven && !m.Stopgap {
+// gated reports whether the version is good on more than anybody's word under two_people.
+func (s *State) gated(v plan.Version) bool { return s.Models[v].Proven && !s.Models[v].Stopgap }
+
+// checkUngated keeps one person from both publishing a version and giving it to a line without a gate. It runs once the
+// draft has the change, so that a rollback which gives the version to no line waits for nobody.
+func (d *draft) checkUngated(before *State, v plan.Version, what string) error {
+	lists := func(s *State, line fleet.LineID) bool {
+		return slices.ContainsFunc(s.Fallbacks(s.NameOf(v).On(line)), named(v))
+	}
+	gains := d.Fleet.Cover(func(line fleet.LineID) bool { return lists(&d.State, line) && !lists(before, line) })
+	if before.gated(v) || len(gains) == 0 {
 		return nil
 	}
-	return d.notAlone(m.By, fmt.Sprintf("published %s, which has passed no gate", v), what)
+	publisher := author{name: d.Models[v].By}
+	if published := authorOf(d.latest(api.ActionPublish, v)); published.name == publisher.name {
+		publisher = published
+	}
+	w := Ask{Version: v, What: what, Lines: gains}
+	return d.notAlone(publisher, fmt.Sprintf("published %s, which has passed no gate", v), w)
 }
 
-// Waiver says how a rollout file asks for less than its author may waive, or returns "". Its first wave then needs approval.
-func (s *State) Waiver(spec Spec) string {
-	switch two := s.Fleet.Settings.TwoPeople; {
-	case !two && !spec.ByPublisher:
-		return ""
-	case spec.Gate.Loosened() != "":
-		return "the file loosens " + spec.Gate.Loosened()
-	case spec.Emergency:
-		return "it is an emergency, which opens windows and freezes"
-	case two && len(spec.Waves) > 0:
-		return "the file names its own waves"
-	case len(spec.Waves) > 0 && s.layout(&Rollout{Release: plan.Release{Version: spec.Version}, Spec: spec}).skipsCanaries():
-		return "the file's first wave that gives verdicts has more lines than the default canaries"
+// checkRedirect runs after a command's own rules.
+func (d *draft) checkRedirect(before *State, command Command) error {
+	if c, is := command.(Rollback); is && c.To != "" && d.Fleet.Settings.TwoPeople {
+		return d.checkUngated(before, c.To, fmt.Sprintf("name %s with --to; the rollback of %s itself needs only one", c.To, c.Version))
 	}
-	return ""
-}
-
-// skipsCanaries reports whether more lines would be the first to serve the version than in the default waves.
-func (l layout) skipsCanaries() bool {
-	wanted, live := 0, make([]int, len(l.on)+2)
-	for line := range l.Fleet.Lines(fleet.Everything) {
-		if l.wants(line.ID) && !l.parked(line) {
-			wanted++
-		}
-		if place, ok := l.place(line); ok && !place.Parked() {
-			live[place.Live]++
-		}
-	}
-	i := slices.IndexFunc(live, func(lines int) bool { return lines > 0 })
-	return i >= 0 && live[i] > mostCanaries(wanted)
+	return nil
 }
 
 // Consent is one person's approval of a fleet file that another is to apply.
 type Consent struct {
-	File plan.Digest `json:"file"`
-	By   string      `json:"by"`
+	File  plan.Digest `json:"file"`
+	By    string      `json:"by"`
+	Login api.Login   `json:"login,omitzero"`
 }
 
 // ApproveFleet gives a Consent, in the place of any earlier one.
@@ -171,7 +158,7 @@ func (c ApproveFleet) decide(d *draft) error {
 	}
 	d.say(api.ActionApproveFleet, "", "the fleet file is approved, for another person to apply")
 	d.entry.Details = d.Fleet.Diff(c.File)
-	if consent := (Consent{fingerprint(c.File), d.entry.By}); d.Consent == nil || *d.Consent != consent {
+	if consent := (Consent{fingerprint(c.File), d.entry.By, d.entry.Login}); d.Consent == nil || *d.Consent != consent {
 		d.put(Patch{Consent: &consent})
 	}
 	return nil
@@ -182,16 +169,21 @@ func (c ApplyFleet) checkTwoPeople(d *draft, before *State) error {
 	if !before.Fleet.Settings.TwoPeople {
 		return d.checkTurningOn()
 	}
-	was := draft{State: *before, entry: d.entry, signOn: d.signOn}
 	for _, v := range c.AllInitials() {
-		if err := was.checkUngated(v, "name it with --initial"); err != nil && before.Models[v].Used != d.Models[v].Used {
-			return err
+		if m := d.Models[v]; !before.gated(v) && before.Models[v].Used != m.Used {
+			if err := d.checkUngated(before, v, fmt.Sprintf("name %s with --initial", v)); err != nil {
+				return err
+			}
+			// Two people have agreed on these lines, and one must not take the version from there to all others.
+			m.Stopgap = true
+			d.saveModel(m)
 		}
 	}
 	consent := d.Consent
 	if consent != nil && consent.By != "" {
 		d.put(Patch{Consent: &Consent{}})
-		if consent.File == fingerprint(c.File) && d.Person(consent.By) != d.Person(d.entry.By) && d.Tokens[consent.By].Revoked.IsZero() {
+		approver := author{consent.By, consent.Login}
+		if consent.File == fingerprint(c.File) && d.unknown(approver) == "" && !d.samePerson(approver, d.author()) {
 			d.detail("%s has approved this file", consent.By)
 			return d.checkPerson("apply an approved file")
 		}
@@ -203,7 +195,11 @@ func (c ApplyFleet) checkTwoPeople(d *draft, before *State) error {
 	for _, r := range d.Active() {
 		if changes := before.Fleet.Diff(lessHarmless(before.Fleet, d.Fleet)); len(changes) > 0 {
 			did := fmt.Sprintf("started the rollout of %s, whose gate this file could make easier (%s)", r.Version, changes[0])
-			if err := d.notAlone(d.starter(r.Version), did, remedy); err != nil {
+			starter := d.starter(r.Version)
+			if why := d.unknown(starter); why != "" && !d.onlyLooks() {
+				return refused("two_people is on: %s %s, and %s. So another person must %s", starter.name, did, why, remedy)
+			}
+			if err := d.notSame(starter, did, remedy); err != nil {
 				return err
 			}
 		}
@@ -220,7 +216,7 @@ func (d *draft) checkTurningOn() error {
 		return refused("two_people needs two people who can approve: first give another person a token with the role operator")
 	}
 	if d.signOn {
-		d.detail("from now on, these tokens neither start nor approve rollouts, since whoever signs on may hold one: %s", prose.List(people, mostNamed))
+		d.detail("from now on, these tokens only stop rollouts, roll back, manage access and recover HQ, since whoever signs on may hold one: %s", prose.List(people, mostNamed))
 		return nil
 	}
 	d.detail("each of these tokens counts as a person of its own, so revoke any that is somebody's second: %s", prose.List(people, mostNamed))
@@ -231,7 +227,7 @@ func (d *draft) checkTurningOn() error {
 // would leave the setting on for ever.
 func (d *draft) longAlone() bool {
 	for _, t := range d.Tokens {
-		if (t.Role == plan.Operator || t.Role == plan.Admin) && d.entry.Time.Sub(t.Revoked) < aloneFor {
+		if canApprove(t.Role) && d.entry.Time.Sub(t.Revoked) < aloneFor {
 			return false
 		}
 	}
@@ -273,24 +269,4 @@ func lessHarmless(old, next *fleet.File) *fleet.File {
 		rest.Plants = append(rest.Plants, p)
 	}
 	return rest
-}
-
-// Vouch says that a token is held by a person of its own, and not by its maker.
-type Vouch struct{ Name string }
-
-func (c Vouch) decide(d *draft) error {
-	t, ok := d.Tokens[c.Name]
-	if !ok || !t.Revoked.IsZero() {
-		return BadInput("there is no token named %.80q in force", c.Name)
-	}
-	d.say(api.ActionVouch, "", "token %s counts as a person of its own", t.Name)
-	if t.Person == "" {
-		return nil
-	}
-	if person := d.Person(t.Name); person == d.Person(d.entry.By) {
-		return refused("the token %s counts as %s: another person must vouch for it", t.Name, person)
-	}
-	t.Person = ""
-	d.trust().SaveToken(t)
-	return nil
 }

@@ -31,9 +31,17 @@ func newOffice(t *testing.T) *office {
 	return &office{t, commit(t, s, ApplyFleet{File: fleetFile(t, twoPeople+grid(2, 2))}), time.Unix(2e9, 0)}
 }
 
+// loginOf gives each sign-on an account of its own.
+func loginOf(by string) api.Login {
+	if api.IsPerson(by) {
+		return api.Login{Subject: "id-" + by}
+	}
+	return api.Login{}
+}
+
 func (o *office) does(by string, c Command) api.Result {
 	o.Helper()
-	next, result, err := o.Enact(Request{By: by, Time: o.now, Reason: "a reason", Command: c})
+	next, result, err := o.Enact(Request{By: by, Login: loginOf(by), Time: o.now, Reason: "a reason", Command: c})
 	if err != nil {
 		o.Fatalf("%s, %T: %v", by, c, err)
 	}
@@ -219,7 +227,7 @@ func TestWithSignOnAnOperatorsTokenIsNoPerson(t *testing.T) {
 		{"erik@example.com", Approve{"v2"}, true}, {"danas", startOn(t, "v3", "p2"), true},
 		{"ann", Pause{"v2"}, true}, {"ann", Rollback{Version: "v2"}, true},
 	} {
-		if _, _, err := o.Decide(Request{By: c.by, Time: o.now, Reason: "a reason", SignOn: true, Command: c.command}); (err == nil) != c.allowed {
+		if _, _, err := o.Decide(Request{By: c.by, Login: loginOf(c.by), Time: o.now, Reason: "a reason", SignOn: true, Command: c.command}); (err == nil) != c.allowed {
 			t.Errorf("%s, %T: %v", c.by, c.command, err)
 		}
 	}

@@ -1,15 +1,18 @@
 package rollout
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
-// HQ cannot tell who has set off a CI job. So under two_people, two persons must ask for whatever waives a gate of its rollout.
+// HQ cannot always tell who has started a rollout or published a version, as when CI did. Under two_people, two persons must
+// then ask for whatever takes it past a gate.
 
 // Ask notes in the history that a person wants a gate waived. It holds for one wave of one run, until the next pause or resume.
 type Ask struct {
@@ -18,6 +21,8 @@ type Ask struct {
 	Scope   fleet.Scope
 	Since   plan.Epoch
 	Wave    int
+	// Lines covers those that are to get the version with no rollout.
+	Lines []fleet.Scope `json:",omitempty"`
 	// routine marks an approval that waives nothing.
 	routine bool
 }
@@ -55,8 +60,8 @@ func (s *State) steering(command Command) (Ask, bool) {
 			w.Since = max(w.Since, h.Began) // a request answers no later hold
 		}
 	}
-	// The approval of a first wave is a waiver if the file has asked for less than the defaults.
-	w.routine = !r.Phase.Active() || approves && (r.Wave() > 0 || r.DefaultWaves && r.Spec.Gate.Loosened() == "")
+	// The approval of a first wave is a waiver, since only a file that asks for less than the defaults needs it.
+	w.routine = !r.Phase.Active() || approves && (r.Wave() > 0 || !r.NeedsApproval())
 	return w, true
 }
 
@@ -77,48 +82,73 @@ func (s *State) lifting(c Lift) (Ask, bool) {
 	return w, w.Version != ""
 }
 
-// seconded reports whether the request needs no further person.
-func (s *State) seconded(w Ask, by string) bool {
-	if w.routine || s.Tokens[s.starter(w.Version)].Role != plan.Publisher {
-		return true
-	}
+// unseconded is the refusal of a request that a second person must make too.
+type unseconded struct {
+	ask Ask
+	error
+}
+
+func (u unseconded) Unwrap() error { return u.error }
+
+// askedBefore returns another person's request for the same, if one stands.
+func (d *draft) askedBefore(w Ask) *api.Entry {
 	asked := fingerprint(w).String()[:16]
-	for _, e := range slices.Backward(s.History) {
+	for _, e := range slices.Backward(d.History) {
 		if e.Epoch < w.Since || slices.ContainsFunc(e.Moves, func(m api.Move) bool { return m.Version == w.Version }) {
 			break
 		}
-		if e.Command == asked && s.Person(e.By) != s.Person(by) && s.Tokens[e.By].Revoked.IsZero() {
-			return true
+		if e.Command == asked && d.twoPersons(authorOf(e), d.author()) {
+			return e
 		}
 	}
-	return false
-}
-
-func (d *draft) checkSeconded(w Ask) error {
-	if d.seconded(w, d.entry.By) {
-		return nil
-	}
-	return refused("two_people is on, and HQ cannot tell who set off %s, which started the rollout of %s: "+
-		"the history has your request, and it takes effect when another person gives the same command", d.starter(w.Version), w.Version)
+	return nil
 }
 
 // AskFor returns what to commit ahead of a request that will be refused for want of a second person.
 func (s *State) AskFor(req Request) (Request, bool) {
-	w, steers := s.steering(req.Command)
-	if !s.Fleet.Settings.TwoPeople || !steers || s.seconded(w, req.By) || s.MadeBy(req.ID) != nil {
+	if _, isToken := s.Tokens[req.By]; !s.Fleet.Settings.TwoPeople || !isToken && !api.IsPerson(req.By) && req.By != api.ByIdentity {
 		return Request{}, false
 	}
-	req.ID, req.Command = fingerprint("ask "+req.ID).String(), w
-	return req, true
+	var refusal unseconded
+	if _, _, err := s.Decide(req); !errors.As(err, &refusal) {
+		return Request{}, false
+	}
+	req.ID, req.Command = fingerprint("ask "+req.ID).String(), refusal.ask
+	return req, s.MadeBy(req.ID) == nil
 }
 
-func (w Ask) decide(d *draft) error {
-	if err := d.notAlone(d.starter(w.Version), "started the rollout of "+string(w.Version), w.What); err != nil {
-		return err
-	}
+func (w Ask) decide(d *draft) error { //nolint:unparam // Command needs the result
 	d.say(api.ActionNote, w.Version, "the rollout of %s waits for a second person to %s", w.Version, w.What)
+	if len(w.Lines) > 0 {
+		d.say(api.ActionNote, w.Version, "for %s, a second person must %s", prose.Some(w.Lines), w.What)
+	}
 	if w.Scope != "" {
 		d.entry.Summary += fmt.Sprintf(": %.200s", w.Scope)
 	}
 	return nil
+}
+
+// voidRevokedConsents takes back the approvals and waivers that have yet to act, if the change revokes one of their authors.
+func (d *draft) voidRevokedConsents() {
+	revokes := func(p Patch) bool { return len(p.Tokens)+len(p.SignedOut) > 0 }
+	if !d.Fleet.Settings.TwoPeople || !slices.ContainsFunc(d.patches, revokes) {
+		return
+	}
+	revoked := func(action api.Action, v plan.Version) bool {
+		e := d.latest(action, v)
+		return e != nil && (!d.inForce(authorOf(e)) || e.Seconded != 0 && !d.inForce(authorOf(d.History[e.Seconded-1])))
+	}
+	for _, active := range d.Active() {
+		r := *active
+		if r.Approved > r.Wave() && revoked(api.ActionApprove, r.Version) {
+			r.Approved = r.Wave()
+			d.save(new(r))
+			d.detail("wave %d of %s needs another approval", r.Wave()+1, r.Version)
+		}
+		if r.Waived > 0 && r.Waived == r.Wave() && revoked(api.ActionAdvance, r.Version) {
+			r.Waived, r.WaivedBy, r.WaivedAt, r.WaivedLosses = 0, "", 0, nil
+			d.save(new(r))
+			d.detail("wave %d of %s is no longer waived", r.Wave(), r.Version)
+		}
+	}
 }

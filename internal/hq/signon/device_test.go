@@ -94,7 +94,7 @@ func TestTheDeviceFlowSendsTheSecretAsTheProviderWantsItAndKeepsAnUnverifiedAddr
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got, err := p.Open(session.Token); err != nil || got != (Person{"u1@127.0.0.1", "ann@example.com", plan.Operator, 1, got.Expires}) {
+			if got, err := p.Open(session.Token); err != nil || got != (Person{"u1@127.0.0.1", "ann@example.com", plan.Operator, 1, got.Expires, "u1@127.0.0.1"}) {
 				t.Errorf("got %+v, %v", got, err)
 			}
 		})
@@ -114,5 +114,13 @@ func TestAnIDTokenForNobodyOrForAnotherClientIsRefused(t *testing.T) {
 				t.Errorf("got %q and %v", session.Name, err)
 			}
 		})
+	}
+}
+
+func TestOnlyAnAddressThatTheProviderCallsVerifiedIsAName(t *testing.T) {
+	for verified, want := range map[any]string{true: "ann@example.com", "true": "ann@example.com", false: "u1@host", "": "u1@host", nil: "u1@host"} {
+		if name, err := nameOf("u1@host", map[string]any{"email": "Ann@example.com", "email_verified": verified}); name != want || err != nil {
+			t.Errorf("with email_verified %#v, the name is %q: %v", verified, name, err)
+		}
 	}
 }

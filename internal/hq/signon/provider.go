@@ -92,7 +92,9 @@ func (p *Provider) admit(f flow, tokens *oauth2.Token, nonce string) (api.Sessio
 	if err := p.complete(f, tokens, id.Subject, claims); err != nil {
 		return api.Session{}, err
 	}
-	name, err := p.name(id.Subject, claims)
+	issuer, _ := url.Parse(p.config.Issuer) // the configuration has been checked
+	subject := id.Subject + "@" + issuer.Hostname()
+	name, err := nameOf(subject, claims)
 	if err != nil {
 		return api.Session{}, err
 	}
@@ -104,7 +106,7 @@ func (p *Provider) admit(f flow, tokens *oauth2.Token, nonce string) (api.Sessio
 	if strings.EqualFold(claimed, name) || len(claimed) > api.MaxPersonName {
 		claimed = ""
 	}
-	return p.begin(name, claimed, role), nil
+	return p.begin(name, subject, claimed, role), nil
 }
 
 // complete adds what the ID token lacks from the provider's userinfo.
@@ -114,6 +116,9 @@ func (p *Provider) complete(f flow, tokens *oauth2.Token, subject string, claims
 		return nil
 	}
 	info, err := f.provider.UserInfo(f.ctx, oauth2.StaticTokenSource(tokens))
+	if err == nil && info.Email != "" && info.Email != claims["email"] {
+		delete(claims, "email_verified") // that was said of another address
+	}
 	switch {
 	case err == nil && (info.Subject != subject || info.Claims(&claims) != nil):
 		return denied("the identity provider describes another person than its ID token")
@@ -127,14 +132,13 @@ func (p *Provider) complete(f flow, tokens *oauth2.Token, subject string, claims
 	return rpc.Errorf(http.StatusBadGateway, "the identity provider does not say who this is: %.300s", err)
 }
 
-// name returns the person's address, or else their subject at the provider's host. It has an @, as no token's name can.
+// nameOf returns the person's address, or else their subject at the provider's host. It has an @, as no token's name can.
 // People may be able to choose any other claim, and an address that is not verified, and so pass for a colleague.
-func (p *Provider) name(subject string, claims map[string]any) (string, error) {
+func nameOf(subject string, claims map[string]any) (string, error) {
 	name, _ := claims["email"].(string)
 	name = strings.ToLower(name)
-	if !api.IsPerson(name) || fmt.Sprint(claims["email_verified"]) == "false" {
-		issuer, _ := url.Parse(p.config.Issuer) // the configuration has been checked
-		name = subject + "@" + issuer.Hostname()
+	if !api.IsPerson(name) || fmt.Sprint(claims["email_verified"]) != "true" {
+		name = subject
 	}
 	if len(name) > api.MaxPersonName || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) }) {
 		return "", denied("%.80q cannot be a name in HQ's history", name)

@@ -29,12 +29,19 @@ type Person struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Expires tells the person's sessions apart.
 	Expires time.Time `json:"-"`
+	// Subject is the account, which stays the same when its address changes. A session of release 4 has none.
+	Subject string `json:"subject,omitempty"`
 }
 
-func (p *Provider) begin(name, claimed string, role plan.Role) api.Session {
+// Login returns what the history keeps of the session.
+func (p Person) Login() api.Login {
+	return api.Login{Subject: p.Subject, Claimed: p.Claimed, Ending: p.Epoch}
+}
+
+func (p *Provider) begin(name, subject, claimed string, role plan.Role) api.Session {
 	slog.Info("signed on", "name", name, "role", role)
 	expires := time.Now().Add(pki.SessionLife).Truncate(time.Second)
-	person := Person{Name: name, Claimed: claimed, Role: role, Epoch: p.lastEnding(name, claimed)}
+	person := Person{Name: name, Subject: subject, Claimed: claimed, Role: role, Epoch: p.lastEnding(name, claimed)}
 	return api.Session{Name: name, Role: role, Expires: expires, Token: sessionPrefix + p.seal("session", person, expires)}
 }
 

@@ -187,7 +187,7 @@ func (s *Records) TokenWith(hash plan.Digest) (api.Token, bool) {
 // bindToMaker makes a new token count as its maker, who has seen its secret.
 func (d *Draft) bindToMaker(t *api.Token) {
 	if d.Fleet.Settings.TwoPeople && slices.Contains([]plan.Role{plan.Publisher, plan.Operator, plan.Admin}, t.Role) {
-		t.Person = d.Entry.By
+		t.Person, t.Login = d.Entry.By, d.Entry.Login
 		d.Entry.Summary += fmt.Sprintf(", and counts as %s until another person runs kestrel token vouch %s", t.Person, t.Name)
 	}
 }

@@ -49,7 +49,7 @@ type Replica struct {
 	CanReplace func(plan.Version) func(plan.Version) bool
 	// Preview gives the answer that HQ's rules would give to a person's command, and changes nothing. The replica has
 	// caught up with the log to check the visitor's token.
-	Preview func(by string, command rollout.Command) (api.Result, error)
+	Preview func(by, token string, command rollout.Command) (api.Result, error)
 }
 
 // Mount adds the pages to a mux that serves the API. machine is this replica's name, and others has the addresses of the rest.
@@ -114,7 +114,7 @@ func checkChanged(result api.Result, err error) error {
 
 // refusal says why HQ would not take the visitor's command, or returns "".
 func (p *pages) refusal(v *ui.Visit, command rollout.Command) string {
-	if err := checkChanged(p.replica.Preview(v.Name, command)); err != nil {
+	if err := checkChanged(p.replica.Preview(v.Name, v.Token, command)); err != nil {
 		return err.Error()
 	}
 	return ""
