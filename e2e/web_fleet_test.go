@@ -92,6 +92,7 @@ func (f *paperFleet) startHQ(running *sync.WaitGroup) {
 			Name: pki.ReplicaName(i + 1).ID, Listen: addr, Replicas: addrs,
 			Identity: filepath.Join(f.dir, fmt.Sprint("hq", i+1)), Data: filepath.Join(f.dir, fmt.Sprint("data", i+1)),
 		}
+		f.done(nil, hq.MarkNew(cfg.Data))
 		f.done(nil, held[i].Close())
 		running.Go(func() {
 			if err := hq.Run(f.t.Context(), cfg, runtime.Needs); err != nil {

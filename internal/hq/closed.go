@@ -28,8 +28,6 @@ const (
 	pathWaiting = "/peer/v1/waiting"
 	// pathWitness takes a new plant's id, and gives the plants whose copies its first certificate waits for.
 	pathWitness = "/peer/v1/witness"
-	// foundingTime is how long after `hq init` an empty HQ may take itself for a new one.
-	foundingTime = 7 * 24 * time.Hour
 	// witnessPatience is how long a call waits for plants that are likely to call in a moment.
 	witnessPatience = 3 * time.Second
 )
@@ -43,18 +41,6 @@ func (s *server) closed(now *committed) bool {
 
 // shut is closed, but for a new cluster, which opens with its first change.
 func (s *server) shut(now *committed) bool { return s.closed(now) && s.founding(now) == nil }
-
-// founding returns the opening of a blank HQ that has no sign of a past, or nil.
-func (s *server) founding(now *committed) *opening {
-	if !now.Blank() || time.Since(s.authority.Founded()) > foundingTime || len(s.ended().Plants) > 0 {
-		return nil
-	}
-	if t, _ := s.leading(); t != nil && t.called.Load() {
-		return nil
-	}
-	leadership, _ := s.log.Leader()
-	return &opening{Term: leadership.Term, Replicas: len(s.replicas)}
-}
 
 func newRun() plan.RunID { return plan.RunID(1 + rand.Uint32N(math.MaxUint32)) }
 
@@ -83,11 +69,14 @@ func (s *server) awaitOpen(ctx context.Context) error {
 
 // openIfDue is a closed HQ's step.
 func (s *server) openIfDue(ctx context.Context, t *tenure, now *committed) {
-	known := s.ended()
+	known, seemsNew := s.ended(), s.seemsNew(now)
 	t.mu.Lock()
 	open, waiting := t.roll.Decide(now.State, now.entries, known.Plants, clock.Now())
 	if size := now.opened.Replicas; size != 0 && size != len(s.replicas) && !s.sized.Load() {
 		waiting = fmt.Sprintf("HQ's log is that of %d replicas, and `replicas` lists %d: list them all.", size, len(s.replicas))
+	}
+	if seemsNew {
+		waiting = "HQ is empty, and listens a few seconds for plants before it takes itself for a new cluster."
 	}
 	t.waiting = waiting
 	t.tracker.Opened(clock.Now())

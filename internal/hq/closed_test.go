@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/config"
 	"kestrel/internal/fleet"
+	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/hq/webhook"
@@ -201,4 +203,18 @@ func TestThreeReplicasWaitAfterOneDeathAndOneRestart(t *testing.T) {
 	}
 	must(c.admin.ForceStart(ctx, "it is dead"))
 	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
+}
+
+func TestAnEmptyHQListensForPlantsBeforeItTakesItselfForNew(t *testing.T) {
+	c := newCluster(t)
+	c.wipe(1, 2, 3)
+	began := time.Now()
+	c.start(1, 2, 3)
+	c.await("the first change", func() bool {
+		_, _, err := c.admin.CreateToken(t.Context(), fmt.Sprint("t", time.Now().UnixNano()), plan.Viewer, "", api.Options{})
+		return err == nil
+	})
+	if took := time.Since(began); took < catchup.Grace {
+		t.Errorf("it was founded anew after %v", took)
+	}
 }

@@ -61,6 +61,9 @@ func newCluster(t *testing.T) *cluster {
 	}
 	c.token = must(Init(c.dir, c.addrs))
 	c.admin = c.client(c.token)
+	for n := 1; n <= 3; n++ {
+		must(0, MarkNew(c.data(n)))
+	}
 	t.Cleanup(func() { c.stop(1, 2, 3) })
 	c.start(1, 2, 3)
 	c.leader()

@@ -48,9 +48,11 @@ type server struct {
 	peers *http.Client
 	// founded is the state that the cluster began with.
 	founded *rollout.State
-	machine *machine
-	log     *replica.Replica
-	shelf   *shelf
+	// knownNew says that the data folder had the mark of MarkNew.
+	knownNew bool
+	machine  *machine
+	log      *replica.Replica
+	shelf    *shelf
 	// turn is held by the one request that is being decided and committed.
 	turn chan struct{}
 	// signers has a place for each core, so that plans are signed in the order of their polls.
@@ -159,7 +161,7 @@ func open(cfg config.Machine) (*server, error) {
 	s := &server{
 		identity: identity, authority: authority, endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
 		peers:   rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
-		founded: founded, machine: newMachine(founded), sealer: newSealer(authority), signers: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		founded: founded, knownNew: takeNewMark(cfg.Data), machine: newMachine(founded), sealer: newSealer(authority), signers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		turn: make(chan struct{}, 1), applicants: make(chan waiting, trust.MaxApplicants), leaderless: clock.Now(),
 	}
 	if err := s.checkSize(); err != nil {

@@ -43,6 +43,7 @@ type tenure struct {
 	ended <-chan struct{}
 	name  string
 	term  uint64
+	began time.Duration
 	// urgent asks for a step at once.
 	urgent    chan struct{}
 	witnesses chan health.Witness
@@ -84,7 +85,7 @@ func (s *server) leading() (*tenure, <-chan struct{}) {
 		s.tenure = nil
 	case s.tenure == nil || s.tenure.ended != changed:
 		s.tenure = &tenure{
-			ended: changed, name: rand.Text()[:8], term: leadership.Term, urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
+			ended: changed, name: rand.Text()[:8], term: leadership.Term, began: clock.Now(), urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
 			tracker: newTracker(clock.Now()), news: make(chan struct{}), roll: catchup.NewRoll(), borrowers: map[catchup.Agent]chan rpc.Copy{},
 			keysTold: map[fleet.PlantID]bool{}, lookTime: map[reflect.Type]time.Duration{},
 		}

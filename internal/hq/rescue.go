@@ -134,7 +134,7 @@ func (s *server) restoreOver(current, backup *committed, step rollout.RescueStep
 	next := *backup
 	next.opened = opening{}
 	if in.Drill {
-		if !current.Drill() && s.founding(current) == nil {
+		if !current.Drill() && !s.seemsNew(current) {
 			return nil, rpc.Errorf(http.StatusConflict, "a drill needs a new, empty HQ of its own, which no plant has reached: see 'A drill' in docs/recover.md")
 		}
 		next.State = backup.ForDrill(current.State, step)

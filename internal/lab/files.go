@@ -77,6 +77,9 @@ func (l *Lab) found() error {
 		if err := os.Rename(filepath.Join(l.ownDir(), fmt.Sprintf("hq%d", i+1)), l.machineFile(m.Name.ID, identityDir)); err != nil {
 			return err
 		}
+		if err := hq.MarkNew(l.machineConfig(m).Data); err != nil {
+			return err
+		}
 	}
 	return errors.Join(
 		os.Rename(filepath.Join(l.ownDir(), pki.CAFile), l.CA()),
