@@ -47,7 +47,7 @@ func (l backupLabel) sum() plan.Digest {
 	return sha256.Sum256(fmt.Appendf(nil, "%d %d %d", l.Format, l.Epoch, l.Time.UnixNano()))
 }
 
-func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept starts, models *modelstore.Store) error {
+func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept starts, models *shelf) error {
 	encoded, err := state.Encode()
 	if err != nil {
 		return err
@@ -78,10 +78,9 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept st
 	}
 	sum := sha256.New()
 	for _, model := range state.Keep() {
-		upload, err := modelstore.Scan(models.Dir(model.Digest))
-		if err != nil || upload.Model.Digest != model.Digest {
-			// This starts its repair, so that the next backup can succeed.
-			return errors.Join(fmt.Errorf("model %s: %w", model.Digest, modelstore.ErrDamaged), err, models.Verify(ctx, model))
+		upload, err := models.scan(ctx, model)
+		if err != nil {
+			return err
 		}
 		content := upload.Open()
 		if err := errors.Join(add(modelPrefix+model.Digest.String(), upload.Len(), io.TeeReader(content, sum)), content.Close()); err != nil {

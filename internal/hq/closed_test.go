@@ -218,3 +218,22 @@ func TestAnEmptyHQListensForPlantsBeforeItTakesItselfForNew(t *testing.T) {
 		t.Errorf("it was founded anew after %v", took)
 	}
 }
+
+func TestARepeatedForcedStartTakesNoSecondStep(t *testing.T) {
+	c := newFleet(t)
+	a := c.enrolAgent()
+	c.reboot(1)
+	c.stop(1, 2, 3)
+	c.start(1, 2)
+	force := func() {
+		if status, text := c.raw(1, http.MethodPost, "/v1/force-start?reason=why", "one key", nil); status != http.StatusOK || !strings.Contains(text, "HQ was started by force") {
+			t.Fatalf("got %d %s", status, text)
+		}
+	}
+	force()
+	force()
+	c.awaitClosed("waits for p01")
+	a.reportUntilOpen()
+	a.catchUp(1)
+	force()
+}

@@ -56,10 +56,7 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, in holdRequest) (hol
 			return holding{Reading: true}, nil
 		}
 	}
-	for !s.shelf.store.Has(model.Digest) {
-		if clock.Sleep(ctx, 5*time.Millisecond) {
-			continue
-		}
+	if !s.shelf.awaitCopy(ctx, model.Digest) {
 		err := s.shelf.trouble(model.Digest)
 		// A holder that is only slow to answer, as on a busy machine, must not fail the publish.
 		if lack, _ := errors.AsType[modelstore.NoSourceError](err); err == nil || lack.Slow {

@@ -158,7 +158,8 @@ func (s *server) modelFiles(ctx context.Context, in *named) (*huma.StreamRespons
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {
 		out.SetHeader("Content-Type", "application/x-tar")
-		if err := s.shelf.store.WriteTar(s.whileAuthorized(ctx, plan.Publisher, out.BodyWriter()), m.Digest); err != nil {
+		repaired := func() bool { return s.shelf.awaitRepair(ctx, m.Digest) }
+		if err := s.shelf.store.WriteTar(s.whileAuthorized(ctx, plan.Publisher, out.BodyWriter()), m.Digest, repaired); err != nil {
 			slog.Warn("a model's download broke off", "version", m.Version, "error", err)
 			// The status has been sent. This breaks the stream, so that no client takes it for whole.
 			panic(http.ErrAbortHandler)

@@ -321,3 +321,73 @@ func TestLostFilesGetNoNewName(t *testing.T) {
 	c.loseFiles("v2")
 	c.wantRefusal(second(c.admin.Republish(t.Context(), "v2", "v2b", api.Options{Reason: "a test"})), http.StatusConflict, "has lost the files of v2")
 }
+
+func TestNoLineIsSentToLostFiles(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	c.loseFiles("v2")
+	apply := func(text string) error {
+		return second(c.admin.ApplyFleet(ctx, api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: text}, Initial: "v2"}))
+	}
+	must(0, apply(testFleet)) // it has no new line
+	c.wantRefusal(apply(testFleet+"  - {id: p03, lines: [{id: l01, nodes: 2}]}"), http.StatusConflict, "has lost the files of v2")
+	c.wantRefusal(second(c.admin.Rollback(ctx, "v1", "v2", api.Options{Reason: "a test"})), http.StatusConflict, "without --to")
+	c.publish("v2")
+	must(c.admin.Rollback(ctx, "v1", "v2", api.Options{Reason: "a test"}))
+}
+
+func TestNoPlantRejoinsToLostFiles(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	backup := c.backup()
+	must(c.admin.ApplyFleet(ctx, api.FleetRequest{
+		File: api.File{Name: "fleet.yaml", Text: strings.ReplaceAll(testFleet, "l01", "l02")}, Initial: "v2", Retire: []fleet.Scope{"p01/l01", "p02/l01"},
+	}))
+	a := c.agent("p01")
+	a.catchUp(1)
+	c.loseDisks()
+	must(c.restore(backup, false))
+	c.loseFiles("v1")
+	rejoin := func() (err error) {
+		c.await("HQ to see the plant's plan", func() bool {
+			a.report(nil)
+			_, err = c.admin.Rejoin(ctx, "p01", api.RejoinRequest{Options: api.Options{Reason: "a test"}, Retire: []fleet.Scope{"p01"}}, false)
+			return err == nil || !strings.Contains(err.Error(), "must see its plan")
+		})
+		return err
+	}
+	c.await("HQ to see that the plant has diverged", func() bool {
+		a.report(nil)
+		return must(c.admin.Status(ctx, "*")).Plants[0].Diverged
+	})
+	c.wantRefusal(rejoin(), http.StatusConflict, "has lost the files of v1")
+	c.publish("v1")
+	must(0, rejoin())
+}
+
+func TestADownloadGoesOnOnceItsReplicaHasRepairedTheModel(t *testing.T) {
+	for _, path := range []string{"/v1/models/v1/files", "/v1/backup"} {
+		t.Run(path, func(t *testing.T) {
+			c, ctx := newFleet(t), t.Context()
+			c.await("every replica to hold the models", func() bool {
+				return !slices.ContainsFunc(c.servers[1:4], func(s *server) bool {
+					return len(s.machine.state().Models) < 2 || len(s.ownView().Lacks) > 0
+				})
+			})
+			c.flipBit(1, c.model("v1").Model)
+			var err error
+			if client := c.client(c.token, 1); path == "/v1/backup" {
+				err = client.Backup(ctx, io.Discard, api.BackupQuery{})
+			} else {
+				err = client.ModelFiles(ctx, "v1", func(archive io.Reader) error {
+					got, err := must(modelstore.Open(t.TempDir())).ReceiveTar(ctx, archive)
+					if err == nil && got != c.model("v1").Model {
+						t.Errorf("got %+v", got)
+					}
+					return err
+				})
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

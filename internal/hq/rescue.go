@@ -2,6 +2,7 @@ package hq
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -9,12 +10,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/catchup"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 )
@@ -34,9 +37,12 @@ func (s *server) newStep(c caller, reason, what string) (rollout.RescueStep, err
 	if old := s.log.Outdated(); old != "" {
 		return rollout.RescueStep{}, rpc.Errorf(http.StatusConflict, "release 3 runs on %s, and could not read the log afterwards: upgrade it first", old)
 	}
-	// The id is not the caller's, since a repeated one would leave the step out of the history.
-	return rollout.RescueStep{Request: rand.Text(), By: c.name, Reason: reason, What: what}, nil
+	// The id has a random end, since one that the history has already would leave the step out of it.
+	return rollout.RescueStep{Request: stepKey(c) + rand.Text(), By: c.name, Reason: reason, What: what}, nil
 }
+
+// stepKey begins the id of a step, and is the same for each repeat of the call.
+func stepKey(c caller) string { return pki.HashToken(c.name + " " + c.id).String()[:16] }
 
 func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result, error) {
 	c := callerOf(ctx)
@@ -164,7 +170,18 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, er
 	}
 	forcing, cancel := context.WithTimeout(ctx, rescuePatience)
 	defer cancel()
-	if s.majority(ctx, stalePatience) == nil {
+	running, state := s.majority(ctx, stalePatience) == nil, s.machine.state()
+	key := stepKey(c)
+	if i := slices.IndexFunc(state.History, func(e *api.Entry) bool { return strings.HasPrefix(e.Request, key) }); i >= 0 {
+		return state.History[i].Result(), nil
+	}
+	if running {
+		// A repeat must not take the second step, which opens HQ without its plants.
+		for _, taken := range cmp.Or(state.Rescue, &rollout.Rescue{}).Steps {
+			if strings.HasPrefix(taken.Request, key) {
+				return s.outcomeOf(ctx, taken), nil
+			}
+		}
 		step.What, step.Opens = "opened by force", true
 		err = s.forceOpen(forcing, step)
 	} else {

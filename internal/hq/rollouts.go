@@ -3,6 +3,7 @@ package hq
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ func (r rest) rolloutCalls() {
 				return api.Result{}, err
 			}
 			p := propose(ctx, &in.Body.Options, command)
-			p.veto = veto
+			p.veto = cmp.Or(veto, r.checkGiven(ctx, p, append(slices.Clip(command.Initials), command.Initial)...))
 			result, err := decide(ctx, p)
 			result.Details = slices.Concat(result.Details, warnings)
 			return result, err
@@ -104,7 +105,11 @@ func (r rest) rolloutCalls() {
 					return t.Stuck(s, in.Version, now), nil
 				})
 			}
-			result, err := r.rollBack(ctx, propose(ctx, &body.Options, command), in.Version)
+			p := propose(ctx, &body.Options, command)
+			if lost := r.checkGiven(ctx, p, command.To); lost != nil {
+				p.veto = fmt.Errorf("nothing was rolled back. %w. To stop %s now, roll it back without --to", lost, in.Version)
+			}
+			result, err := r.rollBack(ctx, p, in.Version)
 			if err != nil || command.To == "" {
 				return result, err
 			}

@@ -129,6 +129,38 @@ func (s *shelf) verify(ctx context.Context, model plan.Model) {
 	}
 }
 
+// awaitRepair reports whether a model that was found damaged is whole again, before a client that waits for it gives up.
+func (s *shelf) awaitRepair(ctx context.Context, digest plan.Digest) bool {
+	ctx, cancel := context.WithTimeout(ctx, api.MaxStall/2)
+	defer cancel()
+	nudge(s.wake)
+	return s.awaitCopy(ctx, digest)
+}
+
+// awaitCopy reports whether the store has the model before ctx ends.
+func (s *shelf) awaitCopy(ctx context.Context, digest plan.Digest) bool {
+	for !s.store.Has(digest) {
+		if !clock.Sleep(ctx, 5*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// scan returns a stored model's files, and has them repaired first if they are damaged.
+func (s *shelf) scan(ctx context.Context, model plan.Model) (*modelstore.Upload, error) {
+	for repaired := false; ; repaired = true {
+		upload, err := modelstore.Scan(s.store.Dir(model.Digest))
+		if err == nil && upload.Model.Digest == model.Digest {
+			return upload, nil
+		}
+		s.verify(ctx, model) // this marks it for repair
+		if repaired || !s.awaitRepair(ctx, model.Digest) {
+			return nil, errors.Join(fmt.Errorf("model %s: %w", model.Digest, modelstore.ErrDamaged), err)
+		}
+	}
+}
+
 // matches reports whether the stored model has the given index and size. Nobody could fetch it under any others.
 func (s *shelf) matches(model plan.Model) bool {
 	stored, ok := s.store.Model(model.Digest)

@@ -304,7 +304,7 @@ func (s *server) outlivesSession(o plan.Order) bool {
 
 // rollBack commits a rollback. Before it refuses a plain one, it lifts any order that a replica has issued for it.
 func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.Result, error) {
-	p.veto = callerOf(ctx).refusal
+	p.veto = cmp.Or(callerOf(ctx).refusal, p.veto)
 	result, refusal := s.commit(ctx, p)
 	if refusal == nil || statusOf(refusal) >= http.StatusInternalServerError {
 		return result, refusal

@@ -18,11 +18,12 @@ import (
 // maxEntries leaves room in an archive for the folders of a model's files.
 const maxEntries = 4 * MaxFiles
 
-// WriteTar writes the files of a stored model as a tar archive. It stops at damage, and marks the model for repair.
-func (s *Store) WriteTar(w io.Writer, digest plan.Digest) error {
+// WriteTar writes the files of a stored model as a tar archive. At damage it marks the model for repair, and goes on if
+// repaired then says that this is done.
+func (s *Store) WriteTar(w io.Writer, digest plan.Digest, repaired func() bool) error {
 	var m *manifest
 	e := s.lookup(digest)
-	if e != nil {
+	if e != nil && (e.manifest() != nil || repaired()) {
 		m = e.manifest()
 	}
 	if m == nil {
@@ -35,6 +36,9 @@ func (s *Store) WriteTar(w io.Writer, digest plan.Digest) error {
 		}
 		for range f.Chunks {
 			data, err := e.read(m, next, buf)
+			if err != nil && repaired() {
+				data, err = e.read(m, next, buf)
+			}
 			if err != nil {
 				return err
 			}

@@ -60,9 +60,9 @@ func TestAnArchiveThatIsNoModelIsRefusedAndLeavesNothing(t *testing.T) {
 
 func TestAnArchiveOfADamagedModelBreaksOffAndStartsTheRepair(t *testing.T) {
 	m := newRig(t, 4).holder(pki.HQ)
-	must(t, m.WriteTar(io.Discard, m.r.model.Digest))
+	must(t, m.WriteTar(io.Discard, m.r.model.Digest, func() bool { return false }))
 	m.flipBit(2)
-	if err := m.WriteTar(io.Discard, m.r.model.Digest); !errors.Is(err, ErrDamaged) || m.Has(m.r.model.Digest) {
+	if err := m.WriteTar(io.Discard, m.r.model.Digest, func() bool { return false }); !errors.Is(err, ErrDamaged) || m.Has(m.r.model.Digest) {
 		t.Errorf("got %v, and the store still has the model: %v", err, m.Has(m.r.model.Digest))
 	}
 }

@@ -86,7 +86,7 @@ func (c *Client) Models(ctx context.Context) ([]api.Model, error) {
 
 // Republish gives the bytes of from a new name. It needs a reason.
 func (c *Client) Republish(ctx context.Context, from, v plan.Version, o api.Options) (api.Result, error) {
-	return c.change(ctx, http.MethodPost, pathOf("models", v)+"/republish", api.RepublishRequest{Options: o, From: from})
+	return c.changeOnceCopied(ctx, http.MethodPost, pathOf("models", v)+"/republish", api.RepublishRequest{Options: o, From: from})
 }
 
 // DeleteModel frees the bytes of a version that no line can need.

@@ -81,8 +81,13 @@ func (c *Client) uploadAndName(ctx context.Context, v plan.Version, req api.Publ
 }
 
 func (c *Client) name(ctx context.Context, v plan.Version, req api.PublishRequest) (api.Result, error) {
+	return c.changeOnceCopied(ctx, http.MethodPut, pathOf("models", v), req)
+}
+
+// changeOnceCopied repeats a change for as long as the replicas are copying or checking its model.
+func (c *Client) changeOnceCopied(ctx context.Context, method, path string, req any) (api.Result, error) {
 	for deadline := time.Now().Add(copyPatience); ; {
-		result, err := c.change(ctx, http.MethodPut, pathOf("models", v), req)
+		result, err := c.change(ctx, method, path, req)
 		if rpc.StatusOf(err) != http.StatusTooEarly || time.Now().After(deadline) {
 			return result, err
 		}

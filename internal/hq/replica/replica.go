@@ -246,7 +246,8 @@ func (r *Replica) leave(s *session, cause error) {
 	if r.vetted {
 		// This process has forgotten no promise, so it needs no boot. It drops the entries that it has not acknowledged,
 		// or one that no disk took would be committed whenever there is room again, however old its grounds are by then.
-		r.held.Entries = r.held.Entries[:max(s.synced, s.commit)-s.snapshot.Last.Index]
+		base := r.held.Snapshot.Last.Index
+		r.held.Entries = r.held.Entries[:min(max(s.synced, s.commit, base), r.held.last().Index)-base]
 	}
 	r.announce(Leadership{})
 	close(s.ended)
