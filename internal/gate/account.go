@@ -22,7 +22,7 @@ func (h *hearing) account() []Basis {
 	for _, line := range h.Lines {
 		u, plant := h.units[fleet.Scope(line.ID)], h.units[fleet.Scope(line.ID.Plant())]
 		own := h.ownBasis(line, u)
-		if line.Split && own == "" && h.Wave == len(h.Waves) {
+		if line.Split && !line.Excused && own == "" && h.Wave == len(h.Waves) {
 			h.hold(u, holdOfSplit(line))
 		}
 		var basis Basis
@@ -40,7 +40,9 @@ func (h *hearing) account() []Basis {
 			held.why += referenceNotes[r.Outcome]
 		}
 		switch {
-		case held == h.held[u.scope] && h.late(u):
+		case u.gone():
+			basis.Words = "does not get the version: its plant has rolled that back"
+		case held == h.held[u.scope] && h.late(u), held == h.held[plant.scope] && h.late(plant):
 			basis.Words = "takes the version late: " + held.why
 		case held.why != "" && h.due(u) && !foreseen:
 			basis = Basis{Words: HeldBack + held.why, Holds: true, NeedsPerson: !held.routine}

@@ -64,6 +64,14 @@ func (s signs) less(other *signs) signs {
 	return s
 }
 
+// labelledHarmless returns the signs with no more of a net disagreement than labels have decided in the new version's favour.
+func (s signs) labelledHarmless() signs {
+	lost, gained := min(s.lostParts, s.gainedParts+s.goodLost), min(s.gainedParts, s.lostParts+s.gained)
+	s.jointParts += s.lostParts - lost + s.gainedParts - gained
+	s.lostParts, s.gainedParts = lost, gained
+	return s
+}
+
 // lab is what a release's parts show of a plant's labelling.
 type lab struct {
 	secondLooks bool
@@ -171,11 +179,8 @@ func (a answers) during(epoch plan.Epoch) bool {
 
 // add takes some parts that were judged so many minutes ago. Those from before a lifted hold are in no window, or they
 // would ring again at once.
-func (h *history) add(s *signs, age int64, epoch plan.Epoch, known bool, a answers) {
+func (h *history) add(s *signs, age int64, epoch plan.Epoch, a answers) {
 	h.all.add(s, 1)
-	if known {
-		h.known.add(s, 1)
-	}
 	if a.during(epoch) {
 		h.cleared.add(s, 1)
 	}

@@ -24,11 +24,19 @@ type unit struct {
 	lag plan.Lag
 	// line is set for a line.
 	line Line
+	// untried says that the line owes labels.
+	untried bool
 	// shadow and queued say that all of its lines are so, and split that one of them is.
 	shadow, queued, split bool
+	// optional says that no wave requires any of its lines, and withdrew that their plant has rolled the version back.
+	optional, withdrew bool
 	// unheard is Line.Unheard, for a line or a plant.
 	unheard bool
 }
+
+// gone reports whether the version will never run there again, and nobody waits for that. No more labels can settle a doubt
+// about it, so only its own proof counts.
+func (u *unit) gone() bool { return u.withdrew && u.optional }
 
 // hearing is one look at a rollout.
 type hearing struct {
@@ -137,7 +145,7 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 	}
 	var lag least
 	for _, t := range tallies {
-		if u := h.units[t.Scope]; u != nil && u.level == plantLevel && t.Wave >= h.whole.since && t.Counts.Paired() > 0 {
+		if u := h.units[t.Scope]; u != nil && u.level == plantLevel && !u.gone() && t.Wave >= h.whole.since && t.Counts.Paired() > 0 {
 			lag.take(t.Lag)
 		}
 	}
@@ -155,6 +163,9 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 			for _, r := range [...]*unit{u, h.units[fleet.Scope(u.line.ID.Plant())], &h.whole} {
 				r.all.halves.add(&t.Counts)
 			}
+			continue
+		}
+		if u.gone() {
 			continue
 		}
 		if shares[u.scope] == nil {
@@ -177,15 +188,19 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 
 // addLine makes the line's unit, and notes it in those of its plant and of the whole.
 func (h *hearing) addLine(line Line) {
-	h.units[fleet.Scope(line.ID)] = &unit{scope: fleet.Scope(line.ID), level: lineLevel, line: line, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split, unheard: line.Unheard}
+	h.units[fleet.Scope(line.ID)] = &unit{
+		scope: fleet.Scope(line.ID), level: lineLevel, line: line, since: 1, shadow: line.Shadow, queued: line.Queued, split: line.Split,
+		optional: line.Optional, withdrew: line.Withdrawn, unheard: line.Unheard,
+	}
 	scope := fleet.Scope(line.ID.Plant())
 	plant := h.units[scope]
 	if plant == nil {
-		plant = &unit{scope: scope, level: plantLevel, since: 1, shadow: true, queued: true, unheard: line.Unheard}
+		plant = &unit{scope: scope, level: plantLevel, since: 1, shadow: true, queued: true, optional: true, withdrew: line.Withdrawn, unheard: line.Unheard}
 		h.units[scope] = plant
 	}
 	plant.shadow = plant.shadow && line.Shadow
 	plant.queued = plant.queued && line.Queued
+	plant.optional = plant.optional && line.Optional
 	plant.split = plant.split || line.Split
 	h.whole.split = h.whole.split || line.Split
 	if line.First > h.Wave {
@@ -236,7 +251,14 @@ func (h *hearing) hearFleet() (classes []Class) {
 		for i := range sums {
 			sums[i].lean = h.lean(plants[i].Scope, &sums[i])
 		}
-		w, doubt := showsLoss(l.tolerated, sums...), suggestsLoss(l.tolerated, plants.of(name)...)
+		w := showsLoss(l.tolerated, sums...)
+		var doubt weighing
+		var unsure bool
+		if name == "" {
+			doubt = suggestsLoss(l.tolerated, plants.of(name)...)
+		} else {
+			doubt, unsure = suggestsClassLoss(l.tolerated, plants.of(name)...)
+		}
 		switch {
 		case w.odds >= l.proof && h.whole.lag.Skips:
 			h.stop(Cancel, "", accuse(fleet.Everything, plan.GroundRecall, name, &w.balance)+". It is not withdrawn, since these lines have missed a release that may have the same loss")
@@ -244,7 +266,9 @@ func (h *hearing) hearFleet() (classes []Class) {
 			h.stop(RollBack, plan.GroundRecall, accuse(fleet.Everything, plan.GroundRecall, name, &w.balance))
 		case doubt.odds >= suspicion && !h.probes():
 			remedy := ", so the wave waits for more labels"
-			if doubt.odds >= l.proof {
+			if unsure {
+				remedy += mayBeWrongLabels
+			} else if doubt.odds >= l.proof {
 				remedy += ". Inspectors who have seen the old version's verdict may lean towards it: second looks would tell (kestrel plant queue)"
 			}
 			h.waits = append(h.waits, accuse(fleet.Everything, plan.GroundDoubtfulLoss, name, &doubt.balance)+remedy)

@@ -203,10 +203,12 @@ func (t *trial) lacks(r Rule, of *record, missing int) string {
 		words = "needs more labelled rejects to show " + claim
 	}
 	if t.muddied(r) {
-		words += "; wrong labels may be the cause, which second looks would clear up (kestrel plant queue)"
+		words += mayBeWrongLabels
 	}
 	return words
 }
+
+const mayBeWrongLabels = "; wrong labels may be the cause, which second looks would clear up (kestrel plant queue)"
 
 // muddied reports whether more parts speak against the candidate than a sound one misses, and wrong labels could be why.
 func (t *trial) muddied(r Rule) bool {

@@ -122,7 +122,7 @@ func (f *Fleet) history(class string, labs []lab) (h history) {
 			// What a held line or plant loses is no news of the fleet. Most parts of a rollout are judged in shadow.
 			if t := &tallies[i]; !t.Held || a.during(t.Epoch) {
 				shadow := t.Held || t.Wave > 0
-				h.add(new(l.signs(t, class, shadow)), newest-t.Span.From, t.Epoch, shadow, a)
+				h.add(new(l.signs(t, class, shadow)), newest-t.Span.From, t.Epoch, a)
 			}
 		}
 	}

@@ -98,6 +98,8 @@ type Line struct {
 	ServesNext bool
 	// Optional marks a line that no wave requires. It can take the version late, under a hold of its own.
 	Optional bool
+	// Excused says that a person has ended the wait for it, and Withdrawn that its plant has rolled the version back.
+	Excused, Withdrawn bool
 	// Split marks a line with no second opinion, some of whose nodes keep the incumbent until the rollout ends.
 	Split bool
 	// NoLabels marks a line of a plant that sends none.

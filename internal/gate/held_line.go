@@ -11,9 +11,6 @@ import (
 // tally and a line's may be from different reports, and their difference would then hide other lines' parts.
 func (p *Pool) pooled(in Input) []*health.Tally {
 	apart := p.unpooled(in)
-	if len(apart) == 0 {
-		return p.tallies
-	}
 	all, sums := slices.Clone(p.tallies), map[health.Key]*health.Tally{}
 	for line := range apart {
 		for wave := range in.Wave {
@@ -35,7 +32,23 @@ func (p *Pool) pooled(in Input) []*health.Tally {
 		}
 		sum.Counts.Add(&t.Counts)
 	}
-	return all
+	// A plant stops sending a wave once all of the lines that judged parts in it have left, so no tally replaces that one.
+	present := p.presentWaves(in)
+	return slices.DeleteFunc(all, func(t *health.Tally) bool { return !present[plantKey(t.Scope, t.Wave)] })
+}
+
+// presentWaves returns the keys of the plants' tallies to which some line that is still in the rollout has added.
+func (p *Pool) presentWaves(in Input) map[health.Key]bool {
+	present := map[health.Key]bool{}
+	for _, line := range in.Lines {
+		scope := fleet.Scope(line.ID)
+		for wave := 1; wave <= in.Wave; wave++ {
+			if _, known := p.index[health.Key{Scope: scope, Wave: wave}]; known {
+				present[plantKey(scope, wave)] = true
+			}
+		}
+	}
+	return present
 }
 
 func plantKey(line fleet.Scope, wave int) health.Key {

@@ -72,16 +72,19 @@ func (h *hearing) hearSuspicion(u *unit) {
 	if h.Criteria.MaxRecallDrop == nil || h.probes() {
 		return
 	}
-	suggest := func(class string) {
-		why := "labels suggest that the new version " + plan.GroundRecall.Words(class) + ", and more must show whether it has"
+	suggest := func(class, remedy string) {
+		why := "labels suggest that the new version " + plan.GroundRecall.Words(class) + ", and more must show whether it has" + remedy
 		h.hold(u, hold{why: why, untried: u.level == lineLevel})
 	}
 	if u.all.oddsOfLoss(h.allowing(u.level, u)) >= suspicion {
-		suggest("")
+		suggest("", "")
 	}
 	for _, c := range u.all.Classes {
-		if suggestsLoss(h.allowing(plantClassLevel, u).tolerated, classSum(&u.all.Tally, c.Class)).odds >= suspicion {
-			suggest(c.Class)
+		switch w, unsure := suggestsClassLoss(h.allowing(plantClassLevel, u).tolerated, classSum(&u.all.Tally, c.Class)); {
+		case unsure:
+			suggest(c.Class, mayBeWrongLabels)
+		case w.odds >= suspicion:
+			suggest(c.Class, "")
 		}
 	}
 }
@@ -185,15 +188,27 @@ func (h *hearing) clearsReferences(line *unit) bool {
 	return rulesOutLoss(*c.MaxRecallDrop+line.lag.Allowance, line.all.sums()...).odds >= passThreshold(c)
 }
 
-// hearOwnLabels holds a line until its own labels rule out a gross loss, which other lines' labels would hide. A line that
-// is idle is left to the watch after the promotion, if it has second opinions for that. A split line has its halves.
+// owesLabels reports whether a line's own labels have yet to rule out a gross loss, which other lines' labels would hide.
+// A split line has its halves.
+func (h *hearing) owesLabels(u *unit) bool {
+	line := u.line
+	leftShadow := line.First < h.Wave && h.Waves[max(0, line.First-1)].Shadow
+	wasFreed := slices.ContainsFunc(h.Lifted, func(lifted plan.HoldRecord) bool { return lifted.Scope == u.scope })
+	// Such a line was judged when it began to serve. Odds go up and down, so of hundreds of lines some would always fail again.
+	tried := line.Optional && !line.Shadow && (leftShadow || wasFreed) && h.compares(u)
+	return !h.probes() && !tried && !line.NoLabels && !line.Split && !u.all.rulesOutGrossLoss(h.Criteria)
+}
+
+func (h *hearing) compares(u *unit) bool {
+	return u.all.Counts.Paired() > 0 && h.Criteria.MaxRecallDrop != nil
+}
+
+// hearOwnLabels keeps the wave back for a line that owes labels, unless none can come. letWait then has the line held.
 func (h *hearing) hearOwnLabels(u *unit) {
-	line, counts := u.line, &u.all.Counts
-	compared := counts.Paired() > 0 && h.Criteria.MaxRecallDrop != nil
-	// Such a line was judged when it left its shadow. Odds go up and down, so of hundreds of lines some would always fail again.
-	tried := line.Optional && !line.Shadow && line.First < h.Wave && h.Waves[max(0, line.First-1)].Shadow
+	line, compared := u.line, h.compares(u)
+	u.untried = h.owesLabels(u)
 	switch {
-	case h.probes(), tried && compared, line.NoLabels, line.Split, counts.Total().Judged == 0, line.Idle && compared, u.all.rulesOutGrossLoss(h.Criteria):
+	case !u.untried, u.all.Counts.Total().Judged == 0, line.Idle && compared, line.Excused && !line.Shadow:
 	case compared && line.Unlabelled:
 		h.hold(u, hold{why: "its own labels must rule out a gross loss, and none that counts has come for an hour: label the parts that either version rejects", untried: true})
 	case compared:
@@ -213,41 +228,33 @@ func (h *hearing) due(u *unit) bool {
 	return !u.queued || slices.ContainsFunc(h.next, func(p fleet.PlantID) bool { return fleet.Scope(p).Covers(string(u.scope)) })
 }
 
-// late reports whether a wave may pass without the line, which then takes the version once its plant has cleared it.
-// One that serves on trust holds its wave, and so does one whose agent is of release 3 and clears nothing.
+// late reports whether a wave may pass without the line or plant, which then takes the version once the plant has cleared it.
+// One that serves while labels speak against it holds its wave, and so does one whose agent is of release 3 and clears nothing.
 func (h *hearing) late(u *unit) bool {
 	held := h.held[u.scope]
-	return u.line.Optional && (u.all.Epoch != 0 || u.all.Counts.Total().Judged == 0) && (held.standing || held.untried && u.shadow)
+	return u.gone() || u.optional && (u.all.Epoch != 0 || u.all.Counts.Total().Judged == 0) && (held.standing || held.untried && u.shadow)
 }
 
-// leavesShadow reports whether the line is to serve once the wave has passed, with no later wave to judge it first.
-func (h *hearing) leavesShadow(u *unit) bool {
-	return h.due(u) && (u.line.ServesNext || h.Wave == len(h.Waves))
+// servesNext reports whether the line gives verdicts with the candidate once the wave has passed, unless it is held.
+func (h *hearing) servesNext(u *unit) bool {
+	return h.due(u) && !u.withdrew && (!u.shadow || u.line.ServesNext || h.Wave == len(h.Waves))
 }
 
-// uncounted returns the lines that would serve without having sent any count, as in a plant that is cut off.
-func (h *hearing) uncounted() (lines []fleet.LineID) {
-	for _, line := range h.Lines {
-		u := h.units[fleet.Scope(line.ID)]
-		needsLabels := h.Criteria.MaxRecallDrop != nil && !h.probes() && !line.NoLabels && !line.Split
-		if needsLabels && u.all.Counts.Total().Judged == 0 && h.leavesShadow(u) {
-			lines = append(lines, line.ID)
-		}
-	}
-	return lines
-}
-
-// letWait takes the late lines out of the wave's way, and returns those that are due to serve and have no hold yet.
+// letWait takes the late lines and plants out of the wave's way. It returns the lines that would then serve with no hold,
+// although their own labels have not cleared them.
 func (h *hearing) letWait() (untried []fleet.LineID) {
-	for _, scope := range slices.Sorted(maps.Keys(h.held)) {
-		if u := h.units[scope]; h.late(u) {
-			if !h.held[scope].standing && h.leavesShadow(u) {
-				untried = append(untried, u.line.ID)
-			}
-			delete(h.held, scope)
+	for _, scope := range slices.Sorted(maps.Keys(h.units)) {
+		u := h.units[scope]
+		held, doubted := h.held[scope]
+		if doubted && !h.late(u) {
+			continue
+		}
+		delete(h.held, scope)
+		if u.level == lineLevel && h.Criteria.MaxRecallDrop != nil && (u.untried || doubted) && !held.standing && h.servesNext(u) {
+			untried = append(untried, u.line.ID)
 		}
 	}
-	return append(untried, h.uncounted()...)
+	return untried
 }
 
 // blocking returns the standing holds for which the wave waits. Call it after waitForHolds.

@@ -68,6 +68,9 @@ var recallLoss = measure{
 	},
 }
 
+// labelledLoss is recallLoss with every label taken at its word.
+var labelledLoss = measure{twoSided: true, labelled: recallLoss.labelled, allowance: func(levelled, claim, float64) float64 { return 0 }}
+
 // rejectRise is the good parts that only the new version rejects, net of the reverse, out of all good parts.
 var rejectRise = measure{
 	labelled: []scoring{{kind: gained, good: against}, {kind: lost, good: inFavour}, {kind: joint, good: even}},

@@ -57,6 +57,10 @@ type lineView struct {
 	// all is the line's sum since the release began, and byShadow the same by which version gave the verdict.
 	all      health.Tally
 	byShadow [2]health.Tally
+	// onTrust says that the new version has served there although the line's labels do not rule out a gross loss, as after a waiver.
+	onTrust bool
+	// late is the result of isLate.
+	late bool
 }
 
 // Judge returns what the plant must do about a release on its own evidence. now is on the clock that dates the parts.
@@ -74,6 +78,8 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 		line.all.UsualGood = w.usualGood(terms.ID)
 		line.all.Add(&line.byShadow[0])
 		line.all.Add(&line.byShadow[1])
+		line.late = v.isLate(&line)
+		line.onTrust = line.served != 0 && !(&record{Tally: line.all}).rulesOutGrossLoss(v.criteria())
 		if v.lines = append(v.lines, line); !line.apart {
 			v.allowed = max(v.allowed, terms.AllowedLoss)
 		}
@@ -81,6 +87,7 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 	if r.Running != nil {
 		v.checkFloors(*r.Running)
 	}
+	v.checkLateLines()
 	if v.unwatched = !slices.ContainsFunc(r.Lines, func(line LineTerms) bool { return !line.Unwatched }); !v.unwatched {
 		v.lines = slices.DeleteFunc(v.lines, func(line lineView) bool { return line.Unwatched })
 	}
@@ -111,13 +118,14 @@ func (v *plantView) pool(sumOf func(*lineView) health.Tally) health.Tally {
 }
 
 // seekProof withdraws the version if the sums of a line or of the plant, or of any line in it, prove a loss.
-// Where that may be the loss of a release that was missed, it holds the scope, until somebody has lifted such a hold.
+// Where that may be the loss of a release that was missed, or lines rely on the version, it holds the scope, until somebody
+// has lifted such a hold.
 func (v *plantView) seekProof(scope fleet.Scope, lean float64, of func(*lineView) health.Tally) {
 	try := func(scope fleet.Scope, class string, l level, lag plan.Lag, s sum) {
 		s.lean = lean
 		switch w := showsLoss(l.tolerated, s); {
 		case w.odds < l.proof, v.unwatched, v.onlyFloors():
-		case !lag.Skips:
+		case !lag.Skips && !v.ReliedOn:
 			v.Withdraw = cmp.Or(v.Withdraw, provenLoss(scope, class, w.balance))
 		case answersOn(v.Lifted, scope, v.listed(class)).own == nil:
 			v.hold(alarm(scope, plan.GroundDoubtfulLoss, class))
@@ -177,10 +185,11 @@ func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) b
 	passes := func(l level, t health.Tally) bool {
 		return rulesOutLoss(l.cleared(), sumOf(&t)).odds >= passThreshold(c) || c.MaxRecallDrop == nil && (&record{Tally: t}).passesAlone(c)
 	}
+	outsideLimits := func(all health.Tally) bool { return !onlyOfLoss(h.Ground) && v.breach(all, suspicion) != "" }
 	if h.Scope.Kind() == "line" {
 		i := slices.IndexFunc(v.lines, func(line lineView) bool { return fleet.Scope(line.ID) == h.Scope })
 		switch {
-		case i < 0, h.Ground.NeedsPerson():
+		case i < 0, h.Ground.NeedsPerson(), outsideLimits(v.lines[i].all):
 			return false
 		case h.Ground == plan.GroundUntried:
 			line, doubt := record{Tally: v.lines[i].all}, hint
@@ -204,14 +213,14 @@ func (v *plantView) clears(h plan.HoldRecord, of func(*lineView) health.Tally) b
 	}) {
 		return false
 	}
-	return passes(plantLevel.allowing(v.allowed), plant)
+	return passes(plantLevel.allowing(v.allowed), plant) && !outsideLimits(v.pool(func(line *lineView) health.Tally { return line.all }))
 }
 
 func (v *plantView) criteria() plan.Criteria {
 	if v.Running != nil {
 		return *v.Running
 	}
-	c := plan.DefaultCriteria()
+	c := v.Limits.Criteria()
 	if v.Floor != (plan.RecallFloor{}) {
 		c.MaxRecallDrop, c.MinRecall, c.Confidence = nil, new(v.Floor.MinRecall), v.Floor.Confidence
 	}
@@ -224,8 +233,15 @@ func (v *plantView) onlyFloors() bool { return v.Running != nil && v.Running.Max
 // checkFloors applies the limits that only a running rollout has.
 func (v *plantView) checkFloors(c plan.Criteria) {
 	withdraw := func(scope fleet.Scope, r *record, l level) {
-		if ground, b := r.fault(c, l); withdraws(ground) && v.Withdraw == nil {
-			v.Withdraw = &Charge{Scope: scope, Ground: ground, Reason: accuse(scope, ground, "", &b)}
+		ground, b := r.fault(c, l)
+		if !withdraws(ground) {
+			return
+		}
+		charge := Charge{Scope: scope, Ground: ground, Reason: accuse(scope, ground, "", &b)}
+		if !v.ReliedOn {
+			v.Withdraw = cmp.Or(v.Withdraw, &charge)
+		} else if answersOn(v.Lifted, scope, "").own == nil {
+			v.hold(charge)
 		}
 	}
 	for i := range v.lines {
@@ -259,6 +275,7 @@ func (v *plantView) hasHold(scope fleet.Scope) bool {
 
 // history adds a line's parts to that of a scope.
 func (v *plantView) history(h *history, line *lineView, class string, a answers) {
+	var gated signs
 	for i := range line.slices {
 		if s := &line.slices[i]; s.paired {
 			// No gate has seen the moment in shadow with which a serving wave begins.
@@ -266,9 +283,17 @@ func (v *plantView) history(h *history, line *lineView, class string, a answers)
 			if v.Running == nil {
 				known = s.Wave > 0 || s.Shadow && v.untriedAt(line.ID, s.Now.Epoch)
 			}
-			h.add(new(v.lab.signs(&s.Now, class, s.Shadow)), v.now-s.From, s.Now.Epoch, known, a)
+			parts := v.lab.signs(&s.Now, class, s.Shadow)
+			h.add(&parts, v.now-s.From, s.Now.Epoch, a)
+			if known {
+				gated.add(&parts, 1)
+			}
 		}
 	}
+	if line.onTrust {
+		gated = gated.labelledHarmless()
+	}
+	h.known.add(&gated, 1)
 }
 
 // untriedAt reports whether the line had yet to pass on its own labels at an epoch.
@@ -315,7 +340,7 @@ func (v *plantView) listen() {
 		if line.apart {
 			usual = &own
 		}
-		if ground := v.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss)); ground != "" {
+		if ground := v.rings(scope, &own, usual, lineLevel.allowing(line.AllowedLoss), line.late); ground != "" {
 			rung[line.ID] = true
 			v.hold(alarm(scope, ground, ""))
 		}
@@ -329,7 +354,7 @@ func (v *plantView) listen() {
 		}
 		before = whole("")
 	}
-	if ground := v.rings(plant, &before, &before, plantLevel.allowing(v.allowed)); ground != "" {
+	if ground := v.rings(plant, &before, &before, plantLevel.allowing(v.allowed), false); ground != "" {
 		v.holdPlant(ground)
 		return
 	}
@@ -357,7 +382,7 @@ func (v *plantView) listed(class string) string {
 }
 
 // rings returns the ground of the first alarm that rings in a line or plant, or "".
-func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level) plan.Ground {
+func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, late bool) plan.Ground {
 	var peers *history
 	if own != usual {
 		peers = usual
@@ -373,6 +398,12 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level) p
 		return plan.GroundDoubtfulLoss
 	case own.surgeAlarm(slack, minutes, usual), v.Running == nil && own.collapseAlarm(level.surge, usual):
 		return plan.GroundSurge
+	case late && v.criteria().FalseRejectRise() < extraRejectsLimit:
+		// Its labels may have lifted its hold on recall alone, so they must vouch for the extra rejects of its shadow too.
+		if own.tripwire(new(own.known.labelledHarmless()), usual, v.watch.lines[fleet.LineID(scope)]) == plan.GroundExtraRejects {
+			return plan.GroundExtraRejects
+		}
+		return ""
 	case v.Running == nil:
 		return ""
 	}

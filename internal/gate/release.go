@@ -16,8 +16,11 @@ type Release struct {
 	Since   plan.Epoch
 	// Running has the criteria of its rollout, until that ends.
 	Running *plan.Criteria
-	// Floor is what remains of them after that.
-	Floor plan.RecallFloor
+	// Floor and Limits are what remains of them after that.
+	Floor  plan.RecallFloor
+	Limits plan.Limits
+	// ReliedOn says that its gate may only cancel that rollout. What would withdraw the version then holds it.
+	ReliedOn bool
 	// Lines has the lines that have it. What it did on others counts for nothing.
 	Lines []LineTerms
 	// Classes lists the classes of defect whose names may leave the plant.

@@ -350,6 +350,19 @@ func suggestsLoss(margin float64, sums ...sum) weighing {
 	return showsLoss(margin, sums...)
 }
 
+// suggestsClassLoss is suggestsLoss for one class. All of a lab's wrong labels may name it, and the allowance for them can
+// hide that a rare one is lost altogether. So it is left out where the labels, taken at their word, show a gross loss.
+// unsure says that only this suggests one.
+func suggestsClassLoss(margin float64, sums ...sum) (w weighing, unsure bool) {
+	if w = suggestsLoss(margin, sums...); w.odds >= suspicion {
+		return w, false
+	}
+	if plain := labelledLoss.weigh(harmful, margin, sums...); plain.odds >= suspicion && plain.harm() > grossLimit {
+		return plain, true
+	}
+	return w, false
+}
+
 // rulesOutLoss weighs the claim that it loses less. Where a sum may be skewed, the labels must show that as they are, too.
 func rulesOutLoss(margin float64, sums ...sum) weighing {
 	w := recallLoss.weigh(harmless, margin, sums...)

@@ -1,6 +1,9 @@
 package plan
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Criteria are what a candidate must show at each gate. A nil criterion is off.
 type Criteria struct {
@@ -40,6 +43,38 @@ func (c Criteria) SoleFloor() RecallFloor {
 		return RecallFloor{}
 	}
 	return RecallFloor{MinRecall: *c.MinRecall, Confidence: c.Confidence}
+}
+
+// Limits are the criteria other than a comparison of recall that outlast a rollout, for the lines that take its version late.
+// A limit on false rejects that is off is 1. The zero value stands for the defaults.
+type Limits struct {
+	MinRecall          float64 `json:"min_recall,omitempty"`
+	MaxFalseRejectRate float64 `json:"max_false_reject_rate"`
+	MaxFalseRejectRise float64 `json:"max_false_reject_rise"`
+	Confidence         float64 `json:"confidence"`
+}
+
+// Limits returns those of the criteria.
+func (c Criteria) Limits() Limits {
+	of := func(c Criteria) Limits {
+		return Limits{*cmp.Or(c.MinRecall, new(0.0)), *cmp.Or(c.MaxFalseRejectRate, new(1.0)), c.FalseRejectRise(), c.Confidence}
+	}
+	if of(c) == of(DefaultCriteria()) {
+		return Limits{}
+	}
+	return of(c)
+}
+
+// Criteria returns the default criteria with these limits.
+func (l Limits) Criteria() Criteria {
+	c := DefaultCriteria()
+	if l != (Limits{}) {
+		c.MaxFalseRejectRate, c.MaxFalseRejectRise, c.Confidence = &l.MaxFalseRejectRate, &l.MaxFalseRejectRise, l.Confidence
+	}
+	if l.MinRecall > 0 {
+		c.MinRecall = &l.MinRecall
+	}
+	return c
 }
 
 // DefaultCriteria returns the criteria of a rollout file that states none.

@@ -122,6 +122,10 @@ type Release struct {
 	AllowedLoss float64 `json:"allowed_loss,omitempty"`
 	// Floor is its rollout file's SoleFloor, by which labels lift a hold that has outlasted the rollout.
 	Floor RecallFloor `json:"recall_floor,omitzero"`
+	// Limits are its rollout file's, which a line that takes it late must meet too.
+	Limits Limits `json:"limits,omitzero"`
+	// Lag describes the earlier releases that other lines had, and that this line's list lacks.
+	Lag Lag `json:"lag,omitzero"`
 	// DoubtCleared says of a line's good version that its rollout had cleared the line, so a doubt on references does not hold it.
 	DoubtCleared bool `json:"doubt_cleared,omitempty"`
 	// LossAccepted says of a line's good version or candidate that a person has waived a loss that its master images prove.

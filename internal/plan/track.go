@@ -109,7 +109,7 @@ func (rs Releases) Stocked() (stocked Releases) {
 type Lag struct {
 	// Allowance is the loss beyond the default that their rollouts allowed, which the release may show too.
 	Allowance float64 `json:"allowance,omitempty"`
-	// Skips says that the track has missed one of them. A loss may then be that one's, and so withdraws nothing.
+	// Skips says that the track has missed one of them, or that one was not compared. A loss may then be that one's, and so withdraws nothing.
 	Skips bool `json:"skips,omitempty"`
 }
 
@@ -121,10 +121,16 @@ func (l Lag) Less(other Lag) bool {
 	return l.Allowance < other.Allowance
 }
 
-// Allowance returns by how much more than the default the release may have fallen short of the one before it.
-func (r Release) Allowance() float64 {
-	if !r.Compared() {
-		return 1
-	}
-	return r.AllowedLoss
+// Plus returns the lag across both.
+func (l Lag) Plus(other Lag) Lag {
+	return Lag{Allowance: min(1, l.Allowance+other.Allowance), Skips: l.Skips || other.Skips}
+}
+
+// MayBeWeaker reports whether a person has accepted that the release may fall short of the one before it.
+func (r Release) MayBeWeaker() bool { return !r.Compared() || r.AllowedLoss > 0 }
+
+// Across returns the lag of a comparison that reaches past the release, to the one before it. Nobody has accepted any
+// particular loss of a release that was not compared, so that allows none. It only keeps a loss from withdrawing the next.
+func (r Release) Across() Lag {
+	return r.Lag.Plus(Lag{Allowance: r.AllowedLoss, Skips: !r.Compared()})
 }

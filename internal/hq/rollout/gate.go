@@ -27,19 +27,22 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 			required[line] = true
 		}
 	}
+	excused := fleet.NewScopes(r.Excused...)
+	awaited := func(n fleet.Node) bool { return !n.Maintenance && !excused.CoversNode(n.ID) }
 	in.Queue, in.Admit = s.queue(r)
 	for i := range s.Fleet.Plants {
 		p := &s.Fleet.Plants[i]
 		if !s.runsIn(r.Version, p.ID) && len(s.Locals[p.ID]) == 0 {
 			continue
 		}
-		inQueue := slices.Contains(in.Queue, p.ID)
+		inQueue, withdrawn := slices.Contains(in.Queue, p.ID), s.WithdrawnIn(p.ID, r.Version)
 		for _, line := range p.Lines {
 			if place, ok := t.Lines[line.ID]; ok && !place.Parked() && (place.First <= r.Wave() || r.Wave() == len(r.Spec.Waves)) {
 				// A plant outside the queue is not the gate's to choose, so a doubt there must hold the wave before its own.
 				queued := r.queued(place) && (inQueue || place.Live > r.Wave()+1)
 				in.Lines = append(in.Lines, gate.Line{
 					ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split,
+					Excused: !slices.ContainsFunc(line.Nodes, awaited), Withdrawn: withdrawn,
 					Optional: !required[line.ID], ServesNext: place.Live == r.Wave()+1 || inQueue, NoLabels: p.NoLabels,
 					Cleared: slices.Contains(r.Cleared, line.ID), LossAccepted: slices.Contains(r.LossAccepted, line.ID),
 				})

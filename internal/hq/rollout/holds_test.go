@@ -222,7 +222,8 @@ func TestACanaryThatLiftsItsPlantsEarlierHoldFreesNoLineOfALaterWave(t *testing.
 	s := commit(t, founded(t, grid(2, 2)), start(t, "{version: v2, waves: [{on: '*'}]}"))
 	h := plan.Hold{Version: "v2", Since: s.Rollouts["v2"].Since, Scope: "p1"}
 	s = commit(t, s, Heard{Plant: "p1", Local: h.Local(plan.GroundPassesRejects)}, Cancel{Version: "v2"},
-		start(t, "{version: v2, waves: [{on: p1/l1}, {on: '*'}]}"))
+		start(t, "{version: v2, waves: [{on: '*', shadow: true}, {on: p1/l1}, {on: '*'}]}"))
+	s = pass(t, s, "v2")
 	byLabels, _, err := s.Enact(Request{By: api.ByGate, Command: LiftHolds{Version: "v2", Holds: []plan.Hold{h}}})
 	if err != nil {
 		t.Fatal(err)

@@ -112,7 +112,7 @@ func (s *State) addLateOffer(p *plan.Plan, line fleet.LineID, t *plan.Track) {
 		return
 	}
 	r := t.Releases()[slices.IndexFunc(t.Releases(), target.Same)].WithTaken(true)
-	criteria := plan.DefaultCriteria()
+	criteria := r.Limits.Criteria()
 	criteria.MaxRecallDrop = new(*criteria.MaxRecallDrop + r.AllowedLoss)
 	if r.Unwatched {
 		criteria.MaxRecallDrop = nil
@@ -138,6 +138,7 @@ func (s *State) addRollout(p *plan.Plan, line fleet.Line, track *plan.Track, r *
 		Kept: t.Kept(line), Spared: t.Spared(line, wave), Cleared: slices.Contains(r.Cleared, line.ID),
 	}
 	track.Candidate.LossAccepted = slices.Contains(r.LossAccepted, line.ID)
+	track.Candidate.Lag = place.Lag
 	if wave > len(r.Spec.Waves) {
 		track.Candidate.Kept = nil
 	}

@@ -162,10 +162,9 @@ func (s *State) withoutWithdrawn(releases []plan.Release, withdrawn func(plan.Ve
 		w, everywhere := s.Withdrawn[r.Version]
 		if last := len(kept) - 1; last >= 0 && r.Since > oldest && (!everywhere || w.Epoch > kept[last].Since) {
 			r.AllowedLoss = s.AllowedLoss(r)
-			kept[last].AllowedLoss = min(1, kept[last].AllowedLoss+r.Allowance())
-			if r.Compared() {
-				kept[last].ReinspectCap = 1
-			}
+			next, across := &kept[last], r.Across()
+			next.AllowedLoss, next.ReinspectCap = min(1, next.AllowedLoss+across.Allowance), 1
+			next.Lag.Skips = next.Lag.Skips || across.Skips
 		}
 	}
 	return kept

@@ -46,6 +46,8 @@ func skippedAndOvertaken(t *testing.T) *State {
 func TestOnlyALineThatTheFleetFileAddsJoinsARunningRollout(t *testing.T) {
 	s := commit(t, skippedAndOvertaken(t), ApplyFleet{File: fleetFile(t, grid(1, 3)), Initial: "v1"})
 	s = pass(t, s, "v2")
+	wantServes(t, s, "v1", "p1/l3") // until its own labels have come
+	s = commit(t, s, Lift{Version: "v2", Scope: "p1/l3"})
 	wantServes(t, s, "v3", "p1/l1")
 	wantServes(t, s, "v2", "p1/l2", "p1/l3")
 }

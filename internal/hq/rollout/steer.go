@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,7 +63,10 @@ func (d *draft) end(r Rollout, phase api.Phase, why string) {
 
 // promote makes the candidate a passed release of all of the rollout's lines, and a taken one of those that serve it.
 func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch) {
-	t := d.Targets[r.Version]
+	t, criteria := d.Targets[r.Version], r.Spec.Gate
+	if slices.Contains(r.Overruled, plan.GroundFalseRejectRise) {
+		criteria.MaxFalseRejectRise = new(1.0)
+	}
 	var releases []plan.Release
 	gets := map[fleet.LineID]plan.Release{}
 	for line := range d.Fleet.Lines(fleet.Everything) {
@@ -70,7 +74,7 @@ func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch
 			release := r.WithTaken(false)
 			release.SentBack, release.DoubtCleared = place.Back, slices.Contains(r.Cleared, line.ID)
 			release.LossAccepted = slices.Contains(r.LossAccepted, line.ID)
-			release.Floor = r.Spec.Gate.SoleFloor()
+			release.Floor, release.Limits, release.Lag = criteria.SoleFloor(), criteria.Limits(), place.Lag
 			release.Untried = place.Parked() && r.Waived != r.Wave() && d.canShadow(line, release)
 			gets[line.ID] = release
 			if !slices.Contains(releases, release) {
@@ -181,13 +185,17 @@ func (c Excuse) decide(d *draft) error {
 	if slices.ContainsFunc(r.Excused, func(s fleet.Scope) bool { return s.Covers(string(c.Scope)) }) {
 		return nil
 	}
-	t := d.Targets[r.Version].excusing(c.Scope)
+	r.Excused = append(slices.Clip(r.Excused), c.Scope)
+	old := d.Targets[r.Version]
+	t := d.layout(r).targets(old, noLine)
 	if t.Deciding(max(1, r.Wave())) == 0 {
 		return refused("excusing %s would leave no required node, and so no evidence: cancel the rollout instead", c.Scope)
 	}
-	r.Excused = append(slices.Clip(r.Excused), c.Scope)
+	if !maps.EqualFunc(t.Takers, old.Takers, slices.Equal) {
+		d.raise()
+	}
 	d.save(r)
-	d.saveTargets(r.Version, &t)
+	d.saveTargets(r.Version, t)
 	return nil
 }
 
@@ -229,7 +237,11 @@ func (c Judgement) decide(d *draft) error {
 	if opening.Wave == c.Wave || !opening.Allowed() {
 		return refused("the rollout of %s may not advance: %s", r.Version, opening)
 	}
+	waived := r.Waived == c.Wave && c.Wave > 0
 	if opening.promote && len(opening.Closed) > 0 {
+		if !waived {
+			d.holdUntried(r.Release, c.Decision.Untried)
+		}
 		d.finishIn(*r, opening)
 		return nil
 	}
@@ -239,11 +251,11 @@ func (c Judgement) decide(d *draft) error {
 	if c.Wave < len(r.Spec.Waves) {
 		d.admit(r, c.Decision.Evidence.Next)
 	}
-	if r.Waived == c.Wave && c.Wave > 0 {
+	if waived {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
 		d.noteHeldLines(c.Decision.Evidence)
 	} else {
-		d.holdUntried(r.Release, slices.Concat(c.Decision.Untried, d.freedUnseen(r, c.Wave+1, d.Holds)))
+		d.holdUntried(r.Release, slices.Concat(c.Decision.Untried, d.unshadowed(r, c.Wave+1), d.freedUnseen(r, c.Wave+1, d.Holds)))
 	}
 	if c.Wave == len(r.Spec.Waves) {
 		d.promote(*r, r.howItPassed(), c.Taken)
@@ -254,6 +266,16 @@ func (c Judgement) decide(d *draft) error {
 	d.holdClosedPlants(r.Version)
 	d.say(api.ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, prose.Some(r.Spec.Waves[c.Wave].On))
 	return nil
+}
+
+// unshadowed returns the lines that a wave after the first lets serve with no shadow before it, and whose labels could clear them.
+func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		if p := d.Targets[r.Version].Lines[line.ID]; wave > 1 && p.First == wave && p.Live == wave && d.canShadow(line, r.Release) {
+			lines = append(lines, line.ID)
+		}
+	}
+	return lines
 }
 
 // noteHeldLines records which lines go on only because of a waiver. The evidence that is kept must not call them held back.
@@ -297,7 +319,7 @@ func (d *draft) begin(r Rollout, wave int) {
 	d.save(&r)
 }
 
-// noteReached adds to each rollout's record the lines that have its version once the change is made.
+// noteReached adds to each rollout's record the lines that have its version once the change is made, and those that have left.
 func (d *draft) noteReached(before *State) {
 	for _, r := range d.Active() {
 		var reached []fleet.Scope
@@ -309,9 +331,9 @@ func (d *draft) noteReached(before *State) {
 			place, included := d.Targets[r.Version].Lines[line]
 			return included && place.First <= r.WaveIn(line.Plant())
 		}))
-		if !slices.Equal(reached, r.Reached) {
+		if departed := d.departed(before, r); !slices.Equal(reached, r.Reached) || !maps.Equal(departed, r.Departed) {
 			next := *r
-			next.Reached = reached
+			next.Reached, next.Departed = reached, departed
 			d.save(&next)
 		}
 	}

@@ -58,7 +58,7 @@ func TestAModelReachesOnlyTheLinesThatItIsFor(t *testing.T) {
 			if early := commit(t, s, Rollback{Version: "k2"}); awaits(early, "k2", "p1/l1") || awaits(early, "k2", "p1/l2") || awaits(early, "k2", "p3/l1") {
 				t.Errorf("a rollback of the candidate waits for %v", early.Withdrawn["k2"].Exposed)
 			}
-			s = commit(t, s, judgement(s, "k2", gate.Advance))
+			s = commit(t, s, judgement(s, "k2", gate.Advance), Lift{Version: "k2", Scope: "p2/l1"})
 		}
 		wantServed(t, s, "s1 s1 k2 k2 s1")
 		// The rollback puts no shaft model on a knuckle line.

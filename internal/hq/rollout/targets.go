@@ -31,6 +31,10 @@ type Place struct {
 	Split bool `json:"split,omitempty"`
 	// Halved says that only half of the line's two-slot nodes run the candidate in shadow.
 	Halved bool `json:"halved,omitempty"`
+	// Whole says of a halved line that a file's wave takes it, and so needs reports from the other half too.
+	Whole bool `json:"whole,omitempty"`
+	// Lag is what the line had missed when it joined.
+	Lag plan.Lag `json:"lag,omitzero"`
 	// Back says that the line had these files before the version that it had when it joined, and so goes back.
 	Back bool `json:"back,omitempty"`
 }
@@ -68,6 +72,12 @@ func (t *Targets) Spared(line fleet.Line, wave int) (spared []fleet.NodeID) {
 	return spared
 }
 
+// Spares reports whether the node is one of Spared, for a line whose takers are recorded.
+func (t *Targets) Spares(node fleet.NodeID, wave int) bool {
+	p, takers := t.Lines[node.Line()], t.Takers[node.Line()]
+	return p.Halved && wave < p.Live && len(takers) > 0 && !slices.Contains(takers, node)
+}
+
 // Kept returns the line's nodes that keep the incumbent.
 func (t *Targets) Kept(line fleet.Line) (kept []fleet.NodeID) {
 	if !t.Lines[line.ID].Split {
@@ -84,7 +94,7 @@ func (t *Targets) Kept(line fleet.Line) (kept []fleet.NodeID) {
 
 // In reports whether the wave is one that changes something on the line. The fleet's shadow counts for the canaries too.
 func (p Place) In(wave int) bool {
-	return p.First == wave || p.Live == wave || p.Halved && wave == fleetShadow
+	return p.First == wave || p.Live == wave || p.Halved && !p.Whole && wave == fleetShadow
 }
 
 // Deciding returns the wave whose required lines must give the evidence for the given one. That is the wave itself,
@@ -231,7 +241,9 @@ func (l layout) place(line fleet.Line) (Place, bool) {
 			}
 		}
 	}
-	place.Halved = queues && place.First < place.Live
+	// A node that loads the candidate beside its good version unloads the one that the good version is compared with.
+	place.Halved = place.First < place.Live && (queues || canHalve(line) && len(l.Fallbacks(l.trackOn(line.ID))) > 1)
+	place.Whole = place.Halved && !queues
 	if l.parked(line) {
 		place = parkedPlace
 	}
@@ -254,6 +266,7 @@ func (l layout) splits(line fleet.Line) bool {
 // free says whether a further line may join.
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 	t := &Targets{Model: l.model, Lines: map[fleet.LineID]Place{}, Takers: map[fleet.LineID][]fleet.NodeID{}}
+	var joined []fleet.Line
 	for line := range l.Fleet.Lines(fleet.Everything) {
 		if l.skipped.CoversLine(line.ID) || !l.isFor(l.rollout.Version, line) {
 			continue
@@ -263,18 +276,13 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 		} else if place, ok := l.place(line); ok && free(line.ID) {
 			place.Split = place.First <= len(l.on) && l.splits(line)
 			place.Back = l.goesBack(line)
-			t.Lines[line.ID] = place
+			t.Lines[line.ID], joined = place, append(joined, line)
 		}
 		if place := t.Lines[line.ID]; place.Split || place.Halved {
-			// The halves are fixed once the line has the candidate, for as long as one of its takers is at work.
-			takers := old.Takers[line.ID]
-			atWork := func(n fleet.Node) bool { return !n.Maintenance && slices.Contains(takers, n.ID) }
-			if place.First > l.rollout.Wave() || !slices.ContainsFunc(line.Nodes, atWork) {
-				takers = t.takers(line)
-			}
-			t.Takers[line.ID] = takers
+			t.Takers[line.ID] = l.chooseTakers(t, line, old.Takers[line.ID])
 		}
 	}
+	l.noteLags(t, joined)
 	for i := range l.on {
 		var nodes []fleet.NodeID
 		if i < min(l.rollout.Wave(), len(old.Required)) {
@@ -289,6 +297,20 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 	return t
 }
 
+// chooseTakers keeps a line's halves once it has the candidate, for as long as one of its takers can run that.
+func (l layout) chooseTakers(t *Targets, line fleet.Line, old []fleet.NodeID) []fleet.NodeID {
+	place := t.Lines[line.ID]
+	// Nobody waits for an excused node, so a shadow that only it runs would never be heard of.
+	if able := without(twoSlots(line), func(n fleet.Node) bool { return l.excused.CoversNode(n.ID) }); place.Halved && len(able) > 0 {
+		line.Nodes = able
+	}
+	atWork := func(n fleet.Node) bool { return !n.Maintenance && slices.Contains(old, n.ID) }
+	if place.First <= l.rollout.Wave() && slices.ContainsFunc(line.Nodes, atWork) {
+		return old
+	}
+	return t.takers(line)
+}
+
 // eligible returns the plant's nodes that a wave could require, on the chosen lines.
 func (l layout) eligible(t *Targets, p fleet.Plant, wave int, chosen func(fleet.LineID) bool) []fleet.NodeID {
 	var nodes []fleet.NodeID
@@ -296,7 +318,10 @@ func (l layout) eligible(t *Targets, p fleet.Plant, wave int, chosen func(fleet.
 		if !chosen(line.ID) {
 			continue
 		}
-		kept := slices.Concat(t.Kept(line), t.Spared(line, wave))
+		kept := t.Kept(line)
+		if !t.Lines[line.ID].Whole {
+			kept = append(kept, t.Spared(line, wave)...)
+		}
 		for _, n := range line.Nodes {
 			if LeftOut(line, n, l.Fleet.Settings, l.rollout.Spec.Waves[wave-1].Shadow) == "" && !slices.Contains(kept, n.ID) {
 				nodes = append(nodes, n.ID)

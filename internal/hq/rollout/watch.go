@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/plan"
 )
@@ -39,7 +40,7 @@ func (s *State) AllowedLoss(r plan.Release) float64 {
 
 // Counted returns a name's promoted versions of which plants send counts,
 // each with the Since of its releases, and the promoted releases that some line compares with the
-// version before. Such a release is SentBack if any other line went back to it, which spoils the counts of its rollout.
+// version before.
 func (s *State) Counted(model fleet.ModelName) (counted map[plan.Version][]plan.Epoch, watched []plan.Release) {
 	counted = map[plan.Version][]plan.Epoch{}
 	count := func(r plan.Release) {
@@ -47,22 +48,57 @@ func (s *State) Counted(model fleet.ModelName) (counted map[plan.Version][]plan.
 			counted[r.Version] = append(counted[r.Version], r.Since)
 		}
 	}
-	compared, sentBack := map[plan.Release]bool{}, map[plan.Release]bool{}
+	compared := map[plan.Release]bool{}
 	for _, good := range s.Good[model] {
 		for _, r := range s.stocked(good) {
 			release := plan.Release{Version: r.Version, Since: r.Since, AllowedLoss: s.AllowedLoss(r)}
 			count(r)
-			sentBack[release] = sentBack[release] || r.SentBack
 			if r.Compared() {
 				compared[release] = true
 			}
 		}
 	}
 	watched = slices.SortedFunc(maps.Keys(compared), func(a, b plan.Release) int { return cmp.Or(byAge(a, b), cmp.Compare(a.AllowedLoss, b.AllowedLoss)) })
-	for i, r := range watched {
-		watched[i].SentBack = sentBack[r]
-	}
 	return counted, watched
+}
+
+// Evidence returns those of a plant's stored tallies of a release that may decide on it. HQ keeps the fullest that it has
+// heard of each wave, so after a line has left, that may still have the line's parts. A plant in which no line has the
+// release decides nothing.
+func (s *State) Evidence(plants quality.Plants, id fleet.PlantID, r plan.Release) []health.Tally {
+	member, spoilt := false, false
+	brought := s.Rollouts[r.Version]
+	for line := range s.Fleet.Lines(fleet.Scope(id)) {
+		track := s.NameOf(r.Version).On(line.ID)
+		if i := slices.IndexFunc(s.Good.Of(track), r.Same); i >= 0 {
+			member, spoilt = true, spoilt || s.Good.Of(track)[i].SentBack
+		} else if running, _ := s.Occupant(track); running != nil && running.Same(r) {
+			member = true
+		}
+	}
+	if !member {
+		return nil
+	}
+	spoilt = spoilt || brought != nil && brought.Departed[id] > r.Since
+	return slices.DeleteFunc(plants.Of(id, r), func(t health.Tally) bool { return spoilt && t.Wave > 0 })
+}
+
+// departed returns a running rollout's Departed once the change is made.
+func (d *draft) departed(before *State, r *Rollout) map[fleet.PlantID]plan.Epoch {
+	old := before.Rollouts[r.Version]
+	if old == nil {
+		return r.Departed
+	}
+	departed := map[fleet.PlantID]plan.Epoch{}
+	maps.Copy(departed, old.Departed)
+	if had, has := before.Targets[r.Version], d.Targets[r.Version]; had != nil && had != has {
+		for line, place := range had.Lines {
+			if _, stays := has.Lines[line]; !stays && place.First <= old.WaveIn(line.Plant()) {
+				departed[line.Plant()] = d.Epoch
+			}
+		}
+	}
+	return departed
 }
 
 // WithQuality returns the state with the plants' latest tallies. They decide no command and enter no plan, so Seq stays.

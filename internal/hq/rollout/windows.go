@@ -58,19 +58,21 @@ func (s *State) Opening(r *Rollout, admitted []fleet.PlantID, wall time.Time) Op
 		o.freeze = nil
 	}
 	t, last := s.Targets[r.Version], len(r.Spec.Waves)
-	// A plant may have been skipped or retired since it began to wait, or since the gate looked.
-	gone := func(id fleet.PlantID) bool {
-		p := s.Fleet.Plant(id)
-		return p == nil || !slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return t.Lines[line.ID] != Place{} })
+	// A plant's lines may have been skipped or retired since it began to wait, or since the gate looked.
+	hasNo := func(wanted func(Place) bool) func(fleet.PlantID) bool {
+		return func(id fleet.PlantID) bool {
+			p := s.Fleet.Plant(id)
+			return p == nil || !slices.ContainsFunc(p.Lines, func(line fleet.Line) bool { return wanted(t.Lines[line.ID]) })
+		}
 	}
-	plants := without(r.Waiting, gone)
+	plants := without(r.Waiting, hasNo(func(p Place) bool { return p.In(r.Wave()) }))
 	if len(plants) == 0 {
 		o.Wave++
 		o.promote = o.Wave > last
 		switch {
 		case o.freeze == nil && !s.Fleet.HasWindows():
 		case len(admitted) > 0 && o.Wave < last:
-			plants = without(admitted, gone)
+			plants = without(admitted, hasNo(r.queued))
 		default:
 			plants = without(t.ChangedBy(&s.Fleet.Fleet, o.Wave, last), among(r.Finished))
 		}

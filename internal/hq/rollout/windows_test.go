@@ -56,3 +56,14 @@ func TestAWaveWaitsForAClosedPlantUntilAllOfItIsSkipped(t *testing.T) {
 	s = commit(t, s, Skip{"v2", "p2/l2"})
 	wantGood(t, commit(t, s, judgement(s, "v2", gate.Advance)), "p1/l1", "v2", "v1")
 }
+
+func TestAWaveDoesNotWaitForTheWindowOfAPlantThatItNoLongerChanges(t *testing.T) {
+	s := founded(t, `plants:
+  - {id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: 2}]}
+  - {id: p2, time_zone: UTC, windows: ["Sat 02:00-06:00"], lines: [{id: l1, nodes: 2}, {id: l2, nodes: 2}]}
+`)
+	s = commit(t, s, start(t, "version: v2\nwaves: [{on: [p1/l1, p2/l1]}, {on: ['*']}]"), Skip{"v2", "p2/l1"})
+	if r := pass(t, s, "v2").Rollouts["v2"]; r.Wave() != 2 || r.WaveIn("p2") != 1 {
+		t.Errorf("the rollout is in wave %d, and in p2 in wave %d", r.Wave(), r.WaveIn("p2"))
+	}
+}

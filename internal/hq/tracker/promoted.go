@@ -142,7 +142,9 @@ func (t *Tracker) watchFleet(s *rollout.State, now time.Duration) (urgent, lifts
 func fleetOf(s *rollout.State, r plan.Release, plants quality.Plants) *gate.Fleet {
 	f := gate.Fleet{AllowedLoss: r.AllowedLoss}
 	for _, id := range slices.Sorted(maps.Keys(plants)) {
-		f.Plants = append(f.Plants, slices.DeleteFunc(plants.Of(id, r), func(t health.Tally) bool { return r.SentBack && t.Wave > 0 }))
+		if tallies := s.Evidence(plants, id, r); len(tallies) > 0 {
+			f.Plants = append(f.Plants, tallies)
+		}
 	}
 	f.Holds, f.Lifted = s.HoldsOn(r)
 	// The counts of a later release of the files are from other lines, and so lift no hold of an earlier one.

@@ -117,10 +117,12 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		in.deciding++
 		return
 	}
-	shadow := in.s.Targets[r.Version].Lines[line].Live > r.WaveIn(line.Plant()) || in.s.SetAside(r, line)
+	targets, reached := in.s.Targets[r.Version], r.WaveIn(line.Plant())
+	live := targets.Lines[line].Live <= reached
+	shadow := !live || in.s.SetAside(r, line)
 	complete, allWell := forever, true
 	var anyFailed, anyHope bool
-	state := lineState{id: line}
+	state := lineState{id: line, held: live && in.s.HeldOn(line, r.Release)}
 	rows, n := in.rowsOf(in.s, line, in.now), &in.row
 	for _, id := range nodes {
 		heard := rows.next(id)
@@ -134,7 +136,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		// A report from before the wave began may show the same version from an earlier rollout.
 		// A node that is not current may still show the candidate, but is on its way back from it.
 		current := n.Known() && n.Report.Epoch >= r.Began[wave-1] && n.Report.State == health.Current
-		runs := current && (n.Report.Serving == r.Version || shadow && n.Report.Second == r.Version)
+		runs := current && (n.Report.Serving == r.Version || shadow && n.Report.Second == r.Version || targets.Spares(id, reached))
 		if runs {
 			in.running[wave-1]++
 		}
@@ -153,7 +155,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 			in.failed = append(in.failed, line)
 		}
 	}
-	if !deciding || complete == forever || !in.s.Targets[r.Version].Leads(r.Spec, line, wave) {
+	if !deciding || complete == forever || !targets.Leads(r.Spec, line, wave) {
 		return
 	}
 	work := in.watch(r).wave.note(line, complete, in.now)

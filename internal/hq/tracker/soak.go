@@ -78,6 +78,8 @@ type lineState struct {
 	id fleet.LineID
 	// working says that its required nodes run the candidate, and that it has lately judged parts with it.
 	working bool
+	// held says that it should give the verdicts with the candidate by now, and a hold keeps that in shadow.
+	held bool
 }
 
 func (w *waveWatch) line(id fleet.LineID) *lineWork {
@@ -112,7 +114,7 @@ func (w *waveWatch) tick(required []lineState, now time.Duration) {
 	for i, state := range required {
 		line := w.line(state.id)
 		switch {
-		case !state.working:
+		case !state.working, state.held:
 			line.seen.last, line.dated.last = never, never
 			line.seen.pending = pendingWork{}
 		case line.seen.last == never:

@@ -28,6 +28,7 @@ const (
 	oneSlot       = "each node has one slot, so none gives a second opinion"
 	noSlot        = "%s has no second opinion for want of a slot: raise slots in the fleet file"
 	noSecond      = "no node gives a second opinion on %s: that takes one that came to it from the version before, and has not fallen back since"
+	inShadow      = "no node gives a second opinion on %s while the next version runs in shadow there"
 	notHeard      = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
 	tooFewLabels  = "fewer than ten labels that count have come in the last day of production since %s was promoted: label the parts that either version rejects, good ones too"
 	oldAgents     = "the site agents run release 3, whose counts HQ cannot use after a promotion: the plant watches alone until they are upgraded"
@@ -50,10 +51,23 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 	}
 	r, place := s.Occupant(line.Model.On(line.ID))
 	release := good[0]
+	// candidate is what the line runs in shadow, or serves if live is set.
+	var candidate plan.Version
+	live := false
+	if r != nil && place.First <= r.WaveIn(p.ID) && !s.WithdrawnIn(p.ID, r.Version) {
+		candidate, live = r.Version, place.Live <= r.WaveIn(p.ID) && !s.HeldOn(line.ID, r.Release)
+	} else if offer, due := s.LateOffer(line.Model.On(line.ID)); due && s.HeldOn(line.ID, offer) {
+		candidate = offer.Version
+	}
+	compares := func(n *account.Node) bool {
+		return n.Serves(release.Version) && n.Report.Second != "" && n.Report.Second != candidate
+	}
 	switch {
 	case p.NoLabels:
 		return blindSpot{words: noLabels}
-	case r != nil && place.First <= r.WaveIn(p.ID):
+	case live && place.Back:
+		return blindSpot{sentBack, candidate}
+	case live:
 		return blindSpot{} // the rollout's gate accounts for it
 	case s.HeldOn(line.ID, release):
 		return blindSpot{} // status names the hold
@@ -67,7 +81,7 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		return blindSpot{words: oneSlot}
 	case line.NoSlot():
 		return blindSpot{noSlot, release.Version}
-	case some(func(n *account.Node) bool { return n.Serves(release.Version) && n.Report.Second != "" }):
+	case some(compares):
 		if slices.ContainsFunc(t.totals.Plants(s.Quality, release.Version)[p.ID], func(t health.Tally) bool { return slices.Contains(t.Labelled, line.ID) }) {
 			return blindSpot{}
 		}
@@ -81,6 +95,8 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 		return blindSpot{words: notHeard}
 	case !line.Serves(release.Version):
 		return blindSpot{notServingYet, release.Version}
+	case candidate != "" && some(func(n *account.Node) bool { return n.Report.Second == candidate }):
+		return blindSpot{inShadow, release.Version}
 	}
 	return blindSpot{noSecond, release.Version}
 }

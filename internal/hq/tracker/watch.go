@@ -177,7 +177,7 @@ func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Durat
 			in.Awaited = plant
 		case !w.pooled[plant] && !t.plant(plant).counted:
 			var total health.Tally
-			for _, saved := range t.totals.Plants(s.Quality, r.Version).Of(plant, r.Release) {
+			for _, saved := range s.Evidence(t.totals.Plants(s.Quality, r.Version), plant, r.Release) {
 				total.Add(&saved)
 				total.UsualGood = saved.UsualGood
 			}

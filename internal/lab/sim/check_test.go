@@ -365,6 +365,11 @@ func (w *world) checkPass(s *rollout.State, v plan.Version) {
 			// It has no room for a candidate in shadow. It must still be heard, and another must run it for the plant.
 			at, showed = n.witness.spoke, true
 		}
+		runsShadow := func(mate *node) bool { return mate.ID.Line() == n.ID.Line() && !s.Targets[v].Spares(mate.ID, r.Wave()) }
+		if !runsShadow(n) && slices.ContainsFunc(required, runsShadow) {
+			// It keeps the good version's baseline loaded. It must still be heard, and a mate must run the shadow.
+			at, showed = n.witness.spoke, true
+		}
 		if rested := n.witness.rested[s.NameOf(v)]; rested > at {
 			// It makes another product now. It must have said so just as freshly, and have run the candidate itself.
 			at = rested

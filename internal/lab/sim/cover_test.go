@@ -245,7 +245,7 @@ var coverScenarios = map[string]func(s *shop){
 	"nodes step aside from a withdrawn version, within the cap": func(s *shop) {
 		s.open(1, 2, 2, 2)
 		v := s.ship()
-		s.start(s.publish(loads), "{on: [p2], shadow: true}, {on: [p2]}", "0.02")
+		s.startHeld(s.publish(loads))
 		s.runFor(30 * time.Second)
 		s.slow = s.line[:2]
 		s.must(rollout.Rollback{Version: v})
@@ -372,4 +372,11 @@ var coverScenarios = map[string]func(s *shop){
 			s.fail("the node that is left serves %q", s.line[1].serving())
 		}
 	},
+}
+
+// startHeld puts a version in shadow on all of the subject's two-slot nodes, which then have no fallback loaded.
+func (s *shop) startHeld(v plan.Version) {
+	s.start(v, "{on: [p2]}", "0.02")
+	held := plan.Hold{Version: v, Since: s.hq.state().Rollouts[v].Since, Scope: "p2"}
+	s.must(rollout.Heard{Plant: "p2", Local: held.Local(plan.GroundSurge)})
 }

@@ -52,12 +52,11 @@ func (f Fence) SetAside() (found []plan.HoldRecord) {
 	return found
 }
 
-// Uncovered reports whether the release that r was compared with has been withdrawn since the plan was made, and had not
-// been accepted as weaker.
+// Uncovered reports whether the release that r was compared with has been withdrawn since the plan was made.
 func (f Fence) Uncovered(r plan.Release) bool {
 	for _, earlier := range f.track.Good {
 		if earlier.Since < r.Since && earlier.Version != r.Version && earlier.Taken() {
-			return f.Withdrawn(earlier.Version) && earlier.Compared()
+			return f.Withdrawn(earlier.Version)
 		}
 	}
 	return false
@@ -78,11 +77,12 @@ func (f Fence) Baseline(r plan.Release) (plan.Release, bool) {
 // A held release was not missed: what follows it must make up for its loss.
 func (f Fence) Tolerance(r plan.Release) (loss float64, lag plan.Lag) {
 	baseline, _ := f.Baseline(r)
+	lag = r.Lag
 	for _, between := range f.track.Releases() {
 		if between.Since >= r.Since || between.Since <= baseline.Since || between.Version == r.Version {
 			continue
 		}
-		lag.Allowance = min(1, lag.Allowance+between.Allowance())
+		lag = lag.Plus(between.Across())
 		lag.Skips = lag.Skips || !f.Held(between) && !f.Withdrawn(between.Version)
 	}
 	return min(1, r.AllowedLoss+lag.Allowance), lag

@@ -130,7 +130,7 @@ func (e *evidence) tallies(m *fence.Memory, record gate.Totals) (all []health.Ta
 		if watch.due(&watch.told, model, m) {
 			watch.tallies = nil
 			for _, r := range releases(m, model, e.shipped) {
-				watch.tallies = append(watch.tallies, watch.Recorded(&r.Release, record)...)
+				watch.tallies = append(watch.tallies, watch.Recorded(r, record)...)
 			}
 		}
 		all = append(all, watch.tallies...)
@@ -153,11 +153,11 @@ func (e *evidence) decisions(m *fence.Memory, now time.Time) (due []decision) {
 	return due
 }
 
-func (e *modelEvidence) decisions(m *fence.Memory, all []*release, now time.Time) (due []decision) {
+func (e *modelEvidence) decisions(m *fence.Memory, all []*gate.Release, now time.Time) (due []decision) {
 	e.lifts = nil
 	for _, r := range all {
-		v := e.Judge(&r.Release, now)
-		if c := v.Withdraw; c != nil && !r.reliedOn {
+		v := e.Judge(r, now)
+		if c := v.Withdraw; c != nil {
 			// It names its line and class as a hold does.
 			l, proof := holdOf(m.Plan, r, c), c.Proof
 			if l.Class != c.Class {
@@ -175,7 +175,7 @@ func (e *modelEvidence) decisions(m *fence.Memory, all []*release, now time.Time
 }
 
 // holdOf returns the decision that holds a release on a charge. A class that the plan lacks is a lab's free text, and stays in the plant.
-func holdOf(p *plan.Plan, r *release, c *gate.Charge) plan.Local {
+func holdOf(p *plan.Plan, r *gate.Release, c *gate.Charge) plan.Local {
 	h, ground := plan.Hold{Version: r.Version, Since: r.Since, Scope: c.Scope, Class: c.Class}, c.Ground
 	if c.Class != "" && !slices.Contains(p.Site.Classes, c.Class) {
 		h.Class, ground = "", plan.GroundUnlistedClass

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
@@ -80,7 +81,30 @@ func TestALateOfferEndsNoWatchInItsPlant(t *testing.T) {
 		{Line: fleet.Line{ID: "p01/l02"}, Ahead: []plan.Release{v2.WithTaken(false)}, Good: []plan.Release{v1}, Candidate: &plan.Candidate{Release: offered, Late: true}},
 	}}
 	got := releases(&fence.Memory{Plan: p}, "", nil)[0]
-	if got.Running != nil || got.reliedOn || len(got.Lines) != 2 || got.Lines[1].Unwatched || got.Lines[1].Baseline != "v1" {
+	if got.Running != nil || got.ReliedOn || len(got.Lines) != 2 || got.Lines[1].Unwatched || got.Lines[1].Baseline != "v1" {
 		t.Errorf("the gate sees %+v", got)
+	}
+}
+
+func TestAVersionThatOtherLinesRelyOnIsHeldAndNotWithdrawn(t *testing.T) {
+	for name, c := range map[string]struct {
+		change     func(*gate.Observation)
+		back, held bool
+	}{
+		"labels prove a loss in shadow": {func(*gate.Observation) {}, false, true},
+		"it passes everything":          {func(o *gate.Observation) { o.Shadow, o.Label = false, gate.Unlabelled }, false, true},
+		"the line itself goes back":     {func(o *gate.Observation) { o.Shadow = false }, true, false},
+	} {
+		var e evidence
+		e.defects(100, gate.Pass, c.change)
+		m := onTrial()
+		m.Plan.Rollouts[0].SentBack, m.Plan.Lines[0].Candidate.Back = true, c.back
+		for _, line := range m.Plan.Lines {
+			line.Candidate.SentBack = true
+		}
+		due := e.decisions(m, shift.Add(5*time.Minute))
+		if len(due) > 0 != c.held || slices.ContainsFunc(due, func(d decision) bool { return d.local.Kind != plan.Held }) {
+			t.Errorf("%s: the plant decides %+v", name, due)
+		}
 	}
 }

@@ -167,7 +167,7 @@ func (e *evidence) newTotals(m *fence.Memory, record gate.Totals, turn gate.Turn
 	for _, model := range e.names(m.Plan) {
 		if watch := e.models[model]; watch.due(&watch.totalled, model, m) {
 			for _, r := range releases(m, model, e.shipped) {
-				watch.AddTotals(news, &r.Release, record, turn)
+				watch.AddTotals(news, r, record, turn)
 			}
 		}
 	}

@@ -24,22 +24,15 @@ func isOver(t gate.Trial, model fleet.ModelName, p *plan.Plan) bool {
 	return true
 }
 
-// release is one of the plan's, as the gate sees it.
-type release struct {
-	gate.Release
-	// reliedOn says that its rollout is one that a gate may cancel, and no plant may withdraw.
-	reliedOn bool
-}
-
 // releases returns those of a model that some line of the plan may serve or is trying, the newest first. shipped dates each node's records.
-func releases(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]time.Time) (all []*release) {
+func releases(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]time.Time) (all []*gate.Release) {
 	p := m.Plan
 	add := func(line *plan.Line, f fence.Fence, r plan.Release) {
-		i := slices.IndexFunc(all, func(known *release) bool { return known.Version == r.Version && known.Since == r.Since })
+		i := slices.IndexFunc(all, func(known *gate.Release) bool { return known.Version == r.Version && known.Since == r.Since })
 		if i < 0 {
 			i, all = len(all), append(all, newRelease(m, r))
 		}
-		all[i].Floor = cmp.Or(all[i].Floor, r.Floor)
+		all[i].Floor, all[i].Limits = cmp.Or(all[i].Floor, r.Floor), cmp.Or(all[i].Limits, r.Limits)
 		baseline, _ := f.Baseline(r)
 		// A rollout that turns the comparison off still has its tripwire.
 		unwatched := r.SentBack || r.Unwatched && all[i].Running == nil
@@ -56,22 +49,25 @@ func releases(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]t
 		}
 		t, f := line.Track(model), m.Track(fleet.TrackID{Line: line.ID, Model: model})
 		if t.Candidate != nil {
-			add(line, f, f.Place(t.Candidate.Release))
+			// A candidate's SentBack is about any line of its rollout, and only Back is about this one.
+			offer := f.Place(t.Candidate.Release)
+			offer.SentBack = t.Candidate.Back
+			add(line, f, offer)
 		}
 		for _, r := range t.Releases().Stocked() {
 			add(line, f, r)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *release) int { return cmp.Compare(b.Since, a.Since) })
+	slices.SortStableFunc(all, func(a, b *gate.Release) int { return cmp.Compare(b.Since, a.Since) })
 	return all
 }
 
-func newRelease(m *fence.Memory, r plan.Release) *release {
+func newRelease(m *fence.Memory, r plan.Release) *gate.Release {
 	p := m.Plan
-	found := &release{Release: gate.Release{Plant: p.Plant, Version: r.Version, Since: r.Since, Classes: p.Site.Classes, NoLabels: p.Site.NoLabels}}
+	found := &gate.Release{Plant: p.Plant, Version: r.Version, Since: r.Since, Classes: p.Site.Classes, NoLabels: p.Site.NoLabels}
 	for i, running := range p.Rollouts {
 		if running.Same(r) && !running.Late {
-			found.Running, found.reliedOn = &p.Rollouts[i].Criteria, running.SentBack
+			found.Running, found.ReliedOn = &p.Rollouts[i].Criteria, running.SentBack
 		}
 	}
 	other := func(h plan.HoldRecord) bool { return !h.StoodOn(r, p) }

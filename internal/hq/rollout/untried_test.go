@@ -1,0 +1,85 @@
+package rollout
+
+import (
+	"slices"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/quality"
+)
+
+func TestALineThatHadNoShadowIsHeldWhenItsWaveBegins(t *testing.T) {
+	const plants = `plants:
+  - {id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: [a, {id: b, slots: 1}]}, {id: l3, nodes: [{id: a, slots: 1}, {id: b, slots: 1}]}]}
+  - {id: p2, labels: none, lines: [{id: l1, nodes: 1}]}
+`
+	for _, waves := range []string{"", "waves: [{on: p1/l1}, {on: '*'}]"} {
+		s := commit(t, founded(t, plants), start(t, "version: v2\n"+waves))
+		for s.Rollouts["v2"].Wave() < len(s.Rollouts["v2"].Spec.Waves) {
+			s = pass(t, s, "v2")
+		}
+		if holds := s.Standing(); len(holds) != 1 || holds[0].Scope != "p1/l2" || !candidate(s, "p1/l2").Shadow {
+			t.Errorf("with %q the holds are %+v", waves, holds)
+		}
+	}
+}
+
+func TestAnUntriedLineIsHeldWhileThePromotionWaitsForAnotherPlant(t *testing.T) {
+	const closed = "  - {id: p2, time_zone: UTC, windows: ['Sat 02:00-06:00'], lines: [{id: l1, nodes: 2}]}"
+	s := commit(t, founded(t, grid(1, 1)), start(t, "version: v2\nwaves: [{on: '*'}]"))
+	s = commit(t, s, ApplyFleet{File: fleetFile(t, "plants:\n  - {id: p1, lines: [{id: l1, nodes: 5}, {id: l2, nodes: 2}]}\n"+closed), Initial: "v1"})
+	j := judgement(s, "v2", gate.Advance)
+	j.Decision.Untried = []fleet.LineID{"p1/l2"}
+	s = commit(t, s, j)
+	if c := candidate(s, "p1/l2"); !slices.Contains(s.Rollouts["v2"].Finished, "p1") || !c.Shadow {
+		t.Errorf("the line gets %+v", c)
+	}
+}
+
+func TestAFilesShadowWaveLeavesThePromotedVersionItsSecondOpinion(t *testing.T) {
+	s := commit(t, ship(t, founded(t, grid(1, 1)), "v2", "p1"), publish("v3"), start(t, "version: v3\nwaves: [{on: p1, shadow: true}, {on: p1}]"))
+	if c, required := candidate(s, "p1/l1"), s.Targets["v3"].Required[0]; len(c.Spared) != 3 || len(required) != 5 {
+		t.Errorf("the shadow spares %v, and requires %v", c.Spared, required)
+	}
+	if c := candidate(pass(t, s, "v3"), "p1/l1"); len(c.Spared) > 0 {
+		t.Errorf("the next wave spares %v", c.Spared)
+	}
+}
+
+func TestALateOfferHasTheLimitsOfItsFile(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 1)), start(t, "version: v2\nwaves: [{on: p1}]\ngate: {max_false_reject_rate: 0.01, min_recall: 0.9}"))
+	j := judgement(s, "v2", gate.Advance)
+	j.Taken = nil
+	if limits := candidate(commit(t, s, j), "p1/l1").Limits; limits.MaxFalseRejectRate != 0.01 || limits.MinRecall != 0.9 {
+		t.Errorf("got %+v", limits)
+	}
+}
+
+func TestTalliesThatHaveASkippedLinesPartsDecideNothing(t *testing.T) {
+	s := commit(t, founded(t, grid(3, 2)), start(t, "version: v2\nwaves: [{on: '*'}]"), Skip{"v2", "p2/l1"}, Skip{"v2", "p3"})
+	r := s.Rollouts["v2"].Release
+	wave, later := health.Tally{Key: health.Key{Rollout: r.Since, Wave: 1}}, health.Tally{Key: health.Key{Rollout: r.Since}}
+	promoted := pass(t, s, "v2")
+	for when, s := range map[string]*State{"in the rollout": s, "after it": promoted, "in the next of the version": commit(t, promoted, startOn(t, "v2", "p3"))} {
+		for plant, want := range map[fleet.PlantID]int{"p1": 2, "p2": 1, "p3": 0} {
+			if got := s.Evidence(quality.Plants{plant: {wave, later}}, plant, r); len(got) != want {
+				t.Errorf("%s, %d tallies of %s count, want %d", when, len(got), plant, want)
+			}
+		}
+	}
+}
+
+func TestAnotherNodeTakesOverTheShadowOfOneThatCannotRunIt(t *testing.T) {
+	plants := func(first string) string {
+		return "plants: [{id: p1, lines: [{id: l1, nodes: 4}]}, {id: p2, lines: [{id: l1, nodes: [" + first + ", b, c]}]}]"
+	}
+	s := pass(t, commit(t, founded(t, plants("a")), start(t, "version: v2")), "v2")
+	for _, c := range []Command{Excuse{"v2", "p2/l1/a"}, ApplyFleet{File: fleetFile(t, plants("{id: a, slots: 1}"))}} {
+		next := commit(t, s, c)
+		if spared := candidate(next, "p2/l1").Spared; slices.Contains(spared, "p2/l1/b") || next.Epoch == s.Epoch {
+			t.Errorf("after %T the shadow spares %v, at epoch %d after %d", c, spared, next.Epoch, s.Epoch)
+		}
+	}
+}

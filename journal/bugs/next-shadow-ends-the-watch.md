@@ -1,0 +1,13 @@
+# The next version's shadow ended the watch on the promoted one
+
+**Found by.** A model that tested the core, and had written none of it.
+
+**How it showed.** While v3 waited in a shadow wave that its file named, v2 passed 2,541 of 2,541 labelled defects. Status listed no line.
+
+**Cause.** Only the default waves halved a line. In any other shadow wave each node unloaded v2's baseline for v3. Status took the rollout's gate for a watch on v2.
+
+**Fix.** Every shadow wave halves a line that has a fallback to keep. A file's wave still needs fresh reports from the spared half. Status lists a line on which no node is spared: one with a single two-slot node, or one under a hold.
+
+**Test.** `TestAFilesShadowWaveLeavesThePromotedVersionItsSecondOpinion` and `TestStatusListsALineWhoseOnlySecondOpinionIsTheNextVersions`.
+
+**Cost.** Such a wave sees half of the parts, and takes up to twice as long to get its labels. A rollout's targets have a new field.
