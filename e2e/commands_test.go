@@ -160,23 +160,23 @@ func TestRevokedTokensStopWorkingAtHQAndInThePlant(t *testing.T) {
 	r.awaitWhole()
 	r.run("plant", "status", "--config", local)
 	const agent = "p01/site/1"
-	r.awaitPlanSaved(agent)
 	putBack := r.image(agent)
 	revokedAt := r.change("token", "revoke", "ben").Epoch
 	r.awaitWhole()
 	r.exits(1, "plant", "status", "--config", local).says("revoked")
 
-	// An agent's old disk lists the token. It believes that only after the rest have had their time to say otherwise.
+	// An agent's old disk lists the token. It believes that disk only after the rest have had their time, and never on that token.
 	r.allowStall("p01")
 	r.cut("p01")
 	r.kill("p01")
 	putBack()
 	booted := clock.Now()
 	r.boot(agent)
-	r.run("plant", "status", "--config", local)
+	r.inPlant("p01", 0, "status")
 	if waited := clock.Now() - booted; waited < 3*time.Second {
 		t.Errorf("the agent took its old disk's word after %s", waited)
 	}
+	r.exits(1, "plant", "status", "--config", local).says("revoked")
 	r.heal("p01")
 	r.boot("p01/site/2", "p01/l01")
 	r.awaitPlant(func(s api.SiteStatus) bool { return s.Agent == agent && s.Epoch >= revokedAt })

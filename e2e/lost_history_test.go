@@ -120,7 +120,6 @@ func TestADivergedPlantRefusesARevokedTokenAfterARestart(t *testing.T) {
 	r.diverge("p01")
 	r.run("token", "revoke", "shift")
 	r.awaitToken(config, false)
-	r.awaitSaved("p01/site/1", "memory", "revoked_tokens")
 	r.cut("p01")
 	r.kill("p01/site/1")
 	r.boot("p01/site/1")

@@ -23,7 +23,6 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 )
@@ -268,19 +267,6 @@ func awaitMemory[T any](r *rig, name string, check func(T) bool) {
 			return fmt.Errorf("%s has saved %.2000s", name, fmt.Sprintf("%+v", memory))
 		}
 		return err
-	})
-}
-
-// awaitPlanSaved waits until HQ's newest plan is on the machine's disk. An agent reports an epoch before that.
-func (r *rig) awaitPlanSaved(name string) {
-	r.t.Helper()
-	id, epoch := r.identity(name), r.view().Epoch
-	awaitMemory(r, name, func(m fence.Memory) bool {
-		if m.Signed == nil {
-			return false
-		}
-		p, err := id.OpenPastPlan(m.Signed, id.Name.Plant())
-		return err == nil && p.Epoch >= epoch
 	})
 }
 

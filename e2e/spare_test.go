@@ -58,6 +58,7 @@ func TestASpareJoinsACutOffPlantAndHQRatifiesIt(t *testing.T) {
 	r.boot("p01/site/2")
 	r.shutOut(old)
 	r.inPlant("p01", 0, "replace-node", node, "--reason", "its board died").says("Nothing was changed")
+	r.inPlant("p01", 1, "replace-node", node, "--reason", "its fan is failing").says("answers")
 	r.inPlant("p01", 0, "status").says("let a spare replace node "+node, "its board died")
 
 	r.heal("p01")
@@ -149,7 +150,6 @@ func TestAnAgentThatMissedASecondSpareDoesNotEndIt(t *testing.T) {
 	const node = "p01/l01/n1"
 	token := r.token("spares", plan.JoinNode, "--plant", "p01")
 	r.awaitStamp("*", "v1", r.view().Epoch)
-	r.awaitKnownKey(r.identity(node))
 	r.cut("p01")
 	r.spareJoins(node, token)
 	r.kill("p01/site/2")

@@ -39,7 +39,9 @@ type Confirmation struct {
 	WantCopy bool `json:"want_copy,omitempty"`
 	// Closed says that HQ is catching up, and takes no report yet.
 	Closed bool `json:"closed,omitempty"`
-	// RevokedKeys and RevokedTokens have all that HQ has ended in a plant that has diverged.
+	// Revocations has the plant's signed list, if the agent lacks it.
+	Revocations []plan.Signed `json:"revocations,omitempty"`
+	// RevokedKeys and RevokedTokens stand in for that while the plant gets no plan, if HQ or the agent runs release 4.
 	RevokedKeys   []plan.KeyID  `json:"revoked_keys,omitempty"`
 	RevokedTokens []plan.Digest `json:"revoked_tokens,omitempty"`
 	// Withdrawn lists every version that HQ has rolled back, while it can give the plant no plan.

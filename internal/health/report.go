@@ -59,6 +59,8 @@ type Agent struct {
 	Build Build  `json:"build,omitempty"`
 	// Saved is the highest epoch that it knows to be on a disk of the plant.
 	Saved plan.Epoch `json:"saved,omitempty"`
+	// FallsBackTo is the epoch on its own disk, while a restart would have it trust other tokens or machines than it does now.
+	FallsBackTo *plan.Epoch `json:"falls_back_to,omitempty"`
 	// Silent lists the nodes that are overdue at the agent, since a new leader cannot know that by itself.
 	Silent []Silence `json:"silent,omitempty"`
 	// Retiring lists the nodes that its plan no longer has, and that still serve while they wait for their turn to stop.
@@ -67,6 +69,14 @@ type Agent struct {
 	Exchange uint64 `json:"exchange,omitempty"`
 	// RoundTrip is how long its exchanges usually take.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
+}
+
+// Shown returns the epoch that status gives for the agent. A revocation counts as heard only once it is saved.
+func (a Agent) Shown() plan.Epoch {
+	if a.FallsBackTo != nil {
+		return *a.FallsBackTo
+	}
+	return a.Epoch
 }
 
 // Plans returns the places of the agent's own plan and of the Strays.

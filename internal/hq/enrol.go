@@ -97,23 +97,31 @@ func (s *server) applicant(claim pki.Claim) trust.Applicant {
 	}
 }
 
-// serveRatify settles a spare that an agent has admitted. An agent is trusted with its own plant's nodes, and no others.
-func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (struct{}, error) {
+// serveRatify takes what an agent knows of its plant's keys, and answers with what HQ does.
+func (s *server) serveRatify(ctx context.Context, from pki.Name, in rpc.Spare) (rpc.Holders, error) {
+	if err := s.ratify(ctx, from, in); err != nil {
+		return rpc.Holders{}, err
+	}
+	return rpc.Holders{Keys: s.machine.state().NodeKeys(from.Plant())}, nil
+}
+
+// ratify settles a spare that an agent has admitted. An agent is trusted with its own plant's nodes, and no others.
+func (s *server) ratify(ctx context.Context, from pki.Name, in rpc.Spare) error {
 	if !s.knowsLeader() {
-		return struct{}{}, errNotLeader
+		return errNotLeader
 	}
 	if len(in.Holders)+len(in.Agents) > 0 {
-		return struct{}{}, s.takeHolders(ctx, from, in)
+		return s.takeHolders(ctx, from, in)
 	}
 	claim, err := s.authority.Examine(pki.Application{Request: in.Request})
 	if err != nil {
-		return struct{}{}, rpc.Errorf(http.StatusBadRequest, "%v", err)
+		return rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	if claim.Name.Role != pki.Node || claim.Name.Plant() != from.Plant() {
-		return struct{}{}, rpc.Errorf(http.StatusForbidden, "%s may replace only the nodes of its plant", from)
+		return rpc.Errorf(http.StatusForbidden, "%s may replace only the nodes of its plant", from)
 	}
 	ratify := rollout.Trust(trust.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Ends: in.Ends, Expires: newExpiry()})
-	return struct{}{}, s.commitForPlant(ctx, from.Plant(), ratify)
+	return s.commitForPlant(ctx, from.Plant(), ratify)
 }
 
 // takeHolders takes an agent's word on its nodes' keys, so that a revocation also ends one that HQ had lost.

@@ -38,7 +38,7 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
 				turn = time.After(wait)
 			} else if signed, err := s.signedPlan(ctx, now, from.Plant()); signed != nil || err != nil {
-				return rpc.PlanAnswer{Plan: signed}, err
+				return rpc.PlanAnswer{Plan: signed, Revocations: s.revocations(now, from.Plant(), req.Revocations)}, err
 			}
 		}
 		if answer := s.stops(now.State, from.Plant(), req); len(answer.Orders)+len(answer.Withdrawn) > 0 {
@@ -78,6 +78,8 @@ type signedPlans struct {
 	prepare sync.Once
 	planOf  func(fleet.PlantID) *plan.Plan
 	byPlant sync.Map
+	// lists has their revocations.
+	lists sync.Map
 }
 
 // signedPlan returns nil if HQ may give the plant no plan, or if the poll ends before its turn.
@@ -133,7 +135,13 @@ func (s *server) serveRelayed(ctx context.Context, _ pki.Name, in relayedExchang
 
 // exchangeOnce lets the copies of an exchange share the work, or a leader that is slow would get each through every replica.
 func (s *server) exchangeOnce(ctx context.Context, from pki.Name, in rpc.Exchange) (health.Confirmation, error) {
-	answer, err, _ := s.copies.Do(fmt.Sprint(from.ID, " ", in.Nonce), func() (any, error) { return s.exchange(ctx, from, in) })
+	answer, err, _ := s.copies.Do(fmt.Sprint(from.ID, " ", in.Nonce), func() (any, error) {
+		answer, err := s.exchange(ctx, from, in)
+		if err == nil {
+			s.addRevocations(&answer, from.Plant(), in.Revocations)
+		}
+		return answer, err
+	})
 	return answer.(health.Confirmation), err
 }
 

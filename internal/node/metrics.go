@@ -56,7 +56,7 @@ func (n *node) settledPlan(context.Context) *plan.Plan {
 	if !n.rules.Settled(clock.Now()) {
 		return nil
 	}
-	return n.plan
+	return n.rules.Newest()
 }
 
 func (n *node) report(o metrics.Out) {

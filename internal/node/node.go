@@ -49,8 +49,9 @@ type node struct {
 	mu     sync.Mutex
 	rules  *swap.Node
 	orders swap.Orders
-	plan   *plan.Plan
-	slots  map[plan.Version]*slot
+	// plan has the settings that apply, and obeyed is the plan that every track has in force.
+	plan, obeyed *plan.Plan
+	slots        map[plan.Version]*slot
 	// closing holds a channel for each model that is on its way out of memory.
 	closing []chan struct{}
 	// settled is signalled when a part lets go of its models.
@@ -226,9 +227,12 @@ func (n *node) step(now time.Duration) {
 	n.spared.Set(n.orders.Quit)
 	n.unscored.Set(len(n.rules.ToScore()) > 0)
 	n.cache.Want(n.orders.Fetch, n.orders.Keep)
-	if p := n.rules.Plan(); p != n.plan {
-		n.plan = p
+	if p := n.rules.Plan(); p != n.obeyed {
+		n.obeyed = p
 		n.journal.SetPlan(p)
+	}
+	if p := n.rules.SettingsPlan(); p != n.plan {
+		n.plan = p
 		n.held.SetPlan(p)
 		n.CapLAN(p.Site.LANCap)
 	}

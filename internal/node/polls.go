@@ -28,6 +28,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 	var backoff clock.Backoff
 	var failing, answered bool
 	var retryAt time.Duration
+	var theirs *poll.Revocations
 	// The question runs beside the polls, so that an agent which is frozen costs the next poll no time.
 	failed := make(chan struct{}, 1)
 	var asking sync.WaitGroup
@@ -44,7 +45,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 			if wait := retryAt - clock.Now(); wait > 0 && !clock.Sleep(ctx, wait) {
 				return
 			}
-			err := n.pollOnce(ctx, agent, polls)
+			err := n.pollOnce(ctx, agent, polls, &theirs)
 			switch {
 			case ctx.Err() != nil:
 				return
@@ -75,7 +76,8 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 	})
 }
 
-func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.Poll, poll.Answer]) error {
+// pollOnce keeps in theirs what the agent has last said of its revocations.
+func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.Poll, poll.Answer], theirs **poll.Revocations) error {
 	n.mu.Lock()
 	question := n.rules.Poll(clock.Now(), agent)
 	n.addImpairments(clock.Now(), &question.Poll.Report)
@@ -83,6 +85,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	question.Poll.Addr, question.Poll.Vitals = n.Address(), n.vitals.get()
 	n.survey.Describe(&question.Poll.Report)
 	question.Poll.Report.CopiedAt = n.origin.epoch()
+	question.Poll.Revocations = n.TellRevocations(*theirs)
 
 	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)
 	defer cancel()
@@ -90,6 +93,8 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
+	*theirs = answer.Revocations
+	n.HearRevocations(answer.Revocations)
 	opened, err := n.OpenPlan(answer.Plan)
 	if err != nil {
 		return err

@@ -16,17 +16,8 @@ func barOf(cert *x509.Certificate) plan.Epoch {
 	return plan.Epoch(epoch)
 }
 
-// Bar refuses from now on the certificates from before each name's epoch, and ends the calls with their holders.
-func (id *Identity) Bar(names map[string]plan.Epoch) {
-	id.mu.Lock()
-	defer id.mu.Unlock()
-	for name, epoch := range names {
-		if epoch > id.barred[name] {
-			id.barred[name], id.unsaved = epoch, true
-			id.endUntrusted()
-		}
-	}
-}
+// Bar is End for the certificates from before each name's epoch.
+func (id *Identity) Bar(names map[string]plan.Epoch) { id.End(plan.Revocations{Barred: names}) }
 
 // Ended reports whether the machine knows that the certificate's holder has been revoked, by its key or by its name.
 func (id *Identity) Ended(cert *x509.Certificate) bool {
@@ -38,12 +29,12 @@ func (id *Identity) Ended(cert *x509.Certificate) bool {
 
 // ended needs the lock. No replica can be ended, or an agent could shut one out by naming its key as a dead node's.
 func (t *trust) ended(p peer) bool {
-	return p.name.Role != HQ && (t.revoked[p.key] || p.bar < t.barred[p.name.ID])
+	return p.name.Role != HQ && (t.revoked.Keys[p.key] || p.bar < t.revoked.Barred[p.name.ID])
 }
 
 // BarOn returns the epoch of the last bar on the name that the machine knows of, or zero.
 func (id *Identity) BarOn(name Name) plan.Epoch {
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	return id.barred[name.ID]
+	return id.revoked.Barred[name.ID]
 }

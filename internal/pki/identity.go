@@ -95,10 +95,10 @@ func Load(dir string) (*Identity, error) {
 	key, err2 := readKey(filepath.Join(dir, keyFile))
 	ca, err3 := readCert(filepath.Join(dir, CAFile))
 	id := &Identity{dir: dir, ca: ca, key: key}
-	err := errors.Join(err1, err2, err3, id.loadTrust())
+	err := errors.Join(err1, err2, err3)
 	if err == nil {
 		id.Name = nameOf(leaf.URIs)
-		err = id.use(leaf)
+		err = errors.Join(id.loadTrust(), id.use(leaf))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load the identity in %s: %w", dir, err)

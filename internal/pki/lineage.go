@@ -135,6 +135,7 @@ func (id *Identity) learn(shown Lineage) ([]ed25519.PublicKey, error) {
 	if last := len(known) - 1; !known[last].Equal(shown.Keys[last]) || shown.check(id.ca) != nil {
 		return nil, errNotHQs
 	}
-	id.planKeys, id.unsaved = shown, true
+	id.planKeys = shown
+	id.noteChange()
 	return shown.Keys, nil
 }

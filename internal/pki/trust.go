@@ -15,6 +15,7 @@ import (
 
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/watch"
 )
 
 const trustFormat = 1
@@ -27,11 +28,15 @@ var ErrRevoked = errors.New("the machine has been revoked")
 type trust struct {
 	mu       sync.Mutex
 	planKeys Lineage
-	revoked  map[plan.KeyID]bool
-	barred   map[string]plan.Epoch
+	revoked  plan.Revocations
+	lists    []List
+	// callers has the machines with which there has been a call since the start.
+	callers map[caller]peer
 	// calls has the calls in progress with other machines.
-	calls   map[*call]bool
-	unsaved bool
+	calls map[*call]bool
+	// Unsaved says that the disk lacks some of this, and changes counts what has been learned.
+	Unsaved watch.Value[bool]
+	changes uint64
 	// saving keeps an older copy from overtaking a newer one.
 	saving sync.Mutex
 }
@@ -58,7 +63,7 @@ func (t *trust) trusts(p peer) bool {
 	return !t.refuses(p)
 }
 
-// refuses needs the lock, as does endUntrusted.
+// refuses needs the lock, as do endUntrusted and noteChange.
 func (t *trust) refuses(p peer) bool {
 	return t.ended(p) || p.sponsor != nil && t.refuses(*p.sponsor)
 }
@@ -71,6 +76,16 @@ func (t *trust) endUntrusted() {
 	}
 }
 
+func (t *trust) noteChange() {
+	t.changes++
+	t.Unsaved.Set(true)
+}
+
+type caller struct {
+	name Name
+	key  plan.KeyID
+}
+
 type call struct {
 	peer peer
 	end  context.CancelCauseFunc
@@ -80,6 +95,8 @@ type savedTrust struct {
 	PlanKeys Lineage               `json:"plan_keys"`
 	Revoked  []plan.KeyID          `json:"revoked,omitempty"`
 	Barred   map[string]plan.Epoch `json:"barred,omitempty"`
+	Tokens   map[plan.Digest]bool  `json:"tokens,omitempty"`
+	Lists    []plan.Signed         `json:"lists,omitempty"`
 }
 
 func keyID(publicKeyInfo []byte) plan.KeyID {
@@ -103,12 +120,14 @@ func (id *Identity) loadTrust() error {
 	if err != nil {
 		return err
 	}
-	id.planKeys, id.revoked, id.calls = saved.PlanKeys, map[plan.KeyID]bool{}, map[*call]bool{}
-	id.barred = map[string]plan.Epoch{}
-	maps.Copy(id.barred, saved.Barred)
-	for _, key := range saved.Revoked {
-		id.revoked[key] = true
+	id.planKeys, id.calls, id.callers = saved.PlanKeys, map[*call]bool{}, map[caller]peer{}
+	id.revoked = plan.Revocations{Keys: plan.SetOf(saved.Revoked...), Barred: saved.Barred, Tokens: saved.Tokens}
+	for _, list := range saved.Lists {
+		if err := id.TakeList(list); err != nil {
+			return fmt.Errorf("%s: %w", filepath.Join(id.dir, trustFile), err)
+		}
 	}
+	id.Unsaved.Set(false)
 	return nil
 }
 
@@ -117,41 +136,32 @@ func (id *Identity) SaveTrust() error {
 	id.saving.Lock()
 	defer id.saving.Unlock()
 	id.mu.Lock()
-	if !id.unsaved {
+	if unsaved, _ := id.Unsaved.Get(); !unsaved {
 		id.mu.Unlock()
 		return nil
 	}
-	saved := savedTrust{id.planKeys, slices.Sorted(maps.Keys(id.revoked)), maps.Clone(id.barred)}
-	id.unsaved = false
+	saved := savedTrust{PlanKeys: id.planKeys, Revoked: slices.Sorted(maps.Keys(id.revoked.Keys)), Barred: id.revoked.Barred, Tokens: id.revoked.Tokens}
+	for _, list := range id.lists {
+		saved.Lists = append(saved.Lists, list.Signed)
+	}
+	changes := id.changes
 	id.mu.Unlock()
 
 	err := durable.Save(filepath.Join(id.dir, trustFile), trustFormat, saved)
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	id.unsaved = id.unsaved || err != nil
+	id.Unsaved.Set(err != nil || id.changes != changes)
 	return err
 }
 
-// Revoke refuses the keys from now on, and ends the calls in progress with their holders.
-func (id *Identity) Revoke(keys ...plan.KeyID) {
-	id.mu.Lock()
-	defer id.mu.Unlock()
-	known := len(id.revoked)
-	for _, key := range keys {
-		id.revoked[key] = true
-	}
-	if len(id.revoked) == known {
-		return
-	}
-	id.unsaved = true
-	id.endUntrusted()
-}
+// Revoke is End for keys.
+func (id *Identity) Revoke(keys ...plan.KeyID) { id.End(plan.Revocations{Keys: plan.SetOf(keys...)}) }
 
 // IsRevoked reports whether the machine knows the key to be revoked.
 func (id *Identity) IsRevoked(key plan.KeyID) bool {
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	return id.revoked[key]
+	return id.revoked.Keys[key]
 }
 
 // WhileTrusted returns a context that ends, with the cause ErrRevoked, once the connection's peer is revoked.
@@ -163,7 +173,7 @@ func (id *Identity) WhileTrusted(ctx context.Context, state *tls.ConnectionState
 	c := &call{id.peerOf(state.PeerCertificates[0]), end}
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	id.calls[c] = true
+	id.calls[c], id.callers[caller{c.peer.name, c.peer.key}] = true, c.peer
 	if id.refuses(c.peer) {
 		end(ErrRevoked)
 	}
@@ -175,12 +185,12 @@ func (id *Identity) WhileTrusted(ctx context.Context, state *tls.ConnectionState
 	}
 }
 
-// Callers returns the names and keys of the trusted machines of a role with which a call is in progress.
+// Callers returns the names and keys of the trusted machines of a role with which there has been a call since the start.
 func (id *Identity) Callers(role Role) (claims []Claim) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	for c := range id.calls {
-		if p := c.peer; p.name.Role == role && !id.refuses(p) {
+	for _, p := range id.callers {
+		if p.name.Role == role && !id.refuses(p) {
 			claims = append(claims, Claim{Name: p.name, Key: p.key})
 		}
 	}

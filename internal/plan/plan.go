@@ -76,9 +76,12 @@ type Plan struct {
 	Key int `json:"key,omitempty"`
 }
 
-// Ended has the latest of the plant's tokens that are revoked.
+// Ended has the latest revocations of the plant's tokens. It has HQ's own too, for an HQ that has lost them, and finds them in
+// no copy of its log.
 type Ended struct {
 	Tokens []EndedToken `json:"tokens,omitempty"`
+	// SignedOut has the number of the last ending of each person's sessions.
+	SignedOut map[string]Epoch `json:"signed_out,omitempty"`
 }
 
 // EndedToken names a token that is revoked.

@@ -13,7 +13,7 @@ import (
 // which passes it on. It needs no certificate, since the request is signed.
 const PathEnrol = "/enrol/v1/certificate"
 
-// PathRatify takes a Spare from a site agent. Only HQ's leader answers it.
+// PathRatify takes a Spare from a site agent, and gives Holders. Only HQ's leader answers it.
 const PathRatify = "/plant/v1/spare"
 
 // PathSpares exchanges what a plant's agents know of their nodes' keys. An agent of release 3 would misread that, and has another path.
@@ -33,6 +33,11 @@ type Spare struct {
 	Holders map[fleet.NodeID][]plan.KeyID `json:"holders,omitempty"`
 	// Agents comes with Holders. It has a request and certificate for each key of the plant's agents that is not ended.
 	Agents []pki.Application `json:"agents,omitempty"`
+}
+
+// Holders has the keys that HQ knows to hold the names of a plant's nodes, unless they are revoked.
+type Holders struct {
+	Keys map[fleet.NodeID][]plan.KeyID `json:"keys,omitempty"`
 }
 
 // maxEnrolment is small because anyone may call.

@@ -31,11 +31,15 @@ type PlanRequest struct {
 	// in its plan lifts.
 	Orders []plan.OrderID `json:"orders,omitempty"`
 	Void   []plan.OrderID `json:"void,omitempty"`
+	// Revocations names the signed lists that the agent holds. It is nil from one of release 4, which reads none.
+	Revocations []plan.ListID `json:"revocations,omitzero"`
 }
 
 // PlanAnswer is empty if nothing came within MaxHold.
 type PlanAnswer struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
+	// Revocations has the plant's signed list, if the agent lacks it.
+	Revocations []plan.Signed `json:"revocations,omitempty"`
 	// Orders has all the suspensions that the replica holds, if one of them is new to the agent.
 	Orders plan.Orders `json:"orders,omitempty"`
 	// Withdrawn has those of the request's versions that HQ has rolled back, if the replica can give no plan that says so.
@@ -53,6 +57,8 @@ type Exchange struct {
 	Orders plan.Orders `json:"orders,omitempty"`
 	// KeysTold is the run of HQ in which the agent has last reported its plant's keys. An agent of release 3 reports none.
 	KeysTold *plan.RunID `json:"keys_told,omitempty"`
+	// Revocations is that of a PlanRequest.
+	Revocations []plan.ListID `json:"revocations,omitzero"`
 	// Relay asks a follower to pass it on, since the agent may have no way to the leader.
 	Relay bool `json:"relay,omitempty"`
 }

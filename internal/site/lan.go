@@ -23,6 +23,7 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 	if string(p.Report.ID) != from.ID {
 		return answer, rpc.Errorf(http.StatusForbidden, "%s may report only for itself", from)
 	}
+	s.hearRevocations(p.Revocations)
 	if mine := s.currentPlan(); p.Plan != nil && (mine == nil || mine.Epoch < p.Epoch) {
 		if err := s.take(p.Plan); err != nil {
 			return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
@@ -33,7 +34,9 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })
 	var trials []scoring.Trial
 	err := s.await(ctx, func(now time.Duration) (due time.Duration) {
-		answer, due = s.rules.Answer(now, held)
+		revocations := s.TellRevocations(p.Revocations)
+		answer, due = s.rules.Answer(now, held.Hurried(revocations.Differs(p.Revocations)))
+		answer.Revocations = revocations
 		if due <= now {
 			// Under the same lock, since a plan or order that came a moment later could end the trial and so its hold.
 			trials = s.trialsLocked(now, p.Report.ID.Line())
@@ -45,6 +48,13 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 	}
 	s.addScoring(&answer, p.Statement, trials)
 	return answer, nil
+}
+
+// hearRevocations takes the lists that HQ or another machine shows, and has the held polls pass them on.
+func (s *site) hearRevocations(said *poll.Revocations) {
+	if s.HearRevocations(said) {
+		s.update(func(time.Duration) { s.rules.Revoked() })
+	}
 }
 
 // takeProof takes what a node can prove to be stopped. What fails its check is dropped, and the node is still answered.
@@ -89,8 +99,10 @@ func (s *site) pollPeer(ctx context.Context, number int) {
 	var backoff clock.Backoff
 	var q peerQuestion
 	var warned bool
+	var theirs *poll.Revocations
 	for ctx.Err() == nil {
 		s.update(func(now time.Duration) { q.Peer = s.rules.Tell(now, number) })
+		q.Revocations = s.TellRevocations(theirs)
 		call, cancel := context.WithTimeout(ctx, 2*relay.PeerHold)
 		answer, err := rpc.Call[poll.Peer](call, s.LAN, s.Config.Agents[number-1], rpc.PathPeer, q)
 		cancel()
@@ -103,7 +115,7 @@ func (s *site) pollPeer(ctx context.Context, number int) {
 			backoff.Wait(ctx)
 			continue
 		}
-		q.SeenBoot, q.SeenSeq = answer.Boot, answer.Seq
+		q.SeenBoot, q.SeenSeq, theirs = answer.Boot, answer.Seq, answer.Revocations
 		if s.hearPeer(number, answer) == nil {
 			backoff.Reset()
 		} else {
@@ -113,6 +125,7 @@ func (s *site) pollPeer(ctx context.Context, number int) {
 }
 
 func (s *site) hearPeer(number int, said poll.Peer) error {
+	s.hearRevocations(said.Revocations)
 	err := s.take(said.Plan)
 	s.obey(said.Orders)
 	s.update(func(now time.Duration) { s.rules.HearPeer(now, number, said) })
@@ -127,7 +140,8 @@ func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (p
 	deadline := clock.Now() + relay.PeerHold
 	err := s.await(ctx, func(now time.Duration) time.Duration {
 		answer = s.rules.Tell(now, from.Number())
-		if answer.Boot != q.SeenBoot || answer.Seq != q.SeenSeq {
+		answer.Revocations = s.TellRevocations(q.Revocations)
+		if answer.Boot != q.SeenBoot || answer.Seq != q.SeenSeq || answer.Revocations.Differs(q.Revocations) {
 			return now
 		}
 		return deadline

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/build"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
@@ -40,12 +41,14 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		// Once one replica has given the plan, the others need neither sign nor send it.
 		stop := context.AfterFunc(noNewPlan, cancel)
 		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
+		request.Revocations = s.Identity.ListIDs()
 		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
 		stop()
 		cancel()
 		if err != nil && noNewPlan.Err() != nil {
 			continue
 		}
+		s.hearRevocations(&poll.Revocations{Lists: answer.Revocations})
 		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
 			s.obey(answer.Orders)
 			s.update(func(time.Duration) { s.rules.Withdraw(answer.Withdrawn) })
@@ -174,11 +177,13 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
 	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, KeysTold: new(plan.RunID(s.spares.toldRun.Load()))}
+	exchange.Revocations = s.Identity.ListIDs()
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, exchange)
 	if err != nil {
 		return err
 	}
-	s.Identity.Revoke(confirmation.RevokedKeys...)
+	s.hearRevocations(&poll.Revocations{Lists: confirmation.Revocations})
+	s.Identity.End(plan.Revocations{Keys: plan.SetOf(confirmation.RevokedKeys...), Tokens: plan.SetOf(confirmation.RevokedTokens...)})
 	if confirmation.WantCopy {
 		s.logCopy.ask()
 	}

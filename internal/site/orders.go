@@ -14,7 +14,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/preview"
-	"kestrel/internal/plant/host"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -28,7 +27,7 @@ const (
 
 // authorize checks a request's token against the plan, and returns the token's name.
 func (s *site) authorize(r *http.Request, roles ...plan.Role) (string, error) {
-	return host.Authorize(s.settledPlan(r.Context()), r, roles...)
+	return s.Authorize(s.settledPlan(r.Context()), r, roles...)
 }
 
 // settledPlan waits out the start of an agent, whose disk may list a token that has since been revoked.
@@ -37,7 +36,7 @@ func (s *site) settledPlan(ctx context.Context) (p *plan.Plan) {
 		if !s.rules.Current() && now < s.rules.Settles() {
 			return s.rules.Settles()
 		}
-		p = s.rules.ForCallers()
+		p = s.plan
 		return now
 	})
 	return p

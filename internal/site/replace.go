@@ -32,12 +32,12 @@ func (s *site) replace(ctx context.Context, who string, in api.ReplaceRequest) (
 		return api.Replacement{}, err
 	}
 	if !silent {
-		if holder, replaced := s.spares.get().Last(in.Node, func(o spare.Order) bool { return o.Key != "" }); replaced {
+		if holder, replaced := s.spares.get().Last(in.Node, func(o spare.Order) bool { return o.Key != "" }); replaced && repeats(holder, who, in) {
 			return api.Replacement{Audit: auditOf(holder), Done: true}, nil
 		}
 		return api.Replacement{}, rpc.Errorf(http.StatusConflict, "%s answers, so nothing was changed: if it is to be replaced, switch it off first", in.Node)
 	}
-	if !s.connected() && !slices.ContainsFunc(s.currentPlan().Joins, s.inForce) {
+	if !s.connected() && !slices.ContainsFunc(s.currentPlan().Joins, func(j plan.Join) bool { return s.admits(j, in.Node) }) {
 		return api.Replacement{}, rpc.Errorf(http.StatusConflict, "plant %s is cut off, and knows no join token that a spare could show: "+
 			"an admin at HQ makes one with 'kestrel token create NAME --role join-node --plant %[1]s --expires 720h'", p.Plant)
 	}
@@ -51,6 +51,13 @@ func (s *site) replace(ctx context.Context, who string, in api.ReplaceRequest) (
 		order = open
 	}
 	return api.Replacement{Audit: auditOf(order)}, nil
+}
+
+// repeatWithin is for how long the same command counts as a repeat of an order, and not as the next replacement.
+const repeatWithin = 10 * time.Minute
+
+func repeats(o spare.Order, who string, in api.ReplaceRequest) bool {
+	return o.By == who && o.Reason == in.Reason && time.Since(o.Time).Abs() < repeatWithin
 }
 
 // awaitSilence waits until the node has been silent for long enough, or is heard again.
@@ -75,7 +82,7 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 		return pki.Grant{}, false, nil //nolint:nilerr // HQ decides on all others
 	}
 	node, token := fleet.NodeID(claim.Name.ID), pki.HashToken(e.Token)
-	if _, waits := s.spares.get().Waiting(node); waits && s.mayJoin(ctx, token) {
+	if _, waits := s.spares.get().Waiting(node); waits && s.mayJoin(ctx, node, token) {
 		if e.Trial {
 			return pki.Grant{}, true, nil
 		}
@@ -98,10 +105,14 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 	return grant, true, err
 }
 
-// mayJoin reports whether the plan lists the join token, and it has not expired.
-func (s *site) mayJoin(ctx context.Context, token plan.Digest) bool {
+// mayJoin reports whether the plan lists the join token, and it is in force for the node's name.
+func (s *site) mayJoin(ctx context.Context, node fleet.NodeID, token plan.Digest) bool {
 	p := s.settledPlan(ctx)
-	return p != nil && slices.ContainsFunc(p.Joins, func(j plan.Join) bool { return j.Hash == token && s.inForce(j) })
+	return p != nil && slices.ContainsFunc(p.Joins, func(j plan.Join) bool { return j.Hash == token && s.admits(j, node) })
+}
+
+func (s *site) admits(j plan.Join, node fleet.NodeID) bool {
+	return s.inForce(j) && s.MayJoin(node, j.Hash)
 }
 
 func (s *site) inForce(j plan.Join) bool {

@@ -130,6 +130,7 @@ func newSite(m *host.Machine) (*site, error) {
 	if err := m.Recall(&memory, &memory.Memory); err != nil {
 		return nil, err
 	}
+	m.Identity.End(plan.Revocations{Tokens: plan.SetOf(memory.RevokedTokens...)})
 	s := &site{
 		Machine: m, booted: clock.Now(),
 		link:     rpc.Compressing(rpc.NewLinkClient(m.Identity.ClientTLS(pki.HQ), cfg.HQProxy())),

@@ -74,7 +74,7 @@ func openSpares(id *pki.Identity) (*spares, error) {
 
 func (s *spares) get() spare.Book { return *s.book.Load() }
 
-// change adds the keys of the nodes that are polling, saves the edited book, and then puts it in force.
+// change adds the keys of the nodes that have called, saves the edited book, and then puts it in force.
 func (s *spares) change(edit func(spare.Book) spare.Book) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
@@ -224,8 +224,19 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 			keys.Holders[h.Node] = append(keys.Holders[h.Node], h.Key)
 		}
 	}
-	_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, keys)
-	return err
+	known, err := enrol.Call[rpc.Holders](ctx, hq, s.link, rpc.PathRatify, keys)
+	if err != nil {
+		return err
+	}
+	// A node may have died before this agent first heard it, and a spare must still end its key.
+	var atHQ spare.Book
+	for node, keys := range known.Keys {
+		for _, key := range keys {
+			atHQ.Holders = append(atHQ.Holders, spare.Holder{Node: node, Key: key})
+		}
+	}
+	_ = s.spares.change(func(b spare.Book) spare.Book { return b.With(atHQ) }) // the next report brings them again
+	return nil
 }
 
 func (s *site) connected() bool {

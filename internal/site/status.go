@@ -14,7 +14,11 @@ import (
 	"kestrel/internal/platform/clock"
 )
 
-func (s *site) serveStatus(*http.Request) (api.SiteStatus, error) { return s.status(), nil }
+func (s *site) serveStatus(r *http.Request) (api.SiteStatus, error) {
+	status := s.status()
+	s.AwaitTrustSaved(r.Context())
+	return status, nil
+}
 
 // withdrawn returns the versions that HQ or the plant has rolled back.
 func (s *site) withdrawn() []plan.Version {

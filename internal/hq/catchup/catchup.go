@@ -94,12 +94,13 @@ func (r *Roll) Show(s, other *rollout.State) (take bool) {
 	return false
 }
 
-// Answer returns a closed HQ's answer to a report. It confirms no plan, and passes on what any history has withdrawn.
+// Answer returns a closed HQ's answer to a report. It confirms no plan, and passes on what any history has withdrawn or revoked.
 func (r *Roll) Answer(s *rollout.State, plant fleet.PlantID) health.Confirmation {
 	c := s.EndedIn(plant)
 	for _, other := range slices.Concat(s.Aside(), r.copies()) {
 		theirs := other.EndedIn(plant)
 		c.Withdrawn, c.Withdrawals = append(c.Withdrawn, theirs.Withdrawn...), c.Withdrawals.With(theirs.Withdrawals...)
+		c.RevokedKeys, c.RevokedTokens = append(c.RevokedKeys, theirs.RevokedKeys...), append(c.RevokedTokens, theirs.RevokedTokens...)
 	}
 	c.Closed = true
 	return c

@@ -66,6 +66,8 @@ func (d *draft) bury(dead *State) {
 	for _, v := range slices.Sorted(maps.Keys(dead.First)) {
 		d.lowerFirst(v, dead.First[v])
 	}
+	d.keepAlarms(dead.Holds)
+	d.buryGuards(dead)
 	d.awaitIdle(dead.Enrolled())
 	d.keepAsNotes(dead)
 }

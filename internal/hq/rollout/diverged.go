@@ -35,6 +35,7 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	u := cmp.Or(d.Unconfirmed[c.Plant], &Unconfirmed{})
 	next := &Unconfirmed{Diverged: true, Files: map[plan.Version]plan.Files{}, Tokens: slices.Concat(u.Tokens, without(p.Tokens, among(u.Tokens)))}
+	next.Joins = slices.Concat(u.Joins, without(p.Joins, func(j plan.Join) bool { return slices.ContainsFunc(u.Joins, j.Same) }))
 	for v := range p.Models {
 		next.Files[v] = p.Files(v)
 		d.keepGeneration(v, p.Files(v))
@@ -48,7 +49,7 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 			}
 		}
 	}
-	if !u.Diverged || len(next.Files) > len(u.Files) || len(next.Tokens) > len(u.Tokens) {
+	if !u.Diverged || len(next.Files) > len(u.Files) || len(next.Tokens) > len(u.Tokens) || len(next.Joins) > len(u.Joins) {
 		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: next}})
 		d.detail("%s", WhyDiverged(c.Plant))
 	}
@@ -58,9 +59,14 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.nameDivergedTwins(v)
 	}
 	d.keepRefusals(p.Refusals)
+	d.keepAlarms(p.Holds)
 	ended := Ended{Machines: map[plan.KeyID]trust.Revocation{}, Barred: p.Barred, PlanKey: p.Key}
 	for _, key := range p.Revoked {
 		ended.Machines[key] = trust.Revocation{Plant: c.Plant, Epoch: d.Epoch + 1, Time: d.entry.Time}
+	}
+	if len(laterThan(p.Ended.SignedOut, d.SignedOut)) > 0 {
+		d.raise()
+		d.trust().BuryEndings(&trust.Records{SignedOut: p.Ended.SignedOut})
 	}
 	d.endAgain(ended)
 	for _, theirs := range p.Ended.Tokens {
@@ -120,7 +126,11 @@ func (c Rollback) withdrawLost(d *draft) error {
 // revokeLost ends the tokens of that name which work in plants that have diverged, and which HQ has no record of.
 func (d *draft) revokeLost(name string) {
 	for _, plant := range slices.Sorted(maps.Keys(d.Unconfirmed)) {
-		for _, theirs := range d.Unconfirmed[plant].Tokens {
+		tokens := slices.Clone(d.Unconfirmed[plant].Tokens)
+		for _, j := range d.Unconfirmed[plant].Joins {
+			tokens = append(tokens, plan.Token{Name: j.Name, Role: plan.JoinNode, Hash: j.Hash})
+		}
+		for _, theirs := range tokens {
 			if _, known := d.TokenWith(theirs.Hash); theirs.Name == name && !known {
 				d.revokeAgain(api.Token{Token: theirs, Plant: plant, Revoked: d.entry.Time})
 				d.detail("%s no longer takes the token that had this name in a history which HQ has lost", plant)
@@ -282,12 +292,15 @@ func rosterOf(p *plan.Plan) fleet.Plant {
 	return plant
 }
 
+// Revocations returns all the trust that HQ has ended in a plant.
+func (s *State) Revocations(plant fleet.PlantID) plan.Revocations {
+	return s.Records.Revocations(plant, cmp.Or(s.Unconfirmed[plant], &Unconfirmed{}).Joins)
+}
+
 // EndedIn returns the part of an answer that tells a plant which gets no plan what HQ has ended.
 func (s *State) EndedIn(plant fleet.PlantID) health.Confirmation {
 	c := health.Confirmation{Withdrawn: s.withdrawals(), Withdrawals: s.WithdrawnFiles(), RevokedKeys: s.RevokedIn(plant)}
-	for _, t := range s.TokensByPlant()[plant].Ended() {
-		c.RevokedTokens = append(c.RevokedTokens, t.Hash)
-	}
+	c.RevokedTokens = slices.SortedFunc(maps.Keys(s.Revocations(plant).Tokens), func(a, b plan.Digest) int { return slices.Compare(a[:], b[:]) })
 	return c
 }
 

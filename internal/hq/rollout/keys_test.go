@@ -18,6 +18,13 @@ func spareFor(key plan.KeyID, ends ...plan.KeyID) Ratify {
 	return Ratify{Node: seat, Key: key, Token: joinToken.Hash, Ends: ends}
 }
 
+// laterToken is one to make after a revocation, and laterSpare a spare that shows it.
+var laterToken = CreateToken{Name: "later", Role: plan.JoinNode, Plant: "p1", Hash: plan.Digest{8}, Life: time.Hour}
+
+func laterSpare(key plan.KeyID, ends ...plan.KeyID) Ratify {
+	return Ratify{Node: seat, Key: key, Token: laterToken.Hash, Ends: ends}
+}
+
 // wantKeys checks which keys get a certificate for the seat, and which the plant must refuse.
 func wantKeys(t *testing.T, s *State, standing, revoked []plan.KeyID) {
 	t.Helper()
@@ -54,7 +61,7 @@ func TestALateReportOfASpareThatTheOtherAgentNeverKnewShutsOutNobody(t *testing.
 	empty := commit(t, founded(t, grid(1, 1)), joinToken)
 	wantKeys(t, commit(t, empty, spareFor("working"), spareFor("dead")), keys{"dead", "working"}, nil)
 	replaced := commit(t, empty, applying("old", seat), RevokeMachines{[]string{seat}}, enrolled(seat, "working"))
-	wantKeys(t, commit(t, replaced, spareFor("dead")), keys{"dead", "working"}, keys{"old"})
+	wantKeys(t, commit(t, replaced, laterToken, laterSpare("dead")), keys{"dead", "working"}, keys{"old"})
 }
 
 func TestHQNamesTheKeyThatHasNotAskedForItsCertificateAndAPersonEndsIt(t *testing.T) {
@@ -107,9 +114,9 @@ func TestAnotherHistorysRevocationEndsNoSpareThatItNeverKnew(t *testing.T) {
 	revoke := RevokeMachines{[]string{seat}}
 	old := commit(t, founded(t, grid(1, 1)), enrolled(seat, "old"), joinToken)
 	lost := commit(t, old, revoke, enrolled(seat, "second"), revoke, enrolled(seat, "third"))
-	spare := spareFor("spare", "old", "third")
-	wantKeys(t, commit(t, old, revoke, buryTrust{lost}, spare), keys{"spare"}, keys{"old", "second", "third"})
-	wantKeys(t, commit(t, old, revoke, spare, buryTrust{lost}), keys{"spare"}, keys{"old", "second", "third"})
+	spare := laterSpare("spare", "old", "third")
+	wantKeys(t, commit(t, old, revoke, buryTrust{lost}, laterToken, spare), keys{"spare"}, keys{"old", "second", "third"})
+	wantKeys(t, commit(t, old, revoke, laterToken, spare, buryTrust{lost}), keys{"spare"}, keys{"old", "second", "third"})
 	s := commit(t, old, buryTrust{lost})
 	wantKeys(t, s, keys{"third"}, keys{"old", "second"})
 	if change, _, _ := s.Decide(request(buryTrust{lost})); change != nil {

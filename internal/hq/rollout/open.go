@@ -118,12 +118,7 @@ func (d *draft) pauseAll(what string) {
 // keepGuards carries over from a replaced state what is not for one admin to undo in passing.
 func (d *draft) keepGuards(replaced *State) {
 	d.put(Patch{Freeze: cmp.Or(replaced.Frozen(), d.Freeze)})
-	if replaced.Fleet.Settings.TwoPeople && !d.Fleet.Settings.TwoPeople {
-		next := *d.Fleet
-		next.Settings.TwoPeople = true
-		d.put(Patch{Fleet: &next})
-		d.detail("two_people stays on")
-	}
+	d.keepTwoPeople(replaced)
 }
 
 // Enrolled returns the plants of the fleet that have an agent with a key in force, and a node outside maintenance.
@@ -170,9 +165,10 @@ type Unconfirmed struct {
 	Nodes []fleet.NodeID `json:"nodes,omitempty"`
 	// Diverged says that it has named such a plan.
 	Diverged bool `json:"diverged,omitempty"`
-	// Files and Tokens have the versions and tokens of that plan, so that those which HQ has lost can still be ended.
+	// Files, Tokens and Joins have the versions and tokens of that plan, so that those which HQ has lost can still be ended.
 	Files  map[plan.Version]plan.Files `json:"files,omitempty"`
 	Tokens []plan.Token                `json:"tokens,omitempty"`
+	Joins  []plan.Join                 `json:"joins,omitempty"`
 	// Good has the good versions of each of that plan's tracks.
 	Good ByTrack[[]plan.Version] `json:"good,omitempty"`
 	// WasAtWork says that a lost history had the plant at work, while this one has it unbuilt or all in maintenance.

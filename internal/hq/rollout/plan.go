@@ -17,10 +17,10 @@ func (s *State) Plan(id fleet.PlantID) *plan.Plan { return s.Plans()(id) }
 // Plans returns Plan for a caller that needs many. It may be called side by side.
 func (s *State) Plans() func(fleet.PlantID) *plan.Plan {
 	tokens := s.TokensByPlant()
-	return func(id fleet.PlantID) *plan.Plan { return s.planWith(id, tokens[id]) }
+	return func(id fleet.PlantID) *plan.Plan { return s.planWith(id, tokens[id], tokens[""]) }
 }
 
-func (s *State) planWith(id fleet.PlantID, tokens trust.PlantTokens) *plan.Plan {
+func (s *State) planWith(id fleet.PlantID, tokens, atHQ trust.PlantTokens) *plan.Plan {
 	plant := s.Planned(id)
 	if plant == nil {
 		return nil
@@ -38,7 +38,7 @@ func (s *State) planWith(id fleet.PlantID, tokens trust.PlantTokens) *plan.Plan 
 	if i, found := s.opening(s.Epoch); found {
 		began = s.History[i].Time
 	}
-	s.AddTo(p, tokens, began)
+	s.AddTo(p, tokens, atHQ, began)
 	active := map[fleet.ModelName][]*Rollout{}
 	for _, r := range s.ActiveIn(id) {
 		active[s.NameOf(r.Version)] = append(active[s.NameOf(r.Version)], r)

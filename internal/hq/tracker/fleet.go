@@ -283,7 +283,7 @@ func (t *Tracker) agents(s *rollout.State, id fleet.PlantID, now time.Duration) 
 	}
 	for _, number := range slices.Sorted(maps.Keys(agents)) {
 		g := agents[number]
-		row := account.Agent(number, t.contact(s, p, g.taken, now), g.Epoch, s.Epoch)
+		row := account.Agent(number, t.contact(s, p, g.taken, now), g.Shown(), s.Epoch)
 		row.Skew, row.Trouble = seconds(g.skew), g.Fetch.Trouble
 		if row.CopyLacks = s.Seq; g.Copy != nil && s.Continues(g.Copy.Head) {
 			row.CopyLacks -= g.Copy.Seq

@@ -23,7 +23,18 @@ type Revocation struct {
 	Plant fleet.PlantID `json:"plant"`
 	Epoch plan.Epoch    `json:"epoch"`
 	Time  time.Time     `json:"time"`
+	// By is empty in a revocation from before release 5, or one that HQ has from a plan.
+	By Revoker `json:"by,omitempty"`
 }
+
+// Revoker says who has ended a key.
+type Revoker string
+
+// The revokers.
+const (
+	ByPerson Revoker = "person"
+	BySpare  Revoker = "spare"
+)
 
 // Applicant is a machine that asks for a certificate, and has proved that it holds the key.
 type Applicant struct {

@@ -120,12 +120,12 @@ func (d *Draft) saveMachine(m api.MachineRecord) {
 }
 
 // revokeKey ends a key that holds the name, or has held it.
-func (d *Draft) revokeKey(key plan.KeyID, machine fleet.NodeID) {
+func (d *Draft) revokeKey(key plan.KeyID, machine fleet.NodeID, by Revoker) {
 	if d.isRevoked(key) {
 		return
 	}
 	name := string(machine)
-	d.Put(Records{Revoked: map[plan.KeyID]Revocation{key: {Name: name, Plant: machine.Plant(), Epoch: d.Raise(), Time: d.Entry.Time}}})
+	d.Put(Records{Revoked: map[plan.KeyID]Revocation{key: {Name: name, Plant: machine.Plant(), Epoch: d.Raise(), Time: d.Entry.Time, By: by}}})
 	d.saveMachine(withoutKey(d.Machines[name], key))
 	d.Detail("%s had the key %s", name, key)
 }
@@ -171,7 +171,7 @@ func (d *Draft) revokeAmong(given []string, name string, key plan.KeyID) error {
 		return refusal.Refused("%s has the same key as %s, which would be revoked too: name them all, "+
 			"or give each a key of its own with 'kestrel plant replace-node'", name, prose.Some(others))
 	}
-	d.revokeKey(key, fleet.NodeID(name))
+	d.revokeKey(key, fleet.NodeID(name), ByPerson)
 	return nil
 }
 
@@ -231,6 +231,17 @@ func (d *Draft) JoinMachines(others map[string]api.MachineRecord) {
 	if len(changed) > 0 {
 		d.Put(Records{Machines: changed})
 	}
+}
+
+// NodeKeys returns the keys in force of the plant's nodes.
+func (s *Records) NodeKeys(plant fleet.PlantID) map[fleet.NodeID][]plan.KeyID {
+	keys := map[fleet.NodeID][]plan.KeyID{}
+	for name, m := range s.Machines {
+		if node := fleet.NodeID(name); node.Plant() == plant && !IsAgent(name) {
+			keys[node] = slices.DeleteFunc(keysOf(m), s.isRevoked)
+		}
+	}
+	return keys
 }
 
 // Rivalries names the keys in the scope that share their name with a machine which HQ has heard since.

@@ -24,8 +24,9 @@ func (s *Records) TokensByPlant() map[fleet.PlantID]PlantTokens {
 }
 
 // AddTo tells a plant whom to trust. began is when the plan's epoch did.
-func (s *Records) AddTo(p *plan.Plan, tokens PlantTokens, began time.Time) {
-	p.Tokens, p.Joins, p.Ended.Tokens = tokens.inForce(), tokens.joins(began), tokens.Ended()
+func (s *Records) AddTo(p *plan.Plan, tokens, atHQ PlantTokens, began time.Time) {
+	p.Tokens, p.Joins, p.Ended.Tokens = tokens.inForce(), tokens.joins(began), slices.Concat(tokens.ended(maxEndedInPlan), atHQ.ended(maxEndedAtHQ))
+	p.Ended.SignedOut = s.latestEndings()
 	p.Agents, p.Revoked, p.Barred, p.Key = s.agentsIn(p.Plant), s.RevokedIn(p.Plant), s.barredIn(p.Plant), s.PlanKey
 }
 
@@ -52,11 +53,25 @@ func (own PlantTokens) joins(began time.Time) []plan.Join {
 	return joins
 }
 
-// maxEndedInPlan bounds the revoked tokens that a plan names.
-const maxEndedInPlan = 100
+const (
+	// maxEndedInPlan bounds the plant's revoked tokens that a plan names. Its signed list has them all.
+	maxEndedInPlan = 100
+	// maxEndedAtHQ bounds HQ's own tokens, and the people. The plant's copy of the log has the earlier ones.
+	maxEndedAtHQ = 16
+)
 
-// Ended returns the latest of the plant's tokens that are revoked.
-func (own PlantTokens) Ended() (ended []plan.EndedToken) {
+// latestEndings returns the latest of SignedOut, or nil.
+func (s *Records) latestEndings() map[string]plan.Epoch {
+	if len(s.SignedOut) <= maxEndedAtHQ {
+		return s.SignedOut
+	}
+	latest, least := maps.Clone(s.SignedOut), slices.Sorted(maps.Values(s.SignedOut))[len(s.SignedOut)-maxEndedAtHQ]
+	maps.DeleteFunc(latest, func(_ string, ending plan.Epoch) bool { return ending < least })
+	return latest
+}
+
+// ended returns the latest of the tokens that are revoked.
+func (own PlantTokens) ended(most int) (ended []plan.EndedToken) {
 	var tokens PlantTokens
 	for _, t := range own {
 		if !t.Revoked.IsZero() {
@@ -64,7 +79,7 @@ func (own PlantTokens) Ended() (ended []plan.EndedToken) {
 		}
 	}
 	slices.SortFunc(tokens, func(a, b *api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
-	for _, t := range tokens[:min(len(tokens), maxEndedInPlan)] {
+	for _, t := range tokens[:min(len(tokens), most)] {
 		ended = append(ended, plan.EndedToken{Hash: t.Hash, Plant: t.Plant})
 	}
 	return ended

@@ -38,10 +38,10 @@ func (c Ratify) Decide(d *Draft) error {
 	switch old := d.Machines[name]; {
 	case d.isRevoked(c.Key) || wasAdmitted(old, c.Key):
 	case !token.Revoked.IsZero():
-		d.revokeKey(c.Key, c.Node)
+		d.revokeKey(c.Key, c.Node, BySpare)
 		d.Say(api.ActionRevokeMachine, "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
-	case c.Bar < d.Barred[name]:
-		d.revokeKey(c.Key, c.Node)
+	case c.Bar < d.Barred[name] || token.Role == plan.JoinNode && d.spentFor(name, token):
+		d.revokeKey(c.Key, c.Node, BySpare)
 		d.Say(api.ActionRevokeMachine, "revoked the spare that %s had admitted as %s before it heard that the name is revoked", c.Node.Plant(), name)
 	default:
 		if len(ends) == 0 && d.isFirstHolder(old) {
@@ -58,7 +58,7 @@ func (c Ratify) Decide(d *Draft) error {
 		if len(d.otherNames(key, name)) > 0 {
 			d.saveMachine(withoutKey(d.Machines[name], key))
 		} else if key != c.Key {
-			d.revokeKey(key, c.Node)
+			d.revokeKey(key, c.Node, BySpare)
 		}
 	}
 	return nil

@@ -111,6 +111,7 @@ func (m *Machine) Serve(ctx context.Context, mux *http.ServeMux) error {
 	defer stop()
 	upkeep.Go(func() { enrol.Keep(ctx, m.Config, m.Identity) })
 	upkeep.Go(func() { m.followAddress(ctx) })
+	upkeep.Go(func() { m.keepTrustSaved(ctx) })
 	return rpc.Serve(ctx, m.listener, m.Identity.ServerTLS(), rpc.ServeTrusted(m.Identity, mux))
 }
 
@@ -145,8 +146,7 @@ func (m *Machine) openWith(open func(*plan.Signed, fleet.PlantID) (*plan.Plan, e
 	}
 	p, err := open(signed, m.Identity.Name.Plant())
 	if err == nil {
-		m.Identity.Revoke(p.Revoked...)
-		m.Identity.Bar(p.Barred)
+		m.Identity.End(p.Revocations())
 	}
 	return p, err
 }
@@ -184,13 +184,5 @@ func (m *Machine) Remember(ctx context.Context, whole any, outcome func(error)) 
 		if err == nil || !backoff.Wait(ctx) {
 			break
 		}
-	}
-	// The saved plan has all of this too, so a failure matters only if the data folder is lost as well.
-	m.saveTrust()
-}
-
-func (m *Machine) saveTrust() {
-	if err := m.Identity.SaveTrust(); err != nil {
-		slog.Error("cannot save plan keys and revocations in the identity folder", "error", err)
 	}
 }

@@ -33,5 +33,4 @@ func (m *Machine) AskIfRevoked(ctx context.Context, agent string) {
 	m.revoked.Store(true)
 	slog.Error("this machine's key is revoked, so it hears of no rollback, and marks every verdict reinspect: switch it off")
 	m.Identity.Revoke(m.Identity.KeyID())
-	m.saveTrust()
 }

@@ -12,15 +12,17 @@ import (
 	"kestrel/internal/rpc"
 )
 
-// Authorize returns the name of the request's token, if the plan gives it a role that covers one of these. p may be nil.
-func Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (string, error) {
+// Authorize returns the name of the request's token, if the plan gives it a role that covers one of these, and the machine
+// knows of no revocation of it. p may be nil.
+func (m *Machine) Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (string, error) {
 	if p == nil {
 		return "", rpc.Errorf(http.StatusServiceUnavailable, "this machine has no current plan yet, so it knows no tokens")
 	}
 	secret := pki.BearerToken(r.Header)
 	hash := pki.HashToken(secret)
 	i := slices.IndexFunc(p.Tokens, func(t plan.Token) bool { return t.Hash == hash })
-	if i < 0 && slices.ContainsFunc(p.Ended.Tokens, func(t plan.EndedToken) bool { return t.Hash == hash && t.Plant == p.Plant }) {
+	if m.Identity.Revocations().Tokens[hash] {
+		m.AwaitTrustSaved(r.Context())
 		return "", rpc.Errorf(http.StatusUnauthorized, api.TokenRevoked)
 	}
 	// A script whose variable for the secret was empty has made a token that every caller has.
@@ -40,7 +42,7 @@ func (m *Machine) MountMetrics(mux *http.ServeMux, current func(context.Context)
 		report(o)
 	})
 	mux.HandleFunc("GET "+metrics.Path, func(w http.ResponseWriter, r *http.Request) {
-		if _, err := Authorize(current(r.Context()), r, plan.Metrics, plan.PlantOperator); err != nil {
+		if _, err := m.Authorize(current(r.Context()), r, plan.Metrics, plan.PlantOperator); err != nil {
 			rpc.WriteError(w, err)
 			return
 		}

@@ -22,6 +22,7 @@ type Peer struct {
 	Audit         []plan.Decision `json:"decisions,omitempty"`
 	Holds         []plan.Version  `json:"holds,omitempty"`
 	Fetch         health.Fetch    `json:"fetch,omitzero"`
+	Revocations   *Revocations    `json:"revocations,omitempty"`
 	// Connected says that HQ answers this agent, and Pulling that its download crosses the plant's link.
 	Connected bool `json:"connected,omitempty"`
 	Pulling   bool `json:"pulling,omitempty"`

@@ -80,7 +80,8 @@ type Poll struct {
 	// Plan is the node's own plan, shown to an agent that is behind.
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Proof is shown to an agent that has asked for it.
-	Proof *Proof `json:"proof,omitempty"`
+	Proof       *Proof       `json:"proof,omitempty"`
+	Revocations *Revocations `json:"revocations,omitempty"`
 	// Vitals is no part of the statement, since a change in it can wait for the next poll.
 	Vitals health.Vitals `json:"vitals,omitzero"`
 }
@@ -110,9 +111,10 @@ type View struct {
 
 // Answer is an agent's answer to a Poll.
 type Answer struct {
-	View   View          `json:"view"`
-	Plan   *plan.Signed  `json:"plan,omitempty"`
-	Beacon health.Beacon `json:"beacon,omitempty"`
+	View        View          `json:"view"`
+	Plan        *plan.Signed  `json:"plan,omitempty"`
+	Beacon      health.Beacon `json:"beacon,omitempty"`
+	Revocations *Revocations  `json:"revocations,omitempty"`
 	// Orders has the stop orders that the node lacks.
 	Orders plan.Orders `json:"orders,omitempty"`
 	// WantProof says that the statement names an order or a withdrawal that the agent does not know.

@@ -37,7 +37,7 @@ type Memory struct {
 	Stamps map[fleet.NodeID]Stamps `json:"stamps,omitempty"`
 	// Left has the nodes that have confirmed each of the plant's own rollbacks, of which HQ keeps no record.
 	Left map[plan.Version][]fleet.NodeID `json:"left,omitempty"`
-	// RevokedTokens has those that HQ has ended while it gave the plant no plan.
+	// RevokedTokens is where release 4 kept those that HQ ended while it gave the plant no plan. It is only read.
 	RevokedTokens []plan.Digest `json:"revoked_tokens,omitempty"`
 }
 
@@ -86,9 +86,7 @@ type Agent struct {
 	copies       copies
 	link         link
 	offer        offer
-	// latest is the highest plan that was ever set aside.
-	latest *plan.Plan
-	stock  stock
+	stock        stock
 	// news counts the events that may make a held poll due, and urgent those that HQ should hear of at once.
 	news, urgent uint64
 	// told is the last thing said to the other agent.
@@ -159,6 +157,9 @@ func (a *Agent) Saved(save Save) {
 		was, is := a.saved.Memory, save.Memory
 		if was.Epoch() != is.Epoch() || was.auditSum != is.auditSum || !slices.Equal(was.Orders.IDs(), is.Orders.IDs()) {
 			a.news++
+		}
+		if !sameTrust(was.Plan, is.Plan) {
+			a.urgent++
 		}
 		a.saved = save
 	}

@@ -80,6 +80,9 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	e.Report.Agent.Boot, e.Report.Agent.Exchange, e.Report.Agent.RoundTrip = a.boot, e.number, a.RoundTrip()
 	e.Report.Agent.Saved, e.Report.Agent.Silent = max(a.saved.Memory.Epoch(), a.copies.first), a.silences(now)
 	e.Report.Agent.Retiring, e.Report.Agent.Lacks = a.retiring(now), a.Lacks()
+	if !sameTrust(a.saved.Memory.Plan, a.memory.Plan) {
+		e.Report.Agent.FallsBackTo = new(a.saved.Memory.Epoch())
+	}
 	place := a.memory.Plan.Point()
 	e.Report.Agent.Mark, e.Report.Agent.Run, e.Report.Agent.Strays, e.Report.Agent.Booting = place.Mark, place.Run, a.strays(), a.booting(now)
 	for _, line := range a.lines() {
@@ -205,7 +208,6 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	l.answered, l.last, l.asked = e.number, c, e.asked
 	l.answers++
 	l.took = [2]time.Duration{now - e.asked, l.took[0]}
-	a.revokeTokens(c.RevokedTokens)
 	a.news++
 	a.Withdraw(c.Withdrawn, c.Withdrawals...)
 	a.settleOffer(now, e, c)

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
 )
 
 // offer is a plan from HQ that waits for HQ's word that it is still current.
@@ -28,9 +29,6 @@ func (a *Agent) Offer(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 		a.Take(now, p, signed)
 	default:
 		a.offer = offer{p, signed, a.link.begun}
-		if a.latest == nil || a.latest.Epoch < p.Epoch {
-			a.latest = p
-		}
 		a.urgent++
 		a.Withdraw(p.Withdrawn, p.Withdrawals...)
 	}
@@ -44,29 +42,15 @@ func (a *Agent) Offered() plan.Epoch {
 	return max(a.memory.Epoch(), a.offer.plan.Epoch)
 }
 
-// revokeTokens remembers those of the hashes that the plan in force still has.
-func (a *Agent) revokeTokens(hashes []plan.Digest) {
-	if p := a.ForCallers(); p != nil {
-		for _, t := range p.Tokens {
-			if slices.Contains(hashes, t.Hash) {
-				a.memory.RevokedTokens = append(slices.Clip(a.memory.RevokedTokens), t.Hash)
-				a.changes++
-			}
-		}
-	}
-}
+// Revoked reports that the agent has taken a list of revocations, which the held polls are to pass on.
+func (a *Agent) Revoked() { a.news++ }
 
-// ForCallers returns the plan in force, without the tokens that HQ has revoked since. It is nil if there is none.
-func (a *Agent) ForCallers() *plan.Plan {
-	later := a.latest != nil && a.latest.Epoch > a.memory.Epoch()
-	if a.memory.Plan == nil || !later && len(a.memory.RevokedTokens) == 0 {
-		return a.memory.Plan
+// Hurried returns a poll that is due at once, if there is such a list to pass on or ask for.
+func (h Held) Hurried(due bool) Held {
+	if due {
+		h.waiting = h.arrived - poll.MaxHold
 	}
-	p := *a.memory.Plan
-	p.Tokens = slices.DeleteFunc(slices.Clone(p.Tokens), func(t plan.Token) bool {
-		return later && !slices.Contains(a.latest.Tokens, t) || slices.Contains(a.memory.RevokedTokens, t.Hash)
-	})
-	return &p
+	return h
 }
 
 // settleOffer takes the plan that was set aside if HQ calls it current, and otherwise drops it.
@@ -85,5 +69,11 @@ func sameFleet(a, b *plan.Plan) bool {
 }
 
 func addsToken(old, next *plan.Plan) bool {
-	return slices.ContainsFunc(next.Tokens, func(t plan.Token) bool { return !slices.Contains(old.Tokens, t) })
+	return slices.ContainsFunc(next.Joins, func(j plan.Join) bool { return !slices.ContainsFunc(old.Joins, j.Same) }) ||
+		slices.ContainsFunc(next.Tokens, func(t plan.Token) bool { return !slices.Contains(old.Tokens, t) })
+}
+
+// sameTrust reports whether two plans let in the same tokens and machines. Either may be nil.
+func sameTrust(a, b *plan.Plan) bool {
+	return a == b || a != nil && b != nil && !addsToken(a, b) && !addsToken(b, a) && slices.Equal(a.Revoked, b.Revoked) && a.Key == b.Key
 }

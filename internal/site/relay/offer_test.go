@@ -22,6 +22,7 @@ func TestPlanThatCannotBeUndoneWaitsForHQ(t *testing.T) {
 		"retires a line":    func(p *plan.Plan) { p.Lines = nil },
 		"cuts retention":    func(p *plan.Plan) { p.Site.Retention = time.Minute },
 		"changes a setting": func(p *plan.Plan) { p.Settings.HealthMaxAge = time.Second },
+		"adds a join token": func(p *plan.Plan) { p.Joins = []plan.Join{{Name: "spares"}} },
 		"adds a token":      func(p *plan.Plan) { p.Tokens = []plan.Token{{Name: "ann"}} },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -47,9 +48,6 @@ func TestPlanThatCannotBeUndoneWaitsForHQ(t *testing.T) {
 			inForce("after a late answer", 1)
 			a.Confirmed(linkSilence, a.Begin(linkSilence, nil, nil), health.Confirmation{Epoch: 3})
 			inForce("once HQ has moved on", 1)
-			if tokens := a.ForCallers().Tokens; len(tokens) > 0 {
-				t.Errorf("callers may use %v", tokens)
-			}
 
 			next.Epoch = 3
 			a.Offer(linkSilence, next, &plan.Signed{})
@@ -59,14 +57,16 @@ func TestPlanThatCannotBeUndoneWaitsForHQ(t *testing.T) {
 	}
 }
 
-func TestATokenThatHQRevokesWithoutAPlanStaysRevokedAfterARestart(t *testing.T) {
-	a, p := New(0, 1, 2, 1, Memory{}), firstPlan()
-	p.Tokens = []plan.Token{{Name: "shift", Role: plan.PlantOperator, Hash: plan.Digest{1}}}
-	a.Take(0, p, &plan.Signed{})
-	before := a.Unsaved().Seq
-	a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{RevokedTokens: []plan.Digest{{1}}})
-	save := a.Unsaved()
-	if tokens := New(0, 1, 2, 3, save.Memory).ForCallers().Tokens; save.Seq == before || len(tokens) > 0 {
-		t.Errorf("save %d follows %d, and callers may use %v", save.Seq, before, tokens)
+func TestARevocationCountsAsHeardOnlyOnceItIsSaved(t *testing.T) {
+	a, next := New(0, 1, 2, 1, Memory{}), firstPlan()
+	shown := func() plan.Epoch { return a.Begin(0, nil, nil).Report.Agent.Shown() }
+	a.Take(0, firstPlan(), &plan.Signed{})
+	a.Saved(a.Unsaved())
+	next.Epoch, next.Tokens = 2, nil
+	a.Take(0, next, &plan.Signed{})
+	unsaved := shown()
+	a.Saved(a.Unsaved())
+	if unsaved != 1 || shown() != 2 {
+		t.Errorf("status shows epoch %d before the save, and %d after it", unsaved, shown())
 	}
 }

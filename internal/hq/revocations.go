@@ -1,0 +1,59 @@
+package hq
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+// signedList is a plant's revocations, or empty if it has none.
+type signedList struct {
+	id    plan.ListID
+	lists []plan.Signed
+}
+
+func (s *server) signList(r plan.Revocations) signedList {
+	if new(plan.Revocations).Covers(r) {
+		return signedList{}
+	}
+	signed, err := s.authority.SignRevocations(r)
+	if err != nil {
+		slog.Error("cannot sign a list of revocations", "error", err)
+		return signedList{}
+	}
+	return signedList{signed.ListID(), []plan.Signed{signed}}
+}
+
+func (l signedList) unlessAmong(held []plan.ListID) []plan.Signed {
+	if slices.Contains(held, l.id) {
+		return nil
+	}
+	return l.lists
+}
+
+// revocations returns the plant's signed list, unless its agent holds that. Each revocation raises the epoch, so one serves for all of it.
+func (s *server) revocations(now *committed, plant fleet.PlantID, held []plan.ListID) []plan.Signed {
+	if held == nil || now.Drill() {
+		return nil
+	}
+	sign, _ := now.signed.lists.LoadOrStore(plant, sync.OnceValue(func() signedList { return s.signList(now.Revocations(plant)) }))
+	return sign.(func() signedList)().unlessAmong(held)
+}
+
+// addRevocations gives an answer the plant's list. One to a plant that gets no plan names more, from other histories too.
+func (s *server) addRevocations(answer *health.Confirmation, plant fleet.PlantID, held []plan.ListID) {
+	now := s.machine.current.Load()
+	switch {
+	case held == nil:
+	case answer.Epoch != 0:
+		answer.Revocations = s.revocations(now, plant, held)
+	default:
+		all := now.Revocations(plant)
+		all.Add(plan.Revocations{Tokens: plan.SetOf(answer.RevokedTokens...), Keys: plan.SetOf(answer.RevokedKeys...)})
+		answer.Revocations, answer.RevokedTokens, answer.RevokedKeys = s.signList(all).unlessAmong(held), nil, nil
+	}
+}

@@ -1,0 +1,65 @@
+package trust
+
+import (
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// Revocations returns all that is revoked in a plant. shown has the join tokens of its plan from another history, if any.
+func (s *Records) Revocations(plant fleet.PlantID, shown []plan.Join) plan.Revocations {
+	all := plan.Revocations{
+		Plant: plant, Tokens: map[plan.Digest]bool{}, Keys: plan.SetOf(s.RevokedIn(plant)...), Barred: s.barredIn(plant),
+		Spent: map[fleet.NodeID]map[plan.Digest]bool{},
+	}
+	joins := map[plan.Digest]api.Token{}
+	for _, j := range shown {
+		// It counts as made at the earliest time that it can have been.
+		joins[j.Hash] = api.Token{Created: j.Expires.Add(-MaxJoinLife), Expires: j.Expires}
+	}
+	for _, t := range s.Tokens {
+		if t.Plant == plant && !t.Revoked.IsZero() {
+			all.Tokens[t.Hash] = true
+		}
+		if t.Plant == plant && t.Role == plan.JoinNode {
+			joins[t.Hash] = t
+		}
+	}
+	for key, r := range s.Revoked {
+		if r.Plant != plant || IsAgent(r.Name) {
+			continue
+		}
+		for hash, t := range joins {
+			if node := fleet.NodeID(r.Name); s.spends(key, t) {
+				if all.Spent[node] == nil {
+					all.Spent[node] = map[plan.Digest]bool{}
+				}
+				all.Spent[node][hash] = true
+			}
+		}
+	}
+	return all
+}
+
+// spends reports whether a person has revoked the key while its machine could know the join token, and so could return with it.
+// A key that a spare has ended does not count, or one token would replace each node only once.
+func (s *Records) spends(key plan.KeyID, t api.Token) bool {
+	r := s.Revoked[key]
+	// Release 4 recorded no author. A key that no other has followed was not ended by a spare.
+	byPerson := r.By == ByPerson || r.By == "" && s.Machines[r.Name].Key == key
+	older := t.Since < r.Epoch
+	if t.Name == "" {
+		older = t.Created.Before(r.Time) // HQ has lost it, and its epoch
+	}
+	return byPerson && older && !t.Expired(r.Time)
+}
+
+// spentFor reports whether the join token is from before a person revoked the name.
+func (s *Records) spentFor(name string, t api.Token) bool {
+	for key, r := range s.Revoked {
+		if r.Name == name && s.spends(key, t) {
+			return true
+		}
+	}
+	return false
+}

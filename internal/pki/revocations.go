@@ -1,0 +1,92 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel/internal/plan"
+)
+
+// listContext keeps anything else that the CA has signed from passing as a list of revocations.
+const listContext = "kestrel revocations\x00"
+
+// List is a plant's revocations as HQ has signed them.
+type List struct {
+	ID     plan.ListID
+	Signed plan.Signed
+	says   plan.Revocations
+}
+
+// SignRevocations signs with the CA's key, since a plant that has diverged may know a later plan key than HQ does.
+func (a *Authority) SignRevocations(r plan.Revocations) (plan.Signed, error) {
+	body, err := json.Marshal(r)
+	if err != nil {
+		return plan.Signed{}, err
+	}
+	signature, err := crypto.SignMessage(a.caKey, rand.Reader, append([]byte(listContext), body...), crypto.SHA256)
+	return plan.Signed{Body: body, Signature: signature}, err
+}
+
+// TakeList puts a signed list in force. The machine keeps it to pass on, unless it has one that says at least as much.
+func (id *Identity) TakeList(signed plan.Signed) error {
+	list := List{ID: signed.ListID(), Signed: signed}
+	if id.ca.CheckSignature(x509.ECDSAWithSHA256, append([]byte(listContext), signed.Body...), signed.Signature) != nil {
+		return errors.New("the signature on a list of revocations is not HQ's")
+	}
+	if err := json.Unmarshal(signed.Body, &list.says); err != nil {
+		return fmt.Errorf("read a list of revocations: %w", err)
+	}
+	if list.says.Plant != id.Name.Plant() {
+		return fmt.Errorf("the list of revocations is for plant %s, not %s", list.says.Plant, id.Name.Plant())
+	}
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	id.end(list.says)
+	if !slices.ContainsFunc(id.lists, func(held List) bool { return held.says.Covers(list.says) }) {
+		id.lists = append(slices.DeleteFunc(slices.Clone(id.lists), func(held List) bool { return list.says.Covers(held.says) }), list)
+		id.noteChange()
+	}
+	return nil
+}
+
+// Lists returns the signed lists that the machine holds. The slice is never changed.
+func (id *Identity) Lists() []List {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.lists
+}
+
+// ListIDs names those of Lists. It is never nil.
+func (id *Identity) ListIDs() []plan.ListID {
+	ids := []plan.ListID{}
+	for _, list := range id.Lists() {
+		ids = append(ids, list.ID)
+	}
+	return ids
+}
+
+// End refuses from now on whatever the revocations name, and ends the calls in progress with such machines.
+func (id *Identity) End(r plan.Revocations) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	id.end(r)
+}
+
+func (t *trust) end(r plan.Revocations) {
+	if t.revoked.Add(r) {
+		t.noteChange()
+		t.endUntrusted()
+	}
+}
+
+// Revocations returns all that the machine knows to be revoked.
+func (id *Identity) Revocations() plan.Revocations {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.revoked
+}

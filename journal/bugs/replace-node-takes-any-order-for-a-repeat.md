@@ -1,0 +1,7 @@
+# `plant replace-node` exited 0 and freed no name
+
+**Found by** a model that tested the operator's tools, on real processes. The node answered, and had once been a spare.
+
+**Cause.** Any earlier replacement of the name passed for this one.
+
+**Fix.** A repeat has the same author and reason, within ten minutes. `TestASpareJoinsACutOffPlantAndHQRatifiesIt` checks it.

@@ -1,0 +1,9 @@
+# A revoked node returned as its own spare
+
+**Found by** a model that tested the operator's tools, on real processes. After `machine revoke` and `plant replace-node`, it enrolled with the join token in its own file.
+
+**Cause.** Only an enrolment through HQ compared the token's age with the revocation.
+
+**Fix.** A revocation records whether a person made it. The plant's list then names the join tokens that are spent for that name, and HQ revokes a spare that shows one. `TestOnlyALaterJoinTokenTakesANameThatAPersonHasRevoked` and `TestARevokedNodeCannotReturnAsItsOwnSpare`. Two tests in `keys_test.go` had such a spare stand, and now give it a later token.
+
+**Cost.** If a person revokes a node while its plant is cut off, a rightful spare with an older token is revoked once the link returns. HQ cannot tell the two apart.

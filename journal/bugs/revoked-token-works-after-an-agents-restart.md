@@ -1,0 +1,7 @@
+# A revoked token worked again after an agent's restart
+
+**Found by** a model that read the manual, the journal and the history of the tests. It showed it on real processes, with slow writes and a power cut.
+
+**Cause.** An agent refused the token and reported the epoch before it had saved either.
+
+**Fix.** The refusal still acts at once. Its answer, and the plant's status, wait up to 2 s for the disk, and HQ's status shows the epoch only once it is saved. Revoked tokens now lie in the identity folder, so an old data folder revives none. `TestARevocationCountsAsHeardOnlyOnceItIsSaved` and `TestATokenEndsWithAnyPlanOrListThatRevokesItAndStaysSoAfterARestart`. The two end-to-end tests that had been made to wait for the file no longer do.
