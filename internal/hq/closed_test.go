@@ -237,3 +237,33 @@ func TestARepeatedForcedStartTakesNoSecondStep(t *testing.T) {
 	a.catchUp(1)
 	force()
 }
+
+// image stops HQ for a copy of its machines, and returns what puts that copy back.
+func (c *cluster) image() (putBack func()) {
+	image := c.TempDir()
+	c.stop(1, 2, 3)
+	must(0, os.CopyFS(image, os.DirFS(c.dir)))
+	c.start(1, 2, 3)
+	return func() {
+		c.stop(1, 2, 3)
+		must(0, os.RemoveAll(c.dir))
+		must(0, os.CopyFS(c.dir, os.DirFS(image)))
+		c.start(1, 2, 3)
+	}
+}
+
+func TestHQFromImagesGivesNoEpochTwice(t *testing.T) {
+	c := newFleet(t)
+	a := c.enrolAgent()
+	putBack := c.image()
+	a.reportUntilOpen()
+	c.startRollout()
+	lost := must(c.admin.Status(t.Context(), "*")).Epoch
+	// The epoch leaps to the clock, which must have passed the lost one. A real machine takes longer to start.
+	c.await("the next milliseconds", func() bool { return time.Now().UnixMilli() > int64(lost) })
+	putBack()
+	a.reportUntilOpen()
+	if epoch := must(c.admin.Rollback(t.Context(), "v2", "", api.Options{})).Epoch; epoch <= lost {
+		t.Errorf("a change has epoch %d, and HQ had acknowledged %d", epoch, lost)
+	}
+}

@@ -173,10 +173,7 @@ func (d *draft) put(p Patch) {
 
 // raise gives the change an epoch of its own, as any must that alters a plan, and returns it.
 func (d *draft) raise() plan.Epoch {
-	if !d.raised {
-		d.raised = true
-		d.Epoch++
-	}
+	d.Epoch, d.raised = d.nextEpoch(), true
 	return d.Epoch
 }
 

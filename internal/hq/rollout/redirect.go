@@ -88,7 +88,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		has := func(r plan.Release) bool { return d.SameFiles(r.Version, to) }
 		untaken[line] = slices.ContainsFunc(d.Good[model][line], has) && !slices.ContainsFunc(d.Fallbacks(model.On(line)), has)
 	}
-	for _, line := range slices.Concat(d.standIn(to, oldest, held), d.standIn(to, max(d.Epoch, before.Epoch+1), moved)) {
+	for _, line := range slices.Concat(d.standIn(to, oldest, held), d.standIn(to, d.nextEpoch(), moved)) {
 		held[line], moved[line], interim[line], whyNot[line] = false, false, "", isHeld
 	}
 	if overruled := d.Fleet.Cover(func(line fleet.LineID) bool { return moved[line] && untaken[line] }); len(overruled) > 0 {
