@@ -48,8 +48,10 @@ type cluster struct {
 	stops  []func()
 	// servers has the replicas by number, as they were last started.
 	servers [6]*server
-	token   string
-	admin   *hqclient.Client
+	// mayEndWith is an error with which a replica may end by itself.
+	mayEndWith error
+	token      string
+	admin      *hqclient.Client
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -102,7 +104,7 @@ func (c *cluster) start(numbers ...int) {
 		c.stops[n-1] = sync.OnceFunc(func() {
 			c.fronts[n-1].pointAt("")
 			cancel()
-			if err := <-done; err != nil {
+			if err := <-done; err != nil && !errors.Is(err, c.mayEndWith) {
 				c.Errorf("hq/%d: %v", n, err)
 			}
 		})

@@ -66,6 +66,9 @@ type server struct {
 	renewals   renewals
 	copies     singleflight.Group
 	sealer     *sealer
+	// generation is that of this set of replicas. superseded hears of a later one.
+	generation uint64
+	superseded chan struct{}
 	// sized says that the identity folder has the number of replicas.
 	sized  atomic.Bool
 	bodies bodies
@@ -104,7 +107,7 @@ func (s *server) serve(ctx context.Context, cfg config.Machine, checkModel Model
 	slog.Info("HQ replica started", "id", s.identity.Name.ID, "listen", listener.Addr().String(), "epoch", s.machine.state().Epoch)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.saveOrders, s.shelf.repair, s.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf} {
+	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.saveOrders, s.shelf.repair, s.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf, s.awaitSuccessor} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {
@@ -118,7 +121,11 @@ func (s *server) serve(ctx context.Context, cfg config.Machine, checkModel Model
 	group.Go(func() error {
 		return rpc.Serve(ctx, listener, s.identity.ServerTLS(), rpc.ServeTrusted(s.identity, handler))
 	})
-	return group.Wait()
+	err := group.Wait()
+	if errors.Is(err, errSuperseded) {
+		err = errors.Join(err, generation{Number: s.generation, Superseded: true}.save(s.identity.Dir()))
+	}
+	return err
 }
 
 func open(cfg config.Machine) (*server, error) {
@@ -162,9 +169,12 @@ func open(cfg config.Machine) (*server, error) {
 		identity: identity, authority: authority, endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
 		peers:   rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
 		founded: founded, knownNew: takeNewMark(cfg.Data), machine: newMachine(founded), sealer: newSealer(authority), signers: make(chan struct{}, runtime.GOMAXPROCS(0)),
-		turn: make(chan struct{}, 1), applicants: make(chan waiting, trust.MaxApplicants), leaderless: clock.Now(),
+		turn: make(chan struct{}, 1), superseded: make(chan struct{}, 1), applicants: make(chan waiting, trust.MaxApplicants), leaderless: clock.Now(),
 	}
 	if err := s.checkSize(); err != nil {
+		return nil, err
+	}
+	if s.generation, err = ownGeneration(cfg.Identity); err != nil {
 		return nil, err
 	}
 	if cfg.SignOn != nil {
@@ -178,6 +188,7 @@ func open(cfg config.Machine) (*server, error) {
 	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().KeepUnordered() })
 	s.log, err = replica.Open(replica.Options{
 		Dir: filepath.Join(cfg.Data, "log"), Identity: identity, Replicas: cfg.Replicas, Proxy: cfg.HQProxy(), Machine: s.machine,
+		Generation: s.generation, Admit: s.hearGeneration,
 	})
 	return s, err
 }

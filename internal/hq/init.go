@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
@@ -31,7 +32,7 @@ func Init(dir string, replicas []string) (adminToken string, err error) {
 		return "", err
 	}
 	adminToken = pki.NewToken()
-	return adminToken, issue(dir, replicas, authority, pki.HashToken(adminToken), &ended{})
+	return adminToken, issue(dir, replicas, authority, pki.HashToken(adminToken), &ended{}, generation{})
 }
 
 // Reissue is Init for other replicas of the cluster that has the identity folder. They know what that one knows to be ended.
@@ -48,10 +49,18 @@ func Reissue(dir string, replicas []string, identity string) error {
 	if err != nil {
 		return err
 	}
-	return issue(dir, replicas, authority, firstToken, &endings.known)
+	set, setErr := loadGeneration(identity)
+	size, sizeErr := loadSize(identity)
+	if err := errors.Join(setErr, sizeErr); err != nil {
+		return err
+	}
+	if size != len(replicas) || set.Superseded {
+		set = set.next(time.Now())
+	}
+	return issue(dir, replicas, authority, firstToken, &endings.known, set)
 }
 
-func issue(dir string, replicas []string, authority *pki.Authority, firstToken plan.Digest, known *ended) error {
+func issue(dir string, replicas []string, authority *pki.Authority, firstToken plan.Digest, known *ended, set generation) error {
 	hosts, err := hostsOf(replicas)
 	if err != nil {
 		return err
@@ -69,6 +78,7 @@ func issue(dir string, replicas []string, authority *pki.Authority, firstToken p
 			durable.Save(filepath.Join(folder, firstTokenFile), firstTokenFormat, firstToken),
 			durable.Save(filepath.Join(folder, endedFile), endedFormat, known),
 			saveSize(folder, len(hosts)),
+			set.save(folder),
 		)
 		if err != nil {
 			return err

@@ -57,7 +57,8 @@ func VerifyIdentity(dir, cluster string) error {
 	_, keysErr := pki.LoadAuthority(dir)
 	_, endedErr := loadEndings(filepath.Join(dir, endedFile))
 	_, sizeErr := loadSize(dir)
-	return errors.Join(keysErr, endedErr, sizeErr, durable.Load(filepath.Join(dir, firstTokenFile), firstTokenFormat, new(plan.Digest)))
+	_, setErr := ownGeneration(dir)
+	return errors.Join(keysErr, endedErr, sizeErr, setErr, durable.Load(filepath.Join(dir, firstTokenFile), firstTokenFormat, new(plan.Digest)))
 }
 
 // QueryToReplace returns the query for a backup that is to take the place of the one in r.

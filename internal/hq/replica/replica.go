@@ -67,16 +67,21 @@ type Options struct {
 	// Proxy is an HTTP proxy for calls to the other replicas, or nil.
 	Proxy   *url.URL
 	Machine StateMachine
+	// Generation is passed to Admit on each replica that this one calls while it takes part. Admit, which may be nil, can refuse it.
+	Generation uint64
+	Admit      func(generation uint64) error
 }
 
 // Replica is one member of the cluster.
 type Replica struct {
-	self    int
-	addrs   []string
-	machine StateMachine
-	client  *http.Client
-	disk    *disk
-	tuning  tuning
+	self       int
+	addrs      []string
+	machine    StateMachine
+	client     *http.Client
+	disk       *disk
+	tuning     tuning
+	generation uint64
+	admit      func(generation uint64) error
 	// nonce tells this process from every other that has had its number.
 	nonce uint64
 	// genesis is the log with which a cluster is founded.
@@ -150,7 +155,7 @@ func Open(o Options) (*Replica, error) {
 		return nil, fmt.Errorf("take a snapshot of the initial state: %w", err)
 	}
 	r := &Replica{
-		self: name.Number(), addrs: o.Replicas, machine: o.Machine,
+		self: name.Number(), addrs: o.Replicas, machine: o.Machine, generation: o.Generation, admit: o.Admit,
 		// This client gives each call a connection of its own, so giving up on a call also drops a dead connection.
 		client: rpc.NewBulkClient(o.Identity.ClientTLS(pki.HQ), o.Proxy),
 		disk:   &disk{dir: o.Dir, size: size, guard: boltfile.Guard},

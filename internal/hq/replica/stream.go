@@ -48,8 +48,9 @@ const (
 
 // hello opens a stream.
 type hello struct {
-	Sender report
-	Lane   lane
+	Sender     report
+	Lane       lane
+	Generation uint64 `json:",omitempty"`
 }
 
 // link carries one lane to one peer. It loses messages sooner than make the sender wait; Raft sends them again.
@@ -98,7 +99,7 @@ func (l *link) run(ctx context.Context) {
 // connect keeps one stream until it fails or redial is called.
 func (l *link) connect(ctx context.Context) (kicked bool) {
 	l.r.mu.Lock()
-	greeting, _ := json.Marshal(hello{l.r.report(), l.lane}) // numbers always marshal
+	greeting, _ := json.Marshal(hello{l.r.report(), l.lane, l.r.generation}) // numbers always marshal
 	l.r.mu.Unlock()
 	var halves sync.WaitGroup
 	defer halves.Wait()
@@ -150,6 +151,9 @@ func (r *Replica) serveStream(w http.ResponseWriter, req *http.Request) {
 	w.Header().Set("Connection", "close")
 	var h hello
 	err := errors.Join(control.EnableFullDuplex(), json.Unmarshal([]byte(req.Header.Get(helloHeader)), &h))
+	if err == nil && r.admit != nil {
+		err = r.admit(h.Generation)
+	}
 	if err != nil {
 		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "open a stream: %v", err))
 		return
