@@ -10,7 +10,8 @@
 // A track whose taken releases are all withdrawn gets no late offer, since nothing is left to compare one with.
 //
 // HQ's word, which the manual calls a lease, names a line and a release. HQ gives it while the plant may change, or while a node
-// that it has invited serves the release there. So a freeze, a pause or the end of a window starts nothing, and splits no line.
+// serves the release there: any node if the line has taken it, and otherwise one that HQ has invited. So a freeze, a pause or
+// the end of a window starts nothing, and splits no line. After a hold's lift, the line must take the release again.
 //
 // # Stop orders
 //

@@ -134,3 +134,6 @@ func (r Release) MayBeWeaker() bool { return !r.Compared() || r.AllowedLoss > 0 
 func (r Release) Across() Lag {
 	return r.Lag.Plus(Lag{Allowance: r.AllowedLoss, Skips: !r.Compared()})
 }
+
+// AwaitsTake reports whether HQ has yet to hear the line serve the release: at all, or since a lift.
+func (r Release) AwaitsTake() bool { return !r.Taken() || r.Lifted != 0 }

@@ -407,6 +407,7 @@ func (d *draft) lift(v plan.Version, chosen func(plan.Hold) bool) (lifted []plan
 	if d.say(api.ActionLiftHold, v, "%s is not held there", v); len(scopes) > 0 {
 		d.say(api.ActionLiftHold, v, "the hold of %s on %s is lifted", v, prose.Some(scopes))
 		d.put(p)
+		d.noteLifted(d.NameOf(v), p.Holds)
 	}
 	return p.Holds
 }

@@ -137,6 +137,9 @@ func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) (held
 func (s *State) withTaken(line fleet.Line, releases []plan.Release, r plan.Release) (after []plan.Release) {
 	for _, other := range releases {
 		earlier := other.Since < r.Since
+		if other.Since <= r.Since {
+			other.Lifted = 0
+		}
 		switch {
 		case other.Same(r):
 			other = other.WithTaken(true)
@@ -203,14 +206,32 @@ func (d *draft) take(model fleet.ModelName, served map[fleet.LineID]plan.Epoch) 
 	return taken
 }
 
-// MayTake returns the line's release of that Since, if it is only passed, and the line could take it.
+// MayTake returns the line's release of that Since, if it awaits a take, and the line could take it.
 func (s *State) MayTake(line fleet.Line, model fleet.ModelName, since plan.Epoch) (plan.Release, bool) {
 	for _, r := range s.Good[model][line.ID] {
-		if r.Since == since && !r.Taken() && s.isFor(r.Version, line) && !s.IsWithdrawn(r.Version) {
+		if r.Since == since && r.AwaitsTake() && s.isFor(r.Version, line) && !s.IsWithdrawn(r.Version) {
 			return r, true
 		}
 	}
 	return plan.Release{}, false
+}
+
+// noteLifted records which taken releases the holds had kept from their lines. Nodes that have missed a hold, or have lost
+// their disks, could not tell otherwise that their line has yet to return.
+func (d *draft) noteLifted(model fleet.ModelName, lifted []plan.HoldRecord) {
+	d.setGood(model, func(line fleet.Line, old []plan.Release) []plan.Release {
+		releases := slices.Clone(old)
+		for i, r := range releases {
+			switch {
+			case !r.Taken() || d.IsWithdrawn(r.Version) || d.WithdrawnIn(line.ID.Plant(), r.Version):
+			case slices.ContainsFunc(lifted, func(h plan.HoldRecord) bool { return h.Covers(line.ID, r, d) }):
+				releases[i].Lifted = d.raise()
+			case r.Lifted == 0 && !d.HeldOn(line.ID, r):
+				return releases // the line is on this one
+			}
+		}
+		return releases
+	})
 }
 
 // setGood gives each of a name's tracks the releases that pick makes of its present ones.

@@ -19,7 +19,20 @@ func invitedTo(n health.Track, r plan.Release) bool {
 	if n.Since == 0 {
 		return n.Serving == r.Version && n.Epoch >= r.Since && n.State == health.Current
 	}
-	return n.Serving == r.Version && n.Since == r.Since && n.Invited
+	return serves(n, r) && n.Invited
+}
+
+// serves reports whether a node serves the release, and knows of its last lift.
+func serves(n health.Track, r plan.Release) bool {
+	return n.Serving == r.Version && n.Since == r.Since && n.Epoch >= r.Lifted
+}
+
+// isOn reports whether the line is on a release that it has taken, so that a node which lags may follow. One node shows that,
+// even if it has fallen silent since. After a lift it takes them all, as on a line that could never leave the release.
+func (t *Tracker) isOn(s *rollout.State, line fleet.Line, r plan.Release) bool {
+	on := func(listed fleet.Node) bool { return serves(t.node(listed.ID).Track(s.NameOf(r.Version)), r) }
+	off := func(listed fleet.Node) bool { return !listed.Maintenance && !on(listed) }
+	return slices.ContainsFunc(line.Nodes, on) && (r.Lifted == 0 || !slices.ContainsFunc(line.Nodes, off))
 }
 
 // hasBegun reports whether a node of the line is known to serve the release on HQ's word, and to have missed no hold of it.
@@ -54,7 +67,7 @@ func live(s *rollout.State, r *rollout.Rollout, line fleet.LineID) bool {
 // untaken returns the lines that have something to take under the name, or whose releases are still as release 3 left them.
 func untaken(s *rollout.State, model fleet.ModelName) (lines []fleet.LineID) {
 	for line, good := range s.Good[model] {
-		if slices.ContainsFunc(good, func(r plan.Release) bool { return !r.Taken() || r.Untried }) || model == "" && !s.Recorded[line] {
+		if slices.ContainsFunc(good, func(r plan.Release) bool { return r.AwaitsTake() || r.Untried }) || model == "" && !s.Recorded[line] {
 			lines = append(lines, line)
 		}
 	}

@@ -114,12 +114,51 @@ func TestInAFreezeALineFollowsOnlyANodeThatHQInvited(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2")
 	h.do(rollout.Freeze{})
+	ahead := h.invited("v2")
+	ahead.Invited = false // it serves a last resort
+	h.reports(health.Node{}, ahead)
+	h.wantWord("[]", health.WaitingForUnfreeze)
+	h.reports(health.Node{}, h.invited("v2"))
+	h.wantWord("[v2]", "")
+}
+
+func TestInAFreezeANodeFollowsItsMatesToTheReleaseThatTheLineHasTaken(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2")
 	behind, ahead := health.Node{Default: health.Track{Serving: "v1", Since: 1}}, h.invited("v2")
 	h.reports(behind, ahead)
-	h.wantWord("[v2]", "")
-	ahead.Invited = false // it has a new disk
+	h.do(rollout.Freeze{})
+	ahead.Invited = false // it has fallen back to v2, or has changed product and back
 	h.reports(behind, ahead)
+	h.wantWord("[v2]", "")
+	h.reports(behind, behind) // a cut at the promotion has sent both back
 	h.wantWord("[]", health.WaitingForUnfreeze)
+}
+
+func TestAfterALiftALineMustTakeItsReleaseAgain(t *testing.T) {
+	h := shopOnV1(t)
+	h.promotesUnheard("v2")
+	behind, before := health.Node{Default: health.Track{Serving: "v1", Since: 1}}, h.invited("v2")
+	h.reports(before, before)
+	h.do(rollout.HoldFleet{Release: h.s.Rollouts["v2"].Release, Ground: plan.GroundRecall, Seq: h.s.Seq})
+	h.do(rollout.Freeze{})
+	h.do(rollout.Lift{Version: "v2", Scope: fleet.Everything})
+	awaits := func(when string, want bool) {
+		t.Helper()
+		if r := h.s.Plan("p01").Lines[0].Good[0]; r.AwaitsTake() != want {
+			t.Errorf("%s, the plan has %+v", when, r)
+		}
+	}
+	h.reports(behind, before)
+	awaits("while a node has yet to hear of the hold", true)
+	stayed := h.invited("v2")
+	stayed.Invited = false
+	h.reports(behind, stayed)
+	h.wantWord("[]", health.WaitingForUnfreeze)
+	h.reports(stayed, stayed)
+	h.wantWord("[v2]", "")
+	h.reports(stayed, h.invited("v2"))
+	awaits("once a node serves it on HQ's word", false)
 }
 
 func TestALineThatNeverLeftTheOlderVersionBeginsNoWayBackInAFreeze(t *testing.T) {

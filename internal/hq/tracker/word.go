@@ -59,9 +59,13 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			offer = late
 			weigh(offer, closed)
 		}
-		for _, stocked := range s.Releases(track).Stocked() {
+		releases := s.Releases(track)
+		for _, stocked := range releases.Stocked() {
+			oldest := releases[len(releases)-1] // no node lags behind that
 			switch {
 			case stocked.Version == offer.Version:
+			case closed != "" && stocked.Taken() && stocked.Since > oldest.Since && t.isOn(s, line, stocked):
+				weigh(stocked, "")
 			case stocked.Taken():
 				weigh(stocked, closed)
 			case w.withheld[stocked.Version] == "":

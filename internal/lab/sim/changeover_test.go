@@ -103,6 +103,18 @@ var changeovers = map[string]func(c *cell){
 			c.fail("the node that missed the rollout serves %q, and the first %q", v, c.standing("a").Serving)
 		}
 	},
+	"a node that was off follows its line in a freeze, after a changeover": func(c *cell) {
+		c.open("abc", 2, 2, 2)
+		c.runSteadily("a")
+		c.line[2].kill()
+		c.promote("a")
+		c.runSteadily("b", "c")
+		c.hq.command(rollout.Freeze{})
+		c.line[2].revive()
+		c.runFor(time.Minute)
+		c.changeTo("a")
+		c.awaitServing(2*time.Minute, "a2")
+	},
 	"a version that is withdrawn while parked is confirmed with no load": func(c *cell) {
 		c.open("abc", 2, 2)
 		c.promote("a")

@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
@@ -74,6 +75,7 @@ func runReleases(seed uint64, log func(string, ...any)) *world {
 	w.heal()
 	if h.frozenAt != 0 {
 		w.runFor(3 * w.settings.HealthMaxAge)
+		h.checkNoneLags()
 		h.toggleFreeze()
 	}
 	for _, r := range w.hq.state().Active() {
@@ -301,6 +303,9 @@ func (h *history) check(n *node, before swap.Duty) {
 	}
 	was, wasTaken := good(line, before.Version)
 	healthy := wasTaken && !before.Reinspect && !n.witness.crashed && !stopped(m, was.Version) && !held(m, id, was)
+	if healthy && was.Chosen && taken && r.Since < was.Since && !n.witness.unlucky && was.Lifted == 0 {
+		h.fail("%s leaves %s, which a rollback has named, for the earlier %s", n.ID, was.Version, d.Version)
+	}
 	if healthy && d.Version != was.Version && r.Since > max(was.Since, p.reached) && !r.Chosen && h.closed() {
 		if h.seen["followed in a freeze"]++; !hadBegun && !h.mateHasBegun(n, d.Version) {
 			h.fail("in a freeze, %s moves forward from %s to %s, which its line had not begun", n.ID, was.Version, d.Version)
@@ -353,6 +358,22 @@ func (h *history) checkCommit(before, after *rollout.State) {
 			}
 			if h.seen["taken"]++; !h.judged[lineVersion{line, r.Version}] {
 				h.fail("%s has taken %s, which gave no unmarked verdict there", line, r.Version)
+			}
+		}
+	}
+}
+
+// checkNoneLags checks that a freeze keeps no node from the newest release of its line, while a mate serves that unmarked.
+func (h *history) checkNoneLags() {
+	for _, n := range h.nodes() {
+		waits := n.report()
+		if _, taken := good(n.witness.newest.Line(n.ID.Line()), waits.About); !taken || waits.Cause != health.WaitingForUnfreeze {
+			continue
+		}
+		for _, mate := range n.plant.nodes {
+			d := mate.orders.Duties[""]
+			if mate.ID.Line() == n.ID.Line() && d.Version == waits.About && !d.Reinspect && mate.report().Since > waits.Since {
+				h.fail("in a freeze, %s waits for %s, which %s serves", n.ID, d.Version, mate.ID)
 			}
 		}
 	}

@@ -14,6 +14,8 @@ type choice struct {
 	// own is the Since of the newest taken release that the node has served, and served the release that it served last.
 	own    plan.Epoch
 	served plan.Release
+	// returned is History.Returned.
+	returned plan.Epoch
 	// serving is the version in service, and loaded has those in memory. onDisk lacks those that rest after a failure.
 	serving        plan.Version
 	loaded, onDisk []plan.Version
@@ -29,7 +31,7 @@ func (c choice) settled() choice {
 	if served := c.track.Place(c.served); c.sound(served) {
 		c.own = max(c.own, served.Since)
 	}
-	c.own = first(c.track.Releases(), func(r plan.Release) bool { return r.Since <= c.own && c.vouchedFor(r) }).Since
+	c.own = first(c.track.Releases(), func(r plan.Release) bool { return r.Since <= c.own && c.vouchedFor(r) && !c.awaitsReturn(r) }).Since
 	return c
 }
 
@@ -40,13 +42,23 @@ func (c choice) vouchedFor(r plan.Release) bool {
 	return taken && !c.track.Held(r) && !c.track.IsFormer(r.Version)
 }
 
+// awaitsReturn reports whether a hold has sent the line from the release to an older one, and neither has HQ heard that it
+// is back, nor has HQ let this node return.
+func (c choice) awaitsReturn(r plan.Release) bool {
+	return r.Lifted > c.returned && slices.ContainsFunc(c.track.Releases(), func(older plan.Release) bool {
+		return older.Since < r.Since && c.vouchedFor(older) && !c.track.Suspended(older.Version)
+	})
+}
+
 // sound reports whether the release may give unmarked verdicts without being the offer.
 func (c choice) sound(r plan.Release) bool {
-	return slices.Contains(c.track.Releases(), r) && c.vouchedFor(r) && !c.track.Suspended(r.Version)
+	return slices.Contains(c.track.Releases(), r) && c.vouchedFor(r) && !c.track.Suspended(r.Version) && !c.awaitsReturn(r)
 }
 
 // free reports whether the node may move to a sound release without HQ's word.
-func (c choice) free(r plan.Release) bool { return r.Since <= c.own || r.Chosen }
+func (c choice) free(r plan.Release) bool {
+	return (r.Since <= c.own || r.Chosen) && !c.awaitsReturn(r)
+}
 
 // farBehind reports whether the release is older than the baseline of the node's own. No gate has compared those two, and
 // a fault that takes a release and its baseline, such as a want of memory, says nothing in favour of a third.
@@ -78,6 +90,8 @@ func (c choice) releases() (sound, lastResorts []plan.Release) {
 // whose verdicts are marked. Failing that the node tries them all in order, and starts again once all have failed.
 func (c choice) lastKnownGood() plan.Release {
 	sound, lastResorts := c.releases()
+	lastResorts = append(only(sound, c.awaitsReturn), lastResorts...)
+	sound = slices.DeleteFunc(sound, c.awaitsReturn)
 	free := only(sound, c.free)
 	// An offer may be an older taken version too, and to stay on that would not be to give the offer up.
 	left := only(free, func(r plan.Release) bool {

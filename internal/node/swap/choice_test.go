@@ -438,3 +438,50 @@ func BenchmarkStep(b *testing.B) {
 		s.node.Step(s.now, onDisk)
 	}
 }
+
+func TestNoNodeReturnsToALiftedReleaseBeforeItsLine(t *testing.T) {
+	for name, disk := range map[string]func(*script) Memory{
+		"its disk is empty":          func(*script) Memory { return Memory{} },
+		"it was off during the hold": func(s *script) Memory { return s.disk },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := onV2(t)
+			s.commit(func(p *plan.Plan, line *plan.Line) {
+				line.Good = slices.Clone(line.Good)
+				line.Good[0].Lifted = p.Epoch
+			})
+			s.node = New(s.now, self, 2, 2, disk(s))
+			s.confirmFrozen()
+			s.loads("v1")
+			s.wait(time.Minute)
+			s.confirmFrozen()
+			s.marks("v1", false)
+			s.reports(health.WaitingForUnfreeze)
+
+			s.confirm()
+			s.loads("v2")
+			s.confirm()
+			s.marks("v2", false)
+			s.bootCutOff()
+			s.loads("v2")
+			s.marks("v2", false)
+		})
+	}
+}
+
+func TestTheTargetOfARollbackServesUnderNoEarlierEpoch(t *testing.T) {
+	for name, then := range map[string]func(*script){"the plan is copied": (*script).confirm, "no copy comes": func(s *script) { s.wait(diskPatience) }} {
+		s := onV2(t)
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			p.Withdrawn, line.Good = []plan.Version{"v3"}, []plan.Release{{Version: "v1", Since: p.Epoch, Unwatched: true, Chosen: true}, line.Good[0]}
+		})
+		uncopied := s.confirmation()
+		uncopied.Copied = 0
+		s.hear(uncopied, s.plan)
+		s.marks("v2", false)
+		then(s)
+		if d := s.orders.Duties[""]; d.Version != "v1" || d.Epoch != s.plan.Epoch {
+			t.Errorf("%s: the node has the duty %+v", name, d)
+		}
+	}
+}

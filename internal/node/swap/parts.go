@@ -212,7 +212,7 @@ func (t *Track) TooSlow(now time.Duration, v plan.Version) bool {
 	if v != t.serving || !t.onCandidate() {
 		return false
 	}
-	t.giveUpOnParts(now)
+	t.fail(now, v)
 	return true
 }
 

@@ -152,7 +152,7 @@ func (t *Track) choose() {
 	switch {
 	case !shadow && t.notice == nil && slices.Contains(t.confirm.loaded, next.Version) && t.cleared(next.Version):
 		t.serve(next, true)
-	case t.notice == nil && t.isLoaded(next.Version) && t.needsNoWord(next.Version) && t.canStamp(next.Version):
+	case t.notice == nil && t.isLoaded(next.Version) && t.needsNoWord(next.Version) && t.canStamp(next.Version) && t.stampFor(next):
 		t.serve(next, false)
 	case t.fit():
 	case t.isLoaded(fallback.Version) && t.canStamp(fallback.Version) && (t.notice == nil || t.retire.asked || !f.MayStamp(t.serving)):
@@ -178,6 +178,10 @@ func (t *Track) serve(r plan.Release, onWord bool) {
 	}
 	t.serving, t.switched = r.Version, t.now
 	t.turn.end()
+	if onWord && r.Lifted > t.history.Returned {
+		t.history.Returned = t.obeyed.Epoch()
+		t.disk.change()
+	}
 	var invited plan.Epoch
 	if onWord || t.history.Invited == r.Since && t.lineage().sound(r) {
 		invited = r.Since

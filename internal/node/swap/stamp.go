@@ -190,3 +190,19 @@ func (t *Track) advanceStamp() {
 		t.stamp.plan = t.stamped
 	}
 }
+
+// stampFor reports whether the node stamps the epoch that gave its line the release, so that no verdict names the target of
+// a rollback beside an epoch from before that. A node that may stay where it is waits a moment for the plan's copies.
+func (t *Track) stampFor(r plan.Release) bool {
+	if t.stamped.Epoch >= r.Since || !t.fit() {
+		return true
+	}
+	if t.before(t.disk.took + diskPatience) {
+		return false
+	}
+	t.stamped = t.stampable()
+	if t.stamped.Epoch > t.stamp.epoch() {
+		t.stamp.plan = t.stamped
+	}
+	return true
+}

@@ -20,7 +20,7 @@ func (t *Track) takeStock(held func(plan.Digest) bool) {
 
 // lineage is choice without what the node and its plant have at hand. That is enough to tell which releases are sound.
 func (t *Track) lineage() choice {
-	return choice{track: t.fence(), own: t.history.Own, served: t.history.Served, serving: t.serving}.settled()
+	return choice{track: t.fence(), own: t.history.Own, served: t.history.Served, returned: t.history.Returned, serving: t.serving}.settled()
 }
 
 func (t *Track) choice() choice {

@@ -120,7 +120,7 @@ func (n *Node) parkedItems(held func(plan.Digest) bool) []plan.Item {
 	}
 	var firsts, fallbacks []plan.Release
 	for _, h := range histories {
-		c := choice{track: n.memory.Track(fleet.TrackID{Line: n.line.ID, Model: h.Model}), own: h.Own, served: h.Served, works: h.Works}.settled()
+		c := choice{track: n.memory.Track(fleet.TrackID{Line: n.line.ID, Model: h.Model}), own: h.Own, served: h.Served, returned: h.Returned, works: h.Works}.settled()
 		for _, r := range c.track.Releases() {
 			if held(n.Model(r.Version).Digest) {
 				c.onDisk = append(c.onDisk, r.Version)

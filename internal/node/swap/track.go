@@ -18,6 +18,8 @@ type History struct {
 	Invited plan.Epoch   `json:"invited,omitempty"`
 	// Own is the Since of the newest taken release that it has served. To return to that needs nobody's word.
 	Own plan.Epoch `json:"own,omitempty"`
+	// Returned is the epoch at which HQ's word last brought it back to a release after a lift.
+	Returned plan.Epoch `json:"returned,omitempty"`
 	// Lost is what release 3 stored instead of Own, while the node stood in with an older version.
 	Lost plan.Release `json:"lost,omitzero"`
 	// Judge is the last version that gave a verdict while it served.
@@ -101,7 +103,10 @@ func (n *Node) unpark(model fleet.ModelName) *Track {
 	}
 	t := &Track{
 		Node: n, model: model, obeyed: n.memory.Memory, stamped: n.stamp.plan, switched: n.now,
-		history:  History{Served: h.Served, Invited: h.Invited, Own: cmp.Or(h.Own, h.Lost.Since, h.Served.Since), Judge: h.Judge, GivenUp: h.GivenUp},
+		history: History{
+			Served: h.Served, Invited: h.Invited, Own: cmp.Or(h.Own, h.Lost.Since, h.Served.Since), Returned: h.Returned,
+			Judge: h.Judge, GivenUp: h.GivenUp,
+		},
 		versions: recall(n.now, h, n.disk.change),
 	}
 	n.tracks = append(n.tracks, t)
