@@ -65,10 +65,11 @@ func (n *node) recallLimits() guidances {
 // sendCounts feeds the tracks' watches at both agents, and follows their limits.
 func (n *node) sendCounts(ctx context.Context, all guidances) {
 	for asked := map[fleet.ModelName]time.Duration{}; clock.Sleep(ctx, linewatch.CountEvery); {
-		due := n.takeCounts(asked)
+		due := n.takeCounts(asked, all)
 		answers := make([][]linewatch.Guidance, len(due))
 		var calls sync.WaitGroup
 		for i, counts := range due {
+			counts.Known = all[counts.Model]
 			calls.Go(func() { answers[i] = n.postCounts(ctx, counts) })
 		}
 		calls.Wait()
@@ -76,7 +77,7 @@ func (n *node) sendCounts(ctx context.Context, all guidances) {
 		n.mu.Lock()
 		for i, counts := range due {
 			g := all[counts.Model].Follow(answers[i])
-			changed = changed || !maps.Equal(all[counts.Model].Limits, g.Limits)
+			changed = changed || !g.SaysTheSame(all[counts.Model])
 			all[counts.Model], n.counter(counts.Model).Limits = g, g.Limits
 		}
 		n.mu.Unlock()
@@ -88,14 +89,17 @@ func (n *node) sendCounts(ctx context.Context, all guidances) {
 	}
 }
 
-// takeCounts returns those of each name that has had parts, and now and then of the others that are loaded. The default name's
-// go in any case, and show that the node is watched. asked has when each was last returned.
-func (n *node) takeCounts(asked map[fleet.ModelName]time.Duration) (due []linewatch.Counts) {
+// takeCounts returns those of each name that has had parts, and now and then of the others that are loaded or have an alarm.
+// The default name's go in any case, and show that the node is watched. asked has when each was last returned.
+func (n *node) takeCounts(asked map[fleet.ModelName]time.Duration, known guidances) (due []linewatch.Counts) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	wanted := map[fleet.ModelName]bool{"": true}
 	for _, s := range n.slots {
 		wanted[s.name] = true
+	}
+	for model, g := range known {
+		wanted[model] = wanted[model] || len(g.Alarms)+len(g.Failures) > 0
 	}
 	for model := range wanted {
 		n.counter(model)

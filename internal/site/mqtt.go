@@ -22,12 +22,12 @@ func (s *site) openMQTT() (err error) {
 	return err
 }
 
-// runMQTT waits out the agent's start, since its disk may have an old plan.
+// runMQTT waits out the agent's start, since its disk may have an old plan, or lack the alarms.
 func (s *site) runMQTT(ctx context.Context) {
 	if s.mqtt == nil {
 		return
 	}
-	for pause := new(clock.Backoff); s.settledPlan(ctx) == nil; {
+	for pause := new(clock.Backoff); s.settledPlan(ctx) == nil || !s.watcher.KnowsAlarms(); {
 		if !pause.Wait(ctx) {
 			return
 		}

@@ -39,10 +39,13 @@ const (
 	diskLimit = 64 << 20
 	// maxSegments bounds the boots, since each starts a segment.
 	maxSegments = part.MaxBoots / 2
-	// tailLimit bounds the blocks in memory, which are all that the node has while its disk is full or frozen.
-	tailLimit = 256 << 10
-	// stopTimeout bounds the wait for the disk and the agents to take the last block.
-	stopTimeout = time.Second
+	// tailLimit bounds the blocks in memory that the disk or every agent has. unsavedLimit bounds them all, while the disk is
+	// full or frozen.
+	tailLimit    = 256 << 10
+	unsavedLimit = 8 << 20
+	// A node that stops waits stopTimeout for the disk and the agents to take the last block, and stopPatience for any of them.
+	stopTimeout  = time.Second
+	stopPatience = time.Minute
 )
 
 // Options configure a Journal.
@@ -78,6 +81,7 @@ type Journal struct {
 	candidate      atomic.Bool
 	gather         atomic.Int64  // the time between shipments
 	taken          atomic.Uint64 // an agent has the blocks before this one
+	written        atomic.Uint64 // and so has the disk
 	news           signal        // there is something to seal or ship
 	hurry          signal        // the pace has changed
 	unwritten      signal
@@ -252,10 +256,18 @@ func (j *Journal) seal(last bool) {
 	j.pending = j.pending[:0]
 	j.next++
 	j.tail = append(j.tail, block)
-	for j.tailSize += cap(block); j.tailSize > tailLimit && len(j.tail) > 1; j.tail = j.tail[1:] {
+	j.tailSize += cap(block)
+	for len(j.tail) > 1 && (j.tailSize > unsavedLimit || j.tailSize > tailLimit && j.isSaved(j.next-uint64(len(j.tail)))) {
 		j.tailSize -= cap(j.tail[0])
+		j.tail = j.tail[1:]
 	}
 	j.unwritten.raise()
+}
+
+// isSaved reports whether the disk or every agent has the block with that number.
+func (j *Journal) isSaved(seq uint64) bool {
+	lacks := func(s *shipper) bool { return s.taken.Load() <= seq }
+	return j.written.Load() > seq || len(j.shippers) > 0 && !slices.ContainsFunc(j.shippers, lacks)
 }
 
 // cut is the journal at one moment.
@@ -285,11 +297,9 @@ func (j *Journal) cut(seal bool) cut {
 
 // Run writes and ships records until ctx ends. End it only after the last call of Record.
 func (j *Journal) Run(ctx context.Context) error {
-	stop, written := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(written)
-		j.write(stop)
-	}()
+	// saved is told by the disk and by each agent whether it has taken the last block.
+	stop, saved := make(chan struct{}), make(chan bool, 1+len(j.shippers))
+	go func() { saved <- j.write(stop) }()
 	var wg sync.WaitGroup
 	for _, s := range j.shippers {
 		wg.Go(func() { s.follow(ctx) })
@@ -302,17 +312,30 @@ func (j *Journal) Run(ctx context.Context) error {
 	j.seal(true)
 	j.mu.Unlock()
 	close(stop)
-	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
-	defer cancel()
+	last, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	for _, s := range j.shippers {
-		wg.Go(func() { _ = s.ship(last, j.cut(false)) }) // an agent that misses this gets it after the next start
+		wg.Go(func() { saved <- s.ship(last, j.cut(false)) == nil }) // an agent that misses this gets it after the next start
 	}
+	awaitSaved(saved)
+	cancel()
 	wg.Wait()
-	select {
-	case <-written:
-	case <-last.Done(): // a write to a frozen disk cannot be interrupted
-	}
 	return nil
+}
+
+// awaitSaved waits for as many answers as the channel holds. It gives up in the end, since a write to a frozen disk cannot be
+// interrupted.
+func awaitSaved(saved <-chan bool) {
+	soon, limit := time.After(stopTimeout), time.After(stopPatience)
+	for range cap(saved) {
+		select {
+		case ok := <-saved:
+			if ok {
+				limit = soon
+			}
+		case <-limit:
+			return
+		}
+	}
 }
 
 // pace lets news gather, and then has it sealed and shipped.
@@ -339,8 +362,8 @@ func (j *Journal) pace(ctx context.Context) {
 }
 
 // write copies blocks to the disk. It syncs a boot's first and last, and the others only while no agent keeps up:
-// an agent syncs those of all its nodes at once.
-func (j *Journal) write(stop <-chan struct{}) {
+// an agent syncs those of all its nodes at once. It reports whether the disk has the last one.
+func (j *Journal) write(stop <-chan struct{}) bool {
 	var next uint64
 	failing := false
 	for stopping := false; !stopping; {
@@ -359,6 +382,7 @@ func (j *Journal) write(stop <-chan struct{}) {
 				err = j.records.Sync()
 			}
 			next = c.end()
+			j.written.Store(next)
 		}
 		if err == nil {
 			j.onDisk.Store(true)
@@ -373,5 +397,7 @@ func (j *Journal) write(stop <-chan struct{}) {
 	}
 	if err := j.records.Close(); err != nil {
 		slog.Warn("close the part journal", "error", err)
+		return false
 	}
+	return !failing
 }

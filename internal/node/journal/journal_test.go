@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -29,8 +30,39 @@ func TestRecordNeedsNoDiskAndBoundedMemory(t *testing.T) {
 	for n := range 200_000 { // without Run nothing is written, as on a frozen disk
 		j.Record(part.Record{ID: strconv.Itoa(n), Version: "v1"})
 	}
-	if c := j.cut(true); j.tailSize > tailLimit || c.first == 0 {
+	if c := j.cut(true); c.first != 0 {
+		t.Errorf("%d blocks that no disk has are gone, with %d bytes in memory", c.first, j.tailSize)
+	}
+	for n := range 2_000_000 {
+		j.Record(part.Record{ID: strconv.Itoa(n), Version: "v1"})
+	}
+	if c := j.cut(true); j.tailSize > unsavedLimit || c.first == 0 {
 		t.Errorf("%d bytes in memory, from block %d", j.tailSize, c.first)
+	}
+	j.written.Store(j.next)
+	j.Record(part.Record{ID: "last", Version: "v1"})
+	if j.cut(true); j.tailSize > tailLimit {
+		t.Errorf("%d bytes in memory once the disk has them", j.tailSize)
+	}
+}
+
+func TestAStopWaitsUntilSomeDiskHasTheLastBlock(t *testing.T) {
+	for name, c := range map[string]struct {
+		agentTakes bool
+		disk, want time.Duration
+	}{
+		"a slow disk":              {false, 20 * time.Second, 20 * time.Second},
+		"a slow disk and an agent": {true, 20 * time.Second, stopTimeout},
+		"a frozen disk":            {false, time.Hour, stopPatience},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			saved, began := make(chan bool, 2), time.Now()
+			saved <- c.agentTakes
+			time.AfterFunc(c.disk, func() { saved <- true })
+			if awaitSaved(saved); time.Since(began) != c.want {
+				t.Errorf("%s: the stop took %v", name, time.Since(began))
+			}
+		})
 	}
 }
 

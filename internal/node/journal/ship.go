@@ -32,6 +32,8 @@ type shipper struct {
 	due     signal
 	// labelsTo is how far the agent last said that it has the held labels.
 	labelsTo atomic.Pointer[seglog.Position]
+	// taken says that it has had the blocks before this one.
+	taken atomic.Uint64
 
 	turn    chan struct{} // a lock on the fields below, which a waiter can give up on
 	receipt part.Receipt
@@ -93,6 +95,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 		s.scanned = scanned
 		if shipment.Complete {
 			s.current = true
+			s.taken.Store(c.end())
 			if c.end() > s.journal.taken.Load() { // losing a race to the other shipper costs one sync
 				s.journal.taken.Store(c.end())
 			}
@@ -132,6 +135,14 @@ func (s *shipper) pack(c cut, labelsAlone bool) (part.Shipment, seglog.Position)
 		}
 	}
 	shipment.Blocks = c.from(s.receipt.Next[j.boot])
+	size := 0
+	for i, block := range shipment.Blocks {
+		if size > tailLimit {
+			shipment.Blocks = shipment.Blocks[:i]
+			return shipment, scanned
+		}
+		size += len(block)
+	}
 	shipment.Complete, shipment.Beacon, shipment.Epoch = true, c.beacons[s.agent], c.epoch
 	return shipment, scanned
 }

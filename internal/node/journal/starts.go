@@ -106,7 +106,11 @@ func (k *keptStarts) save(ctx context.Context) error {
 		return ctx.Err()
 	}
 	k.unsaved.Store(false)
-	return durable.Save(k.path, startsFormat, k.all())
+	err := durable.Save(k.path, startsFormat, k.all())
+	if err != nil {
+		k.unsaved.Store(true)
+	}
+	return err
 }
 
 func (k *keptStarts) owedTo(agent int) (starts []part.Start) {

@@ -27,9 +27,12 @@ type Sent struct {
 	Disputed  int `json:"disputed,omitempty"`
 	Defective int `json:"defective"`
 	// Unmatched counts the saved labels that fit no part so far, and UnmatchedRows has the first of them.
-	Unmatched     int              `json:"unmatched"`
-	UnmatchedRows []UnmatchedRow   `json:"unmatched_rows,omitempty"`
-	Columns       map[Field]string `json:"columns"`
+	Unmatched     int            `json:"unmatched"`
+	UnmatchedRows []UnmatchedRow `json:"unmatched_rows,omitempty"`
+	// Unattributed counts the defects that count for none of their part's models, and UnattributedRows has the first of them.
+	Unattributed     int              `json:"unattributed,omitempty"`
+	UnattributedRows []UnmatchedRow   `json:"unattributed_rows,omitempty"`
+	Columns          map[Field]string `json:"columns"`
 	// Mapping is the plant's own for the file's header, if it has one.
 	Mapping *Saved `json:"mapping,omitempty"`
 	// Lines names the production lines of the rows, and OtherPlants counts the rows that were left out as theirs.
@@ -38,7 +41,7 @@ type Sent struct {
 	Refused     []RefusedRow `json:"refused,omitempty"`
 }
 
-// UnmatchedRow is a label that fits no part.
+// UnmatchedRow is a label that fits no part, or no model of its part.
 type UnmatchedRow struct {
 	Row  int    `json:"row"`
 	Part string `json:"part"`
@@ -92,7 +95,16 @@ func (r Sent) Summary() []string {
 	lines = append(lines,
 		fmt.Sprintf("Labels saved: %d (%d defective, %d good).", r.Kept(), defective, r.Kept()-defective),
 		fmt.Sprintf("%d of them fit no part so far.", r.Unmatched))
-	for _, row := range r.UnmatchedRows {
+	lines = appendRows(lines, r.UnmatchedRows)
+	if r.Unattributed > 0 {
+		lines = append(lines, fmt.Sprintf("%d of them count for no model, since several judged the part. "+
+			`Send those again with a column "model", or with a "class" that the fleet file gives to a model.`, r.Unattributed))
+	}
+	return appendRows(lines, r.UnattributedRows)
+}
+
+func appendRows(lines []string, rows []UnmatchedRow) []string {
+	for _, row := range rows {
 		lines = append(lines, fmt.Sprintf("  line %d: %q", row.Row, row.Part))
 	}
 	return lines
@@ -145,6 +157,7 @@ func (r *Sent) add(rows []Row, saved part.Saved) error {
 	r.Contradicted += saved.Contradicted
 	r.Disputed += saved.Disputed
 	r.Unmatched += saved.Unmatched
+	r.Unattributed += len(saved.UnattributedLabels)
 	refusals := map[int]string{}
 	for _, refusal := range saved.Refused {
 		refusals[refusal.Label] = refusal.Why
@@ -158,6 +171,9 @@ func (r *Sent) add(rows []Row, saved part.Saved) error {
 		}
 		if _, ignored := slices.BinarySearch(saved.ContradictedLabels, i+1); ignored {
 			r.ContradictedRows = append(r.ContradictedRows, ContradictedRow{row.At, row.Part, row.Defective})
+		}
+		if _, found := slices.BinarySearch(saved.UnattributedLabels, i+1); found && len(r.UnattributedRows) < part.MaxUnmatched {
+			r.UnattributedRows = append(r.UnattributedRows, UnmatchedRow{row.At, row.Part})
 		}
 		if slices.Contains(saved.UnmatchedLabels, i+1) && len(r.UnmatchedRows) < part.MaxUnmatched {
 			r.UnmatchedRows = append(r.UnmatchedRows, UnmatchedRow{row.At, row.Part})

@@ -1,6 +1,11 @@
 package linewatch
 
-import "kestrel/internal/fleet"
+import (
+	"maps"
+	"slices"
+
+	"kestrel/internal/fleet"
+)
 
 // The calls that a plant's people make to a site agent, with a bearer token.
 const (
@@ -66,6 +71,15 @@ func Stamp(alarms []Alarm) (stamp string) {
 type Guidance struct {
 	Summary Summary `json:"summary"`
 	Limits  Limits  `json:"limits,omitempty"`
+	// Alarms has those on parts and labels, and Failures the challenges that stand.
+	Alarms   []Alarm `json:"alarms,omitempty"`
+	Failures []Entry `json:"failures,omitempty"`
+}
+
+// SaysTheSame reports whether a node that has saved one need not save the other.
+func (g Guidance) SaysTheSame(other Guidance) bool {
+	return maps.Equal(g.Limits, other.Limits) && Stamp(g.Alarms) == Stamp(other.Alarms) && g.Summary.Accepted.Equal(other.Summary.Accepted) &&
+		slices.EqualFunc(g.Failures, other.Failures, func(a, b Entry) bool { return a.ID == b.ID })
 }
 
 // Follow returns the guidance that a node is to keep, given its agents' answers. An agent that has lost its disk takes
@@ -80,8 +94,8 @@ func (g Guidance) Follow(answers []Guidance) Guidance {
 			best = other
 		}
 	}
-	if len(best.Limits) == 0 && !best.Summary.Accepted.After(g.Summary.Accepted) {
-		return g
+	if len(best.Limits) == 0 && len(g.Limits) > 0 && !best.Summary.Accepted.After(g.Summary.Accepted) {
+		best.Summary, best.Limits = g.Summary, g.Limits
 	}
 	return best
 }

@@ -12,6 +12,8 @@ const PathCounts = "/watch/v1/counts"
 
 // Counts is what a node has judged on one track since its last Counts. They are sent once: the watch can spare any that are lost.
 type Counts struct {
+	// Known is the node's last Guidance.
+	Known Guidance        `json:"known,omitzero"`
 	Model fleet.ModelName `json:"model,omitempty"`
 	// Frames is by the name of the model's input, which is "" for a model with one, and then preparedMark if that applies.
 	Frames   map[string]*FrameCounts         `json:"frames,omitempty"`

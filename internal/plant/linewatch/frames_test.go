@@ -427,9 +427,9 @@ func TestAnAgentThatLostItsDiskDuringAFaultTakesTheOthersHistory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	known := Guidance{b.track.Summary(), b.track.Limits()}
+	known := b.track.Guidance()
 	b.track = Track{}
-	if got := known.Follow([]Guidance{{b.track.Summary(), b.track.Limits()}}); len(got.Limits) == 0 {
+	if got := known.Follow([]Guidance{b.track.Guidance()}); len(got.Limits) == 0 {
 		t.Error("an empty agent takes a node's limits away")
 	}
 	b.run(time.Minute, broken)
@@ -443,4 +443,23 @@ func TestAnAgentThatLostItsDiskDuringAFaultTakesTheOthersHistory(t *testing.T) {
 	b.track.Merge(&other)
 	b.run(time.Minute, broken)
 	b.hasRaised(health.FramesBlack)
+}
+
+func TestANewAgentKeepsTheNodesLimitsUntilTheOthersHistoryComes(t *testing.T) {
+	b := newBench(t)
+	broken := b.camera(plates, black)
+	b.sound(time.Minute, b.camera(plates))
+	b.run(time.Minute, broken)
+	other := b.track
+	b.track = Track{}
+	b.track.Inherit(other.Guidance())
+	if unmarked, _ := b.run(10*time.Minute, broken); unmarked > 0 {
+		t.Errorf("%d black frames have no mark", unmarked)
+	}
+	if b.track.Summary().Tells(other.Summary()) || !other.Summary().Tells(b.track.Summary()) {
+		t.Fatal("the new agent's history is to replace the other's, since it is longer by now")
+	}
+	b.track.Merge(&other)
+	b.run(5*time.Minute, b.camera(plates))
+	b.sound(time.Minute, b.camera(plates))
 }

@@ -40,8 +40,10 @@ func (e Entry) IsChallenge() bool { return len(e.Checks) > 0 }
 
 // Failed reports whether the entry is a challenge in which some part got the wrong verdict.
 func (e Entry) Failed() bool {
-	return slices.ContainsFunc(e.Checks, func(c Check) bool { return c.Defective != c.Rejected })
+	return slices.ContainsFunc(e.Checks, Check.isWrong)
 }
+
+func (c Check) isWrong() bool { return c.Defective != c.Rejected }
 
 // Record adds an entry that is given at this agent, and returns it as the log has it. An acceptance ends the alarms.
 func (t *Track) Record(e Entry) Entry {
@@ -61,10 +63,11 @@ func (t *Track) Record(e Entry) Entry {
 		}
 		t.resetParts(t.OnParts.Sign != "")
 		t.resetLabels(t.OnLabels.Sign != "")
-		if e.Forgot {
+		// Inherited limits may hide that the watch's first frames showed a fault.
+		if e.Forgot || t.hasInheritedLimits() {
 			t.History = History{}
 		}
-		t.Accepted = e.Time
+		t.Accepted, t.Inherited = e.Time, nil
 	}
 	t.log(e)
 	return e
@@ -101,7 +104,10 @@ func (t *Track) Entry(id string) (Entry, bool) {
 }
 
 func (t *Track) log(e Entry) {
-	if _, known := t.Entry(e.ID); known {
+	if i := slices.IndexFunc(t.Log, func(known Entry) bool { return known.ID == e.ID }); i >= 0 {
+		if len(e.Checks) > len(t.Log[i].Checks) { // a node keeps only one
+			t.Log[i].Checks = e.Checks
+		}
 		return
 	}
 	t.Log = append(t.Log, e)
@@ -136,13 +142,15 @@ type Summary struct {
 	Age      time.Duration `json:"age"`
 	Accepted time.Time     `json:"accepted,omitzero"`
 	Learning bool          `json:"learning,omitempty"`
+	// Provisional says that the history stands in for one that the agent has lost.
+	Provisional bool `json:"provisional,omitempty"`
 	// Log sums up the entries' times.
 	Log int64 `json:"log,omitempty"`
 }
 
 // Summary returns the track's.
 func (t *Track) Summary() Summary {
-	s := Summary{Age: t.Age, Accepted: t.Accepted, Learning: t.Learning()}
+	s := Summary{Age: t.Age, Accepted: t.Accepted, Learning: t.Learning() && t.Inherited == nil, Provisional: t.Inherited != nil}
 	for _, e := range t.Log {
 		s.Log += e.Time.UnixNano()
 	}
@@ -153,6 +161,9 @@ func (t *Track) Summary() Summary {
 func (s Summary) ahead(other Summary) bool {
 	if !s.Accepted.Equal(other.Accepted) {
 		return s.Accepted.After(other.Accepted)
+	}
+	if s.Provisional != other.Provisional && !s.Learning && !other.Learning {
+		return other.Provisional
 	}
 	return s.Age > other.Age+2*longestGap || other.Learning && !s.Learning
 }

@@ -52,6 +52,8 @@ type History struct {
 	OnLabels  alarm    `json:"on_labels,omitzero"`
 	// Views shows when a labelled part may have further verdicts on a silent node.
 	Views UsualViews `json:"views,omitzero"`
+	// Inherited is what the nodes knew of a history that this one does not continue.
+	Inherited *Guidance `json:"inherited,omitempty"`
 }
 
 // Add takes a node's counts.
@@ -61,7 +63,7 @@ func (t *Track) Add(now time.Duration, wall time.Time, c Counts) {
 	}
 	step := min(longestGap, now-cmp.Or(t.heard, now))
 	t.Age, t.heard = t.Age+step, now
-	alarmed, shown := t.OnParts.Sign != "", false
+	alarmed, shown := t.OnParts.Sign != "" || t.Inherited != nil && len(t.Inherited.Alarms) > 0, false
 	var found findings
 	var seen rate
 	for name, counts := range c.Verdicts {
@@ -115,6 +117,9 @@ func (t *Track) Limits() Limits {
 			limits[input] = c.limit()
 		}
 	}
+	if t.Inherited != nil {
+		maps.Copy(limits, t.Inherited.Limits)
+	}
 	return limits
 }
 
@@ -124,6 +129,11 @@ func (t *Track) Learning() bool { return t.Parts < firstLesson }
 // Alarms returns those that stand.
 func (t *Track) Alarms() []Alarm {
 	all := []Alarm{t.OnParts.Alarm, t.OnLabels.Alarm}
+	for _, a := range cmp.Or(t.Inherited, &Guidance{}).Alarms {
+		if !slices.ContainsFunc(all, func(own Alarm) bool { return own.Sign == a.Sign }) {
+			all = append(all, a)
+		}
+	}
 	if failed := t.failures(); len(failed) > 0 {
 		all = append(all, Alarm{Sign: health.ChallengeFailed, Since: failed[0].Time})
 	}

@@ -13,7 +13,6 @@ import (
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
 )
 
@@ -77,8 +76,7 @@ func TestALabelFindsAPartThatItsNodeJudgedBeforeARestart(t *testing.T) {
 	a, n := p.agents[0], p.nodes[0]
 	a.stop()
 	p.judge(0, 10, at(n.now()))
-	n.stop() // which waits only a second for the disk
-	p.await("the records to be written", func() bool { return passesOn(must(seglog.Open(filepath.Join(n.dir, "records"), segmentSize))) == 9 })
+	n.stop()
 	n.mute.Store(true)
 	p.start(n, a)
 	p.label(a, truth(0, 10))
@@ -393,4 +391,26 @@ func TestADisputeShowsOnALineWithNoRollout(t *testing.T) {
 	expect(true)
 	p.label(a, changed(allDefective(0, 1, time.Time{}), func(l *part.Label) { l.SecondLook = true }))
 	expect(false)
+}
+
+func TestALabelFindsAPartWhoseNodeStartsLongAfterTheLabelCame(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	a, n := p.agents[0], p.nodes[0]
+	p.settle(a)
+	a.stop()
+	p.judge(0, 10, at(n.now().Add(-time.Minute)))
+	n.stop()
+	p.start(a)
+	p.label(a, truth(0, 10))
+	p.nodes[1].stop()
+	p.inTurn(a, func(l *Ledger) { // an hour passes
+		for run := range l.timeline.Began {
+			l.timeline.Began[run] -= time.Hour
+		}
+	})
+	p.start(n)
+	p.trace(a, v2) // which fetches its records
+	p.start(p.nodes[1])
+	p.expect(10, 10, 1, a)
 }

@@ -95,7 +95,8 @@ func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) 
 	life := l.state.Stored.Life(node, live, l.clockError)
 	holes, since := append(life.Holes, l.unrecordedHoles(node)...), life.Since
 	// A machine knows of no boot before its first. If it has replaced another, that one's records are missing.
-	if replaced := p.Replaced[node]; life.Before != nil && replaced != 0 && (life.Before.Before == 0 || life.Before.Before >= replaced) {
+	// A spare judges before HQ revokes the machine that it replaces, and shows what it is only by running on.
+	if replaced := p.Replaced[node]; life.Before != nil && replaced != 0 && (life.Before.Before == 0 || max(life.Before.Before, life.Reached) >= replaced) {
 		holes = append(holes, *life.Before)
 	}
 	if flushed {

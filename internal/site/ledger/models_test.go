@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/plant/part"
 )
 
@@ -149,5 +151,16 @@ func TestARestingModelKeepsItsTalliesAndWakesAtItsNextPart(t *testing.T) {
 	}
 	if e.models["idle"] != nil {
 		t.Error("a model that has had no part has a watch")
+	}
+}
+
+func TestASenderHearsOfADefectThatCountsForNoModel(t *testing.T) {
+	t.Parallel()
+	p := twoStations(t)
+	text := fmt.Sprintf("part,line,result,class,model\n%s,l01,OK,,\n%s,l01,NOK,,\n%s,l01,NOK,crack,\n%s,l01,NOK,,bore\n", id(1), id(2), id(3), id(4))
+	file := must(labelfile.Read("f.csv", strings.NewReader(text), labelfile.Options{Known: labelfile.Known{Models: []string{"bore", "top"}}}))
+	sent := must(file.Send("f.csv", func(b part.Batch) (part.Saved, error) { return p.label(p.agents[0], b.Labels), nil }))
+	if said := strings.Join(sent.Summary(), "\n"); !strings.Contains(said, "1 of them count for no model") || !strings.Contains(said, id(2)) {
+		t.Errorf("the sender is told:\n%s", said)
 	}
 }

@@ -126,6 +126,9 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 		if placed.Disputed {
 			saved.Disputed++
 		}
+		if placed.Unattributed && !placed.Contradicted {
+			saved.UnattributedLabels = append(saved.UnattributedLabels, i+1)
+		}
 		if placed.Part.JudgedBy(label.Model) {
 			continue
 		}

@@ -167,13 +167,7 @@ func TestAFillingDiskIsAnnouncedAndSoIsWhatItCosts(t *testing.T) {
 func TestAgentsThatAreReplacedInTurnKeepEveryRecord(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 2, 2)
-	// These are several pages. Each step fits in the nodes' memory, so a late write to their disks loses nothing.
-	for from := 0; from < 200_000; from += 5000 {
-		p.judge(from, from+5000, func(n int, r *part.Record) { r.ID = uuid(n)[:12] })
-		for _, a := range p.agents {
-			p.await("the nodes' records", func() bool { return a.ledger.FetchRecords(t.Context(), "p01/l01") })
-		}
-	}
+	p.judge(0, 200_000, func(n int, r *part.Record) { r.ID = uuid(n)[:12] }) // several pages
 	p.settle(p.agents...)
 	gone := p.nodes[1]
 	p.retireInOrder(gone)

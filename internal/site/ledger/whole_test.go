@@ -170,3 +170,18 @@ func TestABackupThatMeetsDamageFailsUntilThatIsRepaired(t *testing.T) {
 		})
 	}
 }
+
+func TestASpareThatJudgedBeforeHQRatifiedItIsNotTakenForTheFirstMachine(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.judge(0, 100)
+	p.wipe(n)
+	p.wipe(a)
+	p.check(os.Remove(filepath.Join(n.identity(), "last-start.json")))
+	p.start(n)
+	p.judge(100, 110)
+	p.start(a)
+	p.setPlan(func(next *plan.Plan) { next.Replaced = with(nil, n.node(), next.Epoch) })
+	p.expectTrace(a, v2, 9, part.Lost)
+}

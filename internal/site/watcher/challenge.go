@@ -5,16 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/part"
@@ -33,12 +30,12 @@ const (
 )
 
 func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challenge) (linewatch.Receipt, error) {
-	var log []linewatch.Entry
+	var search *runSearch
 	checks, err := checksOf(c)
 	if err == nil {
 		w.mu.Lock()
 		if err = w.check(&c.TrackID); err == nil {
-			log = slices.Clone(w.track(c.TrackID).Log)
+			search = &runSearch{track: c.TrackID, log: slices.Clone(w.track(c.TrackID).Log), nodes: w.plan.Line(c.Line).Nodes}
 		}
 		w.mu.Unlock()
 	}
@@ -46,16 +43,11 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 		return linewatch.Receipt{}, err
 	}
 	client := rpc.Loopback(w.api, by.token)
+	search.client, search.token, search.named = client, by.token, slices.Clone(checks)
 	searches, searching := errgroup.WithContext(ctx)
 	searches.SetLimit(searchesAtOnce)
 	for i := range checks {
-		searches.Go(func() error {
-			verdicts, err := lookUp(searching, client, by.token, c.TrackID, checks[i].Part)
-			if err != nil {
-				return err
-			}
-			return readLastRun(&checks[i], verdicts, log)
-		})
+		searches.Go(func() error { return search.fill(searching, &checks[i]) })
 	}
 	if err := searches.Wait(); err != nil {
 		return linewatch.Receipt{}, err
@@ -121,50 +113,6 @@ func unused(log []linewatch.Entry, e linewatch.Entry) error {
 		if slices.ContainsFunc(log, func(earlier linewatch.Entry) bool { return earlier.ID != e.ID && used(earlier, c.Part, c.Judged) }) {
 			return rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q was in an earlier challenge: run the part through the line again", c.Part)
 		}
-	}
-	return nil
-}
-
-// lookUp returns the track's verdicts on a part, or an error if it has none.
-func lookUp(ctx context.Context, client *http.Client, token string, id fleet.TrackID, partID string) ([]part.Other, error) {
-	query := part.QueryOfPart(partID)
-	body, err := json.Marshal(query)
-	if err != nil {
-		return nil, err
-	}
-	trace, err := part.OpenTrace(ctx, query, []string{self}, func(ctx context.Context, _ string) (io.ReadCloser, error) {
-		return rpc.Open(ctx, client, token, http.MethodPost, self, part.PathTrace, body)
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer trace.Close()
-	if err := trace.Each(func(fleet.NodeID, *part.Record) error { return nil }); err != nil {
-		return nil, err
-	}
-	verdicts := slices.DeleteFunc(slices.Clone(trace.Others), func(o part.Other) bool { return o.Node.Line() != id.Line || o.Model != id.Model || o.Version == "" })
-	if len(verdicts) == 0 {
-		return nil, rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: id}.Name(), partID)
-	}
-	return verdicts, nil
-}
-
-// readLastRun fills in what the line made of the part when it last came through. It goes by the agent's clock, or a fast
-// node's old verdict would stay the last.
-func readLastRun(check *linewatch.Check, verdicts []part.Other, log []linewatch.Entry) error {
-	judged := func(o part.Other) time.Time { return o.Time.Add(o.Clock.Behind) }
-	slices.SortStableFunc(verdicts, func(a, b part.Other) int { return judged(b).Compare(judged(a)) })
-	last := verdicts[0]
-	if age := time.Since(judged(last)); age > challengeAge {
-		return rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q is %s old: run the part through the line again", check.Part, age.Round(time.Minute))
-	}
-	check.Part, check.Judged, check.Rejected = part.NormalID(last.ID), last.Time.UTC(), last.Reject
-	for _, view := range verdicts[1:] {
-		endedARun := !view.Time.Equal(last.Time) && slices.ContainsFunc(log, func(e linewatch.Entry) bool { return used(e, check.Part, view.Time) })
-		if endedARun || judged(last).Sub(judged(view)) >= viewsWithin {
-			break
-		}
-		check.Rejected = check.Rejected || view.Reject
 	}
 	return nil
 }

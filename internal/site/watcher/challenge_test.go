@@ -1,11 +1,14 @@
 package watcher
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
 )
 
 func TestAChallengeReadsOnlyAPartsLastRun(t *testing.T) {
@@ -29,7 +32,7 @@ func TestAChallengeReadsOnlyAPartsLastRun(t *testing.T) {
 			log = append(log, linewatch.Entry{Checks: []linewatch.Check{{Part: part.NormalID("RED"), Judged: c.reject.Time}}})
 		}
 		var check linewatch.Check
-		if err := readLastRun(&check, []part.Other{missed, c.reject}, log); err != nil || check.Rejected != c.want {
+		if _, err := readLastRun(&check, []part.Other{missed, c.reject}, log); err != nil || check.Rejected != c.want {
 			t.Errorf("%s: got %+v, %v", name, check, err)
 		}
 	}
@@ -44,6 +47,37 @@ func TestAPassIsRepeatedOnlyUnderItsKey(t *testing.T) {
 	for key, repeats := range map[string]bool{"early shift": true, "late shift": false, "": false} {
 		if err := unused([]linewatch.Entry{pass("early shift")}, pass(key)); (err == nil) != repeats {
 			t.Errorf("the key %q gets %v", key, err)
+		}
+	}
+}
+
+func TestAChallengePassesOnNoVerdictThatMayBeAnEarlierRuns(t *testing.T) {
+	const n1, n2, spare = "p01/lathe/n1", "p01/lathe/n2", "p01/lathe/n3"
+	ago := func(seconds int) time.Time { return time.Now().Add(-time.Duration(seconds) * time.Second) }
+	pass := func(id string) part.Record { return part.Record{ID: id, Time: ago(50), Version: "v1"} }
+	for name, c := range map[string]struct {
+		gap    part.Gap
+		passes []part.Record
+		want   int
+	}{
+		"a node is silent":          {gap: part.Gap{Node: n2, Cause: part.Unreachable}, want: http.StatusServiceUnavailable},
+		"it is in maintenance":      {gap: part.Gap{Node: spare, Cause: part.Unreachable}},
+		"it is on another line":     {gap: part.Gap{Node: "p01/mill/n1", Cause: part.Unreachable}},
+		"a node has crashed since":  {gap: part.Gap{Node: n2, To: ago(10), Cause: part.Crashed}, want: http.StatusServiceUnavailable},
+		"it crashed before":         {gap: part.Gap{Node: n2, To: ago(100), Cause: part.Crashed}},
+		"a second run was missed":   {passes: []part.Record{pass("RED"), pass("A-1")}, want: http.StatusBadRequest},
+		"a second camera passed it": {passes: []part.Record{pass("RED"), pass("A-1"), pass("A-1")}},
+	} {
+		agent := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			out := part.TraceWriter{W: w}
+			_ = out.Begin(part.Account{Gaps: []part.Gap{c.gap}})
+			_ = out.Block(part.EncodeBlock(part.Header{Node: n1}, append(c.passes, part.Record{ID: "RED", Time: ago(60), Version: "v1", Reject: true})), part.ClockError{})
+			_ = out.End(nil)
+		})
+		search := runSearch{client: rpc.Loopback(agent, ""), track: lathe, nodes: []fleet.Node{{ID: n1}, {ID: n2}, {ID: spare, Maintenance: true}}}
+		search.named = []linewatch.Check{{Part: "RED", Defective: true}}
+		if err := search.fill(t.Context(), new(search.named[0])); rpc.StatusOf(err) != c.want || c.want == 0 && err != nil {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

@@ -82,10 +82,13 @@ func (w *Watcher) follow(ctx context.Context, peer string) {
 			o.Have = append(o.Have, summary{id, t.Summary()})
 		}
 		w.mu.Unlock()
-		news, _ := w.call(ctx, peer, o) // the polls between the agents report a silent one
+		news, err := w.call(ctx, peer, o) // the polls between the agents report a silent one
 		for _, s := range news {
 			_ = w.merge(s) // it is offered again
 		}
+		w.mu.Lock()
+		w.informed = w.informed || err == nil && len(news) < tracksAtOnce
+		w.mu.Unlock()
 	}
 }
 

@@ -49,6 +49,8 @@ type Watcher struct {
 	tracks map[fleet.TrackID]*track
 	// fedUntil has when, by the agent's clock, each line's nodes will be overdue.
 	fedUntil map[fleet.LineID]time.Duration
+	// informed says that the agent has had watches from its disk or from another agent, or has no other.
+	informed bool
 }
 
 type track struct {
@@ -63,7 +65,18 @@ type track struct {
 // Open reads the saved watches. It fails only on one of a later release.
 func Open(o Options) (*Watcher, error) {
 	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}, fedUntil: map[fleet.LineID]time.Duration{}}
-	return w, w.load()
+	err := w.load()
+	w.informed = len(w.tracks) > 0 || len(o.Peers) == 0
+	return w, err
+}
+
+// KnowsAlarms reports whether a lack of alarms says anything yet. On an empty disk that takes the other agent's word, or that
+// of each line's nodes, or the time in which those that run have given it.
+func (w *Watcher) KnowsAlarms() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	allFed := w.plan != nil && !slices.ContainsFunc(w.plan.Lines, func(l plan.Line) bool { return w.fedUntil[l.ID] == 0 })
+	return w.informed || allFed || time.Since(w.started) > linewatch.IdleEvery+2*linewatch.CountEvery
 }
 
 // SetPlan says which lines the plant has.
@@ -135,13 +148,16 @@ func (w *Watcher) takeCounts(_ context.Context, from pki.Name, c linewatch.Count
 	id := fleet.TrackID{Line: fleet.NodeID(from.ID).Line(), Model: c.Model}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.fedUntil[id.Line] = clock.Now() + linewatch.IdleEvery*3/2
+	if w.plan != nil {
+		w.fedUntil[id.Line] = clock.Now() + linewatch.IdleEvery*3/2
+	}
 	if !w.listed(id) {
 		return linewatch.Guidance{}, rpc.Errorf(http.StatusNotFound, "this site agent's plan has no model %s on line %s", id.Model, id.Line)
 	}
 	t := w.track(id)
+	t.Inherit(c.Known)
 	t.Add(clock.Now(), time.Now().UTC(), c)
-	return linewatch.Guidance{Summary: t.Summary(), Limits: t.Limits()}, nil
+	return t.Guidance(), nil
 }
 
 // Alarms returns those that stand, fit to leave the plant.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -218,4 +219,35 @@ func TestAFailedChallengeIsShownAsTheLastWhileItsAlarmStands(t *testing.T) {
 	shows("failure", 1)
 	w.track(lathe).Record(challenge("later pass", 1100, true))
 	shows("later pass", 0)
+}
+
+func TestANewAgentTakesTheStandingAlarmsFromTheNodes(t *testing.T) {
+	old := openIn(t, t.TempDir())
+	produce(old, 5)
+	produce(old, 900)
+	old.track(lathe).Record(linewatch.Entry{ID: "failed", Time: time.Now(), Checks: []linewatch.Check{{Part: "GREEN"}, {Part: "RED", Defective: true}}})
+	var known linewatch.Guidance
+	call := func(w *Watcher) {
+		answer, err := w.takeCounts(t.Context(), pki.Name{ID: "p01/lathe/n1"}, linewatch.Counts{Known: known})
+		if err != nil {
+			t.Fatal(err)
+		}
+		known = known.Follow([]linewatch.Guidance{answer})
+	}
+	call(old)
+	var w *Watcher
+	for range 2 {
+		w = openIn(t, t.TempDir())
+		call(w)
+		produce(w, 900)
+		call(w)
+		if got := w.Alarms(); len(got) != 2 || !slices.Equal(got, old.Alarms()) {
+			t.Fatalf("the new agent has the alarms %v", got)
+		}
+	}
+	if _, err := w.accept(t.Context(), caller{name: "dana"}, linewatch.Acceptance{TrackID: lathe, Reason: "repaired"}); err != nil {
+		t.Fatal(err)
+	}
+	call(w)
+	hasAlarm(t, w, "")
 }

@@ -50,7 +50,10 @@ type Log struct {
 	started     time.Time
 	listed      bool // the folder has been synced since file was made
 	unsynced    atomic.Bool
-	skipped     uint64 // no new segment gets this number or a lower one
+	// synced is how much of file is durable, and failed says that a sync of more has failed.
+	synced  int64
+	failed  bool
+	skipped uint64 // no new segment gets this number or a lower one
 
 	mu       sync.Mutex // never held during I/O
 	segments []Segment
@@ -199,7 +202,7 @@ func (l *Log) Rotate() error {
 	if err != nil {
 		return err
 	}
-	l.file, l.started, l.listed = file, time.Now(), false
+	l.file, l.started, l.listed, l.synced, l.failed = file, time.Now(), false, 0, false
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.segments = append(l.segments, Segment{End: end, Modified: l.started})
@@ -234,7 +237,7 @@ func (l *Log) sync() error {
 	if l.file == nil {
 		return nil
 	}
-	if err := l.file.Sync(); err != nil || l.listed {
+	if err := l.syncFile(); err != nil || l.listed {
 		return err
 	}
 	for _, path := range []string{l.dir, filepath.Dir(l.dir)} {
@@ -248,6 +251,26 @@ func (l *Log) sync() error {
 	}
 	l.listed = true
 	return nil
+}
+
+// syncFile first writes again what a failed sync has left. Linux takes those pages for clean, so a second sync proves nothing.
+func (l *Log) syncFile() error {
+	end := l.End()
+	if l.failed {
+		buf, _, err := l.load(Position{end.Segment, end.Tag, l.synced}, end.Offset)
+		if err == nil {
+			_, err = l.file.WriteAt(buf, l.synced)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := l.file.Sync()
+	l.failed = err != nil
+	if err == nil {
+		l.synced = end.Offset
+	}
+	return err
 }
 
 // Oldest returns the segment that Drop would remove. The last segment is never removed.

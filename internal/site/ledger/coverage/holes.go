@@ -27,6 +27,8 @@ type Life struct {
 	Holes []Hole
 	// Before is all time up to the machine's first boot, if that is known.
 	Before *Hole
+	// Reached is the highest epoch at which that machine is known to have stood.
+	Reached plan.Epoch
 	// Since is all time after the last block, which belongs to Last. Last is nil if no block is known.
 	Since Hole
 	Last  *Boot
@@ -54,7 +56,7 @@ func (m Map) Life(node fleet.NodeID, live uint64, clocks Clocks) Life {
 			last = s
 		}
 		if first && s.origin {
-			life.Before = &s.holes[0]
+			life.Before, life.Reached = &s.holes[0], reached(all, s)
 			life.Holes = append(life.Holes, s.holes[1:]...)
 		} else {
 			life.Holes = append(life.Holes, s.holes...)
@@ -69,6 +71,19 @@ func (m Map) Life(node fleet.NodeID, live uint64, clocks Clocks) Life {
 		}
 	}
 	return life
+}
+
+// reached returns the highest epoch of the machine that began with the first series. A later one is that machine's too, with
+// some boots lost in between, unless another machine is known.
+func reached(all []*series, first *series) plan.Epoch {
+	epoch := first.end.After
+	for _, s := range all {
+		if s != first && s.origin {
+			return first.end.After
+		}
+		epoch = max(epoch, s.end.After)
+	}
+	return epoch
 }
 
 // After returns all time after a boot's last block, without a cause. It has no bound if the boot is not known.

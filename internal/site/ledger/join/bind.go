@@ -61,7 +61,7 @@ func (v *view) unwatch(e part.Entry) {
 
 // weigh takes one of the part's verdicts.
 func (v *view) weigh(b *bare, p *Part, view verdict) {
-	before := v.Timeline.before(view.run, view.uptime, b.Taken)
+	before := v.Timeline.before(view.run, view.uptime, b.Taken) || v.Timeline.onlyDated(view.run, b.Taken) && view.byPlant() <= b.Received
 	if b.Legacy() {
 		before = judgedBeforeLegacy(view, &b.Entry)
 	}
@@ -150,6 +150,15 @@ type Timeline struct {
 	Began map[part.Run]time.Duration
 	// Ended has a time by which a run was over, for those that only a later run of their node has told of.
 	Ended map[part.Run]time.Duration
+	// Dated has those of the latter whose start an agent had measured by its wall clock, before its own last start.
+	Dated map[part.Run]bool
+}
+
+// onlyDated reports whether nothing but the agents' wall clocks can order a run's verdicts and the moment.
+func (t Timeline) onlyDated(run part.Run, moment part.Moment) bool {
+	_, heard := t.Began[run]
+	_, named := moment[run]
+	return t.Dated[run] && !heard && !named
 }
 
 // timelineSlack is the most by which a start may be late in a Timeline, since a message's time on the way counts into it.

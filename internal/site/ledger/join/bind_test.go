@@ -103,7 +103,7 @@ func TestAVerdictOfARunThatWasNotHeardIsDatedAtItsNextContact(t *testing.T) {
 		"it may have run on":         {began: map[part.Run]time.Duration{1: 500 * s}, ended: map[part.Run]time.Duration{7: 700 * s}},
 		"nothing links the two runs": {began: map[part.Run]time.Duration{7: 0}},
 	} {
-		if got := (Timeline{c.began, c.ended}).before(7, 60, part.Moment{1: 100}); got != c.want {
+		if got := (Timeline{Began: c.began, Ended: c.ended}).before(7, 60, part.Moment{1: 100}); got != c.want {
 			t.Errorf("%s: got %t", name, got)
 		}
 	}

@@ -33,6 +33,8 @@ type Placed struct {
 	New, Contradicted bool
 	// Disputed says that the label leaves its part disputed.
 	Disputed bool
+	// Unattributed says that it finds a defect on a part of several models, and names neither one of them nor a class of one.
+	Unattributed bool
 	// Part is zero if no record fits. Exact says that the label gave the very time of one of its verdicts.
 	Part  Part
 	Exact bool
@@ -61,7 +63,10 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	}
 	placed := follow(sent, judged != 0, p.rivalsOf(&sent), slices.Concat(p.labels, unbound))
 	placed.Disputed = placed.Disputed && (sent.SecondLook || p.disputedFor(sent.Model, v.id))
-	if models := p.appendModels(nil); len(models) == 1 && sent.Model == "" { // it gives way to one that names the part's only model
+	models := p.appendModels(nil)
+	speaks := func(model fleet.ModelName) bool { return speaksOf(&sent, model, len(models) > 1) }
+	placed.Unattributed = len(models) > 1 && sent.Model == "" && !sent.Challenge && !sent.SecondLook && !slices.ContainsFunc(models, speaks)
+	if len(models) == 1 && sent.Model == "" { // it gives way to one that names the part's only model
 		own, _ := p.ownLabels(models[0])
 		placed.Contradicted = placed.Contradicted || contradicts(standing(own.labels, sent.SecondLook), &sent)
 	}

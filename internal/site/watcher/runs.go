@@ -1,0 +1,140 @@
+package watcher
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/rpc"
+)
+
+const (
+	// sampleSpan is how far before and after a challenge the line's other parts show how many views are usual.
+	sampleSpan = 3 * time.Minute
+	// gapSlack is how far a gap's end may lie ahead, since it allows for the error of its node's clock.
+	gapSlack = 2 * time.Minute
+)
+
+// runSearch finds out what a line made of a challenge's parts when they last came through.
+type runSearch struct {
+	client *http.Client
+	token  string
+	track  fleet.TrackID
+	nodes  []fleet.Node
+	log    []linewatch.Entry
+	named  []linewatch.Check
+
+	// sampling guards usual, which is zero if it is not known.
+	sampling sync.Mutex
+	usual    int
+}
+
+// fill refuses a right verdict that may be from an earlier run than the last.
+func (s *runSearch) fill(ctx context.Context, check *linewatch.Check) error {
+	trace, err := s.trace(ctx, part.QueryOfPart(check.Part), func(fleet.NodeID, *part.Record) {})
+	if err != nil {
+		return err
+	}
+	verdicts := slices.DeleteFunc(trace.Others, func(o part.Other) bool { return !s.isVerdict(o.Node, &o.Record) })
+	if len(verdicts) == 0 {
+		return rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: s.track}.Name(), check.Part)
+	}
+	views, err := readLastRun(check, verdicts, s.log)
+	if err != nil || check.Defective != check.Rejected {
+		return err
+	}
+	if err := s.checkGaps(trace.Gaps, views[0]); err != nil || views[0].Reject == check.Rejected {
+		return err
+	}
+	usual, err := s.usualViews(ctx, judged(views[0]))
+	if usual > 0 && !slices.ContainsFunc(views[:min(usual, len(views))], func(o part.Other) bool { return o.Reject }) {
+		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s where the line's parts have %d, and the last is a pass: wait that long, and run it once more",
+			check.Part, len(views), viewsWithin, usual)
+	}
+	return err
+}
+
+func (s *runSearch) isVerdict(node fleet.NodeID, r *part.Record) bool {
+	return node.Line() == s.track.Line && r.Model == s.track.Model && r.Version != ""
+}
+
+// trace reads one of this agent's to its end.
+func (s *runSearch) trace(ctx context.Context, query part.Query, visit func(fleet.NodeID, *part.Record)) (*part.Trace, error) {
+	body, err := json.Marshal(query)
+	if err != nil {
+		return nil, err
+	}
+	trace, err := part.OpenTrace(ctx, query, []string{self}, func(ctx context.Context, _ string) (io.ReadCloser, error) {
+		return rpc.Open(ctx, s.client, s.token, http.MethodPost, self, part.PathTrace, body)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer trace.Close()
+	return trace, trace.Each(func(node fleet.NodeID, r *part.Record) error { visit(node, r); return nil })
+}
+
+// checkGaps fails if one of the line's nodes may have judged the part again, and its record has not come.
+func (s *runSearch) checkGaps(gaps []part.Gap, last part.Other) error {
+	for _, g := range gaps {
+		switch {
+		case !slices.ContainsFunc(s.nodes, func(n fleet.Node) bool { return n.ID == g.Node && !n.Maintenance }):
+		case g.Cause == part.Unreachable:
+			return rpc.Errorf(http.StatusServiceUnavailable, "%s does not answer, and may have a later verdict on %.80q: try again once it is back or in maintenance", g.Node, last.ID)
+		case g.To.After(judged(last)) && time.Until(g.To) < gapSlack:
+			return rpc.Errorf(http.StatusServiceUnavailable, "%s has lost records since the last verdict on %.80q: run the part through the line again", g.Node, last.ID)
+		}
+	}
+	return nil
+}
+
+// usualViews returns the median number of verdicts on the line's other parts around a time, or zero if it judged none.
+func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, error) {
+	s.sampling.Lock()
+	defer s.sampling.Unlock()
+	if s.usual > 0 {
+		return s.usual, nil
+	}
+	views := map[string]int{}
+	_, err := s.trace(ctx, part.Query{Every: true, From: around.Add(-sampleSpan), To: around.Add(sampleSpan)}, func(node fleet.NodeID, r *part.Record) {
+		if s.isVerdict(node, r) {
+			views[part.NormalID(r.ID)]++
+		}
+	})
+	for _, c := range s.named {
+		delete(views, c.Part)
+	}
+	if err == nil && len(views) > 0 {
+		s.usual = slices.Sorted(maps.Values(views))[len(views)/2]
+	}
+	return s.usual, err
+}
+
+// judged goes by the agent's clock, or a fast node's old verdict would stay the last.
+func judged(o part.Other) time.Time { return o.Time.Add(o.Clock.Behind) }
+
+// readLastRun fills in what the line made of the part, and returns the views of that run, the last first.
+func readLastRun(check *linewatch.Check, verdicts []part.Other, log []linewatch.Entry) ([]part.Other, error) {
+	slices.SortStableFunc(verdicts, func(a, b part.Other) int { return judged(b).Compare(judged(a)) })
+	last := verdicts[0]
+	if age := time.Since(judged(last)); age > challengeAge {
+		return nil, rpc.Errorf(http.StatusBadRequest, "the last verdict on %.80q is %s old: run the part through the line again", check.Part, age.Round(time.Minute))
+	}
+	check.Part, check.Judged = part.NormalID(last.ID), last.Time.UTC()
+	for i, view := range verdicts {
+		endedARun := !view.Time.Equal(last.Time) && slices.ContainsFunc(log, func(e linewatch.Entry) bool { return used(e, check.Part, view.Time) })
+		if endedARun || judged(last).Sub(judged(view)) >= viewsWithin {
+			return verdicts[:i], nil
+		}
+		check.Rejected = check.Rejected || view.Reject
+	}
+	return verdicts, nil
+}
