@@ -114,9 +114,9 @@ func (a *app) plantUnsealCommand() *cobra.Command {
 configuration. The records then take up to twice as much room. If it is interrupted, run it again.`,
 		Args: arguments(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			name, data, err := a.localAgent()
+			name, machine, err := a.localAgent()
 			if err == nil {
-				err = site.Unseal(data)
+				err = site.Unseal(machine.Data)
 			}
 			if err != nil {
 				return err
@@ -126,22 +126,22 @@ configuration. The records then take up to twice as much room. If it is interrup
 	}
 }
 
-// localAgent returns the name and the data folder of the site agent whose configuration was given.
-func (a *app) localAgent() (name pki.Name, data string, _ error) {
+// localAgent returns the name and the configuration of the site agent whose file was given.
+func (a *app) localAgent() (name pki.Name, machine config.Machine, _ error) {
 	path, err := a.configFile()
 	if err != nil {
-		return name, "", err
+		return name, machine, err
 	}
-	machine, err := config.LoadMachine(path)
+	machine, err = config.LoadMachine(path)
 	name, _ = pki.ParseName(machine.Name)
 	if err != nil || name.Role != pki.Site {
-		return name, "", badInput(errors.Join(errors.New("--config must name a site agent's own configuration"), err))
+		return name, machine, badInput(errors.Join(errors.New("--config must name a site agent's own configuration"), err))
 	}
-	return name, machine.Data, nil
+	return name, machine, nil
 }
 
 func (a *app) restorePlant(ctx context.Context, path string) error {
-	name, data, err := a.localAgent()
+	name, machine, err := a.localAgent()
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,9 @@ func (a *app) restorePlant(ctx context.Context, path string) error {
 	} else if from.Plant != name.Plant() {
 		return badInput(fmt.Errorf("%s is a backup of plant %.40q, and this agent is %s", path, from.Plant, name))
 	}
-	if err := site.Restore(data, from); err != nil {
+	if err := site.Restore(machine.Data, machine.Identity, from); errors.Is(err, site.ErrOtherCluster) {
+		return badInput(err)
+	} else if err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
 	return a.show(from.Header, func(p *page) {

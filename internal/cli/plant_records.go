@@ -108,7 +108,7 @@ func printFeed(to io.Writer, before string, feed part.Feed) error {
 		line := struct {
 			part.FedRecord
 			Cursor string `json:"cursor"`
-		}{record, before}
+		}{record, cmp.Or(feed.Start, before)}
 		if i == len(feed.Records)-1 {
 			line.Cursor = feed.Cursor
 		}

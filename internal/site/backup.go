@@ -83,7 +83,7 @@ func (w impatientWriter) Write(data []byte) (int, error) {
 
 // writeBackup leaves it without its sum if it has met damage, unless a partial one will do.
 func (s *site) writeBackup(ctx context.Context, to io.Writer, partial bool) error {
-	w, err := backup.NewWriter(to, s.Identity.Name.Plant(), time.Now())
+	w, err := backup.NewWriter(to, backup.Header{Plant: s.Identity.Name.Plant(), Time: time.Now(), Cluster: s.Identity.Cluster()})
 	if err == nil {
 		err = s.ledger.Backup(ctx, w, ledgerName, partial)
 	}
@@ -96,14 +96,46 @@ func (s *site) writeBackup(ctx context.Context, to io.Writer, partial bool) erro
 	return w.Close()
 }
 
+// ErrOtherCluster refuses records whose epochs mean nothing here. Traces would take them for proof that no later gap matters.
+var ErrOtherCluster = errors.New("records do not move to another cluster")
+
+// restoredName has the cluster of the backups that a data folder has taken.
+const (
+	restoredName   = "restored-cluster.json"
+	restoredFormat = 1
+)
+
+func checkRestoredCluster(data, cluster string) error {
+	var restored string
+	switch err := durable.Load(filepath.Join(data, restoredName), restoredFormat, &restored); {
+	case errors.Is(err, durable.ErrNewerFormat):
+		return err
+	case err == nil && restored != cluster:
+		return fmt.Errorf("%w: %s has a backup of cluster %.40q, not of %.40q, so move that folder away", ErrOtherCluster, data, restored, cluster)
+	}
+	return nil
+}
+
 // Restore adds a backup to the data folder of a stopped agent. It changes nothing before it has checked all of the backup,
 // removes no record, label, reference or mapping, and may be repeated.
-func Restore(data string, from *backup.Reader) error {
+func Restore(data, identity string, from *backup.Reader) error {
+	// An agent that has yet to enrol checks the cluster when it starts.
+	if id, err := pki.Load(identity); err == nil && from.Cluster != "" && from.Cluster != id.Cluster() {
+		return fmt.Errorf("%w: the backup is of cluster %.40q, and this agent is of %s", ErrOtherCluster, from.Cluster, id.Cluster())
+	}
 	return whileStopped(data, func() error {
 		staged := filepath.Join(data, restoringName)
 		defer os.RemoveAll(staged)
 		if err := errors.Join(os.RemoveAll(staged), from.Extract(staged)); err != nil {
 			return err
+		}
+		if from.Cluster != "" {
+			if err := checkRestoredCluster(data, from.Cluster); err != nil {
+				return err
+			}
+			if err := durable.Save(filepath.Join(data, restoredName), restoredFormat, from.Cluster); err != nil {
+				return err
+			}
 		}
 		return errors.Join(
 			ledger.Restore(filepath.Join(staged, ledgerName), filepath.Join(data, ledgerName)),

@@ -126,6 +126,9 @@ func Run(ctx context.Context, cfg config.Machine) error {
 
 func newSite(m *host.Machine) (*site, error) {
 	cfg, name := m.Config, m.Identity.Name
+	if err := checkRestoredCluster(cfg.Data, m.Identity.Cluster()); err != nil {
+		return nil, err
+	}
 	var memory relay.Memory
 	if err := m.Recall(&memory, &memory.Memory); err != nil {
 		return nil, err

@@ -22,7 +22,9 @@ type Feed struct {
 	// Cursor leads to the records after these, at either agent. More says that there are some already.
 	Cursor string `json:"cursor"`
 	More   bool   `json:"more"`
-	// Rewound says that the agent has no place for the cursor, and has begun at its oldest record.
+	// Start, for a call without a cursor, leads to these records again. Unlike no cursor, it shows when they have expired.
+	Start string `json:"start,omitempty"`
+	// Rewound says that the agent has begun at its oldest record, and lacks some from the cursor on or cannot tell.
 	Rewound bool `json:"rewound,omitempty"`
 	// Partial says that the other agent may have records which do not reach this one.
 	Partial bool `json:"partial,omitempty"`

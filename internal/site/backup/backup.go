@@ -36,6 +36,8 @@ type Header struct {
 	Format int           `json:"format"`
 	Plant  fleet.PlantID `json:"plant"`
 	Time   time.Time     `json:"time"`
+	// Cluster is empty in a backup of release 4.
+	Cluster string `json:"cluster,omitempty"`
 }
 
 // Writer writes a backup.
@@ -47,10 +49,11 @@ type Writer struct {
 }
 
 // NewWriter writes the header.
-func NewWriter(to io.Writer, plant fleet.PlantID, now time.Time) (*Writer, error) {
-	w := &Writer{sum: sha256.New(), time: now.UTC().Truncate(time.Second)}
+func NewWriter(to io.Writer, h Header) (*Writer, error) {
+	w := &Writer{sum: sha256.New(), time: h.Time.UTC().Truncate(time.Second)}
 	w.tar = tar.NewWriter(io.MultiWriter(to, w.sum))
-	header, _ := json.Marshal(Header{format, plant, w.time}) // a present time always encodes
+	h.Format, h.Time = format, w.time
+	header, _ := json.Marshal(h) // a present time always encodes
 	return w, w.AddBytes(headerName, header)
 }
 

@@ -11,7 +11,7 @@ import (
 
 func backupOf(t *testing.T, name string) []byte {
 	var file bytes.Buffer
-	w, err := NewWriter(&file, "p01", time.Now())
+	w, err := NewWriter(&file, Header{Plant: "p01", Time: time.Now()})
 	if err := errors.Join(err, w.AddBytes(name, []byte("content")), w.Close()); err != nil {
 		t.Fatal(err)
 	}

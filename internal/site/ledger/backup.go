@@ -30,12 +30,7 @@ func (l *Ledger) Gather(ctx context.Context) error {
 // BackupMayLack is MayLack with what only a backup needs: held passes, and the records that this agent has deleted for room.
 func (l *Ledger) BackupMayLack(ctx context.Context) bool {
 	var lacks bool
-	err := l.withTurn(ctx, func() error {
-		c := l.state.Cut
-		cut := c != nil && l.state.Age-c.At+c.Kept < l.retention() && len(l.unrevokedPeers()) > 0
-		lacks = l.hasDamagedHold() || l.mayLack() || cut
-		return nil
-	})
+	err := l.withTurn(ctx, func() error { lacks = l.hasDamagedHold() || l.mayLack() || l.lacksOldest(); return nil })
 	return err != nil || lacks
 }
 

@@ -19,7 +19,7 @@ import (
 // extractedBackup takes one from a running agent.
 func (p *plant) extractedBackup(a *machine) (dir string) {
 	var file bytes.Buffer
-	w, dir := must(backup.NewWriter(&file, "p01", shift)), p.TempDir()
+	w, dir := must(backup.NewWriter(&file, backup.Header{Plant: "p01", Time: shift})), p.TempDir()
 	p.await("the nodes' records", func() bool { return a.ledger.Gather(p.Context()) == nil })
 	p.check(errors.Join(a.ledger.Backup(p.Context(), w, ".", true), w.Close(), must(backup.NewReader(&file)).Extract(dir)))
 	return dir

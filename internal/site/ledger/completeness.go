@@ -46,3 +46,9 @@ func (l *Ledger) noteCopied() {
 		l.neverCopied.Store(false)
 	}
 }
+
+// lacksOldest reports whether this agent has deleted records for room that another may still have. It needs the turn.
+func (l *Ledger) lacksOldest() bool {
+	c := l.state.Cut
+	return c != nil && l.state.Age-c.At+c.Kept < l.retention() && len(l.unrevokedPeers()) > 0
+}

@@ -120,7 +120,7 @@ func (p *plant) restoreAfterLosingBoth(a *machine) {
 	var file bytes.Buffer
 	p.await("a backup", func() bool {
 		file.Reset()
-		w := must(backup.NewWriter(&file, "p01", shift))
+		w := must(backup.NewWriter(&file, backup.Header{Plant: "p01", Time: shift}))
 		return errors.Join(a.ledger.Backup(p.Context(), w, ".", false), w.Close()) == nil
 	})
 	for _, m := range p.agents {

@@ -132,3 +132,46 @@ func TestAnAgentThatDoesNotHearTheOtherSaysSoAndLeavesItsPlaceAlone(t *testing.T
 		t.Errorf("got %d records", given)
 	}
 }
+
+func TestAnAgentThatWasOffHidesNoRecordsThatExpiredAfterTheCursor(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 10)
+	p.settle(a, b)
+	_, feed := p.follow(b, "")
+	b.stop()
+	p.judge(10, 20)
+	p.settle(a)
+	p.retireInOrder(p.nodes[0])
+	p.runFor(a, 8*day)
+	p.start(b)
+	p.awaitPull(b, a)
+	if parts, feed := p.follow(b, feed.Cursor); !feed.Rewound {
+		t.Errorf("the feed goes on with %d of 10 records", len(parts))
+	}
+}
+
+func TestTheStartOfTheFirstPageExpiresLikeAnyCursor(t *testing.T) {
+	t.Parallel()
+	p := plantWithoutNodes(t, 1)
+	a := p.agents[0]
+	_, first := p.follow(a, "")
+	if parts, again := p.follow(a, first.Start); len(parts) != 100 || again.Rewound {
+		t.Errorf("got %d records again, and the agent has rewound: %t", len(parts), again.Rewound)
+	}
+	p.runFor(a, 8*day)
+	if _, later := p.follow(a, first.Start); !later.Rewound {
+		t.Error("the records have expired unnoticed")
+	}
+}
+
+func TestAnAgentThatHasDeletedRecordsForRoomSendsANewReaderOn(t *testing.T) {
+	t.Parallel()
+	p := plantWithoutNodes(t, 2)
+	a := p.agents[0]
+	p.inTurn(a, func(l *Ledger) { p.check(l.expireRecords(limits{retention: l.retention()})) })
+	if parts, feed := p.follow(a, ""); len(parts) > 0 || !feed.Rewound || !a.ledger.BackupMayLack(t.Context()) {
+		t.Errorf("got %d records, and the agent has rewound: %t", len(parts), feed.Rewound)
+	}
+}

@@ -64,6 +64,8 @@ type history struct {
 	HoldEnds map[plan.Version][]seglog.Position `json:"hold_ends"`
 	// NeverCopied says that the agent began on an empty disk, and has not reached the end of the others' logs since.
 	NeverCopied bool `json:"never_copied,omitempty"`
+	// Skips counts the times that the agent has learnt of records which expired before they could reach its log.
+	Skips uint64 `json:"skips,omitempty"`
 	// Settled has the records of that first copy which the other agent did not owe the MQTT broker.
 	Settled []stretch `json:"settled,omitempty"`
 
@@ -113,6 +115,9 @@ func newHistory() *history {
 		Drifts: map[uint64]drift{}, Eras: map[uint64]era{}, HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
+
+// logName is the log's name in a feed's cursor. A reader that goes on under an earlier one may miss records.
+func (h *history) logName() uint64 { return h.Name + 2*h.Skips }
 
 func (l *Ledger) historyPath() string { return filepath.Join(l.Dir, historyName) }
 
@@ -346,6 +351,7 @@ func (l *Ledger) mergeHistory(other *history) {
 	// Blocks that the other agent has dropped and this one never had are gone, and its gaps say what was in them.
 	if l.state.Stored.Merge(other.Dropped) {
 		h.Dropped.Merge(other.Dropped)
+		h.Skips++
 		for v, gap := range other.Expired {
 			h.noteExpired(v, gap.From, gap.To)
 		}

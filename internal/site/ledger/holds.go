@@ -197,6 +197,7 @@ func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 	if err := l.holdLogged(logged); err != nil || len(news) == 0 {
 		return err
 	}
+	l.history.Skips++
 	return l.retire(news)
 }
 

@@ -37,7 +37,7 @@ type positions struct {
 	Labels  seglog.Position                  `json:"labels"`
 	Records seglog.Position                  `json:"records"`
 	Holds   map[plan.Version]seglog.Position `json:"holds,omitempty"`
-	// History is the name of its history, which a feed's cursor needs.
+	// History is the name of its log, which a feed's cursor needs.
 	History uint64 `json:"history,omitempty"`
 	// Digest is that of Records.
 	Digest uint32 `json:"digest,omitempty"`
@@ -100,7 +100,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 		return page{}, err
 	}
 	err = l.withTurn(ctx, func() (err error) {
-		p.Next.Index, p.Next.History, p.NeverCopied = l.state.Name, l.history.Name, l.history.NeverCopied
+		p.Next.Index, p.Next.History, p.NeverCopied = l.state.Name, l.history.logName(), l.history.NeverCopied
 		p.Run, p.Uptime, p.Recounting = l.run, clock.Now()-l.loadedAt, l.state.Uncounted != nil
 		p.Steady = l.steadyNow()
 		p.TotalsAge = max(0, p.Steady-l.totals.Load().Since)

@@ -81,7 +81,7 @@ func (l *Ledger) addSeed(ctx context.Context, w *backup.Writer, folder string) e
 }
 
 func (l *Ledger) serveSeed(to http.ResponseWriter, r *http.Request) {
-	w, err := backup.NewWriter(to, l.Self.Plant(), l.Now())
+	w, err := backup.NewWriter(to, backup.Header{Plant: l.Self.Plant(), Time: l.Now()})
 	if err == nil && l.addSeed(r.Context(), w, ".") == nil {
 		_ = w.Close() // the caller refuses what is cut short
 	}

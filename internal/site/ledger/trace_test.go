@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -232,7 +233,8 @@ func TestNodeWithoutADiskShipsFromMemory(t *testing.T) {
 	p.expect(100, 0, 0, a)
 
 	a.stop()
-	p.judge(100, 100_000)
+	p.judge(100, 99_999, func(n int, r *part.Record) { r.ID = strings.Repeat(uuid(n), 3) }) // more than its memory takes
+	p.judge(99_999, 100_000)
 	p.start(a)
 	p.settle(a)
 	ids, gaps := p.trace(a, v2)

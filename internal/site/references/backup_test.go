@@ -15,7 +15,7 @@ import (
 // backUp returns the folder of an extracted backup.
 func (a *agent) backUp() (string, error) {
 	var file bytes.Buffer
-	w, err := backup.NewWriter(&file, "p01", time.Now())
+	w, err := backup.NewWriter(&file, backup.Header{Plant: "p01", Time: time.Now()})
 	if err := errors.Join(err, a.Backup(a.t.Context(), w, ".", false), w.Close()); err != nil {
 		return "", err
 	}
