@@ -10,4 +10,4 @@
 
 **Test.** `TestABackupHasWhatItsAgentsDiskHasLost` fails with the fix taken out. The tester's script and its control pass.
 
-**Cost.** A backup can take longer. An agent that has deleted records for room gives only a partial one, since the other may still have them; that has no test.
+**Cost.** A backup can take longer. An agent that has deleted records for room gives only a partial one, since the other may still have them.

@@ -1,0 +1,11 @@
+# A first tray through four cameras counts three times over
+
+**Found by.** A model that ran the earlier releases' cases again.
+
+**How it showed.** 100 parts counted as 310 in `kestrel quality`, and their labels without `judged` were refused.
+
+**Cause.** The fourth view of the same ids is taken for a counter that has come round.
+
+**Not fixed.** A counter of 100 in its fourth lap leaves [the very same records](../binding-labels.md#what-stays-impossible), and there 400 is right. So no rule on the records serves both. The fleet file would have to say how many views a line's parts have, which is a new feature.
+
+**Test.** `TestAFirstTrayThroughFourCamerasCountsOnce` is expected to fail.

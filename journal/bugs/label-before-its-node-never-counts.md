@@ -1,0 +1,13 @@
+# An acknowledged label never counted if it came while its node was down
+
+**Found by.** A model that read the manual and the journal for admitted faults, and ran this one on real processes.
+
+**How it showed.** After an orderly shutdown, 0 of 20 labels without `judged` were matched.
+
+**Cause.** The node's earlier run was dated only by the start of its next, which came after the label.
+
+**Fix.** Where no uptime orders the two, and an agent had measured that run's start, the agents' wall clocks decide.
+
+**Test.** `TestALabelFindsAPartWhoseNodeStartsLongAfterTheLabelCame` fails with the fix taken out. The tester's script and its control pass.
+
+**Cost.** A label for a run that no agent ever heard still stays unmatched. A mistyped label could go to a later part of such a measured run, if the clock of the agent that took it was ahead by more than the time between them.
