@@ -33,6 +33,9 @@ type HoldRecord struct {
 	Ground Ground `json:"ground,omitempty"`
 	// Files are those that an alarm sets aside.
 	Files Files `json:"files,omitzero"`
+	// From is the Since of the earliest release of those files that some line in the scope was on when the alarm rang, if
+	// that is before the hold's own.
+	From Epoch `json:"from,omitempty"`
 	// Began is the epoch that recorded it, and Ended that which lifted it.
 	Began Epoch `json:"began,omitempty"`
 	Ended Epoch `json:"ended,omitempty"`
@@ -50,12 +53,30 @@ func (h HoldRecord) Unanswered() bool { return h.Alarm() && h.Ended == 0 }
 type Catalogue interface{ Files(Version) Files }
 
 // names reports whether the hold is about the release. An alarm is about its files in every later release too, under any
-// name, or a second start would free them. It spares earlier ones, which may be what the line falls back to.
+// name, or a second start would free them. It spares those before From, which are only what lines fall back to.
 func (h HoldRecord) names(r Release, c Catalogue) bool {
-	if !h.Alarm() || r.Since <= h.Since {
+	if !h.Alarm() || r.Since < cmp.Or(h.From, h.Since+1) {
 		return r.Version == h.Version && r.Since == h.Since
 	}
 	return r.Version == h.Version || h.Files.Ends(c.Files(r.Version))
+}
+
+// Reaching returns the hold with a From that takes in a line's head, if that has the alarm's files.
+func (h HoldRecord) Reaching(head Release, c Catalogue) HoldRecord {
+	if h.Alarm() && head.Since < cmp.Or(h.From, h.Since) && (head.Version == h.Version || h.Files.Ends(c.Files(head.Version))) {
+		h.From = head.Since
+	}
+	return h
+}
+
+// Reach returns a plant's own hold as HQ would record it on this plan.
+func (p *Plan) Reach(h HoldRecord) HoldRecord {
+	for i := range p.Lines {
+		if line := &p.Lines[i]; h.Scope.Covers(string(line.ID)) {
+			h = h.Reaching(Releases(line.Track(h.Files.Model).Good).Head(), p)
+		}
+	}
+	return h
 }
 
 // Covers reports whether the hold sets the release aside on the line, or would if it had not been lifted.

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 )
 
 // alarmOf returns a plant's hold of the version's latest release.
@@ -112,4 +113,58 @@ func TestNoOtherCommandFreesAHeldLine(t *testing.T) {
 			s = next
 		}
 	})
+}
+
+func TestAPlantsHoldCoversALineThatBeganOnTheVersion(t *testing.T) {
+	s := commit(t, shipWithout(t, founded(t, grid(1, 1)), "v2"), ApplyFleet{File: fleetFile(t, grid(1, 2)), Initial: "v2"})
+	track, alarm := fleet.TrackID{Line: "p1/l2"}, alarmOf(s, "v2", "p1")
+	cutOff := fence.Memory{Plan: s.Plan("p1"), Orders: plan.Orders{{Decision: plan.Decision{Local: alarm.Local}}}}
+	s = commit(t, s, alarm)
+	for name, m := range map[string]*fence.Memory{"before": &cutOff, "after": {Plan: s.Plan("p1")}} {
+		if !m.Track(track).Held(s.Releases(track).Head()) {
+			t.Errorf("%s HQ has heard of the hold, the new line is free", name)
+		}
+	}
+}
+
+func TestAnAlarmSparesAnEarlierReleaseThatIsOnlyAFallback(t *testing.T) {
+	s := commit(t, shipWithout(t, founded(t, grid(1, 1)), "v2"), start(t, "version: v1"))
+	s = commit(t, s, alarmOf(s, "v1", "p1"), Cancel{"v1"}, Rollback{Version: "v2"})
+	if s.Headless(fleet.TrackID{Line: "p1/l1"}) {
+		t.Error("the line has fallen back to a held version")
+	}
+}
+
+func TestANewLineWaitsForItsOwnLabelsOnWhatItsNeighbourHolds(t *testing.T) {
+	promoted := shipWithout(t, founded(t, grid(1, 1)), "v2")
+	for _, s := range []*State{passed(t, founded(t, grid(1, 1)), "p1/l1"), commit(t, promoted, alarmOf(promoted, "v2", "p1/l1"))} {
+		s = answers(t, s, ApplyFleet{File: fleetFile(t, grid(1, 2))}, "p1/l2 will serve v1, as most lines of its plant do: --initial names another; it is then offered v2")
+		if offer := s.Plan("p1").Line("p1/l2").Candidate; offer != nil {
+			t.Errorf("the new line is offered %+v at once", offer)
+		}
+		s = commit(t, s, Wake{Release: s.Rollouts["v2"].Release, Lines: []fleet.LineID{"p1/l2"}})
+		if offer := s.Plan("p1").Line("p1/l2").Candidate; offer == nil || !offer.Shadow {
+			t.Errorf("once it runs, it is offered %+v", offer)
+		}
+	}
+}
+
+func TestUndoingOnePlantsRollbackEndsNoHoldOfAnother(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 1)), start(t, "{version: v2, waves: [{on: '*'}]}"))
+	hold, again := alarmOf(s, "v2", "p1"), Republish{From: "v2", Version: "v2b"}
+	s = commit(t, s, alarmOf(s, "v2", "p2"), Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}, Cancel{"v2"})
+	for _, s := range []*State{commit(t, s, hold, again), commit(t, s, again, hold)} {
+		answers(t, s, start(t, "{version: v2b, waves: [{on: '*'}]}"), "v2b stays held on p1,")
+	}
+}
+
+func TestTheVersionThatALineServesUnderThreeHoldsIsKept(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	for _, v := range []plan.Version{"v2", "v3", "v4"} {
+		s = shipWithout(t, s, v)
+		s = commit(t, s, alarmOf(s, v, "p1"))
+	}
+	if _, _, err := s.Enact(request(DeleteModel{"v1"})); !errors.Is(err, ErrRefused) {
+		t.Errorf("deleting v1 gives %v", err)
+	}
 }

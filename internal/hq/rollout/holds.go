@@ -31,10 +31,38 @@ func withHolds(all, news []plan.HoldRecord, dropped []plan.Hold) []plan.HoldReco
 // holdRecord returns a hold as HQ would record it, but for its epochs.
 func (s *State) holdRecord(h plan.Hold, ground plan.Ground) plan.HoldRecord {
 	record := plan.HoldRecord{Hold: h, Ground: ground}
-	if record.Alarm() {
-		record.Files = s.Files(h.Version)
+	if !record.Alarm() {
+		return record
+	}
+	record.Files = s.heldFilesOf(h)
+	for line := range s.Fleet.Lines(h.Scope) {
+		record = record.Reaching(s.Releases(s.NameOf(h.Version).On(line.ID)).Head(), s)
 	}
 	return record
+}
+
+// heldFilesOf returns the files that an alarm sets aside. Publishing them again undoes a rollback, and so ends no hold of
+// a plant that has rolled nothing back.
+func (s *State) heldFilesOf(h plan.Hold) plan.Files {
+	files := s.Files(h.Version)
+	if s.IsWithdrawn(h.Version) || s.WithdrawnIn(fleet.LineID(h.Scope).Plant(), h.Version) {
+		return files
+	}
+	for _, twin := range s.twins(h.Version) {
+		files.Generation = max(files.Generation, s.Files(twin).Generation)
+	}
+	return files
+}
+
+// carryHolds extends the alarms on a version's files to its generation.
+func (d *draft) carryHolds(v plan.Version) {
+	for _, h := range d.unlifted(v) {
+		if files := d.heldFilesOf(h.Hold); h.Alarm() && files.Generation > h.Files.Generation {
+			h.Files = files
+			d.raise()
+			d.put(Patch{Holds: []plan.HoldRecord{h}})
+		}
+	}
 }
 
 func (s *State) coversAny(h plan.HoldRecord, line fleet.LineID, releases ...plan.Release) bool {

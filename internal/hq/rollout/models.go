@@ -134,6 +134,7 @@ func (d *draft) publish(m api.ModelRecord) error {
 		d.withdrawOnly(v, "its files were rolled back under another name")
 		d.detail("its files were rolled back under another name, so it is too: after a false alarm, use model publish --from %s", v)
 	}
+	d.carryHolds(v)
 	d.cleanUp(m.Name)
 	return nil
 }
@@ -146,7 +147,7 @@ func (s *State) InUse(model fleet.ModelName) map[plan.Version]fleet.LineID {
 		if len(s.Good.Of(track)) == 0 {
 			continue
 		}
-		for _, r := range slices.Concat(s.stocked(s.Good.Of(track)), s.Releases(track).Stocked()) {
+		for _, r := range slices.Concat(s.stocked(s.Good.Of(track)), s.Releases(track).Stocked(), s.unheld(line.ID, s.Releases(track)).Stocked()) {
 			used[r.Version] = line.ID
 		}
 		if r, _ := s.Occupant(track); r != nil {

@@ -150,7 +150,9 @@ func TestARollbacksPreviewAndAnswerGoPastAVersionThatTheLinePassedOver(t *testin
 func TestANewLineStartsOnTheHeadOfMostOfItsNeighbours(t *testing.T) {
 	grown := ApplyFleet{File: fleetFile(t, grid(1, 4))}
 	wantTrack(t, commit(t, shipWithout(t, founded(t, grid(1, 3)), "v2", "p1/l1"), grown), "p1/l4", "v2 v1")
-	wantTrack(t, commit(t, shipWithout(t, founded(t, grid(1, 3)), "v2", "p1/l1", "p1/l2"), grown), "p1/l4", "(v2) v1 offers v2")
+	s := commit(t, shipWithout(t, founded(t, grid(1, 3)), "v2", "p1/l1", "p1/l2"), grown)
+	wantTrack(t, s, "p1/l4", "(v2) v1")
+	wantTrack(t, commit(t, s, Wake{Release: s.Rollouts["v2"].Release, Lines: []fleet.LineID{"p1/l4"}}), "p1/l4", "(v2) v1 offers v2")
 }
 
 func TestAReturningLinesReferencesLeaveAnotherPlantsLineItsOnlyVersion(t *testing.T) {

@@ -116,6 +116,8 @@ func (d *draft) sayWhatNewLinesServe(before *State, roster *fleet.File, model fl
 		if r, _ := d.Occupant(track); r != nil {
 			notable = true
 			words += fmt.Sprintf("; the rollout of %s covers it", r.Version)
+		} else if target := d.Target(track); !target.Taken() {
+			words += fmt.Sprintf("; it is then offered %s", target.Version)
 		}
 		return words
 	}
@@ -189,6 +191,7 @@ func (d *draft) setRoster(next *fleet.File) {
 // the newcomer too. In a tie the older wins.
 func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best plan.Releases) {
 	votes := map[plan.Version]int{}
+	var neighbour fleet.LineID
 	for line := range s.Fleet.Lines(fleet.Scope(newcomer.ID.Plant())) {
 		releases := s.Releases(model.On(line.ID))
 		head := releases.Head()
@@ -197,11 +200,16 @@ func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best pla
 		}
 		votes[head.Version]++
 		if lead := votes[head.Version] - votes[best.Head().Version]; lead > 0 || lead == 0 && head.Since < best.Head().Since {
-			best = slices.Clone(releases)
+			best, neighbour = slices.Clone(releases), line.ID
 		}
 	}
 	for i := range best {
 		best[i].DoubtCleared, best[i].LossAccepted = false, false // those are about the neighbour's own references
+		// The neighbour's own holds do not cover the newcomer, which must find out for itself.
+		if s.HeldOn(neighbour, best[i]) && !s.HeldOn(newcomer.ID, best[i]) && !s.OnlyHeld(model.On(neighbour)) {
+			best[i] = best[i].WithTaken(false)
+		}
+		best[i].Untried = !best[i].Taken() && s.canShadow(newcomer, best[i])
 	}
 	return best
 }

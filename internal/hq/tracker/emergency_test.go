@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 )
 
 func TestAnEmergencyOpensWindowsAndFreezesForItsOwnRolloutOnly(t *testing.T) {
@@ -63,5 +66,35 @@ func TestAnEmergencyMakesNoFileADifferentOne(t *testing.T) {
 	h.do(start("version: b2", false))
 	if !h.s.Rollouts["b2"].Spec.Emergency {
 		t.Error("repeating its file has ended an emergency")
+	}
+}
+
+func TestAnEmergencyLetsALineReturnToItsHeadInAFreeze(t *testing.T) {
+	h := shopOnV1(t)
+	h.s.Runs.Current = 1
+	h.promotesUnheard("v2")
+	r := h.s.Rollouts["v2"].Release
+	h.do(rollout.Take{Lines: map[fleet.LineID]plan.Epoch{"p01/l01": r.Since}})
+	h.do(rollout.HoldFleet{Release: r, Seq: h.s.Seq})
+	h.serves("v1", "v1")
+	h.do(rollout.Freeze{})
+	h.do(rollout.Lift{Version: "v2", Scope: fleet.Everything})
+	mayReturn := func() bool {
+		var c health.Confirmation
+		h.tracker.giveWord(&c, h.s, h.s.Fleet.Plant("p01"), h.now)
+		return slices.Contains(c.Word("p01/l01"), "v2")
+	}
+	if mayReturn() {
+		t.Fatal("the freeze does not keep the line on v1")
+	}
+	h.publish("v3", "shaft")
+	urgent, err := rollout.ParseSpec("rollout.yaml", []byte("version: v3"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	urgent.Emergency = true
+	h.do(rollout.Start{Spec: urgent})
+	if !mayReturn() {
+		t.Error("the line can never run the emergency's shadow")
 	}
 }

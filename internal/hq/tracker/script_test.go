@@ -215,6 +215,9 @@ func (s *script) sim(args words) (err error) {
 		if l.Kind == plan.Tripwire {
 			l.Rollout, l.Wave = s.state.Rollouts[l.Version].Since, s.state.Rollouts[l.Version].Wave()
 		}
+		if l.Kind == plan.Held {
+			l.Rollout, l.Ground = s.state.Rollouts[l.Version].Since, plan.GroundSurge
+		}
 		p.locals = append(p.locals, l)
 	case "backup":
 		s.backup = s.state

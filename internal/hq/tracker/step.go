@@ -86,11 +86,11 @@ func (t *Tracker) mayOpen(s *rollout.State, r *rollout.Rollout, now time.Duratio
 		return false
 	}
 	o := s.Opening(r, nil, t.wall(now))
-	if o.Wave != r.Wave() || !o.Allowed() || t.heldAtWindow(s, r, o, t.decide(s, r, now).Evidence, now) != "" {
+	if o.Wave != r.Wave() || !o.Allowed() || t.heldAtWindow(s, r, o, t.decide(s, r, now), now) != "" {
 		return false
 	}
 	t.renew(s, r, now)
-	return t.heldAtWindow(s, r, o, t.watch(r).gate.Evidence, now) == ""
+	return t.heldAtWindow(s, r, o, t.watch(r).gate.Decision, now) == ""
 }
 
 // news returns what plants have brought that the state lacks.
@@ -148,7 +148,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	case a.blocked > 0:
 		return decided(gate.Wait, a.reason())
 	case opening.Wave == r.Wave():
-		return decided(gate.Wait, cmp.Or(t.heldAtWindow(s, r, opening, counts.Evidence, now), opening.String()))
+		return decided(gate.Wait, cmp.Or(t.heldAtWindow(s, r, opening, counts, now), opening.String()))
 	}
 	var waits []string
 	if r.Waived == r.Wave() && r.Wave() > 0 {

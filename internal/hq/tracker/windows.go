@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/platform/prose"
 )
 
 // SetWall gives the tracker a reading of the leader's wall clock. Only change windows go by it.
@@ -18,12 +19,18 @@ func (t *Tracker) wall(now time.Duration) time.Time { return t.wallAtZero.Add(no
 
 // heldAtWindow says why the plants whose window has opened may not begin the wave, or returns "". They may have waited for
 // days since the gate admitted them.
-func (t *Tracker) heldAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.Opening, e gate.Evidence, now time.Duration) string {
+func (t *Tracker) heldAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.Opening, d gate.Decision, now time.Duration) string {
+	holds, _ := s.HoldsOn(r.Release)
+	for _, h := range holds {
+		if len(o.Open) > 0 && h.Alarm() && slices.Contains(d.Blocking, h.Hold) {
+			return fmt.Sprintf("the change window of %s is open, but a hold stands: %s", prose.Some(o.Open), rollout.DescribeHold(h.Hold, h.Ground))
+		}
+	}
 	for _, plant := range o.Open {
 		if t.awaitsCounts(s, plant, now) {
 			return fmt.Sprintf("the counts of %s have yet to reach HQ's new leader", plant)
 		}
-		for _, b := range e.Bases {
+		for _, b := range d.Evidence.Bases {
 			i := slices.IndexFunc(b.Lines, func(line fleet.LineID) bool { return line.Plant() == plant })
 			if i >= 0 && b.Holds && r.Waived != r.Wave() && s.Targets[r.Version].Lines[b.Lines[i]].First < r.Wave() {
 				return fmt.Sprintf("the change window of %s is open, but %s is %s", plant, b.Lines[i], b.Words)

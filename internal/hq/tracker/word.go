@@ -45,11 +45,15 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			}
 		}
 		var offer plan.Release
+		closedToTaken := closed
 		r, place := s.Occupant(track)
 		late, due := s.LateOffer(track)
 		switch {
 		case r != nil && place.First <= r.WaveIn(p.ID):
 			offer = r.Release
+			if r.Spec.Emergency && r.Phase == api.Running {
+				closedToTaken = "" // a node goes to its line's head before it runs a shadow
+			}
 			if !admits(r) {
 				w.withheld[r.Version] = health.Unconfirmed
 			} else if live(s, r, line.ID) || closed == "" || r.Spec.Emergency {
@@ -67,7 +71,7 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			case closed != "" && stocked.Taken() && stocked.Since > oldest.Since && t.isOn(s, line, stocked):
 				weigh(stocked, "")
 			case stocked.Taken():
-				weigh(stocked, closed)
+				weigh(stocked, closedToTaken)
 			case w.withheld[stocked.Version] == "":
 				// A plant that has withdrawn the line's head may still hold a plan that offers this one.
 				w.withheld[stocked.Version] = health.Unconfirmed

@@ -15,7 +15,7 @@ func (m *Memory) Holds() []plan.HoldRecord {
 	for _, o := range m.Orders {
 		h := o.Record(m.Plan.Plant)
 		if o.Kind == plan.Held && !slices.ContainsFunc(holds, func(known plan.HoldRecord) bool { return known.Hold == h.Hold }) {
-			holds = append(holds, h)
+			holds = append(holds, m.Plan.Reach(h))
 		}
 	}
 	return holds
@@ -25,7 +25,15 @@ func (m *Memory) Holds() []plan.HoldRecord {
 func (f Fence) Held(r plan.Release) bool {
 	p := f.memory.Plan
 	covers := func(h plan.HoldRecord) bool { return h.Covers(f.roster.ID, r, p) }
-	ordered := func(o plan.Order) bool { return o.Kind == plan.Held && covers(o.Record(p.Plant)) }
+	ordered := func(o plan.Order) bool {
+		if o.Kind != plan.Held {
+			return false
+		}
+		h := o.Record(p.Plant)
+		recorded := func(known plan.HoldRecord) bool { return known.Hold == h.Hold }
+		// Reach reads every line, and so comes last.
+		return covers(h) || covers(h.Reaching(r, p)) && !slices.ContainsFunc(p.Holds, recorded) && covers(p.Reach(h))
+	}
 	return p != nil && (slices.ContainsFunc(p.Holds, covers) || slices.ContainsFunc(f.memory.Orders, ordered))
 }
 

@@ -1,0 +1,15 @@
+# A plant whose window opened got a version that was held on its canaries
+
+**Found by.** A model that tested the core, and had written none of it.
+
+**How it showed.** Both plants that had the version were held. The third one's window opened, and the version passed 42 of 42 defects there.
+
+**Cause.** `heldAtWindow` looked only at the opening plant's lines.
+
+**Fix.** No plant opens while the wave waits for an alarm's hold.
+
+**Test.** `window_under_a_hold.txtar` in `internal/hq/tracker`.
+
+**Cost.** A plant can miss its window on a false alarm elsewhere.
+
+**Not done.** By the code, a line that is still downloading gets its lease after such a hold.
