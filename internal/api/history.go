@@ -42,6 +42,8 @@ type Entry struct {
 	// Held lists the holds that the change recorded, and Lifted those that it ended.
 	Held   []plan.Hold `json:"held,omitempty"`
 	Lifted []plan.Hold `json:"lifted,omitempty"`
+	// RolledBackIn is the plant that has rolled Version back for itself alone.
+	RolledBackIn fleet.PlantID `json:"rolled_back_in,omitempty"`
 	// Request is the id of the request, and Command the hash of what it asked for.
 	Request string `json:"request,omitempty"`
 	Command string `json:"command_hash,omitempty"`

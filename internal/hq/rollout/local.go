@@ -109,6 +109,7 @@ func (c Heard) decide(d *draft) error {
 		d.withdraw(l.Version, words)
 		d.say(api.ActionRollback, l.Version, "rolled back %s everywhere", l.Version)
 	default:
+		d.entry.RolledBackIn = c.Plant
 		d.pauseFor(c, words)
 	}
 	if d.stands(l) {

@@ -45,7 +45,14 @@ type Alarms struct {
 	Blocked []plan.Version  `json:"blocked,omitempty"`
 	Silent  []fleet.PlantID `json:"silent,omitempty"`
 	// Warned has the warnings that stand, without their reasons, whose numbers change.
-	Warned []api.Warning `json:"warned,omitempty"`
+	Warned []Warning `json:"warned,omitempty"`
+}
+
+// Warning is an agent's warning or a line's alarm.
+type Warning struct {
+	api.Warning
+	// Model is the name that a line's alarm is about. Release 4 stored none, and such an alarm stands for all names.
+	Model string `json:"model,omitempty"`
 }
 
 // Without returns those that the others lack.

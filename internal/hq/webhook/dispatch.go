@@ -1,15 +1,18 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"log/slog"
 	mathrand "math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/platform/clock"
@@ -48,8 +51,14 @@ type courier struct {
 	name string
 	hook trust.Webhook
 	stop context.CancelFunc
-	// trouble is why the last attempt failed. It needs the dispatcher's lock.
-	trouble string
+	// trouble is why the last attempt failed, and backlog tells of the rejected messages. untold has the lines' alarms
+	// that the feed may lack, which can end while it waits for the receiver. All three need the dispatcher's lock.
+	trouble, backlog string
+	untold           []api.LineAlarm
+	// notBefore is the end of the pause that the receiver has asked for.
+	notBefore time.Duration
+	// overtaken has the ids of the messages that were still rejected after a later one had been taken.
+	overtaken []string
 	// resent is when the rejected messages were last tried.
 	resent time.Duration
 }
@@ -69,9 +78,21 @@ func (d *Dispatcher) Run(ctx context.Context, hq HQ) {
 			seen = w.update(hq.See(), state.Fleet.Settings.HealthMaxAge, clock.Now())
 		}
 		d.mu.Lock()
-		d.conditions = seen
 		d.staff(ctx, hq, hooks, &running)
+		d.note(seen)
 		d.mu.Unlock()
+	}
+}
+
+// note hands the couriers what the leader sees. It needs mu.
+func (d *Dispatcher) note(seen conditions) {
+	d.conditions = seen
+	for _, c := range d.couriers {
+		for _, a := range seen.alarms {
+			if !slices.Contains(c.untold, a) {
+				c.untold = append(c.untold, a)
+			}
+		}
 	}
 }
 
@@ -101,7 +122,7 @@ func (d *Dispatcher) Trouble(name string) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if c := d.couriers[name]; c != nil {
-		return c.trouble
+		return cmp.Or(c.trouble, c.backlog)
 	}
 	return ""
 }
@@ -112,6 +133,7 @@ func (c *courier) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		state, feeds := c.hq.Read()
 		feed := feeds[c.name]
+		c.reportBacklog(feed.Rejected)
 		update, changed := Update{Name: c.name, Feed: feed}, true
 		switch {
 		case state.LiveWebhooks()[c.name].Since != c.hook.Since:
@@ -124,20 +146,22 @@ func (c *courier) run(ctx context.Context) {
 		case feed.Pending == nil:
 			update.Feed = c.stage(feed, state)
 			if update.Feed.Pending == nil && len(feed.Rejected) > 0 && (c.resent == 0 || clock.Now()-c.resent > rejectedPause) {
-				update.Feed.Rejected = c.resend(ctx, feed.Rejected, false)
+				c.resent = clock.Now()
+				update.Feed.Rejected = c.resend(ctx, feed.Rejected, nil)
 			}
 			changed = update.Feed.Pending != nil || len(update.Feed.Rejected) < len(feed.Rejected)
 		case feed.Pending.ID == delivered:
 			update.Feed.Pending = nil
 		default:
 			// The earlier ones go first, so that a receiver whose secret has been mended gets all in order.
-			rejected := c.resend(ctx, feed.Rejected, false)
+			rejected := c.resend(ctx, feed.Rejected, c.overtaken)
 			err := c.deliver(ctx, *feed.Pending)
 			switch {
 			case ctx.Err() != nil:
 				return
 			case err == nil:
-				delivered, rejected = feed.Pending.ID, c.resend(ctx, rejected, true)
+				delivered, rejected = feed.Pending.ID, c.resend(ctx, rejected, c.overtaken)
+				c.overtaken = idsOf(rejected)
 			case rejects(err):
 				rejected = c.setAside(rejected, *feed.Pending)
 			default:
@@ -156,6 +180,8 @@ func (c *courier) run(ctx context.Context) {
 func (c *courier) stage(feed Feed, state *rollout.State) Feed {
 	c.mu.Lock()
 	seen := c.conditions
+	c.untold = slices.DeleteFunc(c.untold, func(a api.LineAlarm) bool { return slices.Contains(feed.Warned, told(a)) })
+	seen.alarms = slices.Concat(c.untold, seen.alarms)
 	c.mu.Unlock()
 	feed, event := feed.next(state, seen, time.Now())
 	if event != nil {
@@ -167,17 +193,13 @@ func (c *courier) stage(feed Feed, state *rollout.State) Feed {
 // deliver tries until the receiver takes the message, rejects it or is gone, or ctx ends.
 func (c *courier) deliver(ctx context.Context, m Message) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		err := Send(ctx, c.hook, m)
+		err := c.send(ctx, m)
 		if err == nil {
 			c.report("")
 			slog.Info("webhook delivered", "webhook", c.name, "type", m.Event.Type, "message", m.ID)
 		}
-		wait := pause/2 + mathrand.N(pause/2)
-		if r, ok := errors.AsType[*refusal](err); ok {
-			if r.status == http.StatusGone {
-				return err
-			}
-			wait = max(wait, min(r.wait, longestPause))
+		if r, ok := errors.AsType[*refusal](err); ok && r.status == http.StatusGone {
+			return err
 		}
 		if err == nil || ctx.Err() != nil {
 			return err
@@ -186,8 +208,20 @@ func (c *courier) deliver(ctx context.Context, m Message) error {
 		if rejects(err) {
 			return err
 		}
+		clock.Sleep(ctx, pause/2+mathrand.N(pause/2))
+	}
+}
+
+// send makes one attempt, once the pause that the receiver has asked for is over.
+func (c *courier) send(ctx context.Context, m Message) error {
+	if wait := c.notBefore - clock.Now(); wait > 0 {
 		clock.Sleep(ctx, wait)
 	}
+	err := Send(ctx, c.hook, m)
+	if r, ok := errors.AsType[*refusal](err); ok && !rejects(err) {
+		c.notBefore = clock.Now() + min(r.wait, longestPause)
+	}
+	return err
 }
 
 func (c *courier) report(trouble string) {

@@ -27,21 +27,22 @@ type Type string
 
 // The types of event.
 const (
-	Advanced     Type = "rollout.advanced"
-	RolledBack   Type = "rollout.rolled_back"
-	Lifted       Type = "rollout.suspension_lifted"
-	Held         Type = "version.held"
-	HoldLifted   Type = "version.hold_lifted"
-	Paused       Type = "rollout.paused"
-	Resumed      Type = "rollout.resumed"
-	Cancelled    Type = "rollout.cancelled"
-	Blocked      Type = "rollout.blocked"
-	Unblocked    Type = "rollout.unblocked"
-	PlantSilent  Type = "plant.silent"
-	SilenceEnded Type = "plant.silence_ended"
-	PlantWarning Type = "plant.warning"
-	WarningEnded Type = "plant.warning_ended"
-	Test         Type = "webhook.test"
+	Advanced        Type = "rollout.advanced"
+	RolledBack      Type = "rollout.rolled_back"
+	Lifted          Type = "rollout.suspension_lifted"
+	Held            Type = "version.held"
+	HoldLifted      Type = "version.hold_lifted"
+	Paused          Type = "rollout.paused"
+	Resumed         Type = "rollout.resumed"
+	Cancelled       Type = "rollout.cancelled"
+	Blocked         Type = "rollout.blocked"
+	Unblocked       Type = "rollout.unblocked"
+	PlantRolledBack Type = "plant.rolled_back"
+	PlantSilent     Type = "plant.silent"
+	SilenceEnded    Type = "plant.silence_ended"
+	PlantWarning    Type = "plant.warning"
+	WarningEnded    Type = "plant.warning_ended"
+	Test            Type = "webhook.test"
 )
 
 // Event is the body of a message.
@@ -63,6 +64,7 @@ type Data struct {
 	Reason  string          `json:"reason,omitempty"`
 	Plants  []fleet.PlantID `json:"plants,omitempty"`
 	Line    fleet.LineID    `json:"line,omitempty"`
+	Model   string          `json:"model,omitempty"`
 	Sign    health.Sign     `json:"sign,omitempty"`
 }
 
@@ -225,6 +227,27 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 		}
 		events = append(events, Event{Type: types[move.To], Time: e.Time, Data: data})
 	}
+	// These come last, so that a feed that release 4 has left within an entry counts the same events.
+	if e.RolledBackIn != "" {
+		data.Version, data.Summary, data.Reason, data.Plants = e.Version, e.Summary, e.Reason, []fleet.PlantID{e.RolledBackIn}
+		events = append(events, Event{Type: PlantRolledBack, Time: e.Time, Data: data})
+	}
+	return append(events, incidentalHolds(s, e)...)
+}
+
+// incidentalHolds tells of the holds that began with a change of another kind, such as those that a version inherits at its start.
+func incidentalHolds(s *rollout.State, e *api.Entry) (events []Event) {
+	if e.Action == api.ActionHold {
+		return nil
+	}
+	scopes := map[plan.Version][]fleet.Scope{}
+	for _, h := range e.Held {
+		scopes[h.Version] = append(scopes[h.Version], h.Scope)
+	}
+	for _, v := range slices.Sorted(maps.Keys(scopes)) {
+		summary := fmt.Sprintf("%s is held on %s", v, prose.Some(scopes[v]))
+		events = append(events, Event{Type: Held, Time: e.Time, Data: Data{Cluster: s.Cluster, Epoch: e.Epoch, Summary: summary, Version: v}})
+	}
 	return events
 }
 
@@ -280,16 +303,16 @@ func (f Feed) nextWarning(s *rollout.State, c conditions) (Feed, *Event) {
 		return func(other api.Warning) bool { return other.Scope == w.Scope && other.Kind == w.Kind }
 	}
 	for i, w := range f.Warned {
-		if !ofLine(w) && (slices.Contains(c.heard, w.Scope) || removed(s, string(w.Scope))) && !slices.ContainsFunc(c.warnings, like(w)) {
+		if !ofLine(w) && (slices.Contains(c.heard, w.Scope) || removed(s, string(w.Scope))) && !slices.ContainsFunc(c.warnings, like(w.Warning)) {
 			f.Warned = slices.Concat(f.Warned[:i], f.Warned[i+1:])
-			return f, &Event{Type: WarningEnded, Data: Data{Plants: plants(w), Summary: fmt.Sprintf("%s no longer warns of %s", w.Scope, w.Kind)}}
+			return f, &Event{Type: WarningEnded, Data: Data{Plants: plants(w.Warning), Summary: fmt.Sprintf("%s no longer warns of %s", w.Scope, w.Kind)}}
 		}
 	}
 	for _, w := range c.warnings {
-		if !slices.ContainsFunc(f.Warned, like(w)) {
+		if !slices.ContainsFunc(f.Warned, func(told trust.Warning) bool { return like(w)(told.Warning) }) {
 			data := Data{Plants: plants(w), Summary: fmt.Sprintf("%s warns of %s", w.Scope, w.Kind), Reason: w.Reason}
 			w.Reason = ""
-			f.Warned = append(slices.Clip(f.Warned), w)
+			f.Warned = append(slices.Clip(f.Warned), trust.Warning{Warning: w})
 			return f, &Event{Type: PlantWarning, Data: data}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 )
 
 // The events of a line's own watch.
@@ -17,16 +18,23 @@ const (
 )
 
 // A feed keeps a line's alarm among its warnings, with the line as the scope and the sign as the kind.
-func ofLine(w api.Warning) bool { return w.Scope.Kind() == "line" }
+func ofLine(w trust.Warning) bool { return w.Scope.Kind() == "line" }
 
-func told(a api.LineAlarm) api.Warning {
-	return api.Warning{Obstacle: api.Obstacle{Scope: a.Scope}, Kind: string(a.Sign)}
+func told(a api.LineAlarm) trust.Warning {
+	return trust.Warning{Warning: api.Warning{Obstacle: api.Obstacle{Scope: a.Scope}, Kind: string(a.Sign)}, Model: a.Model.String()}
 }
 
-func lineEvent(kind Type, w api.Warning, summary, reason string) *Event {
-	line := fleet.LineID(w.Scope)
+func stands(w trust.Warning, alarms []api.LineAlarm) bool {
+	return slices.ContainsFunc(alarms, func(a api.LineAlarm) bool { return told(a) == w || w.Model == "" && told(a).Warning == w.Warning })
+}
+
+func lineEvent(kind Type, w trust.Warning, summary, reason string) *Event {
+	line, alarm := fleet.LineID(w.Scope), w.Kind
+	if model, _ := fleet.ParseModelName(w.Model); model != "" {
+		alarm += " of model " + w.Model
+	}
 	return &Event{Type: kind, Data: Data{
-		Plants: []fleet.PlantID{line.Plant()}, Line: line, Sign: health.Sign(w.Kind), Summary: fmt.Sprintf(summary, line, w.Kind), Reason: reason,
+		Plants: []fleet.PlantID{line.Plant()}, Line: line, Model: w.Model, Sign: health.Sign(w.Kind), Summary: fmt.Sprintf(summary, line, alarm), Reason: reason,
 	}}
 }
 
@@ -39,7 +47,7 @@ func (f Feed) nextLineAlarm(s *rollout.State, c conditions) (Feed, *Event) {
 		}
 	}
 	for i, w := range f.Warned {
-		if !ofLine(w) || slices.ContainsFunc(c.alarms, func(a api.LineAlarm) bool { return told(a) == w }) {
+		if !ofLine(w) || stands(w, c.alarms) {
 			continue
 		}
 		if slices.Contains(c.heard, fleet.Scope(fleet.LineID(w.Scope).Plant())) || !s.Fleet.Has(w.Scope) {

@@ -1,6 +1,9 @@
 package webhook
 
 import (
+	"encoding/json"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,4 +32,44 @@ func TestALinesAlarmIsToldOnceAndEndsOnlyOnItsPlantsWordOrWithTheLine(t *testing
 	a.sees(heard(health.FramesBlack), time.Hour, "line.alarm 1")
 	a.state.Fleet = &fleet.File{}
 	a.sees(Sight{}, time.Hour, "line.alarm_ended 1")
+}
+
+func alarmsOf(models ...fleet.ModelName) Sight {
+	var said []health.Alarm
+	for _, model := range models {
+		said = append(said, health.Alarm{TrackID: model.On("p01/l01"), Sign: health.FramesBlack})
+	}
+	return Sight{Heard: []fleet.Scope{"p01"}, Alarms: account.LineAlarms(said)}
+}
+
+func TestEachModelsAlarmOnALineIsTold(t *testing.T) {
+	a := newAudience(t)
+	a.sees(alarmsOf("top"), time.Minute, "line.alarm 1")
+	a.sees(alarmsOf("top", ""), time.Minute, "line.alarm 1")
+	a.sees(alarmsOf(""), time.Minute, "line.alarm_ended 1")
+	a.sees(alarmsOf(), time.Minute, "line.alarm_ended 1")
+
+	// Release 4 stored no model.
+	if err := json.Unmarshal([]byte(`{"warned": [{"scope": "p01/l01", "kind": "frames_black"}]}`), &a.feed); err != nil {
+		t.Fatal(err)
+	}
+	a.sees(alarmsOf("top"), time.Minute, "line.alarm 1")
+	a.sees(alarmsOf(), time.Minute, "line.alarm_ended 1", "line.alarm_ended 1")
+}
+
+func TestALinesAlarmThatEndsWhileTheReceiverIsDownIsStillTold(t *testing.T) {
+	state, c := newAudience(t).state, &courier{Dispatcher: &Dispatcher{}}
+	c.couriers = map[string]*courier{"pager": c}
+	var w watch
+	for _, sight := range []Sight{alarmsOf("top"), alarmsOf("top"), alarmsOf()} {
+		c.note(w.update(sight, time.Minute, 0))
+	}
+	var got []string
+	for feed := c.stage(Feed{}, state); feed.Pending != nil && len(got) < 9; feed = c.stage(feed, state) {
+		got = append(got, fmt.Sprint(feed.Pending.Event.Type, " ", feed.Pending.Event.Data.Model))
+		feed.Pending = nil
+	}
+	if !slices.Equal(got, []string{"line.alarm top", "line.alarm_ended top"}) {
+		t.Errorf("the receiver was told %q", got)
+	}
 }

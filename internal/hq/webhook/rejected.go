@@ -4,17 +4,18 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
 	"time"
 
-	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/prose"
 )
 
 // A receiver that answers 400 may not know one type of event, or may have the wrong secret. The first must not hold up a
-// rollback's event, and the second must not lose every event in turn. So such a message is set aside, and is given up only
-// once the receiver has taken a later one and still rejects it.
+// rollback's event, and the second must not lose every event in turn. So such a message is set aside, and tried until the
+// receiver takes it. The webhook counts as failing meanwhile.
 
 const (
 	// maxRejected bounds the messages that are set aside for one receiver.
@@ -29,18 +30,19 @@ func rejects(err error) bool {
 	return ok && slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType, http.StatusUnprocessableEntity}, r.status)
 }
 
-// resend tries each message once, in order, and returns those that are left. It stops where the receiver fails.
-func (c *courier) resend(ctx context.Context, messages []Message, giveUp bool) (left []Message) {
-	c.resent = clock.Now()
+// resend tries each message but those to skip, in order, and returns those that are left. It stops where the receiver fails.
+func (c *courier) resend(ctx context.Context, messages []Message, skip []string) (left []Message) {
 	for i, m := range messages {
-		switch err := Send(ctx, c.hook, m); {
+		if slices.Contains(skip, m.ID) {
+			left = append(left, m)
+			continue
+		}
+		switch err := c.send(ctx, m); {
 		case err == nil:
 			c.report("")
 		case !rejects(err):
 			c.report(err.Error())
 			return append(left, messages[i:]...)
-		case giveUp:
-			c.giveUp(m)
 		default:
 			c.report(err.Error())
 			left = append(left, m)
@@ -56,12 +58,24 @@ func (c *courier) setAside(rejected []Message, m Message) []Message {
 		return rejected
 	}
 	i := max(0, slices.IndexFunc(rejected, func(m Message) bool { return m.Event.Type != RolledBack }))
-	c.giveUp(rejected[i])
+	slog.Warn("giving up on a webhook that its receiver rejects", "webhook", c.name, "type", rejected[i].Event.Type, "message", rejected[i].ID)
 	return slices.Delete(rejected, i, i+1)
 }
 
-func (c *courier) giveUp(m Message) {
-	slog.Warn("giving up on a webhook that its receiver rejects", "webhook", c.name, "type", m.Event.Type, "message", m.ID)
+func idsOf(messages []Message) (ids []string) {
+	for _, m := range messages {
+		ids = append(ids, m.ID)
+	}
+	return ids
+}
+
+func (c *courier) reportBacklog(rejected []Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.backlog = ""
+	if len(rejected) > 0 {
+		c.backlog = fmt.Sprintf("the receiver has rejected %s, the oldest of type %s", prose.Count(len(rejected), "event"), rejected[0].Event.Type)
+	}
 }
 
 // encodeRejected returns the messages as a backup has them.

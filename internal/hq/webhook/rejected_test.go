@@ -54,9 +54,9 @@ func deliveries(t *testing.T, summaries []string, takes func(summary string, cal
 	return taken, feeds["chat"]
 }
 
-func TestARejectedEventHoldsUpNoLaterOne(t *testing.T) {
+func TestARejectedEventIsKeptAndHoldsUpNoLaterOne(t *testing.T) {
 	taken, feed := deliveries(t, strings.Fields("odd odd first odd second"), func(summary string, _ int) bool { return summary != "odd" })
-	if !slices.Equal(taken, []string{"first", "second"}) || len(feed.Rejected) > 0 {
+	if !slices.Equal(taken, []string{"first", "second"}) || len(feed.Rejected) != 3 {
 		t.Errorf("the receiver took %q, and %d are left", taken, len(feed.Rejected))
 	}
 }

@@ -58,8 +58,21 @@ func Send(ctx context.Context, hook trust.Webhook, m Message) error {
 	if resp.StatusCode/100 == 2 {
 		return nil
 	}
-	seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 32) // anything else asks for no pause
-	return &refusal{resp.StatusCode, time.Duration(seconds) * time.Second}
+	return &refusal{resp.StatusCode, retryAfter(resp.Header)}
+}
+
+// retryAfter returns the pause that an answer asks for. A date is on the receiver's clock, which may differ from HQ's.
+func retryAfter(h http.Header) time.Duration {
+	until, err := http.ParseTime(h.Get("Retry-After"))
+	if err != nil {
+		seconds, _ := strconv.ParseUint(h.Get("Retry-After"), 10, 32) // anything else asks for no pause
+		return time.Duration(seconds) * time.Second
+	}
+	now, err := http.ParseTime(h.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
+	return max(0, until.Sub(now))
 }
 
 func post(ctx context.Context, hook trust.Webhook, m Message) (*http.Response, error) {

@@ -35,7 +35,7 @@ func (e Event) page() string {
 	switch {
 	case e.Type == RolledBack:
 		return "/rollbacks/" + string(e.Data.Version)
-	case e.Type == Lifted, e.Type == Held, e.Type == HoldLifted:
+	case e.Type == Lifted, e.Type == Held, e.Type == HoldLifted, e.Type == PlantRolledBack:
 		return "/history"
 	case e.Data.Version != "":
 		return "/rollouts/" + string(e.Data.Version)

@@ -351,3 +351,44 @@ func TestAnAlarmThatReachedNoCopyHasNoEndButIsToldAgainIfItStands(t *testing.T) 
 	a.sees(plants(0, tracker.Silent), time.Hour)
 	a.sees(plants(1, tracker.Silent), time.Minute, "plant.silent 1")
 }
+
+func TestRetryAfterMayBeADateOnTheReceiversClock(t *testing.T) {
+	for header, want := range map[string]time.Duration{
+		"25": 25 * time.Second, "Sun, 06 Nov 1994 08:50:02 GMT": 25 * time.Second, "Sun Nov  6 08:50:02 1994": 25 * time.Second,
+		"Sun, 06 Nov 1994 08:00:00 GMT": 0, "soon": 0,
+	} {
+		err := Send(t.Context(), receiver(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Date", "Sun, 06 Nov 1994 08:49:37 GMT")
+			w.Header().Set("Retry-After", header)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}), Message{})
+		if r, ok := errors.AsType[*refusal](err); !ok || r.wait != want {
+			t.Errorf("%q gives %#v", header, err)
+		}
+	}
+}
+
+func TestAPlantsOwnRollbackIsTold(t *testing.T) {
+	a := newAudience(t)
+	file, err := fleet.Parse("fleet.yaml", []byte("plants: [{id: p01, lines: [{id: l01, nodes: 2}]}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []rollout.Command{
+		rollout.Publish{Version: "v1", Model: plan.Model{Digest: plan.Digest{1}, Size: 1}}, rollout.ApplyFleet{File: file, Initial: "v1"},
+		rollout.Heard{Plant: "p01", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}},
+		rollout.Heard{Plant: "p01", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}},
+		rollout.Heard{Plant: "p01", Local: plan.Local{Kind: plan.AllowStop, Version: "v1", Line: "p01/l01"}},
+	} {
+		if a.state, _, err = a.state.Enact(rollout.Request{By: api.ByPlant("p01"), Command: c}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a.sees(Sight{}, time.Minute, "plant.rolled_back v11")
+}
+
+func TestAHoldThatBeginsWithAnotherChangeIsTold(t *testing.T) {
+	a, holds := newAudience(t), []plan.Hold{{Version: "v2", Scope: "p01/l01"}, {Version: "v2", Scope: "p02"}}
+	a.state.History = []*api.Entry{{Seq: 1, Action: api.ActionStart, Version: "v2", Held: holds}, {Seq: 2, Action: api.ActionHold, Version: "v2", Held: holds[:1]}}
+	a.sees(Sight{}, time.Minute, "version.held v20", "version.held v20")
+}

@@ -41,6 +41,9 @@ type alarmLog struct {
 	// one of them has lost is not silent.
 	heardHere, heardThere map[fleet.LineID]time.Duration
 	observed              time.Duration
+	// saidThere has the other agent's latest status of each line.
+	saidThere  map[fleet.LineID]Status
+	headcounts map[fleet.LineID]headcount
 }
 
 type loggedAlarm struct {
@@ -50,6 +53,8 @@ type loggedAlarm struct {
 	Told   time.Time `json:"told,omitzero"`
 	// changed is when it began or ended, if that was since the agent's start.
 	changed time.Duration
+	// presumed says that it stands only because its node is unheard.
+	presumed bool
 }
 
 // heldAlarm is one that the broker holds.
@@ -58,8 +63,10 @@ type heldAlarm struct {
 	heard time.Duration
 }
 
-// observe begins and ends alarms. An agent that cannot see a line does neither for it.
+// observe begins and ends alarms. An agent that cannot see a line does neither for it. It adds to the lines the
+// alarms that it presumes.
 func (l *alarmLog) observe(now time.Duration, wall time.Time, self pki.Name, lines []Status) {
+	l.presume(now, lines)
 	fresh, blind := map[fleet.LineID][]Condition{}, map[fleet.LineID]bool{}
 	thawed := l.observed > 0 && now-l.observed > skew
 	l.observed = now
@@ -124,6 +131,10 @@ func (s *session) dueAlarms(now time.Duration, wall time.Time) (due []message) {
 			s.alarms.changes++
 		}
 		held, isHeld := s.held[e.ID]
+		// The other agent has ended it. An ended alarm is never reopened, so one that this agent still sees begins anew.
+		if isHeld && !held.Active && (e.presumed || now-held.heard > lifetime) {
+			e.Active = false
+		}
 		if isHeld && !held.Active && !e.Active && e.Told.IsZero() {
 			e.Ended, e.Told = held.Ended, wall
 			s.alarms.changes++

@@ -23,6 +23,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
+	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
@@ -165,20 +166,21 @@ func TestOnlyALiveCommandPreparesALineAndEachGetsAnAnswer(t *testing.T) {
 		t.Helper()
 		await(t, answers, func(r Readiness) bool { return r.ID == id && r.State == state })
 	}
-	b.Publish(topic, `{"id": "1", "models": ["mistake"]}`)
+	b.Publish(topic, `{"id": "1", "models": ["bore"]}`)
 	answered("1", api.PrepareLoading)
 	for range 3 {
 		b.Publish(topic, `{"id": "2", "models": ["top"]}`, "--retain")
 	}
 	answered("2", api.PrepareLoading)
 	a.with(func() { a.loaded = true })
+	answered("1", api.PrepareReady)
 	answered("2", api.PrepareReady)
 	b.Publish(topic, `{"id": "3", "models": [""]}`)
 	answered("3", api.PrepareRefused)
 	b.Publish("kestrel/p01/lines/l99/prepare", `{"id": "4", "models": ["top"]}`)
 	answered("4", api.PrepareRefused)
 	a.stop()
-	if slices.Contains(a.prepared, "last-week") || slices.ContainsFunc(answers(), func(r Readiness) bool { return r.ID == "1" && r.State != api.PrepareLoading }) {
+	if slices.Contains(a.prepared, "last-week") || slices.ContainsFunc(answers(), func(r Readiness) bool { return r.ID == "1" && r.State == api.PrepareRefused }) {
 		t.Errorf("it prepared %q, and answered %+v", a.prepared, answers())
 	}
 }
@@ -278,4 +280,51 @@ func TestEachRefusalOfAGuardedBrokerIsAWarningUntilItIsMended(t *testing.T) {
 	file("acl", rights)
 	must(t, b.Process.Process.Signal(syscall.SIGHUP))
 	await(t, mqtttest.Subscribe[Alarm](b, "Werk Süd/kestrel/p01/lines/l01/alarms/+"), func(a Alarm) bool { return a.Kind == "stalled" })
+}
+
+func TestVerdictsAndProgressAreSplitToFitTheBrokersLimit(t *testing.T) {
+	t.Parallel()
+	// Mosquitto states the first limit at each login. It tells of the second only by refusing a message.
+	for _, limit := range []string{"max_packet_size 2000", "message_size_limit 2000"} {
+		t.Run(limit, func(t *testing.T) {
+			t.Parallel()
+			const topic, tray, nodes = "kestrel/p01/lines/l01/verdicts", 200, 60
+			b := mqtttest.New(t)
+			b.Start(limit)
+			b.Publish(topic, `{"id": "subscribed"}`, "--retain")
+			messages := mqtttest.Subscribe[Verdicts](b, topic)
+			await(t, messages, func(Verdicts) bool { return true })
+			a := newAgent(t, b, 1)
+			a.options.Verdicts = true
+			a.start()
+			var headers []part.Header
+			var blocks [][]byte
+			for n := range nodes {
+				records := make([]part.Record, 1)
+				if n == 0 {
+					records = make([]part.Record, tray)
+				}
+				for i := range records {
+					records[i] = part.Record{ID: fmt.Sprint(n, "-", i), Time: time.Now(), Version: "v1"}
+				}
+				headers = append(headers, part.Header{Node: fleet.NodeID(fmt.Sprint("p01/l01/n", n)), Boot: 1, Sealed: time.Now()})
+				blocks = append(blocks, part.EncodeBlock(headers[n], records))
+			}
+			a.with(func() { a.blocks = blocks })
+			await(t, func() []int {
+				ids, parts := map[string]bool{}, map[string]bool{}
+				for _, m := range messages() {
+					for i := 0; !ids[m.ID] && i < len(m.Verdicts); i++ {
+						parts[m.Verdicts[i].Part] = true
+					}
+					ids[m.ID] = true
+				}
+				return []int{len(parts)}
+			}, func(parts int) bool { return parts == tray+nodes-1 })
+			progress := mqtttest.Subscribe[spans](b, "kestrel/p01/agents/1/progress/#")
+			for _, h := range headers {
+				await(t, progress, func(s spans) bool { return s.has(h) })
+			}
+		})
+	}
 }

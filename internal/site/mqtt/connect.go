@@ -76,6 +76,9 @@ func (s *session) logIn(ctx context.Context) error {
 	})
 	switch {
 	case err == nil:
+		if answer.Properties != nil && answer.Properties.MaximumPacketSize != nil {
+			s.packetLimit.Store(int64(*answer.Properties.MaximumPacketSize))
+		}
 		return nil
 	case answer != nil:
 		return fmt.Errorf("it refuses the login: %s", (&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())

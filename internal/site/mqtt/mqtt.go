@@ -71,7 +71,10 @@ type Publisher struct {
 // Open reads what the agent has yet to publish. It fails only on the files of a later release.
 func Open(o Options) (*Publisher, error) {
 	p := &Publisher{Options: o, troubles: map[string]string{}}
-	p.alarms = alarmLog{heardHere: map[fleet.LineID]time.Duration{}, heardThere: map[fleet.LineID]time.Duration{}}
+	p.alarms = alarmLog{
+		heardHere: map[fleet.LineID]time.Duration{}, heardThere: map[fleet.LineID]time.Duration{},
+		saidThere: map[fleet.LineID]Status{}, headcounts: map[fleet.LineID]headcount{},
+	}
 	if err := errors.Join(p.load(alarmsFile, &p.alarms.entries), p.load(feedFile, &p.feed)); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,8 @@ import (
 
 const (
 	maxCommand = 4096
+	// maxPreparations bounds the announcements that an agent follows at once.
+	maxPreparations = 1000
 	// prepareTimeout is how long the agent follows a line's loads.
 	prepareTimeout = 10 * time.Minute
 )
@@ -42,7 +44,7 @@ type preparation struct {
 }
 
 func (r Readiness) sameCommand(other Readiness) bool {
-	return r.ID == other.ID && slices.Equal(r.Models, other.Models)
+	return r.Line == other.Line && r.ID == other.ID && slices.Equal(r.Models, other.Models)
 }
 
 // parseCommand returns a refusal for a bad one.
@@ -81,8 +83,8 @@ func (r Readiness) refused(err error) Readiness {
 	return r
 }
 
-// hearCommand starts on an announcement, in the place of the line's last one. Both agents pass it on to the nodes, for whom
-// a repeat changes nothing.
+// hearCommand starts on an announcement, beside any of the line's other stations. Both agents pass it on to the nodes, for
+// whom a repeat changes nothing.
 func (s *session) hearCommand(ctx context.Context, now time.Duration, line fleet.LineID, payload []byte) {
 	// An agent that was frozen finds commands of any age in its socket. An empty message only clears a retained one.
 	if now-s.looked > heartbeat || s.awake > 0 && now-s.awake < time.Second || len(payload) == 0 {
@@ -90,15 +92,15 @@ func (s *session) hearCommand(ctx context.Context, now time.Duration, line fleet
 	}
 	r := parseCommand(payload)
 	r.Line, r.Agent = line, s.Self.ID
-	if last := s.preparations[line]; last != nil {
-		if last.sameCommand(r) && last.State == r.State {
-			return
-		}
-		last.cancel()
+	if slices.ContainsFunc(s.preparations, func(p *preparation) bool { return p.sameCommand(r) && p.State == r.State }) {
+		return
+	}
+	if len(s.preparations) >= maxPreparations {
+		r = r.refused(fmt.Errorf("%d announcements wait for their answers already", maxPreparations))
 	}
 	current, cancel := context.WithCancel(ctx)
 	p := &preparation{r, cancel}
-	s.preparations[line] = p
+	s.preparations = append(s.preparations, p)
 	s.workers.Go(func() {
 		defer cancel()
 		s.follow(current, p)
@@ -106,10 +108,11 @@ func (s *session) hearCommand(ctx context.Context, now time.Duration, line fleet
 }
 
 // hearReadiness leaves the last word on an announcement to the agent that has it first.
-func (s *session) hearReadiness(line fleet.LineID, r Readiness) {
-	if p := s.preparations[line]; p != nil && p.sameCommand(r) && r.State != api.PrepareLoading && r.Agent != s.Self.ID {
-		p.cancel()
-		delete(s.preparations, line)
+func (s *session) hearReadiness(r Readiness) {
+	i := slices.IndexFunc(s.preparations, func(p *preparation) bool { return p.sameCommand(r) })
+	if i >= 0 && r.State != api.PrepareLoading && r.Agent != s.Self.ID {
+		s.preparations[i].cancel()
+		s.preparations = slices.Delete(s.preparations, i, i+1)
 	}
 }
 
@@ -129,9 +132,7 @@ func (s *session) follow(ctx context.Context, p *preparation) {
 			tell(p.Readiness)
 		case r := <-outcome:
 			s.mu.Lock()
-			if s.preparations[r.Line] == p {
-				delete(s.preparations, r.Line)
-			}
+			s.preparations = slices.DeleteFunc(s.preparations, func(other *preparation) bool { return other == p })
 			s.mu.Unlock()
 			tell(r)
 			return

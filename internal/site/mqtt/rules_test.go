@@ -332,3 +332,52 @@ func TestSpansKeepTheirHolesAndStayFew(t *testing.T) {
 		t.Errorf("they have %v", got)
 	}
 }
+
+// hearing describes a line of three whose last node has doubtful frames, as an agent does that hears only the first few.
+func hearing(heard int) Status {
+	line, row := plan.Line{Line: fleet.Line{ID: testLine}, Good: []plan.Release{{Version: "v1", Since: 1}}}, account.Line{ID: testLine}
+	for i := range 3 {
+		node := fleet.Node{ID: fleet.NodeID(fmt.Sprint(testLine, "/n", i+1))}
+		evidence := account.Evidence{Contact: account.Contact{Heard: i < heard, Limit: time.Minute}, Report: health.Node{ID: node.ID}}
+		evidence.Report.Serving = "v1"
+		if i == 2 {
+			evidence.Report.Impairments = []health.Impairment{"doubtful_frames"}
+		}
+		line.Nodes, row.Nodes = append(line.Nodes, node), append(row.Nodes, account.Node{Node: node, Evidence: evidence})
+	}
+	return Describe(&row, &fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: []plan.Line{line}}}, nil)
+}
+
+func TestANodesAlarmStandsWhileEitherAgentHearsItOrMaySoon(t *testing.T) {
+	p := newPlant(t)
+	p.sees = [2]Status{hearing(3), hearing(3)}
+	p.run(time.Minute, "p01/site/1 serving 1")
+
+	p.agents[0].saveAlarms(t.Context(), 1)
+	restarted, err := Open(p.agents[0].Options)
+	must(t, err)
+	p.agents[0].Publisher = restarted
+	for heard := 1; heard <= 3; heard++ {
+		p.sees[0] = hearing(heard)
+		p.run(2 * time.Second)
+	}
+	p.run(time.Minute)
+	p.told("1 doubtful_frames true")
+
+	p.sees[0] = hearing(2)
+	p.run(time.Hour/2, "p01/site/2 serving 1")
+	p.told("1 doubtful_frames true")
+
+	p.sees[1] = hearing(2)
+	p.run(time.Minute, "p01/site/2 serving 0")
+	p.told("1 doubtful_frames true", "1 doubtful_frames false")
+}
+
+func TestAnAlarmThatTheOtherAgentEndedTooSoonBeginsAgain(t *testing.T) {
+	p := newPlant(t)
+	p.sees = [2]Status{serving("frames_black"), serving("frames_black")}
+	p.run(time.Minute, "p01/site/1 serving 1")
+	p.sees[0] = serving()
+	p.run(time.Hour/2, "p01/site/1 serving 0", "p01/site/2 serving 1")
+	p.told("1 frames_black true", "1 frames_black false", "2 frames_black true")
+}

@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -24,6 +26,8 @@ const (
 	inFlight = 6
 )
 
+var errTooLarge = errors.New("the message is larger than the broker allows")
+
 // session is one connection, with all that the agent has learnt of the broker through it. The next may find the broker empty.
 type session struct {
 	*Publisher
@@ -32,6 +36,8 @@ type session struct {
 	client  *paho.Client
 	end     context.CancelCauseFunc
 	workers sync.WaitGroup
+	// packetLimit is the size of the largest packet that the broker takes, or zero if it has named none.
+	packetLimit atomic.Int64
 
 	// synced is when the agent's own presence came back, and so the retained messages had come, or zero.
 	synced time.Duration
@@ -39,7 +45,7 @@ type session struct {
 	online       map[string]time.Duration
 	statuses     statusBoard
 	held         map[string]heldAlarm
-	preparations map[fleet.LineID]*preparation
+	preparations []*preparation
 }
 
 // presence says whether an agent is connected. The broker itself publishes that it is not, as the agent's will.
@@ -61,7 +67,7 @@ type message struct {
 func (p *Publisher) newSession() *session {
 	return &session{
 		Publisher: p, root: p.Prefix + "/" + string(p.Self.Plant()) + "/",
-		online: map[string]time.Duration{}, statuses: statusBoard{}, held: map[string]heldAlarm{}, preparations: map[fleet.LineID]*preparation{},
+		online: map[string]time.Duration{}, statuses: statusBoard{}, held: map[string]heldAlarm{},
 	}
 }
 
@@ -179,7 +185,7 @@ func (s *session) publish(ctx context.Context, m message) error {
 	}
 	overdue := time.AfterFunc(callTimeout, func() { s.end(fmt.Errorf("it has not acknowledged a message within %s", callTimeout)) })
 	defer overdue.Stop()
-	_, err = s.client.Publish(ctx, packet)
+	err = s.send(ctx, packet)
 	if m.done != nil {
 		s.mu.Lock()
 		m.done(err == nil)
@@ -189,6 +195,43 @@ func (s *session) publish(ctx context.Context, m message) error {
 		return fmt.Errorf("%s: %w", packet.Topic, err)
 	}
 	return nil
+}
+
+// send keeps back a packet over the broker's limit, for which the broker would close the connection.
+func (s *session) send(ctx context.Context, packet *paho.Publish) error {
+	if limit := s.packetLimit.Load(); limit > 0 {
+		if size, _ := packet.Packet().WriteTo(io.Discard); size > limit {
+			return fmt.Errorf("%w: %d bytes, against %d", errTooLarge, size, limit)
+		}
+	}
+	answer, err := s.client.Publish(ctx, packet)
+	// Mosquitto answers so for a limit that it does not state at the login.
+	if answer != nil && answer.ReasonCode == packets.DisconnectPacketTooLarge {
+		return errTooLarge
+	}
+	return err
+}
+
+// publishSplit publishes the items in one message, or in halves of halves until each fits. A piece's suffix gives its
+// first and last item, and is empty for the whole. Both agents cut alike, since the cuts depend only on the items and the limit.
+func publishSplit[T any](ctx context.Context, s *session, items []T, wrap func(piece []T, suffix string) message) error {
+	var publish func(from, to int) error
+	publish = func(from, to int) error {
+		suffix := ""
+		if to-from < len(items) {
+			suffix = fmt.Sprintf("/%d-%d", from+1, to)
+		}
+		err := s.publish(ctx, wrap(items[from:to], suffix))
+		if !errors.Is(err, errTooLarge) || to-from < 2 {
+			return err
+		}
+		middle := (from + to) / 2
+		if err := publish(from, middle); err != nil {
+			return err
+		}
+		return publish(middle, to)
+	}
+	return publish(0, len(items))
 }
 
 func (s *session) presenceTopic() string { return fmt.Sprint("agents/", s.Self.Number()) }
@@ -222,7 +265,7 @@ func (s *session) receive(ctx context.Context, packet *paho.Publish) {
 		s.hearCommand(ctx, now, line, packet.Payload)
 	case "lines/+/preparation":
 		if !packet.Retain {
-			s.hearReadiness(line, decode[Readiness](packet.Payload))
+			s.hearReadiness(decode[Readiness](packet.Payload))
 		}
 	}
 }

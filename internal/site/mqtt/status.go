@@ -31,6 +31,7 @@ type Status struct {
 	Time       time.Time        `json:"time"`
 	// HandingOver says that its agent has just lost the line, and repeats its last word. The other may still hear the nodes.
 	HandingOver bool `json:"handing_over,omitempty"`
+	coverage
 }
 
 // Model has the version that the plan wants under one name, and those that the line's nodes are known to serve.
@@ -47,6 +48,8 @@ type Hold struct {
 	Routine bool   `json:"routine"`
 	Reason  string `json:"reason"`
 }
+
+const kindWithdrawn = "withdrawn_version"
 
 // Condition is one thing that is wrong on a line.
 type Condition struct {
@@ -84,13 +87,16 @@ func Describe(line *account.Line, memory *fence.Memory, watches []health.Alarm) 
 		s.Models[t.Model.String()] = Model{Intended: t.Intent.Version, Versions: append([]plan.Version{}, t.Status().Versions...)}
 		for _, n := range t.Nodes {
 			if v := n.Report.Serving; n.State() == health.Refused && v != "" && memory.Track(t.Model.On(line.ID)).Withdrawn(v) {
-				s.raise(Condition{Kind: "withdrawn_version", Model: t.Model.String(), Version: v, Reason: fmt.Sprint(n.ID, " ", n.Trouble())})
+				s.raise(Condition{Kind: kindWithdrawn, Model: t.Model.String(), Version: v, Reason: fmt.Sprint(n.ID, " ", n.Trouble())})
 			}
 		}
 	}
 	for _, n := range line.Nodes {
 		if n.Known() {
 			s.NodesHeard++
+			s.judging = s.judging || n.Report.Parts == health.PartsJudged
+		} else if !n.Maintenance && !n.NotBuilt {
+			s.unheard++
 		}
 	}
 	for _, model := range memory.Line(line.ID).Roster().Names() {
@@ -123,7 +129,7 @@ func (s Status) conditions() []Condition {
 // saysTheSame overlooks the alarms' reasons, which count the seconds of a silence.
 func (s Status) saysTheSame(other Status) bool {
 	sameAlarms := slices.EqualFunc(s.Alarms, other.Alarms, Condition.same)
-	s.Alarms, s.Time = other.Alarms, other.Time
+	s.Alarms, s.Time, s.coverage = other.Alarms, other.Time, other.coverage
 	return sameAlarms && reflect.DeepEqual(s, other)
 }
 
@@ -162,7 +168,7 @@ func (s *session) hearStatus(now time.Duration, line fleet.LineID, status Status
 	switch {
 	case status.Agent == s.Self.ID:
 	case status.NodesHeard > 0:
-		s.alarms.heardThere[line] = now + heartbeat + skew
+		s.alarms.heardThere[line], s.alarms.saidThere[line] = now+heartbeat+skew, status
 	default:
 		delete(s.alarms.heardThere, line)
 	}

@@ -44,7 +44,7 @@ type feed struct {
 	saved   seglog.Position
 }
 
-// Verdicts has the parts of one block of one node, in the order of their judging.
+// Verdicts has the parts of one block of one node, or of a piece of it, in the order of their judging.
 type Verdicts struct {
 	// ID is the same whenever the block is repeated, by either agent.
 	ID       string         `json:"id"`
@@ -175,12 +175,16 @@ func (s *session) sendBlocks(ctx context.Context, blocks []block) error {
 			slog.Error("cannot publish a block of verdicts", "node", b.Node, "error", err)
 			continue
 		}
-		v := Verdicts{ID: fmt.Sprintf("%s/%016x/%d", b.Node, b.Boot, b.Seq), Line: b.Node.Line()}
+		var verdicts []part.Verdict
 		for i := range records {
-			v.Verdicts = append(v.Verdicts, records[i].Verdict(b.Node))
+			verdicts = append(verdicts, records[i].Verdict(b.Node))
 		}
-		if len(records) > 0 {
-			if err := s.publish(ctx, message{topic: lineTopic(v.Line, "verdicts"), payload: v}); err != nil {
+		wrap := func(piece []part.Verdict, suffix string) message {
+			id, line := fmt.Sprintf("%s/%016x/%d%s", b.Node, b.Boot, b.Seq, suffix), b.Node.Line()
+			return message{topic: lineTopic(line, "verdicts"), payload: Verdicts{ID: id, Line: line, Verdicts: piece}}
+		}
+		if len(verdicts) > 0 {
+			if err := publishSplit(ctx, s, verdicts, wrap); err != nil {
 				return err
 			}
 		}
@@ -201,7 +205,13 @@ func (s *session) progressSender(ctx context.Context) func() error {
 		if reflect.DeepEqual(sent, told) {
 			return nil
 		}
-		err := s.publish(ctx, message{topic: s.presenceTopic() + "/progress", payload: sent, retain: progressLifetime})
+		err := publishSplit(ctx, s, slices.Sorted(maps.Keys(sent)), func(nodes []fleet.NodeID, suffix string) message {
+			piece := spans{}
+			for _, node := range nodes {
+				piece[node] = sent[node]
+			}
+			return message{topic: s.presenceTopic() + "/progress" + suffix, payload: piece, retain: progressLifetime}
+		})
 		if err == nil {
 			told = sent
 		}
