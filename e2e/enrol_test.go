@@ -272,7 +272,6 @@ func TestARestoreBringsBackNoRevokedMachineAndNoRetiredKey(t *testing.T) {
 	r.awaitWhole()
 	key := r.identity(node).KeyID()
 
-	r.awaitCopies()
 	r.wipe("hq")
 	r.boot("hq")
 	r.await(func() error {

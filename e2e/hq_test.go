@@ -77,7 +77,6 @@ func TestRestoreFromABackupOlderThanTheFleetUndoesNothing(t *testing.T) {
 	r.promote("v3")
 	before := r.view().Epoch
 
-	r.awaitCopies()
 	r.cut("p02")
 	r.wipe("hq")
 	r.boot("hq")

@@ -83,7 +83,6 @@ func TestASpareTakesTheNameThatARestoredHQHasRevoked(t *testing.T) {
 	const node = "p01/l01/n1"
 	backup := filepath.Join(r.Dir(), "backup.tar")
 	r.run("hq", "backup", backup)
-	r.awaitCopies()
 	r.wipe("hq")
 	r.boot("hq")
 	r.change("hq", "restore", backup, "--reason", "all disks lost")
@@ -135,7 +134,6 @@ func TestASpareThatHQHasForgottenCanBeReplacedThroughHQ(t *testing.T) {
 	r.awaitHistory("with a spare")
 	r.awaitWhole()
 	r.kill(node)
-	r.awaitCopies()
 	r.wipe("hq")
 	r.boot("hq")
 	r.change("hq", "restore", backup, "--reason", "all disks lost")

@@ -267,3 +267,49 @@ func TestHQFromImagesGivesNoEpochTwice(t *testing.T) {
 		t.Errorf("a change has epoch %d, and HQ had acknowledged %d", epoch, lost)
 	}
 }
+
+func TestHQThatOpensWithoutAPlantPausesItsRollouts(t *testing.T) {
+	c := newFleet(t)
+	c.enrolAgent()
+	called := c.agent("p02")
+	must(c.submit(rpc.NewClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil), rpc.Enrolment{Application: must(called.identity.Reapply(nil))}))
+	c.startRollout()
+	called.fetchCopy()
+	must(c.admin.Rollback(t.Context(), "v2", "", api.Options{}))
+	c.loseDisks()
+	called.reportUntilOpen()
+	if got := must(c.admin.Rollout(t.Context(), "v2")); got.State != api.Paused {
+		t.Errorf("p01 may have a rollback of v2, and its rollout is %s", got.State)
+	}
+}
+
+func TestAClosedHQLetsAnAgentWithAnExpiredCertificateCall(t *testing.T) {
+	c := newFleet(t)
+	a, stolen := c.enrolAgent(), c.machine(pki.AgentName("p01", 2))
+	stranger := rpc.NewClient(must(pki.OperatorTLS(filepath.Join(c.dir, pki.CAFile), pki.HQ)), nil)
+	defer stranger.CloseIdleConnections()
+	renew := func(a *agent) (pki.Grant, error) {
+		return enrol.Upstream{Role: pki.HQ, Addrs: c.addrs}.Ask(t.Context(), stranger, rpc.Enrolment{Application: must(a.identity.Reapply(nil))})
+	}
+	must(c.submit(stranger, rpc.Enrolment{Application: must(stolen.identity.Reapply(nil))}))
+	stolen.revoke()
+	c.stop(1, 2, 3)
+	c.start(1, 2, 3)
+	c.leader()
+	c.awaitClosed("waits for p01")
+	if _, err := renew(a); err == nil {
+		t.Error("a certificate in force was exchanged for a short one")
+	}
+	for _, a := range []*agent{a, stolen} {
+		must(0, a.identity.Renew(must(c.servers[1].authority.Grant(a.identity.Claim(), time.Now().Add(-time.Hour), 0)).Certificate))
+	}
+	if _, err := renew(stolen); err == nil {
+		t.Error("a revoked agent got a certificate")
+	}
+	grant, err := renew(a)
+	if err != nil {
+		t.Fatal(err)
+	}
+	must(0, a.identity.Renew(grant.Certificate))
+	a.reportUntilOpen()
+}

@@ -36,6 +36,8 @@ const (
 	// An agent that is behind by more than the recent entries gets a snapshot.
 	maxRecent      = 1024
 	maxRecentBytes = 4 << 20
+	// maxBytesWithPlan bounds the entries that go with a plan, since a rollback waits for each byte.
+	maxBytesWithPlan = 64 << 10
 )
 
 // The options are constants, so neither fails. Both may be shared.
@@ -112,10 +114,14 @@ func (s *sealer) seal(from plan.LogPosition, text []byte) [][]byte {
 	return [][]byte{s.aead.Seal(nil, nil, compressor.EncodeAll(text, nil), follows(from))}
 }
 
-// entries returns what takes a copy from one position to another, or false if some entries are no longer recent.
-func (s *sealer) entries(recent *recentEntries, from, to plan.LogPosition) (rpc.Copy, bool) {
-	entries := recent.between(from, to)
-	if entries == nil {
+// entries returns what takes a copy from one position to another, or false if some entries are no longer recent,
+// or they have more bytes than limit.
+func (s *sealer) entries(recent *recentEntries, from, to plan.LogPosition, limit int) (rpc.Copy, bool) {
+	entries, size := recent.between(from, to), 0
+	for _, e := range entries {
+		size += len(e)
+	}
+	if entries == nil || size > limit {
 		return rpc.Copy{}, false
 	}
 	text, _ := json.Marshal(entries) // each has been decoded once
@@ -130,7 +136,7 @@ func (s *sealer) whole(now *committed, recent *recentEntries) (rpc.Copy, error) 
 	if s.snapshot.At == now.position() {
 		return s.snapshot, nil
 	}
-	if since, ok := s.entries(recent, s.snapshot.At, now.position()); ok && s.snapshot.Whole && now.entries < s.snapshot.At.Entries+young {
+	if since, ok := s.entries(recent, s.snapshot.At, now.position(), maxRecentBytes); ok && s.snapshot.Whole && now.entries < s.snapshot.At.Entries+young {
 		return rpc.Copy{At: since.At, Whole: true, Pieces: slices.Concat(s.snapshot.Pieces, since.Pieces)}, nil
 	}
 	text, err := now.encode()
@@ -193,10 +199,13 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 		now := s.machine.current.Load()
 		ahead := now.Head() != req.Holds.Head || now.entries > req.Holds.Entries
 		if ahead && !s.closed(now) && now.GivesCopy(from.Plant(), req.Holds.Head, req.Plans) {
-			if news, ok := s.sealer.entries(&s.machine.recent, req.Holds, now.position()); ok && !req.Whole && req.Holds.Seq > 0 {
-				return news, nil
+			var err error
+			news, ok := s.sealer.entries(&s.machine.recent, req.Holds, now.position(), maxRecentBytes)
+			if !ok || req.Whole || req.Holds.Seq == 0 {
+				news, err = s.sealer.whole(now, &s.machine.recent)
 			}
-			return s.sealer.whole(now, &s.machine.recent)
+			news.Generation = s.sealer.sealGeneration(s.generation)
+			return news, err
 		}
 		select {
 		case <-now.replaced:
@@ -204,6 +213,16 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 			return rpc.Copy{}, nil
 		}
 	}
+}
+
+// entriesWithPlan returns what continues a copy up to the state's plan, or nothing if that must wait for serveCopy.
+func (s *server) entriesWithPlan(now *committed, plant fleet.PlantID, holds plan.LogPosition) rpc.Copy {
+	if holds.Seq == 0 || !now.GivesCopy(plant, holds.Head, nil) {
+		return rpc.Copy{}
+	}
+	news, _ := s.sealer.entries(&s.machine.recent, holds, now.position(), maxBytesWithPlan)
+	news.Generation = s.sealer.sealGeneration(s.generation)
+	return news
 }
 
 type shownCopy struct {

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http"
@@ -33,7 +34,7 @@ func (s *server) knowsLeader() bool {
 }
 
 func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment) (pki.Grant, error) {
-	if !s.knowsLeader() {
+	if leadership, _ := s.log.Leader(); leadership.Leader == 0 {
 		return pki.Grant{}, errNotLeader
 	}
 	if s.machine.state().Drill() {
@@ -52,6 +53,9 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	defer cancel()
 	if err := s.trustedBarrier(ctx); err != nil {
 		return pki.Grant{}, err
+	}
+	if s.closed(s.machine.current.Load()) {
+		return s.renewWhileClosed(claim, in.Application)
 	}
 	if in.Trial {
 		_, err := s.admitted(a, trust.View.Admit)
@@ -87,6 +91,17 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 		claim.Hosts = []string{m.Host}
 	}
 	return s.authority.Grant(claim, m.Expires, state.PlanKey)
+}
+
+// renewWhileClosed gives a short certificate to an agent whose own has expired, since HQ opens only once its agents call.
+// It logs nothing. If HQ then finds that the key is revoked, the new certificate is refused as the old one would be.
+func (s *server) renewWhileClosed(claim pki.Claim, application pki.Application) (pki.Grant, error) {
+	const life = 24 * time.Hour
+	held, err := x509.ParseCertificate(application.Held)
+	if err != nil || !claim.Certified || claim.Name.Role != pki.Site || s.identity.Ended(held) || time.Until(held.NotAfter) > life/2 {
+		return pki.Grant{}, errClosed
+	}
+	return s.authority.Grant(claim, time.Now().Add(life), s.machine.state().PlanKey)
 }
 
 func (s *server) applicant(claim pki.Claim) trust.Applicant {

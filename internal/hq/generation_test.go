@@ -44,3 +44,22 @@ func TestOldReplicasStopOnceANewSetIsAtWork(t *testing.T) {
 	must(next.restore(backup, false))
 	c.awaitSuperseded(1, 2)
 }
+
+func TestOldReplicasStopOnceAPlantHasHeardANewSet(t *testing.T) {
+	c := newFleet(t)
+	c.mayEndWith = errSuperseded
+	a, next := c.enrolAgent(), c.successors(0)
+	a.fetchCopy()
+	next.start(1, 2, 3, 4, 5)
+	next.admin, a.cluster = next.client(c.token), next
+	a.reportUntilOpen()
+	a.fetchCopy()
+
+	a.cluster = c
+	a.copy.Generation[0] ^= 1
+	a.report(nil)
+	c.publish("v3") // a plant cannot make a generation up
+	a.copy.Generation[0] ^= 1
+	a.report(nil)
+	c.awaitSuperseded(1, 2, 3)
+}

@@ -142,12 +142,8 @@ func open(cfg config.Machine) (*server, error) {
 	if identity.Name.Role != pki.HQ || number < 1 || number > len(cfg.Replicas) {
 		return nil, fmt.Errorf("%s is the identity of %s, which is not one of the %d replicas in the configuration", cfg.Identity, identity.Name, len(cfg.Replicas))
 	}
-	authority, err := pki.LoadAuthority(cfg.Identity)
+	folder, err := loadFolder(cfg.Identity, len(cfg.Replicas))
 	if err != nil {
-		return nil, err
-	}
-	var firstToken plan.Digest
-	if err := durable.Load(filepath.Join(cfg.Identity, firstTokenFile), firstTokenFormat, &firstToken); err != nil {
 		return nil, err
 	}
 	endings, err := loadEndings(filepath.Join(cfg.Identity, endedFile))
@@ -164,21 +160,17 @@ func open(cfg config.Machine) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	founded := rollout.New(identity.Cluster(), firstToken)
+	founded := rollout.New(identity.Cluster(), folder.firstToken)
 	s := &server{
-		identity: identity, authority: authority, endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
+		identity: identity, authority: folder.authority, generation: folder.generation,
+		endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
 		peers:   rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
-		founded: founded, knownNew: takeNewMark(cfg.Data), machine: newMachine(founded), sealer: newSealer(authority), signers: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		founded: founded, knownNew: takeNewMark(cfg.Data), machine: newMachine(founded), sealer: newSealer(folder.authority), signers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		turn: make(chan struct{}, 1), superseded: make(chan struct{}, 1), applicants: make(chan waiting, trust.MaxApplicants), leaderless: clock.Now(),
 	}
-	if err := s.checkSize(); err != nil {
-		return nil, err
-	}
-	if s.generation, err = ownGeneration(cfg.Identity); err != nil {
-		return nil, err
-	}
+	s.sized.Store(folder.size != 0)
 	if cfg.SignOn != nil {
-		s.signOn = signon.New(*cfg.SignOn, authority.SessionKey(), s.lastEnding)
+		s.signOn = signon.New(*cfg.SignOn, s.authority.SessionKey(), s.lastEnding)
 	}
 	var sources []modelstore.Source
 	bulk := rpc.NewFarClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())

@@ -54,7 +54,8 @@ func Reissue(dir string, replicas []string, identity string) error {
 	if err := errors.Join(setErr, sizeErr); err != nil {
 		return err
 	}
-	if size != len(replicas) || set.Superseded {
+	// A folder that has no size may be a safe copy, from which only one replica of the running set is made again.
+	if size != 0 && size != len(replicas) || set.Superseded {
 		set = set.next(time.Now())
 	}
 	return issue(dir, replicas, authority, firstToken, &endings.known, set)
@@ -69,8 +70,15 @@ func issue(dir string, replicas []string, authority *pki.Authority, firstToken p
 	if _, err := os.Stat(caPath); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s exists, and this would overwrite the keys beside it", caPath), err)
 	}
+	folders := make([]string, len(hosts))
+	for i := range folders {
+		folders[i] = filepath.Join(dir, fmt.Sprintf("hq%d", i+1))
+		if files, _ := os.ReadDir(folders[i]); len(files) > 0 { // one that cannot be read cannot be written either
+			return fmt.Errorf("%s is not empty, and this would overwrite any keys in it", folders[i])
+		}
+	}
 	for i, host := range hosts {
-		folder := filepath.Join(dir, fmt.Sprintf("hq%d", i+1))
+		folder := folders[i]
 		if err := authority.Issue(folder, pki.ReplicaName(i+1), host); err != nil {
 			return err
 		}
@@ -119,18 +127,6 @@ func loadSize(folder string) (size int, _ error) {
 		return size, err
 	}
 	return 0, nil
-}
-
-// checkSize refuses a list of replicas with which this one could be part of a second majority.
-func (s *server) checkSize() error {
-	switch size, err := loadSize(s.identity.Dir()); {
-	case err != nil || size == 0:
-		return err
-	case size != len(s.replicas):
-		return fmt.Errorf("`replicas` lists %d, and the cluster has %d: list them all, or see 'From three replicas to five' in docs/recover.md", len(s.replicas), size)
-	}
-	s.sized.Store(true)
-	return nil
 }
 
 // noteSize gives an identity folder of an earlier release the number, once HQ is open.

@@ -38,7 +38,7 @@ func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanReque
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
 				turn = time.After(wait)
 			} else if signed, err := s.signedPlan(ctx, now, from.Plant()); signed != nil || err != nil {
-				return rpc.PlanAnswer{Plan: signed, Revocations: s.revocations(now, from.Plant(), req.Revocations)}, err
+				return rpc.PlanAnswer{Plan: signed, Entries: s.entriesWithPlan(now, from.Plant(), req.Copy), Revocations: s.revocations(now, from.Plant(), req.Revocations)}, err
 			}
 		}
 		if answer := s.stops(now.State, from.Plant(), req); len(answer.Orders)+len(answer.Withdrawn) > 0 {
@@ -115,6 +115,9 @@ type relayedExchange struct {
 
 // serveExchange answers an agent, or passes its exchange on to the leader if it asks for that.
 func (s *server) serveExchange(ctx context.Context, from pki.Name, in rpc.Exchange) (health.Confirmation, error) {
+	if err := s.hearGeneration(s.sealer.openGeneration(in.Generation)); err != nil {
+		return health.Confirmation{}, err
+	}
 	if leadership, changed := s.log.Leader(); in.Relay && leadership.Leader != 0 && leadership.Leader != s.number {
 		ctx, cancel := clock.Until(ctx, changed)
 		defer cancel()

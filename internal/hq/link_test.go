@@ -57,7 +57,7 @@ func (a *agent) catchUp(n int) {
 // report tells the leader that the named nodes serve v1.
 func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
 	a.seq++
-	exchange := rpc.Exchange{Report: health.Report{Agent: health.Agent{Beacon: a.last.Beacon, Epoch: a.plan.Epoch}, Locals: locals}}
+	exchange := rpc.Exchange{Report: health.Report{Agent: health.Agent{Beacon: a.last.Beacon, Epoch: a.plan.Epoch}, Locals: locals}, Generation: a.copy.Generation}
 	exchange.Report.Agent.Mark, exchange.Report.Agent.Run, exchange.Report.Agent.Copy = a.plan.Point().Mark, a.plan.Run, &a.copy.At
 	for _, id := range nodes {
 		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{
@@ -175,5 +175,23 @@ func TestAPlantsProvenLossRollsBackTheFleet(t *testing.T) {
 	other := c.agent("p02")
 	if other.catchUp(2); !slices.Equal(other.plan.Withdrawn, []plan.Version{"v2"}) {
 		t.Errorf("the other plant's plan: %+v", other.plan)
+	}
+}
+
+func TestAPlanComesWithTheChangesBehindIt(t *testing.T) {
+	c := newFleet(t)
+	a := c.enrolAgent()
+	a.catchUp(1)
+	a.fetchCopy()
+	c.startRollout()
+	answer := must(rpc.Call[rpc.PlanAnswer](t.Context(), a.http, c.addrs[0], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch, Holds: a.plan.Point(), Copy: a.copy.At}))
+	if len(answer.Entries.Pieces) == 0 {
+		t.Fatal("the plan has come alone")
+	}
+	a.signed, a.plan = answer.Plan, must(a.identity.OpenPlan(answer.Plan, a.plant))
+	a.copy.At, a.copy.Pieces = answer.Entries.At, slices.Concat(a.copy.Pieces, answer.Entries.Pieces)
+	c.loseDisks()
+	if a.reportUntilOpen(); a.last.Epoch != a.plan.Epoch {
+		t.Errorf("the plant is at epoch %d, and HQ at %d", a.plan.Epoch, a.last.Epoch)
 	}
 }

@@ -71,8 +71,8 @@ func gives(before, after *rollout.State, v plan.Version) bool {
 	return false
 }
 
-// checkRejoin is checkFiles for the versions that a plant's lines would serve by HQ's plan, and that its own plan lacks.
-func (s *server) checkRejoin(ctx context.Context, theirs *plan.Plan) error {
+// checkRejoin is checkFiles for the versions that a plant's lines would serve by HQ's plan, and that its agents lack.
+func (s *server) checkRejoin(ctx context.Context, theirs *plan.Plan, stocked []plan.Version) error {
 	if theirs == nil {
 		return nil
 	}
@@ -80,7 +80,7 @@ func (s *server) checkRejoin(ctx context.Context, theirs *plan.Plan) error {
 	for _, line := range cmp.Or(state.Plan(theirs.Plant), &plan.Plan{}).Lines {
 		for _, track := range line.AllTracks() {
 			v := state.Releases(track.Model.On(line.ID)).Head().Version
-			if _, has := theirs.Models[v]; has {
+			if slices.Contains(stocked, v) {
 				continue
 			}
 			if err := s.checkFiles(ctx, v); err != nil {

@@ -47,15 +47,17 @@ func (r rest) recoveryCalls() {
 	rejoin := func(op huma.Operation, decide func(context.Context, proposal) (api.Result, error)) {
 		answer(r, op, func(ctx context.Context, in *onPlant) (api.Result, error) {
 			command := rollout.Rejoin{Retire: in.Body.Retire, ShortenRetention: in.Body.ShortenRetention}
+			var stocked []plan.Version
 			var err error
 			command.Divergence, err = lookNow(ctx, r.server, func(t *tracker.Tracker, s *rollout.State, _ time.Duration) (rollout.Divergence, error) {
+				stocked = t.Stocked(in.Plant)
 				return t.Divergence(s, in.Plant), nil
 			})
 			if err != nil {
 				return api.Result{}, err
 			}
 			p := propose(ctx, &in.Body.Options, command)
-			p.veto = r.checkRejoin(ctx, command.Plan)
+			p.veto = r.checkRejoin(ctx, command.Plan, stocked)
 			return decide(ctx, p)
 		})
 	}

@@ -15,7 +15,6 @@ import (
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/durable"
 )
 
 // BackupContents is what a sound backup holds.
@@ -54,11 +53,8 @@ func VerifyIdentity(dir, cluster string) error {
 	if identity.Name.Role != pki.HQ || identity.Cluster() != cluster {
 		return fmt.Errorf("%s holds the identity of %s in cluster %s, and a restore needs a replica's of %s", dir, identity.Name, identity.Cluster(), cluster)
 	}
-	_, keysErr := pki.LoadAuthority(dir)
 	_, endedErr := loadEndings(filepath.Join(dir, endedFile))
-	_, sizeErr := loadSize(dir)
-	_, setErr := ownGeneration(dir)
-	return errors.Join(keysErr, endedErr, sizeErr, setErr, durable.Load(filepath.Join(dir, firstTokenFile), firstTokenFormat, new(plan.Digest)))
+	return errors.Join(CheckFolder(dir, 0), endedErr)
 }
 
 // QueryToReplace returns the query for a backup that is to take the place of the one in r.

@@ -25,6 +25,8 @@ type PlanRequest struct {
 	Holds plan.Point `json:"holds,omitzero"`
 	// Strays has the places of the nodes' plans that the agent's does not cover. The same holds for them.
 	Strays []plan.Point `json:"strays,omitempty"`
+	// Copy is where the agent's copy of HQ's log ends.
+	Copy plan.LogPosition `json:"copy,omitzero"`
 	// Versions lists those that the plant may run. An agent that lists none is given only plans.
 	Versions []plan.Version `json:"versions,omitempty"`
 	// Orders names those that this replica gave last. The agent has obeyed them, but for the Void ones, which a refusal
@@ -40,6 +42,8 @@ type PlanAnswer struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Revocations has the plant's signed list, if the agent lacks it.
 	Revocations []plan.Signed `json:"revocations,omitempty"`
+	// Entries continues the request's copy up to the plan, if that takes little. An HQ that lacked them would not know the plan.
+	Entries Copy `json:"entries,omitzero"`
 	// Orders has all the suspensions that the replica holds, if one of them is new to the agent.
 	Orders plan.Orders `json:"orders,omitempty"`
 	// Withdrawn has those of the request's versions that HQ has rolled back, if the replica can give no plan that says so.
@@ -59,6 +63,8 @@ type Exchange struct {
 	KeysTold *plan.RunID `json:"keys_told,omitempty"`
 	// Revocations is that of a PlanRequest.
 	Revocations []plan.ListID `json:"revocations,omitzero"`
+	// Generation is that of the agent's Copy.
+	Generation []byte `json:"generation,omitempty"`
 	// Relay asks a follower to pass it on, since the agent may have no way to the leader.
 	Relay bool `json:"relay,omitempty"`
 }
@@ -78,4 +84,6 @@ type Copy struct {
 	// Whole says that the first piece is a snapshot. Each other has entries.
 	Whole  bool     `json:"whole,omitempty"`
 	Pieces [][]byte `json:"pieces,omitempty"`
+	// Generation says, sealed, which set of replicas gave the last piece. An earlier set stops when it is shown that.
+	Generation []byte `json:"generation,omitempty"`
 }

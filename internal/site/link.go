@@ -42,12 +42,19 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		stop := context.AfterFunc(noNewPlan, cancel)
 		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
 		request.Revocations = s.Identity.ListIDs()
+		// The entries that come with a plan must continue the snapshot that the agent then has.
+		_, sameSnapshot := s.logCopy.snapshots.Get()
+		stopForCopy := context.AfterFunc(sameSnapshot, cancel)
+		copied := s.logCopy.get()
+		request.Copy = copied.At
 		answer, err := rpc.Call[rpc.PlanAnswer](call, s.link, replica, rpc.PathPlan, request)
 		stop()
+		stopForCopy()
 		cancel()
-		if err != nil && noNewPlan.Err() != nil {
+		if err != nil && (noNewPlan.Err() != nil || sameSnapshot.Err() != nil) {
 			continue
 		}
+		s.logCopy.offer(copied, answer.Entries)
 		s.hearRevocations(&poll.Revocations{Lists: answer.Revocations})
 		if len(answer.Orders)+len(answer.Withdrawn) > 0 && err == nil {
 			s.obey(answer.Orders)
@@ -178,6 +185,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 
 	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, KeysTold: new(plan.RunID(s.spares.toldRun.Load()))}
 	exchange.Revocations = s.Identity.ListIDs()
+	exchange.Generation = s.logCopy.get().Generation
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, exchange)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -8,12 +9,14 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/watch"
 	"kestrel/internal/rpc"
 )
 
@@ -33,6 +36,17 @@ type logCopy struct {
 	path   string
 	held   atomic.Pointer[rpc.Copy]
 	wanted chan struct{}
+	// snapshots changes whenever the copy begins anew.
+	snapshots watch.Value[plan.LogPosition]
+	// offered has the entries that came with the latest plan. No plan waits for their write.
+	offered watch.Value[*extension]
+	saving  sync.Mutex
+}
+
+// extension is what HQ has answered to an agent that held the copy base.
+type extension struct {
+	base *rpc.Copy
+	news rpc.Copy
 }
 
 func loadCopy(data string) (*logCopy, error) {
@@ -59,6 +73,38 @@ func (c *logCopy) ask() {
 	}
 }
 
+func (c *logCopy) offer(base *rpc.Copy, news rpc.Copy) {
+	if len(news.Pieces) > 0 {
+		c.offered.Set(&extension{base, news})
+	}
+}
+
+// extend saves the longer copy, unless another answer has meanwhile replaced its snapshot or taken it further.
+func (c *logCopy) extend(e *extension) {
+	if e == nil {
+		return
+	}
+	next := e.news
+	if !next.Whole {
+		next.Whole, next.Pieces = true, slices.Concat(e.base.Pieces, next.Pieces)
+	}
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	if held := c.get(); held != e.base {
+		sameSnapshot := len(held.Pieces) > 0 && len(e.base.Pieces) > 0 && bytes.Equal(held.Pieces[0], e.base.Pieces[0])
+		if !sameSnapshot || next.At.Entries < held.At.Entries || next.At == held.At && !e.news.Whole {
+			return
+		}
+	}
+	if err := durable.Save(c.path, copyFormat, next); err != nil {
+		slog.Debug("cannot save the copy of HQ's log", "error", err)
+	}
+	c.held.Store(&next)
+	if e.news.Whole {
+		c.snapshots.Set(next.At)
+	}
+}
+
 // outgrown reports whether a new snapshot would be much smaller than the copy.
 func outgrown(c *rpc.Copy) bool {
 	const slack = 256 << 10
@@ -71,6 +117,9 @@ func outgrown(c *rpc.Copy) bool {
 
 // keepCopy holds a long poll for what follows the copy.
 func (s *site) keepCopy(ctx context.Context) {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	saver.Go(func() { s.logCopy.offered.Follow(ctx, func(_ context.Context, e *extension) { s.logCopy.extend(e) }) })
 	var backoff clock.Backoff
 	for tries := 0; ctx.Err() == nil; {
 		asking, held := s.nextAsking(ctx), s.logCopy.get()
@@ -84,15 +133,10 @@ func (s *site) keepCopy(ctx context.Context) {
 		tries = 0
 		backoff.Reset()
 		// A plan that has come from within the plant meanwhile may be of the history that this would replace.
-		if now := s.currentPlan(); !news.Whole {
-			news.Whole, news.Pieces = true, slices.Concat(held.Pieces, news.Pieces)
-		} else if len(held.Pieces) > 0 && now.Point() != asking.Holds {
+		if news.Whole && len(held.Pieces) > 0 && s.currentPlan().Point() != asking.Holds {
 			continue
 		}
-		if err := durable.Save(s.logCopy.path, copyFormat, news); err != nil {
-			slog.Debug("cannot save the copy of HQ's log", "error", err)
-		}
-		s.logCopy.held.Store(&news)
+		s.logCopy.extend(&extension{held, news})
 		clock.Sleep(ctx, copyGap)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel/internal/config"
+	"kestrel/internal/hq"
 	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/internal/pki"
 	"kestrel/internal/pki/enrol"
@@ -84,7 +85,9 @@ func (r *Report) advertised(ctx context.Context, g group, addr string, name pki.
 func (r *Report) identity(cfg config.Machine, name pki.Name, path string) (*pki.Identity, func(pki.Role) *tls.Config) {
 	id, err := enrol.Load(cfg)
 	if err == nil && name.Role == pki.HQ {
-		_, err = pki.LoadAuthority(cfg.Identity)
+		if err := hq.CheckFolder(cfg.Identity, len(cfg.Replicas)); err != nil {
+			r.add(Fail, "identity folder", err, "the replica cannot start; a damaged file can be taken from the folder's safe copy")
+		}
 	}
 	switch {
 	case err == nil:

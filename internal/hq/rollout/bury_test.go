@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
@@ -51,5 +52,28 @@ func TestACloneStaysFoundInAnotherHistory(t *testing.T) {
 		if !s.Machines[node].Cloned {
 			t.Errorf("%s: the finding is lost", name)
 		}
+	}
+}
+
+func TestWhatARevokedTokenHasMadeEndsWhenItsRevocationIsFound(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), token("ann", plan.Admin))
+	lost := commit(t, old, RevokeToken{FirstAdmin})
+	o := &office{t, commit(t, old, Open{Run: 2}), lost.Tokens[FirstAdmin].Revoked.AddDate(0, 0, 1)}
+	o.does(FirstAdmin, token("thief", plan.Admin))
+	o.does("thief", token("friend", plan.Operator))
+	o.does("ann", token("bob", plan.Admin))
+	o.does(api.ByGate, Bury{Plant: "p1", Copy: lost})
+	for name, want := range map[string]bool{"ann": true, "bob": true, "thief": false, "friend": false} {
+		if inForce := o.Tokens[name].Revoked.IsZero(); inForce != want {
+			t.Errorf("%s is in force: %v", name, inForce)
+		}
+	}
+}
+
+func TestTwoStartsFromOneImageShareNoEpochWhileTheClockIsBehind(t *testing.T) {
+	now := request(nil).Time
+	known := plan.Epoch(now.AddDate(1, 0, 0).UnixMilli())
+	if first, second := leap(known, now), leap(known, now.Add(time.Minute)); first <= known || second <= known || first == second {
+		t.Errorf("from %d they leap to %d and %d", known, first, second)
 	}
 }

@@ -78,6 +78,10 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 		d.detail("the epoch leaps from %d", before)
 	}
 	if what == "" {
+		if len(c.Absent) > 0 {
+			// Old disks look like a power cut, so nothing shows that no change is lost.
+			d.pauseAll("started without " + prose.Some(c.Absent) + ", and cannot tell whether it has lost a rollback")
+		}
 		return nil
 	}
 	d.pauseAll(what)
@@ -98,10 +102,12 @@ func (d *draft) leapPast(known plan.Epoch) {
 }
 
 func leap(known plan.Epoch, now time.Time) plan.Epoch {
-	if clock := plan.Epoch(max(0, now.UnixMilli())); clock > known+epochStride {
+	clock := plan.Epoch(max(0, now.UnixMilli()))
+	if clock > known+epochStride {
 		return clock
 	}
-	return known + epochLead
+	// The remainder keeps two leaps from the same old disk apart.
+	return known + epochLead + clock%epochLead
 }
 
 // pauseAll pauses the rollouts, which may have been paused or cancelled in a history that is lost. what completes "HQ was".

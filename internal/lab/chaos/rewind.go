@@ -55,7 +55,7 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := r.desk.shipLast(ctx, kept); err != nil {
 		return err
 	}
-	if err := errors.Join(r.awaitJudging(ctx, onKept), r.awaitTaken(ctx, kept.Version), r.awaitWhole(ctx, fleet.Scope(tightCell)), r.lab.AwaitCopies(ctx)); err != nil {
+	if err := errors.Join(r.awaitJudging(ctx, onKept), r.awaitTaken(ctx, kept.Version), r.awaitWhole(ctx, fleet.Scope(tightCell))); err != nil {
 		return err
 	}
 
