@@ -10,4 +10,6 @@
 
 **Test.** `TestALabelFindsAPartWhoseNodeStartsLongAfterTheLabelCame` fails with the fix taken out. The tester's script and its control pass.
 
-**Cost.** A label for a run that no agent ever heard still stays unmatched. A mistyped label could go to a later part of such a measured run, if the clock of the agent that took it was ahead by more than the time between them.
+**Cost.** A label for a run that no agent ever heard still stays unmatched. A mistyped label could go to a later part of such a measured run, if the clock of the agent that took it was ahead by more than the time between them, and the part's record came later still.
+
+**Second look.** The first fix took only runs that had ended. Of 200 seeds of `TestTracesAndLabelsUnderRandomFaults`, three (88, 176 and 187) then left stored labels unbound beside their records. The wall clocks now decide for any measured run, unless the label's time lies in the future. `TestALabelOutlastsItsAgentsRestartUnlessThatOnesClockWasAhead` failed on the first fix.

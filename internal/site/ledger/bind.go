@@ -23,7 +23,6 @@ func (l *Ledger) noteRun(run uint64, uptime, arrived time.Duration) {
 func (l *Ledger) noteEnded(boot, later uint64) {
 	if _, known := l.timeline.Ended[part.Run(boot)]; !known {
 		l.timeline.Ended[part.Run(boot)] = l.timeline.Began[part.Run(later)]
-		l.timeline.Dated[part.Run(boot)] = !l.history.Starts[boot].IsZero()
 	}
 }
 

@@ -113,6 +113,7 @@ func (l *Ledger) countBlock(h part.Header, records []part.Record) error {
 	l.state.Counted.Add(h, nil)
 	line, joiner := l.state.line(h.Node.Line()), l.joiner(h.Node.Line())
 	joiner.Block = h
+	l.timeline.Dated[part.Run(h.Boot)] = !l.history.Starts[h.Boot].IsZero()
 	behind := l.behindAt(h)
 	if !l.state.InServices.Has(h) {
 		l.state.countVerdicts(h.Node.Line(), records, behind)

@@ -414,3 +414,23 @@ func TestALabelFindsAPartWhoseNodeStartsLongAfterTheLabelCame(t *testing.T) {
 	p.start(p.nodes[1])
 	p.expect(10, 10, 1, a)
 }
+
+func TestALabelOutlastsItsAgentsRestartUnlessThatOnesClockWasAhead(t *testing.T) {
+	t.Parallel()
+	for ahead, labelled := range map[time.Duration]int64{0: 10, day: 0} {
+		p := newPlant(t, 1, 1)
+		a, n := p.agents[0], p.nodes[0]
+		p.settle(a)
+		n.mute.Store(true)
+		a.stop()
+		p.judge(0, 10, at(n.now().Add(-time.Minute)))
+		a.ahead.Store(int64(ahead))
+		p.start(a)
+		p.label(a, truth(0, 10))
+		a.stop()
+		a.ahead.Store(0)
+		p.start(a)
+		n.mute.Store(false)
+		p.expect(10, labelled, labelled/10, a)
+	}
+}

@@ -174,7 +174,7 @@ func Open(o Options) (*Ledger, error) {
 		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes, openedAt: clock.Now(), countAtOnce: countAtStart,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{}, readings: map[fleet.NodeID]readings{},
-		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}, Dated: map[part.Run]bool{}},
+		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}, Dated: map[part.Run]bool{}, Now: o.Now},
 		heard:    map[fleet.NodeID]uint64{}, silent: map[fleet.NodeID]bool{}, deferred: map[fleet.LineID]map[idPeriod]bool{},
 		witness: witness{noted: map[uint64]bool{}}, expiring: map[string]progress{},
 	}
@@ -200,6 +200,9 @@ func Open(o Options) (*Ledger, error) {
 		return nil, err
 	}
 	l.state.takeOverEarlierIndex(o.Dir)
+	for boot := range l.history.Starts {
+		l.timeline.Dated[part.Run(boot)] = true
+	}
 	l.publishReleases()
 	l.neverCopied.Store(l.history.NeverCopied && len(l.peers) > 0)
 	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made

@@ -61,7 +61,7 @@ func (v *view) unwatch(e part.Entry) {
 
 // weigh takes one of the part's verdicts.
 func (v *view) weigh(b *bare, p *Part, view verdict) {
-	before := v.Timeline.before(view.run, view.uptime, b.Taken) || v.Timeline.onlyDated(view.run, b.Taken) && view.byPlant() <= b.Received
+	before := v.Timeline.before(view.run, view.uptime, b.Taken) || v.Timeline.beforeByWallClock(view, &b.Entry)
 	if b.Legacy() {
 		before = judgedBeforeLegacy(view, &b.Entry)
 	}
@@ -150,15 +150,21 @@ type Timeline struct {
 	Began map[part.Run]time.Duration
 	// Ended has a time by which a run was over, for those that only a later run of their node has told of.
 	Ended map[part.Run]time.Duration
-	// Dated has those of the latter whose start an agent had measured by its wall clock, before its own last start.
+	// Dated has the runs whose start an agent has measured by its wall clock, which Now reads.
 	Dated map[part.Run]bool
+	Now   func() time.Time
 }
 
-// onlyDated reports whether nothing but the agents' wall clocks can order a run's verdicts and the moment.
-func (t Timeline) onlyDated(run part.Run, moment part.Moment) bool {
-	_, heard := t.Began[run]
-	_, named := moment[run]
-	return t.Dated[run] && !heard && !named
+// beforeByWallClock orders a verdict and a label that no uptime does, since the machines have restarted in between. A label
+// whose time has yet to come was taken on a wrong clock.
+func (t Timeline) beforeByWallClock(view verdict, label *part.Entry) bool {
+	_, heard := t.Began[view.run]
+	for run := range label.Taken {
+		if _, placed := t.Began[run]; run == view.run || heard && placed {
+			return false
+		}
+	}
+	return t.Dated[view.run] && view.byPlant() <= label.Received && label.Received <= t.Now().UnixMilli()
 }
 
 // timelineSlack is the most by which a start may be late in a Timeline, since a message's time on the way counts into it.
