@@ -16,6 +16,11 @@ const (
 	// maxPatience bounds the doubling of the wait for an election to finish, at over a minute. A vote needs a write, and
 	// on overloaded storage that takes many seconds.
 	maxPatience = 256
+	// lateTicks is how soon after its timeout a leader must be heard to count as merely late, as on starved cores.
+	lateTicks = 200
+	// maxBackoff bounds the doubling of the timeout after such a leader. It is halved again every calmTicks.
+	maxBackoff = 4
+	calmTicks  = 6000
 )
 
 type move int
@@ -37,22 +42,40 @@ type election struct {
 	left      int
 	// patience is how many timeouts the next election is given. It grows so that slow disks can finish one.
 	patience int
+
+	// backoff is how many timeouts a leader is given.
+	backoff int
+	// leader is the last one, and timedOut the one that was given up for its silence, or zero.
+	leader, timedOut int
+	// ticks is the time, by which that happened at timedOutAt, and backoff changed at backoffAt.
+	ticks, timedOutAt, backoffAt int
 }
 
 func newElection(self, size, timeout int) election {
-	return election{self: self, size: size, timeout: timeout, turn: self - 1, left: 1 + (self-1)*turnTicks, patience: 1}
+	return election{self: self, size: size, timeout: timeout, turn: self - 1, left: 1 + (self-1)*turnTicks, patience: 1, backoff: 1}
 }
 
 // heard notes a sign of life from the leader, which may be this replica.
 func (e *election) heard(leader int) {
 	e.turn = (e.self - leader - 1 + e.size) % e.size
-	e.following, e.left, e.patience = true, e.timeout, 1
+	e.following, e.left, e.patience, e.leader = true, e.backoff*e.timeout, 1, leader
+}
+
+// alive notes a message from any peer. If that was given up as leader a moment ago, the timeout is too short for this cluster.
+func (e *election) alive(peer int) {
+	if peer != e.timedOut {
+		return
+	}
+	e.timedOut = 0
+	if e.ticks < e.timedOutAt+lateTicks {
+		e.backoff, e.backoffAt = min(2*e.backoff, maxBackoff), e.ticks
+	}
 }
 
 // suspect gives up on the leader early. If it is alive, the others still hear it and refuse the pre-vote.
 func (e *election) suspect() {
 	if e.following {
-		e.left = 1
+		e.left, e.leader = 1, 0
 	}
 }
 
@@ -63,11 +86,16 @@ func (e *election) begun() {
 }
 
 func (e *election) tick() move {
+	e.ticks++
+	if e.ticks >= e.backoffAt+calmTicks {
+		e.backoff, e.backoffAt = max(1, e.backoff/2), e.ticks
+	}
 	if e.left--; e.left > 0 {
 		return stay
 	}
 	if e.following {
 		e.following, e.left = false, forgetTicks+e.turn*turnTicks
+		e.timedOut, e.timedOutAt = e.leader, e.ticks
 		return forgetLeader
 	}
 	e.left = retryTicks + e.turn

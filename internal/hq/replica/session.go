@@ -184,6 +184,7 @@ func (s *session) receive(m *pb.Message) {
 		return // Raft would count it for entries that are yet to be made
 	}
 	s.drive(func() { s.step(m) })
+	s.election.alive(from)
 	if from == s.leader && term == s.term {
 		s.election.heard(from)
 	}
