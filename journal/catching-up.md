@@ -42,6 +42,7 @@ the clock, by which the boot rule tells a new founding from an old disk.
 diverge. The identity folder also remembers which plants there were, so only the safe copies depend on the week.
 
 **Opening raises no epoch** if every plant is there. That needs the run of an epoch apart from the open run, and keeps `--expect-epoch` valid across a power cut.
+Since release 5 [the next epoch leaps](bugs/one-epoch-for-two-changes.md), and [an opening without some plant pauses rollouts](bugs/an-empty-hq-shipped-a-rolled-back-version.md).
 
 **Unheard goes by nodes.** With one flag for a plant, one dead node anywhere would have made every later `--wait` exit 3, and a fleet of 3,000 always has one.
 A plant's first report replaces the flag by the nodes that its agent has not heard, and only their lines stay awaited. That change has no entry in the history, or each power cut would leave 24.

@@ -40,6 +40,7 @@ and an order that turns up is lifted by that answer.
 
 If every disk of HQ goes back and no plant had the lost epoch, the same disks and inputs give the same count. Only a clock or chance could make it differ, and to leap at every start
 would make the numbers useless to people. So the number can repeat, and its mark, a hash of the change, tells the two apart. `--expect-epoch` takes both.
+Release 5 [leaps after all](bugs/one-epoch-for-two-changes.md).
 
 ## Two tokens in one hand
 

@@ -1,0 +1,15 @@
+# A replica on a hung or full disk served a revoked agent
+
+**Found by.** A tester of the core, a model that had written none of the code, on real processes.
+
+**How it showed.** 15 s after `machine revoke`, a follower with hung syncs relayed the agent's rollback into HQ's history. One with a full disk still gave it models after 30 s.
+
+**Cause.** The first enforced revocations only after saving them, and the leader took its word for the agent. The second applied no entries, and judged machines by its own state alone.
+
+**Fix.** Enforcing and saving have a goroutine each. A follower relays the agent's certificate, which the leader judges after its barrier. A replica that follows no open HQ takes its peers' revocations every second.
+
+**Test.** `TestAReplicaOnAHungDiskRefusesARevokedAgent`, `TestTheLeaderRefusesARevokedAgentThatAFollowerHasLetIn` and `TestAReplicaWithoutALeaderLearnsRevocationsFromItsPeers`.
+
+**Cost.** A new call between replicas, and a certificate in relayed calls. Release 4 ignores both.
+
+**Left.** A replica with a full disk serves the agent for a second or two, until it has asked.

@@ -1,0 +1,15 @@
+# Commands sent lines to a version whose files HQ had lost
+
+**Found by.** Testers of the core and of the operator's tools, models that had written none of the code, on real processes.
+
+**How it showed.** `rollback --to`, `fleet apply --initial` and `hq rejoin` exited 0, and the lines then judged nothing, at once or after a restart.
+
+**Cause.** Only `rollout start` checked for the files, and it let them pass if replicas were slow.
+
+**Fix.** All four refuse unless some replica says that it holds them. The first two ask only if a line gets a version that it has not had, and a rejoin only for what the plant's agents do not report. Our first rejoin trusted the plant's plan, which still lists versions that its agents have deleted. The second trusted only the serving version, and refused a fallback that the plant had.
+
+**Test.** `TestNoLineIsSentToLostFiles` and `TestNoPlantRejoinsToLostFiles`.
+
+**Cost.** A refused `--to` leaves the bad version serving, so the refusal names the plain rollback. It takes 3 s.
+
+**Left.** We did not try a node's restart between a rejoin and the end of its download.

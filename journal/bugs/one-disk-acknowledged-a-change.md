@@ -1,0 +1,13 @@
+# HQ acknowledged a change that only one disk had
+
+**Found by.** A tester of the core, a model that had written none of the code, on real processes.
+
+**How it showed.** One replica's disk was full while the other two were put back from images. Later a `rollback --to` exited 0 with only the leader's disk behind it, and was lost with that disk.
+
+**Cause.** The replica took a log and kept retrying its write, but went on reporting its older one. The others started a shorter log. Its commit index was then beyond the leader's last entry, and Raft counted its answers for entries that it never had.
+
+**Fix.** A replica reports a log from the moment that it takes it. It takes none if a new process has called in the source's name during the copy. A leader also drops an acknowledgement beyond its own last entry. We did not boot again after a failed write, since a write that hangs never fails.
+
+**Test.** `TestALogThatWaitsForItsDiskCountsWhenTheOthersGoBack`. `TestRandomFaultsLoseNothing` now hangs disks too, and wants a majority's files to hold each acknowledged entry. It puts back only a minority of disks, so it cannot show this bug. The two extra guards have no test of their own.
+
+**Cost.** None.
