@@ -10,4 +10,6 @@
 
 **Test.** `TestAFilledInTraceNamesEachVerdictByItsTime`.
 
-**Cost.** A trace whose times a spreadsheet has rewritten is refused, until `--judged-column ''` is given.
+**Cost.** A trace whose times a spreadsheet has rewritten is refused, until `--judged-column ''` is given, which the refusal offers.
+
+**A fix that failed.** The first one took two views of a part for two laps ([the bug](two-views-in-a-trace-saved-a-defect-as-good.md)).

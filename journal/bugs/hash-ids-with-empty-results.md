@@ -11,3 +11,5 @@
 **Test.** `TestAnIDThatBeginsWithAHashIsNoCommentBesideAnEmptyResult`.
 
 **Cost.** A file with a # in it is read up to once more. That was not timed.
+
+**A fix that failed.** The first one refused comments such as `#shift2` among such ids, as a testing model showed. A line without a separator, or without a letter or digit, stays a comment unless empty cells have a meaning.

@@ -9,3 +9,5 @@
 **Fix.** Beside `defective`, which is the inspector's own finding, notes count only by their values. "false call" still refuses the file.
 
 **Test.** `TestNotesBesideTheColumnDefectiveCountOnlyIfTheyHoldAResult`.
+
+**A fix that failed.** The first one went by the header alone. A testing model showed that an empty column `defective` then hid notes beside `result`.

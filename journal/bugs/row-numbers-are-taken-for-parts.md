@@ -11,3 +11,5 @@
 **Test.** `TestNumbersUnderIDAreNotTakenForPartsBesideOtherIDs`.
 
 **Cost.** One more question for a sound file of that shape, until its mapping is saved.
+
+**A fix that failed.** The first one asked only if every cell of the other column looked like an id of its own. A testing model passed it with two rows to a part, one no-read, or a space in the ids, and had a sound file refused for its inspector's number. It remains a guess: ids without a digit, under an unusual name, are not noticed.

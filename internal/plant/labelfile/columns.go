@@ -266,7 +266,7 @@ func (f *File) choosePart() error {
 	}
 	// A database exports its own numbers under that name.
 	if len(found) == 1 && squash(f.header[found[0]]) == "id" && f.contents[found[0]].all(allDigits) {
-		found = f.unused(func(i int) bool { return i == found[0] || f.mayHoldIDs(i) && f.looksLikeIDs(i) })
+		found = f.unused(func(i int) bool { return i == found[0] || f.looksLikeIDs(i) })
 	}
 	switch len(found) {
 	case 0:
@@ -283,12 +283,18 @@ func (f *File) mayHoldIDs(column int) bool {
 	return c.filled == f.rows && 2*len(c.counts) > min(f.rows, maxValues) && !f.mayHoldResults(column)
 }
 
-// looksLikeIDs is false for times, measurements and prose.
+// looksLikeIDs is false for times, measurements, shifts and prose. It allows for a few rows to a part, and for no-reads.
 func (f *File) looksLikeIDs(column int) bool {
-	return !endsWith(squash(f.header[column]), whenEndings) && f.contents[column].all(func(value string) bool {
+	const rowsToAPart = 4
+	name, c := squash(f.header[column]), f.contents[column]
+	if endsWith(name, whenEndings) || slices.Contains(inspectorNames, name) || f.mayHoldResults(column) {
+		return false
+	}
+	ids := len(slices.DeleteFunc(c.commonest(), func(value string) bool {
 		_, err := strconv.ParseFloat(strings.Replace(value, ",", ".", 1), 64)
-		return allDigits(value) || hasDigit(value) && err != nil && !strings.ContainsAny(value, ": ")
-	})
+		return !allDigits(value) && (!hasDigit(value) || err == nil || strings.Contains(value, ":") || strings.Count(value, " ") > 1)
+	}))
+	return ids >= min(f.rows, 2) && 2*ids > len(c.counts) && rowsToAPart*ids >= min(c.filled, maxValues)
 }
 
 // mayHoldResults goes by the name and by whole words, and reads no sentence: a note may overrule the camera in any words.
@@ -304,7 +310,7 @@ func (f *File) mayHoldResults(column int) bool {
 		return slices.ContainsFunc(f.options.Known.Classes, func(class string) bool { return sameColumn(class, text) })
 	}
 	// A column "defective" is the inspector's own finding, as in the API, so a note beside it only describes that.
-	mayOverrule := namesNote(name) && len(called(f.header, "defective")) == 0
+	mayOverrule := namesNote(name) && !slices.ContainsFunc(called(f.header, "defective"), func(i int) bool { return f.contents[i].filled > 0 })
 	return namesFinding(name) || mayOverrule || c.holdsResults(f.rows) || isClass(name) || slices.ContainsFunc(c.commonest(), isClass)
 }
 

@@ -61,7 +61,8 @@ func (f *File) isComment(cells []string) bool {
 	if !strings.HasPrefix(strings.TrimSpace(cells[0]), "#") {
 		return false
 	}
-	mayBeLabel := f.hashIDs || f.mapping.HashRows == asLabels || slices.Contains(f.mapping.Good, "") || slices.Contains(f.mapping.Defective, "")
+	likeTheIDs := f.hashIDs && len(cells) > 1 && squash(cells[0]) != ""
+	mayBeLabel := likeTheIDs || f.mapping.HashRows == asLabels || slices.Contains(f.mapping.Good, "") || slices.Contains(f.mapping.Defective, "")
 	return f.mapping.HashRows == asComments || blank(cells[1:]) && (!mayBeLabel || !f.hashID(cells))
 }
 

@@ -103,6 +103,12 @@ func (f *File) sentAs(l part.Label) key {
 // isShared reports whether the label may count for several models.
 func (f *File) isShared(l part.Label) bool { return len(f.options.Known.Models) > 0 && l.Model == "" }
 
+// timesViews reports whether the times are a trace's, which has a row for each view of a part.
+func (f *File) timesViews() bool {
+	column, ok := f.columns[Judged]
+	return ok && f.traced && sameColumn(f.header[column], tracedTime)
+}
+
 // Read checks a whole file. An error begins with the name, and wraps a *Question if flags could settle it.
 func Read(name string, r io.Reader, options Options) (*File, error) {
 	text, err := readText(r)
@@ -188,7 +194,7 @@ func (f *File) check() (at int, _ error) {
 			rounded.add(row, repeated)
 		}
 		// If two such rows are views of one part, the agent names the second as contradicted. A correction would replace the first unseen.
-		if opposite := seen.add(row, f.traced && !row.Correction); opposite != 0 && clash == nil {
+		if opposite := seen.add(row, f.traced && !f.timesViews() && !row.Correction); opposite != 0 && clash == nil {
 			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
 		}
 		// As at an agent, a repeat may add the class, and a later correction may change it.

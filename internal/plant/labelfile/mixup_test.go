@@ -58,6 +58,7 @@ func TestAnIDThatBeginsWithAHashIsNoCommentBesideAnEmptyResult(t *testing.T) {
 	gives(t, text, Options{}, "f.csv:4: .*is empty.*")
 	gives(t, "part,defect\n#1041,\n", Options{Mapping: Mapping{Good: []string{""}, HashRows: asLabels}}, "#1041 good")
 	gives(t, "part,defect\n#1041,\n", Options{Mapping: Mapping{Good: []string{""}}}, "f.csv:2: .*a comment or a label")
+	gives(t, "part,defect\n#10,yes\n#shift2\n#----,\n#11,no\n", Options{}, "#10 defective, #11 good")
 	gives(t, "part,defect\nA-1,yes\n#2026-03-02\n", Options{}, "A-1 defective")
 }
 
@@ -84,17 +85,36 @@ func TestAFilledInTraceNamesEachVerdictByItsTime(t *testing.T) {
 }
 
 func TestNumbersUnderIDAreNotTakenForPartsBesideOtherIDs(t *testing.T) {
-	for _, rows := range []string{"1,41,NOK\n2,57,OK\n", "7001,K41,NOK\n7005,K57,OK\n", "1,41,NOK\n"} {
+	for _, rows := range []string{"1,41,NOK\n2,57,OK\n", "7001,K41,NOK\n7005,K57,OK\n", "1,41,NOK\n",
+		"1,41,NOK\n2,41,NOK\n3,57,OK\n4,57,OK\n", "1,41,NOK\n2,,OK\n3,57,OK\n", "1,41,NOK\n2,NOREAD,OK\n3,57,OK\n", "1,KA 41,NOK\n2,KA 57,OK\n"} {
 		_, err := labelsOf("ID,Piece,Result\n"+rows, Options{Line: "l01"})
 		if q, asks := errors.AsType[*Question](err); !asks || len(q.Answers) != 2 {
 			t.Errorf("%q gives %v", rows, err)
 		}
 	}
 	gives(t, "id,date,score,shift,result\n41,2026-03-02,0.9,1,NOK\n57,2026-03-03,0.2,1,OK\n", Options{}, "41 defective, 57 good")
+	gives(t, "id,result,inspector\n100234,NOK,4711\n", Options{}, "100234 defective")
 	gives(t, "id,order,result\nA-1,41,NOK\nA-2,57,OK\n", Options{}, "A-1 defective, A-2 good")
 }
 
 func TestNotesBesideTheColumnDefectiveCountOnlyIfTheyHoldAResult(t *testing.T) {
 	gives(t, "part,defective,note\nA-1,yes,dent in the rim\nA-2,no,\n", Options{}, "A-1 defective, A-2 good")
+	gives(t, "part,result,comment,defective\nA-1,OK,camera missed a crack,\n", Options{}, ".*could each be the result.*")
 	gives(t, "part,defective,note\nA-1,yes,false call\n", Options{}, ".*could each be the result.*")
+}
+
+func TestTwoViewsInATraceMustAgree(t *testing.T) {
+	const first = "part,time,node,second_opinion,result\n7,2026-03-02T06:00:30Z,n1,,OK\n"
+	gives(t, first+"7,2026-03-02T06:00:31Z,n1,,NOK\n", Options{}, "f.csv:3: .*opposite result on line 2.*")
+	gives(t, first+"7,2026-03-02T08:00:31Z,n1,,NOK\n", Options{}, "7 good, 7 defective")
+}
+
+func TestATraceWhoseTimesWereRewrittenCanGoWithoutThem(t *testing.T) {
+	const text = "part,time,node,second_opinion,result\n7,03/02/2026 06:00,n1,,NOK\n"
+	_, err := labelsOf(text, Options{Line: "l01"})
+	q, asks := errors.AsType[*Question](err)
+	if !asks || len(q.Answers) != 1 {
+		t.Fatalf("the file gives %v", err)
+	}
+	gives(t, text, Options{}.with(q.Answers[0].Flags), "7 defective")
 }

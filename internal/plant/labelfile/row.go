@@ -46,7 +46,9 @@ func (f *File) readRow(cells []string) (row Row, _ error) {
 	row.Inspector = printable(plain(Inspector))
 	var faults [7]error
 	row.Part, row.asText, faults[0] = readID(f.cell(cells, Part), spelling)
-	row.Judged, faults[1] = readJudged(plain(Judged))
+	if row.Judged, faults[1] = readJudged(plain(Judged)); faults[1] != nil && f.timesViews() {
+		faults[1] = ask([]Answer{answer(Judged.Flag(), "", "none of the ids has been used for another part")}, "%v", faults[1])
+	}
 	row.Defective, row.Class, faults[2] = f.readResult(plain(Result), plain(Class))
 	row.Correction, faults[3] = f.readMark(Correction, plain(Correction), f.options.Correction)
 	row.SecondLook, faults[4] = f.readMark(SecondLook, plain(SecondLook), f.options.SecondLook)
