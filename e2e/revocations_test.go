@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -121,4 +122,48 @@ func TestASpareEndsAKeyThatOnlyHQKnew(t *testing.T) {
 	r.cut("p01")
 	r.spareJoins(node, token)
 	r.shutOut(old)
+}
+
+func TestASpareFallsWithItsTokenOrItsAgentEvenIfItsOrderIsLost(t *testing.T) {
+	for name, revoke := range map[string][]string{
+		"its token": {"token", "revoke", "spares"}, "its agent": {"machine", "revoke", "p01/site/1", "--reason", "its board died"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := up(t, setup{fleet: onePlant})
+			const node = "p01/l01/n1"
+			token := r.token("spares", plan.JoinNode, "--plant", "p01")
+			r.awaitWhole()
+			r.cut("p01")
+			r.kill("p01/site/2")
+			r.spareJoins(node, token)
+			r.kill("p01/site/1")
+			r.run(revoke...)
+			r.boot("p01/site/2")
+			r.heal("p01")
+			r.await(func() error {
+				if r.logged(node, "marks every verdict") == 0 {
+					return errors.New("the spare does not know that it is revoked")
+				}
+				return nil
+			})
+			if !r.identity(node).Provisional() {
+				t.Error("HQ has certified the spare")
+			}
+		})
+	}
+}
+
+func TestNewMachinesOfADivergedPlantTakeItsPlanAfterARotation(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	must(t, r.Snapshot(t.Context(), "hq"))
+	r.plantOperator("shift")
+	r.awaitWhole()
+	epoch := r.view().Epoch
+	r.diverge("p01")
+	r.run("hq", "rotate-key", "--reason", "after the loss")
+	r.kill(node)
+	_, _ = r.Run(t.Context(), "machine", "revoke", node, "--reason", "its board died") // it exits 3 while HQ may lack keys of the plant
+	r.replace(node, r.token("next", plan.JoinNode, "--plant", "p01"))
+	r.awaitStamp(node, "v1", epoch)
 }

@@ -122,7 +122,6 @@ func TestControlRoomSaysWhatItCannotSee(t *testing.T) {
 	b.sees("#unheard", "p01/l02")
 	b.look("confirm-unheard")
 
-	r.awaitSaved("p02/site/1", "cut-off.json")
 	r.kill("p02/site")
 	r.boot("p02/site/1")
 	plant := b.signIn(r.webLink("--config", r.PlantConfig("p02")))

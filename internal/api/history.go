@@ -44,6 +44,8 @@ type Entry struct {
 	Lifted []plan.Hold `json:"lifted,omitempty"`
 	// RolledBackIn is the plant that has rolled Version back for itself alone.
 	RolledBackIn fleet.PlantID `json:"rolled_back_in,omitempty"`
+	// SwitchesTwoPeople says that a fleet file has turned that setting on or off.
+	SwitchesTwoPeople bool `json:"switches_two_people,omitempty"`
 	// Request is the id of the request, and Command the hash of what it asked for.
 	Request string `json:"request,omitempty"`
 	Command string `json:"command_hash,omitempty"`

@@ -95,7 +95,7 @@ func withoutStatus(queue http.HandlerFunc) http.HandlerFunc {
 		if r.URL.Path == part.PathQueue {
 			queue(w, r)
 		} else {
-			refusing(http.StatusServiceUnavailable, "busy")(w, r)
+			refusing(http.StatusInternalServerError, "busy")(w, r)
 		}
 	}
 }

@@ -52,7 +52,9 @@ func (a *app) plant() (*plantClient, error) {
 	if err != nil {
 		return nil, badInput(err)
 	}
-	return &plantClient{agents: operator.Agents, token: operator.Token, client: rpc.NewClient(tlsConfig, operator.ProxyURL())}, nil
+	client := rpc.NewClient(tlsConfig, operator.ProxyURL())
+	client.Transport = &ownPlantOnly{RoundTripper: client.Transport}
+	return &plantClient{agents: operator.Agents, token: operator.Token, client: client}, nil
 }
 
 // call sends in as JSON, unless it is nil, and decodes the answer into out.

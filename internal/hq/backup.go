@@ -41,13 +41,15 @@ type backupLabel struct {
 	State   plan.Digest `json:"state_sha256"`
 	// Sum is the hash of those fields that the state cannot vouch for. Backups of releases 1 and 2 have none.
 	Sum plan.Digest `json:"label_sha256,omitzero"`
+	// seal is that of the file's header.
+	seal string
 }
 
 func (l backupLabel) sum() plan.Digest {
 	return sha256.Sum256(fmt.Appendf(nil, "%d %d %d", l.Format, l.Epoch, l.Time.UnixNano()))
 }
 
-func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept starts, models *shelf) error {
+func (s *server) writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept starts) error {
 	encoded, err := state.Encode()
 	if err != nil {
 		return err
@@ -64,7 +66,11 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept st
 	}
 	archive := tar.NewWriter(w)
 	add := func(name string, size int64, content io.Reader) error {
-		if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: now}); err != nil {
+		header := &tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: now}
+		if name == labelFile {
+			header.PAXRecords = map[string]string{sealRecord: s.sealOf(facts)}
+		}
+		if err := archive.WriteHeader(header); err != nil {
 			return err
 		}
 		_, err := io.Copy(archive, content)
@@ -78,7 +84,7 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept st
 	}
 	sum := sha256.New()
 	for _, model := range state.Keep() {
-		upload, err := models.scan(ctx, model)
+		upload, err := s.shelf.scan(ctx, model)
 		if err != nil {
 			return err
 		}
@@ -101,7 +107,12 @@ func writeBackup(ctx context.Context, w io.Writer, state *rollout.State, kept st
 
 // readBackupState reads a backup up to its models.
 func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, _ error) {
-	raw, err := readNext(archive, labelFile, maxLabel)
+	header, err := archive.Next()
+	if err != nil {
+		return label, nil, badBackup(err)
+	}
+	label.seal = header.PAXRecords[sealRecord]
+	raw, err := readEntry(archive, header, labelFile, maxLabel)
 	if err != nil {
 		return label, nil, err
 	}
@@ -186,6 +197,10 @@ func readNext(archive *tar.Reader, name string, limit int64) ([]byte, error) {
 	if err != nil {
 		return nil, badBackup(err)
 	}
+	return readEntry(archive, header, name, limit)
+}
+
+func readEntry(archive *tar.Reader, header *tar.Header, name string, limit int64) ([]byte, error) {
 	if header.Name != name || header.Size > limit {
 		return nil, badBackup(fmt.Errorf("it has %.80q of %d bytes in the place of %s", header.Name, header.Size, name))
 	}

@@ -90,7 +90,7 @@ func (s *server) serveEnrol(ctx context.Context, from pki.Name, in rpc.Enrolment
 	case m.Host != "":
 		claim.Hosts = []string{m.Host}
 	}
-	return s.authority.Grant(claim, m.Expires, state.PlanKey)
+	return s.authority.Grant(claim, m.Expires, state.PlanKeyFor(claim.Name.Plant()))
 }
 
 // renewWhileClosed gives a short certificate to an agent whose own has expired, since HQ opens only once its agents call.
@@ -135,7 +135,7 @@ func (s *server) ratify(ctx context.Context, from pki.Name, in rpc.Spare) error 
 	if claim.Name.Role != pki.Node || claim.Name.Plant() != from.Plant() {
 		return rpc.Errorf(http.StatusForbidden, "%s may replace only the nodes of its plant", from)
 	}
-	ratify := rollout.Trust(trust.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Ends: in.Ends, Expires: newExpiry()})
+	ratify := rollout.Trust(trust.Ratify{Node: fleet.NodeID(claim.Name.ID), Key: claim.Key, Token: in.Token, Bar: in.Bar, Sponsor: in.Sponsor, Ends: in.Ends, Expires: newExpiry()})
 	return s.commitForPlant(ctx, from.Plant(), ratify)
 }
 
@@ -147,7 +147,7 @@ func (s *server) takeHolders(ctx context.Context, from pki.Name, in rpc.Spare) e
 			return rpc.Errorf(http.StatusForbidden, "%s may speak only for the nodes of its plant", from)
 		}
 	}
-	seen := trust.Seen{Holders: in.Holders, Expires: newExpiry()}
+	seen := trust.Seen{Holders: in.Holders, Admitted: in.Admitted, Expires: newExpiry()}
 	for _, application := range in.Agents {
 		claim, err := s.authority.Examine(application)
 		if err == nil && claim.Certified && claim.Name.Role == pki.Site && claim.Name.Plant() == from.Plant() {

@@ -81,7 +81,7 @@ func (s *server) backup(ctx context.Context, in *api.BackupQuery) (*huma.StreamR
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {
 		out.SetHeader("Content-Type", "application/x-tar")
-		if err := writeBackup(ctx, s.whileAuthorized(ctx, plan.Backup, out.BodyWriter()), state, now.starts, s.shelf); err != nil {
+		if err := s.writeBackup(ctx, s.whileAuthorized(ctx, plan.Backup, out.BodyWriter()), state, now.starts); err != nil {
 			slog.Error("backup failed", "error", err)
 			// The status has been sent. This breaks the stream, so that no client takes it for whole.
 			panic(http.ErrAbortHandler)

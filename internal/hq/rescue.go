@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"cmp"
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -51,13 +52,19 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		return api.Result{}, err
 	}
 	var backup *committed
-	over := func(current *committed) (*committed, error) { return s.restoreOver(current, backup, step, in) }
+	sealed := true // as a plant's copy is
+	over := func(current *committed) (*committed, error) {
+		if err := checkUnsealed(current, backup, c.name); err != nil && !sealed {
+			return nil, err
+		}
+		return s.restoreOver(current, backup, step, in)
+	}
 	if in.FromPlant != "" {
 		backup, err = s.borrow(ctx, in)
 	} else {
 		// A refusal comes before the models, which can take hours.
-		err = s.receiveBackup(ctx, tar.NewReader(c.stream), in, func(read *committed) error {
-			backup = read
+		err = s.receiveBackup(ctx, tar.NewReader(c.stream), in, func(read *committed, seal bool) error {
+			backup, sealed = read, seal
 			_, err := over(s.machine.current.Load())
 			return err
 		})
@@ -114,7 +121,7 @@ func (s *server) borrow(ctx context.Context, in *api.RestoreQuery) (*committed, 
 }
 
 // receiveBackup hands a backup's state to check, and then stores its models and fills in the rest.
-func (s *server) receiveBackup(ctx context.Context, archive *tar.Reader, in *api.RestoreQuery, check func(*committed) error) error {
+func (s *server) receiveBackup(ctx context.Context, archive *tar.Reader, in *api.RestoreQuery, check func(_ *committed, sealed bool) error) error {
 	label, state, err := readBackupState(archive)
 	if err != nil {
 		return err
@@ -123,7 +130,7 @@ func (s *server) receiveBackup(ctx context.Context, archive *tar.Reader, in *api
 		return rollout.BadInput("the backup is of cluster %.80q, and this is %s: the replicas need the identity folders of that cluster", label.Cluster, own)
 	}
 	backup := &committed{State: state, backedUp: label.Time}
-	if err := check(backup); err != nil {
+	if err := check(backup, hmac.Equal([]byte(label.seal), []byte(s.sealOf(label)))); err != nil {
 		return err
 	}
 	backup.starts, err = storeBackupRest(ctx, archive, label, state, s.shelf)

@@ -18,9 +18,7 @@ func (n *node) stepRules(now time.Duration) swap.Orders {
 		slog.Warn("this node was frozen, and asks its site agents before its next verdict", "for", frozen.Round(time.Millisecond))
 		n.rules.Thawed(now)
 	}
-	if n.Revoked() {
-		n.rules.Revoked()
-	}
+	n.rules.SetRevoked(n.Revoked())
 	orders := n.rules.Step(now, n.Store.Has)
 	if orders.Thawing {
 		orders.Duties = nil

@@ -19,12 +19,13 @@ func barOf(cert *x509.Certificate) plan.Epoch {
 // Bar is End for the certificates from before each name's epoch.
 func (id *Identity) Bar(names map[string]plan.Epoch) { id.End(plan.Revocations{Barred: names}) }
 
-// Ended reports whether the machine knows that the certificate's holder has been revoked, by its key or by its name.
+// Ended reports whether the machine knows that the certificate's holder has been revoked, by its key, by its name
+// or with the agent that admitted it.
 func (id *Identity) Ended(cert *x509.Certificate) bool {
 	p := id.peerOf(cert)
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	return id.ended(p)
+	return id.refuses(p)
 }
 
 // ended needs the lock. No replica can be ended, or an agent could shut one out by naming its key as a dead node's.

@@ -35,7 +35,9 @@ type Claim struct {
 	Certified bool
 	// Bar is the epoch of the last bar on the name that the key has passed.
 	Bar plan.Epoch
-	key crypto.PublicKey
+	// Admission is set for a machine with a provisional certificate.
+	Admission plan.Admission
+	key       crypto.PublicKey
 }
 
 // Apply returns the application of a machine that has no certificate.

@@ -17,6 +17,9 @@ func (a *Authority) CopyKey() [32]byte { return deriveKey(a.caKey, "kestrel copi
 // AdminKey returns the key that signs the admin tokens which are made from an identity folder.
 func (a *Authority) AdminKey() [32]byte { return deriveKey(a.caKey, "kestrel admin tokens 1") }
 
+// BackupKey returns the key that seals HQ's backups.
+func (a *Authority) BackupKey() [32]byte { return deriveKey(a.caKey, "kestrel backups 1") }
+
 // Founded returns when the cluster was founded.
 func (a *Authority) Founded() time.Time { return a.ca.NotBefore.Add(Backdate) }
 

@@ -43,16 +43,18 @@ type trust struct {
 
 // peer is what a certificate says of another machine. sponsor is the agent that signed a provisional one.
 type peer struct {
-	name    Name
-	key     plan.KeyID
-	bar     plan.Epoch
-	sponsor *peer
+	name      Name
+	key       plan.KeyID
+	bar       plan.Epoch
+	sponsor   *peer
+	admission plan.Admission
 }
 
 func (id *Identity) peerOf(cert *x509.Certificate) peer {
 	p := peer{name: nameOf(cert.URIs), key: keyID(cert.RawSubjectPublicKeyInfo), bar: barOf(cert)}
 	if sponsor := sponsorOf(id.ca, cert); sponsor != nil {
 		p.sponsor = new(id.peerOf(sponsor))
+		p.admission = plan.Admission{Token: tokenOf(cert), Sponsor: p.sponsor.key}
 	}
 	return p
 }
@@ -191,7 +193,7 @@ func (id *Identity) Callers(role Role) (claims []Claim) {
 	defer id.mu.Unlock()
 	for _, p := range id.callers {
 		if p.name.Role == role && !id.refuses(p) {
-			claims = append(claims, Claim{Name: p.name, Key: p.key})
+			claims = append(claims, Claim{Name: p.name, Key: p.key, Admission: p.admission})
 		}
 	}
 	return claims

@@ -95,5 +95,12 @@ func (s Signed) ListID() ListID {
 	return ListID(base64.RawURLEncoding.EncodeToString(sum[:9]))
 }
 
+// Admission is what a plant has let a spare in on. If either is revoked before HQ hears of the spare, so is the spare.
+type Admission struct {
+	// Token is the hash of its join token, and Sponsor the key of the agent. Either is empty if release 4 has not recorded it.
+	Token   Digest `json:"token,omitzero"`
+	Sponsor KeyID  `json:"sponsor,omitempty"`
+}
+
 // Same reports whether two plans mean one join token.
 func (j Join) Same(other Join) bool { return j.Hash == other.Hash }

@@ -29,8 +29,12 @@ type Spare struct {
 	Ends []plan.KeyID `json:"ends,omitempty"`
 	// Token is the hash of the join token that it showed.
 	Token plan.Digest `json:"token"`
-	// Holders comes alone. It has the keys with which the plant's nodes have shown a certificate from HQ, unless they are ended.
+	// Sponsor is the key of the agent that admitted it.
+	Sponsor plan.KeyID `json:"sponsor,omitempty"`
+	// Holders comes alone. It has the keys with which the plant's nodes have called, unless they are ended.
 	Holders map[fleet.NodeID][]plan.KeyID `json:"holders,omitempty"`
+	// Admitted has those of the Holders that are spares, and that HQ is not known to have taken.
+	Admitted map[plan.KeyID]plan.Admission `json:"admitted,omitempty"`
 	// Agents comes with Holders. It has a request and certificate for each key of the plant's agents that is not ended.
 	Agents []pki.Application `json:"agents,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -52,6 +53,9 @@ func (s *site) loadTimes(data string) error {
 	if silence := time.Since(cutOff); !cutOff.IsZero() && silence > 0 {
 		s.silenceAtBoot = silence
 		s.cutOff.Set(cutOff)
+	} else if noted, err := os.Stat(filepath.Join(data, hqTimeFile)); err == nil {
+		// The agent may have died before it noticed the cut.
+		s.silenceAtBoot = max(0, time.Since(noted.ModTime()))
 	}
 	return errors.Join(err, cutOffErr)
 }
@@ -73,5 +77,16 @@ func (t *hqTime) keepSaved(ctx context.Context, data string) {
 				slog.Warn("cannot note the time at HQ", "error", err)
 			}
 		}
+	}
+}
+
+// keepAnswerDated gives the file the date of HQ's last answer, which takes no sync, until ctx ends.
+func (s *site) keepAnswerDated(ctx context.Context, data string) {
+	for clock.Sleep(ctx, time.Second) {
+		s.mu.Lock()
+		silence, _ := s.rules.Link(clock.Now())
+		silence += s.silenceAtBoot
+		s.mu.Unlock()
+		_ = os.Chtimes(filepath.Join(data, hqTimeFile), time.Time{}, time.Now().Add(-silence)) // the date decides nothing
 	}
 }

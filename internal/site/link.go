@@ -103,9 +103,8 @@ func (s *site) nextAsking(ctx context.Context) (asking relay.Asking) {
 
 // exchange reports to HQ at once when something has changed, and otherwise at the rules' pace.
 func (s *site) exchange(ctx context.Context) {
-	s.mu.Lock()
-	failing := s.silenceAtBoot > 0
-	s.mu.Unlock()
+	cutOff, _ := s.cutOff.Get()
+	failing := !cutOff.IsZero()
 	// An agent that starts during a silence has yet to log its cause.
 	logged := ""
 	if !failing {

@@ -88,6 +88,7 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 		}
 		_, _ = s.shareSpares(ctx, "") // the other agent may have admitted a spare, or heard the node
 		machine := spare.Spare{Key: claim.Key, Token: token, Request: base64.StdEncoding.EncodeToString(e.Request), Bar: s.Identity.BarOn(claim.Name)}
+		machine.Sponsor = s.Identity.KeyID()
 		admit := func(b spare.Book) spare.Book { return b.Lapsing(s.answers).Admitting(node, machine) }
 		if err := s.spares.change(admit); err != nil {
 			return pki.Grant{}, true, err
@@ -99,7 +100,7 @@ func (s *site) admitSpare(ctx context.Context, e rpc.Enrolment) (_ pki.Grant, ad
 	if !admitted || s.Identity.IsRevoked(claim.Key) {
 		return pki.Grant{}, false, nil
 	}
-	claim.Bar = holder.Bar
+	claim.Bar, claim.Admission.Token = holder.Bar, holder.Token
 	slog.Info("admitted a spare", "node", node, "key", claim.Key)
 	grant, err := s.Identity.Sponsor(claim)
 	return grant, true, err

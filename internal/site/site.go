@@ -111,6 +111,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	workers.Go(func() { s.keepSheets(ctx) })
 	workers.Go(func() { s.keepSpares(ctx) })
 	workers.Go(func() { s.hqTime.keepSaved(ctx, cfg.Data) })
+	workers.Go(func() { s.keepAnswerDated(ctx, cfg.Data) })
 	workers.Go(func() { s.keepCutOffSaved(ctx, cfg.Data) })
 	for _, replica := range cfg.Replicas {
 		workers.Go(func() { s.pollPlans(ctx, replica) })

@@ -80,7 +80,7 @@ func (s *spares) change(edit func(spare.Book) spare.Book) error {
 	defer s.changing.Unlock()
 	var seen spare.Book
 	for _, c := range s.identity.Callers(pki.Node) {
-		seen.Holders = append(seen.Holders, spare.Holder{Node: fleet.NodeID(c.Name.ID), Key: c.Key})
+		seen.Holders = append(seen.Holders, spare.Holder{Node: fleet.NodeID(c.Name.ID), Key: c.Key, Admission: c.Admission})
 	}
 	next := edit(s.get().With(seen))
 	if reflect.DeepEqual(next, s.get()) {
@@ -204,7 +204,7 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 		if o.Stage != spare.Admitted {
 			continue
 		}
-		_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, rpc.Spare{Request: decode(o.Request), Token: o.Token, Bar: o.Bar, Ends: o.Ends})
+		_, err := enrol.Call[struct{}](ctx, hq, s.link, rpc.PathRatify, rpc.Spare{Request: decode(o.Request), Token: o.Token, Bar: o.Bar, Sponsor: o.Sponsor, Ends: o.Ends})
 		if enrol.Refused(err) {
 			slog.Error("HQ will not ratify a spare", "node", o.Node, "error", err)
 		} else if err != nil {
@@ -213,7 +213,7 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 		o.Stage = spare.Reported
 		_ = s.spares.change(func(b spare.Book) spare.Book { return b.With(spare.Book{Orders: []spare.Order{o}}) }) // if this fails, HQ hears it again
 	}
-	keys := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{}}
+	keys := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{}, Admitted: map[plan.KeyID]plan.Admission{}}
 	for _, h := range book.Holders {
 		o, admitted := book.Last(h.Node, func(o spare.Order) bool { return o.Key == h.Key })
 		switch {
@@ -222,6 +222,9 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 			keys.Agents = append(keys.Agents, pki.Application{Request: decode(h.Request), Held: decode(h.Certificate)})
 		default:
 			keys.Holders[h.Node] = append(keys.Holders[h.Node], h.Key)
+			if h.Admission != (plan.Admission{}) {
+				keys.Admitted[h.Key] = h.Admission
+			}
 		}
 	}
 	known, err := enrol.Call[rpc.Holders](ctx, hq, s.link, rpc.PathRatify, keys)
@@ -232,7 +235,7 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 	var atHQ spare.Book
 	for node, keys := range known.Keys {
 		for _, key := range keys {
-			atHQ.Holders = append(atHQ.Holders, spare.Holder{Node: node, Key: key})
+			atHQ.Holders = append(atHQ.Holders, spare.Holder{Node: node, Key: key, Ratified: true})
 		}
 	}
 	_ = s.spares.change(func(b spare.Book) spare.Book { return b.With(atHQ) }) // the next report brings them again

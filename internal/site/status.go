@@ -14,11 +14,7 @@ import (
 	"kestrel/internal/platform/clock"
 )
 
-func (s *site) serveStatus(r *http.Request) (api.SiteStatus, error) {
-	status := s.status()
-	s.AwaitTrustSaved(r.Context())
-	return status, nil
-}
+func (s *site) serveStatus(*http.Request) (api.SiteStatus, error) { return s.status(), nil }
 
 // withdrawn returns the versions that HQ or the plant has rolled back.
 func (s *site) withdrawn() []plan.Version {
@@ -57,7 +53,7 @@ func (s *site) status() api.SiteStatus {
 	now, memory := clock.Now(), s.rules.Memory()
 	silence, connected := s.rules.Link(now)
 	view := api.SiteStatus{
-		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.plan.Epoch, Connected: connected, HQAge: (silence + s.silenceAtBoot).Seconds(),
+		Plant: s.plan.Plant, Agent: s.Identity.Name.ID, Epoch: s.rules.ShownEpoch(), Connected: connected, HQAge: (silence + s.silenceAtBoot).Seconds(),
 		Fetch: s.rules.Fetch(), Withdrawn: s.withdrawnLocked(), Locals: memory.Standing(), Audit: s.audit(), Ledger: s.ledgerStatus(),
 	}
 	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)

@@ -304,9 +304,22 @@ func (s *State) EndedIn(plant fleet.PlantID) health.Confirmation {
 	return c
 }
 
+// GivesPlan reports whether HQ's plan may replace those at the places. An empty agent names none, and its plant may still have diverged.
+func (s *State) GivesPlan(plant fleet.PlantID, plans []plan.Point) bool {
+	return !s.HasDiverged(plant) && s.Knows(plant, plans...)
+}
+
+// PlanKeyFor returns the oldest plan key that a new machine of the plant is to take. If the plant may have the plan of
+// another history, the machine must take that too, and learns the key from it.
+func (s *State) PlanKeyFor(plant fleet.PlantID) int {
+	if s.HasDiverged(plant) || s.Unreached(plant) {
+		return 0
+	}
+	return s.PlanKey
+}
+
 // GivesCopy reports whether an open HQ's log may replace a plant's copy with that head. plans has the places of its plans.
 // One that has diverged keeps the copy of its own history, so that an admin can still choose that.
 func (s *State) GivesCopy(plant fleet.PlantID, h plan.Head, plans []plan.Point) bool {
-	diverged := s.HasDiverged(plant) || !s.Knows(plant, plans...)
-	return s.Upgraded() && !s.Drill() && (s.Continues(h) || s.Supersedes(h) && !diverged)
+	return s.Upgraded() && !s.Drill() && (s.Continues(h) || s.Supersedes(h) && s.GivesPlan(plant, plans))
 }

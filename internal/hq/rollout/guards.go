@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"slices"
-	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
@@ -23,9 +22,7 @@ func (d *draft) buryGuards(dead *State) {
 		d.put(Patch{Freeze: freeze})
 		d.detail("the freeze still holds")
 	}
-	switches := func(e *api.Entry) bool {
-		return e.Action == api.ActionApplyFleet && slices.ContainsFunc(e.Details, func(change string) bool { return strings.Contains(change, "two_people") })
-	}
+	switches := func(e *api.Entry) bool { return e.SwitchesTwoPeople }
 	if stands(switches, switches) {
 		d.keepTwoPeople(dead)
 	}

@@ -212,3 +212,11 @@ func TestOnePersonWithEveryCredentialNeverMakesAnUngatedVersionServe(t *testing.
 		}
 	}
 }
+
+func TestTwoPeopleCanSteerWhatOneOfThemStartedUnderRelease4(t *testing.T) {
+	c, oldSession := newWorks(t), author{name: dana.name}
+	c.can(oldSession, start(t, "version: v2"), Pause{"v2"}, Resume{Version: "v2"})
+	c.fork().can(oldSession, Cancel{"v2"}, Rollback{Version: "v2"})
+	c.cannot(dana, Advance{Version: "v2"})
+	c.can(erik, Advance{Version: "v2"})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -100,5 +101,32 @@ func TestNoLostHistoryLiftsAnAlarm(t *testing.T) {
 		if !slices.ContainsFunc(s.Standing(), func(h plan.HoldRecord) bool { return h.Hold == alarm }) {
 			t.Errorf("after %s, the holds are %v", name, s.Standing())
 		}
+	}
+}
+
+func TestASpareFallsWithItsTokenOrItsAgentOnlyUntilHQHasTakenIt(t *testing.T) {
+	const node, agent = "p1/l1/n1", "p1/site/1"
+	before := commit(t, founded(t, grid(1, 1)), joinToken, enrolled(agent, "sponsor"))
+	for name, report := range map[string]Command{
+		"its order": Ratify{Node: node, Key: "spare", Token: joinToken.Hash, Sponsor: "sponsor"},
+		"its key": Seen{
+			Holders:  map[fleet.NodeID][]plan.KeyID{node: {"spare"}},
+			Admitted: map[plan.KeyID]plan.Admission{"spare": {Token: joinToken.Hash, Sponsor: "sponsor"}},
+		},
+	} {
+		for _, revoke := range []Command{RevokeToken{joinToken.Name}, RevokeMachines{[]string{agent}}} {
+			_, early := commit(t, before, revoke, report).Revoked["spare"]
+			_, late := commit(t, before, report, revoke, report).Revoked["spare"]
+			if !early || late {
+				t.Errorf("%T ends the spare before HQ hears of %s: %v, and afterwards: %v", revoke, name, early, late)
+			}
+		}
+	}
+}
+
+func TestAnEmptyAgentOfADivergedPlantGetsNoPlanFromHQ(t *testing.T) {
+	old := founded(t, grid(1, 1))
+	if s := divergedFrom(t, old, commit(t, old, joinToken)); s.GivesPlan("p1", []plan.Point{{}}) || !old.GivesPlan("p1", []plan.Point{{}}) {
+		t.Error("it takes a rejoin to give such a plant HQ's plan, and nothing to give it to any other")
 	}
 }

@@ -166,6 +166,7 @@ func (c ApproveFleet) decide(d *draft) error {
 
 // checkTwoPeople runs once the file has been applied to the draft.
 func (c ApplyFleet) checkTwoPeople(d *draft, before *State) error {
+	d.entry.SwitchesTwoPeople = before.Fleet.Settings.TwoPeople != d.Fleet.Settings.TwoPeople
 	if !before.Fleet.Settings.TwoPeople {
 		return d.checkTurningOn()
 	}

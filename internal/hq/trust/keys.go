@@ -33,6 +33,8 @@ type RevokeKey struct {
 // Seen adds the keys with which a plant's nodes have called its agent, and those of its agents.
 type Seen struct {
 	Holders map[fleet.NodeID][]plan.KeyID
+	// Admitted has those of them that are spares, whose orders may have been lost.
+	Admitted map[plan.KeyID]plan.Admission `json:",omitempty"`
 	// Agents have all shown a certificate.
 	Agents []Applicant `json:",omitempty"`
 	// Expires is when the next certificates of the new ones end.
@@ -188,6 +190,9 @@ func (c Seen) Decide(d *Draft) error {
 	}
 	for _, node := range slices.Sorted(maps.Keys(c.Holders)) {
 		for _, key := range c.Holders[node] {
+			if why := d.objectTo(string(node), c.Admitted[key]); why != "" && !d.isRevoked(key) && len(d.namesOf(key)) == 0 {
+				d.revokeSpare(node, key, why)
+			}
 			add(string(node), key, "")
 		}
 	}
@@ -196,7 +201,9 @@ func (c Seen) Decide(d *Draft) error {
 			d.Raise() // plans list the agents
 		}
 	}
-	d.Say(api.ActionEnrol, "learned of %s that HQ had lost", prose.Count(len(d.Entry.Details), "key"))
+	if d.Entry.Action == "" {
+		d.Say(api.ActionEnrol, "learned of %s that HQ had lost", prose.Count(len(d.Entry.Details), "key"))
+	}
 	return nil
 }
 

@@ -17,6 +17,8 @@ type Ratify struct {
 	Key  plan.KeyID
 	// Token is the hash of the join token that the spare showed.
 	Token plan.Digest
+	// Sponsor is the key of the agent that admitted it.
+	Sponsor plan.KeyID
 	// Bar is the epoch of the last bar on the name that the plant knew of when it admitted the spare.
 	Bar plan.Epoch
 	// Ends has the keys that the agent knew to have held the name. An agent of release 3 names none.
@@ -32,17 +34,14 @@ func (c Ratify) Decide(d *Draft) error {
 	if others := d.otherNames(c.Key, name); len(others) > 0 {
 		return refusal.Refused("the spare for %s has the key of %s: empty its identity folder, and replace it again", name, others[0])
 	}
-	// HQ may have forgotten a token that the plant's plan lists, so only one that it knows to be revoked counts.
 	token, _ := d.TokenWith(c.Token)
-	ends := c.Ends
+	ends, objection := c.Ends, d.objectTo(name, plan.Admission{Token: c.Token, Sponsor: c.Sponsor})
 	switch old := d.Machines[name]; {
 	case d.isRevoked(c.Key) || wasAdmitted(old, c.Key):
-	case !token.Revoked.IsZero():
-		d.revokeKey(c.Key, c.Node, BySpare)
-		d.Say(api.ActionRevokeMachine, "revoked the spare that %s had admitted as %s, since its join token %s is revoked", c.Node.Plant(), name, token.Name)
-	case c.Bar < d.Barred[name] || token.Role == plan.JoinNode && d.spentFor(name, token):
-		d.revokeKey(c.Key, c.Node, BySpare)
-		d.Say(api.ActionRevokeMachine, "revoked the spare that %s had admitted as %s before it heard that the name is revoked", c.Node.Plant(), name)
+	case objection != "":
+		d.revokeSpare(c.Node, c.Key, objection)
+	case c.Bar < d.Barred[name]:
+		d.revokeSpare(c.Node, c.Key, nameIsRevoked)
 	default:
 		if len(ends) == 0 && d.isFirstHolder(old) {
 			ends = keysOf(old)
@@ -62,6 +61,28 @@ func (c Ratify) Decide(d *Draft) error {
 		}
 	}
 	return nil
+}
+
+const nameIsRevoked = " before it heard that the name is revoked"
+
+// objectTo says why a spare must be revoked, or returns "". HQ may have forgotten a token that the plant's plan lists, so
+// only one that it knows to be revoked counts.
+func (s *Records) objectTo(name string, a plan.Admission) string {
+	switch token, _ := s.TokenWith(a.Token); {
+	case s.isRevoked(a.Sponsor):
+		return ", since the agent that admitted it is revoked"
+	case token.Role != plan.JoinNode:
+	case !token.Revoked.IsZero():
+		return ", since its join token " + token.Name + " is revoked"
+	case s.spentFor(name, token):
+		return nameIsRevoked
+	}
+	return ""
+}
+
+func (d *Draft) revokeSpare(node fleet.NodeID, key plan.KeyID, why string) {
+	d.revokeKey(key, node, BySpare)
+	d.Say(api.ActionRevokeMachine, "revoked the spare that %s had admitted as %s%s", node.Plant(), node, why)
 }
 
 // wasAdmitted reports whether the key holds the name, and HQ has checked its join token. It has not if an agent without

@@ -73,5 +73,5 @@ func (n *Node) mayRetire() bool {
 // that it leaves at once, or shows as refused.
 func (t *Track) awaitsRestarts() bool { return t.turn.request.reason == toQuit && !t.rolledBack() }
 
-// Revoked reports that the node's key is revoked. Its mates no longer answer it, so only its deadline can end its wait to stop.
-func (n *Node) Revoked() { n.revoked = true }
+// SetRevoked reports whether the node is revoked. Its mates then no longer answer it, so only its deadline can end its wait to stop.
+func (n *Node) SetRevoked(revoked bool) { n.revoked = revoked }

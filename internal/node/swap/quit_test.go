@@ -175,7 +175,7 @@ func TestANodeThatWaitsForADeadMateStillObeysARollback(t *testing.T) {
 func TestARevokedNodeKeepsItsDeadline(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.mate = &poll.Mate{}
-	s.node.Revoked()
+	s.node.SetRevoked(true)
 	s.node.Quit(s.now)
 	s.wait(quitPatience - 1)
 	s.judged(1, "v1", "")

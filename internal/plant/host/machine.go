@@ -4,6 +4,7 @@ package host
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -39,9 +40,10 @@ type Machine struct {
 	// Boot is random for each start, and not zero.
 	Boot uint64
 	// LAN carries calls within the plant, each on a connection of its own. It has no pings, so each needs a time limit.
-	LAN         *http.Client
-	anonymous   *http.Client
-	revoked     atomic.Bool
+	LAN       *http.Client
+	anonymous *http.Client
+	// refused is the machine's own certificate, once it knows that to be revoked.
+	refused     atomic.Pointer[x509.Certificate]
 	names       *names
 	listener    net.Listener
 	lock        io.Closer
@@ -80,7 +82,9 @@ func (m *Machine) open(ctx context.Context) error {
 	lan := rpc.NewLANClient(id.PlantTLS(), cfg.LANProxy(), m.names.dial)
 	m.LAN = rpc.CallTrusted(id, lan)
 	m.anonymous = rpc.CallTrusted(id, rpc.NewLANClient(id.AnonymousTLS(pki.Site), cfg.LANProxy(), m.names.dial))
-	m.revoked.Store(id.IsRevoked(id.KeyID()))
+	if id.Ended(id.Certificate()) {
+		m.refused.Store(id.Certificate())
+	}
 	if m.Store, err = modelstore.Open(filepath.Join(cfg.Data, "models")); err != nil {
 		return err
 	}

@@ -59,8 +59,8 @@ func (m *Machine) keepTrustSaved(ctx context.Context) {
 	_ = m.Identity.SaveTrust() // for what came as the machine was told to stop
 }
 
-// AwaitTrustSaved holds back an answer from which a person would conclude that a revocation is safe here.
-func (m *Machine) AwaitTrustSaved(ctx context.Context) {
+// awaitTrustSaved holds back an answer from which a person would conclude that a revocation is safe here.
+func (m *Machine) awaitTrustSaved(ctx context.Context) {
 	if unsaved, current := m.Identity.Unsaved.Get(); unsaved {
 		select {
 		case <-current.Done():

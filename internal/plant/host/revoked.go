@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"log/slog"
@@ -17,20 +18,25 @@ func (m *Machine) answerRevoked(_ context.Context, _ pki.Name, certificate []byt
 	return err == nil && m.Identity.Ended(cert), err
 }
 
-// Revoked reports whether the machine knows its own key to be revoked.
-func (m *Machine) Revoked() bool { return m.revoked.Load() }
+// Revoked reports whether the machine knows its own certificate to be revoked.
+func (m *Machine) Revoked() bool {
+	refused := m.refused.Load()
+	return refused != nil && (refused == m.Identity.Certificate() || m.Identity.IsRevoked(m.Identity.KeyID()))
+}
 
 // AskIfRevoked asks an agent that does not answer the machine's calls whether a revocation is why. The machine never forgets a yes.
+// For a spare it may be about the agent that admitted it, and so lasts only until HQ certifies the spare.
 func (m *Machine) AskIfRevoked(ctx context.Context, agent string) {
 	if m.Revoked() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, poll.Window)
 	defer cancel()
-	if revoked, err := rpc.Call[bool](ctx, m.anonymous, agent, rpc.PathRevoked, m.Identity.Certificate().Raw); err != nil || !revoked {
+	cert := m.Identity.Certificate()
+	if revoked, err := rpc.Call[bool](ctx, m.anonymous, agent, rpc.PathRevoked, cert.Raw); err != nil || !revoked {
 		return
 	}
-	m.revoked.Store(true)
+	m.refused.Store(cert)
 	slog.Error("this machine's key is revoked, so it hears of no rollback, and marks every verdict reinspect: switch it off")
-	m.Identity.Revoke(m.Identity.KeyID())
+	m.Identity.Revoke(cmp.Or(m.Identity.SponsorKey(cert), m.Identity.KeyID()))
 }

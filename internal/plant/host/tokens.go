@@ -22,7 +22,7 @@ func (m *Machine) Authorize(p *plan.Plan, r *http.Request, roles ...plan.Role) (
 	hash := pki.HashToken(secret)
 	i := slices.IndexFunc(p.Tokens, func(t plan.Token) bool { return t.Hash == hash })
 	if m.Identity.Revocations().Tokens[hash] {
-		m.AwaitTrustSaved(r.Context())
+		m.awaitTrustSaved(r.Context())
 		return "", rpc.Errorf(http.StatusUnauthorized, api.TokenRevoked)
 	}
 	// A script whose variable for the secret was empty has made a token that every caller has.

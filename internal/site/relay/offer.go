@@ -73,6 +73,14 @@ func addsToken(old, next *plan.Plan) bool {
 		slices.ContainsFunc(next.Tokens, func(t plan.Token) bool { return !slices.Contains(old.Tokens, t) })
 }
 
+// ShownEpoch returns the epoch for a status. A revocation counts as heard only once it is saved.
+func (a *Agent) ShownEpoch() plan.Epoch {
+	if sameTrust(a.saved.Memory.Plan, a.memory.Plan) {
+		return a.memory.Epoch()
+	}
+	return a.saved.Memory.Epoch()
+}
+
 // sameTrust reports whether two plans let in the same tokens and machines. Either may be nil.
 func sameTrust(a, b *plan.Plan) bool {
 	return a == b || a != nil && b != nil && !addsToken(a, b) && !addsToken(b, a) && slices.Equal(a.Revoked, b.Revoked) && a.Key == b.Key

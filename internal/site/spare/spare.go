@@ -53,6 +53,8 @@ type Spare struct {
 	Request string      `json:"request,omitempty"`
 	// Bar is the epoch of the last bar on the name that the plant knew of then.
 	Bar plan.Epoch `json:"bar,omitempty"`
+	// Sponsor is the key of the agent that admitted it.
+	Sponsor plan.KeyID `json:"sponsor,omitempty"`
 }
 
 // Holder is a key that has held a name.
@@ -62,6 +64,22 @@ type Holder struct {
 	// Request and Certificate, in base64, are set if the name is an agent's. They prove its key to HQ.
 	Request     string `json:"request,omitempty"`
 	Certificate string `json:"certificate,omitempty"`
+	// Admission is set for a spare, and Ratified says that HQ has taken the key since.
+	Admission plan.Admission `json:"admission,omitzero"`
+	Ratified  bool           `json:"ratified,omitempty"`
+}
+
+// rank orders what is known of one key, the most first.
+func (h Holder) rank() int {
+	switch {
+	case h.Ratified:
+		return 0
+	case h.Admission.Token != plan.Digest{} && h.Admission.Sponsor != "":
+		return 1
+	case h.Admission != plan.Admission{}:
+		return 2
+	}
+	return 3
 }
 
 // Book is what an agent knows of its plant's keys. It is sorted, and never modified. Any two merge into the same book.
@@ -82,7 +100,8 @@ func FromList(orders []Order) (b Book) {
 func (b Book) With(other Book) Book {
 	holders := slices.Concat(b.Holders, other.Holders)
 	slices.SortFunc(holders, func(x, y Holder) int {
-		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Key, y.Key), cmp.Compare(x.Request, y.Request))
+		return cmp.Or(cmp.Compare(x.Node, y.Node), cmp.Compare(x.Key, y.Key), cmp.Compare(x.Request, y.Request),
+			cmp.Compare(x.rank(), y.rank()), cmp.Compare(y.Admission.Sponsor, x.Admission.Sponsor))
 	})
 	merged := Book{Holders: slices.CompactFunc(holders, func(x, y Holder) bool { return x.Node == y.Node && x.Key == y.Key })}
 
@@ -112,7 +131,8 @@ func (b Book) with(o Order) Book {
 			o.Ends = append(o.Ends, h.Key)
 		}
 	}
-	return b.With(Book{Orders: []Order{o}, Holders: []Holder{{Node: o.Node, Key: o.Key}}})
+	admitted := Holder{Node: o.Node, Key: o.Key, Admission: plan.Admission{Token: o.Token, Sponsor: o.Sponsor}}
+	return b.With(Book{Orders: []Order{o}, Holders: []Holder{admitted}})
 }
 
 // Ended returns the keys that admissions have ended. One that several names share, as from a disk image, ends with the last.
