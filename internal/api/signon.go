@@ -34,7 +34,7 @@ type Session struct {
 type Login struct {
 	// Subject is the account, as its subject at the provider's host.
 	Subject string `json:"subject,omitempty"`
-	// Claimed is an address that the provider has not verified.
+	// Claimed is an address that the provider has not verified, or else the Subject.
 	Claimed string `json:"claimed,omitempty"`
 	// Ending is the number of the last ending of the person's sessions before this one began.
 	Ending plan.Epoch `json:"ending,omitempty"`

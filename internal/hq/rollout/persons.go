@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // Two names need not be two people: one person may hold a token and a sign-on, set off a CI job, or change their address.
@@ -52,9 +53,25 @@ func (s *State) owner(a author) author {
 	return a
 }
 
-// inForce reports whether the author's token or session has not been revoked since.
+// inForce reports whether the author's token or session has not been revoked since, nor the sign-on that it counts as.
+// A token that has made it may have been, as when a person replaces theirs.
 func (s *State) inForce(a author) bool {
-	return s.Tokens[a.name].Revoked.IsZero() && !s.SessionEnded(a.name, a.login.Ending) && !s.SessionEnded(a.login.Claimed, a.login.Ending)
+	owner := s.owner(a)
+	return s.Tokens[a.name].Revoked.IsZero() && !s.SessionEnded(owner.name, owner.login.Ending) && !s.SessionEnded(owner.login.Claimed, owner.login.Ending)
+}
+
+// nameTokensOf tells whoever revokes a token or a person which tokens that has made, since they go on working.
+func (d *draft) nameTokensOf(name string) {
+	var made []string
+	for _, t := range d.Tokens {
+		if t.Revoked.IsZero() && t.Person != "" && (strings.EqualFold(t.Person, name) || t.Login.Subject == name) {
+			made = append(made, t.Name)
+		}
+	}
+	if len(made) > 0 {
+		slices.Sort(made)
+		d.detail("%s has made tokens that work until they are revoked too: %s", name, prose.List(made, mostNamed))
+	}
 }
 
 // shared reports whether the author is a token that can approve where people sign on, since any of them may hold it as well.
@@ -68,7 +85,7 @@ func canApprove(role plan.Role) bool { return role == plan.Operator || role == p
 func (d *draft) unknown(a author) string {
 	switch owner := d.owner(a); {
 	case !d.inForce(a):
-		return a.name + " has been revoked"
+		return "the access of " + a.name + " has been revoked"
 	case d.shared(a):
 		return "HQ cannot tell who holds the token " + owner.name
 	case d.Tokens[a.name].Role == plan.Publisher:

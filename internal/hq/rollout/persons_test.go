@@ -152,6 +152,15 @@ func TestARevokedPersonsWordCountsForNothing(t *testing.T) {
 	}
 }
 
+func TestARevokedPersonHasNoSayThroughATokenEither(t *testing.T) {
+	c, off, eriks := newWorks(t), ApplyFleet{File: fleetFile(t, grid(2, 2))}, author{name: "eriks"}
+	c.can(erik, token(eriks.name, plan.Operator))
+	c.can(eriks, ApproveFleet{off.File})
+	c.can(safe, RevokeToken{erik.name})
+	c.cannot(dana, off)
+	c.cannot(eriks, ApproveFleet{off.File})
+}
+
 func TestATokenOfNobodysOnlyStopsAndRecovers(t *testing.T) {
 	c := newWorks(t)
 	c.can(dana, start(t, "version: v2"), publish("spare"))

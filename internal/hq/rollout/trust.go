@@ -19,6 +19,7 @@ type trusting[C trust.Command] struct{ Command C }
 func (c trusting[C]) decide(d *draft) error {
 	if revoke, is := any(c.Command).(trust.RevokeToken); is {
 		d.revokeLost(revoke.Name)
+		d.nameTokensOf(revoke.Name)
 		if err := d.revokeAliases(revoke.Name); err != nil {
 			return err
 		}

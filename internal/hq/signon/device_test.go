@@ -117,6 +117,13 @@ func TestAnIDTokenForNobodyOrForAnotherClientIsRefused(t *testing.T) {
 	}
 }
 
+func TestASessionEndsWithItsAccountWhateverItsAddress(t *testing.T) {
+	p := New(config.SignOn{}, [32]byte{1}, func(...string) plan.Epoch { return 0 })
+	if person, err := p.Open(p.begin("robert@example.com", "u1@host", "", plan.Operator).Token); person.Claimed != "u1@host" || err != nil {
+		t.Errorf("the session ends with %q and %q: %v", person.Name, person.Claimed, err)
+	}
+}
+
 func TestOnlyAnAddressThatTheProviderCallsVerifiedIsAName(t *testing.T) {
 	for verified, want := range map[any]string{true: "ann@example.com", "true": "ann@example.com", false: "u1@host", "": "u1@host", nil: "u1@host"} {
 		if name, err := nameOf("u1@host", map[string]any{"email": "Ann@example.com", "email_verified": verified}); name != want || err != nil {

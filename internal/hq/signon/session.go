@@ -1,6 +1,7 @@
 package signon
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/base64"
@@ -22,7 +23,7 @@ const sessionPrefix = "kso_"
 // Person is what a session says.
 type Person struct {
 	Name string `json:"name"`
-	// Claimed is an address that the provider has not verified. It names nobody, but ending its sessions ends this one.
+	// Claimed is an address that the provider has not verified, or else the Subject. Ending its sessions ends this one too.
 	Claimed string    `json:"claimed,omitempty"`
 	Role    plan.Role `json:"role"`
 	// Epoch is the number of the last ending of the person's sessions before this one began. It must equal the present one.
@@ -41,6 +42,7 @@ func (p Person) Login() api.Login {
 func (p *Provider) begin(name, subject, claimed string, role plan.Role) api.Session {
 	slog.Info("signed on", "name", name, "role", role)
 	expires := time.Now().Add(pki.SessionLife).Truncate(time.Second)
+	claimed = cmp.Or(claimed, subject)
 	person := Person{Name: name, Subject: subject, Claimed: claimed, Role: role, Epoch: p.lastEnding(name, claimed)}
 	return api.Session{Name: name, Role: role, Expires: expires, Token: sessionPrefix + p.seal("session", person, expires)}
 }
