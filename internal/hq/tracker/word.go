@@ -38,11 +38,11 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 				// Parked tracks are not weighed, so the word must name its lines.
 				w.withheld[r.Version] = cmp.Or(w.withheld[r.Version], health.Unconfirmed)
 			}
-			if closed == "" || t.hasBegun(s, line, r, now) {
-				w.given[r.Version] = append(w.given[r.Version], line.ID)
-			} else {
+			if closed != "" && !t.hasBegun(s, line, r, now) {
 				w.withheld[r.Version] = closed
+				return
 			}
+			w.given[r.Version] = append(w.given[r.Version], line.ID)
 		}
 		var offer plan.Release
 		closedToTaken := closed
@@ -65,10 +65,9 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 		}
 		releases := s.Releases(track)
 		for _, stocked := range releases.Stocked() {
-			oldest := releases[len(releases)-1] // no node lags behind that
 			switch {
 			case stocked.Version == offer.Version:
-			case closed != "" && stocked.Taken() && stocked.Since > oldest.Since && t.isOn(s, line, stocked):
+			case closed != "" && mayLagBehind(releases, stocked) && t.isOn(s, line, stocked):
 				weigh(stocked, "")
 			case stocked.Taken():
 				weigh(stocked, closedToTaken)
@@ -84,6 +83,11 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 		}
 	}
 	w.addTo(c)
+}
+
+// mayLagBehind reports whether a line has taken the release, and has an older one that a node could still be on.
+func mayLagBehind(releases plan.Releases, r plan.Release) bool {
+	return r.Taken() && r.Since > releases[len(releases)-1].Since
 }
 
 func (w word) addTo(c *health.Confirmation) {
