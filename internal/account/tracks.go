@@ -55,6 +55,18 @@ func (n *Node) models() map[string]plan.Version {
 	return models
 }
 
+// LacksSlotToFallBack reports whether the names with a better claim than the fallback of the one in focus fill the node's slots.
+// While that name's parts are coming, only names with parts have a better claim.
+func (n *Node) LacksSlotToFallBack() bool {
+	taken := 1
+	for t := range n.all().EachTrack {
+		if t.Serving != n.Report.Serving && t.InUse() && (t.Parts != "" || n.Report.Parts == "") {
+			taken++
+		}
+	}
+	return n.Report.Second == "" && taken >= n.Budget()
+}
+
 // servesAlike reports whether the two nodes have the same models.
 func (n *Node) servesAlike(other *Node) bool {
 	a, b := n.all(), other.all()

@@ -219,6 +219,10 @@ type Explanation struct {
 	Soaked float64 `json:"soaked_s"`
 	// Soak is how long the wave must soak.
 	Soak float64 `json:"soak_s,omitempty"`
+	// Waived says that a person has waived the wave's soak and evidence.
+	Waived bool `json:"waived,omitempty"`
+	// Losses lists the lines whose master images have proven the version worse.
+	Losses []fleet.LineID `json:"proven_losses,omitempty"`
 	// Missing lists the wave as a whole and the strata that lack labels.
 	Missing []Shortfall `json:"missing,omitempty"`
 	// Remaining is roughly how many seconds the wave still needs. It is nil if there is no telling.

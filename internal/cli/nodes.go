@@ -57,16 +57,11 @@ func trackTable(p *page, lines []api.LineStatus) {
 	for _, line := range lines {
 		var idle []string
 		for _, t := range line.Tracks {
-			state, note := wary.of("%s", t.State), span{}
-			switch {
-			case t.State == api.LineServing && t.InUse:
-				state = well.of("in use")
-			case t.State == api.LineServing && len(lines) > 1:
+			if t.State == api.LineServing && !t.InUse && len(lines) > 1 {
 				idle = append(idle, t.Model.String())
 				continue
-			case t.State == api.LineServing:
-				state = faint.of("idle")
 			}
+			state, note := noted(words.Track(t)), span{}
 			if t.NoSlot && t.InUse {
 				note = wary.of("no second opinion, for want of a slot")
 			}

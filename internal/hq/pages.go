@@ -27,6 +27,7 @@ func (s *server) mountPages(mux *http.ServeMux) {
 		Suspensions: s.ownSuspensions,
 		Ended:       func(v plan.Version) string { return s.machine.state().EndedFile(v) },
 		CanReplace:  func(v plan.Version) func(plan.Version) bool { return s.machine.state().CanReplace(v) },
+		Reaches:     s.reaches,
 		Preview: func(by, token string, command rollout.Command) (api.Result, error) {
 			return s.preview(proposal{Request: rollout.Request{By: by, Login: s.loginOf(token), Reason: "yet to be typed", Command: command}})
 		},
@@ -50,6 +51,18 @@ func (s *server) ownStatus(ctx context.Context) (api.Status, bool) {
 	})
 	s.explainNewcomers(view.Plants)
 	return api.Status{FleetView: view, HQ: s.ownView()}, err == nil
+}
+
+// reaches is the Reaches of web.Replica.
+func (s *server) reaches(v plan.Version, scope fleet.Scope) bool {
+	if targets := s.machine.state().Targets[v]; targets != nil {
+		for line := range targets.Lines {
+			if scope.Covers(string(line)) || fleet.Scope(line).Covers(string(scope)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // ownSuspensions is the Suspensions of web.Replica.

@@ -141,6 +141,8 @@ type Line struct {
 	ID    fleet.Scope
 	Name  string
 	Nodes []Node
+	// Tracks has the model names that are not parked, if the line has several.
+	Tracks []api.TrackStatus
 }
 
 // Node is a node with its marks.
@@ -150,22 +152,40 @@ type Node struct {
 	Marks []Mark
 	// Troubled says that its state, age and reason need spelling out.
 	Troubled bool
+	// Serves lists its versions, or those that it was last heard on.
+	Serves string
 }
 
 func lineOf(id fleet.NodeID) string { return string(id.Line()) }
 
 // Lines groups a plant's nodes by line.
-func (p *Palette) Lines(nodes []api.NodeStatus) []Line {
+func (p *Palette) Lines(nodes []api.NodeStatus, rows []api.LineStatus) []Line {
+	tracks := map[string][]api.TrackStatus{}
+	for _, row := range rows {
+		tracks[string(row.ID)] = row.Tracks
+	}
 	ids, groups := words.GroupNodes(nodes, lineOf)
 	lines := make([]Line, len(ids))
 	for i, id := range ids {
-		lines[i] = Line{ID: fleet.Scope(id), Name: path.Base(id)}
+		lines[i] = Line{ID: fleet.Scope(id), Name: path.Base(id), Tracks: tracks[id]}
 		for _, n := range groups[id] {
 			marks, _ := p.look(n)
-			lines[i].Nodes = append(lines[i].Nodes, Node{n, path.Base(string(n.ID)), marks, n.State != health.Current && !words.Resting(n)})
+			lines[i].Nodes = append(lines[i].Nodes, Node{n, path.Base(string(n.ID)), marks, n.State != health.Current && !words.Resting(n), p.serves(n)})
 		}
 	}
 	return lines
+}
+
+func (p *Palette) serves(n api.NodeStatus) string {
+	var names []string
+	for _, v := range n.Versions() {
+		name := string(v)
+		if p.looks[v].Meaning == rolledBack {
+			name += " (" + rolledBack + ")"
+		}
+		names = append(names, name)
+	}
+	return strings.Join(names, ", ")
 }
 
 // Picture shows all of a plant's nodes like a paragraph, in which each line is a word. It has one path for each kind of
@@ -205,47 +225,4 @@ func (p *Palette) Picture(nodes []api.NodeStatus, cells int) Picture {
 	// Shadows lie on top of other marks.
 	slices.SortStableFunc(picture.Paths, func(a, b Mark) int { return strings.Count(a.Class, " ") - strings.Count(b.Class, " ") })
 	return picture
-}
-
-// Choices is the versions that could be rolled back.
-type Choices struct {
-	// RolledBack lists the withdrawn versions that some node serves all the same.
-	RolledBack []plan.Version
-	Keys       []Key
-	// Unsure says that some node has not been heard, and may serve any of them.
-	Unsure bool
-}
-
-// Choices puts candidates first. A candidate is among them even while it stamps no verdict, and so are all versions that have
-// served, while some node has not been heard.
-func (p *Palette) Choices(nodes []api.NodeStatus, served []plan.Version) Choices {
-	unsure := slices.ContainsFunc(nodes, api.NodeStatus.NeverHeard)
-	counts, lingering := map[plan.Version]int{}, map[plan.Version]bool{}
-	for v, key := range p.looks {
-		if key.Meaning == onTrial {
-			counts[v] = 0
-		}
-	}
-	for _, v := range served {
-		if unsure && p.looks[v].Meaning != rolledBack {
-			counts[v] = 0
-		}
-	}
-	for _, n := range nodes {
-		for _, v := range n.Versions() {
-			if p.looks[v].Meaning == rolledBack {
-				lingering[v] = true
-			} else {
-				counts[v]++
-			}
-		}
-	}
-	var keys []Key
-	for v, n := range counts {
-		keys = append(keys, Key{p.looks[v].Marks, string(v), p.looks[v].Meaning, n})
-	}
-	slices.SortFunc(keys, func(a, b Key) int {
-		return cmp.Or(cmp.Compare(b.Meaning, a.Meaning), b.Nodes-a.Nodes, cmp.Compare(a.Name, b.Name))
-	})
-	return Choices{slices.Sorted(maps.Keys(lingering)), keys, unsure}
 }

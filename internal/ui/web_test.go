@@ -122,14 +122,14 @@ func TestHeadlineNamesTheWorst(t *testing.T) {
 func TestTheChooserGuessesNoUnheardNodesVersion(t *testing.T) {
 	nodes := []api.NodeStatus{{State: health.Current, Version: "v3", Epoch: 9}, {State: health.Unknown, Intended: "v3"}}
 	choose := func(nodes []api.NodeStatus) string {
-		c := NewPalette(nodes, nil, []plan.Version{"bad"}).Choices(nodes, []plan.Version{"bad", "v2", "v3"})
+		c := NewPalette(nodes, nil, []plan.Version{"bad"}).Choices(nodes, map[plan.Version]plan.Model{"bad": {}, "v2": {}, "v3": {}})
 		text := fmt.Sprint(c.Unsure)
 		for _, key := range c.Keys {
 			text += fmt.Sprintf(" %s:%d", key.Name, key.Nodes)
 		}
 		return text
 	}
-	if unsure, sure := choose(nodes), choose(nodes[:1]); unsure != "true v3:1 v2:0" || sure != "false v3:1" {
+	if unsure, sure := choose(nodes), choose(nodes[:1]); unsure != "true v3:1 v2:0" || sure != "false v3:1 v2:0" {
 		t.Errorf("got %q and %q", unsure, sure)
 	}
 }

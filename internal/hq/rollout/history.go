@@ -1,8 +1,10 @@
 package rollout
 
 import (
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,7 +39,7 @@ func (s *State) Entries(version plan.Version, before uint64, limit int) []*api.E
 
 // Search is Entries for a query that may also have words to look for.
 func (s *State) Search(q api.HistoryQuery) []*api.Entry {
-	page, words := []*api.Entry{}, strings.Fields(strings.ToLower(q.Search))
+	page, words := []*api.Entry{}, strings.Fields(strings.ToLower(withISODates(q.Search)))
 	for i, word := range words {
 		words[i] = stem(word)
 	}
@@ -66,6 +68,20 @@ func (s *State) concerns(e *api.Entry, v plan.Version) bool {
 	return s.History[i] == e
 }
 
+// pageDate matches a date as the pages write it.
+var pageDate = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\b\d\d? +[A-Za-z]{3} +\d{4}\b,?`) })
+
+// withISODates rewrites such dates in the form that mentions looks in. As three words, "9 Jan 2027" would also find the 19th.
+func withISODates(search string) string {
+	return pageDate().ReplaceAllStringFunc(search, func(text string) string {
+		day, err := time.Parse("2 Jan 2006", strings.TrimSuffix(text, ","))
+		if err != nil {
+			return text
+		}
+		return day.Format(time.DateOnly)
+	})
+}
+
 // stem drops an English word's ending, so that "approval" finds "approved".
 func stem(word string) string {
 	const shortest = 4
@@ -81,7 +97,7 @@ func mentions(e *api.Entry, words []string) bool {
 	if len(words) == 0 {
 		return true
 	}
-	text := strings.ToLower(strings.Join(append([]string{e.Time.Local().Format(time.DateTime), e.By, string(e.Action), string(e.Version), e.Summary, e.Reason}, e.Details...), " "))
+	text := strings.ToLower(strings.Join(append([]string{e.Time.Local().Format(time.DateTime + " MST"), e.By, string(e.Action), string(e.Version), e.Summary, e.Reason}, e.Details...), " "))
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
 

@@ -166,15 +166,15 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 	w := t.watch(r)
 	d := t.decide(s, r, now)
 	e.Evidence, e.GateReason, e.Soaked = &d.Evidence, d.Reason, seconds(w.wave.soaked)
-	waived := r.Waived == r.Wave()
-	if !waived {
+	e.Waived, e.Losses = r.Waived == r.Wave(), t.ProvenLosses(s, v)
+	if !e.Waived {
 		e.Soak = seconds(r.Spec.Soak(r.Wave()))
 		e.Missing = shortfalls(d.Evidence, w.pace.paces())
 	}
 	switch {
 	case view.Blocked > 0 || view.NeedsApproval || !s.Opening(r, nil, t.wall(now)).Allowed() || r.Phase == api.Paused:
 		// No clock runs for what a person or a silent node must end.
-	case waived:
+	case e.Waived:
 		e.Remaining = new(0.0)
 	case d.Outcome == gate.Advance || d.OnlyLacksLabels():
 		e.Remaining = longest(r.Spec.Soak(r.Wave())-w.wave.soaked, e.Missing)

@@ -57,7 +57,7 @@ func chartsOf(rows []api.Quality) (stages []stageCharts) {
 }
 
 func newChart(title, better string, rows []api.Quality, pick func(api.Quality) (newer, older *gate.Interval)) chart {
-	c := chart{Title: title, Better: better, Empty: "No labels bear on it yet."}
+	c := chart{Title: title, Better: better, Empty: "No labels that bear on it have reached HQ."}
 	low, high := span(rows, pick)
 	if low > high {
 		return c

@@ -113,8 +113,9 @@ func (p *pages) survey(s api.Status, now time.Time) (*overview, error) {
 	}
 	for _, plant := range s.Plants {
 		own := o.nodes[string(plant.ID)]
+		note := cardNote(plant, api.Account{Nodes: own, Lines: lines[plant.ID], Alarms: alarmsIn(plant.ID, s.Alarms)}, holdsIn(plant.ID, s.Holds))
 		part, err := p.Part("plant-"+string(plant.ID), "card",
-			card{plant.ID, plant.Title(), cardServing(own), cardNote(plant, own, lines[plant.ID]), o.palette.Picture(own, cells)})
+			card{plant.ID, plant.Title(), cardServing(own), note, o.palette.Picture(own, cells)})
 		if err != nil {
 			return nil, err
 		}
@@ -221,23 +222,70 @@ func plantNote(plant api.PlantStatus) words.Note {
 	return note
 }
 
-// cardNote says the worst about a plant or its nodes, with its age.
-func cardNote(plant api.PlantStatus, nodes []api.NodeStatus, lines []api.LineStatus) words.Note {
-	if stopped := words.Stopped(api.Account{Lines: lines}); stopped.Text != "" {
+func alarmsIn(plant fleet.PlantID, all []api.LineAlarm) (own []api.LineAlarm) {
+	for _, a := range all {
+		if fleet.Scope(plant).Covers(string(a.Scope)) {
+			own = append(own, a)
+		}
+	}
+	return own
+}
+
+func holdsIn(plant fleet.PlantID, all []api.Hold) (own []api.Hold) {
+	for _, h := range all {
+		if h.Scope == fleet.Everything || fleet.Scope(plant).Covers(string(h.Scope)) {
+			own = append(own, h)
+		}
+	}
+	return own
+}
+
+// cardNote says the worst about a plant's machines, and adds what is known against its verdicts.
+func cardNote(plant api.PlantStatus, own api.Account, holds []api.Hold) words.Note {
+	note := machinesNote(plant, own)
+	add := func(more words.Note) {
+		if note.Tone != words.Alarm {
+			note.Tone = more.Tone
+		}
+		note.Text = strings.TrimPrefix(note.Text+" · "+more.Text, " · ")
+	}
+	if blind := words.Blind(own); blind.Text != "" {
+		add(blind)
+	}
+	held := map[plan.Version]bool{}
+	for _, h := range holds {
+		if !h.Routine || h.NeedsPerson {
+			held[h.Version] = true
+		}
+	}
+	if len(held) > 0 {
+		add(words.Wary.Of("%s held", prose.List(slices.Sorted(maps.Keys(held)), 2)))
+	}
+	return note
+}
+
+// machinesNote says the worst about a plant or its nodes, with its age.
+func machinesNote(plant api.PlantStatus, own api.Account) words.Note {
+	if stopped := words.Stopped(own); stopped.Text != "" {
 		return stopped
 	}
-	if i := slices.IndexFunc(nodes, func(n api.NodeStatus) bool { return n.Cause == health.Cloned }); i >= 0 {
-		return words.Alarm.Of("two machines as %s", nodes[i].ID)
+	if i := slices.IndexFunc(own.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.Cloned }); i >= 0 {
+		return words.Alarm.Of("two machines as %s", own.Nodes[i].ID)
 	}
-	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(notCurrent(nodes), words.Resting))
+	note, troubles := plantNote(plant), words.Troubles(slices.DeleteFunc(notCurrent(own.Nodes), words.Resting))
 	if len(troubles) == 0 || plant.State != health.Current || note.Tone == words.Alarm {
 		return note
 	}
-	t := troubles[0]
-	if t.State == health.Unknown {
-		return words.Alarm.Of("%d unknown for %s", len(t.Nodes), words.Seconds(t.Silent))
+	worst, count, silent := troubles[0], 0, troubles[0].Silent
+	for _, t := range troubles {
+		if t.State == worst.State {
+			count, silent = count+len(t.Nodes), min(silent, t.Silent)
+		}
 	}
-	return t.Tone.Of("%d %s, %s", len(t.Nodes), t.State, ui.Heard(t.Silent))
+	if worst.State == health.Unknown {
+		return words.Alarm.Of("%d unknown for %s", count, words.Seconds(silent))
+	}
+	return worst.Tone.Of("%d %s, %s", count, worst.State, ui.Heard(silent))
 }
 
 func (p *pages) fleet(v *ui.Visit) (ui.Page, error) {
@@ -254,6 +302,7 @@ type plantPage struct {
 	Headline words.Note
 	Legend   []ui.Key
 	Lines    []ui.Line
+	Holds    []api.Hold
 	Concerns ui.Folded[ui.Concern]
 }
 
@@ -273,13 +322,13 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	}
 	own := api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1], Held: within(o.Held), Unlisted: within(o.Unlisted), SecondKeys: within(o.SecondKeys)}}
 	own.Account = api.Account{Stopped: within(o.Stopped), Cloned: within(o.Cloned), Nodes: nodes}
-	own.Holds = slices.DeleteFunc(slices.Clone(o.Holds), func(h api.Hold) bool { return h.Scope != fleet.Everything && !scope.Covers(string(h.Scope)) })
+	own.Holds = holdsIn(o.Plants[i].ID, o.Holds)
 	own.Warnings = slices.DeleteFunc(slices.Clone(o.Warnings), func(w api.Warning) bool { return !scope.Covers(string(w.Scope)) })
-	own.Alarms = slices.DeleteFunc(slices.Clone(o.Alarms), func(a api.LineAlarm) bool { return !scope.Covers(string(a.Scope)) })
+	own.Alarms = alarmsIn(o.Plants[i].ID, o.Alarms)
 	own.Lines = slices.DeleteFunc(slices.Clone(o.Lines), func(line api.LineStatus) bool { return !scope.Covers(string(line.ID)) })
 	list := concerns(own, nodes)
 	return ui.Page{Template: "plant", Title: "Plant " + id, Section: "Fleet", Every: usual, Data: plantPage{
 		PlantStatus: o.Plants[i], Headline: ui.Qualify(ui.Headline(own.Account, o.palette), list),
-		Legend: o.palette.Legend(nodes), Lines: o.palette.Lines(nodes), Concerns: ui.Fold(list),
+		Legend: o.palette.Legend(nodes), Lines: o.palette.Lines(nodes, own.Lines), Concerns: ui.Fold(list), Holds: own.Holds,
 	}}, nil
 }

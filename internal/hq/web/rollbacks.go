@@ -22,17 +22,18 @@ func (p *pages) chooseRollback(v *ui.Visit) (ui.Page, error) {
 		return ui.Page{}, err
 	}
 	models, _ := p.published(v) // a rollback must not wait for this list
-	return ui.Page{Template: "choose", Title: "Roll back", Data: o.palette.Choices(words.Nodes(o.Status), served(models))}, nil
+	planned := map[plan.Version]plan.Model{}
+	for _, m := range served(models) {
+		planned[m.Version] = m.Model
+	}
+	return ui.Page{Template: "choose", Title: "Roll back", Data: o.palette.Choices(words.Nodes(o.Status), planned)}, nil
 }
 
 // served returns the versions that have been in service or on trial, and are not withdrawn.
-func served(models []api.Model) (versions []plan.Version) {
-	for _, m := range models {
-		if !m.Withdrawn && !m.Deleted && (m.Rollout != "" || m.Proven) {
-			versions = append(versions, m.Version)
-		}
-	}
-	return versions
+func served(models []api.Model) []api.Model {
+	return slices.DeleteFunc(slices.Clone(models), func(m api.Model) bool {
+		return m.Withdrawn || m.Deleted || m.Rollout == "" && !m.Proven && m.GoodOn == 0
+	})
 }
 
 // confirmBlind offers a plain rollback while HQ has no majority, and so cannot say what it would do.

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/ui"
 	"kestrel/internal/ui/words"
@@ -48,6 +49,8 @@ type rolloutPage struct {
 	Deliveries []delivery
 	Ways       ui.Folded[wayOut]
 	Stages     []stageCharts
+	// AllWaived says that another waiver would add nothing.
+	AllWaived bool
 	// Entries has the decisions, newest first.
 	Entries []*api.Entry
 }
@@ -81,6 +84,7 @@ func (p *pages) rollout(v *ui.Visit) (ui.Page, error) {
 		}
 		page.Deliveries, page.Ways = deliveries(o, name), ui.Fold(waysOut(page.Explanation, o.Plants))
 		if v.Operates() {
+			page.AllWaived = page.Waived && p.refusal(v, rollout.Advance{Version: name, Losses: page.Losses}) != ""
 			p.dropRefused(v, name, page.Ways.First)
 			p.dropRefused(v, name, page.Ways.Rest)
 		}

@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
 	"kestrel/internal/ui/words"
@@ -221,8 +222,20 @@ func (p *pages) confirmSteering(v *ui.Visit, verb string) (ui.Page, error) {
 		// HQ refuses a place that the fleet lacks, and should do so before the reason is typed.
 		_, err = hq.Status(v.Context(), s.Scope)
 	}
+	if err == nil && verb == string(hqclient.Advance) {
+		// A loss that was proven after the last waiver is a reason for another.
+		var e api.Explanation
+		e, err = hq.Explain(v.Context(), s.Version)
+		s.command = rollout.Advance{Version: s.Version, Losses: e.Losses}
+		if len(e.Losses) > 0 {
+			s.Effect = fmt.Sprintf("This accepts the loss that master images have proven on %s. %s", prose.Some(e.Losses), s.Effect)
+		}
+	}
 	if err != nil {
 		return ui.Page{}, err
+	}
+	if _, excuses := s.command.(rollout.Excuse); excuses && !p.replica.Reaches(s.Version, s.Scope) {
+		s.Moot = fmt.Sprintf("%s is not in this rollout, so no wave waits for it.", s.Scope)
 	}
 	if !s.State.Active() && verb != lift {
 		s.Moot = "The rollout has ended."

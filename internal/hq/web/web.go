@@ -47,6 +47,8 @@ type Replica struct {
 	Ended func(plan.Version) string
 	// CanReplace returns a test of whether another version is for any of this one's lines.
 	CanReplace func(plan.Version) func(plan.Version) bool
+	// Reaches reports whether the version's rollout has a line within the scope.
+	Reaches func(plan.Version, fleet.Scope) bool
 	// Preview gives the answer that HQ's rules would give to a person's command, and changes nothing. The replica has
 	// caught up with the log to check the visitor's token.
 	Preview func(by, token string, command rollout.Command) (api.Result, error)

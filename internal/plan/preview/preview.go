@@ -37,14 +37,15 @@ func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.
 		before, after := memory.Track(model.On(line.ID)), next.Track(model.On(line.ID), names...)
 		row := new(rowOf(line.Line)).Track(model, account.Intent{})
 		working := func(f fence.Fence) []plan.Release {
-			return slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return row.FailsOn(r.Version) })
+			return slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return row.FailsOn(r.Version) || f.Held(r) })
 		}
 		if LosesLastFallback(working(before), working(after)) {
 			p.LastFallback = append(p.LastFallback, fleet.Scope(line.ID))
 		}
 		serving, stuck := servers(line.Line, &row, plant.Settings, names)
 		candidate, _ := before.Candidate()
-		if serving == 0 && !slices.Contains(names, candidate.Version) && !slices.Contains(names, head(before.Good())) {
+		due := []plan.Version{candidate.Version, head(before.Good()), head(working(before))}
+		if serving == 0 && !slices.ContainsFunc(due, func(v plan.Version) bool { return slices.Contains(names, v) }) {
 			continue
 		}
 		p.Serving += serving
@@ -57,10 +58,12 @@ func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.
 			p.Refused = append(p.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: fmt.Sprintf("%s %s", prose.Some(stuck), health.LineMinimum.Words())})
 			continue
 		}
-		if serving == 0 && candidate.Shadow && to != "" && to == head(before.Good()) {
+		if serving == 0 && to != "" && (row.Serves(to) || candidate.Shadow && to == head(working(before))) {
 			p.InShadow++
 			for i := range row.Nodes {
-				if slices.Contains(names, row.Nodes[i].Status().Second) {
+				// A node that waits for its line's references has the version loaded, whether or not that gets any parts.
+				r := &row.Nodes[i].Report
+				if slices.Contains(names, r.Second) || r.Cause == health.ScoringReferences && slices.Contains(names, r.About) {
 					p.Shadowing++
 				}
 			}
@@ -81,6 +84,8 @@ func unfit(before, after fence.Fence, working []plan.Release, row *account.Line)
 	switch left, to, target := after.Good(), head(working), after.Releases().Target().Version; {
 	case to != "" && before.Suspended(to):
 		return fmt.Sprintf("would fall back to %s, which HQ has suspended", to)
+	case to == "" && len(left) > 0 && after.Held(left[0]):
+		return fmt.Sprintf("would fall back to %s, which is held there, and mark every verdict", head(left))
 	case to == "" && (len(left) > 0 || target != "" && row.FailsOn(target)):
 		return fmt.Sprintf("would fall back to %s, which has failed there", cmp.Or(head(left), target))
 	case to == "" && after.IsFormer(target):
@@ -109,6 +114,7 @@ func servers(line fleet.Line, row *account.Line, settings fleet.Settings, versio
 			heard.Nodes = append(heard.Nodes, n)
 		}
 		if slices.Contains(versions, status.Version) {
+			n.OneSlot = n.OneSlot || row.Nodes[i].LacksSlotToFallBack()
 			serving = append(serving, n)
 		}
 	}

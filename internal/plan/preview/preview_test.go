@@ -2,10 +2,12 @@ package preview
 
 import (
 	"testing"
+	"time"
 
 	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 )
@@ -51,6 +53,34 @@ func TestASuspendedVersionIsNoFallbackToCountOn(t *testing.T) {
 	p := api.RollbackPreview{Version: "v1"}
 	AddPlant(&p, "", memory, memory, func(fleet.Line) account.Line { return account.Line{} })
 	if len(p.Unfit) != 1 || len(p.Fallbacks) > 0 {
+		t.Errorf("got %+v", p)
+	}
+}
+
+func TestAHeldVersionIsNoFallbackToCountOn(t *testing.T) {
+	good := []plan.Release{{Version: "v3", Since: 3}, {Version: "v2", Since: 2}, {Version: "v1", Since: 1}}
+	previewOf := func(good []plan.Release) api.RollbackPreview {
+		hold := plan.HoldRecord{Hold: plan.Hold{Version: "v2", Since: 2, Scope: "p01"}, Ground: plan.GroundRecall}
+		lines := []plan.Line{{Line: fleet.Line{ID: "p01/l01"}, Good: good}}
+		return InPlant("v3", nil, fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: lines, Holds: []plan.HoldRecord{hold}}}, nil)
+	}
+	if p := previewOf(good); len(p.Fallbacks) != 1 || p.Fallbacks[0].To != "v1" {
+		t.Errorf("with v1 left: %+v", p)
+	}
+	if p := previewOf(good[:2]); len(p.Unfit) != 1 || len(p.Fallbacks) > 0 {
+		t.Errorf("with only v2 left: %+v", p)
+	}
+}
+
+func TestALineThatItsReferencesKeepOnTheOldVersionDoesNotFallBack(t *testing.T) {
+	line := plan.Line{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v1", Since: 1}}, Candidate: &plan.Candidate{Release: plan.Release{Version: "v2", Since: 2}}}
+	row := account.Line{ID: line.ID, Nodes: make([]account.Node, 3)}
+	for i := range row.Nodes {
+		row.Nodes[i].Contact = account.Contact{Heard: true, Limit: time.Minute}
+		row.Nodes[i].Report.Default = health.Track{Serving: "v1", Cause: health.ScoringReferences, About: "v2"}
+	}
+	row.Nodes[0].Report.Second = "v2"
+	if p := InPlant("v2", nil, fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: []plan.Line{line}}}, []account.Line{row}); p.InShadow != 1 || p.Shadowing != 3 {
 		t.Errorf("got %+v", p)
 	}
 }

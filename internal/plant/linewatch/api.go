@@ -26,6 +26,8 @@ type View struct {
 	Learning bool    `json:"learning"`
 	Frames   bool    `json:"frames"`
 	Alarms   []Alarm `json:"alarms"`
+	// Unheard says that the line's nodes send this agent no counts, so the rest may be outdated.
+	Unheard bool `json:"unheard,omitempty"`
 	// Log has the last challenge, or all challenges and acceptances.
 	Log []Entry `json:"log"`
 }

@@ -15,6 +15,8 @@ func (v View) State() string {
 	switch {
 	case len(v.Alarms) > 0:
 		return "alarm"
+	case v.Unheard:
+		return "not watched now, since its nodes send no counts"
 	case v.Learning:
 		return "learning from its first parts"
 	case !v.Frames:

@@ -217,7 +217,9 @@ func (w *Watcher) Views(only fleet.LineID) ([]linewatch.View, error) {
 		for i, model := range line.Names() {
 			id := fleet.TrackID{Line: line.ID, Model: model}
 			if t := w.tracks[id]; line.ID == only || only == "" && (t != nil || i == 0) {
-				views = append(views, cmp.Or(t, &track{}).view(id, only != ""))
+				view := cmp.Or(t, &track{}).view(id, only != "")
+				view.Unheard = clock.Now() >= w.fedUntil[line.ID]
+				views = append(views, view)
 			}
 		}
 	}

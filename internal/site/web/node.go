@@ -64,6 +64,10 @@ func remedyFor(n api.NodeStatus) remedy {
 		return remedy{Advice: "Switch on another node of the plant, or put those that stay off in maintenance in the fleet file."}
 	case n.Cause == health.WorseOnReferences:
 		return remedy{Advice: "The line takes the next version that its references clear. If those are wrong or outdated, remove them, and it takes this one."}
+	case n.Cause == health.ScoringReferences:
+		return remedy{Advice: "It goes on if the references clear the version. If they leave it in doubt or prove it worse, it may wait for an operator at HQ. The References page says how they stand."}
+	case n.Cause == health.WaitingForResume, n.Cause == health.WaitingForUnfreeze:
+		return remedy{Advice: "It needs no order from the plant, and waits for an operator at HQ."}
 	case n.State == health.Refused:
 		return remedy{Advice: "No order from the plant mends this. 'kestrel doctor' on the node, and its log, say more."}
 	case n.Reason == "":
@@ -89,6 +93,11 @@ func (p *pages) node(v *ui.Visit) (ui.Page, error) {
 	page := nodePage{n, path.Base(string(n.ID)), p.Boot(n.ID), remedyFor(n), s.Isolated, time.Now(), holds}
 	if len(holds) > 0 && n.Reason == "" && page.Remedy.Kind == "" {
 		page.Remedy.Advice = "The node needs no order. Labels on the line's parts can end the hold, and so can an operator at HQ."
+	}
+	for _, scoring := range s.Scoring {
+		if n.Cause == health.ScoringReferences && scoring.Line == n.ID.Line() && scoring.Waits != "" {
+			page.Remedy.Advice = "The line " + scoring.Waits.Words() + "."
+		}
 	}
 	if page.Remedy.Kind == api.ReplaceNode {
 		if _, ordered := p.Spares().Waiting(n.ID); ordered {

@@ -28,6 +28,8 @@ type referencesPage struct {
 	Scoring  map[string]string
 	Versions []plan.Version
 	Classes  []string
+	// Tracks has each model name of each line, also those without an image.
+	Tracks []string
 	// Fields are those of the form that was sent, if one was.
 	Fields  url.Values
 	Refusal string
@@ -48,6 +50,11 @@ func (p *pages) showReferences(v *ui.Visit, page referencesPage) (_ ui.Page, err
 	for _, s := range status.Scoring {
 		track := reference.TrackName(path.Base(string(s.Line)), s.Model)
 		page.Scoring[references.ShownName(current, track)] = words.Scoring(s)
+	}
+	for _, line := range current.Lines {
+		for _, model := range line.Names() {
+			page.Tracks = append(page.Tracks, references.ShownName(current, reference.TrackName(path.Base(string(line.ID)), model)))
+		}
 	}
 	page.Versions = slices.Concat(status.Withdrawn[max(0, len(status.Withdrawn)-shownVersions):], slices.Collect(maps.Keys(current.Models)))
 	slices.Sort(page.Versions)

@@ -171,10 +171,12 @@ type partPage struct {
 // Withdrawn reports whether HQ or the plant has rolled the version back.
 func (page partPage) Withdrawn(v plan.Version) bool { return slices.Contains(page.withdrawn, v) }
 
-// Stray reports whether the id is known to have verdicts only on other lines than the label's.
+// Stray reports whether the id is known to have verdicts only on other lines than the label's, or of other models.
 func (page partPage) Stray(l part.Label) bool {
-	onItsLine := func(v part.Verdict) bool { return path.Base(string(v.Node.Line())) == path.Base(l.Line) }
-	return !page.More && len(page.History.Gaps) == 0 && !slices.ContainsFunc(page.Verdicts, onItsLine)
+	fits := func(v part.Verdict) bool {
+		return path.Base(string(v.Node.Line())) == path.Base(l.Line) && (l.Model == "" || l.Model == v.Model.String())
+	}
+	return !page.More && len(page.History.Gaps) == 0 && !slices.ContainsFunc(page.Verdicts, fits)
 }
 
 // Correction returns the address at which a label can be corrected, if it can.

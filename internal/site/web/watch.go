@@ -2,13 +2,16 @@ package web
 
 import (
 	"crypto/rand"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/rpc"
 	"kestrel/internal/ui"
 )
 
@@ -20,6 +23,11 @@ type watchPage struct {
 	// Key and Seen tie an acceptance to this page.
 	Key, Seen string
 	Shown     time.Time
+}
+
+// Challenged reports whether one of the alarms is that of a failed challenge.
+func (page watchPage) Challenged() bool {
+	return slices.ContainsFunc(page.Alarms, func(a linewatch.Alarm) bool { return a.Sign == health.ChallengeFailed })
 }
 
 func (p *pages) watches(*ui.Visit) (ui.Page, error) {
@@ -34,8 +42,12 @@ func (p *pages) watch(v *ui.Visit) (ui.Page, error) {
 	if err != nil {
 		return ui.Page{}, err
 	}
+	i := slices.IndexFunc(views, func(view linewatch.View) bool { return view.TrackID == id })
+	if i < 0 && v.FormValue("model") != "" {
+		return ui.Page{}, rpc.Errorf(http.StatusNotFound, "line %s has no model %.80q", id.Line, v.FormValue("model"))
+	}
 	// An address with the line alone leads to its first model.
-	view := views[max(0, slices.IndexFunc(views, func(view linewatch.View) bool { return view.TrackID == id }))]
+	view := views[max(0, i)]
 	page := watchPage{View: view, Key: rand.Text(), Seen: linewatch.Stamp(view.Alarms), Shown: time.Now()}
 	if len(views) > 1 {
 		page.Tracks = views

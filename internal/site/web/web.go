@@ -7,7 +7,6 @@ import (
 	"embed"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -201,6 +200,8 @@ type plantPage struct {
 	Legend                   []ui.Key
 	Lines                    []ui.Line
 	Concerns                 ui.Folded[ui.Concern]
+	// Routine has the holds that need nobody's attention.
+	Routine []api.Obstacle
 	// AllServe says that every line in service is known to give verdicts.
 	AllServe bool
 }
@@ -216,11 +217,11 @@ func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 	for _, agent := range words.SilentAgents(s.Agents) {
 		concerns = append(concerns, ui.Concern{Scope: fleet.Scope(pki.AgentName(s.Plant, agent.Number).ID), Note: words.Agent(agent)})
 	}
-	suspected, _ := words.Holds(s.Holds)
+	suspected, routine := words.Holds(s.Holds)
 	concerns = slices.Concat(concerns, ui.Obstacles(words.Wary, suspected), ui.Troubles(s.Nodes, s.Account), ui.Obstacles(words.Wary, words.Warnings(s.Account)))
 	page := plantPage{
 		SiteStatus: s, Headline: ui.Qualify(ui.Headline(s.Account, palette), concerns), Link: words.Link(s),
-		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes), Concerns: ui.Fold(concerns),
+		Legend: palette.Legend(s.Nodes), Lines: palette.Lines(s.Nodes, s.Lines), Concerns: ui.Fold(concerns), Routine: routine,
 	}
 	page.AllServe = !slices.ContainsFunc(s.Lines, func(line api.LineStatus) bool {
 		return line.State != api.LineServing && !line.State.Resting()
@@ -239,7 +240,7 @@ func (p *pages) plant(*ui.Visit) (ui.Page, error) {
 
 func (p *pages) chooseRollback(*ui.Visit) (ui.Page, error) {
 	s := p.Status()
-	return ui.Page{Template: "choose", Title: "Roll back", Data: p.palette(s).Choices(s.Nodes, slices.Collect(maps.Keys(p.Memory().Plan.Models)))}, nil
+	return ui.Page{Template: "choose", Title: "Roll back", Data: p.palette(s).Choices(s.Nodes, p.Memory().Plan.Models)}, nil
 }
 
 // confirmPage is what a rollback would do.

@@ -215,3 +215,14 @@ func GroupNodes(nodes []api.NodeStatus, groupOf func(fleet.NodeID) string) ([]st
 	}
 	return names, groups
 }
+
+// Track says what one of a line's model names is doing.
+func Track(t api.TrackStatus) Note {
+	switch {
+	case t.State != api.LineServing:
+		return Wary.Of("%s", t.State)
+	case t.InUse:
+		return Well.Of("in use")
+	}
+	return Note{Text: "idle"}
+}
