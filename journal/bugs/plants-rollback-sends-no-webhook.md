@@ -6,7 +6,7 @@
 
 **Cause.** Events were chosen by the action of the history's entry. A plant's rollback shares its action with other local decisions.
 
-**Fix.** The entry records the plant, which gives `plant.rolled_back`. It is a type of its own because receivers take `rollout.rolled_back` for the whole fleet. Every hold that an entry records gives `version.held`.
+**Fix.** The entry records the plant, which gives `plant.rolled_back`. It is a type of its own because receivers take `rollout.rolled_back` for the whole fleet. Every hold of an alarm that an entry records gives `version.held`. The first fix sent that for the routine holds too, which would have called somebody at every wave.
 
 **Test.** `TestAPlantsOwnRollbackIsTold` and `TestAHoldThatBeginsWithAnotherChangeIsTold`.
 

@@ -236,13 +236,16 @@ func eventsOf(s *rollout.State, e *api.Entry) (events []Event) {
 }
 
 // incidentalHolds tells of the holds that began with a change of another kind, such as those that a version inherits at its start.
+// It leaves out the waits for first labels, with which every wave begins.
 func incidentalHolds(s *rollout.State, e *api.Entry) (events []Event) {
 	if e.Action == api.ActionHold {
 		return nil
 	}
 	scopes := map[plan.Version][]fleet.Scope{}
 	for _, h := range e.Held {
-		scopes[h.Version] = append(scopes[h.Version], h.Scope)
+		if slices.ContainsFunc(s.Holds, func(record plan.HoldRecord) bool { return record.Hold == h && record.Alarm() }) {
+			scopes[h.Version] = append(scopes[h.Version], h.Scope)
+		}
 	}
 	for _, v := range slices.Sorted(maps.Keys(scopes)) {
 		summary := fmt.Sprintf("%s is held on %s", v, prose.Some(scopes[v]))

@@ -390,5 +390,10 @@ func TestAPlantsOwnRollbackIsTold(t *testing.T) {
 func TestAHoldThatBeginsWithAnotherChangeIsTold(t *testing.T) {
 	a, holds := newAudience(t), []plan.Hold{{Version: "v2", Scope: "p01/l01"}, {Version: "v2", Scope: "p02"}}
 	a.state.History = []*api.Entry{{Seq: 1, Action: api.ActionStart, Version: "v2", Held: holds}, {Seq: 2, Action: api.ActionHold, Version: "v2", Held: holds[:1]}}
+	a.state.Holds = []plan.HoldRecord{{Hold: holds[0], Ground: plan.GroundRecall}, {Hold: holds[1], Ground: plan.GroundUntried}}
 	a.sees(Sight{}, time.Minute, "version.held v20", "version.held v20")
+
+	// A line that only waits for its first labels calls nobody.
+	a.state.History = append(a.state.History, &api.Entry{Seq: 3, Action: api.ActionPass, Version: "v2", Held: holds[1:]})
+	a.sees(Sight{}, time.Minute, "rollout.advanced v20")
 }
