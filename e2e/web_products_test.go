@@ -161,9 +161,9 @@ func TestAReportSaysThatItsChartsLackTheLabelsOfAPlantsOwnProof(t *testing.T) {
 		noLabels(o)
 		o.Rate = 80
 	}})
-	r.publish("v2", runtime.Sim{Seed: "v1", Recall: 0.6, FalseRejectRate: firstModel.FalseRejectRate})
-	r.start("v2", atOnce+heldGate+"max_reinspect_share: off\n")
-	r.promoteDespiteHolds("v2")
+	r.publish("weak", runtime.Sim{Seed: "v1", Recall: 0.6, FalseRejectRate: firstModel.FalseRejectRate})
+	r.start("weak", atOnce+heldGate+"max_reinspect_share: off\n")
+	r.promoteDespiteHolds("weak")
 	promoted := r.view().Epoch
 	r.cut("p01") // or HQ might be first
 	r.await(func() error {
@@ -175,14 +175,14 @@ func TestAReportSaysThatItsChartsLackTheLabelsOfAPlantsOwnProof(t *testing.T) {
 		}
 		r.inPlant("p01", 0, "labels", r.file("labels.csv", rows))
 		if len(decode[api.SiteStatus](r.inPlant("p01", 0, "status", "-o", "json")).Withdrawn) == 0 {
-			return errors.New("the plant has not rolled v2 back")
+			return errors.New("the plant has not rolled weak back")
 		}
 		return nil
 	})
 	r.heal("p01")
-	r.awaitRollout("v2", api.RolledBack, 1)
+	r.awaitRollout("weak", api.RolledBack, 1)
 	b := newBrowser(t)
-	b.reloadsUntil(b.signIn(r.webLink())+"/rollbacks/v2/report", "#grounds", "labelled defects", "may lack these labels")
+	b.reloadsUntil(b.signIn(r.webLink())+"/rollbacks/weak/report", "#grounds", "labelled defects", "may lack these labels")
 }
 
 func TestAPlantsPagesShowThatItsLineWaitsForLabelsAfterAPromotion(t *testing.T) {
