@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"net/http"
+	"net/url"
 	"sync"
 
 	"kestrel/internal/api"
@@ -20,16 +21,16 @@ func (t *ownPlantOnly) RoundTrip(r *http.Request) (*http.Response, error) {
 	if _, known := t.known.Load(r.URL.Host); known {
 		return t.RoundTripper.RoundTrip(r)
 	}
-	probe, err := http.NewRequestWithContext(r.Context(), http.MethodGet, "https://"+r.URL.Host+api.PathPlantStatus, nil)
-	if err != nil {
-		return nil, err
-	}
-	probe.Header.Set("Authorization", r.Header.Get("Authorization"))
-	if r.URL.Path == api.PathPlantStatus {
-		probe = r
+	probe := r // an order begins with the status anyway, and so waits for no further call
+	if r.URL.Path != api.PathPlantStatus {
+		status := &url.URL{Scheme: r.URL.Scheme, Host: r.URL.Host, Path: api.PathPlantStatus}
+		probe = (&http.Request{Method: http.MethodGet, URL: status, Header: http.Header{"Authorization": r.Header["Authorization"]}}).WithContext(r.Context())
 	}
 	answer, err := t.RoundTripper.RoundTrip(probe)
 	if err != nil || answer.StatusCode == http.StatusUnauthorized || answer.StatusCode == http.StatusServiceUnavailable {
+		if probe != r && r.Body != nil {
+			_ = r.Body.Close()
+		}
 		return answer, err
 	}
 	t.known.Store(r.URL.Host, true)
