@@ -157,3 +157,8 @@ All 2,319,401 verdicts were right, and all 2,875 nodes served each version. Of 2
 The plant that had lost 10,067 parts lost none, with the same build and traffic. So a machine's speed varies within an hour by enough to decide the result.
 
 We changed nothing in the product, and took no new profile. The next step is machines without other tenants, with the two releases in turn.
+
+## Does a verdict wait for the disk?
+
+In release 5 we delayed each call on a file's name, and each sync and positioned read or write, by 1.2 s on both nodes of a line, with `strace`. A rollout of 20 MB and its rollback ran meanwhile.
+Of 6,257 parts none went unjudged, and the longest gap between two verdicts was 0.13 s. The candidate had not begun to serve after 170 s, so the run may have had no load. Nor did it delay plain writes or page faults. The stalls on one shared disk remain unexplained.

@@ -26,3 +26,4 @@ When lines got their [record of taken releases](one-way-forward.md), we tried ea
 
 All six stand. Their tests now assert the behaviour that the manual states.
 Since release 5, a start on one answer [does mark its verdicts](bugs/an-old-disk-passes-unmarked.md).
+And a line's last node [no longer tries a fallback that may kill](bugs/a-deadly-fallback-takes-both-nodes.md).

@@ -199,6 +199,7 @@ func (s *site) allowStop(id fleet.LineID, leaving plan.Version) ([]plan.Decision
 	}
 	d := plan.Decision{Local: plan.Local{Kind: plan.AllowStop, Line: id}}
 	var declined, other plan.Version
+	awaited := map[fleet.ModelName][]uint64{}
 	for _, listed := range line.Nodes {
 		heard, _ := s.rules.Node(listed.ID)
 		r := heard.Report.Track(heard.Departs)
@@ -214,10 +215,11 @@ func (s *site) allowStop(id fleet.LineID, leaving plan.Version) ([]plan.Decision
 			d.Version, d.Boot = r.Serving, heard.Awaits
 		}
 		if heard.Awaits != 0 {
-			d.Permits = append(d.Permits, heard.Awaits)
+			awaited[heard.Departs] = append(awaited[heard.Departs], heard.Awaits)
 		}
 	}
 	if d.Version != "" {
+		d.Permits = awaited[s.plan.Models[d.Version].Name]
 		return []plan.Decision{d}, nil
 	}
 	if other != "" {

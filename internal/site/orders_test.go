@@ -34,3 +34,22 @@ func TestAPlantsRollbackNamesALineWhoseFallbackHasFailed(t *testing.T) {
 		t.Errorf("the answer is %+v", receipt)
 	}
 }
+
+func TestAPermissionToStopCoversOnlyOneModelName(t *testing.T) {
+	line := fleet.Line{ID: "p01/l01", Models: []fleet.ModelName{"a", "b"}, Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}
+	p := &plan.Plan{
+		Plant: "p01", Epoch: 5, Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{"a2": {Name: "a"}, "b2": {Name: "b"}},
+		Lines: []plan.Line{{Line: line}},
+	}
+	now := clock.Now()
+	s := &site{plan: p, rules: relay.New(now, 1, 2, 1, relay.Memory{})}
+	s.rules.Take(now, p, &plan.Signed{})
+	for i, model := range line.Models {
+		refuses := health.Track{Model: model, Epoch: 5, Serving: plan.Version(model + "2"), State: health.Refused, Cause: health.LineMinimum}
+		report := health.Node{ID: line.Nodes[i].ID, Boot: 1, Tracks: []health.Track{refuses}}
+		s.rules.Hear(now, poll.Poll{Statement: poll.Statement{Epoch: 5, Report: report, Awaits: uint64(10 + i), Departs: model}})
+	}
+	if d, err := s.allowStop(line.ID, ""); err != nil || len(d[0].Permits) != 1 || d[0].Permits[0] != d[0].Boot {
+		t.Errorf("the decision is %+v, %v", d, err)
+	}
+}

@@ -250,6 +250,7 @@ func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
 		keepsNodes := kept != nil && !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
 			return !n.Maintenance && !slices.ContainsFunc(kept.Nodes, func(other fleet.Node) bool { return other.ID == n.ID })
 		})
+		keepsNodes = keepsNodes && !losesSlots(line.Line, kept.Line, line.Names())
 		var changes []string
 		for _, t := range line.AllTracks() {
 			has, will := plan.Releases(d.usable(c.Plant, t.Good)).Head().Version, d.Releases(t.Model.On(line.ID)).Head().Version

@@ -59,7 +59,39 @@ func (c ApplyFleet) checkDropped(s *State) error {
 				t.Model, t.Line)
 		}
 	}
+	return c.checkSlots(s, meant)
+}
+
+// checkSlots refuses a fleet file that leaves a line too few slots for the names that may be in use.
+func (c ApplyFleet) checkSlots(s *State, meant fleet.Scopes) error {
+	old := map[fleet.LineID]fleet.Line{}
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		old[line.ID] = line
+	}
+	for line := range c.File.Lines(fleet.Everything) {
+		inUse, known := c.InUse[line.ID]
+		if !known {
+			inUse = old[line.ID].Names()
+		}
+		if losesSlots(old[line.ID], line, inUse) && !meant.CoversLine(line.ID) {
+			return refused("this file leaves the nodes of %s fewer slots than the models that its stations may be asking for (%s): give them more slots, "+
+				"or if that is meant, add --retire %[1]s", line.ID, prose.Some(fleet.Spell(inUse)))
+		}
+	}
 	return nil
+}
+
+// losesSlots reports whether the line could judge fewer of the names at once than before.
+func losesSlots(before, after fleet.Line, names []fleet.ModelName) bool {
+	most := func(line fleet.Line) int {
+		slots := 1
+		for _, n := range line.Nodes {
+			slots = max(slots, n.Budget())
+		}
+		return slots
+	}
+	kept := without(names, func(model fleet.ModelName) bool { return !after.Lists(model) })
+	return most(after) < min(most(before), len(kept))
 }
 
 // tracksOnlyIn returns the tracks of a roster that the other lacks, in its order.

@@ -3,6 +3,7 @@ package tracker
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -251,6 +252,18 @@ func TestStatusShowsEachNameThatIsNotParked(t *testing.T) {
 	if stopped := h.status().Stopped; len(stopped) != 1 || !strings.HasPrefix(stopped[0].Reason, "model b: parts arrive") {
 		t.Errorf("one name that serves hides another that does not: %v", stopped)
 	}
+}
+
+func TestAFleetFileWithTooFewSlotsIsRefused(t *testing.T) {
+	h := newWorks(t)
+	apply := func(slots string, retire ...fleet.Scope) rollout.ApplyFleet {
+		text := regexp.MustCompile(`slots: \d+`).ReplaceAllString(worksFile, "slots: "+slots)
+		return rollout.ApplyFleet{File: h.file(text), InUse: map[fleet.LineID][]fleet.ModelName{"p01/l01": {"a", "b", "c"}, "p01/l02": {"a"}, "p01/l03": nil}, Retire: retire}
+	}
+	h.do(apply("6"))
+	h.do(apply("3"))
+	h.wantRefusal(apply("2"), "--retire p01/l01")
+	h.do(apply("2", "p01/l01"))
 }
 
 func TestANameGetsItsFirstVersionAsALineDoes(t *testing.T) {

@@ -31,14 +31,15 @@ type cell struct {
 	// stations has those that are sending parts. Each asks the first node first, so the others are standbys.
 	stations map[fleet.ModelName]*station
 	fates    map[plan.Version]fate
-	// slow has the versions whose loads take a minute.
-	slow   []plan.Version
-	tracks map[trackOn]*trackWitness
-	loads  int
+	// slow has the versions whose loads take a minute, and hung those that take an hour.
+	slow, hung []plan.Version
+	tracks     map[trackOn]*trackWitness
+	loads      int
 }
 
 type station struct {
 	judged, missed int
+	mustBeJudged   bool
 	// waited is how long it went without a verdict after its first part.
 	began, waited time.Duration
 }
@@ -171,6 +172,8 @@ func (c *cell) startStation(model fleet.ModelName, pace time.Duration) {
 		}
 		if slices.ContainsFunc(c.line, func(n *node) bool { return c.offer(n, model) }) {
 			s.judged++
+		} else if s.mustBeJudged {
+			c.fail("a part of %s had no verdict", model)
 		} else {
 			s.missed, s.waited = s.missed+1, c.now-s.began
 		}
@@ -222,6 +225,9 @@ func (c *cell) load(n *node, v plan.Version) (time.Duration, fate) {
 	c.loads++
 	if slices.Contains(c.slow, v) {
 		return time.Minute, c.fates[v]
+	}
+	if slices.Contains(c.hung, v) {
+		return time.Hour, c.fates[v]
 	}
 	return cellLoad, c.fates[v]
 }

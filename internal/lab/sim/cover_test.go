@@ -167,7 +167,7 @@ var coverScenarios = map[string]func(s *shop){
 	"a fallback that kills nodes leaves the line its minimum":                  func(s *shop) { s.fallBackToAKiller(s.anySlots()...) },
 	"a fallback that kills nodes is not loaded beside the last node's version": func(s *shop) { s.fallBackToAKiller(2, 2) },
 	"a mate that goes away while it tries the fallback blocks no rollback": func(s *shop) {
-		s.open(1, 2, 2)
+		s.open(1, 2, 2, 2)
 		s.loadTime = 10 * time.Second
 		v0 := s.publish(loads)
 		s.must(rollout.Rollback{Version: "v1", To: v0})
@@ -184,7 +184,31 @@ var coverScenarios = map[string]func(s *shop){
 			s.tellToStop(first)
 			limit = 13 * time.Second
 		}
-		s.await("the other falls back", limit, func() bool { return len(s.on(v0)) == 1 })
+		s.await("another falls back", limit, func() bool { return len(s.on(v0)) >= 1 })
+	},
+	"a line's last node tries the fallback unless that may have killed its mate": func(s *shop) {
+		s.open(1, 2, 2)
+		s.loadTime = 10 * time.Second
+		v0 := s.publish(loads)
+		s.must(rollout.Rollback{Version: "v1", To: v0})
+		s.runFor(5 * time.Second)
+		loading := slices.IndexFunc(s.line, func(n *node) bool { return n.orders.Load.ID != 0 })
+		if loading < 0 {
+			s.fail("no node loads the fallback")
+			return
+		}
+		if s.chance(0.5) {
+			s.tellToStop(s.line[loading])
+			s.await("the other falls back", 13*time.Second, func() bool { return len(s.on(v0)) == 1 })
+			return
+		}
+		s.line[loading].kill()
+		s.runFor(time.Minute)
+		if last := s.line[1-loading]; last.serving() != "v1" || !last.orders.Duties[""].Reinspect {
+			s.fail("the last node has the duty %+v", last.orders.Duties[""])
+		}
+		s.line[loading].revive()
+		s.awaitServing(v0, time.Minute)
 	},
 	"nodes that all ask at once take turns": func(s *shop) {
 		s.open(1, 1, 1, 1, 1, 1, 1)

@@ -33,7 +33,7 @@ var mutants = []mutant{
 	{"only a confirmed plan retires a node", "site/relay/offer.go", "case a.memory.Plan == nil ||", "case a.memory.Plan != nil || a.memory.Plan == nil ||"},
 	{"the answer to a dropped poll is not read", "node/swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
 	{"a line keeps its minimum", "node/swap/turn.go", " && cover >= terms.need", ""},
-	{"a line has a cap on swaps", "node/swap/turn.go", " && c.leaving < max(terms.cap, t.swapsNeeded(g, c))", ""},
+	{"a line has a cap on swaps", "node/swap/turn.go", "c.leaving < max(terms.cap, t.swapsNeeded(g, c))", "true"},
 	{"a node marks itself before it asks", "node/swap/mates.go", "return t.turn.marked || ", "return "},
 	{"silence counts as not serving", "node/swap/census.go", "t.countSilent(&c, node, of.lastWordOf(node.ID), earlier)", "c.staying++"},
 	{"a report is as old as its beacon", "site/relay/clean.go", "Beacon: r.Beacon, Counted: counted,", "Beacon: a.link.last.Beacon, Counted: a.link.last.Beacon,"},

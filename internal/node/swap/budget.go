@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -22,8 +23,8 @@ type claimant struct {
 	model fleet.ModelName
 	// room is how many slots it has now.
 	room int
-	// pinned, busy, prepared, needed, inUse and kept say how lately it was asked for: see usage.go.
-	pinned, busy, prepared, needed, inUse, kept bool
+	// pinned, busy, trayDue, prepared, needed, inUse and kept say how lately it was asked for: see usage.go.
+	pinned, busy, trayDue, prepared, needed, inUse, kept bool
 	// ranOn says that it was running when the line stopped, and had gone on after every preparation.
 	ranOn bool
 	// fallsBack, hasNewer and hasSecond say what it would load beside its serving version.
@@ -36,8 +37,11 @@ type claimant struct {
 var claims = [...]claim{
 	{1, func(c claimant) bool { return c.pinned && c.room > 0 }},
 	{1, func(c claimant) bool { return c.busy }},
-	{2, func(c claimant) bool { return c.fallsBack && c.busy }},
+	{1, func(c claimant) bool { return c.trayDue && c.room > 0 }},
 	{1, func(c claimant) bool { return c.ranOn }},
+	{2, func(c claimant) bool { return c.fallsBack && c.busy }},
+	// A station may have been told that this one is ready.
+	{1, func(c claimant) bool { return c.room > 0 && c.prepared }},
 	{1, func(c claimant) bool { return c.prepared }},
 	{1, func(c claimant) bool { return c.inUse }},
 	{2, func(c claimant) bool { return c.fallsBack }},
@@ -70,9 +74,12 @@ func shareSlots(slots int, claimants []claimant) map[fleet.ModelName]int {
 	return shares
 }
 
-// budget returns the node's slots under the newest plan.
+// budget returns the node's slots under the newest plan or, until it has retired, under the plan in force.
 func (n *Node) budget() int {
-	self, _ := n.entry()
+	self, listed := n.entry()
+	if !listed {
+		self, _ = n.obeyedByAll().Line(n.id.Line()).Node(n.id)
+	}
 	return self.Budget()
 }
 
@@ -101,7 +108,7 @@ func (n *Node) contenders() []fleet.ModelName {
 func (n *Node) claimants(names []fleet.ModelName) (all []claimant) {
 	for _, model := range names {
 		c := claimant{
-			model: model, pinned: n.pinned(model), busy: n.busy(model), prepared: n.prepared(model), needed: n.needed(model),
+			model: model, pinned: n.pinned(model), busy: n.busy(model), trayDue: n.trayDue(model), prepared: n.prepared(model), needed: n.needed(model),
 			ranOn: n.ranOn(model), inUse: n.inUse(model), kept: n.usedWithin(model, keptFor), allFit: len(n.line.Names()) <= n.budget(),
 		}
 		t := n.Track(model)
@@ -180,9 +187,11 @@ func (n *Node) placeTracks(held func(plan.Digest) bool) {
 	}
 }
 
-// SlotMayComeFree reports whether a name keeps its slot only in case its parts are rare, and have not stopped.
+// SlotMayComeFree reports whether a name keeps its slot only in case its parts are rare or come in trays, and have not stopped.
 func (n *Node) SlotMayComeFree() bool {
-	return n.anyTrack(func(t *Track) bool { return t.room > 0 && n.busy(t.model) && !n.pinned(t.model) })
+	return n.anyTrack(func(t *Track) bool {
+		return t.room > 0 && (n.busy(t.model) || n.trayDue(t.model)) && !n.pinned(t.model)
+	})
 }
 
 // setRoom unloads what no longer fits, the serving version last.
@@ -227,6 +236,7 @@ const (
 	partsAreMarked
 	partsAreExpected
 	newerIsDue
+	mayHang
 	nothingWaits
 )
 
@@ -234,6 +244,8 @@ func (t *Track) urgency() urgency {
 	switch g := t.aim; {
 	case t.versions.failed(g.Version):
 		return nothingWaits // or its retries would cut every other load short
+	case g.Version != "" && g.Version == t.overdue:
+		return mayHang
 	case t.serving == "" && (t.turn.out || t.running(t.model) && t.parts.unjudged > 0 || t.busy(t.model)):
 		return partsWait
 	case t.serving != "" && g.why == backward:
@@ -246,12 +258,40 @@ func (t *Track) urgency() urgency {
 	return nothingWaits
 }
 
+// overdueAfter is the least time after which a load that has never ended on the line may be one that hangs.
+const overdueAfter = time.Minute
+
+// noteOverdue sends such a load to the back of the queue, until it has ended on some node.
+func (t *Track) noteOverdue() {
+	if t.overdue != "" && t.proven(t.overdue) {
+		t.overdue = ""
+	}
+	if t.load == nil || !t.line.Parks() || t.proven(t.load.Version) {
+		return
+	}
+	patience := overdueAfter
+	for _, each := range t.tracks {
+		patience = max(patience, 3*each.versions.loadTimes[each.serving])
+	}
+	if !t.before(t.load.began + patience) {
+		t.overdue = t.load.Version
+	}
+}
+
+// moreUrgent puts first, of equally urgent loads, one that has brought its name into service before, and then the one under way.
 func moreUrgent(a, b *Track) int {
-	waits := func(t *Track) int {
-		if t.load != nil {
+	ahead := func(first func(*Track) bool) int {
+		switch x, y := first(a), first(b); {
+		case x == y:
 			return 0
+		case x:
+			return -1
 		}
 		return 1
 	}
-	return cmp.Or(cmp.Compare(a.urgency(), b.urgency()), cmp.Compare(waits(a), waits(b)))
+	return cmp.Or(
+		cmp.Compare(a.urgency(), b.urgency()),
+		ahead(func(t *Track) bool { return !t.serves() && t.versions.working(t.aim.Version) }),
+		ahead(func(t *Track) bool { return t.load != nil }),
+	)
 }

@@ -2,9 +2,12 @@ package swap
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
@@ -56,5 +59,60 @@ func BenchmarkStepWithNames(b *testing.B) {
 				s.step()
 			}
 		})
+	}
+}
+
+func TestARetiredNodeKeepsItsSlotsUntilItsTurn(t *testing.T) {
+	s := servingNames(t, 4, 3)
+	p := *s.plan
+	p.Epoch, p.Lines = p.Epoch+1, slices.Clone(p.Lines)
+	p.Lines[0].Nodes, s.plan = []fleet.Node{{ID: mate}}, &p
+	s.confirm()
+	if len(s.orders.Duties) != 3 || s.node.listed() {
+		t.Errorf("while its mate is down, the node has the duties %+v", s.orders.Duties)
+	}
+}
+
+func TestAFailedVersionsRestGoesOnWhileItsNameIsParked(t *testing.T) {
+	s := servingNames(t, 3, 2)
+	runs := func(d time.Duration, models ...fleet.ModelName) {
+		for range d / time.Second {
+			for _, model := range models {
+				s.node.Arrived(s.now, model)
+			}
+			s.wait(time.Second)
+			if v := s.orders.Load.Version; v != "" {
+				s.loads(v)
+			}
+		}
+	}
+	s.node.Track("m000").fail(s.now, "m000-2")
+	runs(20*time.Second, "m000", "m001")
+	runs(2*time.Minute, "m001", "m002")
+	runs(10*time.Second, "m000", "m001")
+	if s.node.Track("m000").resting("m000-2") {
+		t.Error("its rest of a minute has begun anew")
+	}
+}
+
+func TestADownloadThatStallsGivesWayToAnotherNames(t *testing.T) {
+	for _, trouble := range []health.Cause{health.DiskFull, health.SourceFailing} {
+		s := servingNames(t, 2, 2)
+		s.lacks = []plan.Version{"m000-1", "m001-1"}
+		s.hear(poll.Answer{Holds: s.lacks}, nil)
+		fetches := func(want plan.Version) {
+			t.Helper()
+			if got := s.orders.Fetch.Version; got != want {
+				t.Fatalf("with %s, the node fetches %q, want %s", trouble, got, want)
+			}
+		}
+		fetches("m000-1")
+		s.node.Fetching(health.Fetch{Version: "m000-1", Trouble: trouble})
+		s.step()
+		s.wait(20 * time.Second)
+		fetches("m001-1")
+		s.lacks = s.lacks[:1]
+		s.step()
+		fetches("m000-1")
 	}
 }

@@ -36,7 +36,7 @@ func (t *Track) duty() Duty {
 	c, served := t.lineage(), t.served()
 	d := Duty{Version: t.serving, Epoch: t.stamped.Epoch, Deadline: t.obeyed.Plan.Settings.VerdictDeadline}
 	d.Reinspect = !t.fit() || t.onLastResort() || c.farBehind(served) || t.standsInOnParts() || !t.start.caughtUp ||
-		t.notice != nil && (t.notice.suspect || !t.onSound())
+		t.notice != nil && (t.notice.suspect || !t.onSound() || t.newestFence().Held(served))
 	d.Fallback = first(c.older(served), among(t.loaded())).Version
 	offer, takesPart := t.candidate()
 	offered, isOffered := t.offered()

@@ -91,3 +91,16 @@ func TestAFormerProductsVersionStampsNoPartOnceTheNodeHasLeftIt(t *testing.T) {
 		t.Errorf("v1 may stamp under epoch %d", epoch)
 	}
 }
+
+func TestARetiredNodeThatAwaitsItsTurnMarksAHeldVersion(t *testing.T) {
+	s := onV2(t)
+	s.mate = &poll.Mate{}
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Nodes = line.Nodes[1:]
+		p.Holds = []plan.HoldRecord{{Hold: plan.Hold{Version: "v2", Since: line.Good[0].Since, Scope: "p01"}, Ground: plan.GroundRecall}}
+	})
+	s.confirm()
+	if d := s.orders.Duties[""]; d.Version == "" || d.Version == "v2" && !d.Reinspect {
+		t.Errorf("the node has the duty %+v", d)
+	}
+}

@@ -130,7 +130,7 @@ func (t *Track) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 		t.serving = ""
 	}
 	t.unloadUseless(g)
-	if t.quit.granted || t.quit.asked && !t.anyTrack((*Track).serves) {
+	if t.quit.granted || t.quit.asked && !t.anyTrack((*Track).keepsNode) {
 		t.cancelLoad()
 		return health.WaitingForTurn
 	}

@@ -61,7 +61,7 @@ func TestAPlantsOnlyRunningNodeWaitsForACopyBeforeItTakesANewVersion(t *testing.
 	s.loading("v2")
 }
 
-func TestALinesLastNodeTriesTheFallbackOnceItsMateHasBeenSilentForLong(t *testing.T) {
+func TestALinesLastNodeTriesAFallbackThatMayHaveKilledItsMateOnlyWithPermission(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.mate = &poll.Mate{ID: mate, Serving: true, Leaving: true, Trying: []plan.Version{"v0"}}
 	s.commit(func(p *plan.Plan, line *plan.Line) {
@@ -72,7 +72,13 @@ func TestALinesLastNodeTriesTheFallbackOnceItsMateHasBeenSilentForLong(t *testin
 	// The load has killed the mate's machine, which stays down and so cannot say why.
 	s.mate = &poll.Mate{}
 	s.wait(lostAfter)
+	for range plan.RollbackPromise / askLater {
+		s.wait(askLater)
+		s.loading("")
+	}
+	s.marks("v1", true)
+	s.reports(health.LineMinimum)
+	s.hear(poll.Answer{Permit: s.node.awaits()}, nil)
 	s.wait(askLater)
-	s.serves("v1")
 	s.loading("v0")
 }

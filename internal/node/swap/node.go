@@ -51,12 +51,16 @@ type Node struct {
 	line fleet.Line
 	// tracks has, by name, those that are not parked.
 	tracks []*Track
-	usage  usage
-	store  store
-	disk   disk
-	stamp  stamp
-	start  start
-	hails  hails
+	// parkedRests has when the versions of parked names failed. A short run would otherwise never outlast a rest.
+	parkedRests map[fleet.ModelName]map[plan.Version]time.Duration
+	// hasJudged says that the node has given a verdict in this boot.
+	hasJudged bool
+	usage     usage
+	store     store
+	disk      disk
+	stamp     stamp
+	start     start
+	hails     hails
 	// thawed is when the node was last found to have been frozen, until an agent answers.
 	thawed time.Duration
 
@@ -120,11 +124,12 @@ type Save struct {
 func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Memory) *Node {
 	n := &Node{
 		id: id, boot: boot, booted: now, now: now, memory: memory, line: memory.Line(id.Line()).Roster(),
-		disk: disk{saved: Save{Memory: memory}}, usage: recallUsage(memory.InUse), store: store{room: AnyRoom},
+		disk: disk{saved: Save{Memory: memory}}, usage: recallUsage(memory.InUse), store: store{room: AnyRoom, setAside: map[plan.Version]time.Duration{}},
 		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, lastWords: map[fleet.NodeID]lastWord{},
 	}
 	n.start = start{empty: memory.Plan == nil}
 	n.hails = newHails()
+	n.parkedRests = map[fleet.ModelName]map[plan.Version]time.Duration{}
 	maps.Copy(n.mates, memory.Addresses)
 	n.memory.Tracks, n.memory.Parked = nil, slices.Concat(memory.Tracks, memory.Parked)
 	if !n.line.Parks() {
@@ -146,6 +151,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.placeTracks(held)
 	for _, t := range n.tracks {
 		t.setGoal(held)
+		t.noteOverdue()
 		if t.keepFallback(t.aim, held) {
 			return n.Step(now, held)
 		}

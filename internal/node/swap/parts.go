@@ -47,6 +47,7 @@ type parts struct {
 func (t *Track) Judged(now time.Duration, by, failed plan.Version) bool {
 	before := t.partsNews()
 	t.parts.judged, t.parts.last, t.parts.unjudged = true, now, 0
+	t.hasJudged = true
 	if failed != "" {
 		return t.failedOnPart(now, failed) || t.partsNews() != before
 	}

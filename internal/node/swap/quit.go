@@ -2,6 +2,7 @@ package swap
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -43,7 +44,7 @@ func (n *Node) ending() *quit {
 
 func (n *Node) mayQuit() bool {
 	q := &n.quit
-	if q.asked && (!n.anyTrack((*Track).serves) || !n.before(q.deadline) && (n.revoked || !n.anyTrack((*Track).lineRuns))) {
+	if q.asked && (!n.anyTrack((*Track).keepsNode) || !n.before(q.deadline) && (n.revoked || !n.anyTrack((*Track).lineRuns))) {
 		q.granted = true
 	}
 	if !q.granted {
@@ -57,7 +58,15 @@ func (n *Node) mayQuit() bool {
 	return !n.disk.behind() || n.disk.failed || !n.before(q.saveBy)
 }
 
-func (t *Track) lineRuns() bool { return t.parts.judged && t.before(t.parts.last+quitPatience) }
+// keepsNode reports whether the track serves, or is about to after a changeover. The node may be its line's last.
+func (t *Track) keepsNode() bool {
+	loads := t.aim.why == backward && !t.turn.out && slices.Contains(t.holds, t.aim.Version)
+	return t.serves() || loads && t.lineRuns() && !t.OnlyNode()
+}
+
+func (t *Track) lineRuns() bool {
+	return t.hasJudged && t.before(max(t.parts.last, t.usage.of(t.model).ownPart)+quitPatience)
+}
 
 // mayRetire reports whether the node may obey a plan that no longer lists it. A mate may have left on its word, so it
 // takes its turn if the line goes on. Its deadline holds whatever parts arrive, since no gate watches it any more.

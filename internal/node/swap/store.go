@@ -2,15 +2,21 @@ package swap
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
 // AnyRoom is the room of a disk that has not been measured.
 const AnyRoom int64 = math.MaxInt64
+
+// A download that has stalled for stallPatience goes behind those of other names, for setAsideFor.
+const stallPatience, setAsideFor = 10 * time.Second, 30 * time.Second
 
 // store is what a node keeps on disk for its parked names, so that a changeover needs no agent. The list is made anew
 // only when something that it rests on has changed, since a line may have a hundred such names.
@@ -26,6 +32,11 @@ type store struct {
 	// fetch is the first of the latter that the node lacks and an agent has. awaited are those that no agent has yet.
 	fetch   plan.Item
 	awaited []plan.Version
+
+	// stalled is the download that has reported trouble since stalledSince, and setAside says until when such ones wait.
+	stalled      plan.Version
+	stalledSince time.Duration
+	setAside     map[plan.Version]time.Duration
 }
 
 func (s *store) outdate() { s.current = false }
@@ -77,7 +88,29 @@ func (n *Node) stock(byUrgency []*Track, held func(plan.Digest) bool) (plan.Item
 	}
 	// One that has yet to cross the plant's link, which may be cut, must not hold up the rest.
 	missing := slices.Concat(goals, others, []plan.Item{s.fetch})
-	return missing[max(0, slices.IndexFunc(missing, s.obtainable))], s.keep
+	n.noteStall()
+	due := slices.IndexFunc(missing, func(item plan.Item) bool { return s.obtainable(item) && s.setAside[item.Version] == 0 })
+	if due < 0 {
+		due = max(0, slices.IndexFunc(missing, s.obtainable))
+	}
+	if missing[due].Version != s.stalled && s.stalled != "" {
+		n.fetch = health.Fetch{}
+	}
+	return missing[due], s.keep
+}
+
+func (n *Node) noteStall() {
+	s := &n.store
+	switch {
+	case n.fetch.Trouble == "" || !n.line.Parks():
+		s.stalled = ""
+	case s.stalled != n.fetch.Version:
+		s.stalled, s.stalledSince = n.fetch.Version, n.now
+	}
+	if s.stalled != "" && !n.before(s.stalledSince+stallPatience) {
+		s.setAside[s.stalled] = n.now + setAsideFor
+	}
+	maps.DeleteFunc(s.setAside, func(_ plan.Version, until time.Duration) bool { return !n.before(until) })
 }
 
 // fill adds as many of the parked names' models as fit.

@@ -351,3 +351,26 @@ func TestANodeThatMayNotStopTriesAFallbackThatKilledItOnlyBesideASoundMate(t *te
 	s.loads("v1")
 	s.serves("v1")
 }
+
+func TestAShortFaultOfEveryLoadRestsAVersionForOnlyAMinute(t *testing.T) {
+	s := onV2(t)
+	s.boot()
+	for ends := s.now + 30*time.Second; s.now < ends || s.orders.Load.Version != "v1"; s.wait(time.Second / 2) {
+		if v := s.orders.Load.Version; v != "" {
+			s.failsToLoad(v)
+		}
+	}
+	s.loads("v1")
+	s.wait(time.Minute)
+	s.loads("v2")
+	s.serves("v2")
+}
+
+func TestAGoodVersionThatKeepsFailingIsStillTriedEveryFewMinutes(t *testing.T) {
+	s := onV2(t)
+	s.crashForGood("v2")
+	for range 12 {
+		s.wait(8 * time.Minute)
+		s.failsToLoad("v2")
+	}
+}

@@ -2,6 +2,7 @@ package swap
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -74,6 +75,8 @@ type Track struct {
 	load      *attempt
 	holds     []plan.Version
 	parts     parts
+	// overdue is a version whose first load on the line has taken so long that it may hang.
+	overdue plan.Version
 }
 
 // Track returns the track of a model name, or nil if that is parked or not listed.
@@ -109,6 +112,8 @@ func (n *Node) unpark(model fleet.ModelName) *Track {
 		},
 		versions: recall(n.now, h, n.disk.change),
 	}
+	maps.Copy(t.versions.failedAt, n.parkedRests[model])
+	delete(n.parkedRests, model)
 	n.tracks = append(n.tracks, t)
 	slices.SortFunc(n.tracks, func(a, b *Track) int { return cmp.Compare(a.model, b.model) })
 	n.store.outdate()
@@ -118,6 +123,7 @@ func (n *Node) unpark(model fleet.ModelName) *Track {
 // park unloads the name, and keeps only its history.
 func (t *Track) park() {
 	t.setRoom(0)
+	t.parkedRests[t.model] = t.versions.failedAt
 	h := t.fullHistory()
 	// It would not hear of a hold that comes and goes meanwhile, which voids an invitation.
 	h.Invited = 0

@@ -232,7 +232,7 @@ func (t *Track) weighAnswers(g goal, terms terms) bool {
 	untried := t.awaitsFirstPart(g, c, terms)
 	needed := r.reason == toStepAside && (c.sound == 0 || c.toSwap > 0) || r.reason == toRisk && t.serves() && c.sound == 0 && !t.mayStop()
 	taken := first.failed || first.running || first.lost || untried || needed
-	room := !taken && cover >= terms.need && c.leaving < max(terms.cap, t.swapsNeeded(g, c))
+	room := !taken && cover >= terms.need && (c.leaving < max(terms.cap, t.swapsNeeded(g, c)) || t.inheritsTurn())
 	if room && t.turn.holds(t.now) {
 		return true
 	}
@@ -256,6 +256,12 @@ func (t *Track) weighAnswers(g goal, terms terms) bool {
 	return false
 }
 
+// inheritsTurn reports whether the track only wants a first load, and the node has its turn for a less urgent one, which it
+// then drops. Mates that ask for theirs are waiting for this node, so it must not wait for them.
+func (t *Track) inheritsTurn() bool {
+	return t.turn.request.reason == toTry && t.anyTrack(func(other *Track) bool { return other != t && other.load != nil && other.load.first })
+}
+
 // firstLoad is what keeps a node from being the first of its line to load a version.
 type firstLoad struct {
 	// failed says that the line has given the version up, and running that a mate is trying it. lost says that one may
@@ -269,7 +275,10 @@ func (t *Track) weighFirstLoad(g goal, c census) (first firstLoad) {
 	if g.why == backward {
 		first.running = running && (!t.rolledBack() || t.roundsLeft(g, c) >= 1)
 		// A node that the load had killed would have restarted and said so, and one dead mate must not block a rollback.
-		lost = max(0, lost-1)
+		// But a line's last node stays, with marked verdicts, since it would take the line with it.
+		if c.staying+c.coming+c.asking > 0 || !t.serves() {
+			lost = max(0, lost-1)
+		}
 	} else {
 		first.running, first.failed = running, t.failedOnMate(v)
 		if lost == 0 && t.outOfSight(v, answers) {

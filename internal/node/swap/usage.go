@@ -54,6 +54,9 @@ type use struct {
 	prepared, displaced time.Duration
 	// A tray is a series of parts without a pause. The latest began at tray, and the one before it ended at previous.
 	tray, previous time.Duration
+	// absence is about the longest that other names' trays have lately kept it away, and cameBack, by the clock of production,
+	// when it last returned from them.
+	absence, cameBack time.Duration
 	// shortTray is set by a load that gave no verdict, until a tray lasts that long.
 	shortTray time.Duration
 	// ownPart and ownPrepared are what reached this very node. It passes on nothing else, since each hop adds its delay.
@@ -65,6 +68,9 @@ func recallUsage(inUse []fleet.ModelName) usage {
 	for _, model := range inUse {
 		resumed := u.of(model)
 		resumed.production = 0
+		if len(inUse) > 1 {
+			resumed.cameBack = 0
+		}
 		u.names[model] = resumed
 	}
 	return u
@@ -74,11 +80,17 @@ func (u *usage) of(model fleet.ModelName) use {
 	if known, ok := u.names[model]; ok {
 		return known
 	}
-	return use{part: longAgo, production: longAgo, began: longAgo, prepared: longAgo, displaced: longAgo, ownPart: longAgo, ownPrepared: longAgo}
+	return use{
+		part: longAgo, production: longAgo, began: longAgo, prepared: longAgo, displaced: longAgo, cameBack: longAgo,
+		ownPart: longAgo, ownPrepared: longAgo,
+	}
 }
 
 // patience is for how long after a part the next is to be expected.
 func (u use) patience() time.Duration { return min(max(pinnedFor, 2*u.pace), inUseFor) }
+
+// takesTurns reports whether the name has lately come back after trays of others, and so is likely to again.
+func (u use) takesTurns() bool { return u.cameBack != longAgo && u.production-u.cameBack <= keptFor }
 
 // ended reports whether the name has had no part since it lost its slot.
 func (u use) ended() bool { return u.part < u.displaced }
@@ -121,6 +133,9 @@ func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
 	}
 	if gap > trayGap || name.ended() {
 		name.tray, name.previous = at, name.part
+	}
+	if away := u.production - (u.lastPart - at) - name.production; away > pinnedFor && away <= inUseFor {
+		name.absence, name.cameBack = max(name.absence/2, min(gap, inUseFor)), u.production
 	}
 	if at-name.tray > name.shortTray {
 		name.shortTray = 0
@@ -205,9 +220,16 @@ func (n *Node) usedWithin(model fleet.ModelName, production time.Duration) bool 
 	return n.usage.production-n.usage.of(model).production <= production
 }
 
-// running reports whether the name is busy, or was when the line stopped. A line's only name always is.
+// running reports whether the name is busy or between two trays, or was when the line stopped. A line's only name always is.
 func (n *Node) running(model fleet.ModelName) bool {
-	return !n.line.Parks() || n.usedWithin(model, n.usage.of(model).patience())
+	u := n.usage.of(model)
+	return !n.line.Parks() || n.usedWithin(model, u.patience()) || u.takesTurns() && n.usedWithin(model, inUseFor)
+}
+
+// trayDue reports whether the name's next tray is to be expected. Unlike running, that ends while the line stands still.
+func (n *Node) trayDue(model fleet.ModelName) bool {
+	u := n.usage.of(model)
+	return u.takesTurns() && n.before(u.part+min(2*u.absence, inUseFor))
 }
 
 // ranOn reports whether the name is running, and has had parts well after the latest preparation. A stop is then only a break.

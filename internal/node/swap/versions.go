@@ -24,7 +24,8 @@ const (
 	// failure is the number of strikes from which the node reports one. A failed load or a crash reaches it at once.
 	failure = 2
 	// fallbackRetry is the pause between attempts to load a version that the node cannot do without.
-	fallbackRetry = 2 * time.Second
+	fallbackRetry   = 2 * time.Second
+	longestGoodRest = 8 * time.Minute
 )
 
 // versions is how each version has fared on this node. A Save shares its slices, so they are never changed in place.
@@ -166,9 +167,13 @@ func (vs *versions) loaded(v plan.Version, took time.Duration) {
 	}
 }
 
-// fail lets a version rest.
+// fail lets a version rest. A node with nothing to serve cannot wait for that, and its retries do not lengthen the rest.
 func (vs *versions) fail(now time.Duration, r plan.Release) {
-	vs.strike(r, max(1, failure-vs.record(r.Version).Count), true)
+	strikes := max(1, failure-vs.record(r.Version).Count)
+	if at, rests := vs.failedAt[r.Version]; rests && vs.failed(r.Version) && now < at+vs.rest(r.Version) {
+		strikes = 0
+	}
+	vs.strike(r, strikes, true)
 	vs.failedAt[r.Version] = now
 	vs.setWorks(r.Version, false)
 }
@@ -222,7 +227,15 @@ func (t *Track) forgetOldStrikes() {
 // resting reports whether the version's strikes still keep it from being tried again.
 func (t *Track) resting(v plan.Version) bool {
 	at, failed := t.versions.failedAt[v]
-	return failed && !t.isLoading(v) && !t.isLoaded(v) && t.before(at+t.versions.rest(v))
+	return failed && !t.isLoading(v) && !t.isLoaded(v) && t.before(at+t.restOf(v))
+}
+
+// restOf cuts short the rest of a good version that has only given errors, since the line is split while it lasts.
+func (t *Track) restOf(v plan.Version) time.Duration {
+	if t.versions.record(v).Survived && t.fence().IsGood(v) {
+		return min(t.versions.rest(v), longestGoodRest)
+	}
+	return t.versions.rest(v)
 }
 
 func (t *Track) justFailed(v plan.Version) bool {

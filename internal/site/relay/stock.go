@@ -19,7 +19,7 @@ type stock struct {
 	// wasLow says that the disk has been short of room in this boot, and tooLarge is the download that last made it so.
 	wasLow   bool
 	tooLarge plan.Version
-	// passedOver has the versions that no source would give, the latest last. failingAt is how many
+	// passedOver has the versions whose downloads have stalled, the latest last. failingAt is how many
 	// answers HQ had given when the download began to fail.
 	passedOver []plan.Version
 	failingAt  uint64
@@ -28,6 +28,8 @@ type stock struct {
 	versions []plan.Version
 	// detour says that the download is not the most urgent one, and so may not use the link.
 	detour bool
+	// copyTried has how many answers HQ had given at the last detour for each of the other agent's versions.
+	copyTried map[plan.Version]uint64
 	// failingSince is since when no source has given a byte, or zero.
 	failingSince time.Duration
 	// wanted is as of these changes to the agent's memory. loaded says of each track whether it then counted as in use.
@@ -194,7 +196,7 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 	if !slices.Equal(holds, a.stock.holds) || a.stock.changes != a.changes || a.stock.wanted == nil {
 		a.stock.holds, a.stock.changes = holds, a.changes
 		a.listStock()
-		a.stock.trees, a.stock.detour = nil, false
+		a.stock.trees, a.stock.detour, a.stock.copyTried = nil, false, map[plan.Version]uint64{}
 		a.news++
 		a.urgent++
 	}
@@ -213,6 +215,7 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 
 // nextFetch returns the most urgent version that is missing, or "". If that is a good one and cannot be had, as in a plant
 // that is cut off, the agent first copies what its nodes have, since a node on a new disk can get that only from an agent.
+// Whatever it waits for, it also copies what the other agent has.
 func (a *Agent) nextFetch() plan.Version {
 	s := &a.stock
 	missing := slices.DeleteFunc(slices.Clone(s.wanted), a.holds)
@@ -229,16 +232,36 @@ func (a *Agent) nextFetch() plan.Version {
 			return missing[i]
 		}
 	}
+	if s.fetch.Version == missing[0] && s.fetch.Trouble == health.SourceFailing && !a.peerHolds(missing[0]) {
+		// While HQ answers, one try is enough. More would keep interrupting a download that is about to turn to HQ.
+		mayTry := func(v plan.Version) bool {
+			answers, tried := s.copyTried[v]
+			return a.peerHolds(v) && (!tried || answers == a.link.answers)
+		}
+		if i := slices.IndexFunc(missing, mayTry); i > 0 {
+			s.detour, s.copyTried[missing[i]] = true, a.link.answers
+			return missing[i]
+		}
+	}
 	return missing[0]
 }
 
+func (a *Agent) peerHolds(v plan.Version) bool {
+	for _, p := range a.peers {
+		if slices.Contains(p.said.Holds, v) {
+			return true
+		}
+	}
+	return false
+}
+
 // passOver moves to the end of missing a download that has failed for some time although HQ answers, as when HQ has lost
-// its files. One model name must not hold up the others.
+// its files, or they do not fit the disk. One model name must not hold up the others.
 func (a *Agent) passOver(missing []plan.Version) {
 	const exchanges = 10
 	s, models := &a.stock, a.memory.Plan.Models
 	otherName := func(v plan.Version) bool { return models[v].Name != models[s.fetch.Version].Name }
-	if s.fetch.Trouble != health.SourceFailing {
+	if s.fetch.Trouble == "" {
 		s.failingAt = a.link.answers
 	} else if a.link.answers-s.failingAt >= exchanges && slices.ContainsFunc(missing, otherName) {
 		s.passedOver = slices.DeleteFunc(s.passedOver, func(v plan.Version) bool { return v == s.fetch.Version || !slices.Contains(missing, v) })

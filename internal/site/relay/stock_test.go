@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 )
 
 // lacking returns the second agent of a plant, which needs v1.
@@ -124,16 +126,17 @@ func TestAShortStallAtTheOtherAgentSendsNoCandidateOverTheLinkAgain(t *testing.T
 	}
 }
 
-func TestAgentsThatDoNotHearEachOtherEachFetchAModel(t *testing.T) {
+func TestAgentsThatDoNotHearEachOtherFetchAModelOnce(t *testing.T) {
 	pulling := 0
 	for number := 1; number <= 2; number++ {
 		if lackingCandidate(number).Sources(peerSilence).HQ {
 			pulling++
 		}
 	}
-	if pulling != 2 {
-		t.Errorf("%d agents fetch it from HQ", pulling)
+	if pulling == 0 {
+		t.Fatal("no agent fetches it from HQ")
 	}
+	knownissue.Expect(t, pulling == 1, "%d agents fetch it from HQ", pulling)
 }
 
 func TestAnAgentThatCannotGetTheNewestVersionCopiesTheOneThatItsNodesHave(t *testing.T) {
@@ -157,4 +160,35 @@ func TestAnAgentThatCannotGetTheNewestVersionCopiesTheOneThatItsNodesHave(t *tes
 	fetches("v1", false)
 	has = plan.Digest{1}
 	fetches("v2", true)
+}
+
+// lackingTwoNames returns an agent whose download of a1 has the trouble, and which needs b1 too.
+func lackingTwoNames(trouble health.Cause) (a *Agent, next func() plan.Version) {
+	a = New(0, 2, 2, 1, Memory{})
+	line := plan.Line{Line: fleet.Line{Models: []fleet.ModelName{"a", "b"}}, Tracks: []plan.Track{
+		{Model: "a", Good: []plan.Release{{Version: "a1", Since: 1}}}, {Model: "b", Good: []plan.Release{{Version: "b1", Since: 1}}},
+	}}
+	a.Take(0, &plan.Plan{Epoch: 1, Models: map[plan.Version]plan.Model{"a1": {Name: "a"}, "b1": {Name: "b"}}, Lines: []plan.Line{line}}, &plan.Signed{})
+	next = func() plan.Version {
+		fetch, _ := a.TakeStock(func(plan.Digest) bool { return false })
+		return fetch.Version
+	}
+	a.Fetching(health.Fetch{Version: next(), Trouble: trouble})
+	return a, next
+}
+
+func TestACutOffAgentCopiesWhatTheOtherHasWhileItsDownloadWaits(t *testing.T) {
+	a, next := lackingTwoNames(health.SourceFailing)
+	a.HearPeer(0, 1, poll.Peer{Boot: 1, Epoch: 1, Holds: []plan.Version{"b1"}})
+	if v := next(); v != "b1" || a.Sources(0).HQ {
+		t.Errorf("the agent fetches %s from %+v", v, a.Sources(0))
+	}
+}
+
+func TestAModelThatDoesNotFitAnAgentHoldsUpNoOtherName(t *testing.T) {
+	a, next := lackingTwoNames(health.DiskFull)
+	a.link.answers += 20
+	if v := next(); v != "b1" {
+		t.Errorf("the agent fetches %s", v)
+	}
 }

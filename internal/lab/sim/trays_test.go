@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"maps"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+)
+
+func init() { maps.Copy(changeovers, sharedNodes) }
+
+// sharedNodes has the scenarios in which names compete for a node's slots, loader and turn.
+var sharedNodes = map[string]func(c *cell){
+	"a rollback amid repeating trays costs no part": func(c *cell) {
+		c.open("abc", 2, 2, 2)
+		c.promote("a")
+		c.slow = []plan.Version{"a1"}
+		c.repeatTrays("a", "b")
+		c.rollBack("a2")
+		c.awaitServing(plan.RollbackPromise, "a1", "b1")
+	},
+	"a restart amid repeating trays costs no part": func(c *cell) {
+		c.open("ab", 4, 4)
+		c.repeatTrays("a", "b")
+		c.slow = []plan.Version{"b1"}
+		c.line[1].kill()
+		c.line[1].revive()
+		c.line[0].rules.Quit(c.line[0].clock())
+		c.await("the first node has stopped", 3*time.Minute, func() bool { return !c.line[0].up })
+		c.runFor(time.Minute)
+	},
+	"an announcement takes no slot from repeating trays": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.repeatTrays("a", "b")
+		c.prepare(c.line[0], "c")
+		c.runFor(2 * time.Minute)
+		c.reports("c", health.NoFreeSlot)
+	},
+	"a candidate loads amid repeating trays": func(c *cell) {
+		c.open("abcd", 3, 3)
+		c.promote("b")
+		c.repeatTrays("a", "b")
+		c.slow = []plan.Version{c.rollOut("a", time.Hour)}
+		c.awaitServing(4*time.Minute, "a2")
+	},
+	"a second announcement leaves the first its slot": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		c.prepare(c.line[0], "b")
+		c.awaitServing(10*time.Second, "b1")
+		c.prepare(c.line[0], "c")
+		c.runFor(10 * time.Second)
+		c.reports("c", health.NoFreeSlot)
+		c.changeTo("b")
+		c.missesNoPart(time.Second)
+	},
+	"a changeover cuts short the first load of a later node": func(c *cell) {
+		c.open("abcd", 3, 3, 3)
+		c.runSteadily("a")
+		c.line[0].kill()
+		c.slow = []plan.Version{c.rollOut("a", time.Hour)}
+		c.await("a2 is loading", time.Minute, func() bool { return c.line[1].orders.Load.Version == "a2" || c.line[2].orders.Load.Version == "a2" })
+		c.line[0].revive()
+		c.awaitServing(20*time.Second, "a1")
+		c.startsInTime("b", cellPace)
+	},
+	"after a boot a name that has worked loads before a new one": func(c *cell) {
+		c.open("abcde", 4, 4)
+		c.runSteadily("a")
+		c.hung = []plan.Version{"b1"}
+		c.changeTo("b")
+		c.restartLine()
+		c.runFor(20 * time.Second)
+		c.startsInTime("a", cellPace)
+	},
+	"a load that hangs holds up no other name's rollback": func(c *cell) {
+		c.open("abcde", 3)
+		c.promote("a", "a")
+		c.hung = []plan.Version{"b1"}
+		c.runSteadily("a", "b")
+		c.rollBack("a2", "a3")
+		c.awaitServing(2*time.Minute, "a1")
+	},
+	"a line's last node stays through a changeover": func(c *cell) {
+		c.open("ab", 1, 1)
+		c.runSteadily("a")
+		c.line[1].kill()
+		c.line[0].rules.Quit(c.line[0].clock())
+		boots := c.line[0].boots
+		c.runFor(c.between(0, 3*time.Minute))
+		c.changesInTime("b")
+		if !c.line[0].up || c.line[0].boots != boots {
+			c.fail("the node has stopped while parts came")
+		}
+	},
+}
+
+// repeatTrays loads the names, and from then on sends a tray of each in turn. It fails the run if one misses a part, and
+// returns at some moment of the third lap.
+func (c *cell) repeatTrays(models ...fleet.ModelName) {
+	c.runSteadily(models...)
+	tray := c.between(8*time.Second, 30*time.Second)
+	var send func(int)
+	send = func(i int) {
+		model := models[i%len(models)]
+		c.changeTo(model)
+		c.stations[model].mustBeJudged = true
+		c.after(tray, func() { send(i + 1) })
+	}
+	send(0)
+	lap := tray * time.Duration(len(models))
+	c.runFor(c.between(2*lap, 3*lap))
+}
