@@ -105,7 +105,7 @@ func (p *Pool) Decide(in Input) Decision {
 	}
 	if len(wave.Strata) == 0 {
 		h.waits = append(h.waits, "the wave has no line to judge")
-	} else if !labelled {
+	} else if !labelled && !in.PassedBefore {
 		// No rollout starts like this, but a fleet file, an excuse or a restore can leave it so.
 		h.waits = append(h.waits, "no required line is in a plant that sends labels, so nothing can judge recall: cancel the rollout")
 	}

@@ -61,6 +61,8 @@ type Input struct {
 	Waves []Wave
 	// Wave is the current wave, counted from 1.
 	Wave int
+	// PassedBefore says that an earlier rollout has judged the version's recall.
+	PassedBefore bool
 	// Age is the time since the rollout started.
 	Age time.Duration
 	// Lines lists the lines that the rollout has reached, or that the current wave's passing gives the version to.

@@ -41,6 +41,10 @@ func (l layout) defaultWaves() []WaveSpec {
 	} else {
 		canaries = l.pickCanaries(plants, false)
 	}
+	// The plants that send labels are ranked first.
+	if l.rollout.PassedBefore && len(plants) > 0 && plants[0].NoLabels {
+		canaries = []fleet.Scope{fleet.Scope(plants[0].lines[0].ID)}
+	}
 	if len(canaries) == 0 {
 		return nil
 	}

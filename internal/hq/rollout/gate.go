@@ -13,7 +13,7 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 	t := s.Targets[r.Version]
 	in := gate.Input{
 		Version: r.Version, Criteria: r.Spec.Gate, Waves: t.GateWaves(&s.Fleet.Fleet, r.Spec), Wave: r.Wave(),
-		Overruled: r.Overruled,
+		Overruled: r.Overruled, PassedBefore: r.PassedBefore,
 	}
 	in.Holds, in.Lifted = s.HoldsOn(r.Release)
 	for _, h := range in.Holds {

@@ -46,7 +46,7 @@ func (c PlanWaves) decide(d *draft) error {
 		return refused("the rollout of %s has its waves already", r.Version)
 	}
 	spec := r.Spec
-	spec.Running = c.Running
+	spec.Running, spec.started = c.Running, true
 	if r.DefaultWaves {
 		spec.Waves = nil
 	}
@@ -64,7 +64,7 @@ func (c PlanWaves) decide(d *draft) error {
 		return refused("only lines that are excused from the rollout of %s are running", r.Version)
 	}
 	waves := slices.Clone(planned.Spec.Waves)
-	waves[0].Approve = r.Spec.Waves[0].Approve
+	waves[0].Approve = r.Spec.Waves[0].Approve || waves[0].Approve && len(waves) < len(r.Spec.Waves) && !r.DefaultWaves
 	r.Spec.Waves, r.Unplanned = waves, false
 	d.raise()
 	d.save(r)

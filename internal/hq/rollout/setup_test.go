@@ -26,8 +26,12 @@ func request(c Command) Request {
 func commit(t fataler, s *State, commands ...Command) *State {
 	t.Helper()
 	for _, c := range commands {
+		req := request(c)
+		if _, starts := c.(Start); starts {
+			req.Reason += fmt.Sprint(" of change ", s.Seq+1) // or it would be a job that runs again
+		}
 		var err error
-		if s, _, err = s.Enact(request(c)); err != nil {
+		if s, _, err = s.Enact(req); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -34,6 +34,8 @@ type Spec struct {
 	// allRun stands for all.
 	Running map[fleet.LineID]bool `json:"-"`
 	allRun  bool
+	// started says that its rollout has been accepted, and gets its waves only now.
+	started bool
 	// at lets a fault that only the fleet can show name its line too. A spec that no file gave has none.
 	at map[mention]yamlfile.Position
 }

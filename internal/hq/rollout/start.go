@@ -21,9 +21,17 @@ func (c Start) decide(d *draft) error {
 		return refused("%s already has a rollout, which is no emergency: cancel that first", v)
 	}
 	repeated := old != nil && old.File == c.Spec.file() && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v)
-	if repeated && (old.Phase.Active() || !d.lacking(*old, c.Spec)) {
-		d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
-		return nil
+	if repeated {
+		missing, offered := d.lacking(*old, c.Spec)
+		// An offer ends by itself, unless a freeze, a window or the line's references are in its way.
+		insists := c.Spec.Emergency || d.entry.Reason != "" && !d.startedFor(d.entry.Reason, v, d.Epoch)
+		if old.Phase.Active() || !missing && (len(offered) == 0 || !insists) {
+			d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
+			if len(offered) > 0 && !old.Phase.Active() {
+				d.detail("%s has yet to take it: to roll it out there again, give a new --reason", prose.Some(offered))
+			}
+			return nil
+		}
 	}
 	if old != nil && old.Phase.Active() {
 		return refused("%s already has a rollout, from a different file: cancel that first", v)
@@ -79,17 +87,29 @@ func (s Spec) file() plan.Digest {
 }
 
 // lacking reports whether the file of a finished rollout names a line that has another target, and could take this one.
-func (s *State) lacking(r Rollout, file Spec) bool {
+// It also returns those that have this target, and have not taken it.
+func (s *State) lacking(r Rollout, file Spec) (missing bool, offered []fleet.LineID) {
 	if len(file.Waves) > 0 {
 		r.Spec.Waves = file.Waves // a second run may have left some out
 	}
 	l := s.layout(&r)
 	for line := range l.Fleet.Lines(fleet.Everything) {
-		if _, wanted := l.place(line); wanted && !l.hasFiles(s.Target(l.trackOn(line.ID))) && !s.WithdrawnIn(line.ID.Plant(), r.Version) {
-			return true
+		switch _, wanted := l.place(line); {
+		case !wanted, s.WithdrawnIn(line.ID.Plant(), r.Version):
+		case l.hasFiles(s.Target(l.trackOn(line.ID))):
+			offered = append(offered, line.ID)
+		default:
+			missing = true
 		}
 	}
-	return false
+	return missing, offered
+}
+
+// startedFor reports whether a start of the version's files had given that reason by an epoch. A job that runs again repeats it.
+func (s *State) startedFor(reason string, v plan.Version, by plan.Epoch) bool {
+	return slices.ContainsFunc(s.History, func(e *api.Entry) bool {
+		return e.Action == api.ActionStart && e.Reason == reason && e.Epoch <= by && s.SameFiles(e.Version, v)
+	})
 }
 
 // Prepare returns the rollout that the spec would start, or why it cannot. It overlooks a rollout of the same version.
@@ -135,20 +155,23 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 	if err := s.available(spec.Version); err != nil {
 		return nil, nil, spec.fault(mention{field: "version"}, "%v", err)
 	}
-	if err := cmp.Or(s.checkTags(spec), s.checkScopes(spec)); err != nil {
+	if err := cmp.Or(s.checkTags(spec), s.checkScopes(spec)); err != nil && !spec.started {
 		return nil, nil, err
 	}
 	release := plan.Release{Version: spec.Version, Unwatched: spec.Gate.MaxRecallDrop == nil, ReinspectCap: spec.ReinspectCap}
 	release.AllowedLoss = gate.AllowedLoss(spec.Gate)
 	r := &Rollout{Release: release, Spec: spec, File: spec.file(), Phase: api.Running, Unplanned: spec.allRun}
 	r.Spec.Except = slices.Concat(spec.Except, s.refusingPlants(spec))
+	old := s.Rollouts[spec.Version]
+	r.PassedBefore = old != nil && (old.Phase == api.Done || old.PassedBefore)
 	if len(spec.Waves) == 0 {
 		r.DefaultWaves = true
 		if r.Spec.Waves = s.layout(r).defaultWaves(); len(r.Spec.Waves) == 0 {
 			return nil, nil, withNotes(s.noCanary(r), s.TuningNotes(r)...)
 		}
 	}
-	if old := s.Rollouts[spec.Version]; old != nil && old.File == r.File && s.Models[spec.Version].Proven && !r.DefaultWaves {
+	again := old != nil && old.File == r.File && s.Models[spec.Version].Proven
+	if (again || spec.started) && !r.DefaultWaves {
 		s.dropFinishedWaves(r)
 	}
 	if s.Waiver(spec) != "" {
@@ -157,22 +180,29 @@ func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {
 	}
 	l := s.layout(r)
 	t := l.targets(&Targets{}, func(fleet.LineID) bool { return true })
+	checks := []func(*Targets, int) error{l.checkLines, l.checkRequire, l.checkStrata}
+	if again || spec.started {
+		// The file was sound. Where its required lines are finished or gone, the plant's others in the wave take their place.
+		checks = []func(*Targets, int) error{l.checkLines, l.checkStrata}
+	}
 	for i := range r.Spec.Waves {
-		for _, check := range []func(*Targets, int) error{l.checkLines, l.checkRequire, l.checkStrata} {
+		for _, check := range checks {
 			if err := check(t, i+1); err != nil {
 				return nil, nil, withNotes(err, s.TuningNotes(r)...)
 			}
 		}
 	}
-	r.Spec.at, r.Spec.Running, r.Spec.allRun = nil, nil, false
+	r.Spec.at, r.Spec.Running, r.Spec.allRun, r.Spec.started = nil, nil, false, false
 	r.SentBack = len(l.goingBack(t)) > 0 || s.reliedOn(r.Version) || spec.ByPublisher && spec.Gate.OwnLimits() && s.proven(r.Version)
 	return r, t, s.checkVacant(r, t)
 }
 
-// dropFinishedWaves leaves out of a file that runs again the waves whose lines all have the version, unless no other is left.
-// The approval that one of them asks for passes to the next that stays.
+// dropFinishedWaves leaves out of a file that is laid out again the waves whose lines all have the version or have left,
+// unless no other remains. The approval that one of them asks for passes to the next that stays.
 func (s *State) dropFinishedWaves(r *Rollout) {
-	places := slices.Collect(maps.Values(s.layout(r).targets(&Targets{}, func(fleet.LineID) bool { return true }).Lines))
+	whole := *r
+	whole.Spec.allRun = r.Spec.allRun || r.Spec.started // a canary that is not running yet is waited for
+	places := slices.Collect(maps.Values(s.layout(&whole).targets(&Targets{}, func(fleet.LineID) bool { return true }).Lines))
 	var waves []WaveSpec
 	approve := false
 	for i, w := range r.Spec.Waves {
@@ -244,7 +274,7 @@ func (l layout) checkLines(t *Targets, wave int) error {
 			case !place.In(wave):
 				parked = parked || place.Parked() && l.on[wave-1].CoversLine(line.ID)
 				continue
-			case wave == 1 && p.NoLabels:
+			case wave == 1 && p.NoLabels && !l.rollout.PassedBefore:
 				return spec.fault(on, "%s sends no labels, so it cannot be in the first wave", p.ID)
 			case place.Live > len(spec.Waves):
 				return spec.fault(on, "%s is only in a shadow wave: name it in a later wave too", line.ID)

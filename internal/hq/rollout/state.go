@@ -109,6 +109,8 @@ type Rollout struct {
 	Unplanned bool `json:"unplanned,omitempty"`
 	// Again says that the version had a rollout before this one.
 	Again bool `json:"again,omitempty"`
+	// PassedBefore says that one of those was promoted. Plants that send no labels then need no others beside them.
+	PassedBefore bool `json:"passed_before,omitempty"`
 	// Why says why it is paused or has ended.
 	Why string `json:"why,omitempty"`
 	// Began has the epoch at which each wave so far began. It is empty while the first waits for approval or a window.

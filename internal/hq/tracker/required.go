@@ -118,11 +118,10 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		return
 	}
 	targets, reached := in.s.Targets[r.Version], r.WaveIn(line.Plant())
-	live := targets.Lines[line].Live <= reached
-	shadow := !live || in.s.SetAside(r, line)
+	shadow := targets.Lines[line].Live > reached || in.s.SetAside(r, line)
 	complete, allWell := forever, true
 	var anyFailed, anyHope bool
-	state := lineState{id: line, held: live && in.s.HeldOn(line, r.Release)}
+	state := lineState{id: line, held: in.heldInItsWave(line)}
 	rows, n := in.rowsOf(in.s, line, in.now), &in.row
 	for _, id := range nodes {
 		heard := rows.next(id)
@@ -136,7 +135,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 		// A report from before the wave began may show the same version from an earlier rollout.
 		// A node that is not current may still show the candidate, but is on its way back from it.
 		current := n.Known() && n.Report.Epoch >= r.Began[wave-1] && n.Report.State == health.Current
-		runs := current && (n.Report.Serving == r.Version || shadow && n.Report.Second == r.Version || targets.Spares(id, reached))
+		runs := current && in.doesItsPart(n, shadow)
 		if runs {
 			in.running[wave-1]++
 		}
@@ -167,6 +166,16 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 	if allWell && !state.working && !done {
 		in.block(&in.others, string(line), func() string { return in.whyIdle(line, after) })
 	}
+}
+
+// doesItsPart reports whether a node runs the candidate as its wave asks, or is spared that.
+func (in *inspection) doesItsPart(n *account.Node, shadow bool) bool {
+	v := in.r.Version
+	return n.Report.Serving == v || shadow && n.Report.Second == v || in.s.Targets[v].Spares(n.ID, in.r.WaveIn(n.ID.Plant()))
+}
+
+func (in *inspection) heldInItsWave(line fleet.LineID) bool {
+	return in.s.Targets[in.r.Version].Lines[line].Live <= in.r.WaveIn(line.Plant()) && in.s.HeldOn(line, in.r.Release)
 }
 
 // whyIdle words a line's lack of parts. after is a date after which it has judged one.

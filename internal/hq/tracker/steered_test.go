@@ -32,10 +32,10 @@ func (s *script) ring(scope fleet.Scope) {
 	p.locals = append(p.locals, plan.Hold{Version: "v2", Since: s.state.Rollouts["v2"].Since, Scope: scope}.Local(plan.GroundPassesRejects))
 }
 
-func (s *script) wantPhase(t *testing.T, want api.Phase) {
+func (s *script) wantDone(t *testing.T) {
 	t.Helper()
-	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); s.state.Rollouts["v2"].Phase != want {
-		t.Fatalf("v2 is %s, want %s: %s", r.State, want, r.Reason)
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); s.state.Rollouts["v2"].Phase != api.Done {
+		t.Fatalf("v2 is %s: %s", r.State, r.Reason)
 	}
 }
 
@@ -47,12 +47,12 @@ func TestTimeUnderAHoldIsNoSoak(t *testing.T) {
 		t.Errorf("after 40 s of verdicts v2 is %s: %s", r.State, r.Reason)
 	}
 	s.play(t, "sim run 5m")
-	s.wantPhase(t, api.Done)
+	s.wantDone(t)
 }
 
 func TestAnExcusedDeadLineIsHeldAndItsWavePasses(t *testing.T) {
 	s := rolling(t, "waves: [{on: p01}]", "sim fault unlabelled p01/l02", "sim run 5s", "sim fault silent p01/l02", "hq excuse v2 p01/l02", "sim run 3m")
-	s.wantPhase(t, api.Done)
+	s.wantDone(t)
 	if holds := s.state.Holds; len(holds) != 1 || holds[0].Scope != "p01/l02" {
 		t.Errorf("the holds are %+v", holds)
 	}
@@ -61,7 +61,7 @@ func TestAnExcusedDeadLineIsHeldAndItsWavePasses(t *testing.T) {
 func TestALineThatFellIdleWithoutLabelsIsHeld(t *testing.T) {
 	s := rolling(t, "waves: [{on: p01, shadow: true, require: p01/l01}, {on: p01, require: p01/l01}]",
 		"sim fault unlabelled p01/l02", "sim run 5s", "sim fault idle p01/l02", "sim run 40m", "sim run 40m", "sim run 5m")
-	s.wantPhase(t, api.Done)
+	s.wantDone(t)
 	if holds := s.state.Holds; len(holds) != 1 || holds[0].Scope != "p01/l02" {
 		t.Errorf("the holds are %+v", holds)
 	}
@@ -71,7 +71,7 @@ func TestAnExcusedPlantThatHasRolledBackHoldsNoWave(t *testing.T) {
 	s := rolling(t, "waves: [{on: '*'}]", "sim fault unlabelled p02", "sim run 10s")
 	s.ring("p02")
 	s.play(t, "sim run 5s", "sim local p02 operator_rollback v2", "sim run 5s", "hq excuse v2 p02", "hq resume v2", "sim run 3m")
-	s.wantPhase(t, api.Done)
+	s.wantDone(t)
 }
 
 func TestASkippedPlantsCountsWithdrawNoPromotedVersion(t *testing.T) {
@@ -82,7 +82,7 @@ func TestASkippedPlantsCountsWithdrawNoPromotedVersion(t *testing.T) {
 		s.play(t, "hq skip v2 "+skipped, "sim run 3m")
 		s.send("p02", 1, health.Report{Agent: s.agentOf("p02"), Tallies: []health.Tally{lost}})
 		s.play(t, "sim run 1m")
-		s.wantPhase(t, api.Done)
+		s.wantDone(t)
 	}
 }
 
@@ -98,5 +98,17 @@ func TestStatusListsALineWhoseOnlySecondOpinionIsTheNextVersions(t *testing.T) {
 	}
 	if !slices.ContainsFunc(view.Unwatched, func(u api.Unwatched) bool { return strings.Contains(u.Reason, "the next version runs in shadow") }) {
 		t.Error("every node runs the held version in shadow, and status does not list the line")
+	}
+}
+
+func TestAPlantWithoutLabelsSoaksAVersionThatHasPassedElsewhere(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}, {on: '*'}]", "hq skip v2 p03", "sim run 5m")
+	rolloutFile := s.read
+	s.read = func(string) string { return strings.Replace(standardFleet, "id: p03,", "id: p03, labels: none,", 1) }
+	s.play(t, "hq apply fleet.yaml", "sim fault unlabelled p03")
+	s.read = rolloutFile
+	s.play(t, "hq start v2.yaml", "sim run 5m")
+	if s.wantDone(t); s.plants["p03"].nodes["p03/l01/n1"].Serving != "v2" {
+		t.Error("the plant does not serve v2")
 	}
 }

@@ -1,0 +1,81 @@
+package rollout
+
+import (
+	"errors"
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+)
+
+func TestARolloutThatWaitsForItsProductOutlivesTheLinesOfAWave(t *testing.T) {
+	file := func(ids ...string) *fleet.File {
+		text := "plants:\n- id: p1\n  lines:\n"
+		for _, id := range ids {
+			text += "  - {id: " + id + ", nodes: 2, models: [inspect, hub, axle], slots: 2}\n"
+		}
+		return fleetFile(t, text)
+	}
+	s := commit(t, New("test", publish("admin").Model.Digest), Open{Run: 1}, publish("v1"), publish("v2"), ApplyFleet{File: file("l1", "l2", "l3"), Initial: "v1"},
+		start(t, "version: v2\nwaves: [{on: p1/l1}, {on: p1/l2, require: p1/l2, approve: true}, {on: '*'}]"))
+	for _, c := range []Command{Skip{"v2", "p1/l2"}, ApplyFleet{File: file("l1", "l3"), Retire: everything}} {
+		planned := commit(t, s, c, PlanWaves{s.Rollouts["v2"].Release, map[fleet.LineID]bool{"p1/l1": true, "p1/l3": true}})
+		if r := planned.Rollouts["v2"]; r.Unplanned || len(r.Spec.Waves) != 2 || !r.Spec.Waves[1].Approve {
+			t.Errorf("after %T the rollout is %+v", c, r)
+		}
+	}
+}
+
+func TestAFileRunsAgainForItsSkippedLines(t *testing.T) {
+	const plants = "plants: [{id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: 2}]}, {id: p2, labels: none, lines: [{id: l1, nodes: 2}]}]"
+	for _, c := range []struct {
+		waves   string
+		skipped fleet.LineID
+	}{
+		{"", "p2/l1"},
+		{"waves: [{on: p1}, {on: '*'}]", "p2/l1"},
+		{"waves: [{on: p1, require: p1/l1}]", "p1/l2"},
+	} {
+		file := start(t, "version: v2\n"+c.waves)
+		s := commit(t, founded(t, plants), file, Skip{"v2", fleet.Scope(c.skipped)})
+		for range 2 {
+			for s.Rollouts["v2"].Phase.Active() {
+				s = pass(t, s, "v2")
+			}
+			s = commit(t, s, file)
+		}
+		wantServes(t, s, "v2", c.skipped)
+	}
+	says(t, founded(t, plants), startOn(t, "v2", "p2"), ErrBadInput, "sends no labels")
+}
+
+func TestARepeatedStartSendsNoLineBackOnItsOldReason(t *testing.T) {
+	job := request(startOn(t, "v2", "p1"))
+	job.Reason = "misses cracks"
+	s, _, err := founded(t, grid(1, 1)).Enact(job)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s = ship(t, pass(t, s, "v2"), "v3", "p1")
+	if _, _, err := s.Enact(job); !errors.Is(err, ErrRefused) {
+		t.Errorf("the repeat gives %v", err)
+	}
+	job.Reason = "v3 is too strict"
+	if _, result, err := s.Enact(job); err != nil || !result.Changed {
+		t.Errorf("a new reason gives %+v and %v", result, err)
+	}
+}
+
+func TestAnEmergencyReachesALineThatMissedThePromotion(t *testing.T) {
+	file := startOn(t, "v2", "p1")
+	s := commit(t, founded(t, grid(1, 2)), Open{Run: 1}, file)
+	j := judgement(s, "v2", gate.Advance)
+	delete(j.Taken, "p1/l2")
+	if s = commit(t, s, j, Freeze{}, file); s.Rollouts["v2"].Phase.Active() {
+		t.Fatal("a plain repeat starts a rollout")
+	}
+	file.Spec.Emergency = true
+	if c := candidate(commit(t, s, file), "p1/l2"); c.Late {
+		t.Errorf("the line is left with %+v", c)
+	}
+}
