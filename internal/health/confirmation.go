@@ -33,6 +33,8 @@ type Confirmation struct {
 	Record *Record `json:"record,omitempty"`
 	// ClockUnix is the leader's wall clock in seconds, by which join tokens expire.
 	ClockUnix int64 `json:"clock_unix,omitempty"`
+	// Recorded says that HQ's log has all that it wants of the decisions in the report.
+	Recorded bool `json:"recorded,omitempty"`
 	// WantPlan asks for the agent's newest plan, since the plant has diverged from HQ's history.
 	WantPlan bool `json:"want_plan,omitempty"`
 	// WantCopy asks for the agent's copy of HQ's log.

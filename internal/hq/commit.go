@@ -38,6 +38,10 @@ func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
 	if err == nil && p.call != (plan.Digest{}) {
 		err = s.log.SaveCommit(ctx)
 	}
+	// The plants have the rollback by now, so only the answer waits for this.
+	if c, isRollback := p.Command.(rollout.Rollback); isRollback && err == nil {
+		s.saveProof(ctx, c.Version)
+	}
 	return result, err
 }
 
@@ -79,6 +83,9 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 			continue
 		}
 		e, answer, err := p.decide(now)
+		if err == nil && e != nil {
+			err = s.saveCancelledTotals(ctx, e.moves)
+		}
 		if err == nil && e != nil {
 			err = s.propose(ctx, e)
 		}
@@ -149,7 +156,11 @@ func (p proposal) decide(now *committed) (*entry, *settled, error) {
 	switch {
 	case change != nil:
 		data, err := change.Encode()
-		return &entry{Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Opens: p.opens, Change: data}, answer, err
+		e := &entry{Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Opens: p.opens, Change: data}
+		if change.Entry != nil && change.Entry.Action != api.ActionRollback && p.opens == nil {
+			e.moves = change.Entry.Moves
+		}
+		return e, answer, err
 	case p.ID == "" || now.MadeBy(p.ID) != nil:
 		return nil, answer, nil
 	}

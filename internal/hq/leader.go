@@ -160,7 +160,7 @@ func (s *server) step(ctx context.Context, t *tenure) {
 	}
 	for _, req := range dueAfterWrite(decide, write) {
 		if loss, proven := req.Command.(rollout.ProvenLoss); proven {
-			s.saveProof(ctx, t, loss.Version)
+			s.saveProof(ctx, loss.Version)
 		}
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
 		if _, err := s.commit(bounded, proposal{Request: req}); err != nil {

@@ -24,23 +24,52 @@ func (s *server) saveQuality(ctx context.Context, t *tenure) {
 			continue
 		}
 		bounded, cancel := context.WithTimeout(ctx, api.Patience)
-		if err := s.propose(bounded, &entry{Quality: &update}); err != nil && ctx.Err() == nil {
+		if err := s.propose(bounded, &entry{Quality: &update}); err == nil {
+			t.mu.Lock()
+			t.tracker.QualitySaved(update)
+			t.mu.Unlock()
+		} else if ctx.Err() == nil {
 			slog.Warn("the plants' totals were not saved; the next save includes them", "error", err)
 		}
 		cancel()
 	}
 }
 
-// saveProof commits the totals on which the fleet's watch is about to withdraw a version. Plants do not send them again once
-// it is withdrawn, so a new leader could not get them. The rollback waits for that no longer than a step.
-func (s *server) saveProof(ctx context.Context, t *tenure, v plan.Version) {
+// saveTotals commits what only this leader has of a version's totals. Plants do not send those of a cancelled rollout or a
+// withdrawn version again, so a new leader could not get them.
+func (s *server) saveTotals(ctx context.Context, v plan.Version) error {
+	t, _ := s.leading()
+	if t == nil {
+		return nil
+	}
 	t.mu.Lock()
 	update := t.tracker.UnsavedQuality(s.machine.state()).Of(v)
 	t.mu.Unlock()
+	if len(update.Tallies) == 0 {
+		return nil
+	}
+	return s.propose(ctx, &entry{Quality: &update})
+}
+
+// saveCancelledTotals comes before a change, for each rollout that it cancels.
+func (s *server) saveCancelledTotals(ctx context.Context, moves []api.Move) error {
+	for _, m := range moves {
+		if m.To != api.Cancelled {
+			continue
+		}
+		if err := s.saveTotals(ctx, m.Version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveProof is saveTotals for a rollback, which waits for that no longer than a step.
+func (s *server) saveProof(ctx context.Context, v plan.Version) {
 	bounded, cancel := context.WithTimeout(ctx, stepInterval)
 	defer cancel()
-	if err := s.propose(bounded, &entry{Quality: &update}); err != nil {
-		slog.Debug("save the totals before a rollback", "version", v, "error", err)
+	if err := s.saveTotals(bounded, v); err != nil {
+		slog.Debug("save the totals of a version that is rolled back", "version", v, "error", err)
 	}
 }
 

@@ -39,6 +39,9 @@ type entry struct {
 	// Opens goes with the Change by which HQ opens.
 	Opens *opening `json:"opens,omitempty"`
 
+	// moves are those of a Change that is no rollback. Only its proposer has them.
+	moves []api.Move
+
 	Change   json.RawMessage `json:"change,omitempty"`
 	Settled  *settled        `json:"settled,omitempty"`
 	Override *override       `json:"override,omitempty"`

@@ -108,6 +108,12 @@ func (c *Collector) Due(log Log, counted map[plan.Version][]plan.Epoch, pause, n
 	}
 	slices.Sort(ended)
 	u.Ended = slices.Compact(ended)
-	maps.DeleteFunc(c.versions, func(v plan.Version, _ Plants) bool { return counted[v] == nil })
 	return u, len(u.Tallies)+len(u.Ended)+len(u.Withdrawals) > 0
+}
+
+// Saved forgets the versions that a committed update has ended. Plants send nothing more of those, so until then they stay due.
+func (c *Collector) Saved(u Update) {
+	for _, v := range u.Ended {
+		delete(c.versions, v)
+	}
 }

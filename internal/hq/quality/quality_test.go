@@ -59,6 +59,7 @@ func (h *hq) wait(d time.Duration) {
 	h.now += d
 	if u, due := h.Due(h.log, h.counted, time.Minute, h.now); due {
 		h.log = h.log.With(reencoded(h.t, u))
+		h.Saved(u)
 	}
 }
 
@@ -241,5 +242,16 @@ func BenchmarkLeader(b *testing.B) {
 		data, _ := json.Marshal(u)
 		h.log = h.log.With(u)
 		b.ReportMetric(float64(len(data)), "bytes/save")
+	}
+}
+
+func TestAnEndedVersionsTalliesAreDueUntilTheyAreSaved(t *testing.T) {
+	h := newHQ(t)
+	h.hear(stretch("p01", "v2", 0, 5, 1))
+	delete(h.counted, "v2")
+	for attempt := range 2 {
+		if u, due := h.Due(h.log, h.counted, time.Minute, h.now); !due || len(u.Tallies) != 1 {
+			t.Errorf("attempt %d saves %+v", attempt, u)
+		}
 	}
 }

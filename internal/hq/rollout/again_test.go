@@ -71,8 +71,9 @@ func TestAnEmergencyReachesALineThatMissedThePromotion(t *testing.T) {
 	s := commit(t, founded(t, grid(1, 2)), Open{Run: 1}, file)
 	j := judgement(s, "v2", gate.Advance)
 	delete(j.Taken, "p1/l2")
-	if s = commit(t, s, j, Freeze{}, file); s.Rollouts["v2"].Phase.Active() {
-		t.Fatal("a plain repeat starts a rollout")
+	s = commit(t, s, j, Freeze{})
+	if _, result, err := s.Enact(Request{By: "ann", Command: file}); err != nil || result.Changed {
+		t.Fatalf("a plain repeat gives %+v and %v", result, err)
 	}
 	file.Spec.Emergency = true
 	if c := candidate(commit(t, s, file), "p1/l2"); c.Late {

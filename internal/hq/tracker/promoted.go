@@ -152,13 +152,16 @@ func fleetOf(s *rollout.State, r plan.Release, plants quality.Plants) *gate.Flee
 	return &f
 }
 
-// QualityDue returns the tallies to commit, if any are due. One that fails needs no retry.
+// QualityDue returns the tallies to commit, if any are due.
 func (t *Tracker) QualityDue(s *rollout.State, now time.Duration) (quality.Update, bool) {
 	// The log then grows no faster in a fleet of more than 60 plants.
 	pause := max(time.Minute, time.Duration(len(s.Fleet.Plants))*time.Second)
 	c := t.counted(s)
 	return c.Due(s.Quality, c.counted, pause, now)
 }
+
+// QualitySaved takes note that an update from QualityDue is committed.
+func (t *Tracker) QualitySaved(u quality.Update) { t.totals.Saved(u) }
 
 // UnsavedQuality returns the tallies that the state lacks so far.
 func (t *Tracker) UnsavedQuality(s *rollout.State) quality.Update { return t.totals.Unsaved(s.Quality) }

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/plan"
 )
 
@@ -110,5 +111,18 @@ func TestAPlantWithoutLabelsSoaksAVersionThatHasPassedElsewhere(t *testing.T) {
 	s.play(t, "hq start v2.yaml", "sim run 5m")
 	if s.wantDone(t); s.plants["p03"].nodes["p03/l01/n1"].Serving != "v2" {
 		t.Error("the plant does not serve v2")
+	}
+}
+
+func TestHQGivesNoWordOnAVersionUntilItHasRecordedAnEarlierHoldOfIt(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}]", "sim fault unlabelled p01", "sim run 5s", "sim fault cut p01")
+	s.ring("p01/l01")
+	s.play(t, "hq cancel v2", "hq start v2.yaml")
+	report := tracker.Arrival{Plant: "p01", Agent: 1, Report: health.Report{Agent: s.agentOf("p01"), Locals: s.plants["p01"].locals}}
+	for _, recorded := range []bool{false, true} {
+		if c := s.tracker.Exchange(s.state, report, s.now); c.Recorded != recorded || slices.Contains(c.Starts, "v2") != recorded {
+			t.Errorf("with the holds %+v, HQ answers %+v", s.state.Holds, c)
+		}
+		s.play(t, "sim run 1s")
 	}
 }

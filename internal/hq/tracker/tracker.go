@@ -89,7 +89,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	c := health.Confirmation{Tenure: t.tenure, ClockUnix: max(0, a.Wall.Unix())}
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
-		c.Epoch = s.Epoch
+		c.Epoch, c.Recorded = s.Epoch, len(a.Report.Locals) > 0 && len(s.Unheard(a.Plant, t.plant(a.Plant).unheard)) == 0
 		t.giveWord(&c, s, roster, now)
 		c.Record = t.record(s, roster)
 	} else {
@@ -147,6 +147,13 @@ func (t *Tracker) take(s *rollout.State, a Arrival, now time.Duration) {
 // admits reports whether a rollout has reached the plant. An advance can commit long after it was decided, so the required nodes of the
 // waves before the plant's own must be fresh now as well.
 func (t *Tracker) admits(s *rollout.State, r *rollout.Rollout, p *fleet.Plant, now time.Duration) bool {
+	// The plant drops a hold with the rollout that it was for, and relies on the next plan to have it.
+	holdsFiles := func(l plan.Local) bool {
+		return l.Kind == plan.Held && l.Rollout != r.Since && s.SameFiles(l.Version, r.Version)
+	}
+	if slices.ContainsFunc(s.Unheard(p.ID, t.plant(p.ID).unheard), holdsFiles) {
+		return false
+	}
 	wave := 0
 	for _, line := range p.Lines {
 		place := s.Targets[r.Version].Lines[line.ID]

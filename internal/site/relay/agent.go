@@ -33,6 +33,9 @@ type Memory struct {
 	// Audit has the plant's latest decisions, settled or not, oldest first.
 	Audit    []plan.Decision `json:"audit,omitempty"`
 	auditSum uint64
+	// Unrecorded has the plant's holds until HQ says that it has them. A plan that no longer offers the version settles
+	// their orders, and only HQ can then keep them for the next that does.
+	Unrecorded plan.Locals `json:"unrecorded,omitempty"`
 	// Stamps says what each node has stamped, so that one on an old disk can learn that it has gone back.
 	Stamps map[fleet.NodeID]Stamps `json:"stamps,omitempty"`
 	// Left has the nodes that have confirmed each of the plant's own rollbacks, of which HQ keeps no record.
@@ -131,6 +134,11 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	known := slices.DeleteFunc(slices.Clone(a.memory.Known), func(v plan.Version) bool { _, again := p.Models[v]; return again })
 	known = append(known, sortedKeys(p.Models)...)
 	a.memory.Known = known[max(0, len(known)-len(p.Models)-knownVersions):]
+	for _, l := range a.memory.Unrecorded {
+		if slices.Contains(known, l.Version) && !slices.Contains(a.memory.Known, l.Version) {
+			a.memory.Known = append([]plan.Version{l.Version}, a.memory.Known...)
+		}
+	}
 	a.recallWithdrawals()
 	a.nameTwins()
 	a.changed()

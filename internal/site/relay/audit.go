@@ -50,6 +50,7 @@ func (a *Agent) record(decisions ...plan.Decision) bool {
 	if len(audit) == len(a.memory.Audit) {
 		return false
 	}
+	added := slices.Clone(audit[len(a.memory.Audit):])
 	slices.SortFunc(audit, func(x, y plan.Decision) int {
 		if order := cmp.Or(cmp.Compare(x.Epoch, y.Epoch), x.Time.Compare(y.Time)); order != 0 {
 			return order
@@ -62,6 +63,9 @@ func (a *Agent) record(decisions ...plan.Decision) bool {
 		return false
 	}
 	a.memory.Audit, a.memory.auditSum = audit, sum
+	for _, d := range added {
+		a.keepForHQ(d.Local)
+	}
 	a.changed()
 	return true
 }
@@ -124,5 +128,6 @@ func (a *Agent) effects() plan.Locals {
 		}
 	}
 	standing := a.memory.Standing()
+	standing = append(standing, standing.Missing(a.memory.Unrecorded)...)
 	return append(standing, standing.Missing(latest)...)
 }

@@ -48,3 +48,19 @@ func (a *Agent) Holds() (rows []api.Hold) {
 	}
 	return rows
 }
+
+// keepForHQ notes a hold among those that HQ may lack.
+func (a *Agent) keepForHQ(l plan.Local) {
+	if l.Kind == plan.Held && !slices.Contains(a.memory.Unrecorded, l) {
+		a.memory.Unrecorded = append(slices.Clip(a.memory.Unrecorded), l)
+		a.changed()
+	}
+}
+
+// recordedByHQ ends the repeats of the holds among some decisions.
+func (a *Agent) recordedByHQ(sent plan.Locals) {
+	if left := sent.Missing(a.memory.Unrecorded); len(left) < len(a.memory.Unrecorded) {
+		a.memory.Unrecorded = left
+		a.changed()
+	}
+}

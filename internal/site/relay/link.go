@@ -207,6 +207,9 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	}
 	l.answered, l.last, l.asked = e.number, c, e.asked
 	l.answers++
+	if c.Recorded {
+		a.recordedByHQ(e.Report.Locals)
+	}
 	l.took = [2]time.Duration{now - e.asked, l.took[0]}
 	a.news++
 	a.Withdraw(c.Withdrawn, c.Withdrawals...)

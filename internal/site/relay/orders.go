@@ -60,6 +60,7 @@ func (a *Agent) Obey(orders ...plan.Order) {
 			a.record(o.Decision)
 		} else if !a.Knows(o.ID) {
 			a.noteSettled(plan.Orders{o})
+			a.keepForHQ(o.Local)
 		}
 	}
 }
