@@ -168,6 +168,7 @@ func (l *smallLab) work() sums {
 	all := defects(c.Both) + defects(c.OnlyIncumbent) + defects(c.OnlyCandidate)
 	var pool gate.Pool
 	pool.Take(&health.Tally{Key: health.Key{Scope: "p01", Wave: 1}, Counts: c})
+	pool.Take(&health.Tally{Key: health.Key{Scope: "p01/l01", Wave: 1}, Counts: c})
 	in := gate.Input{Criteria: plan.DefaultCriteria(), Waves: []gate.Wave{{Strata: []gate.Stratum{{Scope: "p01"}}}}, Wave: 1, Lines: []gate.Line{{ID: "p01/l01", First: 1}}}
 	tests := pool.Decide(in).Evidence.Whole.Tests
 	found := func(criterion gate.Criterion, disagreements, base float64) balance {
