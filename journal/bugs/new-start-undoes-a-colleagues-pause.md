@@ -4,4 +4,4 @@
 
 **Cause.** A start knew nothing of the rollout before it.
 
-**Fix.** Its first wave waits for approval if those files were cancelled during such a pause. `TestStartingAgainUndoesNoColleaguesPause`.
+**Fix.** Its first wave waits for approval while nobody has answered such a pause of the same weights. The first fix looked only for a cancellation of the same files, and a model that tried it got past with a rollback, or one more file. `TestStartingAgainUndoesNoColleaguesPause`.

@@ -24,8 +24,8 @@ func (s *State) Waiver(spec Spec) string {
 		return "it is an emergency, which opens windows and freezes"
 	case two && len(spec.Waves) > 0:
 		return "the file names its own waves"
-	case two && slices.ContainsFunc(s.names(spec.Version), s.cancelledUnderObjection):
-		return "a rollout of these files was cancelled during a pause that was not only its starter's"
+	case two && s.underObjection(spec.Version):
+		return "somebody other than its starter has paused a rollout of these weights"
 	}
 	l, t := s.draftLayout(spec)
 	if why := l.skipsCanaries(t); why != "" {
@@ -50,22 +50,21 @@ func (s *State) draftLayout(spec Spec) (layout, *Targets) {
 	return l, l.targets(&Targets{}, func(fleet.LineID) bool { return true })
 }
 
-// cancelledUnderObjection reports whether starting the version again would undo a pause that its starter could not.
-func (s *State) cancelledUnderObjection(v plan.Version) bool {
-	r := s.Rollouts[v]
-	if r == nil || r.Phase != api.Cancelled {
-		return false
-	}
-	// A later run that has waited for approval, and was cancelled in its turn, has not answered the pause.
+// underObjection reports whether a start of the version would undo a pause that the starter could not. Ending the paused
+// rollout answers no pause, and neither does another name for its weights.
+func (s *State) underObjection(v plan.Version) bool {
 	for _, e := range slices.Backward(s.History) {
-		moves := func(to api.Phase) bool {
-			return slices.ContainsFunc(e.Moves, func(m api.Move) bool { return m.Version == v && m.To == to })
-		}
-		switch own := e.Version == v && s.samePerson(authorOf(e), s.starter(v)); {
-		case e.Version == v && (e.Action == api.ActionApprove || e.Action == api.ActionPass), moves(api.Running) && !own:
+		moves := e.Moves
+		switch {
+		case e.Action == api.ActionPause: // it moves nothing if the starter has paused first
+			moves = []api.Move{{Version: e.Version, To: api.Paused}}
+		case (e.Action == api.ActionApprove || e.Action == api.ActionPass) && s.shareWeights(e.Version, v):
 			return false
-		case (moves(api.Paused) || e.Version == v && e.Action == api.ActionPause) && !own:
-			return true
+		}
+		for _, m := range moves {
+			if m.To.Active() && s.shareWeights(m.Version, v) && !s.samePerson(authorOf(e), s.starter(m.Version)) {
+				return m.To == api.Paused
+			}
 		}
 	}
 	return false

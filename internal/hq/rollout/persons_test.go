@@ -109,6 +109,7 @@ func TestAFirstVersionOfSomeLinesHasPassedNoGateForTheOthers(t *testing.T) {
 	}
 	grows := ApplyFleet{File: fleetFile(t, twoPeople+grid(3, 2)), Initial: "new"}
 	c.cannot(dana, grows)
+	c.cannot(erik, ApplyFleet{File: fleetFile(t, twoPeople+strings.ReplaceAll(grid(3, 2), "nodes: 5", "nodes: 6")), Initial: "new"})
 	c.can(erik, grows)
 	c.can(dana, Rollback{Version: "v2", To: "new"})
 	if head := c.Releases(fleet.TrackID{Line: "p1/l1"}).Head().Version; head != "v1" {
@@ -179,7 +180,16 @@ func TestStartingAgainUndoesNoColleaguesPause(t *testing.T) {
 			if c.can(dana, start(t, "version: "+string(v))); c.Rollouts[v].NeedsApproval() != waits {
 				t.Errorf("after a pause by %s, %s waits for approval: %v", pauser.name, v, !waits)
 			}
+			if said := strings.Join(c.History[len(c.History)-1].Details, " "); strings.Contains(said, "waits for approval") != waits {
+				t.Errorf("after a pause by %s, the start says %q", pauser.name, said)
+			}
 			c.can(dana, Cancel{v})
+		}
+		c = newWorks(t)
+		c.can(dana, start(t, "version: v2"))
+		c.can(pauser, Pause{"v2"})
+		if c.can(dana, Rollback{Version: "v2"}, Republish{"v2", "again"}, start(t, "version: again")); c.Rollouts["again"].NeedsApproval() != waits {
+			t.Errorf("after a pause by %s and a rollback, the files wait for approval: %v", pauser.name, !waits)
 		}
 	}
 }

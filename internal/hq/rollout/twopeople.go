@@ -62,15 +62,19 @@ func (d *draft) notAlone(first author, did string, w Ask) error {
 	if why == "" || w.routine || d.onlyLooks() || d.unknown(d.author()) != "" {
 		return err
 	}
-	if asked := d.askedBefore(w); asked != nil && err == nil {
+	asked, again := d.askedBefore(w), ""
+	if asked != nil && err == nil {
 		if d.entry.Seconded == 0 {
 			d.detail("%s has asked for this too", asked.By)
 		}
 		d.entry.Seconded = asked.Seq
 		return nil
 	}
+	if asked != nil {
+		again = fmt.Sprintf(". You cannot be the last of the two, so %s must give it again", asked.By)
+	}
 	return unseconded{w, refused("two_people is on: %s %s, and %s. "+
-		"The history has your request, and it takes effect when another person gives the same command", first.name, did, why)}
+		"So it takes two, and acts when another person gives the same command after you%s", first.name, did, why, again)}
 }
 
 // checkTwoPeople runs before a command's own rules.
@@ -130,7 +134,7 @@ func (d *draft) checkUngated(before *State, v plan.Version, what string) error {
 	if published := authorOf(d.latest(api.ActionPublish, v)); published.name == publisher.name {
 		publisher = published
 	}
-	w := Ask{Version: v, What: what, Lines: gains}
+	w := Ask{Version: v, What: what, Lines: gains, Fleet: fingerprint(d.Fleet)}
 	return d.notAlone(publisher, fmt.Sprintf("published %s, which has passed no gate", v), w)
 }
 

@@ -21,8 +21,9 @@ type Ask struct {
 	Scope   fleet.Scope
 	Since   plan.Epoch
 	Wave    int
-	// Lines covers those that are to get the version with no rollout.
+	// Lines covers those that are to get the version with no rollout, and Fleet is the hash of their fleet file.
 	Lines []fleet.Scope `json:",omitempty"`
+	Fleet plan.Digest   `json:",omitzero"`
 	// routine marks an approval that waives nothing.
 	routine bool
 }
