@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"kestrel/internal/modelstore"
 	"kestrel/internal/node/runtime"
@@ -39,8 +40,9 @@ type MLflowModel struct {
 // ParseMLflow reads a reference that lacks its MLflowScheme, and MLflow's variables. It calls nobody.
 func ParseMLflow(reference string, spec []byte) (*MLflowModel, error) {
 	parts := mlflowReference.FindStringSubmatch(reference)
-	if parts == nil {
-		return nil, fmt.Errorf("write the model as %[1]sNAME/VERSION, with the version's number, or as %[1]sNAME@ALIAS", MLflowScheme)
+	// MLflow answers the alias "latest" with the newest version of just one stage, which may be the archived one.
+	if parts == nil || strings.EqualFold(parts[3], "latest") {
+		return nil, fmt.Errorf("write the model as %[1]sNAME/VERSION, with the version's number, or as %[1]sNAME@ALIAS, with an alias other than latest", MLflowScheme)
 	}
 	server, err := mlflowFromEnvironment()
 	return &MLflowModel{server: server, name: parts[1], version: parts[2], alias: parts[3], spec: spec, room: modelstore.MaxSize}, err
@@ -80,6 +82,10 @@ func (m *MLflowModel) resolve(ctx context.Context) (metadata map[string]string, 
 		call, query = "registered-models/alias", url.Values{"name": {m.name}, "alias": {m.alias}}
 	}
 	text, err := m.server.read(ctx, "api/2.0/mlflow/"+call, query)
+	if errors.Is(err, errNoSuchCall) {
+		// Under a --static-prefix, MLflow has its files, and this copy of its API.
+		text, err = m.server.read(ctx, "ajax-api/2.0/mlflow/"+call, query)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,10 @@ import (
 // mlflowStall is how long MLflow may send nothing. It fetches a whole file from its own store before it sends the first byte.
 const mlflowStall = 5 * time.Minute
 
-var errTooLarge = errors.New("the answer is too large")
+var (
+	errTooLarge   = errors.New("the answer is too large")
+	errNoSuchCall = errors.New("it has no such call; if MLflow runs with --static-prefix, add that prefix to its address")
+)
 
 // mlflowServer is the server that the variables of MLflow's own client name.
 type mlflowServer struct {
@@ -118,6 +121,9 @@ func (s *mlflowServer) copy(ctx context.Context, to io.Writer, most int64, path 
 func (s *mlflowServer) refusal(resp *http.Response) error {
 	var said struct{ Message string }
 	_ = json.NewDecoder(io.LimitReader(resp.Body, 1<<16)).Decode(&said) // a proxy's page has none
+	if resp.StatusCode == http.StatusNotFound && said.Message == "" {
+		return fmt.Errorf("%s answers %.80s: %w", s.url, resp.Status, errNoSuchCall)
+	}
 	if resp.StatusCode == http.StatusUnauthorized {
 		said.Message = "check MLFLOW_TRACKING_TOKEN, or MLFLOW_TRACKING_USERNAME and MLFLOW_TRACKING_PASSWORD"
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -39,8 +40,6 @@ func Parse(reference string) (Artifact, error) {
 	if err != nil || repository.Reference.Reference == "" {
 		return Artifact{}, fmt.Errorf("write the model as %[1]sHOST/NAME:TAG or %[1]sHOST/NAME@sha256:DIGEST, with the name in lower case and no password", Scheme)
 	}
-	host := (&url.URL{Host: repository.Reference.Registry}).Hostname()
-	repository.PlainHTTP = host == "localhost" || net.ParseIP(host).IsLoopback()
 	return Artifact{repository, api.MaxStall}, nil
 }
 
@@ -60,7 +59,7 @@ func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]str
 	ctx, moved, stop := untilStalled(ctx, a.maxStall)
 	defer stop()
 
-	found, text, err := oras.FetchBytes(ctx, a.repository, a.repository.Reference.Reference, oras.DefaultFetchBytesOptions)
+	found, text, err := a.fetchManifest(ctx)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
@@ -81,6 +80,18 @@ func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]str
 	pinned.Reference = found.Digest.String()
 	metadata["source"] = Scheme + pinned.String()
 	return metadata, nil
+}
+
+// fetchManifest also settles whether to use TLS, which only a registry on loopback may lack.
+func (a Artifact) fetchManifest(ctx context.Context) (ocispec.Descriptor, []byte, error) {
+	reference := a.repository.Reference
+	found, text, err := oras.FetchBytes(ctx, a.repository, reference.Reference, oras.DefaultFetchBytesOptions)
+	host := (&url.URL{Host: reference.Registry}).Hostname()
+	if errors.Is(err, http.ErrSchemeMismatch) && (host == "localhost" || net.ParseIP(host).IsLoopback()) {
+		a.repository.PlainHTTP = true
+		return oras.FetchBytes(ctx, a.repository, reference.Reference, oras.DefaultFetchBytesOptions)
+	}
+	return found, text, err
 }
 
 // untilStalled returns a context that ends once moved has not been called for that long.

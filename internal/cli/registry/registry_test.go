@@ -97,6 +97,27 @@ func pullFrom(t *testing.T, registry http.Handler, manifest ocispec.Descriptor, 
 	}))
 }
 
+func TestARegistryOnLoopbackMayHaveTLS(t *testing.T) {
+	s := store{}
+	manifest := s.manifest(nil, s.file("model.json", "{ }"))
+	server := httptest.NewTLSServer(s)
+	defer server.Close()
+	t.Setenv("DOCKER_CONFIG", t.TempDir())
+	artifact, err := Parse(server.Listener.Addr().String() + "/cracks@" + manifest.Digest.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := artifact.Pull(t.Context(), t.TempDir()); err == nil || !strings.Contains(err.Error(), "certificate") {
+		t.Errorf("with an unknown certificate: %v", err)
+	}
+	usual := http.DefaultTransport
+	defer func() { http.DefaultTransport = usual }()
+	http.DefaultTransport = server.Client().Transport
+	if _, err := artifact.Pull(t.Context(), t.TempDir()); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestOnlyTheArtifactsOwnFilesAreFetched(t *testing.T) {
 	s := store{}
 	trainingSet := s.manifest(nil, s.file("training/A-1.png", "a part"))

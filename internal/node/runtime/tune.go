@@ -61,6 +61,25 @@ func tuningOf(files *modelstore.Upload, s *childSpec) (t api.Tuning, _ error) {
 	return t, nil
 }
 
+var errByClass = errors.New("one number would replace its thresholds by class: change those in the model.json from 'kestrel model get', and publish that")
+
+// differsByClass reports whether the classes that one number for a plant or line would set inherit several thresholds.
+func (s *childSpec) differsByClass(scope fleet.Scope) bool {
+	inherited := s.output.thresholds
+	for _, override := range s.overrides {
+		if override.scope == fleet.Scope(fleet.LineID(scope).Plant()) {
+			inherited = inherited.with(override.changes)
+		}
+	}
+	var replaced thresholds
+	for class, threshold := range inherited {
+		if s.output.thresholds[class] != never {
+			replaced = append(replaced, threshold)
+		}
+	}
+	return len(slices.Compact(replaced)) > 1
+}
+
 // Tune returns a model.json with another threshold: for the scopes, or without any the model's own.
 // field is reject_above or reject_below. It records a decoder as Gather does.
 func Tune(spec []byte, scopes []fleet.Scope, field string, threshold float64) ([]byte, error) {
@@ -85,6 +104,9 @@ func Tune(spec []byte, scopes []fleet.Scope, field string, threshold float64) ([
 	}
 	for _, scope := range scopes {
 		i := slices.IndexFunc(overrides, func(o object) bool { return scopeOf(o) == scope })
+		if i < 0 && child.differsByClass(scope) {
+			return nil, errByClass
+		}
 		if i < 0 {
 			i, overrides = len(overrides), append(overrides, object{"scope": scope})
 		}
@@ -92,7 +114,7 @@ func Tune(spec []byte, scopes []fleet.Scope, field string, threshold float64) ([
 	}
 	for _, place := range places {
 		if _, byClass := place[field].(object); byClass {
-			return nil, errors.New("one number would replace its thresholds by class: change those in the model.json from 'kestrel model get', and publish that")
+			return nil, errByClass
 		}
 		place[field] = threshold
 	}

@@ -67,3 +67,26 @@ func TestTuningChangesOnlyTheThresholdThatItNames(t *testing.T) {
 		t.Error("tuning has turned the model's verdicts round")
 	}
 }
+
+func TestTuningAPlantOrLineErasesNoThresholdsByClass(t *testing.T) {
+	const inPlant = `, "overrides": [{"scope": "p01", "reject_above": {"stain": "never"}}]`
+	for _, c := range []struct {
+		own, overrides string
+		on             fleet.Scope
+		want           error
+	}{
+		{`{"crack": 0.2, "stain": 0.8}`, "", "p01/l01", errByClass},
+		{`{"crack": 0.2, "stain": 0.8}`, "", "p01", errByClass},
+		{`0.5`, inPlant, "p01/l01", errByClass},
+		{`0.5`, inPlant, "p02/l01", nil},
+		{`{"crack": 0.2, "stain": "never"}`, "", "p01/l01", nil},
+	} {
+		s, err := specWith(`"reduce": "max", "classes": ["crack", "stain"], "reject_above": `+c.own, c.overrides)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Tune(s.(*childSpec).text, []fleet.Scope{c.on}, "reject_above", 0.7); !errors.Is(err, c.want) {
+			t.Errorf("%s%s on %s: %v", c.own, c.overrides, c.on, err)
+		}
+	}
+}
