@@ -36,6 +36,25 @@ func TestNoDecoderVouchesForABrokenTransfer(t *testing.T) {
 	}
 }
 
+func TestAProgressiveJPEGThatEndsBetweenTwoScansIsRefused(t *testing.T) {
+	whole := plateJPEG(t, 1, 120, "IMWRITE_JPEG_PROGRESSIVE, 1")
+	scans := bytes.Split(whole, []byte{0xff, 0xda})
+	if len(scans) < 4 {
+		t.Fatalf("the file has only %d scans", len(scans)-1)
+	}
+	for _, decoder := range []string{"strict", "libjpeg-turbo", "go"} {
+		model := plateMirror(t, decoder)
+		if !unmarked(t, model, whole) {
+			t.Errorf("%s: the whole file is not judged", decoder)
+		}
+		for kept := 2; kept < len(scans); kept++ {
+			if unrefused(t, model, append(bytes.Join(scans[:kept], []byte{0xff, 0xda}), 0xff, 0xd9)) {
+				t.Errorf("%s: judged with %d scans", decoder, kept-1)
+			}
+		}
+	}
+}
+
 func TestTheStrictDecoderTakesPaddingAndDoubtsOtherSpareBytes(t *testing.T) {
 	const restarts, progressive = "IMWRITE_JPEG_RST_INTERVAL, 64", "IMWRITE_JPEG_PROGRESSIVE, 1"
 	plate, padded := plateJPEG(t, 1, 120, ""), plateJPEG(t, 1, 120, restarts)

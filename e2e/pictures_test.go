@@ -56,7 +56,7 @@ func mirror(t *testing.T, fields, input string) runtime.Model {
 	g.Op("y", "Identity", []string{"x"})
 	g.Output("y", in.Datatype, in.Shape...)
 	must(t, g.Save(dir, fmt.Sprintf(`{%s "runtime": "onnx", "file": "model.onnx", "options": {"threads": 1}, "input": %s,
-		"output": {"name": "y", "index": 0, "reject_above": 0.5}, "return": ["y"]}`, fields, input)))
+		"output": {"name": "y", "reduce": "max", "reject_above": 0.5}, "return": ["y"]}`, fields, input)))
 	return onnxLoad(t, dir)
 }
 

@@ -23,6 +23,19 @@ class Noise(torch.nn.Module):
         return x + torch.randn_like(x) if self.training else x + 0
 
 
+class Tally(torch.nn.Module):
+    """Sums up its inputs in either mode, as an observer of quantization follows their range."""
+
+    def __init__(self, used: bool) -> None:
+        super().__init__()
+        self.used = used
+        self.total = torch.nn.Buffer(torch.ones(()))
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        self.total.add_(x.sum())
+        return x / self.total if self.used else x + 0
+
+
 class Mask(torch.nn.Module):
     """Hides some of its input in either mode, as a masked autoencoder does."""
 
@@ -36,6 +49,9 @@ for name, inputs in ("one", (torch.zeros(2),)), ("two", (torch.zeros(2), torch.z
 for name, layers in {
     "dropout": torch.nn.Dropout(0.2),
     "noise": Noise(),
+    "clamp": torch.nn.Hardtanh(0, 0.4),
+    "learns": Tally(used=True),
+    "counts": Tally(used=False),
     "mask": Mask(),
     "norm": torch.nn.Sequential(torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1)),
     "plain": torch.nn.Sequential(torch.nn.Dropout(0), torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1, track_running_stats=False)),

@@ -81,6 +81,7 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		{"dropout-eval", 2, "", "", false}, {"norm-eval", 2, "", "", false}, {"plain-train", 2, "", "", false}, {"rows-eval", 6, classes, "", false},
 		{"dropout-train", 2, "", "call eval()", false}, {"norm-train", 2, "", "call eval()", true}, {"noise-train", 2, "", "call eval()", false},
 		{"mask-eval", 2, "", "", true}, {"planes-eval", 6, classes, "has the shape [1 2 3]", false},
+		{"clamp-eval", 2, "", "between 0 and 0.4", false}, {"learns-eval", 2, "", "changes the model's total", false}, {"counts-eval", 2, "", "", false},
 	} {
 		must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "random": %t, "options": {"threads": 1},
 			"input": {"name": "x", "datatype": "FP32", "shape": [%d]}, "output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`,
@@ -100,8 +101,18 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 }
 
 func TestThePyTorchRunnerTellsTrainingModeFromEvalMode(t *testing.T) {
+	checkPyTorchRunner(t, "pytorch_modes.py")
+}
+
+func TestThePyTorchRunnerBoundsAModelsOutput(t *testing.T) {
+	checkPyTorchRunner(t, "pytorch_ranges.py")
+}
+
+// checkPyTorchRunner runs a script that prints what the runner gets wrong.
+func checkPyTorchRunner(t *testing.T, script string) {
+	t.Helper()
 	var warnings strings.Builder
-	command := exec.Command(needsPyTorch(t), "pytorch_modes.py", "../examples/pytorch/kestrel-pytorch")
+	command := exec.Command(needsPyTorch(t), script, "../examples/pytorch/kestrel-pytorch")
 	command.Stderr = &warnings
 	if wrong, err := command.Output(); err != nil {
 		t.Errorf("%v: %s", err, &warnings)

@@ -59,6 +59,10 @@ type Loaded struct {
 	// Numbered takes the node's offer.
 	Numbered  bool      `json:"numbered,omitempty"`
 	Objection Objection `json:"objection,omitempty"`
+	// Lowest and Highest bound the values of the first output, for any input, if the runner knows that.
+	// The node objects to a threshold beyond them.
+	Lowest  *float64 `json:"lowest,omitempty"`
+	Highest *float64 `json:"highest,omitempty"`
 }
 
 // Objection says why a model that runs may give wrong verdicts. The node then refuses a candidate, and marks the verdicts

@@ -66,6 +66,24 @@ static bool looks_plain(const struct job *job, const unsigned char *codes) {
   return at_end && !job->spare && !job->ended && !memmem(codes, read - codes, zeros, sizeof zeros);
 }
 
+// has_all_scans says, once libjpeg has read a file of several scans, that they gave every bit of every color. libjpeg has no
+// warning for a file that ends between two scans, and shows it without its fine detail.
+static bool has_all_scans(const struct jpeg_decompress_struct *jpeg) {
+  bool lossless = !jpeg->progressive_mode && jpeg->Ss != 0;
+  for (int color = 0; color < jpeg->num_components && !lossless; color++) {
+    // A color gets its table with its first scan.
+    if (!jpeg->comp_info[color].quant_table) {
+      return false;
+    }
+    for (int i = 0; jpeg->progressive_mode && i < DCTSIZE2; i++) {
+      if (jpeg->coef_bits[color][i] != 0) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 // read_picture leaves every setting at its default, as Pillow and OpenCV do.
 static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixels) {
   struct jpeg_decompress_struct *jpeg = &job->jpeg;
@@ -79,6 +97,9 @@ static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixe
     REFUSE(job, "the image is neither gray nor RGB; CMYK is not supported");
   }
   jpeg_start_decompress(jpeg);
+  if (jpeg_has_multiple_scans(jpeg) && !has_all_scans(jpeg)) {
+    REFUSE(job, "the image is damaged: its transfer broke off, and it lacks its last scans");
+  }
   // A lossless scan has its predictor in Ss.
   job->one_scan = !jpeg_has_multiple_scans(jpeg) && !jpeg->arith_code && jpeg->Ss == 0;
   size_t stride = (size_t)jpeg->output_width * jpeg->output_components;

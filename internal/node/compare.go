@@ -72,19 +72,20 @@ func (n *node) compareWithMates(ctx context.Context, load uint64) {
 		n.countVotes()
 		n.mu.Unlock()
 		if len(n.sampleScores()) > 0 {
-			n.askScores(ctx, mates)
+			callMates(ctx, n, mates, rpc.PathSampleScores, n.hearScores)
 		}
 	}
 }
 
-func (n *node) askScores(ctx context.Context, mates map[fleet.NodeID]string) {
+// callMates passes each answer on as it comes.
+func callMates[Answer any](ctx context.Context, n *node, mates map[fleet.NodeID]string, path string, hear func(fleet.NodeID, Answer)) {
 	ctx, cancel := context.WithTimeout(ctx, compareEvery)
 	defer cancel()
 	var calls sync.WaitGroup
 	for id, addr := range mates {
 		calls.Go(func() {
-			if theirs, err := rpc.Call[sampleScores](ctx, n.LAN, addr, rpc.PathSampleScores, struct{}{}); err == nil {
-				n.hearScores(id, theirs)
+			if theirs, err := rpc.Call[Answer](ctx, n.LAN, addr, path, struct{}{}); err == nil {
+				hear(id, theirs)
 			}
 		})
 	}

@@ -22,14 +22,17 @@ func (n *node) cameras() fleet.Cameras {
 	return fleet.Cameras{}
 }
 
-// inDoubt reports whether the frame gives a reason to mark a verdict. It needs n.mu.
+// inDoubt reports whether the frame or the model's output gives a reason to mark a verdict. It needs n.mu.
 func (n *node) inDoubt(j *job, given *opinion) bool {
-	doubt := cmp.Or(n.regions.check(j.model, given.Crops), j.frame.Doubt())
+	doubt := cmp.Or(n.regions.check(j.model, given.Views), j.frame.Doubt())
 	if doubt != nil {
 		given.slot.logDoubt("frames may not show their parts, so their verdicts are marked reinspect", doubt)
 	}
-	j.doubtful = doubt != nil
-	return j.doubtful
+	if given.Doubt != nil {
+		given.slot.logDoubt("this version may give wrong verdicts, so they are marked reinspect", given.Doubt)
+	}
+	j.doubtful, given.slot.misread = doubt != nil, given.Doubt != nil
+	return j.doubtful || given.slot.misread
 }
 
 // logDoubt needs the node's mu.

@@ -61,7 +61,7 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 	for _, track := range report.AllTracks() {
 		track.Impairments = append(n.stream(track.Model).impairments.standing(now), track.Impairments...)
 		s := n.slots[track.Serving]
-		if s != nil && s.objected {
+		if s != nil && (s.objected || s.misread) {
 			track.Impairments = append(track.Impairments, health.DoubtfulModel)
 		}
 		if s != nil && s.votes.differ > 0 {

@@ -79,6 +79,7 @@ func (n *node) sendCounts(ctx context.Context, all guidances) {
 			g := all[counts.Model].Follow(answers[i])
 			changed = changed || !g.SaysTheSame(all[counts.Model])
 			all[counts.Model], n.counter(counts.Model).Limits = g, g.Limits
+			n.regions.accept(counts.Model, g.Summary.Accepted)
 		}
 		n.mu.Unlock()
 		if changed {

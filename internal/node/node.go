@@ -160,6 +160,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+rpc.PathPrepare, rpc.Only(rpc.Small(rpc.Handle(n.servePrepare)), pki.Site))
 	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Small(rpc.Handle(n.hearHazard)), pki.Node))
 	mux.Handle("POST "+rpc.PathSampleScores, rpc.Only(rpc.Small(rpc.Handle(n.serveSampleScores)), pki.Node))
+	mux.Handle("POST "+rpc.PathFrameSizes, rpc.Only(rpc.Small(rpc.Handle(n.serveFrameSizes)), pki.Node))
 	mux.Handle("POST "+nodelog.PathOnNode, rpc.Only(rpc.Small(rpc.Handle(n.serveLog)), pki.Site))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.held.Mount(mux)
@@ -189,6 +190,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.survey.Run(ctx) })
 	workers.Go(func() { n.measureVitals(ctx) })
 	workers.Go(func() { n.regions.run(ctx) })
+	workers.Go(func() { n.load.Follow(ctx, n.followMatesSizes) })
 	for agent := range n.Config.Agents {
 		workers.Go(func() { n.pollAgent(ctx, agent) })
 	}

@@ -9,41 +9,58 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/node/swap"
+	"kestrel/internal/pki"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/platform/watch"
+	"kestrel/internal/rpc"
 )
 
 const (
 	regionsFile   = "regions.json"
 	regionsFormat = 1
-	// learningFrames is how many frames show which sizes the line's cameras send.
-	learningFrames = 100
-	// maxUsualSizes is the most sizes that they may have had, for another to be unusual.
-	maxUsualSizes = 4
+	// askSizesEvery is how soon a node that gets no parts knows its line's sizes. One that has begun to learn asks sooner.
+	askSizesEvery  = time.Minute
+	askSizesSooner = time.Second
 )
 
-// regions notices a camera that has lost its region of interest, for models that crop and do not state their frames' size.
-// A crop is right for only one size, and in another it can show the belt. The sizes are saved, since the power cut that
+// regions notices a camera that has lost its region of interest, for models that do not state their frames' size. In the
+// whole sensor, a crop can show the belt, and resizing shrinks a defect away. The sizes are saved, since the power cut that
 // resets a camera restarts the node too.
 type regions struct {
 	path    string
 	learned watch.Value[int]
 
-	mu sync.Mutex
-	// usual has what is known for each crop, so that versions with the same one share it.
-	usual map[string]usualSizes
+	mu       sync.Mutex
+	usual    sizesByView
+	accepted map[fleet.ModelName]time.Time
 }
 
-type usualSizes struct {
-	Frames int      `json:"frames"`
-	Sizes  []string `json:"sizes"`
+// sizesByView has what is known under each viewKey.
+type sizesByView map[string]usualSizes
+
+// viewKey is the same for versions that look at the same camera's frames in the same way.
+func viewKey(model fleet.ModelName, view runtime.View) string {
+	key := view.Crop.String()
+	if view.Crop.Empty() {
+		key = fmt.Sprintf("(whole, for %q)", view.Tags) // a line that is retooled may get another camera
+	}
+	if model != "" {
+		key = string(model) + " " + key
+	}
+	if view.Input != "" {
+		key += " " + view.Input
+	}
+	return key
 }
 
 func openRegions(path string) *regions {
-	r := &regions{path: path, usual: map[string]usualSizes{}}
+	r := &regions{path: path, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}}
 	if err := durable.Load(path, regionsFormat, &r.usual); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the usual sizes of frames, and will learn them again", "error", err)
 	}
@@ -51,37 +68,79 @@ func openRegions(path string) *regions {
 }
 
 // check learns from a part, or says why it is unusual.
-func (r *regions) check(model fleet.ModelName, crops []runtime.Crop) (doubt error) {
-	for _, crop := range crops {
-		region, size := crop.Region.String(), fmt.Sprintf("%dx%d", crop.Frame.X, crop.Frame.Y)
-		if model != "" {
-			region = string(model) + " " + region // another name has another camera
+func (r *regions) check(model fleet.ModelName, views []runtime.View) (doubt error) {
+	for _, view := range views {
+		size, crops := frameSize(view.Frame), !view.Crop.Empty()
+		usual := r.learn(model, view)
+		if usual.admits(size, crops) {
+			continue
 		}
-		if usual := r.learn(region, size); len(usual) <= maxUsualSizes && !slices.Contains(usual, size) {
-			doubt = fmt.Errorf(`the image has %s pixels, and the model's "crop" has been cut from %v: the camera may have lost its region of interest; `+
-				`if the new size is right, publish the model with its "frame"`, size, usual)
+		remedy := `publish the model with its "frame"`
+		if !crops {
+			remedy += ", or run 'kestrel plant accept --forget' on the line"
 		}
+		doubt = fmt.Errorf("the image has %s pixels, and this line's have had %.100s: the camera may have lost its region of interest; if the new size is right, %s",
+			size, fmt.Sprint(usual.Sizes), remedy)
 	}
 	return doubt
 }
 
-func (r *regions) learn(region, size string) (usual []string) {
+func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	known := r.usual[region]
-	if known.Frames >= learningFrames {
-		return known.Sizes
+	key := viewKey(model, view)
+	known := r.usual[key]
+	// A crop is right for only the sizes that it was made for, which a plant's people cannot vouch for.
+	if view.Crop.Empty() && r.accepted[model].After(known.Accepted) {
+		known.Frames, known.Accepted = 0, r.accepted[model]
 	}
-	if !slices.Contains(known.Sizes, size) {
-		known.Sizes = append(known.Sizes, size)
+	if known.learning() {
+		known = known.with(frameSize(view.Frame))
+		known.Frames++
+		r.set(key, known)
 	}
-	known.Frames++
-	r.usual[region] = known
-	if known.Frames == learningFrames {
+	return known
+}
+
+// set needs r.mu.
+func (r *regions) set(key string, known usualSizes) {
+	r.usual[key] = known
+	if !known.learning() {
 		count, _ := r.learned.Get()
 		r.learned.Set(count + 1)
 	}
-	return known.Sizes
+}
+
+// accept notes when a person last said that what the line shows is in order. The sizes that follow become usual too.
+func (r *regions) accept(model fleet.ModelName, at time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.accepted[model] = at
+}
+
+// adopt takes what a line mate has learned in the place of what this node has hardly begun to. This one may be new, and have
+// come while the camera is at fault.
+func (r *regions) adopt(mate sizesByView) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for key, theirs := range mate {
+		switch own := r.usual[key]; {
+		case theirs.learning() || own.Accepted.After(theirs.Accepted):
+		case hardlyBegun(own) || theirs.Accepted.After(own.Accepted):
+			theirs.Adopted = true
+			r.set(key, theirs)
+		case own.Adopted && len(own.with(theirs.Sizes...).Sizes) > len(own.Sizes):
+			r.set(key, own.with(theirs.Sizes...)) // each mate may get the frames of another camera
+		}
+	}
+}
+
+func hardlyBegun(u usualSizes) bool { return u.Frames < learningFrames/2 }
+
+func (r *regions) known() sizesByView {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.usual)
 }
 
 // run saves what has been learned, until ctx ends.
@@ -90,11 +149,26 @@ func (r *regions) run(ctx context.Context) {
 		if count == 0 {
 			return
 		}
-		r.mu.Lock()
-		usual := maps.Clone(r.usual)
-		r.mu.Unlock()
-		if err := durable.Save(r.path, regionsFormat, usual); err != nil {
+		if err := durable.Save(r.path, regionsFormat, r.known()); err != nil {
 			slog.Warn("cannot save the usual sizes of frames, and will learn them again after a restart", "error", err)
 		}
 	})
+}
+
+func (n *node) serveFrameSizes(context.Context, pki.Name, struct{}) (sizesByView, error) {
+	return n.regions.known(), nil
+}
+
+// followMatesSizes begins anew with each load, so that a new node has its answers before its first part.
+func (n *node) followMatesSizes(ctx context.Context, _ swap.Load) {
+	for due, running := clock.Now(), true; running; running = clock.Sleep(ctx, askSizesSooner) {
+		if clock.Now() < due && !slices.ContainsFunc(slices.Collect(maps.Values(n.regions.known())), hardlyBegun) {
+			continue
+		}
+		due = clock.Now() + askSizesEvery
+		n.mu.Lock()
+		mates := n.rules.MatesInService()
+		n.mu.Unlock()
+		callMates(ctx, n, mates, rpc.PathFrameSizes, func(_ fleet.NodeID, theirs sizesByView) { n.regions.adopt(theirs) })
+	}
 }

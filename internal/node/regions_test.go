@@ -2,16 +2,106 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"image"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/platform/durable"
 )
 
-func cropOf(side int) []runtime.Crop {
-	return []runtime.Crop{{Region: image.Rect(16, 16, 48, 48), Frame: image.Pt(side, side)}}
+func cropOf(side int) []runtime.View {
+	return []runtime.View{{Crop: image.Rect(16, 16, 48, 48), Frame: image.Pt(side, side)}}
+}
+
+func wholeOf(side int) []runtime.View { return []runtime.View{{Frame: image.Pt(side, side)}} }
+
+// taught returns regions that have learned the sides, and doubted none of them.
+func taught(t *testing.T, viewOf func(int) []runtime.View, sides ...int) *regions {
+	t.Helper()
+	r := openRegions(filepath.Join(t.TempDir(), regionsFile))
+	for range learningFrames {
+		for _, side := range sides {
+			if err := r.check("", viewOf(side)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	return r
+}
+
+func TestALostRegionIsDoubtedWithOrWithoutACropHoweverManySizesAreUsual(t *testing.T) {
+	for _, viewOf := range []func(int) []runtime.View{cropOf, wholeOf} {
+		for _, sides := range [][]int{{64}, {50, 64, 100, 150, 200}, {60, 61, 62, 63, 64, 65}} {
+			if taught(t, viewOf, sides...).check("", viewOf(256)) == nil {
+				t.Errorf("%v is taken for one of %v", viewOf(256), sides)
+			}
+		}
+	}
+}
+
+func TestPartsThatAreCutOutMayHaveNewSizes(t *testing.T) {
+	if err := taught(t, wholeOf, 64, 65).check("", wholeOf(90)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEachInputAndEachProductHasItsOwnSizes(t *testing.T) {
+	both := func(top int) []runtime.View {
+		views := append(cropOf(top), cropOf(128)...)
+		views[0].Input, views[1].Input = "top", "side"
+		return views
+	}
+	if taught(t, both, 64).check("", both(128)) == nil {
+		t.Error("the top camera may send the side camera's size")
+	}
+	retooled := wholeOf(128)
+	retooled[0].Tags = fleet.TagFilter{"product": {"knuckle"}}
+	if err := taught(t, wholeOf, 64).check("", retooled); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnAcceptanceAddsTheSizesThatFollowItUnlessTheModelCrops(t *testing.T) {
+	whole, cropped := taught(t, wholeOf, 64), taught(t, cropOf, 64)
+	whole.accept("", time.Unix(1, 0))
+	cropped.accept("", time.Unix(1, 0))
+	for range 2 * learningFrames {
+		if whole.check("", wholeOf(128)) != nil || cropped.check("", cropOf(128)) == nil {
+			t.Fatal("the accepted size is doubted, or is taken for a crop")
+		}
+	}
+	if whole.check("", wholeOf(64)) != nil || whole.check("", wholeOf(256)) == nil {
+		t.Error("the former size is doubted, or any size is taken")
+	}
+}
+
+func TestANodeThatComesWhileTheRegionIsLostTakesItsMatesSizes(t *testing.T) {
+	first, second, newcomer := taught(t, cropOf, 64), taught(t, cropOf, 96), taught(t, cropOf)
+	_ = newcomer.check("", cropOf(128))
+	newcomer.adopt(first.known())
+	newcomer.adopt(second.known())
+	if newcomer.check("", cropOf(128)) == nil || newcomer.check("", cropOf(64)) != nil || newcomer.check("", cropOf(96)) != nil {
+		t.Errorf("it has learned %v", newcomer.known())
+	}
+	first.adopt(taught(t, cropOf, 128).known())
+	if first.check("", cropOf(128)) == nil {
+		t.Error("a mate's mistake has spread")
+	}
+}
+
+func TestTheSizesThatRelease4SavedStillHold(t *testing.T) {
+	path := filepath.Join(t.TempDir(), regionsFile)
+	if err := durable.Save(path, 1, json.RawMessage(`{"top (16,16)-(48,48)": {"frames": 100, "sizes": ["64x64"]}}`)); err != nil {
+		t.Fatal(err)
+	}
+	if r := openRegions(path); r.check("top", cropOf(128)) == nil || r.check("top", cropOf(64)) != nil {
+		t.Errorf("got %v", r.known())
+	}
 }
 
 func TestAFrameOfAnotherSizeIsDoubtedAlsoAfterARestart(t *testing.T) {

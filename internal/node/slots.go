@@ -38,6 +38,8 @@ type slot struct {
 	users int
 	// proven says that the model has judged a frame from the line.
 	proven bool
+	// misread says that the model's last output gave a reason not to trust its verdict.
+	misread bool
 	// votes is how the line mates' scores compare with the model's.
 	votes votes
 	// nextDoubt is when the node may next log a doubt about a frame that the model was given.

@@ -14,6 +14,8 @@ const (
 	PathHazard = "/lan/v1/hazard"
 	// PathSampleScores, on a node, gives a line mate the scores of each loaded version's warm-up.
 	PathSampleScores = "/lan/v1/sample-scores"
+	// PathFrameSizes, on a node, gives a line mate the usual sizes of the line's frames.
+	PathFrameSizes = "/lan/v1/frame-sizes"
 	// PathTrial, on a node, is the root of a camera port for a line mate's copies of parts. They leave no record.
 	PathTrial = "/lan/v1/trial"
 	// PathFellow, on a node, exchanges a poll.Fellow with a node that is booting.

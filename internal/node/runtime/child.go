@@ -1,6 +1,7 @@
 package runtime
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,15 +63,17 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 	return c, nil
 }
 
-// startShapeless loads a model of several classes whose runner has not given a shape that fits, for that reason. A list of
-// floats that is longer than one row could be rows of classes, or a plane for each class, as a segmentation model gives.
+// startShapeless loads a model whose runner has not given a shape that fits, for that reason.
 func startShapeless(ctx context.Context, command supervisor.Command, e *exchange, reason error) (*child, error) {
 	e.useFirstProtocol()
 	c, err := startChild(ctx, command, e)
-	if err == nil && len(c.sampleReply) != 4*e.output.width() {
-		c.objection = fmt.Errorf("nothing shows that the output has its classes last, which takes protocol %d: %w", runner.TensorProtocol, reason)
+	if err != nil {
+		return nil, err
 	}
-	return c, err
+	if misread := e.output.misreads(e.sampleShape); misread != nil {
+		c.objection = fmt.Errorf("%w; its shape takes protocol %d: %w", misread, runner.TensorProtocol, reason)
+	}
+	return c, nil
 }
 
 func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*child, error) {
@@ -86,6 +89,8 @@ func startChild(ctx context.Context, command supervisor.Command, e *exchange) (*
 	if err := c.warmUp(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("warm-up: %w", err), process.Close())
 	}
+	c.objection = cmp.Or(c.objection, process.CheckFence(), e.output.misreads(e.sampleShape),
+		e.output.checkReach(statedRange(process.Loaded), e.sampleShape, e.thresholds))
 	return c, nil
 }
 
@@ -134,7 +139,7 @@ func (c *child) Judge(ctx context.Context, _ string, frame *Frame) (Result, erro
 		result, err = c.run(ctx, request)
 		return err
 	})
-	result.Crops = c.exchange.crops(frame)
+	result.Views = c.exchange.views(frame)
 	return result, err
 }
 

@@ -27,6 +27,10 @@ import (
 // TestMain lets the test binary play the runner of the runtime "fake", and a node that is about to be killed.
 func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == "kestrel-fake" {
+		if habit := os.Getenv("FAKE_READS"); habit != "" {
+			serveUnnumbered(habit)
+			return
+		}
 		_ = runner.Serve(loadFake)
 		return
 	}

@@ -3,7 +3,6 @@ package runtime
 import (
 	"fmt"
 	"maps"
-	"math"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -50,16 +49,15 @@ func (s *childSpec) contradictions(graph onnxfile.Graph, t thresholds) (all []co
 		found("file", false, `the model's %s draws random numbers, as in training mode; call eval() before the export, `+
 			`or if the model is random on purpose, add "random": true`, graph.Random)
 	}
-	if had := graph.Activations[o.name]; had != "" {
-		low, high := o.scoreRange(had, graph.Outputs)
-		blind := slices.IndexFunc(t, func(threshold float32) bool {
-			return threshold != never && (float64(threshold) < low || float64(threshold) > high)
-		})
+	if i := slices.IndexFunc(graph.Outputs, func(t onnxfile.Tensor) bool { return t.Name == o.name }); i >= 0 {
+		values, shape := graph.Ranges[o.name], graph.Outputs[i].Shape
+		unreached := o.checkReach(values, shape, t)
 		// The softmax of logarithms of chances is those chances.
-		if twice := o.activation != "none" && (had != "LogSoftmax" || o.activation != "softmax"); twice {
-			found("output", blind < 0, `the output %q has had its %s, so after "activation" every score lies between %.2f and %.2f; leave that out`, o.name, had, low, high)
-		} else if blind >= 0 {
-			found("output", false, "the output %q has had its %s, so a threshold of %v would give every part the same verdict", o.name, had, t[blind])
+		if had := values.Activation; had != "" && o.activation != "none" && (had != "LogSoftmax" || o.activation != "softmax") {
+			low, high := o.scoreRange(values, shape)
+			found("output", unreached == nil, `the output %q has had its %s, so after "activation" every score lies between %.2f and %.2f; leave that out`, o.name, had, low, high)
+		} else if unreached != nil {
+			found("output", false, "%w", unreached)
 		}
 	}
 	// One row of such an export has the width of a YOLOv5's with one class.
@@ -81,32 +79,6 @@ func (s *childSpec) contradictions(graph onnxfile.Graph, t thresholds) (all []co
 			len(o.classes), count, graph.Metadata["names"])
 	}
 	return all
-}
-
-// scoreRange returns the lowest and the highest score, if the graph ends in that activation.
-func (o *output) scoreRange(had string, outputs []onnxfile.Tensor) (low, high float64) {
-	low, high = 0, 1
-	if had == "LogSoftmax" {
-		low, high = math.Inf(-1), 0
-	}
-	others := 1.0
-	switch o.activation {
-	case "none":
-		return low, high
-	case "softmax":
-		others = float64(o.softmaxWidth(outputs) - 1)
-		low, high = low-high, high-low
-	}
-	return 1 / (1 + others*math.Exp(-low)), 1 / (1 + others*math.Exp(-high))
-}
-
-// softmaxWidth returns how many values one softmax takes, or 2 if the file does not say.
-func (o *output) softmaxWidth(outputs []onnxfile.Tensor) int {
-	i := slices.IndexFunc(outputs, func(t onnxfile.Tensor) bool { return t.Name == o.name })
-	if o.reduce || i < 0 || len(outputs[i].Shape) == 0 {
-		return max(2, o.width())
-	}
-	return max(2, int(slices.Max(outputs[i].Shape)))
 }
 
 // namedClass is one entry of the metadata "names", which is a dictionary or a list as Python or JSON writes it.

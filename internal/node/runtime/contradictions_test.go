@@ -4,6 +4,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/examples/onnx/graph"
@@ -78,7 +79,11 @@ func TestAModelJSONThatContradictsItsFileIsRefused(t *testing.T) {
 		g, dir := graph.Graph{}, t.TempDir()
 		g.Input("x", "FP32", 1)
 		c.build(&g)
-		g.Output("y", "FP32", 1, 6, 6)
+		if strings.HasPrefix(c.output, first) {
+			g.Output("y", "FP32", 1, 6)
+		} else {
+			g.Output("y", "FP32", 1, 6, 6)
+		}
 		err := g.Save(dir, `{"runtime": "onnx", "file": "model.onnx", `+c.more+`"input": {"name": "x", `+oneNumber+`}, "output": {"name": "y", `+c.output+`}}`)
 		if err != nil {
 			t.Fatal(err)

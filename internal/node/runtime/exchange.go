@@ -1,10 +1,12 @@
 package runtime
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime/onnxfile"
@@ -21,12 +23,17 @@ type exchange struct {
 	thresholds thresholds
 	// described is what stations are told of the returned outputs.
 	described []oip.Tensor
+	// sampleShape is that of the scores in the warm-up's last reply.
+	sampleShape []int64
+	// gaveLogits says that some value of the scores' output has been no chance.
+	gaveLogits atomic.Bool
 }
 
 func (s *childSpec) on(node fleet.NodeID) *exchange {
 	e := &exchange{childSpec: s, thresholds: s.output.thresholdsOn(node, s.overrides)}
-	// The first protocol is used wherever it will do, so that runners which know no other keep working.
-	if s.fitsFirstProtocol() && s.output.width() == 1 {
+	// The first protocol is used wherever it will do, so that runners which know no other keep working. It gives no shape,
+	// and only that shows whether classes or an index are read in the right places.
+	if s.fitsFirstProtocol() && s.output.width() == 1 && s.output.index == nil {
 		e.useFirstProtocol()
 		return e
 	}
@@ -104,13 +111,19 @@ func (e *exchange) request(ctx context.Context, frame *Frame) ([][]byte, error) 
 	return request, errs[0]
 }
 
-func (e *exchange) crops(frame *Frame) (crops []Crop) {
+func (e *exchange) views(frame *Frame) (views []View) {
 	for _, in := range e.inputs {
-		if sent := e.sentFor(in, frame); in.isPicture(sent.Tensor) && !in.recipe.Crop.Empty() && len(in.recipe.Frames) == 0 {
-			crops = append(crops, Crop{in.recipe.Crop, sent.Size()})
+		sent := e.sentFor(in, frame)
+		if !in.isPicture(sent.Tensor) || len(in.recipe.Frames) > 0 {
+			continue
 		}
+		view := View{Crop: in.recipe.Crop, Tags: e.tags, Frame: sent.Size()}
+		if len(e.inputs) > 1 {
+			view.Input = in.Name
+		}
+		views = append(views, view)
 	}
-	return crops
+	return views
 }
 
 func (e *exchange) wrongInputs(frame *Frame) error {
@@ -132,13 +145,14 @@ func (e *exchange) sample(level texture) (request [][]byte) {
 	return request
 }
 
-// warmedUp checks the form of a warm-up's reply. Its values mean nothing, since the input was noise.
+// warmedUp checks the form of a warm-up's reply. Its scores mean nothing, since the input was noise.
 func (e *exchange) warmedUp(reply []byte) error {
 	outputs, err := e.outputs(reply)
 	if err != nil {
 		return err
 	}
-	e.described = nil
+	_ = e.checkLogits(outputs[e.output.name]) // noise can end that doubt, but is too little to object on
+	e.sampleShape, e.described = outputs[e.output.name].Shape, nil
 	for _, name := range e.returned {
 		// One reply cannot show which dimensions are fixed.
 		t := outputs[name]
@@ -176,6 +190,7 @@ func (e *exchange) result(reply []byte) (Result, error) {
 		return Result{}, errNoScore
 	}
 	result, err := e.output.judge(scores, classes, e.thresholds)
+	result.Doubt = cmp.Or(e.output.misreads(scores.Shape), e.checkLogits(scores))
 	for _, name := range e.returned {
 		result.Outputs = append(result.Outputs, outputs[name])
 	}

@@ -126,6 +126,7 @@ func TestScores(t *testing.T) {
 		{`"reject_below": 0.5, "activation": "softmax", "index": 0`, []float32{1000.5, 1000, 1000}, []float32{1001, 1000, 1000}},
 	} {
 		e := childOf(t, input, c.output).on(node)
+		e.useFirstProtocol()
 		high, err1 := e.result(floats(c.rejects...).Data)
 		low, err2 := e.result(floats(c.passes...).Data)
 		if !high.Reject || low.Reject || err1 != nil || err2 != nil {

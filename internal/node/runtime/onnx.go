@@ -99,7 +99,7 @@ func (s *childSpec) matchOutputs(outputs []onnxfile.Tensor) error {
 		}
 		// A shape that the file leaves out is left to the warm-up.
 		if name == s.output.name && found.Shape != nil {
-			if err := cmp.Or(s.output.fits(found.Shape), s.checkNoBoxes(found), s.output.checkNoPlanes(found)); err != nil {
+			if err := cmp.Or(s.output.fits(found.Shape), s.output.misreads(found.Shape), s.checkNoBoxes(found), s.output.checkNoPlanes(found)); err != nil {
 				return at.Errorf("%v", err)
 			}
 		}

@@ -122,6 +122,21 @@ func (o *output) fits(shape []int64) error {
 	return nil
 }
 
+// misreads reports why an output whose shape fits may be read in the wrong places, so that defects pass. Publishing refuses
+// that. A version that a line has already must go on loading, and so gets an objection.
+func (o *output) misreads(shape []int64) error {
+	long := slices.DeleteFunc(slices.Clone(shape), func(dim int64) bool { return dim <= 1 })
+	switch {
+	case o.index != nil && (len(long) > 1 || len(long) == 1 && long[0] > maxClasses):
+		return fmt.Errorf(`the output %q has the shape %v, as of a map, tiles or views, and "index" reads only one of its values; `+
+			`export it with its classes last, and write "reduce": "max" and "classes"`, o.name, shape)
+	case o.width() > 1 && len(shape) == 1 && shape[0] > int64(o.width()):
+		return fmt.Errorf(`nothing shows that the output has its classes last: %q is a list of %d values, and "classes" names %d; `+
+			`name them all, or export it as [1, any, %[3]d]`, o.name, shape[0], o.width())
+	}
+	return nil
+}
+
 // width returns the number of values that belong to one box or row.
 func (o *output) width() int {
 	switch {
@@ -147,7 +162,7 @@ func (o *output) fitsRows(shape []int64) error {
 		return nil
 	case axis >= 0 && (shape[axis] == width || shape[axis] == onnxfile.Dynamic):
 		return nil
-	// The first protocol gives no shape, but only a count.
+	// This can be read, though perhaps wrongly: see misreads.
 	case o.layout == "" && len(shape) == 1 && shape[0]%width == 0:
 		return nil
 	}

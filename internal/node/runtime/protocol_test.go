@@ -1,9 +1,14 @@
 package runtime
 
 import (
+	"encoding/binary"
 	"errors"
+	"io"
+	"os"
 	goruntime "runtime"
+	"syscall"
 	"testing"
+	"time"
 
 	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/runner"
@@ -54,6 +59,9 @@ func TestAnExtraReplyIsNoPartsVerdict(t *testing.T) {
 
 func TestARunnerThatTakesNoNumbersJudgesAndRefusesPartAfterPart(t *testing.T) {
 	m := loadInStep(t, false)
+	if err := m.Objection(); err != nil {
+		t.Error(err)
+	}
 	for i := range 30 {
 		score := []float32{0, 1, refuses}[i%3]
 		got, err := m.Judge(t.Context(), "A", NewFrame(floats(score)))
@@ -63,6 +71,42 @@ func TestARunnerThatTakesNoNumbersJudgesAndRefusesPartAfterPart(t *testing.T) {
 	}
 	if _, err := m.Judge(t.Context(), "B", NewFrame(floats(crashes))); !errors.Is(err, ErrMidPart) {
 		t.Errorf("a crash gave %v", err)
+	}
+}
+
+// serveUnnumbered is a runner that takes no numbers, and reads its socket in some way. Every score is 1.
+func serveUnnumbered(habit string) {
+	socket, length := os.NewFile(runner.Socket, "socket"), make([]byte, 4)
+	read := func(into []byte) {
+		if _, err := io.ReadFull(socket, into); err != nil {
+			os.Exit(0)
+		}
+	}
+	read(length)
+	read(make([]byte, binary.LittleEndian.Uint32(length)))
+	_ = runner.WriteFrame(socket, []byte{0})
+	message := make([]byte, 8)
+	if habit == "ahead" {
+		read(length)
+	}
+	for {
+		for waiting := -1; habit == "whole messages" && waiting != 0 && waiting < len(message); time.Sleep(time.Millisecond) {
+			waiting, _, _ = syscall.Recvfrom(runner.Socket, message, syscall.MSG_PEEK)
+		}
+		read(message)           // ahead, this is a part and the length of the next
+		time.Sleep(time.Second) // the model's work, which even a starved node has time to watch
+		_, _ = socket.WriteString(replyOfOne)
+	}
+}
+
+func TestARunnerWhoseRepliesNothingTiesToTheirPartsIsObjectedTo(t *testing.T) {
+	for habit, sound := range map[string]bool{"in turn": goruntime.GOOS == "linux", "ahead": false, "whole messages": false} {
+		t.Setenv("FAKE_READS", habit)
+		if objection := load(t, fakeFolder(t, ""), node).Objection(); !sound {
+			wantError(t, objection, "does not number its replies")
+		} else if objection != nil {
+			t.Errorf("%s: %v", habit, objection)
+		}
 	}
 }
 

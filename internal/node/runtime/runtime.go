@@ -44,14 +44,20 @@ type Result struct {
 	// Outputs are the tensors that the model.json names for stations, such as boxes. None is called reject, reinspect,
 	// score or class. One may have a dimension of 0, and no data.
 	Outputs []oip.Tensor
-	// Crops are the regions that the model has cut from pictures whose size its model.json does not give.
-	Crops []Crop
+	// Doubt says why the model.json may misread the model's outputs, if those so far suggest that.
+	Doubt error
+	// Views are the pictures that the model has read, and whose size its model.json leaves open.
+	Views []View
 }
 
-// Crop is a fixed region of a picture of some size.
-type Crop struct {
-	Region image.Rectangle
-	Frame  image.Point
+// View is a picture as one input of a model takes it.
+type View struct {
+	// Input is empty if the model has only one, and Crop if it takes the whole picture.
+	Input string
+	Crop  image.Rectangle
+	// Tags are those of the lines that the model is for.
+	Tags  fleet.TagFilter
+	Frame image.Point
 }
 
 // SampleScores are a model's scores on the inputs of its warm-up.

@@ -1,5 +1,5 @@
 // Package onnxfile reads what an ONNX file says of its inputs, outputs, operators and external data. It needs no
-// ONNX Runtime, and does not touch the weights.
+// ONNX Runtime, and reads no weights but small constants.
 package onnxfile
 
 import (
@@ -27,8 +27,8 @@ type Graph struct {
 	External        []External
 	// Metadata is what the exporter has noted, such as the names of the classes.
 	Metadata map[string]string
-	// Activations names, for each output that has had one, the Softmax, LogSoftmax or Sigmoid that gave its values.
-	Activations map[string]string
+	// Ranges bounds the values of each output.
+	Ranges map[string]Interval
 	// Random names an operator that draws random numbers, and Training one that normalises as in training.
 	Random, Training string
 	// Suppresses says that the graph picks among a detector's boxes.
@@ -71,12 +71,14 @@ func ElementType(datatype string) int { return slices.Index(datatypes[:], dataty
 // The field numbers of onnx.proto.
 const (
 	modelGraph, modelMetadata, modelFunction            = 7, 14, 25
-	functionNode                                        = 7
+	functionName, functionInput, functionOutput         = 1, 4, 5
+	functionNode, functionDomain, nodeDomain            = 7, 10, 7
 	graphNode, graphWeight, graphInput, graphOutput     = 1, 5, 11, 12
 	nodeInput, nodeOutput, nodeKind, nodeAttribute      = 1, 2, 4, 5
-	attributeName, attributeInt                         = 1, 3
+	attributeName, attributeFloat, attributeInt         = 1, 2, 3
 	attributeTensor, attributeGraph                     = 5, 6
 	weightFloats, weightInts, weightRaw                 = 4, 5, 9
+	weightType, weightDoubles                           = 2, 10
 	weightName, weightExternal                          = 8, 13
 	entryKey, entryValue                                = 1, 2
 	infoName, infoType, typeTensor                      = 1, 2, 1
@@ -91,6 +93,7 @@ const maxDepth = 32
 const (
 	maxListed = 64 << 20
 	itemCost  = 64
+	scopeCost = 4 * itemCost
 )
 
 var (
@@ -125,7 +128,7 @@ func Read(path string) (_ Graph, err error) {
 }
 
 func parse(model []byte) (Graph, error) {
-	var r reader
+	r := reader{functions: map[functionID]*scope{}}
 	graph := r.last(model, modelGraph)
 	weights := map[string]bool{}
 	for weight := range r.each(graph, graphWeight) {
@@ -141,14 +144,18 @@ func parse(model []byte) (Graph, error) {
 	}
 	top := r.walk(graph, graphNode, 0)
 	for function := range r.each(model, modelFunction) {
-		r.walk(function, functionNode, 0)
+		id, body := functionID{r.keep(r.last(function, functionDomain)), r.keep(r.last(function, functionName))}, r.walk(function, functionNode, 0)
+		if r.functions[id] != nil {
+			body = &scope{} // overloads are not told apart, so nothing is known of their results
+		}
+		r.functions[id] = body
 	}
-	r.Metadata, r.Activations = map[string]string{}, map[string]string{}
+	r.Metadata, r.Ranges = map[string]string{}, map[string]Interval{}
 	for entry := range r.each(model, modelMetadata) {
 		r.Metadata[r.keep(r.last(entry, entryKey))] = r.keep(r.last(entry, entryValue))
 	}
 	for _, output := range r.Outputs {
-		r.Activations[output.Name] = r.activation(top, output.Name)
+		r.Ranges[output.Name] = r.outputRange(top, output)
 	}
 	if r.listed > maxListed {
 		return Graph{}, errTooLarge
@@ -163,7 +170,11 @@ type reader struct {
 	Graph
 	malformed bool
 	listed    int
+	functions map[functionID]*scope
+	visits    int
 }
+
+type functionID struct{ domain, name string }
 
 // keep counts an item towards maxListed, and returns its text. Past the limit, each yields nothing more.
 func (r *reader) keep(text []byte) string {
@@ -173,12 +184,17 @@ func (r *reader) keep(text []byte) string {
 	return string(text)
 }
 
-func (r *reader) tensor(info []byte) Tensor {
-	t := Tensor{Name: r.keep(r.last(info, infoName)), Datatype: "other"}
-	kind := r.last(r.last(info, infoType), typeTensor)
-	if element, _ := protowire.ConsumeVarint(r.last(kind, tensorElement)); element < uint64(len(datatypes)) {
-		t.Datatype = cmp.Or(datatypes[element], t.Datatype)
+// datatypeOf names a number of TensorProto.DataType.
+func datatypeOf(number []byte) string {
+	if element, _ := protowire.ConsumeVarint(number); element < uint64(len(datatypes)) && datatypes[element] != "" {
+		return datatypes[element]
 	}
+	return "other"
+}
+
+func (r *reader) tensor(info []byte) Tensor {
+	kind := r.last(r.last(info, infoType), typeTensor)
+	t := Tensor{Name: r.keep(r.last(info, infoName)), Datatype: datatypeOf(r.last(kind, tensorElement))}
 	for dim := range r.each(r.last(kind, tensorShape), shapeDim) {
 		r.keep(nil)
 		size, _ := protowire.ConsumeVarint(r.last(dim, dimensionSize))

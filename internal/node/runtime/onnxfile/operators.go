@@ -3,30 +3,27 @@ package onnxfile
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-var (
-	activations = []string{"Softmax", "LogSoftmax", "Sigmoid"}
-	// passOn are the operators that give some of their first input's values, or means of them.
-	passOn = []string{
-		"Identity", "Cast", "Dropout", "Reshape", "Flatten", "Squeeze", "Unsqueeze", "Transpose",
-		"Gather", "GatherElements", "GatherND", "Slice", "Split", "Resize", "ReduceMax", "ReduceMean", "MaxPool", "GlobalMaxPool", "GlobalAveragePool",
-	}
-	draws = []string{"RandomUniform", "RandomUniformLike", "RandomNormal", "RandomNormalLike", "Bernoulli", "Multinomial"}
-)
+var draws = []string{"RandomUniform", "RandomUniformLike", "RandomNormal", "RandomNormalLike", "Bernoulli", "Multinomial"}
 
-// maxSteps bounds the operators between an output and its activation.
-const maxSteps = 32
-
-// scope has the operator or the weight behind each name of one graph.
-type scope struct{ nodes, weights map[string][]byte }
+// scope has the operator or the weight behind each name of one graph or function.
+type scope struct {
+	graph          []byte
+	nodes, weights map[string][]byte
+	// outer is the graph that this one is a branch of. branches has each operator's own, by its first output.
+	outer    *scope
+	branches map[string][]*scope
+	// ranges has those that have been worked out.
+	ranges map[string]Interval
+}
 
 // walk notes what the operators of a graph or function do, and where its weights are.
-func (r *reader) walk(graph []byte, nodes protowire.Number, depth int) scope {
-	s := scope{map[string][]byte{}, map[string][]byte{}}
+func (r *reader) walk(graph []byte, nodes protowire.Number, depth int) *scope {
+	s := &scope{graph: graph, nodes: map[string][]byte{}, weights: map[string][]byte{}, branches: map[string][]*scope{}, ranges: map[string]Interval{}}
+	r.listed += scopeCost
 	if depth > maxDepth {
 		r.malformed = true
 		return s
@@ -46,14 +43,16 @@ func (r *reader) walk(graph []byte, nodes protowire.Number, depth int) scope {
 		for attribute := range r.each(node, nodeAttribute) {
 			r.noteExternal(r.last(attribute, attributeTensor))
 			for inner := range r.each(attribute, attributeGraph) {
-				r.walk(inner, graphNode, depth+1)
+				branch, first := r.walk(inner, graphNode, depth+1), r.keep([]byte(r.nth(node, nodeOutput, 0)))
+				branch.outer = s
+				s.branches[first] = append(s.branches[first], branch)
 			}
 		}
 	}
 	return s
 }
 
-func (r *reader) noteOperator(s scope, node []byte) {
+func (r *reader) noteOperator(s *scope, node []byte) {
 	switch kind := string(r.last(node, nodeKind)); {
 	case slices.Contains(draws, kind):
 		r.Random = kind
@@ -73,29 +72,8 @@ func (r *reader) noteOperator(s scope, node []byte) {
 	}
 }
 
-// activation returns the one that a value has had last, or "". A value that stays quantized has another range, and so none.
-func (r *reader) activation(s scope, name string) string {
-	dequantized := false
-	for range maxSteps {
-		node := s.nodes[name]
-		kind, fused := strings.CutPrefix(string(r.last(node, nodeKind)), "QLinear")
-		switch {
-		case (fused || kind == "QuantizeLinear") && !dequantized:
-			return ""
-		case slices.Contains(activations, kind):
-			return kind
-		case kind == "QuantizeLinear" || kind == "DequantizeLinear":
-			dequantized = kind == "DequantizeLinear"
-		case !slices.Contains(passOn, kind):
-			return ""
-		}
-		name = r.input(node, 0)
-	}
-	return ""
-}
-
 // constant returns the bytes of a weight or Constant that is within the file.
-func (r *reader) constant(s scope, name string) (value []byte, known bool) {
+func (r *reader) constant(s *scope, name string) (value []byte, known bool) {
 	tensor := s.weights[name]
 	if node := s.nodes[name]; string(r.last(node, nodeKind)) == "Constant" {
 		tensor = r.last(r.attribute(node, "value"), attributeTensor)

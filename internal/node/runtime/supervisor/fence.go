@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"syscall"
@@ -19,6 +20,10 @@ const (
 	// frames. That shows within the warm-up.
 	maxUnread   = 2
 	maxReadWait = time.Second
+	// A runner reads ahead if it has done so maxEarlyReads times in its warm-up. readPause after it has read a part, its call
+	// for that is over, and cannot take the next length along by chance.
+	maxEarlyReads = 3
+	readPause     = 200 * time.Microsecond
 )
 
 // fence ties a reply to its part where a runner takes no numbers. After each reply the node sends the length of the next
@@ -30,6 +35,58 @@ type fence struct {
 	// readsLengths says that the runner has read a length before the rest came. unreadLengths counts those that it has not.
 	readsLengths  bool
 	unreadLengths int
+	// probing says that the next length may go before the reply has come, and sentEarly that it has. earlyReads counts the
+	// times that the runner then read it before it replied.
+	probing, sentEarly bool
+	earlyReads         int
+}
+
+// CheckFence says, after the warm-up, why nothing ties this runner's replies to their parts.
+func (p *Process) CheckFence() error {
+	var habit string
+	switch f := p.fence; {
+	case !f.on:
+		return nil
+	case !seesPeer:
+		habit = "this system does not show what it has read"
+	case f.earlyReads >= maxEarlyReads:
+		habit = "reads on before it has answered"
+	case !f.readsLengths:
+		habit = "reads only whole messages"
+	default:
+		return nil
+	}
+	return fmt.Errorf("the runner does not number its replies, and %s, so one part could get the verdict of another", habit)
+}
+
+// probeReadAhead sends the next length while the runner works on a part, and notes whether it reads that before it replies.
+// For such a runner, having read a length says nothing of its replies.
+func (p *Process) probeReadAhead() {
+	if !p.readsBeforeReply() {
+		return
+	}
+	sleep(readPause)
+	_, _ = p.socket.Write(p.fence.length) // if this fails, so does the reading of the reply
+	p.fence.sentEarly = true
+	if p.readsBeforeReply() {
+		p.fence.earlyReads++
+	}
+}
+
+// readsBeforeReply waits until the runner has replied or ended, or else has read all that was sent.
+func (p *Process) readsBeforeReply() bool {
+	for pause := firstPause; ; pause = min(2*pause, time.Millisecond) {
+		unread := p.hasUnread()
+		if silent := p.checkSilent() == nil; !silent || !unread {
+			return silent
+		}
+		sleep(pause)
+	}
+}
+
+func (p *Process) hasUnread() (unread bool) {
+	p.withSocket(func(fd int) { unread = peerHasUnread(fd) })
+	return unread
 }
 
 // send writes a frame, or the rest of one whose length has gone ahead.
@@ -55,7 +112,10 @@ func (p *Process) checkNoOtherReply() error {
 	if !p.fence.on {
 		return nil
 	}
-	_, _ = p.socket.Write(p.fence.length) // if this fails, so does the next part's write
+	if !p.fence.sentEarly {
+		_, _ = p.socket.Write(p.fence.length) // if this fails, so does the next part's write
+	}
+	p.fence.sentEarly = false
 	if err := p.awaitRead(); !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -67,9 +127,7 @@ func (p *Process) checkNoOtherReply() error {
 func (p *Process) awaitRead() error {
 	f := &p.fence
 	for waited, pause := time.Duration(0), firstPause; f.readsLengths || f.unreadLengths < maxUnread; pause = min(2*pause, time.Millisecond) {
-		unread := false
-		p.withSocket(func(fd int) { unread = peerHasUnread(fd) })
-		if !unread {
+		if !p.hasUnread() {
 			f.readsLengths = true
 			break
 		}

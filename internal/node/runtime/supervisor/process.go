@@ -149,7 +149,9 @@ func socketPair() (ours, theirs *os.File, err error) {
 // WarmUp runs the model without watching for a hang, since a first run may take any time.
 func (p *Process) WarmUp(ctx context.Context, input ...[]byte) ([]byte, error) {
 	began := time.Now()
+	p.fence.probing = p.fence.on
 	reply, _, err := p.exchange(ctx, input...)
+	p.fence.probing = false
 	p.usual = min(time.Since(began), maxUsual)
 	return reply, err
 }
@@ -185,6 +187,9 @@ func (p *Process) exchange(ctx context.Context, message ...[]byte) (reply []byte
 	}
 	if err := p.send(append(net.Buffers{number}, message...)); err != nil {
 		return nil, false, p.explain(err)
+	}
+	if p.fence.probing {
+		p.probeReadAhead()
 	}
 	reply, err = runner.ReadReplyTo(p.socket, number)
 	if _, refused := errors.AsType[runner.Refusal](err); err == nil || refused {

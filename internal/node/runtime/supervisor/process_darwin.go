@@ -13,5 +13,7 @@ func groupsBelow(int) []int { return nil }
 
 func holdsMemory(int) bool { return false }
 
-// peerHasUnread cannot see the other end of a socket here.
+// seesPeer says whether peerHasUnread can see the other end of a socket.
+const seesPeer = false
+
 func peerHasUnread(int) bool { return false }

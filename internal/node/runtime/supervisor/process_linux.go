@@ -28,6 +28,8 @@ func look(pid int) activity {
 	return a
 }
 
+const seesPeer = true
+
 // peerHasUnread reports whether the other end of a socket has yet to read something that was sent to it.
 func peerHasUnread(fd int) bool {
 	queued, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)

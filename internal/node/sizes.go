@@ -1,0 +1,74 @@
+package node
+
+import (
+	"fmt"
+	"image"
+	"slices"
+	"time"
+)
+
+const (
+	// learningFrames is how many frames show which sizes a line's cameras send.
+	learningFrames = 100
+	// A line with up to maxCropSizes always counts as sending fixed sizes to a crop, and none with over maxFixedSizes does.
+	maxCropSizes  = 4
+	maxFixedSizes = 16
+)
+
+// frameSize is written as 640x480.
+type frameSize image.Point
+
+func (s frameSize) String() string { return fmt.Sprintf("%dx%d", s.X, s.Y) }
+
+func (s frameSize) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+func (s *frameSize) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), "%dx%d", &s.X, &s.Y)
+	return err
+}
+
+// isNear reports whether two sizes differ, but by under an eighth, as two cuts of one product do.
+func (s frameSize) isNear(other frameSize) bool {
+	near := func(a, b int) bool { return 8*max(a-b, b-a) < max(a, b) }
+	return s != other && near(s.X, other.X) && near(s.Y, other.Y)
+}
+
+// usualSizes is what a node has learned of the frames for one input.
+type usualSizes struct {
+	Frames int         `json:"frames"`
+	Sizes  []frameSize `json:"sizes"`
+	// Accepted is the last acceptance of the line before those frames.
+	Accepted time.Time `json:"accepted,omitzero"`
+	// Adopted says that line mates saw those frames.
+	Adopted bool `json:"adopted,omitempty"`
+}
+
+func (u usualSizes) learning() bool { return u.Frames < learningFrames }
+
+// with adds sizes, and keeps as many of the latest as one period of learning can give.
+func (u usualSizes) with(sizes ...frameSize) usualSizes {
+	for _, size := range sizes {
+		if !slices.Contains(u.Sizes, size) {
+			u.Sizes = append(slices.Clip(u.Sizes), size)
+		}
+	}
+	u.Sizes = u.Sizes[max(0, len(u.Sizes)-learningFrames):]
+	return u
+}
+
+// admits reports whether a size is usual. Where a station cuts each part out, new sizes keep coming, and only one that is
+// far larger than all others is unusual.
+func (u usualSizes) admits(size frameSize, crops bool) bool {
+	if slices.Contains(u.Sizes, size) {
+		return true
+	}
+	if crops && len(u.Sizes) <= maxCropSizes {
+		return false
+	}
+	varies, longest := len(u.Sizes) > maxFixedSizes, 0
+	for _, usual := range u.Sizes {
+		varies = varies || slices.ContainsFunc(u.Sizes, usual.isNear)
+		longest = max(longest, usual.X, usual.Y)
+	}
+	return varies && max(size.X, size.Y) <= 2*longest
+}
