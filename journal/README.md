@@ -106,6 +106,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Line mates that disagree](mates-that-disagree.md)
 - [One check of frames for every version](doubtful-frames.md)
 - [Numbered replies, without breaking a runner](numbered-replies.md)
+- [Finding a model that can never reject](models-that-cannot-reject.md)
 - [A line that recovers from overload](overload.md)
 - [Frames that take a whole line](frames-that-take-a-line.md)
 - [The pixels of training, in time](camera-frames.md)

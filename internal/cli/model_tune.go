@@ -35,7 +35,7 @@ With --on, its default waves take only the lines whose verdicts can change. 'kes
 	}
 	cmd.Flags().Var(&version, "version", "the new version's name (required)")
 	cobra.CheckErr(cmd.MarkFlagRequired("version"))
-	on := cmd.Flags().StringSlice("on", nil, "only these plants and `lines`; otherwise all that have no threshold of their own")
+	on := cmd.Flags().StringSlice("on", nil, "only these plants and `lines`; one with a threshold of its own keeps it unless it is named")
 	cmd.Flags().Float64Var(&threshold, "reject-above", 0, "reject this `score` and any higher")
 	cmd.Flags().Float64Var(&threshold, "reject-below", 0, "reject this `score` and any lower")
 	cmd.MarkFlagsOneRequired("reject-above", "reject-below")
