@@ -108,7 +108,7 @@ func TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion(t *testing.T) {
 	}})
 	r.publish("v2", runtime.Sim{Recall: 0.05})
 	r.start("v2", atOnce+heldGate)
-	r.promoteDespiteHolds("v2")
+	r.promoteDespiteHolds("v2", "p01/l01", "p02/l01")
 	r.cut("p01")
 
 	r.await(func() error {
@@ -117,11 +117,11 @@ func TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion(t *testing.T) {
 		for _, v := range r.verdicts("p01", 0) {
 			labels += fmt.Sprintf("%s,l01,%t\n", v.Part, v.Defective)
 		}
-		if verdicts[len(verdicts)-1].Version == "v1" {
+		if len(decode[api.SiteStatus](r.inPlant("p01", 0, "status", "-o", "json")).Withdrawn) > 0 {
 			return nil
 		}
 		r.inPlant("p01", 0, "labels", r.file("audit.csv", labels))
-		return fmt.Errorf("p01 still serves %s", verdicts[0].Version)
+		return fmt.Errorf("p01 serves %s, and has not rolled v2 back", verdicts[0].Version)
 	})
 	r.awaitServing("p01", "v1")
 	r.awaitServing("p02", "v2")

@@ -75,8 +75,18 @@ func (r *rig) savedState() *rollout.State {
 }
 
 // promoteDespiteHolds has a bad version serve everywhere. On a slow machine its tripwire goes off before the waiver is through.
-func (r *rig) promoteDespiteHolds(v plan.Version) {
+// On the blind lines it waits for that: a lift accepts the disagreement seen under the hold, and a waiver does not.
+func (r *rig) promoteDespiteHolds(v plan.Version, blind ...fleet.Scope) {
 	r.t.Helper()
+	for _, line := range blind {
+		r.awaitStatus(func(s api.FleetView) error {
+			if !slices.ContainsFunc(s.Holds, func(h api.Hold) bool { return h.Scope.Covers(string(line)) }) {
+				return fmt.Errorf("%s is not held", line)
+			}
+			return nil
+		})
+		r.awaitParts(line, 600)
+	}
 	r.advance(v)
 	r.await(func() error {
 		s := r.view()
@@ -201,7 +211,7 @@ func TestACutOffPlantHoldsABlindLineThroughRestartsUntilAPersonLifts(t *testing.
 	})
 	r.publish("v2", except(runtime.Sim{Recall: 1}, runtime.Override{Scope: "p01/l01", Recall: new(0.0)}))
 	r.start("v2", atOnce+heldGate+"max_reinspect_share: off\n")
-	r.promoteDespiteHolds("v2")
+	r.promoteDespiteHolds("v2", "p01/l01")
 	promoted := r.view().Epoch
 	r.cut("p01")
 
