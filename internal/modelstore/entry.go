@@ -27,8 +27,6 @@ type entry struct {
 	end   context.CancelFunc
 	// complete is written under mu, and read without it.
 	complete atomic.Bool
-	// unsynced says that the model waits for Sync.
-	unsynced atomic.Bool
 
 	mu sync.Mutex
 	// sealed is the model that the seal named, by which the manifest is checked when it is first needed.

@@ -40,8 +40,6 @@ type FetchOptions struct {
 	// Progress, which may be nil, hears how many bytes are held. trouble is nil unless every source is failing
 	// or the disk is. It hears about once a second at least. Calls do not overlap, and must be quick.
 	Progress func(have int64, trouble error)
-	// Unsynced leaves the wait for the disk to a later Sync. It suits a store whose copy is easily replaced.
-	Unsynced bool
 }
 
 // Fetch gets the chunks of the model that the store lacks, and returns nil once Has is true.
@@ -165,11 +163,7 @@ func (d *download) round(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	seal := d.e.dir.seal
-	if d.options.Unsynced {
-		seal = d.e.dir.sealUnsynced
-	}
-	if err := seal(d.m); err != nil {
+	if err := d.e.dir.seal(d.m); err != nil {
 		return d.distrust(err)
 	}
 	return nil
@@ -247,7 +241,6 @@ func (d *download) finish() (done bool) {
 		if done = d.e.audited && d.e.bytes == d.model.Size; done {
 			d.e.sealed = d.model
 			d.e.complete.Store(true)
-			d.e.unsynced.Store(d.options.Unsynced)
 		} else {
 			d.e.unseal(fmt.Errorf("%w during the download", ErrDamaged))
 		}

@@ -420,21 +420,19 @@ func TestReadersStayWithARelayThatChangesItsSource(t *testing.T) {
 	second.sentAbout(2)
 }
 
-func TestAnUnsyncedModelIsHeldAtOnceAndCheckedAfterAPowerCut(t *testing.T) {
+func TestAModelThatCannotBeSyncedIsNotHeld(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 4)
+	r := newRig(t, 6)
 	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
-	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
-	m.holdsModel()
-	must(t, os.Truncate(m.weights(), 0)) // the seal has reached the disk, and the weights have not
-	m.open(m.dir)
-	if m.Verify(t.Context(), r.model) == nil {
-		t.Fatal("the loss was not found")
+	release := hq.holdAfter(3)
+	f := m.fetch(hq)
+	m.awaitChunks(2)
+	must(t, os.Remove(m.folder(r.model.Digest).manifest())) // only the sync opens it again
+	release()
+	f.fails(os.ErrNotExist)
+	if m.Has(r.model.Digest) {
+		t.Error("the store holds the model")
 	}
-	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
-	m.Sync()
-	m.open(m.dir)
-	m.holdsModel()
 }
 
 func TestADownloadNoticesThatItsFilesWereDeletedToMakeRoom(t *testing.T) {
@@ -449,20 +447,6 @@ func TestADownloadNoticesThatItsFilesWereDeletedToMakeRoom(t *testing.T) {
 	release()
 	must(t, os.Remove(m.weights()))
 	m.fetch(hq).succeeds()
-}
-
-func TestSyncMakesNoFileSoThatItWorksOnAFullDisk(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1)
-	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
-	must(t, m.Fetch(t.Context(), r.model, FetchOptions{Sources: func() []Source { return m.sources(hq) }, Unsynced: true}))
-	before, err := os.Stat(m.folder(r.model.Digest).sealPath())
-	must(t, err)
-	m.Sync()
-	if after, err := os.Stat(m.folder(r.model.Digest).sealPath()); err != nil || !os.SameFile(before, after) {
-		t.Errorf("the seal was written anew: %v", err)
-	}
-	m.holdsModel()
 }
 
 // After a failed sync, Linux keeps the bytes in its cache as if they were written, and the next sync succeeds.

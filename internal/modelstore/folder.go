@@ -186,15 +186,6 @@ func (d folder) seal(m *manifest) error {
 	return durable.Save(d.sealPath(), sealFormat, m.model)
 }
 
-// sealUnsynced waits for no disk. After a power cut the seal may be lost, or be wrong, which Verify finds.
-func (d folder) sealUnsynced(m *manifest) error {
-	seal, err := durable.Encode(sealFormat, m.model)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(d.sealPath(), seal, 0o600)
-}
-
 // writeManifest needs no care: a manifest is checked against its hash whenever it is read.
 func (d folder) writeManifest(m *manifest) error {
 	if err := os.MkdirAll(string(d), 0o700); err != nil {

@@ -125,20 +125,6 @@ func (s *Store) Verify(ctx context.Context, model plan.Model) error {
 	}
 }
 
-// Sync makes the models that were fetched with Unsynced survive a power cut. It needs no free space.
-func (s *Store) Sync() {
-	for _, e := range s.all() {
-		if !e.unsynced.Swap(false) {
-			continue
-		}
-		if m := e.manifest(); m != nil && e.complete.Load() {
-			if err := errors.Join(e.dir.sync(m), durable.Sync(e.dir.sealPath())); err != nil {
-				e.update(func() { e.unseal(err) })
-			}
-		}
-	}
-}
-
 // Keep removes every model but these, and partial downloads of others too. A Fetch of one returns ErrRemoved.
 func (s *Store) Keep(digests ...plan.Digest) error {
 	s.moving.Lock()

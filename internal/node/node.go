@@ -143,7 +143,7 @@ func newNode(m *host.Machine) (*node, error) {
 	}
 	n.rules = swap.New(clock.Now(), n.id, m.Boot, len(m.Config.Agents), memory)
 	n.cache = cache.Cache{
-		Store: m.Store, Sources: n.sources, Changed: n.tick, SyncLater: true,
+		Store: m.Store, Sources: n.sources, Changed: n.tick,
 		ProgressEvery: 250 * time.Millisecond, // each report takes the lock that verdicts need
 		Progress:      func(f health.Fetch) { n.update(func(time.Duration) { n.rules.Fetching(f) }) },
 	}

@@ -23,8 +23,6 @@ const (
 	cleanDelay = 3 * time.Second
 	// sourceGrace lets a source that heard of the model at the same moment begin its own download.
 	sourceGrace = 3 * time.Second
-	// syncDelay lets the kernel write an unsynced model at its own pace first.
-	syncDelay = time.Minute
 	// scrubEvery is the mean time between checks of every stored byte.
 	scrubEvery = time.Hour
 )
@@ -40,17 +38,12 @@ type Cache struct {
 	ProgressEvery time.Duration
 	// Changed says that the store has gained or lost a model.
 	Changed func()
-	// SyncLater lets a model count as held a minute before it is synced. A node can afford that: it checks
-	// every byte at each load, and what a power cut has spoilt comes again from the agents, which sync first.
-	SyncLater bool
 
 	fetch watch.Value[order]
 	// lists counts the changes to keep.
 	lists watch.Value[uint64]
-	// arrived is the last download that succeeded.
-	arrived watch.Value[order]
-	mu      sync.Mutex
-	keep    []plan.Model
+	mu    sync.Mutex
+	keep  []plan.Model
 }
 
 // order is a download. round tells it from an earlier one of the same model, whose result has been damaged since.
@@ -77,7 +70,6 @@ func (c *Cache) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { c.fetch.Follow(ctx, c.download) })
 	wg.Go(func() { c.lists.Follow(ctx, c.clean) })
-	wg.Go(func() { c.arrived.Follow(ctx, c.sync) })
 	for pause := time.Minute; clock.Sleep(ctx, pause/2+rand.N(pause)); pause = scrubEvery {
 		c.scrub(ctx)
 	}
@@ -115,7 +107,7 @@ func (c *Cache) download(ctx context.Context, o order) {
 		}
 	}
 	for began := clock.Now(); ; {
-		err := c.Store.Fetch(ctx, o.Model, modelstore.FetchOptions{Sources: c.Sources, Progress: progress, Unsynced: c.SyncLater})
+		err := c.Store.Fetch(ctx, o.Model, modelstore.FetchOptions{Sources: c.Sources, Progress: progress})
 		if err == nil {
 			slog.Info("downloaded", "version", o.Version, "took", clock.Now()-began)
 			break
@@ -133,17 +125,10 @@ func (c *Cache) download(ctx context.Context, o order) {
 		}
 	}
 	c.Changed()
-	c.arrived.Set(o)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if ctx.Err() == nil {
 		c.fetch.Set(order{o.Item, o.round + 1})
-	}
-}
-
-func (c *Cache) sync(ctx context.Context, o order) {
-	if o.Version != "" && clock.Sleep(ctx, syncDelay/2+rand.N(syncDelay)) {
-		c.Store.Sync()
 	}
 }
 
