@@ -58,7 +58,7 @@ func (s *site) status() api.SiteStatus {
 	}
 	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)
 	view.Agents, view.Warnings = s.rules.Agents(now), account.Warnings(view.Agent, view.Ledger)
-	view.Warnings = slices.Concat(view.Warnings, s.rules.IgnoredHolds(), s.mqtt.Warnings())
+	view.Warnings = slices.Concat(view.Warnings, s.mqtt.Warnings())
 	view.Alarms = account.LineAlarms(s.watcher.Alarms())
 	view.Holds = s.rules.Holds()
 	view.Unstocked = account.Unstocked(s.plan.Plant, s.rules.Lacks())

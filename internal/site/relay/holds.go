@@ -7,31 +7,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/plant/poll"
 )
-
-// IgnoredHolds warns of each node of release 3 that was last heard to serve a version which is held on its line.
-func (a *Agent) IgnoredHolds() (all []api.Warning) {
-	for _, line := range a.lines() {
-		f := a.memory.Line(line.ID)
-		releases := slices.Clone(f.Releases())
-		if c, offered := f.Candidate(); offered {
-			releases = slices.Insert(releases, 0, c.Release)
-		}
-		for _, listed := range f.Roster().Nodes {
-			n := a.nodes[listed.ID]
-			if n == nil || n.said.Format >= poll.Format {
-				continue
-			}
-			v := n.said.Report.Serving
-			if i := slices.IndexFunc(releases, func(r plan.Release) bool { return r.Version == v }); i >= 0 && f.Held(releases[i]) {
-				why := fmt.Sprintf("serves %s, since release 3 ignores its hold: upgrade it, or run 'kestrel plant rollback %[1]s'", v)
-				all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(listed.ID), Reason: why}, Kind: "hold_ignored"})
-			}
-		}
-	}
-	return all
-}
 
 // Holds returns a row for each line and version that a hold sets aside, whether the plant or HQ has issued it.
 func (a *Agent) Holds() (rows []api.Hold) {

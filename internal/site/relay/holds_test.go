@@ -5,34 +5,8 @@ import (
 	"testing"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/plant/poll"
 )
-
-func TestAPlantNamesTheNodesOfRelease3ThatIgnoreAHold(t *testing.T) {
-	p, line := planAt(2), plan.Line{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}}
-	nodes := []poll.Statement{
-		{Format: poll.Format - 1, Report: health.Node{ID: "p01/l01/n1", Boot: 1, Default: health.Track{Serving: "v2"}}},
-		{Format: poll.Format - 1, Report: health.Node{ID: "p01/l01/n2", Boot: 1, Default: health.Track{Serving: "v1"}}},
-		{Format: poll.Format, Report: health.Node{ID: "p01/l01/n3", Boot: 1, Default: health.Track{Serving: "v2"}}},
-	}
-	for _, said := range nodes {
-		line.Nodes = append(line.Nodes, fleet.Node{ID: said.Report.ID})
-	}
-	p.Lines = []plan.Line{line}
-	a := agentAt(1, p)
-	for _, said := range nodes {
-		a.Hear(0, poll.Poll{Statement: said})
-	}
-	if got := a.IgnoredHolds(); len(got) > 0 {
-		t.Errorf("without a hold: %+v", got)
-	}
-	a.Decide(plan.Decision{Local: plan.Local{Kind: plan.Held, Version: "v2", Rollout: 2, Line: line.ID}})
-	if got := signed(a).IgnoredHolds(); len(got) != 1 || got[0].Scope != "p01/l01/n1" {
-		t.Errorf("under the hold: %+v", got)
-	}
-}
 
 func TestAPlantsHoldBindsTheNextRolloutOfItsFilesBeforeHQHasHeardOfIt(t *testing.T) {
 	const line = "p01/l01"

@@ -115,11 +115,9 @@ func TestAHoldGoesToHQAndToEachNodeThatKnowsHolds(t *testing.T) {
 	if reported := signed(a).Begin(0, nil, nil).Report.Locals; !slices.Equal(reported, plan.Locals{hold}) {
 		t.Errorf("HQ hears %+v", reported)
 	}
-	for format, want := range map[int]int{poll.Format: 1, poll.Format - 1: 0} {
-		said := poll.Statement{Format: format, Report: health.Node{ID: "p01/l01/n1", Boot: 1}, Epoch: 1}
-		if answer, _ := a.Answer(0, a.Hear(0, poll.Poll{Statement: said})); len(answer.Orders) != want {
-			t.Errorf("a node of format %d gets %d orders", format, len(answer.Orders))
-		}
+	said := poll.Statement{Format: poll.Format, Report: health.Node{ID: "p01/l01/n1", Boot: 1}, Epoch: 1}
+	if answer, _ := a.Answer(0, a.Hear(0, poll.Poll{Statement: said})); len(answer.Orders) != 1 {
+		t.Errorf("a node gets %d orders", len(answer.Orders))
 	}
 }
 

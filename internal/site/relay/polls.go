@@ -7,7 +7,6 @@ import (
 
 	"kestrel/internal/account"
 	"kestrel/internal/health"
-	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/timing"
 )
@@ -166,9 +165,6 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 	answer.View.Orders, answer.View.Addresses = a.boot+a.orderChanges, a.boot+a.addresses.changes
 	answer.View.Rival = a.nodes[p.Report.ID].boots.Newest()
 	answer.Orders, answer.WantProof = a.memory.Orders.Without(p.Orders), a.wantsProof(p.Statement)
-	if p.Format < poll.Format {
-		answer.Orders = slices.DeleteFunc(answer.Orders, func(o plan.Order) bool { return o.Kind == plan.Held })
-	}
 	if a.stray(p.Statement) {
 		answer.Orders = append(answer.Orders, a.forStrays.Without(p.Orders)...)
 	}
