@@ -246,11 +246,7 @@ func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
 	}
 	meant, stopped, moves := fleet.NewScopes(c.Retire...), []fleet.LineID{}, map[fleet.LineID]string{}
 	for _, line := range c.Plan.Lines {
-		kept := ours.Line(line.ID)
-		keepsNodes := kept != nil && !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
-			return !n.Maintenance && !slices.ContainsFunc(kept.Nodes, func(other fleet.Node) bool { return other.ID == n.ID })
-		})
-		keepsNodes = keepsNodes && !losesSlots(line.Line, kept.Line, line.Names())
+		keepsNodes := keepsCapacity(line.Line, ours.Line(line.ID))
 		var changes []string
 		for _, t := range line.AllTracks() {
 			has, will := plan.Releases(d.usable(c.Plant, t.Good)).Head().Version, d.Releases(t.Model.On(line.ID)).Head().Version
@@ -323,4 +319,11 @@ func (s *State) PlanKeyFor(plant fleet.PlantID) int {
 // One that has diverged keeps the copy of its own history, so that an admin can still choose that.
 func (s *State) GivesCopy(plant fleet.PlantID, h plan.Head, plans []plan.Point) bool {
 	return s.Upgraded() && !s.Drill() && (s.Continues(h) || s.Supersedes(h) && s.GivesPlan(plant, plans))
+}
+
+// keepsCapacity reports whether a line keeps its working nodes, and their slots, as kept has it. That may be nil.
+func keepsCapacity(line fleet.Line, kept *plan.Line) bool {
+	return kept != nil && !losesSlots(line, kept.Line, line.Names()) && !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool {
+		return !n.Maintenance && !slices.ContainsFunc(kept.Nodes, func(other fleet.Node) bool { return other.ID == n.ID })
+	})
 }

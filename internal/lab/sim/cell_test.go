@@ -356,11 +356,11 @@ func (c *cell) missesNoPart(d time.Duration) {
 // changesInTime changes to the name unannounced, which may take its load time and a second.
 func (c *cell) changesInTime(model fleet.ModelName) {
 	c.changeTo()
-	c.startsInTime(model, cellPace)
+	c.startsInTime(model)
 }
 
-func (c *cell) startsInTime(model fleet.ModelName, pace time.Duration) {
-	c.startStation(model, pace)
+func (c *cell) startsInTime(model fleet.ModelName) {
+	c.startStation(model, cellPace)
 	c.runFor(3 * cellLoad)
 	if s := c.stations[model]; s.waited > cellLoad+time.Second {
 		c.fail("the change to %s took %s or more", model, s.waited)

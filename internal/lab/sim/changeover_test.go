@@ -153,7 +153,7 @@ var changeovers = map[string]func(c *cell){
 		c.runSteadily("a", "b")
 		c.startStation("c", cellPace)
 		c.runFor(20 * time.Second)
-		c.reports("c", health.NoFreeSlot)
+		c.reportsNoSlot("c")
 		delete(c.stations, "c")
 		c.missesNoPart(0)
 	},
@@ -164,9 +164,9 @@ var changeovers = map[string]func(c *cell){
 		c.runSteadily("c", "d")
 		// One camera changes, and the other goes on.
 		delete(c.stations, "d")
-		c.startsInTime("a", cellPace)
+		c.startsInTime("a")
 		delete(c.stations, "a")
-		c.startsInTime("d", cellPace)
+		c.startsInTime("d")
 		delete(c.stations, "d")
 		c.missesNoPart(0)
 	},
@@ -380,7 +380,7 @@ var changeovers = map[string]func(c *cell){
 		c.runFor(10 * time.Second)
 		v := c.rollOut("a", time.Hour)
 		c.runFor(9 * time.Minute)
-		c.reports("a", health.NoFreeSlot)
+		c.reportsNoSlot("a")
 		c.awaitServing(2*time.Minute, v)
 		c.missesNoPart(time.Second)
 	},
@@ -592,9 +592,9 @@ func (c *cell) cutLoadsShort(v plan.Version, times int) {
 
 func (c *cell) standing(model fleet.ModelName) health.Track { return c.line[0].rules.Standing(model) }
 
-func (c *cell) reports(model fleet.ModelName, cause health.Cause) {
-	if t := c.standing(model); t.State != health.Refused || t.Cause != cause {
-		c.fail("the first node reports %+v, and no refusal for %s", t, cause)
+func (c *cell) reportsNoSlot(model fleet.ModelName) {
+	if t := c.standing(model); t.State != health.Refused || t.Cause != health.NoFreeSlot {
+		c.fail("the first node reports %+v, and no refusal for want of a slot", t)
 	}
 }
 

@@ -367,7 +367,10 @@ func (h *history) checkCommit(before, after *rollout.State) {
 func (h *history) checkNoneLags() {
 	for _, n := range h.nodes() {
 		waits := n.report()
-		if _, taken := good(n.witness.newest.Line(n.ID.Line()), waits.About); !taken || waits.Cause != health.WaitingForUnfreeze {
+		if !n.up || waits.Cause != health.WaitingForUnfreeze {
+			continue
+		}
+		if _, taken := good(n.witness.newest.Line(n.ID.Line()), waits.About); !taken {
 			continue
 		}
 		for _, mate := range n.plant.nodes {

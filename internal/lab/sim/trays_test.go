@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -36,7 +35,7 @@ var sharedNodes = map[string]func(c *cell){
 		c.repeatTrays("a", "b")
 		c.prepare(c.line[0], "c")
 		c.runFor(2 * time.Minute)
-		c.reports("c", health.NoFreeSlot)
+		c.reportsNoSlot("c")
 	},
 	"a candidate loads amid repeating trays": func(c *cell) {
 		c.open("abcd", 3, 3)
@@ -52,7 +51,7 @@ var sharedNodes = map[string]func(c *cell){
 		c.awaitServing(10*time.Second, "b1")
 		c.prepare(c.line[0], "c")
 		c.runFor(10 * time.Second)
-		c.reports("c", health.NoFreeSlot)
+		c.reportsNoSlot("c")
 		c.changeTo("b")
 		c.missesNoPart(time.Second)
 	},
@@ -64,7 +63,7 @@ var sharedNodes = map[string]func(c *cell){
 		c.await("a2 is loading", time.Minute, func() bool { return c.line[1].orders.Load.Version == "a2" || c.line[2].orders.Load.Version == "a2" })
 		c.line[0].revive()
 		c.awaitServing(20*time.Second, "a1")
-		c.startsInTime("b", cellPace)
+		c.startsInTime("b")
 	},
 	"after a boot a name that has worked loads before a new one": func(c *cell) {
 		c.open("abcde", 4, 4)
@@ -73,7 +72,7 @@ var sharedNodes = map[string]func(c *cell){
 		c.changeTo("b")
 		c.restartLine()
 		c.runFor(20 * time.Second)
-		c.startsInTime("a", cellPace)
+		c.startsInTime("a")
 	},
 	"a load that hangs holds up no other name's rollback": func(c *cell) {
 		c.open("abcde", 3)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
