@@ -35,7 +35,8 @@ func (c Ratify) Decide(d *Draft) error {
 		return refusal.Refused("the spare for %s has the key of %s: empty its identity folder, and replace it again", name, others[0])
 	}
 	token, _ := d.TokenWith(c.Token)
-	ends, objection := c.Ends, d.objectTo(name, plan.Admission{Token: c.Token, Sponsor: c.Sponsor})
+	ends := c.Ends
+	objection := d.objectTo(name, plan.Admission{Token: c.Token, Sponsor: c.Sponsor})
 	switch old := d.Machines[name]; {
 	case d.isRevoked(c.Key) || wasAdmitted(old, c.Key):
 	case objection != "":

@@ -173,7 +173,7 @@ func (p *works) askForPlan(withCopy bool) func() {
 		return nil
 	}
 	var signed *plan.Signed
-	if next := head.Plan(p.id); next != nil && head.Knows(p.id, plans...) {
+	if next := head.Plan(p.id); next != nil && head.GivesPlan(p.id, plans) {
 		signed = &plan.Signed{}
 		p.plans[signed] = &issuedPlan{next, head.planned}
 	}
