@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -22,10 +21,7 @@ import (
 )
 
 func TestShortChaosRunKeepsEveryPromise(t *testing.T) {
-	// Its 28 machines keep a whole core busy, which is three times what roomForLabs allows a lab.
-	if runtime.GOMAXPROCS(0) >= 8 {
-		t.Parallel()
-	}
+	t.Parallel()
 	dir := t.TempDir()
 	t.Cleanup(func() { checkLogs(t, dir) })
 	out := runCommand(t, exec.CommandContext(t.Context(), binary, "lab", "chaos", "--seed", "1", "--duration", "25s", "--dir", dir), 0)

@@ -82,4 +82,7 @@ faster than the agents reported it. Alone on the same cores it passed, and used 
 lab a third of a core. So on a machine of under eight cores this lab now runs alone, with the same seed, faults and
 limits. That starvation was the whole cause is inferred from the logs, and not proven.
 
+Since [followers bear a late leader](bugs/a-late-leader-was-deposed-at-each-stall.md), it runs beside the others again. It passed its one
+run on two cores beside 24 other tests, in 190 s. We did not repeat that run without the fix.
+
 The slow agent has since been [explained and fixed](bugs/held-labels-starve-records.md).
