@@ -29,3 +29,21 @@ func TestACandidateThatIsTooSlowForItsLineCostsNoPart(t *testing.T) {
 	r.awaitServing("p01", "v1")
 	r.await(func() error { return r.hasLogged("p01/l01/n1", "too slow for the line's parts") })
 }
+
+// Either version has time for half of the line's parts, and the node that is left has no slot for a second opinion.
+func TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne(t *testing.T) {
+	first, equal := firstModel, goodModel
+	first.JudgeMS, equal.JudgeMS = 200, 200
+	r := up(t, setup{
+		fleet: "plants: [{id: p01, lines: [{id: l01, nodes: [n1, {id: n2, slots: 1}]}]}]\n", first: &first,
+		traffic: func(o *traffic.Options) { o.Rate = 8 },
+	})
+	r.publish("v2", equal)
+	r.awaitParts("p01/l01", 40)
+	defer r.allowStall("p01/l01")()
+	r.start("v2", atOnce+"gate: {min_soak: 1h}\n")
+	r.awaitServing("p01", "v2")
+	r.kill("p01/l01/n1")
+	r.awaitParts("p01/l01", 200)
+	r.awaitRollout("v2", api.Running, 1)
+}

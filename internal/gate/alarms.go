@@ -72,6 +72,15 @@ func (s signs) labelledHarmless() signs {
 	return s
 }
 
+// beyond returns the signs without the net disagreement that is usual in some cleared ones.
+func (s signs) beyond(cleared *signs) signs {
+	usual := (cleared.lostParts - cleared.gainedParts) / (cleared.lostParts + cleared.gainedParts + cleared.jointParts + unnoticed)
+	usual *= s.lostParts + s.gainedParts + s.jointParts
+	lost, gained := min(s.lostParts, max(0, usual)), min(s.gainedParts, max(0, -usual))
+	s.lostParts, s.gainedParts, s.jointParts = s.lostParts-lost, s.gainedParts-gained, s.jointParts+lost+gained
+	return s
+}
+
 // lab is what a release's parts show of a plant's labelling.
 type lab struct {
 	secondLooks bool
@@ -156,6 +165,8 @@ type answers struct {
 	// from is the epoch at which the last one that covers it began, to that at which it ended, and own the last of its own.
 	from, to plan.Epoch
 	own      *plan.HoldRecord
+	// since is the epoch at which a narrower one began, for the parts of its line.
+	since plan.Epoch
 }
 
 func answersOn(lifted []plan.HoldRecord, scope fleet.Scope, class string) (a answers) {
@@ -188,7 +199,7 @@ func (h *history) add(s *signs, age int64, epoch plan.Epoch, a answers) {
 		h.covered.add(s, 1)
 	}
 	// A time well ahead of the clock is from before the clock was set back.
-	if i, _ := slices.BinarySearch(windowEdges[:], age+1); i < numWindows && epoch >= a.from && age > -2*stretchMinutes {
+	if i, _ := slices.BinarySearch(windowEdges[:], age+1); i < numWindows && epoch >= max(a.from, a.since) && age > -2*stretchMinutes {
 		h.windows[i].add(s, 1)
 	}
 }

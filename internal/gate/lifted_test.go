@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 // Three lines agree with the old version in shadow. Then some of them differ, under a hold and after its lift.
@@ -76,5 +75,7 @@ func TestALinesLiftDoesNotHoldItsPlant(t *testing.T) {
 	v := s.verdict(func(r *Release) {
 		r.Lifted = []plan.HoldRecord{{Hold: plan.Hold{Scope: "p01/l01"}, Ground: plan.GroundPassesRejects, Began: 9, Ended: 10}}
 	})
-	knownissue.Expect(t, len(v.Holds) == 0, "the parts that lifted the line's hold bring %+v", v.Holds)
+	if len(v.Holds) > 0 {
+		t.Errorf("the parts that lifted the line's hold bring %+v", v.Holds)
+	}
 }

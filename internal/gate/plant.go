@@ -103,6 +103,10 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 		v.judgeHold(h)
 	}
 	v.listen()
+	// An alarm on an untried line is the same hold, so the end of that wait would lift it too.
+	v.Lifts = slices.DeleteFunc(v.Lifts, func(h plan.Hold) bool {
+		return slices.ContainsFunc(v.Verdict.Holds, func(c Charge) bool { return c.Scope == h.Scope })
+	})
 	return v.Verdict
 }
 
@@ -263,8 +267,9 @@ func (v *plantView) held(scope fleet.Scope) bool {
 }
 
 func (v *plantView) hold(c Charge) {
-	// An untried line is held already, and its hold would be the same one.
-	if !v.held(c.Scope) && !v.hasHold(c.Scope) {
+	// An untried line is held already. Only labels make an alarm of that, since a better version disagrees too.
+	onDisagreement := c.Ground == plan.GroundSurge || c.Ground == plan.GroundPassesRejects || c.Ground == plan.GroundExtraRejects
+	if !v.held(c.Scope) && (!v.hasHold(c.Scope) || !onDisagreement) {
 		v.Verdict.Holds = append(v.Verdict.Holds, c)
 	}
 }
@@ -273,9 +278,18 @@ func (v *plantView) hasHold(scope fleet.Scope) bool {
 	return slices.ContainsFunc(v.Release.Holds, func(h plan.HoldRecord) bool { return h.Scope == scope })
 }
 
-// history adds a line's parts to that of a scope.
-func (v *plantView) history(h *history, line *lineView, class string, a answers) {
-	var gated signs
+// history adds a line's parts to that of a scope. For its plant, answered has the line's own lifts: what those have cleared
+// is no news there.
+func (v *plantView) history(h *history, line *lineView, class string, a, answered answers) {
+	var gated, cleared signs
+	if answered.own != nil {
+		a.since = answered.own.Began
+		for i := range line.slices {
+			if s := &line.slices[i]; s.paired && answered.during(s.Now.Epoch) {
+				cleared.add(new(v.lab.signs(&s.Now, class, s.Shadow)), 1)
+			}
+		}
+	}
 	for i := range line.slices {
 		if s := &line.slices[i]; s.paired {
 			// No gate has seen the moment in shadow with which a serving wave begins.
@@ -284,6 +298,9 @@ func (v *plantView) history(h *history, line *lineView, class string, a answers)
 				known = s.Wave > 0 || s.Shadow && v.untriedAt(line.ID, s.Now.Epoch)
 			}
 			parts := v.lab.signs(&s.Now, class, s.Shadow)
+			if answered.own != nil && s.Now.Epoch >= answered.own.Began {
+				parts = parts.beyond(&cleared)
+			}
 			h.add(&parts, v.now-s.From, s.Now.Epoch, a)
 			if known {
 				gated.add(&parts, 1)
@@ -312,7 +329,7 @@ func (v *plantView) listen() {
 	var pooled []*lineView
 	whole := func(class string) (h history) {
 		for _, line := range pooled {
-			v.history(&h, line, class, answersOn(v.Lifted, plant, v.listed(class)))
+			v.history(&h, line, class, answersOn(v.Lifted, plant, v.listed(class)), answersOn(v.Lifted, fleet.Scope(line.ID), ""))
 		}
 		return h
 	}
@@ -322,7 +339,7 @@ func (v *plantView) listen() {
 			compared, pooled = compared+1, append(pooled, line)
 		}
 	}
-	// An untried line whose alarm rings gets no second hold, but is set aside like one that does.
+	// An untried line whose alarm rings may get no second hold, but is set aside like one that does.
 	rung := map[fleet.LineID]bool{}
 	isHeld := func(line *lineView) bool { return rung[line.ID] || v.held(fleet.Scope(line.ID)) }
 	pooled = slices.DeleteFunc(pooled, isHeld)
@@ -335,7 +352,7 @@ func (v *plantView) listen() {
 		}
 		answered := answersOn(v.Lifted, scope, "")
 		own := history{newest: line.sinceEachSecond(v.now, answered)}
-		v.history(&own, line, "", answered)
+		v.history(&own, line, "", answered, answers{})
 		usual := &before
 		if line.apart {
 			usual = &own

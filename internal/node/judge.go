@@ -46,6 +46,8 @@ type job struct {
 	repeated bool
 	// secondWasLate stands in for a second opinion that the part did not get.
 	secondWasLate bool
+	// overloaded says that the candidate's lateness on the part is the line's fault, and counts against no version.
+	overloaded bool
 	// doubtful says that the verdict was marked, since the frame may not show the part.
 	doubtful bool
 	// trial says that the part is a line mate's copy.
@@ -91,6 +93,7 @@ func (n *node) judge(j *job) (oip.Verdict, error) {
 	}
 	defer n.finish(j)
 	n.score(j, j.first)
+	n.weighLateness(j)
 	n.awaitSecond(j)
 	return n.decide(j)
 }

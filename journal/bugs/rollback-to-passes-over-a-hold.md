@@ -12,4 +12,4 @@
 
 **Cost.** Such a line stays on its fallback until its labels or a lift free it, and the answer says so.
 
-**Not done.** An alarm that rings under such a wait still makes no hold of its own, since both would be the same `plan.Hold`. Status then calls the hold routine, and another rollout of the files must find the loss again.
+**Alarms under such a wait.** One that rings on labels now takes the wait's place, and so follows the files. `TestLabelsAgainstAnUntriedLineRaiseAnAlarmOfItsOwn` shows that. Disagreement alone does not, since a better version disagrees too.

@@ -76,7 +76,23 @@ func TestAnEmergencyReachesALineThatMissedThePromotion(t *testing.T) {
 		t.Fatalf("a plain repeat gives %+v and %v", result, err)
 	}
 	file.Spec.Emergency = true
-	if c := candidate(commit(t, s, file), "p1/l2"); c.Late {
+	if c := candidate(commit(t, s, file), "p1/l2"); c.Late || c.SentBack {
 		t.Errorf("the line is left with %+v", c)
+	}
+}
+
+func TestPlantsThatChangePlacesKeepTheirLinesWithSeveralNames(t *testing.T) {
+	text := "plants:\n"
+	for _, id := range []string{"p1", "p2"} {
+		text += "- {id: " + id + ", lines: [{id: l1, nodes: 4}, {id: l2, nodes: 4}, {id: l3, nodes: 4}, {id: l4, nodes: 4}, {id: l5, nodes: 2, models: [inspect, hub]}]}\n"
+	}
+	file := start(t, "version: v2")
+	file.Spec.Running = map[fleet.LineID]bool{"p1/l5": true, "p2/l5": true}
+	s := commit(t, New("test", publish("admin").Model.Digest), Open{Run: 1}, publish("v1"), publish("v2"), ApplyFleet{File: fleetFile(t, text), Initial: "v1"}, file)
+	s = pass(t, pass(t, s, "v2"), "v2")
+	j := judgement(s, "v2", gate.Advance)
+	j.Decision.Evidence.Next = []fleet.PlantID{"p2"}
+	if lines := commit(t, s, j).Targets["v2"].Lines; lines["p2/l5"].Live != 4 || lines["p1/l5"].Live != 5 {
+		t.Errorf("the places are %+v and %+v", lines["p2/l5"], lines["p1/l5"])
 	}
 }

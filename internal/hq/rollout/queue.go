@@ -58,7 +58,10 @@ func (d *draft) admit(r *Rollout, plants []fleet.PlantID) {
 		return
 	}
 	r.Spec.Waves = waves
-	l, t := d.layout(r), *d.Targets[r.Version]
+	// A line that waits in the queue was running when the waves were planned.
+	running := *r
+	running.Spec.allRun = true
+	l, t := d.layout(&running), *d.Targets[r.Version]
 	t.Lines = maps.Clone(t.Lines)
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		if place := t.Lines[line.ID]; moved.CoversLine(line.ID) && r.queued(place) {

@@ -41,6 +41,9 @@ func (l layout) mayGoBack(line fleet.LineID) bool {
 	if len(good) == 0 {
 		return false
 	}
+	if l.hasFiles(good[0]) { // the line has them on offer already
+		return good[0].SentBack
+	}
 	return slices.ContainsFunc(l.names, func(v plan.Version) bool {
 		listed := slices.ContainsFunc(good, named(v))
 		if listed && l.wentForward(good[0]) {

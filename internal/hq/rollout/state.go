@@ -141,6 +141,8 @@ type Rollout struct {
 	Excused []fleet.Scope `json:"excused,omitempty"`
 	// Skipped lists what an operator has taken out of the rollout. Unlike the file's exceptions, it may have run the version.
 	Skipped []fleet.Scope `json:"skipped,omitempty"`
+	// Age is how long leaders have timed it at least. Started cannot tell, since it is by another machine's clock.
+	Age time.Duration `json:"age,omitempty"`
 	// Departed has the epoch at which a line of each plant last left a rollout of the version, after it had run that.
 	Departed map[fleet.PlantID]plan.Epoch `json:"departed,omitempty"`
 	// Reached covers every line that it has ever given the version to, and never shrinks. Without it, any line may have.

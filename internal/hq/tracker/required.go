@@ -267,6 +267,11 @@ func (in *inspection) stuck(n *account.Node) string {
 	case in.failedToLoad(n), n.Cloned, n.Report.State == health.Refused, n.Report.Cause == health.NoFreeSlot:
 		return lately(n, n.Trouble()) + ": mend that, or " + advise(fleet.Scope(id), "excuse the node")
 	}
+	// A product that rests gets no word, so one that is made only by day would miss every night's window.
+	if n.Report.Cause == health.WaitingForWindow && in.node(n.ID).line.Parks() {
+		return fmt.Sprintf("%s runs the model %s outside its change window, and takes %s only while it runs that within one: "+
+			"give the plant such a window, or start the rollout again as an emergency", line, in.model, in.r.Version)
+	}
 	if mate := in.silentMate(n); mate != "" {
 		return fmt.Sprintf("%s, and %s is silent: bring that back, or put it in maintenance in the fleet file", lately(n, n.Trouble()), mate)
 	}

@@ -126,3 +126,22 @@ func TestHQGivesNoWordOnAVersionUntilItHasRecordedAnEarlierHoldOfIt(t *testing.T
 		s.play(t, "sim run 1s")
 	}
 }
+
+func TestTheLeadersClockAloneOpensNoWindow(t *testing.T) {
+	s := &script{world: newWorld(), out: io.Discard}
+	files := map[string]string{
+		"v2.yaml":    "version: v2\nwaves: [{on: p01}]",
+		"fleet.yaml": `plants: [{id: p01, time_zone: UTC, windows: ["05:00-07:00"], lines: [{id: l01, nodes: 2}]}]`,
+	}
+	s.read = func(name string) string { return files[name] }
+	if err := s.found(); err != nil {
+		t.Fatal(err)
+	}
+	s.play(t, "hq apply fleet.yaml", "hq start v2.yaml", "sim step-hq-clock 6h", "sim skew p01 -6h", "sim skew p02 -6h", "sim skew p03 -6h", "sim run 1m")
+	if got := s.plants["p01"].nodes["p01/l01/n1"].Serving; got != "v1" {
+		t.Errorf("five hours before the window the line serves %s", got)
+	}
+	if s.play(t, "sim skew p01 0s", "sim run 10s"); s.plants["p01"].nodes["p01/l01/n1"].Serving != "v2" {
+		t.Error("the line does not take v2 in its window")
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // works is an HQ whose plant p01 has two lines that list the models a, b and c, and whose p02 lists only c.
@@ -321,4 +322,25 @@ func TestALineListsOtherNamesOnlyOnceItsMachinesServeThem(t *testing.T) {
 	if err := h.tracker.CannotServeNames(h.s, file); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAProductThatRunsOnlyOutsideTheWindowGetsItsVersion(t *testing.T) {
+	h := newWorks(t)
+	// Commands are given at midnight here.
+	file := strings.Replace(strings.ReplaceAll(worksFile, "slots: 3", "slots: 2"), "id: p01,", `id: p01, time_zone: UTC, windows: ["00:00-06:00"],`, 1)
+	h.do(rollout.ApplyFleet{File: h.file(file), Retire: []fleet.Scope{fleet.Everything}})
+	h.runs("p01/l01", "a1")
+	h.do(rollout.Start{Spec: h.spec("{version: a2, waves: [{on: p01/l01}]}")})
+	h.tracker.SetWall(time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC), h.now)
+	h.tracks["p01/l01"] = []health.Track{{Model: "a", Serving: "a1", State: health.Pending, Cause: health.WaitingForWindow, About: "a2"}}
+	h.report()
+	if r, _ := h.tracker.Rollout(h.s, "a2", h.now); !strings.Contains(r.NeedsPerson, "outside its change window") {
+		t.Errorf("by day the rollout waits since %s, and asks %q", r.Reason, r.NeedsPerson)
+	}
+	h.tracker.SetWall(time.Date(2030, 1, 2, 1, 0, 0, 0, time.UTC), h.now)
+	h.runs("p01/l01", "b1")
+	if len(h.word.StartsOn["b1"]) == 0 {
+		t.Fatalf("the window is shut: %+v", h.word)
+	}
+	knownissue.Expect(t, len(h.word.StartsOn["a2"]) > 0, "by night the line gets the word on %v", h.word.StartsOn)
 }

@@ -17,6 +17,8 @@ import (
 type watch struct {
 	release plan.Release
 	model   fleet.ModelName
+	// started is when it did on this leader's clock, once that has been asked.
+	started *time.Duration
 	// planAt is when to try again to plan its waves, while it has none.
 	planAt time.Duration
 	// unplannable says why the lines that ran at the last try would not do.
@@ -156,7 +158,7 @@ func (t *Tracker) gateInput(s *rollout.State, r *rollout.Rollout, now time.Durat
 	w := t.watch(r)
 	in := w.gate.given
 	in.Lines = slices.Clone(in.Lines)
-	in.References, in.Age = w.references, t.wall(now).Sub(r.Started)
+	in.References, in.Age = w.references, w.age(r, now)
 	var plants []fleet.PlantID
 	for i := range in.Lines {
 		line := &in.Lines[i]

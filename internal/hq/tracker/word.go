@@ -111,10 +111,27 @@ func (t *Tracker) closed(s *rollout.State, p *fleet.Plant, now time.Duration) he
 	switch wall := t.wall(now); {
 	case s.Frozen() != nil:
 		return health.WaitingForUnfreeze
-	case !p.Calendar.Opens(wall).Equal(wall):
+	case !p.Calendar.Opens(wall).Equal(wall), t.onlyOpenHere(s, p, now):
 		return health.WaitingForWindow
 	}
 	return ""
+}
+
+// onlyOpenHere reports whether the plant's window is shut by the clock of every agent of the fleet that this leader hears.
+// The leader's own clock is then likely to be the wrong one.
+func (t *Tracker) onlyOpenHere(s *rollout.State, p *fleet.Plant, now time.Duration) (shut bool) {
+	for _, other := range t.plants {
+		for _, g := range other.agents {
+			if !t.contact(s, other, g.taken, now).Fresh() {
+				continue
+			}
+			if wall := t.wall(now).Add(g.skew); p.Calendar.Opens(wall).Equal(wall) {
+				return false
+			}
+			shut = true
+		}
+	}
+	return shut
 }
 
 // paused is closed for a rollout's release.
@@ -141,6 +158,8 @@ func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, id fleet.LineID
 		return fmt.Sprintf("%s did not begin to serve %s before the pause, and waits for kestrel rollout resume", id, r.Version)
 	case cause == health.WaitingForUnfreeze:
 		return fmt.Sprintf("%s did not begin to serve %s before the freeze, and waits for kestrel fleet unfreeze", id, r.Version)
+	case p.Calendar.Opens(t.wall(now)).Equal(t.wall(now)):
+		return fmt.Sprintf("the change window of %s is open by the clock of HQ's leader, but by no site agent's: set the clocks right", p.ID)
 	}
 	return fmt.Sprintf("%s did not begin to serve %s in its change window, and waits for the next, which opens %s",
 		id, r.Version, p.Calendar.In(p.Calendar.Opens(t.wall(now))).Format(api.WindowTime))

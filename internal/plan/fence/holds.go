@@ -14,8 +14,12 @@ func (m *Memory) Holds() []plan.HoldRecord {
 	holds := slices.Clone(m.Plan.Holds)
 	for _, o := range m.Orders {
 		h := o.Record(m.Plan.Plant)
-		if o.Kind == plan.Held && !slices.ContainsFunc(holds, func(known plan.HoldRecord) bool { return known.Hold == h.Hold }) {
+		switch i := slices.IndexFunc(holds, func(known plan.HoldRecord) bool { return known.Hold == h.Hold }); {
+		case o.Kind != plan.Held:
+		case i < 0:
 			holds = append(holds, m.Plan.Reach(h))
+		case h.Alarm() && !holds[i].Alarm(): // it takes the place of the wait for the line's labels
+			holds[i] = m.Plan.Reach(h)
 		}
 	}
 	return holds
