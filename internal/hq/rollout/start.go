@@ -21,17 +21,8 @@ func (c Start) decide(d *draft) error {
 		return refused("%s already has a rollout, which is no emergency: cancel that first", v)
 	}
 	repeated := old != nil && old.File == c.Spec.file() && (old.Phase.Active() || old.Phase == api.Done) && !d.IsWithdrawn(v)
-	if repeated {
-		missing, offered := d.lacking(*old, c.Spec)
-		// An offer ends by itself, unless a freeze, a window or the line's references are in its way.
-		insists := c.Spec.Emergency || d.entry.Reason != "" && !d.startedFor(d.entry.Reason, v, d.Epoch)
-		if old.Phase.Active() || !missing && (len(offered) == 0 || !insists) {
-			d.say(api.ActionStart, v, "the rollout of %s is already %s", v, old.Phase)
-			if len(offered) > 0 && !old.Phase.Active() {
-				d.detail("%s has yet to take it: to roll it out there again, give a new --reason", prose.Some(offered))
-			}
-			return nil
-		}
+	if repeated && d.answerRepeat(old, c.Spec) {
+		return nil
 	}
 	if old != nil && old.Phase.Active() {
 		return refused("%s already has a rollout, from a different file: cancel that first", v)
@@ -78,6 +69,23 @@ func (c Start) decide(d *draft) error {
 		d.detail("%s is the good version of %s: a rollback, also one by the gate, withdraws it there too", v, prose.Some(lines))
 	}
 	return nil
+}
+
+// answerRepeat reports whether a file that has been started has nothing more to do, and if so says that.
+func (d *draft) answerRepeat(old *Rollout, file Spec) bool {
+	if !old.Phase.Active() {
+		missing, offered := d.lacking(*old, file)
+		// An offer ends by itself, unless a freeze, a window or the line's references are in its way.
+		insists := file.Emergency || d.entry.Reason != "" && !d.startedFor(d.entry.Reason, old.Version, d.Epoch)
+		if missing || len(offered) > 0 && insists {
+			return false
+		}
+		if len(offered) > 0 {
+			d.detail("%s has yet to take it: to roll it out there again, give a new --reason", prose.Some(offered))
+		}
+	}
+	d.say(api.ActionStart, old.Version, "the rollout of %s is already %s", old.Version, old.Phase)
+	return true
 }
 
 // file identifies what the file says, without what the command adds.
