@@ -167,7 +167,7 @@ var coverScenarios = map[string]func(s *shop){
 	"a fallback that kills nodes leaves the line its minimum":                  func(s *shop) { s.fallBackToAKiller(s.anySlots()...) },
 	"a fallback that kills nodes is not loaded beside the last node's version": func(s *shop) { s.fallBackToAKiller(2, 2) },
 	"a mate that goes away while it tries the fallback blocks no rollback": func(s *shop) {
-		s.open(1, 2, 2, 2)
+		s.open(2, 2, 2, 2)
 		s.loadTime = 10 * time.Second
 		v0 := s.publish(loads)
 		s.must(rollout.Rollback{Version: "v1", To: v0})

@@ -58,7 +58,7 @@ var releaseMutants = []mutant{
 	{"no name is pruned", "hq/rollout/releases.go", "append([]plan.Release{r}, kept...)", "append([]plan.Release{r}, first(kept, 2)...)"},
 	{"only an invited node makes a release taken, or leads its mates in a freeze", "hq/tracker/releases.go", " && n.Invited", ""},
 	{"a last resort is not invited", "node/swap/serve.go", "t.history.Invited == t.served().Since && t.fit() && !t.onLastResort()", "true"},
-	{"HQ withholds its word in a freeze", "hq/tracker/word.go", `closed == "" || t.hasBegun(s, line, r, now)`, "true"},
+	{"HQ withholds its word in a freeze", "hq/tracker/word.go", `closed != "" && !t.hasBegun(s, line, r, now)`, "false"},
 	{"the word is for one line", "hq/tracker/word.go", `if w.withheld[v] == "" {`, "if true {"},
 	{"a taken release needs the word too", "node/swap/choice.go", "(r.Since <= c.own || r.Chosen)", "true"},
 	{"a node's own release falls with a hold", "node/swap/choice.go", "r.Since <= c.own && c.vouchedFor(r)", "r.Since <= c.own && r.Taken()"},

@@ -57,11 +57,11 @@ func (n *Node) departing() *Track {
 
 func (n *Node) hearPermit(permit uint64) {
 	switch {
-	case permit == 0:
-	case permit == n.boot:
-		n.start.permitted = true
-	case permit == n.awaits():
+	case permit == 0 || permit != n.awaits() && permit != n.boot:
+	case n.ready() && permit != n.boot:
 		n.departing().departure.permitted = true
+	default:
+		n.start.permitted = true
 	}
 }
 
