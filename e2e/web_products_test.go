@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -183,6 +184,9 @@ func TestAReportSaysThatItsChartsLackTheLabelsOfAPlantsOwnProof(t *testing.T) {
 	r.awaitRollout("weak", api.RolledBack, 1)
 	b := newBrowser(t)
 	b.reloadsUntil(b.signIn(r.webLink())+"/rollbacks/weak/report", "#grounds", "labelled defects", "may lack these labels")
+
+	rows := decode[[]api.Quality](r.run("quality", "weak", "-o", "json"))
+	knownissue.Expect(t, slices.ContainsFunc(rows, func(q api.Quality) bool { return q.Labels > 0 }), "quality has none of the labels that proved the loss")
 }
 
 func TestAPlantsPagesShowThatItsLineWaitsForLabelsAfterAPromotion(t *testing.T) {

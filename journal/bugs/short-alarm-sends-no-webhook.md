@@ -6,8 +6,8 @@
 
 **Cause.** The next event was worked out from the present alone.
 
-**Fix.** The leader remembers each line's alarm until the feed has it. That takes one entry for each line, model and sign, so an alarm that flaps is told once.
+**Fix.** The feed keeps each line's alarm until it is told. The first fix kept them only in the leader's memory, where an election lost them. That takes one entry for each line, model and sign, so an alarm that flaps is told once.
 
-**Test.** `TestALinesAlarmThatEndsWhileTheReceiverIsDownIsStillTold`.
+**Test.** `TestALinesAlarmThatEndsWhileTheReceiverIsDownIsStillTold` and `TestANewLeaderTellsOfAnAlarmThatEndedWhileTheReceiverWasDown`.
 
-**Cost.** None. The memory is the leader's own, so an election during the outage still loses an alarm that has ended.
+**Cost.** A stored field, and a commit for each alarm that begins during an outage.

@@ -168,6 +168,11 @@ func (c *courier) run(ctx context.Context) {
 				update.Feed.Gone = true
 			}
 			update.Feed.Pending, update.Feed.Rejected = nil, rejected
+			// The wait for the receiver may have committed alarms.
+			_, feeds = c.hq.Read()
+			if now := feeds[c.name]; now.Pending != nil && now.Pending.ID == feed.Pending.ID {
+				feed.Revision, update.Feed.Untold = now.Revision, now.Untold
+			}
 		}
 		update.Feed.Revision = feed.Revision + 1
 		if !changed || c.hq.Commit(ctx, update) != nil {
@@ -180,14 +185,38 @@ func (c *courier) run(ctx context.Context) {
 func (c *courier) stage(feed Feed, state *rollout.State) Feed {
 	c.mu.Lock()
 	seen := c.conditions
-	c.untold = slices.DeleteFunc(c.untold, func(a api.LineAlarm) bool { return slices.Contains(feed.Warned, told(a)) })
-	seen.alarms = slices.Concat(c.untold, seen.alarms)
+	untold := c.untoldIn(feed)
 	c.mu.Unlock()
+	seen.alarms = slices.Concat(untold, seen.alarms)
 	feed, event := feed.next(state, seen, time.Now())
+	feed.Untold = slices.DeleteFunc(untold, feed.hasTold)
 	if event != nil {
 		feed.Pending = &Message{ID: "msg_" + rand.Text(), Event: event.WithText(c.hq.Pages)}
 	}
 	return feed
+}
+
+// untoldIn returns the lines' alarms that the feed has yet to tell, its own first. It needs mu.
+func (c *courier) untoldIn(feed Feed) []api.LineAlarm {
+	c.untold = slices.DeleteFunc(c.untold, func(a api.LineAlarm) bool { return feed.hasTold(a) || slices.Contains(feed.Untold, a) })
+	return slices.Concat(feed.Untold, c.untold)
+}
+
+// wait pauses between two attempts. It commits the alarms that begin meanwhile, since the next leader may never see them.
+func (c *courier) wait(ctx context.Context, pause time.Duration) {
+	for until := clock.Now() + pause; clock.Now() < until && ctx.Err() == nil; {
+		clock.Sleep(ctx, min(lookInterval, until-clock.Now()))
+		_, feeds := c.hq.Read()
+		feed := feeds[c.name]
+		c.mu.Lock()
+		untold := c.untoldIn(feed)
+		c.mu.Unlock()
+		if len(untold) > len(feed.Untold) && feed.Webhook == c.hook.Since {
+			feed.Untold = untold
+			feed.Revision++
+			_ = c.hq.Commit(ctx, Update{Name: c.name, Feed: feed}) // the next look tries again
+		}
+	}
 }
 
 // deliver tries until the receiver takes the message, rejects it or is gone, or ctx ends.
@@ -208,15 +237,13 @@ func (c *courier) deliver(ctx context.Context, m Message) error {
 		if rejects(err) {
 			return err
 		}
-		clock.Sleep(ctx, pause/2+mathrand.N(pause/2))
+		c.wait(ctx, pause/2+mathrand.N(pause/2))
 	}
 }
 
 // send makes one attempt, once the pause that the receiver has asked for is over.
 func (c *courier) send(ctx context.Context, m Message) error {
-	if wait := c.notBefore - clock.Now(); wait > 0 {
-		clock.Sleep(ctx, wait)
-	}
+	c.wait(ctx, c.notBefore-clock.Now())
 	err := Send(ctx, c.hook, m)
 	if r, ok := errors.AsType[*refusal](err); ok && !rejects(err) {
 		c.notBefore = clock.Now() + min(r.wait, longestPause)

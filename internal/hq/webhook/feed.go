@@ -89,6 +89,8 @@ type Feed struct {
 	// each again: that it has ended, or that it stands.
 	Earlier trust.Alarms `json:"earlier,omitzero"`
 	Pending *Message     `json:"pending,omitempty"`
+	// Untold has the lines' alarms that began while the pending message waited. They are told even if they have ended.
+	Untold []api.LineAlarm `json:"untold,omitempty"`
 	// Rejected has the earlier messages whose content the receiver has refused, oldest first.
 	Rejected []Message `json:"rejected,omitempty"`
 	// Gone says that the receiver has answered 410, and so gets nothing more.

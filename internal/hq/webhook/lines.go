@@ -24,6 +24,8 @@ func told(a api.LineAlarm) trust.Warning {
 	return trust.Warning{Warning: api.Warning{Obstacle: api.Obstacle{Scope: a.Scope}, Kind: string(a.Sign)}, Model: a.Model.String()}
 }
 
+func (f Feed) hasTold(a api.LineAlarm) bool { return slices.Contains(f.Warned, told(a)) }
+
 func stands(w trust.Warning, alarms []api.LineAlarm) bool {
 	return slices.ContainsFunc(alarms, func(a api.LineAlarm) bool { return told(a) == w || w.Model == "" && told(a).Warning == w.Warning })
 }
@@ -41,7 +43,7 @@ func lineEvent(kind Type, w trust.Warning, summary, reason string) *Event {
 // nextLineAlarm tells of a new sign before the end of the one that it replaces, so that a receiver never takes the line for sound.
 func (f Feed) nextLineAlarm(s *rollout.State, c conditions) (Feed, *Event) {
 	for _, a := range c.alarms {
-		if w := told(a); !slices.Contains(f.Warned, w) {
+		if w := told(a); !f.hasTold(a) {
 			f.Warned = append(slices.Clip(f.Warned), w)
 			return f, lineEvent(LineAlarm, w, "inspection may be failing on %s (%s)", a.Reason)
 		}

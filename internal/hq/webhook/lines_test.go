@@ -1,8 +1,10 @@
 package webhook
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"kestrel/internal/account"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 )
 
 func TestALinesAlarmIsToldOnceAndEndsOnlyOnItsPlantsWordOrWithTheLine(t *testing.T) {
@@ -64,12 +68,39 @@ func TestALinesAlarmThatEndsWhileTheReceiverIsDownIsStillTold(t *testing.T) {
 	for _, sight := range []Sight{alarmsOf("top"), alarmsOf("top"), alarmsOf()} {
 		c.note(w.update(sight, time.Minute, 0))
 	}
-	var got []string
-	for feed := c.stage(Feed{}, state); feed.Pending != nil && len(got) < 9; feed = c.stage(feed, state) {
-		got = append(got, fmt.Sprint(feed.Pending.Event.Type, " ", feed.Pending.Event.Data.Model))
-		feed.Pending = nil
-	}
-	if !slices.Equal(got, []string{"line.alarm top", "line.alarm_ended top"}) {
+	if got := staged(c, Feed{}, state); !slices.Equal(got, []string{"line.alarm top", "line.alarm_ended top"}) {
 		t.Errorf("the receiver was told %q", got)
 	}
+}
+
+func TestANewLeaderTellsOfAnAlarmThatEndedWhileTheReceiverWasDown(t *testing.T) {
+	hook := receiver(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	state := newAudience(t).state
+	state.Webhooks = map[string]trust.Webhook{"pager": hook}
+	feeds := Feeds{"pager": {Webhook: hook.Since, Pending: &Message{ID: "earlier"}}}
+	tenure, end := context.WithTimeout(t.Context(), time.Minute)
+	defer end()
+	c := &courier{Dispatcher: &Dispatcher{}, name: "pager", hook: hook, untold: alarmsOf("top").Alarms, hq: HQ{
+		Read: func() (*rollout.State, Feeds) { return state, feeds },
+		Commit: func(_ context.Context, u Update) (err error) {
+			end()
+			feeds, err = feeds.Apply(u)
+			return err
+		},
+	}}
+	c.run(tenure)
+	if got := staged(&courier{Dispatcher: &Dispatcher{}}, feeds["pager"], state); !slices.Equal(got, []string{"line.alarm top", "line.alarm_ended top"}) {
+		t.Errorf("the receiver was told %q", got)
+	}
+}
+
+// staged returns the events that follow the feed's pending one.
+func staged(c *courier, feed Feed, state *rollout.State) (events []string) {
+	for range 9 {
+		feed.Pending = nil
+		if feed = c.stage(feed, state); feed.Pending != nil {
+			events = append(events, fmt.Sprint(feed.Pending.Event.Type, " ", feed.Pending.Event.Data.Model))
+		}
+	}
+	return events
 }

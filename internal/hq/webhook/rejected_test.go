@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/trust"
+	"kestrel/internal/platform/knownissue"
 )
 
 // deliveries runs a courier over events with these summaries until it has nothing left to stage, and returns what the
@@ -80,4 +81,10 @@ func TestTooManyRejectedEventsCostTheOldestButNoRollbacks(t *testing.T) {
 	if len(rejected) != maxRejected || rejected[0].ID != "first" {
 		t.Errorf("%d are left, beginning with %+v", len(rejected), rejected[0])
 	}
+}
+
+func TestNoRejectedEventIsDropped(t *testing.T) {
+	all := slices.Repeat([]string{"odd"}, maxRejected+1)
+	_, feed := deliveries(t, all, func(string, int) bool { return false })
+	knownissue.Expect(t, len(feed.Rejected) == len(all), "%d of %d are kept", len(feed.Rejected), len(all))
 }
