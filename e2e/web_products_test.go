@@ -87,6 +87,18 @@ func TestPagesNameEveryProductHoldAndAlarmOfAPlantAlsoOnceItIsCutOff(t *testing.
 	b.reloadsUntil(plant+"/part?id=RED", "#labels", "for gear ·", "no verdict of that model")
 	b.reloadsUntil(plant+"/watch/p01/l01?model=shaft", "#accept", "until a challenge passes", "a minute and 200 parts")
 	b.reloadsUntil(plant+"/watch/p01/l01?model=shafts", "body", `has no model "shafts"`)
+
+	r.await(func() error {
+		if len(r.savedState().LineAlarms) == 0 {
+			return errors.New("HQ has not saved the alarm")
+		}
+		return nil
+	})
+	r.kill(r.leader())
+	r.awaitRollout("v2", api.Running, 1)
+	must(t, r.alarmsAtHQ(health.ChallengeFailed)())
+	b.signIn(r.webLink())
+	b.sees("#plant-p01", "Inspection may be failing on p01/l01")
 }
 
 func TestPagesPromiseOnlyWhatALineWithSeveralProductsWillDo(t *testing.T) {
@@ -186,7 +198,7 @@ func TestAReportSaysThatItsChartsLackTheLabelsOfAPlantsOwnProof(t *testing.T) {
 	b.reloadsUntil(b.signIn(r.webLink())+"/rollbacks/weak/report", "#grounds", "labelled defects", "may lack these labels")
 
 	rows := decode[[]api.Quality](r.run("quality", "weak", "-o", "json"))
-	knownissue.Expect(t, slices.ContainsFunc(rows, func(q api.Quality) bool { return q.Labels > 0 }), "quality has none of the labels that proved the loss")
+	knownissue.Expect(t, slices.ContainsFunc(rows, func(q api.Quality) bool { return q.Labels > 0 }), "the figures over time are %+v", rows)
 }
 
 func TestAPlantsPagesShowThatItsLineWaitsForLabelsAfterAPromotion(t *testing.T) {

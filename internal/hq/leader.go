@@ -105,6 +105,7 @@ func (s *server) lead(ctx context.Context) error {
 			helpers.Go(func() { s.dispatch(spell, t) })
 			helpers.Go(func() { s.saveQuality(spell, t) })
 			helpers.Go(func() { s.saveWitnesses(spell, t) })
+			helpers.Go(func() { s.saveLineAlarms(spell, t) })
 		}
 		for t != nil && spell.Err() == nil {
 			s.step(spell, t)

@@ -50,6 +50,8 @@ type entry struct {
 	BackedUp time.Time       `json:"backed_up,omitzero"`
 	Quality  *quality.Update `json:"quality,omitempty"`
 	Witness  *health.Witness `json:"witness,omitempty"`
+	// LineAlarms has all that stand now in the plants where they have changed.
+	LineAlarms rollout.LineAlarms `json:"line_alarms,omitempty"`
 	// Copy is a compressed snapshot that a closed HQ takes for its state.
 	Copy []byte `json:"copy,omitempty"`
 	// Rescue is a forced start. It is no change, and waits in the state until HQ opens.
@@ -203,6 +205,8 @@ func (c *committed) apply(data []byte) (committed, error) {
 		next.backedUp = e.BackedUp
 	case e.Witness != nil:
 		next.starts = c.starts.with(*e.Witness)
+	case e.LineAlarms != nil:
+		next.State = c.WithLineAlarms(e.LineAlarms)
 	case e.Quality != nil:
 		next.State, err = c.WithQuality(*e.Quality)
 	case e.Override != nil:

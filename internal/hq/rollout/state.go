@@ -62,6 +62,8 @@ type State struct {
 	Paces ByTrack[Pace] `json:"paces"`
 	// Quality has the plants' totals of each version, and what they gained over time.
 	Quality quality.Log `json:"quality,omitzero"`
+	// LineAlarms is what a new leader goes by until it hears a plant.
+	LineAlarms LineAlarms `json:"line_alarms,omitempty"`
 	// Consent is the latest approval of a fleet file, and is empty once the fleet has changed.
 	Consent *Consent `json:"consent,omitempty"`
 	// Freeze is the latest freeze, and is empty once that has ended.

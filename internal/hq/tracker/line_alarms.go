@@ -14,6 +14,22 @@ import (
 // LineAlarms returns the alarms of a plant's line watches, and whether any of its agents has a fresh report. Once none has,
 // the last word stands: silence does not mend a camera. An agent that does not hear a line gives way to one that does.
 func (t *Tracker) LineAlarms(s *rollout.State, id fleet.PlantID, now time.Duration) (_ []api.LineAlarm, heard bool) {
+	alarms, heard := t.lineAlarms(s, id, now)
+	return account.LineAlarms(alarms), heard
+}
+
+// UnsavedLineAlarms returns all alarms of the plants for which the state has others.
+func (t *Tracker) UnsavedLineAlarms(s *rollout.State, now time.Duration) rollout.LineAlarms {
+	changed := rollout.LineAlarms{}
+	for _, plant := range s.Fleet.Plants {
+		if alarms, _ := t.lineAlarms(s, plant.ID, now); !slices.Equal(alarms, s.LineAlarms[plant.ID]) {
+			changed[plant.ID] = alarms
+		}
+	}
+	return changed
+}
+
+func (t *Tracker) lineAlarms(s *rollout.State, id fleet.PlantID, now time.Duration) (_ []health.Alarm, heard bool) {
 	p := t.plant(id)
 	newest, _ := p.newest()
 	var speakers []*agent
@@ -24,6 +40,9 @@ func (t *Tracker) LineAlarms(s *rollout.State, id fleet.PlantID, now time.Durati
 		}
 	}
 	var said []health.Alarm
+	if newest == never {
+		said = slices.Clone(s.LineAlarms[id])
+	}
 	for _, g := range speakers {
 		for _, a := range g.Alarms {
 			hears := func(g *agent) bool { return !slices.Contains(g.Unwatched, a.Line) }
@@ -33,7 +52,8 @@ func (t *Tracker) LineAlarms(s *rollout.State, id fleet.PlantID, now time.Durati
 		}
 	}
 	unlisted := func(a health.Alarm) bool { return a.Line.Plant() != id || !s.Fleet.Has(fleet.Scope(a.Line)) }
-	return account.LineAlarms(slices.DeleteFunc(said, unlisted)), heard
+	slices.SortFunc(said, health.Alarm.Compare)
+	return slices.Compact(slices.DeleteFunc(said, unlisted)), heard
 }
 
 // addLineAlarms adds those of the plant's lines that are on show.
