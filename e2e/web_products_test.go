@@ -14,7 +14,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -168,7 +167,7 @@ func TestPagesPromiseOnlyWhatALineWithSeveralProductsWillDo(t *testing.T) {
 	b.reloadsUntil(plant+"/watch", "#watches", "not watched now")
 }
 
-func TestAReportSaysThatItsChartsLackTheLabelsOfAPlantsOwnProof(t *testing.T) {
+func TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof(t *testing.T) {
 	const plant = "plants: [{id: p01, classes: [crack], lines: [{id: l01, nodes: 2}]}]\n"
 	r := up(t, setup{fleet: plant, browser: true, traffic: func(o *traffic.Options) {
 		noLabels(o)
@@ -196,9 +195,6 @@ func TestAReportSaysThatItsChartsLackTheLabelsOfAPlantsOwnProof(t *testing.T) {
 	r.awaitRollout("weak", api.RolledBack, 1)
 	b := newBrowser(t)
 	b.reloadsUntil(b.signIn(r.webLink())+"/rollbacks/weak/report", "#grounds", "labelled defects", "may lack these labels")
-
-	rows := decode[[]api.Quality](r.run("quality", "weak", "-o", "json"))
-	knownissue.Expect(t, slices.ContainsFunc(rows, func(q api.Quality) bool { return q.Labels > 0 }), "the figures over time are %+v", rows)
 }
 
 func TestAPlantsPagesShowThatItsLineWaitsForLabelsAfterAPromotion(t *testing.T) {

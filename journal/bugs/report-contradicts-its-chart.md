@@ -4,10 +4,10 @@
 
 **How it showed.** It cited 188 labelled defects, above a chart that said that no labels bore on it.
 
-**Cause.** A plant sends its proof, but no more totals of a version that it has withdrawn. The chart took what HQ lacked for what did not exist.
+**Cause.** A plant sends its proof, but no more totals once HQ has withdrawn the version. The chart took what HQ lacked for what did not exist.
 
-**Fix.** The chart says that no labels have reached HQ, and the report says why. The totals still lack those labels: we did not try to send them after the withdrawal.
+**Fix.** The chart says that no labels have reached HQ, and the report says why. The totals can still lack the last labels: we did not try to send them after the withdrawal.
 
-**Test.** `TestAReportSaysThatItsChartsLackTheLabelsOfAPlantsOwnProof`, in a browser.
+**Test.** `TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof`, in a browser.
 
 **Cost.** None.
