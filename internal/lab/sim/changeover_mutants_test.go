@@ -35,9 +35,9 @@ var changeoverMutants = map[string][]mutant{
 	"the last product's version goes at once when it is withdrawn": {
 		{"a name without parts takes no turn", "node/swap/track.go", "t.mustLeave() && !t.running(t.model)", "false"},
 	},
-	"names in use are not unloaded for one more":        {{"a name with parts is pinned", "node/swap/budget.go", "c.pinned && c.room > 0", "false"}},
-	"a slow product is not unloaded for a prepared one": {{"rare parts count for longer", "node/swap/usage.go", "2*u.pace", "0"}},
-	"an unannounced changeover needs no free slot":      {{"a changeover ends a pin", "node/swap/usage.go", "+changeoverAfter)", "+pinnedFor)"}},
+	"names in use are not unloaded for one more":                    {{"a name with parts is pinned", "node/swap/budget.go", "c.pinned && c.room > 0", "false"}},
+	"an announcement takes no slot from a slow line's only product": {{"rare parts count for longer", "node/swap/usage.go", "2*u.pace", "0"}},
+	"an unannounced changeover needs no free slot":                  {{"a changeover ends a pin", "node/swap/usage.go", "+changeoverAfter)", "+pinnedFor)"}},
 	"a slow or uneven product is not unloaded for one more": {
 		{"a name keeps its slot until its part is overdue", "node/swap/usage.go", "u.part+u.cycle+overlap", "u.part+overlap"},
 		{"names that have come together are mixed", "node/swap/usage.go", "u.cycle+overlap", "u.cycle+0*overlap"},

@@ -44,6 +44,14 @@ var sharedNodes = map[string]func(c *cell){
 		c.slow = []plan.Version{c.rollOut("a", time.Hour)}
 		c.awaitServing(4*time.Minute, "a2")
 	},
+	"an announcement takes no slot from a slow line's only product": func(c *cell) {
+		c.open("ab", 1)
+		c.runSteadily("a")
+		c.startStation("a", 20*time.Second)
+		c.runFor(25 * time.Second)
+		c.prepare(c.line[0], "b")
+		c.missesNoPart(time.Minute)
+	},
 	"a second announcement leaves the first its slot": func(c *cell) {
 		c.open("abc", 2, 2)
 		c.runSteadily("a")
