@@ -115,4 +115,18 @@ var rareSchedules = []struct {
 		c.loseDisks(image)
 		c.calls(c.sites[1:]...)
 	}},
+	// HQ's clock is set back, so two histories leap to the same epoch.
+	{2, func(c *company) {
+		old := c.head
+		c.wall = c.now
+		c.start(old)
+		c.round()
+		c.applyFleet(1)
+		c.calls(c.sites[0])
+		c.loseDisks(old)
+		c.calls(c.sites[1])
+		if own := c.sites[0].agent.Memory().Plan; own.Epoch != c.head.Epoch {
+			c.fail("the histories are at the epochs %d and %d, and the schedule needs one", own.Epoch, c.head.Epoch)
+		}
+	}},
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -69,7 +70,9 @@ func (r *revision) continues(other *revision) bool {
 // company is HQ as one log, with its plants. A plant is cut off for as long as it is not drawn.
 type company struct {
 	*rand.Rand
-	now    time.Duration
+	now time.Duration
+	// wall, if set, is what HQ's wall clock shows, as one that is set back again and again.
+	wall   time.Duration
 	log    []string
 	breach string
 	seen   map[string]int
@@ -189,7 +192,7 @@ func (c *company) become(s *rollout.State, history *revision) {
 }
 
 func (c *company) enact(req rollout.Request) (accepted bool) {
-	if req.Time, req.Reason = time.Unix(1_800_000_000, int64(len(c.log))).Add(c.now), "simulated"; c.head.Blank() {
+	if req.Time, req.Reason = time.Unix(1_800_000_000, int64(len(c.log))).Add(cmp.Or(c.wall, c.now)), "simulated"; c.head.Blank() {
 		req.Founds = plan.RunID(c.Uint32() | 1)
 	}
 	next, _, err := c.head.Enact(req)
