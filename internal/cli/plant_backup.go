@@ -106,26 +106,6 @@ whole backup first, and keeps all that the agent has. If it is interrupted, run 
 	}
 }
 
-func (a *app) plantUnsealCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "unseal --config AGENT.yaml",
-		Short: "Let release 3 read a stopped site agent's records",
-		Long: `Run it before a site agent goes back to release 3: on its machine, with the agent stopped, as the agent's user and with its
-configuration. The records then take up to twice as much room. If it is interrupted, run it again.`,
-		Args: arguments(0, 0),
-		RunE: func(*cobra.Command, []string) error {
-			name, machine, err := a.localAgent()
-			if err == nil {
-				err = site.Unseal(machine.Data)
-			}
-			if err != nil {
-				return err
-			}
-			return a.show(map[string]any{"agent": name.ID}, func(p *page) { p.line(plain.of("release 3 can now read the records of %s", name)) })
-		},
-	}
-}
-
 // localAgent returns the name and the configuration of the site agent whose file was given.
 func (a *app) localAgent() (name pki.Name, machine config.Machine, _ error) {
 	path, err := a.configFile()

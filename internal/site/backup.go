@@ -145,11 +145,6 @@ func Restore(data, identity string, from *backup.Reader) error {
 	})
 }
 
-// Unseal lets release 3 read the records in the data folder of a stopped agent.
-func Unseal(data string) error {
-	return whileStopped(data, func() error { return ledger.Unseal(filepath.Join(data, ledgerName)) })
-}
-
 func whileStopped(data string, change func() error) error {
 	if info, err := os.Stat(data); err == nil {
 		if owner, ok := info.Sys().(*syscall.Stat_t); ok && int(owner.Uid) != os.Geteuid() {

@@ -283,20 +283,3 @@ func TestAnAgentThatNoLongerHearsTheOtherMayLackSomething(t *testing.T) {
 	b.deaf.Store(true)
 	p.await("the doubt", func() bool { return a.ledger.MayLack(t.Context()) })
 }
-
-func TestUnsealingHidesNoLossOfHeldPasses(t *testing.T) {
-	t.Parallel()
-	for name, lose := range map[string]func(path string) error{
-		"damaged": func(path string) error { return os.Truncate(path, 10) },
-		"removed": os.Remove,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p, a, _ := plantWithABackup(t)
-			a.stop()
-			p.check(errors.Join(lose(must(filepath.Glob(filepath.Join(a.dir, "held/v2/*.sealed.*")))[0]), Unseal(a.dir)))
-			p.start(a)
-			p.expectTrace(a, v2, 0, part.Expired)
-		})
-	}
-}

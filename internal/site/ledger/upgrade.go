@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,9 +10,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/durable"
-	"kestrel/internal/site/ledger/archive"
 	"kestrel/internal/site/ledger/coverage"
 )
 
@@ -78,31 +75,4 @@ func (s *state) takeOverEarlierIndex(dir string) {
 			return
 		}
 	}
-}
-
-// Unseal lets release 3 read a ledger that is not open. It may be repeated.
-func Unseal(dir string) error {
-	l := &Ledger{Options: Options{Dir: dir}, history: newHistory(), holds: map[plan.Version]*hold{}}
-	if err := errors.Join(durable.Load(l.historyPath(), historyFormat, l.history), l.openHolds()); err != nil {
-		return err
-	}
-	// The held passes are about to move, and only their present files show whether some are lost.
-	l.checkHolds()
-	for v, hold := range l.holds {
-		for entry, err := range hold.Read(seglog.Position{}) {
-			if err != nil {
-				return err
-			} else if entry.Damaged {
-				l.loseHeld(v)
-			}
-		}
-	}
-	clear(l.history.HoldEnds)
-	err := errors.Join(l.saveHistory(), removeIndex(dir))
-	for _, log := range archivesIn(dir) {
-		if err == nil {
-			err = archive.Unseal(filepath.Join(dir, log), segmentSize)
-		}
-	}
-	return err
 }

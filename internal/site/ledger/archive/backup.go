@@ -146,20 +146,3 @@ func (l *Log) appendFrom(source *Log, start, end seglog.Position) error {
 	}
 	return nil
 }
-
-// Unseal moves all entries of the log in a folder to new segments, in their order. A crash repeats some entries.
-func Unseal(dir string, segmentSize int64) error {
-	l, err := Open(dir, segmentSize)
-	if err != nil {
-		return err
-	}
-	for _, f := range l.Files() {
-		if err == nil {
-			err = errors.Join(l.appendFrom(l, f.Start, f.End), l.Sync())
-		}
-		if err == nil {
-			err = l.Drop(f)
-		}
-	}
-	return errors.Join(err, l.Close())
-}
