@@ -1,0 +1,26 @@
+package tracker_test
+
+import (
+	"slices"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/health"
+	"kestrel/internal/platform/knownissue"
+)
+
+func TestTotalsThatArriveJustAfterARollbackEnterTheFigures(t *testing.T) {
+	enter := func(first ...string) bool {
+		s := promoted(t, standardFleet, "{}")
+		tally := s.losses("p01", 50, 100)
+		s.play(t, first...)
+		s.send("p01", 1, health.Report{Agent: s.agentOf("p01"), Tallies: []health.Tally{tally}})
+		s.commitTotals(t)
+		rows := must[[]api.Quality](t)(s.state.Quality.Rows(api.QualityQuery{Version: "v2", Every: api.EveryAll}))
+		return slices.ContainsFunc(rows, func(q api.Quality) bool { return q.Stage == api.StagePromoted && q.Lost > 0 })
+	}
+	if !enter() {
+		t.Fatal("they are missing without a rollback too")
+	}
+	knownissue.Expect(t, enter("hq rollback v2"), "the figures lack the plant's last labels")
+}
