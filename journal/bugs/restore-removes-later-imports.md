@@ -13,3 +13,5 @@
 **Cost.** A field in the catalog. A removal that comes from a running agent of release 4 names nothing, and is still ordered by its count.
 
 **Weighed.** A number for each import would grow without end under a nightly job. Within one run the count is right, so one number for the run is enough.
+
+**What failed.** This first fix also let earlier imports outlive a removal, [after a restore](restore-brings-back-removed-references.md) and [at an upgrade](upgrade-brings-back-removed-references.md). An import that the removal does not name now stands only if it is the later one.

@@ -61,6 +61,12 @@ func Restore(from, to string) error {
 	}
 	changes, _ := saved.catalog.search(0, math.MaxInt)
 	for _, ch := range changes {
+		// No clock's word is enough for a restore to remove what the agent has.
+		if e := ch.Entry; e != nil && e.Removed {
+			if has := own.catalog.line(ch.Line).entries[e.Key]; has != nil && !has.value.Removed {
+				e.Edited = min(e.Edited, has.value.Edited)
+			}
+		}
 		own.catalog.merge(ch)
 	}
 	if err := errors.Join(own.save(), own.log.Close(), durable.MkdirAll(own.imagesDir())); err != nil {

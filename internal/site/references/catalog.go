@@ -154,12 +154,22 @@ func (c *catalog) merge(ch change) {
 	}
 }
 
-// closeEarlierRemovals keeps the removals that releases 1 to 4 have stored from ending any later import.
+// closeEarlierRemovals keeps the removals that releases 1 to 4 have stored from ending any later import. They have
+// no time of their own, and get that of the audit's entry that follows them.
 func (c *catalog) closeEarlierRemovals() {
 	changes, _ := c.search(0, math.MaxInt) // in their order, by which the oldest are forgotten
-	for _, ch := range changes {
+	times, next := make([]int64, len(changes)), map[string]int64{}
+	for i, ch := range slices.Backward(changes) {
+		if ch.Edit != nil && ch.Edit.Removed > 0 {
+			next[ch.Line] = ch.Edit.Time.UnixNano()
+		}
+		times[i] = next[ch.Line]
+	}
+	for i, ch := range changes {
 		if e := ch.Entry; e != nil && e.Removed && e.Edits > 0 && len(e.Imports) == 0 {
-			c.put(ch.Line, e.tombstone())
+			gone := e.tombstone()
+			gone.Edited = times[i]
+			c.put(ch.Line, gone)
 		}
 	}
 }
@@ -218,12 +228,21 @@ func (c *catalog) count(l *line, e entry, n int) {
 // since returns the oldest changes after seq, at most limit of them, and the seq that they reach.
 func (c *catalog) since(seq uint64, limit int) ([]change, uint64) {
 	if behind := int(c.seq - min(seq, c.seq)); behind <= min(len(c.recent), limit) {
-		return slices.Clone(c.recent[len(c.recent)-behind:]), c.seq
+		return slices.DeleteFunc(slices.Clone(c.recent[len(c.recent)-behind:]), c.outdated), c.seq
 	}
 	return c.search(seq, limit)
 }
 
-// search is since without the changes that later ones have outdated.
+// outdated reports whether one of the recent changes has an entry that has been replaced.
+func (c *catalog) outdated(ch change) bool {
+	if ch.Entry == nil {
+		return false
+	}
+	current := c.line(ch.Line).entries[ch.Entry.Key]
+	return current != nil && &current.value != ch.Entry
+}
+
+// search is since, however long ago seq was.
 func (c *catalog) search(seq uint64, limit int) ([]change, uint64) {
 	var found []numbered[change]
 	for name, l := range c.lines {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -23,8 +24,10 @@ type entry struct {
 	Edits  int `json:"edits,omitempty"`
 	Labels int `json:"labels,omitempty"`
 	// Imports has, in order, the runs of agents in which people have imported it. An agent on an empty or old disk counts
-	// Edits from too low a number, so a removal ends only the imports that it names.
+	// Edits from too low a number, so Edits orders a removal only against the imports that it names.
 	Imports []uint32 `json:"imports,omitempty"`
+	// Edited is when a person last imported or removed it, in Unix nanoseconds. It orders a removal against the other imports.
+	Edited int64 `json:"edited,omitempty"`
 	// History is its Finding's.
 	History string `json:"history,omitempty"`
 	// FalseRejects is how many of the line's rejects had lately been labelled good, for every hundred labelled defective.
@@ -58,7 +61,7 @@ func (e entry) part() partKey { return partKey{e.ID, e.Time.UnixMilli()} }
 func (e entry) tombstone() entry {
 	gone := entry{Reference: reference.Reference{Key: e.Key, Origin: e.Origin}, Edits: e.Edits, Removed: true}
 	if e.Edits > 0 {
-		gone.Imports = union(e.Imports, earlierImports)
+		gone.Imports, gone.Edited = union(e.Imports, earlierImports), e.Edited
 	}
 	if e.Origin == reference.Collected && e.Edits > 0 {
 		gone.ID, gone.Time = e.ID, e.Time
@@ -82,18 +85,29 @@ func (e entry) merged(other entry) (_ entry, changed bool) {
 	case other.outlives(e):
 		other.Edits = max(other.Edits, e.Edits+1)
 	}
+	edited := max(e.Edited, other.Edited)
+	changed = changed || len(imports) > had || edited > e.Edited
 	e.Imports, other.Imports = imports, imports
+	e.Edited, other.Edited = edited, edited
 	if other.supersedes(e) {
 		return other, true
 	}
-	return e, changed || len(imports) > had
+	return e, changed
 }
 
-// outlives reports whether a removal knew nothing of one of the entry's imports. One that names none has just come from an
+// outlives reports whether the entry is the later one of an import and a removal that knew nothing of it.
+func (e entry) outlives(other entry) bool {
+	return e.unknownTo(other) && e.Edited >= other.Edited || other.unknownTo(e) && e.Edited > other.Edited
+}
+
+// unknownTo reports whether a removal knew nothing of one of the entry's imports. One that names none has just come from an
 // agent of release 4, which drops the numbers, and only Edits can order that.
-func (e entry) outlives(removal entry) bool {
+func (e entry) unknownTo(removal entry) bool {
 	return !e.Removed && removal.Removed && len(removal.Imports) > 0 && len(union(removal.Imports, e.Imports...)) > len(removal.Imports)
 }
+
+// nextEdited dates an edit of the entry. It is later than the last one, whatever the clocks say.
+func (e entry) nextEdited() int64 { return max(time.Now().UnixNano(), e.Edited+1) }
 
 // supersedes orders two states of one reference. A person's word beats any label, and a removal whatever ties with it.
 func (e entry) supersedes(other entry) bool {

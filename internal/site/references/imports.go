@@ -264,7 +264,7 @@ func (im *importer) take(e entry) bool {
 		im.count--
 		im.bytes -= e.Size
 	}
-	e.Imports = union(old.Imports, im.template.Imports...)
+	e.Imports, e.Edited = union(old.Imports, im.template.Imports...), old.nextEdited()
 	im.known[e.Key] = e
 	im.changes = append(im.changes, e)
 	return true
@@ -311,7 +311,7 @@ func (lib *Library) Remove(ctx context.Context, by string, r reference.Removal) 
 		case e.Removed && byKey:
 			gone = append(gone, e) // the removal may not have reached the other agent
 		case !e.Removed && (byKey || byID):
-			e.Edits++
+			e.Edits, e.Edited = e.Edits+1, e.nextEdited()
 			gone = append(gone, e.tombstone())
 			removed.Removed++
 		}

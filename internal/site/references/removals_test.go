@@ -1,0 +1,95 @@
+package references
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"kestrel/internal/plant/reference"
+)
+
+func TestARemovalThatRelease4HasStoredEndsTheImportsBeforeIt(t *testing.T) {
+	a, _ := twoAgents(t)
+	a.add("x")
+	imported, _ := a.catalog.search(0, math.MaxInt)
+	a.remove("x")
+	removed, _ := a.catalog.search(0, math.MaxInt)
+	upgraded := newCatalog()
+	for _, ch := range removed {
+		if e := ch.Entry; e != nil {
+			ch.Entry = &entry{Reference: e.Reference, Edits: e.Edits, Removed: e.Removed}
+		}
+		upgraded.merge(ch)
+	}
+	upgraded.closeEarlierRemovals()
+	for _, ch := range imported {
+		upgraded.merge(ch)
+	}
+	if kept := upgraded.line("l01").kept(); len(kept) > 0 {
+		t.Errorf("an agent that has missed the removal brings back %+v", kept)
+	}
+}
+
+func TestAnOutdatedStateIsNotPassedOn(t *testing.T) {
+	a, _ := twoAgents(t)
+	a.add("x")
+	a.remove("x")
+	changes, _ := a.catalog.since(0, math.MaxInt)
+	for _, ch := range changes {
+		if ch.Entry != nil && !ch.Entry.Removed {
+			t.Errorf("the other agent is sent %+v", ch.Entry)
+		}
+	}
+}
+
+func TestARemovalEndsAnEarlierImportThatItsAgentHadLost(t *testing.T) {
+	for name, meet := range map[string]func(a, b *agent, saved string){
+		"in a backup":                    func(a, b *agent, saved string) { b.wipe(); a.restore(saved) },
+		"in a backup at the other agent": func(_, b *agent, saved string) { b.wipe(); b.restore(saved) },
+		"at the other agent":             func(_, _ *agent, _ string) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoAgents(t)
+			a.add("x", "y", "z")
+			a.remove("y")
+			a.add("y") // it now has more edits than the later removal
+			saved, err := a.backUp()
+			must(t, err)
+			b.down.Store(true)
+			a.wipe()
+			a.add("x", "y")
+			a.remove("x", "y")
+			meet(a, b, saved)
+			b.down.Store(false)
+			settle(a, b)
+			a.hasSet("z")
+			b.hasSet("z")
+		})
+	}
+}
+
+func TestAFastClocksRemovalEndsNoImportThatIsKnownToBeLater(t *testing.T) {
+	for name, lost := range map[string]bool{"its agent knew the removal": false, "the removal comes from a backup": true} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoAgents(t)
+			a.add("x")
+			key := a.hasSet("x").References[0].Key
+			gone := entry{Reference: reference.Reference{Key: key, Origin: reference.Imported}, Edits: 2}
+			gone.Edited = time.Now().Add(time.Hour).UnixNano()
+			a.edit("l01", []entry{gone.tombstone()})
+			a.remove("x")
+			settle(a, b)
+			saved, err := a.backUp()
+			must(t, err)
+			a.crash()
+			if lost {
+				a.wipe()
+				b.wipe()
+			}
+			a.add("x")
+			a.restore(saved)
+			settle(a, b)
+			b.hasSet("x")
+		})
+	}
+}
