@@ -40,7 +40,7 @@ plant-operator token. The file has part ids and images, so keep it in the plant.
 				})
 			}
 			if err == nil && partial {
-				return outcomeUnknown(errors.New("its site agent has not copied all that the other may have, or is repairing damage, so keep the earlier backup too"))
+				return outcomeUnknown(errors.New("its site agent has not copied all that the other may have, is repairing damage, or has lost an imported reference's image, so keep the earlier backup too"))
 			}
 			return err
 		}),

@@ -11,14 +11,17 @@ import (
 	"path"
 	"slices"
 
+	"kestrel/internal/plan"
 	"kestrel/internal/plant/part/seglog"
+	"kestrel/internal/plant/reference"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
 	"kestrel/internal/site/backup"
 )
 
 // Backup adds the catalog and the images under a folder's name. It takes the catalog from memory, and an image that the disk
-// lacks from another agent. Unless a partial backup will do, it fails if one that may have it does not answer.
+// lacks from another agent. Unless a partial backup will do, it fails if one that may have it does not answer, or if an
+// imported image is lost: an earlier backup may then have its only copy.
 func (lib *Library) Backup(ctx context.Context, w *backup.Writer, folder string, partial bool) error {
 	lib.mu.Lock()
 	changes, _ := lib.catalog.search(0, math.MaxInt)
@@ -33,20 +36,39 @@ func (lib *Library) Backup(ctx context.Context, w *backup.Writer, folder string,
 	if err := w.AddBytes(path.Join(folder, "catalog", name), content); err != nil {
 		return err
 	}
+	lost := map[plan.Digest]bool{}
 	for _, image := range images {
 		switch encoded, err := lib.findImage(ctx, image, others); {
 		case err == nil:
 			if err := w.AddBytes(path.Join(folder, "images", image.String()), encoded); err != nil {
 				return err
 			}
-		case rpc.StatusOf(err) == http.StatusNotFound: // the plant no longer has it
+		case rpc.StatusOf(err) == http.StatusNotFound:
+			lost[image] = true
 		case partial:
 			others = nil // each image would wait for them again
 		default:
 			return fmt.Errorf("a reference's image: %w", err)
 		}
 	}
-	return ctx.Err()
+	if partial || len(lost) == 0 {
+		return ctx.Err()
+	}
+	return errors.Join(ctx.Err(), lib.checkNotImported(lost))
+}
+
+// checkNotImported fails if an imported reference still has one of the lost images. Collected ones go when room is short.
+func (lib *Library) checkNotImported(lost map[plan.Digest]bool) error {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	for name, l := range lib.catalog.lines {
+		for _, e := range l.kept() {
+			if e.Origin == reference.Imported && lost[e.Image] {
+				return fmt.Errorf("the image of reference %q of line %s is lost: restore it, add it again or remove it", e.ID, name)
+			}
+		}
+	}
+	return nil
 }
 
 // Restore adds an extracted backup to a library that is not open. The catalog goes first, since images without it are swept away.

@@ -143,3 +143,21 @@ func TestImagesStayWhileDamageHidesTheirReferences(t *testing.T) {
 		t.Errorf("%d of 2 images are left", len(files))
 	}
 }
+
+func TestABackupIsNotWholeWhileAnImportedImageIsLost(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	a.flip("images")
+	b.flip("images")
+	for range 2 {
+		if _, err := a.backUp(); err == nil {
+			t.Error("a backup passes for whole without the image")
+		}
+	}
+	w, err := backup.NewWriter(&bytes.Buffer{}, backup.Header{Plant: "p01", Time: time.Now()})
+	must(t, err)
+	must(t, a.Backup(t.Context(), w, ".", true))
+	a.remove("x")
+	_, err = a.backUp()
+	must(t, err)
+}
