@@ -55,6 +55,19 @@ func TestAProgressiveJPEGThatEndsBetweenTwoScansIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnArithmeticJPEGThatIsCutShortIsInDoubt(t *testing.T) {
+	// The frame's marker says how it is coded. This one has lost all that follows the header of its scan.
+	const scanHeader = 10
+	file := bytes.Replace(plateJPEG(t, 1, 8, ""), []byte{0xff, 0xc0}, []byte{0xff, 0xc9}, 1)
+	file = append(file[:bytes.Index(file, []byte{0xff, 0xda})+scanHeader], 0xff, 0xd9)
+	if _, err := seenBy(t, plateMirror(t, "strict"), oip.Bytes(file)); !errors.Is(err, runtime.ErrDoubtfulFrame) || !strings.Contains(err.Error(), "arithmetic") {
+		t.Errorf("strict: %v", err)
+	}
+	if unmarked(t, plateMirror(t, "libjpeg-turbo"), file) {
+		t.Error("an earlier decoder does not mark it")
+	}
+}
+
 func TestTheStrictDecoderTakesPaddingAndDoubtsOtherSpareBytes(t *testing.T) {
 	const restarts, progressive = "IMWRITE_JPEG_RST_INTERVAL, 64", "IMWRITE_JPEG_PROGRESSIVE, 1"
 	plate, padded := plateJPEG(t, 1, 120, ""), plateJPEG(t, 1, 120, restarts)

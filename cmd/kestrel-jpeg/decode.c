@@ -118,6 +118,7 @@ static void read_picture(struct job *job, unsigned char *pixels, size_t max_pixe
     REFUSE(job, "the image is damaged: its transfer broke off, and other bytes stand for some of its rows");
   }
   job->result->doubtful = scan == scan_doubtful;
+  job->result->arithmetic = jpeg->arith_code;
 }
 
 void decode(const unsigned char *file, size_t size, unsigned char *pixels, size_t max_pixels, struct result *result) {

@@ -11,6 +11,8 @@ struct result {
   unsigned width, height, channels;
   // doubtful says that the picture is followed by bytes which a broken transfer would leave too.
   bool doubtful;
+  // arithmetic says that the file is coded so. Such codes may end anywhere, so nothing shows that they are whole.
+  bool arithmetic;
   // fault is empty if the whole picture was decoded.
   char fault[JMSG_LENGTH_MAX + 100];
 };

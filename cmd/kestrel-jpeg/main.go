@@ -55,8 +55,10 @@ func start(order runner.Load) (runner.Infer, error) {
 			return nil, errors.New(fault)
 		}
 		var doubtful float32
-		if result.doubtful {
-			doubtful = 1
+		if result.arithmetic {
+			doubtful = picture.DoubtArithmetic
+		} else if result.doubtful {
+			doubtful = picture.DoubtLeftOver
 		}
 		return []float32{float32(result.height), float32(result.width), float32(result.channels), doubtful}, nil
 	}, nil

@@ -11,3 +11,4 @@
 **Test.** `TestAProgressiveJPEGThatEndsBetweenTwoScansIsRefused`.
 
 **Cost.** An encoder that leaves out scans on purpose is refused too.
+An earlier tester's case for huge pictures used a file with only its first scan. I gave a copy of it the other scans, and it passed.

@@ -17,6 +17,8 @@ var ErrDoubtful = errors.New("the image may not show the part as it is")
 var (
 	errLeftOver = doubtful(`the JPEG has data left over after its last row, as when a transfer breaks off in the station's buffer; ` +
 		`if the camera writes such data in whole frames, give its line "cameras: {spare_bytes: true}" in the fleet file`)
+	errArithmetic = doubtful(`the JPEG has arithmetic coding, in which nothing shows that a transfer has broken off; ` +
+		`use the usual Huffman coding, or to judge it all the same, give its line "cameras: {spare_bytes: true}" in the fleet file`)
 	errDeepNegative = doubtful(`the TIFF has 16 bits and says that white is zero, which some libraries invert and others do not; ` +
 		`if the models were trained on inverted levels, give its line "cameras: {white_is_zero: true}" in the fleet file`)
 )
@@ -32,7 +34,7 @@ type doubted struct {
 }
 
 func explains(cameras fleet.Cameras, doubt error) bool {
-	return cameras.SpareBytes && errors.Is(doubt, errLeftOver) || cameras.WhiteIsZero && errors.Is(doubt, errDeepNegative)
+	return cameras.SpareBytes && (errors.Is(doubt, errLeftOver) || errors.Is(doubt, errArithmetic)) || cameras.WhiteIsZero && errors.Is(doubt, errDeepNegative)
 }
 
 // check refuses a picture that the recipe must not judge. A version with an earlier decoder has always judged a doubtful

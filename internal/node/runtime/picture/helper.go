@@ -16,8 +16,11 @@ import (
 
 // The helper is kestrel-jpeg, which keeps cgo and the crashes of C code out of the node. It speaks the runner protocol:
 // its input is a file, and its output the height, width and channels of the pixels that it has put in shared memory, and
-// then 1 if the JPEG may be broken, or else 0.
+// then why the JPEG may be broken, or else 0.
 const (
+	// DoubtLeftOver and DoubtArithmetic are those reasons.
+	DoubtLeftOver   = 1
+	DoubtArithmetic = 2
 	// HelperName is what follows "kestrel-" in the program's name.
 	HelperName = "jpeg"
 	// SharedFile is the helper's descriptor for the shared memory, which has SharedSize bytes. Only the pages that a
@@ -56,6 +59,9 @@ func (h *helper) decode(file []byte) (decoded, error) {
 	}
 	p := &pixels[uint8]{size: image.Pt(int(shape[1]), int(shape[0])), channels: int(shape[2]), levels: h.shared}
 	err = checkSize(p.size.X, p.size.Y)
+	if shape[3] == DoubtArithmetic {
+		return doubted{p, errArithmetic}, err
+	}
 	if shape[3] != 0 {
 		return doubted{p, errLeftOver}, err
 	}
