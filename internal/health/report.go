@@ -121,6 +121,8 @@ type Node struct {
 	Fetch Fetch          `json:"fetch,omitzero"`
 	// Cloned is set by an agent that has heard another machine under this name while this boot was running.
 	Cloned bool `json:"cloned,omitempty"`
+	// ClonedKey is the key with which that boot called. An agent of release 4 leaves it out.
+	ClonedKey plan.KeyID `json:"cloned_key,omitempty"`
 	// Unsaved is the epoch of a plan that the node obeys from memory, because its disk takes no write.
 	Unsaved plan.Epoch `json:"unsaved,omitempty"`
 	// Withdrawn lists the versions that the node will never begin to serve: it has saved their withdrawal, or obeys it

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 // Role is the part that a machine plays.
@@ -88,6 +89,11 @@ func Peer(state *tls.ConnectionState) Name {
 		return Name{}
 	}
 	return nameOf(state.PeerCertificates[0].URIs)
+}
+
+// PeerKey returns the key of the machine that Peer names.
+func PeerKey(state *tls.ConnectionState) plan.KeyID {
+	return keyID(state.PeerCertificates[0].RawSubjectPublicKeyInfo)
 }
 
 func (n Name) uri() *url.URL {

@@ -18,6 +18,14 @@ import (
 	"kestrel/internal/site/scoring"
 )
 
+func (s *site) servePolls(w http.ResponseWriter, r *http.Request) {
+	key := pki.PeerKey(r.TLS)
+	rpc.HandleStream(func(ctx context.Context, from pki.Name, p poll.Poll) (poll.Answer, error) {
+		p.Key = key
+		return s.answerNode(ctx, from, p)
+	}).ServeHTTP(w, r)
+}
+
 func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll.Answer, error) {
 	var answer poll.Answer
 	if string(p.Report.ID) != from.ID {

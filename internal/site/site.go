@@ -199,7 +199,7 @@ func newSite(m *host.Machine) (*site, error) {
 
 func (s *site) routes() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+rpc.PathPoll, rpc.Only(rpc.HandleStream(s.answerNode), pki.Node))
+	mux.Handle("POST "+rpc.PathPoll, rpc.Only(http.HandlerFunc(s.servePolls), pki.Node))
 	mux.Handle("POST "+rpc.PathPeer, rpc.Only(rpc.Handle(s.answerPeer), pki.Site))
 	mux.Handle("GET "+api.PathPlantStatus, rpc.AdmitRead(s.authorize, s.serveStatus, plan.PlantViewer))
 	mux.Handle("POST "+api.PathPlantOrder, rpc.AdmitCall(s.authorize, s.order, plan.PlantOperator))

@@ -27,8 +27,9 @@ func (t *Tracker) noteClones(s *rollout.State, a Arrival, now time.Duration) {
 		}
 	}
 	for r := range a.Report.AllNodes() {
-		// An old report may be from before the node was replaced, and must not condemn its new key.
-		if r.Cloned && t.nodes[r.ID] != nil && r.ID.Plant() == a.Plant && t.contact(s, p, t.beacons.date(r.Beacon), now).Fresh() {
+		// Even a fresh report may be from before the node was replaced, and must not condemn its new key.
+		_, replaced := s.Revoked[r.ClonedKey]
+		if r.Cloned && !replaced && t.nodes[r.ID] != nil && r.ID.Plant() == a.Plant && t.contact(s, p, t.beacons.date(r.Beacon), now).Fresh() {
 			note(string(r.ID))
 		}
 	}

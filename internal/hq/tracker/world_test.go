@@ -190,6 +190,9 @@ func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
 			n.Counted = n.Beacon
 		}
 		n.Cloned, n.Parts = w.faults["cloned"].CoversNode(n.ID), ""
+		if n.Cloned && n.ClonedKey == "" {
+			n.ClonedKey = w.state.Machines[string(n.ID)].Key
+		}
 		if w.faults["no-verdicts"].CoversNode(n.ID) {
 			n.Parts = health.PartsUnjudged
 		}

@@ -72,6 +72,8 @@ func (s Statement) Saved() plan.Epoch {
 
 // Poll is a node's open question to one agent.
 type Poll struct {
+	// Key is the caller's. The agent takes it from the connection.
+	Key plan.KeyID `json:"-"`
 	Statement
 	// Addr is where the node's neighbours reach it.
 	Addr string `json:"addr"`

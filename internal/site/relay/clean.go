@@ -22,6 +22,9 @@ func (a *Agent) clean(line fleet.Line, r health.Node, counted health.Beacon) hea
 		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted,
 		Cloned: r.Cloned, CopiedAt: r.CopiedAt, Unsaved: r.Unsaved, Holds: a.allKnown(r.Holds), ServesNames: r.ServesNames,
 	}
+	if r.Cloned {
+		c.ClonedKey = r.ClonedKey
+	}
 	if r.Withdrawn != nil {
 		c.Withdrawn = append([]plan.Version{}, a.allKnown(r.Withdrawn)...)
 	}

@@ -52,7 +52,9 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	if known {
 		boots = old.boots
 	}
-	p.Report.Cloned = a.hearBoot(now, &boots, p)
+	if p.Report.Cloned = a.hearBoot(now, &boots, p); p.Report.Cloned {
+		p.Report.ClonedKey = p.Key
+	}
 	changed, waiting := now, now
 	if sameBoot && old.said.Report.Seq == p.Report.Seq {
 		changed = old.changed
