@@ -6,6 +6,8 @@
 
 **Cause.** Loopback always got plain HTTP.
 
-**Fix.** TLS is tried first. Plain HTTP follows only on loopback, and only if the server answered in it.
+**Fix.** On loopback, TLS follows if plain HTTP gets 400 or no answer in HTTP.
 
-**Test.** `TestARegistryOnLoopbackMayHaveTLS`.
+The first fix tried TLS first. Two older cases then failed, since a plain server may answer a handshake with anything.
+
+**Test.** `TestARegistryOnLoopbackMayHaveTLS`, `TestAPlainRegistryOnLoopbackIsSentNoHandshake`.

@@ -18,6 +18,7 @@ import (
 	"oras.land/oras-go/v2/registry/remote"
 	"oras.land/oras-go/v2/registry/remote/auth"
 	"oras.land/oras-go/v2/registry/remote/credentials"
+	"oras.land/oras-go/v2/registry/remote/errcode"
 	"oras.land/oras-go/v2/registry/remote/retry"
 
 	"kestrel/internal/api"
@@ -82,16 +83,31 @@ func (a Artifact) Pull(ctx context.Context, dir string) (metadata map[string]str
 	return metadata, nil
 }
 
-// fetchManifest also settles whether to use TLS, which only a registry on loopback may lack.
+// fetchManifest also settles whether to use TLS, which only a registry on loopback may lack. There plain HTTP goes first, since
+// a server without TLS may never answer a handshake. No login is sent until a server asks for it.
 func (a Artifact) fetchManifest(ctx context.Context) (ocispec.Descriptor, []byte, error) {
 	reference := a.repository.Reference
-	found, text, err := oras.FetchBytes(ctx, a.repository, reference.Reference, oras.DefaultFetchBytesOptions)
 	host := (&url.URL{Host: reference.Registry}).Hostname()
-	if errors.Is(err, http.ErrSchemeMismatch) && (host == "localhost" || net.ParseIP(host).IsLoopback()) {
-		a.repository.PlainHTTP = true
-		return oras.FetchBytes(ctx, a.repository, reference.Reference, oras.DefaultFetchBytesOptions)
+	a.repository.PlainHTTP = host == "localhost" || net.ParseIP(host).IsLoopback()
+	found, text, first := oras.FetchBytes(ctx, a.repository, reference.Reference, oras.DefaultFetchBytesOptions)
+	if !a.repository.PlainHTTP || !mayWantTLS(first) {
+		return found, text, first
+	}
+	a.repository.PlainHTTP = false
+	found, text, err := oras.FetchBytes(ctx, a.repository, reference.Reference, oras.DefaultFetchBytesOptions)
+	if err != nil {
+		err = fmt.Errorf("%w; without TLS: %w", err, first)
 	}
 	return found, text, err
+}
+
+// mayWantTLS reports whether a plain request has failed as it does at a server with TLS: with 400, or no answer in HTTP.
+func mayWantTLS(err error) bool {
+	if refusal, answered := errors.AsType[*errcode.ErrorResponse](err); answered {
+		return refusal.StatusCode == http.StatusBadRequest
+	}
+	_, unanswered := errors.AsType[*url.Error](err)
+	return unanswered
 }
 
 // untilStalled returns a context that ends once moved has not been called for that long.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -95,6 +96,32 @@ func pullFrom(t *testing.T, registry http.Handler, manifest ocispec.Descriptor, 
 		}
 		return err
 	}))
+}
+
+// A server without TLS may answer a handshake with anything, or never.
+func TestAPlainRegistryOnLoopbackIsSentNoHandshake(t *testing.T) {
+	s := store{}
+	manifest := s.manifest(nil, s.file("model.json", "{ }"))
+	var connections, asked atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked.CompareAndSwap(0, connections.Load())
+		s.ServeHTTP(w, r)
+	}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connections.Add(1)
+		}
+	}
+	server.Start()
+	defer server.Close()
+	t.Setenv("DOCKER_CONFIG", t.TempDir())
+	artifact, err := Parse(server.Listener.Addr().String() + "/cracks@" + manifest.Digest.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := artifact.Pull(t.Context(), t.TempDir()); err != nil || asked.Load() != 1 {
+		t.Errorf("the first request came on connection %d: %v", asked.Load(), err)
+	}
 }
 
 func TestARegistryOnLoopbackMayHaveTLS(t *testing.T) {
