@@ -11,3 +11,5 @@
 **Test.** `TestANewAgentTakesTheStandingAlarmsFromTheNodes` fails with the fix taken out. The tester's script and its control pass.
 
 **Cost.** An inherited alarm on frames or labels does not end by itself: it needs the other agent's history, or an acceptance. A line whose nodes are all off tells the new agent nothing.
+
+**What failed.** This first fix also [froze the alarm of an agent that had only been off](alarm-outlasts-its-repair.md), and [let a history from before the fault end it](returning-agent-ends-an-inherited-alarm.md).

@@ -41,7 +41,9 @@ func (t *Track) Inherit(known Guidance) {
 	known.Alarms = slices.DeleteFunc(slices.Clone(known.Alarms), func(a Alarm) bool {
 		return a.Sign == t.OnParts.Sign || a.Sign == t.OnLabels.Sign || a.Sign.Rank() < 0 // a sign leaves the plant, so it is no free text
 	})
-	if len(known.Limits)+len(known.Alarms) > 0 {
+	if t.continues(known.Summary) {
+		t.addMissed(known.Alarms)
+	} else if len(known.Limits)+len(known.Alarms) > 0 {
 		known.Failures = nil
 		t.Inherited, t.Accepted = &known, known.Summary.Accepted
 	}

@@ -81,11 +81,13 @@ func (t *Track) WeighLabels(now time.Duration, wall time.Time) {
 	if seen, due := t.Confirmed.due(t.Age, now, confirmedEvery); due {
 		found.note(health.DefectsFell, t.Confirmed.add(t.Age, 0, seen, min(confirmedStep, fallEvidence(t.Confirmed.Usual, seen))))
 	}
-	sign := t.OnLabels.Sign
-	shown := sign == health.RecallFell && t.Audits.Level >= 1 || sign == health.DefectsFell && t.Confirmed.Level >= 1
-	if t.OnLabels.update(t.Age, wall, found, shown) {
+	if t.OnLabels.update(t.Age, wall, found, t.labelsShow(t.OnLabels.Sign)) {
 		t.resetLabels(false)
 	}
+}
+
+func (t *Track) labelsShow(sign health.Sign) bool {
+	return sign == health.RecallFell && t.Audits.Level >= 1 || sign == health.DefectsFell && t.Confirmed.Level >= 1
 }
 
 func (t *Track) resetLabels(accepted bool) {

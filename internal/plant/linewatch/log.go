@@ -67,7 +67,7 @@ func (t *Track) Record(e Entry) Entry {
 		if e.Forgot || t.hasInheritedLimits() {
 			t.History = History{}
 		}
-		t.Accepted, t.Inherited = e.Time, nil
+		t.Accepted, t.Inherited, t.Missed = e.Time, nil, nil
 	}
 	t.log(e)
 	return e

@@ -54,6 +54,8 @@ type History struct {
 	Views UsualViews `json:"views,omitzero"`
 	// Inherited is what the nodes knew of a history that this one does not continue.
 	Inherited *Guidance `json:"inherited,omitempty"`
+	// Missed has the alarms that began while the agent was away, until its own tests take them over.
+	Missed []Alarm `json:"missed,omitempty"`
 }
 
 // Add takes a node's counts.
@@ -63,7 +65,8 @@ func (t *Track) Add(now time.Duration, wall time.Time, c Counts) {
 	}
 	step := min(longestGap, now-cmp.Or(t.heard, now))
 	t.Age, t.heard = t.Age+step, now
-	alarmed, shown := t.OnParts.Sign != "" || t.Inherited != nil && len(t.Inherited.Alarms) > 0, false
+	t.Missed = slices.DeleteFunc(t.Missed, func(a Alarm) bool { return t.adopt(a, c) })
+	alarmed, shown := t.OnParts.Sign != "" || len(t.Missed) > 0 || t.Inherited != nil && len(t.Inherited.Alarms) > 0, false
 	var found findings
 	var seen rate
 	for name, counts := range c.Verdicts {
@@ -129,7 +132,7 @@ func (t *Track) Learning() bool { return t.Parts < firstLesson }
 // Alarms returns those that stand.
 func (t *Track) Alarms() []Alarm {
 	all := []Alarm{t.OnParts.Alarm, t.OnLabels.Alarm}
-	for _, a := range cmp.Or(t.Inherited, &Guidance{}).Alarms {
+	for _, a := range slices.Concat(t.Missed, cmp.Or(t.Inherited, &Guidance{}).Alarms) {
 		if !slices.ContainsFunc(all, func(own Alarm) bool { return own.Sign == a.Sign }) {
 			all = append(all, a)
 		}
