@@ -40,7 +40,7 @@ func (t *Tracker) lineAlarms(s *rollout.State, id fleet.PlantID, now time.Durati
 		}
 	}
 	var said []health.Alarm
-	if newest == never {
+	if newest == never || !slices.ContainsFunc(speakers, func(g *agent) bool { return !g.AlarmsUnknown }) {
 		said = slices.Clone(s.LineAlarms[id])
 	}
 	for _, g := range speakers {

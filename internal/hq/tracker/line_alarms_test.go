@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/tracker"
 )
 
@@ -34,6 +35,26 @@ func TestTheAlarmOfAnAgentThatDoesNotHearTheLineStandsOnlyIfNoAgentDoes(t *testi
 		}
 		if got, heard := s.tracker.LineAlarms(s.state, "p01", s.now); len(got) != c.want || !heard {
 			t.Errorf("if %s, the alarms are %v", name, got)
+		}
+	}
+}
+
+func TestAnAlarmStandsUntilANewAgentKnowsWhichDo(t *testing.T) {
+	for unknown, want := range map[bool]int{true: 1, false: 0} {
+		s := &script{world: newWorld(), out: io.Discard}
+		if err := s.found(); err != nil {
+			t.Fatal(err)
+		}
+		s.play(t, "sim run 3s")
+		p := s.plants["p01"]
+		g := health.Agent{AlarmsUnknown: unknown}
+		g.Beacon, g.Epoch, g.Mark, g.Run = p.confirmed.Beacon, p.plan.Epoch, p.plan.Point().Mark, p.plan.Run
+		for i := range 2 {
+			s.tracker.Exchange(s.state, tracker.Arrival{Plant: "p01", Agent: i + 1, Wall: s.wall, Report: health.Report{Agent: g}}, s.now)
+		}
+		state := s.state.WithLineAlarms(rollout.LineAlarms{"p01": {{TrackID: fleet.TrackID{Line: "p01/l01"}, Sign: health.FramesBlack}}})
+		if got, _ := s.tracker.LineAlarms(state, "p01", s.now); len(got) != want {
+			t.Errorf("with AlarmsUnknown %v, the alarms are %v", unknown, got)
 		}
 	}
 }

@@ -12,6 +12,9 @@ import (
 // Guidance returns what the track's nodes are to keep.
 func (t *Track) Guidance() Guidance {
 	g := Guidance{Summary: t.Summary(), Limits: t.Limits()}
+	if t.Inherited != nil {
+		g.Summary.Age = max(t.Age, t.AlarmsAge) // this agent may be replaced too
+	}
 	g.Alarms = slices.DeleteFunc(t.Alarms(), func(a Alarm) bool { return a.Sign == health.ChallengeFailed })
 	for _, e := range t.failures() {
 		wrong := slices.IndexFunc(e.Checks, Check.isWrong) // one is enough, and keeps the Counts small
@@ -41,6 +44,9 @@ func (t *Track) Inherit(known Guidance) {
 	known.Alarms = slices.DeleteFunc(slices.Clone(known.Alarms), func(a Alarm) bool {
 		return a.Sign == t.OnParts.Sign || a.Sign == t.OnLabels.Sign || a.Sign.Rank() < 0 // a sign leaves the plant, so it is no free text
 	})
+	if len(known.Alarms) > 0 {
+		t.AlarmsAge = known.Summary.Age
+	}
 	if t.continues(known.Summary) {
 		t.addMissed(known.Alarms)
 	} else if len(known.Limits)+len(known.Alarms) > 0 {

@@ -176,7 +176,13 @@ func (t *Track) Merge(other *Track) {
 	for _, e := range other.Log {
 		t.log(e)
 	}
-	if other.Summary().ahead(t.Summary()) {
-		t.History = other.History
+	if !other.Summary().ahead(t.Summary()) {
+		return
+	}
+	own, alarmsAge := t.Guidance(), t.AlarmsAge
+	t.History = other.History
+	if t.Age < alarmsAge && t.continues(own.Summary) && t.addMissed(own.Alarms) {
+		// This puts the history ahead, so that the other agent takes it back with the alarms, and the nodes keep them.
+		t.Age, t.AlarmsAge = t.Age+3*longestGap, alarmsAge
 	}
 }

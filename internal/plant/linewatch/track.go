@@ -56,6 +56,8 @@ type History struct {
 	Inherited *Guidance `json:"inherited,omitempty"`
 	// Missed has the alarms that began while the agent was away, until its own tests take them over.
 	Missed []Alarm `json:"missed,omitempty"`
+	// AlarmsAge is the age of the history whose alarms the nodes have passed on. A shorter one cannot have seen them end.
+	AlarmsAge time.Duration `json:"alarms_age,omitempty"`
 }
 
 // Add takes a node's counts.
