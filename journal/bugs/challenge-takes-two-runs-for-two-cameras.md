@@ -10,4 +10,4 @@
 
 **Test.** `TestAChallengePassesOnNoVerdictThatMayBeAnEarlierRuns` fails with the fix taken out.
 
-**Cost.** One more trace for such a challenge. On a line that judged no other part then, two runs still look like two cameras.
+**Cost.** One more trace for such a challenge. This fix [failed on an idle line](challenge-on-an-idle-line-passes-a-miss.md).

@@ -66,6 +66,7 @@ func TestAChallengePassesOnNoVerdictThatMayBeAnEarlierRuns(t *testing.T) {
 		"a node has crashed since":  {gap: part.Gap{Node: n2, To: ago(10), Cause: part.Crashed}, want: http.StatusServiceUnavailable},
 		"it crashed before":         {gap: part.Gap{Node: n2, To: ago(100), Cause: part.Crashed}},
 		"a second run was missed":   {passes: []part.Record{pass("RED"), pass("A-1")}, want: http.StatusBadRequest},
+		"it was on an idle line":    {passes: []part.Record{pass("RED")}, want: http.StatusBadRequest},
 		"a second camera passed it": {passes: []part.Record{pass("RED"), pass("A-1"), pass("A-1")}},
 	} {
 		agent := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

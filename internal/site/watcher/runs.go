@@ -55,11 +55,18 @@ func (s *runSearch) fill(ctx context.Context, check *linewatch.Check) error {
 		return err
 	}
 	usual, err := s.usualViews(ctx, judged(views[0]))
-	if usual > 0 && !slices.ContainsFunc(views[:min(usual, len(views))], func(o part.Other) bool { return o.Reject }) {
+	if err != nil {
+		return err
+	}
+	if usual == 0 {
+		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s, the last is a pass, and no other part shows how many the line gives: "+
+			"wait that long, and run it once more, with a part that the challenge does not name", check.Part, len(views), viewsWithin)
+	}
+	if !slices.ContainsFunc(views[:min(usual, len(views))], func(o part.Other) bool { return o.Reject }) {
 		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s where the line's parts have %d, and the last is a pass: wait that long, and run it once more",
 			check.Part, len(views), viewsWithin, usual)
 	}
-	return err
+	return nil
 }
 
 func (s *runSearch) isVerdict(node fleet.NodeID, r *part.Record) bool {
