@@ -10,4 +10,4 @@
 
 **Test.** `TestAClassThatSeemsLostKeepsTheWaveWaitingWithoutSecondLooks`.
 
-**Cost.** A better version waits for second looks or a person if wrong labels on its saved rejects outnumber a rare class.
+**Cost.** A better version waits for second looks or a person if wrong labels on its saved rejects outnumber a rare class. That is not measured, since the benchmark's sound versions have one class. With that one, half the false rejects and 2% wrong labels, 37 of 60 runs need a person, before the fix and after it (seed 918273).
