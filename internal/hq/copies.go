@@ -204,7 +204,7 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 			if !ok || req.Whole || req.Holds.Seq == 0 {
 				news, err = s.sealer.whole(now, &s.machine.recent)
 			}
-			news.Generation = s.sealer.sealGeneration(s.generation)
+			news.Generation = s.sealer.sealGeneration(s.log.Set())
 			return news, err
 		}
 		select {
@@ -221,7 +221,7 @@ func (s *server) entriesWithPlan(now *committed, plant fleet.PlantID, holds plan
 		return rpc.Copy{}
 	}
 	news, _ := s.sealer.entries(&s.machine.recent, holds, now.position(), maxBytesWithPlan)
-	news.Generation = s.sealer.sealGeneration(s.generation)
+	news.Generation = s.sealer.sealGeneration(s.log.Set())
 	return news
 }
 

@@ -8,11 +8,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"kestrel/internal/hq/replica"
 	"kestrel/internal/platform/durable"
 )
 
 // A change in the number of replicas makes a new set of them, which shares no majority with the old one. An old replica
-// therefore stops for good once it learns that a later set is at work: from one of its replicas, or from a plant.
+// therefore stops once it learns that a later set of another size is at work: from one of its replicas, or from a plant.
 
 const (
 	// generationFile, in a replica's identity folder, holds its generation. The set that founded the cluster needs none.
@@ -21,10 +22,10 @@ const (
 )
 
 var errSuperseded = errors.New("a later set of replicas from 'kestrel hq init --from' is at work, and this one would be part of a second HQ: " +
-	"see 'From three replicas to five' in docs/recover.md")
+	"if no other set runs any more, see 'From three replicas to five' in docs/recover.md")
 
 type generation struct {
-	// Number orders the sets of replicas.
+	// Number orders the runs of Reissue. The replicas of one set may come from several.
 	Number     uint64 `json:"number"`
 	Superseded bool   `json:"superseded,omitempty"`
 }
@@ -57,9 +58,9 @@ func (g generation) next(now time.Time) generation {
 	return generation{Number: max(g.Number+1, uint64(max(0, now.UnixMilli())))}
 }
 
-// hearGeneration takes the number of a set that is at work.
-func (s *server) hearGeneration(number uint64) error {
-	if number <= s.generation {
+// hearGeneration takes word of a set that is at work.
+func (s *server) hearGeneration(set replica.Set) error {
+	if set.Size == len(s.replicas) || set.Generation <= s.generation {
 		return nil
 	}
 	nudge(s.superseded)
@@ -78,19 +79,19 @@ func (s *server) awaitSuccessor(ctx context.Context) error {
 
 const generationPurpose = "generation"
 
-// sealGeneration returns what a plant keeps of this set's number. It cannot make one up, and so shut HQ down.
-func (s *sealer) sealGeneration(number uint64) []byte {
-	if number == 0 {
+// sealGeneration returns what a plant keeps of this set. It cannot make one up, and so shut HQ down.
+func (s *sealer) sealGeneration(set replica.Set) []byte {
+	if set.Generation == 0 {
 		return nil
 	}
-	return s.aead.Seal(nil, nil, binary.BigEndian.AppendUint64(nil, number), []byte(generationPurpose))
+	return s.aead.Seal(nil, nil, binary.BigEndian.AppendUint64([]byte{byte(set.Size)}, set.Generation), []byte(generationPurpose))
 }
 
 // openGeneration returns zero for anything that no replica has sealed.
-func (s *sealer) openGeneration(sealed []byte) uint64 {
+func (s *sealer) openGeneration(sealed []byte) replica.Set {
 	text, err := s.aead.Open(nil, nil, sealed, []byte(generationPurpose))
-	if err != nil {
-		return 0
+	if err != nil || len(text) != 1+8 {
+		return replica.Set{}
 	}
-	return binary.BigEndian.Uint64(text)
+	return replica.Set{Size: int(text[0]), Generation: binary.BigEndian.Uint64(text[1:])}
 }

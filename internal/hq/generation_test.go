@@ -2,6 +2,8 @@ package hq
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -62,4 +64,77 @@ func TestOldReplicasStopOnceAPlantHasHeardANewSet(t *testing.T) {
 	a.copy.Generation[0] ^= 1
 	a.report(nil)
 	c.awaitSuperseded(1, 2, 3)
+
+	// If the new set was the slip, new identity folders bring the old one back on its data.
+	next.stop(1, 2, 3, 4, 5)
+	c.reissue(c.identity(1), 1, 2, 3)
+	c.start(1, 2, 3)
+	a.reportUntilOpen()
+	c.publish("v4")
+	if _, kept := c.servers[1].machine.state().Models["v3"]; !kept {
+		t.Error("the old set has lost v3")
+	}
+}
+
+// reissue stops these replicas, and gives them identity folders that are made from the source.
+func (c *cluster) reissue(source string, numbers ...int) {
+	dir := c.TempDir()
+	must(0, Reissue(dir, c.addrs, source))
+	c.stop(numbers...)
+	for _, n := range numbers {
+		must(0, os.RemoveAll(c.identity(n)))
+		must(0, os.Rename(filepath.Join(dir, filepath.Base(c.identity(n))), c.identity(n)))
+	}
+}
+
+func TestAReplicaThatIsMadeAgainFromAnOldFolderStopsNoOther(t *testing.T) {
+	c := newFleet(t)
+	a, next := c.enrolAgent(), c.successors(0)
+	a.fetchCopy()
+	c.stop(1, 2, 3)
+	next.start(1, 2, 3, 4, 5)
+	next.admin, a.cluster = next.client(c.token), next
+	a.reportUntilOpen()
+	for n := 5; n >= 3; n-- {
+		next.reissue(c.identity(1), n)
+		next.start(n)
+		next.await("the replica to take part", func() bool { l, _ := next.servers[n].log.Leader(); return l.Leader != 0 })
+		a.reportUntilOpen()
+	}
+	next.publish("v3")
+	a.fetchCopy()
+	a.report(nil)
+}
+
+func TestPlantsDoNotStopASetOfTheFirstSizeThatIsMadeLater(t *testing.T) {
+	c := newFleet(t)
+	a, next := c.enrolAgent(), c.successors(0)
+	a.fetchCopy()
+	c.stop(1, 2, 3)
+	next.start(1, 2, 3, 4, 5)
+	next.admin, a.cluster = next.client(c.token), next
+	a.reportUntilOpen()
+	a.fetchCopy()
+	next.stop(1, 2, 3, 4, 5)
+
+	c.reissue(c.identity(1), 1, 2, 3)
+	c.start(1, 2, 3)
+	a.cluster = c
+	a.reportUntilOpen()
+	c.publish("v3")
+}
+
+func TestOneNewFolderDoesNotPutAnOldSetAhead(t *testing.T) {
+	c := newFleet(t)
+	a, next := c.enrolAgent(), c.successors(0)
+	c.reissue(c.identity(1), 3)
+	c.start(3)
+	c.await("the replica to take part", func() bool { l, _ := c.servers[3].log.Leader(); return l.Leader != 0 })
+	a.fetchCopy()
+	next.start(1)
+	for n := 1; n <= 3; n++ {
+		if err := next.servers[1].hearGeneration(c.servers[n].log.Set()); err != nil {
+			t.Errorf("the old hq/%d stops a new replica: %v", n, err)
+		}
+	}
 }

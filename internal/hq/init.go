@@ -49,16 +49,12 @@ func Reissue(dir string, replicas []string, identity string) error {
 	if err != nil {
 		return err
 	}
-	set, setErr := loadGeneration(identity)
-	size, sizeErr := loadSize(identity)
-	if err := errors.Join(setErr, sizeErr); err != nil {
+	set, err := loadGeneration(identity)
+	if err != nil {
 		return err
 	}
-	// A folder that has no size may be a safe copy, from which only one replica of the running set is made again.
-	if size != 0 && size != len(replicas) || set.Superseded {
-		set = set.next(time.Now())
-	}
-	return issue(dir, replicas, authority, firstToken, &endings.known, set)
+	// The folder may be a safe copy from before other changes of size, so its own size tells nothing.
+	return issue(dir, replicas, authority, firstToken, &endings.known, set.next(time.Now()))
 }
 
 func issue(dir string, replicas []string, authority *pki.Authority, firstToken plan.Digest, known *ended, set generation) error {

@@ -6,10 +6,12 @@
 
 **Cause.** Nothing told one set of replicas from another.
 
-**Fix.** `hq init --from` gives a set of another size a later generation. An old replica stops, and marks its folder, when a running replica of a later set calls it, or when an agent shows it that set's number. The number comes sealed with the copy of the log, so no agent can make one up. A new replica that only waits to boot stops nothing.
+**Fix.** `hq init --from` gives its folders a later generation, and a set has the highest that a majority of it has reached. An old replica stops, and marks its folder, when a running replica of a later set of another size calls it, or when an agent shows it that set's number. The number comes sealed with the copy of the log, so no agent can make one up. A new replica that only waits to boot stops nothing.
 
-**Test.** `TestOldReplicasStopOnceANewSetIsAtWork` and `TestOldReplicasStopOnceAPlantHasHeardANewSet`.
+**A fix that failed.** The first one (8e0980b5) raised the generation only if the source folder had another size, and obeyed any higher number from one peer. A tester, also a model, broke it twice with the safe copy as the source. One of five replicas that was made again stopped the other four for good. And after a return from five to three, the new set had the first one's number, so the plants stopped it. The mistake was to take the source folder's size for that of the running set. Sizes are now compared when two sets meet.
+
+**Test.** `TestAReplicaThatIsMadeAgainFromAnOldFolderStopsNoOther`, `TestPlantsDoNotStopASetOfTheFirstSizeThatIsMadeLater`, `TestOneNewFolderDoesNotPutAnOldSetAhead`, `TestOldReplicasStopOnceANewSetIsAtWork` and `TestOldReplicasStopOnceAPlantHasHeardANewSet`.
 
 **Cost.** A file in the identity folder, and a field in three messages. Release 4 ignores them.
 
-**Left.** An old set that hears neither the new one nor any of its plants runs on.
+**Left.** An old set that hears neither the new one nor any of its plants runs on. So does one that hears only a later set of its own size, having missed the size between. Sets are ordered by when their folders were made, so the wrong one stops if its folders are the older. New identity folders bring it back on its data.

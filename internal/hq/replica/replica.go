@@ -67,9 +67,9 @@ type Options struct {
 	// Proxy is an HTTP proxy for calls to the other replicas, or nil.
 	Proxy   *url.URL
 	Machine StateMachine
-	// Generation is passed to Admit on each replica that this one calls while it takes part. Admit, which may be nil, can refuse it.
+	// Generation is this replica's own. Admit, which may be nil, is given the set of each caller that takes part, and can refuse it.
 	Generation uint64
-	Admit      func(generation uint64) error
+	Admit      func(Set) error
 }
 
 // Replica is one member of the cluster.
@@ -81,7 +81,7 @@ type Replica struct {
 	disk       *disk
 	tuning     tuning
 	generation uint64
-	admit      func(generation uint64) error
+	admit      func(Set) error
 	// nonce tells this process from every other that has had its number.
 	nonce uint64
 	// genesis is the log with which a cluster is founded.
@@ -113,6 +113,8 @@ type Replica struct {
 	pausedUntil time.Time
 	// peerNonces holds the nonce with which each peer last called.
 	peerNonces map[int]uint64
+	// generations has what each replica of the list last gave as its own.
+	generations []uint64
 	// peerReleases has the release with which each peer last called or answered. upgraded is set once all have this one.
 	peerReleases map[int]int
 	upgraded     bool
@@ -163,6 +165,8 @@ func Open(o Options) (*Replica, error) {
 		nonce:  rand.Uint64(), genesis: founding(initial),
 		interrupt: func(error) {}, peerNonces: map[int]uint64{}, peerReleases: map[int]int{}, upgraded: size == 1, changed: make(chan struct{}),
 	}
+	r.generations = make([]uint64, size)
+	r.generations[r.self-1] = o.Generation
 	r.held, err = r.disk.read()
 	if errors.Is(err, errDamaged) {
 		slog.Error("this replica's log is unusable; it will take another replica's", "error", err)

@@ -51,6 +51,7 @@ type hello struct {
 	Sender     report
 	Lane       lane
 	Generation uint64 `json:",omitempty"`
+	Set        Set
 }
 
 // link carries one lane to one peer. It loses messages sooner than make the sender wait; Raft sends them again.
@@ -98,8 +99,9 @@ func (l *link) run(ctx context.Context) {
 
 // connect keeps one stream until it fails or redial is called.
 func (l *link) connect(ctx context.Context) (kicked bool) {
+	set := l.r.Set()
 	l.r.mu.Lock()
-	greeting, _ := json.Marshal(hello{l.r.report(), l.lane, l.r.generation}) // numbers always marshal
+	greeting, _ := json.Marshal(hello{l.r.report(), l.lane, l.r.generation, set}) // numbers always marshal
 	l.r.mu.Unlock()
 	var halves sync.WaitGroup
 	defer halves.Wait()
@@ -152,13 +154,14 @@ func (r *Replica) serveStream(w http.ResponseWriter, req *http.Request) {
 	var h hello
 	err := errors.Join(control.EnableFullDuplex(), json.Unmarshal([]byte(req.Header.Get(helloHeader)), &h))
 	if err == nil && r.admit != nil {
-		err = r.admit(h.Generation)
+		err = r.admit(h.Set)
 	}
 	if err != nil {
 		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "open a stream: %v", err))
 		return
 	}
 	from := pki.Peer(req.TLS).Number()
+	r.noteGeneration(from, h)
 	// Only a replica that takes part opens a stream. A longer list that is wrong finds no majority, and so needs no end.
 	if r.size() == 1 && from > 1 {
 		err := fmt.Errorf("%s is at work, and %w", names(from), errTooFew)
