@@ -125,31 +125,33 @@ func (r *Record) reported(t *timeline, node *seen, p pass, since, until time.Dur
 	if _, running := r.runThrough(node.model.On(node.ID.Line()), since-changeoverLimit, until); !running {
 		spared = spared || slices.ContainsFunc(node.reports, func(x report) bool { return shows(x) && x.arrived >= t.earliest[p.planned] && x.arrived <= until })
 	}
-	counts := func(x report) bool {
-		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) && fresh(x.counted)
-	}
-	runs := func(n *seen) bool {
-		return slices.ContainsFunc(n.reports, func(x report) bool { return counts(x) && shows(x) })
-	}
-	return runs(node) || slices.ContainsFunc(node.reports, counts) && (spared || r.shadowRunsOnMates(node, p, runs))
+	spared = spared || r.keepsBaseline(node, p)
+	return slices.ContainsFunc(node.reports, func(x report) bool {
+		return x.arrived >= since && x.arrived <= until && fresh(x.beacon) && fresh(x.counted) && (spared || shows(x))
+	})
 }
 
-// shadowRunsOnMates reports whether the node's line is still in a shadow wave, which half of its two-slot nodes run.
-func (r *Record) shadowRunsOnMates(node *seen, p pass, runs func(*seen) bool) bool {
+// keepsBaseline reports whether the node's line is still in a shadow wave that only the first half of its two-slot nodes run,
+// and the node is of the rest. Before a model's first rollout, no line has a baseline to keep.
+func (r *Record) keepsBaseline(node *seen, p pass) bool {
 	line := node.ID.Line()
-	if slices.ContainsFunc(r.wavesSoFar(p.wave), func(w Wave) bool { return !w.Shadow && w.On.Covers(string(line)) }) {
+	serves := func(w Wave) bool { return !w.Shadow && w.On.Covers(string(line)) }
+	earlier := func(e *api.Entry) bool {
+		return e.Seq < p.planned && (e.Action == api.ActionPass || e.Action == api.ActionRollback) && r.releases[e.Version].Name == node.model
+	}
+	if slices.ContainsFunc(r.wavesSoFar(p.wave), serves) || !slices.ContainsFunc(r.history, earlier) {
 		return false
 	}
-	able, running := 0, 0
+	able, ahead := 0, 0
 	for _, mate := range r.tracks {
 		if mate.ID.Line() == line && mate.model == node.model && !mate.OneSlot {
 			able++
-			if runs(mate) {
-				running++
+			if mate.ID < node.ID {
+				ahead++
 			}
 		}
 	}
-	return running >= max(1, able/2)
+	return ahead >= max(1, able/2)
 }
 
 // heldAt reports whether a hold of the rollout stood on the line when the wave passed.

@@ -365,8 +365,7 @@ func (w *world) checkPass(s *rollout.State, v plan.Version) {
 			// It has no room for a candidate in shadow. It must still be heard, and another must run it for the plant.
 			at, showed = n.witness.spoke, true
 		}
-		runsShadow := func(mate *node) bool { return mate.ID.Line() == n.ID.Line() && !s.Targets[v].Spares(mate.ID, r.Wave()) }
-		if !runsShadow(n) && slices.ContainsFunc(required, runsShadow) {
+		if keepsBaseline(s, r, n, required) {
 			// It keeps the good version's baseline loaded. It must still be heard, and a mate must run the shadow.
 			at, showed = n.witness.spoke, true
 		}
@@ -378,6 +377,16 @@ func (w *world) checkPass(s *rollout.State, v plan.Version) {
 			w.fail("a wave of %s passes, although required node %s has not reported it within health_max_age", v, n.ID)
 		}
 	}
+}
+
+// keepsBaseline reports whether only shadow waves have reached the node's line, and the node is not of the first half of its
+// required two-slot nodes.
+func keepsBaseline(s *rollout.State, r *rollout.Rollout, n *node, required []*node) bool {
+	line := n.ID.Line()
+	serves := func(w rollout.WaveSpec) bool { return !w.Shadow && fleet.NewScopes(w.On...).CoversLine(line) }
+	able := slices.DeleteFunc(slices.Clone(required), func(mate *node) bool { return mate.ID.Line() != line || mate.OneSlot })
+	return !slices.ContainsFunc(r.Spec.Waves[:r.Wave()], serves) && slices.Index(able, n) >= max(1, len(able)/2) &&
+		s.Targets[r.Version].Spares(n.ID, r.Wave())
 }
 
 func (w *world) among(ids []fleet.NodeID) []*node {
