@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"kestrel/internal/platform/knownissue"
 )
 
 func saved(t *testing.T, track *Track) *Track {
@@ -52,4 +54,16 @@ func TestAnAlarmThatAnAgentHasMissedEndsAfterTheRepair(t *testing.T) {
 	off.Inherit(b.track.Guidance())
 	b.track = *saved(t, off)
 	b.alarmsUntilTheRepair()
+}
+
+func TestAnAlarmEndsAfterTheRepairAtAnAgentThatHasMissedAnAcceptance(t *testing.T) {
+	b := newBench(t)
+	b.sound(time.Minute, b.camera(plates))
+	off := saved(t, &b.track)
+	b.accept()
+	b.failLamp()
+	off.Inherit(b.track.Guidance())
+	b.track = *off
+	b.run(10*time.Minute, b.camera(plates))
+	knownissue.Expect(t, len(b.track.Alarms()) == 0, "after the repair the alarms are %v", b.track.Alarms())
 }
