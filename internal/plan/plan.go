@@ -196,6 +196,8 @@ type Join struct {
 	Name    string    `json:"name"`
 	Hash    Digest    `json:"hash"`
 	Expires time.Time `json:"expires"`
+	// Created tells an HQ that has lost the token which revoked machines can have known it. Release 4 gave none.
+	Created time.Time `json:"created,omitzero"`
 }
 
 // Role is what a token's holder may do.

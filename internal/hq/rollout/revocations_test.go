@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -128,5 +129,19 @@ func TestAnEmptyAgentOfADivergedPlantGetsNoPlanFromHQ(t *testing.T) {
 	old := founded(t, grid(1, 1))
 	if s := divergedFrom(t, old, commit(t, old, joinToken)); s.GivesPlan("p1", []plan.Point{{}}) || !old.GivesPlan("p1", []plan.Point{{}}) {
 		t.Error("it takes a rejoin to give such a plant HQ's plan, and nothing to give it to any other")
+	}
+}
+
+func TestALostJoinTokenIsNotSpentByARevocationFromBeforeIt(t *testing.T) {
+	const node = "p1/l1/n1"
+	old := commit(t, founded(t, grid(1, 1)), enrolled(node, "key"), RevokeMachines{[]string{node}})
+	later := request(laterToken)
+	later.Time = later.Time.Add(time.Second)
+	lost, _, err := old.Enact(later)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s := divergedFrom(t, old, lost); s.Revocations("p1").Spent[node][laterToken.Hash] {
+		t.Error("the plant is told to refuse a token that the revoked node never knew")
 	}
 }

@@ -46,7 +46,7 @@ func (own PlantTokens) joins(began time.Time) []plan.Join {
 	var joins []plan.Join
 	for _, t := range own {
 		if t.Role == plan.JoinNode && t.Revoked.IsZero() && !t.Expired(began) {
-			joins = append(joins, plan.Join{Name: t.Name, Hash: t.Hash, Expires: t.Expires})
+			joins = append(joins, plan.Join{Name: t.Name, Hash: t.Hash, Expires: t.Expires, Created: t.Created})
 		}
 	}
 	slices.SortFunc(joins, func(a, b plan.Join) int { return cmp.Compare(a.Hash.String(), b.Hash.String()) })

@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"cmp"
+
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -14,8 +16,8 @@ func (s *Records) Revocations(plant fleet.PlantID, shown []plan.Join) plan.Revoc
 	}
 	joins := map[plan.Digest]api.Token{}
 	for _, j := range shown {
-		// It counts as made at the earliest time that it can have been.
-		joins[j.Hash] = api.Token{Created: j.Expires.Add(-MaxJoinLife), Expires: j.Expires}
+		// One without a date counts as made at the earliest time that it can have been.
+		joins[j.Hash] = api.Token{Created: cmp.Or(j.Created, j.Expires.Add(-MaxJoinLife)), Expires: j.Expires}
 	}
 	for _, t := range s.Tokens {
 		if t.Plant == plant && !t.Revoked.IsZero() {
@@ -49,7 +51,7 @@ func (s *Records) spends(key plan.KeyID, t api.Token) bool {
 	byPerson := r.By == ByPerson || r.By == "" && s.Machines[r.Name].Key == key
 	older := t.Since < r.Epoch
 	if t.Name == "" {
-		older = t.Created.Before(r.Time) // HQ has lost it, and its epoch
+		older = !t.Created.After(r.Time) // HQ has lost it, and its epoch
 	}
 	return byPerson && older && !t.Expired(r.Time)
 }
