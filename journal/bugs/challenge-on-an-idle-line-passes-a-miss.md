@@ -11,3 +11,5 @@
 **Test.** The idle line in `TestAChallengePassesOnNoVerdictThatMayBeAnEarlierRuns` failed before. The tester's script and its control pass.
 
 **Cost.** On an idle line whose last camera passes the bad part, one more part must be run.
+
+**What failed.** The refusal first [hid other parts' misses](doubt-hides-a-failed-challenge.md).

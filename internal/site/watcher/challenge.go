@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/part"
@@ -44,12 +42,7 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 	}
 	client := rpc.Loopback(w.api, by.token)
 	search.client, search.token, search.named = client, by.token, slices.Clone(checks)
-	searches, searching := errgroup.WithContext(ctx)
-	searches.SetLimit(searchesAtOnce)
-	for i := range checks {
-		searches.Go(func() error { return search.fill(searching, &checks[i]) })
-	}
-	if err := searches.Wait(); err != nil {
+	if err := search.fillAll(ctx, checks); err != nil {
 		return linewatch.Receipt{}, err
 	}
 	entry := linewatch.Entry{By: by.name, Reason: c.Note, Checks: checks}

@@ -2,6 +2,7 @@ package watcher
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,13 +73,17 @@ func TestAChallengePassesOnNoVerdictThatMayBeAnEarlierRuns(t *testing.T) {
 		agent := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			out := part.TraceWriter{W: w}
 			_ = out.Begin(part.Account{Gaps: []part.Gap{c.gap}})
-			_ = out.Block(part.EncodeBlock(part.Header{Node: n1}, append(c.passes, part.Record{ID: "RED", Time: ago(60), Version: "v1", Reject: true})), part.ClockError{})
+			_ = out.Block(part.EncodeBlock(part.Header{Node: n1}, append(c.passes, pass("BLUE"), part.Record{ID: "RED", Time: ago(60), Version: "v1", Reject: true})), part.ClockError{})
 			_ = out.End(nil)
 		})
 		search := runSearch{client: rpc.Loopback(agent, ""), track: lathe, nodes: []fleet.Node{{ID: n1}, {ID: n2}, {ID: spare, Maintenance: true}}}
-		search.named = []linewatch.Check{{Part: "RED", Defective: true}}
-		if err := search.fill(t.Context(), new(search.named[0])); rpc.StatusOf(err) != c.want || c.want == 0 && err != nil {
+		search.named = []linewatch.Check{{Part: "RED", Defective: true}, {Part: "BLUE", Defective: true}}
+		if err := search.fillAll(t.Context(), slices.Clone(search.named[:1])); rpc.StatusOf(err) != c.want || c.want == 0 && err != nil {
 			t.Errorf("%s: got %v", name, err)
+		}
+		both := linewatch.Entry{Checks: slices.Clone(search.named)}
+		if err := search.fillAll(t.Context(), both.Checks); err != nil || !both.Failed() {
+			t.Errorf("%s: the miss of another part gives %+v, %v", name, both.Checks, err)
 		}
 	}
 }

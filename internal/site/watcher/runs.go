@@ -1,6 +1,7 @@
 package watcher
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/linewatch"
@@ -37,21 +40,42 @@ type runSearch struct {
 	usual    int
 }
 
-// fill refuses a right verdict that may be from an earlier run than the last.
-func (s *runSearch) fill(ctx context.Context, check *linewatch.Check) error {
+// fillAll lets a doubt refuse only a pass. A wrong verdict on another part must raise its alarm all the same.
+func (s *runSearch) fillAll(ctx context.Context, checks []linewatch.Check) error {
+	doubts := make([]error, len(checks))
+	searches, searching := errgroup.WithContext(ctx)
+	searches.SetLimit(searchesAtOnce)
+	for i := range checks {
+		searches.Go(func() (err error) {
+			doubts[i], err = s.fill(searching, &checks[i])
+			return err
+		})
+	}
+	if err := searches.Wait(); err != nil || (linewatch.Entry{Checks: checks}).Failed() {
+		return err
+	}
+	return cmp.Or(doubts...)
+}
+
+func (s *runSearch) fill(ctx context.Context, check *linewatch.Check) (doubt, err error) {
 	trace, err := s.trace(ctx, part.QueryOfPart(check.Part), func(fleet.NodeID, *part.Record) {})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	verdicts := slices.DeleteFunc(trace.Others, func(o part.Other) bool { return !s.isVerdict(o.Node, &o.Record) })
 	if len(verdicts) == 0 {
-		return rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: s.track}.Name(), check.Part)
+		return nil, rpc.Errorf(http.StatusBadRequest, "line %s has no verdict on %.80q: run the part through it first, and give the id that the station sent", linewatch.View{TrackID: s.track}.Name(), check.Part)
 	}
 	views, err := readLastRun(check, verdicts, s.log)
 	if err != nil || check.Defective != check.Rejected {
-		return err
+		return nil, err
 	}
-	if err := s.checkGaps(trace.Gaps, views[0]); err != nil || views[0].Reject == check.Rejected {
+	return s.checkIsLastRun(ctx, check, views, trace.Gaps), nil
+}
+
+// checkIsLastRun doubts a right verdict that may be from an earlier run than the last.
+func (s *runSearch) checkIsLastRun(ctx context.Context, check *linewatch.Check, views []part.Other, gaps []part.Gap) error {
+	if err := s.checkGaps(gaps, views[0]); err != nil || views[0].Reject == check.Rejected {
 		return err
 	}
 	usual, err := s.usualViews(ctx, judged(views[0]))
