@@ -61,7 +61,7 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 // hearRevocations takes the lists that HQ or another machine shows, and has the held polls pass them on.
 func (s *site) hearRevocations(said *poll.Revocations) {
 	if s.HearRevocations(said) {
-		s.update(func(time.Duration) { s.rules.Revoked() })
+		s.update(func(time.Duration) { s.rules.Revoked(s.Identity.Revocations().Tokens) })
 	}
 }
 

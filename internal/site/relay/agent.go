@@ -40,7 +40,7 @@ type Memory struct {
 	Stamps map[fleet.NodeID]Stamps `json:"stamps,omitempty"`
 	// Left has the nodes that have confirmed each of the plant's own rollbacks, of which HQ keeps no record.
 	Left map[plan.Version][]fleet.NodeID `json:"left,omitempty"`
-	// RevokedTokens is where release 4 kept those that HQ ended while it gave the plant no plan. It is only read.
+	// RevokedTokens has those that HQ ended while it gave the plant no plan. An agent that goes back to release 4 looks only here.
 	RevokedTokens []plan.Digest `json:"revoked_tokens,omitempty"`
 }
 

@@ -211,6 +211,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 		a.recordedByHQ(e.Report.Locals)
 	}
 	l.took = [2]time.Duration{now - e.asked, l.took[0]}
+	a.revokeTokens(plan.SetOf(c.RevokedTokens...))
 	a.news++
 	a.Withdraw(c.Withdrawn, c.Withdrawals...)
 	a.settleOffer(now, e, c)

@@ -43,7 +43,23 @@ func (a *Agent) Offered() plan.Epoch {
 }
 
 // Revoked reports that the agent has taken a list of revocations, which the held polls are to pass on.
-func (a *Agent) Revoked() { a.news++ }
+func (a *Agent) Revoked(tokens map[plan.Digest]bool) {
+	a.revokeTokens(tokens)
+	a.news++
+}
+
+// revokeTokens remembers those of the tokens that the plan in force still lists.
+func (a *Agent) revokeTokens(tokens map[plan.Digest]bool) {
+	if a.memory.Plan == nil {
+		return
+	}
+	for _, t := range a.memory.Plan.Tokens {
+		if tokens[t.Hash] && !slices.Contains(a.memory.RevokedTokens, t.Hash) {
+			a.memory.RevokedTokens = append(slices.Clip(a.memory.RevokedTokens), t.Hash)
+			a.changes++
+		}
+	}
+}
 
 // Hurried returns a poll that is due at once, if there is such a list to pass on or ask for.
 func (h Held) Hurried(due bool) Held {

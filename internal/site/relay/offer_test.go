@@ -70,3 +70,23 @@ func TestARevocationCountsAsHeardOnlyOnceItIsSaved(t *testing.T) {
 		t.Errorf("status shows epoch %d before the save, and %d after it", unsaved, shown())
 	}
 }
+
+func TestATokenThatIsRevokedWithoutAPlanIsSavedBesideThePlanThatListsIt(t *testing.T) {
+	shift, unlisted := plan.Digest{1}, plan.Digest{2}
+	for name, revoke := range map[string]func(*Agent){
+		"a list": func(a *Agent) { a.Revoked(plan.SetOf(shift, unlisted)) },
+		"HQ's answer": func(a *Agent) {
+			a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{RevokedTokens: []plan.Digest{shift, unlisted}})
+		},
+	} {
+		a, p := New(0, 1, 2, 1, Memory{}), firstPlan()
+		p.Tokens = []plan.Token{{Name: "shift", Role: plan.PlantOperator, Hash: shift}}
+		a.Take(0, p, &plan.Signed{})
+		before := a.Changes()
+		revoke(a)
+		revoke(a)
+		if save := a.Unsaved(); save.Seq == before || len(save.Memory.RevokedTokens) != 1 || save.Memory.RevokedTokens[0] != shift {
+			t.Errorf("after %s, save %d follows %d, and revokes %v", name, save.Seq, before, save.Memory.RevokedTokens)
+		}
+	}
+}
