@@ -129,6 +129,7 @@ func newNode(m *host.Machine) (*node, error) {
 	n.settled.L = &n.mu
 	n.held = hold.New(filepath.Join(m.Config.Data, "held"), m.Room)
 	n.regions = openRegions(filepath.Join(m.Config.Data, regionsFile))
+	n.regions.wasOnLine = memory.Plan != nil
 	n.scoring.settled = make(chan struct{}, 1)
 	err := n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
 	if err != nil {

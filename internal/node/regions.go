@@ -27,6 +27,8 @@ const (
 	// askSizesEvery is how soon a node that gets no parts knows its line's sizes. One that has begun to learn asks sooner.
 	askSizesEvery  = time.Minute
 	askSizesSooner = time.Second
+	// sharedLearning is for how long after one node has learned its mates' first frames still count as the line's first.
+	sharedLearning = 10 * time.Minute
 )
 
 // regions notices a camera that has lost its region of interest, for models that do not state their frames' size. In the
@@ -39,6 +41,9 @@ type regions struct {
 	mu       sync.Mutex
 	usual    sizesByView
 	accepted map[fleet.ModelName]time.Time
+	// wasOnLine says that the node has not come with an empty disk. found has what each mate knew when it first answered.
+	wasOnLine bool
+	found     map[fleet.NodeID]sizesByView
 }
 
 // sizesByView has what is known under each viewKey.
@@ -60,7 +65,7 @@ func viewKey(model fleet.ModelName, view runtime.View) string {
 }
 
 func openRegions(path string) *regions {
-	r := &regions{path: path, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}}
+	r := &regions{path: path, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}, found: map[fleet.NodeID]sizesByView{}}
 	if err := durable.Load(path, regionsFormat, &r.usual); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the usual sizes of frames, and will learn them again", "error", err)
 	}
@@ -97,6 +102,7 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
 	if known.learning() {
 		known = known.with(frameSize(view.Frame))
 		known.Frames++
+		known.freshUntil = clock.Now() + sharedLearning
 		r.set(key, known)
 	}
 	return known
@@ -119,14 +125,25 @@ func (r *regions) accept(model fleet.ModelName, at time.Time) {
 }
 
 // adopt takes what a line mate has learned in the place of what this node has hardly begun to. This one may be new, and have
-// come while the camera is at fault.
-func (r *regions) adopt(mate sizesByView) {
+// come while the camera is at fault. Nodes that learn at about the same time pool their sizes, since each may have its own camera.
+func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if _, answered := r.found[id]; !answered {
+		r.found[id] = mate
+	}
 	for key, theirs := range mate {
+		found := r.found[id][key]
+		cameLater := !r.wasOnLine && !found.learning() && found.Accepted.Equal(theirs.Accepted)
 		switch own := r.usual[key]; {
 		case theirs.learning() || own.Accepted.After(theirs.Accepted):
+		case theirs.Fresh && !cameLater && (own.learning() || clock.Now() < own.freshUntil || theirs.Accepted.After(own.Accepted)):
+			own.shared = true
+			r.set(key, own.with(theirs.Sizes...))
 		case hardlyBegun(own) || theirs.Accepted.After(own.Accepted):
+			if own.shared {
+				theirs = theirs.with(own.Sizes...)
+			}
 			theirs.Adopted = true
 			r.set(key, theirs)
 		case own.Adopted && len(own.with(theirs.Sizes...).Sizes) > len(own.Sizes):
@@ -140,7 +157,12 @@ func hardlyBegun(u usualSizes) bool { return u.Frames < learningFrames/2 }
 func (r *regions) known() sizesByView {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return maps.Clone(r.usual)
+	known := sizesByView{}
+	for key, usual := range r.usual {
+		usual.Fresh = clock.Now() < usual.freshUntil
+		known[key] = usual
+	}
+	return known
 }
 
 // run saves what has been learned, until ctx ends.
@@ -169,6 +191,6 @@ func (n *node) followMatesSizes(ctx context.Context, _ swap.Load) {
 		n.mu.Lock()
 		mates := n.rules.MatesInService()
 		n.mu.Unlock()
-		callMates(ctx, n, mates, rpc.PathFrameSizes, func(_ fleet.NodeID, theirs sizesByView) { n.regions.adopt(theirs) })
+		callMates(ctx, n, mates, rpc.PathFrameSizes, n.regions.adopt)
 	}
 }

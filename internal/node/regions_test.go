@@ -83,12 +83,12 @@ func TestAnAcceptanceAddsTheSizesThatFollowItUnlessTheModelCrops(t *testing.T) {
 func TestANodeThatComesWhileTheRegionIsLostTakesItsMatesSizes(t *testing.T) {
 	first, second, newcomer := taught(t, cropOf, 64), taught(t, cropOf, 96), taught(t, cropOf)
 	_ = newcomer.check("", cropOf(128))
-	newcomer.adopt(first.known())
-	newcomer.adopt(second.known())
+	newcomer.adopt("n1", first.known())
+	newcomer.adopt("n2", second.known())
 	if newcomer.check("", cropOf(128)) == nil || newcomer.check("", cropOf(64)) != nil || newcomer.check("", cropOf(96)) != nil {
 		t.Errorf("it has learned %v", newcomer.known())
 	}
-	first.adopt(taught(t, cropOf, 128).known())
+	first.adopt("n4", taught(t, cropOf, 128).known())
 	if first.check("", cropOf(128)) == nil {
 		t.Error("a mate's mistake has spread")
 	}
@@ -134,6 +134,40 @@ func TestNoSizeIsUnusualOnALineWhoseFramesVary(t *testing.T) {
 	for i := range 2 * learningFrames {
 		if err := r.check("", cropOf(64+i)); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestNodesThatLearnTogetherKnowEachOthersCameras(t *testing.T) {
+	for _, occasion := range []string{"a new line", "an upgrade", "an acceptance"} {
+		fast, slow := taught(t, wholeOf), taught(t, wholeOf)
+		run := func() {
+			for range learningFrames {
+				_ = fast.check("", wholeOf(20))
+			}
+		}
+		switch occasion {
+		case "a new line":
+			slow.adopt("n1", fast.known())
+		case "an upgrade":
+			slow.wasOnLine = true
+		default:
+			run()
+			slow.adopt("n1", fast.known())
+			fast.accept("", time.Unix(1, 0))
+			slow.accept("", time.Unix(1, 0))
+		}
+		fast.adopt("n2", slow.known())
+		run()
+		for range 2 * learningFrames {
+			slow.adopt("n1", fast.known())
+			if err := slow.check("", wholeOf(32)); err != nil {
+				t.Fatalf("after %s: %v", occasion, err)
+			}
+		}
+		fast.adopt("n2", slow.known())
+		if fast.check("", wholeOf(32)) != nil || slow.check("", wholeOf(20)) != nil || slow.check("", wholeOf(256)) == nil {
+			t.Errorf("after %s, they know %v and %v", occasion, fast.known(), slow.known())
 		}
 	}
 }

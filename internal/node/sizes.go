@@ -41,6 +41,12 @@ type usualSizes struct {
 	Accepted time.Time `json:"accepted,omitzero"`
 	// Adopted says that line mates saw those frames.
 	Adopted bool `json:"adopted,omitempty"`
+	// Fresh tells a mate that the node has learned them within sharedLearning.
+	Fresh bool `json:"fresh,omitempty"`
+
+	freshUntil time.Duration
+	// shared says that the node has learned at the same time as a mate, so its own frames count however few they are.
+	shared bool
 }
 
 func (u usualSizes) learning() bool { return u.Frames < learningFrames }

@@ -20,6 +20,37 @@ var sharedNodes = map[string]func(c *cell){
 		c.rollBack("a2")
 		c.awaitServing(plan.RollbackPromise, "a1", "b1")
 	},
+	"a line's only node falls back between two trays": func(c *cell) {
+		c.open("abc", 2)
+		c.promote("a")
+		c.repeatTrays("a", "b")
+		c.rollBack("a2")
+		c.awaitServing(plan.RollbackPromise, "a1", "b1")
+	},
+	"a long first load gives way to no name without parts": func(c *cell) {
+		c.open("abcde", 3)
+		c.runSteadily("a")
+		c.hung = []plan.Version{"b1"}
+		c.changeTo("b")
+		c.runFor(30 * time.Second)
+		c.prepare(c.line[0], "e")
+		for range 600 {
+			if c.runFor(100 * time.Millisecond); c.line[0].orders.Load.Version != "b1" {
+				c.fail("the load for which parts wait was cut short")
+				return
+			}
+		}
+	},
+	"a load that hangs does not keep a node from stopping": func(c *cell) {
+		c.open("ab", 1, 1)
+		c.runSteadily("a")
+		c.line[1].kill()
+		c.hung = []plan.Version{"b1"}
+		c.changeTo("b")
+		c.runFor(10 * time.Second)
+		c.line[0].rules.Quit(c.line[0].clock())
+		c.await("the node has stopped", 2*time.Minute, func() bool { return !c.line[0].up })
+	},
 	"a restart amid repeating trays costs no part": func(c *cell) {
 		c.open("ab", 4, 4)
 		c.repeatTrays("a", "b")

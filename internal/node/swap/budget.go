@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -27,6 +28,8 @@ type claimant struct {
 	pinned, busy, trayDue, prepared, needed, inUse, kept bool
 	// ranOn says that it was running when the line stopped, and had gone on after every preparation.
 	ranOn bool
+	// lends says that it is between two trays, and can spare its slot for another name's fallback.
+	lends bool
 	// fallsBack, hasNewer and hasSecond say what it would load beside its serving version.
 	fallsBack, hasNewer, hasSecond bool
 	// allFit says that the node has a slot for each name that its line lists.
@@ -40,6 +43,7 @@ var claims = [...]claim{
 	{1, func(c claimant) bool { return c.trayDue && c.room > 0 }},
 	{1, func(c claimant) bool { return c.ranOn }},
 	{2, func(c claimant) bool { return c.fallsBack && c.busy }},
+	{1, func(c claimant) bool { return c.lends }},
 	// A station may have been told that this one is ready.
 	{1, func(c claimant) bool { return c.room > 0 && c.prepared }},
 	{1, func(c claimant) bool { return c.prepared }},
@@ -115,6 +119,9 @@ func (n *Node) claimants(names []fleet.ModelName) (all []claimant) {
 		if t != nil {
 			c.room = t.room
 		}
+		if c.trayDue && n.lendsSlot(model) {
+			c.lends, c.trayDue, c.ranOn = true, false, false
+		}
 		if t != nil && t.serves() {
 			c.fallsBack, c.hasNewer, c.hasSecond = t.fallsBack(), t.hasNewer(), t.hasSecond()
 		} else if len(n.memory.Track(fleet.TrackID{Line: n.line.ID, Model: model}).Releases()) == 0 {
@@ -123,6 +130,22 @@ func (n *Node) claimants(names []fleet.ModelName) (all []claimant) {
 		all = append(all, c)
 	}
 	return all
+}
+
+// lendsSlot reports whether a name gives way to a fallback for which the line can spare no node. It does only if it will
+// be loaded again before its next tray.
+func (n *Node) lendsSlot(model fleet.ModelName) bool {
+	return n.anyTrack(func(t *Track) bool {
+		if t.model == model || !t.serves() || !n.busy(t.model) || !t.fallsBack() {
+			return false
+		}
+		if !n.hasSlot(model) {
+			return t.room == 2
+		}
+		own, u := n.Track(model), n.usage.of(model)
+		takes := t.versions.loadTimes[t.serving] + own.versions.loadTimes[own.serving] + time.Second
+		return t.cause == health.LineMinimum && n.now+takes < u.part+u.absence
+	})
 }
 
 // stopThrashing takes back each slot that would pass between two names that alternate. The name that has waited longest
@@ -234,18 +257,29 @@ type urgency int
 const (
 	partsWait urgency = iota
 	partsAreMarked
+	awaitedButMayHang
 	partsAreExpected
 	newerIsDue
 	mayHang
 	nothingWaits
 )
 
+// urgency sets an overdue load back. It may only be slow, so if parts need it, only other parts come first.
 func (t *Track) urgency() urgency {
+	switch need := t.need(); {
+	case t.overdue == "" || t.aim.Version != t.overdue:
+		return need
+	case need <= partsAreMarked:
+		return awaitedButMayHang
+	default:
+		return max(need, mayHang)
+	}
+}
+
+func (t *Track) need() urgency {
 	switch g := t.aim; {
 	case t.versions.failed(g.Version):
 		return nothingWaits // or its retries would cut every other load short
-	case g.Version != "" && g.Version == t.overdue:
-		return mayHang
 	case t.serving == "" && (t.turn.out || t.running(t.model) && t.parts.unjudged > 0 || t.busy(t.model)):
 		return partsWait
 	case t.serving != "" && g.why == backward:

@@ -1,0 +1,13 @@
+# A hung load kept a node from stopping
+
+**Found by.** A model that tried the fixes to lines and models, and had written none of them.
+
+**How it showed.** The tester left a script for it. In the simulation, a node that served nothing did not stop while parts came.
+
+**Cause.** An earlier fix kept a node for any load that its parts waited for, so that a line's last node outlasts a changeover.
+
+**Fix.** Such a load keeps it only as long as a turn would: a minute and its load times.
+
+**Test.** A scenario of `TestChangeovers`: "a load that hangs does not keep a node from stopping".
+
+**Cost.** A last node that was told to stop does so in a changeover that takes longer.
