@@ -47,6 +47,7 @@ func (c Advance) decide(d *draft) error {
 		r.Waived, r.WaivedBy, r.WaivedAt, r.WaivedLosses = r.Wave(), d.entry.By, d.Epoch, c.Losses
 		d.save(r)
 	}
+	d.freeUnshadowed(r, holds)
 	d.say(api.ActionAdvance, r.Version, "soak and evidence are waived for wave %d of %s: it passes once its required nodes show the candidate at work", r.Wave(), r.Version)
 	for _, h := range holds {
 		if h.Alarm() {
@@ -57,6 +58,23 @@ func (c Advance) decide(d *draft) error {
 		d.detail("the waiver accepts the loss that master images have proven on %s", prose.List(c.Losses, mostNamed))
 	}
 	return nil
+}
+
+// freeUnshadowed ends the waits for labels that began with the current wave. Those labels are the evidence that is waived,
+// whether or not the wave requires the line.
+func (d *draft) freeUnshadowed(r *Rollout, holds []plan.HoldRecord) {
+	var waits []plan.Hold
+	var lines []fleet.Scope
+	begun := among(d.unshadowed(r, r.Wave()))
+	for _, h := range holds {
+		if !h.Alarm() && begun(fleet.LineID(h.Scope)) {
+			waits, lines = append(waits, h.Hold), append(lines, h.Scope)
+		}
+	}
+	if len(waits) > 0 {
+		d.lift(r.Version, among(waits))
+		d.detail("%s will serve %s without waiting for labels there", prose.List(lines, mostNamed), r.Version)
+	}
 }
 
 // Waives reports whether the current wave has a waiver that was given under the hold.

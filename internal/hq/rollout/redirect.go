@@ -157,10 +157,13 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 		}
 		lines++
 		v := d.serves(d.NameOf(asked).On(line))
-		if v == asked {
+		if v == asked && !d.heldFiles(line, v) {
 			return fmt.Sprintf("will serve %s", v)
 		}
 		missed++
+		if v == asked {
+			return fmt.Sprintf("will mark every verdict of %s: %s", v, whyNot(line))
+		}
 		if v == "" {
 			return fmt.Sprintf("will not serve %s: %s", asked, whyNot(line))
 		}

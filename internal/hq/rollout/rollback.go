@@ -212,6 +212,9 @@ func (s *State) Remedy(track fleet.TrackID) string {
 	if !s.IsWithdrawn(v) {
 		remedy += fmt.Sprintf(", which withdraws %s in the other plants too", v)
 	}
+	if target := s.Target(track); s.HeldOn(track.Line, target) && !s.alarmOn(track.Line, target.Version) {
+		remedy += fmt.Sprintf(" (to name %s, first end its wait for labels: kestrel rollout lift %[1]s %s)", target.Version, track.Line)
+	}
 	return remedy
 }
 

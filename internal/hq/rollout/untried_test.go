@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/internal/fleet"
@@ -81,5 +82,24 @@ func TestAnotherNodeTakesOverTheShadowOfOneThatCannotRunIt(t *testing.T) {
 		if spared := candidate(next, "p2/l1").Spared; slices.Contains(spared, "p2/l1/b") || next.Epoch == s.Epoch {
 			t.Errorf("after %T the shadow spares %v, at epoch %d after %d", c, spared, next.Epoch, s.Epoch)
 		}
+	}
+}
+
+func TestAWaiverFreesItsWavesLinesThatHadNoShadow(t *testing.T) {
+	s := pass(t, commit(t, founded(t, grid(1, 4)), start(t, "version: v2\nwaves: [{on: p1/l1}, {on: '*', require: p1/l2}]")), "v2")
+	s = answers(t, commit(t, s, alarmOf(s, "v2", "p1/l4")), Advance{Version: "v2"}, "p1/l2, p1/l3 will serve v2 without waiting")
+	wantServes(t, s, "v2", "p1/l2", "p1/l3")
+	wantServes(t, s, "v1", "p1/l4")
+}
+
+func TestRollbackToNamesTheLiftThatALineWithOnlyAHeldOfferNeeds(t *testing.T) {
+	s := passed(t, founded(t, grid(1, 2)), "p1/l2")
+	s = answers(t, s, Rollback{Version: "v1", To: "v2"}, "p1/l2 will mark every verdict of v2")
+	track := fleet.TrackID{Line: "p1/l2"}
+	if remedy := s.Remedy(track); !strings.Contains(remedy, "kestrel rollout lift v2 p1/l2") {
+		t.Errorf("the remedy is %q", remedy)
+	}
+	if s = commit(t, s, Lift{Version: "v2", Scope: "p1/l2"}, Rollback{Version: "v1", To: "v2"}); s.Headless(track) {
+		t.Error("the remedy leaves the line without a good version")
 	}
 }

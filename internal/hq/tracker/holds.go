@@ -83,7 +83,7 @@ func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.
 // onlyHeld returns the hold's lines that have nothing else to serve.
 func onlyHeld(s *rollout.State, h plan.HoldRecord) (lines []fleet.LineID) {
 	for line := range s.Fleet.Lines(h.Scope) {
-		if s.OnlyHeld(s.NameOf(h.Version).On(line.ID)) {
+		if track := s.NameOf(h.Version).On(line.ID); s.OnlyHeld(track) || len(s.Fallbacks(track)) == 0 {
 			lines = append(lines, line.ID)
 		}
 	}
