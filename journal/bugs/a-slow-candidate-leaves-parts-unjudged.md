@@ -10,8 +10,10 @@
 
 The first draft waited for a refusal. By then a second of parts was queued, and 11 were lost. It also gave up on one burst, which an old test caught.
 
+The first fix failed too, as its tester, a model, showed. It went by an average of about eight turns, so four heavy frames or a stutter of 0.4 s ended a sound candidate. Now every turn of the last 0.75 s, and each of the last eight, must have been too slow, or the model must have been behind for a second.
+
 A one-slot node has no second model to measure, and still waits for the gate.
 
-**Test.** `TestACandidateThatIsTooSlowForItsLineCostsNoPart` and `TestOnlyAClearlyFasterModelRelievesOneThatIsSteadilyOverloaded`.
+**Test.** `TestACandidateThatIsTooSlowForItsLineCostsNoPart`, `TestOnlySlownessThatLastsCallsForRelief` and `TestOnlyAClearlyFasterModelRelievesOneThatIsSteadilyOverloaded`.
 
-**Cost.** Such a rollout is cancelled even with `max_late_fraction: off`.
+**Cost.** Such a rollout is cancelled even with `max_late_fraction: off`. A candidate that turns slow later, or is slow on only some frames, stays for a second or two, and may refuse parts meanwhile.

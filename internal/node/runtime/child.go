@@ -198,7 +198,9 @@ func (c *child) SampleScores() (SampleScores, bool) { return c.sampleScores, !c.
 // Workload is that of the slowest stage.
 func (c *child) Workload() Workload {
 	w := c.running.workload()
-	w.PerPart = max(w.PerPart, c.decoding.workload().PerPart, c.decodingHuge.workload().PerPart)
+	for _, stage := range []Workload{c.decoding.workload(), c.decodingHuge.workload()} {
+		w.PerPart, w.SteadyPerPart = max(w.PerPart, stage.PerPart), max(w.SteadyPerPart, stage.SteadyPerPart)
+	}
 	return w
 }
 

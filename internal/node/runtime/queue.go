@@ -24,6 +24,8 @@ const (
 	// overloadSlack is the share of its spare time that a part may wait under overload. The queue is then always as long as
 	// it may be, so with all of it, any small delay at the node or the station would make the verdicts late.
 	overloadSlack = 0.6
+	// fewTurns is how many turns it takes to tell a model's speed from that of single frames.
+	fewTurns = 8
 )
 
 var (
@@ -63,9 +65,16 @@ type queue struct {
 	working, waiting []*ticket
 	// arrivals are those of the last loadWindow, with the refused ones.
 	arrivals []time.Time
+	// finished has the turns that ended within loadWindow of the last one, and at least the last fewTurns.
+	finished []finishedTurn
 	// busyFor is the usual work done since there was last room to spare.
 	busyFor    time.Duration
 	overloaded bool
+}
+
+type finishedTurn struct {
+	ended time.Time
+	took  time.Duration
 }
 
 // ticket is one part's place in a queue.
@@ -93,16 +102,17 @@ func (q *queue) usualTime() time.Duration {
 type Workload struct {
 	// Rate is in parts a second, with the refused ones. SteadyRate leaves out a burst, such as follows a pause.
 	Rate, SteadyRate float64
-	PerPart          time.Duration
+	// SteadyPerPart is PerPart without a short spell of slowness, such as a few heavy frames or a stutter of the machine.
+	PerPart, SteadyPerPart time.Duration
 }
 
 // RelievedBy reports whether parts keep coming too fast for this model, and not for the other. That must be clearly faster
 // on recent parts, so that an equal model is not blamed for its line's overload.
 func (w Workload) RelievedBy(other Workload) bool {
 	// A model that has just taken over has seen too few parts to tell their pace.
-	overloaded := max(w.SteadyRate, other.SteadyRate)*w.PerPart.Seconds() >= fullLoad
+	overloaded := max(w.SteadyRate, other.SteadyRate)*w.SteadyPerPart.Seconds() >= fullLoad
 	otherHasTime := other.Rate > 0 && max(w.Rate, other.Rate)*other.PerPart.Seconds() < fullLoad
-	return overloaded && otherHasTime && w.PerPart > other.PerPart*4/3
+	return overloaded && otherHasTime && w.SteadyPerPart > other.PerPart*4/3
 }
 
 // OverloadsToo reports whether the parts come too fast for a model that takes so long on each, and is not clearly faster.
@@ -121,9 +131,32 @@ func (q *queue) workload() Workload {
 		}
 	}
 	return Workload{
-		Rate:       float64(parts[0]+parts[1]+parts[2]) / loadWindow.Seconds(),
-		SteadyRate: float64(slices.Min(parts[:])) / third.Seconds(),
-		PerPart:    q.usual / time.Duration(q.room),
+		Rate:          float64(parts[0]+parts[1]+parts[2]) / loadWindow.Seconds(),
+		SteadyRate:    float64(slices.Min(parts[:])) / third.Seconds(),
+		PerPart:       q.usual / time.Duration(q.room),
+		SteadyPerPart: q.steadyTime() / time.Duration(q.room),
+	}
+}
+
+// steadyTime returns the time of the fastest recent turn, or the usual time once the model has long failed to catch up.
+func (q *queue) steadyTime() time.Duration {
+	steady := q.usual
+	if !q.overloaded {
+		for _, turn := range q.finished {
+			steady = min(steady, turn.took)
+		}
+	}
+	return steady
+}
+
+// finish records a turn that has just ended.
+func (q *queue) finish(took time.Duration) {
+	// The cap keeps one slow turn from closing the queue.
+	q.usual += (min(took, 2*q.usual+20*time.Millisecond) - q.usual) / fewTurns
+	now := time.Now()
+	q.finished = append(q.finished, finishedTurn{now, took})
+	for len(q.finished) > fewTurns && now.Sub(q.finished[0].ended) > loadWindow {
+		q.finished = q.finished[1:]
 	}
 }
 
@@ -256,8 +289,7 @@ func (t *ticket) take(ctx context.Context, work func() error) error {
 	err := work()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	// The cap keeps one slow turn from closing the queue.
-	q.usual += (min(time.Since(began), 2*q.usual+20*time.Millisecond) - q.usual) / 8
+	q.finish(time.Since(began))
 	return err
 }
 

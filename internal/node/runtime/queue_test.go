@@ -2,6 +2,7 @@ package runtime
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -144,6 +145,43 @@ func TestOnlyAClearlyFasterModelRelievesOneThatIsSteadilyOverloaded(t *testing.T
 			}
 			if own.workload().RelievedBy(other.workload()) != c.relieved {
 				t.Errorf("%s: relieved is %t", name, !c.relieved)
+			}
+		})
+	}
+}
+
+func TestOnlySlownessThatLastsCallsForRelief(t *testing.T) {
+	const ms = time.Millisecond
+	sound := slices.Repeat([]time.Duration{14 * ms}, 200)
+	for name, c := range map[string]struct {
+		before, slow []time.Duration
+		times        int
+		// within is zero if the model needs no relief.
+		within time.Duration
+	}{
+		"four heavy frames":       {sound, []time.Duration{54 * ms}, 4, 0},
+		"four very heavy frames":  {sound, []time.Duration{300 * ms}, 4, 0},
+		"a stutter":               {sound, []time.Duration{74 * ms}, 6, 0},
+		"slow from the start":     {nil, []time.Duration{95 * ms}, 200, 750 * ms},
+		"slow from then on":       {sound, []time.Duration{95 * ms}, 200, time.Second},
+		"slow on every other one": {sound, []time.Duration{14 * ms, 95 * ms}, 100, 2 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var sent tally
+			var relieved time.Duration
+			own, other := newQueue(1, 14*ms), newQueue(1, 7*ms)
+			for i, takes := range slices.Concat(c.before, slices.Repeat(c.slow, c.times), sound) {
+				sent.send(t, own, takes)
+				sent.send(t, other, 7*ms)
+				time.Sleep(25 * ms)
+				if own.workload().RelievedBy(other.workload()) {
+					relieved = time.Duration(i+1-len(c.before)) * 25 * ms
+					break
+				}
+			}
+			sent.parts.Wait()
+			if (relieved == 0) != (c.within == 0) || relieved > c.within {
+				t.Errorf("%s: relieved after %s, want within %s (0s is never)", name, relieved, c.within)
 			}
 		})
 	}
