@@ -8,6 +8,8 @@
 
 **Fix.** Such a load keeps it only as long as a turn would: a minute and its load times.
 
-**Test.** A scenario of `TestChangeovers`: "a load that hangs does not keep a node from stopping".
+That bound alone still held a node for a minute beside serving peers. So a node that only loads now asks its line, and goes once one peer stays for the name.
+
+**Test.** Three scenarios of `TestChangeovers`: "a load that hangs does not keep a node from stopping", "a node that only loads stops at once beside serving mates" and "a node that only loads waits for no dead mate".
 
 **Cost.** A last node that was told to stop does so in a changeover that takes longer.

@@ -8,6 +8,8 @@
 
 **Fix.** It also stays while it loads a name whose parts are coming, and then asks for its turn again.
 
+The first fix never asked whether the node was the last, so [a hung load kept any node from stopping](hung-load-keeps-a-node-from-stopping.md).
+
 **Test.** A scenario of `TestChangeovers`: "a line's last node stays through a changeover".
 
 **Cost.** A stop during a changeover takes a load longer.

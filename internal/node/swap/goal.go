@@ -149,8 +149,10 @@ func (t *Track) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 	beside := r.forGood() || r.reason == toStepAside
 	// It will be off its version once the load has ended, whatever the line says.
 	needsNoTurn := g.why == backward && (r.reason == toStepAside || r.reason == noReason)
+	// A node that only loads stays in case it is its line's last, so it asks whether it is.
+	holdsOn := t.serves() || t.quit.asked && t.keepsNode() && !t.anyTrack((*Track).serves)
 	// Only the first load of a fallback comes before the turn to stop, which may never come.
-	if t.ending().asked && t.serving != "" && (g.why != backward || r.leaves() || r.reason == noReason) {
+	if t.ending().asked && holdsOn && (g.why != backward || r.leaves() || r.reason == noReason) {
 		due = due && g.why == backward && (beside || !r.leaves())
 		r, beside = request{reason: toQuit}, true
 	}

@@ -172,10 +172,12 @@ func (t *Track) loadPause() time.Duration {
 
 func (t *Track) situation(g goal) situation {
 	q := t.ending()
+	// A node with nothing in service takes nothing from its line, so one mate is enough from the start.
+	unused := !t.anyTrack((*Track).serves)
 	return situation{
 		settings: t.memory.Plan.Settings, nodes: len(t.line.Nodes), mates: t.line.Mates(t.id),
 		fallingBack: g.why == backward, out: !t.serves(), mayStop: t.mayStop() && (!t.turn.request.risksNode() || len(t.others()) == 0),
-		hurried: t.now >= q.lenient || t.rolledBack(), desperate: t.now >= q.desperate,
+		hurried: t.now >= q.lenient || t.rolledBack() || unused, desperate: t.now >= q.desperate || unused,
 	}
 }
 
