@@ -46,8 +46,6 @@ type job struct {
 	repeated bool
 	// secondWasLate stands in for a second opinion that the part did not get.
 	secondWasLate bool
-	// overloaded says that the candidate's lateness on the part is the line's fault, and counts against no version.
-	overloaded bool
 	// doubtful says that the verdict was marked, since the frame may not show the part.
 	doubtful bool
 	// trial says that the part is a line mate's copy.
@@ -93,7 +91,6 @@ func (n *node) judge(j *job) (oip.Verdict, error) {
 	}
 	defer n.finish(j)
 	n.score(j, j.first)
-	n.weighLateness(j)
 	n.awaitSecond(j)
 	return n.decide(j)
 }

@@ -25,7 +25,6 @@ const (
 // stream is what the node has learned from the parts of one model name. It needs the node's mu.
 type stream struct {
 	share       share
-	goodPace    goodPace
 	sampler     swap.Sampler
 	hazards     hazards
 	impairments impairments

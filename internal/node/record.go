@@ -47,7 +47,7 @@ func (j *job) outcome() (part.Record, bool) {
 	switch {
 	case d.Newer == r.Version:
 		r.Candidate = part.VerdictSide
-		r.Late, r.IncumbentLate, r.IncumbentFailed = j.late(j.given) && !j.overloaded, otherLate, otherFailed
+		r.Late, r.IncumbentLate, r.IncumbentFailed = j.late(j.given), otherLate, otherFailed
 	case other != "":
 		r.Candidate = part.OtherSide
 		r.Late, r.IncumbentLate, r.Failed = otherLate, j.late(j.given), otherFailed
@@ -71,7 +71,7 @@ func (j *job) refusal() (part.Record, bool) {
 	default:
 		r.Failed, r.IncumbentFailed = j.second != nil && second, true
 	}
-	return r, !j.overloaded
+	return r, true
 }
 
 // failure counts a part without a verdict against the version on trial, if that alone failed on it. A frame that the

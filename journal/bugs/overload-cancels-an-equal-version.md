@@ -6,10 +6,8 @@
 
 **Cause.** A node charged each late or refused part to the candidate, and to the old version only if that had been asked too. A node with one slot never asks it.
 
-**Fix.** A node remembers how fast its good version worked. A part with no second opinion counts against no version if the parts come too fast for that one as well, and it is not clearly the faster.
+**A fix that failed.** A node remembered how fast its good version had worked, and charged no late part to the candidate if parts came too fast for that one too. But its rate counts the parts that the candidate has refused on its peer. A testing model showed that a version which was a quarter slower then excused itself: 13% of parts went unjudged, and the gate saw 0.03%. A false cancellation is the safer error, so we undid it.
 
-**Test.** `TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne`.
+**Still open.** Untried: excuse a part only if the rate would overload the good version on all the nodes that are serving.
 
-**Cost.** Under such an overload, a candidate that is up to a third slower is not blamed.
-
-**Not done.** The lab of 180 nodes was not run again. A node that has restarted on the candidate has no pace to compare with, and blames the candidate as before.
+**Test.** `TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne`, expected to fail.

@@ -115,11 +115,6 @@ func (w Workload) RelievedBy(other Workload) bool {
 	return overloaded && otherHasTime && w.SteadyPerPart > other.PerPart*4/3
 }
 
-// OverloadsToo reports whether the parts come too fast for a model that takes so long on each, and is not clearly faster.
-func (w Workload) OverloadsToo(perPart time.Duration) bool {
-	return w.Rate*perPart.Seconds() >= fullLoad && w.PerPart <= perPart*4/3
-}
-
 func (q *queue) workload() Workload {
 	q.mu.Lock()
 	defer q.mu.Unlock()
