@@ -11,3 +11,5 @@
 **Test.** `TestPagesNameEveryProductHoldAndAlarmOfAPlantAlsoOnceItIsCutOff`, in a browser.
 
 **Cost.** A new kind of entry in HQ's log, which release 4 ignores, and at most one more commit a second.
+
+**What failed.** The new entry first [kept release 4 from reading the log's copies](alarm-spoils-the-copies-for-release-4.md).
