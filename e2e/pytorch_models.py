@@ -36,6 +36,17 @@ class Tally(torch.nn.Module):
         return x / self.total if self.used else x + 0
 
 
+class Column(torch.nn.Module):
+    """Has a buffer of one value that is a slice of a table."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.mean = torch.nn.Buffer(torch.ones(1, 3)[:, 0])
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        return x - self.mean
+
+
 class Mask(torch.nn.Module):
     """Hides some of its input in either mode, as a masked autoencoder does."""
 
@@ -52,6 +63,7 @@ for name, layers in {
     "clamp": torch.nn.Hardtanh(0, 0.4),
     "learns": Tally(used=True),
     "counts": Tally(used=False),
+    "column": Column(),
     "mask": Mask(),
     "norm": torch.nn.Sequential(torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1)),
     "plain": torch.nn.Sequential(torch.nn.Dropout(0), torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1, track_running_stats=False)),
