@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/fleet"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
@@ -78,7 +80,10 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := errors.Join(err, r.lab.Heal(ctx, cut)); err != nil {
 		return err
 	}
-	if err := errors.Join(r.awaitJudging(ctx, onKept), r.awaitWhole(ctx, fleet.Scope(tightCell))); err != nil {
+	stopResuming := background(ctx, func(error) {}, r.resumePaused)
+	err = errors.Join(r.awaitJudging(ctx, onKept), r.awaitWhole(ctx, fleet.Scope(tightCell)))
+	stopResuming()
+	if err != nil {
 		return err
 	}
 	// A node that has lost its own disk may fall back for a while.
@@ -92,6 +97,19 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 		return err
 	}
 	return r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v != kept.Version })
+}
+
+// resumePaused is the operator's step after HQ has opened without a plant, and so has paused any product's rollout that still ran.
+func (r *run) resumePaused(ctx context.Context) error {
+	for clock.Sleep(ctx, time.Second) {
+		status, _ := r.desk.hq.Status(ctx, fleet.Everything) // HQ may still be closed
+		for _, rollout := range status.Rollouts {
+			if rollout.State == api.Paused {
+				_, _ = r.desk.hq.Steer(ctx, hqclient.Resume, rollout.Version, api.Options{Reason: "the plant is back"}) // or the next round does
+			}
+		}
+	}
+	return nil
 }
 
 // awaitTaken waits until HQ has recorded that every line has taken the version. One that no wave required may serve it as a
