@@ -137,7 +137,7 @@ func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
 		cameLater := !r.wasOnLine && !found.learning() && found.Accepted.Equal(theirs.Accepted)
 		switch own := r.usual[key]; {
 		case theirs.learning() || own.Accepted.After(theirs.Accepted):
-		case theirs.Fresh && !cameLater && (own.learning() || clock.Now() < own.freshUntil || theirs.Accepted.After(own.Accepted)):
+		case r.wasOnLine && own.learning(), theirs.Fresh && !cameLater && (own.learning() || clock.Now() < own.freshUntil || theirs.Accepted.After(own.Accepted)):
 			own.shared = true
 			r.set(key, own.with(theirs.Sizes...))
 		case hardlyBegun(own) || theirs.Accepted.After(own.Accepted):

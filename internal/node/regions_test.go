@@ -171,3 +171,22 @@ func TestNodesThatLearnTogetherKnowEachOthersCameras(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsUpgradedLongAfterItsMateLearnsItsOwnCamera(t *testing.T) {
+	mate := taught(t, wholeOf, 20).known()
+	for key, sizes := range mate {
+		sizes.Fresh = false
+		mate[key] = sizes
+	}
+	later := taught(t, wholeOf)
+	later.wasOnLine = true
+	for range 2 * learningFrames {
+		later.adopt("n1", mate)
+		if err := later.check("", wholeOf(32)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if later.check("", wholeOf(20)) != nil || later.check("", wholeOf(256)) == nil {
+		t.Errorf("it knows %v", later.known())
+	}
+}
