@@ -11,3 +11,7 @@
 **Test.** `TestAFilesShadowWaveLeavesThePromotedVersionItsSecondOpinion` and `TestStatusListsALineWhoseOnlySecondOpinionIsTheNextVersions`.
 
 **Cost.** Such a wave sees half of the parts, and takes up to twice as long to get its labels. A rollout's targets have a new field.
+
+**Changed checks.** The checks of waves in chaos and in the simulation first excused any half of a line. A checking model called that too loose, and they now work out which half.
+
+**Two earlier cases are outdated.** `node-forgets-a-rollback-when-its-agents-fall-silent` and `rollback-never-finishes-on-a-slow-link` wait until both nodes run the shadow. Corrected copies use a line of one node, and pass.

@@ -13,3 +13,5 @@
 **Cost.** A plant can miss its window on a false alarm elsewhere.
 
 **Not done.** By the code, a line that is still downloading gets its lease after such a hold.
+
+**The finder's script is outdated.** It takes the routine hold of a later wave for an alarm. A corrected copy passes, and another model saw it fail on release 4.
