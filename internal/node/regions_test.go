@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/knownissue"
 )
 
 func cropOf(side int) []runtime.View {
@@ -189,4 +190,12 @@ func TestANodeThatIsUpgradedLongAfterItsMateLearnsItsOwnCamera(t *testing.T) {
 	if later.check("", wholeOf(20)) != nil || later.check("", wholeOf(256)) == nil {
 		t.Errorf("it knows %v", later.known())
 	}
+}
+
+func TestAStandbyNodeDoubtsALostRegionInItsFirstFrames(t *testing.T) {
+	standby := taught(t, cropOf)
+	standby.wasOnLine = true
+	standby.adopt("n1", taught(t, cropOf, 64).known())
+	doubt := standby.check("", cropOf(128))
+	knownissue.Expect(t, doubt != nil, "it has learned %v", standby.known())
 }

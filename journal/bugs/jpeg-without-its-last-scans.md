@@ -12,5 +12,3 @@
 
 **Cost.** An encoder that leaves out scans on purpose is refused too.
 An earlier tester's case for huge pictures used a file with only its first scan. I gave a copy of it the other scans, and it passed.
-
-**An earlier case is outdated.** The picture in `huge-jpegs-take-gigabytes` has only its first scan. A corrected copy has them all, and passes.
