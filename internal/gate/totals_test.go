@@ -229,7 +229,7 @@ func TestAgentsThatAreApartShowNoSingleLabel(t *testing.T) {
 		return heard.hear(agents[1].tell(t))
 	}
 	together, stray := difference(0), difference(5)
-	if together != health.Batch || stray < 2 {
+	if together != health.Batch || stray != 2 && stray < health.Batch {
 		t.Fatalf("the reports differ by %d labels, and with a stray one by %d", together, stray)
 	}
 	knownissue.Expect(t, stray >= health.Batch, "with a stray label, the reports differ by %d", stray)

@@ -14,4 +14,4 @@
 
 **Left.** Until the missing plant calls, a line that had yet to take a promoted version can take it, although its rollback is among the lost changes. This is from reading. Refusing that would stop such lines for as long as any plant is away.
 
-**A changed fault test.** Chaos with seed 2 then never converged in its last act: a product's rollout was paused, and a node waited for it. The run now resumes it after the link heals, as the manual says. Its checks and limits are the same.
+**A changed fault test.** Chaos with seed 2 then never converged in its last act: a product's rollout was paused, and a node waited for it. The run now resumes it after the link heals, as the manual says. Its checks and limits are the same. A checking model had it narrowed to the pauses that HQ's opening caused.

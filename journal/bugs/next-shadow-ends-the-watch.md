@@ -14,4 +14,4 @@
 
 **Changed checks.** The checks of waves in chaos and in the simulation first excused any half of a line. A checking model called that too loose, and they now work out which half.
 
-**Two earlier cases are outdated.** `node-forgets-a-rollback-when-its-agents-fall-silent` and `rollback-never-finishes-on-a-slow-link` wait until both nodes run the shadow. Corrected copies use a line of one node, and pass.
+**Two earlier cases are outdated.** `node-forgets-a-rollback-when-its-agents-fall-silent` and `rollback-never-finishes-on-a-slow-link` wait until both nodes run the shadow. Corrected copies use a line of one node, and pass. A checking model found their assertions the same, though they no longer cover a rollback beside a peer.

@@ -12,4 +12,4 @@
 
 **Cost.** Marks on such parts.
 
-**The finder's script is outdated.** Its former model always scores 0, which publishing now refuses. A corrected copy negates the input instead. It passes with its control, and fails on release 4.
+**The finder's script is outdated.** Its former model always scores 0, which publishing now refuses. A corrected copy negates the input instead. It passes with its control, and fails on release 4. A checking model found it as strict.

@@ -12,4 +12,4 @@
 
 **Cost.** After a waiver with no labels, a better version that drops many false rejects is held, as it is in a rollout with no shadow.
 
-**An earlier case is outdated.** `changeover-withdraws-a-sound-version-everywhere` waives a version for a product that the old one always rejects, and labels none. That version is now held, and the old one stops every good part. It failed in 4 of 4 runs, and not with this rule taken out. Without labels it cannot be told from a blind version. A corrected copy lifts the hold once.
+**An earlier case is outdated.** `changeover-withdraws-a-sound-version-everywhere` waives a version for a product that the old one always rejects, and labels none. That version is now held, and the old one stops every good part. It failed in 4 of 4 runs, and not with this rule taken out. Without labels it cannot be told from a blind version. A corrected copy lifts the hold once, and passes. A checking model found its last check unchanged. It was not run on the bug that it was written for.

@@ -104,7 +104,7 @@ func (r *run) resumePaused(ctx context.Context) error {
 	for clock.Sleep(ctx, time.Second) {
 		status, _ := r.desk.hq.Status(ctx, fleet.Everything) // HQ may still be closed
 		for _, rollout := range status.Rollouts {
-			if rollout.State == api.Paused {
+			if rollout.State == api.Paused && strings.Contains(rollout.Reason, "paused because HQ was") {
 				_, _ = r.desk.hq.Steer(ctx, hqclient.Resume, rollout.Version, api.Options{Reason: "the plant is back"}) // or the next round does
 			}
 		}

@@ -185,6 +185,7 @@ var coverScenarios = map[string]func(s *shop){
 			limit = 13 * time.Second
 		}
 		s.await("another falls back", limit, func() bool { return len(s.on(v0)) >= 1 })
+		s.await("the last falls back", 13*time.Second, func() bool { return len(s.on(v0)) >= 2 })
 	},
 	"a line's last node tries the fallback unless that may have killed its mate": func(s *shop) {
 		s.open(1, 2, 2)
