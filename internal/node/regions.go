@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +25,11 @@ import (
 const (
 	regionsFile   = "regions.json"
 	regionsFormat = 1
-	// askSizesEvery is how soon a node that gets no parts knows its line's sizes. One that has begun to learn asks sooner.
+	// askSizesEvery is how soon a node hears of its mates' new sizes. One that is still learning asks sooner.
 	askSizesEvery  = time.Minute
 	askSizesSooner = time.Second
-	// sharedLearning is for how long after one node has learned its mates' first frames still count as the line's first.
-	sharedLearning = 10 * time.Minute
+	// justNow is less than a camera takes to restart, so no frame with its region is this close to one without.
+	justNow = 2 * askSizesSooner
 )
 
 // regions notices a camera that has lost its region of interest, for models that do not state their frames' size. In the
@@ -36,14 +37,21 @@ const (
 // resets a camera restarts the node too.
 type regions struct {
 	path    string
+	now     func() time.Duration
 	learned watch.Value[int]
 
 	mu       sync.Mutex
 	usual    sizesByView
 	accepted map[fleet.ModelName]time.Time
-	// wasOnLine says that the node has not come with an empty disk. found has what each mate knew when it first answered.
+	// wasOnLine says that the node has not come with an empty disk.
 	wasOnLine bool
-	found     map[fleet.NodeID]sizesByView
+	mates     map[fleet.NodeID]matesSizes
+}
+
+// matesSizes is a mate's last answer, or zero if it has given none.
+type matesSizes struct {
+	heard time.Duration
+	sizes sizesByView
 }
 
 // sizesByView has what is known under each viewKey.
@@ -65,7 +73,7 @@ func viewKey(model fleet.ModelName, view runtime.View) string {
 }
 
 func openRegions(path string) *regions {
-	r := &regions{path: path, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}, found: map[fleet.NodeID]sizesByView{}}
+	r := &regions{path: path, now: clock.Now, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}, mates: map[fleet.NodeID]matesSizes{}}
 	if err := durable.Load(path, regionsFormat, &r.usual); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the usual sizes of frames, and will learn them again", "error", err)
 	}
@@ -91,27 +99,48 @@ func (r *regions) check(model fleet.ModelName, views []runtime.View) (doubt erro
 }
 
 func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
+	key, size, crops, now := viewKey(model, view), frameSize(view.Frame), !view.Crop.Empty(), r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	key := viewKey(model, view)
 	known := r.usual[key]
 	// A crop is right for only the sizes that it was made for, which a plant's people cannot vouch for.
-	if view.Crop.Empty() && r.accepted[model].After(known.Accepted) {
-		known.Frames, known.Accepted = 0, r.accepted[model]
+	if !crops {
+		known = known.after(r.accepted[model])
 	}
-	if known.learning() {
-		known = known.with(frameSize(view.Frame))
+	if known.learning() && (!known.Adopted || known.admits(size, crops) || r.matesCamerasGoOn(key, known.doubtedAt, now)) {
+		known = known.with(size)
 		known.Frames++
-		known.freshUntil = clock.Now() + sharedLearning
 		r.set(key, known)
 	}
+	if known.admits(size, crops) {
+		known.usualAt = now
+	} else {
+		known.doubtedAt = now
+	}
+	r.usual[key] = known
 	return known
 }
 
-// set needs r.mu.
+// matesCamerasGoOn tells another camera, which adds a size to the line, from a lost region, which replaces one. Every mate
+// must answer. Since this node's last doubt, none may have had one, and each that has a camera must have had a usual frame.
+func (r *regions) matesCamerasGoOn(key string, doubtedAt, now time.Duration) (goOn bool) {
+	since := min(cmp.Or(doubtedAt, now), now-justNow)
+	for _, mate := range r.mates {
+		theirs := mate.sizes[key]
+		happened := func(ago *time.Duration) bool { return ago != nil && mate.heard-*ago > since }
+		if now-mate.heard > justNow || happened(theirs.DoubtedAgo) || !theirs.learning() && !happened(theirs.UsualAgo) {
+			return false
+		}
+		goOn = goOn || happened(theirs.UsualAgo)
+	}
+	return goOn
+}
+
+// set has the sizes saved if they are news. It needs r.mu.
 func (r *regions) set(key string, known usualSizes) {
+	before := r.usual[key]
 	r.usual[key] = known
-	if !known.learning() {
+	if known.settled() && (!before.settled() || before.learning() != known.learning() || !slices.Equal(before.Sizes, known.Sizes)) {
 		count, _ := r.learned.Get()
 		r.learned.Set(count + 1)
 	}
@@ -124,42 +153,55 @@ func (r *regions) accept(model fleet.ModelName, at time.Time) {
 	r.accepted[model] = at
 }
 
-// adopt takes what a line mate has learned in the place of what this node has hardly begun to. This one may be new, and have
-// come while the camera is at fault. Nodes that learn at about the same time pool their sizes, since each may have its own camera.
+// adopt hears a line mate. What a mate has settled replaces what this node has not, since its own first frames may be a
+// faulty camera's. Otherwise they pool their sizes, since each may have its own camera, unless both settled them alone.
 func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, answered := r.found[id]; !answered {
-		r.found[id] = mate
-	}
+	joinsLater := !r.wasOnLine && r.mates[id].heard == 0
+	r.mates[id] = matesSizes{r.now(), mate}
 	for key, theirs := range mate {
-		found := r.found[id][key]
-		cameLater := !r.wasOnLine && !found.learning() && found.Accepted.Equal(theirs.Accepted)
-		switch own := r.usual[key]; {
-		case theirs.learning() || own.Accepted.After(theirs.Accepted):
-		case r.wasOnLine && own.learning(), theirs.Fresh && !cameLater && (own.learning() || clock.Now() < own.freshUntil || theirs.Accepted.After(own.Accepted)):
-			own.shared = true
-			r.set(key, own.with(theirs.Sizes...))
-		case hardlyBegun(own) || theirs.Accepted.After(own.Accepted):
-			if own.shared {
-				theirs = theirs.with(own.Sizes...)
-			}
-			theirs.Adopted = true
-			r.set(key, theirs)
-		case own.Adopted && len(own.with(theirs.Sizes...).Sizes) > len(own.Sizes):
-			r.set(key, own.with(theirs.Sizes...)) // each mate may get the frames of another camera
+		own := r.usual[key].after(theirs.Accepted)
+		if own.Accepted.After(theirs.Accepted) || own.settled() && (!theirs.settled() || !own.Adopted && !theirs.includes(own)) {
+			continue
 		}
+		if theirs.settled() && !own.settled() {
+			own.Adopted = true
+			if own.Accepted.IsZero() {
+				own.Sizes = nil
+			}
+		}
+		// The camera of the node that it replaces may have lost its region, while all the mates' cameras go on.
+		if joinsLater && !theirs.learning() {
+			own.Frames = learningFrames
+		}
+		r.set(key, own.with(theirs.Sizes...))
 	}
 }
 
-func hardlyBegun(u usualSizes) bool { return u.Frames < learningFrames/2 }
+// expect says which mates must answer.
+func (r *regions) expect(mates map[fleet.NodeID]string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := r.mates
+	r.mates = map[fleet.NodeID]matesSizes{}
+	for id := range mates {
+		r.mates[id] = before[id]
+	}
+}
 
 func (r *regions) known() sizesByView {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	ago := func(at time.Duration) *time.Duration {
+		if at == 0 {
+			return nil
+		}
+		return new(r.now() - at)
+	}
 	known := sizesByView{}
 	for key, usual := range r.usual {
-		usual.Fresh = clock.Now() < usual.freshUntil
+		usual.UsualAgo, usual.DoubtedAgo = ago(usual.usualAt), ago(usual.doubtedAt)
 		known[key] = usual
 	}
 	return known
@@ -184,13 +226,14 @@ func (n *node) serveFrameSizes(context.Context, pki.Name, struct{}) (sizesByView
 // followMatesSizes begins anew with each load, so that a new node has its answers before its first part.
 func (n *node) followMatesSizes(ctx context.Context, _ swap.Load) {
 	for due, running := clock.Now(), true; running; running = clock.Sleep(ctx, askSizesSooner) {
-		if clock.Now() < due && !slices.ContainsFunc(slices.Collect(maps.Values(n.regions.known())), hardlyBegun) {
+		if clock.Now() < due && !slices.ContainsFunc(slices.Collect(maps.Values(n.regions.known())), usualSizes.learning) {
 			continue
 		}
 		due = clock.Now() + askSizesEvery
 		n.mu.Lock()
 		mates := n.rules.MatesInService()
 		n.mu.Unlock()
+		n.regions.expect(mates)
 		callMates(ctx, n, mates, rpc.PathFrameSizes, n.regions.adopt)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/platform/durable"
-	"kestrel/internal/platform/knownissue"
 )
 
 func cropOf(side int) []runtime.View {
@@ -25,6 +24,7 @@ func wholeOf(side int) []runtime.View { return []runtime.View{{Frame: image.Pt(s
 func taught(t *testing.T, viewOf func(int) []runtime.View, sides ...int) *regions {
 	t.Helper()
 	r := openRegions(filepath.Join(t.TempDir(), regionsFile))
+	r.now = func() time.Duration { return time.Duration(time.Now().UnixNano()) } // which synctest steers
 	for range learningFrames {
 		for _, side := range sides {
 			if err := r.check("", viewOf(side)); err != nil {
@@ -140,62 +140,106 @@ func TestNoSizeIsUnusualOnALineWhoseFramesVary(t *testing.T) {
 }
 
 func TestNodesThatLearnTogetherKnowEachOthersCameras(t *testing.T) {
-	for _, occasion := range []string{"a new line", "an upgrade", "an acceptance"} {
-		fast, slow := taught(t, wholeOf), taught(t, wholeOf)
-		run := func() {
-			for range learningFrames {
-				_ = fast.check("", wholeOf(20))
+	synctest.Test(t, func(t *testing.T) {
+		for _, occasion := range []string{"a new line", "an upgrade", "an acceptance"} {
+			fast, slow := taught(t, wholeOf), taught(t, wholeOf)
+			run := func() {
+				for range learningFrames {
+					_ = fast.check("", wholeOf(20))
+				}
 			}
-		}
-		switch occasion {
-		case "a new line":
-			slow.adopt("n1", fast.known())
-		case "an upgrade":
-			slow.wasOnLine = true
-		default:
+			switch occasion {
+			case "a new line":
+				slow.adopt("n1", fast.known())
+			case "an upgrade":
+				slow.wasOnLine = true
+			default:
+				run()
+				slow.adopt("n1", fast.known())
+				fast.accept("", time.Unix(1, 0))
+				slow.accept("", time.Unix(1, 0))
+			}
+			fast.adopt("n2", slow.known())
 			run()
-			slow.adopt("n1", fast.known())
-			fast.accept("", time.Unix(1, 0))
-			slow.accept("", time.Unix(1, 0))
-		}
-		fast.adopt("n2", slow.known())
-		run()
-		for range 2 * learningFrames {
-			slow.adopt("n1", fast.known())
-			if err := slow.check("", wholeOf(32)); err != nil {
-				t.Fatalf("after %s: %v", occasion, err)
+			for range 2 * learningFrames {
+				slow.adopt("n1", fast.known())
+				if err := slow.check("", wholeOf(32)); err != nil {
+					t.Fatalf("after %s: %v", occasion, err)
+				}
+			}
+			fast.adopt("n2", slow.known())
+			if fast.check("", wholeOf(32)) != nil || slow.check("", wholeOf(20)) != nil || slow.check("", wholeOf(256)) == nil {
+				t.Errorf("after %s, they know %v and %v", occasion, fast.known(), slow.known())
 			}
 		}
-		fast.adopt("n2", slow.known())
-		if fast.check("", wholeOf(32)) != nil || slow.check("", wholeOf(20)) != nil || slow.check("", wholeOf(256)) == nil {
-			t.Errorf("after %s, they know %v and %v", occasion, fast.known(), slow.known())
-		}
-	}
+	})
 }
 
 func TestANodeThatIsUpgradedLongAfterItsMateLearnsItsOwnCamera(t *testing.T) {
-	mate := taught(t, wholeOf, 20).known()
-	for key, sizes := range mate {
-		sizes.Fresh = false
-		mate[key] = sizes
-	}
-	later := taught(t, wholeOf)
-	later.wasOnLine = true
-	for range 2 * learningFrames {
-		later.adopt("n1", mate)
-		if err := later.check("", wholeOf(32)); err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		mate := taught(t, wholeOf, 20).known()
+		later := taught(t, wholeOf)
+		later.wasOnLine = true
+		for range 2 * learningFrames {
+			later.adopt("n1", mate)
+			if err := later.check("", wholeOf(32)); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if later.check("", wholeOf(20)) != nil || later.check("", wholeOf(256)) == nil {
-		t.Errorf("it knows %v", later.known())
-	}
+		if later.check("", wholeOf(20)) != nil || later.check("", wholeOf(256)) == nil {
+			t.Errorf("it knows %v", later.known())
+		}
+	})
 }
 
 func TestAStandbyNodeDoubtsALostRegionInItsFirstFrames(t *testing.T) {
-	standby := taught(t, cropOf)
+	for story, fail := range map[string]func(standby, first, second *regions){
+		"its mate has died": func(_, _, _ *regions) {},
+		"its mate has died, and another camera goes on": func(standby, _, second *regions) {
+			_ = second.check("", cropOf(64))
+			standby.adopt("n2", second.known())
+		},
+		"the station has left its mate, and another camera goes on": func(standby, first, second *regions) {
+			_ = second.check("", cropOf(64))
+			standby.adopt("n1", first.known())
+			standby.adopt("n2", second.known())
+		},
+		"its mate gets both that camera's frames and a sound one's": func(standby, first, _ *regions) {
+			_, _ = first.check("", cropOf(128)), first.check("", cropOf(64))
+			standby.adopt("n1", first.known())
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			standby, first, second := standbyFor(t)
+			for range 2 * learningFrames {
+				time.Sleep(3 * time.Second)
+				fail(standby, first, second)
+				if standby.check("", cropOf(128)) == nil {
+					t.Fatalf("%s: it has learned %v", story, standby.known())
+				}
+			}
+		})
+	}
+}
+
+func standbyFor(t *testing.T) (standby, first, second *regions) {
+	standby, first = taught(t, cropOf), taught(t, cropOf, 64)
 	standby.wasOnLine = true
-	standby.adopt("n1", taught(t, cropOf, 64).known())
-	doubt := standby.check("", cropOf(128))
-	knownissue.Expect(t, doubt != nil, "it has learned %v", standby.known())
+	standby.adopt("n1", first.known())
+	return standby, first, taught(t, cropOf, 64)
+}
+
+func TestASecondCameraIsLearnedOnceTheFirstSendsAnotherFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		later, first, _ := standbyFor(t)
+		time.Sleep(time.Hour)
+		_ = later.check("", cropOf(96))
+		time.Sleep(15 * time.Second)
+		_ = first.check("", cropOf(64))
+		time.Sleep(15 * time.Second)
+		later.adopt("n1", first.known())
+		if err := later.check("", cropOf(96)); err != nil {
+			t.Error(err)
+		}
+	})
 }

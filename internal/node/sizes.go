@@ -39,17 +39,31 @@ type usualSizes struct {
 	Sizes  []frameSize `json:"sizes"`
 	// Accepted is the last acceptance of the line before those frames.
 	Accepted time.Time `json:"accepted,omitzero"`
-	// Adopted says that line mates saw those frames.
+	// Adopted says that line mates had settled the sizes first.
 	Adopted bool `json:"adopted,omitempty"`
-	// Fresh tells a mate that the node has learned them within sharedLearning.
-	Fresh bool `json:"fresh,omitempty"`
+	// UsualAgo and DoubtedAgo tell a mate of the last frame of each kind, if there has been one since the node started.
+	UsualAgo   *time.Duration `json:"usual_ago,omitempty"`
+	DoubtedAgo *time.Duration `json:"doubted_ago,omitempty"`
 
-	freshUntil time.Duration
-	// shared says that the node has learned at the same time as a mate, so its own frames count however few they are.
-	shared bool
+	usualAt, doubtedAt time.Duration
 }
 
 func (u usualSizes) learning() bool { return u.Frames < learningFrames }
+
+// settled reports whether the line's first frames are over, here or at a mate.
+func (u usualSizes) settled() bool { return u.Adopted || !u.learning() }
+
+// after begins to learn again if the acceptance is a new one.
+func (u usualSizes) after(accepted time.Time) usualSizes {
+	if accepted.After(u.Accepted) {
+		u.Frames, u.Adopted, u.Accepted = 0, false, accepted
+	}
+	return u
+}
+
+func (u usualSizes) includes(other usualSizes) bool {
+	return !slices.ContainsFunc(other.Sizes, func(size frameSize) bool { return !slices.Contains(u.Sizes, size) })
+}
 
 // with adds sizes, and keeps as many of the latest as one period of learning can give.
 func (u usualSizes) with(sizes ...frameSize) usualSizes {

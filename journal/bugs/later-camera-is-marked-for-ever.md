@@ -10,4 +10,4 @@
 
 **Test.** `TestANodeThatIsUpgradedLongAfterItsMateLearnsItsOwnCamera`.
 
-**Cost.** As in release 4, such a node takes a lost region for usual if that is in its own first 100 frames.
+**Cost.** Such a node took a lost region in its first 100 frames for usual, [until a later fix](standby-learns-a-lost-region.md).

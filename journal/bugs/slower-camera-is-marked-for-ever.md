@@ -10,4 +10,4 @@
 
 **Test.** `TestNodesThatLearnTogetherKnowEachOthersCameras`.
 
-**Cost.** A region that is lost in those ten minutes, at a node that is still learning, becomes usual on the line.
+**Cost.** A region that is lost in those ten minutes, at a node that is still learning, became usual on the line, [until a later fix](standby-learns-a-lost-region.md) replaced the ten minutes.

@@ -1,11 +1,14 @@
-# A standby node takes a lost region for usual
+# A standby node took a lost region for usual
 
 **Found by.** A model that tried to break the fixes of frame sizes. Release 4 has it too.
 
 **How it showed.** One node marked all frames of a camera that had lost its region. When it died, its peer marked none of 150.
 
-**Cause.** Those were the peer's first frames, and a second camera looks the same.
+**Cause.** Those were the peer's first frames, and it could not tell them from a second camera's.
 
-**Fix.** None yet. Taking the peer's sizes in the place of a node's own marked these, but [also marked a second camera for ever](later-camera-is-marked-for-ever.md). Untried: peers could share the sizes that they have doubted.
+**Fix.** A second camera adds a size to the line, and a lost region replaces one. Peers now say when they last had a usual frame and a doubted one, and a node learns a new size only while their cameras go on. That replaces the ten minutes in which nodes pooled their sizes. The finder's case now marks 150 of 150, and the case of the later camera 0 of 152.
+Taking the peer's sizes in the place of a node's own [had marked a second camera for ever](later-camera-is-marked-for-ever.md). Sharing only the doubted sizes was not built: the power cut that resets the camera can keep the peer from seeing any.
 
-**Test.** `TestAStandbyNodeDoubtsALostRegionInItsFirstFrames`, expected to fail.
+**Test.** `TestAStandbyNodeDoubtsALostRegionInItsFirstFrames` and `TestASecondCameraIsLearnedOnceTheFirstSendsAnotherFrame`.
+
+**Cost.** A second camera is marked while a peer is away or the first camera is idle, until its node has learned it once. A node that has had under 100 frames asks its peers each second. A region that is lost within 2 s of the peer's last usual frame, just as that peer dies, still passes.
