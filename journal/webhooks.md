@@ -24,8 +24,7 @@ id and body, and cleared by a second commit. Feeds have their own revision, so t
 At first, one message that a receiver always refused held up all later ones. We chose that over giving up on it, because the refusal that we expect most
 is a wrong secret, which would lose every event in turn. A model that replayed other products' bug reports showed the price: a receiver that answers 400 to types
 it does not know never heard of a rollback. Giving up on 400 after a few attempts would bring the first fault back, since many receivers answer a bad signature with 400 too.
-What tells the two apart is whether the receiver takes anything else. So a rejected message is set aside in the feed, and is given up only when a later one has been taken
-and it is rejected once more. That last attempt covers a secret that is mended between the two.
+So a rejected message is set aside in the feed, and [tried until it is taken](bugs/rejected-webhook-is-dropped.md).
 
 ## No flood
 

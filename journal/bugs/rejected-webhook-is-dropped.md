@@ -6,8 +6,9 @@
 
 **Cause.** HQ took that for a type of event which the receiver would never want.
 
-**Fix.** It is tried each minute until it is taken, and the webhook counts as failing meanwhile. Later events still overtake it, since a rollback's event must not wait behind it, and HQ still keeps only 64.
+**Fix.** It is tried each minute until it is taken, and the webhook counts as failing meanwhile. Later events still overtake it, since a rollback's event must not wait behind it.
+That first fix kept only 64. Beyond those, the feed now keeps a place in the history and the types that were rejected, and works the events out again when there is room. A list without a bound would be written to the log with every delivery, and waiting for room would hide rollbacks from a receiver that rejects one type.
 
-**Test.** `TestARejectedEventIsKeptAndHoldsUpNoLaterOne`, which had asserted the drop.
+**Test.** `TestARejectedEventIsKeptAndHoldsUpNoLaterOne`, which had asserted the drop, and `TestNoRejectedEventIsDropped`.
 
-**Cost.** A receiver that answers 400 to unknown types now raises `KestrelWebhookFailing`.
+**Cost.** A receiver that answers 400 to unknown types now raises `KestrelWebhookFailing`. The feed has one more stored field, which a replica of release 4 drops. Deferred events get new ids, and every standing alarm is told again after them. Of an alarm that began and ended among them, only the end is told.

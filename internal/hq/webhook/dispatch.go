@@ -156,18 +156,18 @@ func (c *courier) run(ctx context.Context) {
 			// The earlier ones go first, so that a receiver whose secret has been mended gets all in order.
 			rejected := c.resend(ctx, feed.Rejected, c.overtaken)
 			err := c.deliver(ctx, *feed.Pending)
+			update.Feed.Pending, update.Feed.Rejected = nil, rejected
 			switch {
 			case ctx.Err() != nil:
 				return
 			case err == nil:
-				delivered, rejected = feed.Pending.ID, c.resend(ctx, rejected, c.overtaken)
-				c.overtaken = idsOf(rejected)
+				delivered, update.Feed.Rejected = feed.Pending.ID, c.resend(ctx, rejected, c.overtaken)
+				c.overtaken = idsOf(update.Feed.Rejected)
 			case rejects(err):
-				rejected = c.setAside(rejected, *feed.Pending)
+				update.Feed = update.Feed.setAside(*feed.Pending)
 			default:
 				update.Feed.Gone = true
 			}
-			update.Feed.Pending, update.Feed.Rejected = nil, rejected
 			// The wait for the receiver may have committed alarms.
 			_, feeds = c.hq.Read()
 			if now := feeds[c.name]; now.Pending != nil && now.Pending.ID == feed.Pending.ID {

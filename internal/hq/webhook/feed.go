@@ -93,6 +93,8 @@ type Feed struct {
 	Untold []api.LineAlarm `json:"untold,omitempty"`
 	// Rejected has the earlier messages whose content the receiver has refused, oldest first.
 	Rejected []Message `json:"rejected,omitempty"`
+	// Deferred stands for the rejected messages that found no room there.
+	Deferred Deferred `json:"deferred,omitzero"`
 	// Gone says that the receiver has answered 410, and so gets nothing more.
 	Gone bool `json:"gone,omitempty"`
 }
@@ -126,10 +128,12 @@ func (f Feeds) Mark(s *rollout.State) *rollout.State {
 		if feed.Webhook != hook.Since {
 			feed = begin(s, hook)
 		}
-		hook.Told, hook.Alarms, hook.Rejected = feed.Seen, feed.With(feed.Earlier), encodeRejected(feed.Rejected)
+		hook.Told, hook.Alarms, hook.Rejected = feed.Seen, feed.With(feed.Earlier).With(feed.Deferred.Alarms), encodeRejected(feed.Rejected)
 		switch {
 		case feed.Gone:
 			hook.Told = 0
+		case len(feed.Deferred.Types) > 0:
+			hook.Told = max(feed.Deferred.Seen, hook.Since+1) - 1 // one of them may be pending
 		case feed.Pending != nil && feed.Told == 0 && feed.Seen > hook.Since:
 			hook.Told-- // the feed counts its pending message as told
 		}
@@ -153,7 +157,10 @@ func begin(s *rollout.State, hook trust.Webhook) Feed {
 
 // next returns the event that the receiver lacks, if any, and the feed that counts it as told.
 func (f Feed) next(s *rollout.State, c conditions, wall time.Time) (Feed, *Event) {
-	f, e := f.nextChange(s)
+	f, e := f.nextDeferred(s)
+	if e == nil {
+		f, e = f.nextChange(s)
+	}
 	if e != nil {
 		return f, e
 	}

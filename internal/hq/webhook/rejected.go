@@ -1,15 +1,17 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"slices"
 	"time"
 
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/platform/prose"
 )
 
@@ -51,15 +53,56 @@ func (c *courier) resend(ctx context.Context, messages []Message, skip []string)
 	return left
 }
 
-// setAside adds a message to the rejected ones. If they are too many, the oldest goes, and a rollback's last of all.
-func (c *courier) setAside(rejected []Message, m Message) []Message {
-	rejected = append(slices.Clone(rejected), m)
-	if len(rejected) <= maxRejected {
-		return rejected
+// Deferred lets a feed work out again any number of rejected events.
+type Deferred struct {
+	// Types has the types of those events. Without any, nothing is deferred.
+	Types []Type `json:"types,omitempty"`
+	// Seen and Told are the feed's place before the first of them, and Until is the entry of the last.
+	Seen  uint64 `json:"seen"`
+	Told  int    `json:"told,omitempty"`
+	Until uint64 `json:"until,omitempty"`
+	// Alarms has all whose end may be among them.
+	Alarms trust.Alarms `json:"alarms,omitzero"`
+}
+
+func (f Feed) isFull() bool { return len(f.Rejected) >= maxRejected }
+
+// setAside keeps a rejected message, or defers its event if there is no room.
+func (f Feed) setAside(m Message) Feed {
+	if !f.isFull() {
+		f.Rejected = append(slices.Clip(f.Rejected), m)
+		return f
 	}
-	i := max(0, slices.IndexFunc(rejected, func(m Message) bool { return m.Event.Type != RolledBack }))
-	slog.Warn("giving up on a webhook that its receiver rejects", "webhook", c.name, "type", rejected[i].Event.Type, "message", rejected[i].ID)
-	return slices.Delete(rejected, i, i+1)
+	if !slices.Contains(f.Deferred.Types, m.Event.Type) {
+		f.Deferred.Types = append(slices.Clip(f.Deferred.Types), m.Event.Type)
+	}
+	// Release 4 noted no place before it staged a message.
+	f.Deferred.Seen, f.Deferred.Until = cmp.Or(f.Deferred.Seen, f.Seen-1), f.Seen+uint64(min(f.Told, 1))
+	return f
+}
+
+// nextDeferred returns the next deferred event once there is room for it. After the history's last, every alarm is told
+// again. While there is no room, it notes where the feed is, since the next event may have to be deferred.
+func (f Feed) nextDeferred(s *rollout.State) (Feed, *Event) {
+	d := &f.Deferred
+	if f.isFull() {
+		if len(d.Types) == 0 {
+			*d = Deferred{Seen: f.Seen, Told: f.Told}
+		}
+		d.Alarms = d.Alarms.With(f.Alarms).With(f.Earlier)
+		return f, nil
+	}
+	if len(d.Types) > 0 {
+		for place, e := (Feed{Seen: d.Seen, Told: d.Told}).nextChange(s); e != nil && place.Seen <= d.Until; place, e = place.nextChange(s) {
+			if slices.Contains(d.Types, e.Type) {
+				d.Seen, d.Told = place.Seen, place.Told
+				return f, e
+			}
+		}
+		f.Earlier, f.Alarms = f.Earlier.With(f.Alarms).With(d.Alarms), trust.Alarms{}
+	}
+	*d = Deferred{}
+	return f, nil
 }
 
 func idsOf(messages []Message) (ids []string) {

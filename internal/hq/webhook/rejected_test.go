@@ -5,16 +5,26 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/tracker"
 	"kestrel/internal/hq/trust"
-	"kestrel/internal/platform/knownissue"
 )
+
+func stateWith(hook trust.Webhook, summaries []string) *rollout.State {
+	state := &rollout.State{Records: trust.Records{Webhooks: map[string]trust.Webhook{"chat": hook}}, History: []*api.Entry{{Seq: 1, Action: api.ActionAddWebhook}}}
+	for i, summary := range summaries {
+		state.History = append(state.History, &api.Entry{Seq: uint64(i + 2), Action: api.ActionPass, Summary: summary})
+	}
+	return state
+}
 
 // deliveries runs a courier over events with these summaries until it has nothing left to stage, and returns what the
 // receiver took. It answers 400 to the rest.
@@ -32,10 +42,7 @@ func deliveries(t *testing.T, summaries []string, takes func(summary string, cal
 		}
 		taken = append(taken, e.Data.Summary)
 	})
-	state := &rollout.State{Records: trust.Records{Webhooks: map[string]trust.Webhook{"chat": hook}}, History: []*api.Entry{{Seq: 1, Action: api.ActionAddWebhook}}}
-	for i, summary := range summaries {
-		state.History = append(state.History, &api.Entry{Seq: uint64(i + 2), Action: api.ActionPass, Summary: summary})
-	}
+	state := stateWith(hook, summaries)
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	var feeds Feeds
@@ -72,19 +79,51 @@ func TestAReceiverWithTheWrongSecretLosesNothingOnceThatIsMended(t *testing.T) {
 	}
 }
 
-func TestTooManyRejectedEventsCostTheOldestButNoRollbacks(t *testing.T) {
-	var c courier
-	rejected := []Message{{ID: "first", Event: Event{Type: RolledBack}}}
-	for range 2 * maxRejected {
-		rejected = c.setAside(rejected, Message{Event: Event{Type: Advanced}})
+func TestNoRejectedEventIsDropped(t *testing.T) {
+	var all []string
+	for i := range 3 * maxRejected {
+		all = append(all, strconv.Itoa(i))
 	}
-	if len(rejected) != maxRejected || rejected[0].ID != "first" {
-		t.Errorf("%d are left, beginning with %+v", len(rejected), rejected[0])
+	state := stateWith(trust.Webhook{Since: 1}, all)
+	feed := Feed{Webhook: 1, Seen: 1, Alarms: trust.Alarms{Silent: []fleet.PlantID{"back"}}}
+	seen := conditions{contacts: map[fleet.PlantID]tracker.Contact{"back": tracker.InTouch, "gone": tracker.Silent}}
+	drain := func(hear func(Event)) {
+		for {
+			var e *Event
+			if feed, e = feed.next(state, seen, time.Time{}); e == nil {
+				return
+			}
+			hear(*e)
+		}
+	}
+	var taken []string
+	reject, take := func(e Event) { feed = feed.setAside(Message{Event: e}) }, func(e Event) { taken = append(taken, e.Data.Summary) }
+	takeKept := func(n int) {
+		for _, m := range feed.Rejected[:n] {
+			take(m.Event)
+		}
+		feed.Rejected = feed.Rejected[n:]
+	}
+	drain(reject)
+	if hook := (Feeds{"chat": feed}).Mark(state).Webhooks["chat"]; hook.Told > 1+maxRejected || len(hook.Alarms.Silent) != 2 {
+		t.Errorf("a backup counts %d entries as told, and has the silences %q", hook.Told, hook.Alarms.Silent)
+	}
+	takeKept(10)
+	drain(reject)
+	if len(feed.Rejected) != maxRejected {
+		t.Fatalf("%d messages are kept", len(feed.Rejected))
+	}
+	takeKept(maxRejected)
+	drain(take)
+	if !slices.Equal(taken, append(all, "HQ gets no reports from gone", "HQ no longer misses reports from back")) {
+		t.Errorf("the receiver took %q", taken)
 	}
 }
 
-func TestNoRejectedEventIsDropped(t *testing.T) {
-	all := slices.Repeat([]string{"odd"}, maxRejected+1)
-	_, feed := deliveries(t, all, func(string, int) bool { return false })
-	knownissue.Expect(t, len(feed.Rejected) == len(all), "%d of %d are kept", len(feed.Rejected), len(all))
+func TestAnyNumberOfRejectedEventsHoldsUpNoLaterOne(t *testing.T) {
+	all := append(slices.Repeat([]string{"odd"}, maxRejected+2), "last")
+	taken, feed := deliveries(t, all, func(summary string, _ int) bool { return summary != "odd" })
+	if !slices.Equal(taken, []string{"last"}) || len(feed.Rejected) != maxRejected || feed.Deferred.Seen != 1+maxRejected {
+		t.Errorf("the receiver took %q, %d are kept, and %+v deferred", taken, len(feed.Rejected), feed.Deferred)
+	}
 }
