@@ -47,6 +47,20 @@ class Column(torch.nn.Module):
         return x - self.mean
 
 
+class Scratch(torch.nn.Module):
+    """Copies each part into a buffer, and reads it before or after that."""
+
+    def __init__(self, remembers: bool) -> None:
+        super().__init__()
+        self.remembers = remembers
+        self.part = torch.nn.Buffer(torch.zeros(2))
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        last = self.part + 0 if self.remembers else 0
+        self.part.copy_(x)
+        return self.part + last
+
+
 class Mask(torch.nn.Module):
     """Hides some of its input in either mode, as a masked autoencoder does."""
 
@@ -64,6 +78,8 @@ for name, layers in {
     "learns": Tally(used=True),
     "counts": Tally(used=False),
     "column": Column(),
+    "scratch": Scratch(remembers=False),
+    "remembers": Scratch(remembers=True),
     "mask": Mask(),
     "norm": torch.nn.Sequential(torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1)),
     "plain": torch.nn.Sequential(torch.nn.Dropout(0), torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1, track_running_stats=False)),

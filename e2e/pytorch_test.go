@@ -82,6 +82,7 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		{"dropout-train", 2, "", "call eval()", false}, {"norm-train", 2, "", "call eval()", true}, {"noise-train", 2, "", "call eval()", false},
 		{"column-eval", 2, "", "", false}, {"mask-eval", 2, "", "", true}, {"planes-eval", 6, classes, "has the shape [1 2 3]", false},
 		{"clamp-eval", 2, "", "between 0 and 0.4", false}, {"learns-eval", 2, "", "changes the model's total", false}, {"counts-eval", 2, "", "", false},
+		{"scratch-eval", 2, "", "", false}, {"remembers-eval", 2, "", "changes the model's part", false},
 	} {
 		must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "random": %t, "options": {"threads": 1},
 			"input": {"name": "x", "datatype": "FP32", "shape": [%d]}, "output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`,
