@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"regexp"
 	"strings"
 
@@ -16,7 +15,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
-	"kestrel/internal/rpc"
 )
 
 // specFault finds a fault's words after its place, which is in an edited model.json that nobody sees.
@@ -92,9 +90,7 @@ func republishEdited(ctx context.Context, hq *hqclient.Client, from, v plan.Vers
 		return none, badInput(fmt.Errorf("%s was rolled back: if only its threshold was at fault, say so with --reason", from))
 	}
 	spec, err := hq.ModelSpec(ctx, from)
-	if rpc.StatusOf(err) == http.StatusNotFound {
-		return none, exitWith(exitFailed, errors.New("model tune needs all of HQ upgraded"))
-	} else if err != nil {
+	if err != nil {
 		return none, err
 	}
 	if spec, err = edit(spec); err != nil {

@@ -268,6 +268,10 @@ func (f *File) choosePart() error {
 	if len(found) == 1 && squash(f.header[found[0]]) == "id" && f.contents[found[0]].all(allDigits) {
 		found = f.unused(func(i int) bool { return i == found[0] || f.looksLikeIDs(i) })
 	}
+	if len(found) == 1 && slices.Contains(typeNames, squash(f.header[found[0]])) {
+		ids := len(f.contents[found[0]].counts)
+		found = f.unused(func(i int) bool { return i == found[0] || f.looksLikeIDs(i) && len(f.contents[i].counts) > ids })
+	}
 	switch len(found) {
 	case 0:
 		return f.askColumn(Part, f.unused(f.mayHoldIDs), "no column has a usual name for the part, such as \"part\" or \"serial\"")

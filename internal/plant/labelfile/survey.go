@@ -60,7 +60,7 @@ func (c *contents) add(value string, row int) {
 	if len(c.counts) < maxValues {
 		c.counts[value] = 1
 	}
-	c.results = c.results || opensWithResult(value)
+	c.results = c.results || opensWithResult(value) || speaksOfADefect(value)
 	mark := isMark(value)
 	c.marks, c.others = c.marks || mark, c.others || !mark
 }

@@ -9,13 +9,15 @@ import (
 
 // The names of columns and their values, without case, spaces or punctuation.
 var (
-	partNames = strings.Fields(`part partid partno partnr partnumber id sn snr serial teil teilid teilnr teilnummer teileid teilenr teilenummer
-		bauteil bauteilid bauteilnr bauteilnummer werkstückid dmc dmccode datamatrix datamatrixcode barcode uid
-		unitid uniqueid pieceid trackingid trackingcode tracecode werkstücknr werkstücknummer`)
+	partNames = slices.Concat(typeNames, strings.Fields(`part partid id sn snr serial teil teilid teileid
+		bauteil bauteilid werkstückid dmc dmccode datamatrix datamatrixcode barcode uid
+		unitid uniqueid pieceid trackingid trackingcode tracecode werkstücknr werkstücknummer`))
 	partEndings = strings.Fields("serial serialno serialnr serialnum serialnumber serialid seriennr seriennummer")
-	lineNames   = strings.Fields("line lineid lineno linename linenumber productionline linie liniennr liniennummer fertigungslinie produktionslinie")
-	modelNames  = strings.Fields("model modelname modell modellname")
-	plantNames  = strings.Fields(`plant plantid plantcode plantno plantnumber plantname factory factoryid factoryname site siteid sitecode sitename
+	// Under typeNames, many plants write the number of the drawing.
+	typeNames  = strings.Fields("partno partnr partnumber teilnr teilnummer teilenr teilenummer bauteilnr bauteilnummer")
+	lineNames  = strings.Fields("line lineid lineno linename linenumber productionline linie liniennr liniennummer fertigungslinie produktionslinie")
+	modelNames = strings.Fields("model modelname modell modellname")
+	plantNames = strings.Fields(`plant plantid plantcode plantno plantnumber plantname factory factoryid factoryname site siteid sitecode sitename
 		standort werk werknr werksnummer werksname`)
 	// A column "time" or "date" is more likely about the re-inspection.
 	judgedNames     = strings.Fields("judged judgedat")
@@ -46,7 +48,9 @@ var (
 	goodWords      = strings.Fields(`good ok pass passed accept accepted io inordnung gut bestanden
 		falsecall falsealarm falsereject pseudofehler pseudoausschuss fehlalarm
 		nodefect nodefects nodefectfound nofaultfound notroublefound ohnebefund keinfehler fehlerfrei`)
-	ticks = strings.Fields("x xx ✓ ✔ ✗ ✘")
+	// defectStems begin the words for a defect in languages whose results are not read.
+	defectStems = strings.Fields("defect defekt défect défaut defaut difett defeit")
+	ticks       = strings.Fields("x xx ✓ ✔ ✗ ✘")
 	// Programs write nullWords where they have no value.
 	nullWords = strings.Fields("na nan null none")
 )
@@ -85,9 +89,11 @@ func namesResult(column string) bool {
 	return slices.Contains(resultNames, squash(column)) || endsWith(squash(column), resultEndings)
 }
 
+func separates(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+
 // qualifiers returns the words of a name, less those that only say "result".
 func qualifiers(name string) (words []string) {
-	for word := range strings.FieldsFuncSeq(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+	for word := range strings.FieldsFuncSeq(strings.ToLower(name), separates) {
 		for _, ending := range resultEndings {
 			word = strings.TrimPrefix(strings.TrimSuffix(word, ending), ending)
 		}
@@ -154,7 +160,7 @@ func openingResult(cell string) (defective, ok bool) {
 		return false, false
 	}
 	for end, r := range cell[:min(len(cell), longestWord)] + " " {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+		if !separates(r) {
 			continue
 		}
 		if defective, ok := finding(cell[:min(end, len(cell))]); ok {
@@ -162,6 +168,11 @@ func openingResult(cell string) (defective, ok bool) {
 		}
 	}
 	return false, false
+}
+
+func speaksOfADefect(cell string) bool {
+	word := strings.ToLower(cell[:min(len(cell), longestWord)])
+	return slices.ContainsFunc(defectStems, func(stem string) bool { return strings.HasPrefix(word, stem) }) && !strings.ContainsAny(cell, `/\_0123456789`) // a file's name
 }
 
 func isMark(cell string) bool {
@@ -192,7 +203,7 @@ func coveredByAnyOther(value string) bool {
 	if isEmpty(value) || slices.Contains(nullWords, squash(value)) || marked && spreadsheetError().MatchString(rest) || strings.HasSuffix(value, "?") {
 		return false
 	}
-	if defective, ok := openingResult(value); ok {
+	if defective, ok := openingResult(strings.TrimLeftFunc(value, separates)); ok || strings.ContainsAny(value, "✓✔✅☑") {
 		return defective
 	}
 	yes, ok := yesOrNo(value)

@@ -1,0 +1,32 @@
+package labelfile
+
+import (
+	"errors"
+	"testing"
+)
+
+func TestAColumnOrWordThatMayMeanTheOppositeIsAskedAbout(t *testing.T) {
+	options := Options{Line: "l01", Mapping: Mapping{Defective: []string{anyOtherWord}}}
+	for _, text := range []string{
+		"Part Number,Piece,Result\n7731,A-1,OK\n7731,A-2,OK\n7732,A-3,NOK\n",
+		"part,result,Revisión\nA-1,OK,defectuoso\nA-2,OK,\n",
+		"part,result,Contrôle\nA-1,OK,Défaut\nA-2,OK,\n",
+		"part,result\nA-1,✓ OK\nA-2,crack\n",
+		"part,result\nA-1,✔\nA-2,crack\n",
+	} {
+		got, err := labelsOf(text, options)
+		if _, asks := errors.AsType[*Question](err); !asks {
+			t.Errorf("%q: got %q, %v", text, got, err)
+		}
+	}
+	for _, text := range []string{
+		"Part Number,Batch,Result\nA-1,B7,OK\nA-2,B8,NOK\n",
+		"Serial Number,Row,Result\nA-1,1,OK\nA-1,2,OK\nA-2,3,NOK\n",
+		"part,result\nA-1,OK\nA-2,✗ crack\n",
+		"part,result\nA-1,OK\nA-2,✗\n",
+	} {
+		if got, err := labelsOf(text, options); got != "A-1 good, A-2 defective" {
+			t.Errorf("%q: got %q, %v", text, got, err)
+		}
+	}
+}
