@@ -1,6 +1,7 @@
 package join
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -200,5 +201,20 @@ func TestALabelThatCameTooEarlySwallowsNoneThatComesInTime(t *testing.T) {
 		if got, _, _ := c.byWave[1].found(); got != gate.LabelOf(defective) {
 			t.Errorf("the part has %v, want defective: %t", got, defective)
 		}
+	}
+}
+
+func TestALabelWhoseRecordIsMissingStandsAgainstALaterBareID(t *testing.T) {
+	taker, other := newCounted(), newCounted()
+	other.origin = 2
+	taker.judge(t, 1, start)
+	other.store(t, taker.take(t, part.Label{Part: "1", Defective: true}, minute(1)).Entry)
+	if !other.take(t, part.Label{Part: "1"}, minute(30)).Contradicted {
+		t.Error("the sender of the opposite label is not told")
+	}
+	other.judge(t, 1, start)
+	other.bind(t)
+	if !maps.Equal(other.parts, taker.parts) {
+		t.Errorf("once the record is back, the part counts as %+v, want %+v", other.parts, taker.parts)
 	}
 }

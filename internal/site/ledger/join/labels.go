@@ -77,6 +77,7 @@ func (v *view) insert(e part.Entry) {
 	if p == nil {
 		s := v.period(periodOf(judged))
 		s.waiting, v.head.awaited = append(s.waiting[max(0, len(s.waiting)+1-maxWaiting):], e), true
+		v.Store.Keep(v.key+awaitedMark, appendNumbers(nil, judged))
 		v.countUnmatched(&e, 1)
 		return
 	}
@@ -97,6 +98,15 @@ func (v *view) remove(e part.Entry, judged int64) {
 		v.change(p).labels = slices.DeleteFunc(slices.Clone(p.labels), same)
 	}
 	v.takeWaiting(judged, same)
+}
+
+// lastAwaited returns the time of the last label that came before its verdict, or zero.
+func (v *view) lastAwaited() int64 {
+	if !v.head.awaited {
+		return 0
+	}
+	r := reader{buf: v.get(v.key + awaitedMark)}
+	return r.number()
 }
 
 // takeWaiting removes and returns the chosen labels among those that wait for a verdict of that time.

@@ -139,6 +139,8 @@ func (v *view) unboundNear(judged int64, p *Part) (labels []part.Entry) {
 	}
 	if p != nil {
 		judged = cmp.Or(judged, p.judged)
+	} else if judged == 0 && !v.Reuses {
+		judged = v.lastAwaited()
 	}
 	if v.head.awaited && judged != 0 {
 		for _, s := range v.periodsAround(judged) {
@@ -154,7 +156,11 @@ func (l *Line) followUnbound(sent part.Entry, unbound []part.Entry) Placed {
 	judged := sent.JudgedMilli()
 	var surely, maybe Part
 	for _, e := range unbound {
-		if e.JudgedMilli() != judged || e.Model != sent.Model || e.Match == part.Ambiguous {
+		if judged != 0 && e.JudgedMilli() != judged || e.Model != sent.Model || e.Match == part.Ambiguous {
+			continue
+		}
+		if e.JudgedMilli() != judged { // it names a record that this agent lacks
+			maybe.labels = append(maybe.labels, e)
 			continue
 		}
 		// A part that was judged between two bare ids would fit only the second.

@@ -71,6 +71,8 @@ func periodOf(judged int64) int64 { return judged / rest }
 const (
 	periodMark = "/"
 	singleMark = "@"
+	// awaitedMark ends the key of an id's lastAwaited, which is no slot.
+	awaitedMark = "?"
 )
 
 func (v *view) period(period int64) *slot { return v.further(&v.periods, periodMark, period) }
