@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrel/internal/platform/durable"
 )
 
 const (
@@ -194,7 +196,7 @@ func (l *Log) Append(entries ...[]byte) error {
 
 // Rotate starts a new segment. Every process starts one of its own, so an offset is never used twice.
 func (l *Log) Rotate() error {
-	if err := errors.Join(l.Close(), os.MkdirAll(l.dir, 0o700)); err != nil {
+	if err := errors.Join(l.Close(), durable.MkdirAll(filepath.Dir(l.dir)), os.MkdirAll(l.dir, 0o700)); err != nil {
 		return err
 	}
 	end := Position{Segment: max(l.End().Segment, l.skipped) + 1, Tag: rand.Uint32()}
