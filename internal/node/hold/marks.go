@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"path/filepath"
 	"reflect"
 
 	"kestrel/internal/pki"
@@ -15,10 +16,11 @@ import (
 
 const marksFormat = 1
 
-// MountMarks lets the plant's agents keep their marks in a file.
+// MountMarks lets the plant's agents keep their marks in a file, and their latest timestamp beside it.
 func MountMarks(mux *http.ServeMux, path string) {
-	file := markFile{path: path, turn: make(chan struct{}, 1)}
-	mux.Handle("POST "+reference.PathMarks, rpc.Only(rpc.Handle(file.serve), pki.Site))
+	marks, stamp := newMarkFile(path), newMarkFile(filepath.Join(filepath.Dir(path), "reference-stamp.json"))
+	mux.Handle("POST "+reference.PathMarks, rpc.Only(rpc.Handle(marks.serveMarks), pki.Site))
+	mux.Handle("POST "+reference.PathStamp, rpc.Only(rpc.Small(rpc.Handle(stamp.serveStamp)), pki.Site))
 }
 
 type markFile struct {
@@ -27,20 +29,42 @@ type markFile struct {
 	turn chan struct{}
 }
 
-func (f markFile) serve(ctx context.Context, from pki.Name, mark *reference.Mark) (reference.Marks, error) {
+func newMarkFile(path string) markFile { return markFile{path: path, turn: make(chan struct{}, 1)} }
+
+// update reads the file into value, and saves that if change reports a change.
+func (f markFile) update(ctx context.Context, value any, change func() bool) error {
 	select {
 	case f.turn <- struct{}{}:
 		defer func() { <-f.turn }()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
+	if err := durable.Load(f.path, marksFormat, value); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
+		return err
+	}
+	if !change() {
+		return nil
+	}
+	return durable.Save(f.path, marksFormat, value)
+}
+
+func (f markFile) serveMarks(ctx context.Context, from pki.Name, mark *reference.Mark) (reference.Marks, error) {
 	marks := reference.Marks{}
-	if err := durable.Load(f.path, marksFormat, &marks); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
-		return nil, err
-	}
-	if mark == nil || reflect.DeepEqual(marks[from.Number()], *mark) {
-		return marks, nil
-	}
-	marks[from.Number()] = *mark
-	return marks, durable.Save(f.path, marksFormat, marks)
+	err := f.update(ctx, &marks, func() bool {
+		if mark == nil || reflect.DeepEqual(marks[from.Number()], *mark) {
+			return false
+		}
+		marks[from.Number()] = *mark
+		return true
+	})
+	return marks, err
+}
+
+func (f markFile) serveStamp(ctx context.Context, _ pki.Name, stamp int64) (before int64, _ error) {
+	var highest int64
+	err := f.update(ctx, &highest, func() bool {
+		before, highest = highest, max(highest, stamp)
+		return highest != before
+	})
+	return before, err
 }

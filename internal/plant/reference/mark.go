@@ -5,6 +5,9 @@ import "kestrel/internal/plant/part/seglog"
 // PathMarks is on a node. It takes the calling agent's Mark or null, and gives the node's Marks.
 const PathMarks = "/references/v1/marks"
 
+// PathStamp is on a node. It takes the timestamp of an import or a removal, and gives the highest that the node had before.
+const PathStamp = "/references/v1/stamp"
+
 // Mark says how far an agent's references have come. The nodes keep it, since an old disk cannot show that it is old.
 type Mark struct {
 	// Serial orders one agent's marks.

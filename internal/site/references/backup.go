@@ -1,6 +1,7 @@
 package references
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ func (lib *Library) checkNotImported(lost map[plan.Digest]bool) error {
 	for name, l := range lib.catalog.lines {
 		for _, e := range l.kept() {
 			if e.Origin == reference.Imported && lost[e.Image] {
-				return fmt.Errorf("the image of reference %q of line %s is lost: restore it, add it again or remove it", e.ID, name)
+				return fmt.Errorf("the image of reference %q of line %s is lost: restore it, add it again or remove it", e.ID, ShownName(cmp.Or(lib.plan.Load(), &plan.Plan{}), name))
 			}
 		}
 	}
@@ -83,12 +84,6 @@ func Restore(from, to string) error {
 	}
 	changes, _ := saved.catalog.search(0, math.MaxInt)
 	for _, ch := range changes {
-		// No clock's word is enough for a restore to remove what the agent has.
-		if e := ch.Entry; e != nil && e.Removed {
-			if has := own.catalog.line(ch.Line).entries[e.Key]; has != nil && !has.value.Removed {
-				e.Edited = min(e.Edited, has.value.Edited)
-			}
-		}
 		own.catalog.merge(ch)
 	}
 	if err := errors.Join(own.save(), own.log.Close(), durable.MkdirAll(own.imagesDir())); err != nil {

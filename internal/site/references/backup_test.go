@@ -161,3 +161,22 @@ func TestABackupIsNotWholeWhileAnImportedImageIsLost(t *testing.T) {
 	_, err = a.backUp()
 	must(t, err)
 }
+
+func TestALostImageOfARetiredLineCanBeRemovedOrAddedAgain(t *testing.T) {
+	for _, mend := range []func(*agent){func(a *agent) { a.remove("x") }, func(a *agent) { a.add("x") }} {
+		a, b := twoAgents(t)
+		a.add("x")
+		retired := testPlan()
+		retired.Lines[0].ID = "p01/l02"
+		for _, each := range []*agent{a, b} {
+			each.SetPlan(retired)
+			each.flip("images")
+		}
+		if _, err := a.backUp(); err == nil {
+			t.Error("a backup passes for whole without an image that the line would have on its return")
+		}
+		mend(a)
+		_, err := a.backUp()
+		must(t, err)
+	}
+}

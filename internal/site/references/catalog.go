@@ -68,6 +68,8 @@ type catalog struct {
 	lines map[string]*line
 	// seq counts the changes since the agent started.
 	seq uint64
+	// edited is the highest Edited of any entry.
+	edited int64
 	// importedBytes is the size of all imported references.
 	importedBytes int64
 	// recent has the last changes up to seq, so that a catalog need not be searched for them every second.
@@ -194,6 +196,7 @@ func (c *catalog) put(name string, e entry) {
 		}
 		c.count(l, old.value, -1)
 	}
+	c.edited = max(c.edited, e.Edited)
 	stored := &numbered[entry]{value: e}
 	stored.seq = c.number(change{Line: name, Entry: &stored.value})
 	l.entries[e.Key], l.unchecked[e.Key], l.seq = stored, true, stored.seq

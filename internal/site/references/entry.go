@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -26,7 +25,7 @@ type entry struct {
 	// Imports has, in order, the runs of agents in which people have imported it. An agent on an empty or old disk counts
 	// Edits from too low a number, so Edits orders a removal only against the imports that it names.
 	Imports []uint32 `json:"imports,omitempty"`
-	// Edited is when a person last imported or removed it, in Unix nanoseconds. It orders a removal against the other imports.
+	// Edited is the timestamp of its last import or removal. It orders a removal against the other imports.
 	Edited int64 `json:"edited,omitempty"`
 	// History is its Finding's.
 	History string `json:"history,omitempty"`
@@ -106,14 +105,11 @@ func (e entry) unknownTo(removal entry) bool {
 	return !e.Removed && removal.Removed && len(removal.Imports) > 0 && len(union(removal.Imports, e.Imports...)) > len(removal.Imports)
 }
 
-// nextEdited dates an edit of the entry. It is later than the last one, whatever the clocks say.
-func (e entry) nextEdited() int64 { return max(time.Now().UnixNano(), e.Edited+1) }
-
 // supersedes orders two states of one reference. A person's word beats any label, and a removal whatever ties with it.
 func (e entry) supersedes(other entry) bool {
 	order := cmp.Or(cmp.Compare(e.Edits, other.Edits), compareBool(e.Removed, other.Removed),
 		cmp.Compare(e.Labels, other.Labels), compareBool(e.Disputed, other.Disputed),
-		// A copy that has passed through release 3 lacks these.
+		// A copy that release 3 has stored lacks these.
 		cmp.Compare(e.JudgedBy, other.JudgedBy), cmp.Compare(e.History, other.History))
 	if order != 0 {
 		return order > 0

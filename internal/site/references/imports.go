@@ -76,6 +76,7 @@ func (lib *Library) Add(ctx context.Context, in Import, uploads iter.Seq2[refere
 	if err != nil {
 		return reference.Added{}, err
 	}
+	im.template.Edited = lib.nextStamp(ctx)
 	lib.adding.RLock()
 	defer lib.adding.RUnlock()
 	if err := lib.writeUploads(p, im, uploads); err != nil {
@@ -264,7 +265,7 @@ func (im *importer) take(e entry) bool {
 		im.count--
 		im.bytes -= e.Size
 	}
-	e.Imports, e.Edited = union(old.Imports, im.template.Imports...), old.nextEdited()
+	e.Imports, e.Edited = union(old.Imports, im.template.Imports...), max(im.template.Edited, old.Edited+1)
 	im.known[e.Key] = e
 	im.changes = append(im.changes, e)
 	return true
@@ -300,6 +301,7 @@ func (lib *Library) Remove(ctx context.Context, by string, r reference.Removal) 
 	}
 	slices.Sort(r.IDs)
 	slices.Sort(r.Keys)
+	stamp := lib.nextStamp(ctx)
 	var gone []entry
 	var removed reference.Removed
 	lib.mu.Lock()
@@ -311,7 +313,7 @@ func (lib *Library) Remove(ctx context.Context, by string, r reference.Removal) 
 		case e.Removed && byKey:
 			gone = append(gone, e) // the removal may not have reached the other agent
 		case !e.Removed && (byKey || byID):
-			e.Edits, e.Edited = e.Edits+1, e.nextEdited()
+			e.Edits, e.Edited = e.Edits+1, max(stamp, e.Edited+1)
 			gone = append(gone, e.tombstone())
 			removed.Removed++
 		}

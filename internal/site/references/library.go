@@ -52,6 +52,8 @@ type Options struct {
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Room returns the bytes that the disk has free, beyond those that the plan's models will take.
 	Room func(*plan.Plan) int64
+	// Now, if set, takes the place of the wall clock in ordering imports and removals.
+	Now func() time.Time
 }
 
 // Library is one agent's references.
@@ -181,7 +183,7 @@ func (lib *Library) maintain(p *plan.Plan) error {
 
 // Set returns the references on which a rollout is scored on a track; for rollout zero, those that the next would get.
 // It fails while another agent may have more of them, since part of a set proves less: after every start until that one is
-// heard or its mark is reached, and while it has images that this one lacks. It never waits for the disk.
+// heard or its mark is reached, and while it has edits or images that this one lacks. It never waits for the disk.
 func (lib *Library) Set(id fleet.TrackID, rollout plan.Epoch) (reference.Set, error) {
 	p := lib.plan.Load()
 	switch {
@@ -201,7 +203,7 @@ func (lib *Library) Set(id fleet.TrackID, rollout plan.Epoch) (reference.Set, er
 	l, lacking := lib.catalog.line(name), lib.catalog.lacking(name)
 	basis.seq, basis.lacking, basis.deletions = l.seq, len(lacking), lib.catalog.deletions
 	lacking = slices.DeleteFunc(lacking, func(e entry) bool { return !e.eligible(basis.rollout) || !e.fits(tags) })
-	unheard := slices.ContainsFunc(lib.others(), func(other *peer) bool { return !other.heard && !other.reached })
+	unheard := slices.ContainsFunc(lib.others(), func(other *peer) bool { return !other.heard && !other.reached || other.ahead })
 	if unheard || lib.missesAnAgent() || lib.peerMayHave(name, lacking) {
 		return reference.Set{}, errCopying
 	}

@@ -38,14 +38,18 @@ type marker struct {
 	last  reference.Mark
 	nodes int
 	at    time.Duration
+	// checked is when keepMarks last read the nodes' marks. It needs no lock.
+	checked time.Duration
 }
 
 // keepMarks leaves the library's mark with the nodes, or else tries it against theirs.
 func (lib *Library) keepMarks(ctx context.Context, p *plan.Plan) {
 	lib.mu.Lock()
 	alone := slices.ContainsFunc(lib.others(), func(other *peer) bool { return other.err != nil && !other.copied && !other.reached })
+	silent := slices.ContainsFunc(lib.others(), func(other *peer) bool { return other.err != nil })
 	lib.mu.Unlock()
-	if alone {
+	if now := clock.Now(); alone || silent && now-lib.marker.checked > markPerNode*time.Duration(len(lib.NodeAddrs())) {
+		lib.marker.checked = now
 		lib.checkMarks(ctx, p)
 	}
 	lib.leaveMark(ctx, false)
@@ -86,7 +90,7 @@ func (lib *Library) leaveMark(ctx context.Context, atOnce bool) {
 	m.last, m.nodes, m.at = mark, nodes, clock.Now()
 }
 
-// checkMarks notes the other agents whose marks the library reaches, if it reaches its own.
+// checkMarks notes the silent agents that are ahead, and those whose marks the library reaches, if it reaches its own.
 func (lib *Library) checkMarks(ctx context.Context, p *plan.Plan) {
 	newest, answers := lib.exchangeMarks(ctx, nil)
 	var nodes int
@@ -100,6 +104,12 @@ func (lib *Library) checkMarks(ctx context.Context, p *plan.Plan) {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	has := lib.catalog.mark(maxEdits)
+	for _, other := range lib.peers {
+		// Each mark is tried once, since the catalog forgets old edits while the other agent is away.
+		if mark := newest[other.number]; other.err != nil && mark.Serial > other.triedMark {
+			other.ahead, other.triedMark = lacksEdits(has, mark), mark.Serial
+		}
+	}
 	// A few nodes may all have been off while the marks changed.
 	if own := newest[lib.Number]; 2*answers < nodes || lib.beganDamaged || !lib.log.Reaches(own.Catalog) || !reaches(has, own) {
 		return
@@ -114,29 +124,34 @@ func (lib *Library) checkMarks(ctx context.Context, p *plan.Plan) {
 
 // exchangeMarks gives each node the mark, if there is one. It returns the newest that they have, and how many have answered.
 func (lib *Library) exchangeMarks(ctx context.Context, mark *reference.Mark) (newest reference.Marks, answers int) {
+	all, newest := askNodes[reference.Marks](ctx, lib, reference.PathMarks, mark), reference.Marks{}
+	for _, marks := range all {
+		for agent, m := range marks {
+			if m.Serial > newest[agent].Serial {
+				newest[agent] = m
+			}
+		}
+	}
+	return newest, len(all)
+}
+
+// askNodes returns the answers of those that give one within markTimeout.
+func askNodes[Answer any](ctx context.Context, lib *Library, path string, request any) (answers []Answer) {
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	newest = reference.Marks{}
 	var calls sync.WaitGroup
 	var mu sync.Mutex
 	for _, addr := range lib.NodeAddrs() {
 		calls.Go(func() {
-			marks, err := rpc.Call[reference.Marks](ctx, lib.Client, addr, reference.PathMarks, mark)
-			if err != nil {
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			answers++
-			for agent, m := range marks {
-				if m.Serial > newest[agent].Serial {
-					newest[agent] = m
-				}
+			if answer, err := rpc.Call[Answer](ctx, lib.Client, addr, path, request); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers = append(answers, answer)
 			}
 		})
 	}
 	calls.Wait()
-	return newest, answers
+	return answers
 }
 
 // reaches allows for a tenth of the collected images, since an agent that dies under load takes its last few along.
@@ -146,7 +161,11 @@ func reaches(has, mark reference.Mark) bool {
 			return false
 		}
 	}
-	return mark.Serial != 0 && !slices.ContainsFunc(mark.Edits, func(edit uint64) bool {
+	return mark.Serial != 0 && !lacksEdits(has, mark)
+}
+
+func lacksEdits(has, mark reference.Mark) bool {
+	return slices.ContainsFunc(mark.Edits, func(edit uint64) bool {
 		_, found := slices.BinarySearch(has.Edits, edit)
 		return !found
 	})

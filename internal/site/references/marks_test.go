@@ -20,6 +20,7 @@ type markingNode struct {
 	t     *testing.T
 	mu    sync.Mutex
 	marks reference.Marks
+	stamp int64
 }
 
 func newMarkingNode(t *testing.T) *markingNode { return &markingNode{t: t, marks: reference.Marks{}} }
@@ -33,6 +34,12 @@ func (n *markingNode) addrsFor(agent int) func() map[fleet.NodeID]string {
 			n.marks[agent] = *m
 		}
 		return maps.Clone(n.marks), nil
+	}))
+	mux.Handle(reference.PathStamp, rpc.Handle(func(_ context.Context, _ pki.Name, stamp int64) (before int64, _ error) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		before, n.stamp = n.stamp, max(n.stamp, stamp)
+		return before, nil
 	}))
 	server := httptest.NewTLSServer(mux)
 	n.t.Cleanup(server.Close)
@@ -79,4 +86,22 @@ func TestAnAgentThatStartsAloneGivesASetIfItReachesTheNodesMarks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAgentThatWasCutOffDuringAnImportGivesNoSetWithoutIt(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	b.down.Store(true)
+	settle(a)
+	a.keepMarks(t.Context(), a.plan.Load())
+	a.hasSet("x")
+
+	a.down.Store(true)
+	b.add("y")
+	a.marker.checked = 0
+	a.keepMarks(t.Context(), a.plan.Load())
+	a.givesNoSet("although the nodes know of an import that it lacks")
+	b.down.Store(false)
+	settle(a)
+	a.hasSet("x", "y")
 }

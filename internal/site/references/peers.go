@@ -75,6 +75,9 @@ type peer struct {
 	copied bool
 	// reached says that the library has what the agent's last mark names.
 	reached bool
+	// ahead says that the mark of an agent which has fallen silent names an edit that the library lacks. triedMark is its Serial.
+	ahead     bool
+	triedMark uint64
 }
 
 func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor) (news, error) {
@@ -117,7 +120,7 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 		}
 		other.err, other.more = err, answer.More
 		if err == nil && !answer.More {
-			other.heard = true
+			other.heard, other.ahead = true, false
 		}
 		lib.mu.Unlock()
 		if !answer.More {

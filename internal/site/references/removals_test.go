@@ -46,7 +46,15 @@ func TestARemovalEndsAnEarlierImportThatItsAgentHadLost(t *testing.T) {
 	for name, meet := range map[string]func(a, b *agent, saved string){
 		"in a backup":                    func(a, b *agent, saved string) { b.wipe(); a.restore(saved) },
 		"in a backup at the other agent": func(_, b *agent, saved string) { b.wipe(); b.restore(saved) },
-		"at the other agent":             func(_, _ *agent, _ string) {},
+		"in an older backup, which is restored first": func(a, b *agent, saved string) {
+			newer, err := a.backUp()
+			must(a.t, err)
+			a.wipe()
+			b.wipe()
+			a.restore(saved)
+			a.restore(newer)
+		},
+		"at the other agent": func(_, _ *agent, _ string) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a, b := twoAgents(t)
@@ -90,6 +98,28 @@ func TestAFastClocksRemovalEndsNoImportThatIsKnownToBeLater(t *testing.T) {
 			a.restore(saved)
 			settle(a, b)
 			b.hasSet("x")
+		})
+	}
+}
+
+func TestTheLaterEditStandsWhateverTheAgentsClocksSay(t *testing.T) {
+	importing, removing := func(a *agent) { a.add("x") }, func(a *agent) { a.add("x"); a.remove("x") }
+	for name, tc := range map[string]struct {
+		first, later func(*agent)
+		want         []string
+	}{"an import": {removing, importing, []string{"x"}}, "a removal": {importing, removing, nil}} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoAgents(t)
+			a.Now = func() time.Time { return time.Now().Add(time.Hour) }
+			a.down.Store(true)
+			b.down.Store(true)
+			tc.first(a)
+			tc.later(b)
+			a.down.Store(false)
+			b.down.Store(false)
+			settle(a, b)
+			a.hasSet(tc.want...)
+			b.hasSet(tc.want...)
 		})
 	}
 }
