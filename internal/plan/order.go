@@ -25,9 +25,11 @@ type Decision struct {
 	Reason string    `json:"reason,omitempty"`
 	// Request is the id of the request that a Suspension anticipates.
 	Request string `json:"request,omitempty"`
+	// TokenMade tells that request's token from one of the same name in another of HQ's histories. Release 4 gives none.
+	TokenMade time.Time `json:"token_made,omitzero"`
 	// Claimed is the unverified address, if any, of the sign-on with which that request was made.
 	Claimed string `json:"claimed,omitempty"`
-	// Ending is what that sign-on's session carries. Release 3 puts that in Epoch, if it is higher.
+	// Ending is what that sign-on's session carries. An order that release 3 has stored has it in Epoch, if it is higher.
 	Ending Epoch `json:"ending,omitempty"`
 	// Digest, Model and Generation are the Files of the version that is stopped, so that the order stops them under any name.
 	Digest     Digest          `json:"files,omitzero"`

@@ -88,6 +88,8 @@ type Ended struct {
 type EndedToken struct {
 	Hash  Digest        `json:"hash"`
 	Plant fleet.PlantID `json:"plant,omitempty"`
+	// Time is that of the revocation, for a token that could make others. Release 4 gives none.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // KeyID is the hash of a machine's public key, which stays the same when its certificate is renewed.

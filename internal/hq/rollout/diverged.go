@@ -10,7 +10,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
@@ -60,21 +59,7 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	d.keepRefusals(p.Refusals)
 	d.keepAlarms(p.Holds)
-	ended := Ended{Machines: map[plan.KeyID]trust.Revocation{}, Barred: p.Barred, PlanKey: p.Key}
-	for _, key := range p.Revoked {
-		ended.Machines[key] = trust.Revocation{Plant: c.Plant, Epoch: d.Epoch + 1, Time: d.entry.Time}
-	}
-	if len(laterThan(p.Ended.SignedOut, d.SignedOut)) > 0 {
-		d.raise()
-		d.trust().BuryEndings(&trust.Records{SignedOut: p.Ended.SignedOut})
-	}
-	d.endAgain(ended)
-	for _, theirs := range p.Ended.Tokens {
-		if t, inForce := d.Authenticate(theirs.Hash); inForce {
-			t.Revoked = d.entry.Time
-			d.revokeAgain(t)
-		}
-	}
+	d.endAsIn(p)
 	for i, v := range first(p.Versions(), len(p.First)) {
 		if p.First[i] > 0 {
 			d.lowerFirst(v, p.First[i])
@@ -304,15 +289,6 @@ func (s *State) EndedIn(plant fleet.PlantID) health.Confirmation {
 // GivesPlan reports whether HQ's plan may replace those at the places. An empty agent names none, and its plant may still have diverged.
 func (s *State) GivesPlan(plant fleet.PlantID, plans []plan.Point) bool {
 	return !s.HasDiverged(plant) && s.Knows(plant, plans...)
-}
-
-// PlanKeyFor returns the oldest plan key that a new machine of the plant is to take. If the plant may have the plan of
-// another history, the machine must take that too, and learns the key from it.
-func (s *State) PlanKeyFor(plant fleet.PlantID) int {
-	if s.HasDiverged(plant) || s.Unreached(plant) {
-		return 0
-	}
-	return s.PlanKey
 }
 
 // GivesCopy reports whether an open HQ's log may replace a plant's copy with that head. plans has the places of its plans.

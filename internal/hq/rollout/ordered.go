@@ -35,7 +35,7 @@ func hadOrdered(o plan.Decision) string {
 // Overtook reports whether the version was withdrawn without the leader knowing of this order, so that the history lacks it.
 // Whoever has lost their access writes no history.
 func (s *State) Overtook(o plan.Decision) bool {
-	if o.Kind != plan.Suspension || !s.IsWithdrawn(o.Version) || !s.Tokens[o.By].Revoked.IsZero() || s.SessionEnded(o.By, cmp.Or(o.Ending, o.Epoch)) ||
+	if o.Kind != plan.Suspension || !s.IsWithdrawn(o.Version) || s.tokenRevoked(o) || s.SessionEnded(o.By, cmp.Or(o.Ending, o.Epoch)) ||
 		slices.ContainsFunc(s.Refusals, func(r plan.Refusal) bool { return r.Voids(o) }) {
 		return false
 	}

@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/plan"
@@ -42,7 +43,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	}
 	d := plan.Decision{
 		Local: plan.Local{Kind: plan.Suspension, Version: v},
-		Epoch: s.Epoch, By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID,
+		Epoch: s.Epoch, By: req.By, Time: req.Time.UTC(), Reason: req.Reason, Request: req.ID, TokenMade: s.Tokens[req.By].Created,
 	}.Stopping(s.Files(v))
 	// After a restore, a refusal may cover epochs that are still to come.
 	return d, !s.Settles(d)
@@ -61,7 +62,7 @@ func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
 		return Request{}, false
 	}
 	req := Request{ID: d.Request, By: d.By, Reason: d.Reason, Command: Rollback{Version: d.Version}}
-	if !s.Tokens[d.By].Revoked.IsZero() {
+	if s.tokenRevoked(d) {
 		refusal = "the token is revoked"
 	} else if s.SessionEnded(d.By, cmp.Or(d.Ending, d.Epoch)) {
 		refusal = "the session has been ended"
@@ -72,6 +73,16 @@ func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
 		req = Request{By: d.By, Reason: d.Reason, Command: Refuse{Version: d.Version, Why: refusal, Issued: d.Epoch, Suspended: true}}
 	}
 	return req, true
+}
+
+// tokenRevoked reports whether the order was given with a token that is revoked. Another may have that one's name by now.
+func (s *State) tokenRevoked(d plan.Decision) bool {
+	for name, t := range s.Tokens {
+		if strings.HasPrefix(name, d.By+"~") && t.Created.Equal(d.TokenMade) {
+			return true
+		}
+	}
+	return !s.Tokens[d.By].Revoked.IsZero()
 }
 
 // Refuse lifts the suspensions of a version that the request's token has caused so far, on whichever replica.

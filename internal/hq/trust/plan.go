@@ -80,7 +80,11 @@ func (own PlantTokens) ended(most int) (ended []plan.EndedToken) {
 	}
 	slices.SortFunc(tokens, func(a, b *api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
 	for _, t := range tokens[:min(len(tokens), most)] {
-		ended = append(ended, plan.EndedToken{Hash: t.Hash, Plant: t.Plant})
+		named := plan.EndedToken{Hash: t.Hash, Plant: t.Plant}
+		if t.Role == plan.Admin {
+			named.Time = t.Revoked
+		}
+		ended = append(ended, named)
 	}
 	return ended
 }
