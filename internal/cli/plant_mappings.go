@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel/internal/plant/labelfile"
-	"kestrel/internal/rpc"
 )
 
 func (a *app) plantMappingsCommand() *cobra.Command {
@@ -42,7 +41,7 @@ func (a *app) listMappings(ctx context.Context, client *plantClient, _ []string)
 		return err
 	}
 	err = a.print(known, func(w io.Writer) {
-		if len(known.Mappings) == 0 && !known.Partial {
+		if len(known.Mappings) == 0 && known.Err() == nil {
 			fmt.Fprintln(w, "The plant has saved no mapping.")
 		}
 		for _, s := range known.Mappings {
@@ -64,7 +63,7 @@ func (a *app) forgetMapping(ctx context.Context, client *plantClient, args []str
 		return err
 	}
 	i := slices.IndexFunc(known.Mappings, func(s labelfile.Saved) bool { return s.ID == args[0] })
-	if i < 0 && known.Partial {
+	if i < 0 && known.Err() != nil {
 		return outcomeUnknown(known.Err())
 	} else if i < 0 {
 		return badInput(fmt.Errorf("the plant has no mapping %.40q: 'kestrel plant mappings list' gives their ids", args[0]))
@@ -80,27 +79,14 @@ func (a *app) forgetMapping(ctx context.Context, client *plantClient, args []str
 	return outcomeUnknown(changed.Err())
 }
 
-// mappings returns the soundest agent, and what the plant knows of its files. It passes over an agent of release 3, which
-// keeps no mappings.
+// mappings returns the soundest agent, and what the plant knows of its files.
 func (c *plantClient) mappings(ctx context.Context) (_ *soundAgent, known labelfile.Known, _ error) {
 	sound, err := c.soundAgent(ctx)
 	if err != nil {
 		return nil, known, err
 	}
-	if err := sound.call(ctx, http.MethodGet, labelfile.PathMappings, nil, &known); rpc.StatusOf(err) != http.StatusNotFound {
-		return sound, known, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, isolatedHedge)
-	defer cancel()
-	silent := false
-	for _, agent := range c.agents {
-		err := c.only(agent).call(ctx, http.MethodGet, labelfile.PathMappings, nil, &known)
-		if err == nil {
-			return sound, known, nil
-		}
-		silent = silent || rpc.StatusOf(err) != http.StatusNotFound
-	}
-	return sound, labelfile.Known{Partial: silent}, nil
+	err = sound.call(ctx, http.MethodGet, labelfile.PathMappings, nil, &known)
+	return sound, known, err
 }
 
 // changeMapping asks one agent at a time, or each might make an edit of its own.

@@ -68,7 +68,7 @@ func TestPlantLabels(t *testing.T) {
 	kestrel(t, "plant", "labels", path).want(t, exitDone, "2 (0 defective, 2 good)", "Ignored: 1 that contradict", `line 2: "A-1" is defective here, and stands as good`)
 	pretend(t, pki.AgentName("p01", 1), func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != part.PathLabels {
-			refusing(http.StatusNotFound, "an agent of release 3 has no mappings")(w, r)
+			answering(labelfile.Known{})(w, r)
 			return
 		}
 		refusing(http.StatusBadRequest, `label 2: plant p01 has no line "l09"`)(w, r)
@@ -112,24 +112,4 @@ func TestPlantReleaseRecords(t *testing.T) {
 	if got.Version != "v2" {
 		t.Errorf("the agent got %+v", got)
 	}
-}
-
-// The upgraded agent may have a mapping that names the last column.
-func TestPlantLabelsAsksWhileOnlyAnAgentOfRelease3Answers(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "audit.csv")
-	mustSucceed(t, os.WriteFile(path, []byte("part,line,result,place\nA-1,l01,OK,crack\n"), 0o600))
-	release3 := func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/mappings" {
-			refusing(http.StatusNotFound, "no such call")(w, r)
-			return
-		}
-		answering(part.Saved{Saved: 1})(w, r)
-	}
-	pretend(t, pki.AgentName("p01", 1), release3, nil)
-	kestrel(t, "plant", "labels", path).want(t, exitBadInput, "runs release 3", "--result-column result")
-	kestrel(t, "plant", "labels", path, "--result-column", "result").want(t, exitDone)
-	kestrel(t, "plant", "mappings", "list").want(t, exitUnknown, "runs release 3")
-	kestrel(t, "plant", "mappings", "forget", "k3v7q2m5xa").want(t, exitUnknown, "runs release 3")
-	pretend(t, pki.AgentName("p01", 1), release3, release3)
-	kestrel(t, "plant", "labels", path).want(t, exitDone)
 }

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -39,15 +38,11 @@ var errMayLack = errors.New("this site agent may lack what the other has: ask th
 
 // checkWhole fails unless a backup has all that the plant's agents have.
 func (s *site) checkWhole(ctx context.Context) error {
-	hasPeer := len(slices.DeleteFunc(s.otherAgents(), s.isRevoked)) > 0
+	hasPeer := len(s.agents().Unrevoked(s.currentPlan())) > 0
 	if hasPeer && s.isolated() || s.ledger.BackupMayLack(ctx) || s.references.MayLack(ctx) || s.mappings.MayLack(ctx) {
 		return errMayLack
 	}
 	return nil
-}
-
-func (s *site) isRevoked(agent string) bool {
-	return pki.AgentIsRevoked(s.currentPlan(), slices.Index(s.Config.Agents, agent)+1)
 }
 
 func (s *site) serveBackup(w http.ResponseWriter, r *http.Request) {

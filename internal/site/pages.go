@@ -3,7 +3,6 @@ package site
 import (
 	"context"
 	"net/http"
-	"slices"
 
 	"kestrel/internal/account"
 	"kestrel/internal/api"
@@ -11,6 +10,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/site/peers"
 	"kestrel/internal/site/web"
 )
 
@@ -44,8 +44,9 @@ func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 	})
 }
 
-// otherAgents returns their addresses.
-func (s *site) otherAgents() []string {
-	number := s.Identity.Name.Number()
-	return slices.Delete(slices.Clone(s.Config.Agents), number-1, number)
+func (s *site) agents() peers.Set {
+	return peers.Set{Addrs: s.Config.Agents, Self: s.Identity.Name.Number()}
 }
+
+// otherAgents returns their addresses.
+func (s *site) otherAgents() []string { return s.agents().Others() }

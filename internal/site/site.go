@@ -153,7 +153,7 @@ func newSite(m *host.Machine) (*site, error) {
 		return nil, err
 	}
 	s.mappings, err = mappings.Open(mappings.Options{
-		Data: cfg.Data, Others: s.otherAgents(), LAN: m.LAN, Authorize: s.authorize, Plan: s.currentPlan, Revoked: s.isRevoked,
+		Data: cfg.Data, Agents: s.agents(), LAN: m.LAN, Authorize: s.authorize, Plan: s.currentPlan,
 	})
 	if err != nil {
 		return nil, err

@@ -147,9 +147,9 @@ func read(text string, options Options) (_ *File, at int, _ error) {
 	}
 	// The missing mapping may name a column that is not read. Plain files must go on while an agent is lost.
 	unread := f.unused(func(i int) bool { return f.contents[i].filled > 0 })
-	if err := options.Known.Err(); err != nil && len(f.mapping.Flags()) == 0 && len(unread) > 0 {
+	if options.Known.Partial && len(f.mapping.Flags()) == 0 && len(unread) > 0 {
 		plain := answer(Result.Flag(), f.name(f.columns[Result]), "the plant has saved none for this header")
-		return nil, f.body.at, ask([]Answer{plain}, "%v", err)
+		return nil, f.body.at, ask([]Answer{plain}, "%v", options.Known.Err())
 	}
 	if at, err := f.check(); err != nil {
 		return nil, at, err

@@ -22,14 +22,18 @@ type Known struct {
 	// Mappings has several for one header only if its two agents each saved one while they were apart.
 	Mappings []Saved `json:"mappings"`
 	Partial  bool    `json:"partial,omitempty" doc:"The agent is on a new disk and has not heard the other, which may have more mappings"`
+	Unheard  bool    `json:"unheard,omitempty" doc:"The agent does not hear the other at present, which may have later mappings"`
 }
 
 // Err says so if the plant may have more mappings.
 func (k Known) Err() error {
-	if !k.Partial {
-		return nil
+	switch {
+	case k.Partial:
+		return errors.New("the site agent that answers is new, and has yet to copy the other's mappings")
+	case k.Unheard:
+		return errors.New("the site agent that answers does not hear the other, which may have later mappings")
 	}
-	return errors.New("the site agent that answers is new or runs release 3, and has yet to copy the other's mappings")
+	return nil
 }
 
 // Saved is a mapping that a plant keeps for the files with one header.

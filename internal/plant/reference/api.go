@@ -31,7 +31,7 @@ type Listing struct {
 	Classes    []string `json:"classes,omitempty" doc:"The fleet file's classes of defect or, if it lists none, those of the references"`
 	Space      int64    `json:"space" doc:"The most bytes that all lines may take. Zero if the fleet file turns references off"`
 	Full       bool     `json:"full,omitempty" doc:"This agent's disk is too full to collect any"`
-	Partial    bool     `json:"partial,omitempty" doc:"This agent has not copied the other's references, or no longer hears it, so there may be more"`
+	Partial    bool     `json:"partial,omitempty" doc:"This agent has not copied the other's references, no longer hears it, or has a damaged list, so there may be more"`
 }
 
 // Summary counts one line's references.

@@ -57,7 +57,7 @@ func (l Listing) Notes() (notes []string) {
 		notes = append(notes, "The fleet file turns references off in this plant, so none is used.")
 	}
 	if l.Partial {
-		notes = append(notes, "This agent has not copied the other's references, or no longer hears it, so there may be more.")
+		notes = append(notes, "This agent has not copied the other's references, no longer hears it, or has a damaged list, so there may be more.")
 	}
 	if l.Full {
 		notes = append(notes, "This agent's disk is nearly full, so it collects no references.")

@@ -3,9 +3,8 @@ package ledger
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 
-	"kestrel/internal/pki"
+	"kestrel/internal/site/peers"
 )
 
 // MayLack reports whether another machine may have records or labels that this agent has not copied, or has lost to damage.
@@ -20,9 +19,14 @@ func (l *Ledger) MayLack(ctx context.Context) bool {
 
 // mayLack needs the turn.
 func (l *Ledger) mayLack() bool {
-	p := l.plan.Load()
-	return l.isDamaged() || l.freshness.isApart() || p != nil && len(p.Agents) > len(l.Agents)
+	return !l.isWhole(l.isDamaged())
 }
+
+func (l *Ledger) isWhole(damaged bool) bool {
+	return l.agents().Whole(l.plan.Load(), damaged, l.freshness.progress)
+}
+
+func (l *Ledger) agents() peers.Set { return peers.Set{Addrs: l.Agents, Self: l.Self.Number()} }
 
 // isDamaged reports whether a reader has met damage whose repair has not begun. It needs the turn.
 func (l *Ledger) isDamaged() bool {
@@ -30,14 +34,8 @@ func (l *Ledger) isDamaged() bool {
 	return l.lostRecords || l.lostLabels
 }
 
-func (l *Ledger) isRevoked(peer string) bool {
-	return pki.AgentIsRevoked(l.plan.Load(), slices.Index(l.Agents, peer)+1)
-}
-
 // unrevokedPeers returns the addresses of the other agents that the plant still has.
-func (l *Ledger) unrevokedPeers() []string {
-	return slices.DeleteFunc(slices.Clone(l.peers), l.isRevoked)
-}
+func (l *Ledger) unrevokedPeers() []string { return l.agents().Unrevoked(l.plan.Load()) }
 
 // noteCopied ends a new agent's first copy, if no other agent has more to give. It needs the turn.
 func (l *Ledger) noteCopied() {

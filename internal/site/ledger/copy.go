@@ -86,8 +86,8 @@ func (l *Ledger) serveCopy(ctx context.Context, _ pki.Name, batch part.Entries) 
 
 // othersAnswer reports whether this agent has what the plant's other agents have, and can still hear them. A split of the
 // LAN takes seconds to fail a pull, so it asks.
-func (l *Ledger) othersAnswer(ctx context.Context, p *plan.Plan) bool {
-	if l.freshness.isApart() || len(p.Agents) > len(l.Agents) {
+func (l *Ledger) othersAnswer(ctx context.Context) bool {
+	if !l.isWhole(false) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)

@@ -31,11 +31,12 @@ func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 }
 
 func (l *Ledger) feed(ctx context.Context, after string) (part.Feed, error) {
-	feed := part.Feed{Records: []part.FedRecord{}, Partial: l.freshness.isApart()}
+	feed := part.Feed{Records: []part.FedRecord{}}
 	if after == part.CursorNow {
 		err := l.withTurn(ctx, func() error {
 			sum, err := l.digestAt(l.records.End())
 			feed.Cursor = l.cursorAt(part.LogPlace{Log: l.history.logName(), Position: l.records.End(), Digest: sum}, part.Cursor{})
+			feed.Partial = l.mayLack()
 			return err
 		})
 		return feed, err

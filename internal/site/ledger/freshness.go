@@ -7,6 +7,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/site/peers"
 )
 
 // These are reasons to be behind. The others are the addresses of agents with records or labels that are not yet here.
@@ -42,20 +43,20 @@ func newFreshness() *freshness {
 }
 
 // begin starts a run, in which neither the nodes nor the other agents have been heard.
-func (f *freshness) begin(peers []string) {
+func (f *freshness) begin(others []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	clear(f.current)
-	for _, peer := range peers {
+	for _, peer := range others {
 		f.behind[peer], f.uncopied[peer], f.starting[peer] = true, true, true
 	}
 }
 
 // askAgain notes that the other agents may have what this one has lost.
-func (f *freshness) askAgain(peers []string) {
+func (f *freshness) askAgain(others []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, peer := range peers {
+	for _, peer := range others {
 		f.uncopied[peer] = true
 	}
 }
@@ -139,6 +140,18 @@ func (f *freshness) isApart() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return len(f.uncopied)+len(f.silent) > 0
+}
+
+func (f *freshness) progress(peer string) peers.Progress {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case f.uncopied[peer]:
+		return peers.Copying
+	case f.silent[peer]:
+		return peers.Silent
+	}
+	return peers.Copied
 }
 
 func (f *freshness) setBehind(reason string, behind bool) {

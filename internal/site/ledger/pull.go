@@ -239,7 +239,7 @@ func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 }
 
 func (p *puller) noteUnanswered(ctx context.Context) {
-	if !p.isRevoked(p.peer) {
+	if !p.agents().Revoked(p.plan.Load(), p.peer) {
 		p.freshness.unanswered(p.peer)
 		return
 	}

@@ -102,7 +102,7 @@ func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, erro
 	if q.Model != "" && !slices.ContainsFunc(p.Lines, func(line plan.Line) bool { return asked(line.ID) && lists(&line, modelMeant(&line, q.Model)) }) {
 		return part.Queue{}, rpc.Errorf(http.StatusBadRequest, "%s has no model %.80q", cmp.Or(only, string(p.Plant)), q.Model)
 	}
-	queue := part.Queue{Parts: []part.Queued{}, Partial: l.freshness.isRecounting() || !l.othersAnswer(ctx, p) && !l.nodesAnswer(ctx, p, asked)}
+	queue := part.Queue{Parts: []part.Queued{}, Partial: l.freshness.isRecounting() || !l.othersAnswer(ctx) && !l.nodesAnswer(ctx, p, asked)}
 	var waiting []gate.Waiting[part.Queued]
 	err = l.withTurn(ctx, func() error {
 		for _, line := range slices.Sorted(maps.Keys(l.state.Lines)) {

@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
+	"kestrel/internal/site/peers"
 )
 
 const (
@@ -28,14 +29,12 @@ const (
 type Options struct {
 	// Data is the agent's data folder.
 	Data string
-	// Others has the addresses of the plant's other agents, which LAN calls.
-	Others    []string
+	// Agents are the plant's, which LAN calls.
+	Agents    peers.Set
 	LAN       *http.Client
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
-	// Plan is called only once a token has been accepted, and so once there is one.
+	// Plan returns nil until the agent has one, and no token is accepted before then.
 	Plan func() *plan.Plan
-	// Revoked, if set, reports whether the plant goes on without one of the Others.
-	Revoked func(addr string) bool
 }
 
 // Service is one agent's mappings.
@@ -63,10 +62,10 @@ func (s *Service) Mount(mux *http.ServeMux) {
 
 // Known returns what helps to read the plant's files.
 func (s *Service) Known(ctx context.Context) labelfile.Known {
-	_ = s.exchange(ctx, readTimeout, nil) // each import says by whose mapping it was read
+	whole, _ := s.exchange(ctx, readTimeout, nil)
 	p := s.Plan()
 	known := labelfile.Known{Plant: string(p.Plant), Lines: []string{}, Classes: p.Site.Classes, Mappings: s.get().standing()}
-	known.Partial = !s.whole.Load()
+	known.Partial, known.Unheard = !s.whole.Load(), !whole
 	for _, line := range p.Lines {
 		known.Lines = append(known.Lines, path.Base(string(line.ID)))
 		for _, model := range line.Models {
@@ -79,14 +78,17 @@ func (s *Service) Known(ctx context.Context) labelfile.Known {
 }
 
 // MayLack copies the other agents' edits, and reports whether that has failed.
-func (s *Service) MayLack(ctx context.Context) bool { return s.exchange(ctx, writeTimeout, nil) != nil }
+func (s *Service) MayLack(ctx context.Context) bool {
+	whole, _ := s.exchange(ctx, writeTimeout, nil)
+	return !whole
+}
 
 func (s *Service) change(ctx context.Context, by string, c labelfile.Change) (changed labelfile.Changed, _ error) {
-	_ = s.exchange(ctx, readTimeout, nil) // a mapping that is missed here stands beside the new one, and neither is used
+	_, _ = s.exchange(ctx, readTimeout, nil) // a mapping that is missed here stands beside the new one, and neither is used
 	if err := s.grow(func(h history) (history, error) { return h.changed(by, c) }); err != nil {
 		return changed, err
 	}
-	if err := s.exchange(ctx, writeTimeout, s.get()); err != nil {
+	if _, err := s.exchange(ctx, writeTimeout, s.get()); err != nil {
 		changed.Uncopied = rpc.Plainly(err)
 	}
 	return changed, nil
@@ -109,7 +111,7 @@ func (s *Service) answer(_ context.Context, _ pki.Name, o offer) (history, error
 	}), err
 }
 
-func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits history) error {
+func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits history) (whole bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	o := offer{Edits: edits}
@@ -117,22 +119,27 @@ func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits his
 		o.Have = append(o.Have, e.ID)
 	}
 	var failures []error
-	for _, addr := range s.Others {
+	p, progress := s.Plan(), map[string]peers.Progress{}
+	for _, addr := range s.Agents.Others() {
 		lacking, err := rpc.Call[history](ctx, s.LAN, addr, pathExchange, o)
-		if err == nil || s.Revoked == nil || !s.Revoked(addr) {
-			failures = append(failures, err, s.merge(lacking))
+		if err == nil {
+			progress[addr], err = peers.Copying, s.merge(lacking)
+		}
+		if err == nil {
+			progress[addr] = peers.Copied
+		} else if s.Agents.Counts(p, addr, progress[addr]) {
+			failures = append(failures, err)
 		}
 	}
-	// An agent of release 3 answers 404, and has no mappings.
-	if !slices.ContainsFunc(failures, func(err error) bool { return err != nil && rpc.StatusOf(err) != http.StatusNotFound }) {
+	if failures == nil {
 		s.noteWhole()
 	}
-	return errors.Join(failures...)
+	return s.Agents.Whole(p, false, func(addr string) peers.Progress { return progress[addr] }), errors.Join(failures...)
 }
 
 // Run copies the other agent's edits until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	for running := true; running; running = clock.Sleep(ctx, copyInterval) {
-		_ = s.exchange(ctx, writeTimeout, nil) // the polls between the agents report a silent one
+		_, _ = s.exchange(ctx, writeTimeout, nil) // the polls between the agents report a silent one
 	}
 }

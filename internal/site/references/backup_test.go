@@ -180,3 +180,31 @@ func TestALostImageOfARetiredLineCanBeRemovedOrAddedAgain(t *testing.T) {
 		must(t, err)
 	}
 }
+
+func TestAListIsPartialWhileDamageHidesReferencesThatNoAgentHas(t *testing.T) {
+	for name, answer := range map[string]func(a *agent, saved string){
+		"a restore": (*agent).restore,
+		"an import": func(a *agent, _ string) { a.add("z") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoAgents(t)
+			saved, err := a.backUp()
+			must(t, err)
+			a.add("x")
+			a.add("y")
+			a.flip("catalog")
+			b.wipe()
+			for _, partial := range []bool{true, false} {
+				for range 2 {
+					a.crash()
+					a.scrubCatalog()
+					settle(a, b)
+					if listing, err := a.List(t.Context(), Query{}); err != nil || listing.Partial != partial || a.MayLack(t.Context()) != partial {
+						t.Errorf("got %+v, %v", listing, err)
+					}
+				}
+				answer(a, saved)
+			}
+		})
+	}
+}

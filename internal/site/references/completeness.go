@@ -5,9 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"kestrel/internal/pki"
-	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/site/peers"
 )
 
 // Completeness says whether a library has all that the plant's other agents have. No disk can tell that by itself: it may
@@ -17,7 +16,7 @@ type Completeness int
 const (
 	// NeverCopied is a library that is empty and has not heard the others, or that still lacks images which they have.
 	NeverCopied Completeness = iota
-	// Unheard is one with a catalog of its own, which does not hear the others at present.
+	// Unheard is one with a catalog of its own, which does not hear the others at present, or has damage that they cannot repair.
 	Unheard
 	// Whole has the catalog of each agent that is not revoked, as that one has just given it.
 	Whole
@@ -31,7 +30,7 @@ func (lib *Library) Completeness() Completeness {
 	switch {
 	case lib.missesAnAgent() || !caughtUp && (lib.heardAll() || lib.beganEmpty):
 		return NeverCopied
-	case !caughtUp || slices.ContainsFunc(lib.others(), func(p *peer) bool { return p.err != nil || p.more }):
+	case !caughtUp || !lib.agents().Whole(lib.plan.Load(), lib.hidesReferences(), lib.progress):
 		return Unheard
 	}
 	return Whole
@@ -55,7 +54,7 @@ func (lib *Library) Copied() bool {
 // others returns the agents that count: all but those that are revoked and silent. It needs lib.mu.
 func (lib *Library) others() []*peer {
 	return slices.DeleteFunc(slices.Clone(lib.peers), func(p *peer) bool {
-		return (p.err != nil || !p.heard) && pki.AgentIsRevoked(lib.plan.Load(), p.number)
+		return !lib.agents().Counts(lib.plan.Load(), p.addr, lib.progress(p.addr))
 	})
 }
 
@@ -80,20 +79,20 @@ func (lib *Library) heardAll() bool {
 // missesAnAgent reports whether the plant may have an agent for which this one has no address. Only a plan can say that it has none.
 func (lib *Library) missesAnAgent() bool {
 	p := lib.plan.Load()
-	return p == nil || lib.unlisted(p) != ""
+	return p == nil || lib.agents().Unlisted(p) != ""
 }
 
-// unlisted returns an agent that the plan lists and this one's file lacks, or "".
-func (lib *Library) unlisted(p *plan.Plan) string {
-	if p == nil {
-		return ""
+func (lib *Library) agents() peers.Set { return peers.Set{Addrs: lib.Agents, Self: lib.Number} }
+
+// progress needs lib.mu.
+func (lib *Library) progress(addr string) peers.Progress {
+	switch i := slices.IndexFunc(lib.peers, func(p *peer) bool { return p.addr == addr }); {
+	case i < 0 || lib.peers[i].err != nil || !lib.peers[i].heard:
+		return peers.Silent
+	case lib.peers[i].more:
+		return peers.Copying
 	}
-	for _, agent := range p.Agents {
-		if name, _ := pki.ParseName(agent); name.Number() > len(lib.Agents) {
-			return agent
-		}
-	}
-	return ""
+	return peers.Copied
 }
 
 // peerMayHave reports whether another agent may have the image of one of the line's entries, which this one lacks. Where

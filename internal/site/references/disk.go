@@ -35,6 +35,8 @@ const (
 type page struct {
 	Format  int      `json:"format"`
 	Changes []change `json:"changes"`
+	// Answered is how many damaged pages the log had when a person last restored, added or removed references.
+	Answered int `json:"answered,omitempty"`
 }
 
 // load reads the catalog and the list of images. What is damaged comes back from the other agent.
@@ -42,6 +44,7 @@ func (lib *Library) load() (err error) {
 	if lib.log, err = seglog.Open(filepath.Join(lib.Dir, "catalog"), segmentSize); err != nil {
 		return err
 	}
+	var answered int
 	for _, segment := range lib.log.Segments() {
 		for stored, err := range lib.log.ReadSegment(segment) {
 			if err != nil {
@@ -51,6 +54,7 @@ func (lib *Library) load() (err error) {
 			if stored.Damaged || json.Unmarshal(stored.Data, &p) != nil {
 				slog.Warn("part of the list of references is damaged, and will be copied from the other agent")
 				lib.beganDamaged = true
+				lib.lostPages++
 				continue
 			}
 			if p.Format > catalogFormat {
@@ -60,7 +64,11 @@ func (lib *Library) load() (err error) {
 				lib.catalog.merge(ch)
 			}
 			lib.logged += len(p.Changes)
+			answered = max(answered, p.Answered)
 		}
+	}
+	if lib.lostPages <= answered {
+		lib.lostPages = 0
 	}
 	lib.saved, lib.beganEmpty = lib.catalog.seq, lib.catalog.seq == 0
 	lib.synced.Store(new(lib.log.End()))
@@ -123,7 +131,7 @@ func (lib *Library) save() error {
 
 func encodePages(changes []change) (pages [][]byte, _ error) {
 	for some := range slices.Chunk(changes, pageSize) {
-		encoded, err := json.Marshal(page{catalogFormat, some})
+		encoded, err := json.Marshal(page{Format: catalogFormat, Changes: some})
 		if err != nil {
 			return nil, err
 		}
@@ -152,6 +160,25 @@ func (lib *Library) scrubCatalog() {
 func (lib *Library) lacksNames() bool {
 	maps.DeleteFunc(lib.unnamed, func(image plan.Digest, _ bool) bool { return !lib.catalog.unused[image] })
 	return lib.beganDamaged && len(lib.unnamed) > 0
+}
+
+// hidesReferences reports whether damage has taken references that nothing has brought back. It needs lib.mu.
+func (lib *Library) hidesReferences() bool { return lib.lostPages > 0 && lib.lacksNames() }
+
+// answerDamage notes that a person has dealt with the references. Collected ones may never come back, and must not leave
+// every list and backup partial.
+func (lib *Library) answerDamage() error {
+	lib.saving.Lock()
+	defer lib.saving.Unlock()
+	lib.mu.Lock()
+	lost, hides := lib.lostPages, lib.hidesReferences()
+	lib.lostPages = 0
+	lib.mu.Unlock()
+	if !hides {
+		return nil
+	}
+	encoded, _ := json.Marshal(page{Format: catalogFormat, Answered: lost}) // numbers always encode
+	return errors.Join(lib.log.Append(encoded), lib.log.Sync())
 }
 
 func (lib *Library) imagesDir() string { return filepath.Join(lib.Dir, "images") }

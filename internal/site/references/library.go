@@ -90,8 +90,10 @@ type Library struct {
 	catalog *catalog
 	// beganEmpty says that the disk had no catalog at the start.
 	beganEmpty bool
-	sets       map[string]cachedSet
-	rejects    map[string]*labelledRejects
+	// lostPages counts the log's damaged pages, unless a person has restored, added or removed references since.
+	lostPages int
+	sets      map[string]cachedSet
+	rejects   map[string]*labelledRejects
 	// contents has the Content of the imported images that have been compared with a live part's.
 	contents map[plan.Digest]plan.Digest
 	// late has the changes by labels whose records have expired, until CommitLate.
@@ -117,8 +119,8 @@ func Open(o Options) (*Library, error) {
 
 // SetPlan notes the agent's newest plan. It never waits.
 func (lib *Library) SetPlan(p *plan.Plan) {
-	before := lib.unlisted(lib.plan.Swap(p))
-	if agent := lib.unlisted(p); agent != "" && agent != before {
+	before := lib.agents().Unlisted(lib.plan.Swap(p))
+	if agent := lib.agents().Unlisted(p); agent != "" && agent != before {
 		slog.Warn("`agents` lacks an agent of this plant, so nothing is copied from it: add its address, or revoke it if it is gone", "agent", agent)
 	}
 }

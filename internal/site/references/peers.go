@@ -222,7 +222,7 @@ func (lib *Library) copyImages(ctx context.Context, p *plan.Plan, addr string, e
 
 // commit saves a person's changes, which are in the catalog already, and has another agent save them too.
 func (lib *Library) commit(ctx context.Context, changes []change) (reference.Copies, error) {
-	if err := lib.save(); err != nil {
+	if err := errors.Join(lib.answerDamage(), lib.save()); err != nil {
 		return reference.Copies{}, fmt.Errorf("cannot save the list of references: %w", err)
 	}
 	if slices.ContainsFunc(changes, func(ch change) bool { return ch.Edit != nil }) {
