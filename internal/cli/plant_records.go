@@ -137,7 +137,7 @@ func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (
 		err := c.only(agent).call(asking, http.MethodGet, part.PathRecords+"?"+url.Values{"after": {cursor}}.Encode(), nil, &feed)
 		cancel()
 		switch {
-		case rpc.IsRefusal(err) && rpc.StatusOf(err) != http.StatusNotFound && !drained.Partial: // release 3 has no such call
+		case rpc.IsRefusal(err) && !drained.Partial:
 			return part.Feed{}, err
 		case err != nil:
 			failures = append(failures, errors.New(err.Error())) // the status is left behind, since it would end a follower

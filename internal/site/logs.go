@@ -28,10 +28,7 @@ func (s *site) serveLog(r *http.Request) (log nodelog.Log, _ error) {
 	ctx, cancel := context.WithTimeout(r.Context(), logTimeout)
 	defer cancel()
 	log, err := rpc.Call[nodelog.Log](ctx, s.LAN, addr, nodelog.PathOnNode, nodelog.Query{Node: id})
-	switch {
-	case rpc.StatusOf(err) == http.StatusNotFound:
-		return log, rpc.Errorf(http.StatusConflict, "%s runs an earlier release, so its log is only on its own machine", id)
-	case err != nil:
+	if err != nil {
 		return log, rpc.Errorf(http.StatusServiceUnavailable, "%s does not answer: %v", id, err)
 	}
 	return log, nil

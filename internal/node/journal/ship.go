@@ -116,7 +116,7 @@ func (s *shipper) has(end seglog.Position) bool {
 // records, or a steady stream of them would keep all records from an agent whose disk is slow.
 func (s *shipper) pack(c cut, labelsAlone bool) (part.Shipment, seglog.Position) {
 	j := s.journal
-	shipment := part.Shipment{Run: s.receipt.Run, Boot: j.boot, LabelsFrom: new(s.receipt.LabelsTo), LabelsTo: s.receipt.LabelsTo}
+	shipment := part.Shipment{Run: s.receipt.Run, Boot: j.boot, LabelsFrom: s.receipt.LabelsTo, LabelsTo: s.receipt.LabelsTo}
 	if shipment.Run == 0 {
 		return shipment, s.scanned
 	}

@@ -17,8 +17,7 @@ const (
 	PathFlush = "/journal/v1/flush"
 	// PathHold, on a node, takes Entries and answers once they are on its disk.
 	PathHold = "/journal/v1/hold"
-	// PathHoldForModels is the same, for entries that count for only some of a line's models. A node of release 3 would
-	// pass those on as labels of the whole part, and lacks this path.
+	// PathHoldForModels is the same. Agents of release 4 use it for entries that count for only some of a line's models.
 	PathHoldForModels = "/journal/v2/hold"
 )
 
@@ -39,10 +38,9 @@ type Shipment struct {
 	Sent   time.Time     `json:"sent,omitzero"`
 	Uptime time.Duration `json:"uptime,omitempty"`
 	// Labels are those that the node holds for the agents, from LabelsFrom to LabelsTo in its log of them.
-	// Release 3 gives no LabelsFrom.
-	Labels     []Entry          `json:"labels,omitempty"`
-	LabelsFrom *seglog.Position `json:"labels_from,omitempty"`
-	LabelsTo   seglog.Position  `json:"labels_to,omitzero"`
+	Labels     []Entry         `json:"labels,omitempty"`
+	LabelsFrom seglog.Position `json:"labels_from"`
+	LabelsTo   seglog.Position `json:"labels_to,omitzero"`
 	// Starts are those that the node keeps for others.
 	Starts []Start `json:"starts,omitempty"`
 	// Complete says that with this the agent has all that the node had when it got Beacon and the plan of Epoch.

@@ -44,15 +44,12 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	holders, onNode := l.holders(p), part.PathHold
-	if slices.ContainsFunc(labels, func(e part.Entry) bool { return e.Model != "" || len(e.Owners) > 0 }) {
-		onNode = part.PathHoldForModels
-	}
+	holders := l.holders(p)
 	results := make(chan error, len(holders))
 	err := errors.New("no node has reported to this agent")
 	for asked, failed := 0, 0; failed < len(holders); {
 		if asked < len(holders) && ctx.Err() == nil {
-			addr, path := holders[asked], onNode
+			addr, path := holders[asked], part.PathHold
 			if asked < len(l.peers) {
 				path = pathCopy
 			}

@@ -4,36 +4,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 )
-
-func TestNoNodeOfRelease3HoldsALabelThatItWouldGiveToEveryModel(t *testing.T) {
-	t.Parallel()
-	p := twoStations(t)
-	a, node := p.agents[0], p.nodes[0]
-	p.crash(p.agents[1])
-	current := node.serves.Load()
-	release3 := http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, "/journal/v1/") {
-			(*current).ServeHTTP(w, r)
-		} else {
-			http.NotFound(w, r)
-		}
-	}))
-	for _, label := range []part.Label{{Part: id(1), Line: "l01", Model: "top"}, {Part: id(2), Line: "l01", Defective: true, Class: "crack"}} {
-		node.serves.Store(&release3)
-		p.label(a, allGood(1))
-		if _, status := p.tryLabels(a, []part.Label{label}); status != http.StatusServiceUnavailable {
-			t.Errorf("%+v got %d", label, status)
-		}
-		node.serves.Store(current)
-		p.label(a, []part.Label{label})
-	}
-}
 
 func TestAThresholdsTrialSaysThatANewAgentMayLackLabels(t *testing.T) {
 	t.Parallel()

@@ -278,11 +278,9 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 			p.freshness.pulled(p.peer, true, true)
 		}
 		p.freshness.setBacklog(p.peer, got.More && !got.NeverCopied)
-		if got.Run != 0 { // release 3 does not say
-			p.noteRun(got.Run, got.Uptime, arrived)
-			p.otherSince = p.steadyNow() - got.TotalsAge
-			p.otherBehind = beyondSlack(time.Duration(p.steadyNow()-got.Steady)*time.Millisecond - (clock.Now() - arrived))
-		}
+		p.noteRun(got.Run, got.Uptime, arrived)
+		p.otherSince = p.steadyNow() - got.TotalsAge
+		p.otherBehind = beyondSlack(time.Duration(p.steadyNow()-got.Steady)*time.Millisecond - (clock.Now() - arrived))
 		return errors.Join(err, p.copyHeld(got.HeldOf, got.Held), p.addLabels(labels))
 	})
 	if err != nil {

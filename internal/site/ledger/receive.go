@@ -87,7 +87,7 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		return err
 	}
 	// An agent that has been put back with its memory has less than its last receipt said.
-	if s.LabelsFrom == nil || *s.LabelsFrom == l.state.Held[node] {
+	if s.LabelsFrom == l.state.Held[node] {
 		l.state.Held[node] = s.LabelsTo
 	}
 	for _, block := range s.Blocks {
