@@ -21,8 +21,10 @@ func Agent(number int, c Contact, has, intended plan.Epoch) api.AgentStatus {
 	return row
 }
 
-// Warnings returns what the named site agent says is wrong with its records and labels, worst first.
-func Warnings(agent string, l health.Ledger) (all []api.Warning) {
+// Warnings returns what the named site agent says is wrong with its records, labels and alarms, worst first.
+func Warnings(agent string, g health.Agent) (all []api.Warning) {
+	const catchingUp = "catching_up"
+	l := g.Ledger
 	for _, c := range []struct {
 		kind string
 		only health.Ledger
@@ -30,12 +32,16 @@ func Warnings(agent string, l health.Ledger) (all []api.Warning) {
 		{"records_deleted", health.Ledger{Cuts: l.Cuts}},
 		{"disk_low", health.Ledger{DiskLow: l.DiskLow, FreeMB: l.FreeMB, Full: l.Full, RoomHours: l.RoomHours}},
 		{"disk_slow", health.Ledger{SlowDisk: l.SlowDisk}},
-		{"catching_up", health.Ledger{Rebuilding: l.Rebuilding, Copying: l.Copying, Counting: l.Counting}},
+		{catchingUp, health.Ledger{Rebuilding: l.Rebuilding, Copying: l.Copying, Counting: l.Counting}},
 		{"ids_reused", health.Ledger{Overrun: l.Overrun, Undated: l.Undated}},
 		{"labels_unmatched", health.Ledger{Unmatched: l.Unmatched}},
 		{"node_clock", health.Ledger{Clocks: l.Clocks}},
 	} {
-		if said := c.only.Warnings(); len(said) > 0 {
+		said := c.only.Warnings()
+		if c.kind == catchingUp && g.AlarmsUnknown {
+			said = append(said, "it has yet to hear which alarms stand on its lines")
+		}
+		if len(said) > 0 {
 			all = append(all, api.Warning{Kind: c.kind, Obstacle: api.Obstacle{Scope: fleet.Scope(agent), Reason: strings.Join(said, "; ")}})
 		}
 	}

@@ -57,11 +57,8 @@ func (s *site) status() api.SiteStatus {
 		Fetch: s.rules.Fetch(), Withdrawn: s.withdrawnLocked(), Locals: memory.Standing(), Audit: s.audit(), Ledger: s.ledgerStatus(),
 	}
 	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)
-	view.Agents, view.Warnings = s.rules.Agents(now), account.Warnings(view.Agent, view.Ledger)
-	view.Warnings = slices.Concat(view.Warnings, s.mqtt.Warnings())
-	if !s.watcher.KnowsAlarms() {
-		view.Warnings = withAlarmsUnknown(view.Warnings, view.Agent)
-	}
+	own := account.Warnings(view.Agent, health.Agent{Ledger: view.Ledger, AlarmsUnknown: !s.watcher.KnowsAlarms()})
+	view.Agents, view.Warnings = s.rules.Agents(now), slices.Concat(own, s.mqtt.Warnings())
 	view.Alarms = account.LineAlarms(s.watcher.Alarms())
 	view.Holds = s.rules.Holds()
 	view.Unstocked = account.Unstocked(s.plan.Plant, s.rules.Lacks())
@@ -77,14 +74,4 @@ func (s *site) status() api.SiteStatus {
 		}
 	}
 	return view
-}
-
-// withAlarmsUnknown leaves the agent one warning of the kind, since each is a series of its metrics.
-func withAlarmsUnknown(warnings []api.Warning, agent string) []api.Warning {
-	const kind, reason = "catching_up", "it has yet to hear which alarms stand on its lines"
-	if i := slices.IndexFunc(warnings, func(w api.Warning) bool { return w.Kind == kind }); i >= 0 {
-		warnings[i].Reason += "; " + reason
-		return warnings
-	}
-	return append(warnings, api.Warning{Kind: kind, Obstacle: api.Obstacle{Scope: fleet.Scope(agent), Reason: reason}})
 }

@@ -153,7 +153,7 @@ func TestLineThatSitsOutARolloutIsNoCauseForAnAlert(t *testing.T) {
 func TestEachKindOfWarningHasASeries(t *testing.T) {
 	s, _ := largeFleet(t)
 	var view api.FleetView
-	view.Warnings = account.Warnings("p0/site/1", health.Ledger{DiskLow: true, Unmatched: 100})
+	view.Warnings = account.Warnings("p0/site/1", health.Agent{Ledger: health.Ledger{DiskLow: true, Unmatched: 100}})
 	view.Warnings = append(view.Warnings, api.Warning{Obstacle: api.Obstacle{Scope: "p0/l0"}, Kind: string(health.LateVerdicts)})
 	if _, sums := scrape(t, Fleet{state: s, view: view}); sums["kestrel_agent_warning"] != 2 || sums["kestrel_line_impaired p0/l0"] != 1 {
 		t.Errorf("%v warnings of agents are exported, and %v of lines", sums["kestrel_agent_warning"], sums["kestrel_line_impaired"])

@@ -261,7 +261,7 @@ func (t *Tracker) Warnings(s *rollout.State, id fleet.PlantID, now time.Duration
 	p := t.plant(id)
 	for _, g := range p.agents {
 		if name := agentName(id, g.number); t.contact(s, p, g.taken, now).Fresh() {
-			all, heard = append(all, account.Warnings(name, g.Ledger)...), append(heard, fleet.Scope(name))
+			all, heard = append(all, account.Warnings(name, g.Agent)...), append(heard, fleet.Scope(name))
 			if !s.Knows(id, g.Plans()...) {
 				reason := "has a plan from a history that HQ has lost, so its plant gets no other: see 'kestrel hq rejoin " + string(id) + " --dry-run'"
 				all = append(all, api.Warning{Obstacle: api.Obstacle{Scope: fleet.Scope(name), Reason: reason}, Kind: "diverged"})

@@ -148,7 +148,7 @@ func TestAWarningIsToldOnceAndEndsOnlyOnItsAgentsWord(t *testing.T) {
 	a, agent := newAudience(t), []fleet.Scope{"p01/site/1"}
 	a.state.Fleet = onePlant()
 	low := func(freeMB int64) Sight {
-		return Sight{Heard: agent, Warnings: account.Warnings("p01/site/1", health.Ledger{DiskLow: true, FreeMB: freeMB})}
+		return Sight{Heard: agent, Warnings: account.Warnings("p01/site/1", health.Agent{Ledger: health.Ledger{DiskLow: true, FreeMB: freeMB}})}
 	}
 	a.sees(low(3000), time.Minute, "plant.warning 1")
 	a.sees(low(2500), time.Minute)
@@ -158,7 +158,7 @@ func TestAWarningIsToldOnceAndEndsOnlyOnItsAgentsWord(t *testing.T) {
 
 func TestAWarningEndsWithItsAgent(t *testing.T) {
 	const agent = "p01/site/1"
-	low := Sight{Heard: []fleet.Scope{agent}, Warnings: account.Warnings(agent, health.Ledger{DiskLow: true})}
+	low := Sight{Heard: []fleet.Scope{agent}, Warnings: account.Warnings(agent, health.Agent{Ledger: health.Ledger{DiskLow: true}})}
 	for name, remove := range map[string]func(*rollout.State){
 		"revoked":       func(s *rollout.State) { s.Revoked = map[plan.KeyID]trust.Revocation{s.Machines[agent].Key: {}} },
 		"plant removed": func(s *rollout.State) { s.Fleet = &fleet.File{} },
