@@ -17,7 +17,7 @@ import (
 )
 
 func TestAFormRemovesNoReferenceWhoseTruthHasChangedSinceItsPage(t *testing.T) {
-	lib, err := references.Open(references.Options{
+	lib, err := references.Open(references.Options{NodeAddrs: func() map[fleet.NodeID]string { return nil },
 		Dir: t.TempDir(), Room: func(*plan.Plan) int64 { return 1 << 40 },
 		Authorize: func(*http.Request, ...plan.Role) (string, error) { return "ann", nil },
 	})
