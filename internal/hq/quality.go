@@ -35,8 +35,8 @@ func (s *server) saveQuality(ctx context.Context, t *tenure) {
 	}
 }
 
-// saveTotals commits what only this leader has of a version's totals. Plants do not send those of a cancelled rollout or a
-// withdrawn version again, so a new leader could not get them.
+// saveTotals commits what only this leader has of a version's totals. An agent that has restarted, or runs release 4, does not
+// send those of a cancelled rollout or a withdrawn version to a new leader.
 func (s *server) saveTotals(ctx context.Context, v plan.Version) error {
 	t, _ := s.leading()
 	if t == nil {

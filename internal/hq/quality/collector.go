@@ -14,12 +14,14 @@ import (
 // Plants has each plant's tallies of one version, in the order of their keys. No list is ever changed in place.
 type Plants map[fleet.PlantID][]health.Tally
 
+// covers reports whether a's key has all of the parts of b's.
+func covers(a, b *health.Tally) bool {
+	return a.Rollout == b.Rollout && a.Wave == b.Wave && a.Held == b.Held && a.Stretch.Covers(b.Stretch) && (a.Stretch.Minutes == 0) == (b.Stretch.Minutes == 0)
+}
+
 // replaced returns a plant's tallies with one more, and whether that changed them. Both of its agents count the same parts
 // under the same keys, so a tally takes the place of those that it covers, unless they are fuller: its agent may have lost its disk.
 func replaced(tallies []health.Tally, t *health.Tally) ([]health.Tally, bool) {
-	covers := func(a, b *health.Tally) bool {
-		return a.Rollout == b.Rollout && a.Wave == b.Wave && a.Held == b.Held && a.Stretch.Covers(b.Stretch) && (a.Stretch.Minutes == 0) == (b.Stretch.Minutes == 0)
-	}
 	var covered health.Tally
 	for i := range tallies {
 		switch old := &tallies[i]; {
@@ -38,6 +40,8 @@ func replaced(tallies []health.Tally, t *health.Tally) ([]health.Tally, bool) {
 // Collector is what a leader has heard since it began from the log. The zero value is ready. It is not safe for concurrent use.
 type Collector struct {
 	versions map[plan.Version]Plants
+	// unpaired is as in Log, for the same versions.
+	unpaired map[plan.Version]Plants
 	// served has what the log may lack of withdrawn versions.
 	served  []Withdrawal
 	savedAt time.Duration
@@ -47,9 +51,10 @@ type Collector struct {
 func (c *Collector) Plants(log Log, v plan.Version) Plants {
 	if c.versions[v] == nil {
 		if c.versions == nil {
-			c.versions = map[plan.Version]Plants{}
+			c.versions, c.unpaired = map[plan.Version]Plants{}, map[plan.Version]Plants{}
 		}
-		c.versions[v] = Plants{}
+		c.versions[v], c.unpaired[v] = Plants{}, Plants{}
+		maps.Copy(c.unpaired[v], log.Unpaired[v])
 		maps.Copy(c.versions[v], log.Tallies[v])
 	}
 	return c.versions[v]
@@ -58,7 +63,11 @@ func (c *Collector) Plants(log Log, v plan.Version) Plants {
 // Take takes a tally from an agent of the plant that is its scope, and reports whether it is news.
 func (c *Collector) Take(log Log, t *health.Tally) (news bool) {
 	plants, id := c.Plants(log, t.Version), fleet.PlantID(t.Scope)
-	plants[id], news = replaced(plants[id], t)
+	before := plants[id]
+	plants[id], news = replaced(before, t)
+	if news {
+		c.unpaired[t.Version][id] = noteUnpaired(c.unpaired[t.Version][id], before, t)
+	}
 	return news
 }
 
@@ -77,6 +86,9 @@ func (c *Collector) Unsaved(log Log) Update {
 	u := Update{Format: Format, Withdrawals: c.unsavedServed(log)}
 	for _, v := range slices.Sorted(maps.Keys(c.versions)) {
 		for _, id := range slices.Sorted(maps.Keys(c.versions[v])) {
+			if unpaired := c.unpaired[v][id]; !slices.EqualFunc(unpaired, log.Unpaired[v][id], func(a, b health.Tally) bool { return a.Equal(&b) }) {
+				u.Unpaired = withPlants(u.Unpaired, v, Plants{id: unpaired})
+			}
 			saved := log.Tallies[v][id]
 			for _, old := range saved {
 				if !slices.ContainsFunc(c.versions[v][id], func(t health.Tally) bool { return t.Key == old.Key }) {
@@ -111,9 +123,10 @@ func (c *Collector) Due(log Log, counted map[plan.Version][]plan.Epoch, pause, n
 	return u, len(u.Tallies)+len(u.Ended)+len(u.Withdrawals) > 0
 }
 
-// Saved forgets the versions that a committed update has ended. Plants send nothing more of those, so until then they stay due.
+// Saved forgets the versions that a committed update has ended. Until then they stay due.
 func (c *Collector) Saved(u Update) {
 	for _, v := range u.Ended {
 		delete(c.versions, v)
+		delete(c.unpaired, v)
 	}
 }

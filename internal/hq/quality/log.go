@@ -33,6 +33,8 @@ type Log struct {
 	Format int `json:"format"`
 	// Tallies has those of the versions that are still counted.
 	Tallies map[plan.Version]Plants `json:"tallies,omitempty"`
+	// Unpaired has the comparisons that those have lost since they first came.
+	Unpaired map[plan.Version]Plants `json:"unpaired,omitempty"`
 	// Series has the figures of the others, in the order in which they began.
 	Series []Series `json:"series,omitempty"`
 	// Withdrawals is in the order of their epochs.
@@ -60,6 +62,8 @@ type Update struct {
 	Tallies []health.Tally `json:"tallies,omitempty"`
 	// Dropped lists those whose parts are now in others.
 	Dropped []health.Key `json:"dropped,omitempty"`
+	// Unpaired replaces the log's, for each plant that it names.
+	Unpaired map[plan.Version]Plants `json:"unpaired,omitempty"`
 	// Ended lists the versions that are counted no longer.
 	Ended       []plan.Version `json:"ended,omitempty"`
 	Withdrawals []Withdrawal   `json:"withdrawals,omitempty"`
@@ -68,9 +72,10 @@ type Update struct {
 // Of returns what the update says of one version's tallies.
 func (u Update) Of(v plan.Version) Update {
 	return Update{
-		Format:  u.Format,
-		Tallies: slices.DeleteFunc(slices.Clone(u.Tallies), func(t health.Tally) bool { return t.Version != v }),
-		Dropped: slices.DeleteFunc(slices.Clone(u.Dropped), func(k health.Key) bool { return k.Version != v }),
+		Format:   u.Format,
+		Unpaired: withPlants(nil, v, u.Unpaired[v]),
+		Tallies:  slices.DeleteFunc(slices.Clone(u.Tallies), func(t health.Tally) bool { return t.Version != v }),
+		Dropped:  slices.DeleteFunc(slices.Clone(u.Dropped), func(k health.Key) bool { return k.Version != v }),
 	}
 }
 
@@ -96,8 +101,13 @@ func (l Log) With(u Update) Log {
 		}
 		next.Tallies[t.Version][id] = sorted(append(without(t.Key), *t))
 	}
+	next.Unpaired = maps.Clone(l.Unpaired)
+	for v, plants := range u.Unpaired {
+		next.Unpaired = withPlants(next.Unpaired, v, plants)
+	}
 	for _, v := range u.Ended {
-		next.Series = withFigures(next.Series, v, next.Tallies[v])
+		next.Series = withFigures(next.Series, v, next.compared(v))
+		delete(next.Unpaired, v)
 		delete(next.Tallies, v)
 	}
 	next.bound()
@@ -107,10 +117,15 @@ func (l Log) With(u Update) Log {
 // withFigures adds a version's tallies to its series, which it may change in place.
 func withFigures(all []Series, v plan.Version, plants Plants) []Series {
 	// An upgraded agent counts its records again, and release 3 has counted the older ones already.
-	var counted time.Time
+	counted := map[fleet.PlantID]time.Time{}
 	for _, s := range all {
-		if s.Version == v && s.Stage == api.StagePromoted {
-			counted = s.Periods[len(s.Periods)-1].To
+		if s.Version != v || s.Stage != api.StagePromoted {
+			continue
+		}
+		for _, p := range s.Periods {
+			for id := range p.Plants {
+				counted[id] = p.To
+			}
 		}
 	}
 	for _, stage := range [...]api.Stage{api.StageRollout, api.StagePromoted} {
@@ -121,7 +136,7 @@ func withFigures(all []Series, v plan.Version, plants Plants) []Series {
 			maps.Copy(s.Sums, all[i].Sums)
 		}
 		for _, id := range slices.Sorted(maps.Keys(plants)) {
-			s.add(id, plants[id], counted)
+			s.add(id, plants[id], counted[id])
 		}
 		slices.SortStableFunc(s.Periods, func(a, b Period) int { return a.From.Compare(b.From) })
 		if s.Periods = join(s.Periods, time.Minute); i >= 0 {

@@ -29,7 +29,7 @@ func (l Log) Rows(q api.QualityQuery) ([]api.Quality, error) {
 	all := slices.Clone(l.Series)
 	for _, v := range slices.SortedFunc(maps.Keys(l.Tallies), l.byRelease) {
 		if q.Version == "" || v == q.Version {
-			all = withFigures(all, v, l.Tallies[v])
+			all = withFigures(all, v, l.compared(v))
 		}
 	}
 	for _, s := range slices.DeleteFunc(all, func(s Series) bool { return q.Version != "" && s.Version != q.Version }) {

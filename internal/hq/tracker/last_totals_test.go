@@ -6,7 +6,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestTotalsThatArriveJustAfterARollbackEnterTheFigures(t *testing.T) {
@@ -22,5 +21,10 @@ func TestTotalsThatArriveJustAfterARollbackEnterTheFigures(t *testing.T) {
 	if !enter() {
 		t.Fatal("they are missing without a rollback too")
 	}
-	knownissue.Expect(t, enter("hq rollback v2"), "the figures lack the plant's last labels")
+	if !enter("hq rollback v2") {
+		t.Error("the figures lack the plant's last labels")
+	}
+	if !enter("hq rollback v2", "sim failover", "sim run 5s") {
+		t.Error("a new leader does not take the labels that the old one had yet to save")
+	}
 }

@@ -17,10 +17,11 @@ import (
 // totals is the leader's knowledge of the plants' tallies of each version, in rollouts and after them.
 type totals struct {
 	quality.Collector
-	// counted and watched are from the state whose Seq is seq.
+	// counted, watched and ended are from the state whose Seq is seq.
 	seq     uint64
 	counted map[plan.Version][]plan.Epoch
 	watched []plan.Release
+	ended   map[plan.Version]time.Time
 	names   map[fleet.ModelName]countedName
 	// quiet has the versions in whose tallies and holds the fleet's watch has found nothing to do. It looks again at next.
 	quiet map[plan.Version]bool
@@ -55,7 +56,7 @@ func (t *Tracker) counted(s *rollout.State) *totals {
 			names[model], c.watched = n, append(c.watched, n.watched...)
 			maps.Copy(c.counted, n.counted)
 		}
-		c.names = names
+		c.names, c.ended = names, endings(s)
 		for _, r := range s.Active() {
 			c.counted[r.Version] = append(slices.Clip(c.counted[r.Version]), r.Since)
 		}
@@ -75,13 +76,19 @@ func (t *Tracker) takeTotals(s *rollout.State, a Arrival) {
 			continue
 		}
 		c, plant := t.counted(s), s.Fleet.Plant(a.Plant)
-		// An agent of release 3 sends running totals that name no release, and its plant watches alone. One on an old plan
-		// sends those of a cancelled rollout, which the figures have already.
-		fits := slices.Contains(c.counted[tally.Version], tally.Rollout) && plant != nil && tally.Wave >= 0 && tally.Wave <= rollout.MaxWaves+1
+		known := slices.Contains(c.counted[tally.Version], tally.Rollout) || ofEndedRelease(s, tally)
+		fits := known && plant != nil && tally.Wave >= 0 && tally.Wave <= rollout.MaxWaves+1
 		if fits && gate.WellFormed(tally) && len(tally.Served) == 0 && len(tally.Labelled) <= len(plant.Lines) && knownClasses(plant, tally) && c.Take(s.Quality, tally) {
 			delete(c.quiet, tally.Version)
 		}
 	}
+}
+
+// ofEndedRelease reports whether the tally is of a withdrawn version or of a cancelled rollout. It then only adds to the figures.
+func ofEndedRelease(s *rollout.State, tally *health.Tally) bool {
+	r := s.Rollouts[tally.Version]
+	cancelled := r != nil && tally.Wave > 0 && (tally.Rollout < r.Since && r.Again || tally.Rollout == r.Since && r.Phase == api.Cancelled)
+	return tally.Rollout != 0 && (tally.Rollout < s.Withdrawn[tally.Version].Epoch || cancelled)
 }
 
 // takeServed keeps what a plant says that a withdrawn version did on its own lines.
@@ -157,7 +164,31 @@ func (t *Tracker) QualityDue(s *rollout.State, now time.Duration) (quality.Updat
 	// The log then grows no faster in a fleet of more than 60 plants.
 	pause := max(time.Minute, time.Duration(len(s.Fleet.Plants))*time.Second)
 	c := t.counted(s)
-	return c.Due(s.Quality, c.counted, pause, now)
+	kept := maps.Clone(c.counted)
+	for v, at := range c.ended {
+		if t.wall(now).Sub(at).Abs() < keepEndedFor {
+			kept[v] = []plan.Epoch{}
+		}
+	}
+	return c.Due(s.Quality, kept, pause, now)
+}
+
+// keepEndedFor is how long the log keeps the single tallies of a version after a rollback or a cancellation. A plant that was
+// cut off sends only those that have changed, and their sum could not tell what those add.
+const keepEndedFor = 7 * 24 * time.Hour
+
+// endings returns when each withdrawn version was rolled back, and each other's latest rollout cancelled.
+func endings(s *rollout.State) map[plan.Version]time.Time {
+	ended := map[plan.Version]time.Time{}
+	for v, r := range s.Rollouts {
+		if r.Phase == api.Cancelled {
+			ended[v] = r.Ended
+		}
+	}
+	for v, w := range s.Withdrawn {
+		ended[v] = w.Time
+	}
+	return ended
 }
 
 // QualitySaved takes note that an update from QualityDue is committed.

@@ -48,6 +48,8 @@ type modelEvidence struct {
 	told, totalled, judged look
 	tallies                []health.Tally
 	lifts                  []plan.Hold
+	// reported has the releases whose counts last left the plant.
+	reported []reportedRelease
 }
 
 // look is what a watch's answer depends on, beside its counts.
@@ -114,7 +116,7 @@ func (e *evidence) tidy(p *plan.Plan, now time.Time) {
 		over := map[gate.Trial]bool{}
 		watch.Forget(func(t gate.Trial, epoch plan.Epoch) bool {
 			if _, known := over[t]; !known && p != nil {
-				over[t] = isOver(t, model, p)
+				over[t] = isOver(t, model, p) && !watch.reports(t)
 			}
 			return over[t] && epoch <= p.Epoch // or this agent's plan is behind its nodes'
 		})
@@ -129,8 +131,8 @@ func (e *evidence) tallies(m *fence.Memory, record gate.Totals) (all []health.Ta
 		watch := e.models[model]
 		if watch.due(&watch.told, model, m) {
 			watch.tallies = nil
-			for _, r := range releases(m, model, e.shipped) {
-				watch.tallies = append(watch.tallies, watch.Recorded(r, record)...)
+			for _, r := range watch.toReport(m, model, e.shipped) {
+				watch.tallies = append(watch.tallies, slices.DeleteFunc(watch.Recorded(r.Release, record), r.omits)...)
 			}
 		}
 		all = append(all, watch.tallies...)
@@ -146,7 +148,7 @@ func (e *evidence) decisions(m *fence.Memory, now time.Time) (due []decision) {
 	for _, model := range e.names(m.Plan) {
 		watch := e.models[model]
 		if watch.due(&watch.judged, model, m) {
-			due = append(due, watch.decisions(m, releases(m, model, e.shipped), now)...)
+			due = append(due, watch.decisions(m, gate.Releases(m, model, e.shipped), now)...)
 		}
 		e.lifts = append(e.lifts, watch.lifts...)
 	}

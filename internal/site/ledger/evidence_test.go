@@ -115,7 +115,7 @@ func TestHQHearsOfAnUnlistedClassWithoutItsName(t *testing.T) {
 func TestAPromotedReleasesFloorReachesTheGate(t *testing.T) {
 	m, floor := afterTrial(), plan.RecallFloor{MinRecall: 0.5, Confidence: 0.95}
 	m.Plan.Lines[1].Good[0] = plan.Release{Version: "v2", Since: 11, Unwatched: true, Floor: floor}
-	if got := releases(m, "", nil)[0]; got.Floor != floor {
+	if got := gate.Releases(m, "", nil)[0]; got.Floor != floor {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -80,7 +80,7 @@ func TestALateOfferEndsNoWatchInItsPlant(t *testing.T) {
 		{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{v2, v1}},
 		{Line: fleet.Line{ID: "p01/l02"}, Ahead: []plan.Release{v2.WithTaken(false)}, Good: []plan.Release{v1}, Candidate: &plan.Candidate{Release: offered, Late: true}},
 	}}
-	got := releases(&fence.Memory{Plan: p}, "", nil)[0]
+	got := gate.Releases(&fence.Memory{Plan: p}, "", nil)[0]
 	if got.Running != nil || got.ReliedOn || len(got.Lines) != 2 || got.Lines[1].Unwatched || got.Lines[1].Baseline != "v1" {
 		t.Errorf("the gate sees %+v", got)
 	}

@@ -72,16 +72,14 @@ func restoreTotals(from, to string) error {
 	if err := errors.Join(savedErr, err); err != nil {
 		return err
 	}
-	return durable.Save(filepath.Join(to, totalsName), totalsFormat, own.with(saved.Totals, nil))
+	return durable.Save(filepath.Join(to, totalsName), totalsFormat, own.with(saved.Totals, func(gate.Trial) bool { return false }))
 }
 
 func (t *totals) begun(at int64) *totals { return &totals{t.Totals, t.Encoded, at, t.revision} }
 
-// with returns t itself if the other record adds nothing, and the plan, if there is one, ends nothing.
-func (t *totals) with(other gate.Totals, p *plan.Plan) *totals {
-	next, changed := t.With(other, func(id gate.Trial) bool {
-		return p != nil && id.Rollout <= p.Epoch && isOver(id, p.Models[id.New].Name, p)
-	})
+// with returns t itself if the other record adds nothing, and no release is over.
+func (t *totals) with(other gate.Totals, over func(gate.Trial) bool) *totals {
+	next, changed := t.With(other, over)
 	if !changed {
 		return t
 	}
@@ -127,7 +125,7 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 		if l.freshness.isCopying() { // an old disk looks like a restart, and only the other agent has the totals since
 			turn.Since = max(turn.Since, started)
 		}
-		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), p)
+		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), l.evidence.unreported(p))
 	}
 	return l.saveTotals(t)
 }
@@ -155,7 +153,7 @@ func (p *puller) copyTotals(got page) error {
 			other = own
 		}
 		p.copiedTotals, p.totalsRevision = other, got.TotalsRevision
-		_ = p.saveTotals(p.totals.Load().with(other, p.plan.Load())) // maintain tries again
+		_ = p.saveTotals(p.totals.Load().with(other, p.evidence.unreported(p.plan.Load()))) // maintain tries again
 	}
 	return err
 }
@@ -166,8 +164,8 @@ func (e *evidence) newTotals(m *fence.Memory, record gate.Totals, turn gate.Turn
 	news := gate.Totals{}
 	for _, model := range e.names(m.Plan) {
 		if watch := e.models[model]; watch.due(&watch.totalled, model, m) {
-			for _, r := range releases(m, model, e.shipped) {
-				watch.AddTotals(news, r, record, turn)
+			for _, r := range watch.toReport(m, model, e.shipped) {
+				watch.AddTotals(news, r.Release, record, turn)
 			}
 		}
 	}

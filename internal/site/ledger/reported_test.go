@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"testing"
+
+	"kestrel/internal/plan"
+)
+
+func TestTheLastLabelsLeaveAfterARollbackOrACancellation(t *testing.T) {
+	t.Parallel()
+	for _, withdrawn := range [][]plan.Version{nil, {"v2"}} {
+		p := newPlant(t, 1, 1)
+		a := p.agents[0]
+		p.judge(0, 30, justNow)
+		p.told(a)
+		p.label(a, truth(0, 10))
+		p.awaitTold(a, 10)
+		p.setPlan(func(next *plan.Plan) {
+			next.Rollouts, next.Lines[0].Candidate, next.Withdrawn = nil, nil, withdrawn
+			next.Models, next.First = map[plan.Version]plan.Model{"v1": {}}, next.First[:1+len(withdrawn)]
+		})
+		p.told(a)
+		a.ledger.evidence.tidy(p.plan, a.now())
+		p.label(a, truth(10, 20))
+		p.awaitTold(a, 20)
+
+		a.ledger.evidence.mu.Lock()
+		a.ledger.evidence.models[""].reported[1].ended -= reportEndedFor
+		a.ledger.evidence.mu.Unlock()
+		for _, tally := range a.ledger.Tallies() {
+			if tally.Labels > 0 {
+				t.Errorf("an hour later, this still leaves: %+v", tally)
+			}
+		}
+	}
+}
