@@ -88,20 +88,14 @@ func TestOnlyAClassesOwnLabelsEndADoubtOfReferencesAboutIt(t *testing.T) {
 }
 
 func TestOnlyALineThatNoWaveRequiresTakesTheVersionLate(t *testing.T) {
-	upgraded := func(r *rollout) {
-		for i := range r.tallies {
-			r.tallies[i].Epoch = 7
-		}
-	}
 	optional := eachLineOf("p02/l02", func(l *Line) { l.Optional, l.Shadow = true, true })
 	for name, tc := range map[string]struct {
 		changes []func(*rollout)
 		late    bool
 	}{
-		"optional":                 {[]func(*rollout){optional, upgraded}, true},
-		"required":                 {[]func(*rollout){upgraded}, false},
-		"with agents of release 3": {[]func(*rollout){optional}, false},
-		"serving already":          {[]func(*rollout){optional, upgraded, eachLineOf("p02", func(l *Line) { l.Shadow = false })}, false},
+		"optional":        {[]func(*rollout){optional}, true},
+		"required":        {nil, false},
+		"serving already": {[]func(*rollout){optional, eachLineOf("p02", func(l *Line) { l.Shadow = false })}, false},
 	} {
 		d := with(lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": unlabelled}), tc.changes...).decide()
 		if (d.Outcome == Advance) != tc.late || slices.Equal(d.Untried, []fleet.LineID{"p02/l02"}) != tc.late {

@@ -14,7 +14,7 @@ func TestAHeldLineWithoutLabelsLetsItsWavePass(t *testing.T) {
 		r.Waves = []Wave{{Strata: []Stratum{{Scope: "p01/l01"}}}}
 		r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: held}, Ground: plan.GroundPassesRejects}}
 		for i := range r.tallies {
-			r.tallies[i].Epoch = 7 // without one they are release 3's, whose lines cannot be late
+			r.tallies[i].Epoch = 7
 		}
 		return r.decide()
 	}

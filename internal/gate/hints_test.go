@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -55,5 +56,18 @@ func TestAPlantKeepsAnUntriedLineOverAHintOnlyForSomeHours(t *testing.T) {
 	l.shift(lot{24000, cleanPass})
 	if v := l.verdict(isPromoted, untried); len(v.Lifts) != 1 {
 		t.Errorf("hours later: %+v", v)
+	}
+}
+
+// A part's label comes a moment after the part, and a wave passes at the first look that finds nothing against it.
+func TestALabelThatIsUnderWayEndsNoWaitOnAHint(t *testing.T) {
+	for underWay := range int64(3) {
+		var line record
+		line.Counts.Both = health.Cell{Judged: 56, Labelled: 56, Defective: 56}
+		line.Counts.OnlyIncumbent = health.Cell{Judged: 6, Labelled: 6, Defective: 4, Confirmed: 4}
+		line.Counts.OnlyCandidate = health.Cell{Judged: 8 + underWay, Labelled: 8}
+		if odds := line.oddsOfLoss(lineLevel); odds < hint {
+			t.Errorf("with %d labels under way, the ln odds are %.2f", underWay, odds)
+		}
 	}
 }

@@ -229,10 +229,10 @@ func (h *hearing) due(u *unit) bool {
 }
 
 // late reports whether a wave may pass without the line or plant, which then takes the version once the plant has cleared it.
-// One that serves while labels speak against it holds its wave, and so does one whose agent is of release 3 and clears nothing.
+// One that serves while labels speak against it holds its wave.
 func (h *hearing) late(u *unit) bool {
 	held := h.held[u.scope]
-	return u.gone() || u.optional && (u.all.Epoch != 0 || u.all.Counts.Total().Judged == 0) && (held.standing || held.untried && u.shadow)
+	return u.gone() || u.optional && (held.standing || held.untried && u.shadow)
 }
 
 // servesNext reports whether the line gives verdicts with the candidate once the wave has passed, unless it is held.

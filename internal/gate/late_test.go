@@ -45,3 +45,20 @@ func TestALateLineMustMeetTheLimitsOfTheFile(t *testing.T) {
 		}
 	}
 }
+
+// The version catches many more defects, and the plant has no labels that could show it.
+func TestALiftAnswersTheExtraRejectsOfALateLine(t *testing.T) {
+	for lines, want := range map[int][]string{1: {"hold p01", "lift p01"}, 3: {"hold p01/l01", "lift p01/l01"}} {
+		s := newSite(lines)
+		better := []lot{{100, withoutLabel(caughtDefect)}, {2000, withoutLabel(addedReject)}, {24000, cleanPass}}
+		s.run(2, 1, better...)
+		s.obey(Verdict{Lifts: []plan.Hold{s.holds[0].Hold}})
+		if s.run(3, 1, better...); !slices.Equal(s.story, want) {
+			t.Errorf("got %q, want %q", s.story, want)
+		}
+		better[1].n = 12000
+		if s.run(1, 1, better...); len(s.holds) == 0 {
+			t.Error("far more extra rejects ring no alarm")
+		}
+	}
+}

@@ -291,7 +291,9 @@ func (v *plantView) history(h *history, line *lineView, class string, a, answere
 		}
 	}
 	for i := range line.slices {
-		if s := &line.slices[i]; s.paired {
+		// Beside the extra rejects that a lift has answered, the plant's later parts would look like a surge of lost ones.
+		outdated := answered.own != nil && answered.own.Ground == plan.GroundExtraRejects && line.slices[i].Now.Epoch < answered.own.Began
+		if s := &line.slices[i]; s.paired && !outdated {
 			// No gate has seen the moment in shadow with which a serving wave begins.
 			known := s.Shadow && (line.served == 0 || s.Wave < line.firstWave || v.heldAt(line.ID, s.Now.Epoch))
 			if v.Running == nil {
@@ -417,7 +419,10 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, l
 		return plan.GroundSurge
 	case late && v.criteria().FalseRejectRise() < extraRejectsLimit:
 		// Its labels may have lifted its hold on recall alone, so they must vouch for the extra rejects of its shadow too.
-		if own.tripwire(new(own.known.labelledHarmless()), usual, v.watch.lines[fleet.LineID(scope)]) == plan.GroundExtraRejects {
+		// Those under a lifted hold count as seen, as in a rollout, or the tripwire would ignore that lift.
+		seen := own.known
+		seen.add(&own.covered, 1)
+		if own.tripwire(new(seen.labelledHarmless()), usual, v.watch.lines[fleet.LineID(scope)]) == plan.GroundExtraRejects {
 			return plan.GroundExtraRejects
 		}
 		return ""

@@ -41,7 +41,21 @@ func (r *record) split(c claim, share float64) weighing {
 
 // oddsOfLoss returns the ln odds at which the labels speak against the new version's recall, for a decision that can be undone.
 func (r *record) oddsOfLoss(l level) float64 {
-	return suggestsLoss(l.tolerated, r.sums()...).odds
+	odds := suggestsLoss(l.tolerated, r.sums()...).odds
+	// A missing label counts in the version's favour there. Where a lab labels everything, one that is under way would end a wait.
+	const underWay = 3
+	labelled, missing := r.sums(), 0.0
+	for i := range labelled {
+		for _, scored := range recallLoss.labelled {
+			c := &labelled[i].cells[scored.kind]
+			missing += max(0, c.parts-c.labelled)
+			c.parts = c.labelled
+		}
+	}
+	if missing == 0 || missing > underWay {
+		return odds
+	}
+	return max(odds, suggestsLoss(l.tolerated, labelled...).odds)
 }
 
 // withdraws reports whether a ground is proof that the version itself is worse.
