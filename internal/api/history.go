@@ -10,7 +10,7 @@ import (
 
 // Result returns the answer to the request that made the change.
 func (e *Entry) Result() Result {
-	return Result{Epoch: e.Epoch, Changed: e.Action != ActionNote, Version: e.Version, Summary: e.Summary, Details: e.Details}
+	return Result{Epoch: e.Epoch, Changed: e.Action != ActionNote, Version: e.Version, Summary: e.Summary, Details: e.Details, LeftOut: e.LeftOut}
 }
 
 // Entry is one change in the audit history.
@@ -42,6 +42,8 @@ type Entry struct {
 	// Held lists the holds that the change recorded, and Lifted those that it ended.
 	Held   []plan.Hold `json:"held,omitempty"`
 	Lifted []plan.Hold `json:"lifted,omitempty"`
+	// LeftOut is as in Result.
+	LeftOut []fleet.Scope `json:"left_out,omitempty"`
 	// RolledBackIn is the plant that has rolled Version back for itself alone.
 	RolledBackIn fleet.PlantID `json:"rolled_back_in,omitempty"`
 	// SwitchesTwoPeople says that a fleet file has turned that setting on or off.

@@ -16,6 +16,8 @@ type Result struct {
 	Version plan.Version `json:"version,omitempty"`
 	Summary string       `json:"summary"`
 	Details []string     `json:"details,omitempty"`
+	// LeftOut covers the lines that leave a rolled-back version, and do not get the one that the rollback names.
+	LeftOut []fleet.Scope `json:"left_out,omitempty"`
 	// Incomplete says why a change that is saved may not do all that was asked, and when to repeat it.
 	Incomplete string `json:"incomplete,omitempty"`
 }

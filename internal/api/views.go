@@ -221,8 +221,9 @@ type Explanation struct {
 	Soak float64 `json:"soak_s,omitempty"`
 	// Waived says that a person has waived the wave's soak and evidence.
 	Waived bool `json:"waived,omitempty"`
-	// Losses lists the lines whose master images have proven the version worse.
+	// Losses lists the lines whose master images have proven the version worse, and Doubts those whose references leave it in doubt.
 	Losses []fleet.LineID `json:"proven_losses,omitempty"`
+	Doubts []fleet.LineID `json:"reference_doubts,omitempty"`
 	// Missing lists the wave as a whole and the strata that lack labels.
 	Missing []Shortfall `json:"missing,omitempty"`
 	// Remaining is roughly how many seconds the wave still needs. It is nil if there is no telling.

@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/api/hqclient"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/ui/words"
@@ -34,7 +35,8 @@ func (a *app) rollbackCommand() *cobra.Command {
 		Long: `Withdraws VERSION, the bad one. Each line returns to its newest good version, and a plant that is cut off does so on its return.
 It cannot be undone: to go back to v1, roll back v2. Other names for the same files are withdrawn with it.
 It is refused if none of its lines has another good version, unless --to or --without-fallback is given.
-With --to it lists the version that each line will serve. One that has passed no gate goes only to lines with no good version left.
+With --to it lists the version that each line will serve, and exits 1 if a line leaves VERSION and does not get that one.
+One that has passed no gate goes only to lines with no good version left.
 Repeating a rollback changes nothing, so it is also the way to see how far one has come.
 
 Each replica that gets a plain rollback suspends the version at once, so lines leave it even while HQ has no majority.
@@ -66,9 +68,14 @@ It names the nodes that it takes to be off because they are in maintenance or re
 				"If the missing replicas will not come back, see 'kestrel hq force-start'", err, v)
 		}
 		if err != nil || !wait {
-			return a.showChange(result, err)
+			err = a.showChange(result, err)
+		} else {
+			err = a.awaitRollback(ctx, waiting, hq, v, result)
 		}
-		return a.awaitRollback(ctx, waiting, hq, v, result)
+		if err == nil && len(result.LeftOut) > 0 {
+			return exitWith(exitFailed, fmt.Errorf("%s is rolled back, but %s will not serve %s", v, prose.Some(result.LeftOut), to.Version))
+		}
+		return err
 	})
 	return cmd
 }
@@ -80,6 +87,8 @@ type rollbackReport struct {
 	// Summary and Details are HQ's answer, which says what each line will serve after --to.
 	Summary string   `json:"summary"`
 	Details []string `json:"details,omitempty"`
+	// LeftOut is as in api.Result.
+	LeftOut []fleet.Scope `json:"left_out,omitempty"`
 	// Saved is when HQ acknowledged the rollback, and Took when the last of the confirmed nodes was heard to confirm it.
 	Saved float64 `json:"saved_s"`
 	Took  float64 `json:"took_s"`
@@ -89,7 +98,7 @@ type rollbackReport struct {
 func (a *app) awaitRollback(ctx, waiting context.Context, hq *hqclient.Client, v plan.Version, result api.Result) error {
 	w := &rollbackWait{started: a.started}
 	w.Version, w.Epoch, w.Changed, w.Saved = v, result.Epoch, result.Changed, w.elapsed()
-	w.Summary, w.Details = result.Summary, result.Details
+	w.Summary, w.Details, w.LeftOut = result.Summary, result.Details, result.LeftOut
 	if !a.wantsJSON() {
 		// Shown before the wait, so that whoever interrupts it knows that the rollback stands.
 		if err := a.showChange(result, nil); err != nil {

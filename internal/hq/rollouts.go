@@ -72,7 +72,7 @@ func (r rest) rolloutCalls() {
 		func(ctx context.Context, in *onVersion[*api.AdvanceRequest]) (api.Result, error) {
 			body := cmp.Or(in.Body, &api.AdvanceRequest{})
 			command, err := lookNow(ctx, r.server, func(t *tracker.Tracker, s *rollout.State, _ time.Duration) (rollout.Advance, error) {
-				return rollout.Advance{Version: in.Version, Seen: body.Seen, Losses: t.ProvenLosses(s, in.Version)}, nil
+				return t.Waiver(s, in.Version, body.Seen), nil
 			})
 			if err != nil {
 				return api.Result{}, err

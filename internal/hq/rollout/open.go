@@ -69,6 +69,7 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 	d.put(Patch{Run: c.Run})
 	d.awaitWord(plants...)
 	d.awaitIdle(c.Plants)
+	d.suspendOffers(c.Absent)
 	if what != "" || len(c.Absent) > 0 {
 		highest := max(d.Epoch, c.Foreign, c.Ended.Epoch)
 		for _, other := range dead {
@@ -169,6 +170,8 @@ type Unconfirmed struct {
 	Since plan.Epoch `json:"since,omitempty"`
 	// Nodes is empty until the plant has reported to the open HQ. It then lists those that its agents have yet to hear.
 	Nodes []fleet.NodeID `json:"nodes,omitempty"`
+	// Offers has the Since of each release that some line had yet to take when HQ opened without the plant.
+	Offers []plan.Epoch `json:"offers,omitempty"`
 	// Diverged says that it has named such a plan.
 	Diverged bool `json:"diverged,omitempty"`
 	// Files, Tokens and Joins have the versions and tokens of that plan, so that those which HQ has lost can still be ended.

@@ -118,7 +118,7 @@ func (s *State) addLateOffer(p *plan.Plan, line fleet.LineID, t *plan.Track) {
 		criteria.MaxRecallDrop = nil
 	}
 	t.Candidate = &plan.Candidate{Release: r, Late: true, Shadow: s.HeldOn(line, r), Back: r.SentBack, Cleared: r.DoubtCleared}
-	t.Candidate.SentBack = true // or an agent of release 3 would withdraw it on one line's references
+	t.Candidate.SentBack = true // as replicas of release 4 have it in their plans of the same epoch
 	listRollout(p, plan.Rollout{Release: t.Candidate.Release, Criteria: criteria, Late: true})
 }
 

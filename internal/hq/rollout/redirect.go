@@ -53,7 +53,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	// interim is what each moved line falls back to by itself.
 	interim := map[fleet.LineID]plan.Version{}
 	trusted := d.Models[to].Proven && !d.Models[to].Stopgap
-	others := d.otherLines(to)
+	others, ofTo := d.otherLines(to), d.layout(&Rollout{Release: plan.Release{Version: to}, Spec: Spec{Version: to}})
 	for l := range d.Fleet.Lines(fleet.Everything) {
 		line := l.ID
 		good := d.Fallbacks(model.On(line))
@@ -63,6 +63,8 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = "their plant has rolled it back"
 		case others[line]:
 			whyNot[line] = d.onlyFor(to)
+		case ofTo.revived(line) != "":
+			whyNot[line] = fmt.Sprintf("it has the threshold of %s there, which is rolled back or held", ofTo.revived(line))
 		case len(d.Releases(model.On(line))) == 0:
 			held[line] = true
 		case later != nil:
@@ -108,6 +110,11 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			return isHeld
 		}
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
+	})
+	d.entry.LeftOut = d.Fleet.Cover(func(line fleet.LineID) bool {
+		v := d.serves(model.On(line))
+		gaveVerdicts := stuck(line) || !before.inShadow(line, from)
+		return whyNot[line] != "" && gaveVerdicts && (v == "" || !d.SameFiles(v, to) || d.heldFiles(line, v))
 	})
 	maps.DeleteFunc(interim, func(_ fleet.LineID, v plan.Version) bool { return v == to })
 	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(interim[line]) }) {

@@ -124,11 +124,12 @@ type Rollout struct {
 	// Approved is the latest wave that a person has approved, and Waived the latest whose soak and evidence one waived.
 	Approved int `json:"approved,omitempty"`
 	Waived   int `json:"waived,omitempty"`
-	// WaivedBy gave that waiver. It answers the holds up to the epoch WaivedAt, and the losses on master images that had
-	// been proven on the lines in WaivedLosses.
+	// WaivedBy gave that waiver. It answers the holds up to the epoch WaivedAt, and what references had shown by then on the
+	// lines in WaivedLosses and WaivedDoubts.
 	WaivedBy     string         `json:"waived_by,omitempty"`
 	WaivedAt     plan.Epoch     `json:"waived_at,omitempty"`
 	WaivedLosses []fleet.LineID `json:"waived_losses,omitempty"`
+	WaivedDoubts []fleet.LineID `json:"waived_doubts,omitempty"`
 	// WaivedWaves lists the waves that have passed on such a waiver.
 	WaivedWaves []int `json:"waived_waves,omitempty"`
 	// Cleared lists the lines that a doubt on their references does not hold, and LossAccepted those of them that a proven loss does not.

@@ -32,9 +32,9 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 		case !loss && slices.Contains(w.gate.Cleared, line):
 			answered = append(answered, line)
 		case r.Waived != r.Wave(), place.Live > r.Wave() && !servesNext:
-		case !loss:
+		case !loss && r.WaivesDoubt(line):
 			waived = append(waived, line)
-		case slices.Contains(r.WaivedLosses, line):
+		case loss && slices.Contains(r.WaivedLosses, line):
 			waived, losses = append(waived, line), append(losses, line)
 		}
 	}
@@ -59,15 +59,20 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 	return requests
 }
 
-// ProvenLosses returns the lines that wait because their master images prove a running rollout's version worse.
-func (t *Tracker) ProvenLosses(s *rollout.State, v plan.Version) (lines []fleet.LineID) {
+// Waiver returns the command that waives what is known by now against a running rollout's version.
+func (t *Tracker) Waiver(s *rollout.State, v plan.Version, seen uint64) rollout.Advance {
+	return rollout.Advance{Version: v, Seen: seen, Losses: t.heldByReferences(s, v, health.ReferencesLoss), Doubts: t.heldByReferences(s, v, health.ReferencesDoubt)}
+}
+
+// heldByReferences returns the lines that wait because of that outcome.
+func (t *Tracker) heldByReferences(s *rollout.State, v plan.Version, outcome health.ReferenceOutcome) (lines []fleet.LineID) {
 	t.follow(s)
 	r := s.Rollouts[v]
 	if r == nil || !r.Phase.Active() {
 		return nil
 	}
 	for line, entry := range t.watch(r).references {
-		if _, member := s.Targets[v].Lines[line]; member && entry.Outcome == health.ReferencesLoss && r.HeldByReferences(line, entry.Outcome) {
+		if _, member := s.Targets[v].Lines[line]; member && entry.Outcome == outcome && r.HeldByReferences(line, entry.Outcome) {
 			lines = append(lines, line)
 		}
 	}

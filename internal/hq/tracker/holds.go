@@ -37,7 +37,7 @@ func (t *Tracker) liftsDue(s *rollout.State, now time.Duration) (due []rollout.R
 	for _, v := range slices.Sorted(maps.Keys(byVersion)) {
 		due = append(due, liftOnLabels(v, byVersion[v]))
 	}
-	return append(due, t.liftsForRelease3(s, now)...)
+	return due
 }
 
 // holds describes the holds that cover one of some lines, the longest first.
@@ -66,10 +66,6 @@ func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.
 		if held.Version != h.Version {
 			row.Reason += fmt.Sprintf(" (the alarm rang for %s, which has the same files)", h.Version)
 		}
-		if old := t.ignoring(s, h); len(old) > 0 {
-			row.NeedsPerson = true
-			row.Reason += fmt.Sprintf(", except on %s: release 3 ignores this hold, so upgrade them or run 'kestrel rollback %s'", prose.Some(old), held.Version)
-		}
 		if why := t.undecided(s, h, held, age, now); why != "" {
 			row.NeedsPerson = true
 			row.Reason += fmt.Sprintf("; %s, or run 'kestrel rollback %s' or 'kestrel rollout lift'", why, held.Version)
@@ -90,30 +86,12 @@ func onlyHeld(s *rollout.State, h plan.HoldRecord) (lines []fleet.LineID) {
 	return lines
 }
 
-// ignoring returns the nodes of release 3 that were last heard to serve a held release that their line has taken.
-func (t *Tracker) ignoring(s *rollout.State, h plan.HoldRecord) (old []fleet.NodeID) {
-	for line := range s.Fleet.Lines(h.Scope) {
-		var held []plan.Version
-		for _, r := range s.Fallbacks(fleet.TrackID{Line: line.ID}) {
-			if h.Covers(line.ID, r, s) {
-				held = append(held, r.Version)
-			}
-		}
-		for _, listed := range line.Nodes {
-			if n := t.node(listed.ID); slices.Contains(held, n.Serving) && n.Since == 0 {
-				old = append(old, listed.ID)
-			}
-		}
-	}
-	return old
-}
-
 // undecided says why a hold of that age needs a person, or returns "".
 func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, held plan.Release, age, now time.Duration) string {
 	const day = 24 * time.Hour
-	routine := h.Ground == plan.GroundUntried
+	routine, plant := h.Ground == plan.GroundUntried, s.Fleet.Plant(fleet.LineID(h.Scope).Plant())
 	switch {
-	case h.Ground.NeedsPerson(), s.BeyondLabels(h):
+	case h.Ground.NeedsPerson(), s.BeyondLabels(h), plant != nil && plant.NoLabels:
 		return "no labels can lift this hold: leave it"
 	case age < time.Hour, routine && !t.hearsAny(s, h.Scope, now):
 	case !routine && gate.MarksGoUnlabelled(t.talliesOf(s, h.Scope, held)):
@@ -142,23 +120,4 @@ func (t *Tracker) talliesOf(s *rollout.State, scope fleet.Scope, r plan.Release)
 		}
 	}
 	return all
-}
-
-// liftsForRelease3 frees the lines that were held unheard, and whose agents turn out to run release 3. Those clear no hold.
-func (t *Tracker) liftsForRelease3(s *rollout.State, now time.Duration) (due []rollout.Request) {
-	for _, h := range s.Holds {
-		p := t.plants[fleet.LineID(h.Scope).Plant()]
-		if h.Ground != plan.GroundUntried || h.Ended != 0 || p == nil {
-			continue
-		}
-		var heard, upgraded bool
-		for _, g := range p.agents {
-			heard, upgraded = heard || t.contact(s, p, g.taken, now).Fresh(), upgraded || g.Copy != nil
-		}
-		if heard && !upgraded && s.Stands(h) {
-			lift := rollout.LiftHolds{Version: h.Version, Holds: []plan.Hold{h.Hold}}
-			due = append(due, rollout.Request{By: api.ByGate, Reason: "its agents run release 3, which cannot weigh a line's own labels", Command: lift})
-		}
-	}
-	return due
 }

@@ -12,23 +12,6 @@ import (
 	"kestrel/internal/plan"
 )
 
-func TestNoLineWaitsForAgentsOfRelease3ToClearIt(t *testing.T) {
-	for want, agent := range []health.Agent{{Copy: &plan.LogPosition{}}, {}} {
-		h := shopOnV1(t)
-		r := h.starts("v2")
-		h.do(rollout.Judgement{Rollout: r.Release, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance, Untried: []fleet.LineID{"p01/l01"}}})
-		if due := h.tracker.liftsDue(h.s, h.now); len(due) > 0 {
-			t.Fatalf("%+v is due while the plant is unheard", due)
-		}
-		for range 2 {
-			agent.Beacon = h.tracker.Exchange(h.s, Arrival{Plant: "p01", Agent: 1, Report: health.Report{Agent: agent}}, h.now).Beacon
-		}
-		if due := h.tracker.liftsDue(h.s, h.now); len(due) != want {
-			t.Errorf("with the agent %+v, %+v is due", agent, due)
-		}
-	}
-}
-
 func TestAHoldThatALaterRolloutsLabelsCannotLiftCallsAPersonAtOnce(t *testing.T) {
 	for scope, want := range map[fleet.Scope]bool{"p01/l01": false, "p01": true, fleet.Everything: true} {
 		h := shopOnV1(t)
@@ -69,10 +52,8 @@ func TestAHoldIsShownUnderTheNameThatItNowKeepsFromServing(t *testing.T) {
 	}
 	r := h.s.Rollouts["twin"].Release
 	h.do(rollout.Judgement{Rollout: r, Wave: 1, Seq: h.s.Seq, Decision: gate.Decision{Outcome: gate.Advance}, Taken: map[fleet.LineID]plan.Epoch{"p01/l01": r.Since}})
-	old := health.Node{ID: "p01/l01/n1", Default: health.Track{Epoch: h.s.Epoch, Serving: "twin"}}
-	h.tracker.Exchange(h.s, Arrival{Plant: "p01", Agent: 1, Report: health.Report{Nodes: []health.Node{old}}}, h.now)
 	holds := h.tracker.holds(h.s, map[fleet.LineID]fleet.Scope{"p01/l01": "p01"}, h.now)
-	if len(holds) != 1 || holds[0].Version != "twin" || !holds[0].NeedsPerson || !strings.Contains(holds[0].Reason, "except on p01/l01/n1") {
+	if len(holds) != 1 || holds[0].Version != "twin" || !strings.Contains(holds[0].Reason, "the alarm rang for v2") {
 		t.Errorf("the holds are %+v", holds)
 	}
 }

@@ -186,7 +186,7 @@ plants:
 	}
 	s.send("p01", 1, report)
 	want(map[string]string{
-		"[p01/l01 p01/l02]": "run release 3", "[p01/l03]": "no node gives a second opinion on v2", "[p01/l04]": "one slot",
+		"[p01/l01 p01/l02]": "fewer than ten labels", "[p01/l03]": "no node gives a second opinion on v2", "[p01/l04]": "one slot",
 		"[p02]": "sends no labels", "[p03]": "no fresh report",
 	})
 	s.sendTotals("p01", "p01", 0, "p01/l01")

@@ -13,12 +13,8 @@ import (
 	"kestrel/internal/plan"
 )
 
-// invitedTo reports whether a node serves the release on HQ's word. A node of release 3 does not say, and counts if it is
-// where its plan wants it.
+// invitedTo reports whether a node serves the release on HQ's word.
 func invitedTo(n health.Track, r plan.Release) bool {
-	if n.Since == 0 {
-		return n.Serving == r.Version && n.Epoch >= r.Since && n.State == health.Current
-	}
 	return serves(n, r) && n.Invited
 }
 
@@ -155,9 +151,6 @@ func (t *Tracker) taken(s *rollout.State, line fleet.Line, model fleet.ModelName
 	for _, listed := range line.Nodes {
 		n := t.node(listed.ID).Track(model)
 		r, passed := s.MayTake(line, model, n.Since)
-		if n.Since == 0 && n.Serving != "" {
-			r, passed = s.LateOffer(model.On(line.ID))
-		}
 		if passed && invitedTo(n, r) {
 			return r.Since
 		}

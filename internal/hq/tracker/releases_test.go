@@ -62,7 +62,7 @@ func TestALineTakesOnlyWhatANodeServesOnHQsWord(t *testing.T) {
 	h.wantGood("[v1]")
 	h.reports(lastResort, h.invited("v2"))
 	h.wantGood("[v2 v1]")
-	h.reports(lastResort, health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v3", State: health.Current}}) // of release 3
+	h.reports(lastResort, h.invited("v3"))
 	h.wantGood("[v3 v2 v1]")
 	if due := h.tracker.releasesDue(h.s, h.now); len(due) > 0 {
 		t.Errorf("%+v is still due, and would hold up every wave", due)
@@ -261,20 +261,5 @@ func TestANodeThatRefusesAnEarlierRollbackConfirmsALaterOne(t *testing.T) {
 	}
 	if !r.Done {
 		t.Errorf("the rollback waits for %v", r.Waiting)
-	}
-}
-
-func TestStatusNamesTheNodesOfRelease3ThatIgnoreAHold(t *testing.T) {
-	h := shopOnV1(t)
-	h.promotesUnheard("v2")
-	r := h.s.Rollouts["v2"].Release
-	h.do(rollout.Take{Lines: map[fleet.LineID]plan.Epoch{"p01/l01": r.Since}})
-	h.do(rollout.HoldFleet{Release: r, Seq: h.s.Seq})
-	for want, report := range map[bool]health.Node{false: h.invited("v2"), true: {Default: health.Track{Epoch: h.s.Epoch, Serving: "v2"}}} {
-		h.reports(report)
-		hold := h.tracker.holds(h.s, nil, h.now)[0]
-		if strings.Contains(hold.Reason, "except on p01/l01/n1") != want || hold.NeedsPerson != want {
-			t.Errorf("with the report %+v, the hold is %+v", report, hold)
-		}
 	}
 }

@@ -59,6 +59,10 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, holds []api.Hold
 		if failed := t.lag(s, r.Version, t.linesConcerned(r.Version), now).failed; len(failed) > 0 {
 			view.Reason += "; it does not load or fit on " + prose.Some(failed)
 		}
+		if plants := s.MayHaveRolledBack(r.Release); len(plants) > 0 {
+			view.Reason += fmt.Sprintf("; no further line takes it until HQ hears %s, which may have a rollback that HQ has lost: "+
+				"to go on without that, start its file again with a new --reason", prose.Some(plants))
+		}
 	}
 	if !r.Phase.Active() {
 		return view
@@ -166,7 +170,8 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 	w := t.watch(r)
 	d := t.decide(s, r, now)
 	e.Evidence, e.GateReason, e.Soaked = &d.Evidence, d.Reason, seconds(w.wave.soaked)
-	e.Waived, e.Losses = r.Waived == r.Wave(), t.ProvenLosses(s, v)
+	waiver := t.Waiver(s, v, 0)
+	e.Waived, e.Losses, e.Doubts = r.Waived == r.Wave(), waiver.Losses, waiver.Doubts
 	if !e.Waived {
 		e.Soak = seconds(r.Spec.Soak(r.Wave()))
 		e.Missing = shortfalls(d.Evidence, w.pace.paces())

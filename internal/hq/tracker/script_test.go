@@ -160,7 +160,7 @@ func (s *script) hq(args words) (err error) {
 	case "rollback":
 		c = rollout.Rollback{Version: v, To: second, Stuck: s.tracker.Stuck(s.state, v, s.now)}
 	case "advance":
-		c = rollout.Advance{Version: v, Losses: s.tracker.ProvenLosses(s.state, v)}
+		c = s.tracker.Waiver(s.state, v, 0)
 	case "rejoin":
 		c = rollout.Rejoin{Divergence: s.tracker.Divergence(s.state, fleet.PlantID(v))}
 	case "join-token":

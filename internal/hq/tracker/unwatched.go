@@ -31,7 +31,6 @@ const (
 	inShadow      = "no node gives a second opinion on %s while the next version runs in shadow there"
 	notHeard      = "there is no fresh report, so HQ cannot tell: a plant that is cut off watches alone"
 	tooFewLabels  = "fewer than ten labels that count have come in the last day of production since %s was promoted: label the parts that either version rejects, good ones too"
-	oldAgents     = "the site agents run release 3, whose counts HQ cannot use after a promotion: the plant watches alone until they are upgraded"
 	notServingYet = "no node serves %s"
 )
 
@@ -84,9 +83,6 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 	case some(compares):
 		if slices.ContainsFunc(t.totals.Plants(s.Quality, release.Version)[p.ID], func(t health.Tally) bool { return slices.Contains(t.Labelled, line.ID) }) {
 			return blindSpot{}
-		}
-		if heard := t.plants[p.ID]; heard != nil && !slices.ContainsFunc(heard.agents, func(g *agent) bool { return g.Copy != nil }) {
-			return blindSpot{words: oldAgents}
 		}
 		return blindSpot{tooFewLabels, release.Version}
 	case some(func(n *account.Node) bool { return n.Awaited() }):

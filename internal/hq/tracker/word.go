@@ -59,6 +59,9 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			} else if live(s, r, line.ID) || closed == "" || r.Spec.Emergency {
 				weigh(offer, paused(r, closed))
 			}
+		case due && len(s.MayHaveRolledBack(late)) > 0:
+			offer = late
+			weigh(offer, cmp.Or(closed, health.Unconfirmed))
 		case due:
 			offer = late
 			weigh(offer, closed)

@@ -1,0 +1,115 @@
+package tracker_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
+)
+
+func (s *script) wantServing(t *testing.T, line fleet.LineID, want plan.Version) {
+	t.Helper()
+	if got := s.plants[line.Plant()].nodes[fleet.NodeID(line+"/n1")].Serving; got != want {
+		t.Fatalf("%s serves %s, want %s", line, got, want)
+	}
+}
+
+func (s *script) wantReason(t *testing.T, want string) {
+	t.Helper()
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); !strings.Contains(r.Reason, want) {
+		t.Errorf("v2 is %s: %s", r.State, r.Reason)
+	}
+}
+
+func (s *script) command(t *testing.T, reason string, c rollout.Command) {
+	t.Helper()
+	if _, err := s.commit(rollout.Request{By: "ann", Reason: reason, Command: c}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// refit applies the standard fleet with one change.
+func (s *script) refit(t *testing.T, old, next string) {
+	t.Helper()
+	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(strings.Replace(standardFleet, old, next, 1))))})
+}
+
+func TestNoLineTakesAVersionLateWhileOnlyAnAbsentPlantKnowsOfItsRollback(t *testing.T) {
+	absent := func() *script {
+		s := rolling(t, "waves: [{on: '*'}]", "sim fault silent p03", "hq excuse v2 p03", "sim run 3m", "sim fault cut p02", "sim failover")
+		s.wantDone(t)
+		s.command(t, "", rollout.Open{Run: 7, Plants: []fleet.PlantID{"p01", "p02", "p03"}, Absent: []fleet.PlantID{"p02"}})
+		s.play(t, "sim heal silent", "sim run 1m")
+		s.wantServing(t, "p03/l01", "v1")
+		s.wantReason(t, "until HQ hears p02")
+		return s
+	}
+	s := absent()
+	s.play(t, "sim heal cut", "sim run 20s")
+	s.wantServing(t, "p03/l01", "v2")
+
+	s = absent()
+	s.command(t, "p02 has no such rollback", rollout.Start{Spec: must[rollout.Spec](t)(s.spec("v2.yaml"))})
+	s.play(t, "sim run 20s")
+	s.wantServing(t, "p03/l01", "v2")
+}
+
+func TestALineWhoseLabelsMissItsWindowServesInTheNext(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}, {on: p03}]", "sim fault unlabelled p03")
+	s.refit(t, "id: p03,", `id: p03, time_zone: UTC, windows: ["00:00-00:10", "01:00-01:10"],`)
+	s.play(t, "sim run 15m", "sim heal unlabelled", "sim run 5m")
+	s.wantServing(t, "p03/l01", "v1")
+	s.wantReason(t, "waits for the next, which opens")
+	s.play(t, "sim run 45m")
+	s.wantDone(t)
+}
+
+func TestAnEmergencyNamesTheLineThatHadNoLabelsAndASecondReachesIt(t *testing.T) {
+	s := rolling(t, "waves: [{on: p02}, {on: p01, require: p01/l01}]", "hq cancel v2", "hq freeze", "sim fault unlabelled p01/l02")
+	s.state.Runs.Current = 1
+	urgent := must[rollout.Spec](t)(s.spec("v2.yaml"))
+	urgent.Emergency = true
+	s.command(t, "escapes", rollout.Start{Spec: urgent})
+	s.play(t, "sim run 5m")
+	s.wantDone(t)
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); len(r.Holds) != 1 || r.Holds[0].Scope != "p01/l02" {
+		t.Errorf("the rollout names the holds %+v", r.Holds)
+	}
+	s.play(t, "sim heal unlabelled", "sim run 1m")
+	s.wantServing(t, "p01/l02", "v1")
+	s.command(t, "escapes", rollout.Start{Spec: urgent})
+	s.play(t, "sim run 20s")
+	s.wantServing(t, "p01/l02", "v2")
+}
+
+func TestAWaiverCoversNoDoubtThatReferencesRaiseLater(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}]", "sim fault references-scoring p01/l02", "sim fault unlabelled p01/l02", "sim run 5s", "hq advance v2",
+		"sim heal references-scoring", "sim fault references-doubt p01/l02", "sim run 1m")
+	s.wantServing(t, "p01/l02", "v1")
+	s.wantReason(t, "leave v2 in doubt")
+	answer := must[api.Result](t)(s.commit(rollout.Request{By: "ann", Reason: "old images", Command: s.tracker.Waiver(s.state, "v2", 0)}))
+	s.play(t, "sim run 1m")
+	s.wantDone(t)
+	if !slices.Contains(answer.Details, "the waiver accepts the doubt that reference images leave on p01/l02") {
+		t.Errorf("the second waiver answers %+v", answer)
+	}
+}
+
+func TestAProvenLossOnMasterImagesIsNotCalledADoubt(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}]", "sim fault references-scoring p01/l02", "sim fault references-loss p01/l02", "sim run 10s")
+	s.wantReason(t, "the master images of p01/l02 prove v2 worse")
+}
+
+func TestAHoldInAPlantWithoutLabelsCallsAPersonAtOnce(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}, {on: '*'}]", "sim run 5m", "sim fault unlabelled p03")
+	s.refit(t, "id: p03,", "id: p03, labels: none,")
+	s.ring("p03/l01")
+	s.play(t, "sim run 5s")
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); len(r.Holds) != 1 || !r.Holds[0].NeedsPerson {
+		t.Errorf("the holds are %+v", r.Holds)
+	}
+}
