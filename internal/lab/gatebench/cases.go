@@ -20,6 +20,8 @@ const driftedRecall = 0.92
 
 // scenario is what happens on the lines.
 type scenario struct {
+	// steered says that an operator gives commands at random during the rollout.
+	steered  bool
 	trial    func(*world) trial
 	criteria plan.Criteria
 	// recall is the candidate's, on the lines in only if that is set, and after soundUntil. At zero it passes every part.

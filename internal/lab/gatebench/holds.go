@@ -4,76 +4,64 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 )
-
-// since is the epoch at which the candidate's rollout began.
-const since plan.Epoch = 1
 
 // clock returns the plants' time at a second of the run.
 func clock(second int) time.Time { return time.Unix(int64(1000*day+second), 0) }
 
-// release returns how the candidate stands in a plant.
-func (w *world) release(p *plant) *gate.Release {
-	r := &gate.Release{Plant: p.id, Version: candidate, Since: since, Classes: []string{other, rare}}
-	if w.wave > 0 {
-		r.Running = &w.criteria
-	}
-	for _, l := range p.lines {
-		r.Lines = append(r.Lines, gate.LineTerms{ID: l.id, Baseline: incumbent, AllowedLoss: gate.AllowedLoss(w.criteria)})
-	}
-	r.Holds, r.Lifted = w.holdsIn(fleet.Scope(p.id))
-	return r
-}
+// command commits what HQ's rules make of some commands. The plants get the result with the next sendPlans.
+func (w *world) command(by string, commands ...rollout.Command) { w.hq = enact(w.hq, by, commands...) }
 
-// holdsIn returns the holds of the fleet, and those within a plant if the scope is one.
-func (w *world) holdsIn(scope fleet.Scope) (standing, lifted []plan.HoldRecord) {
-	for _, h := range w.holds {
-		switch {
-		case h.Scope != fleet.Everything && (scope == fleet.Everything || !scope.Covers(string(h.Scope))):
-		case h.Ended == 0:
-			standing = append(standing, h)
-		default:
-			lifted = append(lifted, h)
+// sendPlans gives each plant HQ's present plan. Its watch gets the candidate's terms from that, as a site agent's does.
+func (w *world) sendPlans() {
+	if w.epoch == w.hq.Epoch {
+		return
+	}
+	w.epoch = w.hq.Epoch
+	planOf := w.hq.Plans()
+	for _, p := range w.plants {
+		if len(p.lines) == 0 {
+			continue
+		}
+		m := &fence.Memory{Plan: planOf(p.id)}
+		releases := gate.Releases(m, "", nil)
+		p.release = nil
+		if i := slices.IndexFunc(releases, func(r *gate.Release) bool { return r.Since == w.release.Since }); i >= 0 {
+			p.release = releases[i]
+		}
+		for _, l := range p.lines {
+			l.held = m.Line(l.id).Held(w.release)
 		}
 	}
-	return standing, lifted
 }
 
-func (w *world) standing() []plan.HoldRecord {
-	return slices.DeleteFunc(slices.Clone(w.holds), func(h plan.HoldRecord) bool { return h.Ended != 0 })
+// ring is a plant's alarm.
+func (w *world) ring(c gate.Charge) {
+	plant, h := fleet.LineID(c.Scope).Plant(), plan.Hold{Version: candidate, Since: w.release.Since, Scope: c.Scope, Class: c.Class}
+	h.Round = w.hq.Plan(plant).Round(h)
+	w.command(api.ByPlant(plant), rollout.Heard{Plant: plant, Local: h.Local(c.Ground)})
 }
 
-// obeyVerdict holds and lifts as HQ and the nodes would by the next step, and reports whether the version is withdrawn.
+// obeyVerdict has HQ record a watch's holds and lifts, and reports whether the version is withdrawn.
 func (w *world) obeyVerdict(v gate.Verdict) bool {
 	for _, c := range v.Holds {
-		w.hold(c.Scope, c.Class, c.Ground)
-	}
-	for _, h := range v.Lifts {
-		w.epoch++
-		w.holds = slices.DeleteFunc(w.holds, func(old plan.HoldRecord) bool { return old.Hold == h && old.Ended != 0 })
-		w.holds[slices.IndexFunc(w.holds, func(old plan.HoldRecord) bool { return old.Hold == h })].Ended = w.epoch
-		w.markHeld()
-	}
-	return v.Withdraw != nil
-}
-
-func (w *world) hold(scope fleet.Scope, class string, ground plan.Ground) {
-	w.epoch++
-	w.holds = append(w.holds, plan.HoldRecord{Hold: plan.Hold{Version: candidate, Since: since, Scope: scope, Class: class}, Ground: ground, Began: w.epoch})
-	w.alarmed = w.alarmed || ground != plan.GroundUntried
-	w.markHeld()
-}
-
-func (w *world) markHeld() {
-	standing := w.standing()
-	for _, p := range w.plants {
-		for _, l := range p.lines {
-			l.held = slices.ContainsFunc(standing, func(h plan.HoldRecord) bool { return h.Scope.Covers(string(l.id)) })
+		w.alarmed = true
+		if c.Scope == fleet.Everything {
+			w.command(api.ByGate, rollout.HoldFleet{Release: w.release, Class: c.Class, Ground: c.Ground, Seq: w.hq.Seq})
+		} else {
+			w.ring(c)
 		}
 	}
+	if len(v.Lifts) > 0 {
+		w.command(api.ByGate, rollout.LiftHolds{Version: candidate, Holds: v.Lifts})
+	}
+	return v.Withdraw != nil
 }
 
 // judgePlants lets each plant act on its own evidence, and reports whether one withdraws the version.
@@ -83,14 +71,15 @@ func (w *world) judgePlants() (withdrawn bool) {
 		w.agedAt = w.now
 	}
 	for _, p := range w.plants {
-		if len(p.lines) == 0 {
+		if p.release == nil {
 			continue
 		}
 		if age {
 			p.watch.Age(clock(w.now))
 		}
-		withdrawn = w.obeyVerdict(p.watch.Judge(w.release(p), clock(w.now-1))) || withdrawn
+		withdrawn = w.obeyVerdict(p.watch.Judge(p.release, clock(w.now-1))) || withdrawn
 	}
+	w.sendPlans()
 	return withdrawn
 }
 

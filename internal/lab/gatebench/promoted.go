@@ -5,6 +5,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/plan"
 )
 
 // rolloutShadow is the time at the start of a run whose parts stand for the version's rollout.
@@ -13,6 +14,8 @@ const rolloutShadow = 30 * minute
 // afterPromotion returns a trial of the plants' watches and of HQ's. It counts from when the model turns bad.
 func afterPromotion(uniform wave, seconds int) func(*world) trial {
 	return func(w *world) trial {
+		w.startEverywhere()
+		w.pass(gate.Decision{Outcome: gate.Advance})
 		if !w.realistic {
 			w.widen(uniform)
 		}
@@ -61,7 +64,7 @@ func (w *world) watchUntil(until int) ending {
 		w.advance()
 		w.wave = 0
 		// A sound version is looked at every half hour, which can hide a brief alarm.
-		if sound := w.now <= w.soundUntil || w.soundUntil == 0; sound && w.realistic && w.now%(30*minute) != 0 && len(w.standing()) == 0 {
+		if sound := w.now <= w.soundUntil || w.soundUntil == 0; sound && w.realistic && w.now%(30*minute) != 0 && len(w.hq.Standing()) == 0 {
 			continue
 		}
 		if w.judgePlants() || w.realistic && w.judgeFleet() {
@@ -79,9 +82,11 @@ func (w *world) watchUntil(until int) ending {
 // judgeFleet lets HQ act on what the plants may tell it, and reports whether it withdraws the version.
 func (w *world) judgeFleet() bool {
 	f := gate.Fleet{AllowedLoss: gate.AllowedLoss(w.criteria)}
-	f.Holds, f.Lifted = w.holdsIn(fleet.Everything)
+	f.Holds, f.Lifted = w.hq.HoldsOn(w.release)
+	f.Holds = slices.DeleteFunc(f.Holds, func(h plan.HoldRecord) bool { return h.Scope != fleet.Everything })
 	for _, p := range w.plants {
-		f.Plants = append(f.Plants, p.watch.Tallies(w.release(p)))
+		f.Plants = append(f.Plants, p.watch.Tallies(p.release))
 	}
+	defer w.sendPlans()
 	return w.obeyVerdict(f.Judge())
 }

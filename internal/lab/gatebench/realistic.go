@@ -75,6 +75,8 @@ func stale(s *scenario) { s.staleReferences = true }
 
 func badCanary(s *scenario) { s.badCanary = true }
 
+func steered(s *scenario) { s.steered = true }
+
 type target struct {
 	figure figure
 	most   float64
@@ -253,7 +255,9 @@ func holdRows() (rows []row) {
 		add("keep one with half the false rejects, where inspectors lean", wholeRollout, 0.98, []change{leaning, rejecting(0.00125)}, target{rolledBack, 1})
 		add("stop recall 0.90", wholeRollout, 0.90, []change{everyHalfMinute}, target{minutesToWithdraw, none}, target{served, 1})
 		add("stop recall 0.96", wholeRollout, 0.96, nil, target{passed, 5})
-		add("stop a model that is blind on one line", wholeRollout, 0, []change{onlyIn("p24/l25")}, target{passed, 1})
+		add("stop a model that is blind on one line", wholeRollout, 0, []change{onlyIn("p24/l25")}, target{passed, 1}, target{served, 1})
+		add("steered, sound", wholeRollout, 0.98, []change{steered}, target{rolledBack, 1}, target{notShipped, none})
+		add("steered, one line blind", wholeRollout, 0, []change{steered, onlyIn("p24/l25")}, target{passed, 1}, target{served, 1})
 		add("a sound week", fleetWeek, 0.98, []change{allWeek}, target{rolledBack, 1}, target{falselyHeld, 0.5})
 		add("a week of drift, where inspectors lean", fleetWeek, 0.98, []change{allWeek, driftingRejects, leaning}, target{rolledBack, 1}, target{falselyHeld, none})
 		add("the same, where they lean by up to five points", fleetWeek, 0.98, []change{allWeek, driftingRejects, leaning, byShift}, target{rolledBack, none})

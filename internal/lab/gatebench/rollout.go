@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
@@ -15,6 +16,8 @@ import (
 
 const (
 	incumbent, candidate plan.Version = "v1", "v2"
+	// operator gives a person's commands.
+	operator = "bench"
 	// loadTime is how long a node takes to load the candidate, which is on its disk already.
 	loadTime = 30
 	// longestLate is how long a promoted version is followed on the lines that have yet to take it.
@@ -42,25 +45,25 @@ func found(nodes string) *rollout.State {
 	if err != nil {
 		panic(err)
 	}
-	return enact(rollout.New("bench", plan.Digest{1}),
+	return enact(rollout.New("bench", plan.Digest{1}), operator,
 		rollout.Publish{Version: incumbent, Model: plan.Model{Digest: plan.Digest{1}, Size: 1}},
 		rollout.Publish{Version: candidate, Model: plan.Model{Digest: plan.Digest{2}, Size: 1}},
 		rollout.ApplyFleet{File: file, Initial: incumbent})
 }
 
 // enact applies commands that the bench has written itself, so a refusal is a bug in it.
-func enact(s *rollout.State, commands ...rollout.Command) *rollout.State {
+func enact(s *rollout.State, by string, commands ...rollout.Command) *rollout.State {
 	for _, c := range commands {
 		var err error
-		if s, _, err = s.Enact(rollout.Request{By: "bench", Command: c}); err != nil {
+		if s, _, err = s.Enact(rollout.Request{By: by, Reason: "simulated", Command: c}); err != nil {
 			panic(err)
 		}
 	}
 	return s
 }
 
-// start returns HQ's state once the rollout has begun. Unless it is the fleet's first, HQ knows each line's defect rate.
-func (w *world) start() *rollout.State {
+// start begins the rollout. Unless it is the fleet's first, HQ knows each line's defect rate.
+func (w *world) start(waves ...rollout.WaveSpec) {
 	s := *twoSlotFleet()
 	if w.oneSlot {
 		s = *oneSlotFleet()
@@ -73,32 +76,43 @@ func (w *world) start() *rollout.State {
 			}
 		}
 	}
-	return enact(&s, rollout.Start{Spec: rollout.Spec{Version: candidate, Gate: w.criteria}})
+	w.hq = enact(&s, operator, rollout.Start{Spec: rollout.Spec{Version: candidate, Gate: w.criteria, Waves: waves}})
+	w.release = w.hq.Rollouts[candidate].Release
+}
+
+// startEverywhere begins a rollout of one wave, for a trial that chooses by itself which lines run the candidate.
+func (w *world) startEverywhere() { w.start(rollout.WaveSpec{On: []fleet.Scope{fleet.Everything}}) }
+
+// pass ends the wave. If it is the last, each line that nothing holds takes the version.
+func (w *world) pass(d gate.Decision) {
+	j := rollout.Judgement{Rollout: w.release, Wave: w.hq.Rollouts[candidate].Wave(), Seq: w.hq.Seq, Decision: d, Taken: map[fleet.LineID]plan.Epoch{}}
+	for line := range w.hq.Targets[candidate].Lines {
+		if !w.hq.HeldOn(line, w.release) && !slices.Contains(d.Untried, line) {
+			j.Taken[line] = w.release.Since
+		}
+	}
+	w.command(api.ByGate, j)
+	w.sendPlans()
 }
 
 // wholeRollout takes the realistic fleet through the waves that HQ's rules make, as its gate decides.
 func wholeRollout(w *world) trial {
-	s := w.start()
+	w.start()
 	if w.badCanary {
-		w.bad = s.Rollouts[candidate].Spec.Waves[0].On[0]
+		w.bad = w.hq.Rollouts[candidate].Spec.Waves[0].On[0]
 	}
 	w.reported = map[fleet.LineID]health.References{}
 	for {
-		r := s.Rollouts[candidate]
-		w.obey(s, r)
-		in := s.GateInput(r)
-		in.References = w.reported
-		end, decision := w.runRealWave(in, int(r.Spec.Soak(w.wave).Seconds()))
+		r := w.hq.Rollouts[candidate]
+		w.wave = r.Wave()
+		w.obey()
+		end, decision := w.runRealWave(int(r.Spec.Soak(w.wave).Seconds()))
 		if end.served = w.served; end.outcome != gate.Advance {
 			return trial{paired: end}
 		}
-		for _, line := range decision.Untried {
-			w.hold(fleet.Scope(line), "", plan.GroundUntried)
-		}
-		if decision.Untried = nil; w.wave == len(r.Spec.Waves) {
+		if w.pass(decision); w.wave == len(r.Spec.Waves) {
 			return trial{paired: w.followLateLines(end)}
 		}
-		s = enact(s, rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision})
 	}
 }
 
@@ -129,24 +143,25 @@ func (w *world) followLateLines(end ending) ending {
 }
 
 // obey gives every line what its plant's plan asks for in the rollout's wave.
-func (w *world) obey(s *rollout.State, r *rollout.Rollout) {
-	w.wave = r.Wave()
+func (w *world) obey() {
+	w.sendPlans()
 	for _, p := range w.plants {
-		for i, planned := range s.Plan(p.id).Lines {
+		for i, planned := range w.hq.Plan(p.id).Lines {
 			l, c := p.lines[i], planned.Candidate
 			if c == nil {
+				l.share = 0
 				continue
 			}
 			if l.share == 0 {
 				l.loaded = w.now + loadTime
 			}
-			l.shadow, l.share = c.Shadow, 1-float64(len(c.Spared))/float64(len(planned.Nodes))
+			l.shadow, l.share = w.hq.Targets[candidate].Lines[l.id].Live > w.wave, 1-float64(len(c.Spared))/float64(len(planned.Nodes))
 		}
 	}
 }
 
 // runRealWave goes on until the gate ends the wave. No node is silent here, so only soak and scoring can hold it besides.
-func (w *world) runRealWave(in gate.Input, soak int) (result ending, _ gate.Decision) {
+func (w *world) runRealWave(soak int) (result ending, _ gate.Decision) {
 	start, deadline := w.now, w.now+w.patience
 	soaked := start + loadTime + soak
 	for w.now < deadline {
@@ -155,12 +170,16 @@ func (w *world) runRealWave(in gate.Input, soak int) (result ending, _ gate.Deci
 			w.pace(w.now-start, 25)
 		}
 		w.advance()
-		scoring := w.scoreReferences(in.References) && !in.Waves[in.Wave-1].Probe
+		waived := w.steered && w.steer()
+		scoring := w.scoreReferences(w.reported) && !w.hq.Rollouts[candidate].Spec.Waves[w.wave-1].Probe
 		proven := w.anyLine(func(l *line) bool { return w.reported[l.id].Outcome == health.ReferencesLoss })
 		if proven && !w.outlastsPause {
 			return w.end(gate.Pause), gate.Decision{} // only a person can let the line serve
 		}
-		switch d := w.look(&in); {
+		switch d := w.look(&gate.Input{}); {
+		case waived && d.Outcome == gate.Wait && len(d.Blocking) == 0:
+			d.Outcome = gate.Advance
+			return w.end(d.Outcome), d
 		case result.outcome == gate.Pause && d.Outcome == gate.RollBack:
 			result.outcome = d.Outcome
 			return result, d
@@ -180,5 +199,5 @@ func (w *world) runRealWave(in gate.Input, soak int) (result ending, _ gate.Deci
 // servesBadly reports whether the candidate gives verdicts on the line, and is worse there. Nodes wait for the references.
 func (w *world) servesBadly(l *line) bool {
 	outcome := w.reported[l.id].Outcome
-	return l.share > 0 && !l.shadow && !l.held && w.worse(l) && outcome != health.ReferencesScoring && (!outcome.Objects() || l.cleared)
+	return l.share > 0 && !l.shadow && !l.held && w.worse(l) && outcome != health.ReferencesScoring && !w.hq.Rollouts[candidate].HeldByReferences(l.id, outcome)
 }

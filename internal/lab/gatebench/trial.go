@@ -1,11 +1,12 @@
 package gatebench
 
 import (
-	"slices"
 	"time"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/hq/rollout"
 )
 
 const (
@@ -82,6 +83,7 @@ func through(waves []wave, first, last int) func(*world) trial {
 	seen := strata(waves)
 	return func(w *world) trial {
 		var t trial
+		w.startEverywhere()
 		for w.wave = first - 1; w.wave < last; {
 			w.widen(waves[w.wave])
 			t.paired = w.runWave(w.input(seen))
@@ -142,18 +144,23 @@ func (w *world) look(in *gate.Input) gate.Decision {
 		return gate.Decision{Outcome: gate.RollBack}
 	}
 	for _, p := range w.plants {
-		tallies := p.watch.Tallies(w.release(p))
+		if p.release == nil {
+			continue
+		}
+		tallies := p.watch.Tallies(p.release)
 		for i := range tallies {
 			w.pool.Take(&tallies[i])
 		}
 	}
-	in.Holds, in.Age = w.standing(), time.Duration(w.now)*time.Second
+	if w.realistic {
+		*in = w.hq.GateInput(w.hq.Rollouts[candidate])
+	} else {
+		in.Holds, in.Lifted = w.hq.HoldsOn(w.release)
+	}
+	in.References, in.Age = w.reported, time.Duration(w.now)*time.Second
 	d := w.pool.Decide(*in)
 	if len(d.Cleared) > 0 {
-		w.anyLine(func(l *line) bool {
-			l.cleared = l.cleared || slices.Contains(d.Cleared, l.id)
-			return false
-		})
+		w.command(api.ByGate, rollout.ClearDoubts{Rollout: w.release, Lines: d.Cleared})
 	}
 	return d
 }
@@ -161,6 +168,7 @@ func (w *world) look(in *gate.Input) gate.Decision {
 // untilTripped returns a trial that ends when every line of the wave has taken the candidate out of service.
 func untilTripped(this wave) func(*world) trial {
 	return func(w *world) trial {
+		w.startEverywhere()
 		w.widen(this)
 		in := w.input(strata([]wave{this}))
 		for w.now < hour && w.anyLine(func(l *line) bool { return !l.held }) {

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/health"
+	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 )
 
@@ -30,6 +31,8 @@ type plant struct {
 	id    fleet.PlantID
 	lines []*line
 	watch gate.Watch
+	// release is how the candidate stands in its plan, or nil if that lacks it.
+	release *gate.Release
 	// delay is the mean time that its lab takes over a label, and wrong is the share of wrong labels in the current shift.
 	delay int
 	wrong float64
@@ -48,8 +51,8 @@ type line struct {
 	share      float64
 	loaded     int
 	references referenceSet
-	// held says that a hold has returned it to the incumbent, and cleared that its labels have answered its references.
-	held, cleared bool
+	// held says that a hold has returned it to the incumbent.
+	held bool
 	// next is the position of the next part that is drawn by itself.
 	next int64
 }
@@ -88,9 +91,10 @@ type world struct {
 	wave      int
 	pool      gate.Pool
 	threshold thresholdGate
-	// holds has all that stand, and the last that was lifted of each scope. Each change to them begins an epoch.
-	holds []plan.HoldRecord
-	epoch plan.Epoch
+	// hq is HQ's state, release the candidate's, and epoch that of the plants' plans.
+	hq      *rollout.State
+	release plan.Release
+	epoch   plan.Epoch
 	// alarmed says that an alarm has held some scope, and served that the candidate has given verdicts where it is worse.
 	alarmed, served bool
 	agedAt          int
@@ -102,7 +106,7 @@ type world struct {
 
 func newWorld(s *scenario, random *rand.Rand) *world {
 	longest := max(s.labels.rejects.delay, s.labels.reinspect.delay, s.labels.passes.delay) + longestDelay*slowestLab + hour + s.goodsLate
-	w := &world{scenario: s, random: random, stride: s.step, pending: make([][]lot, longest/s.step+2), bad: s.only, epoch: since}
+	w := &world{scenario: s, random: random, stride: s.step, pending: make([][]lot, longest/s.step+2), bad: s.only}
 	w.beginSpells(random.Uint64())
 	for i := range plants {
 		p := &plant{id: plantID(i), wrong: s.wrong, disagreements: 1, rejects: 1}
@@ -156,6 +160,8 @@ func (w *world) widen(this wave) {
 			l.shadow = this.shadow
 		}
 	}
+	w.epoch = 0 // so that the plants that have joined get their plans too
+	w.sendPlans()
 }
 
 func plantID(p int) fleet.PlantID { return fleet.PlantID(fmt.Sprintf("p%02d", p+1)) }
@@ -199,7 +205,7 @@ func (w *world) observe(l *line, at time.Time, ours, theirs gate.Opinion) gate.O
 		Shadow: l.shadow && w.wave > 0 || l.held, Candidate: ours, Incumbent: theirs,
 	}
 	if w.wave > 0 {
-		o.Rollout = since
+		o.Rollout = w.release.Since
 	}
 	return o
 }
