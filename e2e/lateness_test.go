@@ -5,7 +5,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/lab/traffic"
-	"kestrel/internal/platform/knownissue"
 )
 
 // Other labs have a long deadline and no test of lateness. This one has the default 80 ms, so it runs alone.
@@ -50,5 +49,7 @@ func TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne(t *testing.T) {
 		r.awaitParts("p01/l01", 20)
 		state = r.view().Rollouts[0].State
 	}
-	knownissue.Expect(t, state == api.Running, "the rollout is %s", state)
+	if state != api.Running {
+		t.Errorf("the rollout is %s", state)
+	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/lab/traffic"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestANodeWithOneSlotGivesUpACandidateThatIsTooSlow(t *testing.T) {
@@ -19,5 +18,7 @@ func TestANodeWithOneSlotGivesUpACandidateThatIsTooSlow(t *testing.T) {
 	r.awaitServing("p01", "v1")
 	endStall()
 	const gaveUp = "too slow for the line's parts"
-	knownissue.Expect(t, r.logged("p01/l01/n1", gaveUp)+r.logged("p01/l01/n2", gaveUp) > 0, "both nodes kept v2 until the gate cancelled it")
+	if r.logged("p01/l01/n1", gaveUp)+r.logged("p01/l01/n2", gaveUp) == 0 {
+		t.Error("both nodes kept v2 until the gate cancelled it")
+	}
 }

@@ -162,8 +162,10 @@ func (h *halves) weigh(c claim, share float64, usualGood *float64) weighing {
 // have been late on. All of a second's late parts count as one, so that a stall proves nothing.
 func lateness(c *health.Counts) balance {
 	b, parts := balance{against: float64(c.Late + c.Errors)}, float64(c.Total().Judged+c.Errors)
-	if asked := c.Paired() + c.Kept() + c.Errors; asked > 0 {
-		b.favour = parts * min(1, float64(c.IncumbentLate)/float64(asked))
+	// A node with one slot says of every part whether the old version would have been late, so its count is no sample.
+	b.favour = min(parts, float64(c.IncumbentLate))
+	if scored := c.Paired() + c.Kept(); scored > 0 {
+		b.favour = parts * min(1, float64(c.IncumbentLate)/float64(scored+c.Errors))
 	}
 	// Two models that compete for a node are both late on the few parts that both score. The parts that a shadowed
 	// incumbent then scores alone are in time, and must not hide that.

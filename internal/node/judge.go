@@ -46,6 +46,7 @@ type job struct {
 	repeated bool
 	// secondWasLate stands in for a second opinion that the part did not get.
 	secondWasLate bool
+	overload      overloadCause
 	// doubtful says that the verdict was marked, since the frame may not show the part.
 	doubtful bool
 	// trial says that the part is a line mate's copy.

@@ -28,6 +28,7 @@ type stream struct {
 	sampler     swap.Sampler
 	hazards     hazards
 	impairments impairments
+	speeds      speeds
 	// unread has the frames that the serving version has lately failed on, so that a retry counts as no further part.
 	unread frames
 	// nextExcuse is when a candidate may next crash on a frame without counting as failed.

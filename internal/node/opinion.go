@@ -139,6 +139,7 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	size := j.size()
 	j.frame.Close()
 	n.count(j)
+	j.overload = n.causeOfOverload(j)
 	if r, ok := j.fullRecord(); ok && !j.trial {
 		write(r)
 		n.held.Offer(r, j.Images, j.Keep)

@@ -37,7 +37,7 @@ func (j *job) outcome() (part.Record, bool) {
 
 	var otherLate, otherFailed bool
 	switch o := j.opinionOf(other); {
-	case o == nil || !o.ended():
+	case o == nil || !o.ended() || o == j.second && o.busy() && j.overload == slowCandidate:
 		r.Skipped = other != ""
 	case o.err != nil:
 		otherFailed = true
@@ -47,7 +47,8 @@ func (j *job) outcome() (part.Record, bool) {
 	switch {
 	case d.Newer == r.Version:
 		r.Candidate = part.VerdictSide
-		r.Late, r.IncumbentLate, r.IncumbentFailed = j.late(j.given), otherLate, otherFailed
+		r.Late, r.IncumbentFailed = j.late(j.given), otherFailed
+		r.IncumbentLate = otherLate && j.overload != slowCandidate || j.overload == busyLine
 	case other != "":
 		r.Candidate = part.OtherSide
 		r.Late, r.IncumbentLate, r.Failed = otherLate, j.late(j.given), otherFailed
@@ -63,11 +64,11 @@ func (j *job) refusal() (part.Record, bool) {
 	d := j.duty
 	r := part.Record{ID: j.ID, Time: time.Now(), Epoch: d.Epoch, Other: d.Newer, Candidate: part.OtherSide, Rollout: d.Rollout, Wave: d.Wave}
 	second := j.second != nil && j.second.ended() && j.late(j.second) || j.second == nil && j.secondWasLate
-	switch d.Newer {
-	case "":
+	switch {
+	case d.Newer == "" || j.overload == busyLine:
 		return r, false
-	case d.Version:
-		r.Failed, r.IncumbentFailed = true, second
+	case d.Newer == d.Version:
+		r.Failed, r.IncumbentFailed = true, second && j.overload != slowCandidate
 	default:
 		r.Failed, r.IncumbentFailed = j.second != nil && second, true
 	}

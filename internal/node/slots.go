@@ -145,6 +145,7 @@ func (n *node) unloadAllBut(keep []plan.Version) {
 	for version, s := range n.slots {
 		if !slices.Contains(keep, version) {
 			delete(n.slots, version)
+			n.rememberSpeed(s)
 			n.release(s)
 		}
 	}

@@ -200,6 +200,7 @@ func (c *child) Workload() Workload {
 	w := c.running.workload()
 	for _, stage := range []Workload{c.decoding.workload(), c.decodingHuge.workload()} {
 		w.PerPart, w.SteadyPerPart = max(w.PerPart, stage.PerPart), max(w.SteadyPerPart, stage.SteadyPerPart)
+		w.MeanPerPart = max(w.MeanPerPart, stage.MeanPerPart)
 	}
 	return w
 }

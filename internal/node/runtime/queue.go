@@ -26,6 +26,8 @@ const (
 	overloadSlack = 0.6
 	// fewTurns is how many turns it takes to tell a model's speed from that of single frames.
 	fewTurns = 8
+	// manyTurns is how many it takes to tell it within a few percent.
+	manyTurns = 256
 )
 
 var (
@@ -67,6 +69,8 @@ type queue struct {
 	arrivals []time.Time
 	// finished has the turns that ended within loadWindow of the last one, and at least the last fewTurns.
 	finished []finishedTurn
+	// times has what the last manyTurns took.
+	times []time.Duration
 	// busyFor is the usual work done since there was last room to spare.
 	busyFor    time.Duration
 	overloaded bool
@@ -98,23 +102,6 @@ func (q *queue) usualTime() time.Duration {
 	return q.usual
 }
 
-// Workload is what a model has lately been asked, and how fast it works.
-type Workload struct {
-	// Rate is in parts a second, with the refused ones. SteadyRate leaves out a burst, such as follows a pause.
-	Rate, SteadyRate float64
-	// SteadyPerPart is PerPart without a short spell of slowness, such as a few heavy frames or a stutter of the machine.
-	PerPart, SteadyPerPart time.Duration
-}
-
-// RelievedBy reports whether parts keep coming too fast for this model, and not for the other. That must be clearly faster
-// on recent parts, so that an equal model is not blamed for its line's overload.
-func (w Workload) RelievedBy(other Workload) bool {
-	// A model that has just taken over has seen too few parts to tell their pace.
-	overloaded := max(w.SteadyRate, other.SteadyRate)*w.SteadyPerPart.Seconds() >= fullLoad
-	otherHasTime := other.Rate > 0 && max(w.Rate, other.Rate)*other.PerPart.Seconds() < fullLoad
-	return overloaded && otherHasTime && w.SteadyPerPart > other.PerPart*4/3
-}
-
 func (q *queue) workload() Workload {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -130,7 +117,20 @@ func (q *queue) workload() Workload {
 		SteadyRate:    float64(slices.Min(parts[:])) / third.Seconds(),
 		PerPart:       q.usual / time.Duration(q.room),
 		SteadyPerPart: q.steadyTime() / time.Duration(q.room),
+		MeanPerPart:   q.meanTime() / time.Duration(q.room),
 	}
+}
+
+// meanTime leaves out the slowest turn, which a pause of the machine may have hit.
+func (q *queue) meanTime() time.Duration {
+	if len(q.times) < fewTurns {
+		return 0
+	}
+	var sum time.Duration
+	for _, took := range q.times {
+		sum += took
+	}
+	return (sum - slices.Max(q.times)) / time.Duration(len(q.times)-1)
 }
 
 // steadyTime returns the time of the fastest recent turn, or the usual time once the model has long failed to catch up.
@@ -148,6 +148,7 @@ func (q *queue) steadyTime() time.Duration {
 func (q *queue) finish(took time.Duration) {
 	// The cap keeps one slow turn from closing the queue.
 	q.usual += (min(took, 2*q.usual+20*time.Millisecond) - q.usual) / fewTurns
+	q.times = append(q.times[max(0, len(q.times)+1-manyTurns):], took)
 	now := time.Now()
 	q.finished = append(q.finished, finishedTurn{now, took})
 	for len(q.finished) > fewTurns && now.Sub(q.finished[0].ended) > loadWindow {

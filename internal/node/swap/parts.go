@@ -208,13 +208,21 @@ func (t *Track) forgetGivenUp(which func(plan.Version) bool) {
 }
 
 // TooSlow reports that the version cannot keep up with parts for which the fallback has time. It returns whether the node has given
-// it up, which it does only with a candidate.
+// it up, which it does only with a candidate. A node that must load its fallback goes on judging, with marks, until its turn.
 func (t *Track) TooSlow(now time.Duration, v plan.Version) bool {
-	if v != t.serving || !t.onCandidate() {
+	if v != t.serving || !t.onCandidate() || t.versions.failed(v) {
 		return false
 	}
-	t.fail(now, v)
+	t.versions.fail(now, t.newestPlace(v))
 	return true
+}
+
+// MateMayBeSwapping reports whether a mate has asked for its turn so lately that it may still be loading.
+func (t *Track) MateMayBeSwapping(now time.Duration) bool {
+	return slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
+		last := t.lastWordOf(mate.ID)
+		return last.Leaving && now < last.heard+t.versions.loadTimes[t.serving]
+	})
 }
 
 // failing returns the serving version if it leaves many parts to its fallback, or "".

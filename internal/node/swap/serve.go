@@ -104,7 +104,7 @@ func (t *Track) onLastResort() bool { return t.fit() && !t.onCandidate() && !t.o
 func (t *Track) fit() bool {
 	if t.onCandidate() {
 		c, _ := t.candidate()
-		return !c.Shadow && t.confirmed()
+		return !c.Shadow && t.confirmed() && !t.versions.failed(t.serving)
 	}
 	return t.onSound() || t.serving != "" && t.lastKnownGood().Same(t.history.Served)
 }
@@ -150,7 +150,7 @@ func (t *Track) choose() {
 	next, shadow := t.next()
 	fallback := t.lastKnownGood()
 	switch {
-	case !shadow && t.notice == nil && slices.Contains(t.confirm.loaded, next.Version) && t.cleared(next.Version):
+	case !shadow && t.notice == nil && slices.Contains(t.confirm.loaded, next.Version) && t.cleared(next.Version) && !t.versions.failed(next.Version):
 		t.serve(next, true)
 	case t.notice == nil && t.isLoaded(next.Version) && t.needsNoWord(next.Version) && t.canStamp(next.Version) && t.stampFor(next):
 		t.serve(next, false)
@@ -161,6 +161,7 @@ func (t *Track) choose() {
 	case !f.MayStamp(t.serving):
 		t.serving = ""
 	}
+	t.unload(func(s plan.Item) bool { return s.Version != t.serving && t.versions.failed(s.Version) })
 	// A node that came to its release for want of another is invited as soon as its line could have begun it.
 	if served := t.served(); t.history.Invited != served.Since && t.onSound() && (served.Chosen || t.clearedByHQ(t.serving)) {
 		if c, _ := f.Candidate(); c.Version != t.serving {
