@@ -108,12 +108,17 @@ func TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant(t *testing.T) {
 	b := r.withBroker(false)
 	r.cut("p01")
 	answers := mqtttest.Subscribe[mqtt.Readiness](b, lineTopics+"preparation")
-	for model, want := range map[string]api.PrepareState{"shaft": api.PrepareReady, "shatf": api.PrepareRefused} {
+	announce := func(id, models string, want api.PrepareState, displaced int) {
 		awaitMessage(r, func() []mqtt.Readiness {
-			b.Publish(lineTopics+"prepare", fmt.Sprintf(`{"id": %q, "models": [%[1]q]}`, model))
+			b.Publish(lineTopics+"prepare", fmt.Sprintf(`{"id": %q, "models": [%s]}`, id, models))
 			return answers()
-		}, func(a mqtt.Readiness) bool { return a.ID == model && a.State == want })
+		}, func(a mqtt.Readiness) bool {
+			return a.ID == id && a.State == want && !slices.ContainsFunc(a.Nodes, func(n api.PreparedNode) bool { return len(n.Displaced) != displaced })
+		})
 	}
+	announce("mistake", `"top", "bore"`, api.PrepareReady, 0)
+	announce("typo", `"shatf"`, api.PrepareRefused, 0)
+	announce("correction", `"shaft"`, api.PrepareReady, 1)
 	_, err := r.product("shaft", []byte("a part")).judge()
 	must(t, err)
 	awaitMessage(r, mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status"), func(s mqtt.Status) bool {

@@ -23,6 +23,8 @@ type PreparedNode struct {
 	ID     fleet.NodeID `json:"id"`
 	State  PrepareState `json:"state"`
 	Reason string       `json:"reason,omitempty"`
+	// Displaced lists the other announced names for which the node has no slot now.
+	Displaced []fleet.ModelName `json:"displaced,omitempty"`
 }
 
 // PrepareState says whether a node has the names loaded.

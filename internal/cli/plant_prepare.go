@@ -21,7 +21,8 @@ func (a *app) plantPrepareCommand() *cobra.Command {
 		Use:   "prepare LINE MODEL...",
 		Short: "Load a line's next product, and return when it is ready",
 		Long: `The line's nodes load the models beside those in use, so that the changeover costs no part. That needs no HQ.
-They keep them for ten minutes without a part. A node that does not answer is named, and not waited for.`,
+They keep them for ten minutes without a part. If slots are short, these come before models that were announced earlier,
+so name all of a product's models in one command. A node that does not answer is named, and not waited for.`,
 		Example: "  kestrel plant prepare l01 shaft-top shaft-bore",
 		Args:    arguments(2, math.MaxInt),
 		RunE: a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
@@ -75,6 +76,9 @@ func drawPreparation(p *page, request api.Prepare, result api.Preparation) {
 			p.line(wary.of("%s does not answer.", n.ID))
 		} else if n.Reason != "" {
 			p.line(wary.of("%s: %s.", n.ID, n.Reason))
+		}
+		if len(n.Displaced) > 0 {
+			p.line(wary.of("%s has no slot left for the other announcement of %s.", n.ID, prose.Some(fleet.Spell(n.Displaced))))
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
 )
 
@@ -22,7 +23,7 @@ func (w wholePort) Load(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	w.prepare(model)
+	w.update(func(now time.Duration) { w.rules.Prepare(now, model) })
 	for ctx.Err() == nil {
 		switch p := w.awaitPrepared(ctx, model); p.State {
 		case api.PrepareReady:
@@ -39,16 +40,8 @@ func (n *node) servePrepare(ctx context.Context, _ pki.Name, p api.Prepare) (api
 	if p.Line != n.id.Line() {
 		return api.PreparedNode{}, rpc.Errorf(http.StatusConflict, "this is %s", n.id)
 	}
-	n.prepare(p.Models...)
+	n.update(func(now time.Duration) { n.rules.PrepareProduct(now, p.Models) })
 	return n.awaitPrepared(ctx, p.Models...), nil
-}
-
-func (n *node) prepare(models ...fleet.ModelName) {
-	n.update(func(now time.Duration) {
-		for _, model := range models {
-			n.rules.Prepare(now, model)
-		}
-	})
 }
 
 // awaitPrepared returns once the node serves all the names, and otherwise says after poll.PrepareHold how far it has come.
@@ -74,13 +67,27 @@ func (n *node) prepared(models []fleet.ModelName) api.PreparedNode {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := api.PreparedNode{ID: n.id, State: api.PrepareReady}
+	var holders []fleet.ModelName
+	for _, other := range n.rules.Announced() {
+		switch {
+		case slices.Contains(models, other):
+		case n.rules.Standing(other).Cause == health.NoFreeSlot && n.duty(other).Version == "":
+			p.Displaced = append(p.Displaced, other)
+		default:
+			holders = append(holders, other)
+		}
+	}
 	for _, model := range models {
 		if n.duty(model).Version != "" {
 			continue
 		}
 		p.State, p.Reason = api.PrepareLoading, n.notServing(model).Error()
 		t := n.rules.Standing(model)
-		if t.Cause == health.NoFreeSlot && n.rules.SlotMayComeFree() {
+		if t.Cause == health.NoFreeSlot && len(holders) > 0 {
+			p.Reason = fmt.Sprintf("%s is not loaded: this node has no free slot, and keeps the announced %s. To replace that announcement, use kestrel plant prepare",
+				model, prose.Some(fleet.Spell(holders)))
+		}
+		if t.Cause == health.NoFreeSlot && n.rules.SlotMayComeFree() && !n.rules.Outranked(model) {
 			continue
 		}
 		if t.State != health.Pending || t.FailedOn != "" || slices.Contains(hopeless, t.Cause) {

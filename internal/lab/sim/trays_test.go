@@ -49,7 +49,12 @@ var sharedNodes = map[string]func(c *cell){
 		c.changeTo("b")
 		c.runFor(10 * time.Second)
 		c.line[0].rules.Quit(c.line[0].clock())
-		c.await("the node has stopped", 2*time.Minute, func() bool { return !c.line[0].up })
+		c.line[0].step()
+		boots := c.line[0].boots
+		if c.runFor(3 * time.Minute); !c.line[0].up || c.line[0].boots != boots {
+			c.fail("the line's last node has stopped amid a load that may only be slow")
+		}
+		c.await("the node has stopped", 61*time.Second, func() bool { return !c.line[0].up })
 	},
 	"a restart amid repeating trays costs no part": func(c *cell) {
 		c.open("ab", 4, 4)
@@ -93,6 +98,37 @@ var sharedNodes = map[string]func(c *cell){
 		c.reportsNoSlot("c")
 		c.changeTo("b")
 		c.missesNoPart(time.Second)
+	},
+	"a correction takes the slot of a wrong announcement, also on a node that has missed it": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		c.announce("b", c.line...)
+		c.awaitServing(10*time.Second, "b1")
+		c.announce("c", c.line[0])
+		c.awaitServing(10*time.Second, "c1")
+		c.missesNoPart(time.Minute)
+		c.changeTo("c")
+		c.missesNoPart(time.Second)
+	},
+	"a line that has stopped its trays is soon prepared": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a", "b")
+		for range 3 {
+			c.lap(25*time.Second, 0, "a", "b")
+		}
+		c.announce("c", c.line...)
+		c.awaitServing(10*time.Second, "c1")
+	},
+	"an announcement takes no slot in the usual pause between trays": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a", "b")
+		tray, pause := c.between(5*time.Second, 15*time.Second), c.between(time.Second, 15*time.Second)
+		c.after(4*(tray+pause)+c.between(0, 2*(tray+pause)), func() { c.announce("c", c.line...) })
+		for range 6 {
+			if c.lap(tray, pause, "a", "b") < 2 {
+				c.fail("trays of %s, %s apart, have missed parts", tray, pause)
+			}
+		}
 	},
 	"a changeover cuts short the first load of a later node": func(c *cell) {
 		c.open("abcd", 3, 3, 3)
@@ -150,4 +186,14 @@ func (c *cell) repeatTrays(models ...fleet.ModelName) {
 	send(0)
 	lap := tray * time.Duration(len(models))
 	c.runFor(c.between(2*lap, 3*lap))
+}
+
+// announce is an agent's call to those nodes.
+func (c *cell) announce(model fleet.ModelName, nodes ...*node) {
+	for _, n := range nodes {
+		n.after(0, func() {
+			n.rules.PrepareProduct(n.clock(), []fleet.ModelName{model})
+			n.step()
+		})
+	}
 }

@@ -4,21 +4,40 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/fleet"
 )
+
+func (s *script) announce(models ...fleet.ModelName) {
+	s.node.PrepareProduct(s.now, models)
+	s.wait(time.Second)
+}
 
 func TestAWrongAnnouncementCanBeCorrectedOnAStoppedLine(t *testing.T) {
 	s := servingNames(t, 3, 2)
 	s.wait(time.Minute)
-	s.node.Prepare(s.now, "m000")
-	s.node.Prepare(s.now, "m001")
-	s.wait(time.Minute)
-	s.node.Prepare(s.now, "m002")
-	s.wait(time.Second)
-	corrected := s.orders.Load.Version == "m002-2"
-	if !corrected {
-		s.wait(preparedFor - time.Minute)
-	}
+	s.announce("m000", "m001")
+	s.announce("m001", "m002")
+	s.loading("m002-2")
+	// The other agent still follows the first announcement.
+	s.announce("m000", "m001")
 	s.loads("m002-2")
-	knownissue.Expect(t, corrected, "it loads only once the earlier announcement has lapsed")
+	if !s.node.Outranked("m000") || s.orders.Duties["m001"].Version == "" {
+		t.Errorf("the node has the duties %+v", s.orders.Duties)
+	}
+	s.wait(10 * time.Second)
+	s.announce("m000", "m001")
+	s.loads("m000-2")
+}
+
+func TestAStationGainsNothingFromAnAgentsAnnouncementThatHasLapsed(t *testing.T) {
+	s := servingNames(t, 3, 1)
+	s.wait(time.Minute)
+	s.announce("m000")
+	s.wait(time.Hour)
+	s.node.Prepare(s.now, "m001")
+	s.step()
+	s.loads("m001-2")
+	s.node.Prepare(s.now, "m000")
+	s.wait(time.Second)
+	s.loading("")
 }

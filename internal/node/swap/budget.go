@@ -15,7 +15,9 @@ import (
 
 // claim is a reason for a name to have its first slot, or its second.
 type claim struct {
-	slot  int
+	slot int
+	// order decides among the names that have the claim.
+	order func(a, b claimant) int
 	holds func(claimant) bool
 }
 
@@ -26,6 +28,8 @@ type claimant struct {
 	room int
 	// pinned, busy, trayDue, prepared, needed, inUse and kept say how lately it was asked for: see usage.go.
 	pinned, busy, trayDue, prepared, needed, inUse, kept bool
+	// ranked is that of its announcement: see announcement.go.
+	ranked time.Duration
 	// ranOn says that it was running when the line stopped, and had gone on after every preparation.
 	ranOn bool
 	// lends says that it is between two trays, and can spare its slot for another name's fallback.
@@ -38,36 +42,39 @@ type claimant struct {
 
 // claims are in the order in which they are met.
 var claims = [...]claim{
-	{1, func(c claimant) bool { return c.pinned && c.room > 0 }},
-	{1, func(c claimant) bool { return c.busy }},
-	{1, func(c claimant) bool { return c.trayDue && c.room > 0 }},
-	{1, func(c claimant) bool { return c.ranOn }},
-	{2, func(c claimant) bool { return c.fallsBack && c.busy }},
-	{1, func(c claimant) bool { return c.lends }},
-	// A station may have been told that this one is ready.
-	{1, func(c claimant) bool { return c.room > 0 && c.prepared }},
-	{1, func(c claimant) bool { return c.prepared }},
-	{1, func(c claimant) bool { return c.inUse }},
-	{2, func(c claimant) bool { return c.fallsBack }},
-	{2, func(c claimant) bool { return c.hasNewer && c.needed }},
-	{1, func(c claimant) bool { return c.kept && c.room > 0 }},
-	{2, func(c claimant) bool { return c.hasSecond && c.needed }},
-	{1, func(c claimant) bool { return c.room > 0 }},
-	{1, func(c claimant) bool { return c.allFit }},
-	{2, func(c claimant) bool { return c.hasNewer }},
-	{2, func(c claimant) bool { return c.hasSecond }},
+	{1, asAsked, func(c claimant) bool { return c.pinned && c.room > 0 }},
+	{1, asAsked, func(c claimant) bool { return c.busy }},
+	{1, asAsked, func(c claimant) bool { return c.trayDue && c.room > 0 }},
+	{1, asAsked, func(c claimant) bool { return c.ranOn }},
+	{2, holdersFirst, func(c claimant) bool { return c.fallsBack && c.busy }},
+	{1, asAsked, func(c claimant) bool { return c.lends }},
+	{1, byRank, func(c claimant) bool { return c.prepared }},
+	{1, asAsked, func(c claimant) bool { return c.inUse }},
+	{2, holdersFirst, func(c claimant) bool { return c.fallsBack }},
+	{2, holdersFirst, func(c claimant) bool { return c.hasNewer && c.needed }},
+	{1, asAsked, func(c claimant) bool { return c.kept && c.room > 0 }},
+	{2, holdersFirst, func(c claimant) bool { return c.hasSecond && c.needed }},
+	{1, asAsked, func(c claimant) bool { return c.room > 0 }},
+	{1, asAsked, func(c claimant) bool { return c.allFit }},
+	{2, holdersFirst, func(c claimant) bool { return c.hasNewer }},
+	{2, holdersFirst, func(c claimant) bool { return c.hasSecond }},
 }
+
+func asAsked(_, _ claimant) int { return 0 }
+
+// holdersFirst lets a claim that is met stand. Otherwise each part would move the slot to its name.
+func holdersFirst(a, b claimant) int { return cmp.Compare(b.room, a.room) }
+
+// byRank takes a slot only for a correction, since a station may have been told that its name is ready.
+func byRank(a, b claimant) int { return cmp.Or(cmp.Compare(b.ranked, a.ranked), holdersFirst(a, b)) }
 
 // shareSlots returns how many slots each name gets. The claimants are in order, the one last asked for first.
 func shareSlots(slots int, claimants []claimant) map[fleet.ModelName]int {
-	// Of equal claims to a second slot, one that is met stands. Otherwise each part would move the slot to its name.
-	holdersFirst := slices.SortedStableFunc(slices.Values(claimants), func(a, b claimant) int { return cmp.Compare(b.room, a.room) })
 	shares := map[fleet.ModelName]int{}
+	order := make([]claimant, len(claimants))
 	for _, claim := range claims {
-		order := claimants
-		if claim.slot == 2 {
-			order = holdersFirst
-		}
+		copy(order, claimants)
+		slices.SortStableFunc(order, claim.order)
 		for _, c := range order {
 			if slots > 0 && shares[c.model] == claim.slot-1 && claim.holds(c) {
 				shares[c.model]++
@@ -114,6 +121,7 @@ func (n *Node) claimants(names []fleet.ModelName) (all []claimant) {
 		c := claimant{
 			model: model, pinned: n.pinned(model), busy: n.busy(model), trayDue: n.trayDue(model), prepared: n.prepared(model), needed: n.needed(model),
 			ranOn: n.ranOn(model), inUse: n.inUse(model), kept: n.usedWithin(model, keptFor), allFit: len(n.line.Names()) <= n.budget(),
+			ranked: n.usage.of(model).ranked,
 		}
 		t := n.Track(model)
 		if t != nil {

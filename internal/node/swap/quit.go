@@ -19,8 +19,9 @@ type quit struct {
 	// The node keeps to all of its line's limits until lenient, then to min_serving until desperate, and then needs only
 	// one mate. Without these steps, nodes that wait for a dead mate would all go at once.
 	lenient, desperate, deadline time.Duration
-	// served is when the node last had a name in service, or else was told to stop. A load keeps it for patience from then.
-	served, patience time.Duration
+	// served is when the node last had a name in service, or else was told to stop. A load keeps it for longestQuit from then,
+	// since one that hangs looks like one that is slow.
+	served time.Duration
 	// saveBy ends the wait for the disk, once the node may go.
 	saveBy time.Duration
 }
@@ -30,7 +31,7 @@ func (n *Node) beginQuit(now time.Duration) quit {
 	for _, t := range n.tracks {
 		patience = min(patience+t.versions.loadTimes[t.serving], longestQuit)
 	}
-	return quit{asked: true, lenient: now + patience/2, desperate: now + patience*3/4, deadline: now + patience, served: now, patience: patience}
+	return quit{asked: true, lenient: now + patience/2, desperate: now + patience*3/4, deadline: now + patience, served: now}
 }
 
 // Quit tells the node to stop. It goes on serving until Orders.Quit is set.
@@ -66,7 +67,7 @@ func (n *Node) mayQuit() bool {
 // keepsNode reports whether the track serves, or is about to after a changeover. The node may be its line's last.
 func (t *Track) keepsNode() bool {
 	loads := t.aim.why == backward && !t.turn.out && slices.Contains(t.holds, t.aim.Version)
-	return t.serves() || loads && t.lineRuns() && !t.OnlyNode() && t.before(t.quit.served+t.quit.patience)
+	return t.serves() || loads && t.lineRuns() && !t.OnlyNode() && t.before(t.quit.served+longestQuit)
 }
 
 func (t *Track) lineRuns() bool {

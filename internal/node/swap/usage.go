@@ -57,10 +57,14 @@ type use struct {
 	// absence is about the longest that other names' trays have lately kept it away, and cameBack, by the clock of production,
 	// when it last returned from them.
 	absence, cameBack time.Duration
+	// standstill is about how much of such an absence the line has stood still.
+	standstill time.Duration
 	// shortTray is set by a load that gave no verdict, until a tray lasts that long.
 	shortTray time.Duration
-	// ownPart and ownPrepared are what reached this very node. It passes on nothing else, since each hop adds its delay.
-	ownPart, ownPrepared time.Duration
+	// ranked is when an agent passed on its announcement. Of prepared names, the latest so ranked gets a slot first.
+	ranked time.Duration
+	// ownPart, ownPrepared and ownRanked are what reached this very node. It passes on nothing else, since each hop adds its delay.
+	ownPart, ownPrepared, ownRanked time.Duration
 }
 
 func recallUsage(inUse []fleet.ModelName) usage {
@@ -82,7 +86,7 @@ func (u *usage) of(model fleet.ModelName) use {
 	}
 	return use{
 		part: longAgo, production: longAgo, began: longAgo, prepared: longAgo, displaced: longAgo, cameBack: longAgo,
-		ownPart: longAgo, ownPrepared: longAgo,
+		ownPart: longAgo, ownPrepared: longAgo, ranked: longAgo, ownRanked: longAgo,
 	}
 }
 
@@ -136,6 +140,7 @@ func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
 	}
 	if away := u.production - (u.lastPart - at) - name.production; away > pinnedFor && away <= inUseFor {
 		name.absence, name.cameBack = max(name.absence/2, min(gap, inUseFor)), u.production
+		name.standstill = max(name.standstill/2, min(gap-away, inUseFor))
 	}
 	if at-name.tray > name.shortTray {
 		name.shortTray = 0
@@ -149,15 +154,6 @@ func (u *usage) notePart(model fleet.ModelName, at time.Duration, own bool) {
 	name.part, name.production = at, max(name.production, u.production-(u.lastPart-at))
 	if own {
 		name.ownPart, u.untold = at, true
-	}
-	u.names[model] = name
-}
-
-func (u *usage) notePreparation(model fleet.ModelName, at time.Duration, own bool) {
-	name := u.of(model)
-	name.prepared = max(name.prepared, at)
-	if own {
-		name.ownPrepared, u.untold, u.nextTell = at, true, at
 	}
 	u.names[model] = name
 }
@@ -179,13 +175,6 @@ func (n *Node) Arrived(now time.Duration, model fleet.ModelName) bool {
 	}
 	goesOn := n.usage.of(model).shortTray < u.shortTray
 	return n.line.Parks() && (resumes || told || goesOn)
-}
-
-// Prepare announces parts under the name, so that the line's nodes load it beside those in use.
-func (n *Node) Prepare(now time.Duration, model fleet.ModelName) {
-	if n.line.Lists(model) {
-		n.usage.notePreparation(model, now, true)
-	}
 }
 
 // pinned reports whether the name has just had a part, and the line has not changed from it to one that has no slot.
@@ -229,7 +218,7 @@ func (n *Node) running(model fleet.ModelName) bool {
 // trayDue reports whether the name's next tray is to be expected. Unlike running, that ends while the line stands still.
 func (n *Node) trayDue(model fleet.ModelName) bool {
 	u := n.usage.of(model)
-	return u.takesTurns() && n.before(u.part+min(2*u.absence, inUseFor))
+	return u.takesTurns() && n.before(u.part+min(2*u.absence, inUseFor)) && n.before(n.usage.lastPart+pinnedFor+2*u.standstill)
 }
 
 // ranOn reports whether the name is running, and has had parts well after the latest preparation. A stop is then only a break.
@@ -266,13 +255,17 @@ func (n *Node) ownUsage() (own poll.Usage) {
 	if !n.line.Parks() {
 		return own
 	}
-	own = poll.Usage{Parts: map[fleet.ModelName]time.Duration{}, Prepared: map[fleet.ModelName]time.Duration{}}
+	type ages = map[fleet.ModelName]time.Duration
+	own = poll.Usage{Parts: ages{}, Prepared: ages{}, Ranked: ages{}}
 	for model, u := range n.usage.names {
 		if u.ownPart != longAgo {
 			own.Parts[model] = n.now - u.ownPart
 		}
 		if u.ownPrepared != longAgo && n.prepared(model) {
 			own.Prepared[model] = n.now - u.ownPrepared
+			if u.ownRanked != longAgo {
+				own.Ranked[model] = n.now - u.ownRanked
+			}
 		}
 	}
 	return own
@@ -285,7 +278,10 @@ func (n *Node) hearUsage(heard poll.Usage) {
 		n.usage.notePart(model, n.now-max(0, heard.Parts[model]), false)
 	}
 	for model, age := range heard.Prepared {
-		n.usage.notePreparation(model, n.now-max(0, age), false)
+		n.notePreparation(model, n.now-max(0, age), false)
+	}
+	for model, age := range heard.Ranked {
+		n.usage.rank(model, n.now-max(0, age), false)
 	}
 }
 

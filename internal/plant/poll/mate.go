@@ -53,6 +53,8 @@ type Mate struct {
 type Usage struct {
 	Parts    map[fleet.ModelName]time.Duration `json:"parts,omitempty"`
 	Prepared map[fleet.ModelName]time.Duration `json:"prepared,omitempty"`
+	// Ranked has those of Prepared that an agent has announced.
+	Ranked map[fleet.ModelName]time.Duration `json:"ranked,omitempty"`
 }
 
 // Track returns what the node says of one model name.
