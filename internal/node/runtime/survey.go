@@ -99,6 +99,7 @@ func (s *Survey) store(programs []string) {
 func askVersion(ctx context.Context, program string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	supervisor.Preread(program)
 	probe := exec.CommandContext(ctx, program, "--version")
 	probe.WaitDelay = time.Second
 	said, err := probe.CombinedOutput()

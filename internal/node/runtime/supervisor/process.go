@@ -76,6 +76,7 @@ func Start(ctx context.Context, c Command, order any) (*Process, error) {
 	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr = c.Dir, &p.output, &p.output
 	p.cmd.Env = append(p.cmd.Environ(), c.Env...)
 	p.cmd.SysProcAttr, p.cmd.WaitDelay = childAttributes(), 100*time.Millisecond
+	Preread(c.Program, c.Dir)
 	if err := p.start(c.Files); err != nil {
 		return nil, fmt.Errorf("start %s: %w", c.Program, err)
 	}
@@ -86,6 +87,17 @@ func Start(ctx context.Context, c Command, order any) (*Process, error) {
 	_ = json.Unmarshal(reply, &p.Loaded) // a runner need say nothing
 	p.fence.on = c.OneSize && !p.Loaded.Numbered
 	return p, nil
+}
+
+// Preread has the kernel cache what a program's start needs from the disk. Go cannot interrupt a thread between fork and
+// exec, so if that waited for a disk, the next collection would stop the whole node for as long.
+func Preread(paths ...string) {
+	for _, path := range paths {
+		if file, err := os.Open(path); err == nil { // the start reports any error
+			_, _ = file.Read(make([]byte, os.Getpagesize()))
+			_ = file.Close()
+		}
+	}
 }
 
 func (p *Process) start(files []*os.File) error {
