@@ -33,6 +33,8 @@ const (
 	sweepRounds = 8
 	// searchRounds is how many it gets in any case, since a node may have spent its patience on booting.
 	searchRounds = 12
+	// successorRounds is how many it gets anew when its relay has fallen silent.
+	successorRounds = 3
 	// slowAnswer is how long the search waits for a machine that has taken a call, and a node for its relay.
 	slowAnswer = 2 * time.Second
 	// A node is starved for starvedFor after a round that was lateRound late. It then waits for starvedAnswer.
@@ -93,8 +95,8 @@ type hails struct {
 
 // fellow is what another node said last, at heard, to a question that left at asked.
 type fellow struct {
-	diskFailed, relays bool
-	asked, heard       time.Duration
+	diskFailed   bool
+	asked, heard time.Duration
 }
 
 // asker is one boot of a node, and when it first asked for a relay.
@@ -192,11 +194,15 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 		h.rounds++
 	}
 	fit := func(id fleet.NodeID) bool {
-		f := h.fellows[id]
+		f, answered := h.fellows[id]
 		_, slow := h.taken[n.memory.Addresses[id]]
-		return !asksAll && f.relays && !f.diskFailed && (starved && slow || n.now < f.heard+slowAnswer)
+		return !asksAll && answered && !f.diskFailed && (starved && slow || n.now < f.heard+slowAnswer)
 	}
 	if !fit(h.relay) {
+		if h.relay != "" && n.now < n.patienceEnds()+lastHails {
+			// All of a relay's askers lose it together, and must not each call all while another relay would do.
+			h.rounds, h.swept = min(h.rounds, searchRounds-successorRounds), 0
+		}
 		h.relay, h.unreached = "", nil
 		if i := slices.IndexFunc(ids, fit); i >= 0 {
 			h.relay = ids[i]
@@ -310,8 +316,7 @@ func (n *Node) HailAnswered(now time.Duration, answer poll.Fellow, opened *plan.
 		return
 	}
 	h := &n.hails
-	// A node of release 3 does not repeat Asked, and is no relay.
-	h.fellows[answer.ID] = fellow{diskFailed: answer.DiskFailed, relays: answer.Asked != 0, asked: max(h.fellows[answer.ID].asked, answer.Asked), heard: now}
+	h.fellows[answer.ID] = fellow{diskFailed: answer.DiskFailed, asked: max(h.fellows[answer.ID].asked, answer.Asked), heard: now}
 	if n.ready() {
 		return
 	}

@@ -264,3 +264,37 @@ func TestALineOnEmptyDisksStartsWithoutDelayInALargePlant(t *testing.T) {
 		}
 	}
 }
+
+// On shared cores a relay has the most work, and is held up while its idle askers notice no want of processor time.
+func TestARelayThatIsHeldUpForAMomentBringsNoFloodOfCalls(t *testing.T) {
+	const size, batch = 200, 40
+	for heldAt := time.Duration(0); heldAt <= time.Second; heldAt += HailPace {
+		h := newHall(size)
+		for i := range size {
+			if i > 0 && i%batch == 0 {
+				h.run(1500 * time.Millisecond)
+			}
+			h.boot(size-1-i, 1)
+		}
+		h.run(heldAt)
+		all := maps.Clone(h.nodes)
+		maps.DeleteFunc(h.nodes, func(_ string, n *Node) bool {
+			if n.relaying() {
+				h.hung = append(h.hung, n.id)
+			}
+			return n.relaying()
+		})
+		h.run(3 * time.Second)
+		for _, n := range all {
+			for _, id := range h.hung {
+				n.HailEnded(string(id))
+			}
+		}
+		h.nodes, h.hung = all, nil
+		h.run(6*time.Second - heldAt)
+		waits := slices.ContainsFunc(slices.Collect(maps.Values(all)), func(n *Node) bool { return !n.ready() })
+		if waits || len(h.links) > 15*size {
+			t.Errorf("held up after %s: %d connections, and some node still waits: %t", heldAt, len(h.links), waits)
+		}
+	}
+}
