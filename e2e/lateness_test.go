@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"testing"
 
 	"kestrel/internal/api"
@@ -44,12 +45,11 @@ func TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne(t *testing.T) {
 	r.start("v2", atOnce+"gate: {min_soak: 1h}\n")
 	r.awaitServing("p01", "v2")
 	r.kill("p01/l01/n1")
-	state := api.Running
-	for parts := 0; parts < 1000 && state == api.Running; parts += 20 {
-		r.awaitParts("p01/l01", 20)
-		state = r.view().Rollouts[0].State
-	}
-	if state != api.Running {
-		t.Errorf("the rollout is %s", state)
+	// The node refuses 90 parts meanwhile.
+	r.awaitParts("p01/l01", 150)
+	var got api.Explanation
+	must(t, json.Unmarshal([]byte(r.run("rollout", "explain", "v2", "-o", "json").stdout), &got))
+	if got.State != api.Running || got.Evidence.Whole.Late > 40 {
+		t.Errorf("the rollout is %s, with the counts %+v", got.State, got.Evidence.Whole.Rates)
 	}
 }

@@ -12,6 +12,8 @@ func TestANodeWithOneSlotGivesUpACandidateThatIsTooSlow(t *testing.T) {
 	slow := goodModel
 	slow.JudgeMS = 120
 	r.publish("v2", slow)
+	r.awaitParts("p01/l01/n1", 20)
+	r.awaitParts("p01/l01/n2", 20)
 	endStall := r.allowStall("p01/l01")
 	r.start("v2", atOnce+"gate: {min_soak: 1h, min_recall: 0.5}\n")
 	r.awaitRollout("v2", api.Cancelled, 1)

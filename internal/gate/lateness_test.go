@@ -16,3 +16,10 @@ func TestPartsWithoutASecondOpinionMakeNoEqualShadowLookLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadOfOneSlotNodesExcusesOnlyItsOwnLateParts(t *testing.T) {
+	late := lateness(&health.Counts{Passed: health.Cell{Judged: 10_000}, Late: 1020, Errors: 10, IncumbentLate: 20, LateSeconds: 200})
+	if more := late.against - late.favour; more != 1010 {
+		t.Errorf("the candidate is charged with %v more late parts than the incumbent", more)
+	}
+}

@@ -100,7 +100,13 @@ func (a *agent) prepare(_ context.Context, p api.Prepare) (result api.Preparatio
 	if p.Line != testLine {
 		return result, rpc.Errorf(http.StatusBadRequest, "no such line")
 	}
-	a.with(func() { a.prepared, result.Ready = append(a.prepared, string(p.Models[0])), a.loaded })
+	a.with(func() {
+		a.prepared, result.Ready = append(a.prepared, string(p.Models[0])), a.loaded
+		// The nodes have one slot for these two.
+		if p.Models[0] == "mistake" && slices.Contains(a.prepared, "bore") {
+			result = api.Preparation{Nodes: []api.PreparedNode{{State: api.PrepareRefused}}}
+		}
+	})
 	return result, nil
 }
 
@@ -166,7 +172,10 @@ func TestOnlyALiveCommandPreparesALineAndEachGetsAnAnswer(t *testing.T) {
 		t.Helper()
 		await(t, answers, func(r Readiness) bool { return r.ID == id && r.State == state })
 	}
+	b.Publish(topic, `{"id": "0", "models": ["mistake"]}`)
+	answered("0", api.PrepareLoading)
 	b.Publish(topic, `{"id": "1", "models": ["bore"]}`)
+	answered("0", api.PrepareRefused)
 	answered("1", api.PrepareLoading)
 	for range 3 {
 		b.Publish(topic, `{"id": "2", "models": ["top"]}`, "--retain")
