@@ -10,4 +10,4 @@
 
 **Test.** A scenario of `TestChangeovers`: "a second announcement leaves the first its slot".
 
-**Cost.** A mistaken announcement keeps its slot from other announcements for ten minutes. Parts still take it.
+**Cost.** A mistaken announcement keeps its slot from other stations' calls for ten minutes. Parts take it, and so does [an agent's announcement](wrong-announcement-cannot-be-corrected.md).

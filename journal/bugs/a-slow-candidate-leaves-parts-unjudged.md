@@ -12,7 +12,7 @@ The first draft waited for a refusal. By then a second of parts was queued, and 
 
 The first fix failed too, as its tester, a model, showed. It went by an average of about eight turns, so four heavy frames or a stutter of 0.4 s ended a sound candidate. Now every turn of the last 0.75 s, and each of the last eight, must have been too slow, or the model must have been behind for a second.
 
-A one-slot node has no second model to measure, and still waits for the gate.
+A one-slot node has no second model to measure, and [was mended later](one-slot-node-keeps-a-slow-candidate.md).
 
 **Test.** `TestACandidateThatIsTooSlowForItsLineCostsNoPart`, `TestOnlySlownessThatLastsCallsForRelief` and `TestOnlyAClearlyFasterModelRelievesOneThatIsSteadilyOverloaded`.
 

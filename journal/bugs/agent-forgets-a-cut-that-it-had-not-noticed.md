@@ -5,3 +5,5 @@
 **Cause.** The agent wrote that note only once an exchange had timed out.
 
 **Fix.** It keeps a file's date at HQ's last answer. `TestControlRoomSaysWhatItCannotSee` no longer waits.
+
+**Cost.** The agent sets that file's date as HQ answers. We did not measure that.

@@ -10,4 +10,4 @@
 
 **Test.** A scenario of `TestChangeovers`: "an announcement takes no slot from repeating trays".
 
-**Cost.** After mixed trays, a full line can take up to a minute to prepare.
+**Cost.** After mixed trays, a full line [took up to a minute to prepare](stopped-trays-delay-an-announcement.md).

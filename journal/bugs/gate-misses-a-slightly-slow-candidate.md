@@ -4,8 +4,10 @@
 
 **How it showed.** On two nodes at 36 parts a second, the old version took 50 ms and the candidate 63 ms. It went on serving with 13% of parts unjudged, while the gate counted 1.15% as late. We saw the same once more.
 
-**Cause.** Not yet found.
+**Cause.** Stations took each refused part to the other node, which gave it to both versions again. That overloaded the second opinion too, and its refusals cancelled out the candidate's.
 
-**Fix.** None yet.
+**Fix.** A late second opinion is no excuse while the candidate is overloaded and takes over a tenth longer on the same parts. The tester's case is now cancelled, with 43.9% against 0%, and with an equal version it is promoted (one run each). [The design](../whose-overload.md).
 
-**Test.** None yet.
+**Test.** `TestARefusalCountsAgainstACandidateUnlessTheIncumbentIsNoFaster`.
+
+**Cost.** A version that is over a tenth slower is now also cancelled on a line that overloads both, as when a peer is down.

@@ -12,4 +12,4 @@ That bound alone still held a node for a minute beside serving peers. So a node 
 
 **Test.** Three scenarios of `TestChangeovers`: "a load that hangs does not keep a node from stopping", "a node that only loads stops at once beside serving mates" and "a node that only loads waits for no dead mate".
 
-**Cost.** A last node that was told to stop does so in a changeover that takes longer.
+**Cost.** A last node that was told to stop [did so in a changeover that took longer](last-node-quits-in-a-long-load.md).

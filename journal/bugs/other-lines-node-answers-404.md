@@ -9,3 +9,5 @@
 **Fix.** It checks the line first, and answers 503.
 
 **Test.** `TestAPartWithAnUnknownModelNameCountsAgainstItsOwnLineOnly`.
+
+**Cost.** Another line's node answers 503 where it answered 404.

@@ -8,6 +8,8 @@
 
 **A fix that failed.** A node remembered how fast its good version had worked, and charged no late part to the candidate if parts came too fast for that one too. But its rate counts the parts that the candidate has refused on its peer. A testing model showed that a version which was a quarter slower then excused itself: 13% of parts went unjudged, and the gate saw 0.03%. A false cancellation is the safer error, so we undid it.
 
-**Still open.** Untried: excuse a part only if the rate would overload the good version on all the nodes that are serving.
+**Fix.** A node keeps the mean time of each model's last 256 parts when it unloads it. A refusal or a late verdict is the line's only if the rate would overload the old version, and the candidate takes at most 5% longer. A model within that has time for every line that the old one has time for, so its own refusals cannot excuse it. [The design](../whose-overload.md).
 
-**Test.** `TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne`, expected to fail.
+**Test.** `TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne`, `TestARefusalCountsAgainstACandidateUnlessTheIncumbentIsNoFaster` and `TestAnOverloadOfOneSlotNodesExcusesOnlyItsOwnLateParts`.
+
+**Cost.** 2 kB for each queue. Excused refusals leave no record, and are missing from the gate's count of late parts. A node that has not timed the old version on eight parts since its start still blames the candidate.

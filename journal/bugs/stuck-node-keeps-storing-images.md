@@ -5,3 +5,5 @@
 **Cause.** It read its settings from the oldest plan that any track had in force.
 
 **Fix.** It reads them from the newest plan, unless that has retired it. `TestANodeThatMustStayOnAWithdrawnVersionFollowsLaterTokensAndSettings`.
+
+**Cost.** None.

@@ -5,3 +5,5 @@
 **Cause.** It read tokens from the oldest plan that any track had in force.
 
 **Fix.** It reads them from the newest, and checks its set of revocations. `TestANodeThatMustStayOnAWithdrawnVersionFollowsLaterTokensAndSettings`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# A wrong announcement could not be corrected
+
+**Found by.** Two models that tried the fixes, and had written none of them.
+
+**How it showed.** After `plant prepare` or an MQTT message with the wrong name, the right one was refused for ten minutes, and its first 55 parts went unjudged.
+
+**Cause.** [An earlier fix](a-second-announcement-unloads-the-first.md) let the first of two announcements keep its slot.
+
+**Fix.** A station's own call names one camera's model, and still takes no slot from another announcement. One through an agent names a whole product, and comes before the earlier ones. Its answer lists those that have no slot now, and one that was still loading is refused. Agents repeat an announcement while it loads, so a repeat within 8 s of a later one does not turn the order round.
+
+**Test.** `TestAWrongAnnouncementCanBeCorrectedOnAStoppedLine`, `TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant`, and a scenario of `TestChangeovers`: "a correction takes the slot of a wrong announcement, also on a node that has missed it".
+
+**Cost.** A field between peers, and `displaced` in the answer. Of two separate commands for one free slot the later wins again, and only its answer says so. Without an agent, only parts correct a station's wrong call.
