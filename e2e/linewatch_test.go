@@ -124,9 +124,6 @@ func TestADarkCameraIsMarkedAndNamedEverywhereUntilAPersonAcceptsIt(t *testing.T
 		}
 	}
 	l.runUntil(dark, r.alarmsAtHQ(health.FramesBlack))
-	for _, agent := range []string{"p01/site/1", "p01/site/2"} { // HQ may have heard it from only one
-		r.awaitSaved(agent, "watch/p01%2Fl01%2Finspect.json", string(health.FramesBlack))
-	}
 	r.run("status").says("Inspection may be failing on p01/l01", "frames are black")
 	r.inPlant("p01", 0, "status").says("Inspection may be failing on p01/l01")
 	if e := in.await(r, webhook.LineAlarm, "p01/l01"); e.Data.Sign != health.FramesBlack || e.Data.Line != "p01/l01" {

@@ -9,6 +9,7 @@ const (
 	NotInRoster        Cause = "not_in_roster"
 	CatchingUp         Cause = "catching_up"
 	NoCopy             Cause = "no_copy"
+	SavingAddresses    Cause = "saving_addresses"
 	Downloading        Cause = "downloading"
 	Loading            Cause = "loading"
 	LoadFailed         Cause = "load_failed"
@@ -46,6 +47,7 @@ var words = map[Cause]string{
 	NotInRoster:        "is not in the fleet file",
 	CatchingUp:         "has restarted, and waits for the plant's other machines to vouch for its plan",
 	NoCopy:             "waits for another node of the plant to save the new plan",
+	SavingAddresses:    "is saving the addresses of the nodes that it would call after a power cut",
 	Downloading:        "is downloading the model",
 	Loading:            "is loading the model",
 	LoadFailed:         "failed to load or run the model",

@@ -7,7 +7,6 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestANodeThatWasCurrentFindsItsMateAfterAPowerCut(t *testing.T) {
@@ -30,5 +29,7 @@ func TestANodeThatWasCurrentFindsItsMateAfterAPowerCut(t *testing.T) {
 		t.Fatalf("with the address saved, it was current: %v, and calls its mate: %v", wasCurrent, callsMate)
 	}
 	wasCurrent, callsMate := powerCut(true)
-	knownissue.Expect(t, !wasCurrent || callsMate, "it was current: %v, and calls its mate: %v", wasCurrent, callsMate)
+	if wasCurrent && !callsMate {
+		t.Error("it was current, and does not call its mate")
+	}
 }

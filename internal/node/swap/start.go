@@ -112,6 +112,14 @@ func (n *Node) hearAddresses(heard map[fleet.NodeID]string) {
 	}
 }
 
+// lacksSavedAddress reports whether a power cut would cost the node a line mate that it knows of, or all that it knows.
+// Other newcomers do not count, or each would make the whole plant report twice.
+func (n *Node) lacksSavedAddress() bool {
+	known, saved := n.memory.Addresses, n.disk.saved.Memory.Addresses
+	return len(known) > 0 && len(saved) == 0 ||
+		slices.ContainsFunc(n.line.Nodes, func(mate fleet.Node) bool { return known[mate.ID] != "" && saved[mate.ID] == "" })
+}
+
 // Start is an operator's command, on this machine, to judge unmarked without word from others. It returns the entry for the
 // plant's audit, or why the command does not apply.
 func (n *Node) Start(command poll.Start, wall time.Time) (plan.Decision, error) {

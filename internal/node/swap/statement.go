@@ -86,6 +86,9 @@ func (t *Track) report(duty Duty, fetch health.Fetch) health.Track {
 		fetch = health.Fetch{}
 	}
 	r.State, r.Cause, r.About = t.standing(t.aim, t.cause, fetch)
+	if r.State == health.Current && t.lacksSavedAddress() {
+		r.State, r.Cause = health.Pending, health.SavingAddresses
+	}
 	// Other causes tell of the version that the node lacks, and not of its marks.
 	if t.standsIn() && r.Cause != health.NoTakenVersion {
 		r.Impairments = []health.Impairment{health.StandIn}

@@ -4,16 +4,39 @@ import (
 	"slices"
 	"testing"
 
-	"kestrel/internal/platform/knownissue"
+	"kestrel/internal/health"
+	"kestrel/internal/platform/clock"
 )
 
-func TestAnAlarmThatWasAnnouncedOutlivesACrash(t *testing.T) {
+// alarmed returns a watcher whose disk has the lathe from before its alarm.
+func alarmed(t *testing.T) *Watcher {
 	w := openIn(t, t.TempDir())
 	produce(w, 5)
 	if err := w.save(lathe, saveEvery); err != nil {
 		t.Fatal(err)
 	}
 	produce(w, 900)
-	announced, afterCrash := w.Alarms(), openIn(t, w.Dir).Alarms()
-	knownissue.Expect(t, slices.Equal(announced, afterCrash), "the agent announces %v while its disk has %v", announced, afterCrash)
+	return w
+}
+
+func TestAnAlarmThatWasAnnouncedOutlivesACrash(t *testing.T) {
+	w := alarmed(t)
+	if announced, afterCrash := w.Alarms(), openIn(t, w.Dir).Alarms(); !slices.Equal(announced, afterCrash) {
+		t.Fatalf("the agent announces %v while its disk has %v", announced, afterCrash)
+	}
+	if len(w.saveNow) == 0 {
+		t.Error("the alarm waits for the next regular save")
+	}
+	if err := w.save(lathe, saveEvery); err != nil {
+		t.Fatal(err)
+	}
+	hasAlarm(t, w, health.RejectsSurged)
+	hasAlarm(t, openIn(t, w.Dir), health.RejectsSurged)
+}
+
+func TestADiskThatSavesNothingSilencesNoAlarm(t *testing.T) {
+	w, now := alarmed(t), clock.Now()
+	w.weigh(now)
+	w.weigh(now + savePatience)
+	hasAlarm(t, w, health.RejectsSurged)
 }

@@ -42,6 +42,8 @@ type Watcher struct {
 	started time.Time
 	// saving orders the writes, so that an older state cannot replace a newer one.
 	saving sync.Mutex
+	// saveNow says that an alarm waits for the disk.
+	saveNow chan struct{}
 
 	// mu is never held across I/O.
 	mu     sync.Mutex
@@ -56,6 +58,9 @@ type Watcher struct {
 type track struct {
 	linewatch.Track
 	saved checkpoint
+	// announced has the alarms that the agent reports, and unsavedSince is when the disk's began to differ from those that stand.
+	announced    []linewatch.Alarm
+	unsavedSince time.Duration
 	// logged is the Stamp of the alarms that the agent's log last named.
 	logged string
 	// pending has the findings that a further verdict may still change.
@@ -65,6 +70,7 @@ type track struct {
 // Open reads the saved watches. It fails only on one of a later release.
 func Open(o Options) (*Watcher, error) {
 	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}, fedUntil: map[fleet.LineID]time.Duration{}}
+	w.saveNow = make(chan struct{}, 1)
 	err := w.load()
 	w.informed = len(w.tracks) > 0 || len(o.Peers) == 0
 	return w, err
@@ -120,6 +126,7 @@ func (w *Watcher) weigh(now time.Duration) {
 	for id, t := range w.tracks {
 		t.countPending(now, false)
 		t.WeighLabels(now, time.Now().UTC())
+		w.announce(t, now)
 		if stamp := linewatch.Stamp(t.Alarms()); stamp != t.logged {
 			t.logged = stamp
 			changed = append(changed, func() { slog.Warn("a line's alarms have changed", "line", id.Line, "model", id.Model, "now", stamp) })
@@ -157,6 +164,7 @@ func (w *Watcher) takeCounts(_ context.Context, from pki.Name, c linewatch.Count
 	t := w.track(id)
 	t.Inherit(c.Known)
 	t.Add(clock.Now(), time.Now().UTC(), c)
+	w.announce(t, clock.Now())
 	return t.Guidance(), nil
 }
 
@@ -165,7 +173,8 @@ func (w *Watcher) Alarms() (all []health.Alarm) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for id, t := range w.tracks {
-		for _, a := range t.Alarms() {
+		w.announce(t, clock.Now())
+		for _, a := range t.announced {
 			if w.listed(id) {
 				all = append(all, health.Alarm{TrackID: id, Sign: a.Sign})
 			}
