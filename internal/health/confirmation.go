@@ -50,6 +50,8 @@ type Confirmation struct {
 	Withdrawn []plan.Version `json:"withdrawn,omitempty"`
 	// Withdrawals has their files, which the plant may have under names that HQ does not know.
 	Withdrawals plan.Withdrawals `json:"withdrawals,omitempty"`
+	// Holds has the alarms that bear on such a plant, and that nobody has lifted.
+	Holds []plan.HoldRecord `json:"holds,omitempty"`
 }
 
 // Word returns the versions that the line's nodes may start to serve.

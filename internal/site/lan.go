@@ -37,7 +37,7 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 			return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
-	s.takeProof(p.Proof)
+	s.takeProof(p.Statement, p.Proof)
 	var held relay.Held
 	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })
 	var trials []scoring.Trial
@@ -66,7 +66,7 @@ func (s *site) hearRevocations(said *poll.Revocations) {
 }
 
 // takeProof takes what a node can prove to be stopped. What fails its check is dropped, and the node is still answered.
-func (s *site) takeProof(proof *poll.Proof) {
+func (s *site) takeProof(said poll.Statement, proof *poll.Proof) {
 	if proof == nil {
 		return
 	}
@@ -75,7 +75,7 @@ func (s *site) takeProof(proof *poll.Proof) {
 		return
 	}
 	if p, err := s.Identity.OpenPastPlan(proof.Plan, s.Identity.Name.Plant()); err == nil {
-		s.update(func(time.Duration) { s.rules.Withdraw(p.Withdrawn, p.Withdrawals...) })
+		s.update(func(time.Duration) { s.rules.Prove(said, p, proof.Plan) })
 	}
 }
 

@@ -22,13 +22,32 @@ func (t *Tracker) answerDiverged(s *rollout.State, a Arrival, now time.Duration)
 	a.Report.Nodes, a.Report.Groups, a.Report.Tallies, a.Report.References = nil, nil, nil, nil
 	t.take(s, a, now)
 	t.plant(a.Plant).steadySince = now // so far, no node could have been heard
-	if p := t.plant(a.Plant); a.Plan != nil && (p.shown == nil || p.shown.Epoch <= a.Plan.Epoch) {
-		p.shown, p.showsNews = a.Plan, true
+	if a.Plan != nil {
+		t.plant(a.Plant).show(s, a.Plan)
 	}
 	c := s.EndedIn(a.Plant)
+	c.Holds, c.ClockUnix = alarmsIn(s, a.Plant), max(0, a.Wall.Unix())
 	// The change of tenure, once the plant has rejoined, has the dropped reports sent again.
 	c.Tenure, c.WantPlan, c.Beacon = t.tenure+1, true, t.beacons.issue(now, s.Fleet.Settings.HealthMaxAge)
 	return c
+}
+
+// alarmsIn returns the fleet's and the plant's alarms that nobody has lifted.
+func alarmsIn(s *rollout.State, plant fleet.PlantID) []plan.HoldRecord {
+	return slices.DeleteFunc(slices.Clone(s.Holds), func(h plan.HoldRecord) bool {
+		return !h.Unanswered() || h.Scope != fleet.Everything && !fleet.Scope(plant).Covers(string(h.Scope))
+	})
+}
+
+// show takes one of a diverged plant's plans. Some of its machines may have HQ's own, and epochs of two histories do not
+// compare, so no plan stands for another.
+func (p *plant) show(s *rollout.State, shown *plan.Plan) {
+	if !slices.ContainsFunc(p.unweighed, func(other *plan.Plan) bool { return other.Point() == shown.Point() }) {
+		p.unweighed = append(p.unweighed, shown)
+	}
+	if p.shown == nil || s.Knows(shown.Plant, p.shown.Point()) || !s.Knows(shown.Plant, shown.Point()) && p.shown.Epoch <= shown.Epoch {
+		p.shown = shown
+	}
 }
 
 // Divergence returns the plant's plans that HQ does not know. Its Plan is nil if there are none, or none has been shown yet.
@@ -43,18 +62,34 @@ func (t *Tracker) Divergence(s *rollout.State, id fleet.PlantID) rollout.Diverge
 	return d
 }
 
+// diverged passes over an agent that has fallen silent while the other reports, as the next leader would. Otherwise its
+// last report would keep HQ's plan from a plant whose other machines have all lost theirs.
 func (t *Tracker) diverged(s *rollout.State, id fleet.PlantID) bool {
-	return slices.ContainsFunc(t.plant(id).agents, func(g *agent) bool { return !s.Knows(id, g.Plans()...) })
+	p := t.plant(id)
+	newest, _ := p.newest()
+	return slices.ContainsFunc(p.agents, func(g *agent) bool {
+		return !s.Knows(id, g.Plans()...) && (newest == never || !t.contact(s, p, g.taken, newest).Silent())
+	})
 }
 
-// standingDue returns the change, if any, that records that the plant has diverged, or how much of it has been heard.
+// divergencesDue returns a change for each plan that the plant has shown. Later exchanges bring it again, if that fails.
+func (t *Tracker) divergencesDue(s *rollout.State, id fleet.PlantID) (due []rollout.Request) {
+	p := t.plant(id)
+	for _, shown := range p.unweighed {
+		if d := t.Divergence(s, id); d.Plan != nil {
+			d.Plan = shown
+			due = append(due, rollout.Request{By: api.ByPlant(id), Command: rollout.Diverge{Divergence: d}})
+		}
+	}
+	p.unweighed = nil
+	return due
+}
+
+// standingDue returns the changes, if any, that record that the plant has diverged, or how much of it has been heard.
 func (t *Tracker) standingDue(s *rollout.State, id fleet.PlantID) []rollout.Request {
 	p, u := t.plant(id), s.Unconfirmed[id]
-	if p.showsNews {
-		p.showsNews = false // the next exchange brings it again, if this one fails
-		if d := t.Divergence(s, id); d.Plan != nil {
-			return []rollout.Request{{By: api.ByPlant(id), Command: rollout.Diverge{Divergence: d}}}
-		}
+	if due := t.divergencesDue(s, id); len(due) > 0 {
+		return due
 	}
 	// Only an exchange that names a beacon is sure to come with all the nodes that the agent has heard.
 	reported := func(g *agent) bool { return g.taken != never && !g.Booting }

@@ -50,9 +50,10 @@ type plant struct {
 	agents []*agent
 	// unheard is what the plant has brought that is not yet committed.
 	unheard plan.Locals
-	// shown is the newest plan that it has shown while it had diverged, and showsNews says that HQ has yet to weigh it.
-	shown     *plan.Plan
-	showsNews bool
+	// shown is the plan that a rejoin is compared with, of those that it has shown while it had diverged.
+	shown *plan.Plan
+	// unweighed has all that it has shown since the last step.
+	unweighed []*plan.Plan
 	// rate is the speed of the latest download.
 	rate fleet.BitRate
 	// clones has the names under which two machines have been heard at once, with the key that held each.

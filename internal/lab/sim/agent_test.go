@@ -121,7 +121,7 @@ func (a *agent) hearNode(p poll.Poll, reply func(poll.Answer)) {
 	if p.Proof != nil {
 		a.obey(p.Proof.Orders)
 		if proof := a.w.hq.open(p.Proof.Plan); proof != nil {
-			a.rules.Withdraw(proof.Withdrawn)
+			a.rules.Prove(p.Statement, proof, p.Proof.Plan)
 		}
 	}
 	held := &heldPoll{Held: a.rules.Hear(a.clock(), p), reply: reply}

@@ -152,7 +152,7 @@ func (h *hq) offerPlan(a *agent) {
 	asking, ready := a.rules.Ask(a.clock())
 	plans := append(slices.Clip(asking.Strays), asking.Holds)
 	h.offerCopy(a, plans)
-	if !ready || !s.Knows(a.plant.id, plans...) {
+	if !ready || !s.GivesPlan(a.plant.id, plans) {
 		return
 	}
 	// A poll that was made before the agent got its plan elsewhere can still be answered.

@@ -2,21 +2,18 @@ package sim
 
 import (
 	"math/rand/v2"
-	"strings"
 	"testing"
-
-	"kestrel/internal/platform/knownissue"
 )
 
-// Only some timings show it, so the schedules go on until one does.
 func TestHQLearnsALostRollbackFromDivergedNodesBehindEmptyAgents(t *testing.T) {
-	var breach string
-	seed := uint64(0)
-	for ; seed < 400 && !strings.Contains(breach, "has not learned again"); seed++ {
-		w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), seen: map[string]int{}}
-		w.found()
-		w.reviveAtHQ()
-		breach = w.breach
+	t.Parallel()
+	for seed := range uint64(8) {
+		for _, losesRollout := range []bool{false, true} {
+			w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), seen: map[string]int{}}
+			w.found()
+			if w.reviveAtHQ(losesRollout); w.breach != "" {
+				t.Errorf("seed %d, with the rollout lost too: %t: %s", seed, losesRollout, w.breach)
+			}
+		}
 	}
-	knownissue.Expect(t, !strings.Contains(breach, "has not learned again"), "after %d schedules: %s", seed, breach)
 }

@@ -151,10 +151,12 @@ func (w *world) reconnect(p *plant) {
 
 // reviveAtHQ has HQ forget a rollback, and give a plant's agents, who are on empty disks, a higher plan without it.
 // Only the nodes remember. None may serve the version again, and HQ must learn from them.
-func (w *world) reviveAtHQ() {
+// If HQ loses the rollout too, its plan does not even list the version.
+func (w *world) reviveAtHQ(losesRollout bool) {
 	w.runFor(3*w.settings.HealthMaxAge + time.Minute) // nothing that the storm delayed is on its way any more
 	h, n := w.hq, pick(w, w.nodes())
 	text := fmt.Sprintf("version: %s\nwaves: [{on: [%s]}]\ngate: {min_soak: 1s, min_recall: 0.9}\n", h.publish(), n.ID.Line())
+	published := h.state()
 	h.command(rollout.Start{Spec: must(rollout.ParseSpec("rollout.yaml", []byte(text)))})
 	w.runFor(time.Minute)
 	p, v, old := n.plant, n.serving(), h.state()
@@ -171,6 +173,9 @@ func (w *world) reviveAtHQ() {
 	}
 	w.runFor(time.Second)
 	w.requests, w.held = nil, nil
+	if losesRollout {
+		old = published
+	}
 	h.goBackTo(old)
 	h.forceOpen()
 	for i := range 3 {

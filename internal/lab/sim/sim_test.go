@@ -64,7 +64,7 @@ func run(seed uint64, log func(string, ...any)) *world {
 		w.loseEveryDisk()
 	}
 	if seed%8 == 4 {
-		w.reviveAtHQ()
+		w.reviveAtHQ(false)
 	}
 	if seed%8 == 5 {
 		w.changeKeys()

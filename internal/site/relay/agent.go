@@ -83,6 +83,8 @@ type Agent struct {
 	// the nodes with such plans need.
 	refused   map[plan.Point]bool
 	forStrays plan.Orders
+	// strayPlans has the plans that those nodes have shown as proof, by the place of their own.
+	strayPlans map[plan.Point]*plan.Signed
 	// orderChanges counts the changes to the orders.
 	orderChanges uint64
 	addresses    addressBook
@@ -102,7 +104,7 @@ func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Age
 	memory.auditSum = sumOf(memory.Audit)
 	a := &Agent{
 		number: number, boot: boot, booted: now, memory: memory.clone(), saved: Save{Memory: memory},
-		nodes: map[fleet.NodeID]*node{}, peers: map[int]*peer{}, refused: map[plan.Point]bool{},
+		nodes: map[fleet.NodeID]*node{}, peers: map[int]*peer{}, refused: map[plan.Point]bool{}, strayPlans: map[plan.Point]*plan.Signed{},
 	}
 	for other := 1; other <= agents; other++ {
 		if other != number {

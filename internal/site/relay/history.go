@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 )
@@ -76,6 +79,17 @@ func (a *Agent) strays() (points []plan.Point) {
 	return points[:min(len(points), maxStrays)]
 }
 
+// planToShow returns the agent's plan and those of the stray nodes in turn, so that HQ learns what each has ended.
+func (a *Agent) planToShow() *plan.Signed {
+	plans := []*plan.Signed{a.memory.Signed}
+	for _, at := range a.strays() {
+		if signed := a.strayPlans[at]; signed != nil {
+			plans = append(plans, signed)
+		}
+	}
+	return plans[a.link.answers%uint64(len(plans))]
+}
+
 // recallFor queues a stop order for each withdrawn version that a stray node has, since no plan can tell it.
 func (a *Agent) recallFor(s poll.Statement) {
 	for _, v := range slices.Concat([]plan.Version{s.Report.Serving}, s.Loaded, s.Report.Holds) {
@@ -94,4 +108,38 @@ func (a *Agent) recallForStrays() {
 			a.recallFor(said)
 		}
 	}
+}
+
+// repeatAlarms issues HQ's holds as the plant's own, since no plan brings them to a plant that has diverged.
+func (a *Agent) repeatAlarms(c health.Confirmation) {
+	p := a.memory.Plan
+	for _, h := range c.Holds {
+		if p == nil || p.Round(h.Hold) > h.Round {
+			continue // the plant's history has the lift that HQ has lost
+		}
+		h = p.Reach(h)
+		for _, line := range p.Lines {
+			f := a.memory.Track(h.Files.Model.On(line.ID))
+			releases := f.Releases()
+			if offer, offered := f.Candidate(); offered {
+				releases = append(slices.Clip(releases), offer.Release)
+			}
+			for _, r := range releases {
+				// A name may stand for other files in the plant's history.
+				if h.Covers(line.ID, r, p) && h.Files.Same(p.Files(r.Version)) && !f.Held(r) {
+					a.Decide(plan.Decision{Local: ownHold(p, h, r).Local(h.Ground), By: api.ByGate, Time: time.Unix(c.ClockUnix, 0).UTC(), Reason: "HQ holds it"})
+				}
+			}
+		}
+	}
+}
+
+// ownHold returns the hold by which a plant sets one of its releases aside where HQ's would.
+func ownHold(p *plan.Plan, h plan.HoldRecord, r plan.Release) plan.Hold {
+	own := plan.Hold{Version: r.Version, Since: r.Since, Scope: h.Scope, Class: h.Class}
+	if h.Scope == fleet.Everything {
+		own.Scope = fleet.Scope(p.Plant)
+	}
+	own.Round = p.Round(own)
+	return own
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
@@ -73,4 +74,35 @@ func TestABootedAgentHearsItsPlantBeforeItAsksHQForAPlan(t *testing.T) {
 	want("while a node is ahead", false)
 	a.Take(0, planAt(9), &plan.Signed{})
 	want("with the node's plan", true)
+}
+
+func TestADivergedPlantSetsAsideWhatHQHolds(t *testing.T) {
+	const line = "p01/l01"
+	v2, files := plan.Release{Version: "v2", Since: 2}, plan.Files{Digest: plan.Digest{2}, Generation: 1}
+	held := plan.Hold{Version: "v2", Since: 2, Scope: fleet.Everything}
+	for name, c := range map[string]struct {
+		hold   plan.Hold
+		files  plan.Files
+		lifted []plan.HoldRecord
+		want   bool
+	}{
+		"in the fleet":                    {hold: held, files: files, want: true},
+		"on the line":                     {hold: plan.Hold{Version: "v2", Since: 2, Scope: line}, files: files, want: true},
+		"under a later name":              {hold: plan.Hold{Version: "twin", Since: 90, Scope: fleet.Everything}, files: files, want: true},
+		"on another line":                 {hold: plan.Hold{Version: "v2", Since: 2, Scope: "p01/l02"}, files: files},
+		"of other files under that name":  {hold: held, files: plan.Files{Digest: plan.Digest{3}, Generation: 1}},
+		"that the plant's history lifted": {hold: held, files: files, lifted: []plan.HoldRecord{{Hold: held, Ended: 4}}},
+	} {
+		p := planAt(5)
+		p.Plant, p.Lifted, p.Models["v2"], p.Generations = "p01", c.lifted, plan.Model{Digest: files.Digest}, map[plan.Version]int{"v2": 1}
+		p.Lines = []plan.Line{{Line: fleet.Line{ID: line}, Good: []plan.Release{v2, {Version: "v1", Since: 1}}}}
+		a, answer := agentAt(1, p), health.Confirmation{Holds: []plan.HoldRecord{{Hold: c.hold, Ground: plan.GroundSurge, Files: c.files}}}
+		for range 2 {
+			a.Confirmed(0, a.Begin(0, nil, nil), answer)
+			signed(a)
+		}
+		if got := a.memory.Line(line).Held(v2); got != c.want || len(a.memory.Orders) > 1 {
+			t.Errorf("after a hold %s, the line holds v2: %t, by %d orders", name, got, len(a.memory.Orders))
+		}
+	}
 }

@@ -74,7 +74,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		e.counted, e.Report.Tallies = counted, changed
 	}
 	if a.link.last.WantPlan {
-		e.Plan = a.memory.Signed
+		e.Plan = a.planToShow()
 	}
 	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch, ServesNames: true}
 	e.Report.Agent.Boot, e.Report.Agent.Exchange, e.Report.Agent.RoundTrip = a.boot, e.number, a.RoundTrip()
@@ -214,6 +214,7 @@ func (a *Agent) Confirmed(now time.Duration, e Exchange, c health.Confirmation) 
 	a.revokeTokens(plan.SetOf(c.RevokedTokens...))
 	a.news++
 	a.Withdraw(c.Withdrawn, c.Withdrawals...)
+	a.repeatAlarms(c)
 	a.settleOffer(now, e, c)
 	a.takeRecord(c)
 }

@@ -115,8 +115,20 @@ func (a *Agent) lists(v plan.Version) bool {
 	return listed
 }
 
+// Prove takes the verified plan that a node has sent as proof of its statement.
+func (a *Agent) Prove(s poll.Statement, p *plan.Plan, signed *plan.Signed) {
+	a.Withdraw(p.Withdrawn, p.Withdrawals...)
+	if a.stray(s) {
+		a.strayPlans[s.Place] = signed
+	}
+}
+
 // wantsProof reports whether the node claims that a version is stopped, and the agent does not know that.
+// A plan from another history may have ended anything.
 func (a *Agent) wantsProof(s poll.Statement) bool {
+	if a.stray(s) && a.strayPlans[s.Place] == nil {
+		return true
+	}
 	unknownOrder := func(id plan.OrderID) bool { return !a.Knows(id) }
 	unknownWithdrawal := func(v plan.Version) bool { return a.lists(v) && !slices.Contains(a.memory.Withdrawn, v) }
 	return slices.ContainsFunc(s.Orders, unknownOrder) || slices.ContainsFunc(s.Withdrawn, unknownWithdrawal)
