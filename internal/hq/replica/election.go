@@ -13,6 +13,9 @@ const (
 	turnTicks = 4
 	// retryTicks separates pre-votes, which cost nothing when they fail.
 	retryTicks = 20
+	// voteTicks is the least that an election without a rival is given. A vote waits for the write that is under way and
+	// then for its own, and each new term would only queue another behind them.
+	voteTicks = 300
 	// maxPatience bounds the doubling of the wait for an election to finish, at over a minute. A vote needs a write, and
 	// on overloaded storage that takes many seconds.
 	maxPatience = 256
@@ -42,6 +45,8 @@ type election struct {
 	left      int
 	// patience is how many timeouts the next election is given. It grows so that slow disks can finish one.
 	patience int
+	// splitAt is when the election under way is given up if it has a rival, and zero if none is under way.
+	splitAt int
 
 	// backoff is how many timeouts a leader is given.
 	backoff int
@@ -59,6 +64,7 @@ func newElection(self, size, timeout int) election {
 func (e *election) heard(leader int) {
 	e.turn = (e.self - leader - 1 + e.size) % e.size
 	e.following, e.left, e.patience, e.leader = true, e.backoff*e.timeout, 1, leader
+	e.splitAt = 0
 }
 
 // alive notes a message from any peer. If that was given up as leader a moment ago, the timeout is too short for this cluster.
@@ -81,8 +87,16 @@ func (e *election) suspect() {
 
 // begun notes that someone, perhaps this replica, is gathering votes in a new term.
 func (e *election) begun() {
-	e.following, e.left = false, e.patience*(e.timeout+e.turn*turnTicks)
+	wait := e.patience * (e.timeout + e.turn*turnTicks)
+	e.following, e.left, e.splitAt = false, voteTicks+wait, e.ticks+wait
 	e.patience = min(2*e.patience, maxPatience)
+}
+
+// contested notes a rival or a refusal in this term. The votes may be split, which no waiting mends.
+func (e *election) contested() {
+	if e.splitAt != 0 {
+		e.left = min(e.left, max(e.splitAt-e.ticks, 1+e.turn*turnTicks))
+	}
 }
 
 func (e *election) tick() move {

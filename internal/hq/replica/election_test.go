@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"testing"
-
-	"kestrel/internal/platform/knownissue"
-)
+import "testing"
 
 // silenceBorne returns after how many ticks a follower that has just heard its leader gives it up.
 func silenceBorne(e *election, leader int) (ticks int) {
@@ -40,13 +36,29 @@ func TestAFollowerBearsMoreSilenceAfterALeaderThatWasOnlyLate(t *testing.T) {
 	}
 }
 
-func TestTheFirstElectionWaitsForAVoteFromASlowDisk(t *testing.T) {
-	const vote = 70 // ticks
-	e, waited := newElection(1, 3, 30), 0
+// firstElection returns after how many ticks the first election after a leader's end begins again.
+func firstElection(contested bool) (ticks int) {
+	e := newElection(1, 3, 30)
 	e.heard(2)
 	e.begun()
-	for e.tick() == stay {
-		waited++
+	if contested {
+		e.contested()
 	}
-	knownissue.Expect(t, waited >= vote, "the election began again after %d ticks, and a vote takes %d", waited, vote)
+	for e.tick() == stay {
+		ticks++
+	}
+	return ticks
+}
+
+func TestTheFirstElectionWaitsForAVoteFromASlowDisk(t *testing.T) {
+	const vote = 2 * 2 * 70 // ticks, for two writes of two syncs each
+	if waited := firstElection(false); waited < vote {
+		t.Errorf("the election began again after %d ticks, and a vote takes %d", waited, vote)
+	}
+}
+
+func TestASplitElectionBeginsAgainSoon(t *testing.T) {
+	if waited := firstElection(true); waited > 40 {
+		t.Errorf("it began again after %d ticks", waited)
+	}
 }

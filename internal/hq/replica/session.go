@@ -183,7 +183,11 @@ func (s *session) receive(m *pb.Message) {
 	if m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetIndex() > s.last().Index {
 		return // Raft would count it for entries that are yet to be made
 	}
+	rival := term == s.term && (m.GetType() == pb.MsgVote || m.GetType() == pb.MsgVoteResp && m.GetReject())
 	s.drive(func() { s.step(m) })
+	if rival {
+		s.election.contested()
+	}
 	s.election.alive(from)
 	if from == s.leader && term == s.term {
 		s.election.heard(from)
