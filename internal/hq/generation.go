@@ -2,7 +2,7 @@ package hq
 
 import (
 	"context"
-	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -13,7 +13,8 @@ import (
 )
 
 // A change in the number of replicas makes a new set of them, which shares no majority with the old one. An old replica
-// therefore stops once it learns that a later set of another size is at work: from one of its replicas, or from a plant.
+// therefore stops once it learns that a later set, of another size or at other addresses, is at work:
+// from one of its replicas, or from a plant.
 
 const (
 	// generationFile, in a replica's identity folder, holds its generation. The set that founded the cluster needs none.
@@ -60,7 +61,7 @@ func (g generation) next(now time.Time) generation {
 
 // hearGeneration takes word of a set that is at work.
 func (s *server) hearGeneration(set replica.Set) error {
-	if set.Size == len(s.replicas) || set.Generation <= s.generation {
+	if !set.Rivals(s.replicas) || set.Generation <= max(s.generation, s.log.Set().Generation) {
 		return nil
 	}
 	nudge(s.superseded)
@@ -84,14 +85,15 @@ func (s *sealer) sealGeneration(set replica.Set) []byte {
 	if set.Generation == 0 {
 		return nil
 	}
-	return s.aead.Seal(nil, nil, binary.BigEndian.AppendUint64([]byte{byte(set.Size)}, set.Generation), []byte(generationPurpose))
+	text, _ := json.Marshal(set) // it holds only plain values
+	return s.aead.Seal(nil, nil, text, []byte(generationPurpose))
 }
 
 // openGeneration returns zero for anything that no replica has sealed.
-func (s *sealer) openGeneration(sealed []byte) replica.Set {
+func (s *sealer) openGeneration(sealed []byte) (set replica.Set) {
 	text, err := s.aead.Open(nil, nil, sealed, []byte(generationPurpose))
-	if err != nil || len(text) != 1+8 {
+	if err != nil || json.Unmarshal(text, &set) != nil {
 		return replica.Set{}
 	}
-	return replica.Set{Size: int(text[0]), Generation: binary.BigEndian.Uint64(text[1:])}
+	return set
 }

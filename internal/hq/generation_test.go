@@ -10,18 +10,27 @@ import (
 	"kestrel/internal/config"
 )
 
-// successors returns a set of five that has yet to start. Its first addresses are those of that many old replicas.
-func (c *cluster) successors(kept int) *cluster {
-	next := &cluster{T: c.T, dir: c.TempDir(), fronts: slices.Clone(c.fronts[:kept]), token: c.token, stops: slices.Repeat([]func(){func() {}}, 5)}
-	for len(next.fronts) < 5 {
+// successors returns a set that has yet to start. Its first addresses are those of that many old replicas.
+func (c *cluster) successors(size, kept int) *cluster {
+	next := &cluster{T: c.T, dir: c.TempDir(), fronts: slices.Clone(c.fronts[:kept]), token: c.token, stops: slices.Repeat([]func(){func() {}}, size)}
+	for len(next.fronts) < size {
 		next.fronts = append(next.fronts, newFront(c.T))
 	}
 	for _, f := range next.fronts {
 		next.addrs = append(next.addrs, f.listener.Addr().String())
 	}
 	must(0, Reissue(next.dir, next.addrs, c.identity(1)))
-	c.Cleanup(func() { next.stop(1, 2, 3, 4, 5) })
+	c.Cleanup(func() { next.stop(next.numbers()...) })
 	return next
+}
+
+func (c *cluster) numbers() []int { return []int{1, 2, 3, 4, 5}[:len(c.addrs)] }
+
+// moveTo starts a new set, and lets it open on the agent's copy.
+func (a *agent) moveTo(next *cluster) {
+	next.start(next.numbers()...)
+	next.admin, a.cluster = next.client(next.token), next
+	a.reportUntilOpen()
 }
 
 func (c *cluster) awaitSuperseded(numbers ...int) {
@@ -36,7 +45,7 @@ func (c *cluster) awaitSuperseded(numbers ...int) {
 func TestOldReplicasStopOnceANewSetIsAtWork(t *testing.T) {
 	c := newFleet(t)
 	c.mayEndWith = errSuperseded
-	backup, next := c.backup(), c.successors(3)
+	backup, next := c.backup(), c.successors(5, 3)
 	next.start(4, 5)
 	c.await("the new replicas to call the old ones", func() bool { return len(next.servers[4].log.Status().Silent) == 3 })
 	c.publish("v3") // two of five are no HQ
@@ -50,11 +59,9 @@ func TestOldReplicasStopOnceANewSetIsAtWork(t *testing.T) {
 func TestOldReplicasStopOnceAPlantHasHeardANewSet(t *testing.T) {
 	c := newFleet(t)
 	c.mayEndWith = errSuperseded
-	a, next := c.enrolAgent(), c.successors(0)
+	a, next := c.enrolAgent(), c.successors(5, 0)
 	a.fetchCopy()
-	next.start(1, 2, 3, 4, 5)
-	next.admin, a.cluster = next.client(c.token), next
-	a.reportUntilOpen()
+	a.moveTo(next)
 	a.fetchCopy()
 
 	a.cluster = c
@@ -76,6 +83,20 @@ func TestOldReplicasStopOnceAPlantHasHeardANewSet(t *testing.T) {
 	}
 }
 
+func TestOldReplicasStopForALaterSetOfTheirOwnSize(t *testing.T) {
+	c := newFleet(t)
+	c.mayEndWith = errSuperseded
+	a := c.enrolAgent()
+	for _, size := range []int{5, 3} {
+		a.fetchCopy()
+		a.moveTo(a.successors(size, 0))
+	}
+	a.fetchCopy()
+	a.cluster = c
+	a.report(nil)
+	c.awaitSuperseded(1, 2, 3)
+}
+
 // reissue stops these replicas, and gives them identity folders that are made from the source.
 func (c *cluster) reissue(source string, numbers ...int) {
 	dir := c.TempDir()
@@ -87,14 +108,18 @@ func (c *cluster) reissue(source string, numbers ...int) {
 	}
 }
 
-func TestAReplicaThatIsMadeAgainFromAnOldFolderStopsNoOther(t *testing.T) {
-	c := newFleet(t)
-	a, next := c.enrolAgent(), c.successors(0)
+// movedToFive returns three replicas that are stopped, and the five that have taken over from a plant's copy.
+func movedToFive(t *testing.T) (c, next *cluster, a *agent) {
+	c = newFleet(t)
+	a, next = c.enrolAgent(), c.successors(5, 0)
 	a.fetchCopy()
 	c.stop(1, 2, 3)
-	next.start(1, 2, 3, 4, 5)
-	next.admin, a.cluster = next.client(c.token), next
-	a.reportUntilOpen()
+	a.moveTo(next)
+	return c, next, a
+}
+
+func TestAReplicaThatIsMadeAgainFromAnOldFolderStopsNoOther(t *testing.T) {
+	c, next, a := movedToFive(t)
 	for n := 5; n >= 3; n-- {
 		next.reissue(c.identity(1), n)
 		next.start(n)
@@ -107,13 +132,7 @@ func TestAReplicaThatIsMadeAgainFromAnOldFolderStopsNoOther(t *testing.T) {
 }
 
 func TestPlantsDoNotStopASetOfTheFirstSizeThatIsMadeLater(t *testing.T) {
-	c := newFleet(t)
-	a, next := c.enrolAgent(), c.successors(0)
-	a.fetchCopy()
-	c.stop(1, 2, 3)
-	next.start(1, 2, 3, 4, 5)
-	next.admin, a.cluster = next.client(c.token), next
-	a.reportUntilOpen()
+	c, next, a := movedToFive(t)
 	a.fetchCopy()
 	next.stop(1, 2, 3, 4, 5)
 
@@ -126,7 +145,7 @@ func TestPlantsDoNotStopASetOfTheFirstSizeThatIsMadeLater(t *testing.T) {
 
 func TestOneNewFolderDoesNotPutAnOldSetAhead(t *testing.T) {
 	c := newFleet(t)
-	a, next := c.enrolAgent(), c.successors(0)
+	a, next := c.enrolAgent(), c.successors(5, 0)
 	c.reissue(c.identity(1), 3)
 	c.start(3)
 	c.await("the replica to take part", func() bool { l, _ := c.servers[3].log.Leader(); return l.Leader != 0 })
