@@ -184,9 +184,14 @@ func (s *Records) TokenWith(hash plan.Digest) (api.Token, bool) {
 	return api.Token{}, false
 }
 
+// CountsAsPerson reports whether a token with the role can be one of two people.
+func CountsAsPerson(role plan.Role) bool {
+	return slices.Contains([]plan.Role{plan.Publisher, plan.Operator, plan.Admin}, role)
+}
+
 // bindToMaker makes a new token count as its maker, who has seen its secret.
 func (d *Draft) bindToMaker(t *api.Token) {
-	if d.Fleet.Settings.TwoPeople && slices.Contains([]plan.Role{plan.Publisher, plan.Operator, plan.Admin}, t.Role) {
+	if d.Fleet.Settings.TwoPeople && CountsAsPerson(t.Role) {
 		t.Person, t.Login = d.Entry.By, d.Entry.Login
 		d.Entry.Summary += fmt.Sprintf(", and counts as %s until another person runs kestrel token vouch %s", t.Person, t.Name)
 	}
