@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -18,6 +19,7 @@ const searchLimit = 5 * time.Minute
 func (r *Record) checkChanges() Finding {
 	f := Finding{Promise: "saved changes survive, and epochs only rise"}
 	r.checkOrder(&f)
+	r.checkMajorities(&f)
 	operations, acknowledged := r.operations(&f)
 	if f.Breaches == 0 {
 		model := porcupine.Model{
@@ -55,6 +57,31 @@ func (r *Record) checkOrder(f *Finding) {
 		}
 		before = e.Epoch
 	}
+}
+
+// checkMajorities wants each acknowledged change on the disks of a majority of the replicas.
+func (r *Record) checkMajorities(f *Finding) {
+	for _, c := range r.calls {
+		holders := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Logs)), func(replica string) bool { return !r.mayHaveSynced(replica, c) })
+		if len(c.Logs) > 0 && 2*len(holders) <= len(c.Logs) {
+			f.breach("HQ acknowledged %s (%s) with only the disks of %v", c.ID, c.Text, holders)
+		}
+	}
+}
+
+// mayHaveSynced does not count what is in a file that no sync has reached. It counts a disk that was lost before the search.
+func (r *Record) mayHaveSynced(replica string, c Call) bool {
+	lost := false
+	for _, fault := range r.faults {
+		if !slices.Contains(fault.Targets, replica) {
+			continue
+		}
+		if fault.Unsynced && fault.InForce <= c.Sent && c.Received <= fault.Ending {
+			return false
+		}
+		lost = lost || fault.Lossy && c.Sent <= fault.InForce && fault.Began <= c.Searched
+	}
+	return lost || c.Logs[replica]
 }
 
 // operation is a call, with the entry that it made if it made one. The entries that no operator made have no call.

@@ -100,6 +100,9 @@ type Call struct {
 	Seq uint64 `json:"seq,omitempty"`
 	// Text is the summary of the result or entry, or the error.
 	Text string `json:"text,omitempty"`
+	// Logs says of each replica whether its log's file had an acknowledged change, between Received and Searched.
+	Logs     map[string]bool `json:"logs,omitempty"`
+	Searched time.Duration   `json:"searched_ns,omitempty"`
 }
 
 // Fault is something that was done to processes. It may have acted from Began, and did from InForce until Ending.
@@ -133,6 +136,8 @@ type Effect struct {
 	CutOff bool `json:"cut_off,omitempty"`
 	// Lossy says that their disks lose something.
 	Lossy bool `json:"lossy,omitempty"`
+	// Unsynced says that they run, and that no sync of theirs succeeds.
+	Unsynced bool `json:"unsynced,omitempty"`
 	// Unloads says that their models crash, which is no excuse for an empty line.
 	Unloads bool `json:"unloads,omitempty"`
 	// Overloads says that they get more parts than they can judge, which excuses only the refusals for that reason.

@@ -193,7 +193,14 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 		want    string
 		spoil   func(*story)
 	}{
-		"lost change":            {changes, "history lacks it", func(s *story) { s.history[4].Reason = "" }},
+		"lost change": {changes, "history lacks it", func(s *story) { s.history[4].Reason = "" }},
+		"change on one disk": {changes, "only the disks of [hq/1]", func(s *story) {
+			s.call("change 5").Logs = map[string]bool{"hq/1": true, "hq/2": false, "hq/3": false}
+		}},
+		"change in a file that no sync has reached": {changes, "only the disks of [hq/1]", func(s *story) {
+			s.call("change 5").Logs = map[string]bool{"hq/1": true, "hq/2": true, "hq/3": false}
+			s.faults = append(s.faults, Fault{Targets: []string{"hq/2"}, Effect: Effect{Unsynced: true}, InForce: at(45), Ending: at(55)})
+		}},
 		"refused but made":       {changes, "all the same", func(s *story) { s.call("change 5").Outcome = Refused }},
 		"made twice":             {changes, "twice", func(s *story) { s.history[1].Reason = "change 5" }},
 		"epoch used again":       {changes, "has epoch 4, after 4", func(s *story) { s.history[4].Epoch = 4 }},
