@@ -122,6 +122,9 @@ func (r *run) underLoad(ctx context.Context) (err error) {
 	stopOperators := background(ctx, fail, r.desk.operate)
 	err = r.storms(ctx)
 	if stopOperators(); err == nil {
+		err = r.strainHQsDisks(ctx)
+	}
+	if err == nil {
 		err = r.close(ctx)
 	}
 	if stopTraffic(); err == nil {

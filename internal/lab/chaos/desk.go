@@ -108,6 +108,10 @@ func (d *desk) finish(c check.Call, err error, unknown bool) check.Call {
 			c.Outcome = check.Unknown
 		}
 	}
+	if c.Outcome == check.Changed && c.Action != check.LocalRollback {
+		c.Logs = d.searchLogs(c.ID)
+		c.Searched = clock.Now()
+	}
 	d.record.add(check.Event{Call: &c})
 	return c
 }

@@ -15,6 +15,9 @@
 // disks that the promises allow: a minority of replicas', and in each plant one agent's or any nodes'. After it, the
 // fleet has three minutes for each step of its recovery.
 //
+// A replica's disk is then full, hung and failing in turn, alone or while another returns on an old or empty one. That
+// needs strace.
+//
 // The run closes with a rollout to every node, a cold start, a rollback with a revoked token at a stale replica, the real
 // one at a deposed leader, and the rollback of a product that is not loaded. Last, all of HQ goes back to old or empty
 // disks with a plant cut off. No line may then change its version, and a rollback must still reach every node.
@@ -23,8 +26,8 @@
 //
 // Package check has the exact rules, and what each fault excuses. They apply to each model name.
 //
-//   - Saved changes: an acknowledged change is missing from the history, a refused one is in it, the calls and reads are
-//     not linearizable, or an epoch falls.
+//   - Saved changes: an acknowledged change is not on a majority's disks or is missing from the history, a refused one
+//     is in it, the calls and reads are not linearizable, or an epoch falls.
 //   - Verdicts: one is not what its version gives, its epoch does not allow that version, or a node goes to an older
 //     version with no cause.
 //   - Rollbacks: a node serves a version for a minute after its rollback, a cut-off plant keeps a candidate unmarked, a

@@ -44,14 +44,18 @@ type blow struct {
 }
 
 var (
+	anyOne    = []aim{aReplica, theLeader, anAgent, anAgent, aNode, aNode}
+	lossy     = check.Effect{Down: true, Lossy: true}
+	oldDisk   = kind{name: "old disk", aims: anyOne, Effect: lossy, begin: all((*lab.Lab).Rewind), end: all((*lab.Lab).Start)}
+	emptyDisk = kind{name: "empty disk", aims: anyOne, Effect: lossy, begin: all((*lab.Lab).Wipe), end: all((*lab.Lab).Start)}
+
 	linkCut = kind{name: "link cut", aims: []aim{aPlant}, Effect: check.Effect{CutOff: true}, wires: true, begin: blow.cut, end: blow.heal}
 	replay  = kind{name: "replay", aims: []aim{aPlant}, Effect: check.Effect{CutOff: true}, wires: true, begin: blow.replay, end: blow.heal}
 )
 
 func kinds() []*kind {
-	anyOne := []aim{aReplica, theLeader, anAgent, anAgent, aNode, aNode}
 	inPlant := []aim{anAgent, aNode}
-	down, lossy := check.Effect{Down: true}, check.Effect{Down: true, Lossy: true}
+	down := check.Effect{Down: true}
 	start, resume := all((*lab.Lab).Start), all((*lab.Lab).Resume)
 	return []*kind{
 		{name: "kill", aims: anyOne, Effect: down, begin: all((*lab.Lab).Kill), end: start},
@@ -61,9 +65,9 @@ func kinds() []*kind {
 		{name: "suspend", aims: append(anyOne, aPlant), Effect: down, clocks: true, begin: all((*lab.Lab).Suspend), end: resume},
 		{name: "clock step", aims: append(anyOne, aPlant), clocks: true, begin: blow.stepClock, end: blow.resetClock},
 		{name: "snapshot", aims: anyOne, Effect: down, brief: true, begin: all((*lab.Lab).Snapshot)},
-		{name: "old disk", aims: anyOne, Effect: lossy, begin: all((*lab.Lab).Rewind), end: start},
+		&oldDisk,
 		{name: "old disk behind a cut", aims: inPlant, Effect: lossy, begin: all((*lab.Lab).Rewind), end: blow.startAlone},
-		{name: "empty disk", aims: anyOne, Effect: lossy, begin: all((*lab.Lab).Wipe), end: start},
+		&emptyDisk,
 		{name: "damaged log", aims: anyOne, Effect: lossy, begin: killAndDamage(lab.Logs), end: start},
 		{name: "damaged plan", aims: inPlant, Effect: lossy, begin: killAndDamage(lab.SavedPlan), end: start},
 		{name: "damaged model", aims: anyOne, Effect: lossy, begin: killAndDamage(lab.Models), end: start},
