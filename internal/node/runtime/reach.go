@@ -37,6 +37,10 @@ func (o *output) scoreRange(values onnxfile.Interval, shape []int64) (low, high 
 // checkReach refuses a threshold outside the scores of an output with such values.
 func (o *output) checkReach(values onnxfile.Interval, shape []int64, t thresholds) error {
 	low, high := o.scoreRange(values, shape)
+	// A second sigmoid gives one half only for a chance of exactly zero, which takes rounding.
+	if o.below && o.activation == "sigmoid" && values.Low == 0 && values.High <= 1 {
+		low = math.Nextafter32(low, 1)
+	}
 	i := slices.IndexFunc(t, func(threshold float32) bool { return threshold != never && (threshold < low || threshold > high) })
 	// A YOLOv5's scores are products of its values.
 	if i < 0 || o.layout == layoutYOLOv5 {

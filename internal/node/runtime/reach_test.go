@@ -41,6 +41,7 @@ func TestAThresholdThatNoScoreReachesIsRefusedWhateverBoundsTheScore(t *testing.
 		{"Tanh .", "FP32", `"reject_below"`, -0.5, -2},
 		{"Tanh .; Add . 1; Div . 2", "FP32", `"activation": "sigmoid", "reject_above"`, 0.7, 0.8},
 		{"Sigmoid .; Sub 1 .; Mul . 100", "FP32", `"reject_above"`, 99, 128},
+		{"Sigmoid .; Sub 1 .", "FP32", `"activation": "sigmoid", "reject_below"`, 0.6, 0.5},
 		{"Sigmoid .; Sigmoid .", "FP32", `"reject_above"`, 0.7, 0.8},
 		{"Softmax .; Concat . .; TopK . 1", "FP32", `"reject_above"`, 0.5, 50},
 		{"Abs .; Neg .; Exp .", "FP32", `"reject_above"`, 0.5, 2},

@@ -72,12 +72,17 @@ func (r *reader) noteOperator(s *scope, node []byte) {
 	}
 }
 
+// constantTensor returns the weight or Constant of that name, or nil.
+func (r *reader) constantTensor(s *scope, name string) []byte {
+	if node := s.nodes[name]; string(r.last(node, nodeKind)) == "Constant" {
+		return r.last(r.attribute(node, "value"), attributeTensor)
+	}
+	return s.weights[name]
+}
+
 // constant returns the bytes of a weight or Constant that is within the file.
 func (r *reader) constant(s *scope, name string) (value []byte, known bool) {
-	tensor := s.weights[name]
-	if node := s.nodes[name]; string(r.last(node, nodeKind)) == "Constant" {
-		tensor = r.last(r.attribute(node, "value"), attributeTensor)
-	}
+	tensor := r.constantTensor(s, name)
 	for _, field := range []protowire.Number{weightRaw, weightFloats, weightInts} {
 		if value := r.last(tensor, field); name != "" && value != nil {
 			return value, true

@@ -88,7 +88,9 @@ func (r *reader) resultRange(s *scope, name string, steps int) Interval {
 	case kind == "If":
 		return r.branchRange(s.branches[r.nth(node, nodeOutput, 0)], place, steps)
 	case kind == "DequantizeLinear":
-		return r.dequantizedRange(s, r.input(node, 0), steps)
+		found, scale := r.dequantizedRange(s, r.input(node, 0), steps), r.scaleRange(s, node, steps)
+		found.Low, found.High = max(found.Low, scale.Low), min(found.High, scale.High) // both have zero
+		return found
 	case place > 0 && kind != "Split":
 		return Unbounded // indices or a mask
 	}
@@ -223,7 +225,7 @@ func (r *reader) tensorRange(tensor []byte) Interval {
 	case "INT64":
 		return elementsRange[int64](data)
 	}
-	return Unbounded
+	return r.narrowRange(tensor)
 }
 
 func elementsRange[T float32 | float64 | int32 | int64](data []byte) Interval {

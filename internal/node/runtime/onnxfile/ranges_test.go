@@ -53,3 +53,31 @@ func TestRangesAreFollowedThroughFunctionsBranchesAndAttributes(t *testing.T) {
 		}
 	}
 }
+
+func TestQuantizedScalesAndHalfFloatsBoundAnOutput(t *testing.T) {
+	weight := func(name, datatype string, values []byte) []byte {
+		kind := protowire.AppendVarint(protowire.AppendTag(nil, weightType, protowire.VarintType), uint64(ElementType(datatype)))
+		return field(graphWeight, field(weightName, name), kind, values)
+	}
+	weights := slices.Concat(
+		weight("half", "FP16", field(weightRaw, "\x00\x38")),
+		weight("one", "FP16", field(weightInts, protowire.AppendVarint(nil, 0x3c00))),
+		weight("lowest", "INT8", field(weightInts, protowire.AppendVarint(nil, math.MaxUint64-127))),
+		weight("five", "UINT8", field(weightRaw, "\x05")))
+	for _, c := range []struct {
+		kind, second, third string
+		want                Interval
+	}{
+		{"Clip", "half", "one", spanning(0.5, 1)},
+		{"DequantizeLinear", "half", "lowest", spanning(0, 127.5)},
+		{"DequantizeLinear", "half", "five", spanning(-2.5, 125)},
+		{"DequantizeLinear", "x", "five", Unbounded},
+		{"DequantizeLinear", "half", "", Unbounded},
+	} {
+		node := operator(c.kind, "x", "y", field(nodeInput, c.second), field(nodeInput, c.third))
+		graph, err := parse(field(modelGraph, weights, field(graphNode, node), field(graphOutput, field(infoName, "y"))))
+		if err != nil || graph.Ranges["y"] != c.want {
+			t.Errorf("%v: got %v, %v", c, graph.Ranges, err)
+		}
+	}
+}
