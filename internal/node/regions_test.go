@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"image"
 	"path/filepath"
 	"testing"
@@ -46,8 +47,18 @@ func TestALostRegionIsDoubtedWithOrWithoutACropHoweverManySizesAreUsual(t *testi
 }
 
 func TestPartsThatAreCutOutMayHaveNewSizes(t *testing.T) {
-	if err := taught(t, wholeOf, 64, 65).check("", wholeOf(90)); err != nil {
+	var many []int
+	for i := range maxFixedSizes + 1 {
+		many = append(many, 50+i)
+	}
+	if err := errors.Join(taught(t, wholeOf, many...).check("", wholeOf(90)), taught(t, wholeOf, 64, 65).check("", wholeOf(70))); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTwoSimilarSizesDoNotHideALostRegion(t *testing.T) {
+	if taught(t, wholeOf, 64, 68).check("", wholeOf(128)) == nil {
+		t.Error("the whole sensor is taken for a part that was cut out")
 	}
 }
 

@@ -76,8 +76,8 @@ func (u usualSizes) with(sizes ...frameSize) usualSizes {
 	return u
 }
 
-// admits reports whether a size is usual. Where a station cuts each part out, new sizes keep coming, and only one that is
-// far larger than all others is unusual.
+// admits reports whether a size is usual. Where a station cuts each part out, new sizes keep coming. If there have been many,
+// only one that is far larger than all is unusual. A few that are near each other may also be fixed cameras', and vouch for less.
 func (u usualSizes) admits(size frameSize, crops bool) bool {
 	if slices.Contains(u.Sizes, size) {
 		return true
@@ -85,10 +85,9 @@ func (u usualSizes) admits(size frameSize, crops bool) bool {
 	if crops && len(u.Sizes) <= maxCropSizes {
 		return false
 	}
-	varies, longest := len(u.Sizes) > maxFixedSizes, 0
-	for _, usual := range u.Sizes {
-		varies = varies || slices.ContainsFunc(u.Sizes, usual.isNear)
-		longest = max(longest, usual.X, usual.Y)
+	isNearOne := func(s frameSize) bool { return slices.ContainsFunc(u.Sizes, s.isNear) }
+	if len(u.Sizes) <= maxFixedSizes {
+		return isNearOne(size) && slices.ContainsFunc(u.Sizes, isNearOne)
 	}
-	return varies && max(size.X, size.Y) <= 2*longest
+	return slices.ContainsFunc(u.Sizes, func(usual frameSize) bool { return max(size.X, size.Y) <= 2*max(usual.X, usual.Y) })
 }
