@@ -8,6 +8,8 @@
 
 **Fix.** Under a name such as `Part Number`, the import asks if another column has more different ids.
 
+A later tester found the same with row numbers under `S/N`, which labelled 12 parts that nobody had inspected. A column that counts the rows is now doubted under any name.
+
 **Test.** `TestAColumnOrWordThatMayMeanTheOppositeIsAskedAbout`.
 
 **Cost.** A file with true ids under that name, several rows to a part and a column of row numbers needs `--part-column` once.

@@ -260,12 +260,13 @@ func (f *File) checkResultIsOfParts() error {
 
 func (f *File) choosePart() error {
 	found := f.unused(func(i int) bool { return namesPart(f.header[i]) })
-	numbersRows := func(i int) bool { return squash(f.header[i]) == "id" && f.rows > 1 && f.contents[i].numbered == f.rows }
-	if others := slices.DeleteFunc(slices.Clone(found), numbersRows); len(others) > 0 {
+	isID := func(i int) bool { return squash(f.header[i]) == "id" }
+	numbersRows := func(i int) bool { return f.rows > 1 && f.contents[i].numbered == f.rows }
+	if others := slices.DeleteFunc(slices.Clone(found), func(i int) bool { return isID(i) && numbersRows(i) }); len(others) > 0 {
 		found = others
 	}
-	// A database exports its own numbers under that name.
-	if len(found) == 1 && squash(f.header[found[0]]) == "id" && f.contents[found[0]].all(allDigits) {
+	// A database exports its own numbers under that name, and a sheet may number its rows under any, such as S/N.
+	if len(found) == 1 && (isID(found[0]) && f.contents[found[0]].all(allDigits) || numbersRows(found[0]) && !f.traced) {
 		found = f.unused(func(i int) bool { return i == found[0] || f.looksLikeIDs(i) })
 	}
 	if len(found) == 1 && slices.Contains(typeNames, squash(f.header[found[0]])) {

@@ -109,6 +109,11 @@ func (f *File) timesViews() bool {
 	return ok && f.traced && sameColumn(f.header[column], tracedTime)
 }
 
+// timesVerdicts reports whether rows with one id and near times may be of different parts. Of a trace, its sender must say so.
+func (f *File) timesVerdicts() bool {
+	return f.traced && (!f.timesViews() || f.mapping.Columns[Judged] != "")
+}
+
 // Read checks a whole file. An error begins with the name, and wraps a *Question if flags could settle it.
 func Read(name string, r io.Reader, options Options) (*File, error) {
 	text, err := readText(r)
@@ -194,8 +199,11 @@ func (f *File) check() (at int, _ error) {
 			rounded.add(row, repeated)
 		}
 		// If two such rows are views of one part, the agent names the second as contradicted. A correction would replace the first unseen.
-		if opposite := seen.add(row, f.traced && !f.timesViews() && !row.Correction); opposite != 0 && clash == nil {
+		if opposite := seen.add(row, f.timesVerdicts() && !row.Correction); opposite != 0 && clash == nil {
 			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
+			if f.timesViews() && !f.timesVerdicts() && !row.Correction {
+				clash = ask([]Answer{answer(Judged.Flag(), tracedTime, "the line reuses its ids, and each row is another part")}, "%v", clash)
+			}
 		}
 		// As at an agent, a repeat may add the class, and a later correction may change it.
 		if repeated && (earlier.class != 0 && !row.Correction || row.Class == "") {

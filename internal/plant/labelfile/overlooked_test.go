@@ -9,6 +9,7 @@ func TestAColumnOrWordThatMayMeanTheOppositeIsAskedAbout(t *testing.T) {
 	options := Options{Line: "l01", Mapping: Mapping{Defective: []string{anyOtherWord}}}
 	for _, text := range []string{
 		"Part Number,Piece,Result\n7731,A-1,OK\n7731,A-2,OK\n7732,A-3,NOK\n",
+		"S/N,Workpiece,Result\n1,W-7,NOK\n2,W-9,NOK\n",
 		"part,result,Revisión\nA-1,OK,defectuoso\nA-2,OK,\n",
 		"part,result,Contrôle\nA-1,OK,Défaut\nA-2,OK,\n",
 		"part,result\nA-1,✓ OK\nA-2,crack\n",
@@ -28,5 +29,17 @@ func TestAColumnOrWordThatMayMeanTheOppositeIsAskedAbout(t *testing.T) {
 		if got, err := labelsOf(text, options); got != "A-1 good, A-2 defective" {
 			t.Errorf("%q: got %q, %v", text, got, err)
 		}
+	}
+}
+
+func TestATraceOfReusedIDsIsReadOnceItsSenderSaysSo(t *testing.T) {
+	const text = "part,time,line,node,second_opinion,result\n17,2026-03-02T06:00:30.007Z,l01,n1,,OK\n17,2026-03-02T06:02:30.307Z,l01,n1,,NOK\n"
+	_, err := labelsOf(text, Options{})
+	q, asks := errors.AsType[*Question](err)
+	if !asks {
+		t.Fatalf("got %v", err)
+	}
+	if got, err := labelsOf(text, Options{}.with(q.Answers[0].Flags)); got != "17 good, 17 defective" {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
