@@ -161,7 +161,7 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 	}
 	receipt.Twins = s.plan.Twins(o.Version)
 	versions := append([]plan.Version{o.Version}, receipt.Twins...)
-	var affected int
+	var affected, bare int
 	for _, line := range s.plan.Lines {
 		t := line.Track(s.plan.Models[o.Version].Name)
 		isGood := slices.ContainsFunc(t.Good, func(r plan.Release) bool { return slices.Contains(versions, r.Version) })
@@ -169,13 +169,18 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 			continue
 		}
 		affected++
-		if isGood && len(memory.Track(t.Model.On(line.ID), versions...).Good()) == 0 {
+		after := memory.Track(t.Model.On(line.ID), versions...)
+		left := after.Good()
+		if isGood && len(left) == 0 {
 			receipt.Held = append(receipt.Held, line.ID)
 		}
+		if isGood && !slices.ContainsFunc(left, func(r plan.Release) bool { return !after.Held(r) }) {
+			bare++
+		}
 	}
-	if affected > 0 && len(receipt.Held) == affected && !o.WithoutFallback && !memory.WithdrawnHere(o.Version) {
+	if affected > 0 && bare == affected && !o.WithoutFallback && !memory.WithdrawnHere(o.Version) {
 		return nil, rpc.Errorf(http.StatusConflict,
-			"nothing was rolled back: no line of %s has another good version. To go back to %s, roll back the version that replaced it; "+
+			"nothing was rolled back: no line of %s has another good version that is not held. To go back to %s, roll back the version that replaced it; "+
 				"to withdraw %[2]s all the same, give --without-fallback", s.plan.Plant, o.Version)
 	}
 	outcome := preview.InPlant(o.Version, receipt.Twins, memory, s.rules.Account(clock.Now()))

@@ -35,6 +35,21 @@ func TestAPlantsRollbackNamesALineWhoseFallbackHasFailed(t *testing.T) {
 	}
 }
 
+func TestAPlantsRollbackOfAHeldVersionsBaselineMustBeMeant(t *testing.T) {
+	p := &plan.Plan{
+		Plant: "p01", Epoch: 5, Models: map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}},
+		Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}}},
+		Holds: []plan.HoldRecord{{Hold: plan.Hold{Version: "v2", Since: 2, Scope: "p01"}, Ground: plan.GroundRecall}},
+	}
+	s := &site{plan: p, rules: relay.New(0, 1, 2, 1, relay.Memory{})}
+	s.rules.Take(0, p, &plan.Signed{})
+	for order, refused := range map[api.Order]bool{{Version: "v1"}: true, {Version: "v1", WithoutFallback: true}: false, {Version: "v2"}: false} {
+		if _, err := s.rollBack(order, &api.Receipt{}); (err != nil) != refused {
+			t.Errorf("%+v gives %v", order, err)
+		}
+	}
+}
+
 func TestAPermissionToStopCoversOnlyOneModelName(t *testing.T) {
 	line := fleet.Line{ID: "p01/l01", Models: []fleet.ModelName{"a", "b"}, Nodes: []fleet.Node{{ID: "p01/l01/n1"}, {ID: "p01/l01/n2"}}}
 	p := &plan.Plan{

@@ -71,11 +71,11 @@ func TestASecondRollbackWithoutAMajorityLiftsNoFirst(t *testing.T) {
 	if o := ask(r, "v1", 2); first == nil || o != nil {
 		t.Errorf("one replica issues %v and then %v", first, o)
 	}
-	// A replica that has not heard of the first does issue the second.
-	second := ask(NewReplicaOrders(nil), "v1", 2)
-	for _, orders := range []plan.Orders{{*first, *second}, {*second, *first}} {
+	// A replica that has not heard of the first does issue the second, and its clock may be behind.
+	second, early := ask(NewReplicaOrders(nil), "v1", 2), ask(NewReplicaOrders(nil), "v1", 0)
+	for _, orders := range []plan.Orders{{*first, *second}, {*first, *early}, {*second, *first}} {
 		m := fence.Memory{Plan: s.Plan("p1")}
-		if m.Obey(orders...); !m.Line("p1/l1").Suspended("v2") || m.Line("p1/l1").Suspended("v1") {
+		if m.Obey(orders...); !m.Line("p1/l1").Suspended(orders[0].Version) || m.Line("p1/l1").Suspended(orders[1].Version) {
 			t.Errorf("after %s and %s, the line keeps %v", orders[0].Version, orders[1].Version, m.Line("p1/l1").Good())
 		}
 	}

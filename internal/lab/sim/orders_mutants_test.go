@@ -38,7 +38,7 @@ var orderMutants = []mutant{
 	{"the end of its run settles a tripwire", "plan/order.go", "return p.Epoch >= d.Epoch && ", "return false && "},
 	{"a plan returns a plant's rollback to it", "hq/rollout/local.go", "		if s.stands(l) {", "		if false {"},
 	{"a suspension is obeyed", "plan/fence/orders.go", "return suspends(v)\n", "return false\n"},
-	{"suspensions are weighed together", "plan/fence/orders.go", "slices.ContainsFunc(f.track.Good, escapes)", "(true || slices.ContainsFunc(f.track.Good, escapes))"},
+	{"suspensions are weighed together", "plan/fence/orders.go", "counted = counted[:len(counted)-1]", "continue"},
 	{"a suspension does not decide what is stamped", "plan/fence/fence.go", "return listed && !f.Banned(v)", "return listed && !f.Banned(v) && !f.Suspended(v)"},
 	{"only a plain rollback is anticipated", "hq/rollout/suspension.go", "if !req.Plain() {", "if _, ok := req.Command.(Rollback); !ok {"},
 	{"plants report suspensions", "site/relay/link.go", "if o.Kind == plan.Suspension {", "if false {"},

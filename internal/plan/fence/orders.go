@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"cmp"
 	"slices"
 
 	"kestrel/internal/plan"
@@ -53,8 +52,9 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 	return slices.ContainsFunc(m.Orders, endsFiles) || m.stands(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
 }
 
-// Suspended reports whether the line should leave the version because a replica has suspended it. Suspensions count in
-// the order of their signed times, and one that would take the line's last good version does not count.
+// Suspended reports whether the line should leave the version because a replica has suspended it. One that would take
+// the line's last good version does not count. Orders are weighed as they arrived, so that no later suspension or hold
+// brings back what an earlier one has stopped. Their signed times are from different clocks.
 func (f Fence) Suspended(v plan.Version) bool {
 	if len(f.memory.Orders) == 0 {
 		return false
@@ -67,24 +67,25 @@ func (f Fence) Suspended(v plan.Version) bool {
 		})
 	}
 	escapes := func(r plan.Release) bool { return r.Taken() && !suspends(r.Version) && !f.Withdrawn(r.Version) }
-	for _, o := range f.memory.suspensions() {
+	for i, o := range f.memory.Orders {
+		if o.Kind != plan.Suspension {
+			continue
+		}
+		then := f.withOrders(f.memory.Orders[:i])
+		good := func(r plan.Release) bool { return escapes(r) && !f.IsFormer(r.Version) && !then.Held(r) }
+		hadGood := slices.ContainsFunc(f.track.Good, good)
 		counted = append(counted, o)
-		if !slices.ContainsFunc(f.track.Good, escapes) {
+		if !slices.ContainsFunc(f.track.Good, escapes) || hadGood && !slices.ContainsFunc(f.track.Good, good) {
 			counted = counted[:len(counted)-1]
 		}
 	}
 	return suspends(v)
 }
 
-// suspensions returns the machine's suspensions, oldest first.
-func (m *Memory) suspensions() (orders plan.Orders) {
-	for _, o := range m.Orders {
-		if o.Kind == plan.Suspension {
-			orders = append(orders, o)
-		}
-	}
-	slices.SortFunc(orders, func(a, b plan.Order) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) })
-	return orders
+func (f Fence) withOrders(orders plan.Orders) Fence {
+	f.memory = new(*f.memory)
+	f.memory.Orders = orders
+	return f
 }
 
 func (f Fence) tripped(c plan.Candidate) bool {
