@@ -145,8 +145,8 @@ func newHearing(in Input, tallies []*health.Tally) *hearing {
 	}
 	var lag least
 	for _, t := range tallies {
-		if u := h.units[t.Scope]; u != nil && u.level == plantLevel && !u.gone() && t.Wave >= h.whole.since && t.Counts.Paired() > 0 {
-			lag.take(t.Lag)
+		if u := h.units[t.Scope]; u != nil && u.level == plantLevel && !u.gone() && t.Wave >= h.whole.since {
+			lag.takePlant(t)
 		}
 	}
 	h.whole.lag = lag.Lag

@@ -24,9 +24,7 @@ func (f *Fleet) Judge() Verdict {
 	var lag least
 	for _, tallies := range f.Plants {
 		for i := range tallies {
-			if tallies[i].Counts.Paired() > 0 {
-				lag.take(tallies[i].Lag)
-			}
+			lag.takePlant(&tallies[i])
 		}
 	}
 	pooled := *f

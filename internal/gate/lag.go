@@ -13,11 +13,25 @@ import (
 type least struct {
 	plan.Lag
 	found bool
+	// labelled says that it is from a tally with labels.
+	labelled bool
 }
 
 func (l *least) take(lag plan.Lag) {
 	if !l.found || lag.Less(l.Lag) {
 		l.Lag, l.found = lag, true
+	}
+}
+
+// takePlant takes the lag of a plant's tally that compares the versions. One without labels counts only while all are so, or
+// it would keep every label out of the fleet's sum.
+func (l *least) takePlant(t *health.Tally) {
+	switch labelled := t.Counts.Total().Labelled > 0; {
+	case t.Counts.Paired() == 0, l.labelled && !labelled:
+	case labelled && !l.labelled:
+		*l = least{Lag: t.Lag, found: true, labelled: true}
+	default:
+		l.take(t.Lag)
 	}
 }
 

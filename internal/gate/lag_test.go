@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -71,5 +72,38 @@ func TestTheFleetsWatchWithdrawsNothingForAPlantThatMissedARelease(t *testing.T)
 	f.Plants = f.Plants[1:]
 	if v := f.Judge(); v.Withdraw != nil {
 		t.Errorf("alone: %+v", v)
+	}
+}
+
+// A rollout sends l01 back. l02 is newer, and has never had the version.
+func TestALineThatGoesBackIsComparedInItsWaveBesideOneThatDoesNot(t *testing.T) {
+	s := newSite(2)
+	for _, l := range s.lines {
+		l.add(100, 0, caughtDefect)
+	}
+	tally := plantTally(t, &s.Watch, eachLine(func(terms *LineTerms) { terms.Unwatched = terms.ID == "p01/l01" }))
+	if got := tally.Counts.Paired(); got != 200 {
+		t.Errorf("%d of 200 parts have a second opinion", got)
+	}
+}
+
+// Only p02 has had the last release, and it sends no labels.
+func TestTheFleetPoolsThePlantsThatSendLabels(t *testing.T) {
+	var none health.Counts
+	none.Both.Judged, none.Neither.Judged = 1000, 100_000
+	r := with(lastWave(lines{"p01/l01": sound, "p02/l01": none}), eachLineOf("p02", func(l *Line) { l.NoLabels = true }))
+	f := Fleet{Plants: make([][]health.Tally, 2)}
+	for i := range r.tallies {
+		if fleet.Scope("p01").Covers(string(r.tallies[i].Scope)) {
+			r.tallies[i].Lag.Skips = true
+		}
+	}
+	if whole := r.decide().Evidence.Whole; !whole.Passed {
+		t.Errorf("the wave %s", whole.Lacks)
+	}
+	f.Plants[0] = []health.Tally{{Key: health.Key{Scope: "p01", Wave: 1}, Lag: plan.Lag{Allowance: 0.01}, Labels: 3000, Counts: compared(2000, 1000, 0)}}
+	f.Plants[1] = []health.Tally{{Key: health.Key{Scope: "p02", Wave: 1}, Counts: none}}
+	if f.Judge().Withdraw == nil {
+		t.Error("after the promotion, HQ overlooks the loss of a third of the defects")
 	}
 }

@@ -104,7 +104,8 @@ func (w *Watch) collect(r *Release) (told queues, labelledLines []fleet.LineID) 
 				if s.Wave > 0 {
 					key = queueKey{Line: line.ID, Wave: s.Wave}
 				}
-				if !line.Unwatched || !watched {
+				// A wave must pass on the lines that it sends back too.
+				if !line.Unwatched || !watched || s.Wave > 0 {
 					key.Old = s.old
 				}
 				q := told.at(key)

@@ -96,3 +96,17 @@ func TestPlantsThatChangePlacesKeepTheirLinesWithSeveralNames(t *testing.T) {
 		t.Errorf("the places are %+v and %+v", lines["p2/l5"], lines["p1/l5"])
 	}
 }
+
+func TestAnOldFileSendsNoSkippedLineBackFromAVersionThatOvertookIt(t *testing.T) {
+	old := start(t, "{version: v2, waves: [{on: '*'}]}")
+	s := commit(t, founded(t, grid(2, 1)), old, Skip{"v2", "p2"}, publish("v3"), start(t, "{version: v3, waves: [{on: p2}]}"))
+	s = commit(t, s, judgement(s, "v3", gate.Advance))
+	s = commit(t, s, judgement(s, "v2", gate.Advance))
+	if _, _, err := s.Enact(Request{By: "ci", Command: old}); !errors.Is(err, ErrRefused) {
+		t.Errorf("without a reason, the start gives %v", err)
+	}
+	s = commit(t, s, old)
+	if s = commit(t, s, judgement(s, "v2", gate.RollBack)); s.IsWithdrawn("v2") {
+		t.Error("v2 is withdrawn for being worse than its successor")
+	}
+}

@@ -75,7 +75,13 @@ func (c PlanWaves) decide(d *draft) error {
 
 // canShadow reports whether a line's own labels could clear a release while the old one serves.
 func (s *State) canShadow(line fleet.Line, r plan.Release) bool {
-	return r.Compared() && len(twoSlots(line)) > 0 && !s.Fleet.Plant(line.ID.Plant()).NoLabels
+	return r.Compared() && hasSecondSlot(line) && !s.Fleet.Plant(line.ID.Plant()).NoLabels
+}
+
+// hasSecondSlot reports whether the line can run a shadow now or, if all of it is in maintenance, once it is back.
+func hasSecondSlot(line fleet.Line) bool {
+	off := !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.Maintenance })
+	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.OneSlot && (off || !n.Maintenance) })
 }
 
 // Wake offers an untried target to tracks that are running again.

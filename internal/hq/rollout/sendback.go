@@ -50,7 +50,10 @@ func (l layout) mayGoBack(line fleet.LineID) bool {
 			return true
 		}
 		passed := l.Models[v].Proven && !l.Models[v].Stopgap && !l.IsWithdrawn(v)
-		return (listed || passed) && l.filesAge(v).good < l.filesAge(good[0].Version).good
+		offered, present := l.filesAge(v), l.filesAge(good[0].Version)
+		// A short rollout of a later version can begin and end during a long one.
+		overtook := passed && offered.tried < present.tried && good[0].Since < offered.good && l.wentForward(good[0])
+		return (listed || passed) && offered.good < present.good || overtook
 	})
 }
 

@@ -147,13 +147,17 @@ func TestVersionsAreOrderedByWhenTheirFilesFirstBecameGood(t *testing.T) {
 	onV2 := ship(t, founded(t, grid(2, 1)), "v2", "'*'")
 	inBoth := ship(t, onV2, "v3", "'*'")
 	for name, s := range map[string]*State{
-		"a cancelled trial":             ship(t, afterCancelledTrial(t), "v3", "p1"),
-		"a way back under a twin":       ship(t, commit(t, inBoth, twinOfV2("again")), "again", "p2"),
-		"a slow rollout and its hotfix": pass(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3"), startOn(t, "v3", "p1")), "v2", "p2"), "v3"),
+		"a cancelled trial":       ship(t, afterCancelledTrial(t), "v3", "p1"),
+		"a way back under a twin": ship(t, commit(t, inBoth, twinOfV2("again")), "again", "p2"),
 	} {
 		if c := candidate(commit(t, s, startOn(t, "v3", "p2")), "p2/l1"); c.Back || c.SentBack {
 			t.Errorf("after %s, going forward counts as going back", name)
 		}
+	}
+	// A hotfix that overtook a slow rollout may be the older model or the newer. So references count, and the gate only cancels.
+	s := pass(t, ship(t, commit(t, founded(t, grid(2, 1)), publish("v3"), startOn(t, "v3", "p1")), "v2", "p2"), "v3")
+	if c := candidate(commit(t, s, startOn(t, "v3", "p2")), "p2/l1"); c.Back || !c.SentBack {
+		t.Errorf("after a slow rollout and its hotfix, the candidate is %+v", c)
 	}
 }
 

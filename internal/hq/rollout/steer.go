@@ -271,7 +271,9 @@ func (c Judgement) decide(d *draft) error {
 // unshadowed returns the lines that a wave after the first lets serve with no shadow before it, and whose labels could clear them.
 func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
 	for line := range d.Fleet.Lines(fleet.Everything) {
-		if p := d.Targets[r.Version].Lines[line.ID]; wave > 1 && p.First == wave && p.Live == wave && d.canShadow(line, r.Release) {
+		p, release := d.Targets[r.Version].Lines[line.ID], r.Release
+		release.SentBack = p.Back // the rollout's is about any of its lines
+		if wave > 1 && p.First == wave && p.Live == wave && d.canShadow(line, release) {
 			lines = append(lines, line.ID)
 		}
 	}

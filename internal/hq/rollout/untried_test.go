@@ -103,3 +103,20 @@ func TestRollbackToNamesTheLiftThatALineWithOnlyAHeldOfferNeeds(t *testing.T) {
 		t.Error("the remedy leaves the line without a good version")
 	}
 }
+
+func TestALineThatHadNoShadowIsHeldAlthoughAnotherReliesOnTheVersion(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 2)), start(t, "{version: v2, waves: [{on: p1/l1}, {on: p1}]}"), ApplyFleet{File: fleetFile(t, grid(2, 2)), Initial: "v2"})
+	wantServes(t, commit(t, s, judgement(s, "v2", gate.Advance)), "v1", "p1/l2")
+}
+
+func TestALineInMaintenanceWaitsForItsOwnLabels(t *testing.T) {
+	const roster = "plants: [{id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: [{id: n1, maintenance: true}]}]}]"
+	for waves, untried := range map[string][]fleet.LineID{"[{on: p1/l1}, {on: p1, require: [p1/l1]}]": nil, "[{on: p1}]": {"p1/l2"}} {
+		s := commit(t, founded(t, roster), start(t, "version: v2\nwaves: "+waves))
+		j := judgement(s, "v2", gate.Advance)
+		j.Decision.Untried = untried
+		if s = commit(t, s, j); !s.HeldOn("p1/l2", s.Rollouts["v2"].Release) {
+			t.Errorf("with the waves %s, the line is not held", waves)
+		}
+	}
+}

@@ -113,3 +113,40 @@ func TestAHoldInAPlantWithoutLabelsCallsAPersonAtOnce(t *testing.T) {
 		t.Errorf("the holds are %+v", r.Holds)
 	}
 }
+
+func TestAHeldPlantBeginsItsShadowWhenItsWindowOpens(t *testing.T) {
+	s := rolling(t, "waves: [{on: '*'}]", "sim fault unlabelled p03", "sim run 5s")
+	s.ring("p03")
+	s.play(t, "sim run 5s", "hq cancel v2")
+	s.refit(t, "id: p03,", `id: p03, time_zone: UTC, windows: ["00:02-00:30"],`)
+	s.play(t, "hq start v2.yaml", "sim run 3m")
+	if n := s.plants["p03"].nodes["p03/l01/n1"]; n.Serving != "v1" || n.Second != "v2" {
+		t.Errorf("the line serves %s beside %q", n.Serving, n.Second)
+	}
+}
+
+func TestAWaveThatWaitsForASilentPlantsLabelsCallsAPerson(t *testing.T) {
+	s := rolling(t, "", "sim fault unlabelled p03", "sim run 10m", "sim fault silent p03", "hq excuse v2 p03/l01/n1", "sim run 5m")
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); !strings.HasPrefix(r.NeedsPerson, "p03/l01/n2 is silent") {
+		t.Errorf("the rollout waits since %s, and asks %q", r.Reason, r.NeedsPerson)
+	}
+	s.play(t, "hq excuse v2 p03/l01/n2", "sim run 5m")
+	s.wantDone(t)
+}
+
+func TestAWaveThatNoLabelsCanJudgeCallsAPerson(t *testing.T) {
+	s := rolling(t, "waves: [{on: p03}]")
+	s.refit(t, "id: p03,", "id: p03, labels: none,")
+	s.play(t, "sim run 2m")
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); !strings.Contains(r.NeedsPerson, "cancel the rollout") {
+		t.Errorf("the rollout waits since %s, and asks %q", r.Reason, r.NeedsPerson)
+	}
+}
+
+func TestStatusListsALineThatHasYetToBeginItsServingWave(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}]", "sim run 5m", "sim fault references-scoring p01/l02", "hq start v3.yaml", "sim run 10s")
+	view := must[api.FleetView](t)(s.tracker.Status(s.state, fleet.Everything, s.now))
+	if !slices.ContainsFunc(view.Unwatched, func(u api.Unwatched) bool { return slices.Equal(u.On, []fleet.Scope{"p01/l02"}) }) {
+		t.Errorf("v2 serves beside the next version only, and status lists %+v", view.Unwatched)
+	}
+}

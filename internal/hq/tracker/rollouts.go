@@ -71,7 +71,7 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, holds []api.Hold
 	view.Blockers, view.Blocked, view.NeedsApproval = a.blockers(), a.blocked, r.NeedsApproval()
 	view.Awaited = a.awaited > 0 && a.silence == 0
 	d := t.judge(s, r, a, now)
-	view.NeedsPerson = needsPerson(s, r, a, d, t.watch(r).wave.age(now))
+	view.NeedsPerson = cmp.Or(needsPerson(s, r, a, d, t.watch(r).wave.age(now)), t.getsNoLabels(s, r, d, now))
 	switch r.Consequence(d.Outcome) {
 	case gate.Wait:
 		view.Reason = d.Reason
@@ -133,6 +133,33 @@ func needsPerson(s *rollout.State, r *rollout.Rollout, a assessment, d gate.Deci
 		return fmt.Sprintf("wave %d needs approval", r.Wave()+1)
 	case d.Outcome == gate.Wait && r.Wave() > 0 && age >= r.Spec.Soak(r.Wave())+day:
 		return fmt.Sprintf("wave %d has waited for over a day: give it what kestrel rollout explain says it lacks, or waive or cancel it", r.Wave())
+	}
+	return ""
+}
+
+// getsNoLabels says what a person must do if the gate waits for labels that cannot come, or returns "".
+func (t *Tracker) getsNoLabels(s *rollout.State, r *rollout.Rollout, d gate.Decision, now time.Duration) string {
+	if d.Outcome != gate.Wait || r.Waived == r.Wave() {
+		return ""
+	}
+	in := t.watch(r).gate.given
+	if !in.PassedBefore && !slices.ContainsFunc(in.Waves[in.Wave-1].Strata, func(s gate.Stratum) bool { return !s.NoLabels }) {
+		return "no required line is in a plant that sends labels: waive the wave, or cancel the rollout"
+	}
+	awaited := map[fleet.Scope]bool{}
+	for _, f := range d.Evidence.Strata {
+		awaited[f.Scope] = !f.Passed
+	}
+	for _, b := range d.Evidence.Bases {
+		for _, line := range b.Lines {
+			awaited[fleet.Scope(line)] = awaited[fleet.Scope(line)] || b.Holds
+		}
+	}
+	for _, id := range slices.Concat(s.Targets[r.Version].Required[r.Wave():]...) {
+		waits := slices.Contains(d.Evidence.Next, id.Plant()) && (awaited[fleet.Scope(id.Plant())] || awaited[fleet.Scope(id.Line())])
+		if waits && new(t.Node(s, id, now)).Silent() {
+			return fmt.Sprintf("%s is silent, and the next wave waits for labels from there: bring it back, or excuse it", id)
+		}
 	}
 	return ""
 }

@@ -55,6 +55,8 @@ func (t *Tracker) blindSpot(s *rollout.State, p *fleet.Plant, line *account.Line
 	live := false
 	if r != nil && place.First <= r.WaveIn(p.ID) && !s.WithdrawnIn(p.ID, r.Version) {
 		candidate, live = r.Version, place.Live <= r.WaveIn(p.ID) && !s.HeldOn(line.ID, r.Release)
+		// A pause, a window or references can keep the line on its version after its wave has begun.
+		live = live && (line.Serves(candidate) || !line.Serves(release.Version))
 	} else if offer, due := s.LateOffer(line.Model.On(line.ID)); due && s.HeldOn(line.ID, offer) {
 		candidate = offer.Version
 	}

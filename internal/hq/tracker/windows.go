@@ -22,7 +22,7 @@ func (t *Tracker) wall(now time.Duration) time.Time { return t.wallAtZero.Add(no
 func (t *Tracker) heldAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.Opening, d gate.Decision, now time.Duration) string {
 	holds, _ := s.HoldsOn(r.Release)
 	for _, h := range holds {
-		if len(o.Open) > 0 && h.Alarm() && slices.Contains(d.Blocking, h.Hold) {
+		if len(o.Open) > 0 && h.Alarm() && slices.Contains(d.Blocking, h.Hold) && hasReached(s, r, h.Scope) {
 			return fmt.Sprintf("the change window of %s is open, but a hold stands: %s", prose.Some(o.Open), rollout.DescribeHold(h.Hold, h.Ground))
 		}
 	}
@@ -38,6 +38,16 @@ func (t *Tracker) heldAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.O
 		}
 	}
 	return ""
+}
+
+// hasReached reports whether a line of the scope runs the candidate. Until one does, no labels can answer a hold from an earlier rollout.
+func hasReached(s *rollout.State, r *rollout.Rollout, scope fleet.Scope) bool {
+	for line := range s.Fleet.Lines(scope) {
+		if place, member := s.Targets[r.Version].Lines[line.ID]; member && place.First <= r.WaveIn(line.ID.Plant()) {
+			return true
+		}
+	}
+	return false
 }
 
 // schedule says when each wave could begin in each of its plants, if each gate takes its estimate, or else its soak.
