@@ -226,6 +226,9 @@ func (a *agent) fetch() bool {
 
 // tallies stands in for the ledger: each line that runs a candidate yields ample evidence that it equals the incumbent.
 func (w *world) tallies(a *agent) []health.Tally {
+	if w.steering != nil {
+		return w.steering.tallies(a)
+	}
 	count := 1000 + 10*int64(w.now/time.Second)
 	caught, passed := health.Cell{Judged: count, Labelled: count, Defective: count}, health.Cell{Judged: 10 * count, Labelled: 10 * count}
 	var waves []health.Key

@@ -38,6 +38,9 @@ type planKey struct {
 	epoch plan.Epoch
 }
 
+// wall begins at 08:00 UTC.
+func (w *world) wall() time.Time { return time.Unix(1_800_000_000, 0).Add(w.now) }
+
 func (h *hq) state() *rollout.State { return h.states[len(h.states)-1] }
 
 // stateAt returns the state that was current at a time.
@@ -55,6 +58,7 @@ func (h *hq) start() {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], h.w.Uint64())
 	h.tracker = tracker.New(seed, h.clock())
+	h.tracker.SetWall(h.w.wall(), h.clock())
 	if h.roll != nil {
 		h.roll = catchup.NewRoll()
 	}
@@ -93,7 +97,7 @@ func (h *hq) propose(request rollout.Request) *rollout.Change {
 	if h.state().Blank() {
 		request.Founds = h.newRun()
 	}
-	request.Time = time.Unix(1_800_000_000, 0).Add(h.w.now)
+	request.Time = h.w.wall()
 	change, _, err := h.state().Decide(request)
 	if err != nil && !errors.Is(err, rollout.ErrRefused) && !errors.Is(err, rollout.ErrBadInput) {
 		h.w.fail("deciding %+v: %v", request.Command, err)
@@ -111,6 +115,9 @@ func (h *hq) commit(change *rollout.Change) {
 	}
 	if h.w.history != nil {
 		h.w.history.checkCommit(h.state(), next)
+	}
+	if h.w.steering != nil && change.Entry != nil {
+		h.w.steering.checkCommit(h.state(), change.Entry)
 	}
 	h.states, h.since = append(h.states, next), append(h.since, h.w.now)
 	if change.Entry != nil {
@@ -186,5 +193,8 @@ func (h *hq) exchange(a *agent, e relay.Exchange) health.Confirmation {
 		return h.answerClosed(a, e.Report.Agent)
 	}
 	arrival := tracker.Arrival{Plant: a.plant.id, Agent: a.number, Report: e.Report, Plan: h.open(e.Plan)}
+	if h.w.steering != nil {
+		h.w.steering.complete(a, &arrival)
+	}
 	return h.tracker.Exchange(h.state(), arrival, h.clock())
 }

@@ -32,6 +32,15 @@ type history struct {
 	// frozenAt is when the present freeze began, or zero.
 	frozenAt time.Duration
 	paths    map[*node]*path
+	// saved lists the holds that were on the disk of the agent that made them.
+	saved []savedHold
+}
+
+type savedHold struct {
+	plan.Hold
+	agent *agent
+	// rewinds is how often that disk had been lost by then.
+	rewinds int
 }
 
 type lineVersion struct {
@@ -83,6 +92,7 @@ func runReleases(seed uint64, log func(string, ...any)) *world {
 	}
 	w.converge()
 	h.checkRecorded()
+	h.checkHoldsHeard()
 	return w
 }
 
@@ -196,8 +206,13 @@ func (h *history) hold(n *node) {
 			h.trace("%s: holds %+v", a.name, hold)
 			h.seen["hold"]++
 			hold.Round = p.Round(hold)
-			a.rules.Decide(plan.Decision{Local: hold.Local(plan.GroundRecall), By: a.name})
+			decision, _ := a.rules.Decide(plan.Decision{Local: hold.Local(plan.GroundRecall), By: a.name})
 			a.update()
+			a.after(time.Second, func() {
+				if a.disk.memory.Orders.Has(decision.ID()) {
+					h.saved = append(h.saved, savedHold{hold, a, a.disk.rewinds})
+				}
+			})
 		}
 	})
 }
@@ -388,6 +403,15 @@ func (h *history) checkRecorded() {
 		line := h.hq.state().Good[""][n.ID.Line()]
 		if v := n.serving(); len(line) > 0 && line[0].Version == v && line[0].Passed && !n.orders.Duties[""].Reinspect {
 			h.fail("%s has settled on %s, which HQ does not call taken", n.ID, v)
+		}
+	}
+}
+
+// checkHoldsHeard checks that HQ has every hold that a plant has saved, whatever the plant itself still remembers.
+func (h *history) checkHoldsHeard() {
+	for _, hold := range h.saved {
+		if hold.agent.disk.rewinds == hold.rewinds && !h.hq.hasRecorded(hold.Hold) {
+			h.fail("HQ has never recorded the hold %+v", hold.Hold)
 		}
 	}
 }

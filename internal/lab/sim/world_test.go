@@ -38,6 +38,8 @@ type world struct {
 	cell *cell
 	// history is set in a schedule of TestReleases.
 	history *history
+	// steering is set in a schedule of TestSteering.
+	steering *steering
 	// requests lists the rollbacks that were sent to replicas.
 	requests []*rollbackRequest
 }
