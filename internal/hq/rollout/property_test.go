@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -19,7 +20,8 @@ import (
 // changes only by their encodings must keep up.
 func TestRandomCommands(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s := commit(t, founded(t, grid(3, 2)), publish("v3"), publish("v4"))
+		s := commit(t, founded(t, grid(3, 2)), tuned("v3", 1, nil), tuned("v4", 1, map[fleet.Scope]string{"p1/l1": "a"}))
+		s.Runs.Current = 1000
 		past := []*State{s}
 		for range 40 {
 			c := drawCommand(t, s, past)
@@ -42,6 +44,8 @@ func TestRandomCommands(t *testing.T) {
 				t.Fatalf("a follower disagrees after %T", c)
 			}
 			checkChange(t, s, next)
+			checkHolds(t, s, c, next)
+			checkRepeat(t, c, next)
 			s, past = next, append(past, next)
 		}
 	})
@@ -75,18 +79,30 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 		"", "waves: [{on: p1/l1}]", "waves: [{on: p2, shadow: true}, {on: p2, approve: true}]", `waves: [{on: p1/l2}, {on: "*"}]`,
 	}).Draw(t, "waves")
 	begin := start(t, fmt.Sprintf("version: %s\n%s", v, waves))
-	file := fleetFile(t, grid(rapid.IntRange(2, 3).Draw(t, "plants"), rapid.IntRange(1, 3).Draw(t, "lines")))
+	begin.Spec.Emergency = rapid.IntRange(0, 4).Draw(t, "emergency") == 4
+	roster := grid(rapid.IntRange(2, 3).Draw(t, "plants"), rapid.IntRange(1, 3).Draw(t, "lines"))
+	if rapid.Bool().Draw(t, "shut window") {
+		roster = strings.Replace(roster, "- id: p2\n", "- id: p2\n  time_zone: UTC\n  windows: ['12:00-13:00']\n", 1)
+	}
+	file := fleetFile(t, roster)
+	scope := fleet.Scope(plant) + rapid.SampledFrom([]fleet.Scope{"", "/l1", "/l2"}).Draw(t, "line")
 	kind := rapid.SampledFrom([]plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Tripwire}).Draw(t, "kind")
 	commands := []Command{
 		begin, begin, publish(v), ApplyFleet{File: file, Initial: v, Retire: everything}, Pause{v}, Resume{Version: v}, Approve{v}, Cancel{v}, Advance{Version: v},
 		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{Version: v, To: other, WithoutFallback: true}, DeleteModel{v},
 		CreateToken{string(v), plan.Labels, plant, publish(v).Model.Digest, 0, nil}, RevokeToken{string(v)},
 		Heard{Plant: plant, Local: plan.Local{Kind: kind, Version: v}},
+		Skip{v, scope}, Lift{Version: v, Scope: scope}, Freeze{}, Unfreeze{},
 		Open{Run: plan.RunID(len(past)), Copies: past[len(past)-1:]},
 	}
 	var moves []Command
 	for _, r := range s.Active() {
-		moves = append(moves, judgement(s, r.Version, gate.Advance))
+		passes := judgement(s, r.Version, gate.Advance)
+		if line := fleet.LineID(scope); s.Targets[r.Version].Lines[line] != (Place{}) {
+			passes.Decision.Untried = []fleet.LineID{line}
+			delete(passes.Taken, line)
+		}
+		moves = append(moves, passes, passes, alarmOf(s, r.Version, scope), ApplyFleet{File: file, Initial: r.Version, Retire: everything})
 	}
 	if p := rapid.SampledFrom(past).Draw(t, "shown").Plan(plant); p != nil && !s.Knows(plant, p.Point()) {
 		d := Divergence{plant, p, []plan.Point{p.Point()}}
@@ -123,6 +139,39 @@ func checkChange(t *rapid.T, before, after *State) {
 				t.Fatalf("the plan of %s names %s, which is withdrawn or deleted", plant.ID, v)
 			}
 		}
+	}
+}
+
+// checkHolds checks that only a lift ends an alarm, and that no wave gives a line a version that its own labels have yet to clear.
+func checkHolds(t *rapid.T, before *State, c Command, after *State) {
+	lift, _ := c.(Lift)
+	for _, h := range before.Holds {
+		meant := lift.Version == h.Version && lift.Scope.Covers(string(h.Scope))
+		if h.Unanswered() && !meant && !after.IsWithdrawn(h.Version) && !after.HeldBy(h.Hold, after.Epoch) {
+			t.Fatalf("%T ends the hold %+v", c, h)
+		}
+	}
+	j, passes := c.(Judgement)
+	if !passes || j.Wave == 0 || before.Rollouts[j.Rollout.Version].Waived == j.Wave {
+		return
+	}
+	for line, place := range before.Targets[j.Rollout.Version].Lines {
+		untried := slices.Contains(j.Decision.Untried, line) || place.First == j.Wave+1 && place.Live == place.First
+		own := func(h plan.HoldRecord) bool { return h.Version == j.Rollout.Version && h.Scope == fleet.Scope(line) }
+		if untried && !place.Back && !after.WithdrawnIn(line.Plant(), j.Rollout.Version) && !slices.ContainsFunc(after.Holds, own) {
+			t.Fatalf("%s gets %s untried, and with no hold", line, j.Rollout.Version)
+		}
+	}
+}
+
+// checkRepeat checks that a person's command acts once.
+func checkRepeat(t *rapid.T, c Command, after *State) {
+	switch c.(type) {
+	case Open, Diverge, Judgement:
+		return
+	}
+	if again, result, _ := after.Decide(request(c)); again != nil {
+		t.Fatalf("a repeat of %+v acts again: %s", c, result.Summary)
 	}
 }
 

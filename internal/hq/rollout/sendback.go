@@ -52,9 +52,22 @@ func (l layout) mayGoBack(line fleet.LineID) bool {
 		passed := l.Models[v].Proven && !l.Models[v].Stopgap && !l.IsWithdrawn(v)
 		offered, present := l.filesAge(v), l.filesAge(good[0].Version)
 		// A short rollout of a later version can begin and end during a long one.
-		overtook := passed && offered.tried < present.tried && good[0].Since < offered.good && l.wentForward(good[0])
+		overtook := passed && offered.tried < present.tried && l.firstPassed() < good[0].Since && l.wentForward(good[0])
 		return (listed || passed) && offered.good < present.good || overtook
 	})
+}
+
+// earliestRollout returns the Since of the first rollout that has given the version's files to a line which still lists them.
+func (l layout) earliestRollout() plan.Epoch {
+	since := plan.Epoch(math.MaxInt64)
+	for _, releases := range l.Good[l.model] {
+		for _, r := range releases {
+			if l.hasFiles(r) && r.Since > oldest {
+				since = min(since, r.Since)
+			}
+		}
+	}
+	return since
 }
 
 // wentForward reports whether the release is known to have come after the rest of its line's list. Any other may have

@@ -147,8 +147,9 @@ func TestVersionsAreOrderedByWhenTheirFilesFirstBecameGood(t *testing.T) {
 	onV2 := ship(t, founded(t, grid(2, 1)), "v2", "'*'")
 	inBoth := ship(t, onV2, "v3", "'*'")
 	for name, s := range map[string]*State{
-		"a cancelled trial":       ship(t, afterCancelledTrial(t), "v3", "p1"),
-		"a way back under a twin": ship(t, commit(t, inBoth, twinOfV2("again")), "again", "p2"),
+		"a cancelled trial":          ship(t, afterCancelledTrial(t), "v3", "p1"),
+		"a plant that follows later": ship(t, ship(t, ship(t, founded(t, grid(2, 1)), "v2", "p1"), "v3", "p1"), "v2", "p2"),
+		"a way back under a twin":    ship(t, commit(t, inBoth, twinOfV2("again")), "again", "p2"),
 	} {
 		if c := candidate(commit(t, s, startOn(t, "v3", "p2")), "p2/l1"); c.Back || c.SentBack {
 			t.Errorf("after %s, going forward counts as going back", name)
