@@ -1,6 +1,7 @@
 package linewatch
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -76,6 +77,8 @@ type Guidance struct {
 	// Alarms has those on parts and labels, and Failures the challenges that stand.
 	Alarms   []Alarm `json:"alarms,omitempty"`
 	Failures []Entry `json:"failures,omitempty"`
+	// History is the track's, while it has Alarms.
+	History json.RawMessage `json:"history,omitempty"`
 }
 
 // SaysTheSame reports whether a node that has saved one need not save the other.

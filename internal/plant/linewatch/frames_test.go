@@ -449,10 +449,11 @@ func TestANewAgentKeepsTheNodesLimitsUntilTheOthersHistoryComes(t *testing.T) {
 	b := newBench(t)
 	broken := b.camera(plates, black)
 	b.sound(time.Minute, b.camera(plates))
+	beforeTheAlarm := b.track.Guidance()
 	b.run(time.Minute, broken)
 	other := b.track
 	b.track = Track{}
-	b.track.Inherit(other.Guidance())
+	b.track.Inherit(beforeTheAlarm)
 	if unmarked, _ := b.run(10*time.Minute, broken); unmarked > 0 {
 		t.Errorf("%d black frames have no mark", unmarked)
 	}

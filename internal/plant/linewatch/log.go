@@ -64,10 +64,10 @@ func (t *Track) Record(e Entry) Entry {
 		t.resetParts(t.OnParts.Sign != "")
 		t.resetLabels(t.OnLabels.Sign != "")
 		// Inherited limits may hide that the watch's first frames showed a fault.
-		if e.Forgot || t.hasInheritedLimits() {
+		if e.Forgot || t.Inherited != nil {
 			t.History = History{}
 		}
-		t.Accepted, t.Inherited, t.Missed = e.Time, nil, nil
+		t.Accepted, t.Inherited = e.Time, nil
 	}
 	t.log(e)
 	return e
@@ -176,13 +176,7 @@ func (t *Track) Merge(other *Track) {
 	for _, e := range other.Log {
 		t.log(e)
 	}
-	if !other.Summary().ahead(t.Summary()) {
-		return
-	}
-	own, alarmsAge := t.Guidance(), t.AlarmsAge
-	t.History = other.History
-	if t.Age < alarmsAge && t.continues(own.Summary) && t.addMissed(own.Alarms) {
-		// This puts the history ahead, so that the other agent takes it back with the alarms, and the nodes keep them.
-		t.Age, t.AlarmsAge = t.Age+3*longestGap, alarmsAge
+	if other.Summary().ahead(t.Summary()) {
+		t.History = other.History
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"kestrel/internal/platform/knownissue"
 )
 
 func saved(t *testing.T, track *Track) *Track {
@@ -64,6 +62,27 @@ func TestAnAlarmEndsAfterTheRepairAtAnAgentThatHasMissedAnAcceptance(t *testing.
 	b.failLamp()
 	off.Inherit(b.track.Guidance())
 	b.track = *off
-	b.run(10*time.Minute, b.camera(plates))
-	knownissue.Expect(t, len(b.track.Alarms()) == 0, "after the repair the alarms are %v", b.track.Alarms())
+	b.alarmsUntilTheRepair()
+}
+
+func TestAnAlarmEndsAfterTheRepairAtANewAgent(t *testing.T) {
+	b := newBench(t)
+	b.failLamp()
+	known := b.track.Guidance()
+	b.track = Track{}
+	b.track.Inherit(known)
+	if unmarked, _ := b.run(10*time.Minute, b.camera(plates, black)); unmarked > 0 {
+		t.Errorf("%d black frames have no mark", unmarked)
+	}
+	b.alarmsUntilTheRepair()
+}
+
+func TestAMalformedHistoryFromANodeIsNotTaken(t *testing.T) {
+	for _, rest := range []string{`"on_parts":{"sign":"A-1041"}`, `"on_parts":{"sign":"frames_black"},"cameras":{"":null}`, `"surge":{}`} {
+		var track Track
+		track.Inherit(Guidance{Summary: Summary{Age: time.Hour}, History: []byte(`{"parts":1000,` + rest + `}`)})
+		if track.Parts != 0 {
+			t.Errorf("the agent takes a history with %s", rest)
+		}
+	}
 }

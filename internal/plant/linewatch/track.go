@@ -52,12 +52,8 @@ type History struct {
 	OnLabels  alarm    `json:"on_labels,omitzero"`
 	// Views shows when a labelled part may have further verdicts on a silent node.
 	Views UsualViews `json:"views,omitzero"`
-	// Inherited is what the nodes knew of a history that this one does not continue.
+	// Inherited has the limits that the nodes knew of a history that this one does not continue.
 	Inherited *Guidance `json:"inherited,omitempty"`
-	// Missed has the alarms that began while the agent was away, until its own tests take them over.
-	Missed []Alarm `json:"missed,omitempty"`
-	// AlarmsAge is the age of the history whose alarms the nodes have passed on. A shorter one cannot have seen them end.
-	AlarmsAge time.Duration `json:"alarms_age,omitempty"`
 }
 
 // Add takes a node's counts.
@@ -67,8 +63,7 @@ func (t *Track) Add(now time.Duration, wall time.Time, c Counts) {
 	}
 	step := min(longestGap, now-cmp.Or(t.heard, now))
 	t.Age, t.heard = t.Age+step, now
-	t.Missed = slices.DeleteFunc(t.Missed, func(a Alarm) bool { return t.adopt(a, c) })
-	alarmed, shown := t.OnParts.Sign != "" || len(t.Missed) > 0 || t.Inherited != nil && len(t.Inherited.Alarms) > 0, false
+	alarmed, shown := t.OnParts.Sign != "", false
 	var found findings
 	var seen rate
 	for name, counts := range c.Verdicts {
@@ -134,11 +129,6 @@ func (t *Track) Learning() bool { return t.Parts < firstLesson }
 // Alarms returns those that stand.
 func (t *Track) Alarms() []Alarm {
 	all := []Alarm{t.OnParts.Alarm, t.OnLabels.Alarm}
-	for _, a := range slices.Concat(t.Missed, cmp.Or(t.Inherited, &Guidance{}).Alarms) {
-		if !slices.ContainsFunc(all, func(own Alarm) bool { return own.Sign == a.Sign }) {
-			all = append(all, a)
-		}
-	}
 	if failed := t.failures(); len(failed) > 0 {
 		all = append(all, Alarm{Sign: health.ChallengeFailed, Since: failed[0].Time})
 	}
