@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -172,6 +173,7 @@ func (l *Ledger) mergeReplaced() error {
 			return err
 		}
 		l.mergeHistory(own)
+		l.history.Cut = cmp.Or(own.Cut, l.history.Cut)
 		for v, ends := range own.HoldEnds {
 			l.history.HoldEnds[v] = append(l.history.HoldEnds[v], ends...)
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
@@ -47,6 +48,8 @@ func (l *Ledger) noteCopied() {
 
 // lacksOldest reports whether this agent has deleted records for room that another may still have. It needs the turn.
 func (l *Ledger) lacksOldest() bool {
-	c := l.state.Cut
-	return c != nil && l.state.Age-c.At+c.Kept < l.retention() && len(l.unrevokedPeers()) > 0
+	return l.isRecent(cmp.Or(l.history.Cut, l.state.Cut)) && len(l.unrevokedPeers()) > 0 // release 4 noted it only in the state
 }
+
+// isRecent reports whether the retention of a cut's records has yet to end. It needs the turn.
+func (l *Ledger) isRecent(c *cut) bool { return c != nil && l.state.Age-c.At+c.Kept < l.retention() }

@@ -48,6 +48,8 @@ type history struct {
 	// not held either.
 	Dropped coverage.Map              `json:"dropped"`
 	Expired map[plan.Version]part.Gap `json:"expired"`
+	// Cut is the last deletion for room, until the other agent's copies of those records must have expired too.
+	Cut *cut `json:"cut,omitempty"`
 	// Gone has the boots that have left Dropped too, and that their node may still offer.
 	Gone map[fleet.NodeID][]uint64 `json:"gone,omitempty"`
 	// Missed has, by boot, the starts of nodes that HQ has named and that the records lack.
@@ -266,6 +268,13 @@ func (h *history) noteGone(node fleet.NodeID, boot uint64) {
 	}
 }
 
+// leaveOutGone takes the boots that this agent has forgotten out of another's Dropped.
+func (h *history) leaveOutGone(dropped coverage.Map) {
+	for node, gone := range h.Gone {
+		dropped[node] = slices.DeleteFunc(dropped[node], func(b *coverage.Boot) bool { return slices.Contains(gone, b.ID) })
+	}
+}
+
 // learn notes what the newest plan says of versions and nodes. It needs the turn.
 func (l *Ledger) learn(p *plan.Plan) {
 	if p == nil || p == l.learned {
@@ -345,9 +354,7 @@ func (l *Ledger) mergeHistory(other *history) {
 	for _, u := range other.Unrecorded {
 		l.noteUnrecorded(u)
 	}
-	for node, gone := range h.Gone {
-		other.Dropped[node] = slices.DeleteFunc(other.Dropped[node], func(b *coverage.Boot) bool { return slices.Contains(gone, b.ID) })
-	}
+	h.leaveOutGone(other.Dropped)
 	// Blocks that the other agent has dropped and this one never had are gone, and its gaps say what was in them.
 	if l.state.Stored.Merge(other.Dropped) {
 		h.Dropped.Merge(other.Dropped)

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
@@ -264,12 +266,15 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 	if err := p.restoreAhead(ctx, got.Labels); err != nil {
 		return false, err
 	}
+	other := newHistory()
+	if got.History != nil {
+		if err := json.Unmarshal(got.History, other); err != nil {
+			return false, err
+		}
+		p.fetchCut(ctx, other)
+	}
 	err := p.withTurn(ctx, func() error {
 		if got.History != nil {
-			other := newHistory()
-			if err := json.Unmarshal(got.History, other); err != nil {
-				return err
-			}
 			p.mergeHistory(other)
 		}
 		labels, err := p.unknown(got.Labels)
@@ -304,6 +309,24 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 		return nil
 	})
 	return more, err
+}
+
+// fetchCut asks the nodes for the records that the other agent has deleted for room, for as long as that brings any. Once
+// its history is merged, they count as gone here too. A new agent takes only what the other has.
+func (p *puller) fetchCut(ctx context.Context, other *history) {
+	for before := uint64(math.MaxUint64); other.Cut != nil && !p.neverCopied.Load(); {
+		var lacking uint64
+		err := p.withTurn(ctx, func() error {
+			p.history.leaveOutGone(other.Dropped)
+			lacking = p.state.Stored.Lacking(other.Dropped)
+			return nil
+		})
+		if err != nil || lacking == 0 || lacking >= before {
+			return
+		}
+		before = lacking
+		p.flush(ctx, part.Flush{}, func(node fleet.NodeID) bool { return other.Dropped[node] != nil })
+	}
 }
 
 // storeRecords moves the page's end to that of its file, if the agent then has all of that.

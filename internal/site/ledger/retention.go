@@ -60,6 +60,11 @@ func (l *Ledger) expire(limits limits) error {
 	if limits.retention == 0 {
 		return nil
 	}
+	if c := l.history.Cut; l.isRecent(c) {
+		c.At = min(c.At, l.state.Age) // a new index begins its Age again
+	} else if c != nil {
+		l.history.Cut, l.history.revision = nil, rand.Uint64()
+	}
 	for _, line := range l.state.Lines {
 		line.Disputes = slices.DeleteFunc(line.Disputes, func(d dispute) bool { return l.state.Age-d.Since > limits.retention })
 		if line.reuses() && l.state.Age-line.ReusedAt > limits.retention {
@@ -118,6 +123,7 @@ func (l *Ledger) expireRecords(limits limits) error {
 			slog.Warn("deleting the oldest before their time, for want of room", "what", recordsName, "kept", age.Round(time.Minute))
 		}
 		l.state.Cut = &cut{At: l.state.Age, Kept: age}
+		l.history.Cut = new(*l.state.Cut) // dropRecords saves it
 	}
 	return l.dropRecords(oldest)
 }

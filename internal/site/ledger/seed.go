@@ -159,6 +159,9 @@ func (l *Ledger) adoptSeed(seed *checkpoint) {
 	for file := range s.Ended {
 		s.Ended[file] += seed.Age - s.Age
 	}
+	if h.Cut != nil {
+		h.Cut.At, h.revision = h.Cut.At+seed.Age-s.Age, rand.Uint64()
+	}
 	s.Age, s.SeededAt, s.Cut, s.Forgotten = seed.Age, seed.Age, nil, 0
 	l.date(recordsName, l.records.Files())
 	if seed.Forgotten != 0 {

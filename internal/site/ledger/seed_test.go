@@ -183,3 +183,44 @@ func TestASeedTakesNoRoomThatRecordsNeed(t *testing.T) {
 	p.finish(b, l)
 	p.expect(300, 150, 15, b)
 }
+
+func TestAnAgentThatHasDeletedRecordsForRoomKnowsThatWithANewIndex(t *testing.T) {
+	t.Parallel()
+	p := plantWithoutNodes(t, 2)
+	a := p.agents[0]
+	p.inTurn(a, func(l *Ledger) { p.check(l.expireRecords(limits{retention: l.retention()})) })
+	a.stop()
+	p.check(removeIndex(a.dir))
+	p.start(a)
+	p.await("the copy", func() bool { return !a.ledger.MayLack(t.Context()) })
+	if !a.ledger.BackupMayLack(t.Context()) {
+		t.Error("its backup passes for whole without the records that the other agent has")
+	}
+	p.runFor(a, 8*day)
+	p.await("a whole backup after the retention", func() bool { return !a.ledger.BackupMayLack(t.Context()) })
+}
+
+func TestAnAgentThatWasAwayTakesFromTheNodesWhatTheOtherHasDeletedForRoom(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.await("the first copy", func() bool { return !b.ledger.MayLack(t.Context()) })
+	b.stop()
+	p.judge(0, 100)
+	p.settle(a)
+	p.runFor(a, 0)
+	p.inTurn(a, func(l *Ledger) { p.check(l.expireRecords(limits{retention: l.retention()})) })
+
+	// The node reaches the agent only once that asks for it, so the pull comes first.
+	l, _ := p.byHand(b)
+	l.NodeAddrs = func() map[fleet.NodeID]string {
+		mux := http.NewServeMux()
+		l.Mount(mux)
+		b.serves.Store(new(http.Handler(mux)))
+		return p.nodeAddrs()
+	}
+	p.await("a pull", func() bool { return l.pull(t.Context()) })
+	b.serves.Store(nil)
+	p.finish(b, l)
+	p.expectTrace(b, v2, 90)
+}
