@@ -96,7 +96,10 @@ func (e entry) merged(other entry) (_ entry, changed bool) {
 
 // outlives reports whether the entry is the later one of an import and a removal that knew nothing of it.
 func (e entry) outlives(other entry) bool {
-	return e.unknownTo(other) && e.Edited >= other.Edited || other.unknownTo(e) && e.Edited > other.Edited
+	if e.Edited == other.Edited {
+		return e.unknownTo(other)
+	}
+	return e.Edited > other.Edited && (!e.Removed && other.Removed && len(other.Imports) > 0 || other.unknownTo(e))
 }
 
 // unknownTo reports whether a removal knew nothing of one of the entry's imports. One that names none has just come from an

@@ -123,3 +123,16 @@ func TestTheLaterEditStandsWhateverTheAgentsClocksSay(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatedImportOutlivesAnEarlierRemovalThatItsAgentHadMissed(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	a.down.Store(true)
+	b.down.Store(true)
+	b.remove("x")
+	a.add("x")
+	a.down.Store(false)
+	b.down.Store(false)
+	settle(a, b)
+	b.hasSet("x")
+}
