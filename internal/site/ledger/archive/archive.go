@@ -74,6 +74,23 @@ func (f *file) name() string {
 	return fmt.Sprintf(nameLayout, f.Segments[0].Segment, f.end().Segment, f.end().Tag, format)
 }
 
+// freeName returns a name for the file that none of the logs has. After a restore, files with different segments can begin
+// and end alike. No reader needs a name's first number, so that tells them apart.
+func (f *file) freeName(logs ...*Log) string {
+	name := f.name()
+	for n := f.end().Segment + 1; slices.ContainsFunc(logs, func(l *Log) bool { return l.fileNamed(name) != nil }); n++ {
+		name = fmt.Sprintf(nameLayout, n, f.end().Segment, f.end().Tag, format)
+	}
+	return name
+}
+
+func (l *Log) fileNamed(name string) *file {
+	if i := slices.IndexFunc(l.files, func(f *file) bool { return filepath.Base(f.path) == name }); i >= 0 {
+		return l.files[i]
+	}
+	return nil
+}
+
 // renumber makes one segment of a file from another log, or of one whose summary is lost.
 func (f *file) renumber(end seglog.Position) {
 	if f.Segments == nil {

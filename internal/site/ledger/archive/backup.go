@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/durable"
@@ -15,9 +16,10 @@ import (
 // EachFile calls visit with files that together have all entries so far, but for those that expire meanwhile. One that has
 // been merged meanwhile may repeat earlier ones, which Open then removes. Any damage to their entries goes to TakeHoles.
 func (l *Log) EachFile(visit func(name string, content *io.SectionReader) error) error {
-	given := map[seglog.Position]bool{}
+	// given has how much of each segment the files so far have. After a restore, a merged file may have only a part of one.
+	given := map[seglog.Position]int64{}
 	for _, s := range l.segmentsFrom(seglog.Position{}) {
-		if given[startOf(s.end)] {
+		if size, ok := given[startOf(s.end)]; ok && size >= s.end.Offset {
 			continue
 		}
 		now, handle, err := l.openSegment(s.end)
@@ -30,7 +32,7 @@ func (l *Log) EachFile(visit func(name string, content *io.SectionReader) error)
 		if now.file != nil {
 			size, _ = handle.Seek(0, io.SeekEnd) // a plain file can seek
 			for _, end := range now.file.Segments {
-				given[startOf(end)] = true
+				given[startOf(end)] = max(given[startOf(end)], end.Offset)
 			}
 		}
 		err = visit(filepath.Base(handle.Name()), io.NewSectionReader(around{handle}, 0, size))
@@ -101,7 +103,7 @@ func (a around) ReadAt(buf []byte, offset int64) (int, error) {
 }
 
 // Mend appends to the log in a folder what it has lost to damage, and a copy of it in another folder still has.
-// It returns the damage.
+// It returns the damage. The copy's files can then be moved into the log's folder.
 func Mend(dir, copyDir string, segmentSize int64) ([]seglog.Hole, error) {
 	l, err := Open(dir, segmentSize)
 	if err != nil {
@@ -112,6 +114,9 @@ func Mend(dir, copyDir string, segmentSize int64) ([]seglog.Hole, error) {
 		if err == nil && f.Blocks == nil && saved.Has(startOf(f.end())) { // it would keep the copy's out
 			err = l.Drop(f.public())
 		}
+	}
+	if err == nil {
+		err = saved.renameApartFrom(l)
 	}
 	if err != nil {
 		return nil, err
@@ -127,6 +132,21 @@ func Mend(dir, copyDir string, segmentSize int64) ([]seglog.Hole, error) {
 		}
 	}
 	return l.TakeHoles(), l.Close()
+}
+
+// renameApartFrom renames each sealed file whose name the other log has for a file with other segments.
+func (l *Log) renameApartFrom(other *Log) error {
+	for _, f := range l.files {
+		if twin := other.fileNamed(filepath.Base(f.path)); twin == nil || f.Blocks == nil || slices.Equal(twin.Segments, f.Segments) {
+			continue
+		}
+		path := filepath.Join(l.dir, f.freeName(l, other))
+		if err := os.Rename(f.path, path); err != nil {
+			return err
+		}
+		f.path = path
+	}
+	return nil
 }
 
 // appendFrom appends the sound entries that a log has between two positions.

@@ -57,7 +57,7 @@ func (l *Log) Commit(d *Draft) (err error) {
 	} else if !l.Has(f.Segments...) { // some of it has expired meanwhile
 		return d.Discard()
 	}
-	path := filepath.Join(l.dir, f.name())
+	path := l.pathFor(f)
 	if err == nil {
 		err = os.Rename(f.path, path)
 	}
@@ -78,6 +78,16 @@ func (l *Log) Commit(d *Draft) (err error) {
 		_ = l.tail.Rotate() // Append tries again
 	}
 	return err
+}
+
+// pathFor returns that of the worn file which a new one is to replace, or else a free one.
+func (l *Log) pathFor(f *file) string {
+	for _, old := range l.files {
+		if slices.Equal(old.Segments, f.Segments) || old.Blocks == nil && filepath.Base(old.path) == f.name() {
+			return old.path
+		}
+	}
+	return filepath.Join(l.dir, f.freeName(l))
 }
 
 // Seal returns a draft of the oldest segment that has ended and is not sealed, or nil.
