@@ -270,3 +270,18 @@ func TestASpareLeavesAGapOnlyForTheVersionsOfItsChangeover(t *testing.T) {
 	p.release("v3")
 	p.expectTrace(a, part.Query{Version: "v3"}, 0)
 }
+
+func TestTheGapOfARetiredNodeEndsByItsOwnClockToo(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	a, stays, leaves := p.agents[0], p.nodes[0], p.nodes[1]
+	a.ahead.Store(-int64(day))
+	stays.ahead.Store(-int64(day))
+	q := part.Query{Version: "v2", From: time.Now().Add(-time.Hour), To: time.Now().Add(time.Hour)}
+	leaves.journal.Record(part.Record{ID: id(1), Time: leaves.now(), Epoch: rollout, Version: "v2"})
+	p.expectTrace(a, q, 1)
+	p.wipe(leaves)
+	p.retire(leaves)
+	p.trace(a, q) // the other node's answer dates the departure
+	p.expectTrace(a, q, 1, part.Retired)
+}
