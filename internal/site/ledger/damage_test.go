@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -101,19 +100,7 @@ func (o *ordeal) checkDamage(restores bool) {
 	o.await("the repair", func() bool { return !a.ledger.MayLack(o.Context()) })
 }
 
-func (o *ordeal) flip(a *machine, log string) {
-	a.ledger.sealing.Lock()
-	defer a.ledger.sealing.Unlock()
-	for _, path := range must(filepath.Glob(filepath.Join(a.dir, log, "0*"))) {
-		file := must(os.OpenFile(path, os.O_RDWR, 0))
-		if data := must(os.ReadFile(path)); len(data) > 0 {
-			at := rand.IntN(len(data)) // the number of files differs between runs, and must not shift the later steps
-			must(file.WriteAt([]byte{data[at] ^ 1}, int64(at)))
-			o.Logf("flipped a bit at %d of %d in %s", at, len(data), path)
-		}
-		o.check(file.Close())
-	}
-}
+func (o *ordeal) flip(a *machine, log string) { o.flipIn(a, filepath.Join(log, "0*")) }
 
 // restoreAfterLosingBoth takes the first backup that passes for whole, and starts only its agent on that.
 func (p *plant) restoreAfterLosingBoth(a *machine) {

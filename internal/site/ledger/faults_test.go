@@ -47,6 +47,9 @@ type ordeal struct {
 	wrongClocks []*machine
 	// checked and missing count the parts that traces should have had, and those of them that were in a gap instead.
 	checked, missing int
+	// lost, if set, is told of each lost disk. undated, if set, chooses the parts for which no clock may have been right.
+	lost    func(*machine)
+	undated func(*shot) bool
 }
 
 func TestTracesAndLabelsUnderRandomFaults(t *testing.T) {
@@ -155,6 +158,9 @@ func (o *ordeal) kill(m *machine) {
 
 func (o *ordeal) lose(m *machine) {
 	o.wipe(m)
+	if o.lost != nil {
+		o.lost(m)
+	}
 	for _, s := range o.shots {
 		if s.labelled {
 			s.losses++
@@ -353,6 +359,12 @@ func (o *ordeal) checkTrace(q part.Query, agents ...*machine) {
 			continue
 		}
 		o.missing++
+		if o.undated != nil && o.undated(s) {
+			if q.From.IsZero() && !slices.ContainsFunc(trace.Gaps, func(g part.Gap) bool { return g.Node == "" || g.Node == s.node }) {
+				o.Fatalf("%+v from %d agents lacks %+v, and its node has none of the gaps %v", q, len(agents), s, trace.Gaps)
+			}
+			continue
+		}
 		if !slices.ContainsFunc(trace.Gaps, s.liesIn) {
 			o.Fatalf("%+v from %d agents lacks %+v, which is in none of the gaps %v", q, len(agents), s, trace.Gaps)
 		}

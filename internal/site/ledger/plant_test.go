@@ -54,6 +54,8 @@ type machine struct {
 	stop               func()
 	// ahead is the error of its wall clock, and free the room on its disk.
 	ahead, free atomic.Int64
+	// slowBy is how long a node's disk takes over a label's second copy.
+	slowBy atomic.Int64
 
 	ledger  *Ledger
 	journal *journal.Journal
@@ -68,6 +70,9 @@ func (m *machine) identity() string { return filepath.Join(filepath.Dir(m.dir), 
 func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for m.frozen.Load() && r.Context().Err() == nil {
 		time.Sleep(10 * time.Millisecond)
+	}
+	if r.URL.Path == part.PathHold {
+		time.Sleep(time.Duration(m.slowBy.Load()))
 	}
 	h := m.serves.Load()
 	if h == nil || r.Context().Err() != nil || m.deaf.Load() && pki.Peer(r.TLS).Role == pki.Site {
@@ -112,6 +117,8 @@ type plant struct {
 	beacon        health.Beacon
 	// cutOff says that an agent which starts gets no answer from HQ.
 	cutOff bool
+	// beside, if set, adds to a machine that starts, and returns the background work for that.
+	beside func(*machine, *http.Client, *http.ServeMux) (run func(context.Context))
 
 	mu        sync.Mutex
 	decisions []plan.Local
@@ -196,12 +203,21 @@ func (p *plant) start(machines ...*machine) {
 			handler, run = mux, m.ledger.Run
 		}
 		ctx, cancel := context.WithCancel(context.Background())
+		var added sync.WaitGroup
+		if p.beside != nil {
+			mux := http.NewServeMux()
+			mux.Handle("/", handler)
+			work := p.beside(m, client, mux)
+			added.Go(func() { work(ctx) })
+			handler = mux
+		}
 		done := make(chan error)
 		go func() { done <- run(ctx) }()
 		m.serves.Store(&handler)
 		m.stop = sync.OnceFunc(func() {
 			m.serves.Store(nil)
 			cancel()
+			added.Wait()
 			p.check(<-done)
 			exit()
 		})
@@ -216,6 +232,9 @@ func (p *plant) copyDisk(m *machine, to string) {
 	}
 	turn <- struct{}{}
 	err := os.CopyFS(to, os.DirFS(m.dir))
+	for p.beside != nil && errors.Is(err, os.ErrNotExist) { // that work takes no turn, and has renamed or deleted a file
+		err = errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(m.dir)))
+	}
 	<-turn
 	p.check(err)
 }
