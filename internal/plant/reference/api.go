@@ -75,6 +75,7 @@ type Refusal struct {
 // Copies says whether a change would survive the loss of a disk.
 type Copies struct {
 	Uncopied string `json:"uncopied,omitempty" doc:"Why the other agent does not have the change yet. It copies it by itself once it can"`
+	Lost     int    `json:"lost,omitempty" doc:"How many images, of any line, have lost their references to damage on the agent's disk. It is given once"`
 }
 
 // Removal names references of one line. One that is not there is no error.

@@ -2,6 +2,7 @@ package reference
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"kestrel/internal/platform/prose"
@@ -30,6 +31,7 @@ func (a *Added) Add(more Added) {
 	a.Known += more.Known
 	a.Refused = append(a.Refused, more.Refused...)
 	a.Uncopied = cmp.Or(a.Uncopied, more.Uncopied)
+	a.Lost += more.Lost
 }
 
 func (a Added) String() string {
@@ -43,12 +45,15 @@ func (a Added) String() string {
 	return text
 }
 
-// Err says so if only one disk has the change.
-func (c Copies) Err() error {
-	if c.Uncopied == "" {
-		return nil
+// Err says so if only one disk has the change, or if the plant has lost references.
+func (c Copies) Err() (err error) {
+	if c.Lost > 0 {
+		err = fmt.Errorf("this is saved, but damage to a site agent's disk has taken %s off the plant's lines: restore a backup, or check each line's list. Lists and backups no longer warn of that", prose.Count(c.Lost, "reference"))
 	}
-	return fmt.Errorf("only one site agent has this so far, and the other copies it once it can: %s", c.Uncopied)
+	if c.Uncopied == "" {
+		return err
+	}
+	return errors.Join(err, fmt.Errorf("only one site agent has this so far, and the other copies it once it can: %s", c.Uncopied))
 }
 
 // Notes says what a person should know or do about the listed lines.

@@ -86,7 +86,7 @@ func Restore(from, to string) error {
 	for _, ch := range changes {
 		own.catalog.merge(ch)
 	}
-	if err := errors.Join(own.save(), own.answerDamage(), own.log.Close(), durable.MkdirAll(own.imagesDir())); err != nil {
+	if err := errors.Join(own.save(), own.log.Close(), durable.MkdirAll(own.imagesDir())); err != nil {
 		return err
 	}
 	for image := range saved.catalog.stored {

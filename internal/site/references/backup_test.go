@@ -182,29 +182,22 @@ func TestALostImageOfARetiredLineCanBeRemovedOrAddedAgain(t *testing.T) {
 }
 
 func TestAListIsPartialWhileDamageHidesReferencesThatNoAgentHas(t *testing.T) {
-	for name, answer := range map[string]func(a *agent, saved string){
-		"a restore": (*agent).restore,
-		"an import": func(a *agent, _ string) { a.add("z") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			a, b := twoAgents(t)
-			saved, err := a.backUp()
-			must(t, err)
-			a.add("x")
-			a.add("y")
-			a.flip("catalog")
-			b.wipe()
-			for _, partial := range []bool{true, false} {
-				for range 2 {
-					a.crash()
-					a.scrubCatalog()
-					settle(a, b)
-					if listing, err := a.List(t.Context(), Query{}); err != nil || listing.Partial != partial || a.MayLack(t.Context()) != partial {
-						t.Errorf("got %+v, %v", listing, err)
-					}
-				}
-				answer(a, saved)
+	a, b := twoAgents(t)
+	a.add("x")
+	a.add("y")
+	a.flip("catalog")
+	b.wipe()
+	for _, partial := range []bool{true, false} {
+		for range 2 {
+			a.crash()
+			a.scrubCatalog()
+			settle(a, b)
+			if listing, err := a.List(t.Context(), Query{}); err != nil || listing.Partial != partial || a.MayLack(t.Context()) != partial {
+				t.Errorf("got %+v, %v", listing, err)
 			}
-		})
+		}
+		if added := a.add("z"); (added.Lost == 1) != partial || (added.Err() != nil) != partial {
+			t.Errorf("the next import gives %+v", added)
+		}
 	}
 }

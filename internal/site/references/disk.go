@@ -35,7 +35,7 @@ const (
 type page struct {
 	Format  int      `json:"format"`
 	Changes []change `json:"changes"`
-	// Answered is how many damaged pages the log had when a person last restored, added or removed references.
+	// Answered is how many damaged pages the log had when a person was last told of them.
 	Answered int `json:"answered,omitempty"`
 }
 
@@ -165,20 +165,22 @@ func (lib *Library) lacksNames() bool {
 // hidesReferences reports whether damage has taken references that nothing has brought back. It needs lib.mu.
 func (lib *Library) hidesReferences() bool { return lib.lostPages > 0 && lib.lacksNames() }
 
-// answerDamage notes that a person has dealt with the references. Collected ones may never come back, and must not leave
-// every list and backup partial.
-func (lib *Library) answerDamage() error {
+// answerDamage returns how many images damage has left without a reference, and notes that a person has been told.
+// Collected ones may never come back, and must not leave every list and backup partial.
+func (lib *Library) answerDamage() (images int, _ error) {
 	lib.saving.Lock()
 	defer lib.saving.Unlock()
 	lib.mu.Lock()
-	lost, hides := lib.lostPages, lib.hidesReferences()
-	lib.lostPages = 0
-	lib.mu.Unlock()
-	if !hides {
-		return nil
+	pages := lib.lostPages
+	if lib.hidesReferences() {
+		images, lib.lostPages = len(lib.unnamed), 0
 	}
-	encoded, _ := json.Marshal(page{Format: catalogFormat, Answered: lost}) // numbers always encode
-	return errors.Join(lib.log.Append(encoded), lib.log.Sync())
+	lib.mu.Unlock()
+	if images == 0 {
+		return 0, nil
+	}
+	encoded, _ := json.Marshal(page{Format: catalogFormat, Answered: pages}) // numbers always encode
+	return images, errors.Join(lib.log.Append(encoded), lib.log.Sync())
 }
 
 func (lib *Library) imagesDir() string { return filepath.Join(lib.Dir, "images") }

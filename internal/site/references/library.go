@@ -90,7 +90,7 @@ type Library struct {
 	catalog *catalog
 	// beganEmpty says that the disk had no catalog at the start.
 	beganEmpty bool
-	// lostPages counts the log's damaged pages, unless a person has restored, added or removed references since.
+	// lostPages counts the log's damaged pages, unless a person has been told of them.
 	lostPages int
 	sets      map[string]cachedSet
 	rejects   map[string]*labelledRejects

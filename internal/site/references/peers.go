@@ -220,9 +220,18 @@ func (lib *Library) copyImages(ctx context.Context, p *plan.Plan, addr string, e
 	return skipped, group.Wait()
 }
 
+// commitEdit is commit for an import or a removal, whose author must also learn of any references that damage has taken.
+func (lib *Library) commitEdit(ctx context.Context, changes []change) (reference.Copies, error) {
+	copies, err := lib.commit(ctx, changes)
+	if err == nil {
+		copies.Lost, err = lib.answerDamage()
+	}
+	return copies, err
+}
+
 // commit saves a person's changes, which are in the catalog already, and has another agent save them too.
 func (lib *Library) commit(ctx context.Context, changes []change) (reference.Copies, error) {
-	if err := errors.Join(lib.answerDamage(), lib.save()); err != nil {
+	if err := lib.save(); err != nil {
 		return reference.Copies{}, fmt.Errorf("cannot save the list of references: %w", err)
 	}
 	if slices.ContainsFunc(changes, func(ch change) bool { return ch.Edit != nil }) {

@@ -161,7 +161,7 @@ func (p *pages) removeReference(v *ui.Visit) (next string, _ error) {
 	}
 	removed, err := post[reference.Removed](p, v, reference.PathRemove, reference.Removal{Line: line, Keys: []reference.Key{reference.Key(v.PathValue("key"))}})
 	if err == nil && removed.Err() != nil {
-		return "", &ui.Problem{Status: http.StatusAccepted, Title: "Removed, at one agent so far", Cause: removed.Err().Error()}
+		return "", &ui.Problem{Status: http.StatusAccepted, Title: "Removed, with a warning", Cause: removed.Err().Error()}
 	}
 	return "/references/" + url.PathEscape(line) + "?" + url.Values{"removed": {v.PostFormValue("id")}}.Encode(), err
 }
