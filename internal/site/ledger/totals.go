@@ -143,7 +143,7 @@ func (l *Ledger) saveTotals(t *totals) (err error) {
 
 // copyTotals takes the other agent's record, which is on that one's disk. It needs the turn.
 func (p *puller) copyTotals(got page) error {
-	p.otherRecounts = got.Recounting || got.Run == 0 // release 3 takes no turn either
+	p.otherRecounts = got.Recounting
 	if got.Totals == nil {
 		return nil
 	}

@@ -43,15 +43,6 @@ func TestAnAgentAwaitsNoTurnOfOneThatCountsAgain(t *testing.T) {
 	}
 }
 
-// It would else let out no label that comes three hours after its part.
-func TestAnAgentAwaitsNoTurnOfOneOfRelease3(t *testing.T) {
-	t.Parallel()
-	p := puller{Ledger: &Ledger{}}
-	if err := p.copyTotals(page{Revision: 1}); err != nil || !p.otherRecounts {
-		t.Errorf("it waits, with the error %v", err)
-	}
-}
-
 // The labels come last part first, so the first ten have no defect. Counted again, they come in the order of the records.
 func TestATotalThatHasLeftIsRepeatedByAgentsThatCountAgain(t *testing.T) {
 	t.Parallel()
