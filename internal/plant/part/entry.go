@@ -150,8 +150,9 @@ func (e Entry) Binding(judged int64) Entry {
 	return e
 }
 
-// Listed returns the labels that some entries stand for, each once, in the order in which they came.
-func Listed(entries []Entry) []Label {
+// Listed returns the labels that some entries stand for, each once, in the order in which they came. partOf gives
+// the same number for the labels of one part's views.
+func Listed(entries []Entry, partOf func(Label) int64) []Label {
 	entries = slices.Clone(entries)
 	slices.SortStableFunc(entries, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(a.Received, b.Received), slices.Compare(a.Precedence(), b.Precedence()))
@@ -163,11 +164,18 @@ func Listed(entries []Entry) []Label {
 			copied := e.Sending != 0 && e.Sending == earlier.Sending && e.SaysTheSame(earlier.Label)
 			return e.Line == earlier.Line && NormalID(e.Part) == NormalID(earlier.Part) && (copied || e.SameLabel(&earlier))
 		}
-		if !slices.ContainsFunc(entries[:i], repeats) {
+		takenTwice := func(l Label) bool {
+			return l.isCopyOf(e.Label) && (l.Judged.IsZero() || e.Judged.IsZero() || partOf(l) == partOf(e.Label))
+		}
+		if slices.ContainsFunc(entries[:i], repeats) {
+			continue
+		} else if j := slices.IndexFunc(labels, takenTwice); j >= 0 {
+			labels[j].Judged = cmp.Or(labels[j].Judged, e.Judged)
+		} else {
 			labels = append(labels, e.Label)
 		}
 	}
-	return distinct(labels)
+	return labels
 }
 
 // Entries is what one machine gives another for a second copy.

@@ -116,24 +116,31 @@ func (t *Trace) labels(get func(agent, path string) (io.ReadCloser, error)) (Lab
 	}
 	all, copied := []Label{}, false
 	for _, answer := range answers {
-		all = append(all, answer.Labels...)
+		all = mergeLabels(all, answer.Labels)
 		copied = copied || !answer.Partial
 	}
-	all = distinct(all)
 	return Labels{Labels: all[max(0, len(all)-MaxOthers):], Partial: !copied || cmp.Or(faults...) != nil}, nil
 }
 
-// distinct returns labels in the order in which they came, and one that both agents took only once.
-func distinct(labels []Label) []Label {
-	listed := []Label{}
-	for _, l := range slices.SortedStableFunc(slices.Values(labels), func(a, b Label) int { return cmp.Compare(a.Received, b.Received) }) {
-		if i := slices.IndexFunc(listed, l.isCopyOf); i < 0 {
-			listed = append(listed, l)
-		} else {
-			listed[i].Judged, listed[i].Disputed = cmp.Or(listed[i].Judged, l.Judged), listed[i].Disputed || l.Disputed
-		}
+// mergeLabels returns two agents' labels in the order in which they came, and one that both have only once. Each agent's
+// own are distinct, however alike they look: an id that comes round names several parts within minutes.
+func mergeLabels(one, other []Label) []Label {
+	one, other, paired := slices.Clone(one), slices.Clone(other), make([]bool, len(one))
+	for _, exactly := range []bool{true, false} {
+		other = slices.DeleteFunc(other, func(l Label) bool {
+			for i := range one {
+				if !paired[i] && l.isCopyOf(one[i]) && (!exactly || l.Judged.Equal(one[i].Judged)) {
+					paired[i] = true
+					one[i].Judged, one[i].Disputed = cmp.Or(one[i].Judged, l.Judged), one[i].Disputed || l.Disputed
+					return true
+				}
+			}
+			return false
+		})
 	}
-	return listed
+	one = append(one, other...)
+	slices.SortStableFunc(one, func(a, b Label) int { return cmp.Compare(a.Received, b.Received) })
+	return one
 }
 
 // isCopyOf allows that one agent has yet to hear of the label's binding, or has bound its own copy to another view of the

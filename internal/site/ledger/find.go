@@ -119,9 +119,28 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 			}
 		}
 	}
-	found.Labels = part.Listed(slices.Concat(slices.Collect(maps.Values(byID))...))
+	entries := slices.Concat(slices.Collect(maps.Values(byID))...)
+	found.Labels = part.Listed(entries, l.partsOf(ctx, entries))
 	found.Labels = found.Labels[max(0, len(found.Labels)-part.MaxOthers):]
 	l.markDisputes(ctx, found.Labels)
 	found.Partial = found.Partial || l.MayLack(ctx)
 	return found, nil
+}
+
+// partsOf returns what tells the entries' parts apart. While the index cannot be asked, each verdict is a part.
+func (l *Ledger) partsOf(ctx context.Context, entries []part.Entry) func(part.Label) int64 {
+	parts := map[sought]int64{}
+	key := func(label part.Label) sought {
+		return sought{lineID{l.lineOf(label), part.NormalID(label.Part)}, label.JudgedMilli()}
+	}
+	if len(entries) > 1 && !l.freshness.isReplaying() {
+		_ = l.withTurn(ctx, func() (err error) {
+			for i := 0; err == nil && i < len(entries); i++ {
+				label := entries[i].Label
+				parts[key(label)], err = l.joiner(l.lineOf(label)).PartOf(label)
+			}
+			return err
+		})
+	}
+	return func(label part.Label) int64 { return cmp.Or(parts[key(label)], label.JudgedMilli()) }
 }

@@ -164,3 +164,21 @@ func TestALabelSaysWhoGaveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestEqualLabelsOfAnIDThatComesRoundAreAllListed(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	start := time.Now().Add(-9 * time.Minute).Truncate(time.Second)
+	var labels []part.Label
+	for lap := range 8 {
+		p.judge(0, 40, at(start.Add(time.Duration(lap)*time.Minute)))
+	}
+	p.settle(p.agents...)
+	for _, v := range p.findAt(id(7), p.agents...).Verdicts[5:] {
+		labels = append(labels, part.Label{Part: id(7), Line: "l01", Defective: true, Judged: v.Time})
+	}
+	p.label(p.agents[0], labels)
+	if got := p.findAt(id(7), p.agents...).Labels; len(got) != 3 {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -81,6 +81,15 @@ func (l *Line) Disputed(bound part.Label) (bool, error) {
 	return p != nil && p.disputedFor(bound.Model, v.id), v.err
 }
 
+// PartOf returns the time of the first view of a label's part, or the label's own if it has none.
+func (l *Line) PartOf(label part.Label) (int64, error) {
+	v := l.open(part.NormalID(label.Part))
+	if p := v.find(label.JudgedMilli()); p != nil {
+		return p.judged, v.err
+	}
+	return label.JudgedMilli(), v.err
+}
+
 // partMeant returns the part for a sender's time, which may be zero. With neither a part nor a doubt, the label is to wait.
 func (v *view) partMeant(judged int64) (*Part, Doubt) {
 	if judged == 0 {
