@@ -369,7 +369,7 @@ func (o *ordeal) checkTrace(q part.Query, agents ...*machine) {
 			o.Fatalf("%+v from %d agents lacks %+v, which is in none of the gaps %v", q, len(agents), s, trace.Gaps)
 		}
 		if slices.ContainsFunc(trace.Vouched, func(i part.Interval) bool {
-			return i.Node == s.node && i.From.Before(s.at) && s.at.Add(time.Millisecond).Before(i.To)
+			return i.Node == s.node && i.From.Before(s.at.Truncate(time.Millisecond)) && s.at.Add(time.Millisecond).Before(i.To)
 		}) {
 			o.Fatalf("%+v vouches for %+v, which it lacks: %v", q, s, trace.Vouched)
 		}

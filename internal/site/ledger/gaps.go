@@ -116,7 +116,22 @@ func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) 
 		holes = append(holes, since)
 	}
 	for i := range holes {
-		holes[i].Bound(left.By, max(left.Epoch-1, 1))
+		holes[i].Bound(l.leftBy(node, life.Last, left.By), max(left.Epoch-1, 1))
 	}
 	return holes
+}
+
+// leftBy moves the time of a node's departure to the node's own clock, if its last block shows that a slower one gave it.
+// The result is zero if that fails.
+func (l *Ledger) leftBy(node fleet.NodeID, boot *coverage.Boot, by time.Time) time.Time {
+	if boot == nil {
+		return by
+	}
+	last := boot.Runs[len(boot.Runs)-1].Last
+	for _, at := range []time.Time{by, by.Add(clockSlack - l.clockError(node, boot.ID, last).Behind)} {
+		if !at.Before(last.Sealed) {
+			return at
+		}
+	}
+	return time.Time{}
 }

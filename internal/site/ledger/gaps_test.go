@@ -285,3 +285,20 @@ func TestTheGapOfARetiredNodeEndsByItsOwnClockToo(t *testing.T) {
 	p.trace(a, q) // the other node's answer dates the departure
 	p.expectTrace(a, q, 1, part.Retired)
 }
+
+// The agent that dates the departure is new, and has yet to get the node's records.
+func TestTheGapOfARetiredNodeNeverEndsBeforeItsLastRecord(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	a, leaves := p.agents[0], p.nodes[1]
+	a.ahead.Store(-int64(day))
+	q := part.Query{Version: "v2", From: time.Now().Add(-time.Hour), To: time.Now().Add(time.Hour)}
+	leaves.journal.Record(part.Record{ID: id(1), Time: leaves.now(), Epoch: rollout, Version: "v2"})
+	p.expectTrace(a, q, 1)
+	p.wipe(leaves)
+	p.retire(leaves)
+	other := newHistory()
+	other.Departures[leaves.node()] = departure{Epoch: p.plan.Epoch, By: a.now()}
+	p.inTurn(a, func(l *Ledger) { l.mergeHistory(other) })
+	p.expectTrace(a, q, 1, part.Retired)
+}
