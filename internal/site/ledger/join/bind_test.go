@@ -218,3 +218,19 @@ func TestALabelWhoseRecordIsMissingStandsAgainstALaterBareID(t *testing.T) {
 		t.Errorf("once the record is back, the part counts as %+v, want %+v", other.parts, taker.parts)
 	}
 }
+
+// A part that was truly judged at minute 10, on a right clock, leaves the same record. So its label cannot count either.
+func TestAMistypedLabelGoesToNoLaterPartOfAnUnheardRunWithASlowClock(t *testing.T) {
+	c := newCounted()
+	c.Timeline.Now = func() time.Time { return minute(120) }
+	c.take(t, part.Label{Part: "1", Defective: true}, minute(30))
+	r := paired("1", minute(70).Add(-time.Hour), false, false)
+	c.Block = part.Header{Boot: nodesRun + 2, Sealed: r.Time, Uptime: time.Minute}
+	if _, err := c.Judge(&r, 0); err != nil {
+		t.Fatal(err)
+	}
+	c.bind(t)
+	if len(c.labelled()) > 0 {
+		t.Error("the part has a label from before it was made")
+	}
+}
