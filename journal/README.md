@@ -85,6 +85,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 ## Records and labels
 
 - [When a site agent's answer is whole](when-an-agent-is-whole.md)
+- [The leads on a plant's records](leads-on-the-records.md)
 - [A new agent copies the counts](copying-the-counts.md)
 - [Keeping 90 days of records](sealed-records.md)
 - [A feed, an export and a backup](records-for-the-plant.md)

@@ -8,6 +8,15 @@ Nothing here was measured. The options were weighed against the testers' cases.
 
 An answer is whole only if every unrevoked agent was heard at the last try, and no damage awaits its repair. Otherwise it has all that the agent knows, and exits 3. A reader asks before and after it reads: a repair may end meanwhile, and the reader may be the first to meet the damage.
 
+At first each store spelled this out for itself, and they differed. [Mappings](bugs/list-of-mappings-stays-whole.md) kept a latch, and [references](bugs/damaged-catalog-passes-for-whole.md) ignored damage. Now `peers.Set.Whole` is the rule, and a store only says whether it has damage and how its last copy ended.
+
+| Reader | What it adds to the rule |
+|---|---|
+| `find`, the feed, the lists of references and mappings, and the sweep of images | Nothing. The references also wait for their first copy of the images |
+| `tune` and the queue | The counts must have caught up. The queue is also whole if all its lines' nodes answer, and reads no log that could be damaged |
+| A backup | It asks all three stores, and also about held passes and records deleted for room |
+| A trace or an export | It does not ask. The nodes number their blocks, so its account proves what is there without the other agent |
+
 ## References for a rollout
 
 The same rule would stop rollouts whenever an agent dies.

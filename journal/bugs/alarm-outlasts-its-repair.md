@@ -13,3 +13,7 @@
 **Test.** `TestAnAlarmThatAnAgentHasMissedEndsAfterTheRepair` failed before. It covers black frames only. The tester's script and its control pass.
 
 **Cost.** A field in the stored watch.
+
+**Second fix.** That left the alarm of a new agent, and of one that had missed an acceptance. Both lacked what is usual, so the nodes now keep the line's whole history while an alarm stands, and such an agent goes on with it. This replaces the first fix, and [the carrying over of inherited alarms](returning-agent-ends-an-inherited-alarm.md). `TestAnAlarmEndsAfterTheRepairAtAnAgentThatHasMissedAnAcceptance` was expected to fail, and now passes, as does `TestAnAlarmEndsAfterTheRepairAtANewAgent`. It costs 2.6 kB for one camera, in each node's counts and their answer, during an alarm.
+
+**Weighed for that.** Ending the alarm once the nodes mark no more frames. A lamp that is only dim after its repair would then become the usual.

@@ -8,4 +8,8 @@
 
 **Not fixed.** A counter of 100 in its fourth lap leaves [the very same records](../binding-labels.md#what-stays-impossible), and there 400 is right. So no rule on the records serves both. The fleet file would have to say how many views a line's parts have, which is a new feature.
 
-**Test.** `TestAFirstTrayThroughFourCamerasCountsOnce` is expected to fail.
+Later records do not tell either: new ids follow a tray, and also a counter whose station gets a new prefix. So this is a stated limit.
+
+**Test.** `TestACounterInItsFifthLapCountsEachVerdictAsAPart` asserts the other reading of such records. In the fourth lap the count is 310, since the 30 ids that show the counter are split only when they come again.
+
+**Cost.** None, since nothing changed.

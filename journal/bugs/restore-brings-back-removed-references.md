@@ -11,3 +11,5 @@
 **Test.** `TestARemovalEndsAnEarlierImportThatItsAgentHadLost` failed before. The tester's script and its control pass. `TestAFastClocksRemovalEndsNoImportThatIsKnownToBeLater` guards the clock's part.
 
 **Cost.** A field in the catalog, and a repeated import writes its entries again. A clock that is wrong by more than the time between two such edits orders them wrongly.
+
+**Since then.** [The nodes keep the time of the last edit](clocks-order-references.md), and the restore has no rule of its own.
