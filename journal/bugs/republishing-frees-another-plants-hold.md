@@ -10,6 +10,8 @@
 
 **Test.** `TestUndoingOnePlantsRollbackEndsNoHoldOfAnother`.
 
+**Cost.** Such a publish raises the epoch, and the held plant needs labels or a lift before it serves the files.
+
 **Not taken.** Ignoring the generation. The hold of a withdrawn version would then outlast `--from`, and nobody could lift it.
 
 **The finder's script is outdated.** It takes the routine hold of a later wave for an alarm. A corrected copy passes, and another model saw it fail on release 4.

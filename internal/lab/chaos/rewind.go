@@ -104,12 +104,23 @@ func (r *run) resumePaused(ctx context.Context) error {
 	for clock.Sleep(ctx, time.Second) {
 		status, _ := r.desk.hq.Status(ctx, fleet.Everything) // HQ may still be closed
 		for _, rollout := range status.Rollouts {
-			if rollout.State == api.Paused && strings.Contains(rollout.Reason, "paused because HQ was") {
+			if rollout.State == api.Paused && r.pausedByOpening(ctx, rollout.Version) {
 				_, _ = r.desk.hq.Steer(ctx, hqclient.Resume, rollout.Version, api.Options{Reason: "the plant is back"}) // or the next round does
 			}
 		}
 	}
 	return nil
+}
+
+// pausedByOpening reports whether the last change that moved the version's rollout was a start of HQ.
+func (r *run) pausedByOpening(ctx context.Context, v plan.Version) bool {
+	entries, _ := r.desk.hq.History(ctx, api.HistoryQuery{Version: v, Brief: true})
+	for _, e := range slices.Backward(entries) {
+		if slices.ContainsFunc(e.Moves, func(m api.Move) bool { return m.Version == v }) {
+			return e.Action == api.ActionStartHQ || e.Action == api.ActionRestore
+		}
+	}
+	return false
 }
 
 // awaitTaken waits until HQ has recorded that every line has taken the version. One that no wave required may serve it as a

@@ -1,0 +1,13 @@
+# A wave waited for labels that could not come, and asked for nobody
+
+**Found by.** `TestSteering`, the random test that a model wrote for [these rules](../steering-at-random.md).
+
+**How it showed.** The next plant's nodes were dead, or no required line was left in a plant with labels. `rollout list` asked for a person only after a day.
+
+**Cause.** Only the nodes of waves that had begun counted as silent.
+
+**Fix.** The rollout names the silent node and advises an excuse, or advises a waiver or cancellation.
+
+**Test.** `TestAWaveThatWaitsForASilentPlantsLabelsCallsAPerson`, `TestAWaveThatNoLabelsCanJudgeCallsAPerson`.
+
+**Cost.** None.
