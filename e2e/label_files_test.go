@@ -29,7 +29,7 @@ func TestAPlantSaysOnceWhatItsFilesMean(t *testing.T) {
 
 	r.kill("p01/site/1")
 	r.inPlant("p01", 0, "labels", tuesday).says("1 defective, 2 good", "saved it")
-	id := decode[labelfile.Known](r.inPlant("p01", 0, "mappings", "list", "-o", "json")).Mappings[0].ID
+	id := decode[labelfile.Known](r.inPlant("p01", 3, "mappings", "list", "-o", "json")).Mappings[0].ID
 	r.inPlant("p01", 3, "mappings", "forget", id).says("only one site agent", "it does not answer")
 	r.boot("p01/site/1")
 	r.awaitWhole()

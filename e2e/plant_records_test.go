@@ -80,7 +80,7 @@ func TestAPlantsRecordsAreFedExportedAndRestoredAfterEveryDiskIsLost(t *testing.
 	r.kill(one)
 
 	r.awaitListedAlone(1)
-	if known := decode[labelfile.Known](r.inPlant("p01", 0, "mappings", "list", "-o", "json")); len(known.Mappings) != 1 {
+	if known := decode[labelfile.Known](r.inPlant("p01", 3, "mappings", "list", "-o", "json")); len(known.Mappings) != 1 {
 		t.Errorf("the mappings are %v", known.Mappings)
 	}
 	// The nodes may have judged parts between the backup and their loss.
