@@ -107,9 +107,9 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
 	if !crops {
 		known = known.after(r.accepted[model])
 	}
-	if known.learning() && (!known.Adopted || known.admits(size, crops) || r.matesCamerasGoOn(key, known.doubtedAt, now)) {
+	if view.Stated || known.learning() && (!known.Adopted || known.admits(size, crops) || r.matesCamerasGoOn(key, known.doubtedAt, now)) {
 		known = known.with(size)
-		known.Frames++
+		known.Frames = min(known.Frames+1, learningFrames)
 		r.set(key, known)
 	}
 	if known.admits(size, crops) {

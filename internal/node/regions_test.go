@@ -62,6 +62,14 @@ func TestTwoSimilarSizesDoNotHideALostRegion(t *testing.T) {
 	}
 }
 
+func TestTheSizesThatOneVersionStatesAreUsualForAnotherThatStatesNone(t *testing.T) {
+	stated := func(side int) []runtime.View { return []runtime.View{{Frame: image.Pt(side, side), Stated: true}} }
+	r := taught(t, stated, 64)
+	if r.check("", stated(96)) != nil || r.check("", wholeOf(96)) != nil || r.check("", wholeOf(160)) == nil {
+		t.Errorf("it knows %v", r.known())
+	}
+}
+
 func TestEachInputAndEachProductHasItsOwnSizes(t *testing.T) {
 	both := func(top int) []runtime.View {
 		views := append(cropOf(top), cropOf(128)...)

@@ -58,6 +58,8 @@ type View struct {
 	// Tags are those of the lines that the model is for.
 	Tags  fleet.TagFilter
 	Frame image.Point
+	// Stated says that the model takes only the sizes that it names, so this one is right.
+	Stated bool
 }
 
 // SampleScores are a model's scores on the inputs of its warm-up.

@@ -2,6 +2,8 @@ package labelfile
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -41,5 +43,12 @@ func TestATraceOfReusedIDsIsReadOnceItsSenderSaysSo(t *testing.T) {
 	}
 	if got, err := labelsOf(text, Options{}.with(q.Answers[0].Flags)); got != "17 good, 17 defective" {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestATraceWithoutItsVerdictsStillNamesItsParts(t *testing.T) {
+	rows, err := readAll(strings.NewReader("part,time,node,result\n17,2026-03-02T06:00:30.007Z,n1,NOK\n"), "l01")
+	if !slices.ContainsFunc(rows, func(row Row) bool { return !row.Judged.IsZero() }) {
+		t.Errorf("got %v, %v", rows, err)
 	}
 }

@@ -76,7 +76,7 @@ const (
 	graphNode, graphWeight, graphInput, graphOutput     = 1, 5, 11, 12
 	nodeInput, nodeOutput, nodeKind, nodeAttribute      = 1, 2, 4, 5
 	attributeName, attributeFloat, attributeInt         = 1, 2, 3
-	attributeTensor, attributeGraph                     = 5, 6
+	attributeText, attributeTensor, attributeGraph      = 4, 5, 6
 	weightFloats, weightInts, weightRaw                 = 4, 5, 9
 	weightType, weightDoubles                           = 2, 10
 	weightName, weightExternal                          = 8, 13

@@ -103,6 +103,8 @@ func (r *reader) resultRange(s *scope, name string, steps int) Interval {
 
 func (r *reader) operatorRange(kind string, node []byte, input func(int) Interval) Interval {
 	switch {
+	case kind == "Resize" && string(r.last(r.attribute(node, "mode"), attributeText)) == "cubic":
+		return Unbounded // it overshoots at edges
 	case slices.Contains(passOn, kind):
 		return input(0)
 	case slices.Contains(zeroToOne, kind):

@@ -45,6 +45,7 @@ func TestRangesAreFollowedThroughFunctionsBranchesAndAttributes(t *testing.T) {
 		"branches":  {operator("If", "x", "y", branch("Identity"), branch("Neg")), spanning(-1, 1)},
 		"old clip":  {operator("Clip", "p", "y", atMost), spanning(0, 0.5)},
 		"cast":      {operator("Cast", "p", "y", toFloat), Interval{0, 1, "Sigmoid"}},
+		"bicubic":   {operator("Resize", "p", "y", field(nodeAttribute, field(attributeName, "mode"), field(attributeText, "cubic"))), Unbounded},
 		"indices":   {operator("TopK", "p", "best", field(nodeOutput, "y")), Unbounded},
 	} {
 		model := slices.Concat(field(modelGraph, graphOf("y", operator("Sigmoid", "x", "p"), c.last)), function("Head", "Neg"), function("Endless", "Endless"))
