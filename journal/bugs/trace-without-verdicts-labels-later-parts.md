@@ -6,8 +6,8 @@
 
 **Cause.** Only that column with `node` showed that `time` is the verdict's.
 
-**Fix.** `time` beside `node` or `epoch` shows it too.
+**Fix.** `time` beside `node` shows it too.
 
 **Test.** `TestATraceWithoutItsVerdictsStillNamesItsParts`.
 
-**Cost.** Another file with those names needs `--judged-column ''`. With all of a trace's other columns deleted, `time` cannot be told from the inspection's.
+**Cost.** Another file with those names needs `--judged-column ''`. With `node` deleted too, `time` cannot be told from the inspection's.
