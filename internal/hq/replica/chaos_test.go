@@ -249,27 +249,40 @@ func (s *saboteur) strike() {
 	}
 }
 
+func watchedCluster(t *testing.T, size int, seed uint64) (*cluster, *saboteur, *witness) {
+	c := newCluster(t, size)
+	s := &saboteur{c, rand.New(rand.NewPCG(seed, 0)), map[int][][]byte{}, map[int]bool{}, make([]atomic.Bool, size), make([]atomic.Int64, size)}
+	w := &witness{seen: map[int]string{}, synced: map[string]map[int]bool{}}
+	c.tune = func(r *Replica) {
+		r.tuning.snapshotEntries, r.tuning.electionTicks = 16, 12
+		w.watchDisk(r)
+		s.failWhenFull(r)
+	}
+	return c, s, w
+}
+
+func (w *witness) startClients(c *cluster) (stop func()) {
+	ctx, cancel := context.WithCancel(c.Context())
+	var clients sync.WaitGroup
+	for name := range 6 {
+		clients.Go(func() { w.client(ctx, c, name) })
+	}
+	return func() {
+		cancel()
+		clients.Wait()
+	}
+}
+
 func TestRandomFaultsLoseNothing(t *testing.T) {
 	for i := range *schedules {
 		seed, size := rand.Uint64(), 3+i%2*2
 		t.Run(fmt.Sprintf("%d replicas, seed %d", size, seed), func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, size)
-			s := &saboteur{c, rand.New(rand.NewPCG(seed, 0)), map[int][][]byte{}, map[int]bool{}, make([]atomic.Bool, size), make([]atomic.Int64, size)}
-			w := &witness{seen: map[int]string{}, synced: map[string]map[int]bool{}}
-			c.tune = func(r *Replica) {
-				r.tuning.snapshotEntries, r.tuning.electionTicks = 16, 12
-				w.watchDisk(r)
-				s.failWhenFull(r)
-			}
+			c, s, w := watchedCluster(t, size, seed)
 			s.loseACluster()
 			c.start(c.all()...)
 			c.settle()
-			ctx, stop := context.WithCancel(t.Context())
-			var clients sync.WaitGroup
-			for name := range 6 {
-				clients.Go(func() { w.client(ctx, c, name) })
-			}
+			stopClients := w.startClients(c)
 			for range 60 {
 				s.strike()
 				time.Sleep(time.Duration(s.random.ExpFloat64() * float64(100*time.Millisecond)))
@@ -280,8 +293,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 				s.restart(n)
 			}
 			c.await("the clients to get through", func() bool { return w.begin() > 0 })
-			stop()
-			clients.Wait()
+			stopClients()
 
 			c.write(1, "last")
 			for _, n := range c.all() {
@@ -298,6 +310,81 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 				t.Error(len(w.faults), "faults; the first:", w.faults[0])
 			}
 			t.Log(w.length, "entries")
+		})
+	}
+}
+
+// insist has so many items taken through one replica.
+func (w *witness) insist(c *cluster, through int, prefix string, count int) {
+	for _, item := range numbered(prefix, count) {
+		c.await(item+" to be taken", func() bool {
+			// Each try is an item of its own, since the disks may have an earlier one already.
+			_, err := w.propose(c.within(patience), c.at(through), fmt.Sprintf("%s, try %x.", item, rand.Uint64()))
+			return err == nil
+		})
+	}
+}
+
+// putMostBack gives all replicas but one an old or empty disk, while that one's is full or hangs. Its log is the longest.
+func (s *saboteur) putMostBack(w *witness, spared int) {
+	for _, n := range s.all() {
+		s.crash(n)
+	}
+	s.start(s.all()...)
+	w.insist(s.cluster, s.others(spared)[0], "since the images ", 10+s.random.IntN(20))
+	booting := s.random.IntN(3) > 0
+	if booting {
+		s.stop(spared)
+	}
+	if s.random.IntN(2) == 0 {
+		s.full[spared-1].Store(true)
+	} else {
+		s.hangs[spared-1].Store(int64(time.Second))
+	}
+	if booting {
+		w.insist(s.cluster, s.others(spared)[0], "without one ", 10+s.random.IntN(20))
+		s.start(spared)
+		s.await("the log to be taken", func() bool {
+			r := s.at(spared)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return r.vetted
+		})
+	}
+	s.stop(s.others(spared)...)
+	for _, n := range s.others(spared) {
+		s.setDisk(n, s.disks[n][s.random.IntN(len(s.disks[n]))])
+	}
+	// With a majority of empty disks, the replicas rightly wait for a person.
+	for _, n := range s.others(spared)[:s.random.IntN(majority(len(s.addrs)))] {
+		s.setDisk(n, nil)
+	}
+	s.start(s.others(spared)...)
+	time.Sleep(time.Duration(s.random.Int64N(int64(time.Second))))
+	s.makeRoom()
+}
+
+// Once most disks have gone back, what was acknowledged before may be lost. What is acknowledged afterwards must not be.
+func TestAMajorityHoldsEachChangeAfterMostDisksGoBack(t *testing.T) {
+	for seed := range *schedules {
+		size := 3 + seed%2*2
+		t.Run(fmt.Sprintf("%d replicas, seed %d", size, seed), func(t *testing.T) {
+			t.Parallel()
+			c, s, w := watchedCluster(t, size, uint64(seed))
+			c.start(c.all()...)
+			for range 2 {
+				spared := 1 + s.random.IntN(size)
+				c.settle()
+				s.putMostBack(w, spared)
+				c.await("all to run", func() bool { return !slices.ContainsFunc(c.all(), func(n int) bool { return c.at(n).Status().Booting }) })
+				// Now there is no majority without the spared disk.
+				down := c.others(spared)[:size/2]
+				c.stop(down...)
+				if w.insist(c, c.others(spared)[size-2], "afterwards ", 5); len(w.faults) > 0 {
+					t.Fatal(w.faults[0])
+				}
+				c.start(down...)
+			}
 		})
 	}
 }
