@@ -71,7 +71,7 @@ func (s *server) awaitOpen(ctx context.Context) error {
 func (s *server) openIfDue(ctx context.Context, t *tenure, now *committed) {
 	known, seemsNew := s.ended(), s.seemsNew(now)
 	t.mu.Lock()
-	open, waiting := t.roll.Decide(now.State, now.entries, known.Plants, clock.Now())
+	open, waiting := t.roll.Decide(now.State, now.entries, known.plantsBeyond(now.State), clock.Now())
 	if size := now.opened.Replicas; size != 0 && size != len(s.replicas) && !s.sized.Load() {
 		waiting = fmt.Sprintf("HQ's log is that of %d replicas, and `replicas` lists %d: list them all.", size, len(s.replicas))
 	}

@@ -19,6 +19,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
+	"kestrel/internal/ui"
 )
 
 // hang takes a lock that is held over the disk, as a write that hangs does.
@@ -41,18 +42,95 @@ func (a *agent) awaitRefusal(n int) {
 	}
 }
 
+// cutPower stops the replicas at once, and starts them again.
+func (c *cluster) cutPower(numbers ...int) {
+	var cut sync.WaitGroup
+	for _, n := range numbers {
+		cut.Go(c.stops[n-1])
+	}
+	cut.Wait()
+	c.start(numbers...)
+}
+
+func TestASignOutAndARotationOutlastAPowerCutAtTheirAcknowledgement(t *testing.T) {
+	session := ui.Session{Name: "ann", Expires: 1}
+	for name, change := range map[string]func(c *cluster, leader int) error{
+		"sign-out": func(c *cluster, leader int) error { return c.servers[leader].SignOut(c.Context(), session) },
+		"rotation": func(c *cluster, _ int) error {
+			return second(c.admin.RotatePlanKey(c.Context(), api.Options{Reason: "leaked"}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newFleet(t)
+			leader, other, dead := c.leader()
+			c.stop(dead)
+			must(0, change(c, leader))
+			c.cutPower(leader, other)
+			for _, n := range []int{leader, other} {
+				if now := c.servers[n].machine.current.Load(); now.PlanKey == 0 && !now.signOuts.Has(session) {
+					t.Errorf("hq/%d has not applied it", n)
+				}
+			}
+		})
+	}
+}
+
+func (c *cluster) loseLogs(numbers ...int) {
+	c.stop(numbers...)
+	for _, n := range numbers {
+		must(0, os.RemoveAll(filepath.Join(c.data(n), "log")))
+	}
+}
+
+func TestAReplicaThatHasLostItsLogChecksItsModelsOnceItHasAnother(t *testing.T) {
+	c := newFleet(t)
+	model := c.model("v2").Model
+	for n := 1; n <= 3; n++ {
+		c.await("a copy", func() bool { return c.servers[n].shelf.store.Has(model.Digest) })
+	}
+	c.loseLogs(3)
+	c.flipBit(3, model)
+	c.start(3)
+	c.await("the repair", func() bool { return c.holds(3, model) })
+}
+
+func TestAnHQThatTakesItselfForNewRemovesNoModel(t *testing.T) {
+	c := newFleet(t)
+	model := c.model("v2").Model
+	c.await("a copy", func() bool { return c.servers[1].shelf.store.Has(model.Digest) })
+	c.loseLogs(1, 2, 3)
+	for n := 1; n <= 3; n++ {
+		must(0, MarkNew(c.data(n)))
+	}
+	c.start(1, 2, 3)
+	c.leader()
+	if c.servers[1].sweepOnce(t.Context()); !c.holds(1, model) {
+		t.Error("the files are gone")
+	}
+}
+
+func TestHQAwaitsNoPlantThatWasShutWhileItsLeaderWasDown(t *testing.T) {
+	c := newFleet(t)
+	a := c.enrolAgent()
+	c.await("the plant to be noted", func() bool { return len(c.servers[1].ended().Plants) > 0 })
+	before := c.servers[1].ended()
+	a.revoke()
+	c.stop(1, 2, 3)
+	for n := 1; n <= 3; n++ { // any of them may come to lead
+		must(0, durable.Save(filepath.Join(c.identity(n), endedFile), endedFormat, before))
+	}
+	c.start(1, 2, 3)
+	c.leader()
+	c.publish("v3")
+}
+
 func TestARollbackReachesAPlantAfterAPowerCutAtItsAcknowledgement(t *testing.T) {
 	c := newFleet(t)
 	leader, other, dead := c.leader()
 	a := c.agent("p01")
 	c.stop(dead)
 	must(c.admin.Rollback(t.Context(), "v2", "", api.Options{}))
-	var cut sync.WaitGroup
-	for _, n := range []int{leader, other} {
-		cut.Go(c.stops[n-1])
-	}
-	cut.Wait()
-	c.start(leader, other)
+	c.cutPower(leader, other)
 	for _, n := range []int{leader, other} {
 		request := rpc.PlanRequest{After: math.MaxUint32, Versions: []plan.Version{"v2"}}
 		if answer, err := rpc.Call[rpc.PlanAnswer](t.Context(), a.http, c.addrs[n-1], rpc.PathPlan, request); !slices.Contains(answer.Withdrawn, "v2") {

@@ -10,6 +10,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/ui"
 )
@@ -31,8 +32,18 @@ type ended struct {
 	SignOuts ui.SignOuts `json:"sign_outs,omitempty"`
 	// Plants has those that had enrolled when HQ was last open. With an old or empty log it waits for them all the same.
 	Plants []fleet.PlantID `json:"plants,omitempty"`
+	// PlantsAt is the history in which they were noted. Release 4 kept none.
+	PlantsAt plan.Head `json:"plants_at,omitzero"`
 	// Partial says that the file was damaged. It stays so until the list is whole, so that a restart finds the same.
 	Partial bool `json:"partial,omitempty"`
+}
+
+// plantsBeyond returns Plants, unless the state is later. A replica that was down has missed those that were retired since.
+func (e ended) plantsBeyond(s *rollout.State) []fleet.PlantID {
+	if e.PlantsAt.Seq > 0 && s.Continues(e.PlantsAt) {
+		return nil
+	}
+	return e.Plants
 }
 
 // endings is every revocation and rotation that this replica has seen, whatever has become of its data folder since.
@@ -94,7 +105,7 @@ func (e *endings) learn(theirs ended) {
 		next.SignOuts = next.SignOuts.WithAll(theirs.SignOuts)
 	}
 	if e.known.Partial {
-		next.Plants = theirs.Plants
+		next.Plants, next.PlantsAt = theirs.Plants, theirs.PlantsAt
 	}
 	if !reflect.DeepEqual(next, e.known) {
 		e.known, e.unsaved, e.enforced = next, true, false
@@ -108,7 +119,7 @@ func (e *endings) save(now *committed, open bool) error {
 	e.mu.Lock()
 	e.add(now)
 	if plants := now.Enrolled(); open && (e.known.Partial || !slices.Equal(plants, e.known.Plants)) {
-		e.known.Plants, e.known.Partial, e.unsaved = plants, false, true
+		e.known.Plants, e.known.PlantsAt, e.known.Partial, e.unsaved = plants, now.Head(), false, true
 	}
 	known, due := e.known, e.unsaved
 	e.unsaved = false

@@ -127,24 +127,28 @@ func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.Model
 	}
 }
 
-// sweep removes the models that HQ no longer needs, and completes the records of the others.
 func (s *server) sweep(ctx context.Context) error {
 	for clock.Sleep(ctx, sweepInterval) {
-		// A stale state would not name the newest models, and a blank one may be that of an HQ which has lost its log.
-		if s.barrier(ctx, api.Patience) != nil || s.machine.state().Blank() {
-			continue
-		}
-		if err := s.shelf.tidy(clock.Now()); err != nil {
-			slog.Error("cannot remove old models", "error", err)
-		}
-		if t, _ := s.leading(); t != nil && s.machine.state().Upgraded() {
-			weights := s.shelf.unnotedWeights(s.machine.state())
-			bounded, cancel := context.WithTimeout(ctx, api.Patience)
-			_, _ = s.commit(bounded, proposal{Request: rollout.Request{By: api.ByGate, Command: weights}}) // the next sweep tries again
-			cancel()
-		}
+		s.sweepOnce(ctx)
 	}
 	return nil
+}
+
+// sweepOnce removes the models that HQ no longer needs, and completes the records of the others.
+func (s *server) sweepOnce(ctx context.Context) {
+	// A stale state would not name the newest models, and a blank one may be that of an HQ which has lost its log.
+	if s.barrier(ctx, api.Patience) != nil || s.machine.state().Blank() {
+		return
+	}
+	if err := s.shelf.tidy(clock.Now()); err != nil {
+		slog.Error("cannot remove old models", "error", err)
+	}
+	if t, _ := s.leading(); t != nil {
+		weights := s.shelf.unnotedWeights(s.machine.state())
+		ctx, cancel := context.WithTimeout(ctx, api.Patience)
+		defer cancel()
+		_, _ = s.commit(ctx, proposal{Request: rollout.Request{By: api.ByGate, Command: weights}}) // the next sweep tries again
+	}
 }
 
 // unnotedWeights returns those of the stored models whose records, from an earlier release, have none.
