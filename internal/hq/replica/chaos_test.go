@@ -376,7 +376,9 @@ func TestAMajorityHoldsEachChangeAfterMostDisksGoBack(t *testing.T) {
 				spared := 1 + s.random.IntN(size)
 				c.settle()
 				s.putMostBack(w, spared)
-				c.await("all to run", func() bool { return !slices.ContainsFunc(c.all(), func(n int) bool { return c.at(n).Status().Booting }) })
+				c.await("all to run", func() bool {
+					return !slices.ContainsFunc(c.all(), func(n int) bool { return c.at(n).Status().Booting })
+				})
 				// Now there is no majority without the spared disk.
 				down := c.others(spared)[:size/2]
 				c.stop(down...)
