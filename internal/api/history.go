@@ -46,6 +46,8 @@ type Entry struct {
 	LeftOut []fleet.Scope `json:"left_out,omitempty"`
 	// RolledBackIn is the plant that has rolled Version back for itself alone.
 	RolledBackIn fleet.PlantID `json:"rolled_back_in,omitempty"`
+	// Token is the name of the token that the change has made. Releases before 5 recorded none.
+	Token string `json:"token_name,omitempty"`
 	// SwitchesTwoPeople says that a fleet file has turned that setting on or off.
 	SwitchesTwoPeople bool `json:"switches_two_people,omitempty"`
 	// Request is the id of the request, and Command the hash of what it asked for.

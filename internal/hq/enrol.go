@@ -125,7 +125,7 @@ func (s *server) ratify(ctx context.Context, from pki.Name, in rpc.Spare) error 
 	if !s.knowsLeader() {
 		return errNotLeader
 	}
-	if len(in.Holders)+len(in.Agents) > 0 {
+	if len(in.Holders)+len(in.Agents) > 0 || in.Endings != nil {
 		return s.takeHolders(ctx, from, in)
 	}
 	claim, err := s.authority.Examine(pki.Application{Request: in.Request})
@@ -147,6 +147,9 @@ func (s *server) takeHolders(ctx context.Context, from pki.Name, in rpc.Spare) e
 			return rpc.Errorf(http.StatusForbidden, "%s may speak only for the nodes of its plant", from)
 		}
 	}
+	if err := s.takeEndings(ctx, from.Plant(), in.Endings); err != nil {
+		return err
+	}
 	seen := trust.Seen{Holders: in.Holders, Admitted: in.Admitted, Expires: newExpiry()}
 	for _, application := range in.Agents {
 		claim, err := s.authority.Examine(application)
@@ -155,6 +158,18 @@ func (s *server) takeHolders(ctx context.Context, from pki.Name, in rpc.Spare) e
 		}
 	}
 	return s.commitForPlant(ctx, from.Plant(), rollout.Trust(seen))
+}
+
+// takeEndings commits the revocations that an agent can prove, and HQ has lost. shown may be nil.
+func (s *server) takeEndings(ctx context.Context, plant fleet.PlantID, shown *pki.Endings) error {
+	if shown == nil {
+		return nil
+	}
+	revoked, planKey, err := s.identity.OpenEndings(shown, plant)
+	if err != nil {
+		return rpc.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return s.commitForPlant(ctx, plant, rollout.Relearn{Revoked: revoked, PlanKey: planKey})
 }
 
 func newExpiry() time.Time { return time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife) }

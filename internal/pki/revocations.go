@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -32,17 +33,55 @@ func (a *Authority) SignRevocations(r plan.Revocations) (plan.Signed, error) {
 	return plan.Signed{Body: body, Signature: signature}, err
 }
 
-// TakeList puts a signed list in force. The machine keeps it to pass on, unless it has one that says at least as much.
-func (id *Identity) TakeList(signed plan.Signed) error {
+func (id *Identity) openList(signed plan.Signed, plant fleet.PlantID) (List, error) {
 	list := List{ID: signed.ListID(), Signed: signed}
 	if id.ca.CheckSignature(x509.ECDSAWithSHA256, append([]byte(listContext), signed.Body...), signed.Signature) != nil {
-		return errors.New("the signature on a list of revocations is not HQ's")
+		return list, errors.New("the signature on a list of revocations is not HQ's")
 	}
 	if err := json.Unmarshal(signed.Body, &list.says); err != nil {
-		return fmt.Errorf("read a list of revocations: %w", err)
+		return list, fmt.Errorf("read a list of revocations: %w", err)
 	}
-	if list.says.Plant != id.Name.Plant() {
-		return fmt.Errorf("the list of revocations is for plant %s, not %s", list.says.Plant, id.Name.Plant())
+	if list.says.Plant != plant {
+		return list, fmt.Errorf("the list of revocations is for plant %s, not %s", list.says.Plant, plant)
+	}
+	return list, nil
+}
+
+// Endings is a machine's proof of what HQ has revoked and retired.
+type Endings struct {
+	Lists    []plan.Signed `json:"lists,omitempty"`
+	PlanKeys Lineage       `json:"plan_keys"`
+}
+
+// Endings returns the machine's own.
+func (id *Identity) Endings() *Endings {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	e := &Endings{PlanKeys: id.planKeys}
+	for _, list := range id.lists {
+		e.Lists = append(e.Lists, list.Signed)
+	}
+	return e
+}
+
+// OpenEndings returns what a machine of the plant can prove to be revoked there, and the number of its newest plan key.
+func (id *Identity) OpenEndings(e *Endings, plant fleet.PlantID) (revoked plan.Revocations, planKey int, _ error) {
+	revoked.Plant = plant
+	for _, signed := range e.Lists {
+		list, err := id.openList(signed, plant)
+		if err != nil {
+			return revoked, 0, err
+		}
+		revoked.Add(list.says)
+	}
+	return revoked, len(e.PlanKeys.Keys) - 1, e.PlanKeys.check(id.ca)
+}
+
+// TakeList puts a signed list in force. The machine keeps it to pass on, unless it has one that says at least as much.
+func (id *Identity) TakeList(signed plan.Signed) error {
+	list, err := id.openList(signed, id.Name.Plant())
+	if err != nil {
+		return err
 	}
 	id.mu.Lock()
 	defer id.mu.Unlock()

@@ -37,6 +37,8 @@ type Spare struct {
 	Admitted map[plan.KeyID]plan.Admission `json:"admitted,omitempty"`
 	// Agents comes with Holders. It has a request and certificate for each key of the plant's agents that is not ended.
 	Agents []pki.Application `json:"agents,omitempty"`
+	// Endings comes with Holders too, in case HQ has lost them. An agent of release 4 shows none.
+	Endings *pki.Endings `json:"endings,omitempty"`
 }
 
 // Holders has the keys that HQ knows to hold the names of a plant's nodes, unless they are revoked.

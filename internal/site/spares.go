@@ -167,14 +167,16 @@ func (s *site) answers(node fleet.NodeID) bool {
 func (s *site) keepSpares(ctx context.Context) {
 	var shared, reported *spare.Book
 	var due time.Duration
+	var toldLeader uint64
 	for ok, failing := true, false; ok; ok = clock.Sleep(ctx, sparesPace) {
 		err := s.spares.change(func(b spare.Book) spare.Book { return b.Lapsing(s.answers) })
 		if err != nil && !failing {
 			slog.Error("cannot save the list of the nodes' keys", "error", err)
 		}
 		failing = err != nil
-		if clock.Now() >= due {
-			reported, due = nil, clock.Now()+holdersPace
+		// A plant that has diverged gets no plan of a new run, and can tell only that HQ has another leader.
+		if leader := s.tenure(); clock.Now() >= due || leader != toldLeader {
+			reported, due, toldLeader = nil, clock.Now()+holdersPace, leader
 		}
 		now := s.spares.book.Load()
 		if now != shared {
@@ -213,7 +215,7 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 		o.Stage = spare.Reported
 		_ = s.spares.change(func(b spare.Book) spare.Book { return b.With(spare.Book{Orders: []spare.Order{o}}) }) // if this fails, HQ hears it again
 	}
-	keys := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{}, Admitted: map[plan.KeyID]plan.Admission{}}
+	keys := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{}, Admitted: map[plan.KeyID]plan.Admission{}, Endings: s.Identity.Endings()}
 	for _, h := range book.Holders {
 		o, admitted := book.Last(h.Node, func(o spare.Order) bool { return o.Key == h.Key })
 		switch {
@@ -247,4 +249,10 @@ func (s *site) connected() bool {
 	defer s.mu.Unlock()
 	_, connected := s.rules.Link(clock.Now())
 	return connected
+}
+
+func (s *site) tenure() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rules.Tenure()
 }

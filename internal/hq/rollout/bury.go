@@ -54,11 +54,14 @@ func (d *draft) bury(dead *State) {
 		}
 	}
 	d.keepRefusals(dead.Refusals)
+	before := d.State
 	d.trust().BuryKeys(&dead.Records)
 	d.trust().BuryEndings(&dead.Records)
 	ended, _ := Ended{}.With(dead)
 	d.endAgain(ended)
-	d.revokeMadeSince(dead)
+	d.revokeMadeSince(ended, &before, d.Beyond(dead))
+	ours, _ := Ended{}.With(&before)
+	d.revokeMadeSince(ours, dead, dead.Beyond(&d.State))
 	for name, hook := range d.LiveWebhooks() {
 		if theirs := dead.Webhooks[name]; theirs.Removed && theirs.Created.Equal(hook.Created) {
 			d.put(Patch{Records: trust.Records{Webhooks: map[string]trust.Webhook{name: theirs}}})
@@ -71,23 +74,6 @@ func (d *draft) bury(dead *State) {
 	d.buryGuards(dead)
 	d.awaitIdle(dead.Enrolled())
 	d.keepAsNotes(dead)
-}
-
-// revokeMadeSince ends the tokens that this history has had from a token after the other had revoked that, and what they made in turn.
-func (d *draft) revokeMadeSince(dead *State) {
-	for _, e := range d.Beyond(dead) {
-		revoked := d.Tokens[e.By].Revoked
-		if e.Action != api.ActionCreateToken || revoked.IsZero() || !revoked.Before(e.Time) {
-			continue
-		}
-		for name, t := range d.Tokens {
-			if t.Revoked.IsZero() && t.Created.Equal(e.Time) && slices.Contains(strings.Fields(e.Summary), name) {
-				t.Revoked = revoked
-				d.trust().SaveToken(t)
-				d.detail("token %s is revoked, since %s made it after its own revocation", name, e.By)
-			}
-		}
-	}
 }
 
 // knowsAuthor reports whether the version is withdrawn, and HQ has more than a plant's plan to show for that.

@@ -33,7 +33,7 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 		return nil
 	}
 	u := cmp.Or(d.Unconfirmed[c.Plant], &Unconfirmed{})
-	next := &Unconfirmed{Diverged: true, Files: map[plan.Version]plan.Files{}, Tokens: slices.Concat(u.Tokens, without(p.Tokens, among(u.Tokens)))}
+	next := &Unconfirmed{Diverged: true, PlanKey: p.Key, Files: map[plan.Version]plan.Files{}, Tokens: slices.Concat(u.Tokens, without(p.Tokens, among(u.Tokens)))}
 	next.Joins = slices.Concat(u.Joins, without(p.Joins, func(j plan.Join) bool { return slices.ContainsFunc(u.Joins, j.Same) }))
 	for v := range p.Models {
 		next.Files[v] = p.Files(v)
@@ -192,7 +192,7 @@ func (c Rejoin) decide(d *draft) error {
 	}
 	d.put(Patch{
 		Rejoined:    map[fleet.PlantID]plan.Runs{c.Plant: covered},
-		Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: {Since: d.raise()}},
+		Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: {Since: d.raise(), PlanKey: d.PlanKey}},
 	})
 	d.say(api.ActionRejoin, "", "%s leaves its plan of epoch %d for HQ's", c.Plant, c.Plan.Epoch)
 	return nil

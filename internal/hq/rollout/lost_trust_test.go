@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -33,6 +34,63 @@ func TestARevokedTokensOrderDoesNotPassForItsNamesakes(t *testing.T) {
 		decision, _ := o.Settle(order, "")
 		if _, rollsBack := decision.Command.(Rollback); rollsBack != stands {
 			t.Errorf("the order of a token that is in force: %v, is settled by %T", stands, decision.Command)
+		}
+	}
+}
+
+func TestWhatALostRevocationWouldHaveKeptFromBeingMadeIsRevoked(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), token("ann", plan.Admin))
+	earlier := &office{t, old, request(nil).Time.Add(-time.Hour)}
+	earlier.does(FirstAdmin, token("earlier", plan.Admin))
+	lost := commit(t, earlier.State, RevokeToken{FirstAdmin}, RevokeToken{dana.name})
+
+	o := &office{t, commit(t, earlier.State, Open{Run: 2}), request(nil).Time.Add(time.Hour)}
+	for _, made := range [][2]string{{FirstAdmin, "relay"}, {"relay", "thief"}, {dana.name, "danas"}, {erik.name, "eriks"}, {"ann", "role"}} {
+		o.does(made[0], token(made[1], plan.Admin))
+	}
+	o.now = o.now.Add(time.Hour)
+	o.does("thief", RevokeToken{"relay"})
+	o.does("ann", RevokeToken{FirstAdmin})
+	for way, s := range map[string]*State{
+		"a copy": commit(t, o.State, Bury{Plant: "p1", Copy: lost}),
+		"a plan": commit(t, o.State, Diverge{Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}}),
+	} {
+		for name, want := range map[string]bool{"earlier": true, "eriks": true, "role": true, "thief": false, "danas": false} {
+			if inForce := s.Tokens[name].Revoked.IsZero(); inForce != want {
+				t.Errorf("after %s, %s is in force: %v", way, name, inForce)
+			}
+		}
+	}
+}
+
+func TestAClockThatStepsBackCostsNoAdminTheirNextToken(t *testing.T) {
+	old := founded(t, grid(1, 1))
+	o := &office{t, old, request(nil).Time}
+	o.does(FirstAdmin, token("next", plan.Admin))
+	o.now = o.now.Add(-time.Hour)
+	o.does("next", RevokeToken{FirstAdmin})
+	ended, _ := Ended{}.With(o.State)
+	if s := commit(t, o.State, Bury{Plant: "p1", Copy: commit(t, old, Open{Run: 2, Ended: ended})}); !s.Tokens["next"].Revoked.IsZero() {
+		t.Error("the token is revoked, although it was made before its maker was")
+	}
+}
+
+func TestANewMachineTakesNoPlanKeyOlderThanItsPlantCanHave(t *testing.T) {
+	rotated, opens := commit(t, founded(t, grid(1, 1)), RotatePlanKey{}), Open{Run: 2, Plants: []fleet.PlantID{"p1"}}
+	lost := commit(t, rotated, joinToken)
+	diverged := commit(t, divergedFrom(t, rotated, lost), RotatePlanKey{})
+	shown := Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}
+	for name, c := range map[string]struct {
+		*State
+		want int
+	}{
+		"unheard since a start":           {commit(t, rotated, opens), 1},
+		"unheard since before a rotation": {commit(t, rotated, opens, RotatePlanKey{}, opens), 1},
+		"diverged":                        {diverged, 1},
+		"rejoined":                        {commit(t, diverged, Rejoin{Divergence: shown}), 2},
+	} {
+		if got := c.PlanKeyFor("p1"); got != c.want {
+			t.Errorf("%s: the key is %d, not %d", name, got, c.want)
 		}
 	}
 }

@@ -172,6 +172,8 @@ type Unconfirmed struct {
 	Nodes []fleet.NodeID `json:"nodes,omitempty"`
 	// Offers has the Since of each release that some line had yet to take when HQ opened without the plant.
 	Offers []plan.Epoch `json:"offers,omitempty"`
+	// PlanKey is the key of that other plan, or else the one that was in force when HQ began to wait. Release 4 recorded none.
+	PlanKey int `json:"plan_key,omitempty"`
 	// Diverged says that it has named such a plan.
 	Diverged bool `json:"diverged,omitempty"`
 	// Files, Tokens and Joins have the versions and tokens of that plan, so that those which HQ has lost can still be ended.
@@ -194,7 +196,7 @@ func (s *State) MayHaveOtherRoster(plant fleet.PlantID) bool {
 func (d *draft) awaitIdle(plants []fleet.PlantID) {
 	for _, id := range without(plants, among(d.Enrolled())) {
 		u := *cmp.Or(d.Unconfirmed[id], &Unconfirmed{})
-		u.Nodes, u.WasAtWork = nil, true
+		u.Nodes, u.WasAtWork, u.PlanKey = nil, true, d.PlanKeyFor(id)
 		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{id: &u}})
 	}
 }
@@ -225,7 +227,7 @@ func (d *draft) awaitWord(plants ...fleet.PlantID) {
 	unconfirmed := map[fleet.PlantID]*Unconfirmed{}
 	for _, id := range plants {
 		u := *cmp.Or(d.Unconfirmed[id], &Unconfirmed{})
-		u.Nodes = nil
+		u.Nodes, u.PlanKey = nil, d.PlanKeyFor(id)
 		unconfirmed[id] = &u
 	}
 	d.put(Patch{Unconfirmed: unconfirmed})

@@ -24,6 +24,9 @@ func (c trusting[C]) decide(d *draft) error {
 			return err
 		}
 	}
+	if create, is := any(c.Command).(trust.CreateToken); is {
+		d.entry.Token = create.Name
+	}
 	return c.Command.Decide(d.trust())
 }
 

@@ -89,6 +89,9 @@ func addsToken(old, next *plan.Plan) bool {
 		slices.ContainsFunc(next.Tokens, func(t plan.Token) bool { return !slices.Contains(old.Tokens, t) })
 }
 
+// Tenure returns a number that changes with HQ's leader.
+func (a *Agent) Tenure() uint64 { return a.link.last.Tenure }
+
 // ShownEpoch returns the epoch for a status. A revocation counts as heard only once it is saved.
 func (a *Agent) ShownEpoch() plan.Epoch {
 	if sameTrust(a.saved.Memory.Plan, a.memory.Plan) {

@@ -1,0 +1,12 @@
+# Tokens that a revoked admin had made outlived the finding of the revocation
+
+**Found by** a model that read [the earlier fix](a-revoked-token-founded-hq-anew.md), which found a token by its entry's summary and time. Another showed four faults in it, on the rules:
+
+- It ran for a copy of the log, and not for a plan.
+- It missed a person's session.
+- A thief who made a second token with the first, and revoked the first, kept the second.
+- After a clock had stepped back, it revoked an admin's rightful successor.
+
+**Fix.** An entry names the token that it has made, and a plan dates the revocation of an admin token. One function follows the chain for both. `TestWhatALostRevocationWouldHaveKeptFromBeingMadeIsRevoked` and `TestAClockThatStepsBackCostsNoAdminTheirNextToken` failed first.
+
+**Cost.** Two fields, which release 4 ignores. What it has recorded is not followed. Nothing dates the end of a session, so all that such a session has made since the histories parted is revoked. Webhooks and other changes by a revoked admin stay, and are in the history.
