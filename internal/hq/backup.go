@@ -41,8 +41,9 @@ type backupLabel struct {
 	State   plan.Digest `json:"state_sha256"`
 	// Sum is the hash of those fields that the state cannot vouch for. Backups of releases 1 and 2 have none.
 	Sum plan.Digest `json:"label_sha256,omitzero"`
-	// seal is that of the file's header.
-	seal string
+	// records are the PAX records of the file's header, and seal is one of them.
+	records map[string]string
+	seal    string
 }
 
 func (l backupLabel) sum() plan.Digest {
@@ -111,7 +112,7 @@ func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, 
 	if err != nil {
 		return label, nil, badBackup(err)
 	}
-	label.seal = header.PAXRecords[sealRecord]
+	label.records, label.seal = header.PAXRecords, header.PAXRecords[sealRecord]
 	raw, err := readEntry(archive, header, labelFile, maxLabel)
 	if err != nil {
 		return label, nil, err

@@ -54,3 +54,17 @@ func TestUnderTwoPeopleAnAdminRestoresOnlyWhatHQHasWritten(t *testing.T) {
 		t.Errorf("another replica does not know the seal %q of a true backup: %v", label.seal, err)
 	}
 }
+
+func TestEveryFlippedBitInABackupsSealIsFound(t *testing.T) {
+	whole := newFleet(t).backup()
+	must(VerifyBackup(t.Context(), bytes.NewReader(whole)))
+	for at := bytes.Index(whole, []byte(sealRecord)); whole[at] != '\n'; at++ {
+		for _, bit := range []byte{1, 32} {
+			damaged := bytes.Clone(whole)
+			damaged[at] ^= bit
+			if _, err := VerifyBackup(t.Context(), bytes.NewReader(damaged)); err == nil {
+				t.Fatalf("byte %d is damaged, and it passes", at)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,7 @@ func VerifyBackup(ctx context.Context, r io.Reader) (BackupContents, error) {
 		contents.Models = append(contents.Models, m.Version)
 	}
 	_, err = readBackupRest(ctx, archive, label, state, modelstore.CheckUpload)
-	return contents, err
+	return contents, cmp.Or(err, checkSealRecords(label.records))
 }
 
 // VerifyIdentity checks that a replica of the cluster could start with the identity folder.
