@@ -70,13 +70,14 @@ func (r *run) awaitTracks(ctx context.Context, test func(fleet.TrackID, plan.Ver
 
 // close shows that the fleet still does its job: a version goes to every node, outlasts a cold start and a stale
 // replica's stop order, and is rolled back from every node through a deposed leader. Meanwhile a product is parked, loses
-// its version and returns.
+// its version and returns in trays, while a camera asks for a name that is broken for good.
 func (r *run) close(ctx context.Context) error {
 	last, err := r.desk.newRelease(rand.New(rand.NewPCG(r.Seed, 0)), "", goodRecall, nil)
 	if err != nil {
 		return err
 	}
 	r.Logf("closing with a rollout of %s, and its rollback", last.Version)
+	defer background(ctx, func(error) {}, r.askForBroken)()
 	var both errgroup.Group
 	both.Go(func() error { return r.desk.shipLast(ctx, last) })
 	both.Go(func() error { return r.withdrawWhileParked(ctx) })
@@ -94,14 +95,23 @@ func (r *run) close(ctx context.Context) error {
 	if err := r.changeOver(ctx, shaft, false); err != nil {
 		return err
 	}
-	if err := r.suspendWithRevokedToken(ctx, last.Version); err != nil {
+	both.Go(func() error { return r.repeatTrays(ctx) })
+	both.Go(func() error { return r.withdrawLast(ctx, last.Version) })
+	return both.Wait()
+}
+
+func (r *run) withdrawLast(ctx context.Context, last plan.Version) error {
+	if err := r.awaitStandIn(ctx, last); err != nil {
 		return err
 	}
-	withdrawn, err := r.rollBackAtDeposedLeader(ctx, last.Version)
+	if err := r.suspendWithRevokedToken(ctx, last); err != nil {
+		return err
+	}
+	withdrawn, err := r.rollBackAtDeposedLeader(ctx, last)
 	if err != nil {
 		return err
 	}
-	return r.awaitJudging(ctx, func(v plan.Version, epoch plan.Epoch) bool { return v != last.Version && epoch >= withdrawn })
+	return r.awaitJudging(ctx, func(v plan.Version, epoch plan.Epoch) bool { return v != last && epoch >= withdrawn })
 }
 
 // awaitLabels waits until each agent holds every label that either has acknowledged so far.

@@ -51,7 +51,7 @@ plants:
       - {id: l01, nodes: [n1, {id: n2, slots: 1}]}
       - {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}
       - {id: l03, nodes: 2, slots: 1, models: [shaft, hub, flange, knuckle]}
-      - {id: l04, nodes: 2, slots: 4, models: [bore, shaft, hub, flange, knuckle]}
+      - {id: l04, nodes: 2, slots: 4, models: [bore, shaft, hub, flange, knuckle, broken]}
   - id: p03
     lines:
       - {id: l01, nodes: 1}

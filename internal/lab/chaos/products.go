@@ -48,6 +48,9 @@ func (r *run) writeFirsts(options *lab.Options) (firsts []check.Release, err err
 		}
 		v := lab.FirstVersionOf(name)
 		first := check.Release{Version: v, Name: name, Model: model(string(v), goodRecall)}
+		if name == broken {
+			first.Model.Overrides = []runtime.Override{{Scope: fleet.Everything, LoadFails: new(true)}}
+		}
 		firsts, options.Models[name] = append(firsts, first), filepath.Join(options.Dir, "firsts", string(name))
 		if err := runtime.WriteSim(options.Models[name], first.Model, modelSize); err != nil {
 			return nil, err

@@ -26,6 +26,7 @@ type Record struct {
 	calls      []Call
 	faults     []Fault
 	coldStarts []ColdStart
+	standIns   []traffic.Attempt
 	history    []*api.Entry
 	tracks     map[nodeTrack]*seen
 	runs       map[fleet.LineID][]run
@@ -130,6 +131,8 @@ func (r *Record) Add(e Event) {
 		r.faults = append(r.faults, *e.Fault)
 	case e.ColdStart != nil:
 		r.coldStarts = append(r.coldStarts, *e.ColdStart)
+	case e.Attempt != nil && e.Attempt.Unreadable != "":
+		r.standIns = append(r.standIns, *e.Attempt)
 	case e.Attempt != nil:
 		r.addAttempt(*e.Attempt)
 	case e.Changeover != nil:

@@ -32,6 +32,7 @@ func (r *Record) checkStamps(t *timeline) Finding {
 	}
 	f.count(verdicts, "verdicts")
 	f.count(switches, "switches of version")
+	r.checkStandIns(&f)
 	return f
 }
 

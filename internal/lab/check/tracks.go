@@ -75,12 +75,44 @@ func (r *Record) judgedAny(node fleet.NodeID, from, to time.Duration) bool {
 // A fault can cost a node the announcement.
 func (r *Record) changingOver(node *seen, part traffic.Part) bool {
 	x, ok := r.runThrough(part.Model.On(part.Line), part.Due, part.Due)
-	if !ok || x.At == 0 || part.Due > x.At+changeoverLimit || node.judgedWithin(x.At, part.Due) {
+	if !ok || x.At == 0 || part.Due > x.At+changeoverLimit || node.judgedWithin(x.At, part.Due) || r.keptSlot(node, x) {
 		return false
 	}
 	return !x.Prepared || slices.ContainsFunc(r.faults, func(f Fault) bool {
 		return f.Down && f.hits(fleet.Scope(node.ID)) && f.Began < part.Done && !r.judgedAny(node.ID, f.Ending, x.Began)
 	})
+}
+
+// trayMemory is well within the time for which the manual says that a product which comes back counts as running.
+const trayMemory = 30 * time.Second
+
+// keptSlot reports whether the run is a further tray of a product that the node must still have loaded: it has lately judged
+// two, has a slot for every name that its line has had since, and no fault has hit it.
+func (r *Record) keptSlot(node *seen, x run) bool {
+	since, trays := x.At-trayMemory, 0
+	// A name that no camera of the record asks for may have a slot too.
+	names := map[fleet.ModelName]bool{"?": true}
+	for _, other := range r.runs[x.Line] {
+		if other.until > since && other.Began <= x.At {
+			names[other.Model] = true
+		}
+		if other.Model == x.Model && other.until > since && other.until < x.At && len(node.between(max(since, other.At), other.until)) > 0 {
+			trays++
+		}
+	}
+	return trays >= 2 && len(names) <= node.Budget() && !slices.ContainsFunc(r.faults, func(f Fault) bool {
+		return f.hits(fleet.Scope(node.ID)) && f.Began < x.until && f.Ended > r.trayBefore(x).At
+	})
+}
+
+// trayBefore returns the product's last run before this one.
+func (r *Record) trayBefore(x run) (last run) {
+	for _, other := range r.runs[x.Line] {
+		if other.Model == x.Model && other.At < x.At {
+			last = other
+		}
+	}
+	return last
 }
 
 // renunciation is a node's first report that it has saved a version's withdrawal, and does not serve that version.
@@ -129,14 +161,18 @@ func (r *Record) checkRenounced(f *Finding, node *seen, v plan.Version, said ren
 }
 
 func (r *Record) countChangeovers(f *Finding) {
-	count := map[bool]int{}
+	count, trays := map[bool]int{}, 0
 	for _, runs := range r.runs {
 		for i, x := range runs {
 			if slices.ContainsFunc(runs[:i], func(earlier run) bool { return earlier.Camera == x.Camera }) {
 				count[x.Prepared]++
 			}
+			if r.keptSlot(r.tracks[nodeTrack{r.line(x.Line).Nodes[0].ID, x.Model}], x) {
+				trays++
+			}
 		}
 	}
 	f.count(count[true], "prepared changeovers")
 	f.count(count[false], "unprepared changeovers")
+	f.note("%d repeated trays that had to find their slot", trays)
 }

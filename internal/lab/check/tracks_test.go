@@ -72,6 +72,11 @@ func TestBrokenHistoriesOfSeveralNamesAreFound(t *testing.T) {
 		"a name's epoch falls":      {changes, "n1 (hub) fell from epoch 5 to 4", func(s *story) { s.judgeHub(54, n1, "h1", 4) }},
 		"another name's withdrawal": {stamps, "its withdrawal under hub", func(s *story) { s.judgeHub(50.2, n1, "h1", 5); s.judge(50.5, n1, "v2", 4) }},
 		"prepared in vain":          {lines, "l01 (hub) had no serving node", func(s *story) { s.stallHubs(51.6) }},
+		"an unmarked stand-in": {stamps, "without a mark", func(s *story) {
+			s.judge(66, n1, "v1", 5)
+			s.judge(65, n1, "v0", 5)
+			s.attempts[len(s.attempts)-1].Unreadable = "v1"
+		}},
 		"a fault before the run": {lines, "l01 (hub) had no serving node", func(s *story) {
 			s.fault(45, 46, Effect{Down: true}, n1)
 			s.fault(45, 46, Effect{Down: true}, n2)

@@ -55,6 +55,8 @@ type trackWitness struct {
 	stampedAt, partAt, lostUntil time.Duration
 	// out says that the node has left the name's service by its own decision, while parts came.
 	out bool
+	// blind is a good version that has failed on the node's parts, until it or a later one serves there again.
+	blind plan.Version
 }
 
 func newCell(seed uint64, log func(string, ...any)) *cell {
@@ -197,6 +199,7 @@ func (c *cell) offer(n *node, model fleet.ModelName) bool {
 	}
 	if v != "" {
 		n.witness.judgedAt[model] = c.now
+		c.checkStandIn(n, model)
 		for _, addr := range t.MatesToTry() {
 			mate := c.plant.node(addr)
 			n.send(&mate.process, func() { c.tryOn(mate, model) })

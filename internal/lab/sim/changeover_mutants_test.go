@@ -83,7 +83,7 @@ var changeoverMutants = map[string][]mutant{
 	},
 	"a break costs no name its slot, and steady work no load": {
 		{"a break is no production", "node/swap/usage.go", "min(at-u.lastPart, longestStep)", "min(at-u.lastPart, time.Hour)"},
-		{"a second slot stays where it is", "node/swap/budget.go", "order = holdersFirst", "_ = holdersFirst"},
+		{"a second slot stays where it is", "node/swap/budget.go", "return cmp.Compare(b.room, a.room)", "return 0"},
 	},
 	"a changeover cuts a candidate's load short": {
 		{"the urgent load goes first", "node/swap/budget.go", "cmp.Compare(a.urgency(), b.urgency())", "0"},
@@ -103,9 +103,24 @@ var changeoverMutants = map[string][]mutant{
 	"a name with one slot takes no turn for a second opinion": {{"a spare needs a free slot", "node/swap/goal.go", " || t.cramped", ""}},
 	"a preparation that found no slot takes none in a break":  {{"a name that ran on keeps its slot", "node/swap/budget.go", "return c.ranOn", "return false"}},
 	"a parked name starts where a rollback has sent it":       {{"a chosen release comes first", "node/swap/stock.go", "head.Chosen && ", "false && "}},
+	"a correction takes the slot of a wrong announcement, also on a node that has missed it": {
+		{"a correction reaches the mates", "node/swap/usage.go", "own.Ranked[model] = n.now - u.ownRanked", ""},
+	},
+	"a line that has stopped its trays is soon prepared": {
+		{"a line that stands still awaits no tray", "node/swap/usage.go", " && n.before(n.usage.lastPart+pinnedFor+2*u.standstill)", ""},
+	},
+	"an announcement takes no slot in the usual pause between trays": {{"usual pauses are no standstill", "node/swap/usage.go", "+2*u.standstill", ""}},
+	"a load that hangs does not keep a node from stopping": {{"a long load keeps the last node", "node/swap/quit.go", "served+longestQuit", "served+quitPatience"}},
 	"a node stops only when a mate serves every name": {
 		{"a stop needs cover for every name", "node/swap/census.go", "!t.turn.request.risksNode() || len(others) == 0", "true"},
 	},
+}
+
+// trayMutants are for TestRepeatingTrays.
+var trayMutants = []mutant{
+	{"a name that comes back is running", "node/swap/usage.go", "return u.cameBack != longAgo && ", "return false && "},
+	{"a stand-in for a version that fails on parts marks", "node/swap/duty.go", " || t.standsInOnParts()", ""},
+	{"a load that may hang gives way", "node/swap/budget.go", "t.overdue = t.load.Version", ""},
 }
 
 // scenarioOf has the scenario of each of those.

@@ -45,7 +45,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants, slices.Collect(maps.Keys(scenarioOf))) {
+	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants, trayMutants, slices.Collect(maps.Keys(scenarioOf))) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -78,6 +78,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			if slices.Contains(replicaMutants, m) {
 				run = []string{"-run", "TestReplicas", ".", "-schedules", "2000"}
+			}
+			if slices.Contains(trayMutants, m) {
+				run = []string{"-run", "TestRepeatingTrays", ".", "-tray-schedules", "100", "-breaches", "1"}
 			}
 			if scenario := scenarioOf[m]; scenario != "" {
 				run = []string{"-run", "TestChangeovers/" + scenario, ".", "-line-seeds", "1"}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -175,11 +176,16 @@ var sharedNodes = map[string]func(c *cell){
 // returns at some moment of the third lap.
 func (c *cell) repeatTrays(models ...fleet.ModelName) {
 	c.runSteadily(models...)
-	tray := c.between(8*time.Second, 30*time.Second)
+	c.sendTrays(c.between(8*time.Second, 30*time.Second), models...)
+}
+
+func (c *cell) sendTrays(tray time.Duration, models ...fleet.ModelName) {
 	var send func(int)
 	send = func(i int) {
 		model := models[i%len(models)]
-		c.changeTo(model)
+		c.trace("a tray of %s begins", model)
+		maps.DeleteFunc(c.stations, func(other fleet.ModelName, _ *station) bool { return slices.Contains(models, other) })
+		c.startStation(model, cellPace)
 		c.stations[model].mustBeJudged = true
 		c.after(tray, func() { send(i + 1) })
 	}

@@ -55,6 +55,8 @@ type Attempt struct {
 	Verdict
 	Defective bool   `json:"defective,omitempty"`
 	Error     string `json:"error,omitempty"`
+	// Unreadable is a version that cannot read the frame.
+	Unreadable plan.Version `json:"unreadable,omitempty"`
 }
 
 // Part is what became of one part, as its station saw it.

@@ -77,6 +77,9 @@ func (m *simModel) Judge(ctx context.Context, part string, frame *Frame) (Result
 	if len(image.Data) == 0 {
 		return Result{}, fmt.Errorf("%w: the image is empty", ErrBadInput)
 	}
+	if m.oddFrames && string(image.Data) == "U"+m.Seed {
+		return Result{}, fmt.Errorf("%w: the model cannot read this image, as its odd_frames says", ErrBadInput)
+	}
 	if err := m.running.take(ctx, dueOf(ctx), func() error { return m.work(ctx, image.Data[0]) }); err != nil {
 		return Result{}, err
 	}

@@ -38,6 +38,7 @@ type Override struct {
 	// JudgeCrashes lets the model load, and crash when it is asked to judge.
 	JudgeCrashes *bool `json:"judge_crashes,omitempty"`
 	// OddFrames makes the model slow on an image that starts with S or H, and crash on one that starts with P.
+	// It cannot read one that is U and its seed.
 	OddFrames *bool `json:"odd_frames,omitempty"`
 }
 
