@@ -137,3 +137,13 @@ func (r Release) Across() Lag {
 
 // AwaitsTake reports whether HQ has yet to hear the line serve the release: at all, or since a lift.
 func (r Release) AwaitsTake() bool { return !r.Taken() || r.Lifted != 0 }
+
+// BeforeReturn returns the release that a line serves while it waits to return to the lifted ones, or else the head.
+func (rs Releases) BeforeReturn() Release {
+	for _, r := range rs {
+		if !r.AwaitsTake() {
+			return r
+		}
+	}
+	return rs.Head()
+}

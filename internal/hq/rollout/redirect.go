@@ -36,10 +36,16 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 		for line := range s.Good[model] {
 			r, place := s.Occupant(model.On(line))
 			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant())
-			lines[line] = lines[line] || s.isHead(line, name) || s.isTarget(line.Plant(), s.Good[model][line], name) || onTrial || reached.CoversLine(line) && s.Held(model.On(line))
+			lines[line] = lines[line] || s.isHead(line, name) || s.waitsOn(line, name) || s.isTarget(line.Plant(), s.Good[model][line], name) || onTrial || reached.CoversLine(line) && s.Held(model.On(line))
 		}
 	}
 	return lines
+}
+
+// waitsOn reports whether a hold has sent the line to v, and it has not returned since the lift.
+func (s *State) waitsOn(line fleet.LineID, v plan.Version) bool {
+	passedOver := func(r plan.Release) bool { return r.AwaitsTake() || s.HeldOn(line, r) }
+	return s.isTarget(line.Plant(), without(s.Good[s.NameOf(v)][line], passedOver), v)
 }
 
 // redirect makes a version the newest good one of the lines that leave another, and says what each will serve.
@@ -73,7 +79,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			moved[line], interim[line] = true, d.Releases(model.On(line)).Target().Version
 		case before.inShadow(line, from) && !stuck(line):
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
-		case d.SameFiles(good[0].Version, to):
+		case d.SameFiles(plan.Releases(good).BeforeReturn().Version, to):
 			whyNot[line] = "those are the same files"
 		case stuck(line):
 			moved[line] = true
@@ -82,7 +88,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		case repeat:
 			whyNot[line] = "a repeat moves only lines that have no good version, so it needs a rollout"
 		default:
-			moved[line], interim[line] = true, good[0].Version
+			moved[line], interim[line] = true, d.servesAtOnce(model.On(line))
 		}
 	}
 	untaken := map[fleet.LineID]bool{}
@@ -112,7 +118,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
 	})
 	d.entry.LeftOut = d.Fleet.Cover(func(line fleet.LineID) bool {
-		v := d.serves(model.On(line))
+		v := d.servesAtOnce(model.On(line))
 		gaveVerdicts := stuck(line) || !before.inShadow(line, from)
 		return whyNot[line] != "" && gaveVerdicts && (v == "" || !d.SameFiles(v, to) || d.heldFiles(line, v))
 	})
@@ -163,7 +169,7 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 			return ""
 		}
 		lines++
-		v := d.serves(d.NameOf(asked).On(line))
+		v := d.servesAtOnce(d.NameOf(asked).On(line))
 		if v == asked && !d.heldFiles(line, v) {
 			return fmt.Sprintf("will serve %s", v)
 		}
@@ -194,6 +200,15 @@ func (s *State) serves(track fleet.TrackID) plan.Version {
 	}
 	releases := s.Releases(track)
 	return cmp.Or(s.unheld(track.Line, releases).Head(), releases.Head(), releases.Target()).Version
+}
+
+// servesAtOnce is serves, but for a line that needs HQ's word, and so its change window, to return from a hold.
+func (s *State) servesAtOnce(track fleet.TrackID) plan.Version {
+	v, unheld := s.serves(track), s.unheld(track.Line, s.Releases(track))
+	if v != "" && v == unheld.Head().Version {
+		return unheld.BeforeReturn().Version
+	}
+	return v
 }
 
 // groupLines asks once for each line's kind, and yields each kind but "" with the scopes that cover its lines.

@@ -205,6 +205,7 @@ func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best pla
 	}
 	for i := range best {
 		best[i].DoubtCleared, best[i].LossAccepted = false, false // those are about the neighbour's own references
+		best[i].Lifted = 0                                        // the newcomer has nothing to return from
 		// The neighbour's own holds do not cover the newcomer, which must find out for itself.
 		if s.HeldOn(neighbour, best[i]) && !s.HeldOn(newcomer.ID, best[i]) && !s.OnlyHeld(model.On(neighbour)) {
 			best[i] = best[i].WithTaken(false)

@@ -44,7 +44,7 @@ func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.
 		}
 		serving, stuck := servers(line.Line, &row, plant.Settings, names)
 		candidate, _ := before.Candidate()
-		due := []plan.Version{candidate.Version, head(before.Good()), head(working(before))}
+		due := []plan.Version{candidate.Version, plan.Releases(before.Good()).Head().Version, head(working(before))}
 		if serving == 0 && !slices.ContainsFunc(due, func(v plan.Version) bool { return slices.Contains(names, v) }) {
 			continue
 		}
@@ -96,7 +96,7 @@ func unfit(before, after fence.Fence, working []plan.Release, row *account.Line)
 	return ""
 }
 
-func head(releases plan.Releases) plan.Version { return releases.Head().Version }
+func head(releases plan.Releases) plan.Version { return releases.BeforeReturn().Version }
 
 // LosesLastFallback reports, from a line's taken releases before and after a rollback, whether it keeps its version and
 // has nothing left to fall back to. No node swaps, so nothing else shows that the next rollback would hold the line.
