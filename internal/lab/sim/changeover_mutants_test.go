@@ -110,7 +110,8 @@ var changeoverMutants = map[string][]mutant{
 		{"a line that stands still awaits no tray", "node/swap/usage.go", " && n.before(n.usage.lastPart+pinnedFor+2*u.standstill)", ""},
 	},
 	"an announcement takes no slot in the usual pause between trays": {{"usual pauses are no standstill", "node/swap/usage.go", "+2*u.standstill", ""}},
-	"a load that hangs does not keep a node from stopping": {{"a long load keeps the last node", "node/swap/quit.go", "served+longestQuit", "served+quitPatience"}},
+	"a load that hangs does not keep a node from stopping":           {{"a long load keeps the last node", "node/swap/quit.go", "served+longestQuit", "served+quitPatience"}},
+	"a load that hangs holds up no mate's rollback":                  {{"an overdue load yields its turn", "node/swap/mates.go", " && !t.yieldsTurn()", ""}},
 	"a node stops only when a mate serves every name": {
 		{"a stop needs cover for every name", "node/swap/census.go", "!t.turn.request.risksNode() || len(others) == 0", "true"},
 	},

@@ -54,6 +54,7 @@ var lineMutants = []mutant{
 
 // releaseMutants are missed by the schedules of TestReleases.
 var releaseMutants = []mutant{
+	{"a freeze keeps no node behind its line", "hq/tracker/word.go", "mayLagBehind(releases, stocked) && ", "false && "},
 	{"a promotion takes nothing", "hq/rollout/steer.go", "r.WithTaken(false)", "r.WithTaken(true)"},
 	{"no name is pruned", "hq/rollout/releases.go", "append([]plan.Release{r}, kept...)", "append([]plan.Release{r}, first(kept, 2)...)"},
 	{"only an invited node makes a release taken, or leads its mates in a freeze", "hq/tracker/releases.go", " && n.Invited", ""},

@@ -136,7 +136,7 @@ func (c *cell) checkStandIn(n *node, model fleet.ModelName) {
 	}
 	versions := c.laterVersions(model)
 	switch {
-	case slices.Index(versions, d.Version) >= slices.Index(versions, o.blind), slices.Contains(n.witness.told, o.blind),
+	case slices.Index(versions, d.Version) >= slices.Index(versions, o.blind), c.hq.state().IsWithdrawn(o.blind),
 		n.orders.Save.Memory.Standing().Withdrawn(o.blind):
 		o.blind = ""
 	case d.Reinspect:

@@ -158,6 +158,15 @@ var sharedNodes = map[string]func(c *cell){
 		c.rollBack("a2", "a3")
 		c.awaitServing(2*time.Minute, "a1")
 	},
+	"a load that hangs holds up no mate's rollback": func(c *cell) {
+		c.open("abcde", 2, 2)
+		c.promote("a")
+		c.hung = []plan.Version{"b1"}
+		c.runSteadily("a", "b")
+		c.stations["a"].mustBeJudged = true
+		c.rollBack("a2")
+		c.awaitServing(plan.RollbackPromise, "a1")
+	},
 	"a line's last node stays through a changeover": func(c *cell) {
 		c.open("ab", 1, 1)
 		c.runSteadily("a")

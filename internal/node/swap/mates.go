@@ -107,7 +107,18 @@ func (n *Node) Mate() (m poll.Mate) {
 }
 
 // hasTurn reports whether the track claims the node's turn, or loads in it.
-func (t *Track) hasTurn() bool { return t.turn.marked || t.load != nil && (t.load.first || t.turn.out) }
+func (t *Track) hasTurn() bool {
+	return t.turn.marked || t.load != nil && (t.load.first && !t.yieldsTurn() || t.turn.out)
+}
+
+// yieldsTurn reports whether a load that may hang would hold up a mate's rollback. It has long failed to kill this node.
+func (t *Track) yieldsTurn() bool {
+	fallsBack := func(m poll.Mate) bool { return m.FallingBack && m.Model != t.model }
+	return t.isLoading(t.overdue) && slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
+		last := t.lastWords[mate.ID]
+		return t.now < last.heard+poll.Window && (fallsBack(last.Mate) || slices.ContainsFunc(last.Tracks, fallsBack))
+	})
+}
 
 // AsMate returns what the node says to its line mates of the track's name. A node has one turn, so while it has that for
 // one name, it is no cover for any.
