@@ -14,9 +14,19 @@ import (
 // bindingsPerWrite bounds the memory for bindings, of which an upgrade can bring many.
 const bindingsPerWrite = 10_000
 
-// noteRun takes the uptime that a run had when its message arrived, by clock.Now. It needs the turn.
-func (l *Ledger) noteRun(run uint64, uptime, arrived time.Duration) {
-	l.timeline.Began[part.Run(run)] = arrived - uptime
+// lateReadings is more messages of one run than can be on their way at once.
+const lateReadings = 10
+
+// noteRun takes the uptime that a run had when its message arrived, by clock.Now. A delay can only make its start seem
+// later. So a later one must show in lateReadings messages in a row, as it does if the clocks drift. It needs the turn.
+func (l *Ledger) noteRun(boot uint64, uptime, arrived time.Duration) {
+	run := part.Run(boot)
+	known, heard := l.timeline.Began[run]
+	l.laterStarts[run] = append(l.laterStarts[run], arrived-uptime)
+	if began := slices.Min(l.laterStarts[run]); !heard || began <= known || len(l.laterStarts[run]) == lateReadings {
+		l.timeline.Began[run] = began
+		delete(l.laterStarts, run)
+	}
 }
 
 // noteEnded takes a boot whose blocks have come from a later one. It needs the turn.

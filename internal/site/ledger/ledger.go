@@ -136,6 +136,8 @@ type Ledger struct {
 	timeline join.Timeline
 	heard    map[fleet.NodeID]uint64
 	silent   map[fleet.NodeID]bool
+	// laterStarts has those that a run's latest messages have shown, and that the timeline has not taken.
+	laterStarts map[part.Run][]time.Duration
 	// deferred has the labels that can be bound once their line's silent nodes have been heard.
 	deferred map[fleet.LineID]map[idPeriod]bool
 	// clockZero is what the wall clock now makes of clock.Now's zero.
@@ -176,7 +178,7 @@ func Open(o Options) (*Ledger, error) {
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{}, readings: map[fleet.NodeID]readings{},
 		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}, Dated: map[part.Run]bool{}, Now: o.Now},
 		heard:    map[fleet.NodeID]uint64{}, silent: map[fleet.NodeID]bool{}, deferred: map[fleet.LineID]map[idPeriod]bool{},
-		witness: witness{noted: map[uint64]bool{}}, expiring: map[string]progress{},
+		witness: witness{noted: map[uint64]bool{}}, expiring: map[string]progress{}, laterStarts: map[part.Run][]time.Duration{},
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {

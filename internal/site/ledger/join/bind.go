@@ -172,9 +172,10 @@ const timelineSlack = 10 * time.Second
 
 // before reports whether a run's uptime is known to have been reached by the moment.
 func (t Timeline) before(run part.Run, uptime int64, moment part.Moment) bool {
-	if then, ok := moment[run]; ok {
-		return time.Duration(uptime-then)*time.Second <= timelineSlack
+	if then, ok := moment[run]; ok && time.Duration(uptime-then)*time.Second <= timelineSlack {
+		return true
 	}
+	// The moment has too little of the run if the agent knew that only from a late message.
 	at, placed := t.Ended[run]
 	if began, ok := t.Began[run]; ok {
 		at, placed = began+time.Duration(uptime)*time.Second, true
