@@ -8,6 +8,6 @@
 
 **Fix.** An agent asks its index which are of one part. The command pairs the two agents' lists one to one, exact times first.
 
-**Test.** `TestEqualLabelsOfAnIDThatComesRoundAreAllListed` failed before.
+**Test.** `TestEqualLabelsOfAnIDThatComesRoundAreAllListed` failed before. The tester's script and its control pass.
 
 **Cost.** A label that both agents took for different views can show twice while the part's records or the index are missing.

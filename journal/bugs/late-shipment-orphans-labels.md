@@ -8,6 +8,6 @@
 
 **Fix.** An earlier start holds at once, and a later one only after ten messages in a row. A verdict also comes before a label if the agent's own uptime says so, which covers a late first message.
 
-**Test.** Both cases of `TestAShipmentThatWasLongOnItsWayKeepsNoLabelFromItsPart` failed before.
+**Test.** `TestOnlyManyLateMessagesMoveTheStartOfARun` and `TestALabelFindsItsPartAlthoughTheNodesFirstMessageWasLate` fail with their half of the fix taken out. The tester's script and its control pass.
 
 **Cost.** If a virtual machine's pause stops its boot clock, a mistyped label can go to a part that is judged up to that much later.

@@ -435,30 +435,17 @@ func TestALabelOutlastsItsAgentsRestartUnlessThatOnesClockWasAhead(t *testing.T)
 	}
 }
 
-func TestAShipmentThatWasLongOnItsWayKeepsNoLabelFromItsPart(t *testing.T) {
+func TestOnlyManyLateMessagesMoveTheStartOfARun(t *testing.T) {
 	t.Parallel()
-	for name, first := range map[string]bool{"after timely ones": false, "as the first of its boot": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := newPlant(t, 1, 1)
-			a, n := p.agents[0], p.nodes[0]
-			p.settle(a)
-			n.mute.Store(true)
-			p.judge(0, 10, at(n.now()))
-			p.inTurn(a, func(l *Ledger) {
-				boot := l.heard[n.node()]
-				if first {
-					delete(l.timeline.Began, part.Run(boot))
-				}
-				l.noteRun(boot, -time.Minute, clock.Now())
-			})
-			p.label(a, truth(0, 10))
-			if !first { // only the node's uptime can then date the label
-				a.stop()
-				p.start(a)
+	p := newPlant(t, 1, 1)
+	p.inTurn(p.agents[0], func(l *Ledger) {
+		const boot = 7
+		l.noteRun(boot, time.Minute, time.Hour)
+		for n := 1; n <= lateReadings; n++ {
+			l.noteRun(boot, time.Minute, time.Hour+20*time.Second)
+			if moved := l.timeline.Began[boot] != 59*time.Minute; moved != (n == lateReadings) {
+				t.Errorf("after %d late messages, the run began at %v", n, l.timeline.Began[boot])
 			}
-			n.mute.Store(false)
-			p.expect(10, 10, 1, a)
-		})
-	}
+		}
+	})
 }

@@ -234,3 +234,17 @@ func TestAMistypedLabelGoesToNoLaterPartOfAnUnheardRunWithASlowClock(t *testing.
 		t.Error("the part has a label from before it was made")
 	}
 }
+
+func TestALabelFindsItsPartAlthoughTheNodesFirstMessageWasLate(t *testing.T) {
+	const agentsRun = 9
+	c := newCounted()
+	taken := momentAt(minute(1).Add(-2 * time.Minute))
+	taken[agentsRun] = momentAt(minute(1))[nodesRun]
+	c.store(t, c.place(t, part.Entry{Label: part.Label{Part: "1", Line: "l01", Defective: true}, Taken: taken}).Entry)
+	c.Timeline.Began = map[part.Run]time.Duration{nodesRun: 0, agentsRun: 0}
+	c.judge(t, 1, start)
+	c.bind(t)
+	if len(c.labelled()) != 1 {
+		t.Error("the label is not bound")
+	}
+}
