@@ -72,6 +72,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Whose overload it is](whose-overload.md)
 - [What the gate's fixes cost, against release 2](what-the-gates-fixes-cost.md)
 - [The gate's open bugs, and what was tried](open-gate.md)
+- [The gate's leads, and its bugs that stay open](the-gates-leads.md)
+- [Steering at random](steering-at-random.md)
 
 ## References
 

@@ -40,7 +40,7 @@ func (c Advance) decide(d *draft) error {
 	case r.Unplanned:
 		return refused("the rollout of %s has not begun: %s", r.Version, d.ParkedNote(r, d.Targets[r.Version]))
 	case r.Wave() == 0:
-		return refused("the first wave of %s has not begun: %s", r.Version, d.Opening(r, nil, d.entry.Time))
+		return refused("the first wave of %s has not begun: %s", r.Version, d.Opening(r, nil, d.clocks))
 	case d.heldAfter(c.Seen, stands):
 		return refused("%s has been held since you looked; look again before you waive its gate", r.Version)
 	case r.Waived != r.Wave(), slices.ContainsFunc(holds, unanswered), len(without(c.Losses, among(r.WaivedLosses)))+len(without(c.Doubts, r.WaivesDoubt)) > 0:

@@ -43,8 +43,9 @@ type Request struct {
 	By string
 	// Login is set if By is a sign-on.
 	Login api.Login
-	// Time is the leader's wall clock.
-	Time time.Time
+	// Time is the leader's wall clock. A request that may begin a wave has the site agents' too.
+	Time        time.Time
+	AgentClocks []time.Time
 	// Expect, if set, is the epoch that the fleet must be at, and ExpectMark the mark that its epoch must have.
 	Expect     *plan.Epoch
 	ExpectMark plan.Mark
@@ -85,7 +86,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if req.ExpectMark != 0 && req.ExpectMark != s.Point().Mark {
 		return nil, api.Result{}, refusal.Of(ErrWrongEpoch, fmt.Errorf("epoch %d has the mark %d, not %d: look at the fleet again first", s.Epoch, s.Point().Mark, req.ExpectMark))
 	}
-	d := &draft{State: *s, entry: entry, signOn: req.SignOn, lastEnding: req.LastEnding}
+	d := &draft{State: *s, entry: entry, clocks: Clocks{entry.Time, req.AgentClocks}, signOn: req.SignOn, lastEnding: req.LastEnding}
 	founding := Patch{Run: req.Founds}
 	d.assign(founding)
 	if err := d.checkTwoPeople(req.Command); err != nil {
@@ -159,6 +160,7 @@ type draft struct {
 	entry   api.Entry
 	notes   []*api.Entry
 	raised  bool
+	clocks  Clocks
 	// unrecorded keeps the change out of the history.
 	unrecorded bool
 	signOn     bool

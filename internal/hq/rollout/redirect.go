@@ -58,6 +58,8 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	held, moved, whyNot := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
 	// interim is what each moved line falls back to by itself.
 	interim := map[fleet.LineID]plan.Version{}
+	hasFiles := func(r plan.Release) bool { return d.SameFiles(r.Version, to) }
+	untried := func(r plan.Release) bool { return hasFiles(r) && r.Untried }
 	trusted := d.Models[to].Proven && !d.Models[to].Stopgap
 	others, ofTo := d.otherLines(to), d.layout(&Rollout{Release: plan.Release{Version: to}, Spec: Spec{Version: to}})
 	for l := range d.Fleet.Lines(fleet.Everything) {
@@ -83,6 +85,8 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = "those are the same files"
 		case stuck(line):
 			moved[line] = true
+		case !slices.ContainsFunc(good, hasFiles) && slices.ContainsFunc(d.Releases(model.On(line)), untried):
+			whyNot[line] = "it must first show its own labels there, in shadow, when the product next runs"
 		case !trusted && !slices.ContainsFunc(d.Releases(model.On(line)), named(to)):
 			whyNot[line] = "it has passed no gate, so it needs a rollout ('kestrel rollout advance' hurries one)"
 		case repeat:
@@ -93,8 +97,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	}
 	untaken := map[fleet.LineID]bool{}
 	for line := range moved {
-		has := func(r plan.Release) bool { return d.SameFiles(r.Version, to) }
-		untaken[line] = slices.ContainsFunc(d.Good[model][line], has) && !slices.ContainsFunc(d.Fallbacks(model.On(line)), has)
+		untaken[line] = slices.ContainsFunc(d.Good[model][line], hasFiles) && !slices.ContainsFunc(d.Fallbacks(model.On(line)), hasFiles)
 	}
 	for _, line := range slices.Concat(d.standIn(to, oldest, held), d.standIn(to, d.nextEpoch(), moved)) {
 		held[line], moved[line], interim[line], whyNot[line] = false, false, "", isHeld

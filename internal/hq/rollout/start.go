@@ -57,7 +57,7 @@ func (c Start) decide(d *draft) error {
 	if note := d.ParkedNote(r, t); note != "" {
 		d.detail("%s", note)
 	}
-	if opening := d.Opening(r, nil, d.entry.Time); !opening.Allowed() {
+	if opening := d.Opening(r, nil, d.clocks); !opening.Allowed() {
 		d.detail("%s", opening)
 	} else if !r.NeedsApproval() && !r.Unplanned {
 		d.holdUntried(r.Release, d.freedUnseen(r, 1, d.Holds))

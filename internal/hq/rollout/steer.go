@@ -233,7 +233,7 @@ func (c Judgement) decide(d *draft) error {
 	if c.Decision.Outcome != gate.Advance || c.Seq != d.Seq || r.Phase != api.Running || r.NeedsApproval() || r.Unplanned {
 		return refused("the rollout of %s may not advance on this decision", r.Version)
 	}
-	opening := d.Opening(r, c.Decision.Evidence.Next, d.entry.Time)
+	opening := d.Opening(r, c.Decision.Evidence.Next, d.clocks)
 	if opening.Wave == c.Wave || !opening.Allowed() {
 		return refused("the rollout of %s may not advance: %s", r.Version, opening)
 	}

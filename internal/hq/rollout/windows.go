@@ -37,6 +37,18 @@ func (t *Targets) ChangedBy(f *fleet.Fleet, wave, last int) (plants []fleet.Plan
 	return plants
 }
 
+// Clocks is what the wall clocks of HQ's leader, and of the site agents that it hears, show at one moment.
+type Clocks struct {
+	Leader time.Time
+	Agents []time.Time
+}
+
+// Open reports whether a window is open by the leader's clock and by some agent's. If no agent agrees, the leader's is likely to be wrong.
+func (c Clocks) Open(calendar fleet.Calendar) bool {
+	open := func(at time.Time) bool { return calendar.Opens(at).Equal(at) }
+	return open(c.Leader) && (len(c.Agents) == 0 || slices.ContainsFunc(c.Agents, open))
+}
+
 // Opening is the next move of a rollout, as far as windows and freezes decide it.
 type Opening struct {
 	// Wave is the one to begin. It is the current one if some of its plants still wait, and one past the last for the promotion.
@@ -49,10 +61,12 @@ type Opening struct {
 
 	freeze  *api.Freeze
 	promote bool
+	// disputed says that the window of Next is open by the leader's clock alone.
+	disputed bool
 }
 
-// Opening returns the rollout's next move at the given time. admitted has the plants that the gate would put into the next wave.
-func (s *State) Opening(r *Rollout, admitted []fleet.PlantID, wall time.Time) Opening {
+// Opening returns the rollout's next move by those clocks. admitted has the plants that the gate would put into the next wave.
+func (s *State) Opening(r *Rollout, admitted []fleet.PlantID, clocks Clocks) Opening {
 	o := Opening{Wave: r.Wave(), freeze: s.Frozen()}
 	if r.Spec.Emergency {
 		o.freeze = nil
@@ -78,14 +92,15 @@ func (s *State) Opening(r *Rollout, admitted []fleet.PlantID, wall time.Time) Op
 		}
 	}
 	for _, id := range plants {
-		at := s.Fleet.Plant(id).Calendar.Opens(wall)
-		if o.freeze == nil && at.Equal(wall) || r.Spec.Emergency {
+		calendar := s.Fleet.Plant(id).Calendar
+		at := calendar.Opens(clocks.Leader)
+		if o.freeze == nil && clocks.Open(calendar) || r.Spec.Emergency {
 			o.Open = append(o.Open, id)
 			continue
 		}
 		o.Closed = append(o.Closed, id)
 		if o.freeze == nil && (o.Next == "" || at.Before(o.At)) {
-			o.Next, o.At = id, at
+			o.Next, o.At, o.disputed = id, at, at.Equal(clocks.Leader)
 		}
 	}
 	return o
@@ -105,6 +120,8 @@ func (o Opening) String() string {
 		return fmt.Sprintf("%s waits for kestrel fleet unfreeze: %s has frozen the fleet: %s", move, o.freeze.By, o.freeze.Reason)
 	case o.Allowed():
 		return fmt.Sprintf("%s is about to begin in %s", move, prose.Some(o.Open))
+	case o.disputed:
+		return fmt.Sprintf("%s waits, since the change window of %s is open by the clock of HQ's leader, but by no site agent's", move, o.Next)
 	}
 	words := fmt.Sprintf("%s waits for the change window of %s, which opens %s", move, o.Next, o.At.Format(api.WindowTime))
 	if later := without(o.Closed, among([]fleet.PlantID{o.Next})); len(later) > 0 {
@@ -117,11 +134,11 @@ func (o Opening) String() string {
 func (d *draft) holdClosedPlants(v plan.Version) {
 	r := *d.Rollouts[v]
 	r.Waiting = without(d.Targets[v].ChangedBy(&d.Fleet.Fleet, r.Wave(), len(r.Spec.Waves)), func(id fleet.PlantID) bool {
-		return r.Spec.Emergency || d.Fleet.Plant(id).Calendar.Opens(d.entry.Time).Equal(d.entry.Time)
+		return r.Spec.Emergency || d.clocks.Open(d.Fleet.Plant(id).Calendar)
 	})
 	if len(r.Waiting) > 0 {
 		d.save(&r)
-		d.detail("%s", d.Opening(&r, nil, d.entry.Time))
+		d.detail("%s", d.Opening(&r, nil, d.clocks))
 	}
 }
 
@@ -141,7 +158,7 @@ func (c OpenPlants) decide(d *draft) error {
 	if err != nil {
 		return err
 	}
-	o := d.Opening(r, nil, d.entry.Time)
+	o := d.Opening(r, nil, d.clocks)
 	if r.Release != c.Rollout || r.Phase != api.Running || o.Wave != r.Wave() || !o.Allowed() {
 		return refused("no plant is due to begin wave %d of %s", r.Wave(), r.Version)
 	}

@@ -150,3 +150,22 @@ func TestStatusListsALineThatHasYetToBeginItsServingWave(t *testing.T) {
 		t.Errorf("v2 serves beside the next version only, and status lists %+v", view.Unwatched)
 	}
 }
+
+func TestAStepOfTheLeadersClockBeginsNoWave(t *testing.T) {
+	for _, before := range []string{"sim run 1s", "sim fault cut p02", "sim failover"} {
+		s := rolling(t, "waves: [{on: p01, shadow: true}, {on: p01}]", "hq cancel v2")
+		s.refit(t, "id: p01,", `id: p01, time_zone: UTC, windows: ["05:00-07:00"],`)
+		s.play(t, "hq start v2.yaml", "sim run 5s", before, "sim step-hq-clock 6h", "sim skew p01 -6h", "sim skew p02 -6h", "sim skew p03 -6h")
+		if err := s.step(); err != nil {
+			t.Fatal(err)
+		}
+		if s.play(t, "sim run 1m"); s.state.Rollouts["v2"].Wave() != 0 {
+			t.Errorf("after %q, a wave begins five hours before its window", before)
+		}
+		if s.play(t, "hq cancel v2", "hq start v3.yaml"); s.state.Rollouts["v3"].Wave() != 0 {
+			t.Errorf("after %q, a start begins a wave five hours before its window", before)
+		}
+		s.play(t, "sim skew p01 0s", "sim run 5m")
+		s.wantServing(t, "p01/l01", "v3")
+	}
+}

@@ -72,7 +72,9 @@ type agent struct {
 	number int
 	taken  time.Duration
 	skew   time.Duration
-	boots  account.Boots
+	// wallAtZero is what its wall clock showed when the leader's now was zero. A step of the leader's wall clock leaves that true.
+	wallAtZero time.Time
+	boots      account.Boots
 	// locals is the set that it sent last, which rarely changes.
 	locals plan.Locals
 	// fetch is the first report of its current download, and fetchAt when that came.
@@ -100,7 +102,7 @@ func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
 	if taken > g.taken {
 		g.skew = skew(a.Report.Agent.ClockUnix, a.Wall, now-taken)
 	}
-	g.Agent, g.taken = a.Report.Agent, taken
+	g.Agent, g.taken, g.wallAtZero = a.Report.Agent, taken, time.Unix(a.Report.Agent.ClockUnix, 0).Add(-now)
 	p.measure(g, now)
 }
 

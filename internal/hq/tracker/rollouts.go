@@ -87,7 +87,7 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, holds []api.Hold
 	if r.Waived == r.Wave() && r.Wave() > 0 && r.Consequence(d.Outcome) == gate.Wait {
 		view.Reason += "; an operator has waived this wave's soak and evidence"
 	}
-	if o := s.Opening(r, nil, t.wall(now)); !o.Allowed() {
+	if o := s.Opening(r, nil, t.Clocks(s, now)); !o.Allowed() {
 		view.WindowOpens = o.At
 	}
 	lines := map[rollout.Place]int{}
@@ -204,7 +204,7 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 		e.Missing = shortfalls(d.Evidence, w.pace.paces())
 	}
 	switch {
-	case view.Blocked > 0 || view.NeedsApproval || !s.Opening(r, nil, t.wall(now)).Allowed() || r.Phase == api.Paused:
+	case view.Blocked > 0 || view.NeedsApproval || !s.Opening(r, nil, t.Clocks(s, now)).Allowed() || r.Phase == api.Paused:
 		// No clock runs for what a person or a silent node must end.
 	case e.Waived:
 		e.Remaining = new(0.0)

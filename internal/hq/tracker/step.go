@@ -43,7 +43,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		if t.mayOpen(s, r, now) {
 			chores = append(chores, rollout.Request{By: api.ByGate, Command: rollout.OpenPlants{Rollout: r.Release}})
 		}
-		if r.Phase != api.Running || !s.Opening(r, nil, t.wall(now)).Allowed() || w.wave.began == never {
+		if r.Phase != api.Running || !s.Opening(r, nil, t.Clocks(s, now)).Allowed() || w.wave.began == never {
 			w.wave.began = now
 		}
 		decision := t.judge(s, r, a, now)
@@ -85,7 +85,7 @@ func (t *Tracker) mayOpen(s *rollout.State, r *rollout.Rollout, now time.Duratio
 	if len(r.Waiting) == 0 || r.Phase != api.Running {
 		return false
 	}
-	o := s.Opening(r, nil, t.wall(now))
+	o := s.Opening(r, nil, t.Clocks(s, now))
 	if o.Wave != r.Wave() || !o.Allowed() || t.heldAtWindow(s, r, o, t.decide(s, r, now), now) != "" {
 		return false
 	}
@@ -132,7 +132,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	decided := func(outcome gate.Outcome, reason string) gate.Decision {
 		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence, Blocking: counts.Blocking, Untried: counts.Untried}
 	}
-	opening := s.Opening(r, counts.Evidence.Next, t.wall(now))
+	opening := s.Opening(r, counts.Evidence.Next, t.Clocks(s, now))
 	switch {
 	case counts.Outcome == gate.RollBack, counts.Outcome == gate.Cancel:
 		return counts
@@ -169,6 +169,9 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	}
 	if !opening.Allowed() {
 		waits = append(waits, opening.String())
+	}
+	if r.Wave() == 0 && !r.Spec.Emergency && s.Fleet.HasWindows() && len(t.plants) == 0 {
+		waits = append(waits, "HQ's leader has yet to hear a site agent's clock")
 	}
 	if len(waits) > 0 {
 		return decided(gate.Wait, strings.Join(waits, "; "))

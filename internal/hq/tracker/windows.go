@@ -17,6 +17,23 @@ func (t *Tracker) SetWall(wall time.Time, now time.Duration) { t.wallAtZero = wa
 
 func (t *Tracker) wall(now time.Duration) time.Time { return t.wallAtZero.Add(now) }
 
+// Clocks returns those by which change windows open.
+func (t *Tracker) Clocks(s *rollout.State, now time.Duration) rollout.Clocks {
+	c := rollout.Clocks{Leader: t.wall(now)}
+	if !s.Fleet.HasWindows() {
+		return c
+	}
+	for _, p := range t.plants {
+		for _, g := range p.agents {
+			// An agent's first report to a leader has no date.
+			if g.ClockUnix != 0 && (g.taken == never || t.contact(s, p, g.taken, now).Fresh()) {
+				c.Agents = append(c.Agents, g.wallAtZero.Add(now))
+			}
+		}
+	}
+	return c
+}
+
 // heldAtWindow says why the plants whose window has opened may not begin the wave, or returns "". They may have waited for
 // days since the gate admitted them.
 func (t *Tracker) heldAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.Opening, d gate.Decision, now time.Duration) string {

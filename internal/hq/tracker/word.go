@@ -111,30 +111,13 @@ func (w word) addTo(c *health.Confirmation) {
 
 // closed says why the plant may not change now, or returns "".
 func (t *Tracker) closed(s *rollout.State, p *fleet.Plant, now time.Duration) health.Cause {
-	switch wall := t.wall(now); {
+	switch {
 	case s.Frozen() != nil:
 		return health.WaitingForUnfreeze
-	case !p.Calendar.Opens(wall).Equal(wall), t.onlyOpenHere(s, p, now):
+	case len(p.Calendar.Windows) > 0 && !t.Clocks(s, now).Open(p.Calendar):
 		return health.WaitingForWindow
 	}
 	return ""
-}
-
-// onlyOpenHere reports whether the plant's window is shut by the clock of every agent of the fleet that this leader hears.
-// The leader's own clock is then likely to be the wrong one.
-func (t *Tracker) onlyOpenHere(s *rollout.State, p *fleet.Plant, now time.Duration) (shut bool) {
-	for _, other := range t.plants {
-		for _, g := range other.agents {
-			if !t.contact(s, other, g.taken, now).Fresh() {
-				continue
-			}
-			if wall := t.wall(now).Add(g.skew); p.Calendar.Opens(wall).Equal(wall) {
-				return false
-			}
-			shut = true
-		}
-	}
-	return shut
 }
 
 // paused is closed for a rollout's release.

@@ -57,7 +57,7 @@ func (w *world) failOver() {
 
 // commit sends the change through its encoding, as the log does.
 func (w *world) commit(req rollout.Request) (api.Result, error) {
-	req.Time = w.wall
+	req.Time, req.AgentClocks = w.wall, w.tracker.Clocks(w.state, w.now).Agents
 	change, result, err := w.state.Decide(req)
 	if change == nil {
 		return result, err
