@@ -110,7 +110,7 @@ func (s *steering) act() {
 		}))
 	default:
 		pick(s.world, []func(){
-			func() { s.falseAlarm(n) }, s.lift, s.lift, s.startAgain, s.addLine,
+			func() { s.falseAlarm(n) }, s.lift, s.lift, s.startAgain, func() { s.addLine(s.someVersion()) }, func() { s.cancelUnheard(n) },
 			func() { s.do(rollout.Rollback{Version: n.serving(), To: s.someVersion()}) },
 			func() { s.do(rollout.Rollback{Version: s.someVersion()}) },
 			func() {
@@ -128,6 +128,9 @@ func (s *steering) start() {
 	v := s.someVersion()
 	if s.chance(0.8) {
 		v = s.publish()
+	}
+	if s.chance(0.3) {
+		s.addLine(v)
 	}
 	line := s.someLine()
 	waves := pick(s.world, []string{
@@ -189,12 +192,21 @@ func (s *steering) publish() plan.Version {
 }
 
 // addLine lists a line that is not built yet, with a first version of its own.
-func (s *steering) addLine() {
+func (s *steering) addLine(v plan.Version) {
 	file := *s.hq.state().Fleet
 	file.Plants = slices.Clone(file.Plants)
 	if lines := file.Plants[0].Lines; len(lines) == 2 {
 		file.Plants[0].Lines = append(slices.Clip(lines), fleet.Line{ID: "p1/l3", Nodes: []fleet.Node{{ID: "p1/l3/n1", Maintenance: true}}})
-		s.do(rollout.ApplyFleet{File: &file, Initial: s.someVersion()})
+		s.do(rollout.ApplyFleet{File: &file, Initial: v})
+	}
+}
+
+// cancelUnheard ends the rollouts while a plant that is cut off holds a version.
+func (s *steering) cancelUnheard(n *node) {
+	s.cut(n.plant, 5*time.Second)
+	s.falseAlarm(n)
+	for _, r := range s.hq.state().Active() {
+		s.do(rollout.Cancel{Version: r.Version})
 	}
 }
 
