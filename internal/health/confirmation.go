@@ -25,8 +25,6 @@ type Confirmation struct {
 	Withheld map[plan.Version]Cause          `json:"withheld,omitempty"`
 	// Gap is the least time that HQ wants between an agent's exchanges, however much changes in the plant.
 	Gap time.Duration `json:"gap,omitempty"`
-	// Groups is always set. An agent of release 3 groups its nodes' reports only once it has seen that.
-	Groups bool `json:"groups,omitempty"`
 	// Witnessed has the starts that HQ keeps for the plant. It is nil if the report's Witness has seen them.
 	Witnessed *Witnessed `json:"witnessed,omitzero"`
 	// Record is what HQ has on record of the plant's nodes. It is not in the plan, since it changes with no new epoch.

@@ -57,9 +57,6 @@ func (s *server) writeBackup(ctx context.Context, w io.Writer, state *rollout.St
 	}
 	now := time.Now().UTC()
 	facts := backupLabel{Format: backupFormat, Cluster: state.Cluster, Epoch: state.Epoch, Time: now, State: sha256.Sum256(encoded)}
-	if !state.Upgraded() {
-		facts.Format = release3Format
-	}
 	facts.Sum = facts.sum()
 	label, err := json.Marshal(facts)
 	if err != nil {

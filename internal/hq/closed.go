@@ -34,9 +34,9 @@ const (
 
 var errClosed = fmt.Errorf("HQ is catching up with its plants: %w", replica.ErrNotApplied)
 
-// closed reports whether HQ cannot vouch for the state. It begins to ask that once every replica is upgraded.
+// closed reports whether HQ cannot vouch for the state.
 func (s *server) closed(now *committed) bool {
-	return (now.Upgraded() || s.log.Upgraded()) && (now.Blank() || !s.log.Unbroken(now.opened.Term))
+	return now.Blank() || !s.log.Unbroken(now.opened.Term)
 }
 
 // shut is closed, but for a new cluster, which opens with its first change.
@@ -128,9 +128,6 @@ func (s *server) serveWaiting(context.Context, pki.Name, struct{}) (string, erro
 
 // awaitWitness returns nil once a plant's agent may have its first certificate.
 func (s *server) awaitWitness(ctx context.Context, plant fleet.PlantID) error {
-	if state := s.machine.state(); !state.Upgraded() {
-		return nil
-	}
 	for began := time.Now(); ; {
 		witnesses, err := atLeader(ctx, s, pathWitness, s.serveWitness, plant)
 		if err != nil || len(witnesses) == 0 {

@@ -168,13 +168,10 @@ func (p proposal) decide(now *committed) (*entry, *settled, error) {
 }
 
 func (s *server) propose(ctx context.Context, e *entry) error {
-	now := s.machine.current.Load()
-	switch e.Format = now.format(); {
-	case e.Opens != nil || e.Copy != nil || e.Rescue != nil:
-		e.Format = logFormat
-	case s.shut(now):
+	if e.Opens == nil && e.Copy == nil && e.Rescue == nil && s.shut(s.machine.current.Load()) {
 		return errClosed
 	}
+	e.Format = logFormat
 	data, err := json.Marshal(e)
 	if err != nil {
 		return err
@@ -194,11 +191,11 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 }
 
 // nothing returns an entry that applies to no state.
-func nothing(format int) *entry { return &entry{Format: format, Seq: math.MaxUint64} }
+func nothing() *entry { return &entry{Format: logFormat, Seq: math.MaxUint64} }
 
 // commitNothing returns once a majority has written such an entry.
 func (s *server) commitNothing(ctx context.Context) error {
-	if err := s.propose(ctx, nothing(0)); !errors.Is(err, rollout.ErrStale) {
+	if err := s.propose(ctx, nothing()); !errors.Is(err, rollout.ErrStale) {
 		return err
 	}
 	return nil

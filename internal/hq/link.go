@@ -193,7 +193,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	}
 	t.keysTold[agent.Plant] = t.keysTold[agent.Plant] || in.KeysTold == nil || *in.KeysTold == state.Point().Run
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
-	answer.Nonce, answer.Groups, answer.WantCopy = in.Nonce, true, wantCopy
+	answer.Nonce, answer.WantCopy = in.Nonce, wantCopy
 	answer.Gap = exchangeGap(state)
 	answer.Witnessed = s.hearWitness(t, arrival.Plant, in.Report.Agent.Witness)
 	if len(in.Report.Nodes)+len(in.Report.Groups)+len(in.Report.Tallies) > 0 {

@@ -35,9 +35,6 @@ func (s *server) newStep(c caller, reason, what string) (rollout.RescueStep, err
 	if strings.TrimSpace(reason) == "" || len(reason) > rollout.MaxReason {
 		return rollout.RescueStep{}, rollout.BadInput("this needs a reason of at most %d bytes for the audit history: give --reason", rollout.MaxReason)
 	}
-	if old := s.log.Outdated(); old != "" {
-		return rollout.RescueStep{}, rpc.Errorf(http.StatusConflict, "release 3 runs on %s, and could not read the log afterwards: upgrade it first", old)
-	}
 	// The id has a random end, since one that the history has already would leave the step out of it.
 	return rollout.RescueStep{Request: stepKey(c) + rand.Text(), By: c.name, Reason: reason, What: what}, nil
 }
@@ -100,7 +97,7 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		}
 		slog.Warn("restoring HQ", "by", c.name, "backup_epoch", backup.Epoch, "replaced_epoch", past.state().Epoch)
 		snapshot, err = next.encode()
-		last, _ = json.Marshal(nothing(logFormat))
+		last, _ = json.Marshal(nothing())
 		return snapshot, last, err
 	})
 	if err != nil {

@@ -20,10 +20,8 @@ import (
 )
 
 const (
-	// logFormat is the version of the encodings of entry and snapshot. Until every replica is upgraded they are written
-	// as release3Format, with which release 3 drops what it does not know.
-	logFormat      = 2
-	release3Format = 1
+	// logFormat is the version of the encodings of entry and snapshot.
+	logFormat = 2
 	// maxSettled is how many requests that changed nothing are remembered.
 	maxSettled = 2000
 )
@@ -126,13 +124,6 @@ func (c *committed) answerTo(id string) *settled {
 
 func (c *committed) position() plan.LogPosition {
 	return plan.LogPosition{Head: c.Head(), Entries: c.entries}
-}
-
-func (c *committed) format() int {
-	if c.Upgraded() {
-		return logFormat
-	}
-	return release3Format
 }
 
 // machine is the replica.StateMachine.
@@ -244,7 +235,7 @@ func (m *machine) Snapshot() func() ([]byte, error) {
 }
 
 func (c *committed) encode() ([]byte, error) {
-	return json.Marshal(snapshot{c.format(), c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts, c.opened, c.entries})
+	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts, c.opened, c.entries})
 }
 
 func decodeSnapshot(data []byte) (*committed, error) {

@@ -102,10 +102,6 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 	calls.Wait()
 	r.mu.Lock()
 	r.takePause(p)
-	for _, answer := range reports {
-		r.noteRelease(answer.Number, answer.Release)
-		r.upgraded = r.upgraded || answer.Upgraded
-	}
 	reports = append(reports, r.report())
 	r.mu.Unlock()
 	slices.SortFunc(reports, func(a, b report) int { return cmp.Compare(a.Number, b.Number) })
@@ -115,7 +111,7 @@ func (r *Replica) survey(ctx context.Context, patience time.Duration, p pause) (
 
 // report needs the lock.
 func (r *Replica) report() report {
-	answer := report{Number: r.self, Nonce: r.nonce, Damaged: r.damaged, Release: release, Upgraded: r.upgraded}
+	answer := report{Number: r.self, Nonce: r.nonce, Damaged: r.damaged, Release: release, Upgraded: true}
 	if s := r.session; s != nil {
 		answer.History, answer.Term, answer.Last = s.history, s.term, s.last()
 		answer.Running, answer.Leading = true, r.leadership.Self
@@ -123,12 +119,6 @@ func (r *Replica) report() report {
 		answer.History, answer.Term, answer.Last = r.held.History, r.held.Term, r.held.last()
 	}
 	return answer
-}
-
-// noteRelease needs the lock.
-func (r *Replica) noteRelease(peer, runs int) {
-	r.peerReleases[peer] = runs
-	r.upgraded = r.upgraded || !slices.ContainsFunc(r.peers(), func(n int) bool { return r.peerReleases[n] < release })
 }
 
 // image returns the replica's log. It needs the lock.

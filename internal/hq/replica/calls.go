@@ -93,7 +93,6 @@ func (r *Replica) serveReport(ctx context.Context, from int, in reportRequest) (
 		}
 	}
 	r.peerNonces[from] = in.Nonce
-	r.noteRelease(from, in.Release)
 	r.takePause(in.Pause)
 	return r.report(), nil
 }

@@ -115,9 +115,6 @@ type Replica struct {
 	peerNonces map[int]uint64
 	// generations has what each replica of the list last gave as its own.
 	generations []uint64
-	// peerReleases has the release with which each peer last called or answered. upgraded is set once all have this one.
-	peerReleases map[int]int
-	upgraded     bool
 	// serial counts tickets.
 	serial     uint64
 	leadership Leadership
@@ -163,7 +160,7 @@ func Open(o Options) (*Replica, error) {
 		disk:   &disk{dir: o.Dir, size: size, guard: boltfile.Guard},
 		tuning: tuning{electionTicks: 30, snapshotEntries: 1024, trialTicks: 1500},
 		nonce:  rand.Uint64(), genesis: founding(initial),
-		interrupt: func(error) {}, peerNonces: map[int]uint64{}, peerReleases: map[int]int{}, upgraded: size == 1, changed: make(chan struct{}),
+		interrupt: func(error) {}, peerNonces: map[int]uint64{}, changed: make(chan struct{}),
 	}
 	r.generations = make([]uint64, size)
 	r.generations[r.self-1] = o.Generation

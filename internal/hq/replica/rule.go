@@ -21,7 +21,7 @@ type report struct {
 	Damaged bool
 	Running bool
 	Leading bool
-	// Release is zero from a replica of release 3. Upgraded says that this one knows of no such replica, and has heard all.
+	// Release and Upgraded are for a peer of release 4, which would otherwise take this replica for an older one.
 	Release  int
 	Upgraded bool
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 
 	"kestrel/internal/pki"
@@ -48,23 +47,6 @@ func (r *Replica) Unbroken(since uint64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.session != nil && since != 0 && r.session.term < since+termLeap
-}
-
-// Upgraded reports whether every replica is known to run this release.
-func (r *Replica) Upgraded() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.upgraded
-}
-
-// Outdated names the replicas that are known to run an earlier release, or is empty.
-func (r *Replica) Outdated() string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return names(slices.DeleteFunc(r.peers(), func(n int) bool {
-		runs, heard := r.peerReleases[n]
-		return !heard || runs >= release
-	})...)
 }
 
 // announce needs the lock.
