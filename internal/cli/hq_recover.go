@@ -20,7 +20,8 @@ func (a *app) hqRestoreCommand() *cobra.Command {
 		Short: "Make a backup, or a plant's copy of the log, HQ's state",
 		Long: `Makes a backup HQ's state. A majority of replicas must be running; their disks may be empty. If HQ has every change of the
 backup already, it takes only the model files. Otherwise it catches up with its plants afterwards, the epoch jumps ahead, and
-rollouts are paused. With --replace it drops its own changes that the backup lacks, but keeps all rollbacks and revocations.`,
+rollouts are paused. With --replace it drops its own changes that the backup lacks, but keeps all rollbacks,
+revocations, versions, tokens and webhooks.`,
 		Example: `  kestrel hq restore hq-monday.tar --reason "all three disks were lost"
   kestrel hq restore --from-plant p07 --replace --reason "p07 has the newer history"`,
 		Args: arguments(0, 1),

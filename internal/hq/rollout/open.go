@@ -87,6 +87,9 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 	}
 	d.pauseAll(what)
 	d.endAgain(c.Ended)
+	for _, replaced := range rescue.Aside {
+		d.keepAdditions(replaced)
+	}
 	for _, other := range dead {
 		d.bury(other)
 	}

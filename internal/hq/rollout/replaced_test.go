@@ -1,16 +1,73 @@
 package rollout
 
 import (
+	"strings"
 	"testing"
+	"time"
 
+	"kestrel/internal/api"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
+func webhookTo(name, host string) Command {
+	return Trust(trust.AddWebhook{Name: name, URL: "https://" + host, Secret: api.SecretPrefix + strings.Repeat("A", 32)})
+}
+
 func TestARestoreKeepsTheVersionsAndTokensThatOnlyHQHad(t *testing.T) {
-	shared := founded(t, grid(1, 1))
-	s := restoreOver(t, commit(t, shared, Open{Run: 2}), commit(t, shared, publish("v9"), token("ci", plan.Publisher)))
-	_, version := s.Models["v9"]
-	_, token := s.Tokens["ci"]
-	knownissue.Expect(t, version && token, "it has the version: %v, and the token: %v", version, token)
+	shared, ci := founded(t, grid(1, 1)), token("ci", plan.Publisher)
+	s := commit(t, shared, publish("v9"), ci, webhookTo("chat", "chat.invalid"))
+	for run := range plan.RunID(2) {
+		s = restoreOver(t, commit(t, shared, Open{Run: 100 + run}, publish(plan.Version(rune('a'+run)))), s)
+		_, token := s.Authenticate(ci.Hash)
+		if err := s.available("v9"); err != nil || !token || len(s.LiveWebhooks()) != 1 {
+			t.Fatalf("after restore %d, the version gives %v, the token works: %t, and the webhooks are %v", run+1, err, token, s.LiveWebhooks())
+		}
+	}
+}
+
+func TestARestoreSaysWhichNamesBothHistoriesHaveGiven(t *testing.T) {
+	shared, other, otherCI := founded(t, grid(1, 1)), publish("other"), token("other", plan.Viewer)
+	other.Version, otherCI.Name = "v9", "ci"
+	s := restoreOver(t, commit(t, shared, other, otherCI, webhookTo("chat", "other.invalid")), commit(t, shared, publish("v9"), token("ci", plan.Publisher)))
+	said := strings.Join(s.latest(api.ActionRestore, "").Details, "\n")
+	if s.Models["v9"].Digest != other.Model.Digest || s.Tokens["ci"].Hash != otherCI.Hash || strings.Count(said, " dropped, since") != 2 {
+		t.Errorf("it has %+v and %+v, and says %q", s.Models["v9"], s.Tokens["ci"], said)
+	}
+}
+
+func TestAVersionThatARestoreKeepsFallsUnderTheBackupsRollback(t *testing.T) {
+	shared, twin := founded(t, grid(1, 1)), publish("v2")
+	twin.Version = "twin"
+	if s := restoreOver(t, commit(t, shared, Rollback{Version: "v2"}), commit(t, shared, twin)); !s.IsWithdrawn("twin") {
+		t.Error("the files are back under another name")
+	}
+}
+
+func TestARestoreKeepsNothingThatARevokedTokenHasMade(t *testing.T) {
+	o := newOffice(t)
+	shared := o.State
+	o.does("ann", RevokeToken{"bob"})
+	backup := o.State
+	o.State, o.now = shared, o.now.Add(time.Minute)
+	o.does("bob", token("heir", plan.Admin))
+	for _, c := range []Command{token("ci", plan.Publisher), publish("v9"), webhookTo("chat", "chat.invalid")} {
+		o.does("heir", c)
+	}
+	s := restoreOver(t, backup, o.State)
+	for name, kept := range s.Tokens {
+		if name != "ann" && kept.Revoked.IsZero() {
+			t.Errorf("token %s works", name)
+		}
+	}
+	if len(s.Models) != len(backup.Models) || len(s.Webhooks) > 0 {
+		t.Errorf("it has the versions %v and the webhooks %v", s.Models, s.Webhooks)
+	}
+}
+
+func TestATokenThatARestoreKeepsIsNoSecondPerson(t *testing.T) {
+	shared := commit(t, founded(t, grid(2, 2)), token("ann", plan.Admin), token("bob", plan.Admin))
+	if s := restoreOver(t, newOffice(t).State, commit(t, shared, token("double", plan.Admin))); s.Tokens["double"].Person != "ann" {
+		t.Errorf("a token from before two_people is %+v", s.Tokens["double"])
+	}
 }

@@ -97,7 +97,7 @@ func (s *State) Restore(backup *State, step RescueStep, replace bool) (*State, e
 		aside.Rescue = nil
 		next.Rescue.Picked, next.Rescue.Aside = backup.Head(), append(slices.Clip(next.Rescue.Aside), &aside)
 	default:
-		return nil, refused("HQ has %s that this lacks: to drop them, but for rollbacks and revocations, give --replace", s.Describe(backup))
+		return nil, refused("HQ has %s that this lacks: to drop them, but for rollbacks, revocations, versions, tokens and webhooks, give --replace", s.Describe(backup))
 	}
 	return next, nil
 }
