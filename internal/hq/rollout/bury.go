@@ -48,10 +48,7 @@ func (d *draft) bury(dead *State) {
 		d.keepLostModel(m, dead.Files(v))
 	}
 	for _, plant := range slices.Sorted(maps.Keys(dead.Locals)) {
-		// A plant that has lost its disks has its own rollbacks only from HQ.
-		if lost := without(d.Locals[plant].Missing(dead.Locals[plant]), func(l plan.Local) bool { return !l.Withdraws() }); len(lost) > 0 {
-			d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{plant: slices.Concat(d.Locals[plant], lost)}})
-		}
+		d.keepStops(plant, dead.Locals[plant], dead)
 	}
 	d.keepRefusals(dead.Refusals)
 	before := d.State

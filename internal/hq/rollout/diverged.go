@@ -21,6 +21,8 @@ type Divergence struct {
 	Plan *plan.Plan `json:"-"`
 	// Points has the places of all such plans in the plant, as its agents name them.
 	Points []plan.Point `json:"-"`
+	// Locals has the plant's own decisions, as its agents report them.
+	Locals plan.Locals `json:"-"`
 }
 
 // Diverge records that a plant has a plan from another history, and takes what that plan has ended. The plant keeps it.
@@ -59,6 +61,12 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	d.keepRefusals(p.Refusals)
 	d.keepAlarms(p.Holds)
+	// Any other rollback is the fleet's as well, which is for Heard to decide.
+	own := without(c.Locals, func(l plan.Local) bool {
+		h := l.Hold(c.Plant)
+		return l.Kind != plan.OperatorRollback && (l.Kind != plan.Held || p.Round(h) > h.Round)
+	})
+	d.keepStops(c.Plant, own, p)
 	d.endAsIn(p)
 	for i, v := range first(p.Versions(), len(p.First)) {
 		if p.First[i] > 0 {
@@ -146,7 +154,7 @@ func (d *draft) keepGeneration(v plan.Version, theirs plan.Files) {
 
 // WhyDiverged tells an operator what to do about a plant that has diverged.
 func WhyDiverged(plant fleet.PlantID) string {
-	return fmt.Sprintf("it gets only rollbacks and revocations until an admin chooses: 'kestrel hq rejoin %s' moves it to HQ's plan, "+
+	return fmt.Sprintf("it gets only rollbacks, holds and revocations until an admin chooses: 'kestrel hq rejoin %s' moves it to HQ's plan, "+
 		"and 'kestrel hq restore --from-plant %[1]s --replace' moves HQ to its history", plant)
 }
 
@@ -163,8 +171,6 @@ func (c Rejoin) decide(d *draft) error {
 		return err
 	}
 	switch {
-	case !d.Upgraded():
-		return refused("a replica still runs release 3, or has not been heard: upgrade or start it first")
 	case c.Plan == nil && d.Unreached(c.Plant):
 		return refused("HQ does not hear %s, and must see its plan first", c.Plant)
 	case c.Plan == nil && d.Planned(c.Plant) == nil:

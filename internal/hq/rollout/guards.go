@@ -1,9 +1,11 @@
 package rollout
 
 import (
+	"fmt"
 	"slices"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
@@ -38,11 +40,46 @@ func (d *draft) keepTwoPeople(other *State) {
 	}
 }
 
-// keepAlarms takes over the alarms that nobody has lifted in another history, where this one has the same files under that name.
+// keepAlarms takes over the alarms that nobody has lifted in another history.
 func (d *draft) keepAlarms(holds []plan.HoldRecord) {
 	for _, h := range holds {
-		if h.Unanswered() && d.Files(h.Version).Same(h.Files) {
+		if !h.Unanswered() {
+			continue
+		}
+		if h.Version = d.nameStopped(h.Version, h.Files); d.Files(h.Version).Same(h.Files) {
 			d.hold(h.Ground, h.Hold)
 		}
 	}
+}
+
+// keepStops takes over a plant's own rollbacks and alarms from another history, whose catalogue says which files they mean.
+// A plant that has lost its disks has them only from HQ.
+func (d *draft) keepStops(plant fleet.PlantID, locals plan.Locals, theirs plan.Catalogue) {
+	for _, l := range locals {
+		switch files := theirs.Files(l.Version); {
+		case describe(plant, l) == "":
+		case l.Kind == plan.Held:
+			d.keepAlarms([]plan.HoldRecord{{Hold: l.Hold(plant), Ground: l.Ground, Files: files}})
+		case l.Withdraws():
+			if l.Version = d.nameStopped(l.Version, files); !slices.Contains(d.Locals[plant], l) {
+				d.raise()
+				d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{plant: append(slices.Clip(d.Locals[plant]), l)}})
+			}
+		}
+	}
+}
+
+// nameStopped returns the name under which HQ knows files that another history has stopped as v. If need be it records them
+// without their bytes, or they would be free once they are published again.
+func (d *draft) nameStopped(v plan.Version, files plan.Files) plan.Version {
+	if files.Digest == (plan.Digest{}) || d.WithdrawnFiles().End(files) {
+		return v
+	}
+	if _, taken := d.Models[v]; taken && !d.Files(v).Same(files) {
+		v = plan.Version(fmt.Sprintf("%.50s.%.12s", v, files.Digest))
+	}
+	if _, known := d.Models[v]; !known {
+		d.saveModel(api.ModelRecord{Model: plan.Model{Name: files.Model, Digest: files.Digest}, Version: v, Generation: files.Generation, Published: d.entry.Time, Deleted: true})
+	}
+	return v
 }

@@ -95,11 +95,11 @@ func (s *State) lasts(h plan.HoldRecord) bool {
 }
 
 // watched reports whether the hold would bear on some plan, now or after another start. Its lift must be kept for so long,
-// since a plant repeats its latest decisions.
+// since a plant repeats its latest decisions. A version that was never used here is from another history, and may return.
 func (s *State) watched(h plan.HoldRecord) bool {
 	m, published := s.Models[h.Version]
 	return published && !s.IsWithdrawn(h.Version) &&
-		(h.Alarm() && !m.Deleted || s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.stocked(s.Good.Of(t)) }))
+		(h.Alarm() && (!m.Deleted || m.Used == 0) || s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.stocked(s.Good.Of(t)) }))
 }
 
 // wanted returns the releases that a track would serve if their holds were lifted.

@@ -131,7 +131,7 @@ func (c *company) goBack(backup *State) {
 // connect has HQ hand out its plan, after a person has let the plant rejoin if it must.
 func (c *company) connect(plant fleet.PlantID) {
 	if theirs := c.plans[plant]; !c.s.Knows(plant, theirs.Point()) {
-		d := Divergence{plant, theirs, []plan.Point{theirs.Point()}}
+		d := Divergence{Plant: plant, Plan: theirs, Points: []plan.Point{theirs.Point()}}
 		c.enact(Request{By: api.ByPlant(plant), Command: Diverge{d}})
 		if !c.enact(Request{By: "ann", Reason: "a reason", Command: Rejoin{d, everything, true}}) {
 			return

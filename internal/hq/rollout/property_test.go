@@ -105,7 +105,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 		moves = append(moves, passes, passes, alarmOf(s, r.Version, scope), ApplyFleet{File: file, Initial: r.Version, Retire: everything})
 	}
 	if p := rapid.SampledFrom(past).Draw(t, "shown").Plan(plant); p != nil && !s.Knows(plant, p.Point()) {
-		d := Divergence{plant, p, []plan.Point{p.Point()}}
+		d := Divergence{Plant: plant, Plan: p, Points: []plan.Point{p.Point()}}
 		moves = append(moves, Diverge{d}, Rejoin{d, everything, true})
 	}
 	if len(moves) > 0 && rapid.Bool().Draw(t, "move") {

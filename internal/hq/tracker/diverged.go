@@ -55,6 +55,7 @@ func (t *Tracker) Divergence(s *rollout.State, id fleet.PlantID) rollout.Diverge
 	p, d := t.plant(id), rollout.Divergence{Plant: id}
 	for _, g := range p.agents {
 		d.Points = append(d.Points, slices.DeleteFunc(g.Plans(), func(at plan.Point) bool { return s.Knows(id, at) })...)
+		d.Locals = append(d.Locals, d.Locals.Missing(g.locals)...)
 	}
 	if len(d.Points) > 0 {
 		d.Plan = p.shown
