@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -147,7 +148,7 @@ func (a *extraAgent) report(ctx context.Context) {
 		}
 		hear(began)
 		e := rules.Begin(began, maps.Clone(nodes.counted), nodes.tallies(began))
-		e.Report.Agent.ClockUnix = time.Now().Unix()
+		e.Report.Agent.ClockUnix, e.Report.Agent.Lifts = time.Now().Unix(), allHolds(nodes.plan)
 		_, urgent := rules.News()
 		answer, err := call[health.Confirmation](ctx, a, a.replicas[leader], rpc.PathExchange, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})
 		if err != nil {
@@ -173,6 +174,14 @@ func (a *extraAgent) report(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// allHolds returns the holds of a plan, which may be nil. An extra's counts clear them all.
+func allHolds(p *plan.Plan) (holds []plan.Hold) {
+	for _, h := range cmp.Or(p, &plan.Plan{}).Holds {
+		holds = append(holds, h.Hold)
+	}
+	return holds
 }
 
 // awaitPlan reports whether a new plan has come before the deadline.
