@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/gate"
 	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
@@ -51,6 +52,7 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 			return api.Result{}, err
 		}
 	}
+	p.AgentClocks = s.agentClocks(p.Command)
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
@@ -129,6 +131,22 @@ func (s *server) takesBefore(p proposal) []rollout.Request {
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			return t.tracker.Takes(s.machine.state(), clock.Now())
+		}
+	}
+	return nil
+}
+
+// agentClocks returns what the site agents' clocks show, for a command that may begin a wave. A rollback waits for no tracker.
+func (s *server) agentClocks(c rollout.Command) []time.Time {
+	if j, judges := c.(rollout.Judgement); judges && j.Decision.Outcome != gate.Advance {
+		return nil
+	}
+	switch c.(type) {
+	case rollout.Start, rollout.Judgement, rollout.OpenPlants, rollout.Advance:
+		if t, _ := s.leading(); t != nil {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			return t.tracker.Clocks(s.machine.state(), clock.Now()).Agents
 		}
 	}
 	return nil
