@@ -14,5 +14,4 @@ processes.
 
 **Cost.** A rollout waits 30 s longer if the one agent that has the model cannot give it out.
 
-**Still open.** Agents that do not hear each other both fetch, for as long as that lasts (`TestAgentsThatDoNotHearEachOtherFetchAModelOnce`). We made
-no attempt at that. Neither can tell a split from the other's death, and in a lasting split each has nodes of its own to feed.
+Agents that do not hear each other [were mended later](agents-that-are-apart-fetch-twice.md).

@@ -19,6 +19,8 @@ type agent struct {
 	beacon health.Beacon
 	holds  []plan.Version
 	line   poll.LineNews
+	// download is for the other agent.
+	download *poll.AgentDownload
 	// asked is when the question left, and heard when the answer came.
 	asked, heard time.Duration
 	// behind says that it answered with a lower epoch than the node had told it of.
@@ -57,6 +59,12 @@ func (n *Node) Poll(now time.Duration, agent int) Question {
 	a := n.agents[agent]
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
 	p.Report.Beacon = a.beacon
+	for i, other := range n.agents {
+		if i != agent && other.download != nil && now-other.heard < poll.Window {
+			p.OtherAgent = new(*other.download)
+			p.OtherAgent.Holds, p.OtherAgent.Age = other.holds, now-other.heard
+		}
+	}
 	if a.behind {
 		p.Plan = n.memory.Signed
 	}
@@ -84,7 +92,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	restocked := !slices.Equal(n.agents[q.Agent].holds, a.Holds)
 	n.agents[q.Agent] = agent{
 		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, heard: now, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
-		references: a.Scorings(),
+		references: a.Scorings(), download: a.Download,
 	}
 	if restocked {
 		n.noteAgentsStock()

@@ -24,7 +24,7 @@ const MaxHold = 10 * time.Second
 // product's last part has on its slot.
 const PrepareHold = 5 * time.Second
 
-// Format is the version of these messages. A node of release 3 states 2, and knows no holds.
+// Format is the version of these messages. Agents of release 4 give holds only to nodes that state it.
 const Format = 3
 
 // Statement is what a node says of itself. Report.Seq rises whenever anything in it changes but the beacon and a
@@ -36,7 +36,7 @@ type Statement struct {
 	// Epoch is that of the newest plan received, which may not be on disk yet. Stamped is the one on the node's verdicts.
 	Epoch   plan.Epoch `json:"epoch"`
 	Stamped plan.Epoch `json:"stamped,omitempty"`
-	// Place is that of the newest plan received. A node of release 3 gives none, and takes any plan with a higher epoch.
+	// Place is that of the newest plan received.
 	Place plan.Point `json:"place,omitzero"`
 	// Uncopied says that the node waits to hear that its saved plan is on other disks too.
 	Uncopied bool           `json:"uncopied,omitempty"`
@@ -84,8 +84,21 @@ type Poll struct {
 	// Proof is shown to an agent that has asked for it.
 	Proof       *Proof       `json:"proof,omitempty"`
 	Revocations *Revocations `json:"revocations,omitempty"`
+	// OtherAgent is what the plant's other agent has last said of its download. It is no part of the statement.
+	OtherAgent *AgentDownload `json:"other_agent,omitempty"`
 	// Vitals is no part of the statement, since a change in it can wait for the next poll.
 	Vitals health.Vitals `json:"vitals,omitzero"`
+}
+
+// AgentDownload is what nodes pass on between two agents that do not hear each other, so that only one uses the link.
+type AgentDownload struct {
+	// Pulling is what the agent gets from HQ, and Holds what it has.
+	Pulling health.Fetch   `json:"pulling,omitzero"`
+	Holds   []plan.Version `json:"holds,omitempty"`
+	// Idle says that it reaches HQ, and pulls nothing.
+	Idle bool `json:"idle,omitempty"`
+	// Age is how long ago the node heard that.
+	Age time.Duration `json:"age,omitempty"`
 }
 
 // Proof backs what a statement claims, since an agent takes no node's word that a version is stopped.
@@ -140,6 +153,8 @@ type Answer struct {
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 	// Holds lists the versions on the agent's disk.
 	Holds []plan.Version `json:"holds,omitempty"`
+	// Download comes only from an agent that does not hear the other.
+	Download *AgentDownload `json:"download,omitempty"`
 	// Mates gives the addresses of the node's line mates.
 	Mates map[fleet.NodeID]string `json:"mates,omitempty"`
 	// Line comes with a plan, and to a node that asks for a confirmation, as one does that has a newer version to take.

@@ -86,6 +86,7 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	if a.stray(p.Statement) {
 		a.recallFor(p.Statement)
 	}
+	a.hearOfPeer(now, p.OtherAgent)
 	a.noteStamp(p.Statement)
 	a.noteLeft(p.Statement)
 	a.record(notes(p.Statement)...)
@@ -147,6 +148,7 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 		if answer.View.Addresses != p.Seen.Addresses {
 			answer.Addresses = a.addressesSince(p.Seen)
 		}
+		answer.Download = a.download(now)
 		answer.Mates = a.mates(f, p.Report.ID)
 		if p.Confirm || answer.Plan != nil {
 			answer.Line = a.lineNews(now, f, p.Report.ID)
@@ -209,7 +211,7 @@ func (a *Agent) hold(h Held) time.Duration {
 		return max(confirmHold, min(hold, h.steady/2))
 	case p.Confirm:
 		return confirmHold
-	case p.Epoch > p.Saved() || p.Report.Fetch.Version != "":
+	case p.Epoch > p.Saved() || p.Report.Fetch.Version != "" || p.OtherAgent != nil:
 		return min(hold, busyHold)
 	}
 	return hold

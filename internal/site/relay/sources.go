@@ -61,7 +61,7 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 	case now < p.leadsUntil:
 		return true
 	case !p.alive(now):
-		return false
+		return a.yieldsThroughNodes(now, number)
 	case p.said.Boot == 0:
 		return true
 	case slices.Contains(p.said.Holds, mine.Version):

@@ -16,6 +16,7 @@ type stock struct {
 	fetch   health.Fetch
 	pulling bool
 	diskLow bool
+	relayed relayedPeer
 	// wasLow says that the disk has been short of room in this boot, and tooLarge is the download that last made it so.
 	wasLow   bool
 	tooLarge plan.Version

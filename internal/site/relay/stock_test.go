@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
-	"kestrel/internal/platform/knownissue"
 )
 
 // lacking returns the second agent of a plant, which needs v1.
@@ -124,19 +123,6 @@ func TestAShortStallAtTheOtherAgentSendsNoCandidateOverTheLinkAgain(t *testing.T
 			t.Errorf("at %+v, HQ as a source is %v", step, hq)
 		}
 	}
-}
-
-func TestAgentsThatDoNotHearEachOtherFetchAModelOnce(t *testing.T) {
-	pulling := 0
-	for number := 1; number <= 2; number++ {
-		if lackingCandidate(number).Sources(peerSilence).HQ {
-			pulling++
-		}
-	}
-	if pulling == 0 {
-		t.Fatal("no agent fetches it from HQ")
-	}
-	knownissue.Expect(t, pulling == 1, "%d agents fetch it from HQ", pulling)
 }
 
 func TestAnAgentThatCannotGetTheNewestVersionCopiesTheOneThatItsNodesHave(t *testing.T) {

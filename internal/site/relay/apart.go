@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/poll"
+)
+
+// Agents that do not hear each other may still share nodes. Those tell each what the other downloads, and carry the bytes.
+
+// relayedPeer is what nodes have said of the other agent, as of heard. moved is when that last changed.
+type relayedPeer struct {
+	poll.AgentDownload
+	heard, moved time.Duration
+	// awaited is the last download that it was given until beginsBy to begin.
+	awaited  plan.Version
+	beginsBy time.Duration
+	// unshared is a download that the nodes have failed to bring from it.
+	unshared plan.Version
+}
+
+func (a *Agent) apart(now time.Duration) bool {
+	for _, p := range a.peers {
+		if !p.alive(now) || p.said.Boot == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// download returns what nodes are to tell the other agent, or nil.
+func (a *Agent) download(now time.Duration) *poll.AgentDownload {
+	if !a.apart(now) {
+		return nil
+	}
+	_, connected := a.Link(now)
+	d := &poll.AgentDownload{Idle: connected && !a.stock.pulling}
+	if a.stock.pulling && a.stock.fetch.Trouble == "" {
+		d.Pulling = a.stock.fetch
+	}
+	return d
+}
+
+func (a *Agent) hearOfPeer(now time.Duration, d *poll.AgentDownload) {
+	r := &a.stock.relayed
+	if d == nil || now-d.Age <= r.heard {
+		return
+	}
+	if d.Pulling != r.Pulling {
+		r.moved = now
+	}
+	r.AgentDownload, r.heard = *d, now-max(0, d.Age)
+}
+
+// yieldsThroughNodes reports whether the other agent, which this one does not hear, brings the download into the plant.
+func (a *Agent) yieldsThroughNodes(now time.Duration, number int) bool {
+	r, mine := &a.stock.relayed, a.stock.fetch
+	if r.awaited != mine.Version {
+		r.awaited, r.beginsBy, r.moved = mine.Version, now+peerSilence, now
+	}
+	switch {
+	case r.heard == 0 || now-r.heard >= peerSilence:
+		return false
+	case mine.Trouble == health.SourceFailing && (a.isGood(mine.Version) || now-r.moved >= peerStall):
+		// No node passes the bytes on, and a rollback may be waiting for them.
+		r.unshared = mine.Version
+		return false
+	case mine.Version == r.unshared:
+		return false
+	case r.Idle && number < a.number && now < r.beginsBy:
+		return true
+	}
+	return slices.Contains(r.Holds, mine.Version) || r.Pulling.Version == mine.Version && (number < a.number || !a.stock.pulling)
+}
