@@ -60,8 +60,13 @@ func (w wholePort) Inspect(context.Context, oip.Part) (oip.Verdict, error) {
 func (w wholePort) Refused(status int) {
 	if only := w.onlyName(); only != nil {
 		only.Refused(status)
-	} else {
-		w.countRefusal(status)
+		return
+	}
+	w.countRefusal(status)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now := clock.Now(); w.rules.Nameless(now) {
+		w.step(now)
 	}
 }
 

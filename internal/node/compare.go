@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
 )
 
@@ -21,6 +25,12 @@ import (
 
 // compareEvery is how soon a difference shows after a mate's load, and ends after that one has been mended.
 const compareEvery = 5 * time.Second
+
+const (
+	// scoresFile keeps mateScores through a restart, after which a mate may be off.
+	scoresFile   = "peer-scores.json"
+	scoresFormat = 1
+)
 
 // sampleScores has those of the versions that a node has loaded.
 type sampleScores map[plan.Version]runtime.SampleScores
@@ -68,8 +78,9 @@ func (n *node) compareWithMates(ctx context.Context, load uint64) {
 	for due := load != 0; due; due = clock.Sleep(ctx, compareEvery) {
 		n.mu.Lock()
 		mates := n.rules.MatesInService()
-		maps.DeleteFunc(n.mateScores, func(id fleet.NodeID, _ sampleScores) bool { return mates[id] == "" })
-		n.countVotes()
+		scores := maps.Clone(n.mateScores)
+		maps.DeleteFunc(scores, func(id fleet.NodeID, _ sampleScores) bool { return mates[id] == "" })
+		n.setMateScores(scores)
 		n.mu.Unlock()
 		if len(n.sampleScores()) > 0 {
 			callMates(ctx, n, mates, rpc.PathSampleScores, n.hearScores)
@@ -103,8 +114,34 @@ func (n *node) hearScores(id fleet.NodeID, theirs sampleScores) {
 		}
 	}
 	maps.Copy(known, theirs)
-	n.mateScores[id] = known
+	scores := maps.Clone(n.mateScores)
+	scores[id] = known
+	n.setMateScores(scores)
+}
+
+// setMateScores needs n.mu. The save shares the scores, so they are never changed in place.
+func (n *node) setMateScores(scores mateScores) {
+	if !maps.EqualFunc(scores, n.mateScores, maps.Equal) {
+		n.mateScores = scores
+		n.scoresToSave.Set(&scores)
+	}
 	n.countVotes()
+}
+
+func recallScores(dir string) mateScores {
+	scores := mateScores{}
+	if err := durable.Load(filepath.Join(dir, scoresFile), scoresFormat, &scores); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("this node's scores are compared only with those of the line mates that answer", "error", err)
+	}
+	return scores
+}
+
+func saveScores(ctx context.Context, dir string, scores *mateScores) {
+	for backoff := (clock.Backoff{}); scores != nil; {
+		if durable.Save(filepath.Join(dir, scoresFile), scoresFormat, scores) == nil || !backoff.Wait(ctx) {
+			return
+		}
+	}
 }
 
 // countVotes needs n.mu.

@@ -102,3 +102,14 @@ func TestANodeWhoseScoresHaveNoMajorityMarksItsVerdicts(t *testing.T) {
 		}
 	}
 }
+
+func TestAMatesScoresStillCountAfterARestart(t *testing.T) {
+	before, _ := judging(t, swap.Duty{Version: "v2"})
+	before.hearScores(mate, sampleScores{"v2": {0.8, 0.8, 0.8}})
+	scores, _ := before.scoresToSave.Get()
+	dir := t.TempDir()
+	saveScores(t.Context(), dir, scores)
+	if votes := recallScores(dir).votesOn("v2", runtime.SampleScores{0.4, 0.4, 0.4}); !votes.outvoted() {
+		t.Errorf("the votes are %+v", votes)
+	}
+}

@@ -73,6 +73,7 @@ type node struct {
 	statement, save, ask, hail, loaded watch.Value[uint64]
 	load                               watch.Value[swap.Load]
 	limitsToSave                       watch.Value[*savedLimits]
+	scoresToSave                       watch.Value[*mateScores]
 	unscored, spared, parks            watch.Value[bool]
 }
 
@@ -123,7 +124,7 @@ func newNode(m *host.Machine) (*node, error) {
 		return nil, err
 	}
 	n := &node{
-		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), mateScores: mateScores{},
+		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), mateScores: recallScores(m.Config.Data),
 		slots: map[plan.Version]*slot{}, streams: map[fleet.ModelName]*stream{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
 	}
 	n.settled.L = &n.mu
@@ -186,6 +187,9 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.held.Run(ctx) })
 	workers.Go(func() { n.sendCounts(ctx, guidance) })
 	workers.Go(func() { n.limitsToSave.Follow(ctx, n.saveLimits) })
+	workers.Go(func() {
+		n.scoresToSave.Follow(ctx, func(ctx context.Context, scores *mateScores) { saveScores(ctx, n.Config.Data, scores) })
+	})
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })

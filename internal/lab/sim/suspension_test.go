@@ -243,7 +243,8 @@ func (n *node) checkSuspensions(d swap.Duty, was plan.Version) {
 				if !n.w.hq.state().IsWithdrawn(r.Version) {
 					allowed++
 				}
-				if !suspended(r.Version) {
+				// A node need not leave its version for one that is held.
+				if !suspended(r.Version) && (was != d.Version || !held(m, line.ID, r)) {
 					unsuspended++
 				}
 			}

@@ -485,3 +485,22 @@ func TestTheTargetOfARollbackServesUnderNoEarlierEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALaterOfferTakesANodeOffTheTargetOfARollback(t *testing.T) {
+	for offered, want := range map[bool]plan.Version{false: "v1", true: "v2"} {
+		s := onV2(t)
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			p.Withdrawn, line.Good = []plan.Version{"v3"}, []plan.Release{{Version: "v1", Since: p.Epoch, Unwatched: true, Chosen: true}, line.Good[0]}
+		})
+		s.confirm()
+		s.serves("v1")
+		s.commit(func(p *plan.Plan, line *plan.Line) {
+			if offered {
+				line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v2", Since: p.Epoch}, Wave: 1}
+			}
+		})
+		s.confirm()
+		s.confirm()
+		s.marks(want, false)
+	}
+}

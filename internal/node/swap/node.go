@@ -55,12 +55,14 @@ type Node struct {
 	parkedRests map[fleet.ModelName]map[plan.Version]time.Duration
 	// hasJudged says that the node has given a verdict in this boot.
 	hasJudged bool
-	usage     usage
-	store     store
-	disk      disk
-	stamp     stamp
-	start     start
-	hails     hails
+	// nameless has the parts since the last verdict that were for no name of a line with several.
+	nameless parts
+	usage    usage
+	store    store
+	disk     disk
+	stamp    stamp
+	start    start
+	hails    hails
 	// thawed is when the node was last found to have been frozen, until an agent answers.
 	thawed time.Duration
 

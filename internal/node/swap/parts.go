@@ -47,7 +47,7 @@ type parts struct {
 func (t *Track) Judged(now time.Duration, by, failed plan.Version) bool {
 	before := t.partsNews()
 	t.parts.judged, t.parts.last, t.parts.unjudged = true, now, 0
-	t.hasJudged = true
+	t.hasJudged, t.nameless.unjudged = true, 0
 	if failed != "" {
 		return t.failedOnPart(now, failed) || t.partsNews() != before
 	}
@@ -74,16 +74,32 @@ func (t *Track) Unjudged(now time.Duration, failed plan.Version) bool {
 		return false // a mate has promised to judge it
 	}
 	before := t.partsNews()
-	if now-t.parts.last > unjudgedFor {
-		t.parts.unjudged = 0
-	}
-	t.parts.last = now
-	t.parts.unjudged++
+	t.parts.miss(now)
 	// This version has never read one of the line's frames, and another may.
 	if failed != "" && t.Untried(failed) && t.failedOnPart(now, failed) {
 		return true
 	}
 	return t.partsNews() != before
+}
+
+func (p *parts) miss(now time.Duration) {
+	if now-p.last > unjudgedFor {
+		p.unjudged = 0
+	}
+	p.last = now
+	p.unjudged++
+}
+
+// Nameless reports a part whose model name is wrong or unreadable. It may have been meant for any, so a run of them counts
+// against all, until the node gives a verdict. It returns whether a Step is due.
+func (n *Node) Nameless(now time.Duration) bool {
+	n.nameless.miss(now)
+	return n.nameless.unjudged == longRun
+}
+
+// onlyNameless also ends with a part that a mate has had under a name, since a standby gives no verdict.
+func (n *Node) onlyNameless() bool {
+	return n.nameless.unjudged >= longRun && n.usage.lastPart <= n.nameless.last && n.before(n.nameless.last+unjudgedFor)
 }
 
 // Undecoded reports a frame that never reached the version's model. A few are the camera's fault. But an untried version
@@ -239,7 +255,9 @@ type partsNews struct {
 }
 
 // partsNews is what the agents must hear at once. That parts start or stop coming can wait for the next poll.
-func (t *Track) partsNews() partsNews { return partsNews{t.parts.unjudged >= longRun, t.failing()} }
+func (t *Track) partsNews() partsNews {
+	return partsNews{max(t.parts.unjudged, t.nameless.unjudged) >= longRun, t.failing()}
+}
 
 // unjudging reports whether the latest parts, many in a row, have had no verdict.
 func (t *Track) unjudging() bool {
@@ -248,7 +266,7 @@ func (t *Track) unjudging() bool {
 
 func (t *Track) partsReport() health.Parts {
 	switch p := t.parts; {
-	case t.unjudging():
+	case t.unjudging(), t.onlyNameless():
 		return health.PartsUnjudged
 	case p.judged && p.unjudged < longRun && t.now < p.last+judgedFor:
 		return health.PartsJudged

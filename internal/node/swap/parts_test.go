@@ -363,3 +363,20 @@ func TestAFallbackMarksNothingOnceTheVersionThatFailedOnPartsIsRolledBack(t *tes
 	s.confirm()
 	s.marks("v1", false)
 }
+
+func TestARunOfPartsForNoNameShowsUntilAnyNameIsJudged(t *testing.T) {
+	s := servingNames(t, 2, 2)
+	s.node.Track("m000").Judged(s.now, "m000-2", "")
+	for range 40 {
+		if s.node.Nameless(s.now) {
+			s.step()
+		}
+	}
+	if got := s.node.Standing("m000").Parts; got != health.PartsUnjudged {
+		t.Errorf("the node reports its parts as %q", got)
+	}
+	s.node.Track("m001").Judged(s.now, "m001-2", "")
+	if s.step(); s.node.Standing("m000").Parts == health.PartsUnjudged {
+		t.Error("the former product still shows as stalled")
+	}
+}

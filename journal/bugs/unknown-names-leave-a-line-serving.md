@@ -1,0 +1,13 @@
+# A line with several names showed as serving while every part got 404
+
+**Found by.** A tester of the clients, a model that had written none of the code.
+
+**How it showed.** A station asked for `hubs` in place of `hub`. After 1,600 parts without a verdict, status said `serving`, and MQTT `ok`.
+
+**Cause.** [The earlier fix](unknown-name-over-http-is-not-counted.md) counted such a part only where the line had one name.
+
+**Fix.** Ten in a row count against all of the node's names, until it gives a verdict under any.
+
+**Test.** `TestARunOfPartsForNoNameShowsUntilAnyNameIsJudged`.
+
+**Cost.** Ten stray requests make an idle line look stalled for five minutes, as with one name. A wrong name beside a camera that gets verdicts still shows only in the metrics.
