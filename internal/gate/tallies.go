@@ -41,7 +41,7 @@ func (w *Watch) Recorded(r *Release, record Totals) []health.Tally {
 		}
 		paired := baselines[key.Old]
 		if key.Wave > 0 {
-			paired, key.Lag = key.Old == line.Baseline, line.Lag
+			paired, key.Lag = key.Old == line.Baseline && (r.Running != nil || !line.Unwatched || !r.watched()), line.Lag
 		}
 		if key.Wave > 0 && r.Running != nil {
 			sums.at(queueKey{Line: line.ID, Wave: key.Wave}).sum(t, paired)
@@ -82,6 +82,11 @@ func (q *queue) sum(t health.Tally, paired bool) {
 	q.join(&queue{Whole: t})
 }
 
+// watched reports whether a loss counts on any of its lines.
+func (r *Release) watched() bool {
+	return slices.ContainsFunc(r.Lines, func(line LineTerms) bool { return !line.Unwatched })
+}
+
 func (r *Release) trial() Trial { return Trial{New: r.Version, Rollout: r.Since} }
 
 // collect moves what waits in a release's buckets to its queues. It returns those, and the lines that get labels.
@@ -95,7 +100,7 @@ func (w *Watch) collect(r *Release) (told queues, labelledLines []fleet.LineID) 
 	}
 	told = w.told[id]
 	grown, known := map[*queue]bool{}, len(told)
-	watched := slices.ContainsFunc(r.Lines, func(line LineTerms) bool { return !line.Unwatched })
+	watched := r.watched()
 	for _, line := range r.Lines {
 		all := w.slices(r, line)
 		for _, s := range all {

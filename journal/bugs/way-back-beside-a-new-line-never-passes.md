@@ -6,7 +6,7 @@
 
 **Cause.** Since each line has its own `Unwatched`, a plant with one line that did not go back sent the others' parts without their second opinions.
 
-**Fix.** A wave's tallies keep them. They still count for nothing after the promotion.
+**Fix.** A wave's tallies keep them. My first fix kept them after the promotion too, which `TestHQsWatchGetsNoLossFromALineWithoutAComparison` caught.
 
 **Test.** `TestALineThatGoesBackIsComparedInItsWaveBesideOneThatDoesNot`.
 
