@@ -15,6 +15,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Drills and backups that harm nothing](drills-and-backups.md)
 - [Following the recovery manual](following-the-manual.md)
 - [What HQ cannot do](limits-of-hq.md)
+- [The leads on HQ](leads-on-hq.md)
 
 ## Rollouts and rollbacks
 

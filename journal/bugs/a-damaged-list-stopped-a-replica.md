@@ -10,4 +10,4 @@
 
 **Test.** `TestAReplicaMendsItsListsOfRevocations`.
 
-**Cost.** A field in `ended.json`, which release 4 ignores.
+**Cost.** Such a replica takes no token until a peer has given it the list, or HQ is open. A field in `ended.json`, which release 4 ignores.

@@ -10,4 +10,4 @@
 
 **Test.** `TestALeaderOnAHungDiskHoldsUpNoPublish`.
 
-**Cost.** Each publish leaves a goroutine waiting until the disk answers.
+**Cost.** None in availability. Each publish leaves a goroutine waiting until the disk answers.

@@ -12,4 +12,4 @@
 
 **Cost.** For up to two minutes after such stalls, a frozen leader is replaced in up to 1.2 s. A killed one is replaced as before.
 
-**Left.** On slow disks an election still begins again several times. We did not reproduce the lost streams, or the change of leader at 100,000 nodes.
+**Left.** [Elections on slow disks](elections-restarted-on-a-slow-disk.md) needed a fix of their own. We did not reproduce the lost streams, or the change of leader at 100,000 nodes.

@@ -10,6 +10,6 @@
 
 **Test.** `TestAPlanComesWithTheChangesBehindIt` and `TestTheCopyOfHQsLogTakesTheLongerOfTwoAnswers`.
 
-**Cost.** Recent entries cross the link more than once. A field in the poll and in its answer, which release 4 ignores.
+**Cost.** None in availability. Recent entries cross the link more than once. A field in the poll and in its answer, which release 4 ignores.
 
 **Left.** Entries of over 64 KiB, as of a large fleet file, still come after their plan.

@@ -10,6 +10,6 @@
 
 **Test.** `TestAReplicaOnAHungDiskRefusesARevokedAgent`, `TestTheLeaderRefusesARevokedAgentThatAFollowerHasLetIn` and `TestAReplicaWithoutALeaderLearnsRevocationsFromItsPeers`.
 
-**Cost.** A new call between replicas, and a certificate in relayed calls. Release 4 ignores both.
+**Cost.** None in availability. A new call between replicas, and a certificate in relayed calls. Release 4 ignores both.
 
 **Left.** A replica with a full disk serves the agent for a second or two, until it has asked.

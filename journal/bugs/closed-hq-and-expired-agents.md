@@ -10,4 +10,4 @@
 
 **Test.** `TestAClosedHQLetsAnAgentWithAnExpiredCertificateCall`.
 
-**Cost.** An empty HQ can give such a certificate to a revoked key, and refuses it once it has caught up.
+**Cost.** None in availability. An empty HQ can give such a certificate to a revoked key, and refuses it once it has caught up.

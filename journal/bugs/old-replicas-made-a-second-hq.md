@@ -10,8 +10,10 @@
 
 **A fix that failed.** The first one (8e0980b5) raised the generation only if the source folder had another size, and obeyed any higher number from one peer. A tester, also a model, broke it twice with the safe copy as the source. One of five replicas that was made again stopped the other four for good. And after a return from five to three, the new set had the first one's number, so the plants stopped it. The mistake was to take the source folder's size for that of the running set. Sizes are now compared when two sets meet.
 
-**Test.** `TestAReplicaThatIsMadeAgainFromAnOldFolderStopsNoOther`, `TestPlantsDoNotStopASetOfTheFirstSizeThatIsMadeLater`, `TestOneNewFolderDoesNotPutAnOldSetAhead`, `TestOldReplicasStopOnceANewSetIsAtWork` and `TestOldReplicasStopOnceAPlantHasHeardANewSet`.
+That left a set running which heard only a later one of its own size, as after a change from three to five and back. Two sets now also count as different if they share less than a majority of their addresses.
 
-**Cost.** A file in the identity folder, and a field in three messages. Release 4 ignores them.
+**Test.** `TestAReplicaThatIsMadeAgainFromAnOldFolderStopsNoOther`, `TestPlantsDoNotStopASetOfTheFirstSizeThatIsMadeLater`, `TestOneNewFolderDoesNotPutAnOldSetAhead`, `TestOldReplicasStopOnceANewSetIsAtWork` and `TestOldReplicasStopOnceAPlantHasHeardANewSet`. The third fails if a set takes its highest generation for that of its majority. `TestOldReplicasStopForALaterSetOfTheirOwnSize` fails if only sizes are compared.
 
-**Left.** An old set that hears neither the new one nor any of its plants runs on. So does one that hears only a later set of its own size, having missed the size between. Sets are ordered by when their folders were made, so the wrong one stops if its folders are the older. New identity folders bring it back on its data.
+**Cost.** A file in the identity folder, and a field in three messages. Release 4 ignores them. Replicas that start at new addresses from folders older than the last `hq init --from` stop, and need new folders.
+
+**Left.** An old set that hears neither the new one nor any of its plants runs on. Sets are ordered by when their folders were made, so the wrong one stops if its folders are the older. New identity folders bring it back on its data.

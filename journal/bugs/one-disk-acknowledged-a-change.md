@@ -10,4 +10,6 @@
 
 **Test.** `TestALogThatWaitsForItsDiskCountsWhenTheOthersGoBack`. `TestRandomFaultsLoseNothing` now hangs disks too, and wants a majority's files to hold each acknowledged entry. It puts back only a minority of disks, so it cannot show this bug. The two extra guards have no test of their own.
 
-**Cost.** None.
+`TestAMajorityHoldsEachChangeAfterMostDisksGoBack` has the same check, and gives all replicas but one an old or empty disk. We undid the fix for it: the replica reported its older log, and the leader took any acknowledgement. Three of its four schedules then failed with "was acknowledged with only the disks". Chaos looks up each acknowledged change in the replicas' files, and has full, hung and failing disks too.
+
+**Cost.** None in availability.

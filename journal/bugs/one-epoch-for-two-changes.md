@@ -10,4 +10,4 @@
 
 **Test.** `TestHQFromImagesGivesNoEpochTwice` and `TestTwoStartsFromOneImageShareNoEpochWhileTheClockIsBehind`.
 
-**Cost.** Epochs have 13 digits from the first change after a power cut at HQ.
+**Cost.** None in availability. Epochs have 13 digits from the first change after a power cut at HQ.
