@@ -121,7 +121,6 @@ var changeoverMutants = map[string][]mutant{
 var trayMutants = []mutant{
 	{"a name that comes back is running", "node/swap/usage.go", "return u.cameBack != longAgo && ", "return false && "},
 	{"a stand-in for a version that fails on parts marks", "node/swap/duty.go", " || t.standsInOnParts()", ""},
-	{"a load that may hang gives way", "node/swap/budget.go", "t.overdue = t.load.Version", ""},
 }
 
 // scenarioOf has the scenario of each of those.

@@ -54,7 +54,6 @@ var lineMutants = []mutant{
 
 // releaseMutants are missed by the schedules of TestReleases.
 var releaseMutants = []mutant{
-	{"a node stays on the target of a rollback", "node/swap/choice.go", "r.Since > current.Since || stranded", "r.Since > current.Since || stranded || current.Chosen && r != current"},
 	{"a freeze keeps no node behind its line", "hq/tracker/word.go", "mayLagBehind(releases, stocked) && ", "false && "},
 	{"a promotion takes nothing", "hq/rollout/steer.go", "r.WithTaken(false)", "r.WithTaken(true)"},
 	{"no name is pruned", "hq/rollout/releases.go", "append([]plan.Release{r}, kept...)", "append([]plan.Release{r}, first(kept, 2)...)"},

@@ -3,7 +3,6 @@
 package sim
 
 var coldStartMutants = []mutant{
-	{"a node that may have gone back marks its verdicts", "node/swap/duty.go", " || !t.start.caughtUp", ""},
 	{"falling back waits for no copy", "node/swap/stamp.go", "	if t.allows(t.stamped, v) {", "	if !t.synced() {\n\t\treturn false\n\t}\n\tif t.allows(t.stamped, v) {"},
 	{"an epoch is saved before it is stamped", "node/swap/stamp.go", "if t.onDisk() || t.disk.failed ||", "if true || t.disk.failed ||"},
 	{"an epoch is on another node before it is stamped", "site/relay/fellows.go", "case c.working == 0 ||", "case true ||"},

@@ -147,6 +147,7 @@ func (c *cell) checkStandIn(n *node, model fleet.ModelName) {
 }
 
 func TestRepeatingTrays(t *testing.T) {
+	t.Parallel()
 	seen := playSchedules(t, *traySchedules, runTrays)
 	for _, what := range []string{"rollback", "restart", "stand-in"} {
 		if seen != nil && seen[what] == 0 {

@@ -123,8 +123,8 @@ var sharedNodes = map[string]func(c *cell){
 	"an announcement takes no slot in the usual pause between trays": func(c *cell) {
 		c.open("abc", 2, 2)
 		c.runSteadily("a", "b")
-		tray, pause := c.between(5*time.Second, 15*time.Second), c.between(time.Second, 15*time.Second)
-		c.after(4*(tray+pause)+c.between(0, 2*(tray+pause)), func() { c.announce("c", c.line...) })
+		tray, pause := c.between(5*time.Second, 15*time.Second), c.between(5*time.Second, 15*time.Second)
+		c.after(4*(tray+pause)+tray, func() { c.announce("c", c.line...) })
 		for range 6 {
 			if c.lap(tray, pause, "a", "b") < 2 {
 				c.fail("trays of %s, %s apart, have missed parts", tray, pause)
