@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
@@ -11,6 +12,7 @@ import (
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
+	"kestrel/oip"
 )
 
 // The version rejects far too much, which holds it without any label.
@@ -51,7 +53,7 @@ func (r *rig) awaitAnyHold() {
 }
 
 func TestEveryPageThatSteersOrShowsAHeldVersionNamesItsHold(t *testing.T) {
-	r, b := webLab(t, setup{fleet: twoPlants, traffic: func(o *traffic.Options) { noLabels(o) }})
+	r, b := productLab(t)
 	room := b.signIn(r.webLink())
 	r.publish("v2", runtime.Sim{Recall: 1, FalseRejectRate: 0.5})
 	r.start("v2", "waves: [{on: p01}, {on: p02, approve: true}]\n"+heldGate)
@@ -75,4 +77,70 @@ func TestEveryPageThatSteersOrShowsAHeldVersionNamesItsHold(t *testing.T) {
 	b.sees("#news", "v2", "so it is held")
 	b.open(plant + "/nodes/p01/l01/n1")
 	b.sees("#node .held", "so it is held")
+
+	r.step("a defect that names neither of the models that have judged its part")
+	for _, name := range []string{"hub", "shaft"} {
+		line := r.product(name, nil)
+		r.await(func() error {
+			_, err := line.Judge(t.Context(), "TWICE", oip.Bytes([]byte("G")))
+			return err
+		})
+	}
+	r.inPlant("p01", 0, "find", "TWICE").says("hub-1", "shaft-1")
+	b.open(plant + "/labels")
+	b.attach("#upload [type=file]", r.file("lab.csv", "part,line,result\nTWICE,l01,NOK\n"))
+	b.press("#upload button")
+	b.sees("#sent", "count for no model", "TWICE")
+	b.sees("#sent h2.wary", "Saved")
+
+	r.step("a mapping is used once it is saved, and no longer once it is forgotten")
+	upload := func(part string) {
+		b.attach("#upload [type=file]", r.file(part+".csv", "part,line,result,inspector result\n"+part+",l01,OK,NOK\n"))
+		b.press("#upload button")
+	}
+	b.press("#upload summary")
+	b.enter("#upload [name=result-column]", "inspector result")
+	b.enter("#upload [name=save-mapping]", " ")
+	upload("FIRST")
+	b.sees("#mappings", "inspector result")
+	upload("SECOND")
+	b.sees("#sent", "SECOND.csv")
+	b.press("#mappings button")
+	b.sees("main:not(:has(#mappings)) #upload")
+	upload("THIRD")
+	b.sees("#refusal", "could each be the result")
+	b.reloadsUntil(plant+"/part?id=SECOND", "#labels", "defective")
+
+	r.step("in a freeze, and once HQ no longer knows who has started the rollout")
+	var colleagues []string
+	for _, name := range []string{"omar", "vera"} {
+		colleagues = append(colleagues, r.operatorFile(name, "", r.webToken(name, plan.Operator, "")))
+	}
+	job := r.operatorFile("job", "", r.webToken("job", plan.Publisher, ""))
+	r.run("rollout", "cancel", "v2", "--reason", "CI is to start it")
+	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: p01}, {on: p02, approve: true}]\n"), "--config", job)
+	r.awaitRollout("v2", api.Running, 1)
+	r.awaitAnyHold()
+	guarded := strings.Replace(r.run("fleet", "get").stdout, "settings:\n", "settings:\n  two_people: true\n", 1)
+	r.run("fleet", "apply", r.file("guarded.yaml", guarded)).says("counts as a person")
+	r.run("fleet", "freeze", "--reason", "the audit")
+	b.signIn(r.webLink("--config", colleagues[0]))
+	for _, page := range []string{"/approve?wave=2", "/lift?scope=p01", "/advance?wave=1"} {
+		b.open(room + "/rollouts/v2" + page)
+		b.sees("#freeze", "the audit")
+	}
+	b.sees("#second", "another person")
+	b.enter("#reason input", "we want it stricter\r")
+	b.sees("#problem", "it takes two")
+	b.signIn(r.webLink("--config", colleagues[1]))
+	r.run("fleet", "unfreeze")
+	b.open(room + "/rollouts/v2/approve?wave=2")
+	b.confirms("Approve wave 2 of v2?", "it may go on")
+	b.open(room + "/rollouts/v2/advance?wave=1")
+	b.lacks("#second, #freeze")
+	b.confirms("Waive the gate of wave 1 of v2?", "so do I")
+	b.sees("#decisions", "is lifted")
+	if lifts := r.entries(api.ActionLiftHold); lifts[0].By != "vera" {
+		t.Errorf("the history gives the waiver's lift to %s", lifts[0].By)
+	}
 }

@@ -20,7 +20,13 @@ import (
 // productLab has two plants that run the default model. The line of p01 also lists three products, on versions such as hub-1.
 func productLab(t *testing.T) (*rig, *browser) {
 	r := up(t, setup{fleet: twoPlants, traffic: noLabels, browser: true})
-	text := "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2, slots: 4, models: [inspect, hub, shaft, gear]}]}\n  - {id: p02, lines: [{id: l01, nodes: 2}]}\n"
+	r.addProducts()
+	return r, newBrowser(t)
+}
+
+// addProducts lists them on the fleet's first line.
+func (r *rig) addProducts() {
+	text := strings.Replace(r.setup.fleet, "nodes: 2", "nodes: 2, slots: 4, models: [inspect, hub, shaft, gear]", 1)
 	apply := []string{"fleet", "apply", r.file("products.yaml", r.fleetText(text))}
 	for _, name := range []string{"hub", "shaft", "gear"} {
 		r.publishProduct(name, 1, 1)
@@ -28,7 +34,6 @@ func productLab(t *testing.T) (*rig, *browser) {
 	}
 	r.run(apply...)
 	r.awaitWhole()
-	return r, newBrowser(t)
 }
 
 func (r *rig) publishProduct(name string, number int, recall float64) {
@@ -102,6 +107,9 @@ func TestPagesNameEveryProductHoldAndAlarmOfAPlantAlsoOnceItIsCutOff(t *testing.
 
 func TestPagesPromiseOnlyWhatALineWithSeveralProductsWillDo(t *testing.T) {
 	r, b := productLab(t)
+	r.publish("v2", runtime.Sim{Recall: 1, FalseRejectRate: 0.5})
+	r.start("v2", "waves: [{on: p02}]\n"+heldGate)
+	r.awaitAnyHold()
 	masters := t.TempDir()
 	for i := range 200 {
 		must(t, os.WriteFile(filepath.Join(masters, fmt.Sprint("burr-", i)), fmt.Append(nil, "D burr ", i), 0o600))
@@ -173,6 +181,7 @@ func TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof(t *testing.T)
 		noLabels(o)
 		o.Rate = 80
 	}})
+	r.addProducts()
 	r.publish("weak", runtime.Sim{Seed: "v1", Recall: 0.6, FalseRejectRate: firstModel.FalseRejectRate})
 	r.start("weak", atOnce+heldGate+"max_reinspect_share: off\n")
 	r.promoteDespiteHolds("weak")
@@ -199,16 +208,20 @@ func TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof(t *testing.T)
 
 func TestAPlantsPagesShowThatItsLineWaitsForLabelsAfterAPromotion(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants, browser: true})
-	r.cut("p02")
+	r.addProducts()
+	r.cut("p01")
 	r.publish("v2", goodModel)
 	r.start("v2", atOnce+quickGate)
-	r.run("rollout", "excuse", "v2", "p02", "--reason", "its link is down")
+	r.run("rollout", "excuse", "v2", "p01", "--reason", "its link is down")
 	r.awaitRollout("v2", api.Done, 1)
 	must(t, r.cameras.stop())
-	r.heal("p02")
+	r.heal("p01")
 	r.awaitAnyHold()
 	b := newBrowser(t)
-	b.reloadsUntil(b.signIn(r.webLink())+"/plants/p02", "#holds", "v2", "waits for its first labels", "Lift")
-	b.signIn(r.webLink("--config", r.PlantConfig("p02")))
+	room := b.signIn(r.webLink())
+	for _, page := range []string{"/plants/p01", "/rollouts/v2"} {
+		b.reloadsUntil(room+page, "#holds", "v2", "waits for its first labels", "Lift")
+	}
+	b.signIn(r.webLink("--config", r.PlantConfig("p01")))
 	b.sees("#holds", "v2")
 }

@@ -27,6 +27,7 @@ func (s *server) mountPages(mux *http.ServeMux) {
 		Suspensions: s.ownSuspensions,
 		Ended:       func(v plan.Version) string { return s.machine.state().EndedFile(v) },
 		CanReplace:  func(v plan.Version) func(plan.Version) bool { return s.machine.state().CanReplace(v) },
+		Freeze:      func() *api.Freeze { return s.machine.state().Frozen() },
 		Reaches:     s.reaches,
 		Preview: func(by, token string, command rollout.Command) (api.Result, error) {
 			return s.preview(proposal{Request: rollout.Request{By: by, Login: s.loginOf(token), Reason: "yet to be typed", Command: command}})

@@ -91,6 +91,9 @@ type unseconded struct {
 
 func (u unseconded) Unwrap() error { return u.error }
 
+// NeedsSecond reports whether HQ refuses a request only until another person makes it too, and so notes it.
+func NeedsSecond(err error) bool { return errors.As(err, new(unseconded)) }
+
 // askedBefore returns another person's request for the same, if one stands.
 func (d *draft) askedBefore(w Ask) *api.Entry {
 	asked := fingerprint(w).String()[:16]

@@ -38,6 +38,11 @@ type steering struct {
 	// command is what HQ is asked about before the form is offered. Refusal is its answer, if it would not take that.
 	command rollout.Command
 	Refusal string
+	// NeedsSecond says that HQ would only note the request, and Follows has what else it would say.
+	NeedsSecond bool
+	Follows     []string
+	// Freeze is set if one holds the rollout back, whatever the action allows.
+	Freeze *api.Freeze
 	// Request makes the form one change, however often it is sent.
 	Request string
 	// Seen is the number of a change that is no newer than the page.
@@ -244,7 +249,14 @@ func (p *pages) confirmSteering(v *ui.Visit, verb string) (ui.Page, error) {
 		s.Moot = "The rollout has ended."
 	}
 	if s.command != nil {
-		s.Refusal = p.refusal(v, s.command)
+		result, err := p.replica.Preview(v.Name, v.Token, s.command)
+		s.Refusal, s.NeedsSecond = refusalOf(result, err), rollout.NeedsSecond(err)
+		if verb == lift {
+			s.Follows = result.Details
+		}
+	}
+	if s.command != nil && !s.Emergency {
+		s.Freeze = p.replica.Freeze()
 	}
 	return ui.Page{Template: "steer", Title: s.Button + "?", Section: "Rollouts", Data: s}, nil
 }

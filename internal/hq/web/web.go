@@ -47,6 +47,8 @@ type Replica struct {
 	Ended func(plan.Version) string
 	// CanReplace returns a test of whether another version is for any of this one's lines.
 	CanReplace func(plan.Version) func(plan.Version) bool
+	// Freeze returns the fleet's, or nil.
+	Freeze func() *api.Freeze
 	// Reaches reports whether the version's rollout has a line within the scope.
 	Reaches func(plan.Version, fleet.Scope) bool
 	// Preview gives the answer that HQ's rules would give to a person's command, and changes nothing. The replica has
@@ -116,7 +118,12 @@ func checkChanged(result api.Result, err error) error {
 
 // refusal says why HQ would not take the visitor's command, or returns "".
 func (p *pages) refusal(v *ui.Visit, command rollout.Command) string {
-	if err := checkChanged(p.replica.Preview(v.Name, v.Token, command)); err != nil {
+	return refusalOf(p.replica.Preview(v.Name, v.Token, command))
+}
+
+// refusalOf does not count the first request of two people, without which the second could never act.
+func refusalOf(result api.Result, err error) string {
+	if err := checkChanged(result, err); err != nil && !rollout.NeedsSecond(err) {
 		return err.Error()
 	}
 	return ""
