@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -167,16 +168,21 @@ func (s *site) answers(node fleet.NodeID) bool {
 func (s *site) keepSpares(ctx context.Context) {
 	var shared, reported *spare.Book
 	var due time.Duration
-	var toldLeader uint64
+	var shownFor string
 	for ok, failing := true, false; ok; ok = clock.Sleep(ctx, sparesPace) {
 		err := s.spares.change(func(b spare.Book) spare.Book { return b.Lapsing(s.answers) })
 		if err != nil && !failing {
 			slog.Error("cannot save the list of the nodes' keys", "error", err)
 		}
 		failing = err != nil
-		// A plant that has diverged gets no plan of a new run, and can tell only that HQ has another leader.
-		if leader := s.tenure(); clock.Now() >= due || leader != toldLeader {
-			reported, due, toldLeader = nil, clock.Now()+holdersPace, leader
+		if clock.Now() >= due {
+			reported, due = nil, clock.Now()+holdersPace
+		}
+		// Each leader is shown each list once. A plant that has diverged gets no plan, and so hears of no new run.
+		var endings *pki.Endings
+		occasion := fmt.Sprint(s.tenure(), s.Identity.ListIDs())
+		if occasion != shownFor {
+			reported, endings = nil, s.Identity.Endings()
 		}
 		now := s.spares.book.Load()
 		if now != shared {
@@ -187,8 +193,8 @@ func (s *site) keepSpares(ctx context.Context) {
 		// HQ begins a run whenever it may have lost keys.
 		if run := uint32(s.currentPlan().Point().Run); !s.connected() {
 			reported = nil
-		} else if (now != reported || run != s.spares.toldRun.Load()) && s.reportSpares(ctx, *now) == nil {
-			reported = now
+		} else if (now != reported || run != s.spares.toldRun.Load()) && s.reportSpares(ctx, *now, endings) == nil {
+			reported, shownFor = now, occasion
 			s.spares.toldRun.Store(run)
 		}
 	}
@@ -196,7 +202,7 @@ func (s *site) keepSpares(ctx context.Context) {
 
 // reportSpares asks HQ to ratify the spares that have been admitted, and then tells it of every key that stands,
 // since a spare's order may have died with the agent that admitted it. Who gave an order and why stays in the plant.
-func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
+func (s *site) reportSpares(ctx context.Context, book spare.Book, endings *pki.Endings) error {
 	hq := enrol.UpstreamOf(s.Config, pki.Site)
 	decode := func(text string) []byte {
 		data, _ := base64.StdEncoding.DecodeString(text) // HQ takes nothing that is damaged
@@ -215,7 +221,7 @@ func (s *site) reportSpares(ctx context.Context, book spare.Book) error {
 		o.Stage = spare.Reported
 		_ = s.spares.change(func(b spare.Book) spare.Book { return b.With(spare.Book{Orders: []spare.Order{o}}) }) // if this fails, HQ hears it again
 	}
-	keys := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{}, Admitted: map[plan.KeyID]plan.Admission{}, Endings: s.Identity.Endings()}
+	keys := rpc.Spare{Holders: map[fleet.NodeID][]plan.KeyID{}, Admitted: map[plan.KeyID]plan.Admission{}, Endings: endings}
 	for _, h := range book.Holders {
 		o, admitted := book.Last(h.Node, func(o spare.Order) bool { return o.Key == h.Key })
 		switch {

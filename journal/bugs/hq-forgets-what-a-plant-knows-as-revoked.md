@@ -10,4 +10,4 @@
 
 **Test.** `TestRevocationsThroughDisasters` and `TestRevocationsHoldOnEveryMachineThroughRandomDiskFaults`.
 
-**Cost.** The list crosses the link once a minute, in a field that release 4 ignores. Between its opening and that report, HQ still trusts what it has lost.
+**Cost.** Each list goes up the link once for each leader, in a field that release 4 ignores. Between its opening and that report, HQ still trusts what it has lost.

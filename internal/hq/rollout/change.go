@@ -3,6 +3,7 @@ package rollout
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -48,6 +49,7 @@ type Patch struct {
 	RetiredGood ByTrack[[]plan.Release]       `json:"retired_good,omitempty"`
 	Freeze      *api.Freeze                   `json:"freeze,omitempty"`
 	Consent     *Consent                      `json:"consent,omitempty"`
+	Alone       *time.Duration                `json:"alone,omitempty"`
 	Rejoined    map[fleet.PlantID]plan.Runs   `json:"rejoined,omitempty"`
 	// A nil value in Unconfirmed deletes its key.
 	Unconfirmed map[fleet.PlantID]*Unconfirmed `json:"unconfirmed,omitempty"`
@@ -117,6 +119,9 @@ func (s *State) assign(p Patch) {
 	}
 	if p.Consent != nil {
 		s.Consent = p.Consent
+	}
+	if p.Alone != nil {
+		s.Alone = *p.Alone
 	}
 	if p.Refusals != nil {
 		s.Refusals = p.Refusals

@@ -99,6 +99,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 		return nil, api.Result{}, err
 	}
 	d.voidRevokedConsents()
+	d.resetAlone()
 	d.noteSuspensions(req)
 	if d.raised {
 		d.spareReliedOn()

@@ -63,8 +63,9 @@ func (s *State) inForce(a author) bool {
 // nameTokensOf tells whoever revokes a token or a person which tokens that has made, since they go on working.
 func (d *draft) nameTokensOf(name string) {
 	var made []string
+	accounts := append(d.aliases(name), name)
 	for _, t := range d.Tokens {
-		if t.Revoked.IsZero() && t.Person != "" && (strings.EqualFold(t.Person, name) || t.Login.Subject == name) {
+		if t.Revoked.IsZero() && t.Person != "" && (strings.EqualFold(t.Person, name) || slices.Contains(accounts, t.Login.Subject)) {
 			made = append(made, t.Name)
 		}
 	}
@@ -122,7 +123,7 @@ func (s *State) people() (people []string) {
 func (s *State) aliases(name string) (names []string) {
 	subjects := map[string]bool{name: true}
 	for _, e := range s.History {
-		if e.Login.Subject != "" && strings.EqualFold(e.By, name) {
+		if e.Login.Subject != "" && (strings.EqualFold(e.By, name) || strings.EqualFold(e.Login.Claimed, name)) {
 			subjects[e.Login.Subject] = true
 		}
 	}

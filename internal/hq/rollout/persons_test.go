@@ -239,3 +239,15 @@ func TestTwoPeopleCanSteerWhatOneOfThemStartedUnderRelease4(t *testing.T) {
 	c.cannot(dana, Advance{Version: "v2"})
 	c.can(erik, Advance{Version: "v2"})
 }
+
+func TestAnUnverifiedAddressRevokesItsWholeAccountAndNoOther(t *testing.T) {
+	c, earlier := newWorks(t), author{fay.name, api.Login{Subject: fay.login.Subject, Claimed: erik.name}}
+	c.can(earlier, token("fays", plan.Operator))
+	c.can(fay, publish("new"))
+	if c.can(safe, RevokeToken{"Fay@example.com"}); c.inForce(earlier) || !c.inForce(erik) {
+		t.Errorf("the sessions of %v have ended", c.SignedOut)
+	}
+	if said := strings.Join(c.History[len(c.History)-1].Details, " "); !strings.Contains(said, "fays") {
+		t.Errorf("her token goes unnamed: %s", said)
+	}
+}

@@ -145,3 +145,13 @@ func TestALostJoinTokenIsNotSpentByARevocationFromBeforeIt(t *testing.T) {
 		t.Error("the plant is told to refuse a token that the revoked node never knew")
 	}
 }
+
+func TestARevocationUnderAFastClockSpendsTheMachinesJoinToken(t *testing.T) {
+	const node = "p1/l1/n1"
+	o := &office{t, commit(t, founded(t, grid(1, 1)), joinToken, applying("old", node)), request(nil).Time.AddDate(1, 0, 0)}
+	o.does("ann", RevokeMachines{[]string{node}})
+	_, atHQ := commit(t, o.State, Ratify{Node: node, Key: "new", Token: joinToken.Hash}).Revoked["new"]
+	if inPlant := o.Revocations("p1").Spent[node][joinToken.Hash]; !inPlant || !atHQ {
+		t.Errorf("its token is refused in the plant: %v, and at HQ: %v", inPlant, atHQ)
+	}
+}

@@ -66,6 +66,8 @@ type State struct {
 	LineAlarms LineAlarms `json:"line_alarms,omitempty"`
 	// Consent is the latest approval of a fleet file, and is empty once the fleet has changed.
 	Consent *Consent `json:"consent,omitempty"`
+	// Alone is for how long leaders have seen OnlyOneLeft. Release 4 did not time that.
+	Alone time.Duration `json:"alone,omitempty"`
 	// Freeze is the latest freeze, and is empty once that has ended.
 	Freeze *api.Freeze `json:"freeze,omitempty"`
 	Runs   Runs        `json:"runs,omitzero"`

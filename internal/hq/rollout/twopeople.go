@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -13,9 +12,6 @@ import (
 )
 
 // With the setting two_people, no person takes a version past a gate alone. Whatever stops or undoes a rollout needs only one.
-
-// aloneFor is how long only one person must have been left before that one can turn the setting off.
-const aloneFor = 7 * 24 * time.Hour
 
 // checkShared refuses a token that anybody who signs on may hold.
 func (d *draft) checkShared(what string) error {
@@ -226,17 +222,6 @@ func (d *draft) checkTurningOn() error {
 	}
 	d.detail("each of these tokens counts as a person of its own, so revoke any that is somebody's second: %s", prose.List(people, mostNamed))
 	return nil
-}
-
-// longAlone reports whether nobody could have approved for a long time. Without this, the departure of the last but one
-// would leave the setting on for ever.
-func (d *draft) longAlone() bool {
-	for _, t := range d.Tokens {
-		if canApprove(t.Role) && d.entry.Time.Sub(t.Revoked) < aloneFor {
-			return false
-		}
-	}
-	return len(d.people()) < 2
 }
 
 // lessHarmless returns the next fleet without those of its changes that can make no gate easier: caps, windows, retention,

@@ -144,6 +144,8 @@ func TestItTakesTwoToTurnTwoPeopleOff(t *testing.T) {
 	alone.does("ann", RevokeToken{"bob"})
 	alone.mayNot("ann", off)
 	alone.now = alone.now.Add(aloneFor)
+	alone.mayNot("ann", off)
+	alone.does(api.ByGate, NoteAlone{aloneFor})
 	alone.does("ann", off)
 
 	o.does("bob", ApproveFleet{off.File})

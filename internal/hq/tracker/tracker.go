@@ -26,6 +26,7 @@ type Tracker struct {
 	born time.Duration
 	// stepped is the time of the latest step.
 	stepped time.Duration
+	alone   aloneTimer
 	// wallAtZero is what the wall clock showed when now was zero.
 	wallAtZero time.Time
 	tenure     uint64

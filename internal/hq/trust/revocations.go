@@ -2,6 +2,7 @@ package trust
 
 import (
 	"cmp"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -31,8 +32,16 @@ func (s *Records) Revocations(plant fleet.PlantID, shown []plan.Join) plan.Revoc
 		if r.Plant != plant || IsAgent(r.Name) {
 			continue
 		}
+		// Expired tokens are left out, or the list would grow with the square of the years. The clock may have been ahead at
+		// the revocation, so it takes an earlier reading too.
+		var lastMade time.Time
+		for _, t := range joins {
+			if t.Created.After(lastMade) && s.spends(key, t) {
+				lastMade = t.Created
+			}
+		}
 		for hash, t := range joins {
-			if node := fleet.NodeID(r.Name); s.spends(key, t) {
+			if node, expired := fleet.NodeID(r.Name), t.Expired(r.Time) && t.Expired(lastMade); !expired && s.spends(key, t) {
 				if all.Spent[node] == nil {
 					all.Spent[node] = map[plan.Digest]bool{}
 				}
@@ -53,7 +62,7 @@ func (s *Records) spends(key plan.KeyID, t api.Token) bool {
 	if t.Name == "" {
 		older = !t.Created.After(r.Time) // HQ has lost it, and its epoch
 	}
-	return byPerson && older && !t.Expired(r.Time)
+	return byPerson && older
 }
 
 // spentFor reports whether the join token is from before a person revoked the name.
