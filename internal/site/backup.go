@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/site/backup"
 	"kestrel/internal/site/ledger"
 	"kestrel/internal/site/mappings"
+	"kestrel/internal/site/mqtt"
 	"kestrel/internal/site/references"
 )
 
@@ -28,6 +29,7 @@ import (
 const (
 	ledgerName     = "ledger"
 	referencesName = "references"
+	mqttName       = "mqtt"
 	restoringName  = "restoring"
 )
 
@@ -136,6 +138,7 @@ func Restore(data, identity string, from *backup.Reader) error {
 			ledger.Restore(filepath.Join(staged, ledgerName), filepath.Join(data, ledgerName)),
 			references.Restore(filepath.Join(staged, referencesName), filepath.Join(data, referencesName)),
 			mappings.Restore(staged, data),
+			mqtt.Rewind(filepath.Join(data, mqttName)),
 		)
 	})
 }

@@ -14,7 +14,7 @@ func (s *site) openMQTT() (err error) {
 		return nil
 	}
 	s.mqtt, err = mqtt.Open(mqtt.Options{
-		MQTT: *s.Config.MQTT, Dir: filepath.Join(s.Config.Data, "mqtt"), Self: s.Identity.Name, Lines: s.lineStatuses, Records: s.ledger,
+		MQTT: *s.Config.MQTT, Dir: filepath.Join(s.Config.Data, mqttName), Self: s.Identity.Name, Lines: s.lineStatuses, Records: s.ledger,
 		Prepare: func(ctx context.Context, p api.Prepare) (api.Preparation, error) {
 			return s.prepare(ctx, "", p)
 		},

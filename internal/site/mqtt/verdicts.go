@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
 )
 
 const (
@@ -99,6 +101,11 @@ func (p *Publisher) openFeed() {
 	if p.Verdicts {
 		p.Records.SetPublished(p.feed.Cursor)
 	}
+}
+
+// Rewind has a stopped agent go through all its records again, since the broker may lack some that a backup has brought.
+func Rewind(dir string) error {
+	return durable.Save(filepath.Join(dir, feedFile), fileFormat, feed{Since: wallTime()})
 }
 
 // saveFeed saves where the feed was a minute ago. The ledger does not sync each record, and a cursor past those that
