@@ -44,6 +44,8 @@ type Entry struct {
 	Lifted []plan.Hold `json:"lifted,omitempty"`
 	// LeftOut is as in Result.
 	LeftOut []fleet.Scope `json:"left_out,omitempty"`
+	// StaysHeld covers the lines on which a rollout begins under the alarms of an earlier one of its files.
+	StaysHeld []fleet.Scope `json:"stays_held,omitempty"`
 	// RolledBackIn is the plant that has rolled Version back for itself alone.
 	RolledBackIn fleet.PlantID `json:"rolled_back_in,omitempty"`
 	// Token is the name of the token that the change has made. Releases before 5 recorded none.

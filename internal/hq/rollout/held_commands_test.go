@@ -154,7 +154,10 @@ func TestUndoingOnePlantsRollbackEndsNoHoldOfAnother(t *testing.T) {
 	hold, again := alarmOf(s, "v2", "p1"), Republish{From: "v2", Version: "v2b"}
 	s = commit(t, s, alarmOf(s, "v2", "p2"), Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}, Cancel{"v2"})
 	for _, s := range []*State{commit(t, s, hold, again), commit(t, s, again, hold)} {
-		answers(t, s, start(t, "{version: v2b, waves: [{on: '*'}]}"), "v2b stays held on p1,")
+		s = answers(t, s, start(t, "{version: v2b, waves: [{on: '*'}]}"), "v2b stays held on p1,")
+		if e := s.History[len(s.History)-1]; len(e.StaysHeld) != 1 {
+			t.Errorf("webhooks would hear of holds on %v", e.StaysHeld)
+		}
 	}
 }
 

@@ -266,6 +266,7 @@ func (d *draft) sayStillHeld(r plan.Release) {
 		return taken && d.HeldOn(line, r)
 	}
 	if scopes := d.Fleet.Cover(held); len(scopes) > 0 {
+		d.entry.StaysHeld = scopes
 		d.detail("%s stays held on %s, as in an earlier rollout of its files: 'kestrel status' says why", r.Version, prose.Some(scopes))
 	}
 }

@@ -251,6 +251,9 @@ func incidentalHolds(s *rollout.State, e *api.Entry) (events []Event) {
 		return nil
 	}
 	scopes := map[plan.Version][]fleet.Scope{}
+	if len(e.StaysHeld) > 0 {
+		scopes[e.Version] = slices.Clip(e.StaysHeld)
+	}
 	for _, h := range e.Held {
 		if slices.ContainsFunc(s.Holds, func(record plan.HoldRecord) bool { return record.Hold == h && record.Alarm() }) {
 			scopes[h.Version] = append(scopes[h.Version], h.Scope)

@@ -396,4 +396,7 @@ func TestAHoldThatBeginsWithAnotherChangeIsTold(t *testing.T) {
 	// A line that only waits for its first labels calls nobody.
 	a.state.History = append(a.state.History, &api.Entry{Seq: 3, Action: api.ActionPass, Version: "v2", Held: holds[1:]})
 	a.sees(Sight{}, time.Minute, "rollout.advanced v20")
+
+	a.state.History = append(a.state.History, &api.Entry{Seq: 4, Action: api.ActionStart, Version: "v3", StaysHeld: []fleet.Scope{"p01"}})
+	a.sees(Sight{}, time.Minute, "version.held v30")
 }
