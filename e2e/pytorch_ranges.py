@@ -34,6 +34,9 @@ HEADS: dict[str, tuple[Callable[[Tensor], Tensor], float, float]] = {
     "two sigmoids": (lambda x: x.sigmoid().sigmoid(), 0.5, 0.7311),
     "clamp": (lambda x: (x / 4).clamp(0, 1).flatten(), 0, 1),
     "minimum": (lambda x: torch.minimum(x, torch.tensor(1.0)), -inf, 1),
+    "whole minimum": (lambda x: torch.minimum(x, torch.tensor(1)), -inf, 1),
+    "no_grad": (torch.no_grad()(lambda x: x.clamp(0, 1)), 0, 1),
+    "into no_grad": (lambda x: torch.no_grad()(lambda y, z: y * 100 + z.tanh())(x.sigmoid(), x), -1, 101),
     "tanh": (lambda x: (x.tanh() + 1) / 2, 0, 1),
     "comparison": (lambda x: (x > 0).float(), 0, 1),
     "best score": (lambda x: x.sigmoid().max(1).values, 0, 1),
@@ -50,6 +53,6 @@ for name, (function, *want) in HEADS.items():
     plain = torch.export.export(Head(function), (torch.zeros(1, 4),))
     for form, program in ("plain", plain), ("decomposed", plain.run_decompositions()):
         model = program.module()
-        got = value_range(model, model.graph.find_nodes(op="output")[0].args[0][0])
+        got = value_range(model.graph.find_nodes(op="output")[0].args[0][0])
         if not all(math.isclose(a, b, abs_tol=1e-3) for a, b in zip(got, want)):
             print(f"{name}, {form}: {got}")

@@ -102,7 +102,10 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
 	key, size, crops, now := viewKey(model, view), frameSize(view.Frame), !view.Crop.Empty(), r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	known := r.usual[key]
+	known, found := r.usual[key]
+	if !found && crops {
+		known = r.usual[viewKey(model, runtime.View{Crop: view.Crop})] // release 4 saved them without the input's name
+	}
 	// A crop is right for only the sizes that it was made for, which a plant's people cannot vouch for.
 	if !crops {
 		known = known.after(r.accepted[model])

@@ -122,6 +122,11 @@ func TestTheSizesThatRelease4SavedStillHold(t *testing.T) {
 	if r := openRegions(path); r.check("top", cropOf(128)) == nil || r.check("top", cropOf(64)) != nil {
 		t.Errorf("got %v", r.known())
 	}
+	oneOfSeveral := cropOf(128)
+	oneOfSeveral[0].Input = "side"
+	if openRegions(path).check("top", oneOfSeveral) == nil {
+		t.Error("a model with several inputs has lost them")
+	}
 }
 
 func TestAFrameOfAnotherSizeIsDoubtedAlsoAfterARestart(t *testing.T) {

@@ -9,3 +9,5 @@
 **Fix.** It is refused if the mapping, or else the column's name, gives the column another model.
 
 **Test.** `TestOneModelsColumnIsNeverSavedForAnother`.
+
+**A gap in that fix.** A later tester, also a model, saved `hub audit result` for the model `shaft`: one more word hid the name. A column that mentions a model is now that model's. `TestAColumnThatMentionsOneModelIsNotSavedForAnother`.

@@ -228,6 +228,9 @@ func (f *File) checkModelOfResult() error {
 	if f.mapping.ResultModel == "" {
 		meant = slices.DeleteFunc(slices.Clone(f.options.Known.Models), func(model string) bool { return !namedAfter(f.header[column], model) })
 	}
+	if len(meant) == 0 {
+		meant = slices.DeleteFunc(slices.Clone(f.options.Known.Models), func(model string) bool { return !mentions(f.header[column], model) })
+	}
 	if f.options.Model == "" || len(meant) == 0 || slices.ContainsFunc(meant, func(model string) bool { return sameWord(model, f.options.Model) }) {
 		return nil
 	}

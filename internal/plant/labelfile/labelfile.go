@@ -201,10 +201,7 @@ func (f *File) check() (at int, _ error) {
 		}
 		// If two such rows are views of one part, the agent names the second as contradicted. A correction would replace the first unseen.
 		if opposite := seen.add(row, f.timesVerdicts() && !row.Correction); opposite != 0 && clash == nil {
-			clashAt, clash = row.At, fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
-			if f.timesViews() && !f.timesVerdicts() && !row.Correction {
-				clash = ask([]Answer{answer(Judged.Flag(), tracedTime, "the line reuses its ids, and each row is another part")}, "%v", clash)
-			}
+			clashAt, clash = row.At, f.contradiction(row, opposite)
 		}
 		// As at an agent, a repeat may add the class, and a later correction may change it.
 		if repeated && (earlier.class != 0 && !row.Correction || row.Class == "") {
@@ -239,6 +236,14 @@ func (f *File) check() (at int, _ error) {
 		f.keepPartsInOrder()
 	}
 	return clashAt, clash
+}
+
+func (f *File) contradiction(row Row, opposite int) error {
+	err := fmt.Errorf("part %q has the opposite result on line %d of the file: keep one", row.Part, opposite)
+	if !f.timesViews() || f.timesVerdicts() || row.Correction {
+		return err
+	}
+	return ask([]Answer{answer(Judged.Flag(), tracedTime, "the line reuses its ids, and each row is another part")}, "%v", err)
 }
 
 // keepPartsInOrder sends all of a part's rows ahead if one goes, since a correction of the whole part replaces the models' earlier labels.

@@ -52,3 +52,13 @@ func TestATraceWithoutItsVerdictsStillNamesItsParts(t *testing.T) {
 		t.Errorf("got %v, %v", rows, err)
 	}
 }
+
+func TestAColumnThatMentionsOneModelIsNotSavedForAnother(t *testing.T) {
+	const text = "part,hub audit result,shaft audit result\nA-1,OK,NOK\n"
+	for model, want := range map[string]bool{"hub": true, "shaft": false} {
+		options := Options{Line: "l01", Model: model, Known: Known{Models: []string{"hub", "shaft"}}, Mapping: Mapping{Columns: map[Field]string{Result: "hub audit result"}}}
+		if got, err := labelsOf(text, options); (err == nil) != want {
+			t.Errorf("for %s: got %q, %v", model, got, err)
+		}
+	}
+}

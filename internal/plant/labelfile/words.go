@@ -110,6 +110,12 @@ func namedAfter(column, model string) bool {
 	return own != "" && own == strings.Join(qualifiers(column), "")
 }
 
+// mentions reports whether the column's name has every word of the model's, among others.
+func mentions(column, model string) bool {
+	words, own := qualifiers(column), qualifiers(model)
+	return len(own) > 0 && !slices.ContainsFunc(own, func(word string) bool { return !slices.Contains(words, word) })
+}
+
 // namesFinding allows that a byte which cannot be read is a space.
 func namesFinding(column string) bool {
 	return slices.ContainsFunc([]string{squash(column), squash(strings.ToValidUTF8(column, ""))}, func(name string) bool {
