@@ -59,7 +59,7 @@ var orderMutants = []mutant{
 
 // TestReplicas catches these.
 var replicaMutants = []mutant{
-	{"the leader checks the token", "hq/rollout/suspension.go", "if !s.Tokens[d.By].Revoked.IsZero() {", "if false {"},
+	{"the leader checks the token", "hq/rollout/suspension.go", "if s.tokenRevoked(d) {", "if false {"},
 	{"a replica issues nothing for a request that is answered", "hq/rollout/replica_orders.go", "if answered {", "if answered && false {"},
 	{"an order is synced before exit 3", "hq/rollout/replica_orders.go", "return slices.Contains(r.saved, o.ID) ||", "return true ||"},
 	{"a replica's orders outlive its restart", "hq/rollout/replica_orders.go", "{orders: onDisk, saved", "{saved"},

@@ -36,11 +36,11 @@ func Keep(ctx context.Context, cfg config.Machine, id *pki.Identity) {
 	urgent := due()
 	var retry time.Duration
 	for {
-		pause := retry
 		if !urgent {
-			pause, retry = checkIn/2+rand.N(checkIn), 0
+			retry = 0
+			awaitCheckIn(ctx, id)
 		}
-		if !clock.Sleep(ctx, pause) {
+		if !clock.Sleep(ctx, retry) {
 			return
 		}
 		err := renew(ctx, cfg, id, urgent || due())
@@ -48,6 +48,17 @@ func Keep(ctx context.Context, cfg config.Machine, id *pki.Identity) {
 			slog.Warn("cannot renew the certificate", "expires", id.Expires(), "error", err)
 		}
 		urgent, retry = err != nil && (urgent || due()), min(max(2*retry, time.Second), maxRetry)
+	}
+}
+
+// awaitCheckIn returns early for an agent whose certificate is not valid now, as after some clock has been set right.
+// HQ refuses such an agent, so its plant would hear of no rollback.
+func awaitCheckIn(ctx context.Context, id *pki.Identity) {
+	const pace = 15 * time.Second
+	for end := clock.Now() + checkIn/2 + rand.N(checkIn); clock.Now() < end && clock.Sleep(ctx, pace); {
+		if now := time.Now(); id.Name.Role == pki.Site && (now.Before(id.Certificate().NotBefore) || now.After(id.Expires())) {
+			return
+		}
 	}
 }
 
