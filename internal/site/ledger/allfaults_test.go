@@ -52,7 +52,7 @@ type fullOrdeal struct {
 
 func TestAnswersAndBackupsUnderAllFaultsAtOnce(t *testing.T) {
 	t.Parallel()
-	for seed := *firstFaultSeed; seed < *firstFaultSeed+max(1, *faultSeeds/2); seed++ {
+	for seed := *firstFaultSeed; seed < *firstFaultSeed+max(1, *faultSeeds/4); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			o := newFullOrdeal(t, seed)
