@@ -31,6 +31,24 @@ A mark has the end of the agent's own log, hashes of the latest imports and remo
 
 A hash of the whole catalog would be shorter. But an agent that dies under load takes its last few collected images along, and the other would then never match it.
 
+## The random test
+
+`TestAnswersAndBackupsUnderAllFaultsAtOnce` mixes the steps of the older random test with flipped bits, slow disks, restores, a second model name, and wrong clocks on one agent and two nodes. It knows which facts some agent's disk still has, and every answer that claims to be whole must have those. At the end it restores each backup that passed for whole, about twenty a seed. It runs real ledgers, journals and libraries in one process, and no mappings. A slow disk is an agent's lock for writing, held for 350 ms, and a node's late answer to a label's copy.
+
+Each check was seen to fail, on seeds 1 to 4:
+
+| Taken out | The check that failed | Seeds |
+|---|---|---|
+| A crash leaves a gap | Traces | 1 of 4 |
+| Labels are partial beside a silent agent | Finds | 4 |
+| The feed is partial after damage | The feed | 1 |
+| An unknown cursor leads to the oldest record | A reader with a cursor | 4 |
+| A list is partial beside a silent agent | Lists | 4 |
+| A backup that meets damage fails | Restored labels | 2 |
+| A backup fetches the images that its disk lacks | Restored images | 2 |
+
+Seeds 1 to 349 found [overlapping files](bugs/overlapping-files-lose-records.md) and [a gap that ended early](bugs/retired-nodes-gap-ends-early.md). Seed 329 was the check's own fault: a part and a restart fell within one millisecond. After the last fix, seeds 230 to 349 passed, and so did 200 seeds of the oldest test and 100 of the second. Timing differs between runs, so a seed does not always fail again.
+
 ## What stays
 
 - An agent that missed an import, or much collecting, waits until the other is back or revoked.

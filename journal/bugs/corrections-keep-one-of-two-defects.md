@@ -9,3 +9,5 @@
 **Fix.** Where models share parts, such a file is refused until it names each row's model.
 
 **Test.** `TestCorrectionsThatGiveASharedPartTwoDefectsMustNameTheirModels`.
+
+**Cost.** Such a file needs a column for the model. This was read from the fix, and not measured.

@@ -9,3 +9,5 @@
 **Fix.** The alias is refused, in any case of letters.
 
 **Test.** `TestAModelComesFromMLflowAndServes`, on MLflow 3.10.
+
+**Cost.** A script that uses that alias must name a version or another alias. This was read from the fix, and not measured.

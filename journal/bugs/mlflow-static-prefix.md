@@ -9,3 +9,5 @@
 **Fix.** After a bare 404 the command asks `ajax-api/2.0`, which is under the prefix. Nothing tells it a prefix that the address lacks, so then the error asks for it.
 
 **Test.** `TestAModelComesFromAnMLflowWithAStaticPrefix`, on MLflow 3.10.
+
+**Cost.** One more request after a 404. This was read from the fix, and not measured.

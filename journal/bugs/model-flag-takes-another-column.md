@@ -11,3 +11,5 @@
 **Test.** `TestOneModelsColumnIsNeverSavedForAnother`.
 
 **A gap in that fix.** A later tester, also a model, saved `hub audit result` for the model `shaft`: one more word hid the name. A column that mentions a model is now that model's. `TestAColumnThatMentionsOneModelIsNotSavedForAnother`.
+
+**Cost.** Such a file is refused until the command names the right column. This was read from the fix, and not measured.

@@ -11,3 +11,5 @@
 **Test.** `TestNamingTheResultsColumnKeepsItsSavedWords`.
 
 **Not taken.** Saving the column with the words. A named column is never asked about again, so a later file's review would be ignored.
+
+**Cost.** A header with two such columns needs one more answer. This was read from the fix, and not measured.

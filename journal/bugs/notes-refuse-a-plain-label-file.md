@@ -11,3 +11,5 @@
 **Test.** `TestNotesBesideTheColumnDefectiveCountOnlyIfTheyHoldAResult`.
 
 **A fix that failed.** The first one went by the header alone. A testing model showed that an empty column `defective` then hid notes beside `result`.
+
+**Cost.** A note that contradicts `defective` in unknown words is ignored, as in release 3. This was read from the fix, and not measured.

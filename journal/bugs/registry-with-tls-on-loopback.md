@@ -11,3 +11,5 @@
 The first fix tried TLS first. Two older cases then failed, since a plain server may answer a handshake with anything.
 
 **Test.** `TestARegistryOnLoopbackMayHaveTLS`, `TestAPlainRegistryOnLoopbackIsSentNoHandshake`.
+
+**Cost.** One more connection to such a registry. This was read from the fix, and not measured.

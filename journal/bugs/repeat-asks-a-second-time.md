@@ -5,3 +5,5 @@
 **Cause.** The request was noted before HQ looked for an earlier answer, and outside the turn that orders changes.
 
 **Fix.** It is noted in that turn, and only if there is no answer yet. `TestARepeatAsksForNothingAnew`.
+
+**Cost.** None known.

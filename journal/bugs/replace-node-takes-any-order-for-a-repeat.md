@@ -5,3 +5,5 @@
 **Cause.** Any earlier replacement of the name passed for this one.
 
 **Fix.** A repeat has the same author and reason, within ten minutes. `TestASpareJoinsACutOffPlantAndHQRatifiesIt` checks it.
+
+**Cost.** A repeat after ten minutes counts as a new command. This was read from the fix, and not measured.

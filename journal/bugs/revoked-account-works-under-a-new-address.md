@@ -5,3 +5,5 @@
 **Cause.** The revocation ended the sessions of the account's subject, but a session with a verified address never looked there.
 
 **Fix.** Such a session has its subject as its second name. `TestASessionEndsWithItsAccountWhateverItsAddress`.
+
+**Cost.** None known.

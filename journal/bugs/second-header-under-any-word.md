@@ -9,3 +9,5 @@
 **Fix.** A row with no usual result is a header if it has a name of the column of parts where the id should be, or this header's name for it anywhere.
 
 **Test.** `TestASecondHeaderIsNoLabelUnderAnyWord`.
+
+**Cost.** A row whose id is the name of a column of parts can be taken for a header. This was read from the fix, and not measured.

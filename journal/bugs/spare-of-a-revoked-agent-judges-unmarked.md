@@ -5,3 +5,5 @@
 **Cause.** Agents refused it for its sponsor, but answered from its own key when it asked whether it was revoked.
 
 **Fix.** One test serves both. The spare takes a yes to be about its provisional certificate, so it stops marking if HQ had ratified it and certifies it later. `TestASpareFallsWithItsTokenOrItsAgentEvenIfItsOrderIsLost`.
+
+**Cost.** Such a spare marks its verdicts meanwhile. This was read from the fix, and not measured.

@@ -9,3 +9,5 @@
 **Fix.** It also refuses if the thresholds that the plant or line inherits differ by class.
 
 **Test.** `TestTuningAPlantOrLineErasesNoThresholdsByClass`.
+
+**Cost.** `model tune` refuses more cases. This was read from the fix, and not measured.

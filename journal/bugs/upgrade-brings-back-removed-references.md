@@ -9,3 +9,5 @@
 **Fix.** A removal that release 4 has stored takes its time from the audit, and [ends the imports before it](restore-brings-back-removed-references.md). A replaced state is not sent, so no clock decides while both agents know of the removal.
 
 **Test.** `TestARemovalThatRelease4HasStoredEndsTheImportsBeforeIt` and `TestAnOutdatedStateIsNotPassedOn` failed before. The tester's script and its control pass.
+
+**Cost.** The audit's wall clock orders such a removal against an import that it does not name. This was read from the fix, and not measured.
