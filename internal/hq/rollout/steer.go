@@ -251,12 +251,18 @@ func (c Judgement) decide(d *draft) error {
 	if c.Wave < len(r.Spec.Waves) {
 		d.admit(r, c.Decision.Evidence.Next)
 	}
+	// A waiver is for its own wave. Only the last one's also covers the lines that have missed every wave.
+	var untried []fleet.LineID
+	if !waived || c.Wave < len(r.Spec.Waves) {
+		untried = d.unshadowed(r, c.Wave+1)
+	}
 	if waived {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
 		d.noteHeldLines(c.Decision.Evidence)
 	} else {
-		d.holdUntried(r.Release, slices.Concat(c.Decision.Untried, d.unshadowed(r, c.Wave+1), d.freedUnseen(r, c.Wave+1, d.Holds)))
+		untried = slices.Concat(untried, c.Decision.Untried, d.freedUnseen(r, c.Wave+1, d.Holds))
 	}
+	d.holdUntried(r.Release, untried)
 	if c.Wave == len(r.Spec.Waves) {
 		d.promote(*r, r.howItPassed(), c.Taken)
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)

@@ -120,3 +120,10 @@ func TestALineInMaintenanceWaitsForItsOwnLabels(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaiverFreesNoLineOfTheNextWave(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 1)), start(t, "{version: v2, waves: [{on: p1}, {on: '*'}]}"), Advance{Version: "v2"})
+	s = commit(t, s, judgement(s, "v2", gate.Advance))
+	wantServes(t, s, "v1", "p2/l1")
+	wantServes(t, commit(t, s, Advance{Version: "v2"}), "v2", "p2/l1")
+}

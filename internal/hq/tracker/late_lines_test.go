@@ -32,10 +32,10 @@ func (s *script) command(t *testing.T, reason string, c rollout.Command) {
 	}
 }
 
-// refit applies the standard fleet with one change.
-func (s *script) refit(t *testing.T, old, next string) {
+// refit applies the standard fleet with further settings of one plant.
+func (s *script) refit(t *testing.T, plant, settings string) {
 	t.Helper()
-	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(strings.Replace(standardFleet, old, next, 1))))})
+	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(strings.Replace(standardFleet, plant, plant+", "+settings, 1))))})
 }
 
 func TestNoLineTakesAVersionLateWhileOnlyAnAbsentPlantKnowsOfItsRollback(t *testing.T) {
@@ -60,7 +60,7 @@ func TestNoLineTakesAVersionLateWhileOnlyAnAbsentPlantKnowsOfItsRollback(t *test
 
 func TestALineWhoseLabelsMissItsWindowServesInTheNext(t *testing.T) {
 	s := rolling(t, "waves: [{on: p01}, {on: p03}]", "sim fault unlabelled p03")
-	s.refit(t, "id: p03,", `id: p03, time_zone: UTC, windows: ["00:00-00:10", "01:00-01:10"],`)
+	s.refit(t, "p03", `time_zone: UTC, windows: ["00:00-00:10", "01:00-01:10"]`)
 	s.play(t, "sim run 15m", "sim heal unlabelled", "sim run 5m")
 	s.wantServing(t, "p03/l01", "v1")
 	s.wantReason(t, "waits for the next, which opens")
@@ -106,7 +106,7 @@ func TestAProvenLossOnMasterImagesIsNotCalledADoubt(t *testing.T) {
 
 func TestAHoldInAPlantWithoutLabelsCallsAPersonAtOnce(t *testing.T) {
 	s := rolling(t, "waves: [{on: p01}, {on: '*'}]", "sim run 5m", "sim fault unlabelled p03")
-	s.refit(t, "id: p03,", "id: p03, labels: none,")
+	s.refit(t, "p03", "labels: none")
 	s.ring("p03/l01")
 	s.play(t, "sim run 5s")
 	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); len(r.Holds) != 1 || !r.Holds[0].NeedsPerson {
@@ -118,7 +118,7 @@ func TestAHeldPlantBeginsItsShadowWhenItsWindowOpens(t *testing.T) {
 	s := rolling(t, "waves: [{on: '*'}]", "sim fault unlabelled p03", "sim run 5s")
 	s.ring("p03")
 	s.play(t, "sim run 5s", "hq cancel v2")
-	s.refit(t, "id: p03,", `id: p03, time_zone: UTC, windows: ["00:02-00:30"],`)
+	s.refit(t, "p03", `time_zone: UTC, windows: ["00:02-00:30"]`)
 	s.play(t, "hq start v2.yaml", "sim run 3m")
 	if n := s.plants["p03"].nodes["p03/l01/n1"]; n.Serving != "v1" || n.Second != "v2" {
 		t.Errorf("the line serves %s beside %q", n.Serving, n.Second)
@@ -136,7 +136,7 @@ func TestAWaveThatWaitsForASilentPlantsLabelsCallsAPerson(t *testing.T) {
 
 func TestAWaveThatNoLabelsCanJudgeCallsAPerson(t *testing.T) {
 	s := rolling(t, "waves: [{on: p03}]")
-	s.refit(t, "id: p03,", "id: p03, labels: none,")
+	s.refit(t, "p03", "labels: none")
 	s.play(t, "sim run 2m")
 	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); !strings.Contains(r.NeedsPerson, "cancel the rollout") {
 		t.Errorf("the rollout waits since %s, and asks %q", r.Reason, r.NeedsPerson)
@@ -154,7 +154,7 @@ func TestStatusListsALineThatHasYetToBeginItsServingWave(t *testing.T) {
 func TestAStepOfTheLeadersClockBeginsNoWave(t *testing.T) {
 	for _, before := range []string{"sim run 1s", "sim fault cut p02", "sim failover"} {
 		s := rolling(t, "waves: [{on: p01, shadow: true}, {on: p01}]", "hq cancel v2")
-		s.refit(t, "id: p01,", `id: p01, time_zone: UTC, windows: ["05:00-07:00"],`)
+		s.refit(t, "p01", `time_zone: UTC, windows: ["05:00-07:00"]`)
 		s.play(t, "hq start v2.yaml", "sim run 5s", before, "sim step-hq-clock 6h", "sim skew p01 -6h", "sim skew p02 -6h", "sim skew p03 -6h")
 		if err := s.step(); err != nil {
 			t.Fatal(err)

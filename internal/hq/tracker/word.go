@@ -59,12 +59,9 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			} else if live(s, r, line.ID) || closed == "" || r.Spec.Emergency {
 				weigh(offer, paused(r, closed))
 			}
-		case due && len(s.MayHaveRolledBack(late)) > 0:
-			offer = late
-			weigh(offer, cmp.Or(closed, health.Unconfirmed))
 		case due:
 			offer = late
-			weigh(offer, closed)
+			weigh(offer, closedToLate(s, late, closed))
 		}
 		releases := s.Releases(track)
 		for _, stocked := range releases.Stocked() {
@@ -118,6 +115,14 @@ func (t *Tracker) closed(s *rollout.State, p *fleet.Plant, now time.Duration) he
 		return health.WaitingForWindow
 	}
 	return ""
+}
+
+// closedToLate is closed for a late offer.
+func closedToLate(s *rollout.State, offer plan.Release, closed health.Cause) health.Cause {
+	if closed == "" && len(s.MayHaveRolledBack(offer)) > 0 {
+		return health.Unconfirmed
+	}
+	return closed
 }
 
 // paused is closed for a rollout's release.
