@@ -8,6 +8,6 @@
 
 **Fix.** HQ records such files as a version without bytes, under a longer name if it has given that one to other files. A copy of the log, a restore, a diverged plant's plan and its reports all do so.
 
-**Test.** `TestFilesThatALostHistoryHasStoppedStaySoWhenTheyArePublishedAgain` fails with the fix taken out.
+**Test.** `TestFilesThatALostHistoryHasStoppedStaySoWhenTheyArePublishedAgain` fails for holds with a part of the fix taken out. The tester's script passes in both forms, and so does its control.
 
 **Cost.** None in availability. The name cannot be given to other files afterwards.

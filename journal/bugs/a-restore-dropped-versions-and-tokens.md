@@ -6,7 +6,7 @@
 
 **Cause.** Burying a history took over only what it had ended.
 
-**Fix.** The opening after a restore also takes the replaced state's versions, tokens and webhooks. Such a version counts as having passed no gate, and falls under the backup's rollbacks. Under `two_people` a token counts as its maker. The answer names what is still dropped: whatever a token made after the backup's history had revoked it, and whatever has a name that the backup gives to something else.
+**Fix.** The opening after a restore also takes the replaced state's versions, tokens and webhooks. Such a version counts as having passed no gate, and falls under the backup's rollbacks. Under `two_people` a token counts as its maker. The answer names what is kept, and what is still dropped: whatever a token made after the backup's history had revoked it, and whatever has a name that the backup gives to something else.
 
 **Test.** `TestARestoreKeepsTheVersionsAndTokensThatOnlyHQHad` failed before. The other tests in its file have the exceptions.
 

@@ -82,10 +82,17 @@ func (s *State) knowsAuthor(v plan.Version) bool {
 
 // keepLostModel records which files a withdrawn version of another history had, for its report.
 func (d *draft) keepLostModel(m api.ModelRecord, files plan.Files) {
-	if _, known := d.Models[m.Version]; !known && d.IsWithdrawn(m.Version) && d.WithdrawnFiles().End(files) {
-		m.Name, m.Digest, m.Generation, m.Used, m.Deleted = files.Model, files.Digest, files.Generation, 0, true
-		d.saveModel(m)
+	// A record that only a plan has given names no publisher.
+	ours, known := d.Models[m.Version]
+	if (!known || ours.By == "" && d.Files(m.Version) == files) && d.IsWithdrawn(m.Version) && d.WithdrawnFiles().End(files) {
+		d.recordLost(m, files)
 	}
+}
+
+// recordLost records a version of another history, whose bytes HQ lacks.
+func (d *draft) recordLost(m api.ModelRecord, files plan.Files) {
+	m.Name, m.Digest, m.Generation, m.Used, m.Deleted = files.Model, files.Digest, files.Generation, 0, true
+	d.saveModel(m)
 }
 
 // keepAsNotes copies the other history's own entries, and remembers that it is buried.

@@ -56,6 +56,7 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	d.buryWithdrawals(p.Withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
 	d.extendMissedWithdrawals(p)
+	d.keepLostVersions(p)
 	for _, v := range d.withdrawals() {
 		d.nameDivergedTwins(v)
 	}
@@ -76,6 +77,21 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	return nil
 }
 
+// keepLostVersions records the plan's versions that HQ has lost. Nodes may serve them long after a rejoin, so rollbacks must
+// still find them, and their names must not be given to other files.
+func (d *draft) keepLostVersions(p *plan.Plan) {
+	var ended plan.Withdrawals
+	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
+		if _, known := d.Models[v]; known {
+			continue
+		}
+		if d.recordLost(api.ModelRecord{Version: v, Published: d.entry.Time}, p.Files(v)); d.IsWithdrawn(v) {
+			ended = ended.With(p.Files(v)) // HQ has had only its name
+		}
+	}
+	d.buryWithdrawals(nil, ended, "")
+}
+
 // extendMissedWithdrawals ends each generation in the plan of files whose rollback its history lacks: whoever published them
 // again there cannot have overruled that. Files that a person has brought back here since stay, or the whole fleet would lose them.
 func (d *draft) extendMissedWithdrawals(p *plan.Plan) {
@@ -93,29 +109,6 @@ func (d *draft) extendMissedWithdrawals(p *plan.Plan) {
 	}
 }
 
-// withdrawLost rolls back a version that only plants which have diverged know of.
-func (c Rollback) withdrawLost(d *draft) error {
-	var files plan.Withdrawals
-	for _, plant := range slices.Sorted(maps.Keys(d.Unconfirmed)) {
-		if f, listed := d.Unconfirmed[plant].Files[c.Version]; listed {
-			files = files.With(f)
-		}
-	}
-	if len(files) == 0 || c.To != "" {
-		return unpublished(c.Version)
-	}
-	before := d.State
-	d.buryWithdrawals([]plan.Version{c.Version}, files, d.why("rolled back by %s", d.entry.By))
-	d.keepLostModel(api.ModelRecord{Version: c.Version}, files[0])
-	d.withdrawLaterGenerations(c.Version)
-	d.say(api.ActionRollback, c.Version, "rolled back %s, which was published in a history that HQ has lost", c.Version)
-	leaving := map[fleet.LineID]bool{}
-	if twins := without(d.twins(c.Version), before.IsWithdrawn); len(twins) > 0 {
-		leaving = before.running(twins[0])
-	}
-	return c.checkFallback(&before, d, leaving)
-}
-
 // revokeLost ends the tokens of that name which work in plants that have diverged, and which HQ has no record of.
 func (d *draft) revokeLost(name string) {
 	for _, plant := range slices.Sorted(maps.Keys(d.Unconfirmed)) {
@@ -130,16 +123,6 @@ func (d *draft) revokeLost(name string) {
 			}
 		}
 	}
-}
-
-// lostGeneration returns the highest generation that these files have under that name in a plant which has diverged.
-func (s *State) lostGeneration(v plan.Version, m plan.Model) (generation int) {
-	for _, u := range s.Unconfirmed {
-		if theirs := u.Files[v]; theirs.Same(plan.Files{Model: m.Name, Digest: m.Digest}) {
-			generation = max(generation, theirs.Generation)
-		}
-	}
-	return generation
 }
 
 // keepGeneration follows another history in which a person has published the version's files again after their rollback.
@@ -230,8 +213,8 @@ func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
 	theirs := &fleet.File{Fleet: fleet.Fleet{Settings: c.Plan.Settings, Plants: []fleet.Plant{rosterOf(c.Plan)}}}
 	next := &fleet.File{Fleet: fleet.Fleet{Settings: ours.Settings, Plants: []fleet.Plant{rosterOf(ours)}}}
 	d.entry.Details = theirs.Diff(next)
-	for _, v := range slices.Sorted(maps.Keys(ours.Models)) {
-		if m, listed := c.Plan.Models[v]; listed && (m.Digest != ours.Models[v].Digest || m.Name != ours.Models[v].Name) && !d.IsWithdrawn(v) {
+	for _, v := range slices.Sorted(maps.Keys(c.Plan.Models)) {
+		if !d.Files(v).Same(c.Plan.Files(v)) && !d.IsWithdrawn(v) {
 			return refused("%s names other files in %s than at HQ: publish the right files under a new name, and run 'kestrel rollback %[1]s --to NAME' first", v, c.Plant)
 		}
 	}

@@ -79,7 +79,7 @@ func (d *draft) nameStopped(v plan.Version, files plan.Files) plan.Version {
 		v = plan.Version(fmt.Sprintf("%.50s.%.12s", v, files.Digest))
 	}
 	if _, known := d.Models[v]; !known {
-		d.saveModel(api.ModelRecord{Model: plan.Model{Name: files.Model, Digest: files.Digest}, Version: v, Generation: files.Generation, Published: d.entry.Time, Deleted: true})
+		d.recordLost(api.ModelRecord{Version: v, Published: d.entry.Time}, files)
 	}
 	return v
 }

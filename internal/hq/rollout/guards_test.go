@@ -3,6 +3,7 @@ package rollout
 import (
 	"testing"
 
+	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 )
 
@@ -31,4 +32,46 @@ func TestFilesThatALostHistoryHasStoppedStaySoWhenTheyArePublishedAgain(t *testi
 			}
 		}
 	}
+}
+
+// lostV9 returns an HQ, and what a plant shows it that serves a v9 which HQ has never heard of.
+func lostV9(t *testing.T) (*State, Divergence) {
+	old := founded(t, grid(1, 1))
+	lost := release(t, commit(t, old, publish("v9")), "v9", gate.Evidence{})
+	return commit(t, old, Open{Run: 2, Foreign: lost.Epoch}), Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}
+}
+
+func TestALostVersionCanBeRolledBackAfterItsPlantHasRejoined(t *testing.T) {
+	s, shown := lostV9(t)
+	twin := publish("v9")
+	twin.Version = "twin"
+	s = commit(t, s, twin, Rejoin{Divergence: shown})
+	for _, v := range []plan.Version{"v9", "twin"} {
+		if after, _, err := s.Enact(request(Rollback{Version: v})); err != nil || !after.IsWithdrawn("v9") || !after.IsWithdrawn("twin") {
+			t.Errorf("the rollback of %s gives %v, and withdraws %v", v, err, after.withdrawals())
+		}
+	}
+	if _, due := s.Settle(plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v9"}}, ""); !due {
+		t.Error("its suspension is never decided")
+	}
+}
+
+func TestADivergedPlantsProofWithdrawsTheFilesOfALostVersion(t *testing.T) {
+	s, shown := lostV9(t)
+	proof := Heard{Plant: "p1", Local: plan.Local{Kind: plan.CountsRollback, Version: "v9"}}
+	for _, commands := range [][]Command{{proof, Diverge{shown}}, {Diverge{shown}, proof}} {
+		if !commit(t, s, commands...).WithdrawnFiles().End(shown.Plan.Files("v9")) {
+			t.Errorf("with %T first, the files stay", commands[0])
+		}
+	}
+}
+
+func TestNoPlantRejoinsAnHQThatHasGivenItsVersionsNameToOtherFiles(t *testing.T) {
+	s, shown := lostV9(t)
+	namesake := publish("other")
+	namesake.Version = "v9"
+	says(t, commit(t, s, Diverge{shown}), namesake, ErrBadInput, "already names other files")
+	s = commit(t, s, namesake)
+	says(t, s, Rejoin{Divergence: shown}, ErrRefused, "names other files in p1")
+	commit(t, s, Rollback{Version: "v9"}, Rejoin{Divergence: shown})
 }

@@ -112,7 +112,7 @@ func (d *draft) publish(m api.ModelRecord) error {
 	}
 	m.Published, m.By, m.Used = d.entry.Time, d.entry.By, d.entry.Seq
 	m.Proven, m.Stopgap = old.Proven, old.Stopgap
-	if m.Generation = max(1, d.Files(v).Generation, d.lostGeneration(v, m.Model)); m.From != "" && old.From == "" && !d.IsWithdrawn(v) {
+	if m.Generation = max(1, d.Files(v).Generation); m.From != "" && old.From == "" && !d.IsWithdrawn(v) {
 		m.Generation = max(m.Generation, d.nextGeneration(m.From))
 	}
 	if known && m.Generation != d.Files(v).Generation {

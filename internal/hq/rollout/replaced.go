@@ -9,14 +9,25 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/hq/trust"
+	"kestrel/internal/platform/prose"
 )
 
 // keepAdditions carries over the versions, tokens and webhooks that only a replaced state has. They need no choice between
 // the two histories, unless both have given one name to different things.
 func (d *draft) keepAdditions(replaced *State) {
+	before := d.State
 	d.keepTokens(replaced)
 	d.keepVersions(replaced)
 	d.keepWebhooks(replaced)
+	sayKept(d, "tokens", missing(d.Tokens, before.Tokens))
+	sayKept(d, "versions", missing(d.Models, before.Models))
+	sayKept(d, "webhooks", missing(d.LiveWebhooks(), before.LiveWebhooks()))
+}
+
+func sayKept[Name ~string, V any](d *draft, kind string, kept map[Name]V) {
+	if len(kept) > 0 {
+		d.detail("HQ keeps these %s of its own: %s", kind, prose.List(slices.Sorted(maps.Keys(kept)), mostNamed))
+	}
 }
 
 // disowns reports whether this history had ended the authority with which the replaced one made a change, as when an
@@ -30,7 +41,8 @@ func (d *draft) disowns(replaced *State, by string, at time.Time) bool {
 	return !known || !ours.Revoked.IsZero() && ours.Revoked.Before(at)
 }
 
-// making returns the entry or note by which a token or webhook was made. Their stored records name no maker.
+// making returns the entry or note by which a token or webhook was made. Only the summary names it in a note, in a webhook's
+// entry and in one of release 4.
 func (s *State) making(name string, at time.Time) api.Entry {
 	for _, e := range s.History {
 		if e.Time.Equal(at) && slices.Contains(strings.Fields(e.Summary), name) {

@@ -23,6 +23,9 @@ func TestARestoreKeepsTheVersionsAndTokensThatOnlyHQHad(t *testing.T) {
 		if err := s.available("v9"); err != nil || !token || len(s.LiveWebhooks()) != 1 {
 			t.Fatalf("after restore %d, the version gives %v, the token works: %t, and the webhooks are %v", run+1, err, token, s.LiveWebhooks())
 		}
+		if said := strings.Join(s.latest(api.ActionRestore, "").Details, "\n"); strings.Count(said, "HQ keeps these") != 3 {
+			t.Errorf("the answer is %q", said)
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ func (c Rollback) decide(d *draft) error {
 		return BadInput("%w", err)
 	}
 	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) {
-		return c.withdrawLost(d)
+		return unpublished(c.Version)
 	}
 	if c.To != "" && c.To == c.Version {
 		return BadInput("--to names the version that is being rolled back")
