@@ -191,7 +191,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 		answer.Nonce, answer.WantCopy = in.Nonce, wantCopy
 		return answer, nil
 	}
-	t.keysTold[agent.Plant] = t.keysTold[agent.Plant] || in.KeysTold == nil || *in.KeysTold == state.Point().Run
+	t.keysTold[agent.Plant] = t.keysTold[agent.Plant] || in.KeysTold == state.Point().Run
 	answer := t.tracker.Exchange(state, arrival, clock.Now())
 	answer.Nonce, answer.WantCopy = in.Nonce, wantCopy
 	answer.Gap = exchangeGap(state)

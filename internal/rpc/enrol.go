@@ -16,7 +16,7 @@ const PathEnrol = "/enrol/v1/certificate"
 // PathRatify takes a Spare from a site agent, and gives Holders. Only HQ's leader answers it.
 const PathRatify = "/plant/v1/spare"
 
-// PathSpares exchanges what a plant's agents know of their nodes' keys. An agent of release 3 would misread that, and has another path.
+// PathSpares exchanges what a plant's agents know of their nodes' keys.
 const PathSpares = "/lan/v2/spares"
 
 // Spare is a machine that a plant's agents have admitted under a node's name.

@@ -59,8 +59,8 @@ type Exchange struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Orders has the suspensions that the plant holds. Like Plan, they are bytes that HQ signed.
 	Orders plan.Orders `json:"orders,omitempty"`
-	// KeysTold is the run of HQ in which the agent has last reported its plant's keys. An agent of release 3 reports none.
-	KeysTold *plan.RunID `json:"keys_told,omitempty"`
+	// KeysTold is the run of HQ in which the agent has last reported its plant's keys.
+	KeysTold plan.RunID `json:"keys_told"`
 	// Revocations is that of a PlanRequest.
 	Revocations []plan.ListID `json:"revocations,omitzero"`
 	// Generation is that of the agent's Copy.

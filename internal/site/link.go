@@ -183,7 +183,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.Lifts = s.ledger.Lifts()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
-	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, KeysTold: new(plan.RunID(s.spares.toldRun.Load()))}
+	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, KeysTold: plan.RunID(s.spares.toldRun.Load())}
 	exchange.Revocations = s.Identity.ListIDs()
 	exchange.Generation = s.logCopy.get().Generation
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, exchange)

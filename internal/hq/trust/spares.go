@@ -21,7 +21,7 @@ type Ratify struct {
 	Sponsor plan.KeyID
 	// Bar is the epoch of the last bar on the name that the plant knew of when it admitted the spare.
 	Bar plan.Epoch
-	// Ends has the keys that the agent knew to have held the name. An agent of release 3 names none.
+	// Ends has the keys that the agent knew to have held the name. It may have known none.
 	Ends []plan.KeyID
 	// Expires is when its first certificate from HQ ends.
 	Expires time.Time

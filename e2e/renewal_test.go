@@ -3,6 +3,7 @@ package e2e
 import "testing"
 
 func TestAnAgentThatWasCertifiedUnderAFastClockReturnsOnceThatIsRight(t *testing.T) {
+	needsClocks(t)
 	const agent = "p01/site/1"
 	r := up(t, setup{fleet: onePlant})
 	r.trial("v2")
