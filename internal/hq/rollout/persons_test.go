@@ -251,3 +251,12 @@ func TestAnUnverifiedAddressRevokesItsWholeAccountAndNoOther(t *testing.T) {
 		t.Errorf("her token goes unnamed: %s", said)
 	}
 }
+
+func TestAnOldApprovalOfAFleetFileCoversOnlyThatFileUntilTheFleetChanges(t *testing.T) {
+	c, off := newWorks(t), ApplyFleet{File: fleetFile(t, grid(2, 2))}
+	c.can(erik, ApproveFleet{off.File})
+	c.cannot(dana, ApplyFleet{File: fleetFile(t, grid(3, 2)), Initial: "v1"})
+	c.can(dana, ApplyFleet{File: fleetFile(t, twoPeople+strings.Replace(grid(2, 2), "nodes: 5", "nodes: 6", 1))})
+	off.Retire = everything
+	c.cannot(dana, off)
+}

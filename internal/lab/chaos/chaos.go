@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/traffic"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 )
 
@@ -71,6 +72,8 @@ type run struct {
 	mu     sync.Mutex
 	busy   map[string]bool
 	result Result
+	// revoked has what HQ has acknowledged as revoked in each plant.
+	revoked map[fleet.PlantID]plan.Revocations
 }
 
 // Run makes a run. An error means that it could not be made; what the system did wrong is in the result.
@@ -82,7 +85,7 @@ func Run(ctx context.Context, options Options) (_ Result, err error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &run{Options: options, busy: map[string]bool{}}
+	r := &run{Options: options, busy: map[string]bool{}, revoked: map[fleet.PlantID]plan.Revocations{}}
 	r.result = Result{Seed: options.Seed, Replicas: replicasFor(options.Seed), Faults: map[string]int{}, Kept: dir}
 	if r.record, err = newRecorder(filepath.Join(dir, "record.jsonl.gz")); err != nil {
 		return r.result, err
@@ -120,7 +123,9 @@ func (r *run) underLoad(ctx context.Context) (err error) {
 	defer background(ctx, fail, r.restartKilled)()
 
 	stopOperators := background(ctx, fail, r.desk.operate)
+	stopRevoking := background(ctx, fail, r.keepRevoking)
 	err = r.storms(ctx)
+	stopRevoking()
 	if stopOperators(); err == nil {
 		err = r.strainHQsDisks(ctx)
 	}

@@ -46,6 +46,9 @@ func (r *run) converge(ctx context.Context) error {
 		return err
 	}
 	r.desk.whole.Store(int64(clock.Now()))
+	if err := r.awaitRevoked(ctx); err != nil {
+		return err
+	}
 	return r.awaitLabels(ctx)
 }
 

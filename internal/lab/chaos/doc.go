@@ -37,5 +37,6 @@
 //   - Lines and parts: a part finds no node serving, or a part id or image goes up a link or into a replica's folder.
 //     An unannounced changeover excuses a node until its first verdict, for at most 9 s.
 //   - Products: a part is judged by another name's version, or by one that its node has reported as out of service.
+//   - Revocations: after a storm, HQ or some machine's disk lacks that of a plant's token or machine.
 //   - Labels: an acknowledged one is missing from either agent's disk.
 package chaos

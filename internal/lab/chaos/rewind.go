@@ -93,6 +93,9 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := r.record.Stayed(began, kept.Version, harmed); err != nil {
 		return err
 	}
+	if err := r.awaitRevoked(ctx); err != nil {
+		return err
+	}
 	if err := r.desk.insist(ctx, api.ActionRollback, kept); err != nil {
 		return err
 	}

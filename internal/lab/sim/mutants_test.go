@@ -45,7 +45,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, orderMutants, replicaMutants, trayMutants, slices.Collect(maps.Keys(scenarioOf))) {
+	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, slices.Collect(maps.Keys(scenarioOf))) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -72,6 +72,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			if slices.Contains(rewindMutants, m) {
 				run = []string{"-run", "TestCatchingUp", ".", "-disasters", "5000"}
+			}
+			if slices.Contains(revocationMutants, m) {
+				run = []string{"-run", "TestRevocationsThroughDisasters", ".", "-revocations", "1000"}
 			}
 			if slices.Contains(releaseMutants, m) {
 				run = []string{"-run", "TestReleases", ".", "-release-schedules", "3000", "-breaches", "1"}
