@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/node/swap"
 	"kestrel/internal/plan"
 )
 
@@ -210,6 +211,18 @@ var coverScenarios = map[string]func(s *shop){
 		}
 		s.line[loading].revive()
 		s.awaitServing(v0, time.Minute)
+	},
+	"nodes on old disks that hear only each other mark their verdicts": func(s *shop) {
+		s.open(1, 2, 2, 2)
+		old := []swap.Memory{s.line[0].disk.memory, s.line[1].disk.memory}
+		s.ship()
+		s.mayEmpty = true
+		s.blackout(s.plants[1], time.Hour)
+		for i, n := range s.line[:2] {
+			n.disk.memory, n.disk.rewound = old[i], s.now
+			s.switchOn(&n.process, time.Second, n.revive)
+		}
+		s.await("both have gone back", time.Minute, func() bool { return s.seen["went back"] == 2 })
 	},
 	"nodes that all ask at once take turns": func(s *shop) {
 		s.open(1, 1, 1, 1, 1, 1, 1)

@@ -4,6 +4,7 @@ package sim
 
 // lineMutants are missed by the scenarios of TestLines.
 var lineMutants = []mutant{
+	{"a node that may have gone back marks its verdicts", "node/swap/duty.go", " || !t.start.caughtUp", ""},
 	{"one node tries a version first", "node/swap/goal.go", "case due && first:", "case due && first && g.why == backward:"},
 	{"a line gives up on a version that has killed a node", "node/swap/mates.go", "return failed >= 2 || t.killedMate(v)", "return failed >= 2"},
 	{"one error does not stop the line", "node/swap/mates.go", "return failed >= 2", "return failed >= 1"},
