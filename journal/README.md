@@ -71,6 +71,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [A comparison has an end](ending-comparisons.md)
 - [Lateness that is not the model's](lateness-on-the-node.md)
 - [Whose overload it is](whose-overload.md)
+- [Leads on the lines](leads-on-the-lines.md)
 - [What the gate's fixes cost, against release 2](what-the-gates-fixes-cost.md)
 - [The gate's open bugs, and what was tried](open-gate.md)
 - [The gate's leads, and its bugs that stay open](the-gates-leads.md)

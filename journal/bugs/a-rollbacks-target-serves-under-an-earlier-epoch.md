@@ -6,7 +6,7 @@
 
 **Cause.** The old plan listed v1 too, as an older good version, so the node could stamp it before the new plan was saved and copied. A test of the rules repeats that.
 
-The second move was not repeated. The storm's operators also roll older versions out to single lines, and such a rollout of v3 would explain it, but the run's history was not at hand.
+The second move was not repeated. The storm's operators also roll older versions out to single lines, and such a rollout of v3 would explain it, but the run's history was not at hand. [A test of the rules](../leads-on-the-lines.md) now shows that way.
 
 **Fix.** A node that may stay where it is waits for the new stamp, for 3 s at most, and then stamps without the copy. Leaving a withdrawn version still waits for nothing.
 
