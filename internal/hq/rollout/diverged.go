@@ -81,12 +81,14 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 // still find them, and their names must not be given to other files.
 func (d *draft) keepLostVersions(p *plan.Plan) {
 	var ended plan.Withdrawals
-	for _, v := range slices.Sorted(maps.Keys(p.Models)) {
+	for _, theirs := range slices.Sorted(maps.Keys(p.Models)) {
+		files := p.Files(theirs)
+		v := d.nameFor(theirs, files)
 		if _, known := d.Models[v]; known {
 			continue
 		}
-		if d.recordLost(api.ModelRecord{Version: v, Published: d.entry.Time}, p.Files(v)); d.IsWithdrawn(v) {
-			ended = ended.With(p.Files(v)) // HQ has had only its name
+		if d.recordLost(api.ModelRecord{Version: v, Published: d.entry.Time}, files); d.IsWithdrawn(v) {
+			ended = ended.With(files) // HQ has had only its name
 		}
 	}
 	d.buryWithdrawals(nil, ended, "")

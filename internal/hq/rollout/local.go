@@ -12,7 +12,7 @@ import (
 
 // Unheard returns those of a plant's local decisions that are well formed and not yet in the history, rollbacks first.
 func (s *State) Unheard(plant fleet.PlantID, locals plan.Locals) plan.Locals {
-	unheard := slices.DeleteFunc(s.Locals[plant].Missing(locals), func(l plan.Local) bool {
+	unheard := slices.DeleteFunc(s.Locals[plant].Missing(s.inOwnNames(plant, locals)), func(l plan.Local) bool {
 		return describe(plant, l) == "" || s.hasHeard(plant, l) || l.Kind == plan.Remembered && s.IsWithdrawn(l.Version)
 	})
 	slices.SortStableFunc(unheard, func(a, b plan.Local) int {

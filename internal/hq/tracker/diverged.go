@@ -73,6 +73,11 @@ func (t *Tracker) diverged(s *rollout.State, id fleet.PlantID) bool {
 	})
 }
 
+// awaitsPlan reports whether the plant has diverged, and HQ has yet to record which files its versions' names stand for.
+func (t *Tracker) awaitsPlan(s *rollout.State, id fleet.PlantID) bool {
+	return !s.HasDiverged(id) && t.diverged(s, id)
+}
+
 // divergencesDue returns a change for each plan that the plant has shown. Later exchanges bring it again, if that fails.
 func (t *Tracker) divergencesDue(s *rollout.State, id fleet.PlantID) (due []rollout.Request) {
 	p := t.plant(id)

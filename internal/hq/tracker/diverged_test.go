@@ -2,6 +2,8 @@ package tracker_test
 
 import (
 	"io"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +55,22 @@ func TestHQTellsADivergedPlantOfTheFleetsHold(t *testing.T) {
 	s.live("p01")
 	if holds := s.plants["p01"].confirmed.Holds; len(holds) != 1 || holds[0].Version != "v2" {
 		t.Errorf("the plant hears of the holds %+v", holds)
+	}
+}
+
+func TestADivergedPlantsProofSparesHQsVersionOfTheSameName(t *testing.T) {
+	s := started(t)
+	s.out = io.Discard
+	for _, err := range []error{
+		s.hq(words{"cancel", "v2"}), s.sim(words{"backup"}), s.hq(words{"publish", "v9", "blind"}), s.hq(words{"start", "v9"}), s.run(5 * time.Second),
+		s.sim(words{"local", "p01", string(plan.CountsRollback), "v9"}), s.sim(words{"restore"}),
+		s.hq(words{"publish", "v9", "sound"}), s.hq(words{"publish", "twin", "blind"}), s.run(5 * time.Second),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s.state.IsWithdrawn("v9") || !s.state.IsWithdrawn("twin") {
+		t.Errorf("HQ has withdrawn %v", slices.Sorted(maps.Keys(s.state.Withdrawn)))
 	}
 }

@@ -99,6 +99,9 @@ func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores [
 		p := t.plants[id]
 		p.unheard = s.Unheard(id, p.unheard)
 		for _, l := range p.unheard {
+			if t.awaitsPlan(s, id) && l.Kind != plan.Remembered {
+				continue
+			}
 			request := rollout.Request{By: api.ByPlant(id), Command: rollout.Heard{Plant: id, Local: l, Evidence: t.evidenceFor(s, l, now)}}
 			if l.Withdraws() || l.Kind == plan.Held {
 				rollbacks = append(rollbacks, request)
