@@ -119,6 +119,9 @@ func RunUntilSpared(ctx, told context.Context, cfg config.Machine) error {
 }
 
 func newNode(m *host.Machine) (*node, error) {
+	if err := checkFormats(m.Config.Data); err != nil {
+		return nil, err
+	}
 	var memory swap.Memory
 	if err := m.Recall(&memory, &memory.Memory); err != nil {
 		return nil, err
@@ -166,7 +169,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+nodelog.PathOnNode, rpc.Only(rpc.Small(rpc.Handle(n.serveLog)), pki.Site))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
 	n.held.Mount(mux)
-	hold.MountMarks(mux, filepath.Join(n.Config.Data, "reference-marks.json"))
+	hold.MountMarks(mux, filepath.Join(n.Config.Data, marksFile))
 	n.mountTrials(mux)
 	n.MountMetrics(mux, n.settledPlan, n.report)
 

@@ -18,9 +18,18 @@ const marksFormat = 1
 
 // MountMarks lets the plant's agents keep their marks in a file, and their latest timestamp beside it.
 func MountMarks(mux *http.ServeMux, path string) {
-	marks, stamp := newMarkFile(path), newMarkFile(filepath.Join(filepath.Dir(path), "reference-stamp.json"))
+	marks, stamp := newMarkFile(path), newMarkFile(stampPath(path))
 	mux.Handle("POST "+reference.PathMarks, rpc.Only(rpc.Handle(marks.serveMarks), pki.Site))
 	mux.Handle("POST "+reference.PathStamp, rpc.Only(rpc.Small(rpc.Handle(stamp.serveStamp)), pki.Site))
+}
+
+func stampPath(marks string) string {
+	return filepath.Join(filepath.Dir(marks), "reference-stamp.json")
+}
+
+// CheckMarks fails if a later release has written one of the files.
+func CheckMarks(path string) error {
+	return errors.Join(durable.RefuseNewer(path, marksFormat), durable.RefuseNewer(stampPath(path), marksFormat))
 }
 
 type markFile struct {

@@ -1,0 +1,16 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+
+	"kestrel/internal/node/hold"
+	"kestrel/internal/platform/durable"
+)
+
+const marksFile = "reference-marks.json"
+
+// checkFormats covers the files that the node reads only later, or can do without.
+func checkFormats(data string) error {
+	return errors.Join(hold.CheckMarks(filepath.Join(data, marksFile)), durable.RefuseNewer(filepath.Join(data, scoresFile), scoresFormat))
+}
