@@ -28,8 +28,8 @@ var revocationSchedules = flag.Uint64("revocations", 30, "how many schedules Tes
 // identity folder, whose disk may hang, and judges callers with the code that its port uses.
 func TestRevocationsThroughDisasters(t *testing.T) {
 	seen := map[string]int{}
-	for seed := range *revocationSchedules {
-		a := &access{company: newCompany(seed, 1+int(seed%2), seen), dir: t.TempDir(), hosts: map[*works][]*plantHost{}, signed: map[*plan.Plan]*plan.Signed{}}
+	for seed := *firstDisaster; seed < *firstDisaster+*revocationSchedules; seed++ {
+		a := &access{company: newCompany(seed, 1+int(seed%2), seen), dir: t.TempDir(), hosts: map[*works][]*plantHost{}, signed: map[*issuedPlan]signedAnswer{}}
 		for _, kind := range credentialKinds {
 			a.issue(kind, oneOf(a.company, a.sites))
 		}
@@ -58,7 +58,7 @@ type access struct {
 	dir         string
 	hosts       map[*works][]*plantHost
 	credentials []*credential
-	signed      map[*plan.Plan]*plan.Signed
+	signed      map[*issuedPlan]signedAnswer
 }
 
 type credential struct {
@@ -75,8 +75,9 @@ type credential struct {
 type plantHost struct {
 	*host.Machine
 	// node is nil for the agent. It points into the plant's list, since a node that loses its disk is a new camera.
-	node **camera
-	hung bool
+	node   **camera
+	hung   bool
+	opened *issuedPlan
 	// confirmed has the credentials that it has refused with nothing left to save.
 	confirmed map[*credential]bool
 }
@@ -176,7 +177,7 @@ func (a *access) act() {
 		a.say("the disk of %s hangs: %t", h.Identity.Name, h.hung)
 	default:
 		a.say("%s loses what it has not saved", h.Identity.Name)
-		h.Identity = must(pki.Load(h.Identity.Dir()))
+		h.Identity, h.opened = must(pki.Load(h.Identity.Dir())), nil
 	}
 }
 
@@ -226,16 +227,29 @@ func (a *access) passOn(p *works) {
 	}
 }
 
-// openPlan shows the machine the plan that its rules hold.
+// signedAnswer is a plan, and the list that HQ sends beside each.
+type signedAnswer struct {
+	plan *plan.Signed
+	list plan.Signed
+}
+
+// openPlan shows the machine the plan that its rules hold, unless it has taken that since it started.
 func (a *access) openPlan(p *works, h *plantHost) error {
-	held := p.agent.Memory().Plan
+	held := a.plans[p.agent.Memory().Signed]
 	if h.node != nil {
-		held = (*h.node).Plan
+		held = a.plans[(*h.node).Signed]
 	}
-	if held != nil && a.signed[held] == nil {
-		a.signed[held] = must(keys.authority.Sign(*held))
+	if held == nil || held == h.opened {
+		return nil
 	}
-	_, err := h.OpenPlan(a.signed[held])
+	if _, known := a.signed[held]; !known {
+		a.signed[held] = signedAnswer{must(keys.authority.Sign(*held.Plan)), must(keys.authority.SignRevocations(held.from.Revocations(p.id)))}
+	}
+	h.HearRevocations(&poll.Revocations{Lists: []plan.Signed{a.signed[held].list}})
+	_, err := h.OpenPlan(a.signed[held].plan)
+	if err == nil {
+		h.opened = held
+	}
 	return err
 }
 
@@ -249,7 +263,7 @@ func (a *access) checkNoneReturns() {
 				}
 			}
 			_ = a.openPlan(p, h) // its key may be retired, until HQ learns that
-			if unsaved, _ := h.Identity.Unsaved.Get(); !unsaved || h.hung {
+			if h.hung {
 				continue
 			}
 			must(0, h.Identity.SaveTrust())
