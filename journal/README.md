@@ -141,6 +141,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 
 - [Keys are ended, and never names](ending-keys.md)
 - [One list of revocations for each plant](one-list-of-revocations.md)
+- [The leads on access and on the pages](leads-on-access.md)
 - [The plan lists a plant's agents](listing-the-agents.md)
 - [Limits of HQ that no fix can end](limits-of-access.md)
 - [A machine is its key](enrolment.md)
