@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/prose"
+	"kestrel/internal/ui"
 	"kestrel/oip"
 )
 
@@ -246,7 +247,7 @@ func TestControlRoomShowsAViewerAllAndLetsThemChangeNothing(t *testing.T) {
 		return strings.Compare(a[strings.Index(a, ",")+1:], b[strings.Index(b, ",")+1:])
 	})
 	b.open(room + "/trace?version=v1")
-	b.sees("#parts h2", fmt.Sprintf("%d pass verdicts", len(rows)))
+	b.sees("#parts h2", ui.Count(len(rows), "pass verdict"))
 	b.look("plant-trace")
 	shown := b.texts("#parts tbody th")
 	b.press("[rel=next]")

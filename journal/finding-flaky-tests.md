@@ -86,3 +86,10 @@ Since [followers bear a late leader](bugs/a-late-leader-was-deposed-at-each-stal
 run on two cores beside 24 other tests, in 190 s. We did not repeat that run without the fix.
 
 The slow agent has since been [explained and fixed](bugs/held-labels-starve-records.md).
+
+## Two tests that were wrong
+
+`TestControlRoomShowsAViewerAllAndLetsThemChangeNothing` failed once on a busy machine, where the line had passed a thousand parts before the page opened. The page rightly said 1,036, and the test wanted 1036.
+
+The mutant "starts wait for the earlier waves' nodes" patched a line that only words a cause, already in release 4. It counted as caught because seed 332 broke a promise without any mutant, and survived once that bug was fixed.
+It now patches the rule, and seed 164 catches it. A mutant's breach proves its rule only if the unchanged code passes that seed.

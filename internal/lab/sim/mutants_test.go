@@ -28,7 +28,7 @@ var mutants = []mutant{
 	{"an agent shares a confirmation only with earlier polls", "site/relay/polls.go", "a.link.answered > h.exchanges", "a.link.answered > 0"},
 	{"a candidate expires", "node/swap/serve.go", "return !c.Shadow && t.confirmed()", "return !c.Shadow"},
 	{"loading a newer version needs a young confirmation", "node/swap/goal.go", "(!t.confirmed() || !t.synced() && !t.isLoading(g.Version))", "false"},
-	{"starts wait for the earlier waves' nodes", "node/swap/agents.go", "slices.Contains(t.confirm.starts, v)", "true"},
+	{"starts wait for the earlier waves' nodes", "node/swap/agents.go", "slices.Contains(t.word(), v)", "true"},
 	{"a plan that would stall the node waits", "node/swap/stamp.go", "t.isLoaded(fallback) && after.canStamp(fallback)", "fallback != \"\""},
 	{"only a confirmed plan retires a node", "site/relay/offer.go", "case a.memory.Plan == nil ||", "case a.memory.Plan != nil || a.memory.Plan == nil ||"},
 	{"the answer to a dropped poll is not read", "node/swap/agents.go", "if q.Poll.Report.Seq != n.statement.Report.Seq {", "if false {"},
