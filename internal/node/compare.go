@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"time"
@@ -95,7 +96,8 @@ func callMates[Answer any](ctx context.Context, n *node, mates map[fleet.NodeID]
 	var calls sync.WaitGroup
 	for id, addr := range mates {
 		calls.Go(func() {
-			if theirs, err := rpc.Call[Answer](ctx, n.LAN, addr, path, struct{}{}); err == nil {
+			// A mate of release 4 lacks some calls, and so has nothing to tell.
+			if theirs, err := rpc.Call[Answer](ctx, n.LAN, addr, path, struct{}{}); err == nil || rpc.StatusOf(err) == http.StatusNotFound {
 				hear(id, theirs)
 			}
 		})

@@ -110,33 +110,39 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
 	if !crops {
 		known = known.after(r.accepted[model])
 	}
-	if view.Stated || known.learning() && (!known.Adopted || known.admits(size, crops) || r.matesCamerasGoOn(key, known.doubtedAt, now)) {
+	if view.Stated || known.learning() && (!known.Adopted || known.admits(size, crops) || r.matesCamerasGoOn(key, known, now)) {
 		known = known.with(size)
-		known.Frames = min(known.Frames+1, learningFrames)
+		known.Frames, known.Cropped = min(known.Frames+1, learningFrames), crops
 		r.set(key, known)
 	}
-	if known.admits(size, crops) {
-		known.usualAt = now
-	} else {
+	if !known.admits(size, crops) {
 		known.doubtedAt = now
+	} else if slices.Contains(known.Sizes, size) {
+		if known.seenAt == nil {
+			known.seenAt = map[frameSize]time.Duration{}
+		}
+		known.seenAt[size] = now
 	}
 	r.usual[key] = known
 	return known
 }
 
 // matesCamerasGoOn tells another camera, which adds a size to the line, from a lost region, which replaces one. Every mate
-// must answer. Since this node's last doubt, none may have had one, and each that has a camera must have had a usual frame.
-func (r *regions) matesCamerasGoOn(key string, doubtedAt, now time.Duration) (goOn bool) {
-	since := min(cmp.Or(doubtedAt, now), now-justNow)
+// must answer. Since this node's last doubt, each size that they have had must have come again, and each mate that has a
+// camera must have had usual frames and no others.
+func (r *regions) matesCamerasGoOn(key string, own usualSizes, now time.Duration) bool {
+	since, last := min(cmp.Or(own.doubtedAt, now), now-justNow), map[frameSize]time.Duration{}
 	for _, mate := range r.mates {
-		theirs := mate.sizes[key]
-		happened := func(ago *time.Duration) bool { return ago != nil && mate.heard-*ago > since }
-		if now-mate.heard > justNow || happened(theirs.DoubtedAgo) || !theirs.learning() && !happened(theirs.UsualAgo) {
+		theirs, busy := mate.sizes[key], false
+		for size, ago := range theirs.SeenAgo {
+			last[size], busy = max(last[size], own.seenAt[size], mate.heard-ago), busy || mate.heard-ago > since
+		}
+		doubts := theirs.DoubtedAgo != nil && mate.heard-*theirs.DoubtedAgo > since
+		if now-mate.heard > justNow || !theirs.learning() && (doubts || !busy) {
 			return false
 		}
-		goOn = goOn || happened(theirs.UsualAgo)
 	}
-	return goOn
+	return len(last) > 0 && slices.Min(slices.Collect(maps.Values(last))) > since
 }
 
 // set has the sizes saved if they are news. It needs r.mu.
@@ -157,7 +163,8 @@ func (r *regions) accept(model fleet.ModelName, at time.Time) {
 }
 
 // adopt hears a line mate. What a mate has settled replaces what this node has not, since its own first frames may be a
-// faulty camera's. Otherwise they pool their sizes, since each may have its own camera, unless both settled them alone.
+// faulty camera's. Otherwise they pool their sizes, since each may have its own camera, but a node that
+// has settled them alone takes only additions to its own, and none for a crop.
 func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -165,7 +172,7 @@ func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
 	r.mates[id] = matesSizes{r.now(), mate}
 	for key, theirs := range mate {
 		own := r.usual[key].after(theirs.Accepted)
-		if own.Accepted.After(theirs.Accepted) || own.settled() && (!theirs.settled() || !own.Adopted && !theirs.includes(own)) {
+		if own.Accepted.After(theirs.Accepted) || own.settled() && (!theirs.settled() || !own.Adopted && (theirs.Cropped || !theirs.includes(own))) {
 			continue
 		}
 		if theirs.settled() && !own.settled() {
@@ -196,15 +203,15 @@ func (r *regions) expect(mates map[fleet.NodeID]string) {
 func (r *regions) known() sizesByView {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	ago := func(at time.Duration) *time.Duration {
-		if at == 0 {
-			return nil
-		}
-		return new(r.now() - at)
-	}
-	known := sizesByView{}
+	known, now := sizesByView{}, r.now()
 	for key, usual := range r.usual {
-		usual.UsualAgo, usual.DoubtedAgo = ago(usual.usualAt), ago(usual.doubtedAt)
+		usual.SeenAgo, usual.DoubtedAgo = map[frameSize]time.Duration{}, nil
+		for size, at := range usual.seenAt {
+			usual.SeenAgo[size] = now - at
+		}
+		if usual.doubtedAt != 0 {
+			usual.DoubtedAgo = new(now - usual.doubtedAt)
+		}
 		known[key] = usual
 	}
 	return known

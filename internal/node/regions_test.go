@@ -267,3 +267,39 @@ func TestASecondCameraIsLearnedOnceTheFirstSendsAnotherFrame(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoLaterCamerasDoNotKeepEachOtherDoubted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		second, first, _ := standbyFor(t)
+		third, _, _ := standbyFor(t)
+		time.Sleep(time.Minute)
+		var doubt error
+		for range 2 {
+			doubt = errors.Join(second.check("", cropOf(80)), third.check("", cropOf(96)), first.check("", cropOf(64)))
+			second.adopt("n1", first.known())
+			second.adopt("n3", third.known())
+			third.adopt("n1", first.known())
+			third.adopt("n2", second.known())
+		}
+		if doubt != nil {
+			t.Error(doubt)
+		}
+	})
+}
+
+func TestAStandbyDoubtsASizeThatReplacesOneOfItsMatesTwo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		standby, _, _ := standbyFor(t)
+		mate := taught(t, cropOf, 64, 80)
+		time.Sleep(10 * time.Second)
+		_ = mate.check("", cropOf(64))
+		standby.adopt("n1", mate.known())
+		if standby.check("", cropOf(128)) == nil {
+			t.Error("it has learned the whole sensor")
+		}
+		mate.adopt("n2", taught(t, cropOf, 64, 80, 128).known())
+		if mate.check("", cropOf(128)) == nil {
+			t.Error("a mate's mistake has spread")
+		}
+	})
+}

@@ -41,11 +41,14 @@ type usualSizes struct {
 	Accepted time.Time `json:"accepted,omitzero"`
 	// Adopted says that line mates had settled the sizes first.
 	Adopted bool `json:"adopted,omitempty"`
-	// UsualAgo and DoubtedAgo tell a mate of the last frame of each kind, if there has been one since the node started.
-	UsualAgo   *time.Duration `json:"usual_ago,omitempty"`
-	DoubtedAgo *time.Duration `json:"doubted_ago,omitempty"`
+	// Cropped says that the model cuts a region out of them.
+	Cropped bool `json:"cropped,omitempty"`
+	// SeenAgo and DoubtedAgo tell a mate of the last frame of each usual size, and of any other, since the node started.
+	SeenAgo    map[frameSize]time.Duration `json:"seen_ago,omitempty"`
+	DoubtedAgo *time.Duration              `json:"doubted_ago,omitempty"`
 
-	usualAt, doubtedAt time.Duration
+	seenAt    map[frameSize]time.Duration
+	doubtedAt time.Duration
 }
 
 func (u usualSizes) learning() bool { return u.Frames < learningFrames }
@@ -56,7 +59,7 @@ func (u usualSizes) settled() bool { return u.Adopted || !u.learning() }
 // after begins to learn again if the acceptance is a new one.
 func (u usualSizes) after(accepted time.Time) usualSizes {
 	if accepted.After(u.Accepted) {
-		u.Frames, u.Adopted, u.Accepted = 0, false, accepted
+		u.Frames, u.Adopted, u.Accepted, u.seenAt = 0, false, accepted, nil
 	}
 	return u
 }

@@ -12,3 +12,7 @@ Taking the peer's sizes in the place of a node's own [had marked a second camera
 **Test.** `TestAStandbyNodeDoubtsALostRegionInItsFirstFrames` and `TestASecondCameraIsLearnedOnceTheFirstSendsAnotherFrame`.
 
 **Cost.** A second camera is marked while a peer is away or the first camera is idle, until its node has learned it once. A node that has had under 100 frames asks its peers each second. A region that is lost within 2 s of the peer's last usual frame, just as that peer dies, still passes.
+
+**What a tester broke.** Another model found two faults in that fix. On a line of three, two later cameras kept each other marked for ever, since each node's doubt stopped the other's learning, and a peer of release 4 counted as away. And one time for all of a peer's sizes hid that one of its two had stopped, so the standby learned the lost region and taught it to that peer.
+Now only a peer that has finished learning can object, each size has its own time, and a node that has learned a crop's sizes alone takes no others. `TestTwoLaterCamerasDoNotKeepEachOtherDoubted` and `TestAStandbyDoubtsASizeThatReplacesOneOfItsMatesTwo`.
+If two cameras have one size, no size stops, and the standby sees just what it would of a third camera. That stays.
