@@ -200,6 +200,11 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 
 func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq uint64, sent map[fleet.NodeID]health.Node) {
 	report.Agent.Holds = slices.Sorted(maps.Keys(memory.Plan.Models))
+	for _, h := range memory.Plan.Holds {
+		if !h.Alarm() { // every line has labels enough
+			report.Agent.Lifts = append(report.Agent.Lifts, h.Hold)
+		}
+	}
 	var candidate *plan.Candidate
 	counts := map[fleet.LineID]health.Counts{}
 	for i, line := range memory.Plan.Lines {

@@ -131,7 +131,7 @@ func (p *Pool) Decide(in Input) Decision {
 	ev.Short = h.short()
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)
 	d := h.decision(ev)
-	d.Cleared, d.Untried, d.Blocking = h.cleared, untried, h.blocking()
+	d.Cleared, d.Untried, d.Owing, d.Blocking = h.cleared, untried, h.owing(), h.blocking()
 	return d
 }
 

@@ -148,6 +148,8 @@ type Decision struct {
 	Cleared []fleet.LineID `json:"-"`
 	// Untried lists the lines that an advance must hold, since their own labels have yet to rule out a gross loss.
 	Untried []fleet.LineID `json:"-"`
+	// Owing lists all lines whose labels have yet to do that, also those for which the wave waits.
+	Owing []fleet.LineID `json:"-"`
 	// Blocking lists the holds that keep the wave from passing.
 	Blocking []plan.Hold `json:"-"`
 }

@@ -257,6 +257,16 @@ func (h *hearing) letWait() (untried []fleet.LineID) {
 	return untried
 }
 
+// owing returns the decision's Owing.
+func (h *hearing) owing() (lines []fleet.LineID) {
+	for _, line := range h.Lines {
+		if h.Criteria.MaxRecallDrop != nil && h.units[fleet.Scope(line.ID)].untried && !line.Withdrawn {
+			lines = append(lines, line.ID)
+		}
+	}
+	return lines
+}
+
 // blocking returns the standing holds for which the wave waits. Call it after waitForHolds.
 func (h *hearing) blocking() (holds []plan.Hold) {
 	for _, held := range h.Holds {

@@ -11,3 +11,5 @@
 **Test.** `TestAWaiverFreesNoLineOfTheNextWave`.
 
 **Cost.** After a waiver, such a wave begins in shadow until it has labels or a waiver of its own.
+
+**Second look.** A model that tried the fix showed that it missed the default waves, whose lines have had a shadow. After a serving wave's waiver, each line of the next wave that still owes labels is now held. `TestTheCanarysWaiverFreesNoLineOfTheNextPlant`.

@@ -11,3 +11,5 @@
 **Test.** `TestAWaveThatWaitsForASilentPlantsLabelsCallsAPerson`, `TestAWaveThatNoLabelsCanJudgeCallsAPerson`.
 
 **Cost.** None.
+
+**Second look.** Seed 4 of `TestSteering` then found a third way, and is its test: every earlier version of a required line is held, so nothing is compared. That asks for a person too.

@@ -77,6 +77,9 @@ func (d *draft) freeUnshadowed(r *Rollout, holds []plan.HoldRecord) {
 	var waits []plan.Hold
 	var lines []fleet.Scope
 	begun := among(d.unshadowed(r, r.Wave()))
+	if slices.Contains(r.WaivedWaves, r.Wave()-1) {
+		begun = func(line fleet.LineID) bool { return d.Targets[r.Version].Lines[line].Live == r.Wave() }
+	}
 	for _, h := range holds {
 		if !h.Alarm() && begun(fleet.LineID(h.Scope)) {
 			waits, lines = append(waits, h.Hold), append(lines, h.Scope)

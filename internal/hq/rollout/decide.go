@@ -102,6 +102,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	d.resetAlone()
 	d.noteSuspensions(req)
 	if d.raised {
+		d.holdNewcomers(s)
 		d.spareReliedOn()
 		d.noteReached(s)
 	}

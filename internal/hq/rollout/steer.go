@@ -258,7 +258,8 @@ func (c Judgement) decide(d *draft) error {
 	}
 	if waived {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
-		d.noteHeldLines(c.Decision.Evidence)
+		untried = append(untried, d.beyondWaiver(r, c.Decision)...)
+		d.noteHeldLines(c.Decision.Evidence, untried)
 	} else {
 		untried = slices.Concat(untried, c.Decision.Untried, d.freedUnseen(r, c.Wave+1, d.Holds))
 	}
@@ -274,6 +275,16 @@ func (c Judgement) decide(d *draft) error {
 	return nil
 }
 
+// beyondWaiver returns the next wave's lines that their labels have not cleared, if the waived wave is one that serves.
+// The evidence of a shadow wave is those very labels.
+func (d *draft) beyondWaiver(r *Rollout, decision gate.Decision) []fleet.LineID {
+	if r.Spec.Waves[r.Wave()-1].Shadow || r.Wave() == len(r.Spec.Waves) {
+		return nil
+	}
+	lines := slices.Concat(decision.Owing, decision.Untried, d.freedUnseen(r, r.Wave()+1, d.Holds))
+	return without(lines, func(line fleet.LineID) bool { return d.Targets[r.Version].Lines[line].Live != r.Wave()+1 })
+}
+
 // unshadowed returns the lines that a wave after the first lets serve with no shadow before it, and whose labels could clear them.
 func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
 	for line := range d.Fleet.Lines(fleet.Everything) {
@@ -287,10 +298,10 @@ func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
 }
 
 // noteHeldLines records which lines go on only because of a waiver. The evidence that is kept must not call them held back.
-func (d *draft) noteHeldLines(e gate.Evidence) {
+func (d *draft) noteHeldLines(e gate.Evidence, stillHeld []fleet.LineID) {
 	for _, b := range e.Bases {
-		if b.Holds {
-			d.detail("the waiver also covers %s, which the gate had %s", prose.Some(b.Lines), b.Words)
+		if freed := without(b.Lines, among(stillHeld)); b.Holds && len(freed) > 0 {
+			d.detail("the waiver also covers %s, which the gate had %s", prose.Some(freed), b.Words)
 		}
 	}
 	kept := d.entry.Evidence

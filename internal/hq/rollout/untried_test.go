@@ -127,3 +127,9 @@ func TestAWaiverFreesNoLineOfTheNextWave(t *testing.T) {
 	wantServes(t, s, "v1", "p2/l1")
 	wantServes(t, commit(t, s, Advance{Version: "v2"}), "v2", "p2/l1")
 }
+
+func TestALineThatIsAddedToAPlantWhichHasFinishedIsHeld(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 1)), start(t, "{version: v2, waves: [{on: '*'}]}"))
+	s.Rollouts["v2"].Finished = []fleet.PlantID{"p1"} // the promotion waits for the window of p2
+	wantServes(t, commit(t, s, ApplyFleet{File: fleetFile(t, grid(2, 2))}), "v1", "p1/l2", "p2/l2")
+}

@@ -101,7 +101,7 @@ func TestAWaiverCoversNoDoubtThatReferencesRaiseLater(t *testing.T) {
 
 func TestAProvenLossOnMasterImagesIsNotCalledADoubt(t *testing.T) {
 	s := rolling(t, "waves: [{on: p01}]", "sim fault references-scoring p01/l02", "sim fault references-loss p01/l02", "sim run 10s")
-	s.wantReason(t, "the master images of p01/l02 prove v2 worse")
+	s.wantReason(t, "the reference images of p01/l02 prove v2 worse")
 }
 
 func TestAHoldInAPlantWithoutLabelsCallsAPersonAtOnce(t *testing.T) {
@@ -167,5 +167,19 @@ func TestAStepOfTheLeadersClockBeginsNoWave(t *testing.T) {
 		}
 		s.play(t, "sim skew p01 0s", "sim run 5m")
 		s.wantServing(t, "p01/l01", "v3")
+	}
+}
+
+func TestTheCanarysWaiverFreesNoLineOfTheNextPlant(t *testing.T) {
+	s := rolling(t, "", "sim fault unlabelled *", "sim run 2m", "hq advance v2", "sim run 10s", "hq advance v2", "sim run 10s")
+	s.wantServing(t, "p01/l01", "v2")
+	if wave := s.state.Rollouts["v2"].Wave(); wave != 4 || s.state.Targets["v2"].Lines["p01/l02"].Live != 4 {
+		t.Fatalf("the rollout is in wave %d of %+v", wave, s.state.Rollouts["v2"].Spec.Waves)
+	}
+	s.wantServing(t, "p01/l02", "v1")
+	s.play(t, "hq advance v2", "sim run 10s", "hq advance v2", "sim run 10s")
+	s.wantDone(t)
+	for _, line := range []fleet.LineID{"p01/l02", "p02/l02", "p03/l01"} {
+		s.wantServing(t, line, "v2")
 	}
 }

@@ -261,7 +261,7 @@ func (in *inspection) stuck(n *account.Node) string {
 	case n.OneSlot && in.s.SetAside(in.r, id.Line()) && !in.hasStandIn(id.Plant()):
 		return fmt.Sprintf("a hold in %s has put %s in shadow, which none of its required nodes can run: %s, or roll back", plant, v, advise(plant, "excuse the plant"))
 	case in.heldByDoubt(n) && in.watch(in.r).references[id.Line()].Outcome == health.ReferencesLoss:
-		return fmt.Sprintf("the master images of %s prove %s worse, so the line does not serve it: %s, or accept that loss with advance", line, v, advise(line, "skip the line"))
+		return fmt.Sprintf("the reference images of %s prove %s worse, so the line does not serve it: %s, or accept that loss with advance", line, v, advise(line, "skip the line"))
 	case in.heldByDoubt(n):
 		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: %s, or advance", line, v, advise(line, "skip the line"))
 	case n.Report.Cause == health.ScoringReferences && scoringWaits != "":

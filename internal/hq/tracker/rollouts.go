@@ -155,6 +155,12 @@ func (t *Tracker) getsNoLabels(s *rollout.State, r *rollout.Rollout, d gate.Deci
 			awaited[fleet.Scope(line)] = awaited[fleet.Scope(line)] || b.Holds
 		}
 	}
+	for _, line := range in.Lines {
+		waits := awaited[fleet.Scope(line.ID)] || awaited[fleet.Scope(line.ID.Plant())]
+		if waits && !line.Optional && s.OnlyHeld(s.NameOf(r.Version).On(line.ID)) {
+			return fmt.Sprintf("every earlier version of %s is held, so nothing there can be compared with %s: waive the wave, or lift that hold", line.ID, r.Version)
+		}
+	}
 	for _, id := range slices.Concat(s.Targets[r.Version].Required[r.Wave():]...) {
 		waits := slices.Contains(d.Evidence.Next, id.Plant()) && (awaited[fleet.Scope(id.Plant())] || awaited[fleet.Scope(id.Line())])
 		if waits && new(t.Node(s, id, now)).Silent() {

@@ -133,7 +133,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 		counts = t.decide(s, r, now)
 	}
 	decided := func(outcome gate.Outcome, reason string) gate.Decision {
-		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence, Blocking: counts.Blocking, Untried: counts.Untried}
+		return gate.Decision{Outcome: outcome, Reason: reason, Evidence: counts.Evidence, Blocking: counts.Blocking, Untried: counts.Untried, Owing: counts.Owing}
 	}
 	opening := s.Opening(r, counts.Evidence.Next, t.Clocks(s, now))
 	switch {

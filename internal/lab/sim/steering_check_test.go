@@ -48,8 +48,9 @@ func (s *steering) noteWord(command rollout.Command) {
 		show(c.Version, fleet.Everything)
 		r := state.Rollouts[c.Version]
 		for line, place := range state.Targets[c.Version].Lines {
-			// The default waves choose their next plants only as a serving wave passes.
-			if place.Live <= r.Wave()+1 || r.DefaultWaves && !r.Spec.Waves[r.Wave()-1].Shadow {
+			// A shadow wave's evidence is for the lines that serve next, and the last wave's for the promotion.
+			next := r.Spec.Waves[r.Wave()-1].Shadow || r.Wave() == len(r.Spec.Waves)
+			if place.Live <= r.Wave() || next && place.Live == r.Wave()+1 {
 				s.trusted[lineVersion{line, c.Version}] = true
 			}
 		}
