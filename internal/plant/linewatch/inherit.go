@@ -47,8 +47,9 @@ func (t *Track) Inherit(known Guidance) {
 	if t.Inherited != nil {
 		own = t.Inherited.Summary
 	}
-	if known.Summary.ahead(own) && !own.Provisional && len(known.Limits) > 0 && (t.Learning() || t.Inherited != nil) {
+	if known.Summary.ahead(own) && !own.Provisional && known.History == nil && len(known.Limits) > 0 && (t.Learning() || t.Inherited != nil) {
 		t.Inherited, t.Accepted = &Guidance{Summary: known.Summary, Limits: known.Limits}, known.Summary.Accepted
+		t.Age = max(t.Age, known.Summary.Age) // so that its alarms come after those that the other history has ended
 	}
 }
 

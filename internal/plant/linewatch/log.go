@@ -57,6 +57,9 @@ func (t *Track) Record(e Entry) Entry {
 	if n := len(t.Log); n > 0 && !e.Time.After(t.Log[n-1].Time) {
 		e.Time = t.Log[n-1].Time.Add(time.Millisecond)
 	}
+	if !e.Time.After(t.Accepted) { // the nodes pass that on without its entry
+		e.Time = t.Accepted.Add(time.Millisecond)
+	}
 	if !e.IsChallenge() {
 		for _, a := range t.Alarms() {
 			e.Signs = append(e.Signs, a.Sign)
@@ -144,6 +147,9 @@ type Summary struct {
 	Learning bool          `json:"learning,omitempty"`
 	// Provisional says that the history stands in for one that the agent has lost.
 	Provisional bool `json:"provisional,omitempty"`
+	// Alarmed says that an alarm on parts or labels stands, and Calmed is the age at which the last one ended.
+	Alarmed bool          `json:"alarmed,omitempty"`
+	Calmed  time.Duration `json:"calmed,omitempty"`
 	// Log sums up the entries' times.
 	Log int64 `json:"log,omitempty"`
 }
@@ -151,21 +157,37 @@ type Summary struct {
 // Summary returns the track's.
 func (t *Track) Summary() Summary {
 	s := Summary{Age: t.Age, Accepted: t.Accepted, Learning: t.Learning() && t.Inherited == nil, Provisional: t.Inherited != nil}
+	for _, a := range []alarm{t.OnParts, t.OnLabels} {
+		if a.Sign != "" {
+			s.Alarmed = true
+		} else {
+			s.Calmed = max(s.Calmed, a.Shown+a.Calm)
+		}
+	}
 	for _, e := range t.Log {
 		s.Log += e.Time.UnixNano()
 	}
 	return s
 }
 
-// ahead reports whether a history is to replace the other: it has a later acceptance, or the other has missed production.
+// ahead reports whether a history is to replace the other: it has a later acceptance, or the other has missed an alarm
+// or production.
 func (s Summary) ahead(other Summary) bool {
 	if !s.Accepted.Equal(other.Accepted) {
 		return s.Accepted.After(other.Accepted)
+	}
+	if s.hasMissedAlarmOf(other) || other.hasMissedAlarmOf(s) {
+		return s.Alarmed
 	}
 	if s.Provisional != other.Provisional && !s.Learning && !other.Learning {
 		return other.Provisional
 	}
 	return s.Age > other.Age+2*longestGap || other.Learning && !s.Learning
+}
+
+// hasMissedAlarmOf reports whether the history has neither an alarm nor the end of the one that stands in the other.
+func (s Summary) hasMissedAlarmOf(other Summary) bool {
+	return other.Alarmed && !s.Alarmed && (s.Calmed == 0 || s.Calmed+2*longestGap < other.Age)
 }
 
 // Tells reports whether the other agent would learn anything from the track.
