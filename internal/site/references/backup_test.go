@@ -201,3 +201,21 @@ func TestAListIsPartialWhileDamageHidesReferencesThatNoAgentHas(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherAgentIsWholeAfterDamageToTheOnlyCopyOfTheLastImport(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	a.flip("catalog")
+	a.crash()
+	b.wipe()
+	settle(a, b)
+	if !a.MayLack(t.Context()) {
+		t.Error("the damage passes for a write that a crash cut short")
+	}
+	if !b.MayLack(t.Context()) {
+		t.Error("the new agent vouches for what it has copied")
+	}
+	if added := b.add("z"); added.Lost != 1 || a.MayLack(t.Context()) || b.MayLack(t.Context()) {
+		t.Errorf("an import at the new agent gives %+v", added)
+	}
+}

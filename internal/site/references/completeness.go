@@ -27,10 +27,11 @@ func (lib *Library) Completeness() Completeness {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	caughtUp := lib.hasCaughtUp()
+	damaged := lib.hidesReferences() || slices.ContainsFunc(lib.others(), func(p *peer) bool { return p.damaged })
 	switch {
 	case lib.missesAnAgent() || !caughtUp && (lib.heardAll() || lib.beganEmpty):
 		return NeverCopied
-	case !caughtUp || !lib.agents().Whole(lib.plan.Load(), lib.hidesReferences(), lib.progress):
+	case !caughtUp || !lib.agents().Whole(lib.plan.Load(), damaged, lib.progress):
 		return Unheard
 	}
 	return Whole

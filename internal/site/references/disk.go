@@ -64,7 +64,7 @@ func (lib *Library) load() (err error) {
 				lib.catalog.merge(ch)
 			}
 			lib.logged += len(p.Changes)
-			answered = max(answered, p.Answered)
+			answered, lib.endsInChanges = max(answered, p.Answered), len(p.Changes) > 0
 		}
 	}
 	if lib.lostPages <= answered {
@@ -101,13 +101,15 @@ func (lib *Library) save() error {
 		changes, reached = lib.catalog.search(0, math.MaxInt)
 	}
 	lib.mu.Unlock()
-	if len(changes) == 0 {
+	if len(changes) == 0 && !lib.endsInChanges {
 		return nil
 	}
 	pages, err := encodePages(changes)
 	if err != nil {
 		return err
 	}
+	// The log takes a damaged last entry for a write that a crash cut short, and drops it in silence.
+	pages = append(pages, emptyPage(0))
 	if anew {
 		if err := lib.log.Rotate(); err != nil {
 			return err
@@ -116,7 +118,7 @@ func (lib *Library) save() error {
 	if err := errors.Join(lib.log.Append(pages...), lib.log.Sync()); err != nil {
 		return err
 	}
-	lib.saved = reached
+	lib.saved, lib.endsInChanges = reached, false
 	lib.synced.Store(new(lib.log.End()))
 	lib.logged += len(changes)
 	if !anew {
@@ -127,6 +129,11 @@ func (lib *Library) save() error {
 		return nil
 	}
 	return lib.log.Trim(math.MaxInt64, 1)
+}
+
+func emptyPage(answered int) []byte {
+	encoded, _ := json.Marshal(page{Format: catalogFormat, Answered: answered}) // numbers always encode
+	return encoded
 }
 
 func encodePages(changes []change) (pages [][]byte, _ error) {
@@ -179,8 +186,7 @@ func (lib *Library) answerDamage() (images int, _ error) {
 	if images == 0 {
 		return 0, nil
 	}
-	encoded, _ := json.Marshal(page{Format: catalogFormat, Answered: pages}) // numbers always encode
-	return images, errors.Join(lib.log.Append(encoded), lib.log.Sync())
+	return images, errors.Join(lib.log.Append(emptyPage(pages)), lib.log.Sync())
 }
 
 func (lib *Library) imagesDir() string { return filepath.Join(lib.Dir, "images") }

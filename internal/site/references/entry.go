@@ -25,7 +25,7 @@ type entry struct {
 	// Imports has, in order, the runs of agents in which people have imported it. An agent on an empty or old disk counts
 	// Edits from too low a number, so Edits orders a removal only against the imports that it names.
 	Imports []uint32 `json:"imports,omitempty"`
-	// Edited is the timestamp of its last import or removal. It orders a removal against the other imports.
+	// Edited is the timestamp of its last import or removal. Of two states that have one, the later stands.
 	Edited int64 `json:"edited,omitempty"`
 	// History is its Finding's.
 	History string `json:"history,omitempty"`
@@ -83,6 +83,12 @@ func (e entry) merged(other entry) (_ entry, changed bool) {
 		e.Edits, changed = other.Edits+1, true
 	case other.outlives(e):
 		other.Edits = max(other.Edits, e.Edits+1)
+	case e.Edits == other.Edits && e.Removed == other.Removed && e.Edited != other.Edited:
+		// One is of release 4. A higher count would go to and fro for ever, since that may be the other's echo.
+		if e.Edited == 0 {
+			return other, true
+		}
+		return e, false
 	}
 	edited := max(e.Edited, other.Edited)
 	changed = changed || len(imports) > had || edited > e.Edited
@@ -94,12 +100,12 @@ func (e entry) merged(other entry) (_ entry, changed bool) {
 	return e, changed
 }
 
-// outlives reports whether the entry is the later one of an import and a removal that knew nothing of it.
+// outlives reports whether the entry has the later edit. Only Edits can order a state of release 4, which has no timestamp.
 func (e entry) outlives(other entry) bool {
 	if e.Edited == other.Edited {
 		return e.unknownTo(other)
 	}
-	return e.Edited > other.Edited && (!e.Removed && other.Removed && len(other.Imports) > 0 || other.unknownTo(e))
+	return e.Edited > other.Edited && (other.Edited != 0 || !e.Removed && other.Removed && len(other.Imports) > 0)
 }
 
 // unknownTo reports whether a removal knew nothing of one of the entry's imports. One that names none has just come from an

@@ -87,7 +87,7 @@ func (lib *Library) Add(ctx context.Context, in Import, uploads iter.Seq2[refere
 		changes = append(changes, lib.audit(name, Edit{By: in.By, Added: im.Added.Added, Changed: im.Changed}))
 		slog.Info("imported references", "by", in.By, "line", name, "defective", in.Defective, "added", im.Added.Added, "changed", im.Changed)
 	}
-	im.Copies, err = lib.commitEdit(ctx, changes)
+	im.Copies, err = lib.commit(ctx, copyOrder{Changes: changes, Tells: true})
 	return im.Added, err
 }
 
@@ -324,6 +324,6 @@ func (lib *Library) Remove(ctx context.Context, by string, r reference.Removal) 
 		changes = append(changes, lib.audit(name, Edit{By: by, Removed: removed.Removed}))
 		slog.Info("removed references", "by", by, "line", name, "removed", removed.Removed)
 	}
-	removed.Copies, err = lib.commitEdit(ctx, changes)
+	removed.Copies, err = lib.commit(ctx, copyOrder{Changes: changes, Tells: true})
 	return removed, err
 }

@@ -47,7 +47,7 @@ func (lib *Library) CommitLate(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := lib.commit(ctx, changes)
+	_, err := lib.commit(ctx, copyOrder{Changes: changes})
 	if err != nil { // another batch may have added some of them, and must not be confirmed either
 		lib.mu.Lock()
 		defer lib.mu.Unlock()

@@ -56,7 +56,7 @@ func twoAgents(t *testing.T) (a, b *agent) {
 		must(t, err)
 		mux := http.NewServeMux()
 		mux.Handle(pathChanges, rpc.Handle(func(ctx context.Context, _ pki.Name, c cursor) (news, error) { return self.serveChanges(ctx, other, c) }))
-		mux.Handle(pathCopy, rpc.Handle(func(ctx context.Context, _ pki.Name, o copyOrder) (struct{}, error) {
+		mux.Handle(pathCopy, rpc.Handle(func(ctx context.Context, _ pki.Name, o copyOrder) (reference.Copies, error) {
 			return self.serveCopy(ctx, other, o)
 		}))
 		mux.Handle(reference.PathImage+"{image}", reference.ServeImage(func(image plan.Digest) ([]byte, error) { return self.readImage(image) }))

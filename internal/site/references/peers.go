@@ -52,10 +52,14 @@ type news struct {
 	More    bool     `json:"more,omitempty"`
 	// Lacking counts, for each line, the references whose images the agent does not have.
 	Lacking map[string]int `json:"lacking,omitempty"`
+	// Damaged says that damage has taken references from the agent's catalog, and that nobody has been told.
+	Damaged bool `json:"damaged,omitempty"`
 }
 
 type copyOrder struct {
 	Changes []change `json:"changes"`
+	// Tells says that a person gets the answer, and so learns of references that damage has taken.
+	Tells bool `json:"tells,omitempty"`
 }
 
 // peer is another agent. Its fields need the library's mu.
@@ -67,6 +71,7 @@ type peer struct {
 	heard   bool
 	err     error
 	more    bool
+	damaged bool
 	lacking map[string]int
 	// uncopied says why the last round of copying left images out, and askAgain is when to try those again.
 	uncopied map[plan.Digest]error
@@ -93,6 +98,7 @@ func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor
 	}
 	changes, reached := lib.catalog.since(from.Seq, maxNews)
 	answer := news{Changes: changes, Next: cursor{Boot: lib.boot, Seq: reached}, More: reached < lib.catalog.seq, Lacking: map[string]int{}}
+	answer.Damaged = lib.hidesReferences()
 	for name := range lib.catalog.lines {
 		if n := len(lib.catalog.lacking(name)); n > 0 {
 			answer.Lacking[name] = n
@@ -116,7 +122,7 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 			lib.catalog.merge(ch)
 		}
 		if err == nil {
-			other.cursor, other.lacking = answer.Next, answer.Lacking
+			other.cursor, other.lacking, other.damaged = answer.Next, answer.Lacking, answer.Damaged
 		}
 		other.err, other.more = err, answer.More
 		if err == nil && !answer.More {
@@ -220,21 +226,17 @@ func (lib *Library) copyImages(ctx context.Context, p *plan.Plan, addr string, e
 	return skipped, group.Wait()
 }
 
-// commitEdit is commit for an import or a removal, whose author must also learn of any references that damage has taken.
-func (lib *Library) commitEdit(ctx context.Context, changes []change) (reference.Copies, error) {
-	copies, err := lib.commit(ctx, changes)
-	if err == nil {
-		copies.Lost, err = lib.answerDamage()
-	}
-	return copies, err
-}
-
 // commit saves a person's changes, which are in the catalog already, and has another agent save them too.
-func (lib *Library) commit(ctx context.Context, changes []change) (reference.Copies, error) {
+func (lib *Library) commit(ctx context.Context, order copyOrder) (copies reference.Copies, err error) {
 	if err := lib.save(); err != nil {
 		return reference.Copies{}, fmt.Errorf("cannot save the list of references: %w", err)
 	}
-	if slices.ContainsFunc(changes, func(ch change) bool { return ch.Edit != nil }) {
+	if order.Tells {
+		if copies.Lost, err = lib.answerDamage(); err != nil {
+			return copies, err
+		}
+	}
+	if slices.ContainsFunc(order.Changes, func(ch change) bool { return ch.Edit != nil }) {
 		lib.leaveMark(ctx, true)
 	}
 	var failures []error
@@ -247,24 +249,27 @@ func (lib *Library) commit(ctx context.Context, changes []change) (reference.Cop
 		lib.mu.Unlock()
 		if err == nil {
 			call, cancel := context.WithTimeout(ctx, copyTimeout)
-			_, err = rpc.Call[struct{}](call, lib.Client, other.addr, pathCopy, copyOrder{changes})
+			var theirs reference.Copies
+			theirs, err = rpc.Call[reference.Copies](call, lib.Client, other.addr, pathCopy, order)
+			copies.Lost = max(copies.Lost, theirs.Lost)
 			cancel()
 		}
 		if err == nil {
-			return reference.Copies{}, nil
+			return copies, nil
 		}
 		failures = append(failures, fmt.Errorf("%s: %s", other.addr, rpc.Plainly(err)))
 	}
 	if len(failures) == 0 {
-		return reference.Copies{}, nil // a plant that has chosen one agent has only one disk
+		return copies, nil // a plant that has chosen one agent has only one disk
 	}
-	return reference.Copies{Uncopied: errors.Join(failures...).Error()}, nil
+	copies.Uncopied = errors.Join(failures...).Error()
+	return copies, nil
 }
 
-func (lib *Library) serveCopy(ctx context.Context, from pki.Name, order copyOrder) (struct{}, error) {
+func (lib *Library) serveCopy(ctx context.Context, from pki.Name, order copyOrder) (copies reference.Copies, _ error) {
 	p := lib.plan.Load()
 	if p == nil || from.Number() > len(lib.Agents) {
-		return struct{}{}, errNoPlan
+		return copies, errNoPlan
 	}
 	lib.adding.RLock()
 	defer lib.adding.RUnlock()
@@ -281,5 +286,8 @@ func (lib *Library) serveCopy(ctx context.Context, from pki.Name, order copyOrde
 		lib.catalog.merge(ch)
 	}
 	lib.mu.Unlock()
-	return struct{}{}, errors.Join(err, cmp.Or(skipped...), lib.save())
+	if err = errors.Join(err, cmp.Or(skipped...), lib.save()); err == nil && order.Tells {
+		copies.Lost, err = lib.answerDamage()
+	}
+	return copies, err
 }

@@ -136,3 +136,35 @@ func TestARepeatedImportOutlivesAnEarlierRemovalThatItsAgentHadMissed(t *testing
 	settle(a, b)
 	b.hasSet("x")
 }
+
+func TestARestoreUndoesNoLaterEditOfAStateWithMoreEdits(t *testing.T) {
+	for _, removes := range []bool{false, true} {
+		a, b := twoAgents(t)
+		classify := func(class string) {
+			_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true, Class: class}, uploads("x"))
+			must(t, err)
+		}
+		a.add("x")
+		old, err := a.backUp()
+		must(t, err)
+		classify("crack")
+		classify("dent")
+		saved, err := a.backUp()
+		must(t, err)
+		a.wipe()
+		b.wipe()
+		a.restore(old)
+		if removes {
+			a.remove("x")
+		} else {
+			classify("pore")
+		}
+		a.restore(saved)
+		settle(a, b)
+		if removes {
+			b.hasSet()
+		} else if class := b.hasSet("x").References[0].Class; class != "pore" {
+			t.Errorf("the class is %s again", class)
+		}
+	}
+}

@@ -212,6 +212,9 @@ func TestALabelWhoseRecordIsMissingStandsAgainstALaterBareID(t *testing.T) {
 	if !other.take(t, part.Label{Part: "1"}, minute(30)).Contradicted {
 		t.Error("the sender of the opposite label is not told")
 	}
+	if other.take(t, part.Label{Part: "1", Defective: true}, minute(31)).Contradicted {
+		t.Error("the opposite label stands against a repeat of the first")
+	}
 	other.judge(t, 1, start)
 	other.bind(t)
 	if !maps.Equal(other.parts, taker.parts) {
