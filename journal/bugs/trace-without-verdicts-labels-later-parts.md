@@ -6,8 +6,8 @@
 
 **Cause.** Only that column with `node` showed that `time` is the verdict's.
 
-**Fix.** `time` beside `node` shows it too.
+**Fix.** The import asks if a header has a trace's `part`, `time` and `node`, in its spelling. The first fix took any `time` beside `node` for the verdict's. Another tester showed that this sent a lab's own labels to other parts.
 
-**Test.** `TestATraceWithoutItsVerdictsStillNamesItsParts`.
+**Test.** `TestAColumnOrWordThatMayMeanTheOppositeIsAskedAbout` and `TestALabsOwnTimeIsNotTakenForATraces`.
 
-**Cost.** Another file with those names needs `--judged-column ''`. With `node` deleted too, `time` cannot be told from the inspection's.
+**Cost.** Such a file needs `--judged-column` once. With `node` deleted too, `time` cannot be told from the inspection's.

@@ -169,7 +169,7 @@ func (f *File) chooseColumns() error {
 		}
 	}
 	missing := func(field Field) bool { _, has := f.columns[field]; return !has && slices.Contains(open, field) }
-	var doubts [2]error
+	doubts := [3]error{2: f.checkNoTrace()}
 	if missing(Plant) {
 		doubts[0] = f.checkNoPlants()
 	}
@@ -194,6 +194,19 @@ func (f *File) chooseColumns() error {
 func (f *File) unused(test func(column int) bool) []int {
 	used := slices.Collect(maps.Values(f.columns))
 	return where(f.header, func(i int) bool { return !slices.Contains(used, i) && test(i) })
+}
+
+// checkNoTrace asks about a header with a trace's very names. A lab may delete the verdicts, so that they do not sway it.
+func (f *File) checkNoTrace() error {
+	_, found := f.columns[Judged]
+	_, named := f.mapping.Columns[Judged]
+	if found || named || slices.ContainsFunc([]string{"part", tracedTime, "node"}, func(name string) bool { return !slices.Contains(f.header, name) }) {
+		return nil
+	}
+	return ask([]Answer{
+		answer(Judged.Flag(), tracedTime, "it is the time of the verdict"),
+		answer(Judged.Flag(), "", "it is another, such as the inspection's"),
+	}, "the file may be a trace, whose column %q says which part had the id", tracedTime)
 }
 
 // checkNoPlants asks about a column of any name that has this plant's id in only some rows.

@@ -143,8 +143,7 @@ func read(text string, options Options) (_ *File, at int, _ error) {
 		return nil, f.body.at, err
 	}
 	has := func(name string) bool { return len(called(f.header, name)) > 0 }
-	// A lab may delete the verdicts, so that they do not sway it.
-	f.traced = has("node") && (has(tracedOpinion) || has(tracedTime)) || has("judged") && has("second_look")
+	f.traced = has(tracedOpinion) && has("node") || has("judged") && has("second_look")
 	if at, err := f.survey(); err != nil {
 		return nil, at, err
 	}

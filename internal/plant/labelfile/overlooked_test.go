@@ -11,6 +11,7 @@ func TestAColumnOrWordThatMayMeanTheOppositeIsAskedAbout(t *testing.T) {
 	options := Options{Line: "l01", Mapping: Mapping{Defective: []string{anyOtherWord}}}
 	for _, text := range []string{
 		"Part Number,Piece,Result\n7731,A-1,OK\n7731,A-2,OK\n7732,A-3,NOK\n",
+		"part,time,node,result\n17,2026-03-02T06:00:30.007Z,n1,NOK\n",
 		"S/N,Workpiece,Result\n1,W-7,NOK\n2,W-9,NOK\n",
 		"part,result,Revisión\nA-1,OK,defectuoso\nA-2,OK,\n",
 		"part,result,Contrôle\nA-1,OK,Défaut\nA-2,OK,\n",
@@ -46,9 +47,9 @@ func TestATraceOfReusedIDsIsReadOnceItsSenderSaysSo(t *testing.T) {
 	}
 }
 
-func TestATraceWithoutItsVerdictsStillNamesItsParts(t *testing.T) {
-	rows, err := readAll(strings.NewReader("part,time,node,result\n17,2026-03-02T06:00:30.007Z,n1,NOK\n"), "l01")
-	if !slices.ContainsFunc(rows, func(row Row) bool { return !row.Judged.IsZero() }) {
+func TestALabsOwnTimeIsNotTakenForATraces(t *testing.T) {
+	rows, err := readAll(strings.NewReader("Serial,Node,Time,Result\n17,n1,2026-03-02T06:00:30.007Z,NOK\n"), "l01")
+	if !slices.ContainsFunc(rows, func(row Row) bool { return row.Judged.IsZero() }) {
 		t.Errorf("got %v, %v", rows, err)
 	}
 }
