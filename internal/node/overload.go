@@ -71,9 +71,12 @@ func (n *node) giveUpIfTooSlow(j *job, late *opinion) bool {
 	var relieved bool
 	if fallback := n.slots[n.duty(j.model).Fallback]; fallback != nil {
 		relieved = candidate.model.Workload().RelievedBy(fallback.model.Workload())
-	} else {
-		// The overload may end when the mate is back, and until then the node could not swap anyway.
-		relieved = candidate.model.Workload().RelievedAt(known.unloaded[j.duty.Incumbent]) && !j.track.MateMayBeSwapping(now) && known.staysSlow(now)
+	} else if candidate.model.Workload().RelievedAt(known.unloaded[j.duty.Incumbent]) {
+		if n.rules.AskAfterMates(now) {
+			n.step(now)
+		}
+		// The overload may end when a mate is back, and until then the node could not swap anyway.
+		relieved = j.track.MatesServe(now) && known.staysSlow(now)
 	}
 	if !relieved || !j.track.TooSlow(now, candidate.version) {
 		return false

@@ -8,6 +8,8 @@
 
 **Fix.** A station's own call names one camera's model, and still takes no slot from another announcement. One through an agent names a whole product, and comes before the earlier ones. Its answer lists those that have no slot now, and one that was still loading is refused. Agents repeat an announcement while it loads, so a repeat within 8 s of a later one does not turn the order round.
 
-**Test.** `TestAWrongAnnouncementCanBeCorrectedOnAStoppedLine`, `TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant`, and a scenario of `TestChangeovers`: "a correction takes the slot of a wrong announcement, also on a node that has missed it".
+That fell short, as its tester, a model, showed: the wrong name took a slot back once the right one had had a part. An announcement that a later one has left without a slot now ends when that one's run begins, or after 8 s.
+
+**Test.** `TestACorrectedAnnouncementDoesNotComeBack`, `TestAWrongAnnouncementCanBeCorrectedOnAStoppedLine`, `TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant`, and a scenario of `TestChangeovers`: "a correction takes the slot of a wrong announcement, also on a node that has missed it".
 
 **Cost.** A field between peers, and `displaced` in the answer. Of two separate commands for one free slot the later wins again, and only its answer says so. Without an agent, only parts correct a station's wrong call.

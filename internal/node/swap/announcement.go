@@ -50,6 +50,24 @@ func (n *Node) Outranked(model fleet.ModelName) bool {
 	return own != longAgo && slices.ContainsFunc(n.Announced(), func(other fleet.ModelName) bool { return n.usage.of(other).ranked > own })
 }
 
+// endCorrected ends the announcements that a later one has left without a slot, or they would take one back when that is
+// spent. Until its run begins they get a moment, in which the last product may free a slot.
+func (n *Node) endCorrected() {
+	for _, model := range slices.DeleteFunc(n.Announced(), n.hasSlot) {
+		own := n.usage.of(model)
+		announced := own.ranked
+		if announced == longAgo {
+			announced = own.prepared
+		}
+		for _, other := range n.usage.names {
+			if other.ranked > announced && (other.began >= other.ranked || !n.before(other.ranked+repeatsFor)) {
+				own.corrected = n.now
+			}
+		}
+		n.usage.names[model] = own
+	}
+}
+
 func (n *Node) notePreparation(model fleet.ModelName, at time.Duration, own bool) {
 	u := &n.usage
 	name := u.of(model)

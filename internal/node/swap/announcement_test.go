@@ -30,14 +30,30 @@ func TestAWrongAnnouncementCanBeCorrectedOnAStoppedLine(t *testing.T) {
 }
 
 func TestAStationGainsNothingFromAnAgentsAnnouncementThatHasLapsed(t *testing.T) {
-	s := servingNames(t, 3, 1)
+	s := servingNames(t, 3, 2)
 	s.wait(time.Minute)
 	s.announce("m000")
 	s.wait(time.Hour)
 	s.node.Prepare(s.now, "m001")
+	s.node.Prepare(s.now, "m002")
 	s.step()
-	s.loads("m001-2")
+	s.loads("m002-2")
 	s.node.Prepare(s.now, "m000")
 	s.wait(time.Second)
 	s.loading("")
+}
+
+func TestACorrectedAnnouncementDoesNotComeBack(t *testing.T) {
+	for _, untilFirstPart := range []time.Duration{time.Second, time.Minute} {
+		s := servingNames(t, 3, 2)
+		s.wait(time.Minute)
+		s.announce("m000", "m001")
+		s.announce("m000", "m002")
+		s.loads("m002-2")
+		s.wait(untilFirstPart)
+		s.node.Arrived(s.now, "m002")
+		s.step()
+		s.wait(10 * time.Second)
+		s.loading("")
+	}
 }

@@ -182,6 +182,7 @@ func (n *Node) placeTracks(held func(plan.Digest) bool) {
 	names := n.line.Names()
 	shares := map[fleet.ModelName]int{names[0]: 2} // a line's only name keeps to one slot by the roster alone
 	if n.line.Parks() {
+		n.endCorrected()
 		names = n.contenders()
 		shares = shareSlots(n.budget(), n.claimants(names))
 		n.stopThrashing(names, shares)

@@ -22,6 +22,12 @@ type lastWord struct {
 	heard time.Duration
 }
 
+// rollCall is a round of asking that needs no turn. Until next, its answers may still come.
+type rollCall struct {
+	due  bool
+	next time.Duration
+}
+
 // Ask is an order to send Self to each address, and to hand all the answers to MatesAnswered.
 // The zero Ask is none, and each new one has a new Nonce.
 type Ask struct {

@@ -71,8 +71,9 @@ type Node struct {
 	// lastWords has what each line mate said last.
 	lastWords map[fleet.NodeID]lastWord
 	// ask is the round of asking them that is under way, and the last of so many rounds.
-	ask    Ask
-	rounds uint64
+	ask      Ask
+	rounds   uint64
+	rollCall rollCall
 	// quit is the wait of a node that has been told to stop, and retire that of one which the next plan no longer lists.
 	quit, retire quit
 	revoked      bool

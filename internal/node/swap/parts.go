@@ -233,11 +233,20 @@ func (t *Track) TooSlow(now time.Duration, v plan.Version) bool {
 	return true
 }
 
-// MateMayBeSwapping reports whether a mate has asked for its turn so lately that it may still be loading.
-func (t *Track) MateMayBeSwapping(now time.Duration) bool {
-	return slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
+// AskAfterMates has the node ask its mates how they are, unless it has just done so. It returns whether a Step is due.
+func (n *Node) AskAfterMates(now time.Duration) bool {
+	if now < n.rollCall.next {
+		return false
+	}
+	n.rollCall = rollCall{due: true, next: now + AskTimeout}
+	return true
+}
+
+// MatesServe reports whether every mate that is not in maintenance has just said that it serves the name.
+func (t *Track) MatesServe(now time.Duration) bool {
+	return !slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
 		last := t.lastWordOf(mate.ID)
-		return last.Leaving && now < last.heard+t.versions.loadTimes[t.serving]
+		return mate.ID != t.id && !mate.Maintenance && (!last.Serving || now > last.heard+3*AskTimeout)
 	})
 }
 

@@ -27,3 +27,17 @@ func TestAOneSlotNodeLeavesASlowCandidateOnlyInItsTurn(t *testing.T) {
 	s.marks("v1", false)
 	s.reports(health.LoadFailed)
 }
+
+func TestAnOverloadedNodeFindsOutWhetherItsMateIsAway(t *testing.T) {
+	s := serving(t, oneSlot)
+	for _, answers := range [][]poll.Mate{{{ID: mate, Serving: true}}, nil, {{ID: mate}}} {
+		s.wait(2 * time.Second)
+		s.node.AskAfterMates(s.now)
+		s.step()
+		s.wait(100 * time.Millisecond)
+		s.node.MatesAnswered(s.orders.Ask.Nonce, answers)
+		if asked := s.orders.Ask.Nonce != 0; !asked || s.track().MatesServe(s.now) != (answers != nil && answers[0].Serving) {
+			t.Errorf("it has asked: %t, and misreads the answers %+v", asked, answers)
+		}
+	}
+}

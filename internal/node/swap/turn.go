@@ -211,14 +211,15 @@ func (n *Node) askMates() {
 		return t.turn.round > n.rounds && (t.turn.follows == "" || t.turn.follows != follower.turn.follows)
 	}
 	switch {
-	case n.anyTrack(needsAll) || n.ask.Nonce == 0 && n.hasUsageToTell():
+	case n.anyTrack(needsAll) || n.ask.Nonce == 0 && (n.hasUsageToTell() || n.rollCall.due):
+		n.rollCall.due = false
 		n.rounds++
 		n.ask = Ask{Nonce: n.rounds, Addrs: n.MateAddresses(), Self: n.Mate()}
 		n.usage.untold, n.usage.nextTell = false, n.now+tellEvery
 	case follower != nil:
 		n.rounds++
 		n.ask = Ask{Nonce: n.rounds, Addrs: []string{n.mates[follower.turn.follows]}, Self: n.Mate()}
-	case !n.line.Parks() && !n.anyTrack((*Track).awaitsAnswers):
+	case !n.line.Parks() && !n.anyTrack((*Track).awaitsAnswers) && n.now >= n.rollCall.next:
 		n.ask = Ask{}
 	}
 }

@@ -63,6 +63,8 @@ type use struct {
 	shortTray time.Duration
 	// ranked is when an agent passed on its announcement. Of prepared names, the latest so ranked gets a slot first.
 	ranked time.Duration
+	// corrected is when a later announcement ended its own.
+	corrected time.Duration
 	// ownPart, ownPrepared and ownRanked are what reached this very node. It passes on nothing else, since each hop adds its delay.
 	ownPart, ownPrepared, ownRanked time.Duration
 }
@@ -86,7 +88,7 @@ func (u *usage) of(model fleet.ModelName) use {
 	}
 	return use{
 		part: longAgo, production: longAgo, began: longAgo, prepared: longAgo, displaced: longAgo, cameBack: longAgo,
-		ownPart: longAgo, ownPrepared: longAgo, ranked: longAgo, ownRanked: longAgo,
+		ownPart: longAgo, ownPrepared: longAgo, ranked: longAgo, corrected: longAgo, ownRanked: longAgo,
 	}
 }
 
@@ -201,7 +203,7 @@ func (n *Node) busy(model fleet.ModelName) bool {
 // whose first part overtook the announcement, shows only by going on.
 func (n *Node) prepared(model fleet.ModelName) bool {
 	u := n.usage.of(model)
-	return u.prepared > u.began && u.part < u.prepared+pinnedFor && n.before(u.prepared+preparedFor)
+	return u.prepared > u.began && u.part < u.prepared+pinnedFor && u.prepared >= u.corrected && n.before(u.prepared+preparedFor)
 }
 
 // usedWithin reports whether the line has had no more production than that since the name's last part.
