@@ -9,3 +9,36 @@ Both agents share one watch, so it says nothing about the ledger.
 
 `TestRandomCommands` now also draws holds, lifts, skips, windows, freezes, emergencies and tuned versions. The benchmark commits its holds through HQ's rules and reads the plants' terms from real plans.
 Its steered cases skip, excuse, waive, hold and lift. They have no windows, emergencies, tuning, `--to` or `--initial`, and no tracker.
+
+## The checks, and how each was seen to fail
+
+A scratch build put one fault back at a time. `TestSteering` had up to 100 schedules for each. It runs 16 by default, so those alone would miss most of them, and each fault that was found also has a test of its own.
+
+| Check | Fault | Seed |
+|---|---|---|
+| A blind version beside a sound baseline is held within 90 s, or status lists the line | A rollout's `SentBack` switches its alarms off | 32 |
+| | A waived shadow raises the tripwire's margin | 28 |
+| A person ends only holds that they were shown | A waiver covers later holds | 4 |
+| No unmarked verdict under a hold | Nodes ignore holds | 52 |
+| HQ records every hold | HQ ignores the hold of a cancelled rollout | 5 |
+| | In `TestReleases`: HQ ignores the holds of older releases | 2 |
+| A line serves only on its own labels, or on a person's word | `--initial` ends the wait for labels | 59 |
+| Only a version that is blind on a line which has it is withdrawn | The gate withdraws at will | 2 |
+| A rollout ends if a person does what it asks | It asks for nobody where no labels can come | 23 |
+| A repeat changes nothing | `excuse` acts again | 4 |
+| `--to` lists the lines that it leaves out | It lists none | 4 |
+| In `TestRandomCommands`: only a lift ends an alarm, untried lines are held, repeats change nothing | An alarm ends with its release, and the faults above | |
+
+Some faults got through. In 100 schedules each, before `--initial` and unheard holds were drawn more often: counting a skipped plant's tallies after the promotion, leaving a line in the next version's shadow out of status,
+and letting an old reason send lines back. `TestRandomCommands` missed an untried line while the promotion waits for a window. Only their own tests guard those.
+So the check on a late repeat of a start was never seen to fail, and nor were the one that the gate lifts no hold without a label, or the benchmark's steered cases.
+
+## What it found
+
+- [After an `--initial`, lines served untried](bugs/initial-lets-lines-serve-untried.md).
+- [A plant without labels stood for the fleet](bugs/plant-without-labels-is-the-whole-fleet.md).
+- [A way back never passed beside a new line](bugs/way-back-beside-a-new-line-never-passes.md).
+- [A paused line served unwatched](bugs/paused-line-serves-unwatched.md).
+- [Four waits for labels that could not come](bugs/wave-waits-for-labels-that-cannot-come.md).
+
+It missed what testers found on real processes in the same hour. Its first check trusted the next wave's lines after any waiver, [as the product did](bugs/waiver-frees-the-next-wave.md). No line in it returns from maintenance, or makes two products.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second look.** Seed 4 of `TestSteering` then found a third way, and is its test: every earlier version of a required line is held, so nothing is compared. That asks for a person too.
+**Second look.** Seed 4 of `TestSteering` then found a third way, and is its test: every earlier version of a required line is held, so nothing is compared. That asks for a person too. Seed 180 found a fourth: a plant pools only its lines with the least lag, and those were dead and excused. The rollout now advises their skip. `TestAPlantThatIsJudgedOnAnExcusedLineAsksForItsSkip`.

@@ -183,3 +183,15 @@ func TestTheCanarysWaiverFreesNoLineOfTheNextPlant(t *testing.T) {
 		s.wantServing(t, line, "v2")
 	}
 }
+
+func TestAPlantThatIsJudgedOnAnExcusedLineAsksForItsSkip(t *testing.T) {
+	s := rolling(t, "waves: [{on: p01}, {on: p02}]", "sim fault unlabelled p02", "sim run 3m", "hq excuse v2 p02/l01", "sim run 5s")
+	for _, lags := range []bool{false, true} {
+		place := s.state.Targets["v2"].Lines["p02/l02"]
+		place.Lag.Skips = lags
+		s.state.Targets["v2"].Lines["p02/l02"] = place
+		if r, _ := s.tracker.Rollout(s.state, "v2", s.now); strings.HasPrefix(r.NeedsPerson, "p02/l01 is excused") != lags {
+			t.Errorf("where the other line's lag is %t, the rollout asks %q", lags, r.NeedsPerson)
+		}
+	}
+}

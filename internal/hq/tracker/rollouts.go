@@ -160,6 +160,13 @@ func (t *Tracker) getsNoLabels(s *rollout.State, r *rollout.Rollout, d gate.Deci
 		if waits && !line.Optional && s.OnlyHeld(s.NameOf(r.Version).On(line.ID)) {
 			return fmt.Sprintf("every earlier version of %s is held, so nothing there can be compared with %s: waive the wave, or lift that hold", line.ID, r.Version)
 		}
+		places := s.Targets[r.Version].Lines
+		pooledWith := func(other gate.Line) bool {
+			return other.ID.Plant() == line.ID.Plant() && !other.Excused && !places[line.ID].Lag.Less(places[other.ID].Lag)
+		}
+		if line.Excused && awaited[fleet.Scope(line.ID.Plant())] && !slices.ContainsFunc(in.Lines, pooledWith) {
+			return fmt.Sprintf("%s is excused, but its plant is judged on its labels, since the other lines have missed a release: skip it", line.ID)
+		}
 	}
 	for _, id := range slices.Concat(s.Targets[r.Version].Required[r.Wave():]...) {
 		waits := slices.Contains(d.Evidence.Next, id.Plant()) && (awaited[fleet.Scope(id.Plant())] || awaited[fleet.Scope(id.Line())])

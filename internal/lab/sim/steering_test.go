@@ -295,6 +295,8 @@ func (s *steering) follow(view api.RolloutStatus) bool {
 		return s.do(rollout.Resume{Version: v})
 	case says("approval"):
 		return s.do(rollout.Approve{Version: v})
+	case says("is excused"):
+		return s.do(rollout.Skip{Version: v, Scope: fleet.Scope(strings.Fields(view.NeedsPerson)[0])})
 	case says("excuse the plant"), says("next wave"):
 		return s.do(rollout.Excuse{Version: v, Scope: fleet.Scope(strings.Fields(view.NeedsPerson)[0])})
 	case says("excuse"):
