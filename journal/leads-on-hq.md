@@ -2,7 +2,7 @@
 
 Models that tested or read release 4 left these suspicions. Another model followed each up. Those that were new bugs are in [bugs](bugs).
 
-## Shown, and mended by an earlier fix
+## Shown, and mended by another bug's fix
 
 Each test fails with its fix taken out, unless the row says otherwise.
 
@@ -11,6 +11,8 @@ Each test fails with its fix taken out, unless the row says otherwise.
 | A sign-out or a rotation is forgotten by replicas that restart just after it | `TestASignOutAndARotationOutlastAPowerCutAtTheirAcknowledgement` |
 | A replica that has lost its log checks no model for six hours | `TestAReplicaThatHasLostItsLogChecksItsModelsOnceItHasAnother` |
 | An HQ that has lost its logs and takes itself for new removes all models | `TestAnHQThatTakesItselfForNewRemovesNoModel` |
+| After a rejoin, [files that the plant had rolled back](bugs/a-lost-versions-hold-was-dropped.md) are sent to it under a new name | That entry's test, and a tester's script |
+| An order by a revoked token passes for its namesake's | `TestARevokedTokensOrderDoesNotPassForItsNamesakes`, which we only ran |
 | No status shows a hung disk | `TestAReplicaNamesItsHungDiskAndLeavesAHistoryThatIsOver`, which we only ran |
 | `rollback --to` and `--initial` take lost files | `TestNoLineIsSentToLostFiles`, which we only ran |
 | [One disk acknowledges a change](bugs/one-disk-acknowledged-a-change.md) after a hang too, or after an invitation | That entry's tests hang disks. By reading, an invitation's log takes the same path |
@@ -35,4 +37,4 @@ The run also showed that the benchmark's simulated plants never cleared their li
 
 ## Not run
 
-A node that restarts during the download after a rejoin, a real loss of power, and the move after a stolen replica.
+A real loss of power, and the move after a stolen replica. Nor did we restart a node during the download after a rejoin. It may judge nothing until that ends, which would cost time but no answer.
