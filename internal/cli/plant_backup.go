@@ -137,7 +137,7 @@ func (a *app) restorePlant(ctx context.Context, path string) error {
 	} else if from.Plant != name.Plant() {
 		return badInput(fmt.Errorf("%s is a backup of plant %.40q, and this agent is %s", path, from.Plant, name))
 	}
-	if err := site.Restore(machine.Data, machine.Identity, from); errors.Is(err, site.ErrOtherCluster) {
+	if err := site.Restore(machine, from); errors.Is(err, site.ErrOtherCluster) {
 		return badInput(err)
 	} else if err != nil {
 		return cmp.Or(ctx.Err(), err)

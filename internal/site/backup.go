@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel/internal/config"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/durable"
@@ -115,9 +116,10 @@ func checkRestoredCluster(data, cluster string) error {
 
 // Restore adds a backup to the data folder of a stopped agent. It changes nothing before it has checked all of the backup,
 // removes no record, label, reference or mapping, and may be repeated.
-func Restore(data, identity string, from *backup.Reader) error {
+func Restore(cfg config.Machine, from *backup.Reader) error {
+	data := cfg.Data
 	// An agent that has yet to enrol checks the cluster when it starts.
-	if id, err := pki.Load(identity); err == nil && from.Cluster != "" && from.Cluster != id.Cluster() {
+	if id, err := pki.Load(cfg.Identity); err == nil && from.Cluster != "" && from.Cluster != id.Cluster() {
 		return fmt.Errorf("%w: the backup is of cluster %.40q, and this agent is of %s", ErrOtherCluster, from.Cluster, id.Cluster())
 	}
 	return whileStopped(data, func() error {
@@ -134,11 +136,15 @@ func Restore(data, identity string, from *backup.Reader) error {
 				return err
 			}
 		}
+		if cfg.MQTT != nil && cfg.MQTT.Verdicts {
+			if err := mqtt.Rewind(filepath.Join(data, mqttName)); err != nil {
+				return err
+			}
+		}
 		return errors.Join(
 			ledger.Restore(filepath.Join(staged, ledgerName), filepath.Join(data, ledgerName)),
 			references.Restore(filepath.Join(staged, referencesName), filepath.Join(data, referencesName)),
 			mappings.Restore(staged, data),
-			mqtt.Rewind(filepath.Join(data, mqttName)),
 		)
 	})
 }

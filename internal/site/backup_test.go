@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/config"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/host"
 	"kestrel/internal/site/backup"
@@ -21,7 +22,7 @@ func TestNoAgentRunsOnAnotherClustersBackup(t *testing.T) {
 	data, identity := t.TempDir(), filepath.Join(t.TempDir(), "identity")
 	restore := func(data string) error {
 		r, err := backup.NewReader(bytes.NewReader(file.Bytes()))
-		return errors.Join(err, Restore(data, identity, r))
+		return errors.Join(err, Restore(config.Machine{Data: data, Identity: identity}, r))
 	}
 	ca, err := pki.NewAuthority()
 	if err := errors.Join(err, restore(data), ca.Issue(identity, pki.AgentName("p01", 1))); err != nil {
