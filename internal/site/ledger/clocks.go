@@ -49,7 +49,7 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	l.behind[node] = beyondSlack(arrived.Sub(s.Sent))
 	l.followClock()
 	now := l.Now()
-	l.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
+	l.history.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
 	start := now.Add(reading - clock.Now() - s.Uptime).UTC()
 	if _, known := l.history.Starts[s.Boot]; known {
 		l.link(s.Boot, start)

@@ -115,23 +115,23 @@ func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) 
 		since.Cause = part.Lost
 		holes = append(holes, since)
 	}
-	for i := range holes {
-		holes[i].Bound(l.leftBy(node, life.Last, left.By), max(left.Epoch-1, 1))
+	for i, hole := range holes {
+		holes[i].Bound(left.By, max(left.Epoch-1, 1))
+		if hole.To.IsZero() && !holes[i].To.IsZero() && life.Last != nil {
+			holes = append(holes, l.byFasterClock(holes[i], life.Last)...)
+		}
 	}
 	return holes
 }
 
-// leftBy moves the time of a node's departure to the node's own clock, if its last block shows that a slower one gave it.
-// The result is zero if that fails.
-func (l *Ledger) leftBy(node fleet.NodeID, boot *coverage.Boot, by time.Time) time.Time {
-	if boot == nil {
-		return by
-	}
+// byFasterClock repeats a hole that other machines' clocks have ended, if its node's was ahead of theirs. Either may be
+// right. One hole for both would take in all the time between them.
+func (l *Ledger) byFasterClock(hole coverage.Hole, boot *coverage.Boot) []coverage.Hole {
 	last := boot.Runs[len(boot.Runs)-1].Last
-	for _, at := range []time.Time{by, by.Add(clockSlack - l.clockError(node, boot.ID, last).Behind)} {
-		if !at.Before(last.Sealed) {
-			return at
-		}
+	ahead := -l.clockError(hole.Node, boot.ID, last).Behind
+	if ahead <= 0 {
+		return nil
 	}
-	return time.Time{}
+	hole.From, hole.To = hole.From.Add(ahead), hole.To.Add(ahead+clockSlack)
+	return []coverage.Hole{hole}
 }

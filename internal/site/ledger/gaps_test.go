@@ -302,3 +302,16 @@ func TestTheGapOfARetiredNodeNeverEndsBeforeItsLastRecord(t *testing.T) {
 	p.inTurn(a, func(l *Ledger) { l.mergeHistory(other) })
 	p.expectTrace(a, q, 1, part.Retired)
 }
+
+func TestARetiredNodeWithAFastClockLeavesNoGapBetweenTheTwoClocks(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 2)
+	a, leaves := p.agents[0], p.nodes[1]
+	leaves.ahead.Store(int64(365 * day))
+	leaves.journal.Record(part.Record{ID: id(1), Time: leaves.now(), Epoch: rollout, Version: "v2"})
+	p.expectTrace(a, v2, 1)
+	p.wipe(leaves)
+	p.retire(leaves)
+	p.trace(a, v2)
+	p.expectTrace(a, part.Query{Version: "v2", From: time.Now().Add(day), To: time.Now().Add(2 * day)}, 0)
+}

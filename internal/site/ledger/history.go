@@ -204,19 +204,13 @@ func (h *history) noteDeparture(node fleet.NodeID, d departure) {
 	}
 }
 
-// dateDepartures takes the present time by the agent's clock and by some node's. The latest counts, of these and the clock
-// of the node that has left, since any may be slow. It needs the turn.
-func (l *Ledger) dateDepartures(agent, node time.Time) {
-	for id, d := range l.history.Departures {
-		if !d.By.IsZero() {
-			continue
+// dateDepartures takes the present time by an agent's clock and a node's. The later one counts, since either may be slow.
+func (h *history) dateDepartures(agent, node time.Time) {
+	for id, d := range h.Departures {
+		if d.By.IsZero() {
+			d.By = slices.MaxFunc([]time.Time{agent, node}, time.Time.Compare).UTC()
+			h.noteDeparture(id, d)
 		}
-		times := []time.Time{agent, node, agent.Add(-l.behind[id])}
-		if last := l.state.Stored.Life(id, 0, l.clockError).Last; last != nil {
-			times = append(times, agent.Add(-l.clockError(id, last.ID, last.Runs[len(last.Runs)-1].Last).Behind))
-		}
-		d.By = slices.MaxFunc(times, time.Time.Compare).UTC()
-		l.history.noteDeparture(id, d)
 	}
 }
 
