@@ -47,7 +47,7 @@ Each check was seen to fail, on seeds 1 to 4:
 | A backup that meets damage fails | Restored labels | 2 |
 | A backup fetches the images that its disk lacks | Restored images | 2 |
 
-Seeds 1 to 349 found [overlapping files](bugs/overlapping-files-lose-records.md) and [a gap that ended early](bugs/retired-nodes-gap-ends-early.md). Seed 329 was the check's own fault: a part and a restart fell within one millisecond. After the last fix, seeds 230 to 349 passed, and so did 200 seeds of the oldest test and 100 of the second. Timing differs between runs, so a seed does not always fail again.
+Seeds 1 to 349 found [overlapping files](bugs/overlapping-files-lose-records.md) and [a gap that ended early](bugs/retired-nodes-gap-ends-early.md). Seed 329 was the check's own fault: a part and a restart fell within one millisecond. After those fixes, seeds 230 to 349 passed, and so did 200 seeds of the oldest test and 100 of the second. Timing differs between runs, so a seed does not always fail again.
 
 ## What stays
 

@@ -11,3 +11,5 @@
 **Test.** `TestALabelWhoseRecordIsMissingStandsAgainstALaterBareID` failed before. Seed 83 passes unchanged.
 
 **Cost.** One more key in the index for each label that comes before its record, which in a rebuild is every label. Labels that release 4 has indexed lack the key.
+
+**Seen again.** A testing model's record of real processes, from before the fix, has one such part: its record was lost with a revoked node and both agents' disks, and the opposite label was not called contradicted. We read that record, and did not run its scenario again.

@@ -6,10 +6,10 @@
 
 **Cause.** An agent's clock and that of any one node dated the departure, and both were slow. Agents keep the earliest date.
 
-**Fix.** The clock of the node that has left counts too. An end that still lies before the node's last record is moved by its clock's error, or else dropped.
+**Fix.** If the node's clock was ahead of the agent's, a trace names the gap a second time, by that clock.
 
 **Test.** `TestTheGapOfARetiredNodeEndsByItsOwnClockToo` and `TestTheGapOfARetiredNodeNeverEndsBeforeItsLastRecord` failed before.
 
-**Cost.** The gap of a node whose clock was fast ends that much later.
+**Cost.** If it was the node's clock that was wrong, a trace with `--from` and no `--to` exits 3 until that time has passed. Such a trace lists the node's rows by that clock too. A fast node leaves the same records as a right one among slow machines.
 
-**What failed.** The first half alone. By reading, a new agent can date the departure before it has the node's records.
+**What failed.** The first fix stretched one gap over both clocks. A testing model showed that it then lasted a year for a node that was a year fast. `TestARetiredNodeWithAFastClockLeavesNoGapBetweenTheTwoClocks` failed on it. That tester's script gives no `--to`, and so still fails.

@@ -1,0 +1,13 @@
+# A restore undid a later import or removal
+
+**Found by.** A model that tested the fixes on real processes.
+
+**How it showed.** Masters that had been imported again as defective were good after the restore. Ten removed ones came back.
+
+**Cause.** [The timestamps](clocks-order-references.md) ordered only an import against a removal that did not name it. All else went by a count of edits.
+
+**Fix.** Of two states with timestamps, the later stands.
+
+**Test.** `TestARestoreUndoesNoLaterEditOfAStateWithMoreEdits` failed before. The tester's scripts and their controls pass.
+
+**Cost.** An import that is repeated at an agent which has missed a change of class undoes that change. A state that release 4 has stored still goes by its count.
