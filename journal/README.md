@@ -199,3 +199,4 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Tests that failed on a busy machine](failures-under-load.md)
 - [One part that timed out, and failed CI](one-part-that-timed-out.md)
 - [Fixes that bred bugs](fixes-that-bred-bugs.md)
+- [The bugs of release 5](bugs-of-release-5.md)
