@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/site/relay"
 )
 
@@ -67,4 +68,30 @@ func TestAPermissionToStopCoversOnlyOneModelName(t *testing.T) {
 	if d, err := s.allowStop(line.ID, ""); err != nil || len(d[0].Permits) != 1 || d[0].Permits[0] != d[0].Boot {
 		t.Errorf("the decision is %+v, %v", d, err)
 	}
+}
+
+func TestAPlantCanRollBackALostVersionThatStillServesAfterARejoin(t *testing.T) {
+	const node = "p01/l01/n1"
+	planFor := func(epoch plan.Epoch, good ...plan.Version) *plan.Plan {
+		p := &plan.Plan{Plant: "p01", Epoch: epoch, Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{}}
+		p.Lines = []plan.Line{{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: node}}}}}
+		for _, v := range good {
+			p.Models[v], p.Lines[0].Good = plan.Model{Digest: plan.Digest{v[1]}}, append(p.Lines[0].Good, plan.Release{Version: v})
+		}
+		return p
+	}
+	now := clock.Now()
+	s := &site{rules: relay.New(now, 1, 2, 1, relay.Memory{})}
+	rollsBackUnder := func(p *plan.Plan) error {
+		s.plan = p
+		s.rules.Take(now, p, &plan.Signed{})
+		s.rules.Hear(now, poll.Poll{Statement: poll.Statement{Epoch: p.Epoch, Report: health.Node{ID: node, Boot: 1, Default: health.Track{Epoch: 5, Serving: "v2"}}}})
+		_, err := s.rollBack(api.Order{Kind: plan.OperatorRollback, Version: "v2"}, &api.Receipt{})
+		return err
+	}
+	if err := rollsBackUnder(planFor(5, "v2", "v1")); err != nil {
+		t.Fatalf("before the rejoin: %v", err)
+	}
+	err := rollsBackUnder(planFor(6, "v1"))
+	knownissue.Expect(t, err == nil, "a node serves v2, and the agent answers: %v", err)
 }
