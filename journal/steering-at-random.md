@@ -19,6 +19,7 @@ A scratch build put one fault back at a time. `TestSteering` had up to 100 sched
 | A blind version beside a sound baseline is held within 90 s, or status lists the line | A rollout's `SentBack` switches its alarms off | 32 |
 | | A waived shadow raises the tripwire's margin | 28 |
 | A person ends only holds that they were shown | A waiver covers later holds | 4 |
+| The gate ends no hold without a label | A plant clears every hold | 1 |
 | No unmarked verdict under a hold | Nodes ignore holds | 52 |
 | HQ records every hold | HQ ignores the hold of a cancelled rollout | 5 |
 | | In `TestReleases`: HQ ignores the holds of older releases | 2 |
@@ -31,7 +32,7 @@ A scratch build put one fault back at a time. `TestSteering` had up to 100 sched
 
 Some faults got through. In 100 schedules each, before `--initial` and unheard holds were drawn more often: counting a skipped plant's tallies after the promotion, leaving a line in the next version's shadow out of status,
 and letting an old reason send lines back. `TestRandomCommands` missed an untried line while the promotion waits for a window. Only their own tests guard those.
-So the check on a late repeat of a start was never seen to fail, and nor were the one that the gate lifts no hold without a label, or the benchmark's steered cases.
+So the check on a late repeat of a start was never seen to fail, and nor were the benchmark's steered cases.
 
 ## What it found
 
@@ -42,3 +43,11 @@ So the check on a late repeat of a start was never seen to fail, and nor were th
 - [Four waits for labels that could not come](bugs/wave-waits-for-labels-that-cannot-come.md).
 
 It missed what testers found on real processes in the same hour. Its first check trusted the next wave's lines after any waiver, [as the product did](bugs/waiver-frees-the-next-wave.md). No line in it returns from maintenance, or makes two products.
+
+## The figures, and what they cost
+
+Seed 582701 was new, and each case ran once, 200 times over. No run was wrong. The cases are "keep a sound model", "stop a model that is blind on one line" and "steered".
+The sound model ran at 4ec5899e, and the others at e74fbcb8. Later commits hold more lines after a waiver, and change no statistical test. A steered plain lab was not run.
+
+A case took four to eight minutes of five shared cores. The fixes cost no false withdrawal that 200 runs can show, and no sound rollout needed a person. Their cost in minutes to ship or to stop was not measured.
+Each bug's entry says which lines now wait for labels.
