@@ -11,3 +11,5 @@
 **Test.** `TestNoLineTakesAVersionLateWhileOnlyAnAbsentPlantKnowsOfItsRollback`.
 
 **Cost.** After a power cut of HQ with a plant cut off, late lines keep their older version for as long as that lasts. A field in HQ's state.
+
+**Not done.** The wait ends when the plant's agents report, although some of its nodes may be unheard. Those know more only if both agents have lost their disks too, and one dead node would otherwise stop every late line. This was only read.

@@ -12,4 +12,4 @@
 
 **Cost.** A window opens up to a second later.
 
-**Not done.** A `rollout start` that reaches a leader which hears no agent goes by that leader's clock. Its shadow can then begin early, but no line serves.
+**Second look.** A model that tried the fix showed that a leader which heard no agent still went by its own clock. It now goes by their last known clocks, and opens nothing before it has heard one. `TestALeaderThatHearsNoAgentOpensNoWindowByItsOwnClock`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a line needs about ten labelled defects before it follows, and status lists it meanwhile.
 
-**Not changed.** A line that works on one-slot nodes while its only two-slot node is in maintenance counts as one without a second opinion. Nothing could lift its hold.
+**Second look.** A model that tried the fix showed that a line still served untried if only its two-slot node was in maintenance. That is held too, unless it is split, and then waits for the node or a person. `TestALineWhoseOnlyTwoSlotNodeIsInMaintenanceIsHeld`.

@@ -13,3 +13,5 @@
 **Cost.** Replacing a hotfix with the slow rollout that it overtook needs a `--reason`.
 
 **Failed.** Going by the first trials alone took a restart after a cancelled trial for a way back.
+
+**Second look.** A model that tried the fix showed that a cancellation hid the overlap. The history now says whether the version was being rolled out then. `TestACancellationDoesNotHideThatAVersionOvertookTheRollout`.

@@ -13,3 +13,4 @@
 **Cost.** An hour of further totals on the link, and a week of tallies in HQ's state. No rollback waits for either.
 
 **Not done.** The hour is kept in memory. If the leader dies before its next save, and all agents of a plant restart before they reach the next, that minute is lost still. A plant that is cut off for over a week adds only part of its counts.
+A model that tried the fix also lost a cut-off plant's counts by restarting its agents just before the link healed. `TestTheLastLabelsOfARollbackOutliveTheAgentsRestart` is expected to fail. Saving the list with the totals is untried.

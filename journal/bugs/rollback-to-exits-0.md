@@ -13,3 +13,5 @@
 **Cost.** A script that stops at exit 1 now stops there, although the rollback is saved. A field in results and in the history.
 
 **An older case is outdated.** The script of [the repeated rollback](repeated-rollback-moves-lines.md) expects exit 0 where no line gets the named version. Its copy no longer checks that status.
+
+**Second look.** A model that tried the fix showed that a repeat exited 0 if the version had been a candidate. The lines of its serving waves now count too.

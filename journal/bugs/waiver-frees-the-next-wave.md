@@ -6,10 +6,11 @@
 
 **Cause.** Lines that had no shadow were held only if the wave before had passed by itself.
 
-**Fix.** They are held either way, and the waiver of their own wave frees them. The last wave's waiver still covers lines that joined too late for any wave, and now names them.
+**Fix.** They are held either way, and the waiver of their own wave frees them.
 
 **Test.** `TestAWaiverFreesNoLineOfTheNextWave`.
 
 **Cost.** After a waiver, such a wave begins in shadow until it has labels or a waiver of its own.
 
 **Second look.** A model that tried the fix showed that it missed the default waves, whose lines have had a shadow. After a serving wave's waiver, each line of the next wave that still owes labels is now held. `TestTheCanarysWaiverFreesNoLineOfTheNextPlant`.
+I had also left the last wave's waiver the lines that joined too late for any wave, and it covered one that was added after it. It now covers none. `TestTheLastWaiverCoversNoLineThatIsInNoWave`.

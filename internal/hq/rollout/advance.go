@@ -54,9 +54,6 @@ func (c Advance) decide(d *draft) error {
 			d.detail("if the wave waits for this hold, the waiver ends it: %s", DescribeHold(h.Hold, h.Ground))
 		}
 	}
-	if added := d.unshadowed(r, r.Wave()+1); r.Wave() == len(r.Spec.Waves) && len(added) > 0 {
-		d.detail("%s joined too late for any wave, and will follow the promotion without waiting for labels", prose.List(added, mostNamed))
-	}
 	if len(c.Losses) > 0 {
 		d.detail("the waiver accepts the loss that master images have proven on %s", prose.List(c.Losses, mostNamed))
 	}

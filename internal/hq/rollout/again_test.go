@@ -110,3 +110,12 @@ func TestAnOldFileSendsNoSkippedLineBackFromAVersionThatOvertookIt(t *testing.T)
 		t.Error("v2 is withdrawn for being worse than its successor")
 	}
 }
+
+func TestACancellationDoesNotHideThatAVersionOvertookTheRollout(t *testing.T) {
+	old := start(t, "{version: v2, waves: [{on: '*'}]}")
+	s := ship(t, commit(t, founded(t, grid(2, 1)), old, Skip{"v2", "p2"}), "v3", "p2")
+	s = ship(t, commit(t, s, Cancel{"v2"}), "v2", "p1")
+	if _, _, err := s.Enact(Request{By: "ci", Command: old}); !errors.Is(err, ErrRefused) {
+		t.Errorf("without a reason, the start gives %v", err)
+	}
+}

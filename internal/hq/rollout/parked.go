@@ -78,10 +78,9 @@ func (s *State) canShadow(line fleet.Line, r plan.Release) bool {
 	return r.Compared() && hasSecondSlot(line) && !s.Fleet.Plant(line.ID.Plant()).NoLabels
 }
 
-// hasSecondSlot reports whether the line can run a shadow now or, if all of it is in maintenance, once it is back.
+// hasSecondSlot reports whether the line can run a shadow, now or once a node is back from maintenance.
 func hasSecondSlot(line fleet.Line) bool {
-	off := !slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.Maintenance })
-	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.OneSlot && (off || !n.Maintenance) })
+	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.OneSlot })
 }
 
 // Wake offers an untried target to tracks that are running again.

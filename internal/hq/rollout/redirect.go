@@ -28,6 +28,24 @@ func (s *State) reached(v plan.Version) fleet.Scopes {
 	return nil
 }
 
+// leftTrial returns a test for the lines on which a withdrawn version's last rollout let it serve, and that have had nothing newer since.
+func (s *State) leftTrial(v plan.Version) func(fleet.LineID) bool {
+	r := s.Rollouts[v]
+	if r == nil {
+		return noLine
+	}
+	var on []fleet.Scope
+	for _, w := range r.Spec.Waves[:r.Wave()] {
+		if !w.Shadow {
+			on = append(on, w.On...)
+		}
+	}
+	served, reached, skipped := s.Fleet.Select(on...), s.reached(v), fleet.NewScopes(r.Skipped...)
+	return func(line fleet.LineID) bool {
+		return served.CoversLine(line) && reached.CoversLine(line) && !skipped.CoversLine(line) && s.Target(s.NameOf(v).On(line)).Since < r.Since
+	}
+}
+
 // running returns the lines whose plan puts them on the version's files, or did until those were withdrawn.
 func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 	lines, model := map[fleet.LineID]bool{}, s.NameOf(v)
@@ -120,10 +138,11 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		}
 		return cmp.Or(whyNot[line], fmt.Sprintf("--to moves only lines that are on %s", from))
 	})
+	leftTrial := d.leftTrial(from)
 	d.entry.LeftOut = d.Fleet.Cover(func(line fleet.LineID) bool {
 		v := d.servesAtOnce(model.On(line))
 		gaveVerdicts := stuck(line) || !before.inShadow(line, from)
-		return whyNot[line] != "" && gaveVerdicts && (v == "" || !d.SameFiles(v, to) || d.heldFiles(line, v))
+		return (whyNot[line] != "" || leftTrial(line)) && gaveVerdicts && (v == "" || !d.SameFiles(v, to) || d.heldFiles(line, v))
 	})
 	maps.DeleteFunc(interim, func(_ fleet.LineID, v plan.Version) bool { return v == to })
 	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(interim[line]) }) {

@@ -22,6 +22,7 @@ func TestRollbackToBringsBackNoThresholdThatWasRolledBack(t *testing.T) {
 func TestRollbackToListsTheLinesThatLeaveAndDoNotGetItsVersion(t *testing.T) {
 	s := shipWithout(t, passed(t, founded(t, grid(1, 2)), "p1/l2"), "v3")
 	inShadow := commit(t, s, publish("v4"), start(t, "version: v4"))
+	onTrial := commit(t, founded(t, grid(1, 2)), publish("v3"), start(t, "{version: v2, waves: [{on: p1/l1}, {on: p1}]}"))
 	for _, c := range []struct {
 		*State
 		Rollback
@@ -29,6 +30,8 @@ func TestRollbackToListsTheLinesThatLeaveAndDoNotGetItsVersion(t *testing.T) {
 	}{
 		{s, Rollback{Version: "v3", To: "v2"}, "[p1/l2]"},
 		{s, Rollback{Version: "v3", To: "v1"}, "[]"},
+		{onTrial, Rollback{Version: "v2", To: "v3"}, "[p1/l1]"},
+		{onTrial, Rollback{Version: "v2", To: "v1"}, "[]"},
 		{inShadow, Rollback{Version: "v4", To: "v1"}, "[]"},
 	} {
 		for try := range 2 {

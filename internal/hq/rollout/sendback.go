@@ -51,23 +51,26 @@ func (l layout) mayGoBack(line fleet.LineID) bool {
 		}
 		passed := l.Models[v].Proven && !l.Models[v].Stopgap && !l.IsWithdrawn(v)
 		offered, present := l.filesAge(v), l.filesAge(good[0].Version)
+		if offered.good < present.good {
+			return listed || passed
+		}
 		// A short rollout of a later version can begin and end during a long one.
-		overtook := passed && offered.tried < present.tried && l.firstPassed() < good[0].Since && l.wentForward(good[0])
-		return (listed || passed) && offered.good < present.good || overtook
+		return passed && offered.tried < present.tried && l.wentForward(good[0]) && l.wasRollingOut(v, good[0].Since)
 	})
 }
 
-// earliestRollout returns the Since of the first rollout that has given the version's files to a line which still lists them.
-func (l layout) earliestRollout() plan.Epoch {
-	since := plan.Epoch(math.MaxInt64)
-	for _, releases := range l.Good[l.model] {
-		for _, r := range releases {
-			if l.hasFiles(r) && r.Since > oldest {
-				since = min(since, r.Since)
-			}
+// wasRollingOut reports whether the version had a rollout that had started, and was not cancelled, when the epoch began.
+func (s *State) wasRollingOut(v plan.Version, epoch plan.Epoch) bool {
+	end, _ := s.opening(epoch)
+	for _, e := range slices.Backward(s.History[:end]) {
+		if slices.ContainsFunc(e.Moves, func(m api.Move) bool { return m.Version == v && m.To == api.Cancelled }) {
+			return false
+		}
+		if e.Version == v && e.Action == api.ActionStart {
+			return true
 		}
 	}
-	return since
+	return false
 }
 
 // wentForward reports whether the release is known to have come after the rest of its line's list. Any other may have

@@ -242,6 +242,7 @@ func (c Judgement) decide(d *draft) error {
 		if !waived {
 			d.holdUntried(r.Release, c.Decision.Untried)
 		}
+		d.holdUntried(r.Release, d.unshadowed(r, c.Wave+1))
 		d.finishIn(*r, opening)
 		return nil
 	}
@@ -251,11 +252,8 @@ func (c Judgement) decide(d *draft) error {
 	if c.Wave < len(r.Spec.Waves) {
 		d.admit(r, c.Decision.Evidence.Next)
 	}
-	// A waiver is for its own wave. Only the last one's also covers the lines that have missed every wave.
-	var untried []fleet.LineID
-	if !waived || c.Wave < len(r.Spec.Waves) {
-		untried = d.unshadowed(r, c.Wave+1)
-	}
+	// A waiver is for the evidence of its own wave, which has none from these lines.
+	untried := d.unshadowed(r, c.Wave+1)
 	if waived {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
 		untried = append(untried, d.beyondWaiver(r, c.Decision)...)
@@ -290,7 +288,7 @@ func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		p, release := d.Targets[r.Version].Lines[line.ID], r.Release
 		release.SentBack = p.Back // the rollout's is about any of its lines
-		if wave > 1 && p.First == wave && p.Live == wave && d.canShadow(line, release) {
+		if wave > 1 && p.First == wave && p.Live == wave && !p.Split && d.canShadow(line, release) {
 			lines = append(lines, line.ID)
 		}
 	}

@@ -201,8 +201,6 @@ type layout struct {
 	changesALine func() bool
 	// sameWeights remembers the version's tunings.
 	sameWeights func() []plan.Version
-	// firstPassed remembers earliestRollout.
-	firstPassed func() plan.Epoch
 }
 
 func (s *State) layout(r *Rollout) layout {
@@ -213,7 +211,6 @@ func (s *State) layout(r *Rollout) layout {
 	}
 	l.changesALine = sync.OnceValue(func() bool { return len(s.Fleet.Cover(l.changes)) > 0 })
 	l.sameWeights = sync.OnceValue(func() []plan.Version { return s.tunings(r.Version) })
-	l.firstPassed = sync.OnceValue(l.earliestRollout)
 	return l
 }
 

@@ -133,3 +133,16 @@ func TestALineThatIsAddedToAPlantWhichHasFinishedIsHeld(t *testing.T) {
 	s.Rollouts["v2"].Finished = []fleet.PlantID{"p1"} // the promotion waits for the window of p2
 	wantServes(t, commit(t, s, ApplyFleet{File: fleetFile(t, grid(2, 2))}), "v1", "p1/l2", "p2/l2")
 }
+
+func TestALineWhoseOnlyTwoSlotNodeIsInMaintenanceIsHeld(t *testing.T) {
+	const roster = "plants: [{id: p1, lines: [{id: l1, nodes: 2}, {id: l2, nodes: [{id: n1, maintenance: true}, {id: n2, slots: 1}, {id: n3, slots: 1}]}]}]"
+	s := commit(t, founded(t, roster), start(t, "{version: v2, waves: [{on: p1/l1}, {on: p1, require: [p1/l1]}]}"))
+	wantServes(t, commit(t, s, judgement(s, "v2", gate.Advance)), "v1", "p1/l2")
+}
+
+func TestTheLastWaiverCoversNoLineThatIsInNoWave(t *testing.T) {
+	s := commit(t, founded(t, grid(1, 1)), startOn(t, "v2", "p1"), Advance{Version: "v2"}, ApplyFleet{File: fleetFile(t, grid(1, 2))})
+	if s = commit(t, s, judgement(s, "v2", gate.Advance)); !s.HeldOn("p1/l2", s.Rollouts["v2"].Release) {
+		t.Error("the new line is not held")
+	}
+}

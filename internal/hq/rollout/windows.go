@@ -40,13 +40,14 @@ func (t *Targets) ChangedBy(f *fleet.Fleet, wave, last int) (plants []fleet.Plan
 // Clocks is what the wall clocks of HQ's leader, and of the site agents that it hears, show at one moment.
 type Clocks struct {
 	Leader time.Time
+	// Agents is nil where nobody has asked them, and empty if none has been heard.
 	Agents []time.Time
 }
 
 // Open reports whether a window is open by the leader's clock and by some agent's. If no agent agrees, the leader's is likely to be wrong.
 func (c Clocks) Open(calendar fleet.Calendar) bool {
 	open := func(at time.Time) bool { return calendar.Opens(at).Equal(at) }
-	return open(c.Leader) && (len(c.Agents) == 0 || slices.ContainsFunc(c.Agents, open))
+	return open(c.Leader) && (c.Agents == nil || slices.ContainsFunc(c.Agents, open))
 }
 
 // Opening is the next move of a rollout, as far as windows and freezes decide it.

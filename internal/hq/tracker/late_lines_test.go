@@ -195,3 +195,13 @@ func TestAPlantThatIsJudgedOnAnExcusedLineAsksForItsSkip(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatHearsNoAgentOpensNoWindowByItsOwnClock(t *testing.T) {
+	for _, then := range []string{"sim run 10m", "sim failover"} {
+		s := rolling(t, "waves: [{on: p01, shadow: true}, {on: p01}]", "hq cancel v2")
+		s.refit(t, "p01", `time_zone: UTC, windows: ["05:00-07:00"]`)
+		if s.play(t, "sim run 5s", "sim fault cut p01 p02 p03", "sim step-hq-clock 6h", then, "hq start v2.yaml"); s.state.Rollouts["v2"].Wave() != 0 {
+			t.Errorf("after %q, a wave begins five hours before its window", then)
+		}
+	}
+}

@@ -173,9 +173,6 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	if !opening.Allowed() {
 		waits = append(waits, opening.String())
 	}
-	if r.Wave() == 0 && !r.Spec.Emergency && s.Fleet.HasWindows() && len(t.plants) == 0 {
-		waits = append(waits, "HQ's leader has yet to hear a site agent's clock")
-	}
 	if len(waits) > 0 {
 		return decided(gate.Wait, strings.Join(waits, "; "))
 	}

@@ -23,13 +23,23 @@ func (t *Tracker) Clocks(s *rollout.State, now time.Duration) rollout.Clocks {
 	if !s.Fleet.HasWindows() {
 		return c
 	}
+	if len(t.plants) == 0 {
+		c.Agents = []time.Time{}
+	}
+	var silent []time.Time
 	for _, p := range t.plants {
 		for _, g := range p.agents {
-			// An agent's first report to a leader has no date.
-			if g.ClockUnix != 0 && (g.taken == never || t.contact(s, p, g.taken, now).Fresh()) {
+			switch {
+			case g.ClockUnix == 0:
+			case g.taken == never, t.contact(s, p, g.taken, now).Fresh(): // an agent's first report to a leader has no date
 				c.Agents = append(c.Agents, g.wallAtZero.Add(now))
+			default:
+				silent = append(silent, g.wallAtZero.Add(now))
 			}
 		}
+	}
+	if c.Agents == nil {
+		c.Agents = silent
 	}
 	return c
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestTheLastLabelsLeaveAfterARollbackOrACancellation(t *testing.T) {
@@ -33,4 +34,26 @@ func TestTheLastLabelsLeaveAfterARollbackOrACancellation(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheLastLabelsOfARollbackOutliveTheAgentsRestart(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.label(a, truth(0, 10))
+	p.awaitTold(a, 10)
+	p.setPlan(func(next *plan.Plan) {
+		next.Rollouts, next.Lines[0].Candidate, next.Withdrawn = nil, nil, []plan.Version{"v2"}
+		next.Models = map[plan.Version]plan.Model{"v1": {}}
+	})
+	a.stop()
+	p.start(a)
+	p.told(a)
+	var labels int64
+	for _, tally := range a.ledger.Tallies() {
+		labels += tally.Labels
+	}
+	knownissue.Expect(t, labels == 10, "%d of 10 labels leave", labels)
 }
