@@ -8,6 +8,6 @@
 
 **Fix.** A line that has not returned since a lift counts as being on the release before, for `--to`, its answer and the preview. A new line no longer inherits its neighbour's wait.
 
-**Test.** `TestRollbackToMovesALineThatHasNotReturnedFromAHold` and `TestANewLineHasNoHoldToReturnFrom`. The preview has no test of this.
+**Test.** `TestRollbackToMovesALineThatHasNotReturnedFromAHold` and `TestANewLineHasNoHoldToReturnFrom`. The preview has `TestALiftedVersionIsNoFallbackUntilTheLineHasReturnedToIt`.
 
 **Cost.** As with any `--to`, the named version is not compared with the one that is left below it.

@@ -84,3 +84,14 @@ func TestALineThatItsReferencesKeepOnTheOldVersionDoesNotFallBack(t *testing.T) 
 		t.Errorf("got %+v", p)
 	}
 }
+
+func TestALiftedVersionIsNoFallbackUntilTheLineHasReturnedToIt(t *testing.T) {
+	good := []plan.Release{{Version: "v3", Since: 3, Lifted: 5}, {Version: "v2", Since: 2}, {Version: "v1", Since: 1}}
+	memory := fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01"}, Good: good}}}}
+	// The line is on v2, and is due to return to v3, so a rollback of either concerns it.
+	for from, to := range map[plan.Version]plan.Version{"v2": "v1", "v3": "v2"} {
+		if p := InPlant(from, nil, memory, nil); len(p.Fallbacks) != 1 || p.Fallbacks[0].To != to {
+			t.Errorf("without %s the line falls back to %+v, want %s", from, p.Fallbacks, to)
+		}
+	}
+}
