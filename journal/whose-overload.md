@@ -23,3 +23,26 @@ Two nodes at 36 parts a second, with simulated models and the old one at 50 ms, 
 | 50 ms | One | Not run again | Passed on lateness, 0.03% |
 
 We did not measure how steady the times of real models are under overload.
+
+## Still open
+
+Each has a test of the node's rules that is expected to fail. Each test stopped showing its bug with the change in the last column, which we tried on nothing else and did not keep. The risks are from reading.
+
+| Bug | Test | The change, and its risk |
+|---|---|---|
+| A candidate that is up to a tenth slower hides on two slots | `TestACandidateThatIsALittleSlowerAnswersForTheOverloadThatItCauses` | A margin of 5%. That only narrows the gap, and noise may then blame an equal version |
+| A one-slot node that has not timed the old version blames an equal candidate | `TestAOneSlotNodeThatNeverTimedTheIncumbentDoesNotBlameAnEqualCandidate` | Excuse it. A slow candidate would then pass |
+| A two-slot node reports a sound candidate as failed while its peer restarts | `TestAMatesRestartFailsNoSoundCandidateOnATwoSlotNode` | Wait until the peers serve, as with one slot. Parts would go unjudged that the fallback now saves |
+
+A model then showed the first on real processes: two two-slot nodes, simulated models, the old one at 50 ms, and two minutes a run. The old version alone had left no part unjudged in the 15 s before, and every candidate was still serving at the end.
+
+| Parts a second | Candidate | Unjudged |
+|---|---|---|
+| 37.6 | 50 ms | 0% |
+| 37.6 | 54 ms | 6.9%, and 6.6% in a second run |
+| 38.6 | 53 ms | 7.9% |
+| 38.6 | 54 ms | 11.0% |
+
+We read the gate's evidence only in that second run. It said that 0.00% more parts were late or failed, "proven below 1.00%".
+
+The third also showed on real processes, with no part marked or unjudged. The second was not run on them.

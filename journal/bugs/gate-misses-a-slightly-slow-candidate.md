@@ -11,3 +11,5 @@
 **Test.** `TestARefusalCountsAgainstACandidateUnlessTheIncumbentIsNoFaster`.
 
 **Cost.** A version that is over a tenth slower is now also cancelled on a line that overloads both, as when a peer is down.
+
+**Open.** A version that is up to a tenth slower [still hides](../whose-overload.md#still-open). `TestACandidateThatIsALittleSlowerAnswersForTheOverloadThatItCauses` is expected to fail.
