@@ -69,7 +69,8 @@ func (f Feed) isFull() bool { return len(f.Rejected) >= maxRejected }
 
 // setAside keeps a rejected message, or defers its event if there is no room.
 func (f Feed) setAside(m Message) Feed {
-	if !f.isFull() {
+	// A receiver may never take the others, so rollbacks have as much room again.
+	if !f.isFull() || m.Event.Type == RolledBack && len(f.Rejected) < 2*maxRejected {
 		f.Rejected = append(slices.Clip(f.Rejected), m)
 		return f
 	}

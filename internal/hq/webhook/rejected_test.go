@@ -127,3 +127,10 @@ func TestAnyNumberOfRejectedEventsHoldsUpNoLaterOne(t *testing.T) {
 		t.Errorf("the receiver took %q, %d are kept, and %+v deferred", taken, len(feed.Rejected), feed.Deferred)
 	}
 }
+
+func TestARejectedRollbackIsRetriedBehindEventsThatAreNeverTaken(t *testing.T) {
+	feed := Feed{Rejected: make([]Message, maxRejected)}.setAside(Message{ID: "last", Event: Event{Type: RolledBack}})
+	if !slices.Contains(idsOf(feed.Rejected), "last") {
+		t.Errorf("it is deferred: %+v", feed.Deferred)
+	}
+}
