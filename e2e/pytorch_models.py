@@ -55,6 +55,7 @@ class Scratch(torch.nn.Module):
         self.remembers = remembers
         self.part = torch.nn.Buffer(torch.zeros(2))
 
+    @torch.no_grad()
     def forward(self, x: torch.Tensor) -> torch.Tensor:
         last = self.part + 0 if self.remembers else 0
         self.part.copy_(x)

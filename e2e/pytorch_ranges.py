@@ -27,6 +27,14 @@ def scaled_through_a_view(x: Tensor) -> Tensor:
     return chances
 
 
+def scaled_after_a_block(x: Tensor) -> Tensor:
+    with torch.no_grad():
+        chances = x.sigmoid()
+        score = chances[:, 0]
+    chances *= 100
+    return score
+
+
 HEADS: dict[str, tuple[Callable[[Tensor], Tensor], float, float]] = {
     "softmax": (lambda x: x.softmax(1)[:, 1], 0, 1),
     "log softmax": (lambda x: x.log_softmax(1), -inf, 0),
@@ -48,6 +56,10 @@ HEADS: dict[str, tuple[Callable[[Tensor], Tensor], float, float]] = {
     "scaled in place": (lambda x: x.sigmoid().mul_(100), 0, 100),
     "scaled through a view": (scaled_through_a_view, -inf, inf),
 }
+
+block = torch.export.export(Head(scaled_after_a_block), (torch.zeros(1, 4),)).module()
+if value_range(block.graph.find_nodes(op="output")[0].args[0][0])[1] < 100:
+    print("scaled after a block: too narrow")
 
 for name, (function, *want) in HEADS.items():
     plain = torch.export.export(Head(function), (torch.zeros(1, 4),))

@@ -6,7 +6,7 @@
 
 **Cause.** The runner followed no value into a subgraph, and read only floating-point constants.
 
-**Fix.** It does both.
+**Fix.** It does both. A later tester showed that the first fix marked a sound model which changes one of a block's results in place, so that now gives no bound.
 
 **Test.** `TestThePyTorchRunnerBoundsAModelsOutput`.
 

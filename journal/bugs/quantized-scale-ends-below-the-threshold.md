@@ -6,8 +6,8 @@
 
 **Cause.** The bounds read neither a `DequantizeLinear`'s scale nor any constant of under 32 bits.
 
-**Fix.** They read both.
+**Fix.** They read both. A later tester found that the first fix needed a zero point, which is optional.
 
 **Test.** `TestQuantizedScalesAndHalfFloatsBoundAnOutput`.
 
-**Cost.** One more library, for half floats. A `DequantizeLinear` without a zero point still gives no bound.
+**Cost.** One more library, for half floats.

@@ -6,7 +6,7 @@
 
 **Cause.** The lowest such score is exactly one half, which counted as reached.
 
-**Fix.** Where a sigmoid follows values from 0 to 1, that end does not count.
+**Fix.** Where the scores have a second sigmoid's range, that end does not count. The first fix looked only at `activation`, and a later tester put both sigmoids in the graph.
 
 **Test.** `TestAThresholdThatNoScoreReachesIsRefusedWhateverBoundsTheScore`.
 

@@ -38,7 +38,8 @@ func (o *output) scoreRange(values onnxfile.Interval, shape []int64) (low, high 
 func (o *output) checkReach(values onnxfile.Interval, shape []int64, t thresholds) error {
 	low, high := o.scoreRange(values, shape)
 	// A second sigmoid gives one half only for a chance of exactly zero, which takes rounding.
-	if o.below && o.activation == "sigmoid" && values.Low == 0 && values.High <= 1 {
+	const sigmoidOfOne = 0.7311
+	if o.below && low == 0.5 && high <= sigmoidOfOne {
 		low = math.Nextafter32(low, 1)
 	}
 	i := slices.IndexFunc(t, func(threshold float32) bool { return threshold != never && (threshold < low || threshold > high) })

@@ -45,10 +45,13 @@ func (r *reader) narrowRange(tensor []byte) Interval {
 
 // scaleRange returns the ends of a DequantizeLinear's scale. A calibration on good parts alone can end it below a defect's score.
 func (r *reader) scaleRange(s *scope, node []byte, steps int) Interval {
-	zeroPoint := r.constantTensor(s, r.input(node, 2))
-	kind, narrow := narrowTypes[datatypeOf(r.last(zeroPoint, weightType))]
-	if !narrow {
-		return Unbounded
+	zeroPoint, scale := r.constantTensor(s, r.input(node, 2)), r.rangeOf(s, r.input(node, 1), steps)
+	if kind, narrow := narrowTypes[datatypeOf(r.last(zeroPoint, weightType))]; narrow {
+		return kind.whole.sub(r.tensorRange(zeroPoint)).mul(scale)
 	}
-	return kind.whole.sub(r.tensorRange(zeroPoint)).mul(r.rangeOf(s, r.input(node, 1), steps))
+	from := s.nodes[r.input(node, 0)]
+	if string(r.last(from, nodeKind)) == "QuantizeLinear" && r.input(node, 2)+r.input(from, 2) == "" && r.attribute(from, "output_dtype") == nil {
+		return narrowTypes["UINT8"].whole.mul(scale)
+	}
+	return Unbounded
 }
