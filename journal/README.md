@@ -190,6 +190,8 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 ## Testing
 
 - [Finding flaky tests before CI does](finding-flaky-tests.md)
+- [Checking the promises again](checking-the-promises-again.md)
+- [Leads on the clients and connectors](leads-on-the-connectors.md)
 - [Tests on starved cores](tests-on-starved-cores.md)
 - [CI runs its stages side by side](stages-side-by-side.md)
 - [Simulating the rules in virtual time](simulation.md)
