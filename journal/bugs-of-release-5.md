@@ -4,14 +4,14 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 
 | State | Means | Rank 1 | Rank 2 | Rank 3 | Found since | All |
 |---|---|---|---|---|---|---|
-| fixed | The entry admits no case that is left, once all machines run this release | 62 | 25 | 47 | 115 | 249 |
-| narrowed | The fault can still show in the case that the row names | 20 | 6 | 5 | 30 | 61 |
+| fixed | The entry admits no case that is left, once all machines run this release | 62 | 25 | 46 | 116 | 249 |
+| narrowed | The fault can still show in the case that the row names | 20 | 6 | 6 | 29 | 61 |
 | refuted | It is no bug of this release | 1 | 1 | 1 | 0 | 3 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
-| open | It is not fixed | 0 | 2 | 8 | 1 | 11 |
-| All | | 83 | 34 | 62 | 147 | 326 |
+| open | It is not fixed | 0 | 2 | 8 | 2 | 12 |
+| All | | 83 | 34 | 62 | 148 | 327 |
 
-Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 54 rows whose remainder is in neither the known issues nor the limits.
+Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 48 rows whose remainder has no line of its own in the known issues or the limits.
 
 ## Known in release 4
 
@@ -34,9 +34,9 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | rollouts 5 | 1 | [Rolling back the baseline of a held version put the held one in service](bugs/rollback-of-a-held-versions-baseline.md) | fixed |
 | rollouts 6 | 1 | [A waiver covered a hold that came after it](bugs/waiver-covers-a-later-hold.md) | fixed |
 | check 1 | 1 | [A cut-off plant's holds were lost behind 16 later decisions](bugs/holds-are-lost-behind-later-decisions.md) | fixed |
-| check 4 | 1 | [A line's overload cancelled a version that was as fast as the old one](bugs/overload-cancels-an-equal-version.md) | narrowed: a node that has not timed the old version † |
+| check 4 | 1 | [A line's overload cancelled a version that was as fast as the old one](bugs/overload-cancels-an-equal-version.md) | narrowed: a node that has not timed the old version |
 | pages 1 | 1 | ["Waive the gate" lifted a hold that its page did not name](bugs/waiver-lifts-an-unseen-hold.md) | fixed |
-| admitted 14, check 2 | 1 | [`quality` lost a cancelled rollout's labels with HQ's leader](bugs/quality-forgets-a-cancelled-rollout.md); [`quality` lacked the labels that had caused a rollback](bugs/quality-lacks-the-last-labels.md) | narrowed: the last minute (a limit), and short figures go unmarked † |
+| admitted 14, check 2 | 1 | [`quality` lost a cancelled rollout's labels with HQ's leader](bugs/quality-forgets-a-cancelled-rollout.md); [`quality` lacked the labels that had caused a rollback](bugs/quality-lacks-the-last-labels.md) | narrowed: agents that restart (a known issue), and short figures go unmarked † |
 | gate 9 | 2 | [A skipped canary's labels went on blocking its rollout](bugs/skipped-canary-blocks-the-rollout.md) | fixed |
 | gate 10 | 2 | [An excused line or plant still held its wave](bugs/excused-line-or-plant-holds-its-wave.md) | fixed |
 | rollouts 7 | 2 | [Excusing the dead node that ran a line's shadow hung the rollout](bugs/excused-shadow-node-hangs-the-rollout.md) | fixed |
@@ -53,7 +53,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | admitted 26 | 3 | Second verdicts: [the gate's leads](the-gates-leads.md#still-open) | open: the exact fix is untried |
 | admitted 27 | 3 | [Lines served a version with no evidence of their own](bugs/line-without-a-shadow-serves-untried.md) | fixed |
 | admitted 28 | 3 | Eight points on one line: [the gate's leads](the-gates-leads.md#still-open) | open: a fix would miss the target for speed |
-| admitted 29 | 3 | The gate's targets: [its figures](../docs/gate-figures.md) | open: three are still missed, and the fourth is a limit † |
+| admitted 29 | 3 | Missed [targets of the gate](../docs/gate-figures.md): no entry | open: three are still missed, and the fourth is a limit |
 | admitted 30 | 3 | An agent from an image: [the gate's leads](the-gates-leads.md#still-open) | open: nothing was tried |
 | admitted 31 | 3 | Agents that are apart: [the gate's leads](the-gates-leads.md#still-open) | open: one fix failed |
 | admitted 33 | 3 | [`rollback --to` exited 0 although lines did not get that version](bugs/rollback-to-exits-0.md) | fixed |
@@ -93,14 +93,14 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | lines 13 | 2 | [A rollback in a freeze left a line on two versions](bugs/a-rollback-in-a-freeze-splits-a-line.md) | fixed |
 | lines 14 | 2 | [A retired node dropped a camera before its turn](bugs/a-retired-node-drops-a-camera.md) | fixed |
 | check 3 | 2 | [A slow candidate left half of its line's parts unjudged](bugs/a-slow-candidate-leaves-parts-unjudged.md) | narrowed: a second or two, if it is slow only at times † |
-| admitted 16 | 2 | Stalls in large labs: [leads on the lines](leads-on-the-lines.md#what-stalls-a-line-of-nodes-that-share-a-machine) | open: starved cores are a limit, but the stalls on a shared disk are unexplained † |
+| admitted 16 | 2 | Stalls in large labs: [leads on the lines](leads-on-the-lines.md#what-stalls-a-line-of-nodes-that-share-a-machine) | open: starved cores are a limit, but the stalls on a shared disk are unexplained |
 | admitted 17 | 2 | [A fallback that killed its machine took both nodes of a line](bugs/a-deadly-fallback-takes-both-nodes.md) | fixed: it costs [a limit](../docs/limits.md#nodes-and-lines) |
 | lines 15 | 3 | [A model that did not fit blocked other names' downloads](bugs/a-large-model-blocks-other-downloads.md) | fixed |
 | lines 17 | 3 | [An empty agent in a cut-off plant copied no parked name](bugs/an-empty-agent-copies-no-parked-name.md) | fixed |
 | admitted 23 | 3 | [A relay that was held up made a starting plant flood itself](bugs/held-up-relay-floods-a-cold-start.md) | fixed: the cause is inferred, and no start was timed again |
 | admitted 24 | 3 | [Agents that did not hear each other both fetched a model](bugs/agents-that-are-apart-fetch-twice.md) | narrowed: a plant that is split in two |
 | admitted 32 | 3 | Holds on release 3's nodes: no entry | refuted: by [the changelog](../CHANGELOG.md), release 3 cannot run beside this one |
-| admitted 38 | 3 | Missed [targets of speed](../docs/performance.md): no entry | open: nothing was tried † |
+| admitted 38 | 3 | Missed [targets of speed](../docs/performance.md): no entry | open: nothing was tried |
 
 ### HQ
 
@@ -217,21 +217,21 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | clients 17 | 3 | [No model came from an MLflow with `--static-prefix`](bugs/mlflow-static-prefix.md) | fixed |
 | clients 19 | 3 | [A registry with TLS on loopback could not be used](bugs/registry-with-tls-on-loopback.md) | fixed |
 | clients 20 | 3 | [`model tune --on` erased a line's thresholds by class](bugs/tuning-a-line-erases-thresholds-by-class.md) | fixed |
-| admitted 36 | 3 | [An event that its receiver rejected was dropped](bugs/rejected-webhook-is-dropped.md) | narrowed: later events still overtake it † |
+| admitted 36 | 3 | [An event that its receiver rejected was dropped](bugs/rejected-webhook-is-dropped.md) | narrowed: later events overtake it, and a short alarm can be lost † |
 
 ### Tests
 
 | Bug | Rank | Entry | State |
 |---|---|---|---|
 | admitted 39 | 3 | Eased tests, put back for [stops](bugs/orderly-stop-loses-records-on-a-slow-disk.md), [tokens](bugs/revoked-token-works-after-an-agents-restart.md), [chaos](finding-flaky-tests.md#the-short-chaos-run-on-two-cores), [copies](bugs/a-plan-outran-its-entries.md) and [bursts](bugs/stalled-disk-drops-records.md) | fixed |
-| admitted 40 | 3 | The check of the promises: no entry | open: the journal has no passing run after the fixes † |
+| admitted 40 | 3 | [Checking the promises again](checking-the-promises-again.md) | open: the check has not passed since the fixes † |
 | admitted 41 | 3 | Release 4's archive: no entry | fixed: commit b5583986 |
-| admitted 42 | 3 | Tests for known issues: no entry | fixed: each [known issue](../docs/known-issues.md) has one |
+| admitted 42 | 3 | Tests for known issues: no entry | narrowed: [some still have none](../docs/known-issues.md#without-a-test) |
 | admitted 43 | 3 | [No test lost an unsynced write](bugs/power-loss-was-untested.md) | fixed |
 
 ## Found since
 
-These are all other entries that came after commit 6044be8e. Some are of release 4, and some came from this release's fixes. Their entries give no rank.
+These are all other entries that came after commit 6044be8e. Some are of release 4, and some came from this release's fixes. Their entries give no rank. Bugs with no file of their own come last.
 
 | Entry | State |
 |---|---|
@@ -253,12 +253,12 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A hung load kept a node from stopping](bugs/hung-load-keeps-a-node-from-stopping.md) | fixed |
 | [A label that was under way ended the wait on a small loss](bugs/label-under-way-ends-a-wait.md) | fixed |
 | [A label whose record was missing did not stand against an opposite one](bugs/label-without-its-record-stands-against-nothing.md) | fixed |
-| [A late line could take a version whose rollback HQ had lost](bugs/late-line-takes-a-lost-rollback.md) | fixed |
+| [A late line could take a version whose rollback HQ had lost](bugs/late-line-takes-a-lost-rollback.md) | narrowed: unheard nodes behind two empty agents † |
 | [A leader's fast clock ended the gate's wait on a loss](bugs/leaders-clock-ages-a-rollout.md) | fixed |
 | [A line that had stopped its trays took a minute to prepare](bugs/stopped-trays-delay-an-announcement.md) | fixed |
 | [A line that had yet to begin its wave served unwatched, and status did not say so](bugs/paused-line-serves-unwatched.md) | fixed |
 | [A line that was added while the promotion waited served untried](bugs/added-line-serves-untried.md) | fixed |
-| [A line that was in maintenance took a version untried](bugs/line-in-maintenance-serves-untried.md) | narrowed: a line that goes on with one-slot nodes † |
+| [A line that was in maintenance took a version untried](bugs/line-in-maintenance-serves-untried.md) | narrowed: a split line † |
 | [A line whose every part got 404 over HTTP showed as serving](bugs/unknown-name-over-http-is-not-counted.md) | fixed |
 | [A line with several names showed as serving while every part got 404](bugs/unknown-names-leave-a-line-serving.md) | narrowed: a wrong name beside a working camera † |
 | [A line's alarm made the plants' copies of the log unreadable to release 4](bugs/alarm-spoils-the-copies-for-release-4.md) | fixed |
@@ -272,7 +272,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A new start undid a colleague's pause](bugs/new-start-undoes-a-colleagues-pause.md) | fixed |
 | [A node started on a later release's marks](bugs/node-starts-on-newer-marks.md) | fixed |
 | [A node that was current called nobody after a power cut](bugs/current-node-lacks-its-mates-address.md) | narrowed: a peer that came in the last second † |
-| [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | narrowed: two wrong readings of the clock † |
+| [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | narrowed: a join token that was made under that clock † |
 | [A one-slot node kept a candidate that was too slow](bugs/one-slot-node-keeps-a-slow-candidate.md) | narrowed: 3 s and the loads, or more with no timing of the old version † |
 | [A plant whose window opened got a version that was held on its canaries](bugs/window-opens-under-a-hold.md) | narrowed: a line that is still downloading † |
 | [A plant without labels stood for the whole fleet](bugs/plant-without-labels-is-the-whole-fleet.md) | fixed |
@@ -312,14 +312,14 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A way back never passed in a plant that had gained a line](bugs/way-back-beside-a-new-line-never-passes.md) | fixed |
 | [A wrong address sent labels to another plant](bugs/wrong-address-sends-labels-to-another-plant.md) | fixed |
 | [A wrong announcement could not be corrected](bugs/wrong-announcement-cannot-be-corrected.md) | narrowed: a station's own call, with no agent † |
-| [A wrong clock at HQ still began waves outside their window](bugs/leaders-clock-begins-a-wave.md) | narrowed: an early shadow, if the leader hears no agent † |
+| [A wrong clock at HQ still began waves outside their window](bugs/leaders-clock-begins-a-wave.md) | fixed |
 | [After a power cut, HQ waited for a plant that had been shut](bugs/hq-awaited-a-plant-that-was-shut.md) | fixed |
-| [After a rejoin, a lost version that still served could not be rolled back](bugs/a-lost-version-could-not-be-rolled-back.md) | narrowed: `plant rollback` does not know the version † |
+| [After a rejoin, a lost version that still served could not be rolled back](bugs/a-lost-version-could-not-be-rolled-back.md) | narrowed: `plant rollback` does not know the version |
 | [After a restore, a backup lacked records and an agent could lose some](bugs/overlapping-files-lose-records.md) | fixed |
 | [After a rotation, a diverged plant's new machines refused its plan](bugs/new-machines-of-a-diverged-plant-refuse-its-plan.md) | fixed |
 | [After an `--initial` of its version, a rollout held no line for its own labels](bugs/initial-lets-lines-serve-untried.md) | fixed |
 | [Agents that were certified under a fast clock missed a rollback](bugs/agent-keeps-a-certificate-from-the-future.md) | fixed |
-| [An 8-bit model's scale ended below its threshold](bugs/quantized-scale-ends-below-the-threshold.md) | narrowed: a scale without a zero point |
+| [An 8-bit model's scale ended below its threshold](bugs/quantized-scale-ends-below-the-threshold.md) | fixed |
 | [An acceptance at an agent with a slow clock was undone](bugs/slow-clock-undoes-an-acceptance.md) | fixed |
 | [An agent forgot that it had deleted records for room](bugs/new-index-forgets-a-deletion-for-room.md) | fixed |
 | [An agent that died early in a cut forgot when it began](bugs/agent-forgets-a-cut-that-it-had-not-noticed.md) | fixed |
@@ -365,7 +365,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [The feed exited 0 although records after the cursor had expired](bugs/feed-hides-an-expired-cursor.md) | fixed |
 | [The feed exited 0 without the records that only the roomier agent had](bugs/feed-lacks-what-a-full-agent-deleted.md) | fixed |
 | [The first of two announcements never got its last answer](bugs/first-announcement-is-never-answered.md) | fixed |
-| [The gate misses a candidate that is a little too slow for two-slot nodes](bugs/gate-misses-a-slightly-slow-candidate.md) | narrowed: a candidate that is 5 to 10% slower † |
+| [The gate misses a candidate that is a little too slow for two-slot nodes](bugs/gate-misses-a-slightly-slow-candidate.md) | narrowed: a candidate that is up to a tenth slower |
 | [The labels API gave another plant's label to this plant's part](bugs/label-api-ignores-the-plant.md) | fixed |
 | [The leader's clock alone opened a change window](bugs/leaders-clock-opens-a-window.md) | fixed |
 | [The list of mappings exited 0 while the other agent was silent](bugs/list-of-mappings-stays-whole.md) | fixed |
@@ -382,3 +382,4 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [With `--defective '*'`, a second header was a label](bugs/second-header-under-any-word.md) | fixed |
 | [With HQ's clock eight days ahead, one admin turned `two_people` off](bugs/fast-clock-ends-two-people.md) | fixed |
 | [Without `email_verified`, a revoked person kept their session under an earlier address](bugs/unverified-account-outlives-its-revocation.md) | fixed |
+| A peer's restart fails a sound candidate: [whose overload it is](whose-overload.md#still-open) | open: on two-slot nodes |
