@@ -29,7 +29,7 @@ type Divergence struct {
 type Diverge struct{ Divergence }
 
 func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the result
-	p := c.Plan
+	p, before := c.Plan, d.State
 	d.say(api.ActionDiverge, "", "%s has diverged: it has a plan from a history that HQ has lost, and keeps it", c.Plant)
 	if d.Knows(c.Plant, c.Points...) {
 		return nil
@@ -62,12 +62,8 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	}
 	d.keepRefusals(p.Refusals)
 	d.keepAlarms(p.Holds)
-	// Any other rollback is the fleet's as well, which is for Heard to decide.
-	own := without(c.Locals, func(l plan.Local) bool {
-		h := l.Hold(c.Plant)
-		return l.Kind != plan.OperatorRollback && (l.Kind != plan.Held || p.Round(h) > h.Round)
-	})
-	d.keepStops(c.Plant, own, p)
+	// What Heard will bring is left to it, since it also tells the history and pauses the rollout.
+	c.keepOwnStops(d, without(c.Locals, func(l plan.Local) bool { return len(before.Unheard(c.Plant, plan.Locals{l})) > 0 }))
 	d.endAsIn(p)
 	for i, v := range first(p.Versions(), len(p.First)) {
 		if p.First[i] > 0 {
@@ -92,6 +88,17 @@ func (d *draft) keepLostVersions(p *plan.Plan) {
 		}
 	}
 	d.buryWithdrawals(nil, ended, "")
+}
+
+// keepNotedVersion records v if only the note on a diverged plant has it, which is how release 4 stored a lost version.
+func (d *draft) keepNotedVersion(v plan.Version) (noted bool) {
+	for _, plant := range slices.Sorted(maps.Keys(d.Unconfirmed)) {
+		if files, listed := d.Unconfirmed[plant].Files[v]; listed {
+			d.recordLost(api.ModelRecord{Version: v, Published: d.entry.Time}, files)
+			return true
+		}
+	}
+	return false
 }
 
 // extendMissedWithdrawals ends each generation in the plan of files whose rollback its history lacks: whoever published them
@@ -169,6 +176,7 @@ func (c Rejoin) decide(d *draft) error {
 	if err := (Diverge{c.Divergence}).decide(d); err != nil {
 		return err
 	}
+	c.keepOwnStops(d, c.Locals) // afterwards HQ could not tell which files they mean
 	d.entry.Details = nil
 	d.uniteReleases(c.Plan)
 	if err := c.compare(d, d.Plan(c.Plant)); err != nil {
@@ -187,6 +195,16 @@ func (c Rejoin) decide(d *draft) error {
 	})
 	d.say(api.ActionRejoin, "", "%s leaves its plan of epoch %d for HQ's", c.Plant, c.Plan.Epoch)
 	return nil
+}
+
+// keepOwnStops takes over those of the decisions that stop a version only in the plant.
+func (c Divergence) keepOwnStops(d *draft, locals plan.Locals) {
+	// Any other rollback is the fleet's as well, which is for Heard to decide.
+	own := without(locals, func(l plan.Local) bool {
+		h := l.Hold(c.Plant)
+		return l.Kind != plan.OperatorRollback && (l.Kind != plan.Held || c.Plan.Round(h) > h.Round)
+	})
+	d.keepStops(c.Plant, own, c.Plan)
 }
 
 // uniteReleases keeps what another history's plan knows of the releases that HQ lists too: which of them a line has taken,

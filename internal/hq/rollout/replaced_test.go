@@ -74,3 +74,30 @@ func TestATokenThatARestoreKeepsIsNoSecondPerson(t *testing.T) {
 		t.Errorf("a token from before two_people is %+v", s.Tokens["double"])
 	}
 }
+
+func TestARestoreKeepsWhatATokenHasMadeThatLosesOnlyItsName(t *testing.T) {
+	o, shared, reissued := newOffice(t), founded(t, grid(1, 1)), token("other", plan.Admin)
+	reissued.Name = "alice"
+	o.State, o.now = commit(t, shared, reissued), o.now.Add(time.Minute)
+	for _, c := range []Command{token("ci", plan.Publisher), publish("v9"), webhookTo("chat", "chat.invalid")} {
+		o.does("alice", c)
+	}
+	s := restoreOver(t, commit(t, shared, token("alice", plan.Admin)), o.State)
+	if _, kept := s.Tokens["ci"]; !kept || s.available("v9") != nil || len(s.LiveWebhooks()) != 1 {
+		t.Errorf("the answer is %q", s.latest(api.ActionRestore, "").Details)
+	}
+}
+
+func TestARestoreKeepsDeletedFilesThatHQHasPublishedAgain(t *testing.T) {
+	s, shown := lostV9(t)
+	shared := commit(t, s, Diverge{shown})
+	again := request(publish("v9"))
+	again.Time = again.Time.Add(time.Minute)
+	ours, _, err := shared.Enact(again)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := restoreOver(t, commit(t, shared, publish("other")), ours).available("v9"); err != nil {
+		t.Error(err)
+	}
+}

@@ -16,7 +16,7 @@ func (c Rollback) decide(d *draft) error {
 	if _, err := plan.ParseVersion(string(c.Version)); err != nil {
 		return BadInput("%w", err)
 	}
-	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) {
+	if _, known := d.Models[c.Version]; !known && !d.IsWithdrawn(c.Version) && !d.keepNotedVersion(c.Version) {
 		return unpublished(c.Version)
 	}
 	if c.To != "" && c.To == c.Version {

@@ -57,12 +57,19 @@ func (s *State) Settles(d plan.Decision) bool {
 // Settle returns the request by which the leader decides a suspension, if that is due. refusal is what HQ has
 // answered to its request already, or "".
 func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
+	v := d.Version
+	if d.Digest != (plan.Digest{}) {
+		v = s.nameFor(v, d.Files())
+	}
 	// A version that a restore has forgotten comes back with the plant's plan. Until then the order stands.
-	if _, known := s.Models[d.Version]; !known || s.Settles(d) {
+	if _, known := s.Models[v]; !known || s.Settles(d) {
 		return Request{}, false
 	}
-	req := Request{ID: d.Request, By: d.By, Reason: d.Reason, Command: Rollback{Version: d.Version}}
-	if s.tokenRevoked(d) {
+	req := Request{ID: d.Request, By: d.By, Reason: d.Reason, Command: Rollback{Version: v}}
+	if s.IsWithdrawn(v) {
+		// Plants hold the order against the name too, until a refusal lifts it.
+		refusal = "the order meant other files, which are rolled back as " + string(v)
+	} else if s.tokenRevoked(d) {
 		refusal = "the token is revoked"
 	} else if s.SessionEnded(d.By, cmp.Or(d.Ending, d.Epoch)) {
 		refusal = "the session has been ended"

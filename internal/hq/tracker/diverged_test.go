@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 // diverged returns the standard fleet on v2, with plans from a history whose last change HQ has lost.
@@ -73,4 +74,19 @@ func TestADivergedPlantsProofSparesHQsVersionOfTheSameName(t *testing.T) {
 	if s.state.IsWithdrawn("v9") || !s.state.IsWithdrawn("twin") {
 		t.Errorf("HQ has withdrawn %v", slices.Sorted(maps.Keys(s.state.Withdrawn)))
 	}
+}
+
+func TestARollbackThatADivergedPlantRemembersSparesHQsNamesake(t *testing.T) {
+	s := started(t)
+	s.out = io.Discard
+	for _, err := range []error{
+		s.hq(words{"cancel", "v2"}), s.sim(words{"backup"}), s.hq(words{"publish", "v9", "blind"}), s.hq(words{"start", "v9"}), s.run(5 * time.Second),
+		s.sim(words{"local", "p01", string(plan.Remembered), "v9"}), s.sim(words{"restore"}),
+		s.hq(words{"publish", "v9", "sound"}), s.run(5 * time.Second),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	knownissue.Expect(t, !s.state.IsWithdrawn("v9"), "HQ has withdrawn %v", slices.Sorted(maps.Keys(s.state.Withdrawn)))
 }
