@@ -48,7 +48,7 @@ type Entry struct {
 	StaysHeld []fleet.Scope `json:"stays_held,omitempty"`
 	// RolledBackIn is the plant that has rolled Version back for itself alone.
 	RolledBackIn fleet.PlantID `json:"rolled_back_in,omitempty"`
-	// Token is the name of the token that the change has made. Releases before 5 recorded none.
+	// Token is the name of the token that the change has made, or of the token or person that it has revoked. Releases before 5 recorded none.
 	Token string `json:"token_name,omitempty"`
 	// SwitchesTwoPeople says that a fleet file has turned that setting on or off.
 	SwitchesTwoPeople bool `json:"switches_two_people,omitempty"`

@@ -4,6 +4,8 @@
 
 **Cause.** [The earlier fix](revoked-node-returns-as-its-own-spare.md) left out the tokens that had expired by the leader's clock at the revocation.
 
-**Fix.** HQ's own check reads no clock. The plant's list leaves a token out only if it had also expired when a later one was made. With all tokens, the list would grow with the square of the replacements. `TestARevocationUnderAFastClockSpendsTheMachinesJoinToken` failed first.
+**Fix.** HQ's own check reads no clock. The plant's list leaves a token out only if it had also expired when eight later ones were made. With all tokens, the list would grow with the square of the replacements. `TestARevocationUnderAFastClockSpendsTheMachinesJoinToken` failed first.
 
-**Cost.** About one more hash in the list for each revoked node. If both readings were wrong, the plant admits the machine until HQ hears of it.
+**What failed.** At first one later token was enough. A tester, also a model, made the spare's token under the same wrong clock. The test now does so too.
+
+**Cost.** Up to eight more hashes in the list for each revoked node. If a plant gets eight join tokens under the wrong clock, it admits the machine until HQ hears of it.

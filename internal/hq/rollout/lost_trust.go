@@ -71,11 +71,15 @@ func (s *State) unknownTo(p *plan.Plan) []*api.Entry {
 // ended, and what those made in turn. Nothing dates the end of a session, so all that such a one has made there counts.
 func (d *draft) revokeMadeSince(elsewhere Ended, history *State, entries []*api.Entry) {
 	void := map[string]bool{}
-	for _, e := range without(entries, func(e *api.Entry) bool { return e.Token == "" }) {
+	for _, e := range without(entries, func(e *api.Entry) bool { return e.Action != api.ActionCreateToken || e.Token == "" }) {
 		revoked := elsewhere.Tokens[history.Tokens[e.By].Hash].Revoked
 		// Within one history the order of entries says which came first, whatever the leaders' clocks did.
 		isOwn := func(other *api.Entry) bool { return other.Action == api.ActionRevokeToken && other.Time.Equal(revoked) }
 		late := !revoked.IsZero() && revoked.Before(e.Time) && !slices.ContainsFunc(entries, isOwn)
+		if late && replacedItself(e.By, entries) {
+			d.detail("another history had revoked %s before it made the token %s: revoke that unless you know who holds it", e.By, e.Token)
+			late = false
+		}
 		signedOut := sessionEndedIn(elsewhere.SignedOut, e) && !sessionEndedIn(history.SignedOut, e)
 		void[e.Token] = void[e.By] || late || signedOut
 		made := history.Tokens[e.Token]
@@ -85,6 +89,21 @@ func (d *draft) revokeMadeSince(elsewhere Ended, history *State, entries []*api.
 			d.revokeAgain(made)
 		}
 	}
+}
+
+// replacedItself reports whether one of the entries has the token revoked by itself, or by a token that it has made.
+// An admin whose new token HQ has lost does just that, and must not be locked out.
+func replacedItself(name string, entries []*api.Entry) bool {
+	own := map[string]bool{name: true}
+	for _, e := range entries {
+		if e.Action == api.ActionCreateToken && e.Token != "" {
+			own[e.Token] = own[e.Token] || own[e.By]
+		}
+		if e.Action == api.ActionRevokeToken && own[e.By] && e.Token == name {
+			return true
+		}
+	}
+	return false
 }
 
 func sessionEndedIn(endings map[string]plan.Epoch, e *api.Entry) bool {

@@ -94,3 +94,17 @@ func TestANewMachineTakesNoPlanKeyOlderThanItsPlantCanHave(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdminWhoRepeatsALostReplacementOfHerTokenKeepsTheNewOne(t *testing.T) {
+	old := founded(t, grid(1, 1))
+	lost := commit(t, old, token("ann-1", plan.Admin), RevokeToken{FirstAdmin})
+	o := &office{t, commit(t, old, Open{Run: 2}), request(nil).Time.Add(time.Hour)}
+	o.does(FirstAdmin, token("ann-2", plan.Admin))
+	o.does("ann-2", RevokeToken{FirstAdmin})
+	o.does("ann-2", token("omar", plan.Operator))
+	for _, way := range []Command{Bury{Plant: "p1", Copy: lost}, Diverge{Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}}} {
+		if s := commit(t, o.State, way); !s.Tokens["ann-2"].Revoked.IsZero() || !s.Tokens["omar"].Revoked.IsZero() {
+			t.Errorf("%T has locked them out", way)
+		}
+	}
+}

@@ -149,6 +149,7 @@ func TestALostJoinTokenIsNotSpentByARevocationFromBeforeIt(t *testing.T) {
 func TestARevocationUnderAFastClockSpendsTheMachinesJoinToken(t *testing.T) {
 	const node = "p1/l1/n1"
 	o := &office{t, commit(t, founded(t, grid(1, 1)), joinToken, applying("old", node)), request(nil).Time.AddDate(1, 0, 0)}
+	o.does("ann", laterToken)
 	o.does("ann", RevokeMachines{[]string{node}})
 	_, atHQ := commit(t, o.State, Ratify{Node: node, Key: "new", Token: joinToken.Hash}).Revoked["new"]
 	if inPlant := o.Revocations("p1").Spent[node][joinToken.Hash]; !inPlant || !atHQ {

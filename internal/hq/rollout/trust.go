@@ -18,6 +18,7 @@ type trusting[C trust.Command] struct{ Command C }
 
 func (c trusting[C]) decide(d *draft) error {
 	if revoke, is := any(c.Command).(trust.RevokeToken); is {
+		d.entry.Token = revoke.Name
 		d.revokeLost(revoke.Name)
 		d.nameTokensOf(revoke.Name)
 		if err := d.revokeAliases(revoke.Name); err != nil {

@@ -2,12 +2,16 @@ package trust
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
+
+// laterTokens is how many join tokens must have been made after one's expiry for a list to leave it out.
+const laterTokens = 8
 
 // Revocations returns all that is revoked in a plant. shown has the join tokens of its plan from another history, if any.
 func (s *Records) Revocations(plant fleet.PlantID, shown []plan.Join) plan.Revocations {
@@ -33,15 +37,17 @@ func (s *Records) Revocations(plant fleet.PlantID, shown []plan.Join) plan.Revoc
 			continue
 		}
 		// Expired tokens are left out, or the list would grow with the square of the years. The clock may have been ahead at
-		// the revocation, so it takes an earlier reading too.
-		var lastMade time.Time
+		// the revocation, so it takes earlier readings too.
+		readings := make([]time.Time, laterTokens)
 		for _, t := range joins {
-			if t.Created.After(lastMade) && s.spends(key, t) {
-				lastMade = t.Created
+			if s.spends(key, t) {
+				readings = append(readings, t.Created)
 			}
 		}
+		slices.SortFunc(readings, time.Time.Compare)
+		agreed := readings[len(readings)-laterTokens]
 		for hash, t := range joins {
-			if node, expired := fleet.NodeID(r.Name), t.Expired(r.Time) && t.Expired(lastMade); !expired && s.spends(key, t) {
+			if node, expired := fleet.NodeID(r.Name), t.Expired(r.Time) && t.Expired(agreed); !expired && s.spends(key, t) {
 				if all.Spent[node] == nil {
 					all.Spent[node] = map[plan.Digest]bool{}
 				}
