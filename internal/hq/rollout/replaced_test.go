@@ -10,13 +10,13 @@ import (
 	"kestrel/internal/plan"
 )
 
-func webhookTo(name, host string) Command {
-	return Trust(trust.AddWebhook{Name: name, URL: "https://" + host, Secret: api.SecretPrefix + strings.Repeat("A", 32)})
+func webhookTo(host string) Command {
+	return Trust(trust.AddWebhook{Name: "chat", URL: "https://" + host, Secret: api.SecretPrefix + strings.Repeat("A", 32)})
 }
 
 func TestARestoreKeepsTheVersionsAndTokensThatOnlyHQHad(t *testing.T) {
 	shared, ci := founded(t, grid(1, 1)), token("ci", plan.Publisher)
-	s := commit(t, shared, publish("v9"), ci, webhookTo("chat", "chat.invalid"))
+	s := commit(t, shared, publish("v9"), ci, webhookTo("chat.invalid"))
 	for run := range plan.RunID(2) {
 		s = restoreOver(t, commit(t, shared, Open{Run: 100 + run}, publish(plan.Version(rune('a'+run)))), s)
 		_, token := s.Authenticate(ci.Hash)
@@ -32,7 +32,7 @@ func TestARestoreKeepsTheVersionsAndTokensThatOnlyHQHad(t *testing.T) {
 func TestARestoreSaysWhichNamesBothHistoriesHaveGiven(t *testing.T) {
 	shared, other, otherCI := founded(t, grid(1, 1)), publish("other"), token("other", plan.Viewer)
 	other.Version, otherCI.Name = "v9", "ci"
-	s := restoreOver(t, commit(t, shared, other, otherCI, webhookTo("chat", "other.invalid")), commit(t, shared, publish("v9"), token("ci", plan.Publisher)))
+	s := restoreOver(t, commit(t, shared, other, otherCI, webhookTo("other.invalid")), commit(t, shared, publish("v9"), token("ci", plan.Publisher)))
 	said := strings.Join(s.latest(api.ActionRestore, "").Details, "\n")
 	if s.Models["v9"].Digest != other.Model.Digest || s.Tokens["ci"].Hash != otherCI.Hash || strings.Count(said, " dropped, since") != 2 {
 		t.Errorf("it has %+v and %+v, and says %q", s.Models["v9"], s.Tokens["ci"], said)
@@ -54,7 +54,7 @@ func TestARestoreKeepsNothingThatARevokedTokenHasMade(t *testing.T) {
 	backup := o.State
 	o.State, o.now = shared, o.now.Add(time.Minute)
 	o.does("bob", token("heir", plan.Admin))
-	for _, c := range []Command{token("ci", plan.Publisher), publish("v9"), webhookTo("chat", "chat.invalid")} {
+	for _, c := range []Command{token("ci", plan.Publisher), publish("v9"), webhookTo("chat.invalid")} {
 		o.does("heir", c)
 	}
 	s := restoreOver(t, backup, o.State)
@@ -79,7 +79,7 @@ func TestARestoreKeepsWhatATokenHasMadeThatLosesOnlyItsName(t *testing.T) {
 	o, shared, reissued := newOffice(t), founded(t, grid(1, 1)), token("other", plan.Admin)
 	reissued.Name = "alice"
 	o.State, o.now = commit(t, shared, reissued), o.now.Add(time.Minute)
-	for _, c := range []Command{token("ci", plan.Publisher), publish("v9"), webhookTo("chat", "chat.invalid")} {
+	for _, c := range []Command{token("ci", plan.Publisher), publish("v9"), webhookTo("chat.invalid")} {
 		o.does("alice", c)
 	}
 	s := restoreOver(t, commit(t, shared, token("alice", plan.Admin)), o.State)
