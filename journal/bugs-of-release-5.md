@@ -4,14 +4,14 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 
 | State | Means | Rank 1 | Rank 2 | Rank 3 | Found since | All |
 |---|---|---|---|---|---|---|
-| fixed | The entry admits no case that is left, once all machines run this release | 62 | 25 | 46 | 116 | 249 |
-| narrowed | The fault can still show in the case that the row names | 20 | 6 | 6 | 29 | 61 |
+| fixed | The entry admits no case that is left, once all machines run this release | 62 | 25 | 46 | 119 | 252 |
+| narrowed | The fault can still show in the case that the row names | 20 | 6 | 6 | 31 | 63 |
 | refuted | It is no bug of this release | 1 | 1 | 1 | 0 | 3 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
-| open | It is not fixed | 0 | 2 | 8 | 2 | 12 |
-| All | | 83 | 34 | 62 | 148 | 327 |
+| open | It is not fixed | 0 | 2 | 8 | 4 | 14 |
+| All | | 83 | 34 | 62 | 155 | 334 |
 
-Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 48 rows whose remainder has no line of its own in the known issues or the limits.
+Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 50 rows whose remainder has no line of its own in the known issues or the limits.
 
 ## Known in release 4
 
@@ -242,7 +242,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: a crash on a full or hung disk † |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
+| [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | open: nothing was tried |
 | [A diverged plant's proof withdrew HQ's sound version of the same name](bugs/a-proof-withdrew-a-namesake.md) | fixed |
+| [A diverged plant's rollback or hold reached no history, and paused no rollout](bugs/a-diverged-plants-rollback-paused-nothing.md) | narrowed: a lost version's hold gets no entry † |
 | [A doubt about one part hid a challenge's failure on another](bugs/doubt-hides-a-failed-challenge.md) | fixed |
 | [A drawing's number was taken for the part's id](bugs/part-number-is-taken-for-the-id.md) | fixed |
 | [A file of corrections kept only one of a part's two defects](bugs/corrections-keep-one-of-two-defects.md) | fixed |
@@ -272,8 +274,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A new start undid a colleague's pause](bugs/new-start-undoes-a-colleagues-pause.md) | fixed |
 | [A node started on a later release's marks](bugs/node-starts-on-newer-marks.md) | fixed |
 | [A node that was current called nobody after a power cut](bugs/current-node-lacks-its-mates-address.md) | narrowed: a peer that came in the last second † |
-| [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | narrowed: a join token that was made under that clock † |
+| [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | narrowed: eight join tokens under that clock † |
 | [A one-slot node kept a candidate that was too slow](bugs/one-slot-node-keeps-a-slow-candidate.md) | narrowed: 3 s and the loads, or more with no timing of the old version † |
+| [A plant cannot rejoin unless HQ's version of the same name is withdrawn](bugs/a-rejoin-costs-a-namesake.md) | open: nothing was tried |
 | [A plant whose window opened got a version that was held on its canaries](bugs/window-opens-under-a-hold.md) | narrowed: a line that is still downloading † |
 | [A plant without labels stood for the whole fleet](bugs/plant-without-labels-is-the-whole-fleet.md) | fixed |
 | [A plant's hold spared a line that was added with `--initial`](bugs/hold-spares-a-line-that-began-on-it.md) | fixed |
@@ -284,7 +287,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A PyTorch model with a scratch buffer had every verdict marked](bugs/scratch-buffer-marks-every-verdict.md) | narrowed: a buffer that is filled in slices † |
 | [A replica's slow clock brought a suspended version back](bugs/a-slow-clock-undid-a-suspension.md) | fixed |
 | [A restore brought back references that were removed after the backup](bugs/restore-brings-back-removed-references.md) | narrowed: a wrong clock, if no node hears of both edits |
+| [A restore dropped what an admin had made with her reissued token](bugs/a-restore-disowned-a-reissued-token.md) | fixed |
 | [A restore revived a token whose revocation a plan had shown](bugs/backup-revives-a-token-that-a-plan-revoked.md) | fixed |
+| [A restore silently dropped deleted files that HQ had published again](bugs/a-restore-dropped-files-published-again.md) | fixed |
 | [A restore undid a later import or removal](bugs/restore-undoes-a-later-edit.md) | narrowed: states that release 4 stored † |
 | [A retired node's gap ended a day early](bugs/retired-nodes-gap-ends-early.md) | fixed |
 | [A review in another language was ignored](bugs/review-in-another-language-is-ignored.md) | narrowed: words that no list has † |
@@ -318,6 +323,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [After a restore, a backup lacked records and an agent could lose some](bugs/overlapping-files-lose-records.md) | fixed |
 | [After a rotation, a diverged plant's new machines refused its plan](bugs/new-machines-of-a-diverged-plant-refuse-its-plan.md) | fixed |
 | [After an `--initial` of its version, a rollout held no line for its own labels](bugs/initial-lets-lines-serve-untried.md) | fixed |
+| [After the upgrade, HQ refused to roll back a lost version](bugs/an-upgrade-forgot-a-lost-version.md) | fixed |
 | [Agents that were certified under a fast clock missed a rollback](bugs/agent-keeps-a-certificate-from-the-future.md) | fixed |
 | [An 8-bit model's scale ended below its threshold](bugs/quantized-scale-ends-below-the-threshold.md) | fixed |
 | [An acceptance at an agent with a slow clock was undone](bugs/slow-clock-undoes-an-acceptance.md) | fixed |
@@ -370,10 +376,11 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [The leader's clock alone opened a change window](bugs/leaders-clock-opens-a-window.md) | fixed |
 | [The list of mappings exited 0 while the other agent was silent](bugs/list-of-mappings-stays-whole.md) | fixed |
 | [The pages never took the first request of two people](bugs/pages-refuse-the-first-of-two-people.md) | fixed |
+| [The suspension of a lost version withdrew HQ's version of the same name](bugs/a-suspension-withdrew-a-namesake.md) | narrowed: the files stay free if the namesake is already withdrawn † |
 | [The trace of a line with reused ids could not be imported](bugs/trace-of-reused-ids-is-refused.md) | fixed |
 | [The upgrade forgot the sizes of a model with several inputs](bugs/upgrade-forgets-the-sizes-of-several-inputs.md) | fixed |
 | [The waiver of one wave freed the next one's lines from their wait for labels](bugs/waiver-frees-the-next-wave.md) | fixed |
-| [Tokens that a revoked admin had made outlived the finding of the revocation](bugs/what-a-revoked-token-made-survives.md) | narrowed: webhooks, and what release 4 recorded † |
+| [Tokens that a revoked admin had made outlived the finding of the revocation](bugs/what-a-revoked-token-made-survives.md) | narrowed: a token that replaced itself, webhooks, and what release 4 recorded † |
 | [Two similar sizes hid a lost region](bugs/similar-sizes-hide-a-lost-region.md) | fixed |
 | [Two views in a filled-in trace saved a defective part as good](bugs/two-views-in-a-trace-saved-a-defect-as-good.md) | fixed |
 | [Undoing one plant's rollback freed another plant's hold](bugs/republishing-frees-another-plants-hold.md) | fixed |
