@@ -11,6 +11,6 @@ That first fix kept only 64. Beyond those, the feed now keeps a place in the his
 
 **Test.** `TestARejectedEventIsKeptAndHoldsUpNoLaterOne`, which had asserted the drop, and `TestNoRejectedEventIsDropped`.
 
-**Cost.** A receiver that answers 400 to unknown types now raises `KestrelWebhookFailing`. The feed has one more stored field, which a replica of release 4 drops. Deferred events get new ids, and every standing alarm is told again after them. Of an alarm that began and ended among them, only the end is told.
+**Cost.** A receiver that answers 400 to unknown types now raises `KestrelWebhookFailing`. The feed has one more stored field, which a replica of release 4 drops. Deferred events get new ids, and every standing alarm is told again after them.
 
-**What a tester broke.** A model showed that a rollback's event was then deferred for good behind events that the receiver never takes. Rollbacks now have room of their own. `TestARejectedRollbackIsRetriedBehindEventsThatAreNeverTaken`.
+**What a tester broke.** A model showed that a rollback's event was then deferred for good behind events that the receiver never takes, and that a line's alarm which came and went was lost. Both now have room of their own. `TestARejectedRollbackOrAlarmIsRetriedBehindEventsThatAreNeverTaken`.

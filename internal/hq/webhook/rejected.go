@@ -67,10 +67,21 @@ type Deferred struct {
 
 func (f Feed) isFull() bool { return len(f.Rejected) >= maxRejected }
 
+// hasRoomFor gives rollbacks room of their own, since a receiver may never take the others. It also keeps one of each of a
+// line's alarms, which cannot be worked out again once they have ended.
+func (f Feed) hasRoomFor(e Event) bool {
+	alike := 0
+	for _, m := range f.Rejected {
+		if kept := m.Event; kept.Type == e.Type && kept.Data.Line == e.Data.Line && kept.Data.Model == e.Data.Model && kept.Data.Sign == e.Data.Sign {
+			alike++
+		}
+	}
+	return !f.isFull() || e.Type == RolledBack && alike < maxRejected || e.Type == LineAlarm && alike == 0
+}
+
 // setAside keeps a rejected message, or defers its event if there is no room.
 func (f Feed) setAside(m Message) Feed {
-	// A receiver may never take the others, so rollbacks have as much room again.
-	if !f.isFull() || m.Event.Type == RolledBack && len(f.Rejected) < 2*maxRejected {
+	if f.hasRoomFor(m.Event) {
 		f.Rejected = append(slices.Clip(f.Rejected), m)
 		return f
 	}

@@ -128,9 +128,11 @@ func TestAnyNumberOfRejectedEventsHoldsUpNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestARejectedRollbackIsRetriedBehindEventsThatAreNeverTaken(t *testing.T) {
-	feed := Feed{Rejected: make([]Message, maxRejected)}.setAside(Message{ID: "last", Event: Event{Type: RolledBack}})
-	if !slices.Contains(idsOf(feed.Rejected), "last") {
-		t.Errorf("it is deferred: %+v", feed.Deferred)
+func TestARejectedRollbackOrAlarmIsRetriedBehindEventsThatAreNeverTaken(t *testing.T) {
+	for _, kind := range []Type{RolledBack, LineAlarm} {
+		feed := Feed{Rejected: make([]Message, maxRejected)}.setAside(Message{ID: "last", Event: Event{Type: kind}})
+		if !slices.Contains(idsOf(feed.Rejected), "last") {
+			t.Errorf("it is deferred: %+v", feed.Deferred)
+		}
 	}
 }
