@@ -150,7 +150,9 @@ func (a *extraAgent) report(ctx context.Context) {
 		e := rules.Begin(began, maps.Clone(nodes.counted), nodes.tallies(began))
 		e.Report.Agent.ClockUnix, e.Report.Agent.Lifts = time.Now().Unix(), allHolds(nodes.plan)
 		_, urgent := rules.News()
-		answer, err := call[health.Confirmation](ctx, a, a.replicas[leader], rpc.PathExchange, rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan})
+		// An extra admits no spare, so it has no keys to tell.
+		exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, KeysTold: nodes.plan.Point().Run}
+		answer, err := call[health.Confirmation](ctx, a, a.replicas[leader], rpc.PathExchange, exchange)
 		if err != nil {
 			leader = (leader + 1) % len(a.replicas)
 			continue
