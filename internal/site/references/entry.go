@@ -78,6 +78,12 @@ func union(imports []uint32, more ...uint32) []uint32 {
 // merged returns the state of a reference once another state of it is known too, and whether that is a change.
 func (e entry) merged(other entry) (_ entry, changed bool) {
 	had, imports := len(e.Imports), union(e.Imports, other.Imports...)
+	// An import that names no class keeps the one that the reference has, also if its agent had not heard of that.
+	if e.lacksClassOf(other) {
+		e.Class, changed = other.Class, true
+	} else if other.lacksClassOf(e) {
+		other.Class = e.Class
+	}
 	switch {
 	case e.outlives(other) && e.Edits <= other.Edits:
 		e.Edits, changed = other.Edits+1, true
@@ -88,7 +94,7 @@ func (e entry) merged(other entry) (_ entry, changed bool) {
 		if e.Edited == 0 {
 			return other, true
 		}
-		return e, false
+		return e, changed
 	}
 	edited := max(e.Edited, other.Edited)
 	changed = changed || len(imports) > had || edited > e.Edited
@@ -98,6 +104,11 @@ func (e entry) merged(other entry) (_ entry, changed bool) {
 		return other, true
 	}
 	return e, changed
+}
+
+func (e entry) lacksClassOf(other entry) bool {
+	isMaster := func(e entry) bool { return !e.Removed && e.Defective && e.Origin == reference.Imported }
+	return e.Class == "" && other.Class != "" && isMaster(e) && isMaster(other)
 }
 
 // outlives reports whether the entry has the later edit. Only Edits can order a state of release 4, which has no timestamp.

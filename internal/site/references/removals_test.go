@@ -168,3 +168,21 @@ func TestARestoreUndoesNoLaterEditOfAStateWithMoreEdits(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedImportErasesNoClassThatItsAgentHadLost(t *testing.T) {
+	a, b := twoAgents(t)
+	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true, Class: "crack"}, uploads("x"))
+	must(t, err)
+	saved, err := a.backUp()
+	must(t, err)
+	a.wipe()
+	b.wipe()
+	a.add("x")
+	a.restore(saved)
+	settle(a, b)
+	for _, agent := range []*agent{a, b} {
+		if class := agent.hasSet("x").References[0].Class; class != "crack" {
+			t.Errorf("agent %d has the class %q", agent.Number, class)
+		}
+	}
+}
