@@ -111,8 +111,8 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
 		known = known.after(r.accepted[model])
 	}
 	if view.Stated || known.learning() && (!known.Adopted || known.admits(size, crops) || r.matesCamerasGoOn(key, known, now)) {
-		known = known.with(size)
-		known.Frames, known.Cropped = min(known.Frames+1, learningFrames), crops
+		known = known.with(size).counting(size)
+		known.Cropped = crops
 		r.set(key, known)
 	}
 	if !known.admits(size, crops) {
@@ -128,21 +128,25 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
 }
 
 // matesCamerasGoOn tells another camera, which adds a size to the line, from a lost region, which replaces one. Every mate
-// must answer. Since this node's last doubt, each size that they have had must have come again, and each mate that has a
+// must answer. Since this node's last doubt, each size that was common there must have come again, and each mate that has a
 // camera must have had usual frames and no others.
 func (r *regions) matesCamerasGoOn(key string, own usualSizes, now time.Duration) bool {
-	since, last := min(cmp.Or(own.doubtedAt, now), now-justNow), map[frameSize]time.Duration{}
+	since := min(cmp.Or(own.doubtedAt, now), now-justNow)
+	var common, came []frameSize
 	for _, mate := range r.mates {
-		theirs, busy := mate.sizes[key], false
+		theirs, before := mate.sizes[key], len(came)
 		for size, ago := range theirs.SeenAgo {
-			last[size], busy = max(last[size], own.seenAt[size], mate.heard-ago), busy || mate.heard-ago > since
+			if mate.heard-ago > since {
+				came = append(came, size)
+			}
 		}
 		doubts := theirs.DoubtedAgo != nil && mate.heard-*theirs.DoubtedAgo > since
-		if now-mate.heard > justNow || !theirs.learning() && (doubts || !busy) {
+		if now-mate.heard > justNow || !theirs.learning() && (doubts || len(came) == before) {
 			return false
 		}
+		common = append(common, theirs.common()...)
 	}
-	return len(last) > 0 && slices.Min(slices.Collect(maps.Values(last))) > since
+	return len(came) > 0 && !slices.ContainsFunc(common, func(size frameSize) bool { return !slices.Contains(came, size) && own.seenAt[size] <= since })
 }
 
 // set has the sizes saved if they are news. It needs r.mu.

@@ -292,6 +292,9 @@ func TestAStandbyDoubtsASizeThatReplacesOneOfItsMatesTwo(t *testing.T) {
 		standby, _, _ := standbyFor(t)
 		mate := taught(t, cropOf, 64, 80)
 		time.Sleep(10 * time.Second)
+		for _, sizes := range mate.usual {
+			clear(sizes.seenAt) // the power cut has restarted it too
+		}
 		_ = mate.check("", cropOf(64))
 		standby.adopt("n1", mate.known())
 		if standby.check("", cropOf(128)) == nil {
@@ -300,6 +303,22 @@ func TestAStandbyDoubtsASizeThatReplacesOneOfItsMatesTwo(t *testing.T) {
 		mate.adopt("n2", taught(t, cropOf, 64, 80, 128).known())
 		if mate.check("", cropOf(128)) == nil {
 			t.Error("a mate's mistake has spread")
+		}
+	})
+}
+
+func TestAMatesStrayFrameKeepsNoLaterCameraDoubted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		later, _, _ := standbyFor(t)
+		mate := taught(t, cropOf)
+		_ = mate.check("", cropOf(50))
+		for range learningFrames {
+			time.Sleep(time.Second)
+			_ = mate.check("", cropOf(64))
+		}
+		later.adopt("n1", mate.known())
+		if err := later.check("", cropOf(96)); err != nil {
+			t.Error(err)
 		}
 	})
 }

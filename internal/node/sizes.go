@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"image"
+	"maps"
 	"slices"
 	"time"
 )
@@ -37,6 +38,8 @@ func (s frameSize) isNear(other frameSize) bool {
 type usualSizes struct {
 	Frames int         `json:"frames"`
 	Sizes  []frameSize `json:"sizes"`
+	// Counts says how many of those frames had each size. Release 4 saved none.
+	Counts map[frameSize]int `json:"counts,omitempty"`
 	// Accepted is the last acceptance of the line before those frames.
 	Accepted time.Time `json:"accepted,omitzero"`
 	// Adopted says that line mates had settled the sizes first.
@@ -59,9 +62,24 @@ func (u usualSizes) settled() bool { return u.Adopted || !u.learning() }
 // after begins to learn again if the acceptance is a new one.
 func (u usualSizes) after(accepted time.Time) usualSizes {
 	if accepted.After(u.Accepted) {
-		u.Frames, u.Adopted, u.Accepted, u.seenAt = 0, false, accepted, nil
+		u.Frames, u.Adopted, u.Accepted, u.Counts, u.seenAt = 0, false, accepted, nil, nil
 	}
 	return u
+}
+
+func (u usualSizes) counting(size frameSize) usualSizes {
+	if u.learning() {
+		counts := map[frameSize]int{}
+		maps.Copy(counts, u.Counts)
+		counts[size]++
+		u.Frames, u.Counts = u.Frames+1, counts
+	}
+	return u
+}
+
+// common returns the sizes of fixed cameras, and none of a stray frame or of parts that are cut out.
+func (u usualSizes) common() []frameSize {
+	return slices.DeleteFunc(slices.Clone(u.Sizes), func(size frameSize) bool { return u.Counts[size] < learningFrames/10 || len(u.Counts) > maxFixedSizes })
 }
 
 func (u usualSizes) includes(other usualSizes) bool {

@@ -16,3 +16,4 @@ Taking the peer's sizes in the place of a node's own [had marked a second camera
 **What a tester broke.** Another model found two faults in that fix. On a line of three, two later cameras kept each other marked for ever, since each node's doubt stopped the other's learning, and a peer of release 4 counted as away. And one time for all of a peer's sizes hid that one of its two had stopped, so the standby learned the lost region and taught it to that peer.
 Now only a peer that has finished learning can object, each size has its own time, and a node that has learned a crop's sizes alone takes no others. `TestTwoLaterCamerasDoNotKeepEachOtherDoubted` and `TestAStandbyDoubtsASizeThatReplacesOneOfItsMatesTwo`.
 If two cameras have one size, no size stops, and the standby sees just what it would of a third camera. That stays.
+A third tester showed that one stray size at a peer then blocked learning for ever, and that a peer's restart forgot which sizes to await. Nodes now save how common each size was, and await only the common ones. `TestAMatesStrayFrameKeepsNoLaterCameraDoubted`.
