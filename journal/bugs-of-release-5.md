@@ -8,10 +8,10 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 | narrowed | The fault can still show in the case that the row names | 20 | 6 | 6 | 31 | 63 |
 | refuted | It is no bug of this release | 1 | 1 | 1 | 0 | 3 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
-| open | It is not fixed | 0 | 2 | 8 | 8 | 18 |
-| All | | 83 | 34 | 62 | 159 | 338 |
+| open | It is not fixed | 0 | 2 | 8 | 10 | 20 |
+| All | | 83 | 34 | 62 | 161 | 340 |
 
-Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 54 rows whose remainder has no line of its own in the known issues or the limits.
+Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 53 rows whose remainder has no line of its own in the known issues or the limits.
 
 ## Known in release 4
 
@@ -390,7 +390,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [With HQ's clock eight days ahead, one admin turned `two_people` off](bugs/fast-clock-ends-two-people.md) | fixed |
 | [Without `email_verified`, a revoked person kept their session under an earlier address](bugs/unverified-account-outlives-its-revocation.md) | fixed |
 | A peer's restart fails a sound candidate: [whose overload it is](whose-overload.md#still-open) | open: on two-slot nodes |
-| HQ and a line order two suspensions differently: no entry | open: a tester has just shown it † |
+| [HQ can decide two suspensions in the other order than a line obeyed them](bugs/hq-decides-two-suspensions-in-another-order.md) | open: nothing was tried |
+| [A revocation under a fast clock spares what the token makes after HQ has lost it](bugs/a-fast-clock-spares-what-a-revoked-token-made.md) | open: nothing was tried |
+| [A revocation that HQ finds in a plan spares what the token made, if HQ has begun no epoch since it opened](bugs/a-plans-revocation-spares-tokens-in-an-old-epoch.md) | open: a fix was tried only on the rules |
 | A second camera stays marked beside one that has had several sizes: no entry | open: a tester has just shown it † |
 | An import undoes a change of class that its agent had missed: no entry | open: a tester has just shown it † |
 | A standby learns a lost region if its peer restarts too: no entry | open: a tester has just shown it † |

@@ -12,3 +12,5 @@
 **Cost.** Two fields, which release 4 ignores. What it has recorded is not followed. Nothing dates the end of a session, so all that such a session has made since the histories parted is revoked. Webhooks and other changes by a revoked admin stay, and are in the history.
 
 **The fix's own bug.** A tester, also a model, had an admin repeat the replacement of her token that HQ had lost. The returning plant then revoked every admin token. A token that has replaced itself now keeps what it has made, and the history names those tokens (`TestAnAdminWhoRepeatsALostReplacementOfHerTokenKeepsTheNewOne`, which failed first). A thief who does the same leaves the same entries, and so keeps his until a person acts on that.
+
+**Still open.** No fix for the thief's case was tried. `TestAThiefWhoReplacesAStolenTokenLosesTheNewOne` shows it on the rules, and is expected to fail. It first checks that he loses the new token if he leaves the stolen one in force.

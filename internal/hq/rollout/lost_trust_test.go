@@ -7,6 +7,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestABackupRevivesNoTokenThatHQKnowsOnlyAsRevokedInAPlan(t *testing.T) {
@@ -107,4 +108,54 @@ func TestAnAdminWhoRepeatsALostReplacementOfHerTokenKeepsTheNewOne(t *testing.T)
 			t.Errorf("%T has locked them out", way)
 		}
 	}
+}
+
+// worksOnceFound reports whether the admin token works once HQ has found the lost history in a copy of the log, or in a plan.
+func worksOnceFound(t *testing.T, s, lost *State, name string) (afterCopy, afterPlan bool) {
+	t.Helper()
+	hash := token(name, plan.Admin).Hash
+	shown := Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}
+	_, afterCopy = commit(t, s, Bury{Plant: "p1", Copy: lost}).Authenticate(hash)
+	_, afterPlan = commit(t, s, Diverge{shown}).Authenticate(hash)
+	return afterCopy, afterPlan
+}
+
+func TestALostRevocationUnderAFastClockEndsWhatTheTokenMadeSince(t *testing.T) {
+	old, now := commit(t, founded(t, grid(1, 1)), token("eve", plan.Admin)), request(nil).Time
+	works := func(fastBy time.Duration) (afterCopy, afterPlan bool) {
+		lost := &office{t, old, now.Add(fastBy)}
+		lost.does(FirstAdmin, RevokeToken{"eve"})
+		o := &office{t, commit(t, old, Open{Run: 2, Absent: []fleet.PlantID{"p1"}}), now.Add(time.Hour)}
+		o.does("eve", token("eve-2", plan.Admin))
+		return worksOnceFound(t, o.State, lost.State, "eve-2")
+	}
+	if afterCopy, afterPlan := works(0); afterCopy || afterPlan {
+		t.Fatalf("with a right clock, eve-2 works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
+	}
+	afterCopy, afterPlan := works(2 * time.Hour)
+	knownissue.Expect(t, !afterCopy && !afterPlan, "eve-2 works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
+}
+
+func TestAThiefWhoReplacesAStolenTokenLosesTheNewOne(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), token("stolen", plan.Admin))
+	lost := commit(t, old, RevokeToken{"stolen"})
+	o := &office{t, commit(t, old, Open{Run: 2, Absent: []fleet.PlantID{"p1"}}), request(nil).Time.Add(time.Hour)}
+	o.does("stolen", token("thief", plan.Admin))
+	if afterCopy, afterPlan := worksOnceFound(t, o.State, lost, "thief"); afterCopy || afterPlan {
+		t.Fatalf("with the stolen token left in force, the new one works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
+	}
+	o.does("thief", RevokeToken{"stolen"})
+	afterCopy, afterPlan := worksOnceFound(t, o.State, lost, "thief")
+	knownissue.Expect(t, !afterCopy && !afterPlan, "the thief's token works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
+}
+
+func TestALostRevocationInAPlanEndsWhatTheTokenMadeBeforeHQsNextEpoch(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), token("eve", plan.Admin))
+	o := &office{t, commit(t, old, Open{Run: 2}), request(nil).Time.Add(time.Hour)}
+	o.does("eve", token("eve-2", plan.Admin))
+	afterCopy, afterPlan := worksOnceFound(t, o.State, commit(t, old, RevokeToken{"eve"}), "eve-2")
+	if afterCopy {
+		t.Fatal("eve-2 works after a copy")
+	}
+	knownissue.Expect(t, !afterPlan, "eve-2 works after a plan: %t", afterPlan)
 }

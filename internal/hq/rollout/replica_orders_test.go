@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/platform/knownissue"
 )
 
 func unsigned(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }
@@ -122,4 +123,43 @@ func TestAnOvertakenOrderOutlivesARestartUntilTheHistoryHasIt(t *testing.T) {
 			t.Errorf("after the note on %s's order, %v are to be saved: %t", by, left, due)
 		}
 	}
+}
+
+func TestHQDecidesTwoSuspensionsInTheOrderThatTheLineObeyedThem(t *testing.T) {
+	servedUnder := func(leader int) plan.Version {
+		s := release(t, founded(t, grid(1, 1)), "v2", gate.Evidence{})
+		replicas, m := []*ReplicaOrders{NewReplicaOrders(nil), NewReplicaOrders(nil)}, fence.Memory{Plan: s.Plan("p1")}
+		for i, v := range []plan.Version{"v2", "v1"} {
+			at := request(nil).Time.Add(time.Duration(i) * time.Minute)
+			o, err := replicas[i].Issue(s, Request{ID: string(v), By: FirstAdmin, Time: at, Command: Rollback{Version: v}}, false, unsigned)
+			if o == nil {
+				t.Fatalf("no order for %s: %v", v, err)
+			}
+			m.Obey(*o)
+		}
+		if line := m.Line("p1/l1"); !line.Suspended("v2") || line.Suspended("v1") {
+			t.Fatalf("before HQ decides, the line keeps %v", line.Good())
+		}
+		for _, o := range m.Orders {
+			replicas[leader].Hear(s, o)
+		}
+		for _, o := range replicas[leader].Standing(s) {
+			req, due := s.Settle(o.Decision, "")
+			if !due {
+				t.Fatalf("HQ does not decide the order for %s", o.Version)
+			}
+			var err error
+			if s, _, err = s.Enact(req); err != nil {
+				t.Fatal(err)
+			}
+		}
+		decided := fence.Memory{Plan: s.Plan("p1")}
+		decided.Obey(m.Orders...)
+		return decided.Line("p1/l1").Good()[0].Version
+	}
+	if v := servedUnder(0); v != "v1" {
+		t.Fatalf("if the replica that suspended v2 leads, the line is on %s", v)
+	}
+	v := servedUnder(1)
+	knownissue.Expect(t, v == "v1", "if the replica that suspended v1 leads, the line is on %s", v)
 }

@@ -1,0 +1,11 @@
+# A revocation that HQ finds in a plan spares what the token made, if HQ has begun no epoch since it opened
+
+**Found by.** A model that wrote the control for [the test of a fast clock](a-fast-clock-spares-what-a-revoked-token-made.md). It has shown on the rules, and was not tried on real processes.
+
+**How it showed.** HQ lost an admin token's revocation, and opened with no plant absent, so its epoch did not leap. The token made another. A plant then showed the lost plan. The first token was revoked again, and the second still worked. A copy of the log ends both.
+
+**Cause.** `endAsIn` asks where the histories parted after it has raised the draft's epoch. The new epoch still counts for the run that both share, so no entry seems to follow the parting.
+
+**Fix.** None yet. In a trial, calling `unknownTo` on the state from before the raise ended this case, and the package's other tests passed. Nothing else was run with that. An earlier step of the same command can raise the epoch too, which the trial did not cover.
+
+**Test.** `TestALostRevocationInAPlanEndsWhatTheTokenMadeBeforeHQsNextEpoch` is expected to fail.
