@@ -8,6 +8,6 @@
 
 **Fix.** An agent asks each stray node for its plan, and shows HQ those and its own in turn. HQ takes what each of them has ended. A rejoin is compared with a plan that HQ does not know.
 
-**Test.** `TestHQLearnsALostRollbackFromDivergedNodesBehindEmptyAgents` failed in 6 of its 16 schedules before.
+**Test.** `TestHQLearnsALostRollbackFromDivergedNodesBehindEmptyAgents` failed in 6 of its 16 schedules before. With the fix, one run of 400 schedules passed too. That took 202 s, so the test keeps 16.
 
 **Cost.** None in availability. With stray nodes, each plan is shown less often. An agent of release 4 still shows only its own.
