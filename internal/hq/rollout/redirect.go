@@ -167,7 +167,11 @@ func (d *draft) standIn(v plan.Version, since plan.Epoch, lines map[fleet.LineID
 // inShadow reports whether the files are the line's candidate, and give no verdicts there yet.
 func (s *State) inShadow(line fleet.LineID, v plan.Version) bool {
 	r, place := s.Occupant(s.NameOf(v).On(line))
-	return r != nil && s.SameFiles(r.Version, v) && place.Live > r.WaveIn(line.Plant())
+	if r == nil || !s.SameFiles(r.Version, v) {
+		return false
+	}
+	holds, _ := s.HoldsOn(r.Release)
+	return place.Live > r.WaveIn(line.Plant()) || slices.ContainsFunc(holds, func(h plan.HoldRecord) bool { return !h.Alarm() && h.Scope == fleet.Scope(line) })
 }
 
 // noteTo records the version that a rollback names, and reports whether it had named that one already.
