@@ -4,14 +4,14 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 
 | State | Means | Rank 1 | Rank 2 | Rank 3 | Found since | All |
 |---|---|---|---|---|---|---|
-| fixed | The entry admits no case that is left, once all machines run this release | 62 | 25 | 46 | 119 | 252 |
-| narrowed | The fault can still show in the case that the row names | 20 | 6 | 6 | 31 | 63 |
+| fixed | The entry admits no case that is left, once all machines run this release | 62 | 25 | 46 | 122 | 255 |
+| narrowed | The fault can still show in the case that the row names | 20 | 6 | 6 | 33 | 65 |
 | refuted | It is no bug of this release | 1 | 1 | 1 | 0 | 3 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
-| open | It is not fixed | 0 | 2 | 8 | 10 | 20 |
-| All | | 83 | 34 | 62 | 161 | 340 |
+| open | It is not fixed | 0 | 2 | 8 | 6 | 16 |
+| All | | 83 | 34 | 62 | 162 | 341 |
 
-Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 53 rows whose remainder has no line of its own in the known issues or the limits.
+Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 52 rows whose remainder has no line of its own in the known issues or the limits.
 
 ## Known in release 4
 
@@ -392,7 +392,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | A peer's restart fails a sound candidate: [whose overload it is](whose-overload.md#still-open) | open: on two-slot nodes |
 | [HQ can decide two suspensions in the other order than a line obeyed them](bugs/hq-decides-two-suspensions-in-another-order.md) | open: nothing was tried |
 | [A revocation under a fast clock spares what the token makes after HQ has lost it](bugs/a-fast-clock-spares-what-a-revoked-token-made.md) | open: nothing was tried |
-| [A revocation that HQ finds in a plan spares what the token made, if HQ has begun no epoch since it opened](bugs/a-plans-revocation-spares-tokens-in-an-old-epoch.md) | open: a fix was tried only on the rules |
-| A second camera stays marked beside one that has had several sizes: no entry | open: a tester has just shown it † |
-| An import undoes a change of class that its agent had missed: no entry | open: a tester has just shown it † |
-| A standby learns a lost region if its peer restarts too: no entry | open: a tester has just shown it † |
+| [A revocation that HQ finds in a plan spares what the token made, if HQ has begun no epoch since it opened](bugs/a-plans-revocation-spares-tokens-in-an-old-epoch.md) | narrowed: an earlier step that raises the epoch is untried † |
+| A second camera stays marked beside one that has had several sizes: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |
+| An import undoes a change of class that its agent had missed: [the entry](bugs/restore-undoes-a-later-edit.md) | fixed |
+| A standby learns a lost region if its peer restarts too: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |
+| [`rollback --to` moved a line that only waited for its own labels](bugs/rollback-to-moves-a-line-that-waits-in-shadow.md) | narrowed: a repeat may exit 1 † |

@@ -13,4 +13,4 @@
 
 **The fix's own bug.** A tester, also a model, had an admin repeat the replacement of her token that HQ had lost. The returning plant then revoked every admin token. A token that has replaced itself now keeps what it has made, and the history names those tokens (`TestAnAdminWhoRepeatsALostReplacementOfHerTokenKeepsTheNewOne`, which failed first). A thief who does the same leaves the same entries, and so keeps his until a person acts on that.
 
-**Still open.** No fix for the thief's case was tried. `TestAThiefWhoReplacesAStolenTokenLosesTheNewOne` shows it on the rules, and is expected to fail. It first checks that he loses the new token if he leaves the stolen one in force.
+**And that fix's bug.** Another tester had a revoked admin do so beside a rightful one. The tokens are now spared only if no other admin is in force. `TestAThiefWhoReplacesAStolenTokenLosesTheNewOne`. A thief who also revokes every other admin still keeps his.

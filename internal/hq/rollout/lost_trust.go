@@ -51,7 +51,7 @@ func (d *draft) endAsIn(p *plan.Plan) {
 	ended := Relearn{p.Revocations(), p.Key}.ended(d, p.Ended.Tokens)
 	ended.SignedOut = p.Ended.SignedOut
 	d.endAgain(ended)
-	d.revokeMadeSince(ended, &before, d.unknownTo(p))
+	d.revokeMadeSince(ended, &before, before.unknownTo(p))
 }
 
 // unknownTo returns the entries that follow the last plan which the other plan's history shares with this one.
@@ -76,7 +76,7 @@ func (d *draft) revokeMadeSince(elsewhere Ended, history *State, entries []*api.
 		// Within one history the order of entries says which came first, whatever the leaders' clocks did.
 		isOwn := func(other *api.Entry) bool { return other.Action == api.ActionRevokeToken && other.Time.Equal(revoked) }
 		late := !revoked.IsZero() && revoked.Before(e.Time) && !slices.ContainsFunc(entries, isOwn)
-		if late && replacedItself(e.By, entries) {
+		if late && d.replacedLastAdmin(e.By, entries) {
 			d.detail("another history had revoked %s before it made the token %s: revoke that unless you know who holds it", e.By, e.Token)
 			late = false
 		}
@@ -91,19 +91,22 @@ func (d *draft) revokeMadeSince(elsewhere Ended, history *State, entries []*api.
 	}
 }
 
-// replacedItself reports whether one of the entries has the token revoked by itself, or by a token that it has made.
-// An admin whose new token HQ has lost does just that, and must not be locked out.
-func replacedItself(name string, entries []*api.Entry) bool {
+// replacedLastAdmin reports whether one of the entries has the token revoked by itself, or by a token that it has made, and
+// no other admin is in force. An admin whose new token HQ has lost does just that, and nobody could let her in again.
+func (s *State) replacedLastAdmin(name string, entries []*api.Entry) (replaced bool) {
 	own := map[string]bool{name: true}
 	for _, e := range entries {
 		if e.Action == api.ActionCreateToken && e.Token != "" {
 			own[e.Token] = own[e.Token] || own[e.By]
 		}
-		if e.Action == api.ActionRevokeToken && own[e.By] && e.Token == name {
-			return true
+		replaced = replaced || e.Action == api.ActionRevokeToken && own[e.By] && e.Token == name
+	}
+	for _, t := range s.Tokens {
+		if t.Role == plan.Admin && t.Revoked.IsZero() && !own[t.Name] {
+			return false
 		}
 	}
-	return false
+	return replaced
 }
 
 func sessionEndedIn(endings map[string]plan.Epoch, e *api.Entry) bool {

@@ -146,7 +146,9 @@ func TestAThiefWhoReplacesAStolenTokenLosesTheNewOne(t *testing.T) {
 	}
 	o.does("thief", RevokeToken{"stolen"})
 	afterCopy, afterPlan := worksOnceFound(t, o.State, lost, "thief")
-	knownissue.Expect(t, !afterCopy && !afterPlan, "the thief's token works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
+	if afterCopy || afterPlan {
+		t.Errorf("the thief's token works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
+	}
 }
 
 func TestALostRevocationInAPlanEndsWhatTheTokenMadeBeforeHQsNextEpoch(t *testing.T) {
@@ -154,8 +156,7 @@ func TestALostRevocationInAPlanEndsWhatTheTokenMadeBeforeHQsNextEpoch(t *testing
 	o := &office{t, commit(t, old, Open{Run: 2}), request(nil).Time.Add(time.Hour)}
 	o.does("eve", token("eve-2", plan.Admin))
 	afterCopy, afterPlan := worksOnceFound(t, o.State, commit(t, old, RevokeToken{"eve"}), "eve-2")
-	if afterCopy {
-		t.Fatal("eve-2 works after a copy")
+	if afterCopy || afterPlan {
+		t.Errorf("eve-2 works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
 	}
-	knownissue.Expect(t, !afterPlan, "eve-2 works after a plan: %t", afterPlan)
 }
