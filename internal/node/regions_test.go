@@ -322,3 +322,12 @@ func TestAMatesStrayFrameKeepsNoLaterCameraDoubted(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowCamerasSizeAndThoseOfRelease4AreAwaited(t *testing.T) {
+	sizes := []frameSize{{64, 64}, {80, 80}}
+	for _, counts := range []map[frameSize]int{nil, {sizes[0]: 97, sizes[1]: 3}} {
+		if got := (usualSizes{Frames: learningFrames, Sizes: sizes, Counts: counts}).common(); len(got) != 2 {
+			t.Errorf("with the counts %v: %v", counts, got)
+		}
+	}
+}

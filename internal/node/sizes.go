@@ -79,7 +79,16 @@ func (u usualSizes) counting(size frameSize) usualSizes {
 
 // common returns the sizes of fixed cameras, and none of a stray frame or of parts that are cut out.
 func (u usualSizes) common() []frameSize {
-	return slices.DeleteFunc(slices.Clone(u.Sizes), func(size frameSize) bool { return u.Counts[size] < learningFrames/10 || len(u.Counts) > maxFixedSizes })
+	least := learningFrames / 10
+	switch {
+	case len(u.Counts) > maxFixedSizes:
+		return nil
+	case u.Counts == nil && !u.Adopted && !u.learning() && len(u.Sizes) <= maxCropSizes:
+		return u.Sizes // release 4 saved these
+	case len(u.Counts) <= maxCropSizes:
+		least = 2
+	}
+	return slices.DeleteFunc(slices.Clone(u.Sizes), func(size frameSize) bool { return u.Counts[size] < least })
 }
 
 func (u usualSizes) includes(other usualSizes) bool {
