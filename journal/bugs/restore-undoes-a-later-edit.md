@@ -12,4 +12,4 @@
 
 **Cost.** An import that is repeated at an agent which has missed a change of class undoes that change. A state that release 4 has stored still goes by its count.
 
-**What a tester broke.** A model showed that a later import without `--class` then erased a class that its agent had not heard of. Two standing states now share a class that only one has. To clear a class, both agents must hear of the removal. `TestARepeatedImportErasesNoClassThatItsAgentHadLost`.
+**What a tester broke.** A model showed that a later import without `--class` then erased a class that its agent had not heard of. Two standing states now share a class that only one has. Two testers then had a restore bring back a class that a removal had ended, so an entry also records the removal that it follows. `TestARepeatedImportErasesNoClassThatItsAgentHadLost`.

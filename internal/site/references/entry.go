@@ -27,6 +27,8 @@ type entry struct {
 	Imports []uint32 `json:"imports,omitempty"`
 	// Edited is the timestamp of its last import or removal. Of two states that have one, the later stands.
 	Edited int64 `json:"edited,omitempty"`
+	// Renewed is the timestamp of the last removal that an import has followed. No class from before that counts.
+	Renewed int64 `json:"renewed,omitempty"`
 	// History is its Finding's.
 	History string `json:"history,omitempty"`
 	// FalseRejects is how many of the line's rejects had lately been labelled good, for every hundred labelled defective.
@@ -108,7 +110,7 @@ func (e entry) merged(other entry) (_ entry, changed bool) {
 
 func (e entry) lacksClassOf(other entry) bool {
 	isMaster := func(e entry) bool { return !e.Removed && e.Defective && e.Origin == reference.Imported }
-	return e.Class == "" && other.Class != "" && isMaster(e) && isMaster(other)
+	return e.Class == "" && other.Class != "" && other.Edited >= e.Renewed && isMaster(e) && isMaster(other)
 }
 
 // outlives reports whether the entry has the later edit. Only Edits can order a state of release 4, which has no timestamp.

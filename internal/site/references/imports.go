@@ -243,6 +243,7 @@ func (im *importer) take(e entry) bool {
 	e.Edits = old.Edits + 1
 	switch {
 	case !known || old.Removed:
+		e.Renewed = old.Edited
 		im.Added.Added++
 	case old.Origin == reference.Collected:
 		// It stays what a version caught, however it came back.

@@ -185,4 +185,12 @@ func TestARepeatedImportErasesNoClassThatItsAgentHadLost(t *testing.T) {
 			t.Errorf("agent %d has the class %q", agent.Number, class)
 		}
 	}
+
+	a.remove("x")
+	a.add("x")
+	a.restore(saved)
+	settle(a, b)
+	if class := a.hasSet("x").References[0].Class; class != "" {
+		t.Errorf("the class %q has outlived a removal", class)
+	}
 }
