@@ -76,7 +76,8 @@ func (f Feed) hasRoomFor(e Event) bool {
 			alike++
 		}
 	}
-	return !f.isFull() || e.Type == RolledBack && alike < maxRejected || e.Type == LineAlarm && alike == 0
+	room := map[Type]int{RolledBack: maxRejected, PlantRolledBack: maxRejected, LineAlarm: 1, LineAlarmEnded: 1}
+	return !f.isFull() || alike < room[e.Type]
 }
 
 // setAside keeps a rejected message, or defers its event if there is no room.

@@ -129,7 +129,7 @@ func TestAnyNumberOfRejectedEventsHoldsUpNoLaterOne(t *testing.T) {
 }
 
 func TestARejectedRollbackOrAlarmIsRetriedBehindEventsThatAreNeverTaken(t *testing.T) {
-	for _, kind := range []Type{RolledBack, LineAlarm} {
+	for _, kind := range []Type{RolledBack, PlantRolledBack, LineAlarm, LineAlarmEnded} {
 		feed := Feed{Rejected: make([]Message, maxRejected)}.setAside(Message{ID: "last", Event: Event{Type: kind}})
 		if !slices.Contains(idsOf(feed.Rejected), "last") {
 			t.Errorf("it is deferred: %+v", feed.Deferred)
