@@ -5,13 +5,13 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 | State | Means | Rank 1 | Rank 2 | Rank 3 | Found since | All |
 |---|---|---|---|---|---|---|
 | fixed | The entry admits no case that is left, once all machines run this release | 62 | 25 | 46 | 122 | 255 |
-| narrowed | The fault can still show in the case that the row names | 20 | 6 | 6 | 33 | 65 |
+| narrowed | The fault can still show in the case that the row names | 20 | 6 | 6 | 34 | 66 |
 | refuted | It is no bug of this release | 1 | 1 | 1 | 0 | 3 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
 | open | It is not fixed | 0 | 2 | 8 | 6 | 16 |
-| All | | 83 | 34 | 62 | 162 | 341 |
+| All | | 83 | 34 | 62 | 163 | 342 |
 
-Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 52 rows whose remainder has no line of its own in the known issues or the limits.
+Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest. A † marks the 53 rows whose remainder has no line of its own in the known issues or the limits.
 
 ## Known in release 4
 
@@ -397,3 +397,4 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | An import undoes a change of class that its agent had missed: [the entry](bugs/restore-undoes-a-later-edit.md) | fixed |
 | A standby learns a lost region if its peer restarts too: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |
 | [`rollback --to` moved a line that only waited for its own labels](bugs/rollback-to-moves-a-line-that-waits-in-shadow.md) | narrowed: a repeat may exit 1 † |
+| [A rollback offered a line a version whose files were deleted](bugs/deleted-version-is-offered-after-a-rollback.md) | narrowed: HQ's own clean-up † |

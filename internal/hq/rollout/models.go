@@ -239,6 +239,13 @@ func (c DeleteModel) decide(d *draft) error {
 	if line := d.InUse(m.Name)[m.Version]; line != "" {
 		return refused("%s is a candidate, good version or fallback of %s, so HQ keeps it", m.Version, line)
 	}
+	for line := range d.Fleet.Lines(fleet.Everything) {
+		releases := d.Releases(m.Name.On(line.ID))
+		stocked := releases.Stocked()
+		if slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Version == m.Version && r.Since > stocked[len(stocked)-1].Since }) {
+			return refused("%s has missed %s, and would be offered it after a rollback, so HQ keeps it", line.ID, m.Version)
+		}
+	}
 	m.Deleted = true
 	d.saveModel(m)
 	return nil

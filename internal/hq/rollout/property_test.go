@@ -150,7 +150,7 @@ func checkHolds(t *rapid.T, before *State, c Command, after *State) {
 		// Another history can bring a later round of the same alarm, which takes its place.
 		_, opens := c.(Open)
 		stands := slices.ContainsFunc(after.Holds, func(now plan.HoldRecord) bool {
-			return (now.Hold == h.Hold || opens && sameHold(now.Hold, h.Hold) && now.Round > h.Round && now.Alarm()) && after.HeldBy(now.Hold, after.Epoch)
+			return (now.Hold == h.Hold || opens && sameHold(now.Hold, h.Hold) && now.Round > h.Round && now.Alarm() && now.Files.Same(h.Files)) && after.HeldBy(now.Hold, after.Epoch)
 		})
 		if h.Unanswered() && !meant && !after.IsWithdrawn(h.Version) && !stands {
 			t.Fatalf("%T ends the hold %+v", c, h)
