@@ -239,6 +239,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A camera far down the belt is marked until the line is accepted](bugs/downstream-camera-is-marked.md) | limit: [it looks like a lost region](../docs/limits.md#cameras-models-and-runners) |
 | [A camera was marked for ever if its node learned after its peer](bugs/later-camera-is-marked-for-ever.md) | fixed |
 | [A challenge on an idle line passed although the bad part's last run was missed](bugs/challenge-on-an-idle-line-passes-a-miss.md) | fixed |
+| [A changeover waited 20 s for a peer that had died in the first load](bugs/changeover-waits-for-a-dead-peer.md) | fixed |
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: a crash on a full or hung disk † |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |

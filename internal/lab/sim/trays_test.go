@@ -28,6 +28,40 @@ var sharedNodes = map[string]func(c *cell){
 		c.rollBack("a2")
 		c.awaitServing(plan.RollbackPromise, "a1", "b1")
 	},
+	"a node that dies in a product's first load holds up a changeover for seconds": func(c *cell) {
+		c.slow = []plan.Version{"a1"}
+		c.open("abcd", slices.Repeat([]int{3}, 2+c.IntN(2))...)
+		c.runSteadily("a")
+		c.awaitServing(3*time.Minute, "a1")
+		c.changeTo("a")
+		c.startStation("b", cellPace)
+		c.firstToLoad("b1").kill()
+		c.awaitServing(5*time.Second+time.Duration(len(c.line)-1)*cellLoad, "b1")
+		delete(c.stations, "b")
+		c.missesNoPart(0)
+	},
+	"a product without parts waits longer for a node that died in its first load": func(c *cell) {
+		c.open("abcd", 3, 3)
+		c.runSteadily("a")
+		c.announce("b", c.line...)
+		c.firstToLoad("b1").kill()
+		loads := c.loads
+		if c.missesNoPart(15 * time.Second); c.loads != loads {
+			c.fail("the line's last node has risked a load for which no part waits")
+		}
+		// A node that has been waiting asks twice, since it had dropped its mark.
+		c.startStation("b", cellPace)
+		c.awaitServing(cellLoad+1500*time.Millisecond, "b1")
+	},
+	"an unannounced name that kills nodes spares the running one on a line of two": func(c *cell) {
+		c.open("abc", 2, 2)
+		c.runSteadily("a")
+		c.fates["b1"] = kills
+		c.startStation("b", cellPace)
+		c.runFor(time.Minute)
+		delete(c.stations, "b")
+		c.missesNoPart(0)
+	},
 	"a long first load gives way to no name without parts": func(c *cell) {
 		c.open("abcde", 3)
 		c.runSteadily("a")
@@ -211,4 +245,12 @@ func (c *cell) announce(model fleet.ModelName, nodes ...*node) {
 			n.step()
 		})
 	}
+}
+
+// firstToLoad returns the node that tries the version for its line, just after it has begun.
+func (c *cell) firstToLoad(v plan.Version) *node {
+	loads := func(n *node) bool { return n.orders.Load.Version == v }
+	c.await(string(v)+" is loading", time.Minute, func() bool { return slices.ContainsFunc(c.line, loads) })
+	c.runFor(200 * time.Millisecond)
+	return c.line[max(0, slices.IndexFunc(c.line, loads))]
 }

@@ -106,7 +106,7 @@ func (t *Track) countStaying(c *census, g goal, m poll.Mate) {
 func (t *Track) countSilent(c *census, node fleet.Node, last lastWord, earlier bool) {
 	saysItStays := func(a agent) bool { return t.now-a.heard < poll.Window && slices.Contains(a.line.Staying, node.ID) }
 	switch {
-	case last.Leaving && (!last.Quitting || t.turn.request.leaves()) && t.now < last.heard+last.LoadTime+poll.Window:
+	case last.Leaving && (!last.Quitting || t.turn.request.leaves()) && t.waitsOutSilence(last, last.LoadTime+poll.Window):
 		c.leaving++ // a load can hold a machine up
 	case node.Maintenance:
 	case t.awaitsRestarts():

@@ -16,6 +16,9 @@ const handover = 300 * time.Millisecond
 // lostAfter is how long the line waits for a node that fell silent while it tried a version.
 const lostAfter = 20 * time.Second
 
+// restartsWithin is time enough for a node whose process was killed to be started again, and to say so.
+const restartsWithin = 4 * time.Second
+
 // lastWord is what a line mate said last, and when.
 type lastWord struct {
 	poll.Mate
@@ -189,13 +192,23 @@ func (t *Track) trials(v plan.Version, answers []poll.Mate) (running bool, lost 
 		switch {
 		case !slices.Contains(last.Trying, v) && (last.Claims != v || !silent):
 		case silent && last.Quitting:
-		case silent && t.now >= last.heard+lostAfter:
+		case silent && !t.waitsOutSilence(last, lostAfter):
 			lost++
 		default:
 			running = true
 		}
 	}
 	return running, lost
+}
+
+// waitsOutSilence reports whether the track still waits for a mate that has not answered. While parts come that no node
+// serves, the line is losing what the wait should save, so it lasts only as long as a restart.
+func (t *Track) waitsOutSilence(last lastWord, patience time.Duration) bool {
+	served := t.serves() || slices.ContainsFunc(t.turn.answers, func(m poll.Mate) bool { return m.Track(t.model).Serving })
+	if !served && t.busy(t.model) {
+		patience = min(patience, restartsWithin)
+	}
+	return t.now < last.heard+patience
 }
 
 // outOfSight reports whether an earlier mate that does not answer may be trying the version all the same. It is taken to
