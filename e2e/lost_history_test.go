@@ -99,6 +99,61 @@ func TestARollbackReachesAVersionThatOnlyADivergedPlantKnows(t *testing.T) {
 	r.awaitServing("p01", "v1")
 }
 
+// reuseName leaves p01 diverged on a v2 that HQ has lost, and p02 on other files of that name. It returns HQ's name for the lost ones.
+func (r *rig) reuseName(whileCutOff func(lostFiles string)) string {
+	r.t.Helper()
+	r.awaitCopies()
+	must(r.t, r.Snapshot(r.t.Context(), "hq"))
+	r.cut("p02")
+	r.publish("v2", goodModel)
+	r.start("v2", "waves: [{on: [p01]}]\n"+heldGate)
+	r.awaitServing("p01", "v2")
+	r.loseHistory("p01", "p02")
+	r.heal("p02")
+	// The checker of the verdicts knows a version by its name, so these files must judge as the lost ones do.
+	lost, other := filepath.Join(r.Dir(), "models", "v2"), r.t.TempDir()
+	must(r.t, os.CopyFS(other, os.DirFS(lost)))
+	must(r.t, os.WriteFile(filepath.Join(other, "notes.txt"), []byte("another model"), 0o600))
+	r.run("model", "publish", other, "--version", "v2")
+	r.start("v2", "waves: [{on: [p02]}]\n"+heldGate)
+	r.awaitServing("p02", "v2")
+	whileCutOff(lost)
+	r.heal("p01")
+	r.awaitDiverged("p01")
+	out, err := r.Command(r.t.Context(), "hq", "rejoin", "p01", "--dry-run").CombinedOutput()
+	if err != nil {
+		r.t.Fatalf("the dry run gives %s", out)
+	}
+	return string(regexp.MustCompile(`v2\.[0-9a-f]{12}`).Find(out))
+}
+
+func TestTheRollbackOfALostVersionSparesItsNamesakeInAnotherPlant(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	lost := r.reuseName(func(lostFiles string) {
+		r.run("model", "publish", lostFiles, "--version", "bad")
+		r.run("rollback", "bad")
+	})
+	r.awaitServing("p01", "v1")
+	r.run("hq", "rejoin", "p01", "--reason", "a choice").says("publish --from v2")
+	r.run("rollback", lost, "--wait")
+	r.run("rollout", "pause", "v2", "--reason", "it still runs")
+	r.awaitServing("p02", "v2")
+}
+
+func TestAPlantRollsBackALostVersionAfterItsRejoin(t *testing.T) {
+	r := up(t, setup{fleet: twoPlants})
+	lost := r.reuseName(func(string) {})
+	r.kill("p01/l01/n2")
+	r.run("hq", "rejoin", "p01", "--reason", "a choice")
+	r.awaitServing("p01/l01/n1", "v1")
+	r.run("plant", "rollback", "v2", "--reason", "n2 may still run it", "--config", r.PlantConfig("p01"))
+	r.awaitHistory("the operator of p01 rolled back " + lost)
+	r.exits(3, "rollback", lost, "--wait", "--timeout", "1s").says("p01/l01")
+	r.boot("p01/l01/n2")
+	r.run("rollback", lost, "--wait")
+	r.awaitServing("p02", "v2")
+}
+
 func TestATokenThatOnlyADivergedPlantKnowsCanBeRevoked(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	must(t, r.Snapshot(t.Context(), "hq"))

@@ -243,9 +243,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: a crash on a full or hung disk † |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
-| [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | open: nothing was tried |
+| [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | fixed |
 | [A diverged plant's proof withdrew HQ's sound version of the same name](bugs/a-proof-withdrew-a-namesake.md) | fixed |
-| [A diverged plant's rollback or hold reached no history, and paused no rollout](bugs/a-diverged-plants-rollback-paused-nothing.md) | narrowed: a lost version's hold gets no entry † |
+| [A diverged plant's rollback or hold reached no history, and paused no rollout](bugs/a-diverged-plants-rollback-paused-nothing.md) | fixed |
 | [A doubt about one part hid a challenge's failure on another](bugs/doubt-hides-a-failed-challenge.md) | fixed |
 | [A drawing's number was taken for the part's id](bugs/part-number-is-taken-for-the-id.md) | fixed |
 | [A file of corrections kept only one of a part's two defects](bugs/corrections-keep-one-of-two-defects.md) | fixed |
@@ -277,7 +277,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A node that was current called nobody after a power cut](bugs/current-node-lacks-its-mates-address.md) | narrowed: a peer that came in the last second † |
 | [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | narrowed: eight join tokens under that clock † |
 | [A one-slot node kept a candidate that was too slow](bugs/one-slot-node-keeps-a-slow-candidate.md) | narrowed: 3 s and the loads, or more with no timing of the old version † |
-| [A plant cannot rejoin unless HQ's version of the same name is withdrawn](bugs/a-rejoin-costs-a-namesake.md) | open: nothing was tried |
+| [A plant cannot rejoin unless HQ's version of the same name is withdrawn](bugs/a-rejoin-costs-a-namesake.md) | fixed |
 | [A plant whose window opened got a version that was held on its canaries](bugs/window-opens-under-a-hold.md) | narrowed: a line that is still downloading † |
 | [A plant without labels stood for the whole fleet](bugs/plant-without-labels-is-the-whole-fleet.md) | fixed |
 | [A plant's hold spared a line that was added with `--initial`](bugs/hold-spares-a-line-that-began-on-it.md) | fixed |
@@ -320,7 +320,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A wrong announcement could not be corrected](bugs/wrong-announcement-cannot-be-corrected.md) | narrowed: a station's own call, with no agent † |
 | [A wrong clock at HQ still began waves outside their window](bugs/leaders-clock-begins-a-wave.md) | fixed |
 | [After a power cut, HQ waited for a plant that had been shut](bugs/hq-awaited-a-plant-that-was-shut.md) | fixed |
-| [After a rejoin, a lost version that still served could not be rolled back](bugs/a-lost-version-could-not-be-rolled-back.md) | narrowed: `plant rollback` does not know the version |
+| [After a rejoin, a lost version that still served could not be rolled back](bugs/a-lost-version-could-not-be-rolled-back.md) | fixed |
 | [After a restore, a backup lacked records and an agent could lose some](bugs/overlapping-files-lose-records.md) | fixed |
 | [After a rotation, a diverged plant's new machines refused its plan](bugs/new-machines-of-a-diverged-plant-refuse-its-plan.md) | fixed |
 | [After an `--initial` of its version, a rollout held no line for its own labels](bugs/initial-lets-lines-serve-untried.md) | fixed |
@@ -377,7 +377,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [The leader's clock alone opened a change window](bugs/leaders-clock-opens-a-window.md) | fixed |
 | [The list of mappings exited 0 while the other agent was silent](bugs/list-of-mappings-stays-whole.md) | fixed |
 | [The pages never took the first request of two people](bugs/pages-refuse-the-first-of-two-people.md) | fixed |
-| [The suspension of a lost version withdrew HQ's version of the same name](bugs/a-suspension-withdrew-a-namesake.md) | narrowed: the files stay free if the namesake is already withdrawn † |
+| [The suspension of a lost version withdrew HQ's version of the same name](bugs/a-suspension-withdrew-a-namesake.md) | fixed |
 | [The trace of a line with reused ids could not be imported](bugs/trace-of-reused-ids-is-refused.md) | fixed |
 | [The upgrade forgot the sizes of a model with several inputs](bugs/upgrade-forgets-the-sizes-of-several-inputs.md) | fixed |
 | [The waiver of one wave freed the next one's lines from their wait for labels](bugs/waiver-frees-the-next-wave.md) | fixed |

@@ -22,6 +22,8 @@ type Report struct {
 	References []References `json:"references,omitempty"`
 	Locals     plan.Locals  `json:"locals,omitempty"`
 	Vitals     []Vitals     `json:"vitals,omitempty"`
+	// Withdrawals has all files that HQ is known to have withdrawn, if one of Locals is Remembered. Release 4 gives none.
+	Withdrawals plan.Withdrawals `json:"withdrawals,omitempty"`
 }
 
 // Agent is a site agent's own state.

@@ -156,14 +156,18 @@ func (s *site) interpret(o api.Order, receipt *api.Receipt) ([]plan.Decision, er
 // rollBack withdraws the version, and those with the same files, since falling back to one of them would change nothing.
 func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, error) {
 	memory := s.rules.Memory()
-	if _, listed := s.plan.Models[o.Version]; !listed && !slices.Contains(memory.Withdrawn, o.Version) {
+	files, known := s.rules.Files(o.Version)
+	if !known && !slices.Contains(memory.Withdrawn, o.Version) {
 		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, o.Version)
 	}
 	receipt.Twins = s.plan.Twins(o.Version)
+	if _, listed := s.plan.Models[o.Version]; !listed {
+		receipt.Twins = slices.DeleteFunc(slices.Sorted(maps.Keys(s.plan.Models)), func(v plan.Version) bool { return !files.Ends(s.plan.Files(v)) })
+	}
 	versions := append([]plan.Version{o.Version}, receipt.Twins...)
 	var affected, bare int
 	for _, line := range s.plan.Lines {
-		t := line.Track(s.plan.Models[o.Version].Name)
+		t := line.Track(files.Model)
 		isGood := slices.ContainsFunc(t.Good, func(r plan.Release) bool { return slices.Contains(versions, r.Version) })
 		if !isGood && (t.Candidate == nil || !slices.Contains(versions, t.Candidate.Version)) {
 			continue

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,7 +11,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/site/relay"
 )
 
@@ -75,23 +75,32 @@ func TestAPlantCanRollBackALostVersionThatStillServesAfterARejoin(t *testing.T) 
 	planFor := func(epoch plan.Epoch, good ...plan.Version) *plan.Plan {
 		p := &plan.Plan{Plant: "p01", Epoch: epoch, Settings: fleet.DefaultSettings(), Models: map[plan.Version]plan.Model{}}
 		p.Lines = []plan.Line{{Line: fleet.Line{ID: "p01/l01", Nodes: []fleet.Node{{ID: node}}}}}
+		p.Generations = map[plan.Version]int{}
 		for _, v := range good {
+			p.Generations[v] = 1
 			p.Models[v], p.Lines[0].Good = plan.Model{Digest: plan.Digest{v[1]}}, append(p.Lines[0].Good, plan.Release{Version: v})
 		}
 		return p
 	}
 	now := clock.Now()
 	s := &site{rules: relay.New(now, 1, 2, 1, relay.Memory{})}
+	var receipt api.Receipt
 	rollsBackUnder := func(p *plan.Plan) error {
 		s.plan = p
 		s.rules.Take(now, p, &plan.Signed{})
 		s.rules.Hear(now, poll.Poll{Statement: poll.Statement{Epoch: p.Epoch, Report: health.Node{ID: node, Boot: 1, Default: health.Track{Epoch: 5, Serving: "v2"}}}})
-		_, err := s.rollBack(api.Order{Kind: plan.OperatorRollback, Version: "v2"}, &api.Receipt{})
+		_, err := s.rollBack(api.Order{Kind: plan.OperatorRollback, Version: "v2"}, &receipt)
 		return err
 	}
 	if err := rollsBackUnder(planFor(5, "v2", "v1")); err != nil {
 		t.Fatalf("before the rejoin: %v", err)
 	}
-	err := rollsBackUnder(planFor(6, "v1"))
-	knownissue.Expect(t, err == nil, "a node serves v2, and the agent answers: %v", err)
+	for epoch := range plan.Epoch(2) {
+		if err := rollsBackUnder(planFor(6+epoch, "w2", "v1")); err != nil || !slices.Equal(receipt.Twins, []plan.Version{"w2"}) {
+			t.Errorf("a node serves v2, and the agent answers %v, with the twins %v", err, receipt.Twins)
+		}
+	}
+	if d, _ := s.rules.Decide(plan.Decision{Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}); d.Files() != s.plan.Files("w2") {
+		t.Errorf("the order stops the files %v", d.Files())
+	}
 }

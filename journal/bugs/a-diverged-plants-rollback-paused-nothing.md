@@ -10,4 +10,4 @@
 
 **Test.** `TestWhatADivergedPlantDecidedWhileCutOffReachesTheHistory` failed before.
 
-**Cost.** None. The hold of a lost version is kept, but still has no entry of its own.
+**Cost.** None. A hold that comes with the plan, as that of a lost version does, is a note in the history. The test of the first try checks that too.

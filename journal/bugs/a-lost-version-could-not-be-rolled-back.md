@@ -12,4 +12,4 @@
 
 **Cost.** None in availability. Such versions are listed as deleted.
 
-**Left.** After the rejoin, `plant rollback` still does not know the version (`TestAPlantCanRollBackALostVersionThatStillServesAfterARejoin`, which is expected to fail). To take the bare name would be one line, but the agent no longer has its files, so the command would exit 0 and leave a twin in service. That was weighed, and not built: the agent must first keep the files of the versions that it knows.
+**In the plant.** After the rejoin, `plant rollback` did not know the version either. To take the bare name would have left a twin in service, so the agent now keeps the files of the 64 versions that its plans dropped last. `TestAPlantCanRollBackALostVersionThatStillServesAfterARejoin` and, on real processes, `TestAPlantRollsBackALostVersionAfterItsRejoin` failed before. An agent that has never had a plan with the version still refuses, with exit 2, and the other agent or HQ takes the command.

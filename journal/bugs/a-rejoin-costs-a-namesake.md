@@ -6,6 +6,10 @@
 
 **Cause.** The rejoin now compares all of the plant's versions with HQ's, and not only those in HQ's plan for it. `rollback --to` refuses a version with the same files.
 
-**Fix.** None yet, and none was tried. Without the refusal, a node could go on serving the lost files under a name that means others at HQ.
+**Fix.** HQ records for good which names mean other files in a plant, and the refusal is gone. That plant's plans leave out HQ's version of such a name. HQ reads the plant's decisions, and its nodes' confirmations, under its own name for the lost files, and repeats a rollback of those under the plant's name.
 
-**Test.** `TestAPlantCanRejoinWithoutTheRollbackOfHQsNamesake` is expected to fail.
+To let the name change its meaning in the plant would need files in every verdict and record. Its nodes also never serve a name again that they know to be withdrawn.
+
+**Test.** `TestAPlantCanRejoinWithoutTheRollbackOfHQsNamesake` and `TestNoPlanGivesAPlantOtherFilesUnderTheNameOfItsLostVersion` failed before.
+
+**Cost.** That plant gets HQ's files only under a new name, as the rejoin and each command that would send them say. A field in HQ's state, which a replica of release 4 drops, so rejoin such a plant after HQ's upgrade.

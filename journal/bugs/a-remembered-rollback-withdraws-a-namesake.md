@@ -6,6 +6,10 @@
 
 **Cause.** The plant reports the withdrawal of the files as a remembered rollback, under its own name. HQ takes those before it has seen the plant's plan, and so reads them by its own names.
 
-**Fix.** None yet, and none was tried. To make them wait for the plan would lose the rollbacks of a plant that never shows one. The report needs to name the files.
+**Fix.** A report with a remembered rollback also has the withdrawn files. If HQ's version of the name has none of them, the rollback waits for the plant's plan, and then counts under [HQ's name for the lost version](a-rejoin-costs-a-namesake.md). To make all such rollbacks wait would lose those of a plant whose link fails after one call.
 
-**Test.** `TestARollbackThatADivergedPlantRemembersSparesHQsNamesake` is expected to fail.
+The same mistake was in two more places, found by reading. If the lost history had itself rolled its version back, both its plan and its copy of the log withdrew HQ's namesake. They now withdraw the files.
+
+**Test.** `TestARollbackThatADivergedPlantRemembersSparesHQsNamesake`, `TestALostRollbackSparesHQsNamesake`, and on real processes `TestTheRollbackOfALostVersionSparesItsNamesakeInAnotherPlant`. All failed before.
+
+**Cost.** A field in the report. An agent of release 4 lacks it, so its rollback waits only if HQ has its plan at hand.

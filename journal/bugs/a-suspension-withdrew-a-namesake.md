@@ -12,4 +12,4 @@
 
 **Cost.** The order stands until HQ has seen a plan with its files. The history shows a refusal after the rollback, whose detail says why.
 
-**Left.** By the code, if HQ has already withdrawn its own version of that name, the order still counts as settled and its files stay free. That was not run.
+**A second fix.** If HQ had already withdrawn its own version of that name, the order counted as settled, and its files stayed free. It is now settled only once both are withdrawn, or by a refusal, which HQ keeps for so long. `TestASuspensionOfALostVersionIsDecidedAlthoughItsNamesakeIsWithdrawn` failed before.

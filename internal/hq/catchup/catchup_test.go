@@ -301,7 +301,7 @@ func TestBuryingTwiceMakesNoSecondNote(t *testing.T) {
 	}
 }
 
-func TestARejoinNeedsLeaveToDeleteRecordsAndRefusesOneNameForOtherFiles(t *testing.T) {
+func TestARejoinNeedsLeaveToDeleteRecordsAndGivesNoNameTwoMeanings(t *testing.T) {
 	old := founded()
 	longer := fleetOf("", 2)
 	longer.File.Plants[0].Retention = 365 * 24 * time.Hour
@@ -315,7 +315,9 @@ func TestARejoinNeedsLeaveToDeleteRecordsAndRefusesOneNameForOtherFiles(t *testi
 		t.Errorf("a shorter retention gives %v", err)
 	}
 	s = after(s, rollout.Publish{Version: "v2", Model: publish("other").Model}, start("v2"))
-	if err := rejoin(s, ship(old, "v2"), false); err == nil || !strings.Contains(err.Error(), "v2 names other files") {
-		t.Errorf("a name with two meanings gives %v", err)
+	lost := ship(old, "v2")
+	s = after(s, rollout.Rejoin{Divergence: rollout.Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}})
+	if _, listed := s.Plan("p1").Models["v2"]; listed {
+		t.Error("the plant gets other files as v2")
 	}
 }

@@ -37,14 +37,20 @@ func (d *draft) bury(dead *State) {
 		d.keepGeneration(v, dead.Files(v))
 	}
 	d.raise()
-	lacking := without(dead.withdrawals(), d.knowsAuthor)
-	d.buryWithdrawals(dead.withdrawals(), dead.WithdrawnFiles(), "rolled back in another history")
+	theirs := map[plan.Version]Withdrawal{}
+	for _, v := range dead.withdrawals() {
+		theirs[d.nameFor(v, dead.Files(v))] = dead.Withdrawn[v]
+	}
+	withdrawn := slices.Sorted(maps.Keys(theirs))
+	lacking := without(withdrawn, d.knowsAuthor)
+	d.buryWithdrawals(withdrawn, dead.WithdrawnFiles(), "rolled back in another history")
 	for _, v := range lacking {
-		w, was := d.Withdrawn[v], dead.Withdrawn[v]
+		w, was := d.Withdrawn[v], theirs[v]
 		w.Time, w.By, w.Reason = was.Time, was.By, was.Reason
 		d.put(Patch{Withdrawn: map[plan.Version]Withdrawal{v: w}})
 	}
 	for v, m := range dead.Models {
+		m.Version = d.nameFor(v, dead.Files(v))
 		d.keepLostModel(m, dead.Files(v))
 	}
 	for _, plant := range slices.Sorted(maps.Keys(dead.Locals)) {
@@ -66,6 +72,9 @@ func (d *draft) bury(dead *State) {
 	}
 	for _, v := range slices.Sorted(maps.Keys(dead.First)) {
 		d.lowerFirst(v, dead.First[v])
+		if own := d.nameFor(v, dead.Files(v)); d.IsWithdrawn(own) {
+			d.lowerFirst(own, dead.First[v])
+		}
 	}
 	d.keepAlarms(dead.Holds)
 	d.buryGuards(dead)

@@ -51,6 +51,7 @@ type Patch struct {
 	Consent     *Consent                      `json:"consent,omitempty"`
 	Alone       *time.Duration                `json:"alone,omitempty"`
 	Rejoined    map[fleet.PlantID]plan.Runs   `json:"rejoined,omitempty"`
+	Namesakes   map[fleet.PlantID]Namesakes   `json:"namesakes,omitempty"`
 	// A nil value in Unconfirmed deletes its key.
 	Unconfirmed map[fleet.PlantID]*Unconfirmed `json:"unconfirmed,omitempty"`
 	// BuriedHeads are added to the list.
@@ -151,6 +152,7 @@ func (s *State) assign(p Patch) {
 	s.index.noteTargets(p.Targets)
 	s.Unconfirmed = overlay(s.Unconfirmed, p.Unconfirmed, nilKeys(p.Unconfirmed)...)
 	s.Rejoined = overlay(s.Rejoined, p.Rejoined)
+	s.Namesakes = overlay(s.Namesakes, p.Namesakes)
 	s.Models = overlay(s.Models, p.Models)
 	s.Rollouts = overlay(s.Rollouts, p.Rollouts)
 	s.Withdrawn = overlay(s.Withdrawn, p.Withdrawn)

@@ -37,7 +37,9 @@ func (s *State) addLastModels(p *plan.Plan) {
 			if line.Plant() != p.Plant {
 				continue
 			}
-			for _, r := range without(good, func(r plan.Release) bool { return s.IsWithdrawn(r.Version) || s.Models[r.Version].Version == "" }) {
+			for _, r := range without(good, func(r plan.Release) bool {
+				return s.IsWithdrawn(r.Version) || s.HasNamesake(p.Plant, r.Version) || s.Models[r.Version].Version == ""
+			}) {
 				p.Models[r.Version] = s.Models[r.Version].Model
 			}
 		}

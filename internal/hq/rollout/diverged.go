@@ -54,9 +54,11 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 		d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: next}})
 		d.detail("%s", WhyDiverged(c.Plant))
 	}
-	d.buryWithdrawals(p.Withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
+	withdrawn := without(p.Withdrawn, func(v plan.Version) bool { return d.WithdrewNamesake(v, p.Withdrawals) })
+	d.buryWithdrawals(withdrawn, p.Withdrawals, fmt.Sprintf("rolled back, as the plan of %s shows", c.Plant))
 	d.extendMissedWithdrawals(p)
 	d.keepLostVersions(p)
+	d.keepNamesakes(p)
 	for _, v := range d.withdrawals() {
 		d.nameDivergedTwins(v)
 	}
@@ -64,13 +66,25 @@ func (c Diverge) decide(d *draft) error { //nolint:unparam // Command needs the 
 	d.keepAlarms(p.Holds)
 	// What Heard will bring is left to it, since it also tells the history and pauses the rollout.
 	c.keepOwnStops(d, without(c.Locals, func(l plan.Local) bool { return len(before.Unheard(c.Plant, plan.Locals{l})) > 0 }))
+	d.noteAlarms()
 	d.endAsIn(p)
 	for i, v := range first(p.Versions(), len(p.First)) {
 		if p.First[i] > 0 {
 			d.lowerFirst(v, p.First[i])
+			d.lowerFirst(cmp.Or(d.NameIn(c.Plant, v), v), p.First[i])
 		}
 	}
 	return nil
+}
+
+// noteAlarms gives each alarm that the change has taken over an entry in its version's history.
+func (d *draft) noteAlarms() {
+	for _, h := range d.Holds {
+		if h.Unanswered() && slices.Contains(d.entry.Held, h.Hold) {
+			summary := notePrefix + DescribeHold(h.Hold, h.Ground) + ", so it is held"
+			d.notes = append(d.notes, &api.Entry{Time: d.entry.Time, By: d.entry.By, Action: api.ActionNote, Version: h.Version, Summary: summary})
+		}
+	}
 }
 
 // keepLostVersions records the plan's versions that HQ has lost. Nodes may serve them long after a rejoin, so rollbacks must
@@ -233,17 +247,19 @@ func (c Rejoin) compare(d *draft, ours *plan.Plan) error {
 	theirs := &fleet.File{Fleet: fleet.Fleet{Settings: c.Plan.Settings, Plants: []fleet.Plant{rosterOf(c.Plan)}}}
 	next := &fleet.File{Fleet: fleet.Fleet{Settings: ours.Settings, Plants: []fleet.Plant{rosterOf(ours)}}}
 	d.entry.Details = theirs.Diff(next)
-	for _, v := range slices.Sorted(maps.Keys(c.Plan.Models)) {
-		if !d.Files(v).Same(c.Plan.Files(v)) && !d.IsWithdrawn(v) {
-			return refused("%s names other files in %s than at HQ: publish the right files under a new name, and run 'kestrel rollback %[1]s --to NAME' first", v, c.Plant)
-		}
+	for _, v := range slices.Sorted(maps.Keys(d.Namesakes[c.Plant])) {
+		d.sayNamesake(c.Plant, v)
+	}
+	ended := func(r plan.Release) bool {
+		own := d.NameIn(c.Plant, r.Version)
+		return d.IsWithdrawn(r.Version) || d.IsWithdrawn(own) || d.WithdrawnIn(c.Plant, own)
 	}
 	meant, stopped, moves := fleet.NewScopes(c.Retire...), []fleet.LineID{}, map[fleet.LineID]string{}
 	for _, line := range c.Plan.Lines {
 		keepsNodes := keepsCapacity(line.Line, ours.Line(line.ID))
 		var changes []string
 		for _, t := range line.AllTracks() {
-			has, will := plan.Releases(d.usable(c.Plant, t.Good)).Head().Version, d.Releases(t.Model.On(line.ID)).Head().Version
+			has, will := plan.Releases(without(t.Good, ended)).Head().Version, d.Releases(t.Model.On(line.ID)).Head().Version
 			if offer, offered := d.LateOffer(t.Model.On(line.ID)); offered {
 				will = offer.Version
 			}

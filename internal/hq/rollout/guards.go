@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"fmt"
 	"slices"
 
 	"kestrel/internal/api"
@@ -80,26 +79,4 @@ func (d *draft) nameStopped(v plan.Version, files plan.Files) plan.Version {
 		d.recordLost(api.ModelRecord{Version: v, Published: d.entry.Time}, files)
 	}
 	return v
-}
-
-// nameFor returns HQ's name for another history's version, which is longer if HQ has given that one to other files.
-func (s *State) nameFor(v plan.Version, files plan.Files) plan.Version {
-	if _, taken := s.Models[v]; taken && !s.Files(v).Same(files) {
-		return plan.Version(fmt.Sprintf("%.50s.%.12s", v, files.Digest))
-	}
-	return v
-}
-
-// inOwnNames returns a plant's decisions under HQ's names, which can differ if the plant has diverged.
-func (s *State) inOwnNames(plant fleet.PlantID, locals plan.Locals) plan.Locals {
-	if !s.HasDiverged(plant) {
-		return locals
-	}
-	locals = slices.Clone(locals)
-	for i, l := range locals {
-		if files, listed := s.Unconfirmed[plant].Files[l.Version]; listed && (l.Kind != plan.Remembered || !s.IsWithdrawn(l.Version)) {
-			locals[i].Version = s.nameFor(l.Version, files)
-		}
-	}
-	return locals
 }

@@ -1,12 +1,14 @@
 package rollout
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestFilesThatALostHistoryHasStoppedStaySoWhenTheyArePublishedAgain(t *testing.T) {
@@ -28,7 +30,7 @@ func TestFilesThatALostHistoryHasStoppedStaySoWhenTheyArePublishedAgain(t *testi
 				if !s.alarmOn("p1/l1", "again") && !s.WithdrawnIn("p1", "again") {
 					t.Errorf("after %s beside HQ's %s, the %s is lost", name, own.Version, stop.Kind)
 				}
-				if s.alarmOn("p1/l1", own.Version) || s.WithdrawnIn("p1", own.Version) {
+				if s.alarmOn("p1/l1", own.Version) || slices.ContainsFunc(s.Locals["p1"], func(l plan.Local) bool { return s.ends(l, own.Version) }) {
 					t.Errorf("after %s, the %s stops HQ's %s", name, stop.Kind, own.Version)
 				}
 			}
@@ -68,14 +70,46 @@ func TestADivergedPlantsProofWithdrawsTheFilesOfALostVersion(t *testing.T) {
 	}
 }
 
-func TestNoPlantRejoinsAnHQThatHasGivenItsVersionsNameToOtherFiles(t *testing.T) {
+func TestNoPlanGivesAPlantOtherFilesUnderTheNameOfItsLostVersion(t *testing.T) {
 	s, shown := lostV9(t)
 	namesake := publish("other")
 	namesake.Version = "v9"
 	says(t, commit(t, s, Diverge{shown}), namesake, ErrBadInput, "already names other files")
 	s = commit(t, s, namesake)
-	says(t, s, Rejoin{Divergence: shown}, ErrRefused, "names other files in p1")
-	commit(t, s, Rollback{Version: "v9"}, Rejoin{Divergence: shown})
+	started := commit(t, s, start(t, "version: v9"))
+	promoted := started
+	for promoted.Rollouts["v9"].Phase.Active() {
+		promoted = commit(t, promoted, judgement(promoted, "v9", gate.Advance))
+	}
+	for name, s := range map[string]*State{"published": s, "started": started, "promoted": promoted} {
+		after, result, err := s.Enact(request(Rejoin{Divergence: shown}))
+		if err != nil || !slices.Contains(result.Details, WhyNamesake("p1", "v9")) || !strings.Contains(fmt.Sprint(result.Details), "serve v1 in the place of v9") {
+			t.Fatalf("with HQ's v9 %s, the rejoin gives %q, %v", name, result.Details, err)
+		}
+		if p := after.Plan("p1"); p.Files("v9") != (plan.Files{}) || p.Lines[0].Candidate != nil || p.Lines[0].Good[0].Version != "v1" {
+			t.Errorf("with HQ's v9 %s, the plan has %+v", name, p.Lines)
+		}
+	}
+	s = commit(t, s, Rejoin{Divergence: shown})
+	if _, _, err := s.Enact(request(start(t, "version: v9"))); err == nil || !strings.Contains(err.Error(), "publish --from v9") {
+		t.Errorf("a later start gives %v", err)
+	}
+	if s = commit(t, s, Republish{From: "v9", Version: "v9b"}, start(t, "version: v9b")); s.Plan("p1").Lines[0].Candidate == nil {
+		t.Error("the plant does not get the files under a new name")
+	}
+}
+
+func TestALostRollbackSparesHQsNamesake(t *testing.T) {
+	old, namesake := founded(t, grid(2, 1)), publish("other")
+	namesake.Version = "v9"
+	lost := commit(t, old, publish("v9"), start(t, "version: v9"), Rollback{Version: "v9"})
+	shown := Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}
+	for _, first := range []Command{Diverge{shown}, Bury{Plant: "p1", Copy: lost}} {
+		s := commit(t, old, Open{Run: 2, Foreign: lost.Epoch}, namesake, first, Rejoin{Divergence: shown})
+		if s.IsWithdrawn("v9") || !s.WithdrawnFiles().End(lost.Files("v9")) || !slices.Contains(s.Plan("p1").Withdrawn, "v9") || !s.WithdrawnIn("p1", "v9") {
+			t.Errorf("after a %T, HQ has withdrawn %v, and the plan %v", first, s.withdrawals(), s.Plan("p1").Withdrawn)
+		}
+	}
 }
 
 // call commits what the leader does when a plant that has diverged calls: first its plan, and then its decisions.
@@ -115,8 +149,12 @@ func TestADivergedPlantsPlanBringsItsHoldOfALostVersion(t *testing.T) {
 	lost := commit(t, old, publish("v9"), start(t, "version: v9"))
 	alarm := plan.Hold{Version: "v9", Since: lost.Rollouts["v9"].Since, Scope: "p1"}.Local(plan.GroundSurge)
 	shown := Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}, Locals: plan.Locals{alarm}}
-	if s := commit(t, old, Open{Run: 2, Foreign: lost.Epoch}, Diverge{shown}, publish("v9")); !s.alarmOn("p1/l1", "v9") {
+	s := commit(t, old, Open{Run: 2, Foreign: lost.Epoch}, Diverge{shown}, Diverge{shown}, publish("v9"))
+	if !s.alarmOn("p1/l1", "v9") {
 		t.Error("the hold is lost")
+	}
+	if told := without(s.History, func(e *api.Entry) bool { return e.Version != "v9" || !strings.Contains(e.Summary, "it is held") }); len(told) != 1 {
+		t.Errorf("the hold has %d entries", len(told))
 	}
 }
 
@@ -143,12 +181,39 @@ func TestASuspensionOfALostVersionSparesHQsNamesake(t *testing.T) {
 	}
 }
 
+func TestASuspensionOfALostVersionIsDecidedAlthoughItsNamesakeIsWithdrawn(t *testing.T) {
+	s, shown := lostV9(t)
+	namesake := publish("other")
+	namesake.Version = "v9"
+	order := plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v9"}, By: "ann", Epoch: shown.Plan.Epoch}.Stopping(shown.Plan.Files("v9"))
+	s = commit(t, s, namesake, Rollback{Version: "v9"}, Diverge{shown})
+	for _, refusal := range []string{"", "the session has been ended"} {
+		req, due := s.Settle(order, refusal)
+		if !due {
+			t.Fatal("the order counts as settled")
+		}
+		after, _, err := s.Enact(req)
+		if err != nil || after.WithdrawnFiles().End(order.Files()) != (refusal == "") || !commit(t, after, Refuse{Version: "v1"}).Settles(order) {
+			t.Errorf("with the refusal %q, HQ has withdrawn %v, and has the refusals %v: %v", refusal, after.withdrawals(), after.Refusals, err)
+		}
+	}
+}
+
 func TestAPlantCanRejoinWithoutTheRollbackOfHQsNamesake(t *testing.T) {
 	s, shown := lostV9(t)
 	namesake := publish("other")
 	namesake.Version = "v9"
 	s = commit(t, s, namesake, Diverge{shown})
-	s = commit(t, s, Rollback{Version: s.nameFor("v9", shown.Plan.Files("v9"))})
-	_, _, err := s.Enact(request(Rejoin{Divergence: shown}))
-	knownissue.Expect(t, err == nil, "with the plant's files rolled back, the rejoin gives %v", err)
+	rollBack, rejoin := Rollback{Version: s.nameFor("v9", shown.Plan.Files("v9"))}, Rejoin{Divergence: shown}
+	for _, commands := range [][]Command{{rollBack, rejoin}, {rejoin, rollBack}} {
+		after := commit(t, s, commands...)
+		if after.IsWithdrawn("v9") || !slices.Contains(after.Plan("p1").Withdrawn, "v9") || len(after.Unheard("p1", plan.Locals{{Kind: plan.Remembered, Version: "v9"}})) > 0 {
+			t.Errorf("with the %T first, HQ has withdrawn %v, and the plan %v", commands[0], after.withdrawals(), after.Plan("p1").Withdrawn)
+		}
+	}
+	s = commit(t, s, rejoin)
+	s = commit(t, s, Heard{Plant: "p1", Local: s.Unheard("p1", plan.Locals{{Kind: plan.OperatorRollback, Version: "v9"}})[0]})
+	if !s.WithdrawnIn("p1", rollBack.Version) || !s.Plan("p1").Locals.Withdrawn("v9") {
+		t.Errorf("HQ takes the plant's own rollback as %v, and repeats it as %v", s.Locals["p1"], s.Plan("p1").Locals)
+	}
 }

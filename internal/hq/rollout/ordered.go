@@ -17,7 +17,7 @@ const notableDelay = 2 * time.Second
 // it is saved, and several people may have done so.
 func (d *draft) noteSuspensions(req Request) {
 	orders := without(req.Suspensions, func(o plan.Order) bool {
-		return !d.IsWithdrawn(o.Version) || o.By == req.By && req.Time.Sub(o.Time) < notableDelay
+		return !d.fulfils(o.Decision) || o.By == req.By && req.Time.Sub(o.Time) < notableDelay
 	})
 	for _, o := range slices.SortedFunc(slices.Values(orders), func(a, b plan.Order) int { return a.Time.Compare(b.Time) }) {
 		d.detail("%s", hadOrdered(o.Decision))
@@ -35,7 +35,7 @@ func hadOrdered(o plan.Decision) string {
 // Overtook reports whether the version was withdrawn without the leader knowing of this order, so that the history lacks it.
 // Whoever has lost their access writes no history.
 func (s *State) Overtook(o plan.Decision) bool {
-	if o.Kind != plan.Suspension || !s.IsWithdrawn(o.Version) || s.tokenRevoked(o) || s.SessionEnded(o.By, cmp.Or(o.Ending, o.Epoch)) ||
+	if o.Kind != plan.Suspension || !s.fulfils(o) || s.tokenRevoked(o) || s.SessionEnded(o.By, cmp.Or(o.Ending, o.Epoch)) ||
 		slices.ContainsFunc(s.Refusals, func(r plan.Refusal) bool { return r.Voids(o) }) {
 		return false
 	}

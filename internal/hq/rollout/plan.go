@@ -76,7 +76,7 @@ func (s *State) planWith(id fleet.PlantID, tokens, atHQ trust.PlantTokens) *plan
 // track returns a track's releases as its plan has them. That keeps what only the plant has withdrawn: the plant falls back
 // from that by itself, line by line.
 func (s *State) track(line fleet.Line, model fleet.ModelName) plan.Track {
-	releases := s.withoutWithdrawn(s.Good[model][line.ID], s.IsWithdrawn)
+	releases := s.withoutWithdrawn(s.Good[model][line.ID], func(v plan.Version) bool { return s.IsWithdrawn(v) || s.HasNamesake(line.ID.Plant(), v) })
 	head := max(0, slices.IndexFunc(releases, plan.Release.Taken))
 	t := plan.Track{Model: model, Good: releases[head:]}
 	t.Ahead = append(t.Ahead, releases[:head]...)
@@ -125,7 +125,7 @@ func (s *State) addLateOffer(p *plan.Plan, line fleet.LineID, t *plan.Track) {
 func (s *State) addRollout(p *plan.Plan, line fleet.Line, track *plan.Track, r *Rollout) {
 	t, wave := s.Targets[r.Version], r.WaveIn(p.Plant)
 	place, ok := t.Lines[line.ID]
-	if !ok {
+	if !ok || s.HasNamesake(p.Plant, r.Version) {
 		return
 	}
 	p.Models[r.Version] = s.Models[r.Version].Model

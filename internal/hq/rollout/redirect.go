@@ -85,6 +85,8 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		good := d.Fallbacks(model.On(line))
 		switch later, _ := d.Occupant(model.On(line)); {
 		case !leaving[line] && !stuck(line):
+		case d.HasNamesake(line.Plant(), to):
+			whyNot[line] = WhyNamesake(line.Plant(), to)
 		case d.WithdrawnIn(line.Plant(), to):
 			whyNot[line] = "their plant has rolled it back"
 		case others[line]:

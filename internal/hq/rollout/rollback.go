@@ -102,7 +102,7 @@ func (c Rollback) checkFallback(before *State, after *draft, leaving map[fleet.L
 
 // stays reports whether a version in a diverged plant's plan is rolled back neither by HQ nor by that plant.
 func (s *State) stays(plant fleet.PlantID, v plan.Version, ended plan.Withdrawals) bool {
-	return !s.IsWithdrawn(v) && !ended.End(s.Unconfirmed[plant].Files[v]) && !s.WithdrawnIn(plant, v)
+	return !s.IsWithdrawn(v) && !ended.End(s.Unconfirmed[plant].Files[v]) && !s.WithdrawnIn(plant, s.NameIn(plant, v))
 }
 
 // divergedHead returns the index of the first good version that stays on a track of a diverged plant, or -1.

@@ -313,6 +313,9 @@ func (d *draft) initialise(model fleet.ModelName, lines []fleet.Line, v plan.Ver
 	d.raise()
 	for _, scope := range d.Fleet.Cover(chosen) {
 		for line := range d.Fleet.Lines(scope) {
+			if d.HasNamesake(line.ID.Plant(), v) {
+				return BadInput("%s has no good version, and %s", line.ID, WhyNamesake(line.ID.Plant(), v))
+			}
 			if d.WithdrawnIn(line.ID.Plant(), v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
 			}

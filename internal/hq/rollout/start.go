@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -152,11 +153,20 @@ func (s *State) refusingPlants(spec Spec) (plants []fleet.Scope) {
 }
 
 func (s *State) leftOutNote(spec Spec) string {
-	if plants := s.refusingPlants(spec); len(plants) > 0 {
-		return fmt.Sprintf("the rollout leaves out %s, where %s was rolled back: after a false alarm, use model publish --from %s",
-			prose.Some(plants), s.withTwins(spec.Version), spec.Version)
+	var notes []string
+	var plants []fleet.Scope
+	for _, scope := range s.refusingPlants(spec) {
+		if plant := fleet.PlantID(scope); s.HasNamesake(plant, spec.Version) {
+			notes = append(notes, fmt.Sprintf("the rollout leaves out %s: %s", plant, WhyNamesake(plant, spec.Version)))
+		} else {
+			plants = append(plants, scope)
+		}
 	}
-	return ""
+	if len(plants) > 0 {
+		notes = append(notes, fmt.Sprintf("the rollout leaves out %s, where %s was rolled back: after a false alarm, use model publish --from %s",
+			prose.Some(plants), s.withTwins(spec.Version), spec.Version))
+	}
+	return strings.Join(notes, "; ")
 }
 
 func (s *State) prepare(spec Spec) (*Rollout, *Targets, error) {

@@ -75,6 +75,8 @@ type State struct {
 	BuriedHeads []plan.Head `json:"buried_heads,omitempty"`
 	// Rejoined has the plans of other histories that a person has let HQ replace.
 	Rejoined map[fleet.PlantID]plan.Runs `json:"rejoined,omitempty"`
+	// Namesakes has the names that stand for other files in a plant than here.
+	Namesakes map[fleet.PlantID]Namesakes `json:"namesakes,omitempty"`
 	// Unconfirmed has the plants that have yet to show, since HQ opened, that all their plans are from this history.
 	Unconfirmed map[fleet.PlantID]*Unconfirmed `json:"unconfirmed,omitempty"`
 	// Rescue is set from a restore or a forced start until HQ opens.

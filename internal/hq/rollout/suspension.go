@@ -33,7 +33,7 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 		if o.Files().Same(s.Files(v)) {
 			continue
 		}
-		if next, _, err := after.Enact(Request{By: o.By, Time: o.Time, Command: Rollback{Version: o.Version}}); err == nil {
+		if next, _, err := after.Enact(Request{By: o.By, Time: o.Time, Command: Rollback{Version: s.nameFor(o.Version, o.Files())}}); err == nil {
 			after = next
 		}
 	}
@@ -51,16 +51,18 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 
 // Settles reports whether the state has decided the suspension.
 func (s *State) Settles(d plan.Decision) bool {
-	return s.IsWithdrawn(d.Version) || slices.ContainsFunc(s.Refusals, func(r plan.Refusal) bool { return r.Voids(d) })
+	return s.fulfils(d) || slices.ContainsFunc(s.Refusals, func(r plan.Refusal) bool { return r.Voids(d) })
+}
+
+// fulfils reports whether HQ has withdrawn both the suspension's name and its files.
+func (s *State) fulfils(d plan.Decision) bool {
+	return s.IsWithdrawn(d.Version) && s.IsWithdrawn(s.nameFor(d.Version, d.Files()))
 }
 
 // Settle returns the request by which the leader decides a suspension, if that is due. refusal is what HQ has
 // answered to its request already, or "".
 func (s *State) Settle(d plan.Decision, refusal string) (Request, bool) {
-	v := d.Version
-	if d.Digest != (plan.Digest{}) {
-		v = s.nameFor(v, d.Files())
-	}
+	v := s.nameFor(d.Version, d.Files())
 	// A version that a restore has forgotten comes back with the plant's plan. Until then the order stands.
 	if _, known := s.Models[v]; !known || s.Settles(d) {
 		return Request{}, false
@@ -102,7 +104,7 @@ type Refuse struct {
 }
 
 func (c Refuse) decide(d *draft) error { //nolint:unparam // Command needs the result
-	if d.IsWithdrawn(c.Version) {
+	if d.withdrawnInAllSenses(c.Version) {
 		return nil
 	}
 	refusal := plan.Refusal{Token: d.entry.By, Version: c.Version, Epoch: max(d.raise(), c.Issued+1)}
@@ -110,7 +112,7 @@ func (c Refuse) decide(d *draft) error { //nolint:unparam // Command needs the r
 	for _, r := range d.Refusals {
 		if r.Token == refusal.Token && r.Version == refusal.Version {
 			refusal.Epoch = max(refusal.Epoch, r.Epoch)
-		} else if !d.IsWithdrawn(r.Version) {
+		} else if !d.withdrawnInAllSenses(r.Version) {
 			others = append(others, r)
 		}
 	}
@@ -121,4 +123,14 @@ func (c Refuse) decide(d *draft) error { //nolint:unparam // Command needs the r
 	}
 	d.detail("%s", c.Why)
 	return nil
+}
+
+// withdrawnInAllSenses reports whether v is withdrawn, and each lost version of that name too. No order for it then needs a refusal.
+func (s *State) withdrawnInAllSenses(v plan.Version) bool {
+	for own := range s.Models {
+		if !s.IsWithdrawn(own) && s.nameFor(v, s.Files(own)) == own {
+			return false
+		}
+	}
+	return s.IsWithdrawn(v)
 }

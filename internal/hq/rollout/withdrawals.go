@@ -78,9 +78,9 @@ func (s *State) ends(l plan.Local, v plan.Version) bool {
 	return l.Withdraws() && (l.Version == v || s.SameFiles(l.Version, v) && s.Files(l.Version).Ends(s.Files(v)))
 }
 
-// WithdrawnIn reports whether a plant has rolled back the version's files by itself.
+// WithdrawnIn reports whether a plant has rolled back the version's files by itself, or cannot run it for a namesake.
 func (s *State) WithdrawnIn(plant fleet.PlantID, v plan.Version) bool {
-	return slices.ContainsFunc(s.Locals[plant], func(l plan.Local) bool { return s.ends(l, v) })
+	return s.HasNamesake(plant, v) || slices.ContainsFunc(s.Locals[plant], func(l plan.Local) bool { return s.ends(l, v) })
 }
 
 // addWithdrawals needs the plan's Models. It names each of them that the plant has rolled back, since the plan may lack
@@ -107,6 +107,7 @@ func (s *State) addWithdrawals(p *plan.Plan) {
 			}
 		}
 	}
+	s.addPlantsNames(p)
 }
 
 // SameFiles reports whether two names stand for one model.

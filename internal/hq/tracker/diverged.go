@@ -73,9 +73,19 @@ func (t *Tracker) diverged(s *rollout.State, id fleet.PlantID) bool {
 	})
 }
 
-// awaitsPlan reports whether the plant has diverged, and HQ has yet to record which files its versions' names stand for.
-func (t *Tracker) awaitsPlan(s *rollout.State, id fleet.PlantID) bool {
-	return !s.HasDiverged(id) && t.diverged(s, id)
+// awaitsPlan reports whether the plant has diverged, and HQ has yet to record which files the decision's version stands for.
+// A remembered rollback waits only for a plan that is at hand, or if it is known to be of other files than HQ's.
+func (t *Tracker) awaitsPlan(s *rollout.State, id fleet.PlantID, l plan.Local) bool {
+	switch p := t.plant(id); {
+	case !t.diverged(s, id):
+		return false
+	case l.Kind != plan.Remembered:
+		return !s.HasDiverged(id)
+	case s.WithdrewNamesake(l.Version, p.withdrawals):
+		return !s.HasDiverged(id) || !p.weighedForeign
+	default:
+		return !s.HasDiverged(id) && p.shown != nil
+	}
 }
 
 // divergencesDue returns a change for each plan that the plant has shown. Later exchanges bring it again, if that fails.
@@ -83,7 +93,7 @@ func (t *Tracker) divergencesDue(s *rollout.State, id fleet.PlantID) (due []roll
 	p := t.plant(id)
 	for _, shown := range p.unweighed {
 		if d := t.Divergence(s, id); d.Plan != nil {
-			d.Plan = shown
+			d.Plan, p.weighedForeign = shown, p.weighedForeign || !s.Knows(id, shown.Point())
 			due = append(due, rollout.Request{By: api.ByPlant(id), Command: rollout.Diverge{Divergence: d}})
 		}
 	}

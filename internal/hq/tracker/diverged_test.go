@@ -11,7 +11,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 // diverged returns the standard fleet on v2, with plans from a history whose last change HQ has lost.
@@ -88,5 +87,7 @@ func TestARollbackThatADivergedPlantRemembersSparesHQsNamesake(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	knownissue.Expect(t, !s.state.IsWithdrawn("v9"), "HQ has withdrawn %v", slices.Sorted(maps.Keys(s.state.Withdrawn)))
+	if s.state.IsWithdrawn("v9") || !s.state.WithdrawnFiles().End(s.plants["p01"].plan.Files("v9")) {
+		t.Errorf("HQ has withdrawn %v", slices.Sorted(maps.Keys(s.state.Withdrawn)))
+	}
 }

@@ -151,7 +151,9 @@ func (f *forecast) addLink(plant fleet.PlantID, measured fleet.BitRate) {
 		link.Seconds = 8 * float64(f.Size) / float64(link.Rate)
 	}
 	f.Links = append(f.Links, link)
-	if f.s.WithdrawnIn(plant, f.Version) {
+	if f.s.HasNamesake(plant, f.Version) {
+		f.warn("%s", rollout.WhyNamesake(plant, f.Version))
+	} else if f.s.WithdrawnIn(plant, f.Version) {
 		f.warn("%s has rolled back %s by itself, and will not run it: list it under except", plant, f.Version)
 	}
 }

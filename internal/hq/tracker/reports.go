@@ -54,6 +54,10 @@ type plant struct {
 	shown *plan.Plan
 	// unweighed has all that it has shown since the last step.
 	unweighed []*plan.Plan
+	// weighedForeign says that a step has taken one from another history.
+	weighedForeign bool
+	// withdrawals has the files behind the rollbacks that it remembers.
+	withdrawals plan.Withdrawals
 	// rate is the speed of the latest download.
 	rate fleet.BitRate
 	// clones has the names under which two machines have been heard at once, with the key that held each.
@@ -88,6 +92,7 @@ func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
 		p.agents = slices.Insert(p.agents, i, &agent{number: a.Agent, taken: never})
 	}
 	g := p.agents[i]
+	p.withdrawals = p.withdrawals.With(a.Report.Withdrawals...)
 	// A local decision stays true however old the report that brings it.
 	if !slices.Equal(g.locals, a.Report.Locals) {
 		g.locals, p.unheard = a.Report.Locals, s.Unheard(a.Plant, slices.Concat(p.unheard, a.Report.Locals))

@@ -247,7 +247,7 @@ func (in *inspection) checkNode(n *account.Node, runs bool, counted time.Duratio
 }
 
 func (in *inspection) withdrew(id fleet.NodeID) bool {
-	return len(in.s.Locals) > 0 && in.s.WithdrawnIn(id.Plant(), in.r.Version)
+	return len(in.s.Locals)+len(in.s.Namesakes) > 0 && in.s.WithdrawnIn(id.Plant(), in.r.Version)
 }
 
 // stuck says why a node will not show the candidate unless a person acts, and what to do. It returns "" if it may.
@@ -256,6 +256,8 @@ func (in *inspection) stuck(n *account.Node) string {
 	plant, line := fleet.Scope(n.ID.Plant()), fleet.Scope(n.ID.Line())
 	advise := func(scope fleet.Scope, way string) string { return wayWithout(in.s, in.r, scope, way) }
 	switch id, v := n.ID, in.r.Version; {
+	case in.s.HasNamesake(id.Plant(), v):
+		return fmt.Sprintf("%s. To go on, %s", rollout.WhyNamesake(id.Plant(), v), advise(plant, "excuse the plant"))
 	case in.withdrew(id):
 		return fmt.Sprintf("%s has rolled back %s by itself: %s, or roll back everywhere", plant, v, advise(plant, "excuse the plant"))
 	case n.OneSlot && in.s.SetAside(in.r, id.Line()) && !in.hasStandIn(id.Plant()):

@@ -95,6 +95,11 @@ func (u *survey) confirmed(n *account.Node) bool {
 	if n.CopiedSince(u.s.First[u.Version]) && !u.remembered.CoversNode(n.ID) {
 		return false
 	}
+	for theirs, own := range u.s.Namesakes[n.ID.Plant()] {
+		if u.s.Takes(u.Version, own) && !n.Left(theirs, u.Epoch) {
+			return false
+		}
+	}
 	return n.Left(u.Version, u.Epoch) && !u.s.Takes(u.Version, n.Report.Serving)
 }
 
@@ -138,7 +143,7 @@ func (u *survey) countLine(roster fleet.Line) {
 	refusal := ""
 	for i := range line.Nodes {
 		n := &line.Nodes[i]
-		reported := u.s.SameFiles(n.Report.Serving, u.Version)
+		reported := n.Report.Serving == u.Version || u.s.SameFiles(u.s.NameIn(n.ID.Plant(), n.Report.Serving), u.Version)
 		byRoster := !u.s.MayHaveOtherRoster(n.ID.Plant())
 		if !exposed && !reported || byRoster && u.unbuilt(n) {
 			continue
@@ -249,7 +254,9 @@ func (u *survey) retiresWithIt(id fleet.NodeID) bool {
 	p := u.plant(id.Plant())
 	newest, _ := p.newest()
 	return slices.ContainsFunc(p.agents, func(g *agent) bool {
-		serves := slices.ContainsFunc(g.Retiring, func(n health.Retiring) bool { return n.Node == id && u.s.SameFiles(n.Serving, u.Version) })
+		serves := slices.ContainsFunc(g.Retiring, func(n health.Retiring) bool {
+			return n.Node == id && u.s.SameFiles(u.s.NameIn(id.Plant(), n.Serving), u.Version)
+		})
 		return serves && (g.taken == newest || u.contact(u.s, p, g.taken, u.now).Fresh())
 	})
 }

@@ -99,7 +99,7 @@ func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores [
 		p := t.plants[id]
 		p.unheard = s.Unheard(id, p.unheard)
 		for _, l := range p.unheard {
-			if t.awaitsPlan(s, id) && l.Kind != plan.Remembered {
+			if t.awaitsPlan(s, id, l) {
 				continue
 			}
 			request := rollout.Request{By: api.ByPlant(id), Command: rollout.Heard{Plant: id, Local: l, Evidence: t.evidenceFor(s, l, now)}}

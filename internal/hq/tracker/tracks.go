@@ -139,6 +139,11 @@ func (u *unsound) follow(s *rollout.State) {
 			u.survey(fleet.Scope(plant))
 		}
 	}
+	for plant, names := range s.Namesakes {
+		if len(names) != len(old.Namesakes[plant]) {
+			u.survey(fleet.Scope(plant))
+		}
+	}
 	for v := range s.Withdrawn {
 		if old.IsWithdrawn(v) {
 			continue

@@ -111,6 +111,11 @@ func (w *world) live(id fleet.PlantID) {
 	a.Report.Agent = health.Agent{Beacon: p.confirmed.Beacon, ClockUnix: w.wall.Add(p.skew).Unix(), RoundTrip: p.roundTrip}
 	a.Report.Agent.Boot, a.Report.Agent.Exchange = 1, 1
 	a.Report.Locals = slices.Clone(p.locals)
+	for _, l := range p.locals {
+		if l.Kind == plan.Remembered && p.plan != nil {
+			a.Report.Withdrawals = a.Report.Withdrawals.With(p.plan.Files(l.Version))
+		}
+	}
 	if p.plan != nil {
 		a.Report.Agent.Epoch, a.Report.Agent.Mark = p.plan.Epoch, p.plan.Point().Mark
 		a.Report.Agent.Run = p.plan.Run

@@ -5,6 +5,7 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ type Memory struct {
 	fence.Memory
 	// Known lists the versions that recent plans have named. No other name may leave the plant.
 	Known []plan.Version `json:"known,omitempty"`
+	// Dropped has the files of those that the plan in force no longer lists. A node that cannot swap may still serve one.
+	Dropped map[plan.Version]plan.Files `json:"dropped,omitempty"`
 	// Audit has the plant's latest decisions, settled or not, oldest first.
 	Audit    []plan.Decision `json:"audit,omitempty"`
 	auditSum uint64
@@ -141,9 +144,33 @@ func (a *Agent) Take(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 			a.memory.Known = append([]plan.Version{l.Version}, a.memory.Known...)
 		}
 	}
+	a.keepDropped(last)
 	a.recallWithdrawals()
 	a.nameTwins()
 	a.changed()
+}
+
+// keepDropped renews Dropped after the plan that was in force last, which may be nil.
+func (a *Agent) keepDropped(last *plan.Plan) {
+	if last == nil {
+		return
+	}
+	dropped := map[plan.Version]plan.Files{}
+	for _, v := range a.memory.Known {
+		if files := cmp.Or(last.Files(v), a.memory.Dropped[v]); !a.lists(v) && files != (plan.Files{}) && !slices.Contains(a.memory.Withdrawn, v) {
+			dropped[v] = files
+		}
+	}
+	a.memory.Dropped = dropped
+}
+
+// Files returns those of a version that the plan lists, or that a recent one did and HQ has not withdrawn.
+func (a *Agent) Files(v plan.Version) (_ plan.Files, known bool) {
+	if a.lists(v) {
+		return a.memory.Plan.Files(v), true
+	}
+	files, known := a.memory.Dropped[v]
+	return files, known
 }
 
 func (a *Agent) changed() {

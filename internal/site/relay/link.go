@@ -105,6 +105,9 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		if a.fitToLeave(l) {
 			e.Report.Locals = append(e.Report.Locals, l)
 		}
+		if l.Kind == plan.Remembered {
+			e.Report.Withdrawals = a.memory.Withdrawals
+		}
 	}
 	return e
 }

@@ -17,8 +17,8 @@ func (a *Agent) Decide(d plan.Decision) (recorded plan.Decision, fresh bool) {
 		return a.memory.Orders[i].Decision, false
 	}
 	d.Epoch = a.memory.Epoch()
-	if (d.Withdraws() || d.Kind == plan.Held) && a.memory.Plan != nil {
-		d = d.Stopping(a.memory.Plan.Files(d.Version))
+	if files, known := a.Files(d.Version); known && (d.Withdraws() || d.Kind == plan.Held) {
+		d = d.Stopping(files)
 	}
 	if d.Permission() {
 		return d, a.record(d)
