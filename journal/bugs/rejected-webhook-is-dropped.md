@@ -11,6 +11,9 @@ That first fix kept only 64. Beyond those, the feed now keeps a place in the his
 
 **Test.** `TestARejectedEventIsKeptAndHoldsUpNoLaterOne`, which had asserted the drop, and `TestNoRejectedEventIsDropped`.
 
-**Cost.** A receiver that answers 400 to unknown types now raises `KestrelWebhookFailing`. The feed has one more stored field, which a replica of release 4 drops. Deferred events get new ids, and every standing alarm is told again after them.
+**Cost.** A receiver that answers 400 to unknown types now raises `KestrelWebhookFailing`. The feed has one more stored field, which a replica of release 4 drops. Deferred events get new ids.
 
 **What a tester broke.** A model showed that a rollback's event was then deferred for good behind events that the receiver never takes, and that a line's alarm which came and went was lost. Both now have room of their own. `TestARejectedRollbackOrAlarmIsRetriedBehindEventsThatAreNeverTaken`.
+That kept an alarm's first beginning and end, so one that began again looked ended, and silences, warnings and blocks still waited for good. Each now keeps its last beginning and end, and only the history's events are deferred. `TestAReceiverEndsUpWithEachAlarmsStateBehindEventsThatItNeverTakes`.
+
+**Why order yields.** While a receiver refuses an event, HQ can keep the order or deliver the next rollback's, but not both.

@@ -128,7 +128,7 @@ func (f Feeds) Mark(s *rollout.State) *rollout.State {
 		if feed.Webhook != hook.Since {
 			feed = begin(s, hook)
 		}
-		hook.Told, hook.Alarms, hook.Rejected = feed.Seen, feed.With(feed.Earlier).With(feed.Deferred.Alarms), encodeRejected(feed.Rejected)
+		hook.Told, hook.Alarms, hook.Rejected = feed.Seen, feed.With(feed.Earlier), encodeRejected(feed.Rejected)
 		switch {
 		case feed.Gone:
 			hook.Told = 0

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"kestrel/internal/hq/rollout"
-	"kestrel/internal/hq/trust"
 	"kestrel/internal/platform/prose"
 )
 
@@ -53,7 +52,7 @@ func (c *courier) resend(ctx context.Context, messages []Message, skip []string)
 	return left
 }
 
-// Deferred lets a feed work out again any number of rejected events.
+// Deferred lets a feed work out again any number of rejected events of the history.
 type Deferred struct {
 	// Types has the types of those events. Without any, nothing is deferred.
 	Types []Type `json:"types,omitempty"`
@@ -61,29 +60,61 @@ type Deferred struct {
 	Seen  uint64 `json:"seen"`
 	Told  int    `json:"told,omitempty"`
 	Until uint64 `json:"until,omitempty"`
-	// Alarms has all whose end may be among them.
-	Alarms trust.Alarms `json:"alarms,omitzero"`
 }
 
 func (f Feed) isFull() bool { return len(f.Rejected) >= maxRejected }
 
-// hasRoomFor gives rollbacks room of their own, since a receiver may never take the others. It also keeps one of each of a
-// line's alarms, which cannot be worked out again once they have ended.
-func (f Feed) hasRoomFor(e Event) bool {
-	alike := 0
-	for _, m := range f.Rejected {
-		if kept := m.Event; kept.Type == e.Type && kept.Data.Line == e.Data.Line && kept.Data.Model == e.Data.Model && kept.Data.Sign == e.Data.Sign {
-			alike++
-		}
-	}
-	room := map[Type]int{RolledBack: maxRejected, PlantRolledBack: maxRejected, LineAlarm: 1, LineAlarmEnded: 1}
-	return !f.isFull() || alike < room[e.Type]
+// hasRoomFor gives rollbacks room of their own, since a receiver may never take the others.
+func (f Feed) hasRoomFor(kind Type) bool {
+	alike := slices.DeleteFunc(slices.Clone(f.Rejected), func(m Message) bool { return m.Event.Type != kind })
+	return !f.isFull() || (kind == RolledBack || kind == PlantRolledBack) && len(alike) < maxRejected
 }
 
-// setAside keeps a rejected message, or defers its event if there is no room.
+// turn is the beginning or the end of one alarm.
+type turn struct {
+	kind  Type
+	alarm string
+}
+
+// turns returns none for an event of the history.
+func (e Event) turns() (turns []turn) {
+	switch e.Type {
+	case LineAlarm, LineAlarmEnded, PlantWarning, WarningEnded:
+		return []turn{{e.Type, e.Data.Summary}}
+	case Blocked, Unblocked:
+		return []turn{{e.Type, string(e.Data.Version)}}
+	case PlantSilent, SilenceEnded:
+		for _, id := range e.Data.Plants {
+			turns = append(turns, turn{e.Type, string(id)})
+		}
+	}
+	return turns
+}
+
+// lastTurns leaves out the messages on alarms that later ones repeat, so the fleet's size bounds the rest.
+func lastTurns(messages []Message) (kept []Message) {
+	seen := map[turn]bool{}
+	for _, m := range slices.Backward(messages) {
+		turns, before := m.Event.turns(), len(seen)
+		for _, t := range turns {
+			seen[t] = true
+		}
+		if len(turns) == 0 || len(seen) > before {
+			kept = append(kept, m)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// setAside keeps a rejected message. If there is no room, it keeps each alarm's last beginning and end, and defers other events.
 func (f Feed) setAside(m Message) Feed {
-	if f.hasRoomFor(m.Event) {
-		f.Rejected = append(slices.Clip(f.Rejected), m)
+	switch all := append(slices.Clip(f.Rejected), m); {
+	case f.hasRoomFor(m.Event.Type):
+		f.Rejected = all
+		return f
+	case len(m.Event.turns()) > 0:
+		f.Rejected = lastTurns(all)
 		return f
 	}
 	if !slices.Contains(f.Deferred.Types, m.Event.Type) {
@@ -94,15 +125,14 @@ func (f Feed) setAside(m Message) Feed {
 	return f
 }
 
-// nextDeferred returns the next deferred event once there is room for it. After the history's last, every alarm is told
-// again. While there is no room, it notes where the feed is, since the next event may have to be deferred.
+// nextDeferred returns the next deferred event once there is room for it. While there is none, it notes where the feed
+// is, since the next event may have to be deferred.
 func (f Feed) nextDeferred(s *rollout.State) (Feed, *Event) {
 	d := &f.Deferred
 	if f.isFull() {
 		if len(d.Types) == 0 {
 			*d = Deferred{Seen: f.Seen, Told: f.Told}
 		}
-		d.Alarms = d.Alarms.With(f.Alarms).With(f.Earlier)
 		return f, nil
 	}
 	if len(d.Types) > 0 {
@@ -112,7 +142,6 @@ func (f Feed) nextDeferred(s *rollout.State) (Feed, *Event) {
 				return f, e
 			}
 		}
-		f.Earlier, f.Alarms = f.Earlier.With(f.Alarms).With(d.Alarms), trust.Alarms{}
 	}
 	*d = Deferred{}
 	return f, nil

@@ -105,8 +105,8 @@ func TestNoRejectedEventIsDropped(t *testing.T) {
 		feed.Rejected = feed.Rejected[n:]
 	}
 	drain(reject)
-	if hook := (Feeds{"chat": feed}).Mark(state).Webhooks["chat"]; hook.Told > 1+maxRejected || len(hook.Alarms.Silent) != 2 {
-		t.Errorf("a backup counts %d entries as told, and has the silences %q", hook.Told, hook.Alarms.Silent)
+	if hook := (Feeds{"chat": feed}).Mark(state).Webhooks["chat"]; hook.Told > 1+maxRejected || len(hook.Rejected) != maxRejected+2 {
+		t.Errorf("a backup counts %d entries as told, and has %d messages", hook.Told, len(hook.Rejected))
 	}
 	takeKept(10)
 	drain(reject)
@@ -115,7 +115,7 @@ func TestNoRejectedEventIsDropped(t *testing.T) {
 	}
 	takeKept(maxRejected)
 	drain(take)
-	if !slices.Equal(taken, append(all, "HQ gets no reports from gone", "HQ no longer misses reports from back")) {
+	if !slices.Equal(taken, slices.Insert(all, maxRejected, "HQ gets no reports from gone", "HQ no longer misses reports from back")) {
 		t.Errorf("the receiver took %q", taken)
 	}
 }
@@ -133,6 +133,34 @@ func TestARejectedRollbackOrAlarmIsRetriedBehindEventsThatAreNeverTaken(t *testi
 		feed := Feed{Rejected: make([]Message, maxRejected)}.setAside(Message{ID: "last", Event: Event{Type: kind}})
 		if !slices.Contains(idsOf(feed.Rejected), "last") {
 			t.Errorf("it is deferred: %+v", feed.Deferred)
+		}
+	}
+}
+
+// The receiver never takes the first messages, and for a while rejects all others too.
+func TestAReceiverEndsUpWithEachAlarmsStateBehindEventsThatItNeverTakes(t *testing.T) {
+	data := Data{Summary: "the same", Version: "v2", Plants: []fleet.PlantID{"p01"}}
+	for begins, ends := range map[Type]Type{LineAlarm: LineAlarmEnded, PlantWarning: WarningEnded, PlantSilent: SilenceEnded, Blocked: Unblocked} {
+		feed := Feed{Rejected: make([]Message, maxRejected)}
+		for i, kind := range slices.Repeat([]Type{begins, ends}, 3) {
+			m := Message{ID: strconv.Itoa(i), Event: Event{Type: kind, Data: data}}
+			feed = feed.setAside(m)
+			if kept := idsOf(feed.Rejected[maxRejected:]); len(kept) != min(i+1, 2) || kept[len(kept)-1] != m.ID {
+				t.Fatalf("after message %d, a %s, the feed has %q", i, kind, kept)
+			}
+		}
+	}
+}
+
+func TestASilenceOfOnePlantReplacesNoneOfSeveral(t *testing.T) {
+	feed := Feed{Rejected: make([]Message, maxRejected)}
+	for i, c := range []struct {
+		plants []fleet.PlantID
+		want   string
+	}{{[]fleet.PlantID{"p01", "p02"}, "0"}, {[]fleet.PlantID{"p01"}, "0 1"}, {[]fleet.PlantID{"p02"}, "1 2"}} {
+		feed = feed.setAside(Message{ID: strconv.Itoa(i), Event: Event{Type: PlantSilent, Data: Data{Plants: c.plants}}})
+		if got := strings.Join(idsOf(feed.Rejected[maxRejected:]), " "); got != c.want {
+			t.Errorf("the feed has %q, want %q", got, c.want)
 		}
 	}
 }
