@@ -62,6 +62,21 @@ class Scratch(torch.nn.Module):
         return self.part + last
 
 
+class Slices(torch.nn.Module):
+    """Fills two rows of a buffer with each part, the second before or after it reads them. The third row is padding."""
+
+    def __init__(self, remembers: bool) -> None:
+        super().__init__()
+        self.remembers = remembers
+        self.rows = torch.nn.Buffer(torch.zeros(3, 2))
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        self.rows[0] = x
+        early = self.rows.sum(0) if self.remembers else 0
+        self.rows[1:2, :] = x
+        return self.rows.sum(0) + early
+
+
 class Mask(torch.nn.Module):
     """Hides some of its input in either mode, as a masked autoencoder does."""
 
@@ -81,6 +96,7 @@ for name, layers in {
     "column": Column(),
     "scratch": Scratch(remembers=False),
     "remembers": Scratch(remembers=True),
+    "learns-into-slices": torch.nn.Sequential(Tally(used=True), Slices(remembers=False)),
     "mask": Mask(),
     "norm": torch.nn.Sequential(torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1)),
     "plain": torch.nn.Sequential(torch.nn.Dropout(0), torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1, track_running_stats=False)),
@@ -91,3 +107,9 @@ for name, layers in {
     for mode in ("train", "eval") if size == 2 else ("eval",):
         program = torch.export.export(layers.train(mode == "train"), (torch.zeros(size),))
         torch.export.save(program, Path(sys.argv[1]) / f"{name}-{mode}.pt2")
+
+for name, layers in ("slices", Slices(remembers=False)), ("late-slice", Slices(remembers=True)):
+    program = torch.export.export(layers, (torch.zeros(2),))
+    torch.export.save(program, Path(sys.argv[1]) / f"{name}.pt2")
+    torch.export.save(program.run_decompositions(), Path(sys.argv[1]) / f"{name}-decomposed.pt2")
+torch.export.save(torch.export.export(Tally(used=True).half(), (torch.zeros(2).half(),)), Path(sys.argv[1]) / "learns-half.pt2")

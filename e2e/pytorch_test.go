@@ -83,10 +83,17 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		{"column-eval", 2, "", "", false}, {"mask-eval", 2, "", "", true}, {"planes-eval", 6, classes, "has the shape [1 2 3]", false},
 		{"clamp-eval", 2, "", "between 0 and 0.4", false}, {"learns-eval", 2, "", "changes the model's total", false}, {"counts-eval", 2, "", "", false},
 		{"scratch-eval", 2, "", "", false}, {"remembers-eval", 2, "", "changes the model's part", false},
+		{"slices", 2, "", "", false}, {"late-slice", 2, "", "changes the model's rows", false},
+		{"slices-decomposed", 2, "", "", false}, {"late-slice-decomposed", 2, "", "changes the model's rows", false},
+		{"learns-half", 2, "", "changes the model's total", false}, {"learns-into-slices-eval", 2, "", "changes the model's 0.total", false},
 	} {
+		datatype := "FP32"
+		if strings.HasSuffix(c.file, "-half") {
+			datatype = "FP16"
+		}
 		must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "random": %t, "options": {"threads": 1},
-			"input": {"name": "x", "datatype": "FP32", "shape": [%d]}, "output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`,
-			c.file, c.random, c.size, c.classes), 0o644))
+			"input": {"name": "x", "datatype": %q, "shape": [%d]}, "output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`,
+			c.file, c.random, datatype, c.size, c.classes), 0o644))
 		model, err := runtime.LoadCandidate(t.Context(), dir, onnxNode)
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s as a candidate: got %v, want %q", c.file, err, c.want)

@@ -6,8 +6,8 @@
 
 **Cause.** The runner objected to any buffer that a run changes.
 
-**Fix.** It leaves out a buffer whose first use in the graph overwrites all of it. Comparing two runs on one input would miss an observer that keeps a maximum.
+**Fix.** It follows the graph, and leaves out each value of a buffer that a run fills before it reads it. The first fix knew only a buffer that is filled at once, and still objected to one that is filled in slices. Comparing two runs on one input would miss an observer that keeps a maximum.
 
 **Test.** `TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot`.
 
-**Cost.** None. A buffer that is filled slice by slice is still objected to.
+**Cost.** None. Places that depend on the part, or that are reached through a reshaped view, count as read.
