@@ -23,7 +23,7 @@ func TestAFileThatListsMillionsOfThingsIsRefusedByName(t *testing.T) {
 		"dimensions":     wrap(many(wrap(nil, shapeDim)), tensorShape, typeTensor, infoType, graphOutput),
 		"external files": many(wrap(location, weightExternal, graphWeight)),
 	} {
-		if _, err := parse(wrap(append(graph, wrap(nil, graphOutput)...), modelGraph)); err == nil || !strings.Contains(err.Error(), "limit") {
+		if _, err := parse("", wrap(append(graph, wrap(nil, graphOutput)...), modelGraph)); err == nil || !strings.Contains(err.Error(), "limit") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

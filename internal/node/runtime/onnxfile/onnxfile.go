@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -124,11 +125,11 @@ func Read(path string) (_ Graph, err error) {
 		}
 		err = errors.Join(err, unix.Munmap(data))
 	}()
-	return parse(data)
+	return parse(filepath.Dir(path), data)
 }
 
-func parse(model []byte) (Graph, error) {
-	r := reader{functions: map[functionID]*scope{}}
+func parse(dir string, model []byte) (Graph, error) {
+	r := reader{dir: dir, functions: map[functionID]*scope{}}
 	graph := r.last(model, modelGraph)
 	weights := map[string]bool{}
 	for weight := range r.each(graph, graphWeight) {
@@ -168,6 +169,7 @@ func parse(model []byte) (Graph, error) {
 
 type reader struct {
 	Graph
+	dir       string
 	malformed bool
 	listed    int
 	functions map[functionID]*scope
@@ -203,19 +205,6 @@ func (r *reader) tensor(info []byte) Tensor {
 		}
 	}
 	return t
-}
-
-func (r *reader) noteExternal(weight []byte) {
-	entries := map[string]string{}
-	for entry := range r.each(weight, weightExternal) {
-		entries[r.keep(r.last(entry, entryKey))] = r.keep(r.last(entry, entryValue))
-	}
-	if location, ok := entries["location"]; ok {
-		// Either may be left out.
-		offset, _ := strconv.ParseUint(entries["offset"], 10, 63)
-		length, _ := strconv.ParseUint(entries["length"], 10, 63)
-		r.External = append(r.External, External{location, offset + length})
-	}
 }
 
 // each yields the values of one field of a message: the contents of a message or string, or the bytes of a number.

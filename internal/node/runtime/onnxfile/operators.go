@@ -80,9 +80,9 @@ func (r *reader) constantTensor(s *scope, name string) []byte {
 	return s.weights[name]
 }
 
-// constant returns the bytes of a weight or Constant that is within the file.
+// constant returns the bytes of a weight or Constant that is small, or within the file.
 func (r *reader) constant(s *scope, name string) (value []byte, known bool) {
-	tensor := r.constantTensor(s, name)
+	tensor := r.withValues(r.constantTensor(s, name))
 	for _, field := range []protowire.Number{weightRaw, weightFloats, weightInts} {
 		if value := r.last(tensor, field); name != "" && value != nil {
 			return value, true

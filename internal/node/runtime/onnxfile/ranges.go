@@ -209,9 +209,9 @@ func (r *reader) floatAttribute(node []byte, name string, otherwise Interval) In
 	return otherwise
 }
 
-// tensorRange bounds a small constant that is within the file.
+// tensorRange bounds a small constant.
 func (r *reader) tensorRange(tensor []byte) Interval {
-	if len(tensor) > maxConstant {
+	if tensor = r.withValues(tensor); len(tensor) > maxConstant {
 		return Unbounded
 	}
 	// Lists of floats have the same bytes as raw data.

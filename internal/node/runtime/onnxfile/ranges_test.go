@@ -49,7 +49,7 @@ func TestRangesAreFollowedThroughFunctionsBranchesAndAttributes(t *testing.T) {
 		"indices":   {operator("TopK", "p", "best", field(nodeOutput, "y")), Unbounded},
 	} {
 		model := slices.Concat(field(modelGraph, graphOf("y", operator("Sigmoid", "x", "p"), c.last)), function("Head", "Neg"), function("Endless", "Endless"))
-		if graph, err := parse(model); err != nil || graph.Ranges["y"] != c.want {
+		if graph, err := parse("", model); err != nil || graph.Ranges["y"] != c.want {
 			t.Errorf("%s: got %v, %v", name, graph.Ranges, err)
 		}
 	}
@@ -76,7 +76,7 @@ func TestQuantizedScalesAndHalfFloatsBoundAnOutput(t *testing.T) {
 		{"DequantizeLinear", "half", "", Unbounded},
 	} {
 		node := operator(c.kind, "x", "y", field(nodeInput, c.second), field(nodeInput, c.third))
-		graph, err := parse(field(modelGraph, weights, field(graphNode, node), field(graphOutput, field(infoName, "y"))))
+		graph, err := parse("", field(modelGraph, weights, field(graphNode, node), field(graphOutput, field(infoName, "y"))))
 		if err != nil || graph.Ranges["y"] != c.want {
 			t.Errorf("%v: got %v, %v", c, graph.Ranges, err)
 		}
