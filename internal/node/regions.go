@@ -102,9 +102,12 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
 	key, size, crops, now := viewKey(model, view), frameSize(view.Frame), !view.Crop.Empty(), r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	known, found := r.usual[key]
-	if !found && crops {
-		known = r.usual[viewKey(model, runtime.View{Crop: view.Crop})] // release 4 saved them without the input's name
+	known := r.usual[key]
+	if crops && view.Input != "" && !view.Stated && !known.admits(size, crops) {
+		// Release 4 saved the sizes of all inputs with one crop together. Each learns which of those are its own.
+		if pooled := r.usual[viewKey(model, runtime.View{Crop: view.Crop})]; pooled.settled() && !pooled.admits(size, crops) {
+			return pooled
+		}
 	}
 	// A crop is right for only the sizes that it was made for, which a plant's people cannot vouch for.
 	if !crops {

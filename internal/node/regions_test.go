@@ -129,6 +129,27 @@ func TestTheSizesThatRelease4SavedStillHold(t *testing.T) {
 	}
 }
 
+func TestEachInputLearnsWhichOfRelease4sSizesAreItsOwn(t *testing.T) {
+	path := filepath.Join(t.TempDir(), regionsFile)
+	if err := durable.Save(path, 1, json.RawMessage(`{"(16,16)-(48,48)": {"frames": 100, "sizes": ["64x64", "128x128"]}}`)); err != nil {
+		t.Fatal(err)
+	}
+	r := openRegions(path)
+	check := func(top, side int) error {
+		views := append(cropOf(top), cropOf(side)...)
+		views[0].Input, views[1].Input = "top", "side"
+		return r.check("", views)
+	}
+	for range learningFrames {
+		if err := check(64, 128); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if check(128, 128) == nil {
+		t.Error("the top camera may send the side's size")
+	}
+}
+
 func TestAFrameOfAnotherSizeIsDoubtedAlsoAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), regionsFile)

@@ -6,8 +6,8 @@
 
 **Cause.** Sizes are now kept under each input's name, which release 4's file lacks.
 
-**Fix.** An input begins with the sizes that release 4 saved for its crop.
+**Fix.** An input learns its sizes anew, among those that release 4 saved for its crop. The first fix gave it all of those, so inputs with one crop went on allowing each other's.
 
-**Test.** `TestTheSizesThatRelease4SavedStillHold`.
+**Test.** `TestTheSizesThatRelease4SavedStillHold` and `TestEachInputLearnsWhichOfRelease4sSizesAreItsOwn`.
 
-**Cost.** Inputs with one crop go on allowing each other's sizes on such a line, as in release 4.
+**Cost.** None.
