@@ -71,7 +71,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | clients 8 | 1 | [`index` on a segmentation map passed everything](bugs/index-on-a-map.md) | narrowed: a small map under protocol 1 |
 | clients 12 | 1 | [The former product's model stood in unmarked](bugs/the-former-products-model-stands-in-unmarked.md) | fixed |
 | clients 15 | 1 | [A JPEG that ended between two scans was judged](bugs/jpeg-without-its-last-scans.md) | fixed |
-| clients 16 | 1 | [A lost region hid behind another camera's size](bugs/lost-region-behind-another-cameras-size.md) | narrowed: [sizes that release 4 saved](bugs/upgrade-forgets-the-sizes-of-several-inputs.md) † |
+| clients 16 | 1 | [A lost region hid behind another camera's size](bugs/lost-region-behind-another-cameras-size.md) | fixed |
 | access 9 | 1 | [A flat output was folded onto fewer classes](bugs/flat-output-folded-onto-fewer-classes.md) | fixed |
 | access 10 | 1 | [A second softmax passed everything, unless the file was ONNX](bugs/second-softmax-in-another-runner.md) | fixed |
 | access 11 | 1 | [A PyTorch model that learned from parts went blind](bugs/model-that-learns-from-parts.md) | fixed |
@@ -146,7 +146,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | records 10 | 1 | [After a restore the list of references was empty and exited 0](bugs/list-is-empty-after-a-restore.md) | fixed |
 | records 11 | 1 | [A trace exited 0 without a whole start of a node on a read-only disk](bugs/trace-forgets-a-read-only-start.md) | narrowed: a start of a second, or one that reaches no machine † |
 | records 12 | 1 | [A confirmed correction of a reference was lost with one disk](bugs/late-correction-is-lost-with-one-disk.md) | fixed |
-| clients 9 | 1 | [A label file's row numbers were taken for part ids](bugs/row-numbers-are-taken-for-parts.md) | narrowed: ids without a digit under an unusual name † |
+| clients 9 | 1 | [A label file's row numbers were taken for part ids](bugs/row-numbers-are-taken-for-parts.md) | narrowed: ids that look like words (a limit) |
 | clients 13 | 1 | [A new agent taught the nodes to pass black frames](bugs/new-agent-teaches-nodes-to-pass-black-frames.md) | fixed |
 | clients 14 | 1 | [A failed challenge was recorded as passed, on an earlier run's verdict](bugs/challenge-ignores-a-silent-node.md) | fixed |
 | pages 4 | 1 | [A defect's label that counted for no model got a green "Saved"](bugs/defect-of-no-model-is-saved-in-silence.md) | narrowed: a label ahead of the second model's record † |
@@ -202,7 +202,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | clients 4 | 2 | [One large message ended a line's verdicts over MQTT](bugs/large-message-ends-a-lines-verdicts.md) | fixed |
 | pages 6 | 3 | [A plant's pages and its tile omitted holds and alarms](bugs/plants-pages-and-tiles-omit-holds.md); [A held version was offered for approval with no word of the hold](bugs/held-version-is-offered-for-approval.md) | fixed |
 | pages 7 | 3 | [A plant's pages did not say what its lines ran](bugs/pages-do-not-name-products.md) | fixed |
-| pages 8 | 3 | [A rollback's preview promised what did not happen](bugs/rollback-preview-is-untrue.md) | narrowed: during a changeover † |
+| pages 8 | 3 | [A rollback's preview promised what did not happen](bugs/rollback-preview-is-untrue.md) | narrowed: a changeover after the last report (a limit) |
 | pages 9 | 3 | [A plant's pages did not say what its lines ran](bugs/pages-do-not-name-products.md) | fixed |
 | pages 10 | 3 | [A cut-off plant's alarm vanished when HQ's leader changed](bugs/alarm-vanishes-at-an-election.md) | fixed |
 | pages 11 | 3 | [A plant's pages and its tile omitted holds and alarms](bugs/plants-pages-and-tiles-omit-holds.md) | fixed |
@@ -217,7 +217,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | clients 17 | 3 | [No model came from an MLflow with `--static-prefix`](bugs/mlflow-static-prefix.md) | fixed |
 | clients 19 | 3 | [A registry with TLS on loopback could not be used](bugs/registry-with-tls-on-loopback.md) | fixed |
 | clients 20 | 3 | [`model tune --on` erased a line's thresholds by class](bugs/tuning-a-line-erases-thresholds-by-class.md) | fixed |
-| admitted 36 | 3 | [An event that its receiver rejected was dropped](bugs/rejected-webhook-is-dropped.md) | narrowed: later events overtake it, and a short alarm can be lost † |
+| admitted 36 | 3 | [An event that its receiver rejected was dropped](bugs/rejected-webhook-is-dropped.md) | narrowed: later events overtake it (a limit) |
 
 ### Tests
 
@@ -284,8 +284,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A plant's own rollback, and some holds, sent no webhook](bugs/plants-rollback-sends-no-webhook.md) | fixed |
 | [A power cut left a line's nodes with no model](bugs/a-power-cut-takes-a-nodes-model.md) | fixed |
 | [A product that is made only outside the change window never gets its version](bugs/product-that-rests-in-the-window.md) | open: it now asks for a person |
+| [A PyTorch model in 16-bit floats could learn from parts unnoticed](bugs/half-float-model-learns-unseen.md) | fixed |
 | [A PyTorch model under `no_grad` stated no range](bugs/clamp-under-no-grad-is-not-stated.md) | fixed |
-| [A PyTorch model with a scratch buffer had every verdict marked](bugs/scratch-buffer-marks-every-verdict.md) | narrowed: a buffer that is filled in slices † |
+| [A PyTorch model with a scratch buffer had every verdict marked](bugs/scratch-buffer-marks-every-verdict.md) | fixed |
 | [A replica's slow clock brought a suspended version back](bugs/a-slow-clock-undid-a-suspension.md) | fixed |
 | [A restore brought back references that were removed after the backup](bugs/restore-brings-back-removed-references.md) | narrowed: a wrong clock, if no node hears of both edits |
 | [A restore dropped what an admin had made with her reissued token](bugs/a-restore-disowned-a-reissued-token.md) | fixed |
@@ -293,7 +294,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A restore silently dropped deleted files that HQ had published again](bugs/a-restore-dropped-files-published-again.md) | fixed |
 | [A restore undid a later import or removal](bugs/restore-undoes-a-later-edit.md) | narrowed: states that release 4 stored † |
 | [A retired node's gap ended a day early](bugs/retired-nodes-gap-ends-early.md) | fixed |
-| [A review in another language was ignored](bugs/review-in-another-language-is-ignored.md) | narrowed: words that no list has † |
+| [A review in another language was ignored](bugs/review-in-another-language-is-ignored.md) | narrowed: words that no list has (a limit) |
 | [A revoked account went on approving under its new address](bugs/revoked-account-works-under-a-new-address.md) | fixed |
 | [A revoked person's approval counted if he gave it with his token](bugs/revoked-person-approves-with-a-token.md) | fixed |
 | [A revoked token worked again when agents went back to release 4](bugs/revoked-token-returns-on-the-way-back.md) | fixed |
@@ -306,10 +307,11 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A slow first load was thrown away for a name that nobody used](bugs/slow-first-load-is-thrown-away.md) | fixed |
 | [A sound model with a bicubic map was refused](bugs/bicubic-map-is-refused.md) | fixed |
 | [A spare whose agent was revoked judged on, unmarked](bugs/spare-of-a-revoked-agent-judges-unmarked.md) | fixed |
-| [A standby node took a lost region for usual](bugs/standby-learns-a-lost-region.md) | narrowed: two equal cameras (a limit), or a peer that dies within 2 s † |
+| [A standby node took a lost region for usual](bugs/standby-learns-a-lost-region.md) | narrowed: two equal cameras, or a peer that dies within 2 s (a limit) |
 | [A stop order for its baseline put a held version in service](bugs/a-stop-order-served-a-held-version.md) | fixed |
+| [A threshold above a clamp was published if the clamp's limits lay in external data](bugs/clamp-in-external-data-goes-unseen.md) | fixed |
 | [A trace exited 0 without the passes of a node that a spare had replaced](bugs/trace-forgets-the-node-before-a-spare.md) | narrowed: until HQ ratifies the spare † |
-| [A trace without `second_opinion` labelled later parts](bugs/trace-without-verdicts-labels-later-parts.md) | narrowed: a file that lacks `node` too † |
+| [A trace without `second_opinion` labelled later parts](bugs/trace-without-verdicts-labels-later-parts.md) | narrowed: a file with none of a trace's own columns (a limit) |
 | [A version without `frame` learned the lost region that its predecessor had refused](bugs/stated-sizes-teach-nothing.md) | fixed |
 | [A version's name, given twice, stopped a line after a rejoin](bugs/a-reused-name-stopped-a-rejoined-line.md) | fixed |
 | [A waiver cleared a doubt that came after it](bugs/waiver-clears-a-later-doubt.md) | narrowed: a cleared doubt that deepens † |
@@ -361,6 +363,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [One permission to stop covered two model names](bugs/a-permission-to-stop-covers-two-names.md) | fixed |
 | [`plant find` hid labels on a line whose ids come round](bugs/find-hides-labels-of-reused-ids.md) | fixed |
 | [`plant restore` took another cluster's backup](bugs/restore-takes-another-clusters-backup.md) | narrowed: backups of release 4 † |
+| [Other plants' and lines' rows of a label file labelled this line's parts](bugs/known-names-are-missed-in-capitals.md) | fixed |
 | [Plants that changed places lost their lines with several model names](bugs/reordered-plant-parks-a-running-line.md) | fixed |
 | [`quality` lost a version's comparison when its baseline was rolled back](bugs/quality-loses-a-comparison.md) | fixed |
 | [Restored verdicts never reached the broker](bugs/restored-verdicts-never-reach-the-broker.md) | fixed |

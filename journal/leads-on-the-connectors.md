@@ -11,5 +11,4 @@ Testers of release 4, all models, listed these without a script. Those that were
 | A second softmax behind `Concat`, `TopK` or a function goes unseen | The bounds follow all three, which `TestAThresholdThatNoScoreReachesIsRefusedWhateverBoundsTheScore` and `TestRangesAreFollowedThroughFunctionsBranchesAndAttributes` show |
 | A broker that refuses one line's verdicts holds up the others' | True, since the plant has one cursor. None is lost, and status names the refusal |
 | An agent that is cut off from a node ends its alarm, and the other never repeats it | It [no longer ends it](bugs/restarted-agent-ends-a-standing-alarm.md) |
-
-Not tried: a model in 16-bit floats that learns from parts, which the runner probes only with zeros; a clamp whose limits are in external data; alarms that wait behind later webhook events.
+| An alarm's event comes behind later events of the history | True after an outage, since the history goes first. None is lost (`TestALinesAlarmThatEndsWhileTheReceiverIsDownIsStillTold`) |

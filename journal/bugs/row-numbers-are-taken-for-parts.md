@@ -12,4 +12,4 @@
 
 **Cost.** One more question for a sound file of that shape, until its mapping is saved.
 
-**A fix that failed.** The first one asked only if every cell of the other column looked like an id of its own. A testing model passed it with two rows to a part, one no-read, or a space in the ids, and had a sound file refused for its inspector's number. It remains a guess: ids without a digit, under an unusual name, are not noticed.
+**A fix that failed.** The first one asked only if every cell of the other column looked like an id of its own. A testing model passed it with two rows to a part, one no-read, or a space in the ids, and had a sound file refused for its inspector's number. Ids without a digit now count if each row has another of the same length. Beyond that, such ids look like operators' names, and the file has the bytes of a sound one.

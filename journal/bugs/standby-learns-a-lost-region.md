@@ -18,3 +18,5 @@ Now only a peer that has finished learning can object, each size has its own tim
 If two cameras have one size, no size stops, and the standby sees just what it would of a third camera. That stays.
 A third tester showed that one stray size at a peer then blocked learning for ever, and that a peer's restart forgot which sizes to await. Nodes now save how common each size was, and await only the common ones. `TestAMatesStrayFrameKeepsNoLaterCameraDoubted`.
 That left out a slow camera and the sizes that release 4 had saved, as the same tester showed. `TestASlowCamerasSizeAndThoseOfRelease4AreAwaited`. As in release 4, a later camera of a model that crops is marked while it fails over to the first node.
+
+**Why the 2 s stay.** A node whose first frame comes just after its peer's last sees what a second camera's node sees in plain use. To wait for one more frame at the peer would mark the first parts of every sound second camera.

@@ -6,8 +6,8 @@
 
 **Cause.** Only that column with `node` showed that `time` is the verdict's.
 
-**Fix.** The import asks if a header has a trace's `part`, `time` and `node`, in its spelling. The first fix took any `time` beside `node` for the verdict's. Another tester showed that this sent a lab's own labels to other parts.
+**Fix.** The import asks if a header has a trace's `part` and `time`, and its `node`, `second_opinion` or `score`, in its spelling. The first fix took any `time` beside `node` for the verdict's. Another tester showed that this sent a lab's own labels to other parts.
 
 **Test.** `TestAColumnOrWordThatMayMeanTheOppositeIsAskedAbout` and `TestALabsOwnTimeIsNotTakenForATraces`.
 
-**Cost.** Such a file needs `--judged-column` once. With `node` deleted too, `time` cannot be told from the inspection's.
+**Cost.** Such a file needs `--judged-column` once. With all three deleted, `time` cannot be told from the inspection's.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -169,7 +170,10 @@ func (f *File) chooseColumns() error {
 		}
 	}
 	missing := func(field Field) bool { _, has := f.columns[field]; return !has && slices.Contains(open, field) }
-	doubts := [3]error{2: f.checkNoTrace()}
+	doubts := [4]error{2: f.checkNoTrace()}
+	if missing(Line) {
+		doubts[3] = f.checkNoLines()
+	}
 	if missing(Plant) {
 		doubts[0] = f.checkNoPlants()
 	}
@@ -200,7 +204,8 @@ func (f *File) unused(test func(column int) bool) []int {
 func (f *File) checkNoTrace() error {
 	_, found := f.columns[Judged]
 	_, named := f.mapping.Columns[Judged]
-	if found || named || slices.ContainsFunc([]string{"part", tracedTime, "node"}, func(name string) bool { return !slices.Contains(f.header, name) }) {
+	has := func(name string) bool { return slices.Contains(f.header, name) }
+	if found || named || !has("part") || !has(tracedTime) || !slices.ContainsFunc([]string{"node", "second_opinion", "score"}, has) {
 		return nil
 	}
 	return ask([]Answer{
@@ -212,7 +217,7 @@ func (f *File) checkNoTrace() error {
 // checkNoPlants asks about a column of any name that has this plant's id in only some rows.
 func (f *File) checkNoPlants() error {
 	own := f.options.Known.Plant
-	found := f.unused(func(i int) bool { return f.contents[i].counts[own] > 0 && len(f.contents[i].counts) > 1 })
+	found := f.unused(func(i int) bool { rows := f.contents[i].naming(Plant); return rows > 0 && rows < f.contents[i].filled })
 	if len(found) == 0 {
 		return nil
 	}
@@ -222,10 +227,27 @@ func (f *File) checkNoPlants() error {
 	}, "the column %s has %s in only some rows, so the others may be of other plants", f.quote(found[0]), own)
 }
 
+// checkNoLines asks about a column of any name that has another line than the one given. A line may be called 2, so a
+// number counts only in a column that has nothing but lines.
+func (f *File) checkNoLines() error {
+	found := f.unused(func(i int) bool {
+		c := f.contents[i]
+		return slices.ContainsFunc(f.options.Known.Lines, func(line string) bool {
+			return c.names[knownName{Line, line}] > 0 && !sameWord(line, path.Base(f.options.Line)) && (!allDigits(line) || c.naming(Line) == c.filled)
+		})
+	})
+	if len(found) == 0 {
+		return nil
+	}
+	return ask([]Answer{
+		answer(Line.Flag(), f.name(found[0]), "%s has the line that made the part", f.quote(found[0])),
+		answer(Line.Flag(), "", "it is about something else"),
+	}, "the column %s names other lines than %.40s", f.quote(found[0]), f.options.Line)
+}
+
 // checkNoModels asks about a column of any name that holds a model's. One model's good view must not count for the others.
 func (f *File) checkNoModels() error {
-	isModel := func(text string) bool { return f.options.Known.model(text) != "" }
-	found := f.unused(func(i int) bool { return slices.ContainsFunc(f.contents[i].commonest(), isModel) })
+	found := f.unused(func(i int) bool { return f.contents[i].naming(Model) > 0 })
 	if len(found) == 0 {
 		return nil
 	}
@@ -315,7 +337,7 @@ func (f *File) looksLikeIDs(column int) bool {
 		_, err := strconv.ParseFloat(strings.Replace(value, ",", ".", 1), 64)
 		return !allDigits(value) && (!hasDigit(value) || err == nil || strings.Contains(value, ":") || strings.Count(value, " ") > 1)
 	}))
-	return ids >= min(f.rows, 2) && 2*ids > len(c.counts) && rowsToAPart*ids >= min(c.filled, maxValues)
+	return c.holdsCodes() || ids >= min(f.rows, 2) && 2*ids > len(c.counts) && rowsToAPart*ids >= min(c.filled, maxValues)
 }
 
 // mayHoldResults goes by the name and by whole words, and reads no sentence: a note may overrule the camera in any words.

@@ -2,6 +2,7 @@ package labelfile
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 )
 
@@ -58,4 +59,18 @@ func TestAFilledInQueueMayGiveTwoLapsOppositeResults(t *testing.T) {
 	if got, err := labelsOf(first+nextLap, Options{Correction: true}); err == nil {
 		t.Errorf("opposite corrections, perhaps of two views: got %q", got)
 	}
+}
+
+func TestThePlantsNamesAreNoticedInAnyColumnRowAndSpelling(t *testing.T) {
+	options := Options{Line: "l01", Known: Known{Plant: "p01", Lines: []string{"l01", "l02", "2"}, Models: []string{"hub"}}}
+	var others string
+	for i := range maxValues {
+		others += fmt.Sprintf("B-%d,x%d,OK\n", i, i)
+	}
+	for cell, want := range map[string]string{"P01": "other plants", `="p01"`: "other plants", "L02": "other lines", "p01/l02": "other lines", `="Hub"`: "names a model"} {
+		gives(t, "part,place,result\n"+others+"A-1,"+cell+",NOK\n", options, ".*"+want+".*")
+	}
+	gives(t, "part,place,result\nA-1,L01,NOK\nA-2,l01,OK\n", options, "A-1 defective, A-2 good")
+	gives(t, "part,place,result\nA-1,P01,NOK\nA-2,p01,OK\n", options, "A-1 defective, A-2 good")
+	gives(t, "part,shift,result\nA-1,2,NOK\nA-2,3,OK\n", options, "A-1 defective, A-2 good")
 }

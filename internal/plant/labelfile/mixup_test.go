@@ -86,7 +86,8 @@ func TestAFilledInTraceNamesEachVerdictByItsTime(t *testing.T) {
 
 func TestNumbersUnderIDAreNotTakenForPartsBesideOtherIDs(t *testing.T) {
 	for _, rows := range []string{"1,41,NOK\n2,57,OK\n", "7001,K41,NOK\n7005,K57,OK\n", "1,41,NOK\n",
-		"1,41,NOK\n2,41,NOK\n3,57,OK\n4,57,OK\n", "1,41,NOK\n2,,OK\n3,57,OK\n", "1,41,NOK\n2,NOREAD,OK\n3,57,OK\n", "1,KA 41,NOK\n2,KA 57,OK\n"} {
+		"1,41,NOK\n2,41,NOK\n3,57,OK\n4,57,OK\n", "1,41,NOK\n2,,OK\n3,57,OK\n", "1,41,NOK\n2,NOREAD,OK\n3,57,OK\n", "1,KA 41,NOK\n2,KA 57,OK\n",
+		"1,KAXQ,NOK\n2,KAXR,OK\n"} {
 		_, err := labelsOf("ID,Piece,Result\n"+rows, Options{Line: "l01"})
 		if q, asks := errors.AsType[*Question](err); !asks || len(q.Answers) != 2 {
 			t.Errorf("%q gives %v", rows, err)

@@ -47,6 +47,12 @@ func TestATraceOfReusedIDsIsReadOnceItsSenderSaysSo(t *testing.T) {
 	}
 }
 
+func TestATraceIsNoticedByAnyOfItsOwnColumns(t *testing.T) {
+	for _, column := range []string{"node", "second_opinion", "score"} {
+		gives(t, "part,time,"+column+",result\n17,2026-03-02T06:00:30.007Z,,NOK\n", Options{}, ".*may be a trace.*")
+	}
+}
+
 func TestALabsOwnTimeIsNotTakenForATraces(t *testing.T) {
 	rows, err := readAll(strings.NewReader("Serial,Node,Time,Result\n17,n1,2026-03-02T06:00:30.007Z,NOK\n"), "l01")
 	if !slices.ContainsFunc(rows, func(row Row) bool { return row.Judged.IsZero() }) {

@@ -149,10 +149,7 @@ func wordAnswers(unknown []string, hasGood bool) (answers []Answer) {
 func (f *File) askLine() error {
 	const cause = `the file does not say under "line" which production line made the part`
 	line, lines := AnyLine, f.options.Known.Lines
-	hasLines := func(i int) bool {
-		return slices.ContainsFunc(lines, func(l string) bool { return f.contents[i].counts[l] > 0 })
-	}
-	if found := f.unused(hasLines); len(found) > 0 {
+	if found := f.unused(func(i int) bool { return f.contents[i].naming(Line) > 0 }); len(found) > 0 {
 		return f.askColumn(Line, found, cause)
 	}
 	if len(lines) == 1 {
