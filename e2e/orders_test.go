@@ -208,3 +208,27 @@ func TestAPlantsRollbackOfATwinNeedsTheFlagIfItTakesTheOnlyGoodVersion(t *testin
 	r.inPlant("p01", 1, "rollback", "twin", "--reason", "it looks odd").says("nothing was rolled back", "--without-fallback")
 	r.inPlant("p01", 0, "rollback", "twin", "--reason", "it looks odd", "--without-fallback").says("No good version is left on p01/l01", "p01/l02")
 }
+
+func TestHQWithdrawsTheVersionThatALineLeftFirst(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	r.trial("v2")
+	r.promote("v2")
+	r.awaitWhole()
+	r.kill("hq/2", "hq/3")
+	r.exits(3, "rollback", "v2").says("v2 is suspended")
+	r.awaitServing("*", "v1")
+	left := clock.Now()
+	r.wipe("hq/1")
+	r.boot("hq/2")
+	r.exits(3, "rollback", "v1")
+
+	r.cut("p01")
+	r.boot("hq/1", "hq/3")
+	r.awaitClosed("force-start")
+	r.run("hq", "force-start", "--reason", "the link is down")
+	r.awaitHistory("rolled back v")
+	r.run("history").says("rolled back v2")
+	r.heal("p01")
+	r.run("rollback", "v2", "--wait")
+	r.neverServed("*", "v2", left)
+}

@@ -394,7 +394,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [With HQ's clock eight days ahead, one admin turned `two_people` off](bugs/fast-clock-ends-two-people.md) | fixed |
 | [Without `email_verified`, a revoked person kept their session under an earlier address](bugs/unverified-account-outlives-its-revocation.md) | fixed |
 | A peer's restart fails a sound candidate: [whose overload it is](whose-overload.md#still-open) | open: on two-slot nodes |
-| [HQ can decide two suspensions in the other order than a line obeyed them](bugs/hq-decides-two-suspensions-in-another-order.md) | open: nothing was tried |
+| [HQ can decide two suspensions in the other order than a line obeyed them](bugs/hq-decides-two-suspensions-in-another-order.md) | fixed |
 | [A revocation under a fast clock spares what the token makes after HQ has lost it](bugs/a-fast-clock-spares-what-a-revoked-token-made.md) | open: nothing was tried |
 | [A revocation that HQ finds in a plan spares what the token made, if HQ has begun no epoch since it opened](bugs/a-plans-revocation-spares-tokens-in-an-old-epoch.md) | narrowed: an earlier step that raises the epoch is untried † |
 | A second camera stays marked beside one that has had several sizes: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |

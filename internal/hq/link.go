@@ -26,6 +26,7 @@ var errBooting = errors.New("this replica has not caught up since it started")
 // servePlan holds an agent's poll until its plant has a newer plan, or a version must stop without one.
 // Every replica does, from what it has applied.
 func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanRequest) (rpc.PlanAnswer, error) {
+	s.hearOrders(from, req.Obeyed)
 	s.suspensions.noteReached(from.Plant(), req)
 	ctx, cancel := context.WithTimeout(ctx, rpc.MaxHold)
 	defer cancel()
@@ -157,7 +158,7 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	if s.machine.state().Drill() {
 		return health.Confirmation{}, errDrill
 	}
-	s.hearOrders(in.Orders)
+	s.hearOrders(from, in.Orders)
 	arrival := tracker.Arrival{Plant: from.Plant(), Agent: from.Number(), Report: in.Report, Wall: time.Now()}
 	if in.Plan != nil {
 		var err error

@@ -223,25 +223,33 @@ func (s *server) unsaved(order plan.Order) error {
 }
 
 // hearOrders takes the suspensions that a plant or another replica reports.
-func (s *server) hearOrders(orders plan.Orders) {
-	if len(orders) == 0 {
+func (s *server) hearOrders(from pki.Name, orders plan.Orders) {
+	state := s.machine.state()
+	if len(orders) == 0 || state.Drill() {
 		return
 	}
-	state := s.machine.state()
-	for _, o := range orders.Without(s.suspensions.standing(state).IDs()) {
-		if state.Settles(o.Decision) && !state.Overtook(o.Decision) || s.identity.CheckOrder(o) != nil {
-			continue
+	standing := s.suspensions.standing(state)
+	var verified plan.Orders
+	for _, o := range orders {
+		if i := slices.Index(standing.IDs(), o.ID); i >= 0 {
+			verified = append(verified, standing[i])
+		} else if (!state.Settles(o.Decision) || state.Overtook(o.Decision)) && s.identity.CheckOrder(o) == nil {
+			verified = append(verified, o)
 		}
-		s.suspensions.mu.Lock()
-		if s.suspensions.rules.Hear(state, o) {
-			s.suspensions.announce()
-		}
-		s.suspensions.mu.Unlock()
+	}
+	s.suspensions.mu.Lock()
+	defer s.suspensions.mu.Unlock()
+	hear := s.suspensions.rules.HearObeyed
+	if from.Role == pki.HQ {
+		hear = s.suspensions.rules.Hear
+	}
+	if hear(state, verified...) {
+		s.suspensions.announce()
 	}
 }
 
-func (s *server) serveOrders(_ context.Context, _ pki.Name, orders plan.Orders) (struct{}, error) {
-	s.hearOrders(orders)
+func (s *server) serveOrders(_ context.Context, from pki.Name, orders plan.Orders) (struct{}, error) {
+	s.hearOrders(from, orders)
 	return struct{}{}, nil
 }
 
@@ -273,9 +281,20 @@ func (s *server) settleOrders(ctx context.Context) error {
 	return nil
 }
 
+// settle tries again if another change comes between, or a later order would be decided before this one.
 func (s *server) settle(ctx context.Context, o plan.Order) {
 	ctx, cancel := context.WithTimeout(ctx, api.Patience)
 	defer cancel()
+	err := s.settleOnce(ctx, o)
+	for errors.Is(err, rollout.ErrStale) && ctx.Err() == nil {
+		err = s.settleOnce(ctx, o)
+	}
+	if err != nil {
+		slog.Debug("a stop order is not decided yet", "version", o.Version, "error", err)
+	}
+}
+
+func (s *server) settleOnce(ctx context.Context, o plan.Order) error {
 	now, refusal := s.machine.current.Load(), ""
 	if first := now.answerTo(o.Request); first != nil {
 		refusal = cmp.Or(first.Refusal, "its request id was used for another request")
@@ -288,11 +307,10 @@ func (s *server) settle(ctx context.Context, o plan.Order) {
 		req, due = rollout.Request{By: o.By, Command: rollout.NoteOrder{Order: o.Decision}}, !s.outlivesSession(o)
 	}
 	if !due {
-		return
+		return nil
 	}
-	if _, err := s.commit(ctx, proposal{Request: req, basis: now}); err != nil {
-		slog.Debug("a stop order is not decided yet", "version", o.Version, "error", err)
-	}
+	_, err := s.commit(ctx, proposal{Request: req, basis: now})
+	return err
 }
 
 // outlivesSession reports whether the sessions of the order's author have been ended since. A sign-out does not count: a
@@ -302,9 +320,23 @@ func (s *server) outlivesSession(o plan.Order) bool {
 	return s.sessionsEnded(signon.Person{Name: o.By, Claimed: o.Claimed, Epoch: ending})
 }
 
+// settleBefore decides the earlier orders on v's model name, since they may have left a line nothing but v.
+func (s *server) settleBefore(ctx context.Context, v plan.Version) {
+	state := s.machine.state()
+	for _, o := range s.suspensions.standing(state) {
+		if o.Version == v {
+			return
+		}
+		if o.Model == state.NameOf(v) {
+			s.settle(ctx, o)
+		}
+	}
+}
+
 // rollBack commits a rollback. Before it refuses a plain one, it lifts any order that a replica has issued for it.
 func (s *server) rollBack(ctx context.Context, p proposal, v plan.Version) (api.Result, error) {
 	p.veto = cmp.Or(callerOf(ctx).refusal, p.veto)
+	s.settleBefore(ctx, v)
 	result, refusal := s.commit(ctx, p)
 	if refusal == nil || statusOf(refusal) >= http.StatusInternalServerError {
 		return result, refusal

@@ -33,6 +33,8 @@ type PlanRequest struct {
 	// in its plan lifts.
 	Orders []plan.OrderID `json:"orders,omitempty"`
 	Void   []plan.OrderID `json:"void,omitempty"`
+	// Obeyed has the suspensions that the plant holds, as they arrived, unless that is how Orders lists them.
+	Obeyed plan.Orders `json:"obeyed,omitempty"`
 	// Revocations names the signed lists that the agent holds. It is nil from one of release 4, which reads none.
 	Revocations []plan.ListID `json:"revocations,omitzero"`
 }

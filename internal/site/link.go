@@ -42,6 +42,9 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 		stop := context.AfterFunc(noNewPlan, cancel)
 		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
 		request.Revocations = s.Identity.ListIDs()
+		if !slices.Equal(asking.Orders.IDs(), request.Orders) {
+			request.Obeyed = asking.Orders
+		}
 		// The entries that come with a plan must continue the snapshot that the agent then has.
 		_, sameSnapshot := s.logCopy.snapshots.Get()
 		stopForCopy := context.AfterFunc(sameSnapshot, cancel)

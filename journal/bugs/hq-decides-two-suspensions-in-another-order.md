@@ -6,6 +6,8 @@
 
 **Cause.** The leader decides orders as it got them, and refuses the one that would leave a line nothing. So the outcome depends on which replica leads.
 
-**Fix.** None yet, and none was tried. Going by the signed times would let a slow clock decide again.
+**Fix.** An agent's poll tells each replica the suspensions that its plant holds, as they arrived, and the replica ranks its own by that. It follows each order at once, so the second replica knows of the first order as soon as the plant has the second. Mostly it knows before, and issues none. The leader decides by that rank, and also ahead of a rollback that a command brings. Going by the signed times would let a slow clock decide again.
 
-**Test.** `TestHQDecidesTwoSuspensionsInTheOrderThatTheLineObeyedThem` is expected to fail. It first checks that the line stays on v1 if the first replica leads.
+**Test.** `TestHQDecidesTwoSuspensionsInTheOrderThatTheLineObeyedThem` and, on real processes, `TestHQWithdrawsTheVersionThatALineLeftFirst` failed before.
+
+**Cost.** A field in the poll, which release 4 ignores. Plants that got the two orders in opposite sequences have left different versions, so no decision suits both. A plant that never got the second order cannot rank them either. A refused order is lifted in the open, as [the manual](../../docs/bad-model.md#without-a-majority) says.

@@ -42,16 +42,35 @@ func (r *ReplicaOrders) Issue(s *State, req Request, answered bool, sign func(pl
 	return &o, nil
 }
 
-// Hear takes a verified order, and reports whether it is new and stands.
-func (r *ReplicaOrders) Hear(s *State, o plan.Order) bool {
-	if r.orders.Has(o.ID) {
-		return false
-	}
-	r.orders = append(slices.Clip(r.orders), o)
-	return !s.Settles(o.Decision)
+// Hear takes verified orders as another replica has ranked them, and reports whether one is new and stands.
+func (r *ReplicaOrders) Hear(s *State, orders ...plan.Order) bool {
+	return len(plan.Orders(orders).Without(r.orders.IDs())) > 0 && r.HearObeyed(s, orders...)
 }
 
-// Standing returns the orders that the state does not settle.
+// HearObeyed is Hear for orders in the sequence in which a plant has obeyed them, which overrules the replica's own. Of two
+// that together leave a line nothing, the line keeps to the first, so that is the one which HQ must not refuse.
+func (r *ReplicaOrders) HearObeyed(s *State, orders ...plan.Order) (news bool) {
+	all, ranked := slices.Clone(r.orders), plan.Orders{}
+	for _, o := range orders {
+		if !all.Has(o.ID) {
+			all, news = append(all, o), news || !s.Settles(o.Decision)
+		}
+		if !ranked.Has(o.ID) {
+			ranked = append(ranked, all[slices.Index(all.IDs(), o.ID)])
+		}
+	}
+	next := 0
+	for i, o := range all {
+		if ranked.Has(o.ID) {
+			all[i] = ranked[next]
+			next++
+		}
+	}
+	r.orders = all
+	return news
+}
+
+// Standing returns the orders that the state does not settle, in the sequence in which HQ is to decide them.
 func (r *ReplicaOrders) Standing(s *State) plan.Orders {
 	return without(r.orders, func(o plan.Order) bool { return s.Settles(o.Decision) })
 }

@@ -8,7 +8,6 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
-	"kestrel/internal/platform/knownissue"
 )
 
 func unsigned(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }
@@ -140,9 +139,8 @@ func TestHQDecidesTwoSuspensionsInTheOrderThatTheLineObeyedThem(t *testing.T) {
 		if line := m.Line("p1/l1"); !line.Suspended("v2") || line.Suspended("v1") {
 			t.Fatalf("before HQ decides, the line keeps %v", line.Good())
 		}
-		for _, o := range m.Orders {
-			replicas[leader].Hear(s, o)
-		}
+		replicas[leader].HearObeyed(s, m.Orders...)
+		replicas[leader].Hear(s, m.Orders[1], m.Orders[0]) // from a replica that has yet to hear the plant
 		for _, o := range replicas[leader].Standing(s) {
 			req, due := s.Settle(o.Decision, "")
 			if !due {
@@ -160,6 +158,7 @@ func TestHQDecidesTwoSuspensionsInTheOrderThatTheLineObeyedThem(t *testing.T) {
 	if v := servedUnder(0); v != "v1" {
 		t.Fatalf("if the replica that suspended v2 leads, the line is on %s", v)
 	}
-	v := servedUnder(1)
-	knownissue.Expect(t, v == "v1", "if the replica that suspended v1 leads, the line is on %s", v)
+	if v := servedUnder(1); v != "v1" {
+		t.Errorf("if the replica that suspended v1 leads, the line is on %s", v)
+	}
 }

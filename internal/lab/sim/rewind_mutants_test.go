@@ -9,7 +9,7 @@ var rewindMutants = []mutant{
 	{"HQ waits for half of its plants", "hq/catchup/catchup.go", "2*len(open.Absent) <= len(plants)", "len(open.Absent) < max(1, len(plants))"},
 	{"an empty HQ stays closed", "hq/catchup/catchup.go", "case s.Blank():", "case false:"},
 	{"opening is an entry", "hq/rollout/open.go", "\td.awaitWord(plants...)\n", "\td.awaitWord(plants...)\n\td.unrecorded = what == \"\" && len(c.Absent) == 0\n"},
-	{"a buried history's rollbacks stand", "hq/rollout/bury.go", "\td.raise()\n\tlacking", "\tdead = &State{History: dead.History, Fleet: dead.Fleet}\n\td.raise()\n\tlacking"},
+	{"a buried history's rollbacks stand", "hq/rollout/bury.go", "\td.raise()\n\ttheirs", "\tdead = &State{History: dead.History, Fleet: dead.Fleet}\n\td.raise()\n\ttheirs"},
 	{"a buried history is remembered", "hq/rollout/marks.go", " || slices.Contains(s.BuriedHeads, h)", ""},
 	{"an epoch alone does not show a plan's history", "hq/rollout/marks.go", "at.Mark != 0 && at.Mark != markOf(s.History[i])", "i < 0"},
 	{"a machine takes only a plan that covers its own", "plan/history.go", " && p.Covers(at) }", " }"},

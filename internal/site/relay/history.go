@@ -21,12 +21,14 @@ type Asking struct {
 	Strays []plan.Point
 	// Versions lists the plan's versions that HQ is not known to have withdrawn.
 	Versions []plan.Version
+	// Orders has the suspensions that stand, as they arrived.
+	Orders plan.Orders
 }
 
 // Ask returns the agent's next poll for a plan. It is not ready while the agent has just booted and may be behind its
 // plant: an HQ that is behind too would find the old plan in its history, and overtake the plant's newest.
 func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
-	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point(), Strays: a.strays()}
+	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point(), Strays: a.strays(), Orders: a.suspensions()}
 	if p := a.memory.Plan; p != nil {
 		asking.Versions = slices.DeleteFunc(sortedKeys(p.Models), func(v plan.Version) bool { return slices.Contains(a.memory.Withdrawn, v) })
 	}

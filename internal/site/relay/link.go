@@ -96,11 +96,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		}
 	}
 	e.Report.GroupNodes()
-	for _, o := range a.memory.Orders {
-		if o.Kind == plan.Suspension {
-			e.Orders = append(e.Orders, o)
-		}
-	}
+	e.Orders = a.suspensions()
 	for _, l := range a.effects() {
 		if a.fitToLeave(l) {
 			e.Report.Locals = append(e.Report.Locals, l)
@@ -110,6 +106,16 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		}
 	}
 	return e
+}
+
+// suspensions returns those that stand, as they arrived.
+func (a *Agent) suspensions() (orders plan.Orders) {
+	for _, o := range a.memory.Orders {
+		if o.Kind == plan.Suspension {
+			orders = append(orders, o)
+		}
+	}
+	return orders
 }
 
 // worthTelling returns those of a node's stored versions that HQ follows: the default name's, and any that a rollout brings.
