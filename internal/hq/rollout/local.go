@@ -95,6 +95,7 @@ func (c Heard) decide(d *draft) error {
 	}
 	// An agent of release 3 still withdraws on images, which prove nothing of other plants' parts.
 	staysLocal := l.Kind == plan.OperatorRollback || l.Kind == plan.CountsRollback && l.Ground == plan.GroundReferences
+	heard := plan.Locals{l}
 	switch {
 	case !l.Withdraws() || d.IsWithdrawn(l.Version):
 	case !staysLocal:
@@ -110,6 +111,11 @@ func (c Heard) decide(d *draft) error {
 		d.say(api.ActionRollback, l.Version, "rolled back %s everywhere", l.Version)
 	default:
 		d.entry.RolledBackIn = c.Plant
+		// Whoever has published the files again did not know of this rollback, and so has not overruled it.
+		if c.Local.Version = d.lastGeneration(l.Version); c.Local != l {
+			heard = append(heard, c.Local)
+			d.detail("%s has the same files, so it is rolled back there too", c.Local.Version)
+		}
 		d.pauseFor(c, words)
 	}
 	if d.stands(l) {
@@ -119,7 +125,7 @@ func (c Heard) decide(d *draft) error {
 	if i := slices.IndexFunc(kept, func(old plan.Local) bool { return !d.stands(old) }); len(kept)-len(d.standing(c.Plant)) >= keptLocals {
 		kept = slices.Delete(kept, i, i+1)
 	}
-	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, l)}})
+	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, heard...)}})
 	return nil
 }
 
@@ -133,7 +139,7 @@ func (d *draft) pauseFor(c Heard, words string) {
 		if r.Phase == api.Paused {
 			d.retell(d.Rollouts[r.Version])
 		}
-		if r.Version != c.Local.Version {
+		if r.Version != c.Local.Version && r.Version != d.entry.Version {
 			d.detail("%s has the same files, so it is rolled back there too", r.Version)
 		}
 		d.detail("its rollout is paused: roll it back everywhere, or excuse %s and resume", c.Plant)

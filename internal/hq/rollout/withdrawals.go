@@ -58,6 +58,17 @@ func (s *State) nextGeneration(v plan.Version) int {
 	return 1
 }
 
+// lastGeneration returns the version that has v's files in their highest generation, which may be v.
+func (s *State) lastGeneration(v plan.Version) plan.Version {
+	last := v
+	for _, twin := range s.twins(v) {
+		if s.Files(twin).Generation > s.Files(last).Generation {
+			last = twin
+		}
+	}
+	return last
+}
+
 // WithdrawnFiles returns all that HQ has rolled back.
 func (s *State) WithdrawnFiles() plan.Withdrawals {
 	files := make([]plan.Files, 0, len(s.Withdrawn))
@@ -180,10 +191,7 @@ func (d *draft) withdraw(v plan.Version, why string) {
 
 // withdrawLaterGenerations extends the rollback of v to every generation of its files, at HQ or in a plant that has diverged.
 func (d *draft) withdrawLaterGenerations(v plan.Version) {
-	last := d.Files(v)
-	for _, twin := range d.twins(v) {
-		last.Generation = max(last.Generation, d.Files(twin).Generation)
-	}
+	last := d.Files(d.lastGeneration(v))
 	for _, u := range d.Unconfirmed {
 		for _, theirs := range u.Files {
 			if theirs.Same(last) {

@@ -153,3 +153,16 @@ func TestARollbackAwaitsALineThatWasAddedAfterItsPlantsLastWave(t *testing.T) {
 		t.Errorf("p1/l4 was given v2: %t. The rollback waits for %v", given, s.Withdrawn["v2"].Exposed)
 	}
 }
+
+func TestAPlantsRollbackEndsTheFilesThatWerePublishedAgainBeforeIt(t *testing.T) {
+	rollBack := func(plant fleet.PlantID) Heard {
+		return Heard{Plant: plant, Local: plan.Local{Kind: plan.OperatorRollback, Version: "v2"}}
+	}
+	s := commit(t, release(t, founded(t, grid(2, 1)), "v2", gate.Evidence{}), rollBack("p1"), Republish{From: "v2", Version: "v2b"}, rollBack("p2"))
+	if !s.WithdrawnIn("p2", "v2b") || s.WithdrawnIn("p1", "v2b") {
+		t.Errorf("the plants' rollbacks are %v", s.Locals)
+	}
+	if s = commit(t, s, Republish{From: "v2", Version: "v2c"}, rollBack("p1"), rollBack("p2")); s.WithdrawnIn("p2", "v2c") || s.WithdrawnIn("p1", "v2b") {
+		t.Errorf("after repeated reports, the plants' rollbacks are %v", s.Locals)
+	}
+}
