@@ -144,6 +144,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [The leads on access and on the pages](leads-on-access.md)
 - [The plan lists a plant's agents](listing-the-agents.md)
 - [Limits of HQ that no fix can end](limits-of-access.md)
+- [What revoked access has made](what-revoked-access-made.md)
 - [A machine is its key](enrolment.md)
 - [Two machines under one name](cloned-machines.md)
 - [A spare node without HQ](spares.md)

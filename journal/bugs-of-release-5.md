@@ -385,7 +385,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [The trace of a line with reused ids could not be imported](bugs/trace-of-reused-ids-is-refused.md) | fixed |
 | [The upgrade forgot the sizes of a model with several inputs](bugs/upgrade-forgets-the-sizes-of-several-inputs.md) | fixed |
 | [The waiver of one wave freed the next one's lines from their wait for labels](bugs/waiver-frees-the-next-wave.md) | fixed |
-| [Tokens that a revoked admin had made outlived the finding of the revocation](bugs/what-a-revoked-token-made-survives.md) | narrowed: a token that replaced itself, webhooks, and what release 4 recorded † |
+| [Tokens that a revoked admin had made outlived the finding of the revocation](bugs/what-a-revoked-token-made-survives.md) | fixed |
 | [Two similar sizes hid a lost region](bugs/similar-sizes-hide-a-lost-region.md) | fixed |
 | [Two views in a filled-in trace saved a defective part as good](bugs/two-views-in-a-trace-saved-a-defect-as-good.md) | fixed |
 | [Undoing one plant's rollback freed another plant's hold](bugs/republishing-frees-another-plants-hold.md) | fixed |
@@ -396,8 +396,10 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [Without `email_verified`, a revoked person kept their session under an earlier address](bugs/unverified-account-outlives-its-revocation.md) | fixed |
 | A peer's restart fails a sound candidate: [whose overload it is](whose-overload.md#still-open) | open: on two-slot nodes |
 | [HQ can decide two suspensions in the other order than a line obeyed them](bugs/hq-decides-two-suspensions-in-another-order.md) | fixed |
-| [A revocation under a fast clock spares what the token makes after HQ has lost it](bugs/a-fast-clock-spares-what-a-revoked-token-made.md) | open: nothing was tried |
-| [A revocation that HQ finds in a plan spares what the token made, if HQ has begun no epoch since it opened](bugs/a-plans-revocation-spares-tokens-in-an-old-epoch.md) | narrowed: an earlier step that raises the epoch is untried † |
+| [A revocation under a fast clock spares what the token makes after HQ has lost it](bugs/a-fast-clock-spares-what-a-revoked-token-made.md) | fixed |
+| [A revoked admin who revoked every other admin kept a token](bugs/revoked-admin-revokes-every-other.md) | fixed |
+| [A lost end of sessions voided what a later session had made](bugs/lost-sign-out-voids-a-later-session.md) | fixed |
+| [A revocation that HQ finds in a plan spares what the token made, if HQ has begun no epoch since it opened](bugs/a-plans-revocation-spares-tokens-in-an-old-epoch.md) | fixed |
 | A second camera stays marked beside one that has had several sizes: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |
 | An import undoes a change of class that its agent had missed: [the entry](bugs/restore-undoes-a-later-edit.md) | fixed |
 | A standby learns a lost region if its peer restarts too: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |

@@ -98,6 +98,10 @@ type Token struct {
 	Plant   fleet.PlantID `json:"plant,omitempty"`
 	Created time.Time     `json:"created,omitzero"`
 	Revoked time.Time     `json:"revoked,omitzero"`
+	// Ousted is set for an admin token that neither it nor a token which stems from it has revoked.
+	Ousted bool `json:"ousted,omitempty"`
+	// Relearnt says that the revocation is from a history which HQ had lost.
+	Relearnt bool `json:"relearnt,omitempty"`
 	// Expires is set for a join token.
 	Expires time.Time `json:"expires,omitzero"`
 	// Hosts has those that an agent may enrol with. It is nil, and allows any, in a join-site token from before release 4.

@@ -38,6 +38,8 @@ type Login struct {
 	Claimed string `json:"claimed,omitempty"`
 	// Ending is the number of the last ending of the person's sessions before this one began.
 	Ending plan.Epoch `json:"ending,omitempty"`
+	// Run is the run of HQ in which the session began. An entry has it only if that run had not ended.
+	Run plan.RunID `json:"run,omitempty"`
 }
 
 // MaxPersonName is the most bytes that the name of someone who signs on may have.

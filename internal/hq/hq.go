@@ -170,7 +170,7 @@ func open(cfg config.Machine) (*server, error) {
 	}
 	s.sized.Store(folder.size != 0)
 	if cfg.SignOn != nil {
-		s.signOn = signon.New(*cfg.SignOn, s.authority.SessionKey(), s.lastEnding)
+		s.signOn = signon.New(*cfg.SignOn, s.authority.SessionKey(), s.lastEnding, func() plan.RunID { return s.machine.state().Runs.Current })
 	}
 	var sources []modelstore.Source
 	bulk := rpc.NewFarClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())

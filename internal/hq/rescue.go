@@ -150,6 +150,9 @@ func (s *server) restoreOver(current, backup *committed, step rollout.RescueStep
 		next.State = backup.ForDrill(current.State, step)
 		return &next, nil
 	}
+	if !s.closed(current) {
+		step.Interrupts = current.Runs.Current
+	}
 	if current.Continues(backup.Head()) {
 		next = *current
 		next.State, next.opened = current.Rescued(step), opening{}

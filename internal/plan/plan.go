@@ -88,8 +88,10 @@ type Ended struct {
 type EndedToken struct {
 	Hash  Digest        `json:"hash"`
 	Plant fleet.PlantID `json:"plant,omitempty"`
-	// Time is that of the revocation, for a token that could make others. Release 4 gives none.
-	Time time.Time `json:"time,omitzero"`
+	// Time names the change by which this history has revoked an admin token, and Ousted says that its holder did not make that.
+	// Release 4 gives neither.
+	Time   time.Time `json:"time,omitzero"`
+	Ousted bool      `json:"ousted,omitempty"`
 }
 
 // KeyID is the hash of a machine's public key, which stays the same when its certificate is renewed.

@@ -4,8 +4,10 @@
 
 **How it showed.** An admin token was revoked while HQ's clock was two hours fast. HQ came back on old disks with the right time, without the only plant that had the revocation. The token's holder made another admin token. When the plant returned, the first was revoked again, and the second still worked.
 
-**Cause.** `revokeMadeSince` compares the wall clocks of two histories, so the new token seems older than the revocation.
+**Cause.** HQ compared the wall clocks of two histories, so the new token seemed older than the revocation.
 
-**Fix.** None yet, and none was tried.
+**Fix.** [HQ's runs give the order](../what-revoked-access-made.md), and no clock does.
 
-**Test.** `TestALostRevocationUnderAFastClockEndsWhatTheTokenMadeSince` is expected to fail. It first checks that the token is revoked if the clock was right.
+**Test.** `TestALostRevocationUnderAFastClockEndsWhatTheTokenMadeSince`, `TestNoClockDecidesWhatARevokedTokenHasMade` and, for a slow clock, `TestARevocationSparesWhatALostHistoryHadMadeBeforeIt` failed first.
+
+**Cost.** Where the runs give no order, HQ revokes the token. The first token or webhook after a start of HQ begins an epoch.

@@ -6,8 +6,8 @@
 
 **Cause.** `endAsIn` asks where the histories parted after it has raised the draft's epoch. The new epoch still counts for the run that both share, so no entry seems to follow the parting.
 
-**Fix.** It asks the state from before the raise. An earlier step of the same command can raise the epoch too, which is untried.
+**Fix.** It asks the state from before the command, since a rollback in the same plan raises the epoch too. The first fix missed that.
 
-**Test.** `TestALostRevocationInAPlanEndsWhatTheTokenMadeBeforeHQsNextEpoch`.
+**Test.** `TestALostRevocationInAPlanEndsWhatTheTokenMadeBeforeHQsNextEpoch`, and with such a rollback `TestNoClockDecidesWhatARevokedTokenHasMade`.
 
 **Cost.** None.

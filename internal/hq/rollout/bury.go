@@ -62,9 +62,7 @@ func (d *draft) bury(dead *State) {
 	d.trust().BuryEndings(&dead.Records)
 	ended, _ := Ended{}.With(dead)
 	d.endAgain(ended)
-	d.revokeMadeSince(ended, &before, d.Beyond(dead))
-	ours, _ := Ended{}.With(&before)
-	d.revokeMadeSince(ours, dead, dead.Beyond(&d.State))
+	d.endUsurpedInBoth(&before, dead)
 	for name, hook := range d.LiveWebhooks() {
 		if theirs := dead.Webhooks[name]; theirs.Removed && theirs.Created.Equal(hook.Created) {
 			d.put(Patch{Records: trust.Records{Webhooks: map[string]trust.Webhook{name: theirs}}})

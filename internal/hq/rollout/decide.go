@@ -71,6 +71,9 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 		return nil, api.Result{}, BadInput("a reason may have at most %d bytes", MaxReason)
 	}
 	entry := api.Entry{Seq: s.Seq + 1, Time: req.Time.UTC(), By: req.By, Login: req.Login, Reason: strings.TrimSpace(req.Reason), Request: req.ID}
+	if req.Login.Run != s.Runs.Current {
+		entry.Login.Run = 0
+	}
 	if req.ID != "" {
 		entry.Command = fingerprint(req.Command).String()[:16]
 		if done := s.MadeBy(req.ID); done != nil {
@@ -86,7 +89,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if req.ExpectMark != 0 && req.ExpectMark != s.Point().Mark {
 		return nil, api.Result{}, refusal.Of(ErrWrongEpoch, fmt.Errorf("epoch %d has the mark %d, not %d: look at the fleet again first", s.Epoch, s.Point().Mark, req.ExpectMark))
 	}
-	d := &draft{State: *s, entry: entry, clocks: Clocks{entry.Time, req.AgentClocks}, signOn: req.SignOn, lastEnding: req.LastEnding}
+	d := &draft{State: *s, before: s, entry: entry, clocks: Clocks{entry.Time, req.AgentClocks}, signOn: req.SignOn, lastEnding: req.LastEnding}
 	founding := Patch{Run: req.Founds}
 	d.assign(founding)
 	if err := d.checkTwoPeople(req.Command); err != nil {
@@ -158,6 +161,8 @@ func fingerprint(v any) plan.Digest {
 // draft is a change being decided. Its State shows the patches so far, so rules can build on each other.
 type draft struct {
 	State
+	// before is the state that the change is decided against.
+	before  *State
 	patches []Patch
 	entry   api.Entry
 	notes   []*api.Entry
@@ -168,6 +173,8 @@ type draft struct {
 	signOn     bool
 	// lastEnding is that of the Request.
 	lastEnding plan.Epoch
+	// interrupted is, at an opening, the run that a restore has ended, if any.
+	interrupted plan.RunID
 }
 
 func (d *draft) put(p Patch) {

@@ -83,6 +83,7 @@ func (d *draft) endAgain(e Ended) {
 	for _, t := range slices.SortedFunc(maps.Values(e.Tokens), func(a, b api.Token) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Hash[:], b.Hash[:]))
 	}) {
+		t.Relearnt = true
 		d.revokeAgain(t)
 	}
 }
@@ -97,7 +98,7 @@ func (d *draft) revokeAgain(t api.Token) {
 		}
 		d.trust().SaveToken(t)
 	case held.Revoked.IsZero():
-		held.Revoked = t.Revoked
+		held.Revoked, held.Ousted, held.Relearnt = t.Revoked, t.Ousted, t.Relearnt
 		d.trust().SaveToken(held)
 		d.detail("token %s stays revoked", held.Name)
 	}

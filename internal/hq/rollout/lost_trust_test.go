@@ -7,7 +7,6 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestABackupRevivesNoTokenThatHQKnowsOnlyAsRevokedInAPlan(t *testing.T) {
@@ -98,7 +97,10 @@ func TestANewMachineTakesNoPlanKeyOlderThanItsPlantCanHave(t *testing.T) {
 
 func TestAnAdminWhoRepeatsALostReplacementOfHerTokenKeepsTheNewOne(t *testing.T) {
 	old := founded(t, grid(1, 1))
-	lost := commit(t, old, token("ann-1", plan.Admin), RevokeToken{FirstAdmin})
+	first := &office{t, old, request(nil).Time}
+	first.later(FirstAdmin, token("ann-1", plan.Admin))
+	first.later("ann-1", RevokeToken{FirstAdmin})
+	lost := first.State
 	o := &office{t, commit(t, old, Open{Run: 2}), request(nil).Time.Add(time.Hour)}
 	o.does(FirstAdmin, token("ann-2", plan.Admin))
 	o.does("ann-2", RevokeToken{FirstAdmin})
@@ -133,7 +135,9 @@ func TestALostRevocationUnderAFastClockEndsWhatTheTokenMadeSince(t *testing.T) {
 		t.Fatalf("with a right clock, eve-2 works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
 	}
 	afterCopy, afterPlan := works(2 * time.Hour)
-	knownissue.Expect(t, !afterCopy && !afterPlan, "eve-2 works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
+	if afterCopy || afterPlan {
+		t.Errorf("eve-2 works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
+	}
 }
 
 func TestAThiefWhoReplacesAStolenTokenLosesTheNewOne(t *testing.T) {

@@ -31,6 +31,11 @@ func (r Runs) leaving(epoch plan.Epoch) Runs {
 	return r
 }
 
+// withEpoch returns the last epoch of each run that has begun one, given the present epoch.
+func (r Runs) withEpoch(epoch plan.Epoch) plan.Runs {
+	return unite(r.Earlier, plan.Runs{r.OfEpoch: epoch})
+}
+
 // unite returns the later epoch of each run.
 func unite(a, b plan.Runs) plan.Runs { return overlay(a, laterThan(b, a)) }
 

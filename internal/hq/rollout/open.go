@@ -50,7 +50,7 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 		d.say(api.ActionStartHQ, "", "HQ has started, and has lost a part of its history")
 	}
 	for i, step := range rescue.Steps {
-		what = step.What
+		what, d.interrupted = step.What, cmp.Or(d.interrupted, step.Interrupts)
 		d.say(api.ActionRestore, "", "HQ was %s", what)
 		if i < len(rescue.Steps)-1 {
 			d.detail("before that it was %s by %s: %s", what, step.By, step.Reason)

@@ -30,6 +30,8 @@ type RescueStep struct {
 	What string `json:"what"`
 	// Opens says that HQ is to wait for no plant.
 	Opens bool `json:"opens,omitempty"`
+	// Interrupts is the run in which HQ was open until a restore, if it was.
+	Interrupts plan.RunID `json:"interrupts,omitempty"`
 }
 
 func (s *State) rescue() Rescue {

@@ -25,10 +25,15 @@ func (c trusting[C]) decide(d *draft) error {
 			return err
 		}
 	}
-	if create, is := any(c.Command).(trust.CreateToken); is {
-		d.entry.Token = create.Name
+	if err := c.Command.Decide(d.trust()); err != nil {
+		return err
 	}
-	return c.Command.Decide(d.trust())
+	// A plan names only the runs that have begun an epoch, and so could not tell otherwise whether it knows of this change.
+	makes := d.entry.Action == api.ActionCreateToken || d.entry.Action == api.ActionAddWebhook
+	if makes && len(d.patches) > 0 && d.Runs.Current != d.Runs.OfEpoch && d.hasReopened() {
+		d.raise()
+	}
+	return nil
 }
 
 // trustChange is any Command that Trust has made.
@@ -53,7 +58,7 @@ func (d *draft) revokeAliases(name string) error {
 func (d *draft) trust() *trust.Draft {
 	return &trust.Draft{
 		View: d.Trust(), Entry: &d.entry, Epoch: d.Epoch, LastEnding: d.lastEnding,
-		Raise: d.raise, Detail: d.detail, NeedReason: d.needReason,
+		Raise: d.raise, Detail: d.detail, NeedReason: d.needReason, Descends: d.descends,
 		Put: func(r trust.Records) { d.put(Patch{Records: r}) },
 		Say: func(action api.Action, format string, args ...any) { d.say(action, "", format, args...) },
 	}

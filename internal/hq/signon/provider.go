@@ -34,13 +34,15 @@ type Provider struct {
 	aead   cipher.AEAD
 	// lastEnding returns the latest epoch at which the sessions of one of the names were ended.
 	lastEnding func(names ...string) plan.Epoch
+	// run returns the run that HQ is in.
+	run func() plan.RunID
 	// waiting has a place for each command line that may wait for its person.
 	waiting chan struct{}
 }
 
 // New calls nobody, so HQ starts while the provider is down. The key must be the same on every replica.
-func New(cfg config.SignOn, key [32]byte, lastEnding func(names ...string) plan.Epoch) *Provider {
-	return &Provider{config: cfg, client: &http.Client{Timeout: providerTimeout}, aead: newAEAD(key), lastEnding: lastEnding, waiting: make(chan struct{}, maxWaiting)}
+func New(cfg config.SignOn, key [32]byte, lastEnding func(names ...string) plan.Epoch, run func() plan.RunID) *Provider {
+	return &Provider{config: cfg, client: &http.Client{Timeout: providerTimeout}, aead: newAEAD(key), lastEnding: lastEnding, run: run, waiting: make(chan struct{}, maxWaiting)}
 }
 
 // flow is one step of a sign-on. It asks the provider for its endpoints anew, since people sign on seldom.

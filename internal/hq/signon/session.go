@@ -32,18 +32,22 @@ type Person struct {
 	Expires time.Time `json:"-"`
 	// Subject is the account, which stays the same when its address changes. A session of release 4 has none.
 	Subject string `json:"subject,omitempty"`
+	// Run is the run of HQ in which the session began. Release 4 noted none.
+	Run plan.RunID `json:"run,omitempty"`
 }
 
 // Login returns what the history keeps of the session.
 func (p Person) Login() api.Login {
-	return api.Login{Subject: p.Subject, Claimed: p.Claimed, Ending: p.Epoch}
+	return api.Login{Subject: p.Subject, Claimed: p.Claimed, Ending: p.Epoch, Run: p.Run}
 }
 
 func (p *Provider) begin(name, subject, claimed string, role plan.Role) api.Session {
 	slog.Info("signed on", "name", name, "role", role)
 	expires := time.Now().Add(pki.SessionLife).Truncate(time.Second)
 	claimed = cmp.Or(claimed, subject)
-	person := Person{Name: name, Subject: subject, Claimed: claimed, Role: role, Epoch: p.lastEnding(name, claimed)}
+	person := Person{Name: name, Subject: subject, Claimed: claimed, Role: role}
+	person.Run = p.run() // read first, since a run opens with the endings that HQ has found
+	person.Epoch = p.lastEnding(name, claimed)
 	return api.Session{Name: name, Role: role, Expires: expires, Token: sessionPrefix + p.seal("session", person, expires)}
 }
 

@@ -81,8 +81,8 @@ func (own PlantTokens) ended(most int) (ended []plan.EndedToken) {
 	slices.SortFunc(tokens, func(a, b *api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
 	for _, t := range tokens[:min(len(tokens), most)] {
 		named := plan.EndedToken{Hash: t.Hash, Plant: t.Plant}
-		if t.Role == plan.Admin {
-			named.Time = t.Revoked
+		if t.Role == plan.Admin && !t.Relearnt {
+			named.Time, named.Ousted = t.Revoked, t.Ousted
 		}
 		ended = append(ended, named)
 	}

@@ -45,3 +45,14 @@ func (d *Draft) BuryEndings(other *Records) {
 		d.Put(Records{SignedOut: later})
 	}
 }
+
+// OtherEndings returns those of another history's endings that are not this one's latest. Each burial adds one to an ending's
+// number, which is far less than the step between two.
+func (s *Records) OtherEndings(theirs map[string]plan.Epoch) map[string]plan.Epoch {
+	const burials = 100
+	others := maps.Clone(theirs)
+	maps.DeleteFunc(others, func(person string, ending plan.Epoch) bool {
+		return max(ending, s.SignedOut[person])-min(ending, s.SignedOut[person]) <= burials
+	})
+	return others
+}

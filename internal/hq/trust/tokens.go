@@ -38,6 +38,7 @@ func (c CreateToken) Decide(d *Draft) error {
 		return err
 	}
 	t := api.Token{Token: plan.Token{Name: c.Name, Role: c.Role, Hash: c.Hash}, Plant: c.Plant, Created: d.Entry.Time}
+	d.Entry.Token = c.Name
 	d.Say(api.ActionCreateToken, "token %s has the role %s", c.Name, c.Role)
 	if c.Plant != "" {
 		d.Entry.Summary += fmt.Sprintf(" in %s", c.Plant)
@@ -138,7 +139,7 @@ func (s *Records) LastAdmin(t api.Token) bool {
 }
 
 func (d *Draft) revoke(t api.Token) {
-	t.Revoked = d.Entry.Time
+	t.Revoked, t.Ousted = d.Entry.Time, t.Role == plan.Admin && !d.Descends(d.Entry.By, t.Name)
 	d.SaveToken(t)
 }
 

@@ -58,4 +58,6 @@ type Draft struct {
 	Detail func(format string, args ...any)
 	// NeedReason returns an error unless the request gives one.
 	NeedReason func() error
+	// Descends reports whether a token is the ancestor, or stems from it.
+	Descends func(token, ancestor string) bool
 }

@@ -70,6 +70,9 @@ func (a Alarms) With(others Alarms) Alarms {
 	return Alarms{slices.Concat(a.Blocked, more.Blocked), slices.Concat(a.Silent, more.Silent), slices.Concat(a.Warned, more.Warned)}
 }
 
+// Removal returns what is kept of the webhook once it is removed.
+func (w Webhook) Removal() Webhook { return Webhook{Since: w.Since, Created: w.Created, Removed: true} }
+
 // Origin returns the part of the URL that may be shown.
 func (w Webhook) Origin() string {
 	u, err := url.Parse(w.URL)
@@ -145,7 +148,7 @@ func (c RemoveWebhook) Decide(d *Draft) error {
 	}
 	d.Say(api.ActionRemoveWebhook, "webhook %s is removed", c.Name)
 	if !w.Removed {
-		d.Put(Records{Webhooks: map[string]Webhook{c.Name: {Since: w.Since, Created: w.Created, Removed: true}}})
+		d.Put(Records{Webhooks: map[string]Webhook{c.Name: w.Removal()}})
 	}
 	return nil
 }

@@ -1,0 +1,220 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/hq/trust"
+	"kestrel/internal/plan"
+)
+
+// An HQ that has lost a revocation takes the token or session again. Once it finds the revocation, what that access has made
+// is void, unless it is known to have come first. The clocks of two histories do not compare, so only HQ's runs give an order:
+// they never overlap, the one in which two histories parted is before all others of either, and the one that is open is last.
+
+// parting is what one history may have done after another's revocations.
+type parting struct {
+	history *State
+	// after has the history's entries that are not known to precede the revocations.
+	after []*api.Entry
+	ended Ended
+}
+
+func opensRun(e *api.Entry) bool {
+	return e.Action == api.ActionStartHQ || e.Action == api.ActionRestore
+}
+
+// fromNextRun drops the entries before the first that opens a run.
+func fromNextRun(entries []*api.Entry) []*api.Entry {
+	if i := slices.IndexFunc(entries, opensRun); i >= 0 {
+		return entries[i:]
+	}
+	return nil
+}
+
+// lastRunOf returns the index at which the last run of the entries begins.
+func lastRunOf(entries []*api.Entry) int {
+	for i, e := range slices.Backward(entries) {
+		if opensRun(e) {
+			return i
+		}
+	}
+	return 0
+}
+
+// partingFrom holds the history against another's revocations. isLast says that no run has followed the other's last.
+func (s *State) partingFrom(other *State, isLast bool) parting {
+	after, theirs := s.Beyond(other), other.Beyond(s)
+	if sharesARun := len(after) < len(s.History); sharesARun && (len(theirs) == 0 || opensRun(theirs[0])) {
+		after = fromNextRun(after)
+	}
+	ended, _ := Ended{}.With(other)
+	if isLast {
+		last := lastRunOf(theirs)
+		ended.SignedOut = maps.Clone(ended.SignedOut)
+		maps.DeleteFunc(ended.Tokens, func(_ plan.Digest, t api.Token) bool {
+			return slices.ContainsFunc(theirs[last:], func(e *api.Entry) bool { return e.Action != api.ActionNote && revokes(e, t.Name, t.Revoked) })
+		})
+		maps.DeleteFunc(ended.SignedOut, func(person string, _ plan.Epoch) bool {
+			names := append(other.aliases(person), person)
+			return slices.IndexFunc(theirs, func(e *api.Entry) bool {
+				return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(e.Token, name) })
+			}) >= last
+		})
+	}
+	buried := plan.SetOf(other.BuriedHeads...)
+	return parting{s, without(after, func(e *api.Entry) bool { return buried[headOf(e)] }), ended}
+}
+
+// partingAt holds the history of an open HQ against the revocations of one that has begun epochs in the given runs.
+func (s *State) partingAt(theirs plan.Runs, ended Ended) parting {
+	lacks := func(run plan.RunID) bool {
+		_, has := theirs[run]
+		return !has
+	}
+	shared := plan.Epoch(0)
+	for run, last := range s.Runs.withEpoch(s.Epoch) {
+		if !lacks(run) {
+			shared = max(shared, last)
+		}
+	}
+	if !lacks(s.Runs.Current) {
+		return parting{history: s}
+	}
+	// A run that has begun no epoch may be shared, unless it is the one that is open.
+	next, _ := s.opening(shared + 1)
+	return parting{s, s.History[lastRunOf(first(s.History, next+1)):], ended}
+}
+
+// records reports whether an entry, or its note, is the one that gave a token's record a time. The time only names the entry,
+// since neither a note nor an entry of release 4 has the token's name.
+func records(e *api.Entry, action api.Action, token string, at time.Time) bool {
+	return e.Time.Equal(at) && (e.Action == action || e.Action == api.ActionNote) && (e.Token == token || e.Token == "")
+}
+
+func revokes(e *api.Entry, token string, at time.Time) bool {
+	return records(e, api.ActionRevokeToken, token, at)
+}
+
+// usurped is what revoked access has done in a history.
+type usurped struct {
+	entries []*api.Entry
+	// makers has the author of each token that it has made, by the token's name.
+	makers map[string]string
+}
+
+func (u usurped) has(by string, at time.Time) bool {
+	return slices.ContainsFunc(u.entries, func(e *api.Entry) bool { return e.By == by && e.Time.Equal(at) })
+}
+
+// author returns who made the change that bears the time, if that is one of them.
+func (u usurped) author(at time.Time) (by string, found bool) {
+	if i := slices.IndexFunc(u.entries, func(e *api.Entry) bool { return e.Time.Equal(at) }); i >= 0 {
+		return u.entries[i].By, true
+	}
+	return "", false
+}
+
+// revoked returns the history's tokens that the other has revoked by a change of its own, which this one has no record of.
+func (p parting) revoked() map[string]api.Token {
+	tokens := map[string]api.Token{}
+	for name, t := range p.history.Tokens {
+		theirs, ended := p.ended.Tokens[t.Hash]
+		if ended && !theirs.Relearnt && !slices.ContainsFunc(p.history.History, func(e *api.Entry) bool { return revokes(e, name, theirs.Revoked) }) {
+			tokens[name] = theirs
+		}
+	}
+	return tokens
+}
+
+// follow returns what the tokens and the ended sessions have done, and the tokens that they have made in turn.
+func (p parting) follow(revoked map[string]api.Token) usurped {
+	u := usurped{makers: map[string]string{}}
+	endings := trust.Records{SignedOut: p.history.OtherEndings(p.ended.SignedOut)}
+	for _, e := range p.after {
+		// An ending in another run came before this run's sign-ons, or else after all that they did in it.
+		signedOut := e.Login.Run == 0 && (endings.SessionEnded(e.By, e.Login.Ending) || endings.SessionEnded(e.Login.Claimed, e.Login.Ending))
+		if _, isRevoked := revoked[e.By]; !isRevoked && !signedOut && u.makers[e.By] == "" {
+			continue
+		}
+		u.entries = append(u.entries, e)
+		for name, t := range p.history.Tokens {
+			if records(e, api.ActionCreateToken, name, t.Created) {
+				u.makers[name] = e.By
+			}
+		}
+	}
+	return u
+}
+
+// usurpedIn returns what is void. If that would leave no admin, it spares those who have replaced their token in both
+// histories, as an admin does whose new token HQ has lost.
+func (d *draft) usurpedIn(p parting) usurped {
+	revoked := p.revoked()
+	all := p.follow(revoked)
+	hasRevoked := func(t api.Token) bool {
+		return slices.ContainsFunc(all.entries, func(e *api.Entry) bool { return revokes(e, t.Name, t.Revoked) })
+	}
+	for _, t := range slices.AppendSeq(slices.Collect(maps.Values(d.Tokens)), maps.Values(p.history.Tokens)) {
+		if own, known := p.history.TokenWith(t.Hash); known {
+			if t = own; all.makers[t.Name] != "" {
+				continue
+			}
+		}
+		if t.Role == plan.Admin && !p.ended.HasToken(t.Hash) && (t.Revoked.IsZero() || hasRevoked(t)) {
+			return all
+		}
+	}
+	maps.DeleteFunc(revoked, func(name string, theirs api.Token) bool {
+		t := p.history.Tokens[name]
+		return !theirs.Ousted && !t.Ousted && hasRevoked(t)
+	})
+	u := p.follow(revoked)
+	for _, name := range slices.Sorted(maps.Keys(missing(all.makers, u.makers))) {
+		d.detail("%s has made the token %s with access that another history had ended: revoke that unless you know who holds it", all.makers[name], name)
+	}
+	return u
+}
+
+// endUsurped revokes the tokens that are void, and removes such webhooks.
+func (d *draft) endUsurped(p parting) {
+	u, before := d.usurpedIn(p), len(d.patches)
+	for _, name := range slices.Sorted(maps.Keys(u.makers)) {
+		made := p.history.Tokens[name]
+		if held, _ := d.TokenWith(made.Hash); held.Revoked.IsZero() {
+			d.detail("token %s is revoked, since %s made it with access that another history had ended", name, u.makers[name])
+			made.Revoked, made.Ousted = d.entry.Time, true
+			d.revokeAgain(made)
+		}
+	}
+	isAdmin := func(t api.Token) bool { return t.Role == plan.Admin && t.Revoked.IsZero() }
+	if len(d.patches) > before && !slices.ContainsFunc(slices.Collect(maps.Values(d.Tokens)), isAdmin) {
+		d.detail("no admin token is left: 'kestrel hq admin-token' prints one")
+	}
+	hooks := d.LiveWebhooks()
+	for _, name := range slices.Sorted(maps.Keys(hooks)) {
+		if by, void := u.author(hooks[name].Created); void {
+			d.detail("webhook %s is removed, since %s added it with access that another history had ended", name, by)
+			d.put(Patch{Records: trust.Records{Webhooks: map[string]trust.Webhook{name: hooks[name].Removal()}}})
+		}
+	}
+}
+
+// endUsurpedInBoth holds HQ's history, as it was before it took another's revocations, and that other against each other.
+func (d *draft) endUsurpedInBoth(own, dead *State) {
+	d.endUsurped(own.partingFrom(dead, d.interrupted != 0 && d.interrupted == dead.Runs.Current))
+	d.endUsurped(dead.partingFrom(own, !opensRun(&d.entry)))
+}
+
+// descends reports whether a token is the ancestor, or was made by it or by one of its descendants.
+func (s *State) descends(token, ancestor string) bool {
+	for _, e := range slices.Backward(s.History) {
+		if token != ancestor && records(e, api.ActionCreateToken, token, s.Tokens[token].Created) {
+			token = e.By
+		}
+	}
+	return token == ancestor
+}
