@@ -179,7 +179,7 @@ func newSite(m *host.Machine) (*site, error) {
 		Dir: filepath.Join(cfg.Data, ledgerName), Self: name, Agents: cfg.Agents, Client: m.LAN,
 		NodeAddrs: s.nodeAddrs, Authorize: s.authorize, Decide: s.decideByCounts, Withdrawn: s.withdrawn, Now: time.Now,
 		Labelled: s.labelled, References: s.references, OthersCopied: s.references.Copied,
-		Orders: s.orders, Built: s.built, Isolated: s.isolated,
+		Orders: s.orders, Built: s.built, Spares: s.spares.count, Isolated: s.isolated,
 	})
 	if err != nil {
 		return nil, err

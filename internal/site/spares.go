@@ -75,15 +75,22 @@ func openSpares(id *pki.Identity) (*spares, error) {
 
 func (s *spares) get() spare.Book { return *s.book.Load() }
 
+// callers returns the keys of the nodes that have called.
+func (s *spares) callers() (seen spare.Book) {
+	for _, c := range s.identity.Callers(pki.Node) {
+		seen.Holders = append(seen.Holders, spare.Holder{Node: fleet.NodeID(c.Name.ID), Key: c.Key, Admission: c.Admission})
+	}
+	return seen
+}
+
+// count returns how many spares have taken each name. A spare's certificate says what it is, so a new agent knows that too.
+func (s *spares) count() map[fleet.NodeID]int { return s.get().With(s.callers()).Spares() }
+
 // change adds the keys of the nodes that have called, saves the edited book, and then puts it in force.
 func (s *spares) change(edit func(spare.Book) spare.Book) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	var seen spare.Book
-	for _, c := range s.identity.Callers(pki.Node) {
-		seen.Holders = append(seen.Holders, spare.Holder{Node: fleet.NodeID(c.Name.ID), Key: c.Key, Admission: c.Admission})
-	}
-	next := edit(s.get().With(seen))
+	next := edit(s.get().With(s.callers()))
 	if reflect.DeepEqual(next, s.get()) {
 		return nil
 	}

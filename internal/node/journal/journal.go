@@ -238,7 +238,7 @@ func (j *Journal) seal(last bool) {
 	if len(j.pending) == 0 {
 		j.pendingStart = j.startTime()
 	}
-	h := part.Header{Node: j.node, Boot: j.boot, Seq: j.next, Last: last, Uptime: j.uptime(), Cleared: j.clearing.epoch}
+	h := part.Header{Node: j.node, Boot: j.boot, Seq: j.next, Last: last, Uptime: j.uptime(), Cleared: j.clearing.epoch, Bounded: true}
 	j.clearing.owed = false
 	h.Sealed = j.pendingStart.Add(h.Uptime)
 	if j.next == 0 {

@@ -36,11 +36,13 @@ type Header struct {
 	// Uptime is how long the boot had run by then, on a clock that cannot be set. It is zero in format 1.
 	Uptime time.Duration
 	// Cleared is an epoch whose plan withdraws no version that the node uses after this block, or zero. It follows the
-	// records, where release 3 does not look, so only Decoder gives it.
+	// records, so only Decoder gives it.
 	Cleared plan.Epoch
 	// No later verdict of the boot has an epoch below Floor, and no earlier one an epoch above Ceiling. Each model name
 	// stamps its own, so the block's records may not show that. Each is zero where they do, and only Decoder gives them.
 	Floor, Ceiling plan.Epoch
+	// Bounded says that the node gives those, as one of release 4 does not.
+	Bounded bool
 }
 
 // Epochs returns the lowest and the highest epoch of some records, or zeros if there are none.
@@ -99,7 +101,7 @@ func EncodeBlock(h Header, records []Record) []byte {
 	buf := make([]byte, 0, 64+8*len(records))
 	buf = appendText(append(buf, blockFormat), string(h.Node))
 	at := h.Sealed.UnixMilli()
-	buf = appendNumbers(buf, h.Boot, h.Seq, h.Previous, flag(1, h.Last)|flag(2, h.OtherDisk), uint64(at), uint64(h.Uptime.Milliseconds()), uint64(len(records)))
+	buf = appendNumbers(buf, h.Boot, h.Seq, h.Previous, flag(1, h.Last)|flag(2, h.OtherDisk)|flag(4, h.Bounded), uint64(at), uint64(h.Uptime.Milliseconds()), uint64(len(records)))
 	var last setting
 	var id string
 	for i := range records {
@@ -244,7 +246,8 @@ func (r *reader) header() Header {
 	}
 	h := Header{Node: fleet.NodeID(r.bytes()), Boot: r.number(), Seq: r.number(), Previous: r.number()}
 	flags := r.number()
-	h.Last, h.OtherDisk, h.Sealed = flags&1 != 0, flags&2 != 0, time.UnixMilli(int64(r.number()))
+	h.Last, h.OtherDisk, h.Bounded = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	h.Sealed = time.UnixMilli(int64(r.number()))
 	if r.format >= 2 {
 		h.Uptime = time.Duration(r.number()) * time.Millisecond
 	}

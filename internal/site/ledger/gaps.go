@@ -70,9 +70,13 @@ func (l *Ledger) unreceived(p *plan.Plan, flushed map[fleet.NodeID]bool) (nodes 
 		holes = append(holes, coverage.Hole{Gap: part.Gap{Cause: part.Forgotten}, Before: l.history.Forgotten})
 	}
 	holes = append(holes, l.missedHoles()...)
+	var spares map[fleet.NodeID]int
+	if l.Spares != nil {
+		spares = l.Spares()
+	}
 	for _, node := range nodes {
 		_, isListed := listed[node]
-		holes = append(holes, l.holesOf(node, p, isListed, flushed[node])...)
+		holes = append(holes, l.holesOf(node, p, spares[node], isListed, flushed[node])...)
 	}
 	return nodes, holes
 }
@@ -87,16 +91,21 @@ func (l *Ledger) mayHaveJudged(node fleet.Node, p *plan.Plan) bool {
 	return !node.Maintenance || p.Former[node.ID] != 0
 }
 
-func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) []coverage.Hole {
+func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, spares int, listed, flushed bool) []coverage.Hole {
 	var live uint64
 	if flushed {
 		live = l.live[node]
 	}
 	life := l.state.Stored.Life(node, live, l.clockError)
+	if hasNamedModels(p) && slices.ContainsFunc(l.state.Stored[node], func(b *coverage.Boot) bool { return !b.Bounded }) {
+		wider := l.state.Stored.ForSeveralNames(node).Life(node, live, l.clockError)
+		life.Holes = append(life.Holes, wider.Holes...)
+		if life.Since.After <= p.Epoch {
+			life.Since.After = wider.Since.After
+		}
+	}
 	holes, since := append(life.Holes, l.unrecordedHoles(node)...), life.Since
-	// A machine knows of no boot before its first. If it has replaced another, that one's records are missing.
-	// A spare judges before HQ revokes the machine that it replaces, and shows what it is only by running on.
-	if replaced := p.Replaced[node]; life.Before != nil && replaced != 0 && (life.Before.Before == 0 || max(life.Before.Before, life.Reached) >= replaced) {
+	if life.Before != nil && lacksAMachine(life, spares, p.Replaced[node]) {
 		holes = append(holes, *life.Before)
 	}
 	if flushed {
@@ -122,6 +131,24 @@ func (l *Ledger) holesOf(node fleet.NodeID, p *plan.Plan, listed, flushed bool) 
 		}
 	}
 	return holes
+}
+
+func hasNamedModels(p *plan.Plan) bool {
+	for _, model := range p.Models {
+		if model.Name != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksAMachine reports whether the first machine in the records has replaced another. It knows of no boot before its own.
+func lacksAMachine(life coverage.Life, spares int, replaced plan.Epoch) bool {
+	if life.Machines <= spares {
+		return true
+	}
+	// A spare judges before HQ revokes the machine that it replaces, and shows what it is only by running on.
+	return replaced != 0 && (life.Before.Before == 0 || max(life.Before.Before, life.Reached) >= replaced)
 }
 
 // byFasterClock repeats a hole that other machines' clocks have ended, if its node's was ahead of theirs. Either may be

@@ -164,3 +164,20 @@ func TestASenderHearsOfADefectThatCountsForNoModel(t *testing.T) {
 		t.Errorf("the sender is told:\n%s", said)
 	}
 }
+
+func TestASenderHearsOfADefectWhoseSecondModelsRecordIsStillOnItsNode(t *testing.T) {
+	t.Parallel()
+	p := twoStations(t)
+	a, top := p.agents[0], verdict(200)
+	top.Model = "top"
+	p.nodes[0].journal.Record(top)
+	p.settle(a)
+	bore := part.Record{ID: top.ID, Time: top.Time.Add(time.Second), Epoch: top.Epoch, Model: "bore", Version: "b2"}
+	p.nodes[0].journal.Record(bore)
+	saved := p.label(a, []part.Label{{Part: top.ID, Line: "l01", Defective: true, Judged: top.Time}})
+	var silent bool
+	p.inTurn(a, func(l *Ledger) { silent = len(l.silent) > 0 })
+	if len(saved.UnattributedLabels) != 1 && !silent {
+		t.Errorf("the sender is told %+v", saved)
+	}
+}

@@ -39,7 +39,9 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Entry)
 			if unlisted && (placed.Part.OnlyDefault() || !placed.Part.JudgedBy(label.Model)) {
 				label.Model = ""
 			}
-			if !placed.Part.JudgedBy(label.Model) || !placed.Exact && (mayBeForALaterPart(label.Label, placed) || joiner.Reuses) {
+			// Another model's record would leave such a defect counting for neither, which its sender must hear.
+			ofNoModel := label.Defective && label.Model == "" && len(label.Owners) == 0 && len(p.Line(line).Models) > 1 && !placed.Unattributed
+			if ofNoModel || !placed.Part.JudgedBy(label.Model) || !placed.Exact && (mayBeForALaterPart(label.Label, placed) || joiner.Reuses) {
 				needed[line] = true
 			}
 		}

@@ -117,6 +117,8 @@ type plant struct {
 	beacon        health.Beacon
 	// cutOff says that an agent which starts gets no answer from HQ.
 	cutOff bool
+	// spares is how many have taken the first node's name.
+	spares atomic.Int32
 	// beside, if set, adds to a machine that starts, and returns the background work for that.
 	beside func(*machine, *http.Client, *http.ServeMux) (run func(context.Context))
 
@@ -192,6 +194,7 @@ func (p *plant) start(machines ...*machine) {
 			m.ledger = must(Open(Options{
 				Dir: m.dir, Self: m.name, Agents: agents, Client: client, NodeAddrs: p.nodeAddrs, Authorize: authorize, Decide: p.decide,
 				Now: m.now, Withdrawn: func() []plan.Version { return nil }, Isolated: m.isolated.Load,
+				Spares: func() map[fleet.NodeID]int { return map[fleet.NodeID]int{"p01/l01/n1": int(p.spares.Load())} },
 			}))
 			m.ledger.SetPlan(p.plan)
 			if !p.cutOff {

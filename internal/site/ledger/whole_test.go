@@ -185,3 +185,45 @@ func TestASpareThatJudgedBeforeHQRatifiedItIsNotTakenForTheFirstMachine(t *testi
 	p.setPlan(func(next *plan.Plan) { next.Replaced = with(nil, n.node(), next.Epoch) })
 	p.expectTrace(a, v2, 9, part.Lost)
 }
+
+func TestASpareThatHQHasNotRatifiedIsNotTakenForTheFirstMachine(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	p.judge(0, 100)
+	p.expectTrace(a, v2, 90)
+	p.wipe(n)
+	p.check(os.Remove(filepath.Join(n.identity(), "last-start.json")))
+	p.spares.Add(1)
+	p.start(n)
+	p.judge(100, 110)
+	p.expectTrace(a, v2, 99, part.Lost) // only the dead machine's last seconds
+	p.wipe(a)
+	p.start(a)
+	p.expectTrace(a, v2, 9, part.Lost)
+}
+
+func TestABlockOfRelease4HidesNoGapOfAnotherModelsWithdrawnVersion(t *testing.T) {
+	t.Parallel()
+	for _, bounded := range []bool{false, true} {
+		p := newPlant(t, 1, 1)
+		a, n := p.agents[0], p.nodes[0]
+		p.wipe(n)
+		p.wipe(a)
+		p.start(a)
+		p.setPlan(withdrawV2)
+		p.setPlan(func(next *plan.Plan) { next.Models = with(next.Models, "w1", plan.Model{Name: "hub"}) })
+		p.inTurn(a, func(l *Ledger) {
+			l.history.noteVersion("v2", lifetime{Withdrawn: p.plan.Epoch - 1})
+			h := part.Header{Node: n.node(), Boot: 7, Sealed: time.Now(), Uptime: time.Second, Bounded: bounded}
+			p.check(l.addBlock(part.EncodeBlock(h, []part.Record{verdict(1)})))
+			h.Seq++
+			p.check(l.addBlock(part.EncodeBlock(h, []part.Record{{ID: "H-1", Time: time.Now(), Epoch: p.plan.Epoch, Model: "hub", Version: "w1"}})))
+		})
+		if bounded { // the block would have a floor if the node were still on v2
+			p.expectTrace(a, v2, 1)
+		} else {
+			p.expectTrace(a, v2, 1, part.Unreachable)
+		}
+	}
+}

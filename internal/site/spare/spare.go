@@ -150,6 +150,17 @@ func (b Book) Ended() (keys []plan.KeyID) {
 	return keys
 }
 
+// Spares returns how many have taken each name.
+func (b Book) Spares() map[fleet.NodeID]int {
+	spares := map[fleet.NodeID]int{}
+	for _, h := range b.Holders {
+		if _, admitted := b.Last(h.Node, func(o Order) bool { return o.Key == h.Key }); admitted || h.Admission != (plan.Admission{}) {
+			spares[h.Node]++
+		}
+	}
+	return spares
+}
+
 // Last returns the node's last order that fits, and whether there is one.
 func (b Book) Last(node fleet.NodeID, fits func(Order) bool) (Order, bool) {
 	for _, o := range slices.Backward(b.Orders) {

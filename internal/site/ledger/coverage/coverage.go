@@ -25,6 +25,8 @@ type Boot struct {
 	Previous  uint64 `json:"previous,omitempty"`
 	OtherDisk bool   `json:"other_disk,omitempty"`
 	Closed    bool   `json:"closed,omitempty"`
+	// Bounded is that of its blocks.
+	Bounded bool `json:"bounded,omitempty"`
 	// Runs are in order, and never touch.
 	Runs []Run `json:"runs"`
 	// Shipped is the block after the last that the node itself has sent. It no longer has any earlier one that is missing.
@@ -89,7 +91,7 @@ func (b *Boot) End() Block {
 func (m Map) Add(h part.Header, records []part.Record) {
 	lowest, highest := part.Epochs(records)
 	run := Run{First: PointOf(h), Last: PointOf(h), Opening: cmp.Or(h.Ceiling, highest), Closing: cmp.Or(h.Floor, lowest), Cleared: h.Cleared}
-	m.join(h.Node, &Boot{ID: h.Boot, Previous: h.Previous, OtherDisk: h.OtherDisk, Closed: h.Last, Runs: []Run{run}})
+	m.join(h.Node, &Boot{ID: h.Boot, Previous: h.Previous, OtherDisk: h.OtherDisk, Closed: h.Last, Bounded: h.Bounded, Runs: []Run{run}})
 }
 
 // Merge enters all of another map's blocks, and reports whether any was new.
@@ -100,6 +102,27 @@ func (m Map) Merge(other Map) (grew bool) {
 		}
 	}
 	return grew
+}
+
+// ForSeveralNames returns a node's boots with only the epochs that hold for each of its model names. Unless a boot is
+// Bounded, a name may have stayed on a withdrawn version and its old epoch. No name does so at a start.
+func (m Map) ForSeveralNames(node fleet.NodeID) Map {
+	boots := slices.Clone(m[node])
+	for i, b := range boots {
+		if b.Bounded {
+			continue
+		}
+		boots[i] = new(*b)
+		boots[i].Runs = nil
+		for _, run := range b.Runs {
+			run.Closing = 0
+			if run.First.Seq > 0 {
+				run.Opening = 0
+			}
+			boots[i].Runs = append(boots[i].Runs, run)
+		}
+	}
+	return Map{node: boots}
 }
 
 // Forget removes a boot.
@@ -151,6 +174,7 @@ func (m Map) join(node fleet.NodeID, from *Boot) (grew bool) {
 	b.Previous = cmp.Or(b.Previous, from.Previous)
 	b.OtherDisk = b.OtherDisk || from.OtherDisk
 	b.Closed = b.Closed || from.Closed
+	b.Bounded = b.Bounded || from.Bounded
 	for _, run := range from.Runs {
 		grew = grew || b.lacks(run)
 		b.insert(run)

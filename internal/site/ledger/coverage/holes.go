@@ -29,6 +29,8 @@ type Life struct {
 	Before *Hole
 	// Reached is the highest epoch at which that machine is known to have stood.
 	Reached plan.Epoch
+	// Machines counts those whose first boot is known.
+	Machines int
 	// Since is all time after the last block, which belongs to Last. Last is nil if no block is known.
 	Since Hole
 	Last  *Boot
@@ -38,8 +40,12 @@ type Life struct {
 func (m Map) Life(node fleet.NodeID, live uint64, clocks Clocks) Life {
 	life := Life{Since: Hole{Gap: part.Gap{Node: node, Cause: part.Unreachable}}}
 	all := m.series(node, live, clocks)
+	unbindLowered(all)
 	var last *series
 	for _, s := range all {
+		if s.origin {
+			life.Machines++
+		}
 		// Each series begins with a hole. Only those that are known to come before or after it may narrow its holes.
 		first := true
 		for _, other := range all {
@@ -71,6 +77,19 @@ func (m Map) Life(node fleet.NodeID, live uint64, clocks Clocks) Life {
 		}
 	}
 	return life
+}
+
+// unbindLowered drops the closing epochs of each series after which, by the clocks, the node opened at a lower one. It was
+// put back from an image, or is now of another cluster, so those epochs say nothing of what it has judged since.
+func unbindLowered(all []*series) {
+	for _, s := range all {
+		lower := func(later *series) bool {
+			return later != s && s.ended.before(later.began) && later.opening != 0 && later.opening < s.end.After
+		}
+		if slices.ContainsFunc(all, lower) {
+			s.end.After, s.end.Cleared = 0, 0
+		}
+	}
 }
 
 // reached returns the highest epoch of the machine that began with the first series. A later one is that machine's too, with
