@@ -93,6 +93,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
+	n.journal.LeaveStartWithAgent(context.WithoutCancel(ctx), agent)
 	*theirs = answer.Revocations
 	n.HearRevocations(answer.Revocations)
 	opened, err := n.OpenPlan(answer.Plan)

@@ -83,6 +83,9 @@ func (n *node) hailFellow(ctx context.Context, addr string, question poll.Fellow
 		},
 	})
 	answer, err := rpc.Call[poll.Fellow](traced, n.LAN, addr, rpc.PathFellow, question)
+	if err == nil {
+		n.journal.LeaveStartWithNode(ctx, addr)
+	}
 	cancel()
 	n.mu.Lock()
 	n.rules.HailEnded(addr)

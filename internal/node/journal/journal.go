@@ -68,6 +68,7 @@ type Journal struct {
 	node           fleet.NodeID
 	boot, previous uint64
 	otherDisk      bool
+	inIdentity     bool // the identity folder has this boot
 	now            func() time.Time
 	started        time.Duration
 	records        *seglog.Log
@@ -138,10 +139,11 @@ func Open(o Options) (*Journal, error) {
 		return nil, err
 	}
 	j.gather.Store(int64(restPace))
-	noted, err := part.NoteStart(o.Identity, j.boot)
+	noted, saved, err := part.NoteStart(o.Identity, j.boot)
 	if err != nil {
 		return nil, err
 	}
+	j.inIdentity = saved
 	j.previous, j.otherDisk = j.previousBoot(noted)
 	for i, addr := range o.Agents {
 		j.shippers = append(j.shippers, &shipper{journal: j, agent: i, addr: addr, client: o.Client, due: newSignal(), turn: make(chan struct{}, 1)})
@@ -299,7 +301,11 @@ func (j *Journal) cut(seal bool) cut {
 func (j *Journal) Run(ctx context.Context) error {
 	// saved is told by the disk and by each agent whether it has taken the last block.
 	stop, saved := make(chan struct{}), make(chan bool, 1+len(j.shippers))
-	go func() { saved <- j.write(stop) }()
+	writing, written := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		saved <- j.write(stop)
+		written()
+	}()
 	var wg sync.WaitGroup
 	for _, s := range j.shippers {
 		wg.Go(func() { s.follow(ctx) })
@@ -314,7 +320,7 @@ func (j *Journal) Run(ctx context.Context) error {
 	close(stop)
 	last, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	for _, s := range j.shippers {
-		wg.Go(func() { saved <- s.ship(last, j.cut(false)) == nil }) // an agent that misses this gets it after the next start
+		wg.Go(func() { saved <- s.shipLast(last, writing) }) // an agent that misses this gets it after the next start
 	}
 	awaitSaved(saved)
 	cancel()

@@ -59,6 +59,20 @@ func (s *shipper) follow(ctx context.Context) {
 	}
 }
 
+// shipLast reports whether the agent has taken the last block. It tries again for as long as the disk keeps the stop waiting.
+func (s *shipper) shipLast(ctx, writing context.Context) bool {
+	for s.ship(ctx, s.journal.cut(false)) != nil {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-writing.Done():
+			return false
+		case <-time.After(stopTimeout):
+		}
+	}
+	return true
+}
+
 // ship returns once the agent has everything up to the cut.
 func (s *shipper) ship(ctx context.Context, c cut) error {
 	select {

@@ -26,24 +26,50 @@ const (
 	startsName   = "starts.json"
 	startsFormat = 1
 	// announcePause lets a sound disk take the first block.
-	announcePause = 250 * time.Millisecond
+	announcePause   = 250 * time.Millisecond
+	announceTimeout = time.Second
 )
 
 // announce tells the other nodes of this start, until some disk has it.
 func (j *Journal) announce(ctx context.Context) {
 	for pause := announcePause; j.fellows != nil && clock.Sleep(ctx, pause) && !j.onDisk.Load() && j.taken.Load() == 0; pause = time.Second {
-		round, cancel := context.WithTimeout(ctx, time.Second)
+		round, cancel := context.WithTimeout(ctx, announceTimeout)
 		var calls sync.WaitGroup
 		for _, addr := range j.fellows() {
-			calls.Go(func() {
-				if _, err := rpc.Call[struct{}](round, j.client, addr, pathStart, part.Start{Boot: j.boot, Previous: j.previous}); err == nil {
-					j.onDisk.Store(true)
-				}
-			})
+			calls.Go(func() { j.announceTo(round, addr) })
 		}
 		calls.Wait()
 		cancel()
 	}
+}
+
+func (j *Journal) announceTo(ctx context.Context, addr string) {
+	if _, err := rpc.Call[struct{}](ctx, j.client, addr, pathStart, part.Start{Boot: j.boot, Previous: j.previous}); err == nil {
+		j.onDisk.Store(true)
+	}
+}
+
+// LeaveStartWithNode comes before the node takes an answer of that one's, which may let it judge.
+func (j *Journal) LeaveStartWithNode(ctx context.Context, addr string) {
+	j.leaveStart(ctx, func(ctx context.Context) { j.announceTo(ctx, addr) })
+}
+
+// LeaveStartWithAgent is the same for the agent with that index.
+func (j *Journal) LeaveStartWithAgent(ctx context.Context, agent int) {
+	j.leaveStart(ctx, func(ctx context.Context) { _ = j.shippers[agent].ship(ctx, j.cut(false)) }) // its shipper tries again
+}
+
+// leaveStart gives up in the end, or a plant whose disks have all failed would judge nothing.
+func (j *Journal) leaveStart(ctx context.Context, send func(context.Context)) {
+	j.mu.Lock()
+	serving := j.serving
+	j.mu.Unlock()
+	if serving || j.inIdentity || j.onDisk.Load() || j.taken.Load() > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	send(ctx)
 }
 
 func (j *Journal) keepStart(ctx context.Context, from pki.Name, start part.Start) (struct{}, error) {
