@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plant/reference"
 	"kestrel/internal/site/backup"
 )
 
@@ -217,5 +219,31 @@ func TestNeitherAgentIsWholeAfterDamageToTheOnlyCopyOfTheLastImport(t *testing.T
 	}
 	if added := b.add("z"); added.Lost != 1 || a.MayLack(t.Context()) || b.MayLack(t.Context()) {
 		t.Errorf("an import at the new agent gives %+v", added)
+	}
+}
+
+func TestTheLossOfTheCatalogsEndIsNotTakenForATornWrite(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	before := a.log.End()
+	a.add("y")
+	must(t, os.Truncate(a.log.Path(before), before.Offset))
+	b.wipe()
+	for range 2 {
+		a.crash()
+		settle(a, b)
+		a.NoteMissed(fleet.TrackID{Line: lineID}, reference.Missed{Version: "v1", Keys: []reference.Key{a.hasSet("x").References[0].Key}})
+		settle(a, b) // a later save must not forget the loss
+		if images := len(a.catalog.stored); !a.MayLack(t.Context()) || images != 2 {
+			t.Fatalf("the library passes for whole, or has only %d images", images)
+		}
+	}
+	if added := a.add("z"); added.Lost != 1 {
+		t.Errorf("the next import gives %+v", added)
+	}
+	a.crash()
+	settle(a, b)
+	if a.MayLack(t.Context()) {
+		t.Error("the library is still partial after a person was told")
 	}
 }

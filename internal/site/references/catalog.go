@@ -156,23 +156,34 @@ func (c *catalog) merge(ch change) {
 	}
 }
 
-// closeEarlierRemovals keeps the removals that releases 1 to 4 have stored from ending any later import. They have
-// no time of their own, and get that of the audit's entry that follows them.
-func (c *catalog) closeEarlierRemovals() {
+// dateEarlierEdits gives a timestamp to the imports and removals that releases 1 to 4 have stored, so that they undo no later
+// edit. Each gets that of the audit's next entry of its kind. Failing that it gets the line's latest, which is no earlier.
+func (c *catalog) dateEarlierEdits() {
+	type kind struct {
+		line    string
+		removal bool
+	}
 	changes, _ := c.search(0, math.MaxInt) // in their order, by which the oldest are forgotten
-	times, next := make([]int64, len(changes)), map[string]int64{}
+	times, next, latest := make([]int64, len(changes)), map[kind]int64{}, map[string]int64{}
 	for i, ch := range slices.Backward(changes) {
-		if ch.Edit != nil && ch.Edit.Removed > 0 {
-			next[ch.Line] = ch.Edit.Time.UnixNano()
+		switch {
+		case ch.Edit != nil:
+			next[kind{ch.Line, ch.Edit.Removed > 0}] = ch.Edit.Time.UnixNano()
+			latest[ch.Line] = max(latest[ch.Line], ch.Edit.Time.UnixNano())
+		case ch.Entry != nil:
+			times[i] = next[kind{ch.Line, ch.Entry.Removed}]
 		}
-		times[i] = next[ch.Line]
 	}
 	for i, ch := range changes {
-		if e := ch.Entry; e != nil && e.Removed && e.Edits > 0 && len(e.Imports) == 0 {
-			gone := e.tombstone()
-			gone.Edited = times[i]
-			c.put(ch.Line, gone)
+		if ch.Entry == nil || ch.Entry.Edits == 0 || len(ch.Entry.Imports) > 0 {
+			continue
 		}
+		e := *ch.Entry
+		if e.Removed {
+			e = e.tombstone()
+		}
+		e.Imports, e.Edited = union(nil, earlierImports), cmp.Or(times[i], latest[ch.Line])
+		c.put(ch.Line, e)
 	}
 }
 

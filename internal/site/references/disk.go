@@ -64,15 +64,18 @@ func (lib *Library) load() (err error) {
 				lib.catalog.merge(ch)
 			}
 			lib.logged += len(p.Changes)
-			answered, lib.endsInChanges = max(answered, p.Answered), len(p.Changes) > 0
+			answered = max(answered, p.Answered)
 		}
+	}
+	if err := lib.checkEnds(); err != nil {
+		return err
 	}
 	if lib.lostPages <= answered {
 		lib.lostPages = 0
 	}
 	lib.saved, lib.beganEmpty = lib.catalog.seq, lib.catalog.seq == 0
 	lib.synced.Store(new(lib.log.End()))
-	lib.catalog.closeEarlierRemovals()
+	lib.catalog.dateEarlierEdits()
 	files, err := os.ReadDir(lib.imagesDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -101,15 +104,13 @@ func (lib *Library) save() error {
 		changes, reached = lib.catalog.search(0, math.MaxInt)
 	}
 	lib.mu.Unlock()
-	if len(changes) == 0 && !lib.endsInChanges {
-		return nil
+	if len(changes) == 0 {
+		return lib.noteEnd()
 	}
 	pages, err := encodePages(changes)
 	if err != nil {
 		return err
 	}
-	// The log takes a damaged last entry for a write that a crash cut short, and drops it in silence.
-	pages = append(pages, emptyPage(0))
 	if anew {
 		if err := lib.log.Rotate(); err != nil {
 			return err
@@ -118,11 +119,11 @@ func (lib *Library) save() error {
 	if err := errors.Join(lib.log.Append(pages...), lib.log.Sync()); err != nil {
 		return err
 	}
-	lib.saved, lib.endsInChanges = reached, false
+	lib.saved = reached
 	lib.synced.Store(new(lib.log.End()))
 	lib.logged += len(changes)
-	if !anew {
-		return nil
+	if err := lib.noteEnd(); err != nil || !anew {
+		return err
 	}
 	lib.logged, lib.rewrite = len(changes), false
 	if keepOld { // the damage tells the next start to keep the images too

@@ -81,8 +81,7 @@ type Library struct {
 	log    *seglog.Log
 	saved  uint64
 	logged int
-	// endsInChanges says that no empty page follows the last of them, as in a log of an earlier release.
-	endsInChanges bool
+	ends   logEnds
 	// holes is the log's damage that is known, and rewrite says that some is new.
 	holes   []seglog.Hole
 	rewrite bool

@@ -316,7 +316,7 @@ func TestARemovalOfRelease4EndsAnImportUnlessItWasStoredBefore(t *testing.T) {
 		c := newCatalog()
 		c.merge(change{Line: "l01", Entry: &removal})
 		if stored {
-			c.closeEarlierRemovals()
+			c.dateEarlierEdits()
 		}
 		c.merge(change{Line: "l01", Entry: &imported})
 		if kept := len(c.line("l01").kept()) == 1; kept != stored {

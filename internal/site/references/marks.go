@@ -7,11 +7,13 @@ import (
 	"hash/fnv"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/platform/clock"
@@ -50,9 +52,20 @@ func (lib *Library) keepMarks(ctx context.Context, p *plan.Plan) {
 	lib.mu.Unlock()
 	if now := clock.Now(); alone || silent && now-lib.marker.checked > markPerNode*time.Duration(len(lib.NodeAddrs())) {
 		lib.marker.checked = now
-		lib.checkMarks(ctx, p)
+		lib.checkMarks(ctx, p, lib.NodeAddrs())
+	} else if silent {
+		lib.checkMarks(ctx, p, someOf(lib.NodeAddrs())) // an edit's mark goes to every node at once
 	}
 	lib.leaveMark(ctx, false)
+}
+
+// someOf returns at random as many nodes as one tick may call.
+func someOf(nodes map[fleet.NodeID]string) map[fleet.NodeID]string {
+	ids, some := slices.Collect(maps.Keys(nodes)), map[fleet.NodeID]string{}
+	for _, i := range rand.Perm(len(ids))[:min(len(ids), int(tick/markPerNode))] {
+		some[ids[i]] = nodes[ids[i]]
+	}
+	return some
 }
 
 // leaveMark does nothing while the library may lack what its last mark names.
@@ -77,7 +90,7 @@ func (lib *Library) leaveMark(ctx context.Context, atOnce bool) {
 		return
 	}
 	if mark.Serial == 0 {
-		newest, answers := lib.exchangeMarks(ctx, nil)
+		newest, answers := lib.exchangeMarks(ctx, lib.NodeAddrs(), nil)
 		if answers == 0 {
 			return
 		}
@@ -86,13 +99,13 @@ func (lib *Library) leaveMark(ctx context.Context, atOnce bool) {
 	if !same {
 		mark.Serial++
 	}
-	lib.exchangeMarks(ctx, &mark)
+	lib.exchangeMarks(ctx, lib.NodeAddrs(), &mark)
 	m.last, m.nodes, m.at = mark, nodes, clock.Now()
 }
 
 // checkMarks notes the silent agents that are ahead, and those whose marks the library reaches, if it reaches its own.
-func (lib *Library) checkMarks(ctx context.Context, p *plan.Plan) {
-	newest, answers := lib.exchangeMarks(ctx, nil)
+func (lib *Library) checkMarks(ctx context.Context, p *plan.Plan, asked map[fleet.NodeID]string) {
+	newest, answers := lib.exchangeMarks(ctx, asked, nil)
 	var nodes int
 	for _, line := range p.Lines {
 		for _, node := range line.Nodes {
@@ -123,8 +136,8 @@ func (lib *Library) checkMarks(ctx context.Context, p *plan.Plan) {
 }
 
 // exchangeMarks gives each node the mark, if there is one. It returns the newest that they have, and how many have answered.
-func (lib *Library) exchangeMarks(ctx context.Context, mark *reference.Mark) (newest reference.Marks, answers int) {
-	all, newest := askNodes[reference.Marks](ctx, lib, reference.PathMarks, mark), reference.Marks{}
+func (lib *Library) exchangeMarks(ctx context.Context, nodes map[fleet.NodeID]string, mark *reference.Mark) (newest reference.Marks, answers int) {
+	all, newest := askNodes[reference.Marks](ctx, lib, nodes, reference.PathMarks, mark), reference.Marks{}
 	for _, marks := range all {
 		for agent, m := range marks {
 			if m.Serial > newest[agent].Serial {
@@ -136,12 +149,12 @@ func (lib *Library) exchangeMarks(ctx context.Context, mark *reference.Mark) (ne
 }
 
 // askNodes returns the answers of those that give one within markTimeout.
-func askNodes[Answer any](ctx context.Context, lib *Library, path string, request any) (answers []Answer) {
+func askNodes[Answer any](ctx context.Context, lib *Library, nodes map[fleet.NodeID]string, path string, request any) (answers []Answer) {
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	var mu sync.Mutex
-	for _, addr := range lib.NodeAddrs() {
+	for _, addr := range nodes {
 		calls.Go(func() {
 			if answer, err := rpc.Call[Answer](ctx, lib.Client, addr, path, request); err == nil {
 				mu.Lock()

@@ -2,6 +2,7 @@ package references
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -104,4 +105,21 @@ func TestAnAgentThatWasCutOffDuringAnImportGivesNoSetWithoutIt(t *testing.T) {
 	b.down.Store(false)
 	settle(a)
 	a.hasSet("x", "y")
+}
+
+func TestAnAgentOfALargePlantNoticesAMissedImportAtItsNextTick(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	nodes := a.NodeAddrs()
+	for n := range 40 {
+		nodes[fleet.NodeID(fmt.Sprint("p01/l08/n", n))] = nodes["p01/l09/n1"]
+	}
+	a.NodeAddrs = func() map[fleet.NodeID]string { return nodes }
+	b.down.Store(true)
+	settle(a)
+	a.keepMarks(t.Context(), a.plan.Load())
+	a.down.Store(true)
+	b.add("y")
+	a.keepMarks(t.Context(), a.plan.Load())
+	a.givesNoSet("although every node knows of an import that it lacks")
 }

@@ -2,9 +2,12 @@ package references
 
 import (
 	"math"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
+	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/plant/reference"
 )
 
@@ -21,7 +24,7 @@ func TestARemovalThatRelease4HasStoredEndsTheImportsBeforeIt(t *testing.T) {
 		}
 		upgraded.merge(ch)
 	}
-	upgraded.closeEarlierRemovals()
+	upgraded.dateEarlierEdits()
 	for _, ch := range imported {
 		upgraded.merge(ch)
 	}
@@ -193,4 +196,62 @@ func TestARepeatedImportErasesNoClassThatItsAgentHadLost(t *testing.T) {
 	if class := a.hasSet("x").References[0].Class; class != "" {
 		t.Errorf("the class %q has outlived a removal", class)
 	}
+}
+
+// asRelease4 takes out of a backup's catalog what that release did not store.
+func asRelease4(t *testing.T, dir string, keep func(change) bool) {
+	saved, err := Open(Options{Dir: dir})
+	must(t, err)
+	changes, _ := saved.catalog.search(0, math.MaxInt)
+	for _, ch := range changes {
+		if e := ch.Entry; e != nil {
+			e.Imports, e.Edited, e.Renewed = nil, 0, 0
+		}
+	}
+	pages, err := encodePages(slices.DeleteFunc(changes, func(ch change) bool { return !keep(ch) }))
+	must(t, err)
+	_, content := seglog.Encode(pages)
+	must(t, os.WriteFile(saved.log.Path(saved.log.End()), content, 0o600))
+}
+
+func TestABackupOfRelease4UndoesNoLaterEdit(t *testing.T) {
+	a, b := twoAgents(t)
+	classify := func(class string) {
+		_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true, Class: class}, uploads("x", "y"))
+		must(t, err)
+	}
+	for _, class := range []string{"", "crack", "dent"} {
+		classify(class)
+	}
+	saved, err := a.backUp()
+	must(t, err)
+	asRelease4(t, saved, func(change) bool { return true })
+	a.wipe()
+	b.wipe()
+	classify("pore")
+	a.remove("y")
+	a.restore(saved)
+	settle(a, b)
+	if class := b.hasSet("x").References[0].Class; class != "pore" {
+		t.Errorf("the class is %s again", class)
+	}
+}
+
+func TestARemovalOfRelease4StandsOnceTheAuditHasForgottenIt(t *testing.T) {
+	a, b := twoAgents(t)
+	a.add("x")
+	older, err := a.backUp()
+	must(t, err)
+	a.remove("x")
+	a.add("y")
+	newer, err := a.backUp()
+	must(t, err)
+	a.wipe()
+	b.wipe()
+	for _, saved := range []string{newer, older} {
+		asRelease4(t, saved, func(ch change) bool { return ch.Edit == nil || ch.Edit.Removed == 0 })
+		a.restore(saved)
+	}
+	settle(a, b)
+	b.hasSet("y")
 }

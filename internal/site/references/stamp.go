@@ -14,11 +14,11 @@ func (lib *Library) nextStamp(ctx context.Context) int64 {
 	lib.mu.Lock()
 	stamp := max(lib.now().UnixNano(), lib.catalog.edited+1)
 	lib.mu.Unlock()
-	known := slices.Max(append(askNodes[int64](ctx, lib, reference.PathStamp, stamp), 0))
+	known := slices.Max(append(askNodes[int64](ctx, lib, lib.NodeAddrs(), reference.PathStamp, stamp), 0))
 	if known < stamp {
 		return stamp
 	}
-	askNodes[int64](ctx, lib, reference.PathStamp, known+1)
+	askNodes[int64](ctx, lib, lib.NodeAddrs(), reference.PathStamp, known+1)
 	return known + 1
 }
 
