@@ -45,6 +45,8 @@ type alarm struct {
 	// Last is the sign that stood then, and Calm for how long it must be gone.
 	Last health.Sign   `json:"last,omitempty"`
 	Calm time.Duration `json:"calm,omitempty"`
+	// FromNode says that the agent has it from a node, which may have been off when it ended.
+	FromNode bool `json:"from_node,omitempty"`
 }
 
 // update reports whether the alarm has ended. The caller then drops all the evidence: that of the fault's effects would
@@ -57,6 +59,7 @@ func (a *alarm) update(age time.Duration, wall time.Time, found findings, shown 
 			a.Calm = calm
 		}
 		a.Alarm, a.Shown, a.Last = Alarm{Sign: found.Sign, Input: found.Input, Since: wall}, age, found.Sign
+		a.FromNode = false
 	case shown:
 		a.Shown = age
 	}

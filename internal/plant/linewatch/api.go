@@ -77,6 +77,8 @@ type Guidance struct {
 	// Alarms has those on parts and labels, and Failures the challenges that stand.
 	Alarms   []Alarm `json:"alarms,omitempty"`
 	Failures []Entry `json:"failures,omitempty"`
+	// Ended has the ids of the latest failed challenges that no longer stand.
+	Ended []string `json:"ended,omitempty"`
 	// History is the track's, while it has Alarms.
 	History json.RawMessage `json:"history,omitempty"`
 }

@@ -17,7 +17,7 @@ const maxHistory = 512 << 10
 
 // Guidance returns what the track's nodes are to keep.
 func (t *Track) Guidance() Guidance {
-	g := Guidance{Summary: t.Summary(), Limits: t.Limits()}
+	g := Guidance{Summary: t.Summary(), Limits: t.Limits(), Ended: t.ended()}
 	g.Alarms = slices.DeleteFunc(t.Alarms(), func(a Alarm) bool { return a.Sign == health.ChallengeFailed })
 	if len(g.Alarms) > 0 {
 		if encoded, err := json.Marshal(t.History); err == nil && len(encoded) <= maxHistory {
@@ -32,6 +32,17 @@ func (t *Track) Guidance() Guidance {
 	return g
 }
 
+// keptEnds is how many failed challenges a node may have missed the end of.
+const keptEnds = 16
+
+func (t *Track) ended() []string {
+	ids := slices.Clone(t.Ended)
+	for _, e := range t.Log {
+		ids = append(ids, e.Follows...)
+	}
+	return ids[max(0, len(ids)-keptEnds):]
+}
+
 // Inherit takes what a node was last told, as far as the track lacks it.
 func (t *Track) Inherit(known Guidance) {
 	for _, e := range known.Failures {
@@ -39,10 +50,20 @@ func (t *Track) Inherit(known Guidance) {
 			t.log(e)
 		}
 	}
+	for _, id := range known.Ended {
+		if !slices.Contains(t.Ended, id) && !slices.ContainsFunc(t.Log, func(e Entry) bool { return slices.Contains(e.Follows, id) }) {
+			t.Ended = append(t.Ended[max(0, len(t.Ended)+1-keptEntries):], id)
+		}
+	}
 	own := t.Summary()
 	if other := new(Track); known.Summary.ahead(own) && json.Unmarshal(known.History, &other.History) == nil && other.isOfAnAlarm() {
+		other.OnParts.FromNode, other.OnLabels.FromNode = true, true
 		t.Merge(other)
 		return
+	}
+	if t.alarmsEndedBy(known) {
+		t.History = History{}
+		own = t.Summary()
 	}
 	if t.Inherited != nil {
 		own = t.Inherited.Summary
@@ -51,6 +72,14 @@ func (t *Track) Inherit(known Guidance) {
 		t.Inherited, t.Accepted = &Guidance{Summary: known.Summary, Limits: known.Limits}, known.Summary.Accepted
 		t.Age = max(t.Age, known.Summary.Age) // so that its alarms come after those that the other history has ended
 	}
+}
+
+// alarmsEndedBy reports whether the track has its alarms only from a node, and another has been told of their end.
+func (t *Track) alarmsEndedBy(known Guidance) bool {
+	own, told := t.Summary(), known.Summary
+	raisedHere := slices.ContainsFunc([]alarm{t.OnParts, t.OnLabels}, func(a alarm) bool { return a.Sign != "" && !a.FromNode })
+	later := told.Accepted.After(own.Accepted) || told.Age > own.Age
+	return own.Alarmed && !raisedHere && !told.Alarmed && len(known.Limits) > 0 && later && told.ahead(own)
 }
 
 // isOfAnAlarm checks a history that has come from a node. A sign leaves the plant, so it is no free text.

@@ -80,7 +80,7 @@ func (t *Track) Record(e Entry) Entry {
 func (t *Track) failures() (standing []Entry) {
 	for _, e := range t.Log {
 		standing = slices.DeleteFunc(standing, func(failed Entry) bool { return slices.Contains(e.Follows, failed.ID) })
-		if e.Failed() {
+		if e.Failed() && !slices.Contains(t.Ended, e.ID) {
 			standing = append(standing, e)
 		}
 	}
@@ -157,6 +157,9 @@ type Summary struct {
 // Summary returns the track's.
 func (t *Track) Summary() Summary {
 	s := Summary{Age: t.Age, Accepted: t.Accepted, Learning: t.Learning() && t.Inherited == nil, Provisional: t.Inherited != nil}
+	if t.Inherited != nil {
+		s.Calmed = t.Inherited.Summary.Calmed
+	}
 	for _, a := range []alarm{t.OnParts, t.OnLabels} {
 		if a.Sign != "" {
 			s.Alarmed = true
@@ -198,7 +201,15 @@ func (t *Track) Merge(other *Track) {
 	for _, e := range other.Log {
 		t.log(e)
 	}
-	if other.Summary().ahead(t.Summary()) {
-		t.History = other.History
+	own, theirs := t.Summary(), other.Summary()
+	if !theirs.ahead(own) {
+		return
+	}
+	t.History = other.History
+	// A new agent needs the history, but not an alarm of which the nodes have told it the end.
+	if own.Provisional && !own.Alarmed && theirs.Alarmed && own.Accepted.Equal(theirs.Accepted) && min(own.Calmed, own.Age) > theirs.Age {
+		t.resetParts(false)
+		t.resetLabels(false)
+		t.Age = max(t.Age, own.Age)
 	}
 }

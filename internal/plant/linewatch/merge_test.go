@@ -84,3 +84,56 @@ func TestAnAcceptanceOnASlowClockFollowsOneThatTheAgentKnowsOnlyFromTheNodes(t *
 		t.Errorf("the alarms are %v", got)
 	}
 }
+
+// One node was off when the alarm ended, and the new agent hears it before or after another.
+func TestAnEndedAlarmDoesNotReturnAtANewAgent(t *testing.T) {
+	failChallenge := func(b *bench) {
+		b.sound(time.Minute, b.camera(plates))
+		b.track.Record(Entry{ID: "challenge", Time: time.Unix(1, 0), Checks: []Check{{Part: "A", Defective: true}}})
+	}
+	passChallenge := func(b *bench) {
+		b.track.Record(Entry{ID: "again", Time: time.Unix(2, 0), Checks: []Check{{Part: "A"}}})
+	}
+	failLamp, accept := func(b *bench) { b.failLamp() }, func(b *bench) { b.accept() }
+	for name, c := range map[string]struct{ fail, end func(*bench) }{
+		"a repair":              {failLamp, func(b *bench) { b.run(5*time.Minute, b.camera(plates)) }},
+		"an acceptance":         {failLamp, accept},
+		"a passed challenge":    {failChallenge, passChallenge},
+		"an accepted challenge": {failChallenge, accept},
+	} {
+		b := newBench(t)
+		c.fail(b)
+		stale := b.track.Guidance()
+		c.end(b)
+		current := stale.Follow([]Guidance{b.track.Guidance()})
+		for i, order := range [][]Guidance{{stale, current}, {current, stale}} {
+			heir := &Track{}
+			for _, known := range order {
+				heir.Inherit(known)
+				heir = saved(t, heir)
+			}
+			if got := heir.Alarms(); len(got) > 0 {
+				t.Errorf("after %s, in order %d, the alarms are %v", name, i, got)
+			}
+		}
+	}
+}
+
+func TestAnAgentThatMissedTheRepairBringsNoAlarmBackToANewOne(t *testing.T) {
+	b := newBench(t)
+	b.failLamp()
+	off := saved(t, &b.track)
+	b.run(5*time.Minute, b.camera(plates))
+	known := b.track.Guidance()
+	b.track = Track{}
+	b.track.Inherit(known)
+	for range 2 {
+		off.Merge(saved(t, &b.track))
+		b.track.Merge(saved(t, off))
+	}
+	if len(off.Alarms())+len(b.track.Alarms()) > 0 {
+		t.Errorf("the alarms are %v and %v", off.Alarms(), b.track.Alarms())
+	}
+	b.failLamp()
+	b.alarmsUntilTheRepair()
+}

@@ -26,6 +26,8 @@ type Track struct {
 	History
 	// Log has what people have done, oldest first.
 	Log []Entry `json:"log,omitempty"`
+	// Ended has the ids of failed challenges whose end only the nodes have told of.
+	Ended []string `json:"ended,omitempty"`
 
 	// heard is the agent's clock at the last Counts.
 	heard time.Duration

@@ -4,7 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/pki"
+	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/platform/clock"
 )
 
@@ -39,4 +42,18 @@ func TestADiskThatSavesNothingSilencesNoAlarm(t *testing.T) {
 	w.weigh(now)
 	w.weigh(now + savePatience)
 	hasAlarm(t, w, health.RejectsSurged)
+}
+
+func TestTheNodesBringBackAnAlarmThatNoAgentsDiskTook(t *testing.T) {
+	w, node := alarmed(t), pki.NodeName(fleet.NodeID(lathe.Line)+"/n1")
+	told, err := w.takeCounts(t.Context(), node, linewatch.Counts{Model: lathe.Model})
+	if err != nil {
+		t.Fatal(err)
+	}
+	restarted := openIn(t, w.Dir)
+	if _, err := restarted.takeCounts(t.Context(), node, linewatch.Counts{Model: lathe.Model, Known: told}); err != nil {
+		t.Fatal(err)
+	}
+	restarted.weigh(clock.Now() + savePatience)
+	hasAlarm(t, restarted, health.RejectsSurged)
 }
