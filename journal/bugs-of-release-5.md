@@ -134,23 +134,23 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 
 | Bug | Rank | Entry | State |
 |---|---|---|---|
-| records 1 | 1 | [A trace hid a withdrawn version's gap on a line with two model names](bugs/trace-hides-passes-beside-another-model.md) | narrowed: blocks that release 4 wrote † |
+| records 1 | 1 | [A trace hid a withdrawn version's gap on a line with two model names](bugs/trace-hides-passes-beside-another-model.md) | fixed |
 | records 2, operator 5 | 1 | [A backup exited 0 without the images that only the other agent had](bugs/backup-lacks-the-other-agents-images.md) | fixed |
 | records 3, operator 4 | 1 | [A backup copied damage and exited 0](bugs/backup-copies-damage.md) | fixed |
-| records 4 | 1 | [A restore did not repair references, and the agent then deleted their images](bugs/restore-does-not-repair-references.md) | narrowed: [a lost last sector](bugs/damaged-last-page-loses-an-import.md) † |
+| records 4 | 1 | [A restore did not repair references, and the agent then deleted their images](bugs/restore-does-not-repair-references.md) | fixed |
 | records 5 | 1 | [A restore removed references that had been imported since the loss](bugs/restore-removes-later-imports.md) | fixed |
 | records 6 | 1 | [`plant find` exited 0 with an outdated label while the other agent was off](bugs/find-hides-a-silent-agents-labels.md) | fixed |
 | records 7 | 1 | [A withdrawn version's passes stayed on one disk](bugs/held-passes-stay-on-one-disk.md) | fixed |
 | records 8 | 1 | [A trace took the account of the agent whose clock was wrong](bugs/trace-believes-the-wrong-clock.md) | fixed |
 | records 9 | 1 | [`plant records` skipped damaged records and exited 0](bugs/feed-skips-damaged-records.md) | fixed |
 | records 10 | 1 | [After a restore the list of references was empty and exited 0](bugs/list-is-empty-after-a-restore.md) | fixed |
-| records 11 | 1 | [A trace exited 0 without a whole start of a node on a read-only disk](bugs/trace-forgets-a-read-only-start.md) | narrowed: a start of a second, or one that reaches no machine † |
+| records 11 | 1 | [A trace exited 0 without a whole start of a node on a read-only disk](bugs/trace-forgets-a-read-only-start.md) | narrowed: a start that no disk takes (a limit) |
 | records 12 | 1 | [A confirmed correction of a reference was lost with one disk](bugs/late-correction-is-lost-with-one-disk.md) | fixed |
 | clients 9 | 1 | [A label file's row numbers were taken for part ids](bugs/row-numbers-are-taken-for-parts.md) | narrowed: ids that look like words (a limit) |
 | clients 13 | 1 | [A new agent taught the nodes to pass black frames](bugs/new-agent-teaches-nodes-to-pass-black-frames.md) | fixed |
 | clients 14 | 1 | [A failed challenge was recorded as passed, on an earlier run's verdict](bugs/challenge-ignores-a-silent-node.md) | fixed |
-| pages 4 | 1 | [A defect's label that counted for no model got a green "Saved"](bugs/defect-of-no-model-is-saved-in-silence.md) | narrowed: a label ahead of the second model's record † |
-| admitted 4 | 1 | [A node that was stopped in good order lost its last records on a slow disk](bugs/orderly-stop-loses-records-on-a-slow-disk.md) | narrowed: a disk that is frozen for over a minute † |
+| pages 4 | 1 | [A defect's label that counted for no model got a green "Saved"](bugs/defect-of-no-model-is-saved-in-silence.md) | narrowed: a label ahead of the second model's verdict (a limit) |
+| admitted 4 | 1 | [A node that was stopped in good order lost its last records on a slow disk](bugs/orderly-stop-loses-records-on-a-slow-disk.md) | narrowed: a frozen disk and no agent for a minute (a limit; traces name the gap) |
 | admitted 8 | 1 | [A cut-off plant that was put back from images gave a whole trace](bugs/cut-off-trace-is-whole-after-images.md) | narrowed: a lost start that HQ never heard of |
 | admitted 9 | 1 | [An acknowledged label never counted if it came while its node was down](bugs/label-before-its-node-never-counts.md) | narrowed: a run that no agent heard |
 | operator 9 | 2 | [A plant that went on with one agent took no more rollouts](bugs/revoked-agent-is-awaited.md) | fixed |
@@ -161,7 +161,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | regressions 1 | 3 | [A first tray through four cameras counts three times over](bugs/first-tray-counts-three-times.md) | limit: [a counter leaves the same records](binding-labels.md#what-stays-impossible) |
 | regressions 2 | 3 | [A plain label file was refused for its column of notes](bugs/notes-refuse-a-plain-label-file.md) | fixed |
 | admitted 22 | 3 | [A challenge passed although the bad part's last run was missed](bugs/challenge-takes-two-runs-for-two-cameras.md) | fixed |
-| admitted 37 | 3 | [A node with a stalled disk dropped records after 256 KiB](bugs/stalled-disk-drops-records.md) | narrowed: beyond 8 MiB † |
+| admitted 37 | 3 | [A node with a stalled disk dropped records after 256 KiB](bugs/stalled-disk-drops-records.md) | narrowed: beyond 8 MiB (a limit; traces name the gap) |
 
 ### Access
 
@@ -225,7 +225,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 |---|---|---|---|
 | admitted 39 | 3 | Eased tests, put back for [stops](bugs/orderly-stop-loses-records-on-a-slow-disk.md), [tokens](bugs/revoked-token-works-after-an-agents-restart.md), [chaos](finding-flaky-tests.md#the-short-chaos-run-on-two-cores), [copies](bugs/a-plan-outran-its-entries.md) and [bursts](bugs/stalled-disk-drops-records.md) | fixed |
 | admitted 40 | 3 | [Checking the promises again](checking-the-promises-again.md) | open: the check has not passed since the fixes † |
-| admitted 41 | 3 | Release 4's archive: no entry | fixed: commit b5583986 |
+| admitted 41 | 3 | [Release 4 had no archive of its stored data](bugs/release-4-has-no-archive.md) | fixed |
 | admitted 42 | 3 | Tests for known issues: no entry | narrowed: [some still have none](../docs/known-issues.md#without-a-test) |
 | admitted 43 | 3 | [No test lost an unsynced write](bugs/power-loss-was-untested.md) | fixed |
 
@@ -235,13 +235,13 @@ These are all other entries that came after commit 6044be8e. Some are of release
 
 | Entry | State |
 |---|---|
-| [A backup left out a damaged master image and exited 0](bugs/backup-omits-a-damaged-image.md) | narrowed: a lost collected image goes unnamed † |
+| [A backup left out a damaged master image and exited 0](bugs/backup-omits-a-damaged-image.md) | fixed |
 | [A camera far down the belt is marked until the line is accepted](bugs/downstream-camera-is-marked.md) | limit: [it looks like a lost region](../docs/limits.md#cameras-models-and-runners) |
 | [A camera was marked for ever if its node learned after its peer](bugs/later-camera-is-marked-for-ever.md) | fixed |
 | [A challenge on an idle line passed although the bad part's last run was missed](bugs/challenge-on-an-idle-line-passes-a-miss.md) | fixed |
 | [A changeover waited 20 s for a peer that had died in the first load](bugs/changeover-waits-for-a-dead-peer.md) | fixed |
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
-| [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: a crash on a full or hung disk † |
+| [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: both agents crash on failed disks before a node has it (a limit) |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
 | [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | fixed |
 | [A diverged plant's proof withdrew HQ's sound version of the same name](bugs/a-proof-withdrew-a-namesake.md) | fixed |
@@ -293,7 +293,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A restore dropped what an admin had made with her reissued token](bugs/a-restore-disowned-a-reissued-token.md) | fixed |
 | [A restore revived a token whose revocation a plan had shown](bugs/backup-revives-a-token-that-a-plan-revoked.md) | fixed |
 | [A restore silently dropped deleted files that HQ had published again](bugs/a-restore-dropped-files-published-again.md) | fixed |
-| [A restore undid a later import or removal](bugs/restore-undoes-a-later-edit.md) | narrowed: states that release 4 stored † |
+| [A restore undid a later import or removal](bugs/restore-undoes-a-later-edit.md) | fixed |
 | [A retired node's gap ended a day early](bugs/retired-nodes-gap-ends-early.md) | fixed |
 | [A review in another language was ignored](bugs/review-in-another-language-is-ignored.md) | narrowed: words that no list has (a limit) |
 | [A revoked account went on approving under its new address](bugs/revoked-account-works-under-a-new-address.md) | fixed |
@@ -311,7 +311,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A standby node took a lost region for usual](bugs/standby-learns-a-lost-region.md) | narrowed: two equal cameras, or a peer that dies within 2 s (a limit) |
 | [A stop order for its baseline put a held version in service](bugs/a-stop-order-served-a-held-version.md) | fixed |
 | [A threshold above a clamp was published if the clamp's limits lay in external data](bugs/clamp-in-external-data-goes-unseen.md) | fixed |
-| [A trace exited 0 without the passes of a node that a spare had replaced](bugs/trace-forgets-the-node-before-a-spare.md) | narrowed: until HQ ratifies the spare † |
+| [A trace exited 0 without the passes of a node that a spare had replaced](bugs/trace-forgets-the-node-before-a-spare.md) | fixed |
 | [A trace without `second_opinion` labelled later parts](bugs/trace-without-verdicts-labels-later-parts.md) | narrowed: a file with none of a trace's own columns (a limit) |
 | [A version without `frame` learned the lost region that its predecessor had refused](bugs/stated-sizes-teach-nothing.md) | fixed |
 | [A version's name, given twice, stopped a line after a rejoin](bugs/a-reused-name-stopped-a-rejoined-line.md) | fixed |
@@ -335,7 +335,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [An agent that died early in a cut forgot when it began](bugs/agent-forgets-a-cut-that-it-had-not-noticed.md) | fixed |
 | [An agent that had been away gave up the records that the other had deleted for room](bugs/full-agent-costs-the-other-its-records.md) | fixed |
 | [An agent that had been off ended the alarm that a new agent had inherited](bugs/returning-agent-ends-an-inherited-alarm.md) | fixed |
-| [An agent that was cut off during an import handed out a set without it](bugs/cut-off-agent-scores-without-an-import.md) | narrowed: up to 50 s in a large plant † |
+| [An agent that was cut off during an import handed out a set without it](bugs/cut-off-agent-scores-without-an-import.md) | fixed |
 | [An agent with a sound disk kept an alarm after its repair](bugs/alarm-outlasts-its-repair.md) | fixed |
 | [An arithmetic JPEG that was cut short was passed](bugs/arithmetic-jpeg-cut-short.md) | fixed |
 | [An edited backup added a second person](bugs/edited-backup-adds-a-second-person.md) | fixed |
@@ -345,7 +345,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [An outvoted node stopped marking after a restart](bugs/outvoted-node-forgets-at-a-restart.md) | narrowed: an empty disk beside silent peers † |
 | [Another line's node answered 404, so the station did not fail over](bugs/other-lines-node-answers-404.md) | fixed |
 | [Approve, Waive and Lift promised what a freeze or another hold prevented](bugs/steering-pages-omit-freezes-and-other-holds.md) | fixed |
-| [Damage to the catalog's last page lost an import in silence](bugs/damaged-last-page-loses-an-import.md) | narrowed: damage that takes the last two pages † |
+| [Damage to the catalog's last page lost an import in silence](bugs/damaged-last-page-loses-an-import.md) | fixed |
 | [`--defective '*'` read a tick as a defect](bugs/tick-before-ok-is-a-defect.md) | fixed |
 | [Every verdict of a line's slower camera was marked](bugs/slower-camera-is-marked-for-ever.md) | fixed |
 | [Good parts whose ids began with # were dropped](bugs/hash-ids-with-empty-results.md) | fixed |
@@ -363,7 +363,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [One name's hung load held up a peer's rollback of another](bugs/hung-load-holds-up-a-peers-rollback.md) | fixed |
 | [One permission to stop covered two model names](bugs/a-permission-to-stop-covers-two-names.md) | fixed |
 | [`plant find` hid labels on a line whose ids come round](bugs/find-hides-labels-of-reused-ids.md) | fixed |
-| [`plant restore` took another cluster's backup](bugs/restore-takes-another-clusters-backup.md) | narrowed: backups of release 4 † |
+| [`plant restore` took another cluster's backup](bugs/restore-takes-another-clusters-backup.md) | narrowed: backups of release 4 (a limit) |
 | [Other plants' and lines' rows of a label file labelled this line's parts](bugs/known-names-are-missed-in-capitals.md) | fixed |
 | [Plants that changed places lost their lines with several model names](bugs/reordered-plant-parks-a-running-line.md) | fixed |
 | [`quality` lost a version's comparison when its baseline was rolled back](bugs/quality-loses-a-comparison.md) | fixed |
@@ -405,3 +405,4 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | A standby learns a lost region if its peer restarts too: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |
 | [`rollback --to` moved a line that only waited for its own labels](bugs/rollback-to-moves-a-line-that-waits-in-shadow.md) | narrowed: a repeat may exit 1 † |
 | [A rollback offered a line a version whose files were deleted](bugs/deleted-version-is-offered-after-a-rollback.md) | narrowed: HQ's own clean-up † |
+| [An ended alarm returned after an agent was replaced](bugs/ended-alarm-returns-at-a-new-agent.md) | fixed |

@@ -8,4 +8,6 @@
 
 **Test.** `TestAnAlarmThatWasAnnouncedOutlivesACrash`, which was an expected failure, and `TestADiskThatSavesNothingSilencesNoAlarm`. `TestADarkCameraIsMarkedAndNamedEverywhereUntilAPersonAcceptsIt` is as it was before the wait.
 
-**Cost.** An alarm comes one write later, and 2 s later on a full or hung disk, where a crash can still lose it.
+**Cost.** An alarm comes one write later, and 2 s later on a full or hung disk.
+
+**A crash on a full or hung disk** loses it only if the nodes have not had it either. They get it with the answer to their next counts, save it, and give it back to a restarted agent. `TestTheNodesBringBackAnAlarmThatNoAgentsDiskTook` passed on the unchanged code. For the seconds before that, two promises conflict: an alarm cannot both wait for a disk and ring when no disk works. It rings.

@@ -10,4 +10,6 @@
 
 **Test.** `TestABackupIsNotWholeWhileAnImportedImageIsLost` failed before. The tester's script and its control pass.
 
-**Cost.** Backups exit 3 until the image is restored, added again or removed, and each is first tried whole. A lost collected image is still left out in silence, since agents give those up for room.
+**Cost.** Backups exit 3 until the image is restored, added again or removed, and each is first tried whole.
+
+**A lost collected image breaks no promise.** A backup must have what the agents have, and it has every image that either can read. Collected images are a sample that agents delete unasked, for room and as the set rotates. A rollout's set leaves a lost one out, and the set fills up again. Exit 3 for them would mark every backup of a plant with full disks, and hide the loss of a master. The part's record and label are in the backup, and an import makes a collected image permanent.

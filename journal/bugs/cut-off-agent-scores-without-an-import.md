@@ -10,4 +10,6 @@
 
 **Test.** `TestAnAgentThatWasCutOffDuringAnImportGivesNoSetWithoutIt` failed before.
 
-**Cost.** About four calls a second to nodes while an agent is silent. In a plant of 200 nodes, noticing takes up to 50 s. Rollouts then wait there until that agent is back or revoked.
+**In a large plant** the marks were read only every 50 s. An edit's mark goes to every node at once, so the agent now also asks four nodes at random each second. `TestAnAgentOfALargePlantNoticesAMissedImportAtItsNextTick` failed before. In the few seconds that an agent needs to notice the silence, it is as if the set had been handed out just before the import, whose answer says that the other agent lacks it.
+
+**Cost.** About eight calls a second to nodes while an agent is silent. After a missed import, rollouts wait there until that agent is back or revoked.

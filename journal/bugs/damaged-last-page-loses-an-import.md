@@ -6,8 +6,10 @@
 
 **Cause.** The log cuts off a damaged last entry, as a write that a crash has torn.
 
-**Fix.** Every save ends with an empty page, and an older log gets one at the start.
+**Fix.** A file beside the log says how far it was synced. A log that ends earlier counts as damaged, until the other agent or a restore names its images, or a person has been told.
 
-**Test.** `TestNeitherAgentIsWholeAfterDamageToTheOnlyCopyOfTheLastImport` failed before. The tester's scripts and their controls pass.
+**A fix that failed.** At first every save ended with an empty page. A lost last sector took both pages, and still looked like a torn write.
 
-**Cost.** About 40 bytes for each save. Damage that takes both pages, such as a lost last sector, still looks like a torn write.
+**Test.** `TestNeitherAgentIsWholeAfterDamageToTheOnlyCopyOfTheLastImport` and `TestTheLossOfTheCatalogsEndIsNotTakenForATornWrite` failed before. The tester's scripts and their controls pass.
+
+**Cost.** Two more syncs for each save of the catalog, which is at most once a second while images are collected.

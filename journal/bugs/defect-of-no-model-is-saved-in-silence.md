@@ -10,4 +10,8 @@
 
 **Test.** `TestASenderHearsOfADefectThatCountsForNoModel` fails with the fix taken out. The page was not tried in a browser.
 
-**Cost.** A field in the answer. A label that comes before the second model's record gets no such note.
+**Cost.** A field in the answer.
+
+**A record that was still on its node** left the label without the note. Such a label now has the line's records fetched first, which takes up to a second beside a silent node. `TestASenderHearsOfADefectWhoseSecondModelsRecordIsStillOnItsNode` failed before.
+
+**What no fix can end.** If the second model has yet to judge the part, or its node is silent, the part looks like one that only the first model judges. The label then does count, and the answer is true when it is given. Once the record comes, the label counts for neither model, and the part is queued like any other without a label.

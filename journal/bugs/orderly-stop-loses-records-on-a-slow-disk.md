@@ -10,4 +10,8 @@
 
 **Test.** `TestAStopWaitsUntilSomeDiskHasTheLastBlock` fails with the fix taken out. The eased test is as it was. The tester's script and its control pass.
 
-**Cost.** A node with a frozen disk and no agent takes a minute longer to stop, and still loses those records.
+**Cost.** A node with a frozen disk and no agent takes a minute longer to stop.
+
+**An agent that returned in that minute** was not asked again. It now is, each second. `TestAnAgentThatReturnsWhileAStopWaitsForAFrozenDiskGetsTheLastBlock` failed before.
+
+**What stays breaks no promise.** If no disk takes the records for a minute, the stop ends as a crash does. The boot has no last block, so traces name a `crashed` gap and exit 3. No record was confirmed as saved, and a wait without end would keep a node with a dead disk from ever restarting.

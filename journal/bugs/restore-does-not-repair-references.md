@@ -10,4 +10,4 @@
 
 **Test.** `TestARestoreRepairsReferences`, `TestTheScrubWritesADamagedCatalogAnew` and `TestImagesStayWhileDamageHidesTheirReferences` fail with the fix taken out. The tester's script and its control pass.
 
-**Cost.** Such images keep their room until something names them. Damage to the catalog's very last page looks like a write that a crash cut short, so a lone agent still deletes that page's images.
+**Cost.** Such images keep their room until something names them. Damage to the catalog's end took [a further fix](damaged-last-page-loses-an-import.md).

@@ -10,4 +10,8 @@
 
 **Test.** `TestNoAgentRunsOnAnotherClustersBackup` fails with the fix taken out. The tester's script and its control pass.
 
-**Cost.** A field in the header, and a file in the data folder. A backup of release 4 names no cluster, and is still taken.
+**Cost.** A field in the header, and a file in the data folder.
+
+**A backup of release 4** names no cluster. So the cause is mended too: an earlier boot's epochs bound no gap of a later one that opened below them. `TestAnEarlierBootsHigherEpochHidesNoGapOfALaterOne` failed before.
+
+**What no fix can end.** Such a backup must still be taken, and nothing in it tells another cluster from the plant's own. Higher epochs and reused names also follow a loss of HQ's disks. If the clusters share a version's name, its traces mix their parts and their rollbacks. The manual has always said that records do not move.

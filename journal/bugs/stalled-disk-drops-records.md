@@ -11,3 +11,5 @@
 **Test.** `TestRecordNeedsNoDiskAndBoundedMemory` fails with the fix taken out. The paced test is as it was.
 
 **Cost.** That much memory while the disk stalls. Beyond it, traces name the gap as before.
+
+**What stays breaks no promise.** A node that must keep judging, with no disk and no agent, fills any memory in the end. 8 MiB are some hours at 40 parts a second. The blocks' numbers then have a hole, so traces name a `lost` gap and exit 3.

@@ -10,4 +10,8 @@
 
 **Test.** `TestAStartThatOnlyAnotherNodeHeardOfIsAGap` fails with the fix taken out. The tester's script and its control pass.
 
-**Cost.** A call between nodes, a file on them, and a field in shipments and in the history. Judging does not wait for the call, so a start that ends within about a second can still go unseen. So can one by `start-node --here` that never reaches any machine.
+**Cost.** A call between nodes, a file on them, and a field in shipments and in the history.
+
+**A short start** could still end before that call. A node that cannot write to its identity folder now leaves its start with each machine that answers, before it takes the answer that lets it judge. That delays such a start by up to a second. `TestAStartThatItsDiskRefusesIsWithTheMachineThatLetsItJudge` fails with the call taken out. On real processes the race did not show before the fix either, in one try: a node without agents first waits a second for them.
+
+**What no fix can end.** After `start-node --here`, or if no machine that answers can save it either, no disk differs from those of a plant whose node never started. Only refusing to judge would avoid that, and a plant on failed disks must keep inspecting.

@@ -10,4 +10,6 @@
 
 **Test.** `TestASpareThatJudgedBeforeHQRatifiedItIsNotTakenForTheFirstMachine` fails with the fix taken out. The tester's script and its control pass.
 
-**Cost.** None. Until HQ has ratified the spare, an agent with none of the old machine's records still names no gap.
+**Cost.** None.
+
+**Before HQ has ratified the spare,** that rule named no gap. The agent now counts the spares of each name, from the plant's orders and the callers' certificates. Unless its records have the first starts of more machines than that, the time before the first is a gap. `TestASpareThatHQHasNotRatifiedIsNotTakenForTheFirstMachine` failed before. Until an admitted spare has shipped, the name's first version gets that gap needlessly.

@@ -10,4 +10,6 @@
 
 **Test.** `TestAnotherModelsNewerEpochHidesNoGapOfAWithdrawnVersion` and `TestANodeThatWentBackToAWithdrawnVersionOnAnotherDiskLeavesAGap` failed on the code before. The tester's script and its control pass.
 
-**Cost.** Two numbers at the end of such a block, which release 4 passes over. Blocks that a node of release 4 has written lack them, so a gap that those hid stays hidden.
+**Cost.** Two numbers at the end of such a block, which release 4 passes over.
+
+**Blocks of release 4** lack the numbers, and still hid the gap. A flag in the header now says that a node gives them. In a plant whose plan has a named model, a boot without the flag sets no floor, and a ceiling only at its start. `TestABlockOfRelease4HidesNoGapOfAnotherModelsWithdrawnVersion` failed before. There, a crash under release 4 is now a gap of every version that had begun by then, also of one that the node had left.
