@@ -34,7 +34,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | rollouts 5 | 1 | [Rolling back the baseline of a held version put the held one in service](bugs/rollback-of-a-held-versions-baseline.md) | fixed |
 | rollouts 6 | 1 | [A waiver covered a hold that came after it](bugs/waiver-covers-a-later-hold.md) | fixed |
 | check 1 | 1 | [A cut-off plant's holds were lost behind 16 later decisions](bugs/holds-are-lost-behind-later-decisions.md) | fixed |
-| check 4 | 1 | [A line's overload cancelled a version that was as fast as the old one](bugs/overload-cancels-an-equal-version.md) | narrowed: a node that has not timed the old version |
+| check 4 | 1 | [A line's overload cancelled a version that was as fast as the old one](bugs/overload-cancels-an-equal-version.md) | narrowed: [a node on which the old version never judged](../docs/limits.md#nodes-and-lines) |
 | pages 1 | 1 | ["Waive the gate" lifted a hold that its page did not name](bugs/waiver-lifts-an-unseen-hold.md) | fixed |
 | admitted 14, check 2 | 1 | [`quality` lost a cancelled rollout's labels with HQ's leader](bugs/quality-forgets-a-cancelled-rollout.md); [`quality` lacked the labels that had caused a rollback](bugs/quality-lacks-the-last-labels.md) | narrowed: agents that restart (a known issue), and short figures go unmarked † |
 | gate 9 | 2 | [A skipped canary's labels went on blocking its rollout](bugs/skipped-canary-blocks-the-rollout.md) | fixed |
@@ -92,7 +92,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | lines 12 | 2 | [A changeover left a line on two versions](bugs/a-changeover-splits-a-line.md) | fixed |
 | lines 13 | 2 | [A rollback in a freeze left a line on two versions](bugs/a-rollback-in-a-freeze-splits-a-line.md) | fixed |
 | lines 14 | 2 | [A retired node dropped a camera before its turn](bugs/a-retired-node-drops-a-camera.md) | fixed |
-| check 3 | 2 | [A slow candidate left half of its line's parts unjudged](bugs/a-slow-candidate-leaves-parts-unjudged.md) | narrowed: a second or two, if it is slow only at times † |
+| check 3 | 2 | [A slow candidate left half of its line's parts unjudged](bugs/a-slow-candidate-leaves-parts-unjudged.md) | narrowed: [it takes a second or two to tell from a stutter](../docs/limits.md#nodes-and-lines) |
 | admitted 16 | 2 | Stalls in large labs: [leads on the lines](leads-on-the-lines.md#what-stalls-a-line-of-nodes-that-share-a-machine) | open: starved cores are a limit, but the stalls on a shared disk are unexplained |
 | admitted 17 | 2 | [A fallback that killed its machine took both nodes of a line](bugs/a-deadly-fallback-takes-both-nodes.md) | fixed: it costs [a limit](../docs/limits.md#nodes-and-lines) |
 | lines 15 | 3 | [A model that did not fit blocked other names' downloads](bugs/a-large-model-blocks-other-downloads.md) | fixed |
@@ -276,7 +276,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A node started on a later release's marks](bugs/node-starts-on-newer-marks.md) | fixed |
 | [A node that was current called nobody after a power cut](bugs/current-node-lacks-its-mates-address.md) | narrowed: a peer that came in the last second † |
 | [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | narrowed: eight join tokens under that clock † |
-| [A one-slot node kept a candidate that was too slow](bugs/one-slot-node-keeps-a-slow-candidate.md) | narrowed: 3 s and the loads, or more with no timing of the old version † |
+| [A one-slot node kept a candidate that was too slow](bugs/one-slot-node-keeps-a-slow-candidate.md) | narrowed: [3 s and the loads, or more if the old version never judged there](../docs/limits.md#nodes-and-lines) |
+| [A one-slot node that had not timed the old version blamed an equal candidate](bugs/untimed-node-blames-an-equal-candidate.md) | narrowed: [an overload of a whole line](../docs/limits.md#nodes-and-lines) |
+| [A peer's restart failed a sound candidate on a two-slot node](bugs/a-peers-restart-fails-a-sound-candidate.md) | fixed |
 | [A plant cannot rejoin unless HQ's version of the same name is withdrawn](bugs/a-rejoin-costs-a-namesake.md) | fixed |
 | [A plant whose window opened got a version that was held on its canaries](bugs/window-opens-under-a-hold.md) | narrowed: a line that is still downloading † |
 | [A plant without labels stood for the whole fleet](bugs/plant-without-labels-is-the-whole-fleet.md) | fixed |
@@ -376,7 +378,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [The feed exited 0 although records after the cursor had expired](bugs/feed-hides-an-expired-cursor.md) | fixed |
 | [The feed exited 0 without the records that only the roomier agent had](bugs/feed-lacks-what-a-full-agent-deleted.md) | fixed |
 | [The first of two announcements never got its last answer](bugs/first-announcement-is-never-answered.md) | fixed |
-| [The gate misses a candidate that is a little too slow for two-slot nodes](bugs/gate-misses-a-slightly-slow-candidate.md) | narrowed: a candidate that is up to a tenth slower |
+| [The gate misses a candidate that is a little too slow for two-slot nodes](bugs/gate-misses-a-slightly-slow-candidate.md) | narrowed: [under 2% slower](../docs/limits.md#nodes-and-lines) |
 | [The labels API gave another plant's label to this plant's part](bugs/label-api-ignores-the-plant.md) | fixed |
 | [The leader's clock alone opened a change window](bugs/leaders-clock-opens-a-window.md) | fixed |
 | [The list of mappings exited 0 while the other agent was silent](bugs/list-of-mappings-stays-whole.md) | fixed |
@@ -394,7 +396,6 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [With `--defective '*'`, a second header was a label](bugs/second-header-under-any-word.md) | fixed |
 | [With HQ's clock eight days ahead, one admin turned `two_people` off](bugs/fast-clock-ends-two-people.md) | fixed |
 | [Without `email_verified`, a revoked person kept their session under an earlier address](bugs/unverified-account-outlives-its-revocation.md) | fixed |
-| A peer's restart fails a sound candidate: [whose overload it is](whose-overload.md#still-open) | open: on two-slot nodes |
 | [HQ can decide two suspensions in the other order than a line obeyed them](bugs/hq-decides-two-suspensions-in-another-order.md) | fixed |
 | [A revocation under a fast clock spares what the token makes after HQ has lost it](bugs/a-fast-clock-spares-what-a-revoked-token-made.md) | fixed |
 | [A revoked admin who revoked every other admin kept a token](bugs/revoked-admin-revokes-every-other.md) | fixed |

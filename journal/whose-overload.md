@@ -9,7 +9,7 @@
 | Send each version's time to the gate | Not built. It changes records and reports, and the gate would still not know which parts an overload cost |
 | Compare what a part costs each version, on the node | Chosen |
 
-The two cases have different margins, so that noise leaves each as it was before. With one slot the times are minutes apart, and a candidate is excused only within 5%. With two they are taken on the same parts, and it loses its excuse only beyond 10%. So on two slots, a candidate that is 5 to 10% slower can still hide on a line that was over 90% busy.
+The two cases have different margins, so that noise leaves each as it was before. With one slot the times are minutes apart, and a candidate is excused only within 5%. With two they are taken on the same parts, and it loses its excuse only beyond 10%.
 
 The gate scales the old version's late parts up from those that it was asked about. On a one-slot line that would have let a few excused parts cover all others, so there it takes the count as it is.
 
@@ -24,25 +24,41 @@ Two nodes at 36 parts a second, with simulated models and the old one at 50 ms, 
 
 We did not measure how steady the times of real models are under overload.
 
-## Still open
+## Within the margins
 
-Each has a test of the node's rules that is expected to fail. Each test stopped showing its bug with the change in the last column, which we tried on nothing else and did not keep. The risks are from reading.
+A margin alone let a candidate that was up to a tenth slower hide on a line that was over 90% busy.
 
-| Bug | Test | The change, and its risk |
-|---|---|---|
-| A candidate that is up to a tenth slower hides on two slots | `TestACandidateThatIsALittleSlowerAnswersForTheOverloadThatItCauses` | A margin of 5%. That only narrows the gap, and noise may then blame an equal version |
-| A one-slot node that has not timed the old version blames an equal candidate | `TestAOneSlotNodeThatNeverTimedTheIncumbentDoesNotBlameAnEqualCandidate` | Excuse it. A slow candidate would then pass |
-| A two-slot node reports a sound candidate as failed while its peer restarts | `TestAMatesRestartFailsNoSoundCandidateOnATwoSlotNode` | Wait until the peers serve, as with one slot. Parts would go unjudged that the fallback now saves |
+| Option | Outcome |
+|---|---|
+| A margin of 5% | Tried on one test. It only narrows the gap, and noise then blames an equal version for a whole overload |
+| Have peers compare part ids, to tell retries from first tries | Not built. Ids repeat between cameras, and stations also ask twice to save time |
+| Charge the candidate as many parts as the old version would have judged more | Chosen |
 
-A model then showed the first on real processes: two two-slot nodes, simulated models, the old one at 50 ms, and two minutes a run. The old version alone had left no part unjudged in the 15 s before, and every candidate was still serving at the end.
+An overloaded model works without a pause, so in each second the old version would have judged 1/old - 1/new more parts. That needs no rate. The node adds this up, less 1% for drift, and charges one late part for each whole one. Noise cancels out, since the sum also falls. The other late parts count against neither version. Counted against both, they were scaled up in the old version's favour while second opinions paused, and hid the rest.
 
-| Parts a second | Candidate | Unjudged |
-|---|---|---|
-| 37.6 | 50 ms | 0% |
-| 37.6 | 54 ms | 6.9%, and 6.6% in a second run |
-| 38.6 | 53 ms | 7.9% |
-| 38.6 | 54 ms | 11.0% |
+Two nodes with simulated models and the old one at 50 ms, on a busy machine, one run of 75 to 100 s each:
 
-We read the gate's evidence only in that second run. It said that 0.00% more parts were late or failed, "proven below 1.00%".
+| Slots | Station | Parts a second | Candidate | Unjudged | The gate, before | The gate now |
+|---|---|---|---|---|---|---|
+| Two | Asks in turn | 37.6 | 54 ms | 5% | 0.00%, passed | 7.8%, cancelled |
+| Two | Asks in turn | 38.6 | 53 ms | 7% | 0.00%, passed | 6.4%, cancelled |
+| Two | Asks in turn | 38.6 | 50 ms | 0% | 0.00%, passed | The same |
+| Two | Go client | 37.6 | 54 ms | 3% | 3.6%, cancelled | 4.2%, cancelled |
+| Two | Go client | 38.6 | 52 ms | 2% | Not run | 1.7%, not passed |
+| One | Go client | 38.6 | 52 ms | 2% | Not run | 1.6%, not passed |
+| Two | Go client | 44 | 50 ms | 10% | 0.00%, passed | The same |
 
-The third also showed on real processes, with no part marked or unjudged. The second was not run on them.
+## A missing peer
+
+A node asks whether the candidate would have time on a whole line. All the parts that reach it, divided by the line's nodes, are the least that its share can be.
+
+- If the candidate has no time even for that, it has failed, whoever is missing.
+- Otherwise a two-slot node falls back at once, and then asks its peers. If all have served for 5 s, the candidate has failed. If not, the node [waits for them](bugs/a-peers-restart-fails-a-sound-candidate.md).
+- A one-slot node stays on it while a peer is missing. If it has [no time of the old version](bugs/untimed-node-blames-an-equal-candidate.md) either, it charges nothing.
+
+## What stays impossible
+
+- **The first second or two of a slow candidate.** Four heavy frames or a stutter of the machine look the same until they end. To act sooner [ended sound candidates](bugs/a-slow-candidate-leaves-parts-unjudged.md).
+- **The loads of a one-slot node.** It has room for one model, and may leave only in its turn. Nothing runs beside the candidate to show a slow machine, hence the 3 s.
+- **A node on which the old version never judged.** A standby or a new node with one slot cannot know whether that would have time. A warm-up's time does not say, since it is not taken on the line's frames, and a peer's is of another machine. So the node does not swap back on a guess. It charges the candidate, since a false cancellation is the safer error.
+- **A difference of under 2%.** We allow 1% for drift, and the gate allows 1% by default. The first figure is a guess. Equal models whose times drift further can be cancelled, but only in an overload.

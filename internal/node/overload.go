@@ -2,11 +2,10 @@ package node
 
 import (
 	"log/slog"
-	"maps"
 	"time"
 
 	"kestrel/internal/health"
-	"kestrel/internal/plan"
+	"kestrel/internal/node/runtime"
 	"kestrel/internal/platform/clock"
 )
 
@@ -21,16 +20,29 @@ const (
 	slowSpell = 3 * time.Second
 	// clearlySlower is a ratio of two models' times that noise does not explain, over about pairedParts parts.
 	clearlySlower, pairedParts = 1.1, 16
+	// drift is the ratio by which the times of equal models may differ for long.
+	drift = 1.01
 )
 
 // speeds is what a node knows of the time that a part takes one name's versions.
 type speeds struct {
-	// unloaded has it for versions that have left memory.
-	unloaded map[plan.Version]time.Duration
 	// candidate and incumbent are moving averages over the late parts that both were given.
 	candidate, incumbent time.Duration
 	// The candidate has been too slow from slowSince to lastSlow.
 	slowSince, lastSlow time.Duration
+	// owed is how many more parts the incumbent would have judged in the overload up to lastLate, less those that have
+	// counted against the candidate.
+	owed     float64
+	lastLate time.Duration
+}
+
+// fallBehind adds to owed for a time in which either version would have had no pause. Noise cancels out, since owed falls
+// while the candidate seems the faster.
+func (s *speeds) fallBehind(now, candidate, incumbent time.Duration) {
+	lasted := min(max(0, now-s.lastLate), time.Second).Seconds()
+	s.lastLate = max(s.lastLate, now)
+	s.owed += lasted/(drift*incumbent.Seconds()) - lasted/candidate.Seconds()
+	s.owed = min(max(s.owed, -pairedParts), pairedParts)
 }
 
 func (s *speeds) pair(candidate, incumbent time.Duration) {
@@ -53,32 +65,43 @@ func (s *speeds) staysSlow(now time.Duration) bool {
 
 // rememberSpeed is for a model that is leaving memory. It needs n.mu.
 func (n *node) rememberSpeed(s *slot) {
-	perPart, known := s.model.Workload().MeanPerPart, &n.stream(s.name).speeds
-	if perPart == 0 {
-		return
+	if perPart := s.model.Workload().MeanPerPart; perPart > 0 {
+		n.rules.Timed(s.version, perPart)
 	}
-	if known.unloaded == nil {
-		known.unloaded = map[plan.Version]time.Duration{}
+}
+
+// lacksTimeOnAWholeLine reports whether a model would fall behind even if every mate took its share. It needs n.mu.
+func (n *node) lacksTimeOnAWholeLine(w runtime.Workload) bool {
+	line, _ := n.rules.Line()
+	return w.SharedBy(1 + line.Mates(n.id)).Overloads(w.PerPart)
+}
+
+// matesServe goes by the last round of asking, and begins the next. It needs n.mu.
+func (n *node) matesServe(j *job, now time.Duration) bool {
+	if n.rules.AskAfterMates(now) {
+		n.step(now)
 	}
-	maps.DeleteFunc(known.unloaded, func(v plan.Version, _ time.Duration) bool { return n.rules.Model(v) == plan.Model{} })
-	known.unloaded[s.version] = perPart
+	return j.track.MatesServe(now)
 }
 
 // giveUpIfTooSlow gives up a candidate that was late on the part or has refused it, if the good version has time for all.
 // It goes whole, since a stand-in for single parts would hide the overload. It needs n.mu, and reports whether it has.
 func (n *node) giveUpIfTooSlow(j *job, late *opinion) bool {
 	now, candidate, known := clock.Now(), late.slot, &n.stream(j.model).speeds
-	var relieved bool
-	if fallback := n.slots[n.duty(j.model).Fallback]; fallback != nil {
-		relieved = candidate.model.Workload().RelievedBy(fallback.model.Workload())
-	} else if candidate.model.Workload().RelievedAt(known.unloaded[j.duty.Incumbent]) {
-		if n.rules.AskAfterMates(now) {
-			n.step(now)
-		}
-		// The overload may end when a mate is back, and until then the node could not swap anyway.
-		relieved = j.track.MatesServe(now) && known.staysSlow(now)
+	w, fallback := candidate.model.Workload(), n.slots[n.duty(j.model).Fallback]
+	var gaveUp bool
+	switch {
+	case fallback == nil:
+		// A swap would cost the line one more node, so it is not for an overload that a mate's return may end.
+		gaveUp = w.RelievedAt(n.rules.PerPart(j.duty.Incumbent)) && (n.lacksTimeOnAWholeLine(w) || n.matesServe(j, now)) &&
+			known.staysSlow(now) && j.track.TooSlow(now, candidate.version)
+	case !w.RelievedBy(fallback.model.Workload()):
+	case n.lacksTimeOnAWholeLine(w):
+		gaveUp = j.track.TooSlow(now, candidate.version)
+	default:
+		gaveUp = j.track.TooSlowForNow(now, candidate.version)
 	}
-	if !relieved || !j.track.TooSlow(now, candidate.version) {
+	if !gaveUp {
 		return false
 	}
 	slog.Error("gave up a candidate: "+tooSlow, "version", candidate.version)
@@ -93,13 +116,14 @@ type overloadCause int
 const (
 	// unknownCause leaves each version to answer for its own lateness.
 	unknownCause overloadCause = iota
-	// busyLine means that the incumbent, which is not loaded, is no faster and would be late too.
+	// busyLine means that the incumbent would have been late too.
 	busyLine
-	// slowCandidate means that the candidate is overloaded and the slower, so a late second opinion is no excuse for it.
+	// slowCandidate means that the part is lost to the candidate's speed, so a late second opinion is no excuse for it.
 	slowCandidate
 )
 
-// causeOfOverload is for a job whose opinions have all ended.
+// causeOfOverload is for a job whose opinions have all ended. An overloaded candidate that is clearly the slower answers for
+// every late part, and any other for as many as the incumbent would have judged more.
 func (n *node) causeOfOverload(j *job) overloadCause {
 	if j.duty.Incumbent == "" || !j.late(j.first) && (j.second == nil || !j.late(j.second)) {
 		return unknownCause
@@ -111,11 +135,31 @@ func (n *node) causeOfOverload(j *job) overloadCause {
 	if j.second != nil {
 		known.pair(w.PerPart, j.second.slot.model.Workload().PerPart)
 	}
-	switch before := known.unloaded[j.duty.Incumbent]; {
-	case j.duty.Second != "" && known.candidateIsSlower() && w.Overloads(w.PerPart):
+	candidate, incumbent, paired := known.candidate, known.incumbent, j.duty.Second != ""
+	if !paired {
+		candidate, incumbent = w.MeanPerPart, n.rules.PerPart(j.duty.Incumbent)
+	}
+	switch overloaded := w.Overloads(w.PerPart); {
+	case paired && (!overloaded || candidate == 0):
+		return unknownCause
+	case paired && known.candidateIsSlower():
 		return slowCandidate
-	case j.duty.Second == "" && w.AsFastAs(before) && (w.Overloads(before) || before > j.duty.Deadline):
+	case paired:
+	case incumbent == 0:
+		// With nothing to compare, only a missing mate shows that the overload is the line's.
+		if overloaded && w.PerPart < j.duty.Deadline && !n.lacksTimeOnAWholeLine(w) && !n.matesServe(j, clock.Now()) {
+			return busyLine
+		}
+		return unknownCause
+	case !w.AsFastAs(incumbent) || !w.Overloads(incumbent) && incumbent <= j.duty.Deadline:
+		return unknownCause
+	case !overloaded:
 		return busyLine
 	}
-	return unknownCause
+	known.fallBehind(j.arrived, candidate, incumbent)
+	if known.owed >= 1 && j.late(j.first) {
+		known.owed--
+		return slowCandidate
+	}
+	return busyLine
 }

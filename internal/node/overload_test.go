@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/node/journal"
@@ -15,7 +14,6 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/platform/knownissue"
 )
 
 // busyModel has a fixed workload.
@@ -33,13 +31,23 @@ func (busyModel) Close() error { return nil }
 
 // refusedBy returns the record of a part that the candidate v2 has refused, as has the incumbent v1 if there is a second model.
 func (n *node) refusedBy(models ...busyModel) (r part.Record, kept bool) {
-	j := &job{duty: swap.Duty{Version: "v2", Newer: "v2", Incumbent: "v1", Deadline: 200 * time.Millisecond}}
+	return n.refusedAt(0, models...)
+}
+
+func (n *node) refusedAt(arrived time.Duration, models ...busyModel) (r part.Record, kept bool) {
+	j := &job{arrived: arrived, track: n.rules.Track(""), duty: swap.Duty{Version: "v2", Newer: "v2", Incumbent: "v1", Deadline: 200 * time.Millisecond}}
 	j.first = j.refuse(&slot{version: "v2", model: models[0]})
 	if len(models) > 1 {
 		j.duty.Second, j.second = "v1", j.refuse(&slot{version: "v1", model: models[1]})
 	}
 	j.overload = n.causeOfOverload(j)
 	return j.fullRecord()
+}
+
+// mateSays dates the mate's word ahead, so that it is fresh however long the test takes.
+func (n *node) mateSays(m poll.Mate) {
+	m.ID = mate
+	n.rules.Asked(clock.Now()+time.Hour, m)
 }
 
 func (j *job) refuse(s *slot) *opinion {
@@ -64,7 +72,9 @@ func TestARefusalCountsAgainstACandidateUnlessTheIncumbentIsNoFaster(t *testing.
 		"two slots, slower, with retries":           {30, 63 * ms, 50 * ms, true, true},
 		"two slots, slower, in a stall":             {30, 8 * ms, 5 * ms, true, false},
 	} {
-		n := &node{streams: map[fleet.ModelName]*stream{"": {speeds: speeds{unloaded: map[plan.Version]time.Duration{"v1": c.incumbent}}}}}
+		n := onALineOfTwo(v1)
+		n.rules.Timed("v1", c.incumbent)
+		n.mateSays(poll.Mate{Serving: true})
 		models := []busyModel{{rate: c.rate, perPart: c.candidate}}
 		if c.twoSlots {
 			models = append(models, busyModel{rate: c.rate, perPart: c.incumbent})
@@ -141,37 +151,65 @@ func TestAMatesRestartFailsNoSoundCandidateOnATwoSlotNode(t *testing.T) {
 	gaveUp := n.giveUpIfTooSlow(j, late)
 	n.rules.Step(clock.Now(), hasAll) // the node's own store is empty
 	report := n.rules.Poll(clock.Now(), 0).Poll.Report
-	knownissue.Expect(t, !gaveUp || report.Cause != health.LoadFailed, "the node serves %s, and reports %q about %q", report.Serving, report.Cause, report.About)
+	if !gaveUp || report.Serving != "v1" || report.Cause != health.WaitingForLine {
+		t.Errorf("the node serves %s, and reports %q about %q", report.Serving, report.Cause, report.About)
+	}
 }
 
 // At 19 parts a second a node, 50 ms a part is enough and 54 ms is not. The parts that the mate refuses then raise the rate
 // until the incumbent refuses its second opinions too.
 func TestACandidateThatIsALittleSlowerAnswersForTheOverloadThatItCauses(t *testing.T) {
-	const withRetries, parts = 22, 10 * pairedParts
-	n, excused := &node{streams: map[fleet.ModelName]*stream{"": {}}}, 0
-	for range parts {
-		r, kept := n.refusedBy(busyModel{rate: withRetries, perPart: 54 * time.Millisecond}, busyModel{rate: withRetries, perPart: 50 * time.Millisecond})
-		if !kept || r.IncumbentFailed {
-			excused++
+	const ms = time.Millisecond
+	// In a minute the incumbent judges 1,200 parts, and the candidates 1,200, 1,153 and 1,111.
+	for perPart, want := range map[time.Duration][2]int{50 * ms: {0, 0}, 52 * ms: {30, 47}, 54 * ms: {70, 89}} {
+		n, charged := onALineOfTwo(v1), 0
+		for now := time.Duration(0); now < time.Minute; now += 250 * ms {
+			r, kept := n.refusedAt(now, busyModel{rate: 22, perPart: perPart}, busyModel{rate: 22, perPart: 50 * ms})
+			if kept && r.IncumbentFailed {
+				t.Fatalf("at %s, a refusal counts against the old version, and the gate sets that off against the candidate's", perPart)
+			}
+			if kept {
+				charged++
+			}
+		}
+		if charged < want[0] || charged > want[1] {
+			t.Errorf("%d refusals count against a candidate of %s, want %d to %d", charged, perPart, want[0], want[1])
 		}
 	}
-	knownissue.Expect(t, excused < parts/2, "%d of %d refusals count against the old version too", excused, parts)
 }
 
-// A node keeps the incumbent's time only in memory, so it has none if it has started on the candidate.
 func TestAOneSlotNodeThatNeverTimedTheIncumbentDoesNotBlameAnEqualCandidate(t *testing.T) {
-	either := busyModel{rate: 30, perPart: 50 * time.Millisecond}
-	blames := func(timed bool) bool {
+	for perPart, want := range map[time.Duration]bool{50 * time.Millisecond: false, 70 * time.Millisecond: true} {
 		n := onALineOfTwo(v1)
-		if timed {
-			n.rememberSpeed(&slot{version: "v1", model: either})
+		n.mateSays(poll.Mate{Serving: false})
+		if r, kept := n.refusedBy(busyModel{rate: 30, perPart: perPart}); (kept && r.Failed && !r.IncumbentFailed) != want {
+			t.Errorf("with its mate's parts and %s for each, the record is %+v, and kept: %t", perPart, r, kept)
 		}
-		r, kept := n.refusedBy(either)
-		return kept && r.Failed && !r.IncumbentFailed
 	}
-	if blames(true) {
-		t.Fatal("a node that has timed the incumbent blames the candidate")
+}
+
+func TestTheIncumbentsTimeOutlastsARestart(t *testing.T) {
+	n, either := onALineOfTwo(v1), busyModel{rate: 30, perPart: 50 * time.Millisecond}
+	n.rememberSpeed(&slot{version: "v1", model: either})
+	n.rules = swap.New(0, self, 2, 2, n.rules.Step(0, hasAll).Save.Memory)
+	n.mateSays(poll.Mate{Serving: true})
+	if r, kept := n.refusedBy(either); kept {
+		t.Errorf("the refusal counts against an equal candidate: %+v", r)
 	}
-	blamed := blames(false)
-	knownissue.Expect(t, !blamed, "the refusal counts against the candidate alone: %t", blamed)
+}
+
+func TestADeadMateExcusesOnlyACandidateThatHasTimeForItsOwnShare(t *testing.T) {
+	for perPart, want := range map[time.Duration]bool{40 * time.Millisecond: false, 120 * time.Millisecond: true} {
+		n := onACandidate(t, busyModel{rate: 40, perPart: perPart}, busyModel{perPart: 10 * time.Millisecond})
+		n.mu.Lock()
+		n.rememberSpeed(n.slots["v1"])
+		delete(n.slots, "v1")
+		n.rules.Asked(clock.Now(), poll.Mate{ID: mate})
+		n.stream("").speeds = speeds{slowSince: clock.Now() - slowSpell, lastSlow: clock.Now() + time.Hour}
+		j := &job{duty: n.orders.Duties[""], track: n.rules.Track("")}
+		if gaveUp := n.giveUpIfTooSlow(j, &opinion{slot: n.slots["v2"], err: runtime.ErrBusy}); gaveUp != want {
+			t.Errorf("with %s a part, it gives up: %t", perPart, gaveUp)
+		}
+		n.mu.Unlock()
+	}
 }

@@ -37,7 +37,7 @@ func (j *job) outcome() (part.Record, bool) {
 
 	var otherLate, otherFailed bool
 	switch o := j.opinionOf(other); {
-	case o == nil || !o.ended() || o == j.second && o.busy() && j.overload == slowCandidate:
+	case o == nil || !o.ended() || o == j.second && o.busy() && j.overload != unknownCause:
 		r.Skipped = other != ""
 	case o.err != nil:
 		otherFailed = true
@@ -48,7 +48,9 @@ func (j *job) outcome() (part.Record, bool) {
 	case d.Newer == r.Version:
 		r.Candidate = part.VerdictSide
 		r.Late, r.IncumbentFailed = j.late(j.given), otherFailed
-		r.IncumbentLate = otherLate && j.overload != slowCandidate || j.overload == busyLine
+		r.IncumbentLate = otherLate && j.overload == unknownCause || other == "" && j.overload == busyLine
+		// The gate scales up the incumbent's late parts where it gives second opinions, so the line's count against neither.
+		r.Late = r.Late && (other == "" || j.overload != busyLine)
 	case other != "":
 		r.Candidate = part.OtherSide
 		r.Late, r.IncumbentLate, r.Failed = otherLate, j.late(j.given), otherFailed

@@ -16,4 +16,4 @@ A one-slot node has no second model to measure, and [was mended later](one-slot-
 
 **Test.** `TestACandidateThatIsTooSlowForItsLineCostsNoPart`, `TestOnlySlownessThatLastsCallsForRelief` and `TestOnlyAClearlyFasterModelRelievesOneThatIsSteadilyOverloaded`.
 
-**Cost.** Such a rollout is cancelled even with `max_late_fraction: off`. A candidate that turns slow later, or is slow on only some frames, stays for a second or two, and may refuse parts meanwhile.
+**Cost.** Such a rollout is cancelled even with `max_late_fraction: off`. A candidate that turns slow later, or is slow on only some frames, stays for a second or two, and may refuse parts meanwhile. [Until then it looks like a stutter](../whose-overload.md#what-stays-impossible).

@@ -8,6 +8,8 @@
 
 **Fix.** While parts come for a name that no node serves, both waits end after 4 s of silence. systemd starts a killed node after 2 s, so a load that kills the process still costs the line one node. A name that some node serves, or that is only announced, waits as before. So does a line that has lost two nodes in the load.
 
+On real processes with loads of 1 s, the first verdict now comes after 5.4 s. Release 4 took 21.5 s (one run each).
+
 We did not drop the wait. A deadly model would then take every node at once, and with them the other camera.
 
 **Test.** Two scenarios of `TestChangeovers` failed before: "a node that dies in a product's first load holds up a changeover for seconds" and "a product without parts waits longer for a node that died in its first load". "An unannounced name that kills nodes spares the running one on a line of two" guards the other side.

@@ -12,4 +12,4 @@
 
 **Cost.** A version that is over a tenth slower is now also cancelled on a line that overloads both, as when a peer is down.
 
-**Open.** A version that is up to a tenth slower [still hides](../whose-overload.md#still-open). `TestACandidateThatIsALittleSlowerAnswersForTheOverloadThatItCauses` is expected to fail.
+**A second fix.** A version that was up to a tenth slower still hid, with 7% of parts unjudged. It now answers for [as many parts as the old version would have judged more](../whose-overload.md#within-the-margins). `TestACandidateThatIsALittleSlowerAnswersForTheOverloadThatItCauses` shows that. So a version that is 3% slower can be cancelled in a long overload. On two slots, the record of a verdict that the line's overload delayed no longer says that it was late.

@@ -12,4 +12,4 @@
 
 **Test.** `TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne`, `TestARefusalCountsAgainstACandidateUnlessTheIncumbentIsNoFaster` and `TestAnOverloadOfOneSlotNodesExcusesOnlyItsOwnLateParts`.
 
-**Cost.** 2 kB for each queue. Excused refusals leave no record, and are missing from the gate's count of late parts. A node that has not timed the old version on eight parts since its start still blames the candidate.
+**Cost.** 2 kB for each queue. Excused refusals leave no record, and are missing from the gate's count of late parts. A node that has not timed the old version on eight parts [was mended later](untimed-node-blames-an-equal-candidate.md).

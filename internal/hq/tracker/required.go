@@ -295,7 +295,7 @@ func (in *inspection) silentMate(n *account.Node) (silent fleet.NodeID) {
 	scope := fleet.Scope(n.ID.Line())
 	if cause := n.Report.Cause; cause == health.NoCopy {
 		scope = fleet.Scope(n.ID.Plant())
-	} else if cause != health.WaitingForMate && cause != health.WaitingForTurn {
+	} else if cause != health.WaitingForMate && cause != health.WaitingForTurn && cause != health.WaitingForLine {
 		return ""
 	}
 	for line := range in.s.Fleet.Lines(scope) {

@@ -27,6 +27,12 @@ func (w Workload) RelievedAt(perPart time.Duration) bool {
 	return perPart > 0 && w.RelievedBy(Workload{Rate: w.Rate, PerPart: perPart})
 }
 
+// SharedBy returns the workload of one of so many nodes, if these were all of their line's parts. No share is less.
+func (w Workload) SharedBy(nodes int) Workload {
+	w.Rate, w.SteadyRate = w.Rate/float64(nodes), w.SteadyRate/float64(nodes)
+	return w
+}
+
 // Overloads reports whether parts come too fast for a model that takes so long over each.
 func (w Workload) Overloads(perPart time.Duration) bool { return w.Rate*perPart.Seconds() >= fullLoad }
 

@@ -140,6 +140,7 @@ func (t *Track) AsMate() poll.Mate {
 		Works: t.versions.passed(), Failed: t.versions.failures(), Unjudging: t.unjudging(),
 	}
 	m.Returned = m.Serving && t.now < t.returned+handover
+	m.Rejoining = m.Serving && t.now < t.returned+rejoinsIn
 	if t.turn.marked {
 		m.Claims = t.turn.request.first
 	}

@@ -35,6 +35,8 @@ type Memory struct {
 	InUse []fleet.ModelName `json:"in_use,omitempty"`
 	// Addresses has those of the plant's other nodes.
 	Addresses map[fleet.NodeID]string `json:"addresses,omitempty"`
+	// PerPart has what a part cost each version when it last left memory.
+	PerPart map[plan.Version]time.Duration `json:"per_part,omitempty"`
 	// Notes has the entries for the plant's audit that no agent has saved yet.
 	Notes []plan.Decision `json:"notes,omitempty"`
 }

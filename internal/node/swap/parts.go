@@ -223,33 +223,6 @@ func (t *Track) forgetGivenUp(which func(plan.Version) bool) {
 	t.history.GivenUp = slices.DeleteFunc(slices.Clone(t.history.GivenUp), which)
 }
 
-// TooSlow reports that the version cannot keep up with parts for which the fallback has time. It returns whether the node has given
-// it up, which it does only with a candidate. A node that must load its fallback goes on judging, with marks, until its turn.
-func (t *Track) TooSlow(now time.Duration, v plan.Version) bool {
-	if v != t.serving || !t.onCandidate() || t.versions.failed(v) {
-		return false
-	}
-	t.versions.fail(now, t.newestPlace(v))
-	return true
-}
-
-// AskAfterMates has the node ask its mates how they are, unless it has just done so. It returns whether a Step is due.
-func (n *Node) AskAfterMates(now time.Duration) bool {
-	if now < n.rollCall.next {
-		return false
-	}
-	n.rollCall = rollCall{due: true, next: now + AskTimeout}
-	return true
-}
-
-// MatesServe reports whether every mate that is not in maintenance has just said that it serves the name.
-func (t *Track) MatesServe(now time.Duration) bool {
-	return !slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
-		last := t.lastWordOf(mate.ID)
-		return mate.ID != t.id && !mate.Maintenance && (!last.Serving || now > last.heard+3*AskTimeout)
-	})
-}
-
 // failing returns the serving version if it leaves many parts to its fallback, or "".
 func (t *Track) failing() plan.Version {
 	if t.parts.failing && t.parts.version == t.serving {

@@ -24,7 +24,7 @@ func (t *Track) candidate() (plan.Candidate, bool) {
 	f := t.fence()
 	c, ok := t.offered()
 	self, listed := f.Node(t.id)
-	if !ok || !listed || self.OneSlot && c.Shadow || t.cramped && (c.Shadow || c.Version != t.serving) {
+	if !ok || !listed || c.Same(t.respite.from) || self.OneSlot && c.Shadow || t.cramped && (c.Shadow || c.Version != t.serving) {
 		return plan.Candidate{}, false
 	}
 	if c.Version != t.serving && !c.Late && !f.Roster().CanSwap(self, t.obeyed.Plan.Settings) {
@@ -37,7 +37,7 @@ func (t *Track) candidate() (plan.Candidate, bool) {
 func (t *Track) declined() (plan.Version, health.Cause) {
 	c, offered := t.offered()
 	switch _, taken := t.candidate(); {
-	case !offered || taken:
+	case !offered || taken || c.Same(t.respite.from):
 	case t.cramped && t.needed(t.model):
 		return c.Version, health.NoFreeSlot
 	case !t.cramped && !c.Shadow:

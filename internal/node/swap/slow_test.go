@@ -41,3 +41,38 @@ func TestAnOverloadedNodeFindsOutWhetherItsMateIsAway(t *testing.T) {
 		}
 	}
 }
+
+func TestACandidateThatFellBehindFailsOnlyOnAWholeLine(t *testing.T) {
+	for name, c := range map[string]struct {
+		said *poll.Mate
+		want health.Cause
+	}{
+		"the mate serves":       {&poll.Mate{ID: mate, Serving: true}, health.LoadFailed},
+		"the mate is loading":   {&poll.Mate{ID: mate}, health.WaitingForLine},
+		"the mate is just back": {&poll.Mate{ID: mate, Serving: true, Rejoining: true}, health.WaitingForLine},
+		"the mate is silent":    {nil, health.WaitingForLine},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := serving(t, twoSlots)
+			pass := func(d time.Duration) {
+				for range d / AskTimeout {
+					s.wait(AskTimeout)
+					s.confirm()
+				}
+			}
+			s.try("v2")
+			s.wait(time.Second)
+			s.mate = c.said
+			s.track().TooSlowForNow(s.now, "v2")
+			s.step()
+			s.marks("v1", false)
+			pass(4 * time.Second)
+			s.reports(c.want)
+			s.mate = &poll.Mate{ID: mate, Serving: true}
+			pass(rejoinsIn + time.Second)
+			if tries := s.orders.Load.Version == "v2"; tries != (c.want == health.WaitingForLine) {
+				t.Errorf("it tries the candidate again: %t", tries)
+			}
+		})
+	}
+}

@@ -75,6 +75,7 @@ type Track struct {
 	load      *attempt
 	holds     []plan.Version
 	parts     parts
+	respite   respite
 	// overdue is a version whose first load on the line has taken so long that it may hang.
 	overdue plan.Version
 }
@@ -147,6 +148,7 @@ func (t *Track) fullHistory() NamedHistory {
 func (t *Track) settle(held func(plan.Digest) bool) {
 	t.noteRecent()
 	t.advanceStamp()
+	t.weighRespite()
 	// The plan was weighed against the holdings of the last Step, so the switch must use those too.
 	t.choose()
 	if t.mustLeave() && !t.running(t.model) {

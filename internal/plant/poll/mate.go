@@ -28,6 +28,8 @@ type Mate struct {
 	Unjudging bool `json:"unjudging,omitempty"`
 	// Returned says that it has only just begun to serve or sent a part on, so a station may have been turned away by it a moment ago.
 	Returned bool `json:"returned,omitempty"`
+	// Rejoining says that it has served for only seconds, so its mates may still be getting its parts.
+	Rejoining bool `json:"rejoining,omitempty"`
 	// FallingBack says that it serves a version that was rolled back, and has not given up on loading another.
 	FallingBack bool `json:"falling_back,omitempty"`
 	// LoadTime is how long its serving version took to load.

@@ -1,0 +1,106 @@
+package swap
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
+)
+
+// rejoinsIn is how long stations may take to bring a node its share of the parts, once it serves again.
+const rejoinsIn = 5 * time.Second
+
+// respite is a node's pause from a candidate that could not keep up, perhaps only because a mate's parts came too.
+type respite struct {
+	from  plan.Release
+	began time.Duration
+	// mateAway is when the node last found a mate missing, or zero.
+	mateAway time.Duration
+}
+
+// TooSlow reports that the version cannot keep up with parts for which the fallback has time. It returns whether the node has given
+// it up, which it does only with a candidate. A node that must load its fallback goes on judging, with marks, until its turn.
+func (t *Track) TooSlow(now time.Duration, v plan.Version) bool {
+	if v != t.serving || !t.onCandidate() || t.versions.failed(v) {
+		return false
+	}
+	t.versions.fail(now, t.newestPlace(v))
+	return true
+}
+
+// TooSlowForNow is TooSlow for a node that has its fallback loaded, and cannot tell whether it carries a mate's parts.
+// It falls back at once, and finds out afterwards.
+func (t *Track) TooSlowForNow(now time.Duration, v plan.Version) bool {
+	if v != t.serving || !t.onCandidate() {
+		return false
+	}
+	c, _ := t.candidate()
+	t.respite = respite{from: c.Release, began: now}
+	return true
+}
+
+// weighRespite fails the candidate if every mate had its share. Otherwise the node tries it again once they have.
+func (t *Track) weighRespite() {
+	r := &t.respite
+	if r.from.Version == "" {
+		return
+	}
+	c, _ := t.offered()
+	hadItsShare := func(last lastWord) bool { return last.Serving && !last.Rejoining && last.heard >= r.began }
+	switch {
+	case !c.Same(r.from):
+		*r = respite{}
+	case r.mateAway == 0 && t.allMates(hadItsShare):
+		t.fail(t.now, c.Version)
+		*r = respite{}
+	case r.mateAway == 0:
+		if !t.before(r.began + 3*AskTimeout) {
+			r.mateAway = t.now
+		}
+	case !t.MatesServe(t.now):
+		r.mateAway = t.now
+	case !t.before(r.mateAway + rejoinsIn):
+		*r = respite{}
+	}
+	if r.from.Version != "" {
+		t.AskAfterMates(t.now)
+		t.before(t.rollCall.next)
+	}
+}
+
+// Timed notes what a part has cost a version that is leaving memory. The load that follows takes that to the disk.
+func (n *Node) Timed(v plan.Version, perPart time.Duration) {
+	known := map[plan.Version]time.Duration{}
+	maps.Copy(known, n.memory.PerPart)
+	known[v] = perPart
+	maps.DeleteFunc(known, func(v plan.Version, _ time.Duration) bool {
+		_, listed := n.memory.Plan.Models[v]
+		return !listed
+	})
+	n.memory.PerPart = known
+}
+
+// PerPart returns what Timed has noted, or zero.
+func (n *Node) PerPart(v plan.Version) time.Duration { return n.memory.PerPart[v] }
+
+// AskAfterMates has the node ask its mates how they are, unless it has just done so. It returns whether a Step is due.
+func (n *Node) AskAfterMates(now time.Duration) bool {
+	if now < n.rollCall.next {
+		return false
+	}
+	n.rollCall = rollCall{due: true, next: now + AskTimeout}
+	return true
+}
+
+// MatesServe reports whether every mate that is not in maintenance has just said that it serves the name.
+func (t *Track) MatesServe(now time.Duration) bool {
+	return t.allMates(func(last lastWord) bool { return last.Serving && now <= last.heard+3*AskTimeout })
+}
+
+func (t *Track) allMates(said func(lastWord) bool) bool {
+	return !slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
+		return mate.ID != t.id && !mate.Maintenance && !said(t.lastWordOf(mate.ID))
+	})
+}
