@@ -12,4 +12,4 @@
 
 **Cost.** One more commit before a cancellation, and before a rollback's answer. The rollback reaches the plants as soon as before.
 
-**Not done.** A leader that dies between a rollback and the next commit still loses up to a minute of that version's figures, since no rollback may wait for them. Figures that are short because a plant has lost records are not marked.
+**What remains.** No rollback may wait for figures, so [the agents send them again](quality-lacks-the-last-labels.md). A row is not marked if its plant has lost records. It says how many parts and labels it rests on, its rates are of those, and no decision reads it. A mark could not be trusted either: every row lacks up to a batch of parts and the labels still to come, and a plant that has lost all disks cannot know what it had. A trace is the answer that must be whole, and it names its gaps.

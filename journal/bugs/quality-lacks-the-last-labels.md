@@ -12,5 +12,6 @@
 
 **Cost.** An hour of further totals on the link, and a week of tallies in HQ's state. No rollback waits for either.
 
-**Not done.** The hour is kept in memory. If the leader dies before its next save, and all agents of a plant restart before they reach the next, that minute is lost still. A plant that is cut off for over a week adds only part of its counts.
-A model that tried the fix also lost a cut-off plant's counts by restarting its agents just before the link healed. `TestTheLastLabelsOfARollbackOutliveTheAgentsRestart` is expected to fail. Saving the list with the totals is untried.
+**Second look.** The list of ended releases was kept in memory. A model that tried the fix lost a cut-off plant's counts by restarting its agents just before the link healed. The list is now saved with the totals, and the hour runs on through a restart. A file of its own broke the tests that copy a ledger over another. `TestTheLastLabelsOfARollbackOutliveTheAgentsRestart`.
+
+**What remains.** A plant that is cut off for over a week adds only part of its counts. If the leader dies before its next save, and all agents of a plant stay down for the hour, that minute is lost. An agent that went on for longer than its peer could work out a total that the peer has sent and forgotten, and so show single labels.

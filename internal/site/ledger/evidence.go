@@ -26,6 +26,9 @@ type evidence struct {
 	shipped map[fleet.NodeID]time.Time
 	// lifts has the holds that the labels had cleared at the last look.
 	lifts []plan.Hold
+	// reported has the releases whose counts last left the plant.
+	reported        map[fleet.ModelName]reportedReleases
+	reportedUnsaved bool
 }
 
 func (e *evidence) noteShipped(node fleet.NodeID, until time.Time) {
@@ -48,8 +51,6 @@ type modelEvidence struct {
 	told, totalled, judged look
 	tallies                []health.Tally
 	lifts                  []plan.Hold
-	// reported has the releases whose counts last left the plant.
-	reported []reportedRelease
 }
 
 // look is what a watch's answer depends on, beside its counts.
@@ -116,7 +117,7 @@ func (e *evidence) tidy(p *plan.Plan, now time.Time) {
 		over := map[gate.Trial]bool{}
 		watch.Forget(func(t gate.Trial, epoch plan.Epoch) bool {
 			if _, known := over[t]; !known && p != nil {
-				over[t] = isOver(t, model, p) && !watch.reports(t)
+				over[t] = isOver(t, model, p) && !e.reported[model].has(t)
 			}
 			return over[t] && epoch <= p.Epoch // or this agent's plan is behind its nodes'
 		})
@@ -131,7 +132,7 @@ func (e *evidence) tallies(m *fence.Memory, record gate.Totals) (all []health.Ta
 		watch := e.models[model]
 		if watch.due(&watch.told, model, m) {
 			watch.tallies = nil
-			for _, r := range watch.toReport(m, model, e.shipped) {
+			for _, r := range e.toReport(m, model) {
 				watch.tallies = append(watch.tallies, slices.DeleteFunc(watch.Recorded(r.Release, record), r.omits)...)
 			}
 		}

@@ -21,38 +21,46 @@ type reportedRelease struct {
 	*gate.Release
 	// ended is the reading of clock.Now at which a plan first lacked it, or zero.
 	ended time.Duration
+	// listed is the epoch of the last plan that had it, or zero after a restart.
+	listed plan.Epoch
 }
+
+type reportedReleases []reportedRelease
 
 // omits reports whether the tally is of no use to HQ. Of an ended release it only keeps the plant's figures.
 func (r reportedRelease) omits(t health.Tally) bool {
 	return r.ended != 0 && (t.Version == "" || t.Span.Minutes == 0)
 }
 
-// toReport returns the plan's releases, and after them those that have lately ended.
-func (e *modelEvidence) toReport(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]time.Time) []reportedRelease {
-	before, now := e.reported, clock.Now()
-	e.reported = nil
-	for _, r := range gate.Releases(m, model, shipped) {
-		e.reported = append(e.reported, reportedRelease{Release: r})
+// toReport returns the plan's releases, and after them those that have lately ended. It needs e.mu.
+func (e *evidence) toReport(m *fence.Memory, model fleet.ModelName) (all reportedReleases) {
+	before, now := e.reported[model], clock.Now()
+	for _, r := range gate.Releases(m, model, e.shipped) {
+		all = append(all, reportedRelease{Release: r, listed: m.Plan.Epoch})
 	}
 	for _, r := range before {
-		if e.reports(gate.Trial{New: r.Version, Rollout: r.Since}) {
+		if all.has(gate.Trial{New: r.Version, Rollout: r.Since}) {
 			continue
 		}
 		if r.ended == 0 && (r.Running != nil || slices.Contains(m.Plan.Withdrawn, r.Version)) {
 			r.ended = now
 		}
 		if r.ended != 0 && now-r.ended < reportEndedFor {
-			r.NoteShipped(m.Plan, shipped)
-			e.reported = append(e.reported, r)
+			r.NoteShipped(m.Plan, e.shipped)
+			all = append(all, r)
 		}
 	}
-	return e.reported
+	if e.reported == nil {
+		e.reported = map[fleet.ModelName]reportedReleases{}
+	}
+	e.reported[model] = all
+	e.reportedUnsaved = e.reportedUnsaved || !slices.EqualFunc(all, before, func(a, b reportedRelease) bool { return a.listed == b.listed && a.ended == b.ended })
+	return all
 }
 
-// reports says whether the trial is of a release whose counts leave the plant.
-func (e *modelEvidence) reports(t gate.Trial) bool {
-	return slices.ContainsFunc(e.reported, func(r reportedRelease) bool {
+// has says whether the trial is of one of the releases.
+func (all reportedReleases) has(t gate.Trial) bool {
+	return slices.ContainsFunc(all, func(r reportedRelease) bool {
 		return t.Rollout == r.Since && t.New == "" || t.New == r.Version && (t.Rollout == r.Since || t.Rollout == 0)
 	})
 }
@@ -66,11 +74,51 @@ func (e *evidence) unreported(p *plan.Plan) func(gate.Trial) bool {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		// The plan no longer says which model name the version had.
-		for _, watch := range e.models {
-			if watch.reports(id) {
+		for _, all := range e.reported {
+			if all.has(id) {
 				return false
 			}
 		}
 		return true
 	}
+}
+
+// savedRelease is a reportedRelease on disk. The plan that ends a release no longer describes it, so a restart could not tell.
+type savedRelease struct {
+	Model   fleet.ModelName `json:"model,omitempty"`
+	Release gate.Release    `json:"release"`
+	// Ended is a time on the steady clock, or zero.
+	Ended int64 `json:"ended,omitempty"`
+}
+
+func (l *Ledger) resumeReports(saved []savedRelease) {
+	l.evidence.reported = map[fleet.ModelName]reportedReleases{}
+	for _, s := range saved {
+		r := reportedRelease{Release: &s.Release}
+		if s.Ended != 0 {
+			r.ended = clock.Now() - max(0, l.Now().Add(-l.history.Stepped).Sub(time.UnixMilli(s.Ended)))
+		}
+		l.evidence.reported[s.Model] = append(l.evidence.reported[s.Model], r)
+	}
+}
+
+// takeReported returns what to save, if that has changed since the last call.
+func (e *evidence) takeReported(steadyNow int64) (saved []savedRelease, changed bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.reportedUnsaved {
+		return nil, false
+	}
+	e.reportedUnsaved = false
+	for model, all := range e.reported {
+		for _, r := range all {
+			s := savedRelease{Model: model, Release: *r.Release}
+			s.Release.Lines = slices.Clone(r.Lines)
+			if r.ended != 0 {
+				s.Ended = steadyNow - (clock.Now() - r.ended).Milliseconds()
+			}
+			saved = append(saved, s)
+		}
+	}
+	return saved, true
 }

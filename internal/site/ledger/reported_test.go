@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestTheLastLabelsLeaveAfterARollbackOrACancellation(t *testing.T) {
@@ -26,7 +25,7 @@ func TestTheLastLabelsLeaveAfterARollbackOrACancellation(t *testing.T) {
 		p.awaitTold(a, 20)
 
 		a.ledger.evidence.mu.Lock()
-		a.ledger.evidence.models[""].reported[1].ended -= reportEndedFor
+		a.ledger.evidence.reported[""][1].ended -= reportEndedFor
 		a.ledger.evidence.mu.Unlock()
 		for _, tally := range a.ledger.Tallies() {
 			if tally.Labels > 0 {
@@ -55,5 +54,7 @@ func TestTheLastLabelsOfARollbackOutliveTheAgentsRestart(t *testing.T) {
 	for _, tally := range a.ledger.Tallies() {
 		labels += tally.Labels
 	}
-	knownissue.Expect(t, labels == 10, "%d of 10 labels leave", labels)
+	if labels != 10 {
+		t.Errorf("%d of 10 labels leave", labels)
+	}
 }

@@ -29,6 +29,8 @@ type totals struct {
 	Encoded     []byte `json:"encoded"`
 	// Since is the time on the steady clock from which it has every total that this agent has worked out.
 	Since int64 `json:"since"`
+	// Reported has the releases whose counts leave the plant.
+	Reported []savedRelease `json:"reported,omitempty"`
 	// revision is random, and zero for a record that has never had anything.
 	revision uint64
 }
@@ -57,6 +59,7 @@ func readTotals(path string) (*totals, error) {
 func (l *Ledger) loadTotals() (err error) {
 	l.savedTotals, err = readTotals(l.totalsPath())
 	l.totals.Store(l.savedTotals)
+	l.resumeReports(l.savedTotals.Reported)
 	// Releases 1 to 3 worked their totals out anew all the time, and an upgrade must not take their labels from the gate.
 	if err == nil && hasEarlierIndex(l.Dir) {
 		_ = l.saveTotals(l.savedTotals.begun(0)) // maintain tries again
@@ -75,7 +78,9 @@ func restoreTotals(from, to string) error {
 	return durable.Save(filepath.Join(to, totalsName), totalsFormat, own.with(saved.Totals, func(gate.Trial) bool { return false }))
 }
 
-func (t *totals) begun(at int64) *totals { return &totals{t.Totals, t.Encoded, at, t.revision} }
+func (t *totals) begun(at int64) *totals {
+	return &totals{t.Totals, t.Encoded, at, t.Reported, t.revision}
+}
 
 // with returns t itself if the other record adds nothing, and no release is over.
 func (t *totals) with(other gate.Totals, over func(gate.Trial) bool) *totals {
@@ -89,7 +94,7 @@ func (t *totals) with(other gate.Totals, over func(gate.Trial) bool) *totals {
 func (t *totals) holding(next gate.Totals) *totals {
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(next) // a buffer takes all
-	return &totals{next, encoded.Bytes(), t.Since, rand.Uint64()}
+	return &totals{next, encoded.Bytes(), t.Since, t.Reported, rand.Uint64()}
 }
 
 // datedUpTo brings parts back from the future, where a seed or a backup with another clock leaves them. The next total may
@@ -126,6 +131,10 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 			turn.Since = max(turn.Since, started)
 		}
 		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), l.evidence.unreported(p))
+	}
+	if reported, changed := l.evidence.takeReported(now); changed {
+		t = new(*t)
+		t.Reported = reported
 	}
 	return l.saveTotals(t)
 }
@@ -164,7 +173,7 @@ func (e *evidence) newTotals(m *fence.Memory, record gate.Totals, turn gate.Turn
 	news := gate.Totals{}
 	for _, model := range e.names(m.Plan) {
 		if watch := e.models[model]; watch.due(&watch.totalled, model, m) {
-			for _, r := range watch.toReport(m, model, e.shipped) {
+			for _, r := range e.toReport(m, model) {
 				watch.AddTotals(news, r.Release, record, turn)
 			}
 		}
