@@ -6,8 +6,8 @@
 
 **Cause.** HQ protected only a line's target and the releases that it had taken.
 
-**Fix.** `model delete` also refuses a missed release among those.
+**Fix.** `State.InUse` also has a line's three newest missed releases, for `model delete` and HQ's own clean-up alike.
 
-**Test.** `TestAVersionThatARollbackWouldOfferIsNotDeleted`.
+**Test.** `TestAVersionThatARollbackWouldOfferIsNotDeleted` and `TestHQsCleanUpKeepsAVersionThatARollbackWouldOffer`.
 
-**Cost.** Such a version must be rolled back before it is deleted. HQ's own clean-up still deletes one that has five retired versions after it.
+**Cost.** Such a version must be rolled back before it is deleted. To keep all missed ones would let one dead line fill HQ's disks. So, as with fallbacks, three rollbacks in a row can reach files that must be published again. The line keeps its own version meanwhile.

@@ -6,8 +6,8 @@
 
 **Cause.** Only a shadow wave counted as shadow.
 
-**Fix.** That hold does too.
+**Fix.** That hold does too. The first fix saw it only while the rollout ran: after the promotion the line was still moved, and a repeat of the command listed it as left out, and exited 1. `State.inShadow` is now the one rule, and a rollout that is stopped records its answer.
 
 **Test.** `TestRollbackToSparesALineThatWaitsForItsOwnLabels`.
 
-**Cost.** The line keeps its own version. By reading, a repeat of the command counts it as left out, and exits 1.
+**Cost.** The line keeps its own version. A field in HQ's state. A rollout that release 4 stopped lacks that, so a later `--to` lists its lines in shadow as left out.

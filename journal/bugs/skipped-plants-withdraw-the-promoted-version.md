@@ -12,4 +12,4 @@
 
 **Cost.** After one line's skip, HQ's watch lacks the rollout's labels from that plant's other lines. The plant's own watch has them.
 
-**Not done.** What a line added to its plant's totals after the promotion stays in them if the line is retired later.
+**A line that is retired after the promotion** left its counts in its plant's totals, which name no line. A fleet file now records `Departed` too, and a total counts only if all of its parts are from a later epoch. HQ's watch then lacks that plant's earlier labels, and once totals are joined, that day's. `TestTalliesThatHaveARetiredLinesPartsDecideNothing`.

@@ -147,7 +147,8 @@ func (s *State) InUse(model fleet.ModelName) map[plan.Version]fleet.LineID {
 		if len(s.Good.Of(track)) == 0 {
 			continue
 		}
-		for _, r := range slices.Concat(s.stocked(s.Good.Of(track)), s.Releases(track).Stocked(), s.unheld(line.ID, s.Releases(track)).Stocked()) {
+		releases := s.Releases(track)
+		for _, r := range slices.Concat(s.stocked(s.Good.Of(track)), releases.Stocked(), s.unheld(line.ID, releases).Stocked(), nextOffers(releases)) {
 			used[r.Version] = line.ID
 		}
 		if r, _ := s.Occupant(track); r != nil {
@@ -155,6 +156,12 @@ func (s *State) InUse(model fleet.ModelName) map[plan.Version]fleet.LineID {
 		}
 	}
 	return used
+}
+
+// nextOffers returns the missed releases that rollbacks would offer a line, as many as it keeps fallbacks.
+func nextOffers(releases plan.Releases) plan.Releases {
+	stocked := releases.Stocked()
+	return first(without(releases, func(r plan.Release) bool { return r.Taken() || r.Since < stocked[len(stocked)-1].Since }), plan.StockedTaken)
 }
 
 // Keep returns the models whose bytes HQ must hold. It may remove all others.
@@ -238,13 +245,6 @@ func (c DeleteModel) decide(d *draft) error {
 	}
 	if line := d.InUse(m.Name)[m.Version]; line != "" {
 		return refused("%s is a candidate, good version or fallback of %s, so HQ keeps it", m.Version, line)
-	}
-	for line := range d.Fleet.Lines(fleet.Everything) {
-		releases := d.Releases(m.Name.On(line.ID))
-		stocked := releases.Stocked()
-		if slices.ContainsFunc(releases, func(r plan.Release) bool { return r.Version == m.Version && r.Since > stocked[len(stocked)-1].Since }) {
-			return refused("%s has missed %s, and would be offered it after a rollback, so HQ keeps it", line.ID, m.Version)
-		}
 	}
 	m.Deleted = true
 	d.saveModel(m)

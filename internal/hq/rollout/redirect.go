@@ -28,21 +28,15 @@ func (s *State) reached(v plan.Version) fleet.Scopes {
 	return nil
 }
 
-// leftTrial returns a test for the lines on which a withdrawn version's last rollout let it serve, and that have had nothing newer since.
+// leftTrial returns a test for the lines that had a withdrawn version when its last rollout ended, and nothing newer since.
 func (s *State) leftTrial(v plan.Version) func(fleet.LineID) bool {
 	r := s.Rollouts[v]
 	if r == nil {
 		return noLine
 	}
-	var on []fleet.Scope
-	for _, w := range r.Spec.Waves[:r.Wave()] {
-		if !w.Shadow {
-			on = append(on, w.On...)
-		}
-	}
-	served, reached, skipped := s.Fleet.Select(on...), s.reached(v), fleet.NewScopes(r.Skipped...)
+	reached, skipped := s.reached(v), fleet.NewScopes(r.Skipped...)
 	return func(line fleet.LineID) bool {
-		return served.CoversLine(line) && reached.CoversLine(line) && !skipped.CoversLine(line) && s.Target(s.NameOf(v).On(line)).Since < r.Since
+		return reached.CoversLine(line) && !skipped.CoversLine(line) && s.Target(s.NameOf(v).On(line)).Since < r.Since
 	}
 }
 
@@ -71,7 +65,7 @@ func (s *State) waitsOn(line fleet.LineID, v plan.Version) bool {
 // rollback would be a way around the gates.
 func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]bool) {
 	const isHeld = "it is held there: kestrel rollout lift"
-	from, to, stuck := c.Version, c.To, among(c.Stuck)
+	from, to, stuck, inShadow := c.Version, c.To, among(c.Stuck), before.inShadow(c.Version)
 	repeat, model := d.noteTo(from, to), d.NameOf(to)
 	held, moved, whyNot := map[fleet.LineID]bool{}, map[fleet.LineID]bool{}, map[fleet.LineID]string{}
 	// interim is what each moved line falls back to by itself.
@@ -99,10 +93,12 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
 		case d.Headless(model.On(line)):
 			moved[line], interim[line] = true, d.Releases(model.On(line)).Target().Version
-		case before.inShadow(line, from) && !stuck(line):
+		case inShadow(line) && !stuck(line):
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
 		case d.SameFiles(plan.Releases(good).BeforeReturn().Version, to):
 			whyNot[line] = "those are the same files"
+		case d.heldAbove(line, from) != "" && d.servesAtOnce(model.On(line)) == to:
+			// It falls back by itself, and a new release would bury the held one.
 		case stuck(line):
 			moved[line] = true
 		case !slices.ContainsFunc(good, hasFiles) && slices.ContainsFunc(d.Releases(model.On(line)), untried):
@@ -115,12 +111,16 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			moved[line], interim[line] = true, d.servesAtOnce(model.On(line))
 		}
 	}
-	untaken := map[fleet.LineID]bool{}
+	untaken, replaced := map[fleet.LineID]bool{}, map[fleet.LineID]plan.Version{}
 	for line := range moved {
+		replaced[line] = d.heldAbove(line, from)
 		untaken[line] = slices.ContainsFunc(d.Good[model][line], hasFiles) && !slices.ContainsFunc(d.Fallbacks(model.On(line)), hasFiles)
 	}
 	for _, line := range slices.Concat(d.standIn(to, oldest, held), d.standIn(to, d.nextEpoch(), moved)) {
-		held[line], moved[line], interim[line], whyNot[line] = false, false, "", isHeld
+		held[line], moved[line], interim[line], replaced[line], whyNot[line] = false, false, "", "", isHeld
+	}
+	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(replaced[line]) }) {
+		d.detail("on %s, %s also replaces %s, which is held: status shows that hold again only if a rollout or rollback brings %[3]s back", prose.List(on, mostNamed), to, v)
 	}
 	if overruled := d.Fleet.Cover(func(line fleet.LineID) bool { return moved[line] && untaken[line] }); len(overruled) > 0 {
 		d.detail("%s had not taken %s, which is unscored or fell short on the reference images there, and --to does not wait for them: "+
@@ -143,7 +143,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	leftTrial := d.leftTrial(from)
 	d.entry.LeftOut = d.Fleet.Cover(func(line fleet.LineID) bool {
 		v := d.servesAtOnce(model.On(line))
-		gaveVerdicts := stuck(line) || !before.inShadow(line, from)
+		gaveVerdicts := stuck(line) || !inShadow(line)
 		return (whyNot[line] != "" || leftTrial(line)) && gaveVerdicts && (v == "" || !d.SameFiles(v, to) || d.heldFiles(line, v))
 	})
 	maps.DeleteFunc(interim, func(_ fleet.LineID, v plan.Version) bool { return v == to })
@@ -166,14 +166,39 @@ func (d *draft) standIn(v plan.Version, since plan.Epoch, lines map[fleet.LineID
 	return held
 }
 
-// inShadow reports whether the files are the line's candidate, and give no verdicts there yet.
-func (s *State) inShadow(line fleet.LineID, v plan.Version) bool {
-	r, place := s.Occupant(s.NameOf(v).On(line))
-	if r == nil || !s.SameFiles(r.Version, v) {
-		return false
+// inShadow returns a test for the lines on which the version's files wait for their wave or for the line's own labels, or
+// did when their rollout was stopped. They have given no verdicts there.
+func (s *State) inShadow(v plan.Version) func(fleet.LineID) bool {
+	names, model := s.fallenWith(v), s.NameOf(v)
+	var recorded []fleet.Scope
+	for _, name := range names {
+		recorded = append(recorded, cmp.Or(s.Rollouts[name], &Rollout{}).Shadowed...)
 	}
-	holds, _ := s.HoldsOn(r.Release)
-	return place.Live > r.WaveIn(line.Plant()) || slices.ContainsFunc(holds, func(h plan.HoldRecord) bool { return !h.Alarm() && h.Scope == fleet.Scope(line) })
+	stoppedInShadow := fleet.NewScopes(recorded...)
+	hasFiles := func(r plan.Release) bool { return slices.Contains(names, r.Version) }
+	return func(line fleet.LineID) bool {
+		awaitsLabels := func(r plan.Release) bool {
+			return slices.ContainsFunc(s.index.unlifted[fleet.Scope(line)], func(h plan.HoldRecord) bool { return !h.Alarm() && h.Covers(line, r, s) })
+		}
+		if r, place := s.Occupant(model.On(line)); r != nil && hasFiles(r.Release) {
+			return place.Live > r.WaveIn(line.Plant()) || awaitsLabels(r.Release)
+		}
+		releases := s.Releases(model.On(line))
+		if i := slices.IndexFunc(releases, hasFiles); i >= 0 {
+			return awaitsLabels(releases[i])
+		}
+		return stoppedInShadow.CoversLine(line)
+	}
+}
+
+// heldAbove returns a release that a hold keeps from the line, and that is newer than its release of v.
+func (s *State) heldAbove(line fleet.LineID, v plan.Version) plan.Version {
+	track := s.NameOf(v).On(line)
+	good, target := s.Good.Of(track), s.Target(track)
+	if i := slices.IndexFunc(good, named(v)); i >= 0 && good[i].Since < target.Since && s.HeldOn(line, target) {
+		return target.Version
+	}
+	return ""
 }
 
 // noteTo records the version that a rollback names, and reports whether it had named that one already.

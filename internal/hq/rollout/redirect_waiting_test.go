@@ -2,10 +2,12 @@ package rollout
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/plan"
 )
 
 func TestRollbackToSparesALineThatWaitsForItsOwnLabels(t *testing.T) {
@@ -18,10 +20,34 @@ func TestRollbackToSparesALineThatWaitsForItsOwnLabels(t *testing.T) {
 	if s.Rollouts["v3"].Wave() != 2 {
 		t.Fatal("the line's wave has not begun")
 	}
-	s = commit(t, s, Rollback{Version: "v3", To: "v2"})
-	if v := s.serves(fleet.TrackID{Line: "p1/l2"}); v != "v1" {
-		t.Errorf("the line gets %s", v)
+	last := judgement(s, "v3", gate.Advance)
+	delete(last.Taken, "p1/l2")
+	for when, s := range map[string]*State{
+		"in the rollout": s, "after the promotion": commit(t, s, last), "after a cancellation": commit(t, s, Cancel{"v3"}),
+		"after a plain rollback": commit(t, s, Rollback{Version: "v3"}),
+	} {
+		for try := range 2 {
+			next, result, err := s.Enact(request(Rollback{Version: "v3", To: "v2"}))
+			if v := next.serves(fleet.TrackID{Line: "p1/l2"}); err != nil || v != "v1" || len(result.LeftOut) > 0 {
+				t.Errorf("%s, try %d gives the line %s, and leaves out %v: %v", when, try+1, v, result.LeftOut, err)
+			}
+			s = next
+		}
 	}
+}
+
+func TestRollbackToUnderANewerVersionsHoldLeavesThatInSight(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	for _, v := range []plan.Version{"w1", "v2", "v3"} {
+		s = shipWithout(t, s, v)
+	}
+	s = commit(t, s, HoldFleet{Release: s.Rollouts["v3"].Release, Ground: plan.GroundSurge, Seq: s.Seq})
+	fallen := commit(t, s, Rollback{Version: "v2", To: "w1"})
+	if wantServes(t, fallen, "w1", "p1/l1"); len(fallen.Standing()) != 1 {
+		t.Error("status no longer shows the hold")
+	}
+	wantServes(t, commit(t, fallen, Lift{Version: "v3", Scope: fleet.Everything}), "v3", "p1/l1")
+	wantServes(t, answers(t, s, Rollback{Version: "v2", To: "v1"}, "v1 also replaces v3, which is held"), "v1", "p1/l1")
 }
 
 func TestAVersionThatARollbackWouldOfferIsNotDeleted(t *testing.T) {
@@ -35,5 +61,17 @@ func TestAVersionThatARollbackWouldOfferIsNotDeleted(t *testing.T) {
 	}
 	if _, _, err := s.Decide(request(DeleteModel{"v2"})); !errors.Is(err, ErrRefused) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestHQsCleanUpKeepsAVersionThatARollbackWouldOffer(t *testing.T) {
+	s := shipWithout(t, shipWithout(t, founded(t, grid(1, 1)), "v2", "p1/l1"), "v3")
+	for i := range KeepRetired + 2 {
+		v := plan.Version(fmt.Sprint("w", i))
+		s = commit(t, s, publish(v), startOn(t, v, "p1"), Cancel{v})
+	}
+	s = commit(t, s, Rollback{Version: "v3"})
+	if offer := s.Plan("p1").Lines[0].Candidate.Version; offer != "v2" || s.Models[offer].Deleted || !s.Models["w0"].Deleted {
+		t.Errorf("the line is offered %s, and HQ holds %d versions", offer, len(s.Catalogue()))
 	}
 }

@@ -150,8 +150,10 @@ type Rollout struct {
 	Skipped []fleet.Scope `json:"skipped,omitempty"`
 	// Age is how long leaders have timed it at least. Started cannot tell, since it is by another machine's clock.
 	Age time.Duration `json:"age,omitempty"`
-	// Departed has the epoch at which a line of each plant last left a rollout of the version, after it had run that.
+	// Departed has the epoch at which a line of each plant last left the fleet or a rollout of the version, after it had run that.
 	Departed map[fleet.PlantID]plan.Epoch `json:"departed,omitempty"`
+	// Shadowed covers the lines on which the version had yet to serve when it was cancelled or rolled back.
+	Shadowed []fleet.Scope `json:"shadowed,omitempty"`
 	// Reached covers every line that it has ever given the version to, and never shrinks. Without it, any line may have.
 	Reached []fleet.Scope `json:"reached,omitempty"`
 	Started time.Time     `json:"started"`

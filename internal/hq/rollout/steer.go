@@ -57,6 +57,9 @@ func (d *draft) pause(r Rollout, why string) {
 func (d *draft) end(r Rollout, phase api.Phase, why string) {
 	d.raise()
 	r.Phase, r.Why, r.Ended = phase, why, d.entry.Time
+	if phase != api.Done {
+		r.Shadowed = d.Fleet.Cover(d.inShadow(r.Version))
+	}
 	d.save(&r)
 	d.saveTargets(r.Version, nil)
 }
@@ -354,4 +357,5 @@ func (d *draft) noteReached(before *State) {
 			d.save(&next)
 		}
 	}
+	d.noteRetired(before)
 }

@@ -146,3 +146,17 @@ func TestTheLastWaiverCoversNoLineThatIsInNoWave(t *testing.T) {
 		t.Error("the new line is not held")
 	}
 }
+
+func TestTalliesThatHaveARetiredLinesPartsDecideNothing(t *testing.T) {
+	s := pass(t, commit(t, founded(t, grid(2, 2)), start(t, "version: v2\nwaves: [{on: '*'}]")), "v2")
+	r := s.Rollouts["v2"].Release
+	tallies := []health.Tally{{Key: health.Key{Rollout: r.Since, Wave: 1}, Epoch: r.Since}, {Key: health.Key{Rollout: r.Since}, Epoch: s.Epoch}}
+	smaller := fleetFile(t, strings.Replace(grid(2, 2), "  - {id: l2, nodes: 5}\n", "", 1))
+	s = commit(t, s, ApplyFleet{File: smaller, Retire: everything})
+	tallies = append(tallies, health.Tally{Key: health.Key{Rollout: r.Since}, Epoch: s.Epoch})
+	for plant, want := range map[fleet.PlantID]int{"p1": 1, "p2": 3} {
+		if got := s.Evidence(quality.Plants{plant: tallies}, plant, r); len(got) != want || got[want-1].Epoch != s.Epoch {
+			t.Errorf("%d tallies of %s count, want the last %d", len(got), plant, want)
+		}
+	}
+}

@@ -63,11 +63,10 @@ func (s *State) Counted(model fleet.ModelName) (counted map[plan.Version][]plan.
 }
 
 // Evidence returns those of a plant's stored tallies of a release that may decide on it. HQ keeps the fullest that it has
-// heard of each wave, so after a line has left, that may still have the line's parts. A plant in which no line has the
+// heard of each wave and stretch, so after a line has left, that may still have the line's parts. A plant in which no line has the
 // release decides nothing.
 func (s *State) Evidence(plants quality.Plants, id fleet.PlantID, r plan.Release) []health.Tally {
 	member, spoilt := false, false
-	brought := s.Rollouts[r.Version]
 	for line := range s.Fleet.Lines(fleet.Scope(id)) {
 		track := s.NameOf(r.Version).On(line.ID)
 		if i := slices.IndexFunc(s.Good.Of(track), r.Same); i >= 0 {
@@ -79,8 +78,36 @@ func (s *State) Evidence(plants quality.Plants, id fleet.PlantID, r plan.Release
 	if !member {
 		return nil
 	}
-	spoilt = spoilt || brought != nil && brought.Departed[id] > r.Since
-	return slices.DeleteFunc(plants.Of(id, r), func(t health.Tally) bool { return spoilt && t.Wave > 0 })
+	left := cmp.Or(s.Rollouts[r.Version], &Rollout{}).Departed[id]
+	return slices.DeleteFunc(plants.Of(id, r), func(t health.Tally) bool {
+		if t.Wave > 0 {
+			return spoilt || left > r.Since
+		}
+		return 0 < t.Epoch && t.Epoch < left
+	})
+}
+
+// noteRetired records the plants in which a fleet file has taken a promoted version's track away.
+func (d *draft) noteRetired(before *State) {
+	if before.Fleet == d.Fleet {
+		return
+	}
+	changed := map[plan.Version]*Rollout{}
+	for _, track := range tracksOnlyIn(before.Fleet, d.Fleet) {
+		for _, r := range before.stocked(before.Good.Of(track)) {
+			brought := d.Rollouts[r.Version]
+			if brought == nil || r.Untried {
+				continue
+			}
+			if changed[r.Version] == nil {
+				changed[r.Version] = new(*brought)
+			}
+			changed[r.Version].Departed = overlay(changed[r.Version].Departed, map[fleet.PlantID]plan.Epoch{track.Line.Plant(): d.Epoch})
+		}
+	}
+	if len(changed) > 0 {
+		d.put(Patch{Rollouts: changed})
+	}
 }
 
 // departed returns a running rollout's Departed once the change is made.
