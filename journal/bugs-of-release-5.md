@@ -23,7 +23,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | gate 2 | 1 | [The next version's shadow ended the watch on the promoted one](bugs/next-shadow-ends-the-watch.md) | fixed |
 | gate 3 | 1 | [A waived shadow wave disarmed the disagreement alarm](bugs/waived-shadow-disarms-the-tripwire.md) | fixed |
 | gate 4 | 1 | [A late line took a version that rejected every part](bugs/late-line-ignores-the-files-limits.md) | fixed |
-| gate 5 | 1 | [Skipped plants' labels withdrew a version just after its promotion](bugs/skipped-plants-withdraw-the-promoted-version.md) | narrowed: a line that is retired after the promotion † |
+| gate 5 | 1 | [Skipped plants' labels withdrew a version just after its promotion](bugs/skipped-plants-withdraw-the-promoted-version.md) | fixed |
 | gate 6 | 1 | [Without second looks, a version that was blind to a class was promoted](bugs/class-blind-version-hides-in-wrong-labels.md) | fixed |
 | gate 7 | 1 | [A plant that skipped one version withdrew the next everywhere](bugs/skipped-plant-withdraws-the-next-version.md) | fixed |
 | gate 8 | 1 | [Lines served a version with no evidence of their own](bugs/line-without-a-shadow-serves-untried.md) | fixed |
@@ -36,13 +36,13 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | check 1 | 1 | [A cut-off plant's holds were lost behind 16 later decisions](bugs/holds-are-lost-behind-later-decisions.md) | fixed |
 | check 4 | 1 | [A line's overload cancelled a version that was as fast as the old one](bugs/overload-cancels-an-equal-version.md) | narrowed: [a node on which the old version never judged](../docs/limits.md#nodes-and-lines) |
 | pages 1 | 1 | ["Waive the gate" lifted a hold that its page did not name](bugs/waiver-lifts-an-unseen-hold.md) | fixed |
-| admitted 14, check 2 | 1 | [`quality` lost a cancelled rollout's labels with HQ's leader](bugs/quality-forgets-a-cancelled-rollout.md); [`quality` lacked the labels that had caused a rollback](bugs/quality-lacks-the-last-labels.md) | narrowed: agents that restart (a known issue), and short figures go unmarked † |
+| admitted 14, check 2 | 1 | [`quality` lost a cancelled rollout's labels with HQ's leader](bugs/quality-forgets-a-cancelled-rollout.md); [`quality` lacked the labels that had caused a rollback](bugs/quality-lacks-the-last-labels.md) | narrowed: a cut of over a week, or agents that stay down for an hour (a limit) |
 | gate 9 | 2 | [A skipped canary's labels went on blocking its rollout](bugs/skipped-canary-blocks-the-rollout.md) | fixed |
 | gate 10 | 2 | [An excused line or plant still held its wave](bugs/excused-line-or-plant-holds-its-wave.md) | fixed |
 | rollouts 7 | 2 | [Excusing the dead node that ran a line's shadow hung the rollout](bugs/excused-shadow-node-hangs-the-rollout.md) | fixed |
 | rollouts 8 | 2 | [A skip before the product ran hung the rollout](bugs/skip-before-the-product-runs-hangs-the-rollout.md) | fixed |
 | rollouts 9 | 2 | [An excused line or plant still held its wave](bugs/excused-line-or-plant-holds-its-wave.md) | fixed |
-| rollouts 10 | 2 | [A skipped plant that sent no labels could never get the version](bugs/skipped-plant-without-labels-never-gets-the-version.md) | narrowed: a version that is tuned for that plant alone † |
+| rollouts 10 | 2 | [A skipped plant that sent no labels could never get the version](bugs/skipped-plant-without-labels-never-gets-the-version.md) | narrowed: a version that is tuned for that plant alone (a limit) |
 | admitted 21 | 2 | A wave that seemed stuck: [the leads on HQ](leads-on-hq.md#refuted) | refuted: on this release's code |
 | gate 11 | 3 | [A wave waited for the window of a plant that it no longer changed](bugs/wave-waits-for-a-skipped-lines-window.md) | fixed |
 | gate 12 | 3 | [Time under a hold counted as a serving wave's soak](bugs/time-under-a-hold-counts-as-soak.md) | fixed |
@@ -256,12 +256,12 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A hung load kept a node from stopping](bugs/hung-load-keeps-a-node-from-stopping.md) | fixed |
 | [A label that was under way ended the wait on a small loss](bugs/label-under-way-ends-a-wait.md) | fixed |
 | [A label whose record was missing did not stand against an opposite one](bugs/label-without-its-record-stands-against-nothing.md) | fixed |
-| [A late line could take a version whose rollback HQ had lost](bugs/late-line-takes-a-lost-rollback.md) | narrowed: unheard nodes behind two empty agents † |
+| [A late line could take a version whose rollback HQ had lost](bugs/late-line-takes-a-lost-rollback.md) | fixed |
 | [A leader's fast clock ended the gate's wait on a loss](bugs/leaders-clock-ages-a-rollout.md) | fixed |
 | [A line that had stopped its trays took a minute to prepare](bugs/stopped-trays-delay-an-announcement.md) | fixed |
 | [A line that had yet to begin its wave served unwatched, and status did not say so](bugs/paused-line-serves-unwatched.md) | fixed |
 | [A line that was added while the promotion waited served untried](bugs/added-line-serves-untried.md) | fixed |
-| [A line that was in maintenance took a version untried](bugs/line-in-maintenance-serves-untried.md) | narrowed: a split line † |
+| [A line that was in maintenance took a version untried](bugs/line-in-maintenance-serves-untried.md) | fixed |
 | [A line whose every part got 404 over HTTP showed as serving](bugs/unknown-name-over-http-is-not-counted.md) | fixed |
 | [A line with several names showed as serving while every part got 404](bugs/unknown-names-leave-a-line-serving.md) | narrowed: a wrong name beside a working camera † |
 | [A line's alarm made the plants' copies of the log unreadable to release 4](bugs/alarm-spoils-the-copies-for-release-4.md) | fixed |
@@ -280,7 +280,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A one-slot node that had not timed the old version blamed an equal candidate](bugs/untimed-node-blames-an-equal-candidate.md) | narrowed: [an overload of a whole line](../docs/limits.md#nodes-and-lines) |
 | [A peer's restart failed a sound candidate on a two-slot node](bugs/a-peers-restart-fails-a-sound-candidate.md) | fixed |
 | [A plant cannot rejoin unless HQ's version of the same name is withdrawn](bugs/a-rejoin-costs-a-namesake.md) | fixed |
-| [A plant whose window opened got a version that was held on its canaries](bugs/window-opens-under-a-hold.md) | narrowed: a line that is still downloading † |
+| [A plant whose window opened got a version that was held on its canaries](bugs/window-opens-under-a-hold.md) | fixed |
 | [A plant without labels stood for the whole fleet](bugs/plant-without-labels-is-the-whole-fleet.md) | fixed |
 | [A plant's hold spared a line that was added with `--initial`](bugs/hold-spares-a-line-that-began-on-it.md) | fixed |
 | [A plant's own rollback, and some holds, sent no webhook](bugs/plants-rollback-sends-no-webhook.md) | fixed |
@@ -317,7 +317,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A trace without `second_opinion` labelled later parts](bugs/trace-without-verdicts-labels-later-parts.md) | narrowed: a file with none of a trace's own columns (a limit) |
 | [A version without `frame` learned the lost region that its predecessor had refused](bugs/stated-sizes-teach-nothing.md) | fixed |
 | [A version's name, given twice, stopped a line after a rejoin](bugs/a-reused-name-stopped-a-rejoined-line.md) | fixed |
-| [A waiver cleared a doubt that came after it](bugs/waiver-clears-a-later-doubt.md) | narrowed: a cleared doubt that deepens † |
+| [A waiver cleared a doubt that came after it](bugs/waiver-clears-a-later-doubt.md) | fixed |
 | [A waiver left its wave's optional lines on the old version](bugs/waiver-leaves-optional-lines-behind.md) | fixed |
 | [A wave waited for labels that could not come, and asked for nobody](bugs/wave-waits-for-labels-that-cannot-come.md) | fixed |
 | [A way back never passed in a plant that had gained a line](bugs/way-back-beside-a-new-line-never-passes.md) | fixed |
@@ -404,6 +404,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | A second camera stays marked beside one that has had several sizes: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |
 | An import undoes a change of class that its agent had missed: [the entry](bugs/restore-undoes-a-later-edit.md) | fixed |
 | A standby learns a lost region if its peer restarts too: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |
-| [`rollback --to` moved a line that only waited for its own labels](bugs/rollback-to-moves-a-line-that-waits-in-shadow.md) | narrowed: a repeat may exit 1 † |
-| [A rollback offered a line a version whose files were deleted](bugs/deleted-version-is-offered-after-a-rollback.md) | narrowed: HQ's own clean-up † |
+| [`rollback --to` moved a line that only waited for its own labels](bugs/rollback-to-moves-a-line-that-waits-in-shadow.md) | fixed |
+| [A rollback offered a line a version whose files were deleted](bugs/deleted-version-is-offered-after-a-rollback.md) | fixed |
+| [`rollback --to` of a held version's baseline hid the hold](bugs/rollback-to-buries-a-held-version.md) | fixed |
+| [A running rollout of a tuned version undid a plant's rollback](bugs/tuned-rollout-undoes-a-plants-rollback.md) | fixed |
 | [An ended alarm returned after an agent was replaced](bugs/ended-alarm-returns-at-a-new-agent.md) | fixed |

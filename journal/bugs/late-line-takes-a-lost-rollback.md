@@ -12,4 +12,4 @@
 
 **Cost.** After a power cut of HQ with a plant cut off, late lines keep their older version for as long as that lasts. A field in HQ's state.
 
-**Not done.** The wait ends when the plant's agents report, although some of its nodes may be unheard. Those know more only if both agents have lost their disks too, and one dead node would otherwise stop every late line. This was only read.
+**Second look.** The wait ended when the plant's agents reported, although they may have lost their disks too, and the one node that remembers may be unheard. It now lasts until every node at work is heard, and `rollout list` names them. So a dead node of that plant keeps late lines waiting until it is put in maintenance, or the file is started again. `TestNoLineTakesAVersionLateWhileANodeOfTheAbsentPlantIsUnheard`.

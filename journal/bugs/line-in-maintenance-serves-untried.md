@@ -12,4 +12,6 @@
 
 **Cost.** Such a line needs about ten labelled defects before it follows, and status lists it meanwhile.
 
-**Second look.** A model that tried the fix showed that a line still served untried if only its two-slot node was in maintenance. That is held too, unless it is split, and then waits for the node or a person. `TestALineWhoseOnlyTwoSlotNodeIsInMaintenanceIsHeld`.
+**Second look.** A model that tried the fix showed that a line still served untried if only its two-slot node was in maintenance. That is held too, and waits for the node or a person. `TestALineWhoseOnlyTwoSlotNodeIsInMaintenanceIsHeld`.
+
+The default waves split such a line, so that half of it served untried. They now do that only to a first canary. They hold any other, and require another line of its plant if there is one. `TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance`.

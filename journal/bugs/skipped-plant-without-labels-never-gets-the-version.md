@@ -12,4 +12,4 @@
 
 **Cost.** A field in HQ's state.
 
-**Not done.** A version that `model tune --on` makes for such a plant alone has passed no gate, so its file must still begin with a line that sends labels.
+**A limit.** A version that `model tune --on` makes for such a plant alone differs only where no label comes, so no gate can try the change. To let the default waves pass it would take silence for evidence. They refuse it, and say why. A file that begins with a line that sends labels ships it. `TestAThresholdForAPlantWithoutLabelsShipsBehindALineThatHasThem`.

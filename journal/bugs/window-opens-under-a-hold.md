@@ -12,6 +12,6 @@
 
 **Cost.** A plant can miss its window on a false alarm elsewhere.
 
-**Not done.** By the code, a line that is still downloading gets its lease after such a hold.
+**A line that was still downloading** got its lease after such a hold. HQ now gives none to a line that has not begun, while the wave waits for an alarm that rang after it let that line serve. Held lines keep theirs, or no shadow could lift the hold. `TestALineThatIsLateForItsWaveDoesNotBeginUnderAnothersAlarm`.
 
 **The finder's script is outdated.** It takes the routine hold of a later wave for an alarm. A corrected copy passes, and another model saw it fail on release 4.

@@ -8,7 +8,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// suspendOffers is to the lines that have missed a promotion what a pause is to a rollout. It lasts until the plants have called.
+// suspendOffers is to the lines that have missed a promotion what a pause is to a rollout. It lasts until all of the plants' nodes are heard.
 func (d *draft) suspendOffers(absent []fleet.PlantID) {
 	if len(absent) == 0 {
 		return
@@ -30,13 +30,20 @@ func (d *draft) suspendOffers(absent []fleet.PlantID) {
 	}
 }
 
-// MayHaveRolledBack returns the plants that HQ must hear before a line takes the release late. Only they may still know of its rollback.
-func (s *State) MayHaveRolledBack(r plan.Release) (plants []fleet.PlantID) {
+// MayHaveRolledBack returns the plants and nodes that HQ must hear before a line takes the release late. Only they may
+// still know of its rollback, since a plant's agents can have lost their disks too.
+func (s *State) MayHaveRolledBack(r plan.Release) (unheard []fleet.Scope) {
 	for id, u := range s.Unconfirmed {
-		if !u.Diverged && slices.Contains(u.Offers, r.Since) {
-			plants = append(plants, id)
+		if u.Diverged || !slices.Contains(u.Offers, r.Since) {
+			continue
+		}
+		if len(u.Nodes) == 0 {
+			unheard = append(unheard, fleet.Scope(id))
+		}
+		for _, node := range u.Nodes {
+			unheard = append(unheard, fleet.Scope(node))
 		}
 	}
-	slices.Sort(plants)
-	return plants
+	slices.Sort(unheard)
+	return unheard
 }

@@ -105,6 +105,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	d.resetAlone()
 	d.noteSuspensions(req)
 	if d.raised {
+		d.skipRevived()
 		d.holdNewcomers(s)
 		d.spareReliedOn()
 		d.noteReached(s)

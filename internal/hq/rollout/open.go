@@ -264,7 +264,7 @@ func (c Confirm) decide(d *draft) error {
 	}
 	var next *Unconfirmed
 	if len(c.Nodes) > 0 {
-		next = &Unconfirmed{Since: u.Since, Nodes: c.Nodes}
+		next = &Unconfirmed{Since: u.Since, Nodes: c.Nodes, Offers: u.Offers}
 	}
 	d.unrecorded = true
 	d.put(Patch{Unconfirmed: map[fleet.PlantID]*Unconfirmed{c.Plant: next}})

@@ -44,12 +44,18 @@ func (l layout) spares(line fleet.LineID) bool {
 // is made from a tuned one keeps its overrides. Where the line has that threshold under another version, the rollback or hold
 // was for other lines.
 func (l layout) revived(line fleet.LineID) plan.Version {
-	tunings := l.sameWeights()
-	if len(tunings) < 2 {
+	if len(l.sameWeights()) < 2 {
 		return ""
 	}
+	stopped := func(r plan.Release) bool { return !r.Taken() && l.StoppedAlike(line, r.Version) }
+	return l.revivedBeside(line, without(l.Releases(l.trackOn(line)), stopped))
+}
+
+// revivedBeside is revived for a line that has the given releases.
+func (l layout) revivedBeside(line fleet.LineID, releases []plan.Release) plan.Version {
+	tunings := l.sameWeights()
 	alike := func(v plan.Version) bool { return l.tuning(v).SameOn(l.tuning(l.rollout.Version), line) }
-	own := without(l.Releases(l.trackOn(line)), func(r plan.Release) bool {
+	own := without(releases, func(r plan.Release) bool {
 		return !slices.Contains(tunings, r.Version) || l.suspected(line, r)
 	})
 	if slices.ContainsFunc(own, func(r plan.Release) bool { return alike(r.Version) }) {
@@ -73,6 +79,67 @@ func (l layout) revived(line fleet.LineID) plan.Version {
 		}
 	}
 	return ""
+}
+
+// skipRevived takes out of running rollouts the lines that a start would leave out, now that HQ knows of a further rollback or hold.
+func (d *draft) skipRevived() {
+	if !slices.ContainsFunc(d.patches, func(p Patch) bool { return len(p.Locals)+len(p.Holds)+len(p.Withdrawn) > 0 }) {
+		return
+	}
+	for _, active := range d.Active() {
+		if len(d.tunings(active.Version)) < 2 {
+			continue
+		}
+		r, old, l := new(*active), d.Targets[active.Version], d.layout(active)
+		on := d.Fleet.Cover(func(line fleet.LineID) bool {
+			// A plant's rollback of the version itself pauses the rollout instead.
+			return old.Lines[line] != Place{} && !d.WithdrawnIn(line.Plant(), r.Version) && l.revived(line) != ""
+		})
+		if len(on) == 0 {
+			continue
+		}
+		why := fmt.Sprintf("the weights and threshold that %s has on %s are rolled back or held there", r.Version, prose.Some(on))
+		r.Skipped = slices.Concat(r.Skipped, on)
+		t := d.layout(r).targets(old, noLine)
+		if t.Deciding(max(1, r.Wave())) == 0 {
+			d.end(*active, api.Cancelled, "cancelled because "+why)
+			d.detail("%s, so its rollout is cancelled", why)
+			continue
+		}
+		d.save(r)
+		d.saveTargets(r.Version, t)
+		d.detail("%s, so its rollout skips those lines", why)
+	}
+}
+
+// StoppedAlike reports whether the line's plant or an alarm has stopped another version that gives the same verdicts there
+// as an offer. The line must not take that, unless it has taken yet another such version, which stands.
+func (s *State) StoppedAlike(line fleet.LineID, offer plan.Version) bool {
+	alike := func(v plan.Version) bool { return s.JudgesAlike(line, v, offer) }
+	rolledBack := func(l plan.Local) bool { return l.Withdraws() && alike(l.Version) }
+	held := func(h plan.HoldRecord) bool { return h.Unanswered() && alike(h.Version) && s.alarmOn(line, h.Version) }
+	if !slices.ContainsFunc(s.Locals[line.Plant()], rolledBack) && !slices.ContainsFunc(s.Holds, held) {
+		return false
+	}
+	l := s.layout(&Rollout{Release: plan.Release{Version: offer}, Spec: Spec{Version: offer}})
+	return l.revivedBeside(line, s.Fallbacks(l.trackOn(line))) != ""
+}
+
+// JudgesAlike reports whether two versions have other files, but the same weights, and the same threshold on the line.
+func (s *State) JudgesAlike(line fleet.LineID, a, b plan.Version) bool {
+	base := s.tuning(a).Base
+	return base != plan.Digest{} && base == s.tuning(b).Base && !s.SameFiles(a, b) && s.tuning(a).SameOn(s.tuning(b), line)
+}
+
+// StoppedOffers covers the lines that are offered the release, and on which StoppedAlike holds.
+func (s *State) StoppedOffers(r plan.Release) []fleet.Scope {
+	if len(s.tunings(r.Version)) < 2 {
+		return nil
+	}
+	return s.Fleet.Cover(func(line fleet.LineID) bool {
+		offer, due := s.LateOffer(s.NameOf(r.Version).On(line))
+		return due && offer.Same(r) && s.StoppedAlike(line, r.Version)
+	})
 }
 
 // TuningNotes says which lines a change of thresholds leaves out, and why.

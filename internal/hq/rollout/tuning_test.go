@@ -70,3 +70,10 @@ func TestWeightsThatWereRolledBackForOneLinesThresholdReturnToEveryLine(t *testi
 		tuned("v2", 2, nil), start(t, "version: v2"), Rollback{Version: "v2"}, tuned("v3", 2, map[fleet.Scope]string{"p1/l1": "a"}))
 	takesLines(t, commit(t, s, start(t, "version: v3")), "v3", "[p1/l1 p1/l2]")
 }
+
+func TestAThresholdForAPlantWithoutLabelsShipsBehindALineThatHasThem(t *testing.T) {
+	roster := fleetFile(t, "plants: [{id: p1, lines: [{id: l1, nodes: 2}]}, {id: p2, labels: none, lines: [{id: l1, nodes: 2}]}]")
+	s := commit(t, New("test", plan.Digest{1}), tuned("v1", 1, nil), ApplyFleet{File: roster, Initial: "v1"}, tuned("v2", 1, map[fleet.Scope]string{"p2": "a"}))
+	says(t, s, start(t, "version: v2"), ErrBadInput, "a plant that sends labels")
+	wantServes(t, pass(t, commit(t, s, start(t, "{version: v2, waves: [{on: p1/l1}, {on: p2}]}")), "v2"), "v2", "p2/l1")
+}

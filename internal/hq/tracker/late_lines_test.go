@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 )
 
@@ -204,4 +205,47 @@ func TestALeaderThatHearsNoAgentOpensNoWindowByItsOwnClock(t *testing.T) {
 			t.Errorf("after %q, a wave begins five hours before its window", then)
 		}
 	}
+}
+
+func TestALineThatIsLateForItsWaveDoesNotBeginUnderAnothersAlarm(t *testing.T) {
+	s := rolling(t, "waves: [{on: '*'}]", "sim fault waits-for-mate p03", "sim run 20s", "sim fault unlabelled p01")
+	s.ring("p01")
+	s.play(t, "sim run 10s", "sim failover", "sim heal waits-for-mate", "sim run 30s")
+	s.wantServing(t, "p03/l01", "v1")
+	s.wantServing(t, "p02/l01", "v2")
+	s.wantReason(t, "did not begin to serve v2 before a hold")
+	for _, line := range []fleet.LineID{"p01/l01", "p02/l01"} {
+		if !slices.Contains(s.plants[line.Plant()].confirmed.Word(line), "v2") {
+			t.Errorf("%s may no longer run v2", line)
+		}
+	}
+	s.play(t, "sim heal unlabelled", "sim run 5m")
+	s.wantServing(t, "p03/l01", "v2")
+	s.wantDone(t)
+}
+
+func TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance(t *testing.T) {
+	s := rolling(t, "", "hq cancel v2")
+	apply := func(maintenance string) {
+		file := "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, maintenance: " + maintenance + "}]}]}]"
+		s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(file))), Retire: []fleet.Scope{fleet.Everything}})
+	}
+	apply("true")
+	s.play(t, "sim fault silent p01/l02/n3", "sim fault unlabelled p01/l02", "hq start v2.yaml", "sim run 10m")
+	s.wantDone(t)
+	s.wantServing(t, "p01/l02", "v1")
+	apply("false")
+	s.play(t, "sim heal silent", "sim heal unlabelled", "sim run 1m")
+	s.wantServing(t, "p01/l02", "v2")
+}
+
+func TestNoLineTakesAVersionLateWhileANodeOfTheAbsentPlantIsUnheard(t *testing.T) {
+	s := rolling(t, "waves: [{on: '*'}]", "sim fault silent p03", "hq excuse v2 p03", "sim run 3m", "sim fault cut p02", "sim failover")
+	s.command(t, "", rollout.Trust(trust.Enrol{Applicants: []trust.Applicant{{Name: "p02/l01/n1", Key: "k", Certified: true}}}))
+	s.command(t, "", rollout.Open{Run: 7, Plants: []fleet.PlantID{"p01", "p02", "p03"}, Absent: []fleet.PlantID{"p02"}})
+	s.play(t, "sim heal silent", "sim fault silent p02/l01/n1", "sim heal cut", "sim run 1m")
+	s.wantServing(t, "p03/l01", "v1")
+	s.wantReason(t, "until HQ hears p02/l01/n1")
+	s.play(t, "sim heal silent", "sim run 20s")
+	s.wantServing(t, "p03/l01", "v2")
 }

@@ -59,9 +59,12 @@ func (t *Tracker) rollout(s *rollout.State, r *rollout.Rollout, holds []api.Hold
 		if failed := t.lag(s, r.Version, t.linesConcerned(r.Version), now).failed; len(failed) > 0 {
 			view.Reason += "; it does not load or fit on " + prose.Some(failed)
 		}
-		if plants := s.MayHaveRolledBack(r.Release); len(plants) > 0 {
+		if unheard := s.MayHaveRolledBack(r.Release); len(unheard) > 0 {
 			view.Reason += fmt.Sprintf("; no further line takes it until HQ hears %s, which may have a rollback that HQ has lost: "+
-				"to go on without that, start its file again with a new --reason", prose.Some(plants))
+				"to go on without that, start its file again with a new --reason", prose.Some(unheard))
+		}
+		if on := s.StoppedOffers(r.Release); len(on) > 0 {
+			view.Reason += fmt.Sprintf("; %s will not take it while the same weights and threshold are rolled back or held there", prose.Some(on))
 		}
 	}
 	if !r.Phase.Active() {

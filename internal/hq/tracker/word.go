@@ -25,13 +25,7 @@ type word struct {
 func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Plant, now time.Duration) {
 	w := word{map[plan.Version][]fleet.LineID{}, map[plan.Version]health.Cause{}}
 	closed := t.closed(s, p, now)
-	admitted := map[*rollout.Rollout]bool{}
-	admits := func(r *rollout.Rollout) bool {
-		if _, asked := admitted[r]; !asked {
-			admitted[r] = t.admits(s, r, p, now)
-		}
-		return admitted[r]
-	}
+	admits := t.admitsOnce(s, p, now)
 	weighTrack := func(line fleet.Line, track fleet.TrackID) {
 		weigh := func(r plan.Release, closed health.Cause) {
 			if track.Model != "" {
@@ -54,11 +48,13 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			if r.Spec.Emergency && r.Phase == api.Running {
 				closedToTaken = "" // a node goes to its line's head before it runs a shadow
 			}
-			if !admits(r) {
+			if !admits(r) || t.mayStopAlike(s, line.ID, r.Version) {
 				w.withheld[r.Version] = health.Unconfirmed
 			} else if live(s, r, line.ID) || closed == "" || r.Spec.Emergency {
-				weigh(offer, paused(r, closed))
+				weigh(offer, t.closedToWave(s, r, line.ID, closed, now))
 			}
+		case due && t.stopsOffer(s, line.ID, late.Version):
+			offer, w.withheld[late.Version] = late, cmp.Or(w.withheld[late.Version], health.Unconfirmed)
 		case due:
 			offer = late
 			weigh(offer, closedToLate(s, late, closed))
@@ -83,6 +79,17 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 		}
 	}
 	w.addTo(c)
+}
+
+// admitsOnce returns admits for a caller that asks on behalf of each line.
+func (t *Tracker) admitsOnce(s *rollout.State, p *fleet.Plant, now time.Duration) func(*rollout.Rollout) bool {
+	admitted := map[*rollout.Rollout]bool{}
+	return func(r *rollout.Rollout) bool {
+		if _, asked := admitted[r]; !asked {
+			admitted[r] = t.admits(s, r, p, now)
+		}
+		return admitted[r]
+	}
 }
 
 // mayLagBehind reports whether a line has taken the release, and has an older one that a node could still be on.
@@ -117,6 +124,41 @@ func (t *Tracker) closed(s *rollout.State, p *fleet.Plant, now time.Duration) he
 	return ""
 }
 
+// closedToWave is closed for one line of a rollout.
+func (t *Tracker) closedToWave(s *rollout.State, r *rollout.Rollout, line fleet.LineID, closed health.Cause, now time.Duration) health.Cause {
+	if cause := paused(r, closed); cause != "" || t.laterAlarm(s, r, line, now) == nil {
+		return cause
+	}
+	return health.Unconfirmed
+}
+
+func (t *Tracker) stopsOffer(s *rollout.State, line fleet.LineID, v plan.Version) bool {
+	return t.mayStopAlike(s, line, v) || s.StoppedAlike(line, v)
+}
+
+// mayStopAlike reports whether the plant has brought a rollback or hold that is not committed yet, of a version that judges like v on the line.
+func (t *Tracker) mayStopAlike(s *rollout.State, line fleet.LineID, v plan.Version) bool {
+	return slices.ContainsFunc(t.plant(line.Plant()).unheard, func(l plan.Local) bool {
+		return (l.Withdraws() || l.Kind == plan.Held) && s.JudgesAlike(line, l.Version, v)
+	})
+}
+
+// laterAlarm returns an alarm on other lines that the wave waits for, and that has rung since the gate let this line serve.
+// A line that is held itself keeps its word, which it needs to run the shadow.
+func (t *Tracker) laterAlarm(s *rollout.State, r *rollout.Rollout, line fleet.LineID, now time.Duration) *plan.HoldRecord {
+	if !live(s, r, line) || s.HeldOn(line, r.Release) {
+		return nil
+	}
+	admitted := r.Began[min(s.Targets[r.Version].Lines[line].Live, r.Wave())-1]
+	for i := range s.Holds {
+		h := &s.Holds[i]
+		if h.Began > admitted && h.Since == r.Since && h.Unanswered() && slices.Contains(t.decide(s, r, now).Blocking, h.Hold) {
+			return h
+		}
+	}
+	return nil
+}
+
 // closedToLate is closed for a late offer.
 func closedToLate(s *rollout.State, offer plan.Release, closed health.Cause) health.Cause {
 	if closed == "" && len(s.MayHaveRolledBack(offer)) > 0 {
@@ -142,9 +184,11 @@ func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, id fleet.LineID
 	p := s.Fleet.Plant(id.Plant())
 	cause := paused(r, t.closed(s, p, now))
 	begun := func(line fleet.Line) bool { return line.ID == id && t.hasBegun(s, line, r.Release, now) }
-	switch {
-	case cause == "" || !live(s, r, id) || slices.ContainsFunc(p.Lines, begun):
+	switch alarm := t.laterAlarm(s, r, id, now); {
+	case cause == "" && alarm == nil || !live(s, r, id) || slices.ContainsFunc(p.Lines, begun):
 		return ""
+	case cause == "":
+		return fmt.Sprintf("%s did not begin to serve %s before a hold, and waits for its end: %s", id, r.Version, rollout.DescribeHold(alarm.Hold, alarm.Ground))
 	case cause == health.WaitingForResume:
 		return fmt.Sprintf("%s did not begin to serve %s before the pause, and waits for kestrel rollout resume", id, r.Version)
 	case cause == health.WaitingForUnfreeze:
