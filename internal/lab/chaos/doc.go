@@ -21,7 +21,8 @@
 // The run closes with a rollout to every node, a cold start, a rollback with a revoked token at a stale replica, the real
 // one at a deposed leader, and the rollback of a product that is not loaded. Meanwhile one name is broken for good, products
 // come in repeating trays, and an older version must stand in for a frame. Last, all of HQ goes back to old or empty
-// disks with a plant cut off. No line may then change its version, and a rollback must still reach every node.
+// disks with a plant cut off. No line may then change its version, and a rollback must still reach every node. All
+// replicas but one then go back once more, while that one's disk is full, and HQ must take changes with a bare majority.
 //
 // # Breaches
 //

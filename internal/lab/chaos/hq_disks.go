@@ -8,9 +8,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"kestrel/internal/api"
+	"kestrel/internal/api/hqclient"
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/pki"
@@ -74,6 +77,75 @@ func (r *run) changeBeside(ctx context.Context, beside *kind, other string) erro
 	}
 	clock.Sleep(ctx, diskFaultLasts)
 	return nil
+}
+
+// putMostBack starts all replicas but one on old disks, while that one's is full and its log is the longest. Once it has
+// room, HQ must take changes with a majority that needs it, and each must be on that majority's disks.
+func (r *run) putMostBack(ctx context.Context) error {
+	if err := r.lab.AwaitReplicas(ctx); err != nil {
+		return err
+	}
+	sick := r.replicasBut(r.leader(ctx))[0]
+	others := r.replicasBut(sick)
+	if err := errors.Join(r.lab.Snapshot(ctx, others...), r.lab.AwaitReplicas(ctx)); err != nil {
+		return err
+	}
+	mend, err := r.lab.HarmDisk(ctx, lab.FullDisk, sick)
+	if errors.Is(err, lab.ErrNoTracer) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r.count("old disks beside a full one")
+	r.Logf("%v go back to their snapshots, while the disk of %s is full", others, sick)
+	r.lengthenLog(ctx)
+	err = errors.Join(r.lab.Rewind(ctx, others...), r.lab.Start(ctx, others...), r.awaitBooted(ctx, others), r.desk.insist(ctx, api.ActionApplyFleet, release{}))
+	mend()
+	if err := errors.Join(err, r.awaitBooted(ctx, []string{sick})); err != nil {
+		return err
+	}
+	if err := r.lab.Kill(ctx, r.replicasBut(sick, r.leader(ctx))[:r.result.Replicas/2]...); err != nil {
+		return err
+	}
+	// One of two may find its fleet file in force already.
+	return errors.Join(r.desk.insist(ctx, api.ActionApplyFleet, release{}), r.desk.insist(ctx, api.ActionApplyFleet, release{}), r.record.OnMajorities())
+}
+
+// lengthenLog has HQ refuse calls for a while. Its log keeps each answer, and the fleet loses nothing with them.
+func (r *run) lengthenLog(ctx context.Context) {
+	const callers = 8
+	ctx, cancel := context.WithTimeout(ctx, diskFaultLasts)
+	defer cancel()
+	var calling sync.WaitGroup
+	for range callers {
+		calling.Go(func() {
+			for clock.Sleep(ctx, 10*time.Millisecond) {
+				_, _ = r.desk.hq.Steer(ctx, hqclient.Pause, "unpublished", api.Options{})
+			}
+		})
+	}
+	calling.Wait()
+}
+
+func (r *run) replicasBut(left ...string) (names []string) {
+	for _, p := range r.processes {
+		if p.Role == pki.HQ && !slices.Contains(left, p.Name) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+// awaitBooted waits until the replicas run on a log, whether or not they know a leader.
+func (r *run) awaitBooted(ctx context.Context, names []string) error {
+	return lab.Await(ctx, patience, func(ctx context.Context) error {
+		for _, view := range r.desk.hq.Replicas(ctx) {
+			if name := pki.ReplicaName(view.Number); slices.Contains(names, name.ID) && (view.Booting || view.Epoch == 0) {
+				return fmt.Errorf("%s has not booted: %s", name, view.Trouble)
+			}
+		}
+		return nil
+	})
 }
 
 // searchLogs says of each replica whether the file of its log has the change with that reason.

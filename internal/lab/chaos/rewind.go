@@ -99,7 +99,10 @@ func (r *run) rewindUnderLoad(ctx context.Context, promises *recorder) error {
 	if err := r.desk.insist(ctx, api.ActionRollback, kept); err != nil {
 		return err
 	}
-	return r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v != kept.Version })
+	if err := r.awaitJudging(ctx, func(v plan.Version, _ plan.Epoch) bool { return v != kept.Version }); err != nil {
+		return err
+	}
+	return r.putMostBack(ctx)
 }
 
 // resumePaused is the operator's step after HQ has opened without a plant, and so has paused any product's rollout that still ran.

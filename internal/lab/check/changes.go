@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"sort"
@@ -57,6 +58,17 @@ func (r *Record) checkOrder(f *Finding) {
 		}
 		before = e.Epoch
 	}
+}
+
+// OnMajorities returns an error if HQ has acknowledged a change that no majority's disks had.
+func (r *Record) OnMajorities() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var f Finding
+	if r.checkMajorities(&f); f.Breaches > 0 {
+		return errors.New(f.Examples[0])
+	}
+	return nil
 }
 
 // checkMajorities wants each acknowledged change on the disks of a majority of the replicas.
