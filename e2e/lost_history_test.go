@@ -8,9 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/knownissue"
 )
 
 // loseHistory puts HQ back to its snapshots, and opens it while the plants are cut off.
@@ -152,6 +156,34 @@ func TestAPlantRollsBackALostVersionAfterItsRejoin(t *testing.T) {
 	r.boot("p01/l01/n2")
 	r.run("rollback", lost, "--wait")
 	r.awaitServing("p02", "v2")
+}
+
+func TestALineJudgesAfterARestartBetweenARejoinAndItsDownload(t *testing.T) {
+	r := up(t, setup{fleet: onePlant + "lab: {link: {rate: 2Mbps}}\n"})
+	must(t, r.Snapshot(t.Context(), "hq"))
+	r.trial("lost")
+	r.promote("lost")
+	r.diverge("p01")
+	r.publishSized("v2", goodModel, 64<<20)
+	r.run("rollback", "v1", "--to", "v2", "--reason", "a fault")
+	r.run("hq", "rejoin", "p01", "--reason", "a choice").says("will serve v2 in the place of lost")
+	epoch := r.view().Epoch
+	for _, node := range []string{"p01/l01/n1", "p01/l01/n2"} {
+		awaitMemory(r, node, func(m fence.Memory) bool {
+			p, err := r.identity(node).OpenPlan(m.Signed, "p01")
+			return err == nil && p.Epoch >= epoch
+		})
+	}
+	r.cut("p01")
+	r.allowStall("p01")
+	r.kill("p01/l01")
+	r.boot("p01/l01")
+	var nodes []api.NodeStatus
+	r.awaitPlant(func(s api.SiteStatus) bool {
+		nodes = s.Nodes
+		return nodes[0].Epoch >= epoch && nodes[1].Epoch >= epoch && nodes[0].Cause == health.Downloading && nodes[1].Cause == health.Downloading
+	})
+	knownissue.Expect(t, nodes[0].Version+nodes[1].Version != "", "no node serves: %+v", nodes)
 }
 
 func TestATokenThatOnlyADivergedPlantKnowsCanBeRevoked(t *testing.T) {

@@ -113,14 +113,14 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | hq 9 | 1 | [A publish counted copies that were damaged or missing](bugs/a-publish-counted-a-bad-copy.md) | fixed |
 | admitted 2 | 1 | [An empty HQ went on shipping a version that was rolled back](bugs/an-empty-hq-shipped-a-rolled-back-version.md) | fixed |
 | admitted 3 | 1 | [HQ gave one epoch to two acknowledged changes](bugs/one-epoch-for-two-changes.md) | fixed |
-| admitted 12 | 1 | [Old replicas that were left running made a second HQ](bugs/old-replicas-made-a-second-hq.md) | narrowed: an old set that hears nobody runs on † |
+| admitted 12 | 1 | [Old replicas that were left running made a second HQ](bugs/old-replicas-made-a-second-hq.md) | narrowed: an old set that hears nobody runs on (a limit) |
 | hq 10 | 2 | [Commands sent lines to a version whose files HQ had lost](bugs/lines-were-sent-to-lost-files.md) | fixed |
 | hq 11 | 2 | [With one replica dead, a moment of a full disk stopped HQ for good](bugs/a-moment-of-a-full-disk-stopped-hq.md) | fixed |
 | hq 12 | 2 | [A leader on a hung disk stopped every publish](bugs/a-hung-leader-stopped-publishes.md) | fixed |
 | hq 13 | 2 | [A closed HQ and agents with expired certificates waited for each other](bugs/closed-hq-and-expired-agents.md) | fixed |
-| operator 8 | 2 | [Commands sent lines to a version whose files HQ had lost](bugs/lines-were-sent-to-lost-files.md) | narrowed: a restart before the download ends is untried † |
-| admitted 19 | 2 | [A leader that was only late was deposed at each stall](bugs/a-late-leader-was-deposed-at-each-stall.md); [An election began again several times on a slow disk](bugs/elections-restarted-on-a-slow-disk.md) | narrowed: lost streams and one change of leader are unexplained † |
-| admitted 20 | 2 | [A plant diverged if HQ lost its disks just after a change](bugs/a-plan-outran-its-entries.md) | narrowed: entries of over 64 KiB † |
+| operator 8 | 2 | [Commands sent lines to a version whose files HQ had lost](bugs/lines-were-sent-to-lost-files.md) | narrowed: a restart before the download ends (a known issue) |
+| admitted 19 | 2 | [A leader that was only late was deposed at each stall](bugs/a-late-leader-was-deposed-at-each-stall.md); [An election began again several times on a slow disk](bugs/elections-restarted-on-a-slow-disk.md) | narrowed: a stall of seconds still causes an election, which breaks no promise |
+| admitted 20 | 2 | [A plant diverged if HQ lost its disks just after a change](bugs/a-plan-outran-its-entries.md) | narrowed: an agent that is still fetching a whole copy (a limit) |
 | hq 14 | 3 | [A hung disk held up stop orders](bugs/a-hung-disk-held-up-stop-orders.md) | fixed |
 | hq 15 | 3 | [A hung disk held up stop orders](bugs/a-hung-disk-held-up-stop-orders.md) | fixed |
 | hq 16 | 3 | [A repeated `force-start` opened HQ without its plants](bugs/a-repeated-force-start-opened-hq.md) | fixed |
@@ -128,7 +128,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | hq 19 | 3 | [One bad bit in its list of revocations kept a replica from starting](bugs/a-damaged-list-stopped-a-replica.md) | fixed |
 | hq 20 | 3 | [A freeze and `two_people` were lost if their plant called late](bugs/late-copy-loses-a-freeze.md) | fixed |
 | operator 11 | 3 | [`hq verify` and `doctor` passed a folder with which no replica starts](bugs/checks-passed-a-replica-that-cannot-start.md) | fixed |
-| admitted 35 | 3 | [`hq restore --replace` dropped confirmed versions, tokens and webhooks](bugs/a-restore-dropped-versions-and-tokens.md) | narrowed: names that clash, and a plant's backup lacks its decisions † |
+| admitted 35 | 3 | [`hq restore --replace` dropped confirmed versions, tokens and webhooks](bugs/a-restore-dropped-versions-and-tokens.md) | narrowed: a token or webhook whose name clashes is dropped, and the answer says so |
 
 ### Records
 

@@ -37,4 +37,4 @@ The run also showed that the benchmark's simulated plants never cleared their li
 
 ## Not run
 
-A real loss of power, and the move after a stolen replica. Nor did we restart a node during the download after a rejoin. It may judge nothing until that ends, which would cost time but no answer.
+A real loss of power, and the move after a stolen replica.

@@ -36,7 +36,7 @@ const (
 	// An agent that is behind by more than the recent entries gets a snapshot.
 	maxRecent      = 1024
 	maxRecentBytes = 4 << 20
-	// maxBytesWithPlan bounds the entries that go with a plan, since a rollback waits for each byte.
+	// maxBytesWithPlan bounds the compressed entries that go with a plan, since a rollback waits for each byte.
 	maxBytesWithPlan = 64 << 10
 )
 
@@ -96,6 +96,13 @@ type sealer struct {
 	// mu makes the agents that ask for one snapshot share the work.
 	mu       sync.Mutex
 	snapshot rpc.Copy
+
+	// latest has the pieces that lead to one position, since all agents ask for the same few.
+	latest struct {
+		mu   sync.Mutex
+		to   plan.LogPosition
+		from map[plan.LogPosition][][]byte
+	}
 }
 
 func newSealer(authority *pki.Authority) *sealer {
@@ -114,18 +121,22 @@ func (s *sealer) seal(from plan.LogPosition, text []byte) [][]byte {
 	return [][]byte{s.aead.Seal(nil, nil, compressor.EncodeAll(text, nil), follows(from))}
 }
 
-// entries returns what takes a copy from one position to another, or false if some entries are no longer recent,
-// or they have more bytes than limit.
-func (s *sealer) entries(recent *recentEntries, from, to plan.LogPosition, limit int) (rpc.Copy, bool) {
-	entries, size := recent.between(from, to), 0
-	for _, e := range entries {
-		size += len(e)
-	}
-	if entries == nil || size > limit {
+// entries returns what takes a copy from one position to another, or false if some entries are no longer recent.
+func (s *sealer) entries(recent *recentEntries, from, to plan.LogPosition) (rpc.Copy, bool) {
+	entries := recent.between(from, to)
+	if entries == nil {
 		return rpc.Copy{}, false
 	}
-	text, _ := json.Marshal(entries) // each has been decoded once
-	return rpc.Copy{At: to, Pieces: s.seal(from, text)}, true
+	s.latest.mu.Lock()
+	defer s.latest.mu.Unlock()
+	if s.latest.to != to {
+		s.latest.to, s.latest.from = to, map[plan.LogPosition][][]byte{}
+	}
+	if s.latest.from[from] == nil {
+		text, _ := json.Marshal(entries) // each has been decoded once
+		s.latest.from[from] = s.seal(from, text)
+	}
+	return rpc.Copy{At: to, Pieces: s.latest.from[from]}, true
 }
 
 // whole returns a copy that begins with a snapshot. All agents ask at about the same time, so they share one that is young.
@@ -136,7 +147,7 @@ func (s *sealer) whole(now *committed, recent *recentEntries) (rpc.Copy, error) 
 	if s.snapshot.At == now.position() {
 		return s.snapshot, nil
 	}
-	if since, ok := s.entries(recent, s.snapshot.At, now.position(), maxRecentBytes); ok && s.snapshot.Whole && now.entries < s.snapshot.At.Entries+young {
+	if since, ok := s.entries(recent, s.snapshot.At, now.position()); ok && s.snapshot.Whole && now.entries < s.snapshot.At.Entries+young {
 		return rpc.Copy{At: since.At, Whole: true, Pieces: slices.Concat(s.snapshot.Pieces, since.Pieces)}, nil
 	}
 	text, err := now.encode()
@@ -200,7 +211,7 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 		ahead := now.Head() != req.Holds.Head || now.entries > req.Holds.Entries
 		if ahead && !s.closed(now) && now.GivesCopy(from.Plant(), req.Holds.Head, req.Plans) {
 			var err error
-			news, ok := s.sealer.entries(&s.machine.recent, req.Holds, now.position(), maxRecentBytes)
+			news, ok := s.sealer.entries(&s.machine.recent, req.Holds, now.position())
 			if !ok || req.Whole || req.Holds.Seq == 0 {
 				news, err = s.sealer.whole(now, &s.machine.recent)
 			}
@@ -220,7 +231,10 @@ func (s *server) entriesWithPlan(now *committed, plant fleet.PlantID, holds plan
 	if holds.Seq == 0 || !now.GivesCopy(plant, holds.Head, nil) {
 		return rpc.Copy{}
 	}
-	news, _ := s.sealer.entries(&s.machine.recent, holds, now.position(), maxBytesWithPlan)
+	news, ok := s.sealer.entries(&s.machine.recent, holds, now.position())
+	if ok && len(news.Pieces[0]) > maxBytesWithPlan {
+		news = rpc.Copy{}
+	}
 	news.Generation = s.sealer.sealGeneration(s.log.Set())
 	return news
 }

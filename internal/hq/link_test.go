@@ -3,9 +3,11 @@ package hq
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel/internal/api"
@@ -179,11 +181,28 @@ func TestAPlantsProvenLossRollsBackTheFleet(t *testing.T) {
 }
 
 func TestAPlanComesWithTheChangesBehindIt(t *testing.T) {
+	planOutlivesHQsDisks(t, (*cluster).startRollout)
+}
+
+func TestAPlanComesWithALargeFleetFile(t *testing.T) {
+	planOutlivesHQsDisks(t, func(c *cluster) {
+		text := []string{testFleet}
+		for plant := 3; plant <= 26; plant++ {
+			text = append(text, fmt.Sprintf("  - id: p%02d\n    lines:", plant))
+			for line := range 50 {
+				text = append(text, fmt.Sprintf("      - {id: l%02d, nodes: 4}", line))
+			}
+		}
+		must(c.admin.ApplyFleet(t.Context(), api.FleetRequest{File: api.File{Name: "fleet.yaml", Text: strings.Join(text, "\n")}, Initial: "v1"}))
+	})
+}
+
+func planOutlivesHQsDisks(t *testing.T, change func(*cluster)) {
 	c := newFleet(t)
 	a := c.enrolAgent()
 	a.catchUp(1)
 	a.fetchCopy()
-	c.startRollout()
+	change(c)
 	answer := must(rpc.Call[rpc.PlanAnswer](t.Context(), a.http, c.addrs[0], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch, Holds: a.plan.Point(), Copy: a.copy.At}))
 	if len(answer.Entries.Pieces) == 0 {
 		t.Fatal("the plan has come alone")

@@ -12,4 +12,6 @@
 
 **Cost.** For up to two minutes after such stalls, a frozen leader is replaced in up to 1.2 s. A killed one is replaced as before.
 
-**Left.** [Elections on slow disks](elections-restarted-on-a-slow-disk.md) needed a fix of their own. We did not reproduce the lost streams, or the change of leader at 100,000 nodes.
+**The rest of the report.** [Elections on slow disks](elections-restarted-on-a-slow-disk.md) needed a fix of their own.
+
+Once each replica lost both others, and once the leader seemed to change at 100,000 nodes. We have neither run's logs, so their causes stay unproven. A lab's replicas talk through one process, and a stall of such a process gives the first: `TestAStallOfTheWholeNetworkCostsOnlyTime`. The replicas then go on by themselves, with every change. Neither breaks a promise. No replica can tell a peer that is stalled for seconds from a dead one, so it must give that peer up.

@@ -12,4 +12,6 @@
 
 **Cost.** A refused `--to` leaves the bad version serving, so the refusal names the plain rollback. It takes 3 s.
 
-**Left.** We did not try a node's restart between a rejoin and the end of its download.
+**Open.** A node that restarts between a rejoin and the end of its download judges nothing until then, since HQ's plan does not list the version that it has. `TestALineJudgesAfterARestartBetweenARejoinAndItsDownload` shows that on real processes, and is expected to fail. No verdict is wrong, and status names the download.
+
+Two fixes were weighed, and neither was built. Listing the lost version as a last resort would make later rollbacks count it as a fallback. Holding HQ's plan back at the agents until they have the files would hold back its holds too, for as long as the download fails.

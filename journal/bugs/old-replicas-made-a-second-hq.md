@@ -16,4 +16,6 @@ That left a set running which heard only a later one of its own size, as after a
 
 **Cost.** A file in the identity folder, and a field in three messages. Release 4 ignores them. Replicas that start at new addresses from folders older than the last `hq init --from` stop, and need new folders.
 
-**Left.** An old set that hears neither the new one nor any of its plants runs on. Sets are ordered by when their folders were made, so the wrong one stops if its folders are the older. New identity folders bring it back on its data.
+**What no fix can end.** An old set that hears neither the new one, nor a plant that has heard the new one, gets just the messages that it would get if no new set had been made. To stop it, HQ would have to stop whenever some plant is cut off. It confirms no rollback and passes no wave for a plant that it does not hear, and the first call of one that knows the new set ends it.
+
+Nothing but its folders says which set a person means. So if those of the wanted set are the older, that one stops. It keeps its data, and says how to bring it back.

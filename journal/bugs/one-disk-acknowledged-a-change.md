@@ -10,6 +10,6 @@
 
 **Test.** `TestALogThatWaitsForItsDiskCountsWhenTheOthersGoBack`. `TestRandomFaultsLoseNothing` now hangs disks too, and wants a majority's files to hold each acknowledged entry. It puts back only a minority of disks, so it cannot show this bug. The two extra guards have no test of their own.
 
-`TestAMajorityHoldsEachChangeAfterMostDisksGoBack` has the same check, and gives all replicas but one an old or empty disk. We undid the fix for it: the replica reported its older log, and the leader took any acknowledgement. Three of its four schedules then failed with "was acknowledged with only the disks". Chaos looks up each acknowledged change in the replicas' files, and has full, hung and failing disks too.
+`TestAMajorityHoldsEachChangeAfterMostDisksGoBack` has the same check, and gives all replicas but one an old or empty disk. We undid the fix for it: the replica reported its older log, and the leader took any acknowledgement. Three of its four schedules then failed with "was acknowledged with only the disks". Chaos looks up each acknowledged change in the replicas' files, and has full, hung and failing disks too. At first it never put most disks back beside a full one, and so could not show this bug. Its last act now does. With the fix undone, seed 1 then failed with "HQ acknowledged call 582 ... with only the disks of [hq/3]", and it passes with the fix.
 
 **Cost.** None in availability.

@@ -10,4 +10,6 @@
 
 **Test.** `TestAPlantKeepsAllThatItConfirmedThroughPowerCuts` and `TestHQKeepsAllThatItAcknowledgedThroughPowerCuts`.
 
-**Cost.** They need root, and are skipped without. Torn writes, systemd and GPU providers stay untested. Any sync commits all of ext4's folders, so a missing sync of one seldom shows.
+**Torn writes** have tests on single files: `TestATornSaveLeavesTheLogBeforeItOrAfterIt` for a replica's log, `TestATornSaveLeavesTheValueBeforeItAndNoSaveNeedsNewSpace` for a machine's memory, `TestTornTailIsNoDamage` for records, and `TestACrashWithinASaveKeepsAllOfItOrNone` for the index. We also tried to tear the files on the ext4 images at each cut. At none of four cuts had an existing file an unsynced sector, so that test was not kept.
+
+**Cost.** They need root, and are skipped without. Systemd and GPU providers stay untested. Any sync commits all of ext4's folders, so a missing sync of one seldom shows.

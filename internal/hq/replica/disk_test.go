@@ -42,6 +42,43 @@ func TestDiskFollowsTheLog(t *testing.T) {
 	}
 }
 
+// bbolt syncs a save's pages, and then writes and syncs one of its two roots. A power cut can tear either write.
+func TestATornSaveLeavesTheLogBeforeItOrAfterIt(t *testing.T) {
+	const sector = 512
+	d, log := sampleDisk(t)
+	before, errBefore := os.ReadFile(d.path())
+	longer := log
+	longer.Entries = append(slices.Clip(log.Entries), entry{2, []byte(strings.Repeat("large", 5000))})
+	errSave := d.save([]write{{term: log.Term, commit: log.Commit, entries: longer.raftEntries()[len(log.Entries):]}})
+	d.close()
+	after, err := os.ReadFile(d.path())
+	if err := errors.Join(errBefore, errSave, err); err != nil {
+		t.Fatal(err)
+	}
+	before = append(before, make([]byte, len(after)-len(before))...)
+	check := func(how string, file []byte) {
+		err := os.WriteFile(d.path(), file, 0o600)
+		if got, readErr := d.read(); err != nil || readErr != nil || !reflect.DeepEqual(got, log) && !reflect.DeepEqual(got, longer) {
+			t.Fatalf("with %s, the log has %d entries: %v, %v", how, len(got.Entries), err, readErr)
+		}
+	}
+	roots, random := 2*os.Getpagesize(), rand.New(rand.NewPCG(1, 0))
+	for range 100 {
+		file := slices.Clone(before)
+		for at := roots; at < len(file); at += sector {
+			if random.IntN(2) == 0 {
+				copy(file[at:at+sector], after[at:])
+			}
+		}
+		check("torn pages", file)
+	}
+	for at := range roots {
+		if before[at] != after[at] {
+			check("a torn root", slices.Concat(after[:at], before[at:roots], after[roots:]))
+		}
+	}
+}
+
 func TestDamageNeverGivesAnotherLog(t *testing.T) {
 	d, want := sampleDisk(t)
 	d.close()

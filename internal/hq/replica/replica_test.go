@@ -325,3 +325,16 @@ func TestOnlyAReplicaThatNoElectionCanHelpIsStranded(t *testing.T) {
 	c.start(other)
 	c.await("a restart without a leader to be stranded", func() bool { return c.at(other).Status().Stranded })
 }
+
+func TestAStallOfTheWholeNetworkCostsOnlyTime(t *testing.T) {
+	c := startCluster(t, 3)
+	c.write(c.settle(), "before")
+	c.isolate(1)
+	c.isolate(2)
+	c.await("each replica to lose both others", func() bool {
+		return !slices.ContainsFunc(c.all(), func(n int) bool { return len(c.at(n).Status().Silent) < 2 })
+	})
+	c.heal()
+	c.write(c.settle(), "after")
+	c.expect("before", "after")
+}

@@ -61,23 +61,25 @@ func (d *draft) keepTokens(replaced *State, void usurped) {
 }
 
 func (d *draft) keepVersions(replaced *State, void usurped) {
-	for _, v := range slices.Sorted(maps.Keys(replaced.Models)) {
-		m := replaced.Models[v]
+	for _, theirs := range slices.Sorted(maps.Keys(replaced.Models)) {
+		m, v := replaced.Models[theirs], d.nameFor(theirs, replaced.Files(theirs))
+		m.Version = v
 		ours, known := d.Models[v]
 		publishedAgain := ours.Deleted && !m.Deleted && !m.Published.Equal(ours.Published)
-		switch same := known && d.Files(v).Same(replaced.Files(v)); {
-		case same && !publishedAgain:
-		case known && !same:
-			d.detail("the files that HQ had under the name %s are dropped, since others have that name", v)
+		switch {
+		case known && !publishedAgain:
 		case void.has(m.By, m.Published):
 			d.detail("%s is dropped, since %s had no right to publish it", v, m.By)
-		case same:
+		case known:
 			m.Proven, m.Stopgap, m.Generation, m.Used = ours.Proven, ours.Stopgap, ours.Generation, d.entry.Seq
 			d.saveModel(m)
 		default:
 			// Its rollouts are gone, so it has passed no gate.
 			m.Proven, m.Stopgap, m.Used = false, false, d.entry.Seq
 			d.saveModel(m)
+			if v != theirs {
+				d.detail("the files that HQ had under the name %s are now %s, since others have that name", theirs, v)
+			}
 		}
 	}
 	d.buryWithdrawals(nil, nil, "") // for those whose files this history has rolled back

@@ -34,8 +34,11 @@ func TestARestoreSaysWhichNamesBothHistoriesHaveGiven(t *testing.T) {
 	other.Version, otherCI.Name = "v9", "ci"
 	s := restoreOver(t, commit(t, shared, other, otherCI, webhookTo("other.invalid")), commit(t, shared, publish("v9"), token("ci", plan.Publisher)))
 	said := strings.Join(s.latest(api.ActionRestore, "").Details, "\n")
-	if s.Models["v9"].Digest != other.Model.Digest || s.Tokens["ci"].Hash != otherCI.Hash || strings.Count(said, " dropped, since") != 2 {
+	if s.Models["v9"].Digest != other.Model.Digest || s.Tokens["ci"].Hash != otherCI.Hash || strings.Count(said, " dropped, since") != 1 {
 		t.Errorf("it has %+v and %+v, and says %q", s.Models["v9"], s.Tokens["ci"], said)
+	}
+	if kept := s.nameFor("v9", plan.Files{Digest: publish("v9").Model.Digest}); s.available(kept) != nil || !strings.Contains(said, "are now "+string(kept)) {
+		t.Errorf("HQ's own files give %v, and it says %q", s.available(kept), said)
 	}
 }
 
