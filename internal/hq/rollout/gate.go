@@ -11,8 +11,9 @@ import (
 // GateInput returns a running rollout as the gate sees it.
 func (s *State) GateInput(r *Rollout) gate.Input {
 	t := s.Targets[r.Version]
+	stays := func(line fleet.LineID) bool { return s.StaysOn(line, r.Version) }
 	in := gate.Input{
-		Version: r.Version, Criteria: r.Spec.Gate, Waves: t.GateWaves(&s.Fleet.Fleet, r.Spec), Wave: r.Wave(),
+		Version: r.Version, Criteria: r.Spec.Gate, Waves: t.gateWaves(&s.Fleet.Fleet, r.Spec, stays), Wave: r.Wave(),
 		Overruled: r.Overruled, PassedBefore: r.PassedBefore,
 	}
 	in.Holds, in.Lifted = s.HoldsOn(r.Release)
@@ -43,7 +44,7 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 				in.Lines = append(in.Lines, gate.Line{
 					ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split,
 					Excused: !slices.ContainsFunc(line.Nodes, awaited), Withdrawn: withdrawn,
-					Optional: !required[line.ID], ServesNext: place.Live == r.Wave()+1 || inQueue, NoLabels: p.NoLabels,
+					Optional: !required[line.ID], ServesNext: place.Live == r.Wave()+1 || inQueue, NoLabels: p.NoLabels || stays(line.ID),
 					Cleared: slices.Contains(r.Cleared, line.ID), LossAccepted: slices.Contains(r.LossAccepted, line.ID),
 				})
 			}
@@ -54,5 +55,12 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 			}
 		}
 	}
+	in.PassedBefore = in.PassedBefore || changesNoVerdict(in.Lines, stays)
 	return in
+}
+
+// changesNoVerdict reports whether some of the lines stay on the version, and no other serves it yet.
+func changesNoVerdict(lines []gate.Line, stays func(fleet.LineID) bool) bool {
+	return slices.ContainsFunc(lines, func(l gate.Line) bool { return stays(l.ID) }) &&
+		!slices.ContainsFunc(lines, func(l gate.Line) bool { return !l.Shadow && !stays(l.ID) })
 }

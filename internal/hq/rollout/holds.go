@@ -281,7 +281,7 @@ func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		h := plan.Hold{Version: r.Version, Since: r.Since, Scope: fleet.Scope(line.ID)}
 		own := func(old plan.HoldRecord) bool { return old.Scope == h.Scope }
-		if untried(line.ID) && hasSecondSlot(line) && !targets.Lines[line.ID].Back && !slices.ContainsFunc(had, own) {
+		if untried(line.ID) && hasSecondSlot(line) && !targets.Lines[line.ID].Back && !d.StaysOn(line.ID, r.Version) && !slices.ContainsFunc(had, own) {
 			holds, late = append(holds, h), append(late, line.ID)
 		}
 	}

@@ -43,6 +43,16 @@ func (c Skip) decide(d *draft) error {
 	d.raise()
 	d.save(r)
 	d.saveTargets(r.Version, t)
+	// A line that has missed an earlier promotion of the files would take them all the same.
+	d.setGood(old.Model, func(line fleet.Line, releases []plan.Release) []plan.Release {
+		if !leaves(line.ID) {
+			return releases
+		}
+		head := d.Releases(old.Model.On(line.ID)).Head()
+		return without(releases, func(offer plan.Release) bool {
+			return head.Version != "" && offer.Since > head.Since && !offer.Taken() && d.SameFiles(offer.Version, r.Version)
+		})
+	})
 	d.detail("keep %s on the good version, also when %s is promoted", prose.Some(leaving), r.Version)
 	return nil
 }

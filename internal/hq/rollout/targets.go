@@ -1,9 +1,11 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
@@ -143,6 +145,11 @@ func (t *Targets) Leads(spec Spec, line fleet.LineID, wave int) bool {
 // GateWaves returns the waves as the gate sees them. A wave with no stratum that sends labels borrows those of the wave
 // before it, whose lines still run the candidate, so that no wave passes without evidence on recall.
 func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
+	return t.gateWaves(f, spec, noLine)
+}
+
+// gateWaves asks no labels of a stratum whose required lines all stay on the version that they have.
+func (t *Targets) gateWaves(f *fleet.Fleet, spec Spec, stays func(fleet.LineID) bool) []gate.Wave {
 	unlabelled := map[fleet.PlantID]bool{}
 	for i := range f.Plants {
 		if f.Plants[i].NoLabels {
@@ -154,15 +161,18 @@ func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
 	for i, w := range spec.Waves {
 		var strata []gate.Stratum
 		for _, line := range t.RequiredLines(i + 1) {
-			s := gate.Stratum{Scope: fleet.Scope(line.Plant()), NoLabels: unlabelled[line.Plant()]}
+			s := gate.Stratum{Scope: fleet.Scope(line.Plant()), NoLabels: unlabelled[line.Plant()] || stays(line)}
 			if i == 0 {
 				s.Scope = fleet.Scope(line)
 			}
-			if t.Leads(spec, line, i+1) {
+			switch last := len(strata) - 1; {
+			case !t.Leads(spec, line, i+1):
+			case last >= 0 && strata[last].Scope == s.Scope:
+				strata[last].NoLabels = strata[last].NoLabels && s.NoLabels
+			default:
 				strata = append(strata, s)
 			}
 		}
-		strata = slices.Compact(strata)
 		if i > 0 && len(without(strata, noLabels)) == 0 {
 			strata = append(strata, without(waves[i-1].Strata, noLabels)...)
 		}
@@ -201,6 +211,8 @@ type layout struct {
 	changesALine func() bool
 	// sameWeights remembers the version's tunings.
 	sameWeights func() []plan.Version
+	// publishedAt remembers the epoch in which it was published.
+	publishedAt func() plan.Epoch
 }
 
 func (s *State) layout(r *Rollout) layout {
@@ -211,6 +223,7 @@ func (s *State) layout(r *Rollout) layout {
 	}
 	l.changesALine = sync.OnceValue(func() bool { return len(s.Fleet.Cover(l.changes)) > 0 })
 	l.sameWeights = sync.OnceValue(func() []plan.Version { return s.tunings(r.Version) })
+	l.publishedAt = sync.OnceValue(func() plan.Epoch { return cmp.Or(s.latest(api.ActionPublish, r.Version), &api.Entry{}).Epoch })
 	return l
 }
 
@@ -362,6 +375,12 @@ func (l layout) stillRequired(t *Targets, wave int, before []fleet.NodeID) []fle
 		nodes = append(nodes, l.eligible(t, p, wave, in(lines))...)
 	}
 	return without(nodes, func(n fleet.NodeID) bool { return !was(n) })
+}
+
+// StaysOn reports whether the newest release that the line has taken has the version's files. A rollout of those only
+// ends a newer offer there, and has nothing to compare them with.
+func (s *State) StaysOn(line fleet.LineID, v plan.Version) bool {
+	return s.SameFiles(s.Releases(s.NameOf(v).On(line)).Head().Version, v)
 }
 
 // Occupant returns the rollout that a track is in, or nil.

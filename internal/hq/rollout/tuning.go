@@ -74,11 +74,16 @@ func (l layout) revivedBeside(line fleet.LineID, releases []plan.Release) plan.V
 		case slices.ContainsFunc(tunings, republished):
 		// HQ's rollback of weights that the line lacks may have been for the very threshold that has changed. A plant's own
 		// rollback is about its own lines.
-		case len(own) > 0, !l.IsWithdrawn(v):
+		case len(own) > 0, !l.IsWithdrawn(v), l.predatesRollback(v, line):
 			return v
 		}
 	}
 	return ""
+}
+
+// predatesRollback reports whether the line has had v, and the rollout's version is too old to be an answer to its rollback.
+func (l layout) predatesRollback(v plan.Version, line fleet.LineID) bool {
+	return l.publishedAt() < l.Withdrawn[v].Epoch && (slices.ContainsFunc(l.Good.Of(l.trackOn(line)), named(v)) || l.reached(v).CoversLine(line))
 }
 
 // skipRevived takes out of running rollouts the lines that a start would leave out, now that HQ knows of a further rollback or hold.

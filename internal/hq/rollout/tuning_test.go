@@ -77,3 +77,15 @@ func TestAThresholdForAPlantWithoutLabelsShipsBehindALineThatHasThem(t *testing.
 	says(t, s, start(t, "version: v2"), ErrBadInput, "a plant that sends labels")
 	wantServes(t, pass(t, commit(t, s, start(t, "{version: v2, waves: [{on: p1/l1}, {on: p2}]}")), "v2"), "v2", "p2/l1")
 }
+
+func TestAVersionThatWasTunedBeforeARollbackDoesNotUndoIt(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 1)), tuned("w1", 1, nil), tuned("w2", 1, map[fleet.Scope]string{"p1/l1": "a"}), start(t, "{version: w1, waves: [{on: '*'}]}"))
+	s = commit(t, pass(t, s, "w1"), start(t, "version: w2"))
+	s = answers(t, s, Rollback{Version: "w1"}, "w2 has the same weights")
+	if lines := commit(t, s, start(t, "version: w2")).Targets["w2"].Lines; len(lines) != 1 || lines["p1/l1"] == (Place{}) {
+		t.Errorf("the earlier version goes to %v", lines)
+	}
+	if lines := commit(t, s, tuned("w3", 1, map[fleet.Scope]string{"p1/l1": "b"}), start(t, "version: w3")).Targets["w3"].Lines; len(lines) != 2 {
+		t.Errorf("one that answers the rollback goes to %v", lines)
+	}
+}

@@ -207,14 +207,16 @@ func (d *draft) withdrawLaterGenerations(v plan.Version) {
 // nameSameWeights tells of the versions that stay although they share v's weights. Only a person knows whether the fault
 // lay in those, or in a threshold or decoder, and to withdraw both could take a line's fallback.
 func (d *draft) nameSameWeights(v plan.Version) {
-	sameFolder, weights := d.fromSameFolder(v), d.Models[v].Needs.Weights
+	sameFolder, weights, tunings := d.fromSameFolder(v), d.Models[v].Needs.Weights, d.tunings(v)
 	for _, other := range without(slices.Sorted(maps.Keys(d.Models)), d.IsWithdrawn) {
 		switch {
 		case slices.Contains(sameFolder, other):
 			d.detail("%s is from the same folder, and differs only in how it decodes pictures: roll it back too, unless that was the fault", other)
-		case weights != plan.Digest{} && d.Models[other].Needs.Weights == weights:
+		case weights != plan.Digest{} && d.Models[other].Needs.Weights == weights, slices.Contains(tunings, other):
 			if line := d.InUse(d.NameOf(other))[other]; line != "" {
 				d.detail("%s has the same weights, and stays in service, as on %s: roll it back too, unless the fault was in the other files of %s", other, line, v)
+			} else if !d.Models[other].Deleted && (slices.Contains(tunings, other) || d.Rollouts[other] != nil) {
+				d.detail("%s has the same weights, and can still be rolled out: roll it back too, unless the fault was in the other files of %s", other, v)
 			}
 		}
 	}

@@ -249,3 +249,33 @@ func TestNoLineTakesAVersionLateWhileANodeOfTheAbsentPlantIsUnheard(t *testing.T
 	s.play(t, "sim heal silent", "sim run 20s")
 	s.wantServing(t, "p03/l01", "v2")
 }
+
+func TestASecondRunTakesOverTheOfferOfALineThatMissedTheFirst(t *testing.T) {
+	for command, want := range map[string]plan.Version{"hq skip v2 p02": "v1", "hq pause v2": "v1", "sim run 1s": "v2"} {
+		t.Run(command, func(t *testing.T) {
+			s := rolling(t, "waves: [{on: p01}, {on: '*'}]", "sim fault cut p02", "hq excuse v2 p02", "hq skip v2 p01/l02", "sim run 5m")
+			s.wantDone(t)
+			s.command(t, "its labels are slow", rollout.Lift{Version: "v2", Scope: "p02"})
+			s.play(t, "hq start v2.yaml", command, "sim heal cut", "sim run 20s")
+			s.wantServing(t, "p02/l01", "v1")
+			s.play(t, "sim run 5m")
+			s.wantServing(t, "p02/l01", want)
+		})
+	}
+}
+
+func TestAWayBackAsksNoLabelsOfALineThatNeverLeft(t *testing.T) {
+	for _, waves := range []string{"[{on: '*'}]", "[{on: p02}]", "[{on: p01}, {on: p02}]", "[{on: p02}, {on: '*'}]"} {
+		t.Run(waves, func(t *testing.T) {
+			s := rolling(t, "waves: [{on: '*'}]", "sim fault cut p02", "hq excuse v2 p02", "sim run 3m", "sim fault unlabelled p02")
+			s.command(t, "v2 is noisy", rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v1.yaml", []byte("{version: v1, gate: {min_soak: 1m}, waves: "+waves+"}")))})
+			s.play(t, "sim heal cut", "sim run 20s")
+			s.wantServing(t, "p02/l01", "v1")
+			s.play(t, "sim run 5m")
+			if r, _ := s.tracker.Rollout(s.state, "v1", s.now); r.State != api.Done {
+				t.Fatalf("v1 is %s: %s", r.State, r.Reason)
+			}
+			s.wantServing(t, "p02/l01", "v1")
+		})
+	}
+}

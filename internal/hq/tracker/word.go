@@ -57,7 +57,7 @@ func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Pl
 			offer, w.withheld[late.Version] = late, cmp.Or(w.withheld[late.Version], health.Unconfirmed)
 		case due:
 			offer = late
-			weigh(offer, closedToLate(s, late, closed))
+			weigh(offer, closedToLate(s, track, late, closed))
 		}
 		releases := s.Releases(track)
 		for _, stocked := range releases.Stocked() {
@@ -159,10 +159,12 @@ func (t *Tracker) laterAlarm(s *rollout.State, r *rollout.Rollout, line fleet.Li
 	return nil
 }
 
-// closedToLate is closed for a late offer.
-func closedToLate(s *rollout.State, offer plan.Release, closed health.Cause) health.Cause {
-	if closed == "" && len(s.MayHaveRolledBack(offer)) > 0 {
-		return health.Unconfirmed
+// closedToLate is closed for a late offer. A rollout takes the offer's place if it brings the same files, or those that the line has.
+func closedToLate(s *rollout.State, track fleet.TrackID, offer plan.Release, closed health.Cause) health.Cause {
+	r, _ := s.Occupant(track)
+	replaced := r != nil && (s.SameFiles(r.Version, offer.Version) || s.StaysOn(track.Line, r.Version))
+	if replaced || len(s.MayHaveRolledBack(offer)) > 0 {
+		return cmp.Or(closed, health.Unconfirmed)
 	}
 	return closed
 }

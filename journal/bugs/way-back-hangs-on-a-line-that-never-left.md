@@ -1,0 +1,13 @@
+# A way back hung on a line that had missed the newer version
+
+**Found by.** A model that tested the operator's tools on real processes, and had written none of them.
+
+**How it showed.** A plant missed v2, and the fleet was sent back to v1. The wave waited there for a second opinion, and asked for nobody.
+
+**Cause.** The rollout takes such a line only to end its offer. The gate wanted v1 compared with itself.
+
+**Fix.** The gate asks no labels of a line that stays on its version. It still needs its reports and its soak, and the line does not begin the offer meanwhile. To drop the offer at the start would have passed over approvals, and outlasted a cancellation.
+
+**Test.** `TestAWayBackAsksNoLabelsOfALineThatNeverLeft`.
+
+**Cost.** None.
