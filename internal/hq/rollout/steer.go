@@ -49,8 +49,14 @@ func (d *draft) why(format string, args ...any) string {
 	return fmt.Sprintf(format, args...) + ": " + d.entry.Reason
 }
 
+// pause keeps the reasons of the pauses that stand, since one resume ends them all.
 func (d *draft) pause(r Rollout, why string) {
-	r.Phase, r.Why, r.OwnPause = api.Paused, why, false
+	if r.Phase != api.Paused {
+		r.Why = why
+	} else if !strings.Contains(r.Why, why) {
+		r.Why += "; also " + why
+	}
+	r.Phase, r.OwnPause = api.Paused, false
 	d.save(&r)
 }
 
