@@ -284,6 +284,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A plant without labels stood for the whole fleet](bugs/plant-without-labels-is-the-whole-fleet.md) | fixed |
 | [A plant's hold spared a line that was added with `--initial`](bugs/hold-spares-a-line-that-began-on-it.md) | fixed |
 | [A plant's own rollback, and some holds, sent no webhook](bugs/plants-rollback-sends-no-webhook.md) | fixed |
+| [A further pause hid the gate's, and a resume then overruled the gate unseen](bugs/a-pause-hides-the-gates.md) | fixed |
+| [A rollback's report counted a line twice once it was listed again](bugs/report-counts-a-relisted-line-twice.md) | fixed |
 | [A plant's rollback spared files that had been published again before it](bugs/plants-rollback-spares-an-earlier-twin.md) | fixed |
 | [A power cut left a line's nodes with no model](bugs/a-power-cut-takes-a-nodes-model.md) | fixed |
 | [A product that is made only outside the change window never gets its version](bugs/product-that-rests-in-the-window.md) | open: it now asks for a person |

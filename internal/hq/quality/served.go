@@ -60,26 +60,46 @@ func withWithdrawals(all, news []Withdrawal, room int) []Withdrawal {
 func most(known, news []health.Served) []health.Served {
 	lines := slices.Clone(known)
 	for _, line := range news {
-		i := slices.IndexFunc(lines, func(l health.Served) bool { return l.Line == line.Line })
-		switch {
-		case line.Line == "" && retiredSince(known, news):
-		case i >= 0:
+		if i := slices.IndexFunc(lines, func(l health.Served) bool { return l.Line == line.Line }); i >= 0 {
 			l := &lines[i]
 			l.Epoch, l.Minutes = cmp.Or(min(l.Epoch, line.Epoch), l.Epoch, line.Epoch), max(l.Minutes, line.Minutes)
 			l.Passed, l.Suspect = max(l.Passed, line.Passed), max(l.Suspect, line.Suspect)
 			l.Whole = l.Whole || line.Whole
-		default:
+		} else {
 			lines = append(lines, line)
 		}
 	}
-	return lines
+	return withRemainder(lines, known, news)
 }
 
-// retiredSince reports whether a known line has lost its name. Its parts must not be counted again among the unnamed.
-func retiredSince(known, news []health.Served) bool {
-	return slices.ContainsFunc(known, func(old health.Served) bool {
-		return old.Minutes > 0 && !slices.ContainsFunc(news, func(l health.Served) bool { return l.Line == old.Line })
-	})
+// withRemainder leaves to the row of the retired lines only what no other row has. A line loses its name when it is
+// retired, and gets it back if it is listed again.
+func withRemainder(lines, known, news []health.Served) []health.Served {
+	unnamed := func(l health.Served) bool { return l.Line == "" }
+	i := slices.IndexFunc(lines, unnamed)
+	if i < 0 {
+		return lines
+	}
+	rest, lines := lines[i], slices.Delete(slices.Clone(lines), i, i+1)
+	old, fresh, named := total(known), total(news), total(lines)
+	counted := rest.Passed
+	rest.Passed = max(0, max(old.Passed, fresh.Passed)-named.Passed)
+	rest.Suspect = max(0, max(old.Suspect, fresh.Suspect)-named.Suspect)
+	if counted > 0 && rest.Passed+rest.Suspect == 0 {
+		return lines
+	}
+	if i := slices.IndexFunc(known, unnamed); i >= 0 && rest.Passed < counted {
+		rest.Minutes = cmp.Or(known[i].Minutes, rest.Minutes) // the longer time may be a named line's
+	}
+	return append(lines, rest)
+}
+
+func total(lines []health.Served) (sum health.Served) {
+	for _, line := range lines {
+		sum.Passed += line.Passed
+		sum.Suspect += line.Suspect
+	}
+	return sum
 }
 
 // TakeServed takes what an agent says of a version that was withdrawn at the epoch.

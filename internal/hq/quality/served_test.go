@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
@@ -72,5 +73,23 @@ func TestASecondLineThatLosesItsNameIsNotCountedTwice(t *testing.T) {
 	h.wait(time.Minute)
 	if got := h.log.Served("v3")["p01"]; !slices.Equal(got, []health.Served{named, unnamed}) {
 		t.Errorf("940 parts were passed, and the lines are %+v", got)
+	}
+}
+
+func TestALineThatIsListedAgainIsNotCountedTwice(t *testing.T) {
+	served := func(line fleet.LineID, passed int64) health.Served {
+		return health.Served{Line: line, Epoch: 7, Minutes: 5, Passed: passed, Suspect: passed}
+	}
+	for _, last := range [][]health.Served{{served("p01/l02", 330)}, {served("p01/l02", 300), served("", 30)}} {
+		for _, first := range [][]health.Served{nil, {served("p01/l02", 200)}} {
+			h := newHQ(t)
+			for _, lines := range [][]health.Served{first, {served("", 330)}, last, {served("", 330)}} {
+				h.hearServed("v3", 12, lines...)
+				h.wait(time.Minute)
+			}
+			if got := h.log.Served("v3")["p01"]; !slices.Equal(got, last) {
+				t.Errorf("330 parts were passed, and the lines are %+v", got)
+			}
+		}
 	}
 }
