@@ -9,6 +9,8 @@ const PathPlantPrepare = "/v1/prepare"
 type Prepare struct {
 	Line   fleet.LineID      `json:"line"`
 	Models []fleet.ModelName `json:"models"`
+	// ID tells a new announcement from the repeat of an earlier one with the same models.
+	ID string `json:"id,omitempty"`
 }
 
 // Preparation is how far the line's nodes have come.

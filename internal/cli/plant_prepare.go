@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"math"
 	"net/http"
@@ -30,7 +31,7 @@ so name all of a product's models in one command. A node that does not answer is
 			if err != nil {
 				return err
 			}
-			request := api.Prepare{Line: fleet.LineID(line)}
+			request := api.Prepare{Line: fleet.LineID(line), ID: rand.Text()}
 			for _, name := range args[1:] {
 				model, err := fleet.ParseModelName(name)
 				if err != nil {

@@ -40,7 +40,7 @@ func (n *node) servePrepare(ctx context.Context, _ pki.Name, p api.Prepare) (api
 	if p.Line != n.id.Line() {
 		return api.PreparedNode{}, rpc.Errorf(http.StatusConflict, "this is %s", n.id)
 	}
-	n.update(func(now time.Duration) { n.rules.PrepareProduct(now, p.Models) })
+	n.update(func(now time.Duration) { n.rules.PrepareProduct(now, p.ID, p.Models) })
 	return n.awaitPrepared(ctx, p.Models...), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
@@ -27,6 +28,26 @@ var sharedNodes = map[string]func(c *cell){
 		c.repeatTrays("a", "b")
 		c.rollBack("a2")
 		c.awaitServing(plan.RollbackPromise, "a1", "b1")
+	},
+	"amid trays too short for two loads, a line's only node marks and refuses": func(c *cell) {
+		c.open("abc", 2)
+		c.promote("a")
+		c.runSteadily("a", "b")
+		c.sendTrays(4*time.Second, "a", "b")
+		c.rollBack("a2")
+		c.runFor(time.Minute)
+		if t := c.standing("a"); t.State != health.Refused || t.Cause != health.LineMinimum || !c.line[0].orders.Duties["a"].Reinspect {
+			c.fail("the node reports %+v", t)
+		}
+	},
+	"a product that first returns just after its rollback waits as in any changeover": func(c *cell) {
+		c.open("abc", 2, 2, 2)
+		c.promote("a")
+		c.changeTo("b")
+		c.runFor(10 * time.Second)
+		c.rollBack("a2")
+		c.runFor(c.between(0, cellLoad))
+		c.changesInTime("a")
 	},
 	"a node that dies in a product's first load holds up a changeover for seconds": func(c *cell) {
 		c.slow = []plan.Version{"a1"}
@@ -241,7 +262,7 @@ func (c *cell) sendTrays(tray time.Duration, models ...fleet.ModelName) {
 func (c *cell) announce(model fleet.ModelName, nodes ...*node) {
 	for _, n := range nodes {
 		n.after(0, func() {
-			n.rules.PrepareProduct(n.clock(), []fleet.ModelName{model})
+			n.rules.PrepareProduct(n.clock(), "", []fleet.ModelName{model})
 			n.step()
 		})
 	}

@@ -23,10 +23,13 @@ func (n *Node) Prepare(now time.Duration, model fleet.ModelName) {
 	}
 }
 
-// PrepareProduct takes an announcement from an agent.
-func (n *Node) PrepareProduct(now time.Duration, models []fleet.ModelName) {
+// PrepareProduct takes an announcement from an agent. One without an id repeats any earlier one of the same names.
+func (n *Node) PrepareProduct(now time.Duration, id string, models []fleet.ModelName) {
 	n.now = now
-	repeat := !slices.ContainsFunc(models, func(model fleet.ModelName) bool { return !n.prepared(model) || n.usage.of(model).ranked == longAgo })
+	repeat := !slices.ContainsFunc(models, func(model fleet.ModelName) bool {
+		u := n.usage.of(model)
+		return !n.prepared(model) || u.ranked == longAgo || u.isNew(id)
+	})
 	// One that has just been corrected may be asked after once more, which must not undo the correction.
 	corrected := repeat && slices.ContainsFunc(n.Announced(), func(other fleet.ModelName) bool {
 		return !slices.Contains(models, other) && now < n.usage.of(other).ranked+repeatsFor
@@ -35,7 +38,18 @@ func (n *Node) PrepareProduct(now time.Duration, models []fleet.ModelName) {
 		n.Prepare(now, model)
 		if n.line.Lists(model) && !corrected {
 			n.usage.rank(model, now, true)
+			n.usage.noteID(model, id)
 		}
+	}
+}
+
+func (u use) isNew(id string) bool { return id != "" && !slices.Contains(u.announcements[:], id) }
+
+func (u *usage) noteID(model fleet.ModelName, id string) {
+	if name := u.of(model); name.isNew(id) {
+		copy(name.announcements[1:], name.announcements[:])
+		name.announcements[0] = id
+		u.names[model] = name
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 func (s *script) announce(models ...fleet.ModelName) {
-	s.node.PrepareProduct(s.now, models)
+	s.node.PrepareProduct(s.now, "", models)
 	s.wait(time.Second)
 }
 
@@ -55,5 +55,19 @@ func TestACorrectedAnnouncementDoesNotComeBack(t *testing.T) {
 		s.step()
 		s.wait(10 * time.Second)
 		s.loading("")
+	}
+}
+
+func TestACorrectionCanBeTakenBackAtOnce(t *testing.T) {
+	s := servingNames(t, 3, 2)
+	s.wait(time.Minute)
+	for _, step := range []struct {
+		id         string
+		model, top fleet.ModelName
+	}{{"a", "m001", "m001"}, {"b", "m002", "m002"}, {"a", "m001", "m002"}, {"c", "m001", "m001"}, {"b", "m002", "m001"}} {
+		s.node.PrepareProduct(s.now, step.id, []fleet.ModelName{"m000", step.model})
+		if s.wait(time.Second); !s.node.hasSlot(step.top) {
+			t.Fatalf("after announcement %s, %s has no slot", step.id, step.top)
+		}
 	}
 }

@@ -63,6 +63,8 @@ type use struct {
 	shortTray time.Duration
 	// ranked is when an agent passed on its announcement. Of prepared names, the latest so ranked gets a slot first.
 	ranked time.Duration
+	// announcements has the ids of the latest that were so ranked.
+	announcements [4]string
 	// corrected is when a later announcement ended its own.
 	corrected time.Duration
 	// ownPart, ownPrepared and ownRanked are what reached this very node. It passes on nothing else, since each hop adds its delay.

@@ -143,7 +143,7 @@ func (s *session) follow(ctx context.Context, p *preparation) {
 // awaitLoads does not give up on a line that it cannot reach: the other agent may.
 func (s *session) awaitLoads(ctx context.Context, r Readiness) Readiness {
 	for began := clock.Now(); r.State == api.PrepareLoading; {
-		result, err := s.Prepare(ctx, api.Prepare{Line: r.Line, Models: slices.Clone(r.Models)})
+		result, err := s.Prepare(ctx, api.Prepare{Line: r.Line, Models: slices.Clone(r.Models), ID: r.ID})
 		r.Nodes = result.Nodes
 		refusing := slices.IndexFunc(r.Nodes, func(n api.PreparedNode) bool { return n.State == api.PrepareRefused })
 		switch {
