@@ -6,8 +6,8 @@
 
 **Cause.** Go cannot interrupt a thread between fork and exec. The next garbage collection waited for that thread, with all others stopped.
 
-**Fix.** The node first opens and reads the program and the model's folder, with calls that block nothing else. The longest gap in the same case is now 35 ms (one run each).
+**Fix.** The node first opens and reads the program, its interpreter or dynamic linker, and the model's folder, with calls that block nothing else. The longest gap in the same case is now 35 ms (one run each).
 
 **Test.** `TestARunnerThatWaitsForItsDiskDoesNotStopTheNode`.
 
-**Cost.** Two more opens for each load. A script's interpreter is not read beforehand.
+**Cost.** A few more opens for each load.

@@ -89,17 +89,6 @@ func Start(ctx context.Context, c Command, order any) (*Process, error) {
 	return p, nil
 }
 
-// Preread has the kernel cache what a program's start needs from the disk. Go cannot interrupt a thread between fork and
-// exec, so if that waited for a disk, the next collection would stop the whole node for as long.
-func Preread(paths ...string) {
-	for _, path := range paths {
-		if file, err := os.Open(path); err == nil { // the start reports any error
-			_, _ = file.Read(make([]byte, os.Getpagesize()))
-			_ = file.Close()
-		}
-	}
-}
-
 func (p *Process) start(files []*os.File) error {
 	ours, theirs, err := socketPair()
 	if err != nil {

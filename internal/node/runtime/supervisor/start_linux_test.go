@@ -13,11 +13,26 @@ import (
 // A lease on the program stands for a disk that hangs: whoever opens the file waits until the test lets go, or the kernel
 // takes the lease away after most of a minute.
 func TestARunnerThatWaitsForItsDiskDoesNotStopTheNode(t *testing.T) {
+	t.Run("the program", func(t *testing.T) {
+		program := scriptFor(t, "/bin/sh")
+		startBehindLease(t, program, program)
+	})
+	t.Run("its interpreter", func(t *testing.T) {
+		interpreter := scriptFor(t, "/bin/sh")
+		startBehindLease(t, scriptFor(t, interpreter), interpreter)
+	})
+}
+
+func scriptFor(t *testing.T, interpreter string) string {
 	program := filepath.Join(t.TempDir(), "kestrel-slow")
-	if err := os.WriteFile(program, []byte("#!/bin/sh\n"), 0o755); err != nil {
+	if err := os.WriteFile(program, []byte("#!"+interpreter+" -e\n"), 0o755); err != nil {
 		t.Fatal(err)
 	}
-	file, err := os.Open(program)
+	return program
+}
+
+func startBehindLease(t *testing.T, program, slow string) {
+	file, err := os.Open(slow)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +53,7 @@ func TestARunnerThatWaitsForItsDiskDoesNotStopTheNode(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	runtime.GC()
-	if again, err := os.OpenFile(program, unix.O_NONBLOCK, 0); err == nil {
+	if again, err := os.OpenFile(slow, unix.O_NONBLOCK, 0); err == nil {
 		_ = again.Close()
 		t.Error("a collection, and so every verdict, has waited for the disk")
 	}
