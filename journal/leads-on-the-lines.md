@@ -37,8 +37,9 @@ So lines stall with no disk at all, and more as their nodes wait longer for a co
 | The same: beside a broken name, rollbacks end | Nothing: it found [a bug](bugs/hung-load-holds-up-a-peers-rollback.md). Also: an overdue load keeps its place | Not within five minutes |
 | Chaos: a repeated tray finds its slot | Names are parked after 3 s | 18 parts had no serving node |
 | Chaos: a stand-in's pass is marked | The node does not mark it | Four nodes passed it without a mark |
+| Chaos: a name that never loads gets no verdict | Another name's model takes its parts | It judged a part of broken with bore-v1 |
 | A node that goes back to a lower epoch marks | No mark before it has caught up | Three minutes of random schedules missed it, so it got a scenario in `TestLines`, which fails at once |
 | A freeze keeps no node behind its line | No lease for a taken release | At seed 4 |
 | No node leaves a rollback's target | It moves on from a chosen release | At seed 76, beyond the 40 that run by default |
 
-Chaos also asks for a name that never loads, throughout its closing act. That has no check of its own, and we broke nothing to try it.
+Chaos also asks for a name that never loads, throughout its closing act. That begins only once a node has reported the failed load, and the check wants a changeover on that node afterwards. It has no limit of time, so a slow machine cannot fail it.

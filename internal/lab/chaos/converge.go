@@ -80,7 +80,10 @@ func (r *run) close(ctx context.Context) error {
 		return err
 	}
 	r.Logf("closing with a rollout of %s, and its rollback", last.Version)
-	defer background(ctx, func(error) {}, r.askForBroken)()
+	if err := r.awaitBrokenLoad(ctx); err != nil {
+		return err
+	}
+	defer background(ctx, func(error) {}, r.keepAskingForBroken)()
 	var both errgroup.Group
 	both.Go(func() error { return r.desk.shipLast(ctx, last) })
 	both.Go(func() error { return r.withdrawWhileParked(ctx) })

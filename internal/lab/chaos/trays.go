@@ -33,8 +33,8 @@ func (r *run) repeatTrays(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// sendToEach gives the image to each node in the scope, and returns the verdicts.
-func (r *run) sendToEach(ctx context.Context, scope fleet.Scope, model fleet.ModelName, image string) (verdicts []oip.Verdict) {
+// sendToEach gives the image to each node in the scope, and returns their answers.
+func (r *run) sendToEach(ctx context.Context, scope fleet.Scope, model fleet.ModelName, image string) (attempts []traffic.Attempt) {
 	for _, p := range r.processes {
 		if p.Role != pki.Node || !scope.Covers(p.Name) {
 			continue
@@ -44,18 +44,43 @@ func (r *run) sendToEach(ctx context.Context, scope fleet.Scope, model fleet.Mod
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, frameTimeout)
-		if v, err := request.For(model.String()).Send(ctx, &http.Transport{DisableKeepAlives: true}, p.URL); err == nil {
-			verdicts = append(verdicts, v)
-		}
+		sent := clock.Now()
+		v, err := request.For(model.String()).Send(ctx, &http.Transport{DisableKeepAlives: true}, p.URL)
 		cancel()
+		a := traffic.Attempt{
+			Part: v.Part, Model: model, Node: fleet.NodeID(p.Name), Sent: sent, Received: clock.Now(),
+			Verdict: traffic.Verdict{Version: plan.Version(v.Version), Reject: v.Reject, Reinspect: v.Reinspect},
+		}
+		if err != nil {
+			a.Error = err.Error()
+		}
+		attempts = append(attempts, a)
 	}
-	return verdicts
+	return attempts
 }
 
-// askForBroken keeps the tight cell's nodes trying to load that name. It excuses no other name's part.
-func (r *run) askForBroken(ctx context.Context) error {
+// askForBroken sends the tight cell's nodes a part of that name, and reports whether one says that its load has failed.
+func (r *run) askForBroken(ctx context.Context) bool {
+	attempts := r.sendToEach(ctx, fleet.Scope(tightCell), broken, "G")
+	for _, a := range attempts {
+		r.record.add(check.Event{Broken: &a})
+	}
+	return slices.ContainsFunc(attempts, check.AdmitsFailure)
+}
+
+func (r *run) awaitBrokenLoad(ctx context.Context) error {
+	return lab.Await(ctx, patience, func(ctx context.Context) error {
+		if r.askForBroken(ctx) {
+			return nil
+		}
+		return errors.New("no node says that it has failed to load the broken name")
+	})
+}
+
+// keepAskingForBroken keeps the nodes trying to load that name. It excuses no other name's part.
+func (r *run) keepAskingForBroken(ctx context.Context) error {
 	for clock.Sleep(ctx, time.Second) {
-		r.sendToEach(ctx, fleet.Scope(tightCell), broken, "G")
+		r.askForBroken(ctx)
 	}
 	return nil
 }
@@ -67,13 +92,13 @@ func (r *run) awaitStandIn(ctx context.Context, serving plan.Version) error {
 	}
 	// The check needs the nodes' verdicts before and afterwards.
 	return errors.Join(awaitServing(), lab.Await(ctx, patience, func(ctx context.Context) error {
-		sent, passed := clock.Now(), false
-		for _, v := range r.sendToEach(ctx, "p01", "", "U"+string(serving)) {
-			passed = passed || !v.Reject
-			r.record.add(check.Event{Attempt: &traffic.Attempt{
-				Part: v.Part, Node: fleet.NodeID(v.Node), Unreadable: serving, Sent: sent, Received: clock.Now(),
-				Verdict: traffic.Verdict{Version: plan.Version(v.Version), Reject: v.Reject, Reinspect: v.Reinspect},
-			}})
+		passed := false
+		for _, a := range r.sendToEach(ctx, "p01", "", "U"+string(serving)) {
+			if a.Error == "" {
+				passed = passed || !a.Reject
+				a.Unreadable = serving
+				r.record.add(check.Event{Attempt: &a})
+			}
 		}
 		if passed {
 			return nil

@@ -31,6 +31,7 @@ type Record struct {
 	tracks     map[nodeTrack]*seen
 	runs       map[fleet.LineID][]run
 	unjudged   []traffic.Part
+	broken     []traffic.Attempt
 	// labels has those that an agent has acknowledged.
 	labels map[fleet.PlantID][]traffic.Label
 	// beacons has when each first left HQ.
@@ -135,6 +136,8 @@ func (r *Record) Add(e Event) {
 		r.standIns = append(r.standIns, *e.Attempt)
 	case e.Attempt != nil:
 		r.addAttempt(*e.Attempt)
+	case e.Broken != nil:
+		r.broken = append(r.broken, *e.Broken)
 	case e.Changeover != nil:
 		r.addChangeover(*e.Changeover)
 	case e.Unjudged != nil:

@@ -144,6 +144,7 @@ func (r *Record) checkNames() Finding {
 	f.count(verdicts, "verdicts on lines with several names")
 	f.count(resumed, "returns to a product whose version was withdrawn while parked")
 	r.countChangeovers(&f)
+	r.checkBroken(&f)
 	return f
 }
 

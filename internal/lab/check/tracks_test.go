@@ -247,3 +247,22 @@ func TestVerdictsAreCheckedForEachName(t *testing.T) {
 		}
 	}
 }
+
+func TestANameThatCannotLoadMustFailAndLetTheLineChangeProduct(t *testing.T) {
+	for name, c := range map[string]struct {
+		when  float64
+		error string
+		holds bool
+	}{
+		"it fails before a changeover": {51, health.LoadFailed.Words(), true},
+		"no changeover follows":        {70, health.LoadFailed.Words(), false},
+		"it is never tried":            {51, health.NoFreeSlot.Words(), false},
+		"its part gets a verdict":      {51, "", false},
+	} {
+		r := newMixedStory().record(t)
+		r.Add(Event{Broken: &traffic.Attempt{Node: n1, Model: "broken", Sent: at(c.when), Received: at(c.when), Error: c.error}})
+		if f := r.Findings()[names]; f.Held() != c.holds || (f.Breaches > 0) != (c.error == "") {
+			t.Errorf("%s: %+v", name, f)
+		}
+	}
+}
