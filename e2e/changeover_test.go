@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"kestrel/examples/onnx/plate"
+	"kestrel/internal/api"
+	"kestrel/internal/health"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -208,4 +211,19 @@ func TestANodeThatHasLoadedNothingLeavesATraceCompleteIfItDiesAfterTheRollback(t
 	r.trace("knuckle-1")
 	r.kill(idle)
 	r.trace("knuckle-1")
+}
+
+func TestStatusNamesALineWithAWrongNameBesideAWorkingCamera(t *testing.T) {
+	simulated := simulatedModels(t)
+	r := up(t, setup{fleet: onePlant, model: simulated(-1)})
+	r.listNames(2, simulated, "shaft", "hub")
+	r.inPlant("p01", 0, "prepare", "l01", "shaft")
+	defer r.product("shaft", []byte("a frame")).run()()
+	hubs := r.product("hubs", []byte("a frame"))
+	r.awaitStatus(func(s api.FleetView) error {
+		if _, err := hubs.judge(); !slices.ContainsFunc(s.Warnings, func(w api.Warning) bool { return w.Kind == string(health.UnknownNames) }) {
+			return errors.Join(fmt.Errorf("the warnings are %+v", s.Warnings), err)
+		}
+		return nil
+	})
 }

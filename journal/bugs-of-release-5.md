@@ -81,7 +81,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | admitted 7 | 1 | [A node that disagreed with its peers passed defects unmarked](bugs/an-outvoted-node-passes-unmarked.md) | fixed |
 | admitted 13 | 1 | [A runner without numbers could give a part another's verdict](bugs/unnumbered-runner-reads-ahead.md) | narrowed: a runner that reads ahead only later |
 | lines 3 | 2 | [A short fault left a node on the old version for 17 hours](bugs/a-short-fault-rests-a-version-for-hours.md) | fixed |
-| lines 4 | 2 | [A rollback between trays unloaded a product on every node](bugs/a-rollback-between-trays-unloads-every-node.md) | narrowed: before a product's first return, or after a long gap † |
+| lines 4 | 2 | [A rollback between trays unloaded a product on every node](bugs/a-rollback-between-trays-unloads-every-node.md) | narrowed: [before a product's first return, or after a long gap](../docs/limits.md#nodes-and-lines) |
 | lines 5 | 2 | [Restarting all nodes between trays stopped a product](bugs/a-restart-between-trays-stops-a-product.md) | fixed |
 | lines 6 | 2 | [A refused announcement unloaded the running products](bugs/an-announcement-unloads-running-products.md) | fixed |
 | lines 7 | 2 | [A candidate never loaded on a line that mixed trays](bugs/a-candidate-never-loads-between-trays.md) | fixed |
@@ -263,7 +263,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A line that was added while the promotion waited served untried](bugs/added-line-serves-untried.md) | fixed |
 | [A line that was in maintenance took a version untried](bugs/line-in-maintenance-serves-untried.md) | fixed |
 | [A line whose every part got 404 over HTTP showed as serving](bugs/unknown-name-over-http-is-not-counted.md) | fixed |
-| [A line with several names showed as serving while every part got 404](bugs/unknown-names-leave-a-line-serving.md) | narrowed: a wrong name beside a working camera † |
+| [A line with several names showed as serving while every part got 404](bugs/unknown-names-leave-a-line-serving.md) | fixed |
 | [A line's alarm made the plants' copies of the log unreadable to release 4](bugs/alarm-spoils-the-copies-for-release-4.md) | fixed |
 | [A line's alarm that ended while its receiver was down was never sent](bugs/short-alarm-sends-no-webhook.md) | fixed |
 | [A line's last node quit in a load of over a minute](bugs/last-node-quits-in-a-long-load.md) | fixed |
@@ -274,7 +274,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A new machine took every retired plan key](bugs/new-machine-takes-a-retired-plan-key.md) | fixed |
 | [A new start undid a colleague's pause](bugs/new-start-undoes-a-colleagues-pause.md) | fixed |
 | [A node started on a later release's marks](bugs/node-starts-on-newer-marks.md) | fixed |
-| [A node that was current called nobody after a power cut](bugs/current-node-lacks-its-mates-address.md) | narrowed: a peer that came in the last second † |
+| [A node that was current called nobody after a power cut](bugs/current-node-lacks-its-mates-address.md) | narrowed: [a peer that came in the last second](../docs/limits.md#nodes-and-lines) |
 | [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | narrowed: eight join tokens under that clock † |
 | [A one-slot node kept a candidate that was too slow](bugs/one-slot-node-keeps-a-slow-candidate.md) | narrowed: [3 s and the loads, or more if the old version never judged there](../docs/limits.md#nodes-and-lines) |
 | [A one-slot node that had not timed the old version blamed an equal candidate](bugs/untimed-node-blames-an-equal-candidate.md) | narrowed: [an overload of a whole line](../docs/limits.md#nodes-and-lines) |
@@ -304,9 +304,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A revoked person's approval counted if he gave it with his token](bugs/revoked-person-approves-with-a-token.md) | fixed |
 | [A revoked token worked again when agents went back to release 4](bugs/revoked-token-returns-on-the-way-back.md) | fixed |
 | [A revoked token's stop order passed for its namesake's](bugs/revoked-tokens-order-passes-for-a-namesakes.md) | fixed |
-| [A rollback never ended on a line that mixed trays and could spare no node](bugs/rollback-amid-trays-never-ends.md) | narrowed: trays too short for two loads † |
+| [A rollback never ended on a line that mixed trays and could spare no node](bugs/rollback-amid-trays-never-ends.md) | narrowed: [trays too short for two loads](../docs/limits.md#nodes-and-lines) |
 | [A rollback to a lifted version put the line on an older one](bugs/rollback-to-a-lifted-version-serves-an-older-one.md) | fixed |
-| [A runner's start on a slow disk stopped the node's verdicts](bugs/runners-start-on-a-slow-disk-stops-verdicts.md) | narrowed: a script's interpreter † |
+| [A runner's start on a slow disk stopped the node's verdicts](bugs/runners-start-on-a-slow-disk-stops-verdicts.md) | fixed |
 | [A second announcement unloaded the first](bugs/a-second-announcement-unloads-the-first.md) | fixed |
 | [A second sigmoid with `reject_below: 0.5` passed everything](bugs/second-sigmoid-at-one-half.md) | fixed |
 | [A slow first load was thrown away for a name that nobody used](bugs/slow-first-load-is-thrown-away.md) | fixed |
@@ -324,7 +324,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A wave waited for labels that could not come, and asked for nobody](bugs/wave-waits-for-labels-that-cannot-come.md) | fixed |
 | [A way back never passed in a plant that had gained a line](bugs/way-back-beside-a-new-line-never-passes.md) | fixed |
 | [A wrong address sent labels to another plant](bugs/wrong-address-sends-labels-to-another-plant.md) | fixed |
-| [A wrong announcement could not be corrected](bugs/wrong-announcement-cannot-be-corrected.md) | narrowed: a station's own call, with no agent † |
+| [A wrong announcement could not be corrected](bugs/wrong-announcement-cannot-be-corrected.md) | narrowed: [a station's own call, with no agent](../docs/limits.md#nodes-and-lines) |
 | [A wrong clock at HQ still began waves outside their window](bugs/leaders-clock-begins-a-wave.md) | fixed |
 | [After a power cut, HQ waited for a plant that had been shut](bugs/hq-awaited-a-plant-that-was-shut.md) | fixed |
 | [After a rejoin, a lost version that still served could not be rolled back](bugs/a-lost-version-could-not-be-rolled-back.md) | fixed |
@@ -346,7 +346,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [An emergency rollout hung in a freeze after a lift](bugs/emergency-hangs-after-a-lift-in-a-freeze.md) | fixed |
 | [An inherited hold sent no webhook](bugs/inherited-hold-sends-no-webhook.md) | fixed |
 | [An old file sent a skipped line back, and its gate withdrew the good version](bugs/old-file-sends-a-skipped-line-back.md) | fixed |
-| [An outvoted node stopped marking after a restart](bugs/outvoted-node-forgets-at-a-restart.md) | narrowed: an empty disk beside silent peers † |
+| [An outvoted node stopped marking after a restart](bugs/outvoted-node-forgets-at-a-restart.md) | narrowed: [a newly enrolled node beside silent peers](../docs/limits.md#nodes-and-lines) |
 | [Another line's node answered 404, so the station did not fail over](bugs/other-lines-node-answers-404.md) | fixed |
 | [Approve, Waive and Lift promised what a freeze or another hold prevented](bugs/steering-pages-omit-freezes-and-other-holds.md) | fixed |
 | [Damage to the catalog's last page lost an import in silence](bugs/damaged-last-page-loses-an-import.md) | fixed |

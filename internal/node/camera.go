@@ -58,6 +58,11 @@ func (w wholePort) Inspect(context.Context, oip.Part) (oip.Verdict, error) {
 
 // Refused is for a part whose model name is wrong or unreadable. Only a line with one name knows which it was for.
 func (w wholePort) Refused(status int) {
+	if status == http.StatusNotFound {
+		w.mu.Lock()
+		w.misnamed.add(clock.Now())
+		w.mu.Unlock()
+	}
 	if only := w.onlyName(); only != nil {
 		only.Refused(status)
 		return

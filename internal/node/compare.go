@@ -28,7 +28,7 @@ import (
 const compareEvery = 5 * time.Second
 
 const (
-	// scoresFile keeps mateScores through a restart, after which a mate may be off.
+	// scoresFile, in the identity folder, keeps mateScores through a restart or a new disk, after which a mate may be off.
 	scoresFile   = "peer-scores.json"
 	scoresFormat = 1
 )

@@ -11,6 +11,6 @@ import (
 const marksFile = "reference-marks.json"
 
 // checkFormats covers the files that the node reads only later, or can do without.
-func checkFormats(data string) error {
-	return errors.Join(hold.CheckMarks(filepath.Join(data, marksFile)), durable.RefuseNewer(filepath.Join(data, scoresFile), scoresFormat))
+func checkFormats(data, identity string) error {
+	return errors.Join(hold.CheckMarks(filepath.Join(data, marksFile)), durable.RefuseNewer(filepath.Join(identity, scoresFile), scoresFormat))
 }

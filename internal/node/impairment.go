@@ -56,6 +56,25 @@ func (i *impairments) standing(now time.Duration) (all []health.Impairment) {
 	return all
 }
 
+// misnamed counts the parts for no name of the line, until none has come for sharesLast. It is no share, since the camera
+// that sends them may be much slower than the others. It needs the node's mu.
+type misnamed struct {
+	parts int
+	last  time.Duration
+}
+
+func (m *misnamed) add(now time.Duration) {
+	if now-m.last > sharesLast {
+		m.parts = 0
+	}
+	m.last = now
+	m.parts++
+}
+
+func (m *misnamed) many(now time.Duration) bool {
+	return m.parts > recentWeight*highShare && now-m.last <= sharesLast
+}
+
 // addImpairments needs n.mu.
 func (n *node) addImpairments(now time.Duration, report *health.Node) {
 	for _, track := range report.AllTracks() {
@@ -66,6 +85,9 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 		}
 		if s != nil && s.votes.differ > 0 {
 			track.Impairments = append(track.Impairments, health.MatesDisagree)
+		}
+		if s != nil && n.misnamed.many(now) {
+			track.Impairments = append(track.Impairments, health.UnknownNames)
 		}
 		if len(track.Impairments) > 0 {
 			report.SetTrack(track)

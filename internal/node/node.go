@@ -63,6 +63,7 @@ type node struct {
 	scoring     scoring
 	timer       *time.Timer
 	mateScores  mateScores
+	misnamed    misnamed
 	// awake is when the node last ran, and thawing says that it holds its verdicts back after a freeze.
 	awake   time.Duration
 	thawing watch.Value[bool]
@@ -119,7 +120,7 @@ func RunUntilSpared(ctx, told context.Context, cfg config.Machine) error {
 }
 
 func newNode(m *host.Machine) (*node, error) {
-	if err := checkFormats(m.Config.Data); err != nil {
+	if err := checkFormats(m.Config.Data, m.Config.Identity); err != nil {
 		return nil, err
 	}
 	var memory swap.Memory
@@ -127,7 +128,7 @@ func newNode(m *host.Machine) (*node, error) {
 		return nil, err
 	}
 	n := &node{
-		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), mateScores: recallScores(m.Config.Data),
+		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), mateScores: recallScores(m.Config.Identity),
 		slots: map[plan.Version]*slot{}, streams: map[fleet.ModelName]*stream{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
 	}
 	n.settled.L = &n.mu
@@ -191,7 +192,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.sendCounts(ctx, guidance) })
 	workers.Go(func() { n.limitsToSave.Follow(ctx, n.saveLimits) })
 	workers.Go(func() {
-		n.scoresToSave.Follow(ctx, func(ctx context.Context, scores *mateScores) { saveScores(ctx, n.Config.Data, scores) })
+		n.scoresToSave.Follow(ctx, func(ctx context.Context, scores *mateScores) { saveScores(ctx, n.Config.Identity, scores) })
 	})
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })

@@ -8,7 +8,7 @@
 
 **Fix.** A name that has come back after others' trays runs until it has been away for a minute of production. A running name's slot also comes before another's fallback, since a rollback in a product's own tray unloaded the other one.
 
-Before its first return, or after a longer gap, a product still looks like one that has ended.
+Before its first return, or after a longer gap, a product still looks like one that has ended. No fix can end that: the nodes have seen the same parts in both cases. To keep a slot and a turn for every former product would refuse rollbacks on lines that have merely changed over. The product's return then costs one load, as the manual says of any unannounced changeover. The scenario "a product that first returns just after its rollback waits as in any changeover" holds it to that.
 
 **Test.** A scenario of `TestChangeovers`: "a rollback amid repeating trays costs no part". Its stations fail the run at any missed part.
 

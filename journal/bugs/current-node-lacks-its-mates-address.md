@@ -8,4 +8,4 @@
 
 **Test.** `TestANodeThatWasCurrentFindsItsMateAfterAPowerCut`, which was an expected failure. The tests of cold starts are as they were before the wait.
 
-**Cost.** A new cause, which an agent of release 4 leaves out. The address of a node that came in the last second before a power cut can still be lost.
+**Cost.** A new cause, which an agent of release 4 leaves out. The address of a node that came in the last second before a power cut can still be lost. No fix can end that, since a write takes time. It breaks no promise: the node reports `saving_addresses` from the moment that it knows of the peer, and one that reaches nobody gives no verdict.

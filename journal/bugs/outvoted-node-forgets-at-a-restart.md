@@ -6,8 +6,8 @@
 
 **Cause.** It had its peers' scores only in memory.
 
-**Fix.** It saves them whenever they change.
+**Fix.** It saves them whenever they change. The first fix put them in the data folder, so an empty disk still ended the marks. They are now in the identity folder.
 
-**Test.** `TestAMatesScoresStillCountAfterARestart`.
+**Test.** `TestAMatesScoresStillCountAfterARestart` and `TestAnOutvotedNodeStillMarksOnAnEmptyDiskBesideADeadMate`.
 
-**Cost.** A new file, `peer-scores.json`, and a write of it after each peer's load. A node on an empty disk still knows only the peers that answer.
+**Cost.** A new file, `peer-scores.json`, and a write of it after each peer's load. A node that loses its identity too must be enrolled anew, and knows only the peers that answer. Nothing shows that it is the same machine. To mark every new node's verdicts until a peer answers would mark each replacement on a dead line, and the manual promises only a comparison with peers that it has heard.

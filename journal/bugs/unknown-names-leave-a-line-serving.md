@@ -6,8 +6,8 @@
 
 **Cause.** [The earlier fix](unknown-name-over-http-is-not-counted.md) counted such a part only where the line had one name.
 
-**Fix.** Ten in a row count against all of the node's names, until it gives a verdict under any.
+**Fix.** Ten in a row count against all of the node's names, until it gives a verdict under any. That missed a wrong name beside a camera that gets verdicts. So from the eleventh such part, with no pause of a minute, the line is also impaired with `unknown_names`.
 
-**Test.** `TestARunOfPartsForNoNameShowsUntilAnyNameIsJudged`.
+**Test.** `TestARunOfPartsForNoNameShowsUntilAnyNameIsJudged` and `TestStatusNamesALineWithAWrongNameBesideAWorkingCamera`.
 
-**Cost.** Ten stray requests make an idle line look stalled for five minutes, as with one name. A wrong name beside a camera that gets verdicts still shows only in the metrics.
+**Cost.** Ten stray requests make an idle line look stalled for five minutes, as with one name. An agent of release 4 leaves the new warning out.
