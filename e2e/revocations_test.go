@@ -53,7 +53,7 @@ func TestEveryRevocationReachesEveryMachineOfADivergedPlant(t *testing.T) {
 		r.awaitMetricsStatus(machine, scraper, http.StatusUnauthorized)
 		r.await(func() error {
 			saved := r.identity(machine).Revocations()
-			if len(saved.Tokens) != 2 || !saved.Tokens[pki.HashToken(leaked)] || !saved.Keys[r.identity(stolen).KeyID()] || len(saved.Spent[stolen]) == 0 {
+			if len(saved.Tokens) != 2 || !saved.Tokens[pki.HashToken(leaked)] || !saved.Keys[r.identity(stolen).KeyID()] || len(saved.Spent.For(stolen)) == 0 {
 				return fmt.Errorf("%s has saved %+v", machine, saved)
 			}
 			return nil

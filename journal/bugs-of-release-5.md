@@ -175,10 +175,10 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | access 7 | 1 | [CI's own floor replaced the comparison, with no approval](bugs/cis-floor-replaces-the-comparison.md) | fixed |
 | hq 3 | 1 | [A replica on a hung or full disk served a revoked agent](bugs/a-replica-served-a-revoked-agent.md) | fixed |
 | hq 6 | 1 | [A revoked token suspended a version through a replica that lagged](bugs/a-revoked-token-suspended-a-version.md) | fixed |
-| hq 7 | 1 | [A replica on a hung or full disk served a revoked agent](bugs/a-replica-served-a-revoked-agent.md) | narrowed: a second or two on a full disk † |
+| hq 7 | 1 | [A replica on a hung or full disk served a revoked agent](bugs/a-replica-served-a-revoked-agent.md) | fixed |
 | hq 8 | 1 | [A diverged plant kept a revoked token behind 100 later ones](bugs/token-behind-a-hundred-later-ones.md) | fixed |
 | operator 1 | 1 | [A diverged plant's nodes obeyed a revoked agent](bugs/diverged-plants-nodes-obey-a-revoked-agent.md) | fixed |
-| operator 2 | 1 | [A revoked admin token worked again after a restore](bugs/hqs-revocation-is-only-in-a-plan.md) | narrowed: only the latest 16 are in a plan † |
+| operator 2 | 1 | [A revoked admin token worked again after a restore](bugs/hqs-revocation-is-only-in-a-plan.md) | fixed |
 | operator 3 | 1 | [A revoked token founded HQ anew in its first week](bugs/a-revoked-token-founded-hq-anew.md) | fixed |
 | operator 6 | 1 | [A diverged plant admitted a spare with a revoked join token](bugs/diverged-plant-admits-a-revoked-join-token.md) | fixed |
 | operator 7 | 1 | [A revoked node returned as its own spare](bugs/revoked-node-returns-as-its-own-spare.md) | fixed |
@@ -275,10 +275,10 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A new start undid a colleague's pause](bugs/new-start-undoes-a-colleagues-pause.md) | fixed |
 | [A node started on a later release's marks](bugs/node-starts-on-newer-marks.md) | fixed |
 | [A node that was current called nobody after a power cut](bugs/current-node-lacks-its-mates-address.md) | narrowed: [a peer that came in the last second](../docs/limits.md#nodes-and-lines) |
-| [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | narrowed: eight join tokens under that clock † |
 | [A one-slot node kept a candidate that was too slow](bugs/one-slot-node-keeps-a-slow-candidate.md) | narrowed: [3 s and the loads, or more if the old version never judged there](../docs/limits.md#nodes-and-lines) |
 | [A one-slot node that had not timed the old version blamed an equal candidate](bugs/untimed-node-blames-an-equal-candidate.md) | narrowed: [an overload of a whole line](../docs/limits.md#nodes-and-lines) |
 | [A peer's restart failed a sound candidate on a two-slot node](bugs/a-peers-restart-fails-a-sound-candidate.md) | fixed |
+| [A node that was revoked under a fast clock returned with its own join token](bugs/revocation-under-a-fast-clock-spends-no-token.md) | fixed |
 | [A plant cannot rejoin unless HQ's version of the same name is withdrawn](bugs/a-rejoin-costs-a-namesake.md) | fixed |
 | [A plant whose window opened got a version that was held on its canaries](bugs/window-opens-under-a-hold.md) | fixed |
 | [A plant without labels stood for the whole fleet](bugs/plant-without-labels-is-the-whole-fleet.md) | fixed |
@@ -358,7 +358,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [HQ deleted the version that a line served under three holds](bugs/version-under-three-holds-is-deleted.md) | fixed |
 | [`hq init` overwrote a cluster's keys](bugs/init-overwrote-the-keys.md) | fixed |
 | [HQ never learned a lost rollback that only a diverged plant's nodes had](bugs/hq-missed-a-stray-nodes-rollback.md) | fixed |
-| [HQ trusted a machine that its plant knew to be revoked](bugs/hq-forgets-what-a-plant-knows-as-revoked.md) | narrowed: until the plant reports † |
+| [HQ trusted a machine that its plant knew to be revoked](bugs/hq-forgets-what-a-plant-knows-as-revoked.md) | fixed |
+| [A revocation that came in a plan without its list never returned to HQ](bugs/revocation-in-a-bare-plan-never-returns.md) | fixed |
 | [`hq verify` passed a backup whose seal was damaged](bugs/verify-passes-a-damaged-seal.md) | fixed |
 | [`--model` saved one camera's results under the other's name](bugs/model-flag-takes-another-column.md) | fixed |
 | [No hold reached a plant that had diverged](bugs/no-hold-reached-a-diverged-plant.md) | fixed |

@@ -102,6 +102,8 @@ type Token struct {
 	Ousted bool `json:"ousted,omitempty"`
 	// Relearnt says that the revocation is from a history which HQ had lost.
 	Relearnt bool `json:"relearnt,omitempty"`
+	// Repeated says that its holder has revoked it in two histories, and that HQ has kept what it made.
+	Repeated bool `json:"repeated,omitempty"`
 	// Expires is set for a join token.
 	Expires time.Time `json:"expires,omitzero"`
 	// Hosts has those that an agent may enrol with. It is nil, and allows any, in a join-site token from before release 4.

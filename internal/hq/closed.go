@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -78,7 +79,7 @@ func (s *server) openIfDue(ctx context.Context, t *tenure, now *committed) {
 	if seemsNew {
 		waiting = "HQ is empty, and listens a few seconds for plants before it takes itself for a new cluster."
 	}
-	t.waiting = waiting
+	t.waiting, open.Shown = waiting, slices.Collect(maps.Values(t.endings))
 	t.tracker.Opened(clock.Now())
 	t.mu.Unlock()
 	if waiting != "" {

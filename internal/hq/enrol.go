@@ -165,11 +165,11 @@ func (s *server) takeEndings(ctx context.Context, plant fleet.PlantID, shown *pk
 	if shown == nil {
 		return nil
 	}
-	revoked, planKey, err := s.identity.OpenEndings(shown, plant)
+	lists, planKey, err := s.identity.OpenEndings(shown, plant)
 	if err != nil {
 		return rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	return s.commitForPlant(ctx, plant, rollout.Relearn{Revoked: revoked, PlanKey: planKey})
+	return s.commitForPlant(ctx, plant, rollout.Relearn{Plant: plant, Lists: lists, PlanKey: planKey})
 }
 
 func newExpiry() time.Time { return time.Now().UTC().Truncate(time.Second).Add(pki.CertificateLife) }

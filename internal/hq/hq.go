@@ -188,7 +188,7 @@ func open(cfg config.Machine) (*server, error) {
 func (s *server) handler(data string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(replica.PathPrefix, s.log.Handler())
-	mux.Handle(modelstore.PathPrefix, rpc.Only(rpc.PreferBBR(s.shelf.store.Handler(paceModels(s.machine.state))), pki.HQ, pki.Site))
+	mux.Handle(modelstore.PathPrefix, rpc.Only(s.askingPeers(rpc.PreferBBR(s.shelf.store.Handler(paceModels(s.machine.state)))), pki.HQ, pki.Site))
 	mux.Handle("POST "+rpc.PathPlan, rpc.Only(rpc.Handle(s.servePlan), pki.Site))
 	mux.Handle("POST "+rpc.PathExchange, rpc.Only(keepCertificate(rpc.Handle(s.serveExchange)), pki.Site))
 	mux.Handle("POST "+rpc.PathCopy, rpc.Only(rpc.Handle(s.serveCopy), pki.Site))

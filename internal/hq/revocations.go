@@ -40,8 +40,12 @@ func (s *server) revocations(now *committed, plant fleet.PlantID, held []plan.Li
 	if held == nil || now.Drill() {
 		return nil
 	}
+	return s.listOf(now, plant).unlessAmong(held)
+}
+
+func (s *server) listOf(now *committed, plant fleet.PlantID) signedList {
 	sign, _ := now.signed.lists.LoadOrStore(plant, sync.OnceValue(func() signedList { return s.signList(now.Revocations(plant)) }))
-	return sign.(func() signedList)().unlessAmong(held)
+	return sign.(func() signedList)()
 }
 
 // addRevocations gives an answer the plant's list. One to a plant that gets no plan names more, from other histories too.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/rpc"
 )
 
 // refuseEnded makes the replica's port refuse the machines that have been revoked. It waits for no disk.
@@ -59,17 +61,41 @@ func (s *server) keepTrust(ctx context.Context) error {
 func (s *server) learnEndings(ctx context.Context, learnt func()) {
 	for ctx.Err() == nil {
 		if !s.hasWholeLog() || s.ended().Partial {
-			bounded, cancel := context.WithTimeout(ctx, revokedPatience)
-			for _, a := range askAll(bounded, s, pathEndings, s.serveEndings, struct{}{}, nil) {
-				if a.err == nil {
-					s.endings.learn(a.value)
-				}
-			}
-			cancel()
+			s.askForEndings(ctx, len(s.replicas))
 			learnt()
 		}
 		clock.Sleep(ctx, revokedPatience)
 	}
+}
+
+// askForEndings waits for as many answers as are wanted, its own among them.
+func (s *server) askForEndings(ctx context.Context, wanted int) {
+	ctx, cancel := context.WithTimeout(ctx, revokedPatience)
+	defer cancel()
+	enough := func(answers []peerAnswer[ended]) bool {
+		sound := slices.DeleteFunc(slices.Clone(answers), func(a peerAnswer[ended]) bool { return a.err != nil })
+		return len(sound) >= wanted
+	}
+	for _, a := range askAll(ctx, s, pathEndings, s.serveEndings, struct{}{}, enough) {
+		if a.err == nil {
+			s.endings.learn(a.value)
+		}
+	}
+}
+
+// askingPeers has a replica whose disk fails ask the others before it serves an agent, since they go on revoking without it.
+func (s *server) askingPeers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if pki.Peer(r.TLS).Role == pki.Site && s.log.Status().DiskFails {
+			s.askForEndings(r.Context(), len(s.replicas)/2+1) // any majority has one that saved it
+			s.refuseEnded()
+		}
+		if cause := context.Cause(r.Context()); errors.Is(cause, pki.ErrRevoked) {
+			rpc.WriteError(w, rpc.Errorf(http.StatusForbidden, "%v", cause))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (s *server) serveEndings(context.Context, pki.Name, struct{}) (ended, error) {

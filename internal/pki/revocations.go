@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/x509"
@@ -16,11 +17,32 @@ import (
 // listContext keeps anything else that the CA has signed from passing as a list of revocations.
 const listContext = "kestrel revocations\x00"
 
-// List is a plant's revocations as HQ has signed them.
+// List is a plant's revocations as HQ has signed them. A plan serves as one if it came without its own, as from release 4.
 type List struct {
 	ID     plan.ListID
 	Signed plan.Signed
 	says   plan.Revocations
+	isPlan bool
+}
+
+// replaces reports whether a machine that has the list needs the other no more. Of two that say the same, all keep the same one.
+func (l List) replaces(other List) bool {
+	switch {
+	case !l.says.Covers(other.says):
+		return false
+	case !other.says.Covers(l.says):
+		return true
+	case l.isPlan != other.isPlan:
+		return other.isPlan
+	}
+	return cmp.Or(cmp.Compare(l.epoch(), other.epoch()), cmp.Compare(l.ID, other.ID)) >= 0
+}
+
+func (l List) epoch() (latest plan.Epoch) {
+	for _, epoch := range l.says.Runs {
+		latest = max(latest, epoch)
+	}
+	return latest
 }
 
 // SignRevocations signs with the CA's key, since a plant that has diverged may know a later plan key than HQ does.
@@ -36,7 +58,7 @@ func (a *Authority) SignRevocations(r plan.Revocations) (plan.Signed, error) {
 func (id *Identity) openList(signed plan.Signed, plant fleet.PlantID) (List, error) {
 	list := List{ID: signed.ListID(), Signed: signed}
 	if id.ca.CheckSignature(x509.ECDSAWithSHA256, append([]byte(listContext), signed.Body...), signed.Signature) != nil {
-		return list, errors.New("the signature on a list of revocations is not HQ's")
+		return id.openPlanAsList(signed, plant)
 	}
 	if err := json.Unmarshal(signed.Body, &list.says); err != nil {
 		return list, fmt.Errorf("read a list of revocations: %w", err)
@@ -45,6 +67,24 @@ func (id *Identity) openList(signed plan.Signed, plant fleet.PlantID) (List, err
 		return list, fmt.Errorf("the list of revocations is for plant %s, not %s", list.says.Plant, plant)
 	}
 	return list, nil
+}
+
+// openPlanAsList learns no key from the plan, since a machine must go on taking that of its own until it gets another.
+func (id *Identity) openPlanAsList(signed plan.Signed, plant fleet.PlantID) (List, error) {
+	checker := &Identity{ca: id.ca}
+	checker.planKeys = id.Endings().PlanKeys
+	if _, err := checker.checkSignature(&signed); err != nil {
+		return List{}, errors.New("the signature on a list of revocations is not HQ's")
+	}
+	p, err := id.readPlan(&signed, plant)
+	if err != nil {
+		return List{}, err
+	}
+	return planAsList(p, signed), nil
+}
+
+func planAsList(p *plan.Plan, signed plan.Signed) List {
+	return List{ID: signed.ListID(), Signed: signed, says: p.Revocations(), isPlan: true}
 }
 
 // Endings is a machine's proof of what HQ has revoked and retired.
@@ -65,16 +105,18 @@ func (id *Identity) Endings() *Endings {
 }
 
 // OpenEndings returns what a machine of the plant can prove to be revoked there, and the number of its newest plan key.
-func (id *Identity) OpenEndings(e *Endings, plant fleet.PlantID) (revoked plan.Revocations, planKey int, _ error) {
-	revoked.Plant = plant
+func (id *Identity) OpenEndings(e *Endings, plant fleet.PlantID) (lists []plan.Revocations, planKey int, _ error) {
+	if err := e.PlanKeys.check(id.ca); err != nil {
+		return nil, 0, err
+	}
 	for _, signed := range e.Lists {
 		list, err := id.openList(signed, plant)
 		if err != nil {
-			return revoked, 0, err
+			return nil, 0, err
 		}
-		revoked.Add(list.says)
+		lists = append(lists, list.says)
 	}
-	return revoked, len(e.PlanKeys.Keys) - 1, e.PlanKeys.check(id.ca)
+	return lists, len(e.PlanKeys.Keys) - 1, nil
 }
 
 // TakeList puts a signed list in force. The machine keeps it to pass on, unless it has one that says at least as much.
@@ -83,14 +125,27 @@ func (id *Identity) TakeList(signed plan.Signed) error {
 	if err != nil {
 		return err
 	}
+	id.keep(list)
+	return nil
+}
+
+// EndAsIn is TakeList for a plan that the machine has opened.
+func (id *Identity) EndAsIn(p *plan.Plan, signed plan.Signed) {
+	says := p.Revocations()
+	covers := func(held List) bool { return held.says.Covers(says) }
+	if !covers(List{}) && !slices.ContainsFunc(id.Lists(), covers) {
+		id.keep(planAsList(p, signed))
+	}
+}
+
+func (id *Identity) keep(list List) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
 	id.end(list.says)
-	if !slices.ContainsFunc(id.lists, func(held List) bool { return held.says.Covers(list.says) }) {
-		id.lists = append(slices.DeleteFunc(slices.Clone(id.lists), func(held List) bool { return list.says.Covers(held.says) }), list)
+	if !slices.ContainsFunc(id.lists, func(held List) bool { return held.replaces(list) }) {
+		id.lists = append(slices.DeleteFunc(slices.Clone(id.lists), list.replaces), list)
 		id.noteChange()
 	}
-	return nil
 }
 
 // Lists returns the signed lists that the machine holds. The slice is never changed.

@@ -33,7 +33,7 @@ func TestListsFromAnyHistoriesAddUpAndOutlastRestarts(t *testing.T) {
 		token, name := plan.Digest{byte(random.IntN(4))}, []string{"p01/l01/n1", "p01/l01/n2"}[random.IntN(2)]
 		says := []plan.Revocations{
 			{Tokens: plan.SetOf(token)}, {Keys: plan.SetOf(plan.KeyID(token.String()))}, {Barred: map[string]plan.Epoch{name: plan.Epoch(1 + random.IntN(9))}},
-			{Spent: map[fleet.NodeID]map[plan.Digest]bool{fleet.NodeID(name): plan.SetOf(token)}},
+			{Spent: plan.Spent{{Tokens: []plan.Digest{token}, Known: map[fleet.NodeID]int{fleet.NodeID(name): 1}}}},
 		}[random.IntN(4)]
 		says.Plant = "p01"
 		told = append(told, says)

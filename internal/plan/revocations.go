@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"maps"
+	"slices"
 
 	"kestrel/internal/fleet"
 )
@@ -15,8 +16,11 @@ type Revocations struct {
 	Tokens map[Digest]bool  `json:"tokens,omitempty"`
 	Keys   map[KeyID]bool   `json:"keys,omitempty"`
 	Barred map[string]Epoch `json:"barred,omitempty"`
-	// Spent has, for each name that a person has revoked, the join tokens that the revoked machine may know.
-	Spent map[fleet.NodeID]map[Digest]bool `json:"spent,omitempty"`
+	Spent  Spent            `json:"spent_tokens,omitempty"`
+	// AtHQ has HQ's own tokens and sessions. The plant only keeps them for an HQ that has lost them.
+	AtHQ Ended `json:"at_hq,omitzero"`
+	// Runs has an epoch of each run that had begun one in the signer's history. No merge changes it.
+	Runs Runs `json:"runs,omitempty"`
 }
 
 // Add merges other revocations in, and reports whether any was new.
@@ -25,13 +29,11 @@ func (r *Revocations) Add(other Revocations) (grown bool) {
 		return false
 	}
 	r.Tokens, r.Keys = union(r.Tokens, other.Tokens), union(r.Keys, other.Keys)
-	r.Barred, r.Spent = union(other.Barred, r.Barred), union(other.Spent, r.Spent)
+	r.Barred, r.Spent = union(other.Barred, r.Barred), r.Spent.with(other.Spent)
 	for name, epoch := range other.Barred {
 		r.Barred[name] = max(r.Barred[name], epoch)
 	}
-	for node, tokens := range other.Spent {
-		r.Spent[node] = union(r.Spent[node], tokens)
-	}
+	r.AtHQ = r.AtHQ.with(other.AtHQ)
 	return true
 }
 
@@ -42,12 +44,33 @@ func (r *Revocations) Covers(other Revocations) bool {
 			return false
 		}
 	}
-	for node, tokens := range other.Spent {
-		if !hasAll(r.Spent[node], tokens) {
+	for _, series := range other.Spent {
+		if !r.Spent.covers(series) {
 			return false
 		}
 	}
-	return hasAll(r.Tokens, other.Tokens) && hasAll(r.Keys, other.Keys)
+	return hasAll(r.Tokens, other.Tokens) && hasAll(r.Keys, other.Keys) && r.AtHQ.covers(other.AtHQ)
+}
+
+// lacks returns the part of the other that is new.
+func (e Ended) lacks(other Ended) Ended {
+	known := map[Digest]bool{}
+	for _, t := range e.Tokens {
+		known[t.Hash] = true
+	}
+	news := Ended{slices.DeleteFunc(slices.Clone(other.Tokens), func(t EndedToken) bool { return known[t.Hash] }), maps.Clone(other.SignedOut)}
+	maps.DeleteFunc(news.SignedOut, func(person string, ending Epoch) bool { return ending <= e.SignedOut[person] })
+	return news
+}
+
+func (e Ended) covers(other Ended) bool {
+	news := e.lacks(other)
+	return len(news.Tokens)+len(news.SignedOut) == 0
+}
+
+func (e Ended) with(other Ended) Ended {
+	news := e.lacks(other)
+	return Ended{slices.Concat(e.Tokens, news.Tokens), union(e.SignedOut, news.SignedOut)}
 }
 
 func union[K comparable, V any](a, b map[K]V) map[K]V {
@@ -75,12 +98,16 @@ func SetOf[K comparable](members ...K) map[K]bool {
 	return set
 }
 
-// Revocations returns those of its plant that the plan names.
+// Revocations returns those that the plan names.
 func (p *Plan) Revocations() Revocations {
 	r := Revocations{Plant: p.Plant, Tokens: map[Digest]bool{}, Keys: SetOf(p.Revoked...), Barred: p.Barred}
+	r.AtHQ.SignedOut, r.Runs = p.Ended.SignedOut, union(p.Runs, Runs{p.Run: p.Epoch})
 	for _, t := range p.Ended.Tokens {
-		if t.Plant == p.Plant {
+		switch t.Plant {
+		case p.Plant:
 			r.Tokens[t.Hash] = true
+		case "":
+			r.AtHQ.Tokens = append(r.AtHQ.Tokens, t)
 		}
 	}
 	return r

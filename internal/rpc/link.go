@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"kestrel/internal/health"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 )
 
@@ -65,6 +66,8 @@ type Exchange struct {
 	KeysTold plan.RunID `json:"keys_told"`
 	// Revocations is that of a PlanRequest.
 	Revocations []plan.ListID `json:"revocations,omitzero"`
+	// Endings proves those to an HQ that has said that it is closed.
+	Endings *pki.Endings `json:"endings,omitempty"`
 	// Generation is that of the agent's Copy.
 	Generation []byte `json:"generation,omitempty"`
 	// Relay asks a follower to pass it on, since the agent may have no way to the leader.

@@ -188,6 +188,9 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 
 	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, KeysTold: plan.RunID(s.spares.toldRun.Load())}
 	exchange.Revocations = s.Identity.ListIDs()
+	if s.hqClosed.Load() {
+		exchange.Endings = s.Identity.Endings()
+	}
 	exchange.Generation = s.logCopy.get().Generation
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, exchange)
 	if err != nil {
@@ -195,6 +198,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	}
 	s.hearRevocations(&poll.Revocations{Lists: confirmation.Revocations})
 	s.Identity.End(plan.Revocations{Keys: plan.SetOf(confirmation.RevokedKeys...), Tokens: plan.SetOf(confirmation.RevokedTokens...)})
+	s.hqClosed.Store(confirmation.Closed)
 	if confirmation.WantCopy {
 		s.logCopy.ask()
 	}

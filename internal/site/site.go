@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,6 +55,8 @@ type site struct {
 	hqTime         hqTime
 	logCopy        *logCopy
 	cache          cache.Cache
+	// hqClosed is what HQ has said last.
+	hqClosed atomic.Bool
 	// mqtt is nil in a plant without a broker.
 	mqtt *mqtt.Publisher
 

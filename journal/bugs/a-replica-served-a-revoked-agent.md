@@ -12,4 +12,4 @@
 
 **Cost.** None in availability. A new call between replicas, and a certificate in relayed calls. Release 4 ignores both.
 
-**Left.** A replica with a full disk serves the agent for a second or two, until it has asked.
+**A second fix.** A replica with a full disk still gave out models for a second or two, until it had asked. It now asks a majority before each such answer, which costs a round trip. `TestAReplicaOnAFullDiskRefusesAnAgentAsSoonAsItIsRevoked` failed first. Its plans and its log are from before the revocation, so the agent could have had those anyway.

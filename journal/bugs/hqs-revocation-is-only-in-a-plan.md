@@ -6,4 +6,6 @@
 
 **Fix.** Plans name HQ's latest 16 revoked tokens and people, and HQ takes them from a diverged plant's plan. `TestAPlanBringsBackHQsOwnRevocations`.
 
-**Cost.** Up to about 2 kB in a plan, with those people's addresses. Earlier revocations rest on the copies of the log.
+**A second fix.** Earlier revocations still rested on the copies of the log. Each plant's signed list now has all of HQ's own, and every upgraded machine keeps it. `TestHQOpensWithEveryRevocationThatACallingPlantKnows` revokes 20, and failed first.
+
+**Cost.** Up to about 2 kB in a plan, with those people's addresses. A list grows by about 80 bytes for each token or person. It is sent again after each such revocation, and once after each start of HQ.

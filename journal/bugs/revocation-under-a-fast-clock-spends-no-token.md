@@ -4,8 +4,8 @@
 
 **Cause.** [The earlier fix](revoked-node-returns-as-its-own-spare.md) left out the tokens that had expired by the leader's clock at the revocation.
 
-**Fix.** HQ's own check reads no clock. The plant's list leaves a token out only if it had also expired when eight later ones were made. With all tokens, the list would grow with the square of the replacements. `TestARevocationUnderAFastClockSpendsTheMachinesJoinToken` failed first.
+**Fix.** Neither HQ's own check nor the plant's list asks whether a token has expired. The list names each join token once, oldest first, and says for each revoked node how many of them it may know. `TestARevocationUnderAFastClockSpendsTheMachinesJoinToken` failed first.
 
-**What failed.** At first one later token was enough. A tester, also a model, made the spare's token under the same wrong clock. The test now does so too.
+**What failed.** A set of tokens for each node grows with the square of the replacements, so I left out those that had expired when a later one was made. A tester, also a model, made that one under the same wrong clock. Asking for eight later ones only moved the gap. The test now makes 20.
 
-**Cost.** Up to eight more hashes in the list for each revoked node. If a plant gets eight join tokens under the wrong clock, it admits the machine until HQ hears of it.
+**Cost.** About 70 bytes in the list for each join token that is older than a node's revocation.

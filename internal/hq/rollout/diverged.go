@@ -301,7 +301,9 @@ func rosterOf(p *plan.Plan) fleet.Plant {
 
 // Revocations returns all the trust that HQ has ended in a plant.
 func (s *State) Revocations(plant fleet.PlantID) plan.Revocations {
-	return s.Records.Revocations(plant, cmp.Or(s.Unconfirmed[plant], &Unconfirmed{}).Joins)
+	all := s.Records.Revocations(plant, cmp.Or(s.Unconfirmed[plant], &Unconfirmed{}).Joins)
+	all.Runs = s.steadyRuns()
+	return all
 }
 
 // EndedIn returns the part of an answer that tells a plant which gets no plan what HQ has ended.

@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
@@ -13,25 +14,42 @@ import (
 // Relearn takes back what a plant's machines remember HQ to have ended. They keep that in their identity folders, so it may
 // have outlived every plan and every copy of the log that had it.
 type Relearn struct {
-	Revoked plan.Revocations
+	Plant   fleet.PlantID
+	Lists   []plan.Revocations
 	PlanKey int
 }
 
 func (c Relearn) decide(d *draft) error { //nolint:unparam // Command needs the result
-	d.say(api.ActionBury, "", "took the revocations of another history, which %s remembers", c.Revoked.Plant)
-	var tokens []plan.EndedToken
-	for hash := range c.Revoked.Tokens {
-		tokens = append(tokens, plan.EndedToken{Hash: hash, Plant: c.Revoked.Plant})
-	}
-	d.endAgain(c.ended(d, tokens))
+	d.say(api.ActionBury, "", "took the revocations of another history, which %s remembers", c.Plant)
+	d.relearn(c.PlanKey, c.Lists...)
 	return nil
 }
 
-// ended makes up the records that HQ may lack. Without one, a backup that has the token or key would bring it back.
-func (c Relearn) ended(d *draft, tokens []plan.EndedToken) Ended {
-	e := Ended{Tokens: map[plan.Digest]api.Token{}, Machines: map[plan.KeyID]trust.Revocation{}, Barred: c.Revoked.Barred, PlanKey: c.PlanKey}
-	for key := range c.Revoked.Keys {
-		e.Machines[key] = trust.Revocation{Plant: c.Revoked.Plant, Epoch: d.Epoch + 1, Time: d.entry.Time}
+// endAsIn ends the trust that the plan of another history has ended.
+func (d *draft) endAsIn(p *plan.Plan) { d.relearn(p.Key, p.Revocations()) }
+
+func (d *draft) relearn(planKey int, lists ...plan.Revocations) {
+	d.endAgain(Ended{PlanKey: planKey})
+	for _, list := range lists {
+		if len(laterThan(list.AtHQ.SignedOut, d.SignedOut)) > 0 {
+			d.raise()
+			d.trust().BuryEndings(&trust.Records{SignedOut: list.AtHQ.SignedOut})
+		}
+		ended := d.recordsOf(list)
+		d.endAgain(ended)
+		d.endUsurped(d.before.partingAt(list.Runs, ended, !opensRun(&d.entry)))
+	}
+}
+
+// recordsOf makes up the records that HQ may lack. Without one, a backup that has the token or key would bring it back.
+func (d *draft) recordsOf(list plan.Revocations) Ended {
+	e := Ended{Tokens: map[plan.Digest]api.Token{}, Machines: map[plan.KeyID]trust.Revocation{}, Barred: list.Barred, SignedOut: list.AtHQ.SignedOut}
+	for key := range list.Keys {
+		e.Machines[key] = trust.Revocation{Plant: list.Plant, Epoch: d.Epoch + 1, Time: d.entry.Time}
+	}
+	tokens := slices.Clone(list.AtHQ.Tokens)
+	for hash := range list.Tokens {
+		tokens = append(tokens, plan.EndedToken{Hash: hash, Plant: list.Plant})
 	}
 	for _, t := range tokens {
 		nameless := plan.Token{Name: fmt.Sprintf("~%.12s", t.Hash), Hash: t.Hash}
@@ -40,16 +58,16 @@ func (c Relearn) ended(d *draft, tokens []plan.EndedToken) Ended {
 	return e
 }
 
-// endAsIn ends the trust that the plan of another history has ended.
-func (d *draft) endAsIn(p *plan.Plan) {
-	if len(laterThan(p.Ended.SignedOut, d.SignedOut)) > 0 {
-		d.raise()
-		d.trust().BuryEndings(&trust.Records{SignedOut: p.Ended.SignedOut})
+// steadyRuns returns an epoch of each run that has begun one. It changes only with the run, and so does a list that has it.
+func (s *State) steadyRuns() plan.Runs {
+	last := plan.Epoch(0)
+	for _, epoch := range s.Runs.Earlier {
+		last = max(last, epoch)
 	}
-	ended := Relearn{p.Revocations(), p.Key}.ended(d, p.Ended.Tokens)
-	ended.SignedOut = p.Ended.SignedOut
-	d.endAgain(ended)
-	d.endUsurped(d.before.partingAt(unite(p.Runs, plan.Runs{p.Run: p.Epoch}), ended))
+	if i, _ := s.opening(last + 1); i < len(s.History) {
+		return s.Runs.withEpoch(s.History[i].Epoch)
+	}
+	return nil
 }
 
 // PlanKeyFor returns the oldest plan key that a new machine of the plant is to take. If the plant may have the plan of

@@ -29,6 +29,8 @@ type Open struct {
 	// Copies has those that plants have shown.
 	Copies []*State `json:"-"`
 	Ended  Ended    `json:"-"`
+	// Shown has what agents remember to be revoked.
+	Shown []Relearn `json:"-"`
 }
 
 // Request returns the opening as a request from whoever rescued HQ last, or from HQ itself.
@@ -79,6 +81,7 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 		d.detail("the epoch leaps from %d", before)
 	}
 	if what == "" {
+		c.relearn(d)
 		if len(c.Absent) > 0 {
 			// Old disks look like a power cut, so nothing shows that no change is lost.
 			d.pauseAll("started without " + prose.Some(c.Absent) + ", and cannot tell whether it has lost a rollback")
@@ -96,7 +99,15 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 	for _, replaced := range rescue.Aside {
 		d.keepGuards(replaced)
 	}
+	c.relearn(d)
 	return nil
+}
+
+// relearn comes after the copies, whose records of the same revocations have names.
+func (c Open) relearn(d *draft) {
+	for _, shown := range c.Shown {
+		d.relearn(shown.PlanKey, shown.Lists...)
+	}
 }
 
 // leapPast moves to an epoch above any that HQ can have issued. That is the time in milliseconds wherever it will do, since

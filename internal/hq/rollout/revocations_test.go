@@ -34,7 +34,7 @@ func TestOnlyALaterJoinTokenTakesANameThatAPersonHasRevoked(t *testing.T) {
 		"one token for two spares":    {[]Command{spare("first", joinToken, "old")}, joinToken, false},
 	} {
 		s := commit(t, before, c.commands...)
-		inPlant := s.Revocations("p1").Spent[node][c.token.Hash]
+		inPlant := s.Revocations("p1").Spent.For(node)[c.token.Hash]
 		_, atHQ := commit(t, s, spare("new", c.token, s.Machines[node].Key)).Revoked["new"]
 		if inPlant != c.refused || atHQ != c.refused {
 			t.Errorf("%s is refused in the plant: %v, and at HQ: %v", name, inPlant, atHQ)
@@ -52,7 +52,7 @@ func TestADivergedPlantIsToldOfEveryRevocation(t *testing.T) {
 		old, revocations = commit(t, old, made), append(revocations, RevokeToken{made.Name})
 	}
 	s := commit(t, divergedFrom(t, old, commit(t, old, joinToken)), RevokeMachines{[]string{node}})
-	if !s.Revocations("p1").Spent[node][joinToken.Hash] {
+	if !s.Revocations("p1").Spent.For(node)[joinToken.Hash] {
 		t.Error("the revoked node can return with a join token that HQ has lost")
 	}
 	s = commit(t, s, append(revocations, RevokeToken{joinToken.Name})...)
@@ -141,7 +141,7 @@ func TestALostJoinTokenIsNotSpentByARevocationFromBeforeIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if s := divergedFrom(t, old, lost); s.Revocations("p1").Spent[node][laterToken.Hash] {
+	if s := divergedFrom(t, old, lost); s.Revocations("p1").Spent.For(node)[laterToken.Hash] {
 		t.Error("the plant is told to refuse a token that the revoked node never knew")
 	}
 }
@@ -149,10 +149,14 @@ func TestALostJoinTokenIsNotSpentByARevocationFromBeforeIt(t *testing.T) {
 func TestARevocationUnderAFastClockSpendsTheMachinesJoinToken(t *testing.T) {
 	const node = "p1/l1/n1"
 	o := &office{t, commit(t, founded(t, grid(1, 1)), joinToken, applying("old", node)), request(nil).Time.AddDate(1, 0, 0)}
-	o.does("ann", laterToken)
+	for i := range 20 {
+		later := laterToken
+		later.Name, later.Hash = fmt.Sprint("later", i), plan.Digest{9, byte(i)}
+		o.does("ann", later)
+	}
 	o.does("ann", RevokeMachines{[]string{node}})
 	_, atHQ := commit(t, o.State, Ratify{Node: node, Key: "new", Token: joinToken.Hash}).Revoked["new"]
-	if inPlant := o.Revocations("p1").Spent[node][joinToken.Hash]; !inPlant || !atHQ {
+	if inPlant := o.Revocations("p1").Spent.For(node)[joinToken.Hash]; !inPlant || !atHQ {
 		t.Errorf("its token is refused in the plant: %v, and at HQ: %v", inPlant, atHQ)
 	}
 }

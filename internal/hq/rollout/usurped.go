@@ -69,8 +69,8 @@ func (s *State) partingFrom(other *State, isLast bool) parting {
 	return parting{s, without(after, func(e *api.Entry) bool { return buried[headOf(e)] }), ended}
 }
 
-// partingAt holds the history of an open HQ against the revocations of one that has begun epochs in the given runs.
-func (s *State) partingAt(theirs plan.Runs, ended Ended) parting {
+// partingAt holds the history against the revocations of one that has begun epochs in the given runs.
+func (s *State) partingAt(theirs plan.Runs, ended Ended, isOpen bool) parting {
 	lacks := func(run plan.RunID) bool {
 		_, has := theirs[run]
 		return !has
@@ -81,11 +81,11 @@ func (s *State) partingAt(theirs plan.Runs, ended Ended) parting {
 			shared = max(shared, last)
 		}
 	}
-	if !lacks(s.Runs.Current) {
+	// A run that has begun no epoch may be shared, unless it is open.
+	next, _ := s.opening(shared + 1)
+	if !lacks(s.Runs.Current) || next == len(s.History) && !isOpen {
 		return parting{history: s}
 	}
-	// A run that has begun no epoch may be shared, unless it is the one that is open.
-	next, _ := s.opening(shared + 1)
 	return parting{s, s.History[lastRunOf(first(s.History, next+1)):], ended}
 }
 
@@ -121,13 +121,30 @@ func (u usurped) author(at time.Time) (by string, found bool) {
 // revoked returns the history's tokens that the other has revoked by a change of its own, which this one has no record of.
 func (p parting) revoked() map[string]api.Token {
 	tokens := map[string]api.Token{}
-	for name, t := range p.history.Tokens {
-		theirs, ended := p.ended.Tokens[t.Hash]
-		if ended && !theirs.Relearnt && !slices.ContainsFunc(p.history.History, func(e *api.Entry) bool { return revokes(e, name, theirs.Revoked) }) {
+	authors := map[string]bool{}
+	for _, e := range p.after {
+		authors[e.By] = true
+	}
+	for name := range authors {
+		own := p.history.Tokens[name]
+		theirs, ended := p.ended.Tokens[own.Hash]
+		if ended && !own.Repeated && !theirs.Repeated && !theirs.Relearnt && !slices.ContainsFunc(p.history.History, func(e *api.Entry) bool { return revokes(e, name, theirs.Revoked) }) {
 			tokens[name] = theirs
 		}
 	}
 	return tokens
+}
+
+// signedOut reports whether one of the endings may have ended the entry's session before it.
+func (p parting) signedOut(endings trust.Records, e *api.Entry) bool {
+	switch {
+	case e.Login.Run != 0:
+		return false // an ending in another run came before this run's sign-ons, or else after all that they did in it
+	case e.Login.Subject == "":
+		// Neither a note nor an entry of release 4 says which ending its session followed.
+		return endings.SessionEnded(e.By, p.history.SignedOut[strings.ToLower(e.By)])
+	}
+	return endings.SessionEnded(e.By, e.Login.Ending) || endings.SessionEnded(e.Login.Claimed, e.Login.Ending)
 }
 
 // follow returns what the tokens and the ended sessions have done, and the tokens that they have made in turn.
@@ -135,9 +152,7 @@ func (p parting) follow(revoked map[string]api.Token) usurped {
 	u := usurped{makers: map[string]string{}}
 	endings := trust.Records{SignedOut: p.history.OtherEndings(p.ended.SignedOut)}
 	for _, e := range p.after {
-		// An ending in another run came before this run's sign-ons, or else after all that they did in it.
-		signedOut := e.Login.Run == 0 && (endings.SessionEnded(e.By, e.Login.Ending) || endings.SessionEnded(e.Login.Claimed, e.Login.Ending))
-		if _, isRevoked := revoked[e.By]; !isRevoked && !signedOut && u.makers[e.By] == "" {
+		if _, isRevoked := revoked[e.By]; !isRevoked && !p.signedOut(endings, e) && u.makers[e.By] == "" {
 			continue
 		}
 		u.entries = append(u.entries, e)
@@ -168,10 +183,15 @@ func (d *draft) usurpedIn(p parting) usurped {
 			return all
 		}
 	}
-	maps.DeleteFunc(revoked, func(name string, theirs api.Token) bool {
-		t := p.history.Tokens[name]
-		return !theirs.Ousted && !t.Ousted && hasRevoked(t)
-	})
+	for _, name := range slices.Sorted(maps.Keys(revoked)) {
+		if t := p.history.Tokens[name]; !revoked[name].Ousted && !t.Ousted && hasRevoked(t) {
+			delete(revoked, name)
+			// Recorded, or an admin who comes later would turn the decision.
+			held, _ := d.TokenWith(t.Hash)
+			held.Repeated = true
+			d.put(Patch{Records: trust.Records{Tokens: map[string]api.Token{held.Name: held}}})
+		}
+	}
 	u := p.follow(revoked)
 	for _, name := range slices.Sorted(maps.Keys(missing(all.makers, u.makers))) {
 		d.detail("%s has made the token %s with access that another history had ended: revoke that unless you know who holds it", all.makers[name], name)

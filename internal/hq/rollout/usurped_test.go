@@ -31,7 +31,9 @@ func parted(t *testing.T, shared *State) (lost, present *office) {
 func findings(t *testing.T, s, lost *State) map[string]*State {
 	t.Helper()
 	inCopy, inPlan := Bury{Plant: "p1", Copy: lost}, Diverge{Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}}
+	inList := Relearn{Plant: "p1", Lists: []plan.Revocations{lost.Revocations("p1")}}
 	return map[string]*State{
+		"a list": commit(t, s, inList), "a list at a start": commit(t, s, Open{Run: 30, Shown: []Relearn{inList}}),
 		"a copy": commit(t, s, inCopy), "a plan": commit(t, s, inPlan), "a plan and a copy": commit(t, s, inPlan, inCopy, inPlan),
 		"a start": commit(t, s, Open{Run: 30, Copies: []*State{lost}}), "a restore": restoreOver(t, lost, s),
 	}
@@ -140,7 +142,7 @@ func TestALostEndOfSessionsVoidsOnlyWhatAnEarlierSessionHasMade(t *testing.T) {
 		lost, o := parted(t, commit(t, founded(t, grid(1, 1)), Open{Run: 2}))
 		lost.later(FirstAdmin, RevokeToken{dana.name})
 		for name, run := range map[string]plan.RunID{"earlier": 2, "later": o.Runs.Current} {
-			req := Request{By: dana.name, Login: api.Login{Run: run}, Time: o.now.Add(time.Duration(run)), Command: token(name, plan.Admin)}
+			req := Request{By: dana.name, Login: api.Login{Subject: "u1@provider", Run: run}, Time: o.now.Add(time.Duration(run)), Command: token(name, plan.Admin)}
 			var err error
 			if o.State, _, err = o.Enact(req); err != nil {
 				t.Fatal(err)
@@ -163,4 +165,13 @@ func TestARevocationThatHQHasOnlyFoundVoidsNothingInABackupFromBeforeIt(t *testi
 	ended, _ := Ended{}.With(lost.State)
 	onOldDisks := commit(t, old, Open{Run: 3, Ended: ended})
 	wantTokens(t, findings(t, restoreOver(t, backup, onOldDisks), onOldDisks), map[string]bool{"ann": true})
+}
+
+func TestALaterAdminCostsTheLastOneNoToken(t *testing.T) {
+	lost, o := parted(t, founded(t, grid(1, 1)))
+	lost.later(FirstAdmin, token("ann-1", plan.Admin), RevokeToken{FirstAdmin})
+	o.later(FirstAdmin, token("ann-2", plan.Admin), RevokeToken{FirstAdmin})
+	o.State = findings(t, o.State, lost.State)["a list"]
+	o.later(api.ByIdentity, token("bob", plan.Admin))
+	wantTokens(t, findings(t, o.State, lost.State), map[string]bool{"ann-2": true})
 }

@@ -56,7 +56,7 @@ func (own PlantTokens) joins(began time.Time) []plan.Join {
 const (
 	// maxEndedInPlan bounds the plant's revoked tokens that a plan names. Its signed list has them all.
 	maxEndedInPlan = 100
-	// maxEndedAtHQ bounds HQ's own tokens, and the people. The plant's copy of the log has the earlier ones.
+	// maxEndedAtHQ bounds HQ's own tokens, and the people. The list has all of those too, but no agent of release 4 keeps it.
 	maxEndedAtHQ = 16
 )
 

@@ -3,59 +3,62 @@ package trust
 import (
 	"cmp"
 	"slices"
-	"time"
+	"sort"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 )
 
-// laterTokens is how many join tokens must have been made after one's expiry for a list to leave it out.
-const laterTokens = 8
-
 // Revocations returns all that is revoked in a plant. shown has the join tokens of its plan from another history, if any.
 func (s *Records) Revocations(plant fleet.PlantID, shown []plan.Join) plan.Revocations {
 	all := plan.Revocations{
 		Plant: plant, Tokens: map[plan.Digest]bool{}, Keys: plan.SetOf(s.RevokedIn(plant)...), Barred: s.barredIn(plant),
-		Spent: map[fleet.NodeID]map[plan.Digest]bool{},
+		AtHQ: plan.Ended{Tokens: s.TokensByPlant()[""].ended(len(s.Tokens)), SignedOut: s.SignedOut},
 	}
-	joins := map[plan.Digest]api.Token{}
-	for _, j := range shown {
-		// One without a date counts as made at the earliest time that it can have been.
-		joins[j.Hash] = api.Token{Created: cmp.Or(j.Created, j.Expires.Add(-MaxJoinLife)), Expires: j.Expires}
-	}
+	var own, lost []api.Token
 	for _, t := range s.Tokens {
 		if t.Plant == plant && !t.Revoked.IsZero() {
 			all.Tokens[t.Hash] = true
 		}
 		if t.Plant == plant && t.Role == plan.JoinNode {
-			joins[t.Hash] = t
+			own = append(own, t)
 		}
 	}
+	for _, j := range shown {
+		if _, known := s.TokenWith(j.Hash); !known {
+			// One without a date counts as made at the earliest time that it can have been.
+			lost = append(lost, api.Token{Token: plan.Token{Hash: j.Hash}, Created: cmp.Or(j.Created, j.Expires.Add(-MaxJoinLife))})
+		}
+	}
+	for _, joins := range [][]api.Token{own, lost} {
+		if series := s.spent(plant, joins); len(series.Known) > 0 {
+			all.Spent = append(all.Spent, series)
+		}
+	}
+	return all
+}
+
+// spent says which of the join tokens the plant's revoked nodes may know. It keeps those that have expired, since the clock
+// that says so may be wrong.
+func (s *Records) spent(plant fleet.PlantID, joins []api.Token) plan.SpentSeries {
+	slices.SortFunc(joins, func(a, b api.Token) int {
+		return cmp.Or(cmp.Compare(a.Since, b.Since), a.Created.Compare(b.Created), slices.Compare(a.Hash[:], b.Hash[:]))
+	})
+	series, most := plan.SpentSeries{Known: map[fleet.NodeID]int{}}, 0
 	for key, r := range s.Revoked {
 		if r.Plant != plant || IsAgent(r.Name) {
 			continue
 		}
-		// Expired tokens are left out, or the list would grow with the square of the years. The clock may have been ahead at
-		// the revocation, so it takes earlier readings too.
-		readings := make([]time.Time, laterTokens)
-		for _, t := range joins {
-			if s.spends(key, t) {
-				readings = append(readings, t.Created)
-			}
-		}
-		slices.SortFunc(readings, time.Time.Compare)
-		agreed := readings[len(readings)-laterTokens]
-		for hash, t := range joins {
-			if node, expired := fleet.NodeID(r.Name), t.Expired(r.Time) && t.Expired(agreed); !expired && s.spends(key, t) {
-				if all.Spent[node] == nil {
-					all.Spent[node] = map[plan.Digest]bool{}
-				}
-				all.Spent[node][hash] = true
-			}
+		if known := sort.Search(len(joins), func(i int) bool { return !s.spends(key, joins[i]) }); known > 0 {
+			node := fleet.NodeID(r.Name)
+			series.Known[node], most = max(series.Known[node], known), max(most, known)
 		}
 	}
-	return all
+	for _, t := range joins[:most] {
+		series.Tokens = append(series.Tokens, t.Hash)
+	}
+	return series
 }
 
 // spends reports whether a person has revoked the key while its machine could know the join token, and so could return with it.

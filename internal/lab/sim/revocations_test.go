@@ -27,9 +27,19 @@ var revocationSchedules = flag.Uint64("revocations", 30, "how many schedules Tes
 // TestRevocationsThroughDisasters adds credentials of every kind to the schedules of TestCatchingUp. Each machine has a real
 // identity folder, whose disk may hang, and judges callers with the code that its port uses.
 func TestRevocationsThroughDisasters(t *testing.T) {
+	t.Run("plans with lists", func(t *testing.T) { playRevocations(t, false) })
+	t.Run("plans without lists", func(t *testing.T) { playRevocations(t, true) })
+}
+
+func playRevocations(t *testing.T, barePlans bool) {
 	seen := map[string]int{}
-	for seed := *firstDisaster; seed < *firstDisaster+*revocationSchedules; seed++ {
+	var seeds []uint64
+	for i := range *revocationSchedules {
+		seeds = append(seeds, *firstDisaster+i)
+	}
+	for _, seed := range append(seeds, onlyAFolderRemembers) {
 		a := &access{company: newCompany(seed, 1+int(seed%2), seen), dir: t.TempDir(), hosts: map[*works][]*plantHost{}, signed: map[*issuedPlan]signedAnswer{}}
+		a.barePlans = barePlans
 		for _, kind := range credentialKinds {
 			a.issue(kind, oneOf(a.company, a.sites))
 		}
@@ -50,6 +60,9 @@ func TestRevocationsThroughDisasters(t *testing.T) {
 	}
 }
 
+// onlyAFolderRemembers is a rare schedule, in which every plan and log that has a revocation is lost.
+const onlyAFolderRemembers = 985
+
 var credentialKinds = []string{"plant token", "join token", "admin token", "session", "machine key", "plan key"}
 
 // access is a company with credentials, and with machines that check them.
@@ -59,6 +72,8 @@ type access struct {
 	hosts       map[*works][]*plantHost
 	credentials []*credential
 	signed      map[*issuedPlan]signedAnswer
+	// barePlans says that plans come without lists, as they do from a machine of release 4.
+	barePlans bool
 }
 
 type credential struct {
@@ -203,8 +218,8 @@ func (a *access) tell(p *works) {
 }
 
 func (a *access) showEndings(p *works) {
-	revoked, planKey, err := identity(pki.ReplicaName(1), 0).OpenEndings(a.hostsOf(p)[0].Identity.Endings(), p.id)
-	a.do(must(rollout.Relearn{Revoked: revoked, PlanKey: planKey}, err))
+	lists, planKey, err := identity(pki.ReplicaName(1), 0).OpenEndings(a.hostsOf(p)[0].Identity.Endings(), p.id)
+	a.do(must(rollout.Relearn{Plant: p.id, Lists: lists, PlanKey: planKey}, err))
 }
 
 func (a *access) checkRefused(p *works, due func(*credential) bool) {
@@ -245,7 +260,9 @@ func (a *access) openPlan(p *works, h *plantHost) error {
 	if _, known := a.signed[held]; !known {
 		a.signed[held] = signedAnswer{must(keys.authority.Sign(*held.Plan)), must(keys.authority.SignRevocations(held.from.Revocations(p.id)))}
 	}
-	h.HearRevocations(&poll.Revocations{Lists: []plan.Signed{a.signed[held].list}})
+	if !a.barePlans {
+		h.HearRevocations(&poll.Revocations{Lists: []plan.Signed{a.signed[held].list}})
+	}
 	_, err := h.OpenPlan(a.signed[held].plan)
 	if err == nil {
 		h.opened = held

@@ -150,7 +150,7 @@ func (m *Machine) openWith(open func(*plan.Signed, fleet.PlantID) (*plan.Plan, e
 	}
 	p, err := open(signed, m.Identity.Name.Plant())
 	if err == nil {
-		m.Identity.End(p.Revocations())
+		m.Identity.EndAsIn(p, *signed)
 	}
 	return p, err
 }

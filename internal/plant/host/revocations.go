@@ -73,5 +73,5 @@ func (m *Machine) awaitTrustSaved(ctx context.Context) {
 // MayJoin reports whether no revocation keeps the join token from giving a machine the node's name.
 func (m *Machine) MayJoin(node fleet.NodeID, token plan.Digest) bool {
 	revoked := m.Identity.Revocations()
-	return !revoked.Tokens[token] && !revoked.Spent[node][token]
+	return !revoked.Tokens[token] && !revoked.Spent.For(node)[token]
 }

@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+	"kestrel/internal/modelstore"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/rpc"
+)
+
+// A diverged plant gets no plan and no copy of the log, so only its lists have these revocations.
+func TestHQOpensWithEveryRevocationThatACallingPlantKnows(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const stolen, leavers = "p01/l01/n2", 20
+	for i := range leavers {
+		r.token(fmt.Sprint("leaver", i), plan.Operator)
+	}
+	r.awaitWhole()
+	must(t, r.Snapshot(t.Context(), "hq"))
+	replicas, safe := []string{"hq/1", "hq/2", "hq/3"}, t.TempDir()
+	for _, replica := range replicas {
+		r.freeze(replica)
+		must(t, os.CopyFS(filepath.Join(safe, replica), os.DirFS(r.config(replica).Identity)))
+		r.thaw(replica)
+	}
+	shift := r.plantOperator("shift")
+	r.diverge("p01")
+	r.kill(stolen)
+	for i := range leavers {
+		r.run("token", "revoke", fmt.Sprint("leaver", i))
+	}
+	_, _ = r.Run(t.Context(), "machine", "revoke", stolen, "--reason", "stolen") // it exits 3 while HQ may lack keys of the plant
+	r.run("token", "revoke", "shift")
+	r.awaitToken(shift, false)
+
+	r.kill("hq")
+	for _, replica := range replicas {
+		folder := r.config(replica).Identity
+		must(t, os.RemoveAll(folder))
+		must(t, os.Rename(filepath.Join(safe, replica), folder))
+	}
+	must(t, r.Rewind(t.Context(), "hq"))
+	r.boot("hq")
+	var opening api.Entry
+	r.await(func() error {
+		r.leader()
+		for _, opening = range decode[[]api.Entry](r.run("history", "-o", "json")) {
+			if opening.Action == api.ActionStartHQ {
+				return nil
+			}
+		}
+		return fmt.Errorf("HQ's last change is %q", opening.Summary)
+	})
+	for _, token := range decode[[]api.Token](r.run("token", "list", "-o", "json")) {
+		if strings.HasPrefix(token.Name, "leaver") && !token.Revoked.Equal(opening.Time) {
+			t.Errorf("HQ opened at %v, and has %s revoked at %v", opening.Time, token.Name, token.Revoked)
+		}
+	}
+	machines := decode[[]api.Machine](r.run("machine", "list", "-o", "json"))
+	if !slices.ContainsFunc(machines, func(m api.Machine) bool { return m.Name == stolen && m.Revoked.Equal(opening.Time) }) {
+		t.Errorf("HQ opened with %s trusted", stolen)
+	}
+}
+
+func TestAReplicaOnAFullDiskRefusesAnAgentAsSoonAsItIsRevoked(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const stolen = "p01/site/1"
+	full := "hq/3"
+	if r.leader() == full {
+		full = "hq/2"
+	}
+	r.limitFiles(full, 0)
+	r.token("any", plan.Viewer)
+	r.await(func() error {
+		if out, _ := r.Command(t.Context(), "hq", "replicas").CombinedOutput(); !strings.Contains(string(out), "Make room") {
+			return fmt.Errorf("the replicas are %s", out)
+		}
+		return nil
+	})
+	r.kill(stolen)
+	client := rpc.NewLinkClient(r.identity(stolen).ClientTLS(pki.HQ), nil)
+	defer client.CloseIdleConnections()
+	model := decode[[]api.ModelRecord](r.run("model", "list", "-o", "json"))[0]
+	serves := func(replica string) bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+r.config(replica).Listen+modelstore.PathPrefix+model.Digest.String()+"/manifest", nil)
+		must(t, err)
+		response, err := client.Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	}
+	if !serves(full) {
+		t.Fatal("it serves no agent at all")
+	}
+	r.run("machine", "revoke", stolen, "--reason", "stolen")
+	r.await(func() error {
+		if slices.ContainsFunc([]string{"hq/1", "hq/2", "hq/3"}, func(replica string) bool { return replica != full && serves(replica) }) {
+			return errors.New("a sound replica serves the agent")
+		}
+		return nil
+	})
+	if serves(full) {
+		t.Error("it serves the revoked agent")
+	}
+}
