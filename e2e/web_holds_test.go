@@ -131,7 +131,7 @@ func TestEveryPageThatSteersOrShowsAHeldVersionNamesItsHold(t *testing.T) {
 	}
 	b.sees("#second", "another person")
 	b.enter("#reason input", "we want it stricter\r")
-	b.sees("#problem", "it takes two")
+	b.sees("#problem", "Your request is noted", "it takes two")
 	b.signIn(r.webLink("--config", colleagues[1]))
 	r.run("fleet", "unfreeze")
 	b.open(room + "/rollouts/v2/approve?wave=2")

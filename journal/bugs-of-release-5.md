@@ -360,6 +360,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [HQ never learned a lost rollback that only a diverged plant's nodes had](bugs/hq-missed-a-stray-nodes-rollback.md) | fixed |
 | [HQ trusted a machine that its plant knew to be revoked](bugs/hq-forgets-what-a-plant-knows-as-revoked.md) | fixed |
 | [A revocation that came in a plan without its list never returned to HQ](bugs/revocation-in-a-bare-plan-never-returns.md) | fixed |
+| [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`hq verify` passed a backup whose seal was damaged](bugs/verify-passes-a-damaged-seal.md) | fixed |
 | [`--model` saved one camera's results under the other's name](bugs/model-flag-takes-another-column.md) | fixed |
 | [No hold reached a plant that had diverged](bugs/no-hold-reached-a-diverged-plant.md) | fixed |

@@ -57,6 +57,9 @@ type Entry struct {
 	Command string `json:"command_hash,omitempty"`
 }
 
+// AwaitsSecond is in the refusal of a request that HQ has noted in the history, for another person to second.
+const AwaitsSecond = "So it takes two, and acts when another person gives the same command after you"
+
 // Move is a rollout's change of phase.
 type Move struct {
 	Version plan.Version `json:"version"`

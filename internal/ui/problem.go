@@ -56,6 +56,8 @@ func problemOf(v *Visit, err error) *Problem {
 	}
 	p := &Problem{cmp.Or(rpc.StatusOf(err), http.StatusServiceUnavailable), "This cannot be shown now", err.Error()}
 	switch {
+	case v.Method == http.MethodPost && strings.Contains(p.Cause, api.AwaitsSecond):
+		p.Title = "Your request is noted"
 	case v.Method == http.MethodPost && IsRefusal(err):
 		p.Title = "Nothing was changed"
 	case v.Method == http.MethodPost:

@@ -69,8 +69,7 @@ func (d *draft) notAlone(first author, did string, w Ask) error {
 	if asked != nil {
 		again = fmt.Sprintf(". You cannot be the last of the two, so %s must give it again", asked.By)
 	}
-	return unseconded{w, refused("two_people is on: %s %s, and %s. "+
-		"So it takes two, and acts when another person gives the same command after you%s", first.name, did, why, again)}
+	return unseconded{w, refused("two_people is on: %s %s, and %s. %s%s", first.name, did, why, api.AwaitsSecond, again)}
 }
 
 // checkTwoPeople runs before a command's own rules.
