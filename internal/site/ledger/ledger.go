@@ -121,6 +121,8 @@ type Ledger struct {
 	history *history
 	holds   map[plan.Version]*hold
 	decoder part.Decoder
+	// interim watches the newest parts while the counts lag, or is nil.
+	interim *interim
 	// savedTotals is the record on this agent's disk, and copiedTotals the other agent's.
 	savedTotals  *totals
 	copiedTotals gate.Totals
@@ -199,7 +201,9 @@ func Open(o Options) (*Ledger, error) {
 	if l.index, err = index.New(filepath.Join(o.Dir, indexName)); err != nil {
 		return nil, err
 	}
-	_ = os.RemoveAll(filepath.Join(o.Dir, seedName)) // a read-only disk may keep it
+	for _, name := range []string{seedName, interimName} {
+		_ = os.RemoveAll(filepath.Join(o.Dir, name)) // a read-only disk may keep it
+	}
 	if err := errors.Join(l.openHolds(), l.loadHistory(), l.loadTotals()); err != nil {
 		return nil, err
 	}
@@ -315,6 +319,7 @@ func (l *Ledger) close() error {
 		}
 	}
 	l.run = 0
+	l.dropInterim()
 	err := errors.Join(l.index.Close(), l.records.Close(), l.labels.Close())
 	for _, hold := range l.holds {
 		err = errors.Join(err, hold.Close())
@@ -397,6 +402,7 @@ func (l *Ledger) maintain(ctx context.Context) error {
 	l.noteHoles()
 	l.expireSnapshot()
 	err := errors.Join(l.bindPending(), l.publishTotals(p), l.expire(limits))
+	l.watchInterim(p, limits)
 	l.updateStatus(p, limits)
 	l.publishServices(p)
 	if l.saveSoon || clock.Now()-l.savedAt > saveEvery {

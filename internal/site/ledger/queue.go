@@ -105,9 +105,10 @@ func (l *Ledger) Queue(ctx context.Context, q part.QueueQuery) (part.Queue, erro
 	queue := part.Queue{Parts: []part.Queued{}, Partial: l.freshness.isRecounting() || !l.othersAnswer(ctx) && !l.nodesAnswer(ctx, p, asked)}
 	var waiting []gate.Waiting[part.Queued]
 	err = l.withTurn(ctx, func() error {
-		for _, line := range slices.Sorted(maps.Keys(l.state.Lines)) {
+		lines := l.newestLines()
+		for _, line := range slices.Sorted(maps.Keys(lines)) {
 			if asked(line) {
-				all := append(l.state.Lines[line].waiting(line, p), l.state.Lines[line].disputed(line)...)
+				all := append(lines[line].waiting(line, p), lines[line].disputed(line)...)
 				waiting = append(waiting, ofModel(all, p.Line(line), q.Model)...)
 			}
 		}
