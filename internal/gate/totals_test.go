@@ -214,10 +214,10 @@ func TestAnAgentAloneKeepsBackUnderTwoBatches(t *testing.T) {
 
 // An hour's rests must leave while the other agent may be dead, so a stray label that only one has can show.
 func TestAgentsThatAreApartShowNoSingleLabel(t *testing.T) {
-	difference := func(strayMinute int64) int {
+	difference := func(strayMinute int64, hqHearsBoth bool) int {
 		agents := newTellers()
 		for _, a := range agents {
-			a.Apart = true
+			a.Apart, a.OtherTells = true, hqHearsBoth
 			for n := range 2*health.Batch - 1 {
 				a.label(n, "p01/a", 10*int64(n/health.Batch), 0)
 			}
@@ -228,7 +228,10 @@ func TestAgentsThatAreApartShowNoSingleLabel(t *testing.T) {
 		agents[1].Age(time.Unix(0, 0).Add(5 * time.Hour))
 		return heard.hear(agents[1].tell(t))
 	}
-	together, stray := difference(0), difference(5)
+	if stray := difference(5, true); stray < health.Batch {
+		t.Errorf("although HQ hears both agents, their reports differ by %d labels", stray)
+	}
+	together, stray := difference(0, false), difference(5, false)
 	if together != health.Batch || stray != 2 && stray < health.Batch {
 		t.Fatalf("the reports differ by %d labels, and with a stray one by %d", together, stray)
 	}

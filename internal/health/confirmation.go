@@ -27,6 +27,8 @@ type Confirmation struct {
 	Gap time.Duration `json:"gap,omitempty"`
 	// Witnessed has the starts that HQ keeps for the plant. It is nil if the report's Witness has seen them.
 	Witnessed *Witnessed `json:"witnessed,omitzero"`
+	// OtherTold is how long ago, at most, another of the plant's agents last sent this leader counts. Zero is never.
+	OtherTold time.Duration `json:"other_told,omitempty"`
 	// Record is what HQ has on record of the plant's nodes. It is not in the plan, since it changes with no new epoch.
 	Record *Record `json:"record,omitempty"`
 	// ClockUnix is the leader's wall clock in seconds, by which join tokens expire.

@@ -192,6 +192,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		exchange.Endings = s.Identity.Endings()
 	}
 	exchange.Generation = s.logCopy.get().Generation
+	sent := clock.Now()
 	confirmation, leader, err := s.callLeader(ctx, leader, headStart, exchange)
 	if err != nil {
 		return err
@@ -203,6 +204,9 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 		s.logCopy.ask()
 	}
 	s.ledger.Witnessed(confirmation.Witnessed, confirmation.Epoch)
+	if confirmation.OtherTold != 0 {
+		s.ledger.OtherTold(sent - confirmation.OtherTold)
+	}
 	if confirmation.ClockUnix != 0 {
 		s.hqTime.set(time.Unix(confirmation.ClockUnix, 0))
 	}

@@ -76,6 +76,8 @@ type agent struct {
 	number int
 	taken  time.Duration
 	skew   time.Duration
+	// told dates its last report with tallies.
+	told time.Duration
 	// wallAtZero is what its wall clock showed when the leader's now was zero. A step of the leader's wall clock leaves that true.
 	wallAtZero time.Time
 	boots      account.Boots
@@ -89,9 +91,12 @@ type agent struct {
 func (p *plant) take(s *rollout.State, a Arrival, taken, now time.Duration) {
 	i, known := slices.BinarySearchFunc(p.agents, a.Agent, func(g *agent, number int) int { return cmp.Compare(g.number, number) })
 	if !known {
-		p.agents = slices.Insert(p.agents, i, &agent{number: a.Agent, taken: never})
+		p.agents = slices.Insert(p.agents, i, &agent{number: a.Agent, taken: never, told: never})
 	}
 	g := p.agents[i]
+	if len(a.Report.Tallies) > 0 {
+		g.told = max(g.told, taken)
+	}
 	p.withdrawals = p.withdrawals.With(a.Report.Withdrawals...)
 	// A local decision stays true however old the report that brings it.
 	if !slices.Equal(g.locals, a.Report.Locals) {
@@ -134,6 +139,16 @@ func (p *plant) newest() (taken time.Duration, epoch plan.Epoch) {
 		taken, epoch = max(taken, g.taken), max(epoch, g.Epoch)
 	}
 	return taken, epoch
+}
+
+// otherTold returns the confirmation's field for the agent with that number.
+func (p *plant) otherTold(number int, now time.Duration) (age time.Duration) {
+	for _, g := range p.agents {
+		if g.number != number && g.told != never {
+			age = (now - g.told).Truncate(time.Second) + time.Second
+		}
+	}
+	return age
 }
 
 // roundTrip returns the link's, as measured by the agent that reported last.

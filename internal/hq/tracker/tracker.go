@@ -92,7 +92,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 		t.take(s, a, now)
 		c.Epoch, c.Recorded = s.Epoch, len(a.Report.Locals) > 0 && len(s.Unheard(a.Plant, t.plant(a.Plant).unheard)) == 0
 		t.giveWord(&c, s, roster, now)
-		c.Record = t.record(s, roster)
+		c.Record, c.OtherTold = t.record(s, roster), t.plant(a.Plant).otherTold(a.Agent, now)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.
 		c.Withdrawn, c.Withdrawals = slices.Sorted(maps.Keys(s.Withdrawn)), s.WithdrawnFiles()

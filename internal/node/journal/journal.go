@@ -78,6 +78,7 @@ type Journal struct {
 	client         *http.Client
 	fellows        func() []string
 	starts         keptStarts
+	serials        savedSerials
 	onDisk         atomic.Bool // this node's or another's has this boot
 	candidate      atomic.Bool
 	gather         atomic.Int64  // the time between shipments
@@ -147,6 +148,9 @@ func Open(o Options) (*Journal, error) {
 	j.previous, j.otherDisk = j.previousBoot(noted)
 	for i, addr := range o.Agents {
 		j.shippers = append(j.shippers, &shipper{journal: j, agent: i, addr: addr, client: o.Client, due: newSignal(), turn: make(chan struct{}, 1)})
+	}
+	if err := j.loadSerials(filepath.Join(o.Dir, serialsName)); err != nil {
+		return nil, err
 	}
 	j.seal(false) // block 0 shows that this boot happened, whatever becomes of its records
 	return j, nil
@@ -393,6 +397,7 @@ func (j *Journal) write(stop <-chan struct{}) bool {
 		if err == nil {
 			j.onDisk.Store(true)
 		}
+		j.saveSerials(false)
 		if j.starts.unsaved.Load() {
 			_ = j.starts.save(context.Background()) // failing that, the next start tells the agents again
 		}
@@ -405,5 +410,6 @@ func (j *Journal) write(stop <-chan struct{}) bool {
 		slog.Warn("close the part journal", "error", err)
 		return false
 	}
+	j.saveSerials(true)
 	return !failing
 }

@@ -33,7 +33,8 @@ type shipper struct {
 	// labelsTo is how far the agent last said that it has the held labels.
 	labelsTo atomic.Pointer[seglog.Position]
 	// taken says that it has had the blocks before this one.
-	taken atomic.Uint64
+	taken        atomic.Uint64
+	totalsSerial atomic.Uint64
 
 	turn    chan struct{} // a lock on the fields below, which a waiter can give up on
 	receipt part.Receipt
@@ -84,7 +85,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 	labelsAlone := true
 	for {
 		shipment, scanned := s.pack(c, labelsAlone)
-		shipment.Starts = s.journal.starts.owedTo(s.agent)
+		shipment.Starts, shipment.TotalsSerial = s.journal.starts.owedTo(s.agent), s.totalsSerial.Load()
 		shipment.Sent, shipment.Uptime = s.journal.now(), s.journal.uptime()
 		callCtx, cancel := context.WithTimeout(ctx, shipTimeout)
 		receipt, err := rpc.Call[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
@@ -100,6 +101,7 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 			s.journal.unwritten.raise()
 		}
 		s.receipt = receipt
+		s.totalsSerial.Store(receipt.TotalsSerial)
 		s.labelsTo.Store(&receipt.LabelsTo)
 		if receipt.Run != shipment.Run {
 			s.scanned, s.current, labelsAlone = seglog.Position{}, false, true

@@ -43,6 +43,8 @@ type Shipment struct {
 	LabelsTo   seglog.Position `json:"labels_to,omitzero"`
 	// Starts are those that the node keeps for others.
 	Starts []Start `json:"starts,omitempty"`
+	// TotalsSerial is that of the last Receipt, also if an earlier boot got it.
+	TotalsSerial uint64 `json:"totals_serial,omitempty"`
 	// Complete says that with this the agent has all that the node had when it got Beacon and the plan of Epoch.
 	// Epoch is zero until the node has been allowed to judge, since the plan on its disk may be an old one.
 	Complete bool          `json:"complete,omitempty"`
@@ -58,6 +60,8 @@ type Receipt struct {
 	// After a complete shipment it has only that shipment's boot.
 	Next     map[uint64]uint64 `json:"next,omitempty"`
 	LabelsTo seglog.Position   `json:"labels_to,omitzero"`
+	// TotalsSerial rises with each change to the totals of labels that the agent may tell HQ.
+	TotalsSerial uint64 `json:"totals_serial,omitempty"`
 	// StartsSaved says that the shipment's Starts are on the agent's disk.
 	StartsSaved bool `json:"starts_saved,omitempty"`
 }

@@ -103,6 +103,8 @@ type Ledger struct {
 	published atomic.Pointer[seglog.Position]
 	// clockChecked says that a node's clock has been read since the agent started.
 	clockChecked atomic.Bool
+	// otherToldAt is the latest reading that OtherTold has had.
+	otherToldAt atomic.Int64
 	// heldDamaged brings the next scrub of the holds forward.
 	heldDamaged atomic.Bool
 	// sealing lets one goroutine at a time seal and merge.
@@ -169,7 +171,7 @@ type Ledger struct {
 	// rebuild has the index built again from the logs, and saveSoon brings the next checkpoint forward.
 	rebuild, saveSoon bool
 	// Readings of clock.Now.
-	openedAt, loadedAt, savedAt, agedAt, ageSavedAt, bindAfter time.Duration
+	openedAt, loadedAt, savedAt, agedAt, ageSavedAt, bindAfter, totalsCopiedAt time.Duration
 	// roomyAt is the state's Age when the disk last had no need of a warning, or when the agent started.
 	roomyAt time.Duration
 }

@@ -40,12 +40,14 @@ func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (r
 		l.readClock(node, s, arrived, reading)
 		l.noteRun(s.Boot, s.Uptime, reading)
 		l.heard[node] = s.Boot
+		l.checkSerial(s.TotalsSerial)
 		if s.Run == l.run {
 			if err := l.take(node, s); err != nil {
 				return err
 			}
 		}
 		receipt = part.Receipt{Run: l.run, Next: map[uint64]uint64{}, LabelsTo: l.state.Held[node], StartsSaved: l.takeStarts(node, s)}
+		receipt.TotalsSerial = l.savedTotals.Serial
 		for _, b := range l.state.Stored[node] {
 			if b.ID == s.Boot || s.Run != l.run || !s.Complete {
 				receipt.Next[b.ID] = b.Next()

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"time"
 
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
@@ -29,6 +30,8 @@ type totals struct {
 	Encoded     []byte `json:"encoded"`
 	// Since is the time on the steady clock from which it has every total that this agent has worked out.
 	Since int64 `json:"since"`
+	// Serial counts its changes. The nodes keep that, and so show an agent that its disk is an old one.
+	Serial uint64 `json:"serial,omitempty"`
 	// Reported has the releases whose counts leave the plant.
 	Reported []savedRelease `json:"reported,omitempty"`
 	// revision is random, and zero for a record that has never had anything.
@@ -79,7 +82,7 @@ func restoreTotals(from, to string) error {
 }
 
 func (t *totals) begun(at int64) *totals {
-	return &totals{t.Totals, t.Encoded, at, t.Reported, t.revision}
+	return &totals{t.Totals, t.Encoded, at, t.Serial, t.Reported, t.revision}
 }
 
 // with returns t itself if the other record adds nothing, and no release is over.
@@ -94,7 +97,7 @@ func (t *totals) with(other gate.Totals, over func(gate.Trial) bool) *totals {
 func (t *totals) holding(next gate.Totals) *totals {
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(next) // a buffer takes all
-	return &totals{next, encoded.Bytes(), t.Since, t.Reported, rand.Uint64()}
+	return &totals{next, encoded.Bytes(), t.Since, t.Serial + 1, t.Reported, rand.Uint64()}
 }
 
 // datedUpTo brings parts back from the future, where a seed or a backup with another clock leaves them. The next total may
@@ -125,9 +128,10 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 	if p != nil && !l.freshness.isBehind() {
 		turn := gate.Turn{
 			Agent: l.Self.Number(), Agents: len(l.unrevokedPeers()) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts,
-			Since: t.Since, OtherSince: l.otherSince,
+			Since: t.Since, OtherSince: l.otherSince, OtherTells: l.otherTells(),
 		}
-		if l.freshness.isCopying() { // an old disk looks like a restart, and only the other agent has the totals since
+		// An old disk looks like a restart. Only the other agent has the totals since, and only a node can say that there are any.
+		if l.freshness.isCopying() || !l.clockChecked.Load() {
 			turn.Since = max(turn.Since, started)
 		}
 		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), l.evidence.unreported(p))
@@ -137,6 +141,26 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 		t.Reported = reported
 	}
 	return l.saveTotals(t)
+}
+
+// checkSerial begins the record again if a node has heard of a later one. It needs the turn.
+func (l *Ledger) checkSerial(heard uint64) {
+	if t := l.totals.Load(); heard > t.Serial {
+		t = t.begun(notBegun)
+		t.Serial = heard
+		_ = l.saveTotals(t) // maintain tries again
+	}
+}
+
+// OtherTold takes a reading of clock.Now at which HQ is known to have had counts from the other agent. It never waits.
+func (l *Ledger) OtherTold(at time.Duration) {
+	l.otherToldAt.Store(max(l.otherToldAt.Load(), int64(at)))
+}
+
+// otherTells reports whether the other agent has outlived its last answer to this one, and so is apart and not dead. It needs the turn.
+func (l *Ledger) otherTells() bool {
+	lastCopy := max(l.openedAt, l.totalsCopiedAt)
+	return len(l.unrevokedPeers()) > 0 && time.Duration(l.otherToldAt.Load()) > lastCopy+tick+turnTimeout
 }
 
 func (l *Ledger) saveTotals(t *totals) (err error) {
@@ -153,6 +177,9 @@ func (l *Ledger) saveTotals(t *totals) (err error) {
 // copyTotals takes the other agent's record, which is on that one's disk. It needs the turn.
 func (p *puller) copyTotals(got page) error {
 	p.otherRecounts = got.Recounting
+	if !got.More {
+		p.totalsCopiedAt = clock.Now()
+	}
 	if got.Totals == nil {
 		return nil
 	}
