@@ -48,6 +48,18 @@ func (o *fullOrdeal) checkAnswers() {
 	}
 }
 
+// checkFirstTraceAfterDamage accepts none of the plant's earlier gaps as an excuse, since by now those cover most rows.
+func (o *fullOrdeal) checkFirstTraceAfterDamage(a *machine) {
+	o.other(a).stop() // or its pull might meet the damage first
+	before, known := o.trace(a, part.Query{Every: true})
+	o.flipIn(a, recordsName+"/[0-9a-f]*")
+	after, gaps := o.trace(a, part.Query{Every: true})
+	isNew := func(g part.Gap) bool { return g.Cause == part.Damaged || !slices.Contains(known, g) }
+	if len(after) < len(before) && !slices.ContainsFunc(gaps, isNew) {
+		o.Fatalf("damage has taken %d of %d rows from the trace of %s, which names no gap for that", len(before)-len(after), len(before), a.name)
+	}
+}
+
 func (o *fullOrdeal) checkFinds(a *machine) {
 	history := func(id string) (part.History, error) {
 		trace, err := o.openTrace(part.QueryOfPart(id), a)

@@ -66,6 +66,7 @@ func TestAnswersAndBackupsUnderAllFaultsAtOnce(t *testing.T) {
 			}
 			o.repair()
 			o.checkAnswers()
+			o.checkFirstTraceAfterDamage(o.agents[seed%2])
 			for i, b := range o.backups {
 				t.Logf("checking backup %d", i)
 				o.checkBackup(b)
