@@ -209,6 +209,7 @@ func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq u
 	counts := map[fleet.LineID]health.Counts{}
 	for i, line := range memory.Plan.Lines {
 		usual := health.Node{Holds: report.Agent.Holds, Default: health.Track{Epoch: memory.Epoch(), State: health.Current, Serving: line.Good[0].Version}}
+		usual.Withdrawn = memory.Plan.Withdrawn
 		if c := line.Candidate; c != nil {
 			if usual.Second = c.Version; !c.Shadow {
 				usual.Serving, usual.Second = usual.Second, usual.Serving

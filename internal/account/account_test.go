@@ -28,7 +28,7 @@ func TestSilenceLimit(t *testing.T) {
 func node(change func(*Node)) Node {
 	n := Node{Node: fleet.Node{ID: "p/l/n"}, Intent: Intent{Epoch: 7, Version: "v1"}}
 	n.Contact = Contact{Heard: true, Age: time.Second, Limit: 20 * time.Second}
-	n.Report = health.Node{ID: n.ID, Default: health.Track{Epoch: 7, Serving: "v1", State: health.Current}}
+	n.Report = health.Node{ID: n.ID, Withdrawn: []plan.Version{"v2"}, Default: health.Track{Epoch: 7, Serving: "v1", State: health.Current}}
 	change(&n)
 	return n
 }
@@ -59,7 +59,7 @@ func TestOnlyFreshEvidenceMakesANodeCurrent(t *testing.T) {
 			}
 		}
 	}
-	if !dead.Left("v2", 7) || dead.Left("v2", 8) || dead.Left("v1", 7) || cloned.Left("v2", 7) || awaited.Left("v2", 0) {
+	if !dead.Left("v2", 7) || dead.Left("v3", 8) || dead.Left("v1", 7) || cloned.Left("v2", 7) || awaited.Left("v2", 0) {
 		t.Error("a rollback is confirmed by other than one machine's own word")
 	}
 }

@@ -21,8 +21,6 @@ type Line struct {
 	Parks bool
 	// Tracks then has a row for each name that is not parked.
 	Tracks []Line
-	// named says that the line lists a name besides the default.
-	named bool
 }
 
 // State returns whether the line gives verdicts.
@@ -171,7 +169,7 @@ func (l *Line) Add(to *api.Account, scope fleet.Scope) {
 		}
 		to.Stopped = slices.Insert(to.Stopped, at, api.Obstacle{Scope: fleet.Scope(l.ID), Reason: row.Reason})
 	}
-	to.Warnings = append(append(to.Warnings, l.impairments()...), l.outdated()...)
+	to.Warnings = append(to.Warnings, l.impairments()...)
 	var before *Node
 	for i := range l.Nodes {
 		n := &l.Nodes[i]

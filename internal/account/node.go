@@ -66,10 +66,7 @@ func (n *Node) Serves(v plan.Version) bool { return n.Known() && n.all().Serves(
 // since no node goes back on a withdrawal. One whose disk has failed relies on another disk of its plant to remember that.
 func (n *Node) Left(v plan.Version, withdrawn plan.Epoch) bool {
 	r := &n.Report
-	saved := max(r.Epoch, min(r.Unsaved, n.PlantSaved)) >= withdrawn
-	if r.Withdrawn != nil { // release 3 gives only its epoch
-		saved = slices.Contains(r.Withdrawn, v) && (r.Unsaved == 0 || saved)
-	}
+	saved := slices.Contains(r.Withdrawn, v) && (r.Unsaved == 0 || max(r.Epoch, min(r.Unsaved, n.PlantSaved)) >= withdrawn)
 	return r.ID != "" && !n.Cloned && saved && !n.all().Serves(v)
 }
 

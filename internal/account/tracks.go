@@ -97,7 +97,6 @@ func (l *Line) Focus(model fleet.ModelName, intent Intent) {
 // It overwrites any rows that Tracks has room for.
 func (l *Line) Split(roster fleet.Line, intended func(fleet.ModelName) plan.Version) {
 	intent := func(model fleet.ModelName) Intent { return Intent{Epoch: l.Intent.Epoch, Version: intended(model)} }
-	l.named = len(roster.Models) > 0
 	if only := roster.Names()[0]; !roster.Parks() {
 		l.Focus(only, intent(only))
 		return
@@ -139,17 +138,6 @@ func (l *Line) failingTrack() *Line {
 		asked := t.some(func(r health.Track) bool { return !r.Parked() })
 		if asked && !waits && !slices.ContainsFunc(l.Tracks, func(t Line) bool { return t.InUse() }) {
 			return t
-		}
-	}
-	return nil
-}
-
-// outdated warns of a node of release 3 that has come to a line with model names, as a spare or from maintenance.
-func (l *Line) outdated() []api.Warning {
-	for i := range l.Nodes {
-		if n := &l.Nodes[i]; l.named && n.Known() && !n.Report.ServesNames {
-			reason := string(n.ID) + " or its site agent runs release 3, which serves only the model inspect: upgrade it"
-			return []api.Warning{{Obstacle: api.Obstacle{Scope: fleet.Scope(l.ID), Reason: reason}, Kind: "names_ignored"}}
 		}
 	}
 	return nil

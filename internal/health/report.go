@@ -33,7 +33,7 @@ type Agent struct {
 	Holds  []plan.Version `json:"holds,omitempty"`
 	Fetch  Fetch          `json:"fetch,omitzero"`
 	Ledger Ledger         `json:"ledger,omitzero"`
-	// ServesNames says that it stocks every model name, as release 3 does not.
+	// ServesNames is always set. An HQ of release 4 gives no line a model name without it.
 	ServesNames bool `json:"serves_names,omitempty"`
 	// Lacks lists the model names of which it does not hold the version that some line would change to.
 	Lacks []fleet.ModelName `json:"lacks,omitempty"`
@@ -128,7 +128,7 @@ type Node struct {
 	// Unsaved is the epoch of a plan that the node obeys from memory, because its disk takes no write.
 	Unsaved plan.Epoch `json:"unsaved,omitempty"`
 	// Withdrawn lists the versions that the node will never begin to serve: it has saved their withdrawal, or obeys it
-	// from memory if Unsaved is set. It is nil only from a node or through an agent of release 3.
+	// from memory if Unsaved is set. An HQ of release 4 goes by Epoch alone if it is nil.
 	Withdrawn []plan.Version `json:"withdrawn,omitzero"`
 	// CopiedAt is the epoch at which the node's key came from another machine, which may still be running, or zero.
 	CopiedAt plan.Epoch `json:"copied_at,omitempty"`
@@ -137,7 +137,7 @@ type Node struct {
 	JPEG     JPEG       `json:"jpeg,omitempty"`
 	// Tracks has, by name, the further model names that the node has loaded or is asked for. All others are parked.
 	Tracks []Track `json:"tracks,omitempty"`
-	// ServesNames says that the node and its agent know of model names, as release 3 does not.
+	// ServesNames is as the agent's.
 	ServesNames bool `json:"serves_names,omitempty"`
 }
 

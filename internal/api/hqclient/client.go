@@ -57,11 +57,7 @@ func (c *Client) Status(ctx context.Context, scope fleet.Scope) (api.Status, err
 
 // BriefStatus is Status for a caller that reads the totals, and the rows of only what may need attention.
 func (c *Client) BriefStatus(ctx context.Context, scope fleet.Scope) (api.Status, error) {
-	status, err := get[api.Status](ctx, c, statusPath(scope)+"&brief=true")
-	if rpc.StatusOf(err) == http.StatusUnprocessableEntity {
-		return c.Status(ctx, scope) // release 3 refuses the parameter
-	}
-	return status, err
+	return get[api.Status](ctx, c, statusPath(scope)+"&brief=true")
 }
 
 // History returns a page of the audit history, oldest first.

@@ -253,7 +253,7 @@ func TestANodeThatRefusesAnEarlierRollbackConfirmsALaterOne(t *testing.T) {
 	h.do(rollout.Rollback{Version: "v3"})
 	refusing.Withdrawn = []plan.Version{"v1", "v3"}
 	for range 2 {
-		h.reports(refusing, health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v2"}})
+		h.reports(refusing, health.Node{Withdrawn: refusing.Withdrawn, Default: health.Track{Epoch: h.s.Epoch, Serving: "v2"}})
 	}
 	r, err := h.tracker.Rollback(h.s, "v3", h.now)
 	if err != nil {

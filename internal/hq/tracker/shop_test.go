@@ -62,6 +62,9 @@ func (h *shop) reports(nodes ...health.Node) {
 	beacon := h.tracker.Exchange(h.s, arrival, h.now).Beacon
 	for i, n := range nodes {
 		n.ID, n.Boot, n.Seq, n.Beacon, n.Counted = fleet.NodeID(fmt.Sprint("p01/l01/n", i+1)), 1, uint64(h.now), beacon, beacon
+		if n.Withdrawn == nil && n.Epoch == h.s.Epoch {
+			n.Withdrawn = h.s.Plan("p01").Withdrawn
+		}
 		arrival.Report.Nodes = append(arrival.Report.Nodes, n)
 	}
 	h.tracker.Exchange(h.s, arrival, h.now)

@@ -193,41 +193,6 @@ func (t *Tracker) unstocked(s *rollout.State, id fleet.PlantID, now time.Duratio
 	return account.Unstocked(id, lacks...)
 }
 
-// CannotServeNames refuses a fleet file that gives a line its first model name besides the default, until each machine that
-// the line relies on is known to serve such names. One that has yet to enrol is new.
-func (t *Tracker) CannotServeNames(s *rollout.State, next *fleet.File) error {
-	t.follow(s)
-	named := map[fleet.LineID]bool{}
-	for line := range s.Fleet.Lines(fleet.Everything) {
-		named[line.ID] = len(line.Models) > 0
-	}
-	var old []string
-	for _, p := range next.Plants {
-		lines := slices.DeleteFunc(slices.Clone(p.Lines), func(line fleet.Line) bool { return len(line.Models) == 0 || named[line.ID] })
-		if len(lines) == 0 {
-			continue
-		}
-		for _, number := range s.AgentsAtWork(p.ID) {
-			if !slices.ContainsFunc(t.plant(p.ID).agents, func(g *agent) bool { return g.number == number && g.ServesNames }) {
-				old = append(old, agentName(p.ID, number))
-			}
-		}
-		enrolled := s.NodesAtWork(p.ID)
-		for _, line := range lines {
-			for _, n := range line.Nodes {
-				if !n.Maintenance && !t.node(n.ID).ServesNames && slices.Contains(enrolled, n.ID) {
-					old = append(old, string(n.ID))
-				}
-			}
-		}
-	}
-	if len(old) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: release 3 serves only the model inspect, and HQ has not heard a later one on %s: upgrade or start those first, or put such a node in maintenance",
-		rollout.ErrRefused, prose.Some(old))
-}
-
 // checkSlots refuses a rollout whose candidate has no slot on a node that a wave takes. Names in use come first, and so do
 // the candidates of earlier rollouts. A node with one slot swaps by turns.
 func (t *Tracker) checkSlots(s *rollout.State, v plan.Version, targets *rollout.Targets) error {

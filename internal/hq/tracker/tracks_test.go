@@ -76,7 +76,6 @@ func (h *works) report() {
 	for _, line := range p.Lines {
 		for _, listed := range line.Nodes {
 			n := health.Node{ID: listed.ID, Boot: 1, Seq: uint64(h.now), Beacon: beacon, Counted: beacon, Default: health.Track{Epoch: p.Epoch, State: health.Current}}
-			n.ServesNames = listed.ID != "p01/l02/n2"
 			n.Withdrawn = append([]plan.Version{}, p.Withdrawn...)
 			for _, track := range h.tracks[line.ID] {
 				track.Epoch = p.Epoch
@@ -240,7 +239,7 @@ func TestStatusShowsEachNameThatIsNotParked(t *testing.T) {
 	if len(view.Held) != 2 || !strings.HasPrefix(view.Held[0].Reason, "model c: ") || len(view.Unstocked) != 1 {
 		t.Errorf("of a parked name without a version, status says %v and %v", view.Held, view.Unstocked)
 	}
-	if w := view.Warnings; len(w) != 1 || !strings.HasPrefix(w[0].Reason, "p01/l02/n2 or its site agent runs release 3") {
+	if w := view.Warnings; len(w) > 0 {
 		t.Errorf("the warnings are %v", w)
 	}
 	h.tracks["p01/l01"][1] = health.Track{Model: "b", State: health.Pending, Cause: health.LoadFailed, About: "b1"}
@@ -305,22 +304,6 @@ func TestHQKeepsVersionsForEachName(t *testing.T) {
 	}
 	if h.s.Models["a2"].Deleted || !h.s.Models["b2"].Deleted || h.s.Models["b1"].Deleted {
 		t.Errorf("HQ has %+v, %+v and %+v", h.s.Models["a2"], h.s.Models["b2"], h.s.Models["b1"])
-	}
-}
-
-func TestALineListsOtherNamesOnlyOnceItsMachinesServeThem(t *testing.T) {
-	h := newShop(t)
-	h.publish("v1", "shaft")
-	h.makes("shaft", "v1")
-	h.s.Machines = map[string]api.MachineRecord{"p01/l01/n1": {Key: "1"}, "p01/l01/n2": {Key: "2"}}
-	file := (&works{shop: h}).file("plants: [{id: p01, lines: [{id: l01, nodes: 3, models: [inspect, a]}]}]")
-	h.reports(health.Node{ServesNames: true}, health.Node{})
-	if err := h.tracker.CannotServeNames(h.s, file); !errors.Is(err, rollout.ErrRefused) || !strings.Contains(err.Error(), "on p01/l01/n2:") {
-		t.Errorf("with a node of release 3: %v", err)
-	}
-	h.reports(health.Node{ServesNames: true}, health.Node{ServesNames: true})
-	if err := h.tracker.CannotServeNames(h.s, file); err != nil {
-		t.Error(err)
 	}
 }
 

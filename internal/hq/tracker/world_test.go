@@ -190,6 +190,9 @@ func (w *world) liveLine(p *plant, line plan.Line) (reports []health.Node) {
 			p.nodes[roster.ID] = n
 		}
 		judging = w.obey(p, line, roster, n) || judging
+		if n.Epoch == p.plan.Epoch {
+			n.Withdrawn = p.plan.Withdrawn
+		}
 		n.Seq, n.Beacon = n.Seq+1, p.confirmed.Beacon
 		if !w.faults["uncounted"].CoversNode(n.ID) {
 			n.Counted = n.Beacon

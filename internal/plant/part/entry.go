@@ -56,7 +56,7 @@ const (
 
 // Entry is a label as a plant stores and copies it. It never changes.
 //
-// A machine of release 3 reads it as one of its own labels, and passes it on without its Model, its ID and the fields after that.
+// A stored copy that has passed through release 3 lacks its Model, its ID and the fields after that.
 type Entry struct {
 	Label
 	// Sending comes from the Key of a correction's batch, and its place among those of its id there.

@@ -10,7 +10,7 @@ import (
 
 // An agent that is resumed from an image of its memory goes on in the segment that it had open, and so puts other blocks at
 // offsets that its readers have passed. So each reader's position comes with a digest: the checksum of the segment's blocks
-// before it. Zero stands for none, which is what release 3 gives.
+// before it. Zero stands for none.
 
 // keptDigests is enough for each of a plant's readers to find the one of its last call.
 const keptDigests = 64

@@ -123,7 +123,7 @@ func (l *Ledger) mergeStarts(other *history) {
 				expected[e] = true
 			}
 			h.addBoot(boot, start, e)
-		} else if e == h.present && other.Eras[boot] != 0 { // release 3 has no eras
+		} else if e == h.present && other.Eras[boot] != 0 { // release 3 stored no eras
 			l.link(boot, start)
 		}
 	}

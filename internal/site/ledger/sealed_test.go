@@ -134,7 +134,6 @@ func TestAnAgentThatCrashesBetweenACopyAndItsCheckpointHasEachRecordOnce(t *test
 	p.expectAllOnce(b)
 }
 
-// Release 3 makes no offer, and takes none.
 func TestSealedRecordsAlsoComeBlockByBlock(t *testing.T) {
 	t.Parallel()
 	p, a, b := plantWithASealedFile(t)

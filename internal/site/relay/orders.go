@@ -93,8 +93,8 @@ func (a *Agent) recallWithdrawals() {
 	}
 }
 
-// nameTwins repeats the plant's rollbacks for each version that a new plan brings with their files. Nodes of release 3 go by
-// names, and so does an HQ that has lost the version which the plant named.
+// nameTwins repeats the plant's rollbacks for each version that a new plan brings with their files. An HQ that has lost
+// the version which the plant named goes by names.
 func (a *Agent) nameTwins() {
 	p := a.memory.Plan
 	for _, o := range a.memory.Orders {

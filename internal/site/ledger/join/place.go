@@ -208,7 +208,7 @@ func follow(sent part.Entry, dated bool, p *Part, known []part.Entry) (placed Pl
 		for _, id := range append(slices.Clip(e.After), e.Original().ID) {
 			latest[id.Origin] = max(latest[id.Origin], id.Number)
 		}
-		// An agent of release 3 orders labels by this, and so does the list of a part's labels.
+		// The list of a part's labels is ordered by this.
 		sent.Received = max(sent.Received, e.Received+1)
 	}
 	for _, origin := range slices.Sorted(maps.Keys(latest)) {
