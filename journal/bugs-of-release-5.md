@@ -54,8 +54,8 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | admitted 27 | 3 | [Lines served a version with no evidence of their own](bugs/line-without-a-shadow-serves-untried.md) | fixed |
 | admitted 28 | 3 | Eight points on one line: [the gate's leads](the-gates-leads.md#still-open) | open: a fix would miss the target for speed |
 | admitted 29 | 3 | Missed [targets of the gate](../docs/gate-figures.md): no entry | open: three are still missed, and the fourth is a limit |
-| admitted 30 | 3 | An agent from an image: [the gate's leads](the-gates-leads.md#still-open) | open: nothing was tried |
-| admitted 31 | 3 | Agents that are apart: [the gate's leads](the-gates-leads.md#still-open) | open: one fix failed |
+| admitted 30 | 3 | [An agent that was put back from an image showed HQ single labels](bugs/agent-from-an-image-shows-single-labels.md) | narrowed: no node remembers the later totals (a known issue) |
+| admitted 31 | 3 | [Agents that could not hear each other showed HQ single labels](bugs/agents-that-are-apart-show-single-labels.md) | narrowed: the other dies before this one hears of it (a known issue) |
 | admitted 33 | 3 | [`rollback --to` exited 0 although lines did not get that version](bugs/rollback-to-exits-0.md) | fixed |
 | admitted 34 | 3 | Two seconds of marks: [the gate's leads](the-gates-leads.md#still-open) | open: one fix failed |
 
@@ -155,7 +155,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | admitted 9 | 1 | [An acknowledged label never counted if it came while its node was down](bugs/label-before-its-node-never-counts.md) | narrowed: a run that no agent heard |
 | operator 9 | 2 | [A plant that went on with one agent took no more rollouts](bugs/revoked-agent-is-awaited.md) | fixed |
 | admitted 15 | 2 | [A plant took no new version once one agent was dead and the other had restarted](bugs/lone-restart-stops-rollouts.md) | fixed |
-| admitted 18 | 2 | A day's rebuild of the index: [a new agent copies the counts](copying-the-counts.md) | open: nothing was built |
+| admitted 18 | 2 | [A plant that counted all its records again stopped no bad version](bugs/rebuild-leaves-the-gate-blind.md) | narrowed: its waves wait, and HQ gets no counts (a known issue) |
 | records 13 | 3 | [An export or backup replaced a file that appeared while it ran](bugs/export-replaces-a-file.md) | fixed |
 | clients 18 | 3 | [A new agent called a line with a failed challenge `ok`](bugs/new-agent-ends-a-lines-alarm.md) | fixed |
 | regressions 1 | 3 | [A first tray through four cameras counts three times over](bugs/first-tray-counts-three-times.md) | limit: [a counter leaves the same records](binding-labels.md#what-stays-impossible) |

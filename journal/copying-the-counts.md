@@ -43,3 +43,4 @@ A restore over damaged records named a gap for a moment, since the counting had 
 A plant with no sound index and no backup still counts everything. So does the first agent to be upgraded from release 3, which has at most 8.6 days, while the other feeds the gate.
 That is a known issue and no limit: counting first from the start of the oldest running rollout is untried, and would need the old parts kept from pushing out the new.
 A second reading found two more obstacles, and nothing was built. A line's test for counters depends on the order of its verdicts, so old blocks among live ones could split sound parts. And the watch of a promoted version needs its whole time, so only a running rollout would gain.
+The new parts now get [a count of their own](bugs/rebuild-leaves-the-gate-blind.md), which can only stop a version.

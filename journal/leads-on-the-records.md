@@ -9,7 +9,7 @@ Testing models left these leads from reading. Another model settled them, in tes
 | A retired line's lost image makes every backup exit 3 for good | It exits 3 rightly, since the line gets its references back when it returns. Removing the reference or adding the image again ends that, also while the line is retired. `TestALostImageOfARetiredLineCanBeRemovedOrAddedAgain` passed on the unchanged code |
 | Seed 83 loses labels | They were stored. It showed [another bug](bugs/label-without-its-record-stands-against-nothing.md) |
 | The upgrade guide names the wrong sign to wait for | By reading: the step is gone, since an upgrade from release 4 rebuilds no index |
-| A case that fills both agents' disks timed out in its set-up, perhaps for lost records | On real processes it timed out in three runs of three, on a busy machine. It needs 560 MiB of records in 130 s. Beside eight busy loops, its cameras got 410,600 verdicts, and the agent's records grew steadily to 325 MiB. That is 830 bytes for each id of 810 random bytes, so the parts came too slowly. We did not compare that rate with release 4's |
+| A case that fills both agents' disks timed out in its set-up, perhaps for lost records | On real processes it timed out in three runs of three, on a busy machine. It needs 560 MiB of records in 130 s. Beside eight busy loops, its cameras got 410,600 verdicts, and the agent's records grew steadily to 325 MiB. That is 830 bytes for each id of 810 random bytes, so the parts came too slowly. On three quiet cores the unchanged case passes: the first pass outlives the deletion for room |
 
 ## Shown and fixed
 

@@ -45,7 +45,7 @@ An exact fix keeps each label back until all nodes have reported past its arriva
 **Agents that are apart.** I let no total of a joined hour leave while the other agent was unheard. The bug's test passed, and `TestEachTotalAfterALostRecordAddsABatchOfLaterParts` failed: 30 of 70 labels left.
 With one agent dead, HQ's watch would get no label that took over three hours. An agent cannot tell a dead peer from one that is apart, so I took it back.
 
-**An agent from an image.** Nothing was tried. In its test the nodes and the other agent have lost their disks too, so only HQ could know, and it would have to commit every total before it answers.
+**An agent from an image.** [The nodes now tell it](bugs/agent-from-an-image-shows-single-labels.md). In its test the nodes and the other agent have lost their disks too, so only HQ could know, and it would have to commit every total before it answers.
 
 **Eight points on one line.** A labelled defect of an equal version gives about 0.06 nats against such a loss. So any test needs about 75 of them on average to reach odds of 100 to 1, against ten today.
 That is five hours on a line with 0.01% defects, before the labels' delay, and the last of 600 lines takes far longer: [17 hours](open-gate.md) in a trial, against a target of 200 minutes. No test can meet both. I did not run that trial again.

@@ -95,7 +95,7 @@ The costs: a label leaves up to a second later, at the ledger's next tick. While
 ## What stays impossible
 
 An agent that cannot hear the other cannot tell whether that is dead. So it must let an hour's rests out, or HQ would hear nothing of a plant with few labels for as long as an agent is lost.
-If the other is alive, has a label that this one lacks, and has told it with its five minutes, the hour's total and the sum of its stretches can differ by just such labels. Neither agent can know.
+If the other is alive, has a label that this one lacks, and has told it with its five minutes, the hour's total and the sum of its stretches can differ by just such labels. Neither agent can know by itself, so [HQ now tells them](bugs/agents-that-are-apart-show-single-labels.md).
 
 ## A lost record
 
@@ -124,7 +124,7 @@ The cost: if every agent is new, late labels of stretches before that reach HQ o
 
 A disk that is put back from an image looks like a restart. A checking model showed on the link that one such agent told another ten while the other was down. So until an agent has copied the other, its record begins at its start.
 
-Two cases stay open. If no other agent has the later totals, beginning the record for good at every start would help, but would hide late labels after each power cut. Having the nodes remember how far an agent's record had come is untried. That is a known issue.
+Two cases stay open. If no other agent has the later totals, beginning the record for good at every start would help, but would hide late labels after each power cut. So [the nodes remember](bugs/agent-from-an-image-shows-single-labels.md) how far an agent's record had come.
 And, by reading, a restored machine whose clock is behind takes the backup's last parts for later ones, if every node has restarted too, so that nothing shows the error.
 
 ## A test that cut too early

@@ -40,6 +40,7 @@ Each check was seen to fail, on seeds 1 to 4:
 | Taken out | The check that failed | Seeds |
 |---|---|---|
 | A crash leaves a gap | Traces | 1 of 4 |
+| A trace names the damage that it is the first to meet | A last trace, which accepts no earlier gap as an excuse | 4 |
 | Labels are partial beside a silent agent | Finds | 4 |
 | The feed is partial after damage | The feed | 1 |
 | An unknown cursor leads to the oldest record | A reader with a cursor | 4 |

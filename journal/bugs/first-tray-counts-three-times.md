@@ -13,3 +13,5 @@ Later records do not tell either: new ids follow a tray, and also a counter whos
 **Test.** `TestACounterInItsFifthLapCountsEachVerdictAsAPart` asserts the other reading of such records. In the fourth lap the count is 310, since the 30 ids that show the counter are split only when they come again.
 
 **Cost.** None, since nothing changed.
+
+**A second model's review,** by reading, found no way out either. Only the tray obeys the rule for ids, so one could count 100 and still refuse bare labels. But on a counter's line that joins four parts into one, whose rejects then hide each other's missed defects from the gate. Counting 310 misleads it about one tray only, since the next new id teaches the line its four views. A verdict's node tells nothing, because cameras share nodes and change them.
