@@ -114,10 +114,14 @@ func (e *exchange) request(ctx context.Context, frame *Frame) ([][]byte, error) 
 func (e *exchange) views(frame *Frame) (views []View) {
 	for _, in := range e.inputs {
 		sent := e.sentFor(in, frame)
-		if !in.isPicture(sent.Tensor) {
+		size, isFrame := sent.Size(), in.isPicture(sent.Tensor)
+		if !isFrame && in.recipe != nil {
+			size, isFrame = in.recipe.FittingFrame(sent.Tensor)
+		}
+		if !isFrame {
 			continue
 		}
-		view := View{Crop: in.recipe.Crop, Tags: e.tags, Frame: sent.Size(), Stated: len(in.recipe.Frames) > 0}
+		view := View{Crop: in.recipe.Crop, Tags: e.tags, Frame: size, Stated: len(in.recipe.Frames) > 0}
 		if len(e.inputs) > 1 {
 			view.Input = in.Name
 		}

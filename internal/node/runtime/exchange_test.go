@@ -56,6 +56,19 @@ func TestSeveralInputsAreMatchedByName(t *testing.T) {
 	}
 }
 
+func TestARawFrameOfTheModelsOwnSizeCountsAmongTheLinesSizes(t *testing.T) {
+	for recipe, want := range map[string]int{
+		`"resize": true`: 1, `"crop": {"x": 1, "y": 1, "width": 3, "height": 2}`: 0, `"resize": true, "frame": {"width": 6, "height": 4}`: 0,
+	} {
+		e := childOf(t, oneNumber, `"reject_above": 0`).on(node)
+		e.inputs = []input{strictInputOf(t, `"datatype": "UINT8", "shape": [1, 1, 2, 3], "image": {"layout": "NCHW", "colors": "gray", `+recipe+"}")}
+		views := e.views(NewFrame(oip.Tensor{Datatype: "UINT8", Shape: []int64{2, 3}, Data: make([]byte, 6)}))
+		if len(views) != want || want > 0 && views[0].Frame.String() != "(3,2)" {
+			t.Errorf("with %s, the views are %+v", recipe, views)
+		}
+	}
+}
+
 func TestFramesThatARecipeCannotUseAreRefusedWithTheirCause(t *testing.T) {
 	raw := func(datatype string, shape ...int64) oip.Tensor {
 		size := oip.ElementSize(datatype)

@@ -189,6 +189,13 @@ func (r *Recipe) TakesRaw(t oip.Tensor) bool {
 	return ok && !isList && r.Decoder != Go
 }
 
+// FittingFrame returns the size of a tensor that fits the model as it is, and may as well be a gray camera's own frame.
+// One that has been cropped, or has colors in no stated order, is the station's work.
+func (r *Recipe) FittingFrame(t oip.Tensor) (image.Point, bool) {
+	size, channels, _ := rawShape(t)
+	return size, r.TakesRaw(t) && channels == 1 && r.Crop.Empty() && (len(r.Frames) == 0 || slices.Contains(r.Frames, size))
+}
+
 func (r *Recipe) rawPixels(t oip.Tensor) (decoded, error) {
 	size, channels, _ := rawShape(t)
 	if err := checkSize(size.X, size.Y); err != nil {
