@@ -238,6 +238,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A backup left out a damaged master image and exited 0](bugs/backup-omits-a-damaged-image.md) | fixed |
 | [A camera far down the belt is marked until the line is accepted](bugs/downstream-camera-is-marked.md) | limit: [it looks like a lost region](../docs/limits.md#cameras-models-and-runners) |
 | [A camera was marked for ever if its node learned after its peer](bugs/later-camera-is-marked-for-ever.md) | fixed |
+| [A camera whose region had the model's own size lost it unnoticed](bugs/region-of-the-models-size-is-lost-unseen.md) | fixed |
 | [A challenge on an idle line passed although the bad part's last run was missed](bugs/challenge-on-an-idle-line-passes-a-miss.md) | fixed |
 | [A changeover waited 20 s for a peer that had died in the first load](bugs/changeover-waits-for-a-dead-peer.md) | fixed |
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
@@ -397,6 +398,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [Undoing one plant's rollback freed another plant's hold](bugs/republishing-frees-another-plants-hold.md) | fixed |
 | [Upgrading the second agent brought back removed references](bugs/upgrade-brings-back-removed-references.md) | fixed |
 | [Wall clocks ordered imports and removals, and two restores brought removed references back](bugs/clocks-order-references.md) | narrowed: no machine hears of both edits |
+| [Where ids came round within ten minutes, parts got each other's pictures and labels](bugs/laps-share-a-picture-and-a-label.md) | fixed |
 | [With `--defective '*'`, a second header was a label](bugs/second-header-under-any-word.md) | fixed |
 | [With HQ's clock eight days ahead, one admin turned `two_people` off](bugs/fast-clock-ends-two-people.md) | fixed |
 | [Without `email_verified`, a revoked person kept their session under an earlier address](bugs/unverified-account-outlives-its-revocation.md) | fixed |

@@ -35,8 +35,6 @@ const (
 	restFactor = 9
 	// tidyEvery is how soon the hold gives way when something else fills the disk.
 	tidyEvery = time.Second
-	// samePart is how far a view's time may be from its part's, as for a label.
-	samePart = 10 * time.Minute
 )
 
 // Hold is one node's held images.
@@ -220,7 +218,7 @@ func (h *Hold) find(parts []reference.Part) (map[int][]file, error) {
 	found := map[int][]file{}
 	for _, f := range h.files {
 		for _, i := range places[f.ID] {
-			if f.Model == parts[i].Model && f.Judged.Sub(parts[i].Judged).Abs() <= samePart {
+			if f.Model == parts[i].Model && part.Same(f.Judged, parts[i].Judged, parts[i].Alone) {
 				found[i] = append(found[i], f)
 			}
 		}

@@ -169,6 +169,11 @@ func (f *File) chooseColumns() error {
 			return err
 		}
 	}
+	return f.checkLeftOut(open)
+}
+
+// checkLeftOut asks about the other columns, if one may be for a field that the mapping leaves open.
+func (f *File) checkLeftOut(open []Field) error {
 	missing := func(field Field) bool { _, has := f.columns[field]; return !has && slices.Contains(open, field) }
 	doubts := [4]error{2: f.checkNoTrace()}
 	if missing(Line) {

@@ -12,6 +12,8 @@ type Finding struct {
 	ID     string
 	Judged time.Time
 	Model  fleet.ModelName
+	// Alone says that the id comes round within Rest, so its verdicts at other times are of other parts.
+	Alone bool
 	// Rejected says that some version of the model rejected the part, and RejectedElsewhere that one of another model did.
 	Rejected, RejectedElsewhere bool
 	// Views counts the part's verdicts, of all models. OnlyViews says that nothing else has changed since its last finding.
@@ -30,4 +32,9 @@ type Finding struct {
 	History string
 	// Received is when an agent took the newest of them.
 	Received time.Time
+}
+
+// Same reports whether two verdicts for one id can be views of one part. Alone is as in Finding.
+func Same(a, b time.Time, alone bool) bool {
+	return a.UnixMilli() == b.UnixMilli() || !alone && a.Sub(b).Abs() <= Rest
 }

@@ -21,6 +21,8 @@ type Part struct {
 	ID     string          `json:"id"`
 	Judged time.Time       `json:"judged"`
 	Model  fleet.ModelName `json:"model,omitempty"`
+	// Alone is as in part.Finding. A node of release 4 ignores it.
+	Alone bool `json:"alone,omitempty"`
 }
 
 // Parts is a list of them.

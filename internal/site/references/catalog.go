@@ -306,9 +306,9 @@ func (c *catalog) names() []string { return slices.Sorted(maps.Keys(c.lines)) }
 
 // ofPart returns those of an id's entries that are of the part which was judged then. Each agent dates a part by the view
 // that reached it first.
-func (l *line) ofPart(keys []reference.Key, judged time.Time) (found []entry) {
+func (l *line) ofPart(keys []reference.Key, judged time.Time, alone bool) (found []entry) {
 	for _, key := range keys {
-		if e := l.entries[key]; e != nil && e.value.Time.Sub(judged).Abs() < part.Rest {
+		if e := l.entries[key]; e != nil && part.Same(e.value.Time, judged, alone || e.value.Alone) {
 			found = append(found, e.value)
 		}
 	}
@@ -316,8 +316,8 @@ func (l *line) ofPart(keys []reference.Key, judged time.Time) (found []entry) {
 }
 
 // wasRemoved reports whether a person has removed a live part.
-func (l *line) wasRemoved(id string, judged time.Time) bool {
-	return slices.ContainsFunc(l.ofPart(l.removed[id], judged), func(e entry) bool { return e.Removed })
+func (l *line) wasRemoved(f part.Finding) bool {
+	return slices.ContainsFunc(l.ofPart(l.removed[f.ID], f.Judged, f.Alone), func(e entry) bool { return e.Removed })
 }
 
 // kept returns the line's entries that are not removed, in no order.

@@ -95,10 +95,10 @@ func (lib *Library) Labelled(id fleet.LineID, f part.Finding) {
 // relabel reports whether the catalog has the part, or a person has removed it, and brings it up to date. It needs lib.mu.
 func (lib *Library) relabel(name string, f part.Finding) bool {
 	l := lib.catalog.line(name)
-	if l.wasRemoved(f.ID, f.Judged) {
+	if l.wasRemoved(f) {
 		return true
 	}
-	known := l.ofPart(l.collected[f.ID], f.Judged)
+	known := l.ofPart(l.collected[f.ID], f.Judged, f.Alone)
 	for _, e := range known {
 		lib.catalog.merge(change{Line: name, Entry: new(e.labelled(f))})
 	}
@@ -108,6 +108,7 @@ func (lib *Library) relabel(name string, f part.Finding) bool {
 func (e entry) labelled(f part.Finding) entry {
 	e.Defective, e.Class, e.Confirmed, e.Disputed, e.Labels = f.Defective, f.Class, f.Confirmed, f.Disputed, f.Labels
 	e.History = f.History
+	e.Disputed = e.Disputed || f.Alone && !e.Alone // its image may be of any part with the id
 	return e
 }
 
@@ -189,9 +190,10 @@ func (lib *Library) findViews(ctx context.Context, p *plan.Plan, name string, pa
 			all = all && planned.Nodes[i].Maintenance
 			continue
 		}
-		for place, views := range holding.Views {
-			for _, held := range views {
-				if old, found := best[place]; !found || showsMore(held, old.Held) {
+		for place, asked := range parts.Parts {
+			for _, held := range holding.Views[place] {
+				old, found := best[place]
+				if part.Same(held.Judged, asked.Judged, asked.Alone) && (!found || showsMore(held, old.Held)) {
 					best[place] = view{held, addrs[planned.Nodes[i].ID]}
 				}
 			}
@@ -209,7 +211,7 @@ func showsMore(a, b reference.Held) bool {
 func (lib *Library) collectLine(ctx context.Context, p *plan.Plan, name string, due []*want) map[string][]reference.Part {
 	var parts reference.Parts
 	for _, w := range due {
-		parts.Parts = append(parts.Parts, reference.Part{ID: w.ID, Judged: w.Judged, Model: w.Model})
+		parts.Parts = append(parts.Parts, reference.Part{ID: w.ID, Judged: w.Judged, Model: w.Model, Alone: w.Alone})
 	}
 	views, allAnswered := lib.findViews(ctx, p, name, parts)
 	taken, failed := map[string][]reference.Part{}, map[string]bool{}
@@ -256,7 +258,7 @@ func (lib *Library) take(ctx context.Context, p *plan.Plan, name string, w *want
 	}
 	e := entry{Epoch: p.Epoch, Tags: tagsOf(p, name)}.describing(w.ID, frame, encoded)
 	e.Origin, e.Time, e.CaughtBy, e.MissedBy = reference.Collected, w.Judged, v.CaughtBy, v.MissedBy
-	e.JudgedBy = v.JudgedBy
+	e.JudgedBy, e.Alone = v.JudgedBy, w.Alone
 	replayed := lib.hasImported(name, frame)
 	lib.adding.RLock()
 	defer lib.adding.RUnlock()

@@ -29,8 +29,9 @@ type entry struct {
 	Edited int64 `json:"edited,omitempty"`
 	// Renewed is the timestamp of the last removal that an import has followed. No class from before that counts.
 	Renewed int64 `json:"renewed,omitempty"`
-	// History is its Finding's.
+	// History and Alone are its Finding's.
 	History string `json:"history,omitempty"`
+	Alone   bool   `json:"alone,omitempty"`
 	// FalseRejects is how many of the line's rejects had lately been labelled good, for every hundred labelled defective.
 	FalseRejects int64 `json:"false_rejects,omitempty"`
 	// Disputed keeps a collected part out of every set, because its labels disagree.
@@ -132,7 +133,7 @@ func (e entry) supersedes(other entry) bool {
 	order := cmp.Or(cmp.Compare(e.Edits, other.Edits), compareBool(e.Removed, other.Removed),
 		cmp.Compare(e.Labels, other.Labels), compareBool(e.Disputed, other.Disputed),
 		// A copy that release 3 has stored lacks these.
-		cmp.Compare(e.JudgedBy, other.JudgedBy), cmp.Compare(e.History, other.History))
+		cmp.Compare(e.JudgedBy, other.JudgedBy), cmp.Compare(e.History, other.History), compareBool(e.Alone, other.Alone))
 	if order != 0 {
 		return order > 0
 	}

@@ -16,7 +16,7 @@ func (lib *Library) Findings(track fleet.TrackID, id string) (found []part.Findi
 	l := lib.catalog.line(shortName(track))
 	for _, key := range l.collected[id] {
 		e := l.entries[key].value
-		found = append(found, part.Finding{ID: id, Model: track.Model, Judged: e.Time, Defective: e.Defective, Class: e.Class, Labels: e.Labels, History: e.History})
+		found = append(found, part.Finding{ID: id, Model: track.Model, Judged: e.Time, Alone: e.Alone, Defective: e.Defective, Class: e.Class, Labels: e.Labels, History: e.History})
 	}
 	return found
 }
@@ -28,7 +28,7 @@ func (lib *Library) LabelledLate(line fleet.LineID, f part.Finding) {
 	name := shortName(fleet.TrackID{Line: line, Model: f.Model})
 	lib.relabel(name, f)
 	l := lib.catalog.line(name)
-	for _, e := range l.ofPart(l.collected[f.ID], f.Judged) {
+	for _, e := range l.ofPart(l.collected[f.ID], f.Judged, f.Alone) {
 		lib.late = append(lib.late, change{Line: name, Entry: &e})
 	}
 }

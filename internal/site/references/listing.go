@@ -239,7 +239,7 @@ func (lib *Library) FrameOfPart(ctx context.Context, lineName string, wanted ref
 		lib.mu.Lock()
 		defer lib.mu.Unlock()
 		l := lib.catalog.line(name)
-		if entries := l.ofPart(l.collected[wanted.ID], wanted.Judged); len(entries) > 0 {
+		if entries := l.ofPart(l.collected[wanted.ID], wanted.Judged, wanted.Alone); len(entries) > 0 && (entries[0].Alone || !wanted.Alone) {
 			return entries[0].Key, true
 		}
 		return key, false

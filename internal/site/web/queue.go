@@ -119,7 +119,7 @@ func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 		}
 		page.Here, page.Skip = "/queue?"+place(v, "").Encode(), "/queue?"+place(v, markOf(page.Queued)).Encode()
 		// A part without a picture can still be inspected in the hand.
-		frame, _ := p.References.FrameOfPart(v.Context(), page.Line, shown)
+		frame, _ := p.frameOf(v, shown)
 		page.Pictures = picturesOf(frame, "/queue/picture?"+naming(url.Values{}, page.Queued).Encode()+"&")
 	}
 	return ui.Page{Template: "queue", Title: "Label queue", Section: "Labels", Data: page}, nil
@@ -174,9 +174,17 @@ func (p *pages) partPicture(w http.ResponseWriter, v *ui.Visit) error {
 	if err != nil {
 		return err
 	}
-	frame, err := p.References.FrameOfPart(v.Context(), v.FormValue("line"), shown)
+	frame, err := p.frameOf(v, shown)
 	if err != nil {
 		return err
 	}
 	return servePicture(w, v, frame)
+}
+
+func (p *pages) frameOf(v *ui.Visit, shown reference.Part) (_ reference.Frame, err error) {
+	line := v.FormValue("line")
+	if shown.Alone, err = p.Ledger.Alone(v.Context(), line, &part.Record{ID: shown.ID, Time: shown.Judged, Model: shown.Model}); err != nil {
+		return nil, err
+	}
+	return p.References.FrameOfPart(v.Context(), line, shown)
 }

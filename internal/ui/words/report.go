@@ -152,7 +152,7 @@ func Grounds(r api.Report, when func(time.Time) string) (sentences []string) {
 	case r.Decision.Evidence != nil:
 		sentences = append(sentences, TwoCounts)
 	case len(r.Proofs) > 0:
-		sentences = append(sentences, "Plants stop sending a version's totals at its rollback, so HQ's figures over time may lack these labels.")
+		sentences = append(sentences, "A plant's totals follow its proof, so HQ's figures over time may lack these labels.")
 	case r.Decision.By != api.ByGate && automatic(r):
 		sentences = append(sentences, fmt.Sprintf("The counts on which %s decided have not reached HQ: kestrel plant status has them there.", plantOf(r.Decision.By)))
 	default:

@@ -30,7 +30,7 @@ func (c Change) Finding() (_ part.Finding, news bool) {
 func (p Part) finding(id string) (_ part.Finding, labelled bool) {
 	first, second := p.outcomes()
 	f := part.Finding{
-		ID: id, Judged: p.Judged(), Rejected: p.rejected(), RejectedElsewhere: p.rejectedElsewhere, Unattributed: p.unattributed,
+		ID: id, Judged: p.Judged(), Alone: p.alone, Rejected: p.rejected(), RejectedElsewhere: p.rejectedElsewhere, Unattributed: p.unattributed,
 		Views: p.Views + p.viewsElsewhere, Defective: first.defective, Class: first.class, Labels: len(p.labels) + p.dropped,
 		Confirmed: first.settled() && second.settled() && second.defective == first.defective,
 	}
@@ -69,7 +69,9 @@ func (l *Line) FindingOn(r *part.Record) (own part.Finding, defective bool, _ er
 // returns what that part's labels say then. The Part is zero if the label is not surely for one of them.
 func (l *Line) Recall(sent part.Entry, last []part.Finding, nextID func() part.EntryID) (Placed, part.Finding) {
 	judged := sent.JudgedMilli()
-	last = slices.DeleteFunc(last, func(f part.Finding) bool { return judged != 0 && apart(judged, f.Judged.UnixMilli()) > rest })
+	last = slices.DeleteFunc(last, func(f part.Finding) bool {
+		return (judged != 0 || f.Alone) && !part.Same(sent.Judged, f.Judged, f.Alone)
+	})
 	if len(last) != 1 || judged != last[0].Judged.UnixMilli() && (l.Behind || judged == 0 && l.Reuses) {
 		return Placed{}, part.Finding{}
 	}
@@ -92,7 +94,7 @@ func (l *Line) Recall(sent part.Entry, last []part.Finding, nextID func() part.E
 
 // Replay is Recall for an entry that an agent has tied to its part already. It reports whether the entry is news to a finding.
 func Replay(e part.Entry, last []part.Finding) (_ part.Finding, news bool) {
-	last = slices.DeleteFunc(last, func(f part.Finding) bool { return apart(e.JudgedMilli(), f.Judged.UnixMilli()) > rest })
+	last = slices.DeleteFunc(last, func(f part.Finding) bool { return !part.Same(e.Judged, f.Judged, f.Alone) })
 	if len(last) != 1 || e.Binds != nil || e.Match != part.Exact && e.Match != part.Inferred {
 		return part.Finding{}, false
 	}
@@ -118,6 +120,6 @@ func recalled(f part.Finding) (p Part) {
 	if json.Unmarshal([]byte(f.History), &p.labels) != nil {
 		p.labels = []part.Entry{{Label: part.Label{Part: f.ID, Judged: f.Judged, Defective: f.Defective, Class: f.Class}}}
 	}
-	p.dropped = f.Labels - len(p.labels)
+	p.dropped, p.alone = f.Labels-len(p.labels), f.Alone
 	return p
 }

@@ -54,7 +54,7 @@ func (p *Part) shareOf(model fleet.ModelName, id string) Part {
 	if !shared && !slices.ContainsFunc(p.labels, func(e part.Entry) bool { return e.Model != "" }) {
 		return *p
 	}
-	var share Part
+	share := Part{alone: p.alone}
 	for _, view := range p.verdicts {
 		if view.model == model {
 			share.add(view, id)

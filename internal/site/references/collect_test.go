@@ -1,0 +1,57 @@
+package references
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
+	"kestrel/internal/plan"
+	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/reference"
+	"kestrel/internal/rpc"
+)
+
+// The node answers with every lap's image, as one of release 4 does.
+func TestEachLapOfAnIDHasItsOwnImageAndLabel(t *testing.T) {
+	const node = "p01/l01/n1"
+	var laps []reference.Held
+	images := map[plan.Digest][]byte{}
+	for minute, content := range []string{"good", "crack"} {
+		encoded := reference.Frame{picture("", content)}.Encode()
+		held := reference.Held{Part: reference.Part{ID: "17", Judged: time.Unix(int64(60+60*minute), 0), Alone: true}, CaughtBy: "v1"}
+		held.Image = entry{}.describing("17", reference.Frame{picture("", content)}, encoded).Image
+		laps, images[held.Image] = append(laps, held), encoded
+	}
+	mux := http.NewServeMux()
+	mux.Handle(reference.PathHeld, rpc.Handle(func(context.Context, pki.Name, reference.Parts) (reference.Holding, error) {
+		return reference.Holding{Views: map[int][]reference.Held{0: laps}}, nil
+	}))
+	mux.Handle(reference.PathImage+"{image}", reference.ServeImage(func(image plan.Digest) ([]byte, error) { return images[image], nil }))
+	server := httptest.NewTLSServer(mux)
+	defer server.Close()
+	a, _ := twoAgents(t)
+	p := testPlan()
+	p.Lines[0].Nodes = []fleet.Node{{ID: node}}
+	a.SetPlan(p)
+	a.NodeAddrs = func() map[fleet.NodeID]string { return map[fleet.NodeID]string{node: server.Listener.Addr().String()} }
+
+	for i, lap := range laps {
+		if frame, err := a.FrameOfPart(t.Context(), "l01", lap.Part); err != nil || string(frame.Encode()) != string(images[lap.Image]) {
+			t.Errorf("lap %d has the picture %q, %v", i, frame.Encode(), err)
+		}
+		a.Labelled(lineID, part.Finding{ID: lap.ID, Judged: lap.Judged, Alone: true, Rejected: true, Defective: i == 1, Labels: 1})
+		a.collect(t.Context(), p)
+	}
+	got := map[plan.Digest]bool{}
+	for _, e := range a.catalog.line("l01").kept() {
+		got[e.Image] = e.Defective && !e.Disputed
+	}
+	if !maps.Equal(got, map[plan.Digest]bool{laps[0].Image: false, laps[1].Image: true}) {
+		t.Errorf("the references are %v", got)
+	}
+}
