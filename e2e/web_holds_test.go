@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"errors"
 	"net/http"
 	"net/url"
@@ -40,6 +41,49 @@ func TestControlRoomLiftsAHold(t *testing.T) {
 		t.Errorf("the lifts are %+v", lifts)
 	}
 	r.awaitServing("p01/l01", "v2")
+}
+
+func TestTheWaiverOfALaterWaveNamesAnEarlierPlantsHoldAndEndsItInThePersonsName(t *testing.T) {
+	r, b := productLab(t)
+	must(t, r.cameras.stop()) // or the alarm might come before the first waiver
+	r.publish("v2", runtime.Sim{Recall: 1, FalseRejectRate: 0.5})
+	r.start("v2", "waves: [{on: p01}, {on: p02}]\n"+heldGate)
+	r.advance("v2")
+	line := r.product("inspect", nil)
+	send := func(parts int) {
+		for range parts {
+			r.await(func() error {
+				v, err := line.Judge(t.Context(), rand.Text(), oip.Bytes([]byte("G"+rand.Text())))
+				if err == nil && v.Version != "v2" {
+					return errors.New("v2 does not serve")
+				}
+				return err
+			})
+		}
+	}
+	send(2)
+	r.awaitRollout("v2", api.Running, 2)
+	r.await(func() error {
+		send(50)
+		if len(r.entries(api.ActionHold)) == 0 {
+			return errors.New("no alarm holds v2")
+		}
+		return nil
+	})
+
+	room := b.signIn(r.webLink())
+	b.open(room + "/rollouts/v2/advance?wave=2")
+	b.sees(".held", "Held on p01")
+	b.confirms("Waive the gate of wave 2 of v2?", "we want it stricter")
+	r.await(func() error {
+		if len(r.entries(api.ActionLiftHold)) == 0 {
+			return errors.New("the hold stands")
+		}
+		return nil
+	})
+	if lift := r.entries(api.ActionLiftHold)[0]; lift.By == api.ByGate {
+		t.Errorf("the history has %+v", lift)
+	}
 }
 
 func (r *rig) awaitAnyHold() {

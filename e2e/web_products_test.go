@@ -203,7 +203,9 @@ func TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof(t *testing.T)
 	r.heal("p01")
 	r.awaitRollout("weak", api.RolledBack, 1)
 	b := newBrowser(t)
-	b.reloadsUntil(b.signIn(r.webLink())+"/rollbacks/weak/report", "#grounds", "labelled defects", "may lack these labels")
+	report := b.signIn(r.webLink()) + "/rollbacks/weak/report"
+	b.reloadsUntil(report, "#grounds", "labelled defects", "may lack these labels")
+	b.reloadsUntil(report, "#stage-promoted .chart:has(svg)", "Recall")
 }
 
 func TestAPlantsPagesShowThatItsLineWaitsForLabelsAfterAPromotion(t *testing.T) {
