@@ -74,3 +74,17 @@ func TestThePlantsNamesAreNoticedInAnyColumnRowAndSpelling(t *testing.T) {
 	gives(t, "part,place,result\nA-1,P01,NOK\nA-2,p01,OK\n", options, "A-1 defective, A-2 good")
 	gives(t, "part,shift,result\nA-1,2,NOK\nA-2,3,OK\n", options, "A-1 defective, A-2 good")
 }
+
+func TestARowThatASeparatorHasShiftedIsRefusedAlsoIfItsLastCellIsEmpty(t *testing.T) {
+	const header = "part,depth,defective,class\n"
+	gives(t, header+"A-1,3,0,\nA-2,2,0,1,\n", Options{}, "f.csv:3: the row has 5 cells.*")
+	gives(t, header+"A-1,3,0,,\nA-2,2,1,crack,\n", Options{}, "A-1 good, A-2 defective.*")
+	gives(t, header+"A-1,3,0\nA-2,2,1,,\n", Options{}, "A-1 good, A-2 defective")
+	gives(t, "part,defective,class\nA-1,0\nA-2,1,crack,\n", Options{}, "A-1 good, A-2 defective.*")
+}
+
+func TestACorrectionOrSecondLookWithAClassFollowsItsLabel(t *testing.T) {
+	for _, column := range []string{"correction", "second look"} {
+		gives(t, "part,result,class,"+column+"\nA-1,OK,,\nA-2,OK,,\nA-2,NOK,pit,yes\n", Options{}, "A-1 good, A-2 good, A-2 defective.*")
+	}
+}

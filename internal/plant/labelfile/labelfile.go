@@ -67,6 +67,8 @@ type File struct {
 	contents []contents
 	rows     int
 	kinds    map[rowKind]bool
+	// narrowest is the fewest cells in a row.
+	narrowest int
 	// traced says that the header is that of a trace or a queue, which spell some ids out.
 	traced bool
 	// hashIDs says that the rows begin with ids, of which some begin with #.
@@ -231,9 +233,7 @@ func (f *File) check() (at int, _ error) {
 		return f.body.at, f.askColumn(Part, append(f.unused(f.mayHoldIDs), f.columns[Part]),
 			"the column %s has %s in %d rows, so it seems to name the type of part", f.quote(f.columns[Part]), prose.Count(len(f.first), "id"), rows)
 	}
-	if _, ok := f.columns[Model]; ok {
-		f.keepPartsInOrder()
-	}
+	f.keepPartsInOrder()
 	return clashAt, clash
 }
 
@@ -245,7 +245,7 @@ func (f *File) contradiction(row Row, opposite int) error {
 	return ask([]Answer{answer(Judged.Flag(), tracedTime, "the line reuses its ids, and each row is another part")}, "%v", err)
 }
 
-// keepPartsInOrder sends all of a part's rows ahead if one goes, since a correction of the whole part replaces the models' earlier labels.
+// keepPartsInOrder sends all of a part's rows ahead if one goes, since a correction or a second look must follow the earlier labels.
 func (f *File) keepPartsInOrder() {
 	early := map[string]bool{}
 	for _, row := range f.ahead {

@@ -31,8 +31,20 @@ func (f *File) plain(cells []string, field Field) string {
 	return text
 }
 
+// mayBeShifted reports whether a separator within a cell may have moved the others. Empty surplus cells are harmless if every
+// row has them, or if no free text comes before the part or result, or nothing after them.
+func (f *File) mayBeShifted(cells []string) bool {
+	if len(cells) <= len(f.header) {
+		return false
+	}
+	last := max(f.columns[Part], f.columns[Result])
+	inspector, named := f.columns[Inspector]
+	return !blank(cells[len(f.header):]) || len(cells) > f.narrowest && !blank(cells[last+1:]) &&
+		(named && inspector < last || len(f.unused(func(i int) bool { return i < last })) > 0)
+}
+
 func (f *File) readRow(cells []string) (row Row, _ error) {
-	if len(cells) > len(f.header) && !blank(cells[len(f.header):]) {
+	if f.mayBeShifted(cells) {
 		return row, fmt.Errorf("the row has %d cells and the header %d: put quotes round text that holds the separator", len(cells), len(f.header))
 	}
 	if err := cmp.Or(f.checkHash(cells), f.checkHeader(cells), f.checkPlant(cells)); err != nil {

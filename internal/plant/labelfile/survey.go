@@ -34,6 +34,7 @@ func (f *File) survey() (at int, _ error) {
 			return body.at, err
 		}
 		f.rows++
+		f.narrowest = min(cmp.Or(f.narrowest, len(cells)), len(cells))
 		for i := range min(len(cells), len(f.header)) {
 			value := cellAt(cells, i)
 			f.contents[i].add(value, f.rows)
