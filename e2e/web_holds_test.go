@@ -50,21 +50,24 @@ func TestTheWaiverOfALaterWaveNamesAnEarlierPlantsHoldAndEndsItInThePersonsName(
 	r.start("v2", "waves: [{on: p01}, {on: p02}]\n"+heldGate)
 	r.advance("v2")
 	line := r.product("inspect", nil)
-	send := func(parts int) {
-		for range parts {
-			r.await(func() error {
-				v, err := line.Judge(t.Context(), rand.Text(), oip.Bytes([]byte("G"+rand.Text())))
-				if err == nil && v.Version != "v2" {
-					return errors.New("v2 does not serve")
-				}
-				return err
-			})
-		}
+	passes := func(id string) bool {
+		v, err := line.Judge(t.Context(), id, oip.Bytes([]byte("G"+id)))
+		return err == nil && !v.Reject
 	}
-	send(2)
-	r.awaitRollout("v2", api.Running, 2)
+	id := rand.Text()
+	r.awaitStatus(func(s api.FleetView) error {
+		if !passes(id) {
+			id = rand.Text()
+		}
+		if s.Rollouts[0].Wave < 2 {
+			return errors.New("the first wave has not passed")
+		}
+		return nil
+	})
 	r.await(func() error {
-		send(50)
+		for range 50 {
+			passes(rand.Text())
+		}
 		if len(r.entries(api.ActionHold)) == 0 {
 			return errors.New("no alarm holds v2")
 		}

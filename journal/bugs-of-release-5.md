@@ -250,11 +250,13 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A doubt about one part hid a challenge's failure on another](bugs/doubt-hides-a-failed-challenge.md) | fixed |
 | [A drawing's number was taken for the part's id](bugs/part-number-is-taken-for-the-id.md) | fixed |
 | [A file of corrections kept only one of a part's two defects](bugs/corrections-keep-one-of-two-defects.md) | fixed |
+| [A file's correction was sent before the label that it corrects](bugs/correction-overtakes-its-label.md) | fixed |
 | [A filled-in trace labelled later parts that had the same ids](bugs/filled-in-trace-labels-later-parts.md) | fixed |
 | [A held plant that waited for its window never began its wave](bugs/held-plant-never-gets-its-window.md) | fixed |
 | [A history without the alarm won over one with it](bugs/history-without-the-alarm-wins.md) | fixed |
 | [A hold was lost with the history that had published its version](bugs/a-lost-versions-hold-was-dropped.md) | fixed |
 | [A hung load kept a node from stopping](bugs/hung-load-keeps-a-node-from-stopping.md) | fixed |
+| [A label file's row with a cell too many was read shifted](bugs/shifted-row-is-misread.md) | fixed |
 | [A label that was under way ended the wait on a small loss](bugs/label-under-way-ends-a-wait.md) | fixed |
 | [A label whose record was missing did not stand against an opposite one](bugs/label-without-its-record-stands-against-nothing.md) | fixed |
 | [A late line could take a version whose rollback HQ had lost](bugs/late-line-takes-a-lost-rollback.md) | fixed |
@@ -399,6 +401,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [Upgrading the second agent brought back removed references](bugs/upgrade-brings-back-removed-references.md) | fixed |
 | [Wall clocks ordered imports and removals, and two restores brought removed references back](bugs/clocks-order-references.md) | narrowed: no machine hears of both edits |
 | [Where ids came round within ten minutes, parts got each other's pictures and labels](bugs/laps-share-a-picture-and-a-label.md) | fixed |
+| [Where ids came round, a challenge passed although the bad part had passed its last run](bugs/challenge-takes-laps-for-cameras.md) | fixed |
 | [With `--defective '*'`, a second header was a label](bugs/second-header-under-any-word.md) | fixed |
 | [With HQ's clock eight days ahead, one admin turned `two_people` off](bugs/fast-clock-ends-two-people.md) | fixed |
 | [Without `email_verified`, a revoked person kept their session under an earlier address](bugs/unverified-account-outlives-its-revocation.md) | fixed |

@@ -15,6 +15,9 @@ func (s *site) openWatcher() (err error) {
 		Dir: filepath.Join(s.Config.Data, "watch"), Client: s.LAN, Authorize: s.authorize,
 		Peers:        s.otherAgents(),
 		FetchRecords: func(ctx context.Context, line fleet.LineID) bool { return s.ledger.FetchRecords(ctx, line) },
+		Alone: func(ctx context.Context, line string, r *part.Record) (bool, error) {
+			return s.ledger.Alone(ctx, line, r)
+		},
 	})
 	return err
 }

@@ -34,6 +34,9 @@ type Finding struct {
 	Received time.Time
 }
 
+// Together is how long after a part's first view the cameras of the same station may give theirs.
+const Together = 2 * time.Second
+
 // Same reports whether two verdicts for one id can be views of one part. Alone is as in Finding.
 func Same(a, b time.Time, alone bool) bool {
 	return a.UnixMilli() == b.UnixMilli() || !alone && a.Sub(b).Abs() <= Rest

@@ -33,7 +33,7 @@ func (w *Watcher) challenge(ctx context.Context, by caller, c linewatch.Challeng
 	if err == nil {
 		w.mu.Lock()
 		if err = w.check(&c.TrackID); err == nil {
-			search = &runSearch{track: c.TrackID, log: slices.Clone(w.track(c.TrackID).Log), nodes: w.plan.Line(c.Line).Nodes}
+			search = &runSearch{alone: w.Alone, track: c.TrackID, log: slices.Clone(w.track(c.TrackID).Log), nodes: w.plan.Line(c.Line).Nodes}
 		}
 		w.mu.Unlock()
 	}

@@ -1,6 +1,7 @@
 package watcher
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"testing"
@@ -68,6 +69,8 @@ func TestAChallengePassesOnNoVerdictThatMayBeAnEarlierRuns(t *testing.T) {
 		"it crashed before":         {gap: part.Gap{Node: n2, To: ago(100), Cause: part.Crashed}},
 		"a second run was missed":   {passes: []part.Record{pass("RED"), pass("A-1")}, want: http.StatusBadRequest},
 		"it was on an idle line":    {passes: []part.Record{pass("RED")}, want: http.StatusBadRequest},
+		"carriers come round":       {passes: []part.Record{pass("RED"), {ID: "C-1", Time: ago(150), Version: "v1"}, pass("C-1")}, want: http.StatusBadRequest},
+		"they do so in seconds":     {passes: []part.Record{pass("RED"), {ID: "LAP", Time: pass("").Time.Add(-10 * time.Second), Version: "v1"}, pass("LAP")}, want: http.StatusBadRequest},
 		"a second camera passed it": {passes: []part.Record{pass("RED"), pass("A-1"), pass("A-1")}},
 	} {
 		agent := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -77,6 +80,7 @@ func TestAChallengePassesOnNoVerdictThatMayBeAnEarlierRuns(t *testing.T) {
 			_ = out.End(nil)
 		})
 		search := runSearch{client: rpc.Loopback(agent, ""), track: lathe, nodes: []fleet.Node{{ID: n1}, {ID: n2}, {ID: spare, Maintenance: true}}}
+		search.alone = func(_ context.Context, _ string, r *part.Record) (bool, error) { return r.ID == "LAP", nil }
 		search.named = []linewatch.Check{{Part: "RED", Defective: true}, {Part: "BLUE", Defective: true}}
 		if err := search.fillAll(t.Context(), slices.Clone(search.named[:1])); rpc.StatusOf(err) != c.want || c.want == 0 && err != nil {
 			t.Errorf("%s: got %v", name, err)

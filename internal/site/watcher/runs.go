@@ -5,9 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,6 +34,7 @@ type runSearch struct {
 	nodes  []fleet.Node
 	log    []linewatch.Entry
 	named  []linewatch.Check
+	alone  func(context.Context, string, *part.Record) (bool, error)
 
 	// sampling guards usual, which is zero if it is not known.
 	sampling sync.Mutex
@@ -127,26 +128,42 @@ func (s *runSearch) checkGaps(gaps []part.Gap, last part.Other) error {
 	return nil
 }
 
-// usualViews returns the median number of verdicts on the line's other parts around a time, or zero if it judged none.
+// usualViews returns the median number of verdicts in the last runs of the line's other parts around a time, or zero if it
+// judged none.
 func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, error) {
 	s.sampling.Lock()
 	defer s.sampling.Unlock()
 	if s.usual > 0 {
 		return s.usual, nil
 	}
-	views := map[string]int{}
+	var latest part.Record
+	times := map[string][]time.Time{}
 	_, err := s.trace(ctx, part.Query{Every: true, From: around.Add(-sampleSpan), To: around.Add(sampleSpan)}, func(node fleet.NodeID, r *part.Record) {
-		if s.isVerdict(node, r) {
-			views[part.NormalID(r.ID)]++
+		id := strings.Clone(part.NormalID(r.ID))
+		if s.isVerdict(node, r) && !slices.ContainsFunc(s.named, func(c linewatch.Check) bool { return c.Part == id }) {
+			times[id] = append(times[id], r.Time)
+			if r.Time.After(latest.Time) {
+				latest = part.Record{ID: id, Time: r.Time, Model: r.Model}
+			}
 		}
 	})
-	for _, c := range s.named {
-		delete(views, c.Part)
+	if err != nil || len(times) == 0 {
+		return 0, err
 	}
-	if err == nil && len(views) > 0 {
-		s.usual = slices.Sorted(maps.Values(views))[len(views)/2]
+	run := viewsWithin
+	if alone, err := s.alone(ctx, string(s.track.Line), &latest); err != nil {
+		return 0, err
+	} else if alone {
+		run = part.Together
 	}
-	return s.usual, err
+	var views []int
+	for _, all := range times {
+		last := slices.MaxFunc(all, time.Time.Compare)
+		views = append(views, len(slices.DeleteFunc(all, func(t time.Time) bool { return last.Sub(t) >= run })))
+	}
+	slices.Sort(views)
+	s.usual = views[len(views)/2]
+	return s.usual, nil
 }
 
 // judged goes by the agent's clock, or a fast node's old verdict would stay the last.

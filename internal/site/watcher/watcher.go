@@ -17,6 +17,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
+	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
 )
@@ -32,6 +33,8 @@ type Options struct {
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// FetchRecords reports whether the agent has all that the line has judged so far, and has told Labelled of it.
 	FetchRecords func(context.Context, fleet.LineID) bool
+	// Alone reports whether a record of the line is of a part that is alone, as in part.Finding.
+	Alone func(context.Context, string, *part.Record) (bool, error)
 }
 
 // Watcher has the watch of each of a plant's tracks.

@@ -2,7 +2,8 @@ package join
 
 import (
 	"strings"
-	"time"
+
+	"kestrel/internal/plant/part"
 )
 
 // Laps tells a counter that comes round too soon from further cameras, without waiting for an id to outlast Rest.
@@ -27,8 +28,6 @@ const (
 	spareViews = 2
 	// lapped is the Excess that shows a counter, and not a station that repeats a frame.
 	lapped = 30
-	// together is how long after a part's first view the cameras of the same station may give theirs.
-	together = 2 * time.Second
 )
 
 // notePart takes a new part. A counter gives no unknown id after a pause, so it stays known for what it is.
@@ -44,7 +43,7 @@ func (l *Laps) notePart(at int64, use Use) {
 
 // noteView takes a part's further view, and reports whether that must be of another part.
 func (l *Laps) noteView(id string, views int, at int64) (lap bool) {
-	if l.Excess < lapped && views > l.Usual+spareViews && at > l.Newest+together.Milliseconds() && id != l.LastID {
+	if l.Excess < lapped && views > l.Usual+spareViews && at > l.Newest+part.Together.Milliseconds() && id != l.LastID {
 		l.Excess++
 		l.LastID = id
 	}
