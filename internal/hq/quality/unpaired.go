@@ -23,10 +23,11 @@ func noteUnpaired(unpaired, before []health.Tally, t *health.Tally) []health.Tal
 		}
 	}
 	alone := func(c *health.Counts) int64 { return c.Rejected.Judged + c.Passed.Judged }
+	risen, fallen := alone(&t.Counts)-alone(&old.Counts), old.Counts.Paired()-t.Counts.Paired()
 	switch {
-	case alone(&t.Counts) < alone(&old.Counts): // the baseline was only held, or this agent's plan is behind
+	case risen < 0: // the baseline was only held, or this agent's plan is behind
 		return slices.DeleteFunc(slices.Clone(unpaired), func(lost health.Tally) bool { return covers(t, &lost) })
-	case t.Counts.Paired() >= old.Counts.Paired():
+	case fallen <= 0, 2*risen < fallen: // parts that are gone altogether have yet to reach this agent
 		return unpaired
 	}
 	lost := health.Tally{Key: t.Key, Classes: old.Classes}
@@ -55,12 +56,22 @@ func (l Log) compared(v plan.Version) Plants {
 			}
 			t, c := &plants[id][i], &lost.Counts
 			t.Classes = slices.Clone(t.Classes)
+			takeFrom(&t.Counts.Rejected, &c.OnlyCandidate, &c.Both)
+			takeFrom(&t.Counts.Passed, &c.OnlyIncumbent, &c.Neither)
 			t.Add(&lost)
-			t.Counts.Rejected = less(less(t.Counts.Rejected, c.Both), c.OnlyCandidate)
-			t.Counts.Passed = less(less(t.Counts.Passed, c.Neither), c.OnlyIncumbent)
 		}
 	}
 	return plants
+}
+
+// takeFrom takes the paired cells out of alone. It cuts their parts to what that had, so that a comparison adds none.
+func takeFrom(alone *health.Cell, paired ...*health.Cell) {
+	for _, cell := range paired {
+		cell.Judged = min(cell.Judged, alone.Judged)
+		cell.Labelled = min(cell.Labelled, cell.Judged)
+		cell.Defective = min(cell.Defective, cell.Labelled)
+		*alone = less(*alone, *cell)
+	}
 }
 
 // less subtracts the counts that figures are made of.

@@ -49,3 +49,23 @@ func TestAPlantThatFirstReportsAfterAVersionHasEndedEntersTheFigures(t *testing.
 	h.hear(stretch("p02", "v2", 5, 5, 1))
 	h.wantBatches(4)
 }
+
+func TestAgentsWhoseTalliesCrossAddNoParts(t *testing.T) {
+	tally := func(labels, paired, alone int64) *health.Tally {
+		t := stretch("p01", "v2", 5, 5, 1)
+		t.Labels, t.Classes, t.Counts = labels, nil, health.Counts{Neither: health.Cell{Judged: paired}, Rejected: health.Cell{Judged: alone}}
+		return t
+	}
+	for _, alone := range []int64{0, 10, 100} {
+		h := newHQ(t)
+		// The second agent has more labels, and lacks one node's latest records.
+		h.hear(tally(10, 500, 0), tally(20, 400, alone), tally(30, 600, alone))
+		h.wait(time.Minute)
+		if got := h.log.compared("v2")["p01"][0].Counts; got != tally(30, 600, alone).Counts {
+			t.Errorf("with %d parts that one version scored, the counts are %+v", alone, got)
+		}
+		if kept := len(h.log.Unpaired["v2"]["p01"]); alone < 100 && kept > 0 {
+			t.Errorf("the log keeps %d lost comparisons", kept)
+		}
+	}
+}
