@@ -238,3 +238,20 @@ func TestANodeThatRefusesOneRollbackConfirmsTheNext(t *testing.T) {
 	r.rollBackAndWait("v3")
 	r.awaitServing("p01/l02", "v1")
 }
+
+func TestADeletedVersionIsNoFallback(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	for _, v := range []plan.Version{"v2", "v3", "v4"} {
+		r.trial(v)
+		r.promote(v)
+	}
+	r.run("model", "delete", "v1")
+	r.rollBackAndWait("v2")
+	r.run("rollback", "v3", "--wait").says("no version to fall back to is left")
+	r.exits(1, "rollback", "v4").says("nothing was rolled back", "publish the deleted v1 again")
+	r.awaitWhole()
+	r.inPlant("p01", 1, "rollback", "v4", "--reason", "a fault").says("nothing was rolled back")
+	r.run("model", "publish", filepath.Join(r.Dir(), "models", "v1"), "--version", "v1")
+	r.rollBackAndWait("v4")
+	r.awaitServing("*", "v1")
+}

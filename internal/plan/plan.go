@@ -33,6 +33,8 @@ type Plan struct {
 	Runs Runs       `json:"runs,omitempty"`
 	// Models has an entry for every candidate, good and prefetched version.
 	Models map[Version]Model `json:"models"`
+	// Deleted lists those of them whose files HQ has deleted, sorted. No line can count on falling back to one.
+	Deleted []Version `json:"deleted,omitempty"`
 	// Rollouts has an entry for every rollout with a candidate on one of the lines.
 	Rollouts []Rollout `json:"rollouts,omitempty"`
 	// Withdrawn lists every version that HQ has ever rolled back under a model name that the plant has had, sorted.

@@ -174,7 +174,7 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 		}
 		affected++
 		after := memory.Track(t.Model.On(line.ID), versions...)
-		left := after.Good()
+		left := slices.DeleteFunc(slices.Clone(after.Good()), after.Deleted)
 		if isGood && len(left) == 0 {
 			receipt.Held = append(receipt.Held, line.ID)
 		}
@@ -184,7 +184,7 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 	}
 	if affected > 0 && bare == affected && !o.WithoutFallback && !memory.WithdrawnHere(o.Version) {
 		return nil, rpc.Errorf(http.StatusConflict,
-			"nothing was rolled back: no line of %s has another good version that is not held. To go back to %s, roll back the version that replaced it; "+
+			"nothing was rolled back: no line of %s has another good version that is not held or deleted. To go back to %s, roll back the version that replaced it; "+
 				"to withdraw %[2]s all the same, give --without-fallback", s.plan.Plant, o.Version)
 	}
 	outcome := preview.InPlant(o.Version, receipt.Twins, memory, s.rules.Account(clock.Now()))

@@ -10,4 +10,4 @@
 
 **Test.** `TestAVersionThatARollbackWouldOfferIsNotDeleted` and `TestHQsCleanUpKeepsAVersionThatARollbackWouldOffer`.
 
-**Cost.** Such a version must be rolled back before it is deleted. To keep all missed ones would let one dead line fill HQ's disks. So, as with fallbacks, three rollbacks in a row can reach files that must be published again. The line keeps its own version meanwhile.
+**Cost.** Such a version must be rolled back before it is deleted. To keep all missed ones would let one dead line fill HQ's disks. So three rollbacks in a row can reach files that must be published again. The line keeps its own version meanwhile.

@@ -47,7 +47,15 @@ func (s *State) available(v plan.Version) error {
 	return s.stored(v)
 }
 
+// undeleted leaves out the releases whose files HQ has deleted.
+func (s *State) undeleted(releases []plan.Release) []plan.Release {
+	return without(releases, func(r plan.Release) bool { return s.Models[r.Version].Deleted })
+}
+
 func (d *draft) saveModel(m api.ModelRecord) {
+	if old := d.Models[m.Version]; old.Proven && old.Deleted != m.Deleted && !d.IsWithdrawn(m.Version) {
+		d.raise() // plans list it as deleted
+	}
 	d.put(Patch{Models: map[plan.Version]api.ModelRecord{m.Version: m}})
 }
 

@@ -51,9 +51,12 @@ func (c Rollback) decide(d *draft) error {
 		c.redirect(d, &before, leaving)
 	}
 	if bare := d.Fleet.Cover(func(line fleet.LineID) bool {
-		return preview.LosesLastFallback(before.Fallbacks(model.On(line)), d.Fallbacks(model.On(line)))
+		return preview.LosesLastFallback(d.undeleted(before.Fallbacks(model.On(line))), d.undeleted(d.Fallbacks(model.On(line))))
 	}); len(bare) > 0 {
 		d.detail("no version to fall back to is left on %s, should the one in service there be rolled back too", prose.Some(bare))
+	}
+	for v, lines := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(d.deletedHead(model.On(line))) }) {
+		d.detail("%s would fall back to %s, whose files are deleted: publish them again, or name another version with --to", prose.Some(lines), v)
 	}
 	for remedy, held := range groupLines(d.Fleet, d.remedyIf(model, d.Held)) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
@@ -95,9 +98,23 @@ func (c Rollback) checkFallback(before *State, after *draft, leaving map[fleet.L
 	if twins := without(before.twins(c.Version), before.IsWithdrawn); len(twins) > 0 {
 		names += fmt.Sprintf(" and %s, with the same files,", prose.Some(twins))
 	}
+	publish := ""
+	for line := range after.Fleet.Lines(lines[0]) {
+		if v := after.deletedHead(model.On(line.ID)); v != "" {
+			publish = fmt.Sprintf("publish the deleted %s again, ", v)
+		}
+	}
 	return refused("nothing was rolled back: this would withdraw %s for ever, and leave no good version on any of its lines (%s). "+
-		"To go back to %s, roll back the version after it. To withdraw it, name a replacement with --to, or add --without-fallback",
-		names, prose.Some(lines), c.Version)
+		"To go back to %s, roll back the version after it. To withdraw it, %sname a replacement with --to, or add --without-fallback",
+		names, prose.Some(lines), c.Version, publish)
+}
+
+// deletedHead returns the version that a track is to run if its files are deleted, or "".
+func (s *State) deletedHead(track fleet.TrackID) plan.Version {
+	if v := s.Releases(track).Head().Version; s.Models[v].Deleted {
+		return v
+	}
+	return ""
 }
 
 // stays reports whether a version in a diverged plant's plan is rolled back neither by HQ nor by that plant.
@@ -180,9 +197,9 @@ func (d *draft) doubtNewcomers(next *fleet.File) {
 	}
 }
 
-// canJudge reports whether the track has a release left that no alarm holds, and that it has taken or is for its product.
+// canJudge reports whether the track has a release left that is not deleted, that no alarm holds, and that it has taken or is for its product.
 func (s *State) canJudge(track fleet.TrackID) bool {
-	return slices.ContainsFunc(s.Releases(track), func(r plan.Release) bool {
+	return slices.ContainsFunc(s.undeleted(s.Releases(track)), func(r plan.Release) bool {
 		return (r.Taken() || s.fits(r.Version, track.Line)) && !s.suspected(track.Line, r)
 	})
 }

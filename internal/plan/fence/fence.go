@@ -108,6 +108,11 @@ func without(releases []plan.Release, unwanted func(plan.Release) bool) []plan.R
 // IsGood reports whether the version is one of Good.
 func (f Fence) IsGood(v plan.Version) bool { return slices.ContainsFunc(f.Good(), is(v)) }
 
+// Deleted reports whether HQ has deleted the release's files. A machine that still has them may use them.
+func (f Fence) Deleted(r plan.Release) bool {
+	return f.memory.Plan != nil && slices.Contains(f.memory.Plan.Deleted, r.Version)
+}
+
 // IsFormer reports whether the version is for the line's former product.
 func (f Fence) IsFormer(v plan.Version) bool { return slices.Contains(f.track.Former, v) }
 

@@ -66,7 +66,9 @@ func (f Fence) Suspended(v plan.Version) bool {
 			return o.Version == v || f.memory.Plan != nil && f.memory.Plan.Files(v).Same(o.Files())
 		})
 	}
-	escapes := func(r plan.Release) bool { return r.Taken() && !suspends(r.Version) && !f.Withdrawn(r.Version) }
+	escapes := func(r plan.Release) bool {
+		return r.Taken() && !suspends(r.Version) && !f.Withdrawn(r.Version) && !f.Deleted(r)
+	}
 	for i, o := range f.memory.Orders {
 		if o.Kind != plan.Suspension {
 			continue

@@ -33,3 +33,10 @@ func TestASuspensionLeavesALineAVersionThatIsNotHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestASuspensionLeavesALineAVersionThatIsNotDeleted(t *testing.T) {
+	m := Memory{Plan: &plan.Plan{Plant: "p01", Epoch: 5, Lines: []plan.Line{{Line: fleet.Line{ID: line}, Good: []plan.Release{v2, v1}}}, Deleted: []plan.Version{"v1"}}}
+	if m.Obey(plan.NewOrder(plan.Decision{Local: plan.Local{Kind: plan.Suspension, Version: "v2"}, Digest: plan.Digest{1}})); m.Line(line).Suspended("v2") {
+		t.Error("the suspension counts")
+	}
+}

@@ -37,7 +37,7 @@ func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.
 		before, after := memory.Track(model.On(line.ID)), next.Track(model.On(line.ID), names...)
 		row := new(rowOf(line.Line)).Track(model, account.Intent{})
 		working := func(f fence.Fence) []plan.Release {
-			return slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return row.FailsOn(r.Version) || f.Held(r) })
+			return slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return row.FailsOn(r.Version) || f.Held(r) || f.Deleted(r) })
 		}
 		if LosesLastFallback(working(before), working(after)) {
 			p.LastFallback = append(p.LastFallback, fleet.Scope(line.ID))
@@ -84,6 +84,8 @@ func unfit(before, after fence.Fence, working []plan.Release, row *account.Line)
 	switch left, to, target := after.Good(), head(working), after.Releases().Target().Version; {
 	case to != "" && before.Suspended(to):
 		return fmt.Sprintf("would fall back to %s, which HQ has suspended", to)
+	case to == "" && len(left) > 0 && after.Deleted(left[0]):
+		return fmt.Sprintf("would fall back to %s, whose files HQ has deleted", head(left))
 	case to == "" && len(left) > 0 && after.Held(left[0]):
 		return fmt.Sprintf("would fall back to %s, which is held there, and mark every verdict", head(left))
 	case to == "" && (len(left) > 0 || target != "" && row.FailsOn(target)):
