@@ -368,6 +368,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`hq verify` passed a backup whose seal was damaged](bugs/verify-passes-a-damaged-seal.md) | fixed |
 | [`--model` saved one camera's results under the other's name](bugs/model-flag-takes-another-column.md) | fixed |
+| [New nodes served the target of an old `rollback --to`](bugs/new-node-serves-an-old-rollbacks-target.md) | fixed |
 | [No hold reached a plant that had diverged](bugs/no-hold-reached-a-diverged-plant.md) | fixed |
 | [No lift could end the alarm of a late line](bugs/lift-does-not-answer-a-late-line.md) | fixed |
 | [One late message from a node kept acknowledged labels from their parts](bugs/late-shipment-orphans-labels.md) | fixed |

@@ -62,7 +62,7 @@ var releaseMutants = []mutant{
 	{"a last resort is not invited", "node/swap/serve.go", "t.history.Invited == t.served().Since && t.fit() && !t.onLastResort()", "true"},
 	{"HQ withholds its word in a freeze", "hq/tracker/word.go", `closed != "" && !t.hasBegun(s, line, r, now)`, "false"},
 	{"the word is for one line", "hq/tracker/word.go", `if w.withheld[v] == "" {`, "if true {"},
-	{"a taken release needs the word too", "node/swap/choice.go", "(r.Since <= c.own || r.Chosen)", "true"},
+	{"a taken release needs the word too", "node/swap/choice.go", "(r.Since <= c.own || c.sentTo(r))", "true"},
 	{"a node's own release falls with a hold", "node/swap/choice.go", "r.Since <= c.own && c.vouchedFor(r)", "r.Since <= c.own && r.Taken()"},
 	{"a last resort is marked", "node/swap/duty.go", " || t.onLastResort()", ""},
 	{"a passed release is a last resort", "node/swap/choice.go", "lastResorts = append(lastResorts, r)", "_ = r"},

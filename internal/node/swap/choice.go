@@ -57,7 +57,13 @@ func (c choice) sound(r plan.Release) bool {
 
 // free reports whether the node may move to a sound release without HQ's word.
 func (c choice) free(r plan.Release) bool {
-	return (r.Since <= c.own || r.Chosen) && !c.awaitsReturn(r)
+	return (r.Since <= c.own || c.sentTo(r)) && !c.awaitsReturn(r)
+}
+
+// sentTo reports whether a rollback has sent the node to the release. Once the line has moved on from there, that holds
+// only for a node that has a release of its own to leave. A new one starts where its line is.
+func (c choice) sentTo(r plan.Release) bool {
+	return r.Chosen && (c.own > 0 || first(c.track.Releases(), c.sound).Same(r))
 }
 
 // farBehind reports whether the release is older than the baseline of the node's own. No gate has compared those two, and

@@ -504,3 +504,23 @@ func TestOnlyALaterOfferTakesANodeOffTheTargetOfARollback(t *testing.T) {
 		s.marks(want, false)
 	}
 }
+
+func TestANewNodeStartsOnItsLinesVersionAndNotOnAnEarlierRollbacksTarget(t *testing.T) {
+	s := onV2(t)
+	s.commit(func(p *plan.Plan, line *plan.Line) {
+		line.Good = []plan.Release{{Version: "v1", Since: p.Epoch, Unwatched: true, Chosen: true}, line.Good[0]}
+	})
+	startsOn := func(want plan.Version) {
+		t.Helper()
+		c := choice{track: (&fence.Memory{Plan: s.plan}).Track(fleet.TrackID{Line: self.Line()}), inPlant: []plan.Version{"v1", "v2", "v3"}}
+		if got := c.settled().lastKnownGood().Version; got != want {
+			t.Errorf("it starts on %s, want %s", got, want)
+		}
+	}
+	startsOn("v1")
+	s.promoteUnseen("v3")
+	startsOn("v3")
+	// A node that has missed both still leaves the version that the rollback passed over.
+	s.confirmFrozen()
+	s.serves("v1")
+}
