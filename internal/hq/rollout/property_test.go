@@ -13,6 +13,8 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/health"
+	"kestrel/internal/hq/quality"
 	"kestrel/internal/plan"
 )
 
@@ -22,6 +24,9 @@ func TestRandomCommands(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := commit(t, founded(t, grid(3, 2)), tuned("v3", 1, nil), tuned("v4", 1, map[fleet.Scope]string{"p1/l1": "a"}))
 		s.Runs.Current = 1000
+		if rapid.IntRange(0, 3).Draw(t, "promotion needs a window") == 0 {
+			s = commit(t, s, start(t, "{version: v2, waves: [{on: '*'}]}"), ApplyFleet{File: fleetFile(t, withShutWindow(grid(3, 3)))})
+		}
 		past := []*State{s}
 		for range 40 {
 			c := drawCommand(t, s, past)
@@ -46,6 +51,7 @@ func TestRandomCommands(t *testing.T) {
 			checkChange(t, s, next)
 			checkHolds(t, s, c, next)
 			checkRepeat(t, c, next)
+			checkEvidence(t, next)
 			s, past = next, append(past, next)
 		}
 	})
@@ -82,7 +88,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 	begin.Spec.Emergency = rapid.IntRange(0, 4).Draw(t, "emergency") == 4
 	roster := grid(rapid.IntRange(2, 3).Draw(t, "plants"), rapid.IntRange(1, 3).Draw(t, "lines"))
 	if rapid.Bool().Draw(t, "shut window") {
-		roster = strings.Replace(roster, "- id: p2\n", "- id: p2\n  time_zone: UTC\n  windows: ['12:00-13:00']\n", 1)
+		roster = withShutWindow(roster)
 	}
 	file := fleetFile(t, roster)
 	scope := fleet.Scope(plant) + rapid.SampledFrom([]fleet.Scope{"", "/l1", "/l2"}).Draw(t, "line")
@@ -165,6 +171,23 @@ func checkHolds(t *rapid.T, before *State, c Command, after *State) {
 		own := func(h plan.HoldRecord) bool { return h.Version == j.Rollout.Version && h.Scope == fleet.Scope(line) }
 		if untried && !place.Back && !after.WithdrawnIn(line.Plant(), j.Rollout.Version) && !slices.ContainsFunc(after.Holds, own) {
 			t.Fatalf("%s gets %s untried, and with no hold", line, j.Rollout.Version)
+		}
+	}
+}
+
+func withShutWindow(roster string) string {
+	return strings.Replace(roster, "- id: p2\n", "- id: p2\n  time_zone: UTC\n  windows: ['12:00-13:00']\n", 1)
+}
+
+// checkEvidence checks that a skipped plant's tallies decide nothing.
+func checkEvidence(t *rapid.T, s *State) {
+	for _, r := range s.Rollouts {
+		for _, scope := range r.Skipped {
+			plant := fleet.PlantID(scope)
+			tallies := quality.Plants{plant: {{Key: health.Key{Rollout: r.Since, Wave: 1}}}}
+			if scope.Kind() == "plant" && len(s.Evidence(tallies, plant, r.Release)) > 0 {
+				t.Fatalf("the counts of %s can decide on %s, which has skipped it", plant, r.Version)
+			}
 		}
 	}
 }

@@ -16,7 +16,9 @@ import (
 func clock(second int) time.Time { return time.Unix(int64(1000*day+second), 0) }
 
 // command commits what HQ's rules make of some commands. The plants get the result with the next sendPlans.
-func (w *world) command(by string, commands ...rollout.Command) { w.hq = enact(w.hq, by, commands...) }
+func (w *world) command(by string, commands ...rollout.Command) {
+	w.hq = enact(w.hq, w.now, by, commands...)
+}
 
 // sendPlans gives each plant HQ's present plan. Its watch gets the candidate's terms from that, as a site agent's does.
 func (w *world) sendPlans() {

@@ -16,6 +16,8 @@ import (
 
 const (
 	incumbent, candidate plan.Version = "v1", "v2"
+	// interim is shipped and rolled back before some steered rollouts.
+	interim plan.Version = "v1b"
 	// operator gives a person's commands.
 	operator = "bench"
 	// loadTime is how long a node takes to load the candidate, which is on its disk already.
@@ -45,17 +47,17 @@ func found(nodes string) *rollout.State {
 	if err != nil {
 		panic(err)
 	}
-	return enact(rollout.New("bench", plan.Digest{1}), operator,
+	return enact(rollout.New("bench", plan.Digest{1}), 0, operator,
 		rollout.Publish{Version: incumbent, Model: plan.Model{Digest: plan.Digest{1}, Size: 1}},
 		rollout.Publish{Version: candidate, Model: plan.Model{Digest: plan.Digest{2}, Size: 1}},
 		rollout.ApplyFleet{File: file, Initial: incumbent})
 }
 
 // enact applies commands that the bench has written itself, so a refusal is a bug in it.
-func enact(s *rollout.State, by string, commands ...rollout.Command) *rollout.State {
+func enact(s *rollout.State, now int, by string, commands ...rollout.Command) *rollout.State {
 	for _, c := range commands {
 		var err error
-		if s, _, err = s.Enact(rollout.Request{By: by, Reason: "simulated", Command: c}); err != nil {
+		if s, _, err = s.Enact(rollout.Request{By: by, Time: clock(now), Reason: "simulated", Command: c}); err != nil {
 			panic(err)
 		}
 	}
@@ -76,7 +78,13 @@ func (w *world) start(waves ...rollout.WaveSpec) {
 			}
 		}
 	}
-	w.hq = enact(&s, operator, rollout.Start{Spec: rollout.Spec{Version: candidate, Gate: w.criteria, Waves: waves}})
+	s.Runs.Current = 1 // as in an HQ that has opened
+	w.hq = &s
+	spec := rollout.Spec{Version: candidate, Gate: w.criteria, Waves: waves}
+	if w.steered {
+		w.steerStart(&spec)
+	}
+	w.command(operator, rollout.Start{Spec: spec})
 	w.release = w.hq.Rollouts[candidate].Release
 }
 
@@ -110,7 +118,7 @@ func wholeRollout(w *world) trial {
 		if end.served = w.served; end.outcome != gate.Advance {
 			return trial{paired: end}
 		}
-		if w.pass(decision); w.wave == len(r.Spec.Waves) {
+		if w.pass(decision); w.hq.Rollouts[candidate].Phase == api.Done {
 			return trial{paired: w.followLateLines(end)}
 		}
 	}
@@ -146,8 +154,9 @@ func (w *world) followLateLines(end ending) ending {
 func (w *world) obey() {
 	w.sendPlans()
 	for _, p := range w.plants {
-		for i, planned := range w.hq.Plan(p.id).Lines {
+		for i, planned := range w.hq.Plan(p.id).Lines[:len(p.lines)] {
 			l, c := p.lines[i], planned.Candidate
+			w.served = w.served || planned.Good[0].Version == candidate && w.worse(l)
 			if c == nil {
 				l.share = 0
 				continue
@@ -155,7 +164,7 @@ func (w *world) obey() {
 			if l.share == 0 {
 				l.loaded = w.now + loadTime
 			}
-			l.shadow, l.share = w.hq.Targets[candidate].Lines[l.id].Live > w.wave, 1-float64(len(c.Spared))/float64(len(planned.Nodes))
+			l.shadow, l.share = w.hq.Targets[candidate].Lines[l.id].Live > w.hq.Rollouts[candidate].WaveIn(p.id), 1-float64(len(c.Spared))/float64(len(planned.Nodes))
 		}
 	}
 }
@@ -177,6 +186,7 @@ func (w *world) runRealWave(soak int) (result ending, _ gate.Decision) {
 			return w.end(gate.Pause), gate.Decision{} // only a person can let the line serve
 		}
 		switch d := w.look(&gate.Input{}); {
+		case w.steered && (d.Outcome == gate.Wait || d.Outcome == gate.Advance) && !w.mayPass(d):
 		case waived && d.Outcome == gate.Wait && len(d.Blocking) == 0:
 			d.Outcome = gate.Advance
 			return w.end(d.Outcome), d

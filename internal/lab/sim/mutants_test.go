@@ -45,7 +45,7 @@ var mutants = []mutant{
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, m := range slices.Concat(mutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, slices.Collect(maps.Keys(scenarioOf))) {
+	for _, m := range slices.Concat(mutants, steeringMutants, withdrawalMutants, keyMutants, lineMutants, releaseMutants, coldStartMutants, rewindMutants, revocationMutants, orderMutants, replicaMutants, trayMutants, slices.Collect(maps.Keys(scenarioOf))) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("../..", m.file))
@@ -66,6 +66,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			run := []string{"-run", "TestSchedules", ".", "-schedules", "20000", "-breaches", "1"}
 			if slices.Contains(lineMutants, m) {
 				run = []string{"-run", "TestLines", ".", "-breaches", "1", "-line-seeds", "1"}
+			}
+			if slices.Contains(steeringMutants, m) {
+				run = []string{"-run", "TestSteering", ".", "-steering-schedules", "1000", "-breaches", "1"}
 			}
 			if slices.Contains(keyMutants, m) {
 				run = []string{"-run", "TestNoOrderOfEvents", "."}

@@ -157,6 +157,23 @@ func (s *steering) checkVerdicts() {
 	maps.DeleteFunc(s.unwatchedFor, func(on lineVersion, _ int) bool { return !blind[on] })
 }
 
+// checkShadows wants status to list a line whose promoted version has lost every second opinion to a shadow.
+func (s *steering) checkShadows() {
+	state := s.hq.state()
+	for line := range state.Fleet.Lines(fleet.Everything) {
+		track := fleet.TrackID{Line: line.ID}
+		r, _ := state.Occupant(track)
+		head := state.Releases(track).Head()
+		mayWatch := func(listed fleet.Node) bool {
+			n := s.hq.tracker.Node(state, listed.ID, s.hq.clock())
+			return !n.Known() || n.Report.Serving != head.Version || n.Report.Second != r.Version
+		}
+		if s.hq.up && r != nil && !state.HeldOn(line.ID, head) && !slices.ContainsFunc(line.Nodes, mayWatch) && !s.listedAsUnwatched(line.ID) {
+			s.fail("nothing watches %s on %s beside a shadow, and status does not say so", head.Version, line.ID)
+		}
+	}
+}
+
 func (s *steering) checkWatched(on lineVersion) {
 	const mostSeconds = 90
 	if s.unwatchedFor[on]++; s.unwatchedFor[on] > mostSeconds {

@@ -27,6 +27,7 @@ func (s *steering) everySecond() {
 		}
 	}
 	s.checkVerdicts()
+	s.checkShadows()
 	for _, p := range s.plants {
 		for _, a := range p.agents {
 			s.look(a)

@@ -67,6 +67,10 @@ func runSteering(seed uint64, log func(string, ...any)) *world {
 	s.do(rollout.Unfreeze{})
 	s.followAdvice()
 	s.checkHoldsHeard()
+	for _, req := range s.starts {
+		s.repeatStart(req)
+		s.do(rollout.Cancel{Version: req.Command.(rollout.Start).Spec.Version})
+	}
 	return w
 }
 
@@ -154,10 +158,12 @@ func (s *steering) start() {
 
 // startAgain is a job that runs again, long after its first time.
 func (s *steering) startAgain() {
-	if len(s.starts) == 0 {
-		return
+	if len(s.starts) > 0 {
+		s.repeatStart(pick(s.world, s.starts))
 	}
-	req := pick(s.world, s.starts)
+}
+
+func (s *steering) repeatStart(req rollout.Request) {
 	if v := req.Command.(rollout.Start).Spec.Version; s.request(req) {
 		for line, place := range s.hq.state().Targets[v].Lines {
 			if place.Back && s.hq.state().Releases(fleet.TrackID{Line: line}).Head().Compared() {
