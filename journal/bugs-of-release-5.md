@@ -420,6 +420,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A rollback offered a line a version whose files were deleted](bugs/deleted-version-is-offered-after-a-rollback.md) | fixed |
 | [`rollback --to` of a held version's baseline hid the hold](bugs/rollback-to-buries-a-held-version.md) | fixed |
 | [A running rollout of a tuned version undid a plant's rollback](bugs/tuned-rollout-undoes-a-plants-rollback.md) | fixed |
+| [A line that came back to a held version served it unmarked](bugs/line-returns-to-a-held-version.md) | fixed |
 | [A line took a version that a second run had skipped there, or paused](bugs/second-run-leaves-the-first-offer.md) | fixed |
 | [A version that was tuned before a rollback brought its threshold back](bugs/earlier-tuning-undoes-a-rollback.md) | fixed |
 | [A way back hung on a line that had missed the newer version](bugs/way-back-hangs-on-a-line-that-never-left.md) | fixed |

@@ -33,8 +33,8 @@ type HoldRecord struct {
 	Ground Ground `json:"ground,omitempty"`
 	// Files are those that an alarm sets aside.
 	Files Files `json:"files,omitzero"`
-	// From is the Since of the earliest release of those files that some line in the scope was on when the alarm rang, if
-	// that is before the hold's own.
+	// From is the Since of the earliest release of those files that some line in the scope was on, or could come to,
+	// when the alarm rang, if that is before the hold's own.
 	From Epoch `json:"from,omitempty"`
 	// Began is the epoch that recorded it, and Ended that which lifted it.
 	Began Epoch `json:"began,omitempty"`
@@ -53,7 +53,7 @@ func (h HoldRecord) Unanswered() bool { return h.Alarm() && h.Ended == 0 }
 type Catalogue interface{ Files(Version) Files }
 
 // names reports whether the hold is about the release. An alarm is about its files in every later release too, under any
-// name, or a second start would free them. It spares those before From, which are only what lines fall back to.
+// name, or a second start would free them. It spares those before From, which are only the fallbacks of lines that it was to send back.
 func (h HoldRecord) names(r Release, c Catalogue) bool {
 	if !h.Alarm() || r.Since < cmp.Or(h.From, h.Since+1) {
 		return r.Version == h.Version && r.Since == h.Since
@@ -69,11 +69,25 @@ func (h HoldRecord) Reaching(head Release, c Catalogue) HoldRecord {
 	return h
 }
 
+// ReachingLine is Reaching for all that a line could come to. One that has been given the hold's own release keeps its
+// earlier fallbacks: an alarm on a way back says only that the newer version is better.
+func (h HoldRecord) ReachingLine(releases Releases, given bool, c Catalogue) HoldRecord {
+	given = given || slices.ContainsFunc(releases, Release{Version: h.Version, Since: h.Since}.Same)
+	head := releases.Head()
+	for _, r := range releases {
+		if !given || r.Since >= head.Since {
+			h = h.Reaching(r, c)
+		}
+	}
+	return h
+}
+
 // Reach returns a plant's own hold as HQ would record it on this plan.
 func (p *Plan) Reach(h HoldRecord) HoldRecord {
 	for i := range p.Lines {
 		if line := &p.Lines[i]; h.Scope.Covers(string(line.ID)) {
-			h = h.Reaching(Releases(line.Track(h.Files.Model).Good).Head(), p)
+			t, own := line.Track(h.Files.Model), Release{Version: h.Version, Since: h.Since}
+			h = h.ReachingLine(t.Releases(), t.Candidate != nil && own.Same(t.Candidate.Release), p)
 		}
 	}
 	return h

@@ -171,3 +171,27 @@ func TestTheVersionThatALineServesUnderThreeHoldsIsKept(t *testing.T) {
 		t.Errorf("deleting v1 gives %v", err)
 	}
 }
+
+func TestAnAlarmCoversALineThatComesBackToItsFiles(t *testing.T) {
+	one, two := ApplyFleet{File: fleetFile(t, grid(1, 1)), Retire: everything}, ApplyFleet{File: fleetFile(t, grid(1, 2))}
+	began := commit(t, founded(t, grid(1, 1)), publish("v3"), ApplyFleet{File: two.File, Initial: "v2"})
+	onV3 := pass(t, commit(t, began, startOn(t, "v3", "p1/l2")), "v3")
+	for how, c := range map[string]struct {
+		*State
+		back Command
+	}{
+		"listed again":  {commit(t, began, one), two},
+		"rollback":      {onV3, Rollback{Version: "v3", WithoutFallback: true}},
+		"rollback --to": {onV3, Rollback{Version: "v3", To: "v2"}},
+	} {
+		s := commit(t, c.State, startOn(t, "v2", "p1/l1"))
+		alarm, first := alarmOf(s, "v2", "p1"), plan.Release{Version: "v2", Since: oldest}
+		p := s.Plan("p1")
+		if own := p.Reach(plan.HoldRecord{Hold: alarm.Local.Hold("p1")}); c.State == onV3 && !own.Covers("p1/l2", first, p) {
+			t.Errorf("%s: the plant's own hold spares the line", how)
+		}
+		if s = commit(t, s, alarm, c.back); !s.OnlyHeld(fleet.TrackID{Line: "p1/l2"}) {
+			t.Errorf("%s: the line serves v2 unmarked", how)
+		}
+	}
+}

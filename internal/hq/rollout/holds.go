@@ -35,8 +35,14 @@ func (s *State) holdRecord(h plan.Hold, ground plan.Ground) plan.HoldRecord {
 		return record
 	}
 	record.Files = s.heldFilesOf(h)
+	model, reached := s.NameOf(h.Version), s.reached(h.Version)
 	for line := range s.Fleet.Lines(h.Scope) {
-		record = record.Reaching(s.Releases(s.NameOf(h.Version).On(line.ID)).Head(), s)
+		record = record.ReachingLine(s.Releases(model.On(line.ID)), reached.CoversLine(line.ID), s)
+	}
+	for line, releases := range s.RetiredGood[model] {
+		if h.Scope.Covers(string(line)) && len(s.Good[model][line]) == 0 {
+			record = record.ReachingLine(releases, false, s)
+		}
 	}
 	return record
 }

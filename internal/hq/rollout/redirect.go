@@ -144,7 +144,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	d.entry.LeftOut = d.Fleet.Cover(func(line fleet.LineID) bool {
 		v := d.servesAtOnce(model.On(line))
 		gaveVerdicts := stuck(line) || !inShadow(line)
-		return (whyNot[line] != "" || leftTrial(line)) && gaveVerdicts && (v == "" || !d.SameFiles(v, to) || d.heldFiles(line, v))
+		return (whyNot[line] != "" || leftTrial(line)) && gaveVerdicts && (v == "" || !d.SameFiles(v, to) || d.HeldOn(line, d.Due(model.On(line))))
 	})
 	maps.DeleteFunc(interim, func(_ fleet.LineID, v plan.Version) bool { return v == to })
 	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(interim[line]) }) {
@@ -223,7 +223,7 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 		}
 		lines++
 		v := d.servesAtOnce(d.NameOf(asked).On(line))
-		if v == asked && !d.heldFiles(line, v) {
+		if v == asked && !d.HeldOn(line, d.Due(d.NameOf(asked).On(line))) {
 			return fmt.Sprintf("will serve %s", v)
 		}
 		missed++
