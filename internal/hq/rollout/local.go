@@ -93,7 +93,7 @@ func (c Heard) decide(d *draft) error {
 	if d.hasHeard(c.Plant, l) {
 		return nil
 	}
-	// An agent of release 3 still withdraws on images, which prove nothing of other plants' parts.
+	// An order that release 3 has stored may withdraw on images, which prove nothing of other plants' parts.
 	staysLocal := l.Kind == plan.OperatorRollback || l.Kind == plan.CountsRollback && l.Ground == plan.GroundReferences
 	heard := plan.Locals{l}
 	switch {
@@ -159,7 +159,7 @@ func (s *State) hasHeard(plant fleet.PlantID, l plan.Local) bool {
 	})
 }
 
-// SetAside reports whether a line is back in shadow: under a hold, or by the tripwire of an agent of release 3.
+// SetAside reports whether a line is back in shadow: under a hold, or by a tripwire that release 3 has stored.
 func (s *State) SetAside(r *Rollout, line fleet.LineID) bool {
 	return s.HeldOn(line, r.Release) ||
 		slices.ContainsFunc(s.Locals[line.Plant()], func(l plan.Local) bool { return l.Trips(line, r.Since, r.Wave()) })

@@ -39,7 +39,7 @@ func (r Runs) withEpoch(epoch plan.Epoch) plan.Runs {
 // unite returns the later epoch of each run.
 func unite(a, b plan.Runs) plan.Runs { return overlay(a, laterThan(b, a)) }
 
-// Upgraded reports whether every replica is known to run release 4 or later, and so keeps all that this one stores.
+// Upgraded reports whether release 4 or later has opened or rescued the history. No plant has a copy of any other.
 func (s *State) Upgraded() bool { return s.Runs.Current != 0 || s.Rescue != nil }
 
 // Blank reports whether nothing has ever been changed.

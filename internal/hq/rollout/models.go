@@ -62,9 +62,6 @@ func (d *draft) saveModel(m api.ModelRecord) {
 func (c Publish) decide(d *draft) error { return PublishChecked{Publish: c}.decide(d) }
 
 func (c PublishChecked) decide(d *draft) error {
-	if c.Model.Name != "" && !d.Upgraded() {
-		return refused("--model needs all of HQ upgraded")
-	}
 	if _, known := d.Models[c.Version]; !known {
 		for _, v := range d.withdrawals() {
 			if m, ok := d.Models[v]; ok && m.Digest == c.Model.Digest && m.Name == c.Model.Name {

@@ -17,7 +17,7 @@ func (c ApplyFleet) AllInitials() []plan.Version {
 	return without(append([]plan.Version{c.Initial}, c.Initials...), func(v plan.Version) bool { return v == "" })
 }
 
-// initialsByName checks the first versions, and that HQ can store the file's names.
+// initialsByName checks the first versions.
 func (c ApplyFleet) initialsByName(s *State, listed map[fleet.ModelName][]fleet.Line) (map[fleet.ModelName]plan.Version, error) {
 	initials := map[fleet.ModelName]plan.Version{}
 	for _, v := range c.AllInitials() {
@@ -30,11 +30,6 @@ func (c ApplyFleet) initialsByName(s *State, listed map[fleet.ModelName][]fleet.
 			return nil, BadInput("--initial names two versions of the model %s: %s and %s", m.Name, initials[m.Name], v)
 		}
 		initials[s.NameOf(v)] = v
-	}
-	for model := range listed {
-		if model != "" && !s.Upgraded() {
-			return nil, refused("models needs all of HQ upgraded")
-		}
 	}
 	return initials, nil
 }

@@ -28,9 +28,6 @@ func (c Start) decide(d *draft) error {
 	if old != nil && old.Phase.Active() {
 		return refused("%s already has a rollout, from a different file: cancel that first", v)
 	}
-	if c.Spec.Gate.RelaxWhenScarce && !d.Upgraded() {
-		return refused("scarce_defects needs all of HQ upgraded")
-	}
 	if err := d.checkEmergency(c.Spec); err != nil {
 		return err
 	}

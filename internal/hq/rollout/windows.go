@@ -189,8 +189,6 @@ func (d *draft) checkEmergency(spec Spec) error {
 		return nil
 	case spec.ByPublisher:
 		return refused("--emergency needs the role operator, which could end a freeze too")
-	case !d.Upgraded():
-		return refused("--emergency needs all of HQ upgraded")
 	}
 	d.detail("it is an emergency: no change window or freeze holds it, and every gate does")
 	return d.needReason()

@@ -122,7 +122,7 @@ func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollou
 		}
 		for _, model := range slices.DeleteFunc(slices.Clone(t.loaded(line)), func(m fleet.ModelName) bool { return !slices.Contains(open[line.ID], m) }) {
 			track := model.On(line.ID)
-			if model == "" && !s.Recorded[line.ID] && len(s.Good.Of(track)) > 0 && s.Upgraded() {
+			if model == "" && !s.Recorded[line.ID] && len(s.Good.Of(track)) > 0 {
 				if v := t.reached(s, line, now); v != "" {
 					convert.Lines[line.ID] = v
 				}
