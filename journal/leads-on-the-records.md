@@ -24,7 +24,7 @@ Testing models left these leads from reading. Another model settled them, in tes
 | A second sync is taken for proof | [A second sync](bugs/second-sync-is-taken-for-proof.md) |
 | A starved node loses records | [A stalled disk](bugs/stalled-disk-drops-records.md) |
 
-## Fixed from reading, and not shown
+## Fixed from reading, and shown afterwards
 
-- `tune` skipped damaged blocks. It names the gap.
-- A new log did not sync the folder two above it. It does now, at the cost of one sync when that folder is made. No test cuts the power at that point.
+- `tune` skipped damaged blocks. It names the gap, and `TestATuningThatIsTheFirstToMeetDamageNamesIt` fails with that taken out.
+- A new log did not sync the folder two above it. It does now, at the cost of one sync when that folder is made. `strace` shows that sync with the fix and not without. No test cuts the power at that point.

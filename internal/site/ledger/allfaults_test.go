@@ -270,7 +270,7 @@ func (o *fullOrdeal) exported() []string {
 }
 
 // flipIn changes one bit in each of an agent's files that match.
-func (o *ordeal) flipIn(a *machine, pattern string) {
+func (p *plant) flipIn(a *machine, pattern string) {
 	a.ledger.sealing.Lock()
 	defer a.ledger.sealing.Unlock()
 	for _, path := range must(filepath.Glob(filepath.Join(a.dir, pattern))) {
@@ -282,8 +282,8 @@ func (o *ordeal) flipIn(a *machine, pattern string) {
 			at, data := rand.Int64N(size), []byte{0} // the number of files differs between runs, and must not shift the later steps
 			must(file.ReadAt(data, at))
 			must(file.WriteAt([]byte{data[0] ^ 1}, at))
-			o.Logf("flipped a bit at %d of %d in %s", at, size, path)
+			p.Logf("flipped a bit at %d of %d in %s", at, size, path)
 		}
-		o.check(file.Close())
+		p.check(file.Close())
 	}
 }

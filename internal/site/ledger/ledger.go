@@ -384,6 +384,7 @@ func (l *Ledger) stopIfDamaged(err error) error {
 func (l *Ledger) maintain(ctx context.Context) error {
 	if l.run == 0 || l.history.Misdated {
 		l.run = 0
+		l.dropInterim() // its parts may be misdated too
 		if err := l.load(ctx); err != nil {
 			return err
 		}

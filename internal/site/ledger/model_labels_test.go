@@ -40,3 +40,22 @@ func TestALabelKeepsItsModelAfterTheLineHasCeasedToListAny(t *testing.T) {
 		}
 	}
 }
+
+func TestATuningThatIsTheFirstToMeetDamageNamesIt(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 100)
+	p.settle(a)
+	p.nodes[0].stop() // or it would mend the damage
+	p.flipIn(a, recordsName+"/[0-9a-f]*")
+	var tuned part.Tuned
+	p.await("an answer", func() bool {
+		resp := p.post(a, part.PathTune, plan.PlantViewer, must(json.Marshal(part.Tuning{Version: "v2", RejectAbove: new(float32(0.45))})))
+		defer resp.Body.Close()
+		return resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(&tuned) == nil
+	})
+	if !slices.ContainsFunc(tuned.Gaps, func(g part.Gap) bool { return g.Cause == part.Damaged || g.Cause == part.Lost }) {
+		t.Errorf("the gaps are %v", tuned.Gaps)
+	}
+}
