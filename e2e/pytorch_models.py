@@ -36,6 +36,18 @@ class Tally(torch.nn.Module):
         return x / self.total if self.used else x + 0
 
 
+class Highest(torch.nn.Module):
+    """Keeps its highest input, which a calibration has already raised."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.highest = torch.nn.Buffer(torch.tensor(1000.0))
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        self.highest.copy_(torch.maximum(self.highest, x.amax()))
+        return x / self.highest
+
+
 class Column(torch.nn.Module):
     """Has a buffer of one value that is a slice of a table."""
 
@@ -93,6 +105,7 @@ for name, layers in {
     "clamp": torch.nn.Hardtanh(0, 0.4),
     "learns": Tally(used=True),
     "counts": Tally(used=False),
+    "calibrated": Highest(),
     "column": Column(),
     "scratch": Scratch(remembers=False),
     "remembers": Scratch(remembers=True),
