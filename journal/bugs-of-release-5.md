@@ -365,6 +365,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [HQ never learned a lost rollback that only a diverged plant's nodes had](bugs/hq-missed-a-stray-nodes-rollback.md) | fixed |
 | [HQ trusted a machine that its plant knew to be revoked](bugs/hq-forgets-what-a-plant-knows-as-revoked.md) | fixed |
 | [A revocation that came in a plan without its list never returned to HQ](bugs/revocation-in-a-bare-plan-never-returns.md) | fixed |
+| [MQTT said `ok` while a line judged with a rolled-back version](bugs/mqtt-is-ok-on-a-withdrawn-version.md) | fixed |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`hq verify` passed a backup whose seal was damaged](bugs/verify-passes-a-damaged-seal.md) | fixed |
 | [`--model` saved one camera's results under the other's name](bugs/model-flag-takes-another-column.md) | fixed |

@@ -267,6 +267,19 @@ func TestAStatusHasTheHoldsThatKeepAVersionFromServing(t *testing.T) {
 	}
 }
 
+func TestALineIsNotOKWhileItWaitsForTheFallbackOfAWithdrawnVersion(t *testing.T) {
+	node := fleet.Node{ID: "p01/l01/n1"}
+	line := plan.Line{Line: fleet.Line{ID: testLine, Nodes: []fleet.Node{node}}, Good: []plan.Release{{Version: "v3", Since: 3}}}
+	memory := fence.Memory{Plan: &plan.Plan{Plant: "p01", Lines: []plan.Line{line}}, Withdrawn: []plan.Version{"v1"}}
+	for _, knows := range [][]plan.Version{nil, {"v1"}} {
+		evidence := account.Evidence{Contact: account.Contact{Heard: true, Limit: time.Minute}, Report: health.Node{ID: node.ID, Withdrawn: knows}}
+		evidence.Report.Serving = "v1"
+		if s := Describe(&account.Line{ID: testLine, Nodes: []account.Node{{Node: node, Evidence: evidence}}}, &memory, nil); s.OK != (knows == nil) {
+			t.Errorf("with a node that knows of the rollbacks %q, the status is %+v", knows, s)
+		}
+	}
+}
+
 func TestCommandsAsPLCsWriteThem(t *testing.T) {
 	for payload, want := range map[string]string{
 		`{"id": "a", "models": ["top", "bore"]}`:  "a [top bore] loading",

@@ -18,7 +18,7 @@ import (
 // Status is how a line is now. No list or map in it is null.
 type Status struct {
 	Line fleet.LineID `json:"line"`
-	// OK is for a PLC: the line serves, has no alarm, and judges with no version that is held.
+	// OK is for a PLC: the line serves, has no alarm, and judges with no version that is held or withdrawn.
 	OK    bool          `json:"ok"`
 	State api.LineState `json:"state"`
 	// Models has the names that are not parked.
@@ -83,10 +83,14 @@ func Describe(line *account.Line, memory *fence.Memory, watches []health.Alarm) 
 	for _, w := range rows.Warnings {
 		s.raise(Condition{Kind: w.Kind, Reason: w.Reason})
 	}
+	onWithdrawn := false
 	for _, t := range line.Loaded() {
+		withdrawn := memory.Track(t.Model.On(line.ID)).Withdrawn
 		s.Models[t.Model.String()] = Model{Intended: t.Intent.Version, Versions: append([]plan.Version{}, t.Status().Versions...)}
 		for _, n := range t.Nodes {
-			if v := n.Report.Serving; n.State() == health.Refused && v != "" && memory.Track(t.Model.On(line.ID)).Withdrawn(v) {
+			// One that has yet to hear of the rollback will mostly leave at once, and a PLC may stop its line for a flicker.
+			onWithdrawn = onWithdrawn || n.Known() && withdrawn(n.Report.Serving) && slices.Contains(n.Report.Withdrawn, n.Report.Serving)
+			if v := n.Report.Serving; n.State() == health.Refused && v != "" && withdrawn(v) {
 				s.raise(Condition{Kind: kindWithdrawn, Model: t.Model.String(), Version: v, Reason: fmt.Sprint(n.ID, " ", n.Trouble())})
 			}
 		}
@@ -105,7 +109,7 @@ func Describe(line *account.Line, memory *fence.Memory, watches []health.Alarm) 
 		}
 	}
 	serves := func(h Hold) bool { return slices.Contains(s.Models[h.Model].Versions, h.Version) }
-	s.OK = s.State == api.LineServing && len(s.Alarms) == 0 && !slices.ContainsFunc(s.Holds, serves)
+	s.OK = s.State == api.LineServing && len(s.Alarms) == 0 && !onWithdrawn && !slices.ContainsFunc(s.Holds, serves)
 	return s
 }
 
