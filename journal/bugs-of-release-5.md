@@ -328,6 +328,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A waiver left its wave's optional lines on the old version](bugs/waiver-leaves-optional-lines-behind.md) | fixed |
 | [A wave waited for labels that could not come, and asked for nobody](bugs/wave-waits-for-labels-that-cannot-come.md) | fixed |
 | [A way back never passed in a plant that had gained a line](bugs/way-back-beside-a-new-line-never-passes.md) | fixed |
+| [A webhook's receiver that answered 410 to a retry was tried again each minute](bugs/gone-receiver-is-retried.md) | fixed |
 | [A wrong address sent labels to another plant](bugs/wrong-address-sends-labels-to-another-plant.md) | fixed |
 | [A wrong announcement could not be corrected](bugs/wrong-announcement-cannot-be-corrected.md) | narrowed: [a station's own call, with no agent](../docs/limits.md#nodes-and-lines) |
 | [A wrong clock at HQ still began waves outside their window](bugs/leaders-clock-begins-a-wave.md) | fixed |
@@ -366,6 +367,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [HQ trusted a machine that its plant knew to be revoked](bugs/hq-forgets-what-a-plant-knows-as-revoked.md) | fixed |
 | [A revocation that came in a plan without its list never returned to HQ](bugs/revocation-in-a-bare-plan-never-returns.md) | fixed |
 | [MQTT said `ok` while a line judged with a rolled-back version](bugs/mqtt-is-ok-on-a-withdrawn-version.md) | fixed |
+| [Opposite corrections of one part were both saved if only one had a time](bugs/opposite-corrections-are-both-saved.md) | fixed |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`hq verify` passed a backup whose seal was damaged](bugs/verify-passes-a-damaged-seal.md) | fixed |
 | [`--model` saved one camera's results under the other's name](bugs/model-flag-takes-another-column.md) | fixed |

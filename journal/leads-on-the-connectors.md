@@ -12,3 +12,7 @@ Testers of release 4, all models, listed these without a script. Those that were
 | A broker that refuses one line's verdicts holds up the others' | True, since the plant has one cursor. None is lost, and status names the refusal |
 | An agent that is cut off from a node ends its alarm, and the other never repeats it | It [no longer ends it](bugs/restarted-agent-ends-a-standing-alarm.md) |
 | An alarm's event comes behind later events of the history | True after an outage, since the history goes first. None is lost (`TestALinesAlarmThatEndsWhileTheReceiverIsDownIsStillTold`) |
+| A label file's title or comment names another plant or line, or says that a column is the camera's | True. Titles and comments are prose, and the manual says that they are ignored |
+| After a plant's restart, `doubtful_frames` returns only after some seconds | True. It is a share of the frames since the start, and each such frame is marked meanwhile |
+| No `version.hold_lifted` follows a hold that a rollback ends | True and meant, since the version does not return. The manual now says so |
+| The queue shows one of a part's views, and draws raw BGR frames as RGB | True. It shows the view that the versions rejected, and a frame does not state its order of colors |

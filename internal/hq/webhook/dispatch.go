@@ -61,6 +61,8 @@ type courier struct {
 	overtaken []string
 	// resent is when the rejected messages were last tried.
 	resent time.Duration
+	// gone says that the receiver has answered 410.
+	gone bool
 }
 
 // Run delivers until ctx ends.
@@ -143,6 +145,8 @@ func (c *courier) run(ctx context.Context) {
 		case feed.Gone:
 			c.report("the receiver answered 410 Gone, so it gets nothing more: remove the webhook, or add it again")
 			return
+		case c.gone:
+			update.Feed.Gone = true
 		case feed.Pending == nil:
 			update.Feed = c.stage(feed, state)
 			if update.Feed.Pending == nil && len(feed.Rejected) > 0 && (c.resent == 0 || clock.Now()-c.resent > rejectedPause) {
@@ -227,10 +231,7 @@ func (c *courier) deliver(ctx context.Context, m Message) error {
 			c.report("")
 			slog.Info("webhook delivered", "webhook", c.name, "type", m.Event.Type, "message", m.ID)
 		}
-		if r, ok := errors.AsType[*refusal](err); ok && r.status == http.StatusGone {
-			return err
-		}
-		if err == nil || ctx.Err() != nil {
+		if err == nil || c.gone || ctx.Err() != nil {
 			return err
 		}
 		c.report(err.Error())
@@ -247,6 +248,7 @@ func (c *courier) send(ctx context.Context, m Message) error {
 	err := Send(ctx, c.hook, m)
 	if r, ok := errors.AsType[*refusal](err); ok && !rejects(err) {
 		c.notBefore = clock.Now() + min(r.wait, longestPause)
+		c.gone = c.gone || r.status == http.StatusGone
 	}
 	return err
 }

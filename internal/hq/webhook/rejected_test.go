@@ -164,3 +164,20 @@ func TestASilenceOfOnePlantReplacesNoneOfSeveral(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiverThatAnswersGoneToARetryGetsNoMore(t *testing.T) {
+	hook := receiver(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGone) })
+	state, feeds := stateWith(hook, nil), Feeds{"chat": {Webhook: hook.Since, Seen: 1, Rejected: []Message{{ID: "odd"}}}}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	c := courier{Dispatcher: &Dispatcher{}, name: "chat", hook: hook, hq: HQ{
+		Read: func() (*rollout.State, Feeds) { return state, feeds },
+		Commit: func(_ context.Context, u Update) (err error) {
+			feeds, err = feeds.Apply(u)
+			return err
+		},
+	}}
+	if c.run(ctx); !feeds["chat"].Gone {
+		t.Error("HQ goes on trying")
+	}
+}

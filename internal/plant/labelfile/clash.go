@@ -1,6 +1,7 @@
 package labelfile
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -15,6 +16,9 @@ type resultKey struct {
 	period    int32
 	defective bool
 }
+
+// These periods stand for all corrections with a time, and all without.
+const dated, undated = math.MinInt32, math.MinInt32 + 1
 
 type firstResult struct {
 	at     int32
@@ -39,5 +43,15 @@ func (seen results) add(row Row, exact bool) (opposite int) {
 			return int(other.at)
 		}
 	}
-	return 0
+	if !row.Correction {
+		return 0
+	}
+	// A correction without a time may be for the part of any that has one, and would replace it unseen.
+	own, other := int32(dated), int32(undated)
+	if row.Judged.IsZero() {
+		own, other = other, own
+	}
+	subject.Judged = time.Time{}
+	seen[resultKey{keyOf(subject), own, row.Defective}] = firstResult{at: int32(row.At)}
+	return int(seen[resultKey{keyOf(subject), other, !row.Defective}].at)
 }

@@ -88,3 +88,10 @@ func TestACorrectionOrSecondLookWithAClassFollowsItsLabel(t *testing.T) {
 		gives(t, "part,result,class,"+column+"\nA-1,OK,,\nA-2,OK,,\nA-2,NOK,pit,yes\n", Options{}, "A-1 good, A-2 good, A-2 defective.*")
 	}
 }
+
+func TestOppositeCorrectionsClashIfOnlyOneHasATime(t *testing.T) {
+	const header, with, without = "part,judged,result\n", "17,2026-03-02T06:00:30Z,OK\n", "17,,NOK\n"
+	for _, rows := range []string{with + without, without + with} {
+		gives(t, header+rows, Options{Correction: true}, ".*opposite result on line 2.*")
+	}
+}
