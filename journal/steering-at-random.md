@@ -8,7 +8,7 @@ Some versions are blind on a line, from the start or later, and labels come and 
 Both agents share one watch, so it says nothing about the ledger.
 
 `TestRandomCommands` now also draws holds, lifts, skips, windows, freezes, emergencies and tuned versions. The benchmark commits its holds through HQ's rules and reads the plants' terms from real plans.
-Its steered cases skip, excuse, waive, hold and lift. They have no windows, emergencies, tuning, `--to` or `--initial`, and no tracker.
+Its steered cases give every command that steers, with windows, freezes, emergencies, tuned versions, `--to` and `--initial`. They have no tracker, so no lease keeps a line back there.
 
 ## The checks, and how each was seen to fail
 
@@ -30,9 +30,17 @@ A scratch build put one fault back at a time. `TestSteering` had up to 100 sched
 | `--to` lists the lines that it leaves out | It lists none | 4 |
 | In `TestRandomCommands`: only a lift ends an alarm, untried lines are held, repeats change nothing | An alarm ends with its release, and the faults above | |
 
-Some faults got through. In 100 schedules each, before `--initial` and unheard holds were drawn more often: counting a skipped plant's tallies after the promotion, leaving a line in the next version's shadow out of status,
-and letting an old reason send lines back. `TestRandomCommands` missed an untried line while the promotion waits for a window. Only their own tests guard those.
-So the check on a late repeat of a start was never seen to fail, and nor were the benchmark's steered cases.
+Four faults got through at first, in 100 schedules each. The states that they need were too rare, or the check waited for harm that seldom followed.
+
+| Fault | What catches it now | After |
+|---|---|---|
+| An old reason sends lines back | `TestSteering` repeats every start at its end | Seed 5, as a mutant |
+| Status leaves out a line in the next version's shadow | It compares status with HQ's own reports each second. A check that waited 30 s missed it in 60 schedules | Seed 1, as a mutant |
+| A skipped plant's tallies count | `TestRandomCommands` asks for that plant's evidence after each change | 4 to 78 sequences, in three tries |
+| An untried line serves while the promotion waits for a window | A quarter of its sequences begin in that state | 2 to 14 |
+
+The benchmark's steered cases first missed two faults in eight runs each: no hold for an excused line, and none after an `--initial`. They had only the default waves, whose shadow shows a blind line before it could serve. Half of them now have a file with no shadow.
+A blind version then served in 3 of 8 runs with that fault of `--initial`, in 4 if a waiver freed the next wave, and in 2 if an emergency did. `TestNoCommandLetsAVersionServeWhereItIsBlind` has those runs. The case of a sound version was never seen to fail.
 
 ## What it found
 
