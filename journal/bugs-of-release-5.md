@@ -43,21 +43,21 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | rollouts 8 | 2 | [A skip before the product ran hung the rollout](bugs/skip-before-the-product-runs-hangs-the-rollout.md) | fixed |
 | rollouts 9 | 2 | [An excused line or plant still held its wave](bugs/excused-line-or-plant-holds-its-wave.md) | fixed |
 | rollouts 10 | 2 | [A skipped plant that sent no labels could never get the version](bugs/skipped-plant-without-labels-never-gets-the-version.md) | narrowed: a version that is tuned for that plant alone (a limit) |
-| admitted 21 | 2 | A wave that seemed stuck: [the leads on HQ](leads-on-hq.md#refuted) | refuted: on this release's code |
+| admitted 21 | 2 | [A wave said "about to advance" when its benchmark was ended](bugs/wave-stood-at-about-to-advance.md) | refuted: on this release's code |
 | gate 11 | 3 | [A wave waited for the window of a plant that it no longer changed](bugs/wave-waits-for-a-skipped-lines-window.md) | fixed |
 | gate 12 | 3 | [Time under a hold counted as a serving wave's soak](bugs/time-under-a-hold-counts-as-soak.md) | fixed |
 | rollouts 11 | 3 | [A repeated emergency start sent the fleet back](bugs/repeated-start-sends-the-fleet-back.md) | fixed |
 | rollouts 12 | 3 | [An emergency start for a line that had missed the promotion did nothing](bugs/emergency-for-a-late-line-does-nothing.md) | fixed |
 | rollouts 13 | 3 | [Marks stayed capped after the rollback of an uncompared baseline](bugs/marks-stay-capped-after-an-uncompared-baseline.md) | fixed |
 | admitted 25 | 3 | [A line's lift held its whole plant](bugs/lines-lift-holds-its-plant.md) | fixed |
-| admitted 26 | 3 | Second verdicts: [the gate's leads](the-gates-leads.md#still-open) | open: the exact fix is untried |
+| admitted 26 | 3 | [Second verdicts delay the gate by a minute](bugs/second-verdicts-delay-the-gate.md) | open: the exact fix is untried |
 | admitted 27 | 3 | [Lines served a version with no evidence of their own](bugs/line-without-a-shadow-serves-untried.md) | fixed |
-| admitted 28 | 3 | Eight points on one line: [the gate's leads](the-gates-leads.md#still-open) | open: a fix would miss the target for speed |
-| admitted 29 | 3 | Missed [targets of the gate](../docs/gate-figures.md): no entry | open: three are still missed, and the fourth is a limit |
+| admitted 28 | 3 | [A version that loses eight points on one line is promoted there](bugs/eight-points-on-one-line-are-promoted.md) | open: a fix that was tried brings the last line in 687 minutes, not 152 |
+| admitted 29 | 3 | [The gate misses four of its own targets](bugs/gate-misses-its-targets.md) | open: three are still missed, and the fourth is a limit |
 | admitted 30 | 3 | [An agent that was put back from an image showed HQ single labels](bugs/agent-from-an-image-shows-single-labels.md) | narrowed: no node remembers the later totals (a known issue) |
 | admitted 31 | 3 | [Agents that could not hear each other showed HQ single labels](bugs/agents-that-are-apart-show-single-labels.md) | narrowed: the other dies before this one hears of it (a known issue) |
 | admitted 33 | 3 | [`rollback --to` exited 0 although lines did not get that version](bugs/rollback-to-exits-0.md) | fixed |
-| admitted 34 | 3 | Two seconds of marks: [the gate's leads](the-gates-leads.md#still-open) | open: one fix failed |
+| admitted 34 | 3 | [The next rollout makes a line mark up to 2 s of sound verdicts](bugs/next-rollout-marks-sound-verdicts.md) | open: one fix failed |
 
 ### Lines
 
@@ -423,6 +423,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A rollback offered a line a version whose files were deleted](bugs/deleted-version-is-offered-after-a-rollback.md) | fixed |
 | [`rollback --to` of a held version's baseline hid the hold](bugs/rollback-to-buries-a-held-version.md) | fixed |
 | [A running rollout of a tuned version undid a plant's rollback](bugs/tuned-rollout-undoes-a-plants-rollback.md) | fixed |
+| [Around an upgrade, a held line passed defects unmarked](bugs/release-4-ignores-a-holds-reach.md) | fixed |
+| [A repeated emergency did nothing for a line whose hold was lifted](bugs/emergency-misses-a-lifted-line.md) | fixed |
 | [A line that came back to a held version served it unmarked](bugs/line-returns-to-a-held-version.md) | fixed |
 | [A line took a version that a second run had skipped there, or paused](bugs/second-run-leaves-the-first-offer.md) | fixed |
 | [A version that was tuned before a rollback brought its threshold back](bugs/earlier-tuning-undoes-a-rollback.md) | fixed |

@@ -6,8 +6,8 @@
 
 **Cause.** Only a start asked which lines had rolled back or held the same weights and threshold.
 
-**Fix.** Every rollback and hold asks that again. The rollout skips those lines, or is cancelled if it has no other that is required. After the promotion, such a line gets no lease for its offer, and `rollout list` says so. Nor does it get one while its plant's news is on the way into the log.
+**Fix.** Every rollback and hold asks that again. The rollout skips those lines, or is cancelled if it has no other that is required. After the promotion, such a line gets no lease for its offer, and `rollout list` says so. Nor does it get one while its plant's news is on the way into the log. `fleet apply --initial` had not asked at all, and now refuses such a version.
 
-**Test.** `TestATunedVersionDoesNotUndoWhatACutOffPlantHasStopped`.
+**Test.** `TestATunedVersionDoesNotUndoWhatACutOffPlantHasStopped` and `TestNoFirstVersionHasAThresholdThatItsPlantHasRolledBack`.
 
 **Cost.** After a false alarm, start the file again for the skipped lines.

@@ -47,6 +47,40 @@ func (s *State) holdRecord(h plan.Hold, ground plan.Ground) plan.HoldRecord {
 	return record
 }
 
+// ShortHolds returns the alarms that spare a line on their files, as those of release 4 do, with the From that covers it.
+// A line of the alarm's own rollout may still fall back to those.
+func (s *State) ShortHolds() (extended []plan.HoldRecord) {
+	for _, h := range s.Holds {
+		if !h.Unanswered() || s.IsWithdrawn(h.Version) {
+			continue
+		}
+		record, reached := h, s.reached(h.Version)
+		for line := range s.Fleet.Lines(h.Scope) {
+			track := s.NameOf(h.Version).On(line.ID)
+			if due := s.Due(track); due.Version != "" && (!reached.CoversLine(line.ID) || due.Same(s.Good.Of(track)[0])) {
+				record = record.Reaching(due, s)
+			}
+		}
+		if record != h {
+			extended = append(extended, record)
+		}
+	}
+	return extended
+}
+
+// ExtendHolds records ShortHolds.
+type ExtendHolds struct{}
+
+func (ExtendHolds) decide(d *draft) error { //nolint:unparam // Command needs the result
+	d.say(api.ActionNote, "", "holds now also cover the lines that have the same files from earlier")
+	for _, h := range d.ShortHolds() {
+		d.raise()
+		d.put(Patch{Holds: []plan.HoldRecord{h}})
+		d.detail("%s", DescribeHold(h.Hold, h.Ground))
+	}
+	return nil
+}
+
 // heldFilesOf returns the files that an alarm sets aside. Publishing them again undoes a rollback, and so ends no hold of
 // a plant that has rolled nothing back.
 func (s *State) heldFilesOf(h plan.Hold) plan.Files {

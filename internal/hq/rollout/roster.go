@@ -306,6 +306,7 @@ func (d *draft) initialise(model fleet.ModelName, lines []fleet.Line, v plan.Ver
 		d.detail("no good version on %s, since %s: apply the file again with another --initial", prose.Some(left), d.onlyFor(v))
 	}
 	d.raise()
+	ofV := d.layout(&Rollout{Release: plan.Release{Version: v}, Spec: Spec{Version: v}})
 	for _, scope := range d.Fleet.Cover(chosen) {
 		for line := range d.Fleet.Lines(scope) {
 			if d.HasNamesake(line.ID.Plant(), v) {
@@ -313,6 +314,9 @@ func (d *draft) initialise(model fleet.ModelName, lines []fleet.Line, v plan.Ver
 			}
 			if d.WithdrawnIn(line.ID.Plant(), v) {
 				return BadInput("%s has no good version, and its plant has rolled back %s: name another", line.ID, v)
+			}
+			if stopped := ofV.revived(line.ID); stopped != "" {
+				return BadInput("%s has no good version, and %s has the threshold of %s there, which is rolled back or held: name another", line.ID, v, stopped)
 			}
 		}
 	}

@@ -98,6 +98,7 @@ func (s *State) lacking(r Rollout, file Spec) (missing bool, offered []fleet.Lin
 	if len(file.Waves) > 0 {
 		r.Spec.Waves = file.Waves // a second run may have left some out
 	}
+	r.Spec.Emergency = file.Emergency
 	l := s.layout(&r)
 	for line := range l.Fleet.Lines(fleet.Everything) {
 		switch _, wanted := l.place(line); {

@@ -231,7 +231,7 @@ func (s *State) layout(r *Rollout) layout {
 func (l layout) wants(line fleet.LineID) bool {
 	track := l.trackOn(line)
 	return !l.except.CoversLine(line) && !l.unchanged(line) && l.revived(line) == "" &&
-		(!l.hasFiles(l.Releases(track).Head()) || !l.hasFiles(l.Target(track)))
+		(!l.hasFiles(l.Releases(track).Head()) || !l.hasFiles(l.Target(track)) || l.rollout.Spec.Emergency && l.Target(track).Lifted != 0)
 }
 
 // trackOn returns the line's track of the rollout's model name.

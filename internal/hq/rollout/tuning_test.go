@@ -89,3 +89,9 @@ func TestAVersionThatWasTunedBeforeARollbackDoesNotUndoIt(t *testing.T) {
 		t.Errorf("one that answers the rollback goes to %v", lines)
 	}
 }
+
+func TestNoFirstVersionHasAThresholdThatItsPlantHasRolledBack(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 1)), tuned("w1", 1, nil), tuned("w2", 1, map[fleet.Scope]string{"p1/l1": "a"}),
+		Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "w1"}})
+	says(t, s, ApplyFleet{File: fleetFile(t, grid(2, 2)), Initial: "w2"}, ErrBadInput, "the threshold of w1")
+}

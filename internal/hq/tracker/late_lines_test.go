@@ -279,3 +279,48 @@ func TestAWayBackAsksNoLabelsOfALineThatNeverLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestAHoldOfRelease4ComesToCoverALineThatBeganOnItsVersion(t *testing.T) {
+	s := rolling(t, "waves: [{on: '*'}]", "sim fault unlabelled p01")
+	file := *s.state.Fleet
+	file.Plants = slices.Clone(file.Plants)
+	file.Plants[0].Lines = append(slices.Clip(file.Plants[0].Lines), fleet.Line{ID: "p01/new", Nodes: []fleet.Node{{ID: "p01/new/n1"}}})
+	s.command(t, "", rollout.ApplyFleet{File: &file, Initial: "v2"})
+	s.ring("p01")
+	s.play(t, "sim run 5s")
+	s.state = must[*rollout.State](t)(rollout.DecodeState([]byte(strings.Replace(string(must[[]byte](t)(s.state.Encode())), `"from":1,`, "", 1))))
+	track := fleet.TrackID{Line: "p01/new"}
+	if s.state.OnlyHeld(track) {
+		t.Fatal("release 4 did not record that")
+	}
+	if s.play(t, "sim failover", "sim run 5s"); !s.state.OnlyHeld(track) {
+		t.Error("the hold still spares the line")
+	}
+	// Like those of release 4, these nodes take no notice.
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); !r.Holds[0].NeedsPerson || !strings.Contains(r.Holds[0].Reason, "ignored on p01/new/n1,") {
+		t.Errorf("status has %+v", r.Holds)
+	}
+}
+
+func TestAnEmergencyReturnsALineToAVersionThatWasLiftedAfterItsPromotion(t *testing.T) {
+	s := rolling(t, "waves: [{on: '*'}]", "sim run 3m", "sim fault unlabelled p01")
+	s.ring("p01")
+	s.play(t, "sim run 5s")
+	s.command(t, "audit", rollout.Freeze{})
+	s.command(t, "a false alarm", rollout.Lift{Version: "v2", Scope: "p01"})
+	for _, n := range s.plants["p01"].nodes {
+		n.Serving, n.Since, n.Invited = "v1", 1, false // these nodes obey only a candidate's hold
+	}
+	s.plants["p01"].asked = nil
+	s.play(t, "sim run 10s")
+	s.wantServing(t, "p01/l01", "v1")
+	spec := must[rollout.Spec](t)(s.spec("v2.yaml"))
+	spec.Emergency = true
+	s.command(t, "it is urgent", rollout.Start{Spec: spec})
+	s.play(t, "sim run 3m")
+	s.wantServing(t, "p01/l01", "v2")
+	s.wantDone(t)
+	if again := must[api.Result](t)(s.commit(rollout.Request{By: "ann", Reason: "it is urgent", Command: rollout.Start{Spec: spec}})); again.Changed {
+		t.Errorf("a repeat acts again: %s", again.Summary)
+	}
+}

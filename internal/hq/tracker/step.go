@@ -29,7 +29,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 	t.stepped = now
 	rollbacks, chores := t.news(s, now)
 	urgent, lifts := t.watchFleet(s, now)
-	rollbacks, chores = append(rollbacks, urgent...), slices.Concat(chores, lifts, t.liftsDue(s, now), t.alone.due(s, now))
+	rollbacks, chores = append(rollbacks, urgent...), slices.Concat(chores, lifts, t.liftsDue(s, now), t.extensionsDue(s), t.alone.due(s, now))
 	if len(rollbacks) == 0 {
 		chores = append(chores, t.confirmationsDue(s, now)...)
 	}

@@ -56,6 +56,8 @@ type Tracker struct {
 	references    map[fleet.PlantID]referenceReports
 	confirmations confirmations
 	enrolled      *enrolment
+	// holdsWholeAt is the Seq of a state in which no hold needs to be extended.
+	holdsWholeAt uint64
 }
 
 // New returns a tracker that knows nothing. The seed must be random: beacons and the tenure come from it.
