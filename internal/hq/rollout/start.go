@@ -338,20 +338,28 @@ func (l layout) checkRequire(t *Targets, wave int) error {
 
 func (l layout) checkStrata(t *Targets, wave int) error {
 	spec := l.rollout.Spec
-	if spec.Gate.MinRecall != nil {
-		return nil
-	}
-	for _, stratum := range t.GateWaves(&l.Fleet.Fleet, spec)[wave-1].Strata {
-		second := false
-		for line := range l.Fleet.Lines(stratum.Scope) {
-			place, ok := t.Lines[line.ID]
-			second = second || ok && place.First <= wave && (place.Split || l.canRun(line, true))
-		}
-		if err := gate.CanJudge(spec.Gate, second); err != nil && !stratum.NoLabels {
-			return spec.fault(mention{wave: wave, field: "on"}, "nothing can judge recall on %s: %v", stratum.Scope, err)
-		}
+	if scopes, why := l.Unjudgeable(t, spec, wave); why != nil {
+		return spec.fault(mention{wave: wave, field: "on"}, "nothing can judge recall on %s: %v", scopes[0], why)
 	}
 	return nil
+}
+
+// Unjudgeable returns the wave's strata that no labels could ever pass, and what the file lacks for them.
+func (s *State) Unjudgeable(t *Targets, spec Spec, wave int) (scopes []fleet.Scope, why error) {
+	if spec.Gate.MinRecall != nil {
+		return nil, nil
+	}
+	for _, stratum := range t.GateWaves(&s.Fleet.Fleet, spec)[wave-1].Strata {
+		second := false
+		for line := range s.Fleet.Lines(stratum.Scope) {
+			place, ok := t.Lines[line.ID]
+			second = second || ok && place.First <= wave && (place.Split || s.canRun(line, true))
+		}
+		if err := gate.CanJudge(spec.Gate, second); err != nil && !stratum.NoLabels {
+			scopes, why = append(scopes, stratum.Scope), err
+		}
+	}
+	return scopes, why
 }
 
 // canRun reports whether any node of the line could be required, in shadow or else live.
