@@ -54,7 +54,7 @@ type Agent struct {
 	Run  plan.RunID `json:"run,omitempty"`
 	// Strays has the places of the plans that nodes hold, and that the agent's does not cover.
 	Strays []plan.Point `json:"strays,omitempty"`
-	// Copy is how far its copy of HQ's log goes. An agent of release 3 keeps none.
+	// Copy is how far its copy of HQ's log goes.
 	Copy *plan.LogPosition `json:"copy,omitempty"`
 	// Booting says that it has yet to hear whether its plant has a later plan.
 	Booting bool `json:"booting,omitempty"`

@@ -105,7 +105,7 @@ func (s *server) serveEndings(context.Context, pki.Name, struct{}) (ended, error
 func (s *server) saveTrust() {
 	whole := s.hasWholeLog() // read before the state, which a boot replaces
 	now := s.machine.current.Load()
-	open := now.Upgraded() && !s.closed(now) && !now.Drill() && (whole || !s.ended().Partial)
+	open := !s.closed(now) && !now.Drill() && (whole || !s.ended().Partial)
 	if err := errors.Join(s.endings.save(now, open), s.identity.SaveTrust(), s.noteSize(open)); err != nil {
 		slog.Error("cannot save the revocations in the identity folder", "error", err)
 	}

@@ -29,7 +29,7 @@ const (
 	// keysFile is in the identity folder, so that an old or empty data folder lets no replaced node back in.
 	keysFile   = "keys.json"
 	keysFormat = 1
-	// listFile has the orders of releases 2 and 3. It is only read, so that an agent can go back.
+	// listFile has the orders that releases 2 and 3 have stored.
 	listFile   = "spares.json"
 	listFormat = 1
 	// sparesPace is the time between looks at the orders, and the longest that the other agent may take to answer.

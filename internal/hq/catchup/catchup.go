@@ -34,8 +34,7 @@ func (a Agent) compare(b Agent) int { return cmp.Or(cmp.Compare(a.Plant, b.Plant
 
 // call is what an agent said last.
 type call struct {
-	// copy is nil from an agent of release 3.
-	copy  *plan.LogPosition
+	copy  plan.LogPosition
 	plans []plan.Point
 	// booting says that it has yet to hear its plant, which may have a later plan and copy.
 	booting bool
@@ -69,17 +68,14 @@ func NewRoll() *Roll {
 // Hear takes an agent's report.
 func (r *Roll) Hear(from Agent, report health.Agent) {
 	r.heard++
-	r.calls[from] = call{copy: report.Copy, plans: report.Plans(), booting: report.Booting, number: r.heard}
+	r.calls[from] = call{copy: *cmp.Or(report.Copy, &plan.LogPosition{}), plans: report.Plans(), booting: report.Booting, number: r.heard}
 	r.called[from.Plant] = true
 }
 
 // Wants reports whether HQ must read the agent's copy. entries is how many HQ's own log has.
 func (r *Roll) Wants(s *rollout.State, entries uint64, closed bool, from Agent) bool {
 	at := r.calls[from].copy
-	switch {
-	case at == nil:
-		return false
-	case closed && at.Head == s.Head():
+	if closed && at.Head == s.Head() {
 		return at.Entries > entries
 	}
 	return !s.Supersedes(at.Head) && (!closed || r.shown[at.Head] == nil)
@@ -123,7 +119,7 @@ func (r *Roll) Newest(s *rollout.State, plant fleet.PlantID) (newest Agent, foun
 		return cmp.Or(cmp.Compare(a.copy.Seq, b.copy.Seq), cmp.Compare(a.number, b.number)) > 0
 	}
 	for _, a := range r.agents() {
-		if at := r.calls[a].copy; a.Plant == plant && at != nil && at.Seq > 0 && (!found || beats(r.calls[a], r.calls[newest])) {
+		if at := r.calls[a].copy; a.Plant == plant && at.Seq > 0 && (!found || beats(r.calls[a], r.calls[newest])) {
 			newest, found = a, true
 		}
 	}
@@ -192,7 +188,7 @@ func (r *Roll) unheardMates(s *rollout.State, plants []fleet.PlantID) []fleet.Pl
 func (r *Roll) describeConflict(s, rival *rollout.State) string {
 	var holders []fleet.PlantID
 	for _, a := range r.agents() {
-		if at := r.calls[a].copy; at != nil && at.Head == rival.Head() {
+		if at := r.calls[a].copy; at.Head == rival.Head() {
 			holders = append(holders, a.Plant)
 		}
 	}
@@ -209,7 +205,7 @@ func (r *Roll) IsNewcomer(plant fleet.PlantID) bool {
 // AwaitsWitness returns nil once a new plant may get its first certificate: half of the plants at work have its enrolment in
 // their copies, so that those who let HQ open are likely to bring it back. Until then it returns those that lack it.
 func (r *Roll) AwaitsWitness(s *rollout.State, plant fleet.PlantID) (lacking []fleet.PlantID) {
-	if !s.Upgraded() || len(s.NodesAtWork(plant)) > 0 {
+	if len(s.NodesAtWork(plant)) > 0 {
 		return nil
 	}
 	if r.newcomers[plant] == 0 {
@@ -217,8 +213,7 @@ func (r *Roll) AwaitsWitness(s *rollout.State, plant fleet.PlantID) (lacking []f
 	}
 	witnessed := map[fleet.PlantID]bool{}
 	for a, c := range r.calls {
-		// An agent of release 3 keeps no copy, so there is nothing to wait for.
-		witnessed[a.Plant] = witnessed[a.Plant] || c.copy == nil || c.copy.Seq >= r.newcomers[plant] && s.Continues(c.copy.Head)
+		witnessed[a.Plant] = witnessed[a.Plant] || c.copy.Seq >= r.newcomers[plant] && s.Continues(c.copy.Head)
 	}
 	if head := s.Head(); head != r.atWorkIn {
 		r.atWork, r.atWorkIn = slices.DeleteFunc(s.Enrolled(), func(id fleet.PlantID) bool { return len(s.NodesAtWork(id)) == 0 }), head
