@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/pki"
@@ -256,4 +257,29 @@ func TestASpareOutlivesTheOnlyAgentThatKnewItsOrder(t *testing.T) {
 	r.run("machine", "revoke", "p01/site/1", "--reason", "its board died")
 	r.awaitStamp("*", "v1", r.view().Epoch)
 	r.run("machine", "revoke", node, "--reason", "stolen").says(string(r.identity(node).KeyID()))
+}
+
+func TestAnAgentThatHasJustStartedMakesNoDeadNodeSeemToAnswer(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	const node, late = "p01/l01/n1", "p01/site/2"
+	r.awaitWhole()
+	r.kill(late, node)
+	var out strings.Builder
+	command := r.Command(t.Context(), "plant", "replace-node", node, "--reason", "its board died", "--config", r.PlantConfig("p01"))
+	command.Stdout, command.Stderr = &out, &out
+	must(t, command.Start())
+	done := make(chan error, 1)
+	go func() { done <- command.Wait() }()
+	for {
+		select {
+		case err := <-done:
+			if err != nil {
+				t.Errorf("%v: %s", err, &out)
+			}
+			return
+		case <-time.After(2 * time.Second):
+			r.kill(late)
+			r.boot(late)
+		}
+	}
 }

@@ -369,6 +369,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [MQTT said `ok` while a line judged with a rolled-back version](bugs/mqtt-is-ok-on-a-withdrawn-version.md) | fixed |
 | [Opposite corrections of one part were both saved if only one had a time](bugs/opposite-corrections-are-both-saved.md) | fixed |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
+| [`plant replace-node` said that a dead node answers](bugs/replace-node-takes-an-agents-start-for-an-answer.md) | fixed |
 | [A wave whose plant had lost its last two-slot node asked for nobody](bugs/wave-with-no-node-to-compare-asks-nobody.md) | fixed |
 | [`hq verify` passed a backup whose seal was damaged](bugs/verify-passes-a-damaged-seal.md) | fixed |
 | [`--model` saved one camera's results under the other's name](bugs/model-flag-takes-another-column.md) | fixed |

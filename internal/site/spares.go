@@ -123,6 +123,8 @@ type sparesMessage struct {
 	// Silence, in an answer, is how long the agent has not heard the Node that the question named.
 	Node    fleet.NodeID  `json:"node,omitempty"`
 	Silence time.Duration `json:"silence,omitempty"`
+	// Unheard says that this is only the time since the agent started. Release 4 does not say so.
+	Unheard bool `json:"unheard,omitempty"`
 }
 
 func (s *site) mountSpares(mux *http.ServeMux) {
@@ -132,8 +134,8 @@ func (s *site) mountSpares(mux *http.ServeMux) {
 
 func (s *site) answerSpares(_ context.Context, _ pki.Name, in sparesMessage) (sparesMessage, error) {
 	err := s.spares.change(func(b spare.Book) spare.Book { return b.With(in.Book).Lapsing(s.answers) })
-	silence, _ := s.silence(in.Node)
-	return sparesMessage{Book: s.spares.get(), Silence: silence}, err
+	silence, heard := s.silence(in.Node)
+	return sparesMessage{Book: s.spares.get(), Silence: silence, Unheard: !heard}, err
 }
 
 // shareSpares merges this agent's book with the other's. It returns how long neither has heard the node, and an error
@@ -148,7 +150,9 @@ func (s *site) shareSpares(ctx context.Context, node fleet.NodeID) (silence time
 		}
 		answer, err := rpc.Call[sparesMessage](ctx, s.LAN, addr, rpc.PathSpares, sparesMessage{Book: s.spares.get(), Node: node})
 		if err == nil {
-			silence = min(silence, answer.Silence)
+			if !answer.Unheard {
+				silence = min(silence, answer.Silence)
+			}
 			err = s.spares.change(func(b spare.Book) spare.Book { return b.With(answer.Book) })
 		}
 		if err != nil {
