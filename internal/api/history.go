@@ -50,6 +50,8 @@ type Entry struct {
 	RolledBackIn fleet.PlantID `json:"rolled_back_in,omitempty"`
 	// Token is the name of the token that the change has made, or of the token or person that it has revoked. Releases before 5 recorded none.
 	Token string `json:"token_name,omitempty"`
+	// FromRun is, in the note of another history's change, the run of HQ that made it. Release 4 recorded none.
+	FromRun plan.RunID `json:"from_run,omitempty"`
 	// SwitchesTwoPeople says that a fleet file has turned that setting on or off.
 	SwitchesTwoPeople bool `json:"switches_two_people,omitempty"`
 	// Request is the id of the request, and Command the hash of what it asked for.

@@ -122,6 +122,7 @@ func (d *draft) keepAsNotes(dead *State) {
 		if id := identify(e); !have[id] {
 			d.notes = append(d.notes, &api.Entry{
 				Time: e.Time, By: e.By, Action: api.ActionNote, Version: e.Version, Summary: notePrefix + id.summary, Details: e.Details, Reason: e.Reason,
+				FromRun: dead.runOf(e),
 			})
 		}
 	}

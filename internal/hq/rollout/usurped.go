@@ -1,7 +1,9 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +23,16 @@ type parting struct {
 	// after has the history's entries that are not known to precede the revocations.
 	after []*api.Entry
 	ended Ended
+	// isLast says that no run has followed the history's last.
+	isLast bool
+}
+
+// lastRun returns the Seq from which the history's changes came after all that the other knows.
+func (p parting) lastRun() uint64 {
+	if !p.isLast {
+		return math.MaxUint64
+	}
+	return uint64(lastRunOf(p.history.History)) + 1
 }
 
 func opensRun(e *api.Entry) bool {
@@ -45,14 +57,14 @@ func lastRunOf(entries []*api.Entry) int {
 	return 0
 }
 
-// partingFrom holds the history against another's revocations. isLast says that no run has followed the other's last.
-func (s *State) partingFrom(other *State, isLast bool) parting {
+// partingFrom holds the history against another's revocations. lastRun is the one that no other has followed, if that is known.
+func (s *State) partingFrom(other *State, lastRun plan.RunID) parting {
 	after, theirs := s.Beyond(other), other.Beyond(s)
 	if sharesARun := len(after) < len(s.History); sharesARun && (len(theirs) == 0 || opensRun(theirs[0])) {
 		after = fromNextRun(after)
 	}
 	ended, _ := Ended{}.With(other)
-	if isLast {
+	if lastRun != 0 && other.Runs.Current == lastRun {
 		last := lastRunOf(theirs)
 		ended.SignedOut = maps.Clone(ended.SignedOut)
 		maps.DeleteFunc(ended.Tokens, func(_ plan.Digest, t api.Token) bool {
@@ -65,8 +77,9 @@ func (s *State) partingFrom(other *State, isLast bool) parting {
 			}) >= last
 		})
 	}
-	buried := plan.SetOf(other.BuriedHeads...)
-	return parting{s, without(after, func(e *api.Entry) bool { return buried[headOf(e)] }), ended}
+	buried, runs := plan.SetOf(other.BuriedHeads...), other.Runs.withEpoch(other.Epoch)
+	after = without(after, func(e *api.Entry) bool { return buried[headOf(e)] || notesRunOf(runs, e) })
+	return parting{s, after, ended, lastRun != 0 && s.Runs.Current == lastRun}
 }
 
 // partingAt holds the history against the revocations of one that has begun epochs in the given runs.
@@ -86,7 +99,22 @@ func (s *State) partingAt(theirs plan.Runs, ended Ended, isOpen bool) parting {
 	if !lacks(s.Runs.Current) || next == len(s.History) && !isOpen {
 		return parting{history: s}
 	}
-	return parting{s, s.History[lastRunOf(first(s.History, next+1)):], ended}
+	after := s.History[lastRunOf(first(s.History, next+1)):]
+	return parting{s, without(after, func(e *api.Entry) bool { return notesRunOf(theirs, e) }), ended, isOpen}
+}
+
+// notesRunOf reports whether the entry is the note of a change in one of the runs.
+func notesRunOf(runs plan.Runs, e *api.Entry) bool { return e.FromRun != 0 && runs[e.FromRun] != 0 }
+
+// runOf returns the run that began the entry's epoch, or that of the change which it notes.
+func (s *State) runOf(e *api.Entry) plan.RunID {
+	run, end := s.Runs.OfEpoch, s.Epoch
+	for earlier, last := range s.Runs.Earlier {
+		if e.Epoch <= last && last < end {
+			run, end = earlier, last
+		}
+	}
+	return cmp.Or(e.FromRun, run)
 }
 
 // records reports whether an entry, or its note, is the one that gave a token's record a time. The time only names the entry,
@@ -118,7 +146,7 @@ func (u usurped) author(at time.Time) (by string, found bool) {
 	return "", false
 }
 
-// revoked returns the history's tokens that the other has revoked by a change of its own, which this one has no record of.
+// revoked returns the history's tokens that the other has revoked, by a change which this one has no record of.
 func (p parting) revoked() map[string]api.Token {
 	tokens := map[string]api.Token{}
 	authors := map[string]bool{}
@@ -128,7 +156,7 @@ func (p parting) revoked() map[string]api.Token {
 	for name := range authors {
 		own := p.history.Tokens[name]
 		theirs, ended := p.ended.Tokens[own.Hash]
-		if ended && !own.Repeated && !theirs.Repeated && !theirs.Relearnt && !slices.ContainsFunc(p.history.History, func(e *api.Entry) bool { return revokes(e, name, theirs.Revoked) }) {
+		if ended && !own.Repeated && !theirs.Repeated && !slices.ContainsFunc(p.history.History, func(e *api.Entry) bool { return revokes(e, name, theirs.Revoked) }) {
 			tokens[name] = theirs
 		}
 	}
@@ -149,10 +177,13 @@ func (p parting) signedOut(endings trust.Records, e *api.Entry) bool {
 
 // follow returns what the tokens and the ended sessions have done, and the tokens that they have made in turn.
 func (p parting) follow(revoked map[string]api.Token) usurped {
-	u := usurped{makers: map[string]string{}}
+	u, lastRun := usurped{makers: map[string]string{}}, p.lastRun()
 	endings := trust.Records{SignedOut: p.history.OtherEndings(p.ended.SignedOut)}
 	for _, e := range p.after {
-		if _, isRevoked := revoked[e.By]; !isRevoked && !p.signedOut(endings, e) && u.makers[e.By] == "" {
+		// What the other history has only relearnt may be this one's own revocation, from a later part of it.
+		theirs, isRevoked := revoked[e.By]
+		isRevoked = isRevoked && (!theirs.Relearnt || e.Seq >= lastRun && e.Action != api.ActionNote)
+		if !isRevoked && !p.signedOut(endings, e) && u.makers[e.By] == "" {
 			continue
 		}
 		u.entries = append(u.entries, e)
@@ -225,8 +256,16 @@ func (d *draft) endUsurped(p parting) {
 
 // endUsurpedInBoth holds HQ's history, as it was before it took another's revocations, and that other against each other.
 func (d *draft) endUsurpedInBoth(own, dead *State) {
-	d.endUsurped(own.partingFrom(dead, d.interrupted != 0 && d.interrupted == dead.Runs.Current))
-	d.endUsurped(dead.partingFrom(own, !opensRun(&d.entry)))
+	d.endUsurped(own.partingFrom(dead, d.lastRun()))
+	d.endUsurped(dead.partingFrom(own, d.lastRun()))
+}
+
+// lastRun returns the run that is open, or that a restore has just ended. It is zero after a start, since the disks may be old.
+func (d *draft) lastRun() plan.RunID {
+	if opensRun(&d.entry) {
+		return d.interrupted
+	}
+	return d.Runs.Current
 }
 
 // descends reports whether a token is the ancestor, or was made by it or by one of its descendants.

@@ -1,7 +1,9 @@
 package rollout
 
 import (
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,15 +29,23 @@ func parted(t *testing.T, shared *State) (lost, present *office) {
 	return lost, present
 }
 
+// runsOpened keeps any two openings from sharing a run.
+var runsOpened atomic.Uint32
+
 // findings returns the state after each way in which HQ can find a lost history.
 func findings(t *testing.T, s, lost *State) map[string]*State {
 	t.Helper()
 	inCopy, inPlan := Bury{Plant: "p1", Copy: lost}, Diverge{Divergence{Plant: "p1", Plan: lost.Plan("p1"), Points: []plan.Point{lost.Point()}}}
+	run := plan.RunID(1000 + runsOpened.Add(1))
+	restored, err := s.Restore(lost, RescueStep{What: fmt.Sprint("restored for run ", run)}, true)
+	if err != nil {
+		t.Fatal(err)
+	}
 	inList := Relearn{Plant: "p1", Lists: []plan.Revocations{lost.Revocations("p1")}}
 	return map[string]*State{
-		"a list": commit(t, s, inList), "a list at a start": commit(t, s, Open{Run: 30, Shown: []Relearn{inList}}),
+		"a list": commit(t, s, inList), "a list at a start": commit(t, s, Open{Run: run, Shown: []Relearn{inList}}),
 		"a copy": commit(t, s, inCopy), "a plan": commit(t, s, inPlan), "a plan and a copy": commit(t, s, inPlan, inCopy, inPlan),
-		"a start": commit(t, s, Open{Run: 30, Copies: []*State{lost}}), "a restore": restoreOver(t, lost, s),
+		"a start": commit(t, s, Open{Run: run, Copies: []*State{lost}}), "a restore": commit(t, restored, Open{Run: run}),
 	}
 }
 
@@ -174,4 +184,13 @@ func TestALaterAdminCostsTheLastOneNoToken(t *testing.T) {
 	o.State = findings(t, o.State, lost.State)["a list"]
 	o.later(api.ByIdentity, token("bob", plan.Admin))
 	wantTokens(t, findings(t, o.State, lost.State), map[string]bool{"ann-2": true})
+}
+
+func TestARevocationThatIsLostTwiceStillVoidsWhatTheOpenRunHasMade(t *testing.T) {
+	old := commit(t, founded(t, grid(1, 1)), token("eve", plan.Admin))
+	lost, o := parted(t, old)
+	lost.later(FirstAdmin, RevokeToken{"eve"})
+	o.later("eve", token("heir", plan.Admin))
+	found := findings(t, o.State, restoreOver(t, commit(t, old, Open{Run: 2}), lost.State))
+	wantTokens(t, map[string]*State{"a copy": found["a copy"], "a plan": found["a plan"], "a list": found["a list"]}, map[string]bool{"heir": false})
 }

@@ -80,9 +80,9 @@ func (own PlantTokens) ended(most int) (ended []plan.EndedToken) {
 	}
 	slices.SortFunc(tokens, func(a, b *api.Token) int { return cmp.Or(b.Revoked.Compare(a.Revoked), cmp.Compare(a.Name, b.Name)) })
 	for _, t := range tokens[:min(len(tokens), most)] {
-		named := plan.EndedToken{Hash: t.Hash, Plant: t.Plant}
+		named := plan.EndedToken{Hash: t.Hash, Plant: t.Plant, Ousted: t.Ousted}
 		if t.Role == plan.Admin && !t.Relearnt {
-			named.Time, named.Ousted = t.Revoked, t.Ousted
+			named.Time = t.Revoked
 		}
 		ended = append(ended, named)
 	}
