@@ -114,3 +114,31 @@ func TestAReplicaOnAFullDiskRefusesAnAgentAsSoonAsItIsRevoked(t *testing.T) {
 		t.Error("it serves the revoked agent")
 	}
 }
+
+func TestInAnUpgradeAnHQThatHasLostItsDisksRevokesOrSaysThatItMayNotHave(t *testing.T) {
+	m := upOnLastRelease(t, setup{fleet: onePlant})
+	const node = "p01/l01/n1"
+	m.upgrade("hq/1", "hq/2", "hq/3")
+	m.upgradeCommands("desks")
+	must(t, m.Snapshot(t.Context(), "hq"))
+	token, shift := m.token("spares", plan.JoinNode, "--plant", "p01"), m.plantOperator("shift")
+	m.spareJoins(node, token)
+	m.awaitHistory("with a spare")
+	spare := m.identity(node)
+	m.diverge("p01")
+
+	m.run("token", "revoke", "shift")
+	m.awaitToken(shift, false)
+	m.exits(3, "machine", "revoke", node, "--reason", "stolen").says("p01 may have keys that HQ has lost")
+	m.run("hq", "rejoin", "p01", "--reason", "it is ahead of the disks")
+	m.await(func() error {
+		_, err := m.Run(t.Context(), "machine", "revoke", node, "--reason", "stolen")
+		return err
+	})
+	m.await(func() error {
+		if !m.identity("p01/site/1").IsRevoked(spare.KeyID()) || !m.identity("p01/site/2").IsRevoked(spare.KeyID()) {
+			return errors.New("the revocation has exited 0, and an agent trusts the key that HQ had lost")
+		}
+		return nil
+	})
+}

@@ -184,7 +184,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | operator 7 | 1 | [A revoked node returned as its own spare](bugs/revoked-node-returns-as-its-own-spare.md) | fixed |
 | lines 1 | 1 | [A node that had to stay on a withdrawn version took revoked tokens](bugs/stuck-node-takes-revoked-tokens.md) | fixed |
 | admitted 5 | 1 | [A revoked token worked again after an agent's restart](bugs/revoked-token-works-after-an-agents-restart.md) | fixed |
-| admitted 10 | 1 | Revocations in an upgrade: [the leads on access](leads-on-access.md#refuted) | refuted: it needs agents of release 3 |
+| admitted 10 | 1 | [In an upgrade, an HQ that had lost its disks failed to revoke](bugs/revocation-in-an-upgrade-reaches-nobody.md) | refuted: it needs agents of release 3 |
 | admitted 11 | 1 | [A spare left the old key standing if its agent had not seen that](bugs/spare-ends-no-key-that-its-agent-missed.md) | fixed |
 | access 6 | 3 | [A token that counts as nobody changed the fleet](bugs/token-of-nobody-changes-the-fleet.md) | fixed |
 | access 8 | 3 | [CI put new files on every line at once](bugs/ci-puts-new-files-on-every-line.md) | fixed |
@@ -223,7 +223,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 
 | Bug | Rank | Entry | State |
 |---|---|---|---|
-| admitted 39 | 3 | Eased tests, put back for [stops](bugs/orderly-stop-loses-records-on-a-slow-disk.md), [tokens](bugs/revoked-token-works-after-an-agents-restart.md), [chaos](finding-flaky-tests.md#the-short-chaos-run-on-two-cores), [copies](bugs/a-plan-outran-its-entries.md) and [bursts](bugs/stalled-disk-drops-records.md) | fixed |
+| admitted 39 | 3 | [Fault tests were eased where the system should have been mended](bugs/fault-tests-were-eased.md) | fixed |
 | admitted 40 | 3 | [Checking the promises again](checking-the-promises-again.md) | open: the check has not passed since the fixes † |
 | admitted 41 | 3 | [Release 4 had no archive of its stored data](bugs/release-4-has-no-archive.md) | fixed |
 | admitted 42 | 3 | Tests for known issues: no entry | narrowed: [some still have none](../docs/known-issues.md#without-a-test) |
