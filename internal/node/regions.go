@@ -84,7 +84,7 @@ func openRegions(path string) *regions {
 func (r *regions) check(model fleet.ModelName, views []runtime.View) (doubt error) {
 	for _, view := range views {
 		size, crops := frameSize(view.Frame), !view.Crop.Empty()
-		usual := r.learn(model, view)
+		usual := r.learn(model, view, views)
 		if usual.admits(size, crops) {
 			continue
 		}
@@ -98,14 +98,19 @@ func (r *regions) check(model fleet.ModelName, views []runtime.View) (doubt erro
 	return doubt
 }
 
-func (r *regions) learn(model fleet.ModelName, view runtime.View) usualSizes {
+func (r *regions) learn(model fleet.ModelName, view runtime.View, all []runtime.View) usualSizes {
 	key, size, crops, now := viewKey(model, view), frameSize(view.Frame), !view.Crop.Empty(), r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	known := r.usual[key]
 	if crops && view.Input != "" && !view.Stated && !known.admits(size, crops) {
-		// Release 4 saved the sizes of all inputs with one crop together. Each learns which of those are its own.
-		if pooled := r.usual[viewKey(model, runtime.View{Crop: view.Crop})]; pooled.settled() && !pooled.admits(size, crops) {
+		// Release 4 saved the sizes of all inputs with one crop together. Each learns which of those are its own, and
+		// may go on sending any that no other has learned.
+		isAnothers := slices.ContainsFunc(all, func(other runtime.View) bool {
+			return other.Crop == view.Crop && slices.Contains(r.usual[viewKey(model, other)].Sizes, size)
+		})
+		pooled := r.usual[viewKey(model, runtime.View{Crop: view.Crop})]
+		if pooled.settled() && (!pooled.admits(size, crops) || known.settled() && !isAnothers) {
 			return pooled
 		}
 	}

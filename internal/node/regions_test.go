@@ -131,7 +131,7 @@ func TestTheSizesThatRelease4SavedStillHold(t *testing.T) {
 
 func TestEachInputLearnsWhichOfRelease4sSizesAreItsOwn(t *testing.T) {
 	path := filepath.Join(t.TempDir(), regionsFile)
-	if err := durable.Save(path, 1, json.RawMessage(`{"(16,16)-(48,48)": {"frames": 100, "sizes": ["64x64", "128x128"]}}`)); err != nil {
+	if err := durable.Save(path, 1, json.RawMessage(`{"(16,16)-(48,48)": {"frames": 100, "sizes": ["64x64", "128x128", "96x96"]}}`)); err != nil {
 		t.Fatal(err)
 	}
 	r := openRegions(path)
@@ -147,6 +147,9 @@ func TestEachInputLearnsWhichOfRelease4sSizesAreItsOwn(t *testing.T) {
 	}
 	if check(128, 128) == nil {
 		t.Error("the top camera may send the side's size")
+	}
+	if err := check(96, 128); err != nil {
+		t.Errorf("the next tray's size: %v", err)
 	}
 }
 
