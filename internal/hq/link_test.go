@@ -63,7 +63,7 @@ func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
 	exchange.Report.Agent.Mark, exchange.Report.Agent.Run, exchange.Report.Agent.Copy = a.plan.Point().Mark, a.plan.Run, &a.copy.At
 	for _, id := range nodes {
 		exchange.Report.Nodes = append(exchange.Report.Nodes, health.Node{
-			ID: id, Boot: 1, Seq: a.seq, Beacon: a.last.Beacon,
+			ID: id, Boot: 1, Seq: a.seq, Beacon: a.last.Beacon, Withdrawn: a.plan.Withdrawn,
 			Default: health.Track{Epoch: a.plan.Epoch, Serving: "v1", State: health.Current},
 		})
 	}
