@@ -153,7 +153,7 @@ func (s *State) InUse(model fleet.ModelName) map[plan.Version]fleet.LineID {
 			continue
 		}
 		releases := s.Releases(track)
-		for _, r := range slices.Concat(s.stocked(s.Good.Of(track)), releases.Stocked(), s.unheld(line.ID, releases).Stocked(), nextOffers(releases)) {
+		for _, r := range slices.Concat(s.stocked(s.Good.Of(track)), releases.Stocked(), s.unheld(line.ID, releases).Stocked(), s.nextOffers(line, releases)) {
 			used[r.Version] = line.ID
 		}
 		if r, _ := s.Occupant(track); r != nil {
@@ -164,9 +164,19 @@ func (s *State) InUse(model fleet.ModelName) map[plan.Version]fleet.LineID {
 }
 
 // nextOffers returns the missed releases that rollbacks would offer a line, as many as it keeps fallbacks.
-func nextOffers(releases plan.Releases) plan.Releases {
-	stocked := releases.Stocked()
-	return first(without(releases, func(r plan.Release) bool { return r.Taken() || r.Since < stocked[len(stocked)-1].Since }), plan.StockedTaken)
+func (s *State) nextOffers(line fleet.Line, releases plan.Releases) (missed plan.Releases) {
+	taken := 0
+	for _, r := range releases {
+		switch {
+		case taken == plan.StockedTaken, len(missed) == plan.StockedTaken:
+			return missed
+		case r.Taken():
+			taken++
+		case s.isFor(r.Version, line):
+			missed = append(missed, r)
+		}
+	}
+	return missed
 }
 
 // Keep returns the models whose bytes HQ must hold. It may remove all others.

@@ -75,3 +75,8 @@ func TestHQsCleanUpKeepsAVersionThatARollbackWouldOffer(t *testing.T) {
 		t.Errorf("the line is offered %s, and HQ holds %d versions", offer, len(s.Catalogue()))
 	}
 }
+
+func TestAMissedVersionIsKeptAfterAWayBack(t *testing.T) {
+	s := shipWithout(t, shipWithout(t, founded(t, grid(1, 1)), "v2", "p1/l1"), "v1")
+	says(t, s, DeleteModel{"v2"}, ErrRefused, "so HQ keeps it")
+}

@@ -162,13 +162,14 @@ func (s *steering) checkShadows() {
 	state := s.hq.state()
 	for line := range state.Fleet.Lines(fleet.Everything) {
 		track := fleet.TrackID{Line: line.ID}
-		r, _ := state.Occupant(track)
+		r, place := state.Occupant(track)
+		reached := r != nil && place.First <= r.WaveIn(line.ID.Plant())
 		head := state.Releases(track).Head()
 		mayWatch := func(listed fleet.Node) bool {
 			n := s.hq.tracker.Node(state, listed.ID, s.hq.clock())
 			return !n.Known() || n.Report.Serving != head.Version || n.Report.Second != r.Version
 		}
-		if s.hq.up && r != nil && !state.HeldOn(line.ID, head) && !slices.ContainsFunc(line.Nodes, mayWatch) && !s.listedAsUnwatched(line.ID) {
+		if s.hq.up && reached && !state.HeldOn(line.ID, head) && !slices.ContainsFunc(line.Nodes, mayWatch) && !s.listedAsUnwatched(line.ID) {
 			s.fail("nothing watches %s on %s beside a shadow, and status does not say so", head.Version, line.ID)
 		}
 	}
