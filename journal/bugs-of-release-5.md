@@ -288,6 +288,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A plant's hold spared a line that was added with `--initial`](bugs/hold-spares-a-line-that-began-on-it.md) | fixed |
 | [A plant's own rollback, and some holds, sent no webhook](bugs/plants-rollback-sends-no-webhook.md) | fixed |
 | [A rollback counted a deleted version as the line's fallback](bugs/a-deleted-version-counted-as-a-fallback.md) | fixed |
+| [An announcement was answered with `ready` 6 s after its model was unloaded](bugs/ready-is-stale-beside-a-silent-node.md) | fixed |
 | [`quality` counted more parts than were judged](bugs/crossing-tallies-add-parts.md) | fixed |
 | [A further pause hid the gate's, and a resume then overruled the gate unseen](bugs/a-pause-hides-the-gates.md) | fixed |
 | [A rollback's report counted a line twice once it was listed again](bugs/report-counts-a-relisted-line-twice.md) | fixed |

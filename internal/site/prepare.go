@@ -5,12 +5,20 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/prose"
 	"kestrel/internal/rpc"
+)
+
+const (
+	// readyFor is how old a node's "ready" may be when the agent passes it on.
+	readyFor = 100 * time.Millisecond
+	// stillReadyTimeout is enough for a node that is ready. Any other holds its answer back.
+	stillReadyTimeout = time.Second
 )
 
 // prepare passes a changeover's announcement to a line's nodes. The agent keeps nothing of it.
@@ -29,20 +37,9 @@ func (s *site) prepare(ctx context.Context, _ string, p api.Prepare) (api.Prepar
 	if err := checkPrepare(line.Line, nodes, p.Models); err != nil {
 		return api.Preparation{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, poll.PrepareHold+poll.Window)
-	defer cancel()
-	answers := make([]api.PreparedNode, len(nodes))
-	var calls sync.WaitGroup
-	for i, node := range nodes {
-		calls.Go(func() {
-			answer, err := rpc.Call[api.PreparedNode](ctx, s.LAN, addrs[node.ID], rpc.PathPrepare, p)
-			if err != nil || answer.ID != node.ID {
-				answer = api.PreparedNode{ID: node.ID, State: api.PrepareSilent}
-			}
-			answers[i] = answer
-		})
-	}
-	calls.Wait()
+	answers := askToPrepare(ctx, nodes, func(ctx context.Context, node fleet.NodeID) (api.PreparedNode, error) {
+		return rpc.Call[api.PreparedNode](ctx, s.LAN, addrs[node], rpc.PathPrepare, p)
+	})
 	some := func(state api.PrepareState) bool {
 		return slices.ContainsFunc(answers, func(n api.PreparedNode) bool { return n.State == state })
 	}
@@ -51,6 +48,35 @@ func (s *site) prepare(ctx context.Context, _ string, p api.Prepare) (api.Prepar
 		return api.Preparation{}, rpc.Errorf(http.StatusServiceUnavailable, "no node of %s answers this site agent", line.ID)
 	}
 	return api.Preparation{Ready: ready, Nodes: answers}, nil
+}
+
+// askToPrepare returns each node's answer. While it waits for one node, a later announcement may take another's slot, so it
+// asks again those that said "ready" a while ago.
+func askToPrepare(ctx context.Context, nodes []fleet.Node, ask func(context.Context, fleet.NodeID) (api.PreparedNode, error)) []api.PreparedNode {
+	answers, heard := make([]api.PreparedNode, len(nodes)), make([]time.Time, len(nodes))
+	var calls sync.WaitGroup
+	call := func(i int, timeout time.Duration, otherwise api.PrepareState) {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			answer, err := ask(ctx, nodes[i].ID)
+			if err != nil || answer.ID != nodes[i].ID {
+				answer = api.PreparedNode{ID: nodes[i].ID, State: otherwise}
+			}
+			answers[i], heard[i] = answer, time.Now()
+		})
+	}
+	for i := range nodes {
+		call(i, poll.PrepareHold+poll.Window-stillReadyTimeout, api.PrepareSilent)
+	}
+	calls.Wait()
+	for i := range nodes {
+		if answers[i].State == api.PrepareReady && time.Since(heard[i]) > readyFor {
+			call(i, stillReadyTimeout, api.PrepareLoading)
+		}
+	}
+	calls.Wait()
+	return answers
 }
 
 func checkPrepare(line fleet.Line, nodes []fleet.Node, models []fleet.ModelName) error {
