@@ -21,6 +21,8 @@ var (
 	FullDisk    = DiskFault{"pwrite64,ftruncate,fallocate,mkdirat,fsync,fdatasync", "error=ENOSPC"}
 	FailingDisk = DiskFault{"fsync,fdatasync", "error=EIO"}
 	HungDisk    = DiskFault{"fsync,fdatasync,unlinkat", "delay_enter=3600s"}
+	// GoneDisk holds up every call that names a file too. Plain reads and writes go on, since sockets need them.
+	GoneDisk = DiskFault{"%file,fsync,fdatasync,pread64,pwrite64,ftruncate,fallocate,getdents64", "delay_enter=3600s"}
 )
 
 // ErrNoTracer means that strace is missing, or that this user may not attach it to the lab's processes.
