@@ -426,6 +426,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A rollback offered a line a version whose files were deleted](bugs/deleted-version-is-offered-after-a-rollback.md) | fixed |
 | [`rollback --to` of a held version's baseline hid the hold](bugs/rollback-to-buries-a-held-version.md) | fixed |
 | [A running rollout of a tuned version undid a plant's rollback](bugs/tuned-rollout-undoes-a-plants-rollback.md) | fixed |
+| [`quality` lost the last counts of a version that a plant had rolled back](bugs/quality-loses-a-plants-own-rollback.md) | fixed |
 | [Around an upgrade, a held line passed defects unmarked](bugs/release-4-ignores-a-holds-reach.md) | fixed |
 | [A repeated emergency did nothing for a line whose hold was lifted](bugs/emergency-misses-a-lifted-line.md) | fixed |
 | [A line that came back to a held version served it unmarked](bugs/line-returns-to-a-held-version.md) | fixed |

@@ -12,7 +12,7 @@ import (
 	"kestrel/internal/platform/clock"
 )
 
-// reportEndedFor is how long a release's counts still go to HQ after a rollback or a cancellation. The last labels leave
+// reportEndedFor is how long a release's counts still go to HQ after its plan has dropped it. The last labels leave
 // later than the decision that they caused, and a leader may die before it has saved them.
 const reportEndedFor = time.Hour
 
@@ -42,10 +42,10 @@ func (e *evidence) toReport(m *fence.Memory, model fleet.ModelName) (all reporte
 		if all.has(gate.Trial{New: r.Version, Rollout: r.Since}) {
 			continue
 		}
-		if r.ended == 0 && (r.Running != nil || slices.Contains(m.Plan.Withdrawn, r.Version)) {
+		if r.ended == 0 {
 			r.ended = now
 		}
-		if r.ended != 0 && now-r.ended < reportEndedFor {
+		if now-r.ended < reportEndedFor {
 			r.NoteShipped(m.Plan, e.shipped)
 			all = append(all, r)
 		}

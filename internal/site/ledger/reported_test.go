@@ -58,3 +58,27 @@ func TestTheLastLabelsOfARollbackOutliveTheAgentsRestart(t *testing.T) {
 		t.Errorf("%d of 10 labels leave", labels)
 	}
 }
+
+func TestTheCountsOfAPromotedReleaseStillLeaveOnceThePlanDropsIt(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a := p.agents[0]
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.label(a, truth(0, 10))
+	p.awaitTold(a, 10)
+	p.setPlan(func(next *plan.Plan) {
+		line := &next.Lines[0]
+		next.Rollouts, line.Candidate, line.Good = nil, nil, append([]plan.Release{line.Candidate.Release}, line.Good...)
+	})
+	p.told(a)
+	// The next promotion does so after the plant's own rollback.
+	p.setPlan(func(next *plan.Plan) { next.Lines[0].Good = next.Lines[0].Good[1:] })
+	var labels int64
+	for _, tally := range a.ledger.Tallies() {
+		labels += tally.Labels
+	}
+	if labels != 10 {
+		t.Errorf("%d of 10 labels leave", labels)
+	}
+}
