@@ -17,6 +17,49 @@ import (
 	"kestrel/internal/rpc"
 )
 
+// imageOfHQ copies the replicas' data and identity folders, and returns what starts them on those.
+func (r *rig) imageOfHQ() (putBack func()) {
+	replicas, safe := []string{"hq/1", "hq/2", "hq/3"}, r.t.TempDir()
+	must(r.t, r.Snapshot(r.t.Context(), "hq"))
+	for _, replica := range replicas {
+		r.freeze(replica)
+		must(r.t, os.CopyFS(filepath.Join(safe, replica), os.DirFS(r.config(replica).Identity)))
+		r.thaw(replica)
+	}
+	return func() {
+		r.kill("hq")
+		for _, replica := range replicas {
+			folder := r.config(replica).Identity
+			must(r.t, os.RemoveAll(folder))
+			must(r.t, os.Rename(filepath.Join(safe, replica), folder))
+		}
+		must(r.t, r.Rewind(r.t.Context(), "hq"))
+		r.boot("hq")
+	}
+}
+
+func TestAReturningPlantEndsWhatARevokedAdminHasMadeSince(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	eve := r.operatorFile("eve", "", r.token("eve", plan.Admin))
+	makes := func(name string) { r.run("token", "create", name, "--role", "admin", "--config", eve) }
+	makes("before")
+	r.plantOperator("early")
+	putBack := r.imageOfHQ()
+	r.awaitStamp("*", "v1", r.change("token", "revoke", "eve").Epoch)
+	r.cut("p01")
+	putBack()
+	r.awaitClosed("force-start")
+	r.run("hq", "force-start", "--reason", "the link is down")
+	makes("after")
+	r.heal("p01")
+	r.awaitDiverged("p01")
+	for _, token := range decode[[]api.Token](r.run("token", "list", "-o", "json")) {
+		if void := token.Name == "eve" || token.Name == "after"; token.Revoked.IsZero() == void {
+			t.Errorf("%s is revoked: %t", token.Name, !void)
+		}
+	}
+}
+
 // A diverged plant gets no plan and no copy of the log, so only its lists have these revocations.
 func TestHQOpensWithEveryRevocationThatACallingPlantKnows(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
@@ -25,13 +68,7 @@ func TestHQOpensWithEveryRevocationThatACallingPlantKnows(t *testing.T) {
 		r.token(fmt.Sprint("leaver", i), plan.Operator)
 	}
 	r.awaitWhole()
-	must(t, r.Snapshot(t.Context(), "hq"))
-	replicas, safe := []string{"hq/1", "hq/2", "hq/3"}, t.TempDir()
-	for _, replica := range replicas {
-		r.freeze(replica)
-		must(t, os.CopyFS(filepath.Join(safe, replica), os.DirFS(r.config(replica).Identity)))
-		r.thaw(replica)
-	}
+	putBack := r.imageOfHQ()
 	shift := r.plantOperator("shift")
 	r.diverge("p01")
 	r.kill(stolen)
@@ -42,14 +79,7 @@ func TestHQOpensWithEveryRevocationThatACallingPlantKnows(t *testing.T) {
 	r.run("token", "revoke", "shift")
 	r.awaitToken(shift, false)
 
-	r.kill("hq")
-	for _, replica := range replicas {
-		folder := r.config(replica).Identity
-		must(t, os.RemoveAll(folder))
-		must(t, os.Rename(filepath.Join(safe, replica), folder))
-	}
-	must(t, r.Rewind(t.Context(), "hq"))
-	r.boot("hq")
+	putBack()
 	var opening api.Entry
 	r.await(func() error {
 		r.leader()

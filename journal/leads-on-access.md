@@ -28,7 +28,7 @@ Models that tested release 4 left leads which they had only read, or had no time
 
 | Check | Taken out | It said |
 |---|---|---|
-| `TestRevocationsThroughDisasters`: plant, join and admin tokens, sessions, machine keys and plan keys, through lost, old and hung disks and diverged plants | Each of the four `revocationMutants` | A connected node takes a token; a node takes a plan key again; HQ lacks a session's end; HQ lacks a key's. All within the default 30 schedules |
+| `TestRevocationsThroughDisasters`: plant, join and admin tokens, sessions, machine keys and plan keys, through lost, old and hung disks and diverged plants | Each of the five `revocationMutants` | A connected node takes a token; a node takes a plan key again; HQ lacks a session's end; HQ lacks a key's; HQ lacks a join token's. All within the default schedules |
 | `TestRevocationsHoldOnEveryMachineThroughRandomDiskFaults`, on processes, with empty, old and full disks and pauses | Nodes reading lists; HQ reading an agent's | A node answers a revoked token; HQ trusts a revoked node again |
 | Chaos, which revokes plants' tokens during its storms | Machines keeping revoked tokens | An agent has not saved all that is revoked |
 | `TestOnePersonNeverMakesAnUngatedVersionServeAcrossRestores`, with and without sign-on | The account's subject; the rule on shared tokens; a token counting as its maker | An ungated version serves |

@@ -184,11 +184,10 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	now, agent := s.machine.current.Load(), catchup.Agent{Plant: from.Plant(), Number: from.Number()}
 	state, closed := now.State, s.closed(now)
 	t.called.Store(true)
-	call := in.Report.Agent
+	t.roll.Hear(agent, in.Report.Agent)
 	if closed && s.hearEndings(t, now, agent, in) {
-		call.Booting = true // like one that has yet to hear its plant, it has more to tell
+		t.roll.AwaitLists(agent)
 	}
-	t.roll.Hear(agent, call)
 	wantCopy := t.roll.Wants(state, now.entries, closed, agent) || t.borrowers[agent] != nil
 	if closed {
 		nudge(t.urgent)

@@ -38,6 +38,8 @@ type call struct {
 	plans []plan.Point
 	// booting says that it has yet to hear its plant, which may have a later plan and copy.
 	booting bool
+	// owesLists says that it has yet to show its lists of revocations.
+	owesLists bool
 	// number rises with each call.
 	number uint64
 }
@@ -70,6 +72,13 @@ func (r *Roll) Hear(from Agent, report health.Agent) {
 	r.heard++
 	r.calls[from] = call{copy: *cmp.Or(report.Copy, &plan.LogPosition{}), plans: report.Plans(), booting: report.Booting, number: r.heard}
 	r.called[from.Plant] = true
+}
+
+// AwaitLists notes that the agent's last call has named lists of revocations, and has not shown them.
+func (r *Roll) AwaitLists(from Agent) {
+	c := r.calls[from]
+	c.owesLists = true
+	r.calls[from] = c
 }
 
 // Wants reports whether HQ must read the agent's copy. entries is how many HQ's own log has.
@@ -137,7 +146,7 @@ func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.Plant
 		c := r.calls[a]
 		if r.Wants(s, entries, true, a) {
 			showing = append(showing, a.Plant)
-		} else if !c.booting {
+		} else if !c.booting && !c.owesLists {
 			called[a.Plant] = true
 		}
 		for _, at := range c.plans {
@@ -179,8 +188,8 @@ func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.Plant
 func (r *Roll) unheardMates(s *rollout.State, plants []fleet.PlantID) []fleet.PlantID {
 	return slices.DeleteFunc(slices.Clone(plants), func(id fleet.PlantID) bool {
 		return !slices.ContainsFunc(s.AgentsAtWork(id), func(number int) bool {
-			_, called := r.calls[Agent{id, number}]
-			return !called
+			c, called := r.calls[Agent{id, number}]
+			return !called || c.owesLists
 		})
 	})
 }

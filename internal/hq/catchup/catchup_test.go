@@ -321,3 +321,16 @@ func TestARejoinNeedsLeaveToDeleteRecordsAndGivesNoNameTwoMeanings(t *testing.T)
 		t.Error("the plant gets other files as v2")
 	}
 }
+
+func TestHQWaitsAFewSecondsForTheListsOfEitherAgent(t *testing.T) {
+	s, second := after(founded(), enrol("p1/site/2", "mate")), Agent{"p1", 2}
+	h := &closedHQ{s, NewRoll()}
+	for _, plant := range plants {
+		h.hear(plant, s)
+	}
+	h.Hear(second, health.Agent{})
+	h.AwaitLists(second)
+	if first, last := h.waiting(0), h.waiting(Grace); first == "" || last != "" {
+		t.Errorf("it says %q, and in the end %q", first, last)
+	}
+}

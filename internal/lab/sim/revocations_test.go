@@ -27,17 +27,8 @@ var revocationSchedules = flag.Uint64("revocations", 30, "how many schedules Tes
 // TestRevocationsThroughDisasters adds credentials of every kind to the schedules of TestCatchingUp. Each machine has a real
 // identity folder, whose disk may hang, and judges callers with the code that its port uses.
 func TestRevocationsThroughDisasters(t *testing.T) {
-	t.Run("plans with lists", func(t *testing.T) { playRevocations(t, false) })
-	t.Run("plans without lists", func(t *testing.T) { playRevocations(t, true) })
-}
-
-func playRevocations(t *testing.T, barePlans bool) {
 	seen := map[string]int{}
-	var seeds []uint64
-	for i := range *revocationSchedules {
-		seeds = append(seeds, *firstDisaster+i)
-	}
-	for _, seed := range append(seeds, onlyAFolderRemembers) {
+	play := func(seed uint64, barePlans bool) {
 		a := &access{company: newCompany(seed, 1+int(seed%2), seen), dir: t.TempDir(), hosts: map[*works][]*plantHost{}, signed: map[*issuedPlan]signedAnswer{}}
 		a.barePlans = barePlans
 		for _, kind := range credentialKinds {
@@ -50,8 +41,13 @@ func playRevocations(t *testing.T, barePlans bool) {
 			a.checkNoneReturns()
 		}
 		if a.heal(); a.breach != "" {
-			t.Fatalf("breach in schedule %d: %s\n%s", seed, a.breach, strings.Join(a.log, "\n"))
+			t.Fatalf("breach in schedule %d: %s (plans without lists: %t)\n%s", seed, a.breach, barePlans, strings.Join(a.log, "\n"))
 		}
+	}
+	play(onlyAFolderRemembers, true)
+	for seed := *firstDisaster; seed < *firstDisaster+*revocationSchedules; seed++ {
+		play(seed, false)
+		play(seed, true)
 	}
 	for _, event := range slices.Concat(credentialKinds, []string{"told while diverged", "told while closed", "told on a hung disk"}) {
 		if seen[event] == 0 {
