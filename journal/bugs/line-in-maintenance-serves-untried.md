@@ -14,4 +14,4 @@
 
 **Second look.** A model that tried the fix showed that a line still served untried if only its two-slot node was in maintenance. That is held too, and waits for the node or a person. `TestALineWhoseOnlyTwoSlotNodeIsInMaintenanceIsHeld`.
 
-The default waves split such a line, so that half of it served untried. They now do that only to a first canary. They hold any other, and require another line of its plant if there is one. `TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance`.
+The default waves split such a line, so that half of it served untried. They now do that only to a first canary. They hold any other, and do not require it. At first they still required a plant's only line, and a model that tried this showed that HQ then refused the whole rollout. `TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance` and `TestTheDefaultWavesGoOnWithoutAPlantWhoseOnlySecondSlotIsInMaintenance`.

@@ -11,3 +11,6 @@
 **Test.** `TestAWayBackAsksNoLabelsOfALineThatNeverLeft`.
 
 **Cost.** None.
+
+**Second look.** A model that tried the fix showed that it had made a worse bug. If the only required line stayed, the wave asked no labels of the lines that changed either, and promoted a worse version. That line's plant now answers in its place. The default waves also still queued a plant that stays.
+`TestAWayBackIsJudgedOnTheLinesThatChangeBesideARequiredOneThatNeverLeft` and `TestTheDefaultWavesOfAWayBackQueueNoPlantThatNeverLeft`.

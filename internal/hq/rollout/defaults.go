@@ -53,7 +53,8 @@ func (l layout) defaultWaves() []WaveSpec {
 		var w WaveSpec
 		for len(plants) > 0 && len(w.On) < size {
 			rest := without(plants[0].lines, func(line fleet.Line) bool { return slices.Contains(canaries, fleet.Scope(line.ID)) })
-			for _, line := range first(l.toRequire(plants[0], rest), busyLines) {
+			rest = without(rest, l.awaitsSecondSlot)
+			for _, line := range first(rest, busyLines) {
 				w.Require = append(w.Require, fleet.Scope(line.ID))
 			}
 			if len(rest) > 0 {
@@ -68,17 +69,6 @@ func (l layout) defaultWaves() []WaveSpec {
 	// The last wave also takes what no gate can wait for, and whatever joins the fleet meanwhile.
 	waves[len(waves)-1].On = []fleet.Scope{fleet.Everything}
 	return waves
-}
-
-// toRequire returns the lines that the plant's wave had best wait for, where it brings the version to the given ones.
-// A line that waits for a node in maintenance would keep the whole wave waiting.
-func (l layout) toRequire(p ranked, lines []fleet.Line) []fleet.Line {
-	for _, choice := range [...][]fleet.Line{lines, p.lines} {
-		if able := without(choice, l.awaitsSecondSlot); len(able) > 0 && len(lines) > 0 {
-			return able
-		}
-	}
-	return lines
 }
 
 // shadowWave returns the wave that puts the fleet in shadow.

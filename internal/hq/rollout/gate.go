@@ -55,12 +55,9 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 			}
 		}
 	}
-	in.PassedBefore = in.PassedBefore || changesNoVerdict(in.Lines, stays)
+	if slices.ContainsFunc(in.Lines, func(l gate.Line) bool { return stays(l.ID) }) {
+		// Such lines can carry a wave only while no other could show a loss in its verdicts.
+		in.PassedBefore = !slices.ContainsFunc(in.Lines, func(l gate.Line) bool { return !l.Shadow && !l.NoLabels })
+	}
 	return in
-}
-
-// changesNoVerdict reports whether some of the lines stay on the version, and no other serves it yet.
-func changesNoVerdict(lines []gate.Line, stays func(fleet.LineID) bool) bool {
-	return slices.ContainsFunc(lines, func(l gate.Line) bool { return stays(l.ID) }) &&
-		!slices.ContainsFunc(lines, func(l gate.Line) bool { return !l.Shadow && !stays(l.ID) })
 }

@@ -22,7 +22,7 @@ func (s *State) queue(r *Rollout) (plants []fleet.PlantID, admit int) {
 	for wave := next; wave <= len(r.Spec.Waves); wave++ {
 		for _, line := range t.RequiredLines(wave) {
 			place, plant := t.Lines[line], line.Plant()
-			if r.queued(place) && place.First <= r.Wave() && !slices.Contains(plants, plant) && !s.Fleet.Plant(plant).NoLabels {
+			if r.queued(place) && place.First <= r.Wave() && !slices.Contains(plants, plant) && !s.Fleet.Plant(plant).NoLabels && !s.StaysOn(line, r.Version) {
 				plants = append(plants, plant)
 			}
 		}

@@ -148,7 +148,8 @@ func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
 	return t.gateWaves(f, spec, noLine)
 }
 
-// gateWaves asks no labels of a stratum whose required lines all stay on the version that they have.
+// gateWaves asks no labels of a required line that stays on the version that it has. Its plant answers in its place, if the wave
+// changes another line there.
 func (t *Targets) gateWaves(f *fleet.Fleet, spec Spec, stays func(fleet.LineID) bool) []gate.Wave {
 	unlabelled := map[fleet.PlantID]bool{}
 	for i := range f.Plants {
@@ -161,12 +162,16 @@ func (t *Targets) gateWaves(f *fleet.Fleet, spec Spec, stays func(fleet.LineID) 
 	for i, w := range spec.Waves {
 		var strata []gate.Stratum
 		for _, line := range t.RequiredLines(i + 1) {
-			s := gate.Stratum{Scope: fleet.Scope(line.Plant()), NoLabels: unlabelled[line.Plant()] || stays(line)}
-			if i == 0 {
+			s := gate.Stratum{Scope: fleet.Scope(line.Plant()), NoLabels: unlabelled[line.Plant()]}
+			byPlant := stays(line) && slices.ContainsFunc(f.Plant(line.Plant()).Lines, func(other fleet.Line) bool {
+				return t.Lines[other.ID].In(i+1) && !stays(other.ID)
+			})
+			s.NoLabels = s.NoLabels || stays(line) && !byPlant
+			if i == 0 && !byPlant {
 				s.Scope = fleet.Scope(line)
 			}
 			switch last := len(strata) - 1; {
-			case !t.Leads(spec, line, i+1):
+			case !t.Leads(spec, line, i+1), byPlant && slices.Contains(strata, s):
 			case last >= 0 && strata[last].Scope == s.Scope:
 				strata[last].NoLabels = strata[last].NoLabels && s.NoLabels
 			default:
@@ -277,7 +282,8 @@ func (l layout) splits(line fleet.Line) bool {
 
 // awaitsSecondSlot reports whether the line must show its own labels in shadow, and can only once a node is back from maintenance.
 func (l layout) awaitsSecondSlot(line fleet.Line) bool {
-	return l.rollout.Spec.Gate.MaxRecallDrop != nil && hasSecondSlot(line) && !l.canRun(line, true)
+	return l.rollout.Spec.Gate.MaxRecallDrop != nil && hasSecondSlot(line) && !l.canRun(line, true) &&
+		!l.Fleet.Plant(line.ID.Plant()).NoLabels && !l.goesBack(line)
 }
 
 // targets lays the rollout over the fleet. The lines in old keep their places, and its begun waves gain no nodes.
@@ -362,6 +368,10 @@ func (l layout) required(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
 	if nodes := l.canaries(t, p, wave); len(nodes) > 0 {
 		return nodes
 	}
+	p.Lines = without(p.Lines, func(line fleet.Line) bool {
+		place := t.Lines[line.ID]
+		return l.rollout.DefaultWaves && place.First > 1 && place.First == place.Live && !place.Split && l.awaitsSecondSlot(line)
+	})
 	return l.eligible(t, p, wave, func(line fleet.LineID) bool { return t.Lines[line].In(wave) })
 }
 

@@ -324,3 +324,35 @@ func TestAnEmergencyReturnsALineToAVersionThatWasLiftedAfterItsPromotion(t *test
 		t.Errorf("a repeat acts again: %s", again.Summary)
 	}
 }
+
+func TestAWayBackIsJudgedOnTheLinesThatChangeBesideARequiredOneThatNeverLeft(t *testing.T) {
+	for _, waves := range []string{"[{on: p01, require: [p01/l01]}]", "[{on: p01/l01}, {on: p01, require: [p01/l01]}]"} {
+		s := rolling(t, "waves: [{on: '*'}]", "sim fault silent p01/l01", "hq excuse v2 p01/l01", "sim run 3m")
+		s.command(t, "v2 is noisy", rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v1.yaml", []byte("{version: v1, gate: {min_soak: 1m, min_labelled_defects: 100000}, waves: "+waves+"}")))})
+		s.play(t, "sim heal silent", "sim run 4m")
+		if r, _ := s.tracker.Rollout(s.state, "v1", s.now); !strings.Contains(r.Reason, "min_labelled_defects") {
+			t.Errorf("with %s, v1 is %s: %s", waves, r.State, r.Reason)
+		}
+	}
+}
+
+func TestTheDefaultWavesOfAWayBackQueueNoPlantThatNeverLeft(t *testing.T) {
+	for _, plant := range []string{"p01", "p02", "p03"} {
+		s := rolling(t, "waves: [{on: '*'}]", "sim fault cut "+plant, "hq excuse v2 "+plant, "sim run 3m", "sim fault unlabelled "+plant)
+		s.command(t, "v2 is noisy", rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v1.yaml", []byte("{version: v1, gate: {min_soak: 1m}}")))})
+		s.play(t, "sim heal cut", "sim run 10m")
+		if r, _ := s.tracker.Rollout(s.state, "v1", s.now); r.State != api.Done {
+			t.Errorf("without %s, v1 is %s: %s", plant, r.State, r.Reason)
+		}
+	}
+}
+
+func TestTheDefaultWavesGoOnWithoutAPlantWhoseOnlySecondSlotIsInMaintenance(t *testing.T) {
+	const file = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}, " +
+		"{id: p02, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, maintenance: true}]}]}]"
+	s := rolling(t, "", "hq cancel v2")
+	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(file))), Retire: []fleet.Scope{fleet.Everything}})
+	s.play(t, "sim fault silent p02/l01/n3", "sim fault unlabelled p02", "hq start v2.yaml", "sim run 10m")
+	s.wantDone(t)
+	s.wantServing(t, "p02/l01", "v1")
+}
