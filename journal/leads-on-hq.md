@@ -31,6 +31,18 @@ The run also showed that the benchmark's simulated plants never cleared their li
 
 **Expired certificates.** `TestCertificatesThatExpireDuringACutCostNoInspection` and `TestAClosedHQLetsAnAgentWithAnExpiredCertificateCall` cover them.
 
+**HQ waits for ever for the plan of a release 4 agent that has none.** By reading, such an agent names no plan of its own or of a node, so it does not make its plant count as diverged, and it reports no decisions. `TestADeadAgentKeepsNoPlanFromAPlantThatHasLostItsOwn` covers one whose peer had diverged and is dead.
+
+**Wrong clocks at HQ.** With the leader's clock ten years ahead or in 1970, rollbacks and rollouts go on, and HQ is whole again once it is set right: `TestOneReplicasWrongClockStopsNothingAndLeavesNoHarm`. `TestEpochsStillRiseAfterHQHasLeaptByAFastClock` loses a history twice, first under a fast clock. Both passed with no fix.
+
+**Delivery over a lossy link once failed under load.** That script asserts a speed, of at most 1.35 times the wire's time, and carries each packet through a Python thread. It took 1.24 to 1.25 in three runs on three free cores, and 1.52 beside 24 busy loops, where the model still arrived and served. So load alone fails it.
+
+## Not reproduced
+
+**A plant's nodes once took over 100 s to stop.** In twelve stops, six labs at a time on three cores, each line's last node ended within 60.1 s, which is its minute without parts. The script waits until none of the nodes' process ids exists, and that machine gives an id again after about 140 s on average. An id of a node that had left at once may have been in use again, but we did not see that.
+
+**A hundred rollouts at once** still have no result since the fixes. `lab products --rate 8` ran on three shared cores, where it needs seven. It ended after two minutes, on a changeover whose model the agents had yet to stock, at 2 to 6 s for each. The line judged again after 16 s.
+
 ## No fix
 
 **A plant's backup from release 4 names no cluster,** so [a restore cannot refuse another cluster's](bugs/restore-takes-another-clusters-backup.md). Its header has only the plant and the time, and it holds no plan or certificate. A time before the cluster's founding would catch some, by comparing two machines' clocks. Refusing them all would lose data that must open. A new backup after the upgrade ends this.
