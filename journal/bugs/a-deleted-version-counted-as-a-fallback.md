@@ -10,4 +10,6 @@
 
 **Test.** `TestADeletedVersionIsNoFallback`, on real processes, and `TestASuspensionLeavesALineAVersionThatIsNotDeleted` failed before.
 
+**A gap in the first fix.** Another tester, also a model, showed that `rollback --to` still left such a line on its deleted version, if the named one had passed no gate. It now moves the line, as one with no version. `TestARollbackGivesAnyVersionToALineWhoseFallbacksAreDeleted` failed before.
+
 **Cost.** A field in the plan, which release 4 ignores. Deleting a version that was once good, or publishing it again, raises the epoch.

@@ -91,6 +91,8 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			held[line] = true
 		case later != nil:
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
+		case len(d.undeleted(d.Releases(model.On(line)))) == 0:
+			moved[line] = true
 		case d.Headless(model.On(line)):
 			moved[line], interim[line] = true, d.Releases(model.On(line)).Target().Version
 		case inShadow(line) && !stuck(line):

@@ -166,3 +166,16 @@ func TestAPlantsRollbackEndsTheFilesThatWerePublishedAgainBeforeIt(t *testing.T)
 		t.Errorf("after repeated reports, the plants' rollbacks are %v", s.Locals)
 	}
 }
+
+func TestARollbackGivesAnyVersionToALineWhoseFallbacksAreDeleted(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	for _, v := range []plan.Version{"v2", "v3", "v4"} {
+		s = release(t, s, v, gate.Evidence{})
+	}
+	s = commit(t, s, DeleteModel{Version: "v1"}, Rollback{Version: "v4"}, Rollback{Version: "v3"}, publish("v5"))
+	for _, s := range []*State{s, commit(t, s, Rollback{Version: "v2", WithoutFallback: true})} {
+		if v := commit(t, s, Rollback{Version: "v2", To: "v5"}).serves(fleet.TrackID{Line: "p1/l1"}); v != "v5" {
+			t.Errorf("the line is to serve %s", v)
+		}
+	}
+}
