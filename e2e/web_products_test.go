@@ -205,7 +205,7 @@ func TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof(t *testing.T)
 	b := newBrowser(t)
 	report := b.signIn(r.webLink()) + "/rollbacks/weak/report"
 	b.reloadsUntil(report, "#grounds", "labelled defects", "may lack these labels")
-	b.reloadsUntil(report, "#stage-promoted .chart:has(svg)", "Recall")
+	b.reloadsUntil(report, "#stage-promoted .chart:has(svg)", "higher is better")
 }
 
 func TestAPlantsPagesShowThatItsLineWaitsForLabelsAfterAPromotion(t *testing.T) {

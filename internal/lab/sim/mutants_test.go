@@ -4,6 +4,7 @@ package sim
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -92,8 +93,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 				run = []string{"-run", "TestChangeovers/" + scenario, ".", "-line-seeds", "1"}
 			}
 			test := func(flags ...string) (out, breach []byte) {
-				out, _ = exec.Command("go", slices.Concat([]string{"test", "-vet=off", "-timeout", "60m", "-overlay", overlay}, run, flags)...).CombinedOutput()
-				return out, regexp.MustCompile(`breach in .*`).Find(out)
+				out, err := exec.Command("go", slices.Concat([]string{"test", "-vet=off", "-timeout", "60m", "-overlay", overlay}, run, flags)...).CombinedOutput()
+				return fmt.Appendln(out, err), regexp.MustCompile(`breach in .*`).Find(out)
 			}
 			out, breach := test()
 			if breach == nil && slices.Contains(lineMutants, m) {
