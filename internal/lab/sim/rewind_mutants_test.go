@@ -22,5 +22,5 @@ var rewindMutants = []mutant{
 	{"a rejoin lifts the epoch", "hq/rollout/diverged.go", "if highest > d.Epoch {", "if false {"},
 	{"a rollback awaits the plants that are unheard", "hq/rollout/open.go", "\td.awaitWord(plants...)\n", "\t_ = plants\n"},
 	{"a plant is heard only with all of its nodes", "hq/tracker/diverged.go", "Nodes: unheard,", ""},
-	{"a new plant needs a witness", "hq/catchup/catchup.go", "if !s.Upgraded() || len", "if true || len"},
+	{"a new plant needs a witness", "hq/catchup/catchup.go", "if len(s.NodesAtWork(plant)) > 0 {", "if true {"},
 }
