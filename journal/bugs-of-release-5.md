@@ -352,6 +352,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [An edited backup added a second person](bugs/edited-backup-adds-a-second-person.md) | fixed |
 | [An emergency rollout hung in a freeze after a lift](bugs/emergency-hangs-after-a-lift-in-a-freeze.md) | fixed |
 | [An inherited hold sent no webhook](bugs/inherited-hold-sends-no-webhook.md) | fixed |
+| [An MQTT test took a leftover socket for its broker](bugs/test-broker-seems-to-listen.md) | fixed |
 | [An old file sent a skipped line back, and its gate withdrew the good version](bugs/old-file-sends-a-skipped-line-back.md) | fixed |
 | [An outvoted node stopped marking after a restart](bugs/outvoted-node-forgets-at-a-restart.md) | narrowed: [a newly enrolled node beside silent peers](../docs/limits.md#nodes-and-lines) |
 | [Another line's node answered 404, so the station did not fail over](bugs/other-lines-node-answers-404.md) | fixed |

@@ -1,6 +1,6 @@
 # Checking the promises again
 
-A model that wrote none of the code checked a record of clients' requests against the promises, at commit db559c2a. It ran many labs at once on four shared cores, so its timeouts prove little. **The check has not passed since the fixes, and is due again on a quiet machine.**
+A model that wrote none of the code checked a record of clients' requests against the promises, at commit db559c2a. It ran many labs at once on four shared cores, so its timeouts prove little.
 
 | Run | Result |
 |---|---|
@@ -12,3 +12,24 @@ A model that wrote none of the code checked a record of clients' requests agains
 | A hundred rollouts at once, seed 20934 | No progress under that load, so no result |
 
 Another upgraded a fleet of release 4 to that commit and back under traffic, with rollbacks and revocations at every stage. All 5,381 parts were judged, and it found nothing lost. Over 200 power cuts on ext4 and XFS lost nothing either.
+
+## At commit bf455da9
+
+A third model ran the check on eight cores of its own. **It has not passed since the fixes, and is due again after the last.**
+
+| Run | Result |
+|---|---|
+| Seed 91427 | 139 promises held, 8 broke and 6 were not exercised. Two breaches were real: `quality` counted too many parts, and lost a version's counts after a plant's own rollback. Both are fixed |
+| Several products, seed 91428 | 26 held, one was not exercised, and one broke: status leaves out a resting product's routine wait for labels. The unexplained breach of seed 20932 did not recur |
+| Five scenarios with a corrected checker, seed 91429 | No breach by the product, and the six promises held. One scenario was starved |
+| Machines that miss many commands, four seeds | No breach by the product. One by the checker, which takes the target of `--to` for good on lines that did not get it |
+
+The tester put the other six breaches of seed 91427 down to the checker, which was written for release 4, and corrected a copy:
+
+- A file's shadow wave needs fresh reports from all of a line's nodes, and the candidate on half.
+- `rollback --to` exits 1 if it leaves lines out.
+- A line may begin to serve during a restore, if its labels end its wait.
+- A revoked agent is not awaited.
+- A 503 for overload is no swap. Six parts did go unjudged before the node gave up a slow candidate.
+- Status is not compared with verdicts that queued for over 0.5 s. That is an easing: the record cannot prove that status was right.
+- Its sender drops a retired line's labels, for which an agent refuses the whole batch.

@@ -10,9 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Broker is a Mosquitto that keeps nothing on disk.
@@ -34,15 +37,28 @@ func New(t *testing.T) *Broker {
 		program, err = exec.LookPath("/usr/sbin/mosquitto")
 	}
 	_, noClients := exec.LookPath("mosquitto_sub")
-	free, noAddress := net.Listen("tcp", fmt.Sprintf("127.2.%d.%d:0", rand.N(256), 1+rand.N(254)))
+	host := [4]byte{127, 2, byte(rand.N(256)), byte(1 + rand.N(254))}
+	port, noAddress := freePort(host)
 	if err = errors.Join(err, noClients, noAddress); err != nil && os.Getenv("CI") != "true" {
 		t.Skipf("this test needs Linux, and apt-get install mosquitto mosquitto-clients: %v", err)
 	}
-	b := &Broker{t: t, program: program}
+	b := &Broker{Host: net.IP(host[:]).String(), Port: strconv.Itoa(port), t: t, program: program}
 	b.must(err)
-	b.Host, b.Port, err = net.SplitHostPort(free.Addr().String())
-	b.must(errors.Join(err, free.Close()))
 	return b
+}
+
+// freePort does not listen. Another test's child keeps the socket between its fork and exec, and would pass for the broker.
+func freePort(host [4]byte) (int, error) {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return 0, err
+	}
+	err = errors.Join(unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(socket, &unix.SockaddrInet4{Addr: host}))
+	bound, unnamed := unix.Getsockname(socket)
+	if err := errors.Join(err, unnamed, unix.Close(socket)); err != nil {
+		return 0, err
+	}
+	return bound.(*unix.SockaddrInet4).Port, nil
 }
 
 func (b *Broker) must(err error) {
