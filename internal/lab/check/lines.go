@@ -89,7 +89,7 @@ func (r *Record) excuses(t *timeline, line fleet.Line, part traffic.Part) bool {
 		node := r.tracks[nodeTrack{n.ID, part.Model}]
 		if since, out := r.takenOut(node, part); out {
 			lastLoss = max(lastLoss, since)
-		} else if !r.changingOver(node, part) {
+		} else if !r.changingOver(node, part) && !r.sparesRunningName(node, part) {
 			away = append(away, node)
 		}
 	}

@@ -83,6 +83,39 @@ func (r *Record) changingOver(node *seen, part traffic.Part) bool {
 	})
 }
 
+// lostPeerLimit is how long the manual lets a running name's last node wait for a peer that has died in a first load.
+const lostPeerLimit = 20 * time.Second
+
+// sparesRunningName reports whether the node is in that wait: a fault took a peer in the changeover, no node of the line
+// is known to have loaded the part's name, and this one alone judges another.
+func (r *Record) sparesRunningName(node *seen, part traffic.Part) bool {
+	x, running := r.runThrough(part.Model.On(part.Line), part.Due, part.Due)
+	diedInLoad := false
+	for _, n := range r.line(part.Line).Nodes {
+		track := r.tracks[nodeTrack{n.ID, part.Model}]
+		var forgot time.Duration
+		for _, f := range r.faults {
+			if !f.hits(fleet.Scope(n.ID)) || f.Began > part.Done {
+				continue
+			}
+			if f.Lossy {
+				forgot = max(forgot, f.Began)
+			}
+			inChangeover := f.InForce >= x.Began && f.Began <= x.At+changeoverLimit
+			if n.ID != node.ID && f.Down && inChangeover && part.Due <= f.InForce+lostPeerLimit+hang {
+				diedInLoad = true
+			}
+		}
+		if _, out := r.takenOut(track, part); n.ID != node.ID && !out || track.judgedWithin(forgot, part.Due) {
+			return false
+		}
+	}
+	return running && diedInLoad && slices.ContainsFunc(r.runs[part.Line], func(other run) bool {
+		return other.Model != part.Model && other.At <= part.Due && part.Due < other.until &&
+			r.tracks[nodeTrack{node.ID, other.Model}].judgedWithin(part.Due-hang, part.Done+hang)
+	})
+}
+
 // trayMemory is well within the time for which the manual says that a product which comes back counts as running.
 const trayMemory = 30 * time.Second
 

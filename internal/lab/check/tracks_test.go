@@ -266,3 +266,33 @@ func TestANameThatCannotLoadMustFailAndLetTheLineChangeProduct(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARunningNamesLastNodeMayWaitForAPeerThatDiedInAFirstLoad(t *testing.T) {
+	for name, c := range map[string]struct {
+		died, part                      float64
+		otherCamera, loadedOnce, excuse bool
+	}{
+		"as the manual says":      {70.2, 85, true, false, true},
+		"for too long":            {70.2, 96, true, false, false},
+		"with no other camera":    {70.2, 85, false, false, false},
+		"the name has loaded":     {70.2, 85, true, true, false},
+		"the peer had died ahead": {68, 85, true, false, false},
+	} {
+		s := newStory()
+		s.models, s.twoSlots = []fleet.ModelName{"", hub}, true
+		s.changeOver(1, "", true)
+		if c.otherCamera {
+			s.changeovers[0].Camera = 1
+		}
+		if c.loadedOnce {
+			s.judgeHub(66, n1, "h1", 5)
+		}
+		s.changeOver(70, hub, false)
+		s.fault(c.died, 100, Effect{Down: true}, n1)
+		s.judge(c.part-1, n2, "v1", 5)
+		s.stallHubs(c.part)
+		if f := s.findings(t)[lines]; strings.Contains(strings.Join(f.Examples, "\n"), "(hub) had no serving node") == c.excuse {
+			t.Errorf("%s: %+v", name, f)
+		}
+	}
+}

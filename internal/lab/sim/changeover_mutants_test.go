@@ -113,10 +113,10 @@ var changeoverMutants = map[string][]mutant{
 	"a load that hangs does not keep a node from stopping":           {{"a long load keeps the last node", "node/swap/quit.go", "served+longestQuit", "served+quitPatience"}},
 	"a load that hangs holds up no mate's rollback":                  {{"an overdue load yields its turn", "node/swap/mates.go", " && !t.yieldsTurn()", ""}},
 	"a node that dies in a product's first load holds up a changeover for seconds": {
-		{"unjudged parts end the wait for a silent mate", "node/swap/mates.go", "!served && t.busy(t.model)", "!served && false"},
+		{"unjudged parts end the wait for a silent mate", "node/swap/mates.go", "|| !t.busy(t.model):", "|| true:"},
 	},
-	"an unannounced name that kills nodes spares the running one on a line of two": {
-		{"a silent mate has time to restart", "node/swap/mates.go", "restartsWithin = 4 * time.Second", "restartsWithin = 0"},
+	"another name's last node waits 20 s for one that died in a first load": {
+		{"the last node of a name waits longer", "node/swap/mates.go", "slices.ContainsFunc(t.others(), uncovered)", "false"},
 	},
 	"a node stops only when a mate serves every name": {
 		{"a stop needs cover for every name", "node/swap/census.go", "!t.turn.request.risksNode() || len(others) == 0", "true"},

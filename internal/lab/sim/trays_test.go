@@ -51,28 +51,28 @@ var sharedNodes = map[string]func(c *cell){
 	},
 	"a node that dies in a product's first load holds up a changeover for seconds": func(c *cell) {
 		c.slow = []plan.Version{"a1"}
-		c.open("abcd", slices.Repeat([]int{3}, 2+c.IntN(2))...)
+		c.open("abcd", 3, 3, 3)
 		c.runSteadily("a")
 		c.awaitServing(3*time.Minute, "a1")
 		c.changeTo("a")
 		c.startStation("b", cellPace)
 		c.firstToLoad("b1").kill()
-		c.awaitServing(5*time.Second+time.Duration(len(c.line)-1)*cellLoad, "b1")
+		c.awaitServing(5*time.Second+2*cellLoad, "b1")
 		delete(c.stations, "b")
 		c.missesNoPart(0)
 	},
-	"a product without parts waits longer for a node that died in its first load": func(c *cell) {
+	"another name's last node waits 20 s for one that died in a first load": func(c *cell) {
+		c.slow = []plan.Version{"a1"}
 		c.open("abcd", 3, 3)
 		c.runSteadily("a")
-		c.announce("b", c.line...)
+		c.awaitServing(3*time.Minute, "a1")
+		c.startStation("b", cellPace)
 		c.firstToLoad("b1").kill()
 		loads := c.loads
-		if c.missesNoPart(15 * time.Second); c.loads != loads {
-			c.fail("the line's last node has risked a load for which no part waits")
+		if c.runFor(19 * time.Second); c.loads != loads {
+			c.fail("the last node of a running name has risked the load")
 		}
-		// A node that has been waiting asks twice, since it had dropped its mark.
-		c.startStation("b", cellPace)
-		c.awaitServing(cellLoad+1500*time.Millisecond, "b1")
+		c.awaitServing(3*time.Second+cellLoad, "b1")
 	},
 	"an unannounced name that kills nodes spares the running one on a line of two": func(c *cell) {
 		c.open("abc", 2, 2)

@@ -140,7 +140,7 @@ func (t *Track) AsMate() poll.Mate {
 		Works: t.versions.passed(), Failed: t.versions.failures(), Unjudging: t.unjudging(),
 	}
 	m.Returned = m.Serving && t.now < t.returned+handover
-	m.Rejoining = m.Serving && t.now < t.returned+rejoinsIn
+	m.Rejoining = m.Serving && t.now < max(t.returned+rejoinsIn, t.rejoined)
 	if t.turn.marked {
 		m.Claims = t.turn.request.first
 	}
@@ -203,10 +203,16 @@ func (t *Track) trials(v plan.Version, answers []poll.Mate) (running bool, lost 
 }
 
 // waitsOutSilence reports whether the track still waits for a mate that has not answered. While parts come that no node
-// serves, the line is losing what the wait should save, so it lasts only as long as a restart.
+// serves, that lasts only as long as a restart, unless this node is the last to serve another name.
 func (t *Track) waitsOutSilence(last lastWord, patience time.Duration) bool {
-	served := t.serves() || slices.ContainsFunc(t.turn.answers, func(m poll.Mate) bool { return m.Track(t.model).Serving })
-	if !served && t.busy(t.model) {
+	uncovered := func(of *Track) bool {
+		return !slices.ContainsFunc(t.turn.answers, func(m poll.Mate) bool { return m.Track(of.model).Serving })
+	}
+	switch {
+	case t.serves() || !uncovered(t) || !t.busy(t.model):
+	case slices.ContainsFunc(t.others(), uncovered):
+		patience = min(patience, lostAfter)
+	default:
 		patience = min(patience, restartsWithin)
 	}
 	return t.now < last.heard+patience

@@ -67,6 +67,8 @@ type Node struct {
 	hails    hails
 	// thawed is when the node was last found to have been frozen, until an agent answers.
 	thawed time.Duration
+	// rejoined is when stations will have returned to it after that.
+	rejoined time.Duration
 
 	agents []agent
 	mates  map[fleet.NodeID]string
