@@ -93,14 +93,14 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | lines 13 | 2 | [A rollback in a freeze left a line on two versions](bugs/a-rollback-in-a-freeze-splits-a-line.md) | fixed |
 | lines 14 | 2 | [A retired node dropped a camera before its turn](bugs/a-retired-node-drops-a-camera.md) | fixed |
 | check 3 | 2 | [A slow candidate left half of its line's parts unjudged](bugs/a-slow-candidate-leaves-parts-unjudged.md) | narrowed: [it takes a second or two to tell from a stutter](../docs/limits.md#nodes-and-lines) |
-| admitted 16 | 2 | Stalls in large labs: [leads on the lines](leads-on-the-lines.md#what-stalls-a-line-of-nodes-that-share-a-machine) | open: starved cores are a limit, but the stalls on a shared disk are unexplained |
+| admitted 16 | 2 | [Large labs stall more on a shared disk than in memory](bugs/large-labs-stall-on-a-shared-disk.md) | open: no verdict was found to wait for a disk, and the cause is only inferred |
 | admitted 17 | 2 | [A fallback that killed its machine took both nodes of a line](bugs/a-deadly-fallback-takes-both-nodes.md) | fixed: it costs [a limit](../docs/limits.md#nodes-and-lines) |
 | lines 15 | 3 | [A model that did not fit blocked other names' downloads](bugs/a-large-model-blocks-other-downloads.md) | fixed |
 | lines 17 | 3 | [An empty agent in a cut-off plant copied no parked name](bugs/an-empty-agent-copies-no-parked-name.md) | fixed |
 | admitted 23 | 3 | [A relay that was held up made a starting plant flood itself](bugs/held-up-relay-floods-a-cold-start.md) | fixed: the cause is inferred, and no start was timed again |
 | admitted 24 | 3 | [Agents that did not hear each other both fetched a model](bugs/agents-that-are-apart-fetch-twice.md) | narrowed: a plant that is split in two |
-| admitted 32 | 3 | Holds on release 3's nodes: no entry | refuted: by [the changelog](../CHANGELOG.md), release 3 cannot run beside this one |
-| admitted 38 | 3 | Missed [targets of speed](../docs/performance.md): no entry | open: nothing was tried |
+| admitted 32 | 3 | [Nodes of release 3 ignore the hold of a promoted version](bugs/release-3-nodes-ignore-holds.md) | refuted: by [the changelog](../CHANGELOG.md), release 3 cannot run beside this one |
+| admitted 38 | 3 | [Large frames and large fleets miss their targets](bugs/targets-of-speed-are-missed.md) | open: nothing was tried |
 
 ### HQ
 
@@ -240,7 +240,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A camera was marked for ever if its node learned after its peer](bugs/later-camera-is-marked-for-ever.md) | fixed |
 | [A camera whose region had the model's own size lost it unnoticed](bugs/region-of-the-models-size-is-lost-unseen.md) | fixed |
 | [A challenge on an idle line passed although the bad part's last run was missed](bugs/challenge-on-an-idle-line-passes-a-miss.md) | fixed |
-| [A changeover waited 20 s for a peer that had died in the first load](bugs/changeover-waits-for-a-dead-peer.md) | fixed |
+| [A changeover waited 20 s or more for a peer that had died in the first load](bugs/changeover-waits-for-a-dead-peer.md) | narrowed: [20 s on a running name's last node](../docs/limits.md#nodes-and-lines) |
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: both agents crash on failed disks before a node has it (a limit) |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
