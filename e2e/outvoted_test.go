@@ -19,9 +19,10 @@ func TestAnOutvotedNodeStillMarksOnAnEmptyDiskBesideADeadMate(t *testing.T) {
 		}
 		return errors.New("it has not saved its mate's scores")
 	})
-	l.kill("p01/l01/n1")
+	// The agents forget the mate's address too.
+	l.kill("p01/l01/n1", "p01/site/1", "p01/site/2")
 	l.wipe(odd)
-	l.boot(odd)
+	l.boot(odd, "p01/site/1", "p01/site/2")
 	l.await(func() error {
 		v, err := l.judge(plainFrame)
 		if err == nil && !v.Reinspect {

@@ -61,7 +61,7 @@ var words = map[Cause]string{
 	SourceFailing:      "cannot get the model from any source",
 	WaitingForMate:     "waits for a line mate to load the model first",
 	WaitingForPart:     "keeps its version until a line mate has judged a part with the new one",
-	WaitingForLine:     "keeps its version until all its line mates serve, since the new one has no time for their parts too",
+	WaitingForLine:     "keeps its version until it hears that all its line mates serve, since the new one has no time for their parts too",
 	FailedOnMate:       "keeps its version, because the model failed on a line mate",
 	WaitingForWindow:   "waits for its plant's next change window",
 	WaitingForResume:   "waits because the rollout is paused: kestrel rollout resume",

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -80,7 +81,10 @@ func (n *node) compareWithMates(ctx context.Context, load uint64) {
 		n.mu.Lock()
 		mates := n.rules.MatesInService()
 		scores := maps.Clone(n.mateScores)
-		maps.DeleteFunc(scores, func(id fleet.NodeID, _ sampleScores) bool { return mates[id] == "" })
+		line, _ := n.rules.Line()
+		maps.DeleteFunc(scores, func(id fleet.NodeID, _ sampleScores) bool {
+			return !slices.ContainsFunc(line.Nodes, func(mate fleet.Node) bool { return mate.ID == id && !mate.Maintenance })
+		})
 		n.setMateScores(scores)
 		n.mu.Unlock()
 		if len(n.sampleScores()) > 0 {

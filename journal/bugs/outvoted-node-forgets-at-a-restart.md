@@ -6,7 +6,7 @@
 
 **Cause.** It had its peers' scores only in memory.
 
-**Fix.** It saves them whenever they change. The first fix put them in the data folder, so an empty disk still ended the marks. They are now in the identity folder.
+**Fix.** It saves them whenever they change. The first fix put them in the data folder, so an empty disk still ended the marks. They are now in the identity folder. A further tester, a model, restarted the agents too. The node then had no address for its peer, and dropped that one's scores. It now goes by the fleet file.
 
 **Test.** `TestAMatesScoresStillCountAfterARestart` and `TestAnOutvotedNodeStillMarksOnAnEmptyDiskBesideADeadMate`.
 

@@ -10,8 +10,10 @@
 
 That fell short, as its tester, a model, showed: the wrong name took a slot back once the right one had had a part. An announcement that a later one has left without a slot now ends when that one's run begins, or after 8 s.
 
-A further tester, a model, announced hub, shaft and hub within 8 s, and the third was refused. The node had guessed that it was a repeat of the first. Announcements now carry an id: the command makes one, and MQTT passes its own on. A node guesses only without one.
+A further tester, a model, announced hub, shaft and hub within 8 s, and the third was refused. The node had guessed that it was a repeat of the first. Announcements now carry an id: the command makes one, and MQTT passes its own on. A node guesses only without one, or if it knows the earlier announcement only from a peer. The first draft lacked that exception, and its tester, a model, undid a correction with a repeat.
 
-**Test.** `TestACorrectionCanBeTakenBackAtOnce`, `TestACorrectedAnnouncementDoesNotComeBack`, `TestAWrongAnnouncementCanBeCorrectedOnAStoppedLine`, `TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant`, and a scenario of `TestChangeovers`: "a correction takes the slot of a wrong announcement, also on a node that has missed it".
+A known id does not prove a repeat, since release 4 lets a sender use one again. So over 8 s after a correction, any announcement counts as new. Its answer names what it has displaced.
+
+**Test.** `TestANodeThatMissedAnAnnouncementDoesNotTakeItsRepeatForNew`, `TestACorrectionCanBeTakenBackAtOnce`, `TestACorrectedAnnouncementDoesNotComeBack`, `TestAWrongAnnouncementCanBeCorrectedOnAStoppedLine`, `TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant`, and a scenario of `TestChangeovers`: "a correction takes the slot of a wrong announcement, also on a node that has missed it".
 
 **Cost.** A field between peers, and `displaced` in the answer. Of two separate commands for one free slot the later wins again, and only its answer says so. Without an agent, only parts correct a station's wrong call. That call is the standard `load`, which names one model. A correction looks the same as a second camera's announcement, and to take it for one would unload a product that the node has called ready. So the node refuses, and says why.

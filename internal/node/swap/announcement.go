@@ -28,7 +28,8 @@ func (n *Node) PrepareProduct(now time.Duration, id string, models []fleet.Model
 	n.now = now
 	repeat := !slices.ContainsFunc(models, func(model fleet.ModelName) bool {
 		u := n.usage.of(model)
-		return !n.prepared(model) || u.ranked == longAgo || u.isNew(id)
+		// Mates pass on no ids, so a node that has only their word cannot tell that one is new.
+		return !n.prepared(model) || u.ranked == longAgo || u.ownRanked != longAgo && u.isNew(id)
 	})
 	// One that has just been corrected may be asked after once more, which must not undo the correction.
 	corrected := repeat && slices.ContainsFunc(n.Announced(), func(other fleet.ModelName) bool {

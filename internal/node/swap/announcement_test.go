@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/plant/poll"
 )
 
 func (s *script) announce(models ...fleet.ModelName) {
@@ -69,5 +70,19 @@ func TestACorrectionCanBeTakenBackAtOnce(t *testing.T) {
 		if s.wait(time.Second); !s.node.hasSlot(step.top) {
 			t.Fatalf("after announcement %s, %s has no slot", step.id, step.top)
 		}
+	}
+}
+
+func TestANodeThatMissedAnAnnouncementDoesNotTakeItsRepeatForNew(t *testing.T) {
+	s := servingNames(t, 3, 2)
+	s.wait(time.Minute)
+	justNow := map[fleet.ModelName]time.Duration{"m001": 0}
+	s.node.hearUsage(poll.Usage{Prepared: justNow, Ranked: justNow})
+	s.wait(time.Second)
+	s.node.PrepareProduct(s.now, "b", []fleet.ModelName{"m002"})
+	s.wait(time.Second)
+	s.node.PrepareProduct(s.now, "a", []fleet.ModelName{"m001"})
+	if s.wait(time.Second); s.node.Outranked("m002") {
+		t.Error("the repeat has undone the correction")
 	}
 }

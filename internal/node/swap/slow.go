@@ -6,11 +6,15 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plan"
 )
 
 // rejoinsIn is how long stations may take to bring a node its share of the parts, once it serves again.
 const rejoinsIn = 5 * time.Second
+
+// longestSilence is the most that a mate's restart should explain.
+const longestSilence = time.Minute
 
 // respite is a node's pause from a candidate that could not keep up, perhaps only because a mate's parts came too.
 type respite struct {
@@ -68,6 +72,14 @@ func (t *Track) weighRespite() {
 		t.AskAfterMates(t.now)
 		t.before(t.rollCall.next)
 	}
+}
+
+// respiteState is Refused, which calls for a person, once a mate has long been silent. HQ may hear that one all the same.
+func (t *Track) respiteState() health.State {
+	if t.allMates(func(last lastWord) bool { return t.now < max(last.heard, t.respite.began)+longestSilence }) {
+		return health.Pending
+	}
+	return health.Refused
 }
 
 // Timed notes what a part has cost a version that is leaving memory. The load that follows takes that to the disk.

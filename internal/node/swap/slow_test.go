@@ -76,3 +76,30 @@ func TestACandidateThatFellBehindFailsOnlyOnAWholeLine(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatCannotHearItsMateAsksForAPersonAfterAMinute(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.try("v2")
+	s.wait(time.Second)
+	s.mate = nil
+	s.track().TooSlowForNow(s.now, "v2")
+	for _, want := range []health.State{health.Pending, health.Refused} {
+		for range 40 {
+			s.wait(time.Second)
+			s.confirm()
+		}
+		if r := s.report(); r.State != want || r.Cause != health.WaitingForLine {
+			t.Errorf("the node is %s with %q, want %s", r.State, r.Cause, want)
+		}
+	}
+}
+
+func TestAThawedNodeSaysThatItsMatesMayHaveHadItsParts(t *testing.T) {
+	s := serving(t, twoSlots)
+	s.wait(time.Minute)
+	before := s.node.Mate().Rejoining
+	s.node.Thawed(s.now)
+	if s.confirm(); before || !s.node.Mate().Rejoining {
+		t.Errorf("it said so before: %t, and now says %+v", before, s.node.Mate())
+	}
+}

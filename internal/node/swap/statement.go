@@ -136,7 +136,7 @@ func (t *Track) standing(g goal, cause health.Cause, fetch health.Fetch) (health
 	case (g.why == idle || g.why == spare) && t.onLastResort():
 		return health.Refused, health.NoTakenVersion, t.serving
 	case (g.why == idle || g.why == spare) && t.respite.from.Version != "":
-		return health.Pending, health.WaitingForLine, t.respite.from.Version
+		return t.respiteState(), health.WaitingForLine, t.respite.from.Version
 	case g.why == idle && declined != "":
 		return health.Refused, why, declined
 	case g.why == idle || g.why == spare:
