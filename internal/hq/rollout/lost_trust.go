@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"kestrel/internal/api"
@@ -31,14 +32,24 @@ func (d *draft) endAsIn(p *plan.Plan) { d.relearn(p.Key, p.Revocations()) }
 func (d *draft) relearn(planKey int, lists ...plan.Revocations) {
 	d.endAgain(Ended{PlanKey: planKey})
 	for _, list := range lists {
+		ended := d.recordsOf(list)
+		unsettled := d.unsettled(ended)
 		if len(laterThan(list.AtHQ.SignedOut, d.SignedOut)) > 0 {
 			d.raise()
 			d.trust().BuryEndings(&trust.Records{SignedOut: list.AtHQ.SignedOut})
 		}
-		ended := d.recordsOf(list)
 		d.endAgain(ended)
-		d.endUsurped(d.before.partingAt(list.Runs, ended, !opensRun(&d.entry)))
+		d.endUsurped(d.before.partingAt(list.Runs, unsettled, !opensRun(&d.entry)))
 	}
+}
+
+// unsettled leaves out the revocations of the histories that this change has buried. Their entries tell more than a list does.
+func (d *draft) unsettled(e Ended) Ended {
+	e.Tokens, e.SignedOut = maps.Clone(e.Tokens), d.OtherEndings(e.SignedOut)
+	maps.DeleteFunc(e.Tokens, func(_ plan.Digest, t api.Token) bool {
+		return slices.ContainsFunc(d.notes, func(note *api.Entry) bool { return note.Time.Equal(t.Revoked) })
+	})
+	return e
 }
 
 // recordsOf makes up the records that HQ may lack. Without one, a backup that has the token or key would bring it back.

@@ -142,7 +142,12 @@ func TestARevocationSparesWhatALostHistoryHadMadeBeforeIt(t *testing.T) {
 				t.Fatal(err)
 			}
 			ended, _ := Ended{}.With(s)
-			wantTokens(t, map[string]*State{way: commit(t, restored, Open{Run: 23, Ended: ended})}, map[string]bool{"eves": true, "danas": true})
+			list := Relearn{Plant: "p1", Lists: []plan.Revocations{s.Revocations("p1")}} // which the diverged plant has got
+			opened := commit(t, restored, Open{Run: 23, Ended: ended})
+			wantTokens(t, map[string]*State{
+				way: opened, way + " and HQ's list": commit(t, opened, list),
+				way + " with HQ's list": commit(t, restored, Open{Run: 23, Ended: ended, Shown: []Relearn{list}}),
+			}, map[string]bool{"eves": true, "danas": true})
 		}
 	}
 }
