@@ -23,6 +23,6 @@ So the difference repeats once the cores are nearly full, and the threads then w
 
 **Fix.** None. We did not repeat the lab of 1,500 nodes.
 
-**Test.** `TestNodesWhoseDisksHangGoOnJudgingAndFallBack` holds up every sync, positioned read or write, and call on a file's name for good. It passed with no change to the node, so it is a guard and does not show the stalls.
+**Test.** `TestNodesWhoseDisksHangGoOnJudgingAndFallBack` holds up every sync, positioned read or write, and call on a file's name for good. It passed with no change to the node, so it is a guard and does not show the stalls. It failed when we put a `stat` on a verdict's path.
 
 Its first draft did hang a node. glibc reads `/sys/devices/system/cpu/online` in a new thread, and the tracer held that up too. That file is on no disk.
