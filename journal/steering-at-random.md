@@ -59,3 +59,6 @@ The sound model ran at 4ec5899e, and the others at e74fbcb8. Later commits hold 
 
 A case took four to eight minutes of five shared cores. The fixes cost no false withdrawal that 200 runs can show, and no sound rollout needed a person. Their cost in minutes to ship or to stop was not measured.
 Each bug's entry says which lines now wait for labels.
+
+Seed 583117 was new too, and had the wider steering. No version was wrongly withdrawn, promoted or served. In one steered run, a sound version's first wave still lacked 138 labelled defects after a day.
+All six cases ran at 1948afe9, and the two steered ones again at 5557da66, with the same figures. No commit between the two changes a statistical test.
