@@ -19,7 +19,8 @@ func (n *Node) Thawed(now time.Duration) {
 	// A node that is starved of processor time thaws again before it has read its answers. If it dropped those polls too, it
 	// would ask ever more and hear nothing.
 	asking := n.thawed != 0 && now-n.thawed < 2*poll.Window
-	n.thawed, n.rejoined = now, now+rejoinsIn
+	n.thawed = now
+	n.rejoined = now + rejoinsIn
 	n.hails.neighboursAsked = now
 	// Its disk has had no more time than the node itself.
 	n.disk.took = now
