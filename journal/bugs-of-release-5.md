@@ -419,6 +419,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A revocation under a fast clock spares what the token makes after HQ has lost it](bugs/a-fast-clock-spares-what-a-revoked-token-made.md) | fixed |
 | [A revoked admin who revoked every other admin kept a token](bugs/revoked-admin-revokes-every-other.md) | fixed |
 | [A lost end of sessions voided what a later session had made](bugs/lost-sign-out-voids-a-later-session.md) | fixed |
+| [With thousands of revoked tokens, HQ did not open after a power cut](bugs/many-revoked-tokens-keep-hq-closed.md) | fixed |
 | [A restore revoked rightful tokens, whose maker HQ had revoked only later](bugs/restore-takes-hqs-own-list-for-a-lost-one.md) | fixed |
 | [A revocation that HQ finds in a plan spares what the token made, if HQ has begun no epoch since it opened](bugs/a-plans-revocation-spares-tokens-in-an-old-epoch.md) | fixed |
 | A second camera stays marked beside one that has had several sizes: [the entry](bugs/standby-learns-a-lost-region.md) | fixed |

@@ -39,6 +39,8 @@ type Confirmation struct {
 	WantPlan bool `json:"want_plan,omitempty"`
 	// WantCopy asks for the agent's copy of HQ's log.
 	WantCopy bool `json:"want_copy,omitempty"`
+	// WantEndings asks the agent to show its lists of revocations with the next exchange.
+	WantEndings bool `json:"want_endings,omitempty"`
 	// Closed says that HQ is catching up, and takes no report yet.
 	Closed bool `json:"closed,omitempty"`
 	// Revocations has the plant's signed list, if the agent lacks it.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -79,7 +78,7 @@ func (s *server) openIfDue(ctx context.Context, t *tenure, now *committed) {
 	if seemsNew {
 		waiting = "HQ is empty, and listens a few seconds for plants before it takes itself for a new cluster."
 	}
-	t.waiting, open.Shown = waiting, slices.Collect(maps.Values(t.endings))
+	t.waiting, open.Shown = waiting, t.endings
 	t.tracker.Opened(clock.Now())
 	t.mu.Unlock()
 	if waiting != "" {

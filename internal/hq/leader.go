@@ -58,8 +58,9 @@ type tenure struct {
 	waiting string
 	// borrowers has those who wait for an agent's copy of the log.
 	borrowers map[catchup.Agent]chan rpc.Copy
-	// endings has what each agent has shown the closed HQ to be revoked.
-	endings map[catchup.Agent]rollout.Relearn
+	// endings has what agents have shown the closed HQ to be revoked, and listsShown names those lists.
+	endings    []rollout.Relearn
+	listsShown map[plan.ListID]bool
 	// keysTold says, of each plant that has called the open HQ, whether an agent has reported its keys since the opening.
 	keysTold map[fleet.PlantID]bool
 	// reports counts those that brought news. news is closed by the next.
@@ -89,7 +90,7 @@ func (s *server) leading() (*tenure, <-chan struct{}) {
 		s.tenure = &tenure{
 			ended: changed, name: rand.Text()[:8], term: leadership.Term, began: clock.Now(), urgent: make(chan struct{}, 1), witnesses: make(chan health.Witness, 16),
 			tracker: newTracker(clock.Now()), news: make(chan struct{}), roll: catchup.NewRoll(), borrowers: map[catchup.Agent]chan rpc.Copy{},
-			endings: map[catchup.Agent]rollout.Relearn{}, keysTold: map[fleet.PlantID]bool{}, lookTime: map[reflect.Type]time.Duration{},
+			listsShown: map[plan.ListID]bool{}, keysTold: map[fleet.PlantID]bool{}, lookTime: map[reflect.Type]time.Duration{},
 		}
 	}
 	return s.tenure, changed

@@ -185,14 +185,15 @@ func (s *server) exchange(ctx context.Context, from pki.Name, in rpc.Exchange) (
 	state, closed := now.State, s.closed(now)
 	t.called.Store(true)
 	t.roll.Hear(agent, in.Report.Agent)
-	if closed && s.hearEndings(t, now, agent, in) {
+	wantEndings := closed && s.hearEndings(t, now, agent.Plant, in)
+	if wantEndings {
 		t.roll.AwaitLists(agent)
 	}
 	wantCopy := t.roll.Wants(state, now.entries, closed, agent) || t.borrowers[agent] != nil
 	if closed {
 		nudge(t.urgent)
 		answer := t.roll.Answer(state, agent.Plant)
-		answer.Nonce, answer.WantCopy = in.Nonce, wantCopy
+		answer.Nonce, answer.WantCopy, answer.WantEndings = in.Nonce, wantCopy, wantEndings
 		return answer, nil
 	}
 	t.keysTold[agent.Plant] = t.keysTold[agent.Plant] || in.KeysTold == state.Point().Run

@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"slices"
 
-	"kestrel/internal/hq/catchup"
+	"kestrel/internal/fleet"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
@@ -12,14 +12,19 @@ import (
 
 // hearEndings keeps what an agent can prove to be revoked, for a closed HQ to open with. It reports whether the agent has
 // lists that it has yet to show. It needs the tenure's lock.
-func (s *server) hearEndings(t *tenure, now *committed, from catchup.Agent, in rpc.Exchange) (awaited bool) {
-	if in.Endings != nil {
-		lists, planKey, err := s.identity.OpenEndings(in.Endings, from.Plant)
-		if err != nil {
-			slog.Error("refused an agent's lists of revocations", "plant", from.Plant, "error", err)
-		}
-		t.endings[from] = rollout.Relearn{Plant: from.Plant, Lists: lists, PlanKey: planKey}
+func (s *server) hearEndings(t *tenure, now *committed, plant fleet.PlantID, in rpc.Exchange) (awaited bool) {
+	isNew := func(id plan.ListID) bool { return !t.listsShown[id] && id != s.listOf(now, plant).id }
+	if awaited = slices.ContainsFunc(in.Revocations, isNew); !awaited || in.Endings == nil {
+		return awaited
 	}
-	_, shown := t.endings[from]
-	return !shown && slices.ContainsFunc(in.Revocations, func(id plan.ListID) bool { return id != s.listOf(now, from.Plant).id })
+	lists, planKey, err := s.identity.OpenEndings(in.Endings, plant)
+	if err != nil {
+		slog.Error("refused an agent's lists of revocations", "plant", plant, "error", err)
+		return false
+	}
+	t.endings = append(t.endings, rollout.Relearn{Plant: plant, Lists: lists, PlanKey: planKey})
+	for _, list := range in.Endings.Lists {
+		t.listsShown[list.ListID()] = true
+	}
+	return false
 }

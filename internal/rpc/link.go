@@ -66,7 +66,7 @@ type Exchange struct {
 	KeysTold plan.RunID `json:"keys_told"`
 	// Revocations is that of a PlanRequest.
 	Revocations []plan.ListID `json:"revocations,omitzero"`
-	// Endings proves those to an HQ that has said that it is closed.
+	// Endings proves those to a closed HQ that has asked for them.
 	Endings *pki.Endings `json:"endings,omitempty"`
 	// Generation is that of the agent's Copy.
 	Generation []byte `json:"generation,omitempty"`

@@ -188,7 +188,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 
 	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, KeysTold: plan.RunID(s.spares.toldRun.Load())}
 	exchange.Revocations = s.Identity.ListIDs()
-	if s.hqClosed.Load() {
+	if s.endingsWanted.Load() {
 		exchange.Endings = s.Identity.Endings()
 	}
 	exchange.Generation = s.logCopy.get().Generation
@@ -199,7 +199,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	}
 	s.hearRevocations(&poll.Revocations{Lists: confirmation.Revocations})
 	s.Identity.End(plan.Revocations{Keys: plan.SetOf(confirmation.RevokedKeys...), Tokens: plan.SetOf(confirmation.RevokedTokens...)})
-	s.hqClosed.Store(confirmation.Closed)
+	s.endingsWanted.Store(confirmation.WantEndings)
 	if confirmation.WantCopy {
 		s.logCopy.ask()
 	}

@@ -55,8 +55,8 @@ type site struct {
 	hqTime         hqTime
 	logCopy        *logCopy
 	cache          cache.Cache
-	// hqClosed is what HQ has said last.
-	hqClosed atomic.Bool
+	// endingsWanted says that HQ's last answer has asked for the lists of revocations.
+	endingsWanted atomic.Bool
 	// mqtt is nil in a plant without a broker.
 	mqtt *mqtt.Publisher
 

@@ -12,4 +12,4 @@
 
 **A second fix.** Between its opening and that report, HQ still trusted what it had lost. An agent now shows its lists to a closed HQ, counts as having called only then, and HQ opens with them. `TestHQOpensWithEveryRevocationThatACallingPlantKnows` failed first. At first one agent's call ended the wait for the other's lists (`TestHQWaitsAFewSecondsForTheListsOfEitherAgent`). Of a plant that is cut off, HQ can know nothing.
 
-**Cost.** Each list goes up the link once for each leader, and with each exchange while HQ is closed, in fields that release 4 ignores. An HQ that has lost data opens one exchange later.
+**Cost.** Each list goes up the link once for each leader, and once more if a closed HQ does not know it, in fields that release 4 ignores. An HQ that has lost data opens one exchange later.

@@ -80,26 +80,43 @@ func (d *draft) endAgain(e Ended) {
 		d.trust().JoinMachines(nil)
 		d.detail("the revocation of %s still holds", prose.Count(len(lost.Revoked), "machine"))
 	}
-	for _, t := range slices.SortedFunc(maps.Values(e.Tokens), func(a, b api.Token) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Hash[:], b.Hash[:]))
-	}) {
-		t.Relearnt = true
-		d.revokeAgain(t)
+	tokens := maps.Clone(e.Tokens)
+	for _, held := range d.Tokens {
+		if !held.Revoked.IsZero() {
+			delete(tokens, held.Hash)
+		}
 	}
+	news := slices.SortedFunc(maps.Values(tokens), func(a, b api.Token) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Hash[:], b.Hash[:]))
+	})
+	for i := range news {
+		news[i].Relearnt = true
+	}
+	d.revokeAgain(news...)
 }
 
 // revokeAgain also keeps a token that the state has never had, since a diverged plant may still take it.
 // If its name has been given again, it gets one that no other token can have.
-func (d *draft) revokeAgain(t api.Token) {
-	switch held, known := d.TokenWith(t.Hash); {
-	case !known:
-		if _, taken := d.Tokens[t.Name]; taken {
-			t.Name = fmt.Sprintf("%s~%.12s", t.Name, t.Hash)
+func (d *draft) revokeAgain(tokens ...api.Token) {
+	names, changed := map[plan.Digest]string{}, map[string]api.Token{}
+	for name, held := range d.Tokens {
+		names[held.Hash] = name
+	}
+	for _, t := range tokens {
+		switch held, known := d.Tokens[names[t.Hash]]; {
+		case !known:
+			if d.Tokens[t.Name].Name != "" || changed[t.Name].Name != "" {
+				t.Name = fmt.Sprintf("%s~%.12s", t.Name, t.Hash)
+			}
+			changed[t.Name] = t
+		case held.Revoked.IsZero():
+			held.Revoked, held.Ousted, held.Relearnt = t.Revoked, t.Ousted, t.Relearnt
+			changed[held.Name] = held
+			d.detail("token %s stays revoked", held.Name)
 		}
-		d.trust().SaveToken(t)
-	case held.Revoked.IsZero():
-		held.Revoked, held.Ousted, held.Relearnt = t.Revoked, t.Ousted, t.Relearnt
-		d.trust().SaveToken(held)
-		d.detail("token %s stays revoked", held.Name)
+	}
+	if len(changed) > 0 {
+		d.raise()
+		d.put(Patch{Records: trust.Records{Tokens: changed}})
 	}
 }

@@ -164,3 +164,18 @@ func TestALostRevocationInAPlanEndsWhatTheTokenMadeBeforeHQsNextEpoch(t *testing
 		t.Errorf("eve-2 works after a copy: %t, and after a plan: %t", afterCopy, afterPlan)
 	}
 }
+
+// Each patch copies all tokens, so one for each would keep HQ from opening in time.
+func TestHQTakesAListsTokensInOnePatch(t *testing.T) {
+	list := plan.Revocations{Plant: "p1"}
+	for i := range 200 {
+		list.AtHQ.Tokens = append(list.AtHQ.Tokens, plan.EndedToken{Hash: plan.Digest{9, byte(i)}})
+	}
+	change, _, err := founded(t, grid(1, 1)).Decide(request(Relearn{Plant: "p1", Lists: []plan.Revocations{list, list}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(change.Patches) != 1 || len(change.Patches[0].Tokens) != 200 {
+		t.Errorf("there are %d patches", len(change.Patches))
+	}
+}
