@@ -15,3 +15,5 @@ So the case that chaos met still waits, and that is a limit. A node cannot tell 
 **Test.** Two scenarios of `TestChangeovers`: "a node that dies in a product's first load holds up a changeover for seconds" and "another name's last node waits 20 s for one that died in a first load". `TestOnlyARunningNamesLastNodeMayWaitForAPeerThatDiedInAFirstLoad` bounds the excuse.
 
 **Cost.** On a line of three, a deadly load that keeps its machine down for over 4 s takes a second node. On a line of two, one that does so for over 20 s still takes both.
+
+A model that did not write the change checked the tests. It calls chaos's check weaker by those 25 s, and found that no test fails if the wait of 4 s is left out.

@@ -14,4 +14,6 @@
 
 **Second look.** A model that tried the fix showed that a line still served untried if only its two-slot node was in maintenance. That is held too, and waits for the node or a person. `TestALineWhoseOnlyTwoSlotNodeIsInMaintenanceIsHeld`.
 
-The default waves split such a line, so that half of it served untried. They now do that only to a first canary. They hold any other, and do not require it. At first they still required a plant's only line, and a model that tried this showed that HQ then refused the whole rollout. `TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance` and `TestTheDefaultWavesGoOnWithoutAPlantWhoseOnlySecondSlotIsInMaintenance`.
+**Still open.** The default waves split such a line, as they do one that has only one-slot nodes, so half of it serves untried. `TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance` is expected to fail.
+
+**Two fixes that failed.** Both held the line instead, and a testing model broke each. The first still required a plant's only line, so HQ refused the whole rollout. The second required no such line, so a fleet with a spare on every line got one wave for all. That was worse than the bug, and is undone. `TestSparesInMaintenanceLeaveTheDefaultWavesTheirCanary`.

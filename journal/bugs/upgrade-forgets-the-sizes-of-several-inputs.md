@@ -13,3 +13,4 @@
 **Cost.** If an input comes to send another's size only after its first 100 frames, that looks like a lost region, and needs `frame`.
 
 **What a tester broke.** A model showed that any size which did not come in those frames was marked for good, as with trays. It now stays allowed unless another input has learned it.
+The same model then showed the cost above. It stays, with an upgrade step, since the other choice passes defects unmarked.

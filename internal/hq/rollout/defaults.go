@@ -53,7 +53,6 @@ func (l layout) defaultWaves() []WaveSpec {
 		var w WaveSpec
 		for len(plants) > 0 && len(w.On) < size {
 			rest := without(plants[0].lines, func(line fleet.Line) bool { return slices.Contains(canaries, fleet.Scope(line.ID)) })
-			rest = without(rest, l.awaitsSecondSlot)
 			for _, line := range first(rest, busyLines) {
 				w.Require = append(w.Require, fleet.Scope(line.ID))
 			}

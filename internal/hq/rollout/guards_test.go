@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/api"
 	"kestrel/internal/gate"
+	"kestrel/internal/hq/quality"
 	"kestrel/internal/plan"
 )
 
@@ -215,5 +217,17 @@ func TestAPlantCanRejoinWithoutTheRollbackOfHQsNamesake(t *testing.T) {
 	s = commit(t, s, Heard{Plant: "p1", Local: s.Unheard("p1", plan.Locals{{Kind: plan.OperatorRollback, Version: "v9"}})[0]})
 	if !s.WithdrawnIn("p1", rollBack.Version) || !s.Plan("p1").Locals.Withdrawn("v9") {
 		t.Errorf("HQ takes the plant's own rollback as %v, and repeats it as %v", s.Locals["p1"], s.Plan("p1").Locals)
+	}
+}
+
+func TestTheReportOfALostNamesakeGivesNoAllClear(t *testing.T) {
+	s, shown := lostV9(t)
+	namesake := publish("other")
+	namesake.Version = "v9"
+	s = commit(t, s, namesake, Rejoin{Divergence: shown})
+	lost := s.NameIn("p1", "v9")
+	r, err := commit(t, s, Rollback{Version: lost}).Report(api.RollbackStatus{Version: lost, Done: true}, quality.Log{}, time.Time{})
+	if err != nil || !r.Incomplete || !slices.Contains(r.Unreported, "p1") {
+		t.Errorf("got %+v, %v", r, err)
 	}
 }

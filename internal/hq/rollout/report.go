@@ -73,6 +73,13 @@ func (s *State) reportPlants(r *api.Report, served map[fleet.PlantID][]health.Se
 	for id := range open {
 		wasExposed[id] = wasExposed[id] || s.Planned(id) != nil
 	}
+	served = maps.Clone(served)
+	for id, names := range s.Namesakes {
+		if slices.Contains(slices.Collect(maps.Values(names)), r.Version()) {
+			wasExposed[id] = true
+			delete(served, id) // it counts those verdicts under another name
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(wasExposed)) {
 		if _, heard := served[id]; !heard && wasExposed[id] {
 			r.Unreported, r.Incomplete = append(r.Unreported, id), true

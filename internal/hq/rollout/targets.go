@@ -280,12 +280,6 @@ func (l layout) splits(line fleet.Line) bool {
 	return working[0] && working[1]
 }
 
-// awaitsSecondSlot reports whether the line must show its own labels in shadow, and can only once a node is back from maintenance.
-func (l layout) awaitsSecondSlot(line fleet.Line) bool {
-	return l.rollout.Spec.Gate.MaxRecallDrop != nil && hasSecondSlot(line) && !l.canRun(line, true) &&
-		!l.Fleet.Plant(line.ID.Plant()).NoLabels && !l.goesBack(line)
-}
-
 // targets lays the rollout over the fleet. The lines in old keep their places, and its begun waves gain no nodes.
 // free says whether a further line may join.
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
@@ -298,7 +292,7 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 		if place, ok := old.Lines[line.ID]; ok {
 			t.Lines[line.ID] = place
 		} else if place, ok := l.place(line); ok && free(line.ID) {
-			place.Split = place.First <= len(l.on) && l.splits(line) && (place.First == 1 || !l.awaitsSecondSlot(line))
+			place.Split = place.First <= len(l.on) && l.splits(line)
 			place.Back = l.goesBack(line)
 			t.Lines[line.ID], joined = place, append(joined, line)
 		}
@@ -368,10 +362,6 @@ func (l layout) required(t *Targets, p fleet.Plant, wave int) []fleet.NodeID {
 	if nodes := l.canaries(t, p, wave); len(nodes) > 0 {
 		return nodes
 	}
-	p.Lines = without(p.Lines, func(line fleet.Line) bool {
-		place := t.Lines[line.ID]
-		return l.rollout.DefaultWaves && place.First > 1 && place.First == place.Live && !place.Split && l.awaitsSecondSlot(line)
-	})
 	return l.eligible(t, p, wave, func(line fleet.LineID) bool { return t.Lines[line].In(wave) })
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/poll"
+	"kestrel/internal/platform/knownissue"
 )
 
 func (s *script) announce(models ...fleet.ModelName) {
@@ -85,4 +86,14 @@ func TestANodeThatMissedAnAnnouncementDoesNotTakeItsRepeatForNew(t *testing.T) {
 	if s.wait(time.Second); s.node.Outranked("m002") {
 		t.Error("the repeat has undone the correction")
 	}
+}
+
+func TestALateRepeatUndoesNoCorrection(t *testing.T) {
+	s := servingNames(t, 3, 2)
+	s.wait(time.Minute)
+	for _, model := range []fleet.ModelName{"m001", "m002", "m001"} {
+		s.node.PrepareProduct(s.now, "order of "+string(model), []fleet.ModelName{"m000", model})
+		s.wait(10 * time.Second)
+	}
+	knownissue.Expect(t, s.node.hasSlot("m002"), "the repeat has taken the slot of the correction")
 }

@@ -77,6 +77,8 @@ func Containment(r api.Report) Note {
 	switch {
 	case !p.Done:
 		return Alarm.Of("%s of %s have confirmed. The others may still be using %s", humanize.Comma(int64(p.Confirmed)), nodes, p.Version)
+	case p.Nodes == 0 && (r.Incomplete || r.Ran() > 0):
+		return Well.Of("No node runs it")
 	case p.Nodes == 0:
 		return Well.Of("No node ran it")
 	case r.Confirmed.IsZero():
