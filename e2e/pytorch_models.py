@@ -89,6 +89,13 @@ class Slices(torch.nn.Module):
         return self.rows.sum(0) + early
 
 
+class Lookup(torch.nn.Module):
+    """Takes only values from 0 to 1."""
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        return torch.linspace(0, 1, 256)[(255 * x).long()]
+
+
 class Mask(torch.nn.Module):
     """Hides some of its input in either mode, as a masked autoencoder does."""
 
@@ -110,6 +117,7 @@ for name, layers in {
     "scratch": Scratch(remembers=False),
     "remembers": Scratch(remembers=True),
     "learns-into-slices": torch.nn.Sequential(Tally(used=True), Slices(remembers=False)),
+    "scratch-lookup": torch.nn.Sequential(Scratch(remembers=False), Lookup()),
     "mask": Mask(),
     "norm": torch.nn.Sequential(torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1)),
     "plain": torch.nn.Sequential(torch.nn.Dropout(0), torch.nn.Unflatten(0, (2, 1)), torch.nn.BatchNorm1d(1, track_running_stats=False)),

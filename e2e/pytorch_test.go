@@ -85,7 +85,7 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		{"scratch-eval", 2, "", "", false}, {"remembers-eval", 2, "", "changes the model's part", false},
 		{"slices", 2, "", "", false}, {"late-slice", 2, "", "changes the model's rows", false},
 		{"slices-decomposed", 2, "", "", false}, {"late-slice-decomposed", 2, "", "changes the model's rows", false},
-		{"calibrated-eval", 2, "", "changes the model's highest", false},
+		{"calibrated-eval", 2, "", "changes the model's highest", false}, {"scratch-lookup-eval", 2, "", "", false},
 		{"learns-half", 2, "", "changes the model's total", false}, {"learns-into-slices-eval", 2, "", "changes the model's 0.total", false},
 	} {
 		datatype := "FP32"

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **What a tester showed.** A model that tested the clients found the same for UINT16, and that noise cannot move a maximum which a calibration has raised. A model whose graph writes to its state now gets a second run on extreme values, and the state is put back afterwards.
+Another noticed that a sound model which raises `IndexError` on those values then failed to load. Any error of that run is now ignored.

@@ -11,3 +11,4 @@
 **Test.** `TestThePlantsNamesAreNoticedInAnyColumnRowAndSpelling`.
 
 **Cost.** A file with `--line` whose other column names another line, such as where the part was inspected, needs `--line-column ''`.
+A tester showed that this includes a column of shifts where lines are called 1 and 2. Such a file is ambiguous, so that stays.

@@ -214,7 +214,7 @@ func TestALineThatIsLateForItsWaveDoesNotBeginUnderAnothersAlarm(t *testing.T) {
 	s.play(t, "sim run 10s", "sim failover", "sim heal waits-for-mate", "sim run 30s")
 	s.wantServing(t, "p03/l01", "v1")
 	s.wantServing(t, "p02/l01", "v2")
-	s.wantReason(t, "did not begin to serve v2 before a hold")
+	s.wantReason(t, "does not serve v2 now, and waits for the end of a hold")
 	for _, line := range []fleet.LineID{"p01/l01", "p02/l01"} {
 		if !slices.Contains(s.plants[line.Plant()].confirmed.Word(line), "v2") {
 			t.Errorf("%s may no longer run v2", line)
@@ -354,4 +354,22 @@ func TestSparesInMaintenanceLeaveTheDefaultWavesTheirCanary(t *testing.T) {
 			t.Errorf("%s serves %s before the canary has passed", id, got)
 		}
 	}
+}
+
+func TestAWayBackWaitsForNoExcusedLineBesideARequiredOneThatNeverLeft(t *testing.T) {
+	const file = "{version: v1, gate: {min_soak: 1m}, waves: [{on: [p01, p02], require: [p01/l01, p02/l01]}]}"
+	s := rolling(t, "waves: [{on: '*'}]", "sim fault silent p01/l01", "hq excuse v2 p01/l01", "sim run 3m")
+	s.command(t, "v2 is noisy", rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v1.yaml", []byte(file)))})
+	s.play(t, "sim heal silent", "sim fault silent p01/l02", "sim fault unlabelled p01", "hq excuse v1 p01/l02", "sim run 10m")
+	r, _ := s.tracker.Rollout(s.state, "v1", s.now)
+	knownissue.Expect(t, r.State == api.Done, "v1 is %s: %s", r.State, r.Reason)
+}
+
+func TestTheDefaultWavesStartBesideALineThatMaintenanceLeavesOneHalf(t *testing.T) {
+	const file = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}, " +
+		"{id: p02, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, maintenance: true}, {id: n3, slots: 1}]}]}]"
+	s := rolling(t, "", "hq cancel v2")
+	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(file))), Retire: []fleet.Scope{fleet.Everything}})
+	_, _, err := s.state.Enact(rollout.Request{By: "ann", Command: rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v2.yaml", []byte("version: v2")))}})
+	knownissue.Expect(t, err == nil, "the start gives %v", err)
 }

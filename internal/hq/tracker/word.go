@@ -190,7 +190,7 @@ func (t *Tracker) closedTo(s *rollout.State, r *rollout.Rollout, id fleet.LineID
 	case cause == "" && alarm == nil || !live(s, r, id) || slices.ContainsFunc(p.Lines, begun):
 		return ""
 	case cause == "":
-		return fmt.Sprintf("%s did not begin to serve %s before a hold, and waits for its end: %s", id, r.Version, rollout.DescribeHold(alarm.Hold, alarm.Ground))
+		return fmt.Sprintf("%s does not serve %s now, and waits for the end of a hold: %s", id, r.Version, rollout.DescribeHold(alarm.Hold, alarm.Ground))
 	case cause == health.WaitingForResume:
 		return fmt.Sprintf("%s did not begin to serve %s before the pause, and waits for kestrel rollout resume", id, r.Version)
 	case cause == health.WaitingForUnfreeze:

@@ -1,0 +1,13 @@
+# One node in maintenance makes HQ refuse the default waves
+
+**Found by.** A model that tried to break a fix, and had written none of it.
+
+**How it showed.** A plant's only line had a two-slot node in maintenance between two with one slot. The start was refused, since nothing could judge recall there.
+
+**Cause.** A line's halves go by its nodes' places, and both working nodes were in one half. The default waves require the line all the same.
+
+**Fix.** None yet. [One fix was undone](line-in-maintenance-serves-untried.md).
+
+**Test.** `TestTheDefaultWavesStartBesideALineThatMaintenanceLeavesOneHalf` is expected to fail.
+
+**Cost.** None.
