@@ -14,3 +14,5 @@
 
 **Second look.** A model that tried the fix showed that it had made a worse bug. If the only required line stayed, the wave asked no labels of the lines that changed either, and promoted a worse version. That line's plant now answers in its place. The default waves also still queued a plant that stays.
 `TestAWayBackIsJudgedOnTheLinesThatChangeBesideARequiredOneThatNeverLeft` and `TestTheDefaultWavesOfAWayBackQueueNoPlantThatNeverLeft`.
+
+**A changed test.** `TestRandomCommands` wanted a hold for every untried line, and then failed in about one run of sixty: a rollback had put a line back on the version that a rollout brought again. It now leaves out a line that is already on that version.

@@ -169,7 +169,10 @@ func checkHolds(t *rapid.T, before *State, c Command, after *State) {
 	for line, place := range before.Targets[j.Rollout.Version].Lines {
 		untried := slices.Contains(j.Decision.Untried, line) || place.First == j.Wave+1 && place.Live == place.First
 		own := func(h plan.HoldRecord) bool { return h.Version == j.Rollout.Version && h.Scope == fleet.Scope(line) }
-		if untried && !place.Back && !after.WithdrawnIn(line.Plant(), j.Rollout.Version) && !slices.ContainsFunc(after.Holds, own) {
+		// A rollback can put the line back on the version that a rollout brings again.
+		taken := before.Fallbacks(fleet.TrackID{Line: line})
+		isOnIt := len(taken) > 0 && taken[0].Version == j.Rollout.Version
+		if untried && !isOnIt && !place.Back && !after.WithdrawnIn(line.Plant(), j.Rollout.Version) && !slices.ContainsFunc(after.Holds, own) {
 			t.Fatalf("%s gets %s untried, and with no hold", line, j.Rollout.Version)
 		}
 	}
