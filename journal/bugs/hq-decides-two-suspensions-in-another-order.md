@@ -11,3 +11,5 @@
 **Test.** `TestHQDecidesTwoSuspensionsInTheOrderThatTheLineObeyedThem` and, on real processes, `TestHQWithdrawsTheVersionThatALineLeftFirst` failed before.
 
 **Cost.** A field in the poll, which release 4 ignores. Plants that got the two orders in opposite sequences have left different versions, so no decision suits both. A plant that never got the second order cannot rank them either. A refused order is lifted in the open, as [the manual](../../docs/bad-model.md#without-a-majority) says.
+
+**A flaky test.** `TestHQWithdrawsTheVersionThatALineLeftFirst` wanted the second suspension to be issued, and once got a refusal. By the code, the plant had told that replica of the first before the command came. The test now allows both, so only the test of the rule always has two orders.
