@@ -35,8 +35,7 @@ func run(args []string) error {
 		return fmt.Errorf("a node starts this program; its only option is --version, not %q", args)
 	}
 	const version = int(C.LIBJPEG_TURBO_VERSION_NUMBER)
-	// A node of release 3 looks for the second line.
-	fmt.Printf("kestrel-jpeg: libjpeg-turbo %d.%d.%d\ndecoder strict: ready\n", version/1e6, version/1e3%1e3, version%1e3)
+	fmt.Printf("kestrel-jpeg: libjpeg-turbo %d.%d.%d\n", version/1e6, version/1e3%1e3, version%1e3)
 	return nil
 }
 
