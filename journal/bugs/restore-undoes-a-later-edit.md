@@ -14,4 +14,4 @@
 
 **What a tester broke.** A model showed that a later import without `--class` then erased a class that its agent had not heard of. Two standing states now share a class that only one has. Two testers then had a restore bring back a class that a removal had ended, so an entry also records the removal that it follows. `TestARepeatedImportErasesNoClassThatItsAgentHadLost`.
 
-**States that release 4 stored** had no timestamp, and still went by their count. When a catalog or a backup is opened, each now gets the time of the audit entry that follows it, or else of its line's latest. `TestABackupOfRelease4UndoesNoLaterEdit` failed before. Those times are wall clocks, so [the limit on clocks](clocks-order-references.md) covers them.
+**States that release 4 stored** had no timestamp, and still went by their count. When a catalog or a backup is opened, each now gets [a time by which it had been made](restore-deletes-what-release-4-imported-again.md), and undoes no edit after that. `TestABackupOfRelease4UndoesNoLaterEdit` failed before. Those times are wall clocks, so [the limit on clocks](clocks-order-references.md) covers them.

@@ -156,34 +156,23 @@ func (c *catalog) merge(ch change) {
 	}
 }
 
-// dateEarlierEdits gives a timestamp to the imports and removals that releases 1 to 4 have stored, so that they undo no later
-// edit. Each gets that of the audit's next entry of its kind. Failing that it gets the line's latest, which is no earlier.
+// dateEarlierEdits notes by when the undated imports and removals had been made, so that they undo no edit after that.
+// The audit does not say which of its entries is theirs, so they get the latest.
 func (c *catalog) dateEarlierEdits() {
-	type kind struct {
-		line    string
-		removal bool
+	latest := map[string]int64{}
+	for name, l := range c.lines {
+		latest[name] = max(c.edited, 1)
+		for edit := range l.edits {
+			latest[name] = max(latest[name], edit.Time.UnixNano())
+		}
 	}
 	changes, _ := c.search(0, math.MaxInt) // in their order, by which the oldest are forgotten
-	times, next, latest := make([]int64, len(changes)), map[kind]int64{}, map[string]int64{}
-	for i, ch := range slices.Backward(changes) {
-		switch {
-		case ch.Edit != nil:
-			next[kind{ch.Line, ch.Edit.Removed > 0}] = ch.Edit.Time.UnixNano()
-			latest[ch.Line] = max(latest[ch.Line], ch.Edit.Time.UnixNano())
-		case ch.Entry != nil:
-			times[i] = next[kind{ch.Line, ch.Entry.Removed}]
+	for _, ch := range changes {
+		if e := ch.Entry; e != nil && e.Edits > 0 && e.Edited == 0 {
+			bounded := *e
+			bounded.Edited = latest[ch.Line]
+			c.put(ch.Line, bounded)
 		}
-	}
-	for i, ch := range changes {
-		if ch.Entry == nil || ch.Entry.Edits == 0 || len(ch.Entry.Imports) > 0 {
-			continue
-		}
-		e := *ch.Entry
-		if e.Removed {
-			e = e.tombstone()
-		}
-		e.Imports, e.Edited = union(nil, earlierImports), cmp.Or(times[i], latest[ch.Line])
-		c.put(ch.Line, e)
 	}
 }
 

@@ -25,7 +25,8 @@ type entry struct {
 	// Imports has, in order, the runs of agents in which people have imported it. An agent on an empty or old disk counts
 	// Edits from too low a number, so Edits orders a removal only against the imports that it names.
 	Imports []uint32 `json:"imports,omitempty"`
-	// Edited is the timestamp of its last import or removal. Of two states that have one, the later stands.
+	// Edited is the timestamp of its last import or removal. Of two dated states, the later stands. An undated one
+	// was made no later than this, if it is set.
 	Edited int64 `json:"edited,omitempty"`
 	// Renewed is the timestamp of the last removal that an import has followed. No class from before that counts.
 	Renewed int64 `json:"renewed,omitempty"`
@@ -80,7 +81,6 @@ func union(imports []uint32, more ...uint32) []uint32 {
 
 // merged returns the state of a reference once another state of it is known too, and whether that is a change.
 func (e entry) merged(other entry) (_ entry, changed bool) {
-	had, imports := len(e.Imports), union(e.Imports, other.Imports...)
 	// An import that names no class keeps the one that the reference has, also if its agent had not heard of that.
 	if e.lacksClassOf(other) {
 		e.Class, changed = other.Class, true
@@ -88,21 +88,23 @@ func (e entry) merged(other entry) (_ entry, changed bool) {
 		other.Class = e.Class
 	}
 	switch {
+	case e.Edits == other.Edits && e.Removed == other.Removed && e.dated() != other.dated():
+		// One is of release 4. A higher count would go to and fro for ever, since that may be the other's echo.
+		if other.dated() {
+			return other, true
+		}
+		return e, changed
 	case e.outlives(other) && e.Edits <= other.Edits:
 		e.Edits, changed = other.Edits+1, true
 	case other.outlives(e):
 		other.Edits = max(other.Edits, e.Edits+1)
-	case e.Edits == other.Edits && e.Removed == other.Removed && e.Edited != other.Edited:
-		// One is of release 4. A higher count would go to and fro for ever, since that may be the other's echo.
-		if e.Edited == 0 {
-			return other, true
-		}
-		return e, changed
 	}
-	edited := max(e.Edited, other.Edited)
-	changed = changed || len(imports) > had || edited > e.Edited
-	e.Imports, other.Imports = imports, imports
-	e.Edited, other.Edited = edited, edited
+	if e.dated() && other.dated() {
+		imports, edited := union(e.Imports, other.Imports...), max(e.Edited, other.Edited)
+		changed = changed || len(imports) > len(e.Imports) || edited > e.Edited
+		e.Imports, other.Imports = imports, imports
+		e.Edited, other.Edited = edited, edited
+	}
 	if other.supersedes(e) {
 		return other, true
 	}
@@ -114,18 +116,20 @@ func (e entry) lacksClassOf(other entry) bool {
 	return e.Class == "" && other.Class != "" && other.Edited >= e.Renewed && isMaster(e) && isMaster(other)
 }
 
-// outlives reports whether the entry has the later edit. Only Edits can order a state of release 4, which has no timestamp.
+// dated reports whether Edited is the edit's own timestamp. Releases 1 to 4 make none, and drop it along with Imports.
+func (e entry) dated() bool { return len(e.Imports) > 0 }
+
+// outlives reports whether the entry is known to have the later edit. If neither is, Edits orders them.
 func (e entry) outlives(other entry) bool {
 	if e.Edited == other.Edited {
 		return e.unknownTo(other)
 	}
-	return e.Edited > other.Edited && (other.Edited != 0 || !e.Removed && other.Removed && len(other.Imports) > 0)
+	return e.dated() && other.Edited != 0 && e.Edited > other.Edited
 }
 
-// unknownTo reports whether a removal knew nothing of one of the entry's imports. One that names none has just come from an
-// agent of release 4, which drops the numbers, and only Edits can order that.
+// unknownTo reports whether a dated removal knew nothing of one of the entry's imports.
 func (e entry) unknownTo(removal entry) bool {
-	return !e.Removed && removal.Removed && len(removal.Imports) > 0 && len(union(removal.Imports, e.Imports...)) > len(removal.Imports)
+	return !e.Removed && removal.Removed && removal.dated() && len(union(removal.Imports, e.Imports...)) > len(removal.Imports)
 }
 
 // supersedes orders two states of one reference. A person's word beats any label, and a removal whatever ties with it.

@@ -310,7 +310,7 @@ func TestTheScrubWritesADamagedCatalogAnew(t *testing.T) {
 
 // Release 4 drops the numbers of imports.
 func TestARemovalOfRelease4EndsAnImportUnlessItWasStoredBefore(t *testing.T) {
-	imported := entry{Reference: reference.Reference{Key: "k", Origin: reference.Imported}, Edits: 1, Imports: []uint32{7}}
+	imported := entry{Reference: reference.Reference{Key: "k", Origin: reference.Imported}, Edits: 1, Imports: []uint32{7}, Edited: 1e18}
 	removal := entry{Reference: imported.Reference, Edits: 2, Removed: true}
 	for _, stored := range []bool{false, true} {
 		c := newCatalog()
