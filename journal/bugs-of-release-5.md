@@ -244,6 +244,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: both agents crash on failed disks before a node has it (a limit) |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
+| [Agents that were apart still fetched half a model twice](bugs/word-of-the-other-agent-expires-between-polls.md) | fixed |
 | [A deleted version keeps a line from a stored one below it](bugs/deleted-version-hides-a-fallback.md) | open |
 | [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | fixed |
 | [A diverged plant's proof withdrew HQ's sound version of the same name](bugs/a-proof-withdrew-a-namesake.md) | fixed |

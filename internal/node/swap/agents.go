@@ -60,7 +60,7 @@ func (n *Node) Poll(now time.Duration, agent int) Question {
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
 	p.Report.Beacon = a.beacon
 	for i, other := range n.agents {
-		if i != agent && other.download != nil && now-other.heard < poll.Window {
+		if i != agent && other.download != nil && now-other.heard < poll.MaxHold {
 			p.OtherAgent = new(*other.download)
 			p.OtherAgent.Holds, p.OtherAgent.Age = other.holds, now-other.heard
 		}

@@ -11,10 +11,14 @@ import (
 
 // Agents that do not hear each other may still share nodes. Those tell each what the other downloads, and carry the bytes.
 
-// relayedPeer is what nodes have said of the other agent, as of heard. moved is when that last changed.
+// relaySlack is how late a node's word of the other agent may be before this one turns to HQ.
+const relaySlack = time.Second
+
+// relayedPeer is what nodes have said of the other agent, as of heard. moved is when that last changed, and by expires
+// newer word is due.
 type relayedPeer struct {
 	poll.AgentDownload
-	heard, moved time.Duration
+	heard, moved, expires time.Duration
 	// awaited is the last download that it was given until beginsBy to begin.
 	awaited  plan.Version
 	beginsBy time.Duration
@@ -44,15 +48,21 @@ func (a *Agent) download(now time.Duration) *poll.AgentDownload {
 	return d
 }
 
-func (a *Agent) hearOfPeer(now time.Duration, d *poll.AgentDownload) {
-	r := &a.stock.relayed
-	if d == nil || now-d.Age <= r.heard {
+func (a *Agent) hearOfPeer(now time.Duration, h Held) {
+	r, d := &a.stock.relayed, h.poll.OtherAgent
+	if d == nil {
+		return
+	}
+	heard := now - max(0, d.Age)
+	// The node's next word waits out a poll at the other agent, and then one at this agent.
+	r.expires = max(r.expires, heard+2*a.hold(h)+relaySlack)
+	if heard <= r.heard {
 		return
 	}
 	if d.Pulling != r.Pulling {
 		r.moved = now
 	}
-	r.AgentDownload, r.heard = *d, now-max(0, d.Age)
+	r.AgentDownload, r.heard = *d, heard
 }
 
 // yieldsThroughNodes reports whether the other agent, which this one does not hear, brings the download into the plant.
@@ -62,7 +72,7 @@ func (a *Agent) yieldsThroughNodes(now time.Duration, number int) bool {
 		r.awaited, r.beginsBy, r.moved = mine.Version, now+peerSilence, now
 	}
 	switch {
-	case r.heard == 0 || now-r.heard >= peerSilence:
+	case now >= r.expires:
 		return false
 	case mine.Trouble == health.SourceFailing && (a.isGood(mine.Version) || now-r.moved >= peerStall):
 		// No node passes the bytes on, and a rollback may be waiting for them.
@@ -70,7 +80,7 @@ func (a *Agent) yieldsThroughNodes(now time.Duration, number int) bool {
 		return false
 	case mine.Version == r.unshared:
 		return false
-	case r.Idle && number < a.number && now < r.beginsBy:
+	case r.Idle && number < a.number && r.heard < r.beginsBy:
 		return true
 	}
 	return slices.Contains(r.Holds, mine.Version) || r.Pulling.Version == mine.Version && (number < a.number || !a.stock.pulling)

@@ -38,3 +38,36 @@ func TestAgentsThatDoNotHearEachOtherFetchAModelOnce(t *testing.T) {
 		t.Error("the second gives the link back as soon as that works")
 	}
 }
+
+// A node that waits for HQ's word has its polls held longer, and what one agent says waits for the next poll to the other.
+func TestAgentsThatAreApartFetchOnceHoweverThePollsFall(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for _, state := range []health.State{health.Pending, health.Current} {
+		for offset := time.Duration(0); offset < 2*time.Second; offset += step {
+			agents := [2]*Agent{lackingCandidate(1), lackingCandidate(2)}
+			due := [2]time.Duration{peerSilence, peerSilence + offset}
+			var said [2]*poll.AgentDownload
+			var saidAt [2]time.Duration
+			for now := peerSilence; now < time.Minute; now += step {
+				agents[0].Sources(now)
+				for i, a := range agents {
+					if now < due[i] {
+						continue
+					}
+					said[i], saidAt[i] = a.download(now), now
+					var p poll.Poll
+					p.Confirm, p.Report = true, health.Node{ID: "p01/l01/n1", Boot: 1}
+					p.Report.State = state
+					if other := said[1-i]; other != nil {
+						p.OtherAgent = new(*other)
+						p.OtherAgent.Age = now - saidAt[1-i]
+					}
+					due[i] = now + a.hold(a.Hear(now, p))
+				}
+				if said[1] != nil && agents[1].Sources(now).HQ {
+					t.Fatalf("a %s node polls the second agent %v after the first: at %v both fetch from HQ", state, offset, now)
+				}
+			}
+		}
+	}
+}

@@ -86,11 +86,12 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	if a.stray(p.Statement) {
 		a.recallFor(p.Statement)
 	}
-	a.hearOfPeer(now, p.OtherAgent)
 	a.noteStamp(p.Statement)
 	a.noteLeft(p.Statement)
 	a.record(notes(p.Statement)...)
-	return Held{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
+	h := Held{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
+	a.hearOfPeer(now, h)
+	return h
 }
 
 // hearBoot reports whether another machine has run under the node's name during this boot of it.
@@ -206,7 +207,7 @@ func (a *Agent) hold(h Held) time.Duration {
 	p, hold := h.poll, a.longestHold()
 	confirmHold := timing.ConfirmationHold(a.RoundTrip())
 	switch {
-	case p.Confirm && !slices.ContainsFunc(p.Report.AllTracks(), func(t health.Track) bool { return t.State != health.Current }):
+	case p.Confirm && p.OtherAgent == nil && !slices.ContainsFunc(p.Report.AllTracks(), func(t health.Track) bool { return t.State != health.Current }):
 		// It only renews its confirmation. Its reports are frequent while a gate may wait for the first ones, and then thin out.
 		return max(confirmHold, min(hold, h.steady/2))
 	case p.Confirm:
