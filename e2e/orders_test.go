@@ -219,12 +219,17 @@ func TestHQWithdrawsTheVersionThatALineLeftFirst(t *testing.T) {
 	r.awaitServing("*", "v1")
 	left := clock.Now()
 	r.wipe("hq/1")
+	r.cut("p01")
 	r.boot("hq/2")
-	// The replica suspends v1 too, unless the plant has already told it that v1 is the line's last version.
-	second := r.Command(t.Context(), "rollback", "v1")
-	if out, _ := second.CombinedOutput(); second.ProcessState.ExitCode() != 3 && !strings.Contains(string(out), "HQ is unavailable") {
-		t.Fatalf("the second rollback gives %s", out)
-	}
+	r.exits(3, "rollback", "v1").says("v1 is suspended")
+	r.heal("p01")
+	// Once the plant has told the replica of the first order, it no longer repeats the second.
+	r.await(func() error {
+		if out, _ := r.Command(t.Context(), "rollback", "v1").CombinedOutput(); !strings.Contains(string(out), "HQ is unavailable") {
+			return fmt.Errorf("a repeat gives %s", out)
+		}
+		return nil
+	})
 
 	r.cut("p01")
 	r.boot("hq/1", "hq/3")

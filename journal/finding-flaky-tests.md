@@ -93,3 +93,7 @@ The slow agent has since been [explained and fixed](bugs/held-labels-starve-reco
 
 The mutant "starts wait for the earlier waves' nodes" patched a line that only words a cause, already in release 4. It counted as caught because seed 332 broke a promise without any mutant, and survived once that bug was fixed.
 It now patches the rule, and seed 164 catches it. A mutant's breach proves its rule only if the unchanged code passes that seed.
+
+## The tests of the split line
+
+A model that had not written 121f9cbf read its changes to the tests, and ran none. They ask less, and say so: [the fix was undone](bugs/line-in-maintenance-serves-untried.md). `TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance` kept its fleet, its faults and its main check, as an expected failure. It lost two checks that a fix needs again: that the rollout ends, and that the line follows once its node is back. The test of a plant's only line was deleted with the hold that it asked for, though it also guarded against HQ refusing that rollout. The new test in its place guards the other regression. The stated cause fits the removed code, which took every such line out of the required ones.

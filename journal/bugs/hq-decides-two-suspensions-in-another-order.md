@@ -12,4 +12,6 @@
 
 **Cost.** A field in the poll, which release 4 ignores. Plants that got the two orders in opposite sequences have left different versions, so no decision suits both. A plant that never got the second order cannot rank them either. A refused order is lifted in the open, as [the manual](../../docs/bad-model.md#without-a-majority) says.
 
-**A flaky test.** `TestHQWithdrawsTheVersionThatALineLeftFirst` wanted the second suspension to be issued, and once got a refusal. By the code, the plant had told that replica of the first before the command came. The test now allows both, so only the test of the rule always has two orders.
+**A flaky test.** `TestHQWithdrawsTheVersionThatALineLeftFirst` wanted the second suspension to be issued, and once got a refusal. By the code, the plant had told that replica of the first before the command came. The test then allowed both.
+
+**The check of that change,** by a model that had not written it. The cause is true: on real processes the replica suspends v1 while the plant is cut off, and refuses the same command once the plant has called. But the change was weaker, since a run could pass with one order. The test now cuts the plant off until the second order is issued, and then waits for the refusal. It passed five of five runs under the race detector, and fails if replicas ignore the orders that plants report.
