@@ -13,11 +13,13 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
-// The node answers with every lap's image, as one of release 4 does.
-func TestEachLapOfAnIDHasItsOwnImageAndLabel(t *testing.T) {
+// twoLaps gives the library a node that answers with every lap's image, as one of release 4 does.
+func twoLaps(t *testing.T, a *Library) (*plan.Plan, []reference.Held, map[plan.Digest][]byte) {
+	t.Helper()
 	const node = "p01/l01/n1"
 	var laps []reference.Held
 	images := map[plan.Digest][]byte{}
@@ -33,13 +35,29 @@ func TestEachLapOfAnIDHasItsOwnImageAndLabel(t *testing.T) {
 	}))
 	mux.Handle(reference.PathImage+"{image}", reference.ServeImage(func(image plan.Digest) ([]byte, error) { return images[image], nil }))
 	server := httptest.NewTLSServer(mux)
-	defer server.Close()
-	a, _ := twoAgents(t)
+	t.Cleanup(server.Close)
 	p := testPlan()
 	p.Lines[0].Nodes = []fleet.Node{{ID: node}}
 	a.SetPlan(p)
 	a.NodeAddrs = func() map[fleet.NodeID]string { return map[fleet.NodeID]string{node: server.Listener.Addr().String()} }
+	return p, laps, images
+}
 
+func TestALapHasItsOwnPictureBeforeTheLedgerKnowsOfLaps(t *testing.T) {
+	a, _ := twoAgents(t)
+	_, laps, images := twoLaps(t, a.Library)
+	asked := laps[1].Part
+	asked.Alone = false
+	frame, err := a.FrameOfPart(t.Context(), "l01", asked)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, string(frame.Encode()) == string(images[laps[1].Image]), "the second lap has the picture %q", frame.Encode())
+}
+
+func TestEachLapOfAnIDHasItsOwnImageAndLabel(t *testing.T) {
+	a, _ := twoAgents(t)
+	p, laps, images := twoLaps(t, a.Library)
 	for i, lap := range laps {
 		if frame, err := a.FrameOfPart(t.Context(), "l01", lap.Part); err != nil || string(frame.Encode()) != string(images[lap.Image]) {
 			t.Errorf("lap %d has the picture %q, %v", i, frame.Encode(), err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -143,27 +144,44 @@ func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, erro
 		if s.isVerdict(node, r) && !slices.ContainsFunc(s.named, func(c linewatch.Check) bool { return c.Part == id }) {
 			times[id] = append(times[id], r.Time)
 			if r.Time.After(latest.Time) {
-				latest = part.Record{ID: id, Time: r.Time, Model: r.Model}
+				latest = part.Record{ID: id, Time: r.Time}
 			}
 		}
 	})
 	if err != nil || len(times) == 0 {
 		return 0, err
 	}
-	run := viewsWithin
-	if alone, err := s.alone(ctx, string(s.track.Line), &latest); err != nil {
-		return 0, err
-	} else if alone {
-		run = part.Together
+	// The newest part is the first to show that ids come round, but it may be a sample with an id of its own.
+	typical, views := medianViews(times, viewsWithin)
+	for _, id := range []string{latest.ID, typical} {
+		last := part.Record{ID: id, Time: slices.MaxFunc(times[id], time.Time.Compare), Model: s.track.Model}
+		alone, err := s.alone(ctx, string(s.track.Line), &last)
+		if err != nil {
+			return 0, err
+		}
+		if alone {
+			_, views = medianViews(times, part.Together)
+			break
+		}
 	}
-	var views []int
-	for _, all := range times {
-		last := slices.MaxFunc(all, time.Time.Compare)
-		views = append(views, len(slices.DeleteFunc(all, func(t time.Time) bool { return last.Sub(t) >= run })))
-	}
-	slices.Sort(views)
-	s.usual = views[len(views)/2]
+	s.usual = views
 	return s.usual, nil
+}
+
+// medianViews returns the median number of verdicts in the ids' last runs of a given length, and an id that has so many.
+func medianViews(times map[string][]time.Time, run time.Duration) (string, int) {
+	views := map[string]int{}
+	for id, all := range times {
+		last := slices.MaxFunc(all, time.Time.Compare)
+		for _, t := range all {
+			if last.Sub(t) < run {
+				views[id]++
+			}
+		}
+	}
+	ids := slices.SortedFunc(maps.Keys(views), func(a, b string) int { return cmp.Or(cmp.Compare(views[a], views[b]), cmp.Compare(a, b)) })
+	median := ids[len(ids)/2]
+	return median, views[median]
 }
 
 // judged goes by the agent's clock, or a fast node's old verdict would stay the last.
