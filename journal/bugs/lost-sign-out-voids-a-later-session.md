@@ -11,3 +11,5 @@
 **Test.** `TestALostEndOfSessionsVoidsOnlyWhatAnEarlierSessionHasMade` failed first.
 
 **Cost.** A field in sessions and entries, which release 4 ignores. She must still sign on again.
+
+**Still open.** A session that began while HQ was closed looks like an earlier one. `TestALostEndOfSessionsSparesASignOnAtAClosedHQ` is expected to fail. A fix must record that in the session, and the test's session must then say so.
