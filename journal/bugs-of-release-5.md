@@ -292,7 +292,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A plant's own rollback, and some holds, sent no webhook](bugs/plants-rollback-sends-no-webhook.md) | fixed |
 | [A rollback counted a deleted version as the line's fallback](bugs/a-deleted-version-counted-as-a-fallback.md) | fixed |
 | [A thief keeps his token if the stolen one is revoked again before HQ finds the first revocation](bugs/second-revocation-erases-the-first.md) | open |
-| [A way back waits for an idle line that is not required](bugs/way-back-waits-for-an-idle-line.md) | open |
+| [A way back waits for an idle line that is not required](bugs/way-back-waits-for-an-idle-line.md) | fixed; an idle line needs an excuse |
 | [An announcement was answered with `ready` 6 s after its model was unloaded](bugs/ready-is-stale-beside-a-silent-node.md) | fixed |
 | [`quality` counted more parts than were judged](bugs/crossing-tallies-add-parts.md) | fixed |
 | [A further pause hid the gate's, and a resume then overruled the gate unseen](bugs/a-pause-hides-the-gates.md) | fixed |
@@ -330,7 +330,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A trace without `second_opinion` labelled later parts](bugs/trace-without-verdicts-labels-later-parts.md) | narrowed: a file with none of a trace's own columns (a limit) |
 | [A version without `frame` learned the lost region that its predecessor had refused](bugs/stated-sizes-teach-nothing.md) | fixed |
 | [A version's name, given twice, stopped a line after a rejoin](bugs/a-reused-name-stopped-a-rejoined-line.md) | fixed |
-| [A waiver cleared a doubt that came after it](bugs/waiver-clears-a-later-doubt.md) | fixed |
+| [A waiver cleared a doubt that came after it](bugs/waiver-clears-a-later-doubt.md) | fixed; a waived doubt that deepens stays waived, until it is a proof |
 | [A waiver left its wave's optional lines on the old version](bugs/waiver-leaves-optional-lines-behind.md) | fixed |
 | [A wave waited for labels that could not come, and asked for nobody](bugs/wave-waits-for-labels-that-cannot-come.md) | fixed |
 | [A way back never passed in a plant that had gained a line](bugs/way-back-beside-a-new-line-never-passes.md) | fixed |
@@ -375,7 +375,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [HQ trusted a machine that its plant knew to be revoked](bugs/hq-forgets-what-a-plant-knows-as-revoked.md) | fixed |
 | [A revocation that came in a plan without its list never returned to HQ](bugs/revocation-in-a-bare-plan-never-returns.md) | fixed |
 | [MQTT said `ok` while a line judged with a rolled-back version](bugs/mqtt-is-ok-on-a-withdrawn-version.md) | fixed |
-| [One node in maintenance makes HQ refuse the default waves](bugs/maintenance-refuses-the-default-waves.md) | open |
+| [One node in maintenance makes HQ refuse the default waves](bugs/maintenance-refuses-the-default-waves.md) | fixed |
 | [Opposite corrections of one part were both saved if only one had a time](bugs/opposite-corrections-are-both-saved.md) | fixed |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`plant replace-node` said that a dead node answers](bugs/replace-node-takes-an-agents-start-for-an-answer.md) | fixed |

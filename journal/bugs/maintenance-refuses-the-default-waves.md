@@ -6,8 +6,8 @@
 
 **Cause.** A line's halves go by its nodes' places, and both working nodes were in one half. The default waves require the line all the same.
 
-**Fix.** None yet. [One fix was undone](line-in-maintenance-serves-untried.md).
+**Fix.** At the start of the default waves, a second slot counts even in maintenance. The waves are as before. [An earlier fix was undone](line-in-maintenance-serves-untried.md).
 
-**Test.** `TestTheDefaultWavesStartBesideALineThatMaintenanceLeavesOneHalf` is expected to fail.
+**Test.** `TestTheDefaultWavesStartBesideALineThatMaintenanceLeavesOneHalf`.
 
-**Cost.** None.
+**Cost.** If the node is not back by its plant's wave, that waits and asks a person to excuse the plant.

@@ -6,8 +6,8 @@
 
 **Cause.** The plant answers in the place of such a required line if the wave changes any other line there, whether or not that can give labels.
 
-**Fix.** None yet. One attempt made `GateWaves` and `gateWaves` one function, in which a plant answers only for a line that is neither excused nor in maintenance. The expected failure ended, and the tracker's other tests named for a way back passed. It came too late to be tried on real processes, and was not adopted. An idle line that nobody excuses would still have held the wave.
+**Fix.** The plant answers only for a line that is neither excused nor in maintenance. The gate, the estimate and the call for a person now read one `GateWaves`.
 
-**Test.** `TestAWayBackWaitsForNoExcusedLineBesideARequiredOneThatNeverLeft` is expected to fail.
+**Test.** `TestAWayBackWaitsForNoExcusedLineBesideARequiredOneThatNeverLeft`.
 
-**Cost.** None.
+**Cost.** An excused line goes back on the other plants' labels. A line that is only idle still holds the wave until it runs or is excused, and a person is asked only after a day.

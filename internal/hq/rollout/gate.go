@@ -13,7 +13,7 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 	t := s.Targets[r.Version]
 	stays := func(line fleet.LineID) bool { return s.StaysOn(line, r.Version) }
 	in := gate.Input{
-		Version: r.Version, Criteria: r.Spec.Gate, Waves: t.gateWaves(&s.Fleet.Fleet, r.Spec, stays), Wave: r.Wave(),
+		Version: r.Version, Criteria: r.Spec.Gate, Waves: s.GateWaves(r, t), Wave: r.Wave(),
 		Overruled: r.Overruled, PassedBefore: r.PassedBefore,
 	}
 	in.Holds, in.Lifted = s.HoldsOn(r.Release)
@@ -29,7 +29,6 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 		}
 	}
 	excused := fleet.NewScopes(r.Excused...)
-	awaited := func(n fleet.Node) bool { return !n.Maintenance && !excused.CoversNode(n.ID) }
 	in.Queue, in.Admit = s.queue(r)
 	for i := range s.Fleet.Plants {
 		p := &s.Fleet.Plants[i]
@@ -43,7 +42,7 @@ func (s *State) GateInput(r *Rollout) gate.Input {
 				queued := r.queued(place) && (inQueue || place.Live > r.Wave()+1)
 				in.Lines = append(in.Lines, gate.Line{
 					ID: line.ID, First: place.First, Shadow: place.Live > r.Wave(), Queued: queued, Split: place.Split,
-					Excused: !slices.ContainsFunc(line.Nodes, awaited), Withdrawn: withdrawn,
+					Excused: !awaited(line, excused), Withdrawn: withdrawn,
 					Optional: !required[line.ID], ServesNext: place.Live == r.Wave()+1 || inQueue, NoLabels: p.NoLabels || stays(line.ID),
 					Cleared: slices.Contains(r.Cleared, line.ID), LossAccepted: slices.Contains(r.LossAccepted, line.ID),
 				})

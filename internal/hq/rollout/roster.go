@@ -343,7 +343,7 @@ func (d *draft) retarget(newcomer func(fleet.TrackID) bool) (orphans []*Rollout)
 			}
 		}
 		for wave := max(1, r.Wave()); wave <= len(r.Spec.Waves); wave++ {
-			if scopes, why := d.Unjudgeable(t, r.Spec, wave); why != nil {
+			if scopes, why := d.Unjudgeable(r, t, wave); why != nil {
 				d.detail("wave %d of %s may need a person, since no node of %s can compare two versions", wave, r.Version, prose.Some(scopes))
 			}
 		}

@@ -338,24 +338,32 @@ func (l layout) checkRequire(t *Targets, wave int) error {
 
 func (l layout) checkStrata(t *Targets, wave int) error {
 	spec := l.rollout.Spec
-	if scopes, why := l.Unjudgeable(t, spec, wave); why != nil {
+	// Maintenance ends, so the default waves start, and ask for a person if it outlasts the waves before the line's.
+	compares := func(line fleet.Line) bool {
+		return l.canRun(line, true) || l.rollout.DefaultWaves && hasSecondSlot(line)
+	}
+	if scopes, why := l.unjudgeable(l.rollout, t, wave, compares); why != nil {
 		return spec.fault(mention{wave: wave, field: "on"}, "nothing can judge recall on %s: %v", scopes[0], why)
 	}
 	return nil
 }
 
-// Unjudgeable returns the wave's strata that no labels could ever pass, and what the file lacks for them.
-func (s *State) Unjudgeable(t *Targets, spec Spec, wave int) (scopes []fleet.Scope, why error) {
-	if spec.Gate.MinRecall != nil {
+// Unjudgeable returns the wave's strata that no labels could pass with the nodes now at work, and what the file lacks for them.
+func (s *State) Unjudgeable(r *Rollout, t *Targets, wave int) (scopes []fleet.Scope, why error) {
+	return s.unjudgeable(r, t, wave, func(line fleet.Line) bool { return s.canRun(line, true) && !s.StaysOn(line.ID, r.Version) })
+}
+
+func (s *State) unjudgeable(r *Rollout, t *Targets, wave int, compares func(fleet.Line) bool) (scopes []fleet.Scope, why error) {
+	if r.Spec.Gate.MinRecall != nil {
 		return nil, nil
 	}
-	for _, stratum := range t.GateWaves(&s.Fleet.Fleet, spec)[wave-1].Strata {
+	for _, stratum := range s.GateWaves(r, t)[wave-1].Strata {
 		second := false
 		for line := range s.Fleet.Lines(stratum.Scope) {
 			place, ok := t.Lines[line.ID]
-			second = second || ok && place.First <= wave && (place.Split || s.canRun(line, true))
+			second = second || ok && place.First <= wave && (place.Split || compares(line))
 		}
-		if err := gate.CanJudge(spec.Gate, second); err != nil && !stratum.NoLabels {
+		if err := gate.CanJudge(r.Spec.Gate, second); err != nil && !stratum.NoLabels {
 			scopes, why = append(scopes, stratum.Scope), err
 		}
 	}

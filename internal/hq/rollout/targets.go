@@ -144,13 +144,12 @@ func (t *Targets) Leads(spec Spec, line fleet.LineID, wave int) bool {
 
 // GateWaves returns the waves as the gate sees them. A wave with no stratum that sends labels borrows those of the wave
 // before it, whose lines still run the candidate, so that no wave passes without evidence on recall.
-func (t *Targets) GateWaves(f *fleet.Fleet, spec Spec) []gate.Wave {
-	return t.gateWaves(f, spec, noLine)
-}
-
-// gateWaves asks no labels of a required line that stays on the version that it has. Its plant answers in its place, if the wave
-// changes another line there.
-func (t *Targets) gateWaves(f *fleet.Fleet, spec Spec, stays func(fleet.LineID) bool) []gate.Wave {
+//
+// It asks no labels of a required line that stays on the version that it has. Its plant answers in its place, if the wave
+// changes another line there that is neither excused nor in maintenance.
+func (s *State) GateWaves(r *Rollout, t *Targets) []gate.Wave {
+	f, spec, excused := &s.Fleet.Fleet, r.Spec, fleet.NewScopes(r.Excused...)
+	stays := func(line fleet.LineID) bool { return s.StaysOn(line, r.Version) }
 	unlabelled := map[fleet.PlantID]bool{}
 	for i := range f.Plants {
 		if f.Plants[i].NoLabels {
@@ -162,20 +161,20 @@ func (t *Targets) gateWaves(f *fleet.Fleet, spec Spec, stays func(fleet.LineID) 
 	for i, w := range spec.Waves {
 		var strata []gate.Stratum
 		for _, line := range t.RequiredLines(i + 1) {
-			s := gate.Stratum{Scope: fleet.Scope(line.Plant()), NoLabels: unlabelled[line.Plant()]}
+			stratum := gate.Stratum{Scope: fleet.Scope(line.Plant()), NoLabels: unlabelled[line.Plant()]}
 			byPlant := stays(line) && slices.ContainsFunc(f.Plant(line.Plant()).Lines, func(other fleet.Line) bool {
-				return t.Lines[other.ID].In(i+1) && !stays(other.ID)
+				return t.Lines[other.ID].In(i+1) && !stays(other.ID) && awaited(other, excused)
 			})
-			s.NoLabels = s.NoLabels || stays(line) && !byPlant
+			stratum.NoLabels = stratum.NoLabels || stays(line) && !byPlant
 			if i == 0 && !byPlant {
-				s.Scope = fleet.Scope(line)
+				stratum.Scope = fleet.Scope(line)
 			}
 			switch last := len(strata) - 1; {
-			case !t.Leads(spec, line, i+1), byPlant && slices.Contains(strata, s):
-			case last >= 0 && strata[last].Scope == s.Scope:
-				strata[last].NoLabels = strata[last].NoLabels && s.NoLabels
+			case !t.Leads(spec, line, i+1), byPlant && slices.Contains(strata, stratum):
+			case last >= 0 && strata[last].Scope == stratum.Scope:
+				strata[last].NoLabels = strata[last].NoLabels && stratum.NoLabels
 			default:
-				strata = append(strata, s)
+				strata = append(strata, stratum)
 			}
 		}
 		if i > 0 && len(without(strata, noLabels)) == 0 {
@@ -184,6 +183,11 @@ func (t *Targets) gateWaves(f *fleet.Fleet, spec Spec, stays func(fleet.LineID) 
 		waves[i] = gate.Wave{Shadow: w.Shadow, Probe: w.Probe, Strata: strata}
 	}
 	return waves
+}
+
+// awaited reports whether the line has a node that a gate may wait for.
+func awaited(line fleet.Line, excused fleet.Scopes) bool {
+	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.Maintenance && !excused.CoversNode(n.ID) })
 }
 
 // LeftOut says why a node cannot be required, or returns "" if it can.

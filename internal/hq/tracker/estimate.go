@@ -38,10 +38,10 @@ type timeline struct {
 }
 
 // estimate fills in the labelled defects and the time that each wave needs.
-func (f *forecast) estimate(spec rollout.Spec) {
-	t := timeline{forecast: f, waves: f.targets.GateWaves(&f.s.Fleet.Fleet, spec), began: []float64{0}, awaited: map[fleet.Scope]int{}}
+func (f *forecast) estimate(r *rollout.Rollout) {
+	t := timeline{forecast: f, waves: f.s.GateWaves(r, f.targets), began: []float64{0}, awaited: map[fleet.Scope]int{}}
 	for i, wave := range t.waves {
-		soaked := t.began[i] + spec.Soak(i+1).Seconds()
+		soaked := t.began[i] + r.Spec.Soak(i+1).Seconds()
 		ends := soaked
 		if !wave.Probe {
 			ends = max(ends, t.labelsDone(i+1))

@@ -362,7 +362,9 @@ func TestAWayBackWaitsForNoExcusedLineBesideARequiredOneThatNeverLeft(t *testing
 	s.command(t, "v2 is noisy", rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v1.yaml", []byte(file)))})
 	s.play(t, "sim heal silent", "sim fault silent p01/l02", "sim fault unlabelled p01", "hq excuse v1 p01/l02", "sim run 10m")
 	r, _ := s.tracker.Rollout(s.state, "v1", s.now)
-	knownissue.Expect(t, r.State == api.Done, "v1 is %s: %s", r.State, r.Reason)
+	if r.State != api.Done {
+		t.Errorf("v1 is %s: %s", r.State, r.Reason)
+	}
 }
 
 func TestTheDefaultWavesStartBesideALineThatMaintenanceLeavesOneHalf(t *testing.T) {
@@ -370,6 +372,12 @@ func TestTheDefaultWavesStartBesideALineThatMaintenanceLeavesOneHalf(t *testing.
 		"{id: p02, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, maintenance: true}, {id: n3, slots: 1}]}]}]"
 	s := rolling(t, "", "hq cancel v2")
 	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(file))), Retire: []fleet.Scope{fleet.Everything}})
-	_, _, err := s.state.Enact(rollout.Request{By: "ann", Command: rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v2.yaml", []byte("version: v2")))}})
-	knownissue.Expect(t, err == nil, "the start gives %v", err)
+	s.play(t, "sim fault silent p02/l01/n2", "sim fault unlabelled p02", "hq start v2.yaml", "sim run 10m")
+	s.wantServing(t, "p02/l01", "v1")
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); !strings.Contains(r.NeedsPerson, "excuse") {
+		t.Errorf("the rollout asks %q", r.NeedsPerson)
+	}
+	s.play(t, "hq excuse v2 p02", "sim run 5m")
+	s.wantDone(t)
+	s.wantServing(t, "p02/l01", "v1")
 }

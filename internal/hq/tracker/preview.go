@@ -51,7 +51,7 @@ func (t *Tracker) Preview(s *rollout.State, spec rollout.Spec, now time.Duration
 			f.warn("wave %d would wait for required nodes with no fresh report: %s", i+1, prose.Some(silent))
 		}
 	}
-	f.estimate(r.Spec)
+	f.estimate(r)
 	f.schedule(r.Spec, t.wall(now))
 	for _, p := range s.Fleet.Plants {
 		if slices.ContainsFunc(p.Lines, f.reaches) {

@@ -158,7 +158,7 @@ func (t *Tracker) getsNoLabels(s *rollout.State, r *rollout.Rollout, d gate.Deci
 			awaited[fleet.Scope(line)] = awaited[fleet.Scope(line)] || b.Holds
 		}
 	}
-	unjudgeable, _ := s.Unjudgeable(s.Targets[r.Version], r.Spec, in.Wave)
+	unjudgeable, _ := s.Unjudgeable(r, s.Targets[r.Version], in.Wave)
 	for _, scope := range unjudgeable {
 		if awaited[scope] {
 			return fmt.Sprintf("no node of %s can compare two versions: put one with two slots to work there, waive the wave, or %s", scope, wayWithout(s, r, scope, "skip it"))
