@@ -14,7 +14,7 @@ Two cost no verdict and give no wrong one, by reading only. A node from an old d
 
 ## What stalls a line of nodes that share a machine
 
-**Disks.** We delayed each call on a file's name, each sync, and each positioned read or write by 0.3 s on three nodes, with `strace`, through a whole rollout and its rollback. Four runs delayed about 1,450 calls each, and left none of 13,174 parts unjudged. The longest gap between two verdicts was under 0.09 s, but for one of 0.28 s on the line of one-slot nodes, which did not recur. We also read the locks that a verdict takes, and found none held over I/O. Plain reads and writes, and page faults, were not delayed.
+**Disks.** We delayed each call on a file's name, each sync, and each positioned read or write by 0.3 s on three nodes, with `strace`, through a whole rollout and its rollback. Four runs delayed about 1,450 calls each, and left none of 13,174 parts unjudged. The longest gap between two verdicts was under 0.09 s, but for one of 0.28 s on the line of one-slot nodes, which did not recur. We also read the locks that a verdict takes, and found none held over I/O. Plain reads and writes, and page faults, were not delayed. One lead is neither shown nor refuted: `onnxfile.Read` maps a model in the node itself, so a page fault on a hung disk could hold up the garbage collector, and with it every verdict. The runner has just read that file, so its pages would have to be evicted in between.
 
 With real runners, [a slow disk did stop verdicts](bugs/runners-start-on-a-slow-disk-stops-verdicts.md). The large labs had simulated models, so that was not their cause. One lead is left: a node maps an ONNX file after its runner has read it, and a page that has left the cache by then could hold up a collection in the same way.
 

@@ -6,7 +6,9 @@
 
 **Cause.** HQ counts v1 as the fallback, but the plan's head is v2, which nodes go on fetching.
 
-**Fix.** None yet. Nodes could pass over a deleted release that they cannot get.
+**Fix.** None yet.
+
+**An attempt that was not landed.** By the code, nodes already fall back to the newest good version that their plant has. So agents fetched the first stored one below a deleted head, and put deleted ones last in their queue. A test of that rule failed before and passed after. But no run on real processes reached the bug before time ran out. In the first, HQ still served the deleted files, since it pins new bytes for ten minutes. Two more timed out waiting for the files to go, one of them after a restart of HQ. It would also only narrow the bug: the head stays v2, which nodes take before any later offer.
 
 **Test.** `TestALineFallsBackPastADeletedVersion` is expected to fail.
 

@@ -15,3 +15,5 @@
 **Open.** A node that restarts between a rejoin and the end of its download judges nothing until then, since HQ's plan does not list the version that it has. `TestALineJudgesAfterARestartBetweenARejoinAndItsDownload` shows that on real processes, and is expected to fail. No verdict is wrong, and status names the download.
 
 Two fixes were weighed, and neither was built. Listing the lost version as a last resort would make later rollbacks count it as a fallback. Holding HQ's plan back at the agents until they have the files would hold back its holds too, for as long as the download fails.
+
+A third was read through, and not built either. A running node keeps the older plan in force until it can obey the new one, but saves only the newest. It could save both, and boot under the older. That changes its stored format, and which epoch a booting node may stamp.
