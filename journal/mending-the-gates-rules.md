@@ -65,3 +65,7 @@ With the last form and a plain lab that labels no marks, an equal version took 5
 Waiting alone is the one to take further: 23 promotions of 38 against 32, with no cost in the medians that we have. In `Decide`, it makes a wave after a probe wait while `suggestsLoss(0, ...)` reaches `suspicion` on a stratum of the first wave; the margin should be the loss that the file and the line's lag allow.
 It has yet to go through the tests, and through the rows with leaning inspectors and with no marks, where a false suspicion could stall a sound version.
 No form reaches release 3's 30%, and none asks more of a line that is no canary. Ruling out 6% still let half through, after 106 to 214 minutes, so the earlier promotion may not be the whole cause.
+
+## The check on sound models can fail
+
+With the ln odds of proof for the fleet, a plant and a line set to -1, the two "Equal model" rows of `TestGateOnSimulatedParts` that count rollbacks failed, with 100% rolled back. They have 2 and 12 runs, so they show only a gross fault.
