@@ -68,9 +68,22 @@ func (t *Track) Inherit(known Guidance) {
 	if t.Inherited != nil {
 		own = t.Inherited.Summary
 	}
-	if known.Summary.ahead(own) && !own.Provisional && known.History == nil && len(known.Limits) > 0 && (t.Learning() || t.Inherited != nil) {
-		t.Inherited, t.Accepted = &Guidance{Summary: known.Summary, Limits: known.Limits}, known.Summary.Accepted
-		t.Age = max(t.Age, known.Summary.Age) // so that its alarms come after those that the other history has ended
+	if known.Summary.ahead(own) && !own.Provisional && known.History == nil && (t.Learning() || t.Inherited != nil) {
+		t.standInFor(known)
+	}
+}
+
+// standInFor keeps a lost history's limits, and the end of its alarms. A line without pictures has only the end.
+func (t *Track) standInFor(known Guidance) {
+	told := known.Summary
+	accepted := told.Accepted.After(t.Accepted)
+	calmed := told.Calmed > 0 && !told.Learning && len(t.Limits()) == 0
+	switch {
+	case len(known.Limits) == 0 && accepted && told.Learning: // a person has had the watch forget
+		t.History = History{Accepted: told.Accepted}
+	case len(known.Limits) > 0 || accepted || calmed:
+		t.Inherited, t.Accepted = &Guidance{Summary: told, Limits: known.Limits}, told.Accepted
+		t.Age = max(t.Age, told.Age) // so that its alarms come after those that the other history has ended
 	}
 }
 
@@ -79,7 +92,7 @@ func (t *Track) alarmsEndedBy(known Guidance) bool {
 	own, told := t.Summary(), known.Summary
 	raisedHere := slices.ContainsFunc([]alarm{t.OnParts, t.OnLabels}, func(a alarm) bool { return a.Sign != "" && !a.FromNode })
 	later := told.Accepted.After(own.Accepted) || told.Age > own.Age
-	return own.Alarmed && !raisedHere && !told.Alarmed && len(known.Limits) > 0 && later && told.ahead(own)
+	return own.Alarmed && !raisedHere && !told.Alarmed && later && told.ahead(own)
 }
 
 // isOfAnAlarm checks a history that has come from a node. A sign leaves the plant, so it is no free text.

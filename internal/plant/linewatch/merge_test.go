@@ -137,3 +137,28 @@ func TestAnAgentThatMissedTheRepairBringsNoAlarmBackToANewOne(t *testing.T) {
 	b.failLamp()
 	b.alarmsUntilTheRepair()
 }
+
+func TestAnEndedAlarmDoesNotReturnOnALineWithoutLimits(t *testing.T) {
+	for name, end := range map[string]func(*bench){
+		"a repair":      func(b *bench) { b.run(5*time.Minute, b.camera(plates)) },
+		"an acceptance": (*bench).accept,
+		"forgetting":    func(b *bench) { b.track.Record(Entry{ID: "forget", Time: time.Unix(1, 0), Forgot: true}) },
+	} {
+		b := newBench(t)
+		b.failLamp()
+		alarmed := saved(t, &b.track)
+		end(b)
+		alarmed.Cameras, b.track.Cameras = nil, nil
+		stale, current := alarmed.Guidance(), b.track.Guidance()
+		for i, order := range [][]Guidance{{stale, current, stale}, {current, stale}} {
+			heir := &Track{}
+			for _, known := range order {
+				heir.Inherit(known)
+				heir = saved(t, heir)
+			}
+			if got := heir.Alarms(); len(got) > 0 || heir.Summary().ahead(current.Summary) {
+				t.Errorf("after %s, in order %d, the alarms are %v, and the summary is %+v", name, i, got, heir.Summary())
+			}
+		}
+	}
+}
