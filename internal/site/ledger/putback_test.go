@@ -58,3 +58,22 @@ func TestOnlyAnAgentThatHasToldHQSinceItsLastAnswerCountsAsApart(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedAgentsTellEarlierLabelsWhileTheNodesAreOff(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 2, 1)
+	a, b := p.agents[0], p.agents[1]
+	p.judge(0, 30, justNow)
+	p.told(a)
+	p.told(b)
+	p.nodes[0].stop()
+	a.stop()
+	b.stop()
+	p.start(a, b)
+	p.label(a, truth(0, 10))
+	for _, m := range p.agents {
+		p.await("the agent to load", func() bool { return !m.ledger.freshness.isReplaying() })
+		p.inTurn(m, func(l *Ledger) { l.loadedAt -= time.Minute })
+	}
+	p.awaitTold(a, 10)
+}

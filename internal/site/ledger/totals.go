@@ -21,6 +21,8 @@ const (
 	totalsFormat = 1
 	// notBegun is later than any time.
 	notBegun = 1 << 52
+	// firstShipmentTimeout outlasts a node's failed shipment and its pause. If none has come by then, the nodes are off.
+	firstShipmentTimeout = 20 * time.Second
 )
 
 // totals is the record of the labels' totals that may leave the plant. Counting again would not give the same ones, so it
@@ -131,7 +133,8 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 			Since: t.Since, OtherSince: l.otherSince, OtherTells: l.otherTells(),
 		}
 		// An old disk looks like a restart. Only the other agent has the totals since, and only a node can say that there are any.
-		if l.freshness.isCopying() || !l.clockChecked.Load() {
+		awaitsNode := !l.clockChecked.Load() && clock.Now()-l.loadedAt < firstShipmentTimeout
+		if l.freshness.isCopying() || awaitsNode {
 			turn.Since = max(turn.Since, started)
 		}
 		t = t.with(l.evidence.newTotals(l.memory(p), t.Totals, turn), l.evidence.unreported(p))
