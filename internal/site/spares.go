@@ -84,7 +84,9 @@ func (s *spares) callers() (seen spare.Book) {
 }
 
 // count returns how many spares have taken each name. A spare's certificate says what it is, so a new agent knows that too.
-func (s *spares) count() map[fleet.NodeID]int { return s.get().With(s.callers()).Spares() }
+func (s *spares) count(replaced map[fleet.NodeID]plan.Epoch) map[fleet.NodeID]int {
+	return s.get().With(s.callers()).Spares(replaced)
+}
 
 // change adds the keys of the nodes that have called, saves the edited book, and then puts it in force.
 func (s *spares) change(edit func(spare.Book) spare.Book) error {

@@ -72,7 +72,7 @@ func (l *Ledger) unreceived(p *plan.Plan, flushed map[fleet.NodeID]bool) (nodes 
 	holes = append(holes, l.missedHoles()...)
 	var spares map[fleet.NodeID]int
 	if l.Spares != nil {
-		spares = l.Spares()
+		spares = l.Spares(p.Replaced)
 	}
 	for _, node := range nodes {
 		_, isListed := listed[node]

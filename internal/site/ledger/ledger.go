@@ -61,8 +61,8 @@ type Options struct {
 	Orders func() plan.Orders
 	// Built, if set, reports whether a node has enrolled, and whether HQ has said which have.
 	Built func(fleet.NodeID) (built, known bool)
-	// Spares, if set, returns how many spares the plant has admitted under each name, whether or not HQ knows of them.
-	Spares func() map[fleet.NodeID]int
+	// Spares, if set, returns how many spares may have taken each name from another machine, whether or not HQ knows of them.
+	Spares func(replaced map[fleet.NodeID]plan.Epoch) map[fleet.NodeID]int
 	// Authorize checks that the request's token has one of the roles. Its error goes to rpc.WriteError.
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Decide takes a local decision. It may block, and may be given the same decision again after a restart.

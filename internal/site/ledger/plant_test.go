@@ -194,7 +194,9 @@ func (p *plant) start(machines ...*machine) {
 			m.ledger = must(Open(Options{
 				Dir: m.dir, Self: m.name, Agents: agents, Client: client, NodeAddrs: p.nodeAddrs, Authorize: authorize, Decide: p.decide,
 				Now: m.now, Withdrawn: func() []plan.Version { return nil }, Isolated: m.isolated.Load,
-				Spares: func() map[fleet.NodeID]int { return map[fleet.NodeID]int{"p01/l01/n1": int(p.spares.Load())} },
+				Spares: func(map[fleet.NodeID]plan.Epoch) map[fleet.NodeID]int {
+					return map[fleet.NodeID]int{"p01/l01/n1": int(p.spares.Load())}
+				},
 			}))
 			m.ledger.SetPlan(p.plan)
 			if !p.cutOff {

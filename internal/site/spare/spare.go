@@ -150,11 +150,16 @@ func (b Book) Ended() (keys []plan.KeyID) {
 	return keys
 }
 
-// Spares returns how many have taken each name.
-func (b Book) Spares() map[fleet.NodeID]int {
-	spares := map[fleet.NodeID]int{}
+// Spares returns how many may have taken each name from another machine. replaced has the names that HQ has revoked a key of.
+func (b Book) Spares(replaced map[fleet.NodeID]plan.Epoch) map[fleet.NodeID]int {
+	spares, ended := map[fleet.NodeID]int{}, b.Ended()
 	for _, h := range b.Holders {
-		if _, admitted := b.Last(h.Node, func(o Order) bool { return o.Key == h.Key }); admitted || h.Admission != (plan.Admission{}) {
+		o, admitted := b.Last(h.Node, func(o Order) bool { return o.Key == h.Key })
+		endedNone := len(o.Ends) == 0 && (replaced[h.Node] == 0 || slices.Contains(ended, h.Key))
+		if o.Stage == Reported && h.Ratified && endedNone { // the node before it never enrolled
+			continue
+		}
+		if admitted || h.Admission != (plan.Admission{}) {
 			spares[h.Node]++
 		}
 	}

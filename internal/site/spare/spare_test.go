@@ -89,3 +89,30 @@ func TestTheOrdersOfRelease3KeepTheirLastSpare(t *testing.T) {
 	}
 	wantStanding(t, b, "a")
 }
+
+func TestASpareHasReplacedAMachineUnlessHQFoundNone(t *testing.T) {
+	admit := func(b Book, second int64, key plan.KeyID) Book {
+		return b.Opening(at(second)).Admitting(node, Spare{Key: key})
+	}
+	ratify := func(b Book) Book {
+		o := b.Orders[len(b.Orders)-1]
+		o.Stage = Reported
+		return b.With(Book{Orders: []Order{o}, Holders: []Holder{{Node: node, Key: o.Key, Ratified: true}}})
+	}
+	first := admit(Book{}, 1, "first")
+	for name, c := range map[string]struct {
+		book     Book
+		replaced plan.Epoch
+		want     int
+	}{
+		"HQ has yet to hear of it":        {first, 0, 1},
+		"the name never had a key":        {ratify(first), 0, 0},
+		"only HQ knew the earlier key":    {ratify(first), 9, 1},
+		"the plan lacks the revocation":   {ratify(admit(enrolled, 1, "first")), 0, 1},
+		"a second spare follows the only": {ratify(admit(ratify(first), 2, "second")), 9, 1},
+	} {
+		if got := c.book.Spares(map[fleet.NodeID]plan.Epoch{node: c.replaced})[node]; got != c.want {
+			t.Errorf("%s: %d machines count as replaced", name, got)
+		}
+	}
+}
