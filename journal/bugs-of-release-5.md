@@ -54,7 +54,7 @@ Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that
 | admitted 27 | 3 | [Lines served a version with no evidence of their own](bugs/line-without-a-shadow-serves-untried.md) | fixed |
 | admitted 28 | 3 | [A version that loses eight points on one line is promoted there](bugs/eight-points-on-one-line-are-promoted.md) | open: a fix that was tried brings the last line in 687 minutes, not 152 |
 | admitted 29 | 3 | [The gate misses four of its own targets](bugs/gate-misses-its-targets.md) | open: three are still missed, and the fourth is a limit |
-| admitted 30 | 3 | [An agent that was put back from an image showed HQ single labels](bugs/agent-from-an-image-shows-single-labels.md) | narrowed: no node remembers the later totals (a known issue) |
+| admitted 30 | 3 | [An agent that was put back from an image showed HQ single labels](bugs/agent-from-an-image-shows-single-labels.md) | narrowed: no running node remembers the later totals (a known issue) |
 | admitted 31 | 3 | [Agents that could not hear each other showed HQ single labels](bugs/agents-that-are-apart-show-single-labels.md) | narrowed: the other dies before this one hears of it (a known issue) |
 | admitted 33 | 3 | [`rollback --to` exited 0 although lines did not get that version](bugs/rollback-to-exits-0.md) | fixed |
 | admitted 34 | 3 | [The next rollout makes a line mark up to 2 s of sound verdicts](bugs/next-rollout-marks-sound-verdicts.md) | open: one fix failed |
@@ -235,7 +235,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 
 | Entry | State |
 |---|---|
-| [A backup left out a damaged master image and exited 0](bugs/backup-omits-a-damaged-image.md) | fixed |
+| [A backup left out a damaged master image and exited 0](bugs/backup-omits-a-damaged-image.md) | narrowed: it still exits 0 without a collected image that no agent has, as [the manual](../docs/records.md#backups) says |
 | [A camera far down the belt is marked until the line is accepted](bugs/downstream-camera-is-marked.md) | limit: [it looks like a lost region](../docs/limits.md#cameras-models-and-runners) |
 | [A camera was marked for ever if its node learned after its peer](bugs/later-camera-is-marked-for-ever.md) | fixed |
 | [A camera whose region had the model's own size lost it unnoticed](bugs/region-of-the-models-size-is-lost-unseen.md) | fixed |
@@ -448,3 +448,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [In a carrier line's first laps, the queue shows another lap's picture](bugs/first-laps-count-as-cameras.md) | open |
 | [A way back hung on a line that had missed the newer version](bugs/way-back-hangs-on-a-line-that-never-left.md) | fixed |
 | [An ended alarm returned after an agent was replaced](bugs/ended-alarm-returns-at-a-new-agent.md) | fixed |
+| [With one agent upgraded, a restore deleted masters that had been imported again](bugs/restore-deletes-what-release-4-imported-again.md) | fixed |
+| [A spare for a node that never enrolled gave traces a false gap](bugs/first-machine-as-a-spare-gives-a-false-gap.md) | fixed |
+| [While a plant's nodes were off, restarted agents told HQ no labels](bugs/restarted-agents-tell-no-labels-while-nodes-are-off.md) | fixed |
+| [On a line without pictures, an accepted alarm returned at a new agent](bugs/accepted-alarm-returns-without-pictures.md) | fixed |

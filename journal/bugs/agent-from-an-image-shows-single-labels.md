@@ -6,7 +6,7 @@
 
 **Cause.** An old disk looks like a restart, so the agent worked its totals out a second time.
 
-**Fix.** The record of totals has a serial number, which each receipt gives to the nodes. They save it, and repeat it in their shipments. An agent that hears a higher one than its own treats its record as [lost](../what-has-left-the-plant.md#a-lost-record). It does so too until it has heard some node.
+**Fix.** The record of totals has a serial number, which each receipt gives to the nodes. They save it, and repeat it in their shipments. An agent that hears a higher one than its own treats its record as [lost](../what-has-left-the-plant.md#a-lost-record). It does so too until it has heard some node, [for 20 s at most](restarted-agents-tell-no-labels-while-nodes-are-off.md).
 
 **Weighed.** The number of the agent's run, which nodes already repeat. An image of a running agent has that too.
 
