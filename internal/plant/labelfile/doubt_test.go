@@ -83,6 +83,12 @@ func TestARowThatASeparatorHasShiftedIsRefusedAlsoIfItsLastCellIsEmpty(t *testin
 	gives(t, "part,defective,class\nA-1,0\nA-2,1,crack,\n", Options{}, "A-1 good, A-2 defective.*")
 }
 
+func TestAFileWhoseEveryRowMayBeShiftedToAnotherResultIsRefused(t *testing.T) {
+	const header = "part,depth,defective,inspector\n"
+	gives(t, header+"A-1,2,0,1,\nA-2,3,0,1,\n", Options{}, "f.csv:2: the row has 5 cells.*")
+	gives(t, header+"A-1,2,0,Ann,\nA-2,3,1,Ann,\n", Options{}, "A-1 good.*, A-2 defective.*")
+}
+
 func TestACorrectionOrSecondLookWithAClassFollowsItsLabel(t *testing.T) {
 	for _, column := range []string{"correction", "second look"} {
 		gives(t, "part,result,class,"+column+"\nA-1,OK,,\nA-2,OK,,\nA-2,NOK,pit,yes\n", Options{}, "A-1 good, A-2 good, A-2 defective.*")

@@ -31,16 +31,25 @@ func (f *File) plain(cells []string, field Field) string {
 	return text
 }
 
-// mayBeShifted reports whether a separator within a cell may have moved the others. Empty surplus cells are harmless if every
-// row has them, or if no free text comes before the part or result, or nothing after them.
+// mayBeShifted reports whether a separator within a cell may have moved the others. Empty surplus cells are harmless if no
+// free text comes before the part or result, or nothing after them, or if every row has them and a shift gives no other result.
 func (f *File) mayBeShifted(cells []string) bool {
 	if len(cells) <= len(f.header) {
 		return false
 	}
 	last := max(f.columns[Part], f.columns[Result])
 	inspector, named := f.columns[Inspector]
-	return !blank(cells[len(f.header):]) || len(cells) > f.narrowest && !blank(cells[last+1:]) &&
+	doubtful := len(cells) > f.narrowest || f.shiftReversesResult(cells)
+	return !blank(cells[len(f.header):]) || doubtful && !blank(cells[last+1:]) &&
 		(named && inspector < last || len(f.unused(func(i int) bool { return i < last })) > 0)
+}
+
+// shiftReversesResult reports whether the cell to which the row's surplus would have moved the result has the opposite one.
+func (f *File) shiftReversesResult(cells []string) bool {
+	moved := f.plain(cells[len(cells)-len(f.header):], Result)
+	shifted, isResult := usualResult(f.header[f.columns[Result]], moved)
+	defective, _ := f.result(f.plain(cells, Result))
+	return isResult && shifted != defective
 }
 
 func (f *File) readRow(cells []string) (row Row, _ error) {
