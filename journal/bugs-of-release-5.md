@@ -4,12 +4,12 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 
 | State | Means | Rank 1 | Rank 2 | Rank 3 | Found since | All |
 |---|---|---|---|---|---|---|
-| fixed | The entry admits no case that is left, once all machines run this release | 68 | 25 | 46 | 185 | 324 |
-| narrowed | The fault can still show in the case that the row names | 14 | 7 | 8 | 16 | 45 |
+| fixed | The entry admits no case that is left, once all machines run this release | 68 | 25 | 46 | 193 | 332 |
+| narrowed | The fault can still show in the case that the row names | 14 | 7 | 8 | 17 | 46 |
 | refuted | It is no bug of this release | 1 | 1 | 1 | 0 | 3 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
-| open | It is not fixed | 0 | 1 | 6 | 5 | 12 |
-| All | | 83 | 34 | 62 | 207 | 386 |
+| open | It is not fixed | 0 | 1 | 6 | 12 | 19 |
+| All | | 83 | 34 | 62 | 223 | 402 |
 
 Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest.
 
@@ -244,6 +244,10 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: both agents crash on failed disks before a node has it (a limit) |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
+| [A hundred rollbacks at once stop lines](bugs/hundred-rollbacks-stop-lines.md) | open |
+| [A label file whose every row had a cell too many was read shifted](bugs/every-row-is-shifted.md) | fixed |
+| [A PyTorch model that learns through a view passes defects unmarked](bugs/pytorch-learns-through-a-view.md) | open |
+| [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | open |
 | [Agents that were apart still fetched half a model twice](bugs/word-of-the-other-agent-expires-between-polls.md) | fixed |
 | [A deleted version keeps a line from a stored one below it](bugs/deleted-version-hides-a-fallback.md) | open |
 | [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | fixed |
@@ -377,6 +381,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [MQTT said `ok` while a line judged with a rolled-back version](bugs/mqtt-is-ok-on-a-withdrawn-version.md) | fixed |
 | [One node in maintenance makes HQ refuse the default waves](bugs/maintenance-refuses-the-default-waves.md) | fixed |
 | [Opposite corrections of one part were both saved if only one had a time](bugs/opposite-corrections-are-both-saved.md) | fixed |
+| [Status omits a hold while its line makes another product](bugs/status-omits-a-resting-hold.md) | open |
+| [The agent's second question announces a corrected product anew](bugs/second-question-announces-anew.md) | open |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`plant replace-node` said that a dead node answers](bugs/replace-node-takes-an-agents-start-for-an-answer.md) | fixed |
 | [A wave whose plant had lost its last two-slot node asked for nobody](bugs/wave-with-no-node-to-compare-asks-nobody.md) | fixed |

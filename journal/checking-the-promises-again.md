@@ -33,3 +33,18 @@ The tester put the other six breaches of seed 91427 down to the checker, which w
 - A 503 for overload is no swap. Six parts did go unjudged before the node gave up a slow candidate.
 - Status is not compared with verdicts that queued for over 0.5 s. That is an easing: the record cannot prove that status was right.
 - Its sender drops a retired line's labels, for which an agent refuses the whole batch.
+
+## At bf80dcbf
+
+Another model, which had written none of the code, ran the check beside other labs. It was not repeated after the later fixes.
+
+| Run | Result |
+|---|---|
+| Seed 104401 | 144 promises held. The tester put P29, P38 and P44 down to the checker. `steering` did not finish |
+| Products, seed 104402 | 26 held. [P187 broke](bugs/status-omits-a-resting-hold.md), and P263 was put down to the checker |
+| Five scenarios with a reviewed copy, seed 104404 | 80 held, and none broke |
+| A hundred rollouts, seed 104403 | 90 were promoted, and ten lacked slots. Their rollbacks [stopped lines](bugs/hundred-rollbacks-stop-lines.md) |
+
+It accepted five of the corrections above, two of them narrowed, and rejected those of P17, P65 and P187 as easings. Seed 91427's breach of P65 is unexplained.
+
+At bf80dcbf, 393 of the 407 older cases passed. Two show the first tray's limit, and four had been given up before release 4. Seven are outdated or race in their set-up, and their corrected copies pass. The last, `changeover-withdraws-a-sound-version-everywhere`, [is outdated too](bugs/waived-shadow-disarms-the-tripwire.md), but a new copy that lifts the line's hold still failed.

@@ -10,4 +10,4 @@
 
 **Test.** `TestARowThatASeparatorHasShiftedIsRefusedAlsoIfItsLastCellIsEmpty`.
 
-**Cost.** A sound file of that shape must lose its stray separator. If every row has the same surplus, the file has the bytes of one with trailing separators.
+**Cost.** A sound file of that shape must lose its stray separator.
