@@ -97,3 +97,19 @@ It now patches the rule, and seed 164 catches it. A mutant's breach proves its r
 ## The tests of the split line
 
 A model that had not written 121f9cbf read its changes to the tests, and ran none. They ask less, and say so: [the fix was undone](bugs/line-in-maintenance-serves-untried.md). `TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance` kept its fleet, its faults and its main check, as an expected failure. It lost two checks that a fix needs again: that the rollout ends, and that the line follows once its node is back. The test of a plant's only line was deleted with the hold that it asked for, though it also guarded against HQ refusing that rollout. The new test in its place guards the other regression. The stated cause fits the removed code, which took every such line out of the required ones.
+
+
+## The short chaos run beside the whole suite
+
+CI refused a hand-in because `TestShortChaosRunKeepsEveryPromise` did not converge in 3 minutes after its storm. No promise was broken.
+The fleet counts as whole at an instant when all six agents and 19 nodes are current, and the operators go on shipping three model names and revoking tokens meanwhile. So it needs the fleet to be faster than they are.
+
+We suspected a stuck agent or a spinning process first. A build that logged every look for 170 s, under the race detector, showed neither:
+
+| Cores for each lab | Looks at which the fleet was whole | Longest gap | Most frequent reason |
+|---|---|---|---|
+| 7 | 146 of 717 | 31 s | An agent has yet to report the newest epoch |
+| 2.3 (three labs) | 0 of 273 | All the time | The same, which is CI's message. The agents' epochs kept rising, one to eight behind |
+
+The lab used 5.8 cores, spread over its 32 processes, while the suite allows a lab one. In CI it ran beside fifteen other labs and 32 package tests. CI's log has only the last look, so that starvation was its whole cause is inferred.
+The test is unchanged. It now has a stage to itself, and the other end-to-end tests wait for the packages'.
