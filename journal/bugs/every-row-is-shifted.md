@@ -8,6 +8,9 @@
 
 **Fix.** Such a file is refused if the shift would give a row the opposite result.
 
-**Test.** `TestAFileWhoseEveryRowMayBeShiftedToAnotherResultIsRefused` failed before.
+The first version of the fix ignored mapped words, and tried only a shift by the whole surplus. A model that tried to break it misread a file each way, and found that its advice, quotes, cannot help a sound file. Now every shift is tried, with the mapping's words, and the message has both remedies.
+A program that also leaves out its empty last cell writes the bytes of a sound file, so that is a limit.
 
-**Cost.** A sound file with trailing separators, free text before its result and a result-like cell after it must lose those separators.
+**Tests.** `TestAFileWhoseEveryRowMayBeShiftedToAnotherResultIsRefused` and `TestTheAdviceOnASeparatorAtTheEndOfEachRowGetsASoundFileRead` failed before.
+
+**Cost.** A sound file with trailing separators, free text before its result and a result-like cell after it is refused until its header ends with a separator too. Release 4 read it. We kept this, since the bytes are ambiguous, and the old bug saved defects as good.

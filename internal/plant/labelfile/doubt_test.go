@@ -87,6 +87,21 @@ func TestAFileWhoseEveryRowMayBeShiftedToAnotherResultIsRefused(t *testing.T) {
 	const header = "part,depth,defective,inspector\n"
 	gives(t, header+"A-1,2,0,1,\nA-2,3,0,1,\n", Options{}, "f.csv:2: the row has 5 cells.*")
 	gives(t, header+"A-1,2,0,Ann,\nA-2,3,1,Ann,\n", Options{}, "A-1 good.*, A-2 defective.*")
+	gives(t, header+"A-1,2,0,1,,\n", Options{}, "f.csv:2: the row has 6 cells.*")
+
+	const unusual = "part,depth,result,inspector\n"
+	gives(t, unusual+"A-1,2,0,1,\n", Options{Mapping: Mapping{Good: []string{"0"}, Defective: []string{"1"}}}, "f.csv:2: the row has 5 cells.*")
+	gives(t, unusual+"A-1,2,OK,Ann,\n", Options{Mapping: Mapping{Defective: []string{anyOtherWord}}}, "A-1 good.*")
+}
+
+func TestTheAdviceOnASeparatorAtTheEndOfEachRowGetsASoundFileRead(t *testing.T) {
+	for header, rows := range map[string]string{
+		"part,inspector,defective,second_look": "\nA-1,Ann,yes,no,\n",
+		"part;date;defective;shift":            "\nA-1;2027-01-09;1;0;\n",
+	} {
+		gives(t, header+rows, Options{}, ".*end the header with as many separators as the rows")
+		gives(t, header+header[4:5]+rows, Options{}, "A-1 defective.*")
+	}
 }
 
 func TestACorrectionOrSecondLookWithAClassFollowsItsLabel(t *testing.T) {

@@ -44,17 +44,22 @@ func (f *File) mayBeShifted(cells []string) bool {
 		(named && inspector < last || len(f.unused(func(i int) bool { return i < last })) > 0)
 }
 
-// shiftReversesResult reports whether the cell to which the row's surplus would have moved the result has the opposite one.
+// shiftReversesResult reports whether a cell to which the row's surplus could have moved the result has the opposite one.
 func (f *File) shiftReversesResult(cells []string) bool {
-	moved := f.plain(cells[len(cells)-len(f.header):], Result)
-	shifted, isResult := usualResult(f.header[f.columns[Result]], moved)
 	defective, _ := f.result(f.plain(cells, Result))
-	return isResult && shifted != defective
+	for by := 1; by <= len(cells)-len(f.header); by++ {
+		moved := f.plain(cells[by:], Result)
+		if shifted, isResult := f.listedResult(moved); moved != "" && isResult && shifted != defective {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *File) readRow(cells []string) (row Row, _ error) {
 	if f.mayBeShifted(cells) {
-		return row, fmt.Errorf("the row has %d cells and the header %d: put quotes round text that holds the separator", len(cells), len(f.header))
+		const advice = "put quotes round text that holds the separator; if none does, end the header with as many separators as the rows"
+		return row, fmt.Errorf("the row has %d cells and the header %d: %s", len(cells), len(f.header), advice)
 	}
 	if err := cmp.Or(f.checkHash(cells), f.checkHeader(cells), f.checkPlant(cells)); err != nil {
 		return row, err

@@ -218,6 +218,14 @@ func coveredByAnyOther(value string) bool {
 
 // result reads a cell of the column of results.
 func (f *File) result(value string) (defective, ok bool) {
+	if defective, ok := f.listedResult(value); ok {
+		return defective, true
+	}
+	return true, slices.Contains(f.mapping.Defective, anyOtherWord) && coveredByAnyOther(value)
+}
+
+// listedResult reads the words that the mapping spells out, and the usual ones.
+func (f *File) listedResult(value string) (defective, ok bool) {
 	is := func(word string) bool { return sameWord(word, value) }
 	switch {
 	case slices.ContainsFunc(f.mapping.Good, is):
@@ -225,10 +233,7 @@ func (f *File) result(value string) (defective, ok bool) {
 	case slices.ContainsFunc(f.mapping.Defective, is):
 		return true, true
 	}
-	if defective, ok := usualResult(f.header[f.columns[Result]], value); ok {
-		return defective, true
-	}
-	return true, slices.Contains(f.mapping.Defective, anyOtherWord) && coveredByAnyOther(value)
+	return usualResult(f.header[f.columns[Result]], value)
 }
 
 // usualResult reads the words that need no mapping.
