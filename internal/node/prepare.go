@@ -36,9 +36,12 @@ func (w wholePort) Load(ctx context.Context, name string) error {
 }
 
 // servePrepare takes the same from a site agent.
-func (n *node) servePrepare(ctx context.Context, _ pki.Name, p api.Prepare) (api.PreparedNode, error) {
+func (n *node) servePrepare(ctx context.Context, _ pki.Name, p poll.Prepare) (api.PreparedNode, error) {
 	if p.Line != n.id.Line() {
 		return api.PreparedNode{}, rpc.Errorf(http.StatusConflict, "this is %s", n.id)
+	}
+	if len(p.Check) > 0 {
+		return n.prepared(p.Check), nil
 	}
 	n.update(func(now time.Duration) { n.rules.PrepareProduct(now, p.ID, p.Models) })
 	return n.awaitPrepared(ctx, p.Models...), nil

@@ -22,6 +22,6 @@ const (
 	PathFellow = "/lan/v1/fellow"
 	// PathStart, on a node, takes a poll.Start from the holder of the node's own key, and gives an api.Receipt.
 	PathStart = "/lan/v1/start"
-	// PathPrepare, on a node, takes an api.Prepare from a site agent, and gives an api.PreparedNode.
+	// PathPrepare, on a node, takes a poll.Prepare from a site agent, and gives an api.PreparedNode.
 	PathPrepare = "/lan/v1/prepare"
 )

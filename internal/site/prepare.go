@@ -17,7 +17,7 @@ import (
 const (
 	// readyFor is how old a node's "ready" may be when the agent passes it on.
 	readyFor = 100 * time.Millisecond
-	// stillReadyTimeout is enough for a node that is ready. Any other holds its answer back.
+	// stillReadyTimeout bounds a check, which a node answers at once.
 	stillReadyTimeout = time.Second
 )
 
@@ -37,8 +37,8 @@ func (s *site) prepare(ctx context.Context, _ string, p api.Prepare) (api.Prepar
 	if err := checkPrepare(line.Line, nodes, p.Models); err != nil {
 		return api.Preparation{}, err
 	}
-	answers := askToPrepare(ctx, nodes, func(ctx context.Context, node fleet.NodeID) (api.PreparedNode, error) {
-		return rpc.Call[api.PreparedNode](ctx, s.LAN, addrs[node], rpc.PathPrepare, p)
+	answers := askToPrepare(ctx, nodes, p, func(ctx context.Context, node fleet.NodeID, request poll.Prepare) (api.PreparedNode, error) {
+		return rpc.Call[api.PreparedNode](ctx, s.LAN, addrs[node], rpc.PathPrepare, request)
 	})
 	some := func(state api.PrepareState) bool {
 		return slices.ContainsFunc(answers, func(n api.PreparedNode) bool { return n.State == state })
@@ -51,15 +51,17 @@ func (s *site) prepare(ctx context.Context, _ string, p api.Prepare) (api.Prepar
 }
 
 // askToPrepare returns each node's answer. While it waits for one node, a later announcement may take another's slot, so it
-// asks again those that said "ready" a while ago.
-func askToPrepare(ctx context.Context, nodes []fleet.Node, ask func(context.Context, fleet.NodeID) (api.PreparedNode, error)) []api.PreparedNode {
+// asks again those that said "ready" a while ago. That question announces nothing, or it would undo the later announcement.
+func askToPrepare(ctx context.Context, nodes []fleet.Node, p api.Prepare,
+	ask func(context.Context, fleet.NodeID, poll.Prepare) (api.PreparedNode, error),
+) []api.PreparedNode {
 	answers, heard := make([]api.PreparedNode, len(nodes)), make([]time.Time, len(nodes))
 	var calls sync.WaitGroup
-	call := func(i int, timeout time.Duration, otherwise api.PrepareState) {
+	call := func(i int, request poll.Prepare, timeout time.Duration, otherwise api.PrepareState) {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			answer, err := ask(ctx, nodes[i].ID)
+			answer, err := ask(ctx, nodes[i].ID, request)
 			if err != nil || answer.ID != nodes[i].ID {
 				answer = api.PreparedNode{ID: nodes[i].ID, State: otherwise}
 			}
@@ -67,12 +69,12 @@ func askToPrepare(ctx context.Context, nodes []fleet.Node, ask func(context.Cont
 		})
 	}
 	for i := range nodes {
-		call(i, poll.PrepareHold+poll.Window-stillReadyTimeout, api.PrepareSilent)
+		call(i, poll.Prepare{Line: p.Line, Models: p.Models, ID: p.ID}, poll.PrepareHold+poll.Window-stillReadyTimeout, api.PrepareSilent)
 	}
 	calls.Wait()
 	for i := range nodes {
 		if answers[i].State == api.PrepareReady && time.Since(heard[i]) > readyFor {
-			call(i, stillReadyTimeout, api.PrepareLoading)
+			call(i, poll.Prepare{Line: p.Line, Check: p.Models}, stillReadyTimeout, api.PrepareLoading)
 		}
 	}
 	calls.Wait()

@@ -8,13 +8,35 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plant/poll"
 )
+
+var liveAndFrozen = []fleet.Node{{ID: "live"}, {ID: "frozen"}}
+
+func TestAskingANodeAgainAnnouncesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		announced, checked := 0, 0
+		hub := api.Prepare{Models: []fleet.ModelName{"hub"}}
+		askToPrepare(t.Context(), liveAndFrozen, hub, func(ctx context.Context, id fleet.NodeID, p poll.Prepare) (api.PreparedNode, error) {
+			if id == "frozen" {
+				<-ctx.Done()
+				return api.PreparedNode{}, ctx.Err()
+			}
+			announced += len(p.Models)
+			checked += len(p.Check)
+			return api.PreparedNode{ID: id, State: api.PrepareReady}, nil
+		})
+		if announced != 1 || checked != 1 {
+			t.Errorf("the live node got %d announcements and %d checks, want one of each", announced, checked)
+		}
+	})
+}
 
 func TestANodeIsCalledReadyOnlyIfItStillIsAfterTheWaitForItsMate(t *testing.T) {
 	for loadedFor, want := range map[time.Duration]api.PrepareState{2 * time.Second: api.PrepareLoading, time.Hour: api.PrepareReady} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			answers := askToPrepare(t.Context(), []fleet.Node{{ID: "live"}, {ID: "frozen"}}, func(ctx context.Context, id fleet.NodeID) (api.PreparedNode, error) {
+			answers := askToPrepare(t.Context(), liveAndFrozen, api.Prepare{}, func(ctx context.Context, id fleet.NodeID, _ poll.Prepare) (api.PreparedNode, error) {
 				if id == "frozen" || time.Since(began) > loadedFor {
 					<-ctx.Done()
 				}
