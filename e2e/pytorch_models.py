@@ -48,6 +48,31 @@ class Highest(torch.nn.Module):
         return x / self.highest
 
 
+class Ends(torch.nn.Module):
+    """Keeps its highest input too, but writes it through views."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.ends = torch.nn.Buffer(torch.tensor([0.0, 1000.0]))
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        _, high = self.ends.detach().view(-1)
+        high.copy_(torch.maximum(high, x.amax()))
+        return x / self.ends[1]
+
+
+class Debug(torch.nn.Module):
+    """Writes to a buffer that nothing reads."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.debug = torch.nn.Buffer(torch.zeros(2))
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        torch.mul(x, 2, out=self.debug)
+        return x + 0
+
+
 class Column(torch.nn.Module):
     """Has a buffer of one value that is a slice of a table."""
 
@@ -113,6 +138,8 @@ for name, layers in {
     "learns": Tally(used=True),
     "counts": Tally(used=False),
     "calibrated": Highest(),
+    "views": Ends(),
+    "debug": Debug(),
     "column": Column(),
     "scratch": Scratch(remembers=False),
     "remembers": Scratch(remembers=True),

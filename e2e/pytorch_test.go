@@ -86,6 +86,7 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		{"slices", 2, "", "", false}, {"late-slice", 2, "", "changes the model's rows", false},
 		{"slices-decomposed", 2, "", "", false}, {"late-slice-decomposed", 2, "", "changes the model's rows", false},
 		{"calibrated-eval", 2, "", "changes the model's highest", false}, {"scratch-lookup-eval", 2, "", "", false},
+		{"views-eval", 2, "", "changes the model's ends", false}, {"debug-eval", 2, "", "", false},
 		{"learns-half", 2, "", "changes the model's total", false}, {"learns-into-slices-eval", 2, "", "changes the model's 0.total", false},
 	} {
 		datatype := "FP32"
