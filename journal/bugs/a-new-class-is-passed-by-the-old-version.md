@@ -13,3 +13,5 @@ The same mistake was in two more places. A part that straddled a switch lost the
 **Test.** `TestAPassIsMarkedIfAnotherVersionFailedOnThePart`, `TestAStandInIsMarkedThoughItHasComeOnDutyMeanwhile`, `TestAPartThatStraddlesASwitchKeepsItsMark` and `TestAModelJSONThatContradictsItsFileIsRefused`.
 
 **Cost.** More parts go to inspectors while a version fails on parts, also one in shadow.
+
+**Marks in plain use.** A line of three nodes with simulated models got 20 parts a second through a good rollout, a rollback, two announced changeovers and a node's restart, once on each release. Release 4: 1052 verdicts, 0 marked, 0 missed. This one: 1054 verdicts, 0 marked, 0 missed.
