@@ -162,3 +162,25 @@ func TestHQDecidesTwoSuspensionsInTheOrderThatTheLineObeyedThem(t *testing.T) {
 		t.Errorf("if the replica that suspended v1 leads, the line is on %s", v)
 	}
 }
+
+// Allocations stand for work here, since they do not depend on the machine.
+func TestARollbackDoesNotDecideTheOrdersForOtherNamesAgain(t *testing.T) {
+	s := release(t, founded(t, grid(1, 1)), "v2", gate.Evidence{})
+	var others plan.Orders
+	for i := range byte(100) {
+		v := plan.Version(fmt.Sprint("shaft", i))
+		s = commit(t, s, Publish{Version: v, Model: plan.Model{Name: "shaft", Digest: plan.Digest{i + 1}}})
+		d, _ := s.anticipate(request(Rollback{Version: v}), nil)
+		others = append(others, plan.NewOrder(d))
+	}
+	allocations := func(standing plan.Orders) float64 {
+		return testing.AllocsPerRun(10, func() {
+			if _, issued := s.anticipate(request(Rollback{Version: "v2"}), standing); !issued {
+				t.Fatal("no order is issued")
+			}
+		})
+	}
+	if alone, beside := allocations(nil), allocations(others); beside > 2*alone {
+		t.Errorf("%v allocations beside 100 orders for another name, and %v without them", beside, alone)
+	}
+}

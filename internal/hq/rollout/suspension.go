@@ -19,7 +19,8 @@ func (req Request) Plain() bool {
 }
 
 // anticipate returns the suspension that a replica with this state, which may be behind, issues for an authorized request.
-// The standing orders count as withdrawals, since HQ will decide them first.
+// The standing orders count as withdrawals, since HQ will decide them first. Those for other model names cannot take v's
+// fallback, and to decide them all again for each request would stall the replica.
 func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bool) {
 	if !req.Plain() {
 		return plan.Decision{}, false
@@ -30,10 +31,11 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	}
 	after := s
 	for _, o := range standing {
-		if o.Files().Same(s.Files(v)) {
+		earlier := s.nameFor(o.Version, o.Files())
+		if o.Files().Same(s.Files(v)) || s.namesDiffer(earlier, v) {
 			continue
 		}
-		if next, _, err := after.Enact(Request{By: o.By, Time: o.Time, Command: Rollback{Version: s.nameFor(o.Version, o.Files())}}); err == nil {
+		if next, _, err := after.Enact(Request{By: o.By, Time: o.Time, Command: Rollback{Version: earlier}}); err == nil {
 			after = next
 		}
 	}
@@ -47,6 +49,13 @@ func (s *State) anticipate(req Request, standing plan.Orders) (plan.Decision, bo
 	}.Stopping(s.Files(v))
 	// After a restore, a refusal may cover epochs that are still to come.
 	return d, !s.Settles(d)
+}
+
+// namesDiffer reports whether HQ knows both versions, under different model names.
+func (s *State) namesDiffer(a, b plan.Version) bool {
+	first, knowsA := s.Models[a]
+	second, knowsB := s.Models[b]
+	return knowsA && knowsB && first.Name != second.Name
 }
 
 // Settles reports whether the state has decided the suspension.

@@ -98,7 +98,7 @@ func (f Fence) Good() []plan.Release {
 	})
 }
 
-func without(releases []plan.Release, unwanted func(plan.Release) bool) []plan.Release {
+func without[R any](releases []R, unwanted func(R) bool) []R {
 	if !slices.ContainsFunc(releases, unwanted) {
 		return releases
 	}

@@ -55,33 +55,50 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 // Suspended reports whether the line should leave the version because a replica has suspended it. One that would take
 // the line's last good version does not count. Orders are weighed as they arrived, so that no later suspension or hold
 // brings back what an earlier one has stopped. Their signed times are from different clocks.
+//
+// A node asks this of every track's releases at each step, so an order for another track must cost it only a glance.
 func (f Fence) Suspended(v plan.Version) bool {
-	if len(f.memory.Orders) == 0 {
+	orders := f.memory.Orders
+	if len(orders) == 0 || f.memory.Plan == nil {
 		return false
 	}
-	var counted plan.Orders
-	suspends := func(v plan.Version) bool {
-		return slices.ContainsFunc(counted, func(o plan.Order) bool {
-			// To fall back to the same files under another name would change nothing.
-			return o.Version == v || f.memory.Plan != nil && f.memory.Plan.Files(v).Same(o.Files())
-		})
+	asked := filedRelease{plan.Release{Version: v}, f.memory.Plan.Files(v)}
+	last := len(orders) - 1
+	for last >= 0 && !asked.suspendedBy(&orders[last]) {
+		last--
 	}
-	escapes := func(r plan.Release) bool {
-		return r.Taken() && !suspends(r.Version) && !f.Withdrawn(r.Version) && !f.Deleted(r)
+	if last < 0 {
+		return false
 	}
-	for i, o := range f.memory.Orders {
-		if o.Kind != plan.Suspension {
+	var left []filedRelease
+	for _, r := range f.track.Good {
+		if r.Taken() && !f.Withdrawn(r.Version) && !f.Deleted(r) {
+			left = append(left, filedRelease{r, f.memory.Plan.Files(r.Version)})
+		}
+	}
+	for i := range orders[:last+1] {
+		stopped := func(r filedRelease) bool { return r.suspendedBy(&orders[i]) }
+		rest := without(left, stopped)
+		good := func(r filedRelease) bool { return !f.IsFormer(r.Version) && !f.withOrders(orders[:i]).Held(r.Release) }
+		if len(rest) == 0 || len(rest) < len(left) && !slices.ContainsFunc(rest, good) && slices.ContainsFunc(left, good) {
 			continue
 		}
-		then := f.withOrders(f.memory.Orders[:i])
-		good := func(r plan.Release) bool { return escapes(r) && !f.IsFormer(r.Version) && !then.Held(r) }
-		hadGood := slices.ContainsFunc(f.track.Good, good)
-		counted = append(counted, o)
-		if !slices.ContainsFunc(f.track.Good, escapes) || hadGood && !slices.ContainsFunc(f.track.Good, good) {
-			counted = counted[:len(counted)-1]
+		if stopped(asked) {
+			return true
 		}
+		left = rest
 	}
-	return suspends(v)
+	return false
+}
+
+type filedRelease struct {
+	plan.Release
+	files plan.Files
+}
+
+func (r *filedRelease) suspendedBy(o *plan.Order) bool {
+	// To fall back to the same files under another name would change nothing.
+	return o.Kind == plan.Suspension && (o.Version == r.Version || r.files.Same(plan.Files{Model: o.Model, Digest: o.Digest}))
 }
 
 func (f Fence) withOrders(orders plan.Orders) Fence {
