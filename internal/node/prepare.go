@@ -86,6 +86,9 @@ func (n *node) prepared(models []fleet.ModelName) api.PreparedNode {
 		}
 		p.State, p.Reason = api.PrepareLoading, n.notServing(model).Error()
 		t := n.rules.Standing(model)
+		if t.Parked() {
+			p.Reason = fmt.Sprintf("%s is not loaded: no announcement of it stands on this node, as after a correction", model)
+		}
 		if t.Cause == health.NoFreeSlot && len(holders) > 0 {
 			p.Reason = fmt.Sprintf("%s is not loaded: this node has no free slot, and keeps the announced %s. To replace that announcement, use kestrel plant prepare",
 				model, prose.Some(fleet.Spell(holders)))

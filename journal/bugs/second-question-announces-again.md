@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](ready-is-stale-beside-a-silent-node.md) asked whether a node was still ready with the call that also announces.
 
-**Fix.** The second question names the models in a field of its own, and the node only reads. It answers at once: an answer that was held back would count as "loading", and the caller would announce again. A node of release 4 sees an announcement of nothing.
+**Fix.** The second question names the models in a field of its own, and the node only reads. It answers at once: an answer that was held back would count as "loading", and the caller would announce again. A node of release 4 sees an announcement of nothing. The refusal says that the announcement has ended, where it would have said that the node has no model at all.
 
-**Test.** `TestAskingANodeAgainAnnouncesNothing`.
+**Test.** `TestAskingANodeAgainAnnouncesNothing` and `TestACheckOfAnEndedAnnouncementIsRefusedAndRevivesNothing`.
 
 **Cost.** A field between agent and node. The "ready" of a node of release 4 can still be 7 s old.
