@@ -62,15 +62,17 @@ class Ends(torch.nn.Module):
 
 
 class Debug(torch.nn.Module):
-    """Writes to a buffer that nothing reads."""
+    """Writes to a buffer that nothing reads, and to one that it reads afterwards."""
 
     def __init__(self) -> None:
         super().__init__()
         self.debug = torch.nn.Buffer(torch.zeros(2))
+        self.part = torch.nn.Buffer(torch.zeros(2))
 
     def forward(self, x: torch.Tensor) -> torch.Tensor:
         torch.mul(x, 2, out=self.debug)
-        return x + 0
+        torch.where(x > 0, x, -x, out=self.part)
+        return self.part + 0
 
 
 class Column(torch.nn.Module):
@@ -121,6 +123,13 @@ class Lookup(torch.nn.Module):
         return torch.linspace(0, 1, 256)[(255 * x).long()]
 
 
+class OneCamera(torch.nn.Module):
+    """Takes cameras' numbers, and knows only the first."""
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        return torch.ones(1)[x]
+
+
 class Mask(torch.nn.Module):
     """Hides some of its input in either mode, as a masked autoencoder does."""
 
@@ -161,3 +170,4 @@ for name, layers in ("slices", Slices(remembers=False)), ("late-slice", Slices(r
     torch.export.save(program, Path(sys.argv[1]) / f"{name}.pt2")
     torch.export.save(program.run_decompositions(), Path(sys.argv[1]) / f"{name}-decomposed.pt2")
 torch.export.save(torch.export.export(Tally(used=True).half(), (torch.zeros(2).half(),)), Path(sys.argv[1]) / "learns-half.pt2")
+torch.export.save(torch.export.export(OneCamera(), (torch.zeros(2, dtype=torch.int64),)), Path(sys.argv[1]) / "camera-long.pt2")

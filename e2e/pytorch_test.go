@@ -86,12 +86,14 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		{"slices", 2, "", "", false}, {"late-slice", 2, "", "changes the model's rows", false},
 		{"slices-decomposed", 2, "", "", false}, {"late-slice-decomposed", 2, "", "changes the model's rows", false},
 		{"calibrated-eval", 2, "", "changes the model's highest", false}, {"scratch-lookup-eval", 2, "", "", false},
-		{"views-eval", 2, "", "changes the model's ends", false}, {"debug-eval", 2, "", "", false},
+		{"views-eval", 2, "", "changes the model's ends", false}, {"debug-eval", 2, "", "", false}, {"camera-long", 2, "", "", false},
 		{"learns-half", 2, "", "changes the model's total", false}, {"learns-into-slices-eval", 2, "", "changes the model's 0.total", false},
 	} {
 		datatype := "FP32"
 		if strings.HasSuffix(c.file, "-half") {
 			datatype = "FP16"
+		} else if strings.HasSuffix(c.file, "-long") {
+			datatype = "INT64"
 		}
 		must(t, os.WriteFile(filepath.Join(dir, runtime.SpecFile), fmt.Appendf(nil, `{"runtime": "pytorch", "file": "%s.pt2", "random": %t, "options": {"threads": 1},
 			"input": {"name": "x", "datatype": %q, "shape": [%d]}, "output": {"name": "y", %s "reduce": "max", "reject_above": 0.5}}`,
