@@ -1,13 +1,22 @@
-# A hundred rollbacks at once stop lines
+# A hundred rollbacks at once stopped lines
 
 **Found by.** A model that tested the core, and had written none of it.
 
-**How it showed.** A line that lists 100 other names gave no verdict for 6 and 8 s. A larger lab left about 12,400 parts unjudged. Thirty at once, or a hundred in turn, pass.
+**How it showed.** A line that lists 100 other names gave no verdict for 6 and 8 s. A larger lab left about 12,400 parts unjudged. Thirty at once, or a hundred in turn, passed.
 
-**Cause.** By the code and one stack dump, `Fence.Suspended` takes time in the square of the stop orders, for every name.
+**Cause.** Each rollback makes a stop order, which stands until HQ commits it. Profiles showed two places that weighed every order against every other, whatever their model names.
 
-**Fix.** None. It was found too late for a fix and its tester.
+- `Fence.Suspended` took 96% of a node's processor time and 83% of an agent's. Both ask it for every name at each step, under their locks.
+- For each copy of each request, `State.anticipate` decided all standing orders again, under the lock that the leader needs to commit them. That was 10 of the leader's 17 s, and collecting its garbage was 4 more. So orders stood for longer, and there were more to weigh.
 
-**Test.** None.
+**Fix.** `Suspended` first looks for an order that names the version or its files. If there is one, it works out once what the line has left, and strikes from that. `anticipate` passes over the orders for other names, as the leader already does. No decision changes.
+
+| The 100 rollbacks, with all processes on three cores | Before | After |
+|---|---|---|
+| Commands that exit 0 | 6 | 100 |
+| Longest time without a verdict | 18.9 s | 0.1 s |
+| Processor time of the busiest replica, agent and node | 17, 8 and 14 s | 3, 2 and 1 s |
+
+**Test.** `TestTheSuspensionsOfOtherNamesAreNotWeighed` and `TestARollbackDoesNotDecideTheOrdersForOtherNamesAgain` count allocations. `TestSuspendedAgreesWithItsDefinition` compares the new code with the old on 20,000 random memories.
 
 **Cost.** None.
