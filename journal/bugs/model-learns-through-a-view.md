@@ -8,7 +8,7 @@
 
 **Fix.** Each operator's schema says what it may give a view of, and what it writes. The runner follows that, also out of a block under `no_grad`. A write with `out=` counts as a fill.
 
-**A fix that failed.** The first form took `where` and `scatter` with `out=` for the fills of a decomposed export, and such a model did not load. Another model found that by giving 28 small models to the old runner and the new.
+**A fix that failed.** The first form took `where` and `scatter` with `out=` for the fills of a decomposed export, and such a model did not load. Another model found that by giving 29 small models to the old runner and the new.
 
 **Test.** `TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot`.
 
