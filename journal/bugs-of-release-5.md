@@ -244,9 +244,9 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: both agents crash on failed disks before a node has it (a limit) |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
-| [A hundred rollbacks at once stop lines](bugs/hundred-rollbacks-stop-lines.md) | open |
+| [A hundred rollbacks at once stopped lines](bugs/hundred-rollbacks-stop-lines.md) | fixed |
 | [A label file whose every row had a cell too many was read shifted](bugs/every-row-is-shifted.md) | fixed |
-| [A PyTorch model that learns through a view passes defects unmarked](bugs/pytorch-learns-through-a-view.md) | open |
+| [A calibrated PyTorch model could learn through a view unnoticed](bugs/model-learns-through-a-view.md) | fixed |
 | [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | open |
 | [Agents that were apart still fetched half a model twice](bugs/word-of-the-other-agent-expires-between-polls.md) | fixed |
 | [A deleted version keeps a line from a stored one below it](bugs/deleted-version-hides-a-fallback.md) | open |
@@ -382,7 +382,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [One node in maintenance makes HQ refuse the default waves](bugs/maintenance-refuses-the-default-waves.md) | fixed |
 | [Opposite corrections of one part were both saved if only one had a time](bugs/opposite-corrections-are-both-saved.md) | fixed |
 | [Status omits a hold while its line makes another product](bugs/status-omits-a-resting-hold.md) | open |
-| [The agent's second question announces a corrected product anew](bugs/second-question-announces-anew.md) | open |
+| [An agent's second question announced a corrected product again](bugs/second-question-announces-again.md) | fixed |
+| [The PyTorch runner's own sample failed a sound model's load](bugs/runners-own-sample-fails-a-load.md) | narrowed: a model that also has a scratch buffer |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`plant replace-node` said that a dead node answers](bugs/replace-node-takes-an-agents-start-for-an-answer.md) | fixed |
 | [A wave whose plant had lost its last two-slot node asked for nobody](bugs/wave-with-no-node-to-compare-asks-nobody.md) | fixed |
