@@ -2,10 +2,24 @@ package e2e
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"kestrel/internal/plant/part"
 )
+
+// versionsDisagreeOn reports whether p01 shows that one version passed the part and the other rejected it. Only such a
+// defect gets a second look, and the queue does not say which of its parts are.
+func (r *rig) versionsDisagreeOn(id string) bool {
+	// A gap fails the command, but leaves its verdicts true.
+	out, _ := r.Command(r.t.Context(), "plant", "find", id, "-o", "json", "--config", r.PlantConfig("p01")).Output()
+	var history part.History
+	return json.Unmarshal(out, &history) == nil &&
+		slices.ContainsFunc(history.Verdicts, func(v part.Verdict) bool { return v.Second != "" && v.Second != v.Verdict })
+}
 
 func TestLabWorksThroughTheQueueAndIsAskedForSecondLooks(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
@@ -34,7 +48,7 @@ func TestLabWorksThroughTheQueueAndIsAskedForSecondLooks(t *testing.T) {
 		return parts
 	}
 
-	first := answer(awaitQueue(func([][]string) bool { return true }))
+	first := answer(awaitQueue(func(rows [][]string) bool { return r.versionsDisagreeOn(rows[0][0]) }))
 	second := answer(awaitQueue(func(rows [][]string) bool { return first[rows[0][0]] && rows[0][3] == "yes" }))
 	awaitQueue(func(rows [][]string) bool {
 		for _, row := range rows {

@@ -93,8 +93,9 @@ func TestControlRoomLetsAQualityEngineerLabelAndFindParts(t *testing.T) {
 	r.publish("v2", goodModel)
 	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
 	r.await(func() error {
-		if queue := decode[part.Queue](r.inPlant("p01", 0, "queue", "-o", "json")); len(queue.Parts) < 10 {
-			return fmt.Errorf("the queue has %d parts", len(queue.Parts))
+		// The test skips one part, and wants a second look at the next. Disagreements come first.
+		if queue := decode[part.Queue](r.inPlant("p01", 0, "queue", "-o", "json")); len(queue.Parts) < 10 || !r.versionsDisagreeOn(queue.Parts[1].Part) {
+			return fmt.Errorf("the queue has %d parts, and must begin with two disagreements", len(queue.Parts))
 		}
 		return nil
 	})

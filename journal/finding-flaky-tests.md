@@ -113,3 +113,16 @@ We suspected a stuck agent or a spinning process first. A build that logged ever
 
 The lab used 5.8 cores, spread over its 32 processes, while the suite allows a lab one. In CI it ran beside fifteen other labs and 32 package tests. CI's log has only the last look, so that starvation was its whole cause is inferred.
 The test is unchanged. It now has a stage to itself, and the other end-to-end tests wait for the packages'.
+
+## The queue's second looks
+
+`TestLabWorksThroughTheQueueAndIsAskedForSecondLooks` failed once in a full run. It called the queue's first ten parts defective, and waited in vain for a second look.
+
+The test was wrong. Only a defect that a version passed gets a second look. The test took the ten as soon as there were ten, and took it for granted that the versions disagreed on one.
+Ids and defects are random, and two in three wanted parts are rejects of both. So if the agent has just ten, none is a disagreement about once in 70 times. Usually it has a second batch of records by then.
+
+We suspected the product first, since two fixes had just touched labels and the ledger. In 40 labs we counted the disagreements among those ten with `plant find`. There were from 1 to 10, and every time exactly as many second looks.
+With first parts that both versions reject, the old test failed with the same message, and the new one passed. The failed run's log does not show its ten parts, so for that run the cause is inferred.
+
+The test now waits until `plant find` shows a disagreement on top of the queue, and then asks all that it asked before.
+`TestControlRoomLetsAQualityEngineerLabelAndFindParts` took the same for granted of the queue's second part, and waits in the same way. We have not seen it fail for that.
