@@ -258,7 +258,7 @@ func (lib *Library) take(ctx context.Context, p *plan.Plan, name string, w *want
 	}
 	e := entry{Epoch: p.Epoch, Tags: tagsOf(p, name)}.describing(w.ID, frame, encoded)
 	e.Origin, e.Time, e.CaughtBy, e.MissedBy = reference.Collected, w.Judged, v.CaughtBy, v.MissedBy
-	e.JudgedBy, e.Alone = v.JudgedBy, w.Alone
+	e.JudgedBy, e.Alone, e.View = v.JudgedBy, w.Alone, v.Judged.UnixMilli()
 	replayed := lib.hasImported(name, frame)
 	lib.adding.RLock()
 	defer lib.adding.RUnlock()

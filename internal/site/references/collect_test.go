@@ -13,7 +13,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -43,23 +42,37 @@ func twoLaps(t *testing.T, a *Library) (*plan.Plan, []reference.Held, map[plan.D
 	return p, laps, images
 }
 
-func TestALapHasItsOwnPictureBeforeTheLedgerKnowsOfLaps(t *testing.T) {
+func TestAPictureNamesItsLapBeforeTheLedgerKnowsOfLaps(t *testing.T) {
 	a, _ := twoAgents(t)
-	_, laps, images := twoLaps(t, a.Library)
+	p, laps, images := twoLaps(t, a.Library)
 	asked := laps[1].Part
 	asked.Alone = false
-	frame, err := a.FrameOfPart(t.Context(), "l01", asked)
-	if err != nil {
-		t.Fatal(err)
+	check := func(from string) {
+		t.Helper()
+		frame, view, err := a.FrameOfPart(t.Context(), "l01", asked)
+		if err != nil || !view.Equal(laps[0].Judged) || string(frame.Encode()) != string(images[laps[0].Image]) {
+			t.Fatalf("%s: the picture %q is dated %v, %v", from, frame.Encode(), view, err)
+		}
+		frame, _, err = a.FrameOfPart(t.Context(), "l01", laps[0].Part)
+		if err != nil || string(frame.Encode()) != string(images[laps[0].Image]) {
+			t.Fatalf("%s: that time has the picture %q, %v", from, frame.Encode(), err)
+		}
 	}
-	knownissue.Expect(t, string(frame.Encode()) == string(images[laps[1].Image]), "the second lap has the picture %q", frame.Encode())
+	check("from the node")
+	a.Labelled(lineID, part.Finding{ID: asked.ID, Judged: asked.Judged, Rejected: true, Labels: 1})
+	a.collect(t.Context(), p)
+	a.NodeAddrs = func() map[fleet.NodeID]string { return nil }
+	check("from the library")
+	if frame, _, err := a.FrameOfPart(t.Context(), "l01", laps[1].Part); err == nil {
+		t.Errorf("the second lap has the picture %q", frame.Encode())
+	}
 }
 
 func TestEachLapOfAnIDHasItsOwnImageAndLabel(t *testing.T) {
 	a, _ := twoAgents(t)
 	p, laps, images := twoLaps(t, a.Library)
 	for i, lap := range laps {
-		if frame, err := a.FrameOfPart(t.Context(), "l01", lap.Part); err != nil || string(frame.Encode()) != string(images[lap.Image]) {
+		if frame, _, err := a.FrameOfPart(t.Context(), "l01", lap.Part); err != nil || string(frame.Encode()) != string(images[lap.Image]) {
 			t.Errorf("lap %d has the picture %q, %v", i, frame.Encode(), err)
 		}
 		a.Labelled(lineID, part.Finding{ID: lap.ID, Judged: lap.Judged, Alone: true, Rejected: true, Defective: i == 1, Labels: 1})

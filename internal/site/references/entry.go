@@ -33,6 +33,8 @@ type entry struct {
 	// History and Alone are its Finding's.
 	History string `json:"history,omitempty"`
 	Alone   bool   `json:"alone,omitempty"`
+	// View is the time of the verdict whose image a collected part has, in Unix milliseconds. Releases 1 to 4 give none.
+	View int64 `json:"view,omitempty"`
 	// FalseRejects is how many of the line's rejects had lately been labelled good, for every hundred labelled defective.
 	FalseRejects int64 `json:"false_rejects,omitempty"`
 	// Disputed keeps a collected part out of every set, because its labels disagree.
@@ -137,7 +139,8 @@ func (e entry) supersedes(other entry) bool {
 	order := cmp.Or(cmp.Compare(e.Edits, other.Edits), compareBool(e.Removed, other.Removed),
 		cmp.Compare(e.Labels, other.Labels), compareBool(e.Disputed, other.Disputed),
 		// A copy that release 3 has stored lacks these.
-		cmp.Compare(e.JudgedBy, other.JudgedBy), cmp.Compare(e.History, other.History), compareBool(e.Alone, other.Alone))
+		cmp.Compare(e.JudgedBy, other.JudgedBy), cmp.Compare(e.History, other.History), compareBool(e.Alone, other.Alone),
+		cmp.Compare(e.View, other.View))
 	if order != 0 {
 		return order > 0
 	}

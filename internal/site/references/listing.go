@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -229,33 +230,43 @@ func (lib *Library) Frame(ctx context.Context, lineName string, key reference.Ke
 	return reference.DecodeFrame(encoded)
 }
 
-// FrameOfPart returns a live part's images: from the library if it has been collected, and otherwise from its node.
-func (lib *Library) FrameOfPart(ctx context.Context, lineName string, wanted reference.Part) (reference.Frame, error) {
+// FrameOfPart returns a live part's images: from the library if it has been collected, and otherwise from its node. They are
+// of one of its views, whose time is zero if it was not kept. A part that is alone has only the view of its own time.
+func (lib *Library) FrameOfPart(ctx context.Context, lineName string, wanted reference.Part) (_ reference.Frame, view time.Time, _ error) {
 	p, name, err := lib.findLine(reference.FullTrackName(lineName, wanted.Model))
 	if err != nil {
-		return nil, err
+		return nil, view, err
 	}
-	collected := func() (key reference.Key, found bool) {
-		lib.mu.Lock()
-		defer lib.mu.Unlock()
-		l := lib.catalog.line(name)
-		if entries := l.ofPart(l.collected[wanted.ID], wanted.Judged, wanted.Alone); len(entries) > 0 && (entries[0].Alone || !wanted.Alone) {
-			return entries[0].Key, true
+	e, found := lib.collectedView(name, wanted)
+	if !found {
+		if views, _ := lib.findViews(ctx, p, name, reference.Parts{Parts: []reference.Part{wanted}}); len(views) > 0 {
+			if frame, err := reference.Fetch(ctx, lib.Client, views[0].addr, reference.Reference{Image: views[0].Image}); err == nil {
+				return frame, time.UnixMilli(views[0].Judged.UnixMilli()).UTC(), nil
+			}
 		}
-		return key, false
+		// An agent may have just taken it from the node.
+		lib.catchUp(ctx)
+		e, found = lib.collectedView(name, wanted)
 	}
-	if key, found := collected(); found {
-		return lib.Frame(ctx, name, key)
+	if !found {
+		return nil, view, rpc.Errorf(http.StatusNotFound, "no machine that answers holds the part's images")
 	}
-	if views, _ := lib.findViews(ctx, p, name, reference.Parts{Parts: []reference.Part{wanted}}); len(views) > 0 {
-		if frame, err := reference.Fetch(ctx, lib.Client, views[0].addr, reference.Reference{Image: views[0].Image}); err == nil {
-			return frame, nil
+	if e.View != 0 {
+		view = time.UnixMilli(e.View).UTC()
+	}
+	frame, err := lib.Frame(ctx, name, e.Key)
+	return frame, view, err
+}
+
+// collectedView returns a reference that shows a live part.
+func (lib *Library) collectedView(name string, wanted reference.Part) (_ entry, found bool) {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	l := lib.catalog.line(name)
+	for _, e := range l.ofPart(l.collected[wanted.ID], wanted.Judged, false) {
+		if !wanted.Alone || e.Alone || e.View == wanted.Judged.UnixMilli() {
+			return e, true
 		}
 	}
-	// An agent may have just taken it from the node.
-	lib.catchUp(ctx)
-	if key, found := collected(); found {
-		return lib.Frame(ctx, name, key)
-	}
-	return nil, rpc.Errorf(http.StatusNotFound, "no machine that answers holds the part's images")
+	return entry{}, false
 }

@@ -53,6 +53,17 @@ type queuePage struct {
 // Cell returns the part's id in a form that a browser sends back unchanged, which a line break is not.
 func (page queuePage) Cell() string { return part.IDCell(page.Part) }
 
+// show ties the form and the pictures' addresses to the frame's view, if its time is known. A part's views may turn out to
+// be a carrier's laps, and the label must then stay with the one that the inspector saw.
+func (page *queuePage) show(frame reference.Frame, view time.Time) {
+	query := url.Values{}
+	if len(frame) > 0 && !view.IsZero() {
+		page.Judged = view
+		query.Set("exact", "yes")
+	}
+	page.Pictures = picturesOf(frame, "/queue/picture?"+naming(query, page.Queued).Encode()+"&")
+}
+
 const (
 	// The address has a mark for each of the last maxSkipped parts that were skipped, since the queue's order shifts.
 	maxSkipped = 300
@@ -119,8 +130,8 @@ func (p *pages) queue(v *ui.Visit) (ui.Page, error) {
 		}
 		page.Here, page.Skip = "/queue?"+place(v, "").Encode(), "/queue?"+place(v, markOf(page.Queued)).Encode()
 		// A part without a picture can still be inspected in the hand.
-		frame, _ := p.frameOf(v, shown)
-		page.Pictures = picturesOf(frame, "/queue/picture?"+naming(url.Values{}, page.Queued).Encode()+"&")
+		frame, view, _ := p.frameOf(v, shown)
+		page.show(frame, view)
 	}
 	return ui.Page{Template: "queue", Title: "Label queue", Section: "Labels", Data: page}, nil
 }
@@ -174,17 +185,19 @@ func (p *pages) partPicture(w http.ResponseWriter, v *ui.Visit) error {
 	if err != nil {
 		return err
 	}
-	frame, err := p.frameOf(v, shown)
+	frame, _, err := p.frameOf(v, shown)
 	if err != nil {
 		return err
 	}
 	return servePicture(w, v, frame)
 }
 
-func (p *pages) frameOf(v *ui.Visit, shown reference.Part) (_ reference.Frame, err error) {
+func (p *pages) frameOf(v *ui.Visit, shown reference.Part) (_ reference.Frame, view time.Time, err error) {
 	line := v.FormValue("line")
-	if shown.Alone, err = p.Ledger.Alone(v.Context(), line, &part.Record{ID: shown.ID, Time: shown.Judged, Model: shown.Model}); err != nil {
-		return nil, err
+	if v.FormValue("exact") != "" {
+		shown.Alone = true
+	} else if shown.Alone, err = p.Ledger.Alone(v.Context(), line, &part.Record{ID: shown.ID, Time: shown.Judged, Model: shown.Model}); err != nil {
+		return nil, view, err
 	}
 	return p.References.FrameOfPart(v.Context(), line, shown)
 }

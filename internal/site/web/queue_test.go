@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/plant/part"
+	"kestrel/internal/plant/reference"
 	"kestrel/internal/ui"
 )
 
@@ -36,5 +38,19 @@ func TestASkippedPartStaysSkippedAsTheQueueGrows(t *testing.T) {
 			t.Fatalf("%s comes back", next.Part)
 		}
 		v, shown[next.Part] = visitWith(place(v, markOf(next))), true
+	}
+}
+
+func TestTheQueuesFormAndPictureNameTheViewThatIsShown(t *testing.T) {
+	first := time.UnixMilli(60_000).UTC()
+	third := first.Add(22 * time.Second)
+	for view, want := range map[time.Time]time.Time{third: third, {}: first} {
+		page := queuePage{Queued: part.Queued{Part: "C-3", Line: "l01", Judged: first}}
+		page.show(reference.Frame{{Name: "image"}}, view)
+		v := &ui.Visit{Request: httptest.NewRequest(http.MethodGet, page.Pictures[0].URL, nil)}
+		asked, err := partOf(v)
+		if err != nil || !page.Judged.Equal(want) || !asked.Judged.Equal(want) || (v.FormValue("exact") == "") != view.IsZero() {
+			t.Errorf("the view of %v gives a form for %v and the picture %s, %v", view, page.Judged, v.URL, err)
+		}
 	}
 }
