@@ -31,16 +31,25 @@ func challengeOnCarriers(t *testing.T, cameras []time.Duration, passedAfter time
 		run(fmt.Sprint("C-", i%5), time.Duration(i)*lap/5)
 	}
 	run(lastID, 5*lap)
+	return challengeAmong(t, records, start, passedAfter, func(id string) bool { return strings.HasPrefix(id, "C-") })
+}
+
+// challengeAmong challenges a part that was rejected at start, and passed some time later. The ledger knows of the laps of the
+// ids that are alone.
+func challengeAmong(t *testing.T, records []part.Record, start time.Time, passedAfter time.Duration, alone func(id string) bool) error {
+	t.Helper()
 	records = append(records, part.Record{ID: "RED", Time: start, Version: "v1", Reject: true}, part.Record{ID: "RED", Time: start.Add(passedAfter), Version: "v1"})
 	agent := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		out := part.TraceWriter{W: w}
 		_ = out.Begin(part.Account{})
-		_ = out.Block(part.EncodeBlock(part.Header{Node: "p01/lathe/n1"}, records), part.ClockError{})
+		for seq, block := range slices.Collect(slices.Chunk(records, 100)) {
+			_ = out.Block(part.EncodeBlock(part.Header{Node: "p01/lathe/n1", Seq: uint64(seq)}, block), part.ClockError{})
+		}
 		_ = out.End(nil)
 	})
 	search := runSearch{client: rpc.Loopback(agent, ""), track: lathe, named: []linewatch.Check{{Part: "RED", Defective: true}}}
 	search.alone = func(_ context.Context, _ string, r *part.Record) (bool, error) {
-		return strings.HasPrefix(r.ID, "C-"), nil
+		return alone(r.ID), nil
 	}
 	return search.fillAll(t.Context(), slices.Clone(search.named))
 }
@@ -52,6 +61,42 @@ func TestAChallengeOnCarriersPassesNoMissWhateverPartCameLast(t *testing.T) {
 		}
 		if err := challengeOnCarriers(t, []time.Duration{0, time.Second}, time.Second, last); err != nil {
 			t.Errorf("after %s, with a second camera: got %v", last, err)
+		}
+	}
+}
+
+func TestAChallengeTellsFirstLapsFromCameras(t *testing.T) {
+	const s = time.Second
+	for name, line := range map[string]struct {
+		// Nine parts come in a second. After so many ids, the first comes again. Samples follow, with ids of their own.
+		parts, ids, samples int
+		cameras             []time.Duration
+		passedAfter         time.Duration
+		sound               bool
+	}{
+		"two laps":                        {200, 100, 0, []time.Duration{0}, 11 * s, false},
+		"three laps and samples":          {300, 100, 20, []time.Duration{0}, 11 * s, false},
+		"laps of few carriers":            {60, 20, 0, []time.Duration{0}, 3 * s, false},
+		"laps past one station's cameras": {300, 100, 0, []time.Duration{0, s}, s, true},
+		"laps past a distant camera":      {300, 100, 0, []time.Duration{0, 3 * s}, 3 * s, true},
+		"a distant camera":                {300, 300, 0, []time.Duration{0, 11 * s}, 11 * s, true},
+		"a camera that is 29 s on":        {900, 900, 0, []time.Duration{0, 29 * s}, 29 * s, true},
+		"few parts on an idle line":       {9, 9, 0, []time.Duration{0, 11 * s}, 11 * s, true},
+	} {
+		start := time.Now().Add(-3 * time.Minute)
+		var records []part.Record
+		for i := range line.parts + line.samples {
+			id := fmt.Sprint("C-", i%line.ids)
+			if i >= line.parts {
+				id = fmt.Sprint("S-", i)
+			}
+			for _, delay := range line.cameras {
+				records = append(records, part.Record{ID: id, Time: start.Add(time.Duration(i)*s/9 + delay), Version: "v1"})
+			}
+		}
+		err := challengeAmong(t, records, start, line.passedAfter, func(string) bool { return false })
+		if line.sound && err != nil || !line.sound && !strings.Contains(fmt.Sprint(err), "where the line's parts have 1") {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	sampleSpan = 3 * time.Minute
 	// gapSlack is how far a gap's end may lie ahead, since it allows for the error of its node's clock.
 	gapSlack = 2 * time.Minute
+	// fewParts ids may have been run by hand through an idle line. So many or more may be its carriers.
+	fewParts = 10
 )
 
 // runSearch finds out what a line made of a challenge's parts when they last came through.
@@ -89,7 +91,7 @@ func (s *runSearch) checkIsLastRun(ctx context.Context, check *linewatch.Check, 
 			"wait that long, and run it once more, with a part that the challenge does not name", check.Part, len(views), viewsWithin)
 	}
 	if !slices.ContainsFunc(views[:min(usual, len(views))], func(o part.Other) bool { return o.Reject }) {
-		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s where the line's parts have %d, and the last is a pass: wait that long, and run it once more",
+		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s where the line's parts have %d, and the last is a pass: wait that long, and run it once more while the line makes other parts",
 			check.Part, len(views), viewsWithin, usual)
 	}
 	return nil
@@ -152,7 +154,8 @@ func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, erro
 		return 0, err
 	}
 	// The newest part is the first to show that ids come round, but it may be a sample with an id of its own.
-	typical, views := medianViews(times, viewsWithin)
+	typical, _ := medianViews(times, viewsWithin)
+	run := cameraSpan(times)
 	for _, id := range []string{latest.ID, typical} {
 		last := part.Record{ID: id, Time: slices.MaxFunc(times[id], time.Time.Compare), Model: s.track.Model}
 		alone, err := s.alone(ctx, string(s.track.Line), &last)
@@ -160,12 +163,41 @@ func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, erro
 			return 0, err
 		}
 		if alone {
-			_, views = medianViews(times, part.Together)
+			run = part.Together
 			break
 		}
 	}
-	s.usual = views
+	_, s.usual = medianViews(times, run)
 	return s.usual, nil
+}
+
+// cameraSpan returns how far apart one id's verdicts are shown to be from cameras, and not from laps, of which the ledger knows
+// only after the third. Parts reach a further camera while new ids keep coming, but no carrier is back before the others have
+// come. So this goes by what a tenth of the ids had done when half of them had yet to come.
+func cameraSpan(times map[string][]time.Time) time.Duration {
+	if len(times) < fewParts {
+		return viewsWithin
+	}
+	var firsts []time.Time
+	for _, all := range times {
+		firsts = append(firsts, slices.MinFunc(all, time.Time.Compare))
+	}
+	slices.SortFunc(firsts, time.Time.Compare)
+	halfway := firsts[len(firsts)/2]
+	var spans []time.Duration
+	for _, all := range times {
+		var span time.Duration
+		first := slices.MinFunc(all, time.Time.Compare)
+		for _, t := range all {
+			if t.Before(halfway) {
+				span = max(span, t.Sub(first))
+			}
+		}
+		spans = append(spans, span)
+	}
+	slices.Sort(spans)
+	// Half as much again allows for slower parts. On carriers the span is under half a lap, so this stays under a whole one.
+	return min(max(spans[len(spans)*9/10]*3/2, part.Together), viewsWithin)
 }
 
 // medianViews returns the median number of verdicts in the ids' last runs of a given length, and an id that has so many.
