@@ -452,7 +452,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A version that was tuned before a rollback brought its threshold back](bugs/earlier-tuning-undoes-a-rollback.md) | fixed |
 | [On carriers, a challenge passed a miss if the line's last part had its own id](bugs/a-sample-hides-a-lines-laps.md) | fixed |
 | [On carriers with a second camera 3 s on, a sound challenge is refused](bugs/challenge-refuses-a-distant-camera-on-carriers.md) | open |
-| [In a carrier line's first laps, the queue shows another lap's picture](bugs/first-laps-count-as-cameras.md) | open |
+| [In a carrier line's first laps, the queue showed another lap's picture, and a challenge passed a miss](bugs/first-laps-count-as-cameras.md) | fixed |
 | [A way back hung on a line that had missed the newer version](bugs/way-back-hangs-on-a-line-that-never-left.md) | fixed |
 | [An ended alarm returned after an agent was replaced](bugs/ended-alarm-returns-at-a-new-agent.md) | fixed |
 | [With one agent upgraded, a restore deleted masters that had been imported again](bugs/restore-deletes-what-release-4-imported-again.md) | fixed |
