@@ -28,7 +28,7 @@ type List struct {
 // replaces reports whether a machine that has the list needs the other no more. Of two that say the same, all keep the same one.
 func (l List) replaces(other List) bool {
 	switch {
-	case !l.says.Covers(other.says):
+	case !l.says.Proves(other.says):
 		return false
 	case !other.says.Covers(l.says):
 		return true
@@ -38,12 +38,7 @@ func (l List) replaces(other List) bool {
 	return cmp.Or(cmp.Compare(l.epoch(), other.epoch()), cmp.Compare(l.ID, other.ID)) >= 0
 }
 
-func (l List) epoch() (latest plan.Epoch) {
-	for _, epoch := range l.says.Runs {
-		latest = max(latest, epoch)
-	}
-	return latest
-}
+func (l List) epoch() plan.Epoch { return l.says.Runs[l.says.Runs.Last()] }
 
 // SignRevocations signs with the CA's key, since a plant that has diverged may know a later plan key than HQ does.
 func (a *Authority) SignRevocations(r plan.Revocations) (plan.Signed, error) {
@@ -132,8 +127,8 @@ func (id *Identity) TakeList(signed plan.Signed) error {
 // EndAsIn is TakeList for a plan that the machine has opened.
 func (id *Identity) EndAsIn(p *plan.Plan, signed plan.Signed) {
 	says := p.Revocations()
-	covers := func(held List) bool { return held.says.Covers(says) }
-	if !covers(List{}) && !slices.ContainsFunc(id.Lists(), covers) {
+	proves := func(held List) bool { return held.says.Proves(says) }
+	if !proves(List{}) && !slices.ContainsFunc(id.Lists(), proves) {
 		id.keep(planAsList(p, signed))
 	}
 }

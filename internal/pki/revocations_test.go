@@ -2,7 +2,9 @@ package pki
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
@@ -54,5 +56,43 @@ func TestListsFromAnyHistoriesAddUpAndOutlastRestarts(t *testing.T) {
 	all.Plant = "p01"
 	if must(0, node.TakeList(must(a.SignRevocations(all)))); len(node.Lists()) != 1 {
 		t.Errorf("the node keeps %d lists, although one says it all", len(node.Lists()))
+	}
+}
+
+// Only the earlier revocation shows HQ that what the token or session has made since is void.
+func TestASecondRevocationLeavesTheProofOfTheLostOne(t *testing.T) {
+	a := must(NewAuthority())
+	dir := issue(t, a, AgentName("p01", 1)).Dir()
+	token := func(at time.Time) plan.Ended {
+		return plan.Ended{Tokens: []plan.EndedToken{{Hash: plan.Digest{1}, Time: at}}}
+	}
+	sessions := func(ending plan.Epoch) plan.Ended {
+		return plan.Ended{SignedOut: map[string]plan.Epoch{"dana": ending}}
+	}
+	early, late, firstRun, nextRun := time.Unix(1, 0).UTC(), time.Unix(2, 0), plan.Runs{1: 1}, plan.Runs{1: 5, 2: 100}
+	for name, c := range map[string]struct {
+		first, second plan.Ended
+		runs          plan.Runs
+		kept          int
+	}{
+		"a token is revoked again":            {token(early), token(late), nextRun, 2},
+		"a token's revocation is relearnt":    {token(early), token(time.Time{}), nextRun, 2},
+		"a token's revocation stands":         {token(early), token(early.Local()), nextRun, 1},
+		"the first revocation has no time":    {token(time.Time{}), token(late), nextRun, 1},
+		"sessions are ended again":            {sessions(7), sessions(900), nextRun, 2},
+		"sessions are ended again in one run": {sessions(7), sessions(900), firstRun, 1},
+		"an end of sessions stands":           {sessions(7), sessions(7), nextRun, 1},
+	} {
+		first := must(a.SignRevocations(plan.Revocations{Plant: "p01", AtHQ: c.first, Runs: firstRun}))
+		second := must(a.SignRevocations(plan.Revocations{Plant: "p01", AtHQ: c.second, Runs: c.runs}))
+		for _, order := range [][]plan.Signed{{first, second}, {second, first, second}} {
+			agent := must(Load(dir))
+			for _, list := range order {
+				must(0, agent.TakeList(list))
+			}
+			if held := agent.ListIDs(); len(held) != c.kept || !slices.Contains(held, second.ListID()) {
+				t.Errorf("%s: the agent keeps %v, want %d with %s", name, held, c.kept, second.ListID())
+			}
+		}
 	}
 }

@@ -23,6 +23,16 @@ type Runs map[RunID]Epoch
 // Cover reports whether the plan at the point is from one of the runs, up to its last epoch.
 func (r Runs) Cover(at Point) bool { return at.Epoch <= r[at.Run] }
 
+// Last returns the run with the latest epoch, or zero if there is none.
+func (r Runs) Last() (last RunID) {
+	for run, epoch := range r {
+		if epoch > r[last] || epoch == r[last] && run > last {
+			last = run
+		}
+	}
+	return last
+}
+
 // PackedMark is a Mark as plans carry it. Releases 2 and 3 put those of earlier epochs behind it.
 type PackedMark []byte
 

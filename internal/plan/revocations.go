@@ -52,6 +52,29 @@ func (r *Revocations) Covers(other Revocations) bool {
 	return hasAll(r.Tokens, other.Tokens) && hasAll(r.Keys, other.Keys) && r.AtHQ.covers(other.AtHQ)
 }
 
+// Proves reports whether the revocations cover the other's, and tell HQ as much of when those were made. To revoke a token
+// again, or to end a person's sessions again, does not show that what they have done since the first time is void.
+func (r *Revocations) Proves(other Revocations) bool {
+	if !r.Covers(other) {
+		return false
+	}
+	if r.Runs.Last() == other.Runs.Last() {
+		return true // within one run, HQ loses nothing
+	}
+	for person, ending := range other.AtHQ.SignedOut {
+		if r.AtHQ.SignedOut[person] != ending {
+			return false
+		}
+	}
+	for _, theirs := range other.AtHQ.Tokens {
+		same := func(own EndedToken) bool { return own.Hash == theirs.Hash && own.Time.Equal(theirs.Time) }
+		if !theirs.Time.IsZero() && !slices.ContainsFunc(r.AtHQ.Tokens, same) {
+			return false
+		}
+	}
+	return true
+}
+
 // lacks returns the part of the other that is new.
 func (e Ended) lacks(other Ended) Ended {
 	known := map[Digest]bool{}

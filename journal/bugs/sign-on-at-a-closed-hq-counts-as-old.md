@@ -6,8 +6,8 @@
 
 **Cause.** A closed HQ gives a session the backup's run.
 
-**Fix.** None yet. The opening could adopt the closed leader's sessions.
+**Fix.** None was tried. The opening could adopt the closed leader's sessions. That needs a new field in sessions and in the log, and a mistake there would spare a thief's tokens, whereas this bug revokes too many and names them.
 
-**Test.** None yet.
+**Test.** `TestALostEndOfSessionsSparesASignOnAtAClosedHQ` is expected to fail.
 
 **Cost.** None.

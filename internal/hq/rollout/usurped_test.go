@@ -199,3 +199,28 @@ func TestARevocationThatIsLostTwiceStillVoidsWhatTheOpenRunHasMade(t *testing.T)
 	found := findings(t, o.State, restoreOver(t, commit(t, old, Open{Run: 2}), lost.State))
 	wantTokens(t, map[string]*State{"a copy": found["a copy"], "a plan": found["a plan"], "a list": found["a list"]}, map[string]bool{"heir": false})
 }
+
+// A plant keeps the list that proves a lost revocation, and shows it to every later leader.
+func TestALostHistorysListThatIsShownAgainChangesNothing(t *testing.T) {
+	lost, o := parted(t, commit(t, founded(t, grid(1, 1)), token("eve", plan.Admin), Open{Run: 2}))
+	lost.later("eve", token("before", plan.Admin))
+	lost.later(FirstAdmin, RevokeToken{"eve"}, RevokeToken{dana.name})
+	o.later("eve", token("heir", plan.Admin))
+	o.later(FirstAdmin, RevokeToken{"eve"}, RevokeToken{dana.name})
+	list := Relearn{Plant: "p1", Lists: []plan.Revocations{lost.Revocations("p1")}}
+	for way, s := range findings(t, o.State, lost.State) {
+		o.State = s
+		for run := range plan.RunID(3) {
+			login := api.Login{Subject: "u1@provider", Ending: o.SignedOut[dana.name], Run: 29 + run}
+			var err error
+			o.State, _, err = o.Enact(Request{By: dana.name, Login: login, Time: o.now.Add(time.Millisecond), Command: token(fmt.Sprint("danas-", run), plan.Admin)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, result, err := o.Enact(request(list)); err != nil || result.Changed {
+				t.Errorf("after %s and %d starts, the list gives %+v, %v", way, run, result, err)
+			}
+			o.later(api.ByGate, Open{Run: 40 + run})
+		}
+	}
+}
