@@ -22,6 +22,9 @@ type Result struct {
 	Incomplete string `json:"incomplete,omitempty"`
 }
 
+// NameTaken begins HQ's refusal of a machine whose join token is good, but whose name another holds. Agents know it by these words.
+const NameTaken = "another machine has enrolled as"
+
 // MachineRecord is the site agent or node that holds a name, or held it last.
 type MachineRecord struct {
 	Name string     `json:"name"`

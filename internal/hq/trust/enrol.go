@@ -125,7 +125,7 @@ func (s View) admitAmong(a Applicant, now time.Time, namesOf func(plan.KeyID) []
 	case len(twins) > 0:
 		return "", refusal.Refused("this machine has the same key as %s, most likely from a disk image: empty its identity folder and start it again", twins[0])
 	case taken && !free && !a.Certified:
-		return "", refusal.Refused("another machine has enrolled as %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token, "+
+		return "", refusal.Refused(api.NameTaken+" %s: if this one replaces it, run 'kestrel machine revoke %[1]s' and then make a new join token, "+
 			"or for a node 'kestrel plant replace-node' in its plant", a.Name)
 	case !a.Certified && t.Since < max(vacated.Epoch, barred):
 		// The revoked machine knows the older tokens, and could otherwise come back with a new key.
