@@ -247,7 +247,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A hundred rollbacks at once stopped lines](bugs/hundred-rollbacks-stop-lines.md) | fixed |
 | [A label file whose every row had a cell too many was read shifted](bugs/every-row-is-shifted.md) | fixed |
 | [A calibrated PyTorch model could learn through a view unnoticed](bugs/model-learns-through-a-view.md) | fixed |
-| [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | open |
+| [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | fixed |
 | [Agents that were apart still fetched half a model twice](bugs/word-of-the-other-agent-expires-between-polls.md) | fixed |
 | [A deleted version keeps a line from a stored one below it](bugs/deleted-version-hides-a-fallback.md) | open |
 | [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | fixed |
@@ -295,7 +295,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A plant's hold spared a line that was added with `--initial`](bugs/hold-spares-a-line-that-began-on-it.md) | fixed |
 | [A plant's own rollback, and some holds, sent no webhook](bugs/plants-rollback-sends-no-webhook.md) | fixed |
 | [A rollback counted a deleted version as the line's fallback](bugs/a-deleted-version-counted-as-a-fallback.md) | fixed |
-| [A thief keeps his token if the stolen one is revoked again before HQ finds the first revocation](bugs/second-revocation-erases-the-first.md) | open |
+| [A thief keeps his token if the stolen one is revoked again before HQ finds the first revocation](bugs/second-revocation-erases-the-first.md) | fixed |
 | [A way back waits for an idle line that is not required](bugs/way-back-waits-for-an-idle-line.md) | fixed; an idle line needs an excuse |
 | [An announcement was answered with `ready` 6 s after its model was unloaded](bugs/ready-is-stale-beside-a-silent-node.md) | fixed |
 | [`quality` counted more parts than were judged](bugs/crossing-tallies-add-parts.md) | fixed |
