@@ -21,6 +21,11 @@ const (
 	maxPreparations = 1000
 	// prepareTimeout is how long the agent follows a line's loads.
 	prepareTimeout = 10 * time.Minute
+	// headStart is how long before its line's next announcement one is passed on. Nodes rank them as they arrive, and answer
+	// only after the loads, for which a correction must not wait.
+	headStart = 250 * time.Millisecond
+	// maxTurnWait keeps a steady stream of announcements from falling ever further behind.
+	maxTurnWait = 8 * headStart
 )
 
 // Readiness answers the announcement of a changeover.
@@ -41,6 +46,8 @@ type Readiness struct {
 type preparation struct {
 	Readiness
 	cancel context.CancelFunc
+	// due is when it is first passed on.
+	due time.Duration
 }
 
 func (r Readiness) sameCommand(other Readiness) bool {
@@ -99,11 +106,18 @@ func (s *session) hearCommand(ctx context.Context, now time.Duration, line fleet
 		r = r.refused(fmt.Errorf("%d announcements wait for their answers already", maxPreparations))
 	}
 	current, cancel := context.WithCancel(ctx)
-	p := &preparation{r, cancel}
+	p := &preparation{r, cancel, now}
+	for _, earlier := range s.preparations {
+		if earlier.Line == line && r.State == api.PrepareLoading {
+			p.due = max(p.due, min(earlier.due+headStart, now+maxTurnWait))
+		}
+	}
 	s.preparations = append(s.preparations, p)
 	s.workers.Go(func() {
 		defer cancel()
-		s.follow(current, p)
+		if clock.Sleep(current, p.due-now) {
+			s.follow(current, p)
+		}
 	})
 }
 

@@ -1,10 +1,12 @@
 package mqtt
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel/internal/account"
@@ -306,6 +308,26 @@ func TestAnAgentThatWasFrozenTakesNoCommandThatHasWaited(t *testing.T) {
 			t.Fatal("it prepares the line")
 		}
 	}
+}
+
+func TestALinesAnnouncementsArePassedOnInTheBrokersOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began, passedOn := newPlant(t).agents[0], time.Now(), make([]time.Duration, 4)
+		s.Prepare = func(ctx context.Context, p api.Prepare) (api.Preparation, error) {
+			passedOn[p.ID[0]-'0'] = time.Since(began)
+			<-ctx.Done()
+			return api.Preparation{}, ctx.Err()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond) // before the first "loading", which needs a broker
+		defer cancel()
+		for i, line := range []fleet.LineID{testLine, testLine, "p01/other", testLine} {
+			s.hearCommand(ctx, s.looked, line, fmt.Appendf(nil, `{"id": "%d", "models": ["m%[1]d"]}`, i))
+		}
+		s.workers.Wait()
+		if want := []time.Duration{0, headStart, 0, 2 * headStart}; !slices.Equal(passedOn, want) {
+			t.Errorf("they were passed on after %v, want %v", passedOn, want)
+		}
+	})
 }
 
 func TestTheSavedCursorIsAMinuteOldAndGoesWhenVerdictsAreTurnedOff(t *testing.T) {
