@@ -384,6 +384,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [Status omits a hold while its line makes another product](bugs/status-omits-a-resting-hold.md) | open |
 | [An agent's second question announced a corrected product again](bugs/second-question-announces-again.md) | fixed |
 | [The PyTorch runner's own sample failed a sound model's load](bugs/runners-own-sample-fails-a-load.md) | narrowed: a model that also has a scratch buffer |
+| [Two MQTT announcements in a row reached the nodes in either order](bugs/announcements-in-a-row-swap-places.md) | narrowed: a burst of over nine, or a call that is 250 ms late |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`plant replace-node` said that a dead node answers](bugs/replace-node-takes-an-agents-start-for-an-answer.md) | fixed |
 | [A wave whose plant had lost its last two-slot node asked for nobody](bugs/wave-with-no-node-to-compare-asks-nobody.md) | fixed |
