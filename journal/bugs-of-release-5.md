@@ -248,6 +248,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A label file whose every row had a cell too many was read shifted](bugs/every-row-is-shifted.md) | fixed |
 | [A calibrated PyTorch model could learn through a view unnoticed](bugs/model-learns-through-a-view.md) | fixed |
 | [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | fixed |
+| [After `rollback --to`, a line moved to a version that the command had passed over](bugs/rollback-to-offers-what-it-passed-over.md) | fixed |
 | [Agents that were apart still fetched half a model twice](bugs/word-of-the-other-agent-expires-between-polls.md) | fixed |
 | [A deleted version keeps a line from a stored one below it](bugs/deleted-version-hides-a-fallback.md) | open |
 | [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | fixed |

@@ -97,7 +97,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			moved[line], interim[line] = true, d.Releases(model.On(line)).Target().Version
 		case inShadow(line) && !stuck(line):
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
-		case d.SameFiles(plan.Releases(good).BeforeReturn().Version, to):
+		case d.SameFiles(plan.Releases(good).BeforeReturn().Version, to) && (hasFiles(d.Target(model.On(line))) || d.outranked(line, from)):
 			whyNot[line] = "those are the same files"
 		case d.heldAbove(line, from) != "" && d.servesAtOnce(model.On(line)) == to:
 			// It falls back by itself, and a new release would bury the held one.
@@ -193,11 +193,17 @@ func (s *State) inShadow(v plan.Version) func(fleet.LineID) bool {
 	}
 }
 
+// outranked reports whether the line's target is newer than its release of v. A rollback of v does not pass over that one.
+func (s *State) outranked(line fleet.LineID, v plan.Version) bool {
+	track := s.NameOf(v).On(line)
+	good := s.Good.Of(track)
+	i := slices.IndexFunc(good, named(v))
+	return i >= 0 && good[i].Since < s.Target(track).Since
+}
+
 // heldAbove returns a release that a hold keeps from the line, and that is newer than its release of v.
 func (s *State) heldAbove(line fleet.LineID, v plan.Version) plan.Version {
-	track := s.NameOf(v).On(line)
-	good, target := s.Good.Of(track), s.Target(track)
-	if i := slices.IndexFunc(good, named(v)); i >= 0 && good[i].Since < target.Since && s.HeldOn(line, target) {
+	if target := s.Target(s.NameOf(v).On(line)); s.outranked(line, v) && s.HeldOn(line, target) {
 		return target.Version
 	}
 	return ""

@@ -36,6 +36,33 @@ func TestRollbackToSparesALineThatWaitsForItsOwnLabels(t *testing.T) {
 	}
 }
 
+func TestRollbackToOffersNoVersionThatItPassesOver(t *testing.T) {
+	track := fleet.TrackID{Line: "p1/l1"}
+	missed := commit(t, shipWithout(t, founded(t, grid(1, 1)), "v2", "p1/l1"), publish("v3"), start(t, "{version: v3, waves: [{on: '*'}]}"))
+	promoted := commit(t, missed, judgement(missed, "v3", gate.Advance))
+	held := shipWithout(t, founded(t, grid(1, 1)), "v2")
+	held = shipWithout(t, commit(t, held, HoldFleet{Release: held.Rollouts["v2"].Release, Ground: plan.GroundSurge, Seq: held.Seq}), "v3")
+	for when, s := range map[string]*State{
+		"in the rollout": missed, "after the promotion": promoted, "after a plain rollback": commit(t, promoted, Rollback{Version: "v3"}),
+		"under a hold that labels may end": held,
+	} {
+		for try := range 2 {
+			s = commit(t, s, Rollback{Version: "v3", To: "v1"})
+			if target := s.Target(track).Version; target != "v1" || s.serves(track) != "v1" {
+				t.Errorf("%s, try %d has the line serve %s, and its target is %s", when, try+1, s.serves(track), target)
+			}
+		}
+	}
+}
+
+func TestRollbackToKeepsTheOfferOfANewerVersion(t *testing.T) {
+	s := shipWithout(t, shipWithout(t, founded(t, grid(1, 1)), "v2"), "v3", "p1/l1")
+	s = commit(t, s, Rollback{Version: "v2", To: "v1"})
+	if offer, due := s.LateOffer(fleet.TrackID{Line: "p1/l1"}); !due || offer.Version != "v3" {
+		t.Errorf("the line's target is %s", offer.Version)
+	}
+}
+
 func TestRollbackToUnderANewerVersionsHoldLeavesThatInSight(t *testing.T) {
 	s := founded(t, grid(1, 1))
 	for _, v := range []plan.Version{"w1", "v2", "v3"} {
