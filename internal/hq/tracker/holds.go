@@ -78,9 +78,6 @@ func (t *Tracker) holds(s *rollout.State, lines map[fleet.LineID]fleet.Scope, no
 // standingHolds describes those of the whole fleet.
 func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.Hold) {
 	for _, h := range s.Standing() {
-		if (h.Ground == plan.GroundUntried || h.Ground == plan.GroundIdle) && t.rests(s, s.NameOf(h.Version), h.Scope) {
-			continue // no label can come, and nobody need act
-		}
 		held := s.HeldRelease(h)
 		since := s.HeldSince(h, held.Version)
 		age := max(0, t.wall(now).Sub(since))
@@ -121,6 +118,8 @@ func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, held plan.Relea
 	const day = 24 * time.Hour
 	routine, plant := h.Ground == plan.GroundUntried, s.Fleet.Plant(fleet.LineID(h.Scope).Plant())
 	switch {
+	case (routine || h.Ground == plan.GroundIdle) && t.rests(s, s.NameOf(h.Version), h.Scope):
+		// No label can come until the line makes that product again, and nobody need act.
 	case h.Ground.NeedsPerson(), s.BeyondLabels(h), plant != nil && plant.NoLabels:
 		return "no labels can lift this hold: leave it"
 	case age < time.Hour, routine && !t.hearsAny(s, h.Scope, now):

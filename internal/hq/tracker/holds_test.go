@@ -122,3 +122,25 @@ func TestALiftThatCanChangeNothingHoldsUpNoAdvance(t *testing.T) {
 		t.Errorf("every step puts %+v before any advance", due)
 	}
 }
+
+func TestStatusListsTheHoldOfARestingProductAndCallsNobody(t *testing.T) {
+	for _, ground := range []plan.Ground{plan.GroundUntried, plan.GroundIdle} {
+		h := newWorks(t)
+		h.runs("p01/l01", "a1")
+		h.runs("p01/l02", "a1")
+		h.do(rollout.Start{Spec: h.spec("{version: a2, waves: [{on: p01/l01}, {on: p01/l02}]}")})
+		r := h.s.Rollouts["a2"].Release
+		if ground == plan.GroundIdle {
+			h.do(rollout.Heard{Plant: "p01", Local: plan.Hold{Version: "a2", Since: r.Since, Scope: "p01/l02"}.Local(ground)})
+		}
+		h.promote("a2")
+		h.now += 25 * time.Hour
+		for _, serving := range []plan.Version{"a1", "b1", "a1"} {
+			h.runs("p01/l02", serving)
+			holds := h.status().Holds
+			if len(holds) != 1 || holds[0].Scope != "p01/l02" || holds[0].Routine != (ground == plan.GroundUntried) || holds[0].NeedsPerson != (serving == "a1") {
+				t.Errorf("%s, while the line serves %s: the holds are %+v", ground, serving, holds)
+			}
+		}
+	}
+}
