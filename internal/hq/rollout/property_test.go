@@ -27,7 +27,7 @@ func TestRandomCommands(t *testing.T) {
 		if rapid.IntRange(0, 3).Draw(t, "promotion needs a window") == 0 {
 			s = commit(t, s, start(t, "{version: v2, waves: [{on: '*'}]}"), ApplyFleet{File: fleetFile(t, withShutWindow(grid(3, 3)))})
 		}
-		past := []*State{s}
+		past, spare := []*State{s}, map[versionOn]bool{}
 		for range 40 {
 			c := drawCommand(t, s, past)
 			if _, restore := c.(Open); restore || rapid.IntRange(0, 19).Draw(t, "snapshots") == 0 {
@@ -49,6 +49,7 @@ func TestRandomCommands(t *testing.T) {
 				t.Fatalf("a follower disagrees after %T", c)
 			}
 			checkChange(t, s, next)
+			checkDeleted(t, next, spare)
 			checkHolds(t, s, c, next)
 			checkRepeat(t, c, next)
 			checkEvidence(t, next)
@@ -141,8 +142,47 @@ func checkChange(t *rapid.T, before, after *State) {
 			checkLine(t, after, p, line)
 		}
 		for v := range p.Models {
-			if slices.Contains(p.Withdrawn, v) || after.Models[v].Deleted {
-				t.Fatalf("the plan of %s names %s, which is withdrawn or deleted", plant.ID, v)
+			if slices.Contains(p.Withdrawn, v) || after.Models[v].Deleted != slices.Contains(p.Deleted, v) {
+				t.Fatalf("the plan of %s names %s, which is withdrawn, or errs on whether it is deleted", plant.ID, v)
+			}
+		}
+	}
+}
+
+type versionOn struct {
+	line    fleet.LineID
+	version plan.Version
+}
+
+// checkDeleted checks that a line's plan names a deleted version only if the line could spare it: its plant had rolled it back,
+// or it lay below all that HQ keeps. spare remembers those, since later rollbacks can uncover them.
+func checkDeleted(t *rapid.T, s *State, spare map[versionOn]bool) {
+	for _, plant := range s.Fleet.Plants {
+		for _, line := range s.Plan(plant.ID).Lines {
+			track := line.Track("")
+			check := func(v plan.Version, mayGo bool) {
+				if !s.Models[v].Deleted {
+					return
+				}
+				on := versionOn{line.ID, v}
+				spare[on] = spare[on] || mayGo
+				if !spare[on] {
+					t.Fatalf("%s may need %s, which is deleted", line.ID, v)
+				}
+			}
+			check(track.Prefetch, false)
+			if track.Candidate != nil {
+				check(track.Candidate.Version, false)
+			}
+			taken, missed := 0, 0
+			for _, r := range track.Releases() {
+				below := taken >= plan.StockedTaken || !r.Taken() && missed >= plan.StockedTaken
+				check(r.Version, below || s.WithdrawnIn(plant.ID, r.Version))
+				if r.Taken() {
+					taken++
+				} else {
+					missed++
+				}
 			}
 		}
 	}
@@ -217,8 +257,12 @@ func checkLine(t *rapid.T, s *State, p *plan.Plan, line plan.Line) {
 		t.Fatalf("%s is in %d rollouts, with the good versions %v", line.ID, rollouts, line.Good)
 	}
 	releases := line.Good
-	if line.Candidate != nil {
-		releases = append([]plan.Release{line.Candidate.Release}, releases...)
+	if c := line.Candidate; c != nil {
+		// A plan keeps what only its plant has rolled back, so a late offer can lie below that.
+		above := slices.IndexFunc(releases, func(r plan.Release) bool {
+			return !c.Late || r.Since <= c.Since || !s.WithdrawnIn(p.Plant, r.Version)
+		})
+		releases = slices.Insert(slices.Clone(releases), max(0, above), c.Release)
 	}
 	for i, r := range releases {
 		if p.Models[r.Version].Size == 0 {
