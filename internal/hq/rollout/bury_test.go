@@ -77,3 +77,16 @@ func TestTwoStartsFromOneImageShareNoEpochWhileTheClockIsBehind(t *testing.T) {
 		t.Errorf("from %d they leap to %d and %d", known, first, second)
 	}
 }
+
+func TestLearningTheFilesOfAWithdrawnNameBeginsAnEpoch(t *testing.T) {
+	backup := founded(t, grid(2, 1))
+	lost := commit(t, backup, publish("v3"), start(t, "{version: v3, waves: [{on: '*'}]}")).Plan("p2")
+	s := commit(t, backup, Heard{Plant: "p1", Local: plan.Local{Kind: plan.CountsRollback, Version: "v3"}})
+	next := commit(t, s, Diverge{Divergence{Plant: "p2", Plan: lost, Points: []plan.Point{lost.Point()}}})
+	if files := lost.Files("v3"); s.Plan("p1").Withdrawals.End(files) || !next.Plan("p1").Withdrawals.End(files) {
+		t.Fatal("the plan of p2 has not taught HQ the files of v3")
+	}
+	if next.Epoch == s.Epoch {
+		t.Error("the plan of p1 has changed within its epoch, so p1 will not fetch it")
+	}
+}

@@ -98,7 +98,8 @@ func (d *draft) keepLostVersions(p *plan.Plan) {
 			continue
 		}
 		if d.recordLost(api.ModelRecord{Version: v, Published: d.entry.Time}, files); d.IsWithdrawn(v) {
-			ended = ended.With(files) // HQ has had only its name
+			d.raise() // HQ has had only its name, and plans now list its files too
+			ended = ended.With(files)
 		}
 	}
 	d.buryWithdrawals(nil, ended, "")
