@@ -382,7 +382,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [MQTT said `ok` while a line judged with a rolled-back version](bugs/mqtt-is-ok-on-a-withdrawn-version.md) | fixed |
 | [One node in maintenance makes HQ refuse the default waves](bugs/maintenance-refuses-the-default-waves.md) | fixed |
 | [Opposite corrections of one part were both saved if only one had a time](bugs/opposite-corrections-are-both-saved.md) | fixed |
-| [Status omits a hold while its line makes another product](bugs/status-omits-a-resting-hold.md) | open |
+| [Status omitted a hold while its line made another product](bugs/status-omits-a-resting-hold.md) | fixed |
 | [An agent's second question announced a corrected product again](bugs/second-question-announces-again.md) | fixed |
 | [The PyTorch runner's own sample failed a sound model's load](bugs/runners-own-sample-fails-a-load.md) | narrowed: a model that also has a scratch buffer |
 | [Two MQTT announcements in a row reached the nodes in either order](bugs/announcements-in-a-row-swap-places.md) | narrowed: a burst of over nine, or a call that is 250 ms late |
@@ -461,3 +461,6 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A spare for a node that never enrolled gave traces a false gap](bugs/first-machine-as-a-spare-gives-a-false-gap.md) | fixed |
 | [While a plant's nodes were off, restarted agents told HQ no labels](bugs/restarted-agents-tell-no-labels-while-nodes-are-off.md) | fixed |
 | [On a line without pictures, an accepted alarm returned at a new agent](bugs/accepted-alarm-returns-without-pictures.md) | fixed |
+| [A diverged plant's plan changed the other plans within one epoch](bugs/diverged-plan-changes-plans-within-an-epoch.md) | fixed |
+| [`TestRandomCommands` could fail on sound plans](bugs/random-commands-flag-sound-plans.md) | fixed |
+| [An emergency after two lifts was suspected to pass with no labels, or to do nothing](bugs/emergency-after-two-lifts.md) | refuted |
