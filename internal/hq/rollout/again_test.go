@@ -119,3 +119,20 @@ func TestACancellationDoesNotHideThatAVersionOvertookTheRollout(t *testing.T) {
 		t.Errorf("without a reason, the start gives %v", err)
 	}
 }
+
+func TestASecondRolloutMakesNoCanaryOfALineThatOwesItsLabels(t *testing.T) {
+	const waves = "version: v2\nwaves: [{on: p1/l1}, {on: '*'}]"
+	s := pass(t, commit(t, founded(t, grid(1, 3)), start(t, waves), Skip{"v2", "p1/l3"}), "v2")
+	last := judgement(s, "v2", gate.Advance)
+	delete(last.Taken, "p1/l2")
+	s = commit(t, s, last)
+	wantServes(t, s, "v1", "p1/l2", "p1/l3")
+
+	again := commit(t, s, start(t, waves))
+	wantServes(t, again, "v1", "p1/l2", "p1/l3")
+	wantServes(t, commit(t, again, Advance{Version: "v2"}), "v2", "p1/l2", "p1/l3")
+
+	named := commit(t, s, start(t, "version: v2\nwaves: [{on: [p1/l2, p1/l3]}]"))
+	wantServes(t, named, "v1", "p1/l2")
+	wantServes(t, named, "v2", "p1/l3")
+}

@@ -65,7 +65,7 @@ func (c PlanWaves) decide(d *draft) error {
 	}
 	waves := slices.Clone(planned.Spec.Waves)
 	waves[0].Approve = r.Spec.Waves[0].Approve || waves[0].Approve && len(waves) < len(r.Spec.Waves) && !r.DefaultWaves
-	r.Spec.Waves, r.Unplanned = waves, false
+	r.Spec.Waves, r.Unplanned, r.PastFirst = waves, false, r.PastFirst || planned.PastFirst
 	d.raise()
 	d.save(r)
 	d.saveTargets(r.Version, t)

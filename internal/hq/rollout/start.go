@@ -58,7 +58,7 @@ func (c Start) decide(d *draft) error {
 	if opening := d.Opening(r, nil, d.clocks); !opening.Allowed() {
 		d.detail("%s", opening)
 	} else if !r.NeedsApproval() && !r.Unplanned {
-		d.holdUntried(r.Release, d.freedUnseen(r, 1, d.Holds))
+		d.holdUntried(r.Release, slices.Concat(d.unshadowed(r, 1), d.freedUnseen(r, 1, d.Holds)))
 		d.begin(*r, 1)
 		d.holdClosedPlants(v)
 	}
@@ -229,6 +229,7 @@ func (s *State) dropFinishedWaves(r *Rollout) {
 		}
 	}
 	if 0 < len(waves) && len(waves) < len(r.Spec.Waves) {
+		r.PastFirst = !slices.ContainsFunc(places, func(p Place) bool { return p.In(1) })
 		// The file's lines no longer go with the waves' numbers.
 		r.Spec.Waves, r.Spec.at = waves, map[mention]yamlfile.Position{{field: "version"}: r.Spec.at[mention{field: "version"}]}
 	}

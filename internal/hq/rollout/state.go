@@ -117,6 +117,8 @@ type Rollout struct {
 	Again bool `json:"again,omitempty"`
 	// PassedBefore says that one of those was promoted. Plants that send no labels then need no others beside them.
 	PassedBefore bool `json:"passed_before,omitempty"`
+	// PastFirst says that the file's first wave is left out, so that no line of this rollout is a first canary.
+	PastFirst bool `json:"past_first,omitempty"`
 	// Why says why it is paused or has ended.
 	Why string `json:"why,omitempty"`
 	// Began has the epoch at which each wave so far began. It is empty while the first waits for approval or a window.

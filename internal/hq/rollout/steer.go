@@ -292,12 +292,16 @@ func (d *draft) beyondWaiver(r *Rollout, decision gate.Decision) []fleet.LineID 
 	return without(lines, func(line fleet.LineID) bool { return d.Targets[r.Version].Lines[line].Live != r.Wave()+1 })
 }
 
-// unshadowed returns the lines that a wave after the first lets serve with no shadow before it, and whose labels could clear them.
+// unshadowed returns the lines that a wave lets serve with no shadow before it, and whose labels could clear them. It leaves
+// out the canaries of the file's first wave, unless they still wait for their labels from an earlier rollout.
 func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		p, release := d.Targets[r.Version].Lines[line.ID], r.Release
 		release.SentBack = p.Back // the rollout's is about any of its lines
-		if wave > 1 && p.First == wave && p.Live == wave && !p.Split && d.canShadow(line, release) {
+		if p.First != wave || p.Live != wave || p.Split || !d.canShadow(line, release) {
+			continue
+		}
+		if wave > 1 || r.PastFirst || d.heldFiles(line.ID, r.Version) && !d.alarmOn(line.ID, r.Version) {
 			lines = append(lines, line.ID)
 		}
 	}
