@@ -249,6 +249,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A calibrated PyTorch model could learn through a view unnoticed](bugs/model-learns-through-a-view.md) | fixed |
 | [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | fixed |
 | [After `rollback --to`, a line moved to a version that the command had passed over](bugs/rollback-to-offers-what-it-passed-over.md) | fixed |
+| [After a new token, a plant on a slow link took no plan while the epoch kept rising](bugs/busy-hq-outruns-a-slow-plant.md) | fixed |
 | [Agents that were apart still fetched half a model twice](bugs/word-of-the-other-agent-expires-between-polls.md) | fixed |
 | [A deleted version keeps a line from a stored one below it](bugs/deleted-version-hides-a-fallback.md) | open |
 | [A diverged plant's first call can withdraw HQ's version of the same name](bugs/a-remembered-rollback-withdraws-a-namesake.md) | fixed |

@@ -16,6 +16,8 @@ type Confirmation struct {
 	// Epoch is zero if HQ can vouch for no plan of this plant.
 	Epoch  plan.Epoch `json:"epoch"`
 	Beacon Beacon     `json:"beacon"`
+	// Terms, if the agent has asked for them, are those of the plant's plan at such a moment.
+	Terms plan.Digest `json:"terms,omitzero"`
 	// Tenure is random for each spell of leadership. A new one means that HQ has forgotten every report.
 	Tenure uint64 `json:"tenure"`
 	// Starts lists the versions that any line which has them may start to serve, and StartsOn those that only some may.

@@ -83,6 +83,11 @@ type signedPlans struct {
 	lists sync.Map
 }
 
+func (c *committed) planOf(plant fleet.PlantID) *plan.Plan {
+	c.signed.prepare.Do(func() { c.signed.planOf = c.Plans() })
+	return c.signed.planOf(plant)
+}
+
 // signedPlan returns nil if HQ may give the plant no plan, or if the poll ends before its turn.
 func (s *server) signedPlan(ctx context.Context, now *committed, plant fleet.PlantID) (*plan.Signed, error) {
 	if wait := s.signingDelay(now, plant); wait > 0 {
@@ -94,10 +99,8 @@ func (s *server) signedPlan(ctx context.Context, now *committed, plant fleet.Pla
 	case <-ctx.Done():
 		return nil, nil
 	}
-	plans := now.signed
-	plans.prepare.Do(func() { plans.planOf = now.Plans() })
-	sign, _ := plans.byPlant.LoadOrStore(plant, sync.OnceValues(func() (*plan.Signed, error) {
-		if p := plans.planOf(plant); p != nil && !now.Drill() {
+	sign, _ := now.signed.byPlant.LoadOrStore(plant, sync.OnceValues(func() (*plan.Signed, error) {
+		if p := now.planOf(plant); p != nil && !now.Drill() {
 			return s.authority.Sign(*p)
 		}
 		return nil, nil
@@ -143,6 +146,11 @@ func (s *server) exchangeOnce(ctx context.Context, from pki.Name, in rpc.Exchang
 		answer, err := s.exchange(ctx, from, in)
 		if err == nil {
 			s.addRevocations(&answer, from.Plant(), in.Revocations)
+		}
+		if in.WantTerms && answer.Epoch != 0 {
+			if p := s.machine.current.Load().planOf(from.Plant()); p != nil {
+				answer.Terms = p.Terms()
+			}
 		}
 		return answer, err
 	})

@@ -137,6 +137,27 @@ func TestARollbackReachesPollsOnEveryReplicaAndIsConfirmed(t *testing.T) {
 	}
 }
 
+func TestHQConfirmsTheTermsOfAPlanThatItHasSuperseded(t *testing.T) {
+	c := newFleet(t)
+	a := c.agent("p01")
+	a.catchUp(1)
+	terms := func() (answer health.Confirmation) {
+		c.await("a confirmation", func() bool {
+			leader, _, _ := c.leader()
+			answer, _ = rpc.Call[health.Confirmation](t.Context(), a.http, c.addrs[leader-1], rpc.PathExchange, rpc.Exchange{WantTerms: true})
+			return answer.Epoch != 0
+		})
+		return answer
+	}
+	c.startRollout()
+	if answer := terms(); answer.Epoch <= a.plan.Epoch || answer.Terms != a.plan.Terms() {
+		t.Errorf("after a rollout's start, HQ confirms %+v", answer)
+	}
+	if _, _, err := c.admin.CreateToken(t.Context(), "shift", plan.PlantOperator, "p01", api.Options{}); err != nil || terms().Terms == a.plan.Terms() {
+		t.Errorf("a new token leaves the terms as they were: %v", err)
+	}
+}
+
 func TestAPlantSpeaksOnlyForItself(t *testing.T) {
 	c, ctx := newFleet(t), t.Context()
 	a := c.agent("p01")

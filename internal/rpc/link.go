@@ -62,6 +62,8 @@ type Exchange struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Orders has the suspensions that the plant holds. Like Plan, they are bytes that HQ signed.
 	Orders plan.Orders `json:"orders,omitempty"`
+	// WantTerms asks for the Terms of the plant's plan, since the agent has set a plan aside.
+	WantTerms bool `json:"want_terms,omitempty"`
 	// KeysTold is the run of HQ in which the agent has last reported its plant's keys.
 	KeysTold plan.RunID `json:"keys_told"`
 	// Revocations is that of a PlanRequest.

@@ -186,7 +186,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	e.Report.Agent.Lifts = s.ledger.Lifts()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 
-	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, KeysTold: plan.RunID(s.spares.toldRun.Load())}
+	exchange := rpc.Exchange{Nonce: rand.Uint64(), Report: e.Report, Plan: e.Plan, Orders: e.Orders, WantTerms: e.WantTerms, KeysTold: plan.RunID(s.spares.toldRun.Load())}
 	exchange.Revocations = s.Identity.ListIDs()
 	if s.endingsWanted.Load() {
 		exchange.Endings = s.Identity.Endings()

@@ -57,7 +57,9 @@ type Exchange struct {
 	// Plan is set when HQ has asked for it.
 	Plan *plan.Signed
 	// Orders has the suspensions that stand, for the leader to decide.
-	Orders           plan.Orders
+	Orders plan.Orders
+	// WantTerms is set while a plan is set aside.
+	WantTerms        bool
 	number, revision uint64
 	asked            time.Duration
 	counted          map[fleet.NodeID]health.Beacon
@@ -69,7 +71,7 @@ type Exchange struct {
 // else can leave the plant through it.
 func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon, tallies []health.Tally) Exchange {
 	a.link.begun++
-	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now, counted: a.link.counted}
+	e := Exchange{number: a.link.begun, revision: a.link.revision, asked: now, counted: a.link.counted, WantTerms: a.offer.plan != nil}
 	if changed := a.link.changedTallies(tallies); a.countsDue(now, len(changed)) {
 		e.counted, e.Report.Tallies = counted, changed
 	}

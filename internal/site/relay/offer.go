@@ -13,7 +13,8 @@ import (
 type offer struct {
 	plan   *plan.Plan
 	signed *plan.Signed
-	// exchanges is how many had begun when it arrived. Only a later one confirms it.
+	terms  plan.Digest
+	// exchanges is how many had begun when a plan first brought those terms. Only a later one confirms it.
 	exchanges uint64
 }
 
@@ -28,7 +29,11 @@ func (a *Agent) Offer(now time.Duration, p *plan.Plan, signed *plan.Signed) {
 	case a.memory.Plan == nil || sameFleet(a.memory.Plan, p) && !addsToken(a.memory.Plan, p):
 		a.Take(now, p, signed)
 	default:
-		a.offer = offer{p, signed, a.link.begun}
+		next := offer{p, signed, p.Terms(), a.link.begun}
+		if next.terms == a.offer.terms {
+			next.exchanges = a.offer.exchanges
+		}
+		a.offer = next
 		a.urgent++
 		a.Withdraw(p.Withdrawn, p.Withdrawals...)
 	}
@@ -69,13 +74,14 @@ func (h Held) Hurried(due bool) Held {
 	return h
 }
 
-// settleOffer takes the plan that was set aside if HQ calls it current, and otherwise drops it.
+// settleOffer takes the plan that was set aside if HQ calls it or its terms current, and otherwise drops it. On a slow
+// link, a busy HQ has always moved on to another epoch.
 func (a *Agent) settleOffer(now time.Duration, e Exchange, c health.Confirmation) {
 	o := a.offer
 	if o.plan == nil || e.number <= o.exchanges || now-e.asked >= a.silenceLimit() {
 		return
 	}
-	if a.offer = (offer{}); c.Epoch == o.plan.Epoch {
+	if a.offer = (offer{}); c.Epoch == o.plan.Epoch || c.Terms == o.terms {
 		a.Take(now, o.plan, o.signed)
 	}
 }

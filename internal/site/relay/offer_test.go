@@ -48,12 +48,43 @@ func TestPlanThatCannotBeUndoneWaitsForHQ(t *testing.T) {
 			inForce("after a late answer", 1)
 			a.Confirmed(linkSilence, a.Begin(linkSilence, nil, nil), health.Confirmation{Epoch: 3})
 			inForce("once HQ has moved on", 1)
+			a.Offer(linkSilence, next, &plan.Signed{})
+			before := firstPlan()
+			before.Tokens = nil
+			a.Confirmed(linkSilence, a.Begin(linkSilence, nil, nil), health.Confirmation{Epoch: 3, Terms: before.Terms()})
+			inForce("once HQ has undone the change", 1)
 
 			next.Epoch = 3
 			a.Offer(linkSilence, next, &plan.Signed{})
 			a.Confirmed(linkSilence, a.Begin(linkSilence, nil, nil), health.Confirmation{Epoch: 3})
 			inForce("once confirmed", 3)
 		})
+	}
+}
+
+func TestAPlanThatIsSetAsideIsTakenWhileTheEpochOutrunsTheLink(t *testing.T) {
+	at := func(epoch plan.Epoch, token string) *plan.Plan {
+		p := firstPlan()
+		p.Epoch, p.Tokens = epoch, append(p.Tokens, plan.Token{Name: token})
+		return p
+	}
+	for name, c := range map[string]struct {
+		meanwhile, atHQ *plan.Plan
+		want            plan.Epoch
+	}{
+		"HQ has the token still":          {at(3, "ann"), at(4, "ann"), 3},
+		"HQ has taken it back":            {at(3, "ann"), at(4, "eve"), 1},
+		"it came after the question left": {at(3, "eve"), at(4, "eve"), 1},
+	} {
+		a := New(0, 1, 2, 1, Memory{})
+		a.Offer(0, firstPlan(), &plan.Signed{})
+		a.Offer(0, at(2, "ann"), &plan.Signed{})
+		question := a.Begin(0, nil, nil)
+		a.Offer(0, c.meanwhile, &plan.Signed{})
+		a.Confirmed(0, question, health.Confirmation{Epoch: c.atHQ.Epoch, Terms: c.atHQ.Terms()})
+		if m := a.Memory(); m.Epoch() != c.want || !question.WantTerms {
+			t.Errorf("%s: epoch %d is in force, want %d; asked for the terms: %t", name, m.Epoch(), c.want, question.WantTerms)
+		}
 	}
 }
 
