@@ -97,8 +97,8 @@ func (c Heard) decide(d *draft) error {
 	staysLocal := l.Kind == plan.OperatorRollback || l.Kind == plan.CountsRollback && l.Ground == plan.GroundReferences
 	heard := plan.Locals{l}
 	switch {
-	case !l.Withdraws() || d.IsWithdrawn(l.Version):
-	case !staysLocal:
+	case !l.Withdraws() || d.IsWithdrawn(l.Version) && !d.endsLaterGeneration(c):
+	case !staysLocal && !d.IsWithdrawn(l.Version):
 		d.entry.Reason = words
 		if c.Evidence != nil {
 			d.keepEvidence(*c.Evidence)
@@ -118,7 +118,7 @@ func (c Heard) decide(d *draft) error {
 		}
 		d.pauseFor(c, words)
 	}
-	if d.stands(l) {
+	if slices.ContainsFunc(heard, d.stands) {
 		d.raise()
 	}
 	kept := slices.Clone(d.Locals[c.Plant])
@@ -127,6 +127,28 @@ func (c Heard) decide(d *draft) error {
 	}
 	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, heard...)}})
 	return nil
+}
+
+// endsLaterGeneration reports whether a plant's rollback of a version that HQ has withdrawn too ends the files there under
+// the name that a person has given them since, who did not know of it.
+func (d *draft) endsLaterGeneration(c Heard) bool {
+	v, plant := c.Local.Version, fleet.Scope(c.Plant)
+	last := d.lastGeneration(v)
+	// A history that HQ has lost may have heard this rollback before it gave that name.
+	lost := d.Models[last].Deleted && d.Models[last].Used == 0
+	if c.Local.Kind == plan.Remembered || lost || d.IsWithdrawn(last) || d.WithdrawnIn(c.Plant, v) {
+		return false
+	}
+	// A plant that already had HQ's rollback has taken the order for harmless, and has not asked for --without-fallback.
+	overtaken := slices.ContainsFunc(d.Withdrawn[v].Confirmed, func(on fleet.Scope) bool { return on.Covers(string(plant)) || plant.Covers(string(on)) })
+	for line := range d.Fleet.Lines(plant) {
+		good := d.Fallbacks(d.NameOf(v).On(line.ID))
+		if overtaken && len(good) > 0 && !slices.ContainsFunc(good, func(r plan.Release) bool { return !d.SameFiles(r.Version, v) }) {
+			d.detail("%s has the same files, and stays there, since %s has no other version", last, line.ID)
+			return false
+		}
+	}
+	return true
 }
 
 // pauseFor holds the rollouts of the files that a plant has rolled back.

@@ -179,3 +179,37 @@ func TestARollbackGivesAnyVersionToALineWhoseFallbacksAreDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlantsLateRollbackEndsTheFilesThatHQHadRolledBackAndPublishedAgain(t *testing.T) {
+	for _, kind := range []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback} {
+		late := Heard{Plant: "p2", Local: plan.Local{Kind: kind, Version: "v2"}}
+		withdrawn := commit(t, release(t, founded(t, grid(2, 1)), "v2", gate.Evidence{}), Rollback{Version: "v2"})
+		again := []Command{Republish{From: "v2", Version: "v2b"}, start(t, "{version: v2b, waves: [{on: '*'}]}")}
+		running := commit(t, withdrawn, again...)
+		s := answers(t, running, late, "v2b has the same files, so it is rolled back there too")
+		if !s.Plan("p2").Locals.Withdrawn("v2b") || s.Epoch == running.Epoch || s.WithdrawnIn("p1", "v2b") || s.Rollouts["v2b"].Phase != api.Paused {
+			t.Errorf("%s: v2b is %s, and the plants' rollbacks are %v", kind, s.Rollouts["v2b"].Phase, s.Locals)
+		}
+		if s = commit(t, s, Republish{From: "v2", Version: "v2c"}, late); s.WithdrawnIn("p2", "v2c") {
+			t.Errorf("%s: a repeated report ends files that were published after it", kind)
+		}
+		otherLine := Heard{Plant: "p2", Local: plan.Local{Kind: plan.CountsRollback, Version: "v2", Line: "p2/l1"}}
+		if s = commit(t, commit(t, commit(t, withdrawn, late), again...), late, otherLine); s.WithdrawnIn("p2", "v2b") {
+			t.Errorf("%s: a rollback that HQ knew has outlasted publish --from", kind)
+		}
+		if s = commit(t, running, Heard{Plant: "p2", Local: plan.Local{Kind: plan.Remembered, Version: "v2"}}); s.WithdrawnIn("p2", "v2b") {
+			t.Error("the memory of HQ's own rollback ends v2b")
+		}
+	}
+}
+
+func TestAnOvertakenRollbackInAPlantTakesNoLinesLastVersion(t *testing.T) {
+	s := commit(t, founded(t, grid(2, 1)), Rollback{Version: "v1", WithoutFallback: true}, Republish{From: "v1", Version: "v1b"}, Rollback{Version: "v1", To: "v1b"})
+	s = commit(t, s, Confirmed{Version: "v1", Epoch: s.Epoch, On: []fleet.Scope{"p1"}, Count: 5, Nodes: 10})
+	s = answers(t, s, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}}, "v1b has the same files, and stays")
+	// The plant that had not heard of HQ's rollback has given up the lines' last version knowingly.
+	s = commit(t, s, Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}})
+	if s.WithdrawnIn("p1", "v1b") || !s.WithdrawnIn("p2", "v1b") {
+		t.Errorf("the plants' rollbacks are %v", s.Locals)
+	}
+}

@@ -1,0 +1,15 @@
+# A cut-off plant's rollback was lost if HQ had rolled the files back and published them again
+
+**Found by.** A model that tested the core on real processes, and had written none of it.
+
+**How it showed.** While p02 was cut off, HQ rolled v2 back on a false alarm, and published it again as v2b. p02 then rolled v2 back for a real fault. After the link healed, v2b's rollout gave p02 the same files, which gave 796 unmarked verdicts.
+
+**Cause.** [An earlier fix](plants-rollback-spares-an-earlier-twin.md) extends a plant's rollback to the files' latest generation. `Heard` did not reach it for a name that HQ had withdrawn.
+
+**Fix.** It does, for the first rollback of those files that HQ hears from the plant. That goes for a proven loss too, which here stays in its plant and pauses the rollout, since a person has overruled the fleet's rollback.
+
+Two cases stay as they were. If the plant had confirmed HQ's rollback, and a line there has only the new name, the plant has asked for no `--without-fallback`. So the new name stays, and the history says so. It also stays if HQ knows it only from a lost history, which may have heard the rollback first.
+
+**Test.** `TestAPlantsLateRollbackEndsTheFilesThatHQHadRolledBackAndPublishedAgain` and `TestAnOvertakenRollbackInAPlantTakesNoLinesLastVersion` failed before. The tester's script passes.
+
+**Cost.** A plant that only obeyed HQ's call needs one more name, if HQ hears of that after the files were published again. So does one that is first told to roll back the old name after that: only HQ's history names the new one, and not the plant's answer.
