@@ -36,7 +36,7 @@ old rollback of the first then stopped the second. `TestAnUpgradeTakesNoVersionO
 The leader reads the weights of their stored files within a minute of the upgrade, so that a rollback names those too.
 
 A generation is coarser than the set of rollbacks that the person knew of. If one plant's rollback is known and another's is still cut off, `--from` clears the files for both.
-The person has declared those files sound, so I left that. `TestNoOrderOfEventsBringsWithdrawnFilesBack` checks the rules against a model that has such sets and no generations, for one plant.
+The person has declared those files sound, so I left that at first. Testers showed that it breaks the promise, and HQ now [extends a plant's rollback](bugs/plants-late-rollback-of-a-withdrawn-name.md) when it first hears of it. `TestNoOrderOfEventsBringsWithdrawnFilesBack` checks the rules against a model that has such sets and no generations, for one plant.
 
 A node whose disk has failed still relies on epochs, to tell whether another disk of its plant has the plan. So does a node of release 3.
 

@@ -12,4 +12,6 @@ Two cases stay as they were. If the plant had confirmed HQ's rollback, and a lin
 
 **Test.** `TestAPlantsLateRollbackEndsTheFilesThatHQHadRolledBackAndPublishedAgain` and `TestAnOvertakenRollbackInAPlantTakesNoLinesLastVersion` failed before. The tester's script passes.
 
+**A changed test.** The model in `TestNoOrderOfEventsBringsWithdrawnFilesBack` let a name outlive every rollback of a name that was known to be withdrawn, and so demanded this bug. It now lets it outlive only those that HQ knew, and fails without the fix.
+
 **Cost.** A plant that only obeyed HQ's call needs one more name, if HQ hears of that after the files were published again. So does one that is first told to roll back the old name after that: only HQ's history names the new one, and not the plant's answer.

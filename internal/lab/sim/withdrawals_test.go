@@ -49,7 +49,9 @@ type names struct {
 	// dead has the names that HQ should know to be withdrawn, atHQ those that it has rolled back itself, and stopped those
 	// whose rollback the machine has been given.
 	dead, atHQ, stopped []plan.Version
-	events              []string
+	// inPlant has the names that HQ should know the plant to have rolled back.
+	inPlant []plan.Version
+	events  []string
 }
 
 func (s *names) command(c rollout.Command) bool {
@@ -79,7 +81,7 @@ func (s *names) step() {
 		s.command(rollout.Start{Spec: must(rollout.ParseSpec("rollout.yaml", []byte("version: "+v)))})
 	case "plan":
 		s.machine.Take(s.hq.Plan("p1"), nil)
-		s.stopped = append(s.stopped, s.atHQ...)
+		s.stopped = slices.Concat(s.stopped, s.atHQ, s.inPlant)
 	case "word": // as to a plant that HQ can give no plan, and whose names it may not know
 		s.machine.Withdraw(nil, s.hq.WithdrawnFiles()...)
 		s.stopped = append(s.stopped, s.atHQ...)
@@ -92,7 +94,12 @@ func (s *names) step() {
 	case "hear":
 		for _, o := range s.machine.Orders {
 			s.command(rollout.Heard{Plant: "p1", Local: o.Local})
-			s.dead = append(s.dead, slices.DeleteFunc(slices.Clone(all), func(name plan.Version) bool { return !s.ended(name, o.Version) })...)
+			ends := slices.DeleteFunc(slices.Clone(all), func(name plan.Version) bool { return !s.ended(name, o.Version) })
+			// Nobody who has made a name so far knew of this rollback, even if they knew of HQ's own.
+			if !slices.Contains(s.inPlant, o.Version) && len(all) > len(s.atHQ) {
+				ends = all
+			}
+			s.dead, s.inPlant = append(s.dead, ends...), append(s.inPlant, ends...)
 		}
 	case "rollback":
 		if !s.hq.IsWithdrawn(v) && s.command(rollout.Rollback{Version: v}) {
