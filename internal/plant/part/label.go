@@ -97,7 +97,8 @@ const NothingSaved = "; nothing was saved"
 // Saved acknowledges a Batch.
 type Saved struct {
 	Saved int `json:"saved"`
-	// Contradicted counts the labels that were ignored, because the part's first label says the opposite.
+	// Contradicted counts the labels that were ignored, because the part's first label says the opposite. One on the
+	// whole part that only some models' labels contradict still counts for the others.
 	// ContradictedLabels has their places in the batch, counted from 1.
 	Contradicted       int   `json:"contradicted,omitempty"`
 	ContradictedLabels []int `json:"contradicted_labels,omitempty"`

@@ -158,3 +158,82 @@ func TestAFindingThatKnowsOfOtherModelsOutcountsOneThatDidNot(t *testing.T) {
 		t.Errorf("got %+v, and then %+v", alone, shared)
 	}
 }
+
+func TestALabelOnTheWholePartIsContradictedByAModelsOppositeOne(t *testing.T) {
+	type labels = []part.Entry
+	label := func(model string, defective bool, owners ...fleet.ModelName) part.Entry {
+		e := part.Entry{Label: part.Label{Part: "1", Line: "l01", Judged: start, Model: model, Defective: defective}, Owners: owners}
+		if len(owners) > 0 {
+			e.Class = "crack"
+		}
+		return e
+	}
+	look := func(e part.Entry) part.Entry { e.SecondLook = true; return e }
+	challenge := func(e part.Entry) part.Entry { e.Challenge = true; return e }
+	good, crack := label("", false), label("", true, "top")
+	for name, c := range map[string]struct {
+		before       labels
+		sent         part.Entry
+		contradicted bool
+	}{
+		"a defect of a good view":        {labels{label("top", false)}, crack, true},
+		"a repeat of that defect":        {labels{crack, label("top", false)}, crack, true},
+		"a defect of both, one is good":  {labels{label("top", false)}, label("", true, "top", "bore"), true},
+		"good, where both are defective": {labels{label("top", true), label("bore", true)}, good, true},
+		"good, where one is defective":   {labels{label("top", true)}, good, true},
+		"an opposite second look":        {labels{look(label("top", true))}, look(good), true},
+		"a defect of the other view":     {labels{label("bore", false)}, crack, false},
+		"a defect somewhere":             {labels{label("top", false)}, label("", true), false},
+		"the same defect":                {labels{label("top", true), label("bore", false)}, crack, false},
+		"a second look at a first label": {labels{label("top", true)}, look(good), false},
+		"a challenge":                    {labels{label("top", false)}, challenge(crack), false},
+		"a model's, after the whole":     {labels{good}, label("top", true), false},
+	} {
+		s := newShares()
+		s.pass(t, 0, "top")
+		s.pass(t, 1, "bore")
+		send := func(e part.Entry) Placed {
+			placed := s.place(t, e)
+			if placed.New {
+				s.store(t, placed.Entry)
+			}
+			return placed
+		}
+		for _, e := range c.before {
+			send(e)
+		}
+		if placed := send(c.sent); placed.Contradicted != c.contradicted {
+			t.Errorf("%s: contradicted is %t", name, placed.Contradicted)
+		}
+		if !c.contradicted || c.sent.SecondLook {
+			continue
+		}
+		// Its sender is told to send it as a correction.
+		corrected := c.sent
+		corrected.Correction = true
+		if send(corrected).Contradicted || send(c.sent).Contradicted {
+			t.Errorf("%s: it is contradicted even as a correction, or after one", name)
+		}
+		if got, _, _ := s.of["top"].found(); got != gate.LabelOf(c.sent.Defective) {
+			t.Errorf("%s: after the correction, top has %v", name, got)
+		}
+	}
+}
+
+func TestALabelOnTheWholePartMeetsTheDisputeOverAModelsView(t *testing.T) {
+	s := newShares()
+	s.pass(t, 0, "top")
+	s.pass(t, 1, "bore")
+	view := part.Label{Part: "1", Line: "l01", Judged: start, Model: "top"}
+	good := s.place(t, part.Entry{Label: view}).Entry
+	view.Defective = true
+	s.store(t, s.place(t, part.Entry{Label: view}).Entry)
+	s.store(t, good)
+	if placed := s.take(t, part.Label{Part: "1"}, minute(1)); !placed.Disputed || placed.Contradicted {
+		t.Errorf("got %+v", placed)
+	}
+	s.take(t, part.Label{Part: "1", Model: "top", Defective: true, SecondLook: true}, minute(2))
+	if placed := s.take(t, part.Label{Part: "1"}, minute(3)); placed.Disputed || !placed.Contradicted {
+		t.Errorf("after the second look, got %+v", placed)
+	}
+}

@@ -66,9 +66,13 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	models := p.appendModels(nil)
 	speaks := func(model fleet.ModelName) bool { return speaksOf(&sent, model, len(models) > 1) }
 	placed.Unattributed = len(models) > 1 && sent.Model == "" && !sent.Challenge && !sent.SecondLook && !slices.ContainsFunc(models, speaks)
-	if len(models) == 1 && sent.Model == "" { // it gives way to one that names the part's only model
-		own, _ := p.ownLabels(models[0])
-		placed.Contradicted = placed.Contradicted || contradicts(standing(own.labels, sent.SecondLook), &sent)
+	for _, model := range models {
+		if sent.Model == "" && speaks(model) { // it gives way to the labels that name the model, which its sender must hear
+			own, _ := p.ownLabels(model)
+			against := follow(sent, judged != 0, own, nil)
+			placed.Contradicted = placed.Contradicted || against.Contradicted
+			placed.Disputed = placed.Disputed || against.Disputed
+		}
 	}
 	placed.Part, placed.Exact = *p, sent.Match == part.Exact
 	return placed, v.err
