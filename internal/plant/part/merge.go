@@ -111,6 +111,11 @@ func (t *Trace) adopt(agents []*traceReader) {
 // Each calls visit once with every record that matches the query. The record is valid only during the call.
 // An agent whose answer breaks off vouches for nothing, and Each fails if all do.
 func (t *Trace) Each(visit func(fleet.NodeID, *Record) error) error {
+	return t.EachWithClock(func(node fleet.NodeID, r *Record, _ ClockError) error { return visit(node, r) })
+}
+
+// EachWithClock is Each for a caller that compares the times of several nodes, and so needs the error of each one's clock.
+func (t *Trace) EachWithClock(visit func(fleet.NodeID, *Record, ClockError) error) error {
 	filter := t.filter()
 	for blocks := range t.batches {
 		if err := t.visitBlocks(filter, blocks, visit); err != nil {
@@ -183,7 +188,7 @@ func (t *Trace) end() error {
 	return nil
 }
 
-func (t *Trace) visitBlocks(filter *Filter, blocks []tracedBlock, visit func(fleet.NodeID, *Record) error) error {
+func (t *Trace) visitBlocks(filter *Filter, blocks []tracedBlock, visit func(fleet.NodeID, *Record, ClockError) error) error {
 	var decoder Decoder
 	for _, block := range blocks {
 		h, records, err := decoder.Decode(block.data)
@@ -197,7 +202,7 @@ func (t *Trace) visitBlocks(filter *Filter, blocks []tracedBlock, visit func(fle
 	return nil
 }
 
-func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, block tracedBlock, visit func(fleet.NodeID, *Record) error) error {
+func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, block tracedBlock, visit func(fleet.NodeID, *Record, ClockError) error) error {
 	for i := range records {
 		r := &records[i]
 		if slices.ContainsFunc(block.earlier, func(wrong ClockError) bool { return filter.Selects(r, wrong) }) {
@@ -214,7 +219,7 @@ func (t *Trace) visitBlock(filter *Filter, node fleet.NodeID, records []Record, 
 		if !t.query.Overlaps(r.Time, r.Time) {
 			t.Widened++
 		}
-		if err := visit(node, r); err != nil {
+		if err := visit(node, r, block.wrong); err != nil {
 			return err
 		}
 	}

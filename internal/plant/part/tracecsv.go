@@ -84,7 +84,8 @@ func (t *TraceCSV) WriteTrace(ctx context.Context, trace *Trace) error {
 	err := inorder.Map(ctx, trace.batches, func(blocks []tracedBlock) (*rows, error) {
 		some := &rows{text: buffers.Get().(*bytes.Buffer), Trace: Trace{query: trace.query}}
 		table := newTraceRows(some.text, t.columns)
-		return some, cmp.Or(some.visitBlocks(filter, blocks, table.Write), table.Flush())
+		write := func(node fleet.NodeID, r *Record, _ ClockError) error { return table.Write(node, r) }
+		return some, cmp.Or(some.visitBlocks(filter, blocks, write), table.Flush())
 	}, func(some *rows) error {
 		trace.Widened += some.Widened
 		for _, other := range some.Others {

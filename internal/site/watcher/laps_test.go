@@ -3,12 +3,14 @@ package watcher
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/linewatch"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/knownissue"
@@ -39,11 +41,20 @@ func challengeOnCarriers(t *testing.T, cameras []time.Duration, passedAfter time
 func challengeAmong(t *testing.T, records []part.Record, start time.Time, passedAfter time.Duration, alone func(id string) bool) error {
 	t.Helper()
 	records = append(records, part.Record{ID: "RED", Time: start, Version: "v1", Reject: true}, part.Record{ID: "RED", Time: start.Add(passedAfter), Version: "v1"})
+	return challengeOver(t, map[time.Duration][]part.Record{0: records}, alone)
+}
+
+// challengeOver challenges the part RED. The records are listed by how far their node's clock is ahead.
+func challengeOver(t *testing.T, byClock map[time.Duration][]part.Record, alone func(id string) bool) error {
+	t.Helper()
 	agent := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		out := part.TraceWriter{W: w}
 		_ = out.Begin(part.Account{})
-		for seq, block := range slices.Collect(slices.Chunk(records, 100)) {
-			_ = out.Block(part.EncodeBlock(part.Header{Node: "p01/lathe/n1", Seq: uint64(seq)}, block), part.ClockError{})
+		for n, ahead := range slices.Sorted(maps.Keys(byClock)) {
+			for seq, block := range slices.Collect(slices.Chunk(byClock[ahead], 100)) {
+				h := part.Header{Node: fleet.NodeID(fmt.Sprint("p01/lathe/n", n+1)), Boot: uint64(n), Seq: uint64(seq)}
+				_ = out.Block(part.EncodeBlock(h, block), part.ClockError{Behind: -ahead})
+			}
 		}
 		_ = out.End(nil)
 	})
@@ -97,6 +108,39 @@ func TestAChallengeTellsFirstLapsFromCameras(t *testing.T) {
 		err := challengeAmong(t, records, start, line.passedAfter, func(string) bool { return false })
 		if line.sound && err != nil || !line.sound && !strings.Contains(fmt.Sprint(err), "where the line's parts have 1") {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAWrongClockChangesNoChallenge(t *testing.T) {
+	const s = time.Second
+	for _, wrong := range []time.Duration{time.Minute, -20 * s, -24 * time.Hour} {
+		start := time.Now().Add(-3 * time.Minute)
+		var byClock map[time.Duration][]part.Record
+		judge := func(ahead time.Duration, id string, at time.Duration, reject bool) {
+			byClock[ahead] = append(byClock[ahead], part.Record{ID: id, Time: start.Add(at + ahead), Version: "v1", Reject: reject})
+		}
+		challenge := func() error {
+			judge(0, "RED", 0, true)
+			judge(0, "RED", 11*s, false)
+			return challengeOver(t, byClock, func(string) bool { return false })
+		}
+
+		byClock = map[time.Duration][]part.Record{}
+		for i := range 300 { // two nodes take turns at one camera, in three laps of 100 carriers
+			judge(time.Duration(i%2)*wrong, fmt.Sprint("C-", i%100), time.Duration(i)*s/20, false)
+		}
+		if err := challenge(); !strings.Contains(fmt.Sprint(err), "where the line's parts have 1") {
+			t.Errorf("on carriers, with a clock %s ahead: got %v", wrong, err)
+		}
+
+		byClock = map[time.Duration][]part.Record{}
+		for i := range 300 { // each node has a camera, and the second is 11 s on
+			judge(0, fmt.Sprint("P-", i), time.Duration(i)*s/9, false)
+			judge(wrong, fmt.Sprint("P-", i), time.Duration(i)*s/9+11*s, false)
+		}
+		if err := challenge(); err != nil {
+			t.Errorf("past two cameras, with a clock %s ahead: got %v", wrong, err)
 		}
 	}
 }

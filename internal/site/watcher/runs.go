@@ -62,7 +62,7 @@ func (s *runSearch) fillAll(ctx context.Context, checks []linewatch.Check) error
 }
 
 func (s *runSearch) fill(ctx context.Context, check *linewatch.Check) (doubt, err error) {
-	trace, err := s.trace(ctx, part.QueryOfPart(check.Part), func(fleet.NodeID, *part.Record) {})
+	trace, err := s.trace(ctx, part.QueryOfPart(check.Part), func(part.Other) {})
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (s *runSearch) isVerdict(node fleet.NodeID, r *part.Record) bool {
 }
 
 // trace reads one of this agent's to its end.
-func (s *runSearch) trace(ctx context.Context, query part.Query, visit func(fleet.NodeID, *part.Record)) (*part.Trace, error) {
+func (s *runSearch) trace(ctx context.Context, query part.Query, visit func(part.Other)) (*part.Trace, error) {
 	body, err := json.Marshal(query)
 	if err != nil {
 		return nil, err
@@ -114,7 +114,10 @@ func (s *runSearch) trace(ctx context.Context, query part.Query, visit func(flee
 		return nil, err
 	}
 	defer trace.Close()
-	return trace, trace.Each(func(node fleet.NodeID, r *part.Record) error { visit(node, r); return nil })
+	return trace, trace.EachWithClock(func(node fleet.NodeID, r *part.Record, wrong part.ClockError) error {
+		visit(part.Other{Node: node, Record: *r, Clock: wrong})
+		return nil
+	})
 }
 
 // checkGaps fails if one of the line's nodes may have judged the part again, and its record has not come.
@@ -139,14 +142,20 @@ func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, erro
 	if s.usual > 0 {
 		return s.usual, nil
 	}
-	var latest part.Record
-	times := map[string][]time.Time{}
-	_, err := s.trace(ctx, part.Query{Every: true, From: around.Add(-sampleSpan), To: around.Add(sampleSpan)}, func(node fleet.NodeID, r *part.Record) {
-		id := strings.Clone(part.NormalID(r.ID))
-		if s.isVerdict(node, r) && !slices.ContainsFunc(s.named, func(c linewatch.Check) bool { return c.Part == id }) {
-			times[id] = append(times[id], r.Time)
-			if r.Time.After(latest.Time) {
-				latest = part.Record{ID: id, Time: r.Time}
+	// The ledger knows a verdict by its node's clock, but only the agent's can order those of several nodes.
+	type moment struct{ byNode, byAgent time.Time }
+	var latest string
+	var newest time.Time
+	times, lasts := map[string][]time.Time{}, map[string]moment{}
+	_, err := s.trace(ctx, part.Query{Every: true, From: around.Add(-sampleSpan), To: around.Add(sampleSpan)}, func(o part.Other) {
+		id := strings.Clone(part.NormalID(o.ID))
+		if s.isVerdict(o.Node, &o.Record) && !slices.ContainsFunc(s.named, func(c linewatch.Check) bool { return c.Part == id }) {
+			times[id] = append(times[id], judged(o))
+			if judged(o).After(lasts[id].byAgent) {
+				lasts[id] = moment{o.Time, judged(o)}
+			}
+			if judged(o).After(newest) {
+				latest, newest = id, judged(o)
 			}
 		}
 	})
@@ -156,8 +165,8 @@ func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, erro
 	// The newest part is the first to show that ids come round, but it may be a sample with an id of its own.
 	typical, _ := medianViews(times, viewsWithin)
 	run := cameraSpan(times)
-	for _, id := range []string{latest.ID, typical} {
-		last := part.Record{ID: id, Time: slices.MaxFunc(times[id], time.Time.Compare), Model: s.track.Model}
+	for _, id := range []string{latest, typical} {
+		last := part.Record{ID: id, Time: lasts[id].byNode, Model: s.track.Model}
 		alone, err := s.alone(ctx, string(s.track.Line), &last)
 		if err != nil {
 			return 0, err
