@@ -191,12 +191,16 @@ func checkDeleted(t *rapid.T, s *State, spare map[versionOn]bool) {
 // checkHolds checks that only a lift ends an alarm, and that no wave gives a line a version that its own labels have yet to clear.
 func checkHolds(t *rapid.T, before *State, c Command, after *State) {
 	lift, _ := c.(Lift)
+	// Another history can bring a later round of the same alarm, which takes its place.
+	merges := false
+	switch c.(type) {
+	case Open, Diverge, Rejoin, Heard:
+		merges = true
+	}
 	for _, h := range before.Holds {
 		meant := lift.Version == h.Version && lift.Scope.Covers(string(h.Scope))
-		// Another history can bring a later round of the same alarm, which takes its place.
-		_, opens := c.(Open)
 		stands := slices.ContainsFunc(after.Holds, func(now plan.HoldRecord) bool {
-			return (now.Hold == h.Hold || opens && sameHold(now.Hold, h.Hold) && now.Round > h.Round && now.Alarm() && now.Files.Same(h.Files)) && after.HeldBy(now.Hold, after.Epoch)
+			return (now.Hold == h.Hold || merges && sameHold(now.Hold, h.Hold) && now.Round > h.Round && now.Alarm() && now.Files.Same(h.Files)) && after.HeldBy(now.Hold, after.Epoch)
 		})
 		if h.Unanswered() && !meant && !after.IsWithdrawn(h.Version) && !stands {
 			t.Fatalf("%T ends the hold %+v", c, h)
