@@ -47,6 +47,7 @@ func (l *Ledger) awaitKnownBoot(ctx context.Context, boot uint64) error {
 // It needs the turn.
 func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time, reading time.Duration) {
 	l.behind[node] = beyondSlack(arrived.Sub(s.Sent))
+	l.reported[node] = l.reported[node].after(s.Boot, l.behind[node], reading)
 	l.followClock()
 	now := l.Now()
 	l.history.dateDepartures(now, s.Sent.Add(now.Sub(arrived)))
@@ -64,6 +65,29 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 	}
 	l.readings[node] = recent
 	l.clockChecked.Store(true)
+}
+
+// reportedClock is what status says of the clock of a node's boot.
+type reportedClock struct {
+	boot   uint64
+	behind time.Duration
+	// doubted says that every shipment since that reading of clock.Now has shown the clock to have fallen behind.
+	doubted bool
+	since   time.Duration
+}
+
+// after takes in a shipment. One that was held up makes a right clock seem behind, so that must last for a window.
+// A boot's first shipment counts at once, since an idle node may send no other.
+func (c reportedClock) after(boot uint64, behind, now time.Duration) reportedClock {
+	if boot == c.boot && behind >= notableError && c.behind < notableError {
+		if !c.doubted {
+			c.doubted, c.since = true, now
+		}
+		if now-c.since < readingWindow {
+			return c
+		}
+	}
+	return reportedClock{boot: boot, behind: behind}
 }
 
 // readings is the earliest start of a node's boot that its shipments have shown since some reading of clock.Now.

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 )
 
@@ -245,4 +247,42 @@ func TestAnAgentThatIsHeardLateJoinsThePartsThatAStepHasSplit(t *testing.T) {
 	p.expect(20, 0, 0, a)
 	p.inTurn(a, func(l *Ledger) { l.mergeHistory(other) })
 	p.expect(10, 0, 0, a)
+}
+
+func TestALateShipmentIsNoWrongClock(t *testing.T) {
+	t.Parallel()
+	const s = time.Second
+	p := newPlant(t, 1, 1)
+	p.inTurn(p.agents[0], func(l *Ledger) {
+		const node = "p01/l01/n9"
+		began, reading := time.Now(), clock.Now()
+		for _, step := range []struct {
+			boot                 uint64
+			arrived, delay, slow time.Duration
+			reported             int64
+		}{
+			{1, 0, 0, 0, 0},
+			{1, 40 * s, 30 * s, 0, 0}, // a cut has held up two shipments
+			{1, 40 * s, 15 * s, 0, 0},
+			{1, 43 * s, 0, 0, 0},
+			{1, 70 * s, 14 * s, 0, 0}, // another cut
+			{1, 73 * s, 0, 0, 0},
+			{1, 80 * s, 0, 60 * s, 0}, // the clock is set back
+			{1, 85 * s, 0, 60 * s, 0},
+			{1, 90 * s, 0, 60 * s, -60},
+			{1, 91 * s, 0, 0, 0},
+			{1, 92 * s, 0, -60 * s, 60},
+			{2, 93 * s, 0, 60 * s, -60}, // an idle node may ship only once after its start
+		} {
+			now := began.Add(step.arrived)
+			l.readClock(node, part.Shipment{Boot: step.boot, Sent: now.Add(-step.delay - step.slow), Uptime: time.Hour + step.arrived - step.delay}, now, reading+step.arrived)
+			var ahead int64
+			for _, c := range l.wrongClocks([]fleet.Node{{ID: node}}) {
+				ahead = c.Ahead
+			}
+			if ahead != step.reported {
+				t.Errorf("%+v: the clock is said to be %d s ahead", step, ahead)
+			}
+		}
+	})
 }

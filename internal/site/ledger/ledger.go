@@ -135,8 +135,9 @@ type Ledger struct {
 	// live has each node's running boot, and behind how far its clock is behind the agent's.
 	live   map[fleet.NodeID]uint64
 	behind map[fleet.NodeID]time.Duration
-	// readings keeps the starts of those boots exact.
+	// readings keeps the starts of those boots exact, and reported has what status says of their clocks.
 	readings map[fleet.NodeID]readings
+	reported map[fleet.NodeID]reportedClock
 	// timeline dates the runs of other machines, and heard has each node's latest. silent has the nodes that did not give
 	// their records when a label needed them, and have not done so since.
 	timeline join.Timeline
@@ -182,6 +183,7 @@ func Open(o Options) (*Ledger, error) {
 		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes, openedAt: clock.Now(), countAtOnce: countAtStart,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
 		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{}, readings: map[fleet.NodeID]readings{},
+		reported: map[fleet.NodeID]reportedClock{},
 		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}, Dated: map[part.Run]bool{}, Now: o.Now},
 		heard:    map[fleet.NodeID]uint64{}, silent: map[fleet.NodeID]bool{}, deferred: map[fleet.LineID]map[idPeriod]bool{},
 		witness: witness{noted: map[uint64]bool{}}, expiring: map[string]progress{}, laterStarts: map[part.Run][]time.Duration{},

@@ -49,7 +49,7 @@ func (l *Ledger) updateStatus(p *plan.Plan, limits limits) {
 
 func (l *Ledger) wrongClocks(nodes []fleet.Node) (wrong []health.Clock) {
 	for _, node := range nodes {
-		if behind := l.behind[node.ID]; behind.Abs() >= notableError {
+		if behind := l.reported[node.ID].behind; behind.Abs() >= notableError {
 			wrong = append(wrong, health.Clock{Node: node.ID, Ahead: -int64(behind.Round(time.Second).Seconds())})
 		}
 	}
