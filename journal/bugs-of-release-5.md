@@ -469,3 +469,4 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A cut-off plant's rollback was lost if HQ had rolled the files back and published them again](bugs/plants-late-rollback-of-a-withdrawn-name.md) | narrowed: not if the new name is a line's only version in a plant that had HQ's rollback, or is from a lost history |
 | [On a line with two models, a label that counted for nothing was reported as saved](bugs/outranked-label-is-reported-as-saved.md) | fixed |
 | [In a carrier line's first laps, a challenge passed a miss if a node's clock was wrong](bugs/wrong-clock-hides-first-laps.md) | fixed |
+| [After a short cut, an agent warned that right clocks were wrong](bugs/late-shipment-looks-like-a-wrong-clock.md) | fixed |
