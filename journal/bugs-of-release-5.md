@@ -431,6 +431,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [Wall clocks ordered imports and removals, and two restores brought removed references back](bugs/clocks-order-references.md) | narrowed: no machine hears of both edits |
 | [Where ids came round within ten minutes, parts got each other's pictures and labels](bugs/laps-share-a-picture-and-a-label.md) | fixed |
 | [Where ids came round, a challenge passed although the bad part had passed its last run](bugs/challenge-takes-laps-for-cameras.md) | fixed |
+| [While the epoch keeps rising, a plant on a slow link gives up its candidate](bugs/busy-hq-gives-a-slow-plant-no-lease.md) | open |
 | [With `--defective '*'`, a second header was a label](bugs/second-header-under-any-word.md) | fixed |
 | [With HQ's clock eight days ahead, one admin turned `two_people` off](bugs/fast-clock-ends-two-people.md) | fixed |
 | [Without `email_verified`, a revoked person kept their session under an earlier address](bugs/unverified-account-outlives-its-revocation.md) | fixed |

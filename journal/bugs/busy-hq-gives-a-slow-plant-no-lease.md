@@ -1,0 +1,13 @@
+# While the epoch keeps rising, a plant on a slow link gives up its candidate
+
+**Found by.** A model that tested the core, and had written none of it.
+
+**How it showed.** A plant with a round trip of 1.5 s served a candidate, while other rollouts raised the epoch once a second. When `health_max_age` had passed, its nodes went back to the good version, and its wave waited. No verdict was wrong.
+
+**Cause.** A lease needs HQ's answer to name exactly the epoch of the node's plan. There is one epoch for the fleet, and plans and answers cross the link separately, so they seldom agree.
+
+**Fix.** None was tried. HQ would have to confirm that an older plan says the same for this plant, and each node would have to accept that. This is the rule that keeps a stale plant from serving a superseded wave, and there was no time to test a change of it as it deserves.
+
+**Test.** `TestANodeGetsALeaseWhileTheEpochOutrunsItsPlantsLink` is expected to fail.
+
+**Cost.** None.
