@@ -9,7 +9,7 @@ var withdrawalMutants = []mutant{
 // keyMutants are for the searches on the rules alone.
 var keyMutants = []mutant{
 	{"a machine checks withdrawn files by itself", "plan/fence/memory.go", "return !m.Withdrawals.End(m.Plan.Files(v))", "return true"},
-	{"a plant's order stops its files under any name", "plan/fence/orders.go", "o.Files().Ends(m.Plan.Files(v))", "false"},
+	{"a plant's order stops its files under any name", "plan/fence/orders.go", "o.Files().Ends(files)", "o.Files().Ends(files) && false"},
 	{"a withdrawal spares later generations", "plan/withdrawal.go", " && other.Generation <= f.Generation", ""},
 	{"files that are brought back outlive a plant's rollback", "hq/rollout/withdrawals.go", "known = known.With(s.Files(l.Version))", "continue"},
 	{"HQ knows a plant's rollback by its files", "hq/rollout/withdrawals.go", "s.Files(l.Version).Ends(s.Files(v))", "false"},

@@ -29,7 +29,7 @@ func (m *Memory) Holds() []plan.HoldRecord {
 func (f Fence) Held(r plan.Release) bool {
 	p := f.memory.Plan
 	covers := func(h plan.HoldRecord) bool { return h.Covers(f.roster.ID, r, p) }
-	ordered := func(o plan.Order) bool {
+	ordered := func(o *plan.Order) bool {
 		if o.Kind != plan.Held {
 			return false
 		}
@@ -38,7 +38,7 @@ func (f Fence) Held(r plan.Release) bool {
 		// Reach reads every line, and so comes last.
 		return covers(h) || covers(h.Reaching(r, p)) && !slices.ContainsFunc(p.Holds, recorded) && covers(p.Reach(h))
 	}
-	return p != nil && (slices.ContainsFunc(p.Holds, covers) || slices.ContainsFunc(f.memory.Orders, ordered))
+	return p != nil && (slices.ContainsFunc(p.Holds, covers) || f.memory.hasOrder(ordered))
 }
 
 // SetAside returns a hold for each release that the track would serve without it, newest first, and under that release's

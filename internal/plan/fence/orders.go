@@ -41,15 +41,31 @@ func (m *Memory) Standing() plan.Locals {
 
 // stands reports whether a decision that binds the machine matches.
 func (m *Memory) stands(match func(plan.Local) bool) bool {
-	return slices.ContainsFunc(m.Orders, func(o plan.Order) bool { return match(o.Local) }) ||
-		slices.ContainsFunc(m.Locals, match) ||
-		m.Plan != nil && slices.ContainsFunc(m.Plan.Locals, match)
+	return m.hasOrder(func(o *plan.Order) bool { return match(o.Local) }) || m.hasLocal(match)
+}
+
+// hasOrder is asked thousands of times in one step of a node with many names, and slices.ContainsFunc would copy each order.
+func (m *Memory) hasOrder(match func(*plan.Order) bool) bool {
+	for i := range m.Orders {
+		if match(&m.Orders[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Memory) hasLocal(match func(plan.Local) bool) bool {
+	return slices.ContainsFunc(m.Locals, match) || m.Plan != nil && slices.ContainsFunc(m.Plan.Locals, match)
 }
 
 // WithdrawnHere reports whether the plant has rolled back the version, or its files, by itself.
 func (m *Memory) WithdrawnHere(v plan.Version) bool {
-	endsFiles := func(o plan.Order) bool { return o.Withdraws() && m.Plan != nil && o.Files().Ends(m.Plan.Files(v)) }
-	return slices.ContainsFunc(m.Orders, endsFiles) || m.stands(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
+	var files plan.Files // no order ends the zero ones
+	if len(m.Orders) > 0 && m.Plan != nil {
+		files = m.Plan.Files(v)
+	}
+	ends := func(o *plan.Order) bool { return o.Withdraws() && (o.Version == v || o.Files().Ends(files)) }
+	return m.hasOrder(ends) || m.hasLocal(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
 }
 
 // Suspended reports whether the line should leave the version because a replica has suspended it. One that would take
@@ -98,7 +114,7 @@ type filedRelease struct {
 
 func (r *filedRelease) suspendedBy(o *plan.Order) bool {
 	// To fall back to the same files under another name would change nothing.
-	return o.Kind == plan.Suspension && (o.Version == r.Version || r.files.Same(plan.Files{Model: o.Model, Digest: o.Digest}))
+	return o.Kind == plan.Suspension && (o.Version == r.Version || o.Digest == r.files.Digest && o.Model == r.files.Model)
 }
 
 func (f Fence) withOrders(orders plan.Orders) Fence {
