@@ -61,6 +61,21 @@ class Ends(torch.nn.Module):
         return x / self.ends[1]
 
 
+class Background(torch.nn.Module):
+    """Follows the inputs that are near its level, which no sample is."""
+
+    def __init__(self, hidden: bool) -> None:
+        super().__init__()
+        self.hidden = hidden
+        self.level = torch.nn.Buffer(torch.full((2,), 100.0))
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        score = (x - self.level).abs()
+        level = torch.atleast_1d(self.level) if self.hidden else self.level
+        level.copy_(torch.where(score < 5, x, self.level))
+        return score
+
+
 class Debug(torch.nn.Module):
     """Writes to a buffer that nothing reads, and to one that it reads afterwards."""
 
@@ -149,6 +164,8 @@ for name, layers in {
     "calibrated": Highest(),
     "views": Ends(),
     "debug": Debug(),
+    "background": Background(hidden=False),
+    "background-hidden": Background(hidden=True),
     "column": Column(),
     "scratch": Scratch(remembers=False),
     "remembers": Scratch(remembers=True),

@@ -112,6 +112,23 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 	}
 }
 
+func TestAPyTorchModelThatLearnsOnlyFromNormalPartsJudgesEachAsExported(t *testing.T) {
+	export := tensorExports(t)
+	for _, file := range []string{"background-eval.pt2", "background-hidden-eval.pt2"} {
+		model := onnxLoad(t, export(file, 2, ""))
+		for _, level := range []float32{104, 108} {
+			pixels, err := bin.Append(nil, bin.LittleEndian, []float32{level, level})
+			must(t, err)
+			frame := runtime.NewFrame(oip.Tensor{Name: "x", Datatype: "FP32", Shape: []int64{2}, Data: pixels})
+			got, err := model.Judge(t.Context(), "A", frame)
+			frame.Close()
+			if err != nil || float32(got.Score) != level-100 {
+				t.Errorf("%s scores the level %v with %v (%v)", file, level, got.Score, err)
+			}
+		}
+	}
+}
+
 func TestThePyTorchRunnerTellsTrainingModeFromEvalMode(t *testing.T) {
 	checkPyTorchRunner(t, "pytorch_modes.py")
 }
