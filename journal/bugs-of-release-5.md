@@ -244,7 +244,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: both agents crash on failed disks before a node has it (a limit) |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
-| [A hundred rollbacks at once stopped lines](bugs/hundred-rollbacks-stop-lines.md) | fixed |
+| [A hundred rollbacks at once stopped lines](bugs/hundred-rollbacks-stop-lines.md) | narrowed: [a larger lab on three cores](../docs/known-issues.md#without-a-test) |
 | [A label file whose every row had a cell too many was read shifted](bugs/every-row-is-shifted.md) | fixed |
 | [A calibrated PyTorch model could learn through a view unnoticed](bugs/model-learns-through-a-view.md) | fixed |
 | [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | fixed |
@@ -387,7 +387,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [Starting a file again put its version in service on a line where it was held](bugs/second-rollout-passes-over-a-wait-for-labels.md) | fixed |
 | [An agent's second question announced a corrected product again](bugs/second-question-announces-again.md) | fixed |
 | [The PyTorch runner's own sample failed a sound model's load](bugs/runners-own-sample-fails-a-load.md) | narrowed: a model that also has a scratch buffer |
-| [Two MQTT announcements in a row reached the nodes in either order](bugs/announcements-in-a-row-swap-places.md) | narrowed: a burst of over nine, or a call that is 250 ms late |
+| [Two MQTT announcements in a row reached the nodes in either order](bugs/announcements-in-a-row-swap-places.md) | narrowed: a burst of over nine, a call that is 250 ms late, or [a cut](../docs/known-issues.md#lines) |
+| [A PyTorch model that learns only from normal parts passed defects unmarked](bugs/model-learns-only-from-normal-parts.md) | fixed |
 | [The first of two people read "Nothing was changed"](bugs/first-of-two-reads-nothing-was-changed.md) | fixed |
 | [`plant replace-node` said that a dead node answers](bugs/replace-node-takes-an-agents-start-for-an-answer.md) | fixed |
 | [A wave whose plant had lost its last two-slot node asked for nobody](bugs/wave-with-no-node-to-compare-asks-nobody.md) | fixed |

@@ -9,13 +9,15 @@
 - `Fence.Suspended` took 96% of a node's processor time and 83% of an agent's. Both ask it for every name at each step, under their locks.
 - For each copy of each request, `State.anticipate` decided all standing orders again, under the lock that the leader needs to commit them. That was 10 of the leader's 17 s, and collecting its garbage was 4 more. So orders stood for longer, and there were more to weigh.
 
-**Fix.** `Suspended` first looks for an order that names the version or its files. If there is one, it works out once what the line has left, and strikes from that. `anticipate` passes over the orders for other names, as the leader already does. No decision changes.
+**Fix.** `Suspended` first looks for an order that names the version or its files. If there is one, it works out once what the line has left, and strikes from that. `anticipate` passes over the orders for other names, as the leader already does. The scans that are left copy no orders, which made `Withdrawn` about ten times as fast beside 100 suspensions. No decision changes.
 
 | The 100 rollbacks, with all processes on three cores | Before | After |
 |---|---|---|
 | Commands that exit 0 | 6 | 100 |
 | Longest time without a verdict | 18.9 s | 0.1 s |
 | Processor time of the busiest replica, agent and node | 17, 8 and 14 s | 3, 2 and 1 s |
+
+**What is left.** The larger lab has two plants, nodes of 30 slots, and about 90 promoted versions. With its 11 processes, the cameras and the 100 commands on three cores, nodes still held parts for up to 15 s, against 60 s before. The lines came back within half a minute, and no longer stayed stopped. In three runs 14 to 64 commands exited 3, the 64 beside other tests on those cores. A node used 3 to 4 s of processor time in those 30 s, so it seems to wait for cores. That was not checked on more of them. A node's step still takes time in names times orders.
 
 **Test.** `TestTheSuspensionsOfOtherNamesAreNotWeighed` and `TestARollbackDoesNotDecideTheOrdersForOtherNamesAgain` count allocations. `TestSuspendedAgreesWithItsDefinition` compares the new code with the old on 20,000 random memories.
 

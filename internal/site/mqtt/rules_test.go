@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 )
 
 const testLine = fleet.LineID("p01/l01")
@@ -328,6 +330,31 @@ func TestALinesAnnouncementsArePassedOnInTheBrokersOrder(t *testing.T) {
 			t.Errorf("they were passed on after %v, want %v", passedOn, want)
 		}
 	})
+}
+
+func TestAnnouncementsKeepTheirOrderThroughACut(t *testing.T) {
+	var arrived []string
+	synctest.Test(t, func(t *testing.T) {
+		s, healed := newPlant(t).agents[0], time.Now().Add(400*time.Millisecond)
+		s.Prepare = func(ctx context.Context, p api.Prepare) (api.Preparation, error) {
+			if time.Now().Before(healed) {
+				time.Sleep(10 * time.Millisecond)
+				return api.Preparation{}, errors.New("no node answers")
+			}
+			s.mu.Lock()
+			arrived = append(arrived, p.ID)
+			s.mu.Unlock()
+			<-ctx.Done()
+			return api.Preparation{}, ctx.Err()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
+		defer cancel()
+		for _, id := range []string{"wrong", "right"} {
+			s.hearCommand(ctx, s.looked, testLine, fmt.Appendf(nil, `{"id": %q, "models": [%[1]q]}`, id))
+		}
+		s.workers.Wait()
+	})
+	knownissue.Expect(t, slices.Equal(arrived, []string{"wrong", "right"}), "the nodes get %q", arrived)
 }
 
 func TestTheSavedCursorIsAMinuteOldAndGoesWhenVerdictsAreTurnedOff(t *testing.T) {
