@@ -381,6 +381,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [HQ trusted a machine that its plant knew to be revoked](bugs/hq-forgets-what-a-plant-knows-as-revoked.md) | fixed |
 | [A revocation that came in a plan without its list never returned to HQ](bugs/revocation-in-a-bare-plan-never-returns.md) | fixed |
 | [MQTT said `ok` while a line judged with a rolled-back version](bugs/mqtt-is-ok-on-a-withdrawn-version.md) | fixed |
+| [On a way back, an excuse left the first wave unable to pass](bugs/excuse-leaves-a-way-back-without-labels.md) | fixed |
 | [One node in maintenance makes HQ refuse the default waves](bugs/maintenance-refuses-the-default-waves.md) | fixed |
 | [Opposite corrections of one part were both saved if only one had a time](bugs/opposite-corrections-are-both-saved.md) | fixed |
 | [Status omitted a hold while its line made another product](bugs/status-omits-a-resting-hold.md) | fixed |

@@ -146,7 +146,7 @@ func (t *Targets) Leads(spec Spec, line fleet.LineID, wave int) bool {
 // before it, whose lines still run the candidate, so that no wave passes without evidence on recall.
 //
 // It asks no labels of a required line that stays on the version that it has. Its plant answers in its place, if the wave
-// changes another line there that is neither excused nor in maintenance.
+// changes another line there that is neither excused nor in maintenance, or if the first wave would have no labels otherwise.
 func (s *State) GateWaves(r *Rollout, t *Targets) []gate.Wave {
 	f, spec, excused := &s.Fleet.Fleet, r.Spec, fleet.NewScopes(r.Excused...)
 	stays := func(line fleet.LineID) bool { return s.StaysOn(line, r.Version) }
@@ -157,13 +157,11 @@ func (s *State) GateWaves(r *Rollout, t *Targets) []gate.Wave {
 		}
 	}
 	noLabels := func(s gate.Stratum) bool { return s.NoLabels }
-	waves := make([]gate.Wave, len(spec.Waves))
-	for i, w := range spec.Waves {
-		var strata []gate.Stratum
+	strataOf := func(i int, counts func(fleet.Line) bool) (strata []gate.Stratum) {
 		for _, line := range t.RequiredLines(i + 1) {
 			stratum := gate.Stratum{Scope: fleet.Scope(line.Plant()), NoLabels: unlabelled[line.Plant()]}
 			byPlant := stays(line) && slices.ContainsFunc(f.Plant(line.Plant()).Lines, func(other fleet.Line) bool {
-				return t.Lines[other.ID].In(i+1) && !stays(other.ID) && awaited(other, excused)
+				return t.Lines[other.ID].In(i+1) && !stays(other.ID) && counts(other)
 			})
 			stratum.NoLabels = stratum.NoLabels || stays(line) && !byPlant
 			if i == 0 && !byPlant {
@@ -177,8 +175,17 @@ func (s *State) GateWaves(r *Rollout, t *Targets) []gate.Wave {
 				strata = append(strata, stratum)
 			}
 		}
-		if i > 0 && len(without(strata, noLabels)) == 0 {
+		return strata
+	}
+	waves := make([]gate.Wave, len(spec.Waves))
+	for i, w := range spec.Waves {
+		strata := strataOf(i, func(line fleet.Line) bool { return awaited(line, excused) })
+		switch {
+		case len(without(strata, noLabels)) > 0:
+		case i > 0:
 			strata = append(strata, without(waves[i-1].Strata, noLabels)...)
+		case !r.PassedBefore:
+			strata = strataOf(i, func(fleet.Line) bool { return true })
 		}
 		waves[i] = gate.Wave{Shadow: w.Shadow, Probe: w.Probe, Strata: strata}
 	}

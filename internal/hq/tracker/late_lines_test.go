@@ -367,6 +367,16 @@ func TestAWayBackWaitsForNoExcusedLineBesideARequiredOneThatNeverLeft(t *testing
 	}
 }
 
+func TestAWayBackTakesTheLabelsOfAnExcusedLineIfItsFirstWaveHasNoOthers(t *testing.T) {
+	const file = "{version: v1, gate: {min_soak: 1m}, waves: [{on: p01, require: p01/l01}]}"
+	s := rolling(t, "waves: [{on: '*'}]", "sim fault silent p01/l01", "hq excuse v2 p01/l01", "sim run 3m")
+	s.command(t, "v2 is noisy", rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v1.yaml", []byte(file)))})
+	s.play(t, "sim heal silent", "hq excuse v1 p01/l02", "sim run 10m")
+	if r, _ := s.tracker.Rollout(s.state, "v1", s.now); r.State != api.Done {
+		t.Errorf("v1 is %s: %s", r.State, r.Reason)
+	}
+}
+
 func TestTheDefaultWavesStartBesideALineThatMaintenanceLeavesOneHalf(t *testing.T) {
 	const file = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}, " +
 		"{id: p02, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, maintenance: true}, {id: n3, slots: 1}]}]}]"

@@ -1,0 +1,13 @@
+# On a way back, an excuse left the first wave unable to pass
+
+**Found by.** A model that tried to break [an earlier fix](way-back-waits-for-an-idle-line.md), which caused it.
+
+**How it showed.** The wave's required line had never left the old version, and its other line was idle and so excused. That line then ran and sent 1,552 labelled defects, but the rollout said that no plant sent labels, and asked to be cancelled.
+
+**Cause.** A plant answered for such a required line only if the wave changed a line there that was not excused. A first wave has no earlier one to borrow from.
+
+**Fix.** If the first wave would have no labels otherwise, excused lines count again.
+
+**Test.** `TestAWayBackTakesTheLabelsOfAnExcusedLineIfItsFirstWaveHasNoOthers` failed before.
+
+**Cost.** If that line stays idle, the wave waits for its labels or a waiver, since nothing else could judge it.
