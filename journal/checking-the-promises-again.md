@@ -48,3 +48,15 @@ Another model, which had written none of the code, ran the check beside other la
 It accepted five of the corrections above, two of them narrowed, and rejected those of P17, P65 and P187 as easings. Seed 91427's breach of P65 is unexplained.
 
 At bf80dcbf, 393 of the 407 older cases passed. Two show the first tray's limit, and four had been given up before release 4. Seven are outdated or race in their set-up, and their corrected copies pass. The last, `changeover-withdraws-a-sound-version-everywhere`, [is outdated too](bugs/waived-shadow-disarms-the-tripwire.md), but a new copy that lifts the line's hold still failed.
+
+## At d683b64a
+
+A further model, which had written none of the code, ran the reviewed copy on six cores of a busy machine.
+
+| Run | Result |
+|---|---|
+| Seed 51908, 842,442 verdicts | 150 promises held, P20 was not exercised, and two broke. P17: a node with no fallback loaded refused parts for one load, while its peer served, which the tester took for the design. P74: the scenario had discarded both disks that had the label. The self-test missed one of its 202 planted faults |
+| Products, seed 51907 | 27 held, and [P187 broke](bugs/status-omits-a-resting-hold.md), which has since been fixed |
+| The tester's own random operators and faults, five seeds | No breach in 120,593 verdicts |
+
+The same tester found five bugs by reading, and showed each on real processes. No run of the check had shown them.
