@@ -12,8 +12,8 @@
 
 **Tests.** `TestAPictureNamesItsLapBeforeTheLedgerKnowsOfLaps`, `TestTheQueuesFormAndPictureNameTheViewThatIsShown` and `TestAChallengeTellsFirstLapsFromCameras`. Both cases failed on real processes before, and pass now.
 
-**Cost.** A field in the catalog, which release 4 ignores. A reference that it collected has no such time, so its second look names the first view as before. If a camera over 2 s further on passes the bad part, and the line ran ten or more other parts for less than 2.5 times that delay, a sound challenge is refused until the line has run longer.
+**Cost.** A field in the catalog, which release 4 ignores. A reference that it collected has no such time, so its second look names the first view as before. If a camera over 2 s further on passes the bad part, and the line ran other parts for less than 2.5 times that delay, a sound challenge is refused until the line has run longer.
 
 ## What stays impossible
 
-With under ten carriers, the first laps give the same records as a few parts that are run by hand past an idle line's cameras. If most carriers are put on only after the first have come round, they give those of a running line's cameras. The manual lets one reject among a part's cameras be enough, so there a challenge can still pass a miss that follows a reject within 30 s.
+If half of the ids first come after the others have come round, the first laps give the same records as a running line's cameras. The manual lets one reject among a part's cameras be enough, so there a challenge can still pass a miss that follows a reject within 30 s.

@@ -92,7 +92,6 @@ func TestAChallengeTellsFirstLapsFromCameras(t *testing.T) {
 		"laps past a distant camera":      {300, 100, 0, []time.Duration{0, 3 * s}, 3 * s, true},
 		"a distant camera":                {300, 300, 0, []time.Duration{0, 11 * s}, 11 * s, true},
 		"a camera that is 29 s on":        {900, 900, 0, []time.Duration{0, 29 * s}, 29 * s, true},
-		"few parts on an idle line":       {9, 9, 0, []time.Duration{0, 11 * s}, 11 * s, true},
 	} {
 		start := time.Now().Add(-3 * time.Minute)
 		var records []part.Record
@@ -106,6 +105,36 @@ func TestAChallengeTellsFirstLapsFromCameras(t *testing.T) {
 			}
 		}
 		err := challengeAmong(t, records, start, line.passedAfter, func(string) bool { return false })
+		if line.sound && err != nil || !line.sound && !strings.Contains(fmt.Sprint(err), "where the line's parts have 1") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// A kit may ride on most of a line's carriers, so a few other ids prove no more than many do.
+func TestAChallengeTellsFewCarriersFromPartsThatAreRunByHand(t *testing.T) {
+	const s = time.Second
+	for name, line := range map[string]struct {
+		ids int
+		// The ids start so far apart, and each is judged once more, as late as the bad part.
+		apart, again time.Duration
+		sound        bool
+	}{
+		"eight carriers":                        {8, s / 2, 8 * s, false},
+		"two carriers":                          {2, 4 * s, 8 * s, false},
+		"one carrier":                           {1, 0, 8 * s, false},
+		"one part past close cameras":           {1, 0, s, true},
+		"a tray past close cameras":             {9, s / 9, s, true},
+		"two parts in turn past distant ones":   {2, 12 * s, 11 * s, true},
+		"a slow line's parts past distant ones": {5, 30 * s, 25 * s, true},
+	} {
+		start := time.Now().Add(-3 * time.Minute)
+		var records []part.Record
+		for i := range line.ids {
+			id, first := fmt.Sprint("C-", i), start.Add(time.Duration(i)*line.apart)
+			records = append(records, part.Record{ID: id, Time: first, Version: "v1"}, part.Record{ID: id, Time: first.Add(line.again), Version: "v1"})
+		}
+		err := challengeAmong(t, records, start, line.again, func(string) bool { return false })
 		if line.sound && err != nil || !line.sound && !strings.Contains(fmt.Sprint(err), "where the line's parts have 1") {
 			t.Errorf("%s: got %v", name, err)
 		}

@@ -25,8 +25,6 @@ const (
 	sampleSpan = 3 * time.Minute
 	// gapSlack is how far a gap's end may lie ahead, since it allows for the error of its node's clock.
 	gapSlack = 2 * time.Minute
-	// fewParts ids may have been run by hand through an idle line. So many or more may be its carriers.
-	fewParts = 10
 )
 
 // runSearch finds out what a line made of a challenge's parts when they last came through.
@@ -88,7 +86,7 @@ func (s *runSearch) checkIsLastRun(ctx context.Context, check *linewatch.Check, 
 	}
 	if usual == 0 {
 		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s, the last is a pass, and no other part shows how many the line gives: "+
-			"wait that long, and run it once more, with a part that the challenge does not name", check.Part, len(views), viewsWithin)
+			"wait that long, and run it once more, with two parts that the challenge does not name, one after the other", check.Part, len(views), viewsWithin)
 	}
 	if !slices.ContainsFunc(views[:min(usual, len(views))], func(o part.Other) bool { return o.Reject }) {
 		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s where the line's parts have %d, and the last is a pass: wait that long, and run it once more while the line makes other parts",
@@ -184,9 +182,6 @@ func (s *runSearch) usualViews(ctx context.Context, around time.Time) (int, erro
 // only after the third. Parts reach a further camera while new ids keep coming, but no carrier is back before the others have
 // come. So this goes by what a tenth of the ids had done when half of them had yet to come.
 func cameraSpan(times map[string][]time.Time) time.Duration {
-	if len(times) < fewParts {
-		return viewsWithin
-	}
 	var firsts []time.Time
 	for _, all := range times {
 		firsts = append(firsts, slices.MinFunc(all, time.Time.Compare))
