@@ -473,3 +473,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [On a line with two models, a label that counted for nothing was reported as saved](bugs/outranked-label-is-reported-as-saved.md) | fixed |
 | [In a carrier line's first laps, a challenge passed a miss if a node's clock was wrong](bugs/wrong-clock-hides-first-laps.md) | fixed |
 | [After a short cut, an agent warned that right clocks were wrong](bugs/late-shipment-looks-like-a-wrong-clock.md) | fixed |
+| [With a large kit or few carriers, a challenge passed a miss in the first laps](bugs/few-carriers-count-as-cameras.md) | fixed |
+| [Beside a release 4 agent, a second look is saved on another lap than the one shown](bugs/release-4-picture-names-no-lap.md) | open |
+| [`plant restore` puts a newer correction in dispute, and a newer mapping out of use](bugs/restore-disputes-newer-edits.md) | open |
+| [If a boot's first shipment is held up, an agent warns that a right clock is wrong](bugs/late-first-shipment-looks-like-a-wrong-clock.md) | open |
+| [On a line with two models, a second look that counts for nothing is reported as saved](bugs/second-look-at-the-whole-part-counts-for-nothing.md) | open |

@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/site/backup"
 )
 
@@ -282,4 +283,27 @@ func TestAnAgentThatNoLongerHearsTheOtherMayLackSomething(t *testing.T) {
 	p.await("the first copy", func() bool { return !a.ledger.MayLack(t.Context()) })
 	b.deaf.Store(true)
 	p.await("the doubt", func() bool { return a.ledger.MayLack(t.Context()) })
+}
+
+func TestARestoreDisputesNoNewerCorrection(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	correct := func(defective bool) {
+		p.label(a, []part.Label{{Part: id(1), Line: "l01", Judged: verdict(1).Time, Defective: defective, Correction: true}})
+	}
+	p.judge(0, 10)
+	p.settle(a)
+	correct(false)
+	saved := p.extractedBackup(a)
+	p.wipe(a)
+	p.wipe(n)
+	p.start(a, n)
+	correct(true)
+	a.stop()
+	p.check(Restore(saved, a.dir))
+	p.start(a)
+	p.settle(a)
+	labels := must(a.ledger.LabelsOf(p.Context(), id(1))).Labels
+	knownissue.Expect(t, total(a).Defective == 1, "the defect does not count, and the part has %+v", labels)
 }

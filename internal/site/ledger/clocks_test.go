@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/knownissue"
 )
 
 // The other agent may not have saved the start either, and may get the records from this one.
@@ -285,4 +286,17 @@ func TestALateShipmentIsNoWrongClock(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABootsLateFirstShipmentIsNoWrongClock(t *testing.T) {
+	t.Parallel()
+	const node = "p01/l01/n9"
+	p := newPlant(t, 1, 1)
+	var warnings int
+	p.inTurn(p.agents[0], func(l *Ledger) {
+		now := time.Now()
+		l.readClock(node, part.Shipment{Boot: 1, Sent: now.Add(-14 * time.Second), Uptime: time.Second}, now, clock.Now())
+		warnings = len(l.wrongClocks([]fleet.Node{{ID: node}}))
+	})
+	knownissue.Expect(t, warnings == 0, "a shipment that took 14 s gives %d warnings", warnings)
 }

@@ -1,12 +1,15 @@
 package mappings
 
 import (
+	"errors"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"kestrel/internal/plant/labelfile"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -83,4 +86,17 @@ func TestBadMappingsAreRefused(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
+}
+
+func TestARestoreLeavesANewerMappingInUse(t *testing.T) {
+	saved, data := t.TempDir(), t.TempDir()
+	old, own := store{path: filepath.Join(saved, File)}, store{path: filepath.Join(data, File)}
+	if err := errors.Join(old.merge(saving(t, nil, "a")), own.merge(saving(t, nil, "b")), Restore(saved, data)); err != nil {
+		t.Fatal(err)
+	}
+	s, err := Open(Options{Data: data})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, columns(s.get()) == "b", "the mappings %q stand against each other", columns(s.get()))
 }

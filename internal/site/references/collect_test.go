@@ -13,6 +13,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -66,6 +67,28 @@ func TestAPictureNamesItsLapBeforeTheLedgerKnowsOfLaps(t *testing.T) {
 	if frame, _, err := a.FrameOfPart(t.Context(), "l01", laps[1].Part); err == nil {
 		t.Errorf("the second lap has the picture %q", frame.Encode())
 	}
+}
+
+func TestAPictureThatRelease4CollectedIsOfTheLapThatGetsTheLabel(t *testing.T) {
+	a, _ := twoAgents(t)
+	p, laps, _ := twoLaps(t, a.Library)
+	asked := laps[1].Part
+	asked.Alone = false
+	a.Labelled(lineID, part.Finding{ID: asked.ID, Judged: asked.Judged, Rejected: true, Labels: 1})
+	a.collect(t.Context(), p)
+	a.NodeAddrs = func() map[fleet.NodeID]string { return nil }
+	a.mu.Lock()
+	entries := a.catalog.line("l01").kept()
+	for _, e := range entries {
+		e.View = 0
+		a.catalog.put("l01", e)
+	}
+	a.mu.Unlock()
+	if len(entries) != 1 {
+		t.Fatalf("collected %v", entries)
+	}
+	frame, view, err := a.FrameOfPart(t.Context(), "l01", asked)
+	knownissue.Expect(t, rpc.StatusOf(err) == http.StatusNotFound || view.Equal(laps[0].Judged), "another lap's picture %q is dated %v, %v", frame.Encode(), view, err)
 }
 
 func TestEachLapOfAnIDHasItsOwnImageAndLabel(t *testing.T) {

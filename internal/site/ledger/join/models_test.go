@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/knownissue"
 )
 
 // shares has one part pass the stations of some models, and keeps each model's share of it.
@@ -236,4 +237,22 @@ func TestALabelOnTheWholePartMeetsTheDisputeOverAModelsView(t *testing.T) {
 	if placed := s.take(t, part.Label{Part: "1"}, minute(3)); placed.Disputed || !placed.Contradicted {
 		t.Errorf("after the second look, got %+v", placed)
 	}
+}
+
+func TestASecondLookAtTheWholePartCountsOrIsReported(t *testing.T) {
+	heeded := func(model string) bool {
+		s := newShares()
+		s.pass(t, 0, "top")
+		s.pass(t, 1, "bore")
+		s.take(t, part.Label{Part: "1", Model: "top"}, minute(1))
+		look := part.Label{Part: "1", Line: "l01", Judged: start, Model: model, Defective: true, Class: "crack", SecondLook: true}
+		placed := s.place(t, part.Entry{Label: look, Owners: []fleet.ModelName{"top"}})
+		s.store(t, placed.Entry)
+		_, second, _ := s.of["top"].found()
+		return second == gate.Defective || placed.Contradicted || placed.Disputed || placed.Unattributed
+	}
+	if !heeded("top") {
+		t.Fatal("a second look that names the model counts for nothing either")
+	}
+	knownissue.Expect(t, heeded(""), "a second look that finds top's crack counts for nothing against its good label, and its sender is not told")
 }
