@@ -20,6 +20,13 @@ func TestPublishingRefusesThresholdsThatWouldPassDefects(t *testing.T) {
 		{classes + `"reject_above": {"scratch": 0.6, "pit": "never"}`, `{"pit": 0.8}`, `{"*": 0.3}`, `p01 turns the class "pit" on`},
 		{classes + `"reject_above": {"scratch": 0.6, "pit": "never"}`, `{"pit": 0.8}`, `{"pit": 0.3, "*": 0.3}`, ""},
 		{classes + `"reject_above": {"scratch": 0.6, "pit": "never"}`, `{"pit": 0.8}`, `{"scratch": 0.3}`, ""},
+		{classes + `"reject_above": 0.6`, `{"pit": "never"}`, `0.3`, `p01 turns the class "pit" off`},
+		{classes + `"reject_above": 0.6`, `{"pit": "never"}`, `{"scratch": 0.2, "*": 0.3}`, `p01 turns the class "pit" off`},
+		{classes + `"reject_above": 0.6`, `{"pit": "never"}`, `{"pit": 0.3, "*": 0.3}`, ""},
+		{classes + `"reject_above": 0.6`, `{"pit": "never"}`, `{"pit": "never", "*": 0.3}`, ""},
+		{classes + `"reject_above": 0.6`, `{"pit": "never"}`, `{"scratch": 0.3, "*": "never"}`, ""},
+		{classes + `"reject_above": 0.6`, `{"pit": "never"}`, `{"scratch": 0.3}`, ""},
+		{classes + `"reject_above": {"scratch": 0.6, "pit": "never"}`, `0.5`, `0.3`, ""},
 		{classes + `"reject_above": 0.6`, `{"scratch": "never"}`, `{"pit": "never"}`, "no class could ever reject a part on p01/l01"},
 	} {
 		overrides := ""
