@@ -39,7 +39,7 @@ type Agent struct {
 	Lacks []fleet.ModelName `json:"lacks,omitempty"`
 	// Alarms has those of the lines' own watches.
 	Alarms []Alarm `json:"alarms,omitempty"`
-	// AlarmsUnknown says that it has begun on an empty disk, and has yet to hear of those that stand.
+	// AlarmsUnknown says that it has just started, and has yet to hear of those that stand.
 	AlarmsUnknown bool `json:"alarms_unknown,omitempty"`
 	// Unwatched lists the lines whose nodes have not lately fed its watch, so that its alarms there may be old.
 	Unwatched []fleet.LineID `json:"unwatched,omitempty"`

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/linewatch"
@@ -64,8 +63,8 @@ func (n *node) recallLimits() guidances {
 
 // sendCounts feeds the tracks' watches at both agents, and follows their limits.
 func (n *node) sendCounts(ctx context.Context, all guidances) {
-	for asked := map[fleet.ModelName]time.Duration{}; clock.Sleep(ctx, linewatch.CountEvery); {
-		due := n.takeCounts(asked, all)
+	for clock.Sleep(ctx, linewatch.CountEvery) {
+		due := n.takeCounts(all)
 		answers := make([][]linewatch.Guidance, len(due))
 		var calls sync.WaitGroup
 		for i, counts := range due {
@@ -90,9 +89,9 @@ func (n *node) sendCounts(ctx context.Context, all guidances) {
 	}
 }
 
-// takeCounts returns those of each name that has had parts, and now and then of the others that are loaded or have an alarm.
-// The default name's go in any case, and show that the node is watched. asked has when each was last returned.
-func (n *node) takeCounts(asked map[fleet.ModelName]time.Duration, known guidances) (due []linewatch.Counts) {
+// takeCounts returns those of each name that has had parts, is loaded or has an alarm. The default name's go in any case, and
+// show that the node is watched. Empty ones go as often as others, since the calls carry alarms to an agent that was off.
+func (n *node) takeCounts(known guidances) (due []linewatch.Counts) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	wanted := map[fleet.ModelName]bool{"": true}
@@ -105,11 +104,10 @@ func (n *node) takeCounts(asked map[fleet.ModelName]time.Duration, known guidanc
 	for model := range wanted {
 		n.counter(model)
 	}
-	now := clock.Now()
 	for model, counter := range n.watches {
 		counts := counter.Take()
-		if len(counts.Verdicts) > 0 || wanted[model] && (asked[model] == 0 || now-asked[model] >= linewatch.IdleEvery) {
-			counts.Model, asked[model] = model, now
+		if len(counts.Verdicts) > 0 || wanted[model] {
+			counts.Model = model
 			due = append(due, counts)
 		}
 	}

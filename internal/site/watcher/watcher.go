@@ -54,8 +54,10 @@ type Watcher struct {
 	tracks map[fleet.TrackID]*track
 	// fedUntil has when, by the agent's clock, each line's nodes will be overdue.
 	fedUntil map[fleet.LineID]time.Duration
-	// informed says that the agent has had watches from its disk or from another agent, or has no other.
+	// informed says that the agent has had watches from another agent, or has no other.
 	informed bool
+	// knowsAlarms stays true once KnowsAlarms has been.
+	knowsAlarms bool
 }
 
 type track struct {
@@ -74,18 +76,30 @@ type track struct {
 func Open(o Options) (*Watcher, error) {
 	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}, fedUntil: map[fleet.LineID]time.Duration{}}
 	w.saveNow = make(chan struct{}, 1)
-	err := w.load()
-	w.informed = len(w.tracks) > 0 || len(o.Peers) == 0
-	return w, err
+	w.informed = len(o.Peers) == 0
+	return w, w.load()
 }
 
-// KnowsAlarms reports whether a lack of alarms says anything yet. On an empty disk that takes the other agent's word, or that
-// of each line's nodes, or the time in which those that run have given it.
+// KnowsAlarms reports whether a lack of alarms says anything yet. The disk lacks those that began while the agent was off,
+// so that takes the other agent's word, or that of each line's nodes, or the time in which those that run have given it.
 func (w *Watcher) KnowsAlarms() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.knowsAlarms {
+		return true
+	}
 	allFed := w.plan != nil && !slices.ContainsFunc(w.plan.Lines, func(l plan.Line) bool { return w.fedUntil[l.ID] == 0 })
-	return w.informed || allFed || time.Since(w.started) > linewatch.IdleEvery+2*linewatch.CountEvery
+	if !w.informed && !allFed && time.Since(w.started) <= linewatch.IdleEvery+2*linewatch.CountEvery {
+		return false
+	}
+	for _, t := range w.tracks {
+		w.announce(t, clock.Now())
+		if linewatch.Stamp(t.announced) != linewatch.Stamp(t.Alarms()) {
+			return false // what it has just heard waits for the disk
+		}
+	}
+	w.knowsAlarms = true
+	return true
 }
 
 // SetPlan says which lines the plant has.
