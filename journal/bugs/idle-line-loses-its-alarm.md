@@ -1,0 +1,15 @@
+# On an idle line, an agent that was off called a failed challenge `ok`
+
+**Found by.** A model that tested the clients and connectors on real processes. Release 4 has it too.
+
+**How it showed.** With one agent off, a challenge failed and the line stood still. The other agent died 10 s later, and the first started. MQTT said `ok` from then on, and the webhook heard the alarm end. If the nodes did have the alarm, that lasted for up to 27 s.
+
+**Causes.** Nodes get and return alarms with their counts, which an idle node sent every 30 s. And an agent with any watch on its disk, however old, took itself to know the alarms.
+
+**Fix.** An idle node calls every 3 s, like a busy one. An agent that starts waits for the other agent or every line's nodes, whatever its disk has, and then until it reports what they told it. Calling only when an agent returns or a challenge is recorded would have needed a new field in the polls, and more state.
+
+**Test.** `TestAnIdleNodeCallsItsAgentsInEveryRound` and `TestAnAgentThatWasOffKnowsTheAlarmsOnlyOnceItReportsThoseOfTheNodes` each fail without their half. Both forms of the tester's script and its control pass.
+
+**Cost.** An idle node makes one small call to each agent every 3 s for each loaded name. If an agent starts while the other is silent and a whole line is off, its MQTT begins after 36 s, and it shows `catching_up` until then.
+
+**Still open.** If the only running agent dies within 3 s of an alarm, before a node has called, only its disk has the alarm. With nodes of release 4 on an idle line that is 30 s. `TestAnAlarmOutlivesTheOnlyRunningAgentBeforeANodeHasCalled` is expected to fail. To end this, an alarm and the challenge's answer would have to wait until a node confirms that it has them. That was not built.
