@@ -6,7 +6,7 @@
 
 **Cause.** The command left a line alone if the newest release that it had taken was the chosen one. Releases above that, which it had missed or which waited for its labels, stayed on offer.
 
-**Fix.** A line is left alone only if its target has the chosen files too, or is newer than the version that is rolled back. Our first fix spared held targets. It passed our test and failed the finder's script, where v2 waited under a hold that the line's next labels lifted.
+**Fix.** A line is left alone only if its target has the chosen files too, or is newer than the version that is rolled back. Our first fix spared held targets. It passed our test and failed the finder's script, where v2 waited under a hold that the line's next labels lifted. A second model then showed the same on a line that had v3 only in shadow, which the command spared first. Such a line is now moved too, if it already serves the chosen files.
 
 **Test.** `TestRollbackToOffersNoVersionThatItPassesOver` failed before. `TestRollbackToKeepsTheOfferOfANewerVersion` guards the exception.
 

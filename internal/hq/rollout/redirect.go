@@ -77,6 +77,9 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	for l := range d.Fleet.Lines(fleet.Everything) {
 		line := l.ID
 		good := d.Fallbacks(model.On(line))
+		serves := hasFiles(plan.Releases(good).BeforeReturn())
+		// Left alone, such a line would go on to a version that it has missed, and that the command passes over.
+		wouldLeave := serves && !hasFiles(d.Target(model.On(line))) && !d.outranked(line, from)
 		switch later, _ := d.Occupant(model.On(line)); {
 		case !leaving[line] && !stuck(line):
 		case d.HasNamesake(line.Plant(), to):
@@ -95,9 +98,9 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			moved[line] = true
 		case d.Headless(model.On(line)):
 			moved[line], interim[line] = true, d.Releases(model.On(line)).Target().Version
-		case inShadow(line) && !stuck(line):
+		case inShadow(line) && !stuck(line) && !wouldLeave:
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
-		case d.SameFiles(plan.Releases(good).BeforeReturn().Version, to) && (hasFiles(d.Target(model.On(line))) || d.outranked(line, from)):
+		case serves && !wouldLeave:
 			whyNot[line] = "those are the same files"
 		case d.heldAbove(line, from) != "" && d.servesAtOnce(model.On(line)) == to:
 			// It falls back by itself, and a new release would bury the held one.

@@ -40,11 +40,12 @@ func TestRollbackToOffersNoVersionThatItPassesOver(t *testing.T) {
 	track := fleet.TrackID{Line: "p1/l1"}
 	missed := commit(t, shipWithout(t, founded(t, grid(1, 1)), "v2", "p1/l1"), publish("v3"), start(t, "{version: v3, waves: [{on: '*'}]}"))
 	promoted := commit(t, missed, judgement(missed, "v3", gate.Advance))
+	shadowed := commit(t, missed, Cancel{"v3"}, start(t, "{version: v3, waves: [{on: '*', shadow: true}, {on: '*'}]}"))
 	held := shipWithout(t, founded(t, grid(1, 1)), "v2")
 	held = shipWithout(t, commit(t, held, HoldFleet{Release: held.Rollouts["v2"].Release, Ground: plan.GroundSurge, Seq: held.Seq}), "v3")
 	for when, s := range map[string]*State{
 		"in the rollout": missed, "after the promotion": promoted, "after a plain rollback": commit(t, promoted, Rollback{Version: "v3"}),
-		"under a hold that labels may end": held,
+		"under a hold that labels may end": held, "in shadow": shadowed,
 	} {
 		for try := range 2 {
 			s = commit(t, s, Rollback{Version: "v3", To: "v1"})
