@@ -385,7 +385,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [One node in maintenance makes HQ refuse the default waves](bugs/maintenance-refuses-the-default-waves.md) | fixed |
 | [Opposite corrections of one part were both saved if only one had a time](bugs/opposite-corrections-are-both-saved.md) | fixed |
 | [Status omitted a hold while its line made another product](bugs/status-omits-a-resting-hold.md) | fixed |
-| [Starting a file again put its version in service on a line where it was held](bugs/second-rollout-passes-over-a-wait-for-labels.md) | fixed |
+| [Starting a file again put its version in service on a line where it was held](bugs/second-rollout-passes-over-a-wait-for-labels.md) | narrowed: status lists the first wait too |
 | [An agent's second question announced a corrected product again](bugs/second-question-announces-again.md) | fixed |
 | [The PyTorch runner's own sample failed a sound model's load](bugs/runners-own-sample-fails-a-load.md) | narrowed: a model that also has a scratch buffer |
 | [Two MQTT announcements in a row reached the nodes in either order](bugs/announcements-in-a-row-swap-places.md) | narrowed: a burst of over nine, a call that is 250 ms late, or [a cut](../docs/known-issues.md#lines) |

@@ -6,6 +6,8 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestARolloutThatWaitsForItsProductOutlivesTheLinesOfAWave(t *testing.T) {
@@ -120,17 +122,34 @@ func TestACancellationDoesNotHideThatAVersionOvertookTheRollout(t *testing.T) {
 	}
 }
 
-func TestASecondRolloutMakesNoCanaryOfALineThatOwesItsLabels(t *testing.T) {
-	const waves = "version: v2\nwaves: [{on: p1/l1}, {on: '*'}]"
-	s := pass(t, commit(t, founded(t, grid(1, 3)), start(t, waves), Skip{"v2", "p1/l3"}), "v2")
+const canaryThenAll = "version: v2\nwaves: [{on: p1/l1}, {on: '*'}]"
+
+// owingLabels has v2 promoted, while p1/l2 waits for its labels and p1/l3 is skipped.
+func owingLabels(t *testing.T) *State {
+	t.Helper()
+	s := pass(t, commit(t, founded(t, grid(1, 3)), start(t, canaryThenAll), Skip{"v2", "p1/l3"}), "v2")
 	last := judgement(s, "v2", gate.Advance)
 	delete(last.Taken, "p1/l2")
-	s = commit(t, s, last)
+	return commit(t, s, last)
+}
+
+func TestStatusListsALinesWaitOnceDuringASecondRollout(t *testing.T) {
+	s := commit(t, owingLabels(t), start(t, canaryThenAll))
+	waits := without(s.Standing(), func(h plan.HoldRecord) bool { return h.Scope != "p1/l2" })
+	knownissue.Expect(t, len(waits) == 1, "the line has %d waits", len(waits))
+}
+
+func TestASecondRolloutMakesNoCanaryOfALineThatOwesItsLabels(t *testing.T) {
+	s := owingLabels(t)
 	wantServes(t, s, "v1", "p1/l2", "p1/l3")
 
-	again := commit(t, s, start(t, waves))
+	again := commit(t, s, start(t, canaryThenAll))
 	wantServes(t, again, "v1", "p1/l2", "p1/l3")
 	wantServes(t, commit(t, again, Advance{Version: "v2"}), "v2", "p1/l2", "p1/l3")
+
+	lifted := commit(t, s, Lift{Version: "v2", Scope: "p1/l2"}, start(t, canaryThenAll))
+	wantServes(t, lifted, "v2", "p1/l2")
+	wantServes(t, lifted, "v1", "p1/l3")
 
 	named := commit(t, s, start(t, "version: v2\nwaves: [{on: [p1/l2, p1/l3]}]"))
 	wantServes(t, named, "v1", "p1/l2")

@@ -294,6 +294,7 @@ func (d *draft) beyondWaiver(r *Rollout, decision gate.Decision) []fleet.LineID 
 
 // unshadowed returns the lines that a wave lets serve with no shadow before it, and whose labels could clear them. It leaves
 // out the canaries of the file's first wave, unless they still wait for their labels from an earlier rollout.
+// Wave 1 also leaves out the lines that are free to take the version already.
 func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		p, release := d.Targets[r.Version].Lines[line.ID], r.Release
@@ -301,7 +302,9 @@ func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
 		if p.First != wave || p.Live != wave || p.Split || !d.canShadow(line, release) {
 			continue
 		}
-		if wave > 1 || r.PastFirst || d.heldFiles(line.ID, r.Version) && !d.alarmOn(line.ID, r.Version) {
+		target := d.Target(d.NameOf(r.Version).On(line.ID))
+		cleared := d.SameFiles(target.Version, r.Version) && !target.Untried && !d.HeldOn(line.ID, target)
+		if wave > 1 || r.PastFirst && !cleared || d.heldFiles(line.ID, r.Version) && !d.alarmOn(line.ID, r.Version) {
 			lines = append(lines, line.ID)
 		}
 	}

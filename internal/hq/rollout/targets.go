@@ -184,7 +184,7 @@ func (s *State) GateWaves(r *Rollout, t *Targets) []gate.Wave {
 		case len(without(strata, noLabels)) > 0:
 		case i > 0:
 			strata = append(strata, without(waves[i-1].Strata, noLabels)...)
-		case !r.PassedBefore:
+		default:
 			strata = strataOf(i, func(fleet.Line) bool { return true })
 		}
 		waves[i] = gate.Wave{Shadow: w.Shadow, Probe: w.Probe, Strata: strata}

@@ -368,12 +368,17 @@ func TestAWayBackWaitsForNoExcusedLineBesideARequiredOneThatNeverLeft(t *testing
 }
 
 func TestAWayBackTakesTheLabelsOfAnExcusedLineIfItsFirstWaveHasNoOthers(t *testing.T) {
-	const file = "{version: v1, gate: {min_soak: 1m}, waves: [{on: p01, require: p01/l01}]}"
-	s := rolling(t, "waves: [{on: '*'}]", "sim fault silent p01/l01", "hq excuse v2 p01/l01", "sim run 3m")
-	s.command(t, "v2 is noisy", rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("v1.yaml", []byte(file)))})
-	s.play(t, "sim heal silent", "hq excuse v1 p01/l02", "sim run 10m")
-	if r, _ := s.tracker.Rollout(s.state, "v1", s.now); r.State != api.Done {
-		t.Errorf("v1 is %s: %s", r.State, r.Reason)
+	start := func(file string) rollout.Start {
+		return rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("rollout.yaml", []byte(file)))}
+	}
+	s := rolling(t, "waves: [{on: '*'}]", "sim run 5m", "sim fault silent p01/l01")
+	s.command(t, "", rollout.Publish{Version: "v9", Model: plan.Model{Digest: plan.Digest{9}, Size: 1}})
+	s.command(t, "", start("{version: v9, gate: {min_soak: 1m}, waves: [{on: '*'}]}"))
+	s.play(t, "hq excuse v9 p01/l01", "sim run 5m")
+	s.command(t, "v9 is noisy", start("{version: v2, gate: {min_soak: 1m}, waves: [{on: p01, require: p01/l01}]}"))
+	s.play(t, "sim heal silent", "hq excuse v2 p01/l02", "sim run 10m")
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); r.State != api.Done {
+		t.Errorf("v2 is %s: %s", r.State, r.Reason)
 	}
 }
 
