@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
+	"kestrel/internal/platform/knownissue"
 )
 
 func unsigned(d plan.Decision) (plan.Order, error) { return plan.NewOrder(d), nil }
@@ -183,4 +184,27 @@ func TestARollbackDoesNotDecideTheOrdersForOtherNamesAgain(t *testing.T) {
 	if alone, beside := allocations(nil), allocations(others); beside > 2*alone {
 		t.Errorf("%v allocations beside 100 orders for another name, and %v without them", beside, alone)
 	}
+}
+
+func TestARollbackDoesNotDecideTheOrdersForItsOwnNameAgain(t *testing.T) {
+	s := release(t, founded(t, grid(1, 1)), "v2", gate.Evidence{})
+	var others plan.Orders
+	for i := range byte(250) {
+		v := plan.Version(fmt.Sprint("unused", i))
+		s = commit(t, s, Publish{Version: v, Model: plan.Model{Digest: plan.Digest{1, i, 1}}})
+		d, issued := s.anticipate(request(Rollback{Version: v}), nil)
+		if !issued {
+			t.Fatalf("no order is issued for %s", v)
+		}
+		others = append(others, plan.NewOrder(d))
+	}
+	allocations := func(standing plan.Orders) float64 {
+		return testing.AllocsPerRun(1, func() {
+			if _, issued := s.anticipate(request(Rollback{Version: "v2"}), standing); !issued {
+				t.Fatal("no order is issued")
+			}
+		})
+	}
+	alone, beside := allocations(nil), allocations(others)
+	knownissue.Expect(t, beside <= 2*alone, "%v allocations beside 250 orders for the same name, and %v without them", beside, alone)
 }
