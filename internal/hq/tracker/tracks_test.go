@@ -327,3 +327,29 @@ func TestAProductThatRunsOnlyOutsideTheWindowGetsItsVersion(t *testing.T) {
 	}
 	knownissue.Expect(t, len(h.word.StartsOn["a2"]) > 0, "by night the line gets the word on %v", h.word.StartsOn)
 }
+
+func TestALineOfAnotherModelVoidsNoRollbackOfACutOffPlant(t *testing.T) {
+	endsNewName := func(second fleet.ModelName) bool {
+		h := newWorks(t)
+		file := strings.Replace(worksFile, "models: [c]}", "models: [c]}, {id: l02, nodes: 2, models: ["+string(second)+"]}", 1)
+		h.do(rollout.ApplyFleet{File: h.file(file), Initials: []plan.Version{plan.Version(second + "1")}})
+		h.do(rollout.Rollback{Version: "c1", WithoutFallback: true})
+		h.do(rollout.Republish{From: "c1", Version: "c1b"})
+		h.do(rollout.Rollback{Version: "c1", To: "c1b"})
+		h.runs("p01/l01", "a1", "b1", "c1b")
+		h.runs("p01/l02", "a1", "b1", "c1b")
+		for end := h.now + stragglerPatience; h.now <= end; {
+			h.report()
+		}
+		if len(h.s.Withdrawn["c1"].Confirmed) == 0 {
+			t.Fatal("p01 has not confirmed HQ's rollback")
+		}
+		h.do(rollout.Heard{Plant: "p02", Local: plan.Local{Kind: plan.OperatorRollback, Version: "c1"}})
+		return h.s.WithdrawnIn("p02", "c1b")
+	}
+	if !endsNewName("c") {
+		t.Fatal("c1b stays although both lines of p02 have run c1")
+	}
+	ended := endsNewName("a")
+	knownissue.Expect(t, ended, "c1b has ended in a plant that lacked HQ's rollback: %t", ended)
+}
