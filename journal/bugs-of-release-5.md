@@ -244,7 +244,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A clone's last report condemned the machine that replaced it](bugs/clones-last-report-condemns-its-successor.md) | fixed |
 | [A crash took back an alarm that had been announced](bugs/alarm-is-announced-before-it-is-saved.md) | narrowed: both agents crash on failed disks before a node has it (a limit) |
 | [A dead agent kept a wiped plant from getting any plan](bugs/a-dead-agent-kept-a-plant-stopped.md) | fixed |
-| [A hundred rollbacks at once stopped lines](bugs/hundred-rollbacks-stop-lines.md) | narrowed: [a larger lab on three cores](../docs/known-issues.md#without-a-test) |
+| [A hundred rollbacks at once stopped lines](bugs/hundred-rollbacks-stop-lines.md) | narrowed: [250 at once, or a larger lab, on three cores](../docs/known-issues.md#hq) |
 | [A label file whose every row had a cell too many was read shifted](bugs/every-row-is-shifted.md) | fixed |
 | [A calibrated PyTorch model could learn through a view unnoticed](bugs/model-learns-through-a-view.md) | fixed |
 | [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | fixed |
@@ -469,7 +469,8 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A diverged plant's plan changed the other plans within one epoch](bugs/diverged-plan-changes-plans-within-an-epoch.md) | fixed |
 | [`TestRandomCommands` could fail on sound plans](bugs/random-commands-flag-sound-plans.md) | fixed |
 | [An emergency after two lifts was suspected to pass with no labels, or to do nothing](bugs/emergency-after-two-lifts.md) | refuted |
-| [A cut-off plant's rollback was lost if HQ had rolled the files back and published them again](bugs/plants-late-rollback-of-a-withdrawn-name.md) | narrowed: not if the new name is a line's only version in a plant that had HQ's rollback, or is from a lost history |
+| [A cut-off plant's rollback was lost if HQ had rolled the files back and published them again](bugs/plants-late-rollback-of-a-withdrawn-name.md) | narrowed: not if the new name is a line's only version in a plant that had HQ's rollback, or is from a lost history, which are [limits](../docs/limits.md#rollbacks) |
+| [HQ guesses whether a plant had its rollback](bugs/hq-guesses-whether-a-plant-had-its-rollback.md) | open |
 | [On a line with two models, a label that counted for nothing was reported as saved](bugs/outranked-label-is-reported-as-saved.md) | fixed |
 | [In a carrier line's first laps, a challenge passed a miss if a node's clock was wrong](bugs/wrong-clock-hides-first-laps.md) | fixed |
 | [After a short cut, an agent warned that right clocks were wrong](bugs/late-shipment-looks-like-a-wrong-clock.md) | fixed |

@@ -19,6 +19,8 @@
 
 **What is left.** The larger lab has two plants, nodes of 30 slots, and about 90 promoted versions. With its 11 processes, the cameras and the 100 commands on three cores, nodes still held parts for up to 15 s, against 60 s before. The lines came back within half a minute, and no longer stayed stopped. In three runs 14 to 64 commands exited 3, the 64 beside other tests on those cores. A node used 3 to 4 s of processor time in those 30 s, so it seems to wait for cores. That was not checked on more of them. A node's step still takes time in names times orders.
 
-**Test.** `TestTheSuspensionsOfOtherNamesAreNotWeighed` and `TestARollbackDoesNotDecideTheOrdersForOtherNamesAgain` count allocations. `TestSuspendedAgreesWithItsDefinition` compares the new code with the old on 20,000 random memories.
+Another model, as a tester, rolled back 250 versions of one name at once, on three cores of a busy machine. About 240 commands exited 3 after 20 s, and a rollback of the serving version took 13 to 16 s to act. The line kept judging, while release 4 fails as many and stops it for 10 s. Four at a time, all passed in 8 s. `anticipate` still decides every standing order of the same name again for each copy of each request: 86,380 allocations beside 250 orders, against 106 alone. No fix was tried. With 250 different names, 196 commands exited 3 in one run, which was not profiled.
+
+**Test.** `TestTheSuspensionsOfOtherNamesAreNotWeighed` and `TestARollbackDoesNotDecideTheOrdersForOtherNamesAgain` count allocations. `TestSuspendedAgreesWithItsDefinition` compares the new code with the old on 20,000 random memories. `TestARollbackDoesNotDecideTheOrdersForItsOwnNameAgain` counts allocations for one name, and is expected to fail.
 
 **Cost.** None.

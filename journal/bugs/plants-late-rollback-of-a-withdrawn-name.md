@@ -8,10 +8,13 @@
 
 **Fix.** It does, for the first rollback of those files that HQ hears from the plant. That goes for a proven loss too, which here stays in its plant and pauses the rollout, since a person has overruled the fleet's rollback.
 
-Two cases stay as they were. If the plant had confirmed HQ's rollback, and a line there has only the new name, the plant has asked for no `--without-fallback`. So the new name stays, and the history says so. It also stays if HQ knows it only from a lost history, which may have heard the rollback first.
-
 **Test.** `TestAPlantsLateRollbackEndsTheFilesThatHQHadRolledBackAndPublishedAgain` and `TestAnOvertakenRollbackInAPlantTakesNoLinesLastVersion` failed before. The tester's script passes.
 
 **A changed test.** The model in `TestNoOrderOfEventsBringsWithdrawnFilesBack` let a name outlive every rollback of a name that was known to be withdrawn, and so demanded this bug. It now lets it outlive only those that HQ knew, and fails without the fix.
 
 **Cost.** A plant that only obeyed HQ's call needs one more name, if HQ hears of that after the files were published again. So does one that is first told to roll back the old name after that: only HQ's history names the new one, and not the plant's answer.
+
+## Limits that stand
+
+- If the plant already had HQ's rollback, and a line there has only the new name, that name stays, and the history says so. The agent has taken the order for one that changes nothing, and has asked for no `--without-fallback`. Ending the name would break the promise that a last version goes only with that flag. HQ [guesses whether the plant had it](hq-guesses-whether-a-plant-had-its-rollback.md), which is a known issue.
+- The new name also stays if HQ knows it only from a lost history. That history may have heard the rollback first, and then a person has overruled it with `publish --from`. The order of the two was lost with it, so either choice undoes a person's decision in one of the cases.
