@@ -64,15 +64,29 @@ class Ends(torch.nn.Module):
 class Background(torch.nn.Module):
     """Follows the inputs that are near its level, which no sample is."""
 
-    def __init__(self, hidden: bool) -> None:
+    def __init__(self) -> None:
         super().__init__()
-        self.hidden = hidden
         self.level = torch.nn.Buffer(torch.full((2,), 100.0))
 
     def forward(self, x: torch.Tensor) -> torch.Tensor:
         score = (x - self.level).abs()
-        level = torch.atleast_1d(self.level) if self.hidden else self.level
-        level.copy_(torch.where(score < 5, x, self.level))
+        self.level.copy_(torch.where(score < 5, x, self.level))
+        return score
+
+
+class Flags(torch.nn.Module):
+    """Has buffers of one byte. It reads one, and only writes to the others."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.enabled = torch.nn.Buffer(torch.tensor(True))
+        self.good = torch.nn.Buffer(torch.tensor(True))
+        self.bad = torch.nn.Buffer(torch.tensor(False))
+
+    def forward(self, x: torch.Tensor) -> torch.Tensor:
+        score = x * self.enabled
+        self.good.copy_(x.amax() < 2)
+        self.bad.copy_(x.amax() >= 2)
         return score
 
 
@@ -164,8 +178,8 @@ for name, layers in {
     "calibrated": Highest(),
     "views": Ends(),
     "debug": Debug(),
-    "background": Background(hidden=False),
-    "background-hidden": Background(hidden=True),
+    "background": Background(),
+    "flags": Flags(),
     "column": Column(),
     "scratch": Scratch(remembers=False),
     "remembers": Scratch(remembers=True),

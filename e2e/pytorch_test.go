@@ -88,6 +88,7 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 		{"calibrated-eval", 2, "", "changes the model's highest", false}, {"scratch-lookup-eval", 2, "", "", false},
 		{"views-eval", 2, "", "changes the model's ends", false}, {"debug-eval", 2, "", "", false}, {"camera-long", 2, "", "", false},
 		{"learns-half", 2, "", "changes the model's total", false}, {"learns-into-slices-eval", 2, "", "changes the model's 0.total", false},
+		{"background-eval", 2, "", "changes the model's level", false},
 	} {
 		datatype := "FP32"
 		if strings.HasSuffix(c.file, "-half") {
@@ -112,21 +113,22 @@ func TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot(t *testi
 	}
 }
 
-func TestAPyTorchModelThatLearnsOnlyFromNormalPartsJudgesEachAsExported(t *testing.T) {
-	export := tensorExports(t)
-	for _, file := range []string{"background-eval.pt2", "background-hidden-eval.pt2"} {
-		model := onnxLoad(t, export(file, 2, ""))
-		for _, level := range []float32{104, 108} {
-			pixels, err := bin.Append(nil, bin.LittleEndian, []float32{level, level})
-			must(t, err)
-			frame := runtime.NewFrame(oip.Tensor{Name: "x", Datatype: "FP32", Shape: []int64{2}, Data: pixels})
-			got, err := model.Judge(t.Context(), "A", frame)
-			frame.Close()
-			if err != nil || float32(got.Score) != level-100 {
-				t.Errorf("%s scores the level %v with %v (%v)", file, level, got.Score, err)
-			}
+func TestAPyTorchModelsBuffersOfOneByteShareNoMemory(t *testing.T) {
+	model := onnxLoad(t, tensorExports(t)("flags-eval.pt2", 2, ""))
+	for _, level := range []float32{1, 3, 3, 1} {
+		pixels, err := bin.Append(nil, bin.LittleEndian, []float32{level, level})
+		must(t, err)
+		frame := runtime.NewFrame(oip.Tensor{Name: "x", Datatype: "FP32", Shape: []int64{2}, Data: pixels})
+		got, err := model.Judge(t.Context(), "A", frame)
+		frame.Close()
+		if err != nil || float32(got.Score) != level {
+			t.Errorf("the level %v scores %v (%v)", level, got.Score, err)
 		}
 	}
+}
+
+func TestThePyTorchRunnerObjectsToAModelThatLearnsOnlyFromSomeParts(t *testing.T) {
+	checkPyTorchRunner(t, "pytorch_learning.py")
 }
 
 func TestThePyTorchRunnerTellsTrainingModeFromEvalMode(t *testing.T) {

@@ -6,8 +6,10 @@
 
 **Cause.** The runner objects only if its two samples change the state. No set of samples moves every model.
 
-**Fix.** After each part, also a failed one, the runner puts back every buffer that the model writes to and that its outputs depend on. So nothing is left to learn from, whatever triggers the update. The graph names those buffers, and PyTorch's count of writes names those that are reached through a view which no schema admits, as from `atleast_1d`. An objection by the graph alone would also hit observers that are switched off.
+**Fix.** The runner also takes the graph's word at the load. It objects if the outputs depend on a buffer of which some value is read before it is filled, and is written with something that depends on the input. PyTorch's count of writes must confirm the write, since `contiguous` and its like may give a copy. Observers of quantization are left to the samples, which move any that is on.
 
-**Test.** `TestAPyTorchModelThatLearnsOnlyFromNormalPartsJudgesEachAsExported`.
+**A fix that failed.** The runner put the buffers back after each part, and told nobody. A model that takes its first part as its golden sample then compared each part with itself, and passed 20 of 20 defects unmarked. A third model found that. The runner no longer changes what a model does.
 
-**Cost.** Each part compares those buffers with their copies, and restores any that differ. Most models have none. A model that is meant to adapt no longer does, and gets no objection unless the samples move it.
+**Test.** `TestThePyTorchRunnerObjectsToAModelThatLearnsOnlyFromSomeParts`, and a case of `TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot`.
+
+**Cost.** Some sound models get the objection: one whose learning is switched off by a flag of its own, an embedding with `max_norm`, and a decomposed export that computes in place on a padded scratch buffer. So does a tally that no output reads, if it shares a block under `no_grad` with the outputs. Of the views that no schema admits, the runner knows `type_as` and `atleast_1d` to `atleast_3d`. A write through another is found only if a sample changes the buffer.
