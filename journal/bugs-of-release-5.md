@@ -481,4 +481,4 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [If a boot's first shipment is held up, an agent warns that a right clock is wrong](bugs/late-first-shipment-looks-like-a-wrong-clock.md) | open |
 | [On a line with two models, a second look that counts for nothing is reported as saved](bugs/second-look-at-the-whole-part-counts-for-nothing.md) | open |
 | [On an idle line, an agent that was off called a failed challenge `ok`](bugs/idle-line-loses-its-alarm.md) | narrowed: if the only running agent dies within 3 s of the alarm |
-| [A line's one threshold turned on a class that its plant had turned off](bugs/lines-threshold-undoes-a-plants-never.md) | fixed |
+| [A line's one threshold turned on a class that its plant had turned off](bugs/lines-threshold-undoes-a-plants-never.md) | open |

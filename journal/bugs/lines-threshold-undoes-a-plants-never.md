@@ -6,8 +6,6 @@
 
 **Cause.** One number spares only the classes that the model itself turns off.
 
-**Fix.** Publishing refuses such a file, as it does the opposite case. Reading the line's override against the plant's would pass parts that a published version rejects, and two nodes of a line would disagree during an upgrade.
+**A fix that was undone.** Publishing refused such a file, as it does the opposite case. A model that tried to break that found that no published version with such a file could then be tuned, or be published again after HQ had lost it. The old bug only rejects more parts, so the fix was undone. Reading the line's override against the plant's would pass parts that a published version rejects, and two nodes of a line would disagree during an upgrade.
 
-**Test.** Two new cases of `TestPublishingRefusesThresholdsThatWouldPassDefects` failed first.
-
-**Cost.** Such a file must name the class in the line's override. A published version keeps its thresholds.
+**Test.** `TestALinesOneThresholdIsNotPublishedOverAClassThatItsPlantTurnedOff` is expected to fail.

@@ -39,10 +39,6 @@ func (s *childSpec) checkThresholds() error {
 				return line.at.Errorf(`%s turns the class %q on, and one threshold for all on %s leaves it out; give it its own here, as {%[2]q: 0.5, "*": 0.5}`,
 					plant, o.classes[class], line.scope)
 			}
-			if threshold == never && line.changes[class] < never && !slices.Contains(line.named, o.classes[class]) {
-				return line.at.Errorf(`%s turns the class %q off, and one threshold for all on %s turns it on again; name it here, as {%[2]q: "never", "*": 0.5} or with a number`,
-					plant, o.classes[class], line.scope)
-			}
 		}
 	}
 	return nil

@@ -28,8 +28,7 @@ type thresholdOverride struct {
 	scope fleet.Scope
 	// changes has NaN for a class that it leaves alone.
 	changes thresholds
-	// named has its keys. forOthers says that it has one number for all the classes that it does not name.
-	named     []string
+	// forOthers says that it has one number for all the classes that it does not name.
 	forOthers bool
 	at        yamlfile.Position
 }
@@ -125,12 +124,7 @@ func (o *output) readOverrides(v yamlfile.Value) (overrides []thresholdOverride)
 		seen[scope] = true
 		given := f[o.thresholdField()].Required()
 		override := thresholdOverride{scope: scope, changes: o.readThresholds(given, o.thresholds), at: item.Position()}
-		if !given.IsScalar() {
-			for _, e := range given.Entries() {
-				override.named = append(override.named, e.Key)
-			}
-		}
-		override.forOthers = given.IsScalar() || slices.Contains(override.named, otherClasses)
+		override.forOthers = given.IsScalar() || slices.ContainsFunc(given.Entries(), func(e yamlfile.Entry) bool { return e.Key == otherClasses })
 		overrides = append(overrides, override)
 	}
 	return overrides
