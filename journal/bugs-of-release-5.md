@@ -374,6 +374,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [Every verdict of a line's slower camera was marked](bugs/slower-camera-is-marked-for-ever.md) | fixed |
 | [Good parts whose ids began with # were dropped](bugs/hash-ids-with-empty-results.md) | fixed |
 | [HQ called a proven loss on master images a doubt](bugs/proven-loss-is-called-a-doubt.md) | fixed |
+| [HQ called a published version's files lost if they failed a newer check](bugs/new-checks-lose-published-files.md) | fixed |
 | [HQ certified a spare whose join token or agent was revoked](bugs/spare-outlives-its-token-or-agent.md) | fixed |
 | [HQ deleted the version that a line served under three holds](bugs/version-under-three-holds-is-deleted.md) | fixed |
 | [`hq init` overwrote a cluster's keys](bugs/init-overwrote-the-keys.md) | fixed |

@@ -126,3 +126,7 @@ With first parts that both versions reject, the old test failed with the same me
 
 The test now waits until `plant find` shows a disagreement on top of the queue, and then asks all that it asked before.
 `TestControlRoomLetsAQualityEngineerLabelAndFindParts` took the same for granted of the queue's second part, and waits in the same way. We have not seen it fail for that.
+
+## The corrected checks of the random commands
+
+A model that had not written them found the corrections right. The old and new checks caught the same four of its five mutants. It read one looseness, which is left: a deleted version that a line could once spare also passes later as that line's candidate.

@@ -52,6 +52,15 @@ type cluster struct {
 	mayEndWith error
 	token      string
 	admin      *hqclient.Client
+	// stricter makes the replicas refuse every model, as a later release may some.
+	stricter atomic.Bool
+}
+
+func (c *cluster) checkModel(files *modelstore.Upload) (api.ModelNeeds, error) {
+	if c.stricter.Load() {
+		return api.ModelNeeds{}, errors.New("it fails a new check")
+	}
+	return needWeights(files)
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -100,7 +109,7 @@ func (c *cluster) start(numbers ...int) {
 		done := make(chan error, 1)
 		s := must(open(cfg))
 		c.servers[n] = s
-		go func() { done <- s.serve(ctx, cfg, needWeights, listener) }()
+		go func() { done <- s.serve(ctx, cfg, c.checkModel, listener) }()
 		c.stops[n-1] = sync.OnceFunc(func() {
 			c.fronts[n-1].pointAt("")
 			cancel()

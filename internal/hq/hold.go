@@ -68,6 +68,12 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, in holdRequest) (hol
 		return holding{Trouble: "its copy has another index or size"}, nil
 	}
 	needs, err := s.shelf.check(model)
+	// A later release may refuse what an earlier one has published. Those files are not lost, and nodes check them at each load.
+	for _, published := range s.machine.state().Models {
+		if errors.Is(err, modelstore.ErrBadModel) && published.Digest == model.Digest {
+			needs, err = published.Needs, nil
+		}
+	}
 	if err != nil {
 		return holding{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
 	}

@@ -247,6 +247,18 @@ func TestPublishingAgainMendsFilesThatAreDamagedOnEveryReplica(t *testing.T) {
 	}
 }
 
+func TestFilesThatFailALaterReleasesChecksAreNotLost(t *testing.T) {
+	c, ctx := newFleet(t), t.Context()
+	must(c.admin.Rollback(ctx, "v2", "", api.Options{}))
+	c.stricter.Store(true)
+	if _, err := c.admin.Republish(ctx, "v2", "v2b", api.Options{Reason: "a false alarm"}); err != nil {
+		t.Error(err)
+	}
+	if _, err := c.admin.PublishAs(ctx, "v3", c.model("v3"), api.PublishRequest{}, nil); err == nil {
+		t.Error("new files pass the check too")
+	}
+}
+
 func TestARollbackNamesTheSameWeightsInVersionsOfAnEarlierRelease(t *testing.T) {
 	state := rollout.New("test", plan.Digest{1})
 	do := func(c rollout.Command) (result api.Result) {

@@ -68,13 +68,16 @@ func TestAPlanThatIsSetAsideIsTakenWhileTheEpochOutrunsTheLink(t *testing.T) {
 		p.Epoch, p.Tokens = epoch, append(p.Tokens, plan.Token{Name: token})
 		return p
 	}
+	restored := at(90, "ann")
+	restored.Run = 2
 	for name, c := range map[string]struct {
 		meanwhile, atHQ *plan.Plan
 		want            plan.Epoch
 	}{
-		"HQ has the token still":          {at(3, "ann"), at(4, "ann"), 3},
-		"HQ has taken it back":            {at(3, "ann"), at(4, "eve"), 1},
-		"it came after the question left": {at(3, "eve"), at(4, "eve"), 1},
+		"HQ has the token still":           {at(3, "ann"), at(4, "ann"), 3},
+		"HQ has lost it, and made it anew": {at(3, "ann"), restored, 1},
+		"HQ has taken it back":             {at(3, "ann"), at(4, "eve"), 1},
+		"it came after the question left":  {at(3, "eve"), at(4, "eve"), 1},
 	} {
 		a := New(0, 1, 2, 1, Memory{})
 		a.Offer(0, firstPlan(), &plan.Signed{})

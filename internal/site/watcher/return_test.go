@@ -66,9 +66,9 @@ func TestAnAgentThatWasOffKnowsTheAlarmsOnlyOnceItReportsThoseOfTheNodes(t *test
 
 func TestAnAgentThatWasOffWaitsForNoLineThatIsOff(t *testing.T) {
 	w := returned(t)
-	w.started = time.Now().Add(-time.Minute)
+	w.started = time.Now().Add(-15 * time.Second)
 	if !w.KnowsAlarms() {
-		t.Error("it still waits after a minute")
+		t.Error("it still waits after 15 s")
 	}
 }
 

@@ -56,6 +56,8 @@ type Watcher struct {
 	fedUntil map[fleet.LineID]time.Duration
 	// informed says that the agent has had watches from another agent, or has no other.
 	informed bool
+	// patience is how long it waits for lines that may be off, if no other agent informs it.
+	patience time.Duration
 	// knowsAlarms stays true once KnowsAlarms has been.
 	knowsAlarms bool
 }
@@ -77,7 +79,12 @@ func Open(o Options) (*Watcher, error) {
 	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}, fedUntil: map[fleet.LineID]time.Duration{}}
 	w.saveNow = make(chan struct{}, 1)
 	w.informed = len(o.Peers) == 0
-	return w, w.load()
+	err := w.load()
+	// An agent that knows most alarms from its disk must be back on MQTT before a PLC calls its lines unknown, after 30 s.
+	if w.patience = 3 * linewatch.CountEvery; len(w.tracks) == 0 {
+		w.patience = linewatch.IdleEvery + 2*linewatch.CountEvery
+	}
+	return w, err
 }
 
 // KnowsAlarms reports whether a lack of alarms says anything yet. The disk lacks those that began while the agent was off,
@@ -89,7 +96,7 @@ func (w *Watcher) KnowsAlarms() bool {
 		return true
 	}
 	allFed := w.plan != nil && !slices.ContainsFunc(w.plan.Lines, func(l plan.Line) bool { return w.fedUntil[l.ID] == 0 })
-	if !w.informed && !allFed && time.Since(w.started) <= linewatch.IdleEvery+2*linewatch.CountEvery {
+	if !w.informed && !allFed && time.Since(w.started) <= w.patience {
 		return false
 	}
 	for _, t := range w.tracks {
