@@ -473,6 +473,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [An emergency after two lifts was suspected to pass with no labels, or to do nothing](bugs/emergency-after-two-lifts.md) | refuted |
 | [A cut-off plant's rollback was lost if HQ had rolled the files back and published them again](bugs/plants-late-rollback-of-a-withdrawn-name.md) | narrowed: not if the new name is a line's only version in a plant that had HQ's rollback, or is from a lost history, which are [limits](../docs/limits.md#rollbacks) |
 | [HQ guesses whether a plant had its rollback](bugs/hq-guesses-whether-a-plant-had-its-rollback.md) | open |
+| [When a link heals, files that the plant has rolled back give unmarked verdicts](bugs/heal-serves-files-that-the-plant-rolled-back.md) | open |
 | [On a line with two models, a label that counted for nothing was reported as saved](bugs/outranked-label-is-reported-as-saved.md) | fixed |
 | [In a carrier line's first laps, a challenge passed a miss if a node's clock was wrong](bugs/wrong-clock-hides-first-laps.md) | fixed |
 | [After a short cut, an agent warned that right clocks were wrong](bugs/late-shipment-looks-like-a-wrong-clock.md) | fixed |
@@ -481,5 +482,6 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [`plant restore` puts a newer correction in dispute, and a newer mapping out of use](bugs/restore-disputes-newer-edits.md) | open |
 | [If a boot's first shipment is held up, an agent warns that a right clock is wrong](bugs/late-first-shipment-looks-like-a-wrong-clock.md) | open |
 | [On a line with two models, a second look that counts for nothing is reported as saved](bugs/second-look-at-the-whole-part-counts-for-nothing.md) | open |
-| [On an idle line, an agent that was off called a failed challenge `ok`](bugs/idle-line-loses-its-alarm.md) | narrowed: if the only running agent dies within 3 s of the alarm |
+| [On an idle line, an agent that was off called a failed challenge `ok`](bugs/idle-line-loses-its-alarm.md) | narrowed: if the only running agent dies within 3 s of the alarm, or at any time beside release 4 |
+| [A line that is off loses its alarm when another agent takes over](bugs/stopped-line-loses-its-alarm.md) | open |
 | [A line's one threshold turned on a class that its plant had turned off](bugs/lines-threshold-undoes-a-plants-never.md) | open |

@@ -16,5 +16,5 @@
 
 ## Limits that stand
 
-- If the plant already had HQ's rollback, and a line there has only the new name, that name stays, and the history says so. The agent has taken the order for one that changes nothing, and has asked for no `--without-fallback`. Ending the name would break the promise that a last version goes only with that flag. HQ [guesses whether the plant had it](hq-guesses-whether-a-plant-had-its-rollback.md), which is a known issue.
+- If the plant already had HQ's rollback, and a line there has only the new name, that name stays, which plain `kestrel history` does not show. The agent has taken the order for one that changes nothing, and has asked for no `--without-fallback`. Ending the name would break the promise that a last version goes only with that flag. HQ [guesses whether the plant had it](hq-guesses-whether-a-plant-had-its-rollback.md), which is a known issue.
 - The new name also stays if HQ knows it only from a lost history. That history may have heard the rollback first, and then a person has overruled it with `publish --from`. The order of the two was lost with it, so either choice undoes a person's decision in one of the cases.

@@ -89,8 +89,9 @@ func (s *runSearch) checkIsLastRun(ctx context.Context, check *linewatch.Check, 
 			"wait that long, and run it once more, with two parts that the challenge does not name, one after the other", check.Part, len(views), viewsWithin)
 	}
 	if !slices.ContainsFunc(views[:min(usual, len(views))], func(o part.Other) bool { return o.Reject }) {
-		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s where the line's parts have %d, and the last is a pass: wait that long, and run it once more while the line makes other parts",
-			check.Part, len(views), viewsWithin, usual)
+		return rpc.Errorf(http.StatusBadRequest, "%.80q has %d verdicts within %s where the line's parts have %d, and the last is a pass: wait that long, and run it once more while the line makes other parts. "+
+			"On an idle line, run it with two parts that the challenge does not name, one after the other, and after a tray of parts first wait %.0f minutes",
+			check.Part, len(views), viewsWithin, usual, sampleSpan.Minutes())
 	}
 	return nil
 }
