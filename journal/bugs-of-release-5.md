@@ -4,12 +4,12 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 
 | State | Means | Rank 1 | Rank 2 | Rank 3 | Found since | All |
 |---|---|---|---|---|---|---|
-| fixed | The entry admits no case that is left, once all machines run this release | 68 | 25 | 46 | 193 | 332 |
-| narrowed | The fault can still show in the case that the row names | 14 | 7 | 8 | 17 | 46 |
-| refuted | It is no bug of this release | 1 | 1 | 1 | 0 | 3 |
+| fixed | The entry admits no case that is left, once all machines run this release | 68 | 25 | 46 | 207 | 346 |
+| narrowed | The fault can still show in the case that the row names | 14 | 7 | 8 | 24 | 53 |
+| refuted | It is no bug of this release | 1 | 1 | 1 | 1 | 4 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
-| open | It is not fixed | 0 | 1 | 6 | 12 | 19 |
-| All | | 83 | 34 | 62 | 223 | 402 |
+| open | It is not fixed | 0 | 1 | 6 | 14 | 21 |
+| All | | 83 | 34 | 62 | 247 | 426 |
 
 Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest.
 
