@@ -12,6 +12,7 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/node/runtime"
+	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -129,6 +130,12 @@ func TestAPyTorchModelsBuffersOfOneByteShareNoMemory(t *testing.T) {
 
 func TestThePyTorchRunnerObjectsToAModelThatLearnsOnlyFromSomeParts(t *testing.T) {
 	checkPyTorchRunner(t, "pytorch_learning.py")
+}
+
+func TestThePyTorchRunnerObjectsToAModelThatLearnsThroughAnyView(t *testing.T) {
+	objection, err := exec.Command(needsPyTorch(t), "pytorch_hidden_view.py", "../examples/pytorch/kestrel-pytorch").Output()
+	must(t, err)
+	knownissue.Expect(t, len(objection) > 0, "the objection is %q", objection)
 }
 
 func TestThePyTorchRunnerTellsTrainingModeFromEvalMode(t *testing.T) {

@@ -8,8 +8,8 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 | narrowed | The fault can still show in the case that the row names | 14 | 7 | 8 | 24 | 53 |
 | refuted | It is no bug of this release | 1 | 1 | 1 | 1 | 4 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
-| open | It is not fixed | 0 | 1 | 6 | 14 | 21 |
-| All | | 83 | 34 | 62 | 247 | 426 |
+| open | It is not fixed | 0 | 1 | 6 | 15 | 22 |
+| All | | 83 | 34 | 62 | 248 | 427 |
 
 Rank 1 is lost data, a wrong answer or wrongful access. Rank 2 is something that stops or hangs, and rank 3 is the rest.
 
@@ -389,6 +389,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [Starting a file again put its version in service on a line where it was held](bugs/second-rollout-passes-over-a-wait-for-labels.md) | narrowed: status lists the first wait too |
 | [An agent's second question announced a corrected product again](bugs/second-question-announces-again.md) | fixed |
 | [The PyTorch runner's own sample failed a sound model's load](bugs/runners-own-sample-fails-a-load.md) | narrowed: a model that also has a scratch buffer |
+| [Two agents that start together on old or empty disks call a failed line `ok`](bugs/new-agents-vouch-for-each-other.md) | open |
 | [Two MQTT announcements in a row reached the nodes in either order](bugs/announcements-in-a-row-swap-places.md) | narrowed: a burst of over nine, a call that is 250 ms late, or [a cut](../docs/known-issues.md#lines) |
 | [A PyTorch model that learns only from normal parts passed defects unmarked](bugs/model-learns-only-from-normal-parts.md) | narrowed: a write through a rare view that no schema admits |
 | [A PyTorch model's buffers of one byte shared their memory](bugs/one-byte-buffers-share-memory.md) | fixed |

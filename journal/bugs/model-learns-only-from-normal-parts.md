@@ -12,4 +12,4 @@
 
 **Test.** `TestThePyTorchRunnerObjectsToAModelThatLearnsOnlyFromSomeParts`, and a case of `TestACandidateThatWouldBeMisreadFailsItsLoadAndAGoodVersionDoesNot`.
 
-**Cost.** Some sound models get the objection: one whose learning is switched off by a flag of its own, an embedding with `max_norm`, and a decomposed export that computes in place on a padded scratch buffer. So does a tally that no output reads, if it shares a block under `no_grad` with the outputs. Of the views that no schema admits, the runner knows `type_as` and `atleast_1d` to `atleast_3d`. A write through another is found only if a sample changes the buffer.
+**Cost.** Some sound models get the objection: one whose learning is switched off by a flag of its own, an embedding with `max_norm`, and a model that computes in place on a padded scratch buffer. A tester showed the last for plain exports too, since the graph cannot prove that the border stays 0. About 50 other sound models drew no new objection. So does a tally that no output reads, if it shares a block under `no_grad` with the outputs. Of the views that no schema admits, the runner knows `type_as` and `atleast_1d` to `atleast_3d`. A write through another is found only if a sample changes the buffer. A tester showed that with `broadcast_tensors`: 20 defects passed unmarked. The undone restore had caught it, so the new test is less strict there than the one that it replaced. `TestThePyTorchRunnerObjectsToAModelThatLearnsThroughAnyView` is expected to fail. The finder's idea, not tried, is to object to any write that PyTorch counts and the graph cannot explain.

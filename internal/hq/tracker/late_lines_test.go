@@ -368,6 +368,16 @@ func TestAWayBackWaitsForNoExcusedLineBesideARequiredOneThatNeverLeft(t *testing
 }
 
 func TestAWayBackTakesTheLabelsOfAnExcusedLineIfItsFirstWaveHasNoOthers(t *testing.T) {
+	goBackBesideAnExcusedLine(t, "[{on: p01, require: p01/l01}]", "sim run 10m")
+}
+
+func TestAWayBackThatBeginsInShadowWaitsForNoExcusedLine(t *testing.T) {
+	goBackBesideAnExcusedLine(t, "[{on: p01, shadow: true, require: p01/l01}, {on: '*'}]", "sim fault idle p01/l02", "sim run 10m")
+}
+
+// goBackBesideAnExcusedLine wants v2 promoted again, where p01/l01 has never left it and p01/l02 is excused.
+func goBackBesideAnExcusedLine(t *testing.T, waves string, then ...string) {
+	t.Helper()
 	start := func(file string) rollout.Start {
 		return rollout.Start{Spec: must[rollout.Spec](t)(rollout.ParseSpec("rollout.yaml", []byte(file)))}
 	}
@@ -375,8 +385,12 @@ func TestAWayBackTakesTheLabelsOfAnExcusedLineIfItsFirstWaveHasNoOthers(t *testi
 	s.command(t, "", rollout.Publish{Version: "v9", Model: plan.Model{Digest: plan.Digest{9}, Size: 1}})
 	s.command(t, "", start("{version: v9, gate: {min_soak: 1m}, waves: [{on: '*'}]}"))
 	s.play(t, "hq excuse v9 p01/l01", "sim run 5m")
-	s.command(t, "v9 is noisy", start("{version: v2, gate: {min_soak: 1m}, waves: [{on: p01, require: p01/l01}]}"))
-	s.play(t, "sim heal silent", "hq excuse v2 p01/l02", "sim run 10m")
+	s.command(t, "v9 is noisy", start("{version: v2, gate: {min_soak: 1m}, waves: "+waves+"}"))
+	s.play(t, "sim heal silent", "hq excuse v2 p01/l02")
+	if first := s.state.GateInput(s.state.Rollouts["v2"]).Waves[0]; first.Strata[0].NoLabels != first.Shadow {
+		t.Errorf("only a wave that serves may ask for the excused line's labels, but the first is %+v", first)
+	}
+	s.play(t, then...)
 	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); r.State != api.Done {
 		t.Errorf("v2 is %s: %s", r.State, r.Reason)
 	}

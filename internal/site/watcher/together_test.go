@@ -1,0 +1,42 @@
+package watcher
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/platform/knownissue"
+)
+
+func TestAnAgentTakesNoWordOfAPeerThatKnowsNoAlarmsEither(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	asked := make(chan struct{}, 2)
+	// It answers as an agent on an empty disk does, before any node has called.
+	peer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		select {
+		case asked <- struct{}{}:
+		default:
+		}
+		_, _ = w.Write([]byte("[]"))
+	}))
+	defer peer.Close()
+	w, done := returned(t), make(chan struct{})
+	w.Client = peer.Client()
+	go func() {
+		defer close(done)
+		w.follow(ctx, strings.TrimPrefix(peer.URL, "https://"))
+	}()
+	for deadline := time.Now().Add(time.Minute); !w.KnowsAlarms() && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	stop()
+	<-done
+	if len(asked) == 0 {
+		t.Fatal("the peer was not asked")
+	}
+	knownissue.Expect(t, !w.KnowsAlarms(), "it says that no alarm stands, and has heard no node")
+}
