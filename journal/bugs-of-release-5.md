@@ -4,8 +4,8 @@ This lists the 179 bugs that were known in release 4 (commit 6044be8e), and ever
 
 | State | Means | Rank 1 | Rank 2 | Rank 3 | Found since | All |
 |---|---|---|---|---|---|---|
-| fixed | The entry admits no case that is left, once all machines run this release | 68 | 25 | 46 | 207 | 346 |
-| narrowed | The fault can still show in the case that the row names | 14 | 7 | 8 | 24 | 53 |
+| fixed | The entry admits no case that is left, once all machines run this release | 68 | 25 | 46 | 206 | 345 |
+| narrowed | The fault can still show in the case that the row names | 14 | 7 | 8 | 25 | 54 |
 | refuted | It is no bug of this release | 1 | 1 | 1 | 1 | 4 |
 | limit | The journal argues that no fix is possible | 0 | 0 | 1 | 1 | 2 |
 | open | It is not fixed | 0 | 1 | 6 | 15 | 22 |
@@ -248,7 +248,7 @@ These are all other entries that came after commit 6044be8e. Some are of release
 | [A label file whose every row had a cell too many was read shifted](bugs/every-row-is-shifted.md) | fixed |
 | [A calibrated PyTorch model could learn through a view unnoticed](bugs/model-learns-through-a-view.md) | fixed |
 | [A spare with a join token that was just made exits 1](bugs/spare-with-a-new-token-exits.md) | fixed |
-| [After `rollback --to`, a line moved to a version that the command had passed over](bugs/rollback-to-offers-what-it-passed-over.md) | fixed |
+| [After `rollback --to`, a line moved to a version that the command had passed over](bugs/rollback-to-offers-what-it-passed-over.md) | narrowed: after a plain rollback in mid-rollout |
 | [After a new token, a plant on a slow link took no plan while the epoch kept rising](bugs/busy-hq-outruns-a-slow-plant.md) | fixed |
 | [Agents that were apart still fetched half a model twice](bugs/word-of-the-other-agent-expires-between-polls.md) | fixed |
 | [A deleted version keeps a line from a stored one below it](bugs/deleted-version-hides-a-fallback.md) | open |

@@ -60,3 +60,9 @@ A further model, which had written none of the code, ran the reviewed copy on si
 | The tester's own random operators and faults, five seeds | No breach in 120,593 verdicts |
 
 The same tester found five bugs by reading, and showed each on real processes. No run of the check had shown them.
+
+## After the later fixes
+
+At c8bb566a, 127 of the 128 fault scripts passed, beside the whole test suite. Their controls were not run. The other, `former-products-model-passes-parts-unmarked`, stops in its set-up, since publishing now refuses its model.
+
+At 3b1060c2, a further model ran the check of several products on seed 60312. 27 promises held. It put P263 down to the checker, which wants exit 0 where the promise says 1. Only the rule for an excused line on a way back has changed since.

@@ -10,4 +10,6 @@
 
 **Test.** `TestRollbackToOffersNoVersionThatItPassesOver` failed before. `TestRollbackToKeepsTheOfferOfANewerVersion` guards the exception.
 
+**What is left.** If a plain rollback has ended the rollout first, `--to` moves none of its lines. The answer then says that such a line will serve v1, and it takes v2. A third model showed that, and no fix was tried. `TestRollbackToAfterAPlainOneSaysThatALineWillTakeItsMissedVersion` is expected to fail.
+
 **Cost.** Like the other lines, such a line then has the chosen version without a comparison, and status lists it as unwatched.

@@ -3,11 +3,13 @@ package rollout
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/knownissue"
 )
 
 func TestRollbackToSparesALineThatWaitsForItsOwnLabels(t *testing.T) {
@@ -54,6 +56,18 @@ func TestRollbackToOffersNoVersionThatItPassesOver(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRollbackToAfterAPlainOneSaysThatALineWillTakeItsMissedVersion(t *testing.T) {
+	missed := commit(t, shipWithout(t, founded(t, grid(1, 1)), "v2", "p1/l1"), publish("v3"))
+	s := commit(t, missed, start(t, "{version: v3, waves: [{on: '*', shadow: true}, {on: '*'}]}"), Rollback{Version: "v3"})
+	s, result, err := s.Enact(request(Rollback{Version: "v3", To: "v1"}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	target := s.Target(fleet.TrackID{Line: "p1/l1"}).Version
+	right := target == "v1" || strings.Contains(strings.Join(result.Details, " "), string(target))
+	knownissue.Expect(t, right, "the line's target is %s, and the answer says %q", target, result.Details)
 }
 
 func TestRollbackToKeepsTheOfferOfANewerVersion(t *testing.T) {

@@ -146,7 +146,7 @@ func (t *Targets) Leads(spec Spec, line fleet.LineID, wave int) bool {
 // before it, whose lines still run the candidate, so that no wave passes without evidence on recall.
 //
 // It asks no labels of a required line that stays on the version that it has. Its plant answers in its place, if the wave
-// changes another line there that is neither excused nor in maintenance, or if the first wave serves, and would have no labels otherwise.
+// changes another line there that is neither excused nor in maintenance, or if the wave serves, and would have no labels otherwise.
 func (s *State) GateWaves(r *Rollout, t *Targets) []gate.Wave {
 	f, spec, excused := &s.Fleet.Fleet, r.Spec, fleet.NewScopes(r.Excused...)
 	stays := func(line fleet.LineID) bool { return s.StaysOn(line, r.Version) }
@@ -180,11 +180,10 @@ func (s *State) GateWaves(r *Rollout, t *Targets) []gate.Wave {
 	waves := make([]gate.Wave, len(spec.Waves))
 	for i, w := range spec.Waves {
 		strata := strataOf(i, func(line fleet.Line) bool { return awaited(line, excused) })
-		switch {
-		case len(without(strata, noLabels)) > 0:
-		case i > 0:
+		if i > 0 && len(without(strata, noLabels)) == 0 {
 			strata = append(strata, without(waves[i-1].Strata, noLabels)...)
-		case !w.Shadow:
+		}
+		if !w.Shadow && len(without(strata, noLabels)) == 0 {
 			strata = strataOf(i, func(fleet.Line) bool { return true })
 		}
 		waves[i] = gate.Wave{Shadow: w.Shadow, Probe: w.Probe, Strata: strata}

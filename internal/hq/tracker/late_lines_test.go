@@ -367,8 +367,9 @@ func TestAWayBackWaitsForNoExcusedLineBesideARequiredOneThatNeverLeft(t *testing
 	}
 }
 
-func TestAWayBackTakesTheLabelsOfAnExcusedLineIfItsFirstWaveHasNoOthers(t *testing.T) {
+func TestAWayBackTakesTheLabelsOfAnExcusedLineIfAServingWaveHasNoOthers(t *testing.T) {
 	goBackBesideAnExcusedLine(t, "[{on: p01, require: p01/l01}]", "sim run 10m")
+	goBackBesideAnExcusedLine(t, "[{on: p01, shadow: true, require: p01/l01}, {on: p01, require: p01/l01}]", "sim run 10m")
 }
 
 func TestAWayBackThatBeginsInShadowWaitsForNoExcusedLine(t *testing.T) {
