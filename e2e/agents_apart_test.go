@@ -16,7 +16,7 @@ func TestOneCopyCrossesTheLinkWhileOnlyNodesReachBothAgents(t *testing.T) {
 	r.kill("p01/site")
 	r.boot("p01/site")
 	before := r.link("p01").BytesToPlant
-	r.start("v2", atOnce+heldGate)
-	r.await(func() error { return r.holds("p01", "v2") })
+	r.start("v2", atOnce+neverPassingGate)
+	r.await(func() error { return r.hasOnDisk("p01", "v2") })
 	r.crossedOnce(before, 2*slowModel)
 }

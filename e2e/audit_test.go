@@ -21,7 +21,7 @@ func TestFleetGetGivesAFileThatChangesNothing(t *testing.T) {
 func TestAReleaseHasAReportWithEachWavesEvidenceAndItsWaivers(t *testing.T) {
 	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}\n"})
 	r.run("model", "publish", r.model("v2", goodModel, smallModel), "--version", "v2", "--meta", "run=<b>4711\x1b[2J")
-	r.start("v2", "waves: [{on: [p01/l01]}, {on: ['*'], approve: true}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01/l01]}, {on: ['*'], approve: true}]\n"+neverPassingGate)
 	r.exits(2, "rollout", "report", "v2").says("has not passed")
 	r.run("rollout", "approve", "v2", "--reason", "change 815")
 	r.advance("v2")

@@ -73,13 +73,13 @@ func TestShadowWaveJudgesAModelThatGivesNoVerdict(t *testing.T) {
 	r.awaitServing("*", "v2")
 }
 
-// subtlyBad misses some of the defects that the first model finds: too few for the tripwire, and only labels can tell.
+// subtlyBad misses some of the defects that the first model finds: too few for the disagreement alarm, and only labels can tell.
 var subtlyBad = runtime.Sim{Seed: "v1", Recall: 0.68, FalseRejectRate: firstModel.FalseRejectRate}
 
 func TestReinspectMarksEveryDefectThatOnlyTheCandidateMisses(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	r.publish("v2", subtlyBad)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 	verdicts := r.awaitParts("*", 400)
 
@@ -107,7 +107,7 @@ func TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion(t *testing.T) {
 		o.Rate, o.DefectRate = 80, 0.9
 	}})
 	r.publish("v2", runtime.Sim{Recall: 0.05})
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.promoteDespiteHolds("v2", "p01/l01", "p02/l01")
 	r.cut("p01")
 
@@ -146,7 +146,7 @@ func TestCutOffPlantRollsBackByItsOwnCountsAfterPromotion(t *testing.T) {
 func TestTraceAfterARollbackMatchesTheCamerasRecord(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	r.publish("v2", subtlyBad)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 	r.awaitParts("*", 200)
 	r.rollBackAndWait("v2")

@@ -93,7 +93,7 @@ func (p *product) run() (stop func()) {
 	p.r.t.Helper()
 	_, err := p.judge()
 	must(p.r.t, err)
-	// A node that has yet to hear of a mate's part would give the name's slot to the next name that it is asked for.
+	// A node that has yet to hear of a line mate's part would give the name's slot to the next name that it is asked for.
 	for _, node := range cellNodes {
 		request, err := oip.NewRequest(fmt.Sprint(p.name, p.parts.Add(1)), oip.Bytes(p.image))
 		must(p.r.t, err)
@@ -143,7 +143,7 @@ func TestALineJudgesWithThreeONNXModelsWhileOneIsRolledOutAndBack(t *testing.T) 
 		defer p.run()()
 	}
 	r.run("model", "publish", variant(7), "--version", "top-2", "--model", "top")
-	r.start("top-2", atOnce+heldGate)
+	r.start("top-2", atOnce+neverPassingGate)
 	prints("top-2")
 	r.run("rollback", "top-2", "--wait")
 	prints("top-1")
@@ -173,7 +173,7 @@ func TestACutOffLineChangesProductWithMachinesDeadAndAfterAPowerCut(t *testing.T
 	r.inPlant("p01", 0, "prepare", "l01", "knuckle").says("is ready")
 	stop := knuckle.run()
 	r.run("model", "publish", simulated(9), "--version", "knuckle-2", "--model", "knuckle")
-	r.start("knuckle-2", atOnce+heldGate)
+	r.start("knuckle-2", atOnce+neverPassingGate)
 	r.awaitWhole()
 	r.promote("knuckle-2")
 

@@ -59,7 +59,7 @@ func TestWrongClocksAreReportedAndMakeNothingFresh(t *testing.T) {
 	needsClocks(t)
 	r := up(t, setup{fleet: twoPlants, maxAge: shortAge})
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01]}, {on: ['*']}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: ['*']}]\n"+neverPassingGate)
 	r.awaitServing("p01", "v2")
 
 	r.step("a day passes on HQ's clocks in mid-soak, and an hour's soak is not over")

@@ -45,7 +45,7 @@ func TestOperatorSteersARollout(t *testing.T) {
 	// A node whose plant has no other node running takes no new version, so p02 has a third.
 	r := up(t, setup{fleet: onePlant + "  - {id: p02, lines: [{id: l01, nodes: 3}]}\n"})
 	r.publish("v2", goodModel)
-	const waves = "waves: [{on: [p01]}, {on: [p02], approve: true}]\n" + heldGate
+	const waves = "waves: [{on: [p01]}, {on: [p02], approve: true}]\n" + neverPassingGate
 	r.run("rollout", "plan", r.rolloutFile("v2", waves)).says("p01/l01", "p02", "min_soak")
 	r.run("rollout", "plan", r.rolloutFile("v2", waves), "-o", "json").says(`"min_soak_s":3600,`)
 	r.start("v2", waves)
@@ -106,14 +106,14 @@ func TestOperatorManagesVersions(t *testing.T) {
 	r.Verdicts.Publish("v2b", seeded(goodModel, "v2"))
 	r.run("model", "publish", "--from", "v2", "--version", "v2b", "--reason", "the alarm was false")
 	r.run("model", "delete", "v2")
-	r.start("v2b", atOnce+heldGate)
+	r.start("v2b", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2b")
 	r.promote("v2b")
 
 	// --to skips a good version.
 	twin := seeded(goodModel, "v2")
 	r.publishSized("v3", twin, 2*smallModel)
-	r.start("v3", atOnce+heldGate)
+	r.start("v3", atOnce+neverPassingGate)
 	r.promote("v3")
 	r.rollBackAndWait("v3", "--to", "v1")
 	r.awaitServing("*", "v1")
@@ -130,7 +130,7 @@ func TestLineWithNoGoodVersionIsHeldUntilOneIsNamed(t *testing.T) {
 	r.awaitServing("*", "v1")
 	r.neverServed("*", "v2", 0)
 
-	// A node that restarts does not take up the withdrawn version again, and its mate carries the line.
+	// A node that restarts does not take up the withdrawn version again, and its line mate carries the line.
 	r.kill("p01/l01/n1")
 	r.boot("p01/l01/n1")
 	r.awaitStatus(func(s api.FleetView) error {

@@ -26,9 +26,9 @@ func TestWavesWaitForWindowsAndFreezesAndARollbackDoesNot(t *testing.T) {
 	r.exits(2, "fleet", "freeze").says("reason")
 	r.run("fleet", "freeze", "--reason", "customer audit")
 	r.publish("v2", goodModel)
-	r.run("rollout", "plan", r.rolloutFile("v2", atOnce+heldGate)).says("customer audit", opens.Format(api.WindowTime))
-	r.start("v2", atOnce+heldGate)
-	r.await(func() error { return r.holds("p02", "v2") })
+	r.run("rollout", "plan", r.rolloutFile("v2", atOnce+neverPassingGate)).says("customer audit", opens.Format(api.WindowTime))
+	r.start("v2", atOnce+neverPassingGate)
+	r.await(func() error { return r.hasOnDisk("p02", "v2") })
 	r.run("status").says("Frozen by admin", "kestrel fleet unfreeze")
 	r.neverServed("*", "v2", 0)
 
@@ -55,7 +55,7 @@ func TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants})
 	r.publish("v2", goodModel)
 	r.cut("p02")
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.run("rollout", "excuse", "v2", "p02", "--reason", "its link is down")
 	r.advance("v2")
 	r.run("rollout", "wait", "v2")
@@ -79,7 +79,7 @@ func TestAPublisherStartsAndTwoPeopleDecide(t *testing.T) {
 	}
 	ci, bob := as("ci", plan.Publisher), as("bob", plan.Operator)
 	ci(0, "model", "publish", r.model("v2", goodModel, smallModel), "--version", "v2")
-	ci(0, "rollout", "start", r.rolloutFile("v2", atOnce+heldGate)).says("loosens max_late_fraction")
+	ci(0, "rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate)).says("loosens max_late_fraction")
 	for _, args := range [][]string{
 		{"rollout", "approve", "v2"}, {"rollout", "advance", "v2"}, {"rollout", "excuse", "v2", "p01"}, {"rollout", "skip", "v2", "p01"},
 		{"rollout", "resume", "v2"}, {"model", "publish", "--from", "v2", "--version", "v3"}, {"fleet", "unfreeze"}, {"rollback", "v2"},
@@ -91,7 +91,7 @@ func TestAPublisherStartsAndTwoPeopleDecide(t *testing.T) {
 	off, on := r.file("off.yaml", r.fleetText(onePlant)), r.file("on.yaml", strings.Replace(r.fleetText(onePlant), "settings: {", "settings: {two_people: true, ", 1))
 	r.run("fleet", "apply", on).says("admin, bob")
 	second := as("second", plan.Operator)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.exits(1, "rollout", "approve", "v2").says("another person")
 	second(1, "rollout", "approve", "v2").says("both count as admin")
 	bob(0, "rollout", "approve", "v2")
@@ -104,7 +104,7 @@ func TestAPublisherStartsAndTwoPeopleDecide(t *testing.T) {
 
 	r.step("either of them may have set the job off, so it takes both to waive its gate")
 	ci(0, "model", "publish", r.model("v3", goodModel, smallModel), "--version", "v3")
-	ci(0, "rollout", "start", r.rolloutFile("v3", atOnce+heldGate))
+	ci(0, "rollout", "start", r.rolloutFile("v3", atOnce+neverPassingGate))
 	bob(1, "rollout", "approve", "v3").says("another person gives the same command")
 	bob(1, "rollout", "approve", "v3")
 	r.Verdicts.Allow("v3", r.change("rollout", "approve", "v3").Epoch)

@@ -39,7 +39,7 @@ func TestOnlyTheRestCrossesTheLinkAfterBothAgentsDie(t *testing.T) {
 	r := up(t, setup{fleet: onePlant + slowLink})
 	r.publishSized("v2", goodModel, slowModel)
 	before := r.link("p01").BytesToPlant
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitCrossed(before, slowModel*9/10)
 	r.kill("p01/site")
 	r.boot("p01/site")
@@ -54,7 +54,7 @@ func TestOtherAgentFinishesADownload(t *testing.T) {
 			r := up(t, setup{fleet: onePlant + slowLink})
 			r.publishSized("v2", goodModel, slowModel)
 			before := r.link("p01").BytesToPlant
-			r.start("v2", atOnce+heldGate)
+			r.start("v2", atOnce+neverPassingGate)
 			r.awaitCrossed(before, slowModel*3/4) // the socket of a frozen agent still takes a few megabytes
 			fetcher := "p01/site/1"
 			if to := r.link("p01").BytesToHost; to["p01/site/2"] > to[fetcher] {
@@ -71,11 +71,11 @@ func TestRollbackOvertakesADownloadThatFillsTheLink(t *testing.T) {
 	const size = 24_000_000 // over three minutes on this link
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}]\nlab: {link: {rate: 1Mbps}}\n"})
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01/l01]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01/l01]}]\n"+neverPassingGate)
 	r.awaitServing("p01/l01", "v2")
 	r.publishSized("big", goodModel, size)
 	before := r.link("p01").BytesToPlant
-	r.start("big", "waves: [{on: [p01/l02]}]\n"+heldGate)
+	r.start("big", "waves: [{on: [p01/l02]}]\n"+neverPassingGate)
 	r.awaitCrossed(before, 200_000)
 
 	r.rollBackAndWait("v2")
@@ -89,16 +89,16 @@ func TestPlantSkipsTheEpochsAndModelsThatItMissed(t *testing.T) {
 	r.publishSized("skipped", goodModel, slowModel)
 	r.publish("v3", goodModel)
 	r.cut("p01")
-	before, first := r.link("p01").BytesToPlant, r.start("skipped", atOnce+heldGate)
+	before, first := r.link("p01").BytesToPlant, r.start("skipped", atOnce+neverPassingGate)
 	hq, err := r.HQ()
 	must(t, err)
 	for range 25 {
 		_, err1 := hq.Steer(t.Context(), hqclient.Cancel, "skipped", api.Options{})
-		_, err2 := hq.Start(t.Context(), api.File{Name: "again", Text: "version: skipped\n" + atOnce + heldGate}, api.Options{})
+		_, err2 := hq.Start(t.Context(), api.File{Name: "again", Text: "version: skipped\n" + atOnce + neverPassingGate}, api.Options{})
 		must(t, errors.Join(err1, err2))
 	}
 	r.run("rollout", "cancel", "skipped")
-	last := r.start("v3", atOnce+heldGate)
+	last := r.start("v3", atOnce+neverPassingGate)
 	if last < first+50 {
 		t.Fatalf("only the epochs from %d to %d have passed", first, last)
 	}
@@ -131,7 +131,7 @@ func TestFailingSourceIsShownAndRetriedUntilThePlanChanges(t *testing.T) {
 		response.StatusCode = []int{http.StatusNotFound, http.StatusServiceUnavailable}[asked.Add(1)%2]
 	})
 	r.publish("v2", goodModel)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitDeliveryTrouble("v2", "cannot get the model")
 	r.run("status").says("cannot get the model")
 	if n := asked.Load(); n < 3 || n > 500 {
@@ -147,7 +147,7 @@ func TestFailingSourceIsShownAndRetriedUntilThePlanChanges(t *testing.T) {
 	}
 
 	r.publish("v3", goodModel)
-	r.start("v3", atOnce+heldGate)
+	r.start("v3", atOnce+neverPassingGate)
 	r.awaitDeliveryTrouble("v3", "cannot get the model")
 	meddler.alter(nil)
 	r.awaitServing("*", "v3")
@@ -186,7 +186,7 @@ func TestBytesDamagedInFlightAreFetchedAgain(t *testing.T) {
 		}}
 	})
 	r.publishSized("v2", goodModel, 3_000_000)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 	if len(spoils) > 0 {
 		t.Fatalf("%d of the faults were never met", len(spoils))

@@ -24,7 +24,7 @@ func TestDiskThatFillsInADownloadIsReportedAndStopsNoVerdict(t *testing.T) {
 	r := up(t, setup{fleet: onePlant})
 	r.limitFiles(node, 2_000_000)
 	r.publishSized("v2", goodModel, 4_000_000)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitNodes(node, health.Refused, "cannot write to its disk")
 	r.awaitServing(node, "v1")
 	r.limitFiles(node, unix.RLIM_INFINITY)
@@ -54,7 +54,7 @@ func TestAgentWhoseDiskFillsLeavesTheDownloadToTheOther(t *testing.T) {
 	r.limitFiles("p01/site/1", slowModel/4)
 	r.publishSized("v2", goodModel, slowModel)
 	before := r.link("p01").BytesToPlant
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 	r.crossedOnce(before, slowModel)
 }

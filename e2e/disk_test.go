@@ -36,7 +36,7 @@ func TestCleanUpBoundsDisksAndSparesTheFallback(t *testing.T) {
 	for i := 2; i <= 7; i++ {
 		version := plan.Version(fmt.Sprint("v", i))
 		r.publishSized(version, seeded(goodModel, "all alike"), smallModel+int64(i))
-		r.start(version, atOnce+heldGate)
+		r.start(version, atOnce+neverPassingGate)
 		r.promote(version)
 	}
 	r.await(func() error {

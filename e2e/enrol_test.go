@@ -135,7 +135,7 @@ func TestAReplacementTakesTheNameAndTheOldKeyStopsWorking(t *testing.T) {
 	defer open.CloseIdleConnections()
 	// The call is refused in any case, so that it disturbs nothing. What matters is why.
 	call := func() error {
-		_, err := rpc.Call[poll.Peer](t.Context(), open, agent, rpc.PathPeer, struct{}{})
+		_, err := rpc.Call[poll.OtherAgent](t.Context(), open, agent, rpc.PathOtherAgent, struct{}{})
 		return err
 	}
 	if err := call(); !strings.Contains(err.Error(), "needs the certificate") {
@@ -286,7 +286,7 @@ func TestARestoreBringsBackNoRevokedMachineAndNoRetiredKey(t *testing.T) {
 
 func TestANodeOnEveryInterfaceFindsItsOwnAddress(t *testing.T) {
 	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}]}]}\nlab: {lan: 1Gbps}\n"})
-	// The lab's network takes only the addresses that it gave out, and a one-slot node swaps only if its mate answers.
+	// The lab's network takes only the addresses that it gave out, and a one-slot node swaps only if its line mate answers.
 	for _, node := range []fleet.NodeID{"p01/l01/n1", "p01/l01/n2"} {
 		r.kill(string(node))
 		r.reconfigure(string(node), func(c *config.Machine) { c.Listen = strings.TrimPrefix(c.Listen, "127.0.0.1") })

@@ -85,7 +85,7 @@ func TestOldReportsAreNotFreshWhenAllPlantsReturnAtOnce(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants + "  - {id: p03, lines: [{id: l01, nodes: 1}]}\n  - {id: p04, lines: [{id: l01, nodes: 1}]}\n", maxAge: shortAge})
 	r.tapped("p04") // puts the tap on
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01, p02, p04]}, {on: [p03]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01, p02, p04]}, {on: [p03]}]\n"+neverPassingGate)
 	away := []fleet.Scope{"p01", "p02", "p04"}
 	for _, plant := range away {
 		r.awaitServing(plant, "v2")
@@ -186,7 +186,7 @@ func TestRollbackWaitsForNoSoakPauseOrApproval(t *testing.T) {
 		},
 	} {
 		r.publish(version, goodModel)
-		r.start(version, "waves: [{on: [p01]}, {on: [p02], approve: true}]\n"+heldGate)
+		r.start(version, "waves: [{on: [p01]}, {on: [p02], approve: true}]\n"+neverPassingGate)
 		r.awaitServing("p01", version)
 		reach()
 		r.rollBackAndWait(version)

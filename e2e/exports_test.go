@@ -180,7 +180,7 @@ func TestExportsFromTheManualGoThroughARolloutAndARollback(t *testing.T) {
 			before := e.check(t, "v1")
 			r.always(200*time.Millisecond, e.passesGoodParts)
 			r.run("model", "publish", saved(t, e.v2, spec), "--version", "v2")
-			r.start("v2", "waves: [{on: p01/l01, shadow: true}, {on: '*'}]\n"+heldGate)
+			r.start("v2", "waves: [{on: p01/l01, shadow: true}, {on: '*'}]\n"+neverPassingGate)
 			r.advance("v2")
 			r.awaitRollout("v2", api.Running, 2)
 			r.promote("v2")
@@ -244,7 +244,7 @@ func TestARolloutIsToldOfAMissingJPEGHelper(t *testing.T) {
 	_, err := line.Judge(t.Context(), "A", oip.Bytes(plate.PNG(false)))
 	must(t, err)
 	r.onnxPublish("v2")
-	file := r.rolloutFile("v2", atOnce+heldGate)
+	file := r.rolloutFile("v2", atOnce+neverPassingGate)
 	awaitPlan := func(want string, refused bool) {
 		t.Helper()
 		r.await(func() error {

@@ -48,7 +48,7 @@ func (r *rig) restartTheDead(scope fleet.Scope) (deaths func() map[string]bool) 
 // releaseOn makes a published version good everywhere, on the word of one line.
 func (r *rig) releaseOn(required fleet.Scope, version plan.Version) {
 	r.t.Helper()
-	r.start(version, fmt.Sprintf("waves: [{on: ['*'], require: [%s]}]\n%s", required, heldGate))
+	r.start(version, fmt.Sprintf("waves: [{on: ['*'], require: [%s]}]\n%s", required, neverPassingGate))
 	r.awaitServing(required, version)
 	r.advance(version)
 	r.run("rollout", "wait", string(version))
@@ -91,7 +91,7 @@ func TestLineKeepsItsVersionThroughReleasesThatItCannotLoad(t *testing.T) {
 		r.releaseOn("p01/l01", version)
 	}
 	r.awaitStatus(func(s api.FleetView) error {
-		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.FailedOnMate && n.Version == "v1" }) {
+		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.FailedOnLineMate && n.Version == "v1" }) {
 			return fmt.Errorf("no node says that it keeps its version: %+v", s.Nodes)
 		}
 		return nil
@@ -121,7 +121,7 @@ func TestLineThatCannotLoadAPromotedVersionIsNamed(t *testing.T) {
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
 	r.releaseOn("p01/l01", "v2")
 	r.awaitRollout("v2", api.Done, 1, "does not load or fit on p01/l02")
-	same := r.file("again.yaml", "version: v2\nwaves: [{on: ['*'], require: [p01/l01]}]\n"+heldGate)
+	same := r.file("again.yaml", "version: v2\nwaves: [{on: ['*'], require: [p01/l01]}]\n"+neverPassingGate)
 	r.exits(1, "rollout", "start", same).says("does not load or fit on p01/l02")
 	r.limitOutages("p01/l02", 2)
 	r.run("rollback", "v1").says("p01/l02 has only versions left that it has not taken", "kestrel rollback v1 --to")
@@ -147,7 +147,7 @@ func TestNodesThatCannotFallBackStopDownToTheMinimum(t *testing.T) {
 func TestRollbackTakesTheSameFilesOutOfServiceUnderEveryName(t *testing.T) {
 	r := up(t, setup{fleet: twoLines})
 	release := func(version plan.Version, line fleet.Scope) {
-		r.start(version, fmt.Sprintf("waves: [{on: [%s]}]\n%s", line, heldGate))
+		r.start(version, fmt.Sprintf("waves: [{on: [%s]}]\n%s", line, neverPassingGate))
 		r.awaitServing(line, version)
 		r.promote(version)
 	}
@@ -197,7 +197,7 @@ func TestReplacedVersionDivertsFewPartsAndNoneAfterARollback(t *testing.T) {
 	}
 
 	r.publish("v3", seeded(goodModel, "v2 again"))
-	r.start("v3", atOnce+heldGate)
+	r.start("v3", atOnce+neverPassingGate)
 	r.promote("v3")
 	r.rollBackAndWait("v3", "--to", "v1")
 	r.awaitServing("*", "v1")
@@ -224,7 +224,7 @@ func TestANodeThatRefusesOneRollbackConfirmsTheNext(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: [{id: n1, slots: 1}]}]}]\n"})
 	for _, v := range []plan.Version{"v2", "v3"} {
 		r.publish(v, goodModel)
-		r.start(v, "waves: [{on: [p01/l01]}]\n"+heldGate)
+		r.start(v, "waves: [{on: [p01/l01]}]\n"+neverPassingGate)
 		r.awaitServing("p01/l01", v)
 		r.promote(v)
 	}

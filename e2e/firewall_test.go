@@ -65,7 +65,7 @@ func TestARollbackDoesNotWaitOutThePollsThatAFirewallHasForgotten(t *testing.T) 
 	forgotten := clock.Now()
 	r.change("rollback", "v2")
 	r.awaitServing("p01", "v1")
-	if took := clock.Now() - forgotten; took > rpc.MaxHold {
+	if took := clock.Now() - forgotten; took > rpc.MaxPollWait {
 		t.Errorf("the rollback took %v", took)
 	}
 }

@@ -35,7 +35,7 @@ func TestFleetChangesDuringARollout(t *testing.T) {
 	r.run("fleet", "apply", r.file("early.yaml", r.fleetText(early)), "--retire", "p01/l03,p03")
 
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01/l01]}, {on: ['*']}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01/l01]}, {on: ['*']}]\n"+neverPassingGate)
 	r.awaitServing("p01/l01", "v2")
 	r.boot(added...)
 

@@ -84,7 +84,7 @@ func (u upgraded) checkWhole() {
 	u.awaitModels()
 	u.kill("hq")
 
-	// A candidate needs word from HQ, so the nodes begin with the good version.
+	// A candidate needs a lease from HQ, so the nodes begin with the good version.
 	u.boot("p01/l01")
 	u.judges("v2")
 	u.keepsHold()

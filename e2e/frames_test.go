@@ -60,7 +60,7 @@ func TestPoisonousFrameSparesTheLastNodeAndTheCandidate(t *testing.T) {
 			l := up(t, setup{fleet: c.fleet, model: model.folder(t)}).probeLine()
 			l.flow(plainFrame, flowPace)
 			l.publishProbe("v2", model)
-			l.start("v2", atOnce+heldGate)
+			l.start("v2", atOnce+neverPassingGate)
 			l.awaitVerdicts("v2")
 			err := l.goRound(c.kind)
 			if err == nil || errors.Is(err, oip.ErrBadInput) != (c.victims == 2) {
@@ -108,7 +108,7 @@ func TestAsManyPoisonousFramesAsALineHasNodesStopItOnlyUntilOneHasLoadedAgain(t 
 	l.await(func() error { return l.goRound(plainFrame) })
 }
 
-// A dead node warns nobody, and to its mate the part is one that a power cut has left unjudged.
+// A dead node warns nobody, and to its line mate the part is one that a power cut has left unjudged.
 func TestAFrameThatKillsEachNodeStopsItsLineOnlyUntilOneHasRestarted(t *testing.T) {
 	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
 	must(t, l.goRound(plainFrame))
@@ -125,7 +125,7 @@ func TestAFrameThatKillsEachNodeStopsItsLineOnlyUntilOneHasRestarted(t *testing.
 // The station asks a second node while the first is still working, and the third as soon as the first has crashed.
 func TestMateThatHasThePoisonousFrameInHandIsNotFree(t *testing.T) {
 	release, gate := t.TempDir(), filepath.Join(t.TempDir(), "gate")
-	// With this deadline, no node warns its mates of the frame before it has crashed. The third takes it only if two mates
+	// With this deadline, no node warns its line mates of the frame before it has crashed. The third takes it only if two line mates
 	// are free, so the second's answer matters only on a line of four.
 	const fleet = "settings: {verdict_deadline: 10s}\nplants: [{id: p01, lines: [{id: l01, nodes: 4}]}]\n"
 	l := up(t, setup{fleet: fleet, defaults: true, model: probe{Gate: gate, Release: release}.folder(t)}).probeLine()
@@ -157,7 +157,7 @@ func TestMateThatHasThePoisonousFrameInHandIsNotFree(t *testing.T) {
 	must(t, os.Remove(atFirst[0]))
 	first.Wait()
 	others.Go(func() { send(2) })
-	time.Sleep(300 * time.Millisecond) // the third node asks its mates meanwhile
+	time.Sleep(300 * time.Millisecond) // the third node asks its line mates meanwhile
 	must(t, os.RemoveAll(release))
 	others.Wait()
 	must(t, os.Remove(gate))
@@ -171,7 +171,7 @@ func TestFrozenMachineHasNoCrashedModel(t *testing.T) {
 	const node = "p01/l01/n1"
 	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
 	l.publishProbe("v2", probe{Takes: 100 * time.Millisecond})
-	l.start("v2", atOnce+heldGate)
+	l.start("v2", atOnce+neverPassingGate)
 	// Parts come as fast as they are scored, so one is in the runner when it freezes.
 	stop := l.flow(plainFrame, 100*time.Millisecond)
 	l.awaitVerdicts("v2")
@@ -212,7 +212,7 @@ func TestNoVersionScoresAPartTwiceInASwap(t *testing.T) {
 	l := up(t, setup{fleet: onnxOneNode, model: probe{Takes: takes, Log: logs[0]}.folder(t)}).probeLine()
 	stop := l.keepBusy()
 	l.publishProbe("v2", probe{Takes: takes, Log: logs[1]})
-	l.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
+	l.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	l.await(func() error {
 		if scored, _ := os.ReadFile(logs[1]); !strings.Contains(string(scored), "[0 1 ") {
 			return errors.New("v2 gives no second opinion")
@@ -240,7 +240,7 @@ func (l *probeLine) promotePicky() {
 	l.t.Helper()
 	defer l.flow(plainFrame, flowPace)()
 	l.publishProbe("v2", probe{Picky: true})
-	l.start("v2", atOnce+heldGate)
+	l.start("v2", atOnce+neverPassingGate)
 	l.awaitVerdicts("v2")
 	l.promote("v2")
 }
@@ -249,7 +249,7 @@ func TestAnOverloadedVersionHandsNoPartToTheOneBefore(t *testing.T) {
 	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
 	stop := l.flow(plainFrame, 500*time.Millisecond)
 	l.publishProbe("v2", probe{Takes: 200 * time.Millisecond})
-	l.start("v2", atOnce+heldGate)
+	l.start("v2", atOnce+neverPassingGate)
 	l.awaitVerdicts("v2")
 	l.promote("v2")
 	stop()
@@ -283,7 +283,7 @@ func TestTheGateCountsThePartsThatACandidateRefusesAsLate(t *testing.T) {
 	l := up(t, setup{fleet: onnxOneNode, model: probe{}.folder(t)}).probeLine()
 	stop := l.flow(plainFrame, 500*time.Millisecond)
 	l.publishProbe("v2", probe{Takes: 200 * time.Millisecond})
-	l.start("v2", atOnce+heldGate)
+	l.start("v2", atOnce+neverPassingGate)
 	l.awaitVerdicts("v2")
 	stop()
 	refused := l.overload("v2") + l.overload("v2")
@@ -305,7 +305,7 @@ func TestStatusNamesALineWhoseNodesScoreOneInputDifferently(t *testing.T) {
 	namesN1 := func(want bool) func(api.FleetView) error {
 		return func(s api.FleetView) error {
 			if slices.ContainsFunc(s.Warnings, func(w api.Warning) bool {
-				return w.Scope == "p01/l01" && w.Kind == string(health.MatesDisagree) && strings.Contains(w.Reason, "n1, "+health.MatesDisagree.Words())
+				return w.Scope == "p01/l01" && w.Kind == string(health.LineMatesDisagree) && strings.Contains(w.Reason, "n1, "+health.LineMatesDisagree.Words())
 			}) != want {
 				return fmt.Errorf("the warnings are %+v", s.Warnings)
 			}
@@ -340,7 +340,7 @@ func TestANodeThatLagsLeavesToItsMatesTheFramesThatItCannotRead(t *testing.T) {
 		t.Errorf("with one version on the line, the frame got %v", err)
 	}
 	l.publishProbe("v2", probe{Loads: time.Hour})
-	l.start("v2", atOnce+heldGate)
+	l.start("v2", atOnce+neverPassingGate)
 	l.await(func() error {
 		if err := l.goRound(plainFrame); err == nil || errors.Is(err, oip.ErrBadInput) {
 			return fmt.Errorf("with a candidate that a mate may serve, the frame got %w", err)
@@ -381,7 +381,7 @@ func TestALineWhoseStationAsksOneNodeFirstTriesAVersionOnTheOther(t *testing.T) 
 	}
 }
 
-// awaitLastNode returns the place in its line of the node that waits for its mate's first part.
+// awaitLastNode returns the place in its line of the node that waits for its line mate's first part.
 func (l *probeLine) awaitLastNode() (last int) {
 	l.t.Helper()
 	l.awaitStatus(func(s api.FleetView) error {
@@ -445,7 +445,7 @@ func TestPreviousVersionJudgesTheFramesThatTheNewOneFailsOnAndStaysLoaded(t *tes
 	l.flow(oldFrame, flowPace)
 	l.flow(plainFrame, flowPace)
 	l.publishProbe("v3", probe{Loads: time.Second})
-	l.start("v3", atOnce+heldGate)
+	l.start("v3", atOnce+neverPassingGate)
 	l.awaitVerdicts("v3")
 }
 
@@ -477,7 +477,7 @@ func TestAPoisonousFrameThatIsACandidatesFirstPartSparesTheLastNode(t *testing.T
 			l := up(t, setup{fleet: onePlant, model: probe{Gate: gate}.folder(t)}).probeLine()
 			candidate.Gate = gate
 			l.publishProbe("v2", candidate)
-			l.start("v2", atOnce+heldGate)
+			l.start("v2", atOnce+neverPassingGate)
 			l.await(func() error {
 				if n := l.loggedAnywhere("msg=serving version=v2"); n < 2 {
 					return fmt.Errorf("%d nodes serve v2", n)

@@ -62,7 +62,7 @@ func TestEveryReplicaIsReplacedInTurnAndNothingIsLost(t *testing.T) {
 	if after := r.history(); !reflect.DeepEqual(after, before) {
 		t.Fatalf("the history was\n%+v\nand is\n%+v", before, after)
 	}
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 }
 

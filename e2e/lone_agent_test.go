@@ -24,7 +24,7 @@ func TestAnAgentThatRestartsAloneStillTakesARollout(t *testing.T) {
 	r.kill("p01")
 	r.boot("p01/site/1", "p01/l01")
 	r.publishProbe("v2", probe{})
-	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate))
 	if s := r.awaitScoring("p01/l01", passed); s.Counts.Scored() != 400 {
 		t.Errorf("the line passed on %+v", s.Counts)
 	}

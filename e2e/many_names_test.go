@@ -53,7 +53,7 @@ func TestListsOfManyRolloutsLeadWithWhatWaitsForAPerson(t *testing.T) {
 		serves(lab.FirstVersionOf(name))
 		must(t, runtime.WriteSim(dir, seeded(goodModel, v), smallModel))
 		must(t, watched.PublishAs(t.Context(), name, dir, v))
-		_, err := watched.StartRollout(t.Context(), v, atOnce+heldGate)
+		_, err := watched.StartRollout(t.Context(), v, atOnce+neverPassingGate)
 		must(t, err)
 	}
 	serves("side-v2")

@@ -64,7 +64,7 @@ func TestAModelComesFromMLflowAndServes(t *testing.T) {
 		t.Errorf("HQ keeps %v", notes)
 	}
 	publish(0, notes["source"], "--version", "v2").says("already published")
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitNode("p01/l01/n1", func(n api.NodeDetail) bool { return n.Version == "v2" })
 }
 

@@ -213,7 +213,7 @@ func TestPrometheusScrapesEveryRoleAndAlertsFire(t *testing.T) {
 	p.awaitSeries(`count(rate(kestrel_node_verdicts_total{verdict="reject"}[30s]) > 0) > 0 and min(kestrel_certificate_expiry_timestamp_seconds - time()) > 21 * 86400`)
 
 	r.publish("v2", except(goodModel, runtime.Override{Scope: fleet.Scope(r.Nodes("p02")[0]), LoadFails: new(true)}))
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	p.awaitSeries(`kestrel_node_version_info{version="v2"}`)
 	p.awaitSeries(`count(kestrel_wave_parts{kind="judged"} > 0) == 2`)
 	p.awaitAlert("KestrelLoadFailing", `alertstate="firing",plant="p02"`)

@@ -75,7 +75,7 @@ func TestWebhooksTellOfAdvancesSilenceBlocksAndRollbacks(t *testing.T) {
 	in.await(r, webhook.Test, "on-call")
 
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+neverPassingGate)
 	r.run("rollout", "advance", "v2", "--reason", "a test")
 	r.awaitRollout("v2", api.Running, 2)
 	in.await(r, webhook.Advanced, "wave 2 of v2")

@@ -77,7 +77,7 @@ func TestABrokerGetsVersionsVerdictsAndAlarmsThroughItsOwnFaultsAndAnAgentsDeath
 
 	r.publish("v2", goodModel)
 	must(t, b.Process.Process.Signal(syscall.SIGSTOP))
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("p01", "v2")
 	meanwhile := r.awaitParts("p01", 50)
 	r.kill("p01/site/1")

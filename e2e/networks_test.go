@@ -104,7 +104,7 @@ func TestAgentsWorkThroughAProxyWithTLS(t *testing.T) {
 		r.keepRunning(cmd)
 	}
 	r.publishSized("v2", goodModel, 5_000_000)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 	r.rollBackAndWait("v2")
 	if proxy.tunnels() == 0 {

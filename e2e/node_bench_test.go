@@ -113,7 +113,7 @@ func (l *benchLine) timeVerdicts(b *testing.B, every time.Duration, frame oip.Te
 	b.ReportMetric(100*float64(late)/float64(len(times)), "%late")
 }
 
-const inShadow = "waves: [{on: [p01], shadow: true}, {on: [p01]}]\n" + heldGate
+const inShadow = "waves: [{on: [p01], shadow: true}, {on: [p01]}]\n" + neverPassingGate
 
 // modelThatTakes writes a model of pictures that needs about so long on this machine.
 func modelThatTakes(b *testing.B, takes time.Duration, threads int, filter string) string {

@@ -32,7 +32,7 @@ func TestHQShowsWhyALoadFailedAndOnlyThePlantWhyAModelCrashed(t *testing.T) {
 	model := goodModel
 	model.Overrides = []runtime.Override{{Scope: failing, LoadFails: new(true)}, {Scope: crashing, JudgeCrashes: new(true)}}
 	r.publish("v2", model)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	whole := func(n api.NodeDetail) bool {
 		return n.Failure.Version == "v2" && n.Latency.P50Millis > 0 && n.Disk.Free > 0 && n.Processor.Cores > 0
 	}

@@ -142,7 +142,7 @@ func TestONNXRunnerThatDiesOrFreezesCostsOneRetry(t *testing.T) {
 			r := up(t, setup{fleet: onnxOneNode, model: onnxExample + "v1"})
 			judge := r.onnxStation()
 			r.onnxPublish("v2")
-			r.start("v2", atOnce+heldGate)
+			r.start("v2", atOnce+neverPassingGate)
 			r.await(func() error {
 				if version := judge(); version != "v2" {
 					return errors.New("the node serves " + version)

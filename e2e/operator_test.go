@@ -24,9 +24,9 @@ import (
 const (
 	// quickGate is the default gate with a short soak.
 	quickGate = "gate: {min_soak: 1s, max_late_fraction: off}\n"
-	// heldGate never passes by itself, so that the version stays a candidate.
-	heldGate = "gate: {min_soak: 1h, max_late_fraction: off}\n"
-	// oneSlotGate is heldGate for nodes that can give no second opinion.
+	// neverPassingGate never passes by itself, so that the version stays a candidate.
+	neverPassingGate = "gate: {min_soak: 1h, max_late_fraction: off}\n"
+	// oneSlotGate is neverPassingGate for nodes that can give no second opinion.
 	oneSlotGate = "gate: {min_soak: 1h, max_late_fraction: off, min_recall: 0.5}\n"
 	// atOnce is one wave for the whole fleet.
 	atOnce = "waves: [{on: ['*']}]\n"
@@ -140,7 +140,7 @@ func (r *rig) start(version plan.Version, text string) plan.Epoch {
 func (r *rig) trial(version plan.Version) {
 	r.t.Helper()
 	r.publish(version, goodModel)
-	r.start(version, atOnce+heldGate)
+	r.start(version, atOnce+neverPassingGate)
 	r.awaitServing(fleet.Everything, version)
 }
 
@@ -276,9 +276,9 @@ func hasAll(text string, words []string) bool {
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
 
-// holds reports whether HQ knows that every node of the plant has the version on disk.
-func (r *rig) holds(plant fleet.PlantID, version plan.Version) error {
-	if d := deliveryOf(r.view(), plant, version); d.Nodes == 0 || d.Holding < d.Nodes {
+// hasOnDisk reports whether HQ knows that every node of the plant has the version on disk.
+func (r *rig) hasOnDisk(plant fleet.PlantID, version plan.Version) error {
+	if d := deliveryOf(r.view(), plant, version); d.Nodes == 0 || d.OnDisk < d.Nodes {
 		return fmt.Errorf("%s does not hold %s yet: %+v", plant, version, d)
 	}
 	return nil

@@ -144,8 +144,8 @@ func TestAPlantsRollbackTakesTwinsAndOutlivesItsKeys(t *testing.T) {
 	r.publish("v2", goodModel)
 	r.run("model", "publish", r.model("v2", goodModel, smallModel), "--version", "twin").says("same files as v2")
 	r.Verdicts.Publish("twin", seeded(goodModel, "v2"))
-	r.start("v2", "waves: [{on: [p01/l01]}]\n"+heldGate)
-	r.start("twin", "waves: [{on: [p01/l02]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01/l01]}]\n"+neverPassingGate)
+	r.start("twin", "waves: [{on: [p01/l02]}]\n"+neverPassingGate)
 	r.awaitServing("p01/l01", "v2")
 	r.awaitServing("p01/l02", "twin")
 
@@ -175,12 +175,12 @@ func TestAPlantsRollbackTakesTwinsAndOutlivesItsKeys(t *testing.T) {
 func twinOnTrial(t *testing.T) *rig {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01/l01]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01/l01]}]\n"+neverPassingGate)
 	r.awaitServing("p01/l01", "v2")
 	r.promote("v2")
 	r.run("model", "publish", "--from", "v1", "--version", "twin", "--reason", "a new name")
 	r.Verdicts.Publish("twin", seeded(firstModel, "v1"))
-	r.Verdicts.Allow("twin", r.change("rollout", "start", r.rolloutFile("twin", "waves: [{on: [p01/l01]}]\n"+heldGate), "--reason", "another try").Epoch)
+	r.Verdicts.Allow("twin", r.change("rollout", "start", r.rolloutFile("twin", "waves: [{on: [p01/l01]}]\n"+neverPassingGate), "--reason", "another try").Epoch)
 	r.awaitServing("p01/l01", "twin")
 	return r
 }
@@ -192,7 +192,7 @@ func TestAPlantsRollbackNamesAVersionWithTheSameWeights(t *testing.T) {
 	tuned := goodModel
 	tuned.Seed, tuned.Recall = "v2", 0.93
 	r.publish("tuned", tuned)
-	r.start("tuned", atOnce+heldGate)
+	r.start("tuned", atOnce+neverPassingGate)
 	r.awaitServing("*", "tuned")
 	r.inPlant("p01", 0, "rollback", "tuned", "--reason", "it looks odd").says("with the same weights: v2.")
 }

@@ -19,7 +19,7 @@ func TestAnOutvotedNodeStillMarksOnAnEmptyDiskBesideADeadMate(t *testing.T) {
 		}
 		return errors.New("it has not saved its mate's scores")
 	})
-	// The agents forget the mate's address too.
+	// The agents forget the line mate's address too.
 	l.kill("p01/l01/n1", "p01/site/1", "p01/site/2")
 	l.wipe(odd)
 	l.boot(odd, "p01/site/1", "p01/site/2")

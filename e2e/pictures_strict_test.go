@@ -167,7 +167,7 @@ func TestAnOlderVersionThatStandsInOnADoubtfulFrameMarksItsVerdict(t *testing.T)
 		t.Fatalf("before the rollout the frame got %+v, %v", v, err)
 	}
 	l.run("model", "publish", pictureProbe(t, "2", ""), "--version", "v2")
-	l.start("v2", atOnce+heldGate)
+	l.start("v2", atOnce+neverPassingGate)
 	l.await(func() error {
 		if v, err := l.send(plain); err != nil || v.Version != "v2" || v.Reinspect {
 			return fmt.Errorf("a plain frame got %+v, %w", v, err)

@@ -162,7 +162,7 @@ func TestPlantColdStartsWhileCutOff(t *testing.T) {
 	restarted := clock.Now()
 	r.boot("p01")
 
-	// A candidate needs word from HQ, and a good version does not.
+	// A candidate needs a lease from HQ, and a good version does not.
 	r.awaitStamp("*", "v1", epoch)
 	end()
 	r.neverServed("*", "v2", restarted)

@@ -150,6 +150,6 @@ func TestHQKeepsAllThatItAcknowledgedThroughPowerCuts(t *testing.T) {
 	}
 	r.heal("p01")
 	r.awaitServing("*", "v1")
-	r.start("v3", atOnce+heldGate)
+	r.start("v3", atOnce+neverPassingGate)
 	r.awaitServing("*", "v3")
 }

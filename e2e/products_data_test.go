@@ -25,7 +25,7 @@ func TestEachModelOfALineHasItsOwnLabelsReferencesAndWatch(t *testing.T) {
 		return dir
 	}
 	r.listNames(4, func(i int) string { return model(plan.Version(fmt.Sprint("first", i)), 1) }, "top", "bore")
-	// Verdicts are counted below, so these stations must not ask the mate of a node that is slow.
+	// Verdicts are counted below, so these stations must not ask the line mate of a node that is slow.
 	top, bore := r.productWithin(patience, "top", []byte("G")), r.productWithin(patience, "bore", []byte("G"))
 	top.firstVersion()
 	bore.firstVersion()

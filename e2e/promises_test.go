@@ -36,7 +36,7 @@ func TestAcknowledgedChangeSurvivesAnyMinorityAndNeedsAMajority(t *testing.T) {
 	leader = r.leader()
 	followers := slices.DeleteFunc([]string{"hq/1", "hq/2", "hq/3"}, func(name string) bool { return name == leader })
 	r.kill(followers...)
-	if err := r.Command(t.Context(), "rollout", "start", r.rolloutFile("v3", atOnce+heldGate)).Run(); err == nil {
+	if err := r.Command(t.Context(), "rollout", "start", r.rolloutFile("v3", atOnce+neverPassingGate)).Run(); err == nil {
 		t.Fatal("one replica of three acknowledged a change")
 	}
 	r.Verdicts.Allow("v3", epoch+1) // its outcome is unknown
@@ -48,7 +48,7 @@ func TestAcknowledgedChangeSurvivesAnyMinorityAndNeedsAMajority(t *testing.T) {
 
 	r.boot("hq")
 	r.awaitWhole()
-	r.run("rollout", "start", r.rolloutFile("v3", atOnce+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v3", atOnce+neverPassingGate))
 	r.awaitServing("*", "v3")
 	if history := r.history(); !slices.IsSortedFunc(history, func(a, b api.Entry) int { return int(a.Epoch) - int(b.Epoch) }) {
 		t.Fatalf("an epoch fell: %+v", history)
@@ -104,7 +104,7 @@ func TestConnectedNodesRollBackAndCutOffOnesKeepInspecting(t *testing.T) {
 	epoch := r.rollBack("v2")
 	r.awaitStamp("p01", "v1", epoch)
 
-	// With no word from HQ the candidate expires, and the plant goes back to its last good version.
+	// With no lease from HQ the candidate expires, and the plant goes back to its last good version.
 	r.awaitServing("p02", "v1")
 	r.heal("p02")
 	r.awaitStamp("p02", "v1", epoch)
@@ -115,7 +115,7 @@ func TestSilentCanaryBlocksItsWaveUntilItReturns(t *testing.T) {
 	const canary = "p01/l01/n2"
 	r := up(t, setup{fleet: twoPlants, maxAge: shortAge})
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+neverPassingGate)
 	r.awaitServing("p01", "v2")
 	r.freeze(canary)
 	r.awaitNodes(canary, health.Unknown)
@@ -164,7 +164,7 @@ func TestLoneOneSlotNodeRefusesAWaveAndHoldsUpNoRollback(t *testing.T) {
 	const lone = "p01/l02/n1"
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: [{id: n1, slots: 1}]}]}]\n"})
 	r.publish("v2", goodModel)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("p01/l01", "v2")
 	r.awaitNodes(lone, health.Refused, "min_serving_per_line", "v2")
 	r.run("status").says("Lines that refuse a swap", "p01/l02", "min_serving_per_line")

@@ -11,10 +11,10 @@ import (
 func TestQualityKeepsACancelledRolloutsLabelsWhenTheLeaderDies(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}, {id: p02, lines: [{id: l01, nodes: 1}]}]\n"})
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}]\n"+neverPassingGate)
 	r.run("rollout", "advance", "v2", "--reason", "a test")
 	r.awaitRollout("v2", api.Done, 1)
-	r.start("v2", "waves: [{on: [p02]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p02]}]\n"+neverPassingGate)
 	var shown int64
 	hasLabels := func(least int64) func() error {
 		return func() error {

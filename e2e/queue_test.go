@@ -24,7 +24,7 @@ func (r *rig) versionsDisagreeOn(id string) bool {
 func TestLabWorksThroughTheQueueAndIsAskedForSecondLooks(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, traffic: noLabels})
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	// awaitQueue returns the first ten rows, once they are as wanted.
 	awaitQueue := func(wanted func(rows [][]string) bool) (rows [][]string) {
 		t.Helper()

@@ -32,7 +32,7 @@ func TestPlantStartsOnReadOnlyDisksAndObeysARollback(t *testing.T) {
 
 	since := clock.Now()
 	r.publish("v3", goodModel)
-	r.start("v3", atOnce+heldGate)
+	r.start("v3", atOnce+neverPassingGate)
 	r.awaitParts("*", 100)
 	r.neverServed("*", "v2", since)
 	r.neverServed("*", "v3", since)

@@ -233,7 +233,7 @@ func TestLabelsMakeChangeAndWithdrawReferences(t *testing.T) {
 
 	// The images outlast a restart of the node, and are collected even though their labels came while it was away.
 	r.inPlant("p01", 0, "trace", "v1")
-	r.await(func() error { return r.holdsImage(node, "image of "+falseReject) })
+	r.await(func() error { return r.keepsImage(node, "image of "+falseReject) })
 	r.kill(node)
 	label(defect + ",NOK,crack\n" + falseReject + ",OK,\n")
 	r.boot(node)
@@ -247,7 +247,7 @@ func TestLabelsMakeChangeAndWithdrawReferences(t *testing.T) {
 		t.Errorf("the reference is %q, not what the station sent: %v", file, err)
 	}
 	r.await(func() error {
-		if r.holdsImage(node, "image of "+defect) == nil {
+		if r.keepsImage(node, "image of "+defect) == nil {
 			return fmt.Errorf("%s still holds the image", node)
 		}
 		return nil
@@ -273,8 +273,8 @@ func TestLabelsMakeChangeAndWithdrawReferences(t *testing.T) {
 	r.inPlant("p01", 0, "status").says("removed references from line p01/l01: 1 image")
 }
 
-// holdsImage fails unless one of the node's held images has the text.
-func (r *rig) holdsImage(node, text string) error {
+// keepsImage fails unless one of the node's held images has the text.
+func (r *rig) keepsImage(node, text string) error {
 	files, _ := filepath.Glob(filepath.Join(r.process(node).Data, "held", "*"))
 	for _, file := range files {
 		if content, _ := os.ReadFile(file); bytes.Contains(content, []byte(text)) {
@@ -362,7 +362,7 @@ func TestNoReferenceLeavesThePlantAndItSeesWhatAVersionMisses(t *testing.T) {
 	must(t, traffic.WriteReferences(masters, traffic.ReferencePrefix, 600, true))
 	r.references(0, "add", masters, "--defective", "--class", "secret-class")
 	r.publish("v2", badModel)
-	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	r.awaitProvenOnImages("v2")
 
 	saved := t.TempDir()

@@ -54,7 +54,7 @@ func TestFleetMovesToANewClusterWithoutStoppingALine(t *testing.T) {
 	r.references(0, "list", "--save", saved)
 	r.replace("p01/site/2", agents)
 	for _, node := range []string{"p01/l01/n1", "p01/l01/n2"} {
-		// The last node needs a second signal, since it cannot hear its mate.
+		// The last node needs a second signal, since it cannot hear its line mate.
 		pid := r.process(node).PID
 		r.await(func() error {
 			if r.process(node).State != keeper.Running {
@@ -87,6 +87,6 @@ func TestFleetMovesToANewClusterWithoutStoppingALine(t *testing.T) {
 	}
 	admin("model", "publish", r.model("v2", goodModel, smallModel), "--version", "v2")
 	r.Verdicts.Allow("v2", 1)
-	admin("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	admin("rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate))
 	r.awaitServing("*", "v2")
 }

@@ -108,7 +108,7 @@ func TestAModelComesFromARegistryWithItsMetadataAndCanBeFetchedAgain(t *testing.
 		t.Errorf("the source is not shown:\n%s", out)
 	}
 	publish(0, "already published", m.Metadata["source"], "--version", "v2")
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 
 	copied := filepath.Join(t.TempDir(), "v2")

@@ -14,7 +14,7 @@ func TestWithdrawalStopsItsDownload(t *testing.T) {
 	r := up(t, setup{fleet: onePlant + "lab: {link: {rate: 2Mbps}}\n"})
 	r.publishSized("v2", goodModel, size)
 	before := r.link("p01").BytesToPlant
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitCrossed(before, 500_000)
 	r.rollBackAndWait("v2")
 	r.await(func() error {
@@ -37,7 +37,7 @@ func TestCapsHoldDownloadsBack(t *testing.T) {
 			r := up(t, setup{fleet: "plants: [{id: p01, " + name + ": 8Mbps, lines: [{id: l01, nodes: 2}]}]\n"})
 			r.publishSized("v2", goodModel, 5_000_000)
 			start := time.Now()
-			r.start("v2", atOnce+heldGate)
+			r.start("v2", atOnce+neverPassingGate)
 			r.awaitServing("*", "v2")
 			if took := time.Since(start); took < 4*time.Second {
 				t.Fatalf("5 MB arrived in %v, at a cap of 1 MB a second", took)
@@ -51,7 +51,7 @@ func TestPrefetchYieldsToTheCanaryPlant(t *testing.T) {
 	r := up(t, setup{settings: "uplink_cap: 16Mbps", fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}, {id: p02, lines: [{id: l01, nodes: 1}]}]\n"})
 	r.publishSized("v2", goodModel, size)
 	canary := r.link("p01").BytesToPlant
-	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+neverPassingGate)
 	r.awaitCrossed(canary, size/4)
 	canary, yielding := r.link("p01").BytesToPlant, r.link("p02").BytesToPlant
 	r.awaitCrossed(canary, size/4)
@@ -59,7 +59,7 @@ func TestPrefetchYieldsToTheCanaryPlant(t *testing.T) {
 		t.Fatalf("the prefetch got %d bytes while the canary plant got %d", got, first)
 	}
 	r.awaitStatus(func(s api.FleetView) error {
-		if deliveryOf(s, "p02", "v2").Holding != 1 {
+		if deliveryOf(s, "p02", "v2").OnDisk != 1 {
 			return errors.New("p02 has not prefetched")
 		}
 		return nil
@@ -70,7 +70,7 @@ func TestPrefetchYieldsToTheCanaryPlant(t *testing.T) {
 func TestNodesGetPastDeadAndFrozenRelays(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lan_cap: 24Mbps, lines: [{id: l01, nodes: 7}]}]\n"})
 	r.publishSized("v2", goodModel, 6_000_000)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.await(func() error {
 		if len(r.stored("p01/l01/n7")) < 2 {
 			return errors.New("the last node has not begun")

@@ -87,7 +87,7 @@ func TestANodeThatMustStayOnAWithdrawnVersionFollowsLaterTokensAndSettings(t *te
 	r := up(t, setup{fleet: "plants: [{id: p01, " + lines})
 	scraper := r.token("scraper", plan.Metrics, "--plant", "p01")
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01/l01]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01/l01]}]\n"+neverPassingGate)
 	r.awaitServing("p01/l01", "v2")
 	r.promote("v2")
 	awaitImages := func(stored bool) {

@@ -143,11 +143,11 @@ func TestEachCertificateIsRefusedWhatIsNotItsOwn(t *testing.T) {
 		{"hq/2", "GET /v1/status", nil},
 		{"p01/site/1", "POST " + rpc.PathPoll, []string{node}},
 		{"p01/site/1", "POST " + part.PathShip, []string{node}},
-		{"p01/site/1", "POST " + rpc.PathPeer, []string{agent}},
+		{"p01/site/1", "POST " + rpc.PathOtherAgent, []string{agent}},
 		{"p01/site/1", model, []string{agent, node}},
 		{"p01/site/1", "POST " + part.PathTrace, nil},
 		{"p01/site/1", "POST " + api.PathPlantOrder, nil},
-		{"p01/l01/n1", "POST " + rpc.PathMate, []string{node}},
+		{"p01/l01/n1", "POST " + rpc.PathLineMate, []string{node}},
 		{"p01/l01/n1", "POST " + part.PathFlush, []string{agent}},
 	} {
 		for name, config := range callers {

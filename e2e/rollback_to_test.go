@@ -36,7 +36,7 @@ func TestRollbackNamesTheNodeThatItTakesToBeOff(t *testing.T) {
 	r.kill("p01/l01/n3")
 	r.change("fleet", "apply", r.file("repair.yaml", r.fleetText(fmt.Sprintf(line, true))))
 	r.publish("v2", goodModel)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("p01/l01/n1", "v2")
 	r.run("rollback", "v2", "--wait").says("taken to be off", "p01/l01/n3", "2 of 2 nodes")
 	r.run("rollout", "report", "v2").says("taken to be off", "p01/l01/n3")

@@ -51,7 +51,7 @@ func TestARolloutNamesTheLinesThatLackItsRunner(t *testing.T) {
 	})
 	awaitPlan := func(version plan.Version, want string) {
 		t.Helper()
-		file := r.rolloutFile(version, atOnce+heldGate)
+		file := r.rolloutFile(version, atOnce+neverPassingGate)
 		r.await(func() error {
 			out, err := r.Command(t.Context(), "rollout", "plan", file).CombinedOutput()
 			said := strings.Join(strings.Fields(string(out)), " ")
@@ -72,7 +72,7 @@ func TestARolloutNamesTheLinesThatLackItsRunner(t *testing.T) {
 	r.run("model", "publish", withProvider(t, "cuda"), "--version", "v4")
 	want := "v4 cannot run on 2 lines: p01/l01, p01/l02. It needs a working kestrel-onnx with the provider cuda"
 	awaitPlan("v4", want)
-	started := r.exits(0, "rollout", "start", r.rolloutFile("v4", atOnce+heldGate))
+	started := r.exits(0, "rollout", "start", r.rolloutFile("v4", atOnce+neverPassingGate))
 	if said := strings.Join(strings.Fields(started.stdout+started.stderr), " "); !strings.Contains(said, want) {
 		t.Errorf("start said %s", said)
 	}

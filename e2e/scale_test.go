@@ -20,7 +20,7 @@ func TestPlantFetchesAModelOnce(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 4}, {id: l02, nodes: 4}]}]\n"})
 	r.publishSized("v2", goodModel, size)
 	before := r.link("p01").BytesToPlant
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 	r.crossedOnce(before, size)
 }
@@ -36,9 +36,9 @@ func (r *rig) crossedOnce(before, size int64) {
 func TestPlantThatMissedARollbackNeverAppliesTheOldWave(t *testing.T) {
 	r := up(t, setup{fleet: twoPlants, maxAge: shortAge})
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+neverPassingGate)
 	r.awaitServing("p01", "v2")
-	r.await(func() error { return r.holds("p02", "v2") })
+	r.await(func() error { return r.hasOnDisk("p02", "v2") })
 
 	// The link keeps the plan of the second wave, and delivers it after the rollback.
 	r.cut("p02")

@@ -80,7 +80,7 @@ func timeScoring(b *testing.B, nodes int, model probe, rhythm func(int) time.Dur
 		return err
 	}
 	defer stopTwin()
-	rollout, err := l.WriteRollout("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
+	rollout, err := l.WriteRollout("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	if err != nil {
 		return err
 	}

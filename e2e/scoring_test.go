@@ -148,7 +148,7 @@ func TestAnIdleLineScoresThroughRestartsADeadAgentAndAChangingSet(t *testing.T) 
 	r := up(t, setup{fleet: "plants:\n  - {id: p01, lines: [{id: l01, nodes: 3}]}\n", model: model.folder(t)})
 	r.run(importFrames(t, r.Lab, defectFrame, 0, 1000)...)
 	r.publishProbe("v2", model)
-	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate))
 	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Scored() > 0 })
 	r.run(importFrames(t, r.Lab, defectFrame, 1000, 500)...)
 	r.kill("p01/site/1", "p01/l01/n1", "p01/l01/n2")
@@ -172,7 +172,7 @@ func TestPoisonousReferencesNeverTakeTwoMatesAndCanBeRemoved(t *testing.T) {
 	r.run(importFrames(t, r.Lab, defectFrame, 0, 400)...)
 	r.run(importFrames(t, r.Lab, poisonousFrame, 400, 8)...)
 	r.publishProbe("v2", probe{})
-	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate))
 	stopped := r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Waits == health.ReferencesCrash })
 	r.inPlant("p01", 0, "status").says(stopped.Crashing[0])
 	line.awaitVerdicts("v1")
@@ -193,12 +193,12 @@ func TestReferencesStopABlindVersionAfterAPassingFaultOfTheRunner(t *testing.T) 
 	r.publishProbe("v2", probe{})
 	r.publishProbe("v3", probe{MissesEvery: 1})
 	must(t, os.WriteFile(fault, nil, 0o600))
-	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate))
 	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Waits == health.ReferencesCrash })
 
 	must(t, os.Remove(fault))
 	r.run("rollout", "cancel", "v2", "--reason", "a node had a fault")
-	r.run("rollout", "start", r.rolloutFile("v3", atOnce+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v3", atOnce+neverPassingGate))
 	r.awaitScoring("p01/l01", provenWorse)
 }
 
@@ -295,7 +295,7 @@ func TestASpareThatStartsAloneScoresWhatItsLineMissedAndMarksItsLastResort(t *te
 func TestALinesLastNodeGivesItsServingModelNoReference(t *testing.T) {
 	r := up(t, setup{fleet: onePlant, model: probe{}.folder(t)})
 	r.publishProbe("v2", probe{})
-	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate))
 	r.await(func() error {
 		if r.logged("p01/l01/n1", "msg=loaded version=v2") == 0 {
 			return errors.New("n1 has not loaded v2")
@@ -319,7 +319,7 @@ func TestALineOfOneNodeJudgesOnAfterAReferenceThatCrashesItsServingModel(t *test
 	must(t, os.WriteFile(gate, nil, 0o600)) // no crashed model comes back
 	r.run(importFrames(t, r.Lab, poisonousFrame, 0, 1)...)
 	r.publishProbe("v2", probe{Hardy: true})
-	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate))
 	r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Outcome == health.ReferencesTooFew })
 	must(t, line.goRound(plainFrame))
 }
@@ -329,7 +329,7 @@ func TestAPartThatMeetsASlowReferenceGoesToAMate(t *testing.T) {
 	line := r.probeLine()
 	r.run(importFrames(t, r.Lab, slowFrame, 0, 50)...)
 	r.publishProbe("v2", probe{})
-	r.run("rollout", "start", r.rolloutFile("v2", atOnce+heldGate))
+	r.run("rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate))
 	r.await(func() error {
 		must(t, line.goRound(plainFrame))
 		request, err := oip.NewRequest(line.next(plainFrame))
@@ -414,7 +414,7 @@ func TestAStrictCandidateThatRefusesALinesFewMasterImagesIsInDoubt(t *testing.T)
 	must(t, jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 64, 48)), nil))
 	r.importJPEGs(beforeTheEnd(file.Bytes(), junk(1, 100)), 8)
 	r.run("model", "publish", pictureProbe(t, "2", ""), "--version", "v2")
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	if s := r.awaitScoring("p01/l01", func(s api.Scoring) bool { return s.Counts.Failed == 8 }); s.Outcome != health.ReferencesDoubt {
 		t.Fatalf("the references say %s", s.Outcome)
 	}

@@ -207,7 +207,7 @@ func TestPeopleSignOnThroughTheCompanysProvider(t *testing.T) {
 	r.run("fleet", "apply", r.file("two.yaml", strings.Replace(r.fleetText(onePlant), "settings: {", "settings: {two_people: true, ", 1)))
 	r.publish("v2", goodModel)
 	r.Verdicts.Allow("v2", r.view().Epoch+1)
-	dana.exits(0, "rollout", "start", r.rolloutFile("v2", atOnce+heldGate)).says("waits for approval")
+	dana.exits(0, "rollout", "start", r.rolloutFile("v2", atOnce+neverPassingGate)).says("waits for approval")
 	dana.exits(1, "rollout", "approve", "v2").says("dana@kestrel.example started")
 	openApproval := func(account string) {
 		b.forgetCookies()

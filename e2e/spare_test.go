@@ -26,7 +26,7 @@ func (r *rig) shutOut(id *pki.Identity) {
 	for _, agent := range r.config("p01/site/1").Agents {
 		r.await(func() error {
 			// The call is refused in any case, so that it disturbs nothing. What matters is why.
-			_, err := rpc.Call[poll.Peer](r.t.Context(), client, agent, rpc.PathPeer, struct{}{})
+			_, err := rpc.Call[poll.OtherAgent](r.t.Context(), client, agent, rpc.PathOtherAgent, struct{}{})
 			if !strings.Contains(err.Error(), "bad certificate") && !strings.Contains(err.Error(), "revoked") {
 				return fmt.Errorf("%s answers: %w", agent, err)
 			}

@@ -31,7 +31,7 @@ func TestModelThatKillsItsNodeDoesNotLoop(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}, {id: l02, nodes: 1}]}, {id: p02, lines: [{id: l01, nodes: 2}]}]\n"})
 	r.allowStall("p01/l02") // a lone node has no mate to try a version for it
 	r.publish("v2", except(goodModel, runtime.Override{Scope: victim, LoadKills: new(true)}))
-	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+neverPassingGate)
 	r.advance("v2")
 
 	// The first death could have been a power cut, so the node tries once more.
@@ -77,12 +77,12 @@ func TestHQShowsWhatANodeFellBackTo(t *testing.T) {
 	r.awaitRollout("v2", api.Running, 1, victim)
 }
 
-// awaitTurns waits until one node loads a version and a mate waits to see whether it works, and returns both.
+// awaitTurns waits until one node loads a version and a line mate waits to see whether it works, and returns both.
 func (r *rig) awaitTurns() (out, waiting string) {
 	r.t.Helper()
 	r.awaitStatus(func(s api.FleetView) error {
 		i := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.Loading })
-		j := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.WaitingForMate })
+		j := slices.IndexFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == health.WaitingForLineMate })
 		if i < 0 || j < 0 {
 			return fmt.Errorf("no node waits for another: %+v", s.Nodes)
 		}
@@ -100,7 +100,7 @@ func TestALineThatWaitsBehindADeadNodeKeepsServingAndCallsAPerson(t *testing.T) 
 	}{
 		"an agent that might hear it is dead too": {
 			fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 3}]}]\n", settings: "min_serving_per_line: 2",
-			alsoDead: "p01/site/1", waits: "a line mate", cause: health.WaitingForMate,
+			alsoDead: "p01/site/1", waits: "a line mate", cause: health.WaitingForLineMate,
 		},
 		"its plant has only one other node": {fleet: onePlant, waits: "another node of the plant", cause: health.NoCopy},
 	} {
@@ -109,7 +109,7 @@ func TestALineThatWaitsBehindADeadNodeKeepsServingAndCallsAPerson(t *testing.T) 
 			r.publish("v2", goodModel)
 			victims := strings.Fields(dead + " " + c.alsoDead)
 			r.kill(victims...)
-			r.start("v2", atOnce+heldGate)
+			r.start("v2", atOnce+neverPassingGate)
 			r.run("rollout", "excuse", "v2", dead, "--reason", "it is being repaired")
 			r.awaitStatus(func(s api.FleetView) error {
 				waiting := slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Cause == c.cause })
@@ -181,11 +181,11 @@ func TestKillsAtAnyStepOfASwapOrRollbackUndoNothing(t *testing.T) {
 		r.kill(node, "p01/site")
 		r.boot(node, "p01/site")
 	}
-	// The pauses fall into the plan's way down, the download, the load and the wait for HQ's word.
+	// The pauses fall into the plan's way down, the download, the load and the wait for HQ's lease.
 	for i, pause := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
 		version := plan.Version(fmt.Sprint("v", i+2))
 		r.publish(version, loading(goodModel, 300))
-		r.start(version, atOnce+heldGate)
+		r.start(version, atOnce+neverPassingGate)
 		restart(pause)
 		r.awaitServing("*", version)
 		epoch := r.rollBack(version)
@@ -198,7 +198,7 @@ func TestNoVerdictFailsWhileALargeModelLoads(t *testing.T) {
 	r := up(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 1}]}]\nlab: {link: {rate: 1Gbps}}\n"})
 	r.limitOutages("p01/l01", 0)
 	r.publishSized("v2", loading(goodModel, 1000), 64_000_000)
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 	r.rollBackAndWait("v2")
 	must(t, r.cameras.stop())
@@ -215,10 +215,10 @@ func TestRollbackThatNeedsALoadKeepsJudgingAndMarksItsVerdicts(t *testing.T) {
 	r.trial("v2")
 	r.promote("v2")
 	r.publishSized("v3", seeded(goodModel, "v2"), 2*smallModel)
-	r.start("v3", atOnce+heldGate)
+	r.start("v3", atOnce+neverPassingGate)
 	r.awaitServing("*", "v3")
 
-	// The slots hold v2 and v3, and without its incumbent the rollout of v3 cannot go on.
+	// The slots hold v2 and v3, and without its baseline the rollout of v3 cannot go on.
 	r.rollBackAndWait("v2")
 	r.awaitRollout("v3", api.Cancelled, 1)
 	r.awaitServing("*", "v1")
@@ -231,7 +231,7 @@ func TestStrandedCandidateGivesWayToTheVersionThatAnOperatorNames(t *testing.T) 
 	r := up(t, setup{fleet: onePlant})
 	r.publish("v2", goodModel)
 	r.publish("v3", loading(goodModel, 500))
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("*", "v2")
 	// This cancels v2 and leaves no good version, so the nodes hear of v3 only through a notice.
 	r.run("rollback", "v1", "--without-fallback")

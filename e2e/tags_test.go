@@ -18,7 +18,7 @@ func TestAModelForOneProductLeavesTheOtherLinesAlone(t *testing.T) {
 	if !strings.Contains(refusal, "v2 is only for lines with product=knuckle") {
 		t.Errorf("a shaft line was refused with %q", refusal)
 	}
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitServing("p01/l02", "v2")
 	r.promote("v2")
 	r.awaitParts("p01/l01", 40)

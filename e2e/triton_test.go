@@ -71,7 +71,7 @@ func TestStockTritonClientThroughASwapAndARollback(t *testing.T) {
 
 	allMoveTo("v1")
 	r.onnxPublish("v2")
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	allMoveTo("v2")
 	r.run("rollback", "v2", "--wait")
 	allMoveTo("v1")

@@ -204,7 +204,7 @@ func TestAnUpgradeChangesTheVersionOfNoLineThatLagsOrIsCutOff(t *testing.T) {
 	m.publish("v2", goodModel)
 	m.cut("p02")
 	m.cut("p03")
-	m.start("v2", atOnce+heldGate)
+	m.start("v2", atOnce+neverPassingGate)
 	for _, plant := range []string{"p02", "p03"} {
 		m.run("rollout", "excuse", "v2", plant, "--reason", "its link is down")
 	}

@@ -74,7 +74,7 @@ func (r *rig) savedState() *rollout.State {
 	return state
 }
 
-// promoteDespiteHolds has a bad version serve everywhere. On a slow machine its tripwire goes off before the waiver is through.
+// promoteDespiteHolds has a bad version serve everywhere. On a slow machine its disagreement alarm goes off before the waiver is through.
 // On the blind lines it waits for that: a lift accepts the disagreement seen under the hold, and a waiver does not.
 func (r *rig) promoteDespiteHolds(v plan.Version, blind ...fleet.Scope) {
 	r.t.Helper()
@@ -125,7 +125,7 @@ func TestHQPoolsALossThatNoPlantCanProveAcrossLeadersAndCuts(t *testing.T) {
 	// With the first model's seed, it rejects nothing that the first passes.
 	r.publish("v2", runtime.Sim{Seed: "v1", Recall: 0.6, FalseRejectRate: firstModel.FalseRejectRate})
 	// Under a cap the marked parts have weights by chance, and ten such labels can be worth fewer than six.
-	r.start("v2", atOnce+heldGate+"max_reinspect_share: off\n")
+	r.start("v2", atOnce+neverPassingGate+"max_reinspect_share: off\n")
 	r.promoteDespiteHolds("v2")
 	promoted := r.view().Epoch
 	r.awaitUnwatched("*", "fewer than ten labels")
@@ -210,7 +210,7 @@ func TestACutOffPlantHoldsABlindLineThroughRestartsUntilAPersonLifts(t *testing.
 		first: &runtime.Sim{Recall: 0.5}, traffic: func(o *traffic.Options) { noLabels(o); o.DefectRate = 0.1 },
 	})
 	r.publish("v2", except(runtime.Sim{Recall: 1}, runtime.Override{Scope: "p01/l01", Recall: new(0.0)}))
-	r.start("v2", atOnce+heldGate+"max_reinspect_share: off\n")
+	r.start("v2", atOnce+neverPassingGate+"max_reinspect_share: off\n")
 	r.promoteDespiteHolds("v2", "p01/l01")
 	promoted := r.view().Epoch
 	r.cut("p01")

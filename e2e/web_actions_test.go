@@ -44,7 +44,7 @@ func TestControlRoomActsOnceAndKeepsTheRecordStraight(t *testing.T) {
 	r, b := webLab(t, setup{fleet: threePlants})
 	room := b.signIn(r.webLink())
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01]}, {on: [p02], approve: true}, {on: [p03], approve: true}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02], approve: true}, {on: [p03], approve: true}]\n"+neverPassingGate)
 	r.advance("v2")
 	page := room + "/rollouts/v2"
 
@@ -91,7 +91,7 @@ func TestControlRoomActsOnceAndKeepsTheRecordStraight(t *testing.T) {
 		r.rollBack("v2", "--reason", "and pores too")
 	}
 	r.publish("v3", goodModel)
-	r.start("v3", atOnce+heldGate)
+	r.start("v3", atOnce+neverPassingGate)
 	b.open(page)
 	b.sees("#decisions", "misses cracks", "and pores too", "the nodes · 3 of 3 nodes confirmed")
 	if passed, notes := b.count("#waves .passed"), r.entries(api.ActionNote); passed != 3 || len(notes) != 1 {
@@ -147,7 +147,7 @@ func TestControlRoomOfAPlantCountsNoFrozenNodeAsConfirmed(t *testing.T) {
 	r, b := webLab(t, setup{fleet: onePlant})
 	room := b.signIn(r.webLink("--config", r.PlantConfig("p01")))
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01], shadow: true}, {on: [p01]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01], shadow: true}, {on: [p01]}]\n"+neverPassingGate)
 	r.awaitShadow("p01")
 	r.freeze("p01/l01/n2")
 	r.inPlant("p01", 0, "rollback", "v2", "--reason", "misses cracks")

@@ -129,7 +129,7 @@ func TestControlRoomOffersNoOtherProductsVersionToReturnTo(t *testing.T) {
 		model := goodModel
 		model.Tags = fleet.TagFilter{"product": {on.product}}
 		r.publish(v, model)
-		r.start(v, atOnce+heldGate)
+		r.start(v, atOnce+neverPassingGate)
 		r.awaitServing(on.line, v)
 		r.promote(v)
 	}

@@ -199,7 +199,7 @@ func (f *paperFleet) report(ctx context.Context, identity *pki.Identity) {
 }
 
 func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq uint64, sent map[fleet.NodeID]health.Node) {
-	report.Agent.Holds = slices.Sorted(maps.Keys(memory.Plan.Models))
+	report.Agent.OnDisk = slices.Sorted(maps.Keys(memory.Plan.Models))
 	for _, h := range memory.Plan.Holds {
 		if !h.Alarm() { // every line has labels enough
 			report.Agent.Lifts = append(report.Agent.Lifts, h.Hold)
@@ -208,7 +208,7 @@ func (f *paperFleet) describe(report *health.Report, memory *fence.Memory, seq u
 	var candidate *plan.Candidate
 	counts := map[fleet.LineID]health.Counts{}
 	for i, line := range memory.Plan.Lines {
-		usual := health.Node{Holds: report.Agent.Holds, Default: health.Track{Epoch: memory.Epoch(), State: health.Current, Serving: line.Good[0].Version}}
+		usual := health.Node{OnDisk: report.Agent.OnDisk, Default: health.Track{Epoch: memory.Epoch(), State: health.Current, Serving: line.Good[0].Version}}
 		usual.Withdrawn = memory.Plan.Withdrawn
 		if c := line.Candidate; c != nil {
 			if usual.Second = c.Version; !c.Shadow {
@@ -293,14 +293,14 @@ func (t *paperTotals) grow(p *plan.Plan) (tallies []health.Tally) {
 func paperReferences(p *plan.Plan) (all []health.References) {
 	for i, line := range p.Lines {
 		if c := line.Candidate; c != nil && i%3 == 0 {
-			group := health.ReferenceGroup{Defective: health.Opinions{Both: 1450, OnlyIncumbent: int64(8 + i%11), OnlyCandidate: 19, Neither: 12}, Good: health.Opinions{Neither: 490, OnlyIncumbent: 6, OnlyCandidate: 4}}
+			group := health.ReferenceGroup{Defective: health.Opinions{Both: 1450, OnlyBaseline: int64(8 + i%11), OnlyCandidate: 19, Neither: 12}, Good: health.Opinions{Neither: 490, OnlyBaseline: 6, OnlyCandidate: 4}}
 			all = append(all, health.References{Line: line.ID, Size: 2000, Defects: 1500, Rollout: c.Since, Outcome: health.ReferencesPassed, Counts: health.ReferenceCounts{Imported: group}})
 		}
 	}
 	return all
 }
 
-// paperCounts is the counts of a candidate that is a little better than its incumbent.
+// paperCounts is the counts of a candidate that is a little better than its baseline.
 func paperCounts(spread int64) health.Counts {
 	return health.Counts{
 		Both:          health.Cell{Judged: 330, Labelled: 330, Defective: 150 + 9*spread},

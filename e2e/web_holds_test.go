@@ -21,7 +21,7 @@ func TestControlRoomLiftsAHold(t *testing.T) {
 	r, b := webLab(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}]}]\n", traffic: func(o *traffic.Options) { noLabels(o) }})
 	room := b.signIn(r.webLink())
 	r.publish("v2", runtime.Sim{Recall: 1, FalseRejectRate: 0.5})
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.awaitAnyHold()
 	r.awaitServing("p01/l01", "v1")
 
@@ -47,7 +47,7 @@ func TestTheWaiverOfALaterWaveNamesAnEarlierPlantsHoldAndEndsItInThePersonsName(
 	r, b := productLab(t)
 	must(t, r.cameras.stop()) // or the alarm might come before the first waiver
 	r.publish("v2", runtime.Sim{Recall: 1, FalseRejectRate: 0.5})
-	r.start("v2", "waves: [{on: p01}, {on: p02}]\n"+heldGate)
+	r.start("v2", "waves: [{on: p01}, {on: p02}]\n"+neverPassingGate)
 	r.advance("v2")
 	line := r.product("inspect", nil)
 	passes := func(id string) bool {
@@ -103,7 +103,7 @@ func TestEveryPageThatSteersOrShowsAHeldVersionNamesItsHold(t *testing.T) {
 	r, b := productLab(t)
 	room := b.signIn(r.webLink())
 	r.publish("v2", runtime.Sim{Recall: 1, FalseRejectRate: 0.5})
-	r.start("v2", "waves: [{on: p01}, {on: p02, approve: true}]\n"+heldGate)
+	r.start("v2", "waves: [{on: p01}, {on: p02, approve: true}]\n"+neverPassingGate)
 	r.awaitAnyHold()
 	r.awaitServing("p01", "v1")
 	const why = "so the version before it serves"

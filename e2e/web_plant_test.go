@@ -91,7 +91,7 @@ func TestControlRoomLetsAQualityEngineerLabelAndFindParts(t *testing.T) {
 	r, b := webLab(t, setup{fleet: "classes: [crack, pore]\n" + onePlant, traffic: rawPlates})
 	room, token := r.signInAs(b, "quentin", plan.PlantQuality)
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	r.await(func() error {
 		// The test skips one part, and wants a second look at the next. Disagreements come first.
 		if queue := decode[part.Queue](r.inPlant("p01", 0, "queue", "-o", "json")); len(queue.Parts) < 10 || !r.versionsDisagreeOn(queue.Parts[1].Part) {
@@ -154,7 +154,7 @@ func TestControlRoomLetsAQualityEngineerLabelAndFindParts(t *testing.T) {
 
 	b.press("nav a[href='/part']")
 	b.enter("#find input", " "+id+"\r")
-	// A station also asks the mate of a node that has been silent for 20 ms.
+	// A station also asks the line mate of a node that has been silent for 20 ms.
 	answers := slices.DeleteFunc(r.verdicts("p01", 0), func(a traffic.Attempt) bool { return a.Part != id })
 	b.sees("#verdicts", prose.Count(len(answers), "verdict")+" on "+id, "by v1 on p01/l01/n", "v2 would")
 	b.sees("#labels", "3 labels", "label: defective (crack)", "second look: good", "correction: good")
@@ -217,12 +217,12 @@ func TestControlRoomManagesReferencesAndShowsWhatAVersionMisses(t *testing.T) {
 	must(t, traffic.WriteReferences(masters, "m", 600, true))
 	r.references(0, "add", masters, "--defective")
 	r.publishSized("v1b", seeded(firstModel, "v1"), 2*smallModel)
-	r.start("v1b", "waves: [{on: [p01/l01], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.start("v1b", "waves: [{on: [p01/l01], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	b.reloadsUntil(room+"/references", "#sets", "600 of 600 scored")
 	b.look("plant-scoring")
 	r.run("rollout", "cancel", "v1b", "--reason", "it is the same")
 	r.publish("v2", badModel)
-	r.start("v2", "waves: [{on: [p01/l01], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01/l01], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	r.awaitProvenOnImages("v2")
 	r.run("rollback", "v2", "--reason", "it misses master images")
 	b.open(room + "/rollbacks/v2")

@@ -53,7 +53,7 @@ func (b *browser) lacks(selector string) {
 func TestPagesNameEveryProductHoldAndAlarmOfAPlantAlsoOnceItIsCutOff(t *testing.T) {
 	r, b := productLab(t)
 	r.publish("v2", runtime.Sim{Recall: 1, FalseRejectRate: 0.5})
-	r.start("v2", "waves: [{on: p01}, {on: p02}]\n"+heldGate)
+	r.start("v2", "waves: [{on: p01}, {on: p02}]\n"+neverPassingGate)
 	r.awaitAnyHold()
 	r.awaitServing("p01", "v1")
 	shaft := r.product("shaft", []byte("G"))
@@ -108,7 +108,7 @@ func TestPagesNameEveryProductHoldAndAlarmOfAPlantAlsoOnceItIsCutOff(t *testing.
 func TestPagesPromiseOnlyWhatALineWithSeveralProductsWillDo(t *testing.T) {
 	r, b := productLab(t)
 	r.publish("v2", runtime.Sim{Recall: 1, FalseRejectRate: 0.5})
-	r.start("v2", "waves: [{on: p02}]\n"+heldGate)
+	r.start("v2", "waves: [{on: p02}]\n"+neverPassingGate)
 	r.awaitAnyHold()
 	masters := t.TempDir()
 	for i := range 200 {
@@ -118,13 +118,13 @@ func TestPagesPromiseOnlyWhatALineWithSeveralProductsWillDo(t *testing.T) {
 	hub.firstVersion()
 	stop := hub.run()
 	r.publishProduct("hub", 2, 1)
-	r.change("rollout", "start", r.rolloutFile("hub-2", atOnce+heldGate))
+	r.change("rollout", "start", r.rolloutFile("hub-2", atOnce+neverPassingGate))
 	r.advance("hub-2")
 	r.run("rollout", "wait", "hub-2")
 	r.references(0, "add", masters, "--defective", "--model", "hub")
 	r.publishProduct("hub", 3, 0)
 	r.cut("p01") // so that the loss is proven only after the waiver
-	r.change("rollout", "start", r.rolloutFile("hub-3", atOnce+heldGate))
+	r.change("rollout", "start", r.rolloutFile("hub-3", atOnce+neverPassingGate))
 	r.advance("hub-3")
 
 	room := b.signIn(r.webLink())
@@ -183,7 +183,7 @@ func TestAReportSaysThatItsChartsMayLackTheLabelsOfAPlantsOwnProof(t *testing.T)
 	}})
 	r.addProducts()
 	r.publish("weak", runtime.Sim{Seed: "v1", Recall: 0.6, FalseRejectRate: firstModel.FalseRejectRate})
-	r.start("weak", atOnce+heldGate+"max_reinspect_share: off\n")
+	r.start("weak", atOnce+neverPassingGate+"max_reinspect_share: off\n")
 	r.promoteDespiteHolds("weak")
 	promoted := r.view().Epoch
 	r.cut("p01") // or HQ might be first

@@ -192,7 +192,7 @@ func TestControlRoomsFitLongNamesAndHaveAPageForEveryAddress(t *testing.T) {
 		}
 	}
 	lookAt(room, "plan", "/start", "/start/"+v)
-	r.start(plan.Version(v), fmt.Sprintf("waves: [{on: [%s/%s], shadow: true}, {on: [%[1]s]}]\n%[3]s", plant, line, heldGate))
+	r.start(plan.Version(v), fmt.Sprintf("waves: [{on: [%s/%s], shadow: true}, {on: [%[1]s]}]\n%[3]s", plant, line, neverPassingGate))
 	r.advance(plan.Version(v))
 	r.awaitServing("*", plan.Version(v))
 	r.kill(plant + "/" + line + "/" + node)

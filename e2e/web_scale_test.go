@@ -41,7 +41,7 @@ func TestControlRoomShowsThreeThousandNodesAndTheirTroubles(t *testing.T) {
   - on: [p01, p02]
   - on: [p03, p04, p05, p06, p09, p14]
   - {on: ["*"], approve: true}
-`+heldGate)
+`+neverPassingGate)
 	for _, wave := range []string{"wave 2 of 4", "wave 3 of 4"} {
 		f.done(f.Steer(t.Context(), hqclient.Advance, "v42", api.Options{Reason: "the quality lab has signed this wave off"}))
 		b.sees("#rollout-v42", wave)
@@ -125,7 +125,7 @@ func BenchmarkControlRoom(bench *testing.B) {
 	for _, plants := range []int{24, 240} {
 		bench.Run(fmt.Sprint(plants*125, "-nodes"), func(bench *testing.B) {
 			b, f := newBrowser(bench), newPaperFleet(bench, plants, 5*time.Minute)
-			f.start("v42", "waves: [{on: [p01, p02, p03]}, {on: ['*']}]\n"+heldGate)
+			f.start("v42", "waves: [{on: [p01, p02, p03]}, {on: ['*']}]\n"+neverPassingGate)
 			room := b.signIn(f.link())
 			b.sees("h1", "nodes are current")
 			var shown []float64

@@ -21,7 +21,7 @@ func TestControlRoomLetsAnInspectorGoBackAndCorrectASlip(t *testing.T) {
 	r, b := webLab(t, setup{fleet: onePlant, traffic: noLabels})
 	room, _ := r.signInAs(b, "quentin", plan.PlantQuality)
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.start("v2", "waves: [{on: ['*'], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	r.await(func() error {
 		if queue := decode[part.Queue](r.inPlant("p01", 0, "queue", "-o", "json")); len(queue.Parts) < 4 {
 			return fmt.Errorf("the queue has %d parts", len(queue.Parts))
@@ -102,7 +102,7 @@ func TestControlRoomOfAPlantSaysThatAVersionIsOnlyInShadow(t *testing.T) {
 	r, b := webLab(t, setup{fleet: onePlant})
 	room, _ := r.signInAs(b, "otto", plan.PlantOperator)
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01/l01], shadow: true}, {on: ['*'], approve: true}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01/l01], shadow: true}, {on: ['*'], approve: true}]\n"+neverPassingGate)
 	b.reloadsUntil(room+"/rollbacks/v2", "#confirm", "v2 is in shadow on 2 nodes", "no verdict changes")
 	if shown := b.texts("#confirm")[0]; strings.Contains(shown, "fall back") {
 		t.Errorf("the page shows %q", shown)
@@ -133,7 +133,7 @@ func TestControlRoomCallsNoLineHeldBackThatAWaiverLetThrough(t *testing.T) {
 func TestControlRoomAdvisesNoExcuseOfTheOnlyCanary(t *testing.T) {
 	r, b := webLab(t, setup{fleet: twoPlants})
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02]}]\n"+neverPassingGate)
 	r.awaitServing("p01", "v2")
 	r.inPlant("p01", 0, "rollback", "v2", "--reason", "it looks wrong")
 	b.signIn(r.webLink())
@@ -146,7 +146,7 @@ func TestControlRoomAdvisesNoExcuseOfTheOnlyCanary(t *testing.T) {
 func TestControlRoomExplainsAReportsTwoCountsOfDefects(t *testing.T) {
 	r, b := webLab(t, setup{fleet: onePlant})
 	r.publish("v2", runtime.Sim{Recall: 0.1})
-	r.start("v2", "waves: [{on: [p01], shadow: true}, {on: ['*']}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01], shadow: true}, {on: ['*']}]\n"+neverPassingGate)
 	r.awaitRollout("v2", api.RolledBack, 1)
 	room := b.signIn(r.webLink())
 	b.do(chromedp.EmulateViewport(390, 844))

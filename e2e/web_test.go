@@ -113,7 +113,7 @@ func TestControlRoomFollowsARolloutAndRollsItBack(t *testing.T) {
 	room := b.signIn(r.webLink())
 	b.sees("h1", "All 4 nodes are current")
 	r.publish("v2", goodModel)
-	r.start("v2", "waves: [{on: [p01]}, {on: [p02], approve: true}]\n"+heldGate)
+	r.start("v2", "waves: [{on: [p01]}, {on: [p02], approve: true}]\n"+neverPassingGate)
 	b.sees("#rollout-v2", "running", "wave 1 of 2")
 	b.sees("#plant-p01:has(path.candidate)", "2 on v2")
 	b.look("small-fleet")

@@ -99,7 +99,7 @@ func TestControlRoomForeseesARefusedSwapToANamedVersion(t *testing.T) {
 func TestControlRoomPromisesNoFallbackThatHasFailedOnTheLine(t *testing.T) {
 	r, b := webLab(t, setup{fleet: "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}]\n"})
 	r.publish("v2", except(goodModel, runtime.Override{Scope: "p01/l02", LoadFails: new(true)}))
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.run("rollout", "excuse", "v2", "p01/l02", "--reason", "it does not load there")
 	r.awaitServing("p01/l01", "v2")
 	r.advance("v2")
@@ -143,12 +143,12 @@ func TestControlRoomStartsNoRolloutAgainFromAnOldPlanAndSaysWhatGoesBack(t *test
 	room := b.signIn(r.webLink())
 	b.open(room + "/start/v2")
 	b.sees("#go")
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.run("rollout", "cancel", "v2")
 	b.press("#go")
 	b.sees("#problem", "Nothing was changed", "has been cancelled since")
 
-	r.start("v2", atOnce+heldGate)
+	r.start("v2", atOnce+neverPassingGate)
 	r.promote("v2")
 	b.open(room + "/start/v1")
 	b.sees("#warnings", "back from a newer version")

@@ -244,7 +244,7 @@ groups:
         expr: max by (version) (max_over_time(kestrel_rollback_refused_lines[1m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} lines cannot leave the withdrawn {{ $labels.version }}, for want of a serving mate or of a good version."
+          summary: "{{ $value }} lines cannot leave the withdrawn {{ $labels.version }}, for want of a serving line mate or of a good version."
           runbook: runbooks.md#kestrelrollbackrefused
 
   - name: kestrel-machines

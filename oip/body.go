@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// MaxHeld is the most memory that a node gives to requests, however many stations send at once.
-	MaxHeld = 4 * MaxBody
+	// MaxBodyMemory is the most memory that a node gives to requests, however many stations send at once.
+	MaxBodyMemory = 4 * MaxBody
 	// bodyTimeout bounds how long a station may take to send its images, and to take its answer.
 	bodyTimeout = 30 * time.Second
 	// firstBuffer is the room for a body of unknown length. It doubles as needed.
@@ -21,7 +21,7 @@ const (
 
 var errNoRoom = errors.New("this node has no room for more images at the moment: try a line mate")
 
-// bodies shares MaxHeld among requests. When it is used up, the upload that began first is cut off: one that has stalled
+// bodies shares MaxBodyMemory among requests. When it is used up, the upload that began first is cut off: one that has stalled
 // must not keep out those that have not.
 type bodies struct {
 	buffers sync.Pool
@@ -29,8 +29,8 @@ type bodies struct {
 	mu sync.Mutex
 	// changed is signalled when a body is cut off or released.
 	changed sync.Cond
-	// held is the sum of all shares, and leaving that of the bodies which have been cut off.
-	held, leaving int
+	// used is the sum of all shares, and leaving that of the bodies which have been cut off.
+	used, leaving int
 	// arriving are the bodies that are still being read, oldest first.
 	arriving []*body
 }
@@ -136,8 +136,8 @@ func (b *body) reserve(more int) error {
 	all := b.all
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for !b.cut && all.held+more > MaxHeld {
-		if all.held-all.leaving+more <= MaxHeld {
+	for !b.cut && all.used+more > MaxBodyMemory {
+		if all.used-all.leaving+more <= MaxBodyMemory {
 			all.changed.Wait()
 			continue
 		}
@@ -154,7 +154,7 @@ func (b *body) reserve(more int) error {
 	if b.cut {
 		return errNoRoom
 	}
-	all.held += more
+	all.used += more
 	b.share += more
 	return nil
 }
@@ -174,7 +174,7 @@ func (b *body) release() {
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.held -= b.share
+	all.used -= b.share
 	if b.cut {
 		all.leaving -= b.share
 	}

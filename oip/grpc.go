@@ -13,7 +13,7 @@ import (
 	pb "kestrel/oip/internal/inferencepb"
 )
 
-// A gRPC library would read each message into memory of its own, outside MaxHeld. These calls have one message each way,
+// A gRPC library would read each message into memory of its own, outside MaxBodyMemory. These calls have one message each way,
 // which needs only a prefix and two trailers beyond what net/http does.
 const (
 	grpcService = "/inference.GRPCInferenceService/"

@@ -13,7 +13,7 @@ import (
 const (
 	// fieldCost is more than the Go value of any one field takes, a message's struct included.
 	fieldCost = 256
-	// maxDecoded leaves room in MaxHeld for the message itself, and for another part.
+	// maxDecoded leaves room in MaxBodyMemory for the message itself, and for another part.
 	maxDecoded = 2*MaxBody + 1<<20
 )
 

@@ -123,7 +123,7 @@ func TestASmallMessageCannotTakeMuchMemory(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		_, status := grpcInfer(t, detector{}, body)
 		runtime.ReadMemStats(&after)
-		if used := after.TotalAlloc - before.TotalAlloc; !strings.HasPrefix(status, "8 ") || used > oip.MaxHeld {
+		if used := after.TotalAlloc - before.TotalAlloc; !strings.HasPrefix(status, "8 ") || used > oip.MaxBodyMemory {
 			t.Errorf("status %q after %d MiB", status, used>>20)
 		}
 	}

@@ -33,12 +33,12 @@ var ErrUnknownModel = errors.New("there is no model")
 var (
 	// ErrBusy means that it has no time for this part.
 	ErrBusy = errors.New("the model has more parts than it can judge")
-	// ErrMateMayRead means that its versions cannot read this frame.
-	ErrMateMayRead = errors.New("a line mate may have another version")
+	// ErrLineMateMayRead means that its versions cannot read this frame.
+	ErrLineMateMayRead = errors.New("a line mate may have another version")
 )
 
 // causes has their names in an error's body.
-var causes = map[string]error{"busy": ErrBusy, "frame": ErrMateMayRead, "model": ErrUnknownModel}
+var causes = map[string]error{"busy": ErrBusy, "frame": ErrLineMateMayRead, "model": ErrUnknownModel}
 
 // Tensor is one image, or one output of a model.
 type Tensor struct {

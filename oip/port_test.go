@@ -132,7 +132,7 @@ func TestAPartWithAnUnknownModelNameCountsAgainstItsOwnLineOnly(t *testing.T) {
 func TestStalledUploadsGiveWayToNewParts(t *testing.T) {
 	server := httptest.NewServer(oip.Port(detector{}))
 	defer server.Close()
-	const stalled, fit = 12, oip.MaxHeld / oip.MaxBody
+	const stalled, fit = 12, oip.MaxBodyMemory / oip.MaxBody
 	cutOff := make(chan int, stalled)
 	for range stalled {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
@@ -169,7 +169,7 @@ func TestKeptImagesStayWholeAndCountTowardsTheMemory(t *testing.T) {
 	var releases []func()
 	port := oip.Port(detector{seen: func(part oip.Part) { kept, releases = append(kept, part), append(releases, part.Keep()) }})
 	send := func(fill byte) int {
-		const size = oip.MaxHeld / 5
+		const size = oip.MaxBodyMemory / 5
 		text := request("UINT8", fmt.Sprintf("[%d]", size), binarySize(size))
 		r := httptest.NewRequest(http.MethodPost, infer, bytes.NewReader(append([]byte(text), bytes.Repeat([]byte{fill}, size)...)))
 		r.Header.Set("Inference-Header-Content-Length", fmt.Sprint(len(text)))

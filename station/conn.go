@@ -22,7 +22,7 @@ import (
 type pool struct {
 	dial func(context.Context) (net.Conn, error)
 	// busy holds a token for each part under way. spare holds more, for a node that is judging and has lately been in time.
-	busy, spare chan struct{}
+	busy, extra chan struct{}
 	deadline    time.Duration
 	// maxWait bounds the wait for a token. A part that has used up its time here would be judged after its station has left.
 	maxWait time.Duration
@@ -71,13 +71,13 @@ func (p *pool) noteAnswer(began time.Time, answer *http.Response) {
 	}
 }
 
-func (p *pool) spareIfTimely() chan struct{} {
+func (p *pool) extraIfTimely() chan struct{} {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.judged) > 2*p.deadline || time.Since(p.timely) > p.maxWait {
 		return nil
 	}
-	return p.spare
+	return p.extra
 }
 
 func (p *pool) RoundTrip(req *http.Request) (answer *http.Response, _ error) {
@@ -87,8 +87,8 @@ func (p *pool) RoundTrip(req *http.Request) (answer *http.Response, _ error) {
 		select {
 		case p.busy <- struct{}{}:
 			defer func() { <-p.busy }()
-		case p.spareIfTimely() <- struct{}{}:
-			defer func() { <-p.spare }()
+		case p.extraIfTimely() <- struct{}{}:
+			defer func() { <-p.extra }()
 		case <-time.After(p.maxWait):
 			return nil, fmt.Errorf("earlier parts hold every connection: %w", context.DeadlineExceeded)
 		case <-req.Context().Done():

@@ -140,7 +140,7 @@ func TestTheClientKeepsNoLineOverloadedThatRefusesNothing(t *testing.T) {
 }
 
 func TestANodeThatRefusesOnePartForAReasonOfThePartsGetsTheNext(t *testing.T) {
-	for cause, wantFirst := range map[error]bool{oip.ErrBusy: true, oip.ErrMateMayRead: true, errors.New("swapping"): false} {
+	for cause, wantFirst := range map[error]bool{oip.ErrBusy: true, oip.ErrLineMateMayRead: true, errors.New("swapping"): false} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBench(t, 2, time.Millisecond, 0)
 			b.machines[0].refusal.Store(&cause)

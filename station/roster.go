@@ -122,7 +122,7 @@ func (r *roster) anyAnswers(nodes []*node, now time.Time, patience time.Duration
 func (r *roster) avoid(n *node, now time.Time, patience time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// A node that goes on judging has only let timely parts go first. Passing it over would bunch them up at its mates.
+	// A node that goes on judging has only let timely parts go first. Passing it over would bunch them up at its line mates.
 	if until := now.Add(avoidSilent); until.After(n.avoidUntil) && now.Sub(n.judged) >= patience {
 		n.avoidUntil = until
 	}
@@ -200,7 +200,7 @@ func (r *roster) sending(n *node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	n.out++
-	// A node that takes a part in a mate's place has had its turn. The next part would otherwise wait behind that one.
+	// A node that takes a part in a line mate's place has had its turn. The next part would otherwise wait behind that one.
 	r.toBack(n)
 }
 
@@ -218,7 +218,7 @@ func (r *roster) answered(n *node, now time.Time, took time.Duration, err error)
 	n.out--
 	works := err == nil || errors.Is(err, oip.ErrBadInput)
 	// Such a refusal concerns one part. Passing the node over for it would only make the next ones late.
-	well := errors.Is(err, oip.ErrBusy) || errors.Is(err, oip.ErrMateMayRead)
+	well := errors.Is(err, oip.ErrBusy) || errors.Is(err, oip.ErrLineMateMayRead)
 	if works || well {
 		n.heard, n.silentSince = now, time.Time{}
 	}

@@ -29,7 +29,7 @@ type search struct {
 	lastRound        bool
 	// failures has each node's latest.
 	failures []answer
-	// stalled says that the part has once found every mate silent too.
+	// stalled says that the part has once found every line mate silent too.
 	stalled bool
 }
 
@@ -101,7 +101,7 @@ func (s *search) failed(got answer) {
 	case errors.Is(got.err, oip.ErrBusy):
 		// By the time that it has room, the part would be late and take the place of one that is not.
 	case silent && works && late:
-		// The node is overloaded, and its mates get more than enough without the parts that it has left over.
+		// The node is overloaded, and its line mates get more than enough without the parts that it has left over.
 		if len(s.queue) > 0 && !s.roster.mayHedge() {
 			s.queue = nil
 		}
@@ -119,7 +119,7 @@ func (s *search) losePatience(ctx context.Context, now time.Time) (again time.Du
 	if s.awaited != nil {
 		s.roster.avoid(s.awaited, now, s.patience)
 		s.probeSilent(ctx)
-		// The frame itself may be slow. If so, the nodes that have it will have warned their mates by this time.
+		// The frame itself may be slow. If so, the nodes that have it will have warned their line mates by this time.
 		warned := s.start.Add(max(2*s.options.Deadline, 3*s.patience))
 		if s.probed && now.Before(warned) && s.holdBack(s.roster.heardSince(s.out, s.lately()), now) {
 			return warned.Sub(now)
@@ -144,7 +144,7 @@ func (s *search) losePatience(ctx context.Context, now time.Time) (again time.Du
 	return s.patience
 }
 
-// stranded reports whether the awaited node answers not even a probe, while a mate answers. Leaving it then moves load
+// stranded reports whether the awaited node answers not even a probe, while a line mate answers. Leaving it then moves load
 // and adds none, so it needs no budget. After a stall of the whole line it does, or the first node back would get
 // the backlog.
 func (s *search) stranded(now time.Time) bool {

@@ -21,9 +21,9 @@ var ErrNoVerdict = errors.New("no verdict")
 // lineConnections bounds the parts that a line's nodes are given at once. Any more wait their turn.
 const lineConnections = 16
 
-// spareConnections is how many more a node gets while its verdicts are in time. When an overload begins, it holds the late
+// extraConnections is how many more a node gets while its verdicts are in time. When an overload begins, it holds the late
 // parts for a second and lets later ones go first, which must therefore reach it. See journal/overload.md.
-const spareConnections = 24
+const extraConnections = 24
 
 // Options are a line's settings. The defaults suit a fleet with the default verdict_deadline.
 type Options struct {
@@ -75,7 +75,7 @@ func New(nodes []string, options Options) (*Line, error) {
 			maxWait:  options.Timeout / 2,
 			deadline: options.Deadline,
 			busy:     make(chan struct{}, max(2, lineConnections/len(nodes))),
-			spare:    make(chan struct{}, spareConnections),
+			extra:    make(chan struct{}, extraConnections),
 		}})
 	}
 	line.roster.nodes = slices.Clone(line.all)

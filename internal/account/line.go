@@ -81,7 +81,7 @@ func (l *Line) Serves(v plan.Version) bool {
 func (l *Line) FailsOn(v plan.Version) bool {
 	return !l.Serves(v) && slices.ContainsFunc(l.Nodes, func(n Node) bool {
 		cause := n.Report.Cause
-		failed := cause == health.LoadFailed || cause == health.FailedOnMate || cause == health.DiskFull
+		failed := cause == health.LoadFailed || cause == health.FailedOnLineMate || cause == health.DiskFull
 		return n.Known() && !n.Maintenance && (failed && n.Report.About == v || n.Report.FailedOn == v)
 	})
 }

@@ -38,8 +38,8 @@ type Tuning struct {
 	Overrides map[fleet.Scope]string `json:"overrides,omitempty"`
 }
 
-// Spares reports whether the two differ in their thresholds alone, and in none that is in force on the line.
-func (t Tuning) Spares(other Tuning, line fleet.LineID) bool {
+// Skips reports whether the two differ in their thresholds alone, and in none that is in force on the line.
+func (t Tuning) Skips(other Tuning, line fleet.LineID) bool {
 	return t.SameOn(other, line) && !maps.Equal(t.Overrides, other.Overrides)
 }
 

@@ -60,7 +60,7 @@ type Audit struct {
 	Order
 	Time time.Time `json:"time"`
 	By   string    `json:"by"`
-	// Rollout and Wave tell one tripwire from the next.
+	// Rollout and Wave tell one disagreement alarm from the next.
 	Rollout plan.Epoch `json:"rollout,omitempty"`
 	Wave    int        `json:"wave,omitempty"`
 }
@@ -74,8 +74,8 @@ type Receipt struct {
 	Twins []plan.Version `json:"twins,omitempty"`
 	// SameWeights lists the plant's other versions that have the weights of the one rolled back, and stay in service.
 	SameWeights []plan.Version `json:"same_weights,omitempty"`
-	// Held lists the lines that a rollback has left with no good version.
-	Held []fleet.LineID `json:"held,omitempty"`
+	// NoGoodVersion lists the lines that a rollback has left with no good version.
+	NoGoodVersion []fleet.LineID `json:"held,omitempty"`
 	// Unfit names the lines whose remaining good versions have failed there, were passed over, are suspended, or are for a former product.
 	Unfit []Obstacle `json:"unfit_lines,omitempty"`
 	// LastFallback lists the lines that keep their version, and have lost the only other good one.
@@ -127,7 +127,7 @@ func (s SiteStatus) Decisions() []Audit {
 		})
 	}
 	byCounts := func(kind plan.LocalKind) bool {
-		return kind == plan.CountsRollback || kind == plan.Held || kind == plan.Tripwire
+		return kind == plan.CountsRollback || kind == plan.Held || kind == plan.DisagreementAlarm
 	}
 	for _, e := range s.Audit {
 		if !byCounts(e.Kind) || !listed(e) {

@@ -41,7 +41,7 @@ type WavePreview struct {
 	Nodes         int            `json:"nodes"`
 	RequiredLines []fleet.LineID `json:"required_lines"`
 	RequiredNodes int            `json:"required_nodes"`
-	// Defects is about how many labelled defects a candidate as good as the incumbent needs.
+	// Defects is about how many labelled defects a candidate as good as the baseline needs.
 	Defects int `json:"labelled_defects"`
 	// Seconds is roughly how long the wave will take. It is nil if it waits for labels whose rate no rollout has measured.
 	Seconds *float64 `json:"estimate_s,omitempty"`
@@ -74,8 +74,8 @@ type RollbackPreview struct {
 	Shadowing int `json:"shadow_nodes,omitempty"`
 	// Refused names the lines with a node that cannot swap, and Held covers those that would have no good version left.
 	// Both would stay on the version until the line gets another node or a good version, or may stop.
-	Refused []Obstacle    `json:"refused_lines,omitempty"`
-	Held    []fleet.Scope `json:"held_lines,omitempty"`
+	Refused       []Obstacle    `json:"refused_lines,omitempty"`
+	NoGoodVersion []fleet.Scope `json:"held_lines,omitempty"`
 	// Unfit names the lines on which each good version that would be left has failed, has been passed over, or is for a former product.
 	Unfit []Obstacle `json:"unfit_lines,omitempty"`
 	// LastFallback names the lines that would keep their version, and lose the only other good one.

@@ -27,8 +27,8 @@ type FleetView struct {
 	Totals    Totals           `json:"totals"`
 	Plants    []PlantStatus    `json:"plants"`
 	// Refused lists the lines on which a swap would break the minimum, and Held those with no good version.
-	Refused []Obstacle `json:"refused_lines,omitempty"`
-	Held    []Obstacle `json:"held_lines,omitempty"`
+	Refused       []Obstacle `json:"refused_lines,omitempty"`
+	NoGoodVersion []Obstacle `json:"held_lines,omitempty"`
 	// Unlisted names the machines that are enrolled, and may be running, although the fleet file has no place for them.
 	Unlisted []Obstacle `json:"unlisted_machines,omitempty"`
 	// Builds counts the nodes and site agents on show that have reported, by the version of kestrel that they run.
@@ -98,8 +98,8 @@ type Delivery struct {
 	// Have is how many of the Size bytes have crossed the link.
 	Have int64 `json:"have"`
 	Size int64 `json:"size"`
-	// Holding is how many of the Nodes that need the model hold it.
-	Holding int    `json:"holding"`
+	// OnDisk is how many of the Nodes that need the model hold it.
+	OnDisk  int    `json:"holding"`
 	Nodes   int    `json:"nodes"`
 	Trouble string `json:"trouble,omitempty"`
 }
@@ -186,7 +186,7 @@ type RollbackStatus struct {
 	Awaited bool `json:"awaited,omitempty"`
 	// Waiting names what has not confirmed but still may: whole plants or lines where none has, otherwise nodes.
 	Waiting []Obstacle `json:"waiting,omitempty"`
-	// Refused names the lines that cannot leave the version now, for want of a serving mate or of a good version.
+	// Refused names the lines that cannot leave the version now, for want of a serving line mate or of a good version.
 	Refused []Obstacle `json:"refused,omitempty"`
 	// TakenOff names the nodes that may have the version, and that nobody waits for because a fleet file has declared them off.
 	TakenOff []Obstacle `json:"taken_off,omitempty"`
@@ -222,8 +222,8 @@ type Explanation struct {
 	// Waived says that a person has waived the wave's soak and evidence.
 	Waived bool `json:"waived,omitempty"`
 	// Losses lists the lines whose master images have proven the version worse, and Doubts those whose references leave it in doubt.
-	Losses []fleet.LineID `json:"proven_losses,omitempty"`
-	Doubts []fleet.LineID `json:"reference_doubts,omitempty"`
+	Losses          []fleet.LineID `json:"proven_losses,omitempty"`
+	ReferenceDoubts []fleet.LineID `json:"reference_doubts,omitempty"`
 	// Missing lists the wave as a whole and the strata that lack labels.
 	Missing []Shortfall `json:"missing,omitempty"`
 	// Remaining is roughly how many seconds the wave still needs. It is nil if there is no telling.

@@ -169,7 +169,7 @@ func TestRollbackWait(t *testing.T) {
 	kestrel(t, "rollback", "v2", "--wait").want(t, exitDone, "rolled back v2", "v2 is out of service: 100 of 100 nodes confirmed within")
 
 	pretend(t, pki.ReplicaName(1), progressing(stuck))
-	kestrel(t, "rollback", "v2", "--wait").want(t, exitFailed, "p02/l04  a lone node", "1 line cannot leave v2 yet", "by itself once a mate is back", "rollback --to")
+	kestrel(t, "rollback", "v2", "--wait").want(t, exitFailed, "p02/l04  a lone node", "1 line cannot leave v2 yet", "by itself once a line mate is back", "rollback --to")
 
 	pretend(t, pki.ReplicaName(1), progressing(cut))
 	kestrel(t, "rollback", "v2", "--wait", "--timeout", "1ms").want(t, exitUnknown, "rolled back v2", "p07")
@@ -246,19 +246,19 @@ func TestAPlantsPeopleMayLeaveOutThePlant(t *testing.T) {
 
 func TestPlantStatusListsEachDecisionOnce(t *testing.T) {
 	trip := func(by string, wave int) api.Audit {
-		return api.Audit{Order: api.Order{Kind: plan.Tripwire, Version: "v2", Reason: by + " saw it"}, Time: time.Now(), By: by, Rollout: 5, Wave: wave}
+		return api.Audit{Order: api.Order{Kind: plan.DisagreementAlarm, Version: "v2", Reason: by + " saw it"}, Time: time.Now(), By: by, Rollout: 5, Wave: wave}
 	}
 	pretend(t, pki.AgentName("p01", 1), answering(api.SiteStatus{
 		Audit: []api.Audit{trip("p01/site/1", 1), trip("p01/site/2", 1), trip("p01/site/2", 2)},
 		Locals: plan.Locals{
-			{Kind: plan.Tripwire, Version: "v2", Rollout: 5, Wave: 1, Line: "p01/l01"}, {Kind: plan.Tripwire, Version: "v2", Rollout: 5, Wave: 2},
+			{Kind: plan.DisagreementAlarm, Version: "v2", Rollout: 5, Wave: 1, Line: "p01/l01"}, {Kind: plan.DisagreementAlarm, Version: "v2", Rollout: 5, Wave: 2},
 			{Kind: plan.CountsRollback, Version: "v3"},
 		},
 	}))
 	got := kestrel(t, "plant", "status")
 	got.want(t, exitDone, "rolled back v3")
 	if strings.Count(got.stdout, "held v2 in shadow") != 2 || strings.Count(got.stdout, "time unknown") != 1 {
-		t.Errorf("want a tripwire for each wave, and only the rollback without a time:\n%s", got.stdout)
+		t.Errorf("want a disagreement alarm for each wave, and only the rollback without a time:\n%s", got.stdout)
 	}
 }
 

@@ -55,7 +55,7 @@ func writeChaos(w io.Writer, result chaos.Result) {
 		outcome := "held"
 		if f.Breaches > 0 {
 			outcome = "BREACHED"
-		} else if !f.Held() {
+		} else if !f.Kept() {
 			outcome = "UNTESTED"
 		}
 		fmt.Fprintf(w, "%-8s  %s: %s\n", outcome, f.Promise, f.Checked)

@@ -80,8 +80,8 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 				p.line(alarm.of("That may leave %s with no version that works. Have HQ name one with 'kestrel rollback %s --to VERSION'.",
 					prose.Count(len(entry.Unfit), "line"), order.Version))
 			}
-			if len(entry.Held) > 0 {
-				p.line(alarm.of("No good version is left on %s. Have HQ name one with 'kestrel rollback %s --to VERSION'.", prose.Some(entry.Held), order.Version))
+			if len(entry.NoGoodVersion) > 0 {
+				p.line(alarm.of("No good version is left on %s. Have HQ name one with 'kestrel rollback %s --to VERSION'.", prose.Some(entry.NoGoodVersion), order.Version))
 			}
 		})
 	})

@@ -29,8 +29,8 @@ const (
 	feedPause = 500 * time.Millisecond
 	// feedPatience is how long one agent may take over a page before the other is asked.
 	feedPatience = 8 * time.Second
-	// sparePatience is the same for one that is asked only because the first may lack something.
-	sparePatience = 2 * time.Second
+	// secondAgentPatience is the same for one that is asked only because the first may lack something.
+	secondAgentPatience = 2 * time.Second
 	// rewindAfter is how long a follower waits for a silent agent that may know its cursor, while the other does not.
 	rewindAfter = time.Minute
 )
@@ -145,7 +145,7 @@ func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (
 			rewound = feed
 		case feed.Partial && !feed.More && len(feed.Records) == 0:
 			feed.Damaged = feed.Damaged || drained.Damaged
-			drained, cursor, patience = feed, feed.Cursor, sparePatience
+			drained, cursor, patience = feed, feed.Cursor, secondAgentPatience
 		default:
 			c.putFirst(agent)
 			feed.More, feed.Partial = feed.More || feed.Partial, false
@@ -204,7 +204,7 @@ func (a *app) export(ctx context.Context, client *plantClient, q part.Query, pat
 		return err
 	}
 	err = a.showLine(map[string]any{"file": path, "size": size, "rows": rows.Rows, "gaps": append([]part.Gap{}, trace.Gaps...)}, "saved %s to %s (%s)", prose.Count(rows.Rows, "verdict"), path, words.Size(size))
-	a.noteDoubts(trace)
+	a.noteTraceGaps(trace)
 	if err == nil && len(trace.Gaps) > 0 {
 		return outcomeUnknown(errors.New("the file may lack verdicts in these gaps"))
 	}

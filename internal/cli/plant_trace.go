@@ -103,14 +103,14 @@ func (a *app) trace(ctx context.Context, q part.Query, scores bool) error {
 	if err := out.Flush(); err != nil {
 		return err
 	}
-	a.noteDoubts(trace)
+	a.noteTraceGaps(trace)
 	if err == nil && len(trace.Gaps) > 0 {
 		err = fmt.Errorf("the trace may lack parts that %s passed in these gaps", q.Version)
 	}
 	return outcomeUnknown(err)
 }
 
-func (a *app) noteDoubts(trace *part.Trace) {
+func (a *app) noteTraceGaps(trace *part.Trace) {
 	if trace.Widened > 0 {
 		a.notef("listed %s with a time outside the range, because a node's clock was wrong or could not be checked\n", prose.Count(trace.Widened, "verdict"))
 	}

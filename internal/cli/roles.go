@@ -45,7 +45,7 @@ func (a *app) siteCommand() *cobra.Command {
 func (a *app) nodeCommand() *cobra.Command {
 	var cmd *cobra.Command
 	cmd = a.roleCommand("node", "Run an inspection node", func(ctx context.Context, cfg config.Machine) error {
-		return node.RunUntilSpared(ctx, cmd.Context(), cfg)
+		return node.RunUntilFreeToStop(ctx, cmd.Context(), cfg)
 	})
 	cmd.Long += "\nAfter that signal it goes on judging until its line can spare it, for a minute and its model's load time at most.\n" +
 		"A line's last node stays for as long as parts arrive, or until a second signal."

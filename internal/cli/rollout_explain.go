@@ -95,7 +95,7 @@ func drawEvidence(p *page, candidate plan.Version, e gate.Evidence) {
 		p.line(plain.of("  %s", words.WatchEvidence(candidate, e)))
 		return
 	}
-	p.line(strong.of("%s", words.EvidenceTitle(e)), faint.of("  percentages, with 95%% intervals; OLD is the incumbent, on the same parts"))
+	p.line(strong.of("%s", words.EvidenceTitle(e)), faint.of("  percentages, with 95%% intervals; OLD is the baseline, on the same parts"))
 	for _, alert := range e.Alerts {
 		p.line(alarm.of("  %s", alert))
 	}
@@ -128,7 +128,7 @@ func drawReferenceFindings(p *page, found *gate.ReferenceFindings) {
 	rows := [][]span{header("REFERENCES", "DEFECTS", "ONLY OLD CAUGHT", "ONLY NEW CAUGHT", "GOOD", "ONLY OLD REJECTED", "ONLY NEW REJECTED", "")}
 	for _, f := range append([]gate.ReferenceFinding{found.Whole}, found.Worst...) {
 		d, g := f.Defective, f.Good
-		row := cells(words.ReferenceScope(f), d.Total(), d.OnlyIncumbent, d.OnlyCandidate, g.Total(), g.OnlyIncumbent, g.OnlyCandidate)
+		row := cells(words.ReferenceScope(f), d.Total(), d.OnlyBaseline, d.OnlyCandidate, g.Total(), g.OnlyBaseline, g.OnlyCandidate)
 		rows = append(rows, append(row, noted(words.ReferenceResult(found, f))))
 	}
 	p.gap()
@@ -163,7 +163,7 @@ func drawRates(p *page, candidate plan.Version, rates []gate.Rates) {
 		}
 		rows = append(rows, []span{
 			plain.of("%s", name), plain.of("%d", r.Judged), plain.of("%d", r.Labelled), plain.of("%d", r.LabelledDefects),
-			interval(r.Candidate.Recall), interval(r.Incumbent.Recall), interval(r.Candidate.FalseRejects), interval(r.Incumbent.FalseRejects),
+			interval(r.Candidate.Recall), interval(r.Baseline.Recall), interval(r.Candidate.FalseRejects), interval(r.Baseline.FalseRejects),
 		})
 	}
 	p.table("  ", rows)

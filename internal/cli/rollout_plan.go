@@ -72,8 +72,8 @@ func drawLimits(p *page, rules []gate.Rule) {
 		rows = append(rows, cells(limit.Harm, limit.Pass, limit.Fail, limit.Then))
 	}
 	p.section(rows, strong.of("Limits"), faint.of("  for the whole wave / for one line or plant"))
-	if tripwire := words.Tripwire(rules); tripwire != "" {
-		p.line(faint.of("  %s", tripwire))
+	if alarm := words.DisagreementAlarm(rules); alarm != "" {
+		p.line(faint.of("  %s", alarm))
 	}
 }
 

@@ -49,10 +49,10 @@ func (v statusViewer) draw(p *page, s api.Status) {
 	drawFreeze(p, s.Freeze)
 	drawRollbacks(p, s)
 	drawRollouts(p, s.Rollouts)
-	if len(s.Refused)+len(s.Held)+len(s.Unlisted)+len(s.SecondKeys) > 0 {
+	if len(s.Refused)+len(s.NoGoodVersion)+len(s.Unlisted)+len(s.SecondKeys) > 0 {
 		p.gap()
 		drawSection(p, alarm.of("Lines that refuse a swap"), s.Refused, shownTroubles)
-		drawSection(p, alarm.of("Lines with no good version"), s.Held, shownTroubles)
+		drawSection(p, alarm.of("Lines with no good version"), s.NoGoodVersion, shownTroubles)
 		drawSection(p, wary.of("Enrolled, and not in the fleet file"), s.Unlisted, shownTroubles)
 		drawSection(p, wary.of("Names with more than one key"), s.SecondKeys, shownTroubles)
 	}
@@ -294,7 +294,7 @@ func (v statusViewer) facts(s api.Status) []fact {
 		}
 		facts = append(facts, fact{string(plant.ID), strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")})
 	}
-	return append(facts, obstacleFacts(shownTroubles, s.Refused, s.Held, s.Unlisted, s.SecondKeys)...)
+	return append(facts, obstacleFacts(shownTroubles, s.Refused, s.NoGoodVersion, s.Unlisted, s.SecondKeys)...)
 }
 
 func drawBuilds(p *page, builds map[string]int) {

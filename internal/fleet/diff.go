@@ -46,7 +46,7 @@ func diffPlant(old, next Plant) []string {
 func diffLine(old, next Line) []string {
 	diff := diffEach(old.Nodes, next.Nodes, string(old.ID), "node", func(n Node) string { return string(n.ID) }, diffNode)
 	diff = append(diff, diffNames(old, next)...)
-	diff = changed(diff, string(old.ID)+" spare_bytes", old.Cameras.SpareBytes, next.Cameras.SpareBytes)
+	diff = changed(diff, string(old.ID)+" spare_bytes", old.Cameras.TrailingBytes, next.Cameras.TrailingBytes)
 	diff = changed(diff, string(old.ID)+" white_is_zero", old.Cameras.WhiteIsZero, next.Cameras.WhiteIsZero)
 	return changed(diff, string(old.ID)+" tags", old.Tags.String(), next.Tags.String())
 }

@@ -14,7 +14,7 @@ type Fleet struct {
 
 // Settings are the limits that hold in every plant.
 type Settings struct {
-	// HealthMaxAge is how long a report counts as fresh, and how long a node keeps a candidate without word from HQ.
+	// HealthMaxAge is how long a report counts as fresh, and how long a node keeps a candidate without a lease from HQ.
 	HealthMaxAge time.Duration `json:"health_max_age"`
 	// VerdictDeadline is the time after which a verdict counts as late.
 	VerdictDeadline time.Duration `json:"verdict_deadline"`
@@ -112,10 +112,12 @@ type Node struct {
 }
 
 // CanSwap reports whether the node could ever change models without breaking its line's minimum.
-func (l Line) CanSwap(n Node, s Settings) bool { return !n.OneSlot || l.Mates(n.ID) >= s.MinServing }
+func (l Line) CanSwap(n Node, s Settings) bool {
+	return !n.OneSlot || l.LineMates(n.ID) >= s.MinServing
+}
 
-// Mates counts the line's other nodes that are not in maintenance.
-func (l Line) Mates(id NodeID) int {
+// LineMates counts the line's other nodes that are not in maintenance.
+func (l Line) LineMates(id NodeID) int {
 	mates := 0
 	for _, m := range l.Nodes {
 		if m.ID != id && !m.Maintenance {

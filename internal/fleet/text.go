@@ -156,7 +156,7 @@ func (w writer) line(l Line) string {
 		tags.add(true, quoted(key), quoted(l.Tags[key]))
 	}
 	m.add(len(tags) > 0, "tags", w.once(tags.flow()))
-	cameras.add(l.Cameras.SpareBytes, "spare_bytes", true)
+	cameras.add(l.Cameras.TrailingBytes, "spare_bytes", true)
 	cameras.add(l.Cameras.WhiteIsZero, "white_is_zero", true)
 	m.nest("cameras", cameras)
 	m.add(len(l.Models) > 0, "models", w.once(listText(Spell(l.Models), quoted)))

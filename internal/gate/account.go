@@ -23,11 +23,11 @@ func (h *hearing) account() []Basis {
 		u, plant := h.units[fleet.Scope(line.ID)], h.units[fleet.Scope(line.ID.Plant())]
 		own := h.ownBasis(line, u)
 		if line.Split && !line.Excused && own == "" && h.Wave == len(h.Waves) {
-			h.hold(u, holdOfSplit(line))
+			h.object(u, objectionToSplit(line))
 		}
 		var basis Basis
-		held := h.held[u.scope]
-		if other := h.held[plant.scope]; held.why == "" || held.routine && other.why != "" {
+		held := h.objections[u.scope]
+		if other := h.objections[plant.scope]; held.why == "" || held.routine && other.why != "" {
 			held = other
 		}
 		// A probe does not wait for references, but a person who reads its evidence should know what they prove.
@@ -42,10 +42,10 @@ func (h *hearing) account() []Basis {
 		switch {
 		case u.gone():
 			basis.Words = "does not get the version: its plant has rolled that back"
-		case held == h.held[u.scope] && h.late(u), held == h.held[plant.scope] && h.late(plant):
+		case held == h.objections[u.scope] && h.late(u), held == h.objections[plant.scope] && h.late(plant):
 			basis.Words = "takes the version late: " + held.why
 		case held.why != "" && h.due(u) && !foreseen:
-			basis = Basis{Words: HeldBack + held.why, Holds: true, NeedsPerson: !held.routine}
+			basis = Basis{Words: HeldBack + held.why, BlocksWave: true, NeedsPerson: !held.routine}
 		case held.why != "":
 			basis.Words = "will be held back when its turn comes: " + held.why
 		case own != "":
@@ -60,14 +60,14 @@ func (h *hearing) account() []Basis {
 		bases[i].Lines = append(bases[i].Lines, line.ID)
 	}
 	slices.SortStableFunc(bases, func(a, b Basis) int {
-		return cmp.Compare(one(b.Holds)+one(b.NeedsPerson), one(a.Holds)+one(a.NeedsPerson))
+		return cmp.Compare(one(b.BlocksWave)+one(b.NeedsPerson), one(a.BlocksWave)+one(a.NeedsPerson))
 	})
 	return bases
 }
 
-// holdOfSplit says why a split line that has not passed holds the last wave.
-func holdOfSplit(line Line) hold {
-	return hold{
+// objectionToSplit says why a split line that has not passed holds the last wave.
+func objectionToSplit(line Line) objection {
+	return objection{
 		why:     "no node gives a second opinion, and labels on the rejects of both halves of the line have yet to show that the new version catches defects there",
 		routine: !line.Idle && !line.Unlabelled,
 	}

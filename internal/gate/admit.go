@@ -23,7 +23,7 @@ func (h *hearing) admit() []Finding {
 	for _, plant := range h.Queue {
 		u := h.unit(fleet.Scope(plant))
 		a := applicant{Finding: h.examine(u, true), idle: u.now.Counts.Parts() == 0}
-		for scope, held := range h.held {
+		for scope, held := range h.objections {
 			if u.scope.Covers(string(scope)) && !h.late(h.units[scope]) {
 				a.waits, a.held = true, a.held || !held.routine
 			}
@@ -55,7 +55,7 @@ func lossOnReferences(c *health.ReferenceCounts) string {
 func doubtOnReferences(c *health.ReferenceCounts) string {
 	var all ReferenceFinding
 	all.add(c)
-	lost, gained := all.Defective.OnlyIncumbent, all.Defective.OnlyCandidate
+	lost, gained := all.Defective.OnlyBaseline, all.Defective.OnlyCandidate
 	switch {
 	case TooManyUnreadable(c):
 		return "over a tenth of the line's reference images are lost, or the old version cannot score them"

@@ -105,7 +105,7 @@ func TestOnlyALineThatNoWaveRequiresTakesTheVersionLate(t *testing.T) {
 }
 
 func TestADoubtOnTheOldVersionsOwnCatchesGivesTheirNumber(t *testing.T) {
-	counts := health.ReferenceCounts{Incumbent: health.ReferenceGroup{Defective: health.Opinions{Both: 84, OnlyIncumbent: 316}}}
+	counts := health.ReferenceCounts{Baseline: health.ReferenceGroup{Defective: health.Opinions{Both: 84, OnlyBaseline: 316}}}
 	if got := doubtOnReferences(&counts); !strings.Contains(got, "misses 316 reference defects") {
 		t.Error(got)
 	}

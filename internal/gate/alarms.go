@@ -12,16 +12,16 @@ import (
 // An alarm bets that the newest minutes of production are worse than the earlier ones. It tries many windows and keeps
 // no wealth, so it is quick, and no proof: it can only hold a version.
 
-// The ln odds at which an alarm rings, and a tripwire.
+// The ln odds at which an alarm rings, and a disagreement alarm.
 var holdOdds, tripOdds = math.Log(3000), 12.0
 
-// The tripwire's limits: on the share of rejects that the new version loses, net, and on the net share of all parts that it alone rejects.
+// The disagreement alarm's limits: on the share of rejects that the new version loses, net, and on the net share of all parts that it alone rejects.
 const lostRejectsLimit, extraRejectsLimit = 0.10, 0.02
 
 // It also tries each limit on so many of a line's newest rejects. Thirty lost ones fall short of its odds after a short shadow.
 const lostBurst, extraBurst = 50, 30
 
-// A rollout lets so many lost parts by before its tripwire goes off. Fewer must not set a margin.
+// A rollout lets so many lost parts by before its disagreement alarm goes off. Fewer must not set a margin.
 const unnoticed = 30
 
 // windowEdges has the lengths of the windows in minutes. Each is half as long again as the one before.
@@ -211,18 +211,18 @@ func upperShare(hits, others, n float64) float64 {
 
 // labelAlarm reports whether the lost defects have lately risen above their earlier share in usual, which is the scope
 // itself or its parent. A line is also given its plant as peers.
-func (h *history) labelAlarm(slack float64, usual, peers *history, secondLooks bool) bool {
+func (h *history) labelAlarm(slack float64, usual, others *history, secondLooks bool) bool {
 	// So high a share is never usual, and so many defects among the lost parts are never wrong labels.
 	const grossShare, beyondWrong = 0.5, 2 * mostWrong
-	var recent, peersRecent signs
+	var recent, othersRecent signs
 	cleared := h.cleared.lostShare()
-	if peers != nil {
-		cleared = max(cleared, peers.cleared.lostShare())
+	if others != nil {
+		cleared = max(cleared, others.cleared.lostShare())
 	}
 	for i := range h.windows {
 		recent.add(&h.windows[i], 1)
-		if peers != nil {
-			peersRecent.add(&peers.windows[i], 1)
+		if others != nil {
+			othersRecent.add(&others.windows[i], 1)
 		}
 		if h.windows[i].lost == 0 {
 			continue
@@ -234,8 +234,8 @@ func (h *history) labelAlarm(slack float64, usual, peers *history, secondLooks b
 			continue
 		}
 		// More false rejects of the old version's bring more wrong labels, but leave the defective share of the lost parts as it was.
-		if peers != nil {
-			earlier = peersRecent.less(&recent)
+		if others != nil {
+			earlier = othersRecent.less(&recent)
 		}
 		// A careless shift raises it, and that of the gained parts as much.
 		careless := max(0, recent.gained/(recent.labelledGained+1)-earlier.gained/(max(0, earlier.labelledGained)+1))
@@ -302,9 +302,9 @@ func lostRejects(s *signs) balance {
 	return balance{against: s.lostParts, favour: s.gainedParts, even: s.jointParts}
 }
 
-// tripwire returns the ground on which the versions disagree far more than was known or a lift has answered, if they do.
+// disagreementAlarm returns the ground on which the versions disagree far more than was known or a lift has answered, if they do.
 // It guards a rollout that has no shadow or no labels, where the alarms have no earlier share to go by. line is nil for a plant.
-func (h *history) tripwire(known *signs, parent *history, line *lineWatch) plan.Ground {
+func (h *history) disagreementAlarm(known *signs, parent *history, line *lineWatch) plan.Ground {
 	extraRejects := func(s *signs) balance {
 		return balance{against: s.gainedParts, favour: s.lostParts, even: s.parts - s.lostParts - s.gainedParts}
 	}

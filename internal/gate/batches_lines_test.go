@@ -64,7 +64,7 @@ func TestNothingButBatchesMovesATally(t *testing.T) {
 			now := time.Unix(1_800_000_000+int64(step/100*4*3600+step), 0)
 			part := Observation{
 				Line: []fleet.LineID{"p01/a", "p01/b"}[n/7%2], Trial: promoted, Epoch: 7, At: now, Views: 1 + min(1, n%11),
-				Candidate: OpinionOf(n%3 == 0), Incumbent: Reject, Label: LabelOf(n%5 > 0),
+				Candidate: OpinionOf(n%3 == 0), Baseline: Reject, Label: LabelOf(n%5 > 0),
 			}
 			w.Update(Observation{}, part)
 			parts, labels = append(parts, part), labels+1

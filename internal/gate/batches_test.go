@@ -20,7 +20,7 @@ func TestTalliesMoveInBatches(t *testing.T) {
 		for at, n := range rapid.SliceOfN(rapid.IntRange(0, 9999), 100, 400).Draw(t, "events") {
 			part := Observation{
 				Line: []fleet.LineID{"p01/a", "p01/b"}[n/7%2], Trial: inRollout, Epoch: 7, Wave: 1 + at/100, At: time.Unix(int64(at)*5, 0),
-				Candidate: OpinionOf(n%3 == 0), Incumbent: OpinionOf(n%5 == 0),
+				Candidate: OpinionOf(n%3 == 0), Baseline: OpinionOf(n%5 == 0),
 			}
 			if part.Wave > 2 {
 				part.Trial, part.Wave = promoted, 0
@@ -61,7 +61,7 @@ func checkBatches(t *rapid.T, tallies []health.Tally, last map[health.Key]health
 
 func TestPartsWithoutAVerdictFillNoBatchOfVerdictsOrLabels(t *testing.T) {
 	l := newLine(&Watch{}, "p01/l01")
-	failed := with(caughtDefect, func(o *Observation) { o.Candidate, o.Incumbent, o.Failed = NoOpinion, NoOpinion, true })
+	failed := with(caughtDefect, func(o *Observation) { o.Candidate, o.Baseline, o.Failed = NoOpinion, NoOpinion, true })
 	add := func(n int, o Observation) {
 		for range n {
 			l.Update(Observation{}, l.placed(o))
@@ -80,7 +80,7 @@ func TestPartsWithoutAVerdictFillNoBatchOfVerdictsOrLabels(t *testing.T) {
 	refused := l.placed(failed)
 	l.Update(Observation{}, refused)
 	expect(0, health.Batch)
-	l.Update(refused, with(refused, func(o *Observation) { o.Candidate, o.Incumbent, o.Failed = Reject, Reject, false }))
+	l.Update(refused, with(refused, func(o *Observation) { o.Candidate, o.Baseline, o.Failed = Reject, Reject, false }))
 	expect(0, health.Batch)
 	add(health.Batch-2, caughtDefect)
 	expect(health.Batch, health.Batch-1)
@@ -142,7 +142,7 @@ func TestPartsThatAreTakenOutAgainLeaveWhatHQHas(t *testing.T) {
 	for _, label := range []Label{Unlabelled, Defective} {
 		var w Watch
 		part := func(minute int64, label Label) Observation {
-			return Observation{Line: "p01/a", Trial: inRollout, Epoch: 7, Wave: 1, At: time.Unix(60*minute, 0), Candidate: Reject, Incumbent: Reject, Label: label}
+			return Observation{Line: "p01/a", Trial: inRollout, Epoch: 7, Wave: 1, At: time.Unix(60*minute, 0), Candidate: Reject, Baseline: Reject, Label: label}
 		}
 		const named = health.Batch
 		w.UpdateMany(&Observation{}, new(part(0, label)), named)

@@ -97,7 +97,7 @@ func TestALiftedTripGoesOffAgainHoweverSoonOrSlowlyTheVersionGoesBlind(t *testin
 	}
 }
 
-func TestTripwireIsQuietForLongAndThenQuick(t *testing.T) {
+func TestDisagreementAlarmIsQuietForLongAndThenQuick(t *testing.T) {
 	const sound = 500000
 	for always, within := range map[Opinion]int64{Pass: 1500, Reject: 30} {
 		var w Watch
@@ -117,7 +117,7 @@ func TestTripwireIsQuietForLongAndThenQuick(t *testing.T) {
 	}
 }
 
-func TestARolloutWithoutTheComparisonKeepsItsTripwireOnLostRejects(t *testing.T) {
+func TestARolloutWithoutTheComparisonKeepsItsDisagreementAlarmOnLostRejects(t *testing.T) {
 	floor := func(r *Release) { r.Running.MaxRecallDrop, r.Running.MinRecall = nil, new(0.5) }
 	l := newLine(&Watch{}, "p01/l01")
 	if l.add(300, 9, addedReject); len(l.verdict(floor).Holds) > 0 {
@@ -143,7 +143,7 @@ func TestARolloutWithoutTheComparisonKeepsItsTripwireOnLostRejects(t *testing.T)
 
 // No label comes, and the versions agree on all that they reject until then.
 func TestALossThatBeginsEarlyOrGrowsSlowlyBecomesNoUsualShare(t *testing.T) {
-	both, onlyOld := Observation{Candidate: Reject, Incumbent: Reject}, Observation{Candidate: Pass, Incumbent: Reject}
+	both, onlyOld := Observation{Candidate: Reject, Baseline: Reject}, Observation{Candidate: Pass, Baseline: Reject}
 	for name, lostAt := range map[string]func(shift int64) int64{
 		"early":  func(int64) int64 { return 20 },
 		"slowly": func(shift int64) int64 { return min(20, 1+shift/20) },

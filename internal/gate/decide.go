@@ -46,8 +46,8 @@ type hearing struct {
 	whole unit
 	// stops has the first decision of each kind that ends or pauses the rollout.
 	stops map[Outcome]Decision
-	// held has what holds back lines or plants.
-	held map[fleet.Scope]hold
+	// objections has what holds back lines or plants.
+	objections map[fleet.Scope]objection
 	// cleared becomes the decision's Cleared.
 	cleared []fleet.LineID
 	// next lists the plants that the next wave is to take.
@@ -138,7 +138,7 @@ func (p *Pool) Decide(in Input) Decision {
 func newHearing(in Input, tallies []*health.Tally) *hearing {
 	h := &hearing{
 		Input: in, rules: Rules(in.Criteria), units: make(map[fleet.Scope]*unit, len(in.Lines)), whole: unit{scope: fleet.Everything, level: fleetLevel, since: 1},
-		stops: map[Outcome]Decision{}, held: map[fleet.Scope]hold{},
+		stops: map[Outcome]Decision{}, objections: map[fleet.Scope]objection{},
 	}
 	for _, line := range in.Lines {
 		h.addLine(line)
@@ -355,7 +355,7 @@ func (h *hearing) decision(ev Evidence) Decision {
 	}
 	reason := h.waits[0]
 	waiting := map[fleet.Scope]bool{}
-	for scope := range h.held {
+	for scope := range h.objections {
 		waiting[scope] = true
 	}
 	for _, f := range ev.Strata {

@@ -28,11 +28,11 @@ func compared(caught, lost, gained int64) health.Counts {
 	}
 }
 
-// split returns a split line's counts, with so many labelled defects caught by the candidate and by the incumbent.
-func split(candidate, incumbent int64) health.Counts {
+// split returns a split line's counts, with so many labelled defects caught by the candidate and by the baseline.
+func split(candidate, baseline int64) health.Counts {
 	return health.Counts{
 		Rejected: cellOf(candidate+100, candidate+100, candidate), Passed: cellOf(100000, 0, 0),
-		KeptRejected: cellOf(incumbent+100, incumbent+100, incumbent), KeptPassed: cellOf(100000, 0, 0),
+		KeptRejected: cellOf(baseline+100, baseline+100, baseline), KeptPassed: cellOf(100000, 0, 0),
 	}
 }
 
@@ -135,8 +135,8 @@ func TestDecide(t *testing.T) {
 			c.Both, c.OnlyCandidate = cellOf(9000+both, 9000+both, 9000), cellOf(140+onlyCandidate, 140+onlyCandidate, 40)
 		})
 	}
-	late := func(candidate, incumbent, seconds int64) health.Counts {
-		return with(sound, func(c *health.Counts) { c.Late, c.IncumbentLate, c.LateSeconds = candidate, incumbent, seconds })
+	late := func(candidate, baseline, seconds int64) health.Counts {
+		return with(sound, func(c *health.Counts) { c.Late, c.IncumbentLate, c.LateSeconds = candidate, baseline, seconds })
 	}
 	// A twentieth of the false rejects are labelled defective, and the candidate has half as many.
 	fewerRejects := health.Counts{
@@ -166,7 +166,7 @@ func TestDecide(t *testing.T) {
 		{"min_labelled_defects", with(canary(sound), func(r *rollout) { r.Criteria.MinLabelledDefects = 5000 }), Wait, "2080 of the 5000"},
 		{"no labels", canary(unlabelled), Wait, "no labels yet"},
 		{"no defects", canary(compared(0, 0, 0)), Wait, "more labelled defects"},
-		{"passes never labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(400, 0, 0) })), Wait, "only the incumbent rejected"},
+		{"passes never labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(400, 0, 0) })), Wait, "only the baseline rejected"},
 		{"passes seldom labelled", canary(with(sound, func(c *health.Counts) { c.OnlyIncumbent = cellOf(500, 50, 40) })), Wait, "misses 14.8% more"},
 		{"thirty lost one by one", canary(compared(300, 30, 0)), RollBack, "lower recall"},
 		{"only defects labelled", canary(with(sound, func(c *health.Counts) { c.Neither = cellOf(100000, 5, 5) }), unlabelled), Wait, "label the parts found good too"},
@@ -178,7 +178,7 @@ func TestDecide(t *testing.T) {
 		{"only errors, lateness off", with(canary(health.Counts{Errors: 5000}), func(r *rollout) { r.Criteria.MaxLateFraction = nil }), Wait, "has not judged"},
 		{"one stall at the start", canary(health.Counts{Neither: cellOf(80, 0, 0), Late: 80, LateSeconds: 2}), Wait, ""},
 		{"often late", canary(late(3000, 0, 1500)), Cancel, "max_late_fraction"},
-		{"as late as the incumbent", canary(late(30000, 29900, 2500)), Advance, ""},
+		{"as late as the baseline", canary(late(30000, 29900, 2500)), Advance, ""},
 
 		{"more false rejects", canary(rejects(0, 600)), Pause, "max_false_reject_rise"},
 		{"a rise that a person has accepted", with(canary(rejects(0, 600)), overruled(plan.GroundFalseRejectRise)), Advance, ""},
@@ -218,7 +218,7 @@ func TestDecide(t *testing.T) {
 		}), Advance, ""},
 		{"late labels on an earlier wave", lastWave(lines{"p01/l01": sound}).count(1, lines{"p01/l01": compared(3000, 400, 5)}), RollBack, "lower recall"},
 
-		{"release 3's tripwire stands without labels", with(third(unlabelled), tripped("p02/l02")), Wait, "on p02/l02, the tripwire stands"},
+		{"release 3's disagreement alarm stands without labels", with(third(unlabelled), tripped("p02/l02")), Wait, "on p02/l02, the disagreement alarm stands"},
 		{"labels clear it", with(third(sound), tripped("p02/l02")), Advance, ""},
 		{"labels from before do not lift a hold", with(third(sound), held("p02/l02", plan.GroundSurge)), Wait, "on p02/l02, the new version has lately"},
 		{"a skipped line's hold is void", with(third(sound), held("p02/l03", plan.GroundSurge)), Advance, ""},
@@ -274,7 +274,7 @@ func TestEveryLineIsAccountedFor(t *testing.T) {
 func TestEvidenceHasBothVersionsRates(t *testing.T) {
 	e := canary(sound, compared(900, 100, 0)).decide().Evidence
 	worst := e.Lines[0]
-	if worst.Scope != "p01/l02" || worst.Candidate.Recall.Value != 0.9 || worst.Incumbent.Recall.Value != 1 || !worst.OfCaught {
+	if worst.Scope != "p01/l02" || worst.Candidate.Recall.Value != 0.9 || worst.Baseline.Recall.Value != 1 || !worst.OfCaught {
 		t.Errorf("the first line is %+v with recall %+v", worst, worst.Candidate.Recall)
 	}
 	if rate := worst.Candidate.FalseRejects; rate.Low > 0.001 || rate.High < 0.001 || rate.High > 0.0013 {
@@ -343,9 +343,9 @@ func TestAnyTalliesGiveADecisionThatCanBeStored(t *testing.T) {
 // The line's recall has fallen from 0.98 to 0.90. Its 50 labelled defects cannot show that, and its catches can.
 func TestCatchesHoldALineThatLosesAFewPoints(t *testing.T) {
 	for name, c := range map[string]struct {
-		lost, peersLost int64
-		labels          health.Counts
-		want            Outcome
+		lost, othersLost int64
+		labels           health.Counts
+		want             Outcome
 	}{
 		"no catches":             {0, 0, compared(45, 5, 1), Advance},
 		"catches":                {180, 20, compared(45, 5, 1), Wait},
@@ -354,9 +354,9 @@ func TestCatchesHoldALineThatLosesAFewPoints(t *testing.T) {
 	} {
 		r := with(lastWave(lines{"p01/l01": sound, "p02/l01": sound, "p02/l02": c.labels}), eachLineOf("p02", func(l *Line) { l.Shadow = true }))
 		r.References = map[fleet.LineID]health.References{}
-		for line, lost := range map[fleet.LineID]int64{"p02/l01": c.peersLost, "p02/l02": c.lost} {
-			if counts := (health.Opinions{Both: 2000 - lost, OnlyIncumbent: lost}); lost > 0 {
-				r.References[line] = health.References{Counts: health.ReferenceCounts{Incumbent: health.ReferenceGroup{Defective: counts}}}
+		for line, lost := range map[fleet.LineID]int64{"p02/l01": c.othersLost, "p02/l02": c.lost} {
+			if counts := (health.Opinions{Both: 2000 - lost, OnlyBaseline: lost}); lost > 0 {
+				r.References[line] = health.References{Counts: health.ReferenceCounts{Baseline: health.ReferenceGroup{Defective: counts}}}
 			}
 		}
 		if d := r.decide(); d.Outcome != c.want {
@@ -404,7 +404,7 @@ func TestOnlySecondLooksShowMinRecallWhereWrongAuditsOutnumberMisses(t *testing.
 func TestAProbeTellsOfALossThatMasterImagesProve(t *testing.T) {
 	r := canary(unlabelled)
 	r.Waves[0].Probe, r.References = true, map[fleet.LineID]health.References{"p01/l01": {Outcome: health.ReferencesLoss}}
-	if d := r.decide(); d.Outcome != Advance || d.Evidence.Bases[0].Holds || !strings.Contains(d.Evidence.Bases[0].Words, "master images prove") {
+	if d := r.decide(); d.Outcome != Advance || d.Evidence.Bases[0].BlocksWave || !strings.Contains(d.Evidence.Bases[0].Words, "master images prove") {
 		t.Errorf("%s, on %+v", d.Outcome, d.Evidence.Bases)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	mostLabels = 1 << 20
 )
 
-// Needed estimates how many labelled defects a candidate as good as the incumbent needs to pass a wave: in each of so many
+// Needed estimates how many labelled defects a candidate as good as the baseline needs to pass a wave: in each of so many
 // strata, in all of them until the unluckiest has passed, and for the wave as a whole. It takes both versions to miss 2% of
 // defects, each kind of part to be labelled as often as the others, and no label to be wrong.
 func Needed(c plan.Criteria, strata int) (each, inStrata, whole int) {
@@ -30,10 +30,10 @@ func Needed(c plan.Criteria, strata int) (each, inStrata, whole int) {
 	return each, int(slowest) * strata, whole
 }
 
-// NeededPerLine estimates how many labelled defects rule out a gross loss on one line, for a candidate as good as the incumbent.
+// NeededPerLine estimates how many labelled defects rule out a gross loss on one line, for a candidate as good as the baseline.
 func NeededPerLine(c plan.Criteria) int { return Rule{Criterion: RecallDrop}.needs(c, grossLimit) }
 
-// ReferencesNeeded estimates how many imported defects let the references of nearly every line rule out a loss, for a candidate as good as the incumbent.
+// ReferencesNeeded estimates how many imported defects let the references of nearly every line rule out a loss, for a candidate as good as the baseline.
 // It is zero if no number would.
 func ReferencesNeeded(c plan.Criteria) int {
 	if c.MaxRecallDrop == nil {

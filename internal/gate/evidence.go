@@ -35,7 +35,7 @@ type Evidence struct {
 type Class struct {
 	Name    string `json:"name"`
 	Defects int64  `json:"labelled_defects"`
-	// Lost counts the defects that only the incumbent rejected, and Gained those that only the candidate did.
+	// Lost counts the defects that only the baseline rejected, and Gained those that only the candidate did.
 	Lost   int64 `json:"lost"`
 	Gained int64 `json:"gained"`
 }
@@ -46,8 +46,8 @@ const HeldBack = "held back: "
 // Basis is what the promotion of some lines rests on, or what holds it back.
 type Basis struct {
 	// Words follow the lines' names.
-	Words string `json:"words"`
-	Holds bool   `json:"holds_wave,omitempty"`
+	Words      string `json:"words"`
+	BlocksWave bool   `json:"holds_wave,omitempty"`
 	// NeedsPerson says that the hold may not end by itself.
 	NeedsPerson bool           `json:"needs_person,omitempty"`
 	Lines       []fleet.LineID `json:"lines"`
@@ -77,7 +77,7 @@ type Rates struct {
 	// SecondOpinions counts the parts that both versions scored.
 	SecondOpinions int64       `json:"second_opinions,omitempty"`
 	Candidate      Performance `json:"candidate,omitzero"`
-	Incumbent      Performance `json:"incumbent,omitzero"`
+	Baseline       Performance `json:"incumbent,omitzero"`
 	// OfCaught says that parts which both versions passed have few labels, so that each recall is a share of only the
 	// defects that at least one version rejected.
 	OfCaught bool `json:"recall_of_caught,omitempty"`

@@ -153,13 +153,13 @@ func (r Rule) ofRecall() bool {
 
 // harms says of each criterion what a candidate does with a share of what.
 var harms = map[Criterion]string{
-	RecallDrop:      "misses %s more of the defects than the incumbent",
-	ClassDrop:       "misses %s more of one class of defects than the incumbent",
-	SplitDrop:       "catches %s fewer defects than the nodes that kept the incumbent",
-	FalseRejectRise: "rejects %s more of the good parts than the incumbent",
+	RecallDrop:      "misses %s more of the defects than the baseline",
+	ClassDrop:       "misses %s more of one class of defects than the baseline",
+	SplitDrop:       "catches %s fewer defects than the nodes that kept the baseline",
+	FalseRejectRise: "rejects %s more of the good parts than the baseline",
 	MinRecall:       "misses %s of the defects",
 	FalseRejectRate: "rejects %s of the good parts",
-	LateFraction:    "is late or fails on %s more of the parts than the incumbent",
+	LateFraction:    "is late or fails on %s more of the parts than the baseline",
 }
 
 // needs lists the kinds of part whose labels each criterion rests on.

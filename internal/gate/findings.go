@@ -31,11 +31,11 @@ type ReferenceFinding struct {
 func (f *ReferenceFinding) add(c *health.ReferenceCounts) {
 	add := func(to *health.Opinions, from health.Opinions) {
 		to.Both += from.Both
-		to.OnlyIncumbent += from.OnlyIncumbent
+		to.OnlyBaseline += from.OnlyBaseline
 		to.OnlyCandidate += from.OnlyCandidate
 		to.Neither += from.Neither
 	}
-	for _, g := range [...]health.ReferenceGroup{c.Imported, c.Earlier, c.Incumbent} {
+	for _, g := range [...]health.ReferenceGroup{c.Imported, c.Earlier, c.Baseline} {
 		add(&f.Defective, g.Defective)
 		add(&f.Good, g.Good)
 	}
@@ -63,7 +63,7 @@ func ReferencesFound(in Input) *ReferenceFindings {
 	gravity := func(f ReferenceFinding) int {
 		return slices.Index([]health.ReferenceOutcome{health.ReferencesDoubt, health.ReferencesLoss}, f.Outcome)
 	}
-	lost := func(f ReferenceFinding) int64 { return f.Defective.OnlyIncumbent - f.Defective.OnlyCandidate }
+	lost := func(f ReferenceFinding) int64 { return f.Defective.OnlyBaseline - f.Defective.OnlyCandidate }
 	slices.SortFunc(found.Worst, func(a, b ReferenceFinding) int {
 		return cmp.Or(cmp.Compare(gravity(b), gravity(a)), cmp.Compare(lost(b), lost(a)), cmp.Compare(a.Scope, b.Scope))
 	})

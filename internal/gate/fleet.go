@@ -179,7 +179,7 @@ func (c *Charge) Withdrawal(allowedLoss float64) Decision {
 	p, l := c.Proof, fleetLevelOf(c.Class).allowing(allowedLoss)
 	defects := float64(p.Defects)
 	whole := Finding{Rates: Rates{Scope: fleet.Everything, LabelledDefects: p.Defects, OfCaught: true}}
-	whole.Candidate.Recall, whole.Incumbent.Recall = Share(defects-float64(p.Lost), defects), Share(defects-float64(p.Gained), defects)
+	whole.Candidate.Recall, whole.Baseline.Recall = Share(defects-float64(p.Lost), defects), Share(defects-float64(p.Gained), defects)
 	test := Test{
 		Criterion: RecallDrop, Harm: float64(p.Lost-p.Gained) / max(1, defects),
 		Pass: Bet{Limit: l.cleared(), Threshold: suspicion}, Fail: Bet{Limit: l.tolerated, LnE: l.proof, Threshold: l.proof},

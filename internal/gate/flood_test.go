@@ -36,7 +36,7 @@ func flood(windowEnds, most int, judge func(part int, opinion func(recall, false
 func TestABetterVersionPassesInAFloodOfDefectsWheneverAWindowEnds(t *testing.T) {
 	const most = 2400
 	shadow := func(_ int, opinion func(recall, falseRejects float64) Opinion) Observation {
-		return Observation{Shadow: true, Incumbent: opinion(0.8, 0.1), Candidate: opinion(0.92, 0.002)}
+		return Observation{Shadow: true, Baseline: opinion(0.8, 0.1), Candidate: opinion(0.92, 0.002)}
 	}
 	passed := func(w *Watch) bool {
 		r := canary(health.Counts{})
@@ -54,7 +54,7 @@ func TestABlindHalfTripsInAFloodOfDefectsWheneverAWindowEnds(t *testing.T) {
 	const most = 1700
 	split := func(part int, opinion func(recall, falseRejects float64) Opinion) Observation {
 		if part%2 == 0 {
-			return Observation{Incumbent: opinion(0.8, 0.1)}
+			return Observation{Baseline: opinion(0.8, 0.1)}
 		}
 		return Observation{Candidate: opinion(0, 0.002)}
 	}

@@ -102,7 +102,7 @@ type Line struct {
 	Optional bool
 	// Excused says that a person has ended the wait for it, and Withdrawn that its plant has rolled the version back.
 	Excused, Withdrawn bool
-	// Split marks a line with no second opinion, some of whose nodes keep the incumbent until the rollout ends.
+	// Split marks a line with no second opinion, some of whose nodes keep the baseline until the rollout ends.
 	Split bool
 	// NoLabels marks a line of a plant that sends none.
 	NoLabels bool
@@ -118,7 +118,7 @@ type Line struct {
 
 // Wave says who must give evidence in a wave.
 type Wave struct {
-	// Shadow marks a wave in which the incumbent gives the verdicts.
+	// Shadow marks a wave in which the baseline gives the verdicts.
 	Shadow bool
 	// Probe marks a first wave that only shows that the candidate loads and keeps time. The next one puts the whole fleet
 	// in shadow, so the labels of all waves count for the fleet.
@@ -159,7 +159,7 @@ func (d Decision) OnlyLacksLabels() bool {
 	e := d.Evidence
 	stuck := func(f Finding) bool { return !f.Passed && f.Missing == 0 }
 	otherwiseHeld := func(b Basis) bool {
-		return b.NeedsPerson || b.Holds && slices.ContainsFunc(b.Lines, func(line fleet.LineID) bool { return e.Short[line] == 0 })
+		return b.NeedsPerson || b.BlocksWave && slices.ContainsFunc(b.Lines, func(line fleet.LineID) bool { return e.Short[line] == 0 })
 	}
 	return d.Outcome == Wait && e.Missing+len(e.Short) > 0 && !stuck(e.Whole) && !slices.ContainsFunc(e.Strata, stuck) &&
 		!slices.ContainsFunc(e.Bases, otherwiseHeld)

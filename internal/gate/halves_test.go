@@ -25,7 +25,7 @@ func TestHalvesOfALineProveALossWhereverAWindowEnds(t *testing.T) {
 			if n%2 == 0 {
 				part.Candidate = OpinionOf(random.Float64() < newRejects)
 			} else {
-				part.Incumbent = OpinionOf(random.Float64() < oldRejects)
+				part.Baseline = OpinionOf(random.Float64() < oldRejects)
 			}
 			w.Update(Observation{}, part)
 			alarms = w.charges(criteria)

@@ -13,8 +13,8 @@ import (
 	"kestrel/internal/plan"
 )
 
-// hold is what speaks against giving the version to a line or plant.
-type hold struct {
+// objection is what speaks against giving the version to a line or plant.
+type objection struct {
 	why string
 	// routine marks a wait that every sound version has, and that ends by itself. Any other calls a person.
 	routine bool
@@ -25,18 +25,18 @@ type hold struct {
 }
 
 // passing reports whether the line's own plant can end it, so that a rollout need not wait for an optional line.
-func (h hold) passing() bool { return h.untried || h.standing }
+func (h objection) passing() bool { return h.untried || h.standing }
 
-// hold notes the first thing that speaks against a line or plant. A routine wait gives way to any other, and so does a passing one.
-func (h *hearing) hold(u *unit, next hold) {
-	first, held := h.held[u.scope]
+// object notes the first thing that speaks against a line or plant. A routine wait gives way to any other, and so does a passing one.
+func (h *hearing) object(u *unit, next objection) {
+	first, held := h.objections[u.scope]
 	next.standing = next.standing || first.standing && next.untried
 	if !held || first.routine && !next.routine || first.passing() && !next.passing() && !next.routine {
-		h.held[u.scope] = next
+		h.objections[u.scope] = next
 	}
 }
 
-// hearHolds notes the holds that stand, and the tripwires of release 3, which a stratum's test answers.
+// hearHolds notes the holds that stand, and the disagreement alarms of release 3, which a stratum's test answers.
 func (h *hearing) hearHolds() {
 	for _, held := range h.Holds {
 		why := "the new version " + held.Ground.Words(held.Class)
@@ -49,18 +49,18 @@ func (h *hearing) hearHolds() {
 			h.waits = append(h.waits, accuse(held.Scope, held.Ground, held.Class, nil)+", so it is held")
 		case u == nil:
 		case held.Ground == plan.GroundUntried:
-			h.hold(u, hold{why: untriedWords, routine: true, standing: true})
+			h.object(u, objection{why: untriedWords, routine: true, standing: true})
 		case held.Ground.NeedsPerson():
-			h.hold(u, hold{why: why + ", so the line has gone back to the old one"})
+			h.object(u, objection{why: why + ", so the line has gone back to the old one"})
 		case beyond:
-			h.hold(u, hold{why: why + remedy, standing: true})
+			h.object(u, objection{why: why + remedy, standing: true})
 		default:
-			h.hold(u, hold{why: why + ", so the old one serves until labels on the parts since then show that no defects are lost", standing: true})
+			h.object(u, objection{why: why + ", so the old one serves until labels on the parts since then show that no defects are lost", standing: true})
 		}
 	}
 	for _, scope := range h.Trips {
 		if u := h.units[scope]; u != nil && !h.probes() && !u.all.passesAlone(h.Criteria) {
-			h.hold(u, hold{why: "the tripwire stands: labels must show that the new version loses no defects"})
+			h.object(u, objection{why: "the disagreement alarm stands: labels must show that the new version loses no defects"})
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (h *hearing) hearSuspicion(u *unit) {
 	}
 	suggest := func(class, remedy string) {
 		why := "labels suggest that the new version " + plan.GroundRecall.Words(class) + ", and more must show whether it has" + remedy
-		h.hold(u, hold{why: why, untried: u.level == lineLevel})
+		h.object(u, objection{why: why, untried: u.level == lineLevel})
 	}
 	if u.all.oddsOfLoss(h.allowing(u.level, u)) >= suspicion {
 		suggest("", "")
@@ -105,7 +105,7 @@ func (h *hearing) hearHints(line *unit) {
 	// A first wave that asks for labels has tested its lines as strata.
 	canary := h.Waves[0].Probe && slices.ContainsFunc(h.Waves[0].Strata, func(s Stratum) bool { return s.Scope == line.scope })
 	if canary && line.all.oddsOfLoss(h.allowing(fleetLevel, line)) > 0 || line.shadow && line.all.oddsOfLoss(h.allowing(lineLevel, line)) >= hint {
-		h.hold(line, hold{why: "its first labels show a small loss, which is often chance, so it waits for more", routine: true, untried: true})
+		h.object(line, objection{why: "its first labels show a small loss, which is often chance, so it waits for more", routine: true, untried: true})
 	}
 }
 
@@ -116,7 +116,7 @@ func (h *hearing) hearFloors(line *unit) {
 		ground = plan.GroundLowRecall
 	}
 	if ground != "" && !h.probes() {
-		h.hold(line, hold{why: "labels suggest that the new version " + ground.Words("")})
+		h.object(line, objection{why: "labels suggest that the new version " + ground.Words("")})
 	}
 }
 
@@ -126,16 +126,16 @@ func (h *hearing) hearReferences(line *unit) {
 	switch r := h.References[line.line.ID]; {
 	case h.probes() || h.Criteria.MaxRecallDrop == nil:
 	case r.Outcome == health.ReferencesScoring && line.line.Loaded && r.Waits.Words() != "":
-		h.hold(line, hold{why: "the line " + r.Waits.Words()})
+		h.object(line, objection{why: "the line " + r.Waits.Words()})
 	case r.Outcome == health.ReferencesScoring && line.line.Loaded:
-		h.hold(line, hold{why: "reference images are still being scored", routine: true})
-	case !r.Outcome.Holds(line.line.Cleared, line.line.LossAccepted):
+		h.object(line, objection{why: "reference images are still being scored", routine: true})
+	case !r.Outcome.Blocks(line.line.Cleared, line.line.LossAccepted):
 	case r.Outcome == health.ReferencesLoss:
-		h.hold(line, hold{why: lossOnReferences(&r.Counts)})
+		h.object(line, objection{why: lossOnReferences(&r.Counts)})
 	case h.clearsReferences(line):
 		h.cleared = append(h.cleared, line.line.ID)
 	default:
-		h.hold(line, hold{why: doubtOnReferences(&r.Counts) + ": labels on the line's own parts must show that it loses no defects"})
+		h.object(line, objection{why: doubtOnReferences(&r.Counts) + ": labels on the line's own parts must show that it loses no defects"})
 	}
 }
 
@@ -161,14 +161,14 @@ func (h *hearing) hearCatches() {
 			return cmp.Compare((catches[a].allowance+1)/(catches[a].base()+1), (catches[b].allowance+1)/(catches[b].base()+1))
 		})
 		for _, u := range lines {
-			var peers balance
-			for _, peer := range lines[:min(len(lines), 2+len(lines)/4)] {
-				peers = peers.plus(catches[peer].balance, float64(one(peer != u)))
+			var others balance
+			for _, other := range lines[:min(len(lines), 2+len(lines)/4)] {
+				others = others.plus(catches[other].balance, float64(one(other != u)))
 			}
 			l := h.allowing(lineLevel, u)
-			own, margin := catches[u], l.slack+max(0, upperShare(peers.against, peers.favour, peers.base()))
+			own, margin := catches[u], l.slack+max(0, upperShare(others.against, others.favour, others.base()))
 			if u.shadow && !u.line.Cleared && margin < 1 && own.loses(margin, math.Log(1000)) && rulesOutLoss(l.cleared(), u.all.sums()...).odds < passThreshold(h.Criteria) {
-				h.hold(u, hold{why: fmt.Sprintf("the new version misses %.0f of %.0f collected defects, far more than on the plant's other lines: "+
+				h.object(u, objection{why: fmt.Sprintf("the new version misses %.0f of %.0f collected defects, far more than on the plant's other lines: "+
 					"labels on the line's own parts must rule out a loss", own.against, own.base())})
 			}
 		}
@@ -210,13 +210,13 @@ func (h *hearing) hearOwnLabels(u *unit) {
 	switch {
 	case !u.untried, u.all.Counts.Total().Judged == 0, line.Idle && compared, line.Excused && !line.Shadow:
 	case compared && line.Unlabelled:
-		h.hold(u, hold{why: "its own labels must rule out a gross loss, and none that counts has come for an hour: label the parts that either version rejects", untried: true})
+		h.object(u, objection{why: "its own labels must rule out a gross loss, and none that counts has come for an hour: label the parts that either version rejects", untried: true})
 	case compared:
 		w := u.all.ownLoss()
 		t := trial{Test: Test{Pass: Bet{Limit: grossLimit, LnE: w.odds, Threshold: passThreshold(h.Criteria)}}, balance: w.balance}
-		h.hold(u, hold{why: untriedWords, routine: true, untried: true, missing: t.missing(Rule{Criterion: RecallDrop})})
+		h.object(u, objection{why: untriedWords, routine: true, untried: true, missing: t.missing(Rule{Criterion: RecallDrop})})
 	default:
-		h.hold(u, hold{
+		h.object(u, objection{
 			why:     "nothing compares the two versions, so labels on its rejects and on some of its passed parts must rule out a gross loss",
 			routine: !line.Idle && !line.Unlabelled,
 		})
@@ -231,7 +231,7 @@ func (h *hearing) due(u *unit) bool {
 // late reports whether a wave may pass without the line or plant, which then takes the version once the plant has cleared it.
 // One that serves while labels speak against it holds its wave.
 func (h *hearing) late(u *unit) bool {
-	held := h.held[u.scope]
+	held := h.objections[u.scope]
 	return u.gone() || u.optional && (held.standing || held.untried && u.shadow)
 }
 
@@ -245,11 +245,11 @@ func (h *hearing) servesNext(u *unit) bool {
 func (h *hearing) letWait() (untried []fleet.LineID) {
 	for _, scope := range slices.Sorted(maps.Keys(h.units)) {
 		u := h.units[scope]
-		held, doubted := h.held[scope]
+		held, doubted := h.objections[scope]
 		if doubted && !h.late(u) {
 			continue
 		}
-		delete(h.held, scope)
+		delete(h.objections, scope)
 		if u.level == lineLevel && h.Criteria.MaxRecallDrop != nil && (u.untried || doubted) && !held.standing && h.servesNext(u) {
 			untried = append(untried, u.line.ID)
 		}
@@ -270,7 +270,7 @@ func (h *hearing) owing() (lines []fleet.LineID) {
 // blocking returns the standing holds for which the wave waits. Call it after waitForHolds.
 func (h *hearing) blocking() (holds []plan.Hold) {
 	for _, held := range h.Holds {
-		if _, waits := h.held[held.Scope]; waits || held.Scope == fleet.Everything {
+		if _, waits := h.objections[held.Scope]; waits || held.Scope == fleet.Everything {
 			holds = append(holds, held.Hold)
 		}
 	}
@@ -280,10 +280,10 @@ func (h *hearing) blocking() (holds []plan.Hold) {
 // waitForHolds keeps the wave back for each line or plant that is due, and has a routine hold or else another. It says
 // what a person can do.
 func (h *hearing) waitForHolds(routine bool) {
-	for _, scope := range slices.Sorted(maps.Keys(h.held)) {
-		switch held := h.held[scope]; {
+	for _, scope := range slices.Sorted(maps.Keys(h.objections)) {
+		switch held := h.objections[scope]; {
 		case !h.due(h.units[scope]):
-			delete(h.held, scope)
+			delete(h.objections, scope)
 		case held.routine == routine && !slices.ContainsFunc(h.Lines, func(l Line) bool { return !scope.Covers(string(l.ID)) }):
 			h.waits = append(h.waits, fmt.Sprintf("%s, %s", where(scope), held.why)) // a skip would leave no line
 		case held.routine == routine:
@@ -294,7 +294,7 @@ func (h *hearing) waitForHolds(routine bool) {
 
 // short returns how many more labelled defects each line needs that waits for nothing else.
 func (h *hearing) short() (missing map[fleet.LineID]int) {
-	for scope, held := range h.held {
+	for scope, held := range h.objections {
 		if held.missing == 0 {
 			continue
 		}

@@ -18,11 +18,11 @@ const (
 )
 
 var kindWords = [kinds]string{
-	"both versions rejected", "only the incumbent rejected", "only the candidate rejected", "both versions passed",
-	"the candidate rejected", "the candidate passed", "the incumbent rejected", "the incumbent passed",
+	"both versions rejected", "only the baseline rejected", "only the candidate rejected", "both versions passed",
+	"the candidate rejected", "the candidate passed", "the baseline rejected", "the baseline passed",
 }
 
-// kindOf is indexed by the candidate's opinion and then the incumbent's.
+// kindOf is indexed by the candidate's opinion and then the baseline's.
 var kindOf = [3][3]kind{
 	NoOpinion: {NoOpinion: kinds, Pass: keptPassed, Reject: keptRejected},
 	Pass:      {NoOpinion: passed, Pass: neither, Reject: lost},
@@ -31,7 +31,7 @@ var kindOf = [3][3]kind{
 
 // kind returns the cell that the part is in, if any.
 func (o *Observation) kind() (kind, bool) {
-	k := kindOf[o.Candidate][o.Incumbent]
+	k := kindOf[o.Candidate][o.Baseline]
 	return k, k != kinds && !o.Failed
 }
 

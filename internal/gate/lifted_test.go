@@ -9,7 +9,7 @@ import (
 )
 
 // Three lines agree with the old version in shadow. Then some of them differ, under a hold and after its lift.
-func TestAfterALiftTheTripwireReturnsOnlyForWhatThatDidNotAnswer(t *testing.T) {
+func TestAfterALiftTheDisagreementAlarmReturnsOnlyForWhatThatDidNotAnswer(t *testing.T) {
 	unseen := with(lostDefect, func(o *Observation) { o.Label = Unlabelled })
 	for name, c := range map[string]struct {
 		lifted fleet.Scope

@@ -168,7 +168,7 @@ func lateness(c *health.Counts) balance {
 		b.favour = parts * min(1, float64(c.IncumbentLate)/float64(scored+c.Errors))
 	}
 	// Two models that compete for a node are both late on the few parts that both score. The parts that a shadowed
-	// incumbent then scores alone are in time, and must not hide that.
+	// baseline then scores alone are in time, and must not hide that.
 	b.favour = max(b.favour, float64(min(c.IncumbentLate, c.Paired())))
 	b.runs = b.against / max(1, float64(c.LateSeconds))
 	// A part on which both were late is one part.

@@ -46,16 +46,16 @@ type Observation struct {
 	Behind time.Duration
 	// Steady is At in milliseconds on a clock of the agent's that is never set.
 	Steady int64
-	// Shadow says that the incumbent gave the verdict.
+	// Shadow says that the baseline gave the verdict.
 	Shadow bool
 
 	// Candidate is the newer version's opinion, also after promotion. A version rejects a part if it rejects any view.
-	// A node that a wave keeps on the incumbent gives only Incumbent, and one with no second opinion only Candidate.
-	Candidate, Incumbent Opinion
+	// A node that a wave keeps on the baseline gives only Baseline, and one with no second opinion only Candidate.
+	Candidate, Baseline Opinion
 	// Late says that the candidate scored the part after the deadline, and Failed that it was asked and gave no score.
 	Late, Failed bool
-	// IncumbentLate says that the incumbent did either.
-	IncumbentLate bool
+	// BaselineLate says that the baseline did either.
+	BaselineLate bool
 	// Views counts the verdicts on it that have come so far.
 	Views int
 	// Label is the first label, or its latest correction, and SecondLook that of another inspector.

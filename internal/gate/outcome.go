@@ -23,7 +23,7 @@ func (o *Observation) outcomes() (part, label outcome) {
 	if scored && o.Label != Unlabelled {
 		label = outcome{Kind: k, Label: o.Label, SecondLook: o.SecondLook, Class: o.Class}
 	}
-	return outcome{Kind: k, Judged: true, PassedOver: k == lost && !o.Shadow, Late: o.Late, Failed: o.Failed, IncumbentLate: o.IncumbentLate}, label
+	return outcome{Kind: k, Judged: true, PassedOver: k == lost && !o.Shadow, Late: o.Late, Failed: o.Failed, IncumbentLate: o.BaselineLate}, label
 }
 
 // count adds n like it with their runs, or takes them out if n is negative.

@@ -16,8 +16,8 @@ type lot struct {
 }
 
 var (
-	jointReject = Observation{Candidate: Reject, Incumbent: Reject, Label: Good}
-	cleanPass   = Observation{Candidate: Pass, Incumbent: Pass}
+	jointReject = Observation{Candidate: Reject, Baseline: Reject, Label: Good}
+	cleanPass   = Observation{Candidate: Pass, Baseline: Pass}
 )
 
 // judgeLots adds the lots without labels.
@@ -122,7 +122,7 @@ func TestAHoldsSumProvesALossWhereALabPicksByVerdict(t *testing.T) {
 		each.n = min(each.n, 5800)
 		l.judgeLots(each)
 		for _, says := range []Label{Good, Defective} {
-			l.labelLots([...]float64{Pass: 0.1, Reject: 1}[each.like.Incumbent], says, each)
+			l.labelLots([...]float64{Pass: 0.1, Reject: 1}[each.like.Baseline], says, each)
 		}
 	}
 	if l.loss(func(r *Release) { r.Holds = []plan.HoldRecord{{Hold: plan.Hold{Scope: "p01"}, Began: 8}} }) == nil {
@@ -212,7 +212,7 @@ func TestDefectsThatComeFirstProveNoRecallUnderTheFloor(t *testing.T) {
 func TestDefectsThatComeFirstDecideNothingOnASplitLine(t *testing.T) {
 	split := func(caught, falseRejects int64) *line {
 		lots := []lot{
-			{1000, Observation{Incumbent: Reject, Label: Defective}}, {3000, Observation{Incumbent: Reject, Label: Good}}, {1e6, Observation{Incumbent: Pass}},
+			{1000, Observation{Baseline: Reject, Label: Defective}}, {3000, Observation{Baseline: Reject, Label: Good}}, {1e6, Observation{Baseline: Pass}},
 			{caught, Observation{Candidate: Reject, Label: Defective}}, {falseRejects, Observation{Candidate: Reject, Label: Good}}, {1e6, Observation{Candidate: Pass}},
 		}
 		l := newLine(&Watch{}, "p01/l01")
@@ -285,7 +285,7 @@ func TestALabThatPicksByVerdictAndSendsItsDefectsFirstWithdrawsNoBetterModel(t *
 	l.judgeLots(lots...)
 	for _, says := range []Label{Defective, Good} {
 		for _, each := range lots {
-			l.labelLots([...]float64{Pass: 0.2, Reject: 1}[each.like.Incumbent], says, each)
+			l.labelLots([...]float64{Pass: 0.2, Reject: 1}[each.like.Baseline], says, each)
 		}
 		if c := l.loss(); c != nil {
 			t.Errorf("after the labels %d: %s", says, c.Reason)

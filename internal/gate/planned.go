@@ -20,7 +20,7 @@ func Releases(m *fence.Memory, model fleet.ModelName, shipped map[fleet.NodeID]t
 		}
 		all[i].Floor, all[i].Limits = cmp.Or(all[i].Floor, r.Floor), cmp.Or(all[i].Limits, r.Limits)
 		baseline, _ := f.Baseline(r)
-		// A rollout that turns the comparison off still has its tripwire.
+		// A rollout that turns the comparison off still has its disagreement alarm.
 		unwatched := r.SentBack || r.Unwatched && all[i].Running == nil
 		terms := LineTerms{ID: line.ID, Baseline: baseline.Version, Unwatched: unwatched, Complete: completeUntil(line, shipped)}
 		terms.AllowedLoss, terms.Lag = f.Tolerance(r)

@@ -231,7 +231,7 @@ func (v *plantView) criteria() plan.Criteria {
 	return c
 }
 
-// onlyFloors reports whether the rollout's file has turned the comparison off. The tripwire on lost rejects still stands guard.
+// onlyFloors reports whether the rollout's file has turned the comparison off. The disagreement alarm on lost rejects still stands guard.
 func (v *plantView) onlyFloors() bool { return v.Running != nil && v.Running.MaxRecallDrop == nil }
 
 // checkFloors applies the limits that only a running rollout has.
@@ -402,27 +402,27 @@ func (v *plantView) listed(class string) string {
 
 // rings returns the ground of the first alarm that rings in a line or plant, or "".
 func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, late bool) plan.Ground {
-	var peers *history
+	var others *history
 	if own != usual {
-		peers = usual
+		others = usual
 	}
 	// Where marked parts go unlabelled, only the parts themselves can show a plant's small loss.
 	slack, minutes := level.surge, int64(hour)
-	if peers == nil && v.lab.markedRate < rarely {
+	if others == nil && v.lab.markedRate < rarely {
 		slack, minutes = fleetLevel.surge, day
 	}
 	switch {
 	case v.onlyFloors():
-	case own.labelAlarm(level.slack, usual, peers, v.lab.secondLooks):
+	case own.labelAlarm(level.slack, usual, others, v.lab.secondLooks):
 		return plan.GroundDoubtfulLoss
 	case own.surgeAlarm(slack, minutes, usual), v.Running == nil && own.collapseAlarm(level.surge, usual):
 		return plan.GroundSurge
 	case late && v.criteria().FalseRejectRise() < extraRejectsLimit:
 		// Its labels may have lifted its hold on recall alone, so they must vouch for the extra rejects of its shadow too.
-		// Those under a lifted hold count as seen, as in a rollout, or the tripwire would ignore that lift.
+		// Those under a lifted hold count as seen, as in a rollout, or the disagreement alarm would ignore that lift.
 		seen := own.known
 		seen.add(&own.covered, 1)
-		if own.tripwire(new(seen.labelledHarmless()), usual, v.watch.lines[fleet.LineID(scope)]) == plan.GroundExtraRejects {
+		if own.disagreementAlarm(new(seen.labelledHarmless()), usual, v.watch.lines[fleet.LineID(scope)]) == plan.GroundExtraRejects {
 			return plan.GroundExtraRejects
 		}
 		return ""
@@ -433,7 +433,7 @@ func (v *plantView) rings(scope fleet.Scope, own, usual *history, level level, l
 	if v.NoLabels && answersOn(v.Lifted, scope, "").from == 0 {
 		known = signs{}
 	}
-	if ground := own.tripwire(&known, usual, v.watch.lines[fleet.LineID(scope)]); ground != plan.GroundExtraRejects || !v.onlyFloors() {
+	if ground := own.disagreementAlarm(&known, usual, v.watch.lines[fleet.LineID(scope)]); ground != plan.GroundExtraRejects || !v.onlyFloors() {
 		return ground
 	}
 	return ""

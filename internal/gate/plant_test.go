@@ -211,7 +211,7 @@ func TestAnUntriedLineIsLiftedOnceItRulesOutAGrossLoss(t *testing.T) {
 func TestASplitLinesHalvesAreComparedOnlyWhileTheyServeDifferentVersions(t *testing.T) {
 	l := newLine(&Watch{}, "p01/l01")
 	kept := func(defects int64) []lot {
-		return []lot{{defects, Observation{Incumbent: Reject, Label: Defective}}, {12000, Observation{Incumbent: Pass}}}
+		return []lot{{defects, Observation{Baseline: Reject, Label: Defective}}, {12000, Observation{Baseline: Pass}}}
 	}
 	held := func(r *Release) { r.Lifted = []plan.HoldRecord{{Hold: plan.Hold{Scope: "p01"}, Began: 9, Ended: 12}} }
 	for l.next.Epoch = 7; l.next.Epoch < 13; l.next.Epoch++ {
@@ -229,7 +229,7 @@ func TestASplitLinesHalvesAreComparedOnlyWhileTheyServeDifferentVersions(t *test
 	}
 	r := canary(split(0, 0))
 	r.tallies = l.tallies(held)
-	if bases := r.decide().Evidence.Bases; bases[0].Holds {
+	if bases := r.decide().Evidence.Bases; bases[0].BlocksWave {
 		t.Errorf("HQ says %+v", bases)
 	}
 }

@@ -25,8 +25,8 @@ const (
 
 // Want says what inspecting the part would give the gate.
 func (o Observation) Want() Want {
-	passed := o.Candidate == Pass || o.Incumbent == Pass
-	rejected := o.Candidate == Reject || o.Incumbent == Reject
+	passed := o.Candidate == Pass || o.Baseline == Pass
+	rejected := o.Candidate == Reject || o.Baseline == Reject
 	switch {
 	case o.Label == Defective && o.SecondLook == Unlabelled && passed:
 		return WantSecondLook

@@ -13,17 +13,17 @@ func TestQueueIsBlindToTheDirectionOfADisagreement(t *testing.T) {
 			waiting = append(waiting, Waiting[Observation]{o, o.Want(), random.Uint64()})
 		}
 	}
-	lost := Observation{Candidate: Pass, Incumbent: Reject}
-	gained := Observation{Candidate: Reject, Incumbent: Pass}
-	joint := Observation{Candidate: Reject, Incumbent: Reject}
-	suspect := Observation{Candidate: Pass, Incumbent: Reject, Label: Defective}
+	lost := Observation{Candidate: Pass, Baseline: Reject}
+	gained := Observation{Candidate: Reject, Baseline: Pass}
+	joint := Observation{Candidate: Reject, Baseline: Reject}
+	suspect := Observation{Candidate: Pass, Baseline: Reject, Label: Defective}
 	add(30_000, lost)
 	add(10_000, gained)
 	add(40_000, joint)
 	add(100, suspect)
-	add(5000, Observation{Candidate: Pass, Incumbent: Pass})
-	add(5000, Observation{Candidate: Reject, Incumbent: Reject, Label: Defective})
-	add(5000, Observation{Candidate: Pass, Incumbent: Reject, Label: Defective, SecondLook: Good})
+	add(5000, Observation{Candidate: Pass, Baseline: Pass})
+	add(5000, Observation{Candidate: Reject, Baseline: Reject, Label: Defective})
+	add(5000, Observation{Candidate: Pass, Baseline: Reject, Label: Defective, SecondLook: Good})
 
 	listed := map[Observation]int{}
 	for i, w := range Queue(waiting, 10_100) {
@@ -44,7 +44,7 @@ func TestASecondLookDoesNotTellTheFirstLabel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var waiting []Waiting[Observation]
 	for i := range 2000 {
-		o := Observation{Candidate: Pass, Incumbent: Reject, Label: LabelOf(i%20 == 0)}
+		o := Observation{Candidate: Pass, Baseline: Reject, Label: LabelOf(i%20 == 0)}
 		waiting = append(waiting, Waiting[Observation]{o, o.Want(), random.Uint64()})
 	}
 	queue := Queue(waiting, len(waiting))

@@ -31,7 +31,7 @@ func ratesOf(scope fleet.Scope, c *health.Counts) Rates {
 	r.OfCaught = c.Paired() > 0 && t.coverage(neither) <= t.coverage(joint, lost, gained)/2
 	if r.OfCaught {
 		r.Candidate.Recall = t.recall([]kind{joint, gained}, []kind{lost})
-		r.Incumbent.Recall = t.recall([]kind{joint, lost}, []kind{gained})
+		r.Baseline.Recall = t.recall([]kind{joint, lost}, []kind{gained})
 	}
 	describe := func(p *Performance, rejects, passes []kind) {
 		if !r.OfCaught {
@@ -41,10 +41,10 @@ func ratesOf(scope fleet.Scope, c *health.Counts) Rates {
 	}
 	if c.Paired() > 0 {
 		describe(&r.Candidate, []kind{joint, gained}, []kind{lost, neither})
-		describe(&r.Incumbent, []kind{joint, lost}, []kind{gained, neither})
+		describe(&r.Baseline, []kind{joint, lost}, []kind{gained, neither})
 	} else {
 		describe(&r.Candidate, []kind{rejected}, []kind{passed})
-		describe(&r.Incumbent, []kind{keptRejected}, []kind{keptPassed})
+		describe(&r.Baseline, []kind{keptRejected}, []kind{keptPassed})
 	}
 	return r
 }

@@ -14,8 +14,8 @@ const (
 	// referenceDrops times max_recall_drop is the loss that a line's references must rule out.
 	referenceDrops = 1.5
 	// grossReferenceLoss is the loss that collected catches must show. An equal candidate misses some of those, and gets no
-	// credit for the defects that the incumbent missed, since they were never collected. An earlier version's catches flatter
-	// the incumbent too, as far as the two share their misses, and no count shows how far that is.
+	// credit for the defects that the baseline missed, since they were never collected. An earlier version's catches flatter
+	// the baseline too, as far as the two share their misses, and no count shows how far that is.
 	grossReferenceLoss = 0.1
 	// ampleReferences is the number of defects on which an equal candidate all but always passes.
 	ampleReferences = 1500
@@ -31,7 +31,7 @@ const (
 	CaughtByCandidate Origin = iota
 	Imported
 	CaughtEarlier
-	CaughtByIncumbent
+	CaughtByBaseline
 )
 
 // Reference is an image of a line's set, with what the versions have said of it so far.
@@ -39,8 +39,8 @@ type Reference struct {
 	Origin    Origin
 	Defective bool
 	Class     string
-	// Candidate and Incumbent are NoOpinion until that version has scored the image.
-	Candidate, Incumbent Opinion
+	// Candidate and Baseline are NoOpinion until that version has scored the image.
+	Candidate, Baseline Opinion
 	// Failed says that the candidate was asked and could not score it.
 	Failed bool
 }
@@ -62,7 +62,7 @@ func (t *ReferenceTest) Count(r Reference, n int64) {
 	switch {
 	case r.Origin == CaughtByCandidate:
 		return
-	case r.Incumbent == NoOpinion || r.Candidate == NoOpinion && !r.Failed:
+	case r.Baseline == NoOpinion || r.Candidate == NoOpinion && !r.Failed:
 		t.Left += n
 		return
 	case r.Failed:
@@ -70,7 +70,7 @@ func (t *ReferenceTest) Count(r Reference, n int64) {
 		return
 	}
 	r.count(&t.ReferenceCounts, n)
-	if r.Defective && r.Class != "" && r.Origin != CaughtByIncumbent {
+	if r.Defective && r.Class != "" && r.Origin != CaughtByBaseline {
 		if t.classes == nil {
 			t.classes = map[string]*health.ReferenceCounts{}
 		}
@@ -82,12 +82,12 @@ func (t *ReferenceTest) Count(r Reference, n int64) {
 }
 
 func (r Reference) count(c *health.ReferenceCounts, n int64) {
-	group := [...]*health.ReferenceGroup{Imported: &c.Imported, CaughtEarlier: &c.Earlier, CaughtByIncumbent: &c.Incumbent}[r.Origin]
+	group := [...]*health.ReferenceGroup{Imported: &c.Imported, CaughtEarlier: &c.Earlier, CaughtByBaseline: &c.Baseline}[r.Origin]
 	opinions := &group.Good
 	if r.Defective {
 		opinions = &group.Defective
 	}
-	opinions.Count(r.Candidate == Reject, r.Incumbent == Reject, n)
+	opinions.Count(r.Candidate == Reject, r.Baseline == Reject, n)
 }
 
 // Judge returns what the images say so far. It may be called after every image. No outcome withdraws the version: images
@@ -97,12 +97,12 @@ func (t *ReferenceTest) Judge(c plan.Criteria) health.ReferenceOutcome {
 	if c.MaxRecallDrop == nil {
 		return health.ReferencesTooFew
 	}
-	imported, earlier, own := t.weigh(t.Imported, false), t.weigh(t.Earlier, true), t.weigh(t.Incumbent, true)
+	imported, earlier, own := t.weigh(t.Imported, false), t.weigh(t.Earlier, true), t.weigh(t.Baseline, true)
 	fair, allowed := imported.plus(earlier), AllowedLoss(c)
 	if imported.loses(lineLevel.tolerated+allowed, lineLevel.proof) {
 		return health.ReferencesLoss
 	}
-	// Earlier catches of which the incumbent misses none are as good as its own, as after a release that kept the weights.
+	// Earlier catches of which the baseline misses none are as good as its own, as after a release that kept the weights.
 	likeOwn := t.Earlier.Defective.OnlyCandidate+t.Earlier.Defective.Neither == 0
 	gross := func(odds float64) bool {
 		return earlier.loses(grossReferenceLoss+allowed, odds) || own.loses(grossReferenceLoss+allowed, odds)
@@ -162,15 +162,15 @@ type referenceSample struct {
 // those as they do on the group's good images.
 func (t *ReferenceTest) weigh(g health.ReferenceGroup, collected bool) referenceSample {
 	d := g.Defective
-	s := referenceSample{balance: balance{against: float64(d.OnlyIncumbent), favour: float64(d.OnlyCandidate), even: float64(d.Both)}}
+	s := referenceSample{balance: balance{against: float64(d.OnlyBaseline), favour: float64(d.OnlyCandidate), even: float64(d.Both)}}
 	s.sure = s.base()
 	if !collected {
 		return s
 	}
 	wrong := float64(d.Total()) * min(1, cmp.Or(t.wrong, mostWrong)*float64(t.FalseRejects)/100)
 	goods := float64(g.Good.Total()) + 1
-	fewer := float64(g.Good.OnlyIncumbent-g.Good.OnlyCandidate) / goods
-	doubt := 2 * math.Sqrt(float64(g.Good.OnlyIncumbent+g.Good.OnlyCandidate)+1) / goods
+	fewer := float64(g.Good.OnlyBaseline-g.Good.OnlyCandidate) / goods
+	doubt := 2 * math.Sqrt(float64(g.Good.OnlyBaseline+g.Good.OnlyCandidate)+1) / goods
 	s.allowance = wrong * max(0, min(1, fewer+doubt))
 	s.hidden = min(s.favour, wrong*max(0, doubt-fewer))
 	s.sure = max(0, s.base()-wrong)
@@ -179,7 +179,7 @@ func (t *ReferenceTest) weigh(g health.ReferenceGroup, collected bool) reference
 
 // catches returns all collected defects.
 func (t *ReferenceTest) catches() referenceSample {
-	return t.weigh(t.Earlier, true).plus(t.weigh(t.Incumbent, true))
+	return t.weigh(t.Earlier, true).plus(t.weigh(t.Baseline, true))
 }
 
 func (s referenceSample) plus(other referenceSample) referenceSample {

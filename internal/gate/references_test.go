@@ -8,18 +8,18 @@ import (
 )
 
 // images counts references of one kind into a test, by who rejects them.
-func images(t *ReferenceTest, r Reference, both, onlyIncumbent, onlyCandidate int64) {
-	r.Candidate, r.Incumbent = Reject, Reject
+func images(t *ReferenceTest, r Reference, both, onlyBaseline, onlyCandidate int64) {
+	r.Candidate, r.Baseline = Reject, Reject
 	t.Count(r, both)
 	r.Candidate = Pass
-	t.Count(r, onlyIncumbent)
-	r.Candidate, r.Incumbent = Reject, Pass
+	t.Count(r, onlyBaseline)
+	r.Candidate, r.Baseline = Reject, Pass
 	t.Count(r, onlyCandidate)
 }
 
 func TestReferenceOutcomes(t *testing.T) {
 	master := Reference{Origin: Imported, Defective: true}
-	earlier, own := Reference{Origin: CaughtEarlier, Defective: true}, Reference{Origin: CaughtByIncumbent, Defective: true}
+	earlier, own := Reference{Origin: CaughtEarlier, Defective: true}, Reference{Origin: CaughtByBaseline, Defective: true}
 	for name, tc := range map[string]struct {
 		fill func(*ReferenceTest)
 		want health.ReferenceOutcome
@@ -48,9 +48,9 @@ func TestReferenceOutcomes(t *testing.T) {
 			images(r, master, 620, 63, 7)
 			r.Count(master, 800)
 		}, health.ReferencesLoss},
-		"the incumbent's catches prove no small loss": {func(r *ReferenceTest) { images(r, own, 1880, 120, 0) }, health.ReferencesTooFew},
-		"the incumbent's catches show a gross loss":   {func(r *ReferenceTest) { images(r, own, 1600, 400, 0) }, health.ReferencesDoubt},
-		"the incumbent's catches can pass":            {func(r *ReferenceTest) { images(r, own, 1980, 20, 0) }, health.ReferencesPassed},
+		"the baseline's catches prove no small loss": {func(r *ReferenceTest) { images(r, own, 1880, 120, 0) }, health.ReferencesTooFew},
+		"the baseline's catches show a gross loss":   {func(r *ReferenceTest) { images(r, own, 1600, 400, 0) }, health.ReferencesDoubt},
+		"the baseline's catches can pass":            {func(r *ReferenceTest) { images(r, own, 1980, 20, 0) }, health.ReferencesPassed},
 		"the candidate's catches count for nothing": {func(r *ReferenceTest) {
 			images(r, Reference{Origin: CaughtByCandidate, Defective: true}, 0, 0, 2000)
 		}, health.ReferencesTooFew},
@@ -64,7 +64,7 @@ func TestReferenceOutcomes(t *testing.T) {
 			images(r, earlier, 1500, 250, 80)
 			images(r, Reference{Origin: CaughtEarlier}, 60, 190, 60)
 		}, health.ReferencesDoubt},
-		"earlier catches that the incumbent all shares are like its own": {func(r *ReferenceTest) { images(r, earlier, 336, 30, 0) }, health.ReferencesTooFew},
+		"earlier catches that the baseline all shares are like its own": {func(r *ReferenceTest) { images(r, earlier, 336, 30, 0) }, health.ReferencesTooFew},
 		"the same beside a few master images": {func(r *ReferenceTest) {
 			images(r, earlier, 336, 30, 0)
 			images(r, master, 40, 4, 4)
@@ -105,14 +105,14 @@ func TestReferenceOutcomes(t *testing.T) {
 		}, health.ReferencesLoss},
 		"a candidate that fails on two of nine images": {func(r *ReferenceTest) {
 			images(r, master, 7, 0, 0)
-			r.Count(Reference{Origin: Imported, Defective: true, Incumbent: Reject, Failed: true}, 2)
+			r.Count(Reference{Origin: Imported, Defective: true, Baseline: Reject, Failed: true}, 2)
 		}, health.ReferencesTooFew},
 		"a candidate that fails on all of three": {func(r *ReferenceTest) {
-			r.Count(Reference{Origin: Imported, Defective: true, Incumbent: Reject, Failed: true}, 3)
+			r.Count(Reference{Origin: Imported, Defective: true, Baseline: Reject, Failed: true}, 3)
 		}, health.ReferencesDoubt},
 		"a candidate that fails on many images": {func(r *ReferenceTest) {
 			images(r, master, 1000, 10, 10)
-			r.Count(Reference{Origin: Imported, Defective: true, Incumbent: Reject, Failed: true}, 500)
+			r.Count(Reference{Origin: Imported, Defective: true, Baseline: Reject, Failed: true}, 500)
 		}, health.ReferencesDoubt},
 	} {
 		var test ReferenceTest
@@ -123,9 +123,9 @@ func TestReferenceOutcomes(t *testing.T) {
 	}
 }
 
-// This is a stated limit. A worse model gives these counts, and so does an equal one if the incumbent shares most of its misses
+// This is a stated limit. A worse model gives these counts, and so does an equal one if the baseline shares most of its misses
 // with the version that caught the images.
-func TestEarlierCatchesThatShareTheIncumbentsMissesAreADoubt(t *testing.T) {
+func TestEarlierCatchesThatShareTheBaselinesMissesAreADoubt(t *testing.T) {
 	var test ReferenceTest
 	images(&test, Reference{Origin: CaughtEarlier, Defective: true}, 752, 63, 8)
 	if got := test.Judge(plan.DefaultCriteria()); got != health.ReferencesDoubt {
@@ -134,9 +134,9 @@ func TestEarlierCatchesThatShareTheIncumbentsMissesAreADoubt(t *testing.T) {
 }
 
 // Both versions miss a fifth of the defects, independently.
-func TestAWeakIncumbentsCatchesWithdrawNoEqualModel(t *testing.T) {
+func TestAWeakBaselinesCatchesWithdrawNoEqualModel(t *testing.T) {
 	var test ReferenceTest
-	images(&test, Reference{Origin: CaughtByIncumbent, Defective: true}, 1600, 400, 0)
+	images(&test, Reference{Origin: CaughtByBaseline, Defective: true}, 1600, 400, 0)
 	got := test.Judge(plan.DefaultCriteria())
 	if got != health.ReferencesDoubt {
 		t.Errorf("the outcome is %s, and not one that live labels can end", got)
@@ -154,9 +154,9 @@ func TestALossOfUnderHalfOfACollectedClassHoldsThatClass(t *testing.T) {
 }
 
 // The same counts are a doubt if an earlier version caught the images.
-func TestALikelyGrossLossOnTheIncumbentsOwnCatchesHoldsTheLine(t *testing.T) {
+func TestALikelyGrossLossOnTheBaselinesOwnCatchesHoldsTheLine(t *testing.T) {
 	var test ReferenceTest
-	images(&test, Reference{Origin: CaughtByIncumbent, Defective: true}, 73, 27, 0)
+	images(&test, Reference{Origin: CaughtByBaseline, Defective: true}, 73, 27, 0)
 	got := test.Judge(plan.DefaultCriteria())
 	if got != health.ReferencesDoubt {
 		t.Errorf("the outcome is %s", got)

@@ -34,7 +34,7 @@ func (a *teller) copy(other *teller) {
 
 // label counts a defect whose class is its number, so that a tally shows just which labels it has.
 func (a *teller) label(n int, line fleet.LineID, minute int64, wave int) {
-	o := Observation{Line: line, Trial: promoted, Epoch: 7, At: time.Unix(60*minute, 0), Steady: int64(n), Candidate: Reject, Incumbent: Reject, Label: Defective, Class: fmt.Sprint(n)}
+	o := Observation{Line: line, Trial: promoted, Epoch: 7, At: time.Unix(60*minute, 0), Steady: int64(n), Candidate: Reject, Baseline: Reject, Label: Defective, Class: fmt.Sprint(n)}
 	if wave > 0 {
 		o.Trial, o.Wave = inRollout, wave
 	}

@@ -288,9 +288,9 @@ func (o *Observation) stretch() health.Stretch {
 // opinions returns the part's verdict and its second opinion.
 func (o *Observation) opinions() (verdict, second Opinion) {
 	if o.Shadow || o.Candidate == NoOpinion {
-		return o.Incumbent, o.Candidate
+		return o.Baseline, o.Candidate
 	}
-	return o.Candidate, o.Incumbent
+	return o.Candidate, o.Baseline
 }
 
 func (p place) noteRuns(before, after *Observation, ofPart, ofLabel *change) {

@@ -8,22 +8,22 @@ import (
 	"kestrel/internal/health"
 )
 
-// partAt returns a line's part. One in 50 is a defect. Of each 50 defects the incumbent misses one, and the candidate
+// partAt returns a line's part. One in 50 is a defect. Of each 50 defects the baseline misses one, and the candidate
 // misses so many others.
 func partAt(position, misses int64) Observation {
-	p := Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, At: time.Unix(0, 0).Add(time.Duration(position) * partTime), Candidate: Pass, Incumbent: Pass}
+	p := Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, At: time.Unix(0, 0).Add(time.Duration(position) * partTime), Candidate: Pass, Baseline: Pass}
 	if position%50 != 0 {
 		return p
 	}
 	turn := position / 50 * 7 % 50
-	p.Candidate, p.Incumbent = OpinionOf(turn >= misses), OpinionOf(turn != 49)
+	p.Candidate, p.Baseline = OpinionOf(turn >= misses), OpinionOf(turn != 49)
 	return p
 }
 
 // judge gives the watch a part and the 49 good ones after it.
 func judge(w *Watch, p Observation) {
 	w.Update(Observation{}, p)
-	good := Observation{Line: p.Line, Trial: p.Trial, Wave: p.Wave, At: p.At.Add(49 * partTime), Candidate: Pass, Incumbent: Pass}
+	good := Observation{Line: p.Line, Trial: p.Trial, Wave: p.Wave, At: p.At.Add(49 * partTime), Candidate: Pass, Baseline: Pass}
 	w.UpdateMany(&Observation{}, &good, 49)
 }
 
@@ -31,7 +31,7 @@ func labelDefective(w *Watch, p Observation) {
 	w.Update(p, with(p, func(o *Observation) { o.Label = Defective }))
 }
 
-// A shift's labels come as one file, with the parts that only the incumbent rejected first or last.
+// A shift's labels come as one file, with the parts that only the baseline rejected first or last.
 func TestNoOrderOfLabelsWithdrawsAnEqualModel(t *testing.T) {
 	for _, order := range [][]kind{{lost, joint, gained}, {joint, gained, lost}, {joint, lost, gained}} {
 		var w Watch
@@ -63,7 +63,7 @@ func TestRunsAreToldFromLossesAtAnyPaceAndInAnyOrder(t *testing.T) {
 		for _, inRuns := range []bool{false, true} {
 			part := func(at int) Observation {
 				lost := inRuns && at%1600 < 20 || !inRuns && at%80 == 0
-				return Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, At: time.Unix(0, 0).Add(time.Duration(at) * pace), Candidate: Pass, Incumbent: OpinionOf(lost)}
+				return Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, At: time.Unix(0, 0).Add(time.Duration(at) * pace), Candidate: Pass, Baseline: OpinionOf(lost)}
 			}
 			var w Watch
 			order := rand.New(rand.NewPCG(1, 1)).Perm(4800)
@@ -76,7 +76,7 @@ func TestRunsAreToldFromLossesAtAnyPaceAndInAnyOrder(t *testing.T) {
 						t.Fatalf("cannot restore the watch: %v", err)
 					}
 				}
-				if p := part(at); p.Incumbent == Reject {
+				if p := part(at); p.Baseline == Reject {
 					labelDefective(&w, p)
 				}
 			}
@@ -128,9 +128,9 @@ func TestABreakJoinsNoLossesIntoARun(t *testing.T) {
 	var w Watch
 	var lost []Observation
 	for i := range int64(4800) {
-		p := Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, Candidate: Pass, Incumbent: OpinionOf(i%100 == 0)}
+		p := Observation{Line: "p01/l01", Trial: inRollout, Wave: 1, Candidate: Pass, Baseline: OpinionOf(i%100 == 0)}
 		p.At = time.Unix(0, 0).Add(time.Duration(i)*partTime/2 + time.Duration(i/2400)*9*time.Minute)
-		if w.Update(Observation{}, p); p.Incumbent == Reject {
+		if w.Update(Observation{}, p); p.Baseline == Reject {
 			lost = append(lost, p)
 		}
 	}

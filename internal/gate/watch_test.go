@@ -107,11 +107,11 @@ func (l *line) work(hundreds, losses, gains int) {
 }
 
 var (
-	caughtDefect  = Observation{Candidate: Reject, Incumbent: Reject, Label: Defective}
-	lostDefect    = Observation{Candidate: Pass, Incumbent: Reject, Label: Defective}
-	gainedDefect  = Observation{Candidate: Reject, Incumbent: Pass, Label: Defective}
-	droppedReject = Observation{Candidate: Pass, Incumbent: Reject, Label: Good}
-	addedReject   = Observation{Candidate: Reject, Incumbent: Pass, Label: Good}
+	caughtDefect  = Observation{Candidate: Reject, Baseline: Reject, Label: Defective}
+	lostDefect    = Observation{Candidate: Pass, Baseline: Reject, Label: Defective}
+	gainedDefect  = Observation{Candidate: Reject, Baseline: Pass, Label: Defective}
+	droppedReject = Observation{Candidate: Pass, Baseline: Reject, Label: Good}
+	addedReject   = Observation{Candidate: Reject, Baseline: Pass, Label: Good}
 )
 
 // plantTally returns the sum of all that leaves the plant as a whole.
@@ -182,7 +182,7 @@ func TestAClassIsTestedByItself(t *testing.T) {
 	}
 }
 
-// Inspectors take 4% of the incumbent's false rejects for defects, and none of the candidate's, which they see as passes.
+// Inspectors take 4% of the baseline's false rejects for defects, and none of the candidate's, which they see as passes.
 func TestOnlySecondLooksProveALossThatLeaningInspectorsCouldFeign(t *testing.T) {
 	for look, want := range map[Label]bool{Unlabelled: false, Good: false, Defective: true} {
 		l := newLine(&Watch{}, "p01/l01")
@@ -236,9 +236,9 @@ func TestALineWithNoSecondOpinionIsHeldAndNeverWithdrawn(t *testing.T) {
 				n    int
 				part Observation
 			}{
-				{10, Observation{Incumbent: Reject, Label: Defective}}, {caught, Observation{Candidate: Reject, Label: Defective}},
-				{5, Observation{Incumbent: Reject, Label: Good}}, {5, Observation{Candidate: Reject, Label: Good}},
-				{3000, Observation{Incumbent: Pass}}, {3000, Observation{Candidate: Pass}},
+				{10, Observation{Baseline: Reject, Label: Defective}}, {caught, Observation{Candidate: Reject, Label: Defective}},
+				{5, Observation{Baseline: Reject, Label: Good}}, {5, Observation{Candidate: Reject, Label: Good}},
+				{3000, Observation{Baseline: Pass}}, {3000, Observation{Candidate: Pass}},
 			} {
 				l.UpdateMany(&Observation{}, new(l.placed(kind.part)), int64(kind.n))
 			}
@@ -265,7 +265,7 @@ func TestOnlyAHabitOfLatenessCancels(t *testing.T) {
 	}
 }
 
-func TestTripwire(t *testing.T) {
+func TestDisagreementAlarm(t *testing.T) {
 	for name, tc := range map[string]struct {
 		part  Observation
 		apart int64
@@ -288,7 +288,7 @@ func TestTripwire(t *testing.T) {
 	}
 }
 
-func TestTripwireStopsAVersionThatRejectsEverythingWithin30Parts(t *testing.T) {
+func TestDisagreementAlarmStopsAVersionThatRejectsEverythingWithin30Parts(t *testing.T) {
 	l := newLine(&Watch{}, "p01/l01")
 	l.work(20, 2, 2)
 	l.quiet(1200)
@@ -298,7 +298,7 @@ func TestTripwireStopsAVersionThatRejectsEverythingWithin30Parts(t *testing.T) {
 }
 
 // A third of the parts are defects, so the minute's sound ones far outnumber the first that are lost.
-func TestTripwireIsAsQuickLateInAMinuteAsEarly(t *testing.T) {
+func TestDisagreementAlarmIsAsQuickLateInAMinuteAsEarly(t *testing.T) {
 	for _, second := range []int{0, 20, 45} {
 		l := newLine(&Watch{}, "p01/l01")
 		l.next.Shadow = true
@@ -315,7 +315,7 @@ func TestTripwireIsAsQuickLateInAMinuteAsEarly(t *testing.T) {
 	}
 }
 
-func TestTripwireAddsUpAPlantsLines(t *testing.T) {
+func TestDisagreementAlarmAddsUpAPlantsLines(t *testing.T) {
 	var w Watch
 	for _, id := range []fleet.LineID{"p01/a", "p01/b", "p01/c", "p01/d"} {
 		newLine(&w, id).add(10, 100, with(droppedReject, func(o *Observation) { o.Label = Unlabelled }))

@@ -20,10 +20,10 @@ const (
 	NoGoodVersion      Cause = "no_good_version"
 	DiskFull           Cause = "disk_full"
 	SourceFailing      Cause = "source_failing"
-	WaitingForMate     Cause = "waiting_for_mate"
+	WaitingForLineMate Cause = "waiting_for_mate"
 	WaitingForPart     Cause = "waiting_for_part"
 	WaitingForLine     Cause = "waiting_for_line"
-	FailedOnMate       Cause = "failed_on_mate"
+	FailedOnLineMate   Cause = "failed_on_mate"
 	WaitingForWindow   Cause = "waiting_for_window"
 	WaitingForResume   Cause = "waiting_for_resume"
 	WaitingForUnfreeze Cause = "waiting_for_unfreeze"
@@ -59,10 +59,10 @@ var words = map[Cause]string{
 	NoGoodVersion:      "has no good version left to fall back to",
 	DiskFull:           "cannot write to its disk",
 	SourceFailing:      "cannot get the model from any source",
-	WaitingForMate:     "waits for a line mate to load the model first",
+	WaitingForLineMate: "waits for a line mate to load the model first",
 	WaitingForPart:     "keeps its version until a line mate has judged a part with the new one",
 	WaitingForLine:     "keeps its version until it hears that all its line mates serve, since the new one has no time for their parts too",
-	FailedOnMate:       "keeps its version, because the model failed on a line mate",
+	FailedOnLineMate:   "keeps its version, because the model failed on a line mate",
 	WaitingForWindow:   "waits for its plant's next change window",
 	WaitingForResume:   "waits because the rollout is paused: kestrel rollout resume",
 	WaitingForUnfreeze: "waits because the fleet is frozen: kestrel fleet unfreeze",
@@ -83,7 +83,7 @@ var words = map[Cause]string{
 // Words returns the cause as a phrase that follows the machine's name, or "" for an unknown code.
 func (c Cause) Words() string { return words[c] }
 
-// AwaitsWord reports whether the node is ready for a version, and lacks only HQ's word.
-func (c Cause) AwaitsWord() bool {
+// AwaitsLease reports whether the node is ready for a version, and lacks only HQ's lease.
+func (c Cause) AwaitsLease() bool {
 	return c == Unconfirmed || c == WaitingForWindow || c == WaitingForResume || c == WaitingForUnfreeze
 }

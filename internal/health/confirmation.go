@@ -21,7 +21,7 @@ type Confirmation struct {
 	// Tenure is random for each spell of leadership. A new one means that HQ has forgotten every report.
 	Tenure uint64 `json:"tenure"`
 	// Starts lists the versions that any line which has them may start to serve, and StartsOn those that only some may.
-	// That is HQ's word. Withheld says why a version has none, where a person can change that.
+	// That is HQ's lease. Withheld says why a version has none, where a person can change that.
 	Starts   []plan.Version                  `json:"starts,omitempty"`
 	StartsOn map[plan.Version][]fleet.LineID `json:"starts_on,omitempty"`
 	Withheld map[plan.Version]Cause          `json:"withheld,omitempty"`
@@ -58,15 +58,15 @@ type Confirmation struct {
 	Holds []plan.HoldRecord `json:"holds,omitempty"`
 }
 
-// Word returns the versions that the line's nodes may start to serve.
-func (c *Confirmation) Word(line fleet.LineID) []plan.Version {
-	word := slices.Clip(c.Starts)
+// Lease returns the versions that the line's nodes may start to serve.
+func (c *Confirmation) Lease(line fleet.LineID) []plan.Version {
+	lease := slices.Clip(c.Starts)
 	for _, v := range slices.Sorted(maps.Keys(c.StartsOn)) {
 		if slices.Contains(c.StartsOn[v], line) {
-			word = append(word, v)
+			lease = append(lease, v)
 		}
 	}
-	return word
+	return lease
 }
 
 // Record tells an agent what it cannot know of the nodes that it has not heard since its start.

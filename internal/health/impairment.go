@@ -7,23 +7,23 @@ type Impairment string
 
 // The impairments.
 const (
-	DoubtfulModel   Impairment = "doubtful_model"
-	DoubtfulFrames  Impairment = "doubtful_frames"
-	MatesDisagree   Impairment = "mates_disagree"
-	LateVerdicts    Impairment = "late_verdicts"
-	StandIn         Impairment = "stand_in"
-	UnconfirmedPlan Impairment = "unconfirmed_plan"
-	UnknownNames    Impairment = "unknown_names"
+	DoubtfulModel     Impairment = "doubtful_model"
+	DoubtfulFrames    Impairment = "doubtful_frames"
+	LineMatesDisagree Impairment = "mates_disagree"
+	LateVerdicts      Impairment = "late_verdicts"
+	StandIn           Impairment = "stand_in"
+	UnconfirmedPlan   Impairment = "unconfirmed_plan"
+	UnknownNames      Impairment = "unknown_names"
 )
 
 var impairmentWords = map[Impairment]string{
-	DoubtfulModel:   "all verdicts are marked reinspect, because the model's load found a fault in it: the node's log says which",
-	DoubtfulFrames:  "many frames may not show their parts, and are marked reinspect or refused: the node's log says why",
-	MatesDisagree:   "the model gives the same inputs other scores than on a line mate, so nodes without a majority mark their verdicts reinspect: compare their processors, GPUs and runners",
-	LateVerdicts:    "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
-	StandIn:         "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts, or neither it nor its baseline runs there",
-	UnconfirmedPlan: "all verdicts are marked reinspect, because too few machines have answered since the node's start to rule out a missed rollback: bring back the link or both agents, or see kestrel plant start-node",
-	UnknownNames:    "many parts get no verdict, because they name a model that the line does not list: correct the station, or the fleet file",
+	DoubtfulModel:     "all verdicts are marked reinspect, because the model's load found a fault in it: the node's log says which",
+	DoubtfulFrames:    "many frames may not show their parts, and are marked reinspect or refused: the node's log says why",
+	LineMatesDisagree: "the model gives the same inputs other scores than on a line mate, so nodes without a majority mark their verdicts reinspect: compare their processors, GPUs and runners",
+	LateVerdicts:      "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
+	StandIn:           "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts, or neither it nor its baseline runs there",
+	UnconfirmedPlan:   "all verdicts are marked reinspect, because too few machines have answered since the node's start to rule out a missed rollback: bring back the link or both agents, or see kestrel plant start-node",
+	UnknownNames:      "many parts get no verdict, because they name a model that the line does not list: correct the station, or the fleet file",
 }
 
 // Words can follow a line's name and a colon. It is "" for an unknown code.

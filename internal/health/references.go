@@ -48,16 +48,16 @@ func (o ReferenceOutcome) Objects() bool { return o == ReferencesDoubt || o == R
 
 // ReferenceCounts sorts the images that both versions have scored by how they came into the set.
 type ReferenceCounts struct {
-	// Imported came from a person. Earlier was collected because a version before the incumbent rejected it, and
-	// Incumbent because the incumbent did and no earlier one.
-	Imported  ReferenceGroup `json:"imported,omitzero"`
-	Earlier   ReferenceGroup `json:"earlier,omitzero"`
-	Incumbent ReferenceGroup `json:"incumbent,omitzero"`
+	// Imported came from a person. Earlier was collected because a version before the baseline rejected it, and
+	// Baseline because the baseline did and no earlier one.
+	Imported ReferenceGroup `json:"imported,omitzero"`
+	Earlier  ReferenceGroup `json:"earlier,omitzero"`
+	Baseline ReferenceGroup `json:"incumbent,omitzero"`
 	// Left counts the images that have yet to be scored. It and Unreadable leave the plant rounded to whole batches.
 	Left int64 `json:"left,omitempty"`
-	// Unreadable counts those that the incumbent cannot score, and imported ones whose images are lost. They count nowhere else.
+	// Unreadable counts those that the baseline cannot score, and imported ones whose images are lost. They count nowhere else.
 	Unreadable int64 `json:"unreadable,omitempty"`
-	// Failed counts the images that the incumbent scored and the candidate could not.
+	// Failed counts the images that the baseline scored and the candidate could not.
 	Failed int64 `json:"failed,omitempty"`
 	// FalseRejects is how many of the line's rejects were labelled good for every hundred that were labelled defective,
 	// while the set was collected. The more there were, the more of the collected defects are wrongly labelled.
@@ -75,18 +75,18 @@ type ReferenceGroup struct {
 // Opinions sorts images by which versions rejected them.
 type Opinions struct {
 	Both          int64 `json:"both,omitempty"`
-	OnlyIncumbent int64 `json:"only_incumbent,omitempty"`
+	OnlyBaseline  int64 `json:"only_incumbent,omitempty"`
 	OnlyCandidate int64 `json:"only_candidate,omitempty"`
 	Neither       int64 `json:"neither,omitempty"`
 }
 
 // Count adds n images that the versions reject or pass as given.
-func (o *Opinions) Count(candidateRejects, incumbentRejects bool, n int64) {
+func (o *Opinions) Count(candidateRejects, baselineRejects bool, n int64) {
 	switch {
-	case candidateRejects && incumbentRejects:
+	case candidateRejects && baselineRejects:
 		o.Both += n
-	case incumbentRejects:
-		o.OnlyIncumbent += n
+	case baselineRejects:
+		o.OnlyBaseline += n
 	case candidateRejects:
 		o.OnlyCandidate += n
 	default:
@@ -95,19 +95,19 @@ func (o *Opinions) Count(candidateRejects, incumbentRejects bool, n int64) {
 }
 
 // Total returns the number of images.
-func (o Opinions) Total() int64 { return o.Both + o.OnlyIncumbent + o.OnlyCandidate + o.Neither }
+func (o Opinions) Total() int64 { return o.Both + o.OnlyBaseline + o.OnlyCandidate + o.Neither }
 
 // Scored returns the number of images that the candidate has been tried on.
 func (c *ReferenceCounts) Scored() int64 {
 	n := c.Failed
-	for _, g := range [...]*ReferenceGroup{&c.Imported, &c.Earlier, &c.Incumbent} {
+	for _, g := range [...]*ReferenceGroup{&c.Imported, &c.Earlier, &c.Baseline} {
 		n += g.Defective.Total() + g.Good.Total()
 	}
 	return n
 }
 
-// Holds reports whether the outcome keeps a line from a version, given what has been answered there. A doubt that is cleared
+// Blocks reports whether the outcome keeps a line from a version, given what has been answered there. A doubt that is cleared
 // says nothing of a loss that further images prove.
-func (o ReferenceOutcome) Holds(doubtCleared, lossAccepted bool) bool {
+func (o ReferenceOutcome) Blocks(doubtCleared, lossAccepted bool) bool {
 	return o == ReferencesDoubt && !doubtCleared || o == ReferencesLoss && !lossAccepted
 }

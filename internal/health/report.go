@@ -30,7 +30,7 @@ type Report struct {
 type Agent struct {
 	Beacon Beacon         `json:"beacon,omitempty"`
 	Epoch  plan.Epoch     `json:"epoch"`
-	Holds  []plan.Version `json:"holds,omitempty"`
+	OnDisk []plan.Version `json:"holds,omitempty"`
 	Fetch  Fetch          `json:"fetch,omitzero"`
 	Ledger Ledger         `json:"ledger,omitzero"`
 	// ServesNames is always set. An HQ of release 4 gives no line a model name without it.
@@ -119,8 +119,8 @@ type Node struct {
 	// Counted dates the plant's tallies: they include all that the node had judged when it got this beacon.
 	Counted Beacon `json:"counted,omitempty"`
 	Default
-	Holds []plan.Version `json:"holds,omitempty"`
-	Fetch Fetch          `json:"fetch,omitzero"`
+	OnDisk []plan.Version `json:"holds,omitempty"`
+	Fetch  Fetch          `json:"fetch,omitzero"`
 	// Cloned is set by an agent that has heard another machine under this name while this boot was running.
 	Cloned bool `json:"cloned,omitempty"`
 	// ClonedKey is the key with which that boot called. An agent of release 4 leaves it out.

@@ -118,6 +118,7 @@ func (c *ClassCounts) Cells() [3]*Cell {
 }
 
 // Counts sorts parts into cells by what each version said of them.
+// Agents store it with gob, which goes by the fields' names, so those still call the baseline the incumbent.
 type Counts struct {
 	// The four cells of the parts that both versions scored, named after who rejected the part.
 	Both          Cell `json:"both,omitzero"`
@@ -127,7 +128,7 @@ type Counts struct {
 	// The two cells of the parts that only the candidate scored.
 	Rejected Cell `json:"rejected,omitzero"`
 	Passed   Cell `json:"passed,omitzero"`
-	// The two cells of the parts that only the incumbent scored, as on a node that the wave keeps on it.
+	// The two cells of the parts that only the baseline scored, as on a node that the wave keeps on it.
 	KeptRejected Cell `json:"kept_rejected,omitzero"`
 	KeptPassed   Cell `json:"kept_passed,omitzero"`
 	// PassedOver counts the parts in OnlyIncumbent on which the candidate gave the verdict, so that no inspector saw a reject.
@@ -136,7 +137,7 @@ type Counts struct {
 	Late int64 `json:"late,omitempty"`
 	// Errors counts the parts that the candidate failed to score. They are in no cell.
 	Errors int64 `json:"errors,omitempty"`
-	// IncumbentLate counts the parts that the incumbent scored late, or failed to score.
+	// IncumbentLate counts the parts that the baseline scored late, or failed to score.
 	IncumbentLate int64 `json:"incumbent_late,omitempty"`
 	// LateSeconds counts the seconds in which the candidate was late or failed, which tells a habit from a stall.
 	LateSeconds int64 `json:"late_seconds,omitempty"`
@@ -191,7 +192,7 @@ func (c *Counts) Paired() int64 {
 	return c.Both.Judged + c.OnlyIncumbent.Judged + c.OnlyCandidate.Judged + c.Neither.Judged
 }
 
-// Kept returns the number of parts that only the incumbent scored.
+// Kept returns the number of parts that only the baseline scored.
 func (c *Counts) Kept() int64 { return c.KeptRejected.Judged + c.KeptPassed.Judged }
 
 // Parts returns the number of all parts.

@@ -15,7 +15,7 @@ type Track struct {
 	Epoch plan.Epoch `json:"epoch"`
 	// Serving is the version that stamps the node's verdicts, and is empty while the node answers 503.
 	Serving plan.Version `json:"serving,omitempty"`
-	// Since says as which release it serves that, and Invited that HQ's word named that release. Release 3 says neither.
+	// Since says as which release it serves that, and Invited that HQ's lease named that release. Release 3 says neither.
 	Since   plan.Epoch `json:"since,omitempty"`
 	Invited bool       `json:"invited,omitempty"`
 	// Second is the version that gives the second opinion.

@@ -238,7 +238,7 @@ func TestADownloadEndsWithItsToken(t *testing.T) {
 	model := must(modelstore.Scan(dir))
 	must(c.admin.PublishAs(ctx, "v1", model, api.PublishRequest{}, nil))
 	leader, _, _ := c.leader()
-	c.await("the leader's copy", func() bool { return c.holds(leader, model.Model) })
+	c.await("the leader's copy", func() bool { return c.hasOnDisk(leader, model.Model) })
 	for name, download := range map[string]func(*hqclient.Client, io.Writer) error{
 		"model": func(hq *hqclient.Client, w io.Writer) error {
 			return hq.ModelFiles(ctx, "v1", func(r io.Reader) error { return second(io.Copy(w, r)) })

@@ -185,7 +185,7 @@ func storeBackupRest(ctx context.Context, archive *tar.Reader, label backupLabel
 		return nil, err
 	}
 	for _, model := range state.Keep() {
-		shelf.pinHeld(model)
+		shelf.pinOnDisk(model)
 	}
 	return kept, nil
 }

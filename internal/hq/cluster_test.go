@@ -195,8 +195,8 @@ func (c *cluster) startRollout() {
 	must(c.admin.Start(c.Context(), api.File{Name: "rollout.yaml", Text: text}, api.Options{}))
 }
 
-// holds reports whether the replica's disk has a sound copy of the model.
-func (c *cluster) holds(n int, model plan.Model) bool {
+// hasOnDisk reports whether the replica's disk has a sound copy of the model.
+func (c *cluster) hasOnDisk(n int, model plan.Model) bool {
 	matches := must(filepath.Glob(filepath.Join(c.data(n), "models", model.Digest.String(), "*", "weights.bin")))
 	if len(matches) != 1 {
 		return false

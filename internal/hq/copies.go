@@ -204,15 +204,15 @@ func extend(state *committed, text []byte) (*committed, error) {
 
 // serveCopy holds an agent's poll until an open HQ has entries that its copy lacks.
 func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyRequest) (rpc.Copy, error) {
-	ctx, cancel := context.WithTimeout(ctx, rpc.MaxHold)
+	ctx, cancel := context.WithTimeout(ctx, rpc.MaxPollWait)
 	defer cancel()
 	for {
 		now := s.machine.current.Load()
-		ahead := now.Head() != req.Holds.Head || now.entries > req.Holds.Entries
-		if ahead && !s.closed(now) && now.GivesCopy(from.Plant(), req.Holds.Head, req.Plans) {
+		ahead := now.Head() != req.Has.Head || now.entries > req.Has.Entries
+		if ahead && !s.closed(now) && now.GivesCopy(from.Plant(), req.Has.Head, req.Plans) {
 			var err error
-			news, ok := s.sealer.entries(&s.machine.recent, req.Holds, now.position())
-			if !ok || req.Whole || req.Holds.Seq == 0 {
+			news, ok := s.sealer.entries(&s.machine.recent, req.Has, now.position())
+			if !ok || req.Whole || req.Has.Seq == 0 {
 				news, err = s.sealer.whole(now, &s.machine.recent)
 			}
 			news.Generation = s.sealer.sealGeneration(s.log.Set())

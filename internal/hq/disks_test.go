@@ -91,7 +91,7 @@ func TestAReplicaThatHasLostItsLogChecksItsModelsOnceItHasAnother(t *testing.T) 
 	c.loseLogs(3)
 	c.flipBit(3, model)
 	c.start(3)
-	c.await("the repair", func() bool { return c.holds(3, model) })
+	c.await("the repair", func() bool { return c.hasOnDisk(3, model) })
 }
 
 func TestAnHQThatTakesItselfForNewRemovesNoModel(t *testing.T) {
@@ -104,7 +104,7 @@ func TestAnHQThatTakesItselfForNewRemovesNoModel(t *testing.T) {
 	}
 	c.start(1, 2, 3)
 	c.leader()
-	if c.servers[1].sweepOnce(t.Context()); !c.holds(1, model) {
+	if c.servers[1].sweepOnce(t.Context()); !c.hasOnDisk(1, model) {
 		t.Error("the files are gone")
 	}
 }

@@ -198,7 +198,7 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle("POST "+pathWaiting, rpc.Only(rpc.Handle(s.serveWaiting), pki.HQ))
 	mux.Handle("POST "+pathWitness, rpc.Only(rpc.Handle(s.serveWitness), pki.HQ))
 	mux.Handle("POST "+pathRelayed, rpc.Only(rpc.Handle(s.serveRelayed), pki.HQ))
-	mux.Handle("POST "+pathHold, rpc.Only(rpc.Handle(s.serveHold), pki.HQ))
+	mux.Handle("POST "+pathKeep, rpc.Only(rpc.Handle(s.serveKeep), pki.HQ))
 	mux.Handle("POST "+pathOrders, rpc.Only(rpc.Handle(s.serveOrders), pki.HQ))
 	mux.Handle("POST "+pathEnded, rpc.Only(rpc.Handle(s.serveEnded), pki.HQ))
 	mux.Handle("POST "+pathEndings, rpc.Only(rpc.Handle(s.serveEndings), pki.HQ))

@@ -28,14 +28,14 @@ var errBooting = errors.New("this replica has not caught up since it started")
 func (s *server) servePlan(ctx context.Context, from pki.Name, req rpc.PlanRequest) (rpc.PlanAnswer, error) {
 	s.hearOrders(from, req.Obeyed)
 	s.suspensions.noteReached(from.Plant(), req)
-	ctx, cancel := context.WithTimeout(ctx, rpc.MaxHold)
+	ctx, cancel := context.WithTimeout(ctx, rpc.MaxPollWait)
 	defer cancel()
 	for {
 		booting := s.log.Status().Booting // read before the state, which a boot replaces
 		_, noNewOrder := s.suspensions.changes.Get()
 		now := s.machine.current.Load()
 		var turn <-chan time.Time
-		if !booting && !s.closed(now) && now.Epoch > req.After && now.GivesPlan(from.Plant(), append(req.Strays, req.Holds)) {
+		if !booting && !s.closed(now) && now.Epoch > req.After && now.GivesPlan(from.Plant(), append(req.Strays, req.Has)) {
 			if wait := s.planTurn(now, from.Plant()) - clock.Now(); wait > 0 {
 				turn = time.After(wait)
 			} else if signed, err := s.signedPlan(ctx, now, from.Plant()); signed != nil || err != nil {
@@ -63,7 +63,7 @@ func (s *server) stops(state *rollout.State, plant fleet.PlantID, req rpc.PlanRe
 	if state.Drill() || len(req.Versions) == 0 {
 		return answer
 	}
-	if orders := s.suspensions.standing(state); len(orders.Without(req.Orders)) > 0 || s.suspensions.awaitsWord(plant, orders) {
+	if orders := s.suspensions.standing(state); len(orders.Without(req.Orders)) > 0 || s.suspensions.awaitsObedience(plant, orders) {
 		answer.Orders = orders
 	}
 	for _, v := range req.Versions {

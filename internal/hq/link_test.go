@@ -44,7 +44,7 @@ func (c *cluster) agent(plant fleet.PlantID) *agent { return c.machine(pki.Agent
 
 // poll takes a newer plan from the replica, if one comes.
 func (a *agent) poll(ctx context.Context, n int) error {
-	answer, err := rpc.Call[rpc.PlanAnswer](ctx, a.http, a.addrs[n-1], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch, Holds: a.plan.Point()})
+	answer, err := rpc.Call[rpc.PlanAnswer](ctx, a.http, a.addrs[n-1], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch, Has: a.plan.Point()})
 	if err == nil && answer.Plan != nil {
 		a.signed, a.plan = answer.Plan, must(a.identity.OpenPlan(answer.Plan, a.plant))
 	}
@@ -83,7 +83,7 @@ func (a *agent) report(locals plan.Locals, nodes ...fleet.NodeID) {
 // fetchCopy brings the agent's copy of the log up to date. HQ must have a change that it lacks.
 func (a *agent) fetchCopy() {
 	leader, _, _ := a.leader()
-	news := must(rpc.Call[rpc.Copy](a.Context(), a.http, a.addrs[leader-1], rpc.PathCopy, rpc.CopyRequest{Holds: a.copy.At}))
+	news := must(rpc.Call[rpc.Copy](a.Context(), a.http, a.addrs[leader-1], rpc.PathCopy, rpc.CopyRequest{Has: a.copy.At}))
 	if !news.Whole {
 		news.Pieces = slices.Concat(a.copy.Pieces, news.Pieces)
 	}
@@ -224,7 +224,7 @@ func planOutlivesHQsDisks(t *testing.T, change func(*cluster)) {
 	a.catchUp(1)
 	a.fetchCopy()
 	change(c)
-	answer := must(rpc.Call[rpc.PlanAnswer](t.Context(), a.http, c.addrs[0], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch, Holds: a.plan.Point(), Copy: a.copy.At}))
+	answer := must(rpc.Call[rpc.PlanAnswer](t.Context(), a.http, c.addrs[0], rpc.PathPlan, rpc.PlanRequest{After: a.plan.Epoch, Has: a.plan.Point(), Copy: a.copy.At}))
 	if len(answer.Entries.Pieces) == 0 {
 		t.Fatal("the plan has come alone")
 	}

@@ -25,8 +25,8 @@ func (s *server) checkFiles(ctx context.Context, v plan.Version) error {
 	if !known || m.Deleted || s.shelf.store.Has(m.Digest) {
 		return nil
 	}
-	answers := s.askHolders(ctx, holdRequest{Model: m.Bytes()}, 1)
-	if countHolders(answers) > 0 {
+	answers := s.askToKeep(ctx, keepRequest{Model: m.Bytes()}, 1)
+	if countCopies(answers) > 0 {
 		return nil
 	}
 	var silent []string

@@ -68,7 +68,7 @@ func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 		t.Errorf("progress ended at %d of %d", last, upload.Len())
 	}
 	for n := 1; n <= 3; n++ {
-		if c.holds(n, upload.Model) != (n != down) {
+		if c.hasOnDisk(n, upload.Model) != (n != down) {
 			t.Errorf("when the publish returned, hq/%d held the model: %v", n, n == down)
 		}
 	}
@@ -77,7 +77,7 @@ func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 	}
 
 	c.start(down)
-	c.await("the replica that was down to copy the model", func() bool { return c.holds(down, upload.Model) })
+	c.await("the replica that was down to copy the model", func() bool { return c.hasOnDisk(down, upload.Model) })
 	c.leader()
 	c.stop(up)
 	weights := must(filepath.Glob(filepath.Join(c.data(up), "models", "*", "*", "weights.bin")))[0]
@@ -85,7 +85,7 @@ func TestAPublishedModelOutlivesAnyOneReplica(t *testing.T) {
 	damaged[len(damaged)/2] ^= 1
 	must(0, os.WriteFile(weights, damaged, 0o600))
 	c.start(up)
-	c.await("the damage to be repaired", func() bool { return c.holds(up, upload.Model) })
+	c.await("the damage to be repaired", func() bool { return c.hasOnDisk(up, upload.Model) })
 
 	source := modelstore.Source{Addr: c.addrs[up-1], Client: rpc.NewBulkClient(c.agent("p01").identity.ClientTLS(pki.HQ), nil)}
 	must(0, must(modelstore.Open(t.TempDir())).Fetch(ctx, upload.Model, modelstore.FetchOptions{Sources: func() []modelstore.Source { return []modelstore.Source{source} }}))
@@ -177,7 +177,7 @@ func TestCleanUpSparesWhatIsNamedPinnedOrArriving(t *testing.T) {
 func TestOnlyAHolderThatRefusesFailsAPublish(t *testing.T) {
 	t.Parallel()
 	c, holder := &cluster{T: t}, newFront(t)
-	ask := func() holding {
+	ask := func() onDisk {
 		ctx, cancel := context.WithCancel(t.Context())
 		var repairer sync.WaitGroup
 		defer repairer.Wait()
@@ -188,7 +188,7 @@ func TestOnlyAHolderThatRefusesFailsAPublish(t *testing.T) {
 		model := c.model("v1").Model
 		s.shelf.pin(model)
 		c.await("the copy to stall", func() bool { return s.shelf.trouble(model.Digest) != nil })
-		return must(s.serveHold(ctx, pki.Name{}, holdRequest{Model: model}))
+		return must(s.serveKeep(ctx, pki.Name{}, keepRequest{Model: model}))
 	}
 	if got := ask(); got.Trouble == "" {
 		t.Errorf("with a holder that hangs up: %+v", got)
@@ -200,18 +200,18 @@ func TestOnlyAHolderThatRefusesFailsAPublish(t *testing.T) {
 }
 
 func TestSlowReplicasMakeAPublisherAskAgain(t *testing.T) {
-	type answers = []peerAnswer[holding]
+	type answers = []peerAnswer[onDisk]
 	var (
-		has  = peerAnswer[holding]{value: holding{Has: true}}
-		full = peerAnswer[holding]{value: holding{Trouble: "the disk is full"}}
-		down = peerAnswer[holding]{err: syscall.ECONNREFUSED}
-		late = peerAnswer[holding]{}
+		has  = peerAnswer[onDisk]{value: onDisk{Has: true}}
+		full = peerAnswer[onDisk]{value: onDisk{Trouble: "the disk is full"}}
+		down = peerAnswer[onDisk]{err: syscall.ECONNREFUSED}
+		late = peerAnswer[onDisk]{}
 	)
 	frozen := newFront(t)
 	frozen.freeze(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	_, late.err = rpc.Call[holding](ctx, rpc.NewClient(&tls.Config{}, nil), frozen.listener.Addr().String(), pathHold, plan.Model{})
+	_, late.err = rpc.Call[onDisk](ctx, rpc.NewClient(&tls.Config{}, nil), frozen.listener.Addr().String(), pathKeep, plan.Model{})
 	for _, tc := range []struct {
 		answers answers
 		want    int
@@ -242,7 +242,7 @@ func TestPublishingAgainMendsFilesThatAreDamagedOnEveryReplica(t *testing.T) {
 		must(0, os.WriteFile(weights, damaged, 0o600))
 	}
 	c.publish("v1")
-	if !c.holds(leader, c.model("v1").Model) {
+	if !c.hasOnDisk(leader, c.model("v1").Model) {
 		t.Error("the publish has succeeded, and HQ has no sound copy")
 	}
 }
@@ -311,7 +311,7 @@ func TestNoPublishCountsADamagedCopy(t *testing.T) {
 			c.publish("v1")
 			c.flipBit(other, c.model("v1").Model)
 			publish(c)
-			if !c.holds(other, c.model("v1").Model) {
+			if !c.hasOnDisk(other, c.model("v1").Model) {
 				t.Error("the publish has succeeded with one sound copy")
 			}
 		})

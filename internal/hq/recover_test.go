@@ -61,7 +61,7 @@ func TestAReplicaIsReplacedWithAnEmptyDisk(t *testing.T) {
 			return view.Epoch > 0 && len(view.Lacks) == 0
 		})
 	}
-	if after := c.history(); !slices.Equal(before, after) || !c.holds(1, c.model("v2").Model) {
+	if after := c.history(); !slices.Equal(before, after) || !c.hasOnDisk(1, c.model("v2").Model) {
 		t.Errorf("history went from %q to %q, or the model is lost", before, after)
 	}
 }
@@ -94,7 +94,7 @@ func TestRestoreFromABackupOlderThanTheFleet(t *testing.T) {
 		t.Errorf("the first plan after the restore has forgotten the rollback: %+v", a.plan)
 	}
 	for n := 1; n <= 3; n++ {
-		c.await("the models on every replica", func() bool { return c.holds(n, c.model("v1").Model) })
+		c.await("the models on every replica", func() bool { return c.hasOnDisk(n, c.model("v1").Model) })
 	}
 }
 
@@ -207,7 +207,7 @@ func TestRestoreKeepsTheFilesThatHQStillHolds(t *testing.T) {
 	backup := c.backup()
 	c.publish("v3")
 	for n := 1; n <= 3; n++ {
-		c.await("the model on every replica", func() bool { return c.holds(n, c.model("v3").Model) })
+		c.await("the model on every replica", func() bool { return c.hasOnDisk(n, c.model("v3").Model) })
 	}
 	must(c.restore(backup, true))
 	for _, m := range must(c.admin.Models(t.Context())) {
@@ -262,7 +262,7 @@ func TestRestoreHeedsWhatHappensDuringItsUpload(t *testing.T) {
 	restore := func(client *hqclient.Client, replace bool, meanwhile func()) error {
 		pause := readerFunc(func() {
 			c.await("the first model", func() bool {
-				return slices.ContainsFunc([]int{1, 2, 3}, func(n int) bool { return c.holds(n, c.model("v2").Model) })
+				return slices.ContainsFunc([]int{1, 2, 3}, func(n int) bool { return c.hasOnDisk(n, c.model("v2").Model) })
 			})
 			meanwhile()
 		})

@@ -80,7 +80,7 @@ func (s *shelf) receiveWith(ctx context.Context, receive receiver, upload io.Rea
 	defer s.receiving.RUnlock()
 	model, err := receive(ctx, upload)
 	if err == nil {
-		s.pinHeld(model)
+		s.pinOnDisk(model)
 	}
 	return model, err
 }
@@ -89,11 +89,11 @@ func (s *shelf) receiveWith(ctx context.Context, receive receiver, upload io.Rea
 func (s *shelf) pin(model plan.Model) {
 	s.receiving.RLock()
 	defer s.receiving.RUnlock()
-	s.pinHeld(model)
+	s.pinOnDisk(model)
 	nudge(s.wake)
 }
 
-func (s *shelf) pinHeld(model plan.Model) {
+func (s *shelf) pinOnDisk(model plan.Model) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.pins[model.Digest] = pin{model, clock.Now() + pinLife}
@@ -117,7 +117,7 @@ func (s *shelf) read(ctx context.Context, model plan.Model, r *reading) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// A reading that outlasts a call must still stand at the publisher's next.
-	if r.until = clock.Now(); r.until-began > holdPatience/2 {
+	if r.until = clock.Now(); r.until-began > keepPatience/2 {
 		r.until += time.Minute
 	}
 	close(r.done)

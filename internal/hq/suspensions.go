@@ -96,8 +96,8 @@ func (s *suspensions) noteReached(plant fleet.PlantID, req rpc.PlanRequest) {
 	}
 }
 
-// awaitsWord reports whether the plant has yet to say that it obeys one of the orders, or does not.
-func (s *suspensions) awaitsWord(plant fleet.PlantID, orders plan.Orders) bool {
+// awaitsObedience reports whether the plant has yet to say that it obeys one of the orders, or does not.
+func (s *suspensions) awaitsObedience(plant fleet.PlantID, orders plan.Orders) bool {
 	if len(orders) == 0 {
 		return false
 	}
@@ -171,10 +171,10 @@ func (s *suspensions) reach(state *rollout.State, order plan.Order) (obeying, re
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, plant := range state.Fleet.Plants {
-		switch word, reached := s.obeyed[order.ID][plant.ID]; {
+		switch said, reached := s.obeyed[order.ID][plant.ID]; {
 		case !reached:
 			missed = append(missed, plant.ID)
-		case word.void:
+		case said.void:
 			refusing = append(refusing, plant.ID)
 		default:
 			obeying = append(obeying, plant.ID)

@@ -18,7 +18,7 @@ type Node struct {
 	StandIns, Stalls atomic.Uint64
 	// These count the parts for which a second opinion was due.
 	SecondInTime, SecondLate, SecondFailed, SecondSkipped atomic.Uint64
-	// References counts the reference images scored, and SentOn the parts that went to a mate because one was in hand.
+	// References counts the reference images scored, and SentOn the parts that went to a line mate because one was in hand.
 	References, SentOn atomic.Uint64
 	// Sampling says that only a sample of the disagreements is marked for a second look.
 	Sampling atomic.Bool

@@ -49,7 +49,7 @@ const (
 	missing presence = iota
 	// borrowed chunks are being copied from the store's other models.
 	borrowed
-	held
+	onDisk
 )
 
 // feed describes the download under way, for the stores that would wait on it.
@@ -105,7 +105,7 @@ func (e *entry) manifest() *manifest {
 		e.unseal(err)
 		return nil
 	}
-	e.m, e.chunks, e.bytes = m, slices.Repeat([]presence{held}, len(m.chunks)), m.model.Size
+	e.m, e.chunks, e.bytes = m, slices.Repeat([]presence{onDisk}, len(m.chunks)), m.model.Size
 	return m
 }
 
@@ -120,11 +120,11 @@ func (e *entry) readManifest(model plan.Model) (*manifest, error) {
 // mark records whether chunk i is on the disk. The caller holds mu.
 func (e *entry) mark(i int, have bool) {
 	size := int64(e.m.chunks[i].Len)
-	if e.chunks[i] == held {
+	if e.chunks[i] == onDisk {
 		e.bytes -= size
 	}
 	if e.chunks[i] = missing; have {
-		e.chunks[i], e.bytes = held, e.bytes+size
+		e.chunks[i], e.bytes = onDisk, e.bytes+size
 	}
 }
 

@@ -151,7 +151,7 @@ func (d *download) round(ctx context.Context) error {
 	if err := d.audit(ctx); err != nil {
 		return err
 	}
-	if err := d.s.disk.checkRoom(d.s.dir, d.model.Size-d.held()); err != nil {
+	if err := d.s.disk.checkRoom(d.s.dir, d.model.Size-d.onDisk()); err != nil {
 		return err
 	}
 	d.report()
@@ -198,7 +198,7 @@ func (d *download) distrust(err error) error {
 // the bytes in its cache as if they were on the disk, and the next sync succeeds without them.
 func (d *download) audit(ctx context.Context) error {
 	// Someone may have deleted files since the last Fetch, above all if that failed for want of room.
-	audited := d.held() == 0 || d.e.dir.hasFiles(d.m)
+	audited := d.onDisk() == 0 || d.e.dir.hasFiles(d.m)
 	d.e.update(func() {
 		audited = audited && d.e.audited
 		d.e.audited = true
@@ -250,7 +250,7 @@ func (d *download) finish() (done bool) {
 
 func (d *download) liveUntil() time.Time { return time.Now().Add(d.s.times.dead) }
 
-func (d *download) held() int64 {
+func (d *download) onDisk() int64 {
 	d.e.mu.Lock()
 	defer d.e.mu.Unlock()
 	return d.e.bytes
@@ -268,6 +268,6 @@ func (d *download) tell(trouble error) {
 	if d.options.Progress != nil {
 		d.reporting.Lock()
 		defer d.reporting.Unlock()
-		d.options.Progress(d.held(), trouble)
+		d.options.Progress(d.onDisk(), trouble)
 	}
 }

@@ -93,7 +93,7 @@ func TestMovesOnFromABadSource(t *testing.T) {
 					}
 				},
 			}))
-			if alone.holdsModel(); !seen.Load() {
+			if alone.hasModel(); !seen.Load() {
 				t.Errorf("the trouble never said %q", c.trouble)
 			}
 		})
@@ -150,7 +150,7 @@ func TestOnlyTheRestCrossesAfterARestart(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 10)
 	source, m := r.holder(pki.HQ), r.machine(pki.Site)
-	source.holdAfter(9)
+	source.stallAfter(9)
 	f := m.fetch(source)
 	m.awaitChunks(9)
 	f.cancel()
@@ -165,14 +165,14 @@ func TestOnlyTheRestCrossesAfterARestart(t *testing.T) {
 	m.fetch(second).succeeds()
 	second.sentAbout(2)
 	m.open(m.dir)
-	m.holdsModel()
+	m.hasModel()
 }
 
 func TestAChainPassesChunksOnAsTheyArrive(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 6)
 	hq := r.holder(pki.HQ)
-	release := hq.holdAfter(3)
+	release := hq.stallAfter(3)
 	var fetches []fetching
 	last := hq
 	for range 5 {
@@ -191,7 +191,7 @@ func TestAWaitingRelayIsNotTakenForFrozenOrSlow(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 12)
 	hq, other, relay, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
-	release := hq.holdAfter(1)
+	release := hq.stallAfter(1)
 	relay.fetch(hq)
 	relay.awaitChunks(1)
 	m.times.stall, m.times.window = 3*time.Second, 2*time.Second
@@ -206,7 +206,7 @@ func TestARelayThatHearsNothingLetsItsReadersGo(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)
 	hq, relay := r.holder(pki.HQ), r.machine(pki.Site)
-	hq.holdAfter(1)
+	hq.stallAfter(1)
 	relay.times.dead = 200 * time.Millisecond
 	relay.fetch(hq)
 	relay.awaitChunks(1)
@@ -223,7 +223,7 @@ func TestStoresThatListEachOtherDoNotWaitInARing(t *testing.T) {
 			var ring []*machine
 			for range size {
 				m := r.machine(pki.Site)
-				first.holdAfter(2)
+				first.stallAfter(2)
 				f := m.fetch(first)
 				m.awaitChunks(2)
 				f.cancel()
@@ -251,7 +251,7 @@ func TestTurnsToABetterSourceOnceItIsListed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 6)
 	better, worse, m := r.holder(pki.Site), r.holder(pki.HQ), r.machine(pki.Site)
-	worse.holdAfter(2)
+	worse.stallAfter(2)
 	var listed atomic.Pointer[[]Source]
 	listed.Store(new(m.sources(worse)))
 	f := m.fetchFrom(func() []Source { return *listed.Load() })
@@ -283,7 +283,7 @@ func TestLeavesASourceThatIsNoLongerListed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)
 	first, second, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site)
-	first.holdAfter(1)
+	first.stallAfter(1)
 	var listed atomic.Pointer[machine]
 	f := m.fetchFrom(func() []Source {
 		if source := listed.Load(); source != nil {
@@ -406,7 +406,7 @@ func TestReadersStayWithARelayThatChangesItsSource(t *testing.T) {
 	r := newRig(t, 4)
 	first, second, relay, m := r.holder(pki.HQ), r.holder(pki.HQ), r.machine(pki.Site), r.machine(pki.Site)
 	relay.times.grace = patience
-	first.holdAfter(2)
+	first.stallAfter(2)
 	var listed atomic.Pointer[[]Source]
 	listed.Store(new(relay.sources(first)))
 	relay.fetchFrom(func() []Source { return *listed.Load() })
@@ -424,7 +424,7 @@ func TestAModelThatCannotBeSyncedIsNotHeld(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 6)
 	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
-	release := hq.holdAfter(3)
+	release := hq.stallAfter(3)
 	f := m.fetch(hq)
 	m.awaitChunks(2)
 	must(t, os.Remove(m.folder(r.model.Digest).manifest())) // only the sync opens it again
@@ -439,7 +439,7 @@ func TestADownloadNoticesThatItsFilesWereDeletedToMakeRoom(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 6)
 	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
-	release := hq.holdAfter(3)
+	release := hq.stallAfter(3)
 	f := m.fetch(hq)
 	m.awaitChunks(2)
 	f.cancel()

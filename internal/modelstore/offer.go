@@ -15,7 +15,7 @@ func (e *entry) offer(from, limit int) (offer, <-chan struct{}) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	o := offer{Next: from}
-	for o.Next < min(limit, len(e.chunks)) && e.chunks[o.Next] == held {
+	for o.Next < min(limit, len(e.chunks)) && e.chunks[o.Next] == onDisk {
 		o.Next++
 	}
 	copying := o.Next < len(e.chunks) && e.chunks[o.Next] == borrowed

@@ -106,7 +106,7 @@ func TestARelayPassesOnWhatItCopies(t *testing.T) {
 	r := newRig(t, 8)
 	relay, _ := r.upgrade(everyOtherChunkChanged(r))
 	hq, empty := r.holder(pki.HQ), r.machine(pki.Site)
-	release := hq.holdAfter(2)
+	release := hq.stallAfter(2)
 	relayed, f := relay.fetch(hq), empty.fetch(relay)
 	empty.awaitChunks(4)
 	release()

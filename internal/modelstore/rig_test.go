@@ -209,8 +209,8 @@ func (t *tap) Write(data []byte) (int, error) {
 	return n, err
 }
 
-// holdAfter makes the machine's streams stop after about so many chunks, until release is called.
-func (m *machine) holdAfter(chunks int) (release func()) {
+// stallAfter makes the machine's streams stop after about so many chunks, until release is called.
+func (m *machine) stallAfter(chunks int) (release func()) {
 	ctx, release := context.WithCancel(m.r.t.Context())
 	m.inject(tapped(func(at int, data []byte) []byte {
 		if at >= (chunks-1)*chunkSize+chunkSize/2 {
@@ -280,11 +280,11 @@ func (f fetching) fails(want error) {
 func (f fetching) succeeds() {
 	f.m.r.t.Helper()
 	must(f.m.r.t, f.wait())
-	f.m.holdsModel()
+	f.m.hasModel()
 }
 
-// holdsModel compares the folder with what was published, without the store's help.
-func (m *machine) holdsModel() {
+// hasModel compares the folder with what was published, without the store's help.
+func (m *machine) hasModel() {
 	t := m.r.t
 	t.Helper()
 	folder, count := os.DirFS(m.Dir(m.r.model.Digest)), 0

@@ -61,7 +61,7 @@ func TestKeep(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 4)
 	hq, m := r.holder(pki.HQ), r.machine(pki.Site)
-	release := hq.holdAfter(1)
+	release := hq.stallAfter(1)
 	f := m.fetch(hq)
 	m.awaitChunks(1)
 	must(t, m.Keep())
@@ -71,7 +71,7 @@ func TestKeep(t *testing.T) {
 	release()
 	m.fetch(hq).succeeds()
 	must(t, m.Keep(r.model.Digest))
-	m.holdsModel()
+	m.hasModel()
 	must(t, os.Mkdir(filepath.Join(m.dir, scratchPrefix+"1"), 0o700)) // an upload that a crash cut short
 	m.open(m.dir)
 	must(t, m.Keep())
@@ -123,7 +123,7 @@ func TestAnUploadEndsADownloadAndMendsACopy(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
 	hq, m := r.holder(pki.HQ), r.machine(pki.HQ)
-	hq.holdAfter(1)
+	hq.stallAfter(1)
 	f := m.fetch(hq)
 	m.awaitChunks(1)
 	m.publish()
@@ -131,7 +131,7 @@ func TestAnUploadEndsADownloadAndMendsACopy(t *testing.T) {
 	m.publish()
 	m.flipBit(1)
 	m.publish()
-	m.holdsModel()
+	m.hasModel()
 }
 
 func TestBadRequests(t *testing.T) {

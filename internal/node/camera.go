@@ -48,7 +48,7 @@ func (w wholePort) Names() (names []string) {
 func (w wholePort) Model(name string) (oip.Inspector, bool) {
 	model, err := fleet.ParseModelName(name)
 	line, listed := w.line()
-	// A node without a plan cannot say that its line lacks a name, and the station should try a mate.
+	// A node without a plan cannot say that its line lacks a name, and the station should try a line mate.
 	return w.as(cameraPort{w.node, model}), err == nil && (line.Lists(model) || !listed)
 }
 
@@ -149,7 +149,7 @@ func (c cameraPort) Refused(status int) {
 	if status == http.StatusServiceUnavailable {
 		c.noteArrival()
 	}
-	// A node that sends parts to a free mate for a few seconds leaves none unjudged.
+	// A node that sends parts to a free line mate for a few seconds leaves none unjudged.
 	if !c.stream(c.model).hazards.diverting {
 		c.unjudged(c.rules.Track(c.model), "")
 	}

@@ -25,11 +25,11 @@ import (
 // One model can score differently on two processors, GPUs or builds of its runner. Line mates therefore compare the scores
 // of their warm-ups. A node that has no majority on its side marks its verdicts. See journal/mates-that-disagree.md.
 
-// compareEvery is how soon a difference shows after a mate's load, and ends after that one has been mended.
+// compareEvery is how soon a difference shows after a line mate's load, and ends after that one has been mended.
 const compareEvery = 5 * time.Second
 
 const (
-	// scoresFile, in the identity folder, keeps mateScores through a restart or a new disk, after which a mate may be off.
+	// scoresFile, in the identity folder, keeps lineMateScores through a restart or a new disk, after which a line mate may be off.
 	scoresFile   = "peer-scores.json"
 	scoresFormat = 1
 )
@@ -53,8 +53,8 @@ func (n *node) serveSampleScores(context.Context, pki.Name, struct{}) (sampleSco
 	return n.sampleScores(), nil
 }
 
-// mateScores has what each line mate said last. It outlasts a mate's silence, which does not show that the mate was wrong.
-type mateScores map[fleet.NodeID]sampleScores
+// lineMateScores has what each line mate said last. It outlasts a line mate's silence, which does not show that the line mate was wrong.
+type lineMateScores map[fleet.NodeID]sampleScores
 
 // votes counts the line mates whose scores agree with a model's, and those whose scores differ.
 type votes struct{ agree, differ int }
@@ -62,7 +62,7 @@ type votes struct{ agree, differ int }
 // outvoted is true in a tie too, since nothing then shows which side is right.
 func (v votes) outvoted() bool { return v.differ > v.agree }
 
-func (m mateScores) votesOn(version plan.Version, own runtime.SampleScores) (v votes) {
+func (m lineMateScores) votesOn(version plan.Version, own runtime.SampleScores) (v votes) {
 	for _, scores := range m {
 		switch theirs, loaded := scores[version]; {
 		case !loaded:
@@ -75,32 +75,32 @@ func (m mateScores) votesOn(version plan.Version, own runtime.SampleScores) (v v
 	return v
 }
 
-// compareWithMates begins anew after each load.
-func (n *node) compareWithMates(ctx context.Context, load uint64) {
+// compareWithLineMates begins anew after each load.
+func (n *node) compareWithLineMates(ctx context.Context, load uint64) {
 	for due := load != 0; due; due = clock.Sleep(ctx, compareEvery) {
 		n.mu.Lock()
-		mates := n.rules.MatesInService()
-		scores := maps.Clone(n.mateScores)
+		mates := n.rules.LineMatesInService()
+		scores := maps.Clone(n.lineMateScores)
 		line, _ := n.rules.Line()
 		maps.DeleteFunc(scores, func(id fleet.NodeID, _ sampleScores) bool {
 			return !slices.ContainsFunc(line.Nodes, func(mate fleet.Node) bool { return mate.ID == id && !mate.Maintenance })
 		})
-		n.setMateScores(scores)
+		n.setLineMateScores(scores)
 		n.mu.Unlock()
 		if len(n.sampleScores()) > 0 {
-			callMates(ctx, n, mates, rpc.PathSampleScores, n.hearScores)
+			callLineMates(ctx, n, mates, rpc.PathSampleScores, n.hearScores)
 		}
 	}
 }
 
-// callMates passes each answer on as it comes.
-func callMates[Answer any](ctx context.Context, n *node, mates map[fleet.NodeID]string, path string, hear func(fleet.NodeID, Answer)) {
+// callLineMates passes each answer on as it comes.
+func callLineMates[Answer any](ctx context.Context, n *node, mates map[fleet.NodeID]string, path string, hear func(fleet.NodeID, Answer)) {
 	ctx, cancel := context.WithTimeout(ctx, compareEvery)
 	defer cancel()
 	var calls sync.WaitGroup
 	for id, addr := range mates {
 		calls.Go(func() {
-			// A mate of release 4 lacks some calls, and so has nothing to tell.
+			// A line mate of release 4 lacks some calls, and so has nothing to tell.
 			if theirs, err := rpc.Call[Answer](ctx, n.LAN, addr, path, struct{}{}); err == nil || rpc.StatusOf(err) == http.StatusNotFound {
 				hear(id, theirs)
 			}
@@ -109,40 +109,40 @@ func callMates[Answer any](ctx context.Context, n *node, mates map[fleet.NodeID]
 	calls.Wait()
 }
 
-// hearScores keeps a mate's earlier scores of the plan's versions, since one that has restarted has none until its loads end.
+// hearScores keeps a line mate's earlier scores of the plan's versions, since one that has restarted has none until its loads end.
 func (n *node) hearScores(id fleet.NodeID, theirs sampleScores) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	known := sampleScores{}
-	for version, scores := range n.mateScores[id] {
+	for version, scores := range n.lineMateScores[id] {
 		if _, listed := n.rules.Plan().Models[version]; listed {
 			known[version] = scores
 		}
 	}
 	maps.Copy(known, theirs)
-	scores := maps.Clone(n.mateScores)
+	scores := maps.Clone(n.lineMateScores)
 	scores[id] = known
-	n.setMateScores(scores)
+	n.setLineMateScores(scores)
 }
 
-// setMateScores needs n.mu. The save shares the scores, so they are never changed in place.
-func (n *node) setMateScores(scores mateScores) {
-	if !maps.EqualFunc(scores, n.mateScores, maps.Equal) {
-		n.mateScores = scores
+// setLineMateScores needs n.mu. The save shares the scores, so they are never changed in place.
+func (n *node) setLineMateScores(scores lineMateScores) {
+	if !maps.EqualFunc(scores, n.lineMateScores, maps.Equal) {
+		n.lineMateScores = scores
 		n.scoresToSave.Set(&scores)
 	}
 	n.countVotes()
 }
 
-func recallScores(dir string) mateScores {
-	scores := mateScores{}
+func recallScores(dir string) lineMateScores {
+	scores := lineMateScores{}
 	if err := durable.Load(filepath.Join(dir, scoresFile), scoresFormat, &scores); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("this node's scores are compared only with those of the line mates that answer", "error", err)
 	}
 	return scores
 }
 
-func saveScores(ctx context.Context, dir string, scores *mateScores) {
+func saveScores(ctx context.Context, dir string, scores *lineMateScores) {
 	for backoff := (clock.Backoff{}); scores != nil; {
 		if durable.Save(filepath.Join(dir, scoresFile), scoresFormat, scores) == nil || !backoff.Wait(ctx) {
 			return
@@ -155,9 +155,9 @@ func (n *node) countVotes() {
 	for version, s := range n.slots {
 		own, _ := s.model.SampleScores()
 		was := s.votes
-		s.votes = n.mateScores.votesOn(version, own)
+		s.votes = n.lineMateScores.votesOn(version, own)
 		if s.votes.differ > was.differ {
-			slog.Error("line mates give the same inputs other scores", "version", version, "here", own, "there", fmt.Sprint(n.mateScores), "marks", s.votes.outvoted())
+			slog.Error("line mates give the same inputs other scores", "version", version, "here", own, "there", fmt.Sprint(n.lineMateScores), "marks", s.votes.outvoted())
 		}
 	}
 }

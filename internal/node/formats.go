@@ -4,7 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 
-	"kestrel/internal/node/hold"
+	"kestrel/internal/node/images"
 	"kestrel/internal/platform/durable"
 )
 
@@ -12,5 +12,5 @@ const marksFile = "reference-marks.json"
 
 // checkFormats covers the files that the node reads only later, or can do without.
 func checkFormats(data, identity string) error {
-	return errors.Join(hold.CheckMarks(filepath.Join(data, marksFile)), durable.RefuseNewer(filepath.Join(identity, scoresFile), scoresFormat))
+	return errors.Join(images.CheckMarks(filepath.Join(data, marksFile)), durable.RefuseNewer(filepath.Join(identity, scoresFile), scoresFormat))
 }

@@ -10,10 +10,10 @@ const (
 	recentParts = 32
 	// leastIdle is the shortest silence that counts as a stop of the line, and longestGap the longest that does not.
 	leastIdle, longestGap = time.Second, 30 * time.Second
-	// starveAfter is how long a node looks for a gap before it turns to its mates. It outlasts the trace of one stall.
+	// starveAfter is how long a node looks for a gap before it turns to its line mates. It outlasts the trace of one stall.
 	starveAfter = 10 * time.Second
-	// matesLoad is the share of their time that mates may be busy, once they have taken this node's parts too.
-	matesLoad = 0.75
+	// lineMatesLoad is the share of their time that line mates may be busy, once they have taken this node's parts too.
+	lineMatesLoad = 0.75
 )
 
 // gaps finds the time that live parts leave. A model cannot be interrupted, so a reference may begin only if it will
@@ -35,7 +35,7 @@ type gaps struct {
 type search struct {
 	// looked is when the node last looked, and inVain for how long it has since a reference fitted.
 	looked, inVain time.Duration
-	// stepsOut says that this was once too long, so that the node leaves its parts to its mates.
+	// stepsOut says that this was once too long, so that the node leaves its parts to its line mates.
 	stepsOut bool
 }
 
@@ -54,7 +54,7 @@ func (g *gaps) slack(deadline time.Duration) time.Duration {
 	return max(0, min(deadline/2, deadline*7/8-g.usual()))
 }
 
-// patience returns how long a part should wait for a reference that has been running for so long, before it goes to a mate.
+// patience returns how long a part should wait for a reference that has been running for so long, before it goes to a line mate.
 func (g *gaps) patience(running, deadline time.Duration) time.Duration {
 	if slack := g.slack(deadline); max(g.usual(), g.lastReference)-running <= slack {
 		return slack
@@ -62,7 +62,7 @@ func (g *gaps) patience(running, deadline time.Duration) time.Duration {
 	return 0
 }
 
-// open reports whether a reference may begin now. mates is how many nodes could take this one's parts, if they must.
+// open reports whether a reference may begin now. line mates is how many nodes could take this one's parts, if they must.
 func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	g.inVain += min(now-g.looked, idleLook)
 	g.looked = now
@@ -76,7 +76,7 @@ func (g *gaps) open(now, deadline time.Duration, mates int) bool {
 	if g.inVain > starveAfter && !g.stepsOut {
 		// This stands, since a node that steps out gets fewer parts and could no longer tell.
 		load := float64(g.usual()) / float64(g.between.quantile(0.5)) * float64(mates+1) / float64(mates)
-		g.stepsOut = load <= matesLoad
+		g.stepsOut = load <= lineMatesLoad
 	}
 	return g.stepsOut && mates > 0
 }

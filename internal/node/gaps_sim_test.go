@@ -104,7 +104,7 @@ func TestScoringMakesNoPartLateInVirtualTime(t *testing.T) {
 			took, parts, late := simulate(nodes, takes, rhythm, 1500, limit)
 			_, _, anyway := simulate(nodes, takes, rhythm, 0, took)
 			t.Logf("%-8s %d x %v: %3.0f s, %d of %d parts late, and %d without scoring", name, nodes, takes, took.Seconds(), late, parts, anyway)
-			// One line has no gap that is sure to hold a reference, and mates that are too busy. It must wait for a stop.
+			// One line has no gap that is sure to hold a reference, and line mates that are too busy. It must wait for a stop.
 			if noTime := name == "uneven" && nodes == 3; late > anyway || took >= limit && !noTime {
 				t.Fail()
 			}

@@ -22,19 +22,19 @@ import (
 )
 
 // A station takes a part that one node did not judge to the next, so one frame could stall or crash every model of a line.
-// A node therefore tells its mates of a frame that does so, and they give it to a model only while the line can spare one.
+// A node therefore tells its line mates of a frame that does so, and they give it to a model only while the line can spare one.
 const (
 	// maxVictims is how many nodes one frame may cost. One may be chance.
 	maxVictims = 2
-	// spareMates is how many mates must be free before a frame may cost a second node. What harms a model, such as glare,
+	// freeLineMatesNeeded is how many line mates must be free before a frame may cost a second node. What harms a model, such as glare,
 	// tends to last, so the next frame may take one of them.
-	spareMates = 2
+	freeLineMatesNeeded = 2
 	// hazardLife outlasts any station's retries, and maxHazards bounds the list.
 	hazardLife = time.Minute
 	maxHazards = 256
-	// mateTimeout bounds the wait for a mate that is frozen or gone.
-	mateTimeout = 250 * time.Millisecond
-	// coverTimeout is how long such a frame waits for a mate to come back. It is as long as a station waits.
+	// lineMateTimeout bounds the wait for a line mate that is frozen or gone.
+	lineMateTimeout = 250 * time.Millisecond
+	// coverTimeout is how long such a frame waits for a line mate to come back. It is as long as a station waits.
 	coverTimeout = 2 * time.Second
 )
 
@@ -57,7 +57,7 @@ type hazard struct {
 	expires time.Duration
 }
 
-// cover is a mate's answer to a hazard.
+// cover is a line mate's answer to a hazard.
 type cover struct {
 	// Free says that it serves, means to go on, and has no part in hand that may stop it.
 	Free bool `json:"free,omitempty"`
@@ -73,7 +73,7 @@ type hazards struct {
 	stuck, trying int
 	// inHand has the id of each part that has got past the screen. A station may have hedged a frame before any warning.
 	inHand []string
-	// diverting sends new parts to a mate that was free after the node got stuck.
+	// diverting sends new parts to a line mate that was free after the node got stuck.
 	diverting bool
 }
 
@@ -110,7 +110,7 @@ func digestOf(p oip.Part) string {
 	return hex.EncodeToString(sum.Sum(nil))
 }
 
-// screen lets an ordinary part through at once. One that is known as a hazard must wait until mates are free to carry
+// screen lets an ordinary part through at once. One that is known as a hazard must wait until line mates are free to carry
 // the line. Unless there is an error, call done when the models have finished with the part.
 func (n *node) screen(model fleet.ModelName, p oip.Part) (done func(), err error) {
 	n.mu.Lock()
@@ -144,17 +144,17 @@ func (n *node) awaitCover(known *hazards, p oip.Part) (done func(), err error) {
 	}
 	digest := digestOf(p)
 	for giveUp := clock.Now() + coverTimeout; ; {
-		// The mark comes before the question, so of two mates that try at once, at least one sees the other's.
+		// The mark comes before the question, so of two line mates that try at once, at least one sees the other's.
 		n.mu.Lock()
 		h, suspect := known.find(clock.Now(), p.ID, digest)
 		known.trying++
-		mates := n.rules.MateAddresses()
+		mates := n.rules.LineMateAddresses()
 		n.mu.Unlock()
-		needed := spareMates
+		needed := freeLineMatesNeeded
 		if slices.Contains(h.Victims, n.id) {
 			needed = 1 // the frame has cost this node already
 		}
-		if !suspect || len(h.Victims) < maxVictims && n.freeMates(mates, h) >= needed {
+		if !suspect || len(h.Victims) < maxVictims && n.freeLineMates(mates, h) >= needed {
 			return done, nil
 		}
 		done()
@@ -164,7 +164,7 @@ func (n *node) awaitCover(known *hazards, p oip.Part) (done func(), err error) {
 		case len(h.Victims) >= maxVictims || len(mates) < needed || clock.Now() >= giveUp:
 			return nil, errLastOne
 		}
-		time.Sleep(mateTimeout/10 + rand.N(mateTimeout/5))
+		time.Sleep(lineMateTimeout/10 + rand.N(lineMateTimeout/5))
 	}
 }
 
@@ -179,10 +179,10 @@ func (n *node) stuck(j *job, o *opinion, byPart bool) {
 	n.stream(j.model).hazards.stuck++
 	n.counters.Stalls.Add(1)
 	if byPart {
-		n.warnMates(j, o, false)
+		n.warnLineMates(j, o, false)
 		return
 	}
-	mates := n.rules.MateAddresses()
+	mates := n.rules.LineMateAddresses()
 	n.background.Go(func() { n.tell(mates, hazard{Model: j.model}, func() { n.divert(j, o) }) })
 }
 
@@ -202,9 +202,9 @@ func (n *node) divert(j *job, o *opinion) {
 	known.diverting = known.diverting || o.stuck
 }
 
-// warnMates starts to tell the line that the job's frame has held up or crashed a model. It needs n.mu.
-func (n *node) warnMates(j *job, o *opinion, crashed bool) {
-	release, mates := j.Keep(), n.rules.MateAddresses()
+// warnLineMates starts to tell the line that the job's frame has held up or crashed a model. It needs n.mu.
+func (n *node) warnLineMates(j *job, o *opinion, crashed bool) {
+	release, mates := j.Keep(), n.rules.LineMateAddresses()
 	o.warnings.Add(1)
 	n.background.Go(func() {
 		defer o.warnings.Done()
@@ -220,9 +220,9 @@ func (n *node) warnMates(j *job, o *opinion, crashed bool) {
 	})
 }
 
-// tell sends a hazard to the mates, calls onFree as soon as one says that it is free, and reports whether any did.
+// tell sends a hazard to the line mates, calls onFree as soon as one says that it is free, and reports whether any did.
 func (n *node) tell(mates []string, h hazard, onFree func()) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), mateTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), lineMateTimeout)
 	defer cancel()
 	var free atomic.Bool
 	var calls sync.WaitGroup
@@ -238,8 +238,8 @@ func (n *node) tell(mates []string, h hazard, onFree func()) bool {
 	return free.Load()
 }
 
-// freeMates sends a hazard to the mates, and returns how many say that they are free.
-func (n *node) freeMates(mates []string, h hazard) int {
+// freeLineMates sends a hazard to the line mates, and returns how many say that they are free.
+func (n *node) freeLineMates(mates []string, h hazard) int {
 	var free atomic.Int64
 	n.tell(mates, h, func() { free.Add(1) })
 	return int(free.Load())
@@ -260,7 +260,7 @@ func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, er
 		known.add(clock.Now(), h)
 	}
 	// Two nodes that work for different agents may both be scoring, and must not send a part to each other.
-	if s := n.scoring.slot; h.Scoring && (s != nil && s.version == n.duty(h.Model).Version || n.rules.JustSentToMate(clock.Now())) {
+	if s := n.scoring.slot; h.Scoring && (s != nil && s.version == n.duty(h.Model).Version || n.rules.JustSentToLineMate(clock.Now())) {
 		return cover{}, nil
 	}
 	return cover{Free: n.dependable(h.Model) && n.rules.Track(h.Model).Stays(clock.Now()) && !slices.Contains(known.inHand, h.Part)}, nil
@@ -269,7 +269,7 @@ func (n *node) hearHazard(_ context.Context, from pki.Name, h hazard) (cover, er
 // dependable reports whether the node can judge the name's parts now, and has none in hand that may change that. It needs n.mu.
 func (n *node) dependable(model fleet.ModelName) bool {
 	version, known := n.duty(model).Version, &n.stream(model).hazards
-	if version == "" || n.slots[version].death != nil || n.rules.Track(model).Doubtful() {
+	if version == "" || n.slots[version].death != nil || n.rules.Track(model).FailedUntried() {
 		return false
 	}
 	return known.stuck == 0 && known.trying == 0

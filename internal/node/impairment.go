@@ -84,7 +84,7 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 			track.Impairments = append(track.Impairments, health.DoubtfulModel)
 		}
 		if s != nil && s.votes.differ > 0 {
-			track.Impairments = append(track.Impairments, health.MatesDisagree)
+			track.Impairments = append(track.Impairments, health.LineMatesDisagree)
 		}
 		if s != nil && n.misnamed.many(now) {
 			track.Impairments = append(track.Impairments, health.UnknownNames)

@@ -47,7 +47,7 @@ func TestMatesThatDisagreeHideNoOtherImpairment(t *testing.T) {
 			}
 			alone := reports(other)
 			n.slots["v1"].votes.differ = 1
-			if !alone || !reports(health.MatesDisagree) {
+			if !alone || !reports(health.LineMatesDisagree) {
 				t.Fatalf("the node does not report %s, and then that its mate disagrees", other)
 			}
 			if !reports(other) {

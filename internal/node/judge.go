@@ -47,8 +47,8 @@ type job struct {
 	// secondWasLate stands in for a second opinion that the part did not get.
 	secondWasLate bool
 	overload      overloadCause
-	// doubtful says that the verdict was marked, since the frame may not show the part.
-	doubtful bool
+	// doubtfulFrame says that the verdict was marked, since the frame may not show the part.
+	doubtfulFrame bool
 	// trial says that the part is a line mate's copy.
 	trial bool
 }
@@ -185,7 +185,7 @@ func (n *node) conclude(j *job) (verdict oip.Verdict, next *opinion, fresh bool)
 		case o.err == nil:
 			return n.stamp(j, o, duty), nil, false
 		case o.busy():
-			// The version can read the frame, so an older one must not judge in its place. A mate may have time.
+			// The version can read the frame, so an older one must not judge in its place. A line mate may have time.
 			return verdict, nil, false
 		}
 	}
@@ -199,7 +199,7 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 		ID: j.ID, Time: time.Now(), Epoch: duty.Epoch, Version: given.slot.version,
 		Reject: given.Reject, Score: given.Score, Scored: true,
 	}
-	blind, doubtful := n.blind(j, given), n.inDoubt(j, given)
+	blind, doubtful := n.blind(j, given), n.verdictInDoubt(j, given)
 	j.record.Reinspect = blind || doubtful || !n.trusted(j, given, duty)
 	for _, other := range j.opinions {
 		if other == given || other.slot.version != duty.Second || !other.ended() || other.err != nil && !other.failedOnContent() {
@@ -214,12 +214,12 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 	}
 	failed, due := j.unreadBy(), false
 	if errors.Is(j.first.err, runtime.ErrDoubtfulFrame) && !j.track.Untried(failed) {
-		failed, due = "", j.track.Doubted(failed)
+		failed, due = "", j.track.RefusedDoubtfulFrame(failed)
 	}
 	if now := clock.Now(); j.track.Judged(now, given.slot.version, failed) || due {
 		n.step(now)
 	}
-	n.tryMates(j)
+	n.tryLineMates(j)
 	n.keepSafeFrame(j)
 	return oip.Verdict{
 		Part: j.ID, Version: string(j.record.Version), Epoch: uint64(duty.Epoch), Node: string(n.id),
@@ -263,9 +263,9 @@ func (n *node) giveUp(j *job) error {
 		n.stream(j.model).unread.add(clock.Now(), hazard{Part: j.ID, Digest: digest})
 	}
 	version, alone := j.duty.Version, len(j.opinions) == 1
-	// A candidate in shadow has the slot of the older version, which a mate may have loaded.
+	// A candidate in shadow has the slot of the older version, which a line mate may have loaded.
 	olderUnasked := alone || j.duty.Second == j.duty.Newer && !errors.Is(j.first.err, runtime.ErrDamagedFrame)
-	mateMayRead := j.track.Lags() || alone && (j.duty.Newer == version || j.track.Untried(version)) || olderUnasked && j.track.MateMayRead()
+	mateMayRead := j.track.Lags() || alone && (j.duty.Newer == version || j.track.Untried(version)) || olderUnasked && j.track.LineMateMayRead()
 	switch {
 	case j.repeated:
 	case !alone:
@@ -286,7 +286,7 @@ func (n *node) giveUp(j *job) error {
 	case !errors.Is(err, runtime.ErrBadInput):
 		return err
 	case mateMayRead:
-		return fmt.Errorf("%w than %s, so try one: %w", oip.ErrMateMayRead, version, err)
+		return fmt.Errorf("%w than %s, so try one: %w", oip.ErrLineMateMayRead, version, err)
 	default:
 		return fmt.Errorf("%w: %w", oip.ErrBadInput, err)
 	}

@@ -69,7 +69,7 @@ func TestAFrameThatNoVersionOfTheLineReadsIsBadInput(t *testing.T) {
 
 func TestANodeInShadowLeavesToItsMatesAFrameThatOnlyTheirFallbackReads(t *testing.T) {
 	err := onALineOfTwo(v2, v1).failedTwice(inShadow, runtime.ErrBadInput)
-	if errors.Is(err, oip.ErrBadInput) || !errors.Is(err, oip.ErrMateMayRead) {
+	if errors.Is(err, oip.ErrBadInput) || !errors.Is(err, oip.ErrLineMateMayRead) {
 		t.Errorf("the station gets %q", err)
 	}
 }

@@ -20,7 +20,7 @@ func judging(t *testing.T, duty swap.Duty) (*node, *job) {
 		t.Fatal(err)
 	}
 	n.rules.Step(0, func(plan.Digest) bool { return true })
-	n.mateScores = mateScores{}
+	n.lineMateScores = lineMateScores{}
 	n.orders = swap.Orders{Duties: map[fleet.ModelName]swap.Duty{"": duty}, Wake: swap.Never}
 	j := &job{duty: duty, track: n.rules.Track(""), frame: runtime.NewFrame(oip.Bytes([]byte("x")))}
 	j.first, j.second = j.ask(&slot{version: duty.Version}), j.ask(&slot{version: duty.Second})

@@ -17,7 +17,7 @@ import (
 	"kestrel/internal/metrics"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/modelstore/cache"
-	"kestrel/internal/node/hold"
+	"kestrel/internal/node/images"
 	"kestrel/internal/node/journal"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/node/swap"
@@ -36,7 +36,7 @@ type node struct {
 	*host.Machine
 	id       fleet.NodeID
 	journal  *journal.Journal
-	held     *hold.Hold
+	images   *images.Store
 	cache    cache.Cache
 	counters *metrics.Node
 	survey   *runtime.Survey
@@ -58,12 +58,12 @@ type node struct {
 	settled sync.Cond
 	streams map[fleet.ModelName]*stream
 	// secondBytes is what the frames of all second opinions in progress hold.
-	secondBytes int
-	watches     map[fleet.ModelName]*linewatch.Counter
-	scoring     scoring
-	timer       *time.Timer
-	mateScores  mateScores
-	misnamed    misnamed
+	secondBytes    int
+	watches        map[fleet.ModelName]*linewatch.Counter
+	scoring        scoring
+	timer          *time.Timer
+	lineMateScores lineMateScores
+	misnamed       misnamed
 	// awake is when the node last ran, and thawing says that it holds its verdicts back after a freeze.
 	awake   time.Duration
 	thawing watch.Value[bool]
@@ -74,15 +74,15 @@ type node struct {
 	statement, save, ask, hail, loaded watch.Value[uint64]
 	load                               watch.Value[swap.Load]
 	limitsToSave                       watch.Value[*savedLimits]
-	scoresToSave                       watch.Value[*mateScores]
-	unscored, spared, parks            watch.Value[bool]
+	scoresToSave                       watch.Value[*lineMateScores]
+	unscored, dispensable, parks       watch.Value[bool]
 }
 
 // Run runs a node until ctx ends.
-func Run(ctx context.Context, cfg config.Machine) error { return RunUntilSpared(ctx, ctx, cfg) }
+func Run(ctx context.Context, cfg config.Machine) error { return RunUntilFreeToStop(ctx, ctx, cfg) }
 
-// RunUntilSpared is Run, and also ends once told has ended and the node's line can spare it, or needs no node.
-func RunUntilSpared(ctx, told context.Context, cfg config.Machine) error {
+// RunUntilFreeToStop is Run, and also ends once told has ended and the node's line can spare it, or needs no node.
+func RunUntilFreeToStop(ctx, told context.Context, cfg config.Machine) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	// A node that is still starting serves nothing, and need not ask.
@@ -128,11 +128,11 @@ func newNode(m *host.Machine) (*node, error) {
 		return nil, err
 	}
 	n := &node{
-		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), mateScores: recallScores(m.Config.Identity),
+		Machine: m, id: fleet.NodeID(m.Identity.Name.ID), lineMateScores: recallScores(m.Config.Identity),
 		slots: map[plan.Version]*slot{}, streams: map[fleet.ModelName]*stream{}, counters: metrics.NewNode(), survey: runtime.NewSurvey(),
 	}
 	n.settled.L = &n.mu
-	n.held = hold.New(filepath.Join(m.Config.Data, "held"), m.Room)
+	n.images = images.New(filepath.Join(m.Config.Data, "held"), m.Room)
 	n.regions = openRegions(filepath.Join(m.Config.Data, regionsFile))
 	n.regions.wasOnLine = memory.Plan != nil
 	n.scoring.settled = make(chan struct{}, 1)
@@ -142,7 +142,7 @@ func newNode(m *host.Machine) (*node, error) {
 	}
 	n.journal, err = journal.Open(journal.Options{
 		Dir: filepath.Join(m.Config.Data, "journal"), Identity: m.Config.Identity, Node: n.id, Agents: m.Config.Agents, Client: m.LAN,
-		Fellows: n.fellowAddresses,
+		PlantNodes: n.plantNodeAddresses,
 	})
 	if err != nil {
 		return nil, err
@@ -160,8 +160,8 @@ func newNode(m *host.Machine) (*node, error) {
 
 func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+rpc.PathMate, rpc.Only(rpc.Small(rpc.Handle(n.answerMate)), pki.Node))
-	mux.Handle("POST "+rpc.PathFellow, rpc.Only(rpc.Handle(n.answerFellow), pki.Node))
+	mux.Handle("POST "+rpc.PathLineMate, rpc.Only(rpc.Small(rpc.Handle(n.answerLineMate)), pki.Node))
+	mux.Handle("POST "+rpc.PathPlantNode, rpc.Only(rpc.Handle(n.answerPlantNode), pki.Node))
 	mux.Handle("POST "+rpc.PathStart, rpc.Only(rpc.Handle(n.serveStart), pki.Node))
 	mux.Handle("POST "+rpc.PathPrepare, rpc.Only(rpc.Small(rpc.Handle(n.servePrepare)), pki.Site))
 	mux.Handle("POST "+rpc.PathHazard, rpc.Only(rpc.Small(rpc.Handle(n.hearHazard)), pki.Node))
@@ -169,8 +169,8 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	mux.Handle("POST "+rpc.PathFrameSizes, rpc.Only(rpc.Small(rpc.Handle(n.serveFrameSizes)), pki.Node))
 	mux.Handle("POST "+nodelog.PathOnNode, rpc.Only(rpc.Small(rpc.Handle(n.serveLog)), pki.Site))
 	mux.Handle(journal.PathPrefix, n.journal.Handler())
-	n.held.Mount(mux)
-	hold.MountMarks(mux, filepath.Join(n.Config.Data, marksFile))
+	n.images.Mount(mux)
+	images.MountMarks(mux, filepath.Join(n.Config.Data, marksFile))
 	n.mountTrials(mux)
 	n.MountMetrics(mux, n.settledPlan, n.report)
 
@@ -183,23 +183,23 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() { n.cache.Run(ctx) })
 	workers.Go(func() { n.save.Follow(ctx, n.remember) })
 	workers.Go(func() { n.load.Follow(ctx, n.loadModel) })
-	workers.Go(func() { n.ask.Follow(ctx, n.askMates) })
-	workers.Go(func() { n.loaded.Follow(ctx, n.compareWithMates) })
-	workers.Go(func() { n.hailFellows(ctx) })
+	workers.Go(func() { n.ask.Follow(ctx, n.askLineMates) })
+	workers.Go(func() { n.loaded.Follow(ctx, n.compareWithLineMates) })
+	workers.Go(func() { n.hailPlantNodes(ctx) })
 	workers.Go(func() { n.unscored.Follow(ctx, n.scoreReferences) })
 	workers.Go(func() { n.parks.Follow(ctx, n.measureDisk) })
-	workers.Go(func() { n.held.Run(ctx) })
+	workers.Go(func() { n.images.Run(ctx) })
 	workers.Go(func() { n.sendCounts(ctx, guidance) })
 	workers.Go(func() { n.limitsToSave.Follow(ctx, n.saveLimits) })
 	workers.Go(func() {
-		n.scoresToSave.Follow(ctx, func(ctx context.Context, scores *mateScores) { saveScores(ctx, n.Config.Identity, scores) })
+		n.scoresToSave.Follow(ctx, func(ctx context.Context, scores *lineMateScores) { saveScores(ctx, n.Config.Identity, scores) })
 	})
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })
 	workers.Go(func() { n.measureVitals(ctx) })
 	workers.Go(func() { n.regions.run(ctx) })
-	workers.Go(func() { n.load.Follow(ctx, n.followMatesSizes) })
+	workers.Go(func() { n.load.Follow(ctx, n.followLineMatesSizes) })
 	for agent := range n.Config.Agents {
 		workers.Go(func() { n.pollAgent(ctx, agent) })
 	}
@@ -235,7 +235,7 @@ func (n *node) step(now time.Duration) {
 	n.load.Set(n.orders.Load)
 	n.ask.Set(n.orders.Ask.Nonce)
 	n.hail.Set(n.orders.Hail.Round)
-	n.spared.Set(n.orders.Quit)
+	n.dispensable.Set(n.orders.Quit)
 	n.unscored.Set(len(n.rules.ToScore()) > 0)
 	n.cache.Want(n.orders.Fetch, n.orders.Keep)
 	if p := n.rules.Plan(); p != n.obeyed {
@@ -244,7 +244,7 @@ func (n *node) step(now time.Duration) {
 	}
 	if p := n.rules.SettingsPlan(); p != n.plan {
 		n.plan = p
-		n.held.SetPlan(p)
+		n.images.SetPlan(p)
 		n.CapLAN(p.Site.LANCap)
 	}
 	line, _ := n.rules.Line()

@@ -88,11 +88,11 @@ func (n *node) score(j *job, o *opinion) {
 		n.died(o.slot, o.err)
 	} else if errors.Is(o.err, runtime.ErrDoubtfulFrame) {
 		// The station may get another version's verdict, and then never sees why this one fails.
-		o.slot.logDoubt("a version refuses frames that may not show their parts", o.err)
+		o.slot.logVerdictDoubt("a version refuses frames that may not show their parts", o.err)
 	}
-	// A shadow's death costs the line nothing, so it must not keep the part from the mates.
+	// A shadow's death costs the line nothing, so it must not keep the part from the line mates.
 	if o.crashedOnIt() && (forVerdict || o.slot.version == j.duty.Fallback) {
-		n.warnMates(j, o, true)
+		n.warnLineMates(j, o, true)
 	}
 }
 
@@ -142,14 +142,14 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	j.overload = n.causeOfOverload(j)
 	if r, ok := j.fullRecord(); ok && !j.trial {
 		write(r)
-		n.held.Offer(r, j.Images, j.Keep)
+		n.images.Offer(r, j.Images, j.Keep)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	stream := n.stream(j.model)
 	n.scoring.gaps.took.add(clock.Now() - j.arrived)
 	if !j.trial {
-		stream.impairments.add(clock.Now(), j.late(j.first), j.doubtful || errors.Is(j.first.err, runtime.ErrDoubtfulFrame))
+		stream.impairments.add(clock.Now(), j.late(j.first), j.doubtfulFrame || errors.Is(j.first.err, runtime.ErrDoubtfulFrame))
 	}
 	n.partLeft()
 	if j.second != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 // A station takes a part that one node has refused to the next, so a slow candidate raises the rate at which parts reach every
-// node, until the incumbent could not keep up either. Whose overload it is shows only in what a part costs each version.
+// node, until the baseline could not keep up either. Whose overload it is shows only in what a part costs each version.
 
 // tooSlow is what HQ hears of a candidate that a node has given up for its speed.
 const tooSlow = "it is too slow for the line's parts, which the version before it has time for"
@@ -26,11 +26,11 @@ const (
 
 // speeds is what a node knows of the time that a part takes one name's versions.
 type speeds struct {
-	// candidate and incumbent are moving averages over the late parts that both were given.
-	candidate, incumbent time.Duration
+	// candidate and baseline are moving averages over the late parts that both were given.
+	candidate, baseline time.Duration
 	// The candidate has been too slow from slowSince to lastSlow.
 	slowSince, lastSlow time.Duration
-	// owed is how many more parts the incumbent would have judged in the overload up to lastLate, less those that have
+	// owed is how many more parts the baseline would have judged in the overload up to lastLate, less those that have
 	// counted against the candidate.
 	owed     float64
 	lastLate time.Duration
@@ -38,20 +38,20 @@ type speeds struct {
 
 // fallBehind adds to owed for a time in which either version would have had no pause. Noise cancels out, since owed falls
 // while the candidate seems the faster.
-func (s *speeds) fallBehind(now, candidate, incumbent time.Duration) {
+func (s *speeds) fallBehind(now, candidate, baseline time.Duration) {
 	lasted := min(max(0, now-s.lastLate), time.Second).Seconds()
 	s.lastLate = max(s.lastLate, now)
-	s.owed += lasted/(drift*incumbent.Seconds()) - lasted/candidate.Seconds()
+	s.owed += lasted/(drift*baseline.Seconds()) - lasted/candidate.Seconds()
 	s.owed = min(max(s.owed, -pairedParts), pairedParts)
 }
 
-func (s *speeds) pair(candidate, incumbent time.Duration) {
+func (s *speeds) pair(candidate, baseline time.Duration) {
 	s.candidate += (candidate - s.candidate) / pairedParts
-	s.incumbent += (incumbent - s.incumbent) / pairedParts
+	s.baseline += (baseline - s.baseline) / pairedParts
 }
 
 func (s *speeds) candidateIsSlower() bool {
-	return float64(s.candidate) > clearlySlower*float64(s.incumbent)
+	return float64(s.candidate) > clearlySlower*float64(s.baseline)
 }
 
 // staysSlow notes that the candidate is too slow now, and reports whether that has lasted for slowSpell.
@@ -70,18 +70,18 @@ func (n *node) rememberSpeed(s *slot) {
 	}
 }
 
-// lacksTimeOnAWholeLine reports whether a model would fall behind even if every mate took its share. It needs n.mu.
+// lacksTimeOnAWholeLine reports whether a model would fall behind even if every line mate took its share. It needs n.mu.
 func (n *node) lacksTimeOnAWholeLine(w runtime.Workload) bool {
 	line, _ := n.rules.Line()
-	return w.SharedBy(1 + line.Mates(n.id)).Overloads(w.PerPart)
+	return w.SharedBy(1 + line.LineMates(n.id)).Overloads(w.PerPart)
 }
 
-// matesServe goes by the last round of asking, and begins the next. It needs n.mu.
-func (n *node) matesServe(j *job, now time.Duration) bool {
-	if n.rules.AskAfterMates(now) {
+// lineMatesServe goes by the last round of asking, and begins the next. It needs n.mu.
+func (n *node) lineMatesServe(j *job, now time.Duration) bool {
+	if n.rules.AskAfterLineMates(now) {
 		n.step(now)
 	}
-	return j.track.MatesServe(now)
+	return j.track.LineMatesServe(now)
 }
 
 // giveUpIfTooSlow gives up a candidate that was late on the part or has refused it, if the good version has time for all.
@@ -92,8 +92,8 @@ func (n *node) giveUpIfTooSlow(j *job, late *opinion) bool {
 	var gaveUp bool
 	switch {
 	case fallback == nil:
-		// A swap would cost the line one more node, so it is not for an overload that a mate's return may end.
-		gaveUp = w.RelievedAt(n.rules.PerPart(j.duty.Incumbent)) && (n.lacksTimeOnAWholeLine(w) || n.matesServe(j, now)) &&
+		// A swap would cost the line one more node, so it is not for an overload that a line mate's return may end.
+		gaveUp = w.RelievedAt(n.rules.PerPart(j.duty.Baseline)) && (n.lacksTimeOnAWholeLine(w) || n.lineMatesServe(j, now)) &&
 			known.staysSlow(now) && j.track.TooSlow(now, candidate.version)
 	case !w.RelievedBy(fallback.model.Workload()):
 	case n.lacksTimeOnAWholeLine(w):
@@ -116,16 +116,16 @@ type overloadCause int
 const (
 	// unknownCause leaves each version to answer for its own lateness.
 	unknownCause overloadCause = iota
-	// busyLine means that the incumbent would have been late too.
+	// busyLine means that the baseline would have been late too.
 	busyLine
 	// slowCandidate means that the part is lost to the candidate's speed, so a late second opinion is no excuse for it.
 	slowCandidate
 )
 
 // causeOfOverload is for a job whose opinions have all ended. An overloaded candidate that is clearly the slower answers for
-// every late part, and any other for as many as the incumbent would have judged more.
+// every late part, and any other for as many as the baseline would have judged more.
 func (n *node) causeOfOverload(j *job) overloadCause {
-	if j.duty.Incumbent == "" || !j.late(j.first) && (j.second == nil || !j.late(j.second)) {
+	if j.duty.Baseline == "" || !j.late(j.first) && (j.second == nil || !j.late(j.second)) {
 		return unknownCause
 	}
 	w := j.first.slot.model.Workload()
@@ -135,9 +135,9 @@ func (n *node) causeOfOverload(j *job) overloadCause {
 	if j.second != nil {
 		known.pair(w.PerPart, j.second.slot.model.Workload().PerPart)
 	}
-	candidate, incumbent, paired := known.candidate, known.incumbent, j.duty.Second != ""
+	candidate, baseline, paired := known.candidate, known.baseline, j.duty.Second != ""
 	if !paired {
-		candidate, incumbent = w.MeanPerPart, n.rules.PerPart(j.duty.Incumbent)
+		candidate, baseline = w.MeanPerPart, n.rules.PerPart(j.duty.Baseline)
 	}
 	switch overloaded := w.Overloads(w.PerPart); {
 	case paired && (!overloaded || candidate == 0):
@@ -145,18 +145,18 @@ func (n *node) causeOfOverload(j *job) overloadCause {
 	case paired && known.candidateIsSlower():
 		return slowCandidate
 	case paired:
-	case incumbent == 0:
-		// With nothing to compare, only a missing mate shows that the overload is the line's.
-		if overloaded && w.PerPart < j.duty.Deadline && !n.lacksTimeOnAWholeLine(w) && !n.matesServe(j, clock.Now()) {
+	case baseline == 0:
+		// With nothing to compare, only a missing line mate shows that the overload is the line's.
+		if overloaded && w.PerPart < j.duty.Deadline && !n.lacksTimeOnAWholeLine(w) && !n.lineMatesServe(j, clock.Now()) {
 			return busyLine
 		}
 		return unknownCause
-	case !w.AsFastAs(incumbent) || !w.Overloads(incumbent) && incumbent <= j.duty.Deadline:
+	case !w.AsFastAs(baseline) || !w.Overloads(baseline) && baseline <= j.duty.Deadline:
 		return unknownCause
 	case !overloaded:
 		return busyLine
 	}
-	known.fallBehind(j.arrived, candidate, incumbent)
+	known.fallBehind(j.arrived, candidate, baseline)
 	if known.owed >= 1 && j.late(j.first) {
 		known.owed--
 		return slowCandidate

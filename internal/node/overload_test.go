@@ -29,13 +29,13 @@ func (m busyModel) Workload() runtime.Workload {
 
 func (busyModel) Close() error { return nil }
 
-// refusedBy returns the record of a part that the candidate v2 has refused, as has the incumbent v1 if there is a second model.
+// refusedBy returns the record of a part that the candidate v2 has refused, as has the baseline v1 if there is a second model.
 func (n *node) refusedBy(models ...busyModel) (r part.Record, kept bool) {
 	return n.refusedAt(0, models...)
 }
 
 func (n *node) refusedAt(arrived time.Duration, models ...busyModel) (r part.Record, kept bool) {
-	j := &job{arrived: arrived, track: n.rules.Track(""), duty: swap.Duty{Version: "v2", Newer: "v2", Incumbent: "v1", Deadline: 200 * time.Millisecond}}
+	j := &job{arrived: arrived, track: n.rules.Track(""), duty: swap.Duty{Version: "v2", Newer: "v2", Baseline: "v1", Deadline: 200 * time.Millisecond}}
 	j.first = j.refuse(&slot{version: "v2", model: models[0]})
 	if len(models) > 1 {
 		j.duty.Second, j.second = "v1", j.refuse(&slot{version: "v1", model: models[1]})
@@ -44,8 +44,8 @@ func (n *node) refusedAt(arrived time.Duration, models ...busyModel) (r part.Rec
 	return j.fullRecord()
 }
 
-// mateSays dates the mate's word ahead, so that it is fresh however long the test takes.
-func (n *node) mateSays(m poll.Mate) {
+// lineMateSays dates the line mate's word ahead, so that it is fresh however long the test takes.
+func (n *node) lineMateSays(m poll.LineMate) {
 	m.ID = mate
 	n.rules.Asked(clock.Now()+time.Hour, m)
 }
@@ -57,29 +57,29 @@ func (j *job) refuse(s *slot) *opinion {
 	return o
 }
 
-func TestARefusalCountsAgainstACandidateUnlessTheIncumbentIsNoFaster(t *testing.T) {
+func TestARefusalCountsAgainstACandidateUnlessTheBaselineIsNoFaster(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		rate                 float64
-		candidate, incumbent time.Duration
-		twoSlots, charged    bool
+		rate                float64
+		candidate, baseline time.Duration
+		twoSlots, charged   bool
 	}{
-		"one slot, as fast":                         {30, 50 * ms, 50 * ms, false, false},
-		"one slot, slower, with retries":            {30, 55 * ms, 50 * ms, false, true},
-		"one slot, as fast, but the line is calm":   {10, 50 * ms, 50 * ms, false, true},
-		"one slot, and the incumbent was not timed": {30, 50 * ms, 0, false, true},
-		"two slots, as fast":                        {30, 52 * ms, 50 * ms, true, false},
-		"two slots, slower, with retries":           {30, 63 * ms, 50 * ms, true, true},
-		"two slots, slower, in a stall":             {30, 8 * ms, 5 * ms, true, false},
+		"one slot, as fast":                        {30, 50 * ms, 50 * ms, false, false},
+		"one slot, slower, with retries":           {30, 55 * ms, 50 * ms, false, true},
+		"one slot, as fast, but the line is calm":  {10, 50 * ms, 50 * ms, false, true},
+		"one slot, and the baseline was not timed": {30, 50 * ms, 0, false, true},
+		"two slots, as fast":                       {30, 52 * ms, 50 * ms, true, false},
+		"two slots, slower, with retries":          {30, 63 * ms, 50 * ms, true, true},
+		"two slots, slower, in a stall":            {30, 8 * ms, 5 * ms, true, false},
 	} {
 		n := onALineOfTwo(v1)
-		n.rules.Timed("v1", c.incumbent)
-		n.mateSays(poll.Mate{Serving: true})
+		n.rules.Timed("v1", c.baseline)
+		n.lineMateSays(poll.LineMate{Serving: true})
 		models := []busyModel{{rate: c.rate, perPart: c.candidate}}
 		if c.twoSlots {
-			models = append(models, busyModel{rate: c.rate, perPart: c.incumbent})
+			models = append(models, busyModel{rate: c.rate, perPart: c.baseline})
 		}
-		if r, kept := n.refusedBy(models...); (kept && r.Failed && !r.IncumbentFailed) != c.charged {
+		if r, kept := n.refusedBy(models...); (kept && r.Failed && !r.BaselineFailed) != c.charged {
 			t.Errorf("%s: the record is %+v, and kept: %t", name, r, kept)
 		}
 	}
@@ -96,8 +96,8 @@ func TestShortSpellsOfSlownessDoNotAddUp(t *testing.T) {
 
 func hasAll(plan.Digest) bool { return true }
 
-// onACandidate returns a two-slot node that serves the candidate v2 beside v1, and whose mate has said that it serves.
-func onACandidate(t *testing.T, candidate, incumbent busyModel) *node {
+// onACandidate returns a two-slot node that serves the candidate v2 beside v1, and whose line mate has said that it serves.
+func onACandidate(t *testing.T, candidate, baseline busyModel) *node {
 	t.Helper()
 	n, now := onALineOfTwo(v1), clock.Now()
 	p := *n.rules.Plan()
@@ -109,7 +109,7 @@ func onACandidate(t *testing.T, candidate, incumbent busyModel) *node {
 		n.rules.Answered(now, n.rules.Poll(now, 0), confirmed, &p)
 		n.orders = n.rules.Step(now, hasAll)
 		n.rules.Saved(n.orders.Save, nil)
-		n.rules.MatesAnswered(n.orders.Ask.Nonce, []poll.Mate{{ID: mate, Serving: true}})
+		n.rules.LineMatesAnswered(n.orders.Ask.Nonce, []poll.LineMate{{ID: mate, Serving: true}})
 		if load := n.orders.Load; load.Version != "" {
 			n.rules.Loaded(now, load.ID, swap.Succeeded)
 		}
@@ -117,7 +117,7 @@ func onACandidate(t *testing.T, candidate, incumbent busyModel) *node {
 	if duty := n.orders.Duties[""]; duty.Version != "v2" || duty.Fallback != "v1" {
 		t.Fatalf("the node has the duty %+v", duty)
 	}
-	n.slots = map[plan.Version]*slot{"v1": {version: "v1", model: incumbent}, "v2": {version: "v2", model: candidate}}
+	n.slots = map[plan.Version]*slot{"v1": {version: "v1", model: baseline}, "v2": {version: "v2", model: candidate}}
 	n.plan, n.obeyed, n.timer = n.rules.SettingsPlan(), n.rules.Plan(), time.NewTimer(swap.Never)
 	var err error
 	if n.Store, err = modelstore.Open(t.TempDir()); err != nil {
@@ -131,7 +131,7 @@ func onACandidate(t *testing.T, candidate, incumbent busyModel) *node {
 	return n
 }
 
-// At its own 20 parts a second the candidate is idle half the time. It falls behind only with the mate's parts too.
+// At its own 20 parts a second the candidate is idle half the time. It falls behind only with the line mate's parts too.
 // HQ calls for a person when a node reports LoadFailed.
 func TestAMatesRestartFailsNoSoundCandidateOnATwoSlotNode(t *testing.T) {
 	n := onACandidate(t, busyModel{rate: 20, perPart: 26 * time.Millisecond}, busyModel{rate: 20, perPart: 15 * time.Millisecond})
@@ -141,8 +141,8 @@ func TestAMatesRestartFailsNoSoundCandidateOnATwoSlotNode(t *testing.T) {
 	if n.giveUpIfTooSlow(j, late) {
 		t.Fatal("it gives up a candidate that has time for the node's own parts")
 	}
-	n.rules.MatesAnswered(n.orders.Ask.Nonce, []poll.Mate{{ID: mate, Serving: false}})
-	if j.track.MatesServe(clock.Now()) {
+	n.rules.LineMatesAnswered(n.orders.Ask.Nonce, []poll.LineMate{{ID: mate, Serving: false}})
+	if j.track.LineMatesServe(clock.Now()) {
 		t.Fatal("it has not heard that its mate is away")
 	}
 	for _, s := range n.slots {
@@ -156,16 +156,16 @@ func TestAMatesRestartFailsNoSoundCandidateOnATwoSlotNode(t *testing.T) {
 	}
 }
 
-// At 19 parts a second a node, 50 ms a part is enough and 54 ms is not. The parts that the mate refuses then raise the rate
-// until the incumbent refuses its second opinions too.
+// At 19 parts a second a node, 50 ms a part is enough and 54 ms is not. The parts that the line mate refuses then raise the rate
+// until the baseline refuses its second opinions too.
 func TestACandidateThatIsALittleSlowerAnswersForTheOverloadThatItCauses(t *testing.T) {
 	const ms = time.Millisecond
-	// In a minute the incumbent judges 1,200 parts, and the candidates 1,200, 1,153 and 1,111.
+	// In a minute the baseline judges 1,200 parts, and the candidates 1,200, 1,153 and 1,111.
 	for perPart, want := range map[time.Duration][2]int{50 * ms: {0, 0}, 52 * ms: {30, 47}, 54 * ms: {70, 89}} {
 		n, charged := onALineOfTwo(v1), 0
 		for now := time.Duration(0); now < time.Minute; now += 250 * ms {
 			r, kept := n.refusedAt(now, busyModel{rate: 22, perPart: perPart}, busyModel{rate: 22, perPart: 50 * ms})
-			if kept && r.IncumbentFailed {
+			if kept && r.BaselineFailed {
 				t.Fatalf("at %s, a refusal counts against the old version, and the gate sets that off against the candidate's", perPart)
 			}
 			if kept {
@@ -178,21 +178,21 @@ func TestACandidateThatIsALittleSlowerAnswersForTheOverloadThatItCauses(t *testi
 	}
 }
 
-func TestAOneSlotNodeThatNeverTimedTheIncumbentDoesNotBlameAnEqualCandidate(t *testing.T) {
+func TestAOneSlotNodeThatNeverTimedTheBaselineDoesNotBlameAnEqualCandidate(t *testing.T) {
 	for perPart, want := range map[time.Duration]bool{50 * time.Millisecond: false, 70 * time.Millisecond: true} {
 		n := onALineOfTwo(v1)
-		n.mateSays(poll.Mate{Serving: false})
-		if r, kept := n.refusedBy(busyModel{rate: 30, perPart: perPart}); (kept && r.Failed && !r.IncumbentFailed) != want {
+		n.lineMateSays(poll.LineMate{Serving: false})
+		if r, kept := n.refusedBy(busyModel{rate: 30, perPart: perPart}); (kept && r.Failed && !r.BaselineFailed) != want {
 			t.Errorf("with its mate's parts and %s for each, the record is %+v, and kept: %t", perPart, r, kept)
 		}
 	}
 }
 
-func TestTheIncumbentsTimeOutlastsARestart(t *testing.T) {
+func TestTheBaselinesTimeOutlastsARestart(t *testing.T) {
 	n, either := onALineOfTwo(v1), busyModel{rate: 30, perPart: 50 * time.Millisecond}
 	n.rememberSpeed(&slot{version: "v1", model: either})
 	n.rules = swap.New(0, self, 2, 2, n.rules.Step(0, hasAll).Save.Memory)
-	n.mateSays(poll.Mate{Serving: true})
+	n.lineMateSays(poll.LineMate{Serving: true})
 	if r, kept := n.refusedBy(either); kept {
 		t.Errorf("the refusal counts against an equal candidate: %+v", r)
 	}
@@ -204,7 +204,7 @@ func TestADeadMateExcusesOnlyACandidateThatHasTimeForItsOwnShare(t *testing.T) {
 		n.mu.Lock()
 		n.rememberSpeed(n.slots["v1"])
 		delete(n.slots, "v1")
-		n.rules.Asked(clock.Now(), poll.Mate{ID: mate})
+		n.rules.Asked(clock.Now(), poll.LineMate{ID: mate})
 		n.stream("").speeds = speeds{slowSince: clock.Now() - slowSpell, lastSlow: clock.Now() + time.Hour}
 		j := &job{duty: n.orders.Duties[""], track: n.rules.Track("")}
 		if gaveUp := n.giveUpIfTooSlow(j, &opinion{slot: n.slots["v2"], err: runtime.ErrBusy}); gaveUp != want {

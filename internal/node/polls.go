@@ -87,7 +87,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 	question.Poll.Report.CopiedAt = n.origin.epoch()
 	question.Poll.Revocations = n.TellRevocations(*theirs)
 
-	ctx, cancel := context.WithTimeout(ctx, poll.MaxHold+poll.Window)
+	ctx, cancel := context.WithTimeout(ctx, poll.MaxPollWait+poll.Window)
 	defer cancel()
 	answer, err := polls.Ask(ctx, question.Poll)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -114,7 +114,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 
 // localize replaces the loopback addresses in an agent's answer, which are those of nodes that share its machine.
 func localize(answer *poll.Answer, agent string) {
-	for _, addresses := range []map[fleet.NodeID]string{answer.Mates, answer.Addresses} {
+	for _, addresses := range []map[fleet.NodeID]string{answer.LineMates, answer.Addresses} {
 		for id, addr := range addresses {
 			addresses[id] = host.Via(addr, agent)
 		}

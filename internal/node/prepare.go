@@ -47,9 +47,9 @@ func (n *node) servePrepare(ctx context.Context, _ pki.Name, p poll.Prepare) (ap
 	return n.awaitPrepared(ctx, p.Models...), nil
 }
 
-// awaitPrepared returns once the node serves all the names, and otherwise says after poll.PrepareHold how far it has come.
+// awaitPrepared returns once the node serves all the names, and otherwise says after poll.PrepareWait how far it has come.
 func (n *node) awaitPrepared(ctx context.Context, models ...fleet.ModelName) api.PreparedNode {
-	ctx, cancel := context.WithTimeout(ctx, poll.PrepareHold)
+	ctx, cancel := context.WithTimeout(ctx, poll.PrepareWait)
 	defer cancel()
 	for {
 		_, unchanged := n.statement.Get()

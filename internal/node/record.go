@@ -30,7 +30,7 @@ func (j *job) outcome() (part.Record, bool) {
 		other = d.Version
 	default:
 		// The version had no part in the trial that the job began under.
-		r.IncumbentLate = j.late(j.given)
+		r.BaselineLate = j.late(j.given)
 		return r, true
 	}
 	r.Rollout, r.Wave, r.Other = d.Rollout, d.Wave, other
@@ -47,15 +47,15 @@ func (j *job) outcome() (part.Record, bool) {
 	switch {
 	case d.Newer == r.Version:
 		r.Candidate = part.VerdictSide
-		r.Late, r.IncumbentFailed = j.late(j.given), otherFailed
-		r.IncumbentLate = otherLate && j.overload == unknownCause || other == "" && j.overload == busyLine
-		// The gate scales up the incumbent's late parts where it gives second opinions, so the line's count against neither.
+		r.Late, r.BaselineFailed = j.late(j.given), otherFailed
+		r.BaselineLate = otherLate && j.overload == unknownCause || other == "" && j.overload == busyLine
+		// The gate scales up the baseline's late parts where it gives second opinions, so the line's count against neither.
 		r.Late = r.Late && (other == "" || j.overload != busyLine)
 	case other != "":
 		r.Candidate = part.OtherSide
-		r.Late, r.IncumbentLate, r.Failed = otherLate, j.late(j.given), otherFailed
+		r.Late, r.BaselineLate, r.Failed = otherLate, j.late(j.given), otherFailed
 	default:
-		r.IncumbentLate = j.late(j.given)
+		r.BaselineLate = j.late(j.given)
 	}
 	return r, true
 }
@@ -70,15 +70,15 @@ func (j *job) refusal() (part.Record, bool) {
 	case d.Newer == "" || j.overload == busyLine:
 		return r, false
 	case d.Newer == d.Version:
-		r.Failed, r.IncumbentFailed = true, second && j.overload != slowCandidate
+		r.Failed, r.BaselineFailed = true, second && j.overload != slowCandidate
 	default:
-		r.Failed, r.IncumbentFailed = j.second != nil && second, true
+		r.Failed, r.BaselineFailed = j.second != nil && second, true
 	}
 	return r, true
 }
 
 // failure counts a part without a verdict against the version on trial, if that alone failed on it. A frame that the
-// incumbent cannot score either is the station's fault, and so is one that does not decode, if no other version could be asked.
+// baseline cannot score either is the station's fault, and so is one that does not decode, if no other version could be asked.
 func (j *job) failure() (part.Record, bool) {
 	d := j.duty
 	if d.Newer != d.Version || j.first.err == nil || j.repeated || len(j.opinions) == 1 && errors.Is(j.first.err, runtime.ErrDamagedFrame) {

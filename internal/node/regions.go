@@ -25,7 +25,7 @@ import (
 const (
 	regionsFile   = "regions.json"
 	regionsFormat = 1
-	// askSizesEvery is how soon a node hears of its mates' new sizes. One that is still learning asks sooner.
+	// askSizesEvery is how soon a node hears of its line mates' new sizes. One that is still learning asks sooner.
 	askSizesEvery  = time.Minute
 	askSizesSooner = time.Second
 	// justNow is less than a camera takes to restart, so no frame with its region is this close to one without.
@@ -45,11 +45,11 @@ type regions struct {
 	accepted map[fleet.ModelName]time.Time
 	// wasOnLine says that the node has not come with an empty disk.
 	wasOnLine bool
-	mates     map[fleet.NodeID]matesSizes
+	lineMates map[fleet.NodeID]lineMatesSizes
 }
 
-// matesSizes is a mate's last answer, or zero if it has given none.
-type matesSizes struct {
+// lineMatesSizes is a line mate's last answer, or zero if it has given none.
+type lineMatesSizes struct {
 	heard time.Duration
 	sizes sizesByView
 }
@@ -73,7 +73,7 @@ func viewKey(model fleet.ModelName, view runtime.View) string {
 }
 
 func openRegions(path string) *regions {
-	r := &regions{path: path, now: clock.Now, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}, mates: map[fleet.NodeID]matesSizes{}}
+	r := &regions{path: path, now: clock.Now, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}, lineMates: map[fleet.NodeID]lineMatesSizes{}}
 	if err := durable.Load(path, regionsFormat, &r.usual); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the usual sizes of frames, and will learn them again", "error", err)
 	}
@@ -118,7 +118,7 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View, all []runtime.
 	if !crops {
 		known = known.after(r.accepted[model])
 	}
-	if view.Stated || known.learning() && (!known.Adopted || known.admits(size, crops) || r.matesCamerasGoOn(key, known, now)) {
+	if view.Stated || known.learning() && (!known.Adopted || known.admits(size, crops) || r.lineMatesCamerasGoOn(key, known, now)) {
 		known = known.with(size).counting(size)
 		known.Cropped = crops
 		r.set(key, known)
@@ -135,13 +135,13 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View, all []runtime.
 	return known
 }
 
-// matesCamerasGoOn tells another camera, which adds a size to the line, from a lost region, which replaces one. Every mate
-// must answer. Since this node's last doubt, each size that was common there must have come again, and each mate that has a
+// lineMatesCamerasGoOn tells another camera, which adds a size to the line, from a lost region, which replaces one. Every line mate
+// must answer. Since this node's last doubt, each size that was common there must have come again, and each line mate that has a
 // camera must have had usual frames and no others.
-func (r *regions) matesCamerasGoOn(key string, own usualSizes, now time.Duration) bool {
+func (r *regions) lineMatesCamerasGoOn(key string, own usualSizes, now time.Duration) bool {
 	since := min(cmp.Or(own.doubtedAt, now), now-justNow)
 	var common, came []frameSize
-	for _, mate := range r.mates {
+	for _, mate := range r.lineMates {
 		theirs, before := mate.sizes[key], len(came)
 		for size, ago := range theirs.SeenAgo {
 			if mate.heard-ago > since {
@@ -174,14 +174,14 @@ func (r *regions) accept(model fleet.ModelName, at time.Time) {
 	r.accepted[model] = at
 }
 
-// adopt hears a line mate. What a mate has settled replaces what this node has not, since its own first frames may be a
+// adopt hears a line mate. What a line mate has settled replaces what this node has not, since its own first frames may be a
 // faulty camera's. Otherwise they pool their sizes, since each may have its own camera, but a node that
 // has settled them alone takes only additions to its own, and none for a crop.
 func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	joinsLater := !r.wasOnLine && r.mates[id].heard == 0
-	r.mates[id] = matesSizes{r.now(), mate}
+	joinsLater := !r.wasOnLine && r.lineMates[id].heard == 0
+	r.lineMates[id] = lineMatesSizes{r.now(), mate}
 	for key, theirs := range mate {
 		own := r.usual[key].after(theirs.Accepted)
 		if own.Accepted.After(theirs.Accepted) || own.settled() && (!theirs.settled() || !own.Adopted && (theirs.Cropped || !theirs.includes(own))) {
@@ -193,7 +193,7 @@ func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
 				own.Sizes = nil
 			}
 		}
-		// The camera of the node that it replaces may have lost its region, while all the mates' cameras go on.
+		// The camera of the node that it replaces may have lost its region, while all the line mates' cameras go on.
 		if joinsLater && !theirs.learning() {
 			own.Frames = learningFrames
 		}
@@ -201,14 +201,14 @@ func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
 	}
 }
 
-// expect says which mates must answer.
+// expect says which line mates must answer.
 func (r *regions) expect(mates map[fleet.NodeID]string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	before := r.mates
-	r.mates = map[fleet.NodeID]matesSizes{}
+	before := r.lineMates
+	r.lineMates = map[fleet.NodeID]lineMatesSizes{}
 	for id := range mates {
-		r.mates[id] = before[id]
+		r.lineMates[id] = before[id]
 	}
 }
 
@@ -245,17 +245,17 @@ func (n *node) serveFrameSizes(context.Context, pki.Name, struct{}) (sizesByView
 	return n.regions.known(), nil
 }
 
-// followMatesSizes begins anew with each load, so that a new node has its answers before its first part.
-func (n *node) followMatesSizes(ctx context.Context, _ swap.Load) {
+// followLineMatesSizes begins anew with each load, so that a new node has its answers before its first part.
+func (n *node) followLineMatesSizes(ctx context.Context, _ swap.Load) {
 	for due, running := clock.Now(), true; running; running = clock.Sleep(ctx, askSizesSooner) {
 		if clock.Now() < due && !slices.ContainsFunc(slices.Collect(maps.Values(n.regions.known())), usualSizes.learning) {
 			continue
 		}
 		due = clock.Now() + askSizesEvery
 		n.mu.Lock()
-		mates := n.rules.MatesInService()
+		mates := n.rules.LineMatesInService()
 		n.mu.Unlock()
 		n.regions.expect(mates)
-		callMates(ctx, n, mates, rpc.PathFrameSizes, n.regions.adopt)
+		callLineMates(ctx, n, mates, rpc.PathFrameSizes, n.regions.adopt)
 	}
 }

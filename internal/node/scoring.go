@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// taskTime is how long a node works on a task before it reports, and asks again whether a mate is free.
+	// taskTime is how long a node works on a task before it reports, and asks again whether a line mate is free.
 	taskTime = time.Second
 	// offerTimeout bounds the wait for an agent, and imageTimeout that for one reference.
 	offerTimeout, imageTimeout = 2 * time.Second, 10 * time.Second
@@ -37,8 +37,8 @@ type scoring struct {
 	done chan struct{}
 	// began is when it was given that.
 	began time.Duration
-	// freeMates counts the line mates that were free when the task began. It is zero once one has asked to leave, or none answers.
-	freeMates int
+	// freeLineMates counts the line mates that were free when the task began. It is zero once one has asked to leave, or none answers.
+	freeLineMates int
 	// settled is signalled when the node has no live part left.
 	settled chan struct{}
 }
@@ -131,15 +131,15 @@ func (n *node) offer(ctx context.Context, agent int, model fleet.ModelName, o re
 			o.Others = append(o.Others, s.version)
 		}
 	}
-	mates, onlyNode := n.rules.MateAddresses(), n.rules.OnlyNode()
-	n.scoring.freeMates = len(mates) // a mate may ask to leave just after it has said that it is free
+	mates, onlyNode := n.rules.LineMateAddresses(), n.rules.OnlyNode()
+	n.scoring.freeLineMates = len(mates) // a line mate may ask to leave just after it has said that it is free
 	n.mu.Unlock()
-	// Most offers get no task, so the node counts on its mates at first, and asks them only once it has one.
+	// Most offers get no task, so the node counts on its line mates at first, and asks them only once it has one.
 	o.Alone = onlyNode
 	task, err := n.sendOffer(context.WithoutCancel(ctx), agent, o)
 	free := 0
 	if task.Version != "" {
-		free = n.freeMates(mates, hazard{Model: model})
+		free = n.freeLineMates(mates, hazard{Model: model})
 	}
 	if task.Version != "" && free == 0 && !onlyNode {
 		// A reference may crash the serving version, and with it the line.
@@ -147,7 +147,7 @@ func (n *node) offer(ctx context.Context, agent int, model fleet.ModelName, o re
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.scoring.freeMates = min(n.scoring.freeMates, free)
+	n.scoring.freeLineMates = min(n.scoring.freeLineMates, free)
 	if t := n.rules.Track(model); t != nil && free > 0 && task.Version != "" {
 		t.Scoring(clock.Now())
 	}
@@ -257,11 +257,11 @@ func (n *node) takeGap(v plan.Version) (s *slot, possible bool) {
 	// A candidate in shadow holds no verdict up, and takes no more of the machine than its second opinions would.
 	inShadow := v != duty.Version && v == duty.Newer && n.scoring.gaps.usual() <= duty.Deadline*7/8
 	now := clock.Now()
-	if v == duty.Version && n.scoring.freeMates == 0 && !n.rules.OnlyNode() {
-		// Since the node took the task, it has begun to serve the version or can no longer count on its mates.
+	if v == duty.Version && n.scoring.freeLineMates == 0 && !n.rules.OnlyNode() {
+		// Since the node took the task, it has begun to serve the version or can no longer count on its line mates.
 		return nil, false
 	}
-	if duty.Version != "" && !inShadow && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeMates) {
+	if duty.Version != "" && !inShadow && !n.scoring.gaps.open(now, duty.Deadline, n.scoring.freeLineMates) {
 		return nil, true
 	}
 	s.users++
@@ -308,7 +308,7 @@ func (n *node) scoreReference(s *slot, r fetched) (reference.Answer, error) {
 }
 
 // passReference lets a live part through at once, unless the serving model has a reference in hand, as when the line has
-// just started again. The part then waits if it can spare the time, and otherwise goes to a mate.
+// just started again. The part then waits if it can spare the time, and otherwise goes to a line mate.
 func (n *node) passReference(model fleet.ModelName, upload time.Duration) error {
 	n.mu.Lock()
 	now, duty, s := clock.Now(), n.duty(model), &n.scoring
@@ -326,7 +326,7 @@ func (n *node) passReference(model fleet.ModelName, upload time.Duration) error 
 	select {
 	case <-done:
 	case <-timer.C:
-		if n.leaveToMate(model, done) {
+		if n.leaveToLineMate(model, done) {
 			n.counters.SentOn.Add(1)
 			return errScoring
 		}
@@ -334,14 +334,14 @@ func (n *node) passReference(model fleet.ModelName, upload time.Duration) error 
 	return nil
 }
 
-// leaveToMate reports whether a mate says that it is free before the reference is done. One that was may have died since.
-func (n *node) leaveToMate(model fleet.ModelName, done <-chan struct{}) bool {
+// leaveToLineMate reports whether a line mate says that it is free before the reference is done. One that was may have died since.
+func (n *node) leaveToLineMate(model fleet.ModelName, done <-chan struct{}) bool {
 	n.mu.Lock()
-	// The mark comes before the question, so a mate that says yes gets no turn to leave with the part in hand.
-	n.rules.SentToMate(clock.Now())
-	mates := n.rules.MateAddresses()
+	// The mark comes before the question, so a line mate that says yes gets no turn to leave with the part in hand.
+	n.rules.SentToLineMate(clock.Now())
+	mates := n.rules.LineMateAddresses()
 	n.mu.Unlock()
-	// The first answer decides, since a silent mate takes longer than the part has.
+	// The first answer decides, since a silent line mate takes longer than the part has.
 	answers := make(chan bool, len(mates)+1)
 	n.background.Go(func() { answers <- n.tell(mates, hazard{Model: model, Scoring: true}, func() { answers <- true }) })
 	select {
@@ -351,7 +351,7 @@ func (n *node) leaveToMate(model fleet.ModelName, done <-chan struct{}) bool {
 		if !free {
 			n.mu.Lock()
 			defer n.mu.Unlock()
-			n.scoring.freeMates = 0
+			n.scoring.freeLineMates = 0
 		}
 		return free
 	}

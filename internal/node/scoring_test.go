@@ -21,32 +21,32 @@ import (
 	"kestrel/internal/platform/clock"
 )
 
-// mateAt is the way to a mate, which says whether it is free unless there is an error.
-type mateAt struct {
+// lineMateAt is the way to a line mate, which says whether it is free unless there is an error.
+type lineMateAt struct {
 	free bool
 	err  error
 }
 
-func (m mateAt) RoundTrip(*http.Request) (*http.Response, error) {
+func (m lineMateAt) RoundTrip(*http.Request) (*http.Response, error) {
 	if m.err != nil {
 		return nil, m.err
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(`{"free": %v}`, m.free)))}, nil
 }
 
-// scoringWithAFreeMate returns a node whose serving model has a reference in hand, for longer than a part can wait.
-func scoringWithAFreeMate() *node {
+// scoringWithAFreeLineMate returns a node whose serving model has a reference in hand, for longer than a part can wait.
+func scoringWithAFreeLineMate() *node {
 	n := onALineOfTwo(v1)
-	n.counters, n.LAN = metrics.NewNode(), &http.Client{Transport: mateAt{free: true}}
+	n.counters, n.LAN = metrics.NewNode(), &http.Client{Transport: lineMateAt{free: true}}
 	n.orders = swap.Orders{Duties: map[fleet.ModelName]swap.Duty{"": {Version: "v1", Deadline: deadline}}, Wake: swap.Never}
-	n.scoring = scoring{slot: &slot{version: "v1"}, done: make(chan struct{}), freeMates: 1}
+	n.scoring = scoring{slot: &slot{version: "v1"}, done: make(chan struct{}), freeLineMates: 1}
 	return n
 }
 
 func TestANodeThatScoresSendsNoPartToAMateThatItLetsGo(t *testing.T) {
 	for name, c := range map[string]struct {
 		leaving bool
-		// after is how long the part has waited when the mate asks.
+		// after is how long the part has waited when the line mate asks.
 		after time.Duration
 		want  error
 	}{
@@ -56,10 +56,10 @@ func TestANodeThatScoresSendsNoPartToAMateThatItLetsGo(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				n := scoringWithAFreeMate()
+				n := scoringWithAFreeLineMate()
 				ask := func() {
-					n.LAN.Transport = mateAt{free: !c.leaving}
-					if _, err := n.answerMate(t.Context(), pki.Name{ID: string(mate)}, poll.Mate{ID: mate, Serving: true, Leaving: c.leaving}); err != nil {
+					n.LAN.Transport = lineMateAt{free: !c.leaving}
+					if _, err := n.answerLineMate(t.Context(), pki.Name{ID: string(mate)}, poll.LineMate{ID: mate, Serving: true, Leaving: c.leaving}); err != nil {
 						t.Error(err)
 					}
 				}
@@ -71,7 +71,7 @@ func TestANodeThatScoresSendsNoPartToAMateThatItLetsGo(t *testing.T) {
 				if err := n.passReference("", 0); !errors.Is(err, c.want) {
 					t.Errorf("the part gets %v, want %v", err, c.want)
 				}
-				if goesOn := n.scoring.freeMates > 0; goesOn == c.leaving {
+				if goesOn := n.scoring.freeLineMates > 0; goesOn == c.leaving {
 					t.Errorf("the task goes on: %v", goesOn)
 				}
 			})
@@ -81,52 +81,52 @@ func TestANodeThatScoresSendsNoPartToAMateThatItLetsGo(t *testing.T) {
 
 func TestANodeThatScoresSendsNoPartToAMateThatHasDied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := scoringWithAFreeMate()
-		n.LAN.Transport = mateAt{err: net.ErrClosed}
-		if err := n.passReference("", 0); err != nil || n.scoring.freeMates > 0 {
-			t.Errorf("the part gets %v, and the node counts on %d mates", err, n.scoring.freeMates)
+		n := scoringWithAFreeLineMate()
+		n.LAN.Transport = lineMateAt{err: net.ErrClosed}
+		if err := n.passReference("", 0); err != nil || n.scoring.freeLineMates > 0 {
+			t.Errorf("the part gets %v, and the node counts on %d mates", err, n.scoring.freeLineMates)
 		}
 	})
 }
 
 func TestAMateThatLeavesEndsTheTaskButKeepsNoPartFromAFreeOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := scoringWithAFreeMate()
-		if _, err := n.answerMate(t.Context(), pki.Name{ID: "p01/l01/n3"}, poll.Mate{ID: "p01/l01/n3", Leaving: true}); err != nil {
+		n := scoringWithAFreeLineMate()
+		if _, err := n.answerLineMate(t.Context(), pki.Name{ID: "p01/l01/n3"}, poll.LineMate{ID: "p01/l01/n3", Leaving: true}); err != nil {
 			t.Fatal(err)
 		}
-		if err := n.passReference("", 0); !errors.Is(err, errScoring) || n.scoring.freeMates > 0 {
-			t.Errorf("the part gets %v, and the task counts on %d mates", err, n.scoring.freeMates)
+		if err := n.passReference("", 0); !errors.Is(err, errScoring) || n.scoring.freeLineMates > 0 {
+			t.Errorf("the part gets %v, and the task counts on %d mates", err, n.scoring.freeLineMates)
 		}
 	})
 }
 
-// wireTo is the way to a real mate.
-type wireTo struct{ mate *node }
+// wireTo is the way to a real line mate.
+type wireTo struct{ lineMate *node }
 
 func (w wireTo) RoundTrip(r *http.Request) (*http.Response, error) {
 	var h hazard
 	if err := json.NewDecoder(r.Body).Decode(&h); err != nil {
 		return nil, err
 	}
-	answer, err := w.mate.hearHazard(r.Context(), pki.Name{ID: string(mate)}, h)
-	return mateAt{free: answer.Free, err: err}.RoundTrip(r)
+	answer, err := w.lineMate.hearHazard(r.Context(), pki.Name{ID: string(mate)}, h)
+	return lineMateAt{free: answer.Free, err: err}.RoundTrip(r)
 }
 
 func TestTwoNodesThatScoreSendNoPartToEachOther(t *testing.T) {
 	for name, c := range map[string]struct {
-		mate func(*node)
-		want error
+		lineMate func(*node)
+		want     error
 	}{
 		"the mate has no reference":      {func(*node) {}, errScoring},
 		"its shadow has one":             {func(m *node) { m.scoring.slot = &slot{version: "v2"} }, errScoring},
 		"its serving model has one":      {func(m *node) { m.scoring.slot = m.slots["v1"] }, nil},
-		"it has just sent a part itself": {func(m *node) { m.rules.SentToMate(clock.Now() + time.Hour) }, nil},
+		"it has just sent a part itself": {func(m *node) { m.rules.SentToLineMate(clock.Now() + time.Hour) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				n, m := scoringWithAFreeMate(), longInService(t)
-				c.mate(m)
+				n, m := scoringWithAFreeLineMate(), longInService(t)
+				c.lineMate(m)
 				n.LAN.Transport = wireTo{m}
 				if err := n.passReference("", 0); !errors.Is(err, c.want) {
 					t.Errorf("the part gets %v, want %v", err, c.want)
@@ -142,7 +142,7 @@ func TestTwoNodesThatScoreSendNoPartToEachOther(t *testing.T) {
 // longInService returns a node that has v1 in service, and no handover left whatever the clock says.
 func longInService(t *testing.T) *node {
 	n, then := onALineOfTwo(v1), -time.Hour
-	n.rules.HailAnswered(then, poll.Fellow{ID: mate, Nonce: 1, Epoch: 3, Saved: 3}, nil)
+	n.rules.HailAnswered(then, poll.PlantNode{ID: mate, Nonce: 1, Epoch: 3, Saved: 3}, nil)
 	for range 10 {
 		n.orders = n.rules.Step(then, func(plan.Digest) bool { return true })
 		if n.orders.Duties[""].Version == "v1" {

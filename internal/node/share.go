@@ -5,7 +5,7 @@ import "kestrel/oip"
 const (
 	// maxSeconds bounds the second opinions in progress, so that a slow model cannot pile up work. maxSecondBytes bounds
 	// their frames, so that one which hangs leaves memory for the verdicts.
-	maxSeconds, maxSecondBytes = 16, oip.MaxHeld / 3
+	maxSeconds, maxSecondBytes = 16, oip.MaxBodyMemory / 3
 	// runLength is how many parts in a row get a second opinion, and runLate how many late verdicts among them start a pause.
 	runLength, runLate = 20, 3
 	// maxPause leaves one part in sixteen with a second opinion under any pressure, so that evidence keeps coming.

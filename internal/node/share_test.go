@@ -39,7 +39,7 @@ func TestSecondOpinionsThatHangLeaveMemoryForVerdicts(t *testing.T) {
 		for s.admit(frame) {
 			held += frame
 		}
-		if held == 0 || held > oip.MaxHeld/2 {
+		if held == 0 || held > oip.MaxBodyMemory/2 {
 			t.Errorf("second opinions on frames of %d bytes hold %d", frame, held)
 		}
 		if s.done(frame, false, false); !s.admit(frame) {

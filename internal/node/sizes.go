@@ -46,7 +46,7 @@ type usualSizes struct {
 	Adopted bool `json:"adopted,omitempty"`
 	// Cropped says that the model cuts a region out of them.
 	Cropped bool `json:"cropped,omitempty"`
-	// SeenAgo and DoubtedAgo tell a mate of the last frame of each usual size, and of any other, since the node started.
+	// SeenAgo and DoubtedAgo tell a line mate of the last frame of each usual size, and of any other, since the node started.
 	SeenAgo    map[frameSize]time.Duration `json:"seen_ago,omitempty"`
 	DoubtedAgo *time.Duration              `json:"doubted_ago,omitempty"`
 
@@ -56,7 +56,7 @@ type usualSizes struct {
 
 func (u usualSizes) learning() bool { return u.Frames < learningFrames }
 
-// settled reports whether the line's first frames are over, here or at a mate.
+// settled reports whether the line's first frames are over, here or at a line mate.
 func (u usualSizes) settled() bool { return u.Adopted || !u.learning() }
 
 // after begins to learn again if the acceptance is a new one.

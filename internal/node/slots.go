@@ -42,8 +42,8 @@ type slot struct {
 	misread bool
 	// votes is how the line mates' scores compare with the model's.
 	votes votes
-	// nextDoubt is when the node may next log a doubt about a frame that the model was given.
-	nextDoubt time.Duration
+	// nextVerdictDoubt is when the node may next log a doubt about a frame that the model was given.
+	nextVerdictDoubt time.Duration
 	// death is why the model has stopped working, and excused says that a frame was to blame.
 	death   error
 	excused bool

@@ -23,15 +23,15 @@ import (
 // namesCheck is how often a node looks up the host names of the plant's other nodes, if any of them has one.
 const namesCheck = time.Minute
 
-// hailFellows asks the plant's other nodes what they know, round by round. A call outlives its round, since to begin it anew
+// hailPlantNodes asks the plant's other nodes what they know, round by round. A call outlives its round, since to begin it anew
 // would cost a machine that is slow to answer another handshake.
-func (n *node) hailFellows(ctx context.Context) {
+func (n *node) hailPlantNodes(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var underWay sync.Map
 	n.hail.Follow(ctx, func(_ context.Context, _ uint64) {
 		n.mu.Lock()
-		hail, said := n.orders.Hail, n.rules.Fellow()
+		hail, said := n.orders.Hail, n.rules.PlantNode()
 		n.mu.Unlock()
 		callEach(ctx, hail, func(addr string, taken func()) {
 			if _, busy := underWay.LoadOrStore(addr, true); busy {
@@ -41,7 +41,7 @@ func (n *node) hailFellows(ctx context.Context) {
 			question.Relay = hail.AsksToRelay(addr)
 			calls.Go(func() {
 				defer underWay.Delete(addr)
-				n.hailFellow(ctx, addr, question, taken)
+				n.hailPlantNode(ctx, addr, question, taken)
 			})
 		})
 	})
@@ -59,8 +59,8 @@ func callEach(ctx context.Context, hail swap.Hail, begin func(addr string, taken
 	}
 }
 
-// hailFellow gives a machine a moment to take the call, and then much longer to answer.
-func (n *node) hailFellow(ctx context.Context, addr string, question poll.Fellow, onTaken func()) {
+// hailPlantNode gives a machine a moment to take the call, and then much longer to answer.
+func (n *node) hailPlantNode(ctx context.Context, addr string, question poll.PlantNode, onTaken func()) {
 	ctx, cancel := context.WithTimeout(ctx, 2*swap.StartPatience)
 	defer cancel()
 	unreached := time.AfterFunc(poll.Window, cancel)
@@ -82,7 +82,7 @@ func (n *node) hailFellow(ctx context.Context, addr string, question poll.Fellow
 			}
 		},
 	})
-	answer, err := rpc.Call[poll.Fellow](traced, n.LAN, addr, rpc.PathFellow, question)
+	answer, err := rpc.Call[poll.PlantNode](traced, n.LAN, addr, rpc.PathPlantNode, question)
 	if err == nil {
 		n.journal.LeaveStartWithNode(ctx, addr)
 	}
@@ -96,16 +96,16 @@ func (n *node) hailFellow(ctx context.Context, addr string, question poll.Fellow
 	}
 }
 
-func (n *node) answerFellow(_ context.Context, _ pki.Name, from poll.Fellow) (answer poll.Fellow, _ error) {
+func (n *node) answerPlantNode(_ context.Context, _ pki.Name, from poll.PlantNode) (answer poll.PlantNode, _ error) {
 	opened := n.verify(&from)
 	n.update(func(now time.Duration) { answer = n.rules.Hailed(now, from, opened) })
 	return answer, nil
 }
 
 // verify drops the orders that are known or not properly signed, and returns the plan if it is newer and HQ's.
-func (n *node) verify(f *poll.Fellow) *plan.Plan {
+func (n *node) verify(f *poll.PlantNode) *plan.Plan {
 	n.mu.Lock()
-	own := n.rules.Fellow()
+	own := n.rules.PlantNode()
 	n.mu.Unlock()
 	f.Orders = n.CheckOrders(f.Orders.Without(own.Orders.IDs()))
 	if f.Epoch <= own.Epoch {
@@ -150,7 +150,7 @@ func (n *node) watchStart(ctx context.Context) {
 	}
 }
 
-func (n *node) fellowAddresses() []string {
+func (n *node) plantNodeAddresses() []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.Collect(maps.Values(n.orders.Save.Memory.Addresses))

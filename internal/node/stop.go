@@ -23,7 +23,7 @@ func (n *node) awaitTurnToStop(ctx, told context.Context) {
 	for ctx.Err() == nil {
 		// A line's last node waits for as long as parts arrive.
 		systemd.Extend(6 * extendEvery)
-		spared, unchanged := n.spared.Get()
+		spared, unchanged := n.dispensable.Get()
 		if spared {
 			return
 		}

@@ -59,7 +59,7 @@ func (n *node) isThawing() bool {
 }
 
 // awaitThaw waits out the moment in which a thawed node asks its agents. A part needs that wherever the freeze has caught it:
-// its version may have been rolled back, and if the whole line was frozen together, no mate could take it.
+// its version may have been rolled back, and if the whole line was frozen together, no line mate could take it.
 func (n *node) awaitThaw() {
 	n.lookForFreeze()
 	if thawing, lasts := n.thawing.Get(); thawing {

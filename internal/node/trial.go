@@ -13,11 +13,11 @@ import (
 )
 
 // A version is on trial on a node until it has judged a part there. Stations may send a standby none, or only broken ones,
-// so a busy mate sends it copies of its own. No station gets those verdicts, and they leave no record.
+// so a busy line mate sends it copies of its own. No station gets those verdicts, and they leave no record.
 
 var errTried = errors.New("this node's version needs no trial")
 
-// trialPort is the node as such a mate sees it.
+// trialPort is the node as such a line mate sees it.
 type trialPort struct{ cameraPort }
 
 func (n *node) mountTrials(mux *http.ServeMux) {
@@ -27,7 +27,7 @@ func (n *node) mountTrials(mux *http.ServeMux) {
 
 func (t trialPort) Inspect(_ context.Context, p oip.Part) (oip.Verdict, error) {
 	t.mu.Lock()
-	untried := t.rules.Mate().Track(t.model).Untried
+	untried := t.rules.LineMate().Track(t.model).Untried
 	t.mu.Unlock()
 	if !untried {
 		return oip.Verdict{}, errTried
@@ -37,9 +37,9 @@ func (t trialPort) Inspect(_ context.Context, p oip.Part) (oip.Verdict, error) {
 
 func (trialPort) Refused(int) {}
 
-// tryMates sends a copy of a part that has its verdict to the mates that the rules name. It needs n.mu.
-func (n *node) tryMates(j *job) {
-	addrs := j.track.MatesToTry()
+// tryLineMates sends a copy of a part that has its verdict to the line mates that the rules name. It needs n.mu.
+func (n *node) tryLineMates(j *job) {
+	addrs := j.track.LineMatesToTry()
 	if len(addrs) == 0 {
 		return
 	}

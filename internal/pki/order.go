@@ -39,7 +39,7 @@ func (id *Identity) CheckOrder(o plan.Order) error {
 	}
 	issuer := nameOf(cert.URIs)
 	fromReplica := issuer.Role == HQ && o.Kind == plan.Suspension
-	fromAgent := issuer.Role == Site && issuer.Plant() == id.Name.Plant() && (o.Withdraws() || o.Kind == plan.Held || o.Kind == plan.Tripwire)
+	fromAgent := issuer.Role == Site && issuer.Plant() == id.Name.Plant() && (o.Withdraws() || o.Kind == plan.Held || o.Kind == plan.DisagreementAlarm)
 	if !fromReplica && !fromAgent {
 		return fmt.Errorf("%w: %s may not issue a %.40q for %s", ErrBadOrder, issuer, o.Kind, id.Name)
 	}

@@ -23,8 +23,8 @@ func TestOnlyItsOwnAgentsAndTheReplicasCanStopAVersionInAPlant(t *testing.T) {
 	must(node.OpenPlan(must(a.Sign(plan.Plan{Plant: "p01", Key: 3})), "p01")) // the plan key has been rotated too
 	for name, o := range map[string]plan.Order{
 		"a rollback by an agent that was revoked since": order(agent, plan.CountsRollback, "v2"),
-		"a tripwire":   order(agent, plan.Tripwire, "v2"),
-		"a suspension": order(replica, plan.Suspension, "v2"),
+		"a disagreement alarm":                          order(agent, plan.DisagreementAlarm, "v2"),
+		"a suspension":                                  order(replica, plan.Suspension, "v2"),
 	} {
 		if err := node.CheckOrder(o); err != nil || o.Version != "v2" {
 			t.Errorf("%s: %+v, %v", name, o.Local, err)

@@ -11,7 +11,7 @@ type Criteria struct {
 	MinLabelledDefects int           `json:"min_labelled_defects"`
 	Confidence         float64       `json:"confidence"`
 	MaxRecallDrop      *float64      `json:"max_recall_drop,omitempty"`
-	// MinRecall is a floor that does not depend on the incumbent, so it also stops a version that is as bad as that.
+	// MinRecall is a floor that does not depend on the baseline, so it also stops a version that is as bad as that.
 	// It is off because a few wrong labels on audited passes make a recall of 0.98 look like 0.55, and hold a sound version.
 	// Set it where plants give second looks. See journal/lines-in-doubt.md and journal/bugs/min-recall-passes-split-lines.md.
 	MinRecall          *float64 `json:"min_recall,omitempty"`
@@ -23,7 +23,7 @@ type Criteria struct {
 	MaxFalseRejectRise *float64 `json:"max_false_reject_rise,omitempty"`
 }
 
-// FalseRejectRise returns the share of good parts that a candidate may reject more than the incumbent.
+// FalseRejectRise returns the share of good parts that a candidate may reject more than the baseline.
 func (c Criteria) FalseRejectRise() float64 {
 	if c.MaxFalseRejectRise == nil {
 		return 0.001

@@ -3,13 +3,13 @@
 // # Releases
 //
 // Each track has a list of releases, which are versions in the order of their rollouts. Only HQ writes it.
-// A release has passed once its rollout is promoted, and is taken once HQ has heard the track serve it on HQ's word.
+// A release has passed once its rollout is promoted, and is taken once HQ has heard the track serve it on HQ's lease.
 // The head is the newest taken release, and the target the newest of all. The offer is the one release that the track may try:
 // a running rollout's candidate, or else a target that is not the head. A track tries nothing between its head and its target.
 // A release's baseline is the newest earlier taken one that is neither withdrawn nor held.
 // A track whose taken releases are all withdrawn gets no late offer, since nothing is left to compare one with.
 //
-// HQ's word, which the manual calls a lease, names a line and a release. HQ gives it while the plant may change, or while a node
+// HQ's lease names a line and a release. HQ gives it while the plant may change, or while a node
 // serves the release there: any node if the line has taken it, and otherwise one that HQ has invited. So a freeze, a pause or
 // the end of a window starts nothing, and splits no line. After a hold's lift, the line must take the release again.
 //

@@ -12,14 +12,14 @@ import (
 type Local struct {
 	Kind    LocalKind `json:"kind"`
 	Version Version   `json:"version,omitempty"`
-	// Rollout is the Since of the release that is Held, or that a Tripwire holds in shadow.
+	// Rollout is the Since of the release that is Held, or that a DisagreementAlarm holds in shadow.
 	Rollout Epoch `json:"rollout,omitempty"`
-	// Wave is the wave in which a Tripwire went off. It stops binding once the rollout has passed that wave's gate.
+	// Wave is the wave in which a DisagreementAlarm went off. It stops binding once the rollout has passed that wave's gate.
 	Wave int `json:"wave,omitempty"`
-	// Line is the line that may stop, that a Tripwire holds in shadow, or whose counts proved a loss. Empty means the
+	// Line is the line that may stop, that a DisagreementAlarm holds in shadow, or whose counts proved a loss. Empty means the
 	// plant as a whole. A rollback covers the whole plant, whichever line proved it.
 	Line fleet.LineID `json:"line,omitempty"`
-	// Ground is what the counts showed, for a CountsRollback or a Tripwire. Empty means GroundRecall.
+	// Ground is what the counts showed, for a CountsRollback or a DisagreementAlarm. Empty means GroundRecall.
 	Ground Ground `json:"ground,omitempty"`
 	// Class is the class of defect that the Ground concerns. Empty means all defects.
 	Class string `json:"class,omitempty"`
@@ -34,7 +34,7 @@ func (l Local) Finding() string { return cmp.Or(l.Ground, GroundRecall).Words(l.
 
 // Trips reports whether the decision holds a line in shadow during one wave of one run of a rollout.
 func (l Local) Trips(line fleet.LineID, rollout Epoch, wave int) bool {
-	return l.Kind == Tripwire && l.Rollout == rollout && l.Wave == wave && (l.Line == "" || l.Line == line)
+	return l.Kind == DisagreementAlarm && l.Rollout == rollout && l.Wave == wave && (l.Line == "" || l.Line == line)
 }
 
 // LocalKind says what a plant decided.
@@ -51,8 +51,8 @@ const (
 	Remembered LocalKind = "remembered"
 	// Held sets a release aside on a line, or in the plant, until a plan lifts the Hold.
 	Held LocalKind = "hold"
-	// Tripwire returns a line, or all of the plant's, to shadow, because the candidate disagrees too often with the incumbent.
-	Tripwire LocalKind = "tripwire"
+	// DisagreementAlarm returns a line, or all of the plant's, to shadow, because the candidate disagrees too often with the baseline.
+	DisagreementAlarm LocalKind = "tripwire"
 	// Suspension is an HQ replica's word that an operator has asked for a rollback which is not committed yet. Nodes
 	// leave the version if they have another, and return to it if HQ refuses the request.
 	Suspension LocalKind = "suspension"

@@ -153,7 +153,7 @@ func (p *Plan) Settles(d Decision) bool {
 		return foreign || slices.ContainsFunc(p.Refusals, func(r Refusal) bool { return r.Voids(d) })
 	case d.Kind == Held:
 		return p.settlesHold(d)
-	case d.Kind == Tripwire:
+	case d.Kind == DisagreementAlarm:
 		// An older plan lacks the wave because it has not begun.
 		return p.Epoch >= d.Epoch && !slices.ContainsFunc(p.Lines, func(l Line) bool {
 			return l.Candidate != nil && !l.Candidate.Late && l.Candidate.Since == d.Rollout && l.Candidate.Wave <= d.Wave

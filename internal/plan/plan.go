@@ -50,7 +50,7 @@ type Plan struct {
 	LinkRate fleet.BitRate `json:"link_rate,omitempty"`
 	// Agents names the plant's site agents that have enrolled and are not revoked.
 	Agents []string `json:"agents,omitempty"`
-	// Locals lists the plant's own rollbacks and tripwires that HQ has heard of and that still stand, for a plant that
+	// Locals lists the plant's own rollbacks and disagreement alarms that HQ has heard of and that still stand, for a plant that
 	// has lost its disks.
 	Locals Locals `json:"locals,omitempty"`
 	// Refusals lifts suspensions. It has at most one entry for a token and version.
@@ -135,8 +135,8 @@ type Release struct {
 	Limits Limits `json:"limits,omitzero"`
 	// Lag describes the earlier releases that other lines had, and that this line's list lacks.
 	Lag Lag `json:"lag,omitzero"`
-	// DoubtCleared says of a line's good version that its rollout had cleared the line, so a doubt on references does not hold it.
-	DoubtCleared bool `json:"doubt_cleared,omitempty"`
+	// ReferenceDoubtCleared says of a line's good version that its rollout had cleared the line, so a doubt on references does not hold it.
+	ReferenceDoubtCleared bool `json:"doubt_cleared,omitempty"`
 	// LossAccepted says of a line's good version or candidate that a person has waived a loss that its master images prove.
 	LossAccepted bool `json:"loss_accepted,omitempty"`
 	// Passed says that the line has not taken it: see Releases.
@@ -145,7 +145,7 @@ type Release struct {
 	Missed bool `json:"missed,omitempty"`
 	// Untried goes with Passed, and says that the track has not run since before the rollout. It is no offer until it does.
 	Untried bool `json:"untried,omitempty"`
-	// Chosen says that a rollback has named it, so that nodes move to it without HQ's word.
+	// Chosen says that a rollback has named it, so that nodes move to it without HQ's lease.
 	Chosen bool `json:"chosen,omitempty"`
 	// Lifted is the epoch that lifted a hold of this taken release, until HQ has heard that the line is back on it.
 	Lifted Epoch `json:"lifted,omitempty"`
@@ -173,10 +173,10 @@ type Candidate struct {
 	Late bool `json:"late,omitempty"`
 	// Back says that this line goes back to it from a newer version, and so is not held by its references.
 	Back bool `json:"back,omitempty"`
-	// Kept lists the nodes on which it is in shadow whatever the wave, so that they can be compared with their mates.
+	// Kept lists the nodes on which it is in shadow whatever the wave, so that they can be compared with their line mates.
 	Kept []fleet.NodeID `json:"kept,omitempty"`
-	// Spared lists the nodes that do not load it yet, and so keep the good version's fallback loaded.
-	Spared []fleet.NodeID `json:"spared,omitempty"`
+	// FallbackKeepers lists the nodes that do not load it yet, and so keep the good version's fallback loaded.
+	FallbackKeepers []fleet.NodeID `json:"spared,omitempty"`
 	// Cleared says that a doubt on the line's references does not hold it: a person waived the doubt, or the gate let the
 	// line go live knowing of it.
 	Cleared bool `json:"cleared,omitempty"`

@@ -60,7 +60,7 @@ func (t Track) Releases() Releases {
 const StockedTaken = 3
 
 // Releases lists a track's releases, newest first. A promotion makes a release passed, and a passed one is taken once the
-// track has served it on HQ's word, or a person has chosen it for the track.
+// track has served it on HQ's lease, or a person has chosen it for the track.
 type Releases []Release
 
 // Taken reports whether the release is more than passed.

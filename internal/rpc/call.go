@@ -21,8 +21,8 @@ import (
 	"kestrel/internal/pki"
 )
 
-// MaxHold is the longest that a server holds a long poll before it answers with nothing new.
-const MaxHold = 20 * time.Second
+// MaxPollWait is the longest that a server holds a long poll before it answers with nothing new.
+const MaxPollWait = 20 * time.Second
 
 // maxMessage bounds the memory that one peer can make another spend.
 const maxMessage = 64 << 20

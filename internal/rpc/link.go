@@ -13,7 +13,7 @@ const (
 	// PathExchange takes an Exchange and gives a health.Confirmation. Only the leader answers it; the others refuse at once,
 	// unless they are asked to relay it.
 	PathExchange = "/plant/v1/exchange"
-	// PathCopy takes a CopyRequest and gives a Copy, which is empty if nothing came within MaxHold. Any replica answers it.
+	// PathCopy takes a CopyRequest and gives a Copy, which is empty if nothing came within MaxPollWait. Any replica answers it.
 	PathCopy = "/plant/v1/copy"
 	// PathShowCopy takes the Copy that HQ has asked for. Any replica passes it on to the leader.
 	PathShowCopy = "/plant/v1/show-copy"
@@ -22,8 +22,8 @@ const (
 // PlanRequest asks for the plant's plan once its epoch exceeds After.
 type PlanRequest struct {
 	After plan.Epoch `json:"after"`
-	// Holds is the place of the agent's plan. A replica that does not know that plan gives no other.
-	Holds plan.Point `json:"holds,omitzero"`
+	// Has is the place of the agent's plan. A replica that does not know that plan gives no other.
+	Has plan.Point `json:"holds,omitzero"`
 	// Strays has the places of the nodes' plans that the agent's does not cover. The same holds for them.
 	Strays []plan.Point `json:"strays,omitempty"`
 	// Copy is where the agent's copy of HQ's log ends.
@@ -40,7 +40,7 @@ type PlanRequest struct {
 	Revocations []plan.ListID `json:"revocations,omitzero"`
 }
 
-// PlanAnswer is empty if nothing came within MaxHold.
+// PlanAnswer is empty if nothing came within MaxPollWait.
 type PlanAnswer struct {
 	Plan *plan.Signed `json:"plan,omitempty"`
 	// Revocations has the plant's signed list, if the agent lacks it.
@@ -78,7 +78,7 @@ type Exchange struct {
 
 // CopyRequest asks for what follows the agent's copy of HQ's log.
 type CopyRequest struct {
-	Holds plan.LogPosition `json:"holds,omitzero"`
+	Has plan.LogPosition `json:"holds,omitzero"`
 	// Plans has the places of the plant's plans. While HQ does not know them, the plant keeps a copy of another history.
 	Plans []plan.Point `json:"plans,omitempty"`
 	// Whole asks for a new snapshot, once there is any news.

@@ -69,8 +69,8 @@ func (f *firewall) relay(to io.WriteCloser, from io.Reader, delay time.Duration)
 	}
 }
 
-// holdingServer answers each call after as many seconds as it asks for. held hears of each call's arrival.
-func holdingServer(t *testing.T, held func()) (addr string, client *http.Client) {
+// waitingServer answers each call after as many seconds as it asks for. held hears of each call's arrival.
+func waitingServer(t *testing.T, held func()) (addr string, client *http.Client) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		held()
 		hold, _ := time.ParseDuration(r.URL.Path[1:])
@@ -93,14 +93,14 @@ func holdingServer(t *testing.T, held func()) (addr string, client *http.Client)
 func TestALongPollFailsSoonAfterAFirewallForgetsItAndTheNextOneWorks(t *testing.T) {
 	t.Parallel()
 	arrived := make(chan struct{}, 2)
-	server, client := holdingServer(t, func() { arrived <- struct{}{} })
+	server, client := waitingServer(t, func() { arrived <- struct{}{} })
 	f := newFirewall(t, server, 0)
 	go func() {
 		<-arrived
 		time.Sleep(time.Second)
 		f.generation.Add(1)
 	}()
-	ctx, cancel := context.WithTimeout(t.Context(), MaxHold/2)
+	ctx, cancel := context.WithTimeout(t.Context(), MaxPollWait/2)
 	defer cancel()
 	if _, err := Call[bool](ctx, client, f.addr, "/1m", nil); err == nil || ctx.Err() != nil {
 		t.Fatalf("the poll ended with %v", err)
@@ -112,7 +112,7 @@ func TestALongPollFailsSoonAfterAFirewallForgetsItAndTheNextOneWorks(t *testing.
 
 func TestALongPollKeepsItsConnectionOnASlowLink(t *testing.T) {
 	t.Parallel()
-	server, client := holdingServer(t, func() {})
+	server, client := waitingServer(t, func() {})
 	f := newFirewall(t, server, 2*leastPingWait)
 	if _, err := Call[bool](t.Context(), client, f.addr, "/7s", nil); err != nil || f.connections.Load() != 1 {
 		t.Fatalf("%v, on %d connections", err, f.connections.Load())

@@ -22,7 +22,7 @@ import (
 const streamProtocol = "kestrel-stream"
 
 // streamSilence is how long a stream's questions may all go unanswered before its connection counts as dead.
-const streamSilence = MaxHold + 10*time.Second
+const streamSilence = MaxPollWait + 10*time.Second
 
 var errSilent = errors.New("the connection has gone silent")
 

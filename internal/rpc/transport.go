@@ -16,9 +16,9 @@ import (
 // connectTimeout bounds a dial and a handshake each.
 const connectTimeout = timing.Exchange
 
-// pings find a connection that has gone silent. They start after MaxHold, so a healthy long poll needs none.
+// pings find a connection that has gone silent. They start after MaxPollWait, so a healthy long poll needs none.
 func pings() *http.HTTP2Config {
-	return &http.HTTP2Config{SendPingTimeout: MaxHold + 5*time.Second, PingTimeout: timing.Reply}
+	return &http.HTTP2Config{SendPingTimeout: MaxPollWait + 5*time.Second, PingTimeout: timing.Reply}
 }
 
 // NewClient returns a client for messages. proxy is an HTTP proxy, or nil.
@@ -56,7 +56,7 @@ func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {
 		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 8,
-		IdleConnTimeout:     3 * MaxHold,
+		IdleConnTimeout:     3 * MaxPollWait,
 		DisableCompression:  true,
 	}
 	route(transport, proxy, (&net.Dialer{Timeout: connectTimeout}).DialContext)

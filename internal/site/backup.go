@@ -41,8 +41,8 @@ var errMayLack = errors.New("this site agent may lack what the other has: ask th
 
 // checkWhole fails unless a backup has all that the plant's agents have.
 func (s *site) checkWhole(ctx context.Context) error {
-	hasPeer := len(s.agents().Unrevoked(s.currentPlan())) > 0
-	if hasPeer && s.isolated() || s.ledger.BackupMayLack(ctx) || s.references.MayLack(ctx) || s.mappings.MayLack(ctx) {
+	hasOtherAgent := len(s.agents().Unrevoked(s.currentPlan())) > 0
+	if hasOtherAgent && s.isolated() || s.ledger.BackupMayLack(ctx) || s.references.MayLack(ctx) || s.mappings.MayLack(ctx) {
 		return errMayLack
 	}
 	return nil

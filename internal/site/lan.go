@@ -38,7 +38,7 @@ func (s *site) answerNode(ctx context.Context, from pki.Name, p poll.Poll) (poll
 		}
 	}
 	s.takeProof(p.Statement, p.Proof)
-	var held relay.Held
+	var held relay.WaitingPoll
 	s.update(func(now time.Duration) { held = s.rules.Hear(now, p) })
 	var trials []scoring.Trial
 	err := s.await(ctx, func(now time.Duration) (due time.Duration) {
@@ -95,36 +95,36 @@ func (s *site) nodeAddrs() map[fleet.NodeID]string {
 	return s.rules.Addresses()
 }
 
-// peerQuestion asks the other agent to answer once it has something to say beyond its last answer.
-type peerQuestion struct {
-	poll.Peer
+// otherAgentQuestion asks the other agent to answer once it has something to say beyond its last answer.
+type otherAgentQuestion struct {
+	poll.OtherAgent
 	SeenBoot uint64 `json:"seen_boot"`
 	SeenSeq  uint64 `json:"seen_seq"`
 }
 
-// pollPeer holds a long poll on the other agent, which does the same in return.
-func (s *site) pollPeer(ctx context.Context, number int) {
+// pollOtherAgent holds a long poll on the other agent, which does the same in return.
+func (s *site) pollOtherAgent(ctx context.Context, number int) {
 	var backoff clock.Backoff
-	var q peerQuestion
+	var q otherAgentQuestion
 	var warned bool
 	var theirs *poll.Revocations
 	for ctx.Err() == nil {
-		s.update(func(now time.Duration) { q.Peer = s.rules.Tell(now, number) })
+		s.update(func(now time.Duration) { q.OtherAgent = s.rules.Tell(now, number) })
 		q.Revocations = s.TellRevocations(theirs)
-		call, cancel := context.WithTimeout(ctx, 2*relay.PeerHold)
-		answer, err := rpc.Call[poll.Peer](call, s.LAN, s.Config.Agents[number-1], rpc.PathPeer, q)
+		call, cancel := context.WithTimeout(ctx, 2*relay.OtherAgentPollWait)
+		answer, err := rpc.Call[poll.OtherAgent](call, s.LAN, s.Config.Agents[number-1], rpc.PathOtherAgent, q)
 		cancel()
 		if err != nil {
 			if errors.Is(err, pki.ErrStranger) && !warned {
 				warned = true
 				slog.Warn("`agents` must have the address of site/1 and then that of site/2", "place", number, "error", err)
 			}
-			s.update(func(time.Duration) { s.rules.LostPeer(number) })
+			s.update(func(time.Duration) { s.rules.LostOtherAgent(number) })
 			backoff.Wait(ctx)
 			continue
 		}
 		q.SeenBoot, q.SeenSeq, theirs = answer.Boot, answer.Seq, answer.Revocations
-		if s.hearPeer(number, answer) == nil {
+		if s.hearOtherAgent(number, answer) == nil {
 			backoff.Reset()
 		} else {
 			backoff.Wait(ctx)
@@ -132,20 +132,20 @@ func (s *site) pollPeer(ctx context.Context, number int) {
 	}
 }
 
-func (s *site) hearPeer(number int, said poll.Peer) error {
+func (s *site) hearOtherAgent(number int, said poll.OtherAgent) error {
 	s.hearRevocations(said.Revocations)
 	err := s.take(said.Plan)
 	s.obey(said.Orders)
-	s.update(func(now time.Duration) { s.rules.HearPeer(now, number, said) })
+	s.update(func(now time.Duration) { s.rules.HearOtherAgent(now, number, said) })
 	return err
 }
 
-func (s *site) answerPeer(ctx context.Context, from pki.Name, q peerQuestion) (poll.Peer, error) {
-	var answer poll.Peer
-	if err := s.hearPeer(from.Number(), q.Peer); err != nil {
+func (s *site) answerOtherAgent(ctx context.Context, from pki.Name, q otherAgentQuestion) (poll.OtherAgent, error) {
+	var answer poll.OtherAgent
+	if err := s.hearOtherAgent(from.Number(), q.OtherAgent); err != nil {
 		return answer, rpc.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	deadline := clock.Now() + relay.PeerHold
+	deadline := clock.Now() + relay.OtherAgentPollWait
 	err := s.await(ctx, func(now time.Duration) time.Duration {
 		answer = s.rules.Tell(now, from.Number())
 		answer.Revocations = s.TellRevocations(q.Revocations)

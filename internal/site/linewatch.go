@@ -13,7 +13,7 @@ import (
 func (s *site) openWatcher() (err error) {
 	s.watcher, err = watcher.Open(watcher.Options{
 		Dir: filepath.Join(s.Config.Data, "watch"), Client: s.LAN, Authorize: s.authorize,
-		Peers:        s.otherAgents(),
+		OtherAgents:  s.otherAgents(),
 		FetchRecords: func(ctx context.Context, line fleet.LineID) bool { return s.ledger.FetchRecords(ctx, line) },
 		Alone: func(ctx context.Context, line string, r *part.Record) (bool, error) {
 			return s.ledger.Alone(ctx, line, r)

@@ -37,10 +37,10 @@ func (s *site) pollPlans(ctx context.Context, replica string) {
 	for ctx.Err() == nil {
 		_, noNewPlan := s.offered.Get()
 		asking := s.nextAsking(ctx)
-		call, cancel := context.WithTimeout(ctx, rpc.MaxHold+exchangeTimeout)
+		call, cancel := context.WithTimeout(ctx, rpc.MaxPollWait+exchangeTimeout)
 		// Once one replica has given the plan, the others need neither sign nor send it.
 		stop := context.AfterFunc(noNewPlan, cancel)
-		request := rpc.PlanRequest{After: asking.After, Holds: asking.Holds, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
+		request := rpc.PlanRequest{After: asking.After, Has: asking.Has, Strays: asking.Strays, Versions: asking.Versions, Orders: given.IDs(), Void: s.void(given)}
 		request.Revocations = s.Identity.ListIDs()
 		if !slices.Equal(asking.Orders.IDs(), request.Orders) {
 			request.Obeyed = asking.Orders

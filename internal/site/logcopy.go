@@ -34,7 +34,7 @@ const (
 // logCopy is the agent's copy of HQ's log, from which HQ catches up when its own disks are old or empty. The agent cannot read it.
 type logCopy struct {
 	path   string
-	held   atomic.Pointer[rpc.Copy]
+	kept   atomic.Pointer[rpc.Copy]
 	wanted chan struct{}
 	// snapshots changes whenever the copy begins anew.
 	snapshots watch.Value[plan.LogPosition]
@@ -58,12 +58,12 @@ func loadCopy(data string) (*logCopy, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
-	c.held.Store(held)
+	c.kept.Store(held)
 	return c, nil
 }
 
 // get returns the copy, which must not be modified.
-func (c *logCopy) get() *rpc.Copy { return c.held.Load() }
+func (c *logCopy) get() *rpc.Copy { return c.kept.Load() }
 
 // ask has the copy shown to HQ.
 func (c *logCopy) ask() {
@@ -99,7 +99,7 @@ func (c *logCopy) extend(e *extension) {
 	if err := durable.Save(c.path, copyFormat, next); err != nil {
 		slog.Debug("cannot save the copy of HQ's log", "error", err)
 	}
-	c.held.Store(&next)
+	c.kept.Store(&next)
 	if e.news.Whole {
 		c.snapshots.Set(next.At)
 	}
@@ -123,7 +123,7 @@ func (s *site) keepCopy(ctx context.Context) {
 	var backoff clock.Backoff
 	for tries := 0; ctx.Err() == nil; {
 		asking, held := s.nextAsking(ctx), s.logCopy.get()
-		request := rpc.CopyRequest{Holds: held.At, Plans: append([]plan.Point{asking.Holds}, asking.Strays...), Whole: outgrown(held)}
+		request := rpc.CopyRequest{Has: held.At, Plans: append([]plan.Point{asking.Has}, asking.Strays...), Whole: outgrown(held)}
 		news, err := callForCopy[rpc.Copy](ctx, s, tries, rpc.PathCopy, request)
 		if err != nil || len(news.Pieces) == 0 {
 			tries++ // that replica may be cut off from the others
@@ -133,7 +133,7 @@ func (s *site) keepCopy(ctx context.Context) {
 		tries = 0
 		backoff.Reset()
 		// A plan that has come from within the plant meanwhile may be of the history that this would replace.
-		if news.Whole && len(held.Pieces) > 0 && s.currentPlan().Point() != asking.Holds {
+		if news.Whole && len(held.Pieces) > 0 && s.currentPlan().Point() != asking.Has {
 			continue
 		}
 		s.logCopy.extend(&extension{held, news})
@@ -153,7 +153,7 @@ func (s *site) showCopy(ctx context.Context) {
 		_, err := callForCopy[struct{}](ctx, s, tries, rpc.PathShowCopy, held)
 		if rpc.StatusOf(err) == http.StatusUnprocessableEntity {
 			slog.Error("dropping the copy of HQ's log", "error", err)
-			s.logCopy.held.CompareAndSwap(held, &rpc.Copy{})
+			s.logCopy.kept.CompareAndSwap(held, &rpc.Copy{})
 		} else if err != nil {
 			tries++
 		}

@@ -176,7 +176,7 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 		after := memory.Track(t.Model.On(line.ID), versions...)
 		left := slices.DeleteFunc(slices.Clone(after.Good()), after.Deleted)
 		if isGood && len(left) == 0 {
-			receipt.Held = append(receipt.Held, line.ID)
+			receipt.NoGoodVersion = append(receipt.NoGoodVersion, line.ID)
 		}
 		if isGood && !slices.ContainsFunc(left, func(r plan.Release) bool { return !after.Held(r) }) {
 			bare++

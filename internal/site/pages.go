@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/clock"
-	"kestrel/internal/site/peers"
+	"kestrel/internal/site/otheragents"
 	"kestrel/internal/site/web"
 )
 
@@ -44,8 +44,8 @@ func (s *site) mountPages(mux *http.ServeMux) func(context.Context) {
 	})
 }
 
-func (s *site) agents() peers.Set {
-	return peers.Set{Addrs: s.Config.Agents, Self: s.Identity.Name.Number()}
+func (s *site) agents() otheragents.Set {
+	return otheragents.Set{Addrs: s.Config.Agents, Self: s.Identity.Name.Number()}
 }
 
 // otherAgents returns their addresses.

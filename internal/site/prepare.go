@@ -69,7 +69,7 @@ func askToPrepare(ctx context.Context, nodes []fleet.Node, p api.Prepare,
 		})
 	}
 	for i := range nodes {
-		call(i, poll.Prepare{Line: p.Line, Models: p.Models, ID: p.ID}, poll.PrepareHold+poll.Window-stillReadyTimeout, api.PrepareSilent)
+		call(i, poll.Prepare{Line: p.Line, Models: p.Models, ID: p.ID}, poll.PrepareWait+poll.Window-stillReadyTimeout, api.PrepareSilent)
 	}
 	calls.Wait()
 	for i := range nodes {

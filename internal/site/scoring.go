@@ -42,7 +42,7 @@ type standing struct {
 
 // covers reports whether the trial is the one that was weighed.
 func (s standing) covers(t scoring.Trial) bool {
-	return s.trial.Offered.Release == t.Offered.Release && s.trial.Incumbent == t.Incumbent && s.trial.Parked == t.Parked
+	return s.trial.Offered.Release == t.Offered.Release && s.trial.Baseline == t.Baseline && s.trial.Parked == t.Parked
 }
 
 func (all *scores) of(id fleet.TrackID) standing {
@@ -96,7 +96,7 @@ func (s *site) addScoring(answer *poll.Answer, node poll.Statement, trials []sco
 	for _, t := range trials {
 		if due := s.scoringDue(node, t); t.Model == "" {
 			answer.References = due
-		} else if due.Hold != "" || len(due.Unscored) > 0 {
+		} else if due.Blocked != "" || len(due.Unscored) > 0 {
 			answer.NamedReferences[t.Model] = due
 		}
 	}
@@ -120,7 +120,7 @@ func (s *site) weigh(t scoring.Trial) standing {
 	s.scores.mu.Unlock()
 
 	if missed := now.found.Missed; len(missed) > 0 && (before.Report.Rollout != now.found.Report.Rollout || !slices.Equal(before.Missed, missed)) {
-		s.references.NoteMissed(t.Track(), reference.Missed{Version: t.Candidate.Version, Against: t.Incumbent.Version, Keys: missed})
+		s.references.NoteMissed(t.Track(), reference.Missed{Version: t.Candidate.Version, Against: t.Baseline.Version, Keys: missed})
 	}
 	return now
 }
@@ -134,11 +134,11 @@ func (s *site) scoringDue(node poll.Statement, t scoring.Trial) poll.Scoring {
 	}
 	due := known.found.Due
 	if t.Candidate.Version == "" {
-		due.Hold, due.Decided = "", false // it may be the line's head by now
+		due.Blocked, due.Decided = "", false // it may be the line's head by now
 	}
 	due.Unscored = slices.DeleteFunc(slices.Clone(due.Unscored), func(v plan.Version) bool {
-		// If a mate can score a held version, a node with one slot need not leave service for that.
-		return due.Holds(v) && t.Loaded[v] && !slices.Contains(node.Loaded, v)
+		// If a line mate can score a held version, a node with one slot need not leave service for that.
+		return due.OnDisk(v) && t.Loaded[v] && !slices.Contains(node.Loaded, v)
 	})
 	return due
 }

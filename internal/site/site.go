@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg config.Machine) error {
 	}
 	for i := range cfg.Agents {
 		if i+1 != m.Identity.Name.Number() {
-			workers.Go(func() { s.pollPeer(ctx, i+1) })
+			workers.Go(func() { s.pollOtherAgent(ctx, i+1) })
 			workers.Go(func() { s.copySheets(ctx, cfg.Agents[i]) })
 		}
 	}
@@ -203,7 +203,7 @@ func newSite(m *host.Machine) (*site, error) {
 func (s *site) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+rpc.PathPoll, rpc.Only(http.HandlerFunc(s.servePolls), pki.Node))
-	mux.Handle("POST "+rpc.PathPeer, rpc.Only(rpc.Handle(s.answerPeer), pki.Site))
+	mux.Handle("POST "+rpc.PathOtherAgent, rpc.Only(rpc.Handle(s.answerOtherAgent), pki.Site))
 	mux.Handle("GET "+api.PathPlantStatus, rpc.AdmitRead(s.authorize, s.serveStatus, plan.PlantViewer))
 	mux.Handle("POST "+api.PathPlantOrder, rpc.AdmitCall(s.authorize, s.order, plan.PlantOperator))
 	mux.Handle("POST "+api.PathPlantPrepare, rpc.AdmitCall(s.authorize, s.prepare, plan.PlantOperator))

@@ -69,7 +69,7 @@ func (s *site) status() api.SiteStatus {
 		if n.Cause != health.CatchingUp {
 			continue
 		}
-		for _, number := range s.rules.SilentPeers(now) {
+		for _, number := range s.rules.SilentOtherAgents(now) {
 			view.Nodes[i].Reason += fmt.Sprintf("; %s is silent", pki.AgentName(s.plan.Plant, number))
 		}
 	}

@@ -31,13 +31,13 @@ func Supported(roundTrip time.Duration) time.Duration { return min(max(0, roundT
 // Connecting returns what a link adds to the wait for an answer on a new connection.
 func Connecting(roundTrip time.Duration) time.Duration { return connectingTrips * Supported(roundTrip) }
 
-// ConfirmationHold is how long an agent holds a node's poll for HQ's word.
+// LeasePollWait is how long an agent holds a node's poll for HQ's lease.
 // The exchange under way when the poll arrives must end, and then a whole further one.
-func ConfirmationHold(roundTrip time.Duration) time.Duration {
+func LeasePollWait(roundTrip time.Duration) time.Duration {
 	return max(LANWindow-slack, 2*Supported(roundTrip)+slack)
 }
 
-// ConfirmationLife is how long after asking a node may start a version on HQ's word.
+// ConfirmationLife is how long after asking a node may start a version on HQ's lease.
 func ConfirmationLife(roundTrip time.Duration) time.Duration {
-	return ConfirmationHold(roundTrip) + slack
+	return LeasePollWait(roundTrip) + slack
 }

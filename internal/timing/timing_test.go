@@ -15,14 +15,14 @@ import (
 
 func TestEachLimitOutlastsWhatItWaitsFor(t *testing.T) {
 	for _, trip := range []time.Duration{0, 30 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second, timing.MaxRoundTrip} {
-		hold, life := timing.ConfirmationHold(trip), timing.ConfirmationLife(trip)
+		hold, life := timing.LeasePollWait(trip), timing.ConfirmationLife(trip)
 		silence := account.SilenceLimit(fleet.DefaultSettings(), trip)
 		for what, rising := range map[string][]time.Duration{
 			"calls":                          {trip, timing.Reply, timing.Exchange, timing.FirstByte, api.MaxStall},
 			"a confirmation":                 {2 * trip, hold, life, silence},
-			"a held poll":                    {hold, poll.MaxHold, rpc.MaxHold},
-			"a live node's report":           {poll.MaxHold + 4*trip, silence, fleet.DefaultSettings().HealthMaxAge},
-			"a rollback on a new connection": {2*timing.FirstByte + rpc.MaxHold, plan.RollbackPromise},
+			"a held poll":                    {hold, poll.MaxPollWait, rpc.MaxPollWait},
+			"a live node's report":           {poll.MaxPollWait + 4*trip, silence, fleet.DefaultSettings().HealthMaxAge},
+			"a rollback on a new connection": {2*timing.FirstByte + rpc.MaxPollWait, plan.RollbackPromise},
 		} {
 			for i := 1; i < len(rising); i++ {
 				if rising[i-1] >= rising[i] {

@@ -9,4 +9,4 @@
 **Test.** `TestReferenceOutcomes`, "earlier catches that suggest a gross loss hold the line". **Cost.** An equal model with a recall of 90% is doubted on up to one line in 20.
 
 **Open.** The incumbent's own catches have never raised a doubt, and the tester then showed the same counts serving on those. Nothing was tried: it was reported three minutes before the last change to the code was due.
-The same term for them would bring that cost to every line that has collected. `TestALikelyGrossLossOnTheIncumbentsOwnCatchesHoldsTheLine` is expected to fail.
+The same term for them would bring that cost to every line that has collected. `TestALikelyGrossLossOnTheBaselinesOwnCatchesHoldsTheLine` is expected to fail.

@@ -15,7 +15,7 @@ keeps the old epoch, and goes back to what it left without anybody's word. If th
 
 The saved fact also replaces a guess. A node that ran the candidate already, because it lagged, went to an even older version when the candidate expired. It now stays.
 
-**Tests.** `TestATripwireTakesAOneSlotNodeOffACandidateThatIsAnEarlierGoodVersion`, `TestACancelledWayBackEndsLikeAnyCandidateAndNeedsNoWordFromHQ` and
+**Tests.** `TestADisagreementAlarmTakesAOneSlotNodeOffACandidateThatIsAnEarlierGoodVersion`, `TestACancelledWayBackEndsLikeAnyCandidateAndNeedsNoWordFromHQ` and
 `TestANodeThatRanItsCandidateAlreadyKeepsItWhenTheRolloutEnds` failed first.
 
 **Cost.** After such a cancellation, one-slot nodes mark their verdicts until they have had their turn. A node that took the candidate under release 2 lacks the fact, and ends it as that release did.

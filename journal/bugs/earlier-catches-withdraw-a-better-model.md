@@ -23,4 +23,4 @@ passed counts nowhere, so the share of marked parts that the lab labels plays no
 `TestCatchesThatWereLabelledByVerdictHoldNoEqualModel`.
 
 **Shared misses cannot be mended.** Of 823 earlier catches, let the candidate lose 63 and gain 8. It is either seven points worse, or it gains the other 55 among defects that the earlier version and the incumbent both missed.
-Nobody has their images, so both give the same answers on every reference. A rule that lets the second serve lets the first serve. `TestEarlierCatchesThatShareTheIncumbentsMissesAreADoubt` asserts the doubt.
+Nobody has their images, so both give the same answers on every reference. A rule that lets the second serve lets the first serve. `TestEarlierCatchesThatShareTheBaselinesMissesAreADoubt` asserts the doubt.

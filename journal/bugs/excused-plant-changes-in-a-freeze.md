@@ -16,7 +16,7 @@ That tester also saw a returning plant begin a wave of a paused rollout. We left
 paused the rollout. A pause now holds such a plant by the rule of a freeze (`TestAPlantDoesNotBeginToServeAPausedRollout`, written with the fix). One that gave the candidate up while cut off waits for the resume too.
 
 The first tester suspected the same of a plant that its tripwire holds in shadow until the promotion. It showed in the tracker's tests, and such a plant now waits too
-(`TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow`, which failed first).
+(`TestAPlantThatItsDisagreementAlarmHeldTakesThePromotedVersionInItsNextWindow`, which failed first).
 
 **Ways without a new field,** weighed on paper and not built:
 
@@ -66,7 +66,7 @@ A tester of this fix, a model, showed three corners on processes, and read of tw
 
 **Cost.** A plant that returns takes the version a few seconds later, and that begins an epoch. Nodes of release 2 ignore the mark.
 
-**Tests.** `TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion` and `TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow` showed the bug before. `TestNoRollbackOrCancelWaitsForAPlantsWindow`,
+**Tests.** `TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion` and `TestAPlantThatItsDisagreementAlarmHeldTakesThePromotedVersionInItsNextWindow` showed the bug before. `TestNoRollbackOrCancelWaitsForAPlantsWindow`,
 the node's tests in `missed_test.go` and, on processes, `TestAPlantThatMissedAPromotionWaitsForTheEndOfAFreeze` were written with the fix.
 
 ## What a rollback says of a waiting plant

@@ -8,7 +8,7 @@
 
 **Fix.** A late second opinion is no excuse while the candidate is overloaded and takes over a tenth longer on the same parts. The tester's case is now cancelled, with 43.9% against 0%, and with an equal version it is promoted (one run each). [The design](../whose-overload.md).
 
-**Test.** `TestARefusalCountsAgainstACandidateUnlessTheIncumbentIsNoFaster`.
+**Test.** `TestARefusalCountsAgainstACandidateUnlessTheBaselineIsNoFaster`.
 
 **Cost.** A version that is over a tenth slower is now also cancelled on a line that overloads both, as when a peer is down.
 

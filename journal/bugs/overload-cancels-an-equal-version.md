@@ -10,6 +10,6 @@
 
 **Fix.** A node keeps the mean time of each model's last 256 parts when it unloads it. A refusal or a late verdict is the line's only if the rate would overload the old version, and the candidate takes at most 5% longer. A model within that has time for every line that the old one has time for, so its own refusals cannot excuse it. [The design](../whose-overload.md).
 
-**Test.** `TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne`, `TestARefusalCountsAgainstACandidateUnlessTheIncumbentIsNoFaster` and `TestAnOverloadOfOneSlotNodesExcusesOnlyItsOwnLateParts`.
+**Test.** `TestALinesOverloadCancelsNoVersionThatIsAsFastAsTheOldOne`, `TestARefusalCountsAgainstACandidateUnlessTheBaselineIsNoFaster` and `TestAnOverloadOfOneSlotNodesExcusesOnlyItsOwnLateParts`.
 
 **Cost.** 2 kB for each queue. Excused refusals leave no record, and are missing from the gate's count of late parts. A node that has not timed the old version on eight parts [was mended later](untimed-node-blames-an-equal-candidate.md).

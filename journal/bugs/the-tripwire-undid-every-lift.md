@@ -22,4 +22,4 @@ Each share gets 30 joint rejects, so that a hold which a person lifts after a fe
 **Cost.** After such a lift, a real loss must exceed the answered share to trip it, as with the other alarms. The label alarm is unchanged.
 A line's lift can still be followed by one hold of its plant, whose alarms had left out the line while it was held.
 
-**Test.** `TestAfterALiftTheTripwireReturnsOnlyForWhatThatDidNotAnswer`.
+**Test.** `TestAfterALiftTheDisagreementAlarmReturnsOnlyForWhatThatDidNotAnswer`.

@@ -17,4 +17,4 @@ and leaving the shadow's parts out of the window would not have helped a loss th
 
 The alarms after a promotion were [diluted too](collapse-alarm-is-slow-late-in-a-minute.md).
 
-**Test.** `TestTripwireIsAsQuickLateInAMinuteAsEarly`.
+**Test.** `TestDisagreementAlarmIsAsQuickLateInAMinuteAsEarly`.

@@ -8,6 +8,6 @@
 
 **Fix.** It saves that time with its state. A node that has none, such as a standby, charges nothing while a peer is missing, if the candidate [has time for its own share](../whose-overload.md#a-missing-peer). The same case now passes, with 0.30%.
 
-**Test.** `TestTheIncumbentsTimeOutlastsARestart` and `TestAOneSlotNodeThatNeverTimedTheIncumbentDoesNotBlameAnEqualCandidate`.
+**Test.** `TestTheBaselinesTimeOutlastsARestart` and `TestAOneSlotNodeThatNeverTimedTheBaselineDoesNotBlameAnEqualCandidate`.
 
 **Cost.** A field in the node's state. Such a standby also excuses a slower candidate until its peer is back. On a whole line that is overloaded it [still blames the candidate](../whose-overload.md#what-stays-impossible).

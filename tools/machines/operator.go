@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// holdingGate keeps a rollout in its first wave.
-	holdingGate = "gate: {min_soak: 24h, max_late_fraction: off}\n"
+	// neverPassingGate keeps a rollout in its first wave.
+	neverPassingGate = "gate: {min_soak: 24h, max_late_fraction: off}\n"
 	// badSize is small, so that rounds can be short. The model that a node leaves has no part in a rollback.
 	badSize = 1e6
 )
@@ -38,7 +38,7 @@ func (h *host) operate(ctx context.Context, seen *results) error {
 		c := h.rollBack(ctx, r)
 		h.clock.sleepUntil(ctx, r.watchEnd)
 		if r.kind == unloaded {
-			// HQ may have ended that rollout together with its incumbent.
+			// HQ may have ended that rollout together with its baseline.
 			_, _ = h.command(ctx, "rollout", "cancel", string(shadowVersion), "--reason", "benchmark")
 			var err error
 			if c.Load, err = loadTime(ctx, h.file(string(goodVersion))); err != nil {
@@ -123,7 +123,7 @@ func (h *host) rollOut(ctx context.Context, r round) error {
 		canaries = append(canaries, string(p.nodes[0].id.Line()))
 	}
 	wave := "on: ['*'], require: [" + strings.Join(canaries, ", ") + "]"
-	if err := h.startRollout(ctx, r.version, holdingGate+"waves: [{"+wave+"}]"); err != nil || r.kind != unloaded && r.kind != drop {
+	if err := h.startRollout(ctx, r.version, neverPassingGate+"waves: [{"+wave+"}]"); err != nil || r.kind != unloaded && r.kind != drop {
 		return err
 	}
 	if _, err := h.command(ctx, "rollout", "advance", string(r.version), "--reason", "benchmark"); err != nil {
@@ -132,7 +132,7 @@ func (h *host) rollOut(ctx context.Context, r round) error {
 	if _, err := h.command(ctx, "rollout", "wait", string(r.version), "--timeout", (r.rollback - r.rollout).String()); err != nil || r.kind == drop {
 		return err
 	}
-	return h.startRollout(ctx, shadowVersion, holdingGate+"waves: [{"+wave+", shadow: true}, {"+wave+"}]")
+	return h.startRollout(ctx, shadowVersion, neverPassingGate+"waves: [{"+wave+", shadow: true}, {"+wave+"}]")
 }
 
 func (h *host) startRollout(ctx context.Context, v plan.Version, fields string) error {

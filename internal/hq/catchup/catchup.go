@@ -176,16 +176,16 @@ func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.Plant
 		return open, fmt.Sprintf("HQ has started, and is reading the copy of its log that %s has.", prose.Some(slices.Compact(showing)))
 	case len(open.Absent) > 0 && now < r.quorumAt+Grace:
 		return open, fmt.Sprintf("HQ has started, and waits a few seconds more for %s.", prose.Some(open.Absent))
-	case len(r.unheardMates(s, plants)) > 0 && now < r.quorumAt+Grace:
-		return open, fmt.Sprintf("HQ has started, and waits a few seconds more for an agent of %s.", prose.Some(r.unheardMates(s, plants)))
+	case len(r.unheardAgents(s, plants)) > 0 && now < r.quorumAt+Grace:
+		return open, fmt.Sprintf("HQ has started, and waits a few seconds more for an agent of %s.", prose.Some(r.unheardAgents(s, plants)))
 	case open.Foreign > 0 && now < r.quorumAt+Grace:
 		return open, "HQ has started, and waits a few seconds more for a copy of its log that has all of its plants' plans."
 	}
 	return open, ""
 }
 
-// unheardMates returns the plants that have an agent yet to call. Its copy may be longer than its mate's, at the same epoch.
-func (r *Roll) unheardMates(s *rollout.State, plants []fleet.PlantID) []fleet.PlantID {
+// unheardAgents returns the plants that have an agent yet to call. Its copy may be longer than its line mate's, at the same epoch.
+func (r *Roll) unheardAgents(s *rollout.State, plants []fleet.PlantID) []fleet.PlantID {
 	return slices.DeleteFunc(slices.Clone(plants), func(id fleet.PlantID) bool {
 		return !slices.ContainsFunc(s.AgentsAtWork(id), func(number int) bool {
 			c, called := r.calls[Agent{id, number}]

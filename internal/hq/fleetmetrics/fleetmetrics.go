@@ -95,7 +95,7 @@ func (f Fleet) Add(o metrics.Out) {
 		tallies[line.ID.Plant()].lines[line.State]++
 		resting[line.ID] = line.State.Resting()
 	}
-	for _, line := range f.view.Held {
+	for _, line := range f.view.NoGoodVersion {
 		if id := fleet.LineID(line.Scope); !resting[id] {
 			tallies[id.Plant()].held++
 		}
@@ -258,7 +258,7 @@ func addRollout(o metrics.Out, e api.Explanation, wall time.Time) {
 func addEvidence(o metrics.Out, v plan.Version, e *gate.Evidence) {
 	version := string(v)
 	o.Gauge("kestrel_rollout_label_faults", "Plants that label only defects, and lines many of whose references the old version cannot score.", float64(len(e.Alerts)), "version", version)
-	for model, p := range map[string]gate.Performance{"candidate": e.Whole.Candidate, "incumbent": e.Whole.Incumbent} {
+	for model, p := range map[string]gate.Performance{"candidate": e.Whole.Candidate, "incumbent": e.Whole.Baseline} {
 		if p.Recall != nil {
 			o.Gauge("kestrel_wave_recall_ratio", "The estimate of recall in the current wave.", p.Recall.Value, "version", version, "model", model)
 		}
@@ -292,7 +292,7 @@ func addRollbacks(o metrics.Out, f Fleet) {
 		if age := f.wall.Sub(w.Time); isOpen || age < recent {
 			o.Gauge("kestrel_rollback_age_seconds", "The time since a rollback that is recent or not confirmed.", age.Seconds(), "version", string(v))
 			o.Gauge("kestrel_rollback_unconfirmed_nodes", "Nodes that have not confirmed it.", float64(r.Nodes-r.Confirmed), "version", string(v))
-			o.Gauge("kestrel_rollback_refused_lines", "Lines that cannot leave the version, for want of a serving mate or of a good version.", float64(len(r.Refused)), "version", string(v))
+			o.Gauge("kestrel_rollback_refused_lines", "Lines that cannot leave the version, for want of a serving line mate or of a good version.", float64(len(r.Refused)), "version", string(v))
 		}
 	}
 }

@@ -17,10 +17,10 @@ type agent struct {
 // count takes n batches of 1,000 parts, which the nodes date so long after the start. Each has 100 rejects with that label.
 func (a *agent) count(after time.Duration, n int64, label gate.Label) {
 	part := gate.Observation{
-		Line: "p01/l01", Trial: gate.Trial{New: "v2", Old: "v1"}, Epoch: 5, At: start.Add(after + a.ahead), Behind: a.ahead, Candidate: gate.Pass, Incumbent: gate.Pass,
+		Line: "p01/l01", Trial: gate.Trial{New: "v2", Old: "v1"}, Epoch: 5, At: start.Add(after + a.ahead), Behind: a.ahead, Candidate: gate.Pass, Baseline: gate.Pass,
 	}
 	a.UpdateMany(&gate.Observation{}, &part, 900*n)
-	part.Candidate, part.Incumbent, part.Label = gate.Reject, gate.Reject, label
+	part.Candidate, part.Baseline, part.Label = gate.Reject, gate.Reject, label
 	a.UpdateMany(&gate.Observation{}, &part, 100*n)
 	a.Age(part.At)
 }

@@ -16,9 +16,9 @@ type Advance struct {
 	Version plan.Version
 	// Seen, unless zero, is the last change that the person knew of. A later hold is not theirs to waive.
 	Seen uint64 `json:",omitempty"`
-	// Losses lists the lines whose master images have proven the version worse, and Doubts those whose references leave it
+	// Losses lists the lines whose master images have proven the version worse, and ReferenceDoubts those whose references leave it
 	// in doubt. They are no part of the request, and may differ on a retry.
-	Losses, Doubts []fleet.LineID `json:"-"`
+	Losses, ReferenceDoubts []fleet.LineID `json:"-"`
 }
 
 func (c Advance) decide(d *draft) error {
@@ -43,8 +43,8 @@ func (c Advance) decide(d *draft) error {
 		return refused("the first wave of %s has not begun: %s", r.Version, d.Opening(r, nil, d.clocks))
 	case d.heldAfter(c.Seen, stands):
 		return refused("%s has been held since you looked; look again before you waive its gate", r.Version)
-	case r.Waived != r.Wave(), slices.ContainsFunc(holds, unanswered), len(without(c.Losses, among(r.WaivedLosses)))+len(without(c.Doubts, r.WaivesDoubt)) > 0:
-		r.Waived, r.WaivedBy, r.WaivedAt, r.WaivedLosses, r.WaivedDoubts = r.Wave(), d.entry.By, d.Epoch, c.Losses, c.Doubts
+	case r.Waived != r.Wave(), slices.ContainsFunc(holds, unanswered), len(without(c.Losses, among(r.WaivedLosses)))+len(without(c.ReferenceDoubts, r.WaivesReferenceDoubt)) > 0:
+		r.Waived, r.WaivedBy, r.WaivedAt, r.WaivedLosses, r.WaivedReferenceDoubts = r.Wave(), d.entry.By, d.Epoch, c.Losses, c.ReferenceDoubts
 		d.save(r)
 	}
 	d.freeUnshadowed(r, holds)
@@ -57,15 +57,15 @@ func (c Advance) decide(d *draft) error {
 	if len(c.Losses) > 0 {
 		d.detail("the waiver accepts the loss that master images have proven on %s", prose.List(c.Losses, mostNamed))
 	}
-	if len(c.Doubts) > 0 {
-		d.detail("the waiver accepts the doubt that reference images leave on %s", prose.List(c.Doubts, mostNamed))
+	if len(c.ReferenceDoubts) > 0 {
+		d.detail("the waiver accepts the doubt that reference images leave on %s", prose.List(c.ReferenceDoubts, mostNamed))
 	}
 	return nil
 }
 
-// WaivesDoubt reports whether the last waiver was given while the line's references spoke against the version.
-func (r *Rollout) WaivesDoubt(line fleet.LineID) bool {
-	return slices.Contains(r.WaivedDoubts, line) || slices.Contains(r.WaivedLosses, line)
+// WaivesReferenceDoubt reports whether the last waiver was given while the line's references spoke against the version.
+func (r *Rollout) WaivesReferenceDoubt(line fleet.LineID) bool {
+	return slices.Contains(r.WaivedReferenceDoubts, line) || slices.Contains(r.WaivedLosses, line)
 }
 
 // freeUnshadowed ends the waits for labels that began with the current wave. Those labels are the evidence that is waived,

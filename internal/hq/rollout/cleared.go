@@ -10,15 +10,15 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// ClearDoubts lets lines serve a candidate that their references leave in doubt. Their plants hold them until the plan says so.
-type ClearDoubts struct {
+// ClearReferenceDoubts lets lines serve a candidate that their references leave in doubt. Their plants hold them until the plan says so.
+type ClearReferenceDoubts struct {
 	Rollout plan.Release
 	Lines   []fleet.LineID
 	// Losses lists those of the lines on which a person has accepted a proven loss. Labels answer only a doubt.
 	Losses []fleet.LineID `json:",omitempty"`
 }
 
-func (c ClearDoubts) decide(d *draft) error {
+func (c ClearReferenceDoubts) decide(d *draft) error {
 	r, err := d.active(c.Rollout.Version)
 	if err != nil {
 		return err
@@ -38,7 +38,7 @@ func (c ClearDoubts) decide(d *draft) error {
 	return nil
 }
 
-// HeldByReferences reports whether that outcome of the line's references keeps the line from the candidate.
-func (r *Rollout) HeldByReferences(line fleet.LineID, outcome health.ReferenceOutcome) bool {
-	return outcome.Holds(slices.Contains(r.Cleared, line), slices.Contains(r.LossAccepted, line))
+// BlockedByReferences reports whether that outcome of the line's references keeps the line from the candidate.
+func (r *Rollout) BlockedByReferences(line fleet.LineID, outcome health.ReferenceOutcome) bool {
+	return outcome.Blocks(slices.Contains(r.Cleared, line), slices.Contains(r.LossAccepted, line))
 }

@@ -97,7 +97,7 @@ type Judgement struct {
 	Decision gate.Decision
 	// Paces is what the wave measured.
 	Paces map[fleet.LineID]Pace
-	// Taken has, for the last wave, the lines that serve the release on HQ's word.
+	// Taken has, for the last wave, the lines that serve the release on HQ's lease.
 	Taken map[fleet.LineID]plan.Epoch
 }
 

@@ -107,7 +107,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if d.raised {
 		d.skipRevived()
 		d.holdNewcomers(s)
-		d.spareReliedOn()
+		d.keepReliedOn()
 		d.noteReached(s)
 	}
 	d.entry.Epoch, d.entry.Moves = d.Epoch, append(d.entry.Moves, s.movesTo(&d.State)...)

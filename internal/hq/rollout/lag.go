@@ -36,7 +36,7 @@ func (l layout) lag(line fleet.Line, replaced []plan.Releases) (most plan.Lag) {
 			if r.Since <= own.Since || l.firstGood(r.Version) <= l.firstGood(own.Version) {
 				break
 			}
-			same := l.SameFiles(r.Version, own.Version) || l.tuning(r.Version).Spares(l.tuning(own.Version), line.ID)
+			same := l.SameFiles(r.Version, own.Version) || l.tuning(r.Version).Skips(l.tuning(own.Version), line.ID)
 			if !same && l.isFor(r.Version, line) && (r.MayBeWeaker() || l.keptFrom(line.ID, r.Version)) {
 				lag = lag.Plus(plan.Lag{Allowance: r.AllowedLoss, Skips: true})
 			}

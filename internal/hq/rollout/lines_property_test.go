@@ -196,7 +196,7 @@ func (c *company) do(command Command) {
 		}
 		again, _, _ := c.s.Enact(Request{Time: c.now, Command: back})
 		for line, good := range c.s.Good[""] {
-			if !c.s.Held(fleet.TrackID{Line: line}) && !c.s.Headless(fleet.TrackID{Line: line}) && !slices.Equal(good, again.Good[""][line]) {
+			if !c.s.NoGoodVersion(fleet.TrackID{Line: line}) && !c.s.Headless(fleet.TrackID{Line: line}) && !slices.Equal(good, again.Good[""][line]) {
 				c.fail("a repeat of %+v moves %s", back, line)
 			}
 		}

@@ -90,7 +90,7 @@ func TestTwinsFallTogetherUntilAPersonBringsThemBack(t *testing.T) {
 	s := says(t, withShaftLine(t), Publish{Version: "again", Model: publish("v2").Model}, nil, "same files as v2")
 	s = commit(t, s, start(t, "version: again\nwaves: [{on: [p1/l1]}]"))
 	s = says(t, s, Rollback{Version: "again"}, nil, "v2 has the same files")
-	if !s.Held(fleet.TrackID{Line: "p1/l3"}) || !fleet.NewScopes(s.Withdrawn["again"].Exposed...).CoversLine("p1/l3") {
+	if !s.NoGoodVersion(fleet.TrackID{Line: "p1/l3"}) || !fleet.NewScopes(s.Withdrawn["again"].Exposed...).CoversLine("p1/l3") {
 		t.Fatalf("the line on the twin is not held and waited for: %+v", s.Withdrawn)
 	}
 	says(t, s, start(t, "version: v2"), ErrBadInput, "--from")

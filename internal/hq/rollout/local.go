@@ -27,7 +27,7 @@ const keptLocals = 64
 // stands reports whether a plant's decision still keeps a version out of service there.
 func (s *State) stands(l plan.Local) bool {
 	r := s.Rollouts[l.Version]
-	tripped := l.Kind == plan.Tripwire && r != nil && r.Phase.Active() && r.Since == l.Rollout && r.Wave() == l.Wave
+	tripped := l.Kind == plan.DisagreementAlarm && r != nil && r.Phase.Active() && r.Since == l.Rollout && r.Wave() == l.Wave
 	return !s.IsWithdrawn(l.Version) && (l.Withdraws() || tripped)
 }
 
@@ -59,8 +59,8 @@ func describe(plant fleet.PlantID, l plan.Local) string {
 		return fmt.Sprintf("the counts of %s proved that %s %s", where, l.Version, l.Finding())
 	case plan.Remembered:
 		return fmt.Sprintf("%s remembers a rollback of %s that HQ had lost", plant, l.Version)
-	case plan.Tripwire:
-		return fmt.Sprintf("the tripwire went off on %s in wave %d, so %s gives no verdicts there for now: it %s",
+	case plan.DisagreementAlarm:
+		return fmt.Sprintf("the disagreement alarm went off on %s in wave %d, so %s gives no verdicts there for now: it %s",
 			where, l.Wave, l.Version, cmp.Or(l.Ground, plan.GroundPassesRejects).Words(""))
 	case plan.Held:
 		if l.Ground.Words("") == "" || l.Version == "" || l.Round < 0 || len(l.Class) > fleet.MaxClassName {
@@ -181,7 +181,7 @@ func (s *State) hasHeard(plant fleet.PlantID, l plan.Local) bool {
 	})
 }
 
-// SetAside reports whether a line is back in shadow: under a hold, or by a tripwire that release 3 has stored.
+// SetAside reports whether a line is back in shadow: under a hold, or by a disagreement alarm that release 3 has stored.
 func (s *State) SetAside(r *Rollout, line fleet.LineID) bool {
 	return s.HeldOn(line, r.Release) ||
 		slices.ContainsFunc(s.Locals[line.Plant()], func(l plan.Local) bool { return l.Trips(line, r.Since, r.Wave()) })

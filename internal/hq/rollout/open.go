@@ -69,7 +69,7 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 		}
 	}
 	d.put(Patch{Run: c.Run})
-	d.awaitWord(plants...)
+	d.awaitPlants(plants...)
 	d.awaitIdle(c.Plants)
 	d.suspendOffers(c.Absent)
 	if what != "" || len(c.Absent) > 0 {
@@ -157,10 +157,10 @@ func (s *State) Enrolled() (plants []fleet.PlantID) {
 
 // AgentsAtWork returns the numbers of the plant's agents that have a key in force.
 func (s *State) AgentsAtWork(plant fleet.PlantID) []int {
-	return without([]int{1, 2}, func(number int) bool { return !s.holdsKey(fmt.Sprint(plant, "/site/", number)) })
+	return without([]int{1, 2}, func(number int) bool { return !s.hasKey(fmt.Sprint(plant, "/site/", number)) })
 }
 
-func (s *State) holdsKey(name string) bool {
+func (s *State) hasKey(name string) bool {
 	m, enrolled := s.Machines[name]
 	_, revoked := s.Revoked[m.Key]
 	return enrolled && !revoked
@@ -170,7 +170,7 @@ func (s *State) holdsKey(name string) bool {
 func (s *State) NodesAtWork(plant fleet.PlantID) (nodes []fleet.NodeID) {
 	for line := range s.Fleet.Lines(fleet.Scope(plant)) {
 		for _, n := range line.Nodes {
-			if !n.Maintenance && s.holdsKey(string(n.ID)) {
+			if !n.Maintenance && s.hasKey(string(n.ID)) {
 				nodes = append(nodes, n.ID)
 			}
 		}
@@ -231,13 +231,13 @@ func (d *draft) forgetRetired(before *State) {
 	}
 	for _, id := range d.Enrolled() {
 		if before.Fleet.Plant(id) == nil && d.Upgraded() {
-			d.awaitWord(id)
+			d.awaitPlants(id)
 		}
 	}
 }
 
-// awaitWord stops trusting what HQ has on record of the plants, until they have been heard.
-func (d *draft) awaitWord(plants ...fleet.PlantID) {
+// awaitPlants stops trusting what HQ has on record of the plants, until they have been heard.
+func (d *draft) awaitPlants(plants ...fleet.PlantID) {
 	unconfirmed := map[fleet.PlantID]*Unconfirmed{}
 	for _, id := range plants {
 		u := *cmp.Or(d.Unconfirmed[id], &Unconfirmed{})

@@ -120,7 +120,7 @@ func (s *State) addLateOffer(p *plan.Plan, line fleet.LineID, t *plan.Track) {
 	if r.Unwatched {
 		criteria.MaxRecallDrop = nil
 	}
-	t.Candidate = &plan.Candidate{Release: r, Late: true, Shadow: s.HeldOn(line, r), Back: r.SentBack, Cleared: r.DoubtCleared}
+	t.Candidate = &plan.Candidate{Release: r, Late: true, Shadow: s.HeldOn(line, r), Back: r.SentBack, Cleared: r.ReferenceDoubtCleared}
 	t.Candidate.SentBack = true // as replicas of release 4 have it in their plans of the same epoch
 	listRollout(p, plan.Rollout{Release: t.Candidate.Release, Criteria: criteria, Late: true})
 }
@@ -138,7 +138,7 @@ func (s *State) addRollout(p *plan.Plan, line fleet.Line, track *plan.Track, r *
 	}
 	track.Candidate = &plan.Candidate{
 		Release: r.Release, Wave: r.Wave(), Shadow: place.Live > wave || s.HeldOn(line.ID, r.Release), Back: place.Back,
-		Kept: t.Kept(line), Spared: t.Spared(line, wave), Cleared: slices.Contains(r.Cleared, line.ID),
+		Kept: t.Kept(line), FallbackKeepers: t.FallbackKeepers(line, wave), Cleared: slices.Contains(r.Cleared, line.ID),
 	}
 	track.Candidate.LossAccepted = slices.Contains(r.LossAccepted, line.ID)
 	track.Candidate.Lag = place.Lag

@@ -93,7 +93,7 @@ func drawCommand(t *rapid.T, s *State, past []*State) Command {
 	}
 	file := fleetFile(t, roster)
 	scope := fleet.Scope(plant) + rapid.SampledFrom([]fleet.Scope{"", "/l1", "/l2"}).Draw(t, "line")
-	kind := rapid.SampledFrom([]plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Tripwire}).Draw(t, "kind")
+	kind := rapid.SampledFrom([]plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.DisagreementAlarm}).Draw(t, "kind")
 	commands := []Command{
 		begin, begin, publish(v), ApplyFleet{File: file, Initial: v, Retire: everything}, Pause{v}, Resume{Version: v}, Approve{v}, Cancel{v}, Advance{Version: v},
 		Excuse{v, fleet.Scope(plant)}, Rollback{Version: v}, Rollback{Version: v, To: other, WithoutFallback: true}, DeleteModel{v},

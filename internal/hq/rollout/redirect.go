@@ -48,7 +48,7 @@ func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 		for line := range s.Good[model] {
 			r, place := s.Occupant(model.On(line))
 			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant())
-			lines[line] = lines[line] || s.isHead(line, name) || s.waitsOn(line, name) || s.isTarget(line.Plant(), s.Good[model][line], name) || onTrial || reached.CoversLine(line) && s.Held(model.On(line))
+			lines[line] = lines[line] || s.isHead(line, name) || s.waitsOn(line, name) || s.isTarget(line.Plant(), s.Good[model][line], name) || onTrial || reached.CoversLine(line) && s.NoGoodVersion(model.On(line))
 		}
 	}
 	return lines
@@ -266,7 +266,7 @@ func (s *State) serves(track fleet.TrackID) plan.Version {
 	return cmp.Or(s.unheld(track.Line, releases).Head(), releases.Head(), releases.Target()).Version
 }
 
-// servesAtOnce is serves, but for a line that needs HQ's word, and so its change window, to return from a hold.
+// servesAtOnce is serves, but for a line that needs HQ's lease, and so its change window, to return from a hold.
 func (s *State) servesAtOnce(track fleet.TrackID) plan.Version {
 	v, unheld := s.serves(track), s.unheld(track.Line, s.Releases(track))
 	if v != "" && v == unheld.Head().Version {

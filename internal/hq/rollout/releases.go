@@ -173,7 +173,7 @@ func (s *State) withoutWithdrawn(releases []plan.Release, withdrawn func(plan.Ve
 	return kept
 }
 
-// Take records that lines serve releases on HQ's word. It has the Since of each line's release.
+// Take records that lines serve releases on HQ's lease. It has the Since of each line's release.
 type Take struct {
 	Model fleet.ModelName
 	Lines map[fleet.LineID]plan.Epoch

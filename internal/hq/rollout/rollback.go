@@ -58,7 +58,7 @@ func (c Rollback) decide(d *draft) error {
 	for v, lines := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(d.deletedHead(model.On(line))) }) {
 		d.detail("%s would fall back to %s, whose files are deleted: publish them again, or name another version with --to", prose.Some(lines), v)
 	}
-	for remedy, held := range groupLines(d.Fleet, d.remedyIf(model, d.Held)) {
+	for remedy, held := range groupLines(d.Fleet, d.remedyIf(model, d.NoGoodVersion)) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
 	for remedy, on := range groupLines(d.Fleet, d.remedyIf(model, d.Headless)) {
@@ -171,9 +171,9 @@ func (c Confirmed) decide(d *draft) error {
 	return nil
 }
 
-// doubtNewcomers forgets that a plant or line has confirmed a rollback if it gains a node, which may be one that left the
+// unconfirmNewcomers forgets that a plant or line has confirmed a rollback if it gains a node, which may be one that left the
 // fleet unheard. The leader then records again who it has heard.
-func (d *draft) doubtNewcomers(next *fleet.File) {
+func (d *draft) unconfirmNewcomers(next *fleet.File) {
 	known, grown := map[fleet.NodeID]bool{}, fleet.Scopes{}
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		for _, n := range line.Nodes {
@@ -204,8 +204,8 @@ func (s *State) canJudge(track fleet.TrackID) bool {
 	})
 }
 
-// Held reports whether a track has had good versions, and all of them are withdrawn.
-func (s *State) Held(track fleet.TrackID) bool {
+// NoGoodVersion reports whether a track has had good versions, and all of them are withdrawn.
+func (s *State) NoGoodVersion(track fleet.TrackID) bool {
 	return len(s.Good.Of(track)) > 0 && len(s.Releases(track)) == 0
 }
 

@@ -87,7 +87,7 @@ func TestALineKeepsItsHalvesWhenItsRosterChanges(t *testing.T) {
 		}
 		s = commit(t, s, ApplyFleet{File: fleetFile(t, file(slots, "n4", "n2", "n3", "n5")), Retire: everything})
 		c, required := candidate(s, "p1/l2"), s.Targets["v2"].RequiredLines(want.wave)
-		if rest := fmt.Sprint(append(c.Kept, c.Spared...)); rest != want.rest || !among(required)("p1/l2") {
+		if rest := fmt.Sprint(append(c.Kept, c.FallbackKeepers...)); rest != want.rest || !among(required)("p1/l2") {
 			t.Errorf("with %d slots: %s keep the old version, and the wave requires %v", slots, rest, required)
 		}
 	}

@@ -177,7 +177,7 @@ func (d *draft) setRoster(next *fleet.File) {
 	d.raise()
 	d.noteFormer(next)
 	d.noteClosed(next)
-	d.doubtNewcomers(next)
+	d.unconfirmNewcomers(next)
 	d.noteLeaving(next)
 	d.put(p)
 }
@@ -199,8 +199,8 @@ func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best pla
 		}
 	}
 	for i := range best {
-		best[i].DoubtCleared, best[i].LossAccepted = false, false // those are about the neighbour's own references
-		best[i].Lifted = 0                                        // the newcomer has nothing to return from
+		best[i].ReferenceDoubtCleared, best[i].LossAccepted = false, false // those are about the neighbour's own references
+		best[i].Lifted = 0                                                 // the newcomer has nothing to return from
 		// The neighbour's own holds do not cover the newcomer, which must find out for itself.
 		if s.HeldOn(neighbour, best[i]) && !s.HeldOn(newcomer.ID, best[i]) && !s.OnlyHeld(model.On(neighbour)) {
 			best[i] = best[i].WithTaken(false)

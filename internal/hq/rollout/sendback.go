@@ -129,8 +129,8 @@ func (s *State) soleFiles(model fleet.ModelName) map[plan.Digest]bool {
 	return sole
 }
 
-// spareReliedOn follows each change to a plan, since any may leave a line with a running rollout's version alone.
-func (d *draft) spareReliedOn() {
+// keepReliedOn follows each change to a plan, since any may leave a line with a running rollout's version alone.
+func (d *draft) keepReliedOn() {
 	sole := map[fleet.ModelName]map[plan.Digest]bool{}
 	for _, r := range d.Active() {
 		model := d.NameOf(r.Version)

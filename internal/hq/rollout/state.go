@@ -131,11 +131,11 @@ type Rollout struct {
 	Approved int `json:"approved,omitempty"`
 	Waived   int `json:"waived,omitempty"`
 	// WaivedBy gave that waiver. It answers the holds up to the epoch WaivedAt, and what references had shown by then on the
-	// lines in WaivedLosses and WaivedDoubts.
-	WaivedBy     string         `json:"waived_by,omitempty"`
-	WaivedAt     plan.Epoch     `json:"waived_at,omitempty"`
-	WaivedLosses []fleet.LineID `json:"waived_losses,omitempty"`
-	WaivedDoubts []fleet.LineID `json:"waived_doubts,omitempty"`
+	// lines in WaivedLosses and WaivedReferenceDoubts.
+	WaivedBy              string         `json:"waived_by,omitempty"`
+	WaivedAt              plan.Epoch     `json:"waived_at,omitempty"`
+	WaivedLosses          []fleet.LineID `json:"waived_losses,omitempty"`
+	WaivedReferenceDoubts []fleet.LineID `json:"waived_doubts,omitempty"`
 	// WaivedWaves lists the waves that have passed on such a waiver.
 	WaivedWaves []int `json:"waived_waves,omitempty"`
 	// Cleared lists the lines that a doubt on their references does not hold, and LossAccepted those of them that a proven loss does not.
@@ -173,7 +173,7 @@ func (r *Rollout) reached() []fleet.Scope {
 	return r.Reached
 }
 
-// sameRun reports whether two releases come from one rollout. Their SentBack and DoubtCleared may differ.
+// sameRun reports whether two releases come from one rollout. Their SentBack and ReferenceDoubtCleared may differ.
 func sameRun(a, b plan.Release) bool { return byAge(a, b) == 0 }
 
 // NeedsApproval reports whether the next wave may not begin until a person approves it.

@@ -81,7 +81,7 @@ func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch
 	for line := range d.Fleet.Lines(fleet.Everything) {
 		if place, member := t.Lines[line.ID]; member {
 			release := r.WithTaken(false)
-			release.SentBack, release.DoubtCleared = place.Back, slices.Contains(r.Cleared, line.ID)
+			release.SentBack, release.ReferenceDoubtCleared = place.Back, slices.Contains(r.Cleared, line.ID)
 			release.LossAccepted = slices.Contains(r.LossAccepted, line.ID)
 			release.Floor, release.Limits, release.Lag = criteria.SoleFloor(), criteria.Limits(), place.Lag
 			release.Untried = place.Parked() && r.Waived != r.Wave() && d.canShadow(line, release)
@@ -314,14 +314,14 @@ func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
 // noteHeldLines records which lines go on only because of a waiver. The evidence that is kept must not call them held back.
 func (d *draft) noteHeldLines(e gate.Evidence, stillHeld []fleet.LineID) {
 	for _, b := range e.Bases {
-		if freed := without(b.Lines, among(stillHeld)); b.Holds && len(freed) > 0 {
+		if freed := without(b.Lines, among(stillHeld)); b.BlocksWave && len(freed) > 0 {
 			d.detail("the waiver also covers %s, which the gate had %s", prose.Some(freed), b.Words)
 		}
 	}
 	kept := d.entry.Evidence
 	kept.Bases = slices.Clone(kept.Bases)
 	for i, b := range kept.Bases {
-		if b.Holds {
+		if b.BlocksWave {
 			kept.Bases[i] = gate.Basis{Words: "let through by an operator's waiver. What it lacked: " + strings.TrimPrefix(b.Words, gate.HeldBack), Lines: b.Lines}
 		}
 	}

@@ -28,7 +28,7 @@ type Place struct {
 	// First is the wave from which the line runs the candidate, and Live the one from which it gives the verdicts.
 	First int `json:"first"`
 	Live  int `json:"live"`
-	// Split says that every other node of the line keeps the incumbent until the rollout ends. No node of such a line
+	// Split says that every other node of the line keeps the baseline until the rollout ends. No node of such a line
 	// can give a second opinion, so the gate compares its halves.
 	Split bool `json:"split,omitempty"`
 	// Halved says that only half of the line's two-slot nodes run the candidate in shadow.
@@ -59,9 +59,9 @@ func (t *Targets) takers(line fleet.Line) (takers []fleet.NodeID) {
 	return takers
 }
 
-// Spared returns the line's nodes that keep their fallback loaded in the given wave. A canary line with one such node
+// FallbackKeepers returns the line's nodes that keep their fallback loaded in the given wave. A canary line with one such node
 // spares none.
-func (t *Targets) Spared(line fleet.Line, wave int) (spared []fleet.NodeID) {
+func (t *Targets) FallbackKeepers(line fleet.Line, wave int) (spared []fleet.NodeID) {
 	if p := t.Lines[line.ID]; !p.Halved || wave >= p.Live {
 		return nil
 	}
@@ -74,13 +74,13 @@ func (t *Targets) Spared(line fleet.Line, wave int) (spared []fleet.NodeID) {
 	return spared
 }
 
-// Spares reports whether the node is one of Spared, for a line whose takers are recorded.
-func (t *Targets) Spares(node fleet.NodeID, wave int) bool {
+// KeepsFallback reports whether the node is one of Spared, for a line whose takers are recorded.
+func (t *Targets) KeepsFallback(node fleet.NodeID, wave int) bool {
 	p, takers := t.Lines[node.Line()], t.Takers[node.Line()]
 	return p.Halved && wave < p.Live && len(takers) > 0 && !slices.Contains(takers, node)
 }
 
-// Kept returns the line's nodes that keep the incumbent.
+// Kept returns the line's nodes that keep the baseline.
 func (t *Targets) Kept(line fleet.Line) (kept []fleet.NodeID) {
 	if !t.Lines[line.ID].Split {
 		return nil
@@ -348,7 +348,7 @@ func (l layout) eligible(t *Targets, p fleet.Plant, wave int, chosen func(fleet.
 		}
 		kept := t.Kept(line)
 		if !t.Lines[line.ID].Whole {
-			kept = append(kept, t.Spared(line, wave)...)
+			kept = append(kept, t.FallbackKeepers(line, wave)...)
 		}
 		for _, n := range line.Nodes {
 			if LeftOut(line, n, l.Fleet.Settings, l.rollout.Spec.Waves[wave-1].Shadow) == "" && !slices.Contains(kept, n.ID) {

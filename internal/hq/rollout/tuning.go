@@ -29,15 +29,15 @@ func (s *State) tunings(v plan.Version) (versions []plan.Version) {
 
 // unchanged reports whether the default waves leave the line out, because the version differs from the line's own only in
 // other lines' thresholds. As a canary it would pass any change. A version that changes no line's threshold leaves none out.
-func (l layout) unchanged(line fleet.LineID) bool { return l.spares(line) && l.changesALine() }
+func (l layout) unchanged(line fleet.LineID) bool { return l.skips(line) && l.changesALine() }
 
 // changes reports whether the version may change verdicts on a line that the rollout could take.
-func (l layout) changes(line fleet.LineID) bool { return !l.except.CoversLine(line) && !l.spares(line) }
+func (l layout) changes(line fleet.LineID) bool { return !l.except.CoversLine(line) && !l.skips(line) }
 
-func (l layout) spares(line fleet.LineID) bool {
+func (l layout) skips(line fleet.LineID) bool {
 	target := l.Target(l.trackOn(line))
 	return l.rollout.DefaultWaves && target.Taken() && !l.HeldOn(line, target) &&
-		l.tuning(l.rollout.Version).Spares(l.tuning(target.Version), line)
+		l.tuning(l.rollout.Version).Skips(l.tuning(target.Version), line)
 }
 
 // revived returns the rolled-back or held version whose threshold the rollout would bring to the line, or "". A version that

@@ -83,7 +83,7 @@ func (d *draft) checkTwoPeople(command Command) error {
 	switch command.(type) {
 	case Pause, Cancel, Freeze, Rollback, Refuse, NoteOrder, Open, Rejoin, trustChange:
 		return nil
-	case LiftHolds, ClearDoubts:
+	case LiftHolds, ClearReferenceDoubts:
 		return nil // HQ gives these, in the name of whoever waived the gate
 	case Publish, PublishChecked, Republish:
 		return nil // an HQ that has lost files needs them again, and no one person can give them to a line

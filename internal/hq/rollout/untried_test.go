@@ -41,11 +41,11 @@ func TestAnUntriedLineIsHeldWhileThePromotionWaitsForAnotherPlant(t *testing.T) 
 
 func TestAFilesShadowWaveLeavesThePromotedVersionItsSecondOpinion(t *testing.T) {
 	s := commit(t, ship(t, founded(t, grid(1, 1)), "v2", "p1"), publish("v3"), start(t, "version: v3\nwaves: [{on: p1, shadow: true}, {on: p1}]"))
-	if c, required := candidate(s, "p1/l1"), s.Targets["v3"].Required[0]; len(c.Spared) != 3 || len(required) != 5 {
-		t.Errorf("the shadow spares %v, and requires %v", c.Spared, required)
+	if c, required := candidate(s, "p1/l1"), s.Targets["v3"].Required[0]; len(c.FallbackKeepers) != 3 || len(required) != 5 {
+		t.Errorf("the shadow spares %v, and requires %v", c.FallbackKeepers, required)
 	}
-	if c := candidate(pass(t, s, "v3"), "p1/l1"); len(c.Spared) > 0 {
-		t.Errorf("the next wave spares %v", c.Spared)
+	if c := candidate(pass(t, s, "v3"), "p1/l1"); len(c.FallbackKeepers) > 0 {
+		t.Errorf("the next wave spares %v", c.FallbackKeepers)
 	}
 }
 
@@ -79,7 +79,7 @@ func TestAnotherNodeTakesOverTheShadowOfOneThatCannotRunIt(t *testing.T) {
 	s := pass(t, commit(t, founded(t, plants("a")), start(t, "version: v2")), "v2")
 	for _, c := range []Command{Excuse{"v2", "p2/l1/a"}, ApplyFleet{File: fleetFile(t, plants("{id: a, slots: 1}"))}} {
 		next := commit(t, s, c)
-		if spared := candidate(next, "p2/l1").Spared; slices.Contains(spared, "p2/l1/b") || next.Epoch == s.Epoch {
+		if spared := candidate(next, "p2/l1").FallbackKeepers; slices.Contains(spared, "p2/l1/b") || next.Epoch == s.Epoch {
 			t.Errorf("after %T the shadow spares %v, at epoch %d after %d", c, spared, next.Epoch, s.Epoch)
 		}
 	}

@@ -150,7 +150,7 @@ func (d *draft) voidRevokedConsents() {
 			d.detail("wave %d of %s needs another approval", r.Wave()+1, r.Version)
 		}
 		if r.Waived > 0 && r.Waived == r.Wave() && revoked(api.ActionAdvance, r.Version) {
-			r.Waived, r.WaivedBy, r.WaivedAt, r.WaivedLosses, r.WaivedDoubts = 0, "", 0, nil, nil
+			r.Waived, r.WaivedBy, r.WaivedAt, r.WaivedLosses, r.WaivedReferenceDoubts = 0, "", 0, nil, nil
 			d.save(new(r))
 			d.detail("wave %d of %s is no longer waived", r.Wave(), r.Version)
 		}

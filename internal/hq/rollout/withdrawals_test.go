@@ -125,7 +125,7 @@ func TestARollbackNamesTheVersionsInServiceWithTheSameWeightsAndLeavesThem(t *te
 func TestAProvenLossTakesALinesOnlyVersionAndSaysWhatToDo(t *testing.T) {
 	s := commit(t, ship(t, withShaftLine(t), "v2", "p1/l1"), ProvenLoss{Version: "v2"})
 	wantGood(t, s, "p1/l1", "v1")
-	if !s.Held(fleet.TrackID{Line: "p1/l3"}) || !strings.Contains(s.Remedy(fleet.TrackID{Line: "p1/l3"}), "rollback v2 --to") {
+	if !s.NoGoodVersion(fleet.TrackID{Line: "p1/l3"}) || !strings.Contains(s.Remedy(fleet.TrackID{Line: "p1/l3"}), "rollback v2 --to") {
 		t.Errorf("after a loss on p1/l1, p1/l3 has the good versions %v", s.Fallbacks(fleet.TrackID{Line: "p1/l3"}))
 	}
 }

@@ -13,9 +13,9 @@ import (
 	"kestrel/internal/platform/prose"
 )
 
-// doubtsToClear returns the changes that end a doubt's hold on lines: where their own labels have answered it, and where a
+// referenceDoubtsToClear returns the changes that end a doubt's hold on lines: where their own labels have answered it, and where a
 // person has waived the wave in which they serve, or after which they would.
-func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests []rollout.Request) {
+func (t *Tracker) referenceDoubtsToClear(s *rollout.State, r *rollout.Rollout) (requests []rollout.Request) {
 	if r.Phase != api.Running || r.Wave() == 0 {
 		return nil
 	}
@@ -23,7 +23,7 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 	var answered, waived, losses []fleet.LineID
 	for line, entry := range w.references {
 		place, member := s.Targets[r.Version].Lines[line]
-		if !member || !r.HeldByReferences(line, entry.Outcome) {
+		if !member || !r.BlockedByReferences(line, entry.Outcome) {
 			continue
 		}
 		admitted := w.gate.Evidence.Next
@@ -32,7 +32,7 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 		case !loss && slices.Contains(w.gate.Cleared, line):
 			answered = append(answered, line)
 		case r.Waived != r.Wave(), place.Live > r.Wave() && !servesNext:
-		case !loss && r.WaivesDoubt(line):
+		case !loss && r.WaivesReferenceDoubt(line):
 			waived = append(waived, line)
 		case loss && slices.Contains(r.WaivedLosses, line):
 			waived, losses = append(waived, line), append(losses, line)
@@ -43,7 +43,7 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 	}
 	if len(answered) > 0 {
 		const reason = "labels on the lines' own parts show that it loses no defects"
-		requests = append(requests, rollout.Request{By: api.ByGate, Reason: reason, Command: rollout.ClearDoubts{Rollout: r.Release, Lines: answered}})
+		requests = append(requests, rollout.Request{By: api.ByGate, Reason: reason, Command: rollout.ClearReferenceDoubts{Rollout: r.Release, Lines: answered}})
 	}
 	onWaiver := func(c rollout.Command) {
 		// Release 4 recorded no waiver's author.
@@ -51,7 +51,7 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 		requests = append(requests, rollout.Request{By: by, Reason: reason, Command: c})
 	}
 	if len(waived) > 0 {
-		onWaiver(rollout.ClearDoubts{Rollout: r.Release, Lines: waived, Losses: losses})
+		onWaiver(rollout.ClearReferenceDoubts{Rollout: r.Release, Lines: waived, Losses: losses})
 	}
 	if holds := slices.DeleteFunc(slices.Clone(w.gate.Blocking), func(h plan.Hold) bool { return !s.Waives(r, h) }); len(holds) > 0 {
 		onWaiver(rollout.LiftHolds{Version: r.Version, Holds: holds})
@@ -61,18 +61,18 @@ func (t *Tracker) doubtsToClear(s *rollout.State, r *rollout.Rollout) (requests 
 
 // Waiver returns the command that waives what is known by now against a running rollout's version.
 func (t *Tracker) Waiver(s *rollout.State, v plan.Version, seen uint64) rollout.Advance {
-	return rollout.Advance{Version: v, Seen: seen, Losses: t.heldByReferences(s, v, health.ReferencesLoss), Doubts: t.heldByReferences(s, v, health.ReferencesDoubt)}
+	return rollout.Advance{Version: v, Seen: seen, Losses: t.blockedByReferences(s, v, health.ReferencesLoss), ReferenceDoubts: t.blockedByReferences(s, v, health.ReferencesDoubt)}
 }
 
-// heldByReferences returns the lines that wait because of that outcome.
-func (t *Tracker) heldByReferences(s *rollout.State, v plan.Version, outcome health.ReferenceOutcome) (lines []fleet.LineID) {
+// blockedByReferences returns the lines that wait because of that outcome.
+func (t *Tracker) blockedByReferences(s *rollout.State, v plan.Version, outcome health.ReferenceOutcome) (lines []fleet.LineID) {
 	t.follow(s)
 	r := s.Rollouts[v]
 	if r == nil || !r.Phase.Active() {
 		return nil
 	}
 	for line, entry := range t.watch(r).references {
-		if _, member := s.Targets[v].Lines[line]; member && entry.Outcome == outcome && r.HeldByReferences(line, entry.Outcome) {
+		if _, member := s.Targets[v].Lines[line]; member && entry.Outcome == outcome && r.BlockedByReferences(line, entry.Outcome) {
 			lines = append(lines, line)
 		}
 	}

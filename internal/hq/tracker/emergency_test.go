@@ -29,8 +29,8 @@ func TestAnEmergencyOpensWindowsAndFreezesForItsOwnRolloutOnly(t *testing.T) {
 			h.do(rollout.Start{Spec: urgent})
 			h.do(rollout.Start{Spec: h.spec("{version: b2, waves: [{on: '*'}]}")})
 			h.report()
-			if h.wantOffers("p01/l01", "a2"); !slices.Contains(h.word.Word("p01/l01"), "a2") || h.s.Rollouts["a2"].Phase != api.Running {
-				t.Errorf("the rollout is %s, and the word is %+v", h.s.Rollouts["a2"].Phase, h.word)
+			if h.wantOffers("p01/l01", "a2"); !slices.Contains(h.lease.Lease("p01/l01"), "a2") || h.s.Rollouts["a2"].Phase != api.Running {
+				t.Errorf("the rollout is %s, and the word is %+v", h.s.Rollouts["a2"].Phase, h.lease)
 			}
 			h.promote("a2")
 		})
@@ -81,8 +81,8 @@ func TestAnEmergencyLetsALineReturnToItsHeadInAFreeze(t *testing.T) {
 	h.do(rollout.Lift{Version: "v2", Scope: fleet.Everything})
 	mayReturn := func() bool {
 		var c health.Confirmation
-		h.tracker.giveWord(&c, h.s, h.s.Fleet.Plant("p01"), h.now)
-		return slices.Contains(c.Word("p01/l01"), "v2")
+		h.tracker.giveLease(&c, h.s, h.s.Fleet.Plant("p01"), h.now)
+		return slices.Contains(c.Lease("p01/l01"), "v2")
 	}
 	if mayReturn() {
 		t.Fatal("the freeze does not keep the line on v1")

@@ -24,7 +24,7 @@ type supply struct {
 	own float64
 }
 
-// timeline works out when each wave would end, for a candidate as good as the incumbent. A scope passes once its labels
+// timeline works out when each wave would end, for a candidate as good as the baseline. A scope passes once its labels
 // have come in for long enough, which may be before its own wave.
 type timeline struct {
 	*forecast

@@ -53,7 +53,7 @@ func TestAnExcusedPlantThatReturnsInAFreezeKeepsItsVersion(t *testing.T) {
 	wantServing(t, serving, "v2", "after the freeze")
 }
 
-func TestAPlantThatItsTripwireHeldTakesThePromotedVersionInItsNextWindow(t *testing.T) {
+func TestAPlantThatItsDisagreementAlarmHeldTakesThePromotedVersionInItsNextWindow(t *testing.T) {
 	play, serving := missedPromotion(t, twoWindows, "hq start v2.yaml", "sim local p02 tripwire v2", "hq pause v2", "sim run 3m", "hq resume v2")
 	wantServing(t, serving, "v1", "outside its window")
 	play("sim set-hq-clock 2027-01-04T18:00:00Z", "sim run 10s")

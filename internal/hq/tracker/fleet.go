@@ -63,7 +63,7 @@ func (t *Tracker) status(s *rollout.State, scope fleet.Scope, brief bool, now ti
 		if brief {
 			view.Nodes = view.Nodes[:nodesBefore+len(slices.DeleteFunc(view.Nodes[nodesBefore:], unremarkable))]
 			view.Lines = view.Lines[:linesBefore+len(slices.DeleteFunc(view.Lines[linesBefore:], func(l api.LineStatus) bool { return !l.Alarming() }))]
-			plant.Deliveries = slices.DeleteFunc(plant.Deliveries, func(d api.Delivery) bool { return d.Trouble == "" && d.Have == d.Size && d.Holding == d.Nodes })
+			plant.Deliveries = slices.DeleteFunc(plant.Deliveries, func(d api.Delivery) bool { return d.Trouble == "" && d.Have == d.Size && d.OnDisk == d.Nodes })
 		}
 		t.addPlant(&view, s, plant, within, now)
 	}
@@ -140,9 +140,9 @@ func (t *Tracker) addLine(view *api.FleetView, plant *api.PlantStatus, s *rollou
 	switch {
 	case len(reasons) > 1:
 		reason := fmt.Sprintf("%s (and %s)", reasons[0], prose.Count(len(reasons)-1, "more model"))
-		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: reason})
+		view.NoGoodVersion = append(view.NoGoodVersion, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: reason})
 	case len(reasons) == 1:
-		view.Held = append(view.Held, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: reasons[0]})
+		view.NoGoodVersion = append(view.NoGoodVersion, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: reasons[0]})
 	case refusal != "":
 		view.Refused = append(view.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: refusal})
 	}
@@ -296,7 +296,7 @@ func (t *Tracker) agents(s *rollout.State, id fleet.PlantID, now time.Duration) 
 func (t *Tracker) delivery(s *rollout.State, r *rollout.Rollout, roster fleet.Plant) api.Delivery {
 	d := api.Delivery{Version: r.Version, Size: s.Models[r.Version].Size}
 	for _, g := range t.plant(roster.ID).agents {
-		if slices.Contains(g.Holds, r.Version) {
+		if slices.Contains(g.OnDisk, r.Version) {
 			d.Have = d.Size
 		} else if g.Fetch.Version == r.Version {
 			d.Have = max(d.Have, min(g.Fetch.Have, d.Size))
@@ -314,8 +314,8 @@ func (t *Tracker) delivery(s *rollout.State, r *rollout.Rollout, roster fleet.Pl
 				continue
 			}
 			d.Nodes++
-			if slices.Contains(t.node(n.ID).Holds, r.Version) {
-				d.Holding++
+			if slices.Contains(t.node(n.ID).OnDisk, r.Version) {
+				d.OnDisk++
 			}
 		}
 	}

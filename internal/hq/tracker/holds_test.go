@@ -94,13 +94,13 @@ func TestAHoldAfterAWaiverKeepsTheNextWaveBackUntilItsGiverWaivesAgain(t *testin
 	h.now += time.Minute
 	r := h.s.Rollouts["v2"]
 	d := h.tracker.judge(h.s, r, assessment{}, h.now)
-	if person := needsPerson(h.s, r, assessment{}, d, 0); d.Outcome != gate.Wait || !strings.Contains(person, "after the waiver") || len(h.tracker.doubtsToClear(h.s, r)) > 0 {
+	if person := needsPerson(h.s, r, assessment{}, d, 0); d.Outcome != gate.Wait || !strings.Contains(person, "after the waiver") || len(h.tracker.referenceDoubtsToClear(h.s, r)) > 0 {
 		t.Fatalf("the gate says %v, %q, and asks a person: %q", d.Outcome, d.Reason, person)
 	}
 	if h.s, _, err = h.s.Enact(rollout.Request{By: "bea", Reason: "a false alarm", Command: rollout.Advance{Version: "v2"}}); err != nil {
 		t.Fatal(err)
 	}
-	if due := h.tracker.doubtsToClear(h.s, h.s.Rollouts["v2"]); len(due) != 1 || due[0].By != "bea" {
+	if due := h.tracker.referenceDoubtsToClear(h.s, h.s.Rollouts["v2"]); len(due) != 1 || due[0].By != "bea" {
 		t.Errorf("%+v is due, want a lift by bea", due)
 	}
 }

@@ -56,8 +56,8 @@ func TestEachKindOfWithdrawalShowsAParkedTrackAsUnsound(t *testing.T) {
 		h := newWorks(t)
 		h.runs("p01/l01", "a1")
 		for _, want := range []int{0, 2} {
-			if view, _ := h.tracker.Status(h.s, fleet.Everything, h.now); len(view.Held) != want {
-				t.Fatalf("%T: %v have no good version, want %d lines", withdrawal, view.Held, want)
+			if view, _ := h.tracker.Status(h.s, fleet.Everything, h.now); len(view.NoGoodVersion) != want {
+				t.Fatalf("%T: %v have no good version, want %d lines", withdrawal, view.NoGoodVersion, want)
 			}
 			h.do(withdrawal)
 		}

@@ -17,7 +17,7 @@ func (in *inspection) checkKeptLines() {
 	model := in.s.NameOf(in.r.Version)
 	waits := func(listed fleet.Node) bool {
 		report := in.node(listed.ID).Track(model)
-		return report.Cause.AwaitsWord() && report.About == in.r.Version && !excused.CoversNode(listed.ID) &&
+		return report.Cause.AwaitsLease() && report.About == in.r.Version && !excused.CoversNode(listed.ID) &&
 			new(in.Node(in.s, listed.ID, in.now)).Known()
 	}
 	why := map[fleet.LineID]string{}

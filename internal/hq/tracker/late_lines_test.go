@@ -216,7 +216,7 @@ func TestALineThatIsLateForItsWaveDoesNotBeginUnderAnothersAlarm(t *testing.T) {
 	s.wantServing(t, "p02/l01", "v2")
 	s.wantReason(t, "does not serve v2 now, and waits for the end of a hold")
 	for _, line := range []fleet.LineID{"p01/l01", "p02/l01"} {
-		if !slices.Contains(s.plants[line.Plant()].confirmed.Word(line), "v2") {
+		if !slices.Contains(s.plants[line.Plant()].confirmed.Lease(line), "v2") {
 			t.Errorf("%s may no longer run v2", line)
 		}
 	}

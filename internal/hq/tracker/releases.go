@@ -13,7 +13,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// invitedTo reports whether a node serves the release on HQ's word.
+// invitedTo reports whether a node serves the release on HQ's lease.
 func invitedTo(n health.Track, r plan.Release) bool {
 	return serves(n, r) && n.Invited
 }
@@ -31,7 +31,7 @@ func (t *Tracker) isOn(s *rollout.State, line fleet.Line, r plan.Release) bool {
 	return slices.ContainsFunc(line.Nodes, on) && (r.Lifted == 0 || !slices.ContainsFunc(line.Nodes, off))
 }
 
-// hasBegun reports whether a node of the line is known to serve the release on HQ's word, and to have missed no hold of it.
+// hasBegun reports whether a node of the line is known to serve the release on HQ's lease, and to have missed no hold of it.
 func (t *Tracker) hasBegun(s *rollout.State, line fleet.Line, r plan.Release, now time.Duration) bool {
 	return slices.ContainsFunc(line.Nodes, func(listed fleet.Node) bool {
 		n := t.node(listed.ID).Track(s.NameOf(r.Version))
@@ -145,7 +145,7 @@ func (t *Tracker) releasesDue(s *rollout.State, now time.Duration) (due []rollou
 	return due
 }
 
-// taken returns the Since of a passed release that a node of the line has served on HQ's word, or zero. That stays true
+// taken returns the Since of a passed release that a node of the line has served on HQ's lease, or zero. That stays true
 // however old the report.
 func (t *Tracker) taken(s *rollout.State, line fleet.Line, model fleet.ModelName) plan.Epoch {
 	for _, listed := range line.Nodes {
@@ -169,7 +169,7 @@ func (t *Tracker) reached(s *rollout.State, line fleet.Line, now time.Duration) 
 		runs := func(n account.Node) bool {
 			onTrial := n.Report.Serving != "" && !slices.ContainsFunc(s.Good[""][line.ID], func(good plan.Release) bool { return good.Version == n.Report.Serving })
 			// A node on a candidate came from the version that gives its second opinion, or else the newest that it holds.
-			cameFrom := n.Report.Second == r.Version || n.Report.Second == "" && slices.Contains(n.Report.Holds, r.Version) && n.Report.FailedOn != r.Version
+			cameFrom := n.Report.Second == r.Version || n.Report.Second == "" && slices.Contains(n.Report.OnDisk, r.Version) && n.Report.FailedOn != r.Version
 			return n.Known() && (n.Report.Serving == r.Version || onTrial && cameFrom)
 		}
 		if !r.Passed && slices.ContainsFunc(nodes, runs) {

@@ -40,15 +40,15 @@ func (h *shop) promotesUnheard(versions ...plan.Version) {
 	}
 }
 
-// invited is the report of a node that serves the release of the version's latest rollout on HQ's word.
+// invited is the report of a node that serves the release of the version's latest rollout on HQ's lease.
 func (h *shop) invited(v plan.Version) health.Node {
 	return health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: v, Since: h.s.Rollouts[v].Since, Invited: true}}
 }
 
-func (h *shop) wantWord(want string, withheld health.Cause) {
+func (h *shop) wantLease(want string, withheld health.Cause) {
 	h.Helper()
 	c := h.tracker.Exchange(h.s, Arrival{Plant: "p01", Agent: 1}, h.now)
-	if got := fmt.Sprint(c.Word("p01/l01")); got != want || withheld != "" && !slices.Contains(slices.Collect(maps.Values(c.Withheld)), withheld) {
+	if got := fmt.Sprint(c.Lease("p01/l01")); got != want || withheld != "" && !slices.Contains(slices.Collect(maps.Values(c.Withheld)), withheld) {
 		h.Errorf("the line has HQ's word for %s, want %s; withheld are %v", got, want, c.Withheld)
 	}
 }
@@ -103,11 +103,11 @@ func TestATakeNeedNotWaitForTheNextLook(t *testing.T) {
 func TestAFreezeHoldsAPlantThatHasAMissedVersionsFilesAndHasYetToServeIt(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2")
-	ready := health.Node{Holds: []plan.Version{"v1", "v2"}, Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", Since: 1}}
+	ready := health.Node{OnDisk: []plan.Version{"v1", "v2"}, Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", Since: 1}}
 	h.reports(ready, ready)
-	h.wantWord("[v1 v2]", "")
+	h.wantLease("[v1 v2]", "")
 	h.do(rollout.Freeze{})
-	h.wantWord("[]", health.WaitingForUnfreeze)
+	h.wantLease("[]", health.WaitingForUnfreeze)
 }
 
 func TestInAFreezeALineFollowsOnlyANodeThatHQInvited(t *testing.T) {
@@ -117,9 +117,9 @@ func TestInAFreezeALineFollowsOnlyANodeThatHQInvited(t *testing.T) {
 	ahead := h.invited("v2")
 	ahead.Invited = false // it serves a last resort
 	h.reports(health.Node{}, ahead)
-	h.wantWord("[]", health.WaitingForUnfreeze)
+	h.wantLease("[]", health.WaitingForUnfreeze)
 	h.reports(health.Node{}, h.invited("v2"))
-	h.wantWord("[v2]", "")
+	h.wantLease("[v2]", "")
 }
 
 func TestInAFreezeANodeFollowsItsMatesToTheReleaseThatTheLineHasTaken(t *testing.T) {
@@ -130,9 +130,9 @@ func TestInAFreezeANodeFollowsItsMatesToTheReleaseThatTheLineHasTaken(t *testing
 	h.do(rollout.Freeze{})
 	ahead.Invited = false // it has fallen back to v2, or has changed product and back
 	h.reports(behind, ahead)
-	h.wantWord("[v2]", "")
+	h.wantLease("[v2]", "")
 	h.reports(behind, behind) // a cut at the promotion has sent both back
-	h.wantWord("[]", health.WaitingForUnfreeze)
+	h.wantLease("[]", health.WaitingForUnfreeze)
 }
 
 func TestAfterALiftALineMustTakeItsReleaseAgain(t *testing.T) {
@@ -154,9 +154,9 @@ func TestAfterALiftALineMustTakeItsReleaseAgain(t *testing.T) {
 	stayed := h.invited("v2")
 	stayed.Invited = false
 	h.reports(behind, stayed)
-	h.wantWord("[]", health.WaitingForUnfreeze)
+	h.wantLease("[]", health.WaitingForUnfreeze)
 	h.reports(stayed, stayed)
-	h.wantWord("[v2]", "")
+	h.wantLease("[v2]", "")
 	h.reports(stayed, h.invited("v2"))
 	awaits("once a node serves it on HQ's word", false)
 }
@@ -168,23 +168,23 @@ func TestALineThatNeverLeftTheOlderVersionBeginsNoWayBackInAFreeze(t *testing.T)
 	h.do(rollout.Freeze{})
 	stayed := health.Node{Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", Since: 1, Invited: true}}
 	h.reports(stayed, stayed)
-	h.wantWord("[]", health.WaitingForUnfreeze)
+	h.wantLease("[]", health.WaitingForUnfreeze)
 }
 
 func TestTheWordNamesThePauseThatWithholdsIt(t *testing.T) {
 	h := shopOnV1(t)
 	h.starts("v2")
 	h.do(rollout.Pause{Version: "v2"})
-	h.wantWord("[v1]", health.WaitingForResume)
+	h.wantLease("[v1]", health.WaitingForResume)
 }
 
 func TestALineWithoutAHeadGetsNoWord(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2")
 	h.do(rollout.Rollback{Version: "v1"})
-	h.wantWord("[]", "")
+	h.wantLease("[]", "")
 	status, err := h.tracker.Status(h.s, fleet.Everything, h.now)
-	if held := status.Held; err != nil || len(held) != 1 || !strings.Contains(held[0].Reason, "kestrel rollback v1 --to") {
+	if held := status.NoGoodVersion; err != nil || len(held) != 1 || !strings.Contains(held[0].Reason, "kestrel rollback v1 --to") {
 		t.Errorf("status holds %+v", held)
 	}
 }
@@ -224,7 +224,7 @@ func TestALineIsStuckWhereItsHeadFails(t *testing.T) {
 func TestALineOfRelease3IsConvertedByWhatItsNodesRun(t *testing.T) {
 	for want, nodes := range map[string][]health.Node{
 		"[v3 v2 v1]": {{Default: health.Track{Serving: "v1"}}, {Default: health.Track{Serving: "v3"}}},
-		"[v2 v1]":    {{Default: health.Track{Serving: "v4", Second: "v2"}, Holds: []plan.Version{"v2", "v3"}}, {Default: health.Track{Serving: "v1"}}},
+		"[v2 v1]":    {{Default: health.Track{Serving: "v4", Second: "v2"}, OnDisk: []plan.Version{"v2", "v3"}}, {Default: health.Track{Serving: "v1"}}},
 		"[v1]":       {{Default: health.Track{Serving: "v1"}}, {}},
 	} {
 		h := shopOnV1(t)
@@ -248,7 +248,7 @@ func TestALineOfRelease3IsConvertedByWhatItsNodesRun(t *testing.T) {
 func TestANodeThatRefusesAnEarlierRollbackConfirmsALaterOne(t *testing.T) {
 	h := shopOnV1(t)
 	h.promotesUnheard("v2", "v3")
-	refusing := health.Node{Holds: []plan.Version{"v1"}, Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", Cause: health.LineMinimum, About: "v1"}}
+	refusing := health.Node{OnDisk: []plan.Version{"v1"}, Default: health.Track{Epoch: h.s.Epoch, Serving: "v1", Cause: health.LineMinimum, About: "v1"}}
 	h.do(rollout.Rollback{Version: "v1"})
 	h.do(rollout.Rollback{Version: "v3"})
 	refusing.Withdrawn = []plan.Version{"v1", "v3"}

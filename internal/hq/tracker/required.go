@@ -171,7 +171,7 @@ func (in *inspection) checkLine(line fleet.LineID, nodes []fleet.NodeID, wave in
 // doesItsPart reports whether a node runs the candidate as its wave asks, or is spared that.
 func (in *inspection) doesItsPart(n *account.Node, shadow bool) bool {
 	v := in.r.Version
-	return n.Report.Serving == v || shadow && n.Report.Second == v || in.s.Targets[v].Spares(n.ID, in.r.WaveIn(n.ID.Plant()))
+	return n.Report.Serving == v || shadow && n.Report.Second == v || in.s.Targets[v].KeepsFallback(n.ID, in.r.WaveIn(n.ID.Plant()))
 }
 
 func (in *inspection) heldInItsWave(line fleet.LineID) bool {
@@ -213,13 +213,13 @@ func (in *inspection) hasStandIn(plant fleet.PlantID) bool {
 	return has
 }
 
-// heldByDoubt reports whether the node stays on its version because its line's references leave the candidate in doubt.
-func (in *inspection) heldByDoubt(n *account.Node) bool {
-	return n.Report.Cause == health.ScoringReferences && in.r.HeldByReferences(n.ID.Line(), in.watch(in.r).references[n.ID.Line()].Outcome)
+// blockedByReferenceDoubt reports whether the node stays on its version because its line's references leave the candidate in doubt.
+func (in *inspection) blockedByReferenceDoubt(n *account.Node) bool {
+	return n.Report.Cause == health.ScoringReferences && in.r.BlockedByReferences(n.ID.Line(), in.watch(in.r).references[n.ID.Line()].Outcome)
 }
 
 func (in *inspection) failedToLoad(n *account.Node) bool {
-	failed := n.Report.Cause == health.LoadFailed || n.Report.Cause == health.FailedOnMate
+	failed := n.Report.Cause == health.LoadFailed || n.Report.Cause == health.FailedOnLineMate
 	return n.Known() && n.Report.Epoch >= in.r.Since && failed && n.Report.About == in.r.Version
 }
 
@@ -262,9 +262,9 @@ func (in *inspection) stuck(n *account.Node) string {
 		return fmt.Sprintf("%s has rolled back %s by itself: %s, or roll back everywhere", plant, v, advise(plant, "excuse the plant"))
 	case n.OneSlot && in.s.SetAside(in.r, id.Line()) && !in.hasStandIn(id.Plant()):
 		return fmt.Sprintf("a hold in %s has put %s in shadow, which none of its required nodes can run: %s, or roll back", plant, v, advise(plant, "excuse the plant"))
-	case in.heldByDoubt(n) && in.watch(in.r).references[id.Line()].Outcome == health.ReferencesLoss:
+	case in.blockedByReferenceDoubt(n) && in.watch(in.r).references[id.Line()].Outcome == health.ReferencesLoss:
 		return fmt.Sprintf("the reference images of %s prove %s worse, so the line does not serve it: %s, or accept that loss with advance", line, v, advise(line, "skip the line"))
-	case in.heldByDoubt(n):
+	case in.blockedByReferenceDoubt(n):
 		return fmt.Sprintf("the reference images of %s leave %s in doubt, so the line does not serve it: %s, or advance", line, v, advise(line, "skip the line"))
 	case n.Report.Cause == health.ScoringReferences && scoringWaits != "":
 		return fmt.Sprintf("%s %s (to go on without the line: %s)", line, scoringWaits, advise(line, fmt.Sprintf("kestrel rollout skip %s %s", v, line)))
@@ -276,7 +276,7 @@ func (in *inspection) stuck(n *account.Node) string {
 		return fmt.Sprintf("%s runs the model %s outside its change window, and takes %s only while it runs that within one: "+
 			"give the plant such a window, or start the rollout again as an emergency", line, in.model, in.r.Version)
 	}
-	if mate := in.silentMate(n); mate != "" {
+	if mate := in.silentLineMate(n); mate != "" {
 		return fmt.Sprintf("%s, and %s is silent: bring that back, or put it in maintenance in the fleet file", lately(n, n.Trouble()), mate)
 	}
 	return ""
@@ -290,12 +290,12 @@ func wayWithout(s *rollout.State, r *rollout.Rollout, scope fleet.Scope, way str
 	return way
 }
 
-// silentMate returns a silent node that the given one may be waiting for, or "". An excuse does not end such a wait.
-func (in *inspection) silentMate(n *account.Node) (silent fleet.NodeID) {
+// silentLineMate returns a silent node that the given one may be waiting for, or "". An excuse does not end such a wait.
+func (in *inspection) silentLineMate(n *account.Node) (silent fleet.NodeID) {
 	scope := fleet.Scope(n.ID.Line())
 	if cause := n.Report.Cause; cause == health.NoCopy {
 		scope = fleet.Scope(n.ID.Plant())
-	} else if cause != health.WaitingForMate && cause != health.WaitingForTurn && cause != health.WaitingForLine {
+	} else if cause != health.WaitingForLineMate && cause != health.WaitingForTurn && cause != health.WaitingForLine {
 		return ""
 	}
 	for line := range in.s.Fleet.Lines(scope) {

@@ -25,7 +25,7 @@ func tryingV2(t *testing.T) *shop {
 }
 
 func TestAWaveThatWaitsBehindASilentNodeCallsAPerson(t *testing.T) {
-	for _, cause := range []health.Cause{health.WaitingForMate, health.NoCopy, health.WaitingForLine} {
+	for _, cause := range []health.Cause{health.WaitingForLineMate, health.NoCopy, health.WaitingForLine} {
 		h := tryingV2(t)
 		h.do(rollout.Excuse{Version: "v2", Scope: "p01/l01/n2"})
 		for start := h.now; h.now < start+time.Hour; {

@@ -164,8 +164,8 @@ func (u *survey) countLine(roster fleet.Line) {
 			u.awaited++
 		}
 		switch {
-		case reported && u.s.Held(u.model.On(line.ID)):
-			refusal = heldReason(u.s, u.model.On(line.ID))
+		case reported && u.s.NoGoodVersion(u.model.On(line.ID)):
+			refusal = noGoodVersionReason(u.s, u.model.On(line.ID))
 		case reported && n.State() == health.Refused && n.Report.Cause == health.LineMinimum && !u.overtaken(roster, n.Node) && !u.outdated(n):
 			refusal = lately(n, n.Trouble())
 		default:
@@ -261,9 +261,9 @@ func (u *survey) retiresWithIt(id fleet.NodeID) bool {
 	})
 }
 
-// overtaken reports whether a mate has come into service since the node, which refuses to swap, last asked around.
+// overtaken reports whether a line mate has come into service since the node, which refuses to swap, last asked around.
 func (u *survey) overtaken(line fleet.Line, refuser fleet.Node) bool {
-	// noticeWithin is the longest that such a node takes to find a mate.
+	// noticeWithin is the longest that such a node takes to find a line mate.
 	const noticeWithin = 2 * time.Second
 	asked := u.node(refuser.ID).taken - noticeWithin
 	return line.CanSwap(refuser, u.s.Fleet.Settings) && slices.ContainsFunc(line.Nodes, func(roster fleet.Node) bool {

@@ -47,7 +47,7 @@ func TestRollbackPreviewSortsLinesByWhatBecomesOfThem(t *testing.T) {
 	} {
 		preview.AddPlant(&p, "", memory, memory, rowOf)
 	}
-	got := fmt.Sprint(p.Serving, p.Fallbacks, p.Held, p.Refused)
+	got := fmt.Sprint(p.Serving, p.Fallbacks, p.NoGoodVersion, p.Refused)
 	want := "4 [{v1 2 [a/shadow b]} {v2 1 [a/plain]}] [a/held] " +
 		"[{a/lone a/lone/n1 cannot swap without taking its line below min_serving_per_line}]"
 	if got != want {

@@ -155,7 +155,7 @@ func (t *Tracker) getsNoLabels(s *rollout.State, r *rollout.Rollout, d gate.Deci
 	}
 	for _, b := range d.Evidence.Bases {
 		for _, line := range b.Lines {
-			awaited[fleet.Scope(line)] = awaited[fleet.Scope(line)] || b.Holds
+			awaited[fleet.Scope(line)] = awaited[fleet.Scope(line)] || b.BlocksWave
 		}
 	}
 	unjudgeable, _ := s.Unjudgeable(r, s.Targets[r.Version], in.Wave)
@@ -220,7 +220,7 @@ func (t *Tracker) Explain(s *rollout.State, v plan.Version, now time.Duration) (
 	d := t.decide(s, r, now)
 	e.Evidence, e.GateReason, e.Soaked = &d.Evidence, d.Reason, seconds(w.wave.soaked)
 	waiver := t.Waiver(s, v, 0)
-	e.Waived, e.Losses, e.Doubts = r.Waived == r.Wave(), waiver.Losses, waiver.Doubts
+	e.Waived, e.Losses, e.ReferenceDoubts = r.Waived == r.Wave(), waiver.Losses, waiver.ReferenceDoubts
 	if !e.Waived {
 		e.Soak = seconds(r.Spec.Soak(r.Wave()))
 		e.Missing = shortfalls(d.Evidence, w.pace.paces())

@@ -212,7 +212,7 @@ func (s *script) sim(args words) (err error) {
 		s.wall = s.wall.Add(d)
 	case "local":
 		p, l := s.plants[fleet.PlantID(args[1])], plan.Local{Kind: plan.LocalKind(args[2]), Version: plan.Version(args[3])}
-		if l.Kind == plan.Tripwire {
+		if l.Kind == plan.DisagreementAlarm {
 			l.Rollout, l.Wave = s.state.Rollouts[l.Version].Since, s.state.Rollouts[l.Version].Wave()
 		}
 		if l.Kind == plan.Held {
@@ -296,8 +296,8 @@ func (s *script) showPlan(p *plan.Plan) {
 		}
 		if c := line.Candidate; c != nil {
 			fmt.Fprintf(s.out, " candidate %s shadow=%t", c.Version, c.Shadow)
-			if len(c.Spared) > 0 {
-				fmt.Fprint(s.out, " spared ", c.Spared)
+			if len(c.FallbackKeepers) > 0 {
+				fmt.Fprint(s.out, " spared ", c.FallbackKeepers)
 			}
 		}
 		if line.Prefetch != "" {

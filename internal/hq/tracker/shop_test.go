@@ -51,7 +51,7 @@ func (h *shop) makes(product string, initial plan.Version) {
 func (h *shop) serves(versions ...plan.Version) {
 	var nodes []health.Node
 	for _, v := range versions {
-		nodes = append(nodes, health.Node{Holds: []plan.Version{v}, Default: health.Track{Serving: v}})
+		nodes = append(nodes, health.Node{OnDisk: []plan.Version{v}, Default: health.Track{Serving: v}})
 	}
 	h.reports(nodes...)
 }
@@ -113,7 +113,7 @@ func TestStatusNamesALineThatIsLeftWithItsFormerProduct(t *testing.T) {
 	h.do(rollout.Rollback{Version: "k1", WithoutFallback: true})
 	h.serves("s1", "s1")
 	view, err := h.tracker.Status(h.s, fleet.Everything, h.now)
-	if err != nil || len(view.Held) != 1 || !strings.Contains(view.Held[0].Reason, "kestrel rollback k1 --to") {
-		t.Errorf("the lines with no good version are %v: %v", view.Held, err)
+	if err != nil || len(view.NoGoodVersion) != 1 || !strings.Contains(view.NoGoodVersion[0].Reason, "kestrel rollback k1 --to") {
+		t.Errorf("the lines with no good version are %v: %v", view.NoGoodVersion, err)
 	}
 }

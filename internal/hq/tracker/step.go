@@ -55,7 +55,7 @@ func (t *Tracker) Step(s *rollout.State, now time.Duration) []rollout.Request {
 		if r.Wave() > 0 && !w.gate.unheard {
 			evidence[r.Version] = &decision.Evidence
 		}
-		chores = slices.Concat(chores, t.doubtsToClear(s, r), t.wavesDue(s, r, now), w.ageDue(r, now))
+		chores = slices.Concat(chores, t.referenceDoubtsToClear(s, r), t.wavesDue(s, r, now), w.ageDue(r, now))
 		j := rollout.Judgement{Rollout: r.Release, Wave: r.Wave(), Seq: s.Seq, Decision: decision}
 		switch decision.Outcome {
 		case gate.RollBack, gate.Cancel, gate.Pause:
@@ -86,11 +86,11 @@ func (t *Tracker) mayOpen(s *rollout.State, r *rollout.Rollout, now time.Duratio
 		return false
 	}
 	o := s.Opening(r, nil, t.Clocks(s, now))
-	if o.Wave != r.Wave() || !o.Allowed() || t.heldAtWindow(s, r, o, t.decide(s, r, now), now) != "" {
+	if o.Wave != r.Wave() || !o.Allowed() || t.blockedAtWindow(s, r, o, t.decide(s, r, now), now) != "" {
 		return false
 	}
 	t.renew(s, r, now)
-	return t.heldAtWindow(s, r, o, t.watch(r).gate.Decision, now) == ""
+	return t.blockedAtWindow(s, r, o, t.watch(r).gate.Decision, now) == ""
 }
 
 // news returns what plants have brought that the state lacks.
@@ -151,7 +151,7 @@ func (t *Tracker) judge(s *rollout.State, r *rollout.Rollout, a assessment, now 
 	case a.blocked > 0:
 		return decided(gate.Wait, a.reason())
 	case opening.Wave == r.Wave():
-		return decided(gate.Wait, cmp.Or(t.heldAtWindow(s, r, opening, counts, now), opening.String()))
+		return decided(gate.Wait, cmp.Or(t.blockedAtWindow(s, r, opening, counts, now), opening.String()))
 	}
 	var waits []string
 	if r.Waived == r.Wave() && r.Wave() > 0 {

@@ -49,7 +49,7 @@ type Tracker struct {
 	// paces has what the last waves of ended rollouts measured. The state has only the waves that passed, and so
 	// nothing on a line that could not decide.
 	paces rollout.ByTrack[rollout.Pace]
-	// pendingTakes has the Since of each passed release that a node served on HQ's word, in a report that a newer one has replaced.
+	// pendingTakes has the Since of each passed release that a node served on HQ's lease, in a report that a newer one has replaced.
 	pendingTakes  rollout.ByTrack[plan.Epoch]
 	unsound       unsound
 	totals        totals
@@ -93,7 +93,7 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
 		c.Epoch, c.Recorded = s.Epoch, len(a.Report.Locals) > 0 && len(s.Unheard(a.Plant, t.plant(a.Plant).unheard)) == 0
-		t.giveWord(&c, s, roster, now)
+		t.giveLease(&c, s, roster, now)
 		c.Record, c.OtherTold = t.record(s, roster), t.plant(a.Plant).otherTold(a.Agent, now)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.

@@ -170,8 +170,8 @@ func (u *unsound) survey(scope fleet.Scope) {
 // whyUnsound says why a track has no version to trust, or returns "".
 func whyUnsound(s *rollout.State, track fleet.TrackID) string {
 	switch {
-	case s.Held(track):
-		return heldReason(s, track)
+	case s.NoGoodVersion(track):
+		return noGoodVersionReason(s, track)
 	case s.Headless(track):
 		return account.Under(track.Model, "it has only versions left that it has not taken, that are held, or that are for its former product, and its verdicts are marked: "+s.Remedy(track))
 	case len(s.Good.Of(track)) == 0:

@@ -25,7 +25,7 @@ type works struct {
 	// tracks has what each line's nodes report.
 	tracks map[fleet.LineID][]health.Track
 	lacks  []fleet.ModelName
-	word   health.Confirmation
+	lease  health.Confirmation
 }
 
 const worksFile = `plants:
@@ -84,7 +84,7 @@ func (h *works) report() {
 			arrival.Report.Nodes = append(arrival.Report.Nodes, n)
 		}
 	}
-	h.word = h.tracker.Exchange(h.s, arrival, h.now)
+	h.lease = h.tracker.Exchange(h.s, arrival, h.now)
 	for _, request := range h.tracker.Step(h.s, h.now) {
 		h.do(request.Command)
 	}
@@ -157,15 +157,15 @@ func TestAParkedTrackTriesAReleaseInShadowWhenItNextRuns(t *testing.T) {
 	h.do(rollout.Start{Spec: h.spec("{version: a2, waves: [{on: p01/l01}, {on: '*'}]}")})
 	h.promote("a2")
 	h.runs("p01/l01", "a2")
-	if h.wantOffers("p01/l02", ""); len(h.s.Holds) > 0 || slices.Contains(h.word.Word("p01/l02"), "a2") || !slices.Contains(h.word.Word("p01/l01"), "a2") {
-		t.Errorf("while it is parked, HQ has the holds %v and gives the word %+v", h.s.Holds, h.word)
+	if h.wantOffers("p01/l02", ""); len(h.s.Holds) > 0 || slices.Contains(h.lease.Lease("p01/l02"), "a2") || !slices.Contains(h.lease.Lease("p01/l01"), "a2") {
+		t.Errorf("while it is parked, HQ has the holds %v and gives the word %+v", h.s.Holds, h.lease)
 	}
 	h.runs("p01/l02", "a1")
 	h.wantOffers("p01/l02", "a2?")
 	h.do(rollout.LiftHolds{Version: "a2", Holds: []plan.Hold{h.s.Holds[0].Hold}})
 	h.wantOffers("p01/l02", "a2")
-	if h.report(); !slices.Contains(h.word.Word("p01/l02"), "a2") {
-		t.Errorf("the word is %+v", h.word)
+	if h.report(); !slices.Contains(h.lease.Lease("p01/l02"), "a2") {
+		t.Errorf("the word is %+v", h.lease)
 	}
 }
 
@@ -236,8 +236,8 @@ func TestStatusShowsEachNameThatIsNotParked(t *testing.T) {
 	if got := fmt.Sprint(view.Lines[0].Versions, view.Lines[1].State, view.Totals.Serving, view.Stopped); got != "[a1 b1]parkedmap[a1:2 b1:2] []" {
 		t.Errorf("status has %s", got)
 	}
-	if len(view.Held) != 2 || !strings.HasPrefix(view.Held[0].Reason, "model c: ") || len(view.Unstocked) != 1 {
-		t.Errorf("of a parked name without a version, status says %v and %v", view.Held, view.Unstocked)
+	if len(view.NoGoodVersion) != 2 || !strings.HasPrefix(view.NoGoodVersion[0].Reason, "model c: ") || len(view.Unstocked) != 1 {
+		t.Errorf("of a parked name without a version, status says %v and %v", view.NoGoodVersion, view.Unstocked)
 	}
 	if w := view.Warnings; len(w) > 0 {
 		t.Errorf("the warnings are %v", w)
@@ -322,10 +322,10 @@ func TestAProductThatRunsOnlyOutsideTheWindowGetsItsVersion(t *testing.T) {
 	}
 	h.tracker.SetWall(time.Date(2030, 1, 2, 1, 0, 0, 0, time.UTC), h.now)
 	h.runs("p01/l01", "b1")
-	if len(h.word.StartsOn["b1"]) == 0 {
-		t.Fatalf("the window is shut: %+v", h.word)
+	if len(h.lease.StartsOn["b1"]) == 0 {
+		t.Fatalf("the window is shut: %+v", h.lease)
 	}
-	knownissue.Expect(t, len(h.word.StartsOn["a2"]) > 0, "by night the line gets the word on %v", h.word.StartsOn)
+	knownissue.Expect(t, len(h.lease.StartsOn["a2"]) > 0, "by night the line gets the word on %v", h.lease.StartsOn)
 }
 
 func TestALineOfAnotherModelVoidsNoRollbackOfACutOffPlant(t *testing.T) {

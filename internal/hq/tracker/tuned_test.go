@@ -34,7 +34,7 @@ func TestATunedVersionDoesNotUndoWhatACutOffPlantHasStopped(t *testing.T) {
 				s.plants["p02"].locals = plan.Locals{stop}
 				s.play(t, slices.Concat([]string{"sim fault cut p02", "sim fault unlabelled p02", "hq start w2.yaml"}, steps, []string{"sim heal cut"})...)
 				for range 180 {
-					if s.play(t, "sim run 1s"); slices.Contains(s.plants["p02"].confirmed.Word("p02/l01"), "w2") {
+					if s.play(t, "sim run 1s"); slices.Contains(s.plants["p02"].confirmed.Lease("p02/l01"), "w2") {
 						t.Fatal("the plant may start it")
 					}
 				}

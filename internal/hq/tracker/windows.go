@@ -44,9 +44,9 @@ func (t *Tracker) Clocks(s *rollout.State, now time.Duration) rollout.Clocks {
 	return c
 }
 
-// heldAtWindow says why the plants whose window has opened may not begin the wave, or returns "". They may have waited for
+// blockedAtWindow says why the plants whose window has opened may not begin the wave, or returns "". They may have waited for
 // days since the gate admitted them.
-func (t *Tracker) heldAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.Opening, d gate.Decision, now time.Duration) string {
+func (t *Tracker) blockedAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.Opening, d gate.Decision, now time.Duration) string {
 	holds, _ := s.HoldsOn(r.Release)
 	for _, h := range holds {
 		if len(o.Open) > 0 && h.Alarm() && slices.Contains(d.Blocking, h.Hold) && hasReached(s, r, h.Scope) {
@@ -59,7 +59,7 @@ func (t *Tracker) heldAtWindow(s *rollout.State, r *rollout.Rollout, o rollout.O
 		}
 		for _, b := range d.Evidence.Bases {
 			i := slices.IndexFunc(b.Lines, func(line fleet.LineID) bool { return line.Plant() == plant })
-			if i >= 0 && b.Holds && r.Waived != r.Wave() && s.Targets[r.Version].Lines[b.Lines[i]].First < r.Wave() {
+			if i >= 0 && b.BlocksWave && r.Waived != r.Wave() && s.Targets[r.Version].Lines[b.Lines[i]].First < r.Wave() {
 				return fmt.Sprintf("the change window of %s is open, but %s is %s", plant, b.Lines[i], b.Words)
 			}
 		}

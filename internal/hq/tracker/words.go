@@ -40,7 +40,7 @@ func agentNumber(name string) (int, bool) {
 	return number, err == nil
 }
 
-func heldReason(s *rollout.State, track fleet.TrackID) string {
+func noGoodVersionReason(s *rollout.State, track fleet.TrackID) string {
 	return account.Under(track.Model, "it has no good version left: "+s.Remedy(track))
 }
 

@@ -172,7 +172,7 @@ func (w *world) references(line plan.Line) health.References {
 		}
 		if line.Candidate != nil {
 			entry.Rollout, entry.Outcome = line.Candidate.Since, outcome
-			entry.Counts.Imported.Defective = health.Opinions{Both: 1900, OnlyIncumbent: 80, OnlyCandidate: 20}
+			entry.Counts.Imported.Defective = health.Opinions{Both: 1900, OnlyBaseline: 80, OnlyCandidate: 20}
 		}
 	}
 	return entry
@@ -218,14 +218,14 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	if taken := slices.IndexFunc(good, plan.Release.Taken); taken > 0 {
 		good = good[taken:]
 	}
-	n.Holds = nil
+	n.OnDisk = nil
 	if line.Candidate != nil && w.faults["holds-candidate"].CoversNode(n.ID) {
-		n.Holds = []plan.Version{line.Candidate.Version}
+		n.OnDisk = []plan.Version{line.Candidate.Version}
 	}
-	// A node moves forward only on HQ's word.
+	// A node moves forward only on HQ's lease.
 	var word []plan.Version
 	if slices.ContainsFunc(p.asked, func(asked health.Node) bool { return asked.ID == n.ID }) {
-		word = p.confirmed.Word(line.ID)
+		word = p.confirmed.Lease(line.ID)
 	}
 	if own := slices.IndexFunc(good, func(r plan.Release) bool { return r.Version == n.Serving }); own > 0 && !good[0].Chosen && !slices.Contains(word, good[0].Version) {
 		n.State, n.Cause, n.About = health.Pending, health.Unconfirmed, good[0].Version
@@ -251,12 +251,12 @@ func (w *world) obey(p *plant, line plan.Line, roster fleet.Node, n *health.Node
 	if c == nil || p.locals.Withdrawn(c.Version) || !line.CanSwap(roster, p.plan.Settings) {
 		return false
 	}
-	shadow := c.Shadow || slices.Contains(p.locals, plan.Local{Kind: plan.Tripwire, Version: c.Version, Rollout: c.Since, Wave: c.Wave})
+	shadow := c.Shadow || slices.Contains(p.locals, plan.Local{Kind: plan.DisagreementAlarm, Version: c.Version, Rollout: c.Since, Wave: c.Wave})
 	switch {
-	case shadow && roster.OneSlot, slices.Contains(c.Kept, n.ID), slices.Contains(c.Spared, n.ID):
+	case shadow && roster.OneSlot, slices.Contains(c.Kept, n.ID), slices.Contains(c.FallbackKeepers, n.ID):
 		return false
 	case w.faults["waits-for-mate"].CoversNode(n.ID):
-		n.State, n.Cause, n.About = health.Pending, health.WaitingForMate, c.Version
+		n.State, n.Cause, n.About = health.Pending, health.WaitingForLineMate, c.Version
 	case w.faults["load-fails"].CoversNode(n.ID), w.faults["never-loads-"+string(c.Version)].CoversNode(n.ID):
 		n.State, n.Cause, n.About = health.Pending, health.LoadFailed, c.Version
 	case shadow:

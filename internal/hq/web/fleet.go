@@ -188,7 +188,7 @@ func concerns(s api.Status, nodes []api.NodeStatus) []ui.Concern {
 		}
 	}
 	suspected, _ := words.Holds(s.Holds)
-	list = slices.Concat(list, ui.Obstacles(words.Wary, suspected), ui.Obstacles(words.Alarm, s.Held), ui.Obstacles(words.Wary, slices.Concat(s.Unlisted, s.SecondKeys, s.Unstocked, words.Warnings(s.Account))),
+	list = slices.Concat(list, ui.Obstacles(words.Wary, suspected), ui.Obstacles(words.Alarm, s.NoGoodVersion), ui.Obstacles(words.Wary, slices.Concat(s.Unlisted, s.SecondKeys, s.Unstocked, words.Warnings(s.Account))),
 		ui.Troubles(slices.DeleteFunc(notCurrent(nodes), words.ExplainedByPlant(s.Plants)), s.Account))
 	slices.SortStableFunc(list, func(a, b ui.Concern) int { return strings.Compare(string(a.Tone), string(b.Tone)) })
 	return append(ui.Alarms(s.Account), list...)
@@ -320,7 +320,7 @@ func (p *pages) plant(v *ui.Visit) (ui.Page, error) {
 	within := func(list []api.Obstacle) []api.Obstacle {
 		return slices.DeleteFunc(slices.Clone(list), func(o api.Obstacle) bool { return !scope.Covers(string(o.Scope)) })
 	}
-	own := api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1], Held: within(o.Held), Unlisted: within(o.Unlisted), SecondKeys: within(o.SecondKeys)}}
+	own := api.Status{FleetView: api.FleetView{Plants: o.Plants[i : i+1], NoGoodVersion: within(o.NoGoodVersion), Unlisted: within(o.Unlisted), SecondKeys: within(o.SecondKeys)}}
 	own.Account = api.Account{Stopped: within(o.Stopped), Cloned: within(o.Cloned), Nodes: nodes}
 	own.Holds = holdsIn(o.Plants[i].ID, o.Holds)
 	own.Warnings = slices.DeleteFunc(slices.Clone(o.Warnings), func(w api.Warning) bool { return !scope.Covers(string(w.Scope)) })

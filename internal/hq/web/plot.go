@@ -67,10 +67,10 @@ func newProof(v plan.Version, e *gate.Evidence) *proof {
 	}
 	p.Plots = [...]plot{
 		newPlot("Recall", "higher", rates, func(r gate.Rates) (string, *gate.Interval, *gate.Interval) {
-			return ui.Count(int(r.LabelledDefects), "defect"), r.Candidate.Recall, r.Incumbent.Recall
+			return ui.Count(int(r.LabelledDefects), "defect"), r.Candidate.Recall, r.Baseline.Recall
 		}),
 		newPlot("False rejects", "lower", rates, func(r gate.Rates) (string, *gate.Interval, *gate.Interval) {
-			return ui.Count(int(r.Labelled-r.LabelledDefects), "part"), r.Candidate.FalseRejects, r.Incumbent.FalseRejects
+			return ui.Count(int(r.Labelled-r.LabelledDefects), "part"), r.Candidate.FalseRejects, r.Baseline.FalseRejects
 		}),
 	}
 	return p
@@ -94,11 +94,11 @@ func recallOf(r gate.Rates) float64 {
 	return r.Candidate.Recall.Value
 }
 
-func newPlot(title, better string, rates []gate.Rates, pick func(gate.Rates) (basis string, candidate, incumbent *gate.Interval)) plot {
+func newPlot(title, better string, rates []gate.Rates, pick func(gate.Rates) (basis string, candidate, baseline *gate.Interval)) plot {
 	low, high := 1.0, 0.0
 	for _, r := range rates {
-		_, candidate, incumbent := pick(r)
-		for _, i := range []*gate.Interval{candidate, incumbent} {
+		_, candidate, baseline := pick(r)
+		for _, i := range []*gate.Interval{candidate, baseline} {
 			if i != nil {
 				low, high = min(low, i.Low), max(high, i.High)
 			}
@@ -122,8 +122,8 @@ func newPlot(title, better string, rates []gate.Rates, pick func(gate.Rates) (ba
 		p.Ticks = append(p.Ticks, tick{at(float64(n) / perMille), strconv.FormatFloat(float64(n)/10, 'f', -1, 64) + "%"})
 	}
 	for _, r := range rates {
-		basis, candidate, incumbent := pick(r)
-		p.Rows = append(p.Rows, plotRow{r, basis, draw(candidate), draw(incumbent)})
+		basis, candidate, baseline := pick(r)
+		p.Rows = append(p.Rows, plotRow{r, basis, draw(candidate), draw(baseline)})
 	}
 	return p
 }

@@ -84,7 +84,7 @@ func (p *pages) rollout(v *ui.Visit) (ui.Page, error) {
 		}
 		page.Deliveries, page.Ways = deliveries(o, name), ui.Fold(waysOut(page.Explanation, o.Plants))
 		if v.Operates() {
-			page.AllWaived = page.Waived && p.refusal(v, rollout.Advance{Version: name, Losses: page.Losses, Doubts: page.Doubts}) != ""
+			page.AllWaived = page.Waived && p.refusal(v, rollout.Advance{Version: name, Losses: page.Losses, ReferenceDoubts: page.ReferenceDoubts}) != ""
 			p.dropRefused(v, name, page.Ways.First)
 			p.dropRefused(v, name, page.Ways.Rest)
 		}

@@ -53,11 +53,11 @@ type startPage struct {
 
 type planView struct {
 	api.Preview
-	Notes    []string
-	Settings []words.Setting
-	Limits   []words.Limit
-	Tripwire string
-	Times    []words.LinkTime
+	Notes             []string
+	Settings          []words.Setting
+	Limits            []words.Limit
+	DisagreementAlarm string
+	Times             []words.LinkTime
 }
 
 // rolloutFile returns the visit's file, which is at first that of the version's last rollout, or the one for the default waves and gate.
@@ -99,7 +99,7 @@ func (p *pages) plan(v *ui.Visit) (ui.Page, error) {
 		page.Refusal = fmt.Sprintf("this page starts %s, and the file names %s", name, preview.Version)
 	default:
 		rules := preview.Gate.Rules
-		page.Plan = &planView{preview, words.PlanNotes(preview), words.Gate(preview.Gate), words.Limits(rules), words.Tripwire(rules), words.LinkTimes(preview.Links)}
+		page.Plan = &planView{preview, words.PlanNotes(preview), words.Gate(preview.Gate), words.Limits(rules), words.DisagreementAlarm(rules), words.LinkTimes(preview.Links)}
 	}
 	return ui.Page{Template: "start", Title: "Plan for " + string(name), Section: "Rollouts", Data: page}, nil
 }

@@ -231,9 +231,9 @@ func (p *pages) confirmSteering(v *ui.Visit, verb string) (ui.Page, error) {
 		// A loss that was proven after the last waiver is a reason for another.
 		var e api.Explanation
 		e, err = hq.Explain(v.Context(), s.Version)
-		s.command = rollout.Advance{Version: s.Version, Losses: e.Losses, Doubts: e.Doubts}
-		if len(e.Doubts) > 0 {
-			s.Effect = fmt.Sprintf("This accepts the doubt that reference images leave on %s. %s", prose.Some(e.Doubts), s.Effect)
+		s.command = rollout.Advance{Version: s.Version, Losses: e.Losses, ReferenceDoubts: e.ReferenceDoubts}
+		if len(e.ReferenceDoubts) > 0 {
+			s.Effect = fmt.Sprintf("This accepts the doubt that reference images leave on %s. %s", prose.Some(e.ReferenceDoubts), s.Effect)
 		}
 		if len(e.Losses) > 0 {
 			s.Effect = fmt.Sprintf("This accepts the loss that master images have proven on %s. %s", prose.Some(e.Losses), s.Effect)

@@ -47,7 +47,7 @@ func (r *rig) thinTraffic(options traffic.Options) traffic.Options {
 			// Steps of the golden ratio cannot fall into step with the pattern of line sizes.
 			_, place := math.Modf(float64(index) * math.Phi)
 			index++
-			quiet := place > 1-r.Quiet && string(line.ID) != spareLine(line.ID.Plant())
+			quiet := place > 1-r.Quiet && string(line.ID) != extraLineOf(line.ID.Plant())
 			for _, node := range line.Nodes {
 				if quiet {
 					r.quiet[node.ID] = node.URL

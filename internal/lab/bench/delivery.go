@@ -138,7 +138,7 @@ func (b Delivery) measure(ctx context.Context, r *rig, result *DeliveryResult) e
 	if err != nil {
 		return err
 	}
-	// While an agent and a line's first node are both silent, its mates cannot tell whether that node is trying the model.
+	// While an agent and a line's first node are both silent, its line mates cannot tell whether that node is trying the model.
 	if agents := slices.DeleteFunc(slices.Clone(result.Struck), func(name string) bool { return !strings.Contains(name, "/site/") }); len(agents) > 0 {
 		revive := r.Start
 		if b.Fault == "freeze" {
@@ -170,7 +170,7 @@ func held(s api.FleetView, plants []fleet.Plant, want int) error {
 	for _, p := range s.Plants {
 		for _, d := range p.Deliveries {
 			if d.Version == delivered && slices.ContainsFunc(plants, func(listed fleet.Plant) bool { return listed.ID == p.ID }) {
-				holding += d.Holding
+				holding += d.OnDisk
 			}
 		}
 	}

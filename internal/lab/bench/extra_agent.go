@@ -22,7 +22,7 @@ import (
 
 const (
 	retryPause = 200 * time.Millisecond
-	callLimit  = rpc.MaxHold + 5*time.Second
+	callLimit  = rpc.MaxPollWait + 5*time.Second
 )
 
 // extraAgent talks to HQ as a site agent does: it holds a poll on each replica, and a real agent's rules make and pace its reports.
@@ -85,7 +85,7 @@ func (a *extraAgent) pollPlans(ctx context.Context, replica string, mayPoll sync
 		_, noNewPlan := a.epoch.Get()
 		mayPoll.Unlock()
 		if p, _ := a.newest(); p != nil {
-			request.After, request.Holds = p.Epoch, p.Point()
+			request.After, request.Has = p.Epoch, p.Point()
 			request.Versions = p.Versions()[len(p.Withdrawn):]
 			request.Versions = slices.DeleteFunc(request.Versions, func(v plan.Version) bool {
 				return slices.Contains(p.Withdrawn, v) || slices.Contains(withdrawn, v)

@@ -18,8 +18,8 @@ import (
 const (
 	// changeTime is how long nodes keep changing their statements after a plan: they save it, load, swap and stamp.
 	changeTime = time.Second
-	// shortestHold is how soon a node with a candidate polls again.
-	shortestHold = 2 * time.Second
+	// shortestPollWait is how soon a node with a candidate polls again.
+	shortestPollWait = 2 * time.Second
 	// extraRate is the parts a second on the busiest lines. Most have a tenth of that or less.
 	extraRate = 40
 )
@@ -103,9 +103,9 @@ func (n *extraNodes) poll(now time.Duration, agent *relay.Agent, last health.Con
 	}
 	n.tenure = last.Tenure
 	for i, line := range n.lines {
-		report, hold := n.reports[i], poll.MaxHold
+		report, hold := n.reports[i], poll.MaxPollWait
 		if n.trying[i] {
-			hold = min(max(shortestHold, (now-n.obeyed)/2), hold)
+			hold = min(max(shortestPollWait, (now-n.obeyed)/2), hold)
 		}
 		for _, node := range line.Nodes {
 			if !everyone && now < n.nextPoll[node.ID] {
@@ -131,12 +131,12 @@ func reportOn(p *plan.Plan, i int) health.Node {
 	}
 	for place, t := range line.AllTracks() {
 		for _, r := range t.Releases().Stocked() {
-			report.Holds = append(report.Holds, r.Version)
+			report.OnDisk = append(report.OnDisk, r.Version)
 		}
 		if t.Candidate != nil {
-			report.Holds = append(report.Holds, t.Candidate.Version)
+			report.OnDisk = append(report.OnDisk, t.Candidate.Version)
 		} else if t.Prefetch != "" {
-			report.Holds = append(report.Holds, t.Prefetch)
+			report.OnDisk = append(report.OnDisk, t.Prefetch)
 		}
 		if serving, second := versionsOn(t); place < inUse(i, line.Line) {
 			report.SetTrack(health.Track{
@@ -175,7 +175,7 @@ func (n *extraNodes) tallies(now time.Duration) []health.Tally {
 	return tallies
 }
 
-// betterCounts proves a candidate better than its incumbent.
+// betterCounts proves a candidate better than its baseline.
 var betterCounts = health.Counts{
 	Both:          health.Cell{Judged: 3300, Labelled: 3300, Defective: 1500},
 	OnlyIncumbent: health.Cell{Judged: 400, Labelled: 400, Defective: 10},

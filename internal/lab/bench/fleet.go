@@ -14,15 +14,15 @@ import (
 type shape struct {
 	// oneSlot gives one slot to every node that has a line mate. A lone one could never swap.
 	oneSlot bool
-	// spare adds a line of one node to each plant, which can run a second rollout.
-	spare bool
+	// extraLine adds a line of one node to each plant, which can run a second rollout.
+	extraLine bool
 	// first, if set, is the number of nodes in the first plant. The other plants share the rest.
 	first int
 	// names is how many further model names the lines of the other plants list between them.
 	names int
 }
 
-func spareLine(plant fleet.PlantID) string { return string(plant) + "/spare" }
+func extraLineOf(plant fleet.PlantID) string { return string(plant) + "/spare" }
 
 // LineSizes divides a plant's nodes into uneven lines of 1 to 8, five to a line on average.
 func LineSizes(nodes int) []int {
@@ -64,7 +64,7 @@ func (s Setup) fleetFile(shape shape) (string, *fleet.File, error) {
 			}
 			fmt.Fprintf(&text, "      - {id: l%02d, nodes: %s%s}\n", l+1, shape.nodes(size), models)
 		}
-		if shape.spare {
+		if shape.extraLine {
 			text.WriteString("      - {id: spare, nodes: 1}\n")
 		}
 	}

@@ -65,8 +65,8 @@ func (m Missed) String() string {
 	return fmt.Sprintf("%d of %d (%d unjudged)", m.Missed, m.Parts, m.Unjudged)
 }
 
-// holdingGate keeps a rollout in its first wave. Its floor on recall is for one-slot nodes, which give no second opinion.
-const holdingGate = "gate: {min_soak: 24h, min_recall: 0.5, max_late_fraction: off}\n"
+// neverPassingGate keeps a rollout in its first wave. Its floor on recall is for one-slot nodes, which give no second opinion.
+const neverPassingGate = "gate: {min_soak: 24h, min_recall: 0.5, max_late_fraction: off}\n"
 
 // rig is a lab under traffic, in a folder of its own.
 type rig struct {
@@ -209,13 +209,13 @@ func (r *rig) publish(ctx context.Context, version plan.Version, load time.Durat
 
 // rolloutText is one wave over all but the excepted lines.
 func (r *rig) rolloutText(except []string) string {
-	return fmt.Sprintf("waves: [{on: ['*'], require: [%s]}]\nexcept: [%s]\n%s", strings.Join(r.canaries(), ", "), strings.Join(except, ", "), holdingGate)
+	return fmt.Sprintf("waves: [{on: ['*'], require: [%s]}]\nexcept: [%s]\n%s", strings.Join(r.canaries(), ", "), strings.Join(except, ", "), neverPassingGate)
 }
 
 // nodes returns all nodes that get traffic, but those of the spare lines.
 func (r *rig) nodes() []fleet.NodeID {
 	return slices.DeleteFunc(r.Watched.Nodes(fleet.Everything), func(node fleet.NodeID) bool {
-		return r.quiet[node] != "" || string(node.Line()) == spareLine(node.Plant())
+		return r.quiet[node] != "" || string(node.Line()) == extraLineOf(node.Plant())
 	})
 }
 

@@ -84,7 +84,7 @@ func (b Rollback) Run(ctx context.Context) (result RollbackResult, err error) {
 	if b.Runs < 1 || b.Load < 0 || b.Idle < 0 {
 		return result, lab.BadInput("there must be at least one run, and times cannot be negative")
 	}
-	shape := shape{oneSlot: b.OneSlot, spare: b.Download}
+	shape := shape{oneSlot: b.OneSlot, extraLine: b.Download}
 	result.Verdicts, err = b.with(ctx, shape, model(lab.FirstVersion, b.Load), b.Size, func(ctx context.Context, r *rig) (err error) {
 		clock.Sleep(ctx, rest)
 		r.Meter.Lap()
@@ -134,7 +134,7 @@ func (b Rollback) once(ctx context.Context, r *rig, cpu *cpuMeter, n int) (run R
 	var spares []string
 	if b.Download {
 		for _, p := range r.fleet.Plants {
-			spares = append(spares, spareLine(p.ID))
+			spares = append(spares, extraLineOf(p.ID))
 		}
 	}
 	// Thousands of nodes that download and load at the same moment can swamp one machine. The result counts what that
@@ -226,7 +226,7 @@ func (r *rig) fillLinks(ctx context.Context, filler plan.Version, spares []strin
 	if err != nil {
 		return err
 	}
-	if _, err := r.StartRollout(ctx, filler, fmt.Sprintf("waves: [{on: [%s]}]\n%s", strings.Join(spares, ", "), holdingGate)); err != nil {
+	if _, err := r.StartRollout(ctx, filler, fmt.Sprintf("waves: [{on: [%s]}]\n%s", strings.Join(spares, ", "), neverPassingGate)); err != nil {
 		return err
 	}
 	if err := r.awaitCalm(ctx); err != nil {

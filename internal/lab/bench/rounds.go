@@ -39,7 +39,7 @@ func (s *session) rolloutRound(ctx context.Context, n int) {
 	s.command(ctx, "fleet apply FILE --initial V --retire SCOPE --dry-run", roster, s.good, "*")
 	s.command(ctx, "fleet apply FILE --initial V --retire SCOPE", roster, s.good, "*")
 	s.settle(ctx)
-	spec := s.file("rollout.yaml", strings.Replace(s.rolloutFile(v, holdingGate), "shadow: true}\n  - {", "shadow: true}\n  - {approve: true, ", 1))
+	spec := s.file("rollout.yaml", strings.Replace(s.rolloutFile(v, neverPassingGate), "shadow: true}\n  - {", "shadow: true}\n  - {approve: true, ", 1))
 	s.command(ctx, "rollout plan FILE", spec)
 	s.command(ctx, "rollout start FILE", spec)
 	s.settle(ctx)

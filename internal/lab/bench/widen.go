@@ -31,7 +31,7 @@ func (r *rig) canaries() (lines []string) {
 func (r *rig) twoWaves() string {
 	canaries := r.canaries()
 	return fmt.Sprintf("waves: [{on: [%s], require: [%s]}, {on: ['*'], require: [%s]}]\n%s",
-		r.fleet.Plants[0].ID, canaries[0], strings.Join(canaries, ", "), holdingGate)
+		r.fleet.Plants[0].ID, canaries[0], strings.Join(canaries, ", "), neverPassingGate)
 }
 
 // widen ends the first wave, and times the second.

@@ -49,7 +49,7 @@ type Result struct {
 // Passed reports whether the fleet always converged, and every promise was tested and held.
 func (r Result) Passed() bool {
 	for _, f := range r.Findings {
-		if !f.Held() {
+		if !f.Kept() {
 			return false
 		}
 	}

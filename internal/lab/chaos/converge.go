@@ -132,7 +132,7 @@ func (r *run) awaitLabels(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			return check.Holds(stored, wanted)
+			return check.Stores(stored, wanted)
 		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", p.Name, err)

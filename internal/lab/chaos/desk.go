@@ -67,7 +67,7 @@ func (d *desk) newRelease(random *rand.Rand, of fleet.ModelName, recall float64,
 	name := func(i int) string { return string(lab.VersionOf(of, i+2)) }
 	folder := func(i int) string { return filepath.Join(d.lab.Dir(), "releases", name(i)) }
 	i, canary := len(d.releases[of]), pick(random, canaries)
-	waves := []check.Wave{{On: canary, Shadow: true}, {On: canary}, {On: "p01"}, {On: fleet.Everything, Spared: oddLine}}
+	waves := []check.Wave{{On: canary, Shadow: true}, {On: canary}, {On: "p01"}, {On: fleet.Everything, FallbackKeepers: oddLine}}
 	if of != "" {
 		waves = productWaves(random)
 	}
@@ -155,9 +155,9 @@ func rolloutText(r check.Release) string {
 	for _, w := range r.Waves {
 		require := ""
 		switch {
-		case w.Spared == oddLine:
+		case w.FallbackKeepers == oddLine:
 			require = ", require: " + ordinaryLines
-		case w.Spared != "":
+		case w.FallbackKeepers != "":
 			require = ", require: " + sureCells
 		case w.Awaits != "":
 			require = fmt.Sprintf(", require: [%s]", w.Awaits)

@@ -40,7 +40,7 @@ func (b blow) cameraPorts() (names, urls []string, err error) {
 	return names, urls, err
 }
 
-// sendSlowFrame sends it as the Go client does, which asks a mate while the first node still works on it.
+// sendSlowFrame sends it as the Go client does, which asks a line mate while the first node still works on it.
 // It excuses no part that goes unjudged.
 func (b blow) sendSlowFrame() error {
 	_, urls, err := b.cameraPorts()

@@ -39,7 +39,7 @@ func (r *run) drawLoad(random *rand.Rand) []runtime.Override {
 
 // restartKilled does what systemd does for the nodes that a load has killed.
 //
-// Only one at a time goes into the record as a fault, so mates that die together are no excuse for an empty line.
+// Only one at a time goes into the record as a fault, so line mates that die together are no excuse for an empty line.
 func (r *run) restartKilled(ctx context.Context) error {
 	alive := map[string]time.Duration{}
 	for ; ctx.Err() == nil; clock.Sleep(ctx, restartPace) {

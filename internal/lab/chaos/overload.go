@@ -23,7 +23,7 @@ func (w *weather) overloadOfALine(random *rand.Rand) fault {
 	return fault{kind: &overload, target: pick(random, w.targets[aLine]), at: time.Duration(random.Int64N(int64(stormOnset))), dice: random.Uint64()}
 }
 
-// overload sends a line twice the frames that it can judge, as a station does that asks each mate once.
+// overload sends a line twice the frames that it can judge, as a station does that asks each line mate once.
 func (b blow) overload() error {
 	_, urls, err := b.cameraPorts()
 	if err != nil {

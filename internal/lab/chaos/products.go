@@ -72,7 +72,7 @@ func (r *run) addProducts(options *traffic.Options) {
 func productWaves(random *rand.Rand) []check.Wave {
 	on, awaits := fleet.Scope(roomyCell.Plant()), pick(random, []fleet.LineID{roomyCell, ""})
 	return []check.Wave{
-		{On: on, Awaits: awaits, Shadow: true}, {On: on, Awaits: awaits}, {On: fleet.Everything, Awaits: oneSlotCell, Spared: fleet.Scope(tightCell)},
+		{On: on, Awaits: awaits, Shadow: true}, {On: on, Awaits: awaits}, {On: fleet.Everything, Awaits: oneSlotCell, FallbackKeepers: fleet.Scope(tightCell)},
 	}
 }
 

@@ -130,7 +130,7 @@ func (r *run) pausedByOpening(ctx context.Context, v plan.Version) bool {
 }
 
 // awaitTaken waits until HQ has recorded that every line has taken the version. One that no wave required may serve it as a
-// late offer, which it rightly gives up without HQ's word.
+// late offer, which it rightly gives up without HQ's lease.
 func (r *run) awaitTaken(ctx context.Context, v plan.Version) error {
 	lines := len(r.roster.ByName()[""])
 	return lab.Await(ctx, patience, func(ctx context.Context) error {

@@ -57,10 +57,10 @@ type Release struct {
 // Wave requires all of its lines but those that Spared covers. The last one is the whole fleet.
 // Of the lines with several names it requires those that were running the name when it was planned, and the one in Awaits.
 type Wave struct {
-	On     fleet.Scope  `json:"on"`
-	Shadow bool         `json:"shadow,omitempty"`
-	Spared fleet.Scope  `json:"spared,omitempty"`
-	Awaits fleet.LineID `json:"awaits,omitempty"`
+	On              fleet.Scope  `json:"on"`
+	Shadow          bool         `json:"shadow,omitempty"`
+	FallbackKeepers fleet.Scope  `json:"spared,omitempty"`
+	Awaits          fleet.LineID `json:"awaits,omitempty"`
 }
 
 // The actions of calls that HQ's history has no entry for.

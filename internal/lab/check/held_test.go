@@ -72,7 +72,7 @@ func TestOnlyItsLinesHoldExcusesAOneSlotNodeFromShowingTheCandidate(t *testing.T
 			heard = heard[:1]
 		}
 		s.report(28, 27, "v1", heard...)
-		if f := s.findings(t)[waves]; f.Held() != c.want {
+		if f := s.findings(t)[waves]; f.Kept() != c.want {
 			t.Errorf("%s: got %+v", name, f)
 		}
 	}

@@ -16,8 +16,8 @@ func (r *Record) Acknowledged(plant fleet.PlantID) []traffic.Label {
 	return slices.Clip(r.labels[plant])
 }
 
-// Holds returns an error unless each of the wanted labels is among those stored, as it was sent.
-func Holds(stored []part.Label, wanted []traffic.Label) error {
+// Stores returns an error unless each of the wanted labels is among those stored, as it was sent.
+func Stores(stored []part.Label, wanted []traffic.Label) error {
 	have := make(map[traffic.Label]bool, len(stored))
 	for _, label := range stored {
 		have[traffic.Label{Part: label.Part, Line: label.Line, Defective: label.Defective}] = true
@@ -34,7 +34,7 @@ func (r *Record) Stored(agent string, plant fleet.PlantID, stored []part.Label) 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.labelsFound += len(r.labels[plant])
-	if err := Holds(stored, r.labels[plant]); err != nil {
+	if err := Stores(stored, r.labels[plant]); err != nil {
 		r.lostLabels.breach("%s %v", agent, err)
 	}
 }

@@ -80,7 +80,7 @@ func (r *Record) takenOut(node *seen, part traffic.Part) (since time.Duration, o
 }
 
 // excuses reports whether faults alone emptied the line, or an unprepared changeover.
-// One node may be away for a swap as well, if it left while a mate's word that it was serving still held.
+// One node may be away for a swap as well, if it left while a line mate's word that it was serving still held.
 // With two slots it may leave only a version that is rolled back.
 func (r *Record) excuses(t *timeline, line fleet.Line, part traffic.Part) bool {
 	var away []*seen
@@ -89,7 +89,7 @@ func (r *Record) excuses(t *timeline, line fleet.Line, part traffic.Part) bool {
 		node := r.tracks[nodeTrack{n.ID, part.Model}]
 		if since, out := r.takenOut(node, part); out {
 			lastLoss = max(lastLoss, since)
-		} else if !r.changingOver(node, part) && !r.sparesRunningName(node, part) {
+		} else if !r.changingOver(node, part) && !r.keepsRunningName(node, part) {
 			away = append(away, node)
 		}
 	}

@@ -75,8 +75,8 @@ type Finding struct {
 	Examples []string `json:"examples,omitempty"`
 }
 
-// Held reports whether the promise was put to the test, and passed it.
-func (f Finding) Held() bool { return f.Breaches == 0 && len(f.Untested) == 0 }
+// Kept reports whether the promise was put to the test, and passed it.
+func (f Finding) Kept() bool { return f.Breaches == 0 && len(f.Untested) == 0 }
 
 func (f *Finding) breach(format string, args ...any) {
 	if f.Breaches++; f.Breaches <= maxBreaches {

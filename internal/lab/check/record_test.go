@@ -249,7 +249,7 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 		"old report, just arrived":  {waves, "no fresh report", func(s *story) { s.reportAnew(28, 21, "v2", n1, n2, lone) }},
 		"beacon that HQ never gave": {waves, "no fresh report", func(s *story) { s.messages = slices.Delete(s.messages, 2, 3) }},
 		"report after the pass":     {waves, "no fresh report", func(s *story) { s.reportAnew(31, 27, "v2", n1, n2, lone) }},
-		"report of the incumbent":   {waves, "no fresh report", func(s *story) { s.reportAnew(28, 27, "v1", n1, n2, lone) }},
+		"report of the baseline":    {waves, "no fresh report", func(s *story) { s.reportAnew(28, 27, "v1", n1, n2, lone) }},
 		"report of a dead node":     {waves, "no fresh report from p02/l01/n1", func(s *story) { s.fault(21, 31, down, lone) }},
 		"both nodes swap":           {lines, "no serving node", func(s *story) { s.stall(50.5, "p01/l01", n1, n2) }},
 		"two-slot node stops":       {lines, "no serving node", func(s *story) { s.stall(50.5, "p02/l01", lone) }},
@@ -272,7 +272,7 @@ func TestBrokenHistoriesAreFound(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStory()
 			c.spoil(s)
-			if f := s.findings(t)[c.finding]; f.Held() || !strings.Contains(strings.Join(f.Examples, "\n"), c.want) {
+			if f := s.findings(t)[c.finding]; f.Kept() || !strings.Contains(strings.Join(f.Examples, "\n"), c.want) {
 				t.Fatalf("want a breach with %q, got %+v", c.want, f)
 			}
 		})
@@ -302,7 +302,7 @@ func TestSoundHistoriesPass(t *testing.T) {
 			s := newStory()
 			change(s)
 			for _, f := range s.findings(t)[:names] {
-				if !f.Held() {
+				if !f.Kept() {
 					t.Errorf("%+v", f)
 				}
 			}
@@ -363,7 +363,7 @@ func TestATwoSlotNodeMayBeAwayOnlyFromAVersionThatIsRolledBack(t *testing.T) {
 
 func TestARunThatTestsNothingDoesNotPass(t *testing.T) {
 	for _, f := range NewRecord().Findings() {
-		if f.Held() || f.Breaches > 0 {
+		if f.Kept() || f.Breaches > 0 {
 			t.Errorf("want it untested: %+v", f)
 		}
 	}
@@ -389,7 +389,7 @@ func TestNodesThatObeyAStopOrderLongBeforeItsCommitCountAsRolledBack(t *testing.
 	s := newStory()
 	s.attempts = slices.DeleteFunc(s.attempts, func(a traffic.Attempt) bool { return a.Sent > at(45) && a.Sent < at(50) })
 	s.call("change 5").Sent = at(42.5)
-	if f := s.findings(t)[rollbacks]; !f.Held() {
+	if f := s.findings(t)[rollbacks]; !f.Kept() {
 		t.Errorf("%+v", f)
 	}
 }

@@ -118,7 +118,7 @@ func (f Fault) separates(line fleet.LineID) bool {
 	return f.hits("hq") || f.hits(fleet.Scope(line.Plant()+"/site")) || f.hits(fleet.Scope(line))
 }
 
-// lostOffer reports whether the line had a promoted version only as an offer, and lost that: to a later rollout, or for want of HQ's word.
+// lostOffer reports whether the line had a promoted version only as an offer, and lost that: to a later rollout, or for want of HQ's lease.
 func (r *Record) lostOffer(t *timeline, line fleet.LineID, from, to judged) bool {
 	v := from.version.Value()
 	says := func(sentences []string, what string) bool {

@@ -83,12 +83,12 @@ func (r *Record) changingOver(node *seen, part traffic.Part) bool {
 	})
 }
 
-// lostPeerLimit is how long the manual lets a running name's last node wait for a peer that has died in a first load.
-const lostPeerLimit = 20 * time.Second
+// lostLineMateLimit is how long the manual lets a running name's last node wait for a peer that has died in a first load.
+const lostLineMateLimit = 20 * time.Second
 
-// sparesRunningName reports whether the node is in that wait: a fault took a peer in the changeover, no node of the line
+// keepsRunningName reports whether the node is in that wait: a fault took a peer in the changeover, no node of the line
 // is known to have loaded the part's name, and this one alone judges another.
-func (r *Record) sparesRunningName(node *seen, part traffic.Part) bool {
+func (r *Record) keepsRunningName(node *seen, part traffic.Part) bool {
 	x, running := r.runThrough(part.Model.On(part.Line), part.Due, part.Due)
 	diedInLoad := false
 	for _, n := range r.line(part.Line).Nodes {
@@ -102,7 +102,7 @@ func (r *Record) sparesRunningName(node *seen, part traffic.Part) bool {
 				forgot = max(forgot, f.Began)
 			}
 			inChangeover := f.InForce >= x.Began && f.Began <= x.At+changeoverLimit
-			if n.ID != node.ID && f.Down && inChangeover && part.Due <= f.InForce+lostPeerLimit+hang {
+			if n.ID != node.ID && f.Down && inChangeover && part.Due <= f.InForce+lostLineMateLimit+hang {
 				diedInLoad = true
 			}
 		}

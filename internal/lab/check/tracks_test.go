@@ -97,7 +97,7 @@ func TestBrokenHistoriesOfSeveralNamesAreFound(t *testing.T) {
 			s.makeHubsFrom(21)
 			s.reportAnew(28, 27, "v2", lone)
 		}},
-		"running the incumbent": {waves, "no fresh report from p01/l01/n1", func(s *story) {
+		"running the baseline": {waves, "no fresh report from p01/l01/n1", func(s *story) {
 			s.reportAnew(28, 27, "v2", lone)
 			s.report(28, 27, "v1", n1, n2)
 		}},
@@ -124,7 +124,7 @@ func TestSoundHistoriesOfSeveralNamesPass(t *testing.T) {
 		s := newMixedStory()
 		change(s)
 		for _, f := range s.findings(t) {
-			if !f.Held() {
+			if !f.Kept() {
 				t.Errorf("%s: %+v", name, f)
 			}
 		}
@@ -261,7 +261,7 @@ func TestANameThatCannotLoadMustFailAndLetTheLineChangeProduct(t *testing.T) {
 	} {
 		r := newMixedStory().record(t)
 		r.Add(Event{Broken: &traffic.Attempt{Node: n1, Model: "broken", Sent: at(c.when), Received: at(c.when), Error: c.error}})
-		if f := r.Findings()[names]; f.Held() != c.holds || (f.Breaches > 0) != (c.error == "") {
+		if f := r.Findings()[names]; f.Kept() != c.holds || (f.Breaches > 0) != (c.error == "") {
 			t.Errorf("%s: %+v", name, f)
 		}
 	}

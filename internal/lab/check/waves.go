@@ -99,7 +99,7 @@ func (r *Record) requires(t *timeline, w wave, node *seen) bool {
 	line := node.ID.Line()
 	_, running := r.runThrough(node.model.On(line), r.lastUndisturbed(line, t.earliest[w.planned]), t.latest[w.planned])
 	return node.model == r.releases[w.version].Name && slices.ContainsFunc(r.wavesSoFar(w), func(w Wave) bool {
-		return w.On.Covers(string(line)) && !w.Spared.Covers(string(line)) && (!w.Shadow || !node.OneSlot) && (running || w.Awaits == line)
+		return w.On.Covers(string(line)) && !w.FallbackKeepers.Covers(string(line)) && (!w.Shadow || !node.OneSlot) && (running || w.Awaits == line)
 	})
 }
 

@@ -42,7 +42,7 @@ func TestAVersionWithNoFalseRejectsStaysOnALineWithNoDefects(t *testing.T) {
 		"only on that line":  {onlyIn("p24/l25"), keepingRejects(0)},
 		"with more mistakes": {onlyIn("p24/l25"), keepingRejects(0), byShift},
 	} {
-		s := realWorld(fleetWeek, incumbentRecall, append(changes, allWeek)...)
+		s := realWorld(fleetWeek, baselineRecall, append(changes, allWeek)...)
 		w := newWorld(s, rand.New(rand.NewPCG(1, 1)))
 		w.plants = w.plants[len(w.plants)-1:]
 		w.plants[0].lines[linesPerPlant-1].defectRate = 0

@@ -49,8 +49,8 @@ type scenario struct {
 	timed bool
 
 	// realistic marks the fleet whose lines and labs differ. The fields below are only for that.
-	realistic                         bool
-	incumbentRecall, candidateRejects float64
+	realistic                        bool
+	baselineRecall, candidateRejects float64
 	// nested says that one version rejects all that the other does, and blind that the candidate misses one class.
 	nested, blind, rejectsDrift bool
 	// wrong is the share of wrong labels. With shifts, each shift of each lab has its own share up to that. With leans,
@@ -59,7 +59,7 @@ type scenario struct {
 	shifts, leans bool
 	// looks says that labs give second looks, and rests that lines are idle at night and at the weekend.
 	looks, smallLabs, rests bool
-	// oneSlot splits every line. With uneven, the half that keeps the incumbent gets 20% more of the defects.
+	// oneSlot splits every line. With uneven, the half that keeps the baseline gets 20% more of the defects.
 	oneSlot, uneven bool
 	firstRollout    bool
 	// fixedDelays makes every label take just its lab's mean delay.
@@ -69,7 +69,7 @@ type scenario struct {
 	// fallenRejects is the share of its false rejects that the candidate keeps where it is worse, if that is set.
 	fallenRejects *float64
 	// references is the origin of every line's reference set, and the zero value is none. On stale ones the candidate is as
-	// good as the incumbent, whatever it does with live parts.
+	// good as the baseline, whatever it does with live parts.
 	references      gate.Origin
 	staleReferences bool
 	// badCanary puts the first canary line in the place of only.
@@ -221,7 +221,7 @@ func uniformRows() []row {
 
 func everyFiveSeconds(s *scenario) { s.timed, s.step = true, 5 }
 
-func sharedMisses(s *scenario) { s.hard = (1 - incumbentRecall) / 2 }
+func sharedMisses(s *scenario) { s.hard = (1 - baselineRecall) / 2 }
 
 func fourfold(s *scenario) { s.defectRate *= 4 }
 

@@ -11,7 +11,7 @@ import (
 // skew is how far the clocks of a line's nodes differ.
 const skew = time.Second
 
-// lag is the most by which a node's records reach the agent after those of its mates.
+// lag is the most by which a node's records reach the agent after those of its line mates.
 const lag = 5 * time.Second
 
 // arrival is a lot whose record is on its way to the agent.
@@ -54,7 +54,7 @@ func (w *world) draw(l *line) {
 		byCandidate = 0
 	}
 	rejects := w.falseRejects + byCandidate*(1-w.falseRejects)
-	recall, incumbentRecall := w.recalls(l)
+	recall, baselineRecall := w.recalls(l)
 	start, end := int64(w.now*partsPerSecond), int64((w.now+w.step)*partsPerSecond)
 	for done := start; ; l.next += 1 + w.skip(runs+rejects) {
 		w.passGood(l, done, min(l.next, end))
@@ -62,14 +62,14 @@ func (w *world) draw(l *line) {
 			return
 		}
 		draw := w.random.Float64() * (runs + rejects)
-		candidate, incumbent, parts := gate.Reject, gate.Pass, 1
+		candidate, baseline, parts := gate.Reject, gate.Pass, 1
 		switch {
 		case draw < runs*w.hard:
 			candidate, parts = gate.Pass, w.runLength
 		case draw < runs:
-			candidate, incumbent, parts = w.opinion(recall/(1-w.hard)), w.opinion(incumbentRecall/(1-w.hard)), w.runLength
+			candidate, baseline, parts = w.opinion(recall/(1-w.hard)), w.opinion(baselineRecall/(1-w.hard)), w.runLength
 		case draw < runs+w.falseRejects:
-			candidate, incumbent = w.opinion(byCandidate), gate.Reject
+			candidate, baseline = w.opinion(byCandidate), gate.Reject
 		}
 		for i := range parts {
 			if i > 0 {
@@ -77,21 +77,21 @@ func (w *world) draw(l *line) {
 				l.next += w.runStride
 			}
 			at := timeOf(l.next).Add(time.Duration(l.next%nodesPerLine) * skew / nodesPerLine)
-			w.judge(l, w.observe(l, at, candidate, incumbent), draw < runs)
+			w.judge(l, w.observe(l, at, candidate, baseline), draw < runs)
 		}
 		done = l.next + 1
 	}
 }
 
 // recalls returns the two versions' recall on the line at present.
-func (w *world) recalls(l *line) (candidate, incumbent float64) {
+func (w *world) recalls(l *line) (candidate, baseline float64) {
 	switch {
 	case w.drifts && w.drifted:
 		return driftedRecall, driftedRecall
 	case w.worse(l):
-		return w.recall, incumbentRecall
+		return w.recall, baselineRecall
 	}
-	return incumbentRecall, incumbentRecall
+	return baselineRecall, baselineRecall
 }
 
 func timeOf(position int64) time.Time {
@@ -112,9 +112,9 @@ func (w *world) passGood(l *line, from, to int64) {
 }
 
 func (w *world) judge(l *line, part gate.Observation, defective bool) {
-	lost := defective && part.Candidate == gate.Pass && part.Incumbent == gate.Reject
+	lost := defective && part.Candidate == gate.Pass && part.Baseline == gate.Reject
 	if w.shed > 0 && !part.Shadow && w.random.Float64() < w.shed {
-		part.Incumbent = gate.NoOpinion
+		part.Baseline = gate.NoOpinion
 	}
 	verdict, second := opinions(&part)
 	if lost && verdict == gate.Pass && (!gate.Reinspect(verdict, second) || !w.diverts) {

@@ -11,7 +11,7 @@ import (
 func realWorld(trial func(*world) trial, recall float64, changes ...change) *scenario {
 	all := labelling{share: 1}
 	s := &scenario{
-		trial: trial, realistic: true, criteria: plan.DefaultCriteria(), recall: recall, incumbentRecall: incumbentRecall,
+		trial: trial, realistic: true, criteria: plan.DefaultCriteria(), recall: recall, baselineRecall: baselineRecall,
 		falseRejects: 0.0025, candidateRejects: 0.0025, wrong: 0.02, labels: habits{rejects: all, reinspect: all}, step: 2 * minute, patience: day,
 	}
 	for _, c := range changes {
@@ -36,10 +36,10 @@ func byShift(s *scenario) { s.shifts, s.wrong = true, 0.05 }
 
 func driftingRejects(s *scenario) { s.rejectsDrift = true }
 
-// blindToOneClass has its recall on the other defects, and so still beats an incumbent that catches 93% of each class.
-func blindToOneClass(s *scenario) { s.blind, s.incumbentRecall = true, 0.93 }
+// blindToOneClass has its recall on the other defects, and so still beats a baseline that catches 93% of each class.
+func blindToOneClass(s *scenario) { s.blind, s.baselineRecall = true, 0.93 }
 
-// stricter is the incumbent with a stricter threshold.
+// stricter is the baseline with a stricter threshold.
 func stricter(s *scenario) { s.nested, s.candidateRejects = true, 0.005 }
 
 func riseAllowed(s *scenario) { s.criteria.MaxFalseRejectRise = new(0.005) }
@@ -168,7 +168,7 @@ func (t *table) wrongDecisions() {
 	for _, set := range []struct {
 		words  string
 		origin gate.Origin
-	}{{"the incumbent's catches", gate.CaughtByIncumbent}, {"an earlier version's catches", gate.CaughtEarlier}} {
+	}{{"the baseline's catches", gate.CaughtByBaseline}, {"an earlier version's catches", gate.CaughtEarlier}} {
 		collected := withReferences(set.origin)
 		add(set.words+", equal", 0.98, []change{collected}, kept, ships)
 		add(set.words+", half the false rejects, 5% wrong", 0.98, []change{collected, half, wrongLabels(0.05)}, kept, ships)

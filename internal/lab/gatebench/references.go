@@ -45,19 +45,19 @@ func (w *world) scoreReferences(reported map[fleet.LineID]health.References) (sc
 func (w *world) score(l *line, n int64) {
 	recall := w.recallOn(l)
 	if w.staleReferences {
-		recall = w.incumbentRecall
+		recall = w.baselineRecall
 	}
-	defective, good := caught(recall, w.incumbentRecall, w.nested), paired(w.candidateRejects, w.falseRejects, w.nested)
+	defective, good := caught(recall, w.baselineRecall, w.nested), paired(w.candidateRejects, w.falseRejects, w.nested)
 	var mistaken int64
 	if w.references != gate.Imported {
-		defective, good = w.collected(defective, w.incumbentRecall, 1-(1-w.incumbentRecall)/2), w.collected(good, w.falseRejects, 0.5)
-		found, wrong := l.defectRate*w.incumbentRecall*(1-w.wrong), w.falseRejects*w.wrong
+		defective, good = w.collected(defective, w.baselineRecall, 1-(1-w.baselineRecall)/2), w.collected(good, w.falseRejects, 0.5)
+		found, wrong := l.defectRate*w.baselineRecall*(1-w.wrong), w.falseRejects*w.wrong
 		mistaken = w.binomial(n, wrong/(found+wrong))
 		l.references.FalseRejects = int64(100 * w.falseRejects * (1 - w.wrong) / (found + wrong))
 	}
 	count := func(n int64, labelledDefective bool, c chances) {
 		for _, kind := range w.sort(n, c) {
-			l.references.Count(gate.Reference{Origin: w.references, Defective: labelledDefective, Candidate: kind.candidate, Incumbent: kind.incumbent}, kind.n)
+			l.references.Count(gate.Reference{Origin: w.references, Defective: labelledDefective, Candidate: kind.candidate, Baseline: kind.baseline}, kind.n)
 		}
 	}
 	count(n-mistaken, true, defective)
@@ -66,13 +66,13 @@ func (w *world) score(l *line, n int64) {
 }
 
 // collected returns the chances of a part that a version rejected, given those of all parts, of which it rejects the
-// given share. An earlier version is like the incumbent, and agrees with it on the other given share of its rejects.
+// given share. An earlier version is like the baseline, and agrees with it on the other given share of its rejects.
 func (w *world) collected(all chances, rejects, agrees float64) chances {
 	both := all.both / rejects
-	if w.references == gate.CaughtByIncumbent {
-		return chances{both: both, onlyIncumbent: 1 - both}
+	if w.references == gate.CaughtByBaseline {
+		return chances{both: both, onlyBaseline: 1 - both}
 	}
-	// The candidate rejects as many of the earlier version's rejects as of the incumbent's.
+	// The candidate rejects as many of the earlier version's rejects as of the baseline's.
 	shared := min(both, agrees) * (1 - (1-agrees)*min(1, rejects*2))
 	return chances{shared, agrees - shared, both - shared}
 }

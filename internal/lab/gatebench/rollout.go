@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	incumbent, candidate plan.Version = "v1", "v2"
+	baseline, candidate plan.Version = "v1", "v2"
 	// interim is shipped and rolled back before some steered rollouts.
 	interim plan.Version = "v1b"
 	// operator gives a person's commands.
@@ -48,9 +48,9 @@ func found(nodes string) *rollout.State {
 		panic(err)
 	}
 	return enact(rollout.New("bench", plan.Digest{1}), 0, operator,
-		rollout.Publish{Version: incumbent, Model: plan.Model{Digest: plan.Digest{1}, Size: 1}},
+		rollout.Publish{Version: baseline, Model: plan.Model{Digest: plan.Digest{1}, Size: 1}},
 		rollout.Publish{Version: candidate, Model: plan.Model{Digest: plan.Digest{2}, Size: 1}},
-		rollout.ApplyFleet{File: file, Initial: incumbent})
+		rollout.ApplyFleet{File: file, Initial: baseline})
 }
 
 // enact applies commands that the bench has written itself, so a refusal is a bug in it.
@@ -164,7 +164,7 @@ func (w *world) obey() {
 			if l.share == 0 {
 				l.loaded = w.now + loadTime
 			}
-			l.shadow, l.share = w.hq.Targets[candidate].Lines[l.id].Live > w.hq.Rollouts[candidate].WaveIn(p.id), 1-float64(len(c.Spared))/float64(len(planned.Nodes))
+			l.shadow, l.share = w.hq.Targets[candidate].Lines[l.id].Live > w.hq.Rollouts[candidate].WaveIn(p.id), 1-float64(len(c.FallbackKeepers))/float64(len(planned.Nodes))
 		}
 	}
 }
@@ -209,5 +209,5 @@ func (w *world) runRealWave(soak int) (result ending, _ gate.Decision) {
 // servesBadly reports whether the candidate gives verdicts on the line, and is worse there. Nodes wait for the references.
 func (w *world) servesBadly(l *line) bool {
 	outcome := w.reported[l.id].Outcome
-	return l.share > 0 && !l.shadow && !l.held && w.worse(l) && outcome != health.ReferencesScoring && !w.hq.Rollouts[candidate].HeldByReferences(l.id, outcome)
+	return l.share > 0 && !l.shadow && !l.held && w.worse(l) && outcome != health.ReferencesScoring && !w.hq.Rollouts[candidate].BlockedByReferences(l.id, outcome)
 }

@@ -18,7 +18,7 @@ func (w *world) steerStart(spec *rollout.Spec) {
 		w.command(operator, rollout.Publish{Version: interim, Model: plan.Model{Digest: plan.Digest{3}, Size: 1}},
 			rollout.Start{Spec: rollout.Spec{Version: interim, Gate: w.criteria, Waves: []rollout.WaveSpec{{On: []fleet.Scope{fleet.Everything}}}}})
 		passes := rollout.Judgement{Rollout: w.hq.Rollouts[interim].Release, Wave: 1, Seq: w.hq.Seq, Decision: gate.Decision{Outcome: gate.Advance}}
-		w.command(operator, passes, rollout.Rollback{Version: interim, To: [...]plan.Version{"", incumbent}[w.random.IntN(2)]})
+		w.command(operator, passes, rollout.Rollback{Version: interim, To: [...]plan.Version{"", baseline}[w.random.IntN(2)]})
 	}
 	if w.random.IntN(4) == 0 {
 		w.tune()
@@ -36,9 +36,9 @@ func (w *world) steerStart(spec *rollout.Spec) {
 	}
 }
 
-// tune makes the candidate the incumbent with another threshold in the later half of the plants.
+// tune makes the candidate the baseline with another threshold in the later half of the plants.
 func (w *world) tune() {
-	overrides := map[plan.Version]map[fleet.Scope]string{incumbent: nil, candidate: {}}
+	overrides := map[plan.Version]map[fleet.Scope]string{baseline: nil, candidate: {}}
 	for p := plants / 2; p < plants; p++ {
 		overrides[candidate][fleet.Scope(plantID(p))] = "0.4"
 	}
@@ -103,7 +103,7 @@ func (w *world) steerFleet() {
 	case roll == 1 && len(p.Lines) == linesPerPlant:
 		id := fleet.LineID(p.ID + "/unbuilt")
 		p.Lines = append(slices.Clip(p.Lines), fleet.Line{ID: id, Nodes: []fleet.Node{{ID: fleet.NodeID(id + "/n1"), Maintenance: true}}})
-		w.try(operator, rollout.ApplyFleet{File: &file, Initial: [...]plan.Version{incumbent, candidate}[w.random.IntN(2)]})
+		w.try(operator, rollout.ApplyFleet{File: &file, Initial: [...]plan.Version{baseline, candidate}[w.random.IntN(2)]})
 	case roll == 2:
 		w.try(operator, rollout.Rollback{Version: interim, To: candidate})
 	case roll == 3:

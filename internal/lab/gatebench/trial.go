@@ -20,7 +20,7 @@ const (
 type ending struct {
 	outcome gate.Outcome
 	// defects counts the labelled defects that had arrived by then, and shipped the defects that the candidate had let
-	// through although the incumbent would have caught them.
+	// through although the baseline would have caught them.
 	defects, shipped int
 	// seconds is the time of the end, or of the pause before it.
 	seconds int
@@ -160,7 +160,7 @@ func (w *world) look(in *gate.Input) gate.Decision {
 	in.References, in.Age = w.reported, time.Duration(w.now)*time.Second
 	d := w.pool.Decide(*in)
 	if len(d.Cleared) > 0 {
-		w.command(api.ByGate, rollout.ClearDoubts{Rollout: w.release, Lines: d.Cleared})
+		w.command(api.ByGate, rollout.ClearReferenceDoubts{Rollout: w.release, Lines: d.Cleared})
 	}
 	return d
 }

@@ -15,15 +15,15 @@ import (
 
 // The simulated fleet. Times are in seconds.
 const (
-	plants          = 24
-	linesPerPlant   = 25
-	nodesPerLine    = 5
-	partsPerSecond  = 40
-	incumbentRecall = 0.98
-	minute          = 60
-	hour            = 60 * minute
-	day             = 24 * hour
-	week            = 7 * day
+	plants         = 24
+	linesPerPlant  = 25
+	nodesPerLine   = 5
+	partsPerSecond = 40
+	baselineRecall = 0.98
+	minute         = 60
+	hour           = 60 * minute
+	day            = 24 * hour
+	week           = 7 * day
 )
 
 // plant is what a site agent holds, and how its lab works.
@@ -44,14 +44,14 @@ type line struct {
 	id         fleet.LineID
 	plant      *plant
 	defectRate float64
-	// first is the wave that brought the candidate, and shadow says that the incumbent still gives the verdicts.
+	// first is the wave that brought the candidate, and shadow says that the baseline still gives the verdicts.
 	first  int
 	shadow bool
 	// share is how many of its parts go to nodes that run the candidate, and loaded is when the first of those was ready.
 	share      float64
 	loaded     int
 	references referenceSet
-	// held says that a hold has returned it to the incumbent.
+	// held says that a hold has returned it to the baseline.
 	held bool
 	// next is the position of the next part that is drawn by itself.
 	next int64
@@ -99,7 +99,7 @@ type world struct {
 	alarmed, served bool
 	agedAt          int
 	reported        map[fleet.LineID]health.References
-	// defects counts the labelled defects so far, and lost the defects that only the incumbent rejected. Those in
+	// defects counts the labelled defects so far, and lost the defects that only the baseline rejected. Those in
 	// shipped left the station.
 	defects, lost, shipped int
 }
@@ -125,12 +125,12 @@ func newWorld(s *scenario, random *rand.Rand) *world {
 	return w
 }
 
-// rememberLabels gives a plant two days on which its lab has labelled the incumbent's rejects.
+// rememberLabels gives a plant two days on which its lab has labelled the baseline's rejects.
 func (w *world) rememberLabels(p *plant) {
 	for _, l := range p.lines {
 		for _, ago := range [...]int{2 * day, day} {
 			for label, share := range map[gate.Label]float64{gate.Good: w.falseRejects, gate.Defective: l.defectRate} {
-				part := gate.Observation{Line: l.id, Trial: gate.Trial{New: incumbent}, At: clock(-ago), Candidate: gate.Reject, Label: label}
+				part := gate.Observation{Line: l.id, Trial: gate.Trial{New: baseline}, At: clock(-ago), Candidate: gate.Reject, Label: label}
 				p.watch.UpdateMany(&gate.Observation{}, &part, int64(share*hour*partsPerSecond))
 			}
 		}
@@ -201,8 +201,8 @@ func (w *world) worse(l *line) bool {
 // observe returns a part that the line has judged at the given time.
 func (w *world) observe(l *line, at time.Time, ours, theirs gate.Opinion) gate.Observation {
 	o := gate.Observation{
-		Line: l.id, Trial: gate.Trial{New: candidate, Old: incumbent}, Epoch: w.epoch, Wave: w.wave, At: at,
-		Shadow: l.shadow && w.wave > 0 || l.held, Candidate: ours, Incumbent: theirs,
+		Line: l.id, Trial: gate.Trial{New: candidate, Old: baseline}, Epoch: w.epoch, Wave: w.wave, At: at,
+		Shadow: l.shadow && w.wave > 0 || l.held, Candidate: ours, Baseline: theirs,
 	}
 	if w.wave > 0 {
 		o.Rollout = w.release.Since
@@ -213,7 +213,7 @@ func (w *world) observe(l *line, at time.Time, ours, theirs gate.Opinion) gate.O
 // opinions returns the part's verdict and its second opinion.
 func opinions(o *gate.Observation) (verdict, second gate.Opinion) {
 	if o.Shadow {
-		return o.Incumbent, o.Candidate
+		return o.Baseline, o.Candidate
 	}
-	return o.Candidate, o.Incumbent
+	return o.Candidate, o.Baseline
 }

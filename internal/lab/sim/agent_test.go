@@ -22,7 +22,7 @@ type agent struct {
 	disk     disk[relay.Memory]
 	rules    *relay.Agent
 
-	polls        map[fleet.NodeID]*heldPoll
+	polls        map[fleet.NodeID]*waitingPoll
 	beacons      map[fleet.NodeID]health.Beacon
 	news, urgent uint64
 	told         uint64
@@ -35,8 +35,8 @@ type agent struct {
 	busy, hurry bool
 }
 
-type heldPoll struct {
-	relay.Held
+type waitingPoll struct {
+	relay.WaitingPoll
 	reply func(poll.Answer)
 	due   time.Duration
 }
@@ -46,7 +46,7 @@ func (a *agent) start() {
 	*a = agent{
 		process: a.process, number: a.number, replaced: a.replaced, disk: a.disk,
 		rules: relay.New(a.clock(), a.number, len(a.plant.agents), a.w.Uint64()|1, a.disk.memory),
-		polls: map[fleet.NodeID]*heldPoll{}, beacons: map[fleet.NodeID]health.Beacon{},
+		polls: map[fleet.NodeID]*waitingPoll{}, beacons: map[fleet.NodeID]health.Beacon{},
 	}
 	a.update()
 	a.exchange()
@@ -61,9 +61,9 @@ func (a *agent) start() {
 }
 
 func (a *agent) everySecond() {
-	a.tellPeers()
+	a.tellOtherAgents()
 	a.w.hq.offerPlan(a)
-	a.after(relay.PeerHold, a.everySecond)
+	a.after(relay.OtherAgentPollWait, a.everySecond)
 }
 
 func (a *agent) update() {
@@ -95,7 +95,7 @@ func (a *agent) update() {
 			a.review(id, a.polls[id])
 		}
 		if a.rules.Tell(a.clock(), 0).Seq != a.told {
-			a.tellPeers()
+			a.tellOtherAgents()
 		}
 	}
 }
@@ -124,7 +124,7 @@ func (a *agent) hearNode(p poll.Poll, reply func(poll.Answer)) {
 			a.rules.Prove(p.Statement, proof, p.Proof.Plan)
 		}
 	}
-	held := &heldPoll{Held: a.rules.Hear(a.clock(), p), reply: reply}
+	held := &waitingPoll{WaitingPoll: a.rules.Hear(a.clock(), p), reply: reply}
 	// A repeat of an old poll is answered too, but does not take the place of the open one.
 	if heard, _ := a.rules.Node(p.Report.ID); heard.Report.Seq == p.Report.Seq {
 		a.polls[p.Report.ID], a.beacons[p.Report.ID] = held, p.Report.Beacon
@@ -133,11 +133,11 @@ func (a *agent) hearNode(p poll.Poll, reply func(poll.Answer)) {
 	a.review(p.Report.ID, held)
 }
 
-func (a *agent) review(id fleet.NodeID, held *heldPoll) {
+func (a *agent) review(id fleet.NodeID, held *waitingPoll) {
 	if held.reply == nil {
 		return
 	}
-	answer, due := a.rules.Answer(a.clock(), held.Held)
+	answer, due := a.rules.Answer(a.clock(), held.WaitingPoll)
 	if due <= a.clock() {
 		answer.References = a.w.history.references(a, id.Line())
 		held.reply(answer)
@@ -148,7 +148,7 @@ func (a *agent) review(id fleet.NodeID, held *heldPoll) {
 	}
 }
 
-func (a *agent) tellPeers() {
+func (a *agent) tellOtherAgents() {
 	for _, other := range a.plant.agents {
 		if other == a {
 			continue
@@ -158,7 +158,7 @@ func (a *agent) tellPeers() {
 		a.send(&other.process, func() {
 			other.take(said.Plan)
 			other.obey(said.Orders)
-			other.rules.HearPeer(other.clock(), a.number, said)
+			other.rules.HearOtherAgent(other.clock(), a.number, said)
 			other.update()
 		})
 	}
@@ -224,7 +224,7 @@ func (a *agent) fetch() bool {
 	return found
 }
 
-// tallies stands in for the ledger: each line that runs a candidate yields ample evidence that it equals the incumbent.
+// tallies stands in for the ledger: each line that runs a candidate yields ample evidence that it equals the baseline.
 func (w *world) tallies(a *agent) []health.Tally {
 	if w.steering != nil {
 		return w.steering.tallies(a)

@@ -168,7 +168,7 @@ func (p *works) exchange() {
 // askForPlan returns the arrival of HQ's answers to the polls for a plan and for the log.
 func (p *works) askForPlan(withCopy bool) func() {
 	asking, ready := p.agent.Ask(p.now)
-	head, held, plans := p.head, p.copy, append(slices.Clip(asking.Strays), asking.Holds)
+	head, held, plans := p.head, p.copy, append(slices.Clip(asking.Strays), asking.Has)
 	if !ready || p.closed {
 		return nil
 	}
@@ -178,7 +178,7 @@ func (p *works) askForPlan(withCopy bool) func() {
 		p.plans[signed] = &issuedPlan{next, head.planned}
 	}
 	return func() {
-		if withCopy && head.GivesCopy(p.id, held.Head(), plans) && p.copy == held && p.agent.Memory().Plan.Point() == asking.Holds {
+		if withCopy && head.GivesCopy(p.id, held.Head(), plans) && p.copy == held && p.agent.Memory().Plan.Point() == asking.Has {
 			p.replaceCopy(head)
 		}
 		if signed != nil {
@@ -214,7 +214,7 @@ func (p *works) mayLeave(old, next *revision) bool {
 
 // hearNodes hands the agent the nodes' polls, and returns the arrival of its answers.
 func (p *works) hearNodes() func() {
-	held := map[*camera]relay.Held{}
+	held := map[*camera]relay.WaitingPoll{}
 	for _, n := range p.nodes {
 		if n.off {
 			continue

@@ -200,7 +200,7 @@ func (c *cell) offer(n *node, model fleet.ModelName) bool {
 	if v != "" {
 		n.witness.judgedAt[model] = c.now
 		c.checkStandIn(n, model)
-		for _, addr := range t.MatesToTry() {
+		for _, addr := range t.LineMatesToTry() {
 			mate := c.plant.node(addr)
 			n.send(&mate.process, func() { c.tryOn(mate, model) })
 		}
@@ -241,7 +241,7 @@ func (c *cell) witness(n *node, model fleet.ModelName) *trackWitness {
 	return c.tracks[key]
 }
 
-// lost notes that a fault has taken the node out of service, just after it may have told a mate that it stays.
+// lost notes that a fault has taken the node out of service, just after it may have told a line mate that it stays.
 func (c *cell) lost(n *node) {
 	for _, model := range c.names {
 		o := c.witness(n, model)

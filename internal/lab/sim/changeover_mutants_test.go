@@ -69,8 +69,8 @@ var changeoverMutants = map[string][]mutant{
 		{"a lost slot ends a run", "node/swap/usage.go", "return u.part < u.displaced", "return false"},
 	},
 	"two rollbacks with no free slot go by turns": {
-		{"a name with one slot swaps by turns", "node/swap/mates.go", "t.cramped || t.budget() == 1", "t.budget() == 1"},
-		{"a node has one turn for all names", "node/swap/mates.go", " || t.serves() && t.anyTrack((*Track).hasTurn)", ""},
+		{"a name with one slot swaps by turns", "node/swap/line_mates.go", "t.cramped || t.budget() == 1", "t.budget() == 1"},
+		{"a node has one turn for all names", "node/swap/line_mates.go", " || t.serves() && t.anyTrack((*Track).hasTurn)", ""},
 	},
 	"a rollback's load comes before a prepared name": {{"a rollback takes a prepared name's slot", "node/swap/budget.go", "c.fallsBack && c.busy", "false"}},
 	"a candidate waits for the slot of a preparation, which lapses": {
@@ -111,12 +111,12 @@ var changeoverMutants = map[string][]mutant{
 	},
 	"an announcement takes no slot in the usual pause between trays": {{"usual pauses are no standstill", "node/swap/usage.go", "+2*u.standstill", ""}},
 	"a load that hangs does not keep a node from stopping":           {{"a long load keeps the last node", "node/swap/quit.go", "served+longestQuit", "served+quitPatience"}},
-	"a load that hangs holds up no mate's rollback":                  {{"an overdue load yields its turn", "node/swap/mates.go", " && !t.yieldsTurn()", ""}},
+	"a load that hangs holds up no mate's rollback":                  {{"an overdue load yields its turn", "node/swap/line_mates.go", " && !t.yieldsTurn()", ""}},
 	"a node that dies in a product's first load holds up a changeover for seconds": {
-		{"unjudged parts end the wait for a silent mate", "node/swap/mates.go", "|| !t.busy(t.model):", "|| true:"},
+		{"unjudged parts end the wait for a silent mate", "node/swap/line_mates.go", "|| !t.busy(t.model):", "|| true:"},
 	},
 	"another name's last node waits 20 s for one that died in a first load": {
-		{"the last node of a name waits longer", "node/swap/mates.go", "slices.ContainsFunc(t.others(), uncovered)", "false"},
+		{"the last node of a name waits longer", "node/swap/line_mates.go", "slices.ContainsFunc(t.others(), uncovered)", "false"},
 	},
 	"a node stops only when a mate serves every name": {
 		{"a stop needs cover for every name", "node/swap/census.go", "!t.turn.request.risksNode() || len(others) == 0", "true"},

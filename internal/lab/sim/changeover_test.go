@@ -302,7 +302,7 @@ var changeovers = map[string]func(c *cell){
 		c.runSteadily("a")
 		c.freeze(c.line[0], time.Minute)
 		c.rollBack("a2")
-		// The agents die so late that the mate has yet to call by itself.
+		// The agents die so late that the line mate has yet to call by itself.
 		c.runFor(59 * time.Second)
 		c.isolate()
 		c.runFor(1400 * time.Millisecond)

@@ -46,8 +46,8 @@ type witness struct {
 	// served has the versions that it has ever served, and last is the latest of them.
 	served map[plan.Version]bool
 	last   plan.Version
-	// held is what it last reported to hold.
-	held []plan.Version
+	// onDisk is what it last reported to hold.
+	onDisk []plan.Version
 	// failedAt is when it last went out of service through a fault.
 	failedAt time.Duration
 	// crashed is set while a crash of its model is being handled, and unlucky once any model has failed on it.
@@ -106,8 +106,8 @@ func (p *plant) agentsKnowWithdrawn(v plan.Version) bool {
 }
 
 func (o *witness) reported(n *node, p poll.Poll) {
-	o.held = p.Report.Holds
-	o.checkWord(n, p.Report)
+	o.onDisk = p.Report.OnDisk
+	o.checkClaims(n, p.Report)
 	if id := (reportID{p.Report.Boot, p.Report.Seq, p.Report.Beacon}); o.sent[id].duties == nil {
 		o.sent[id] = moment{n.w.now, n.orders.Duties}
 		o.checkUse(n, p.Report)
@@ -273,7 +273,7 @@ func (n *node) checkStart(v plan.Version, before swap.Orders) {
 	// A node on which some version has failed may have had to pass over it.
 	hasOlder := !n.witness.unlucky && slices.ContainsFunc(line.Good, func(r plan.Release) bool {
 		return r.Since <= last.Since && !r.Passed && !stopped(n.orders.Save.Memory.Memory, r.Version) &&
-			!held(n.orders.Save.Memory.Memory, line.ID, r) && slices.Contains(n.witness.held, r.Version) &&
+			!held(n.orders.Save.Memory.Memory, line.ID, r) && slices.Contains(n.witness.onDisk, r.Version) &&
 			n.disk.has(n.witness.newest.Models[r.Version].Digest)
 	})
 	// A node may return to a good version that it has served, and has lost through a fault.
@@ -318,7 +318,7 @@ func (n *node) checkLeave(was plan.Version) {
 		n.witness.failedAt = w.now
 		return
 	}
-	// A two-slot node gives up a version that was rolled back if a mate judges with another, or its fallback has failed.
+	// A two-slot node gives up a version that was rolled back if a line mate judges with another, or its fallback has failed.
 	rolledBack := w.hq.state().IsWithdrawn(was) || n.orders.Save.Memory.WithdrawnHere(was)
 	// Power cuts during its loads count against a version as failures do.
 	failed := slices.ContainsFunc(n.orders.Save.Memory.Strikes, func(s swap.Strike) bool {
@@ -342,7 +342,7 @@ func (n *node) checkLeave(was plan.Version) {
 		case mate == n || mate.ID.Line() != n.ID.Line():
 		case mate.serving() != "" || mate.witness.failedAt > 0 && mate.witness.failedAt >= w.now-window:
 			staying++
-		case mate.up && mate.rules.Mate().Leaving:
+		case mate.up && mate.rules.LineMate().Leaving:
 			leaving++
 		}
 	}
@@ -366,7 +366,7 @@ func (w *world) checkPass(s *rollout.State, v plan.Version) {
 			at, showed = n.witness.spoke, true
 		}
 		if keepsBaseline(s, r, n, required) {
-			// It keeps the good version's baseline loaded. It must still be heard, and a mate must run the shadow.
+			// It keeps the good version's baseline loaded. It must still be heard, and a line mate must run the shadow.
 			at, showed = n.witness.spoke, true
 		}
 		if rested := n.witness.rested[s.NameOf(v)]; rested > at {
@@ -386,7 +386,7 @@ func keepsBaseline(s *rollout.State, r *rollout.Rollout, n *node, required []*no
 	serves := func(w rollout.WaveSpec) bool { return !w.Shadow && fleet.NewScopes(w.On...).CoversLine(line) }
 	able := slices.DeleteFunc(slices.Clone(required), func(mate *node) bool { return mate.ID.Line() != line || mate.OneSlot })
 	return !slices.ContainsFunc(r.Spec.Waves[:r.Wave()], serves) && slices.Index(able, n) >= max(1, len(able)/2) &&
-		s.Targets[r.Version].Spares(n.ID, r.Wave())
+		s.Targets[r.Version].KeepsFallback(n.ID, r.Wave())
 }
 
 func (w *world) among(ids []fleet.NodeID) []*node {

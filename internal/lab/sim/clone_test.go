@@ -36,7 +36,7 @@ func (w *world) cloneDisk() {
 	spare.unwatched = true
 	spare.start()
 	// A simulated agent holds one poll for each name, so the original may have to give its own up first.
-	w.runFor(poll.MaxHold + 2*window)
+	w.runFor(poll.MaxPollWait + 2*window)
 
 	n.side = 1
 	for _, a := range n.plant.agents {

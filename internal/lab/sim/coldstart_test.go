@@ -31,7 +31,7 @@ type booting struct {
 	// highest is the highest epoch stamped in earlier boots, and first the first in this one.
 	highest, first plan.Epoch
 	// answers is what the other nodes said in the last boot that started, which the network may deliver again.
-	answers []poll.Fellow
+	answers []poll.PlantNode
 	// permitted says that an operator has let this boot start, and so answers for it.
 	permitted bool
 	// slowDisk makes each write of this boot take two seconds.
@@ -96,8 +96,8 @@ func (n *node) checkStamp(d swap.Duty) {
 		o.first, o.answers = d.Epoch, nil
 		for _, other := range n.plant.nodes {
 			if other != n && other.up {
-				answer := other.rules.Fellow()
-				answer.Nonce = n.rules.Fellow().Nonce
+				answer := other.rules.PlantNode()
+				answer.Nonce = n.rules.PlantNode().Nonce
 				o.answers = append(o.answers, answer)
 			}
 		}
@@ -123,7 +123,7 @@ func (n *node) checkAlarm() {
 // blackout cuts a plant's link and power, and leaves its LAN in peace for as long as its machines stay off.
 func (w *world) blackout(p *plant, d time.Duration) {
 	p.join()
-	p.spared, p.fuse, p.stampFuse = w.now+d, false, false
+	p.sheltered, p.fuse, p.stampFuse = w.now+d, false, false
 	for _, process := range p.processes() {
 		process.offUntil = w.now + d
 	}
@@ -184,7 +184,7 @@ func (w *world) oldDisk(victim *node) {
 	committed := w.hq.committedAt(victim.witness.stamped)
 	lostSince := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.disk.rewound >= committed }) ||
 		slices.ContainsFunc(p.agents, func(a *agent) bool { return a.disk.rewound >= committed })
-	if !w.stormy || p.spared > w.now || len(p.nodes) == 1 || lostSince || !p.canLoseDisk() {
+	if !w.stormy || p.sheltered > w.now || len(p.nodes) == 1 || lostSince || !p.canLoseDisk() {
 		return
 	}
 	w.trace("%s: power cut, and %s gets an old disk", p.id, victim.ID)
@@ -240,7 +240,7 @@ func (w *world) startNode(n *node, a *agent) {
 	w.restartNode(n, 0)
 	a.after(500*time.Millisecond, func() {
 		said, _ := a.rules.Node(n.ID)
-		if n.plant.spared > w.now || !n.up || n.ready() || said.Report.Boot != n.rules.Fellow().Nonce || said.Awaits == 0 {
+		if n.plant.sheltered > w.now || !n.up || n.ready() || said.Report.Boot != n.rules.PlantNode().Nonce || said.Awaits == 0 {
 			return
 		}
 		w.trace("%s: lets %s start", a.name, n.ID)
@@ -251,9 +251,9 @@ func (w *world) startNode(n *node, a *agent) {
 	})
 }
 
-// lateFellow has a node start after its ten seconds, when the one other node that is back has only just answered.
+// latePlantNode has a node start after its ten seconds, when the one other node that is back has only just answered.
 // That node is behind, and slow to save. Its copy must be made all the same.
-func (w *world) lateFellow(p *plant) {
+func (w *world) latePlantNode(p *plant) {
 	first, second := pick(w, p.nodes), pick(w, p.nodes)
 	if first == second || p.lostDisks() > 0 {
 		return
@@ -264,7 +264,7 @@ func (w *world) lateFellow(p *plant) {
 	w.startRollout()
 	w.after(2*time.Second, func() {
 		epoch := first.disk.memory.Epoch()
-		if !w.stormy || p.spared > w.now || p.lostDisks() > 0 || second.disk.memory.Epoch() >= epoch {
+		if !w.stormy || p.sheltered > w.now || p.lostDisks() > 0 || second.disk.memory.Epoch() >= epoch {
 			return
 		}
 		w.trace("%s: cold start, with %s late", p.id, second.ID)

@@ -48,12 +48,12 @@ func (s *shop) fallBackToAKiller(slots ...int) {
 	}
 }
 
-// coverScenarios show that a serving node risks its service only while a mate stays, and leaves a withdrawn version when one does.
+// coverScenarios show that a serving node risks its service only while a line mate stays, and leaves a withdrawn version when one does.
 var coverScenarios = map[string]func(s *shop){
 	"a line's last node tries no new version": func(s *shop) {
 		s.open(1, 2, 2)
 		s.start(s.publish(kills), "{on: [p2]}", "off")
-		// It has saved the plan by now, so its mate may move on under it.
+		// It has saved the plan by now, so its line mate may move on under it.
 		s.runFor(1100 * time.Millisecond)
 		s.line[1].kill()
 		s.runFor(time.Minute)
@@ -354,7 +354,7 @@ var coverScenarios = map[string]func(s *shop){
 		v := s.publish(loads)
 		s.start(v, "{on: [p2]}", "off")
 		s.runFor(10 * time.Minute)
-		if r := s.line[1].report(); len(s.on("v1")) != 2 || r.Cause != health.WaitingForMate {
+		if r := s.line[1].report(); len(s.on("v1")) != 2 || r.Cause != health.WaitingForLineMate {
 			s.fail("%d nodes serve v1, and the first of them is %s as %s", len(s.on("v1")), r.State, r.Cause)
 		}
 		s.plants[1].agents[0].revive()
@@ -387,7 +387,7 @@ var coverScenarios = map[string]func(s *shop){
 	},
 	"no swap relies on a node that is told to stop and has given up asking": func(s *shop) {
 		s.open(1, 1, 1)
-		// A mate that reads no frames cannot cover for it, so it drops its mark.
+		// A line mate that reads no frames cannot cover for it, so it drops its mark.
 		s.idle, s.slow = true, s.line
 		for range 10 {
 			s.line[0].rules.Track("").Unjudged(s.line[0].clock(), "")

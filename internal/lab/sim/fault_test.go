@@ -11,7 +11,7 @@ import (
 func (w *world) fault() {
 	w.seen["fault"]++
 	p := pick(w, w.plants)
-	if p.spared > w.now {
+	if p.sheltered > w.now {
 		return
 	}
 	n, a := pick(w, p.nodes), pick(w, p.agents)
@@ -34,7 +34,7 @@ func (w *world) fault() {
 		func() { w.startNode(n, a) },
 		func() { w.passOnWithdrawals(a) },
 		func() { w.upgrade(p) },
-		func() { w.lateFellow(p) },
+		func() { w.latePlantNode(p) },
 		func() { p.stampFuse = true },
 		func() { pick(w, w.replicas).setApart(w.outage()) },
 		func() { pick(w, w.replicas).setApart(w.between(0, 2*time.Minute)) },
@@ -55,16 +55,16 @@ func (w *world) cut(p *plant, d time.Duration) {
 	w.trace("%s: link cut (up %v, down %v) for %s", p.id, p.cutUp, p.cutDown, d)
 	w.after(d, func() {
 		p.cutUp, p.cutDown = false, false
-		w.releaseHeld()
+		w.releaseDelayed()
 	})
 }
 
-// releaseHeld delivers the old bytes that a healed link still has.
-func (w *world) releaseHeld() {
-	for _, arrive := range w.held {
+// releaseDelayed delivers the old bytes that a healed link still has.
+func (w *world) releaseDelayed() {
+	for _, arrive := range w.delayed {
 		w.after(w.between(0, 2*time.Second), arrive)
 	}
-	w.held = nil
+	w.delayed = nil
 }
 
 func (p *plant) processes() []*process {
@@ -87,7 +87,7 @@ func (w *world) split(p *plant) {
 	w.after(w.outage(), func() {
 		w.trace("%s: LAN heals", p.id)
 		p.join()
-		w.releaseHeld()
+		w.releaseDelayed()
 	})
 }
 
@@ -182,7 +182,7 @@ func (w *world) powerCut(p *plant) {
 }
 
 func (w *world) blowFuse(p *plant) {
-	if p.fuse = false; w.stormy && p.spared < w.now {
+	if p.fuse = false; w.stormy && p.sheltered < w.now {
 		w.cut(p, 10*time.Second+w.outage())
 		w.after(0, func() { w.powerCut(p) })
 	}
@@ -194,7 +194,7 @@ func (w *world) strand(p *plant, n *node) {
 	behind.up = false
 	w.trace("%s: killed", behind.name)
 	w.after(w.between(5*time.Second, 30*time.Second), func() {
-		if w.stormy && p.spared < w.now {
+		if w.stormy && p.sheltered < w.now {
 			w.cut(p, 10*time.Second)
 			w.restartNode(n, time.Second)
 			p.join()
@@ -217,7 +217,7 @@ func (w *world) amnesia(p *plant) {
 	w.seen["amnesia"]++
 	w.cut(p, 10*time.Second)
 	p.join()
-	p.spared = w.now + 10*time.Second
+	p.sheltered = w.now + 10*time.Second
 	victim.kill()
 	victim.disk.rewind(w)
 	victim.witness.holderAnswers = true
@@ -284,5 +284,5 @@ func (w *world) heal() {
 			n.revive()
 		}
 	}
-	w.releaseHeld()
+	w.releaseDelayed()
 }

@@ -157,7 +157,7 @@ func (h *hq) offerPlan(a *agent) {
 		return
 	}
 	asking, ready := a.rules.Ask(a.clock())
-	plans := append(slices.Clip(asking.Strays), asking.Holds)
+	plans := append(slices.Clip(asking.Strays), asking.Has)
 	h.offerCopy(a, plans)
 	if !ready || !s.GivesPlan(a.plant.id, plans) {
 		return

@@ -236,7 +236,7 @@ var scenarios = map[string]func(s *shop){
 		s.awaitServing("v1", time.Minute)
 	},
 	"nodes that stay dead are not followed by the rest": func(s *shop) {
-		// A load that kills at once is over before the mates have their download, and ask.
+		// A load that kills at once is over before the line mates have their download, and ask.
 		s.reboot, s.loadTime = time.Hour, pick(s.world, []time.Duration{time.Millisecond, 3 * time.Second})
 		s.open(1, s.anySlots()...)
 		s.start(s.publish(kills), "{on: [p2]}", "off")
@@ -349,8 +349,8 @@ var scenarios = map[string]func(s *shop){
 			s.fail("%d nodes serve the fallback and %d the withdrawn version", len(s.on(v0)), len(left))
 		}
 		for _, n := range left {
-			if n.report().State != health.Refused || n.rules.Mate().Leaving {
-				s.fail("%s is %s, and says %+v", n.ID, n.report().State, n.rules.Mate())
+			if n.report().State != health.Refused || n.rules.LineMate().Leaving {
+				s.fail("%s is %s, and says %+v", n.ID, n.report().State, n.rules.LineMate())
 			}
 		}
 	},
@@ -462,14 +462,14 @@ var scenarios = map[string]func(s *shop){
 	},
 	"a stand-in gives way to the baseline once that has rested": func(s *shop) {
 		s.open(1, 2, 2)
-		incumbent, v, n := s.ship(), s.publish(loads), s.line[0]
-		n.crash(incumbent)
-		s.await("it serves again", time.Minute, func() bool { return n.serving() == incumbent })
-		n.crash(incumbent)
+		baseline, v, n := s.ship(), s.publish(loads), s.line[0]
+		n.crash(baseline)
+		s.await("it serves again", time.Minute, func() bool { return n.serving() == baseline })
+		n.crash(baseline)
 		s.start(v, "{on: [p2]}", "0.02")
-		s.await("the incumbent gives opinions again", 2*time.Minute, func() bool {
+		s.await("the baseline gives opinions again", 2*time.Minute, func() bool {
 			d := n.orders.Duties[""]
-			return d.Version == v && d.Second == incumbent
+			return d.Version == v && d.Second == baseline
 		})
 	},
 	"a rollback takes twins with it": func(s *shop) {

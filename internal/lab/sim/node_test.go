@@ -116,7 +116,7 @@ func (n *node) judgePart() {
 		if n.rules.Track("").Judged(n.clock(), v, "") {
 			n.step()
 		}
-		for _, addr := range n.rules.Track("").MatesToTry() {
+		for _, addr := range n.rules.Track("").LineMatesToTry() {
 			mate := n.plant.node(addr)
 			n.send(&mate.process, mate.judgePart)
 		}
@@ -156,7 +156,7 @@ func (n *node) poll(i int) {
 			}
 		})
 	})
-	patience := poll.MaxHold + poll.Window
+	patience := poll.MaxPollWait + poll.Window
 	if !a.up {
 		patience = n.w.between(500*time.Millisecond, time.Second)
 	}
@@ -231,12 +231,12 @@ func (n *node) load(load swap.Load) {
 }
 
 func (n *node) ask(ask swap.Ask) {
-	var answers []poll.Mate
+	var answers []poll.LineMate
 	done := false
 	finish := func() {
 		if !done {
 			done = true
-			n.rules.MatesAnswered(ask.Nonce, answers)
+			n.rules.LineMatesAnswered(ask.Nonce, answers)
 			n.step()
 		}
 	}
@@ -250,7 +250,7 @@ func (n *node) ask(ask swap.Ask) {
 			answer := mate.rules.Asked(mate.clock(), ask.Self)
 			mate.step()
 			reply(func() {
-				if !done && !slices.ContainsFunc(answers, func(m poll.Mate) bool { return m.ID == answer.ID }) {
+				if !done && !slices.ContainsFunc(answers, func(m poll.LineMate) bool { return m.ID == answer.ID }) {
 					answers = append(answers, answer)
 				}
 				if len(answers) == len(ask.Addrs) {
@@ -263,7 +263,7 @@ func (n *node) ask(ask swap.Ask) {
 }
 
 func (n *node) hail(hail swap.Hail) {
-	said := n.rules.Fellow()
+	said := n.rules.PlantNode()
 	said.Orders = n.plant.verified(said.Orders)
 	for _, addr := range hail.Addrs {
 		fellow, said := n.plant.node(addr), said

@@ -23,12 +23,14 @@ func keeps(m fence.Memory, d plan.Decision) bool {
 		slices.ContainsFunc(m.Plan.Lines, func(l plan.Line) bool {
 			return l.Candidate != nil && l.Candidate.Since == d.Rollout && l.Candidate.Wave == d.Wave
 		})
-	return slices.Contains(m.Plan.Withdrawn, d.Version) || d.Kind == plan.Tripwire && m.Epoch() >= d.Epoch && !running
+	return slices.Contains(m.Plan.Withdrawn, d.Version) || d.Kind == plan.DisagreementAlarm && m.Epoch() >= d.Epoch && !running
 }
 
 // stopped reports whether a machine knows of a plant's rollback of the version, or of a suspension.
 func stopped(m fence.Memory, v plan.Version) bool {
-	return slices.ContainsFunc(m.Standing(), func(l plan.Local) bool { return l.Version == v && l.Kind != plan.Tripwire && l.Kind != plan.Held })
+	return slices.ContainsFunc(m.Standing(), func(l plan.Local) bool {
+		return l.Version == v && l.Kind != plan.DisagreementAlarm && l.Kind != plan.Held
+	})
 }
 
 // decideLocally is a decision within a plant, by its operator or its counts.
@@ -44,21 +46,21 @@ func (w *world) decideLocally() {
 		a.after(0, func() { w.allowStop(a, n) })
 		return
 	case d.Rollout != 0 && (n.OneSlot || w.chance(0.3)):
-		l = plan.Local{Kind: plan.Tripwire, Version: d.Newer, Rollout: d.Rollout, Wave: d.Wave}
+		l = plan.Local{Kind: plan.DisagreementAlarm, Version: d.Newer, Rollout: d.Rollout, Wave: d.Wave}
 	case d.Version == "v1":
 		return
 	}
 	a.after(0, func() {
 		// An agent's counts know a wave only from its own plan.
-		if l.Kind == plan.Tripwire && a.rules.Memory().Plan != n.rules.Plan() {
+		if l.Kind == plan.DisagreementAlarm && a.rules.Memory().Plan != n.rules.Plan() {
 			return
 		}
 		w.trace("%s: decides %+v", a.name, l)
 		decision, _ := a.rules.Decide(plan.Decision{Local: l, By: a.name})
 		a.update()
 		w.awaitTwoDisks(a, decision, 100)
-		if l.Kind == plan.Tripwire && w.chance(0.5) {
-			// Only a waiver takes a wave past a tripwire, so the nodes' reports are then all that holds it.
+		if l.Kind == plan.DisagreementAlarm && w.chance(0.5) {
+			// Only a waiver takes a wave past a disagreement alarm, so the nodes' reports are then all that holds it.
 			w.after(5*time.Second, func() {
 				if w.hq.up {
 					w.hq.command(rollout.Advance{Version: l.Version})

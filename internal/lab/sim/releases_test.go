@@ -53,7 +53,7 @@ type path struct {
 	// reached is the Since of the newest taken release that it has served and that no hold has taken from it, and ever the
 	// same without holds, since its disk may be from before one.
 	reached, ever plan.Epoch
-	// begun has the versions that it served outside a freeze, or after a mate that did, and lastOn when it last served each.
+	// begun has the versions that it served outside a freeze, or after a line mate that did, and lastOn when it last served each.
 	begun  map[plan.Version]bool
 	lastOn map[plan.Version]time.Duration
 	boots  int
@@ -70,7 +70,7 @@ func runReleases(seed uint64, log func(string, ...any)) *world {
 	w.stormy, w.widens = seed%2 == 0, true
 	for range 40 {
 		n := pick(w, w.nodes())
-		for n.plant.spared > w.now {
+		for n.plant.sheltered > w.now {
 			w.runFor(time.Second)
 		}
 		pick(w, []func(){
@@ -149,7 +149,7 @@ func (h *history) setFrozen(frozen bool) {
 	}
 }
 
-// returnInFreeze keeps a node, or its whole line, off while a version is promoted. A freeze then finds its mates on that
+// returnInFreeze keeps a node, or its whole line, off while a version is promoted. A freeze then finds its line mates on that
 // version, or gone.
 func (h *history) returnInFreeze(n *node) {
 	h.setFrozen(false)
@@ -257,7 +257,7 @@ func (h *history) references(a *agent, id fleet.LineID) poll.Scoring {
 	if c == nil || !h.worse[lineVersion{id, c.Version}] || c.Late && !slices.ContainsFunc(line.Good, compared) {
 		return poll.Scoring{}
 	}
-	return poll.Scoring{Hold: c.Version, Decided: true}
+	return poll.Scoring{Blocked: c.Version, Decided: true}
 }
 
 // held reports whether a machine knows of a hold of the release on the line.
@@ -322,7 +322,7 @@ func (h *history) check(n *node, before swap.Duty) {
 		h.fail("%s leaves %s, which a rollback has named, for the earlier %s", n.ID, was.Version, d.Version)
 	}
 	if healthy && d.Version != was.Version && r.Since > max(was.Since, p.reached) && !r.Chosen && h.closed() {
-		if h.seen["followed in a freeze"]++; !hadBegun && !h.mateHasBegun(n, d.Version) {
+		if h.seen["followed in a freeze"]++; !hadBegun && !h.lineMateHasBegun(n, d.Version) {
 			h.fail("in a freeze, %s moves forward from %s to %s, which its line had not begun", n.ID, was.Version, d.Version)
 		}
 		p.begun[d.Version] = true
@@ -337,7 +337,7 @@ func (h *history) check(n *node, before swap.Duty) {
 	}
 }
 
-func (h *history) mateHasBegun(n *node, v plan.Version) bool {
+func (h *history) lineMateHasBegun(n *node, v plan.Version) bool {
 	return slices.ContainsFunc(n.plant.nodes, func(mate *node) bool {
 		return mate != n && mate.ID.Line() == n.ID.Line() && h.hadBegun(mate, h.note(mate), v)
 	})
@@ -378,7 +378,7 @@ func (h *history) checkCommit(before, after *rollout.State) {
 	}
 }
 
-// checkNoneLags checks that a freeze keeps no node from the newest release of its line, while a mate serves that unmarked.
+// checkNoneLags checks that a freeze keeps no node from the newest release of its line, while a line mate serves that unmarked.
 func (h *history) checkNoneLags() {
 	for _, n := range h.nodes() {
 		waits := n.report()

@@ -38,7 +38,7 @@ func (w *world) putHQBack() {
 	if forced {
 		w.workAfterRewind(lost)
 	}
-	w.held = nil
+	w.delayed = nil
 
 	for _, p := range w.plants {
 		w.after(w.between(0, 20*time.Second), func() { w.reconnect(p) })
@@ -172,7 +172,7 @@ func (w *world) reviveAtHQ(losesRollout bool) {
 		p.cutUp, p.cutDown = true, true
 	}
 	w.runFor(time.Second)
-	w.requests, w.held = nil, nil
+	w.requests, w.delayed = nil, nil
 	if losesRollout {
 		old = published
 	}

@@ -124,7 +124,7 @@ func (w *world) converge() {
 		if wrong != "" && w.now > deadline {
 			for _, n := range w.nodes() {
 				r := n.report()
-				w.trace("%s: %s %s %s, on %q with %v on disk, under %+v", n.ID, r.State, r.Cause, r.About, r.Serving, r.Holds, w.hq.state().Good[""][n.ID.Line()])
+				w.trace("%s: %s %s %s, on %q with %v on disk, under %+v", n.ID, r.State, r.Cause, r.About, r.Serving, r.OnDisk, w.hq.state().Good[""][n.ID.Line()])
 			}
 			w.fail("no convergence: %s", wrong)
 		}

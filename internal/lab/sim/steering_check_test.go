@@ -33,8 +33,8 @@ func newObserved() observed {
 	}
 }
 
-// noteWord records what a person takes upon themselves with a command.
-func (s *steering) noteWord(command rollout.Command) {
+// noteRisk records what a person takes upon themselves with a command.
+func (s *steering) noteRisk(command rollout.Command) {
 	state := s.hq.state()
 	show := func(v plan.Version, scope fleet.Scope) {
 		for _, h := range state.Holds {

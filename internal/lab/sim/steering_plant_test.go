@@ -51,7 +51,7 @@ func (s *steering) judge(line fleet.LineID, d swap.Duty) {
 		if d.Newer != d.Version && (d.Second != "" || d.Rollout != 0) {
 			o.New, o.Old, o.Shadow = d.Second, d.Version, d.Second != ""
 		}
-		o.Candidate, o.Incumbent = opinion(o.New), opinion(o.Old)
+		o.Candidate, o.Baseline = opinion(o.New), opinion(o.Old)
 		watch.UpdateMany(&gate.Observation{}, &o, n)
 		label := func() {
 			labelled := o

@@ -246,7 +246,7 @@ func (s *steering) request(req rollout.Request) bool {
 	if change == nil || len(change.Patches) == 0 {
 		return false
 	}
-	s.noteWord(req.Command)
+	s.noteRisk(req.Command)
 	s.hq.commit(change)
 	s.checkResult(before, req, change.Entry.Result())
 	return true

@@ -20,8 +20,8 @@ type confirmations struct {
 	confirmed []plan.Version
 }
 
-// checkWord holds a node to what it says of rollbacks, since HQ takes that word whatever its age.
-func (c *confirmations) checkWord(n *node, r health.Node) {
+// checkClaims holds a node to what it says of rollbacks, since HQ takes that word whatever its age.
+func (c *confirmations) checkClaims(n *node, r health.Node) {
 	if c.boot != r.Boot {
 		*c = confirmations{boot: r.Boot}
 	}

@@ -28,9 +28,9 @@ type world struct {
 	plants   []*plant
 	// stormy is set while messages are lost, repeated and held up.
 	stormy bool
-	// held has the messages that a cut will deliver when it heals.
-	held []func()
-	seen map[string]int
+	// delayed has the messages that a cut will deliver when it heals.
+	delayed []func()
+	seen    map[string]int
 	// shop is set in a scenario of TestLines, and widens once that has begun a rollback which may need a wider cap.
 	shop   *shop
 	widens bool
@@ -50,8 +50,8 @@ type plant struct {
 	nodes  []*node
 	// cutUp and cutDown are the two directions of the link.
 	cutUp, cutDown bool
-	// spared keeps faults away from the plant's LAN and machines until then.
-	spared time.Duration
+	// sheltered keeps faults away from the plant's LAN and machines until then.
+	sheltered time.Duration
 	// fuse cuts the power and the link at the moment when a node next receives a plan.
 	fuse bool
 	// stampFuse does so when a node next stamps a new epoch, and gives that node an old disk.
@@ -117,11 +117,11 @@ func (p *process) reaches(to *process) bool {
 func (p *process) send(to *process, deliver func()) {
 	w := p.w
 	arrive := func() { to.within(deliver)() }
-	rough := w.stormy && (p.plant == nil || to.plant == nil || p.plant.spared < w.now)
+	rough := w.stormy && (p.plant == nil || to.plant == nil || p.plant.sheltered < w.now)
 	switch {
 	case !p.reaches(to):
-		if w.chance(0.3) && len(w.held) < 200 {
-			w.held = append(w.held, arrive)
+		if w.chance(0.3) && len(w.delayed) < 200 {
+			w.delayed = append(w.delayed, arrive)
 		}
 	case rough && w.chance(0.02):
 	case rough && w.chance(0.02):

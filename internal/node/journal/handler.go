@@ -16,8 +16,8 @@ const PathPrefix = "/journal/"
 func (j *Journal) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+part.PathFlush, rpc.Handle(j.flush))
-	mux.Handle("POST "+part.PathHold, rpc.Handle(j.hold))
-	mux.Handle("POST "+part.PathHoldForModels, rpc.Handle(j.hold))
+	mux.Handle("POST "+part.PathKeep, rpc.Handle(j.keep))
+	mux.Handle("POST "+part.PathKeepForModels, rpc.Handle(j.keep))
 	all := http.NewServeMux()
 	all.Handle("POST "+pathStart, rpc.Only(rpc.Small(rpc.Handle(j.keepStart)), pki.Node))
 	all.Handle("/", rpc.Only(mux, pki.Site))
@@ -42,7 +42,7 @@ func (j *Journal) flush(ctx context.Context, from pki.Name, req part.Flush) (par
 	return part.Flushed{Node: j.node}, s.ship(ctx, j.cut(true))
 }
 
-func (j *Journal) hold(ctx context.Context, from pki.Name, batch part.Entries) (part.Saved, error) {
+func (j *Journal) keep(ctx context.Context, from pki.Name, batch part.Entries) (part.Saved, error) {
 	if _, err := j.shipperFor(from); err != nil {
 		return part.Saved{}, err
 	}

@@ -57,8 +57,8 @@ type Options struct {
 	Agents []string
 	// Client calls the agents with the node's certificate.
 	Client *http.Client
-	// Fellows, if set, returns the addresses of the plant's other nodes, which Client calls too.
-	Fellows func() []string
+	// PlantNodes, if set, returns the addresses of the plant's other nodes, which Client calls too.
+	PlantNodes func() []string
 	// Now is the wall clock. Nil means time.Now.
 	Now func() time.Time
 }
@@ -76,7 +76,7 @@ type Journal struct {
 	labelsTurn     chan struct{} // a lock on changing labels, which a waiter can give up on
 	shippers       []*shipper
 	client         *http.Client
-	fellows        func() []string
+	plantNodes     func() []string
 	starts         keptStarts
 	serials        savedSerials
 	onDisk         atomic.Bool // this node's or another's has this boot
@@ -124,7 +124,7 @@ func Open(o Options) (*Journal, error) {
 	j := &Journal{
 		node: o.Node, boot: rand.Uint64() | 1, beacons: make([]health.Beacon, len(o.Agents)),
 		labelsTurn: make(chan struct{}, 1), news: newSignal(), hurry: newSignal(), unwritten: newSignal(),
-		now: o.Now, started: clock.Now(), awaited: map[*awaited]bool{}, client: o.Client, fellows: o.Fellows,
+		now: o.Now, started: clock.Now(), awaited: map[*awaited]bool{}, client: o.Client, plantNodes: o.PlantNodes,
 	}
 	if j.now == nil {
 		j.now = time.Now

@@ -99,7 +99,7 @@ func TestIdleNodeShipsBeaconsOnlyWithACandidate(t *testing.T) {
 	}
 
 	refusal := httptest.NewRecorder()
-	if j.Handler().ServeHTTP(refusal, httptest.NewRequest(http.MethodPost, part.PathHold, nil)); refusal.Code != http.StatusForbidden {
+	if j.Handler().ServeHTTP(refusal, httptest.NewRequest(http.MethodPost, part.PathKeep, nil)); refusal.Code != http.StatusForbidden {
 		t.Errorf("a stranger got %d", refusal.Code)
 	}
 }
@@ -147,7 +147,7 @@ func TestAFullNodeRefusesLabelsUntilEveryAgentHasItsOldest(t *testing.T) {
 	from, _ := pki.ParseName("p01/site/1")
 	// Each start of a node begins a file, so these fill the log as its bytes would.
 	hold := func() error {
-		_, err := j.hold(t.Context(), from, part.Entries{Labels: []part.Entry{{Label: part.Label{Part: "A"}}}})
+		_, err := j.keep(t.Context(), from, part.Entries{Labels: []part.Entry{{Label: part.Label{Part: "A"}}}})
 		for _, s := range j.shippers {
 			_ = s.ship(t.Context(), j.cut(false)) // the second fails while it is down
 		}
@@ -172,7 +172,7 @@ func TestAStreamOfHeldLabelsKeepsNoRecordsFromASlowAgent(t *testing.T) {
 	const stream = 10
 	var j *Journal
 	hold := func() error {
-		_, err := j.hold(t.Context(), pki.AgentName("p01", 1), part.Entries{Labels: []part.Entry{{Label: part.Label{Part: "A"}}}})
+		_, err := j.keep(t.Context(), pki.AgentName("p01", 1), part.Entries{Labels: []part.Entry{{Label: part.Label{Part: "A"}}}})
 		return err
 	}
 	shipments := make(chan part.Shipment, 2*stream)

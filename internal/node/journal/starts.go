@@ -32,10 +32,10 @@ const (
 
 // announce tells the other nodes of this start, until some disk has it.
 func (j *Journal) announce(ctx context.Context) {
-	for pause := announcePause; j.fellows != nil && clock.Sleep(ctx, pause) && !j.onDisk.Load() && j.taken.Load() == 0; pause = time.Second {
+	for pause := announcePause; j.plantNodes != nil && clock.Sleep(ctx, pause) && !j.onDisk.Load() && j.taken.Load() == 0; pause = time.Second {
 		round, cancel := context.WithTimeout(ctx, announceTimeout)
 		var calls sync.WaitGroup
-		for _, addr := range j.fellows() {
+		for _, addr := range j.plantNodes() {
 			calls.Go(func() { j.announceTo(round, addr) })
 		}
 		calls.Wait()

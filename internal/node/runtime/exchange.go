@@ -194,7 +194,7 @@ func (e *exchange) result(reply []byte) (Result, error) {
 		return Result{}, errNoScore
 	}
 	result, err := e.output.judge(scores, classes, e.thresholds)
-	result.Doubt = cmp.Or(e.output.misreads(scores.Shape), e.checkLogits(scores))
+	result.OutputDoubt = cmp.Or(e.output.misreads(scores.Shape), e.checkLogits(scores))
 	for _, name := range e.returned {
 		result.Outputs = append(result.Outputs, outputs[name])
 	}

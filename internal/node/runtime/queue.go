@@ -254,7 +254,7 @@ func (q *queue) pass() {
 func (q *queue) choose(now time.Time) (next *ticket) {
 	var first *ticket
 	for _, t := range q.waiting {
-		// One that only just misses its time is not worth sending to a mate.
+		// One that only just misses its time is not worth sending to a line mate.
 		t.late = t.late || now.Add(q.usual*3/4).After(t.due)
 		if t.asked && first == nil {
 			first = t

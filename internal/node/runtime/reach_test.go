@@ -104,7 +104,7 @@ func TestAnOutputThatWouldBeReadInTheWrongPlacesIsRefusedOrMarked(t *testing.T) 
 			t.Errorf("%s on %v, when published: %v", c.output, c.shape, err)
 		}
 		shape := strings.ReplaceAll(fmt.Sprint(c.shape), " ", ",")
-		if doubt := resultOf(t, childOf(t, oneNumber, c.output).on(node), shape, 0, 0, 1, 0).Doubt; (doubt == nil) != c.sound {
+		if doubt := resultOf(t, childOf(t, oneNumber, c.output).on(node), shape, 0, 0, 1, 0).OutputDoubt; (doubt == nil) != c.sound {
 			t.Errorf("%s on %v, from any runner: %v", c.output, c.shape, doubt)
 		}
 	}
@@ -114,10 +114,10 @@ func TestAnyRunnersSecondActivationIsMarkedUntilTheModelGivesALogit(t *testing.T
 	for _, activation := range []string{"softmax", "sigmoid"} {
 		output := `"index": 1, "activation": "` + activation + `", "reject_above": `
 		e := childOf(t, oneNumber, output+"0.8").on(node)
-		wantError(t, resultOf(t, e, "[1,2]", 0, 1).Doubt, "only values from 0 to 1")
+		wantError(t, resultOf(t, e, "[1,2]", 0, 1).OutputDoubt, "only values from 0 to 1")
 		for _, doubt := range []error{
-			resultOf(t, e, "[1,2]", 3, -3).Doubt, resultOf(t, e, "[1,2]", 0, 1).Doubt,
-			resultOf(t, childOf(t, oneNumber, output+"0.6").on(node), "[1,2]", 0, 1).Doubt,
+			resultOf(t, e, "[1,2]", 3, -3).OutputDoubt, resultOf(t, e, "[1,2]", 0, 1).OutputDoubt,
+			resultOf(t, childOf(t, oneNumber, output+"0.6").on(node), "[1,2]", 0, 1).OutputDoubt,
 		} {
 			if doubt != nil {
 				t.Errorf("%s: %v", activation, doubt)

@@ -44,8 +44,8 @@ type Result struct {
 	// Outputs are the tensors that the model.json names for stations, such as boxes. None is called reject, reinspect,
 	// score or class. One may have a dimension of 0, and no data.
 	Outputs []oip.Tensor
-	// Doubt says why the model.json may misread the model's outputs, if those so far suggest that.
-	Doubt error
+	// OutputDoubt says why the model.json may misread the model's outputs, if those so far suggest that.
+	OutputDoubt error
 	// Views are the pictures that the model has read, and whose size its model.json leaves open.
 	Views []View
 }

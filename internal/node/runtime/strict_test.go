@@ -96,7 +96,7 @@ func doubtOf(t *testing.T, in input, sent oip.Tensor, cameras fleet.Cameras) (ma
 // Pillow gives the stored levels, as does OpenCV if it keeps the depth.
 func TestADeepTIFFWhoseWhiteIsZeroIsInDoubtUnlessItsLineSaysSo(t *testing.T) {
 	earlier, negative := inputOf(t, grayInput+`, "bits": 16}`), tiffOf(map[uint16][]uint16{258: {16}, 262: {0}})
-	if mark, refusal := doubtOf(t, earlier, negative, fleet.Cameras{SpareBytes: true}); mark == nil || refusal != nil {
+	if mark, refusal := doubtOf(t, earlier, negative, fleet.Cameras{TrailingBytes: true}); mark == nil || refusal != nil {
 		t.Errorf("an earlier decoder: marked for %v, refused for %v", mark, refusal)
 	}
 	for _, in := range []input{earlier, strictInputOf(t, grayInput+`}`)} {
@@ -111,7 +111,7 @@ func TestTheDecoderGoVouchesForNoJPEGWithoutTheHelper(t *testing.T) {
 	if _, err := supervisor.Find(picture.HelperName); err == nil {
 		t.Skip("this machine has kestrel-jpeg installed")
 	}
-	mark, refusal := doubtOf(t, inputOf(t, grayInput+`, "resize": true}`), asJPEG(plain(16, 16, color.White)), fleet.Cameras{SpareBytes: true})
+	mark, refusal := doubtOf(t, inputOf(t, grayInput+`, "resize": true}`), asJPEG(plain(16, 16, color.White)), fleet.Cameras{TrailingBytes: true})
 	if wantError(t, mark, "needs the program kestrel-jpeg"); refusal != nil {
 		t.Error(refusal)
 	}

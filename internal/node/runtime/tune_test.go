@@ -58,7 +58,7 @@ func TestTuningChangesOnlyTheThresholdThatItNames(t *testing.T) {
 			t.Fatal(err)
 		}
 		after, thresholds := read()
-		if got := fmt.Sprint(thresholds, " ", after.Spares(before, "p01/l01"), after.Spares(before, "p01/l02")); got != step.want {
+		if got := fmt.Sprint(thresholds, " ", after.Skips(before, "p01/l01"), after.Skips(before, "p01/l02")); got != step.want {
 			t.Errorf("%v on %v gives %s, want %s", step.threshold, step.on, got, step.want)
 		}
 		before = after

@@ -17,7 +17,7 @@ import (
 type agent struct {
 	view   poll.View
 	beacon health.Beacon
-	holds  []plan.Version
+	onDisk []plan.Version
 	line   poll.LineNews
 	// download is for the other agent.
 	download *poll.AgentDownload
@@ -60,9 +60,9 @@ func (n *Node) Poll(now time.Duration, agent int) Question {
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
 	p.Report.Beacon = a.beacon
 	for i, other := range n.agents {
-		if i != agent && other.download != nil && now-other.heard < poll.MaxHold {
+		if i != agent && other.download != nil && now-other.heard < poll.MaxPollWait {
 			p.OtherAgent = new(*other.download)
-			p.OtherAgent.Holds, p.OtherAgent.Age = other.holds, now-other.heard
+			p.OtherAgent.OnDisk, p.OtherAgent.Age = other.onDisk, now-other.heard
 		}
 	}
 	if a.behind {
@@ -89,9 +89,9 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	if n.agents[q.Agent].view.Boot == 0 {
 		n.start.stampedBefore = max(n.start.stampedBefore, a.StampedBefore)
 	}
-	restocked := !slices.Equal(n.agents[q.Agent].holds, a.Holds)
+	restocked := !slices.Equal(n.agents[q.Agent].onDisk, a.OnDisk)
 	n.agents[q.Agent] = agent{
-		view: a.View, beacon: a.Beacon, holds: a.Holds, line: a.Line, asked: q.asked, heard: now, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
+		view: a.View, beacon: a.Beacon, onDisk: a.OnDisk, line: a.Line, asked: q.asked, heard: now, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
 		references: a.Scorings(), download: a.Download,
 	}
 	if restocked {
@@ -103,7 +103,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 		n.agents[q.Agent].view.Boot = 0 // the next poll is answered at once
 	}
 	n.stamp.heardOfCopy(a.Copied)
-	maps.Copy(n.mates, a.Mates)
+	maps.Copy(n.lineMates, a.LineMates)
 	n.receive(opened, a.Plan, a.Orders)
 	if a.View.Epoch >= n.highest() {
 		n.hearFeeders(a.Feeders)
@@ -161,23 +161,23 @@ func (t *Track) confirmed() bool {
 }
 
 // cleared reports whether HQ and the line's references both let the version start.
-func (t *Track) cleared(v plan.Version) bool { return t.clearedByHQ(v) && !t.heldByReferences(v) }
+func (t *Track) cleared(v plan.Version) bool { return t.clearedByHQ(v) && !t.blockedByReferences(v) }
 
 // clearedByHQ reports whether HQ has said, just now and of this very plan, that the version may start.
 func (t *Track) clearedByHQ(v plan.Version) bool {
-	return t.confirm.epoch == t.obeyed.Epoch() && t.synced() && t.before(t.confirm.asked+t.confirm.life()) && slices.Contains(t.word(), v)
+	return t.confirm.epoch == t.obeyed.Epoch() && t.synced() && t.before(t.confirm.asked+t.confirm.life()) && slices.Contains(t.lease(), v)
 }
 
-// word returns the versions that HQ has lately let the line start. That is enough to load one.
-func (t *Track) word() []plan.Version {
+// lease returns the versions that HQ has lately let the line start. That is enough to load one.
+func (t *Track) lease() []plan.Version {
 	if !t.confirmed() {
 		return nil
 	}
 	return t.confirm.starts
 }
 
-// awaitedWord says why the node lacks HQ's word for the version.
-func (t *Track) awaitedWord(v plan.Version) health.Cause {
+// awaitedLease says why the node lacks HQ's lease for the version.
+func (t *Track) awaitedLease(v plan.Version) health.Cause {
 	if cause := t.confirm.withheld[v]; cause != "" && t.confirmed() && !slices.Contains(t.confirm.starts, v) {
 		return cause
 	}

@@ -13,7 +13,7 @@ import (
 // agent lists all of the next product's, so it corrects the earlier ones if they do not all fit.
 
 // repeatsFor is the longest time between two of the calls with which one announcement is followed until its loads end.
-const repeatsFor = poll.PrepareHold + poll.Window
+const repeatsFor = poll.PrepareWait + poll.Window
 
 // Prepare takes a station's announcement of parts under the name, so that the line's nodes load it beside those in use.
 func (n *Node) Prepare(now time.Duration, model fleet.ModelName) {

@@ -26,7 +26,7 @@ func servingNames(t testing.TB, listed, used int) *script {
 		line.Models, line.Tracks = append(line.Models, track.Model), append(line.Tracks, track)
 	}
 	p.Lines = []plan.Line{line}
-	s := &script{TB: t, plan: p, mate: &poll.Mate{}}
+	s := &script{TB: t, plan: p, lineMate: &poll.LineMate{}}
 	s.boot()
 	for i := range used {
 		track := line.Tracks[i*listed/used]
@@ -41,7 +41,7 @@ func TestAStepLooksAtNoParkedName(t *testing.T) {
 	looks := func(listed int) (count int) {
 		s := servingNames(t, listed, 8)
 		s.node.Step(s.now, func(plan.Digest) bool { count++; return true })
-		if said := s.node.Poll(s.now, 0).Poll; len(said.Report.Tracks) != 8 || len(said.Report.Holds) != 16 || len(s.node.Mate().Tracks) != 8 {
+		if said := s.node.Poll(s.now, 0).Poll; len(said.Report.Tracks) != 8 || len(said.Report.OnDisk) != 16 || len(s.node.LineMate().Tracks) != 8 {
 			t.Errorf("with %d names listed, the node says %+v", listed, said)
 		}
 		return count
@@ -99,7 +99,7 @@ func TestADownloadThatStallsGivesWayToAnotherNames(t *testing.T) {
 	for _, trouble := range []health.Cause{health.DiskFull, health.SourceFailing} {
 		s := servingNames(t, 2, 2)
 		s.lacks = []plan.Version{"m000-1", "m001-1"}
-		s.hear(poll.Answer{Holds: s.lacks}, nil)
+		s.hear(poll.Answer{OnDisk: s.lacks}, nil)
 		fetches := func(want plan.Version) {
 			t.Helper()
 			if got := s.orders.Fetch.Version; got != want {

@@ -10,20 +10,20 @@ import (
 
 // census is what one round of answers says of the rest of the line.
 type census struct {
-	// staying mates can be relied on. coming ones soon can, and leaving ones have their turn or ask for it.
+	// staying line mates can be relied on. coming ones soon can, and leaving ones have their turn or ask for it.
 	staying, coming, leaving int
 	// asking is how many of the leaving ones still serve.
 	asking int
 	// Of those that stay, sound ones serve a version that is not withdrawn, and tried ones would outlast a version that
 	// fails on the line's first part.
 	sound, tried int
-	// untried lists the mates that have judged no part with the version that they serve.
+	// untried lists the line mates that have judged no part with the version that they serve.
 	untried []fleet.NodeID
-	// relayed mates do not answer, and stay by an agent's word.
+	// relayed line mates do not answer, and stay by an agent's word.
 	relayed int
 	// yields says that this node should let another go first.
 	yields bool
-	// toSwap is how many one-slot mates have yet to leave a version that was rolled back.
+	// toSwap is how many one-slot line mates have yet to leave a version that was rolled back.
 	toSwap   int
 	loadTime time.Duration
 }
@@ -31,7 +31,7 @@ type census struct {
 // takeCensus counts the cover for the track's name. For a turn that may cost the whole node, the line has only as much
 // as it has for the worst covered of the names that it needs.
 func (t *Track) takeCensus(g goal) census {
-	c, others := t.countMates(g, t), t.others()
+	c, others := t.countLineMates(g, t), t.others()
 	if !t.turn.request.risksNode() || len(others) == 0 {
 		return c
 	}
@@ -39,15 +39,15 @@ func (t *Track) takeCensus(g goal) census {
 		c.staying, c.relayed = len(t.line.Nodes), len(t.line.Nodes)
 	}
 	for _, other := range others {
-		o := t.countMates(g, other)
+		o := t.countLineMates(g, other)
 		c.staying, c.relayed, c.coming = min(c.staying, o.staying), min(c.relayed, o.relayed), max(c.coming, o.coming)
 		c.leaving, c.asking, c.yields = max(c.leaving, o.leaving), max(c.asking, o.asking), c.yields || o.yields
 	}
 	return c
 }
 
-// countMates reads the answers to t's request as far as they concern one of the node's tracks.
-func (t *Track) countMates(g goal, of *Track) census {
+// countLineMates reads the answers to t's request as far as they concern one of the node's tracks.
+func (t *Track) countLineMates(g goal, of *Track) census {
 	var c census
 	r, earlier := t.turn.request, true
 	for _, node := range t.line.Nodes {
@@ -55,9 +55,9 @@ func (t *Track) countMates(g goal, of *Track) census {
 			earlier = false
 			continue
 		}
-		i := slices.IndexFunc(t.turn.answers, func(m poll.Mate) bool { return m.ID == node.ID })
+		i := slices.IndexFunc(t.turn.answers, func(m poll.LineMate) bool { return m.ID == node.ID })
 		if i < 0 {
-			t.countSilent(&c, node, of.lastWordOf(node.ID), earlier)
+			t.countSilent(&c, node, of.lastSaidBy(node.ID), earlier)
 			continue
 		}
 		m := t.turn.answers[i].Track(of.model)
@@ -69,7 +69,7 @@ func (t *Track) countMates(g goal, of *Track) census {
 		if m.Untried && !m.Leaving && !node.Maintenance {
 			c.untried = append(c.untried, m.ID)
 		}
-		// A node that would stop for good must not take the place that a mate needs in order to fall back.
+		// A node that would stop for good must not take the place that a line mate needs in order to fall back.
 		precedes := r.reason == toStop && m.FallingBack
 		c.yields = c.yields || precedes || m.Quitting || earlier && m.Leaving && (m.Serving || m.Claims != "")
 		switch {
@@ -91,7 +91,7 @@ func (t *Track) countMates(g goal, of *Track) census {
 	return c
 }
 
-func (t *Track) countStaying(c *census, g goal, m poll.Mate) {
+func (t *Track) countStaying(c *census, g goal, m poll.LineMate) {
 	c.staying++
 	if !m.FallingBack && m.Version != t.serving && !t.knownWithdrawn(m.Version) {
 		c.sound++
@@ -102,8 +102,8 @@ func (t *Track) countStaying(c *census, g goal, m poll.Mate) {
 	}
 }
 
-// countSilent counts a mate that has not answered. It never counts as serving on its own old word.
-func (t *Track) countSilent(c *census, node fleet.Node, last lastWord, earlier bool) {
+// countSilent counts a line mate that has not answered. It never counts as serving on its own old word.
+func (t *Track) countSilent(c *census, node fleet.Node, last lastSaid, earlier bool) {
 	saysItStays := func(a agent) bool { return t.now-a.heard < poll.Window && slices.Contains(a.line.Staying, node.ID) }
 	switch {
 	case last.Leaving && (!last.Quitting || t.turn.request.leaves()) && t.waitsOutSilence(last, last.LoadTime+poll.Window):
@@ -112,7 +112,7 @@ func (t *Track) countSilent(c *census, node fleet.Node, last lastWord, earlier b
 	case t.awaitsRestarts():
 		c.leaving++ // a process that has ended cannot say that it has its turn still
 	case (!earlier || node.OneSlot && t.proven(t.turn.request.first)) && slices.ContainsFunc(t.agents, saysItStays):
-		// Only later mates count, or two that cannot reach each other would each rely on the other. One with one slot
+		// Only later line mates count, or two that cannot reach each other would each rely on the other. One with one slot
 		// never relies on an agent's word, so it counts too once the line has loaded the version.
 		c.relayed++
 	}

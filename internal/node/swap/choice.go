@@ -21,12 +21,12 @@ type choice struct {
 	loaded, onDisk []plan.Version
 	// works have loaded on the node. failed have not, and are in the order in which they last failed.
 	works, failed []plan.Version
-	// inPlant are on an agent's disk or in a mate's memory.
+	// inPlant are on an agent's disk or in a line mate's memory.
 	inPlant []plan.Version
 }
 
 // settled returns the choice with own brought up to date. It rises with the release that the node has served, and falls
-// when that is withdrawn or held, so that the way back to it needs HQ's word.
+// when that is withdrawn or held, so that the way back to it needs HQ's lease.
 func (c choice) settled() choice {
 	if served := c.track.Place(c.served); c.sound(served) {
 		c.own = max(c.own, served.Since)
@@ -55,7 +55,7 @@ func (c choice) sound(r plan.Release) bool {
 	return slices.Contains(c.track.Releases(), r) && c.vouchedFor(r) && !c.track.Suspended(r.Version) && !c.awaitsReturn(r)
 }
 
-// free reports whether the node may move to a sound release without HQ's word.
+// free reports whether the node may move to a sound release without HQ's lease.
 func (c choice) free(r plan.Release) bool {
 	return (r.Since <= c.own || c.sentTo(r)) && !c.awaitsReturn(r)
 }
@@ -120,9 +120,9 @@ func (c choice) lastKnownGood() plan.Release {
 type wish struct {
 	// offer is zero if the node takes no part in one.
 	offer plan.Candidate
-	// named has the versions of HQ's last word.
+	// named has the versions of HQ's last lease.
 	named []plan.Version
-	// resting reports whether a version's failures, here or on a mate, keep it from being tried now.
+	// resting reports whether a version's failures, here or on a line mate, keep it from being tried now.
 	resting func(plan.Version) bool
 }
 
@@ -140,7 +140,7 @@ func (c choice) next(current plan.Release, w wish) plan.Release {
 	if invited.Version != "" && invited.Version == current.Version {
 		return invited
 	}
-	// HQ's word names a version, and for that of the offer it means the offer.
+	// HQ's lease names a version, and for that of the offer it means the offer.
 	permitted := func(r plan.Release) bool { return r.Version != w.offer.Version && slices.Contains(w.named, r.Version) }
 	return cmp.Or(first(usable, c.free), first(usable, permitted), invited, newest(usable), w.offer.Release, newest(ahead))
 }

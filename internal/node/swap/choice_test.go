@@ -55,19 +55,19 @@ func (s *script) confirmFrozen() {
 	s.hear(a, s.plan)
 }
 
-func fellShort(v plan.Version) poll.Scoring { return poll.Scoring{Hold: v, Decided: true} }
+func fellShort(v plan.Version) poll.Scoring { return poll.Scoring{Blocked: v, Decided: true} }
 
-// withMate is serving with a mate that always stays.
-func withMate(t *testing.T, slots bool) *script {
+// withLineMate is serving with a line mate that always stays.
+func withLineMate(t *testing.T, slots bool) *script {
 	s := serving(t, slots)
-	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 	return s
 }
 
 func TestEveryMovePastANodesOwnReleaseNeedsHQsWord(t *testing.T) {
 	for name, bring := range map[string]func(*script, plan.Version){"a late offer": (*script).pass, "the head": (*script).promoteUnseen} {
 		for _, slots := range []bool{twoSlots, oneSlot} {
-			s := withMate(t, slots)
+			s := withLineMate(t, slots)
 			bring(s, "v2")
 			s.confirmFrozen()
 			s.wait(time.Minute)
@@ -126,7 +126,7 @@ func TestASpareThatStartsAloneBringsItsLineNoUnscoredVersion(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.pass("v2")
 	s.node = New(s.now, self, 2, 2, Memory{})
-	s.confirmWith(poll.Scoring{Hold: "v2"})
+	s.confirmWith(poll.Scoring{Blocked: "v2"})
 	s.loads("v1")
 	s.marks("v1", false)
 }
@@ -167,7 +167,7 @@ func TestARollbackNeedsNoWordToReachTheVersionThatItNames(t *testing.T) {
 
 func TestARollbackPassesAReleaseThatTheLineSkipped(t *testing.T) {
 	for lacks, want := range map[plan.Version]plan.Version{"": "v1", "v1": "v2"} {
-		s := withMate(t, oneSlot)
+		s := withLineMate(t, oneSlot)
 		s.pass("v2")
 		s.pass("v3")
 		s.confirm()
@@ -185,12 +185,12 @@ func TestARollbackPassesAReleaseThatTheLineSkipped(t *testing.T) {
 func TestANodeWaitsForATakenReleaseThatItsPlantHas(t *testing.T) {
 	s := onV2(t)
 	s.pass("v3")
-	s.confirmWith(poll.Scoring{Hold: "v3"})
+	s.confirmWith(poll.Scoring{Blocked: "v3"})
 	s.loads("v3")
-	s.lacks, s.mate.Version, s.mate.FallingBack = []plan.Version{"v1"}, "v2", true
+	s.lacks, s.lineMate.Version, s.lineMate.FallingBack = []plan.Version{"v1"}, "v2", true
 	s.withdraw("v2")
 	a := s.confirmation()
-	a.Holds, a.References = []plan.Version{"v1", "v3"}, poll.Scoring{Hold: "v3"}
+	a.OnDisk, a.References = []plan.Version{"v1", "v3"}, poll.Scoring{Blocked: "v3"}
 	s.hear(a, s.plan)
 	if s.marks("v2", true); s.orders.Fetch.Version != "v1" {
 		t.Errorf("the node fetches %q", s.orders.Fetch.Version)
@@ -218,7 +218,7 @@ func TestALineWhoseLastVersionIsRolledBackVouchesForNoneThatItMissed(t *testing.
 
 // onLastResort returns a node that serves v2, which has fallen short on its line's references, because v1 keeps crashing.
 func onLastResort(t *testing.T, slots bool) *script {
-	s := withMate(t, slots)
+	s := withLineMate(t, slots)
 	s.pass("v2")
 	s.confirmWith(fellShort("v2"))
 	s.crashForGood("v1")
@@ -261,7 +261,7 @@ func TestANodeKeepsTheLastResortInServiceWhenANewerOnePasses(t *testing.T) {
 
 func TestANodeRemembersAFailedLoadWhenThePlanThatItWasForComesIntoForce(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.mate.Version, s.mate.FallingBack = "v1", true
+	s.lineMate.Version, s.lineMate.FallingBack = "v1", true
 	s.pass("v2")
 	s.confirmFrozen()
 	s.commit(func(p *plan.Plan, line *plan.Line) {
@@ -269,7 +269,7 @@ func TestANodeRemembersAFailedLoadWhenThePlanThatItWasForComesIntoForce(t *testi
 		line.Candidate, line.Ahead = nil, nil
 	})
 	a := s.confirmation()
-	a.Holds = []plan.Version{"v3"}
+	a.OnDisk = []plan.Version{"v3"}
 	s.hear(a, s.plan)
 	s.failsToLoad("v3")
 	s.serves("v1")
@@ -279,7 +279,7 @@ func TestANodeRemembersAFailedLoadWhenThePlanThatItWasForComesIntoForce(t *testi
 
 func TestOnlyASecondCrashRestsAVersion(t *testing.T) {
 	for _, slots := range []bool{twoSlots, oneSlot} {
-		s := withMate(t, slots)
+		s := withLineMate(t, slots)
 		s.try("v2")
 		s.promote()
 		s.crash("v2")
@@ -374,7 +374,7 @@ func TestANodeThatHasMissedAHoldLeadsNoMateBackInAFreeze(t *testing.T) {
 }
 
 func TestANodeThatHasMissedTheHoldOfALateOfferLeadsNoMateToIt(t *testing.T) {
-	s := withMate(t, twoSlots)
+	s := withLineMate(t, twoSlots)
 	s.pass("v2")
 	s.confirm()
 	s.loads("v2")
@@ -400,12 +400,12 @@ func TestAHoldNeverStopsALine(t *testing.T) {
 	s.reports(health.Held)
 
 	s = promotedOnOneSlot(t, 1)
-	stays := s.mate
-	s.mate = &poll.Mate{}
+	stays := s.lineMate
+	s.lineMate = &poll.LineMate{}
 	s.hold()
 	s.wait(time.Hour)
 	s.marks("v2", true)
-	s.mate = stays
+	s.lineMate = stays
 	s.wait(askLater)
 	s.loads("v1")
 	s.marks("v1", false)
@@ -414,7 +414,7 @@ func TestAHoldNeverStopsALine(t *testing.T) {
 func TestAPlantsRollbackOfALinesOnlyTakenReleaseEndsItsLateOffer(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.pass("v2")
-	s.confirmWith(poll.Scoring{Hold: "v2"})
+	s.confirmWith(poll.Scoring{Blocked: "v2"})
 	s.loads("v2")
 	// The agent has nothing left to score it against, and HQ has yet to hear.
 	a := s.confirmation()

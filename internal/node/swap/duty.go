@@ -21,10 +21,10 @@ type Duty struct {
 	// ReinspectCap is the share of parts that the second opinion may send to re-inspection. Zero is no limit.
 	ReinspectCap float64
 	// Newer is the version on trial: the offer, or the newer of two taken releases. It is neither Version nor Second on
-	// a node that stays on the incumbent while its mates try the candidate.
+	// a node that stays on the baseline while its line mates try the candidate.
 	Newer plan.Version
-	// Incumbent is set while Version is the offer. It is the release before that, loaded or not.
-	Incumbent plan.Version
+	// Baseline is set while Version is the offer. It is the release before that, loaded or not.
+	Baseline plan.Version
 	// Rollout and Wave are set while Newer is in a running rollout.
 	Rollout  plan.Epoch
 	Wave     int
@@ -49,7 +49,7 @@ func (t *Track) duty() Duty {
 		d.try(offer)
 		d.Second = offer.Version
 		if offer.Version == t.serving {
-			d.Second, d.Incumbent = d.Fallback, newest(c.older(served)).Version
+			d.Second, d.Baseline = d.Fallback, newest(c.older(served)).Version
 		}
 		if offer.Unwatched {
 			d.ReinspectCap = offer.MaxReinspect()

@@ -94,7 +94,7 @@ func TestAFormerProductsVersionStampsNoPartOnceTheNodeHasLeftIt(t *testing.T) {
 
 func TestARetiredNodeThatAwaitsItsTurnMarksAHeldVersion(t *testing.T) {
 	s := onV2(t)
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		line.Nodes = line.Nodes[1:]
 		p.Holds = []plan.HoldRecord{{Hold: plan.Hold{Version: "v2", Since: line.Good[0].Since, Scope: "p01"}, Ground: plan.GroundRecall}}

@@ -16,7 +16,7 @@ func (n *Node) hearFeeders(heard map[plan.Version][]string) {
 		if p := n.memory.Plan; p != nil && !named {
 			_, named = p.Models[v]
 		}
-		if named && !slices.Contains(n.statement.Report.Holds, v) {
+		if named && !slices.Contains(n.statement.Report.OnDisk, v) {
 			if kept == nil {
 				kept = map[plan.Version][]string{}
 			}

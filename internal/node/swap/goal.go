@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// spareDelay keeps the load of a spare fallback out of the way of the switch before it.
-	spareDelay = 5 * time.Second
+	// preloadDelay keeps the load of a spare fallback out of the way of the switch before it.
+	preloadDelay = 5 * time.Second
 	// powerCuts is how many unfinished loads in a row are put down to the power, if the version has served here.
 	powerCuts = 4
 )
@@ -30,8 +30,8 @@ const (
 	idle     motive = iota // the node is where it should be
 	backward               // it must fall back, and needs no permission
 	stranded               // it must fall back, and has nowhere to go
-	forward                // a newer version is due, which needs word from HQ
-	spare                  // a slot is free for the version that a rollback would need
+	forward                // a newer version is due, which needs a lease from HQ
+	preload                // a slot is free for the version that a rollback would need
 )
 
 func (t *Track) setGoal(held func(plan.Digest) bool) {
@@ -55,12 +55,12 @@ func (t *Track) goal(held func(plan.Digest) bool) goal {
 	case !t.fit() && !t.leftFor(next.Version):
 		return t.wayBack(held)
 	case next.Version == "":
-		return t.spareFor(self)
+		return t.preloadFor(self)
 	}
 	g := goal{Item: t.item(next.Version), why: forward, shadow: shadow}
 	// The line may stay where it is for weeks, so its fallback gets the slot.
 	if cause := t.stalled(g); cause == health.WorseOnReferences || cause != "" && !t.isLoaded(g.Version) {
-		if fallback := t.spareFor(self); fallback.why == spare && !t.isLoaded(fallback.Version) {
+		if fallback := t.preloadFor(self); fallback.why == preload && !t.isLoaded(fallback.Version) {
 			return fallback
 		}
 	}
@@ -71,28 +71,28 @@ func (t *Track) goal(held func(plan.Digest) bool) goal {
 func (t *Track) stalled(g goal) health.Cause {
 	c, _ := t.candidate()
 	switch offered := c.Version == g.Version; {
-	case g.why != forward || offered && !c.Late || g.shadow || t.needsNoWord(g.Version):
+	case g.why != forward || offered && !c.Late || g.shadow || t.needsNoLease(g.Version):
 		return ""
 	case t.fellShort(g.Version):
 		return health.WorseOnReferences
-	case !slices.Contains(t.word(), g.Version):
-		return t.awaitedWord(g.Version)
+	case !slices.Contains(t.lease(), g.Version):
+		return t.awaitedLease(g.Version)
 	}
 	return ""
 }
 
-// spareFor returns the goal of a node that has no newer version to load: a release that a hold keeps from it, for second
+// preloadFor returns the goal of a node that has no newer version to load: a release that a hold keeps from it, for second
 // opinions, or else its newest fallback that does not rest.
-func (t *Track) spareFor(self fleet.Node) goal {
+func (t *Track) preloadFor(self fleet.Node) goal {
 	c, served := t.lineage(), t.served()
 	usable := func(r plan.Release) bool {
-		return t.isLoaded(r.Version) || slices.Contains(t.holds, r.Version) && !t.deadly(r.Version)
+		return t.isLoaded(r.Version) || slices.Contains(t.stocked, r.Version) && !t.deadly(r.Version)
 	}
 	r := first(append([]plan.Release{c.held(served)}, c.older(served)...), usable)
-	if self.OneSlot || t.cramped || r.Version == "" || t.before(t.switched+spareDelay) {
+	if self.OneSlot || t.cramped || r.Version == "" || t.before(t.switched+preloadDelay) {
 		return goal{}
 	}
-	return goal{Item: t.item(r.Version), why: spare}
+	return goal{Item: t.item(r.Version), why: preload}
 }
 
 // wayBack returns the goal of a node that may not go on with its version, or has none.
@@ -117,7 +117,7 @@ func (t *Track) leftFor(v plan.Version) bool {
 	if v == "" || t.turn.leftFor != v {
 		return false
 	}
-	if (t.confirmed() || t.needsNoWord(v)) && !t.resting(v) && (t.loadOrder().Version == v || t.before(t.turn.since+t.startPatience())) {
+	if (t.confirmed() || t.needsNoLease(v)) && !t.resting(v) && (t.loadOrder().Version == v || t.before(t.turn.since+t.startPatience())) {
 		return true
 	}
 	t.turn.leftFor = ""
@@ -165,7 +165,7 @@ func (t *Track) pursue(g goal, held func(plan.Digest) bool) health.Cause {
 	}
 	if !due || waiting != "" && !beside {
 		t.cancelLoad()
-		// A rollback whose turn is coming keeps the loader, since a first load under another name would put its mates' turns off.
+		// A rollback whose turn is coming keeps the loader, since a first load under another name would put its line mates' turns off.
 		t.loaderTaken = t.loaderTaken || due && t.awaitsTurnBack(waiting)
 		return cmp.Or(waiting, obstacle)
 	}
@@ -189,7 +189,7 @@ func (t *Track) hasServiceToLose() bool {
 }
 
 // wouldRiskLine reports whether the serving node is about to load a fallback that is known to kill nodes. It stops first.
-// Where that is not allowed, it needs a mate that stays on a good version.
+// Where that is not allowed, it needs a line mate that stays on a good version.
 func (t *Track) wouldRiskLine(g goal) bool {
 	return g.why == backward && !t.isLoading(g.Version) && (t.serving != "" && t.deadly(g.Version) || t.endangersOthers(g.Version))
 }
@@ -203,7 +203,7 @@ func (t *Track) endangersOthers(v plan.Version) bool {
 // cannotStop reports whether the line has too few nodes ever to spare this one.
 func (t *Track) cannotStop() bool {
 	s := t.situation(goal{})
-	return s.mates < s.terms(request{reason: toSwap}).need
+	return s.lineMates < s.terms(request{reason: toSwap}).need
 }
 
 // stuck reports whether the node cannot expect to load the goal beside its version.
@@ -216,7 +216,7 @@ func (t *Track) stuck(g goal, held func(plan.Digest) bool) bool {
 // request returns what the node must ask its line for. due says that nothing else keeps the goal from being loaded.
 func (t *Track) request(g goal, due, stuck bool) request {
 	withdrawn := g.why == backward && t.onWithdrawn() && !t.isLoaded(g.Version)
-	// A one-slot node that falls back needs a mate that stays in any case.
+	// A one-slot node that falls back needs a line mate that stays in any case.
 	first := !t.isLoading(g.Version) && !t.proven(g.Version) && (g.why != backward || !t.oneSlot())
 	first = first || !t.isLoading(g.Version) && t.firstBeside(g)
 	switch {
@@ -255,7 +255,7 @@ func (t *Track) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 	switch stalled := t.stalled(g); {
 	case stalled == health.WorseOnReferences:
 		return stalled
-	case g.why == forward && !g.shadow && t.isLoaded(g.Version) && t.heldByReferences(g.Version):
+	case g.why == forward && !g.shadow && t.isLoaded(g.Version) && t.blockedByReferences(g.Version):
 		return health.ScoringReferences
 	case g.Version == "" || t.isLoaded(g.Version):
 		return ""
@@ -273,7 +273,7 @@ func (t *Track) obstacle(g goal, held func(plan.Digest) bool) health.Cause {
 		return health.LoadFailed
 	case stalled != "":
 		return stalled
-	case g.why == forward && !t.needsNoWord(g.Version) && (!t.confirmed() || !t.synced() && !t.isLoading(g.Version)):
+	case g.why == forward && !t.needsNoLease(g.Version) && (!t.confirmed() || !t.synced() && !t.isLoading(g.Version)):
 		return health.Unconfirmed
 	}
 	return ""

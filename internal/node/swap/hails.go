@@ -65,8 +65,8 @@ type hails struct {
 	// neighboursAsked is when a node that has started last asked its neighbours, or thawed.
 	neighboursAsked time.Duration
 	// passed is how many of the nodes that follow its line it has passed over, in search of a neighbour that answers.
-	passed  int
-	fellows map[fleet.NodeID]fellow
+	passed     int
+	plantNodes map[fleet.NodeID]plantNode
 	// awaited is the first node that had not answered by the last round of a node that has started, and has yet to catch up.
 	awaited fleet.NodeID
 	// taken has, by address, when a machine took a call that has yet to end.
@@ -93,8 +93,8 @@ type hails struct {
 	relayingSince, newestAsker, lastAsked time.Duration
 }
 
-// fellow is what another node said last, at heard, to a question that left at asked.
-type fellow struct {
+// plantNode is what another node said last, at heard, to a question that left at asked.
+type plantNode struct {
 	diskFailed   bool
 	asked, heard time.Duration
 }
@@ -107,7 +107,7 @@ type asker struct {
 
 func newHails() hails {
 	return hails{
-		taken: map[string]time.Duration{}, fellows: map[fleet.NodeID]fellow{}, covered: map[fleet.NodeID]bool{}, askers: map[fleet.NodeID]asker{},
+		taken: map[string]time.Duration{}, plantNodes: map[fleet.NodeID]plantNode{}, covered: map[fleet.NodeID]bool{}, askers: map[fleet.NodeID]asker{},
 		lastAsks: map[fleet.NodeID]time.Duration{},
 	}
 }
@@ -124,12 +124,12 @@ func (n *Node) plantNodes() (ids []fleet.NodeID) {
 
 // hasAnswered reports whether a node has answered this one, or its relay.
 func (n *Node) hasAnswered(id fleet.NodeID) bool {
-	_, answered := n.hails.fellows[id]
+	_, answered := n.hails.plantNodes[id]
 	return answered || n.hails.covered[id] || id == n.id
 }
 
-func (n *Node) allFellowsAnswered() bool {
-	return len(n.hails.fellows) > 0 && !slices.ContainsFunc(n.plantNodes(), func(id fleet.NodeID) bool { return !n.hasAnswered(id) })
+func (n *Node) allPlantNodesAnswered() bool {
+	return len(n.hails.plantNodes) > 0 && !slices.ContainsFunc(n.plantNodes(), func(id fleet.NodeID) bool { return !n.hasAnswered(id) })
 }
 
 // searching reports whether some node that may be up has yet to have its last chance to answer.
@@ -139,7 +139,7 @@ func (n *Node) searching() bool {
 
 // awaitsCopy reports whether a node that still answers is about to save this one's plan.
 func (n *Node) awaitsCopy() bool {
-	for _, f := range n.hails.fellows {
+	for _, f := range n.hails.plantNodes {
 		if !f.diskFailed && n.now < f.heard+poll.Window {
 			return true
 		}
@@ -151,8 +151,8 @@ func (n *Node) relaying() bool {
 	return len(n.hails.askers) > 0 && n.now < n.hails.lastAsked+poll.Window
 }
 
-// hailFellows begins the next round of asking, if one is due.
-func (n *Node) hailFellows() {
+// hailPlantNodes begins the next round of asking, if one is due.
+func (n *Node) hailPlantNodes() {
 	h := &n.hails
 	relaying := n.relaying()
 	if n.memory.Plan == nil || n.ready() && !relaying {
@@ -175,7 +175,7 @@ func (n *Node) hailFellows() {
 		h.order.Relay = n.memory.Addresses[h.relay]
 	}
 	for _, id := range ids {
-		if addr := n.memory.Addresses[id]; addr != "" && (slices.Contains(own, id) || relaying && h.fellows[id].asked <= h.newestAsker) {
+		if addr := n.memory.Addresses[id]; addr != "" && (slices.Contains(own, id) || relaying && h.plantNodes[id].asked <= h.newestAsker) {
 			h.order.Addrs = append(h.order.Addrs, addr)
 		}
 	}
@@ -194,7 +194,7 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 		h.rounds++
 	}
 	fit := func(id fleet.NodeID) bool {
-		f, answered := h.fellows[id]
+		f, answered := h.plantNodes[id]
 		_, slow := h.taken[n.memory.Addresses[id]]
 		return !asksAll && answered && !f.diskFailed && (starved && slow || n.now < f.heard+slowAnswer)
 	}
@@ -208,7 +208,7 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 			h.relay = ids[i]
 		}
 	}
-	newPlant := n.start.empty && h.metNewcomer && len(h.fellows) == 0 && n.now < n.booted+time.Duration(len(ids))*newcomerPatience
+	newPlant := n.start.empty && h.metNewcomer && len(h.plantNodes) == 0 && n.now < n.booted+time.Duration(len(ids))*newcomerPatience
 	ending := n.now >= n.patienceEnds()-lastHails
 	switch {
 	case ending && h.relay != "":
@@ -234,9 +234,9 @@ func (n *Node) toHail(ids []fleet.NodeID, asksAll bool) (due []fleet.NodeID) {
 	return append(due, h.relay)
 }
 
-// Fellow returns what the node says when it hails another.
-func (n *Node) Fellow() poll.Fellow {
-	return poll.Fellow{
+// PlantNode returns what the node says when it hails another.
+func (n *Node) PlantNode() poll.PlantNode {
+	return poll.PlantNode{
 		ID: n.id, Nonce: n.boot, Asked: n.now, Epoch: n.highest(), Saved: n.disk.epoch(),
 		DiskFailed: n.disk.failed || n.diskHangs(), Relaying: n.relaying(),
 		Plan: n.toSave().Signed, Orders: n.memory.Orders,
@@ -245,16 +245,16 @@ func (n *Node) Fellow() poll.Fellow {
 
 // Hailed takes the plan and orders of a node that is booting, or of its relay, and returns the answer. The orders must have
 // been verified. opened is the plan, verified, or nil.
-func (n *Node) Hailed(now time.Duration, from poll.Fellow, opened *plan.Plan) poll.Fellow {
-	n.hearFellow(now, from, opened)
+func (n *Node) Hailed(now time.Duration, from poll.PlantNode, opened *plan.Plan) poll.PlantNode {
+	n.hearPlantNode(now, from, opened)
 	if from.Relaying {
 		n.hails.volunteer = cmp.Or(n.hails.volunteer, from.ID)
 	}
 	if n.start.empty && !n.start.vouched && (!n.ready() || now < n.booted+StartPatience) {
 		// Its disk may have held the only copy, so it must not hurry the other node past a late answer.
-		return poll.Fellow{}
+		return poll.PlantNode{}
 	}
-	answer := n.Fellow()
+	answer := n.PlantNode()
 	answer.Nonce, answer.Asked = from.Nonce, from.Asked
 	answer.DiskFailed = answer.DiskFailed || answer.Epoch < from.Epoch
 	if answer.Epoch <= from.Epoch {
@@ -264,14 +264,14 @@ func (n *Node) Hailed(now time.Duration, from poll.Fellow, opened *plan.Plan) po
 		answer.Relay, answer.Unheard = true, n.relayFor(from)
 		answer.Unreached = slices.DeleteFunc(slices.Clone(answer.Unheard), func(id fleet.NodeID) bool {
 			_, slow := n.hails.taken[n.memory.Addresses[id]]
-			f, answered := n.hails.fellows[id]
+			f, answered := n.hails.plantNodes[id]
 			return slow || answered && now < f.heard+poll.Window || now < n.hails.relayingSince+HailPace
 		})
 	}
 	return answer
 }
 
-func (n *Node) hearFellow(now time.Duration, said poll.Fellow, opened *plan.Plan) {
+func (n *Node) hearPlantNode(now time.Duration, said poll.PlantNode, opened *plan.Plan) {
 	n.now = now
 	if n.retires(opened) {
 		opened = nil // only an agent's fresh answer retires a node
@@ -281,7 +281,7 @@ func (n *Node) hearFellow(now time.Duration, said poll.Fellow, opened *plan.Plan
 
 // relayFor has the node ask on behalf of another, and returns the nodes that have not answered since that one booted.
 // An earlier answer may be from before the other's last stamp.
-func (n *Node) relayFor(from poll.Fellow) (unheard []fleet.NodeID) {
+func (n *Node) relayFor(from poll.PlantNode) (unheard []fleet.NodeID) {
 	h, ids := &n.hails, n.plantNodes()
 	if !slices.Contains(ids, from.ID) {
 		return ids
@@ -294,7 +294,7 @@ func (n *Node) relayFor(from poll.Fellow) (unheard []fleet.NodeID) {
 		h.askers[from.ID], h.newestAsker = asker{from.Nonce, n.now}, n.now
 	}
 	h.lastAsked = n.now
-	return slices.DeleteFunc(ids, func(id fleet.NodeID) bool { return id == n.id || h.fellows[id].asked > h.askers[from.ID].since })
+	return slices.DeleteFunc(ids, func(id fleet.NodeID) bool { return id == n.id || h.plantNodes[id].asked > h.askers[from.ID].since })
 }
 
 // HailTaken reports that the machine at the address has taken a call.
@@ -306,17 +306,17 @@ func (n *Node) HailTaken(now time.Duration, addr string) {
 func (n *Node) HailEnded(addr string) { delete(n.hails.taken, addr) }
 
 // HailAnswered takes another node's answer, verified as for Hailed.
-func (n *Node) HailAnswered(now time.Duration, answer poll.Fellow, opened *plan.Plan) {
+func (n *Node) HailAnswered(now time.Duration, answer poll.PlantNode, opened *plan.Plan) {
 	n.hails.metNewcomer = n.hails.metNewcomer || answer.ID == ""
 	if answer.Nonce != n.boot || answer.ID == n.id {
 		return
 	}
-	n.hearFellow(now, answer, opened)
+	n.hearPlantNode(now, answer, opened)
 	if answer.Epoch > n.highest() {
 		return
 	}
 	h := &n.hails
-	h.fellows[answer.ID] = fellow{diskFailed: answer.DiskFailed, asked: max(h.fellows[answer.ID].asked, answer.Asked), heard: now}
+	h.plantNodes[answer.ID] = plantNode{diskFailed: answer.DiskFailed, asked: max(h.plantNodes[answer.ID].asked, answer.Asked), heard: now}
 	if n.ready() {
 		return
 	}

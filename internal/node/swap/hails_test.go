@@ -77,7 +77,7 @@ func (h *hall) step(n *Node) {
 		if orders.Hail.AnyOne && len(n.hails.taken) > 0 {
 			break
 		}
-		other, link, question := h.nodes[addr], [2]string{string(n.id), addr}, n.Fellow()
+		other, link, question := h.nodes[addr], [2]string{string(n.id), addr}, n.PlantNode()
 		if slices.Contains(h.hung, fleet.NodeID(addr)) {
 			n.HailTaken(h.now, addr)
 		}

@@ -35,7 +35,7 @@ func TestANodeOnAnOldDiskStartsOnItIfNoNewerPlanAnswers(t *testing.T) {
 
 func TestALinesOnlyOneSlotNodeMarksAWithdrawnVersionAndSaysSo(t *testing.T) {
 	s := promotedOnOneSlot(t, 1)
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		p.Withdrawn, line.Good, line.Nodes = []plan.Version{"v2"}, line.Good[1:], line.Nodes[:1]
 	})
@@ -63,14 +63,14 @@ func TestAPlantsOnlyRunningNodeWaitsForACopyBeforeItTakesANewVersion(t *testing.
 
 func TestALinesLastNodeTriesAFallbackThatMayHaveKilledItsMateOnlyWithPermission(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.mate = &poll.Mate{ID: mate, Serving: true, Leaving: true, Trying: []plan.Version{"v0"}}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true, Leaving: true, Trying: []plan.Version{"v0"}}
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
 	})
 	s.confirm()
 	s.loading("")
-	// The load has killed the mate's machine, which stays down and so cannot say why.
-	s.mate = &poll.Mate{}
+	// The load has killed the line mate's machine, which stays down and so cannot say why.
+	s.lineMate = &poll.LineMate{}
 	s.wait(lostAfter)
 	for range plan.RollbackPromise / askLater {
 		s.wait(askLater)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// agentSilence is when the answer to a poll is overdue.
-	agentSilence = poll.MaxHold + poll.Window
+	agentSilence = poll.MaxPollWait + poll.Window
 	// thawHailPace is the time between rounds while verdicts wait. The agents get as long, since they usually answer.
 	thawHailPace = thawPatience / 5
 	// otherNeighbours is how many nodes of other lines a node asks, since a line may be frozen whole, or have one node.
@@ -57,7 +57,7 @@ func (n *Node) withUnheard(addrs []string) []string {
 	}
 	n.hails.awaited = unheard[0]
 	for _, id := range unheard[:min(len(unheard), unheardAtOnce)] {
-		if addr := n.mates[id]; addr != "" && !slices.Contains(addrs, addr) {
+		if addr := n.lineMates[id]; addr != "" && !slices.Contains(addrs, addr) {
 			addrs = append(addrs, addr)
 		}
 	}
@@ -79,12 +79,12 @@ func (n *Node) chooseNeighbours() []string {
 	h, ids := &n.hails, n.plantNodes()
 	own := max(0, slices.Index(ids, n.id))
 	others := slices.DeleteFunc(slices.Concat(ids[own:], ids[:own]), func(id fleet.NodeID) bool {
-		return n.mates[id] == "" || id.Line() == n.id.Line()
+		return n.lineMates[id] == "" || id.Line() == n.id.Line()
 	})
 	after := func(passed int) []fleet.NodeID {
 		return others[min(passed, len(others)):min(passed+otherNeighbours, len(others))]
 	}
-	answered := func(id fleet.NodeID) bool { return h.fellows[id].heard >= h.neighboursAsked }
+	answered := func(id fleet.NodeID) bool { return h.plantNodes[id].heard >= h.neighboursAsked }
 	switch {
 	case n.thawing(), len(h.order.Addrs) == 0: // nobody has had the time to answer
 	case len(others) == 0 || slices.ContainsFunc(after(0), answered):
@@ -92,10 +92,10 @@ func (n *Node) chooseNeighbours() []string {
 	case !slices.ContainsFunc(after(h.passed), answered):
 		h.passed = (h.passed + otherNeighbours) % len(others)
 	}
-	addrs := n.MateAddresses()
+	addrs := n.LineMateAddresses()
 	for _, id := range slices.Concat(after(0), after(h.passed)) {
-		if !slices.Contains(addrs, n.mates[id]) {
-			addrs = append(addrs, n.mates[id])
+		if !slices.Contains(addrs, n.lineMates[id]) {
+			addrs = append(addrs, n.lineMates[id])
 		}
 	}
 	return addrs

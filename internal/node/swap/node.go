@@ -49,7 +49,7 @@ type Node struct {
 
 	// memory has the newest plan received, and lacks the histories of the tracks below.
 	memory Memory
-	// line is the roster as that plan has it, so that a mate which was added to rescue the line counts.
+	// line is the roster as that plan has it, so that a line mate which was added to rescue the line counts.
 	line fleet.Line
 	// tracks has, by name, those that are not parked.
 	tracks []*Track
@@ -70,10 +70,10 @@ type Node struct {
 	// rejoined is when stations will have returned to it after that.
 	rejoined time.Duration
 
-	agents []agent
-	mates  map[fleet.NodeID]string
-	// lastWords has what each line mate said last.
-	lastWords map[fleet.NodeID]lastWord
+	agents    []agent
+	lineMates map[fleet.NodeID]string
+	// lastSaid has what each line mate said last.
+	lastSaid map[fleet.NodeID]lastSaid
 	// ask is the round of asking them that is under way, and the last of so many rounds.
 	ask      Ask
 	rounds   uint64
@@ -81,8 +81,8 @@ type Node struct {
 	// quit is the wait of a node that has been told to stop, and retire that of one which the next plan no longer lists.
 	quit, retire quit
 	revoked      bool
-	// keepMatesUntil is when a part that the node has left to a mate will have been judged.
-	keepMatesUntil time.Duration
+	// keepLineMatesUntil is when a part that the node has left to a line mate will have been judged.
+	keepLineMatesUntil time.Duration
 	// loaderTaken says, within a Step, that a more urgent track loads or is about to.
 	loaderTaken       bool
 	loads, departures uint64
@@ -132,12 +132,12 @@ func New(now time.Duration, id fleet.NodeID, boot uint64, agents int, memory Mem
 	n := &Node{
 		id: id, boot: boot, booted: now, now: now, memory: memory, line: memory.Line(id.Line()).Roster(),
 		disk: disk{saved: Save{Memory: memory}}, usage: recallUsage(memory.InUse), store: store{room: AnyRoom, setAside: map[plan.Version]time.Duration{}},
-		agents: make([]agent, agents), mates: map[fleet.NodeID]string{}, lastWords: map[fleet.NodeID]lastWord{},
+		agents: make([]agent, agents), lineMates: map[fleet.NodeID]string{}, lastSaid: map[fleet.NodeID]lastSaid{},
 	}
 	n.start = start{empty: memory.Plan == nil}
 	n.hails = newHails()
 	n.parkedRests = map[fleet.ModelName]map[plan.Version]time.Duration{}
-	maps.Copy(n.mates, memory.Addresses)
+	maps.Copy(n.lineMates, memory.Addresses)
 	n.memory.Tracks, n.memory.Parked = nil, slices.Concat(memory.Tracks, memory.Parked)
 	if !n.line.Parks() {
 		n.unpark(n.line.Names()[0])
@@ -151,7 +151,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 	n.weighNextPlan()
 	n.tryToStart()
 	n.noteCaughtUp()
-	n.hailFellows()
+	n.hailPlantNodes()
 	for _, t := range n.tracks {
 		t.settle(held)
 	}
@@ -169,7 +169,7 @@ func (n *Node) Step(now time.Duration, held func(plan.Digest) bool) Orders {
 		t.noteDeparture(t.aim)
 		t.cause = t.pursue(t.aim, held)
 	}
-	n.askMates()
+	n.askLineMates()
 	orders := Orders{Duties: map[fleet.ModelName]Duty{}, Started: n.ready(), Thawing: n.thawing(), Ask: n.ask, Hail: n.hails.order}
 	for _, t := range n.tracks {
 		if t.serving != "" {

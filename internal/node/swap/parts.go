@@ -14,8 +14,8 @@ const (
 	longRun = 10
 	// partsPerPardon is how many verdicts make up for one part that a version left to its fallback.
 	partsPerPardon = 1000
-	// partsPerDoubt is the same for a doubtful frame, of which a loose cable can give a run.
-	partsPerDoubt = 100
+	// partsPerDoubtfulFrame is the same for a doubtful frame, of which a loose cable can give a run.
+	partsPerDoubtfulFrame = 100
 	// judgedFor and unjudgedFor are how long the last part still says something about the line.
 	judgedFor   = 10 * time.Second
 	unjudgedFor = 5 * time.Minute
@@ -38,7 +38,7 @@ type parts struct {
 	givenUp plan.Version
 	// firstFailed is when a run of files that did not decode began.
 	firstFailed time.Duration
-	// sentOn says that the node has failed on a frame since it last sent all its mates a copy, and nextCopy when it may again.
+	// sentOn says that the node has failed on a frame since it last sent all its line mates a copy, and nextCopy when it may again.
 	sentOn   bool
 	nextCopy time.Duration
 }
@@ -71,7 +71,7 @@ func (t *Track) Judged(now time.Duration, by, failed plan.Version) bool {
 // It returns whether a Step is due.
 func (t *Track) Unjudged(now time.Duration, failed plan.Version) bool {
 	if t.turn.out {
-		return false // a mate has promised to judge it
+		return false // a line mate has promised to judge it
 	}
 	before := t.partsNews()
 	t.parts.miss(now)
@@ -97,7 +97,7 @@ func (n *Node) Nameless(now time.Duration) bool {
 	return n.nameless.unjudged == longRun
 }
 
-// onlyNameless also ends with a part that a mate has had under a name, since a standby gives no verdict.
+// onlyNameless also ends with a part that a line mate has had under a name, since a standby gives no verdict.
 func (n *Node) onlyNameless() bool {
 	return n.nameless.unjudged >= longRun && n.usage.lastPart <= n.nameless.last && n.before(n.nameless.last+unjudgedFor)
 }
@@ -117,20 +117,20 @@ func (t *Track) Undecoded(now time.Duration, v plan.Version) bool {
 	return t.failedOnPart(now, v)
 }
 
-// SentOn reports that the node could not read a frame, which the station may now take to its mates.
+// SentOn reports that the node could not read a frame, which the station may now take to its line mates.
 func (t *Track) SentOn() { t.parts.sentOn = true }
 
-// MatesToTry returns the addresses of the mates that are to get a copy of the part which this node has just judged.
+// LineMatesToTry returns the addresses of the line mates that are to get a copy of the part which this node has just judged.
 // A station that asks this node first sends them no part that it can read. So it would wait for ever for their first
 // verdict, and they would blame their version for the broken frames that it sends on.
-func (t *Track) MatesToTry() (addrs []string) {
+func (t *Track) LineMatesToTry() (addrs []string) {
 	for _, id := range t.turn.toTry {
-		addrs = append(addrs, t.mates[id])
+		addrs = append(addrs, t.lineMates[id])
 	}
 	t.turn.toTry = nil
 	if p := &t.parts; p.sentOn && p.last >= p.nextCopy {
 		p.sentOn, p.nextCopy = false, p.last+askLater
-		return t.MateAddresses()
+		return t.LineMateAddresses()
 	}
 	return addrs
 }
@@ -144,9 +144,9 @@ func (t *Track) Untried(v plan.Version) bool {
 	return f.IsGood(t.history.Judge) || t.fallback(f.Place(plan.Release{Version: v})) != ""
 }
 
-// MateMayRead reports whether a line mate may have an older good version in memory, for a frame that the serving one
-// cannot read. A mate with two slots keeps one. Any other may have gone back to one, if no frame can be read here.
-func (t *Track) MateMayRead() bool {
+// LineMateMayRead reports whether a line mate may have an older good version in memory, for a frame that the serving one
+// cannot read. A line mate with two slots keeps one. Any other may have gone back to one, if no frame can be read here.
+func (t *Track) LineMateMayRead() bool {
 	f := t.fence()
 	if t.fallback(f.Place(t.history.Served)) == "" {
 		return false
@@ -162,20 +162,20 @@ func (t *Track) Lags() bool {
 	c, onTrial := f.Candidate()
 	good := f.Good()
 	newerGood := len(good) > 0 && good[0].Since > f.Place(t.history.Served).Since
-	return t.line.Mates(t.id) > 0 && (onTrial && !c.Shadow && c.Version != t.serving || newerGood || t.notice != nil)
+	return t.line.LineMates(t.id) > 0 && (onTrial && !c.Shadow && c.Version != t.serving || newerGood || t.notice != nil)
 }
 
-// Doubtful reports whether the serving version is untried and has failed on a part, so that no mate should rely on it.
-func (t *Track) Doubtful() bool {
+// FailedUntried reports whether the serving version is untried and has failed on a part, so that no line mate should rely on it.
+func (t *Track) FailedUntried() bool {
 	return t.parts.version == t.serving && t.parts.run > 0 && t.Untried(t.serving)
 }
 
-// Doubted reports a frame that the version has refused as doubtful, although it has judged others. Many are a camera's
+// RefusedDoubtfulFrame reports a frame that the version has refused as doubtful, although it has judged others. Many are a camera's
 // habit, and the node then needs its fallback. It returns whether a Step is due.
-func (t *Track) Doubted(v plan.Version) bool {
+func (t *Track) RefusedDoubtfulFrame(v plan.Version) bool {
 	before := t.partsNews()
 	if v == t.serving {
-		t.parts.owe(v, partsPerDoubt)
+		t.parts.owe(v, partsPerDoubtfulFrame)
 	}
 	return t.partsNews() != before
 }
@@ -284,22 +284,22 @@ func (t *Track) Lost(v plan.Version) {
 	t.unload(func(s plan.Item) bool { return s.Version == v })
 }
 
-// MateAddresses returns where the node's line mates are, as far as it knows.
-func (n *Node) MateAddresses() []string {
+// LineMateAddresses returns where the node's line mates are, as far as it knows.
+func (n *Node) LineMateAddresses() []string {
 	var addrs []string
 	for _, mate := range n.line.Nodes {
-		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" {
+		if addr := n.lineMates[mate.ID]; mate.ID != n.id && addr != "" {
 			addrs = append(addrs, addr)
 		}
 	}
 	return addrs
 }
 
-// MatesInService returns the known addresses of the line mates that are not in maintenance.
-func (n *Node) MatesInService() map[fleet.NodeID]string {
+// LineMatesInService returns the known addresses of the line mates that are not in maintenance.
+func (n *Node) LineMatesInService() map[fleet.NodeID]string {
 	addrs := map[fleet.NodeID]string{}
 	for _, mate := range n.line.Nodes {
-		if addr := n.mates[mate.ID]; mate.ID != n.id && addr != "" && !mate.Maintenance {
+		if addr := n.lineMates[mate.ID]; mate.ID != n.id && addr != "" && !mate.Maintenance {
 			addrs[mate.ID] = addr
 		}
 	}

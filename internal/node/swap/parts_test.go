@@ -120,7 +120,7 @@ func TestVersionLostToAFrameLoadsAgainAtOnce(t *testing.T) {
 func promotedOnOneSlot(t *testing.T, judgedByV1 int) *script {
 	s := serving(t, oneSlot)
 	s.judged(judgedByV1, "v1", "")
-	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		line.Good = append([]plan.Release{{Version: "v2", Since: p.Epoch}}, line.Good...)
 	})
@@ -152,30 +152,30 @@ func TestRestartedOneSlotNodeKeepsAVersionThatHasReadFrames(t *testing.T) {
 }
 
 func TestAFrameIsTheStationsFaultOnlyIfNoMateMayHaveAnOlderVersion(t *testing.T) {
-	if serving(t, oneSlot).track().MateMayRead() {
+	if serving(t, oneSlot).track().LineMateMayRead() {
 		t.Error("the line has only one version")
 	}
 	s := promotedOnOneSlot(t, 1)
 	s.judged(1, "v2", "")
-	if !s.track().MateMayRead() {
+	if !s.track().LineMateMayRead() {
 		t.Error("the mate has two slots")
 	}
 	s.commit(func(_ *plan.Plan, line *plan.Line) {
 		line.Nodes = []fleet.Node{{ID: self, OneSlot: true}, {ID: mate, OneSlot: true}}
 	})
 	s.confirm()
-	if s.track().MateMayRead() {
+	if s.track().LineMateMayRead() {
 		t.Error("the mate has one slot")
 	}
 	s.unjudged(longRun, "v2")
-	if !s.track().MateMayRead() {
+	if !s.track().LineMateMayRead() {
 		t.Error("the mate may have gone back")
 	}
 }
 
 func TestPartsThatWereSentOnInASwapAreNotReported(t *testing.T) {
 	s := serving(t, oneSlot)
-	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 	s.rollOut("v2")
 	s.unjudged(2*longRun, "")
 	if got := s.report().Parts; got != "" {
@@ -221,10 +221,10 @@ func TestDamagedFramesDoNotCountAgainstAnUntriedVersion(t *testing.T) {
 		s.track().Undecoded(s.now, "v2")
 		s.unjudged(1, "")
 	}
-	if s.serves("v2"); !s.track().Doubtful() {
+	if s.serves("v2"); !s.track().FailedUntried() {
 		t.Error("a mate may rely on a version that has read no frame")
 	}
-	if s.judged(1, "v2", ""); s.track().Doubtful() {
+	if s.judged(1, "v2", ""); s.track().FailedUntried() {
 		t.Error("no mate may rely on it after its first verdict")
 	}
 }
@@ -243,8 +243,8 @@ func TestAnUntriedVersionThatDecodesNothingIsGivenUp(t *testing.T) {
 
 func TestAStandbyThatGetsOnlyBrokenFramesKeepsAVersionThatItsMateJudgesWith(t *testing.T) {
 	busy, standby := promotedOnOneSlot(t, 1), promotedOnOneSlot(t, 1)
-	busy.hear(poll.Answer{Mates: map[fleet.NodeID]string{mate: "standby"}}, nil)
-	if busy.judged(1, "v2", ""); len(busy.track().MatesToTry()) > 0 {
+	busy.hear(poll.Answer{LineMates: map[fleet.NodeID]string{mate: "standby"}}, nil)
+	if busy.judged(1, "v2", ""); len(busy.track().LineMatesToTry()) > 0 {
 		t.Fatal("the node sends copies although it has sent no frame on")
 	}
 	// The station asks the busy node first, so the standby gets from it only the frames that neither can read.
@@ -256,13 +256,13 @@ func TestAStandbyThatGetsOnlyBrokenFramesKeepsAVersionThatItsMateJudgesWith(t *t
 			s.wait(undecodedFor / longRun)
 			s.confirm()
 		}
-		if busy.judged(1, "v2", ""); slices.Contains(busy.track().MatesToTry(), "standby") {
+		if busy.judged(1, "v2", ""); slices.Contains(busy.track().LineMatesToTry(), "standby") {
 			standby.judged(1, "v2", "")
 		}
 		standby.serves("v2")
 	}
 	busy.track().SentOn()
-	if busy.judged(1, "v2", ""); len(busy.track().MatesToTry()) > 0 {
+	if busy.judged(1, "v2", ""); len(busy.track().LineMatesToTry()) > 0 {
 		t.Error("the node sends copies without a pause")
 	}
 }
@@ -270,13 +270,13 @@ func TestAStandbyThatGetsOnlyBrokenFramesKeepsAVersionThatItsMateJudgesWith(t *t
 func TestAStandbyThatCannotLoadAVersionDoesNotKeepItsMateFromIt(t *testing.T) {
 	s := serving(t, oneSlot)
 	s.judged(1, "v1", "")
-	s.mate = &poll.Mate{ID: mate, Serving: true, Version: "v1", Untried: true, Works: []plan.Version{"v1"}, Failed: []plan.Version{"v2"}}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true, Version: "v1", Untried: true, Works: []plan.Version{"v1"}, Failed: []plan.Version{"v2"}}
 	s.rollOut("v2")
 	s.serves("v1")
-	if s.judged(1, "v1", ""); len(s.track().MatesToTry()) != 1 {
+	if s.judged(1, "v1", ""); len(s.track().LineMatesToTry()) != 1 {
 		t.Fatal("the node sends no part to the standby that it waits for")
 	}
-	s.mate.Untried = false
+	s.lineMate.Untried = false
 	s.wait(askLater)
 	s.loading("v2")
 }
@@ -323,14 +323,14 @@ func TestNoMateStopsOnTheWordOfANodeThatReadsNoFrame(t *testing.T) {
 	other := serving(t, twoSlots)
 	other.wait(handover)
 	other.unjudged(2*longRun, "")
-	answer := other.node.Asked(other.now, poll.Mate{ID: mate, Serving: true, Leaving: true, Quitting: true})
+	answer := other.node.Asked(other.now, poll.LineMate{ID: mate, Serving: true, Leaving: true, Quitting: true})
 	answer.ID = mate
 	for _, reads := range []bool{true, false} {
 		s := serving(t, twoSlots)
 		if s.judged(1, "v1", ""); !reads {
 			s.unjudged(2*longRun, "")
 		}
-		s.mate = &answer
+		s.lineMate = &answer
 		s.node.Quit(s.now)
 		if s.step(); s.orders.Quit == reads {
 			t.Errorf("whether it reads the frames: %t; whether it stops: %t", reads, s.orders.Quit)

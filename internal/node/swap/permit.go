@@ -46,7 +46,7 @@ func (n *Node) awaits() uint64 {
 func (n *Node) departing() *Track {
 	waits := func(t *Track) bool {
 		d := t.departure
-		return t.serving != "" && !d.permitted && d.why != idle && d.why != spare
+		return t.serving != "" && !d.permitted && d.why != idle && d.why != preload
 	}
 	return cmp.Or(
 		n.firstTrack(func(t *Track) bool { return waits(t) && t.rolledBack() }),

@@ -22,7 +22,7 @@ func TestAnOperatorsWordAtAnAgentStartsANodeAtOnce(t *testing.T) {
 
 func TestAPermissionToStopCoversNoOtherVersion(t *testing.T) {
 	s := serving(t, oneSlot)
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.rollOut("v2")
 	s.wait(poll.Window) // the link is cut, so the swap cannot begin
 	s.hear(poll.Answer{View: poll.View{Epoch: s.plan.Epoch}, Permit: s.node.awaits()}, nil)

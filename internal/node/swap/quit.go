@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// A node that is told to stop waits for its turn for quitPatience and its own load time, which a mate that restarts needs
-// too, and for longestQuit at most. After that only parts that no mate could judge keep it.
+// A node that is told to stop waits for its turn for quitPatience and its own load time, which a line mate that restarts needs
+// too, and for longestQuit at most. After that only parts that no line mate could judge keep it.
 const (
 	quitPatience = time.Minute
 	longestQuit  = 4 * time.Minute
@@ -17,7 +17,7 @@ const (
 type quit struct {
 	asked, granted bool
 	// The node keeps to all of its line's limits until lenient, then to min_serving until desperate, and then needs only
-	// one mate. Without these steps, nodes that wait for a dead mate would all go at once.
+	// one line mate. Without these steps, nodes that wait for a dead line mate would all go at once.
 	lenient, desperate, deadline time.Duration
 	// served is when the node last had a name in service, or else was told to stop. A load keeps it for longestQuit from then,
 	// since one that hangs looks like one that is slow.
@@ -66,7 +66,7 @@ func (n *Node) mayQuit() bool {
 
 // keepsNode reports whether the track serves, or is about to after a changeover. The node may be its line's last.
 func (t *Track) keepsNode() bool {
-	loads := t.aim.why == backward && !t.turn.out && slices.Contains(t.holds, t.aim.Version)
+	loads := t.aim.why == backward && !t.turn.out && slices.Contains(t.stocked, t.aim.Version)
 	return t.serves() || loads && t.lineRuns() && !t.OnlyNode() && t.before(t.quit.served+longestQuit)
 }
 
@@ -74,19 +74,19 @@ func (t *Track) lineRuns() bool {
 	return t.hasJudged && t.before(max(t.parts.last, t.usage.of(t.model).ownPart)+quitPatience)
 }
 
-// mayRetire reports whether the node may obey a plan that no longer lists it. A mate may have left on its word, so it
+// mayRetire reports whether the node may obey a plan that no longer lists it. A line mate may have left on its word, so it
 // takes its turn if the line goes on. Its deadline holds whatever parts arrive, since no gate watches it any more.
 func (n *Node) mayRetire() bool {
 	if !n.retire.asked {
 		n.retire = n.beginQuit(n.now)
 		n.retire.lenient = n.now
 	}
-	return n.retire.granted || n.line.Mates(n.id) == 0 || !n.before(n.retire.deadline)
+	return n.retire.granted || n.line.LineMates(n.id) == 0 || !n.before(n.retire.deadline)
 }
 
-// awaitsRestarts reports whether the node counts a mate that is down as out for its turn. In a rollback it does not, so
+// awaitsRestarts reports whether the node counts a line mate that is down as out for its turn. In a rollback it does not, so
 // that it leaves at once, or shows as refused.
 func (t *Track) awaitsRestarts() bool { return t.turn.request.reason == toQuit && !t.rolledBack() }
 
-// SetRevoked reports whether the node is revoked. Its mates then no longer answer it, so only its deadline can end its wait to stop.
+// SetRevoked reports whether the node is revoked. Its line mates then no longer answer it, so only its deadline can end its wait to stop.
 func (n *Node) SetRevoked(revoked bool) { n.revoked = revoked }

@@ -13,10 +13,10 @@ import (
 
 const third fleet.NodeID = "p01/l01/n3"
 
-// quitsAfter tells the node to stop, and returns how long it goes on serving while its mates give these answers.
-func (s *script) quitsAfter(answers ...poll.Mate) time.Duration {
+// quitsAfter tells the node to stop, and returns how long it goes on serving while its line mates give these answers.
+func (s *script) quitsAfter(answers ...poll.LineMate) time.Duration {
 	s.Helper()
-	s.mate = nil
+	s.lineMate = nil
 	told := s.now
 	s.node.Quit(told)
 	for s.step(); !s.orders.Quit; s.wait(askAgain) {
@@ -24,37 +24,37 @@ func (s *script) quitsAfter(answers ...poll.Mate) time.Duration {
 		if s.now-told > longestQuit {
 			s.Fatal("the node never stops")
 		}
-		s.node.MatesAnswered(s.orders.Ask.Nonce, answers)
+		s.node.LineMatesAnswered(s.orders.Ask.Nonce, answers)
 	}
-	if !s.node.Mate().Leaving {
+	if !s.node.LineMate().Leaving {
 		s.Error("mates may still rely on a node that is stopping")
 	}
 	return (s.now - told).Truncate(time.Second)
 }
 
 func TestANodeThatIsToldToStopTakesItsTurn(t *testing.T) {
-	up := func(id fleet.NodeID) poll.Mate { return poll.Mate{ID: id, Serving: true} }
+	up := func(id fleet.NodeID) poll.LineMate { return poll.LineMate{ID: id, Serving: true} }
 	for name, c := range map[string]struct {
-		mates      []fleet.Node
+		lineMates  []fleet.Node
 		minServing int
-		answers    []poll.Mate
+		answers    []poll.LineMate
 		want       time.Duration
 	}{
 		"alone":                         {nil, 1, nil, 0},
 		"its mate is in maintenance":    {[]fleet.Node{{ID: mate, Maintenance: true}}, 1, nil, 0},
-		"its mate serves":               {[]fleet.Node{{ID: mate}}, 1, []poll.Mate{up(mate)}, 0},
-		"the minimum is the whole line": {[]fleet.Node{{ID: mate}}, 2, []poll.Mate{up(mate)}, 0},
+		"its mate serves":               {[]fleet.Node{{ID: mate}}, 1, []poll.LineMate{up(mate)}, 0},
+		"the minimum is the whole line": {[]fleet.Node{{ID: mate}}, 2, []poll.LineMate{up(mate)}, 0},
 		"its mate is silent":            {[]fleet.Node{{ID: mate}}, 1, nil, quitPatience},
 		"the same, with no minimum":     {[]fleet.Node{{ID: mate}}, 0, nil, quitPatience},
-		"its mate is loading":           {[]fleet.Node{{ID: mate}}, 1, []poll.Mate{{ID: mate}}, quitPatience},
-		"its mate is stopping":          {[]fleet.Node{{ID: mate}}, 1, []poll.Mate{{ID: mate, Serving: true, Leaving: true}}, quitPatience},
-		"one of two mates is away":      {[]fleet.Node{{ID: mate}, {ID: third}}, 1, []poll.Mate{up(mate)}, quitPatience / 2},
-		"the same, and both are needed": {[]fleet.Node{{ID: mate}, {ID: third}}, 2, []poll.Mate{up(mate)}, quitPatience * 3 / 4},
+		"its mate is loading":           {[]fleet.Node{{ID: mate}}, 1, []poll.LineMate{{ID: mate}}, quitPatience},
+		"its mate is stopping":          {[]fleet.Node{{ID: mate}}, 1, []poll.LineMate{{ID: mate, Serving: true, Leaving: true}}, quitPatience},
+		"one of two mates is away":      {[]fleet.Node{{ID: mate}, {ID: third}}, 1, []poll.LineMate{up(mate)}, quitPatience / 2},
+		"the same, and both are needed": {[]fleet.Node{{ID: mate}, {ID: third}}, 2, []poll.LineMate{up(mate)}, quitPatience * 3 / 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := serving(t, false)
 			s.commit(func(p *plan.Plan, line *plan.Line) {
-				line.Nodes, p.Settings.MinServing = append([]fleet.Node{{ID: self}}, c.mates...), c.minServing
+				line.Nodes, p.Settings.MinServing = append([]fleet.Node{{ID: self}}, c.lineMates...), c.minServing
 			})
 			s.confirm()
 			if got := s.quitsAfter(c.answers...); got != c.want {
@@ -67,7 +67,7 @@ func TestANodeThatIsToldToStopTakesItsTurn(t *testing.T) {
 func TestANodeThatWaitsToStopStillRollsBack(t *testing.T) {
 	s := serving(t, false)
 	s.try("v2")
-	s.mate = &poll.Mate{ID: mate}
+	s.lineMate = &poll.LineMate{ID: mate}
 	s.node.Quit(s.now)
 	s.step()
 	s.commit(func(p *plan.Plan, line *plan.Line) { line.Candidate, p.Withdrawn = nil, []plan.Version{"v2"} })
@@ -78,7 +78,7 @@ func TestANodeThatWaitsToStopStillRollsBack(t *testing.T) {
 	}
 }
 
-// retire takes the node out of its line, which keeps a mate that serves and gets one that is not built yet.
+// retire takes the node out of its line, which keeps a line mate that serves and gets one that is not built yet.
 func (s *script) retire() {
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: mate}, {ID: third}} })
 	s.confirm()
@@ -86,14 +86,14 @@ func (s *script) retire() {
 
 func TestARetiredNodeJudgesUntilItsMateIsBack(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.mate = &poll.Mate{ID: mate, Leaving: true}
+	s.lineMate = &poll.LineMate{ID: mate, Leaving: true}
 	s.retire()
 	s.wait(10 * time.Second)
 	s.serves("v1")
 	if s.disk.Epoch() != s.plan.Epoch || s.track().Stays(s.now) {
 		t.Errorf("its disk has epoch %d, and its mates may rely on it: %v", s.disk.Epoch(), s.track().Stays(s.now))
 	}
-	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 	s.wait(askLater)
 	s.serves("")
 	s.reports(health.NotInRoster)
@@ -101,7 +101,7 @@ func TestARetiredNodeJudgesUntilItsMateIsBack(t *testing.T) {
 
 func TestARetiredNodeKeepsItsDeadline(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.retire()
 	s.wait(quitPatience - 1)
 	s.judged(1, "v1", "")
@@ -112,18 +112,18 @@ func TestARetiredNodeKeepsItsDeadline(t *testing.T) {
 
 func TestARetiredNodeThatIsListedAgainStays(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.retire()
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = []fleet.Node{{ID: self}, {ID: mate}} })
 	s.confirm()
-	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 	s.wait(longestQuit)
 	s.serves("v1")
 }
 
 func TestARetiredNodeThatWaitsStillRollsBack(t *testing.T) {
 	s := onV2(t)
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.retire()
 	s.hearOrder(plan.OperatorRollback)
 	s.serves("v1")
@@ -131,7 +131,7 @@ func TestARetiredNodeThatWaitsStillRollsBack(t *testing.T) {
 
 func TestANodeThatIsStoppedInALoadIsNotTakenForKilled(t *testing.T) {
 	s := serving(t, oneSlot)
-	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 	s.rollOut("v2")
 	s.loading("v2")
 	s.frozen = true
@@ -151,7 +151,7 @@ func TestANodeThatIsStoppedInALoadIsNotTakenForKilled(t *testing.T) {
 func TestANodeThatWaitsForADeadMateStillObeysARollback(t *testing.T) {
 	for _, slots := range []bool{twoSlots, oneSlot} {
 		s := serving(t, slots)
-		s.mate = &poll.Mate{}
+		s.lineMate = &poll.LineMate{}
 		s.node.Quit(s.now)
 		s.commit(func(p *plan.Plan, line *plan.Line) {
 			p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
@@ -174,7 +174,7 @@ func TestANodeThatWaitsForADeadMateStillObeysARollback(t *testing.T) {
 
 func TestARevokedNodeKeepsItsDeadline(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.node.SetRevoked(true)
 	s.node.Quit(s.now)
 	s.wait(quitPatience - 1)
@@ -189,18 +189,18 @@ func TestARetiredNodeStopsInTheStepThatGivesItItsTurn(t *testing.T) {
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Nodes = line.Nodes[1:] })
 	s.confirm()
 	s.serves("v1")
-	s.mateAnswers()
+	s.lineMateAnswers()
 	s.serves("")
 }
 
 func TestALateWordDoesNotHideThatAMateHasStoppedInOrder(t *testing.T) {
-	trying := poll.Mate{ID: mate, Boot: 7, Said: time.Hour, Serving: true, Leaving: true, Trying: []plan.Version{"v0"}}
+	trying := poll.LineMate{ID: mate, Boot: 7, Said: time.Hour, Serving: true, Leaving: true, Trying: []plan.Version{"v0"}}
 	stopping, rebooted := trying, trying
 	stopping.Said, stopping.Quitting = trying.Said+time.Millisecond, true
 	rebooted.Boot, rebooted.Said = 8, time.Second
-	for last, loads := range map[*poll.Mate]plan.Version{&trying: "v0", &rebooted: ""} {
+	for last, loads := range map[*poll.LineMate]plan.Version{&trying: "v0", &rebooted: ""} {
 		s := serving(t, twoSlots)
-		s.mate = &trying
+		s.lineMate = &trying
 		s.commit(func(p *plan.Plan, line *plan.Line) {
 			p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
 		})
@@ -208,7 +208,7 @@ func TestALateWordDoesNotHideThatAMateHasStoppedInOrder(t *testing.T) {
 		s.loading("")
 		s.node.Asked(s.now, stopping)
 		s.node.Asked(s.now, *last)
-		s.mate = &poll.Mate{}
+		s.lineMate = &poll.LineMate{}
 		s.wait(askLater)
 		s.wait(askLater)
 		s.loading(loads)
@@ -217,7 +217,7 @@ func TestALateWordDoesNotHideThatAMateHasStoppedInOrder(t *testing.T) {
 
 func TestAVersionThatANodeMayNotStartDoesNotKeepItFromStopping(t *testing.T) {
 	for name, offer := range map[string]func(*script){
-		"the references hold it": func(s *script) { s.offerHeld("v1", "v2") },
+		"the references hold it": func(s *script) { s.offerBlocked("v1", "v2") },
 		"the references prove it worse": func(s *script) {
 			s.pass("v2")
 			s.confirmWith(fellShort("v2"))
@@ -231,9 +231,9 @@ func TestAVersionThatANodeMayNotStartDoesNotKeepItFromStopping(t *testing.T) {
 		for _, slots := range []bool{twoSlots, oneSlot} {
 			t.Run(fmt.Sprint(name, ", one slot: ", slots), func(t *testing.T) {
 				s := serving(t, slots)
-				s.mate = nil
+				s.lineMate = nil
 				offer(s)
-				if got := s.quitsAfter(poll.Mate{ID: mate, Serving: true}); got != 0 {
+				if got := s.quitsAfter(poll.LineMate{ID: mate, Serving: true}); got != 0 {
 					t.Errorf("it stops after %v, although its mate serves", got)
 				}
 			})

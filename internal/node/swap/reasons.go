@@ -5,7 +5,7 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Turns have one rule: mark yourself, ask, and go if enough mates cover and few enough are away. The reason gives both numbers.
+// Turns have one rule: mark yourself, ask, and go if enough line mates cover and few enough are away. The reason gives both numbers.
 
 // reason is why a node asks its line for a turn.
 type reason int
@@ -32,8 +32,8 @@ var reasons = [...]struct {
 	need            func(situation) int
 }{
 	noReason:    {},
-	toTry:       {need: situation.oneMateIfAny},
-	toRisk:      {need: situation.oneMateToRisk},
+	toTry:       {need: situation.oneLineMateIfAny},
+	toRisk:      {need: situation.oneLineMateToRisk},
 	toSwap:      {leaves: true, need: situation.minimum},
 	toStepAside: {leaves: true, need: situation.minimum},
 	toStop:      {leaves: true, forGood: true, need: situation.minimum},
@@ -56,8 +56,8 @@ func (r request) risksNode() bool { return r.first != "" || r.reason == toRisk |
 // situation is all that the terms of a turn depend on, besides the request.
 type situation struct {
 	settings fleet.Settings
-	// nodes counts the line's nodes, and mates the others that are not in maintenance.
-	nodes, mates int
+	// nodes counts the line's nodes, and line mates the others that are not in maintenance.
+	nodes, lineMates int
 	// out says that the name is out of service on this node.
 	fallingBack, out bool
 	// mayStop says that the plant's operator has allowed the line to stop.
@@ -66,7 +66,7 @@ type situation struct {
 	hurried, desperate bool
 }
 
-// terms say when a turn is granted: at least need mates cover, and fewer than cap are away.
+// terms say when a turn is granted: at least need line mates cover, and fewer than cap are away.
 type terms struct{ need, cap int }
 
 func (s situation) terms(r request) terms {
@@ -85,25 +85,25 @@ func (s situation) terms(r request) terms {
 
 func (s situation) minimum() int { return s.settings.MinServing }
 
-func (s situation) oneMateIfAny() int {
+func (s situation) oneLineMateIfAny() int {
 	if s.fallingBack {
-		return 0 // a dead mate must not hold up a rollback that costs the line no node
+		return 0 // a dead line mate must not hold up a rollback that costs the line no node
 	}
-	return min(1, s.mates)
+	return min(1, s.lineMates)
 }
 
-// oneMateToRisk lets a line's only node try a name that it would otherwise never judge again.
-func (s situation) oneMateToRisk() int {
+// oneLineMateToRisk lets a line's only node try a name that it would otherwise never judge again.
+func (s situation) oneLineMateToRisk() int {
 	if s.out {
-		return min(1, s.mates)
+		return min(1, s.lineMates)
 	}
 	return 1
 }
 
-// minimumToQuit keeps one node serving whatever the fleet file allows, and asks for no more mates than the line has.
+// minimumToQuit keeps one node serving whatever the fleet file allows, and asks for no more line mates than the line has.
 func (s situation) minimumToQuit() int {
 	if s.desperate {
-		return min(1, s.mates)
+		return min(1, s.lineMates)
 	}
-	return min(max(1, s.settings.MinServing), s.mates)
+	return min(max(1, s.settings.MinServing), s.lineMates)
 }

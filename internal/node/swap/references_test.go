@@ -10,23 +10,23 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-// offerHeld starts a rollout of v2, which the line's references hold.
-func (s *script) offerHeld(unscored ...plan.Version) {
+// offerBlocked starts a rollout of v2, which the line's references hold.
+func (s *script) offerBlocked(unscored ...plan.Version) {
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		line.Candidate = &plan.Candidate{Release: plan.Release{Version: "v2", Since: p.Epoch}, Wave: 1}
 	})
-	s.confirmHeld(unscored...)
+	s.confirmBlocked(unscored...)
 }
 
-func (s *script) confirmHeld(unscored ...plan.Version) {
-	s.confirmWith(poll.Scoring{Unscored: unscored, Hold: "v2"})
+func (s *script) confirmBlocked(unscored ...plan.Version) {
+	s.confirmWith(poll.Scoring{Unscored: unscored, Blocked: "v2"})
 }
 
 func TestNoNodeServesACandidateThatReferencesHold(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.offerHeld("v1", "v2")
+	s.offerBlocked("v1", "v2")
 	s.loads("v2")
-	s.confirmHeld("v2")
+	s.confirmBlocked("v2")
 	s.serves("v1")
 	s.reports(health.ScoringReferences)
 	if got := s.node.ToScore(); !slices.Equal(got, []plan.Version{"v2"}) {
@@ -35,27 +35,27 @@ func TestNoNodeServesACandidateThatReferencesHold(t *testing.T) {
 	s.confirm()
 	s.serves("v2")
 	// References that are added later take no node off it.
-	s.confirmHeld("v1", "v2")
+	s.confirmBlocked("v1", "v2")
 	s.serves("v2")
 }
 
 func TestOneSlotNodeScoresOutOfServiceOnlyWhileItsLineCanSpareIt(t *testing.T) {
 	s := serving(t, oneSlot)
-	s.mate = &poll.Mate{ID: mate, Serving: true}
-	s.offerHeld("v1", "v2")
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true}
+	s.offerBlocked("v1", "v2")
 	s.serves("v1")
 	s.reports(health.ScoringReferences)
 
-	s.confirmHeld("v2")
+	s.confirmBlocked("v2")
 	s.loads("v2")
 	for range 100 {
 		s.wait(poll.Window)
-		s.confirmHeld("v2")
+		s.confirmBlocked("v2")
 		s.track().Scoring(s.now)
 		s.serves("")
 		s.loading("")
 	}
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.wait(2 * poll.Window)
 	s.loads("v1")
 	s.serves("v1")
@@ -68,7 +68,7 @@ func (s *script) confirmWith(references poll.Scoring) {
 	s.hear(a, s.plan)
 }
 
-// promoteUnseen gives the line a new head, which the node's mates have taken.
+// promoteUnseen gives the line a new head, which the node's line mates have taken.
 func (s *script) promoteUnseen(v plan.Version) {
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		line.Good = slices.Insert(slices.Clone(line.Good), 0, plan.Release{Version: v, Since: p.Epoch})
@@ -78,7 +78,7 @@ func (s *script) promoteUnseen(v plan.Version) {
 func TestANodeScoresAGoodVersionThatItsLineMissedBeforeItServesIt(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.pass("v2")
-	held := poll.Scoring{Unscored: []plan.Version{"v2"}, Hold: "v2"}
+	held := poll.Scoring{Unscored: []plan.Version{"v2"}, Blocked: "v2"}
 	s.confirmWith(held)
 	s.loads("v2")
 	s.confirmWith(held)
@@ -96,15 +96,15 @@ func TestTheOnlyServingNodeLoadsNothingNewWhileItsMateIsOut(t *testing.T) {
 		line.Nodes = []fleet.Node{{ID: self}, {ID: mate, OneSlot: true}}
 	})
 	s.confirm()
-	s.mate = &poll.Mate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
-	s.node.Asked(s.now, *s.mate)
+	s.lineMate = &poll.LineMate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
+	s.node.Asked(s.now, *s.lineMate)
 	s.rollOut("v2")
-	if s.loading(""); s.node.Mate().Leaving {
+	if s.loading(""); s.node.LineMate().Leaving {
 		t.Error("its mate cannot rely on it, and must break off its scoring")
 	}
-	s.mate = &poll.Mate{ID: mate, Serving: true, Version: "v2", Works: s.mate.Works}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true, Version: "v2", Works: s.lineMate.Works}
 	s.wait(askLater)
-	if s.loading("v2"); !s.node.Mate().Leaving {
+	if s.loading("v2"); !s.node.LineMate().Leaving {
 		t.Error("its mate may leave again during the load")
 	}
 }
@@ -115,7 +115,7 @@ func TestANodeFollowsAOneSlotMateThatItCannotCall(t *testing.T) {
 		line.Nodes = []fleet.Node{{ID: mate, OneSlot: true}, {ID: self}}
 	})
 	s.confirm()
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.rollOut("v2")
 	for _, staying := range [][]fleet.NodeID{nil, {mate}} {
 		s.loading("")
@@ -136,14 +136,14 @@ func TestTwoSlotNodesDoNotAllLoadWhatOnlyAOneSlotMateHasLoaded(t *testing.T) {
 		line.Nodes = []fleet.Node{{ID: self}, {ID: mate, OneSlot: true}, {ID: third}}
 	})
 	s.confirm()
-	// No mate is known to stay: the third may be loading it too.
-	s.mate = &poll.Mate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
-	s.node.Asked(s.now, *s.mate)
+	// No line mate is known to stay: the third may be loading it too.
+	s.lineMate = &poll.LineMate{ID: mate, Leaving: true, Works: []plan.Version{"v1", "v2"}}
+	s.node.Asked(s.now, *s.lineMate)
 	s.rollOut("v2")
 	s.loading("")
-	s.node.Asked(s.now, poll.Mate{ID: third, Serving: true, Works: s.mate.Works})
+	s.node.Asked(s.now, poll.LineMate{ID: third, Serving: true, Works: s.lineMate.Works})
 	s.step()
-	if s.loading("v2"); s.node.Mate().Leaving {
+	if s.loading("v2"); s.node.LineMate().Leaving {
 		t.Error("it takes a turn for a version that has loaded beside another")
 	}
 }
@@ -154,10 +154,10 @@ func TestTheEarlierOfTwoSlotNodesThatAskAtOnceKeepsItsClaim(t *testing.T) {
 		line.Nodes = []fleet.Node{{ID: self}, {ID: mate}, {ID: "p01/l01/n3", OneSlot: true}}
 	})
 	s.confirm()
-	s.node.Asked(s.now, poll.Mate{ID: "p01/l01/n3", Serving: true, Works: []plan.Version{"v1", "v2"}})
-	s.mate = &poll.Mate{ID: mate, Serving: true, Leaving: true, Claims: "v2"}
+	s.node.Asked(s.now, poll.LineMate{ID: "p01/l01/n3", Serving: true, Works: []plan.Version{"v1", "v2"}})
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true, Leaving: true, Claims: "v2"}
 	s.rollOut("v2")
-	if s.loading(""); s.node.Mate().Claims != "v2" {
+	if s.loading(""); s.node.LineMate().Claims != "v2" {
 		t.Error("both give way, and will both ask again")
 	}
 }
@@ -169,11 +169,11 @@ func TestANodeThatPassesAVersionOverLoadsItsFallbackAgain(t *testing.T) {
 		line.Good, line.Candidate = []plan.Release{line.Candidate.Release, line.Good[0]}, nil
 	})
 	s.pass("v3")
-	s.confirmWith(poll.Scoring{Hold: "v3"})
+	s.confirmWith(poll.Scoring{Blocked: "v3"})
 	s.loads("v3")
 	worse := fellShort("v3")
 	s.confirmWith(worse)
-	s.wait(spareDelay)
+	s.wait(preloadDelay)
 	s.reports(health.WorseOnReferences)
 	s.loads("v1")
 	s.reports(health.WorseOnReferences)
@@ -189,7 +189,7 @@ func TestAnAgentWithAnotherPlanConfirmsNoStart(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.rollOut("v2")
 	s.loads("v2")
-	s.confirmWith(poll.Scoring{Hold: "v2"})
+	s.confirmWith(poll.Scoring{Blocked: "v2"})
 	for _, agentHas := range []plan.Epoch{s.plan.Epoch - 1, s.plan.Epoch + 1} {
 		a := s.confirmation()
 		a.View.Epoch, a.Plan = agentHas, nil
@@ -208,13 +208,13 @@ func TestAMateStaysForThePartThatAScoringNodeHasSentIt(t *testing.T) {
 		})
 		s.confirm()
 		s.wait(handover)
-		s.node.SentToMate(s.now)
+		s.node.SentToLineMate(s.now)
 		s.wait(handover - 1)
-		if s.node.Asked(s.now, poll.Mate{ID: mate, Serving: true, Leaving: true}).Stays(fleet.Node{}) {
+		if s.node.Asked(s.now, poll.LineMate{ID: mate, Serving: true, Leaving: true}).Stays(fleet.Node{}) {
 			t.Errorf("%d mates: one may leave with the part in hand", mates)
 		}
-		s.node.SentToMate(s.now)
-		if s.wait(1); !s.node.Asked(s.now, poll.Mate{ID: mate, Serving: true, Leaving: true}).Stays(fleet.Node{}) {
+		s.node.SentToLineMate(s.now)
+		if s.wait(1); !s.node.Asked(s.now, poll.LineMate{ID: mate, Serving: true, Leaving: true}).Stays(fleet.Node{}) {
 			t.Errorf("%d mates: a later part keeps it waiting", mates)
 		}
 	}
@@ -223,7 +223,7 @@ func TestAMateStaysForThePartThatAScoringNodeHasSentIt(t *testing.T) {
 func TestANodeThatHasSentAPartOnStillTakesThoseOfAMateThatIsHeldUp(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.wait(handover)
-	s.node.SentToMate(s.now)
+	s.node.SentToLineMate(s.now)
 	if !s.track().Stays(s.now) {
 		t.Error("it says that it is not free")
 	}

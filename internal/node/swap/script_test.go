@@ -14,7 +14,7 @@ import (
 
 const self, mate fleet.NodeID = "p01/l01/n1", "p01/l01/n2"
 
-// script plays all that is around one node: a disk that holds every model, two agents, and a mate that always serves.
+// script plays all that is around one node: a disk that holds every model, two agents, and a line mate that always serves.
 // Time stands still and no load ends unless the test says so.
 type script struct {
 	testing.TB
@@ -27,8 +27,8 @@ type script struct {
 	broken, frozen bool
 	// lacks lists the versions that are not on the disk.
 	lacks []plan.Version
-	// mate, if set, is the answer that every Ask gets at once.
-	mate *poll.Mate
+	// lineMate, if set, is the answer that every Ask gets at once.
+	lineMate *poll.LineMate
 }
 
 // serving returns a node that serves v1, its line's only version, at epoch 1.
@@ -42,7 +42,7 @@ func serving(t testing.TB, oneSlot bool) *script {
 		}},
 	}}
 	if !oneSlot {
-		s.mate = &poll.Mate{ID: mate, Serving: true}
+		s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 	}
 	s.boot()
 	s.loads("v1")
@@ -69,8 +69,8 @@ func (s *script) step() {
 			return !slices.ContainsFunc(s.lacks, func(v plan.Version) bool { return modelOf(v).Digest == d })
 		})
 		switch save := s.orders.Save; {
-		case s.mate != nil && s.orders.Ask.Nonce != 0 && !s.node.quit.granted:
-			s.node.MatesAnswered(s.orders.Ask.Nonce, []poll.Mate{*s.mate})
+		case s.lineMate != nil && s.orders.Ask.Nonce != 0 && !s.node.quit.granted:
+			s.node.LineMatesAnswered(s.orders.Ask.Nonce, []poll.LineMate{*s.lineMate})
 		case save.Seq == s.node.disk.saved.Seq || s.frozen || s.broken && s.node.disk.failed:
 			return
 		case s.broken:
@@ -93,7 +93,7 @@ func (s *script) hear(a poll.Answer, opened *plan.Plan) {
 	s.step()
 }
 
-// confirm hands the node the newest plan, with HQ's word that it is current.
+// confirm hands the node the newest plan, with HQ's lease that it is current.
 func (s *script) confirm() { s.hear(s.confirmation(), s.plan) }
 
 func (s *script) confirmation() poll.Answer {
@@ -139,8 +139,8 @@ func (s *script) try(v plan.Version) {
 	s.serves(v)
 }
 
-func (s *script) mateAnswers() {
-	s.node.MatesAnswered(s.orders.Ask.Nonce, []poll.Mate{{ID: mate, Serving: true}})
+func (s *script) lineMateAnswers() {
+	s.node.LineMatesAnswered(s.orders.Ask.Nonce, []poll.LineMate{{ID: mate, Serving: true}})
 	s.step()
 }
 

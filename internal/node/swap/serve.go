@@ -7,11 +7,11 @@ import (
 	"kestrel/internal/plan"
 )
 
-// offered returns the line's candidate, which is in shadow on a node that the wave keeps on the incumbent. A node that the
+// offered returns the line's candidate, which is in shadow on a node that the wave keeps on the baseline. A node that the
 // wave spares has none.
 func (t *Track) offered() (plan.Candidate, bool) {
 	c, ok := t.fence().Candidate()
-	if slices.Contains(c.Spared, t.id) {
+	if slices.Contains(c.FallbackKeepers, t.id) {
 		return plan.Candidate{}, false
 	}
 	c.Shadow = c.Shadow || slices.Contains(c.Kept, t.id)
@@ -55,9 +55,9 @@ func (t *Track) next() (next plan.Release, shadow bool) {
 	}
 	resting := func(v plan.Version) bool {
 		// One that fails on many parts needs its fallback beside it, which leaves no slot for the offer.
-		return t.versions.failed(v) && (t.resting(v) || v == t.parts.givenUp && offer.Version != "") || t.failedOnMate(v)
+		return t.versions.failed(v) && (t.resting(v) || v == t.parts.givenUp && offer.Version != "") || t.failedOnLineMate(v)
 	}
-	next = t.choice().next(t.current(), wish{offer: offer, named: t.word(), resting: resting})
+	next = t.choice().next(t.current(), wish{offer: offer, named: t.lease(), resting: resting})
 	return next, offer.Shadow && next.Same(offer.Release)
 }
 
@@ -72,9 +72,9 @@ func (t *Track) current() plan.Release {
 // served returns the release that the node served last, as the plan has it now.
 func (t *Track) served() plan.Release { return t.fence().Place(t.history.Served) }
 
-// needsNoWord reports whether the node may move forward to the version without HQ: it has served it before, a rollback
+// needsNoLease reports whether the node may move forward to the version without HQ: it has served it before, a rollback
 // has named it, or the node has nothing sound to stay on.
-func (t *Track) needsNoWord(v plan.Version) bool {
+func (t *Track) needsNoLease(v plan.Version) bool {
 	c := t.lineage()
 	r := c.track.Place(plan.Release{Version: v})
 	if !c.sound(r) || !c.free(r) && c.sound(t.current()) {
@@ -84,7 +84,7 @@ func (t *Track) needsNoWord(v plan.Version) bool {
 	return next.Same(r)
 }
 
-// onCandidate reports whether the node serves its version as the line's offer, on HQ's word. A version that is rolled out
+// onCandidate reports whether the node serves its version as the line's offer, on HQ's lease. A version that is rolled out
 // again is an older taken one too, and a node serves it as one or the other.
 func (t *Track) onCandidate() bool {
 	c, ok := t.candidate()
@@ -109,7 +109,7 @@ func (t *Track) fit() bool {
 	return t.onSound() || t.serving != "" && t.lastKnownGood().Same(t.history.Served)
 }
 
-// invited reports whether the node gives unmarked verdicts with a release that HQ's word has named.
+// invited reports whether the node gives unmarked verdicts with a release that HQ's lease has named.
 func (t *Track) invited() bool {
 	return t.history.Invited == t.served().Since && t.fit() && !t.onLastResort()
 }
@@ -152,7 +152,7 @@ func (t *Track) choose() {
 	switch {
 	case !shadow && t.notice == nil && slices.Contains(t.confirm.loaded, next.Version) && t.cleared(next.Version) && !t.versions.failed(next.Version):
 		t.serve(next, true)
-	case t.notice == nil && t.isLoaded(next.Version) && t.needsNoWord(next.Version) && t.canStamp(next.Version) && t.stampFor(next):
+	case t.notice == nil && t.isLoaded(next.Version) && t.needsNoLease(next.Version) && t.canStamp(next.Version) && t.stampFor(next):
 		t.serve(next, false)
 	case t.fit():
 	case t.isLoaded(fallback.Version) && t.canStamp(fallback.Version) && (t.notice == nil || t.retire.asked || !f.MayStamp(t.serving)):

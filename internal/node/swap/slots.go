@@ -77,7 +77,7 @@ func (t *Track) Crashed(now time.Duration, v plan.Version) {
 func (t *Track) fail(now time.Duration, v plan.Version) {
 	t.unload(func(s plan.Item) bool { return s.Version == v })
 	t.versions.fail(now, t.newestPlace(v))
-	t.holds = slices.DeleteFunc(slices.Clone(t.holds), func(h plan.Version) bool { return h == v })
+	t.stocked = slices.DeleteFunc(slices.Clone(t.stocked), func(h plan.Version) bool { return h == v })
 	if t.turn.leftFor != v {
 		// A node that cannot get back into service must not hold up its line's other swaps.
 		t.turn.out = false

@@ -20,7 +20,7 @@ func TestRunnersThatAreAllKilledTwiceLeaveNoNodeTwoReleasesBackUnmarked(t *testi
 	}
 	killAll()
 	s.loads("v3")
-	s.wait(spareDelay)
+	s.wait(preloadDelay)
 	s.loads("v2")
 	killAll()
 	s.loads("v1")
@@ -30,7 +30,7 @@ func TestRunnersThatAreAllKilledTwiceLeaveNoNodeTwoReleasesBackUnmarked(t *testi
 	s.loads("v3")
 	s.marks("v3", false)
 
-	s.wait(spareDelay)
+	s.wait(preloadDelay)
 	s.loads("v2")
 	s.crash("v3")
 	s.marks("v2", false)

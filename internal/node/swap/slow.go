@@ -13,15 +13,15 @@ import (
 // rejoinsIn is how long stations may take to bring a node its share of the parts, once it serves again.
 const rejoinsIn = 5 * time.Second
 
-// longestSilence is the most that a mate's restart should explain.
+// longestSilence is the most that a line mate's restart should explain.
 const longestSilence = time.Minute
 
-// respite is a node's pause from a candidate that could not keep up, perhaps only because a mate's parts came too.
+// respite is a node's pause from a candidate that could not keep up, perhaps only because a line mate's parts came too.
 type respite struct {
 	from  plan.Release
 	began time.Duration
-	// mateAway is when the node last found a mate missing, or zero.
-	mateAway time.Duration
+	// lineMateAway is when the node last found a line mate missing, or zero.
+	lineMateAway time.Duration
 }
 
 // TooSlow reports that the version cannot keep up with parts for which the fallback has time. It returns whether the node has given
@@ -34,7 +34,7 @@ func (t *Track) TooSlow(now time.Duration, v plan.Version) bool {
 	return true
 }
 
-// TooSlowForNow is TooSlow for a node that has its fallback loaded, and cannot tell whether it carries a mate's parts.
+// TooSlowForNow is TooSlow for a node that has its fallback loaded, and cannot tell whether it carries a line mate's parts.
 // It falls back at once, and finds out afterwards.
 func (t *Track) TooSlowForNow(now time.Duration, v plan.Version) bool {
 	if v != t.serving || !t.onCandidate() {
@@ -45,38 +45,38 @@ func (t *Track) TooSlowForNow(now time.Duration, v plan.Version) bool {
 	return true
 }
 
-// weighRespite fails the candidate if every mate had its share. Otherwise the node tries it again once they have.
+// weighRespite fails the candidate if every line mate had its share. Otherwise the node tries it again once they have.
 func (t *Track) weighRespite() {
 	r := &t.respite
 	if r.from.Version == "" {
 		return
 	}
 	c, _ := t.offered()
-	hadItsShare := func(last lastWord) bool { return last.Serving && !last.Rejoining && last.heard >= r.began }
+	hadItsShare := func(last lastSaid) bool { return last.Serving && !last.Rejoining && last.heard >= r.began }
 	switch {
 	case !c.Same(r.from):
 		*r = respite{}
-	case r.mateAway == 0 && t.allMates(hadItsShare):
+	case r.lineMateAway == 0 && t.allLineMates(hadItsShare):
 		t.fail(t.now, c.Version)
 		*r = respite{}
-	case r.mateAway == 0:
+	case r.lineMateAway == 0:
 		if !t.before(r.began + 3*AskTimeout) {
-			r.mateAway = t.now
+			r.lineMateAway = t.now
 		}
-	case !t.MatesServe(t.now):
-		r.mateAway = t.now
-	case !t.before(r.mateAway + rejoinsIn):
+	case !t.LineMatesServe(t.now):
+		r.lineMateAway = t.now
+	case !t.before(r.lineMateAway + rejoinsIn):
 		*r = respite{}
 	}
 	if r.from.Version != "" {
-		t.AskAfterMates(t.now)
+		t.AskAfterLineMates(t.now)
 		t.before(t.rollCall.next)
 	}
 }
 
-// respiteState is Refused, which calls for a person, once a mate has long been silent. HQ may hear that one all the same.
+// respiteState is Refused, which calls for a person, once a line mate has long been silent. HQ may hear that one all the same.
 func (t *Track) respiteState() health.State {
-	if t.allMates(func(last lastWord) bool { return t.now < max(last.heard, t.respite.began)+longestSilence }) {
+	if t.allLineMates(func(last lastSaid) bool { return t.now < max(last.heard, t.respite.began)+longestSilence }) {
 		return health.Pending
 	}
 	return health.Refused
@@ -97,8 +97,8 @@ func (n *Node) Timed(v plan.Version, perPart time.Duration) {
 // PerPart returns what Timed has noted, or zero.
 func (n *Node) PerPart(v plan.Version) time.Duration { return n.memory.PerPart[v] }
 
-// AskAfterMates has the node ask its mates how they are, unless it has just done so. It returns whether a Step is due.
-func (n *Node) AskAfterMates(now time.Duration) bool {
+// AskAfterLineMates has the node ask its line mates how they are, unless it has just done so. It returns whether a Step is due.
+func (n *Node) AskAfterLineMates(now time.Duration) bool {
 	if now < n.rollCall.next {
 		return false
 	}
@@ -106,13 +106,13 @@ func (n *Node) AskAfterMates(now time.Duration) bool {
 	return true
 }
 
-// MatesServe reports whether every mate that is not in maintenance has just said that it serves the name.
-func (t *Track) MatesServe(now time.Duration) bool {
-	return t.allMates(func(last lastWord) bool { return last.Serving && now <= last.heard+3*AskTimeout })
+// LineMatesServe reports whether every line mate that is not in maintenance has just said that it serves the name.
+func (t *Track) LineMatesServe(now time.Duration) bool {
+	return t.allLineMates(func(last lastSaid) bool { return last.Serving && now <= last.heard+3*AskTimeout })
 }
 
-func (t *Track) allMates(said func(lastWord) bool) bool {
+func (t *Track) allLineMates(said func(lastSaid) bool) bool {
 	return !slices.ContainsFunc(t.line.Nodes, func(mate fleet.Node) bool {
-		return mate.ID != t.id && !mate.Maintenance && !said(t.lastWordOf(mate.ID))
+		return mate.ID != t.id && !mate.Maintenance && !said(t.lastSaidBy(mate.ID))
 	})
 }

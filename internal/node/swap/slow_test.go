@@ -10,16 +10,16 @@ import (
 
 func TestAOneSlotNodeLeavesASlowCandidateOnlyInItsTurn(t *testing.T) {
 	s := serving(t, oneSlot)
-	s.mate = &poll.Mate{ID: mate, Serving: true}
+	s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 	s.try("v2")
-	s.mate.Serving = false
+	s.lineMate.Serving = false
 	if !s.track().TooSlow(s.now, "v2") || s.track().TooSlow(s.now, "v2") {
 		t.Fatal("it does not give the candidate up exactly once")
 	}
 	s.wait(10 * time.Second)
 	s.confirm()
 	s.marks("v2", true)
-	s.mate.Serving = true
+	s.lineMate.Serving = true
 	s.wait(time.Second)
 	s.wait(time.Second)
 	s.loads("v1")
@@ -30,13 +30,13 @@ func TestAOneSlotNodeLeavesASlowCandidateOnlyInItsTurn(t *testing.T) {
 
 func TestAnOverloadedNodeFindsOutWhetherItsMateIsAway(t *testing.T) {
 	s := serving(t, oneSlot)
-	for _, answers := range [][]poll.Mate{{{ID: mate, Serving: true}}, nil, {{ID: mate}}} {
+	for _, answers := range [][]poll.LineMate{{{ID: mate, Serving: true}}, nil, {{ID: mate}}} {
 		s.wait(2 * time.Second)
-		s.node.AskAfterMates(s.now)
+		s.node.AskAfterLineMates(s.now)
 		s.step()
 		s.wait(100 * time.Millisecond)
-		s.node.MatesAnswered(s.orders.Ask.Nonce, answers)
-		if asked := s.orders.Ask.Nonce != 0; !asked || s.track().MatesServe(s.now) != (answers != nil && answers[0].Serving) {
+		s.node.LineMatesAnswered(s.orders.Ask.Nonce, answers)
+		if asked := s.orders.Ask.Nonce != 0; !asked || s.track().LineMatesServe(s.now) != (answers != nil && answers[0].Serving) {
 			t.Errorf("it has asked: %t, and misreads the answers %+v", asked, answers)
 		}
 	}
@@ -44,12 +44,12 @@ func TestAnOverloadedNodeFindsOutWhetherItsMateIsAway(t *testing.T) {
 
 func TestACandidateThatFellBehindFailsOnlyOnAWholeLine(t *testing.T) {
 	for name, c := range map[string]struct {
-		said *poll.Mate
+		said *poll.LineMate
 		want health.Cause
 	}{
-		"the mate serves":       {&poll.Mate{ID: mate, Serving: true}, health.LoadFailed},
-		"the mate is loading":   {&poll.Mate{ID: mate}, health.WaitingForLine},
-		"the mate is just back": {&poll.Mate{ID: mate, Serving: true, Rejoining: true}, health.WaitingForLine},
+		"the mate serves":       {&poll.LineMate{ID: mate, Serving: true}, health.LoadFailed},
+		"the mate is loading":   {&poll.LineMate{ID: mate}, health.WaitingForLine},
+		"the mate is just back": {&poll.LineMate{ID: mate, Serving: true, Rejoining: true}, health.WaitingForLine},
 		"the mate is silent":    {nil, health.WaitingForLine},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -62,13 +62,13 @@ func TestACandidateThatFellBehindFailsOnlyOnAWholeLine(t *testing.T) {
 			}
 			s.try("v2")
 			s.wait(time.Second)
-			s.mate = c.said
+			s.lineMate = c.said
 			s.track().TooSlowForNow(s.now, "v2")
 			s.step()
 			s.marks("v1", false)
 			pass(4 * time.Second)
 			s.reports(c.want)
-			s.mate = &poll.Mate{ID: mate, Serving: true}
+			s.lineMate = &poll.LineMate{ID: mate, Serving: true}
 			pass(rejoinsIn + time.Second)
 			if tries := s.orders.Load.Version == "v2"; tries != (c.want == health.WaitingForLine) {
 				t.Errorf("it tries the candidate again: %t", tries)
@@ -81,7 +81,7 @@ func TestANodeThatCannotHearItsMateAsksForAPersonAfterAMinute(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.try("v2")
 	s.wait(time.Second)
-	s.mate = nil
+	s.lineMate = nil
 	s.track().TooSlowForNow(s.now, "v2")
 	for _, want := range []health.State{health.Pending, health.Refused} {
 		for range 40 {
@@ -97,9 +97,9 @@ func TestANodeThatCannotHearItsMateAsksForAPersonAfterAMinute(t *testing.T) {
 func TestAThawedNodeSaysThatItsMatesMayHaveHadItsParts(t *testing.T) {
 	s := serving(t, twoSlots)
 	s.wait(time.Minute)
-	before := s.node.Mate().Rejoining
+	before := s.node.LineMate().Rejoining
 	s.node.Thawed(s.now)
-	if s.confirm(); before || !s.node.Mate().Rejoining {
-		t.Errorf("it said so before: %t, and now says %+v", before, s.node.Mate())
+	if s.confirm(); before || !s.node.LineMate().Rejoining {
+		t.Errorf("it said so before: %t, and now says %+v", before, s.node.LineMate())
 	}
 }

@@ -74,7 +74,7 @@ func (n *Node) tryToStart() {
 func (n *Node) noteCaughtUp() {
 	mayKnowMore := func(a agent) bool { return !a.view.Settled || a.view.Epoch > n.memory.Epoch() }
 	s := &n.start
-	s.caughtUp = s.caughtUp || n.ready() && (s.vouched || s.confirmed || s.permitted || !slices.ContainsFunc(n.agents, mayKnowMore) || n.allFellowsAnswered())
+	s.caughtUp = s.caughtUp || n.ready() && (s.vouched || s.confirmed || s.permitted || !slices.ContainsFunc(n.agents, mayKnowMore) || n.allPlantNodesAnswered())
 }
 
 func (n *Node) mayStart() bool {
@@ -83,7 +83,7 @@ func (n *Node) mayStart() bool {
 	switch {
 	case s.permitted:
 		return true
-	case (s.vouched || n.allFellowsAnswered()) && copied:
+	case (s.vouched || n.allPlantNodesAnswered()) && copied:
 		return true
 	case !s.heard && !s.vouched:
 		return false
@@ -100,11 +100,11 @@ func (n *Node) patienceEnds() time.Duration {
 
 // hearAddresses remembers where the roster's nodes are, for a boot at which no agent answers.
 func (n *Node) hearAddresses(heard map[fleet.NodeID]string) {
-	maps.Copy(n.mates, heard)
+	maps.Copy(n.lineMates, heard)
 	if len(heard) == 0 {
 		return
 	}
-	addresses := maps.Clone(n.mates)
+	addresses := maps.Clone(n.lineMates)
 	maps.DeleteFunc(addresses, func(id fleet.NodeID, addr string) bool { return id == n.id || addr == "" })
 	if !maps.Equal(addresses, n.memory.Addresses) {
 		n.memory.Addresses = addresses

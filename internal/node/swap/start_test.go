@@ -36,7 +36,7 @@ func TestAVersionThatOnlyTheNewPlanNamesWaitsForTheDiskButNotForEver(t *testing.
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: p.Epoch}}
 	})
-	s.frozen, s.mate.Serving = true, false
+	s.frozen, s.lineMate.Serving = true, false
 	s.hear(poll.Answer{Plan: &plan.Signed{}}, s.plan)
 	s.wait(strikePatience)
 	s.loads("v0")
@@ -89,7 +89,7 @@ func TestANodeThatStartsOnOneAnswerMarksItsVerdictsUntilItHasCaughtUp(t *testing
 		"the other agent answers": func(s *script) { s.node.Answered(s.now, s.node.Poll(s.now, 1), settled, nil) },
 		"the other node answers": func(s *script) {
 			if slices.Contains(s.orders.Hail.Addrs, "mate") {
-				s.node.HailAnswered(s.now, poll.Fellow{ID: mate, Nonce: 1, Epoch: 1, Saved: 1}, nil)
+				s.node.HailAnswered(s.now, poll.PlantNode{ID: mate, Nonce: 1, Epoch: 1, Saved: 1}, nil)
 			}
 		},
 		"an operator tells the agent": func(s *script) { s.hear(poll.Answer{Permit: 1}, nil) },

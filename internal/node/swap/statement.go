@@ -32,7 +32,7 @@ func (n *Node) state(orders Orders) {
 	var works []plan.Version
 	for _, t := range n.tracks {
 		report.SetTrack(t.report(orders.Duties[t.model], report.Fetch))
-		report.Holds, works = append(report.Holds, t.holds...), append(works, t.versions.works...)
+		report.OnDisk, works = append(report.OnDisk, t.stocked...), append(works, t.versions.works...)
 	}
 	n.statement = poll.Statement{
 		Format: poll.Format, Report: report, Epoch: n.highest(), Place: n.memory.Plan.Point(), Stamped: n.stamp.epoch(),
@@ -112,7 +112,7 @@ func (t *Track) standing(g goal, cause health.Cause, fetch health.Fetch) (health
 		return health.Pending, unready, ""
 	}
 	declined, why := t.declined()
-	if next, shadow := t.next(); g.why == spare && next.Version != "" {
+	if next, shadow := t.next(); g.why == preload && next.Version != "" {
 		g = goal{Item: t.item(next.Version), why: forward, shadow: shadow}
 		cause = t.stalled(g)
 	}
@@ -123,7 +123,7 @@ func (t *Track) standing(g goal, cause health.Cause, fetch health.Fetch) (health
 		return health.Pending, health.WaitingForTurn, ""
 	case t.room == 0:
 		return health.Refused, health.NoFreeSlot, t.lastKnownGood().Version
-	case cause == health.LineMinimum && g.why != spare || cause == health.WorseOnReferences || cause == health.FailedOnMate && g.why == forward:
+	case cause == health.LineMinimum && g.why != preload || cause == health.WorseOnReferences || cause == health.FailedOnLineMate && g.why == forward:
 		return health.Refused, cause, g.Version
 	case cause == health.Downloading && fetch.Trouble == health.DiskFull && g.why == forward:
 		return health.Refused, health.DiskFull, g.Version
@@ -131,15 +131,15 @@ func (t *Track) standing(g goal, cause health.Cause, fetch health.Fetch) (health
 		return health.Pending, health.DiskFull, ""
 	case !t.synced() && t.onDisk() && g.why != backward:
 		return health.Pending, health.NoCopy, ""
-	case (g.why == idle || g.why == spare) && t.onLastResort() && t.served().Taken():
+	case (g.why == idle || g.why == preload) && t.onLastResort() && t.served().Taken():
 		return health.Refused, health.Held, t.serving
-	case (g.why == idle || g.why == spare) && t.onLastResort():
+	case (g.why == idle || g.why == preload) && t.onLastResort():
 		return health.Refused, health.NoTakenVersion, t.serving
-	case (g.why == idle || g.why == spare) && t.respite.from.Version != "":
+	case (g.why == idle || g.why == preload) && t.respite.from.Version != "":
 		return t.respiteState(), health.WaitingForLine, t.respite.from.Version
 	case g.why == idle && declined != "":
 		return health.Refused, why, declined
-	case g.why == idle || g.why == spare:
+	case g.why == idle || g.why == preload:
 		return health.Current, "", ""
 	case cause == health.Downloading && fetch.Trouble != "":
 		return health.Pending, fetch.Trouble, g.Version
@@ -148,5 +148,5 @@ func (t *Track) standing(g goal, cause health.Cause, fetch health.Fetch) (health
 	case g.why == forward && g.shadow && t.confirmed():
 		return health.Current, "", ""
 	}
-	return health.Pending, t.awaitedWord(g.Version), g.Version
+	return health.Pending, t.awaitedLease(g.Version), g.Version
 }

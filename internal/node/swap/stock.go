@@ -10,10 +10,10 @@ import (
 
 // takeStock lists the name's versions that are on disk and worth loading.
 func (t *Track) takeStock(held func(plan.Digest) bool) {
-	t.holds = nil
+	t.stocked = nil
 	for _, v := range t.recent.versions {
 		if held(t.item(v).Model.Digest) && (t.versions.count(v) < failure || !t.resting(v)) {
-			t.holds = append(t.holds, v)
+			t.stocked = append(t.stocked, v)
 		}
 	}
 }
@@ -25,10 +25,10 @@ func (t *Track) lineage() choice {
 
 func (t *Track) choice() choice {
 	c := t.lineage()
-	c.loaded, c.onDisk, c.works, c.failed = t.loaded(), t.holds, t.versions.works, t.versions.failures()
+	c.loaded, c.onDisk, c.works, c.failed = t.loaded(), t.stocked, t.versions.works, t.versions.failures()
 	// A one-slot node that is out may have loaded an older taken version as an offer. That is no reason to fall back to it.
 	last := c.served.Version
-	if t.serving == "" && t.oneSlot() && !t.isLoaded(last) && c.sound(t.served()) && slices.Contains(t.holds, last) && !t.versions.failed(last) {
+	if t.serving == "" && t.oneSlot() && !t.isLoaded(last) && c.sound(t.served()) && slices.Contains(t.stocked, last) && !t.versions.failed(last) {
 		c.loaded = nil
 	}
 	// A parked name has had no chance to move to where a rollback has sent it, and may get no second slot for that.
@@ -37,7 +37,7 @@ func (t *Track) choice() choice {
 	}
 	c.inPlant = slices.Clip(t.store.atAgents[t.model])
 	for _, a := range t.agents {
-		if t.now-a.heard < 2*poll.MaxHold {
+		if t.now-a.heard < 2*poll.MaxPollWait {
 			c.inPlant = append(c.inPlant, a.line.Loaded...)
 		}
 	}
@@ -63,7 +63,7 @@ func (t *Track) downloads(g goal, held func(plan.Digest) bool) (fetch plan.Item,
 	if g.why != backward || t.trouble(g, held) != health.DiskFull {
 		next, _ := t.next()
 		candidate, _ := t.candidate()
-		if offer, _ := f.Candidate(); t.cramped || slices.Contains(offer.Spared, t.id) {
+		if offer, _ := f.Candidate(); t.cramped || slices.Contains(offer.FallbackKeepers, t.id) {
 			candidate = offer
 		}
 		// The baseline of what it runs, and a held release, give the second opinions that count.

@@ -50,14 +50,14 @@ func TestNodeWithNoRoomForItsFallbackStopsToMakeRoom(t *testing.T) {
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
 	})
-	s.mate.Serving = false
+	s.lineMate.Serving = false
 	s.confirm()
 	s.fill("v0")
 	s.wait(refuseAfter)
 	s.serves("v1")
 	s.reports(health.LineMinimum)
 
-	s.mate.Serving = true
+	s.lineMate.Serving = true
 	s.wait(askLater)
 	s.serves("")
 	s.confirm()
@@ -72,7 +72,7 @@ func TestNodeWithNoRoomForItsFallbackStopsToMakeRoom(t *testing.T) {
 
 func TestNodeWhoseDiskHangsLeavesAWithdrawnVersion(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.mate.Version = "v1"
+	s.lineMate.Version = "v1"
 	s.lacks, s.frozen = []plan.Version{"v0"}, true
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		p.Withdrawn, line.Good = []plan.Version{"v1"}, []plan.Release{{Version: "v0", Since: 1}}
@@ -82,7 +82,7 @@ func TestNodeWhoseDiskHangsLeavesAWithdrawnVersion(t *testing.T) {
 	s.wait(diskPatience)
 	s.serves("")
 	s.reports(health.DiskFull)
-	if s.node.Mate().Leaving {
+	if s.node.LineMate().Leaving {
 		t.Error("it holds up its mates' swaps")
 	}
 }
@@ -124,7 +124,7 @@ func TestANodeKeepsTheVersionThatItCameFromThroughItsRest(t *testing.T) {
 			s.confirm()
 		}
 		s.crashForGood("v2")
-		s.wait(spareDelay)
+		s.wait(preloadDelay)
 		s.loads("v1")
 		if d := s.orders.Duties[""]; !slices.Contains(s.orders.Keep, modelOf("v2")) || promoted && d.Second != "" || d.Fallback != "v1" {
 			t.Errorf("promoted %v: while v2 rests, the node keeps %d models, with the duty %+v", promoted, len(s.orders.Keep), d)
@@ -188,7 +188,7 @@ func TestAShadowKeepsTheVersionThatReadsTheLinesFrames(t *testing.T) {
 			}
 		},
 		"all are doubtful": func(s *script) {
-			s.track().Doubted("v2")
+			s.track().RefusedDoubtfulFrame("v2")
 			s.track().Judged(s.now, "v1", "")
 		},
 	} {
@@ -219,7 +219,7 @@ func TestANodeOnANewDiskReturnsToAFallbackThatHasRested(t *testing.T) {
 		s.confirm()
 		s.loads("v3")
 		s.confirm()
-		s.wait(spareDelay)
+		s.wait(preloadDelay)
 		s.loads("v2")
 		s.crashForGood("v2")
 		s.loads("v1")

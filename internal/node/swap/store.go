@@ -55,7 +55,7 @@ func (n *Node) noteAgentsStock() {
 		return
 	}
 	for _, a := range n.agents {
-		for _, v := range a.holds {
+		for _, v := range a.onDisk {
 			model := n.Model(v).Name
 			n.store.atAgents[model] = append(n.store.atAgents[model], v)
 		}

@@ -109,19 +109,19 @@ func TestOneSlotNodeWhoseDiskFailsAsItLeavesComesBackAndStays(t *testing.T) {
 		s := serving(t, oneSlot)
 		s.rollOut("v2")
 		s.broken, s.frozen = !frozen, frozen
-		s.mateAnswers()
+		s.lineMateAnswers()
 		s.serves("")
 		s.loading("") // its strike cannot be saved
 
 		s.wait(2 * poll.Window)
 		s.loads("v1")
 		s.confirm()
-		s.mateAnswers()
+		s.lineMateAnswers()
 		s.serves("v1")
 
 		s.broken, s.frozen = false, false
 		s.step()
-		s.mateAnswers()
+		s.lineMateAnswers()
 		s.loads("v2")
 	}
 }
@@ -183,7 +183,7 @@ func TestLateConfirmationKeepsACandidateButStartsNone(t *testing.T) {
 func TestOneSlotNodeThatMayNotStartReturnsToItsOldVersion(t *testing.T) {
 	s := serving(t, oneSlot)
 	s.rollOut("v2")
-	s.mateAnswers()
+	s.lineMateAnswers()
 	s.wait(time.Minute) // a slow load is no reason to give up
 	s.loads("v2")
 	s.wait(2 * poll.Window)
@@ -245,7 +245,7 @@ func (s *script) bootCutOff(inPlant ...plan.Version) {
 	s.node = New(s.now, self, 1, 2, s.disk)
 	s.step()
 	for agent := range 2 {
-		a := poll.Answer{View: poll.View{Epoch: s.plan.Epoch, Settled: true}, Copied: s.plan.Epoch, Holds: inPlant}
+		a := poll.Answer{View: poll.View{Epoch: s.plan.Epoch, Settled: true}, Copied: s.plan.Epoch, OnDisk: inPlant}
 		s.node.Answered(s.now, s.node.Poll(s.now, agent), a, nil)
 		s.step()
 	}
@@ -312,7 +312,7 @@ func TestANodeWithNoModelFetchesOneThatItsPlantHas(t *testing.T) {
 
 func TestARefusedNodeThatIsGivenASecondSlotFallsBack(t *testing.T) {
 	s := promotedOnOneSlot(t, 1)
-	s.mate = &poll.Mate{}
+	s.lineMate = &poll.LineMate{}
 	s.commit(func(p *plan.Plan, line *plan.Line) { p.Withdrawn, line.Good = []plan.Version{"v2"}, line.Good[1:] })
 	s.confirm()
 	s.loading("")
@@ -327,7 +327,7 @@ func TestOnePowerCutDoesNotReviveAnOldFailure(t *testing.T) {
 	s := onV2(t)
 	s.disk.Strikes = []Strike{{Release: s.plan.Lines[0].Good[1], Count: failure + 1, Mended: failure}}
 	s.boot()
-	if m := s.node.Mate(); len(m.Failed)+len(m.Fatal) > 0 {
+	if m := s.node.LineMate(); len(m.Failed)+len(m.Fatal) > 0 {
 		t.Errorf("the node says %+v", m)
 	}
 }
@@ -337,7 +337,7 @@ func TestANodeThatMayNotStopTriesAFallbackThatKilledItOnlyBesideASoundMate(t *te
 	s.disk.Strikes = []Strike{{Release: s.plan.Lines[0].Good[1], Count: failure}}
 	s.boot()
 	s.loads("v2")
-	s.mate.Version = "v2"
+	s.lineMate.Version = "v2"
 	s.commit(func(p *plan.Plan, line *plan.Line) {
 		p.Withdrawn, line.Good, p.Settings.MinServing = []plan.Version{"v2"}, line.Good[1:], 2
 	})
@@ -346,7 +346,7 @@ func TestANodeThatMayNotStopTriesAFallbackThatKilledItOnlyBesideASoundMate(t *te
 	s.wait(refuseAfter)
 	s.loading("")
 	s.reports(health.LineMinimum)
-	s.mate.Version = "v1"
+	s.lineMate.Version = "v1"
 	s.wait(askLater)
 	s.loads("v1")
 	s.serves("v1")

@@ -19,7 +19,7 @@ func TestAThawedNodeWithoutAgentsLearnsOfARollbackFromItsMate(t *testing.T) {
 	s.plan = &p
 	s.confirm()
 	s.node.hearAddresses(map[fleet.NodeID]string{mate: "mate"})
-	other := &script{TB: t, plan: &p, mate: &poll.Mate{}, node: New(0, mate, 2, 2, Memory{})}
+	other := &script{TB: t, plan: &p, lineMate: &poll.LineMate{}, node: New(0, mate, 2, 2, Memory{})}
 	other.step()
 	other.confirm()
 	a := other.confirmation()
@@ -36,7 +36,7 @@ func TestAThawedNodeWithoutAgentsLearnsOfARollbackFromItsMate(t *testing.T) {
 	s.node.Arrived(s.now, parked)
 	for s.step(); s.orders.Thawing; s.wait(thawHailPace) {
 		if slices.Contains(s.orders.Hail.Addrs, "mate") {
-			s.node.HailAnswered(s.now, other.node.Hailed(s.now, s.node.Fellow(), nil), nil)
+			s.node.HailAnswered(s.now, other.node.Hailed(s.now, s.node.PlantNode(), nil), nil)
 		}
 	}
 	s.loads(good)
@@ -49,7 +49,7 @@ func TestANodeThatHearsAnAgentHailsNobody(t *testing.T) {
 	s := serving(t, false)
 	s.node.hearAddresses(map[fleet.NodeID]string{mate: "mate"})
 	for range 10 {
-		s.wait(poll.MaxHold)
+		s.wait(poll.MaxPollWait)
 		s.node.Thawed(s.now)
 		s.wait(thawHailPace / 2)
 		s.confirm()

@@ -14,12 +14,12 @@ import (
 
 // History is what a node keeps on disk of one model name.
 type History struct {
-	// Served is the release that the node served last, and Invited its Since if HQ's word named it.
+	// Served is the release that the node served last, and Invited its Since if HQ's lease named it.
 	Served  plan.Release `json:"served,omitzero"`
 	Invited plan.Epoch   `json:"invited,omitempty"`
 	// Own is the Since of the newest taken release that it has served. To return to that needs nobody's word.
 	Own plan.Epoch `json:"own,omitempty"`
-	// Returned is the epoch at which HQ's word last brought it back to a release after a lift.
+	// Returned is the epoch at which HQ's lease last brought it back to a release after a lift.
 	Returned plan.Epoch `json:"returned,omitempty"`
 	// Lost is what release 3 stored instead of Own, while the node stood in with an older version.
 	Lost plan.Release `json:"lost,omitzero"`
@@ -73,7 +73,7 @@ type Track struct {
 	turn      turn
 	slots     []plan.Item
 	load      *attempt
-	holds     []plan.Version
+	stocked   []plan.Version
 	parts     parts
 	respite   respite
 	// overdue is a version whose first load on the line has taken so long that it may hang.
@@ -193,7 +193,7 @@ type recent struct {
 }
 
 func (t *Track) noteRecent() {
-	atHand := slices.Concat(t.holds, t.loaded(), t.versions.failures(), []plan.Version{t.history.Served.Version}, t.store.atAgents[t.model])
+	atHand := slices.Concat(t.stocked, t.loaded(), t.versions.failures(), []plan.Version{t.history.Served.Version}, t.store.atAgents[t.model])
 	f := t.obeyed.Track(t.trackID())
 	atHand = append(atHand, first(f.Releases(), func(r plan.Release) bool { return r.Since == t.history.Own }).Version)
 	for _, a := range t.agents {

@@ -27,7 +27,7 @@ const (
 // from load are then asked less often.
 func RestAfter(took time.Duration) time.Duration { return min(5*took, poll.Window) }
 
-// turn is a node's way to have a request granted. The node marks itself as leaving before it asks, so of two mates that
+// turn is a node's way to have a request granted. The node marks itself as leaving before it asks, so of two line mates that
 // ask at once, at least one sees the other's mark.
 type turn struct {
 	request request
@@ -37,14 +37,14 @@ type turn struct {
 	marked, yielding bool
 	asked, nextAsk   time.Duration
 	answered         bool
-	answers          []poll.Mate
+	answers          []poll.LineMate
 	thin             bool
 	thinSince        time.Duration
-	// follows is the mate whose first load this round only looks at. Such a round gives no turn.
+	// follows is the line mate whose first load this round only looks at. Such a round gives no turn.
 	follows fleet.NodeID
 	// earlier has the answers of the round before.
-	earlier []poll.Mate
-	// untried says that the node waits for a mate to judge a part, and toTry lists those that it may send one.
+	earlier []poll.LineMate
+	// untried says that the node waits for a line mate to judge a part, and toTry lists those that it may send one.
 	untried bool
 	toTry   []fleet.NodeID
 	// out is set from leaving for a swap until the node serves again. leftFor is the newer version that it left for.
@@ -78,8 +78,8 @@ func (t *turn) claim(now time.Duration, round uint64, follows fleet.NodeID) {
 	t.marked, t.asked, t.round, t.follows = !t.yielding && follows == "", now, round, follows
 }
 
-// holds reports whether the mates have seen the node's mark, and their answers are young enough to go by.
-func (t *turn) holds(now time.Duration) bool { return t.marked && now-t.asked <= poll.Window }
+// stands reports whether the line mates have seen the node's mark, and their answers are young enough to go by.
+func (t *turn) stands(now time.Duration) bool { return t.marked && now-t.asked <= poll.Window }
 
 // missed ends a round that did not give the node its turn.
 func (t *turn) missed(now time.Duration, thin, yield bool) {
@@ -106,20 +106,20 @@ func (t *Track) takeTurn(g goal, r request) health.Cause {
 	}
 	s := t.situation(g)
 	terms := s.terms(r)
-	if r.leaves() && s.mates < terms.need {
+	if r.leaves() && s.lineMates < terms.need {
 		t.turn.giveWay()
 		return health.LineMinimum
 	}
 	// A node that stops starts no newer version, so nothing that holds that version holds the node.
 	swaps := r.leaves() && r.reason != toQuit && g.why == forward
-	if swaps && t.heldByReferences(g.Version) && !t.scoresFirst(g.Version) {
+	if swaps && t.blockedByReferences(g.Version) && !t.scoresFirst(g.Version) {
 		t.turn.giveWay()
 		return health.ScoringReferences
 	}
 	// A disk that is behind would keep the load from beginning, with the node out of service.
-	if swaps && (!t.clearedByHQ(g.Version) && !t.needsNoWord(g.Version) || t.disk.behind()) {
+	if swaps && (!t.clearedByHQ(g.Version) && !t.needsNoLease(g.Version) || t.disk.behind()) {
 		t.turn.giveWay()
-		return t.awaitedWord(g.Version)
+		return t.awaitedLease(g.Version)
 	}
 	ended := t.turn.answered
 	if ended && t.turn.follows != "" {
@@ -136,28 +136,28 @@ func (t *Track) takeTurn(g goal, r request) health.Cause {
 	if t.turn.round == 0 && !t.before(t.turn.nextAsk) && !t.anyTrack((*Track).awaitsAnswers) {
 		var follows fleet.NodeID
 		if queues && !t.turn.marked {
-			follows = t.tryingMate(r.first)
+			follows = t.tryingLineMate(r.first)
 		}
 		t.turn.claim(t.now, t.rounds+1, follows)
 	}
 	switch {
-	case g.why != backward && t.failedOnMate(r.first):
-		return health.FailedOnMate
+	case g.why != backward && t.failedOnLineMate(r.first):
+		return health.FailedOnLineMate
 	case t.turn.thin && !t.before(t.turn.thinSince+refuseAfter):
 		return health.LineMinimum
 	case r.first != "":
-		return health.WaitingForMate
+		return health.WaitingForLineMate
 	case t.turn.untried:
 		return health.WaitingForPart
 	}
 	return health.WaitingForTurn
 }
 
-// tryingMate returns the mate that has lately said that it tries the version, or asks to. It is "" if there is none, or
+// tryingLineMate returns the line mate that has lately said that it tries the version, or asks to. It is "" if there is none, or
 // if that one has been silent in the last round.
-func (t *Track) tryingMate(v plan.Version) fleet.NodeID {
+func (t *Track) tryingLineMate(v plan.Version) fleet.NodeID {
 	for _, last := range t.witnesses(v) {
-		heard := t.turn.asked == 0 || slices.ContainsFunc(t.turn.earlier, func(m poll.Mate) bool { return m.ID == last.ID })
+		heard := t.turn.asked == 0 || slices.ContainsFunc(t.turn.earlier, func(m poll.LineMate) bool { return m.ID == last.ID })
 		if last.Leaving && (last.Claims == v || slices.Contains(last.Trying, v)) && heard {
 			return last.ID
 		}
@@ -165,17 +165,17 @@ func (t *Track) tryingMate(v plan.Version) fleet.NodeID {
 	return ""
 }
 
-// loadPause is the time between the rounds of a node that waits for a mate's load. A hundredth of that costs the line little.
+// loadPause is the time between the rounds of a node that waits for a line mate's load. A hundredth of that costs the line little.
 func (t *Track) loadPause() time.Duration {
 	return min(max(askAgain, t.versions.loadTimes[t.serving]/100), askLater)
 }
 
 func (t *Track) situation(g goal) situation {
 	q := t.ending()
-	// A node with nothing in service takes nothing from its line, so one mate is enough from the start.
+	// A node with nothing in service takes nothing from its line, so one line mate is enough from the start.
 	unused := !t.anyTrack((*Track).serves)
 	return situation{
-		settings: t.memory.Plan.Settings, nodes: len(t.line.Nodes), mates: t.line.Mates(t.id),
+		settings: t.memory.Plan.Settings, nodes: len(t.line.Nodes), lineMates: t.line.LineMates(t.id),
 		fallingBack: g.why == backward, out: !t.serves(), mayStop: t.mayStop() && (!t.turn.request.risksNode() || len(t.others()) == 0),
 		hurried: t.now >= q.lenient || t.rolledBack() || unused, desperate: t.now >= q.desperate || unused,
 	}
@@ -204,8 +204,8 @@ func (t *Track) useTurn(g goal, r request) {
 
 func (t *Track) awaitsAnswers() bool { return t.turn.round != 0 && t.turn.round == t.ask.Nonce }
 
-// askMates begins one round for all the tracks that have just claimed one, or ends a round that nothing waits for.
-func (n *Node) askMates() {
+// askLineMates begins one round for all the tracks that have just claimed one, or ends a round that nothing waits for.
+func (n *Node) askLineMates() {
 	follower := n.firstTrack(func(t *Track) bool { return t.turn.round > n.rounds })
 	needsAll := func(t *Track) bool {
 		return t.turn.round > n.rounds && (t.turn.follows == "" || t.turn.follows != follower.turn.follows)
@@ -214,11 +214,11 @@ func (n *Node) askMates() {
 	case n.anyTrack(needsAll) || n.ask.Nonce == 0 && (n.hasUsageToTell() || n.rollCall.due):
 		n.rollCall.due = false
 		n.rounds++
-		n.ask = Ask{Nonce: n.rounds, Addrs: n.MateAddresses(), Self: n.Mate()}
+		n.ask = Ask{Nonce: n.rounds, Addrs: n.LineMateAddresses(), Self: n.LineMate()}
 		n.usage.untold, n.usage.nextTell = false, n.now+tellEvery
 	case follower != nil:
 		n.rounds++
-		n.ask = Ask{Nonce: n.rounds, Addrs: []string{n.mates[follower.turn.follows]}, Self: n.Mate()}
+		n.ask = Ask{Nonce: n.rounds, Addrs: []string{n.lineMates[follower.turn.follows]}, Self: n.LineMate()}
 	case !n.line.Parks() && !n.anyTrack((*Track).awaitsAnswers) && n.now >= n.rollCall.next:
 		n.ask = Ask{}
 	}
@@ -236,7 +236,7 @@ func (t *Track) weighAnswers(g goal, terms terms) bool {
 	needed := r.reason == toStepAside && (c.sound == 0 || c.toSwap > 0) || r.reason == toRisk && t.serves() && c.sound == 0 && !t.mayStop()
 	taken := first.failed || first.running || first.lost || untried || needed
 	room := !taken && cover >= terms.need && (c.leaving < max(terms.cap, t.swapsNeeded(g, c)) || t.inheritsTurn())
-	if room && t.turn.holds(t.now) {
+	if room && t.turn.stands(t.now) {
 		return true
 	}
 	thin := !first.running && (cover+c.coming+c.leaving < terms.need || first.lost && g.why == backward || r.reason == toRisk && needed)
@@ -244,7 +244,7 @@ func (t *Track) weighAnswers(g goal, terms terms) bool {
 	if untried {
 		t.turn.toTry = c.untried
 	}
-	// A node that cannot expect its turn drops its mark, so that its mates may rely on it. A mate that has loaded the
+	// A node that cannot expect its turn drops its mark, so that its line mates may rely on it. A line mate that has loaded the
 	// version may need that, to stay out and score references.
 	yield := c.yields || thin || taken || c.leaving > c.asking && t.proven(r.first)
 	t.turn.missed(t.now, thin, !room && yield)
@@ -267,7 +267,7 @@ func (t *Track) inheritsTurn() bool {
 
 // firstLoad is what keeps a node from being the first of its line to load a version.
 type firstLoad struct {
-	// failed says that the line has given the version up, and running that a mate is trying it. lost says that one may
+	// failed says that the line has given the version up, and running that a line mate is trying it. lost says that one may
 	// have died of it, and that the line cannot spare another.
 	failed, running, lost bool
 }
@@ -277,13 +277,13 @@ func (t *Track) weighFirstLoad(g goal, c census) (first firstLoad) {
 	running, lost := t.trials(v, answers)
 	if g.why == backward {
 		first.running = running && (!t.rolledBack() || t.roundsLeft(g, c) >= 1)
-		// A node that the load had killed would have restarted and said so, and one dead mate must not block a rollback.
+		// A node that the load had killed would have restarted and said so, and one dead line mate must not block a rollback.
 		// But a line's last node stays, with marked verdicts, since it would take the line with it.
 		if c.staying+c.coming+c.asking > 0 || !t.serves() {
 			lost = max(0, lost-1)
 		}
 	} else {
-		first.running, first.failed = running, t.failedOnMate(v)
+		first.running, first.failed = running, t.failedOnLineMate(v)
 		if lost == 0 && t.outOfSight(v, answers) {
 			lost = 1
 		}
@@ -294,7 +294,7 @@ func (t *Track) weighFirstLoad(g goal, c census) (first firstLoad) {
 	return first
 }
 
-// awaitsFirstPart reports whether the node must keep its version because those of its mates have yet to meet a part.
+// awaitsFirstPart reports whether the node must keep its version because those of its line mates have yet to meet a part.
 // A load shows little, and a version that fails on the line's frames would take them all at once.
 func (t *Track) awaitsFirstPart(g goal, c census, terms terms) bool {
 	return g.why == forward && t.turn.request.leaves() && terms.need > 0 && c.tried == 0 && c.staying+len(c.untried) > 0

@@ -36,11 +36,11 @@ func TestNodesThatWaitForAFirstLoadAskOnlyTheMateThatMakesIt(t *testing.T) {
 		for _, listed := range roster {
 			s := line[string(listed.ID)]
 			s.wait(tick)
-			var answers []poll.Mate
+			var answers []poll.LineMate
 			for _, addr := range s.orders.Ask.Addrs {
 				calls, answers = calls+1, append(answers, line[addr].node.Asked(s.now, s.orders.Ask.Self))
 			}
-			s.node.MatesAnswered(s.orders.Ask.Nonce, answers)
+			s.node.LineMatesAnswered(s.orders.Ask.Nonce, answers)
 			if began[s] == 0 && s.orders.Load.Version == "v2" {
 				began[s] = now
 			}
@@ -59,7 +59,7 @@ func TestNodesThatWaitForAFirstLoadAskOnlyTheMateThatMakesIt(t *testing.T) {
 
 func TestANodeWhoseMatesAreTooSlowToAnswerSeldomAsksForAFirstLoad(t *testing.T) {
 	s := serving(t, twoSlots)
-	s.mate = nil
+	s.lineMate = nil
 	s.rollOut("v2")
 	rounds := 0
 	for range time.Minute / AskTimeout {
@@ -67,7 +67,7 @@ func TestANodeWhoseMatesAreTooSlowToAnswerSeldomAsksForAFirstLoad(t *testing.T) 
 		s.wait(AskTimeout)
 		if nonce != 0 {
 			rounds++
-			s.node.MatesAnswered(nonce, nil)
+			s.node.LineMatesAnswered(nonce, nil)
 			s.step()
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	// pinnedFor is for how long after a part its name keeps its slot, unless the line changes product.
 	pinnedFor = 3 * time.Second
 	// changeoverAfter is for how long one name's part must be overdue, and another name must wait, to show that it has.
-	// With the AskTimeout of a first load beside a dead mate, it must stay under the second that a changeover may add to its load.
+	// With the AskTimeout of a first load beside a dead line mate, it must stay under the second that a changeover may add to its load.
 	changeoverAfter = 400 * time.Millisecond
 	// preparedFor is when a preparation lapses. The camera port has no login, so nothing asked there may last.
 	preparedFor = 10 * time.Minute
@@ -24,9 +24,9 @@ const (
 	inUseFor, keptFor = time.Minute, 10 * time.Minute
 	// longestStep is the most that one pause between parts counts as production.
 	longestStep = time.Second
-	// tellEvery is how often a node that gets parts tells its mates their names.
+	// tellEvery is how often a node that gets parts tells its line mates their names.
 	tellEvery = time.Second
-	// trayGap is the pause that ends a tray. The mates hear of the next at once, or on their side its name's pin would lapse.
+	// trayGap is the pause that ends a tray. The line mates hear of the next at once, or on their side its name's pin would lapse.
 	trayGap = pinnedFor / 2
 	// longAgo is the time of what has never happened.
 	longAgo = -Never / 4
@@ -38,7 +38,7 @@ type usage struct {
 	// production is a clock that runs only while parts come, the last at lastPart. By the time of day, every name would
 	// look abandoned after a break, and the first to resume could push out the others.
 	production, lastPart time.Duration
-	// untold says that the mates have yet to hear the latest, which they may from nextTell.
+	// untold says that the line mates have yet to hear the latest, which they may from nextTell.
 	untold   bool
 	nextTell time.Duration
 }
@@ -247,9 +247,9 @@ func (n *Node) idle(model fleet.ModelName) bool {
 	return n.line.Parks() && !n.before(n.usage.of(model).part+n.memory.Plan.Settings.HealthMaxAge)
 }
 
-// hasUsageToTell reports whether to ask the mates for that alone. A standby gets no parts, and must load what its line uses.
+// hasUsageToTell reports whether to ask the line mates for that alone. A standby gets no parts, and must load what its line uses.
 func (n *Node) hasUsageToTell() bool {
-	if !n.line.Parks() || !n.ready() || len(n.MateAddresses()) == 0 {
+	if !n.line.Parks() || !n.ready() || len(n.LineMateAddresses()) == 0 {
 		return false
 	}
 	return (n.usage.untold || len(n.ownUsage().Prepared) > 0) && !n.before(n.usage.nextTell)

@@ -219,7 +219,7 @@ func (t *Track) forgetOldStrikes() {
 		oldest = min(oldest, r.Since)
 	}
 	gone := func(v plan.Version) bool {
-		return t.newestPlace(v).Since < oldest && !t.isLoaded(v) && !slices.Contains(t.holds, v)
+		return t.newestPlace(v).Since < oldest && !t.isLoaded(v) && !slices.Contains(t.stocked, v)
 	}
 	t.versions.forget(gone, func(r plan.Release) bool { return t.newestPlace(r.Version).Since != r.Since || r.Since == 0 })
 }

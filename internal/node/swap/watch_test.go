@@ -16,7 +16,7 @@ func (s *script) promote() {
 // loadsSpare lets the node load the version that a rollback would need.
 func (s *script) loadsSpare(v plan.Version) {
 	s.Helper()
-	s.wait(spareDelay)
+	s.wait(preloadDelay)
 	s.loads(v)
 }
 

@@ -22,17 +22,17 @@ func (s *script) cancel() {
 	s.commit(func(_ *plan.Plan, line *plan.Line) { line.Candidate = nil })
 }
 
-// hearCutOff hands the node the newest plan, with no word from HQ.
+// hearCutOff hands the node the newest plan, with no lease from HQ.
 func (s *script) hearCutOff() {
 	a := s.confirmation()
 	a.Confirmed, a.Starts = 0, nil
 	s.hear(a, s.plan)
 }
 
-func TestATripwireTakesAOneSlotNodeOffACandidateThatIsAnEarlierGoodVersion(t *testing.T) {
+func TestADisagreementAlarmTakesAOneSlotNodeOffACandidateThatIsAnEarlierGoodVersion(t *testing.T) {
 	s := sentBack(t)
 	c := s.plan.Lines[0].Candidate
-	trip := plan.Local{Kind: plan.Tripwire, Version: "v1", Rollout: c.Since, Wave: c.Wave}
+	trip := plan.Local{Kind: plan.DisagreementAlarm, Version: "v1", Rollout: c.Since, Wave: c.Wave}
 	s.hear(poll.Answer{Orders: plan.Orders{plan.NewOrder(plan.Decision{Local: trip, Epoch: s.plan.Epoch})}}, nil)
 	s.loads("v2")
 	s.serves("v2")
@@ -40,14 +40,14 @@ func TestATripwireTakesAOneSlotNodeOffACandidateThatIsAnEarlierGoodVersion(t *te
 
 func TestACancelledWayBackEndsLikeAnyCandidateAndNeedsNoWordFromHQ(t *testing.T) {
 	s := sentBack(t)
-	mateIsIn, epoch := s.mate, s.plan.Epoch
-	s.mate = &poll.Mate{ID: mate, Leaving: true}
+	mateIsIn, epoch := s.lineMate, s.plan.Epoch
+	s.lineMate = &poll.LineMate{ID: mate, Leaving: true}
 	s.cancel()
 	s.hearCutOff()
 	if d := s.orders.Duties[""]; d.Version != "v1" || !d.Reinspect || d.Epoch != epoch {
 		t.Errorf("while it waits for its turn, it has the duty %+v", d)
 	}
-	s.mate = mateIsIn
+	s.lineMate = mateIsIn
 	s.wait(askLater)
 	s.loads("v2")
 	s.serves("v2")

@@ -116,7 +116,7 @@ func (f Fence) Deleted(r plan.Release) bool {
 // IsFormer reports whether the version is for the line's former product.
 func (f Fence) IsFormer(v plan.Version) bool { return slices.Contains(f.track.Former, v) }
 
-// Candidate returns the line's candidate unless it is withdrawn or suspended. A hold or a tripwire puts it in shadow.
+// Candidate returns the line's candidate unless it is withdrawn or suspended. A hold or a disagreement alarm puts it in shadow.
 func (f Fence) Candidate() (plan.Candidate, bool) {
 	if f.track.Candidate == nil || f.Withdrawn(f.track.Candidate.Version) || f.Suspended(f.track.Candidate.Version) {
 		return plan.Candidate{}, false

@@ -121,7 +121,7 @@ func servers(line fleet.Line, row *account.Line, settings fleet.Settings, versio
 		}
 	}
 	for _, n := range serving {
-		// A node that is heard has only the mates that are heard too. Of a silent one's mates, only the roster tells.
+		// A node that is heard has only the line mates that are heard too. Of a silent one's line mates, only the roster tells.
 		mates := line
 		if slices.ContainsFunc(heard.Nodes, func(m fleet.Node) bool { return m.ID == n.ID }) {
 			mates = heard
@@ -137,7 +137,7 @@ func addMove(p *api.RollbackPreview, to plan.Version, lines int, on []fleet.Scop
 	i := slices.IndexFunc(p.Fallbacks, func(f api.Fallback) bool { return f.To == to })
 	switch {
 	case to == "":
-		p.Held = append(p.Held, on...)
+		p.NoGoodVersion = append(p.NoGoodVersion, on...)
 	case i < 0:
 		p.Fallbacks = append(p.Fallbacks, api.Fallback{To: to, Lines: lines, On: on})
 	default:

@@ -19,8 +19,8 @@ const savePatience = 2 * time.Second
 func (m *Machine) TellRevocations(theirs *poll.Revocations) *poll.Revocations {
 	own := &poll.Revocations{}
 	for _, list := range m.Identity.Lists() {
-		own.Held = append(own.Held, list.ID)
-		if theirs != nil && !slices.Contains(theirs.Held, list.ID) {
+		own.Known = append(own.Known, list.ID)
+		if theirs != nil && !slices.Contains(theirs.Known, list.ID) {
 			own.Lists = append(own.Lists, list.Signed)
 		}
 	}

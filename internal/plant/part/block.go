@@ -67,8 +67,8 @@ const (
 	flagFailed
 	flagUnscored // no score follows the id
 	flagSkipped
-	flagIncumbentLate
-	flagIncumbentFailed
+	flagBaselineLate
+	flagBaselineFailed
 	flagWeight // the weight ends the record
 )
 
@@ -90,8 +90,8 @@ func (r *Record) flags() uint64 {
 	return flag(flagReject, r.Reject) | flag(flagUnscored, !r.Scored) |
 		flag(flagOther, r.Other != "") | flag(flagOtherReject, r.OtherReject) | flag(flagSkipped, r.Skipped) |
 		flag(flagCandidateGave, r.Candidate == VerdictSide) | flag(flagCandidateOther, r.Candidate == OtherSide) |
-		flag(flagLate, r.Late) | flag(flagIncumbentLate, r.IncumbentLate) |
-		flag(flagFailed, r.Failed) | flag(flagIncumbentFailed, r.IncumbentFailed) |
+		flag(flagLate, r.Late) | flag(flagBaselineLate, r.BaselineLate) |
+		flag(flagFailed, r.Failed) | flag(flagBaselineFailed, r.BaselineFailed) |
 		flag(flagReinspect, r.Reinspect) | flag(flagWeight, r.Weight != 0)
 }
 
@@ -334,7 +334,7 @@ func (c *setting) fill(r *Record, flags uint64, unixMilli int64) {
 	r.Time, r.Epoch, r.Version, r.Rollout, r.Wave = time.UnixMilli(unixMilli), c.epoch, c.version, c.rollout, c.wave
 	r.Reject, r.OtherReject = flags&flagReject != 0, flags&flagOtherReject != 0
 	r.Late, r.Failed, r.Reinspect = flags&flagLate != 0, flags&flagFailed != 0, flags&flagReinspect != 0
-	r.IncumbentLate, r.IncumbentFailed = flags&flagIncumbentLate != 0, flags&flagIncumbentFailed != 0
+	r.BaselineLate, r.BaselineFailed = flags&flagBaselineLate != 0, flags&flagBaselineFailed != 0
 	r.Scored, r.Skipped = flags&flagUnscored == 0, flags&flagSkipped != 0
 	if flags&flagOther != 0 {
 		r.Other = c.other

@@ -89,8 +89,8 @@ func (g Gap) String() string {
 	return text + ": " + g.Cause.words()
 }
 
-// doubt measures what the account cannot vouch for, in node-seconds. A gap without a start counts from 1970.
-func (a *Account) doubt() (sum float64) {
+// unvouched measures what the account cannot vouch for, in node-seconds. A gap without a start counts from 1970.
+func (a *Account) unvouched() (sum float64) {
 	for _, g := range a.Gaps {
 		seconds := float64(max(1, cmp.Or(g.To, a.At).Unix()-max(g.From.Unix(), 0)))
 		if g.Node == "" {

@@ -97,7 +97,7 @@ func (t *Trace) Close() {
 
 // adopt orders the agents by how much they vouch for, and takes the account of the first.
 func (t *Trace) adopt(agents []*traceReader) {
-	slices.SortStableFunc(agents, func(a, b *traceReader) int { return cmp.Compare(a.doubt(), b.doubt()) })
+	slices.SortStableFunc(agents, func(a, b *traceReader) int { return cmp.Compare(a.unvouched(), b.unvouched()) })
 	account := agents[0].Account
 	for _, other := range agents[1:] {
 		account = account.withNodesOf(other.Account).withMissedStartsOf(other.Account)

@@ -51,16 +51,16 @@ type Record struct {
 	// Rollout (the candidate's plan.Release.Since) and Wave are zero outside a rollout.
 	Rollout plan.Epoch
 	Wave    int
-	// Late marks a part that the candidate scored after the deadline, and IncumbentLate one that the version not on
+	// Late marks a part that the candidate scored after the deadline, and BaselineLate one that the version not on
 	// trial did. Both count from the part's arrival, so where both versions scored it, they met the same load.
-	// If no candidate saw the part, the incumbent is Version.
-	Late, IncumbentLate bool
+	// If no candidate saw the part, the baseline is Version.
+	Late, BaselineLate bool
 	// Failed marks a part that the candidate failed to score. The candidate is then Other, with no opinion;
 	// Version is empty if no other version gave a verdict either.
 	Failed bool
-	// IncumbentFailed marks a part that the version not on trial was asked for and failed to score. Together with
+	// BaselineFailed marks a part that the version not on trial was asked for and failed to score. Together with
 	// Failed it points at the frame, and not at a model.
-	IncumbentFailed bool
+	BaselineFailed bool
 	// Reinspect is the flag that the verdict carried.
 	Reinspect bool
 	// Weight is set on a disagreement while they are too many to mark them all. Each was then marked Reinspect with a
@@ -81,5 +81,5 @@ func (r *Record) CandidateVersion() plan.Version {
 
 // HasSecond reports whether a second version gave its opinion.
 func (r *Record) HasSecond() bool {
-	return r.Other != "" && !r.Skipped && !r.Failed && !r.IncumbentFailed
+	return r.Other != "" && !r.Skipped && !r.Failed && !r.BaselineFailed
 }

@@ -15,10 +15,10 @@ const (
 	PathShip = "/parts/v1/ship"
 	// PathFlush, on a node, takes a Flush and gives Flushed once the calling agent has all that the node had when it was called.
 	PathFlush = "/journal/v1/flush"
-	// PathHold, on a node, takes Entries and answers once they are on its disk.
-	PathHold = "/journal/v1/hold"
-	// PathHoldForModels is the same. Agents of release 4 use it for entries that count for only some of a line's models.
-	PathHoldForModels = "/journal/v2/hold"
+	// PathKeep, on a node, takes Entries and answers once they are on its disk.
+	PathKeep = "/journal/v1/hold"
+	// PathKeepForModels is the same. Agents of release 4 use it for entries that count for only some of a line's models.
+	PathKeepForModels = "/journal/v2/hold"
 )
 
 // MaxBoots is how many boots a node's journal may span. An agent remembers where it stands in that many.

@@ -17,12 +17,12 @@ import (
 // Window is how long after asking an answer still says something about the present.
 const Window = timing.LANWindow
 
-// MaxHold is the longest that an agent holds a node's poll, and so the pace of reports at rest.
-const MaxHold = 10 * time.Second
+// MaxPollWait is the longest that an agent holds a node's poll, and so the pace of reports at rest.
+const MaxPollWait = 10 * time.Second
 
-// PrepareHold is the longest that a node holds an agent's call to prepare a changeover. It outlasts the claim that the last
+// PrepareWait is the longest that a node holds an agent's call to prepare a changeover. It outlasts the claim that the last
 // product's last part has on its slot.
-const PrepareHold = 5 * time.Second
+const PrepareWait = 5 * time.Second
 
 // Format is the version of these messages. Agents of release 4 give holds only to nodes that state it.
 const Format = 3
@@ -94,7 +94,7 @@ type Poll struct {
 type AgentDownload struct {
 	// Pulling is what the agent gets from HQ, and Holds what it has.
 	Pulling health.Fetch   `json:"pulling,omitzero"`
-	Holds   []plan.Version `json:"holds,omitempty"`
+	OnDisk  []plan.Version `json:"holds,omitempty"`
 	// Idle says that it reaches HQ, and pulls nothing.
 	Idle bool `json:"idle,omitempty"`
 	// Age is how long ago the node heard that.
@@ -151,12 +151,12 @@ type Answer struct {
 	Withheld map[plan.Version]health.Cause `json:"withheld,omitempty"`
 	// RoundTrip is the usual one of the plant's link. It says how old a confirmation may be.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
-	// Holds lists the versions on the agent's disk.
-	Holds []plan.Version `json:"holds,omitempty"`
+	// OnDisk lists the versions on the agent's disk.
+	OnDisk []plan.Version `json:"holds,omitempty"`
 	// Download comes only from an agent that does not hear the other.
 	Download *AgentDownload `json:"download,omitempty"`
-	// Mates gives the addresses of the node's line mates.
-	Mates map[fleet.NodeID]string `json:"mates,omitempty"`
+	// LineMates gives the addresses of the node's line mates.
+	LineMates map[fleet.NodeID]string `json:"mates,omitempty"`
 	// Line comes with a plan, and to a node that asks for a confirmation, as one does that has a newer version to take.
 	Line LineNews `json:"line,omitzero"`
 	// References is what the line's references ask of its nodes under the default model name, and NamedReferences under others.
@@ -177,21 +177,21 @@ func (a Answer) Scorings() map[fleet.ModelName]Scoring {
 type Scoring struct {
 	// Unscored lists the versions that have references left to score.
 	Unscored []plan.Version `json:"unscored,omitempty"`
-	// Hold is the offer, while no node may start to serve it. Decided says that more scoring will not change that.
-	Hold    plan.Version `json:"hold,omitempty"`
+	// Blocked is the offer, while no node may start to serve it. Decided says that more scoring will not change that.
+	Blocked plan.Version `json:"hold,omitempty"`
 	Decided bool         `json:"decided,omitempty"`
 }
 
-// Holds reports whether no node may move forward to the version.
-func (s Scoring) Holds(v plan.Version) bool { return v != "" && s.Hold == v }
+// OnDisk reports whether no node may move forward to the version.
+func (s Scoring) OnDisk(v plan.Version) bool { return v != "" && s.Blocked == v }
 
 // LineNews is what an agent has lately heard from a node's line mates.
 type LineNews struct {
-	// Works lists the versions that have loaded on any of them, and Moving the mates that may be about to load one.
+	// Works lists the versions that have loaded on any of them, and Moving the line mates that may be about to load one.
 	Works  []plan.Version `json:"works,omitempty"`
 	Moving []fleet.NodeID `json:"moving,omitempty"`
 	// Loaded lists the versions that any of them has in memory now.
 	Loaded []plan.Version `json:"loaded,omitempty"`
-	// Staying lists those that have just said that they serve, and that they load no new version before an earlier mate has.
+	// Staying lists those that have just said that they serve, and that they load no new version before an earlier line mate has.
 	Staying []fleet.NodeID `json:"staying,omitempty"`
 }

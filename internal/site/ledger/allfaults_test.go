@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	nodehold "kestrel/internal/node/hold"
+	nodehold "kestrel/internal/node/images"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"

@@ -31,7 +31,7 @@ func (l *Ledger) Gather(ctx context.Context) error {
 // BackupMayLack is MayLack with what only a backup needs: held passes, and the records that this agent has deleted for room.
 func (l *Ledger) BackupMayLack(ctx context.Context) bool {
 	var lacks bool
-	err := l.withTurn(ctx, func() error { lacks = l.hasDamagedHold() || l.mayLack() || l.lacksOldest(); return nil })
+	err := l.withTurn(ctx, func() error { lacks = l.hasDamagedRecall() || l.mayLack() || l.lacksOldest(); return nil })
 	return err != nil || lacks
 }
 
@@ -43,7 +43,7 @@ func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string, pa
 		return errors.New("this site agent has yet to copy the other's records or labels")
 	}
 	err := l.addFiles(ctx, w, folder)
-	if err == nil && !partial && l.repairs(ctx) != (repairs{run: before.run, heldLosses: before.heldLosses}) {
+	if err == nil && !partial && l.repairs(ctx) != (repairs{run: before.run, recallLosses: before.recallLosses}) {
 		return errors.New("this site agent has damaged records or labels, and is repairing them")
 	}
 	return err
@@ -51,22 +51,22 @@ func (l *Ledger) Backup(ctx context.Context, w *backup.Writer, folder string, pa
 
 // repairs changes when one is due or has begun.
 type repairs struct {
-	run        uint64
-	heldLosses int
-	due        bool
+	run          uint64
+	recallLosses int
+	due          bool
 }
 
 func (l *Ledger) repairs(ctx context.Context) repairs {
 	r := repairs{due: true}
-	l.awaitTurn(ctx, func() { r = repairs{l.run, l.heldLosses, l.hasDamagedHold() || l.isDamaged()} })
+	l.awaitTurn(ctx, func() { r = repairs{l.run, l.recallLosses, l.hasDamagedRecall() || l.isDamaged()} })
 	return r
 }
 
-// hasDamagedHold also has it mended. It needs the turn.
-func (l *Ledger) hasDamagedHold() bool {
-	for _, hold := range l.holds {
+// hasDamagedRecall also has it mended. It needs the turn.
+func (l *Ledger) hasDamagedRecall() bool {
+	for _, hold := range l.recalls {
 		if isNew(hold.noteHoles(), hold.mended) {
-			l.heldDamaged.Store(true)
+			l.recallDamaged.Store(true)
 			return true
 		}
 	}
@@ -89,16 +89,16 @@ func (l *Ledger) addFiles(ctx context.Context, w *backup.Writer, folder string) 
 		return err
 	}
 	var history []byte
-	var holds map[plan.Version]*hold
+	var holds map[plan.Version]*recall
 	l.awaitTurn(ctx, func() {
-		holds = maps.Clone(l.holds)
+		holds = maps.Clone(l.recalls)
 		history, err = durable.Encode(historyFormat, l.history)
 	})
 	if err := errors.Join(err, ctx.Err(), w.AddBytes(path.Join(folder, historyName), history)); err != nil {
 		return err
 	}
 	for v, hold := range holds {
-		if err := addLog(holdsName+string(v), hold.Log); err != nil {
+		if err := addLog(recallsName+string(v), hold.Log); err != nil {
 			return err
 		}
 	}
@@ -174,10 +174,10 @@ func (l *Ledger) mergeReplaced() error {
 		}
 		l.mergeHistory(own)
 		l.history.Cut = cmp.Or(own.Cut, l.history.Cut)
-		for v, ends := range own.HoldEnds {
-			l.history.HoldEnds[v] = append(l.history.HoldEnds[v], ends...)
+		for v, ends := range own.RecallEnds {
+			l.history.RecallEnds[v] = append(l.history.RecallEnds[v], ends...)
 		}
-		l.checkHolds()
+		l.checkRecalls()
 		l.history.Name, l.history.revision = mathrand.Uint64()|1, mathrand.Uint64() // which ends the cursors of feeds
 		if l.saveHistory() == nil {                                                 // or else the next start does this again
 			_ = os.Remove(path)
@@ -189,9 +189,9 @@ func (l *Ledger) mergeReplaced() error {
 // archivesIn returns the names of a ledger's logs of records.
 func archivesIn(dir string) []string {
 	logs := []string{recordsName}
-	holds, _ := os.ReadDir(filepath.Join(dir, holdsName)) // most ledgers have none
+	holds, _ := os.ReadDir(filepath.Join(dir, recallsName)) // most ledgers have none
 	for _, hold := range holds {
-		logs = append(logs, holdsName+hold.Name())
+		logs = append(logs, recallsName+hold.Name())
 	}
 	return logs
 }

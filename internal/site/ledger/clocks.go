@@ -71,17 +71,17 @@ func (l *Ledger) readClock(node fleet.NodeID, s part.Shipment, arrived time.Time
 type reportedClock struct {
 	boot   uint64
 	behind time.Duration
-	// doubted says that every shipment since that reading of clock.Now has shown the clock to have fallen behind.
-	doubted bool
-	since   time.Duration
+	// seemsBehind says that every shipment since that reading of clock.Now has shown the clock to have fallen behind.
+	seemsBehind bool
+	since       time.Duration
 }
 
 // after takes in a shipment. One that was held up makes a right clock seem behind, so that must last for a window.
 // A boot's first shipment counts at once, since an idle node may send no other.
 func (c reportedClock) after(boot uint64, behind, now time.Duration) reportedClock {
 	if boot == c.boot && behind >= notableError && c.behind < notableError {
-		if !c.doubted {
-			c.doubted, c.since = true, now
+		if !c.seemsBehind {
+			c.seemsBehind, c.since = true, now
 		}
 		if now-c.since < readingWindow {
 			return c

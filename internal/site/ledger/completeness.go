@@ -5,7 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"kestrel/internal/site/peers"
+	"kestrel/internal/site/otheragents"
 )
 
 // MayLack reports whether another machine may have records or labels that this agent has not copied, or has lost to damage.
@@ -27,7 +27,9 @@ func (l *Ledger) isWhole(damaged bool) bool {
 	return l.agents().Whole(l.plan.Load(), damaged, l.freshness.progress)
 }
 
-func (l *Ledger) agents() peers.Set { return peers.Set{Addrs: l.Agents, Self: l.Self.Number()} }
+func (l *Ledger) agents() otheragents.Set {
+	return otheragents.Set{Addrs: l.Agents, Self: l.Self.Number()}
+}
 
 // isDamaged reports whether a reader has met damage whose repair has not begun. It needs the turn.
 func (l *Ledger) isDamaged() bool {
@@ -35,8 +37,8 @@ func (l *Ledger) isDamaged() bool {
 	return l.lostRecords || l.lostLabels
 }
 
-// unrevokedPeers returns the addresses of the other agents that the plant still has.
-func (l *Ledger) unrevokedPeers() []string { return l.agents().Unrevoked(l.plan.Load()) }
+// unrevokedOtherAgents returns the addresses of the other agents that the plant still has.
+func (l *Ledger) unrevokedOtherAgents() []string { return l.agents().Unrevoked(l.plan.Load()) }
 
 // noteCopied ends a new agent's first copy, if no other agent has more to give. It needs the turn.
 func (l *Ledger) noteCopied() {
@@ -48,7 +50,7 @@ func (l *Ledger) noteCopied() {
 
 // lacksOldest reports whether this agent has deleted records for room that another may still have. It needs the turn.
 func (l *Ledger) lacksOldest() bool {
-	return l.isRecent(cmp.Or(l.history.Cut, l.state.Cut)) && len(l.unrevokedPeers()) > 0 // release 4 noted it only in the state
+	return l.isRecent(cmp.Or(l.history.Cut, l.state.Cut)) && len(l.unrevokedOtherAgents()) > 0 // release 4 noted it only in the state
 }
 
 // isRecent reports whether the retention of a cut's records has yet to end. It needs the turn.

@@ -26,10 +26,10 @@ const (
 	maxCopy = 25_000
 )
 
-// holders returns who may keep a label's second copy: the other agents, and then the nodes in random order. A node that
+// keepers returns who may keep a label's second copy: the other agents, and then the nodes in random order. A node that
 // is retired or in maintenance may never return with its disk.
-func (l *Ledger) holders(p *plan.Plan) []string {
-	holders, listed := slices.Clone(l.peers), roster(p)
+func (l *Ledger) keepers(p *plan.Plan) []string {
+	holders, listed := slices.Clone(l.otherAgents), roster(p)
 	for id, addr := range l.NodeAddrs() {
 		if node, ok := listed[id]; ok && !node.Maintenance {
 			holders = append(holders, addr)
@@ -44,13 +44,13 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	holders := l.holders(p)
+	holders := l.keepers(p)
 	results := make(chan error, len(holders))
 	err := errors.New("no node has reported to this agent")
 	for asked, failed := 0, 0; failed < len(holders); {
 		if asked < len(holders) && ctx.Err() == nil {
-			addr, path := holders[asked], part.PathHold
-			if asked < len(l.peers) {
+			addr, path := holders[asked], part.PathKeep
+			if asked < len(l.otherAgents) {
 				path = pathCopy
 			}
 			wg.Go(func() {
@@ -89,8 +89,8 @@ func (l *Ledger) othersAnswer(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	return !slices.ContainsFunc(l.unrevokedPeers(), func(peer string) bool {
-		_, err := rpc.Call[part.Saved](ctx, l.Client, peer, pathCopy, part.Entries{})
+	return !slices.ContainsFunc(l.unrevokedOtherAgents(), func(other string) bool {
+		_, err := rpc.Call[part.Saved](ctx, l.Client, other, pathCopy, part.Entries{})
 		return err != nil
 	})
 }

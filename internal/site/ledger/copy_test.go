@@ -17,7 +17,7 @@ func (p *plant) awaitPull(a, from *machine) {
 	p.Helper()
 	p.inTurn(from, func(*Ledger) {}) // it has started
 	p.await("the other agent's logs to be pulled", func() (done bool) {
-		(&puller{Ledger: a.ledger, peer: from.addr}).pull(p.Context())
+		(&puller{Ledger: a.ledger, otherAgent: from.addr}).pull(p.Context())
 		_ = a.ledger.withTurn(p.Context(), func() error {
 			pulled := a.ledger.state.Pulled[from.addr]
 			done = pulled.Labels == from.ledger.labels.End() && pulled.Records == from.ledger.records.End()

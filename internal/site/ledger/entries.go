@@ -94,9 +94,9 @@ func (l *Ledger) checkNotPutBack(ctx context.Context) (sure bool, _ error) {
 	}
 	asking, cancel := context.WithTimeout(ctx, copyHedge)
 	defer cancel()
-	sure = len(l.peers) > 0
-	for _, peer := range l.peers {
-		last, err := rpc.Call[uint64](asking, l.Client, peer, pathLastNumber, run)
+	sure = len(l.otherAgents) > 0
+	for _, other := range l.otherAgents {
+		last, err := rpc.Call[uint64](asking, l.Client, other, pathLastNumber, run)
 		theirs, sure = max(theirs, last), sure && err == nil
 	}
 	return sure, l.withTurn(ctx, func() error {

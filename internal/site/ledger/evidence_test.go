@@ -35,12 +35,12 @@ func afterTrial() *fence.Memory {
 	return m
 }
 
-// defects counts n labelled defects on p01/l01 in shadow, which the incumbent rejects.
+// defects counts n labelled defects on p01/l01 in shadow, which the baseline rejects.
 func (e *evidence) defects(n int, candidate gate.Opinion, change func(*gate.Observation)) {
 	for i := range n {
 		o := gate.Observation{
 			Line: "p01/l01", Trial: gate.Trial{New: "v2", Old: "v1", Rollout: 9}, Epoch: 9, Wave: 1, At: shift.Add(time.Duration(i) * 3 * time.Second),
-			Shadow: true, Candidate: candidate, Incumbent: gate.Reject, Label: gate.Defective, Views: 2,
+			Shadow: true, Candidate: candidate, Baseline: gate.Reject, Label: gate.Defective, Views: 2,
 		}
 		change(&o)
 		e.of("").UpdateMany(&gate.Observation{}, &o, 1)
@@ -149,7 +149,7 @@ func TestARebuildCountsTheLabelsOfALongRetention(t *testing.T) {
 	var e evidence
 	lost := func(at time.Duration, label gate.Label) gate.Observation {
 		return gate.Observation{
-			Line: "p01/l01", Trial: gate.Trial{New: "v2", Old: "v1", Rollout: 9}, Wave: 1, At: shift.Add(at), Candidate: gate.Pass, Incumbent: gate.Reject, Label: label,
+			Line: "p01/l01", Trial: gate.Trial{New: "v2", Old: "v1", Rollout: 9}, Wave: 1, At: shift.Add(at), Candidate: gate.Pass, Baseline: gate.Reject, Label: label,
 		}
 	}
 	for at := time.Duration(0); at < 9*day; at += 10 * time.Minute {

@@ -106,7 +106,7 @@ func (l *Ledger) LabelsOf(ctx context.Context, text string) (part.Labels, error)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return found, err
 		}
-		if entry.Damaged && len(l.unrevokedPeers()) == 0 { // no other agent has repaired it
+		if entry.Damaged && len(l.unrevokedOtherAgents()) == 0 { // no other agent has repaired it
 			found.Partial = true
 		}
 		var entries []part.Entry

@@ -7,7 +7,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
-	"kestrel/internal/site/peers"
+	"kestrel/internal/site/otheragents"
 )
 
 // These are reasons to be behind. The others are the addresses of agents with records or labels that are not yet here.
@@ -47,8 +47,8 @@ func (f *freshness) begin(others []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	clear(f.current)
-	for _, peer := range others {
-		f.behind[peer], f.uncopied[peer], f.starting[peer] = true, true, true
+	for _, other := range others {
+		f.behind[other], f.uncopied[other], f.starting[other] = true, true, true
 	}
 }
 
@@ -56,28 +56,28 @@ func (f *freshness) begin(others []string) {
 func (f *freshness) askAgain(others []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, peer := range others {
-		f.uncopied[peer] = true
+	for _, other := range others {
+		f.uncopied[other] = true
 	}
 }
 
 // unanswered notes that a pull has failed. The plant must go on with one agent.
-func (f *freshness) unanswered(peer string) {
+func (f *freshness) unanswered(other string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	delete(f.behind, peer)
-	delete(f.starting, peer)
-	delete(f.backlogs, peer)
-	f.silent[peer] = true
+	delete(f.behind, other)
+	delete(f.starting, other)
+	delete(f.backlogs, other)
+	f.silent[other] = true
 }
 
-func (f *freshness) setBacklog(peer string, backlog bool) {
+func (f *freshness) setBacklog(other string, backlog bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if backlog {
-		f.backlogs[peer] = true
+		f.backlogs[other] = true
 	} else {
-		delete(f.backlogs, peer)
+		delete(f.backlogs, other)
 	}
 }
 
@@ -87,26 +87,26 @@ func (f *freshness) hasBacklog() bool {
 	return len(f.backlogs) > 0
 }
 
-func (f *freshness) isStarting(peer string) bool {
+func (f *freshness) isStarting(other string) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.starting[peer]
+	return f.starting[other]
 }
 
 // pulled takes a page from another agent. more says that others follow, and news that it had something that was not here.
 // A log that merely repeats this one's, as that of a new agent does, is no reason to stop counting.
-func (f *freshness) pulled(peer string, more, news bool) {
+func (f *freshness) pulled(other string, more, news bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	delete(f.silent, peer)
+	delete(f.silent, other)
 	if !more {
-		delete(f.uncopied, peer)
-		delete(f.starting, peer)
+		delete(f.uncopied, other)
+		delete(f.starting, other)
 	}
 	if more && news {
-		f.behind[peer], f.uncopied[peer] = true, true
+		f.behind[other], f.uncopied[other] = true, true
 	} else {
-		delete(f.behind, peer)
+		delete(f.behind, other)
 	}
 }
 
@@ -142,16 +142,16 @@ func (f *freshness) isApart() bool {
 	return len(f.uncopied)+len(f.silent) > 0
 }
 
-func (f *freshness) progress(peer string) peers.Progress {
+func (f *freshness) progress(other string) otheragents.Progress {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
-	case f.uncopied[peer]:
-		return peers.Copying
-	case f.silent[peer]:
-		return peers.Silent
+	case f.uncopied[other]:
+		return otheragents.Copying
+	case f.silent[other]:
+		return otheragents.Silent
 	}
-	return peers.Copied
+	return otheragents.Copied
 }
 
 func (f *freshness) setBehind(reason string, behind bool) {

@@ -62,8 +62,8 @@ type history struct {
 	Released map[plan.Version]Release `json:"releases"`
 	// Forgotten is an epoch up to which an agent of the first release could not vouch for every node, or zero.
 	Forgotten plan.Epoch `json:"forgotten,omitempty"`
-	// HoldEnds has the end of each file that this agent's holds should have.
-	HoldEnds map[plan.Version][]seglog.Position `json:"hold_ends"`
+	// RecallEnds has the end of each file that this agent's holds should have.
+	RecallEnds map[plan.Version][]seglog.Position `json:"hold_ends"`
 	// NeverCopied says that the agent began on an empty disk, and has not reached the end of the others' logs since.
 	NeverCopied bool `json:"never_copied,omitempty"`
 	// Skips counts the times that the agent has learnt of records which expired before they could reach its log.
@@ -114,7 +114,7 @@ func newHistory() *history {
 		Dropped: coverage.Map{}, Expired: map[plan.Version]part.Gap{}, Released: map[plan.Version]Release{},
 		Gone: map[fleet.NodeID][]uint64{}, Missed: map[uint64]health.MissedStart{},
 		Unrecorded: map[uint64]unrecorded{}, Confirmed: map[fleet.NodeID]uint64{},
-		Drifts: map[uint64]drift{}, Eras: map[uint64]era{}, HoldEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
+		Drifts: map[uint64]drift{}, Eras: map[uint64]era{}, RecallEnds: map[plan.Version][]seglog.Position{}, revision: rand.Uint64(),
 	}
 }
 
@@ -137,7 +137,7 @@ func (l *Ledger) loadHistory() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		l.history.takeOverFirstRelease(l.Dir)
-		l.history.NeverCopied = len(l.peers) > 0 && len(l.records.Files()) == 0
+		l.history.NeverCopied = len(l.otherAgents) > 0 && len(l.records.Files()) == 0
 		fallthrough
 	case errors.Is(err, durable.ErrDamaged):
 		// An index would vouch for blocks that have expired, and only the history knew what was in them.
@@ -150,7 +150,7 @@ func (l *Ledger) loadHistory() error {
 	case err != nil:
 		return err
 	default:
-		l.checkHolds()
+		l.checkRecalls()
 	}
 	return nil
 }
@@ -234,7 +234,7 @@ const keptBoots = 50
 // to the first boot that is left. So that one has expired too, and began before any version whose passes are held.
 func (l *Ledger) forgetOldBoots() {
 	var held plan.Epoch
-	for v, hold := range l.holds {
+	for v, hold := range l.recalls {
 		if hold.Size() > 0 {
 			held = coverage.Earlier(held, max(l.history.Versions[v].First, 1))
 		}

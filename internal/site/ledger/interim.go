@@ -38,7 +38,7 @@ type interim struct {
 
 // watchInterim starts, feeds and ends it. It needs the turn.
 func (l *Ledger) watchInterim(p *plan.Plan, limits limits) {
-	otherCounts := len(l.unrevokedPeers()) > 0 && !l.otherRecounts && !l.freshness.isApart()
+	otherCounts := len(l.unrevokedOtherAgents()) > 0 && !l.otherRecounts && !l.freshness.isApart()
 	switch m := l.interim; {
 	case l.state.Uncounted == nil || otherCounts:
 		l.dropInterim()

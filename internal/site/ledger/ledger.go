@@ -82,19 +82,19 @@ type Options struct {
 // Ledger is one agent's ledger.
 type Ledger struct {
 	Options
-	peers     []string
-	plan      atomic.Pointer[plan.Plan]
-	status    atomic.Pointer[health.Ledger]
-	releases  atomic.Pointer[map[plan.Version]Release]
-	services  atomic.Pointer[[]health.Tally]
-	totals    atomic.Pointer[totals]
-	records   *archive.Log
-	labels    *seglog.Log
-	freshness *freshness
-	evidence  evidence
-	alarms    *alarms
-	witness   witness
-	digests   digests
+	otherAgents []string
+	plan        atomic.Pointer[plan.Plan]
+	status      atomic.Pointer[health.Ledger]
+	releases    atomic.Pointer[map[plan.Version]Release]
+	services    atomic.Pointer[[]health.Tally]
+	totals      atomic.Pointer[totals]
+	records     *archive.Log
+	labels      *seglog.Log
+	freshness   *freshness
+	evidence    evidence
+	alarms      *alarms
+	witness     witness
+	digests     digests
 	// counting is held while labels are counted, so that no decision rests on half of a batch.
 	counting sync.Mutex
 	// neverCopied is the history's, for readers that do not take the turn.
@@ -105,8 +105,8 @@ type Ledger struct {
 	clockChecked atomic.Bool
 	// otherToldAt is the latest reading that OtherTold has had.
 	otherToldAt atomic.Int64
-	// heldDamaged brings the next scrub of the holds forward.
-	heldDamaged atomic.Bool
+	// recallDamaged brings the next scrub of the holds forward.
+	recallDamaged atomic.Bool
 	// sealing lets one goroutine at a time seal and merge.
 	sealing sync.Mutex
 	// freeBeforeMerge is the room that the disk had before the running merge of files, or zero.
@@ -121,7 +121,7 @@ type Ledger struct {
 	index   *index.Index
 	state   state
 	history *history
-	holds   map[plan.Version]*hold
+	recalls map[plan.Version]*recall
 	decoder part.Decoder
 	// interim watches the newest parts while the counts lag, or is nil.
 	interim *interim
@@ -160,8 +160,8 @@ type Ledger struct {
 	expiring map[string]progress
 	// otherRecounts says that the other agent takes no turn with the totals, although it answers.
 	otherRecounts bool
-	// heldLosses counts the times that a hold was found to have lost blocks.
-	heldLosses int
+	// recallLosses counts the times that a hold was found to have lost blocks.
+	recallLosses int
 	// folder is Dir as it was when the ledger was opened, and free measures the room on its disk.
 	folder fs.FileInfo
 	free   func(dir string) int64
@@ -182,7 +182,7 @@ func Open(o Options) (*Ledger, error) {
 	l := &Ledger{
 		Options: o, freshness: newFreshness(), alarms: newAlarms(), free: durable.FreeBytes, openedAt: clock.Now(), countAtOnce: countAtStart,
 		turn: make(chan struct{}, 1), backlogs: make(chan struct{}, 1), largeBatches: make(chan struct{}, maxLargeBatches),
-		holds: map[plan.Version]*hold{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{}, readings: map[fleet.NodeID]readings{},
+		recalls: map[plan.Version]*recall{}, live: map[fleet.NodeID]uint64{}, behind: map[fleet.NodeID]time.Duration{}, readings: map[fleet.NodeID]readings{},
 		reported: map[fleet.NodeID]reportedClock{},
 		timeline: join.Timeline{Began: map[part.Run]time.Duration{}, Ended: map[part.Run]time.Duration{}, Dated: map[part.Run]bool{}, Now: o.Now},
 		heard:    map[fleet.NodeID]uint64{}, silent: map[fleet.NodeID]bool{}, deferred: map[fleet.LineID]map[idPeriod]bool{},
@@ -190,11 +190,11 @@ func Open(o Options) (*Ledger, error) {
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Self.Number() {
-			l.peers = append(l.peers, addr)
+			l.otherAgents = append(l.otherAgents, addr)
 		}
 	}
-	l.freshness.begin(l.peers)
-	l.status.Store(&health.Ledger{Copying: len(l.peers) > 0})
+	l.freshness.begin(l.otherAgents)
+	l.status.Store(&health.Ledger{Copying: len(l.otherAgents) > 0})
 	var err error
 	if l.records, err = archive.Open(filepath.Join(o.Dir, recordsName), segmentSize); err != nil {
 		return nil, err
@@ -208,7 +208,7 @@ func Open(o Options) (*Ledger, error) {
 	for _, name := range []string{seedName, interimName} {
 		_ = os.RemoveAll(filepath.Join(o.Dir, name)) // a read-only disk may keep it
 	}
-	if err := errors.Join(l.openHolds(), l.loadHistory(), l.loadTotals()); err != nil {
+	if err := errors.Join(l.openRecalls(), l.loadHistory(), l.loadTotals()); err != nil {
 		return nil, err
 	}
 	l.state.takeOverEarlierIndex(o.Dir)
@@ -216,7 +216,7 @@ func Open(o Options) (*Ledger, error) {
 		l.timeline.Dated[part.Run(boot)] = true
 	}
 	l.publishReleases()
-	l.neverCopied.Store(l.history.NeverCopied && len(l.peers) > 0)
+	l.neverCopied.Store(l.history.NeverCopied && len(l.otherAgents) > 0)
 	l.folder, _ = os.Stat(o.Dir) // checkFolder allows for one that could not be made
 	l.opened, _ = os.OpenRoot(o.Dir)
 	l.turn <- struct{}{} // Run gives it up
@@ -253,7 +253,7 @@ func (l *Ledger) Mount(mux *http.ServeMux) {
 // old plan, list an old queue, and keep labels that it can neither place rightly nor acknowledge.
 func (l *Ledger) unlessIsolated(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if len(l.unrevokedPeers()) > 0 && l.Isolated != nil && l.Isolated() {
+		if len(l.unrevokedOtherAgents()) > 0 && l.Isolated != nil && l.Isolated() {
 			rpc.WriteError(w, errors.New("this site agent hears no other machine of its plant: ask the other agent, or start a node"))
 			return
 		}
@@ -288,9 +288,9 @@ func (l *Ledger) Run(ctx context.Context) error {
 	wg.Go(func() { everyTick(ctx, func() { l.recount(ctx) }) })
 	wg.Go(func() { l.keepSealing(ctx) })
 	wg.Go(func() { l.scrub(ctx) })
-	wg.Go(func() { everyTick(ctx, func() { l.mendHolds(ctx) }) })
-	for _, peer := range l.peers {
-		p := &puller{Ledger: l, peer: peer}
+	wg.Go(func() { everyTick(ctx, func() { l.mendRecalls(ctx) }) })
+	for _, other := range l.otherAgents {
+		p := &puller{Ledger: l, otherAgent: other}
 		wg.Go(func() { everyTick(ctx, func() { p.catchUp(ctx) }) })
 	}
 	for failing := false; ctx.Err() == nil; {
@@ -325,7 +325,7 @@ func (l *Ledger) close() error {
 	l.run = 0
 	l.dropInterim()
 	err := errors.Join(l.index.Close(), l.records.Close(), l.labels.Close())
-	for _, hold := range l.holds {
+	for _, hold := range l.recalls {
 		err = errors.Join(err, hold.Close())
 	}
 	if l.opened != nil {

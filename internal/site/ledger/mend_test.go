@@ -132,9 +132,9 @@ func TestPassesThatRelease2TookForDroppedAreHeld(t *testing.T) {
 	for range 2 {
 		a.stop()
 		p.start(a)
-		p.check(errors.Join(a.ledger.scrubHolds(p.Context()), a.ledger.scrubRecords(p.Context())))
+		p.check(errors.Join(a.ledger.scrubRecalls(p.Context()), a.ledger.scrubRecords(p.Context())))
 		p.inTurn(a, func(l *Ledger) {
-			if hold := l.holds["v2"]; hold == nil || passesOn(hold.Log) != 90 {
+			if hold := l.recalls["v2"]; hold == nil || passesOn(hold.Log) != 90 {
 				t.Error("the hold does not have each pass once")
 			}
 		})
@@ -190,7 +190,7 @@ func TestALowDiskRefusesLabelsAndDeletesNoneNorHeldPasses(t *testing.T) {
 	p.inTurn(a, func(l *Ledger) {
 		for range 3 {
 			p.check(l.expire(limits{retention: 7 * day, index: maxIndex})) // there is room for nothing
-			p.check(l.holds["v2"].RotateAfter(0))
+			p.check(l.recalls["v2"].RotateAfter(0))
 		}
 	})
 	if got := len(storedLabels(a)); got != 100 {
@@ -379,7 +379,7 @@ func TestABusyAgentCountsOnWhenAPageFindsNoTurn(t *testing.T) {
 	})
 	a.serves.Store(&occupying)
 	p.await("a pull", func() bool {
-		(&puller{Ledger: b.ledger, peer: alias}).pull(p.Context())
+		(&puller{Ledger: b.ledger, otherAgent: alias}).pull(p.Context())
 		return busy.Load()
 	})
 	<-b.ledger.turn

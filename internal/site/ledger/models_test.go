@@ -138,7 +138,7 @@ func TestARestingModelKeepsItsTalliesAndWakesAtItsNextPart(t *testing.T) {
 	for round := range int64(2) {
 		for range health.Batch {
 			e.update("top", gate.Observation{}, gate.Observation{
-				Line: line.ID, Trial: gate.Trial{New: "v2", Old: "v1", Rollout: rollout}, Epoch: rollout, Wave: 1, At: shift, Candidate: gate.Pass, Incumbent: gate.Pass,
+				Line: line.ID, Trial: gate.Trial{New: "v2", Old: "v1", Rollout: rollout}, Epoch: rollout, Wave: 1, At: shift, Candidate: gate.Pass, Baseline: gate.Pass,
 			})
 		}
 		fresh := e.tallies(m, nil)

@@ -187,7 +187,7 @@ func (l *Ledger) findingsFor(line fleet.LineID, label part.Entry) []part.Finding
 }
 
 func fitsNoRecord(placed join.Placed) bool {
-	return !placed.Part.Exists() && (placed.Doubt == 0 || placed.Doubt == join.NoSuchTime)
+	return !placed.Part.Exists() && (placed.LabelDoubt == 0 || placed.LabelDoubt == join.NoSuchTime)
 }
 
 // recallStored is recall for an entry of the log. The agent that took it may have lost its disk, and the reference's change with it.
@@ -224,14 +224,14 @@ func (l *Ledger) refusal(label part.Label, placed join.Placed, silent bool) stri
 	switch planned := l.plan.Load().Line(l.lineOf(label)); {
 	case label.Model != "" && planned != nil && !lists(planned, label.Model) && !placed.Part.JudgedBy(label.Model):
 		return fmt.Sprintf("has no verdict of a model %.80q, and the line lists none of that name", label.Model)
-	case placed.Doubt == join.NoRest:
+	case placed.LabelDoubt == join.NoRest:
 		return "has named one part after another, without ten minutes of rest between them" + `: give "judged" exactly as a trace or the queue does`
-	case placed.Doubt == join.SeveralParts:
+	case placed.LabelDoubt == join.SeveralParts:
 		line.Undated.note(l.state.Age)
 		return "has been judged more than once, by its records or its labels' times" + remedy
-	case placed.Doubt == join.BetweenParts:
+	case placed.LabelDoubt == join.BetweenParts:
 		return "names two parts that were judged within ten minutes of " + label.Judged.Format(time.RFC3339) + `: give "judged" to the minute`
-	case placed.Doubt == join.NoSuchTime:
+	case placed.LabelDoubt == join.NoSuchTime:
 		return "names no part that was judged at " + label.Judged.Format(time.RFC3339)
 	case silent && line.wraps() && mayBeForALaterPart(label, placed):
 		return "may have been used again on a node that does not answer" + remedy

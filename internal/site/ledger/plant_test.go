@@ -71,7 +71,7 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for m.frozen.Load() && r.Context().Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
-	if r.URL.Path == part.PathHold {
+	if r.URL.Path == part.PathKeep {
 		time.Sleep(time.Duration(m.slowBy.Load()))
 	}
 	h := m.serves.Load()
@@ -185,7 +185,7 @@ func (p *plant) start(machines ...*machine) {
 		var run func(context.Context) error
 		client, exit := m.processClient()
 		if m.name.Role == pki.Node {
-			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: client, Now: m.now, Fellows: p.fellowsOf(m)}))
+			m.journal = must(journal.Open(journal.Options{Dir: m.dir, Identity: m.identity(), Node: fleet.NodeID(m.name.ID), Agents: agents, Client: client, Now: m.now, PlantNodes: p.plantNodesOf(m)}))
 			m.stuck = nil
 			m.journal.Serving()
 			m.journal.SetPlan(p.plan)
@@ -283,7 +283,7 @@ func (p *plant) nodeAddrs() map[fleet.NodeID]string {
 	return addrs
 }
 
-func (p *plant) fellowsOf(m *machine) func() []string {
+func (p *plant) plantNodesOf(m *machine) func() []string {
 	addrs := p.nodeAddrs()
 	delete(addrs, m.node())
 	return func() []string { return slices.Collect(maps.Values(addrs)) }

@@ -38,7 +38,7 @@ type positions struct {
 	Index   uint64                           `json:"index,omitempty"`
 	Labels  seglog.Position                  `json:"labels"`
 	Records seglog.Position                  `json:"records"`
-	Holds   map[plan.Version]seglog.Position `json:"holds,omitempty"`
+	Recalls map[plan.Version]seglog.Position `json:"holds,omitempty"`
 	// History is the name of its log, which a feed's cursor needs.
 	History uint64 `json:"history,omitempty"`
 	// Digest is that of Records.
@@ -60,8 +60,8 @@ type pullRequest struct {
 // the history would else make it believe that it had every pass of a withdrawn version. The labels come before the records,
 // as in a rebuild.
 type page struct {
-	HeldOf   plan.Version    `json:"held_of,omitempty"`
-	Held     [][]byte        `json:"held,omitempty"`
+	RecallOf plan.Version    `json:"held_of,omitempty"`
+	Recall   [][]byte        `json:"held,omitempty"`
 	History  json.RawMessage `json:"history,omitempty"`
 	Revision uint64          `json:"revision"`
 	Blocks   [][]byte        `json:"blocks,omitempty"`
@@ -94,7 +94,7 @@ type page struct {
 
 func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (page, error) {
 	p := page{Revision: req.Revision, Next: req.From}
-	p.Next.Holds = map[plan.Version]seglog.Position{}
+	p.Next.Recalls = map[plan.Version]seglog.Position{}
 	var hold *archive.Log
 	var file *offer
 	from, err := l.resumeAt(req.From.Records, req.From.Digest)
@@ -110,10 +110,10 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 			p.Seed = l.offerSeed()
 		}
 		file = l.offerAfter(from)
-		for v, log := range l.holds {
-			p.Next.Holds[v] = req.From.Holds[v]
-			if req.From.Holds[v] != log.End() {
-				p.HeldOf, hold = v, log.Log
+		for v, log := range l.recalls {
+			p.Next.Recalls[v] = req.From.Recalls[v]
+			if req.From.Recalls[v] != log.End() {
+				p.RecallOf, hold = v, log.Log
 			}
 		}
 		if hold == nil && req.Revision != l.history.revision {
@@ -126,7 +126,7 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 		return page{}, err
 	}
 	if hold != nil {
-		err := l.readHeld(ctx, p.HeldOf, hold, &p)
+		err := l.readRecall(ctx, p.RecallOf, hold, &p)
 		return p, err
 	}
 	totals, labelsEnd := l.totals.Load(), l.labels.End()
@@ -152,35 +152,35 @@ func (l *Ledger) servePull(ctx context.Context, _ pki.Name, req pullRequest) (pa
 	return p, err
 }
 
-// readHeld fills a page from a hold. Damage goes into the history, so that the caller's traces name it too.
-func (l *Ledger) readHeld(ctx context.Context, v plan.Version, hold *archive.Log, p *page) error {
+// readRecall fills a page from a hold. Damage goes into the history, so that the caller's traces name it too.
+func (l *Ledger) readRecall(ctx context.Context, v plan.Version, hold *archive.Log, p *page) error {
 	end, bytes := hold.End(), 0
 	p.More = true
-	for entry, err := range hold.Read(p.Next.Holds[v]) {
+	for entry, err := range hold.Read(p.Next.Recalls[v]) {
 		if entry.Damaged {
-			err = l.withTurn(ctx, func() error { l.loseHeld(v); return nil })
+			err = l.withTurn(ctx, func() error { l.loseRecall(v); return nil })
 		} else {
-			p.Held = append(p.Held, entry.Data)
+			p.Recall = append(p.Recall, entry.Data)
 		}
-		p.Next.Holds[v] = entry.Next
+		p.Next.Recalls[v] = entry.Next
 		bytes += len(entry.Data)
 		if err != nil || bytes >= pageSize {
 			return err
 		}
 	}
-	p.Next.Holds[v] = end
+	p.Next.Recalls[v] = end
 	return nil
 }
 
 // puller copies from another agent what that one got while this one was away, or what this one has lost.
 type puller struct {
 	*Ledger
-	peer                     string
+	otherAgent               string
 	revision, totalsRevision uint64
 	// otherBehind is how far the other's steady clock is behind this one's. Each keeps the error that its machine had at first.
 	otherBehind time.Duration
-	// heldLosses is the ledger's count when the other agent's holds were last asked for from their start.
-	heldLosses int
+	// recallLosses is the ledger's count when the other agent's holds were last asked for from their start.
+	recallLosses int
 	// declined is the end of a file of the other's that has come damaged.
 	declined seglog.Position
 	// seed is the other's last offer, and seedAfter the reading of clock.Now before which none is taken.
@@ -193,14 +193,14 @@ func (p *puller) catchUp(ctx context.Context) {
 		return
 	}
 	if err := p.takeSeed(ctx); err != nil && ctx.Err() == nil {
-		slog.Warn("cannot copy the other agent's counts; counting the records meanwhile", "agent", p.peer, "error", err)
+		slog.Warn("cannot copy the other agent's counts; counting the records meanwhile", "agent", p.otherAgent, "error", err)
 	}
 }
 
 func (p *puller) ask(ctx context.Context, req pullRequest) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
-	return rpc.Call[page](ctx, p.Client, p.peer, pathPull, req)
+	return rpc.Call[page](ctx, p.Client, p.otherAgent, pathPull, req)
 }
 
 // pull returns once it has caught up, or has failed.
@@ -209,12 +209,12 @@ func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 		var run uint64
 		req := pullRequest{Revision: p.revision, TotalsRevision: p.totalsRevision, Recounting: p.freshness.isRecounting()}
 		err := p.withTurn(ctx, func() error {
-			if p.heldLosses != p.Ledger.heldLosses {
-				p.heldLosses = p.Ledger.heldLosses
-				clear(p.state.Pulled[p.peer].Holds)
+			if p.recallLosses != p.Ledger.recallLosses {
+				p.recallLosses = p.Ledger.recallLosses
+				clear(p.state.Pulled[p.otherAgent].Recalls)
 			}
-			run, req.From, req.NeverCopied = p.run, p.state.Pulled[p.peer], p.history.NeverCopied
-			req.From.Holds = maps.Clone(req.From.Holds)
+			run, req.From, req.NeverCopied = p.run, p.state.Pulled[p.otherAgent], p.history.NeverCopied
+			req.From.Recalls = maps.Clone(req.From.Recalls)
 			return nil
 		})
 		if err != nil {
@@ -222,7 +222,7 @@ func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 		}
 		got, err := p.ask(ctx, req)
 		if err != nil {
-			slog.Debug("pull records and labels", "agent", p.peer, "error", err)
+			slog.Debug("pull records and labels", "agent", p.otherAgent, "error", err)
 			p.noteUnanswered(ctx)
 			return false
 		}
@@ -232,8 +232,8 @@ func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 		more, err = p.store(ctx, run, got)
 		p.freshness.stored(err)
 		if err != nil {
-			slog.Debug("store pulled records and labels", "agent", p.peer, "error", err)
-			p.freshness.setBacklog(p.peer, false)
+			slog.Debug("store pulled records and labels", "agent", p.otherAgent, "error", err)
+			p.freshness.setBacklog(p.otherAgent, false)
 			return false
 		}
 	}
@@ -241,13 +241,13 @@ func (p *puller) pull(ctx context.Context) (caughtUp bool) {
 }
 
 func (p *puller) noteUnanswered(ctx context.Context) {
-	if !p.agents().Revoked(p.plan.Load(), p.peer) {
-		p.freshness.unanswered(p.peer)
+	if !p.agents().Revoked(p.plan.Load(), p.otherAgent) {
+		p.freshness.unanswered(p.otherAgent)
 		return
 	}
 	// It has given all that it ever will.
-	p.freshness.setBacklog(p.peer, false)
-	p.freshness.pulled(p.peer, false, false)
+	p.freshness.setBacklog(p.otherAgent, false)
+	p.freshness.pulled(p.otherAgent, false, false)
 	_ = p.withTurn(ctx, func() error { p.noteCopied(); return nil }) // the next pull tries again
 }
 
@@ -256,7 +256,7 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 	news, arrived := false, clock.Now()
 	defer func() {
 		if failure != nil && news { // the counts now lack what is known to exist
-			p.freshness.pulled(p.peer, true, true)
+			p.freshness.pulled(p.otherAgent, true, true)
 		}
 	}()
 	lacks := func(block []byte) bool {
@@ -278,15 +278,15 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 			p.mergeHistory(other)
 		}
 		labels, err := p.unknown(got.Labels)
-		news = len(labels) > 0 || slices.ContainsFunc(got.Blocks, lacks) || slices.ContainsFunc(got.Held, lacks)
+		news = len(labels) > 0 || slices.ContainsFunc(got.Blocks, lacks) || slices.ContainsFunc(got.Recall, lacks)
 		if news && got.More { // the counts must not be used with only some of the page in them
-			p.freshness.pulled(p.peer, true, true)
+			p.freshness.pulled(p.otherAgent, true, true)
 		}
-		p.freshness.setBacklog(p.peer, got.More && !got.NeverCopied)
+		p.freshness.setBacklog(p.otherAgent, got.More && !got.NeverCopied)
 		p.noteRun(got.Run, got.Uptime, arrived)
 		p.otherSince = p.steadyNow() - got.TotalsAge
 		p.otherBehind = beyondSlack(time.Duration(p.steadyNow()-got.Steady)*time.Millisecond - (clock.Now() - arrived))
-		return errors.Join(err, p.copyHeld(got.HeldOf, got.Held), p.addLabels(labels))
+		return errors.Join(err, p.copyRecall(got.RecallOf, got.Recall), p.addLabels(labels))
 	})
 	if err != nil {
 		return false, err
@@ -301,10 +301,10 @@ func (p *puller) store(ctx context.Context, run uint64, got page) (more bool, fa
 		if err := p.copyTotals(got); err != nil {
 			return err
 		}
-		p.state.Pulled[p.peer], p.revision, p.seed, more = got.Next, got.Revision, got.Seed, got.More
-		more = more || p.heldLosses != p.Ledger.heldLosses
+		p.state.Pulled[p.otherAgent], p.revision, p.seed, more = got.Next, got.Revision, got.Seed, got.More
+		more = more || p.recallLosses != p.Ledger.recallLosses
 		// An agent that has just started may lack anything that is still to come, unless that was copied from itself.
-		p.freshness.pulled(p.peer, more, news || p.freshness.isStarting(p.peer) && !got.NeverCopied)
+		p.freshness.pulled(p.otherAgent, more, news || p.freshness.isStarting(p.otherAgent) && !got.NeverCopied)
 		p.noteCopied()
 		return nil
 	})

@@ -81,7 +81,7 @@ func (s *sums) add(other sums) {
 }
 
 func note(to *sums, p labPart) {
-	newRejects, oldRejects := p.Candidate == gate.Reject, p.Incumbent == gate.Reject
+	newRejects, oldRejects := p.Candidate == gate.Reject, p.Baseline == gate.Reject
 	count := func(is bool) float64 { return map[bool]float64{true: 1}[is] }
 	if p.defective {
 		to.Recall.add(balance{count(!newRejects), count(!oldRejects), 1})
@@ -103,7 +103,7 @@ func (l *smallLab) produce(i int, from time.Time) {
 		if p.defective {
 			newErrs, oldErrs = l.errs(1-l.recall, 0.02, 1)
 		}
-		p.Candidate, p.Incumbent = gate.OpinionOf(p.defective != newErrs), gate.OpinionOf(p.defective != oldErrs)
+		p.Candidate, p.Baseline = gate.OpinionOf(p.defective != newErrs), gate.OpinionOf(p.defective != oldErrs)
 		if p.Want() == gate.WantNothing {
 			continue
 		}
@@ -116,7 +116,7 @@ func (l *smallLab) produce(i int, from time.Time) {
 			l.disagreed[line]++
 		}
 	}
-	l.watch.UpdateMany(&gate.Observation{}, &gate.Observation{Line: line, Trial: watched, At: from, Candidate: gate.Pass, Incumbent: gate.Pass}, parts-drawn)
+	l.watch.UpdateMany(&gate.Observation{}, &gate.Observation{Line: line, Trial: watched, At: from, Candidate: gate.Pass, Baseline: gate.Pass}, parts-drawn)
 	l.truth.Rise.Base += parts * (1 - l.rates[i])
 }
 

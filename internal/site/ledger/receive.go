@@ -46,7 +46,7 @@ func (l *Ledger) receive(ctx context.Context, from pki.Name, s part.Shipment) (r
 				return err
 			}
 		}
-		receipt = part.Receipt{Run: l.run, Next: map[uint64]uint64{}, LabelsTo: l.state.Held[node], StartsSaved: l.takeStarts(node, s)}
+		receipt = part.Receipt{Run: l.run, Next: map[uint64]uint64{}, LabelsTo: l.state.FromNodes[node], StartsSaved: l.takeStarts(node, s)}
 		receipt.TotalsSerial = l.savedTotals.Serial
 		for _, b := range l.state.Stored[node] {
 			if b.ID == s.Boot || s.Run != l.run || !s.Complete {
@@ -89,8 +89,8 @@ func (l *Ledger) take(node fleet.NodeID, s part.Shipment) error {
 		return err
 	}
 	// An agent that has been put back with its memory has less than its last receipt said.
-	if s.LabelsFrom == l.state.Held[node] {
-		l.state.Held[node] = s.LabelsTo
+	if s.LabelsFrom == l.state.FromNodes[node] {
+		l.state.FromNodes[node] = s.LabelsTo
 	}
 	for _, block := range s.Blocks {
 		h, err := part.DecodeHeader(block)

@@ -20,12 +20,12 @@ import (
 	"kestrel/internal/site/ledger/coverage"
 )
 
-// The names of what expires. A hold has its version's name after holdsName.
+// The names of what expires. A hold has its version's name after recallsName.
 const (
 	recordsName = "records"
 	labelsName  = "labels"
 	indexName   = "index"
-	holdsName   = "held/"
+	recallsName = "held/"
 )
 
 // cut is a deletion before the end of retention. At is a value of the state's Age, and Kept how far back the rest goes.
@@ -77,7 +77,7 @@ func (l *Ledger) expire(limits limits) error {
 	if _, due := l.due(labelsName, l.labelFiles(), limits.retention); due {
 		err = errors.Join(err, l.labels.Drop())
 	}
-	return errors.Join(err, l.expireHolds())
+	return errors.Join(err, l.expireRecalls())
 }
 
 // segmentTime is the longest that a log writes to one segment.
@@ -179,7 +179,7 @@ func (l *Ledger) dropRecords(oldest archive.File) error {
 			return err
 		}
 		for v := range l.history.Versions {
-			l.loseHeld(v)
+			l.loseRecall(v)
 		}
 	}
 	if err := l.retire(blocks); err != nil {
@@ -219,7 +219,7 @@ func (l *Ledger) retire(blocks [][]byte) error {
 		}
 	}
 	for v, blocks := range toHold {
-		if err := l.hold(v, blocks); err != nil {
+		if err := l.keepForRecall(v, blocks); err != nil {
 			return err
 		}
 	}

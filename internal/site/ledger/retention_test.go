@@ -28,7 +28,7 @@ func (p *plant) runFor(a *machine, d time.Duration) {
 	p.inTurn(a, func(l *Ledger) {
 		p.check(l.records.RotateAfter(0))
 		p.check(l.labels.RotateAfter(0))
-		for _, hold := range l.holds {
+		for _, hold := range l.recalls {
 			p.check(hold.RotateAfter(0))
 		}
 		p.check(l.maintain(p.Context()))

@@ -33,7 +33,7 @@ const (
 // scrub reads all logs now and then, so that damage is met while another machine still has a copy.
 func (l *Ledger) scrub(ctx context.Context) {
 	for {
-		err := cmp.Or(readSlowly(ctx, l.labels, func(seglog.Entry) {}), l.scrubHolds(ctx), l.scrubRecords(ctx))
+		err := cmp.Or(readSlowly(ctx, l.labels, func(seglog.Entry) {}), l.scrubRecalls(ctx), l.scrubRecords(ctx))
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot check the stored records and labels", "error", err)
 		}
@@ -74,10 +74,10 @@ func (l *Ledger) awaitTurn(ctx context.Context, change func()) {
 	}
 }
 
-// scrubHolds has the other agents' holds copied again if one of this agent's has new damage, or has lost a file.
-func (l *Ledger) scrubHolds(ctx context.Context) error {
-	var holds map[plan.Version]*hold
-	l.awaitTurn(ctx, func() { holds = maps.Clone(l.holds) })
+// scrubRecalls has the other agents' holds copied again if one of this agent's has new damage, or has lost a file.
+func (l *Ledger) scrubRecalls(ctx context.Context) error {
+	var holds map[plan.Version]*recall
+	l.awaitTurn(ctx, func() { holds = maps.Clone(l.recalls) })
 	for v, hold := range holds {
 		readable := coverage.Map{}
 		err := readSlowly(ctx, hold.Log, func(entry seglog.Entry) {
@@ -91,32 +91,32 @@ func (l *Ledger) scrubHolds(ctx context.Context) error {
 		l.awaitTurn(ctx, func() {
 			hold.has.Merge(readable)
 			holes := hold.noteHoles()
-			if isNew(holes, hold.mended) || !hold.mending && l.history.hasLostHeld(v) {
+			if isNew(holes, hold.mended) || !hold.mending && l.history.hasLostRecall(v) {
 				slog.Warn("held passes are damaged; fetching them again from the other agent", "version", v)
 				hold.has, hold.mended, hold.mending = readable, holes, true
-				l.heldLosses++
-				l.freshness.askAgain(l.peers)
+				l.recallLosses++
+				l.freshness.askAgain(l.otherAgents)
 			}
 		})
 	}
 	return nil
 }
 
-func (l *Ledger) mendHolds(ctx context.Context) {
-	if l.heldDamaged.Swap(false) {
-		_ = l.scrubHolds(ctx) // the hourly scrub reports a failure
+func (l *Ledger) mendRecalls(ctx context.Context) {
+	if l.recallDamaged.Swap(false) {
+		_ = l.scrubRecalls(ctx) // the hourly scrub reports a failure
 	}
 }
 
 // scrubRecords also holds the blocks that the history has as dropped, and that release 2 left in the log alone.
-// It comes after scrubHolds, which finds out what is held already.
+// It comes after scrubRecalls, which finds out what is held already.
 func (l *Ledger) scrubRecords(ctx context.Context) error {
 	dropped := coverage.Map{}
 	l.awaitTurn(ctx, func() { dropped.Merge(l.history.Dropped) })
 	var blocks [][]byte
 	var fault error
 	hold := func() {
-		l.awaitTurn(ctx, func() { fault = cmp.Or(fault, l.holdLogged(blocks)) })
+		l.awaitTurn(ctx, func() { fault = cmp.Or(fault, l.keepLoggedForRecall(blocks)) })
 		blocks = nil
 	}
 	err := readSlowly(ctx, l.records, func(entry seglog.Entry) {

@@ -37,8 +37,8 @@ func (l *Ledger) sealAll(ctx context.Context) error {
 	var now time.Duration
 	l.awaitTurn(ctx, func() {
 		ended, now = maps.Clone(l.state.Ended), l.state.Age
-		for v, hold := range l.holds {
-			holds[holdsName+string(v)] = hold.Log
+		for v, hold := range l.recalls {
+			holds[recallsName+string(v)] = hold.Log
 		}
 	})
 	periodsOf := func(name string, retention time.Duration) func(archive.File) int64 {
@@ -52,7 +52,7 @@ func (l *Ledger) sealAll(ctx context.Context) error {
 	}
 	err := l.seal(ctx, l.records, periodsOf(recordsName, l.retention()))
 	for name, hold := range holds {
-		err = errors.Join(err, l.seal(ctx, hold, periodsOf(name, holdFor)))
+		err = errors.Join(err, l.seal(ctx, hold, periodsOf(name, recallFor)))
 	}
 	return err
 }

@@ -42,7 +42,7 @@ func (p *plant) byHand(m *machine) (_ *puller, joined *int) {
 	p.check(l.maintain(p.Context()))
 	l.fallBehind() // as with the first whole file that it copies
 	<-l.turn
-	return &puller{Ledger: l, peer: l.peers[0]}, joined
+	return &puller{Ledger: l, otherAgent: l.otherAgents[0]}, joined
 }
 
 // finish counts what is left, and starts the agent in the usual way.

@@ -89,7 +89,7 @@ func (s *service) line(id fleet.LineID, epoch plan.Epoch, at time.Time) *lineSer
 // noteUncounted is for when the index learns of blocks that expired before it could count them, as in a rebuild.
 // The history says which versions had passes in such blocks, unless those are held.
 func (l *Ledger) noteUncounted() {
-	for _, v := range slices.Concat(slices.Collect(maps.Keys(l.history.Expired)), slices.Collect(maps.Keys(l.holds))) {
+	for _, v := range slices.Concat(slices.Collect(maps.Keys(l.history.Expired)), slices.Collect(maps.Keys(l.recalls))) {
 		l.state.service(v).Uncounted = true
 	}
 }
@@ -104,7 +104,7 @@ func (l *Ledger) publishServices(p *plan.Plan) {
 		// The plant may be cut off from HQ for longer than this agent runs.
 		s.Proof = cmp.Or(s.Proof, l.alarms.proof(v))
 	}
-	maps.DeleteFunc(l.state.Services, func(_ plan.Version, s *service) bool { return l.state.Age-s.Needed > holdFor })
+	maps.DeleteFunc(l.state.Services, func(_ plan.Version, s *service) bool { return l.state.Age-s.Needed > recallFor })
 	var tallies []health.Tally
 	withdrawn := l.withdrawn()
 	holes := sync.OnceValue(func() []coverage.Hole {

@@ -47,10 +47,10 @@ type state struct {
 	// Entries has those of the log of labels, and Seeded those that the index had when it was copied.
 	Entries entrySet `json:"entries"`
 	Seeded  entrySet `json:"seeded,omitempty"`
-	// Held is how far the labels that each node holds are here, and Pulled how far each other agent's logs are, by address.
-	Held   map[fleet.NodeID]seglog.Position `json:"held"`
-	Pulled map[string]positions             `json:"pulled"`
-	Lines  map[fleet.LineID]*lineState      `json:"lines"`
+	// FromNodes is how far the labels that each node holds are here, and Pulled how far each other agent's logs are, by address.
+	FromNodes map[fleet.NodeID]seglog.Position `json:"held"`
+	Pulled    map[string]positions             `json:"pulled"`
+	Lines     map[fleet.LineID]*lineState      `json:"lines"`
 	// Services has what each version has done, for the report on its rollback.
 	Services map[plan.Version]*service `json:"services,omitempty"`
 	// InServices has the blocks that an earlier release had counted in Services, until the index has been rebuilt.
@@ -79,7 +79,7 @@ type checkpoint struct {
 
 func newCheckpoint() checkpoint {
 	return checkpoint{Evidence: []byte("null"), state: state{
-		Stored: coverage.Map{}, Counted: coverage.Map{}, Entries: entrySet{}, Held: map[fleet.NodeID]seglog.Position{}, Pulled: map[string]positions{},
+		Stored: coverage.Map{}, Counted: coverage.Map{}, Entries: entrySet{}, FromNodes: map[fleet.NodeID]seglog.Position{}, Pulled: map[string]positions{},
 		Lines: map[fleet.LineID]*lineState{}, Unmatched: map[int64]int{}, Ended: map[string]time.Duration{},
 	}}
 }
@@ -96,7 +96,7 @@ func (l *Ledger) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.freshness.begin(l.peers)
+	l.freshness.begin(l.otherAgents)
 	l.agedAt = clock.Now()
 	l.age()
 	l.roomyAt = l.state.Age

@@ -21,7 +21,7 @@ func TestALineThatNeverTookTheLastVersionCountsForTheNext(t *testing.T) {
 	var e evidence
 	for range health.Batch {
 		e.update("", gate.Observation{}, gate.Observation{
-			Line: "p01/l01", Trial: gate.Trial{New: "v3", Old: "v1", Rollout: 10}, Epoch: 10, Wave: 1, At: shift, Candidate: gate.Pass, Incumbent: gate.Pass,
+			Line: "p01/l01", Trial: gate.Trial{New: "v3", Old: "v1", Rollout: 10}, Epoch: 10, Wave: 1, At: shift, Candidate: gate.Pass, Baseline: gate.Pass,
 		})
 	}
 	tallies := e.tallies(&fence.Memory{Plan: p}, nil)

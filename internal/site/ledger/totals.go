@@ -93,10 +93,10 @@ func (t *totals) with(other gate.Totals, over func(gate.Trial) bool) *totals {
 	if !changed {
 		return t
 	}
-	return t.holding(next)
+	return t.replacedBy(next)
 }
 
-func (t *totals) holding(next gate.Totals) *totals {
+func (t *totals) replacedBy(next gate.Totals) *totals {
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(next) // a buffer takes all
 	return &totals{next, encoded.Bytes(), t.Since, t.Serial + 1, t.Reported, rand.Uint64()}
@@ -114,7 +114,7 @@ func (t *totals) datedUpTo(now int64) *totals {
 	if next == nil {
 		return t
 	}
-	return t.holding(next)
+	return t.replacedBy(next)
 }
 
 // publishTotals records those that are this agent's turn, and then lets them leave. It needs the turn.
@@ -129,7 +129,7 @@ func (l *Ledger) publishTotals(p *plan.Plan) error {
 	}
 	if p != nil && !l.freshness.isBehind() {
 		turn := gate.Turn{
-			Agent: l.Self.Number(), Agents: len(l.unrevokedPeers()) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts,
+			Agent: l.Self.Number(), Agents: len(l.unrevokedOtherAgents()) + 1, Copied: l.copiedTotals, Apart: l.freshness.isApart() || l.otherRecounts,
 			Since: t.Since, OtherSince: l.otherSince, OtherTells: l.otherTells(),
 		}
 		// An old disk looks like a restart. Only the other agent has the totals since, and only a node can say that there are any.
@@ -163,7 +163,7 @@ func (l *Ledger) OtherTold(at time.Duration) {
 // otherTells reports whether the other agent has outlived its last answer to this one, and so is apart and not dead. It needs the turn.
 func (l *Ledger) otherTells() bool {
 	lastCopy := max(l.openedAt, l.totalsCopiedAt)
-	return len(l.unrevokedPeers()) > 0 && time.Duration(l.otherToldAt.Load()) > lastCopy+tick+turnTimeout
+	return len(l.unrevokedOtherAgents()) > 0 && time.Duration(l.otherToldAt.Load()) > lastCopy+tick+turnTimeout
 }
 
 func (l *Ledger) saveTotals(t *totals) (err error) {

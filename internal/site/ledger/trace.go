@@ -91,7 +91,7 @@ func (l *Ledger) beginTrace(ctx context.Context, q part.Query) (trace, error) {
 		}
 		l.noteHoles()
 		damaged := l.lostRecords
-		for version, hold := range l.holds {
+		for version, hold := range l.recalls {
 			if version == t.Version || t.OfAllVersions() {
 				t.logs = append(t.logs, hold.Snapshot())
 				damaged = damaged || len(hold.noteHoles()) > 0

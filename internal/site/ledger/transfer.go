@@ -75,7 +75,7 @@ func (p *puller) takeOffer(ctx context.Context, o *offer) (taken bool, _ error) 
 		return err == nil, err
 	}
 	if free := p.free(p.Dir); lacking > (coverage.Map{}).Lacking(o.Blocks)/2 && (free < 0 || free > o.Size+modelRoom) {
-		p.freshness.pulled(p.peer, true, true)
+		p.freshness.pulled(p.otherAgent, true, true)
 		if err := p.copyFile(ctx, o); !errors.Is(err, durable.ErrDamaged) {
 			return err == nil, err
 		}
@@ -119,7 +119,7 @@ func (p *puller) fetch(ctx context.Context, path string, request []byte, read fu
 	defer cancel()
 	stall := time.AfterFunc(transferStall, cancel)
 	defer stall.Stop()
-	body, err := rpc.Open(ctx, p.Client, "", http.MethodPost, p.peer, path, request)
+	body, err := rpc.Open(ctx, p.Client, "", http.MethodPost, p.otherAgent, path, request)
 	if err != nil {
 		return err
 	}

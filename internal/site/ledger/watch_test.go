@@ -25,7 +25,7 @@ func raised(a *machine) bool {
 	return len(a.ledger.alarms.raised) > 0
 }
 
-func TestTripwireHoldsOnlyAServingCandidate(t *testing.T) {
+func TestDisagreementAlarmHoldsOnlyAServingCandidate(t *testing.T) {
 	t.Parallel()
 	for name, serving := range map[string]bool{"serving": true, "in shadow": false} {
 		t.Run(name, func(t *testing.T) {
@@ -39,10 +39,10 @@ func TestTripwireHoldsOnlyAServingCandidate(t *testing.T) {
 			}
 			p.settle(a)
 			if p.look(a); raised(a) != serving {
-				t.Errorf("a tripwire was raised: %t", raised(a))
+				t.Errorf("a disagreement alarm was raised: %t", raised(a))
 			}
 			if serving {
-				p.await("the tripwire", func() bool { return p.decided(plan.Held) })
+				p.await("the disagreement alarm", func() bool { return p.decided(plan.Held) })
 				p.mu.Lock()
 				got := p.decisions[0]
 				p.mu.Unlock()

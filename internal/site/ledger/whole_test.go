@@ -115,7 +115,7 @@ func TestAStartThatOnlyAnotherNodeHeardOfIsAGap(t *testing.T) {
 	mate.stop()
 	p.start(a, n, mate)
 	p.expectTrace(a, v2, 90, part.Lost)
-	p.trace(a, v2) // the node is heard after its mate, which ends the gap
+	p.trace(a, v2) // the node is heard after its line mate, which ends the gap
 	p.expectTrace(a, part.Query{Version: "v2", From: time.Now().Add(time.Second)}, 0)
 	p.release("v3")
 	p.expectTrace(a, part.Query{Version: "v3"}, 0)

@@ -14,7 +14,7 @@ import (
 	"kestrel/internal/plant/labelfile"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/rpc"
-	"kestrel/internal/site/peers"
+	"kestrel/internal/site/otheragents"
 )
 
 const (
@@ -30,7 +30,7 @@ type Options struct {
 	// Data is the agent's data folder.
 	Data string
 	// Agents are the plant's, which LAN calls.
-	Agents    peers.Set
+	Agents    otheragents.Set
 	LAN       *http.Client
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// Plan returns nil until the agent has one, and no token is accepted before then.
@@ -119,14 +119,14 @@ func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits his
 		o.Have = append(o.Have, e.ID)
 	}
 	var failures []error
-	p, progress := s.Plan(), map[string]peers.Progress{}
+	p, progress := s.Plan(), map[string]otheragents.Progress{}
 	for _, addr := range s.Agents.Others() {
 		lacking, err := rpc.Call[history](ctx, s.LAN, addr, pathExchange, o)
 		if err == nil {
-			progress[addr], err = peers.Copying, s.merge(lacking)
+			progress[addr], err = otheragents.Copying, s.merge(lacking)
 		}
 		if err == nil {
-			progress[addr] = peers.Copied
+			progress[addr] = otheragents.Copied
 		} else if s.Agents.Counts(p, addr, progress[addr]) {
 			failures = append(failures, err)
 		}
@@ -134,7 +134,7 @@ func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits his
 	if failures == nil {
 		s.noteWhole()
 	}
-	return s.Agents.Whole(p, false, func(addr string) peers.Progress { return progress[addr] }), errors.Join(failures...)
+	return s.Agents.Whole(p, false, func(addr string) otheragents.Progress { return progress[addr] }), errors.Join(failures...)
 }
 
 // Run copies the other agent's edits until ctx ends.

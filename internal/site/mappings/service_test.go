@@ -10,7 +10,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/labelfile"
-	"kestrel/internal/site/peers"
+	"kestrel/internal/site/otheragents"
 )
 
 // otherAgent answers every call with that status and no edits. Zero is one that is down.
@@ -28,7 +28,7 @@ func (status otherAgent) RoundTrip(*http.Request) (*http.Response, error) {
 
 // startBeside returns what an agent knows once it has started on the data folder.
 func startBeside(t *testing.T, data string, other otherAgent) labelfile.Known {
-	agents := peers.Set{Addrs: []string{"own:7401", "other:7401"}, Self: 1}
+	agents := otheragents.Set{Addrs: []string{"own:7401", "other:7401"}, Self: 1}
 	s, err := Open(Options{Data: data, Agents: agents, LAN: &http.Client{Transport: other}, Plan: func() *plan.Plan { return &plan.Plan{} }})
 	if err != nil {
 		t.Fatal(err)

@@ -57,8 +57,8 @@ type loggedAlarm struct {
 	presumed bool
 }
 
-// heldAlarm is one that the broker holds.
-type heldAlarm struct {
+// retainedAlarm is one that the broker holds.
+type retainedAlarm struct {
 	Alarm
 	heard time.Duration
 }
@@ -115,7 +115,7 @@ func (l *alarmLog) prune(wall time.Time) {
 
 func (s *session) hearAlarm(now time.Duration, id string, a Alarm) {
 	if a.ID == id && fleet.CheckName(id) == nil {
-		s.held[id] = heldAlarm{a, now}
+		s.retained[id] = retainedAlarm{a, now}
 	}
 }
 
@@ -130,7 +130,7 @@ func (s *session) dueAlarms(now time.Duration, wall time.Time) (due []message) {
 			others = slices.Delete(others, at, at+1)
 			s.alarms.changes++
 		}
-		held, isHeld := s.held[e.ID]
+		held, isHeld := s.retained[e.ID]
 		// The other agent has ended it. An ended alarm is never reopened, so one that this agent still sees begins anew.
 		if isHeld && !held.Active && (e.presumed || now-held.heard > lifetime) {
 			e.Active = false
@@ -161,44 +161,44 @@ func (s *session) dueAlarms(now time.Duration, wall time.Time) (due []message) {
 
 // twinAmong returns the index of the same spell as another agent has published it, or -1. Clocks that differ can hide a twin,
 // and the alarm is then told twice.
-func (e *loggedAlarm) twinAmong(others []heldAlarm) int {
+func (e *loggedAlarm) twinAmong(others []retainedAlarm) int {
 	if e.Public {
 		return -1
 	}
-	return slices.IndexFunc(others, func(a heldAlarm) bool {
+	return slices.IndexFunc(others, func(a retainedAlarm) bool {
 		return a.Line == e.Line && a.same(e.Condition) && (a.Active && e.Active || !e.Active && a.Began.Sub(e.Began).Abs() <= sameAlarm)
 	})
 }
 
 func (s *session) alarmMessage(now time.Duration, a Alarm) message {
 	return message{topic: lineTopic(a.Line, "alarms/"+a.ID), payload: a, retain: alarmLifetime, done: func(taken bool) {
-		if taken && s.held[a.ID].heard < now {
+		if taken && s.retained[a.ID].heard < now {
 			s.hearAlarm(now, a.ID, a)
 		}
 	}}
 }
 
 // othersAlarms returns those that the broker holds and the log lacks, oldest first. It forgets those that have expired.
-func (s *session) othersAlarms(now time.Duration) (others []heldAlarm) {
+func (s *session) othersAlarms(now time.Duration) (others []retainedAlarm) {
 	logged := make(map[string]bool, len(s.alarms.entries))
 	for _, e := range s.alarms.entries {
 		logged[e.ID] = true
 	}
-	for id, a := range s.held {
+	for id, a := range s.retained {
 		switch {
 		case logged[id]:
 		case now-a.heard > alarmLifetime:
-			delete(s.held, id)
+			delete(s.retained, id)
 		default:
 			others = append(others, a)
 		}
 	}
-	slices.SortFunc(others, func(a, b heldAlarm) int { return a.Began.Compare(b.Began) })
+	slices.SortFunc(others, func(a, b retainedAlarm) int { return a.Began.Compare(b.Began) })
 	return others
 }
 
 // isOrphan reports whether an alarm is over, and was seen only by an agent that has since died or lost its disk.
-func (s *session) isOrphan(now time.Duration, a heldAlarm) bool {
+func (s *session) isOrphan(now time.Duration, a retainedAlarm) bool {
 	status := s.statuses[a.Line]
 	return a.Active && now-a.heard > lifetime && status != nil && status.Agent == s.Self.ID &&
 		status.NodesHeard > 0 && !slices.ContainsFunc(status.conditions(), a.same)

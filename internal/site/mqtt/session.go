@@ -44,7 +44,7 @@ type session struct {
 	// online has when each agent last said so.
 	online       map[string]time.Duration
 	statuses     statusBoard
-	held         map[string]heldAlarm
+	retained     map[string]retainedAlarm
 	preparations []*preparation
 }
 
@@ -67,7 +67,7 @@ type message struct {
 func (p *Publisher) newSession() *session {
 	return &session{
 		Publisher: p, root: p.Prefix + "/" + string(p.Self.Plant()) + "/",
-		online: map[string]time.Duration{}, statuses: statusBoard{}, held: map[string]heldAlarm{},
+		online: map[string]time.Duration{}, statuses: statusBoard{}, retained: map[string]retainedAlarm{},
 	}
 }
 

@@ -152,9 +152,9 @@ func (s Status) betterThan(other Status) bool {
 const handOver = 2 * time.Second
 
 // statusBoard has the status that the broker holds of each line.
-type statusBoard map[fleet.LineID]*heldStatus
+type statusBoard map[fleet.LineID]*retainedStatus
 
-type heldStatus struct {
+type retainedStatus struct {
 	Status
 	// heard is when it was published, and sound when this agent last knew no better.
 	heard, sound time.Duration
@@ -166,7 +166,7 @@ func (s *session) hearStatus(now time.Duration, line fleet.LineID, status Status
 		return
 	}
 	if s.statuses[line] == nil {
-		s.statuses[line] = &heldStatus{sound: now}
+		s.statuses[line] = &retainedStatus{sound: now}
 	}
 	s.statuses[line].Status, s.statuses[line].heard = status, now
 	switch {
@@ -204,7 +204,7 @@ func (s *session) dueStatuses(now time.Duration, wall time.Time) (due []message)
 	return due
 }
 
-func (s *session) replaces(now time.Duration, mine Status, held *heldStatus) bool {
+func (s *session) replaces(now time.Duration, mine Status, held *retainedStatus) bool {
 	if held.Agent == mine.Agent || !mine.betterThan(held.Status) {
 		held.sound = now
 	}

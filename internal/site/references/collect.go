@@ -159,7 +159,7 @@ func (lib *Library) dueParts(p *plan.Plan) map[string][]*want {
 
 // view is an image of a part, and the address of the node that holds it.
 type view struct {
-	reference.Held
+	reference.KeptImage
 	addr string
 }
 
@@ -171,14 +171,14 @@ func (lib *Library) findViews(ctx context.Context, p *plan.Plan, name string, pa
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	addrs, answers := lib.NodeAddrs(), make([]*reference.Holding, len(planned.Nodes))
+	addrs, answers := lib.NodeAddrs(), make([]*reference.KeptImages, len(planned.Nodes))
 	var calls sync.WaitGroup
 	for i, node := range planned.Nodes {
 		if addrs[node.ID] == "" {
 			continue
 		}
 		calls.Go(func() {
-			if holding, err := rpc.Call[reference.Holding](ctx, lib.Client, addrs[node.ID], reference.PathHeld, parts); err == nil {
+			if holding, err := rpc.Call[reference.KeptImages](ctx, lib.Client, addrs[node.ID], reference.PathKept, parts); err == nil {
 				answers[i] = &holding
 			}
 		})
@@ -193,7 +193,7 @@ func (lib *Library) findViews(ctx context.Context, p *plan.Plan, name string, pa
 		for place, asked := range parts.Parts {
 			for _, held := range holding.Views[place] {
 				old, found := best[place]
-				if part.Same(held.Judged, asked.Judged, asked.Alone) && (!found || showsMore(held, old.Held)) {
+				if part.Same(held.Judged, asked.Judged, asked.Alone) && (!found || showsMore(held, old.KeptImage)) {
 					best[place] = view{held, addrs[planned.Nodes[i].ID]}
 				}
 			}
@@ -203,7 +203,7 @@ func (lib *Library) findViews(ctx context.Context, p *plan.Plan, name string, pa
 }
 
 // showsMore orders the views of a part. A defect is likeliest to show in one that every version rejected.
-func showsMore(a, b reference.Held) bool {
+func showsMore(a, b reference.KeptImage) bool {
 	return cmp.Or(compareBool(a.CaughtBy == "", b.CaughtBy == ""), compareBool(a.MissedBy != "", b.MissedBy != ""), a.Judged.Compare(b.Judged)) < 0
 }
 

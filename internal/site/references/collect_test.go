@@ -18,20 +18,20 @@ import (
 )
 
 // twoLaps gives the library a node that answers with every lap's image, as one of release 4 does.
-func twoLaps(t *testing.T, a *Library) (*plan.Plan, []reference.Held, map[plan.Digest][]byte) {
+func twoLaps(t *testing.T, a *Library) (*plan.Plan, []reference.KeptImage, map[plan.Digest][]byte) {
 	t.Helper()
 	const node = "p01/l01/n1"
-	var laps []reference.Held
+	var laps []reference.KeptImage
 	images := map[plan.Digest][]byte{}
 	for minute, content := range []string{"good", "crack"} {
 		encoded := reference.Frame{picture("", content)}.Encode()
-		held := reference.Held{Part: reference.Part{ID: "17", Judged: time.Unix(int64(60+60*minute), 0), Alone: true}, CaughtBy: "v1"}
+		held := reference.KeptImage{Part: reference.Part{ID: "17", Judged: time.Unix(int64(60+60*minute), 0), Alone: true}, CaughtBy: "v1"}
 		held.Image = entry{}.describing("17", reference.Frame{picture("", content)}, encoded).Image
 		laps, images[held.Image] = append(laps, held), encoded
 	}
 	mux := http.NewServeMux()
-	mux.Handle(reference.PathHeld, rpc.Handle(func(context.Context, pki.Name, reference.Parts) (reference.Holding, error) {
-		return reference.Holding{Views: map[int][]reference.Held{0: laps}}, nil
+	mux.Handle(reference.PathKept, rpc.Handle(func(context.Context, pki.Name, reference.Parts) (reference.KeptImages, error) {
+		return reference.KeptImages{Views: map[int][]reference.KeptImage{0: laps}}, nil
 	}))
 	mux.Handle(reference.PathImage+"{image}", reference.ServeImage(func(image plan.Digest) ([]byte, error) { return images[image], nil }))
 	server := httptest.NewTLSServer(mux)

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"kestrel/internal/plant/reference"
-	"kestrel/internal/site/peers"
+	"kestrel/internal/site/otheragents"
 )
 
 // Completeness says whether a library has all that the plant's other agents have. No disk can tell that by itself: it may
@@ -27,7 +27,7 @@ func (lib *Library) Completeness() Completeness {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	caughtUp := lib.hasCaughtUp()
-	damaged := lib.hidesReferences() || slices.ContainsFunc(lib.others(), func(p *peer) bool { return p.damaged })
+	damaged := lib.hidesReferences() || slices.ContainsFunc(lib.others(), func(p *otherAgent) bool { return p.damaged })
 	switch {
 	case lib.missesAnAgent() || !caughtUp && (lib.heardAll() || lib.beganEmpty):
 		return NeverCopied
@@ -48,13 +48,13 @@ func (lib *Library) Copied() bool {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	return !lib.missesAnAgent() && lib.hasCaughtUp() && !slices.ContainsFunc(lib.catalog.names(), func(name string) bool {
-		return lib.peerMayHave(name, slices.DeleteFunc(lib.catalog.lacking(name), func(e entry) bool { return e.Origin != reference.Imported }))
+		return lib.otherAgentMayHave(name, slices.DeleteFunc(lib.catalog.lacking(name), func(e entry) bool { return e.Origin != reference.Imported }))
 	})
 }
 
 // others returns the agents that count: all but those that are revoked and silent. It needs lib.mu.
-func (lib *Library) others() []*peer {
-	return slices.DeleteFunc(slices.Clone(lib.peers), func(p *peer) bool {
+func (lib *Library) others() []*otherAgent {
+	return slices.DeleteFunc(slices.Clone(lib.otherAgents), func(p *otherAgent) bool {
 		return !lib.agents().Counts(lib.plan.Load(), p.addr, lib.progress(p.addr))
 	})
 }
@@ -74,7 +74,7 @@ func (lib *Library) hasCaughtUp() bool {
 
 // heardAll reports whether the library has had every other agent's catalog since the start. It needs lib.mu.
 func (lib *Library) heardAll() bool {
-	return !slices.ContainsFunc(lib.others(), func(p *peer) bool { return !p.heard })
+	return !slices.ContainsFunc(lib.others(), func(p *otherAgent) bool { return !p.heard })
 }
 
 // missesAnAgent reports whether the plant may have an agent for which this one has no address. Only a plan can say that it has none.
@@ -83,23 +83,25 @@ func (lib *Library) missesAnAgent() bool {
 	return p == nil || lib.agents().Unlisted(p) != ""
 }
 
-func (lib *Library) agents() peers.Set { return peers.Set{Addrs: lib.Agents, Self: lib.Number} }
-
-// progress needs lib.mu.
-func (lib *Library) progress(addr string) peers.Progress {
-	switch i := slices.IndexFunc(lib.peers, func(p *peer) bool { return p.addr == addr }); {
-	case i < 0 || lib.peers[i].err != nil || !lib.peers[i].heard:
-		return peers.Silent
-	case lib.peers[i].more:
-		return peers.Copying
-	}
-	return peers.Copied
+func (lib *Library) agents() otheragents.Set {
+	return otheragents.Set{Addrs: lib.Agents, Self: lib.Number}
 }
 
-// peerMayHave reports whether another agent may have the image of one of the line's entries, which this one lacks. Where
+// progress needs lib.mu.
+func (lib *Library) progress(addr string) otheragents.Progress {
+	switch i := slices.IndexFunc(lib.otherAgents, func(p *otherAgent) bool { return p.addr == addr }); {
+	case i < 0 || lib.otherAgents[i].err != nil || !lib.otherAgents[i].heard:
+		return otheragents.Silent
+	case lib.otherAgents[i].more:
+		return otheragents.Copying
+	}
+	return otheragents.Copied
+}
+
+// otherAgentMayHave reports whether another agent may have the image of one of the line's entries, which this one lacks. Where
 // both have given images up for room, the one that lacks fewer goes ahead. It needs lib.mu.
-func (lib *Library) peerMayHave(name string, lacking []entry) bool {
-	return len(lacking) > 0 && slices.ContainsFunc(lib.others(), func(p *peer) bool {
+func (lib *Library) otherAgentMayHave(name string, lacking []entry) bool {
+	return len(lacking) > 0 && slices.ContainsFunc(lib.others(), func(p *otherAgent) bool {
 		hasMore := p.lacking[name] < len(lib.catalog.lacking(name))
 		return slices.ContainsFunc(lacking, func(e entry) bool {
 			if e.Origin == reference.Collected && (p.copied || p.reached) && p.err != nil {

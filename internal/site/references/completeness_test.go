@@ -76,7 +76,7 @@ func TestALibraryIsWholeOnlyWithTheOtherAgentsImages(t *testing.T) {
 	b.add("x")
 	a.Dir = t.TempDir()
 	a.crash()
-	must(t, a.pull(t.Context(), a.peers[0]))
+	must(t, a.pull(t.Context(), a.otherAgents[0]))
 	a.is(NeverCopied)
 	settle(a)
 	a.is(Whole)
@@ -97,7 +97,7 @@ func TestAgentsThatLackDifferentImagesWaitForEachOthers(t *testing.T) {
 	set := a.hasSet("x", "y").References
 	a.deleteImage(set[0].Image)
 	b.deleteImage(set[1].Image)
-	must(t, a.pull(t.Context(), a.peers[0]))
+	must(t, a.pull(t.Context(), a.otherAgents[0]))
 	a.givesNoSet("while the other lacks as many images")
 	settle(a, b)
 	a.hasSet("x", "y")
@@ -120,7 +120,7 @@ func TestCollectedImagesThatWentDownWithTheOtherAgentHoldNothing(t *testing.T) {
 	a, b := twoAgents(t)
 	a.add("x")
 	b.collected("live", "D live", 1)
-	must(t, a.pull(t.Context(), a.peers[0]))
+	must(t, a.pull(t.Context(), a.otherAgents[0]))
 	a.givesNoSet("while the image can be copied")
 	b.down.Store(true)
 	settle(a)
@@ -157,12 +157,12 @@ func TestAnAgentWithANodeInTheOthersPlaceGivesNoSet(t *testing.T) {
 	defer node.Close()
 	a.Dir = t.TempDir()
 	a.crash()
-	right := a.peers[0].addr
-	a.peers[0].addr = node.Listener.Addr().String()
+	right := a.otherAgents[0].addr
+	a.otherAgents[0].addr = node.Listener.Addr().String()
 	settle(a)
 	a.givesNoSet("with a node's address in the other's place")
 	a.is(NeverCopied)
-	a.peers[0].addr = right
+	a.otherAgents[0].addr = right
 	settle(a)
 	a.hasSet("x")
 	a.is(Whole)

@@ -273,11 +273,11 @@ func TestAMasterImageThatAStationReplaysIsNotCollected(t *testing.T) {
 	_, err := a.Add(t.Context(), Import{Line: "l01", Defective: true}, upload("master", picture("image", "x")))
 	must(t, err)
 	sent := reference.Frame{picture("input", "x")}.Encode()
-	held := reference.Held{Image: reference.DigestOf(sent), CaughtBy: "v1"}
+	held := reference.KeptImage{Image: reference.DigestOf(sent), CaughtBy: "v1"}
 	must(t, holder.writeImage(held.Image, sent))
 	labelled := part.Finding{ID: "A", Judged: time.Unix(60, 0), Defective: true, Rejected: true, Labels: 1}
 	a.Labelled(lineID, labelled)
-	must(t, a.take(t.Context(), testPlan(), "l01", &want{Finding: labelled}, view{held, a.peers[0].addr}))
+	must(t, a.take(t.Context(), testPlan(), "l01", &want{Finding: labelled}, view{held, a.otherAgents[0].addr}))
 	set, err := a.Set(fleet.TrackID{Line: lineID}, 0)
 	must(t, err)
 	if len(set.References) != 1 {
@@ -288,11 +288,11 @@ func TestAMasterImageThatAStationReplaysIsNotCollected(t *testing.T) {
 func TestALateLabelIsOnBothDisksOnceItIsCommitted(t *testing.T) {
 	a, b := twoAgents(t)
 	sent := reference.Frame{picture("input", "x")}.Encode()
-	held := reference.Held{Image: reference.DigestOf(sent), CaughtBy: "v1"}
+	held := reference.KeptImage{Image: reference.DigestOf(sent), CaughtBy: "v1"}
 	must(t, b.writeImage(held.Image, sent))
 	f := part.Finding{ID: "A", Judged: time.Unix(60, 0).UTC(), Defective: true, Labels: 1}
 	a.Labelled(lineID, f)
-	must(t, a.take(t.Context(), testPlan(), "l01", &want{Finding: f}, view{held, a.peers[0].addr}))
+	must(t, a.take(t.Context(), testPlan(), "l01", &want{Finding: f}, view{held, a.otherAgents[0].addr}))
 	f.Defective, f.Labels, f.History = false, 2, "[]"
 	a.LabelledLate(lineID, f)
 	must(t, a.CommitLate(t.Context()))

@@ -59,9 +59,9 @@ type Options struct {
 // Library is one agent's references.
 type Library struct {
 	Options
-	plan  atomic.Pointer[plan.Plan]
-	boot  uint64
-	peers []*peer
+	plan        atomic.Pointer[plan.Plan]
+	boot        uint64
+	otherAgents []*otherAgent
 	// unnamed has the images that were on the disk at the start, and that the catalog did not name.
 	unnamed map[plan.Digest]bool
 	// beganDamaged says that part of the catalog could not be read at the start.
@@ -112,7 +112,7 @@ func Open(o Options) (*Library, error) {
 	}
 	for i, addr := range o.Agents {
 		if i+1 != o.Number {
-			lib.peers = append(lib.peers, &peer{number: i + 1, addr: addr})
+			lib.otherAgents = append(lib.otherAgents, &otherAgent{number: i + 1, addr: addr})
 		}
 	}
 	return lib, lib.load()
@@ -157,7 +157,7 @@ func (lib *Library) Run(ctx context.Context) {
 	every(scrubEvery, func(*plan.Plan) { lib.scrubCatalog() })
 	every(tick, func(p *plan.Plan) { lib.keepMarks(ctx, p) })
 	every(collectEvery, func(p *plan.Plan) { lib.collect(ctx, p) })
-	for _, other := range lib.peers {
+	for _, other := range lib.otherAgents {
 		// This waits for no plan: once a replaced agent shows in status, its operator may take the other one down.
 		jobs.Go(func() {
 			for running := true; running; running = clock.Sleep(ctx, tick) {
@@ -198,7 +198,7 @@ func (lib *Library) Set(id fleet.TrackID, rollout plan.Epoch) (reference.Set, er
 	tags := tagsOf(p, shortName(id))
 	basis := setBasis{rollout: cmp.Or(rollout, p.Epoch+1), tags: fmt.Sprint(tags)}
 	if good := trackOf(p, shortName(id)).Good; len(good) > 0 {
-		basis.incumbent = good[0].Version
+		basis.baseline = good[0].Version
 	}
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
@@ -206,12 +206,12 @@ func (lib *Library) Set(id fleet.TrackID, rollout plan.Epoch) (reference.Set, er
 	l, lacking := lib.catalog.line(name), lib.catalog.lacking(name)
 	basis.seq, basis.lacking, basis.deletions = l.seq, len(lacking), lib.catalog.deletions
 	lacking = slices.DeleteFunc(lacking, func(e entry) bool { return !e.eligible(basis.rollout) || !e.fits(tags) })
-	unheard := slices.ContainsFunc(lib.others(), func(other *peer) bool { return !other.heard && !other.reached || other.ahead })
-	if unheard || lib.missesAnAgent() || lib.peerMayHave(name, lacking) {
+	unheard := slices.ContainsFunc(lib.others(), func(other *otherAgent) bool { return !other.heard && !other.reached || other.ahead })
+	if unheard || lib.missesAnAgent() || lib.otherAgentMayHave(name, lacking) {
 		return reference.Set{}, errCopying
 	}
 	if lib.sets[name].basis != basis {
-		set := setOf(l.set(basis.rollout, basis.incumbent, func(e entry) bool { return lib.catalog.stored[e.Image] && e.fits(tags) }))
+		set := setOf(l.set(basis.rollout, basis.baseline, func(e entry) bool { return lib.catalog.stored[e.Image] && e.fits(tags) }))
 		set.Lost = int64(len(slices.DeleteFunc(lacking, func(e entry) bool { return e.Origin != reference.Imported })))
 		lib.sets[name] = cachedSet{basis, set}
 	}
@@ -220,10 +220,10 @@ func (lib *Library) Set(id fleet.TrackID, rollout plan.Epoch) (reference.Set, er
 
 // setBasis is what the choice of a line's set depends on.
 type setBasis struct {
-	rollout   plan.Epoch
-	incumbent plan.Version
-	tags      string
-	seq       uint64
+	rollout  plan.Epoch
+	baseline plan.Version
+	tags     string
+	seq      uint64
 	// Images come and go without a change to the catalog.
 	lacking, deletions int
 }

@@ -93,7 +93,7 @@ func (a *agent) crash() { a.open(a.Options) }
 func settle(agents ...*agent) {
 	for range 2 {
 		for _, a := range agents {
-			p, other := a.plan.Load(), a.peers[0]
+			p, other := a.plan.Load(), a.otherAgents[0]
 			_ = a.pull(a.t.Context(), other)
 			other.askAgain = 0
 			a.copyLacking(a.t.Context(), p, other)
@@ -148,7 +148,7 @@ func TestAnAcknowledgedImportIsOnBothDisks(t *testing.T) {
 	b.crash()
 	a.Dir = t.TempDir()
 	a.crash()
-	must(t, b.pull(t.Context(), b.peers[0]))
+	must(t, b.pull(t.Context(), b.otherAgents[0]))
 	if got := b.hasSet("x", "y"); got.Identity != want.Identity {
 		t.Errorf("the agents call one set %s and %s", want.Identity, got.Identity)
 	}
@@ -187,12 +187,12 @@ func TestPartOfASetIsNotOfferedWhileTheRestCanBeHad(t *testing.T) {
 	b.Dir = t.TempDir()
 	b.crash()
 	a.down.Store(true)
-	_ = b.pull(t.Context(), b.peers[0])
+	_ = b.pull(t.Context(), b.otherAgents[0])
 	if set, err := b.Set(fleet.TrackID{Line: lineID}, 0); err == nil {
 		t.Errorf("an empty disk that has not heard the other agent offers %+v", set)
 	}
 	a.down.Store(false)
-	must(t, b.pull(t.Context(), b.peers[0]))
+	must(t, b.pull(t.Context(), b.otherAgents[0]))
 	if set, err := b.Set(fleet.TrackID{Line: lineID}, 0); err == nil {
 		t.Errorf("without the images it offers %+v", set)
 	}

@@ -47,8 +47,8 @@ type marker struct {
 // keepMarks leaves the library's mark with the nodes, or else tries it against theirs.
 func (lib *Library) keepMarks(ctx context.Context, p *plan.Plan) {
 	lib.mu.Lock()
-	alone := slices.ContainsFunc(lib.others(), func(other *peer) bool { return other.err != nil && !other.copied && !other.reached })
-	silent := slices.ContainsFunc(lib.others(), func(other *peer) bool { return other.err != nil })
+	alone := slices.ContainsFunc(lib.others(), func(other *otherAgent) bool { return other.err != nil && !other.copied && !other.reached })
+	silent := slices.ContainsFunc(lib.others(), func(other *otherAgent) bool { return other.err != nil })
 	lib.mu.Unlock()
 	if now := clock.Now(); alone || silent && now-lib.marker.checked > markPerNode*time.Duration(len(lib.NodeAddrs())) {
 		lib.marker.checked = now
@@ -70,7 +70,7 @@ func someOf(nodes map[fleet.NodeID]string) map[fleet.NodeID]string {
 
 // leaveMark does nothing while the library may lack what its last mark names.
 func (lib *Library) leaveMark(ctx context.Context, atOnce bool) {
-	if len(lib.peers) == 0 {
+	if len(lib.otherAgents) == 0 {
 		return
 	}
 	m := &lib.marker
@@ -81,7 +81,7 @@ func (lib *Library) leaveMark(ctx context.Context, atOnce bool) {
 		return
 	}
 	lib.mu.Lock()
-	sound := lib.hasCaughtUp() || !slices.ContainsFunc(lib.others(), func(other *peer) bool { return !other.reached })
+	sound := lib.hasCaughtUp() || !slices.ContainsFunc(lib.others(), func(other *otherAgent) bool { return !other.reached })
 	mark := lib.catalog.mark(markedEdits)
 	lib.mu.Unlock()
 	mark.Serial, mark.Catalog = m.last.Serial, *lib.synced.Load()
@@ -117,7 +117,7 @@ func (lib *Library) checkMarks(ctx context.Context, p *plan.Plan, asked map[flee
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
 	has := lib.catalog.mark(maxEdits)
-	for _, other := range lib.peers {
+	for _, other := range lib.otherAgents {
 		// Each mark is tried once, since the catalog forgets old edits while the other agent is away.
 		if mark := newest[other.number]; other.err != nil && mark.Serial > other.triedMark {
 			other.ahead, other.triedMark = lacksEdits(has, mark), mark.Serial
@@ -127,7 +127,7 @@ func (lib *Library) checkMarks(ctx context.Context, p *plan.Plan, asked map[flee
 	if own := newest[lib.Number]; 2*answers < nodes || lib.beganDamaged || !lib.log.Reaches(own.Catalog) || !reaches(has, own) {
 		return
 	}
-	for _, other := range lib.peers {
+	for _, other := range lib.otherAgents {
 		if !other.reached && reaches(has, newest[other.number]) {
 			slog.Info("going on without the other agent's references, since the nodes know of none that this one lacks", "agent", other.addr)
 			other.reached = true

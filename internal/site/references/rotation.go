@@ -57,9 +57,9 @@ func (l *line) withUses(rollout plan.Epoch) []entry {
 }
 
 // set chooses the references for a rollout, in the order of their keys. Where there are more than a set takes, it prefers
-// those that are not worn; among them master images, then those that an earlier version than the incumbent caught; and
+// those that are not worn; among them master images, then those that an earlier version than the baseline caught; and
 // otherwise draws anew for each rollout.
-func (l *line) set(rollout plan.Epoch, incumbent plan.Version, usable func(entry) bool) []entry {
+func (l *line) set(rollout plan.Epoch, baseline plan.Version, usable func(entry) bool) []entry {
 	type ticket struct {
 		entry
 		draw uint64
@@ -75,7 +75,7 @@ func (l *line) set(rollout plan.Epoch, incumbent plan.Version, usable func(entry
 		return cmp.Or(
 			compareBool(a.Worn(), b.Worn()),
 			compareBool(a.Live(), b.Live()),
-			compareBool(a.CaughtBy == incumbent || a.JudgedBy == incumbent, b.CaughtBy == incumbent || b.JudgedBy == incumbent),
+			compareBool(a.CaughtBy == baseline || a.JudgedBy == baseline, b.CaughtBy == baseline || b.JudgedBy == baseline),
 			cmp.Compare(a.draw, b.draw))
 	})
 	var set []entry

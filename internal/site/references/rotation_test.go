@@ -45,7 +45,7 @@ func wantCensus(t *testing.T, entries []entry, want map[string]int) {
 	}
 }
 
-func TestASetPrefersWhatTheIncumbentDidNotChoose(t *testing.T) {
+func TestASetPrefersWhatTheBaselineDidNotChoose(t *testing.T) {
 	c := newCatalog()
 	fill(c, 500, "", 1, "")
 	fill(c, 1000, "v1", 1, "")

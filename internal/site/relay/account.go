@@ -18,7 +18,7 @@ import (
 // nodeSilence returns when a node is overdue. No link lies between an agent and its nodes, so a live one polls again as soon
 // as its last poll is answered.
 func (a *Agent) nodeSilence() time.Duration {
-	return min(a.settings().HealthMaxAge, poll.MaxHold+poll.Window)
+	return min(a.settings().HealthMaxAge, poll.MaxPollWait+poll.Window)
 }
 
 // Isolated reports whether the agent hears no other machine of its plant. It may then be the one that is cut off, so its
@@ -29,7 +29,7 @@ func (a *Agent) Isolated(now time.Duration) bool {
 			return false
 		}
 	}
-	return len(a.SilentPeers(now)) == len(a.peers) && now-a.booted >= peerSilence
+	return len(a.SilentOtherAgents(now)) == len(a.otherAgents) && now-a.booted >= otherAgentSilence
 }
 
 func (a *Agent) contact(now time.Duration, id fleet.NodeID) account.Contact {
@@ -121,9 +121,9 @@ func intended(f fence.Fence) plan.Version {
 // Agents returns a row for each of the plant's site agents, this one too.
 func (a *Agent) Agents(now time.Duration) []api.AgentStatus {
 	epoch := a.memory.Epoch()
-	rows := []api.AgentStatus{account.Agent(a.number, account.Contact{Heard: true, Limit: peerSilence}, epoch, epoch)}
-	for number, p := range a.peers {
-		contact := account.Contact{Heard: p.said.Boot != 0, Age: now - p.heard, Limit: peerSilence}
+	rows := []api.AgentStatus{account.Agent(a.number, account.Contact{Heard: true, Limit: otherAgentSilence}, epoch, epoch)}
+	for number, p := range a.otherAgents {
+		contact := account.Contact{Heard: p.said.Boot != 0, Age: now - p.heard, Limit: otherAgentSilence}
 		rows = append(rows, account.Agent(number, contact, p.said.Epoch, epoch))
 	}
 	slices.SortFunc(rows, func(x, y api.AgentStatus) int { return x.Number - y.Number })

@@ -44,7 +44,7 @@ func TestAnAgentThatHearsNobodyCallsNoNodeDown(t *testing.T) {
 	if view := a.view(time.Minute); !a.Isolated(time.Minute) || len(view.Stopped) > 0 || len(a.Begin(time.Minute, nil, nil).Report.Agent.Silent) > 0 {
 		t.Errorf("while it hears nobody: %+v", view)
 	}
-	a.HearPeer(time.Minute, 2, poll.Peer{Boot: 2})
+	a.HearOtherAgent(time.Minute, 2, poll.OtherAgent{Boot: 2})
 	told := a.Begin(time.Minute, nil, nil).Report.Agent.Silent
 	if view := a.view(time.Minute); a.Isolated(time.Minute) || len(view.Stopped) != 1 || len(told) != 1 || told[0].Seconds != 60 {
 		t.Errorf("while it hears the other agent: %+v, and HQ is told %+v", view, told)
@@ -67,7 +67,7 @@ func TestOnlyHQsRecordExcusesANodeThatAnAgentHasNotHeard(t *testing.T) {
 	a := afterRollback(fleet.Node{ID: built}, fleet.Node{ID: unbuilt})
 	want := func(when string, nodes, confirmed, alarms int) {
 		t.Helper()
-		a.HearPeer(time.Minute, 2, poll.Peer{Boot: 2})
+		a.HearOtherAgent(time.Minute, 2, poll.OtherAgent{Boot: 2})
 		if r, view := a.Rollback(time.Minute, "v2"), a.view(time.Minute); r.Nodes != nodes || r.Confirmed != confirmed || len(view.Stopped) != alarms {
 			t.Errorf("%s: %+v and %+v", when, r, view.Stopped)
 		}

@@ -77,8 +77,8 @@ type Agent struct {
 	// taken is when the newest plan arrived, and unsavedSince since when a plan has waited with none reaching the disk.
 	taken, unsavedSince time.Duration
 
-	nodes map[fleet.NodeID]*node
-	peers map[int]*peer
+	nodes       map[fleet.NodeID]*node
+	otherAgents map[int]*otherAgent
 	// unsigned has the decisions that wait for Sign, and settled the orders that the agent has lately dropped.
 	unsigned []plan.Decision
 	settled  []plan.OrderID
@@ -98,7 +98,7 @@ type Agent struct {
 	// news counts the events that may make a held poll due, and urgent those that HQ should hear of at once.
 	news, urgent uint64
 	// told is the last thing said to the other agent.
-	told poll.Peer
+	told poll.OtherAgent
 }
 
 // New returns an agent that has just booted. number is its own, counting from 1, out of agents. boot is random and not
@@ -107,11 +107,11 @@ func New(now time.Duration, number, agents int, boot uint64, memory Memory) *Age
 	memory.auditSum = sumOf(memory.Audit)
 	a := &Agent{
 		number: number, boot: boot, booted: now, memory: memory.clone(), saved: Save{Memory: memory},
-		nodes: map[fleet.NodeID]*node{}, peers: map[int]*peer{}, refused: map[plan.Point]bool{}, strayPlans: map[plan.Point]*plan.Signed{},
+		nodes: map[fleet.NodeID]*node{}, otherAgents: map[int]*otherAgent{}, refused: map[plan.Point]bool{}, strayPlans: map[plan.Point]*plan.Signed{},
 	}
 	for other := 1; other <= agents; other++ {
 		if other != number {
-			a.peers[other] = &peer{heard: now}
+			a.otherAgents[other] = &otherAgent{heard: now}
 		}
 	}
 	a.countCopies()

@@ -46,12 +46,12 @@ func TestANodeWhoseStatementKeepsChangingIsStillAnswered(t *testing.T) {
 		p.Report.Seq++
 		if _, due := a.Answer(now, a.Hear(now, p)); due < now+retry {
 			answers++
-			if _, next := a.Answer(due, a.Hear(due, p)); next != due+poll.MaxHold {
+			if _, next := a.Answer(due, a.Hear(due, p)); next != due+poll.MaxPollWait {
 				t.Fatalf("the poll after an answer is held for %v", next-due)
 			}
 		}
 	}
-	if want := int(time.Minute/poll.MaxHold) - 1; answers < want {
+	if want := int(time.Minute/poll.MaxPollWait) - 1; answers < want {
 		t.Errorf("%d answers in a minute, want %d", answers, want)
 	}
 }

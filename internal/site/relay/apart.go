@@ -14,9 +14,9 @@ import (
 // relaySlack is how late a node's word of the other agent may be before this one turns to HQ.
 const relaySlack = time.Second
 
-// relayedPeer is what nodes have said of the other agent, as of heard. moved is when that last changed, and by expires
+// relayedOtherAgent is what nodes have said of the other agent, as of heard. moved is when that last changed, and by expires
 // newer word is due.
-type relayedPeer struct {
+type relayedOtherAgent struct {
 	poll.AgentDownload
 	heard, moved, expires time.Duration
 	// awaited is the last download that it was given until beginsBy to begin.
@@ -27,7 +27,7 @@ type relayedPeer struct {
 }
 
 func (a *Agent) apart(now time.Duration) bool {
-	for _, p := range a.peers {
+	for _, p := range a.otherAgents {
 		if !p.alive(now) || p.said.Boot == 0 {
 			return true
 		}
@@ -48,14 +48,14 @@ func (a *Agent) download(now time.Duration) *poll.AgentDownload {
 	return d
 }
 
-func (a *Agent) hearOfPeer(now time.Duration, h Held) {
+func (a *Agent) hearOfOtherAgent(now time.Duration, h WaitingPoll) {
 	r, d := &a.stock.relayed, h.poll.OtherAgent
 	if d == nil {
 		return
 	}
 	heard := now - max(0, d.Age)
 	// The node's next word waits out a poll at the other agent, and then one at this agent.
-	r.expires = max(r.expires, heard+2*a.hold(h)+relaySlack)
+	r.expires = max(r.expires, heard+2*a.pollWait(h)+relaySlack)
 	if heard <= r.heard {
 		return
 	}
@@ -69,12 +69,12 @@ func (a *Agent) hearOfPeer(now time.Duration, h Held) {
 func (a *Agent) yieldsThroughNodes(now time.Duration, number int) bool {
 	r, mine := &a.stock.relayed, a.stock.fetch
 	if r.awaited != mine.Version {
-		r.awaited, r.beginsBy, r.moved = mine.Version, now+peerSilence, now
+		r.awaited, r.beginsBy, r.moved = mine.Version, now+otherAgentSilence, now
 	}
 	switch {
 	case now >= r.expires:
 		return false
-	case mine.Trouble == health.SourceFailing && (a.isGood(mine.Version) || now-r.moved >= peerStall):
+	case mine.Trouble == health.SourceFailing && (a.isGood(mine.Version) || now-r.moved >= otherAgentStall):
 		// No node passes the bytes on, and a rollback may be waiting for them.
 		r.unshared = mine.Version
 		return false
@@ -83,5 +83,5 @@ func (a *Agent) yieldsThroughNodes(now time.Duration, number int) bool {
 	case r.Idle && number < a.number && r.heard < r.beginsBy:
 		return true
 	}
-	return slices.Contains(r.Holds, mine.Version) || r.Pulling.Version == mine.Version && (number < a.number || !a.stock.pulling)
+	return slices.Contains(r.OnDisk, mine.Version) || r.Pulling.Version == mine.Version && (number < a.number || !a.stock.pulling)
 }

@@ -10,7 +10,7 @@ import (
 
 func TestAgentsThatDoNotHearEachOtherFetchAModelOnce(t *testing.T) {
 	first, second := lackingCandidate(1), lackingCandidate(2)
-	now := peerSilence
+	now := otherAgentSilence
 	// A node reaches both.
 	relayFor := func(d time.Duration) (pulls [2]bool) {
 		for end := now + d; now < end; now += time.Second {
@@ -39,16 +39,16 @@ func TestAgentsThatDoNotHearEachOtherFetchAModelOnce(t *testing.T) {
 	}
 }
 
-// A node that waits for HQ's word has its polls held longer, and what one agent says waits for the next poll to the other.
+// A node that waits for HQ's lease has its polls held longer, and what one agent says waits for the next poll to the other.
 func TestAgentsThatAreApartFetchOnceHoweverThePollsFall(t *testing.T) {
 	const step = 100 * time.Millisecond
 	for _, state := range []health.State{health.Pending, health.Current} {
 		for offset := time.Duration(0); offset < 2*time.Second; offset += step {
 			agents := [2]*Agent{lackingCandidate(1), lackingCandidate(2)}
-			due := [2]time.Duration{peerSilence, peerSilence + offset}
+			due := [2]time.Duration{otherAgentSilence, otherAgentSilence + offset}
 			var said [2]*poll.AgentDownload
 			var saidAt [2]time.Duration
-			for now := peerSilence; now < time.Minute; now += step {
+			for now := otherAgentSilence; now < time.Minute; now += step {
 				agents[0].Sources(now)
 				for i, a := range agents {
 					if now < due[i] {
@@ -62,7 +62,7 @@ func TestAgentsThatAreApartFetchOnceHoweverThePollsFall(t *testing.T) {
 						p.OtherAgent = new(*other)
 						p.OtherAgent.Age = now - saidAt[1-i]
 					}
-					due[i] = now + a.hold(a.Hear(now, p))
+					due[i] = now + a.pollWait(a.Hear(now, p))
 				}
 				if said[1] != nil && agents[1].Sources(now).HQ {
 					t.Fatalf("a %s node polls the second agent %v after the first: at %v both fetch from HQ", state, offset, now)

@@ -86,7 +86,7 @@ func (a *Agent) AuditDisks(d plan.Decision) (disks int) {
 	if audited(a.saved.Memory.Audit, d) {
 		disks++
 	}
-	for _, p := range a.peers {
+	for _, p := range a.otherAgents {
 		if p.said.SavedAuditSum == a.memory.auditSum && audited(a.memory.Audit, d) {
 			disks++
 		}

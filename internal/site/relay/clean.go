@@ -20,7 +20,7 @@ func (a *Agent) allKnown(versions []plan.Version) (known []plan.Version) {
 func (a *Agent) clean(line fleet.Line, r health.Node, counted health.Beacon) health.Node {
 	c := health.Node{
 		ID: r.ID, Boot: r.Boot, Seq: r.Seq, Beacon: r.Beacon, Counted: counted,
-		Cloned: r.Cloned, CopiedAt: r.CopiedAt, Unsaved: r.Unsaved, Holds: a.allKnown(r.Holds), ServesNames: r.ServesNames,
+		Cloned: r.Cloned, CopiedAt: r.CopiedAt, Unsaved: r.Unsaved, OnDisk: a.allKnown(r.OnDisk), ServesNames: r.ServesNames,
 	}
 	if r.Cloned {
 		c.ClonedKey = r.ClonedKey
@@ -93,7 +93,7 @@ func knownCause(c health.Cause) health.Cause {
 }
 
 func (a *Agent) fitToLeave(l plan.Local) bool {
-	kinds := []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Remembered, plan.Held, plan.Tripwire, plan.AllowStop, plan.StartNode, plan.WentBack}
+	kinds := []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Remembered, plan.Held, plan.DisagreementAlarm, plan.AllowStop, plan.StartNode, plan.WentBack}
 	return a.memory.Plan != nil && slices.Contains(kinds, l.Kind) && a.known(l.Version) == l.Version &&
 		(l.Line == "" || a.memory.Plan.Line(l.Line) != nil)
 }

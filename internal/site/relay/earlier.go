@@ -8,7 +8,7 @@ import (
 
 // This file has what opening the memory of release 1 needs.
 
-// signEarlierDecisions queues the unsigned rollbacks and tripwires on the agent's disk, to be issued as stop orders.
+// signEarlierDecisions queues the unsigned rollbacks and disagreement alarms on the agent's disk, to be issued as stop orders.
 func (a *Agent) signEarlierDecisions() {
 	for _, l := range a.memory.Locals {
 		if l.Permission() {

@@ -16,8 +16,8 @@ import (
 type Asking struct {
 	// After is the epoch that the plan must exceed.
 	After plan.Epoch
-	// Holds is the plan in force, and Strays those of nodes that it does not cover. HQ must know them before it gives another.
-	Holds  plan.Point
+	// Has is the plan in force, and Strays those of nodes that it does not cover. HQ must know them before it gives another.
+	Has    plan.Point
 	Strays []plan.Point
 	// Versions lists the plan's versions that HQ is not known to have withdrawn.
 	Versions []plan.Version
@@ -28,7 +28,7 @@ type Asking struct {
 // Ask returns the agent's next poll for a plan. It is not ready while the agent has just booted and may be behind its
 // plant: an HQ that is behind too would find the old plan in its history, and overtake the plant's newest.
 func (a *Agent) Ask(now time.Duration) (_ Asking, ready bool) {
-	asking := Asking{After: a.Offered(), Holds: a.memory.Plan.Point(), Strays: a.strays(), Orders: a.suspensions()}
+	asking := Asking{After: a.Offered(), Has: a.memory.Plan.Point(), Strays: a.strays(), Orders: a.suspensions()}
 	if p := a.memory.Plan; p != nil {
 		asking.Versions = slices.DeleteFunc(sortedKeys(p.Models), func(v plan.Version) bool { return slices.Contains(a.memory.Withdrawn, v) })
 	}
@@ -43,7 +43,7 @@ func (a *Agent) booting(now time.Duration) bool {
 	for _, n := range a.nodes {
 		newest = max(newest, n.said.Report.Epoch, n.said.Stamped)
 	}
-	for _, p := range a.peers {
+	for _, p := range a.otherAgents {
 		heard, newest = heard || p.said.Epoch > 0, max(newest, p.said.Epoch)
 	}
 	return !heard || newest > a.memory.Epoch()
@@ -52,7 +52,7 @@ func (a *Agent) booting(now time.Duration) bool {
 // Answered hands over the verified plan that HQ gave for a poll. If another machine has shown the agent a plan
 // meanwhile, HQ may not know that one, so its answer does not count.
 func (a *Agent) Answered(now time.Duration, asked Asking, p *plan.Plan, signed *plan.Signed) {
-	if a.memory.Plan.Point() == asked.Holds {
+	if a.memory.Plan.Point() == asked.Has {
 		a.Offer(now, p, signed)
 	}
 }
@@ -94,7 +94,7 @@ func (a *Agent) planToShow() *plan.Signed {
 
 // recallFor queues a stop order for each withdrawn version that a stray node has, since no plan can tell it.
 func (a *Agent) recallFor(s poll.Statement) {
-	for _, v := range slices.Concat([]plan.Version{s.Report.Serving}, s.Loaded, s.Report.Holds) {
+	for _, v := range slices.Concat([]plan.Version{s.Report.Serving}, s.Loaded, s.Report.OnDisk) {
 		d := plan.Decision{Local: plan.Local{Kind: plan.Remembered, Version: v}}
 		queued := slices.ContainsFunc(a.unsigned, func(other plan.Decision) bool { return other.Local == d.Local })
 		if slices.Contains(a.memory.Withdrawn, v) && !queued && !a.forStrays.Has(d.ID()) && !a.memory.Orders.Has(d.ID()) {

@@ -78,7 +78,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 	if a.link.last.WantPlan {
 		e.Plan = a.planToShow()
 	}
-	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), Holds: a.stock.holds, Fetch: a.stock.fetch, ServesNames: true}
+	e.Report.Agent = health.Agent{Beacon: a.link.last.Beacon, Epoch: a.memory.Epoch(), OnDisk: a.stock.onDisk, Fetch: a.stock.fetch, ServesNames: true}
 	e.Report.Agent.Boot, e.Report.Agent.Exchange, e.Report.Agent.RoundTrip = a.boot, e.number, a.RoundTrip()
 	e.Report.Agent.Saved, e.Report.Agent.Silent = max(a.saved.Memory.Epoch(), a.copies.first), a.silences(now)
 	e.Report.Agent.Retiring, e.Report.Agent.Lacks = a.retiring(now), a.Lacks()
@@ -91,7 +91,7 @@ func (a *Agent) Begin(now time.Duration, counted map[fleet.NodeID]health.Beacon,
 		for _, listed := range line.Nodes {
 			if n := a.nodes[listed.ID]; n != nil && n.revision > a.link.delivered {
 				report := n.said.Report
-				report.Holds = a.worthTelling(&line, report.Holds)
+				report.OnDisk = a.worthTelling(&line, report.OnDisk)
 				e.Report.Nodes = append(e.Report.Nodes, a.clean(line.Line, report, e.counted[listed.ID]))
 				a.addVitals(&e, n)
 			}

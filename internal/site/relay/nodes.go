@@ -12,7 +12,7 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-func (a *Agent) mates(f fence.Fence, id fleet.NodeID) map[fleet.NodeID]string {
+func (a *Agent) lineMates(f fence.Fence, id fleet.NodeID) map[fleet.NodeID]string {
 	mates := map[fleet.NodeID]string{}
 	for _, mate := range f.Roster().Nodes {
 		if n := a.nodes[mate.ID]; n != nil && mate.ID != id {
@@ -35,7 +35,7 @@ func (a *Agent) lines() []plan.Line {
 // Statements returns what those of a line's nodes that are heard have last said.
 func (a *Agent) Statements(now time.Duration, id fleet.LineID) (all []poll.Statement) {
 	for _, listed := range a.memory.Line(id).Roster().Nodes {
-		if n := a.nodes[listed.ID]; n != nil && now-n.heard < poll.MaxHold+poll.Window {
+		if n := a.nodes[listed.ID]; n != nil && now-n.heard < poll.MaxPollWait+poll.Window {
 			all = append(all, n.said)
 		}
 	}

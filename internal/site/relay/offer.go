@@ -9,7 +9,7 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-// offer is a plan from HQ that waits for HQ's word that it is still current.
+// offer is a plan from HQ that waits for HQ's lease that it is still current.
 type offer struct {
 	plan   *plan.Plan
 	signed *plan.Signed
@@ -67,9 +67,9 @@ func (a *Agent) revokeTokens(tokens map[plan.Digest]bool) {
 }
 
 // Hurried returns a poll that is due at once, if there is such a list to pass on or ask for.
-func (h Held) Hurried(due bool) Held {
+func (h WaitingPoll) Hurried(due bool) WaitingPoll {
 	if due {
-		h.waiting = h.arrived - poll.MaxHold
+		h.waiting = h.arrived - poll.MaxPollWait
 	}
 	return h
 }

@@ -143,7 +143,7 @@ func (a *Agent) Safe(d plan.Decision) bool {
 		}
 	}
 	count(a.saved.Memory.Orders.IDs())
-	for _, p := range a.peers {
+	for _, p := range a.otherAgents {
 		count(p.said.SavedOrders)
 	}
 	for _, n := range a.nodes {

@@ -60,8 +60,8 @@ func TestAnAuditEntryCountsOnlyDisksThatHaveIt(t *testing.T) {
 	a, b := agentAt(1, planAt(1)), agentAt(2, planAt(1))
 	talk := func() {
 		for range 2 {
-			b.HearPeer(0, 1, a.Tell(0, 2))
-			a.HearPeer(0, 2, b.Tell(0, 1))
+			b.HearOtherAgent(0, 1, a.Tell(0, 2))
+			a.HearOtherAgent(0, 2, b.Tell(0, 1))
 		}
 	}
 	d, _ := a.Decide(plan.Decision{Local: rollbackOfV2, By: "dana"})
@@ -85,8 +85,8 @@ func TestTheAgentsAuditsStayBoundedAndAgree(t *testing.T) {
 		[]*Agent{a, b}[i%2].Decide(plan.Decision{Local: start, Time: time.Unix(int64(i), 0)})
 	}
 	for range 2 {
-		b.HearPeer(0, 1, a.Tell(0, 2))
-		a.HearPeer(0, 2, b.Tell(0, 1))
+		b.HearOtherAgent(0, 1, a.Tell(0, 2))
+		a.HearOtherAgent(0, 2, b.Tell(0, 1))
 	}
 	if audit := a.Audit(); len(audit) != AuditLength || audit[0].Boot != 51 || a.Tell(0, 2).Audit != nil || b.Tell(0, 1).Audit != nil {
 		t.Errorf("%d entries, from number %d", len(audit), audit[0].Boot)

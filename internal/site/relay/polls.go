@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// busyHold is the pace of reports from a node that downloads, or has a plan that it cannot obey yet.
-	busyHold = time.Second
+	// busyPollWait is the pace of reports from a node that downloads, or has a plan that it cannot obey yet.
+	busyPollWait = time.Second
 )
 
 type node struct {
@@ -34,8 +34,8 @@ type node struct {
 	boots    account.Boots
 }
 
-// Held is a poll that waits for its answer.
-type Held struct {
+// WaitingPoll is a poll that waits for its answer.
+type WaitingPoll struct {
 	poll             poll.Poll
 	arrived, waiting time.Duration
 	// steady is how long the node had been making this statement by then.
@@ -45,7 +45,7 @@ type Held struct {
 }
 
 // Hear takes a node's poll. What it shows goes to Take, Obey and Withdraw first, once verified.
-func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
+func (a *Agent) Hear(now time.Duration, p poll.Poll) WaitingPoll {
 	old, known := a.nodes[p.Report.ID]
 	sameBoot := known && old.said.Report.Boot == p.Report.Boot
 	var boots account.Boots
@@ -89,8 +89,8 @@ func (a *Agent) Hear(now time.Duration, p poll.Poll) Held {
 	a.noteStamp(p.Statement)
 	a.noteLeft(p.Statement)
 	a.record(notes(p.Statement)...)
-	h := Held{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
-	a.hearOfPeer(now, h)
+	h := WaitingPoll{poll: p, arrived: now, waiting: waiting, steady: now - changed, exchanges: a.link.begun}
+	a.hearOfOtherAgent(now, h)
 	return h
 }
 
@@ -109,11 +109,11 @@ func (a *Agent) hearBoot(now time.Duration, boots *account.Boots, p poll.Poll) b
 }
 
 // Answer returns the answer to a held poll, and when it is due. Ask again then, or sooner if News changes.
-func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.Duration) {
+func (a *Agent) Answer(now time.Duration, h WaitingPoll) (answer poll.Answer, due time.Duration) {
 	p := h.poll
 	memory := &a.memory.Memory
 	f := memory.Line(p.Report.ID.Line(), p.Withdrawn...)
-	answer = poll.Answer{Beacon: a.link.last.Beacon, Holds: a.stock.holds}
+	answer = poll.Answer{Beacon: a.link.last.Beacon, OnDisk: a.stock.onDisk}
 	answer.View = poll.View{Boot: a.boot, Epoch: memory.Epoch(), Settled: now >= a.Settles(), Tenure: a.link.last.Tenure}
 	// These three are news only as far as addProtocols says.
 	answer.View.Orders, answer.View.Addresses, answer.View.Rival = p.Seen.Orders, p.Seen.Addresses, p.Seen.Rival
@@ -126,14 +126,14 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	confirmed := a.link.answered > h.exchanges && !stray
 	if confirmed {
 		answer.Confirmed, answer.RoundTrip = a.link.last.Epoch, a.RoundTrip()
-		answer.Starts, answer.Withheld = a.link.last.Word(p.Report.ID.Line()), a.link.last.Withheld
+		answer.Starts, answer.Withheld = a.link.last.Lease(p.Report.ID.Line()), a.link.last.Withheld
 	}
 	news := answer.Plan != nil || answer.View != p.Seen || answer.View.Epoch < p.Epoch && p.Plan == nil
-	news = news || slices.ContainsFunc(p.Wants, a.holds)
+	news = news || slices.ContainsFunc(p.Wants, a.onDisk)
 	switch {
 	case news:
 		due = now
-	case p.Confirm && confirmed && slices.ContainsFunc(p.Report.AllTracks(), mayAwaitWord):
+	case p.Confirm && confirmed && slices.ContainsFunc(p.Report.AllTracks(), mayAwaitLease):
 		due = now
 	case p.Confirm && confirmed:
 		// The node is not waiting for it. To answer each exchange would keep a whole plant polling through a download.
@@ -141,16 +141,16 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	case !answer.View.Settled:
 		due = a.Settles()
 	default:
-		due = h.arrived + poll.MaxHold
+		due = h.arrived + poll.MaxPollWait
 	}
 	due = min(due, a.addProtocols(now, h, &answer))
 	// A node whose statement keeps changing needs beacons too, or HQ would take it for silent.
-	if due = min(due, h.arrived+a.hold(h), h.waiting+a.longestHold()); due <= now {
+	if due = min(due, h.arrived+a.pollWait(h), h.waiting+a.longestPollWait()); due <= now {
 		if answer.View.Addresses != p.Seen.Addresses {
 			answer.Addresses = a.addressesSince(p.Seen)
 		}
 		answer.Download = a.download(now)
-		answer.Mates = a.mates(f, p.Report.ID)
+		answer.LineMates = a.lineMates(f, p.Report.ID)
 		if p.Confirm || answer.Plan != nil {
 			answer.Line = a.lineNews(now, f, p.Report.ID)
 		}
@@ -159,14 +159,14 @@ func (a *Agent) Answer(now time.Duration, h Held) (answer poll.Answer, due time.
 	return answer, due
 }
 
-func mayAwaitWord(t health.Track) bool {
+func mayAwaitLease(t health.Track) bool {
 	return t.State != health.Current && t.Cause != health.Downloading && t.Cause != health.Loading
 }
 
 // addProtocols adds what stop orders and cold starts need to an answer, and returns when that makes it due.
-func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (due time.Duration) {
+func (a *Agent) addProtocols(now time.Duration, h WaitingPoll, answer *poll.Answer) (due time.Duration) {
 	p := h.poll
-	due = h.arrived + poll.MaxHold
+	due = h.arrived + poll.MaxPollWait
 	answer.View.Orders, answer.View.Addresses = a.boot+a.orderChanges, a.boot+a.addresses.changes
 	answer.View.Rival = a.nodes[p.Report.ID].boots.Newest()
 	answer.Orders, answer.WantProof = a.memory.Orders.Without(p.Orders), a.wantsProof(p.Statement)
@@ -200,12 +200,14 @@ func (a *Agent) addProtocols(now time.Duration, h Held, answer *poll.Answer) (du
 	return due
 }
 
-func (a *Agent) longestHold() time.Duration { return min(poll.MaxHold, a.settings().HealthMaxAge/6) }
+func (a *Agent) longestPollWait() time.Duration {
+	return min(poll.MaxPollWait, a.settings().HealthMaxAge/6)
+}
 
-// hold returns how long a poll may wait when there is no news.
-func (a *Agent) hold(h Held) time.Duration {
-	p, hold := h.poll, a.longestHold()
-	confirmHold := timing.ConfirmationHold(a.RoundTrip())
+// pollWait returns how long a poll may wait when there is no news.
+func (a *Agent) pollWait(h WaitingPoll) time.Duration {
+	p, hold := h.poll, a.longestPollWait()
+	confirmHold := timing.LeasePollWait(a.RoundTrip())
 	switch {
 	case p.Confirm && p.OtherAgent == nil && !slices.ContainsFunc(p.Report.AllTracks(), func(t health.Track) bool { return t.State != health.Current }):
 		// It only renews its confirmation. Its reports are frequent while a gate may wait for the first ones, and then thin out.
@@ -213,7 +215,7 @@ func (a *Agent) hold(h Held) time.Duration {
 	case p.Confirm:
 		return confirmHold
 	case p.Epoch > p.Saved() || p.Report.Fetch.Version != "" || p.OtherAgent != nil:
-		return min(hold, busyHold)
+		return min(hold, busyPollWait)
 	}
 	return hold
 }

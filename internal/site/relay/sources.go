@@ -30,17 +30,17 @@ func (a *Agent) Sources(now time.Duration) Sources {
 		a.stock.failingSince = now
 	}
 	s := Sources{HQ: !a.stock.detour}
-	for _, number := range sortedKeys(a.peers) {
-		p := a.peers[number]
+	for _, number := range sortedKeys(a.otherAgents) {
+		p := a.otherAgents[number]
 		leads := a.yieldsTo(now, number)
-		if leads || p.alive(now) && ahead(p.said.Holds, p.said.Fetch) {
+		if leads || p.alive(now) && ahead(p.said.OnDisk, p.said.Fetch) {
 			s.Agents = append(s.Agents, number)
 		}
 		s.HQ = s.HQ && !leads
 	}
 	for _, id := range sortedKeys(a.nodes) {
 		n := a.nodes[id]
-		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*poll.MaxHold && ahead(n.said.Report.Holds, n.said.Report.Fetch) {
+		if len(s.Nodes) < maxNodeSources && now-n.heard < 2*poll.MaxPollWait && ahead(n.said.Report.OnDisk, n.said.Report.Fetch) {
 			s.Nodes = append(s.Nodes, n.addr)
 		}
 	}
@@ -56,7 +56,7 @@ const maxNodeSources = 3
 
 // yieldsTo reports whether the other agent will bring the download into the plant.
 func (a *Agent) yieldsTo(now time.Duration, number int) bool {
-	p, mine := a.peers[number], a.stock.fetch
+	p, mine := a.otherAgents[number], a.stock.fetch
 	switch {
 	case now < p.leadsUntil:
 		return true
@@ -64,7 +64,7 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 		return a.yieldsThroughNodes(now, number)
 	case p.said.Boot == 0:
 		return true
-	case slices.Contains(p.said.Holds, mine.Version):
+	case slices.Contains(p.said.OnDisk, mine.Version):
 		// If the two cannot exchange bytes although they hear each other, HQ is the way round. It stays open once it works,
 		// which ends the trouble. The other agent still comes first.
 		return !a.stock.pulling && (mine.Trouble != health.SourceFailing || a.canWait(now))
@@ -73,7 +73,7 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 	case p.said.Fetch.Version == "" && p.said.Epoch >= a.memory.Epoch():
 		// It has all that it wants, since it keeps another fallback.
 		return false
-	case now-p.moved >= peerStall && (mine.Trouble != "" || a.stock.pulling):
+	case now-p.moved >= otherAgentStall && (mine.Trouble != "" || a.stock.pulling):
 		// An agent whose disk hangs reports no trouble.
 		return false
 	case mine.Trouble != "":
@@ -87,5 +87,5 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 // canWait reports whether the download should sit out the other agent's trouble, which is mostly a disk that stalls for
 // a moment. A good version does not, since a rollback may be waiting for it.
 func (a *Agent) canWait(now time.Duration) bool {
-	return !a.isGood(a.stock.fetch.Version) && now-a.stock.failingSince < peerStall
+	return !a.isGood(a.stock.fetch.Version) && now-a.stock.failingSince < otherAgentStall
 }

@@ -12,11 +12,11 @@ import (
 
 // stock is the state of the agent's model cache.
 type stock struct {
-	holds   []plan.Version
+	onDisk  []plan.Version
 	fetch   health.Fetch
 	pulling bool
 	diskLow bool
-	relayed relayedPeer
+	relayed relayedOtherAgent
 	// wasLow says that the disk has been short of room in this boot, and tooLarge is the download that last made it so.
 	wasLow   bool
 	tooLarge plan.Version
@@ -75,7 +75,7 @@ func (a *Agent) listStock() {
 			loaded, ready := asked || !line.Parks(), false
 			a.stock.loaded[id] = loaded
 			a.listTrack(a.memory.Track(id), needed[model], func(u urgency, v plan.Version) {
-				ready = ready || u == running && a.holds(v)
+				ready = ready || u == running && a.onDisk(v)
 				if !loaded {
 					u = u.parked()
 				}
@@ -108,10 +108,10 @@ func (a *Agent) listTrack(f fence.Fence, needed []plan.Version, want func(urgenc
 			want(running, r.Version)
 			if baseline, ok := f.Baseline(r); ok && f.Held(r) {
 				want(running, baseline.Version)
-			} else if ok && (a.holds(baseline.Version) || slices.Contains(stocked, baseline)) {
+			} else if ok && (a.onDisk(baseline.Version) || slices.Contains(stocked, baseline)) {
 				want(fallback, baseline.Version)
 			}
-		case a.holds(r.Version) && !a.stock.diskLow && slices.Contains(stocked, r):
+		case a.onDisk(r.Version) && !a.stock.diskLow && slices.Contains(stocked, r):
 			want(fallback, r.Version)
 		}
 	}
@@ -127,9 +127,9 @@ func (a *Agent) hasRoomFor(u urgency, v plan.Version) bool {
 	case u < parkedHead:
 		return true
 	case u == parkedHead:
-		return a.holds(v) || !a.stock.diskLow && v != a.stock.tooLarge
+		return a.onDisk(v) || !a.stock.diskLow && v != a.stock.tooLarge
 	}
-	return !a.stock.diskLow && (a.holds(v) || !a.stock.wasLow)
+	return !a.stock.diskLow && (a.onDisk(v) || !a.stock.wasLow)
 }
 
 // Lacks returns the names of which the agent does not hold the version that some line would change to.
@@ -145,8 +145,8 @@ func (a *Agent) SetDiskLow(low bool) {
 	}
 }
 
-func (a *Agent) holds(v plan.Version) bool {
-	_, held := slices.BinarySearch(a.stock.holds, v)
+func (a *Agent) onDisk(v plan.Version) bool {
+	_, held := slices.BinarySearch(a.stock.onDisk, v)
 	return held
 }
 
@@ -194,8 +194,8 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 		a.stock.plan, a.stock.versions = a.memory.Plan, sortedKeys(models)
 	}
 	holds := slices.DeleteFunc(slices.Clone(a.stock.versions), func(v plan.Version) bool { return !held(models[v].Digest) })
-	if !slices.Equal(holds, a.stock.holds) || a.stock.changes != a.changes || a.stock.wanted == nil {
-		a.stock.holds, a.stock.changes = holds, a.changes
+	if !slices.Equal(holds, a.stock.onDisk) || a.stock.changes != a.changes || a.stock.wanted == nil {
+		a.stock.onDisk, a.stock.changes = holds, a.changes
 		a.listStock()
 		a.stock.trees, a.stock.detour, a.stock.copyTried = nil, false, map[plan.Version]uint64{}
 		a.news++
@@ -219,7 +219,7 @@ func (a *Agent) TakeStock(held func(plan.Digest) bool) (fetch plan.Item, keep []
 // Whatever it waits for, it also copies what the other agent has.
 func (a *Agent) nextFetch() plan.Version {
 	s := &a.stock
-	missing := slices.DeleteFunc(slices.Clone(s.wanted), a.holds)
+	missing := slices.DeleteFunc(slices.Clone(s.wanted), a.onDisk)
 	if len(missing) == 0 {
 		return ""
 	}
@@ -228,16 +228,16 @@ func (a *Agent) nextFetch() plan.Version {
 		return s.fetch.Version
 	}
 	if s.fetch.Version == missing[0] && s.fetch.Trouble == health.SourceFailing && a.isGood(missing[0]) {
-		if i := slices.IndexFunc(missing, a.nodeHolds); i > 0 {
+		if i := slices.IndexFunc(missing, a.nodeHas); i > 0 {
 			s.detour = true
 			return missing[i]
 		}
 	}
-	if s.fetch.Version == missing[0] && s.fetch.Trouble == health.SourceFailing && !a.peerHolds(missing[0]) {
+	if s.fetch.Version == missing[0] && s.fetch.Trouble == health.SourceFailing && !a.otherAgentHas(missing[0]) {
 		// While HQ answers, one try is enough. More would keep interrupting a download that is about to turn to HQ.
 		mayTry := func(v plan.Version) bool {
 			answers, tried := s.copyTried[v]
-			return a.peerHolds(v) && (!tried || answers == a.link.answers)
+			return a.otherAgentHas(v) && (!tried || answers == a.link.answers)
 		}
 		if i := slices.IndexFunc(missing, mayTry); i > 0 {
 			s.detour, s.copyTried[missing[i]] = true, a.link.answers
@@ -247,9 +247,9 @@ func (a *Agent) nextFetch() plan.Version {
 	return missing[0]
 }
 
-func (a *Agent) peerHolds(v plan.Version) bool {
-	for _, p := range a.peers {
-		if slices.Contains(p.said.Holds, v) {
+func (a *Agent) otherAgentHas(v plan.Version) bool {
+	for _, p := range a.otherAgents {
+		if slices.Contains(p.said.OnDisk, v) {
 			return true
 		}
 	}
@@ -273,9 +273,9 @@ func (a *Agent) passOver(missing []plan.Version) {
 	}
 }
 
-func (a *Agent) nodeHolds(v plan.Version) bool {
+func (a *Agent) nodeHas(v plan.Version) bool {
 	for _, n := range a.nodes {
-		if slices.Contains(n.said.Report.Holds, v) {
+		if slices.Contains(n.said.Report.OnDisk, v) {
 			return true
 		}
 	}

@@ -23,7 +23,7 @@ func lacking() *Agent {
 
 func TestAnAgentThatGetsNoBytesFromTheOtherKeepsItsWayRound(t *testing.T) {
 	a := lacking()
-	a.HearPeer(0, 1, poll.Peer{Boot: 1, Epoch: 1, Holds: []plan.Version{"v1"}, Connected: true})
+	a.HearOtherAgent(0, 1, poll.OtherAgent{Boot: 1, Epoch: 1, OnDisk: []plan.Version{"v1"}, Connected: true})
 	for _, step := range []struct {
 		fetch health.Fetch
 		hq    bool
@@ -55,7 +55,7 @@ func TestAnAgentTakesOverADownloadThatStandsStill(t *testing.T) {
 		{3 * time.Hour, 200, "", true},
 		{4 * time.Hour, 300, "", false},
 	} {
-		a.HearPeer(step.now, 1, poll.Peer{Boot: 1, Epoch: 1, Fetch: health.Fetch{Version: "v1", Have: step.theirs}, Connected: true, Pulling: true})
+		a.HearOtherAgent(step.now, 1, poll.OtherAgent{Boot: 1, Epoch: 1, Fetch: health.Fetch{Version: "v1", Have: step.theirs}, Connected: true, Pulling: true})
 		a.Fetching(health.Fetch{Version: "v1", Trouble: step.trouble})
 		if hq := a.Sources(step.now).HQ; hq != step.hq {
 			t.Errorf("at %+v, HQ as a source is %v", step, hq)
@@ -115,9 +115,9 @@ func TestAShortStallAtTheOtherAgentSendsNoCandidateOverTheLinkAgain(t *testing.T
 		{time.Second, health.SourceFailing, false},
 		{10 * time.Second, "", false},
 		{time.Minute, health.SourceFailing, false},
-		{time.Minute + peerStall, health.SourceFailing, true},
+		{time.Minute + otherAgentStall, health.SourceFailing, true},
 	} {
-		a.HearPeer(step.now, 1, poll.Peer{Boot: 1, Epoch: 1, Holds: []plan.Version{"v2"}, Connected: true})
+		a.HearOtherAgent(step.now, 1, poll.OtherAgent{Boot: 1, Epoch: 1, OnDisk: []plan.Version{"v2"}, Connected: true})
 		a.Fetching(health.Fetch{Version: "v2", Trouble: step.trouble})
 		if hq := a.Sources(step.now).HQ; hq != step.hq {
 			t.Errorf("at %+v, HQ as a source is %v", step, hq)
@@ -131,7 +131,7 @@ func TestAnAgentThatCannotGetTheNewestVersionCopiesTheOneThatItsNodesHave(t *tes
 	line := plan.Line{Good: []plan.Release{{Version: "v2", Since: 2}, {Version: "v1", Since: 1}}}
 	a.Take(0, &plan.Plan{Epoch: 2, Models: map[plan.Version]plan.Model{"v1": {Digest: plan.Digest{1}}, "v2": {Digest: plan.Digest{2}}}, Lines: []plan.Line{line}}, &plan.Signed{})
 	var p poll.Poll
-	p.Report = health.Node{ID: node, Boot: 1, Holds: []plan.Version{"v1"}, Default: health.Track{Serving: "v1"}}
+	p.Report = health.Node{ID: node, Boot: 1, OnDisk: []plan.Version{"v1"}, Default: health.Track{Serving: "v1"}}
 	a.Hear(0, p)
 	var has plan.Digest
 	fetches := func(want plan.Version, fromHQ bool) {
@@ -165,7 +165,7 @@ func lackingTwoNames(trouble health.Cause) (a *Agent, next func() plan.Version) 
 
 func TestACutOffAgentCopiesWhatTheOtherHasWhileItsDownloadWaits(t *testing.T) {
 	a, next := lackingTwoNames(health.SourceFailing)
-	a.HearPeer(0, 1, poll.Peer{Boot: 1, Epoch: 1, Holds: []plan.Version{"b1"}})
+	a.HearOtherAgent(0, 1, poll.OtherAgent{Boot: 1, Epoch: 1, OnDisk: []plan.Version{"b1"}})
 	if v := next(); v != "b1" || a.Sources(0).HQ {
 		t.Errorf("the agent fetches %s from %+v", v, a.Sources(0))
 	}

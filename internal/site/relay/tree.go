@@ -42,7 +42,7 @@ func (a *Agent) feeders(now time.Duration, f fence.Fence, r health.Node) map[pla
 	}
 	var feeders map[plan.Version][]string
 	for _, v := range versions {
-		if v == "" || a.memory.Plan == nil || slices.Contains(r.Holds, v) {
+		if v == "" || a.memory.Plan == nil || slices.Contains(r.OnDisk, v) {
 			continue
 		}
 		t, p := a.tree(now, v, r.ID), a.memory.Plan
@@ -70,7 +70,7 @@ func (a *Agent) tree(now time.Duration, v plan.Version, asker fleet.NodeID) tree
 			continue
 		}
 		for _, listed := range line.Nodes {
-			if n := a.nodes[listed.ID]; n != nil && now-n.heard < 2*poll.MaxHold {
+			if n := a.nodes[listed.ID]; n != nil && now-n.heard < 2*poll.MaxPollWait {
 				t.places[listed.ID], t.addrs = len(t.addrs), append(t.addrs, n.addr)
 			}
 		}

@@ -27,7 +27,7 @@ func layOut(size int64, site fleet.Site, needs, alive func(node int) bool) map[i
 		if p.Lines = append(p.Lines, line); alive(i) {
 			a.nodes[ids[i]] = &node{addr: strconv.Itoa(i), heard: time.Hour}
 		} else {
-			a.nodes[ids[i]] = &node{addr: strconv.Itoa(i), heard: time.Hour - 2*poll.MaxHold}
+			a.nodes[ids[i]] = &node{addr: strconv.Itoa(i), heard: time.Hour - 2*poll.MaxPollWait}
 		}
 	}
 	a.Take(0, p, &plan.Signed{})

@@ -29,8 +29,8 @@ func (a answers) standing(key reference.Key) reference.Answer {
 	if answer != reference.Fails && answer != reference.Crashes {
 		return answer
 	}
-	if a.side == t.Incumbent && !t.Loaded[a.side.Version] && t.Loaded[t.Candidate.Version] {
-		// One-slot nodes that have moved on would never load the incumbent again.
+	if a.side == t.Baseline && !t.Loaded[a.side.Version] && t.Loaded[t.Candidate.Version] {
+		// One-slot nodes that have moved on would never load the baseline again.
 		return answer
 	}
 	earlierRollout := f.Epoch < t.Offered.Since
@@ -57,7 +57,7 @@ func (a answers) needs(r reference.Reference, other answers) bool {
 	if a.side == a.trial.Candidate {
 		return other.answer(r.Key) != reference.Fails && other.standing(r.Key) != reference.Crashes
 	}
-	// The incumbent serves, so it gets an image that crashed the candidate only after that has survived it. Without a mate
+	// The baseline serves, so it gets an image that crashed the candidate only after that has survived it. Without a line mate
 	// it gets none: one could crash it, or make a part late.
 	return !a.trial.OnlyNode && other.answer(r.Key) != reference.Crashes
 }

@@ -39,7 +39,7 @@ type lease struct {
 	boot uint64
 	keys []reference.Key
 	ends time.Duration
-	// serving says that the node scores with the version that gives its verdicts, and may send parts on to its mates.
+	// serving says that the node scores with the version that gives its verdicts, and may send parts on to its line mates.
 	serving bool
 }
 
@@ -65,7 +65,7 @@ func (b *Board) Hear(now time.Duration, epoch plan.Epoch, node fleet.NodeID, o r
 			b.noteFailure(scored, key, Failure{Try: b.sheets[scored].failure(key).Try + 1, Epoch: epoch, Boot: o.Boot})
 		}
 		if answer == reference.Crashes {
-			// No mate takes the version up meanwhile, since the next image may be as bad.
+			// No line mate takes the version up meanwhile, since the next image may be as bad.
 			b.leases[scored] = lease{node: node, boot: o.Boot, ends: now + crashRest}
 		}
 	}
@@ -98,7 +98,7 @@ func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o referen
 		return reference.Task{}
 	}
 	if o.Scored != (plan.Digest{}) && len(o.Answers) == 0 {
-		// The node had no time for its last task, and a mate may have.
+		// The node had no time for its last task, and a line mate may have.
 		return reference.Task{Wait: true}
 	}
 	// A version that gives no verdicts costs the line least, so it comes first. A node that is alone must score both, and
@@ -110,11 +110,11 @@ func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o referen
 	for _, v := range versions {
 		for _, side := range t.sides() {
 			id := t.sheet(side)
-			if l, taken := b.leases[id]; side.Version != v || taken && l.node != node || v == o.Serving && b.mateScoresInService(node) {
+			if l, taken := b.leases[id]; side.Version != v || taken && l.node != node || v == o.Serving && b.lineMateScoresInService(node) {
 				continue
 			}
 			// A bad image should meet a candidate in shadow first, and never two nodes at once.
-			follows := o.Alone || side == t.Incumbent && t.Loaded[t.Candidate.Version]
+			follows := o.Alone || side == t.Baseline && t.Loaded[t.Candidate.Version]
 			next := b.next(t, side, follows && v == o.Serving)
 			if len(next) == 0 {
 				continue
@@ -130,9 +130,9 @@ func (b *Board) Assign(now time.Duration, t *Trial, node fleet.NodeID, o referen
 	return reference.Task{Wait: len(b.unscored(t)) > 0}
 }
 
-// mateScoresInService reports whether another node of the line has a task for its serving version. Two such nodes would each
+// lineMateScoresInService reports whether another node of the line has a task for its serving version. Two such nodes would each
 // send their parts to the other.
-func (b *Board) mateScoresInService(node fleet.NodeID) bool {
+func (b *Board) lineMateScoresInService(node fleet.NodeID) bool {
 	for id, l := range b.leases {
 		if l.serving && l.node != node && id.Line == node.Line() {
 			return true

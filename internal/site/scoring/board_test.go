@@ -40,7 +40,7 @@ func defects(from, to int) (all []reference.Reference) {
 func newLine(t *testing.T) *line {
 	l := &line{Board: New(), t: t, asked: map[plan.Version]int{}}
 	l.trial = Trial{
-		Line: "p01/l01", Set: reference.Set{References: defects(0, 1500)}, Incumbent: item("v1"), Candidate: item("v2"),
+		Line: "p01/l01", Set: reference.Set{References: defects(0, 1500)}, Baseline: item("v1"), Candidate: item("v2"),
 		Offered: plan.Candidate{Release: plan.Release{Version: "v2", Since: 7}, Wave: 1}, Criteria: plan.DefaultCriteria(), Loaded: loaded("v1"),
 	}
 	l.answer = missesEvery(50)
@@ -94,7 +94,7 @@ func (l *line) weigh() Standing { return l.Weigh(l.now, &l.trial) }
 func (l *line) want(outcome health.ReferenceOutcome, hold plan.Version) Standing {
 	l.t.Helper()
 	s := l.weigh()
-	if s.Report.Outcome != outcome || s.Due.Hold != hold {
+	if s.Report.Outcome != outcome || s.Due.Blocked != hold {
 		l.t.Fatalf("got %+v and %+v, want %s and a hold on %q", s.Report, s.Due, outcome, hold)
 	}
 	return s
@@ -126,7 +126,7 @@ func TestALinePassesOnlyOnItsWholeSet(t *testing.T) {
 	}
 
 	// The promoted candidate's answers serve for the next rollout.
-	l.trial.Incumbent, l.trial.Candidate, l.trial.Offered.Since = item("v2"), item("v3"), 9
+	l.trial.Baseline, l.trial.Candidate, l.trial.Offered.Since = item("v2"), item("v3"), 9
 	if s := l.want(health.ReferencesScoring, "v3"); !slices.Equal(s.Due.Unscored, []plan.Version{"v3"}) {
 		t.Errorf("unscored: %v", s.Due.Unscored)
 	}
@@ -144,7 +144,7 @@ func TestAVersionDoesNotScoreWhatItJudgedAsALivePart(t *testing.T) {
 	l.weigh()
 	l.work("n1", inShadow)
 	counts := l.weigh().Report.Counts
-	if l.asked["v1"] != 0 || counts.Left != 0 || counts.Earlier.Defective.OnlyCandidate != 29 || counts.Incumbent.Defective.OnlyIncumbent != 29 {
+	if l.asked["v1"] != 0 || counts.Left != 0 || counts.Earlier.Defective.OnlyCandidate != 29 || counts.Baseline.Defective.OnlyBaseline != 29 {
 		t.Errorf("after %v: %+v", l.asked, counts)
 	}
 }
@@ -179,7 +179,7 @@ func TestOneNodeAtATimeScoresAVersion(t *testing.T) {
 	}
 }
 
-func TestTheIncumbentFollowsALoadedCandidate(t *testing.T) {
+func TestTheBaselineFollowsALoadedCandidate(t *testing.T) {
 	l := newLine(t)
 	l.trial.Loaded = loaded("v1", "v2")
 	first := l.offer("n1", inShadow)
@@ -188,7 +188,7 @@ func TestTheIncumbentFollowsALoadedCandidate(t *testing.T) {
 	}
 	l.offer("n1", l.do(first, inShadow))
 	if task := l.offer("n2", unswapped); !slices.Equal(task.References, first.References) {
-		t.Errorf("the incumbent got %d images", len(task.References))
+		t.Errorf("the baseline got %d images", len(task.References))
 	}
 }
 
@@ -431,7 +431,7 @@ func (l *line) restart(boot uint64) reference.Offer {
 }
 
 func TestCrashesInAPassingFaultDoNotEndALinesScoringForGood(t *testing.T) {
-	for name, faulty := range map[string]reference.Offer{"incumbent": unswapped, "candidate": {Others: []plan.Version{"v2"}}} {
+	for name, faulty := range map[string]reference.Offer{"baseline": unswapped, "candidate": {Others: []plan.Version{"v2"}}} {
 		for _, then := range []string{"restart", "new rollout"} {
 			t.Run(name+", "+then, func(t *testing.T) {
 				l := newLine(t)
@@ -482,7 +482,7 @@ func TestTheServingModelOfALineOfOneNodeGetsNoReference(t *testing.T) {
 		alone := inShadow
 		alone.Alone = true
 		l.work("n1", alone)
-		if s := l.weigh(); l.asked["v1"] > 0 || s.Due.Hold != hold || s.Report.Outcome == health.ReferencesScoring {
+		if s := l.weigh(); l.asked["v1"] > 0 || s.Due.Blocked != hold || s.Report.Outcome == health.ReferencesScoring {
 			t.Errorf("with a miss in %d, after %v: %+v", every, l.asked, s)
 		}
 	}
@@ -572,7 +572,7 @@ func TestALineOfOneSlotNodesGetsThroughItsTriesAgain(t *testing.T) {
 	l.answer = sound
 	l.work("n1", swapped)
 	l.trial.Boots, l.trial.Loaded = []uint64{3, 2}, loaded("v2")
-	due("after a restart, when no node has the incumbent any more")
+	due("after a restart, when no node has the baseline any more")
 	l.want(health.ReferencesPassed, "")
 }
 

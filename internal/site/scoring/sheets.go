@@ -16,7 +16,7 @@ type SheetID struct {
 }
 
 // Sheet is what one model has made of a line's references. It outlasts the rollout, so that a promoted candidate need not
-// score them again as the next incumbent. Sheets merge, so one may be lost, repeated or late.
+// score them again as the next baseline. Sheets merge, so one may be lost, repeated or late.
 type Sheet struct {
 	SheetID
 	Answers map[reference.Key]reference.Answer `json:"answers"`

@@ -20,7 +20,7 @@ type Standing struct {
 	// Report has exact figures, which must stay in the plant.
 	Report health.References
 	Due    poll.Scoring
-	// Missed has the defects that the incumbent catches and the candidate misses.
+	// Missed has the defects that the baseline catches and the candidate misses.
 	Missed []reference.Key
 	// Crashing has the ids of the references that crashed a version.
 	Crashing []string
@@ -59,7 +59,7 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 	}
 	offered := t.Candidate.Version != ""
 	switch {
-	case offered && (t.Incumbent.Version == "" || t.Criteria.MaxRecallDrop == nil):
+	case offered && (t.Baseline.Version == "" || t.Criteria.MaxRecallDrop == nil):
 		s.Report.Outcome = health.ReferencesTooFew
 		return s
 	case offered && t.Partial:
@@ -68,9 +68,9 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 		if b.stalled(now, t, -1) {
 			s.Report.Waits = health.ReferencesCopying
 		}
-		s.hold(t)
+		s.block(t)
 		return s
-	case t.Incumbent.Version == "":
+	case t.Baseline.Version == "":
 		return s
 	}
 	b.takeVerdicts(t)
@@ -97,7 +97,7 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 			s.Report.Outcome = health.ReferencesDoubt
 		}
 	}
-	s.hold(t)
+	s.block(t)
 	stalled := b.stalled(now, t, answered)
 	switch unloaded := func(v plan.Version) bool { return !t.Loaded[v] }; {
 	case s.Report.Outcome != health.ReferencesScoring:
@@ -112,13 +112,13 @@ func (b *Board) Weigh(now time.Duration, t *Trial) Standing {
 	return s
 }
 
-// hold keeps nodes from starting to serve the offer, if the outcome asks for that. An objection does until the plan has
+// block keeps nodes from starting to serve the offer, if the outcome asks for that. An objection does until the plan has
 // cleared the line.
-func (s *Standing) hold(t *Trial) {
+func (s *Standing) block(t *Trial) {
 	outcome := s.Report.Outcome
-	s.Due.Decided = outcome.Holds(t.Offered.Cleared, t.Offered.LossAccepted) && !t.Offered.Back
+	s.Due.Decided = outcome.Blocks(t.Offered.Cleared, t.Offered.LossAccepted) && !t.Offered.Back
 	if s.Due.Decided || outcome == health.ReferencesScoring {
-		s.Due.Hold = t.Candidate.Version
+		s.Due.Blocked = t.Candidate.Version
 	}
 }
 
@@ -151,37 +151,37 @@ func (b *Board) takeVerdicts(t *Trial) {
 
 // count sorts the set by what the two versions said. answered is how many answers they have given.
 func (b *Board) count(t *Trial) (test gate.ReferenceTest, missed []reference.Key, answered int) {
-	candidate, incumbent := b.answers(t, t.Candidate), b.answers(t, t.Incumbent)
+	candidate, baseline := b.answers(t, t.Candidate), b.answers(t, t.Baseline)
 	test.Uses, test.FalseRejects, test.Unreadable = t.Set.Uses, t.Set.FalseRejects, t.Set.Lost
 	for _, r := range t.Set.References {
-		for _, side := range [...]answers{candidate, incumbent} {
+		for _, side := range [...]answers{candidate, baseline} {
 			if side.standing(r.Key) > reference.Lost {
 				answered++
 			}
 		}
-		if candidate.needs(r, incumbent) || incumbent.needs(r, candidate) {
+		if candidate.needs(r, baseline) || baseline.needs(r, candidate) {
 			test.Left++
 			continue
 		}
-		ours, theirs := candidate.answer(r.Key), incumbent.answer(r.Key)
+		ours, theirs := candidate.answer(r.Key), baseline.answer(r.Key)
 		if t.counts(r) && (theirs == reference.Fails || theirs == reference.Crashes) {
 			test.Unreadable++
 			continue
 		}
 		image := gate.Reference{
 			Origin: t.origin(r), Defective: r.Defective, Class: r.Class,
-			Candidate: opinion(ours), Incumbent: opinion(theirs), Failed: ours == reference.Fails || ours == reference.Crashes,
+			Candidate: opinion(ours), Baseline: opinion(theirs), Failed: ours == reference.Fails || ours == reference.Crashes,
 		}
 		if ours == reference.Crashes {
-			// The incumbent is spared such an image, so it counts against the candidate without that answer.
-			image.Incumbent = gate.Reject
+			// The baseline is spared such an image, so it counts against the candidate without that answer.
+			image.Baseline = gate.Reject
 		}
 		if t.OnlyNode && t.counts(r) && theirs < reference.Passes {
-			// Taken to be right on it, the incumbent is flattered as it is by its own catches.
-			image.Origin, image.Incumbent = gate.CaughtByIncumbent, gate.OpinionOf(r.Defective)
+			// Taken to be right on it, the baseline is flattered as it is by its own catches.
+			image.Origin, image.Baseline = gate.CaughtByBaseline, gate.OpinionOf(r.Defective)
 		}
 		test.Count(image, 1)
-		if r.Defective && image.Incumbent == gate.Reject && ours == reference.Passes {
+		if r.Defective && image.Baseline == gate.Reject && ours == reference.Passes {
 			missed = append(missed, r.Key)
 		}
 	}

@@ -18,9 +18,9 @@ type Trial struct {
 	// Set is the line's references. Partial says instead that another agent may have more of them.
 	Set     reference.Set
 	Partial bool
-	// Incumbent is the good version that the line runs. It is zero if the line has none but the candidate, or no node can try one.
-	Incumbent plan.Item
-	// Candidate is zero while a rollout has yet to reach the line. The incumbent's answers are then got ahead of time.
+	// Baseline is the good version that the line runs. It is zero if the line has none but the candidate, or no node can try one.
+	Baseline plan.Item
+	// Candidate is zero while a rollout has yet to reach the line. The baseline's answers are then got ahead of time.
 	Candidate plan.Item
 	Offered   plan.Candidate
 	Criteria  plan.Criteria
@@ -31,7 +31,7 @@ type Trial struct {
 	OnlyNode bool
 	// Parked says that no node has or wants a version of the model, so that nobody waits for the trial.
 	Parked bool
-	// Models is the plan's, and Earlier lists the versions from before the incumbent.
+	// Models is the plan's, and Earlier lists the versions from before the baseline.
 	Models  map[plan.Version]plan.Model
 	Earlier []plan.Version
 }
@@ -43,7 +43,7 @@ func TrialOf(m *fence.Memory, id fleet.TrackID, nodes []poll.Statement) Trial {
 		return Trial{Line: id.Line, Model: id.Model}
 	}
 	t := Trial{Line: id.Line, Model: id.Model, Loaded: map[plan.Version]bool{}, Models: p.Models}
-	t.OnlyNode = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().Mates(n.ID) == 0 })
+	t.OnlyNode = slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().LineMates(n.ID) == 0 })
 	t.Parked = Parked(f.Roster(), id.Model, nodes)
 	for _, n := range nodes {
 		t.Boots = append(t.Boots, n.Report.Boot)
@@ -68,7 +68,7 @@ func TrialOf(m *fence.Memory, id fleet.TrackID, nodes []poll.Statement) Trial {
 	canTry := slices.ContainsFunc(f.Roster().Nodes, func(n fleet.Node) bool { return f.Roster().CanSwap(n, p.Settings) })
 	// An offer of the version that the line runs changes nothing there.
 	if baseline, ok := f.Baseline(next); ok && canTry && next.Version != "" && next.Version != f.Releases().Head().Version {
-		t.Incumbent, t.Earlier = item(baseline.Version), earlier(p, f.Good(), baseline)
+		t.Baseline, t.Earlier = item(baseline.Version), earlier(p, f.Good(), baseline)
 	}
 	return t
 }
@@ -106,16 +106,16 @@ func (t *Trial) sheet(of plan.Item) SheetID { return SheetID{t.Line, of.Model.Di
 // sides returns the trial's versions.
 func (t *Trial) sides() []plan.Item {
 	if t.Candidate.Version == "" {
-		return []plan.Item{t.Incumbent}
+		return []plan.Item{t.Baseline}
 	}
-	return []plan.Item{t.Incumbent, t.Candidate}
+	return []plan.Item{t.Baseline, t.Candidate}
 }
 
 func (t *Trial) other(than plan.Item) plan.Item {
-	if than == t.Incumbent {
+	if than == t.Baseline {
 		return t.Candidate
 	}
-	return t.Incumbent
+	return t.Baseline
 }
 
 // is reports whether the version has the files of one side of the trial.
@@ -128,15 +128,15 @@ func (t *Trial) origin(r reference.Reference) gate.Origin {
 	switch {
 	case !r.Live():
 		return gate.Imported
-	case t.is(r.CaughtBy, t.Incumbent):
-		return gate.CaughtByIncumbent
+	case t.is(r.CaughtBy, t.Baseline):
+		return gate.CaughtByBaseline
 	case t.is(r.CaughtBy, t.Candidate):
 		return gate.CaughtByCandidate
-	case t.is(r.MissedBy, t.Incumbent) && (!slices.Contains(t.Earlier, r.CaughtBy) || t.is(r.JudgedBy, t.Incumbent)):
-		// A cancelled candidate or a second opinion is credited only with what the incumbent missed. Any version gains on those.
+	case t.is(r.MissedBy, t.Baseline) && (!slices.Contains(t.Earlier, r.CaughtBy) || t.is(r.JudgedBy, t.Baseline)):
+		// A cancelled candidate or a second opinion is credited only with what the baseline missed. Any version gains on those.
 		return gate.CaughtByCandidate
-	case t.is(r.JudgedBy, t.Incumbent):
-		return gate.CaughtByIncumbent
+	case t.is(r.JudgedBy, t.Baseline):
+		return gate.CaughtByBaseline
 	}
 	return gate.CaughtEarlier
 }

@@ -12,13 +12,13 @@ import (
 
 // v2 served with v1 as its second opinion, and the lab labelled its rejects but few of its marked passes.
 func TestCatchesThatWereLabelledByVerdictHoldNoEqualModel(t *testing.T) {
-	trial := Trial{Incumbent: plan.Item{Version: "v2"}, Candidate: plan.Item{Version: "v3"}, Earlier: []plan.Version{"v1"}}
+	trial := Trial{Baseline: plan.Item{Version: "v2"}, Candidate: plan.Item{Version: "v3"}, Earlier: []plan.Version{"v1"}}
 	for judgedBy, want := range map[plan.Version]health.ReferenceOutcome{"v2": health.ReferencesTooFew, "v1": health.ReferencesDoubt} {
 		var test gate.ReferenceTest
 		count := func(n int64, missedBy plan.Version, candidate bool) {
 			listed := reference.Listed{Reference: reference.Reference{CaughtBy: "v1", MissedBy: missedBy, JudgedBy: judgedBy, Time: time.Unix(60, 0)}}
 			restored, _ := reference.ParseSavedName("A" + listed.NameTag() + ".png")
-			test.Count(gate.Reference{Origin: trial.origin(restored.Reference), Defective: true, Candidate: gate.OpinionOf(candidate), Incumbent: gate.OpinionOf(missedBy == "")}, n)
+			test.Count(gate.Reference{Origin: trial.origin(restored.Reference), Defective: true, Candidate: gate.OpinionOf(candidate), Baseline: gate.OpinionOf(missedBy == "")}, n)
 		}
 		count(752, "", true)
 		count(63, "", false)

@@ -52,8 +52,8 @@ func TestAnImageCountsByTheFilesThatChoseIt(t *testing.T) {
 		caughtBy, missedBy plan.Version
 		want               health.ReferenceCounts
 	}{
-		{"v1", "", health.ReferenceCounts{Incumbent: caught}},
-		{"twin-of-v1", "", health.ReferenceCounts{Incumbent: caught}},
+		{"v1", "", health.ReferenceCounts{Baseline: caught}},
+		{"twin-of-v1", "", health.ReferenceCounts{Baseline: caught}},
 		{"v0", "v1", health.ReferenceCounts{Earlier: gained}},
 		{"cancelled", "", health.ReferenceCounts{Earlier: caught}},
 		{"cancelled", "v1", none},
@@ -75,7 +75,7 @@ func TestAnImageCountsByTheFilesThatChoseIt(t *testing.T) {
 func TestASavedPartThatIsAddedAgainIsNoMasterImage(t *testing.T) {
 	caught := health.ReferenceGroup{Defective: health.Opinions{Both: 1}}
 	for caughtBy, want := range map[plan.Version]health.ReferenceCounts{
-		"": {Imported: caught}, "v0": {Earlier: caught}, "v1": {Incumbent: caught}, "v2": {}, "long-retired": {Earlier: caught},
+		"": {Imported: caught}, "v0": {Earlier: caught}, "v1": {Baseline: caught}, "v2": {}, "long-retired": {Earlier: caught},
 	} {
 		l := newLine(t)
 		l.trial.Earlier = []plan.Version{"v0"}
@@ -120,11 +120,11 @@ func TestALineScoresALateOfferAgainstItsHead(t *testing.T) {
 		offer := plan.Candidate{Release: plan.Release{Version: "v3", Since: 3}, Late: true, Cleared: tc.cleared}
 		l.trial, l.answer = offering(offer, tc.skipped.WithTaken(false), plan.Release{Version: "v1", Since: 1}), missesEvery(tc.missesEvery)
 		l.trial.Set = set
-		if due := l.weigh().Due; !due.Holds("v3") || due.Decided || !slices.Equal(due.Unscored, []plan.Version{"v1", "v3"}) {
+		if due := l.weigh().Due; !due.OnDisk("v3") || due.Decided || !slices.Equal(due.Unscored, []plan.Version{"v1", "v3"}) {
 			t.Fatalf("%s: before any answer: %+v", name, due)
 		}
 		l.work("n1", reference.Offer{Serving: "v1", Others: []plan.Version{"v3"}})
-		if s := l.weigh(); s.Report.Outcome != tc.outcome || s.Due.Holds("v3") != tc.held || s.Due.Decided != tc.held {
+		if s := l.weigh(); s.Report.Outcome != tc.outcome || s.Due.OnDisk("v3") != tc.held || s.Due.Decided != tc.held {
 			t.Errorf("%s: %+v", name, s)
 		}
 	}
@@ -133,10 +133,10 @@ func TestALineScoresALateOfferAgainstItsHead(t *testing.T) {
 func TestALineHasNothingToScoreWhenItsHeadIsRolledOutAgain(t *testing.T) {
 	v1, v2, v3 := plan.Release{Version: "v1", Since: 1}, plan.Release{Version: "v2", Since: 2}, plan.Release{Version: "v3", Since: 3}
 	again := plan.Candidate{Release: plan.Release{Version: "v2", Since: 4}}
-	if got := offering(again, v3.WithTaken(false), v2, v1).Incumbent.Version; got != "" {
+	if got := offering(again, v3.WithTaken(false), v2, v1).Baseline.Version; got != "" {
 		t.Errorf("a line that lags on v2 compares it with %s", got)
 	}
-	if got := offering(again, v3, v2, v1).Incumbent.Version; got != "v3" {
+	if got := offering(again, v3, v2, v1).Baseline.Version; got != "v3" {
 		t.Errorf("a line that goes back to v2 compares it with %q", got)
 	}
 }

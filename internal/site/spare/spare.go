@@ -15,8 +15,8 @@ import (
 	"kestrel/internal/plant/poll"
 )
 
-// Silence is how long a node must have been unheard. One that runs polls at least every poll.MaxHold.
-const Silence = poll.MaxHold + poll.Window
+// Silence is how long a node must have been unheard. One that runs polls at least every poll.MaxPollWait.
+const Silence = poll.MaxPollWait + poll.Window
 
 // Stage is how far an order has come. Of two copies of one order, the one at the later stage is right.
 type Stage int

@@ -23,7 +23,7 @@ func challenged(t *testing.T, w *Watcher, id string, rejected bool) *Watcher {
 func returned(t *testing.T) *Watcher {
 	t.Helper()
 	before := challenged(t, openIn(t, t.TempDir()), "passed", true)
-	w, err := Open(Options{Dir: before.Dir, Peers: []string{"silent"}})
+	w, err := Open(Options{Dir: before.Dir, OtherAgents: []string{"silent"}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,7 @@ type summary struct {
 	linewatch.Summary
 }
 
-func (w *Watcher) answerPeer(_ context.Context, _ pki.Name, o offer) (news []stored, _ error) {
+func (w *Watcher) answerOtherAgent(_ context.Context, _ pki.Name, o offer) (news []stored, _ error) {
 	if o.Track != nil {
 		if err := w.merge(*o.Track); err != nil {
 			return nil, err
@@ -74,7 +74,7 @@ func (w *Watcher) merge(s stored) error {
 	return nil
 }
 
-func (w *Watcher) follow(ctx context.Context, peer string) {
+func (w *Watcher) follow(ctx context.Context, other string) {
 	for running := true; running; running = clock.Sleep(ctx, shareEvery) {
 		var o offer
 		w.mu.Lock()
@@ -82,7 +82,7 @@ func (w *Watcher) follow(ctx context.Context, peer string) {
 			o.Have = append(o.Have, summary{id, t.Summary()})
 		}
 		w.mu.Unlock()
-		news, err := w.call(ctx, peer, o) // the polls between the agents report a silent one
+		news, err := w.call(ctx, other, o) // the polls between the agents report a silent one
 		for _, s := range news {
 			_ = w.merge(s) // it is offered again
 		}
@@ -92,10 +92,10 @@ func (w *Watcher) follow(ctx context.Context, peer string) {
 	}
 }
 
-func (w *Watcher) call(ctx context.Context, peer string, o offer) ([]stored, error) {
+func (w *Watcher) call(ctx context.Context, other string, o offer) ([]stored, error) {
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
-	return rpc.Call[[]stored](ctx, w.Client, peer, pathShare, o)
+	return rpc.Call[[]stored](ctx, w.Client, other, pathShare, o)
 }
 
 // publish saves a track here and at the other agents, and returns how many disks have it.
@@ -106,8 +106,8 @@ func (w *Watcher) publish(ctx context.Context, id fleet.TrackID) (disks int, _ e
 	if err != nil {
 		return 0, err
 	}
-	for _, peer := range w.Peers {
-		if _, err := w.call(ctx, peer, offer{Track: &s}); err == nil {
+	for _, other := range w.OtherAgents {
+		if _, err := w.call(ctx, other, offer{Track: &s}); err == nil {
 			disks++
 		}
 	}

@@ -16,19 +16,19 @@ func TestAnAgentTakesNoWordOfAPeerThatKnowsNoAlarmsEither(t *testing.T) {
 	defer stop()
 	asked := make(chan struct{}, 2)
 	// It answers as an agent on an empty disk does, before any node has called.
-	peer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	other := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		select {
 		case asked <- struct{}{}:
 		default:
 		}
 		_, _ = w.Write([]byte("[]"))
 	}))
-	defer peer.Close()
+	defer other.Close()
 	w, done := returned(t), make(chan struct{})
-	w.Client = peer.Client()
+	w.Client = other.Client()
 	go func() {
 		defer close(done)
-		w.follow(ctx, strings.TrimPrefix(peer.URL, "https://"))
+		w.follow(ctx, strings.TrimPrefix(other.URL, "https://"))
 	}()
 	for deadline := time.Now().Add(time.Minute); !w.KnowsAlarms() && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)

@@ -26,9 +26,9 @@ import (
 type Options struct {
 	// Dir is a folder for the watcher alone.
 	Dir string
-	// Peers has the other agents' addresses, and Client calls them.
-	Peers  []string
-	Client *http.Client
+	// OtherAgents has the other agents' addresses, and Client calls them.
+	OtherAgents []string
+	Client      *http.Client
 	// Authorize checks that the request's token has one of the roles.
 	Authorize func(*http.Request, ...plan.Role) (who string, err error)
 	// FetchRecords reports whether the agent has all that the line has judged so far, and has told Labelled of it.
@@ -78,7 +78,7 @@ type track struct {
 func Open(o Options) (*Watcher, error) {
 	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}, fedUntil: map[fleet.LineID]time.Duration{}}
 	w.saveNow = make(chan struct{}, 1)
-	w.informed = len(o.Peers) == 0
+	w.informed = len(o.OtherAgents) == 0
 	err := w.load()
 	// An agent that knows most alarms from its disk must be back on MQTT before a PLC calls its lines unknown, after 30 s.
 	if w.patience = 3 * linewatch.CountEvery; len(w.tracks) == 0 {
@@ -120,7 +120,7 @@ func (w *Watcher) SetPlan(p *plan.Plan) {
 func (w *Watcher) Mount(mux *http.ServeMux) {
 	w.api = mux
 	mux.Handle("POST "+linewatch.PathCounts, rpc.Only(rpc.Small(rpc.Handle(w.takeCounts)), pki.Node))
-	mux.Handle("POST "+pathShare, rpc.Only(rpc.Handle(w.answerPeer), pki.Site))
+	mux.Handle("POST "+pathShare, rpc.Only(rpc.Handle(w.answerOtherAgent), pki.Site))
 	mux.HandleFunc("GET "+linewatch.PathWatch, w.serveViews)
 	mux.Handle("POST "+linewatch.PathAccept, forEngineers(w, w.accept))
 	mux.Handle("POST "+linewatch.PathChallenge, forEngineers(w, w.challenge))
@@ -130,8 +130,8 @@ func (w *Watcher) Mount(mux *http.ServeMux) {
 func (w *Watcher) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for _, peer := range w.Peers {
-		workers.Go(func() { w.follow(ctx, peer) })
+	for _, other := range w.OtherAgents {
+		workers.Go(func() { w.follow(ctx, other) })
 	}
 	workers.Go(func() { w.keepSaved(ctx) })
 	workers.Go(func() {

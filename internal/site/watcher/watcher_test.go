@@ -62,7 +62,7 @@ func TestAnAlarmOutlivesARestartAndADamagedFileIsMendedFromTheOtherAgent(t *test
 	}
 	w = openIn(t, w.Dir)
 	hasAlarm(t, w, "")
-	news, err := other.answerPeer(t.Context(), pki.Name{}, offer{})
+	news, err := other.answerOtherAgent(t.Context(), pki.Name{}, offer{})
 	if err != nil || len(news) != 1 || w.merge(news[0]) != nil {
 		t.Fatalf("the other agent gives %d tracks: %v", len(news), err)
 	}

@@ -16,7 +16,7 @@ import (
 
 // PlanNotes says what the times and numbers in a plan rest on.
 func PlanNotes(v api.Preview) []string {
-	notes := []string{"The defects that a wave needs are labelled ones, for a candidate as good as the incumbent."}
+	notes := []string{"The defects that a wave needs are labelled ones, for a candidate as good as the baseline."}
 	if r := v.References; r.Defects > 0 {
 		notes = append(notes, fmt.Sprintf("%d of %s have reference images enough to rule out a loss on them, which takes about %d defective ones. Every line needs live labels too.",
 			r.Lines, prose.Count(r.Of, "line"), r.Defects))
@@ -97,12 +97,12 @@ func Limits(rules []gate.Rule) (limits []Limit) {
 	return limits
 }
 
-// Tripwire describes the tripwire, if the rules come with one.
-func Tripwire(rules []gate.Rule) string {
+// DisagreementAlarm describes the disagreement alarm, if the rules come with one.
+func DisagreementAlarm(rules []gate.Rule) string {
 	if !slices.ContainsFunc(rules, func(r gate.Rule) bool { return r.Criterion == gate.RecallDrop }) {
 		return ""
 	}
-	return fmt.Sprintf("Tripwire, without labels: a line or plant is held on the old version if the new version %s, or %s.",
+	return fmt.Sprintf("Disagreement alarm, without labels: a line or plant is held on the old version if the new version %s, or %s.",
 		plan.GroundPassesRejects.Words(""), plan.GroundExtraRejects.Words(""))
 }
 

@@ -47,8 +47,8 @@ func Plant(plant api.PlantStatus) Note {
 			return Alarm.Of("%s: %s", d.Version, d.Trouble)
 		case d.Have < d.Size:
 			return Active.Of("%s: %d%% over the link", d.Version, 100*d.Have/d.Size)
-		case d.Holding < d.Nodes:
-			return Active.Of("%s: on %d/%d disks", d.Version, d.Holding, d.Nodes)
+		case d.OnDisk < d.Nodes:
+			return Active.Of("%s: on %d/%d disks", d.Version, d.OnDisk, d.Nodes)
 		}
 	}
 	return Wary.Of("%s", plant.Reason)
@@ -63,7 +63,7 @@ func Fetch(f health.Fetch) Note {
 }
 
 // WaysOut says how a line that is refused comes to leave a withdrawn version.
-const WaysOut = "A line with too few nodes serving leaves by itself once a mate is back or added, or at once after 'kestrel plant allow-stop'. " +
+const WaysOut = "A line with too few nodes serving leaves by itself once a line mate is back or added, or at once after 'kestrel plant allow-stop'. " +
 	"One with no good version left needs 'kestrel rollback --to'."
 
 // Order says what a plant decided, to follow the name of who did.
@@ -71,7 +71,7 @@ func Order(o api.Order) string {
 	switch o.Kind {
 	case plan.OperatorRollback, plan.CountsRollback:
 		return fmt.Sprintf("rolled back %s in this plant", o.Version)
-	case plan.Held, plan.Tripwire:
+	case plan.Held, plan.DisagreementAlarm:
 		return fmt.Sprintf("held %s in shadow in %s", o.Version, cmp.Or(string(o.Line), "this plant"))
 	case plan.AllowStop:
 		return fmt.Sprintf("allowed line %s to stop in order to leave %s", o.Line, cmp.Or(o.Version, "its version"))

@@ -25,7 +25,7 @@ func EvidenceTitle(e gate.Evidence) string {
 // WatchEvidence words the evidence of the fleet-wide watch, which is one test on all plants together.
 func WatchEvidence(v plan.Version, e gate.Evidence) string {
 	w := e.Whole
-	if w.Candidate.Recall == nil || w.Incumbent.Recall == nil || len(w.Tests) == 0 {
+	if w.Candidate.Recall == nil || w.Baseline.Recall == nil || len(w.Tests) == 0 {
 		return "It has no figures."
 	}
 	of := ""
@@ -34,7 +34,7 @@ func WatchEvidence(v plan.Version, e gate.Evidence) string {
 	}
 	return fmt.Sprintf("Of %d labelled defects%s that either version rejected in all plants together, %s caught %s percent and the version before it %s, with 95%% intervals. "+
 		"That proves a loss of over %s, after allowing for wrong labels.",
-		w.LabelledDefects, of, v, Interval(*w.Candidate.Recall), Interval(*w.Incumbent.Recall), Percent(w.Tests[0].Fail.Limit))
+		w.LabelledDefects, of, v, Interval(*w.Candidate.Recall), Interval(*w.Baseline.Recall), Percent(w.Tests[0].Fail.Limit))
 }
 
 // ReferenceScope names the lines of a finding.

@@ -28,8 +28,8 @@ func Scoring(s api.Scoring) string {
 	}
 	if c.Scored() > 0 {
 		var lost, gained int64
-		for _, g := range []health.ReferenceGroup{c.Imported, c.Earlier, c.Incumbent} {
-			lost, gained = lost+g.Defective.OnlyIncumbent, gained+g.Defective.OnlyCandidate
+		for _, g := range []health.ReferenceGroup{c.Imported, c.Earlier, c.Baseline} {
+			lost, gained = lost+g.Defective.OnlyBaseline, gained+g.Defective.OnlyCandidate
 		}
 		text += fmt.Sprintf("; of the defects, only the old version catches %d and only the new one %d", lost, gained)
 	}

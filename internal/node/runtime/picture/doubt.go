@@ -34,7 +34,7 @@ type doubted struct {
 }
 
 func explains(cameras fleet.Cameras, doubt error) bool {
-	return cameras.SpareBytes && (errors.Is(doubt, errLeftOver) || errors.Is(doubt, errArithmetic)) || cameras.WhiteIsZero && errors.Is(doubt, errDeepNegative)
+	return cameras.TrailingBytes && (errors.Is(doubt, errLeftOver) || errors.Is(doubt, errArithmetic)) || cameras.WhiteIsZero && errors.Is(doubt, errDeepNegative)
 }
 
 // check refuses a picture that the recipe must not judge. A version with an earlier decoder has always judged a doubtful

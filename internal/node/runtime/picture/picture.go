@@ -100,8 +100,8 @@ type Recipe struct {
 	DivideBy  float32
 	Mean, Std []float32
 
-	// spare holds inputs that the model has finished with. A new one of 5 MB costs more in page faults than filling it does.
-	spare sync.Pool
+	// unused holds inputs that the model has finished with. A new one of 5 MB costs more in page faults than filling it does.
+	unused sync.Pool
 	// last is how the last frame was converted. A camera's frames are all alike.
 	last atomic.Pointer[conversion]
 }
@@ -162,7 +162,7 @@ func (f *Frame) inputFor(r *Recipe) *sharedInput {
 func (f *Frame) Close() {
 	for _, in := range f.inputs {
 		if data := in.data; data != nil {
-			in.maker.spare.Put(&data)
+			in.maker.unused.Put(&data)
 		}
 	}
 	f.inputs = nil

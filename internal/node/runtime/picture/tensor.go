@@ -19,7 +19,7 @@ func (r *Recipe) newTensor() tensor {
 		element = 4
 	}
 	var data []byte
-	if spare, ok := r.spare.Get().(*[]byte); ok {
+	if spare, ok := r.unused.Get().(*[]byte); ok {
 		data = *spare
 	} else {
 		data = make([]byte, count*r.Channels()*element)

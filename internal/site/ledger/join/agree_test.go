@@ -138,8 +138,8 @@ func (p *pair) send(e part.Entry, now *time.Time) {
 	*now = now.Add(time.Duration(p.IntN(2)) * time.Second) // equal times too
 	e.Received, e.Taken = now.Add(a.skew).UnixMilli(), momentAt(*now)
 	placed := a.place(p.T, e)
-	if placed.Doubt != 0 {
-		p.Fatalf("%+v has the doubt %d", e, placed.Doubt)
+	if placed.LabelDoubt != 0 {
+		p.Fatalf("%+v has the doubt %d", e, placed.LabelDoubt)
 	}
 	p.store(a, placed.Entry)
 }

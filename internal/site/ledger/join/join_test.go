@@ -22,13 +22,13 @@ func TestViewsAndLabelsFindTheirPartsInAnyOrder(test *testing.T) {
 		for n := range rapid.IntRange(1, 12).Draw(t, "parts") {
 			id, at := fmt.Sprint(n%3), start.Add(time.Duration(n/3)*27*time.Minute)
 			slow := time.Duration(n%3) * 24 * time.Hour // the clock of the id's node
-			var candidate, incumbent bool
+			var candidate, baseline bool
 			for view := range rapid.IntRange(1, 3).Draw(t, "views") {
-				r := paired(id+" \r"[:view], at.Add(time.Duration(view)*20*time.Second-slow), rapid.Bool().Draw(t, "candidate"), rapid.Bool().Draw(t, "incumbent"))
-				candidate, incumbent = candidate || r.Reject, incumbent || r.OtherReject
+				r := paired(id+" \r"[:view], at.Add(time.Duration(view)*20*time.Second-slow), rapid.Bool().Draw(t, "candidate"), rapid.Bool().Draw(t, "baseline"))
+				candidate, baseline = candidate || r.Reject, baseline || r.OtherReject
 				events = append(events, func() error { _, err := c.Judge(&r, slow); return err })
 			}
-			o := gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.OpinionOf(candidate), Incumbent: gate.OpinionOf(incumbent)}
+			o := gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.OpinionOf(candidate), Baseline: gate.OpinionOf(baseline)}
 			for i := range rapid.IntRange(0, 3).Draw(t, "labels") {
 				off := time.Duration(rapid.IntRange(-9, 9).Draw(t, "minutes out")) * time.Minute
 				l := part.Entry{Label: part.Label{Part: id, Line: "l01", Judged: at.Add(off - slow), Defective: rapid.Bool().Draw(t, "defective"), Correction: i > 0}, ID: c.nextID()}
@@ -58,8 +58,8 @@ func TestAStationThatSendsOneIDStillHasItsPartsCounted(t *testing.T) {
 		}
 	}
 	placed := c.take(t, part.Label{Part: "NOREAD"}, start)
-	all := gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.Pass, Incumbent: gate.Pass}
-	if overruns != 200-maxViews || c.parts[all] != 200 || placed.Doubt != NoRest {
+	all := gate.Observation{Line: c.ID, Wave: 1, Candidate: gate.Pass, Baseline: gate.Pass}
+	if overruns != 200-maxViews || c.parts[all] != 200 || placed.LabelDoubt != NoRest {
 		t.Errorf("%d overruns, the parts %v, and a label gets %+v", overruns, c.parts, placed)
 	}
 }
@@ -130,8 +130,8 @@ func TestAFastCounterIsFoundOutWithinFourLapsAndStaysKnown(t *testing.T) {
 			t.Error("a label still counts for a part that stands for four")
 		}
 	}
-	if placed := c.take(t, part.Label{Part: "0"}, now); placed.Doubt != NoRest {
-		t.Errorf("a label for an id that has not come since has the doubt %d", placed.Doubt)
+	if placed := c.take(t, part.Label{Part: "0"}, now); placed.LabelDoubt != NoRest {
+		t.Errorf("a label for an id that has not come since has the doubt %d", placed.LabelDoubt)
 	}
 	now = now.Add(8 * time.Hour)
 	if first, second := lap(), lap(); first != 0 || second != ids {
@@ -179,9 +179,9 @@ func TestATimeBetweenTwoPartsNamesNeither(t *testing.T) {
 	c := newCounted()
 	c.judge(t, 1, start)
 	c.judge(t, 1, start.Add(15*time.Minute))
-	for after, want := range map[time.Duration]Doubt{0: 0, 4 * time.Minute: 0, 9 * time.Minute: BetweenParts, 15 * time.Minute: 0} {
-		if placed := c.take(t, part.Label{Part: "1", Judged: start.Add(after)}, minute(20)); placed.Doubt != want {
-			t.Errorf("a label for %v after the first part has the doubt %d", after, placed.Doubt)
+	for after, want := range map[time.Duration]LabelDoubt{0: 0, 4 * time.Minute: 0, 9 * time.Minute: BetweenParts, 15 * time.Minute: 0} {
+		if placed := c.take(t, part.Label{Part: "1", Judged: start.Add(after)}, minute(20)); placed.LabelDoubt != want {
+			t.Errorf("a label for %v after the first part has the doubt %d", after, placed.LabelDoubt)
 		}
 	}
 }

@@ -16,17 +16,17 @@ import (
 type judgement struct {
 	// Trial has only Old for a part that bears on no comparison.
 	gate.Trial
-	epoch                               plan.Epoch
-	wave                                int
-	candidate, incumbent                gate.Opinion
-	shadow, late, failed, incumbentLate bool
+	epoch                              plan.Epoch
+	wave                               int
+	candidate, baseline                gate.Opinion
+	shadow, late, failed, baselineLate bool
 }
 
 func judgementOf(r *part.Record) judgement {
 	j := judgement{
 		Trial: gate.Trial{New: r.CandidateVersion(), Old: r.Version, Rollout: r.Rollout},
 		epoch: r.Epoch, wave: r.Wave, shadow: r.Candidate == part.OtherSide,
-		late: r.Late, failed: r.Failed, incumbentLate: r.IncumbentLate || r.IncumbentFailed,
+		late: r.Late, failed: r.Failed, baselineLate: r.BaselineLate || r.BaselineFailed,
 	}
 	var verdict, second gate.Opinion
 	if r.Version != "" {
@@ -37,25 +37,25 @@ func judgementOf(r *part.Record) judgement {
 	}
 	switch r.Candidate {
 	case part.VerdictSide:
-		j.candidate, j.incumbent, j.Old = verdict, second, r.Other
+		j.candidate, j.baseline, j.Old = verdict, second, r.Other
 	case part.OtherSide:
-		j.candidate, j.incumbent = second, verdict
+		j.candidate, j.baseline = second, verdict
 	default:
-		j.incumbent = verdict
+		j.baseline = verdict
 	}
 	return j
 }
 
 func (j judgement) encode(buf []byte) []byte {
-	bits := flags(j.shadow, j.late, j.failed, j.incumbentLate)<<4 | uint64(j.candidate)<<2 | uint64(j.incumbent)
+	bits := flags(j.shadow, j.late, j.failed, j.baselineLate)<<4 | uint64(j.candidate)<<2 | uint64(j.baseline)
 	buf = appendNumbers(buf, int64(bits), int64(j.epoch), int64(j.Rollout), int64(j.wave))
 	return appendText(appendText(buf, string(j.New)), string(j.Old))
 }
 
 func (r *reader) judgement() (j judgement) {
 	bits := r.number()
-	j.incumbent, j.candidate = gate.Opinion(bits&3), gate.Opinion(bits>>2&3)
-	j.shadow, j.late, j.failed, j.incumbentLate = bits&16 != 0, bits&32 != 0, bits&64 != 0, bits&128 != 0
+	j.baseline, j.candidate = gate.Opinion(bits&3), gate.Opinion(bits>>2&3)
+	j.shadow, j.late, j.failed, j.baselineLate = bits&16 != 0, bits&32 != 0, bits&64 != 0, bits&128 != 0
 	j.epoch, j.Rollout, j.wave = plan.Epoch(r.number()), plan.Epoch(r.number()), int(r.number())
 	j.New, j.Old = plan.Version(r.text()), plan.Version(r.text())
 	return j
@@ -71,17 +71,17 @@ func (j judgement) with(view judgement, id string) judgement {
 	if !j.sameTrial(view) {
 		return merged
 	}
-	if j.sides() == view.sides() && (j.Old == view.Old || j.incumbent == gate.NoOpinion) {
+	if j.sides() == view.sides() && (j.Old == view.Old || j.baseline == gate.NoOpinion) {
 		if other.candidate == gate.Reject {
 			merged.candidate = gate.Reject
 		}
-		if other.incumbent == gate.Reject {
-			merged.incumbent = gate.Reject
+		if other.baseline == gate.Reject {
+			merged.baseline = gate.Reject
 		}
 	}
 	merged.late = j.late || view.late
 	merged.failed = j.failed || view.failed
-	merged.incumbentLate = j.incumbentLate || view.incumbentLate
+	merged.baselineLate = j.baselineLate || view.baselineLate
 	return merged
 }
 
@@ -91,7 +91,7 @@ func (j judgement) with(view judgement, id string) judgement {
 func (j judgement) compare(other judgement, id string) int {
 	rank := func(j judgement) (shows, seen uint64) {
 		sides := j.sides()
-		shows = flags(j.OnTrial(), j.candidate == gate.Reject || j.incumbent == gate.Reject)
+		shows = flags(j.OnTrial(), j.candidate == gate.Reject || j.baseline == gate.Reject)
 		return shows, flags(sides[bits.OnesCount32(crc32.ChecksumIEEE([]byte(id)))%2], sides[0] || sides[1], sides[0] && sides[1])
 	}
 	shows, seen := rank(j)
@@ -109,7 +109,7 @@ func (j judgement) sameTrial(other judgement) bool {
 
 // sides says which versions gave an opinion.
 func (j judgement) sides() [2]bool {
-	return [2]bool{j.candidate != gate.NoOpinion, j.incumbent != gate.NoOpinion}
+	return [2]bool{j.candidate != gate.NoOpinion, j.baseline != gate.NoOpinion}
 }
 
 // OnTrial reports whether the part bears on a rollout, or on a comparison after one.
@@ -122,7 +122,7 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 	}
 	o := gate.Observation{
 		Line: line, Trial: p.Trial, Epoch: p.epoch, Wave: p.wave, At: time.UnixMilli(p.byPlant()), Steady: p.at, Shadow: p.shadow,
-		Candidate: p.candidate, Incumbent: p.incumbent, Late: p.late, Failed: p.failed, IncumbentLate: p.incumbentLate, Views: p.Views,
+		Candidate: p.candidate, Baseline: p.baseline, Late: p.late, Failed: p.failed, BaselineLate: p.baselineLate, Views: p.Views,
 	}
 	earliest := p.judged // of all views, since two agents may get them in different orders
 	for i := range p.verdicts {
@@ -130,8 +130,8 @@ func (p Part) Observation(line fleet.LineID) gate.Observation {
 	}
 	o.Behind = o.At.Sub(time.UnixMilli(earliest))
 	if !p.OnTrial() { // its audits still show the recall of the one version
-		o.New, o.Old, o.Candidate, o.Incumbent = p.Old, "", p.incumbent, gate.NoOpinion
-		o.Late, o.IncumbentLate = p.incumbentLate, false
+		o.New, o.Old, o.Candidate, o.Baseline = p.Old, "", p.baseline, gate.NoOpinion
+		o.Late, o.BaselineLate = p.baselineLate, false
 	}
 	o.Label, o.SecondLook, o.Class = p.found()
 	return o

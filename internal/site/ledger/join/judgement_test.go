@@ -31,7 +31,7 @@ func TestAPartThatAnotherCameraRejectsIsNoMiss(t *testing.T) {
 	}
 }
 
-// The first camera's views all go to the incumbent's half.
+// The first camera's views all go to the baseline's half.
 func TestBothHalvesOfASplitLineGetTheirShareOfGoodParts(t *testing.T) {
 	c := newCounted()
 	for n := range 1000 {
@@ -55,13 +55,13 @@ func TestVersionsAreComparedOnlyOnViewsThatBothSaw(t *testing.T) {
 		return part.Record{ID: "A", Time: start, Epoch: 5, Version: "v1", Reject: reject, Rollout: 5, Wave: 1}
 	}
 	for name, test := range map[string]struct {
-		views                [2]part.Record
-		candidate, incumbent gate.Opinion
+		views               [2]part.Record
+		candidate, baseline gate.Opinion
 	}{
 		"one view is not compared":  {[2]part.Record{alone(true), paired("A", start, false, true)}, gate.Pass, gate.Reject},
 		"only that one is rejected": {[2]part.Record{alone(true), paired("A", start, false, false)}, gate.Reject, gate.NoOpinion},
 		"no view is":                {[2]part.Record{alone(true), alone(false)}, gate.Reject, gate.NoOpinion},
-		"the incumbent's node":      {[2]part.Record{alone(false), kept(true)}, gate.NoOpinion, gate.Reject},
+		"the baseline's node":       {[2]part.Record{alone(false), kept(true)}, gate.NoOpinion, gate.Reject},
 		"the candidate's node":      {[2]part.Record{alone(true), kept(false)}, gate.Reject, gate.NoOpinion},
 	} {
 		for first := range 2 {
@@ -71,7 +71,7 @@ func TestVersionsAreComparedOnlyOnViewsThatBothSaw(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if want := (gate.Observation{Line: c.ID, Wave: 1, Candidate: test.candidate, Incumbent: test.incumbent}); len(c.parts) != 1 || c.parts[want] != 1 {
+			if want := (gate.Observation{Line: c.ID, Wave: 1, Candidate: test.candidate, Baseline: test.baseline}); len(c.parts) != 1 || c.parts[want] != 1 {
 				t.Errorf("%s: got %v", name, c.parts)
 			}
 		}

@@ -24,8 +24,8 @@ type Laps struct {
 }
 
 const (
-	// spareViews allows for retries, and for a first tray of parts that passes the cameras one at a time.
-	spareViews = 2
+	// extraViews allows for retries, and for a first tray of parts that passes the cameras one at a time.
+	extraViews = 2
 	// lapped is the Excess that shows a counter, and not a station that repeats a frame.
 	lapped = 30
 )
@@ -43,7 +43,7 @@ func (l *Laps) notePart(at int64, use Use) {
 
 // noteView takes a part's further view, and reports whether that must be of another part.
 func (l *Laps) noteView(id string, views int, at int64) (lap bool) {
-	if l.Excess < lapped && views > l.Usual+spareViews && at > l.Newest+part.Together.Milliseconds() && id != l.LastID {
+	if l.Excess < lapped && views > l.Usual+extraViews && at > l.Newest+part.Together.Milliseconds() && id != l.LastID {
 		l.Excess++
 		l.LastID = id
 	}

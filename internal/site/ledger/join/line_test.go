@@ -53,8 +53,8 @@ func newCounted() *counted {
 	return c
 }
 
-func paired(id string, at time.Time, candidate, incumbent bool) part.Record {
-	return part.Record{ID: id, Time: at, Epoch: 5, Version: "v2", Reject: candidate, Other: "v1", OtherReject: incumbent, Candidate: part.VerdictSide, Rollout: 5, Wave: 1}
+func paired(id string, at time.Time, candidate, baseline bool) part.Record {
+	return part.Record{ID: id, Time: at, Epoch: 5, Version: "v2", Reject: candidate, Other: "v1", OtherReject: baseline, Candidate: part.VerdictSide, Rollout: 5, Wave: 1}
 }
 
 // The line's node has run since an hour before the start.
@@ -111,7 +111,7 @@ func (c *counted) place(t testing.TB, e part.Entry) Placed {
 func (c *counted) take(t testing.TB, l part.Label, now time.Time) Placed {
 	l.Line, l.Received = "l01", cmp.Or(l.Received, now.UnixMilli())
 	placed := c.place(t, part.Entry{Label: l, Taken: momentAt(now)})
-	if placed.Doubt == 0 {
+	if placed.LabelDoubt == 0 {
 		c.store(t, placed.Entry)
 	}
 	return placed

@@ -157,4 +157,4 @@ func (p *Part) judgedByOthers(than fleet.ModelName) bool {
 	return slices.ContainsFunc(p.verdicts, func(v verdict) bool { return v.model != than })
 }
 
-func (j judgement) rejected() bool { return j.candidate == gate.Reject || j.incumbent == gate.Reject }
+func (j judgement) rejected() bool { return j.candidate == gate.Reject || j.baseline == gate.Reject }

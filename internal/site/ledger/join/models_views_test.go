@@ -20,7 +20,7 @@ func TestALabelNeedsNoTimeForAPartThatSevenModelsViewTenTimes(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		return c.take(t, part.Label{Part: "A1"}, start.Add(time.Minute)).Doubt == NoRest
+		return c.take(t, part.Label{Part: "A1"}, start.Add(time.Minute)).LabelDoubt == NoRest
 	}
 	for views, want := range map[int]bool{9: false, 10: false, maxViews: false, maxViews + 1: true} {
 		if needs := needsTime(views); needs != want {

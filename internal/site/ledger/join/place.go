@@ -10,13 +10,13 @@ import (
 	"kestrel/internal/plant/part"
 )
 
-// Doubt says why a new label is refused. The zero value is none.
-type Doubt int
+// LabelDoubt says why a new label is refused. The zero value is none.
+type LabelDoubt int
 
 // The doubts.
 const (
 	// SeveralParts is for a label without a time, whose id has named several parts.
-	SeveralParts Doubt = iota + 1
+	SeveralParts LabelDoubt = iota + 1
 	// NoSuchTime is for a label whose time fits none of the parts with its id.
 	NoSuchTime
 	// NoRest is for a label without its verdict's exact time, whose id has not rested.
@@ -36,9 +36,9 @@ type Placed struct {
 	// Unattributed says that it finds a defect on a part of several models, and names neither one of them nor a class of one.
 	Unattributed bool
 	// Part is zero if no record fits. Exact says that the label gave the very time of one of its verdicts.
-	Part  Part
-	Exact bool
-	Doubt Doubt
+	Part       Part
+	Exact      bool
+	LabelDoubt LabelDoubt
 }
 
 // Place says what would become of a label from a sender, whose Taken is the present. It changes nothing.
@@ -48,7 +48,7 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	judged := sent.JudgedMilli()
 	p, doubt := v.partMeant(judged)
 	if doubt != 0 {
-		return Placed{Doubt: doubt}, v.err
+		return Placed{LabelDoubt: doubt}, v.err
 	}
 	if judged != 0 || p != nil && !l.Behind {
 		sent.Taken = nil
@@ -95,7 +95,7 @@ func (l *Line) PartOf(label part.Label) (int64, error) {
 }
 
 // partMeant returns the part for a sender's time, which may be zero. With neither a part nor a doubt, the label is to wait.
-func (v *view) partMeant(judged int64) (*Part, Doubt) {
+func (v *view) partMeant(judged int64) (*Part, LabelDoubt) {
 	if judged == 0 {
 		switch p := v.latest(); {
 		case p != nil && v.unrested(p):
@@ -126,7 +126,7 @@ const aMinute = int64(time.Minute / time.Millisecond)
 
 // nearTo returns the part for a time that is no verdict's own. A sender may have read it off the clock of the part's node,
 // or off the plant's, and byPlant says that only the latter fits.
-func (v *view) nearTo(judged int64) (_ *Part, _ Doubt, byPlant bool) {
+func (v *view) nearTo(judged int64) (_ *Part, _ LabelDoubt, byPlant bool) {
 	parts := slices.DeleteFunc(v.around(judged), func(p *Part) bool { return p.distance(judged) > rest && apart(judged, p.byPlant()) > rest })
 	if len(parts) == 0 && v.latest() == nil {
 		return nil, 0, false

@@ -40,8 +40,8 @@ func TestAFirstTrayThroughFourCamerasTakesItsLabels(t *testing.T) {
 			c.judge(t, id, minute(camera))
 		}
 	}
-	if placed := c.take(t, part.Label{Part: "99"}, minute(5)); placed.Doubt != NoRest {
-		t.Errorf("a bare id has the doubt %d, although a counter gives the same records", placed.Doubt)
+	if placed := c.take(t, part.Label{Part: "99"}, minute(5)); placed.LabelDoubt != NoRest {
+		t.Errorf("a bare id has the doubt %d, although a counter gives the same records", placed.LabelDoubt)
 	}
 	for id := range 100 {
 		c.take(t, part.Label{Part: fmt.Sprint(id), Judged: minute(id % 4)}, minute(5))
@@ -90,8 +90,8 @@ func TestALineOfCarriersTakesItsLabelsAfterGainingCameras(t *testing.T) {
 			}
 		}
 	}
-	if placed := c.take(t, part.Label{Part: "44", Judged: last.Add(time.Minute)}, last); placed.Doubt != 0 || placed.Part.Views != 4 || c.labels() != 1 {
-		t.Errorf("the label has the doubt %d and a part with %d views, and %d count", placed.Doubt, placed.Part.Views, c.labels())
+	if placed := c.take(t, part.Label{Part: "44", Judged: last.Add(time.Minute)}, last); placed.LabelDoubt != 0 || placed.Part.Views != 4 || c.labels() != 1 {
+		t.Errorf("the label has the doubt %d and a part with %d views, and %d count", placed.LabelDoubt, placed.Part.Views, c.labels())
 	}
 }
 

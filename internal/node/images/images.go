@@ -1,6 +1,6 @@
-// Package hold keeps the images of a node's rejected and doubtful parts on its disk, until a site agent has their labels
+// Package images keeps the images of a node's rejected and doubtful parts on its disk, until a site agent has their labels
 // and takes them as references. Nothing here is promised: it drops an image rather than delay a part or crowd a disk.
-package hold
+package images
 
 import (
 	"cmp"
@@ -26,8 +26,8 @@ const (
 	// maxQueued and maxQueuedBytes bound the images that wait for the disk. A larger one is admitted if none waits.
 	maxQueued      = 256
 	maxQueuedBytes = 32 << 20
-	// maxHeld bounds the files, and so the memory of their list.
-	maxHeld = 20_000
+	// maxKept bounds the files, and so the memory of their list.
+	maxKept = 20_000
 	// floor is the room that the hold leaves on the disk, for records and for a model that no plan has announced yet.
 	floor = 2 << 30
 	// restFactor has the writer rest this many times as long as it has worked, so that a flood of rejects takes a small
@@ -37,8 +37,8 @@ const (
 	tidyEvery = time.Second
 )
 
-// Hold is one node's held images.
-type Hold struct {
+// Store is one node's held images.
+type Store struct {
 	dir string
 	// room returns the bytes that the disk has free, beyond those that the plan's models will take.
 	room   func(*plan.Plan) int64
@@ -58,29 +58,29 @@ type Hold struct {
 }
 
 type offer struct {
-	reference.Held
+	reference.KeptImage
 	frame   reference.Frame
 	release func()
 }
 
 type queued struct {
-	reference.Held
+	reference.KeptImage
 	encoded []byte
 	// size is what it has added to the hold's queued.
 	size int64
 }
 
 // New returns the hold in a folder. It touches the disk only once Run is called.
-func New(dir string, room func(*plan.Plan) int64) *Hold {
-	return &Hold{dir: dir, room: room, offers: make(chan offer, maxQueued), queue: make(chan queued, maxQueued)}
+func New(dir string, room func(*plan.Plan) int64) *Store {
+	return &Store{dir: dir, room: room, offers: make(chan offer, maxQueued), queue: make(chan queued, maxQueued)}
 }
 
 // SetPlan notes the node's newest plan. It never waits.
-func (h *Hold) SetPlan(p *plan.Plan) { h.plan.Store(p) }
+func (h *Store) SetPlan(p *plan.Plan) { h.plan.Store(p) }
 
 // Offer holds a part's images if some version has rejected it, or its verdict asks for a re-inspection. It never waits,
 // and copies nothing before it returns: it calls keep, so that the frame stays as it is until the release.
-func (h *Hold) Offer(r part.Record, frame reference.Frame, keep func() (release func())) {
+func (h *Store) Offer(r part.Record, frame reference.Frame, keep func() (release func())) {
 	held, wanted := describe(r)
 	if p := h.plan.Load(); !wanted || p == nil || !p.Site.References.Collects() {
 		return
@@ -101,13 +101,13 @@ func (h *Hold) Offer(r part.Record, frame reference.Frame, keep func() (release 
 
 // copyOffers gives each request's memory back without waiting for the disk, since the camera port refuses parts while it
 // has none.
-func (h *Hold) copyOffers(ctx context.Context) {
+func (h *Store) copyOffers(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case o := <-h.offers:
-			q := queued{o.Held, o.frame.Encode(), int64(o.frame.Size())}
+			q := queued{o.KeptImage, o.frame.Encode(), int64(o.frame.Size())}
 			o.release()
 			select {
 			case h.queue <- q:
@@ -119,7 +119,7 @@ func (h *Hold) copyOffers(ctx context.Context) {
 }
 
 // describe says which versions caught and missed a part, and whether it is one to hold.
-func describe(r part.Record) (_ reference.Held, wanted bool) {
+func describe(r part.Record) (_ reference.KeptImage, wanted bool) {
 	type opinion struct {
 		version plan.Version
 		reject  bool
@@ -131,7 +131,7 @@ func describe(r part.Record) (_ reference.Held, wanted bool) {
 	if r.Candidate == part.VerdictSide {
 		slices.Reverse(opinions) // the older version comes first
 	}
-	held := reference.Held{Part: reference.Part{ID: part.NormalID(r.ID), Judged: r.Time, Model: r.Model}, JudgedBy: r.Version}
+	held := reference.KeptImage{Part: reference.Part{ID: part.NormalID(r.ID), Judged: r.Time, Model: r.Model}, JudgedBy: r.Version}
 	for _, o := range opinions {
 		if o.reject {
 			held.CaughtBy = cmp.Or(held.CaughtBy, o.version)
@@ -143,7 +143,7 @@ func describe(r part.Record) (_ reference.Held, wanted bool) {
 }
 
 // Run writes the offered images, and keeps the hold within its bounds, until ctx ends.
-func (h *Hold) Run(ctx context.Context) {
+func (h *Store) Run(ctx context.Context) {
 	var copier sync.WaitGroup
 	defer copier.Wait()
 	copier.Go(func() { h.copyOffers(ctx) })
@@ -171,7 +171,7 @@ func (h *Hold) Run(ctx context.Context) {
 }
 
 // makeRoom deletes the oldest images until one of this size fits, and reports whether it does.
-func (h *Hold) makeRoom(size int64) bool {
+func (h *Store) makeRoom(size int64) bool {
 	p := h.plan.Load()
 	if p == nil {
 		return false
@@ -188,7 +188,7 @@ func (h *Hold) makeRoom(size int64) bool {
 		limit -= size
 	}
 	n := 0
-	for bytes := h.bytes; n < len(h.files) && (bytes > limit || len(h.files)-n >= maxHeld || h.files[n].Judged.Before(expired)); n++ {
+	for bytes := h.bytes; n < len(h.files) && (bytes > limit || len(h.files)-n >= maxKept || h.files[n].Judged.Before(expired)); n++ {
 		bytes -= h.files[n].size
 	}
 	oldest := slices.Clone(h.files[:n])
@@ -198,14 +198,14 @@ func (h *Hold) makeRoom(size int64) bool {
 }
 
 // Mount adds the calls of the site agents.
-func (h *Hold) Mount(mux *http.ServeMux) {
-	mux.Handle("POST "+reference.PathHeld, rpc.Only(rpc.Handle(h.serveHeld), pki.Site))
+func (h *Store) Mount(mux *http.ServeMux) {
+	mux.Handle("POST "+reference.PathKept, rpc.Only(rpc.Handle(h.serveKept), pki.Site))
 	mux.Handle("POST "+reference.PathRelease, rpc.Only(rpc.Handle(h.serveRelease), pki.Site))
 	mux.Handle("GET "+reference.PathImage+"{image}", rpc.Only(reference.ServeImage(h.read), pki.Site))
 }
 
 // find returns the views of each part, by its place in the list.
-func (h *Hold) find(parts []reference.Part) (map[int][]file, error) {
+func (h *Store) find(parts []reference.Part) (map[int][]file, error) {
 	places := map[string][]int{}
 	for i, p := range parts {
 		places[p.ID] = append(places[p.ID], i)
@@ -226,18 +226,18 @@ func (h *Hold) find(parts []reference.Part) (map[int][]file, error) {
 	return found, nil
 }
 
-func (h *Hold) serveHeld(_ context.Context, _ pki.Name, asked reference.Parts) (reference.Holding, error) {
+func (h *Store) serveKept(_ context.Context, _ pki.Name, asked reference.Parts) (reference.KeptImages, error) {
 	found, err := h.find(asked.Parts)
-	holding := reference.Holding{Views: map[int][]reference.Held{}}
+	holding := reference.KeptImages{Views: map[int][]reference.KeptImage{}}
 	for i, files := range found {
 		for _, f := range files {
-			holding.Views[i] = append(holding.Views[i], f.Held)
+			holding.Views[i] = append(holding.Views[i], f.KeptImage)
 		}
 	}
 	return holding, err
 }
 
-func (h *Hold) serveRelease(_ context.Context, _ pki.Name, released reference.Parts) (struct{}, error) {
+func (h *Store) serveRelease(_ context.Context, _ pki.Name, released reference.Parts) (struct{}, error) {
 	found, err := h.find(released.Parts)
 	h.remove(slices.Concat(slices.Collect(maps.Values(found))...))
 	return struct{}{}, err

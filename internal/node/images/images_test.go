@@ -1,4 +1,4 @@
-package hold
+package images
 
 import (
 	"context"
@@ -41,7 +41,7 @@ func TestWhichPartsAreHeldAndWhoCaughtThem(t *testing.T) {
 }
 
 // running starts a hold in a bubble of synctest.
-func running(t *testing.T, dir string, space int64, room func(*plan.Plan) int64) (*Hold, func()) {
+func running(t *testing.T, dir string, space int64, room func(*plan.Plan) int64) (*Store, func()) {
 	h, p := New(dir, room), &plan.Plan{}
 	p.Site.References.NodeSpace = space
 	h.SetPlan(p)
@@ -58,17 +58,17 @@ func roomy(*plan.Plan) int64 { return 1 << 40 }
 
 func frameOf(id string) reference.Frame { return reference.Frame{oip.Bytes([]byte("image of " + id))} }
 
-func reject(h *Hold, ids ...string) {
+func reject(h *Store, ids ...string) {
 	for _, id := range ids {
 		h.Offer(part.Record{ID: id + "\r\n", Version: "v1", Reject: true, Time: time.Now()}, frameOf(id), func() func() { return func() {} })
 		time.Sleep(2 * tidyEvery)
 	}
 }
 
-// held returns those of the parts whose images an agent could fetch.
-func held(t *testing.T, h *Hold, judged time.Time, ids ...string) (found string) {
+// kept returns those of the parts whose images an agent could fetch.
+func kept(t *testing.T, h *Store, judged time.Time, ids ...string) (found string) {
 	for _, id := range ids {
-		holding, err := h.serveHeld(t.Context(), pki.Name{}, reference.Parts{Parts: []reference.Part{{ID: id, Judged: judged}}})
+		holding, err := h.serveKept(t.Context(), pki.Name{}, reference.Parts{Parts: []reference.Part{{ID: id, Judged: judged}}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -92,10 +92,10 @@ func TestTheNewestImagesOutlastARestartWithinTheSpace(t *testing.T) {
 		}
 		h, stop = running(t, dir, 3*block, roomy)
 		defer stop()
-		if got := held(t, h, judged, "a", "b", "c", "d"); got != "bc" {
+		if got := kept(t, h, judged, "a", "b", "c", "d"); got != "bc" {
 			t.Errorf("it holds %q", got)
 		}
-		if got := held(t, h, judged.Add(time.Hour), "b"); got != "" {
+		if got := kept(t, h, judged.Add(time.Hour), "b"); got != "" {
 			t.Error("a later part with the same id gets the image")
 		}
 		time.Sleep(time.Minute)

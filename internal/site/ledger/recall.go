@@ -19,12 +19,12 @@ import (
 // A recall takes weeks. So when a block with a pass of a withdrawn version leaves the log of records, it goes to that
 // version's hold, which is a log too.
 const (
-	day     = 24 * time.Hour
-	holdFor = 90 * day
+	day       = 24 * time.Hour
+	recallFor = 90 * day
 )
 
-// hold is one version's. Its fields need the turn.
-type hold struct {
+// recall is one version's. Its fields need the turn.
+type recall struct {
 	*archive.Log
 	// has is the blocks that are known to be in it. mending says that it has asked for all that the others hold.
 	has     coverage.Map
@@ -34,7 +34,7 @@ type hold struct {
 }
 
 // noteHoles returns all damage that has been met in the segments that the hold still has.
-func (h *hold) noteHoles() []seglog.Hole {
+func (h *recall) noteHoles() []seglog.Hole {
 	for _, hole := range h.TakeHoles() {
 		if !hole.Within(h.holes) {
 			h.holes = append(h.holes, hole)
@@ -44,27 +44,29 @@ func (h *hold) noteHoles() []seglog.Hole {
 	return slices.Clone(h.holes)
 }
 
-func (l *Ledger) openHold(v plan.Version) error {
-	if l.holds[v] != nil {
+func (l *Ledger) openRecall(v plan.Version) error {
+	if l.recalls[v] != nil {
 		return nil
 	}
-	log, err := archive.Open(l.holdDir(v), segmentSize)
+	log, err := archive.Open(l.recallDir(v), segmentSize)
 	if err == nil {
-		l.holds[v] = &hold{Log: log, has: coverage.Map{}}
+		l.recalls[v] = &recall{Log: log, has: coverage.Map{}}
 	}
 	return err
 }
 
-func (l *Ledger) holdDir(v plan.Version) string { return filepath.Join(l.Dir, holdsName, string(v)) }
+func (l *Ledger) recallDir(v plan.Version) string {
+	return filepath.Join(l.Dir, recallsName, string(v))
+}
 
-func (l *Ledger) openHolds() error {
-	folders, err := os.ReadDir(l.holdDir(""))
+func (l *Ledger) openRecalls() error {
+	folders, err := os.ReadDir(l.recallDir(""))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for i := 0; err == nil && i < len(folders); i++ {
 		if v, malformed := plan.ParseVersion(folders[i].Name()); malformed == nil && folders[i].IsDir() {
-			err = l.openHold(v)
+			err = l.openRecall(v)
 		}
 	}
 	return err
@@ -113,12 +115,12 @@ func (l *Ledger) passesIn(h part.Header, records []part.Record) map[plan.Version
 	return spans
 }
 
-// hold adds the blocks that it has not added before, so it may be tried again.
-func (l *Ledger) hold(v plan.Version, blocks [][]byte) error {
-	if err := l.openHold(v); err != nil {
+// keepForRecall adds the blocks that it has not added before, so it may be tried again.
+func (l *Ledger) keepForRecall(v plan.Version, blocks [][]byte) error {
+	if err := l.openRecall(v); err != nil {
 		return err
 	}
-	hold := l.holds[v]
+	hold := l.recalls[v]
 	for _, block := range blocks {
 		if h, err := part.DecodeHeader(block); err == nil && !hold.has.Has(h) {
 			if err := hold.Append(block); err != nil {
@@ -128,33 +130,33 @@ func (l *Ledger) hold(v plan.Version, blocks [][]byte) error {
 		}
 	}
 	err := hold.Sync()
-	l.history.HoldEnds[v], l.history.revision = endsOf(written(hold.Files())), rand.Uint64()
+	l.history.RecallEnds[v], l.history.revision = endsOf(written(hold.Files())), rand.Uint64()
 	return err
 }
 
-// checkHolds notices a hold that has lost a file, or the end of one.
-func (l *Ledger) checkHolds() {
-	for v, want := range l.history.HoldEnds {
-		if l.openHold(v) != nil {
-			l.loseHeld(v)
-		} else if hold := l.holds[v]; !hold.Has(want...) {
-			l.loseHeld(v)
-			l.history.HoldEnds[v] = endsOf(written(hold.Files()))
+// checkRecalls notices a hold that has lost a file, or the end of one.
+func (l *Ledger) checkRecalls() {
+	for v, want := range l.history.RecallEnds {
+		if l.openRecall(v) != nil {
+			l.loseRecall(v)
+		} else if hold := l.recalls[v]; !hold.Has(want...) {
+			l.loseRecall(v)
+			l.history.RecallEnds[v] = endsOf(written(hold.Files()))
 		}
 	}
 }
 
-// loseHeld notes that some held passes of the version are gone, of which nothing more is known.
-func (l *Ledger) loseHeld(v plan.Version) {
+// loseRecall notes that some held passes of the version are gone, of which nothing more is known.
+func (l *Ledger) loseRecall(v plan.Version) {
 	l.history.noteExpired(v, time.Time{}, time.Time{})
 }
 
-func (h *history) hasLostHeld(v plan.Version) bool {
+func (h *history) hasLostRecall(v plan.Version) bool {
 	return h.Expired[v] == part.Gap{Cause: part.Expired} && !h.isReleased(v)
 }
 
-// copyHeld takes blocks from another agent's hold of the version.
-func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
+// copyRecall takes blocks from another agent's hold of the version.
+func (l *Ledger) copyRecall(v plan.Version, blocks [][]byte) error {
 	if len(blocks) == 0 {
 		return nil
 	} else if _, err := plan.ParseVersion(string(v)); err != nil {
@@ -165,7 +167,7 @@ func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 		switch h, err := part.DecodeHeader(block); {
 		case err != nil:
 		case l.history.Dropped.Has(h):
-			if hold := l.holds[v]; hold == nil || !hold.has.Has(h) {
+			if hold := l.recalls[v]; hold == nil || !hold.has.Has(h) {
 				dropped = append(dropped, block)
 			}
 		case l.lacks(h):
@@ -176,7 +178,7 @@ func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 	}
 	// This agent has lost these, or has let them expire before it heard of the rollback.
 	if len(dropped) > 0 && !l.history.isReleased(v) {
-		if err := l.hold(v, dropped); err != nil {
+		if err := l.keepForRecall(v, dropped); err != nil {
 			return err
 		}
 	}
@@ -190,20 +192,20 @@ func (l *Ledger) copyHeld(v plan.Version, blocks [][]byte) error {
 	l.learn(p)
 	if !l.withdrawn()[v] && !l.history.isReleased(v) {
 		// The other agent has heard of the rollback first.
-		if err := l.hold(v, slices.Concat(news, logged)); err != nil {
+		if err := l.keepForRecall(v, slices.Concat(news, logged)); err != nil {
 			return err
 		}
 	}
-	if err := l.holdLogged(logged); err != nil || len(news) == 0 {
+	if err := l.keepLoggedForRecall(logged); err != nil || len(news) == 0 {
 		return err
 	}
 	l.history.Skips++
 	return l.retire(news)
 }
 
-// holdLogged holds blocks that are still in the log of records. Once the other agent's history has them as dropped, the
+// keepLoggedForRecall holds blocks that are still in the log of records. Once the other agent's history has them as dropped, the
 // index vouches for them whatever becomes of that log.
-func (l *Ledger) holdLogged(blocks [][]byte) (err error) {
+func (l *Ledger) keepLoggedForRecall(blocks [][]byte) (err error) {
 	var decoder part.Decoder
 	withdrawn, toHold := l.withdrawn(), map[plan.Version][][]byte{}
 	for _, block := range blocks {
@@ -212,42 +214,42 @@ func (l *Ledger) holdLogged(blocks [][]byte) (err error) {
 			continue
 		}
 		for v := range l.passesIn(h, records) {
-			if hold := l.holds[v]; withdrawn[v] && !l.history.isReleased(v) && (hold == nil || !hold.has.Has(h)) {
+			if hold := l.recalls[v]; withdrawn[v] && !l.history.isReleased(v) && (hold == nil || !hold.has.Has(h)) {
 				toHold[v] = append(toHold[v], block)
 			}
 		}
 	}
 	for v, blocks := range toHold {
-		err = errors.Join(err, l.hold(v, blocks))
+		err = errors.Join(err, l.keepForRecall(v, blocks))
 	}
 	return err
 }
 
-// expireHolds drops what is too old or has been released.
-func (l *Ledger) expireHolds() (err error) {
-	for v, hold := range l.holds {
-		retention := holdFor
+// expireRecalls drops what is too old or has been released.
+func (l *Ledger) expireRecalls() (err error) {
+	for v, hold := range l.recalls {
+		retention := recallFor
 		if l.history.isReleased(v) {
 			retention = 0
 		}
 		// A full disk fails the rotation, and only a drop can cure that.
 		err = errors.Join(err, hold.RotateAfter(segmentTime(retention)))
-		if oldest, due := l.due(holdsName+string(v), hold.Files(), retention); due {
-			err = errors.Join(err, l.dropHeld(v, oldest))
+		if oldest, due := l.due(recallsName+string(v), hold.Files(), retention); due {
+			err = errors.Join(err, l.dropRecall(v, oldest))
 		}
 	}
 	return err
 }
 
-func (l *Ledger) dropHeld(v plan.Version, oldest archive.File) error {
-	name, hold := holdsName+string(v), l.holds[v]
+func (l *Ledger) dropRecall(v plan.Version, oldest archive.File) error {
+	name, hold := recallsName+string(v), l.recalls[v]
 	blocks, read, err := l.expiring[name].readOn(hold.Log, oldest)
 	if err != nil {
 		return err
 	}
 	for _, block := range blocks {
 		if h, records, err := l.decoder.Decode(block); err != nil {
-			l.loseHeld(v)
+			l.loseRecall(v)
 		} else if passes, ok := l.passesIn(h, records)[v]; ok {
 			l.history.noteExpired(v, passes.From, passes.To)
 		}
@@ -256,7 +258,7 @@ func (l *Ledger) dropHeld(v plan.Version, oldest archive.File) error {
 	if read.next != oldest.End {
 		return nil
 	}
-	l.history.HoldEnds[v] = slices.DeleteFunc(endsOf(written(hold.Files())), func(end seglog.Position) bool { return end == oldest.End })
+	l.history.RecallEnds[v] = slices.DeleteFunc(endsOf(written(hold.Files())), func(end seglog.Position) bool { return end == oldest.End })
 	l.history.revision = rand.Uint64()
 	// The history comes first: without it, the trace would vouch for what is gone.
 	if err := l.saveHistory(); err != nil {

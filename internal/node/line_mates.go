@@ -12,40 +12,40 @@ import (
 	"kestrel/internal/rpc"
 )
 
-func (n *node) answerMate(_ context.Context, caller pki.Name, from poll.Mate) (answer poll.Mate, _ error) {
+func (n *node) answerLineMate(_ context.Context, caller pki.Name, from poll.LineMate) (answer poll.LineMate, _ error) {
 	if string(from.ID) != caller.ID {
 		// A node speaks only for itself.
-		from = poll.Mate{}
+		from = poll.LineMate{}
 	}
 	n.update(func(now time.Duration) {
 		answer = n.rules.Asked(now, from)
 		if from.LeavesAny() {
 			// It may go on this answer, so the scoring of references must ask anew who is free.
-			n.scoring.freeMates = 0
+			n.scoring.freeLineMates = 0
 		}
-		// While a frame holds this node up, no mate may count on it.
+		// While a frame holds this node up, no line mate may count on it.
 		answer = answer.Unreliable(func(model fleet.ModelName) bool { return !n.dependable(model) })
 	})
 	return answer, nil
 }
 
-// askMates runs one round of asking whether the line can spare this node.
-func (n *node) askMates(ctx context.Context, nonce uint64) {
+// askLineMates runs one round of asking whether the line can spare this node.
+func (n *node) askLineMates(ctx context.Context, nonce uint64) {
 	ask := n.current().Ask
 	if nonce == 0 || ask.Nonce != nonce {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, swap.AskTimeout)
 	defer cancel()
-	answers := make([]poll.Mate, len(ask.Addrs))
+	answers := make([]poll.LineMate, len(ask.Addrs))
 	var wg sync.WaitGroup
 	for i, addr := range ask.Addrs {
 		wg.Go(func() {
-			if mate, err := rpc.CallBriefly[poll.Mate](ctx, n.LAN, addr, rpc.PathMate, ask.Self, poll.Window); err == nil {
+			if mate, err := rpc.CallBriefly[poll.LineMate](ctx, n.LAN, addr, rpc.PathLineMate, ask.Self, poll.Window); err == nil {
 				answers[i] = mate
 			}
 		})
 	}
 	wg.Wait()
-	n.update(func(time.Duration) { n.rules.MatesAnswered(nonce, answers) })
+	n.update(func(time.Duration) { n.rules.LineMatesAnswered(nonce, answers) })
 }

@@ -5,8 +5,8 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Peer is what one site agent says to the other, both as a question and as an answer.
-type Peer struct {
+// OtherAgent is what one site agent says to the other, both as a question and as an answer.
+type OtherAgent struct {
 	Boot uint64 `json:"boot"`
 	// Seq rises whenever anything else changes but a download's progress.
 	Seq   uint64     `json:"seq"`
@@ -20,7 +20,7 @@ type Peer struct {
 	AuditSum      uint64          `json:"audit_sum,omitempty"`
 	SavedAuditSum uint64          `json:"saved_audit_sum,omitempty"`
 	Audit         []plan.Decision `json:"decisions,omitempty"`
-	Holds         []plan.Version  `json:"holds,omitempty"`
+	OnDisk        []plan.Version  `json:"holds,omitempty"`
 	Fetch         health.Fetch    `json:"fetch,omitzero"`
 	Revocations   *Revocations    `json:"revocations,omitempty"`
 	// Connected says that HQ answers this agent, and Pulling that its download crosses the plant's link.

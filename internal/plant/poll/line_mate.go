@@ -8,9 +8,9 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Mate is what a node says of itself to its line mates, both when it asks for its turn and when it answers.
+// LineMate is what a node says of itself to its line mates, both when it asks for its turn and when it answers.
 // The fields from Serving to Cramped concern one model name, at the top the default one: read them with Track.
-type Mate struct {
+type LineMate struct {
 	ID fleet.NodeID `json:"id"`
 	// Boot and Said, a time on its own clock, order its words.
 	Boot    uint64        `json:"boot,omitempty"`
@@ -28,7 +28,7 @@ type Mate struct {
 	Unjudging bool `json:"unjudging,omitempty"`
 	// Returned says that it has only just begun to serve or sent a part on, so a station may have been turned away by it a moment ago.
 	Returned bool `json:"returned,omitempty"`
-	// Rejoining says that it has served for only seconds, so its mates may still be getting its parts.
+	// Rejoining says that it has served for only seconds, so its line mates may still be getting its parts.
 	Rejoining bool `json:"rejoining,omitempty"`
 	// FallingBack says that it serves a version that was rolled back, and has not given up on loading another.
 	FallingBack bool `json:"falling_back,omitempty"`
@@ -45,7 +45,7 @@ type Mate struct {
 	// Cramped says that other names leave this one a single slot.
 	Cramped bool `json:"cramped,omitempty"`
 	// Tracks has an entry, with its Model, for each further name that is not parked.
-	Tracks []Mate          `json:"tracks,omitempty"`
+	Tracks []LineMate      `json:"tracks,omitempty"`
 	Model  fleet.ModelName `json:"model,omitempty"`
 	Usage  Usage           `json:"usage,omitzero"`
 }
@@ -60,12 +60,12 @@ type Usage struct {
 }
 
 // Track returns what the node says of one model name.
-func (m Mate) Track(model fleet.ModelName) Mate {
+func (m LineMate) Track(model fleet.ModelName) LineMate {
 	if model == "" {
 		return m
 	}
-	var track Mate
-	if i := slices.IndexFunc(m.Tracks, func(t Mate) bool { return t.Model == model }); i >= 0 {
+	var track LineMate
+	if i := slices.IndexFunc(m.Tracks, func(t LineMate) bool { return t.Model == model }); i >= 0 {
 		track = m.Tracks[i]
 	}
 	track.ID = m.ID
@@ -73,10 +73,12 @@ func (m Mate) Track(model fleet.ModelName) Mate {
 }
 
 // LeavesAny reports whether the node is Leaving under some name.
-func (m Mate) LeavesAny() bool { return m.Leaving || slices.ContainsFunc(m.Tracks, Mate.LeavesAny) }
+func (m LineMate) LeavesAny() bool {
+	return m.Leaving || slices.ContainsFunc(m.Tracks, LineMate.LeavesAny)
+}
 
-// Unreliable returns the same words, except that no mate may leave on them under the names that match.
-func (m Mate) Unreliable(under func(fleet.ModelName) bool) Mate {
+// Unreliable returns the same words, except that no line mate may leave on them under the names that match.
+func (m LineMate) Unreliable(under func(fleet.ModelName) bool) LineMate {
 	m.Returned = m.Returned || m.Serving && under(m.Model)
 	m.Tracks = slices.Clone(m.Tracks)
 	for i, track := range m.Tracks {
@@ -86,7 +88,7 @@ func (m Mate) Unreliable(under func(fleet.ModelName) bool) Mate {
 }
 
 // Stays reports whether the line can rely on the node, which has this entry in the roster. A serving node risks its own
-// service only while a mate stays.
-func (m Mate) Stays(listed fleet.Node) bool {
+// service only while a line mate stays.
+func (m LineMate) Stays(listed fleet.Node) bool {
 	return m.Serving && !m.Leaving && !m.Returned && !m.Quitting && !listed.Maintenance
 }

@@ -7,9 +7,9 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Fellow is what a node that boots or hears no agent says to another node of its plant, and what that node answers.
-// The zero Fellow is the answer of a node that has lost its disk, and counts as silence.
-type Fellow struct {
+// PlantNode is what a node that boots or hears no agent says to another node of its plant, and what that node answers.
+// The zero PlantNode is the answer of a node that has lost its disk, and counts as silence.
+type PlantNode struct {
 	ID fleet.NodeID `json:"id,omitempty"`
 	// Nonce is the asking node's boot, and the answer repeats it.
 	Nonce uint64 `json:"nonce,omitempty"`

@@ -9,8 +9,8 @@ import (
 
 // The calls of a site agent to a node, which also answers PathImage.
 const (
-	// PathHeld takes Parts, and gives a Holding.
-	PathHeld = "/references/v1/held"
+	// PathKept takes Parts, and gives a Holding.
+	PathKept = "/references/v1/held"
 	// PathRelease takes Parts whose images the node need hold no longer.
 	PathRelease = "/references/v1/release"
 )
@@ -30,8 +30,8 @@ type Parts struct {
 	Parts []Part `json:"parts"`
 }
 
-// Held is one view of a part whose images a node holds.
-type Held struct {
+// KeptImage is one view of a part whose images a node holds.
+type KeptImage struct {
 	Part
 	Image    plan.Digest  `json:"image"`
 	CaughtBy plan.Version `json:"caught_by,omitempty"`
@@ -39,7 +39,7 @@ type Held struct {
 	JudgedBy plan.Version `json:"judged_by,omitempty"`
 }
 
-// Holding answers Parts. It has the views that the node holds of each, by the part's place in the list.
-type Holding struct {
-	Views map[int][]Held `json:"views,omitempty"`
+// KeptImages answers Parts. It has the views that the node holds of each, by the part's place in the list.
+type KeptImages struct {
+	Views map[int][]KeptImage `json:"views,omitempty"`
 }

@@ -1,6 +1,6 @@
-// Package peers has the rule that says when a site agent has all that its plant's other agents have. Records, labels,
+// Package otheragents has the rule that says when a site agent has all that its plant's other agents have. Records, labels,
 // references and mappings are each copied on their own, and every answer from them goes by this rule. It does no I/O.
-package peers
+package otheragents
 
 import (
 	"slices"

@@ -14,7 +14,7 @@ import (
 func (a *Agent) lineNews(now time.Duration, f fence.Fence, id fleet.NodeID) (news poll.LineNews) {
 	for _, mate := range f.Roster().Nodes {
 		n := a.nodes[mate.ID]
-		if n == nil || mate.ID == id || now-n.heard >= poll.MaxHold+poll.Window {
+		if n == nil || mate.ID == id || now-n.heard >= poll.MaxPollWait+poll.Window {
 			continue
 		}
 		news.Works = append(news.Works, n.said.Works...)
@@ -22,9 +22,9 @@ func (a *Agent) lineNews(now time.Duration, f fence.Fence, id fleet.NodeID) (new
 		r := n.said.Report
 		moves, stays := false, r.ServesAny() && now-n.heard < poll.Window
 		for _, t := range r.AllTracks() {
-			// A two-slot node that lacks a mate goes ahead as soon as it finds one.
+			// A two-slot node that lacks a line mate goes ahead as soon as it finds one.
 			staysPut := t.State == health.Current || t.Cause == health.LineTooSmall || t.Cause == health.NoFreeSlot || t.Cause == health.LineMinimum && mate.OneSlot
-			waits := staysPut || t.Cause == health.WaitingForMate || t.Cause == health.LineMinimum
+			waits := staysPut || t.Cause == health.WaitingForLineMate || t.Cause == health.LineMinimum
 			moves = moves || t.Epoch < a.memory.Epoch() || !staysPut
 			stays = stays && t.Epoch >= a.memory.Epoch() && waits
 		}

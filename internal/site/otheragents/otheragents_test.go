@@ -1,4 +1,4 @@
-package peers
+package otheragents
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package hold
+package images
 
 import (
 	"bufio"
@@ -30,22 +30,22 @@ const (
 	block = 4096
 )
 
-var errNotHeld = rpc.Errorf(http.StatusNotFound, "this node does not hold the image")
+var errNotKept = rpc.Errorf(http.StatusNotFound, "this node does not hold the image")
 
 type file struct {
-	reference.Held
+	reference.KeptImage
 	number uint64
 	size   int64
 }
 
 func onDisk(size int64) int64 { return (size + block - 1) / block * block }
 
-func (h *Hold) path(number uint64) string {
+func (h *Store) path(number uint64) string {
 	return filepath.Join(h.dir, fmt.Sprintf(nameLayout, number))
 }
 
 // load lists what an earlier run left, and returns the highest number. It deletes what it cannot read.
-func (h *Hold) load() (last uint64) {
+func (h *Store) load() (last uint64) {
 	entries, _ := os.ReadDir(h.dir) // a folder that cannot be read holds nothing
 	var files []file
 	var total int64
@@ -63,7 +63,7 @@ func (h *Hold) load() (last uint64) {
 	return last
 }
 
-func (h *Hold) readHeader(name string) (f file, _ error) {
+func (h *Store) readHeader(name string) (f file, _ error) {
 	if _, err := fmt.Sscanf(name, nameLayout, &f.number); err != nil {
 		return f, err
 	}
@@ -81,17 +81,17 @@ func (h *Hold) readHeader(name string) (f file, _ error) {
 	if err != nil {
 		return f, err
 	}
-	err = json.Unmarshal(header, &f.Held)
+	err = json.Unmarshal(header, &f.KeptImage)
 	return f, err
 }
 
-func (h *Hold) write(number uint64, q queued) error {
+func (h *Store) write(number uint64, q queued) error {
 	q.Image = reference.DigestOf(q.encoded)
-	header, err := json.Marshal(q.Held)
+	header, err := json.Marshal(q.KeptImage)
 	if err != nil {
 		return err
 	}
-	f := file{Held: q.Held, number: number, size: onDisk(int64(len(header) + 1 + len(q.encoded)))}
+	f := file{KeptImage: q.KeptImage, number: number, size: onDisk(int64(len(header) + 1 + len(q.encoded)))}
 	if !h.makeRoom(f.size) {
 		return errors.New("the disk is nearly full, or references.node_space is too small")
 	}
@@ -114,12 +114,12 @@ func (h *Hold) write(number uint64, q queued) error {
 }
 
 // read returns the encoded frame with this hash.
-func (h *Hold) read(image plan.Digest) ([]byte, error) {
+func (h *Store) read(image plan.Digest) ([]byte, error) {
 	// Several parts can have the same image, and one of them may be released meanwhile.
 	for {
 		f, found := h.withImage(image)
 		if !found {
-			return nil, errNotHeld
+			return nil, errNotKept
 		}
 		stored, err := os.ReadFile(h.path(f.number))
 		_, encoded, _ := bytes.Cut(stored, []byte{'\n'})
@@ -130,7 +130,7 @@ func (h *Hold) read(image plan.Digest) ([]byte, error) {
 	}
 }
 
-func (h *Hold) withImage(image plan.Digest) (file, bool) {
+func (h *Store) withImage(image plan.Digest) (file, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if i := slices.IndexFunc(h.files, func(f file) bool { return f.Image == image }); i >= 0 {
@@ -139,7 +139,7 @@ func (h *Hold) withImage(image plan.Digest) (file, bool) {
 	return file{}, false
 }
 
-func (h *Hold) remove(files []file) {
+func (h *Store) remove(files []file) {
 	if len(files) == 0 {
 		return
 	}

@@ -20,22 +20,22 @@ import (
 )
 
 const (
-	// pathHold takes a holdRequest from the leader, and gives a holding.
-	pathHold = "/peer/v1/hold"
-	// holdPatience is how long one call waits for a copy to finish. It leaves time to commit within api.Patience.
-	holdPatience = 3 * time.Second
+	// pathKeep takes a keepRequest from the leader, and gives a holding.
+	pathKeep = "/peer/v1/hold"
+	// keepPatience is how long one call waits for a copy to finish. It leaves time to commit within api.Patience.
+	keepPatience = 3 * time.Second
 	// sweepInterval is the time between clean-ups. The first is as long after the start, since pins do not survive one.
 	sweepInterval = time.Minute
 )
 
-type holdRequest struct {
+type keepRequest struct {
 	plan.Model
 	// Reread asks for every byte to be read first. A copy that is there already may have gone bad.
 	Reread bool `json:"reread,omitempty"`
 }
 
-// holding says whether a replica has a model's verified bytes on its disk, and if not, what keeps it from copying them.
-type holding struct {
+// onDisk says whether a replica has a model's verified bytes on its disk, and if not, what keeps it from copying them.
+type onDisk struct {
 	Has     bool   `json:"has"`
 	Trouble string `json:"trouble,omitempty"`
 	// Reading says that it has a copy, and has yet to finish reading that.
@@ -44,8 +44,8 @@ type holding struct {
 	Needs api.ModelNeeds `json:"needs,omitzero"`
 }
 
-func (s *server) serveHold(ctx context.Context, _ pki.Name, in holdRequest) (holding, error) {
-	ctx, cancel := context.WithTimeout(ctx, holdPatience)
+func (s *server) serveKeep(ctx context.Context, _ pki.Name, in keepRequest) (onDisk, error) {
+	ctx, cancel := context.WithTimeout(ctx, keepPatience)
 	defer cancel()
 	model := in.Model
 	s.shelf.pin(model)
@@ -53,19 +53,19 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, in holdRequest) (hol
 		select {
 		case <-s.shelf.reread(model):
 		case <-ctx.Done():
-			return holding{Reading: true}, nil
+			return onDisk{Reading: true}, nil
 		}
 	}
 	if !s.shelf.awaitCopy(ctx, model.Digest) {
 		err := s.shelf.trouble(model.Digest)
 		// A holder that is only slow to answer, as on a busy machine, must not fail the publish.
 		if lack, _ := errors.AsType[modelstore.NoSourceError](err); err == nil || lack.Slow {
-			return holding{}, nil
+			return onDisk{}, nil
 		}
-		return holding{Trouble: err.Error()}, nil
+		return onDisk{Trouble: err.Error()}, nil
 	}
 	if !s.shelf.matches(model) {
-		return holding{Trouble: "its copy has another index or size"}, nil
+		return onDisk{Trouble: "its copy has another index or size"}, nil
 	}
 	needs, err := s.shelf.check(model)
 	// A later release may refuse what an earlier one has published. Those files are not lost, and nodes check them at each load.
@@ -75,24 +75,24 @@ func (s *server) serveHold(ctx context.Context, _ pki.Name, in holdRequest) (hol
 		}
 	}
 	if err != nil {
-		return holding{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
+		return onDisk{Trouble: err.Error()}, nil //nolint:nilerr // the trouble is the answer
 	}
-	return holding{Has: true, Needs: needs}, nil
+	return onDisk{Has: true, Needs: needs}, nil
 }
 
 // secure has all replicas copy the model, and returns its needs once a majority has just checked its copies.
 func (s *server) secure(ctx context.Context, model plan.Model) (api.ModelNeeds, error) {
-	return judgeHoldings(len(s.replicas), s.askHolders(ctx, holdRequest{Model: model, Reread: true}, len(s.replicas)/2+1))
+	return judgeHoldings(len(s.replicas), s.askToKeep(ctx, keepRequest{Model: model, Reread: true}, len(s.replicas)/2+1))
 }
 
-// askHolders returns the replicas' answers, as soon as the wanted number of them hold the model.
-func (s *server) askHolders(ctx context.Context, in holdRequest, wanted int) []peerAnswer[holding] {
-	ctx, cancel := context.WithTimeout(ctx, holdPatience+2*time.Second)
+// askToKeep returns the replicas' answers, as soon as the wanted number of them hold the model.
+func (s *server) askToKeep(ctx context.Context, in keepRequest, wanted int) []peerAnswer[onDisk] {
+	ctx, cancel := context.WithTimeout(ctx, keepPatience+2*time.Second)
 	defer cancel()
-	return askAll(ctx, s, pathHold, s.serveHold, in, func(answers []peerAnswer[holding]) bool { return countHolders(answers) >= wanted })
+	return askAll(ctx, s, pathKeep, s.serveKeep, in, func(answers []peerAnswer[onDisk]) bool { return countCopies(answers) >= wanted })
 }
 
-func countHolders(answers []peerAnswer[holding]) (n int) {
+func countCopies(answers []peerAnswer[onDisk]) (n int) {
 	for _, a := range answers {
 		if a.value.Has {
 			n++
@@ -102,7 +102,7 @@ func countHolders(answers []peerAnswer[holding]) (n int) {
 }
 
 // judgeHoldings returns the model's needs if a majority of the replicas hold it, and otherwise what the publisher should do.
-func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.ModelNeeds, err error) {
+func judgeHoldings(replicas int, answers []peerAnswer[onDisk]) (needs api.ModelNeeds, err error) {
 	majority, silent := replicas/2+1, 0
 	var troubles []string
 	for _, a := range answers {
@@ -116,13 +116,13 @@ func judgeHoldings(replicas int, answers []peerAnswer[holding]) (needs api.Model
 			troubles = append(troubles, fmt.Sprintf("%s: %s", a.replica, a.value.Trouble))
 		}
 	}
-	switch held := countHolders(answers); {
+	switch held := countCopies(answers); {
 	case held >= majority:
 		return needs, nil
 	case replicas-silent < majority:
 		// The leader has just heard from a majority, so some of these are only slow. If they are gone, the next call says so.
 		return needs, rpc.Errorf(http.StatusTooEarly, "most replicas are slow to say whether they hold the model: ask again")
-	case slices.ContainsFunc(answers, func(a peerAnswer[holding]) bool { return a.value.Reading }):
+	case slices.ContainsFunc(answers, func(a peerAnswer[onDisk]) bool { return a.value.Reading }):
 		return needs, rpc.Errorf(http.StatusTooEarly, "the replicas are checking their copies of the model: ask again")
 	case held == 0:
 		return needs, rpc.Errorf(http.StatusPreconditionFailed, "no replica that answers holds these files: upload them first")

@@ -14,22 +14,22 @@ import (
 	"kestrel/internal/plan"
 )
 
-// word is HQ's leave for one plant's lines to start serving releases.
-type word struct {
+// lease is HQ's permission for one plant's lines to start serving releases.
+type lease struct {
 	given    map[plan.Version][]fleet.LineID
 	withheld map[plan.Version]health.Cause
 }
 
-// giveWord adds the word for the plant's offers and taken releases to a confirmation. A line gets it while the plant may
-// change, or once one of its nodes has begun on that word, so that a window never ends with a line split.
-func (t *Tracker) giveWord(c *health.Confirmation, s *rollout.State, p *fleet.Plant, now time.Duration) {
-	w := word{map[plan.Version][]fleet.LineID{}, map[plan.Version]health.Cause{}}
+// giveLease adds the lease for the plant's offers and taken releases to a confirmation. A line gets it while the plant may
+// change, or once one of its nodes has begun on that lease, so that a window never ends with a line split.
+func (t *Tracker) giveLease(c *health.Confirmation, s *rollout.State, p *fleet.Plant, now time.Duration) {
+	w := lease{map[plan.Version][]fleet.LineID{}, map[plan.Version]health.Cause{}}
 	closed := t.closed(s, p, now)
 	admits := t.admitsOnce(s, p, now)
 	weighTrack := func(line fleet.Line, track fleet.TrackID) {
 		weigh := func(r plan.Release, closed health.Cause) {
 			if track.Model != "" {
-				// Parked tracks are not weighed, so the word must name its lines.
+				// Parked tracks are not weighed, so the lease must name its lines.
 				w.withheld[r.Version] = cmp.Or(w.withheld[r.Version], health.Unconfirmed)
 			}
 			if closed != "" && !t.hasBegun(s, line, r, now) {
@@ -97,7 +97,7 @@ func mayLagBehind(releases plan.Releases, r plan.Release) bool {
 	return r.Taken() && r.Since > releases[len(releases)-1].Since
 }
 
-func (w word) addTo(c *health.Confirmation) {
+func (w lease) addTo(c *health.Confirmation) {
 	for _, v := range slices.Sorted(maps.Keys(w.given)) {
 		if w.withheld[v] == "" {
 			c.Starts = append(c.Starts, v)
@@ -144,7 +144,7 @@ func (t *Tracker) mayStopAlike(s *rollout.State, line fleet.LineID, v plan.Versi
 }
 
 // laterAlarm returns an alarm on other lines that the wave waits for, and that has rung since the gate let this line serve.
-// A line that is held itself keeps its word, which it needs to run the shadow.
+// A line that is held itself keeps its lease, which it needs to run the shadow.
 func (t *Tracker) laterAlarm(s *rollout.State, r *rollout.Rollout, line fleet.LineID, now time.Duration) *plan.HoldRecord {
 	if !live(s, r, line) || s.HeldOn(line, r.Release) {
 		return nil

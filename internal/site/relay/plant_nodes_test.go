@@ -43,7 +43,7 @@ func (c *crowd) nextPlan() {
 }
 
 // says has a node state that it has saved and stamped the epoch.
-func (c *crowd) says(now time.Duration, node int, epoch plan.Epoch) Held {
+func (c *crowd) says(now time.Duration, node int, epoch plan.Epoch) WaitingPoll {
 	p := &c.polls[node]
 	p.Report.Seq++
 	p.Epoch, p.Report.Epoch, p.Stamped = epoch, epoch, epoch

@@ -62,8 +62,8 @@ type copyOrder struct {
 	Tells bool `json:"tells,omitempty"`
 }
 
-// peer is another agent. Its fields need the library's mu.
-type peer struct {
+// otherAgent is another agent. Its fields need the library's mu.
+type otherAgent struct {
 	number int
 	addr   string
 	cursor cursor
@@ -88,7 +88,7 @@ type peer struct {
 func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor) (news, error) {
 	lib.mu.Lock()
 	defer lib.mu.Unlock()
-	for _, other := range lib.peers {
+	for _, other := range lib.otherAgents {
 		if from.Empty && other.number == caller.Number() {
 			other.heard = true
 		}
@@ -108,7 +108,7 @@ func (lib *Library) serveChanges(_ context.Context, caller pki.Name, from cursor
 }
 
 // pull merges what is new in another agent's catalog.
-func (lib *Library) pull(ctx context.Context, other *peer) error {
+func (lib *Library) pull(ctx context.Context, other *otherAgent) error {
 	for {
 		lib.mu.Lock()
 		from := other.cursor
@@ -137,7 +137,7 @@ func (lib *Library) pull(ctx context.Context, other *peer) error {
 
 // catchUp is called before a person's change or question, so that it builds on those that the other agents took.
 func (lib *Library) catchUp(ctx context.Context) {
-	for _, other := range lib.peers {
+	for _, other := range lib.otherAgents {
 		lib.mu.Lock()
 		silent := errors.Is(other.err, context.DeadlineExceeded)
 		lib.mu.Unlock()
@@ -148,7 +148,7 @@ func (lib *Library) catchUp(ctx context.Context) {
 }
 
 // copyLacking fetches the images that the catalog names and the disk lacks.
-func (lib *Library) copyLacking(ctx context.Context, p *plan.Plan, other *peer) {
+func (lib *Library) copyLacking(ctx context.Context, p *plan.Plan, other *otherAgent) {
 	var entries []entry
 	lib.mu.Lock()
 	due := other.heard && other.err == nil && clock.Now() >= other.askAgain
@@ -183,7 +183,7 @@ func (lib *Library) copyLacking(ctx context.Context, p *plan.Plan, other *peer) 
 }
 
 // findImage returns an encoded frame from the disk, or else from another agent. Its error is a 404 only if all lack it.
-func (lib *Library) findImage(ctx context.Context, image plan.Digest, others []*peer) ([]byte, error) {
+func (lib *Library) findImage(ctx context.Context, image plan.Digest, others []*otherAgent) ([]byte, error) {
 	encoded, failure := lib.readImage(image)
 	for i := 0; failure != nil && i < len(others); i++ {
 		var err error
