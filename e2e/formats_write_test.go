@@ -32,7 +32,7 @@ const keptModel = 2000
 
 // Add an archive with each release that changes a format, and never replace one:
 //
-//	go test ./e2e -run TestWriteTheFoldersOfARelease -write-release 5
+//	go test ./e2e -run TestWriteTheFoldersOfARelease -write-release 6
 //
 // release-3 is from shortly before that release, and release-3-final from the release itself. No archive has a session,
 // home.json or names, which belong to one machine, nor ledger/held or ledger/found, whose logs are like the others.

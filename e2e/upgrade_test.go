@@ -19,7 +19,7 @@ import (
 )
 
 // lastRelease is the commit of the one earlier release that may run beside this build.
-const lastRelease = "6044be8e"
+const lastRelease = "3c86e95d"
 
 // eitherRelease plays kestrel. A machine runs the last release until a file beside its configuration says that it is
 // upgraded. Commands go with the machines that they talk to, and the lab's own programs are always today's.
