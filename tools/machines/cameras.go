@@ -74,7 +74,7 @@ func (h *host) watchLines(ctx context.Context, p plant, seen *results) error {
 	total := meter.Total()
 	result := plantResult{ID: p.id, Rounds: c.seen, RoundTrip: h.clock.best().roundTrip, Parts: total.Parts, Late: total.Late, Unjudged: total.Unjudged}
 	var breach error
-	result.Labels = total.Labels
+	result.Labels, result.P50, result.P99 = total.Labels, total.P50, total.P99
 	if result.Checked, breach = verdicts.Finish(); breach != nil {
 		result.Breach = breach.Error()
 	}

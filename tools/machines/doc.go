@@ -18,6 +18,10 @@
 //	./machines run --host NAME --kestrel ./kestrel --cluster cluster --work run1 --results NAME.json \
 //	  --operator desk --plants a,b,c --nodes 125 --start START --cases plain:10,kill:10,wait:5
 //	./machines report *.json
+//	./machines phases *.json
+//
+// "phases" says when half, 90% and all of the machines had fetched, loaded, served and left each version, by their logs.
+// It also says how the plants' hosts spent their cores and links until the 90%, and which hosts had the last machines.
 //
 // "--plants a+b+c" is one plant with its nodes on b and c. The script namespaces, in this folder, plays the hosts on one
 // machine: "tools/machines/namespaces ./machines ./kestrel 6 4 16 --cases plain:7 --lead 7s".

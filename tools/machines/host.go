@@ -39,6 +39,11 @@ func runHost(ctx context.Context, s *setup) error {
 	group, ctx := errgroup.WithContext(ctx)
 	ctx, finish := context.WithCancel(ctx)
 	defer finish()
+	own := &timeline{Host: h.host}
+	group.Go(func() (err error) {
+		own.Usage, err = h.watchUsage(ctx)
+		return err
+	})
 	for _, role := range append(roles, h.keepTime, h.playFirewall) {
 		group.Go(func() error { return role(ctx) })
 	}
@@ -48,6 +53,11 @@ func runHost(ctx context.Context, s *setup) error {
 	if err := group.Wait(); err != nil || !whole {
 		return errors.Join(errors.New("the run was cut short"), err)
 	}
+	ended, err := readPhases(os.DirFS(h.work), time.Now().Add(-h.clock.now()))
+	if err != nil {
+		return err
+	}
+	own.Ended, seen.Timelines = ended, []*timeline{own}
 	text, err := json.Marshal(&seen)
 	return errors.Join(err, os.WriteFile(s.results, text, 0o644))
 }

@@ -30,6 +30,8 @@ func dispatch(ctx context.Context, args []string) error {
 		return runHost(ctx, s)
 	case len(args) > 1 && args[0] == "report":
 		return report(os.Stdout, args[1:])
+	case len(args) > 1 && args[0] == "phases":
+		return reportPhases(os.Stdout, args[1:])
 	case len(args) == 4 && args[0] == "link":
 		delay, err := time.ParseDuration(args[3])
 		if err != nil {
@@ -37,5 +39,5 @@ func dispatch(ctx context.Context, args []string) error {
 		}
 		return link(ctx, args[1], args[2], delay)
 	}
-	return errors.New("use 'machines run --help' on each host, and then 'machines report FILE...' on all of their results")
+	return errors.New("use 'machines run --help' on each host, and then 'machines report FILE...' or 'machines phases FILE...' on all of their results")
 }

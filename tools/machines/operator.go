@@ -18,12 +18,8 @@ import (
 	"kestrel/internal/platform/clock"
 )
 
-const (
-	// neverPassingGate keeps a rollout in its first wave.
-	neverPassingGate = "gate: {min_soak: 24h, max_late_fraction: off}\n"
-	// badSize is small, so that rounds can be short. The model that a node leaves has no part in a rollback.
-	badSize = 1e6
-)
+// neverPassingGate keeps a rollout in its first wave.
+const neverPassingGate = "gate: {min_soak: 24h, max_late_fraction: off}\n"
 
 // operate sets the fleet up, and gives each round's commands.
 func (h *host) operate(ctx context.Context, seen *results) error {
@@ -34,8 +30,10 @@ func (h *host) operate(ctx context.Context, seen *results) error {
 	for _, r := range h.rounds {
 		h.clock.sleepUntil(ctx, r.rollout)
 		// A failure voids its own round. The others may have taken half an hour.
+		started := h.clock.now()
 		failure := h.rollOut(ctx, r)
 		c := h.rollBack(ctx, r)
+		c.Version, c.Started = r.version, started
 		h.clock.sleepUntil(ctx, r.watchEnd)
 		if r.kind == unloaded {
 			// HQ may have ended that rollout together with its baseline.
@@ -93,7 +91,7 @@ func (h *host) prepare(ctx context.Context) error {
 		return err
 	}
 	for _, r := range h.rounds {
-		if err := h.publish(ctx, r.version, badSize); err != nil {
+		if err := h.publish(ctx, r.version, h.newSize); err != nil {
 			return err
 		}
 	}

@@ -24,14 +24,18 @@ type results struct {
 
 	mu   sync.Mutex
 	Seen []plantResult
+
+	Timelines []*timeline
 }
 
 type commandResult struct {
-	Round            int
-	Case             string
-	Due, Began, Took time.Duration
-	Exit             int
-	Error            string
+	Round   int
+	Case    string
+	Version plan.Version
+	// Started is when the rollout's command began. The others are the rollback's.
+	Started, Due, Began, Took time.Duration
+	Exit                      int
+	Error                     string
 	// Allowed began the rollout, and Epoch withdrew the version. Each is zero if the operator did not learn it.
 	Allowed, Epoch plan.Epoch
 	// Wave is the one that the rollout reached, out of Waves.
@@ -53,6 +57,7 @@ type plantResult struct {
 	Rounds                []plantRound
 	Parts, Late, Unjudged int64
 	Checked, Labels       int64
+	P50, P99              time.Duration
 	Breach                string
 }
 
@@ -89,6 +94,7 @@ func readResults(paths []string) (*results, error) {
 		}
 		all.Plants, all.Nodes = all.Plants+one.Plants, all.Nodes+one.Nodes
 		all.Commands, all.Seen = append(all.Commands, one.Commands...), append(all.Seen, one.Seen...)
+		all.Timelines = append(all.Timelines, one.Timelines...)
 	}
 	otherRun := func(p plantResult) bool { return len(p.Rounds) != len(all.Commands) }
 	if len(all.Commands) == 0 || len(all.Seen) != all.Plants || slices.ContainsFunc(all.Seen, otherRun) {
@@ -133,7 +139,9 @@ func report(w io.Writer, paths []string) error {
 		}
 	}
 	var total plantResult
+	var typical, slowest []time.Duration
 	for _, p := range all.Seen {
+		typical, slowest = append(typical, p.P50), append(slowest, p.P99)
 		total.Parts, total.Late, total.Unjudged = total.Parts+p.Parts, total.Late+p.Late, total.Unjudged+p.Unjudged
 		total.Checked, total.Labels = total.Checked+p.Checked, total.Labels+p.Labels
 		total.RoundTrip = max(total.RoundTrip, p.RoundTrip)
@@ -144,6 +152,8 @@ func report(w io.Writer, paths []string) error {
 	fmt.Fprintf(w, "%d nodes in %d plants, at most %d ms there and back. Rollouts included, %d of %d parts were late and %d unjudged.\n",
 		all.Nodes, all.Plants, ms(total.RoundTrip), total.Late, total.Parts, total.Unjudged)
 	fmt.Fprintf(w, "%d verdicts were checked, and agents took %d labels.\n", total.Checked, total.Labels)
+	fmt.Fprintf(w, "The typical verdict took %s in the median plant. The slowest 1%% took over %s there, and over %s in the worst plant.\n",
+		median(typical).Round(10*time.Microsecond), median(slowest).Round(10*time.Microsecond), slices.Max(slowest).Round(10*time.Microsecond))
 	if total.Unjudged > 0 {
 		faults = append(faults, fmt.Errorf("%d parts went unjudged", total.Unjudged))
 	}
@@ -155,8 +165,11 @@ func (r *results) medianLastBad(i int) time.Duration {
 	for _, p := range r.Seen {
 		times = append(times, p.Rounds[i].LastBad)
 	}
-	slices.Sort(times)
-	return times[len(times)/2]
+	return median(times)
+}
+
+func median(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)/2]
 }
 
 // judge returns why a round gives no fair figure, or nil. Wrong stamps come first, so that no lesser fault hides them.

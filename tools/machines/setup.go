@@ -32,7 +32,7 @@ type setup struct {
 	host, operator                  string
 	replicas                        []string
 	plants                          []plant
-	size                            int64
+	size, newSize                   int64
 	soak                            time.Duration
 	start                           time.Time
 	rounds                          []round
@@ -61,6 +61,7 @@ func parseSetup(args []string) (*setup, error) {
 	plants := flags.String("plants", "", "each plant's `hosts`: a,b is two plants, and a+b+c one whose nodes are on b and c")
 	nodes := flags.Int("nodes", 125, "the number of nodes in each plant")
 	flags.Int64Var(&s.size, "size", 1e6, "the `bytes` of the model to fall back to")
+	flags.Int64Var(&s.newSize, "new-size", 1e6, "the `bytes` of each round's model; allow for their delivery in the lead")
 	start := flags.Int64("start", 0, "when the first round begins, in Unix `seconds`; the fleet must be up by then")
 	cases := flags.String("cases", "plain:10", "the `cases` and how many rounds of each, out of "+strings.Join(caseNames(), ", "))
 	lead := flags.Duration("lead", 8*time.Second, "the time from the start of each rollout to its rollback, unless its case has one, as in gated:1:33m")
@@ -71,7 +72,7 @@ func parseSetup(args []string) (*setup, error) {
 	if slices.Contains([]string{s.cluster, s.work, s.results, s.host, s.operator, *plants}, "") || *start == 0 {
 		return nil, errors.New("give --cluster, --work, --results, --host, --operator, --plants and --start")
 	}
-	if *nodes < 1 || *nodes > maxNodes || s.size < 1 || *lead < time.Second {
+	if *nodes < 1 || *nodes > maxNodes || min(s.size, s.newSize) < 1 || *lead < time.Second {
 		return nil, fmt.Errorf("a plant has 1 to %d nodes, a model at least a byte, and the lead is at least 1s", maxNodes)
 	}
 	operator, err := config.LoadOperator(s.operatorFile())
