@@ -43,24 +43,32 @@ func Errorf(status int, format string, args ...any) error {
 // Call posts in to the path at addr (host:port) and decodes the answer. A refusal comes back as an *Error.
 // The call must be harmless to repeat.
 func Call[Out any](ctx context.Context, client *http.Client, addr, path string, in any) (Out, error) {
-	var out Out
+	out, _, err := CallNamed[Out](ctx, client, addr, path, in)
+	return out, err
+}
+
+// CallNamed is Call, and also returns the answer's Sender.
+func CallNamed[Out any](ctx context.Context, client *http.Client, addr, path string, in any) (out Out, sender pki.Name, _ error) {
 	body, err := json.Marshal(in)
 	if err != nil {
-		return out, err
+		return out, pki.Name{}, err
 	}
 	req, err := newPost(ctx, addr, path, body)
 	if err != nil {
-		return out, err
+		return out, pki.Name{}, err
 	}
 	answer, err := Send(client, req)
 	if err != nil {
-		return out, err
+		return out, pki.Name{}, err
 	}
 	defer answer.Body.Close()
 	if body, err = io.ReadAll(io.LimitReader(answer.Body, maxMessage)); err != nil {
-		return out, err
+		return out, pki.Name{}, err
 	}
-	return out, json.Unmarshal(body, &out)
+	if err := json.Unmarshal(body, &out); err != nil {
+		return out, pki.Name{}, err
+	}
+	return out, Sender(answer), nil
 }
 
 // CallBriefly is Call for a caller that waits only a moment. A call that has its connection goes on after ctx has ended, until
@@ -112,6 +120,10 @@ func SendAs(ctx context.Context, client *http.Client, token, method, addr, path,
 func Send(client *http.Client, req *http.Request) (*http.Response, error) {
 	resp, err := client.Do(req)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkSender(req.Context(), resp); err != nil {
+		_ = resp.Body.Close()
 		return nil, err
 	}
 	if resp.StatusCode != http.StatusOK {

@@ -75,6 +75,7 @@ type Stream[In, Out any] struct {
 	addr, path string
 	asked      uint64
 	conn       *streamConn
+	sender     pki.Name
 }
 
 // NewStream returns a stream to the path at addr, which connects when it needs to until ctx ends.
@@ -180,9 +181,12 @@ func (s *Stream[In, Out]) connect() error {
 			return nil
 		}))
 	})
-	s.conn = c
+	s.conn, s.sender = c, Sender(resp)
 	return nil
 }
+
+// Sender returns the machine that gave the answer which Ask has just returned.
+func (s *Stream[In, Out]) Sender() pki.Name { return s.sender }
 
 // Close ends the connection, if there is one.
 func (s *Stream[In, Out]) Close() {
