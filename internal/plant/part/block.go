@@ -70,6 +70,7 @@ const (
 	flagBaselineLate
 	flagBaselineFailed
 	flagWeight // the weight ends the record
+	flagUntrusted
 )
 
 // setting is what seldom changes from one record to the next.
@@ -92,7 +93,7 @@ func (r *Record) flags() uint64 {
 		flag(flagCandidateGave, r.Candidate == VerdictSide) | flag(flagCandidateOther, r.Candidate == OtherSide) |
 		flag(flagLate, r.Late) | flag(flagBaselineLate, r.BaselineLate) |
 		flag(flagFailed, r.Failed) | flag(flagBaselineFailed, r.BaselineFailed) |
-		flag(flagReinspect, r.Reinspect) | flag(flagWeight, r.Weight != 0)
+		flag(flagReinspect, r.Reinspect) | flag(flagWeight, r.Weight != 0) | flag(flagUntrusted, r.Untrusted)
 }
 
 // EncodeBlock returns the form in which records are stored and shipped. Times are differences and ids omit the start
@@ -335,7 +336,7 @@ func (c *setting) fill(r *Record, flags uint64, unixMilli int64) {
 	r.Reject, r.OtherReject = flags&flagReject != 0, flags&flagOtherReject != 0
 	r.Late, r.Failed, r.Reinspect = flags&flagLate != 0, flags&flagFailed != 0, flags&flagReinspect != 0
 	r.BaselineLate, r.BaselineFailed = flags&flagBaselineLate != 0, flags&flagBaselineFailed != 0
-	r.Scored, r.Skipped = flags&flagUnscored == 0, flags&flagSkipped != 0
+	r.Scored, r.Skipped, r.Untrusted = flags&flagUnscored == 0, flags&flagSkipped != 0, flags&flagUntrusted != 0
 	if flags&flagOther != 0 {
 		r.Other = c.other
 	}

@@ -21,7 +21,7 @@ func TestBlockKeepsEveryField(t *testing.T) {
 			ID: rapid.StringMatching(`(A-10)?.{0,20}`).Draw(t, "id"), Time: time.UnixMilli(rapid.Int64Range(-1e13, 1e13).Draw(t, "time")),
 			Epoch: plan.Epoch(rapid.Uint64().Draw(t, "epoch")), Version: version.Draw(t, "version"), Other: version.Draw(t, "other"),
 			Candidate: Side(rapid.IntRange(0, 2).Draw(t, "side")), Rollout: plan.Epoch(rapid.IntRange(0, 1).Draw(t, "rollout")),
-			Wave: rapid.IntRange(0, 1).Draw(t, "wave"), Reject: flag(), OtherReject: flag(), Late: flag(), Failed: flag(), Reinspect: flag(),
+			Wave: rapid.IntRange(0, 1).Draw(t, "wave"), Reject: flag(), OtherReject: flag(), Late: flag(), Failed: flag(), Reinspect: flag(), Untrusted: flag(),
 			Scored: flag(), Skipped: flag(), BaselineLate: flag(), BaselineFailed: flag(), Weight: rapid.Uint32().Draw(t, "weight"),
 		}
 		if r.Scored {

@@ -20,13 +20,15 @@ type judgement struct {
 	wave                               int
 	candidate, baseline                gate.Opinion
 	shadow, late, failed, baselineLate bool
+	// untrusted says that some view's opinions may not be the versions' own. The defect may have shown only there.
+	untrusted bool
 }
 
 func judgementOf(r *part.Record) judgement {
 	j := judgement{
 		Trial: gate.Trial{New: r.CandidateVersion(), Old: r.Version, Rollout: r.Rollout},
 		epoch: r.Epoch, wave: r.Wave, shadow: r.Candidate == part.OtherSide,
-		late: r.Late, failed: r.Failed, baselineLate: r.BaselineLate || r.BaselineFailed,
+		late: r.Late, failed: r.Failed, baselineLate: r.BaselineLate || r.BaselineFailed, untrusted: r.Untrusted,
 	}
 	var verdict, second gate.Opinion
 	if r.Version != "" {
@@ -47,7 +49,7 @@ func judgementOf(r *part.Record) judgement {
 }
 
 func (j judgement) encode(buf []byte) []byte {
-	bits := flags(j.shadow, j.late, j.failed, j.baselineLate)<<4 | uint64(j.candidate)<<2 | uint64(j.baseline)
+	bits := flags(j.shadow, j.late, j.failed, j.baselineLate, j.untrusted)<<4 | uint64(j.candidate)<<2 | uint64(j.baseline)
 	buf = appendNumbers(buf, int64(bits), int64(j.epoch), int64(j.Rollout), int64(j.wave))
 	return appendText(appendText(buf, string(j.New)), string(j.Old))
 }
@@ -56,6 +58,7 @@ func (r *reader) judgement() (j judgement) {
 	bits := r.number()
 	j.baseline, j.candidate = gate.Opinion(bits&3), gate.Opinion(bits>>2&3)
 	j.shadow, j.late, j.failed, j.baselineLate = bits&16 != 0, bits&32 != 0, bits&64 != 0, bits&128 != 0
+	j.untrusted = bits&256 != 0
 	j.epoch, j.Rollout, j.wave = plan.Epoch(r.number()), plan.Epoch(r.number()), int(r.number())
 	j.New, j.Old = plan.Version(r.text()), plan.Version(r.text())
 	return j
@@ -68,6 +71,7 @@ func (j judgement) with(view judgement, id string) judgement {
 	if view.compare(j, id) > 0 {
 		merged, other = view, j
 	}
+	merged.untrusted = j.untrusted || view.untrusted
 	if !j.sameTrial(view) {
 		return merged
 	}
@@ -115,9 +119,9 @@ func (j judgement) sides() [2]bool {
 // OnTrial reports whether the part bears on a rollout, or on a comparison after one.
 func (j judgement) OnTrial() bool { return j.New != "" || j.Rollout != 0 }
 
-// Observation returns the part as the gate counts it. It is zero if there is no part, or no version saw it.
+// Observation returns the part as the gate counts it. It is zero if there is no part, no version saw it, or it is untrusted.
 func (p Part) Observation(line fleet.LineID) gate.Observation {
-	if p.Trial == (gate.Trial{}) {
+	if p.Trial == (gate.Trial{}) || p.untrusted {
 		return gate.Observation{}
 	}
 	o := gate.Observation{

@@ -77,3 +77,21 @@ func TestVersionsAreComparedOnlyOnViewsThatBothSaw(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartWithAnUntrustedViewIsNoEvidence(t *testing.T) {
+	sound, untrusted := paired("A", start, false, true), paired("A", start, false, true)
+	untrusted.Untrusted = true
+	for _, views := range [][]part.Record{{untrusted}, {sound, untrusted}, {untrusted, sound}} {
+		c := newCounted()
+		for _, view := range views {
+			if _, err := c.Judge(&view, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for o, n := range c.parts {
+			if n != 0 && o != (gate.Observation{Line: o.Line}) {
+				t.Errorf("with %d views, the part counts as %+v", len(views), o)
+			}
+		}
+	}
+}
