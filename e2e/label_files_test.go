@@ -81,3 +81,26 @@ func TestAFolderOfReferencesKeepsItsClassesAndTakesNoOtherSubfolder(t *testing.T
 	r.references(0, "add", filepath.Join(images, "Normal"), "--defective", "--class", "pore").says("Added 0 references")
 	r.inPlant("p01", 0, "status").says("changed the class or origin of references of line p01/l01: 1 image")
 }
+
+func TestAColumnThatKestrelDoesNotKnowIsAskedAboutOnEveryWayIn(t *testing.T) {
+	r, b := webLab(t, setup{fleet: onePlant})
+	room, _ := r.signInAs(b, "quentin", plan.PlantQuality)
+	review := r.file("review.csv", "part,line,result,Kontrola\nA-1,l01,OK,wadliwy\n")
+	r.inPlant("p01", 2, "labels", review).says(`"Kontrola"`, "Nothing was saved", "--ignore-column Kontrola", "--result-column Kontrola --defective wadliwy")
+	r.inPlant("p01", 0, "labels", review, "--result-column", "Kontrola", "--defective", "wadliwy").says("1 defective, 0 good")
+
+	shifts := r.file("shifts.csv", "Data,part,line,result,Zmiana\n2026-03-02,B-1,l01,NOK,1\n")
+	b.open(room + "/labels")
+	b.attach("#upload [type=file]", shifts)
+	b.press("#upload button")
+	b.sees("main:not(:has(#sent)) #refusal", "Nothing was saved", `"Data"`, `"Zmiana"`)
+	b.enter("#answers label:first-of-type input", " ")
+	b.enter("[name=save-mapping]", " ")
+	b.attach("#upload [type=file]", shifts)
+	b.press("#upload button")
+	b.sees("#sent", "1 defective, 0 good", "Columns left out: Data, Zmiana")
+	r.inPlant("p01", 0, "labels", shifts).says("as quentin saved it")
+
+	mixed := r.file("mixed.csv", "part,line,result\nC-1,l09,NOK\nC-2,l01,NOK\n")
+	r.inPlant("p01", 2, "labels", mixed).says("Labels saved: 1", `mixed.csv:2: plant p01 has no line "l09"`)
+}

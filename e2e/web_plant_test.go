@@ -371,7 +371,7 @@ func TestControlRoomCarriesNoColumnOverToTheNextFile(t *testing.T) {
 	b.open(room + "/labels")
 	b.attach("#upload [type=file]", overruled)
 	b.press("#upload button")
-	b.sees("#refusal", "could each be the result")
+	b.sees("#refusal", "does not know the column", "inspector result")
 	b.press("#upload summary")
 	b.enter("#upload [name=result-column]", "result")
 	b.attach("#upload [type=file]", r.file("plain.csv", "part,line,result\nA-1,l01,OK\n"))

@@ -30,12 +30,14 @@ func (a *app) plantLabelsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "labels FILE.csv",
 		Short: "Send the results of re-inspections and audits",
-		Long: `Reads a CSV file with the columns part, line and result, in any order and among others, and sends it to the
+		Long: `Reads a CSV file with the columns part, line and result, in any order, and sends it to the
 plant's site agents. Include the parts that were found good. Sending a file again is safe,
 but its corrections count anew, and so replace any that were made since.
-If the file could mean several things, it sends nothing, and prints the command for each. With --save-mapping
+If the file has a column that kestrel does not know, or could mean several things, it sends nothing,
+and prints the command for each meaning. With --save-mapping
 the plant keeps that answer for every file with the same header.`,
 		Example: `  kestrel plant labels audit.csv --config p01.yaml
+  kestrel plant labels audit.csv --ignore-column Date --ignore-column Shift --save-mapping
   kestrel plant labels review.csv --result-column Review --defective confirmed --save-mapping`,
 		Args: arguments(1, 1),
 		RunE: a.inPlant(func(ctx context.Context, client *plantClient, args []string) error {
@@ -56,6 +58,7 @@ the plant keeps that answer for every file with the same header.`,
 	for _, field := range labelfile.Fields {
 		mappingFlag(field.Flag(), fmt.Sprintf("the `name` of the column to read as %q", field))
 	}
+	mappingFlag(labelfile.FlagIgnore, "the `name` of a column to leave out; may be repeated")
 	mappingFlag(labelfile.FlagGood, "a `word` for a good part, or '' for an empty cell; may be repeated")
 	mappingFlag(labelfile.FlagDefective, "a `word` for a defective part, or '*' for any other; may be repeated")
 	mappingFlag(labelfile.FlagIDs, "the `spelling` of the ids: exact, as the station sent them, or traced, as a trace gives them")
@@ -86,7 +89,11 @@ func (a *app) importLabels(ctx context.Context, client *plantClient, in labelImp
 		if changed, err = agent.changeMapping(ctx, change); err != nil {
 			return fmt.Errorf("sent no label, since the mapping could not be saved: %w", err)
 		}
-		a.notef("Saved the mapping for files with this header: %s\n", change.Mapping)
+		if len(changed.Ignored) < len(change.Mapping.Ignored) {
+			a.notef("The site agent is of release 5, and cannot keep --%s. Save the mapping again once it is upgraded.\n", labelfile.FlagIgnore)
+		} else {
+			a.notef("Saved the mapping for files with this header: %s\n", change.Mapping)
+		}
 	} else if in.saveMapping {
 		a.notef("The file needs no mapping, so none was saved.\n")
 	}
@@ -134,6 +141,9 @@ func (a *app) commandsFor(err error, in labelImport) string {
 	text.WriteString("\nNothing was saved.")
 	for _, answer := range question.Answers {
 		fmt.Fprintf(&text, "\nIf %s:\n  %s", answer.If, a.commandLine("plant labels", in.path, slices.Concat(given, labelfile.Args(answer.Flags))))
+	}
+	if question.Answers[0].Flags[0].Name == labelfile.FlagIgnore {
+		text.WriteString("\nTo read a column instead, name it with --result-column, --part-column, --plant-column or the like.")
 	}
 	if !in.saveMapping && slices.ContainsFunc(question.Answers[0].Flags, func(f labelfile.Flag) bool { return f.Name != labelfile.FlagLine }) {
 		text.WriteString("\nAdd --save-mapping, and the plant reads every file with this header in the same way.")

@@ -71,7 +71,7 @@ func TestPlantLabels(t *testing.T) {
 			answering(labelfile.Known{})(w, r)
 			return
 		}
-		refusing(http.StatusBadRequest, `label 2: plant p01 has no line "l09"`)(w, r)
+		refusing(http.StatusBadRequest, `label 3: plant p01 has no line "l09"`)(w, r)
 	})
 	kestrel(t, "plant", "labels", path).want(t, exitBadInput, `audit.csv:4: plant p01 has no line "l09"`)
 }

@@ -39,6 +39,7 @@ func readUpload(r *http.Request) (_ *Upload, err error) {
 		return nil, err
 	}
 	const maxFields = 32
+	room := int64(maxForm)
 	for range maxFields {
 		part, err := u.form.NextRawPart()
 		if err == io.EOF { //nolint:errorlint // a wrapped EOF means that the form was cut short
@@ -51,9 +52,13 @@ func readUpload(r *http.Request) (_ *Upload, err error) {
 			u.first = part
 			return u, nil
 		}
-		value, err := io.ReadAll(io.LimitReader(part, maxForm/maxFields))
+		value, err := io.ReadAll(io.LimitReader(part, room))
 		if err != nil {
 			return nil, err
+		}
+		room -= int64(len(value))
+		if room == 0 {
+			return nil, errors.New("its fields are too long")
 		}
 		u.Fields.Add(part.FormName(), string(value))
 	}

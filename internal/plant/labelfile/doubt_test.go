@@ -2,14 +2,14 @@ package labelfile
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 	"testing"
 )
 
 // A plant saves --defective '*' on a file with OK, crack and dent, and it then reads every later one.
 func TestAnyOtherWordMakesNoDefectOfAGoodOrUnseenPart(t *testing.T) {
 	options := Options{Line: "l01", Mapping: Mapping{Defective: []string{anyOtherWord}}}
-	for _, word := range []string{"OK - dust only", "i.O. (Staub)", "OK?", "crack?", "#N/A", "#NV", "n/a", "NULL", "none"} {
+	for _, word := range []string{"OK - dust only", "i.O. (Staub)", "OK?", "crack?", "#N/A", "#NV", "n/a", "NULL", "none", "yes", "1"} {
 		got, err := labelsOf("part,result\nA-1,OK\nA-2,crack\nA-3,"+word+"\n", options)
 		if q, asks := errors.AsType[*Question](err); !asks || len(q.Answers) != 2 {
 			t.Errorf("%q: got %q, %v", word, got, err)
@@ -21,28 +21,10 @@ func TestAnyOtherWordMakesNoDefectOfAGoodOrUnseenPart(t *testing.T) {
 	}
 }
 
-func TestOtherPlantsRowsAreNoticedUnderAnyName(t *testing.T) {
-	options := Options{Line: "l01", Known: Known{Plant: "p01"}}
-	for text, want := range map[string]string{
-		"Plant name,part,result\nUlm,A-1,OK\nGraz,A-2,NOK\n": "A-2 defective",
-		"location,part,result\np01,A-1,OK\np02,A-2,NOK\n":    "A-1 good",
-	} {
-		got, err := labelsOf(text, options)
-		q, asks := errors.AsType[*Question](err)
-		if !asks {
-			t.Fatalf("%q: got %q, %v", text, got, err)
-		}
-		answers := map[string]bool{}
-		for _, a := range q.Answers {
-			got, _ := labelsOf(text, options.with(a.Flags))
-			answers[got] = true
-		}
-		if !answers[want] || !answers["A-1 good, A-2 defective"] {
-			t.Errorf("%q: the answers give %v", text, answers)
-		}
-	}
-	if got, err := labelsOf("location,part,result\np01,A-1,OK\n", options); got != "A-1 good" {
-		t.Errorf("only this plant's rows: got %q, %v", got, err)
+func TestAColumnOfPlantsIsOfferedUnderAnyName(t *testing.T) {
+	const text = "location,part,result\np01,A-1,OK\np02,A-2,NOK\n"
+	if got := meanings(t, text, Options{Line: "l01", Known: Known{Plant: "p01"}}); !slices.Contains(got, "A-1 good") || !slices.Contains(got, "A-1 good, A-2 defective") {
+		t.Errorf("the answers give %q", got)
 	}
 }
 
@@ -61,18 +43,14 @@ func TestAFilledInQueueMayGiveTwoLapsOppositeResults(t *testing.T) {
 	}
 }
 
-func TestThePlantsNamesAreNoticedInAnyColumnRowAndSpelling(t *testing.T) {
+func TestAColumnWithThePlantsNamesIsOfferedInAnySpelling(t *testing.T) {
 	options := Options{Line: "l01", Known: Known{Plant: "p01", Lines: []string{"l01", "l02", "2"}, Models: []string{"hub"}}}
-	var others string
-	for i := range maxValues {
-		others += fmt.Sprintf("B-%d,x%d,OK\n", i, i)
+	for cell, field := range map[string]Field{"P01": Plant, `="p01"`: Plant, "L02": Line, "p01/l02": Line, `="Hub"`: Model} {
+		_, err := labelsOf("part,place,result\nA-1,"+cell+",NOK\n", options)
+		if q, asks := errors.AsType[*Question](err); !asks || !offers(q, Flag{field.Flag(), "place"}) {
+			t.Errorf("%s gives %v", cell, err)
+		}
 	}
-	for cell, want := range map[string]string{"P01": "other plants", `="p01"`: "other plants", "L02": "other lines", "p01/l02": "other lines", `="Hub"`: "names a model"} {
-		gives(t, "part,place,result\n"+others+"A-1,"+cell+",NOK\n", options, ".*"+want+".*")
-	}
-	gives(t, "part,place,result\nA-1,L01,NOK\nA-2,l01,OK\n", options, "A-1 defective, A-2 good")
-	gives(t, "part,place,result\nA-1,P01,NOK\nA-2,p01,OK\n", options, "A-1 defective, A-2 good")
-	gives(t, "part,shift,result\nA-1,2,NOK\nA-2,3,OK\n", options, "A-1 defective, A-2 good")
 }
 
 func TestARowThatASeparatorHasShiftedIsRefusedAlsoIfItsLastCellIsEmpty(t *testing.T) {

@@ -39,7 +39,7 @@ func (f *File) checkTitles(t table) (at int, _ error) {
 func (f *File) hashID(cells []string) bool {
 	name, named := f.mapping.Columns[Part]
 	first := strings.TrimSpace(cells[0])
-	return len(first) > 1 && first[0] == '#' && !strings.ContainsFunc(first, unicode.IsSpace) && (named && sameColumn(name, f.header[0]) || !named && namesPart(f.header[0]))
+	return len(first) > 1 && first[0] == '#' && !strings.ContainsFunc(first, unicode.IsSpace) && (named && sameColumn(name, f.header[0]) || !named && Part.isCalled(f.header[0]))
 }
 
 func (f *File) hasHashIDs() bool {
@@ -95,18 +95,25 @@ func (f *File) checkHeader(cells []string) error {
 	kind, repeats := kindOf(id, ""), sameName(id, f.header[f.columns[Part]])
 	_, usual := usualResult(f.header[column], value)
 	reordered := !usual && slices.ContainsFunc(cells, func(cell string) bool { return sameName(cell, f.header[f.columns[Part]]) })
+	defective, isWord := finding(value)
+	declared := slices.ContainsFunc(slices.Concat(f.mapping.Good, f.mapping.Defective), func(word string) bool { return sameWord(word, value) })
+	good := isWord && !defective
 	switch {
 	case kind.idHasDigit && !kind.idHasSpace && !repeats:
 		return nil
-	case reordered, (repeats || namesPart(id)) && (namesResult(value) || !usual):
+	case reordered, (repeats || Part.isCalled(id)) && (Result.isCalled(value) || !usual):
 		return errors.New(cause)
-	case !namesResult(value):
+	case declared:
 		return nil
-	}
-	good := slices.Contains(goodNames, squash(value))
-	declared := slices.ContainsFunc(slices.Concat(f.mapping.Good, f.mapping.Defective), func(word string) bool { return sameWord(word, value) })
-	if declared || !f.contents[column].marks || good == slices.Contains(goodNames, squash(f.header[column])) {
-		return nil
+	case isWord:
+		if !f.contents[column].marks || good == slices.Contains(goodNames, squash(f.header[column])) {
+			return nil
+		}
+	default: // only "any other word" could make a label of it
+		_, covered := f.result(value)
+		if usual || !covered || kind.idHasDigit || !slices.ContainsFunc(f.contents[f.columns[Part]].commonest(), hasDigit) {
+			return nil
+		}
 	}
 	flag := FlagDefective
 	if good {

@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"io"
 	"iter"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -27,8 +26,6 @@ const (
 	MaxRows = 5_000_000
 	// maxLines is more production lines than a plant can have.
 	maxLines = 5000
-	// maxClasses is more classes than a fleet file can list.
-	maxClasses = 1000
 	// maxRepeats is the most rows that a file has for each part, on average, unless its sender has named the column of the ids.
 	maxRepeats = 10
 )
@@ -75,9 +72,9 @@ type File struct {
 	hashIDs bool
 	// otherPlants counts the rows that are left out as theirs.
 	otherPlants int
-	// first has the row that is sent for each part, and ahead one with each production line and each class.
+	// first has the row that is sent for each part, and lines the production lines of all.
 	first map[key]firstRow
-	ahead map[key]Row
+	lines map[string]bool
 }
 
 // key is the hash of what a label is about.
@@ -104,6 +101,11 @@ func (f *File) sentAs(l part.Label) key {
 
 // isShared reports whether the label may count for several models.
 func (f *File) isShared(l part.Label) bool { return len(f.options.Known.Models) > 0 && l.Model == "" }
+
+// isTrace reports whether the header is that of kestrel's own trace.
+func (f *File) isTrace() bool {
+	return len(called(f.header, tracedOpinion)) > 0 && len(called(f.header, "node")) > 0
+}
 
 // timesViews reports whether the times are a trace's, which has a row for each view of a part.
 func (f *File) timesViews() bool {
@@ -137,26 +139,22 @@ func Read(name string, r io.Reader, options Options) (*File, error) {
 
 // read returns the line of the file that an error is about.
 func read(text string, options Options) (_ *File, at int, _ error) {
-	f := &File{options: options, columns: map[Field]int{}, kinds: map[rowKind]bool{}, first: map[key]firstRow{}, ahead: map[key]Row{}}
+	f := &File{options: options, columns: map[Field]int{}, kinds: map[rowKind]bool{}, first: map[key]firstRow{}, lines: map[string]bool{}}
 	if err := f.findHeader(text); err != nil {
 		return nil, f.body.at, err
 	}
 	if err := f.applySaved(); err != nil {
 		return nil, f.body.at, err
 	}
-	has := func(name string) bool { return len(called(f.header, name)) > 0 }
-	f.traced = has(tracedOpinion) && has("node") || has("judged") && has("second_look")
+	if len(f.header) > maxColumns {
+		return nil, f.body.at, fmt.Errorf("the header has more than %d columns: export fewer", maxColumns)
+	}
+	f.traced = f.isTrace() || len(called(f.header, "judged")) > 0 && len(called(f.header, "second_look")) > 0
 	if at, err := f.survey(); err != nil {
 		return nil, at, err
 	}
 	if err := f.chooseColumns(); err != nil {
 		return nil, f.body.at, err
-	}
-	// The missing mapping may name a column that is not read. Plain files must go on while an agent is lost.
-	unread := f.unused(func(i int) bool { return f.contents[i].filled > 0 })
-	if options.Known.Partial && len(f.mapping.Flags()) == 0 && len(unread) > 0 {
-		plain := answer(Result.Flag(), f.name(f.columns[Result]), "the plant has saved none for this header")
-		return nil, f.body.at, ask([]Answer{plain}, "%v", options.Known.Err())
 	}
 	if at, err := f.check(); err != nil {
 		return nil, at, err
@@ -188,7 +186,7 @@ func (f *File) check() (at int, _ error) {
 	rounded := rounding{endings: map[string]int{}}
 	var clash error
 	clashAt, rows := 0, 0
-	lines, classes, seen := map[string]bool{}, map[string]bool{}, results{}
+	seen := results{}
 	for row, err := range f.all() {
 		if err != nil {
 			return row.At, err
@@ -213,11 +211,8 @@ func (f *File) check() (at int, _ error) {
 			return row.At, fmt.Errorf("part %q has another class on line %d of the file, which this correction would replace: keep one, or name each one's model", row.Part, earlier.at)
 		}
 		f.first[k] = firstRow{int32(row.At), class}
-		newClass := row.Class != "" && !classes[row.Class] && len(classes) < maxClasses
-		if _, replaces := f.ahead[k]; replaces || newClass || !lines[row.Line] {
-			f.ahead[k], lines[row.Line], classes[row.Class] = row, true, true
-		}
-		if len(lines) > maxLines {
+		f.lines[row.Line] = true
+		if len(f.lines) > maxLines {
 			return row.At, fmt.Errorf("the file names more than %d production lines: name the right column for the line", maxLines)
 		}
 	}
@@ -230,10 +225,9 @@ func (f *File) check() (at int, _ error) {
 		return rounded.first.At, err
 	}
 	if _, named := f.mapping.Columns[Part]; !named && rows > maxRepeats*len(f.first) {
-		return f.body.at, f.askColumn(Part, append(f.unused(f.mayHoldIDs), f.columns[Part]),
+		return f.body.at, f.askColumn(Part, append(f.unused(f.holdsIDs), f.columns[Part]),
 			"the column %s has %s in %d rows, so it seems to name the type of part", f.quote(f.columns[Part]), prose.Count(len(f.first), "id"), rows)
 	}
-	f.keepPartsInOrder()
 	return clashAt, clash
 }
 
@@ -245,33 +239,14 @@ func (f *File) contradiction(row Row, opposite int) error {
 	return ask([]Answer{answer(Judged.Flag(), tracedTime, "the line reuses its ids, and each row is another part")}, "%v", err)
 }
 
-// keepPartsInOrder sends all of a part's rows ahead if one goes, since a correction or a second look must follow the earlier labels.
-func (f *File) keepPartsInOrder() {
-	early := map[string]bool{}
-	for _, row := range f.ahead {
-		early[row.Part] = true
-	}
-	for row, err := range f.all() {
-		if k := f.sentAs(row.Label); err == nil && early[row.Part] && int(f.first[k].at) == row.At {
-			f.ahead[k] = row
-		}
-	}
-}
-
-// Rows gives each label once. One with each production line and each class comes before all others, so that an agent refuses
-// a name that it does not know before it has saved anything.
+// Rows gives each label once, in the file's order.
 func (f *File) Rows() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
-		for _, row := range slices.SortedFunc(maps.Values(f.ahead), func(a, b Row) int { return a.At - b.At }) {
-			if !yield(row) {
-				return
-			}
-		}
 		for row, err := range f.all() {
 			if err != nil {
 				return // Read has refused any such file
 			}
-			if k := f.sentAs(row.Label); f.ahead[k].At != row.At && int(f.first[k].at) == row.At && !yield(row) {
+			if int(f.first[f.sentAs(row.Label)].at) == row.At && !yield(row) {
 				return
 			}
 		}

@@ -14,6 +14,7 @@ import (
 // Mapping says what a file's cells mean, where the usual names and words do not. A plant can save one for each header.
 type Mapping struct {
 	Columns     map[Field]string `json:"columns,omitempty" doc:"The name of each field's column. An empty name means that the file has none"`
+	Ignored     []string         `json:"ignored,omitempty" doc:"The names of the columns that are left out. Any other unknown column refuses the file"`
 	ResultModel string           `json:"result_model,omitempty" doc:"The model whose view the column of results is about"`
 	Good        []string         `json:"good,omitempty" doc:"The inspector's words for a good part"`
 	Defective   []string         `json:"defective,omitempty" doc:"The inspector's words for a defective part. * is any other word"`
@@ -35,6 +36,7 @@ type Flag struct{ Name, Value string }
 
 // The names of the flags, besides those of the columns.
 const (
+	FlagIgnore      = "ignore-column"
 	FlagResultModel = "result-model"
 	FlagGood        = "good"
 	FlagDefective   = "defective"
@@ -46,7 +48,7 @@ const (
 	FlagLine = "line"
 )
 
-// Set applies one flag. Words add up, and any other value replaces the one before.
+// Set applies one flag. Words and ignored columns add up, and any other value replaces the one before.
 func (m *Mapping) Set(flag Flag) (err error) {
 	oneOf := func(a, b string) (string, error) {
 		if flag.Value != a && flag.Value != b {
@@ -57,6 +59,8 @@ func (m *Mapping) Set(flag Flag) (err error) {
 	switch field := Field(strings.TrimSuffix(flag.Name, "-column")); {
 	case flag.Name == field.Flag() && slices.Contains(Fields, field):
 		m.setColumn(field, flag.Value)
+	case flag.Name == FlagIgnore:
+		m.Ignored = append(without(m.Ignored, flag.Value), flag.Value)
 	case flag.Name == FlagGood && flag.Value == anyOtherWord:
 		return errors.New("name each word for a good part: only --defective can take any other word")
 	case flag.Name == FlagGood:
@@ -100,6 +104,9 @@ func (m Mapping) Flags() (flags []Flag) {
 			flags = append(flags, Flag{field.Flag(), name})
 		}
 	}
+	for _, name := range m.Ignored {
+		flags = append(flags, Flag{FlagIgnore, name})
+	}
 	for _, word := range m.Good {
 		flags = append(flags, Flag{FlagGood, word})
 	}
@@ -129,20 +136,22 @@ func (m Mapping) With(flags ...Flag) (Mapping, error) {
 
 // over returns the mapping that is saved for the header, with what this one says instead. Words and the model are those of one column.
 func (m Mapping) over(saved Mapping, header []string) (Mapping, error) {
-	// A mapping that names no column was made on one with a usual name.
-	meant := slices.DeleteFunc(slices.Clone(header), func(name string) bool { return !namesResult(name) })
+	// A mapping that names no column was made on one that the manual names, or that an earlier release knew.
+	meant := slices.DeleteFunc(slices.Clone(header), func(name string) bool { return !Result.isCalled(name) })
 	if name, ok := saved.Columns[Result]; ok {
 		meant = []string{name}
 	}
 	name, named := m.Columns[Result]
-	switch ownWords := len(m.Good)+len(m.Defective) > 0; {
+	switch words := (Mapping{Good: saved.Good, Defective: saved.Defective}); {
 	case !named:
-	case !slices.ContainsFunc(meant, func(column string) bool { return sameColumn(name, column) }):
+	case len(meant) > 0 && len(called(meant, name)) == 0:
 		saved.Good, saved.Defective, saved.ResultModel = nil, nil, ""
-	case len(meant) > 1 && ownWords:
+	case len(meant) == 1:
+	case len(m.Good)+len(m.Defective) > 0:
 		saved.Good, saved.Defective = nil, nil
-	case len(meant) > 1 && len(saved.Good)+len(saved.Defective) > 0:
-		return m, fmt.Errorf("the saved mapping (%s) does not say whether its words are those of the column %.40q: give --good and --defective too", saved, name)
+	case len(words.Flags()) > 0:
+		same := Answer{fmt.Sprintf("the saved words are those of %.40q", name), words.Flags()}
+		return m, ask([]Answer{same}, "the saved mapping (%s) does not say whether its words are those of the column %.40q: give --good and --defective too", saved, name)
 	}
 	if _, ok := m.Columns[Model]; ok {
 		saved.ResultModel = ""

@@ -8,11 +8,11 @@ import (
 	"time"
 )
 
-// gives checks a file's labels, or the error that refuses it.
+// gives checks a file's labels, or the error that refuses it, once its unknown columns are left out.
 func gives(t *testing.T, text string, options Options, want string) {
 	t.Helper()
 	options.Line = "l01"
-	got, err := labelsOf(text, options)
+	got, err := labelsOf(text, leavingOut(text, options))
 	if err != nil {
 		got = err.Error()
 	}
@@ -47,19 +47,19 @@ func TestOneModelsColumnIsNeverSavedForAnother(t *testing.T) {
 func TestASecondHeaderIsNoLabelUnderAnyWord(t *testing.T) {
 	options := Options{Mapping: resultIn("review")}
 	options.Defective = []string{anyOtherWord}
-	for _, header := range []string{"part,review,camera", "camera,review,part", "serial,lab,vision"} {
+	for _, header := range []string{"part,review,camera", "camera,review,part", "serial,lab,vision", "Barcode,Befund,Kamera"} {
 		gives(t, "part,camera,review\nA-1,OK,OK\n"+header+"\nA-2,crack,OK\n", options, "f.csv:3: .*another header.*")
 	}
 }
 
 func TestAnIDThatBeginsWithAHashIsNoCommentBesideAnEmptyResult(t *testing.T) {
-	const text = "part,defect\n#1040,yes\n# second shift\n#1041,\n"
+	const text = "part,defective\n#1040,yes\n# second shift\n#1041,\n"
 	gives(t, text, Options{Mapping: Mapping{Good: []string{""}}}, "#1040 defective, #1041 good")
 	gives(t, text, Options{}, "f.csv:4: .*is empty.*")
-	gives(t, "part,defect\n#1041,\n", Options{Mapping: Mapping{Good: []string{""}, HashRows: asLabels}}, "#1041 good")
-	gives(t, "part,defect\n#1041,\n", Options{Mapping: Mapping{Good: []string{""}}}, "f.csv:2: .*a comment or a label")
-	gives(t, "part,defect\n#10,yes\n#shift2\n#----,\n#11,no\n", Options{}, "#10 defective, #11 good")
-	gives(t, "part,defect\nA-1,yes\n#2026-03-02\n", Options{}, "A-1 defective")
+	gives(t, "part,defective\n#1041,\n", Options{Mapping: Mapping{Good: []string{""}, HashRows: asLabels}}, "#1041 good")
+	gives(t, "part,defective\n#1041,\n", Options{Mapping: Mapping{Good: []string{""}}}, "f.csv:2: .*a comment or a label")
+	gives(t, "part,defective\n#10,yes\n#shift2\n#----,\n#11,no\n", Options{}, "#10 defective, #11 good")
+	gives(t, "part,defective\nA-1,yes\n#2026-03-02\n", Options{}, "A-1 defective")
 }
 
 func TestCorrectionsThatGiveASharedPartTwoDefectsMustNameTheirModels(t *testing.T) {
@@ -89,19 +89,13 @@ func TestNumbersUnderIDAreNotTakenForPartsBesideOtherIDs(t *testing.T) {
 		"1,41,NOK\n2,41,NOK\n3,57,OK\n4,57,OK\n", "1,41,NOK\n2,,OK\n3,57,OK\n", "1,41,NOK\n2,NOREAD,OK\n3,57,OK\n", "1,KA 41,NOK\n2,KA 57,OK\n",
 		"1,KAXQ,NOK\n2,KAXR,OK\n"} {
 		_, err := labelsOf("ID,Piece,Result\n"+rows, Options{Line: "l01"})
-		if q, asks := errors.AsType[*Question](err); !asks || len(q.Answers) != 2 {
+		if q, asks := errors.AsType[*Question](err); !asks || !offers(q, Flag{Part.Flag(), "Piece"}) {
 			t.Errorf("%q gives %v", rows, err)
 		}
 	}
 	gives(t, "id,date,score,shift,result\n41,2026-03-02,0.9,1,NOK\n57,2026-03-03,0.2,1,OK\n", Options{}, "41 defective, 57 good")
 	gives(t, "id,result,inspector\n100234,NOK,4711\n", Options{}, "100234 defective")
 	gives(t, "id,order,result\nA-1,41,NOK\nA-2,57,OK\n", Options{}, "A-1 defective, A-2 good")
-}
-
-func TestNotesBesideTheColumnDefectiveCountOnlyIfTheyHoldAResult(t *testing.T) {
-	gives(t, "part,defective,note\nA-1,yes,dent in the rim\nA-2,no,\n", Options{}, "A-1 defective, A-2 good")
-	gives(t, "part,result,comment,defective\nA-1,OK,camera missed a crack,\n", Options{}, ".*could each be the result.*")
-	gives(t, "part,defective,note\nA-1,yes,false call\n", Options{}, ".*could each be the result.*")
 }
 
 func TestTwoViewsInATraceMustAgree(t *testing.T) {

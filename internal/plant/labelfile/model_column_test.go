@@ -11,7 +11,7 @@ func TestOneModelsResultIsNeverTakenForTheWholePartsUnasked(t *testing.T) {
 	options := Options{Line: "l01", Known: Known{Models: []string{"top", "bore", "shaft-end", "surface-defect"}}}
 	// want has the label's model under each answer.
 	for text, want := range map[string][]string{
-		"part,camera,result\nA-1,Top,OK\n":      {"top", ""},
+		"part,camera,result\nA-1,Top,OK\n":      {"", "top"},
 		"part,top,bore\nA-1,OK,NOK\n":           {"top", "bore"},
 		"part,model,result\nA-1,retired,OK\n":   {"", "retired"},
 		"part,top result\nA-1,OK\n":             {"top", ""},
@@ -51,9 +51,9 @@ func TestAResultsModelIsAskedForOnlyWhileItIsInDoubt(t *testing.T) {
 	}{
 		{"top result", Options{Mapping: chosen}, true},
 		{"top result", Options{Mapping: chosen, Model: "Top"}, false},
-		{"lab result", Options{}, false},
-		{"stop result", Options{}, false},
-		{"defect", Options{}, false},
+		{"lab result", Options{Mapping: resultIn("lab result")}, false},
+		{"stop result", Options{Mapping: resultIn("stop result")}, false},
+		{"defective", Options{}, false},
 	} {
 		c.options.Line, c.options.Known = "l01", known
 		_, err := Read("f.csv", strings.NewReader("part,"+c.column+"\nA-1,OK\n"), c.options)

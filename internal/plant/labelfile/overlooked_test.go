@@ -3,7 +3,6 @@ package labelfile
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -24,12 +23,11 @@ func TestAColumnOrWordThatMayMeanTheOppositeIsAskedAbout(t *testing.T) {
 		}
 	}
 	for _, text := range []string{
-		"Part Number,Batch,Result\nA-1,B7,OK\nA-2,B8,NOK\n",
 		"Serial Number,Row,Result\nA-1,1,OK\nA-1,2,OK\nA-2,3,NOK\n",
 		"part,result\nA-1,OK\nA-2,✗ crack\n",
 		"part,result\nA-1,OK\nA-2,✗\n",
 	} {
-		if got, err := labelsOf(text, options); got != "A-1 good, A-2 defective" {
+		if got, err := labelsOf(text, leavingOut(text, options)); got != "A-1 good, A-2 defective" {
 			t.Errorf("%q: got %q, %v", text, got, err)
 		}
 	}
@@ -49,12 +47,15 @@ func TestATraceOfReusedIDsIsReadOnceItsSenderSaysSo(t *testing.T) {
 
 func TestATraceIsNoticedByAnyOfItsOwnColumns(t *testing.T) {
 	for _, column := range []string{"node", "second_opinion", "score"} {
-		gives(t, "part,time,"+column+",result\n17,2026-03-02T06:00:30.007Z,,NOK\n", Options{}, ".*may be a trace.*")
+		_, err := labelsOf("part,time,"+column+",result\n17,2026-03-02T06:00:30.007Z,,NOK\n", Options{Line: "l01"})
+		if q, asks := errors.AsType[*Question](err); !asks || !offers(q, Flag{Judged.Flag(), "time"}) {
+			t.Errorf("beside %s: got %v", column, err)
+		}
 	}
 }
 
 func TestALabsOwnTimeIsNotTakenForATraces(t *testing.T) {
-	rows, err := readAll(strings.NewReader("Serial,Node,Time,Result\n17,n1,2026-03-02T06:00:30.007Z,NOK\n"), "l01")
+	rows, err := readOthersLeftOut("Serial,Node,Time,Result\n17,n1,2026-03-02T06:00:30.007Z,NOK\n", "l01")
 	if !slices.ContainsFunc(rows, func(row Row) bool { return row.Judged.IsZero() }) {
 		t.Errorf("got %v, %v", rows, err)
 	}
@@ -64,7 +65,7 @@ func TestAColumnThatMentionsOneModelIsNotSavedForAnother(t *testing.T) {
 	const text = "part,hub audit result,shaft audit result\nA-1,OK,NOK\n"
 	for model, want := range map[string]bool{"hub": true, "shaft": false} {
 		options := Options{Line: "l01", Model: model, Known: Known{Models: []string{"hub", "shaft"}}, Mapping: Mapping{Columns: map[Field]string{Result: "hub audit result"}}}
-		if got, err := labelsOf(text, options); (err == nil) != want {
+		if got, err := labelsOf(text, leavingOut(text, options)); (err == nil) != want {
 			t.Errorf("for %s: got %q, %v", model, got, err)
 		}
 	}

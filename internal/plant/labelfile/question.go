@@ -40,7 +40,7 @@ const (
 	maxAnswers = 8
 	// Answers are tried on the first trialSize bytes of the file, and at most maxTrials times.
 	trialSize = 1 << 20
-	maxTrials = 24
+	maxTrials = 40
 )
 
 // complete tries each answer, and adds to it the answers to the next question, so that one more command imports the file.
@@ -74,19 +74,27 @@ func (o Options) with(flags []Flag) Options {
 	return o
 }
 
-// askColumn offers each of the columns that has a name of its own.
+// askColumn offers each of the columns.
 func (f *File) askColumn(field Field, columns []int, format string, args ...any) error {
-	holds := map[Field]string{Part: "the parts' own ids", Result: "the inspector's last word on every part"}
-	var answers []Answer
-	for _, i := range columns {
-		if name := f.name(i); len(answers) < maxAnswers && name != "" && len(called(f.header, name)) == 1 {
-			answers = append(answers, answer(field.Flag(), name, "%.40q has %s", name, cmp.Or(holds[field], "the "+string(field))))
-		}
-	}
+	answers := f.columnAnswers(field, columns)
 	if len(answers) == 0 {
 		format += ": give the right column a name of its own"
 	}
 	return ask(answers, format, args...)
+}
+
+// columnAnswers has one for each of the columns that has a name of its own.
+func (f *File) columnAnswers(field Field, columns []int) (answers []Answer) {
+	holds := map[Field]string{
+		Part: "the parts' own ids", Result: "the inspector's last word on every part",
+		Judged: "the time of the verdict", Model: "the model whose view was inspected",
+	}
+	for _, i := range columns {
+		if name := f.name(i); len(answers) < maxAnswers && len(called(f.header, name)) == 1 {
+			answers = append(answers, answer(field.Flag(), name, "%.40q has %s", name, cmp.Or(holds[field], "the "+string(field))))
+		}
+	}
+	return answers
 }
 
 // askWords asks what the words in the column of results mean, of which value is the first that is not known.
@@ -149,7 +157,7 @@ func wordAnswers(unknown []string, hasGood bool) (answers []Answer) {
 func (f *File) askLine() error {
 	const cause = `the file does not say under "line" which production line made the part`
 	line, lines := AnyLine, f.options.Known.Lines
-	if found := f.unused(func(i int) bool { return f.contents[i].naming(Line) > 0 }); len(found) > 0 {
+	if found := f.unused(func(i int) bool { return f.holdsAny(i, lines...) }); len(found) > 0 {
 		return f.askColumn(Line, found, cause)
 	}
 	if len(lines) == 1 {

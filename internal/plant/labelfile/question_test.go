@@ -144,3 +144,12 @@ func TestOtherPlantsRowsAreLeftOutOnlyOnceThisOneIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// leavingOut adds the answer that every unknown column is harmless.
+func leavingOut(text string, options Options) Options {
+	_, err := labelsOf(text, options)
+	if q, asks := errors.AsType[*Question](err); asks && len(q.Answers) > 0 && q.Answers[0].Flags[0].Name == FlagIgnore {
+		return options.with(slices.DeleteFunc(q.Answers[0].Flags, func(f Flag) bool { return f.Name != FlagIgnore }))
+	}
+	return options
+}

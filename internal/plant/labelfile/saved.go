@@ -54,6 +54,8 @@ type Change struct {
 // Changed acknowledges a Change.
 type Changed struct {
 	Uncopied string `json:"uncopied,omitempty" doc:"Why the other agent does not have the change yet. It copies it by itself once it can"`
+	// An agent of release 5 drops the ignored columns, and its answer shows that.
+	Ignored []string `json:"ignored,omitempty" doc:"The columns that the saved mapping leaves out"`
 }
 
 // Err says so if only one disk has the change.

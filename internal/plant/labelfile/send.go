@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ type Sent struct {
 	Unattributed     int              `json:"unattributed,omitempty"`
 	UnattributedRows []UnmatchedRow   `json:"unattributed_rows,omitempty"`
 	Columns          map[Field]string `json:"columns"`
+	// LeftOut names the columns that were not read.
+	LeftOut []string `json:"left_out,omitempty"`
 	// Mapping is the plant's own for the file's header, if it has one.
 	Mapping *Saved `json:"mapping,omitempty"`
 	// Lines names the production lines of the rows, and OtherPlants counts the rows that were left out as theirs.
@@ -69,19 +72,16 @@ type RefusedRow struct {
 
 // Summary says in sentences what was saved.
 func (r Sent) Summary() []string {
-	var columns []string
-	for _, field := range Fields {
-		if name, ok := r.Columns[field]; ok {
-			columns = append(columns, fmt.Sprintf("%s from %q", field, name))
-		}
-	}
 	defective := r.Defective
 	for _, row := range r.ContradictedRows {
 		if row.Defective {
 			defective--
 		}
 	}
-	lines := []string{fmt.Sprintf("Columns: %s.", strings.Join(columns, ", "))}
+	lines := []string{fmt.Sprintf("Columns: %s.", describeColumns(r.Columns, Fields...))}
+	if len(r.LeftOut) > 0 {
+		lines = append(lines, fmt.Sprintf("Columns left out: %s.", strings.Join(r.LeftOut, ", ")))
+	}
 	if r.Mapping != nil {
 		lines = append(lines, fmt.Sprintf("Mapping, as %s saved it: %s", r.Mapping.By, r.Mapping.Mapping))
 	}
@@ -113,11 +113,10 @@ func appendRows(lines []string, rows []UnmatchedRow) []string {
 // Send has post hand the file's labels to a site agent, a batch at a time. path names the file in messages.
 func (f *File) Send(path string, post func(part.Batch) (part.Saved, error)) (Sent, error) {
 	result := Sent{Columns: f.Columns(), Mapping: f.saved, OtherPlants: f.otherPlants}
-	for _, row := range f.ahead {
-		result.Lines = append(result.Lines, row.Line)
+	for _, i := range f.leftOut() {
+		result.LeftOut = append(result.LeftOut, f.name(i))
 	}
-	slices.Sort(result.Lines)
-	result.Lines = slices.Compact(result.Lines)
+	result.Lines = slices.Sorted(maps.Keys(f.lines))
 	var rows []Row
 	key := cmp.Or(f.options.Key, rand.Text())
 	send := func() error {
@@ -185,7 +184,8 @@ func (r *Sent) add(rows []Row, saved part.Saved) error {
 	return nil
 }
 
-// explain turns the number of a refused label into its line of the file, and says what the earlier batches have saved.
+// explain says what the earlier batches have saved. An agent of release 5 refuses a whole batch for one label, whose number
+// becomes its line of the file.
 func explain(err error, path string, batch []Row, saved int) error {
 	var earlier string
 	if saved > 0 {

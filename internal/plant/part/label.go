@@ -10,6 +10,9 @@ import (
 // PathLabels is where a site agent takes a posted Batch with a bearer token and gives Saved.
 const PathLabels = "/v1/labels"
 
+// ParamIgnore lists, with commas between them, the fields of a Batch and its labels that are the sender's own.
+const ParamIgnore = "ignore"
+
 // MaxBatch is the most labels in one request, and MaxBatchBytes the most bytes.
 const (
 	MaxBatch      = 100_000
@@ -84,7 +87,7 @@ func (l Label) Check() error {
 // Batch is labels that are saved together.
 type Batch struct {
 	Labels []Label `json:"labels"`
-	// Partial asks for Saved with its list of refusals, in place of a 409.
+	// Partial asks for Saved with its list of refusals, in place of a 400 or 409 for single labels.
 	Partial bool `json:"partial,omitempty"`
 	// Key names one sending, as the header Idempotency-Key does. A correction that comes again with it is a repeat, and
 	// replaces no later one.
@@ -118,7 +121,7 @@ type Saved struct {
 // MaxUnmatched is how many of a batch's labels that fit no part are named in the answer.
 const MaxUnmatched = 10
 
-// Refusal names a label whose part is in doubt.
+// Refusal names a label that is malformed, or whose part is in doubt.
 type Refusal struct {
 	// Label is its place in the batch, counted from 1.
 	Label int    `json:"label"`

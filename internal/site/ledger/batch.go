@@ -57,30 +57,61 @@ func (l *Ledger) readBatch(w http.ResponseWriter, r *http.Request) (_ []byte, do
 	return body.Bytes(), done, err
 }
 
-// parseBatch returns a request's batch, with the plan's names of its lines and classes, if every label is right.
-func parseBatch(body []byte, p *plan.Plan) (part.Batch, error) {
-	batch := struct {
+// parsedBatch has a request's sound labels, with the plan's names of their lines and classes.
+type parsedBatch struct {
+	part.Batch
+	// places has each one's place in the request, counted from 1, and faults the other labels.
+	places []int
+	faults []part.Refusal
+}
+
+// parseBatch refuses the whole batch for one label's fault, unless it is partial.
+func parseBatch(body []byte, p *plan.Plan, ignored ignoredFields) (parsedBatch, error) {
+	var batch struct {
 		Labels  labelList `json:"labels"`
 		Partial bool      `json:"partial"`
 		Key     string    `json:"key"`
-		// Other fields are ignored, but these would then leave every label a first one.
-		Correction          any `json:"correction"`
-		SecondLook          any `json:"second_look"`
-		SecondLookInOneWord any `json:"secondLook"`
-		SecondLookAsAFlag   any `json:"second-look"`
-	}{Labels: labelList{plan: p}}
-	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &batch) // .NET sends a byte-order mark
+	}
+	body = bytes.TrimPrefix(body, []byte("\ufeff")) // .NET sends a byte-order mark
+	err := json.Unmarshal(body, &batch)
 	if _, refused := errors.AsType[*rpc.Error](err); refused {
-		return part.Batch{}, err
+		return parsedBatch{}, err
 	}
-	if err != nil || batch.Labels.labels == nil {
+	if err != nil || batch.Labels == nil {
 		const form = `{"labels": [{"part": "A-1041", "line": "l01", "defective": true}]}`
-		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
+		return parsedBatch{}, rpc.Errorf(http.StatusBadRequest, "the body must be JSON like %s: %v", form, cmp.Or(plainly(err), errors.New(`"labels" is missing`)))
 	}
-	if saysYes(batch.Correction) || saysYes(batch.SecondLook) || saysYes(batch.SecondLookInOneWord) || saysYes(batch.SecondLookAsAFlag) {
-		return part.Batch{}, rpc.Errorf(http.StatusBadRequest, `"correction" and "second_look" belong in each label%s`, part.NothingSaved)
+	if err := ignored.check(body, batchFields); err != nil {
+		return parsedBatch{}, rpc.Errorf(http.StatusBadRequest, `beside "labels", %v%s`, err, part.NothingSaved)
 	}
-	return part.Batch{Labels: batch.Labels.labels, Partial: batch.Partial, Key: batch.Key}, nil
+	parsed := parsedBatch{Batch: part.Batch{Partial: batch.Partial, Key: batch.Key}}
+	for i, raw := range batch.Labels {
+		label, err := parseLabel(raw, p, ignored)
+		switch {
+		case err == nil:
+			parsed.Labels, parsed.places = append(parsed.Labels, label), append(parsed.places, i+1)
+		case batch.Partial:
+			parsed.faults = append(parsed.faults, part.Refusal{Label: i + 1, Why: err.Error()})
+		default:
+			return parsedBatch{}, rpc.Errorf(http.StatusBadRequest, "label %d: %v%s", i+1, err, part.NothingSaved)
+		}
+	}
+	return parsed, nil
+}
+
+// answer turns what became of the sound labels into the answer to the whole request.
+func (b parsedBatch) answer(saved part.Saved) part.Saved {
+	for _, list := range [][]int{saved.ContradictedLabels, saved.UnmatchedLabels, saved.UnattributedLabels} {
+		for i, n := range list {
+			list[i] = b.places[n-1]
+		}
+	}
+	for i, refusal := range saved.Refused {
+		saved.Refused[i].Label = b.places[refusal.Label-1]
+	}
+	saved.Refused = append(saved.Refused, b.faults...)
+	slices.SortFunc(saved.Refused, func(a, b part.Refusal) int { return a.Label - b.Label })
+	return saved
 }
 
 // saysYes reports whether a JSON value is one of the ways in which programs write true.
@@ -89,11 +120,8 @@ func saysYes(value any) bool {
 	return value == true || value == 1.0 || text == "1" || strings.EqualFold(text, "true") || strings.EqualFold(text, "yes")
 }
 
-// labelList decodes one label at a time, so that a list of millions is refused before it takes any memory.
-type labelList struct {
-	plan   *plan.Plan
-	labels []part.Label
-}
+// labelList is counted first, so that a list of millions is refused before it takes any memory.
+type labelList []json.RawMessage
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (list *labelList) UnmarshalJSON(data []byte) error {
@@ -101,29 +129,22 @@ func (list *labelList) UnmarshalJSON(data []byte) error {
 	if start, _ := decoder.Token(); start != json.Delim('[') {
 		return errors.New(`"labels" is not a list`)
 	}
-	list.labels = []part.Label{}
-	var malformed error
-	var raw json.RawMessage
+	var label anyValue
 	for n := 1; decoder.More(); n++ {
 		if n > part.MaxBatch {
 			return rpc.Errorf(http.StatusRequestEntityTooLarge, "the batch has too many labels: the limit is %d", part.MaxBatch)
 		}
-		if err := decoder.Decode(&raw); err != nil {
+		if err := decoder.Decode(&label); err != nil {
 			return err
 		}
-		if malformed != nil {
-			continue
-		}
-		label, err := parseLabel(raw, list.plan)
-		if err != nil {
-			malformed = rpc.Errorf(http.StatusBadRequest, "label %d: %v%s", n, err, part.NothingSaved)
-		}
-		list.labels = append(list.labels, label)
 	}
-	return malformed
+	return json.Unmarshal(data, (*[]json.RawMessage)(list))
 }
 
-func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
+func parseLabel(raw []byte, p *plan.Plan, ignored ignoredFields) (part.Label, error) {
+	if err := ignored.check(raw, labelFields); err != nil {
+		return part.Label{}, err
+	}
 	var in struct {
 		part.Label
 		Defective *bool `json:"defective"` // left out, it must not pass for a good part
@@ -134,11 +155,6 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 		Challenge any             `json:"challenge"`
 		Disputed  any             `json:"disputed"`
 		By        any             `json:"by"`
-		// Other fields are ignored, but these would then change what the label means.
-		SecondLookInOneWord any `json:"secondLook"`
-		SecondLookAsAFlag   any `json:"second-look"`
-		JudgedAt            any `json:"judged_at"`
-		JudgedAtInOneWord   any `json:"judgedAt"`
 	}
 	if err := json.Unmarshal(raw, &in); err != nil {
 		return part.Label{}, plainly(err)
@@ -151,9 +167,6 @@ func parseLabel(raw []byte, p *plan.Plan) (part.Label, error) {
 	}
 	if strings.ContainsRune(label.Part+label.Class, utf8.RuneError) { // which is what JSON makes of such a byte
 		return part.Label{}, errors.New("the part id or the class is not UTF-8 text")
-	}
-	if in.SecondLookInOneWord != nil || saysYes(in.SecondLookAsAFlag) || in.JudgedAt != nil || in.JudgedAtInOneWord != nil {
-		return part.Label{}, errors.New(`the fields are called "second_look" and "judged"`)
 	}
 	if in.Defective == nil {
 		return part.Label{}, errors.New(`"defective" is missing`)

@@ -41,10 +41,10 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 	if err != nil {
 		return part.Saved{}, err
 	}
-	batch, err := parseBatch(body, p)
+	batch, err := parseBatch(body, p, ignoredIn(r.URL.Query()))
 	labels := batch.Labels
 	if err != nil || len(labels) == 0 {
-		return part.Saved{}, err
+		return batch.answer(part.Saved{}), err
 	}
 	entries, now := make([]part.Entry, len(labels)), l.Now().UnixMilli()
 	for i, label := range labels {
@@ -65,7 +65,7 @@ func (l *Ledger) postLabels(w http.ResponseWriter, r *http.Request) (part.Saved,
 		return saved, rpc.Errorf(http.StatusConflict, "label %d: %s. Refused: %d of the batch's %d labels; any others are saved",
 			refused[0].Label, refused[0].Why, len(refused), len(labels))
 	}
-	return saved, nil
+	return batch.answer(saved), nil
 }
 
 // markSending gives each correction a number that only its copies share, if the batch has a key.

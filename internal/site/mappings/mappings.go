@@ -44,10 +44,23 @@ func (e Edit) Forgets() bool { return len(e.Mapping.Flags()) == 0 }
 // history is a set of edits, in the order of their ids.
 type history []Edit
 
+// with keeps the fuller copy of an edit. An agent of release 5 drops the ignored columns from its own.
 func (h history) with(more history) history {
 	all := slices.Concat(h, more)
-	slices.SortStableFunc(all, func(a, b Edit) int { return strings.Compare(a.ID, b.ID) })
+	slices.SortStableFunc(all, func(a, b Edit) int {
+		return cmp.Or(strings.Compare(a.ID, b.ID), len(b.Mapping.Ignored)-len(a.Mapping.Ignored))
+	})
 	return slices.CompactFunc(all, func(a, b Edit) bool { return a.ID == b.ID })
+}
+
+// ignoring returns the ids of the edits that leave columns out.
+func (h history) ignoring() (ids []string) {
+	for _, e := range h {
+		if len(e.Mapping.Ignored) > 0 {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
 }
 
 // standing returns the mappings that no edit has replaced.
@@ -128,7 +141,7 @@ func (s *store) grow(add func(history) (history, error)) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	next, err := add(s.get())
-	if err != nil || len(next) == len(s.get()) {
+	if err != nil || len(next) == len(s.get()) && slices.Equal(next.ignoring(), s.get().ignoring()) {
 		return err
 	}
 	if err := durable.Save(s.path, format, next); err != nil {

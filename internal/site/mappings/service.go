@@ -91,13 +91,16 @@ func (s *Service) change(ctx context.Context, by string, c labelfile.Change) (ch
 	if _, err := s.exchange(ctx, writeTimeout, s.get()); err != nil {
 		changed.Uncopied = rpc.Plainly(err)
 	}
+	changed.Ignored = c.Mapping.Ignored
 	return changed, nil
 }
 
 // offer gives the other agent edits, and asks for those whose ids are not in Have.
 type offer struct {
-	Have  []string `json:"have"`
-	Edits history  `json:"edits,omitempty"`
+	Have []string `json:"have"`
+	// Ignoring has the ids of those whose copies have their ignored columns.
+	Ignoring []string `json:"ignoring,omitempty"`
+	Edits    history  `json:"edits,omitempty"`
 }
 
 func (s *Service) answer(_ context.Context, _ pki.Name, o offer) (history, error) {
@@ -107,14 +110,15 @@ func (s *Service) answer(_ context.Context, _ pki.Name, o offer) (history, error
 	}
 	return slices.DeleteFunc(slices.Clone(s.get()), func(e Edit) bool {
 		_, has := slices.BinarySearch(o.Have, e.ID)
-		return has
+		_, whole := slices.BinarySearch(o.Ignoring, e.ID)
+		return has && (whole || len(e.Mapping.Ignored) == 0)
 	}), err
 }
 
 func (s *Service) exchange(ctx context.Context, timeout time.Duration, edits history) (whole bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	o := offer{Edits: edits}
+	o := offer{Edits: edits, Ignoring: s.get().ignoring()}
 	for _, e := range s.get() {
 		o.Have = append(o.Have, e.ID)
 	}

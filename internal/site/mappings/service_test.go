@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,19 +38,35 @@ func startBeside(t *testing.T, data string, other otherAgent) labelfile.Known {
 	return s.Known(t.Context())
 }
 
-func TestANewAgentAsksAboutFilesUntilItHasHeardTheOtherOnce(t *testing.T) {
+func TestANewAgentSaysThatItMayLackAFilesMappingUntilItHasHeardTheOtherOnce(t *testing.T) {
 	data := t.TempDir()
-	startAndRead := func(other otherAgent) error {
-		_, err := labelfile.Read("f.csv", strings.NewReader("Ort,part,line,result\nGraz,A-1,l01,OK\n"), labelfile.Options{Known: startBeside(t, data, other)})
-		return err
-	}
-	for range 2 {
-		if q, asks := errors.AsType[*labelfile.Question](startAndRead(0)); !asks || len(q.Answers) != 1 {
-			t.Fatalf("a new agent that is alone: got %v", q)
+	for _, c := range []struct {
+		other otherAgent
+		isNew bool
+	}{{0, true}, {0, true}, {http.StatusOK, false}, {0, false}} {
+		_, err := labelfile.Read("f.csv", strings.NewReader("Ort,part,line,result\nGraz,A-1,l01,OK\n"), labelfile.Options{Known: startBeside(t, data, c.other)})
+		if q, asks := errors.AsType[*labelfile.Question](err); !asks || strings.Contains(q.Error(), "is new") != c.isNew {
+			t.Errorf("%+v: got %v", c, err)
 		}
 	}
-	if err := errors.Join(startAndRead(http.StatusOK), startAndRead(0)); err != nil {
-		t.Errorf("after an answer: %v", err)
+}
+
+func TestAnUpgradedAgentGetsTheIgnoredColumnsThatItHadDropped(t *testing.T) {
+	change := labelfile.Change{Header: labelfile.Header{"part", "result", "date"}, Mapping: labelfile.Mapping{Ignored: []string{"date"}}}
+	whole, err := history{}.changed("quentin", change)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dropped := slices.Clone(whole)
+	dropped[0].Mapping.Ignored = nil
+	first, upgraded := &Service{}, &Service{}
+	first.path, upgraded.path = filepath.Join(t.TempDir(), File), filepath.Join(t.TempDir(), File)
+	if err := errors.Join(first.merge(whole), first.merge(dropped), upgraded.merge(dropped)); err != nil {
+		t.Fatal(err)
+	}
+	lacking, err := first.answer(t.Context(), pki.Name{}, offer{Have: []string{whole[0].ID}, Ignoring: upgraded.get().ignoring()})
+	if err := errors.Join(err, upgraded.merge(lacking)); err != nil || len(upgraded.get().standing()) != 1 {
+		t.Errorf("it has %+v, %v", upgraded.get(), err)
 	}
 }
 

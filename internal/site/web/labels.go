@@ -147,7 +147,7 @@ func (page *labelsPage) mapping() (labelfile.Mapping, error) {
 	for _, field := range labelfile.Fields {
 		typed(field.Flag(), page.Fields.Get(field.Flag()))
 	}
-	for _, name := range []string{labelfile.FlagGood, labelfile.FlagDefective} {
+	for _, name := range []string{labelfile.FlagIgnore, labelfile.FlagGood, labelfile.FlagDefective} {
 		for word := range strings.SplitSeq(page.Fields.Get(name), ",") {
 			typed(name, word)
 		}
