@@ -104,6 +104,7 @@ so [the manual](../README.md#documentation) has today's rules and figures. [bugs
 - [Labels for ids that are used again](reused-ids.md)
 - [One rule for ids](one-rule-for-ids.md)
 - [Which column of a lab's file is the label](label-files.md)
+- [No column is left out unasked](unknown-columns.md)
 - [What is open in records and labels](open-records.md)
 
 ## Frames, runners and stations
