@@ -72,6 +72,8 @@ type Receipt struct {
 	AuditDisks int `json:"audit_disks"`
 	// Twins lists the versions with the same files, which a rollback has withdrawn too.
 	Twins []plan.Version `json:"twins,omitempty"`
+	// SameFiles lists the names under which HQ has published the files again since its own rollback. They stay in service.
+	SameFiles []plan.Version `json:"same_files,omitempty"`
 	// SameWeights lists the plant's other versions that have the weights of the one rolled back, and stay in service.
 	SameWeights []plan.Version `json:"same_weights,omitempty"`
 	// NoGoodVersion lists the lines that a rollback has left with no good version.

@@ -66,6 +66,10 @@ func (a *app) orderCommand(cmd *cobra.Command, makeOrder func(context.Context, *
 			if len(entry.Twins) > 0 {
 				p.line(wary.of("Also withdrawn, because the files are the same: %s.", prose.Some(entry.Twins)))
 			}
+			if len(entry.SameFiles) > 0 {
+				p.line(alarm.of("HQ had withdrawn %s already, and has published the same files again as %s. They stay in service: to stop them, roll that name back too.",
+					entry.Version, prose.Some(entry.SameFiles)))
+			}
 			if len(entry.SameWeights) > 0 {
 				p.line(wary.of("Still in service, with the same weights: %s. Roll each back too, unless the fault was in the other files of %s.",
 					prose.Some(entry.SameWeights), entry.Version))

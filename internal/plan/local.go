@@ -44,6 +44,8 @@ type LocalKind string
 const (
 	// OperatorRollback withdraws the version in this plant. HQ holds its rollout.
 	OperatorRollback LocalKind = "operator_rollback"
+	// RepeatedRollback is an operator's rollback of a version that the plant's plan had withdrawn already. It ends nothing.
+	RepeatedRollback LocalKind = "repeated_rollback"
 	// CountsRollback withdraws the version in this plant on a proven loss. HQ rolls back the fleet, unless the proof
 	// is from references and some line has no other version.
 	CountsRollback LocalKind = "counts_rollback"
@@ -65,9 +67,10 @@ const (
 )
 
 // Withdraws reports whether the decision is a local rollback.
-func (l Local) Withdraws() bool {
-	return l.Kind == OperatorRollback || l.Kind == CountsRollback || l.Kind == Remembered
-}
+func (l Local) Withdraws() bool { return l.OwnRollback() || l.Kind == Remembered }
+
+// OwnRollback reports whether the decision is a rollback for the plant's own reasons, and not one that it has from HQ.
+func (l Local) OwnRollback() bool { return l.Kind == OperatorRollback || l.Kind == CountsRollback }
 
 // Permission reports whether the decision allows something, and so is no stop order.
 func (l Local) Permission() bool { return l.Kind == AllowStop || l.Kind == StartNode }

@@ -43,6 +43,8 @@ type Plan struct {
 	Withdrawals Withdrawals `json:"withdrawals,omitempty"`
 	// Generations has that of the files of each of Models.
 	Generations map[Version]int `json:"generations,omitempty"`
+	// Republished has the earlier names of those files.
+	Republished []Republication `json:"republished,omitempty"`
 	// Holds lists the holds that HQ knows to stand in the plant, and Lifted the last that it has lifted of each scope.
 	Holds  []HoldRecord `json:"holds,omitempty"`
 	Lifted []HoldRecord `json:"lifted,omitempty"`

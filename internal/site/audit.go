@@ -20,6 +20,9 @@ const earlierAuditFormat = 1
 // auditEntry returns a decision as the plant's people see it.
 func auditEntry(d plan.Decision) api.Audit {
 	order := api.Order{Kind: d.Kind, Version: d.Version, Line: d.Line, Node: d.Node, Reason: d.Reason}
+	if d.Kind == plan.RepeatedRollback {
+		order.Kind = plan.OperatorRollback // it is the order that was given
+	}
 	return api.Audit{Order: order, Time: d.Time, By: d.By, Rollout: d.Rollout, Wave: d.Wave}
 }
 

@@ -82,7 +82,7 @@ func (s *site) order(ctx context.Context, who string, o api.Order) (api.Receipt,
 		return api.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "the order is in force, but two disks have yet to save it; send it again, and if this lasts, see to the plant's disks")
 	}
 	receipt.AuditDisks = s.awaitAudit(ctx, decisions[0])
-	if decisions[0].Withdraws() {
+	if o.Kind == plan.OperatorRollback {
 		receipt.SameWeights = s.sameWeights(o.Version)
 	}
 	return receipt, nil
@@ -161,8 +161,13 @@ func (s *site) rollBack(o api.Order, receipt *api.Receipt) ([]plan.Decision, err
 		return nil, rpc.Errorf(http.StatusBadRequest, "plant %s has no version %.80q", s.plan.Plant, o.Version)
 	}
 	receipt.Twins = s.plan.Twins(o.Version)
+	rollback := s.plan.Informed(plan.Local{Kind: o.Kind, Version: o.Version})
 	if _, listed := s.plan.Models[o.Version]; !listed {
-		receipt.Twins = slices.DeleteFunc(slices.Sorted(maps.Keys(s.plan.Models)), func(v plan.Version) bool { return !files.Ends(s.plan.Files(v)) })
+		stays := func(v plan.Version) bool { return !files.Ends(s.plan.Files(v)) && !s.plan.Reaches(rollback, v) }
+		receipt.Twins = slices.DeleteFunc(slices.Sorted(maps.Keys(s.plan.Models)), stays)
+	}
+	if rollback.Kind == plan.RepeatedRollback {
+		receipt.SameFiles = slices.DeleteFunc(s.plan.RepublishedAs(o.Version), memory.WithdrawnHere)
 	}
 	versions := append([]plan.Version{o.Version}, receipt.Twins...)
 	var affected, bare int

@@ -104,3 +104,18 @@ func TestAPlantCanRollBackALostVersionThatStillServesAfterARejoin(t *testing.T) 
 		t.Errorf("the order stops the files %v", d.Files())
 	}
 }
+
+func TestARepeatOfHQsRollbackNamesTheFilesNewName(t *testing.T) {
+	p := &plan.Plan{
+		Plant: "p01", Epoch: 5, Models: map[plan.Version]plan.Model{"v1b": {Digest: plan.Digest{1}}},
+		Withdrawn: []plan.Version{"v1"}, Republished: []plan.Republication{{Of: "v1", As: "v1b"}},
+		Lines: []plan.Line{{Line: fleet.Line{ID: "p01/l01"}, Good: []plan.Release{{Version: "v1b", Since: 4}}}},
+	}
+	s := &site{plan: p, rules: relay.New(0, 1, 2, 1, relay.Memory{})}
+	s.rules.Take(0, p, &plan.Signed{})
+	var receipt api.Receipt
+	decisions, err := s.rollBack(api.Order{Kind: plan.OperatorRollback, Version: "v1"}, &receipt)
+	if err != nil || len(decisions) != 1 || len(receipt.Twins) > 0 || !slices.Equal(receipt.SameFiles, []plan.Version{"v1b"}) {
+		t.Errorf("the decisions are %+v, and the answer %+v, %v", decisions, receipt, err)
+	}
+}

@@ -55,6 +55,8 @@ func describe(plant fleet.PlantID, l plan.Local) string {
 	switch l.Kind {
 	case plan.OperatorRollback:
 		return fmt.Sprintf("the operator of %s rolled back %s there", plant, l.Version)
+	case plan.RepeatedRollback:
+		return fmt.Sprintf("the operator of %s rolled back %s there, which the plant knew to be withdrawn already", plant, l.Version)
 	case plan.CountsRollback:
 		return fmt.Sprintf("the counts of %s proved that %s %s", where, l.Version, l.Finding())
 	case plan.Remembered:
@@ -118,7 +120,7 @@ func (c Heard) decide(d *draft) error {
 		}
 		d.pauseFor(c, words)
 	}
-	if slices.ContainsFunc(heard, d.stands) {
+	if slices.ContainsFunc(heard, d.stands) || HitsRepublished(&d.State, l) {
 		d.raise()
 	}
 	kept := slices.Clone(d.Locals[c.Plant])
@@ -132,23 +134,10 @@ func (c Heard) decide(d *draft) error {
 // endsLaterGeneration reports whether a plant's rollback of a version that HQ has withdrawn too ends the files there under
 // the name that a person has given them since, who did not know of it.
 func (d *draft) endsLaterGeneration(c Heard) bool {
-	v, plant := c.Local.Version, fleet.Scope(c.Plant)
-	last := d.lastGeneration(v)
+	last := d.lastGeneration(c.Local.Version)
 	// A history that HQ has lost may have heard this rollback before it gave that name.
 	lost := d.Models[last].Deleted && d.Models[last].Used == 0
-	if c.Local.Kind == plan.Remembered || lost || d.IsWithdrawn(last) || d.WithdrawnIn(c.Plant, v) {
-		return false
-	}
-	// A plant that already had HQ's rollback has taken the order for harmless, and has not asked for --without-fallback.
-	overtaken := slices.ContainsFunc(d.Withdrawn[v].Confirmed, func(on fleet.Scope) bool { return on.Covers(string(plant)) || plant.Covers(string(on)) })
-	for line := range d.Fleet.Lines(plant) {
-		good := d.Fallbacks(d.NameOf(v).On(line.ID))
-		if overtaken && len(good) > 0 && !slices.ContainsFunc(good, func(r plan.Release) bool { return !d.SameFiles(r.Version, v) }) {
-			d.detail("%s has the same files, and stays there, since %s has no other version", last, line.ID)
-			return false
-		}
-	}
-	return true
+	return c.Local.OwnRollback() && !lost && !d.IsWithdrawn(last) && !d.WithdrawnIn(c.Plant, c.Local.Version)
 }
 
 // pauseFor holds the rollouts of the files that a plant has rolled back.

@@ -118,6 +118,7 @@ func (s *State) addWithdrawals(p *plan.Plan) {
 			}
 		}
 	}
+	p.Republished = republications(s, p)
 	s.addPlantsNames(p)
 }
 

@@ -206,7 +206,7 @@ func TestAPlantsLateRollbackEndsTheFilesThatHQHadRolledBackAndPublishedAgain(t *
 func TestAnOvertakenRollbackInAPlantTakesNoLinesLastVersion(t *testing.T) {
 	s := commit(t, founded(t, grid(2, 1)), Rollback{Version: "v1", WithoutFallback: true}, Republish{From: "v1", Version: "v1b"}, Rollback{Version: "v1", To: "v1b"})
 	s = commit(t, s, Confirmed{Version: "v1", Epoch: s.Epoch, On: []fleet.Scope{"p1"}, Count: 5, Nodes: 10})
-	s = answers(t, s, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}}, "v1b has the same files, and stays")
+	s = answers(t, s, Heard{Plant: "p1", Local: s.Plan("p1").Informed(plan.Local{Kind: plan.OperatorRollback, Version: "v1"})}, "knew to be withdrawn")
 	// The plant that had not heard of HQ's rollback has given up the lines' last version knowingly.
 	s = commit(t, s, Heard{Plant: "p2", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v1"}})
 	if s.WithdrawnIn("p1", "v1b") || !s.WithdrawnIn("p2", "v1b") {

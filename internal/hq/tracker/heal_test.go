@@ -6,7 +6,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestHQConfirmsNoFilesToTheReportThatRollsThemBack(t *testing.T) {
@@ -30,5 +29,10 @@ func TestHQConfirmsNoFilesToTheReportThatRollsThemBack(t *testing.T) {
 	if !h.s.WithdrawnIn("p02", "c1b") {
 		t.Fatal("the plant's rollback does not end c1b there")
 	}
-	knownissue.Expect(t, answer.Epoch != waiting.Epoch, "HQ answers with epoch %d, and the plan of epoch %d serves c1b", answer.Epoch, waiting.Epoch)
+	if answer.Epoch == waiting.Epoch {
+		t.Errorf("HQ confirms epoch %d, whose plan serves c1b", answer.Epoch)
+	}
+	if answer := h.tracker.Exchange(h.s, arrival, h.now); answer.Epoch != h.s.Epoch {
+		t.Errorf("once it has committed the rollback, HQ answers with epoch %d", answer.Epoch)
+	}
 }

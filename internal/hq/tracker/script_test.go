@@ -218,7 +218,7 @@ func (s *script) sim(args words) (err error) {
 		if l.Kind == plan.Held {
 			l.Rollout, l.Ground = s.state.Rollouts[l.Version].Since, plan.GroundSurge
 		}
-		p.locals = append(p.locals, l)
+		p.locals = append(p.locals, p.plan.Informed(l))
 	case "backup":
 		s.backup = s.state
 	case "rewind":

@@ -92,8 +92,13 @@ func (t *Tracker) Exchange(s *rollout.State, a Arrival, now time.Duration) healt
 	c := health.Confirmation{Tenure: t.tenure, ClockUnix: max(0, a.Wall.Unix())}
 	if roster := s.Planned(a.Plant); roster != nil {
 		t.take(s, a, now)
-		c.Epoch, c.Recorded = s.Epoch, len(a.Report.Locals) > 0 && len(s.Unheard(a.Plant, t.plant(a.Plant).unheard)) == 0
-		t.giveLease(&c, s, roster, now)
+		unheard := s.Unheard(a.Plant, t.plant(a.Plant).unheard)
+		c.Recorded = len(a.Report.Locals) > 0 && len(unheard) == 0
+		// The next step changes such a plant's plan, and the present one may serve the very files that it has rolled back.
+		if !slices.ContainsFunc(unheard, func(l plan.Local) bool { return rollout.HitsRepublished(s, l) }) {
+			c.Epoch = s.Epoch
+			t.giveLease(&c, s, roster, now)
+		}
 		c.Record, c.OtherTold = t.record(s, roster), t.plant(a.Plant).otherTold(a.Agent, now)
 	} else {
 		// It gets no plan, and its nodes may be judging parts all the same.

@@ -350,6 +350,7 @@ func TestALineOfAnotherModelVoidsNoRollbackOfACutOffPlant(t *testing.T) {
 	if !endsNewName("c") {
 		t.Fatal("c1b stays although both lines of p02 have run c1")
 	}
-	ended := endsNewName("a")
-	knownissue.Expect(t, ended, "c1b has ended in a plant that lacked HQ's rollback: %t", ended)
+	if !endsNewName("a") {
+		t.Error("c1b stays in a plant that lacked HQ's rollback")
+	}
 }

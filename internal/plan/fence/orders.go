@@ -64,7 +64,9 @@ func (m *Memory) WithdrawnHere(v plan.Version) bool {
 	if len(m.Orders) > 0 && m.Plan != nil {
 		files = m.Plan.Files(v)
 	}
-	ends := func(o *plan.Order) bool { return o.Withdraws() && (o.Version == v || o.Files().Ends(files)) }
+	ends := func(o *plan.Order) bool {
+		return o.Withdraws() && (o.Version == v || o.Files().Ends(files) || m.Plan != nil && m.Plan.Reaches(o.Local, v))
+	}
 	return m.hasOrder(ends) || m.hasLocal(func(l plan.Local) bool { return l.Withdraws() && l.Version == v })
 }
 

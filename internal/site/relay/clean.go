@@ -93,7 +93,10 @@ func knownCause(c health.Cause) health.Cause {
 }
 
 func (a *Agent) fitToLeave(l plan.Local) bool {
-	kinds := []plan.LocalKind{plan.OperatorRollback, plan.CountsRollback, plan.Remembered, plan.Held, plan.DisagreementAlarm, plan.AllowStop, plan.StartNode, plan.WentBack}
+	kinds := []plan.LocalKind{
+		plan.OperatorRollback, plan.RepeatedRollback, plan.CountsRollback, plan.Remembered, plan.Held, plan.DisagreementAlarm,
+		plan.AllowStop, plan.StartNode, plan.WentBack,
+	}
 	return a.memory.Plan != nil && slices.Contains(kinds, l.Kind) && a.known(l.Version) == l.Version &&
 		(l.Line == "" || a.memory.Plan.Line(l.Line) != nil)
 }

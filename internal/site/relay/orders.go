@@ -16,16 +16,16 @@ func (a *Agent) Decide(d plan.Decision) (recorded plan.Decision, fresh bool) {
 	if i := slices.IndexFunc(a.memory.Orders, func(o plan.Order) bool { return o.Local == d.Local }); i >= 0 {
 		return a.memory.Orders[i].Decision, false
 	}
-	d.Epoch = a.memory.Epoch()
+	d.Local, d.Epoch = a.memory.Plan.Informed(d.Local), a.memory.Epoch()
 	if files, known := a.Files(d.Version); known && (d.Withdraws() || d.Kind == plan.Held) {
 		d = d.Stopping(files)
 	}
-	if d.Permission() {
+	if d.Permission() || d.Kind == plan.RepeatedRollback {
 		return d, a.record(d)
 	}
-	if a.memory.Settles(d) {
-		// An operator's rollback that the fleet's has overtaken is still worth its entry.
-		return d, d.Kind == plan.OperatorRollback && a.record(d)
+	// Counts that arrive after the fleet's rollback say nothing that its plan has not settled, and end no later name.
+	if a.memory.Settles(d) || d.OwnRollback() && a.memory.Plan != nil && slices.Contains(a.memory.Plan.Withdrawn, d.Version) {
+		return d, false
 	}
 	a.unsigned = append(a.unsigned, d)
 	return d, true

@@ -137,3 +137,20 @@ func TestAPlantsRollbackNamesTheTwinsThatALaterPlanBrings(t *testing.T) {
 		t.Errorf("the orders are %+v", m.Standing())
 	}
 }
+
+func TestHQHearsWhetherAPlantKnewThatTheVersionWasWithdrawn(t *testing.T) {
+	republished := planAt(2, "v2")
+	republished.Models["v2b"], republished.Republished = plan.Model{}, []plan.Republication{{Of: "v2", As: "v2b"}}
+	for want, had := range map[plan.LocalKind]*plan.Plan{plan.OperatorRollback: planAt(1), plan.RepeatedRollback: republished} {
+		a := agentAt(1, had)
+		a.Decide(plan.Decision{Local: rollbackOfV2, By: "dana"})
+		signed(a).Take(0, republished, &plan.Signed{})
+		a.Decide(plan.Decision{Local: plan.Local{Kind: plan.CountsRollback, Version: "v2"}})
+		if sent := signed(a).Begin(0, nil, nil).Report.Locals; len(sent) != 1 || sent[0].Kind != want {
+			t.Errorf("HQ hears %v, want one %s", sent, want)
+		}
+		if stopped := a.memory.WithdrawnHere("v2b"); stopped != (want == plan.OperatorRollback) {
+			t.Errorf("after a %s, v2b is stopped: %t", want, stopped)
+		}
+	}
+}
