@@ -49,9 +49,10 @@ type names struct {
 	// dead has the names that HQ should know to be withdrawn, atHQ those that it has rolled back itself, and stopped those
 	// whose rollback the machine has been given.
 	dead, atHQ, stopped []plan.Version
-	// inPlant has the names that HQ should know the plant to have rolled back.
-	inPlant []plan.Version
-	events  []string
+	// inPlant has the names that HQ should know the plant to have rolled back, and inPlan those that it knew of when it
+	// made the machine's plan.
+	inPlant, inPlan []plan.Version
+	events          []string
 }
 
 func (s *names) command(c rollout.Command) bool {
@@ -81,7 +82,7 @@ func (s *names) step() {
 		s.command(rollout.Start{Spec: must(rollout.ParseSpec("rollout.yaml", []byte("version: "+v)))})
 	case "plan":
 		s.machine.Take(s.hq.Plan("p1"), nil)
-		s.stopped = slices.Concat(s.stopped, s.atHQ, s.inPlant)
+		s.stopped, s.inPlan = slices.Concat(s.stopped, s.atHQ, s.inPlant), s.inPlant
 	case "word": // as to a plant that HQ can give no plan, and whose names it may not know
 		s.machine.Withdraw(nil, s.hq.WithdrawnFiles()...)
 		s.stopped = append(s.stopped, s.atHQ...)
@@ -115,7 +116,9 @@ func (s *names) breach() string {
 		}
 	}
 	c := s.machine.Plan.Lines[0].Candidate
-	if _, offered := s.machine.Line("p1/l1").Candidate(); c != nil && offered == s.ended(c.Version, s.stopped...) {
+	// No name in a plan outlives an order that HQ had not heard.
+	unheard := slices.ContainsFunc(s.machine.Orders, func(o plan.Order) bool { return !slices.Contains(s.inPlan, o.Version) })
+	if _, offered := s.machine.Line("p1/l1").Candidate(); c != nil && offered == (unheard || s.ended(c.Version, s.stopped...)) {
 		return fmt.Sprintf("the machine may take %s: %t", c.Version, offered)
 	}
 	return ""
