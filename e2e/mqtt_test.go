@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/config"
+	"kestrel/internal/health"
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
@@ -95,6 +97,47 @@ func TestABrokerGetsVersionsVerdictsAndAlarmsThroughItsOwnFaultsAndAnAgentsDeath
 	b.Start()
 	awaitMessage(r, mqtttest.Subscribe[mqtt.Alarm](b, lineTopics+"alarms/+"), func(a mqtt.Alarm) bool { return a.Kind == "silent" && a.Active })
 	awaitMessage(r, mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status"), func(s mqtt.Status) bool { return !s.OK && len(s.Alarms) == 1 })
+}
+
+func TestAFailedChallengeStandsThroughTheLossOfEachAgentAndAStopOfItsLine(t *testing.T) {
+	r := up(t, setup{fleet: onePlant})
+	b := r.withBroker(false)
+	r.kill("p01/site/2")
+	parts := r.awaitParts("p01", 50)
+	passed := parts[slices.IndexFunc(parts, func(p traffic.Attempt) bool { return !p.Reject })]
+	r.inPlant("p01", 1, "challenge", "l01", "--bad", passed.Part).says("FAILED")
+	r.await(func() error {
+		if len(r.savedState().LineAlarms) == 0 {
+			return errors.New("HQ has not saved the alarm")
+		}
+		return nil
+	})
+	awaitMessage(r, mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status"), func(s mqtt.Status) bool { return !s.OK })
+	statuses := mqtttest.Subscribe[mqtt.Status](b, lineTopics+"status")
+
+	r.allowStall("p01")
+	r.kill("p01/l01", "p01/site/1")
+	r.boot("p01/site/2")
+	// By the time that HQ has given up on the first agent, the second speaks alone.
+	r.await(func() error {
+		if agents := decode[api.FleetView](r.run("status", "p01", "-o", "json")).Plants[0].Agents; agents[0].State != health.Unknown || agents[1].State == health.Unknown {
+			return fmt.Errorf("the agents are %+v", agents)
+		}
+		return nil
+	})
+	must(t, r.alarmsAtHQ(health.ChallengeFailed)())
+
+	r.boot("p01/l01")
+	awaitMessage(r, statuses, func(s mqtt.Status) bool {
+		return s.Agent == "p01/site/2" && s.State == api.LineServing && len(s.Alarms) == 1 && s.Alarms[0].Kind == string(health.ChallengeFailed)
+	})
+	if i := slices.IndexFunc(statuses(), func(s mqtt.Status) bool { return s.OK }); i >= 0 {
+		t.Errorf("the line was called sound: %+v", statuses()[i])
+	}
+
+	r.kill("p01/l01")
+	r.inPlant("p01", 0, "accept", "l01", "--reason", "it was a good part")
+	r.await(r.alarmsAtHQ())
 }
 
 func TestAChangeoverIsAnnouncedThroughTheBrokerOfACutOffPlant(t *testing.T) {

@@ -106,8 +106,11 @@ func watchedModelFlag(cmd *cobra.Command, model *fleet.ModelName) {
 
 func drawReceipt(p *page, line string, r linewatch.Receipt) {
 	p.line(plain.of("Saved for %s: %s %s.", line, r.By, r.Words()))
-	if r.Disks < 2 {
-		p.line(wary.of("That is on %s so far. Only site agents keep it.", prose.Count(r.Disks, "disk")))
+	switch {
+	case r.OnlyHere:
+		p.line(wary.of("Only this site agent has the alarm so far. If it stops, the other may call the line sound: keep it running, or stop the line."))
+	case r.Disks < 2:
+		p.line(wary.of("That is on the disk of %s so far.", prose.Count(r.Disks, "site agent")))
 	}
 }
 

@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"kestrel/internal/fleet"
 )
@@ -16,6 +17,12 @@ type Alarm struct {
 // Compare orders alarms by track, and causes before their effects.
 func (a Alarm) Compare(b Alarm) int {
 	return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.Model, b.Model), cmp.Compare(a.Sign.Rank(), b.Sign.Rank()))
+}
+
+// EndedAlarm is one that an agent saw end, Age ago by its own clock.
+type EndedAlarm struct {
+	Alarm
+	Age time.Duration `json:"age"`
 }
 
 // Sign is what a track's watch has seen.

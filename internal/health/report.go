@@ -39,10 +39,12 @@ type Agent struct {
 	Lacks []fleet.ModelName `json:"lacks,omitempty"`
 	// Alarms has those of the lines' own watches.
 	Alarms []Alarm `json:"alarms,omitempty"`
-	// AlarmsUnknown says that it has just started, and has yet to hear of those that stand.
+	// AlarmsUnknown says that it has just started, and has yet to hear of those on a line that runs.
 	AlarmsUnknown bool `json:"alarms_unknown,omitempty"`
-	// Unwatched lists the lines whose nodes have not lately fed its watch, so that its alarms there may be old.
+	// Unwatched lists the lines whose alarms it does not know, since it hears neither their nodes nor an agent that does.
+	// Ended has those that it has seen end there.
 	Unwatched []fleet.LineID `json:"unwatched,omitempty"`
+	Ended     []EndedAlarm   `json:"ended_alarms,omitempty"`
 	// Lifts lists the holds of the plant and its lines that their labels have cleared.
 	Lifts []plan.Hold `json:"lifts,omitempty"`
 	// Witness has HQ keep the nodes' starts.

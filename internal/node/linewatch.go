@@ -7,11 +7,12 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plant/linewatch"
-	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/rpc"
 )
@@ -61,32 +62,60 @@ func (n *node) recallLimits() guidances {
 	return all
 }
 
-// sendCounts feeds the tracks' watches at both agents, and follows their limits.
+// sendCounts feeds the tracks' watches at both agents, and follows their limits. An agent knows a line's alarms only from
+// these calls, and waits for one that repeats a new alarm. So the node calls twice at its start, and again after such news.
 func (n *node) sendCounts(ctx context.Context, all guidances) {
-	for clock.Sleep(ctx, linewatch.CountEvery) {
-		due := n.takeCounts(all)
-		answers := make([][]linewatch.Guidance, len(due))
-		var calls sync.WaitGroup
-		for i, counts := range due {
-			counts.Known = all[counts.Model]
-			calls.Go(func() { answers[i] = n.postCounts(ctx, counts) })
+	rounds := time.NewTicker(linewatch.CountEvery)
+	defer rounds.Stop()
+	n.sendRound(ctx, all)
+	for {
+		if n.sendRound(ctx, all) {
+			n.sendRound(ctx, all)
 		}
-		calls.Wait()
-		changed := false
-		n.mu.Lock()
-		for i, counts := range due {
-			g := all[counts.Model].Follow(answers[i])
-			changed = changed || !g.SaysTheSame(all[counts.Model])
-			all[counts.Model], n.counter(counts.Model).Limits = g, g.Limits
-			n.regions.accept(counts.Model, g.Summary.Accepted)
-		}
-		n.mu.Unlock()
-		if changed {
-			saved := &savedLimits{all[""], maps.Clone(all)}
-			delete(saved.Named, "")
-			n.limitsToSave.Set(saved)
+		select {
+		case <-rounds.C:
+		case <-ctx.Done():
+			return
 		}
 	}
+}
+
+// sendRound reports whether the answers have brought a new alarm.
+func (n *node) sendRound(ctx context.Context, all guidances) (newAlarm bool) {
+	due, alarmed := n.takeCounts(all), all.alarmed()
+	answers := make([][]linewatch.Guidance, len(due))
+	var calls sync.WaitGroup
+	for i, counts := range due {
+		counts.Known, counts.Alarmed = all[counts.Model], alarmed
+		calls.Go(func() { answers[i] = n.postCounts(ctx, counts) })
+	}
+	calls.Wait()
+	changed := false
+	n.mu.Lock()
+	for i, counts := range due {
+		before := all[counts.Model]
+		g := before.Follow(answers[i])
+		changed = changed || !g.SaysTheSame(before)
+		newAlarm = newAlarm || slices.ContainsFunc(g.Standing(), func(name string) bool { return !slices.Contains(before.Standing(), name) })
+		all[counts.Model], n.counter(counts.Model).Limits = g, g.Limits
+		n.regions.accept(counts.Model, g.Summary.Accepted)
+	}
+	n.mu.Unlock()
+	if changed {
+		saved := &savedLimits{all[""], maps.Clone(all)}
+		delete(saved.Named, "")
+		n.limitsToSave.Set(saved)
+	}
+	return newAlarm
+}
+
+func (all guidances) alarmed() (names []fleet.ModelName) {
+	for model, g := range all {
+		if len(g.Standing()) > 0 {
+			names = append(names, model)
+		}
+	}
+	return names
 }
 
 // takeCounts returns those of each name that has had parts, is loaded or has an alarm. The default name's go in any case, and
@@ -98,8 +127,8 @@ func (n *node) takeCounts(known guidances) (due []linewatch.Counts) {
 	for _, s := range n.slots {
 		wanted[s.name] = true
 	}
-	for model, g := range known {
-		wanted[model] = wanted[model] || len(g.Alarms)+len(g.Failures) > 0
+	for _, model := range known.alarmed() {
+		wanted[model] = true
 	}
 	for model := range wanted {
 		n.counter(model)

@@ -3,10 +3,14 @@ package site
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
+	"kestrel/internal/account"
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/plant/part"
+	"kestrel/internal/platform/clock"
 	"kestrel/internal/site/watcher"
 )
 
@@ -20,6 +24,22 @@ func (s *site) openWatcher() (err error) {
 		},
 	})
 	return err
+}
+
+// reportAlarms says that they are unknown only after a start. HQ makes a warning of that, and lines are switched on every day.
+func (s *site) reportAlarms(to *health.Agent) {
+	r := s.watcher.Report(clock.Now())
+	to.Alarms, to.Unwatched, to.Ended = r.Alarms, r.Unknown, r.Ended
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	to.AlarmsUnknown = !r.HasPlan || s.hearsNodeOf(r.NeverKnown)
+}
+
+// hearsNodeOf needs s.mu.
+func (s *site) hearsNodeOf(lines []fleet.LineID) bool {
+	return len(lines) > 0 && slices.ContainsFunc(s.rules.Account(clock.Now()), func(line account.Line) bool {
+		return slices.Contains(lines, line.ID) && slices.ContainsFunc(line.Nodes, func(n account.Node) bool { return n.Known() })
+	})
 }
 
 func (s *site) labelled(line fleet.LineID, f part.Finding) {

@@ -181,8 +181,7 @@ func (s *site) exchangeOnce(ctx context.Context) error {
 	})
 	e.Report.Agent.ClockUnix, e.Report.Agent.Build = time.Now().Unix(), health.Build(build.Version())
 	e.Report.Agent.Ledger, e.Report.Agent.Witness = s.ledgerStatus(), s.ledger.Witness()
-	e.Report.Agent.AlarmsUnknown = !s.watcher.KnowsAlarms() // asked first, since they may come in between
-	e.Report.Agent.Alarms, e.Report.Agent.Unwatched = s.watcher.Alarms(), s.watcher.Unwatched(clock.Now())
+	s.reportAlarms(&e.Report.Agent)
 	e.Report.Agent.Lifts = s.ledger.Lifts()
 	e.Report.Agent.Copy = &s.logCopy.get().At
 

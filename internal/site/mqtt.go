@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
 	"kestrel/internal/api"
 	"kestrel/internal/platform/clock"
@@ -22,12 +23,12 @@ func (s *site) openMQTT() (err error) {
 	return err
 }
 
-// runMQTT waits out the agent's start, since its disk may have an old plan, or lack the alarms.
+// runMQTT waits out the agent's start, since its disk may have an old plan.
 func (s *site) runMQTT(ctx context.Context) {
 	if s.mqtt == nil {
 		return
 	}
-	for pause := new(clock.Backoff); s.settledPlan(ctx) == nil || !s.watcher.KnowsAlarms(); {
+	for pause := new(clock.Backoff); s.settledPlan(ctx) == nil; {
 		if !pause.Wait(ctx) {
 			return
 		}
@@ -39,9 +40,13 @@ func (s *site) lineStatuses() (all []mqtt.Status) {
 	s.mu.Lock()
 	lines, memory := s.rules.Account(clock.Now()), s.rules.Memory()
 	s.mu.Unlock()
-	alarms := s.watcher.Alarms()
+	watches := s.watcher.Report(clock.Now())
 	for _, line := range lines {
-		all = append(all, mqtt.Describe(&line, &memory, alarms))
+		status := mqtt.Describe(&line, &memory, watches.Alarms)
+		if slices.Contains(watches.Unknown, line.ID) {
+			status = status.WithAlarmsUnknown()
+		}
+		all = append(all, status)
 	}
 	return all
 }

@@ -57,9 +57,10 @@ func (s *site) status() api.SiteStatus {
 		Fetch: s.rules.Fetch(), Withdrawn: s.withdrawnLocked(), Locals: memory.Standing(), Audit: s.audit(), Ledger: s.ledgerStatus(),
 	}
 	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)
-	own := account.Warnings(view.Agent, health.Agent{Ledger: view.Ledger, AlarmsUnknown: !s.watcher.KnowsAlarms()})
+	watches := s.watcher.Report(now)
+	own := account.Warnings(view.Agent, health.Agent{Ledger: view.Ledger, AlarmsUnknown: s.hearsNodeOf(watches.Unknown)})
 	view.Agents, view.Warnings = s.rules.Agents(now), slices.Concat(own, s.mqtt.Warnings())
-	view.Alarms = account.LineAlarms(s.watcher.Alarms())
+	view.Alarms = account.LineAlarms(watches.Alarms)
 	view.Holds = s.rules.Holds()
 	view.Unstocked = account.Unstocked(s.plan.Plant, s.rules.Lacks())
 	for _, line := range s.rules.Account(now) {

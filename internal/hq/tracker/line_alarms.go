@@ -11,6 +11,10 @@ import (
 	"kestrel/internal/hq/rollout"
 )
 
+// alarmsLag is how far an agent's report may lag the other's, and still show that no alarm stands. It is two reports at rest.
+// A dead agent stays fresh for longer, in which an alarm can begin and its line be switched off.
+const alarmsLag = 7 * time.Second
+
 // LineAlarms returns the alarms of a plant's line watches, and whether any of its agents has a fresh report. Once none has,
 // the last word stands: silence does not mend a camera. An agent that does not hear a line gives way to one that does.
 func (t *Tracker) LineAlarms(s *rollout.State, id fleet.PlantID, now time.Duration) (_ []api.LineAlarm, heard bool) {
@@ -39,14 +43,20 @@ func (t *Tracker) lineAlarms(s *rollout.State, id fleet.PlantID, now time.Durati
 			speakers = append(speakers, g)
 		}
 	}
-	var said []health.Alarm
-	if newest == never || !slices.ContainsFunc(speakers, func(g *agent) bool { return !g.AlarmsUnknown }) {
-		said = slices.Clone(s.LineAlarms[id])
+	// An agent that boots may have a plan without the line.
+	knows := func(g *agent, line fleet.LineID) bool {
+		return !g.Booting && !g.AlarmsUnknown && !slices.Contains(g.Unwatched, line) && newest != never && newest-g.taken < alarmsLag
 	}
+	known := func(line fleet.LineID) bool {
+		return slices.ContainsFunc(speakers, func(g *agent) bool { return knows(g, line) })
+	}
+	// A saved alarm stands until an agent that knows its line lacks it, or one has seen it end.
+	said := slices.DeleteFunc(slices.Clone(s.LineAlarms[id]), func(a health.Alarm) bool {
+		return known(a.Line) || slices.ContainsFunc(speakers, func(g *agent) bool { return p.sawEnd(g, a) })
+	})
 	for _, g := range speakers {
 		for _, a := range g.Alarms {
-			hears := func(g *agent) bool { return !slices.Contains(g.Unwatched, a.Line) }
-			if hears(g) || !slices.ContainsFunc(speakers, hears) {
+			if !slices.Contains(g.Unwatched, a.Line) || !known(a.Line) {
 				said = append(said, a)
 			}
 		}
@@ -54,6 +64,15 @@ func (t *Tracker) lineAlarms(s *rollout.State, id fleet.PlantID, now time.Durati
 	unlisted := func(a health.Alarm) bool { return a.Line.Plant() != id || !s.Fleet.Has(fleet.Scope(a.Line)) }
 	slices.SortFunc(said, health.Alarm.Compare)
 	return slices.Compact(slices.DeleteFunc(said, unlisted)), heard
+}
+
+// sawEnd reports whether the agent has seen the alarm end since any agent last reported it. An earlier end may be that of
+// an earlier alarm.
+func (p *plant) sawEnd(g *agent, a health.Alarm) bool {
+	i := slices.IndexFunc(g.Ended, func(e health.EndedAlarm) bool { return e.Alarm == a })
+	return i >= 0 && !slices.ContainsFunc(p.agents, func(other *agent) bool {
+		return slices.Contains(other.Alarms, a) && other.taken > g.taken-g.Ended[i].Age
+	})
 }
 
 // addLineAlarms adds those of the plant's lines that are on show.

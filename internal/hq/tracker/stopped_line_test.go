@@ -2,11 +2,11 @@ package tracker
 
 import (
 	"testing"
+	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestALineThatIsOffKeepsItsAlarmWhenAnotherAgentTakesOver(t *testing.T) {
@@ -29,6 +29,39 @@ func TestALineThatIsOffKeepsItsAlarmWhenAnotherAgentTakesOver(t *testing.T) {
 	if !stands(true) {
 		t.Fatal("the alarm ends while the agent still waits for the line")
 	}
-	kept := stands(false)
-	knownissue.Expect(t, kept, "the alarm stands against an agent that has never heard the line: %t", kept)
+	if !stands(false) {
+		t.Error("the alarm ends by the word of an agent that has never heard the line")
+	}
+}
+
+func TestTheAlarmOfALineThatIsOffEndsOnlyByWhatCameAfterIt(t *testing.T) {
+	off := []fleet.LineID{"p01/l01"}
+	failed := health.Alarm{TrackID: fleet.TrackID{Line: off[0], Model: "a"}, Sign: health.ChallengeFailed}
+	alarmed := health.Agent{Alarms: []health.Alarm{failed}}
+	ended := func(ago time.Duration) health.Agent {
+		return health.Agent{Unwatched: off, Ended: []health.EndedAlarm{{Alarm: failed, Age: ago}}}
+	}
+	for name, c := range map[string]struct {
+		// The first agent dies after its report, and the second reports so much later.
+		first, second health.Agent
+		later         time.Duration
+		want          int
+	}{
+		"a person has accepted it since":           {alarmed, ended(time.Second), time.Minute, 0},
+		"the second saw only an earlier one end":   {alarmed, ended(time.Hour), time.Minute, 1},
+		"it began just after the first agent died": {health.Agent{}, health.Agent{Alarms: alarmed.Alarms, Unwatched: off}, 8 * time.Second, 1},
+	} {
+		h := newWorks(t)
+		h.s = h.s.WithLineAlarms(rollout.LineAlarms{"p01": {failed}})
+		for i, g := range []health.Agent{c.first, c.second} {
+			h.now += time.Duration(i) * c.later
+			at, arrival := h.s.Plan("p01").Point(), Arrival{Plant: "p01", Agent: i + 1}
+			g.Beacon, g.Epoch, g.Mark, g.Run = h.tracker.Exchange(h.s, arrival, h.now).Beacon, at.Epoch, at.Mark, at.Run
+			arrival.Report.Agent = g
+			h.tracker.Exchange(h.s, arrival, h.now)
+		}
+		if alarms, _ := h.tracker.LineAlarms(h.s, "p01", h.now); len(alarms) != c.want {
+			t.Errorf("if %s, the alarms are %v", name, alarms)
+		}
+	}
 }

@@ -27,7 +27,7 @@ type View struct {
 	Learning bool    `json:"learning"`
 	Frames   bool    `json:"frames"`
 	Alarms   []Alarm `json:"alarms"`
-	// Unheard says that the line's nodes send this agent no counts, so the rest may be outdated.
+	// Unheard says that this agent does not hear the line's nodes, so the rest may be outdated and alarms may be missing.
 	Unheard bool `json:"unheard,omitempty"`
 	// Log has the last challenge, or all challenges and acceptances.
 	Log []Entry `json:"log"`
@@ -60,6 +60,8 @@ type Receipt struct {
 	Entry
 	Passed bool `json:"passed"`
 	Disks  int  `json:"disks"`
+	// OnlyHere says that a challenge has failed, and that neither another agent nor a node has taken its alarm yet.
+	OnlyHere bool `json:"only_here,omitempty"`
 }
 
 // Stamp tells one set of alarms from another.
@@ -68,6 +70,24 @@ func Stamp(alarms []Alarm) (stamp string) {
 		stamp += string(a.Sign) + ";"
 	}
 	return stamp
+}
+
+// Standing names the alarms in the same way on every machine: by their signs, and failed challenges by their ids.
+func (g Guidance) Standing() (names []string) {
+	for _, a := range g.Alarms {
+		if a.Sign != "" {
+			names = append(names, string(a.Sign))
+		}
+	}
+	for _, e := range g.Failures {
+		names = append(names, e.ID)
+	}
+	return names
+}
+
+// Standing is that of the track's Guidance.
+func (t *Track) Standing() []string {
+	return Guidance{Alarms: []Alarm{t.OnParts.Alarm, t.OnLabels.Alarm}, Failures: t.failures()}.Standing()
 }
 
 // Guidance is an agent's answer to Counts.

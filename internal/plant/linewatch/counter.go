@@ -15,6 +15,8 @@ type Counts struct {
 	// Known is the node's last Guidance.
 	Known Guidance        `json:"known,omitzero"`
 	Model fleet.ModelName `json:"model,omitempty"`
+	// Alarmed has the names under which the node keeps an alarm. Each has a call of its own.
+	Alarmed []fleet.ModelName `json:"alarmed,omitempty"`
 	// Frames is by the name of the model's input, which is "" for a model with one, and then preparedMark if that applies.
 	Frames   map[string]*FrameCounts         `json:"frames,omitempty"`
 	Verdicts map[plan.Version]*VerdictCounts `json:"verdicts,omitempty"`

@@ -12,8 +12,6 @@ const (
 	runLength = 48
 	// CountEvery is how often a node sends Counts.
 	CountEvery = 3 * time.Second
-	// IdleEvery is how often a node of release 4 does if it judges nothing.
-	IdleEvery = 30 * time.Second
 
 	// A surge is surgeProof more rejects than a share of surgeFactor times the usual, within these bounds.
 	surgeProof, surgeFactor = 400, 8

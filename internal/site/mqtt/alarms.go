@@ -85,6 +85,7 @@ func (l *alarmLog) observe(now time.Duration, wall time.Time, self pki.Name, lin
 		case !e.Active || blind[e.Line]:
 		case slices.ContainsFunc(fresh[e.Line], e.same):
 			fresh[e.Line] = slices.DeleteFunc(fresh[e.Line], e.same)
+		case mayMissSign(lines, e.Alarm):
 		default:
 			e.Active, e.Ended, e.changed = false, wall, now
 			l.changes++
@@ -201,5 +202,5 @@ func (s *session) othersAlarms(now time.Duration) (others []retainedAlarm) {
 func (s *session) isOrphan(now time.Duration, a retainedAlarm) bool {
 	status := s.statuses[a.Line]
 	return a.Active && now-a.heard > lifetime && status != nil && status.Agent == s.Self.ID &&
-		status.NodesHeard > 0 && !slices.ContainsFunc(status.conditions(), a.same)
+		status.NodesHeard > 0 && !slices.ContainsFunc(status.conditions(), a.same) && !mayMissSign(s.lines, a.Alarm)
 }

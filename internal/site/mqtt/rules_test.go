@@ -164,6 +164,31 @@ func TestAnAlarmThatOnlyADeadAgentSawEnds(t *testing.T) {
 	p.told("1 stalled true", "1 stalled false")
 }
 
+func TestAnAgentThatHasYetToHearALinesAlarmsCallsItNeitherSoundNorMended(t *testing.T) {
+	p := newPlant(t)
+	p.sees[0] = serving("challenge_failed")
+	p.run(time.Minute, "p01/site/1 serving 1")
+	sound := serving()
+	sound.OK = true
+	p.dead[0], p.sees[1] = true, sound.WithAlarmsUnknown()
+	p.run(time.Minute)
+	p.told("1 challenge_failed true")
+	p.sees[1] = sound
+	p.run(time.Minute, "p01/site/2 serving 0")
+	p.told("1 challenge_failed true", "1 challenge_failed false")
+}
+
+func TestAnAgentThatHasYetToHearALinesAlarmsTellsWhatElseIsWrong(t *testing.T) {
+	p := newPlant(t)
+	p.dead[1], p.sees[0] = true, serving("challenge_failed")
+	p.run(time.Minute, "p01/site/1 serving 1")
+	p.sees[0] = serving("stalled", "hold").WithAlarmsUnknown()
+	p.run(time.Minute, "p01/site/1 serving 2")
+	if slices.ContainsFunc(p.alarms, func(a Alarm) bool { return !a.Active }) {
+		t.Errorf("an alarm has ended: %+v", p.alarms)
+	}
+}
+
 func TestAnAgentThatKnowsMoreTakesTheLineOver(t *testing.T) {
 	p := newPlant(t)
 	p.sees[1] = serving("challenge_failed")

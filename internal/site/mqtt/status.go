@@ -113,6 +113,12 @@ func Describe(line *account.Line, memory *fence.Memory, watches []health.Alarm) 
 	return s
 }
 
+// WithAlarmsUnknown returns the status of a line whose watches may have alarms that the agent has yet to hear of.
+func (s Status) WithAlarmsUnknown() Status {
+	s.alarmsUnknown, s.withheld, s.OK = true, s.OK, false
+	return s
+}
+
 func (s *Status) raise(c Condition) {
 	if !slices.ContainsFunc(s.Alarms, c.same) {
 		s.Alarms = append(s.Alarms, c)
@@ -185,7 +191,7 @@ func (s *session) dueStatuses(now time.Duration, wall time.Time) (due []message)
 		mine.Agent, mine.Time = s.Self.ID, wall
 		held := s.statuses[mine.Line]
 		switch {
-		case held != nil && !s.replaces(now, mine, held):
+		case held != nil && !s.replaces(now, mine, held), mine.withheld:
 			continue
 		case mine.NodesHeard > 0:
 		case now-s.synced < handOver, held != nil && held.HandingOver && now-held.heard < handOver:

@@ -20,6 +20,9 @@ type coverage struct {
 	unheard int
 	// judging says that some node that is heard gives verdicts.
 	judging bool
+	// alarmsUnknown says that the line's watches may have further alarms. withheld says that nothing else is wrong, so that
+	// the agent says nothing yet: "ok" may be untrue, and a PLC may stop a sound line for anything else.
+	alarmsUnknown, withheld bool
 }
 
 // headcount is how many of a line's nodes an agent hears, and since when.
@@ -32,6 +35,12 @@ type headcount struct {
 func (s Status) mayMiss(c Condition) bool {
 	ofOneNode := health.Impairment(c.Kind).Known() || c.Kind == kindWithdrawn || c.Kind == string(api.LineStalled) && !s.judging
 	return ofOneNode && s.unheard > 0 && s.NodesHeard > 0
+}
+
+// mayMissSign reports whether the alarm is one of a watch, and its line's nodes run but have yet to say which stand.
+func mayMissSign(lines []Status, a Alarm) bool {
+	unknown := func(s Status) bool { return s.Line == a.Line && s.alarmsUnknown && s.NodesHeard > 0 }
+	return health.Sign(a.Kind).Rank() >= 0 && slices.ContainsFunc(lines, unknown)
 }
 
 // presume adds to the lines the standing alarms whose nodes may only be unheard.

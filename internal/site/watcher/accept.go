@@ -80,7 +80,8 @@ func (w *Watcher) accept(ctx context.Context, by caller, a linewatch.Acceptance)
 	})
 }
 
-// record logs an entry, unless it has been given before or may is against it, and returns once it is on a disk.
+// record logs an entry, unless it has been given before or may is against it, and returns once it is on a disk. A failed
+// challenge also waits for a second machine.
 func (w *Watcher) record(ctx context.Context, id fleet.TrackID, e linewatch.Entry, may func(*track) error) (linewatch.Receipt, error) {
 	w.mu.Lock()
 	err := w.check(&id)
@@ -102,5 +103,9 @@ func (w *Watcher) record(ctx context.Context, id fleet.TrackID, e linewatch.Entr
 	if err != nil {
 		return linewatch.Receipt{}, rpc.Errorf(http.StatusServiceUnavailable, "it is in force, but no disk has saved it; send it again: %v", err)
 	}
-	return linewatch.Receipt{Entry: e, Passed: !e.Failed(), Disks: disks}, nil
+	receipt := linewatch.Receipt{Entry: e, Passed: !e.Failed(), Disks: disks}
+	if e.Failed() {
+		receipt.OnlyHere = !w.awaitCopy(ctx, id, e.ID)
+	}
+	return receipt, nil
 }

@@ -7,7 +7,6 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/linewatch"
-	"kestrel/internal/platform/knownissue"
 )
 
 func challenged(t *testing.T, w *Watcher, id string, rejected bool) *Watcher {
@@ -28,7 +27,6 @@ func returned(t *testing.T) *Watcher {
 		t.Fatal(err)
 	}
 	w.SetPlan(before.plan)
-	w.started = time.Now().Add(time.Hour) // a slow test must not end its wait
 	return w
 }
 
@@ -64,14 +62,6 @@ func TestAnAgentThatWasOffKnowsTheAlarmsOnlyOnceItReportsThoseOfTheNodes(t *test
 	}
 }
 
-func TestAnAgentThatWasOffWaitsForNoLineThatIsOff(t *testing.T) {
-	w := returned(t)
-	w.started = time.Now().Add(-15 * time.Second)
-	if !w.KnowsAlarms() {
-		t.Error("it still waits after 15 s")
-	}
-}
-
 func TestAnAlarmOutlivesTheOnlyRunningAgentBeforeANodeHasCalled(t *testing.T) {
 	only := openIn(t, t.TempDir())
 	known := nodeCalls(t, only, linewatch.Guidance{})
@@ -81,6 +71,7 @@ func TestAnAlarmOutlivesTheOnlyRunningAgentBeforeANodeHasCalled(t *testing.T) {
 	if err := w.save(lathe, saveEvery); err != nil {
 		t.Fatal(err)
 	}
-	right := !w.KnowsAlarms() || len(w.Alarms()) == len(announced)
-	knownissue.Expect(t, right, "one agent has announced %v, and the other then says that no alarm stands", announced)
+	if w.KnowsAlarms() && len(w.Alarms()) != len(announced) {
+		t.Errorf("one agent has announced %v, and the other then says that no alarm stands", announced)
+	}
 }

@@ -3,6 +3,7 @@ package watcher
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"kestrel/internal/fleet"
@@ -70,12 +71,17 @@ func (w *Watcher) merge(s stored) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.track(s.ID).Merge(&other)
+	t := w.track(s.ID)
+	t.Merge(&other)
+	t.noteCopies(other.Standing())
 	return nil
 }
 
 func (w *Watcher) follow(ctx context.Context, other string) {
 	for running := true; running; running = clock.Sleep(ctx, shareEvery) {
+		// The question comes first, so that the tracks that follow have all that the other agent knew.
+		asked := clock.Now()
+		known := w.askKnown(ctx, other)
 		var o offer
 		w.mu.Lock()
 		for id, t := range w.tracks {
@@ -84,12 +90,26 @@ func (w *Watcher) follow(ctx context.Context, other string) {
 		w.mu.Unlock()
 		news, err := w.call(ctx, other, o) // the polls between the agents report a silent one
 		for _, s := range news {
-			_ = w.merge(s) // it is offered again
+			err = errors.Join(err, w.merge(s)) // it is offered again
 		}
-		w.mu.Lock()
-		w.informed = w.informed || err == nil && len(news) < tracksAtOnce
-		w.mu.Unlock()
+		if err == nil && len(news) < tracksAtOnce {
+			w.takeKnown(asked, known)
+		}
 	}
+}
+
+// askKnown returns nothing from an agent that is silent, or of release 5.
+func (w *Watcher) askKnown(ctx context.Context, other string) []knownLine {
+	if w.KnowsAlarms() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
+	defer cancel()
+	known, err := rpc.Call[[]knownLine](ctx, w.Client, other, pathKnown, struct{}{})
+	if err != nil {
+		return nil
+	}
+	return known
 }
 
 func (w *Watcher) call(ctx context.Context, other string, o offer) ([]stored, error) {
@@ -102,6 +122,7 @@ func (w *Watcher) call(ctx context.Context, other string, o offer) ([]stored, er
 func (w *Watcher) publish(ctx context.Context, id fleet.TrackID) (disks int, _ error) {
 	w.mu.Lock()
 	s, err := w.snapshot(id)
+	standing := w.track(id).Standing()
 	w.mu.Unlock()
 	if err != nil {
 		return 0, err
@@ -109,6 +130,9 @@ func (w *Watcher) publish(ctx context.Context, id fleet.TrackID) (disks int, _ e
 	for _, other := range w.OtherAgents {
 		if _, err := w.call(ctx, other, offer{Track: &s}); err == nil {
 			disks++
+			w.mu.Lock()
+			w.track(id).noteCopies(standing)
+			w.mu.Unlock()
 		}
 	}
 	if err = w.save(id, saveEvery); err == nil {

@@ -19,8 +19,6 @@ const (
 	format = 1
 	// saveEvery is how much production a crash of both agents can cost. A young history is saved each time that it has doubled.
 	saveEvery = 5 * time.Minute
-	// savePatience is the longest that an alarm waits for a disk, which may be full or hang.
-	savePatience = 2 * time.Second
 )
 
 // stored is a track on disk, and between the agents.
@@ -41,27 +39,6 @@ func (t *track) unsaved(slack time.Duration) bool {
 	now := t.checkpoint()
 	return now.alarms != t.saved.alarms || now.Log != t.saved.Log || now.Learning != t.saved.Learning && now.Age > 0 ||
 		(now.Age-t.saved.Age).Abs() > min(slack, t.saved.Age)
-}
-
-// announce lets a change of the track's alarms out once it is saved, or a crash would take back what people have been told.
-// A track that has never been saved has its alarms from the other agent or the nodes, and a wait would look like their end.
-// It needs w.mu.
-func (w *Watcher) announce(t *track, now time.Duration) {
-	alarms := t.Alarms()
-	if linewatch.Stamp(alarms) == t.saved.alarms {
-		t.announced, t.unsavedSince = alarms, 0
-		return
-	}
-	if t.unsavedSince == 0 {
-		t.unsavedSince = now
-		select {
-		case w.saveNow <- struct{}{}:
-		default:
-		}
-	}
-	if t.saved == (checkpoint{}) || now-t.unsavedSince >= savePatience {
-		t.announced = alarms
-	}
 }
 
 func (w *Watcher) path(id fleet.TrackID) string {

@@ -7,14 +7,12 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestAnAgentTakesNoWordOfAPeerThatKnowsNoAlarmsEither(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	asked := make(chan struct{}, 2)
+	asked := make(chan struct{}, 3) // a round has two calls
 	// It answers as an agent on an empty disk does, before any node has called.
 	other := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		select {
@@ -30,7 +28,7 @@ func TestAnAgentTakesNoWordOfAPeerThatKnowsNoAlarmsEither(t *testing.T) {
 		defer close(done)
 		w.follow(ctx, strings.TrimPrefix(other.URL, "https://"))
 	}()
-	for deadline := time.Now().Add(time.Minute); !w.KnowsAlarms() && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(time.Minute); !w.KnowsAlarms() && len(asked) < cap(asked) && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
 	}
 	stop()
@@ -38,5 +36,7 @@ func TestAnAgentTakesNoWordOfAPeerThatKnowsNoAlarmsEither(t *testing.T) {
 	if len(asked) == 0 {
 		t.Fatal("the peer was not asked")
 	}
-	knownissue.Expect(t, !w.KnowsAlarms(), "it says that no alarm stands, and has heard no node")
+	if w.KnowsAlarms() {
+		t.Error("it says that no alarm stands, and has heard no node")
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
-	"kestrel/internal/health"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/linewatch"
@@ -49,25 +48,16 @@ type Watcher struct {
 	saveNow chan struct{}
 
 	// mu is never held across I/O.
-	mu     sync.Mutex
-	plan   *plan.Plan
-	tracks map[fleet.TrackID]*track
-	// fedUntil has when, by the agent's clock, each line's nodes will be overdue.
-	fedUntil map[fleet.LineID]time.Duration
-	// informed says that the agent has had watches from another agent, or has no other.
-	informed bool
-	// patience is how long it waits for lines that may be off, if no other agent informs it.
-	patience time.Duration
-	// knowsAlarms stays true once KnowsAlarms has been.
-	knowsAlarms bool
+	mu       sync.Mutex
+	plan     *plan.Plan
+	tracks   map[fleet.TrackID]*track
+	hearings map[fleet.LineID]*hearing
 }
 
 type track struct {
 	linewatch.Track
 	saved checkpoint
-	// announced has the alarms that the agent reports, and unsavedSince is when the disk's began to differ from those that stand.
-	announced    []linewatch.Alarm
-	unsavedSince time.Duration
+	publicAlarms
 	// logged is the Stamp of the alarms that the agent's log last named.
 	logged string
 	// pending has the findings that a further verdict may still change.
@@ -76,37 +66,9 @@ type track struct {
 
 // Open reads the saved watches. It fails only on one of a later release.
 func Open(o Options) (*Watcher, error) {
-	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}, fedUntil: map[fleet.LineID]time.Duration{}}
+	w := &Watcher{Options: o, started: time.Now(), tracks: map[fleet.TrackID]*track{}, hearings: map[fleet.LineID]*hearing{}}
 	w.saveNow = make(chan struct{}, 1)
-	w.informed = len(o.OtherAgents) == 0
-	err := w.load()
-	// An agent that knows most alarms from its disk must be back on MQTT before a PLC calls its lines unknown, after 30 s.
-	if w.patience = 3 * linewatch.CountEvery; len(w.tracks) == 0 {
-		w.patience = linewatch.IdleEvery + 2*linewatch.CountEvery
-	}
-	return w, err
-}
-
-// KnowsAlarms reports whether a lack of alarms says anything yet. The disk lacks those that began while the agent was off,
-// so that takes the other agent's word, or that of each line's nodes, or the time in which those that run have given it.
-func (w *Watcher) KnowsAlarms() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.knowsAlarms {
-		return true
-	}
-	allFed := w.plan != nil && !slices.ContainsFunc(w.plan.Lines, func(l plan.Line) bool { return w.fedUntil[l.ID] == 0 })
-	if !w.informed && !allFed && time.Since(w.started) <= w.patience {
-		return false
-	}
-	for _, t := range w.tracks {
-		w.announce(t, clock.Now())
-		if linewatch.Stamp(t.announced) != linewatch.Stamp(t.Alarms()) {
-			return false // what it has just heard waits for the disk
-		}
-	}
-	w.knowsAlarms = true
-	return true
+	return w, w.load()
 }
 
 // SetPlan says which lines the plant has.
@@ -121,6 +83,7 @@ func (w *Watcher) Mount(mux *http.ServeMux) {
 	w.api = mux
 	mux.Handle("POST "+linewatch.PathCounts, rpc.Only(rpc.Small(rpc.Handle(w.takeCounts)), pki.Node))
 	mux.Handle("POST "+pathShare, rpc.Only(rpc.Handle(w.answerOtherAgent), pki.Site))
+	mux.Handle("POST "+pathKnown, rpc.Only(rpc.Small(rpc.Handle(w.serveKnown)), pki.Site))
 	mux.HandleFunc("GET "+linewatch.PathWatch, w.serveViews)
 	mux.Handle("POST "+linewatch.PathAccept, forEngineers(w, w.accept))
 	mux.Handle("POST "+linewatch.PathChallenge, forEngineers(w, w.challenge))
@@ -150,7 +113,7 @@ func (w *Watcher) weigh(now time.Duration) {
 	for id, t := range w.tracks {
 		t.countPending(now, false)
 		t.WeighLabels(now, time.Now().UTC())
-		w.announce(t, now)
+		w.announce(id, now)
 		if stamp := linewatch.Stamp(t.Alarms()); stamp != t.logged {
 			t.logged = stamp
 			changed = append(changed, func() { slog.Warn("a line's alarms have changed", "line", id.Line, "model", id.Model, "now", stamp) })
@@ -179,48 +142,19 @@ func (w *Watcher) takeCounts(_ context.Context, from pki.Name, c linewatch.Count
 	id := fleet.TrackID{Line: fleet.NodeID(from.ID).Line(), Model: c.Model}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.plan != nil {
-		w.fedUntil[id.Line] = clock.Now() + linewatch.IdleEvery*3/2
+	now := clock.Now()
+	if w.plan != nil && w.plan.Line(id.Line) != nil {
+		w.hearing(id.Line).hear(now, w.plan.Line(id.Line).Line, fleet.NodeID(from.ID), c)
 	}
 	if !w.listed(id) {
 		return linewatch.Guidance{}, rpc.Errorf(http.StatusNotFound, "this site agent's plan has no model %s on line %s", id.Model, id.Line)
 	}
 	t := w.track(id)
 	t.Inherit(c.Known)
-	t.Add(clock.Now(), time.Now().UTC(), c)
-	w.announce(t, clock.Now())
+	t.noteCopies(c.Known.Standing())
+	t.Add(now, time.Now().UTC(), c)
+	w.announce(id, now)
 	return t.Guidance(), nil
-}
-
-// Alarms returns those that stand, fit to leave the plant.
-func (w *Watcher) Alarms() (all []health.Alarm) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for id, t := range w.tracks {
-		w.announce(t, clock.Now())
-		for _, a := range t.announced {
-			if w.listed(id) {
-				all = append(all, health.Alarm{TrackID: id, Sign: a.Sign})
-			}
-		}
-	}
-	slices.SortFunc(all, health.Alarm.Compare)
-	return all
-}
-
-// Unwatched returns the lines from which no counts have come lately.
-func (w *Watcher) Unwatched(now time.Duration) (lines []fleet.LineID) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.plan == nil {
-		return nil
-	}
-	for _, line := range w.plan.Lines {
-		if now >= w.fedUntil[line.ID] {
-			lines = append(lines, line.ID)
-		}
-	}
-	return lines
 }
 
 // Acceptances returns what people have accepted on each track.
@@ -251,7 +185,7 @@ func (w *Watcher) Views(only fleet.LineID) ([]linewatch.View, error) {
 			id := fleet.TrackID{Line: line.ID, Model: model}
 			if t := w.tracks[id]; line.ID == only || only == "" && (t != nil || i == 0) {
 				view := cmp.Or(t, &track{}).view(id, only != "")
-				view.Unheard = clock.Now() >= w.fedUntil[line.ID]
+				view.Unheard = !w.knows(line.ID, clock.Now())
 				views = append(views, view)
 			}
 		}

@@ -41,6 +41,9 @@ func produce(w *Watcher, rejects float64) {
 	}
 }
 
+// Alarms returns those that the agent reports now.
+func (w *Watcher) Alarms() []health.Alarm { return w.Report(clock.Now()).Alarms }
+
 func hasAlarm(t *testing.T, w *Watcher, want health.Sign) {
 	t.Helper()
 	if got := w.Alarms(); want == "" && len(got) > 0 || want != "" && (len(got) != 1 || got[0] != health.Alarm{TrackID: lathe, Sign: want}) {
@@ -117,14 +120,14 @@ func TestOnlyAPartsFirstLabelCountsAndNoReplay(t *testing.T) {
 
 func TestALineIsUnwatchedUnlessItsNodesHaveCalledLately(t *testing.T) {
 	w := openIn(t, t.TempDir())
-	if got := w.Unwatched(clock.Now()); len(got) != 1 {
+	if got := w.Report(clock.Now()).Unknown; len(got) != 1 {
 		t.Errorf("before any call, the unwatched lines are %v", got)
 	}
 	before := clock.Now()
 	if _, err := w.takeCounts(t.Context(), pki.Name{ID: "p01/lathe/n1"}, linewatch.Counts{}); err != nil {
 		t.Fatal(err)
 	}
-	if idle, cut := w.Unwatched(before+linewatch.IdleEvery+linewatch.CountEvery), w.Unwatched(clock.Now()+time.Minute); len(idle) != 0 || len(cut) != 1 {
+	if idle, cut := w.Report(before+2*linewatch.CountEvery).Unknown, w.Report(clock.Now()+time.Minute).Unknown; len(idle) != 0 || len(cut) != 1 {
 		t.Errorf("the unwatched lines are %v while it is idle, and %v after a cut", idle, cut)
 	}
 }

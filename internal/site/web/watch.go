@@ -23,6 +23,8 @@ type watchPage struct {
 	// Key and Seen tie an acceptance to this page.
 	Key, Seen string
 	Shown     time.Time
+	// OnlyHere is that of the receipt for the challenge that has led here.
+	OnlyHere bool
 }
 
 // Challenged reports whether one of the alarms is that of a failed challenge.
@@ -49,6 +51,7 @@ func (p *pages) watch(v *ui.Visit) (ui.Page, error) {
 	// An address with the line alone leads to its first model.
 	view := views[max(0, i)]
 	page := watchPage{View: view, Key: rand.Text(), Seen: linewatch.Stamp(view.Alarms), Shown: time.Now()}
+	page.OnlyHere = v.FormValue("only_here") != "" && page.Challenged()
 	if len(views) > 1 {
 		page.Tracks = views
 	}
@@ -83,6 +86,9 @@ func (p *pages) challenge(v *ui.Visit) (next string, _ error) {
 		return slices.DeleteFunc(strings.Split(v.PostFormValue(field), "\n"), func(id string) bool { return strings.TrimSpace(id) == "" })
 	}
 	c := linewatch.Challenge{TrackID: trackOf(v), Key: v.PostFormValue("key"), Bad: ids("bad"), Good: ids("good"), Note: v.PostFormValue("note")}
-	_, err := post[linewatch.Receipt](p, v, linewatch.PathChallenge, c)
+	receipt, err := post[linewatch.Receipt](p, v, linewatch.PathChallenge, c)
+	if receipt.OnlyHere {
+		return "/watch/" + string(c.Line) + "?" + url.Values{"model": {string(c.Model)}, "only_here": {"yes"}}.Encode(), err
+	}
 	return watchAddress(c.TrackID), err
 }
