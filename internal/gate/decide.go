@@ -46,6 +46,8 @@ type hearing struct {
 	whole unit
 	// stops has the first decision of each kind that ends or pauses the rollout.
 	stops map[Outcome]Decision
+	// proof is behind the one that rolls it back.
+	proof *proof
 	// objections has what holds back lines or plants.
 	objections map[fleet.Scope]objection
 	// cleared becomes the decision's Cleared.
@@ -132,6 +134,9 @@ func (p *Pool) Decide(in Input) Decision {
 	ev.Missing = max(ev.Missing, ev.Whole.Missing)
 	d := h.decision(ev)
 	d.Cleared, d.Untried, d.Owing, d.Blocking = h.cleared, untried, h.owing(), h.blocking()
+	if d.Outcome == RollBack {
+		d.Evidence = h.overAllWaves(ev)
+	}
 	return d
 }
 
@@ -263,7 +268,7 @@ func (h *hearing) hearFleet() (classes []Class) {
 		case w.odds >= l.proof && h.whole.lag.Skips:
 			h.stop(Cancel, "", accuse(fleet.Everything, plan.GroundRecall, name, &w.balance)+". It is not withdrawn, since these lines have missed a release that may have the same loss")
 		case w.odds >= l.proof:
-			h.stop(RollBack, plan.GroundRecall, accuse(fleet.Everything, plan.GroundRecall, name, &w.balance))
+			h.rollBack(&h.whole, l, plan.GroundRecall, name, w)
 		case doubt.odds >= suspicion && !h.probes():
 			remedy := ", so the wave waits for more labels"
 			if unsure {
@@ -300,14 +305,14 @@ func (h *hearing) hearCharges(u *unit) {
 		}
 		s.onlyConfirmed = u.level == lineLevel // one line may have one careless inspector
 		if w := showsLoss(h.allowing(u.level, u).tolerated, s); w.odds >= u.level.proof {
-			h.stop(RollBack, plan.GroundRecall, accuse(u.scope, plan.GroundRecall, "", &w.balance))
+			h.rollBack(u, h.allowing(u.level, u), plan.GroundRecall, "", w)
 		}
 	}
-	switch ground, b := u.all.fault(c, u.level); {
+	switch ground, w := u.all.fault(c, u.level); {
 	case withdraws(ground):
-		h.stop(RollBack, ground, accuse(u.scope, ground, "", &b))
+		h.rollBack(u, u.level, ground, "", w)
 	case ground != "":
-		h.stop(Pause, ground, accuse(u.scope, ground, "", &b)+", but is not shown to be worse than the old one. Resume the rollout to accept that")
+		h.stop(Pause, ground, accuse(u.scope, ground, "", &w.balance)+", but is not shown to be worse than the old one. Resume the rollout to accept that")
 	}
 	if c.MaxRecallDrop != nil {
 		if w := u.all.weigh(&rejectRise, harmful, riseRule(c.FalseRejectRise()).at(u.level).Fail); w.odds >= u.level.proof {

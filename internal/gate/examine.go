@@ -202,6 +202,9 @@ func (t *trial) lacks(r Rule, of *record, missing int) string {
 	default:
 		words = "needs more labelled rejects to show " + claim
 	}
+	if r.Criterion == MinRecall && t.Harm > r.Wave.Fail && of.baselineUnder(1-r.Wave.Fail) {
+		words += "; " + bothUnderFloor
+	}
 	if t.muddied(r) {
 		words += mayBeWrongLabels
 	}

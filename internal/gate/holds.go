@@ -115,7 +115,11 @@ func (h *hearing) hearFloors(line *unit) {
 	if floor := h.Criteria.MinRecall; ground == "" && floor != nil && line.all.weigh(&likelyMisses, harmful, 1-*floor).odds >= suspicion {
 		ground = plan.GroundLowRecall
 	}
-	if ground != "" && !h.probes() {
+	switch floor := h.Criteria.MinRecall; {
+	case ground == "" || h.probes():
+	case ground != plan.GroundFewerCatches && floor != nil && line.all.baselineUnder(*floor):
+		h.object(line, objection{why: bothUnderFloor})
+	default:
 		h.object(line, objection{why: "labels suggest that the new version " + ground.Words("")})
 	}
 }

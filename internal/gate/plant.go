@@ -17,7 +17,7 @@ type Charge struct {
 	Ground plan.Ground
 	// Reason gives the evidence in plain words. It holds only counts.
 	Reason string
-	// Proof has those counts, for a proven loss of recall.
+	// Proof has those counts, if they withdraw the version.
 	Proof health.Proof
 }
 
@@ -237,11 +237,11 @@ func (v *plantView) onlyFloors() bool { return v.Running != nil && v.Running.Max
 // checkFloors applies the limits that only a running rollout has.
 func (v *plantView) checkFloors(c plan.Criteria) {
 	withdraw := func(scope fleet.Scope, r *record, l level) {
-		ground, b := r.fault(c, l)
+		ground, w := r.fault(c, l)
 		if !withdraws(ground) {
 			return
 		}
-		charge := Charge{Scope: scope, Ground: ground, Reason: accuse(scope, ground, "", &b)}
+		charge := *provenFault(scope, ground, w.balance)
 		if !v.ReliedOn {
 			v.Withdraw = cmp.Or(v.Withdraw, &charge)
 		} else if answersOn(v.Lifted, scope, "").own == nil {

@@ -64,28 +64,25 @@ func withdraws(g plan.Ground) bool {
 }
 
 // fault returns the gravest ground that the counts prove besides a loss, or "".
-func (r *record) fault(c plan.Criteria, l level) (plan.Ground, balance) {
+func (r *record) fault(c plan.Criteria, l level) (plan.Ground, weighing) {
 	if c.MinRecall != nil {
-		// Whatever the old version catches and the new one does not is a miss, so the comparison can prove it without audits.
-		for _, w := range [...]weighing{r.weigh(&misses, harmful, 1-*c.MinRecall), showsLoss(1-*c.MinRecall, r.sums()...)} {
-			if w.odds >= l.proof {
-				return plan.GroundLowRecall, w.balance
-			}
+		if w := r.ownMisses(*c.MinRecall, l.proof); w.odds >= l.proof {
+			return plan.GroundLowRecall, w
 		}
 	}
 	// Most of the time not even all of its rejects together are over the limit.
 	counts := &r.Counts
 	rejects := counts.Both.Judged + counts.OnlyCandidate.Judged + counts.Rejected.Judged
 	if limit := c.MaxFalseRejectRate; limit == nil || float64(rejects) <= *limit*float64(counts.Total().Judged) {
-		return "", balance{}
+		return "", weighing{}
 	}
 	switch w := r.weigh(&falseRejects, harmful, *c.MaxFalseRejectRate); {
 	case w.odds < l.proof:
-		return "", balance{}
+		return "", weighing{}
 	case r.weigh(&rejectRise, harmful, 0).odds >= l.proof:
-		return plan.GroundFalseRejects, w.balance
+		return plan.GroundFalseRejects, w
 	default:
-		return plan.GroundFalseRejectRate, w.balance
+		return plan.GroundFalseRejectRate, w
 	}
 }
 

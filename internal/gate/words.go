@@ -9,12 +9,24 @@ import (
 	"kestrel/internal/plan"
 )
 
+func rounded(x float64) int64 { return int64(math.Round(x)) }
+
 func provenLoss(scope fleet.Scope, class string, b balance) *Charge {
-	whole := func(x float64) int64 { return int64(math.Round(x)) }
 	return &Charge{
 		Scope: scope, Class: class, Ground: plan.GroundRecall, Reason: accuse(scope, plan.GroundRecall, class, &b),
-		Proof: health.Proof{Scope: scope, Class: class, Defects: whole(b.base()), Lost: whole(b.against), Gained: whole(b.favour)},
+		Proof: health.Proof{Scope: scope, Class: class, Defects: rounded(b.base()), Lost: rounded(b.against), Gained: rounded(b.favour)},
 	}
+}
+
+// provenFault is for a ground that withdraws the version by one of the rollout file's floors.
+func provenFault(scope fleet.Scope, ground plan.Ground, b balance) *Charge {
+	c := &Charge{Scope: scope, Ground: ground, Reason: accuse(scope, ground, "", &b), Proof: health.Proof{Scope: scope}}
+	if ground == plan.GroundLowRecall {
+		c.Proof.Defects, c.Proof.Missed = rounded(b.base()), rounded(b.against-b.favour)
+	} else {
+		c.Proof.Good, c.Proof.Rejected = rounded(b.base()), rounded(b.against)
+	}
+	return c
 }
 
 // accuse words a ground for a quality engineer, with its figures if there is a balance.

@@ -19,7 +19,7 @@ type Served struct {
 	Whole bool `json:"whole,omitempty"`
 }
 
-// Proof is the counts on which a plant proved, by itself, that a version loses defects. They are levelled, and rounded.
+// Proof is the counts on which a plant proved, by itself, that a version must be withdrawn. They are levelled, and rounded.
 type Proof struct {
 	// Scope is the line or the plant, and Class is empty for all defects.
 	Scope   fleet.Scope `json:"scope"`
@@ -28,4 +28,9 @@ type Proof struct {
 	// Lost counts the defects that only the version before it rejected, and Gained those that only this one did.
 	Lost   int64 `json:"lost"`
 	Gained int64 `json:"gained"`
+	// Missed takes their place in a proof of a recall under min_recall.
+	Missed int64 `json:"missed,omitempty"`
+	// Good and Rejected are the only counts of a proof that it rejects more good parts than max_false_reject_rate allows.
+	Good     int64 `json:"good_parts,omitempty"`
+	Rejected int64 `json:"good_parts_rejected,omitempty"`
 }

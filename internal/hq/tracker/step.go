@@ -114,14 +114,20 @@ func (t *Tracker) news(s *rollout.State, now time.Duration) (rollbacks, chores [
 	return rollbacks, chores
 }
 
-// evidenceFor returns the counts behind a plant's own rollback of a running rollout, or nil.
+// evidenceFor returns HQ's counts at a plant's own rollback of a running rollout. It returns nil if they have no labels yet.
 func (t *Tracker) evidenceFor(s *rollout.State, l plan.Local, now time.Duration) *gate.Evidence {
 	r := s.Rollouts[l.Version]
 	if l.Kind != plan.CountsRollback || r == nil || !r.Phase.Active() || r.Wave() == 0 {
 		return nil
 	}
 	t.renew(s, r, now)
-	return new(t.watch(r).gate.Evidence)
+	w := t.watch(r)
+	evidence := w.pool.AllWaves(t.gateInput(s, r, now))
+	if evidence.Whole.Labelled == 0 {
+		return nil
+	}
+	evidence.References = w.gate.Evidence.References
+	return &evidence
 }
 
 // judge decides a rollout's next move. Its rollback tests come first, so that nothing that holds back an advance can

@@ -11,6 +11,8 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
 
@@ -140,30 +142,44 @@ const TwoCounts = "The reason counts only the defects that at least one version 
 // when writes a time.
 func Grounds(r api.Report, when func(time.Time) string) (sentences []string) {
 	for _, p := range r.Proofs {
-		of := ""
-		if p.Class != "" {
-			of = " of the class " + p.Class
-		}
-		sentences = append(sentences, fmt.Sprintf("The plant's own counts proved a loss on %s: of %s labelled defects%s that either version rejected, %s missed %s that the version before it caught, and caught %s that it missed. "+
-			"These are the counts at the proof, and are weighted down to the kind of part that has the smallest share labelled.",
-			p.Scope, humanize.Comma(p.Defects), of, r.Version(), humanize.Comma(p.Lost), humanize.Comma(p.Gained)))
+		sentences = append(sentences, proven(r.Version(), p)+" These are the counts at the proof, and are weighted down to the kind of part that has the smallest share labelled.")
+	}
+	byPlant := r.Decision.By != api.ByGate && automatic(r)
+	if byPlant && len(r.Proofs) == 0 {
+		sentences = append(sentences, fmt.Sprintf("The counts on which %s decided have not reached HQ: kestrel plant status has them there.", plantOf(r.Decision.By)))
 	}
 	switch {
 	case r.Decision.Evidence != nil && !automatic(r):
 		sentences = append(sentences, "A person decided. What follows is what the gate had at that moment.")
+	case r.Decision.Evidence != nil && byPlant:
+		sentences = append(sentences, "What follows did not decide. It is what HQ had at that moment, and lacks the plant's newest labels.")
 	case r.Decision.Evidence != nil:
 		sentences = append(sentences, TwoCounts)
 	case len(r.Proofs) > 0:
 		sentences = append(sentences, "A plant's totals follow its proof, so HQ's figures over time may lack these labels.")
-	case r.Decision.By != api.ByGate && automatic(r):
-		sentences = append(sentences, fmt.Sprintf("The counts on which %s decided have not reached HQ: kestrel plant status has them there.", plantOf(r.Decision.By)))
-	default:
+	case !byPlant:
 		sentences = append(sentences, "The decision came with no evidence of the gate's.")
 	}
 	if r.LastJudged != nil {
 		sentences = append(sentences, fmt.Sprintf("What follows is from the gate's last decision before that, of %s.", when(r.LastJudged.Time)))
 	}
 	return sentences
+}
+
+// proven words the counts on which a plant has withdrawn a version.
+func proven(v plan.Version, p health.Proof) string {
+	switch {
+	case p.Good > 0:
+		return fmt.Sprintf("The plant's own counts proved too many false rejects on %s: %s rejected %s of %s good parts.", p.Scope, v, humanize.Comma(p.Rejected), humanize.Comma(p.Good))
+	case p.Missed > 0:
+		return fmt.Sprintf("The plant's own counts proved a recall under min_recall on %s: %s missed at least %s of %s labelled defects.", p.Scope, v, humanize.Comma(p.Missed), humanize.Comma(p.Defects))
+	}
+	of := ""
+	if p.Class != "" {
+		of = " of the class " + p.Class
+	}
+	return fmt.Sprintf("The plant's own counts proved a loss on %s: of %s labelled defects%s that either version rejected, %s missed %s that the version before it caught, and caught %s that it missed.",
+		p.Scope, humanize.Comma(p.Defects), of, v, humanize.Comma(p.Lost), humanize.Comma(p.Gained))
 }
 
 // ReportLine names a line of a report.
