@@ -7,7 +7,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestARolloutThatWaitsForItsProductOutlivesTheLinesOfAWave(t *testing.T) {
@@ -136,7 +135,15 @@ func owingLabels(t *testing.T) *State {
 func TestStatusListsALinesWaitOnceDuringASecondRollout(t *testing.T) {
 	s := commit(t, owingLabels(t), start(t, canaryThenAll))
 	waits := without(s.Standing(), func(h plan.HoldRecord) bool { return h.Scope != "p1/l2" })
-	knownissue.Expect(t, len(waits) == 1, "the line has %d waits", len(waits))
+	if len(waits) != 1 {
+		t.Errorf("the line has %d waits", len(waits))
+	}
+	if waits = commit(t, s, Advance{Version: "v2"}).Standing(); len(waits) > 0 {
+		t.Errorf("the line serves the version, and status lists %+v", waits)
+	}
+	if waits = commit(t, s, Cancel{"v2"}).Standing(); len(waits) != 1 {
+		t.Errorf("the line waits as before the second rollout, and status lists %+v", waits)
+	}
 }
 
 func TestASecondRolloutMakesNoCanaryOfALineThatOwesItsLabels(t *testing.T) {

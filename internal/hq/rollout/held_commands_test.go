@@ -105,7 +105,7 @@ func TestNoOtherCommandFreesAHeldLine(t *testing.T) {
 					// An alarm spares the earlier releases of its files.
 					spared := func(r plan.Release) bool { return r.Version == now && r.Since < h.Since }
 					binds := h.Alarm() || redirects && !slices.ContainsFunc(s.Fallbacks(track), named(now))
-					if binds && !lifts && h.Scope.Covers(string(line)) && now != s.serves(track) && !next.Headless(track) && !slices.ContainsFunc(next.Fallbacks(track), spared) {
+					if binds && !lifts && h.Scope.Covers(string(line)) && now != s.serves(track) && !next.marks(track) && !slices.ContainsFunc(next.Fallbacks(track), spared) {
 						t.Fatalf("after %+v, %s serves %s under the hold %+v", c, line, now, h)
 					}
 				}
@@ -130,7 +130,7 @@ func TestAPlantsHoldCoversALineThatBeganOnTheVersion(t *testing.T) {
 func TestAnAlarmSparesAnEarlierReleaseThatIsOnlyAFallback(t *testing.T) {
 	s := commit(t, shipWithout(t, founded(t, grid(1, 1)), "v2"), start(t, "version: v1"))
 	s = commit(t, s, alarmOf(s, "v1", "p1"), Cancel{"v1"}, Rollback{Version: "v2"})
-	if s.Headless(fleet.TrackID{Line: "p1/l1"}) {
+	if s.marks(fleet.TrackID{Line: "p1/l1"}) {
 		t.Error("the line has fallen back to a held version")
 	}
 }
@@ -190,7 +190,7 @@ func TestAnAlarmCoversALineThatComesBackToItsFiles(t *testing.T) {
 		if own := p.Reach(plan.HoldRecord{Hold: alarm.Local.Hold("p1")}); c.State == onV3 && !own.Covers("p1/l2", first, p) {
 			t.Errorf("%s: the plant's own hold spares the line", how)
 		}
-		if s = commit(t, s, alarm, c.back); !s.OnlyHeld(fleet.TrackID{Line: "p1/l2"}) {
+		if s = commit(t, s, alarm, c.back); s.StandingOf(fleet.TrackID{Line: "p1/l2"}).Marked() != fence.Held {
 			t.Errorf("%s: the line serves v2 unmarked", how)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 )
 
 // busy raises the epoch by changes that concern no line.
@@ -48,3 +49,14 @@ func restoreOver(t fataler, backup, current *State) *State {
 func TestNoTokenHasAnEmptySecret(t *testing.T) {
 	says(t, founded(t, grid(1, 1)), CreateToken{Name: "empty", Role: plan.Viewer, Hash: publish("").Model.Digest}, ErrBadInput, "empty secret")
 }
+
+// serves returns the version that a track is to serve once it has any lease that a lifted release needs.
+func (s *State) serves(track fleet.TrackID) plan.Version {
+	standing := s.StandingOf(track)
+	if standing.Offer.Late && standing.Intended.Same(standing.Offer.Release) {
+		return standing.Serves.Version
+	}
+	return standing.Intended.Version
+}
+
+func (s *State) marks(track fleet.TrackID) bool { return s.StandingOf(track).Marked() != fence.Sound }

@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/prose"
 )
 
@@ -57,8 +58,11 @@ func (s *State) ShortHolds() (extended []plan.HoldRecord) {
 		record, reached := h, s.reached(h.Version)
 		for line := range s.Fleet.Lines(h.Scope) {
 			track := s.NameOf(h.Version).On(line.ID)
-			if due := s.Due(track); due.Version != "" && (!reached.CoversLine(line.ID) || due.Same(s.Good.Of(track)[0])) {
-				record = record.Reaching(due, s)
+			standing := s.StandingOf(track)
+			for _, due := range [...]plan.Release{standing.Intended, standing.Fallback} {
+				if due.Version != "" && (!reached.CoversLine(line.ID) || due.Same(plan.Releases(s.Good.Of(track)).Target())) {
+					record = record.Reaching(due, s)
+				}
 			}
 		}
 		if record != h {
@@ -142,11 +146,10 @@ func (s *State) watched(h plan.HoldRecord) bool {
 		(h.Alarm() && (!m.Deleted || m.Used == 0) || s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.stocked(s.Good.Of(t)) }))
 }
 
-// wanted returns the releases that a track would serve if their holds were lifted.
+// wanted returns the releases that a track would serve if their holds were lifted, and no rollout ran there.
 func (s *State) wanted(track fleet.TrackID) plan.Releases {
-	target, due := s.Target(track), s.Due(track)
-	allHeld := s.HeldOn(track.Line, due)
-	return without(s.Releases(track), func(r plan.Release) bool { return r.Since < due.Since && !allHeld || !r.Taken() && r != target })
+	t := trackView{s, track}
+	return fence.StandingOf(t.releases(), t).BarredReleases()
 }
 
 // HoldsOn returns the holds that stand on a release, and the last that was lifted of each scope and class.
@@ -170,7 +173,13 @@ func (s *State) Standing() []plan.HoldRecord {
 }
 
 // Stands reports whether one of the state's holds is among Standing.
-func (s *State) Stands(h plan.HoldRecord) bool { return h.Ended == 0 && s.holdsAny(h, s.wanted) }
+func (s *State) Stands(h plan.HoldRecord) bool {
+	if h.Alarm() {
+		return h.Ended == 0 && s.holdsAny(h, s.wanted)
+	}
+	// A line gathers labels only for what it is offered, so a rollout's candidate takes the place of an earlier wait.
+	return h.Ended == 0 && s.holdsAny(h, func(t fleet.TrackID) plan.Releases { return s.StandingOf(t).BarredReleases() })
+}
 
 // unlifted returns the holds of a version's files that a lift would end.
 func (s *State) unlifted(v plan.Version) []plan.HoldRecord {
@@ -208,12 +217,6 @@ func (s *State) heldFiles(line fleet.LineID, v plan.Version) bool {
 // unheld leaves out the releases that a hold sets aside on the line.
 func (s *State) unheld(line fleet.LineID, releases []plan.Release) plan.Releases {
 	return without(releases, func(r plan.Release) bool { return s.HeldOn(line, r) })
-}
-
-// OnlyHeld reports whether all that the track could fall back to is held. Its nodes then judge with that, and mark every verdict.
-func (s *State) OnlyHeld(track fleet.TrackID) bool {
-	taken := s.Fallbacks(track)
-	return len(taken) > 0 && len(s.unheld(track.Line, taken)) == 0
 }
 
 // HeldBy reports whether the hold was recorded by that epoch, and a lift would end it.

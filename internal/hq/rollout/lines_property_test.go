@@ -151,6 +151,7 @@ func (c *company) connect(plant fleet.PlantID) {
 	}
 	c.log = append(c.log, fmt.Sprintf("%s takes the plan of epoch %d", plant, p.Epoch))
 	for _, line := range p.Lines {
+		checkStanding(c, c.s, p, line.ID)
 		if c.given[line.ID] == nil {
 			c.given[line.ID] = map[plan.Version]bool{}
 		}
@@ -196,7 +197,7 @@ func (c *company) do(command Command) {
 		}
 		again, _, _ := c.s.Enact(Request{Time: c.now, Command: back})
 		for line, good := range c.s.Good[""] {
-			if !c.s.NoGoodVersion(fleet.TrackID{Line: line}) && !c.s.Headless(fleet.TrackID{Line: line}) && !slices.Equal(good, again.Good[""][line]) {
+			if !c.s.NoGoodVersion(fleet.TrackID{Line: line}) && !c.s.marks(fleet.TrackID{Line: line}) && !slices.Equal(good, again.Good[""][line]) {
 				c.fail("a repeat of %+v moves %s", back, line)
 			}
 		}
@@ -213,7 +214,7 @@ func (c *company) checkJoining(before *State, command Command, line fleet.LineID
 		c.fail("%s has joined the rollout of %s", line, r.Version)
 	}
 	good := c.s.Fallbacks(fleet.TrackID{Line: line})
-	if c.s.Headless(fleet.TrackID{Line: line}) {
+	if c.s.marks(fleet.TrackID{Line: line}) {
 		return
 	}
 	had := slices.IndexFunc(good, func(old plan.Release) bool { return c.s.SameFiles(old.Version, r.Version) })

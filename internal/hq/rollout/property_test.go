@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/quality"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 )
 
 // TestRandomCommands checks what must hold after any sequence of commands. A follower that knows the state and the
@@ -140,6 +141,7 @@ func checkChange(t *rapid.T, before, after *State) {
 		}
 		for _, line := range p.Lines {
 			checkLine(t, after, p, line)
+			checkStanding(t, after, p, line.ID)
 		}
 		for v := range p.Models {
 			if slices.Contains(p.Withdrawn, v) || after.Models[v].Deleted != slices.Contains(p.Deleted, v) {
@@ -275,5 +277,19 @@ func checkLine(t *rapid.T, s *State, p *plan.Plan, line plan.Line) {
 		if i > 0 && r.Since > releases[i-1].Since {
 			t.Fatalf("the versions of %s are not newest first: %v", line.ID, releases)
 		}
+	}
+}
+
+// checkStanding wants HQ and the line's plant to agree on what it should serve.
+func checkStanding(t fataler, s *State, p *plan.Plan, line fleet.LineID) {
+	words := func(st fence.Standing) string {
+		text := fmt.Sprint(st.LastResort, st.Offer.Shadow, st.Offer.Late)
+		for _, r := range append(st.BarredReleases(), st.Serves, st.Intended, st.Fallback, st.Offer.Release) {
+			text += fmt.Sprint(" ", r.Version, "@", r.Since)
+		}
+		return text
+	}
+	if atHQ, inPlant := words(s.StandingOf(fleet.TrackID{Line: line})), words((&fence.Memory{Plan: p}).Line(line).Standing()); atHQ != inPlant {
+		t.Fatal(line, "has the standing", atHQ, "at HQ, and by its plan", inPlant)
 	}
 }

@@ -7,8 +7,10 @@ import (
 	"maps"
 	"slices"
 
+	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/prose"
 )
 
@@ -40,14 +42,25 @@ func (s *State) leftTrial(v plan.Version) func(fleet.LineID) bool {
 	}
 }
 
+// endedTrial is leftTrial for a rollout that the version's rollback has ended, so that --to moves the same lines after a plain
+// rollback as in its place. A later fleet file may have added lines to the scopes that the rollout reached, so none counts then.
+func endedTrial(s *State, v plan.Version) func(fleet.LineID) bool {
+	w, withdrawn := s.Withdrawn[v]
+	since, _ := s.opening(w.Epoch)
+	if !withdrawn || !s.wasRollingOut(v, w.Epoch) || slices.ContainsFunc(s.History[since:], func(e *api.Entry) bool { return e.Action == api.ActionApplyFleet }) {
+		return noLine
+	}
+	return s.leftTrial(v)
+}
+
 // running returns the lines whose plan puts them on the version's files, or did until those were withdrawn.
 func (s *State) running(v plan.Version) map[fleet.LineID]bool {
 	lines, model := map[fleet.LineID]bool{}, s.NameOf(v)
 	for _, name := range s.fallenWith(v) {
-		reached := s.reached(name)
+		reached, wasOnTrial := s.reached(name), endedTrial(s, name)
 		for line := range s.Good[model] {
 			r, place := s.Occupant(model.On(line))
-			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant())
+			onTrial := r != nil && r.Version == name && place.First <= r.WaveIn(line.Plant()) || wasOnTrial(line)
 			lines[line] = lines[line] || s.isHead(line, name) || s.waitsOn(line, name) || s.isTarget(line.Plant(), s.Good[model][line], name) || onTrial || reached.CoversLine(line) && s.NoGoodVersion(model.On(line))
 		}
 	}
@@ -76,7 +89,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	others, ofTo := d.otherLines(to), d.layout(&Rollout{Release: plan.Release{Version: to}, Spec: Spec{Version: to}})
 	for l := range d.Fleet.Lines(fleet.Everything) {
 		line := l.ID
-		good := d.Fallbacks(model.On(line))
+		good, standing := d.Fallbacks(model.On(line)), d.StandingOf(model.On(line))
 		serves := hasFiles(plan.Releases(good).BeforeReturn())
 		// Left alone, such a line would go on to a version that it has missed, and that the command passes over.
 		wouldLeave := serves && !hasFiles(d.Target(model.On(line))) && !d.outranked(line, from)
@@ -96,13 +109,13 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 			whyNot[line] = fmt.Sprintf("the rollout of %s has started there since", later.Version)
 		case len(d.undeleted(d.Releases(model.On(line)))) == 0:
 			moved[line] = true
-		case d.Headless(model.On(line)):
-			moved[line], interim[line] = true, d.Releases(model.On(line)).Target().Version
+		case standing.Marked() != fence.Sound:
+			moved[line], interim[line] = true, standing.Serves.Version
 		case inShadow(line) && !stuck(line) && !wouldLeave:
 			whyNot[line] = fmt.Sprintf("%s was only in shadow there", from)
 		case serves && !wouldLeave:
 			whyNot[line] = "those are the same files"
-		case d.heldAbove(line, from) != "" && d.servesAtOnce(model.On(line)) == to:
+		case d.heldAbove(line, from) != "" && standing.Serves.Version == to:
 			// It falls back by itself, and a new release would bury the held one.
 		case stuck(line):
 			moved[line] = true
@@ -113,7 +126,7 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 		case repeat:
 			whyNot[line] = "a repeat moves only lines that have no good version, so it needs a rollout"
 		default:
-			moved[line], interim[line] = true, d.servesAtOnce(model.On(line))
+			moved[line], interim[line] = true, standing.Serves.Version
 		}
 	}
 	untaken, replaced := map[fleet.LineID]bool{}, map[fleet.LineID]plan.Version{}
@@ -147,9 +160,10 @@ func (c Rollback) redirect(d *draft, before *State, leaving map[fleet.LineID]boo
 	})
 	leftTrial := d.leftTrial(from)
 	d.entry.LeftOut = d.Fleet.Cover(func(line fleet.LineID) bool {
-		v := d.servesAtOnce(model.On(line))
+		standing := d.StandingOf(model.On(line))
+		getsIt := d.SameFiles(standing.Serves.Version, to) && standing.Marked() == fence.Sound
 		gaveVerdicts := stuck(line) || !inShadow(line)
-		return (whyNot[line] != "" || leftTrial(line)) && gaveVerdicts && (v == "" || !d.SameFiles(v, to) || d.HeldOn(line, d.Due(model.On(line))))
+		return (whyNot[line] != "" || leftTrial(line)) && gaveVerdicts && !getsIt
 	})
 	maps.DeleteFunc(interim, func(_ fleet.LineID, v plan.Version) bool { return v == to })
 	for v, on := range groupLines(d.Fleet, func(line fleet.LineID) string { return string(interim[line]) }) {
@@ -233,8 +247,13 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 			return ""
 		}
 		lines++
-		v := d.servesAtOnce(d.NameOf(asked).On(line))
-		if v == asked && !d.HeldOn(line, d.Due(d.NameOf(asked).On(line))) {
+		track := d.NameOf(asked).On(line)
+		standing, target := d.StandingOf(track), d.Target(track)
+		v := standing.Serves.Version
+		if v == asked && standing.Marked() == fence.Sound {
+			if target.AwaitsTake() && !d.SameFiles(target.Version, v) && !d.suspected(line, target) {
+				return fmt.Sprintf("will serve %s only until it takes the newer %s: if that must not serve, roll it back too", v, target.Version)
+			}
 			return fmt.Sprintf("will serve %s", v)
 		}
 		missed++
@@ -255,24 +274,6 @@ func (d *draft) sayWhatServes(chosen func(fleet.LineID) bool, asked plan.Version
 	case missed > 0:
 		d.entry.Summary += fmt.Sprintf("; %s will NOT serve %s", prose.Count(missed, "line"), asked)
 	}
-}
-
-// serves returns the version that HQ wants to give a track's verdicts, or "".
-func (s *State) serves(track fleet.TrackID) plan.Version {
-	if r, place := s.Occupant(track); r != nil && place.Live <= r.WaveIn(track.Line.Plant()) && !s.HeldOn(track.Line, r.Release) {
-		return r.Version
-	}
-	releases := s.Releases(track)
-	return cmp.Or(s.unheld(track.Line, releases).Head(), releases.Head(), releases.Target()).Version
-}
-
-// servesAtOnce is serves, but for a line that needs HQ's lease, and so its change window, to return from a hold.
-func (s *State) servesAtOnce(track fleet.TrackID) plan.Version {
-	v, unheld := s.serves(track), s.unheld(track.Line, s.Releases(track))
-	if v != "" && v == unheld.Head().Version {
-		return unheld.BeforeReturn().Version
-	}
-	return v
 }
 
 // groupLines asks once for each line's kind, and yields each kind but "" with the scopes that cover its lines.

@@ -9,7 +9,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestRollbackToSparesALineThatWaitsForItsOwnLabels(t *testing.T) {
@@ -67,7 +66,28 @@ func TestRollbackToAfterAPlainOneSaysThatALineWillTakeItsMissedVersion(t *testin
 	}
 	target := s.Target(fleet.TrackID{Line: "p1/l1"}).Version
 	right := target == "v1" || strings.Contains(strings.Join(result.Details, " "), string(target))
-	knownissue.Expect(t, right, "the line's target is %s, and the answer says %q", target, result.Details)
+	if !right {
+		t.Errorf("the line's target is %s, and the answer says %q", target, result.Details)
+	}
+}
+
+func TestRollbackToMovesTheSameLinesAfterAPlainRollback(t *testing.T) {
+	s := commit(t, shipWithout(t, founded(t, grid(1, 2)), "v2"), publish("v3"), start(t, "{version: v3, waves: [{on: p1/l1}, {on: p1}]}"))
+	for _, s := range []*State{s, commit(t, s, Rollback{Version: "v3"}), commit(t, s, judgement(s, "v3", gate.RollBack))} {
+		s = commit(t, s, Rollback{Version: "v3", To: "v1"})
+		wantServes(t, s, "v1", "p1/l1")
+		wantServes(t, s, "v2", "p1/l2")
+	}
+}
+
+func TestRollbackToMovesNoLineThatWasAddedAfterThePlainRollback(t *testing.T) {
+	s := commit(t, shipWithout(t, founded(t, grid(1, 1)), "v2"), publish("v3"), startOn(t, "v3", "p1"), Rollback{Version: "v3"})
+	wantServes(t, commit(t, s, ApplyFleet{File: fleetFile(t, grid(1, 2))}, Rollback{Version: "v3", To: "v1"}), "v2", "p1/l2")
+}
+
+func TestRollbackToNamesTheMissedVersionThatALineKeepsOnOffer(t *testing.T) {
+	s := commit(t, shipWithout(t, founded(t, grid(1, 1)), "v2", "p1/l1"), publish("v3"), startOn(t, "v3", "p1"), Cancel{"v3"})
+	answers(t, s, Rollback{Version: "v3", To: "v1"}, "will serve v1 only until it takes the newer v2")
 }
 
 func TestRollbackToKeepsTheOfferOfANewerVersion(t *testing.T) {

@@ -44,24 +44,6 @@ func (s *State) former(line fleet.Line, model fleet.ModelName) (former []plan.Ve
 	return former
 }
 
-// Headless reports whether the track has only releases left that it has not taken, that are held, or that are for its former
-// product, as after a rollback of its own. Its nodes go on judging, and mark every verdict.
-func (s *State) Headless(track fleet.TrackID) bool {
-	if s.OnlyHeld(track) {
-		return true
-	}
-	releases := s.Releases(track)
-	head := releases.Head()
-	if len(releases) == 0 || head == s.Good.Of(track)[0] {
-		return false
-	}
-	for line := range s.Fleet.Lines(fleet.Scope(track.Line)) {
-		_, offered := s.LateOffer(track)
-		return head.Version == "" || !offered && slices.Contains(s.former(line, track.Model), head.Version)
-	}
-	return false
-}
-
 // Target returns the release that a track should run: its newest, unless that has only passed and is not for the line.
 func (s *State) Target(track fleet.TrackID) plan.Release {
 	releases := s.Releases(track)
@@ -69,16 +51,6 @@ func (s *State) Target(track fleet.TrackID) plan.Release {
 		return target
 	}
 	return cmp.Or(releases.Head(), releases.Target())
-}
-
-// Due returns the track's target, or while that is held, the newest taken release that is not.
-func (s *State) Due(track fleet.TrackID) plan.Release {
-	target := s.Target(track)
-	if !s.HeldOn(track.Line, target) {
-		return target
-	}
-	releases := s.Releases(track)
-	return cmp.Or(s.unheld(track.Line, releases).Head(), releases.Head(), target)
 }
 
 // fits is isFor by the line's id.

@@ -176,7 +176,7 @@ func TestUnderAHoldALineIsDueToRunItsBaseline(t *testing.T) {
 	s := shipWithout(t, founded(t, grid(1, 2)), "v2", "p1/l2")
 	s = commit(t, s, HoldFleet{Release: s.Rollouts["v2"].Release, Seq: s.Seq})
 	for _, line := range s.Plan("p1").Lines {
-		if due := s.Due(fleet.TrackID{Line: line.ID}); due.Version != "v1" || line.Candidate != nil && !line.Candidate.Shadow {
+		if due := s.StandingOf(fleet.TrackID{Line: line.ID}).Intended; due.Version != "v1" || line.Candidate != nil && !line.Candidate.Shadow {
 			t.Errorf("%s is to run %s, with the offer %+v", line.ID, due.Version, line.Candidate)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/plan/preview"
 	"kestrel/internal/platform/prose"
 )
@@ -61,7 +62,8 @@ func (c Rollback) decide(d *draft) error {
 	for remedy, held := range groupLines(d.Fleet, d.remedyIf(model, d.NoGoodVersion)) {
 		d.detail("no good version is left on %s: %s", prose.Some(held), remedy)
 	}
-	for remedy, on := range groupLines(d.Fleet, d.remedyIf(model, d.Headless)) {
+	marks := func(track fleet.TrackID) bool { return d.StandingOf(track).Marked() != fence.Sound }
+	for remedy, on := range groupLines(d.Fleet, d.remedyIf(model, marks)) {
 		d.detail("%s has only versions left that it has not taken, that are held, or that are for its former product, so its verdicts are marked: %s",
 			prose.Some(on), remedy)
 	}

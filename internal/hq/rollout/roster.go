@@ -9,6 +9,7 @@ import (
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/prose"
 )
 
@@ -91,13 +92,13 @@ func (d *draft) sayWhatNewLinesServe(before *State, roster *fleet.File, model fl
 			return ""
 		}
 		words := fmt.Sprintf("will serve %s", good[0].Version)
-		switch due := d.Due(track); {
-		case d.HeldOn(line, due):
+		switch standing := d.StandingOf(track); {
+		case standing.Marked() == fence.Held:
 			notable = true
 			words += ", and mark every verdict, since that is held there: kestrel rollout lift"
-		case due.Since < good[0].Since:
+		case d.HeldOn(line, good[0]):
 			notable = true
-			words = fmt.Sprintf("will serve %s, since %s is held there", due.Version, good[0].Version)
+			words = fmt.Sprintf("will serve %s, since %s is held there", standing.Fallback.Version, good[0].Version)
 		case initial != "":
 			words += ", as --initial says"
 		case had.Head() == good[0]:
@@ -202,7 +203,7 @@ func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best pla
 		best[i].ReferenceDoubtCleared, best[i].LossAccepted = false, false // those are about the neighbour's own references
 		best[i].Lifted = 0                                                 // the newcomer has nothing to return from
 		// The neighbour's own holds do not cover the newcomer, which must find out for itself.
-		if s.HeldOn(neighbour, best[i]) && !s.HeldOn(newcomer.ID, best[i]) && !s.OnlyHeld(model.On(neighbour)) {
+		if s.HeldOn(neighbour, best[i]) && !s.HeldOn(newcomer.ID, best[i]) && s.StandingOf(model.On(neighbour)).LastResort != fence.Held {
 			best[i] = best[i].WithTaken(false)
 		}
 		best[i].Untried = !best[i].Taken() && s.canShadow(newcomer, best[i])

@@ -99,7 +99,7 @@ func TestRollbackToNamesTheLiftThatALineWithOnlyAHeldOfferNeeds(t *testing.T) {
 	if remedy := s.Remedy(track); !strings.Contains(remedy, "kestrel rollout lift v2 p1/l2") {
 		t.Errorf("the remedy is %q", remedy)
 	}
-	if s = commit(t, s, Lift{Version: "v2", Scope: "p1/l2"}, Rollback{Version: "v1", To: "v2"}); s.Headless(track) {
+	if s = commit(t, s, Lift{Version: "v2", Scope: "p1/l2"}, Rollback{Version: "v1", To: "v2"}); s.marks(track) {
 		t.Error("the remedy leaves the line without a good version")
 	}
 }

@@ -30,7 +30,7 @@ func (t *Tracker) track(earlier []account.Node, s *rollout.State, line fleet.Lin
 func (t *Tracker) lineIn(earlier account.Line, s *rollout.State, line fleet.Line, now time.Duration) account.Line {
 	row := t.evidenceOn(earlier.Nodes, s, line, now)
 	row.Tracks = earlier.Tracks[:0]
-	row.Split(line, func(model fleet.ModelName) plan.Version { return intended(s, model.On(line.ID)) })
+	row.Split(line, func(model fleet.ModelName) plan.Version { return s.StandingOf(model.On(line.ID)).Intended.Version })
 	return row
 }
 
@@ -145,15 +145,6 @@ func (t *Tracker) record(s *rollout.State, roster *fleet.Plant) *health.Record {
 	}
 	slices.Sort(p.record.Open)
 	return p.record
-}
-
-// intended returns the track's candidate once that is live there, and otherwise the release that it should run.
-func intended(s *rollout.State, track fleet.TrackID) plan.Version {
-	line := track.Line
-	if r, place := s.Occupant(track); r != nil && place.Live <= r.WaveIn(line.Plant()) && !s.SetAside(r, line) && !s.WithdrawnIn(line.Plant(), r.Version) {
-		return r.Version
-	}
-	return s.Due(track).Version
 }
 
 // contact weighs a report of the given date from the plant.

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/prose"
 )
 
@@ -106,7 +107,7 @@ func (t *Tracker) standingHolds(s *rollout.State, now time.Duration) (all []api.
 // onlyHeld returns the hold's lines that have nothing else to serve.
 func onlyHeld(s *rollout.State, h plan.HoldRecord) (lines []fleet.LineID) {
 	for line := range s.Fleet.Lines(h.Scope) {
-		if track := s.NameOf(h.Version).On(line.ID); s.OnlyHeld(track) || len(s.Fallbacks(track)) == 0 {
+		if standing := s.StandingOf(s.NameOf(h.Version).On(line.ID)); standing.LastResort != fence.Sound {
 			lines = append(lines, line.ID)
 		}
 	}

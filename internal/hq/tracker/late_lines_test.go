@@ -10,6 +10,7 @@ import (
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/knownissue"
 )
 
@@ -286,10 +287,10 @@ func TestAHoldOfRelease4ComesToCoverALineThatBeganOnItsVersion(t *testing.T) {
 	s.play(t, "sim run 5s")
 	s.state = must[*rollout.State](t)(rollout.DecodeState([]byte(strings.Replace(string(must[[]byte](t)(s.state.Encode())), `"from":1,`, "", 1))))
 	track := fleet.TrackID{Line: "p01/new"}
-	if s.state.OnlyHeld(track) {
+	if s.state.StandingOf(track).Marked() != fence.Sound {
 		t.Fatal("release 4 did not record that")
 	}
-	if s.play(t, "sim failover", "sim run 5s"); !s.state.OnlyHeld(track) {
+	if s.play(t, "sim failover", "sim run 5s"); s.state.StandingOf(track).Marked() != fence.Held {
 		t.Error("the hold still spares the line")
 	}
 	// Like those of release 4, these nodes take no notice.

@@ -12,6 +12,7 @@ import (
 	"kestrel/internal/gate"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/prose"
 )
 
@@ -166,7 +167,7 @@ func (t *Tracker) getsNoLabels(s *rollout.State, r *rollout.Rollout, d gate.Deci
 	}
 	for _, line := range in.Lines {
 		waits := awaited[fleet.Scope(line.ID)] || awaited[fleet.Scope(line.ID.Plant())]
-		if waits && !line.Optional && s.OnlyHeld(s.NameOf(r.Version).On(line.ID)) {
+		if waits && !line.Optional && s.StandingOf(s.NameOf(r.Version).On(line.ID)).LastResort == fence.Held {
 			return fmt.Sprintf("every earlier version of %s is held, so nothing there can be compared with %s: waive the wave, or lift that hold", line.ID, r.Version)
 		}
 		places := s.Targets[r.Version].Lines

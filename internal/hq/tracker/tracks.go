@@ -11,6 +11,7 @@ import (
 	"kestrel/internal/health"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/prose"
 )
 
@@ -172,7 +173,7 @@ func whyUnsound(s *rollout.State, track fleet.TrackID) string {
 	switch {
 	case s.NoGoodVersion(track):
 		return noGoodVersionReason(s, track)
-	case s.Headless(track):
+	case s.StandingOf(track).Marked() != fence.Sound:
 		return account.Under(track.Model, "it has only versions left that it has not taken, that are held, or that are for its former product, and its verdicts are marked: "+s.Remedy(track))
 	case len(s.Good.Of(track)) == 0:
 		return account.Under(track.Model, "it has no good version yet: name one with kestrel fleet apply --initial")

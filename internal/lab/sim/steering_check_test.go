@@ -81,12 +81,12 @@ func (s *steering) checkResult(before *rollout.State, req rollout.Request, resul
 	case rollout.Rollback:
 		for line := range after.Fleet.Lines(fleet.Everything) {
 			track := fleet.TrackID{Line: line.ID}
-			due := after.Due(track)
+			due := after.StandingOf(track).Intended
 			if due.Chosen && due.Version == c.To {
 				s.seen["--to"]++
 				s.trusted[lineVersion{line.ID, c.To}] = true
 			}
-			if c.To != "" && before.Due(track).Version == c.Version && due.Version != c.To && len(result.LeftOut) == 0 {
+			if c.To != "" && before.StandingOf(track).Intended.Version == c.Version && due.Version != c.To && len(result.LeftOut) == 0 {
 				s.fail("%s leaves %s for %q, and the rollback to %s names no line that it has left out", line.ID, c.Version, due.Version, c.To)
 			}
 		}

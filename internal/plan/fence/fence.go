@@ -117,25 +117,18 @@ func (f Fence) Deleted(r plan.Release) bool {
 func (f Fence) IsFormer(v plan.Version) bool { return slices.Contains(f.track.Former, v) }
 
 // Candidate returns the line's candidate unless it is withdrawn or suspended. A hold or a disagreement alarm puts it in shadow.
-func (f Fence) Candidate() (plan.Candidate, bool) {
-	if f.track.Candidate == nil || f.Withdrawn(f.track.Candidate.Version) || f.Suspended(f.track.Candidate.Version) {
-		return plan.Candidate{}, false
+func (f Fence) Candidate() (plan.Candidate, bool) { return f.rules().offer() }
+
+// Files returns those of a version, which are zero unless the plan lists it.
+func (f Fence) Files(v plan.Version) plan.Files {
+	if f.memory.Plan == nil {
+		return plan.Files{}
 	}
-	c := *f.track.Candidate
-	if c.Late && !f.mayFollow(c.Release) {
-		// The plant has stopped all that the line has taken, and HQ may give its word before it has heard so.
-		return plan.Candidate{}, false
-	}
-	c.Shadow = c.Shadow || f.Held(c.Release) || f.tripped(c)
-	return c, true
+	return f.memory.Plan.Files(v)
 }
 
-// mayFollow reports whether the track has a release to compare r with, or runs r's version already.
-func (f Fence) mayFollow(r plan.Release) bool {
-	_, compared := f.Baseline(r)
-	head := f.Releases().Head()
-	return compared || head.Version == r.Version && !f.Held(head)
-}
+// Tripped reports whether a disagreement alarm keeps the candidate in shadow.
+func (f Fence) Tripped(c plan.Candidate) bool { return f.tripped(c) }
 
 // Prefetch returns the version that a later wave will bring, or "".
 func (f Fence) Prefetch() plan.Version {

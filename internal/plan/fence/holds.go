@@ -45,20 +45,12 @@ func (f Fence) Held(r plan.Release) bool {
 // version. An alarm counts before a wait for the line's labels.
 func (f Fence) SetAside() (found []plan.HoldRecord) {
 	holds := f.memory.Holds()
-	releases := slices.DeleteFunc(slices.Clone(f.Releases()), func(r plan.Release) bool { return f.Withdrawn(r.Version) })
-	if offer, ok := f.Candidate(); ok && !slices.ContainsFunc(releases, offer.Same) {
-		releases = slices.Insert(releases, 0, offer.WithTaken(false))
-	}
-	for i, r := range releases {
-		covering := slices.DeleteFunc(slices.Clone(holds), func(h plan.HoldRecord) bool { return !h.Covers(f.roster.ID, r, f.memory.Plan) })
-		switch {
-		case i > 0 && !r.Taken():
-		case len(covering) > 0:
+	for _, bar := range f.Standing().Barred {
+		covering := without(holds, func(h plan.HoldRecord) bool { return !h.Covers(f.roster.ID, bar.Release, f) })
+		if len(covering) > 0 {
 			h := covering[max(0, slices.IndexFunc(covering, plan.HoldRecord.Alarm))]
-			h.Version = r.Version
+			h.Version = bar.Version
 			found = append(found, h)
-		case r.Taken():
-			return found
 		}
 	}
 	return found
@@ -76,14 +68,7 @@ func (f Fence) Uncovered(r plan.Release) bool {
 
 // Baseline returns the release with which r is compared, and to which a hold of r returns the track: the newest earlier
 // taken one of another version that is neither withdrawn nor held.
-func (f Fence) Baseline(r plan.Release) (plan.Release, bool) {
-	for _, earlier := range f.track.Good {
-		if earlier.Since < r.Since && earlier.Version != r.Version && earlier.Taken() && !f.Withdrawn(earlier.Version) && !f.Held(earlier) {
-			return earlier, true
-		}
-	}
-	return plan.Release{}, false
-}
+func (f Fence) Baseline(r plan.Release) (plan.Release, bool) { return f.rules().baseline(r) }
 
 // Tolerance returns by how much more than the default r may fall short of its baseline, and what lies between the two.
 // A held release was not missed: what follows it must make up for its loss.

@@ -2,7 +2,6 @@
 package preview
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,29 +35,41 @@ func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.
 	for _, line := range plant.Lines {
 		before, after := memory.Track(model.On(line.ID)), next.Track(model.On(line.ID), names...)
 		row := new(rowOf(line.Line)).Track(model, account.Intent{})
+		unusable := func(r plan.Release) fence.Why {
+			switch {
+			case before.Deleted(r):
+				return fence.Deleted
+			case row.FailsOn(r.Version):
+				return fence.Failed
+			}
+			return fence.Sound
+		}
 		working := func(f fence.Fence) []plan.Release {
-			return slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return row.FailsOn(r.Version) || f.Held(r) || f.Deleted(r) })
+			return slices.DeleteFunc(slices.Clone(f.Good()), func(r plan.Release) bool { return unusable(r) != fence.Sound || f.Held(r) })
 		}
 		if LosesLastFallback(working(before), working(after)) {
 			p.LastFallback = append(p.LastFallback, fleet.Scope(line.ID))
 		}
 		serving, stuck := servers(line.Line, &row, plant.Settings, names)
-		candidate, _ := before.Candidate()
-		due := []plan.Version{candidate.Version, plan.Releases(before.Good()).Head().Version, head(working(before))}
+		was, will := before.StandingWithout(unusable), after.StandingWithout(unusable)
+		due := []plan.Version{was.Offer.Version, plan.Releases(before.Good()).Head().Version, was.Fallback.Version}
 		if serving == 0 && !slices.ContainsFunc(due, func(v plan.Version) bool { return slices.Contains(names, v) }) {
 			continue
 		}
 		p.Serving += serving
-		if why := unfit(before, after, working(after), &row); why != "" {
-			p.Unfit = append(p.Unfit, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: why})
+		to, why := will.Fallback.Version, will.LastResort
+		if why == fence.Sound && to != "" && before.Suspended(to) {
+			why = fence.Suspended // it would be the last good version, which no suspension takes
+		}
+		if why != fence.Sound {
+			p.Unfit = append(p.Unfit, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: fmt.Sprintf("would fall back to %s, %s", to, unfit[why])})
 			continue
 		}
-		to := head(working(after))
 		if to != "" && len(stuck) > 0 {
 			p.Refused = append(p.Refused, api.Obstacle{Scope: fleet.Scope(line.ID), Reason: fmt.Sprintf("%s %s", prose.Some(stuck), health.LineMinimum.Words())})
 			continue
 		}
-		if serving == 0 && to != "" && (row.Serves(to) || candidate.Shadow && to == head(working(before))) {
+		if serving == 0 && to != "" && (row.Serves(to) || was.Offer.Shadow && to == was.Fallback.Version) {
 			p.InShadow++
 			for i := range row.Nodes {
 				// A node that waits for its line's references has the version loaded, whether or not that gets any parts.
@@ -79,23 +90,14 @@ func AddPlant(p *api.RollbackPreview, model fleet.ModelName, memory, next fence.
 	}
 }
 
-// unfit says why a line cannot count on any of the good versions that it has left, or returns "". working lacks those that have failed there.
-func unfit(before, after fence.Fence, working []plan.Release, row *account.Line) string {
-	switch left, to, target := after.Good(), head(working), after.Releases().Target().Version; {
-	case to != "" && before.Suspended(to):
-		return fmt.Sprintf("would fall back to %s, which HQ has suspended", to)
-	case to == "" && len(left) > 0 && after.Deleted(left[0]):
-		return fmt.Sprintf("would fall back to %s, whose files HQ has deleted", head(left))
-	case to == "" && len(left) > 0 && after.Held(left[0]):
-		return fmt.Sprintf("would fall back to %s, which is held there, and mark every verdict", head(left))
-	case to == "" && (len(left) > 0 || target != "" && row.FailsOn(target)):
-		return fmt.Sprintf("would fall back to %s, which has failed there", cmp.Or(head(left), target))
-	case to == "" && after.IsFormer(target):
-		return fmt.Sprintf("would fall back to %s, which is for its former product, and mark every verdict", target)
-	case to == "" && target != "":
-		return fmt.Sprintf("would fall back to %s, which it has not taken, and mark every verdict", target)
-	}
-	return ""
+// unfit says why a line cannot count on the version that it would fall back to.
+var unfit = map[fence.Why]string{
+	fence.Suspended:     "which HQ has suspended",
+	fence.Deleted:       "whose files HQ has deleted",
+	fence.Failed:        "which has failed there",
+	fence.Held:          "which is held there, and mark every verdict",
+	fence.FormerProduct: "which is for its former product, and mark every verdict",
+	fence.NotTaken:      "which it has not taken, and mark every verdict",
 }
 
 func head(releases plan.Releases) plan.Version { return releases.BeforeReturn().Version }

@@ -11,7 +11,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/plan"
-	"kestrel/internal/plan/fence"
 	"kestrel/internal/plant/poll"
 )
 
@@ -105,17 +104,12 @@ func (a *Agent) Account(now time.Duration) []account.Line {
 			e.Down = e.Silent() && !isolated
 			line.Nodes = append(line.Nodes, account.Node{Node: listed, Evidence: e})
 		}
-		line.Split(roster.Line, func(model fleet.ModelName) plan.Version { return intended(a.memory.Track(model.On(roster.ID))) })
+		line.Split(roster.Line, func(model fleet.ModelName) plan.Version {
+			return a.memory.Track(model.On(roster.ID)).Standing().Intended.Version
+		})
 		lines = append(lines, line)
 	}
 	return lines
-}
-
-func intended(f fence.Fence) plan.Version {
-	if offer, ok := f.Candidate(); ok && !offer.Shadow {
-		return offer.Version
-	}
-	return plan.Releases(slices.DeleteFunc(slices.Clone(f.Good()), f.Held)).Target().Version
 }
 
 // Agents returns a row for each of the plant's site agents, this one too.
