@@ -44,6 +44,11 @@ LEARN: dict[str, Step] = {
     "row": lambda m, x: x - follow(m.level[1], x[0]),
     "transposed": lambda m, x: x - follow(m.level.t(), x),
     "hidden view": lambda m, x: x - follow(torch.atleast_1d(m.level), x),
+    "second of several views": lambda m, x: x - follow(torch.broadcast_tensors(x, m.level)[1], x),
+    "view that counts no write": lambda m, x: x - follow(torch.unsafe_chunk(m.level, 2)[1], x[:1]),
+    "einsum": lambda m, x: x - follow(torch.einsum("ij->ji", m.level), x),
+    "hidden view beside scratch": lambda m, x: pad(m, x).sum() - follow(torch.broadcast_tensors(m.padded[3, :2], x[0])[0], x[0] - 100),
+    "hidden view under no_grad": lambda m, x: x - torch.no_grad()(lambda: follow(torch.broadcast_tensors(m.level, x)[0], x))(),
     "no_grad": lambda m, x: x - torch.no_grad()(follow)(m.level, x),
     "view into no_grad": lambda m, x: x - torch.no_grad()(follow)(m.level.t(), x),
     "beside scratch": lambda m, x: pad(m, x).sum() - follow(m.padded[3, :2], x[0] - 100),
@@ -54,8 +59,10 @@ SOUND: dict[str, Step] = {
     "padded under no_grad": torch.no_grad()(pad),
     "clamped weights": lambda m, x: x - m.level.clamp_(0, 200),
     "copy": lambda m, x: m.level.t().contiguous().add_(x),
+    "hidden view of the input": lambda m, x: torch.broadcast_tensors(m.level, x + 0)[1].add_(m.level),
     "unread": lambda m, x: (follow(m.level, x), x + 0)[1],
     "instance norm": lambda m, x: m.norm(x),
+    "instance norm under no_grad": lambda m, x: torch.no_grad()(m.norm)(x),
     "observer off": lambda m, x: m.off(x).add_(x),
 }
 
@@ -66,6 +73,8 @@ with tempfile.NamedTemporaryFile(suffix=".pt2") as file:
         for decomposed in False, True:
             program = torch.export.export(Model(step).eval(), (torch.zeros(2, 2),))
             torch.export.save(program.run_decompositions() if decomposed else program, file.name)
+            if decomposed and name == "view that counts no write":
+                continue  # that export writes to a copy
             objection = load(order)[1]().get("objection", "")
             if not ("changes the model's" in objection if name in LEARN else objection == ""):
                 print(f"{name}, decomposed {decomposed}: {objection or 'no objection'}")

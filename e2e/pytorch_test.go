@@ -12,7 +12,6 @@ import (
 
 	"kestrel/internal/health"
 	"kestrel/internal/node/runtime"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/oip"
 )
 
@@ -135,7 +134,9 @@ func TestThePyTorchRunnerObjectsToAModelThatLearnsOnlyFromSomeParts(t *testing.T
 func TestThePyTorchRunnerObjectsToAModelThatLearnsThroughAnyView(t *testing.T) {
 	objection, err := exec.Command(needsPyTorch(t), "pytorch_hidden_view.py", "../examples/pytorch/kestrel-pytorch").Output()
 	must(t, err)
-	knownissue.Expect(t, len(objection) > 0, "the objection is %q", objection)
+	if !strings.Contains(string(objection), "changes the model's level") {
+		t.Errorf("the objection is %q", objection)
+	}
 }
 
 func TestThePyTorchRunnerTellsTrainingModeFromEvalMode(t *testing.T) {
