@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +27,6 @@ const (
 	// askSizesEvery is how soon a node hears of its line mates' new sizes. One that is still learning asks sooner.
 	askSizesEvery  = time.Minute
 	askSizesSooner = time.Second
-	// justNow is less than a camera takes to restart, so no frame with its region is this close to one without.
-	justNow = 2 * askSizesSooner
 )
 
 // regions notices a camera that has lost its region of interest, for models that do not state their frames' size. In the
@@ -43,15 +40,6 @@ type regions struct {
 	mu       sync.Mutex
 	usual    sizesByView
 	accepted map[fleet.ModelName]time.Time
-	// wasOnLine says that the node has not come with an empty disk.
-	wasOnLine bool
-	lineMates map[fleet.NodeID]lineMatesSizes
-}
-
-// lineMatesSizes is a line mate's last answer, or zero if it has given none.
-type lineMatesSizes struct {
-	heard time.Duration
-	sizes sizesByView
 }
 
 // sizesByView has what is known under each viewKey.
@@ -73,7 +61,7 @@ func viewKey(model fleet.ModelName, view runtime.View) string {
 }
 
 func openRegions(path string) *regions {
-	r := &regions{path: path, now: clock.Now, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}, lineMates: map[fleet.NodeID]lineMatesSizes{}}
+	r := &regions{path: path, now: clock.Now, usual: sizesByView{}, accepted: map[fleet.ModelName]time.Time{}}
 	if err := durable.Load(path, regionsFormat, &r.usual); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the usual sizes of frames, and will learn them again", "error", err)
 	}
@@ -116,45 +104,14 @@ func (r *regions) learn(model fleet.ModelName, view runtime.View, all []runtime.
 	}
 	// A crop is right for only the sizes that it was made for, which a plant's people cannot vouch for.
 	if !crops {
-		known = known.after(r.accepted[model])
+		known = known.after(r.accepted[model], now)
 	}
-	if view.Stated || known.learning() && (!known.Adopted || known.admits(size, crops) || r.lineMatesCamerasGoOn(key, known, now)) {
-		known = known.with(size).counting(size)
-		known.Cropped = crops
-		r.set(key, known)
+	if view.Stated || known.takesAnySize(now) || known.learning() && known.admits(size, crops) {
+		known = known.with(size)
+		known.Frames, known.Cropped = min(known.Frames+1, learningFrames), crops
 	}
-	if !known.admits(size, crops) {
-		known.doubtedAt = now
-	} else if slices.Contains(known.Sizes, size) {
-		if known.seenAt == nil {
-			known.seenAt = map[frameSize]time.Duration{}
-		}
-		known.seenAt[size] = now
-	}
-	r.usual[key] = known
+	r.set(key, known)
 	return known
-}
-
-// lineMatesCamerasGoOn tells another camera, which adds a size to the line, from a lost region, which replaces one. Every line mate
-// must answer. Since this node's last doubt, each size that was common there must have come again, and each line mate that has a
-// camera must have had usual frames and no others.
-func (r *regions) lineMatesCamerasGoOn(key string, own usualSizes, now time.Duration) bool {
-	since := min(cmp.Or(own.doubtedAt, now), now-justNow)
-	var common, came []frameSize
-	for _, mate := range r.lineMates {
-		theirs, before := mate.sizes[key], len(came)
-		for size, ago := range theirs.SeenAgo {
-			if mate.heard-ago > since {
-				came = append(came, size)
-			}
-		}
-		doubts := theirs.DoubtedAgo != nil && mate.heard-*theirs.DoubtedAgo > since
-		if now-mate.heard > justNow || !theirs.learning() && (doubts || len(came) == before) {
-			return false
-		}
-		common = append(common, theirs.common()...)
-	}
-	return len(came) > 0 && !slices.ContainsFunc(common, func(size frameSize) bool { return !slices.Contains(came, size) && own.seenAt[size] <= since })
 }
 
 // set has the sizes saved if they are news. It needs r.mu.
@@ -177,56 +134,33 @@ func (r *regions) accept(model fleet.ModelName, at time.Time) {
 // adopt hears a line mate. What a line mate has settled replaces what this node has not, since its own first frames may be a
 // faulty camera's. Otherwise they pool their sizes, since each may have its own camera, but a node that
 // has settled them alone takes only additions to its own, and none for a crop.
-func (r *regions) adopt(id fleet.NodeID, mate sizesByView) {
+func (r *regions) adopt(_ fleet.NodeID, mate sizesByView) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	joinsLater := !r.wasOnLine && r.lineMates[id].heard == 0
-	r.lineMates[id] = lineMatesSizes{r.now(), mate}
 	for key, theirs := range mate {
-		own := r.usual[key].after(theirs.Accepted)
+		own := r.usual[key].after(theirs.Accepted, r.now())
 		if own.Accepted.After(theirs.Accepted) || own.settled() && (!theirs.settled() || !own.Adopted && (theirs.Cropped || !theirs.includes(own))) {
 			continue
 		}
 		if theirs.settled() && !own.settled() {
 			own.Adopted = true
-			if own.Accepted.IsZero() {
+			if own.openUntil == 0 {
 				own.Sizes = nil
 			}
 		}
-		// The camera of the node that it replaces may have lost its region, while all the line mates' cameras go on.
-		if joinsLater && !theirs.learning() {
-			own.Frames = learningFrames
-		}
 		r.set(key, own.with(theirs.Sizes...))
-	}
-}
-
-// expect says which line mates must answer.
-func (r *regions) expect(mates map[fleet.NodeID]string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	before := r.lineMates
-	r.lineMates = map[fleet.NodeID]lineMatesSizes{}
-	for id := range mates {
-		r.lineMates[id] = before[id]
 	}
 }
 
 func (r *regions) known() sizesByView {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	known, now := sizesByView{}, r.now()
-	for key, usual := range r.usual {
-		usual.SeenAgo, usual.DoubtedAgo = map[frameSize]time.Duration{}, nil
-		for size, at := range usual.seenAt {
-			usual.SeenAgo[size] = now - at
-		}
-		if usual.doubtedAt != 0 {
-			usual.DoubtedAgo = new(now - usual.doubtedAt)
-		}
-		known[key] = usual
-	}
-	return known
+	return maps.Clone(r.usual)
+}
+
+// learning reports whether the node would still take any size for some input.
+func (r *regions) learning() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.known())), func(u usualSizes) bool { return u.takesAnySize(r.now()) })
 }
 
 // run saves what has been learned, until ctx ends.
@@ -248,14 +182,13 @@ func (n *node) serveFrameSizes(context.Context, pki.Name, struct{}) (sizesByView
 // followLineMatesSizes begins anew with each load, so that a new node has its answers before its first part.
 func (n *node) followLineMatesSizes(ctx context.Context, _ swap.Load) {
 	for due, running := clock.Now(), true; running; running = clock.Sleep(ctx, askSizesSooner) {
-		if clock.Now() < due && !slices.ContainsFunc(slices.Collect(maps.Values(n.regions.known())), usualSizes.learning) {
+		if clock.Now() < due && !n.regions.learning() {
 			continue
 		}
 		due = clock.Now() + askSizesEvery
 		n.mu.Lock()
 		mates := n.rules.LineMatesInService()
 		n.mu.Unlock()
-		n.regions.expect(mates)
 		callLineMates(ctx, n, mates, rpc.PathFrameSizes, n.regions.adopt)
 	}
 }

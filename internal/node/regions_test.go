@@ -188,56 +188,81 @@ func TestNoSizeIsUnusualOnALineWhoseFramesVary(t *testing.T) {
 }
 
 func TestNodesThatLearnTogetherKnowEachOthersCameras(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for _, occasion := range []string{"a new line", "an upgrade", "an acceptance"} {
-			fast, slow := taught(t, wholeOf), taught(t, wholeOf)
-			run := func() {
-				for range learningFrames {
-					_ = fast.check("", wholeOf(20))
-				}
-			}
-			switch occasion {
-			case "a new line":
-				slow.adopt("n1", fast.known())
-			case "an upgrade":
-				slow.wasOnLine = true
-			default:
-				run()
-				slow.adopt("n1", fast.known())
-				fast.accept("", time.Unix(1, 0))
-				slow.accept("", time.Unix(1, 0))
-			}
-			fast.adopt("n2", slow.known())
-			run()
-			for range 2 * learningFrames {
-				slow.adopt("n1", fast.known())
-				if err := slow.check("", wholeOf(32)); err != nil {
-					t.Fatalf("after %s: %v", occasion, err)
-				}
-			}
-			fast.adopt("n2", slow.known())
-			if fast.check("", wholeOf(32)) != nil || slow.check("", wholeOf(20)) != nil || slow.check("", wholeOf(256)) == nil {
-				t.Errorf("after %s, they know %v and %v", occasion, fast.known(), slow.known())
-			}
+	fast, slow := taught(t, wholeOf), taught(t, wholeOf)
+	_, _ = fast.check("", wholeOf(20)), slow.check("", wholeOf(32))
+	fast.adopt("n2", slow.known())
+	for range learningFrames {
+		_ = fast.check("", wholeOf(20))
+	}
+	slow.adopt("n1", fast.known())
+	for _, r := range []*regions{fast, slow} {
+		if r.check("", wholeOf(20)) != nil || r.check("", wholeOf(32)) != nil || r.check("", wholeOf(256)) == nil {
+			t.Errorf("one knows %v", r.known())
 		}
-	})
+	}
 }
 
-func TestANodeThatIsUpgradedLongAfterItsMateLearnsItsOwnCamera(t *testing.T) {
+func TestALaterCameraIsDoubtedUntilAPersonAcceptsTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mate := taught(t, wholeOf, 20).known()
-		later := taught(t, wholeOf)
-		later.wasOnLine = true
+		first, later := taught(t, wholeOf, 20), taught(t, wholeOf)
+		later.adopt("n1", first.known())
+		if later.check("", wholeOf(32)) == nil {
+			t.Fatal("the new size is taken unseen")
+		}
+		// The first camera's node has learned again before the other has heard of the acceptance, or has had a frame.
+		first.accept("", time.Unix(1, 0))
+		for range learningFrames {
+			_ = first.check("", wholeOf(20))
+		}
+		later.adopt("n1", first.known())
+		time.Sleep(time.Minute)
 		for range 2 * learningFrames {
-			later.adopt("n1", mate)
 			if err := later.check("", wholeOf(32)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if later.check("", wholeOf(20)) != nil || later.check("", wholeOf(256)) == nil {
-			t.Errorf("it knows %v", later.known())
+		first.adopt("n2", later.known())
+		if first.check("", wholeOf(32)) != nil || later.check("", wholeOf(20)) != nil || later.check("", wholeOf(256)) == nil {
+			t.Errorf("they know %v and %v", first.known(), later.known())
 		}
 	})
+}
+
+func TestAnOldAcceptanceTeachesAStandbyNoLostRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, standby, newcomer := taught(t, wholeOf, 20), taught(t, wholeOf), taught(t, wholeOf)
+		standby.adopt("n1", first.known())
+		for _, r := range []*regions{first, standby, newcomer} {
+			r.accept("", time.Unix(1, 0))
+		}
+		for range learningFrames {
+			_ = first.check("", wholeOf(20))
+		}
+		standby.adopt("n1", first.known())
+		time.Sleep(time.Hour)
+		_ = newcomer.check("", wholeOf(256))
+		newcomer.adopt("n1", first.known())
+		if standby.check("", wholeOf(256)) == nil || newcomer.check("", wholeOf(256)) == nil {
+			t.Errorf("they know %v and %v", standby.known(), newcomer.known())
+		}
+	})
+}
+
+// In both stories the line mate goes on getting usual frames, as it would beside a further camera.
+func TestAStandbyTakesNoLostRegionForAFurtherCamera(t *testing.T) {
+	for story, pause := range map[string]time.Duration{"one of two equal cameras fails over": time.Minute, "the only camera does so at once": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			standby, first, _ := standbyFor(t)
+			time.Sleep(pause)
+			for range 2 * learningFrames {
+				_ = first.check("", cropOf(64))
+				standby.adopt("n1", first.known())
+				if standby.check("", cropOf(128)) == nil {
+					t.Fatalf("%s: it has learned %v", story, standby.known())
+				}
+			}
+		})
+	}
 }
 
 func TestAStandbyNodeDoubtsALostRegionInItsFirstFrames(t *testing.T) {
@@ -272,43 +297,8 @@ func TestAStandbyNodeDoubtsALostRegionInItsFirstFrames(t *testing.T) {
 
 func standbyFor(t *testing.T) (standby, first, second *regions) {
 	standby, first = taught(t, cropOf), taught(t, cropOf, 64)
-	standby.wasOnLine = true
 	standby.adopt("n1", first.known())
 	return standby, first, taught(t, cropOf, 64)
-}
-
-func TestASecondCameraIsLearnedOnceTheFirstSendsAnotherFrame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		later, first, _ := standbyFor(t)
-		time.Sleep(time.Hour)
-		_ = later.check("", cropOf(96))
-		time.Sleep(15 * time.Second)
-		_ = first.check("", cropOf(64))
-		time.Sleep(15 * time.Second)
-		later.adopt("n1", first.known())
-		if err := later.check("", cropOf(96)); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-func TestTwoLaterCamerasDoNotKeepEachOtherDoubted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		second, first, _ := standbyFor(t)
-		third, _, _ := standbyFor(t)
-		time.Sleep(time.Minute)
-		var doubt error
-		for range 2 {
-			doubt = errors.Join(second.check("", cropOf(80)), third.check("", cropOf(96)), first.check("", cropOf(64)))
-			second.adopt("n1", first.known())
-			second.adopt("n3", third.known())
-			third.adopt("n1", first.known())
-			third.adopt("n2", second.known())
-		}
-		if doubt != nil {
-			t.Error(doubt)
-		}
-	})
 }
 
 func TestAStandbyDoubtsASizeThatReplacesOneOfItsMatesTwo(t *testing.T) {
@@ -316,9 +306,6 @@ func TestAStandbyDoubtsASizeThatReplacesOneOfItsMatesTwo(t *testing.T) {
 		standby, _, _ := standbyFor(t)
 		mate := taught(t, cropOf, 64, 80)
 		time.Sleep(10 * time.Second)
-		for _, sizes := range mate.usual {
-			clear(sizes.seenAt) // the power cut has restarted it too
-		}
 		_ = mate.check("", cropOf(64))
 		standby.adopt("n1", mate.known())
 		if standby.check("", cropOf(128)) == nil {
@@ -329,29 +316,4 @@ func TestAStandbyDoubtsASizeThatReplacesOneOfItsMatesTwo(t *testing.T) {
 			t.Error("a mate's mistake has spread")
 		}
 	})
-}
-
-func TestAMatesStrayFrameKeepsNoLaterCameraDoubted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		later, _, _ := standbyFor(t)
-		mate := taught(t, cropOf)
-		_ = mate.check("", cropOf(50))
-		for range learningFrames {
-			time.Sleep(time.Second)
-			_ = mate.check("", cropOf(64))
-		}
-		later.adopt("n1", mate.known())
-		if err := later.check("", cropOf(96)); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-func TestASlowCamerasSizeAndThoseOfRelease4AreAwaited(t *testing.T) {
-	sizes := []frameSize{{64, 64}, {80, 80}}
-	for _, counts := range []map[frameSize]int{nil, {sizes[0]: 97, sizes[1]: 3}} {
-		if got := (usualSizes{Frames: learningFrames, Sizes: sizes, Counts: counts}).common(); len(got) != 2 {
-			t.Errorf("with the counts %v: %v", counts, got)
-		}
-	}
 }

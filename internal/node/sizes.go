@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"image"
-	"maps"
 	"slices"
 	"time"
 )
@@ -14,6 +13,8 @@ const (
 	// A line with up to maxCropSizes always counts as sending fixed sizes to a crop, and none with over maxFixedSizes does.
 	maxCropSizes  = 4
 	maxFixedSizes = 16
+	// acceptanceLasts lets a slow camera's node learn too. It ends, or a standby would learn a region that is lost months later.
+	acceptanceLasts = 5 * time.Minute
 )
 
 // frameSize is written as 640x480.
@@ -38,20 +39,15 @@ func (s frameSize) isNear(other frameSize) bool {
 type usualSizes struct {
 	Frames int         `json:"frames"`
 	Sizes  []frameSize `json:"sizes"`
-	// Counts says how many of those frames had each size. Release 4 saved none.
-	Counts map[frameSize]int `json:"counts,omitempty"`
 	// Accepted is the last acceptance of the line before those frames.
 	Accepted time.Time `json:"accepted,omitzero"`
 	// Adopted says that line mates had settled the sizes first.
 	Adopted bool `json:"adopted,omitempty"`
 	// Cropped says that the model cuts a region out of them.
 	Cropped bool `json:"cropped,omitempty"`
-	// SeenAgo and DoubtedAgo tell a line mate of the last frame of each usual size, and of any other, since the node started.
-	SeenAgo    map[frameSize]time.Duration `json:"seen_ago,omitempty"`
-	DoubtedAgo *time.Duration              `json:"doubted_ago,omitempty"`
 
-	seenAt    map[frameSize]time.Duration
-	doubtedAt time.Duration
+	// openUntil is when an acceptance stops covering the sizes that only this node gets.
+	openUntil time.Duration
 }
 
 func (u usualSizes) learning() bool { return u.Frames < learningFrames }
@@ -60,35 +56,22 @@ func (u usualSizes) learning() bool { return u.Frames < learningFrames }
 func (u usualSizes) settled() bool { return u.Adopted || !u.learning() }
 
 // after begins to learn again if the acceptance is a new one.
-func (u usualSizes) after(accepted time.Time) usualSizes {
-	if accepted.After(u.Accepted) {
-		u.Frames, u.Adopted, u.Accepted, u.Counts, u.seenAt = 0, false, accepted, nil, nil
+func (u usualSizes) after(accepted time.Time, now time.Duration) usualSizes {
+	if !accepted.After(u.Accepted) {
+		return u
 	}
+	// A node that knew no sizes has come since, so the person did not see its frames.
+	if u.settled() || !u.Accepted.IsZero() {
+		u.openUntil = now + acceptanceLasts
+	}
+	u.Frames, u.Adopted, u.Accepted = 0, false, accepted
 	return u
 }
 
-func (u usualSizes) counting(size frameSize) usualSizes {
-	if u.learning() {
-		counts := map[frameSize]int{}
-		maps.Copy(counts, u.Counts)
-		counts[size]++
-		u.Frames, u.Counts = u.Frames+1, counts
-	}
-	return u
-}
-
-// common returns the sizes of fixed cameras, and none of a stray frame or of parts that are cut out.
-func (u usualSizes) common() []frameSize {
-	least := learningFrames / 10
-	switch {
-	case len(u.Counts) > maxFixedSizes:
-		return nil
-	case u.Counts == nil && !u.Adopted && !u.learning() && len(u.Sizes) <= maxCropSizes:
-		return u.Sizes // release 4 saved these
-	case len(u.Counts) <= maxCropSizes:
-		least = 2
-	}
-	return slices.DeleteFunc(slices.Clone(u.Sizes), func(size frameSize) bool { return u.Counts[size] < least })
+// takesAnySize reports whether the node's next frame counts as right. Once a line mate has settled the sizes, a new one may
+// be a further camera or a lost region. Nothing in the frames tells which, so it takes a person's acceptance.
+func (u usualSizes) takesAnySize(now time.Duration) bool {
+	return u.learning() && (!u.Adopted || now < u.openUntil)
 }
 
 func (u usualSizes) includes(other usualSizes) bool {
