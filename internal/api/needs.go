@@ -27,7 +27,9 @@ type ModelNeeds struct {
 	Weights plan.Digest `json:"weights,omitzero"`
 	// Thresholds lists the plants and lines that have a threshold of their own.
 	Thresholds []fleet.Scope `json:"thresholds,omitempty"`
-	Tuning     Tuning        `json:"tuning,omitzero"`
+	// Revivals lists the lines whose one threshold for all classes turns on a class that their plant has set to never.
+	Revivals []fleet.LineID `json:"revivals,omitempty"`
+	Tuning   Tuning         `json:"tuning,omitzero"`
 }
 
 // Tuning tells where two versions that differ only in their thresholds can give different verdicts.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"kestrel/internal/api"
+	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 )
 
 func TestNewFilesThatTakePicturesMustNameTheirDecoder(t *testing.T) {
@@ -11,4 +13,15 @@ func TestNewFilesThatTakePicturesMustNameTheirDecoder(t *testing.T) {
 	says(t, s, PublishChecked{Publish: publish("v9"), Needs: unnamed}, ErrBadInput, "decoder")
 	// Files from before publishing recorded a decoder keep their pixels, under any name.
 	commit(t, s, PublishChecked{Publish: publish("v1"), Needs: unnamed}, PublishChecked{Publish: Publish{Version: "v9", Model: publish("v1").Model}, Needs: unnamed})
+}
+
+func TestOnlyAPublishedModelMayTurnOnAClassThatItsPlantTurnedOff(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	needs := func(onLine, elsewhere string, revivals ...fleet.LineID) api.ModelNeeds {
+		return api.ModelNeeds{Revivals: revivals, Tuning: api.Tuning{Base: plan.Digest{1}, Overrides: map[fleet.Scope]string{"*": elsewhere, "p01/l01": onLine}}}
+	}
+	says(t, s, PublishChecked{Publish: publish("v9"), Needs: needs("a", "a", "p01/l01")}, ErrBadInput, "p01/l01 would turn on a class")
+	// Release 5 noted no revivals.
+	commit(t, s, PublishChecked{Publish: publish("old"), Needs: needs("a", "a")}, PublishChecked{Publish: publish("tuned"), Needs: needs("a", "b", "p01/l01")})
+	says(t, s, PublishChecked{Publish: publish("v9"), Needs: needs("b", "a", "p01/l01")}, ErrBadInput, "p01/l01 would turn on a class")
 }

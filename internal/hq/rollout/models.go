@@ -73,6 +73,13 @@ func (c PublishChecked) decide(d *draft) error {
 	if c.Needs.UnnamedDecoder && len(d.catalogue(sameFiles)) == 0 {
 		return BadInput(`model.json takes pictures, and names no decoder: add "decoder": "strict", as kestrel model publish does`)
 	}
+	for _, line := range c.Needs.Revivals {
+		// A published model keeps its verdicts, and can still be tuned elsewhere.
+		if len(d.catalogue(func(m *api.ModelRecord) bool { return m.Needs.Tuning.SameOn(c.Needs.Tuning, line) })) == 0 {
+			return BadInput(`in model.json, the one threshold of %s would turn on a class that its plant sets to "never": `+
+				`name that class in the line's override, as {"CLASS": "never", "*": 0.5}`, line)
+		}
+	}
 	return d.publish(api.ModelRecord{Model: c.Model, Version: c.Version, Needs: c.Needs, Metadata: c.Metadata})
 }
 

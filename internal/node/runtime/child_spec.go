@@ -136,6 +136,9 @@ func (s *childSpec) needs() api.ModelNeeds {
 	for _, o := range s.overrides {
 		needs.Thresholds = append(needs.Thresholds, o.scope)
 	}
+	for _, r := range s.revivals() {
+		needs.Revivals = append(needs.Revivals, r.line)
+	}
 	return needs
 }
 

@@ -35,13 +35,39 @@ func (s *childSpec) checkThresholds() error {
 			return line.at.Errorf("with the override of %s, no class could ever reject a part on %s", plant, line.scope)
 		}
 		for class, threshold := range inPlant {
-			if line.forOthers && threshold != never && isNaN(line.changes[class]) {
+			if line.unnamed[class] && threshold != never && isNaN(line.changes[class]) {
 				return line.at.Errorf(`%s turns the class %q on, and one threshold for all on %s leaves it out; give it its own here, as {%[2]q: 0.5, "*": 0.5}`,
 					plant, o.classes[class], line.scope)
 			}
 		}
 	}
 	return nil
+}
+
+// revival is a line's one threshold for all classes that turns on a class which its plant has set to never.
+type revival struct {
+	line fleet.LineID
+	error
+}
+
+// revivals are refused only in a new model. One that is published keeps its verdicts, and must stay open to tuning.
+func (s *childSpec) revivals() (all []revival) {
+	inPlant := map[fleet.Scope]thresholds{}
+	for _, override := range s.overrides {
+		inPlant[override.scope] = override.changes
+	}
+	for _, line := range s.overrides {
+		plant := fleet.Scope(fleet.LineID(line.scope).Plant())
+		for class, threshold := range inPlant[plant] {
+			if threshold == never && line.scope != plant && line.unnamed[class] && !isNaN(line.changes[class]) {
+				name := s.output.classes[class]
+				all = append(all, revival{fleet.LineID(line.scope), line.at.Errorf(`%s turns the class %q off, and one threshold for all on %s would turn it on; `+
+					`name it here, as {%[2]q: "never", "*": 0.5}`, plant, name, line.scope)})
+				break
+			}
+		}
+	}
+	return all
 }
 
 // checkNoPlanes refuses an output that has its classes in another dimension than the last. Neighbouring pixels would be

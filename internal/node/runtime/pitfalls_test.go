@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"kestrel/internal/platform/knownissue"
-
 	"kestrel/examples/onnx/graph"
 	"kestrel/internal/node/runtime/onnxfile"
 )
@@ -87,5 +85,11 @@ func TestALinesOneThresholdIsNotPublishedOverAClassThatItsPlantTurnedOff(t *test
 	if err := check(""); err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Expect(t, check(`, {"scope": "p01/l01", "reject_above": 0.3}`) != nil, "the line rejects for pits, and publishing says nothing")
+	wantError(t, check(`, {"scope": "p01/l01", "reject_above": 0.3}`), `p01 turns the class "pit" off`)
+	wantError(t, check(`, {"scope": "p01/l01", "reject_above": {"*": 0.3}}`), `p01 turns the class "pit" off`)
+	for _, clear := range []string{`{"*": 0.3, "pit": "never"}`, `{"*": 0.3, "pit": 0.3}`, `{"scratch": 0.3}`} {
+		if err := check(`, {"scope": "p01/l01", "reject_above": ` + clear + `}, {"scope": "p02/l01", "reject_above": 0.3}`); err != nil {
+			t.Errorf("with %s: %v", clear, err)
+		}
+	}
 }

@@ -19,11 +19,19 @@ import (
 	"kestrel/internal/plan"
 )
 
-// Check reports why no node could load the model at path, as far as that shows without loading it.
+// Check reports why the model at path could not be published as a new one, as far as that shows without loading it.
 // path is a folder, or a file as Gather takes it.
 func Check(path string) error {
-	_, err := inspect(path)
-	return err
+	s, err := inspect(path)
+	if err != nil {
+		return err
+	}
+	if child, ok := s.spec.(*childSpec); ok {
+		if revivals := child.revivals(); len(revivals) > 0 {
+			return revivals[0]
+		}
+	}
+	return nil
 }
 
 // Needs checks a model, and returns what HQ must know of it.

@@ -28,9 +28,9 @@ type thresholdOverride struct {
 	scope fleet.Scope
 	// changes has NaN for a class that it leaves alone.
 	changes thresholds
-	// forOthers says that it has one number for all the classes that it does not name.
-	forOthers bool
-	at        yamlfile.Position
+	// unnamed says of each class whether it falls under the one number for all the classes that the override does not name.
+	unnamed []bool
+	at      yamlfile.Position
 }
 
 func (o *output) thresholdField() string {
@@ -124,7 +124,16 @@ func (o *output) readOverrides(v yamlfile.Value) (overrides []thresholdOverride)
 		seen[scope] = true
 		given := f[o.thresholdField()].Required()
 		override := thresholdOverride{scope: scope, changes: o.readThresholds(given, o.thresholds), at: item.Position()}
-		override.forOthers = given.IsScalar() || slices.ContainsFunc(given.Entries(), func(e yamlfile.Entry) bool { return e.Key == otherClasses })
+		named := map[string]bool{otherClasses: given.IsScalar()}
+		if !given.IsScalar() {
+			for _, e := range given.Entries() {
+				named[e.Key] = true
+			}
+		}
+		override.unnamed = make([]bool, len(override.changes))
+		for class, name := range o.classes {
+			override.unnamed[class] = named[otherClasses] && !named[name]
+		}
 		overrides = append(overrides, override)
 	}
 	return overrides
