@@ -61,6 +61,8 @@ type probe struct {
 	Fault string
 	// OddNode names a node of the line on which every score is 0.1.
 	OddNode string
+	// Changed is a file. A probe that finds it at its load has another runner, under which every score is 0.1.
+	Changed string
 	// Size is the number of bytes in a frame; 4 by default.
 	Size int
 }
@@ -87,6 +89,7 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	runs := 0
+	_, unchanged := os.Stat(p.Changed)
 	dir, _ := os.Getwd()
 	return func(frame []byte) ([]float32, error) {
 		runs++
@@ -94,7 +97,7 @@ func loadProbe(order runner.Load) (runner.Infer, error) {
 			return nil, errors.New("out of memory on the device")
 		}
 		switch {
-		case p.OddNode != "" && strings.Contains(dir, "/"+p.OddNode+"/"):
+		case unchanged == nil, p.OddNode != "" && strings.Contains(dir, "/"+p.OddNode+"/"):
 			return []float32{0.1}, nil
 		case frame[0] == slowFrame:
 			time.Sleep(3 * time.Second)

@@ -59,11 +59,17 @@ type Loaded struct {
 	// Numbered takes the node's offer.
 	Numbered  bool      `json:"numbered,omitempty"`
 	Objection Objection `json:"objection,omitempty"`
+	// Version says which runner and library this is, for people.
+	Version string `json:"version,omitempty"`
 	// Lowest and Highest bound the values of the first output, for any input, if the runner knows that.
 	// The node objects to a threshold beyond them.
 	Lowest  *float64 `json:"lowest,omitempty"`
 	Highest *float64 `json:"highest,omitempty"`
 }
+
+// Version is what Serve and ServeTensors tell the node that this runner is, such as "ONNX Runtime 1.24.2". Set it by the end of
+// the load. The node logs it.
+var Version string
 
 // Objection says why a model that runs may give wrong verdicts. The node then refuses a candidate, and marks the verdicts
 // of any other version, since its line may have nothing else. A load returns it as its error, beside the loaded model.
@@ -225,7 +231,7 @@ func start(frame []byte, newest int, load func(Load) (answer, error)) (answer, L
 	if objects {
 		err = nil
 	}
-	return infer, Loaded{Numbered: order.Numbered, Objection: objection}, err
+	return infer, Loaded{Numbered: order.Numbered, Objection: objection, Version: Version}, err
 }
 
 func reply(w io.Writer, number []byte, body [][]byte, failure error) error {

@@ -23,6 +23,7 @@ func load(order runner.Load) (runner.InferTensors, error) {
 	if _, err := openLibrary(ort.WithLogLevelError()); err != nil {
 		return nil, err
 	}
+	runner.Version = "ONNX Runtime " + ort.GetVersion()
 	options, err := ort.NewSessionOptions()
 	if err != nil {
 		return nil, err

@@ -16,6 +16,8 @@ type NodeDetail struct {
 	NodeStatus
 	Build   health.Build   `json:"build,omitempty"`
 	Runners health.Runners `json:"runners,omitempty"`
+	// RunnerVersion is the ONNX Runtime of the node's latest load.
+	RunnerVersion string `json:"runner_version,omitempty"`
 	health.Usage
 	Failure health.Failure `json:"failure,omitzero"`
 }

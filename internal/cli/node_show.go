@@ -49,12 +49,16 @@ func drawNode(p *page, n api.NodeDetail) {
 		}
 		return []span{faint.of("%s", name), value}
 	}
+	runners := cmp.Or(string(n.Runners), "none")
+	if n.RunnerVersion != "" {
+		runners += "; the latest load used " + n.RunnerVersion
+	}
 	p.table("", [][]span{
 		row("Latency", n.Latency.P50Millis > 0, plain.of("half of its verdicts within %d ms, and 99%% within %d ms", n.Latency.P50Millis, n.Latency.P99Millis)),
 		row("Disk", n.Disk.Size > 0, plain.of("%s free of %s", words.Size(n.Disk.Free), words.Size(n.Disk.Size))),
 		row("Processor", n.Processor.Cores > 0, plain.of("%s, %d%% busy", prose.Count(n.Processor.Cores, "core"), n.Processor.BusyPercent)),
 		row("Build", n.Build != "", plain.of("%s", n.Build)),
-		row("Runners", n.Build != "", plain.of("%s", cmp.Or(n.Runners, "none"))),
+		row("Runners", n.Build != "", plain.of("%s", runners)),
 	})
 	if n.Failure.Version == "" {
 		return

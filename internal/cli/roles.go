@@ -49,7 +49,7 @@ func (a *app) nodeCommand() *cobra.Command {
 	})
 	cmd.Long += "\nAfter that signal it goes on judging until its line can spare it, for a minute and its model's load time at most.\n" +
 		"A line's last node stays for as long as parts arrive, or until a second signal."
-	cmd.AddCommand(a.nodeShowCommand())
+	cmd.AddCommand(a.nodeShowCommand(), a.nodeForgetScoresCommand())
 	return cmd
 }
 
@@ -62,16 +62,9 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 		Example: "  kestrel " + role + " --config /etc/kestrel/" + role + ".yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			path, err := a.configFile()
+			machine, path, err := a.machineConfig(pki.Role(role))
 			if err != nil {
 				return err
-			}
-			machine, err := config.LoadMachine(path)
-			if err != nil {
-				return badInput(err)
-			}
-			if name, _ := pki.ParseName(machine.Name); string(name.Role) != role {
-				return badInput(fmt.Errorf("%s is the configuration of %s: start it with 'kestrel %s'", path, name, name.Role))
 			}
 			defer logs.Start(a.stderr, a.wantsJSON(), level)()
 			slog.Info("starting", "role", role, "build", build.Version(), "config", path)
@@ -89,6 +82,20 @@ func (a *app) roleCommand(role, short string, run func(context.Context, config.M
 	}
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	return cmd
+}
+
+// machineConfig reads the configuration of a machine with that role.
+func (a *app) machineConfig(role pki.Role) (machine config.Machine, path string, err error) {
+	if path, err = a.configFile(); err != nil {
+		return machine, path, err
+	}
+	if machine, err = config.LoadMachine(path); err != nil {
+		return machine, path, badInput(err)
+	}
+	if name, _ := pki.ParseName(machine.Name); name.Role != role {
+		err = badInput(fmt.Errorf("%s is the configuration of %s: start it with 'kestrel %s'", path, name, name.Role))
+	}
+	return machine, path, err
 }
 
 // runOnItsDisk starts the role again if its data disk is mounted only after it has started, as happens after a power cut.

@@ -10,6 +10,7 @@ const (
 	DoubtfulModel     Impairment = "doubtful_model"
 	DoubtfulFrames    Impairment = "doubtful_frames"
 	LineMatesDisagree Impairment = "mates_disagree"
+	ScoresMoved       Impairment = "scores_moved"
 	LateVerdicts      Impairment = "late_verdicts"
 	StandIn           Impairment = "stand_in"
 	UnconfirmedPlan   Impairment = "unconfirmed_plan"
@@ -20,6 +21,7 @@ var impairmentWords = map[Impairment]string{
 	DoubtfulModel:     "all verdicts are marked reinspect, because the model's load found a fault in it: the node's log says which",
 	DoubtfulFrames:    "many frames may not show their parts, and are marked reinspect or refused: the node's log says why",
 	LineMatesDisagree: "the model gives the same inputs other scores than on a line mate, so nodes without a majority mark their verdicts reinspect: compare their processors, GPUs and runners",
+	ScoresMoved:       "a changed runner or driver gives a version other scores than before, so its verdicts are marked reinspect and the gate leaves out those parts: undo the change, or see kestrel node forget-scores",
 	LateVerdicts:      "over a tenth of the parts get a late verdict, or are refused for want of time: add a node, or use a faster model",
 	StandIn:           "all verdicts are marked reinspect, because another version stands in: the node's release fails on the line's parts, or neither it nor its baseline runs there",
 	UnconfirmedPlan:   "all verdicts are marked reinspect, because too few machines have answered since the node's start to rule out a missed rollback: bring back the link or both agents, or see kestrel plant start-node",

@@ -14,7 +14,12 @@ type Vitals struct {
 	Seq  uint64 `json:"seq"`
 	Usage
 	Failure Failure `json:"failure,omitzero"`
+	// RunnerVersion is what kestrel-onnx said that it is, at its latest load. Another runner's word stays in the plant.
+	RunnerVersion string `json:"runner_version,omitempty"`
 }
+
+// MaxRunnerVersion is the most characters in a RunnerVersion.
+const MaxRunnerVersion = 120
 
 // Usage is what a node last measured. A part that it could not measure is zero.
 type Usage struct {
@@ -47,7 +52,7 @@ type Processor struct {
 // Failure is a node's latest failed load or crash since it started. A failed load ends once that version loads.
 type Failure struct {
 	Version plan.Version `json:"version"`
-	// Words says why a load failed. It is the only text that leaves a plant, and comes from a process that was given no part.
+	// Words says why a load failed. It and RunnerVersion are the only text that leaves a plant. It comes from a process that was given no part.
 	// It is empty if the model had loaded, and so may have seen some.
 	Words string `json:"words,omitempty"`
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 )
 
@@ -83,6 +84,9 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 		if s != nil && (s.objected || s.misread) {
 			track.Impairments = append(track.Impairments, health.DoubtfulModel)
 		}
+		if n.hasMovedScores(track.Model) {
+			track.Impairments = append(track.Impairments, health.ScoresMoved)
+		}
 		if s != nil && s.votes.differ > 0 {
 			track.Impairments = append(track.Impairments, health.LineMatesDisagree)
 		}
@@ -93,4 +97,14 @@ func (n *node) addImpairments(now time.Duration, report *health.Node) {
 			report.SetTrack(track)
 		}
 	}
+}
+
+// hasMovedScores counts a fallback too, since the gate then gets no evidence from the node. It needs n.mu.
+func (n *node) hasMovedScores(name fleet.ModelName) bool {
+	for _, s := range n.slots {
+		if s.name == name && s.moved {
+			return true
+		}
+	}
+	return false
 }

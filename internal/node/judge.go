@@ -232,7 +232,7 @@ func (n *node) stamp(j *job, given *opinion, duty swap.Duty) oip.Verdict {
 func (n *node) trusted(j *job, given *opinion, duty swap.Duty) bool {
 	standsIn := given.slot.version != duty.Version || j.unreadBy() != "" || j.first.crashedOnIt()
 	// No rollback reaches a revoked node. It goes on judging, since it may be its line's only one.
-	return !standsIn && !duty.Reinspect && !given.slot.objected && !given.slot.votes.outvoted() && !n.Revoked()
+	return !standsIn && !duty.Reinspect && !given.slot.objected && !given.slot.moved && !given.slot.votes.outvoted() && !n.Revoked()
 }
 
 // unreadBy returns the serving version if it works and has made nothing of the frame, or "".

@@ -34,14 +34,15 @@ import (
 
 type node struct {
 	*host.Machine
-	id       fleet.NodeID
-	journal  *journal.Journal
-	images   *images.Store
-	cache    cache.Cache
-	counters *metrics.Node
-	survey   *runtime.Survey
-	regions  *regions
-	vitals   vitals
+	id        fleet.NodeID
+	journal   *journal.Journal
+	images    *images.Store
+	cache     cache.Cache
+	counters  *metrics.Node
+	survey    *runtime.Survey
+	regions   *regions
+	ownScores *ownScores
+	vitals    vitals
 	// background owns the goroutines that finish a second opinion, warn line mates or close a model.
 	background sync.WaitGroup
 
@@ -134,7 +135,7 @@ func newNode(m *host.Machine) (*node, error) {
 	n.settled.L = &n.mu
 	n.images = images.New(filepath.Join(m.Config.Data, "held"), m.Room)
 	n.regions = openRegions(filepath.Join(m.Config.Data, regionsFile))
-	n.regions.wasOnLine = memory.Plan != nil
+	n.ownScores = &ownScores{path: filepath.Join(m.Config.Identity, ownScoresFile), listed: n.lists}
 	n.scoring.settled = make(chan struct{}, 1)
 	err := n.origin.recall(homeOf(m.Identity.KeyID(), m.Config.Identity))
 	if err != nil {
@@ -194,6 +195,7 @@ func (n *node) run(ctx context.Context, camera net.Listener) error {
 	workers.Go(func() {
 		n.scoresToSave.Follow(ctx, func(ctx context.Context, scores *lineMateScores) { saveScores(ctx, n.Config.Identity, scores) })
 	})
+	workers.Go(func() { n.ownScores.run(ctx) })
 	workers.Go(func() { n.watchStart(ctx) })
 	workers.Go(func() { n.settleCopy(ctx) })
 	workers.Go(func() { n.survey.Run(ctx) })

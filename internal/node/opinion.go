@@ -142,7 +142,9 @@ func (n *node) settle(j *job, write func(part.Record)) {
 	j.overload = n.causeOfOverload(j)
 	if r, ok := j.fullRecord(); ok && !j.trial {
 		write(r)
-		n.images.Offer(r, j.Images, j.Keep)
+		if !r.Untrusted {
+			n.images.Offer(r, j.Images, j.Keep)
+		}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"kestrel/internal/node/runtime"
@@ -12,6 +13,7 @@ import (
 func (j *job) fullRecord() (part.Record, bool) {
 	r, kept := j.outcome()
 	r.Model = j.model
+	r.Untrusted = r.Untrusted || slices.ContainsFunc(j.opinions, func(o *opinion) bool { return o.slot.moved })
 	return r, kept
 }
 

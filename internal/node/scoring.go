@@ -110,7 +110,7 @@ func (n *node) namesToScore() (names []fleet.ModelName) {
 // slotsToScore needs n.mu.
 func (n *node) slotsToScore() (slots []*slot) {
 	for _, v := range n.rules.ToScore() {
-		if s := n.slots[v]; s != nil {
+		if s := n.slots[v]; s != nil && !s.moved {
 			slots = append(slots, s)
 		}
 	}

@@ -32,6 +32,8 @@ type slot struct {
 	inputs, outputs []oip.Tensor
 	// objected says that the load has found a reason not to trust the verdicts.
 	objected bool
+	// moved says that the warm-up's scores are not those of this node's first load of the files.
+	moved bool
 
 	// The rest needs the node's mu. users counts the parts that the model was asked about and that are not yet settled.
 	// It only rises while the slot is in the node's map.
@@ -55,7 +57,10 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	}
 	began := clock.Now()
 	model, err := n.loadAndVerify(ctx, load)
-	proven := false
+	proven, moved := false, false
+	if err == nil {
+		moved, err = n.compareWithFirstLoad(load, model)
+	}
 	if err == nil && load.Candidate {
 		proven, err = n.trySafeFrame(ctx, load, model)
 	}
@@ -63,9 +68,13 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 	switch {
 	case err == nil:
 		n.counters.Loaded.Add(1)
+		runner, mayLeave := runtime.RunnerOf(model)
 		n.vitals.loaded(load.Version)
+		if mayLeave {
+			n.vitals.change(func(said *health.Vitals) { said.RunnerVersion = runner })
+		}
 		n.counters.LoadTime.Store(int64(clock.Now() - began))
-		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began)
+		slog.Info("loaded", "version", load.Version, "took", clock.Now()-began, "runner", runner)
 		if objection := model.Objection(); objection != nil {
 			slog.Error("this version may give wrong verdicts, so all are marked reinspect", "version", load.Version, "error", objection)
 		}
@@ -82,7 +91,7 @@ func (n *node) loadModel(ctx context.Context, load swap.Load) {
 		slog.Error("load failed", "version", load.Version, "error", err)
 	}
 	n.update(func(now time.Duration) {
-		s := &slot{name: load.Model.Name, version: load.Version, model: model, proven: proven}
+		s := &slot{name: load.Model.Name, version: load.Version, model: model, proven: proven, moved: moved}
 		if n.rules.Loaded(now, load.ID, outcome) {
 			s.inputs, s.outputs = model.Tensors()
 			s.objected = model.Objection() != nil
@@ -123,6 +132,19 @@ func (n *node) loadAndVerify(ctx context.Context, load swap.Load) (runtime.Model
 		return nil, damage
 	}
 	return loaded, err
+}
+
+// compareWithFirstLoad refuses a candidate whose scores have moved. Any other version loads, since its line may have nothing else.
+func (n *node) compareWithFirstLoad(load swap.Load, model runtime.Model) (moved bool, _ error) {
+	difference := n.ownScores.check(load.Model.Digest, model)
+	switch {
+	case difference == nil:
+		return false, nil
+	case load.Candidate:
+		return true, errors.Join(difference, model.Close())
+	}
+	slog.Error("this version's scores have moved, so all its verdicts are marked reinspect", "version", load.Version, "error", difference)
+	return true, nil
 }
 
 // waitForMemory waits until the models that were unloaded have really gone, since the next one needs their room.

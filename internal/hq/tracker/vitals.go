@@ -31,7 +31,7 @@ func (t *Tracker) NodeDetail(s *rollout.State, id fleet.NodeID, now time.Duratio
 	}
 	detail := api.NodeDetail{NodeStatus: view.Nodes[0], Build: n.Build, Runners: n.Runners}
 	if n.vitals.Boot == n.Boot {
-		detail.Usage, detail.Failure = n.vitals.Usage, n.vitals.Failure
+		detail.Usage, detail.Failure, detail.RunnerVersion = n.vitals.Usage, n.vitals.Failure, n.vitals.RunnerVersion
 	}
 	return detail, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/health"
 	"kestrel/internal/node/runtime/picture"
 	"kestrel/internal/node/runtime/supervisor"
 	"kestrel/oip"
@@ -48,12 +49,15 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 	}
 	c, err := startChild(ctx, command, e)
 	if err != nil && e.order.Protocol != runner.Protocol && s.fitsFirstProtocol() && ctx.Err() == nil {
-		c, err = startShapeless(ctx, command, e, err)
+		c, err = startShapeless(ctx, command, e, err, candidate)
 	}
 	if err != nil && s.runtime != onnx {
 		return nil, foreignError{err}
 	} else if err != nil {
 		return nil, err
+	}
+	if candidate && !c.process.Loaded.Numbered {
+		c.objection = cmp.Or(c.objection, errUnnumbered)
 	}
 	if s.runtime == onnx && c.objection == nil {
 		c.objection = e.objectToONNX(dir)
@@ -63,14 +67,25 @@ func (s *childSpec) load(ctx context.Context, dir string, node fleet.NodeID, can
 	return c, nil
 }
 
+// A warm-up can miss that a runner reads ahead, or that a small map of scores is taken for a row of classes. A version that
+// has served keeps the benefit of that doubt, and a candidate does not.
+var (
+	errUnnumbered = errors.New("the runner does not number its replies, so one part could get the verdict of another: a new version needs one that does")
+	errShapeless  = errors.New(`a new version with "index" or "classes" needs a runner of protocol 2, since only the output's shape shows that it is read rightly`)
+)
+
 // startShapeless loads a model whose runner has not given a shape that fits, for that reason.
-func startShapeless(ctx context.Context, command supervisor.Command, e *exchange, reason error) (*child, error) {
+func startShapeless(ctx context.Context, command supervisor.Command, e *exchange, reason error, candidate bool) (*child, error) {
 	e.useFirstProtocol()
 	c, err := startChild(ctx, command, e)
 	if err != nil {
 		return nil, err
 	}
-	if misread := e.output.misreads(e.sampleShape); misread != nil {
+	misread := e.output.misreads(e.sampleShape)
+	if candidate {
+		misread = cmp.Or(misread, errShapeless)
+	}
+	if misread != nil {
 		c.objection = fmt.Errorf("%w; its shape takes protocol %d: %w", misread, runner.TensorProtocol, reason)
 	}
 	return c, nil
@@ -194,6 +209,16 @@ func (c *child) Tensors() (inputs, outputs []oip.Tensor) {
 func (c *child) Objection() error { return c.objection }
 
 func (c *child) SampleScores() (SampleScores, bool) { return c.sampleScores, !c.exchange.random }
+
+// RunnerOf returns what a model's runner has said that it is, such as "ONNX Runtime 1.24.2", or "".
+// Only our own runner's words may leave the plant, for the reason that QuoteLoadError gives.
+func RunnerOf(m Model) (version string, mayLeave bool) {
+	c, hasRunner := m.(*child)
+	if !hasRunner {
+		return "", false
+	}
+	return fmt.Sprintf("%.*s", health.MaxRunnerVersion, c.process.Loaded.Version), c.exchange.runtime == onnx
+}
 
 // Workload is that of the slowest stage.
 func (c *child) Workload() Workload {

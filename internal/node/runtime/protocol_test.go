@@ -127,10 +127,23 @@ func TestAnObjectionRefusesOnlyACandidate(t *testing.T) {
 	}
 }
 
-func TestOneRowOfClassesNeedsNoShape(t *testing.T) {
-	m, err := LoadCandidate(t.Context(), twoClassFolder(t, "two values"), node)
-	if err != nil {
-		t.Fatal(err)
+func TestOneRowOfClassesNeedsNoShapeInAVersionThatHasServed(t *testing.T) {
+	if objection := load(t, twoClassFolder(t, "two values"), node).Objection(); objection != nil {
+		t.Error(objection)
 	}
-	_ = m.Close()
+}
+
+// Two values may be a row of classes, or a map of two cells.
+func TestACandidateWithClassesNeedsItsOutputsShape(t *testing.T) {
+	_, err := LoadCandidate(t.Context(), twoClassFolder(t, "two values"), node)
+	if wantError(t, err, "needs a runner of protocol 2"); err != nil {
+		wantError(t, errors.New(QuoteLoadError(err)), "protocol 2")
+	}
+}
+
+// This runner passes the warm-up's test, and could still read ahead later.
+func TestACandidateNeedsARunnerThatNumbersItsReplies(t *testing.T) {
+	t.Setenv("FAKE_READS", "in turn")
+	_, err := LoadCandidate(t.Context(), fakeFolder(t, ""), node)
+	wantError(t, err, "does not number its replies")
 }

@@ -19,7 +19,7 @@ func (e foreignError) Unwrap() error { return e.error }
 var knownPhrases = []string{
 	"No module named 'torch'", "No module named 'torchvision'", "No module named 'numpy'", "No module named",
 	"cannot open shared object file", "out of memory", "bad_alloc", "MemoryError", "training mode", "random numbers",
-	"every part the same verdict", "reads only one of its values", "its classes last", "number its replies",
+	"every part the same verdict", "reads only one of its values", "its classes last", "number its replies", "needs a runner of protocol 2",
 	"Permission denied", "No such file", "No space left", "NVIDIA driver", "CUDA error", "ImportError", "KeyError",
 	"Illegal instruction", "Segmentation fault", "signal: aborted", "signal: killed", "warm-up",
 }

@@ -9,6 +9,7 @@ import (
 // addVitals adds a node's vitals to an exchange, unless this leader has them.
 func (a *Agent) addVitals(e *Exchange, n *node) {
 	v := health.Vitals{ID: n.said.Report.ID, Boot: n.said.Report.Boot, Seq: n.vitals.Seq, Usage: n.vitals.Usage}
+	v.RunnerVersion = fmt.Sprintf("%.*s", health.MaxRunnerVersion, n.vitals.RunnerVersion)
 	if f := n.vitals.Failure; a.known(f.Version) != "" {
 		v.Failure = health.Failure{Version: f.Version, Words: fmt.Sprintf("%.*s", health.MaxFailureWords, f.Words)}
 	}

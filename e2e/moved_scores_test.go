@@ -1,0 +1,136 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel/internal/api"
+	"kestrel/internal/health"
+	"kestrel/oip"
+)
+
+var bothNodes = []string{"p01/l01/n1", "p01/l01/n2"}
+
+// restartInTurn restarts the line's nodes once both have saved the scores of so many first loads.
+func (l *probeLine) restartInTurn(loads int) {
+	l.t.Helper()
+	for _, node := range bothNodes {
+		l.await(func() error {
+			saved, _ := os.ReadFile(filepath.Join(l.config(node).Identity, "own-scores.json"))
+			if strings.Count(string(saved), `"digest"`) < loads {
+				return fmt.Errorf("%s has saved %s", node, saved)
+			}
+			return nil
+		})
+		l.kill(node)
+		l.boot(node)
+		l.await(func() error { _, err := l.judgeAt(node, plainFrame); return err })
+	}
+}
+
+func (l *probeLine) awaitMarks(want bool) {
+	l.t.Helper()
+	l.await(func() (err error) {
+		for _, node := range bothNodes {
+			if v, failure := l.judgeAt(node, defectFrame); failure != nil || v.Reinspect != want {
+				err = errors.Join(err, fmt.Errorf("%s gave %+v, %v", node, v, failure))
+			}
+		}
+		return err
+	})
+}
+
+func TestALineWhoseRunnerHasChangedMarksItsVerdictsUntilAPersonAcceptsTheScores(t *testing.T) {
+	changed := filepath.Join(t.TempDir(), "changed")
+	l := up(t, setup{fleet: onePlant, model: probe{Changed: changed}.folder(t)}).probeLine()
+	l.awaitMarks(false)
+	must(t, os.WriteFile(changed, nil, 0o600))
+	l.restartInTurn(1)
+	l.awaitWarning(health.ScoresMoved)
+	// The line mates now agree with each other, which used to end the marks.
+	l.awaitStatus(func(s api.FleetView) error {
+		if len(s.Warnings) == 0 || strings.Contains(fmt.Sprint(s.Warnings), string(health.LineMatesDisagree)) {
+			return fmt.Errorf("the warnings are %+v", s.Warnings)
+		}
+		return nil
+	})
+	for _, node := range bothNodes {
+		if v, err := l.judgeAt(node, defectFrame); err != nil || v.Reject || !v.Reinspect {
+			t.Errorf("%s gave a defect %+v, %v", node, v, err)
+		}
+	}
+
+	l.exits(2, "node", "forget-scores", "--config", l.process("p01/site/1").Config).says("configuration of p01/site/1")
+	for _, node := range bothNodes {
+		l.run("node", "forget-scores", "--config", l.process(node).Config).says("has forgotten", "Restart")
+	}
+	l.restartInTurn(0)
+	l.awaitMarks(false)
+}
+
+func TestOneLinesChangedRunnerWithdrawsNoVersion(t *testing.T) {
+	changed := filepath.Join(t.TempDir(), "changed")
+	l := up(t, setup{fleet: onePlant, model: probe{}.folder(t)}).probeLine()
+	stop := l.flow(plainFrame, 50*time.Millisecond)
+	l.publishProbe("v2", probe{Changed: changed})
+	l.start("v2", atOnce+neverPassingGate)
+	l.awaitVerdicts("v2")
+	l.promote("v2")
+	stop()
+	const defects = 60
+	judgeAndLabel := func(reject bool) {
+		rows := "part,line,defective\n"
+		for i := range defects {
+			v, err := l.judgeAt(bothNodes[i%2], defectFrame)
+			if err != nil || v.Version != "v2" || v.Reject != reject {
+				t.Fatalf("a defect got %+v, %v", v, err)
+			}
+			rows += v.Part + ",l01,true\n"
+		}
+		l.inPlant("p01", 0, "labels", l.file("labels.csv", rows)).says("0 of them fit no part")
+	}
+
+	must(t, os.WriteFile(changed, nil, 0o600))
+	l.restartInTurn(2)
+	l.awaitWhole()
+	judgeAndLabel(false)
+	must(t, os.Remove(changed))
+	l.restartInTurn(2)
+	l.awaitMarks(false)
+	judgeAndLabel(true)
+
+	l.flow(plainFrame, 20*time.Millisecond)
+	hq, err := l.HQ()
+	must(t, err)
+	l.await(func() error {
+		rows, err := hq.Quality(t.Context(), api.QualityQuery{Version: "v2"})
+		var counted float64
+		for _, row := range rows {
+			if counted += row.Defects; row.Lost > 0 {
+				t.Fatalf("the runner's misses count as v2's: %+v", row)
+			}
+		}
+		if err == nil && counted < defects/2 {
+			return fmt.Errorf("HQ has %v defects", counted)
+		}
+		return err
+	})
+	for _, entry := range l.history() {
+		if entry.Action == api.ActionRollback || entry.Action == api.ActionHold {
+			t.Errorf("the history has %q", entry.Summary)
+		}
+	}
+}
+
+// judgeAt asks one node, and no other if that fails.
+func (l *probeLine) judgeAt(node string, kind byte) (oip.Verdict, error) {
+	request, err := oip.NewRequest(l.next(kind))
+	must(l.t, err)
+	return request.Send(l.t.Context(), &http.Transport{DisableKeepAlives: true}, l.process(node).URL)
+}

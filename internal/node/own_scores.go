@@ -1,0 +1,152 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"kestrel/internal/node/runtime"
+	"kestrel/internal/plan"
+	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/watch"
+)
+
+// A new runner, library or driver can change a version's scores on every node of a line, so that line mates still agree.
+// A node therefore also compares each warm-up with its own first one on those files. See journal/scores-that-move.md.
+
+const (
+	// ownScoresFile is in the identity folder, so that it outlasts a new data disk.
+	ownScoresFile   = "own-scores.json"
+	ownScoresFormat = 1
+	// maxUnlistedScores is how many models are remembered besides those of the plan, since `rollback --to` can bring one back.
+	maxUnlistedScores = 256
+)
+
+// firstLoad is what a model's files gave when this node first loaded them.
+type firstLoad struct {
+	Digest plan.Digest          `json:"digest"`
+	Scores runtime.SampleScores `json:"scores"`
+	Runner string               `json:"runner,omitempty"`
+}
+
+// ownScores keeps the first loads, oldest first. The file is read anew each time, so that a running node does not bring
+// back what ForgetScores has removed.
+type ownScores struct {
+	path string
+	// listed reports whether the node's plan has a model with that digest.
+	listed func(plan.Digest) bool
+	added  watch.Value[int]
+
+	mu sync.Mutex
+	// unsaved lets a load go on while the disk is full or hangs, since a rollback may be waiting for it.
+	unsaved []firstLoad
+}
+
+// check says how a model's scores have moved since the first load of its files, or returns nil.
+func (o *ownScores) check(digest plan.Digest, model runtime.Model) (moved error) {
+	scores, fixed := model.SampleScores()
+	if !fixed {
+		return nil
+	}
+	now := firstLoad{Digest: digest, Scores: scores}
+	now.Runner, _ = runtime.RunnerOf(model)
+	known := o.all()
+	i := slices.IndexFunc(known, now.sameFiles)
+	if i < 0 {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.unsaved = append(o.unsaved, now)
+		count, _ := o.added.Get()
+		o.added.Set(count + 1)
+		return nil
+	}
+	if first := known[i]; first.Scores.Differ(scores) {
+		return fmt.Errorf("its warm-up gives %s, and gave %s when this node first loaded it: a runner, library or driver has changed", now, first)
+	}
+	return nil
+}
+
+func (f firstLoad) sameFiles(other firstLoad) bool { return f.Digest == other.Digest }
+
+func (f firstLoad) String() string {
+	if f.Runner == "" {
+		return fmt.Sprint(f.Scores)
+	}
+	return fmt.Sprintf("%v under %q", f.Scores, f.Runner)
+}
+
+// all takes the unsaved loads before it reads the file, or one that is saved in between would be in neither.
+func (o *ownScores) all() (known []firstLoad) {
+	o.mu.Lock()
+	unsaved := slices.Clone(o.unsaved)
+	o.mu.Unlock()
+	if err := durable.Load(o.path, ownScoresFormat, &known); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("cannot read the scores of earlier loads, so a changed runner may go unnoticed", "error", err)
+	}
+	for _, load := range unsaved {
+		if !slices.ContainsFunc(known, load.sameFiles) {
+			known = append(known, load)
+		}
+	}
+	return known
+}
+
+// run saves the first loads until ctx ends.
+func (o *ownScores) run(ctx context.Context) {
+	o.added.Follow(ctx, func(ctx context.Context, count int) {
+		for backoff := (clock.Backoff{}); count > 0 && o.save() != nil; {
+			if !backoff.Wait(ctx) {
+				return
+			}
+		}
+	})
+}
+
+func (o *ownScores) save() error {
+	known := o.all()
+	var kept []firstLoad
+	for i, load := range known {
+		if i >= len(known)-maxUnlistedScores || o.listed(load.Digest) {
+			kept = append(kept, load)
+		}
+	}
+	if err := durable.Save(o.path, ownScoresFormat, kept); err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.unsaved = slices.DeleteFunc(o.unsaved, func(load firstLoad) bool { return slices.ContainsFunc(known, load.sameFiles) })
+	return nil
+}
+
+func (n *node) lists(digest plan.Digest) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, model := range n.rules.Plan().Models {
+		if model.Digest == digest {
+			return true
+		}
+	}
+	return false
+}
+
+// ForgetScores makes the node with that identity folder take the scores of its next loads as right.
+// It reports whether the node had any.
+func ForgetScores(identity string) (had bool, _ error) {
+	err := os.Remove(filepath.Join(identity, ownScoresFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(identity)
+		return false, err
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, durable.Sync(identity)
+}
