@@ -40,12 +40,19 @@ type mixed struct {
 	programs string
 }
 
-func upOnLastRelease(t *testing.T, s setup) mixed {
-	source, programs := t.TempDir(), t.TempDir()
+// buildLastRelease returns the path of that release's program, which it puts in the folder.
+func buildLastRelease(t *testing.T, folder string) string {
+	source, program := t.TempDir(), filepath.Join(folder, "last")
 	archive := filepath.Join(source, "source.tar")
 	needs(t, "the source of the last release", exec.Command("git", "-C", "..", "archive", "-o", archive, lastRelease).Run(), "git fetch --unshallow")
 	must(t, onnxExplain(exec.Command("tar", "-xf", archive, "-C", source).CombinedOutput()))
-	must(t, onnxExplain(exec.Command("go", "-C", source, "build", "-trimpath", "-o", filepath.Join(programs, "last"), "./cmd/kestrel").CombinedOutput()))
+	must(t, onnxExplain(exec.Command("go", "-C", source, "build", "-trimpath", "-o", program, "./cmd/kestrel").CombinedOutput()))
+	return program
+}
+
+func upOnLastRelease(t *testing.T, s setup) mixed {
+	programs := t.TempDir()
+	buildLastRelease(t, programs)
 	s.binary = filepath.Join(programs, "kestrel")
 	must(t, os.WriteFile(s.binary, fmt.Appendf(nil, eitherRelease, binary), 0o755))
 	return mixed{up(t, s), programs}

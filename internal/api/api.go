@@ -136,6 +136,9 @@ type Replica struct {
 	Epoch  plan.Epoch `json:"epoch"`
 	// Build is the version of kestrel that it runs.
 	Build string `json:"build,omitempty"`
+	// Level is that of its build, and FleetLevel the least that a replica must have.
+	Level      int `json:"level,omitempty"`
+	FleetLevel int `json:"fleet_level,omitempty"`
 	// Silent lists the replicas that do not answer this one.
 	Silent []int `json:"silent,omitempty"`
 	// Trouble says whom it waits for and what to do.

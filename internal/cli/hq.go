@@ -18,7 +18,7 @@ func (a *app) hqReplicasCommand() *cobra.Command {
 		RunE: a.atHQ(func(ctx context.Context, client *hqclient.Client, _ []string) error {
 			replicas := client.Replicas(ctx)
 			return a.show(replicas, func(p *page) {
-				rows := [][]span{header("REPLICA", "STATE", "EPOCH", "BUILD", "")}
+				rows := [][]span{header("REPLICA", "STATE", "EPOCH", "BUILD", "LEVEL", "")}
 				for _, r := range replicas {
 					note := r.Trouble
 					if note == "" && len(r.Lacks) > 0 {
@@ -28,7 +28,11 @@ func (a *app) hqReplicasCommand() *cobra.Command {
 					if r.Epoch == 0 && r.Trouble != "" {
 						epoch = faint.of("-")
 					}
-					rows = append(rows, []span{plain.of("hq/%d", r.Number), replicaState(r), epoch, plain.of("%s", r.Build), plain.of("%s", note)})
+					level := plain.of("%d", r.Level)
+					if r.Build == "" {
+						level = faint.of("-")
+					}
+					rows = append(rows, []span{plain.of("hq/%d", r.Number), replicaState(r), epoch, plain.of("%s", r.Build), level, plain.of("%s", note)})
 				}
 				p.table("", rows)
 			})

@@ -26,10 +26,8 @@ const (
 	startsFile = "starts.json"
 	sumFile    = "rest.sha256"
 
-	// backupFormat is 2 to keep out release 3, which would drop parts of the state. The layout is that of 1.
-	backupFormat = 2
-	maxLabel     = 1 << 10
-	maxState     = 1 << 30
+	maxLabel = 1 << 10
+	maxState = 1 << 30
 )
 
 // backupLabel is a backup's first file.
@@ -56,7 +54,7 @@ func (s *server) writeBackup(ctx context.Context, w io.Writer, state *rollout.St
 		return err
 	}
 	now := time.Now().UTC()
-	facts := backupLabel{Format: backupFormat, Cluster: state.Cluster, Epoch: state.Epoch, Time: now, State: sha256.Sum256(encoded)}
+	facts := backupLabel{Format: formatOf(state), Cluster: state.Cluster, Epoch: state.Epoch, Time: now, State: sha256.Sum256(encoded)}
 	facts.Sum = facts.sum()
 	label, err := json.Marshal(facts)
 	if err != nil {
@@ -117,7 +115,7 @@ func readBackupState(archive *tar.Reader) (label backupLabel, _ *rollout.State, 
 	err = json.Unmarshal(raw, &label)
 	written, _ := json.Marshal(label) // a damaged name of a field leaves it out, and the decoder ignores case
 	switch {
-	case label.Format > backupFormat:
+	case label.Format > newestFormat:
 		return label, nil, rollout.BadInput("the backup has format %d: %w", label.Format, rollout.ErrNewerFormat)
 	case err != nil:
 		return label, nil, badBackup(err)

@@ -35,7 +35,7 @@ type proposal struct {
 // commit decides a request against the newest state, and returns once a majority has the outcome. A caller's request
 // also waits until their disks know that, so that replicas which restart without a majority act on what was acknowledged.
 func (s *server) commit(ctx context.Context, p proposal) (api.Result, error) {
-	result, err := s.decideAndPropose(ctx, p)
+	result, err := s.commitAtLevel(ctx, p)
 	if err == nil && p.call != (plan.Digest{}) {
 		err = s.log.SaveCommit(ctx)
 	}
@@ -85,6 +85,9 @@ func (s *server) decideAndPropose(ctx context.Context, p proposal) (api.Result, 
 			continue
 		}
 		e, answer, err := p.decide(now)
+		if err == nil && e != nil && e.needs.Level > p.ReplicasLevel {
+			return api.Result{}, levelsUnknown{e.needs}
+		}
 		if err == nil && e != nil {
 			err = s.saveCancelledTotals(ctx, e.moves)
 		}
@@ -174,7 +177,10 @@ func (p proposal) decide(now *committed) (*entry, *settled, error) {
 	switch {
 	case change != nil:
 		data, err := change.Encode()
-		e := &entry{Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Opens: p.opens, Change: data}
+		e := &entry{Seq: now.Seq, Epoch: now.Epoch, ID: p.ID, Opens: p.opens, Change: data, needs: change.Needs}
+		for _, patch := range change.Patches {
+			e.level = max(e.level, patch.Level)
+		}
 		if change.Entry != nil && change.Entry.Action != api.ActionRollback && p.opens == nil {
 			e.moves = change.Entry.Moves
 		}
@@ -189,7 +195,7 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 	if e.Opens == nil && e.Copy == nil && e.Rescue == nil && s.shut(s.machine.current.Load()) {
 		return errClosed
 	}
-	e.Format = logFormat
+	e.Format = max(formatAt(e.level), formatOf(s.machine.state()))
 	data, err := json.Marshal(e)
 	if err != nil {
 		return err
@@ -209,7 +215,7 @@ func (s *server) propose(ctx context.Context, e *entry) error {
 }
 
 // nothing returns an entry that applies to no state.
-func nothing() *entry { return &entry{Format: logFormat, Seq: math.MaxUint64} }
+func nothing() *entry { return &entry{Format: formatAt(0), Seq: math.MaxUint64} }
 
 // commitNothing returns once a majority has written such an entry.
 func (s *server) commitNothing(ctx context.Context) error {

@@ -202,6 +202,7 @@ func (s *server) handler(data string) http.Handler {
 	mux.Handle("POST "+pathOrders, rpc.Only(rpc.Handle(s.serveOrders), pki.HQ))
 	mux.Handle("POST "+pathEnded, rpc.Only(rpc.Handle(s.serveEnded), pki.HQ))
 	mux.Handle("POST "+pathEndings, rpc.Only(rpc.Handle(s.serveEndings), pki.HQ))
+	mux.Handle("POST "+pathLevel, rpc.Only(rpc.Handle(s.serveLevel), pki.HQ))
 	mux.Handle("POST "+pathRevoked, rpc.Only(rpc.Handle(s.serveRevoked), pki.HQ))
 	mux.Handle("POST "+rpc.PathRatify, rpc.Only(rpc.Handle(s.serveRatify), pki.Site))
 	rpc.MountEnrol(mux, s.serveEnrol)

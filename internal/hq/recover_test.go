@@ -120,7 +120,7 @@ func TestRestoreOverAWorkingHQ(t *testing.T) {
 	for _, bad := range [][]byte{backup[:len(backup)/2], backup[:700], flipped(1600), flipped(len(backup) / 2), nil} {
 		c.wantRefusal(second(c.restore(bad, true)), http.StatusBadRequest, "not a whole, undamaged backup")
 	}
-	c.wantRefusal(second(c.restore(bytes.Replace(backup, []byte(`"format":2`), []byte(`"format":9`), 1), true)), http.StatusBadRequest, "newer release")
+	c.wantRefusal(second(c.restore(bytes.Replace(backup, []byte(`"format":3`), []byte(`"format":9`), 1), true)), http.StatusBadRequest, "newer release")
 	c.wantRefusal(second(c.restore(bytes.Replace(backup, []byte("kestrel-"), []byte("another-"), 1), true)), http.StatusBadRequest, "another-")
 	if after := c.history(); !slices.Equal(before, after) {
 		t.Fatalf("history went from %q to %q", before, after)

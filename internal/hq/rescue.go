@@ -199,7 +199,7 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, er
 			if _, err := s.authorizeWithPeers(past.state(), c.request, plan.Admin); err != nil {
 				return nil, err
 			}
-			return json.Marshal(entry{Format: logFormat, Seq: past.state().Seq, Epoch: past.state().Epoch, Rescue: &step})
+			return json.Marshal(entry{Format: formatOf(past.state()), Seq: past.state().Seq, Epoch: past.state().Epoch, Rescue: &step})
 		})
 	}
 	if err != nil {

@@ -19,12 +19,8 @@ import (
 	"kestrel/internal/ui"
 )
 
-const (
-	// logFormat is the version of the encodings of entry and snapshot.
-	logFormat = 2
-	// maxSettled is how many requests that changed nothing are remembered.
-	maxSettled = 2000
-)
+// maxSettled is how many requests that changed nothing are remembered.
+const maxSettled = 2000
 
 // entry is one entry of the log. It has one of the fields from Change on, or none if it is there only to be committed.
 type entry struct {
@@ -39,6 +35,9 @@ type entry struct {
 
 	// moves are those of a Change that is no rollback. Only its proposer has them.
 	moves []api.Move
+	// level is that to which the Change raises the fleet, and needs says why, unless it founds or opens HQ.
+	level int
+	needs rollout.Need
 
 	Change   json.RawMessage `json:"change,omitempty"`
 	Settled  *settled        `json:"settled,omitempty"`
@@ -185,7 +184,7 @@ func (c *committed) apply(data []byte) (committed, error) {
 	var e entry
 	err := json.Unmarshal(data, &e)
 	switch {
-	case e.Format > logFormat:
+	case e.Format > newestFormat:
 		err = rollout.ErrNewerFormat
 	case err != nil:
 	case e.Feed != nil:
@@ -235,13 +234,13 @@ func (m *machine) Snapshot() func() ([]byte, error) {
 }
 
 func (c *committed) encode() ([]byte, error) {
-	return json.Marshal(snapshot{logFormat, c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts, c.opened, c.entries})
+	return json.Marshal(snapshot{formatOf(c.State), c.Stored(), c.settled, c.feeds, c.signOuts, c.backedUp, c.starts, c.opened, c.entries})
 }
 
 func decodeSnapshot(data []byte) (*committed, error) {
 	var snap snapshot
 	err := json.Unmarshal(data, &snap)
-	if snap.Format > logFormat || snap.State.Format > rollout.Format {
+	if snap.Format > newestFormat || snap.State.Format > rollout.Format {
 		err = rollout.ErrNewerFormat
 	}
 	if err != nil {

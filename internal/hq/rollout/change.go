@@ -24,6 +24,8 @@ type Change struct {
 	Entry *api.Entry `json:"entry"`
 	// Notes follow it in the history.
 	Notes []*api.Entry `json:"notes,omitempty"`
+	// Needs is for the leader, which must ask the replicas before it proposes a change that raises the level.
+	Needs Need `json:"-"`
 }
 
 // Patch assigns to the State's fields of the same names. In a map it sets only the keys that it has.
@@ -54,6 +56,8 @@ type Patch struct {
 	Namesakes   map[fleet.PlantID]Namesakes   `json:"namesakes,omitempty"`
 	// A nil value in Unconfirmed deletes its key.
 	Unconfirmed map[fleet.PlantID]*Unconfirmed `json:"unconfirmed,omitempty"`
+	// Level raises the fleet's.
+	Level int `json:"level,omitempty"`
 	// BuriedHeads are added to the list.
 	BuriedHeads []plan.Head `json:"buried_heads,omitempty"`
 	// Run becomes the current run, and ends any Rescue.
@@ -167,6 +171,7 @@ func (s *State) assign(p Patch) {
 	s.Webhooks = overlay(s.Webhooks, p.Webhooks)
 	s.Machines = overlay(s.Machines, p.Machines)
 	s.Revoked = overlay(s.Revoked, p.Revoked)
+	s.Level = max(s.Level, p.Level)
 	s.PlanKey = max(s.PlanKey, p.PlanKey)
 	s.Former = overlay(s.Former, p.Former)
 	if len(p.Holds)+len(p.Unheld) > 0 {

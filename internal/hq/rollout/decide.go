@@ -57,6 +57,8 @@ type Request struct {
 	Suspensions plan.Orders
 	// Founds is the run that a blank HQ begins with this change, which needs no opening.
 	Founds plan.RunID
+	// ReplicasLevel is a build.Level that every replica has just said it has reached. A fleet is founded at it.
+	ReplicasLevel int
 	// LastEnding is the highest number that an ending of anybody's sessions has had. At an HQ that is behind, that is ahead of the state's.
 	LastEnding plan.Epoch
 }
@@ -91,6 +93,9 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	}
 	d := &draft{State: *s, before: s, entry: entry, clocks: Clocks{entry.Time, req.AgentClocks}, signOn: req.SignOn, lastEnding: req.LastEnding}
 	founding := Patch{Run: req.Founds}
+	if req.Founds != 0 {
+		founding.Level = req.ReplicasLevel
+	}
 	d.assign(founding)
 	if err := d.checkTwoPeople(req.Command); err != nil {
 		return nil, api.Result{}, err
@@ -118,7 +123,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if more := len(d.entry.Details) - maxDetails; more > 0 {
 		d.entry.Details = append(slices.Clone(d.entry.Details[:maxDetails]), fmt.Sprintf("and %d more", more))
 	}
-	change := &Change{After: s.Seq, Epoch: d.Epoch, Patches: d.patches, Notes: d.notes}
+	change := &Change{After: s.Seq, Epoch: d.Epoch, Patches: d.patches, Notes: d.notes, Needs: d.needs}
 	if req.Founds != 0 {
 		change.Patches = append(change.Patches, founding)
 	}
@@ -168,6 +173,7 @@ type draft struct {
 	entry   api.Entry
 	notes   []*api.Entry
 	raised  bool
+	needs   Need
 	clocks  Clocks
 	// unrecorded keeps the change out of the history.
 	unrecorded bool

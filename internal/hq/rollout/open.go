@@ -88,6 +88,8 @@ func (c Open) decide(d *draft) error { //nolint:unparam // Command needs the res
 		}
 		return nil
 	}
+	// What this takes from other histories may need their level.
+	d.put(Patch{Level: HighestLevel(slices.Concat(rescue.Aside, dead)...)})
 	d.pauseAll(what)
 	d.endAgain(c.Ended)
 	for _, replaced := range rescue.Aside {

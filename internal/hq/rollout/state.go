@@ -24,6 +24,8 @@ type State struct {
 	Seq   uint64      `json:"seq"`
 	Epoch plan.Epoch  `json:"epoch"`
 	Fleet *fleet.File `json:"fleet"`
+	// Level is the build.Level that every replica must have. It never falls.
+	Level int `json:"level,omitempty"`
 	// Models has every version ever published, so that no name comes to mean other bytes.
 	Models map[plan.Version]api.ModelRecord `json:"models"`
 	// Good lists each track's releases, newest first. A rollback leaves it alone, which keeps that

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrel/internal/api"
+)
+
+func (r *rig) fleetLevel() int {
+	r.t.Helper()
+	return decode[api.Status](r.run("status", "-o", "json")).HQ.FleetLevel
+}
+
+// refusesAsNewer runs the last release's program, which must end by itself, and blame a newer release.
+func refusesAsNewer(t *testing.T, last string, args ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, last, args...).CombinedOutput()
+	if err == nil || ctx.Err() != nil || !strings.Contains(string(out), "written by a newer release") {
+		t.Fatalf("the last release's %v ended with %v:\n%s", args, err, out)
+	}
+}
+
+func TestANewFleetStartsAtLevel1WhoseLogAndBackupTheLastReleaseRefuses(t *testing.T) {
+	last := buildLastRelease(t, t.TempDir())
+	r := up(t, setup{fleet: onePlant})
+	if level := r.fleetLevel(); level != 1 {
+		t.Fatalf("the fleet is at level %d", level)
+	}
+	backup := filepath.Join(t.TempDir(), "hq.tar")
+	r.run("hq", "backup", backup)
+	r.run("hq", "verify", backup)
+	refusesAsNewer(t, last, "hq", "verify", backup)
+
+	r.stopCleanly("hq/3")
+	refusesAsNewer(t, last, "hq", "--config", r.process("hq/3").Config)
+	r.step("it refuses the other replicas' log too, and today's build still starts")
+	r.wipe("hq/3")
+	refusesAsNewer(t, last, "hq", "--config", r.process("hq/3").Config)
+	r.boot("hq/3")
+	r.awaitWhole()
+}
+
+func TestAnUpgradedHQCanGoBackWhileNothingNeedsLevel1(t *testing.T) {
+	m := upOnLastRelease(t, setup{fleet: onePlant})
+	m.upgrade(replicas...)
+	m.upgradeCommands("desks")
+	m.trial("v2")
+	m.promote("v2")
+	if level := m.fleetLevel(); level != 0 {
+		t.Fatalf("the fleet is at level %d", level)
+	}
+	backup, last := filepath.Join(t.TempDir(), "hq.tar"), filepath.Join(m.programs, "last")
+	m.run("hq", "backup", backup)
+	must(t, onnxExplain(exec.Command(last, "hq", "verify", backup).CombinedOutput()))
+	for _, name := range replicas {
+		must(t, os.Remove(filepath.Join(m.Dir(), "machines", name, "upgraded")))
+		m.stopCleanly(name)
+		m.boot(name)
+		m.runs(name, last)
+		m.awaitWhole()
+	}
+	m.rollBackAndWait("v2")
+}
