@@ -1,0 +1,44 @@
+# Scores that move, and what a load cannot see
+
+## A changed runner
+
+A version's files never change, but its runner, library and driver are installed by hand. A tester replaced a line's runner with one that halved every score, and restarted the nodes in turn.
+Both then passed a defect unmarked under the same version. [Line mates compare their scores](mates-that-disagree.md), but they agreed again once both had restarted.
+With a runner that changed only the promoted version, one line's counts withdrew that sound version in the whole fleet.
+
+| Option | Why, or why not |
+|---|---|
+| Compare the runner's file or its stated version | A sound upgrade would mark every verdict, and a new driver changes neither |
+| Scores recorded at publishing | The publisher's machine may have no runner, and kinds of PC differ |
+| Keep a line mate's first scores for ever | A line of one has none, and a mended line mate could never be right again |
+| **Each node keeps its own first scores on each model's files** | Chosen. It needs no message, and a sound upgrade changes nothing |
+
+A moved version marks its verdicts. Every part on which it gave an opinion is left out of the gate, with all of that part's views, since the defect may have shown only in that one.
+The scores are saved after the load and not before it ends, so a hung disk delays no rollback. A power cut in that moment only makes the next load the first.
+
+We first sent each runner's stated version to HQ. A foreign runner can keep state between processes, so [its words stay in the plant](a-runners-words.md): HQ gets only `kestrel-onnx`'s, and the node logs the others.
+
+**What it costs and misses.** After a wanted change of scores, somebody runs `node forget-scores` on each node. The warm-up's inputs are now a stored format, and a test pins them.
+It sees nothing for a `random` model, for a change that spares the three inputs, or for a runner that was changed before the node first ran this release.
+
+## Five checks that guessed
+
+Each of these took silence for soundness. Each now asks for the fact, or refuses.
+
+| What went wrong | The guess | Now | What it costs |
+|---|---|---|---|
+| A PyTorch model learned through a view, and passed defects | Operators' schemas and a list of names said what is a view | The runner runs each operator on the export's stand-ins, and asks which memory the result shares | The check of a 12-layer transformer takes 0.24 s, not 0.1 |
+| A runner without numbers could give a part another's verdict | The warm-up showed how it reads | A candidate needs numbers | Such a runner must be updated before its next version |
+| Under protocol 1, `index` on a small map passed everything | Few values are a row of classes | A candidate with `index` or `classes` needs protocol 2 | The same |
+| A standby took a lost region for a further camera | The line mates' cameras went on, so this was another | Once a line mate has settled the sizes, only an acceptance or `frame` adds one | A second camera that starts later needs one acceptance |
+| A line's one threshold turned on a class that its plant had set to `never` | The file meant one of two things | HQ refuses such a new model, and names the line | The override must name the class |
+
+**PyTorch.** The plan was to object to any write that PyTorch counts and the graph does not explain. That alone failed twice. `unsafe_chunk` gives a view whose writes are not counted, so a model still learned unseen.
+And a sound instance normalisation writes its statistics back unchanged, and drew an objection. Asking for shared memory finds all five new learning cases, all of which the old runner missed.
+The count stays as a net for operators that cannot run on stand-ins. Reading it after each part was not built: a graph's writes do not depend on the part, only their values do.
+
+**Frame sizes.** Without the guess, an acceptance could fail to help: the first camera's node learned its 100 frames again before the slow camera's node had had one. So an acceptance covers every node's own frames for five minutes.
+With no end, a standby would learn a region that is lost months later. Remembering the sizes that a node had doubted was the other option, but a lost region is such a size too.
+
+**Thresholds.** Writing the thresholds out by class at publishing was the other option. It gives the same folder a new digest, so the files of a withdrawn version could have come back under a new name.
+[An earlier refusal](bugs/lines-threshold-undoes-a-plants-never.md) was undone because it stranded published versions. HQ knows those, so it spares any model that is the same on that line as one that it has.
