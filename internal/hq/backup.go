@@ -11,6 +11,7 @@ import (
 	"io"
 	"time"
 
+	"kestrel/internal/hq/replica"
 	"kestrel/internal/hq/rollout"
 	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
@@ -27,7 +28,7 @@ const (
 	sumFile    = "rest.sha256"
 
 	maxLabel = 1 << 10
-	maxState = 1 << 30
+	maxState = replica.MaxSnapshot
 )
 
 // backupLabel is a backup's first file.

@@ -125,8 +125,8 @@ func TestACopyHasTheAlarmsThatStand(t *testing.T) {
 	if err := m.Apply(must(json.Marshal(entry{Feed: &webhook.Update{Name: "chat", Feed: feed}}))); err != nil {
 		t.Fatal(err)
 	}
-	sealer := newSealer(must(pki.NewAuthority()))
-	if got := must(sealer.open(must(sealer.whole(m.current.Load(), &m.recent)))); !slices.Equal(got.feeds["chat"].Silent, feed.Silent) {
+	sealer := must(openSealer(must(pki.NewAuthority()), t.TempDir()))
+	if got := must(sealer.open(must(sealer.whole(t.Context(), m.current.Load(), &m.recent, true)))); !slices.Equal(got.feeds["chat"].Silent, feed.Silent) {
 		t.Errorf("the copy has the feeds %+v", got.feeds)
 	}
 }

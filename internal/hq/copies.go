@@ -9,41 +9,41 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
-	"kestrel/internal/api"
 	"kestrel/internal/fleet"
-	"kestrel/internal/hq/catchup"
-	"kestrel/internal/hq/rollout"
+	"kestrel/internal/hq/snapshots"
 	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/rpc"
 )
 
 // Each site agent keeps a copy of HQ's log: a snapshot and the entries since, sealed, for they hold every plant's secrets.
+// This file makes and opens copies. shown_copies.go takes them back.
 
 const (
-	// pathShown takes a shownCopy from a follower.
-	pathShown = "/peer/v1/shown-copy"
-	// pathBorrow takes a plant's id, and gives its rpc.Copy.
-	pathBorrow = "/peer/v1/borrow-copy"
-	// borrowPatience is how long a restore waits for a plant's copy.
-	borrowPatience = 40 * time.Second
 	// An agent that is behind by more than the recent entries gets a snapshot.
 	maxRecent      = 1024
 	maxRecentBytes = 4 << 20
 	// maxBytesWithPlan bounds the compressed entries that go with a plan, since a rollback waits for each byte.
 	maxBytesWithPlan = 64 << 10
+	// maxSnapshotInMessage is the largest sealed snapshot that is not worth a download of its own.
+	maxSnapshotInMessage = 1 << 20
+	// givenLife is how long a snapshot is kept for agents after their last request, unless it is the newest.
+	givenLife = 30 * time.Second
 )
 
-// The options are constants, so neither fails. Both may be shared.
+// The options are constants, so none fails. All may be shared. Snapshots have a compressor of their own, so that no plan's
+// entries wait behind one.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	entryCompressor, _    = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	snapshotCompressor, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	decompressor, _       = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 )
 
 // recentEntries has the last entries that were applied.
@@ -91,11 +91,15 @@ func (r *recentEntries) between(from, to plan.LogPosition) (entries []json.RawMe
 
 // sealer makes and opens the pieces of copies.
 type sealer struct {
-	aead cipher.AEAD
+	aead   cipher.AEAD
+	packer *snapshots.Packer
+	// given has the large snapshots that this replica has made, and shown those that plants have sent it.
+	given, shown *snapshots.Store
 
 	// mu makes the agents that ask for one snapshot share the work.
-	mu       sync.Mutex
-	snapshot rpc.Copy
+	mu sync.Mutex
+	// snapshot is the last that was made, and release5Snapshot the last for an agent that cannot fetch one.
+	snapshot, release5Snapshot rpc.Copy
 
 	// latest has the pieces that lead to one position, since all agents ask for the same few.
 	latest struct {
@@ -105,11 +109,14 @@ type sealer struct {
 	}
 }
 
-func newSealer(authority *pki.Authority) *sealer {
+// openSealer keeps its snapshots in the folder.
+func openSealer(authority *pki.Authority, dir string) (*sealer, error) {
 	key := authority.CopyKey()
 	block, _ := aes.NewCipher(key[:]) // neither fails with a key of this length
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	return &sealer{aead: aead}
+	given, givenErr := snapshots.Open(filepath.Join(dir, "given"), givenLife)
+	shown, shownErr := snapshots.Open(filepath.Join(dir, "shown"), shownLife)
+	return &sealer{aead: aead, packer: snapshots.NewPacker(key), given: given, shown: shown}, errors.Join(givenErr, shownErr)
 }
 
 // follows ties a piece to the position that it continues, which is zero for a snapshot.
@@ -117,7 +124,18 @@ func follows(at plan.LogPosition) []byte {
 	return fmt.Appendf(nil, "%d %d %d", at.Seq, at.Mark, at.Entries)
 }
 
-func (s *sealer) seal(from plan.LogPosition, text []byte) [][]byte {
+// names ties a first piece to the stored snapshot that it stands for.
+func names(snapshot plan.Model) []byte {
+	return fmt.Appendf(nil, "snapshot %s %s %d", snapshot.Digest, snapshot.Index, snapshot.Size)
+}
+
+// vouches reports whether a replica of this cluster has made the stored snapshot.
+func (s *sealer) vouches(snapshot plan.Model, seal []byte) bool {
+	_, err := s.aead.Open(nil, nil, seal, names(snapshot))
+	return err == nil
+}
+
+func (s *sealer) seal(compressor *zstd.Encoder, from plan.LogPosition, text []byte) [][]byte {
 	return [][]byte{s.aead.Seal(nil, nil, compressor.EncodeAll(text, nil), follows(from))}
 }
 
@@ -134,42 +152,83 @@ func (s *sealer) entries(recent *recentEntries, from, to plan.LogPosition) (rpc.
 	}
 	if s.latest.from[from] == nil {
 		text, _ := json.Marshal(entries) // each has been decoded once
-		s.latest.from[from] = s.seal(from, text)
+		s.latest.from[from] = s.seal(entryCompressor, from, text)
 	}
 	return rpc.Copy{At: to, Pieces: s.latest.from[from]}, true
 }
 
 // whole returns a copy that begins with a snapshot. All agents ask at about the same time, so they share one that is young.
-func (s *sealer) whole(now *committed, recent *recentEntries) (rpc.Copy, error) {
-	const young = 64 // entries
+func (s *sealer) whole(ctx context.Context, now *committed, recent *recentEntries, fetches bool) (rpc.Copy, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.snapshot.At == now.position() {
-		return s.snapshot, nil
+	last := &s.snapshot
+	if !fetches {
+		last = &s.release5Snapshot
 	}
-	if since, ok := s.entries(recent, s.snapshot.At, now.position()); ok && s.snapshot.Whole && now.entries < s.snapshot.At.Entries+young {
-		return rpc.Copy{At: since.At, Whole: true, Pieces: slices.Concat(s.snapshot.Pieces, since.Pieces)}, nil
+	if c, young := s.continued(*last, now, recent); young {
+		return c, nil
 	}
-	text, err := now.encode()
+	c, err := s.newSnapshot(ctx, now, fetches)
+	if err == nil {
+		*last = c
+	}
+	return c, err
+}
+
+// continued returns a snapshot with the entries since, if it is still young. A stored one stays so for longer, since an
+// agent may be half-way through fetching it.
+func (s *sealer) continued(snapshot rpc.Copy, now *committed, recent *recentEntries) (_ rpc.Copy, young bool) {
+	const youngEntries = 64
+	if !snapshot.Whole || snapshot.HasSnapshot() && !s.given.Has(snapshot.Snapshot.Digest) {
+		return rpc.Copy{}, false
+	}
+	if snapshot.At == now.position() {
+		return snapshot, true
+	}
+	since, ok := s.entries(recent, snapshot.At, now.position())
+	young = ok && since.PieceBytes() <= maxSnapshotInMessage && (snapshot.HasSnapshot() || now.entries < snapshot.At.Entries+youngEntries)
+	snapshot.At, snapshot.Pieces = since.At, slices.Concat(snapshot.Pieces, since.Pieces)
+	return snapshot, young
+}
+
+// newSnapshot returns a copy of the state with no entries. With mayStore, a large snapshot goes into the store.
+func (s *sealer) newSnapshot(ctx context.Context, state *committed, mayStore bool) (rpc.Copy, error) {
+	c := rpc.Copy{At: state.position(), Whole: true}
+	text, err := state.encode()
+	var packed []byte
+	if err == nil && mayStore && len(text) > maxSnapshotInMessage {
+		packed, err = s.packer.Pack(text)
+	}
 	if err != nil {
 		return rpc.Copy{}, err
 	}
-	s.snapshot = rpc.Copy{At: now.position(), Whole: true, Pieces: s.seal(plan.LogPosition{}, text)}
-	return s.snapshot, nil
+	if len(packed) <= maxSnapshotInMessage {
+		c.Pieces = s.seal(snapshotCompressor, plan.LogPosition{}, text)
+		return c, nil
+	}
+	// Other agents wait for the same work, so it goes on if this one hangs up.
+	if c.Snapshot, err = s.given.Put(context.WithoutCancel(ctx), packed); err != nil {
+		return rpc.Copy{}, fmt.Errorf("store a snapshot of HQ's state: %w", err)
+	}
+	c.Pieces = [][]byte{s.aead.Seal(nil, nil, nil, names(c.Snapshot))}
+	return c, nil
 }
 
 var errBadCopy = rpc.Errorf(http.StatusUnprocessableEntity, "the copy of HQ's log is damaged, or is another cluster's")
 
-// open returns the state that a whole copy leads to.
+// open returns the state that a whole copy leads to. A stored snapshot must have been shown to this replica.
 func (s *sealer) open(c rpc.Copy) (*committed, error) {
 	var state *committed
 	var at plan.LogPosition
-	for _, piece := range c.Pieces {
-		text, err := s.aead.Open(nil, nil, piece, follows(at))
-		if err != nil {
-			return nil, errBadCopy
+	for i, piece := range c.Pieces {
+		var text []byte
+		var err error
+		if i == 0 && c.HasSnapshot() {
+			text, err = s.openStored(c.Snapshot, piece)
+		} else {
+			text, err = s.openPiece(at, piece)
 		}
-		if text, err = decompressor.DecodeAll(text, nil); err == nil {
+		if err == nil {
 			state, err = extend(state, text)
 		}
 		if err != nil {
@@ -181,6 +240,25 @@ func (s *sealer) open(c rpc.Copy) (*committed, error) {
 		return nil, errBadCopy
 	}
 	return state, nil
+}
+
+func (s *sealer) openPiece(from plan.LogPosition, piece []byte) ([]byte, error) {
+	compressed, err := s.aead.Open(nil, nil, piece, follows(from))
+	if err != nil {
+		return nil, errBadCopy
+	}
+	return decompressor.DecodeAll(compressed, nil)
+}
+
+func (s *sealer) openStored(snapshot plan.Model, seal []byte) ([]byte, error) {
+	if !s.vouches(snapshot, seal) {
+		return nil, errBadCopy
+	}
+	packed, err := s.shown.Read(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return s.packer.Unpack(packed)
 }
 
 // extend applies a piece: a snapshot if there is no state yet, and otherwise entries.
@@ -210,12 +288,11 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 		now := s.machine.current.Load()
 		ahead := now.Head() != req.Has.Head || now.entries > req.Has.Entries
 		if ahead && !s.closed(now) && now.GivesCopy(from.Plant(), req.Has.Head, req.Plans) {
-			var err error
-			news, ok := s.sealer.entries(&s.machine.recent, req.Has, now.position())
-			if !ok || req.Whole || req.Has.Seq == 0 {
-				news, err = s.sealer.whole(now, &s.machine.recent)
+			news, err := s.newsFor(ctx, now, req)
+			if err != nil {
+				slog.Error("an agent gets no copy of HQ's log", "agent", from.ID, "error", err)
+				<-ctx.Done() // it would ask again at once, and the work is not small
 			}
-			news.Generation = s.sealer.sealGeneration(s.log.Set())
 			return news, err
 		}
 		select {
@@ -224,6 +301,29 @@ func (s *server) serveCopy(ctx context.Context, from pki.Name, req rpc.CopyReque
 			return rpc.Copy{}, nil
 		}
 	}
+}
+
+var errCopyTooLarge = rpc.Errorf(http.StatusRequestEntityTooLarge, "HQ's state is too large for an agent of release 5 to copy: upgrade the agent")
+
+// newsFor returns what takes an agent's copy to the state.
+func (s *server) newsFor(ctx context.Context, now *committed, req rpc.CopyRequest) (rpc.Copy, error) {
+	news, continues := s.sealer.entries(&s.machine.recent, req.Has, now.position())
+	if continues = continues && req.Has.Seq != 0; !continues || req.Whole {
+		whole, err := s.sealer.whole(ctx, now, &s.machine.recent, req.Fetches)
+		if err == nil && !whole.FitsMessage() {
+			err = errCopyTooLarge
+		}
+		switch {
+		case err == nil:
+			news = whole
+		case !continues:
+			return rpc.Copy{}, err
+		default:
+			slog.Debug("an agent's copy of HQ's log goes on from its old snapshot", "error", err)
+		}
+	}
+	news.Generation = s.sealer.sealGeneration(s.log.Set())
+	return news, nil
 }
 
 // entriesWithPlan returns what continues a copy up to the state's plan, or nothing if that must wait for serveCopy.
@@ -237,117 +337,4 @@ func (s *server) entriesWithPlan(now *committed, plant fleet.PlantID, holds plan
 	}
 	news.Generation = s.sealer.sealGeneration(s.log.Set())
 	return news
-}
-
-type shownCopy struct {
-	Plant       fleet.PlantID `json:"plant"`
-	Agent       int           `json:"agent"`
-	Copy        rpc.Copy      `json:"copy"`
-	Certificate []byte        `json:"certificate,omitempty"`
-}
-
-func (s *server) serveShowCopy(ctx context.Context, from pki.Name, c rpc.Copy) (struct{}, error) {
-	return atLeader(ctx, s, pathShown, s.serveShown, shownCopy{from.Plant(), from.Number(), c, certificateOf(ctx)})
-}
-
-// serveShown has a closed HQ take a copy or hold it against its own log, and an open one bury it.
-func (s *server) serveShown(ctx context.Context, _ pki.Name, in shownCopy) (done struct{}, _ error) {
-	t, _ := s.leading()
-	if t == nil {
-		return done, errNotLeader
-	}
-	ctx, release := s.onBehalfOf(ctx, in.Certificate)
-	defer release()
-	ctx, cancel := context.WithTimeout(ctx, api.Patience)
-	defer cancel()
-	if err := s.trustedBarrier(ctx); err != nil {
-		return done, err
-	}
-	t.lend(in)
-	if now := s.machine.current.Load(); now.Supersedes(in.Copy.At.Head) && (now.Head() != in.Copy.At.Head || now.entries >= in.Copy.At.Entries) {
-		return done, nil // another agent was first
-	}
-	other, err := s.sealer.open(in.Copy)
-	if err != nil {
-		return done, err
-	}
-	if !s.closed(s.machine.current.Load()) {
-		_, err := s.commit(ctx, proposal{Request: rollout.Request{By: api.ByPlant(in.Plant), Command: rollout.Bury{Plant: in.Plant, Copy: other.State}}})
-		return done, err
-	}
-	defer nudge(t.urgent)
-	for err = rollout.ErrStale; errors.Is(err, rollout.ErrStale); {
-		err = s.catchUp(ctx, t, other)
-	}
-	return done, err
-}
-
-func (s *server) catchUp(ctx context.Context, t *tenure, other *committed) error {
-	now := s.machine.current.Load()
-	if !s.closed(now) || now.Head() == other.Head() && now.entries >= other.entries {
-		return nil
-	}
-	t.mu.Lock()
-	take := t.roll.Show(now.State, other.State)
-	t.mu.Unlock()
-	if !take {
-		return nil
-	}
-	text, err := other.encode()
-	if err != nil {
-		return err
-	}
-	slog.Warn("taking a plant's copy of the log, which has more than HQ's own", "changes", other.Seq, "own_changes", now.Seq)
-	return s.propose(ctx, &entry{Seq: now.Seq, Epoch: now.Epoch, Copy: compressor.EncodeAll(text, nil)})
-}
-
-// takeCopy applies an entry's Copy. HQ stays closed.
-func (c *committed) takeCopy(compressed []byte) (committed, error) {
-	text, err := decompressor.DecodeAll(compressed, nil)
-	if err != nil {
-		return *c, err
-	}
-	next, err := decodeSnapshot(text)
-	if err != nil {
-		return *c, err
-	}
-	next.State, next.signOuts, next.opened.Term = c.CatchUp(next.State), next.signOuts.WithAll(c.signOuts), 0
-	return *next, nil
-}
-
-// serveBorrow asks a plant for its copy.
-func (s *server) serveBorrow(ctx context.Context, _ pki.Name, plant fleet.PlantID) (rpc.Copy, error) {
-	t, _ := s.leading()
-	if t == nil {
-		return rpc.Copy{}, fmt.Errorf("plants reach HQ only while it has a majority: %s", s.trouble())
-	}
-	lent := make(chan rpc.Copy, 1)
-	t.mu.Lock()
-	agent, found := t.roll.Newest(s.machine.state(), plant)
-	if found {
-		t.borrowers[agent] = lent
-	}
-	t.mu.Unlock()
-	if !found {
-		return rpc.Copy{}, rpc.Errorf(http.StatusConflict, "no agent of %.80q has told HQ of a copy of its log", plant)
-	}
-	ctx, cancel := context.WithTimeout(ctx, borrowPatience)
-	defer cancel()
-	select {
-	case c := <-lent:
-		return c, nil
-	case <-ctx.Done():
-		return rpc.Copy{}, fmt.Errorf("%s has not sent its copy within %s", plant, borrowPatience)
-	}
-}
-
-// lend hands a copy to whoever has asked for it.
-func (t *tenure) lend(in shownCopy) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	agent := catchup.Agent{Plant: in.Plant, Number: in.Agent}
-	if lent := t.borrowers[agent]; lent != nil {
-		lent <- in.Copy
-		delete(t.borrowers, agent)
-	}
 }

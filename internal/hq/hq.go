@@ -46,6 +46,8 @@ type server struct {
 	replicas []string
 	// peers calls the other replicas.
 	peers *http.Client
+	// bulk carries models and snapshots between them.
+	bulk *http.Client
 	// founded is the state that the cluster began with.
 	founded *rollout.State
 	// knownNew says that the data folder had the mark of MarkNew.
@@ -66,6 +68,10 @@ type server struct {
 	renewals   renewals
 	copies     singleflight.Group
 	sealer     *sealer
+	// reading admits one plant's copy at a time, since each takes as much memory as the state.
+	reading sync.Mutex
+	// stopping is closed when the replica begins to stop.
+	stopping <-chan struct{}
 	// generation is that of this set of replicas. superseded hears of a later one.
 	generation uint64
 	superseded chan struct{}
@@ -107,7 +113,11 @@ func (s *server) serve(ctx context.Context, cfg config.Machine, checkModel Model
 	slog.Info("HQ replica started", "id", s.identity.Name.ID, "listen", listener.Addr().String(), "epoch", s.machine.state().Epoch)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.saveOrders, s.shelf.repair, s.scrub, s.sweep, s.enrol, s.renew, s.keepTrust, s.renewSelf, s.awaitSuccessor} {
+	s.stopping = ctx.Done()
+	for _, run := range []func(context.Context) error{
+		s.log.Run, s.machine.watch, s.lead, s.settleOrders, s.saveOrders, s.shelf.repair, s.scrub, s.sweep, s.sealer.given.Run, s.sealer.shown.Run,
+		s.enrol, s.renew, s.keepTrust, s.renewSelf, s.awaitSuccessor,
+	} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error {
@@ -160,12 +170,16 @@ func open(cfg config.Machine) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	sealer, err := openSealer(folder.authority, filepath.Join(cfg.Data, "snapshots"))
+	if err != nil {
+		return nil, err
+	}
 	founded := rollout.New(identity.Cluster(), folder.firstToken)
 	s := &server{
 		identity: identity, authority: folder.authority, generation: folder.generation,
 		endings: endings, suspensions: suspensions, number: number, replicas: cfg.Replicas,
-		peers:   rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
-		founded: founded, knownNew: takeNewMark(cfg.Data), machine: newMachine(founded), sealer: newSealer(folder.authority), signers: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		peers: rpc.NewLinkClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()), bulk: rpc.NewFarClient(identity.ClientTLS(pki.HQ), cfg.HQProxy()),
+		founded: founded, knownNew: takeNewMark(cfg.Data), machine: newMachine(founded), sealer: sealer, signers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		turn: make(chan struct{}, 1), superseded: make(chan struct{}, 1), applicants: make(chan waiting, trust.MaxApplicants), leaderless: clock.Now(),
 	}
 	s.sized.Store(folder.size != 0)
@@ -173,9 +187,8 @@ func open(cfg config.Machine) (*server, error) {
 		s.signOn = signon.New(*cfg.SignOn, s.authority.SessionKey(), s.lastEnding, func() plan.RunID { return s.machine.state().Runs.Current })
 	}
 	var sources []modelstore.Source
-	bulk := rpc.NewFarClient(identity.ClientTLS(pki.HQ), cfg.HQProxy())
 	for i := 1; i < len(cfg.Replicas); i++ {
-		sources = append(sources, modelstore.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: bulk, Far: true})
+		sources = append(sources, modelstore.Source{Addr: cfg.Replicas[(number-1+i)%len(cfg.Replicas)], Client: s.bulk, Far: true})
 	}
 	s.shelf = newShelf(models, sources, func() []plan.Model { return s.machine.state().KeepUnordered() })
 	s.log, err = replica.Open(replica.Options{
@@ -188,12 +201,14 @@ func open(cfg config.Machine) (*server, error) {
 func (s *server) handler(data string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(replica.PathPrefix, s.log.Handler())
-	mux.Handle(modelstore.PathPrefix, rpc.Only(s.askingPeers(rpc.PreferBBR(s.shelf.store.Handler(paceModels(s.machine.state)))), pki.HQ, pki.Site))
+	mux.Handle(modelstore.PathPrefix, rpc.Only(s.askingPeers(rpc.PreferBBR(s.storeHandler())), pki.HQ, pki.Site))
 	mux.Handle("POST "+rpc.PathPlan, rpc.Only(rpc.Handle(s.servePlan), pki.Site))
 	mux.Handle("POST "+rpc.PathExchange, rpc.Only(keepCertificate(rpc.Handle(s.serveExchange)), pki.Site))
 	mux.Handle("POST "+rpc.PathCopy, rpc.Only(rpc.Handle(s.serveCopy), pki.Site))
-	mux.Handle("POST "+rpc.PathShowCopy, rpc.Only(keepCertificate(rpc.Handle(s.serveShowCopy)), pki.Site))
-	mux.Handle("POST "+pathShown, rpc.Only(rpc.Handle(s.serveShown), pki.HQ))
+	mux.Handle("POST "+rpc.PathShowCopy, rpc.Only(keepCertificate(rpc.HandleUpTo(maxShownCopy, s.serveShowCopy)), pki.Site))
+	mux.Handle("POST "+rpc.PathShowSnapshot, rpc.Only(keepCertificate(rpc.Handle(s.serveShowSnapshot)), pki.Site))
+	mux.Handle("POST "+pathShown, rpc.Only(rpc.HandleUpTo(maxShownCopy, s.serveShown), pki.HQ))
+	mux.Handle("POST "+pathShownParcel, rpc.Only(rpc.Handle(s.serveShownParcel), pki.HQ))
 	mux.Handle("POST "+pathBorrow, rpc.Only(rpc.Handle(s.serveBorrow), pki.HQ))
 	mux.Handle("POST "+pathWaiting, rpc.Only(rpc.Handle(s.serveWaiting), pki.HQ))
 	mux.Handle("POST "+pathWitness, rpc.Only(rpc.Handle(s.serveWitness), pki.HQ))

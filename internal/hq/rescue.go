@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// rescuePatience bounds a restore's last step, and a start by force.
+	// rescuePatience bounds the opening of a running HQ by force.
 	rescuePatience = 30 * time.Second
 	// openingPatience is how long either then waits to be able to say that HQ has opened.
 	openingPatience = catchup.Grace + 5*time.Second
@@ -83,10 +83,8 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		nudge(s.shelf.wake)
 		return api.Result{Epoch: s.machine.state().Epoch, Summary: "HQ has every change of that already, and has taken only the model files that it lacked"}, nil
 	}
-	seeding, cancel := context.WithTimeout(ctx, rescuePatience)
-	defer cancel()
 	past := newMachine(s.founded)
-	err = s.log.Seed(seeding, past, func() (snapshot, last []byte, err error) {
+	err = s.log.Seed(ctx, past, func() (snapshot, last []byte, err error) {
 		// During the upload HQ may have taken changes, or revoked the token.
 		if _, err = s.authorizeWithPeers(past.state(), c.request, plan.Admin); err != nil {
 			return nil, nil, err
@@ -104,17 +102,6 @@ func (s *server) restore(ctx context.Context, in *api.RestoreQuery) (api.Result,
 		return api.Result{}, err
 	}
 	return s.outcomeOf(ctx, step), nil
-}
-
-func (s *server) borrow(ctx context.Context, in *api.RestoreQuery) (*committed, error) {
-	if in.Drill {
-		return nil, rollout.BadInput("a drill needs a backup, since no plant reaches it")
-	}
-	lent, err := atLeader(ctx, s, pathBorrow, s.serveBorrow, in.FromPlant)
-	if err != nil {
-		return nil, err
-	}
-	return s.sealer.open(lent)
 }
 
 // receiveBackup hands a backup's state to check, and then stores its models and fills in the rest.
@@ -175,8 +162,6 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, er
 	if err != nil {
 		return api.Result{}, err
 	}
-	forcing, cancel := context.WithTimeout(ctx, rescuePatience)
-	defer cancel()
 	running, state := s.majority(ctx, stalePatience) == nil, s.machine.state()
 	key := stepKey(c)
 	if i := slices.IndexFunc(state.History, func(e *api.Entry) bool { return strings.HasPrefix(e.Request, key) }); i >= 0 {
@@ -190,10 +175,10 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, er
 			}
 		}
 		step.What, step.Opens = "opened by force", true
-		err = s.forceOpen(forcing, step)
+		err = s.forceOpen(ctx, step)
 	} else {
 		past := newMachine(s.founded)
-		err = s.log.Force(forcing, past, func() ([]byte, error) {
+		err = s.log.Force(ctx, past, func() ([]byte, error) {
 			// The replica with the best log may have been too slow to say, when the call was admitted, that the token is revoked.
 			// If its disk lagged, only its identity folder knows.
 			if _, err := s.authorizeWithPeers(past.state(), c.request, plan.Admin); err != nil {
@@ -210,6 +195,8 @@ func (s *server) forceStart(ctx context.Context, in *forceQuery) (api.Result, er
 }
 
 func (s *server) forceOpen(ctx context.Context, step rollout.RescueStep) error {
+	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
+	defer cancel()
 	for {
 		now := s.machine.current.Load()
 		if !s.shut(now) {

@@ -12,6 +12,19 @@ import (
 	"kestrel/internal/plan"
 )
 
+// storeHandler serves models and snapshots. Under a cap, the snapshots get what the models leave.
+func (s *server) storeHandler() http.Handler {
+	forModels := paceModels(s.machine.state)
+	forSnapshots := func(r *http.Request, digest plan.Digest) []modelstore.Limit {
+		limits := forModels(r, digest)
+		for i := range limits {
+			limits[i].Yield = true
+		}
+		return limits
+	}
+	return s.sealer.given.Handler(forSnapshots, s.sealer.shown.Handler(forSnapshots, s.shelf.store.Handler(forModels)))
+}
+
 // paceModels keeps this replica's model bytes within each plant's link_cap and the fleet's uplink_cap.
 // Under the latter, a plant that only prefetches gets what the others leave.
 func paceModels(state func() *rollout.State) modelstore.Pace {

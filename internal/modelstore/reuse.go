@@ -13,14 +13,15 @@ type loan struct {
 func (d *download) borrow() []loan {
 	known := map[piece]loan{}
 	for _, e := range d.s.all() {
-		if !e.complete.Load() {
-			continue
-		}
-		if m := e.manifest(); m != nil {
-			for i, c := range m.chunks {
-				known[c.piece] = loan{lender: e, m: m, from: i}
+		m := e.manifest()
+		e.mu.Lock()
+		for i, where := range e.chunks {
+			// A download that was given up lends too, so that what has crossed the link for it is not wasted.
+			if where == onDisk && e.m == m && e != d.e {
+				known[m.chunks[i].piece] = loan{lender: e, m: m, from: i}
 			}
 		}
+		e.mu.Unlock()
 	}
 	var loans []loan
 	d.e.update(func() {

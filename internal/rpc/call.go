@@ -165,10 +165,15 @@ func Only(next http.Handler, roles ...pki.Role) http.Handler {
 
 // Handle serves the other end of Call. The caller's name is zero if it showed no certificate.
 func Handle[In, Out any](serve func(ctx context.Context, from pki.Name, in In) (Out, error)) http.Handler {
+	return HandleUpTo(maxMessage, serve)
+}
+
+// HandleUpTo is Handle for a request of up to limit bytes.
+func HandleUpTo[In, Out any](limit int64, serve func(ctx context.Context, from pki.Name, in In) (Out, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var in In
 		// This decoder follows the rules of encoding/json in less than half the time, which HQ's leader needs for the reports.
-		if err := jsonv2.UnmarshalRead(http.MaxBytesReader(w, r.Body, maxMessage), &in, jsonv1.DefaultOptionsV1()); err != nil {
+		if err := jsonv2.UnmarshalRead(http.MaxBytesReader(w, r.Body, limit), &in, jsonv1.DefaultOptionsV1()); err != nil {
 			WriteError(w, Errorf(http.StatusBadRequest, "read request: %v", err))
 			return
 		}

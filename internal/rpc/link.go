@@ -17,6 +17,8 @@ const (
 	PathCopy = "/plant/v1/copy"
 	// PathShowCopy takes the Copy that HQ has asked for. Any replica passes it on to the leader.
 	PathShowCopy = "/plant/v1/show-copy"
+	// PathShowSnapshot comes before that, for a copy with a Snapshot. It takes a SnapshotParcel and gives a Lack.
+	PathShowSnapshot = "/plant/v1/show-snapshot"
 )
 
 // PlanRequest asks for the plant's plan once its epoch exceeds After.
@@ -83,6 +85,8 @@ type CopyRequest struct {
 	Plans []plan.Point `json:"plans,omitempty"`
 	// Whole asks for a new snapshot, once there is any news.
 	Whole bool `json:"whole,omitempty"`
+	// Fetches says that the agent can fetch a Copy's Snapshot. One of release 5 cannot.
+	Fetches bool `json:"fetches,omitempty"`
 }
 
 // Copy is HQ's log, or the part of it that follows the request's, in pieces that only HQ can read or make.
@@ -91,6 +95,31 @@ type Copy struct {
 	// Whole says that the first piece is a snapshot. Each other has entries.
 	Whole  bool     `json:"whole,omitempty"`
 	Pieces [][]byte `json:"pieces,omitempty"`
+	// Snapshot names one that is too large for a message, and travels as a model does. The first piece is then only HQ's seal on it.
+	Snapshot plan.Model `json:"snapshot,omitzero"`
 	// Generation says, sealed, which set of replicas gave the last piece. An earlier set stops when it is shown that.
 	Generation []byte `json:"generation,omitempty"`
+}
+
+// HasSnapshot reports whether the copy's snapshot lies in a model store.
+func (c *Copy) HasSnapshot() bool { return c.Snapshot.Size > 0 }
+
+// PieceBytes returns the size of all pieces.
+func (c *Copy) PieceBytes() (size int) {
+	for _, piece := range c.Pieces {
+		size += len(piece)
+	}
+	return size
+}
+
+// FitsMessage reports whether a Call can give the copy's pieces, which take a third more in JSON.
+func (c *Copy) FitsMessage() bool { return c.PieceBytes() < (maxMessage-1<<20)/4*3 }
+
+// SnapshotParcel is a part of the Snapshot of an agent's Copy.
+type SnapshotParcel struct {
+	// At and Snapshot are the copy's, and Seal is its first piece.
+	At       plan.LogPosition `json:"at"`
+	Snapshot plan.Model       `json:"snapshot"`
+	Seal     []byte           `json:"seal"`
+	Parcel   Parcel           `json:"parcel"`
 }

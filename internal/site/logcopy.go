@@ -2,17 +2,19 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"kestrel/internal/modelstore"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
@@ -21,26 +23,32 @@ import (
 )
 
 const (
-	copyFile   = "hq-log.json"
-	copyFormat = 1
-	// copyGap gathers changes that come close together into one write.
-	copyGap = 100 * time.Millisecond
-	// copyTimeout allows for a whole copy on a slow link.
-	copyTimeout = 5 * time.Minute
-	// maxPieces is how many pieces a copy may have before the agent asks for a new snapshot.
-	maxPieces = 500
+	copyFile     = "hq-log.json"
+	snapshotsDir = "hq-log-snapshots"
+	copyFormat   = 1
+	// A copy with more pieces than these, or more bytes in them, needs a new snapshot. The pieces go to HQ as one message,
+	// and are written anew at each change.
+	maxPieces     = 500
+	maxPieceBytes = 4 << 20
+	// scrubCopyEvery is the time between two readings of a stored snapshot.
+	scrubCopyEvery = time.Hour
 )
 
 // logCopy is the agent's copy of HQ's log, from which HQ catches up when its own disks are old or empty. The agent cannot read it.
 type logCopy struct {
 	path   string
+	store  *modelstore.Store
 	kept   atomic.Pointer[rpc.Copy]
 	wanted chan struct{}
 	// snapshots changes whenever the copy begins anew.
 	snapshots watch.Value[plan.LogPosition]
 	// offered has the entries that came with the latest plan. No plan waits for their write.
 	offered watch.Value[*extension]
-	saving  sync.Mutex
+	// saving guards the fields below.
+	saving sync.Mutex
+	// saved is the snapshot that the pieces on the disk continue, and fetched the last that HQ has offered.
+	saved, fetched plan.Digest
+	saveFailures   failures
 }
 
 // extension is what HQ has answered to an agent that held the copy base.
@@ -49,9 +57,27 @@ type extension struct {
 	news rpc.Copy
 }
 
+// savedCopy is the content of copyFile. A copy with a stored snapshot has a field of its own, so that an agent which goes back
+// to release 5 finds no copy, and not half of one.
+type savedCopy struct {
+	rpc.Copy
+	Stored *rpc.Copy `json:"stored,omitempty"`
+}
+
 func loadCopy(data string) (*logCopy, error) {
-	c, held := &logCopy{path: filepath.Join(data, copyFile), wanted: make(chan struct{}, 1)}, &rpc.Copy{}
-	switch err := durable.Load(c.path, copyFormat, held); {
+	store, err := modelstore.Open(filepath.Join(data, snapshotsDir))
+	if err != nil {
+		return nil, err
+	}
+	c := &logCopy{path: filepath.Join(data, copyFile), store: store, wanted: make(chan struct{}, 1)}
+	var saved savedCopy
+	err = durable.Load(c.path, copyFormat, &saved)
+	held := cmp.Or(saved.Stored, &saved.Copy)
+	if err == nil && held.HasSnapshot() && !store.Has(held.Snapshot.Digest) {
+		err = fmt.Errorf("%w: its snapshot is not all here", durable.ErrDamaged)
+	}
+	c.saved, c.fetched = held.Snapshot.Digest, held.Snapshot.Digest
+	switch {
 	case errors.Is(err, durable.ErrDamaged):
 		slog.Warn("starting without the copy of HQ's log", "error", err)
 		held = &rpc.Copy{}
@@ -86,7 +112,7 @@ func (c *logCopy) extend(e *extension) {
 	}
 	next := e.news
 	if !next.Whole {
-		next.Whole, next.Pieces = true, slices.Concat(e.base.Pieces, next.Pieces)
+		next.Whole, next.Snapshot, next.Pieces = true, e.base.Snapshot, slices.Concat(e.base.Pieces, next.Pieces)
 	}
 	c.saving.Lock()
 	defer c.saving.Unlock()
@@ -96,80 +122,69 @@ func (c *logCopy) extend(e *extension) {
 			return
 		}
 	}
-	if err := durable.Save(c.path, copyFormat, next); err != nil {
-		slog.Debug("cannot save the copy of HQ's log", "error", err)
-	}
+	c.saveFailures.note("cannot save the copy of HQ's log", c.save(&next))
 	c.kept.Store(&next)
 	if e.news.Whole {
 		c.snapshots.Set(next.At)
+		c.keepSnapshots()
 	}
 }
 
-// outgrown reports whether a new snapshot would be much smaller than the copy.
+// save needs c.saving.
+func (c *logCopy) save(next *rpc.Copy) error {
+	saved := savedCopy{Copy: *next}
+	if next.HasSnapshot() {
+		saved = savedCopy{Stored: next}
+	}
+	if err := durable.Save(c.path, copyFormat, saved); err != nil {
+		return err
+	}
+	c.saved = next.Snapshot.Digest
+	return nil
+}
+
+// keepSnapshots removes all but those of the copy, in memory and on the disk, and the given ones. It needs c.saving.
+func (c *logCopy) keepSnapshots(more ...plan.Digest) {
+	if err := c.store.Keep(append(more, c.saved, c.get().Snapshot.Digest)...); err != nil {
+		slog.Warn("cannot remove an old snapshot of HQ's log", "error", err)
+	}
+}
+
+// fetch gets a snapshot. It takes the chunks that it can from the copy's own, and from the last fetch, however that ended.
+func (c *logCopy) fetch(ctx context.Context, snapshot plan.Model, from modelstore.Source) error {
+	c.saving.Lock()
+	if snapshot.Digest != c.fetched {
+		c.keepSnapshots(c.fetched, snapshot.Digest)
+		c.fetched = snapshot.Digest
+	}
+	c.saving.Unlock()
+	return c.store.FetchFrom(ctx, snapshot, from)
+}
+
+// drop gives up a copy that is of no use, so that HQ gives a new one.
+func (c *logCopy) drop(damaged *rpc.Copy, cause error) {
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	if held := c.get(); held == damaged || damaged.HasSnapshot() && held.Snapshot == damaged.Snapshot && !c.store.Has(held.Snapshot.Digest) {
+		slog.Error("dropping the copy of HQ's log", "error", cause)
+		c.kept.Store(&rpc.Copy{})
+	}
+}
+
+// scrub reads the snapshot now and then, so that damage is mended while HQ still has its disks.
+func (c *logCopy) scrub(ctx context.Context) {
+	for next := true; next; next = clock.Sleep(ctx, scrubCopyEvery) {
+		if held := c.get(); held.HasSnapshot() {
+			if err := c.store.Verify(ctx, held.Snapshot); errors.Is(err, modelstore.ErrDamaged) {
+				c.drop(held, err)
+			}
+		}
+	}
+}
+
+// outgrown reports whether the copy's pieces are too many or too large, or a new snapshot would be much smaller than they are.
 func outgrown(c *rpc.Copy) bool {
 	const slack = 256 << 10
-	size := 0
-	for _, piece := range c.Pieces {
-		size += len(piece)
-	}
-	return len(c.Pieces) > maxPieces || size > slack && size > 2*len(c.Pieces[0])
-}
-
-// keepCopy holds a long poll for what follows the copy.
-func (s *site) keepCopy(ctx context.Context) {
-	var saver sync.WaitGroup
-	defer saver.Wait()
-	saver.Go(func() { s.logCopy.offered.Follow(ctx, func(_ context.Context, e *extension) { s.logCopy.extend(e) }) })
-	var backoff clock.Backoff
-	for tries := 0; ctx.Err() == nil; {
-		asking, held := s.nextAsking(ctx), s.logCopy.get()
-		request := rpc.CopyRequest{Has: held.At, Plans: append([]plan.Point{asking.Has}, asking.Strays...), Whole: outgrown(held)}
-		news, err := callForCopy[rpc.Copy](ctx, s, tries, rpc.PathCopy, request)
-		if err != nil || len(news.Pieces) == 0 {
-			tries++ // that replica may be cut off from the others
-			backoff.Wait(ctx)
-			continue
-		}
-		tries = 0
-		backoff.Reset()
-		// A plan that has come from within the plant meanwhile may be of the history that this would replace.
-		if news.Whole && len(held.Pieces) > 0 && s.currentPlan().Point() != asking.Has {
-			continue
-		}
-		s.logCopy.extend(&extension{held, news})
-		clock.Sleep(ctx, copyGap)
-	}
-}
-
-// showCopy sends HQ the copy whenever it has asked.
-func (s *site) showCopy(ctx context.Context) {
-	for tries := 0; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.logCopy.wanted:
-		}
-		held := s.logCopy.get()
-		_, err := callForCopy[struct{}](ctx, s, tries, rpc.PathShowCopy, held)
-		if rpc.StatusOf(err) == http.StatusUnprocessableEntity {
-			slog.Error("dropping the copy of HQ's log", "error", err)
-			s.logCopy.kept.CompareAndSwap(held, &rpc.Copy{})
-		} else if err != nil {
-			tries++
-		}
-		select {
-		case <-s.logCopy.wanted: // HQ asked again while it was on its way, and will once more if it must
-		default:
-		}
-	}
-}
-
-// callForCopy calls the last leader, or after failed tries the replicas that follow it.
-func callForCopy[Out any](ctx context.Context, s *site, tries int, path string, in any) (Out, error) {
-	s.mu.Lock()
-	replica := s.Config.Replicas[(s.leader+tries)%len(s.Config.Replicas)]
-	s.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
-	defer cancel()
-	return rpc.Call[Out](ctx, s.link, replica, path, in)
+	size := c.PieceBytes()
+	return len(c.Pieces) > maxPieces || size > maxPieceBytes || size > slack && size > 2*len(c.Pieces[0])+int(c.Snapshot.Size)
 }

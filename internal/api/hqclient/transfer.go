@@ -153,7 +153,13 @@ func (c *Client) Restore(ctx context.Context, backup io.Reader, q api.RestoreQue
 	if q.FromPlant != "" {
 		query.Set("from_plant", string(q.FromPlant))
 	}
-	return c.intervene(ctx, http.MethodPut, pathBackup+"?"+query.Encode(), backup)
+	for {
+		// HQ asks for patience only while the plant's copy is still arriving.
+		result, err := c.intervene(ctx, http.MethodPut, pathBackup+"?"+query.Encode(), backup)
+		if q.FromPlant == "" || rpc.StatusOf(err) != http.StatusTooEarly {
+			return result, err
+		}
+	}
 }
 
 // ForceStart starts an HQ that waits for a replica or for plants. Acknowledged changes may be lost.

@@ -20,7 +20,7 @@ const (
 	// Grace is how long HQ waits for the other plants once half have called. A command that waits for the opening
 	// has api.Patience, which must be longer.
 	Grace = 7 * time.Second
-	// showPatience is how long it waits on top of that for a copy that an agent has named, which may cross a slow link.
+	// showPatience is how long it waits on top of that for a copy that an agent has named, and then for each further part of one.
 	showPatience = 2 * time.Minute
 )
 
@@ -53,6 +53,8 @@ type Roll struct {
 	// quorum says whether half of the plants have called, and quorumAt since when.
 	quorum   bool
 	quorumAt time.Duration
+	// progress has how far each agent has come with sending its copy.
+	progress map[Agent]Progress
 	// newcomers has, for each plant that waits for its first certificate, a Seq at which its enrolment was in the history.
 	newcomers map[fleet.PlantID]uint64
 	// called has the plants of the calls.
@@ -64,7 +66,10 @@ type Roll struct {
 
 // NewRoll returns the roll of a leader that has heard nobody.
 func NewRoll() *Roll {
-	return &Roll{calls: map[Agent]call{}, shown: map[plan.Head]*rollout.State{}, newcomers: map[fleet.PlantID]uint64{}, called: map[fleet.PlantID]bool{}}
+	return &Roll{
+		calls: map[Agent]call{}, shown: map[plan.Head]*rollout.State{}, progress: map[Agent]Progress{},
+		newcomers: map[fleet.PlantID]uint64{}, called: map[fleet.PlantID]bool{},
+	}
 }
 
 // Hear takes an agent's report.
@@ -142,10 +147,11 @@ func (r *Roll) agents() []Agent { return slices.SortedFunc(maps.Keys(r.calls), A
 func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.PlantID, now time.Duration) (open rollout.Open, waiting string) {
 	plants := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Enrolled(), remembered))))
 	called, showing := map[fleet.PlantID]bool{}, []fleet.PlantID{}
+	var senders []Agent
 	for _, a := range r.agents() {
 		c := r.calls[a]
 		if r.Wants(s, entries, true, a) {
-			showing = append(showing, a.Plant)
+			showing, senders = append(showing, a.Plant), append(senders, a)
 		} else if !c.booting && !c.owesLists {
 			called[a.Plant] = true
 		}
@@ -164,9 +170,14 @@ func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.Plant
 		r.quorum, r.quorumAt = quorum, now
 	}
 	const force = "an admin can run 'kestrel hq force-start', which may lose acknowledged changes"
+	sender, arriving := r.arriving(senders, now)
 	switch rival := slices.IndexFunc(open.Copies, s.Rivals); {
 	case rival >= 0:
 		return open, r.describeConflict(s, open.Copies[rival])
+	case arriving && r.progress[sender].Trouble != "":
+		return open, fmt.Sprintf("HQ has started, and cannot take the copy of its log that %s has: %s. If that cannot be mended, %s.", sender.Plant, r.progress[sender].Trouble, force)
+	case arriving:
+		return open, fmt.Sprintf("HQ has started, and is reading the copy of its log that %s has: %s.", sender.Plant, r.progress[sender])
 	case s.Blank():
 		return open, "HQ is empty, and waits for a plant to show its copy of the log. If none can, restore a backup; or " + force + "."
 	case !r.quorum:
@@ -184,7 +195,7 @@ func (r *Roll) Decide(s *rollout.State, entries uint64, remembered []fleet.Plant
 	return open, ""
 }
 
-// unheardAgents returns the plants that have an agent yet to call. Its copy may be longer than its line mate's, at the same epoch.
+// unheardAgents returns the plants that have an agent yet to call. Its copy may be longer than the other's, at the same epoch.
 func (r *Roll) unheardAgents(s *rollout.State, plants []fleet.PlantID) []fleet.PlantID {
 	return slices.DeleteFunc(slices.Clone(plants), func(id fleet.PlantID) bool {
 		return !slices.ContainsFunc(s.AgentsAtWork(id), func(number int) bool {

@@ -17,10 +17,11 @@ import (
 
 // The calls between replicas carry whole logs, so they are gob, which has neither JSON's base64 nor wire's size limit.
 const (
-	reportPath = PathPrefix + "v1/report"
-	logPath    = PathPrefix + "v1/log"
-	invitePath = PathPrefix + "v1/invite"
-	streamPath = PathPrefix + "v1/stream"
+	reportPath  = PathPrefix + "v1/report"
+	logPath     = PathPrefix + "v1/log"
+	invitePath  = PathPrefix + "v1/invite"
+	prolongPath = PathPrefix + "v1/prolong"
+	streamPath  = PathPrefix + "v1/stream"
 )
 
 const (
@@ -69,6 +70,7 @@ func (r *Replica) Handler() http.Handler {
 	mux.Handle("POST "+reportPath, handle(r.serveReport))
 	mux.Handle("POST "+logPath, handle(r.serveLog))
 	mux.Handle("POST "+invitePath, handle(r.serveInvitation))
+	mux.Handle("POST "+prolongPath, handle(r.serveProlong))
 	mux.HandleFunc("POST "+streamPath, r.serveStream)
 	return rpc.Only(mux, pki.HQ)
 }

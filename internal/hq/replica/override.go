@@ -10,9 +10,8 @@ import (
 	"time"
 )
 
-// inviteLimit is the longest that an override may pause a replica. So one that dies half-way stops HQ only for that long,
-// and one that was frozen cannot wake up and undo what the cluster has done since.
-const inviteLimit = 15 * time.Second
+// settleLimit is how long an override waits to hear that a majority has moved, beyond what a large state adds.
+const settleLimit = 30 * time.Second
 
 // pause keeps a replica's log still for an override: it hears no peer, proposes nothing and starts no election.
 // A replica takes an invitation only within the pause in which it reported. A new history needs a majority of those,
@@ -78,25 +77,32 @@ func (r *Replica) Seed(ctx context.Context, past StateMachine, next func() (snap
 
 // override begins a new history, with the log that base returns followed by its first entry.
 func (r *Replica) override(ctx context.Context, base func(context.Context, []report) (log image, first []byte, err error)) error {
-	inviteCtx, cancel := context.WithTimeout(ctx, inviteLimit)
-	defer cancel()
-	id := rand.Uint64() | 1
-	reports := r.pauseMajority(inviteCtx, id)
-	log, first, err := base(inviteCtx, reports)
+	id, began := rand.Uint64()|1, time.Now()
+	reports := r.pauseMajority(ctx, id)
+	stopProlonging := r.keepPaused(ctx, id, reports)
+	log, first, err := base(ctx, reports)
 	if err == nil {
 		log.History, err = nextHistory(r.size(), r.self, reports, log.Term, uint64(time.Now().UnixMilli()))
 	}
 	if err == nil {
-		err = inviteCtx.Err()
+		err = ctx.Err()
+	}
+	if err == nil {
+		_, err = r.serveProlong(ctx, r.self, pause{id, r.tuning.pause}) // this process may have been frozen meanwhile
 	}
 	if err != nil {
+		stopProlonging()
 		r.survey(context.WithoutCancel(ctx), silenceLimit, pause{ID: id})
 		return fmt.Errorf("%w: %w", ErrNotApplied, err)
 	}
 	log.Term = log.History.Term
 	log.Entries = append(slices.Clip(log.Entries), entry{log.Term, envelop(kindEntry, ticket{}, first)})
-	r.invite(inviteCtx, reports, invitation{id, log})
+	r.invite(ctx, reports, invitation{id, log})
+	stopProlonging()
 
+	// The replicas write and read the state, which takes about as long as it took to prepare.
+	ctx, cancel := context.WithTimeout(ctx, settleLimit+2*time.Since(began))
+	defer cancel()
 	// An entry that commits in the new history shows that a majority has moved to it.
 	for ctx.Err() == nil {
 		s, _, err := r.commit(ctx, kindMark, nil)
@@ -111,13 +117,13 @@ func (r *Replica) override(ctx context.Context, base func(context.Context, []rep
 }
 
 // pauseMajority pauses the replicas, and returns their reports. While too few answer and some are silent, which on a busy
-// machine may only mean slow, it asks again, for up to half of the override's time.
+// machine may only mean slow, it asks again, for up to half of a pause.
 func (r *Replica) pauseMajority(ctx context.Context, id uint64) []report {
 	for began := time.Now(); ; {
 		asked := time.Now()
-		reports, _ := r.survey(ctx, silenceLimit, pause{id, inviteLimit})
+		reports, _ := r.survey(ctx, silenceLimit, pause{id, r.tuning.pause})
 		someSilent := time.Since(asked) >= silenceLimit
-		if len(reports) >= majority(r.size()) || !someSilent || time.Since(began) > inviteLimit/2 {
+		if len(reports) >= majority(r.size()) || !someSilent || time.Since(began) > r.tuning.pause/2 {
 			return reports
 		}
 	}

@@ -35,6 +35,9 @@ const diskOverdue = 10 * time.Second
 // MaxEntry is the size of the largest entry.
 const MaxEntry = 32 << 20
 
+// MaxSnapshot is the size of the largest state that the log's file can hold. Whatever carries a state must take as much.
+const MaxSnapshot = 1<<31 - 1
+
 var (
 	// ErrNotApplied means that nothing was changed, and nothing will be.
 	ErrNotApplied = errors.New("nothing was changed")
@@ -129,6 +132,9 @@ type tuning struct {
 	snapshotEntries int
 	// trialTicks is how long a new history may go without a leader before it gives way to an older one that works.
 	trialTicks int
+	// pause is how long a replica stays paused after an override's last call. So one that dies half-way stops HQ only for
+	// that long, and one that was frozen cannot wake up and undo what the cluster has done since.
+	pause time.Duration
 }
 
 // errNewHistory ends a boot or a session without ending Run.
@@ -158,7 +164,7 @@ func Open(o Options) (*Replica, error) {
 		// This client gives each call a connection of its own, so giving up on a call also drops a dead connection.
 		client: rpc.NewBulkClient(o.Identity.ClientTLS(pki.HQ), o.Proxy),
 		disk:   &disk{dir: o.Dir, size: size, guard: boltfile.Guard},
-		tuning: tuning{electionTicks: 30, snapshotEntries: 1024, trialTicks: 1500},
+		tuning: tuning{electionTicks: 30, snapshotEntries: 1024, trialTicks: 1500, pause: 15 * time.Second},
 		nonce:  rand.Uint64(), genesis: founding(initial),
 		interrupt: func(error) {}, peerNonces: map[int]uint64{}, changed: make(chan struct{}),
 	}

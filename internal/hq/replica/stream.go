@@ -43,7 +43,6 @@ const (
 	pingEvery   = silenceLimit / 8
 	redialPause = 100 * time.Millisecond
 	linkQueue   = 1024
-	maxMessage  = 1 << 30
 )
 
 // hello opens a stream.
@@ -186,7 +185,7 @@ func (r *Replica) serveStream(w http.ResponseWriter, req *http.Request) {
 	messages := bufio.NewReader(progress{req.Body, echo})
 	for {
 		m := &pb.Message{}
-		if (protodelim.UnmarshalOptions{MaxSize: maxMessage}).UnmarshalFrom(messages, m) != nil {
+		if (protodelim.UnmarshalOptions{MaxSize: MaxSnapshot}).UnmarshalFrom(messages, m) != nil {
 			break
 		}
 		if !r.deliver(from, h.Sender, m) {
