@@ -42,7 +42,7 @@ func TestEachModelOfALineHasItsOwnLabelsReferencesAndWatch(t *testing.T) {
 	ofBore := r.file("bore.csv", "part,line,bore result\nA,l01,OK\n")
 	r.inPlant("p01", 2, "labels", ofBore).says("--result-model bore")
 	r.inPlant("p01", 0, "labels", r.file("labels.csv", "part,line,model,result\nA,l01,Top,NOK\nA,l01,bore,OK\nB,l01,,NOK\n")).says("Labels saved: 3")
-	r.inPlant("p01", 0, "labels", ofBore, "--result-model", "bore") // a repeat
+	r.inPlant("p01", 0, "labels", ofBore, "--result-column", "bore result", "--result-model", "bore") // a repeat
 	history := decode[part.History](r.inPlant("p01", 0, "find", "A", "-o", "json"))
 	if len(history.Verdicts) != 2 || history.Verdicts[0].Model == history.Verdicts[1].Model || len(history.Labels) != 2 || history.Labels[0].Model != "top" {
 		t.Errorf("got %+v", history)

@@ -155,7 +155,7 @@ func TestEveryPageThatSteersOrShowsAHeldVersionNamesItsHold(t *testing.T) {
 	b.press("#mappings button")
 	b.sees("main:not(:has(#mappings)) #upload")
 	upload("THIRD")
-	b.sees("#refusal", "could each be the result")
+	b.sees("#refusal", "does not know the column")
 	b.reloadsUntil(plant+"/part?id=SECOND", "#labels", "defective")
 
 	r.step("in a freeze, and once HQ no longer knows who has started the rollout")

@@ -30,7 +30,7 @@ type Sent struct {
 	// Unmatched counts the saved labels that fit no part so far, and UnmatchedRows has the first of them.
 	Unmatched     int            `json:"unmatched"`
 	UnmatchedRows []UnmatchedRow `json:"unmatched_rows,omitempty"`
-	// Unattributed counts the defects that count for none of their part's models, and UnattributedRows has the first of them.
+	// Unattributed counts the defects that count for no model if several judge their part, and UnattributedRows has the first of them.
 	Unattributed     int              `json:"unattributed,omitempty"`
 	UnattributedRows []UnmatchedRow   `json:"unattributed_rows,omitempty"`
 	Columns          map[Field]string `json:"columns"`
@@ -97,8 +97,8 @@ func (r Sent) Summary() []string {
 		fmt.Sprintf("%d of them fit no part so far.", r.Unmatched))
 	lines = appendRows(lines, r.UnmatchedRows)
 	if r.Unattributed > 0 {
-		lines = append(lines, fmt.Sprintf("%d of them count for no model, since several judged the part. "+
-			`Send those again with a column "model", or with a "class" that the fleet file gives to a model.`, r.Unattributed))
+		lines = append(lines, fmt.Sprintf("%d of them count for no model if several judge the part. "+
+			`Send those again with a column "model".`, r.Unattributed))
 	}
 	return appendRows(lines, r.UnattributedRows)
 }

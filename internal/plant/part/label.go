@@ -111,8 +111,8 @@ type Saved struct {
 	// the record comes later. UnmatchedLabels has the places in the batch of the first MaxUnmatched of them, counted from 1.
 	Unmatched       int   `json:"unmatched,omitempty"`
 	UnmatchedLabels []int `json:"unmatched_labels,omitempty"`
-	// UnattributedLabels has the places of the defects that count for no model: several have judged the part, and the label
-	// names neither one of them nor a class of one.
+	// UnattributedLabels has the places of the defects that name no model, and count for none because several have
+	// judged the part, or will count for none if a second one still does.
 	UnattributedLabels []int `json:"unattributed_labels,omitempty"`
 	// Refused is only for a Partial batch.
 	Refused []Refusal `json:"refused,omitempty"`

@@ -117,7 +117,7 @@ func (l *Ledger) addFiles(ctx context.Context, w *backup.Writer, folder string) 
 // Restore adds an extracted backup to a ledger that is not open. The old index goes first, and the history and the new
 // index come last, so a ledger that is opened after any share of it vouches for nothing that it lacks.
 func Restore(from, to string) error {
-	logs, err := archivesIn(from), errors.Join(removeIndex(to), restoreTotals(from, to))
+	logs, err := archivesIn(from), errors.Join(removeIndex(to), restoreTotals(from, to), restateCorrections(from, to))
 	damage := map[string][]seglog.Hole{}
 	for i := 0; err == nil && i < len(logs); i++ {
 		saved, own := filepath.Join(from, logs[i]), filepath.Join(to, logs[i])

@@ -3,8 +3,11 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,7 +16,6 @@ import (
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/durable"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/site/backup"
 )
 
@@ -285,6 +287,17 @@ func TestAnAgentThatNoLongerHearsTheOtherMayLackSomething(t *testing.T) {
 	p.await("the doubt", func() bool { return a.ledger.MayLack(t.Context()) })
 }
 
+// standsAsDefective asks the index, since the counts show labels only in whole batches.
+func (p *plant) standsAsDefective(a *machine, n int) (stands bool) {
+	p.settle(a)
+	p.inTurn(a, func(l *Ledger) {
+		finding, _, err := l.joiner("p01/l01").FindingOn(new(verdict(n)))
+		p.check(err)
+		stands = finding.Defective && !finding.Disputed
+	})
+	return stands
+}
+
 func TestARestoreDisputesNoNewerCorrection(t *testing.T) {
 	t.Parallel()
 	p := newPlant(t, 1, 1)
@@ -305,5 +318,59 @@ func TestARestoreDisputesNoNewerCorrection(t *testing.T) {
 	p.start(a)
 	p.settle(a)
 	labels := must(a.ledger.LabelsOf(p.Context(), id(1))).Labels
-	knownissue.Expect(t, total(a).Defective == 1, "the defect does not count, and the part has %+v", labels)
+	if !p.standsAsDefective(a, 1) {
+		t.Errorf("the defect does not count, and the part has %+v", labels)
+	}
+}
+
+func TestARestoreKeepsTheOrderOfNewerCorrectionsAtBothAgents(t *testing.T) {
+	t.Parallel()
+	for _, keepsRecords := range []bool{false, true} {
+		t.Run(fmt.Sprint("the node keeps its records: ", keepsRecords), func(t *testing.T) {
+			t.Parallel()
+			p := newPlant(t, 2, 1)
+			a, b, n := p.agents[0], p.agents[1], p.nodes[0]
+			correct := func(m *machine, number int, defective bool, key string) {
+				label := part.Label{Part: id(number), Line: "l01", Judged: verdict(number).Time, Defective: defective, Correction: true}
+				if status, answer := p.postText(m, part.PathLabels, string(must(json.Marshal(part.Batch{Labels: []part.Label{label}, Key: key})))); status != http.StatusOK {
+					t.Fatal(answer)
+				}
+			}
+			p.judge(0, 10)
+			p.settle(a, b)
+			p.label(a, truth(0, 10))
+			correct(a, 1, false, "")
+			correct(a, 2, false, "first")
+			correct(b, 2, true, "second")
+			saved := [...]string{p.extractedBackup(b), p.extractedBackup(b)}
+			p.wipe(a)
+			p.wipe(b)
+			if !keepsRecords {
+				p.wipe(n)
+				p.start(n)
+			}
+			p.start(a, b)
+			correct(a, 1, true, "third")
+			correct(b, 1, false, "")
+			correct(a, 1, true, "")
+			correct(a, 2, false, "first") // a late copy, which the backup's second correction has replaced
+			for i, m := range p.agents {
+				m.stop()
+				p.check(Restore(saved[i], m.dir))
+			}
+			p.start(a, b)
+			for _, m := range p.agents {
+				if first, second := p.standsAsDefective(m, 1), p.standsAsDefective(m, 2); !first || !second {
+					t.Errorf("at %s, the last corrections stand: %t and %t", m.name, first, second)
+				}
+			}
+			if labels := must(a.ledger.LabelsOf(p.Context(), id(1))).Labels; len(labels) != 5 {
+				t.Errorf("the part has the labels %+v", labels)
+			}
+			correct(b, 1, false, "")
+			if labels := must(a.ledger.LabelsOf(p.Context(), id(1))).Labels; p.standsAsDefective(a, 1) || labels[0].Disputed {
+				t.Errorf("after a further correction, the part has %+v", labels)
+			}
+		})
+	}
 }

@@ -77,9 +77,12 @@ type reportedClock struct {
 }
 
 // after takes in a shipment. One that was held up makes a right clock seem behind, so that must last for a window.
-// A boot's first shipment counts at once, since an idle node may send no other.
+// refill asks for the further readings, since an idle node would send none.
 func (c reportedClock) after(boot uint64, behind, now time.Duration) reportedClock {
-	if boot == c.boot && behind >= notableError && c.behind < notableError {
+	if boot != c.boot {
+		c = reportedClock{boot: boot}
+	}
+	if behind >= notableError && c.behind < notableError {
 		if !c.seemsBehind {
 			c.seemsBehind, c.since = true, now
 		}

@@ -11,7 +11,6 @@ import (
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
-	"kestrel/internal/platform/knownissue"
 )
 
 // The other agent may not have saved the start either, and may get the records from this one.
@@ -273,7 +272,8 @@ func TestALateShipmentIsNoWrongClock(t *testing.T) {
 			{1, 90 * s, 0, 60 * s, -60},
 			{1, 91 * s, 0, 0, 0},
 			{1, 92 * s, 0, -60 * s, 60},
-			{2, 93 * s, 0, 60 * s, -60}, // an idle node may ship only once after its start
+			{2, 93 * s, 0, 60 * s, 0}, // the node starts again
+			{2, 103 * s, 0, 60 * s, -60},
 		} {
 			now := began.Add(step.arrived)
 			l.readClock(node, part.Shipment{Boot: step.boot, Sent: now.Add(-step.delay - step.slow), Uptime: time.Hour + step.arrived - step.delay}, now, reading+step.arrived)
@@ -298,5 +298,17 @@ func TestABootsLateFirstShipmentIsNoWrongClock(t *testing.T) {
 		l.readClock(node, part.Shipment{Boot: 1, Sent: now.Add(-14 * time.Second), Uptime: time.Second}, now, clock.Now())
 		warnings = len(l.wrongClocks([]fleet.Node{{ID: node}}))
 	})
-	knownissue.Expect(t, warnings == 0, "a shipment that took 14 s gives %d warnings", warnings)
+	if warnings != 0 {
+		t.Errorf("a shipment that took 14 s gives %d warnings", warnings)
+	}
+}
+
+func TestAnIdleNodeIsAskedForASecondReadingOfItsClock(t *testing.T) {
+	t.Parallel()
+	p := newPlant(t, 1, 1)
+	a, n := p.agents[0], p.nodes[0]
+	n.stop()
+	n.ahead.Store(int64(-time.Hour))
+	p.start(n)
+	p.awaitWarning(a, "the clock of p01/l01/n1 is 1h0m0s behind")
 }

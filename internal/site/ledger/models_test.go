@@ -181,3 +181,25 @@ func TestASenderHearsOfADefectWhoseSecondModelsRecordIsStillOnItsNode(t *testing
 		t.Errorf("the sender is told %+v", saved)
 	}
 }
+
+func TestASenderHearsOfADefectThatASecondModelsVerdictWouldTakeOut(t *testing.T) {
+	t.Parallel()
+	p := twoStations(t)
+	a := p.agents[0]
+	p.judge(200, 201, func(_ int, r *part.Record) { r.Model = "top" })
+	p.judge(201, 204, func(_ int, r *part.Record) { r.Model, r.Time = "top", time.Now() })
+	p.settle(a)
+	saved := p.label(a, []part.Label{
+		{Part: id(201), Line: "l01", Defective: true},
+		{Part: id(202), Line: "l01", Defective: true, Class: "crack"},
+		{Part: id(203), Line: "l01", Defective: true, Model: "top"},
+		{Part: id(204), Line: "l01", Defective: true},
+		{Part: id(205), Line: "l01"},
+	})
+	if !slices.Equal(saved.UnattributedLabels, []int{1, 4}) {
+		t.Errorf("the sender is told %+v", saved)
+	}
+	if saved := p.label(a, []part.Label{{Part: id(200), Line: "l01", Defective: true}}); len(saved.UnattributedLabels) > 0 {
+		t.Errorf("of a part that no model can still judge, the sender is told %+v", saved)
+	}
+}

@@ -40,7 +40,7 @@ func (l *Ledger) catchUp(ctx context.Context, p *plan.Plan, labels []part.Entry)
 				label.Model = ""
 			}
 			// Another model's record would leave such a defect counting for neither, which its sender must hear.
-			ofNoModel := label.Defective && label.Model == "" && len(label.Owners) == 0 && len(p.Line(line).Models) > 1 && !placed.Unattributed
+			ofNoModel := p.Line(line).Parks() && join.MayBecomeUnattributed(*label, placed.Part)
 			if ofNoModel || !placed.Part.JudgedBy(label.Model) || !placed.Exact && (mayBeForALaterPart(label.Label, placed) || joiner.Reuses) {
 				needed[line] = true
 			}
@@ -128,7 +128,9 @@ func (l *Ledger) place(labels []part.Entry, silent []fleet.NodeID, arrived time.
 		if placed.Disputed {
 			saved.Disputed++
 		}
-		if placed.Unattributed && !placed.Contradicted {
+		planned := l.plan.Load().Line(line.ID)
+		mayGainAModel := planned != nil && planned.Parks() && (!placed.Part.Exists() || placed.Part.Near(l.Now()) || line.Behind)
+		if (placed.Unattributed || mayGainAModel && join.MayBecomeUnattributed(label, placed.Part)) && !placed.Contradicted {
 			saved.UnattributedLabels = append(saved.UnattributedLabels, i+1)
 		}
 		if placed.Part.JudgedBy(label.Model) {

@@ -159,9 +159,19 @@ func (l *Ledger) addBlock(block []byte) error {
 	return l.countBlock(h, records)
 }
 
-// refill asks for the journals of the nodes that have not shipped since this run began. An idle one would not by itself.
+// refill asks for the journals of the nodes that have not shipped since this run began, and of those whose clocks need
+// another reading. An idle one would not ship by itself.
 func (l *Ledger) refill(ctx context.Context) {
-	l.flush(ctx, part.Flush{}, func(node fleet.NodeID) bool { return !l.freshness.isCurrent(node) })
+	seemBehind := map[fleet.NodeID]bool{}
+	soon, cancel := context.WithTimeout(ctx, tick/10)
+	defer cancel()
+	_ = l.withTurn(soon, func() error { // the clocks can wait for the next call
+		for node, c := range l.reported {
+			seemBehind[node] = c.seemsBehind
+		}
+		return nil
+	})
+	l.flush(ctx, part.Flush{}, func(node fleet.NodeID) bool { return !l.freshness.isCurrent(node) || seemBehind[node] })
 }
 
 // FetchRecords has the line's nodes ship all that they have, and reports whether all of it has been counted.

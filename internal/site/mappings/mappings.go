@@ -28,6 +28,7 @@ const (
 	// The limits keep all edits within one message between the agents.
 	maxEdits    = 1000
 	maxEditSize = 8 << 10
+	idLength    = 10
 )
 
 // Edit saves a header's mapping, or with an empty one forgets it. Edits never change, so agents merge theirs by union,
@@ -63,17 +64,22 @@ func (h history) ignoring() (ids []string) {
 	return ids
 }
 
-// standing returns the mappings that no edit has replaced.
-func (h history) standing() []labelfile.Saved {
+// unreplaced returns the edits that no other has replaced.
+func (h history) unreplaced() history {
 	replaced := map[string]bool{}
 	for _, e := range h {
 		for _, id := range e.Replaces {
 			replaced[id] = true
 		}
 	}
+	return slices.DeleteFunc(slices.Clone(h), func(e Edit) bool { return replaced[e.ID] })
+}
+
+// standing returns the mappings that no edit has replaced.
+func (h history) standing() []labelfile.Saved {
 	saved := []labelfile.Saved{}
-	for _, e := range h {
-		if !replaced[e.ID] && !e.Forgets() {
+	for _, e := range h.unreplaced() {
+		if !e.Forgets() {
 			saved = append(saved, e.Saved)
 		}
 	}
@@ -88,7 +94,6 @@ func (h history) changed(by string, c labelfile.Change) (history, error) {
 	if err != nil || c.Header.Key() == "" || len(mapping.Columns) != len(c.Mapping.Columns) {
 		return nil, rpc.Errorf(http.StatusBadRequest, "%v", cmp.Or(err, errors.New("a mapping needs a header, and columns only for known fields")))
 	}
-	const idLength = 10
 	id := strings.ToLower(rand.Text()[:idLength])
 	edit := Edit{Saved: labelfile.Saved{ID: id, Header: c.Header, Mapping: mapping, By: by, Time: time.Now().UTC().Truncate(time.Second)}}
 	old := labelfile.Known{Mappings: h.standing()}.For(c.Header)

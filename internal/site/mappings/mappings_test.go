@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrel/internal/plant/labelfile"
-	"kestrel/internal/platform/knownissue"
 	"kestrel/internal/rpc"
 )
 
@@ -98,5 +98,28 @@ func TestARestoreLeavesANewerMappingInUse(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Expect(t, columns(s.get()) == "b", "the mappings %q stand against each other", columns(s.get()))
+	if columns(s.get()) != "b" {
+		t.Errorf("the mappings %q stand against each other", columns(s.get()))
+	}
+}
+
+func TestARestoreSettlesOnlyWhatWasEditedAfterItsBackup(t *testing.T) {
+	backup := saving(t, nil, "a")
+	earlier := saving(t, nil, "b")
+	earlier[0].Time = backup[0].Time.Add(-time.Hour)
+	for name, c := range map[string]struct {
+		own  history
+		want string
+	}{
+		"two newer edits":           {saving(t, saving(t, nil, "b"), "c"), "c"},
+		"saved and then forgotten":  {saving(t, saving(t, nil, "b"), ""), ""},
+		"an earlier, uncopied edit": {earlier, "a b"},
+		"a conflict that it had":    {backup.with(saving(t, nil, "b")), "a b"},
+	} {
+		restored := func(h history) history { return h.with(backup).with(h.restated(backup)) }
+		// Each agent is restored, and one of them twice.
+		if got := columns(restored(restored(c.own)).with(restored(c.own))); got != c.want {
+			t.Errorf("%s: the mappings are %q", name, got)
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plant/part"
-	"kestrel/internal/platform/knownissue"
 )
 
 // shares has one part pass the stations of some models, and keeps each model's share of it.
@@ -254,5 +253,33 @@ func TestASecondLookAtTheWholePartCountsOrIsReported(t *testing.T) {
 	if !heeded("top") {
 		t.Fatal("a second look that names the model counts for nothing either")
 	}
-	knownissue.Expect(t, heeded(""), "a second look that finds top's crack counts for nothing against its good label, and its sender is not told")
+	if !heeded("") {
+		t.Errorf("a second look that finds top's crack counts for nothing against its good label, and its sender is not told")
+	}
+}
+
+func TestOnlyASecondLookThatNoModelCountsIsUnattributed(t *testing.T) {
+	for name, c := range map[string]struct {
+		first  part.Label
+		owners []fleet.ModelName
+		want   bool
+	}{
+		"after a good label on the whole part": {part.Label{}, nil, false},
+		"after a model's defect":               {part.Label{Model: "top", Defective: true}, nil, false},
+		"after a model's good label":           {part.Label{Model: "top"}, nil, true},
+		"after a defect of no model":           {part.Label{Defective: true}, nil, true},
+		"with the class of another model":      {part.Label{Model: "top", Defective: true}, []fleet.ModelName{"bore"}, true},
+	} {
+		s := newShares()
+		s.pass(t, 0, "top")
+		s.pass(t, 1, "bore")
+		c.first.Part = "1"
+		s.take(t, c.first, minute(1))
+		look := part.Entry{Label: part.Label{Part: "1", Line: "l01", Judged: start, Defective: true, SecondLook: true}, Owners: c.owners}
+		placed := s.place(t, look)
+		s.store(t, placed.Entry)
+		if again := s.place(t, look); placed.Unattributed != c.want || again.Unattributed != c.want {
+			t.Errorf("%s: unattributed is %t, and for a repeat %t", name, placed.Unattributed, again.Unattributed)
+		}
+	}
 }

@@ -33,7 +33,7 @@ type Placed struct {
 	New, Contradicted bool
 	// Disputed says that the label leaves its part disputed.
 	Disputed bool
-	// Unattributed says that it finds a defect on a part of several models, and names neither one of them nor a class of one.
+	// Unattributed says that it finds a defect on a part of several models, and counts for none of them.
 	Unattributed bool
 	// Part is zero if no record fits. Exact says that the label gave the very time of one of its verdicts.
 	Part       Part
@@ -65,7 +65,7 @@ func (l *Line) Place(sent part.Entry) (Placed, error) {
 	placed.Disputed = placed.Disputed && (sent.SecondLook || p.disputedFor(sent.Model, v.id))
 	models := p.appendModels(nil)
 	speaks := func(model fleet.ModelName) bool { return speaksOf(&sent, model, len(models) > 1) }
-	placed.Unattributed = len(models) > 1 && sent.Model == "" && !sent.Challenge && !sent.SecondLook && !slices.ContainsFunc(models, speaks)
+	placed.Unattributed = p.leavesUnattributed(&sent, placed, v.id)
 	for _, model := range models {
 		if sent.Model == "" && speaks(model) { // it gives way to the labels that name the model, which its sender must hear
 			own, _ := p.ownLabels(model)
