@@ -150,7 +150,8 @@ type Release struct {
 	// Chosen says that a rollback has named it, so that nodes move to it without HQ's lease.
 	Chosen bool `json:"chosen,omitempty"`
 	// Lifted is the epoch that lifted a hold of this taken release, until HQ has heard that the line is back on it.
-	Lifted Epoch `json:"lifted,omitempty"`
+	Lifted  Epoch `json:"lifted,omitempty"`
+	Ungated Basis `json:"ungated,omitempty"`
 }
 
 // Same reports whether the two are one version in one place of a line's history.

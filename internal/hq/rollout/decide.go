@@ -112,6 +112,9 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	if d.raised {
 		d.skipRevived()
 		d.holdNewcomers(s)
+		if !oldRules {
+			d.settle()
+		}
 		d.keepReliedOn()
 		d.noteReached(s)
 	}
@@ -174,6 +177,7 @@ type draft struct {
 	notes   []*api.Entry
 	raised  bool
 	needs   Need
+	bases   bases
 	clocks  Clocks
 	// unrecorded keeps the change out of the history.
 	unrecorded bool

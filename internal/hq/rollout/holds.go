@@ -317,6 +317,9 @@ func (d *draft) sayStillHeld(r plan.Release) {
 // holdUntried keeps lines on their old version until their own labels have ruled out a gross loss. It leaves out those that
 // could never show that, for want of a comparison in shadow, and those that have had a hold of their own already.
 func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
+	if !oldRules {
+		return
+	}
 	var holds []plan.Hold
 	var late []fleet.LineID
 	untried, targets := among(lines), cmp.Or(d.Targets[r.Version], &Targets{})
@@ -407,6 +410,7 @@ func (c LiftHolds) decide(d *draft) error { //nolint:unparam // Command needs th
 		}
 		if len(unseen) > 0 && r.Waived != r.Wave() {
 			d.holdUntried(r.Release, unseen)
+			d.bases.takeAway(r, unseen)
 		}
 	}
 	return nil

@@ -75,7 +75,7 @@ func (c PlanWaves) decide(d *draft) error {
 
 // canShadow reports whether a line's own labels could clear a release while the old one serves.
 func (s *State) canShadow(line fleet.Line, r plan.Release) bool {
-	return r.Compared() && hasSecondSlot(line) && !s.Fleet.Plant(line.ID.Plant()).NoLabels
+	return (r.Compared() || !oldRules && !r.Unwatched) && hasSecondSlot(line) && !s.Fleet.Plant(line.ID.Plant()).NoLabels
 }
 
 // hasSecondSlot reports whether the line can run a shadow, now or once a node is back from maintenance.

@@ -35,6 +35,7 @@ func TestRandomCommands(t *testing.T) {
 				s = rapid.SampledFrom(past).Draw(t, "backup")
 			}
 			snapshot := marshal(t, s)
+			compareHolds(s, request(c))
 			change, _, err := s.Decide(request(c))
 			if err != nil && !errors.Is(err, ErrBadInput) && !errors.Is(err, ErrRefused) {
 				t.Fatalf("%T gives an error of no known kind: %v", c, err)

@@ -252,6 +252,7 @@ func (c Judgement) decide(d *draft) error {
 			d.holdUntried(r.Release, c.Decision.Untried)
 		}
 		d.holdUntried(r.Release, d.unshadowed(r, c.Wave+1))
+		d.bases.recordPass(&d.State, r, c.Decision)
 		d.finishIn(*r, opening)
 		return nil
 	}
@@ -271,6 +272,7 @@ func (c Judgement) decide(d *draft) error {
 		untried = slices.Concat(untried, c.Decision.Untried, d.freedUnseen(r, c.Wave+1, d.Holds))
 	}
 	d.holdUntried(r.Release, untried)
+	d.bases.recordPass(&d.State, r, c.Decision)
 	if c.Wave == len(r.Spec.Waves) {
 		d.promote(*r, r.howItPassed(), c.Taken)
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
