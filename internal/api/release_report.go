@@ -34,12 +34,21 @@ type ReleaseReport struct {
 	// Taken covers the lines that count it among their good versions, and Held those on which it is set aside now.
 	Taken []fleet.Scope `json:"taken_on,omitempty"`
 	Held  []fleet.Scope `json:"held_on,omitempty"`
+	// Ungated has those of Taken on which no gate has tested it.
+	Ungated []Ungated `json:"ungated,omitempty"`
 	// Withdrawn says that it has been rolled back since.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// Events is the version's history, oldest first and without evidence.
 	Events []*Entry `json:"events"`
 	// Quality has one row for each stage.
 	Quality []Quality `json:"quality"`
+}
+
+// Ungated is lines that got a version in one way, and with no test of their own labels.
+type Ungated struct {
+	// Basis is initial, inherited, rollback_to, cannot_compare or waived.
+	Basis plan.Basis    `json:"basis"`
+	On    []fleet.Scope `json:"on"`
 }
 
 // Evidence returns what each wave passed on. A last wave that waits for change windows passes once in each, and the latest stands.

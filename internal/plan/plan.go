@@ -151,7 +151,8 @@ type Release struct {
 	Chosen bool `json:"chosen,omitempty"`
 	// Lifted is the epoch that lifted a hold of this taken release, until HQ has heard that the line is back on it.
 	Lifted  Epoch `json:"lifted,omitempty"`
-	Ungated Basis `json:"ungated,omitempty"`
+	// Basis says how the line came by it, if no gate tested it there. Only HQ's state has this, and no plan.
+	Basis Basis `json:"basis,omitempty"`
 }
 
 // Same reports whether the two are one version in one place of a line's history.

@@ -73,9 +73,9 @@ func (r *Rollout) WaivesReferenceDoubt(line fleet.LineID) bool {
 func (d *draft) freeUnshadowed(r *Rollout, holds []plan.HoldRecord) {
 	var waits []plan.Hold
 	var lines []fleet.Scope
-	begun := among(d.unshadowed(r, r.Wave()))
-	if slices.Contains(r.WaivedWaves, r.Wave()-1) {
-		begun = func(line fleet.LineID) bool { return d.Targets[r.Version].Lines[line].Live == r.Wave() }
+	begun := func(line fleet.LineID) bool {
+		place := d.Targets[r.Version].Lines[line]
+		return place.Live == r.Wave() && (place.First == place.Live || slices.Contains(r.WaivedWaves, r.Wave()-1))
 	}
 	for _, h := range holds {
 		if !h.Alarm() && begun(fleet.LineID(h.Scope)) {

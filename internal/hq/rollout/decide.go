@@ -111,10 +111,7 @@ func (s *State) Decide(req Request) (*Change, api.Result, error) {
 	d.noteSuspensions(req)
 	if d.raised {
 		d.skipRevived()
-		d.holdNewcomers(s)
-		if !oldRules {
-			d.settle()
-		}
+		d.settle()
 		d.keepReliedOn()
 		d.noteReached(s)
 	}
@@ -177,8 +174,9 @@ type draft struct {
 	notes   []*api.Entry
 	raised  bool
 	needs   Need
-	bases   bases
 	clocks  Clocks
+	// bases says which lines the command lets serve. See settle.
+	bases bases
 	// unrecorded keeps the change out of the history.
 	unrecorded bool
 	signOn     bool

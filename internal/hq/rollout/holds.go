@@ -314,45 +314,6 @@ func (d *draft) sayStillHeld(r plan.Release) {
 	}
 }
 
-// holdUntried keeps lines on their old version until their own labels have ruled out a gross loss. It leaves out those that
-// could never show that, for want of a comparison in shadow, and those that have had a hold of their own already.
-func (d *draft) holdUntried(r plan.Release, lines []fleet.LineID) {
-	if !oldRules {
-		return
-	}
-	var holds []plan.Hold
-	var late []fleet.LineID
-	untried, targets := among(lines), cmp.Or(d.Targets[r.Version], &Targets{})
-	had := slices.Concat(d.HoldsOn(r))
-	for line := range d.Fleet.Lines(fleet.Everything) {
-		h := plan.Hold{Version: r.Version, Since: r.Since, Scope: fleet.Scope(line.ID)}
-		own := func(old plan.HoldRecord) bool { return old.Scope == h.Scope }
-		if untried(line.ID) && hasSecondSlot(line) && !targets.Lines[line.ID].Back && !d.StaysOn(line.ID, r.Version) && !slices.ContainsFunc(had, own) {
-			holds, late = append(holds, h), append(late, line.ID)
-		}
-	}
-	if d.hold(plan.GroundUntried, holds...); len(holds) > 0 {
-		d.detail("%s will take %s late, once their own labels rule out a gross loss", prose.Some(late), r.Version)
-	}
-}
-
-// freedUnseen returns the lines that begin to serve with the wave, where one of the holds is their plant's from an earlier
-// rollout, and labels have lifted it. Those labels may be from other lines than the alarm was.
-func (d *draft) freedUnseen(r *Rollout, wave int, holds []plan.HoldRecord) (lines []fleet.LineID) {
-	for _, h := range holds {
-		earlier := h.Scope.Kind() == "plant" && h.Since < r.Since && h.Files.Ends(d.Files(r.Version))
-		if !earlier || !h.ByGate {
-			continue
-		}
-		for line := range d.Fleet.Lines(h.Scope) {
-			if d.Targets[r.Version].Lines[line.ID].Live == wave && !d.Fleet.Plant(line.ID.Plant()).NoLabels {
-				lines = append(lines, line.ID)
-			}
-		}
-	}
-	return lines
-}
-
 // BeyondLabels reports whether a standing hold covers only later releases, whose labels may not lift it. See plan.Plan.MayClear.
 func (s *State) BeyondLabels(h plan.HoldRecord) bool {
 	own := plan.HoldRecord{Hold: h.Hold, Ground: plan.GroundUntried} // which covers one release
@@ -406,10 +367,9 @@ func (c LiftHolds) decide(d *draft) error { //nolint:unparam // Command needs th
 	for _, r := range d.Active() {
 		var unseen []fleet.LineID
 		for wave := range r.Wave() {
-			unseen = append(unseen, d.freedUnseen(r, wave+1, lifted)...)
+			unseen = append(unseen, freedUnseen(&d.State, r, wave+1, lifted)...)
 		}
 		if len(unseen) > 0 && r.Waived != r.Wave() {
-			d.holdUntried(r.Release, unseen)
 			d.bases.takeAway(r, unseen)
 		}
 	}

@@ -173,7 +173,6 @@ func versionsOf(line plan.Line) (versions []plan.Version) {
 
 func (c *company) enact(req Request) (changed bool) {
 	req.Time = c.now
-	compareHolds(c.s, req)
 	next, result, err := c.s.Enact(req)
 	if changed = err == nil && result.Changed; changed {
 		c.s, c.log = next, append(c.log, fmt.Sprintf("%d: %s %q", result.Epoch, result.Summary, result.Details))

@@ -75,7 +75,7 @@ func (c PlanWaves) decide(d *draft) error {
 
 // canShadow reports whether a line's own labels could clear a release while the old one serves.
 func (s *State) canShadow(line fleet.Line, r plan.Release) bool {
-	return (r.Compared() || !oldRules && !r.Unwatched) && hasSecondSlot(line) && !s.Fleet.Plant(line.ID.Plant()).NoLabels
+	return !r.Unwatched && hasSecondSlot(line) && !s.Fleet.Plant(line.ID.Plant()).NoLabels
 }
 
 // hasSecondSlot reports whether the line can run a shadow, now or once a node is back from maintenance.
@@ -83,7 +83,7 @@ func hasSecondSlot(line fleet.Line) bool {
 	return slices.ContainsFunc(line.Nodes, func(n fleet.Node) bool { return !n.OneSlot })
 }
 
-// Wake offers an untried target to tracks that are running again.
+// Wake offers an untried target to tracks that are running again. It records no basis, so they begin in shadow.
 type Wake struct {
 	Release plan.Release
 	Lines   []fleet.LineID
@@ -102,7 +102,6 @@ func (c Wake) decide(d *draft) error { //nolint:unparam // Command needs the res
 		}
 		return releases
 	})
-	d.holdUntried(c.Release, woken)
 	d.say(api.ActionOffer, c.Release.Version, "the model %s is running again on %s, which now tries %s", model, prose.Some(woken), c.Release.Version)
 	return nil
 }

@@ -80,6 +80,9 @@ func (s *State) planWith(id fleet.PlantID, tokens, atHQ trust.PlantTokens) *plan
 // from that by itself, line by line.
 func (s *State) track(line fleet.Line, model fleet.ModelName) plan.Track {
 	releases := s.withoutWithdrawn(s.Good[model][line.ID], func(v plan.Version) bool { return s.IsWithdrawn(v) || s.HasNamesake(line.ID.Plant(), v) })
+	for i := range releases {
+		releases[i].Basis = plan.NoBasis
+	}
 	head := max(0, slices.IndexFunc(releases, plan.Release.Taken))
 	t := plan.Track{Model: model, Good: releases[head:]}
 	t.Ahead = append(t.Ahead, releases[:head]...)

@@ -35,7 +35,6 @@ func TestRandomCommands(t *testing.T) {
 				s = rapid.SampledFrom(past).Draw(t, "backup")
 			}
 			snapshot := marshal(t, s)
-			compareHolds(s, request(c))
 			change, _, err := s.Decide(request(c))
 			if err != nil && !errors.Is(err, ErrBadInput) && !errors.Is(err, ErrRefused) {
 				t.Fatalf("%T gives an error of no known kind: %v", c, err)
@@ -218,8 +217,8 @@ func checkHolds(t *rapid.T, before *State, c Command, after *State) {
 		own := func(h plan.HoldRecord) bool { return h.Version == j.Rollout.Version && h.Scope == fleet.Scope(line) }
 		// A rollback can put the line back on the version that a rollout brings again.
 		taken := before.Fallbacks(fleet.TrackID{Line: line})
-		isOnIt := len(taken) > 0 && taken[0].Version == j.Rollout.Version
-		if untried && !isOnIt && !place.Back && !after.WithdrawnIn(line.Plant(), j.Rollout.Version) && !slices.ContainsFunc(after.Holds, own) {
+		isOnIt := len(taken) > 0 && taken[0].Version == j.Rollout.Version || before.unheld(line, taken).BeforeReturn().Version == j.Rollout.Version
+		if untried && !isOnIt && !after.WithdrawnIn(line.Plant(), j.Rollout.Version) && !slices.ContainsFunc(after.Holds, own) {
 			t.Fatalf("%s gets %s untried, and with no hold", line, j.Rollout.Version)
 		}
 	}

@@ -37,9 +37,32 @@ func (s *State) ReleaseReport(v plan.Version, figures quality.Log, now time.Time
 	r.Taken = s.Fleet.Cover(func(line fleet.LineID) bool {
 		return slices.ContainsFunc(s.Fallbacks(r.Model.Name.On(line)), func(taken plan.Release) bool { return taken.Version == v })
 	})
+	ungated := func(line fleet.LineID) string {
+		taken := s.Fallbacks(r.Model.Name.On(line))
+		if i := slices.IndexFunc(taken, named(v)); i >= 0 && taken[i].Basis != plan.HasFiles {
+			return string(basisOf(taken[i]))
+		}
+		return ""
+	}
+	for basis, on := range groupLines(s.Fleet, ungated) {
+		r.Ungated = append(r.Ungated, api.Ungated{Basis: plan.Basis(basis), On: on})
+	}
 	r.Held = s.Fleet.Cover(func(line fleet.LineID) bool {
 		return slices.ContainsFunc(s.Releases(r.Model.Name.On(line)), func(own plan.Release) bool { return own.Version == v && s.HeldOn(line, own) })
 	})
 	r.Quality, err = figures.Rows(api.QualityQuery{Version: v, Every: api.EveryAll})
 	return r, err
+}
+
+// basisOf returns the basis on which a line has a release that no gate has tested there, or NoBasis.
+func basisOf(r plan.Release) plan.Basis {
+	switch {
+	case r.Basis != plan.NoBasis:
+		return r.Basis
+	case r.Chosen:
+		return plan.NamedByRollback
+	case r.Since == oldest:
+		return plan.Initial
+	}
+	return plan.NoBasis
 }

@@ -92,6 +92,10 @@ func (d *draft) addRelease(r plan.Release, chosen func(fleet.LineID) bool) (held
 		}
 		kept := d.withoutWithdrawn(old, func(v plan.Version) bool { return d.IsWithdrawn(v) || d.WithdrawnIn(line.ID.Plant(), v) })
 		kept = without(kept, func(old plan.Release) bool { return old.Version == r.Version && !old.Taken() })
+		r := r
+		if i := slices.IndexFunc(kept, named(r.Version)); i >= 0 && r.Chosen { // the line returns to it on its old basis
+			r.Basis = cmp.Or(basisOf(kept[i]), plan.HasFiles)
+		}
 		releases := slices.SortedStableFunc(slices.Values(append([]plan.Release{r}, kept...)), func(a, b plan.Release) int { return cmp.Compare(b.Since, a.Since) })
 		if r.Taken() {
 			return d.withTaken(line, releases, r)

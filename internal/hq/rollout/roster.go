@@ -206,11 +206,11 @@ func (s *State) commonGood(model fleet.ModelName, newcomer fleet.Line) (best pla
 		if s.HeldOn(neighbour, best[i]) && !s.HeldOn(newcomer.ID, best[i]) && s.StandingOf(model.On(neighbour)).LastResort != fence.Held {
 			best[i] = best[i].WithTaken(false)
 		}
-		best[i].Ungated = plan.NoBasis
-		if best[i].Taken() {
-			best[i].Ungated = plan.Inherited
-		}
 		best[i].Untried = !best[i].Taken() && s.canShadow(newcomer, best[i])
+		best[i].Basis = plan.Inherited
+		if best[i].Untried {
+			best[i].Basis = plan.NoBasis
+		}
 	}
 	return best
 }

@@ -6,6 +6,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
+	"kestrel/internal/plan/fence"
 	"kestrel/internal/platform/prose"
 )
 
@@ -33,19 +34,6 @@ func (b *bases) record(r plan.Release, line fleet.LineID, basis plan.Basis) {
 		(*b)[id] = map[fleet.LineID]plan.Basis{}
 	}
 	(*b)[id][line] = basis
-}
-
-// ungated returns the basis of a line's release that no gate has tested there, or NoBasis.
-func ungated(r plan.Release) plan.Basis {
-	switch {
-	case r.Ungated != plan.NoBasis:
-		return r.Ungated
-	case r.Since == oldest && !r.Chosen:
-		return plan.Initial
-	case r.Chosen:
-		return plan.NamedByRollback
-	}
-	return plan.NoBasis
 }
 
 // settlement finds the lines that a change lets serve a release without a basis.
@@ -137,7 +125,9 @@ func (s settlement) visitTrack(track fleet.TrackID) {
 		had[releaseID{r.Version, r.Since}] = !r.Untried
 	}
 	for _, r := range s.Good.Of(track) {
-		if !r.Untried && !had[releaseID{r.Version, r.Since}] && ungated(r) == plan.NoBasis {
+		// A release that a rollback or a fleet file gives to a line brings its basis with it.
+		given := r.Chosen || r.Since == oldest || r.Basis == plan.Inherited
+		if !given && !r.Untried && !had[releaseID{r.Version, r.Since}] {
 			s.needsBasis(track.Line, r)
 		}
 	}
@@ -173,10 +163,8 @@ func (s settlement) basis(line fleet.Line, r plan.Release) plan.Basis {
 		return plan.CannotCompare
 	}
 	standing := s.before.StandingOf(s.NameOf(r.Version).On(line.ID))
-	if s.before.StaysOn(line.ID, r.Version) || s.SameFiles(standing.Fallback.Version, r.Version) && standing.LastResort == "" {
+	if s.before.StaysOn(line.ID, r.Version) || s.SameFiles(standing.Fallback.Version, r.Version) && standing.LastResort == fence.Sound {
 		return plan.HasFiles
 	}
 	return plan.NoBasis
 }
-
-var oldRules bool

@@ -58,7 +58,6 @@ func (c Start) decide(d *draft) error {
 	if opening := d.Opening(r, nil, d.clocks); !opening.Allowed() {
 		d.detail("%s", opening)
 	} else if !r.NeedsApproval() && !r.Unplanned {
-		d.holdUntried(r.Release, slices.Concat(d.unshadowed(r, 1), d.freedUnseen(r, 1, d.Holds)))
 		d.bases.recordFirstWave(&d.State, r)
 		d.begin(*r, 1)
 		d.holdClosedPlants(v)

@@ -85,6 +85,7 @@ func (d *draft) promote(r Rollout, why string, taken map[fleet.LineID]plan.Epoch
 			release.LossAccepted = slices.Contains(r.LossAccepted, line.ID)
 			release.Floor, release.Limits, release.Lag = criteria.SoleFloor(), criteria.Limits(), place.Lag
 			release.Untried = place.Parked() && r.Waived != r.Wave() && d.canShadow(line, release)
+			release.Basis = untested(&d.State, &r, line)
 			gets[line.ID] = release
 			if !slices.Contains(releases, release) {
 				releases = append(releases, release)
@@ -246,12 +247,7 @@ func (c Judgement) decide(d *draft) error {
 	if opening.Wave == c.Wave || !opening.Allowed() {
 		return refused("the rollout of %s may not advance: %s", r.Version, opening)
 	}
-	waived := r.Waived == c.Wave && c.Wave > 0
 	if opening.promote && len(opening.Closed) > 0 {
-		if !waived {
-			d.holdUntried(r.Release, c.Decision.Untried)
-		}
-		d.holdUntried(r.Release, d.unshadowed(r, c.Wave+1))
 		d.bases.recordPass(&d.State, r, c.Decision)
 		d.finishIn(*r, opening)
 		return nil
@@ -262,17 +258,11 @@ func (c Judgement) decide(d *draft) error {
 	if c.Wave < len(r.Spec.Waves) {
 		d.admit(r, c.Decision.Evidence.Next)
 	}
-	// A waiver is for the evidence of its own wave, which has none from these lines.
-	untried := d.unshadowed(r, c.Wave+1)
-	if waived {
+	wanting := d.bases.recordPass(&d.State, r, c.Decision)
+	if r.Waived == c.Wave && c.Wave > 0 {
 		r.WaivedWaves = append(slices.Clip(r.WaivedWaves), c.Wave)
-		untried = append(untried, d.beyondWaiver(r, c.Decision)...)
-		d.noteHeldLines(c.Decision.Evidence, untried)
-	} else {
-		untried = slices.Concat(untried, c.Decision.Untried, d.freedUnseen(r, c.Wave+1, d.Holds))
+		d.noteHeldLines(c.Decision.Evidence, wanting)
 	}
-	d.holdUntried(r.Release, untried)
-	d.bases.recordPass(&d.State, r, c.Decision)
 	if c.Wave == len(r.Spec.Waves) {
 		d.promote(*r, r.howItPassed(), c.Taken)
 		d.say(api.ActionPass, r.Version, "the last wave of %s passed, so it is now good", r.Version)
@@ -282,35 +272,6 @@ func (c Judgement) decide(d *draft) error {
 	d.holdClosedPlants(r.Version)
 	d.say(api.ActionPass, r.Version, "wave %d of %s began, on %s", c.Wave+1, r.Version, prose.Some(r.Spec.Waves[c.Wave].On))
 	return nil
-}
-
-// beyondWaiver returns the next wave's lines that their labels have not cleared, if the waived wave is one that serves.
-// The evidence of a shadow wave is those very labels.
-func (d *draft) beyondWaiver(r *Rollout, decision gate.Decision) []fleet.LineID {
-	if r.Spec.Waves[r.Wave()-1].Shadow || r.Wave() == len(r.Spec.Waves) {
-		return nil
-	}
-	lines := slices.Concat(decision.Owing, decision.Untried, d.freedUnseen(r, r.Wave()+1, d.Holds))
-	return without(lines, func(line fleet.LineID) bool { return d.Targets[r.Version].Lines[line].Live != r.Wave()+1 })
-}
-
-// unshadowed returns the lines that a wave lets serve with no shadow before it, and whose labels could clear them. It leaves
-// out the canaries of the file's first wave, unless they still wait for their labels from an earlier rollout.
-// Wave 1 also leaves out the lines that are free to take the version already.
-func (d *draft) unshadowed(r *Rollout, wave int) (lines []fleet.LineID) {
-	for line := range d.Fleet.Lines(fleet.Everything) {
-		p, release := d.Targets[r.Version].Lines[line.ID], r.Release
-		release.SentBack = p.Back // the rollout's is about any of its lines
-		if p.First != wave || p.Live != wave || p.Split || !d.canShadow(line, release) {
-			continue
-		}
-		target := d.Target(d.NameOf(r.Version).On(line.ID))
-		cleared := d.SameFiles(target.Version, r.Version) && !target.Untried && !d.HeldOn(line.ID, target)
-		if wave > 1 || r.PastFirst && !cleared || d.heldFiles(line.ID, r.Version) && !d.alarmOn(line.ID, r.Version) {
-			lines = append(lines, line.ID)
-		}
-	}
-	return lines
 }
 
 // noteHeldLines records which lines go on only because of a waiver. The evidence that is kept must not call them held back.

@@ -30,8 +30,8 @@ func (b *bases) recordFirstWave(s *State, r *Rollout) {
 	b.takeAway(r, freedUnseen(s, r, 1, s.Holds))
 }
 
-// recordPass gives a basis to the lines that the passing wave's gate or waiver covers. It returns the lines that the gate
-// found wanting, and that no waiver covers.
+// recordPass gives a basis to the lines that the passing wave's gate or waiver covers. It returns the lines that are due
+// to serve, and that neither does.
 func (b *bases) recordPass(s *State, r *Rollout, decision gate.Decision) (wanting []fleet.LineID) {
 	wave, t := r.Wave(), s.Targets[r.Version]
 	if wave == 0 {
@@ -49,6 +49,7 @@ func (b *bases) recordPass(s *State, r *Rollout, decision gate.Decision) (wantin
 			return covered(t.Lines[line]) || t.Lines[line].Live != next
 		})
 	}
+	var unseen []fleet.LineID
 	for line, place := range t.Lines {
 		switch {
 		case covered(place):
@@ -57,10 +58,24 @@ func (b *bases) recordPass(s *State, r *Rollout, decision gate.Decision) (wantin
 			b.record(r.Release, line, plan.SplitLine)
 		case place.First <= wave:
 			b.record(r.Release, line, plan.OwnLabels)
+		case place.Live == next:
+			unseen = append(unseen, line)
 		}
 	}
 	b.takeAway(r, wanting)
-	return wanting
+	return append(wanting, unseen...)
+}
+
+// untested returns the basis on which a promotion gives a line the version with no test of its own labels, or NoBasis.
+func untested(s *State, r *Rollout, line fleet.Line) plan.Basis {
+	place := s.Targets[r.Version].Lines[line.ID]
+	switch inNoWave := place.First > r.Wave(); {
+	case s.Fleet.Plant(line.ID.Plant()).NoLabels, inNoWave && !s.canShadow(line, r.Release):
+		return plan.CannotCompare
+	case place.Parked() && r.Waived == r.Wave():
+		return plan.Waived
+	}
+	return plan.NoBasis
 }
 
 // takeAway makes lines wait even where nothing else would, as in a plant that is said to send no labels.

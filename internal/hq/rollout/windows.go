@@ -151,19 +151,6 @@ func (d *draft) finishIn(r Rollout, o Opening) {
 	d.say(api.ActionOpen, r.Version, "the last wave of %s has passed, and it goes to the remaining nodes of %s", r.Version, prose.Some(o.Open))
 }
 
-// holdNewcomers holds the lines that join a rollout in a plant which has finished it, since no further gate comes before they serve.
-func (d *draft) holdNewcomers(before *State) {
-	for _, r := range d.Active() {
-		old := before.Targets[r.Version]
-		if len(r.Finished) == 0 || old == nil {
-			continue
-		}
-		d.holdUntried(r.Release, without(d.unshadowed(r, r.Wave()+1), func(line fleet.LineID) bool {
-			return old.Lines[line] != Place{} || !slices.Contains(r.Finished, line.Plant())
-		}))
-	}
-}
-
 // OpenPlants brings the current wave to those of its plants whose window has opened.
 type OpenPlants struct{ Rollout plan.Release }
 

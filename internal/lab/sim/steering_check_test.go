@@ -67,7 +67,7 @@ func (s *steering) checkResult(before *rollout.State, req rollout.Request, resul
 	case rollout.Start:
 		s.seen["emergency"] += map[bool]int{true: 1}[c.Spec.Emergency]
 		for line, place := range after.Targets[c.Spec.Version].Lines {
-			if place.Live == 1 || place.Back || c.Spec.Gate.MaxRecallDrop == nil {
+			if place.Live == 1 || c.Spec.Gate.MaxRecallDrop == nil {
 				s.trusted[lineVersion{line, c.Spec.Version}] = true
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 	"kestrel/internal/api"
 	"kestrel/internal/fleet"
+	"kestrel/internal/plan"
 	"kestrel/internal/platform/prose"
 )
 
@@ -43,7 +44,15 @@ func Release(r api.ReleaseReport, when func(time.Time) string) []Fact {
 	return facts
 }
 
-// exceptions says where people set the gate aside.
+var ungatedWords = map[plan.Basis]string{
+	plan.Initial:         "given with --initial",
+	plan.Inherited:       "added to the fleet later, with the versions of the plant's other lines",
+	plan.NamedByRollback: "named with rollback --to",
+	plan.CannotCompare:   "no labels or no second opinion to test it with",
+	plan.Waived:          "the product was not running, and the last wave was waived",
+}
+
+// exceptions says where people set the gate aside, and which lines it never saw.
 func exceptions(r api.ReleaseReport) (all []string) {
 	if r.Emergency {
 		all = append(all, "an emergency, which no change window or freeze holds up")
@@ -59,6 +68,9 @@ func exceptions(r api.ReleaseReport) (all []string) {
 	}
 	if len(r.Skipped) > 0 {
 		all = append(all, "skipped: "+allScopes(r.Skipped))
+	}
+	for _, u := range r.Ungated {
+		all = append(all, fmt.Sprintf("no gate tested it on %s (%s)", allScopes(u.On), cmp.Or(ungatedWords[u.Basis], string(u.Basis))))
 	}
 	for _, e := range r.Events {
 		if e.Action == api.ActionLiftHold && e.Request != "" {

@@ -15,3 +15,10 @@ func TestAReleasesReportNamesTheFleetInWords(t *testing.T) {
 		t.Errorf("the facts are %v", facts)
 	}
 }
+
+func TestAReleasesReportCountsLinesWithoutAGateAmongItsExceptions(t *testing.T) {
+	facts := Release(api.ReleaseReport{Ungated: []api.Ungated{{Basis: "initial", On: []fleet.Scope{"p02"}}}}, time.Time.String)
+	if !slices.Contains(facts, Fact{"Exceptions", "no gate tested it on p02 (given with --initial)"}) {
+		t.Errorf("the facts are %v", facts)
+	}
+}

@@ -1,0 +1,46 @@
+package rollout
+
+import (
+	"testing"
+
+	"kestrel/internal/fleet"
+	"kestrel/internal/gate"
+	"kestrel/internal/plan"
+)
+
+func TestALineThatGoesBackWaitsForItsOwnLabels(t *testing.T) {
+	onV2 := shipWithout(t, founded(t, grid(1, 2)), "v2")
+	for name, c := range map[string]struct {
+		waves   string
+		untried []fleet.LineID
+	}{
+		"it had no shadow":            {"[{on: p1/l1}, {on: p1}]", nil},
+		"its shadow gave no counts":   {"[{on: p1, shadow: true, require: p1/l1}, {on: p1}]", []fleet.LineID{"p1/l2"}},
+		"the rollout ends without it": {"[{on: p1, require: p1/l1}]", []fleet.LineID{"p1/l2"}},
+	} {
+		s := commit(t, onV2, start(t, "version: v1\nwaves: "+c.waves))
+		if !candidate(s, "p1/l1").Back {
+			t.Fatal("this is no way back")
+		}
+		j := judgement(s, "v1", gate.Advance)
+		j.Decision.Untried = c.untried
+		delete(j.Taken, "p1/l2")
+		if s = commit(t, s, j); !candidate(s, "p1/l2").Shadow {
+			t.Errorf("%s, and the line serves v1 all the same", name)
+			continue
+		}
+		wantServes(t, s, "v1", "p1/l1")
+		if c := candidate(commit(t, s, Lift{Version: "v1", Scope: "p1/l2"}), "p1/l2"); c.Shadow {
+			t.Errorf("%s, and no lift frees the line", name)
+		}
+		wantServes(t, commit(t, s, Rollback{Version: "v2"}), "v1", "p1/l2")
+	}
+}
+
+func TestALineThatAHoldHasSentBackAlreadyWaitsForNothing(t *testing.T) {
+	s := shipWithout(t, founded(t, grid(1, 2)), "v2")
+	s = commit(t, s, HoldFleet{Release: s.Rollouts["v2"].Release, Ground: plan.GroundSurge, Seq: s.Seq}, start(t, "{version: v1, waves: [{on: p1/l1}, {on: p1}]}"))
+	if c := candidate(pass(t, s, "v1"), "p1/l2"); c.Shadow {
+		t.Error("the line is to compare v1 with itself")
+	}
+}
