@@ -89,6 +89,7 @@ func (w *Watch) Judge(r *Release, now time.Time) Verdict {
 	}
 	v.checkLateLines()
 	if v.unwatched = !slices.ContainsFunc(r.Lines, func(line LineTerms) bool { return !line.Unwatched }); !v.unwatched {
+		v.endUnwatchedWaits()
 		v.lines = slices.DeleteFunc(v.lines, func(line lineView) bool { return line.Unwatched })
 	}
 	var served, held health.Counts
@@ -181,6 +182,16 @@ func (v *plantView) judgeHold(h plan.HoldRecord) {
 	}
 	if len(unanswered) == 0 {
 		v.Lifts = append(v.Lifts, h.Hold)
+	}
+}
+
+// endUnwatchedWaits lifts the wait of a line whose losses count against no version, as on a way back, once its labels clear it.
+func (v *plantView) endUnwatchedWaits() {
+	for _, h := range v.Release.Holds {
+		unwatched := func(line lineView) bool { return line.Unwatched && fleet.Scope(line.ID) == h.Scope }
+		if !h.Alarm() && slices.ContainsFunc(v.lines, unwatched) && v.clears(h, func(line *lineView) health.Tally { return line.all }) {
+			v.Lifts = append(v.Lifts, h.Hold)
+		}
 	}
 }
 
