@@ -150,7 +150,7 @@ type Release struct {
 	// Chosen says that a rollback has named it, so that nodes move to it without HQ's lease.
 	Chosen bool `json:"chosen,omitempty"`
 	// Lifted is the epoch that lifted a hold of this taken release, until HQ has heard that the line is back on it.
-	Lifted  Epoch `json:"lifted,omitempty"`
+	Lifted Epoch `json:"lifted,omitempty"`
 	// Basis says how the line came by it, if no gate tested it there. Only HQ's state has this, and no plan.
 	Basis Basis `json:"basis,omitempty"`
 }
