@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/lab"
 	"kestrel/internal/lab/check"
 	"kestrel/internal/lab/traffic"
+	"kestrel/internal/lab/virtual"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
 )
@@ -55,7 +56,9 @@ func (r *rig) startCameras() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running errgroup.Group
 	hangs := traffic.NewHangs()
-	hangs.Holds = r.partWaitsIn
+	if virtual.Current() == nil {
+		hangs.Holds = r.partWaitsIn // in virtual time no thread stands still, so no node is excused
+	}
 	running.Go(func() error { return hangs.Watch(ctx, options.Plants) })
 	running.Go(func() error {
 		return traffic.Run(ctx, options, r.cameras.observer(r.Verdicts.Observer()), hangs.Observer())

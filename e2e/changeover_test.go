@@ -20,6 +20,7 @@ import (
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/wire"
 	"kestrel/oip"
 	"kestrel/station"
 )
@@ -61,7 +62,7 @@ func (r *rig) product(name string, image []byte) *product { return r.productWith
 
 // productWithin takes the station's deadline, or zero for the default.
 func (r *rig) productWithin(deadline time.Duration, name string, image []byte) *product {
-	line, err := station.New([]string{r.process(cellNodes[0]).URL, r.process(cellNodes[1]).URL}, station.Options{Line: "p01/l01", Model: name, Deadline: deadline, Timeout: patience})
+	line, err := station.New([]string{r.process(cellNodes[0]).URL, r.process(cellNodes[1]).URL}, station.Options{Line: "p01/l01", Model: name, Deadline: deadline, Timeout: patience, Dial: wire.Dial})
 	must(r.t, err)
 	r.t.Cleanup(line.Close)
 	return &product{Line: line, r: r, name: name, image: image}
@@ -97,7 +98,7 @@ func (p *product) run() (stop func()) {
 	for _, node := range cellNodes {
 		request, err := oip.NewRequest(fmt.Sprint(p.name, p.parts.Add(1)), oip.Bytes(p.image))
 		must(p.r.t, err)
-		_, _ = request.For(p.name).Send(p.r.t.Context(), &http.Transport{DisableKeepAlives: true}, p.r.process(node).URL) // it may be dead
+		_, _ = request.For(p.name).Send(p.r.t.Context(), &http.Transport{DialContext: wire.Dial, DisableKeepAlives: true}, p.r.process(node).URL) // it may be dead
 	}
 	ctx, cancel := context.WithCancel(p.r.t.Context())
 	var camera sync.WaitGroup

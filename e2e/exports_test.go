@@ -23,6 +23,7 @@ import (
 	"kestrel/examples/onnx/plate"
 	"kestrel/internal/api"
 	"kestrel/internal/node/runtime/onnxfile"
+	"kestrel/internal/platform/wire"
 	"kestrel/oip"
 	"kestrel/runner"
 	"kestrel/station"
@@ -103,7 +104,7 @@ func saved(t *testing.T, g *graph.Graph, spec string) string {
 
 // patientStation asks one node, and waits for it however loaded the machine is.
 func (r *rig) patientStation(node string) *station.Line {
-	line, err := station.New([]string{r.process(node).URL}, station.Options{Line: path.Dir(node), Deadline: patience, Timeout: patience})
+	line, err := station.New([]string{r.process(node).URL}, station.Options{Line: path.Dir(node), Deadline: patience, Timeout: patience, Dial: wire.Dial})
 	must(r.t, err)
 	r.t.Cleanup(line.Close)
 	return line

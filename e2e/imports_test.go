@@ -71,3 +71,7 @@ func TestPlatformKnowsNothingOfTheProduct(t *testing.T) {
 func TestPublicPackagesAndTheExampleCameraNeedNothingInternal(t *testing.T) {
 	forbid(t, goList(t, "Imports", "oip", "station", "runner", "examples/onnx/camera"), "other programs start from this code", "kestrel/internal")
 }
+
+func TestTheShippedProgramsLinkNoTestingPackage(t *testing.T) {
+	forbid(t, goList(t, "Deps", "cmd/..."), "these programs are shipped", "testing", "kestrel/internal/lab/virtual")
+}

@@ -52,7 +52,7 @@ func (r *rig) plantOperator(name string) string {
 func (r *rig) awaitToken(config string, taken bool) {
 	r.t.Helper()
 	r.await(func() error {
-		out, err := r.Command(r.t.Context(), "plant", "status", "--config", config).CombinedOutput()
+		out, err := r.try("plant", "status", "--config", config)
 		if taken && err == nil || !taken && err != nil && strings.Contains(string(out), "revoked") {
 			return nil
 		}
@@ -124,7 +124,7 @@ func (r *rig) reuseName(whileCutOff func(lostFiles string)) string {
 	whileCutOff(lost)
 	r.heal("p01")
 	r.awaitDiverged("p01")
-	out, err := r.Command(r.t.Context(), "hq", "rejoin", "p01", "--dry-run").CombinedOutput()
+	out, err := r.try("hq", "rejoin", "p01", "--dry-run")
 	if err != nil {
 		r.t.Fatalf("the dry run gives %s", out)
 	}

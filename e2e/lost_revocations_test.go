@@ -22,9 +22,8 @@ func (r *rig) imageOfHQ() (putBack func()) {
 	replicas, safe := []string{"hq/1", "hq/2", "hq/3"}, r.t.TempDir()
 	must(r.t, r.Snapshot(r.t.Context(), "hq"))
 	for _, replica := range replicas {
-		r.freeze(replica)
-		must(r.t, os.CopyFS(filepath.Join(safe, replica), os.DirFS(r.config(replica).Identity)))
-		r.thaw(replica)
+		identity := os.DirFS(r.config(replica).Identity)
+		must(r.t, r.HoldStill(r.t.Context(), replica, func() error { return os.CopyFS(filepath.Join(safe, replica), identity) }))
 	}
 	return func() {
 		r.kill("hq")
@@ -111,7 +110,7 @@ func TestAReplicaOnAFullDiskRefusesAnAgentAsSoonAsItIsRevoked(t *testing.T) {
 	r.limitFiles(full, 0)
 	r.token("any", plan.Viewer)
 	r.await(func() error {
-		if out, _ := r.Command(t.Context(), "hq", "replicas").CombinedOutput(); !strings.Contains(string(out), "Make room") {
+		if out, _ := r.try("hq", "replicas"); !strings.Contains(string(out), "Make room") {
 			return fmt.Errorf("the replicas are %s", out)
 		}
 		return nil

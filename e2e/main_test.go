@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"kestrel/internal/cli"
+	"kestrel/internal/lab/virtual"
 	"kestrel/internal/platform/durable"
 )
 
@@ -30,12 +31,21 @@ const (
 	asKestrel = "KESTREL_E2E_CHILD"
 )
 
+var realTime = flag.Bool("real", false, "run the tests that would use virtual time on real processes")
+
+// inVirtualTime moves a test to virtual time. It comes first, and the test returns if it reports true.
+// Package virtual says what such a test cannot do.
+func inVirtualTime(t *testing.T, test func(*testing.T)) bool {
+	t.Helper()
+	return !*realTime && virtual.Ran(t, test)
+}
+
 // binary is the path of kestrel.
 var binary string
 
 func TestMain(m *testing.M) {
 	durable.FreeBytes = pretendedRoom
-	if os.Getenv(asKestrel) != "" {
+	if os.Getenv(asKestrel) != "" && !virtual.InChild() {
 		showStacks()
 		os.Exit(cli.Main())
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -64,19 +65,40 @@ func runCommand(t *testing.T, cmd *exec.Cmd, want int) output {
 	var stdout, stderr strings.Builder
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	err := cmd.Run()
-	if cmd.ProcessState.ExitCode() != want || check.Crash(stderr.String()) != "" {
-		t.Fatalf("kestrel %s: want exit status %d, got %v\n%s%s", strings.Join(cmd.Args[1:], " "), want, err, &stdout, &stderr)
+	return output{t, stdout.String(), stderr.String()}.ended(cmd.Args[1:], want, cmd.ProcessState.ExitCode(), err)
+}
+
+// ended fails if the command has crashed, or has another exit status than the wanted one.
+func (o output) ended(args []string, want, status int, err error) output {
+	o.t.Helper()
+	if status != want || check.Crash(o.stderr) != "" {
+		o.t.Fatalf("kestrel %s: want exit status %d, got %v\n%s%s", strings.Join(args, " "), want, err, o.stdout, o.stderr)
 	}
-	return output{t, stdout.String(), stderr.String()}
+	return o
 }
 
 // exits runs kestrel as HQ's admin, and wants the exit status.
 func (r *rig) exits(want int, args ...string) output {
 	r.t.Helper()
 	r.step("kestrel %s", strings.ReplaceAll(strings.Join(args, " "), r.Dir()+"/", ""))
+	return r.exitsQuietly(want, args...)
+}
+
+// exitsQuietly is exits without a step in the log.
+func (r *rig) exitsQuietly(want int, args ...string) output {
+	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
 	defer cancel()
-	return runCommand(r.t, r.Command(ctx, args...), want)
+	var stdout, stderr strings.Builder
+	status, err := r.Execute(ctx, &stdout, &stderr, args...)
+	return output{r.t, stdout.String(), stderr.String()}.ended(args, want, status, err)
+}
+
+// try runs kestrel as HQ's admin, and returns what it printed on both streams. It may fail.
+func (r *rig) try(args ...string) ([]byte, error) {
+	var stdout, stderr bytes.Buffer
+	_, err := r.Execute(r.t.Context(), &stdout, &stderr, args...)
+	return append(stdout.Bytes(), stderr.Bytes()...), err
 }
 
 // run runs kestrel as HQ's admin, and wants it to succeed.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,9 +24,7 @@ func (r *rig) hasLogged(name, text string) error {
 // historyHas returns a check of HQ's history. It logs no step, since one for each look would bury a failure.
 func (r *rig) historyHas(text string) func() error {
 	return func() error {
-		ctx, cancel := context.WithTimeout(r.t.Context(), patience)
-		defer cancel()
-		if history := runCommand(r.t, r.Command(ctx, "history"), 0).stdout; !strings.Contains(history, text) {
+		if history := r.exitsQuietly(0, "history").stdout; !strings.Contains(history, text) {
 			return fmt.Errorf("the history lacks %q:\n%s", text, history)
 		}
 		return nil
@@ -225,7 +222,7 @@ func TestHQWithdrawsTheVersionThatALineLeftFirst(t *testing.T) {
 	r.heal("p01")
 	// Once the plant has told the replica of the first order, it no longer repeats the second.
 	r.await(func() error {
-		if out, _ := r.Command(t.Context(), "rollback", "v1").CombinedOutput(); !strings.Contains(string(out), "HQ is unavailable") {
+		if out, _ := r.try("rollback", "v1"); !strings.Contains(string(out), "HQ is unavailable") {
 			return fmt.Errorf("a repeat gives %s", out)
 		}
 		return nil

@@ -36,7 +36,7 @@ func TestAcknowledgedChangeSurvivesAnyMinorityAndNeedsAMajority(t *testing.T) {
 	leader = r.leader()
 	followers := slices.DeleteFunc([]string{"hq/1", "hq/2", "hq/3"}, func(name string) bool { return name == leader })
 	r.kill(followers...)
-	if err := r.Command(t.Context(), "rollout", "start", r.rolloutFile("v3", atOnce+neverPassingGate)).Run(); err == nil {
+	if _, err := r.Run(t.Context(), "rollout", "start", r.rolloutFile("v3", atOnce+neverPassingGate)); err == nil {
 		t.Fatal("one replica of three acknowledged a change")
 	}
 	r.Verdicts.Allow("v3", epoch+1) // its outcome is unknown
@@ -86,9 +86,7 @@ func TestNodeOnAnOldDiskNeverStampsAWithdrawnVersion(t *testing.T) {
 func (r *rig) image(name string) (putBack func()) {
 	r.t.Helper()
 	data, saved := r.process(name).Data, r.t.TempDir()
-	r.freeze(name)
-	must(r.t, os.CopyFS(saved, os.DirFS(data)))
-	r.thaw(name)
+	must(r.t, r.HoldStill(r.t.Context(), name, func() error { return os.CopyFS(saved, os.DirFS(data)) }))
 	return func() {
 		r.t.Helper()
 		r.wipe(name)

@@ -15,7 +15,7 @@ import (
 // defect gets a second look, and the queue does not say which of its parts are.
 func (r *rig) versionsDisagreeOn(id string) bool {
 	// A gap fails the command, but leaves its verdicts true.
-	out, _ := r.Command(r.t.Context(), "plant", "find", id, "-o", "json", "--config", r.PlantConfig("p01")).Output()
+	out, _ := r.Run(r.t.Context(), "plant", "find", id, "-o", "json", "--config", r.PlantConfig("p01"))
 	var history part.History
 	return json.Unmarshal(out, &history) == nil &&
 		slices.ContainsFunc(history.Verdicts, func(v part.Verdict) bool { return v.Second != "" && v.Second != v.Verdict })

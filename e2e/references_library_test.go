@@ -22,6 +22,7 @@ import (
 	"kestrel/internal/lab/traffic"
 	"kestrel/internal/pki"
 	"kestrel/internal/plant/reference"
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/rpc"
 	"kestrel/oip"
 	"kestrel/station"
@@ -53,7 +54,7 @@ func (r *rig) awaitListedAlone(want int) []reference.Listed {
 	r.t.Helper()
 	var listing reference.Listing
 	r.await(func() error { // a new agent gives no list until its last image is synced
-		out, _ := r.Command(r.t.Context(), "plant", "references", "list", "-o", "json", "--line", "l01", "--config", r.PlantConfig("p01")).Output()
+		out, _ := r.Run(r.t.Context(), "plant", "references", "list", "-o", "json", "--line", "l01", "--config", r.PlantConfig("p01"))
 		listing = reference.Listing{}
 		if err := json.Unmarshal(out, &listing); err != nil {
 			return err
@@ -213,7 +214,7 @@ func (r *rig) stationAt(nodes ...string) *station.Line {
 	for _, node := range nodes {
 		urls = append(urls, r.process(node).URL)
 	}
-	line, err := station.New(urls, station.Options{Line: path.Dir(nodes[0]), Timeout: patience})
+	line, err := station.New(urls, station.Options{Line: path.Dir(nodes[0]), Timeout: patience, Dial: wire.Dial})
 	must(r.t, err)
 	r.t.Cleanup(line.Close)
 	return line

@@ -21,6 +21,7 @@ import (
 	"kestrel/internal/lab/network"
 	"kestrel/internal/lab/tap"
 	"kestrel/internal/lab/traffic"
+	"kestrel/internal/lab/virtual"
 	"kestrel/internal/node/runtime"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
@@ -90,7 +91,7 @@ type rig struct {
 // up starts a lab, and makes the test parallel. When the test ends it checks the verdicts and the logs, and stops the lab.
 func up(t *testing.T, s setup) *rig {
 	t.Helper()
-	if !s.alone {
+	if !s.alone && virtual.Current() == nil {
 		t.Parallel()
 	}
 	if s.browser {
@@ -100,6 +101,7 @@ func up(t *testing.T, s setup) *rig {
 	dir := t.TempDir()
 	r := &rig{t: t, setup: s, began: time.Now(), started: map[plan.Version]bool{}}
 	options := lab.Options{Binary: cmp.Or(s.binary, binary), Dir: dir, Fleet: filepath.Join(dir, "fleet.yaml"), Model: cmp.Or(s.model, filepath.Join(dir, "models", "v1"))}
+	options.Simulator = virtual.Current()
 	must(t, os.WriteFile(options.Fleet, []byte(r.fleetText(s.fleet)), 0o644))
 	if s.model == "" {
 		must(t, runtime.WriteSim(options.Model, seeded(loading(*cmp.Or(s.first, &firstModel), s.loadMS), "v1"), cmp.Or(s.size, smallModel)))
@@ -238,6 +240,9 @@ func (r *rig) tapped(plant fleet.PlantID) []tap.Message {
 // logged counts the lines of a process's log that have the text.
 func (r *rig) logged(name, text string) int {
 	r.t.Helper()
+	if virtual.Current() != nil {
+		r.t.Fatal("in virtual time a log lacks what timers write, so this test needs real processes")
+	}
 	log, err := os.ReadFile(r.process(name).Log)
 	must(r.t, err)
 	return strings.Count(string(log), text)

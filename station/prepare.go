@@ -19,7 +19,7 @@ var errAbsent = errors.New("no node of the line answers")
 // every node that answers has the model loaded, and at least one has. The nodes keep it for ten minutes without a part.
 func (l *Line) Prepare(ctx context.Context) error {
 	// A load can take minutes, and must not hold a connection that parts need.
-	transport := &http.Transport{}
+	transport := &http.Transport{DialContext: l.options.Dial}
 	defer transport.CloseIdleConnections()
 	failures, absences := make([]error, len(l.all)), make([]error, len(l.all))
 	var ready atomic.Bool

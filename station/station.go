@@ -37,6 +37,8 @@ type Options struct {
 	Deadline time.Duration
 	// Timeout is how long one node is waited for, since a late verdict beats none; 2 s by default.
 	Timeout time.Duration
+	// Dial, if set, makes the connections to the nodes, as an http.Transport's DialContext does.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Trace, if set, is called just before a part is sent to a node, and what it returns is called with the answer,
 	// which may come after a line mate's has been used.
 	Trace func(part, node string) (done func(oip.Verdict, error))
@@ -63,6 +65,9 @@ func New(nodes []string, options Options) (*Line, error) {
 	}
 	options.Deadline = cmp.Or(options.Deadline, 80*time.Millisecond)
 	options.Timeout = cmp.Or(options.Timeout, max(2*time.Second, options.Deadline))
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
+	}
 	line := &Line{options: options, roster: &roster{deadline: options.Deadline}}
 	for _, address := range nodes {
 		u, err := url.Parse(address)
@@ -71,7 +76,7 @@ func New(nodes []string, options Options) (*Line, error) {
 		}
 		addr := net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
 		line.all = append(line.all, &node{url: strings.TrimSuffix(address, "/"), pool: &pool{
-			dial:     func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) },
+			dial:     func(ctx context.Context) (net.Conn, error) { return options.Dial(ctx, "tcp", addr) },
 			maxWait:  options.Timeout / 2,
 			deadline: options.Deadline,
 			busy:     make(chan struct{}, max(2, lineConnections/len(nodes))),

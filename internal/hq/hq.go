@@ -30,6 +30,7 @@ import (
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
 	"kestrel/internal/platform/systemd"
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/rpc"
 )
 
@@ -60,7 +61,7 @@ type server struct {
 	// signers has a place for each core, so that plans are signed in the order of their polls.
 	signers chan struct{}
 	// starting is held from a new rollout's count of free slots until it is committed, so that no two count on the same one.
-	starting sync.Mutex
+	starting clock.Mutex
 	// writingFleet admits one call for the fleet file at a time, since checking its text takes as much memory as applying it.
 	writingFleet sync.Mutex
 	// applicants has the machines that wait to be enrolled.
@@ -88,7 +89,7 @@ type server struct {
 // Run runs a replica until ctx ends. checkModel says why no node could load a model's folder. It is passed in because
 // the runtimes know of parts, and HQ may import nothing that does.
 func Run(ctx context.Context, cfg config.Machine, checkModel ModelChecker) error {
-	listener, err := net.Listen("tcp", cfg.Listen)
+	listener, err := wire.Listen(cfg.Listen)
 	if err != nil {
 		return err
 	}

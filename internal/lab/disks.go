@@ -24,26 +24,30 @@ func (l *Lab) Snapshot(ctx context.Context, targets ...string) error {
 	if err != nil {
 		return err
 	}
-	states, err := l.keeper().Status(ctx)
-	if err != nil {
-		return err
-	}
 	for _, name := range names {
-		running := states[name].State == keeper.Running
-		if running {
-			if err := l.Pause(ctx, name); err != nil {
-				return err
-			}
-		}
-		err := replaceFolder(l.machineFile(name, snapshotDir), l.machineFile(name, dataDir))
-		if running {
-			err = errors.Join(err, l.Resume(context.WithoutCancel(ctx), name))
-		}
+		err := l.HoldStill(ctx, name, func() error { return replaceFolder(l.machineFile(name, snapshotDir), l.machineFile(name, dataDir)) })
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// HoldStill keeps one process from changing its files while read runs, which must do nothing but work on files.
+func (l *Lab) HoldStill(ctx context.Context, name string, read func() error) error {
+	states, err := l.keeper().Status(ctx)
+	switch {
+	case err != nil:
+		return err
+	case l.simulator != nil:
+		l.simulator.Settle()
+	case states[name].State == keeper.Running:
+		if err := l.Pause(ctx, name); err != nil {
+			return err
+		}
+		return errors.Join(read(), l.Resume(context.WithoutCancel(ctx), name))
+	}
+	return read()
 }
 
 // Rewind kills the processes and puts their snapshots back, as old disks. They stay stopped.

@@ -60,6 +60,8 @@ type Lab struct {
 	firsts map[fleet.ModelName]string
 	// unused has the claimed addresses that no process got, in that handle too.
 	unused []string
+	// simulator is nil for real processes.
+	simulator Simulator
 
 	mu sync.Mutex
 	hq *hqclient.Client
@@ -118,16 +120,38 @@ func (l *Lab) logFile(name string) string {
 func (l *Lab) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, l.layout.Binary, args...)
 	cmd.Env = append(os.Environ(), "KESTREL_CONFIG="+l.OperatorConfig())
+	if l.simulator != nil {
+		panic("a lab in virtual time starts no real process: use Run or Execute") // a test might expect an error
+	}
 	return cmd
 }
 
-// Run runs a Command and returns its output. The error of one that fails wraps its *exec.ExitError and quotes its stderr.
-func (l *Lab) Run(ctx context.Context, args ...string) ([]byte, error) {
-	out, err := l.Command(ctx, args...).Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		err = fmt.Errorf("kestrel %s: %w\n%s", strings.Join(args, " "), err, bytes.TrimSpace(exit.Stderr))
+// Execute runs a command as Command would, and returns its exit status. That is -1 if it was killed or did not start.
+func (l *Lab) Execute(ctx context.Context, stdout, stderr io.Writer, args ...string) (status int, err error) {
+	if l.simulator != nil {
+		if status = l.simulator.Execute(ctx, l.OperatorConfig(), args, stdout, stderr); status != 0 {
+			err = fmt.Errorf("exit status %d", status)
+		}
+		return status, err
 	}
-	return out, err
+	cmd := l.Command(ctx, args...)
+	cmd.Stdout, cmd.Stderr = stdout, stderr
+	err = cmd.Run()
+	return cmd.ProcessState.ExitCode(), err
+}
+
+// Run executes a command and returns its output. The error of one that fails quotes its stderr.
+// On real processes, it wraps the *exec.ExitError.
+func (l *Lab) Run(ctx context.Context, args ...string) ([]byte, error) {
+	var stdout, stderr bytes.Buffer
+	_, err := l.Execute(ctx, &stdout, &stderr, args...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		exit.Stderr = stderr.Bytes()
+	}
+	if err != nil {
+		err = fmt.Errorf("kestrel %s: %w\n%s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return stdout.Bytes(), err
 }
 
 // running reports whether the keeper lives. Unlike a pid or a port, its lock cannot have passed to a stranger.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"syscall"
@@ -15,6 +14,7 @@ import (
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/platform/wire"
 )
 
 const (
@@ -44,7 +44,7 @@ func (l *Lab) Serve(ctx context.Context, name string) error {
 	for i, host := range config.Hosts {
 		config.Hosts[i].Identity = l.machineFile(host.Name, identityDir)
 	}
-	listener, err := net.Listen("tcp", config.Addr)
+	listener, err := wire.Listen(config.Addr)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (l *Lab) keep(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	listener, err := net.Listen("tcp", l.layout.Keeper)
+	listener, err := wire.Listen(l.layout.Keeper)
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,10 @@ func (l *Lab) programs() []keeper.Program {
 }
 
 // startKeeper starts the keeper on a leash, and hands it the port claims.
-func (l *Lab) startKeeper(ctx context.Context, claims []*os.File) error {
+func (l *Lab) startKeeper(ctx context.Context, ports *ports) error {
+	if l.simulator != nil {
+		return l.startSimulatedKeeper(ports)
+	}
 	log, err := os.Create(l.logFile(keeperName))
 	if err != nil {
 		return err
@@ -114,7 +117,7 @@ func (l *Lab) startKeeper(ctx context.Context, claims []*os.File) error {
 	defer log.Close()
 	args := l.serveArgs(keeperName)
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = l.dir, log, log, claims
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = l.dir, log, log, ports.claims
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // so that the terminal's signals reach only the owner
 	if l.leash, err = cmd.StdinPipe(); err != nil {
 		return err

@@ -45,6 +45,8 @@ type Options struct {
 	// Models has the first models of further names. A name that it lacks begins with Model's files.
 	Models map[fleet.ModelName]string
 	Nodes  Hosting
+	// Simulator, if set, runs the whole lab in this process.
+	Simulator Simulator
 	// Detach lets the lab outlive this process once Up has succeeded. Otherwise it dies with it, however that ends.
 	Detach bool
 	// Logf, if set, hears of progress.
@@ -72,7 +74,7 @@ func Up(ctx context.Context, options Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = l.startKeeper(ctx, ports.claims); err == nil {
+	if err = l.startKeeper(ctx, ports); err == nil {
 		err = l.bringUp(ctx, options, request)
 	}
 	if err == nil && options.Detach {
@@ -92,7 +94,7 @@ func create(options Options, roster *fleet.File, ports *ports) (*Lab, error) {
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
-	l := &Lab{dir: dir, layout: layout, firsts: map[fleet.ModelName]string{}, unused: ports.free}
+	l := &Lab{dir: dir, layout: layout, simulator: options.Simulator, firsts: map[fleet.ModelName]string{}, unused: ports.free}
 	for name := range roster.ByName() {
 		l.firsts[name] = cmp.Or(options.Models[name], options.Model)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -14,6 +13,7 @@ import (
 
 	"kestrel/internal/lab/keeper"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/rpc"
 )
 
@@ -83,7 +83,7 @@ func (l *Lab) launch(ctx context.Context, names, addrs []string) error {
 	}
 	for i, name := range names {
 		err := l.awaitProcess(ctx, name, nil, stepLimit, func(ctx context.Context) error {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addrs[i])
+			conn, err := wire.Dial(ctx, "tcp", addrs[i])
 			if err != nil {
 				return err
 			}
@@ -102,7 +102,7 @@ func (l *Lab) judges(ctx context.Context, m machine) error {
 	if err != nil {
 		return err
 	}
-	resp, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	resp, err := (&http.Transport{DialContext: wire.Dial, DisableKeepAlives: true}).RoundTrip(req)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"time"
 
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/timing"
 )
 
@@ -59,7 +60,7 @@ func newTransport(config *tls.Config, proxy *url.URL) *http.Transport {
 		IdleConnTimeout:     3 * MaxPollWait,
 		DisableCompression:  true,
 	}
-	route(transport, proxy, (&net.Dialer{Timeout: connectTimeout}).DialContext)
+	route(transport, proxy, wire.Dialer(&net.Dialer{Timeout: connectTimeout}))
 	return transport
 }
 

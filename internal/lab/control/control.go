@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"kestrel/internal/pki"
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/rpc"
 )
 
@@ -45,5 +46,5 @@ func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.URL.Scheme = "http"
 	r.Header.Set("Authorization", "Bearer "+string(b))
-	return (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
+	return (&http.Transport{DialContext: wire.Dial, DisableKeepAlives: true}).RoundTrip(r)
 }

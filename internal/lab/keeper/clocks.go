@@ -14,9 +14,9 @@ const leaveVDSO = 20 * time.Millisecond
 
 // shift carries out SetClock or Suspend, which both need the processes to stand still for a moment.
 func (f *family) shift(ctx context.Context, order Order) error {
-	before := f.status()
+	before := f.Status()
 	for _, name := range order.Names {
-		one := func(action Action) error { return f.do(ctx, Order{Action: action, Names: []string{name}}) }
+		one := func(action Action) error { return f.Do(ctx, Order{Action: action, Names: []string{name}}) }
 		if err := one(Pause); err != nil {
 			return err
 		}
@@ -37,7 +37,7 @@ func (f *family) shift(ctx context.Context, order Order) error {
 		return nil
 	}
 	clock.Sleep(ctx, leaveVDSO)
-	err := f.do(ctx, Order{Action: Pause, Names: order.Names})
+	err := f.Do(ctx, Order{Action: Pause, Names: order.Names})
 	for _, name := range order.Names {
 		err = errors.Join(err, f.withChild(name, func(c *child) error {
 			if c.suspended == 0 {

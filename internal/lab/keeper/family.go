@@ -44,7 +44,7 @@ func newFamily(programs []Program) *family {
 	return f
 }
 
-func (f *family) status() map[string]Status {
+func (f *family) Status() map[string]Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	all := make(map[string]Status, len(f.byName))
@@ -54,7 +54,7 @@ func (f *family) status() map[string]Status {
 	return all
 }
 
-func (f *family) do(ctx context.Context, order Order) error {
+func (f *family) Do(ctx context.Context, order Order) error {
 	if order.Action == Suspend || order.Action == SetClock {
 		return f.shift(ctx, order)
 	}
@@ -208,10 +208,10 @@ func (f *family) await(ctx context.Context, goal State, pending map[*child]Statu
 	}
 }
 
-// end kills every child and lets no other start.
-func (f *family) end() error {
+// End kills every child and lets no other start.
+func (f *family) End() error {
 	f.mu.Lock()
 	f.ending = true
 	f.mu.Unlock()
-	return f.do(context.Background(), Order{Action: Kill, Names: slices.Collect(maps.Keys(f.byName))})
+	return f.Do(context.Background(), Order{Action: Kill, Names: slices.Collect(maps.Keys(f.byName))})
 }

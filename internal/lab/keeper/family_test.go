@@ -21,8 +21,8 @@ func TestAProcessThatIsStartingAProgramCanBePaused(t *testing.T) {
 	f := newFamily([]Program{{Name: "node", Args: os.Args[:1], Env: []string{startsPrograms + "=1"}, Log: filepath.Join(t.TempDir(), "log")}})
 	defer f.watch()()
 	order := func(action Action, want State) {
-		if err := f.do(t.Context(), Order{Action: action, Names: []string{"node"}}); err != nil || f.status()["node"].State != want {
-			t.Fatalf("%s: %v, and it is %s", action, err, f.status()["node"].State)
+		if err := f.Do(t.Context(), Order{Action: action, Names: []string{"node"}}); err != nil || f.Status()["node"].State != want {
+			t.Fatalf("%s: %v, and it is %s", action, err, f.Status()["node"].State)
 		}
 	}
 	defer order(Kill, Stopped)

@@ -103,12 +103,28 @@ func (c Client) Quit(ctx context.Context) error {
 	return err
 }
 
+// Family is the programs of a lab, and their processes.
+type Family interface {
+	// Status returns every program's status by name.
+	Status() map[string]Status
+	Do(context.Context, Order) error
+	// End kills every process.
+	End() error
+}
+
 // Serve keeps the programs until ctx ends, a client says Quit or the leash drops, and then kills them all.
 // It reaps every child of this process, so it needs a process of its own.
 //
 // The leash is a pipe from the lab's owner. The kernel closes it however the owner ends.
 // An owner that writes a byte to it first lets the lab live on.
 func Serve(ctx context.Context, listener net.Listener, e control.Endpoint, programs []Program, leash io.Reader) error {
+	f := newFamily(programs)
+	defer f.watch()()
+	return ServeFamily(ctx, listener, e, f, leash)
+}
+
+// ServeFamily is Serve for processes that need not be the operating system's.
+func ServeFamily(ctx context.Context, listener net.Listener, e control.Endpoint, f Family, leash io.Reader) error {
 	ctx, quit := context.WithCancel(ctx)
 	defer quit()
 	go func() { // ends with the process at the latest: a read from an inherited pipe cannot be interrupted
@@ -117,15 +133,12 @@ func Serve(ctx context.Context, listener net.Listener, e control.Endpoint, progr
 		}
 	}()
 
-	f := newFamily(programs)
-	defer f.watch()()
-
 	mux := http.NewServeMux()
 	mux.Handle(pathStatus, control.Handle(e, func(context.Context, struct{}) (map[string]Status, error) {
-		return f.status(), nil
+		return f.Status(), nil
 	}))
 	mux.Handle(pathOrder, control.Handle(e, func(ctx context.Context, order Order) (struct{}, error) {
-		if err := f.do(ctx, order); err != nil {
+		if err := f.Do(ctx, order); err != nil {
 			return struct{}{}, rpc.Errorf(http.StatusConflict, "%s: %v", order.Action, err)
 		}
 		return struct{}{}, nil
@@ -134,7 +147,7 @@ func Serve(ctx context.Context, listener net.Listener, e control.Endpoint, progr
 		quit()
 		return struct{}{}, nil
 	}))
-	if err := errors.Join(rpc.Serve(ctx, listener, nil, mux), f.end()); err != nil {
+	if err := errors.Join(rpc.Serve(ctx, listener, nil, mux), f.End()); err != nil {
 		return fmt.Errorf("keeper: %w", err)
 	}
 	return nil

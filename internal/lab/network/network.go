@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/lab/control"
 	"kestrel/internal/lab/tap"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/rpc"
 )
 
@@ -123,8 +124,8 @@ func (n *network) dial(ctx context.Context, out, back path) (net.Conn, error) {
 			return nil, context.Cause(ctx)
 		}
 	}
-	dialer := net.Dialer{Timeout: 10 * time.Second}
-	conn, err := dialer.DialContext(ctx, "tcp", out.to.Addr)
+	dial := wire.Dialer(&net.Dialer{Timeout: 10 * time.Second})
+	conn, err := dial(ctx, "tcp", out.to.Addr)
 	t := n.taps.all()[out.from.Plant]
 	if err != nil || t == nil {
 		return conn, err
@@ -134,5 +135,5 @@ func (n *network) dial(ctx context.Context, out, back path) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return dialer.DialContext(ctx, "tcp", front)
+	return dial(ctx, "tcp", front)
 }

@@ -24,6 +24,14 @@ var (
 	largeBuffers = sync.Pool{New: func() any { return new(make([]byte, maxSegment)) }}
 )
 
+// socket is a *net.TCPConn, or its like in virtual time.
+type socket interface {
+	net.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+	SetReadBuffer(bytes int) error
+}
+
 // segment is bytes under way. The last one of a direction carries the reason for the end, which travels as bytes do.
 type segment struct {
 	pool   *sync.Pool
@@ -38,7 +46,7 @@ func (n *network) tunnel(ctx context.Context, client, server net.Conn, out, back
 	ctx, abort := context.WithCancel(ctx)
 	defer abort()
 	for _, conn := range []net.Conn{client, server} {
-		tcp := conn.(*net.TCPConn)
+		tcp := conn.(socket)
 		_ = tcp.SetReadBuffer(socketBuffer)
 		defer tcp.Close()
 		defer context.AfterFunc(ctx, func() {
@@ -71,7 +79,7 @@ func (n *network) carry(ctx context.Context, abort func(), src, dst net.Conn, p 
 		s.pool.Put(s.buffer)
 		switch {
 		case errors.Is(s.end, io.EOF):
-			_ = dst.(interface{ CloseWrite() error }).CloseWrite()
+			_ = dst.(socket).CloseWrite()
 		case s.end != nil:
 			abort()
 		case err != nil:

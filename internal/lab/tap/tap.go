@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -21,6 +20,7 @@ import (
 	"kestrel/internal/modelstore"
 	"kestrel/internal/pki"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/wire"
 	"kestrel/internal/rpc"
 )
 
@@ -62,7 +62,7 @@ func (t *Tap) Front(agent, replica End) (string, error) {
 	if err := errors.Join(err1, err2); err != nil {
 		return "", err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := wire.Listen("127.0.0.1:0")
 	if err != nil {
 		return "", err
 	}

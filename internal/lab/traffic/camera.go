@@ -15,6 +15,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/plan"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/wire"
 	"kestrel/oip"
 	"kestrel/station"
 )
@@ -69,7 +70,7 @@ func (f *factory) newCameras(line Line, index int, labeller *labeller) (all []*c
 		}
 		for _, model := range products {
 			trace := func(part, url string) func(oip.Verdict, error) { return c.trace(model, part, url) }
-			options := station.Options{Line: string(line.ID), Model: string(model), Deadline: f.Deadline, Trace: trace}
+			options := station.Options{Line: string(line.ID), Model: string(model), Deadline: f.Deadline, Dial: wire.Dial, Trace: trace}
 			if c.clients[model], err = station.New(urls, options); err != nil {
 				return nil, err
 			}

@@ -13,6 +13,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/platform/clock"
+	"kestrel/internal/platform/wire"
 )
 
 const (
@@ -61,7 +62,7 @@ func (h *Hangs) Observer() Observer { return Observer{Sending: h.sending, Attemp
 
 // Watch takes the pulse of every node until ctx ends, and returns the hangs.
 func (h *Hangs) Watch(ctx context.Context, plants []Plant) (err error) {
-	client := &http.Client{Transport: &http.Transport{}}
+	client := &http.Client{Transport: &http.Transport{DialContext: wire.Dial}}
 	defer client.CloseIdleConnections()
 	var nodes sync.WaitGroup
 	for _, plant := range plants {

@@ -8,9 +8,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+var simulated func() time.Duration
+
+// Simulate makes Now ask a test's clock from now on. Call it before anything reads the time.
+func Simulate(now func() time.Duration) { simulated = now }
+
 // Now returns the time since the machine booted. Go's own monotonic clock stops during suspend,
 // which would make an old confirmation look fresh.
 func Now() time.Duration {
+	if simulated != nil {
+		return simulated()
+	}
 	var ts unix.Timespec
 	if err := read(&ts); err != nil {
 		panic(err) // every supported kernel has this clock
