@@ -59,19 +59,24 @@ func (a *app) plant() (*plantClient, error) {
 
 // call sends in as JSON, unless it is nil, and decodes the answer into out.
 func (c *plantClient) call(ctx context.Context, method, path string, in, out any) error {
+	_, err := c.callNamed(ctx, method, path, in, out)
+	return err
+}
+
+// callNamed is call, and also returns the agent that has answered. Two addresses may lead to the same one.
+func (c *plantClient) callNamed(ctx context.Context, method, path string, in, out any) (sender pki.Name, err error) {
 	var body []byte
 	if in != nil {
-		var err error
 		if body, err = json.Marshal(in); err != nil {
-			return err
+			return pki.Name{}, err
 		}
 	}
 	resp, err := c.do(ctx, method, path, body)
 	if err != nil {
-		return err
+		return pki.Name{}, err
 	}
 	defer resp.Body.Close()
-	return outcomeUnknown(json.NewDecoder(resp.Body).Decode(out))
+	return rpc.Sender(resp), outcomeUnknown(json.NewDecoder(resp.Body).Decode(out))
 }
 
 // do returns the first 200 that any agent gives; the caller closes its body. A refusal (4xx) comes back as a

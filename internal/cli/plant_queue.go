@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 )
 
@@ -61,14 +62,19 @@ It exits with status 3 if a site agent that does not answer may have more.`,
 func (c *plantClient) completeQueue(ctx context.Context, path string, first part.Queue) part.Queue {
 	ctx, cancel := context.WithTimeout(ctx, isolatedHedge)
 	defer cancel()
-	queues := make([]part.Queue, len(c.agents))
+	queues, senders := make([]part.Queue, len(c.agents)), make([]pki.Name, len(c.agents))
 	var calls sync.WaitGroup
 	for i, agent := range c.agents {
-		calls.Go(func() { _ = c.only(agent).call(ctx, http.MethodGet, path, nil, &queues[i]) }) // a failure leaves no Parts
+		calls.Go(func() { senders[i], _ = c.only(agent).callNamed(ctx, http.MethodGet, path, nil, &queues[i]) }) // a failure leaves no Parts
 	}
 	calls.Wait()
-	queues = slices.DeleteFunc(queues, func(q part.Queue) bool { return q.Parts == nil })
-	if len(queues) < max(2, len(c.agents)) {
+	gave := map[pki.Name]bool{}
+	for i, q := range queues {
+		if q.Parts != nil {
+			gave[senders[i]] = true
+		}
+	}
+	if len(gave) < pki.MaxAgents {
 		return first
 	}
 	return mixQueues(queues)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel/internal/pki"
 	"kestrel/internal/plant/export"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/platform/clock"
@@ -130,11 +131,11 @@ func printFeed(to io.Writer, before string, feed part.Feed) error {
 func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (part.Feed, error) {
 	var rewound, drained part.Feed
 	var failures []error
-	patience := feedPatience
+	patience, drainedAt := feedPatience, map[pki.Name]bool{}
 	for _, agent := range slices.Clone(c.agents) {
 		var feed part.Feed
 		asking, cancel := context.WithTimeout(ctx, patience)
-		err := c.only(agent).call(asking, http.MethodGet, part.PathRecords+"?"+url.Values{"after": {cursor}}.Encode(), nil, &feed)
+		sender, err := c.only(agent).callNamed(asking, http.MethodGet, part.PathRecords+"?"+url.Values{"after": {cursor}}.Encode(), nil, &feed)
 		cancel()
 		switch {
 		case rpc.IsRefusal(err) && !drained.Partial:
@@ -144,7 +145,7 @@ func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (
 		case feed.Rewound:
 			rewound = feed
 		case feed.Partial && !feed.More && len(feed.Records) == 0:
-			feed.Damaged = feed.Damaged || drained.Damaged
+			feed.Damaged, drainedAt[sender] = feed.Damaged || drained.Damaged, true
 			drained, cursor, patience = feed, feed.Cursor, secondAgentPatience
 		default:
 			c.putFirst(agent)
@@ -153,7 +154,7 @@ func (c *plantClient) feed(ctx context.Context, cursor string, impatient bool) (
 		}
 	}
 	if drained.Partial {
-		drained.Partial = failures != nil || rewound.Rewound || len(c.agents) == 1 || drained.Damaged
+		drained.Partial = failures != nil || rewound.Rewound || len(drainedAt) < pki.MaxAgents || drained.Damaged
 		return drained, nil
 	}
 	if rewound.Rewound && (impatient || failures == nil) {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -100,8 +99,7 @@ func callLineMates[Answer any](ctx context.Context, n *node, mates map[fleet.Nod
 	var calls sync.WaitGroup
 	for id, addr := range mates {
 		calls.Go(func() {
-			// A line mate of release 4 lacks some calls, and so has nothing to tell.
-			if theirs, err := rpc.Call[Answer](ctx, n.LAN, addr, path, struct{}{}); err == nil || rpc.StatusOf(err) == http.StatusNotFound {
+			if theirs, err := rpc.Call[Answer](rpc.Expect(ctx, pki.NodeName(id)), n.LAN, addr, path, struct{}{}); err == nil {
 				hear(id, theirs)
 			}
 		})

@@ -56,11 +56,11 @@ func (id *Identity) ClientTLS(roles ...Role) *tls.Config {
 	return config
 }
 
-// PlantTLS is ClientTLS for the plant's other machines. An agent that reached itself would count its own disk as the second.
+// PlantTLS is ClientTLS for the plant's other machines. A machine that reached itself would count its own disk as the second.
 func (id *Identity) PlantTLS() *tls.Config {
 	config := id.ClientTLS(Site, Node)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if id.Name.Role == Site && nameOf(state.PeerCertificates[0].URIs) == id.Name {
+		if nameOf(state.PeerCertificates[0].URIs) == id.Name {
 			return fmt.Errorf("%w: that is %s itself", ErrStranger, id.Name.ID)
 		}
 		return id.admit(state, Site, Node)

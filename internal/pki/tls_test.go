@@ -17,3 +17,10 @@ func TestAnAgentNeverTakesItselfForAnotherMachineOfItsPlant(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeNeverTakesItselfForAnotherNode(t *testing.T) {
+	node := issue(t, must(NewAuthority()), NodeName("p01/l01/n1"))
+	if err := node.PlantTLS().VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{node.Certificate()}}); !errors.Is(err, ErrStranger) {
+		t.Errorf("got %v", err)
+	}
+}

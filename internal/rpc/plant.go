@@ -8,6 +8,8 @@ const (
 	PathOtherAgent = "/lan/v1/peer"
 	// PathRevoked, on a site agent, takes a certificate from anyone, and says whether its key or name has been revoked.
 	PathRevoked = "/lan/v1/revoked"
+	// PathAgents, on a site agent, gives anyone the names of the plant's agents.
+	PathAgents = "/lan/v1/agents"
 	// PathLineMate, on a node, gives a line mate its poll.LineMate.
 	PathLineMate = "/lan/v1/mate"
 	// PathHazard, on a node, takes a line mate's word of a frame that stalls or crashes models.

@@ -204,6 +204,7 @@ func (s *site) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+rpc.PathPoll, rpc.Only(http.HandlerFunc(s.servePolls), pki.Node))
 	mux.Handle("POST "+rpc.PathOtherAgent, rpc.Only(rpc.Handle(s.answerOtherAgent), pki.Site))
+	mux.Handle("POST "+rpc.PathAgents, rpc.Small(rpc.Handle(s.agentNames)))
 	mux.Handle("GET "+api.PathPlantStatus, rpc.AdmitRead(s.authorize, s.serveStatus, plan.PlantViewer))
 	mux.Handle("POST "+api.PathPlantOrder, rpc.AdmitCall(s.authorize, s.order, plan.PlantOperator))
 	mux.Handle("POST "+api.PathPlantPrepare, rpc.AdmitCall(s.authorize, s.prepare, plan.PlantOperator))

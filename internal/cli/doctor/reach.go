@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -66,6 +68,8 @@ func (r *Report) reach(ctx context.Context, g group) (reached []answer) {
 			r.add(Fail, "reach", fmt.Sprintf("%s%s: %v", g.addrs[i], via, a.err), g.advise(a.err))
 		case g.ordered && a.peer.Number() != i+1:
 			r.add(Fail, "reach", fmt.Sprintf("%s is number %d in the list, but %s answers there", g.addrs[i], i+1, a.peer), "list them in the order of their names, on every machine")
+		case !g.ordered && slices.ContainsFunc(answers[:i], func(earlier answer) bool { return earlier.peer == a.peer }):
+			r.add(Fail, "reach", fmt.Sprintf("%s answers at %s, and at an earlier address of the list too", a.peer, g.addrs[i]), "give each machine an address of its own")
 		default:
 			r.ok("reach", "%s answers at %s%s", a.peer, g.addrs[i], via)
 			if i+1 != g.self {
@@ -73,8 +77,32 @@ func (r *Report) reach(ctx context.Context, g group) (reached []answer) {
 			}
 		}
 	}
+	if g.role == pki.Site {
+		r.unlistedAgents(ctx, g, answers)
+	}
 	r.clock(reached)
 	return reached
+}
+
+// unlistedAgents objects to a list that is shorter than the plant's. An agent of release 5 does not say how long that is.
+func (r *Report) unlistedAgents(ctx context.Context, g group, answers []answer) {
+	if len(g.addrs) >= pki.MaxAgents || answers[0].err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	client := rpc.NewBulkClient(g.tls, g.proxy)
+	defer client.CloseIdleConnections()
+	names, err := rpc.Call[[]string](ctx, client, g.addrs[0], rpc.PathAgents, struct{}{})
+	if err != nil || len(names) <= len(g.addrs) {
+		return
+	}
+	verdict := Warn // a person's commands say so when one agent's answer is not enough
+	if g.ordered {
+		verdict = Fail
+	}
+	r.add(verdict, "configuration", fmt.Sprintf("the file lists one site agent, and the plant has %s", strings.Join(names, " and ")),
+		"list both under `agents`; if one is gone for good, revoke it")
 }
 
 func (g group) call(ctx context.Context, addr string) answer {

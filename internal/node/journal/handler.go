@@ -24,13 +24,6 @@ func (j *Journal) Handler() http.Handler {
 	return all
 }
 
-func (j *Journal) shipperFor(agent pki.Name) (*shipper, error) {
-	if n := agent.Number(); agent.Plant() == j.node.Plant() && n >= 1 && n <= len(j.shippers) {
-		return j.shippers[n-1], nil
-	}
-	return nil, rpc.Errorf(http.StatusForbidden, "%s is not one of the site agents of %s", agent, j.node)
-}
-
 func (j *Journal) flush(ctx context.Context, from pki.Name, req part.Flush) (part.Flushed, error) {
 	s, err := j.shipperFor(from)
 	if err == nil && req.Awaited {
@@ -39,7 +32,7 @@ func (j *Journal) flush(ctx context.Context, from pki.Name, req part.Flush) (par
 	if err != nil {
 		return part.Flushed{}, err
 	}
-	return part.Flushed{Node: j.node}, s.ship(ctx, j.cut(true))
+	return part.Flushed{Node: j.node}, s.ship(rpc.Expect(ctx, from), j.cut(true))
 }
 
 func (j *Journal) keep(ctx context.Context, from pki.Name, batch part.Entries) (part.Saved, error) {
@@ -67,10 +60,8 @@ func (j *Journal) makeRoomForLabels() error {
 		if !ok {
 			break
 		}
-		for _, s := range j.shippers {
-			if !s.has(oldest.End) {
-				return rpc.Errorf(http.StatusServiceUnavailable, "%s has no room for more labels until site agent %d has taken those that it holds", j.node, s.agent+1)
-			}
+		if !j.everyAgent(func(s *shipper) bool { return s.has(oldest.End) }) {
+			return rpc.Errorf(http.StatusServiceUnavailable, "%s has no room for more labels until every site agent has taken those that it holds", j.node)
 		}
 		if err := j.labels.Drop(); err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
@@ -79,6 +80,8 @@ type Journal struct {
 	plantNodes     func() []string
 	starts         keptStarts
 	serials        savedSerials
+	totalsSerials  [pki.MaxAgents]atomic.Uint64 // by the agent's number
+	plan           atomic.Pointer[plan.Plan]
 	onDisk         atomic.Bool // this node's or another's has this boot
 	candidate      atomic.Bool
 	gather         atomic.Int64  // the time between shipments
@@ -196,6 +199,7 @@ func (j *Journal) SetBeacon(agent int, b health.Beacon) {
 
 // SetPlan notes the plan that the node now obeys.
 func (j *Journal) SetPlan(p *plan.Plan) {
+	j.plan.Store(p)
 	line := p.Line(j.node.Line())
 	candidate := line != nil && hasCandidate(line)
 	j.gather.Store(int64(paceUnder(p, candidate)))
@@ -272,8 +276,7 @@ func (j *Journal) seal(last bool) {
 
 // isSaved reports whether the disk or every agent has the block with that number.
 func (j *Journal) isSaved(seq uint64) bool {
-	lacks := func(s *shipper) bool { return s.taken.Load() <= seq }
-	return j.written.Load() > seq || len(j.shippers) > 0 && !slices.ContainsFunc(j.shippers, lacks)
+	return j.written.Load() > seq || j.everyAgent(func(s *shipper) bool { return s.taken.Load() > seq })
 }
 
 // cut is the journal at one moment.

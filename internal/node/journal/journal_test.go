@@ -14,6 +14,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/health"
 	"kestrel/internal/pki"
+	"kestrel/internal/pki/pkitest"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
@@ -126,20 +127,17 @@ func TestCanariesShipEverySecondAndAWholePlantLessOften(t *testing.T) {
 func TestAFullNodeRefusesLabelsUntilEveryAgentHasItsOldest(t *testing.T) {
 	var down atomic.Bool
 	down.Store(true)
-	agent := func(down *atomic.Bool) *httptest.Server {
-		server := httptest.NewTLSServer(rpc.Handle(func(_ context.Context, _ pki.Name, s part.Shipment) (part.Receipt, error) {
+	agent := func(number int, down *atomic.Bool) string {
+		return pkitest.Serve(t, pki.AgentName("p01", number), rpc.Handle(func(_ context.Context, _ pki.Name, s part.Shipment) (part.Receipt, error) {
 			if down.Load() {
 				return part.Receipt{}, errors.New("down")
 			}
 			return part.Receipt{Run: 1, LabelsTo: s.LabelsTo}, nil
 		}))
-		t.Cleanup(server.Close)
-		return server
 	}
-	first, second := agent(new(atomic.Bool)), agent(&down)
 	j, err := Open(Options{
-		Dir: t.TempDir(), Identity: t.TempDir(), Node: "p01/l01/n1", Client: first.Client(),
-		Agents: []string{first.Listener.Addr().String(), second.Listener.Addr().String()},
+		Dir: t.TempDir(), Identity: t.TempDir(), Node: "p01/l01/n1", Client: pkitest.Client(t),
+		Agents: []string{agent(1, new(atomic.Bool)), agent(2, &down)},
 	})
 	if err != nil {
 		t.Fatal(err)

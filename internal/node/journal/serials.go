@@ -30,10 +30,10 @@ func (j *Journal) loadSerials(path string) error {
 	if err := durable.Load(path, serialsFormat, &saved); errors.Is(err, durable.ErrNewerFormat) {
 		return err
 	}
-	j.serials.byAgent = make([]uint64, len(j.shippers))
+	j.serials.byAgent = make([]uint64, len(j.totalsSerials))
 	copy(j.serials.byAgent, saved)
-	for i, s := range j.shippers {
-		s.totalsSerial.Store(j.serials.byAgent[i])
+	for i, serial := range j.serials.byAgent {
+		j.totalsSerials[i].Store(serial)
 	}
 	return nil
 }
@@ -43,8 +43,8 @@ func (j *Journal) saveSerials(atOnce bool) {
 		return
 	}
 	var serials []uint64
-	for _, s := range j.shippers {
-		serials = append(serials, s.totalsSerial.Load())
+	for i := range j.totalsSerials {
+		serials = append(serials, j.totalsSerials[i].Load())
 	}
 	if slices.Equal(serials, j.serials.byAgent) {
 		return

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel/internal/pki"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/platform/clock"
@@ -22,10 +23,12 @@ const (
 	retryPause = 5 * time.Second
 )
 
-// shipper keeps one agent up to date.
+// shipper keeps up to date whichever agent answers at one address of the node's file.
 type shipper struct {
 	journal *Journal
+	// agent is the address's index, and reached the agent whose certificate has come with the last receipt.
 	agent   int
+	reached atomic.Pointer[pki.Name]
 	addr    string
 	client  *http.Client
 	latest  atomic.Pointer[cut]
@@ -33,8 +36,7 @@ type shipper struct {
 	// labelsTo is how far the agent last said that it has the held labels.
 	labelsTo atomic.Pointer[seglog.Position]
 	// taken says that it has had the blocks before this one.
-	taken        atomic.Uint64
-	totalsSerial atomic.Uint64
+	taken atomic.Uint64
 
 	turn    chan struct{} // a lock on the fields below, which a waiter can give up on
 	receipt part.Receipt
@@ -85,10 +87,10 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 	labelsAlone := true
 	for {
 		shipment, scanned := s.pack(c, labelsAlone)
-		shipment.Starts, shipment.TotalsSerial = s.journal.starts.owedTo(s.agent), s.totalsSerial.Load()
+		shipment.Starts, shipment.TotalsSerial = s.journal.starts.owedTo(s.agent), s.journal.totalsSerials[s.presumed().Number()-1].Load()
 		shipment.Sent, shipment.Uptime = s.journal.now(), s.journal.uptime()
 		callCtx, cancel := context.WithTimeout(ctx, shipTimeout)
-		receipt, err := rpc.Call[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
+		receipt, sender, err := rpc.CallNamed[part.Receipt](callCtx, s.client, s.addr, part.PathShip, shipment)
 		cancel()
 		if err != nil {
 			return err
@@ -96,12 +98,13 @@ func (s *shipper) ship(ctx context.Context, c cut) error {
 		if receipt.Run == 0 {
 			return errors.New("the agent gave no receipt")
 		}
-		if receipt.StartsSaved {
+		s.noteSender(sender)
+		if receipt.StartsSaved && !s.doubles() {
 			s.journal.starts.settle(s.agent, shipment.Starts)
 			s.journal.unwritten.raise()
 		}
 		s.receipt = receipt
-		s.totalsSerial.Store(receipt.TotalsSerial)
+		s.journal.totalsSerials[s.presumed().Number()-1].Store(receipt.TotalsSerial)
 		s.labelsTo.Store(&receipt.LabelsTo)
 		if receipt.Run != shipment.Run {
 			s.scanned, s.current, labelsAlone = seglog.Position{}, false, true

@@ -26,16 +26,27 @@ const (
 	maxCopy = 25_000
 )
 
-// keepers returns who may keep a label's second copy: the other agents, and then the nodes in random order. A node that
-// is retired or in maintenance may never return with its disk.
-func (l *Ledger) keepers(p *plan.Plan) []string {
-	holders, listed := slices.Clone(l.otherAgents), roster(p)
-	for id, addr := range l.NodeAddrs() {
-		if node, ok := listed[id]; ok && !node.Maintenance {
-			holders = append(holders, addr)
+// keeper is a machine that may keep a label's second copy.
+type keeper struct {
+	name       pki.Name
+	addr, path string
+}
+
+// keepers returns the other agents, and then the nodes in random order. A node that is retired or in maintenance may never
+// return with its disk.
+func (l *Ledger) keepers(p *plan.Plan) (all []keeper) {
+	for i, addr := range l.Agents {
+		if i+1 != l.Self.Number() {
+			all = append(all, keeper{pki.AgentName(l.Self.Plant(), i+1), addr, pathCopy})
 		}
 	}
-	return holders
+	listed := roster(p)
+	for id, addr := range l.NodeAddrs() {
+		if node, ok := listed[id]; ok && !node.Maintenance {
+			all = append(all, keeper{pki.NodeName(id), addr, part.PathKeep})
+		}
+	}
+	return all
 }
 
 // copyLabels returns once a second disk holds the labels.
@@ -49,12 +60,9 @@ func (l *Ledger) copyLabels(ctx context.Context, p *plan.Plan, labels []part.Ent
 	err := errors.New("no node has reported to this agent")
 	for asked, failed := 0, 0; failed < len(holders); {
 		if asked < len(holders) && ctx.Err() == nil {
-			addr, path := holders[asked], part.PathKeep
-			if asked < len(l.otherAgents) {
-				path = pathCopy
-			}
+			k := holders[asked]
 			wg.Go(func() {
-				_, err := rpc.Call[part.Saved](ctx, l.Client, addr, path, part.Entries{Labels: labels})
+				_, err := rpc.Call[part.Saved](rpc.Expect(ctx, k.name), l.Client, k.addr, k.path, part.Entries{Labels: labels})
 				results <- err
 			})
 			asked++

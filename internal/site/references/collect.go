@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
@@ -178,7 +179,7 @@ func (lib *Library) findViews(ctx context.Context, p *plan.Plan, name string, pa
 			continue
 		}
 		calls.Go(func() {
-			if holding, err := rpc.Call[reference.KeptImages](ctx, lib.Client, addrs[node.ID], reference.PathKept, parts); err == nil {
+			if holding, err := rpc.Call[reference.KeptImages](rpc.Expect(ctx, pki.NodeName(node.ID)), lib.Client, addrs[node.ID], reference.PathKept, parts); err == nil {
 				answers[i] = &holding
 			}
 		})

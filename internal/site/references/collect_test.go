@@ -4,12 +4,12 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
+	"kestrel/internal/pki/pkitest"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part"
 	"kestrel/internal/plant/reference"
@@ -34,12 +34,11 @@ func twoLaps(t *testing.T, a *Library) (*plan.Plan, []reference.KeptImage, map[p
 		return reference.KeptImages{Views: map[int][]reference.KeptImage{0: laps}}, nil
 	}))
 	mux.Handle(reference.PathImage+"{image}", reference.ServeImage(func(image plan.Digest) ([]byte, error) { return images[image], nil }))
-	server := httptest.NewTLSServer(mux)
-	t.Cleanup(server.Close)
+	addr := pkitest.Serve(t, pki.NodeName(node), mux)
 	p := testPlan()
 	p.Lines[0].Nodes = []fleet.Node{{ID: node}}
 	a.SetPlan(p)
-	a.NodeAddrs = func() map[fleet.NodeID]string { return map[fleet.NodeID]string{node: server.Listener.Addr().String()} }
+	a.NodeAddrs = func() map[fleet.NodeID]string { return map[fleet.NodeID]string{node: addr} }
 	return p, laps, images
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
+	"kestrel/internal/pki/pkitest"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/part/seglog"
 	"kestrel/internal/plant/reference"
@@ -36,6 +37,7 @@ func must(t testing.TB, err error) {
 
 // agent is a library whose background work the test does by hand.
 type agent struct {
+	node *markingNode
 	*Library
 	t    *testing.T
 	down atomic.Bool
@@ -50,7 +52,6 @@ func testPlan() *plan.Plan {
 func twoAgents(t *testing.T) (a, b *agent) {
 	agents := []*agent{{t: t}, {t: t}}
 	var addrs []string
-	var client *http.Client
 	for i, self := range agents {
 		other, err := pki.ParseName(fmt.Sprintf("p01/site/%d", 2-i))
 		must(t, err)
@@ -68,12 +69,13 @@ func twoAgents(t *testing.T) (a, b *agent) {
 			mux.ServeHTTP(w, r)
 		}))
 		t.Cleanup(server.Close)
-		addrs, client = append(addrs, server.Listener.Addr().String()), server.Client()
+		addrs = append(addrs, server.Listener.Addr().String())
 	}
 	node := newMarkingNode(t)
 	for i, self := range agents {
 		self.room.Store(1 << 40)
-		self.open(Options{Dir: t.TempDir(), Agents: addrs, Number: i + 1, Client: client, NodeAddrs: node.addrsFor(i + 1), Room: func(*plan.Plan) int64 { return self.room.Load() }})
+		self.node = node
+		self.open(Options{Dir: t.TempDir(), Agents: addrs, Number: i + 1, Client: pkitest.Client(t), NodeAddrs: node.addrsFor(i + 1), Room: func(*plan.Plan) int64 { return self.room.Load() }})
 	}
 	settle(agents...)
 	return agents[0], agents[1]

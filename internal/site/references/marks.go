@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrel/internal/fleet"
+	"kestrel/internal/pki"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/platform/clock"
@@ -154,9 +155,9 @@ func askNodes[Answer any](ctx context.Context, lib *Library, nodes map[fleet.Nod
 	defer cancel()
 	var calls sync.WaitGroup
 	var mu sync.Mutex
-	for _, addr := range nodes {
+	for id, addr := range nodes {
 		calls.Go(func() {
-			if answer, err := rpc.Call[Answer](ctx, lib.Client, addr, path, request); err == nil {
+			if answer, err := rpc.Call[Answer](rpc.Expect(ctx, pki.NodeName(id)), lib.Client, addr, path, request); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers = append(answers, answer)

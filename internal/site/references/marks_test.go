@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"sync"
 	"testing"
 
 	"kestrel/internal/fleet"
 	"kestrel/internal/pki"
+	"kestrel/internal/pki/pkitest"
 	"kestrel/internal/plant/reference"
 	"kestrel/internal/rpc"
 )
@@ -27,6 +27,12 @@ type markingNode struct {
 func newMarkingNode(t *testing.T) *markingNode { return &markingNode{t: t, marks: reference.Marks{}} }
 
 func (n *markingNode) addrsFor(agent int) func() map[fleet.NodeID]string {
+	addr := n.serve("p01/l09/n1", agent)
+	return func() map[fleet.NodeID]string { return map[fleet.NodeID]string{"p01/l09/n1": addr} }
+}
+
+// serve returns an address at which an agent finds the marks, under a node's certificate.
+func (n *markingNode) serve(id fleet.NodeID, agent int) string {
 	mux := http.NewServeMux()
 	mux.Handle(reference.PathMarks, rpc.Handle(func(_ context.Context, _ pki.Name, m *reference.Mark) (reference.Marks, error) {
 		n.mu.Lock()
@@ -42,11 +48,7 @@ func (n *markingNode) addrsFor(agent int) func() map[fleet.NodeID]string {
 		before, n.stamp = n.stamp, max(n.stamp, stamp)
 		return before, nil
 	}))
-	server := httptest.NewTLSServer(mux)
-	n.t.Cleanup(server.Close)
-	return func() map[fleet.NodeID]string {
-		return map[fleet.NodeID]string{"p01/l09/n1": server.Listener.Addr().String()}
-	}
+	return pkitest.Serve(n.t, pki.NodeName(id), mux)
 }
 
 func TestAnAgentThatStartsAloneGivesASetIfItReachesTheNodesMarks(t *testing.T) {
@@ -112,7 +114,8 @@ func TestAnAgentOfALargePlantNoticesAMissedImportAtItsNextTick(t *testing.T) {
 	a.add("x")
 	nodes := a.NodeAddrs()
 	for n := range 40 {
-		nodes[fleet.NodeID(fmt.Sprint("p01/l08/n", n))] = nodes["p01/l09/n1"]
+		id := fleet.NodeID(fmt.Sprint("p01/l08/n", n))
+		nodes[id] = a.node.serve(id, 1)
 	}
 	a.NodeAddrs = func() map[fleet.NodeID]string { return nodes }
 	b.down.Store(true)
@@ -122,4 +125,13 @@ func TestAnAgentOfALargePlantNoticesAMissedImportAtItsNextTick(t *testing.T) {
 	b.add("y")
 	a.keepMarks(t.Context(), a.plan.Load())
 	a.givesNoSet("although every node knows of an import that it lacks")
+}
+
+func TestANodeWhoseAddressLeadsToAnotherHasNotAnswered(t *testing.T) {
+	a, _ := twoAgents(t)
+	nodes := a.NodeAddrs()
+	nodes["p01/l09/n2"] = nodes["p01/l09/n1"]
+	if answers := askNodes[int64](t.Context(), a.Library, nodes, reference.PathStamp, 0); len(answers) != 1 {
+		t.Errorf("one node has given %d answers", len(answers))
+	}
 }
