@@ -80,7 +80,7 @@ func (m *Machine) open(ctx context.Context) error {
 		return err
 	}
 	lan := rpc.NewLANClient(id.PlantTLS(), cfg.LANProxy(), m.names.dial)
-	m.LAN = rpc.CallTrusted(id, lan)
+	m.LAN = rpc.CallTrusted(id, m.names.learning(lan))
 	m.anonymous = rpc.CallTrusted(id, rpc.NewLANClient(id.AnonymousTLS(pki.Site), cfg.LANProxy(), m.names.dial))
 	if id.Ended(id.Certificate()) {
 		m.refused.Store(id.Certificate())
@@ -98,6 +98,7 @@ func (m *Machine) open(ctx context.Context) error {
 // Close gives up the port and the data folder.
 func (m *Machine) Close() {
 	_ = m.listener.Close() // Serve may have closed it
+	m.names.close()
 	_ = m.lock.Close()
 	m.LAN.CloseIdleConnections()
 	m.anonymous.CloseIdleConnections()

@@ -8,16 +8,21 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"kestrel/internal/platform/durable"
+	"kestrel/internal/rpc"
 )
 
 const (
 	namesFormat = 1
+	// workedSuffix names the second file. Release 5 reads only the first.
+	workedSuffix = "-worked"
 	// lookupPatience is how long a call waits for the name server if the machine remembers an earlier answer.
 	lookupPatience = 200 * time.Millisecond
 	// lookupTimeout bounds a lookup, and dialTimeout a connection to one of its addresses.
@@ -26,25 +31,35 @@ const (
 )
 
 // names resolves host names, and remembers the answers on disk, because a plant's name server may be behind its link.
-// Every connection is checked by certificate, so an address that has since changed hands costs only a failed call.
+// An answer may be wrong, so it also remembers the address that has last led to a machine of the plant.
 type names struct {
 	path    string
 	lookup  func(ctx context.Context, host string) ([]string, error)
 	lookups singleflight.Group
 
-	mu    sync.Mutex
-	known map[string][]string
+	mu sync.Mutex
+	// known has the latest answers. worked has the address of the last handshake, or until then the first answer.
+	known, worked map[string][]string
+	refused       map[string]refusal
+	// saves has those that no call waits for. None begins once closed is set.
+	saves  sync.WaitGroup
+	closed bool
 	// saving keeps an older copy from overtaking a newer one.
 	saving sync.Mutex
 }
 
 func loadNames(path string) (*names, error) {
-	n := &names{path: path, lookup: net.DefaultResolver.LookupHost, known: map[string][]string{}}
-	err := durable.Load(path, namesFormat, &n.known)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
-		err = nil
+	n := &names{path: path, lookup: net.DefaultResolver.LookupHost, known: map[string][]string{}, worked: map[string][]string{}, refused: map[string]refusal{}}
+	for path, addresses := range n.files() {
+		if err := durable.Load(path, namesFormat, addresses); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged) {
+			return nil, err
+		}
 	}
-	return n, err
+	return n, nil
+}
+
+func (n *names) files() map[string]*map[string][]string {
+	return map[string]*map[string][]string{n.path: &n.known, n.path + workedSuffix: &n.worked}
 }
 
 // resolve returns the addresses, each with its port, that a host and port stand for.
@@ -72,6 +87,9 @@ func (n *names) resolve(ctx context.Context, address string) ([]string, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	n.mu.Lock()
+	ips = n.inOrder(host, ips)
+	n.mu.Unlock()
 	addresses := make([]string, len(ips))
 	for i, ip := range ips {
 		addresses[i] = net.JoinHostPort(ip, port)
@@ -88,6 +106,9 @@ func (n *names) refresh(ctx context.Context, host string) ([]string, error) {
 	}
 	n.mu.Lock()
 	same := slices.Equal(slices.Sorted(slices.Values(ips)), slices.Sorted(slices.Values(n.known[host])))
+	if !same && n.worked[host] == nil && n.known[host] != nil {
+		n.worked[host] = n.known[host]
+	}
 	n.known[host] = ips
 	n.mu.Unlock()
 	if !same {
@@ -99,31 +120,31 @@ func (n *names) refresh(ctx context.Context, host string) ([]string, error) {
 func (n *names) save() {
 	n.saving.Lock()
 	defer n.saving.Unlock()
-	n.mu.Lock()
-	known := maps.Clone(n.known)
-	n.mu.Unlock()
-	if err := durable.Save(n.path, namesFormat, known); err != nil {
-		slog.Warn("cannot save the addresses of host names", "error", err)
+	// Of a power cut between the two, only a wrong answer without the address that has worked would do harm.
+	for _, path := range []string{n.path + workedSuffix, n.path} {
+		n.mu.Lock()
+		addresses := maps.Clone(*n.files()[path])
+		n.mu.Unlock()
+		if err := durable.Save(path, namesFormat, addresses); err != nil {
+			slog.Warn("cannot save the addresses of host names", "error", err)
+			return
+		}
 	}
 }
 
-// dial tries a name's addresses in turn, and shares its time among them.
 func (n *names) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	addresses, err := n.resolve(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	dialer := net.Dialer{Timeout: dialTimeout / time.Duration(len(addresses)), KeepAliveConfig: lanKeepAlive}
-	var errs []error
-	for _, address := range addresses {
-		conn, err := dialer.DialContext(ctx, network, address)
-		if err == nil {
-			limitRetransmission(conn)
-			return withRawCalls(conn), nil
-		}
-		errs = append(errs, err)
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: lanKeepAlive}
+	conn, reached, err := rpc.DialFirst(ctx, dialer.DialContext, network, addresses)
+	if err != nil {
+		return nil, err
 	}
-	return nil, errors.Join(errs...)
+	noteDialled(ctx, dialled{address, reached})
+	limitRetransmission(conn)
+	return withRawCalls(conn), nil
 }
 
 // Listen opens a port of this machine. Its address may name a host.
@@ -132,9 +153,17 @@ func (m *Machine) Listen(ctx context.Context, address string) (net.Listener, err
 	if err != nil {
 		return nil, err
 	}
-	// As net.Listen would, it prefers IPv4.
-	i := slices.IndexFunc(addresses, func(a string) bool { return a[0] != '[' })
-	listener, err := net.Listen("tcp", addresses[max(i, 0)])
+	// As net.Listen would, it prefers IPv4. An address that is not this machine's comes from a wrong answer.
+	slices.SortStableFunc(addresses, func(a, b string) int { return strings.Count(a, "[") - strings.Count(b, "[") })
+	var listener net.Listener
+	for _, at := range addresses {
+		if listener, err = net.Listen("tcp", at); err == nil {
+			m.names.tried(dialled{address, at}, true)
+		}
+		if !errors.Is(err, syscall.EADDRNOTAVAIL) {
+			break
+		}
+	}
 	return rawListener{listener}, err
 }
 

@@ -2,10 +2,18 @@ package host
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"kestrel/internal/pki"
+	"kestrel/internal/pki/pkitest"
+	"kestrel/internal/rpc"
 )
 
 func TestANameIsStillFoundAfterARestartWithoutItsNameServer(t *testing.T) {
@@ -33,5 +41,61 @@ func TestANameIsStillFoundAfterARestartWithoutItsNameServer(t *testing.T) {
 		if got, err := restart(lookup); err != nil || !slices.Equal(got, []string{"192.0.2.7:7443"}) {
 			t.Errorf("with a name server that %s: %v, %v", name, got, err)
 		}
+	}
+}
+
+func TestAWrongAnswerErasesNoAddressThatHasWorked(t *testing.T) {
+	const first, right, router = "127.0.0.2", "127.0.0.1", "127.0.0.3"
+	_, port, _ := net.SplitHostPort(pkitest.Serve(t, pki.AgentName("p01", 1), rpc.Handle(func(context.Context, pki.Name, struct{}) (bool, error) { return true, nil })))
+	path := filepath.Join(t.TempDir(), "names")
+	// restart returns how the second call ends, since a router that takes the connection costs the first.
+	restart := func(answer string) (err error) {
+		n, err := loadNames(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer n.close()
+		n.lookup = func(context.Context, string) ([]string, error) { return []string{answer}, nil }
+		if _, err := n.refresh(t.Context(), "agent.plant.example"); err != nil {
+			t.Fatal(err)
+		}
+		client := n.learning(rpc.NewLANClient(&tls.Config{InsecureSkipVerify: true}, nil, n.dial))
+		defer client.CloseIdleConnections()
+		for range 2 {
+			_, err = rpc.Call[bool](t.Context(), client, "agent.plant.example:"+port, "/", struct{}{})
+		}
+		return err
+	}
+	if restart(first) == nil || restart(right) != nil {
+		t.Fatal("the agent does not answer at its new address, and only there")
+	}
+	if err := errors.Join(restart(router), restart(router)); err != nil {
+		t.Errorf("with a router that takes no connection: %v", err)
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(router, port))
+	if err != nil {
+		t.Skipf("this machine has no second loopback address: %v", err)
+	}
+	portal := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.NotFoundHandler()}}
+	portal.Start()
+	defer portal.Close()
+	if err := restart(router); err != nil {
+		t.Errorf("with a router that takes it: %v", err)
+	}
+}
+
+func TestAMachineOpensItsPortAfterAWrongAnswerForItsOwnName(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "names")
+	for _, answer := range []string{"127.0.0.1", "192.0.2.250"} {
+		n, err := loadNames(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.lookup = func(context.Context, string) ([]string, error) { return []string{answer}, nil }
+		listener, err := (&Machine{names: n}).Listen(t.Context(), "agent.plant.example:0")
+		if n.close(); err != nil {
+			t.Fatalf("with the answer %s: %v", answer, err)
+		}
+		_ = listener.Close()
 	}
 }
