@@ -23,7 +23,7 @@ func Agent(number int, c Contact, has, intended plan.Epoch) api.AgentStatus {
 
 // Warnings returns what the named site agent says is wrong with its records, labels and alarms, worst first.
 func Warnings(agent string, g health.Agent) (all []api.Warning) {
-	const catchingUp = "catching_up"
+	const catchingUp, diskSlow = "catching_up", "disk_slow"
 	l := g.Ledger
 	for _, c := range []struct {
 		kind string
@@ -31,7 +31,7 @@ func Warnings(agent string, g health.Agent) (all []api.Warning) {
 	}{
 		{"records_deleted", health.Ledger{Cuts: l.Cuts}},
 		{"disk_low", health.Ledger{DiskLow: l.DiskLow, FreeMB: l.FreeMB, Full: l.Full, RoomHours: l.RoomHours}},
-		{"disk_slow", health.Ledger{SlowDisk: l.SlowDisk}},
+		{diskSlow, health.Ledger{SlowDisk: l.SlowDisk}},
 		{catchingUp, health.Ledger{Rebuilding: l.Rebuilding, Copying: l.Copying, Counting: l.Counting}},
 		{"ids_reused", health.Ledger{Overrun: l.Overrun, Undated: l.Undated}},
 		{"labels_unmatched", health.Ledger{Unmatched: l.Unmatched}},
@@ -40,6 +40,9 @@ func Warnings(agent string, g health.Agent) (all []api.Warning) {
 		said := c.only.Warnings()
 		if c.kind == catchingUp && g.AlarmsUnknown {
 			said = append(said, "it has yet to hear which alarms stand on its lines")
+		}
+		if c.kind == diskSlow && g.Fetch.Slow {
+			said = append(said, "it "+health.SlowMachine.Words())
 		}
 		if len(said) > 0 {
 			all = append(all, api.Warning{Kind: c.kind, Obstacle: api.Obstacle{Scope: fleet.Scope(agent), Reason: strings.Join(said, "; ")}})

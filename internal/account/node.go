@@ -121,6 +121,9 @@ func (n *Node) Trouble() string {
 func (n *Node) cause() health.Cause {
 	r := &n.Report
 	own := cmp.Or(r.Fetch.Trouble, r.Cause)
+	if own == health.Downloading && r.Fetch.Slow {
+		own = health.SlowMachine
+	}
 	hindered := r.State != health.Current && own.Words() != ""
 	switch {
 	case n.Cloned:

@@ -16,3 +16,18 @@ func TestUnknownAlarmsShareTheWarningOfAnAgentThatIsCatchingUp(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesTheMachineThatHoldsItsDownloadBack(t *testing.T) {
+	slow := health.Fetch{Version: "v2", Slow: true}
+	if all := Warnings("p01/site/2", health.Agent{Fetch: slow}); len(all) != 1 || all[0].Kind != "disk_slow" {
+		t.Errorf("an agent's warnings are %v", all)
+	}
+	for fetch, want := range map[health.Fetch]health.Cause{slow: health.SlowMachine, {Version: "v2"}: health.Downloading} {
+		n := node(func(n *Node) {
+			n.Report.State, n.Report.Cause, n.Report.Fetch = health.Pending, health.Downloading, fetch
+		})
+		if got := n.Status().Cause; got != want {
+			t.Errorf("a node's cause is %q, want %q", got, want)
+		}
+	}
+}

@@ -40,6 +40,7 @@ const (
 	// The rest are what HQ or an agent concludes.
 	NoVerdicts   Cause = "no_verdicts"
 	FailsOnParts Cause = "fails_on_parts"
+	SlowMachine  Cause = "slow_machine"
 	Cloned       Cause = "cloned"
 )
 
@@ -77,6 +78,7 @@ var words = map[Cause]string{
 	ReferencesCrash:    "has stopped scoring its reference images, because several crashed a model: kestrel plant status names them",
 	NoVerdicts:         "gives no verdicts on the parts that arrive",
 	FailsOnParts:       "has a model that keeps failing on some parts",
+	SlowMachine:        "is downloading the model slowly, because its own disk or processor cannot keep up",
 	Cloned:             "has run on two machines at once, so its reports prove nothing",
 }
 

@@ -108,6 +108,8 @@ type Fetch struct {
 	Have    int64        `json:"have"`
 	// Trouble is DiskFull or SourceFailing while the download cannot go on.
 	Trouble Cause `json:"trouble,omitempty"`
+	// Slow says that the machine's own disk or processor holds the download back.
+	Slow bool `json:"slow,omitempty"`
 }
 
 // Node is a node's state at one moment.

@@ -5,6 +5,8 @@
 // A manifest lists the hashes of a model's chunks. The signed plan names the manifest's hash, so no source has to be trusted.
 // A store copies the chunks that its other models have, resumes from what is on its disk, and mends damage chunk by chunk.
 //
+// A relay that its own disk or processor holds back says so, and its readers turn to another source (strain.go).
+//
 // One TCP connection crawls on a link that loses a packet in a thousand, and fills the queue of one that loses none.
 // So a download across a link makes small requests on many connections, and paces them by the round trip (window.go).
 //

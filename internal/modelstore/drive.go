@@ -88,6 +88,7 @@ func (d *download) transfer(ctx context.Context, c *call, pull func(context.Cont
 
 // reasonToLeave returns nil while the call's source is the one to use.
 func (d *download) reasonToLeave(c *call, meter *rateMeter) error {
+	d.noteLimit(c)
 	untried := d.records.untried(d.options.Sources())
 	if len(untried) == 0 || untried[0].Addr != c.Addr {
 		return errDisplaced
@@ -97,11 +98,32 @@ func (d *download) reasonToLeave(c *call, meter *rateMeter) error {
 		period = farFactor * (period + c.RoundTrip)
 	}
 	rate, measured := meter.read(c, period)
-	if measured && len(untried) > 1 && tooSlow(c.Source, untried[1], rate, d.leftAtRate) {
+	if !measured || len(untried) == 1 {
+		return nil
+	}
+	if limit := d.records.limit(untried[1]); limit != 0 {
+		if float64(limit) > 2*rate {
+			return errSlow
+		}
+	} else if tooSlow(c.Source, untried[1], rate, d.leftAtRate) {
 		d.leftAtRate = max(rate, 1)
 		return errSlow
 	}
 	return nil
+}
+
+// noteLimit records what the source says of its own machine. A download that is as busy itself stays, or a plant whose
+// disks are all slow would crowd onto its agents. One that has found no better source looks again now and then.
+func (d *download) noteLimit(c *call) {
+	record, limit := d.records.of(c.Source), c.limit.Load()
+	switch {
+	case c.waits.Load() == 0 || !d.strain.idle.Load():
+	case limit == 0 || record.limit == 0:
+		record.limit, d.reconsidered = limit, time.Now()
+	case time.Since(d.reconsidered) >= d.s.times.stall:
+		record.limit, d.reconsidered = limit, time.Now()
+		d.records.reconsider(c.Source)
+	}
 }
 
 // rateMeter holds a call's counters as they were when the present period began.
@@ -111,7 +133,7 @@ type rateMeter struct {
 }
 
 // read returns the call's rate at the end of each period. A source that had to wait has none: it is as fast as the link or
-// a cap allows, and if a relay further up is slow, that relay's own reader leaves it.
+// a cap allows, or it states its own limit. If a relay further up is slow, that relay's own reader leaves it.
 func (m *rateMeter) read(c *call, period time.Duration) (rate float64, measured bool) {
 	now := rateMeter{time.Now(), c.bytes.Load(), c.waits.Load()}
 	if now.bytes == 0 {

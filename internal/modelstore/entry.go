@@ -27,6 +27,8 @@ type entry struct {
 	end   context.CancelFunc
 	// complete is written under mu, and read without it.
 	complete atomic.Bool
+	// limit is the bytes a second to which this machine holds the download under way, or zero.
+	limit atomic.Uint64
 
 	mu sync.Mutex
 	// sealed is the model that the seal named, by which the manifest is checked when it is first needed.

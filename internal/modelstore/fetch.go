@@ -40,6 +40,9 @@ type FetchOptions struct {
 	// Progress, which may be nil, hears how many bytes are held. trouble is nil unless every source is failing
 	// or the disk is. It hears about once a second at least. Calls do not overlap, and must be quick.
 	Progress func(have int64, trouble error)
+	// Slow, which may be nil, hears when this machine's own disk or processor begins or ceases to hold the download back.
+	// Its calls overlap with none of Progress.
+	Slow func(bool)
 }
 
 // Fetch gets the chunks of the model that the store lacks, and returns nil once Has is true.
@@ -83,6 +86,9 @@ type download struct {
 	records records
 	// leftAtRate is the rate of the last source that was left for being slow.
 	leftAtRate float64
+	strain strain
+	// reconsidered is when the download last gave the other sources a new try.
+	reconsidered time.Time
 	// reporting keeps calls of Progress apart.
 	reporting sync.Mutex
 
@@ -107,6 +113,10 @@ func (d *download) takeTurn(ctx context.Context) error {
 		return nil
 	}
 	defer d.e.update(func() { d.e.feed = feed{} })
+	var measuring sync.WaitGroup
+	defer measuring.Wait()
+	defer cancel()
+	measuring.Go(func() { d.measureStrain(ctx) })
 	d.heard()
 	if err := d.getManifest(ctx); err != nil {
 		return err
@@ -141,6 +151,7 @@ func (d *download) getManifest(ctx context.Context) error {
 	})
 	d.s.announce()
 	if err != nil {
+		defer d.strain.useDisk()()
 		return d.e.dir.writeManifest(d.m)
 	}
 	return nil
@@ -155,7 +166,7 @@ func (d *download) round(ctx context.Context) error {
 		return err
 	}
 	d.report()
-	d.w = newWriter(d.e.dir, d.s.disk)
+	d.w = newWriter(d.e.dir, d.strain.timing(d.s.disk))
 	err := d.fill(ctx)
 	if syncErr := d.w.close(); syncErr != nil {
 		return d.distrust(syncErr)
@@ -197,6 +208,7 @@ func (d *download) distrust(err error) error {
 // audit hashes what an earlier run, or the damage, has left, and writes again what is sound. After a failed sync, Linux keeps
 // the bytes in its cache as if they were on the disk, and the next sync succeeds without them.
 func (d *download) audit(ctx context.Context) error {
+	defer d.strain.useDisk()()
 	// Someone may have deleted files since the last Fetch, above all if that failed for want of room.
 	audited := d.onDisk() == 0 || d.e.dir.hasFiles(d.m)
 	d.e.update(func() {

@@ -29,6 +29,8 @@ type call struct {
 	window   *window
 	// bytes counts what has been read, and waits how often the source had to wait itself.
 	bytes, waits atomic.Int64
+	// limit is the one in the source's last wait frame.
+	limit atomic.Uint64
 	// gained says that bytes of a chunk have come, and not only frames.
 	gained atomic.Bool
 	// bbr has requests ask the source to send with BBR.
@@ -172,9 +174,11 @@ func (d *download) awaitChunk(c *call, r io.Reader) error {
 		default:
 			return fmt.Errorf("a frame of unknown kind: %w", errWrongBytes)
 		}
-		if err := skipPadding(r); err != nil {
+		limit, err := readWait(r)
+		if err != nil {
 			return err
 		}
+		c.limit.Store(limit)
 	}
 }
 

@@ -134,7 +134,7 @@ func (m *machine) open(dir string) {
 	must(t, err)
 	// A busy test machine must not make a source look slow or silent. The tests of those shorten the times again.
 	s.times.stall, s.times.dead, s.times.window, s.times.beat = patience, patience, patience, 20*time.Millisecond
-	s.cuts, s.times.grace = m.r.cuts, 0
+	s.cuts, s.times.grace, s.times.strain = m.r.cuts, 0, patience
 	listener, handler := listen(t), s.Handler(func(*http.Request, plan.Digest) []Limit { return m.limits })
 	m.Store, m.addr = s, listener.Addr().String()
 	counted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -1,8 +1,11 @@
 package modelstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"math/bits"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,7 +15,8 @@ import (
 	"kestrel/internal/timing"
 )
 
-// This file decides which source to use: the first in the list that has not failed in this pass over it. It does no I/O.
+// This file decides which source to use: the first in the list that has not failed in this pass over it. Those that their own
+// machines hold back go last, so a slow relay ends up with no readers. It does no I/O.
 
 // times are a store's limits. Tests shorten them.
 type times struct {
@@ -26,11 +30,13 @@ type times struct {
 	dead time.Duration
 	// window is the time over which the rate of a source in the plant is measured.
 	window time.Duration
+	// strain is the time over which a download measures its own machine.
+	strain time.Duration
 }
 
 func defaultTimes() times {
 	const stall = timing.LANWindow
-	return times{beat: stall / 12, grace: stall * 2 / 3, stall: stall, dead: timing.FirstByte, window: stall * 2 / 3}
+	return times{beat: stall / 12, grace: stall * 2 / 3, stall: stall, dead: timing.FirstByte, window: stall * 2 / 3, strain: stall / 6}
 }
 
 const (
@@ -48,6 +54,8 @@ type record struct {
 	failure error
 	// stalls counts the times in a row that it went silent.
 	stalls int
+	// limit is the bytes a second to which its own machine holds it, or zero.
+	limit uint64
 	window window
 }
 
@@ -63,12 +71,34 @@ func (r records) of(s Source) *record {
 
 // untried returns the listed sources that have not failed in this pass, best first.
 func (r records) untried(listed []Source) []Source {
-	return slices.DeleteFunc(slices.Clone(listed), func(s Source) bool { return r.of(s).failure != nil })
+	untried := slices.DeleteFunc(slices.Clone(listed), func(s Source) bool { return r.of(s).failure != nil })
+	slices.SortStableFunc(untried, func(a, b Source) int { return r.speed(b) - r.speed(a) })
+	return untried
 }
+
+// limit returns the most that waiting for the source can bring, or zero if no limit is known.
+func (r records) limit(s Source) uint64 {
+	if !s.Expected {
+		return 0
+	}
+	return r.of(s).limit
+}
+
+// speed ranks a source by the doublings of its limit, so that two which are about as slow keep their order.
+func (r records) speed(s Source) int { return bits.Len64(cmp.Or(r.limit(s), math.MaxUint64)) }
 
 func (r records) beginPass() {
 	for _, record := range r {
 		record.failure = nil
+	}
+}
+
+// reconsider forgets what was wrong with every source but one.
+func (r records) reconsider(but Source) {
+	for addr, record := range r {
+		if addr != but.Addr {
+			record.failure, record.limit = nil, 0
+		}
 	}
 }
 

@@ -23,16 +23,28 @@ const (
 	frameChunk = 'c'
 	// frameWait says that the sender is waiting for the next chunk itself, or for its Pace. A 16-bit count follows, and that
 	// many words of 8 bytes. It repeats, which tells a relay behind a slow link from a frozen one.
+	// The first word, if any, is the bytes a second to which the sender's own machine holds its download.
 	frameWait = 'w'
 	// frameEnd says that the sender neither has the next chunk nor will wait for it.
 	frameEnd = 'e'
 )
 
-func skipPadding(r io.Reader) error {
-	var words uint16
-	if err := binary.Read(r, binary.BigEndian, &words); err != nil {
-		return err
+func waitFrame(limit uint64) []byte {
+	if limit == 0 {
+		return []byte{frameWait, 0, 0}
 	}
-	_, err := io.CopyN(io.Discard, r, 8*int64(words))
-	return err
+	return binary.BigEndian.AppendUint64([]byte{frameWait, 0, 1}, limit)
+}
+
+// readWait reads what follows a frameWait's first byte.
+func readWait(r io.Reader) (limit uint64, _ error) {
+	var words uint16
+	if err := binary.Read(r, binary.BigEndian, &words); err != nil || words == 0 {
+		return 0, err
+	}
+	if err := binary.Read(r, binary.BigEndian, &limit); err != nil {
+		return 0, err
+	}
+	_, err := io.CopyN(io.Discard, r, 8*int64(words-1))
+	return limit, err
 }

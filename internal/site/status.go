@@ -58,7 +58,7 @@ func (s *site) status() api.SiteStatus {
 	}
 	view.Scoring, view.Isolated = s.scores.status(), s.rules.Isolated(now)
 	watches := s.watcher.Report(now)
-	own := account.Warnings(view.Agent, health.Agent{Ledger: view.Ledger, AlarmsUnknown: s.hearsNodeOf(watches.Unknown)})
+	own := account.Warnings(view.Agent, health.Agent{Ledger: view.Ledger, Fetch: view.Fetch, AlarmsUnknown: s.hearsNodeOf(watches.Unknown)})
 	view.Agents, view.Warnings = s.rules.Agents(now), slices.Concat(own, s.mqtt.Warnings())
 	view.Alarms = account.LineAlarms(watches.Alarms)
 	view.Holds = s.rules.Holds()

@@ -106,8 +106,12 @@ func (c *Cache) download(ctx context.Context, o order) {
 			c.Progress(state)
 		}
 	}
+	slow := func(slow bool) {
+		state.Slow = slow
+		c.Progress(state)
+	}
 	for began := clock.Now(); ; {
-		err := c.Store.Fetch(ctx, o.Model, modelstore.FetchOptions{Sources: c.Sources, Progress: progress})
+		err := c.Store.Fetch(ctx, o.Model, modelstore.FetchOptions{Sources: c.Sources, Progress: progress, Slow: slow})
 		if err == nil {
 			slog.Info("downloaded", "version", o.Version, "took", clock.Now()-began)
 			break
@@ -119,6 +123,7 @@ func (c *Cache) download(ctx context.Context, o order) {
 		if !errors.Is(err, modelstore.ErrRemoved) {
 			failedAt = max(failedAt, state.Have)
 		}
+		state.Slow = false
 		progress(state.Have, err)
 		if !clock.Sleep(ctx, time.Second) {
 			return

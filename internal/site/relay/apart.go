@@ -82,6 +82,8 @@ func (a *Agent) yieldsThroughNodes(now time.Duration, number int) bool {
 		return false
 	case r.Idle && number < a.number && r.heard < r.beginsBy:
 		return true
+	case r.Pulling.Version == mine.Version && r.Pulling.Slow != mine.Slow && a.movesToFaster(now, true):
+		return mine.Slow
 	}
 	return slices.Contains(r.OnDisk, mine.Version) || r.Pulling.Version == mine.Version && (number < a.number || !a.stock.pulling)
 }

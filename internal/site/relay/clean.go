@@ -43,7 +43,7 @@ func (a *Agent) clean(line fleet.Line, r health.Node, counted health.Beacon) hea
 		c.JPEG = r.JPEG
 	}
 	if a.known(r.Fetch.Version) != "" {
-		c.Fetch = health.Fetch{Version: r.Fetch.Version, Have: r.Fetch.Have, Trouble: knownCause(r.Fetch.Trouble)}
+		c.Fetch = health.Fetch{Version: r.Fetch.Version, Have: r.Fetch.Have, Trouble: knownCause(r.Fetch.Trouble), Slow: r.Fetch.Slow}
 	}
 	return c
 }

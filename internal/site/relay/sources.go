@@ -78,10 +78,22 @@ func (a *Agent) yieldsTo(now time.Duration, number int) bool {
 		return false
 	case mine.Trouble != "":
 		return true
+	case p.said.Fetch.Slow != mine.Slow && a.movesToFaster(now, p.said.Pulling):
+		return mine.Slow
 	case p.said.Pulling != a.stock.pulling:
 		return p.said.Pulling
 	}
 	return number < a.number
+}
+
+// movesToFaster reports whether the link is left to the agent that its own machine does not hold back. The slow one pulls
+// until the other has begun, since that one may be of release 5, or may not reach HQ.
+func (a *Agent) movesToFaster(now time.Duration, otherPulls bool) bool {
+	if a.stock.fetch.Slow {
+		return otherPulls
+	}
+	_, connected := a.Link(now)
+	return connected
 }
 
 // canWait reports whether the download should sit out the other agent's trouble, which is mostly a disk that stalls for

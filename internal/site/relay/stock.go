@@ -339,7 +339,7 @@ func (a *Agent) Fetching(progress health.Fetch) {
 	if progress.Version != a.stock.fetch.Version {
 		return
 	}
-	if progress.Trouble != a.stock.fetch.Trouble {
+	if progress.Trouble != a.stock.fetch.Trouble || progress.Slow != a.stock.fetch.Slow {
 		a.news++
 	}
 	a.stock.fetch = progress

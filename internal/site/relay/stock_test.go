@@ -178,3 +178,29 @@ func TestAModelThatDoesNotFitAnAgentHoldsUpNoOtherName(t *testing.T) {
 		t.Errorf("the agent fetches %s", v)
 	}
 }
+
+func TestTheLinkPassesFromASlowAgentToTheOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		number                            int
+		slow, otherSlow, otherPulls, cutOff, pulls bool
+	}{
+		"the second takes over":                {number: 2, otherSlow: true, otherPulls: true, pulls: true},
+		"unless it does not reach HQ":          {number: 2, otherSlow: true, otherPulls: true, cutOff: true},
+		"or is as slow":                        {number: 2, slow: true, otherSlow: true, otherPulls: true},
+		"the first goes on until then":         {number: 1, slow: true, pulls: true},
+		"and then stops":                       {number: 1, slow: true, otherPulls: true},
+		"and stays the mirror once it recovers": {number: 1, otherPulls: true},
+	} {
+		a := lackingCandidate(c.number)
+		if !c.cutOff {
+			a.Confirmed(0, a.Begin(0, nil, nil), health.Confirmation{Epoch: a.memory.Epoch()})
+		}
+		v := a.Fetch().Version
+		a.stock.pulling = c.slow && c.number == 1
+		a.HearOtherAgent(0, 3-c.number, poll.OtherAgent{Boot: 1, Epoch: a.memory.Epoch(), Fetch: health.Fetch{Version: v, Slow: c.otherSlow}, Connected: true, Pulling: c.otherPulls})
+		a.Fetching(health.Fetch{Version: v, Slow: c.slow})
+		if pulls := a.Sources(0).HQ; pulls != c.pulls {
+			t.Errorf("%s: it pulls: %t", name, pulls)
+		}
+	}
+}
