@@ -73,12 +73,19 @@ func pretend(t *testing.T, machine pki.Name, handlers ...http.HandlerFunc) {
 	authority, err := pki.NewAuthority()
 	mustSucceed(t, err)
 	mustSucceed(t, authority.Issue(dir, machine))
-	identity, err := pki.Load(dir)
+	first, err := pki.Load(dir)
 	mustSucceed(t, err)
 	text := "ca: ca.pem\ntoken: secret\n" + map[pki.Role]string{pki.HQ: "replicas:\n", pki.Site: "agents:\n"}[machine.Role]
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
-	for _, handler := range handlers {
+	for i, handler := range handlers {
+		identity := first
+		if machine.Role == pki.Site && i > 0 {
+			own := t.TempDir()
+			mustSucceed(t, authority.Issue(own, pki.AgentName(machine.Plant(), i+1)))
+			identity, err = pki.Load(own)
+			mustSucceed(t, err)
+		}
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		mustSucceed(t, err)
 		text += fmt.Sprintf("  - %s\n", listener.Addr())

@@ -148,7 +148,7 @@ func (n *node) awaitCover(known *hazards, p oip.Part) (done func(), err error) {
 		n.mu.Lock()
 		h, suspect := known.find(clock.Now(), p.ID, digest)
 		known.trying++
-		mates := n.rules.LineMateAddresses()
+		mates := n.rules.LineMatesByName()
 		n.mu.Unlock()
 		needed := freeLineMatesNeeded
 		if slices.Contains(h.Victims, n.id) {
@@ -182,7 +182,7 @@ func (n *node) stuck(j *job, o *opinion, byPart bool) {
 		n.warnLineMates(j, o, false)
 		return
 	}
-	mates := n.rules.LineMateAddresses()
+	mates := n.rules.LineMatesByName()
 	n.background.Go(func() { n.tell(mates, hazard{Model: j.model}, func() { n.divert(j, o) }) })
 }
 
@@ -204,7 +204,7 @@ func (n *node) divert(j *job, o *opinion) {
 
 // warnLineMates starts to tell the line that the job's frame has held up or crashed a model. It needs n.mu.
 func (n *node) warnLineMates(j *job, o *opinion, crashed bool) {
-	release, mates := j.Keep(), n.rules.LineMateAddresses()
+	release, mates := j.Keep(), n.rules.LineMatesByName()
 	o.warnings.Add(1)
 	n.background.Go(func() {
 		defer o.warnings.Done()
@@ -221,14 +221,14 @@ func (n *node) warnLineMates(j *job, o *opinion, crashed bool) {
 }
 
 // tell sends a hazard to the line mates, calls onFree as soon as one says that it is free, and reports whether any did.
-func (n *node) tell(mates []string, h hazard, onFree func()) bool {
+func (n *node) tell(mates map[fleet.NodeID]string, h hazard, onFree func()) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), lineMateTimeout)
 	defer cancel()
 	var free atomic.Bool
 	var calls sync.WaitGroup
-	for _, addr := range mates {
+	for id, addr := range mates {
 		calls.Go(func() {
-			if answer, err := rpc.CallBriefly[cover](ctx, n.LAN, addr, rpc.PathHazard, h, poll.Window); err == nil && answer.Free {
+			if answer, err := rpc.CallBriefly[cover](rpc.Expect(ctx, pki.NodeName(id)), n.LAN, addr, rpc.PathHazard, h, poll.Window); err == nil && answer.Free {
 				free.Store(true)
 				onFree()
 			}
@@ -239,7 +239,7 @@ func (n *node) tell(mates []string, h hazard, onFree func()) bool {
 }
 
 // freeLineMates sends a hazard to the line mates, and returns how many say that they are free.
-func (n *node) freeLineMates(mates []string, h hazard) int {
+func (n *node) freeLineMates(mates map[fleet.NodeID]string, h hazard) int {
 	var free atomic.Int64
 	n.tell(mates, h, func() { free.Add(1) })
 	return int(free.Load())

@@ -27,7 +27,7 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 	prepareDecoders()
 	var backoff clock.Backoff
 	var failing, answered bool
-	var retryAt time.Duration
+	var retryAt, redialAt time.Duration
 	var theirs *poll.Revocations
 	// The question runs beside the polls, so that an agent which is frozen costs the next poll no time.
 	failed := make(chan struct{}, 1)
@@ -56,6 +56,9 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 			case err == nil:
 				failing, answered = false, true
 				backoff.Reset()
+				if clock.Now() >= redialAt && n.redialIfDoubled(agent, polls) {
+					redialAt = clock.Now() + rpc.MaxPollWait
+				}
 				continue
 			case !failing && answered:
 				// An agent that has just died needs time to return, and a rollback may be on its way through the other.
@@ -76,6 +79,20 @@ func (n *node) pollAgent(ctx context.Context, agent int) {
 	})
 }
 
+// redialIfDoubled drops the connections if the address has led to the agent that the other address is for. They would
+// else outlast the mending of a wrong name.
+func (n *node) redialIfDoubled(agent int, polls *rpc.Stream[poll.Poll, poll.Answer]) bool {
+	n.mu.Lock()
+	doubled := polls.Sender().Number() != agent+1 && n.rules.HearsTwice(agent)
+	n.mu.Unlock()
+	if doubled {
+		slog.Warn("both addresses under `agents` lead to the same site agent", "address", n.Config.Agents[agent], "answers", polls.Sender().ID)
+		polls.Close()
+		n.LAN.CloseIdleConnections()
+	}
+	return doubled
+}
+
 // pollOnce keeps in theirs what the agent has last said of its revocations.
 func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.Poll, poll.Answer], theirs **poll.Revocations) error {
 	n.mu.Lock()
@@ -94,7 +111,7 @@ func (n *node) pollOnce(ctx context.Context, agent int, polls *rpc.Stream[poll.P
 		return err
 	}
 	n.journal.LeaveStartWithAgent(context.WithoutCancel(ctx), agent)
-	*theirs = answer.Revocations
+	answer.Sender, *theirs = polls.Sender().ID, answer.Revocations
 	n.HearRevocations(answer.Revocations)
 	opened, err := n.OpenPlan(answer.Plan)
 	if err != nil {

@@ -131,7 +131,7 @@ func (n *node) offer(ctx context.Context, agent int, model fleet.ModelName, o re
 			o.Others = append(o.Others, s.version)
 		}
 	}
-	mates, onlyNode := n.rules.LineMateAddresses(), n.rules.OnlyNode()
+	mates, onlyNode := n.rules.LineMatesByName(), n.rules.OnlyNode()
 	n.scoring.freeLineMates = len(mates) // a line mate may ask to leave just after it has said that it is free
 	n.mu.Unlock()
 	// Most offers get no task, so the node counts on its line mates at first, and asks them only once it has one.
@@ -339,7 +339,7 @@ func (n *node) leaveToLineMate(model fleet.ModelName, done <-chan struct{}) bool
 	n.mu.Lock()
 	// The mark comes before the question, so a line mate that says yes gets no turn to leave with the part in hand.
 	n.rules.SentToLineMate(clock.Now())
-	mates := n.rules.LineMateAddresses()
+	mates := n.rules.LineMatesByName()
 	n.mu.Unlock()
 	// The first answer decides, since a silent line mate takes longer than the part has.
 	answers := make(chan bool, len(mates)+1)

@@ -16,6 +16,7 @@ import (
 	"kestrel/internal/metrics"
 	"kestrel/internal/node/swap"
 	"kestrel/internal/pki"
+	"kestrel/internal/pki/pkitest"
 	"kestrel/internal/plan"
 	"kestrel/internal/plant/poll"
 	"kestrel/internal/platform/clock"
@@ -31,7 +32,15 @@ func (m lineMateAt) RoundTrip(*http.Request) (*http.Response, error) {
 	if m.err != nil {
 		return nil, m.err
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(`{"free": %v}`, m.free)))}, nil
+	body := io.NopCloser(strings.NewReader(fmt.Sprintf(`{"free": %v}`, m.free)))
+	return &http.Response{StatusCode: http.StatusOK, Body: body, TLS: pkitest.Connection(pki.NodeName(mate))}, nil
+}
+
+func TestALineMateThatAnswersAtTwoAddressesIsFreeOnce(t *testing.T) {
+	mates := map[fleet.NodeID]string{mate: "mate", "p01/l01/n3": "mate-again"}
+	if free := scoringWithAFreeLineMate().freeLineMates(mates, hazard{}); free != 1 {
+		t.Errorf("%d line mates are free", free)
+	}
 }
 
 // scoringWithAFreeLineMate returns a node whose serving model has a reference in hand, for longer than a part can wait.

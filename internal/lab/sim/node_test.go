@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -148,6 +149,7 @@ func (n *node) poll(i int) {
 	reply := a.replyTo(&n.process)
 	n.send(&a.process, func() {
 		a.hearNode(q.Poll, func(answer poll.Answer) {
+			answer.Sender = fmt.Sprintf("%s/site/%d", n.ID.Plant(), i+1)
 			arrive := func() { n.answered(q, number, answer) }
 			if n.slowAnswers > 0 {
 				reply(func() { n.after(n.slowAnswers, arrive) })

@@ -13,8 +13,10 @@ import (
 	"kestrel/internal/timing"
 )
 
-// agent is what one site agent said last.
+// agent is what was said last at one of the addresses in the node's file.
 type agent struct {
+	// name is that in the certificate which answered.
+	name   string
 	view   poll.View
 	beacon health.Beacon
 	onDisk []plan.Version
@@ -59,8 +61,8 @@ func (n *Node) Poll(now time.Duration, agent int) Question {
 	a := n.agents[agent]
 	p := poll.Poll{Statement: n.statement, Seen: a.view}
 	p.Report.Beacon = a.beacon
-	for i, other := range n.agents {
-		if i != agent && other.download != nil && now-other.heard < poll.MaxPollWait {
+	for _, other := range n.agents {
+		if other.name != a.name && other.download != nil && now-other.heard < poll.MaxPollWait {
 			p.OtherAgent = new(*other.download)
 			p.OtherAgent.OnDisk, p.OtherAgent.Age = other.onDisk, now-other.heard
 		}
@@ -91,6 +93,7 @@ func (n *Node) Answered(now time.Duration, q Question, a poll.Answer, opened *pl
 	}
 	restocked := !slices.Equal(n.agents[q.Agent].onDisk, a.OnDisk)
 	n.agents[q.Agent] = agent{
+		name: a.Sender,
 		view: a.View, beacon: a.Beacon, onDisk: a.OnDisk, line: a.Line, asked: q.asked, heard: now, behind: a.View.Epoch < q.Poll.Epoch, wantsProof: a.WantProof,
 		references: a.Scorings(), download: a.Download,
 	}
@@ -146,9 +149,26 @@ func (t *Track) hearConfirmation(q Question, a poll.Answer) {
 // allAgentsVouch reports whether no agent has a newer plan. A node stamps a plan once it is on some agent's disk, so
 // only all of them together can say so.
 func (n *Node) allAgentsVouch(now time.Duration) bool {
-	return !slices.ContainsFunc(n.agents, func(a agent) bool {
+	return !n.someAgentMay(func(a agent) bool {
 		return !a.view.Settled || now-a.asked > poll.Window || a.view.Epoch > n.memory.Epoch()
 	})
+}
+
+// someAgentMay reports whether one of the plant's agents matches, or may do so because no address has led to it.
+func (n *Node) someAgentMay(matches func(agent) bool) bool {
+	reached := make([]string, len(n.agents))
+	for i, a := range n.agents {
+		if !matches(a) {
+			reached[i] = a.name
+		}
+	}
+	return !n.memory.Plan.AllAgents(reached)
+}
+
+// HearsTwice reports whether the agent at the address with that index has last answered at another too.
+func (n *Node) HearsTwice(index int) bool {
+	name := n.agents[index].name
+	return name != "" && slices.ContainsFunc(slices.Delete(slices.Clone(n.agents), index, index+1), func(a agent) bool { return a.name == name })
 }
 
 // Settled reports whether the node has had its chance to hear of a newer plan than the one on its disk, which may list a

@@ -233,7 +233,7 @@ func (t *Track) outOfSight(v plan.Version, answers []poll.LineMate) bool {
 			stale := a.view.Epoch < t.obeyed.Epoch() || t.now-a.asked >= poll.MaxPollWait+poll.Window
 			return stale || slices.Contains(a.line.Moving, mate.ID)
 		}
-		if !answered && !mate.Maintenance && t.lineMates[mate.ID] != "" && slices.ContainsFunc(t.agents, mayHear) {
+		if !answered && !mate.Maintenance && t.lineMates[mate.ID] != "" && t.someAgentMay(mayHear) {
 			return true
 		}
 	}

@@ -295,12 +295,23 @@ func (n *Node) LineMateAddresses() []string {
 	return addrs
 }
 
-// LineMatesInService returns the known addresses of the line mates that are not in maintenance.
-func (n *Node) LineMatesInService() map[fleet.NodeID]string {
+// LineMatesByName is LineMateAddresses for a caller that counts the answers.
+func (n *Node) LineMatesByName() map[fleet.NodeID]string {
 	addrs := map[fleet.NodeID]string{}
 	for _, mate := range n.line.Nodes {
-		if addr := n.lineMates[mate.ID]; mate.ID != n.id && addr != "" && !mate.Maintenance {
+		if addr := n.lineMates[mate.ID]; mate.ID != n.id && addr != "" {
 			addrs[mate.ID] = addr
+		}
+	}
+	return addrs
+}
+
+// LineMatesInService returns the known addresses of the line mates that are not in maintenance.
+func (n *Node) LineMatesInService() map[fleet.NodeID]string {
+	addrs := n.LineMatesByName()
+	for _, mate := range n.line.Nodes {
+		if mate.Maintenance {
+			delete(addrs, mate.ID)
 		}
 	}
 	return addrs

@@ -2,6 +2,7 @@ package swap
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -89,8 +90,14 @@ func (s *script) wait(d time.Duration) {
 
 // hear has the first agent answer a poll at once.
 func (s *script) hear(a poll.Answer, opened *plan.Plan) {
-	s.node.Answered(s.now, s.node.Poll(s.now, 0), a, opened)
+	s.hearAt(0, 1, a, opened)
 	s.step()
+}
+
+// hearAt has the agent with that number answer at the address with that index.
+func (s *script) hearAt(index, number int, a poll.Answer, opened *plan.Plan) {
+	a.Sender = fmt.Sprintf("%s/site/%d", self.Plant(), number)
+	s.node.Answered(s.now, s.node.Poll(s.now, index), a, opened)
 }
 
 // confirm hands the node the newest plan, with HQ's lease that it is current.

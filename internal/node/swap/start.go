@@ -74,7 +74,7 @@ func (n *Node) tryToStart() {
 func (n *Node) noteCaughtUp() {
 	mayKnowMore := func(a agent) bool { return !a.view.Settled || a.view.Epoch > n.memory.Epoch() }
 	s := &n.start
-	s.caughtUp = s.caughtUp || n.ready() && (s.vouched || s.confirmed || s.permitted || !slices.ContainsFunc(n.agents, mayKnowMore) || n.allPlantNodesAnswered())
+	s.caughtUp = s.caughtUp || n.ready() && (s.vouched || s.confirmed || s.permitted || !n.someAgentMay(mayKnowMore) || n.allPlantNodesAnswered())
 }
 
 func (n *Node) mayStart() bool {

@@ -1,6 +1,7 @@
 package swap
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -86,7 +87,7 @@ func TestANodeThatStartsOnOneAnswerMarksItsVerdictsUntilItHasCaughtUp(t *testing
 	settled := poll.Answer{View: poll.View{Boot: 1, Epoch: 1, Settled: true}, Addresses: map[fleet.NodeID]string{mate: "mate"}}
 	for name, catchUp := range map[string]func(*script){
 		"HQ answers":              (*script).confirm,
-		"the other agent answers": func(s *script) { s.node.Answered(s.now, s.node.Poll(s.now, 1), settled, nil) },
+		"the other agent answers": func(s *script) { s.hearAt(1, 2, settled, nil) },
 		"the other node answers": func(s *script) {
 			if slices.Contains(s.orders.Hail.Addrs, "mate") {
 				s.node.HailAnswered(s.now, poll.PlantNode{ID: mate, Nonce: 1, Epoch: 1, Saved: 1}, nil)
@@ -112,6 +113,41 @@ func TestANodeThatStartsOnOneAnswerMarksItsVerdictsUntilItHasCaughtUp(t *testing
 			catchUp(s)
 			s.step()
 			s.marks("v1", false)
+		})
+	}
+}
+
+func TestOnlyTheCertificatesOfAllAgentsEndANodesMarks(t *testing.T) {
+	settled := poll.Answer{View: poll.View{Boot: 1, Epoch: 2, Settled: true}, Copied: 2}
+	for name, c := range map[string]struct {
+		enrolled, answering []int
+		marks               bool
+	}{
+		"both":                     {[]int{1, 2}, []int{1, 2}, false},
+		"both, in the other order": {[]int{1, 2}, []int{2, 1}, false},
+		"one at both addresses":    {[]int{1, 2}, []int{1, 1}, true},
+		"the same, by an old plan": {[]int{1}, []int{1, 1}, true},
+		"a file with one of two":   {[]int{1, 2}, []int{1}, true},
+		"the one that is left":     {[]int{2}, []int{2}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := serving(t, twoSlots)
+			s.commit(func(p *plan.Plan, _ *plan.Line) {
+				for _, number := range c.enrolled {
+					p.Agents = append(p.Agents, fmt.Sprintf("%s/site/%d", self.Plant(), number))
+				}
+			})
+			s.confirm()
+			s.node = New(s.now, self, 1, len(c.answering), s.disk)
+			s.step()
+			for range time.Minute / HailPace {
+				for index, number := range c.answering {
+					s.hearAt(index, number, settled, nil)
+				}
+				s.wait(HailPace)
+			}
+			s.loads("v1")
+			s.marks("v1", c.marks)
 		})
 	}
 }

@@ -246,7 +246,7 @@ func (s *script) bootCutOff(inPlant ...plan.Version) {
 	s.step()
 	for agent := range 2 {
 		a := poll.Answer{View: poll.View{Epoch: s.plan.Epoch, Settled: true}, Copied: s.plan.Epoch, OnDisk: inPlant}
-		s.node.Answered(s.now, s.node.Poll(s.now, agent), a, nil)
+		s.hearAt(agent, agent+1, a, nil)
 		s.step()
 	}
 }

@@ -3,8 +3,10 @@ package pkitest
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"testing"
 
 	"kestrel/internal/pki"
@@ -38,4 +40,10 @@ func Client(t testing.TB) *http.Client {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13}}}
 	t.Cleanup(client.CloseIdleConnections)
 	return client
+}
+
+// Connection returns the state of a connection to the named machine, for a response that a test makes up.
+func Connection(name pki.Name) *tls.ConnectionState {
+	uri := &url.URL{Scheme: "kestrel", Host: string(name.Role), Path: "/" + name.ID}
+	return &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{URIs: []*url.URL{uri}}}}
 }

@@ -126,6 +126,8 @@ type View struct {
 
 // Answer is an agent's answer to a Poll.
 type Answer struct {
+	// Sender is the agent's name. The node takes it from the connection.
+	Sender      string        `json:"-"`
 	View        View          `json:"view"`
 	Plan        *plan.Signed  `json:"plan,omitempty"`
 	Beacon      health.Beacon `json:"beacon,omitempty"`
