@@ -86,7 +86,7 @@ type download struct {
 	records records
 	// leftAtRate is the rate of the last source that was left for being slow.
 	leftAtRate float64
-	strain strain
+	strain     strain
 	// reconsidered is when the download last gave the other sources a new try.
 	reconsidered time.Time
 	// reporting keeps calls of Progress apart.

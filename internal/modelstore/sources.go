@@ -55,7 +55,7 @@ type record struct {
 	// stalls counts the times in a row that it went silent.
 	stalls int
 	// limit is the bytes a second to which its own machine holds it, or zero.
-	limit uint64
+	limit  uint64
 	window window
 }
 

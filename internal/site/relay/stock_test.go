@@ -181,14 +181,14 @@ func TestAModelThatDoesNotFitAnAgentHoldsUpNoOtherName(t *testing.T) {
 
 func TestTheLinkPassesFromASlowAgentToTheOther(t *testing.T) {
 	for name, c := range map[string]struct {
-		number                            int
+		number                                     int
 		slow, otherSlow, otherPulls, cutOff, pulls bool
 	}{
-		"the second takes over":                {number: 2, otherSlow: true, otherPulls: true, pulls: true},
-		"unless it does not reach HQ":          {number: 2, otherSlow: true, otherPulls: true, cutOff: true},
-		"or is as slow":                        {number: 2, slow: true, otherSlow: true, otherPulls: true},
-		"the first goes on until then":         {number: 1, slow: true, pulls: true},
-		"and then stops":                       {number: 1, slow: true, otherPulls: true},
+		"the second takes over":                 {number: 2, otherSlow: true, otherPulls: true, pulls: true},
+		"unless it does not reach HQ":           {number: 2, otherSlow: true, otherPulls: true, cutOff: true},
+		"or is as slow":                         {number: 2, slow: true, otherSlow: true, otherPulls: true},
+		"the first goes on until then":          {number: 1, slow: true, pulls: true},
+		"and then stops":                        {number: 1, slow: true, otherPulls: true},
 		"and stays the mirror once it recovers": {number: 1, otherPulls: true},
 	} {
 		a := lackingCandidate(c.number)
