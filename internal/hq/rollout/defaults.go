@@ -32,7 +32,7 @@ type ranked struct {
 // defaultWaves returns a few lines in shadow and then the fleet, if the gate compares; then those lines, one plant, and more
 // and more plants. It returns none if no line can be a canary.
 func (l layout) defaultWaves() []WaveSpec {
-	plants := l.rank()
+	plants := l.rank(l.awaitsSecondSlot)
 	compare := l.rollout.Spec.Gate.MaxRecallDrop != nil
 	var waves []WaveSpec
 	canaries := l.pickCanaries(plants, compare)
@@ -44,6 +44,9 @@ func (l layout) defaultWaves() []WaveSpec {
 	// The plants that send labels are ranked first.
 	if l.rollout.PassedBefore && len(plants) > 0 && plants[0].NoLabels {
 		canaries = []fleet.Scope{fleet.Scope(plants[0].lines[0].ID)}
+	}
+	if len(canaries) == 0 { // some line must be first, so one whose second slot is in maintenance is split after all
+		canaries = l.pickCanaries(l.rank(func(fleet.Line) bool { return false }), false)
 	}
 	if len(canaries) == 0 {
 		return nil
@@ -92,10 +95,12 @@ func twoSlots(line fleet.Line) []fleet.Node {
 func canHalve(line fleet.Line) bool { return len(twoSlots(line)) > 1 }
 
 // rank orders the plants that send labels first, and then by their best line.
-func (l layout) rank() []ranked {
+func (l layout) rank(leftOut func(fleet.Line) bool) []ranked {
 	var plants []ranked
 	for _, p := range l.Fleet.Plants {
-		lines := slices.DeleteFunc(slices.Clone(p.Lines), func(line fleet.Line) bool { return !l.wants(line.ID) || l.parked(line) || !l.canRun(line, false) })
+		lines := slices.DeleteFunc(slices.Clone(p.Lines), func(line fleet.Line) bool {
+			return !l.wants(line.ID) || l.parked(line) || !l.canRun(line, false) || leftOut(line)
+		})
 		if slices.SortStableFunc(lines, l.busier); len(lines) > 0 {
 			plants = append(plants, ranked{p, lines})
 		}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrel/internal/plan"
-	"kestrel/internal/platform/knownissue"
 )
 
 func TestALineFallsBackPastADeletedVersion(t *testing.T) {
@@ -14,5 +13,22 @@ func TestALineFallsBackPastADeletedVersion(t *testing.T) {
 	}
 	s = commit(t, s, DeleteModel{"v2"}, Rollback{Version: "v5"}, Rollback{Version: "v4"}, Rollback{Version: "v3"})
 	head := s.Plan("p1").Lines[0].Good[0].Version
-	knownissue.Expect(t, head == "v1", "the line is sent to %s", head)
+	if head != "v1" {
+		t.Errorf("the line is sent to %s", head)
+	}
+}
+
+func TestAPlantKeepsAStoredVersionReadyInThePlaceOfADeletedOne(t *testing.T) {
+	s := founded(t, grid(1, 1))
+	for _, v := range []plan.Version{"v2", "v3", "v4", "v5"} {
+		s = shipWithout(t, s, v)
+	}
+	s = commit(t, s, DeleteModel{"v2"})
+	for _, c := range []Command{Rollback{Version: "v5"}, Heard{Plant: "p1", Local: plan.Local{Kind: plan.OperatorRollback, Version: "v5"}}} {
+		next := commit(t, s, c)
+		wantGood(t, next, "p1/l1", "v4", "v3", "v1")
+		says(t, next, DeleteModel{"v1"}, ErrRefused, "so HQ keeps it")
+		// With nothing stored below it, the line can still get it back by a new publish.
+		wantGood(t, commit(t, s, DeleteModel{"v1"}, c), "p1/l1", "v4", "v3", "v2", "v1")
+	}
 }

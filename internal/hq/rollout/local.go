@@ -128,6 +128,9 @@ func (c Heard) decide(d *draft) error {
 		kept = slices.Delete(kept, i, i+1)
 	}
 	d.put(Patch{Locals: map[fleet.PlantID]plan.Locals{c.Plant: append(kept, heard...)}})
+	if l.Withdraws() {
+		passOverDeleted(d, d.NameOf(l.Version))
+	}
 	return nil
 }
 

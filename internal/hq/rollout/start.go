@@ -55,6 +55,9 @@ func (c Start) decide(d *draft) error {
 	if note := d.ParkedNote(r, t); note != "" {
 		d.detail("%s", note)
 	}
+	if note := MaintenanceNote(&d.State, r, t); note != "" {
+		d.detail("%s", note)
+	}
 	if opening := d.Opening(r, nil, d.clocks); !opening.Allowed() {
 		d.detail("%s", opening)
 	} else if !r.NeedsApproval() && !r.Unplanned {

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -9,6 +10,7 @@ import (
 	"kestrel/internal/fleet"
 	"kestrel/internal/gate"
 	"kestrel/internal/plan"
+	"kestrel/internal/platform/prose"
 )
 
 // Targets is a rollout's file, worked out against the fleet.
@@ -290,6 +292,26 @@ func (l layout) splits(line fleet.Line) bool {
 	return working[0] && working[1]
 }
 
+// awaitsSecondSlot reports whether only maintenance keeps a line that could be split from running a shadow. No wave takes
+// such a line, unless it has to be a canary. It follows the promotion once a node is back, and its own labels allow.
+func (l layout) awaitsSecondSlot(line fleet.Line) bool { return hasSecondSlot(line) && l.splits(line) }
+
+// MaintenanceNote says which lines the waves leave out for that reason, or returns "".
+func MaintenanceNote(s *State, r *Rollout, t *Targets) string {
+	l := s.layout(r)
+	var late []fleet.LineID
+	for line := range s.Fleet.Lines(fleet.Everything) {
+		if place := t.Lines[line.ID]; place.First == len(l.on)+1 && l.awaitsSecondSlot(line) {
+			late = append(late, line.ID)
+		}
+	}
+	if len(late) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("no wave takes %s, whose nodes with two slots are in maintenance: bring one back, so that the line can try %s in shadow after the promotion",
+		prose.Some(late), r.Version)
+}
+
 // targets lays the rollout over the fleet. The lines in old keep their places, and its begun waves gain no nodes.
 // free says whether a further line may join.
 func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
@@ -303,6 +325,9 @@ func (l layout) targets(old *Targets, free func(fleet.LineID) bool) *Targets {
 			t.Lines[line.ID] = place
 		} else if place, ok := l.place(line); ok && free(line.ID) {
 			place.Split = place.First <= len(l.on) && l.splits(line)
+			if place.Split && l.awaitsSecondSlot(line) && !l.require[0].CoversLine(line.ID) {
+				place = Place{First: len(l.on) + 1, Live: len(l.on) + 1}
+			}
 			place.Back = l.goesBack(line)
 			t.Lines[line.ID], joined = place, append(joined, line)
 		}

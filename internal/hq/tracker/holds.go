@@ -123,6 +123,8 @@ func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, held plan.Relea
 		// No label can come until the line makes that product again, and nobody need act.
 	case h.Ground.NeedsPerson(), s.BeyondLabels(h), plant != nil && plant.NoLabels:
 		return "no labels can lift this hold: leave it"
+	case routine && awaitsMaintenance(s, h.Scope):
+		return "its nodes with two slots are in maintenance, so no labels can lift this hold: bring one back"
 	case age < time.Hour, routine && !t.hearsAny(s, h.Scope, now):
 	case !routine && gate.MarksGoUnlabelled(t.talliesOf(s, h.Scope, held)):
 		return "under a tenth of the marked parts get a label, so labels may never decide: have those parts labelled"
@@ -130,6 +132,16 @@ func (t *Tracker) undecided(s *rollout.State, h plan.HoldRecord, held plan.Relea
 		return "a day's labels have not decided: have the parts in 'kestrel plant queue' labelled twice"
 	}
 	return ""
+}
+
+// awaitsMaintenance reports whether a line is at work, but only with nodes that cannot run a shadow.
+func awaitsMaintenance(s *rollout.State, scope fleet.Scope) bool {
+	for line := range s.Fleet.Lines(scope) {
+		working := slices.DeleteFunc(slices.Clone(line.Nodes), func(n fleet.Node) bool { return n.Maintenance })
+		twoSlots := func(n fleet.Node) bool { return !n.OneSlot }
+		return len(working) > 0 && !slices.ContainsFunc(working, twoSlots) && slices.ContainsFunc(line.Nodes, twoSlots)
+	}
+	return false
 }
 
 func (t *Tracker) hearsAny(s *rollout.State, scope fleet.Scope, now time.Duration) bool {

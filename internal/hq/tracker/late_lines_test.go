@@ -11,7 +11,6 @@ import (
 	"kestrel/internal/hq/trust"
 	"kestrel/internal/plan"
 	"kestrel/internal/plan/fence"
-	"kestrel/internal/platform/knownissue"
 )
 
 func (s *script) wantServing(t *testing.T, line fleet.LineID, want plan.Version) {
@@ -233,7 +232,46 @@ func TestTheDefaultWavesSplitNoLineWhoseSecondSlotIsInMaintenance(t *testing.T) 
 	s.play(t, "sim fault silent p01/l02/n3", "sim fault unlabelled p01/l02", "hq start v2.yaml", "sim run 10m")
 	nodes := s.plants["p01"].nodes
 	serving := []plan.Version{nodes["p01/l02/n1"].Serving, nodes["p01/l02/n2"].Serving}
-	knownissue.Expect(t, !slices.Contains(serving, "v2"), "with no labels of its own, the line serves %q", serving)
+	if slices.Contains(serving, "v2") {
+		t.Fatalf("with no labels of its own, the line serves %q", serving)
+	}
+	s.wantDone(t)
+	if r, _ := s.tracker.Rollout(s.state, "v2", s.now); len(r.Holds) != 1 || !r.Holds[0].NeedsPerson || !strings.Contains(r.Holds[0].Reason, "in maintenance") {
+		t.Errorf("status has %+v", r.Holds)
+	}
+	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(strings.Replace(file, ", maintenance: true", "", 1))))})
+	s.play(t, "sim heal silent", "sim run 1m")
+	s.wantServing(t, "p01/l02", "v1")
+	if second := s.plants["p01"].nodes["p01/l02/n3"].Second; second != "v2" {
+		t.Errorf("the node that is back runs %q in shadow", second)
+	}
+	s.command(t, "", rollout.LiftHolds{Version: "v2", Holds: []plan.Hold{s.state.Standing()[0].Hold}}) // as its plant asks, once it has the labels
+	s.play(t, "sim run 1m")
+	s.wantServing(t, "p01/l02", "v2")
+}
+
+func TestTheDefaultWavesGoOnWithoutAPlantWhoseOnlySecondSlotIsInMaintenance(t *testing.T) {
+	const file = "plants: [{id: p01, lines: [{id: l01, nodes: 2}, {id: l02, nodes: 2}]}, " +
+		"{id: p02, lines: [{id: l01, nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, maintenance: true}]}]}]"
+	s := rolling(t, "", "hq cancel v2")
+	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(file))), Retire: []fleet.Scope{fleet.Everything}})
+	s.play(t, "sim fault silent p02/l01/n3", "sim fault unlabelled p02", "hq start v2.yaml", "sim run 10m")
+	s.wantDone(t)
+	s.wantServing(t, "p02/l01", "v1")
+}
+
+func TestWithASpareInMaintenanceOnEveryLineOnlyTheCanaryIsSplit(t *testing.T) {
+	const nodes = "nodes: [{id: n1, slots: 1}, {id: n2, slots: 1}, {id: n3, maintenance: true}]"
+	const file = "plants: [{id: p01, lines: [{id: l01, " + nodes + "}, {id: l02, " + nodes + "}]}]"
+	s := rolling(t, "", "hq cancel v2")
+	s.command(t, "", rollout.ApplyFleet{File: must[*fleet.File](t)(fleet.Parse("fleet.yaml", []byte(file))), Retire: []fleet.Scope{fleet.Everything}})
+	s.play(t, "sim fault unlabelled p01/l02", "hq start v2.yaml", "sim run 10m")
+	s.wantDone(t)
+	s.wantServing(t, "p01/l01", "v2")
+	s.wantServing(t, "p01/l02", "v1")
+	s.command(t, "the spare stays off", rollout.Lift{Version: "v2", Scope: "p01"})
+	s.play(t, "sim run 1m")
+	s.wantServing(t, "p01/l02", "v2")
 }
 
 func TestNoLineTakesAVersionLateWhileANodeOfTheAbsentPlantIsUnheard(t *testing.T) {
